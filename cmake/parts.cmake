@@ -1,0 +1,22 @@
+set(lanternhall_warnings -Wall -Wextra -Wshadow -Wno-missing-field-initializers)
+
+# A static library of every source below the calling folder, linked to the given libraries.
+function(lanternhall_library name)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
+  add_library(${name} STATIC ${sources})
+  target_include_directories(${name} PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src>)
+  target_compile_options(${name} PRIVATE ${lanternhall_warnings})
+  target_link_libraries(${name} PUBLIC ${ARGN})
+endfunction()
+
+# A GoogleTest program of every source below the calling folder.
+function(lanternhall_test name)
+  find_package(GTest REQUIRED)
+  include(GoogleTest)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
+  add_executable(${name} ${sources})
+  target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_compile_options(${name} PRIVATE ${lanternhall_warnings})
+  target_link_libraries(${name} PRIVATE GTest::gmock_main ${ARGN})
+  gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST)
+endfunction()

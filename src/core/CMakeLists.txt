@@ -1,0 +1,2 @@
+pkg_check_modules(core_libraries REQUIRED IMPORTED_TARGET libsodium libcrypto libisal)
+lanternhall_library(lanternhall_core PkgConfig::core_libraries)

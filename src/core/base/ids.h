@@ -1,0 +1,33 @@
+#pragma once
+
+#include <array>
+#include <compare>
+#include <cstddef>
+#include <cstdint>
+
+namespace lanternhall {
+
+// A person in a call: a hash of their signing key, so it outlives restarts.
+enum class MemberId : uint64_t {};
+inline constexpr MemberId kNobody{};
+
+// One run of one member's process.
+enum class BootId : uint64_t {};
+
+// Rises with each change of host. No host has term 0.
+using Term = uint64_t;
+
+// Authorises one edge of the tree. It belongs to the child, and each attempt takes a new one.
+struct Generation {
+  uint64_t incarnation = 0;  // log position of the child's latest join or rejoin
+  uint64_t counter = 0;
+  friend auto operator<=>(const Generation&, const Generation&) = default;
+};
+
+using Secret = std::array<uint8_t, 32>;
+using PublicKey = std::array<uint8_t, 32>;
+using Signature = std::array<uint8_t, 64>;
+
+inline constexpr size_t kMaxMembers = 160;
+
+}  // namespace lanternhall

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "core/base/address.h"
+#include "core/base/ids.h"
+
+namespace lanternhall {
+
+class CipherSuite;
+
+inline constexpr size_t kMaxNameBytes = 64;
+
+struct PeerConfig {
+  const CipherSuite* suite = nullptr;
+  Secret call_secret{};  // from the invite
+  Secret identity{};     // seed of the member's signing key
+  Secret entropy{};      // fresh for each run, never stored
+  std::vector<Address> rendezvous;
+  std::vector<Address> local_addresses;  // where its socket can be reached without crossing a NAT
+  bool creates_call = false;             // ignored if the stored state already holds a log
+  std::string name;
+  std::string region;        // empty: derived from the public address
+  uint32_t uplink_kbps = 0;  // only a claim; 0: unknown
+  uint32_t max_children = 8;
+};
+
+}  // namespace lanternhall

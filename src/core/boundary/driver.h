@@ -1,0 +1,29 @@
+#pragma once
+
+#include "core/base/address.h"
+#include "core/boundary/events.h"
+#include "core/boundary/media_packet.h"
+#include "core/boundary/storage.h"
+#include "core/boundary/trace.h"
+
+namespace lanternhall {
+
+inline constexpr size_t kMaxDatagramBytes = 1760;
+
+enum class Cargo : uint8_t { kControl, kMedia };
+
+// Everything that a peer does to the world. Calls come from inside the peer's handlers, so they
+// must not call the peer's non-const methods, and views are valid only until they return.
+class Driver {
+ public:
+  virtual ~Driver() = default;
+
+  virtual void send(const Address& to, ByteView datagram, Cargo cargo) = 0;
+  // Answered later by Peer::handle_write_done.
+  virtual void write(DiskWrite write) = 0;
+  virtual void deliver(MemberId speaker, const MediaPacket& packet) = 0;
+  virtual void notify(const Event& event) = 0;
+  virtual void trace(const Trace& /*step*/) {}
+};
+
+}  // namespace lanternhall

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "core/base/ids.h"
+#include "core/boundary/requests.h"
+
+namespace lanternhall {
+
+enum class PeerState : uint8_t { kJoining, kConnected, kRecovering, kDisconnected, kLeft, kKicked };
+
+struct StateChanged {
+  PeerState state = PeerState::kJoining;
+  std::string why;  // set with kDisconnected
+};
+
+struct HostChanged {
+  std::string name;
+  Term term = 0;
+};
+
+struct ParentChanged {
+  std::optional<std::string> name;  // none for the host
+  Generation generation;
+};
+
+enum class EventKind : uint8_t { kJoin, kLeave, kMute, kUnmute, kKick, kChat };
+
+// One of the call's ordered control events.
+struct Applied {
+  uint64_t index = 0;
+  EventKind kind = EventKind::kChat;
+  std::string from;
+  std::string target;
+  std::string text;
+};
+
+struct Acked {
+  RequestId request = 0;
+  std::optional<uint64_t> index;
+};
+
+// The request never will take effect.
+struct Refused {
+  RequestId request = 0;
+  std::string why;
+};
+
+// The call will not take this peer, which has stopped: its name is taken, say, or the call is full.
+struct JoinRefused {
+  std::string why;
+};
+
+struct InviteReplaced {
+  Secret call_secret{};
+};
+
+// This peer's video encoder should make its next frame a keyframe.
+struct KeyframeWanted {};
+
+struct SpeakersChanged {
+  std::vector<std::string> names;
+};
+
+using Event = std::variant<StateChanged, HostChanged, ParentChanged, Applied, Acked, Refused,
+                           JoinRefused, InviteReplaced, KeyframeWanted, SpeakersChanged>;
+
+}  // namespace lanternhall

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+namespace lanternhall {
+
+inline constexpr size_t kMaxChatBytes = 900;
+
+enum class RequestKind : uint8_t {
+  kChat,
+  kMute,
+  kUnmute,
+  kKick,
+  kPromote,  // names another moderator
+  kReplaceInvite,
+  kMove,          // without a target: to the best other parent
+  kTransferHost,  // without a target: to the best other member
+};
+
+using RequestId = uint64_t;
+
+// Each request is answered by one Acked or one Refused that carries its id.
+struct Request {
+  RequestId id = 0;
+  RequestKind kind = RequestKind::kChat;
+  std::string target;  // a member's name
+  std::string text;
+};
+
+}  // namespace lanternhall

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "core/base/ids.h"
+#include "core/base/time.h"
+
+namespace lanternhall {
+
+// Totals since the peer started.
+struct Counters {
+  uint64_t datagrams_sent = 0;
+  uint64_t bytes_sent = 0;
+  uint64_t datagrams_received = 0;
+  uint64_t bytes_received = 0;
+  uint64_t malformed_dropped = 0;
+  uint64_t replayed_dropped = 0;
+  uint64_t foreign_dropped = 0;
+
+  uint64_t stale_dropped = 0;
+  uint64_t handoffs_completed = 0;
+  uint64_t handoffs_aborted = 0;
+  uint64_t handoffs_rolled_back = 0;
+
+  uint64_t packets_delivered = 0;
+  uint64_t packets_lost = 0;
+  uint64_t packets_resent = 0;
+  uint64_t packets_rebuilt = 0;
+  uint64_t nacks_sent = 0;
+  uint64_t keyframe_requests_sent = 0;
+};
+
+struct MemberSummary {
+  std::string name;
+  bool moderator = false;
+  bool muted = false;
+};
+
+struct PeerStats {
+  std::vector<MemberSummary> members;
+  std::optional<std::string> host;
+  std::optional<std::string> parent;
+  std::optional<std::string> standby;
+  std::vector<std::string> children;
+  Term term = 0;
+  Generation generation;
+  uint32_t depth = 0;
+  uint32_t capacity = 0;
+  uint32_t reserved = 0;
+  bool voter = false;
+  bool receives_video = true;
+  uint32_t uplink_kbps = 0;
+  Duration parent_round_trip{};
+  Counters counters;
+};
+
+}  // namespace lanternhall

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <span>
+
+#include "core/base/ids.h"
+
+namespace lanternhall {
+
+// Each line names the fields that its kind sets. `other` is the member at the far end.
+enum class TraceKind : uint8_t {
+  // The child's side of an edge.
+  kAttemptBegan,       // other, generation; detail: 1 for a repair or first attach, 0 if planned
+  kAttemptProbing,     // other, generation
+  kAttemptCommitting,  // other, generation
+  kAttemptAborted,     // other, generation; detail: AbortReason
+  kSwapped,            // other, generation; detail: 1 for a rollback. The old parent now drains
+  kParentDropped,      // no active parent from here on
+  kAdmitted,           // other, generation, term: a feed datagram, before its media is handled
+  // The parent's side.
+  kSlotGranted,  // other, generation; detail: the room that the parent believes it has
+  kSlotFreed,    // other, generation
+  kFeedSent,     // other, generation, term
+  // The host's role.
+  kHostBegan,      // term
+  kHostEnded,      // term
+  kOriginated,     // term: the host put a packet or a beacon into the tree
+  kTransferPhase,  // other; detail: TransferPhase
+  kVotersChanged,  // voters, term; detail: log position. Traced by the host once committed
+  kMayVote,        // this run's join is committed, so it counts where it is a voter
+};
+
+enum class AbortReason : uint8_t {
+  kRefused,
+  kGrantTimedOut,
+  kProbeTimedOut,
+  kLeaseEnded,
+  kParentRecovered,
+  kSuperseded,
+  kCandidateGone,
+};
+
+enum class TransferPhase : uint8_t { kPrepare, kProbe, kCommit, kDrain, kAborted };
+
+// A step of the protocol, for checkers and people. Nothing in a peer depends on it.
+struct Trace {
+  TraceKind kind = TraceKind::kAdmitted;
+  MemberId other = kNobody;
+  Generation generation;
+  Term term = 0;
+  uint64_t detail = 0;
+  std::span<const MemberId> voters;
+};
+
+}  // namespace lanternhall

@@ -1,0 +1,97 @@
+#pragma once
+
+#include <array>
+#include <span>
+
+#include "core/base/ids.h"
+#include "core/base/time.h"
+#include "core/base/wire.h"
+#include "core/boundary/driver.h"
+
+namespace lanternhall {
+
+// Which part of the receiver a message is for.
+enum class Channel : uint8_t { kLink, kLog, kTree, kFeed, kMedia };
+
+// A message of this size stays within 1,280 bytes on the wire, relayed or not.
+inline constexpr size_t kMessageBudget = 1160;
+inline constexpr size_t kMaxMessageBytes = 1660;
+
+// One datagram's plaintext, built on the stack.
+class Message : public Writer {
+ public:
+  explicit Message(Channel channel, Cargo cargo = Cargo::kControl)
+      : Writer(storage_), channel_(channel), cargo_(cargo) {}
+  Message(const Message&) = delete;
+  Message& operator=(const Message&) = delete;
+
+  Channel channel() const { return channel_; }
+  Cargo cargo() const { return cargo_; }
+
+ private:
+  uint8_t storage_[kMaxMessageBytes];
+  Channel channel_;
+  Cargo cargo_;
+};
+
+enum class Nat : uint8_t { kUnknown, kOpen, kCone, kSymmetric };
+
+// What a member says of itself to all the others.
+struct Profile {
+  uint32_t region = 0;  // a hash of its name
+  uint32_t uplink_kbps = 0;
+  uint8_t max_children = 0;
+  Nat nat = Nat::kUnknown;
+};
+
+// Whether two members can expect a direct path.
+constexpr bool can_meet(const Profile& a, const Profile& b) {
+  const bool either_open = a.nat == Nat::kOpen || b.nat == Nat::kOpen;
+  return either_open || (a.nat != Nat::kSymmetric && b.nat != Nat::kSymmetric);
+}
+
+enum class Path : uint8_t { kNone, kRelayed, kDirect };
+
+// The current run of another member, as this peer has measured it.
+struct Contact {
+  MemberId id = kNobody;
+  BootId boot{};
+  PublicKey key{};
+  Profile profile;
+  Path path = Path::kNone;
+  Duration round_trip = 100ms;  // smoothed
+  Duration round_trip_spread = 25ms;
+  float loss = 0;  // recent share of its datagrams that never arrived
+  Time last_heard = kLongAgo;
+};
+
+// Unreliable, encrypted messages to any member of the call. None is delivered twice, and none from
+// a run of a member that a newer run has replaced.
+class Transport {
+ public:
+  virtual ~Transport() = default;
+
+  // Sends at once, through another member if there is no direct path. False if there is no path.
+  virtual bool send(MemberId to, const Message& message) = 0;
+
+  virtual const Contact& self() const = 0;
+  // Pointers and spans hold until the peer's next input.
+  virtual const Contact* find(MemberId member) const = 0;
+  virtual std::span<const Contact> contacts() const = 0;
+
+  // For parts whose own traffic measures the path more often than keepalives do.
+  virtual void sample_round_trip(MemberId member, Duration round_trip) = 0;
+  virtual void advertise_uplink(uint32_t kbps) = 0;
+
+  // The member has left. It may come back.
+  virtual void forget(MemberId member) = 0;
+  // The member was kicked. It is told so whenever it calls, and gets nothing else.
+  virtual void ban(MemberId member) = 0;
+  // Newcomers need this secret from now on. Links that are up stay up.
+  virtual void replace_secret(const Secret& call_secret) = 0;
+
+  virtual Signature sign(ByteView bytes) const = 0;
+  virtual bool verify(const PublicKey& key, ByteView bytes, const Signature& signature) const = 0;
+};
+
+}  // namespace lanternhall

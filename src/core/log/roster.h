@@ -1,0 +1,28 @@
+#pragma once
+
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "core/base/ids.h"
+
+namespace lanternhall {
+
+struct Member {
+  MemberId id = kNobody;
+  std::string name;
+  bool moderator = false;
+  bool muted = false;
+};
+
+// Who is in the call, going by the events that this peer has applied.
+class Roster {
+ public:
+  std::span<const Member> members() const;
+  const Member* find(MemberId member) const;
+  const Member* find(std::string_view name) const;
+  // Muted or kicked. False for a member whose join has not been applied yet.
+  bool silenced(MemberId member) const;
+};
+
+}  // namespace lanternhall

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <memory>
+#include <string_view>
+
+#include "core/boundary/config.h"
+#include "core/boundary/driver.h"
+#include "core/boundary/stats.h"
+
+namespace lanternhall {
+
+// One run of one member of a call: all of the logic, and no sockets, threads, clocks or files.
+// Feed it inputs with the time on a clock that counts sleep. It acts through its Driver before each
+// call returns. After any input, call handle_timeout() when next_deadline() comes.
+class Peer {
+ public:
+  // Throws std::runtime_error, naming the cause, if `stored` is damaged or from another call.
+  Peer(PeerConfig config, const StoredState& stored, Driver& driver, Time now);
+  ~Peer();
+
+  // Decrypts in place.
+  void handle_datagram(Time now, const Address& from, std::span<uint8_t> datagram);
+  void handle_write_done(Time now, WriteId write, bool durable);
+  void handle_timeout(Time now);
+  Time next_deadline() const;
+
+  void submit(Time now, const Request& request);
+  void publish(Time now, const MediaPacket& packet);
+  void request_keyframe(Time now, MemberId speaker);
+  // Hands over, then ends in PeerState::kLeft within 3 s.
+  void leave(Time now);
+  // Gives away children and the host role. Any later network_changed() takes duties again.
+  void prepare_to_sleep(Time now);
+  bool ready_to_sleep() const;
+  void network_changed(Time now);
+
+  MemberId id() const;
+  PeerState state() const;
+  // Empty until the member's join has been applied here.
+  std::string_view name_of(MemberId member) const;
+  PeerStats stats() const;
+
+ private:
+  class Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace lanternhall
