@@ -1,0 +1,154 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "core/base/random.h"
+#include "core/base/time.h"
+
+// A fleet of calls, its network and its faults. Fields are named after the file's keys.
+namespace lanternhall::scenario {
+
+// A run's time counts from each call's first join. A file's `at_s` counts from kMeasuredFrom.
+inline constexpr Duration kJoinWindow = 5s;
+inline constexpr Time kMeasuredFrom = Time{20s};
+
+constexpr Duration from_seconds(double seconds) {
+  return std::chrono::round<Duration>(std::chrono::duration<double>{seconds});
+}
+constexpr Duration from_ms(double ms) { return from_seconds(ms / 1e3); }
+
+struct Range {
+  double low = 0;
+  double high = 0;
+
+  double draw(Random& random) const { return low + (high - low) * random.unit(); }
+  friend bool operator==(const Range&, const Range&) = default;
+};
+
+struct Region {
+  std::string name;
+  double weight = 1;
+};
+
+struct Loss {
+  double share = 0;
+  double burst = 1;     // mean datagrams lost in a row; 1: independent
+  double burst_ms = 0;  // if above 0, the mean length of a burst, and `burst` is ignored
+};
+
+enum class NatKind : uint8_t { kNone, kCone, kSymmetric };
+
+struct LinkKind {
+  std::string name;
+  double weight = 1;
+  double up_kbps = 0;
+  double down_kbps = 0;
+  Range claim{1, 1};
+  double queue_ms = 100;
+  double delay_ms = 0;
+  double jitter_ms = 0;
+  Loss loss;
+  double stalls_per_min = 0;
+  Range stall_ms;
+  bool stall_holds = false;
+  NatKind nat = NatKind::kNone;
+};
+
+struct CallGroup {
+  std::string name;
+  uint64_t count = 0;
+  Range size;
+  double home_share = 0.7;
+  std::vector<size_t> links;  // positions in Scenario::links; empty: all of them
+  uint32_t speakers = 1;
+  double speaker_change_s = 0;
+  double audio_kbps = 32;
+  double video_kbps = 900;
+  double fps = 30;
+  double keyframe_s = 3;
+  uint32_t max_children = 8;
+  double chat_per_min = 2;
+  double orders_per_min = 0.5;
+  double joins_per_min = 0;
+  double leaves_per_min = 0;
+  double crashes_per_min = 0;
+};
+
+enum class Action : uint8_t {
+  kKill,
+  kPause,
+  kLeave,
+  kJoin,
+  kImpair,
+  kPartition,
+  kRoam,
+  kTransferHost,
+  kMove,
+  kSabotage,
+  kChat,
+  kRendezvousDown,
+};
+enum class Who : uint8_t { kHost, kRelay, kLeaf, kSpeaker, kVoter, kAny, kAll };
+enum class DiskFate : uint8_t { kIntact, kEmpty, kOld };
+enum class MoveTarget : uint8_t { kAny, kNewest };
+enum class Phase : uint8_t { kPrepare, kProbe, kCommit, kDrain, kAny };
+enum class Blow : uint8_t { kKillCandidate, kKillOldParent, kKillBoth, kDropAcks, kAny };
+
+struct Impairment {
+  Loss loss;
+  double delay_ms = 0;
+  double duplicate = 0;
+  double up_kbps = 0;  // 0: the link's own
+};
+
+// One [[events]] table.
+struct Incident {
+  std::string label;
+  double at_s = 0;
+  Action action = Action::kKill;
+  double over_s = 0;
+  double every_s = 0;  // 0: once
+  std::optional<size_t> group;
+  double share = 1;
+  Who who = Who::kAny;
+  uint32_t count = 1;
+  std::optional<size_t> region;
+
+  Range for_s;
+  std::optional<Range> restart_after_s;
+  DiskFate disk = DiskFate::kIntact;
+  std::optional<size_t> link;
+  Impairment impairment;
+  bool one_way = false;
+  MoveTarget to = MoveTarget::kAny;
+  Phase phase = Phase::kAny;
+  Blow strike = Blow::kAny;
+  uint32_t messages = 1;
+};
+
+struct Scenario {
+  std::string name;
+  uint64_t seed = 0;
+  double duration_s = 0;
+  Range rtt_same_region_ms{4, 16};
+  Range rtt_cross_region_ms{30, 80};
+  double clock_drift_ppm = 100;
+  Range fsync_ms{1, 10};
+  std::vector<Region> regions;
+  std::vector<LinkKind> links;
+  std::vector<CallGroup> groups;
+  std::vector<Incident> incidents;
+
+  Time end() const { return kMeasuredFrom + from_seconds(duration_s); }
+};
+
+// Names one call of a scenario. With the seed, it fixes everything that happens in that call.
+struct CallId {
+  size_t group = 0;
+  uint64_t index = 0;
+};
+
+}  // namespace lanternhall::scenario
