@@ -1,0 +1,13 @@
+find_package(CLI11 REQUIRED)
+find_package(fmt REQUIRED)
+
+file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
+add_executable(lanternhall ${sources})
+set_target_properties(lanternhall PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+target_compile_options(lanternhall PRIVATE ${lanternhall_warnings})
+target_compile_definitions(lanternhall PRIVATE LANTERNHALL_VERSION="${PROJECT_VERSION}")
+target_link_libraries(lanternhall PRIVATE
+  CLI11::CLI11
+  fmt::fmt
+  lanternhall_core
+)
