@@ -1,0 +1,73 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "core/base/ids.h"
+#include "core/base/wire.h"
+
+namespace lanternhall {
+
+inline constexpr size_t kTagBytes = 16;
+
+struct SigningKey {
+  Secret seed{};
+  PublicKey key{};
+};
+
+// The key of one direction of one link, with whatever a suite has precomputed from it.
+struct TrafficKey {
+  struct Schedule {
+    virtual ~Schedule() = default;
+  };
+  Secret secret{};
+  std::unique_ptr<Schedule> schedule;
+};
+
+// Every cryptographic operation of a peer. Suites hold no state, so threads may share one.
+class CipherSuite {
+ public:
+  virtual ~CipherSuite() = default;
+
+  virtual SigningKey signing_key(const Secret& seed) const = 0;
+  virtual Signature sign(const SigningKey& key, ByteView bytes) const = 0;
+  virtual bool verify(const PublicKey& key, ByteView bytes, const Signature& signature) const = 0;
+
+  virtual PublicKey exchange_key(const Secret& mine) const = 0;
+  // Nothing if `theirs` would give a predictable result.
+  virtual std::optional<Secret> agree(const Secret& mine, const PublicKey& theirs) const = 0;
+
+  // A keyed hash, for authenticators and for deriving keys.
+  virtual Secret hash(const Secret& key, ByteView bytes) const = 0;
+
+  // Writes the ciphertext and then the tag to `out`, which is kTagBytes longer than `plain` and may
+  // begin where it does. A key must never seal twice under one number.
+  virtual void seal(TrafficKey& key, uint64_t number, ByteView header, ByteView plain,
+                    std::span<uint8_t> out) const = 0;
+  // Decrypts in place. `sealed` ends with the tag, and holds garbage after a failure.
+  virtual bool open(TrafficKey& key, uint64_t number, ByteView header,
+                    std::span<uint8_t> sealed) const = 0;
+
+  // A hash under a key of its own for each purpose.
+  Secret derive(const Secret& key, std::string_view purpose) const {
+    return hash(key, {reinterpret_cast<const uint8_t*>(purpose.data()), purpose.size()});
+  }
+  // The first eight bytes of hash().
+  uint64_t short_hash(const Secret& key, ByteView bytes) const {
+    return Reader(hash(key, bytes)).fixed<uint64_t>();
+  }
+  MemberId member_id(const PublicKey& key) const { return MemberId{short_hash({}, key)}; }
+  // The id of a peer that has this PeerConfig::identity.
+  MemberId member_id_of_identity(const Secret& identity) const {
+    return member_id(signing_key(identity).key);
+  }
+};
+
+// Ed25519, X25519, BLAKE2b and AES-256-GCM.
+const CipherSuite& real_suite();
+
+// For the simulator only: the same sizes, and wrong keys are rejected, but it hides nothing and
+// anyone can forge it. Its tag covers the header and the length, not the body.
+const CipherSuite& cheap_suite();
+
+}  // namespace lanternhall

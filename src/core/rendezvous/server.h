@@ -1,0 +1,50 @@
+#pragma once
+
+#include <memory>
+
+#include "core/base/address.h"
+#include "core/base/time.h"
+#include "core/crypto/cipher_suite.h"
+
+namespace lanternhall {
+
+// Totals since the server started, and what it holds now.
+struct RendezvousCounters {
+  uint64_t requests = 0;  // every datagram handled, bad ones included
+  uint64_t lookups = 0;
+  uint64_t refreshes = 0;
+  uint64_t introductions = 0;
+  uint64_t malformed_dropped = 0;
+  uint64_t refused_full = 0;
+  uint64_t bytes_received = 0;
+  uint64_t bytes_sent = 0;
+  uint64_t calls = 0;
+};
+
+// Maps a call's id to a few members, and introduces newcomers to them. It has no socket, clock or
+// timer: old entries go as datagrams arrive. To restart one, construct it afresh.
+class RendezvousServer {
+ public:
+  class Output {
+   public:
+    virtual ~Output() = default;
+    // The view is valid only until this returns.
+    virtual void send(const Address& to, ByteView datagram) = 0;
+  };
+
+  static constexpr size_t kDefaultMaxCalls = 200'000;
+
+  // `entropy` is fresh for each run. Memory grows with the calls held, up to `max_calls`.
+  RendezvousServer(const CipherSuite& suite, const Secret& entropy, Output& output,
+                   size_t max_calls = kDefaultMaxCalls);
+  ~RendezvousServer();
+
+  void handle_datagram(Time now, const Address& from, ByteView datagram);
+  const RendezvousCounters& counters() const;
+
+ private:
+  class Desk;
+  std::unique_ptr<Desk> desk_;
+};
+
+}  // namespace lanternhall
