@@ -1,0 +1,71 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "check/results.h"
+#include "check/truth.h"
+#include "core/boundary/driver.h"
+
+namespace lanternhall::check {
+
+// The checker of one call. It is told the truth and shown what each peer hands to its Driver, and
+// adds its counts to `results`, which calls on one thread may share. Times never go back.
+class CallObserver {
+ public:
+  static constexpr Duration kTickInterval = 100ms;
+
+  CallObserver(const CallTruth& call, Results& results);
+  ~CallObserver();
+
+  // ---- The truth. Tell it before the peer acts on it.
+  // Once for each seat, before anything else names it.
+  void add_member(Seat seat, const MemberTruth& member);
+  // Before each run's Peer is constructed. A first run's disk is kIntact.
+  void started(Time now, Seat seat, Disk disk);
+  // As soon as the Peer exists.
+  void identify(Seat seat, MemberId id);
+  // Told to leave: no longer a live member, though its steps are still checked.
+  void leaving(Time now, Seat seat);
+  // The process is gone: killed, or ended after leaving or a kick.
+  void stopped(Time now, Seat seat);
+  void set_paused(Time now, Seat seat, bool paused);
+  void set_access(Time now, Seat seat, const Access& access);
+  // `holder` may be kNoSeat.
+  void floor_passed(Time now, uint32_t floor, Seat holder);
+  // For each victim, BEFORE the blow lands and its floor passes; for a join, after add_member.
+  // `event` indexes RunPlan::events. With kNoSeat the whole call is affected and nobody is a
+  // victim. Blows of one event within a few seconds give each affected peer one sample.
+  void struck(Time now, uint32_t event, Seat victim, Blow blow);
+  // Before Peer::submit. Ids are unique for the seat, across its runs.
+  void requested(Time now, Seat seat, const Request& request);
+
+  // ---- What peers do.
+  void on_trace(Time now, Seat seat, const Trace& step);
+  void on_event(Time now, Seat seat, const Event& event);
+  void on_deliver(Time now, Seat seat, MemberId speaker, const MediaPacket& packet);
+  // Each Driver::send, whatever becomes of the datagram.
+  void on_send(Time now, size_t udp_payload_bytes);
+  // Each datagram that reaches a peer and was sent as Cargo::kControl, or by a rendezvous.
+  void on_control_received(Time now, Seat seat);
+
+  // About every kTickInterval.
+  void tick(Time now);
+  // Once, last. Run on for kRunOut after the measured time, with media and no new faults, so that
+  // the last packets can arrive; windows that are still open are cut at `now`.
+  static constexpr Duration kRunOut = 500ms;
+  void finish(Time now);
+
+  // ---- The call as its trace shows it, for choosing victims.
+  Seat host() const;  // the running host of the newest term, or kNoSeat
+  Seat parent_of(Seat seat) const;
+  bool has_children(Seat seat) const;
+  bool is_voter(Seat seat) const;
+  uint64_t violations() const;  // counted in this call so far
+
+ private:
+  class Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace lanternhall::check

@@ -1,0 +1,138 @@
+#pragma once
+
+#include <array>
+#include <map>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "check/histogram.h"
+#include "core/base/time.h"
+
+namespace lanternhall::check {
+
+enum class Violation : uint8_t {
+  kTwoParents,
+  kStaleForward,
+  kLoop,
+  kOverbooked,
+  kRevived,
+  kTwoHosts,
+  kOrphaned,
+  kSilentFailure,
+  kAckedLost,
+  kOrder,
+  kGap,
+  kDuplicate,
+  kWrongMedia,
+};
+
+inline constexpr std::array<std::string_view, 13> kViolationNames = {
+    "two_parents",    "stale_forward", "loop",  "overbooked", "revived",   "two_hosts",  "orphaned",
+    "silent_failure", "acked_lost",    "order", "gap",        "duplicate", "wrong_media"};
+
+struct Example {
+  uint64_t call = 0;
+  int64_t at_us = 0;  // from the start of the measured time, like a scenario's at_s
+  std::string reason;
+  friend auto operator<=>(const Example&, const Example&) = default;
+};
+
+struct ViolationTally {
+  static constexpr size_t kExamples = 4;
+
+  uint64_t count = 0;
+  std::vector<Example> examples;  // the first of each of the lowest-numbered calls
+
+  void keep(const Example& example);
+};
+
+// Counts by index, grown on demand.
+struct Series {
+  std::vector<uint64_t> values;
+
+  void add(size_t index, uint64_t amount = 1) {
+    if (index >= values.size()) values.resize(index + 1);
+    values[index] += amount;
+  }
+  uint64_t at(size_t index) const { return index < values.size() ? values[index] : 0; }
+};
+
+struct GroupResults {
+  uint64_t frames_due = 0;
+  uint64_t frames_on_time = 0;
+  uint64_t audio_due = 0;
+  uint64_t audio_on_time = 0;
+  uint64_t frozen_us = 0;
+  uint64_t live_us = 0;
+};
+
+struct EventResults {
+  // The series below count in steps of kStep, from kLead before each call's strike.
+  static constexpr Duration kStep = 100ms;
+  static constexpr Duration kLead = 5s;
+
+  uint64_t victims = 0;
+  uint64_t affected = 0;
+  Histogram gap_us;
+  Histogram video_gap_us;
+  Histogram contenders;
+  uint64_t packets_due = 0;
+  uint64_t packets_got = 0;
+  uint64_t disconnected = 0;
+  uint64_t cut_off = 0;
+  uint64_t parent_changes = 0;
+  uint64_t control_peak = 0;
+  Series control;  // datagrams that survivors received
+  Series silent;   // affected peers in a media gap longer than kStep
+  Series swaps;    // parent changes
+  std::vector<Example> worst_gaps;
+};
+
+// How well one machine kept up with real time.
+struct MachineHealth {
+  uint32_t index = 0;
+  uint64_t peers = 0;
+  uint64_t lag_p99_us = 0;
+  uint64_t lag_max_us = 0;
+  uint64_t socket_drops = 0;
+  uint64_t clock_error_us = 0;
+  bool fell_behind = false;
+  friend auto operator<=>(const MachineHealth&, const MachineHealth&) = default;
+};
+
+// Everything that a report is made from. Sums and maxima of whole numbers only, so the results of
+// threads, shards and machines merge to the same bytes in any order.
+struct Results {
+  uint64_t calls = 0;
+  uint64_t peers = 0;
+  std::array<ViolationTally, kViolationNames.size()> violations;
+
+  uint64_t media_packets = 0;
+  uint64_t events_requested = 0;
+  uint64_t events_acked = 0;
+  uint64_t handoffs = 0;
+
+  std::vector<GroupResults> groups;
+  std::vector<EventResults> events;
+  Histogram media_delay_us;
+  Histogram ack_us;
+  Histogram join_us;
+  uint64_t bytes_sent = 0;
+  uint64_t media_bytes_delivered = 0;
+  uint64_t parent_changes = 0;
+  uint64_t host_changes = 0;
+  uint64_t flaps = 0;
+  uint64_t disconnected = 0;
+  uint64_t cut_off = 0;
+
+  // The driver adds to these itself.
+  Series rendezvous_requests;             // by second of the measured time
+  std::map<std::string, uint64_t> paths;  // how often each named path of the protocol ran
+  std::vector<MachineHealth> machines;
+
+  void merge(const Results& other);
+  uint64_t violation_count() const;
+};
+
+}  // namespace lanternhall::check

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <optional>
+
+#include "check/truth.h"
+#include "core/base/wire.h"
+#include "core/boundary/media_packet.h"
+
+namespace lanternhall::check {
+
+inline constexpr Duration kAudioInterval = 20ms;
+
+// The head of every synthetic payload. The rest is a pattern that follows from it, so a receiver
+// can tell what was sent, by whom and when, without hearing from the sender.
+//
+// Packets are numbered by the scenario's clock, not by their speaker: a floor captures number n
+// during [n, n + 1) intervals after time 0, at most once. Its numbers thus carry on across a change
+// of speaker, even between machines.
+struct Stamp {
+  Time captured;
+  uint32_t number = 0;          // of the audio packet or the video frame
+  uint16_t since_keyframe = 0;  // frames back to this frame's keyframe; 0 in a keyframe
+  uint16_t part = 0;            // of the frame
+  uint16_t parts = 1;
+  Seat speaker = 0;
+  uint8_t floor = 0;
+  MediaKind kind = MediaKind::kAudio;
+};
+
+inline constexpr size_t kStampBytes = 32;
+
+constexpr uint32_t audio_number_at(Time time) { return time.time_since_epoch() / kAudioInterval; }
+constexpr uint32_t frame_number_at(Time time, double fps) {
+  return static_cast<uint32_t>(to_seconds(time.time_since_epoch()) * fps);
+}
+
+// Fills all of `payload`, which holds kStampBytes to kMaxPayloadBytes.
+void write_synthetic(const Stamp& stamp, std::span<uint8_t> payload);
+// Nothing if any byte, or the length, differs from what write_synthetic made.
+std::optional<Stamp> read_synthetic(ByteView payload);
+
+}  // namespace lanternhall::check

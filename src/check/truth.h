@@ -1,0 +1,58 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "core/base/time.h"
+
+// What the driver of a run knows for a fact, and peers do not. Every Time here is on the scenario's
+// clock: true time, 0 at the first join.
+namespace lanternhall::check {
+
+// A person's place in a call, numbered from 0 in order of arrival. It outlives restarts.
+using Seat = uint16_t;
+inline constexpr Seat kNoSeat = UINT16_MAX;
+
+struct CallTruth {
+  uint64_t number = 0;  // names the call in examples
+  uint32_t group = 0;   // index into RunPlan::groups
+  uint32_t floors = 1;
+  double audio_kbps = 32;
+  double video_kbps = 900;
+  double fps = 30;
+  uint32_t max_children = 8;
+  Time measured_from;
+  Time measured_until;
+};
+
+enum class Nat : uint8_t { kNone, kCone, kSymmetric };
+
+// A peer's true place in the network. Loss below 100% and stalls do not change it.
+struct Access {
+  Nat nat = Nat::kNone;
+  bool offline = false;  // roaming, or losing everything
+  uint32_t up_kbps = 0;  // with any impairment
+  // Peers have a two-way path only if their sides are equal: the XOR of a nonzero tag for each
+  // partition, one-way or not, that holds the peer.
+  uint64_t side = 0;
+};
+
+struct MemberTruth {
+  std::string name;  // as in PeerConfig
+  Access access;
+  // False for a peer on another machine: its packets are not seen here, and its own machine counts
+  // its samples and violations.
+  bool local = true;
+};
+
+enum class Disk : uint8_t { kIntact, kOld, kEmpty };
+
+// What a scenario's event does to one victim, as far as it decides who is affected.
+enum class Blow : uint8_t {
+  kRemoves,   // kill, pause, leave, partition, roam: the victim is not itself affected
+  kDisturbs,  // impair, chat, transfer_host, the mover of a sabotage: it stays alive and reachable
+  kMoves,     // move: as kDisturbs, and contenders are counted
+  kJoins,     // the victim is the newcomer, and the whole call is affected
+};
+
+}  // namespace lanternhall::check
