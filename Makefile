@@ -1,0 +1,91 @@
+# The front door: each target installs the Debian packages that it lacks, builds, and runs.
+# CMake does the real work. docs/development.md describes the targets.
+
+JOBS ?= $(shell nproc)
+# Each test of real processes runs a whole call, so it gets several cores to itself.
+CALLS ?= $(shell echo $$(( ($(JOBS) + 3) / 4 )))
+PYTHON := /usr/bin/python3
+SANITIZERS := -fsanitize=address,undefined -fno-sanitize-recover=all -fno-omit-frame-pointer
+
+need = @tools/install-packages $(patsubst %,packages/%.txt,$(1))
+sources = $(shell find $(wildcard src include examples tests tools bench models) $(1))
+release = cmake -B build -G Ninja -DCMAKE_BUILD_TYPE=Release \
+	-DCMAKE_INTERPROCEDURAL_OPTIMIZATION=ON --log-level=WARNING
+benchmark = PYTHONPATH=tools $(PYTHON) -m bench.$(1) $(ARGS)
+
+define run_tests
+ctest --test-dir $(1) --parallel $(JOBS) --output-on-failure --no-tests=error
+LANTERNHALL_BUILD=$(1) $(PYTHON) -m pytest --numprocesses $(CALLS)
+endef
+
+.PHONY: all everything demo test sanitize lint format dist clean
+.PHONY: bench bench-sim bench-agreement bench-etcd bench-relays
+.NOTPARALLEL:
+
+all:
+	$(call need,build)
+	$(release) -DLANTERNHALL_TESTS=OFF
+	cmake --build build --parallel $(JOBS)
+
+everything:
+	$(call need,build test)
+	$(release) -DLANTERNHALL_TESTS=ON
+	cmake --build build --parallel $(JOBS)
+
+demo: all
+	build/lanternhall demo
+
+test: everything
+	$(call run_tests,build)
+
+sanitize:
+	$(call need,build test)
+	cmake -B build-sanitize -G Ninja -DCMAKE_BUILD_TYPE=Sanitize --log-level=WARNING \
+		-DCMAKE_CXX_FLAGS_SANITIZE="-O1 -g1 -D_GLIBCXX_ASSERTIONS $(SANITIZERS)" \
+		-DCMAKE_C_FLAGS_SANITIZE="-O1 -g1 $(SANITIZERS)"
+	cmake --build build-sanitize --parallel $(JOBS)
+	$(call run_tests,build-sanitize)
+
+# clang-tidy gets its own configuration because clang does not know GCC's link-time options.
+lint:
+	$(call need,build test lint)
+	@echo clang-format
+	@clang-format --dry-run --Werror $(call sources,-name '*.cpp' -o -name '*.h' -o -name '*.c')
+	$(PYTHON) -m flake8
+	$(PYTHON) -m mypy
+	cmake -B build-lint -G Ninja --log-level=WARNING
+	@echo clang-tidy
+	@printf '%s\n' $(call sources,-name '*.cpp') | xargs -P $(JOBS) -n 1 \
+		clang-tidy -p build-lint --quiet --extra-arg=-fno-caret-diagnostics
+
+format:
+	$(call need,lint)
+	@clang-format -i $(call sources,-name '*.cpp' -o -name '*.h' -o -name '*.c')
+
+dist: all
+	$(call need,dist)
+	tools/bundle build/lanternhall dist
+
+bench: everything
+	$(call benchmark,gaps)
+
+bench-sim: all
+	$(call benchmark,sim_speed)
+
+bench-agreement: everything
+	$(call benchmark,agreement)
+
+bench-etcd: everything build/rivals/usr/bin/etcd
+	$(call benchmark,versus_etcd)
+
+bench-relays: everything
+	$(call need,bench)
+	$(call benchmark,versus_relays)
+
+# Unpacked, because installing the package would start etcd as a system service.
+build/rivals/usr/bin/etcd:
+	mkdir -p build/rivals
+	cd build/rivals && apt-get download etcd-server && dpkg-deb --extract etcd-server_*.deb .
+
+clean:
+	rm -rf build build-* dist
