@@ -1,0 +1,60 @@
+#include "rtp/inspector.h"
+
+#include "rtp/keyframes.h"
+
+namespace lanternhall::rtp {
+namespace {
+
+constexpr uint8_t kFirstDynamicType = 96;
+
+// RFC 3551, table 4. Nothing in an Opus packet identifies it, so a dynamic type is taken for Opus.
+Codec audio_codec(uint8_t payload_type) {
+  switch (payload_type) {
+    case 0:
+      return Codec::kPcmu;
+    case 8:
+      return Codec::kPcma;
+    case 9:
+      return Codec::kG722;
+    default:
+      return payload_type >= kFirstDynamicType ? Codec::kOpus : Codec::kUnknown;
+  }
+}
+
+}  // namespace
+
+MediaPacket Inspector::inspect(ByteView datagram) {
+  MediaPacket media{.kind = kind_, .payload = datagram};
+  const std::optional<Packet> packet = parse(datagram);
+  if (!packet) return media;
+
+  if (!stream_ || stream_->ssrc != packet->ssrc || stream_->payload_type != packet->payload_type) {
+    stream_ = Stream{.ssrc = packet->ssrc, .payload_type = packet->payload_type};
+    keyframe_timestamp_.reset();
+  }
+  if (kind_ == MediaKind::kAudio) {
+    // In audio the marker opens a talkspurt, and every packet is a whole frame.
+    stream_->codec = audio_codec(packet->payload_type);
+    media.audio_level = packet->audio_level.value_or(media.audio_level);
+  } else {
+    media.keyframe = belongs_to_keyframe(*packet, stream_->codec);
+    media.ends_frame = packet->marker;
+  }
+  return media;
+}
+
+// The later packets of a VP8 frame can start like H.264 key units (0x25 and 0x27), so those bytes
+// prove nothing in a stream known to be VP8. A wrong first guess ends at the next keyframe.
+bool Inspector::belongs_to_keyframe(const Packet& packet, Codec& codec) {
+  if (opens_vp8_keyframe(packet.payload)) {
+    codec = Codec::kVp8;
+    keyframe_timestamp_ = packet.timestamp;
+  } else if (holds_h264_keyframe(packet.payload) &&
+             (codec != Codec::kVp8 || cannot_be_vp8(packet.payload))) {
+    codec = Codec::kH264;
+    keyframe_timestamp_ = packet.timestamp;
+  }
+  return keyframe_timestamp_ == packet.timestamp;
+}
+
+}  // namespace lanternhall::rtp

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <concepts>
+
+#include "core/base/wire.h"
+
+namespace lanternhall::rtp {
+
+template <std::unsigned_integral T>
+T read_big_endian(Reader& in) {
+  T value = 0;
+  for (const uint8_t byte : in.raw(sizeof(T))) value = static_cast<T>(value << 8 | byte);
+  return value;
+}
+
+template <std::unsigned_integral T>
+void append_big_endian(Bytes& out, T value) {
+  for (size_t i = sizeof(T); i-- > 0;) out.push_back(static_cast<uint8_t>(value >> (8 * i)));
+}
+
+}  // namespace lanternhall::rtp

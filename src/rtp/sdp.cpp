@@ -1,0 +1,58 @@
+#include "rtp/sdp.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+
+namespace lanternhall::rtp {
+namespace {
+
+struct Format {
+  Codec codec;
+  std::string_view media;
+  std::string_view encoding;
+  std::string_view parameters;
+};
+
+constexpr std::array kFormats{
+    Format{Codec::kOpus, "audio", "opus/48000/2"},
+    Format{Codec::kPcmu, "audio", "PCMU/8000"},
+    Format{Codec::kPcma, "audio", "PCMA/8000"},
+    Format{Codec::kG722, "audio", "G722/8000"},
+    Format{Codec::kH264, "video", "H264/90000", "packetization-mode=1"},
+    Format{Codec::kVp8, "video", "VP8/90000"},
+};
+
+std::string describe_track(const Track& track) {
+  const auto* format = std::ranges::find(kFormats, track.stream.codec, &Format::codec);
+  if (format == kFormats.end()) return {};
+  const int type = track.stream.payload_type;
+  std::string text = fmt::format("m={0} {1} RTP/AVP {2}\r\na=rtpmap:{2} {3}\r\n", format->media,
+                                 track.port, type, format->encoding);
+  if (!format->parameters.empty())
+    text += fmt::format("a=fmtp:{} {}\r\n", type, format->parameters);
+  return text;
+}
+
+// A line break in a name must not start a field of its own, and the field may not be empty.
+std::string session_name(std::string_view speaker) {
+  std::string name(speaker.empty() ? "-" : speaker);
+  std::ranges::replace_if(
+      name, [](unsigned char byte) { return byte < ' '; }, ' ');
+  return name;
+}
+
+}  // namespace
+
+std::optional<std::string> describe(std::string_view speaker, std::string_view ip,
+                                    std::span<const Track> tracks) {
+  std::string media;
+  for (const Track& track : tracks) media += describe_track(track);
+  if (media.empty()) return std::nullopt;
+  const std::string_view family = ip.find(':') == std::string_view::npos ? "IP4" : "IP6";
+  return fmt::format("v=0\r\no=- 0 0 IN {0} {1}\r\ns={2}\r\nc=IN {0} {1}\r\nt=0 0\r\n{3}", family,
+                     ip, session_name(speaker), media);
+}
+
+}  // namespace lanternhall::rtp

@@ -1,0 +1,1 @@
+lanternhall_test(rtp_tests lanternhall_rtp)
