@@ -9,5 +9,5 @@ target_compile_definitions(lanternhall PRIVATE LANTERNHALL_VERSION="${PROJECT_VE
 target_link_libraries(lanternhall PRIVATE
   CLI11::CLI11
   fmt::fmt
-  lanternhall_core
+  lanternhall_runtime
 )

@@ -1,0 +1,4 @@
+find_package(fmt REQUIRED)
+find_package(SQLite3 REQUIRED)
+find_package(Threads REQUIRED)
+lanternhall_library(lanternhall_runtime lanternhall_core fmt::fmt SQLite::SQLite3 Threads::Threads)

@@ -1,0 +1,145 @@
+#include "runtime/net/addresses.h"
+
+#include <arpa/inet.h>
+#include <fmt/format.h>
+#include <ifaddrs.h>
+#include <net/if.h>
+#include <netdb.h>
+
+#include <algorithm>
+#include <charconv>
+#include <cstring>
+#include <memory>
+
+#include "runtime/os/descriptor.h"
+#include "runtime/text/text.h"
+
+namespace lanternhall {
+namespace {
+
+constexpr size_t kV4Offset = 12;
+constexpr size_t kMaxHostBytes = 253;
+
+bool is_host_character(unsigned char c) {
+  return std::isalnum(c) != 0 || c == '.' || c == '-' || c == '_' || c == ':';
+}
+
+bool is_link_local(const Address& address) {
+  return address.ip[0] == 0xfe && (address.ip[1] & 0xc0) == 0x80;
+}
+
+}  // namespace
+
+HostPort parse_host_port(std::string_view text) {
+  text = trimmed(text);
+  const auto bad = [text](std::string_view cause) {
+    return std::runtime_error(
+        fmt::format("'{}' is not an address (ADDR:PORT): {}", printable(text), cause));
+  };
+  const size_t colon = text.rfind(':');
+  if (colon == std::string_view::npos || text.ends_with(']')) throw bad("it has no port");
+
+  std::string_view host = text.substr(0, colon);
+  if (host.starts_with('[') && host.ends_with(']')) {
+    host = host.substr(1, host.size() - 2);
+  } else if (host.find(':') != std::string_view::npos) {
+    throw bad("an IPv6 address goes in brackets, as in [::1]:5000");
+  }
+  if (host.empty()) throw bad("it has no host");
+  if (host.size() > kMaxHostBytes || !std::ranges::all_of(host, is_host_character)) {
+    throw bad("the host is neither a name nor an IP address");
+  }
+
+  uint16_t port = 0;
+  const auto [end, error] = std::from_chars(text.data() + colon + 1, text.end(), port);
+  if (error != std::errc{} || end != text.end()) throw bad("the port must be from 0 to 65535");
+  return {std::string(host), port};
+}
+
+std::vector<Address> resolve(const HostPort& where) {
+  const addrinfo hints{.ai_socktype = SOCK_DGRAM};
+  addrinfo* first = nullptr;
+  if (const int error = getaddrinfo(where.host.c_str(), nullptr, &hints, &first); error != 0) {
+    throw std::runtime_error(
+        fmt::format("cannot resolve '{}': {}", where.host, gai_strerror(error)));
+  }
+  const std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> owner(first, freeaddrinfo);
+  std::vector<Address> addresses;
+  for (const addrinfo* entry = first; entry != nullptr; entry = entry->ai_next) {
+    const Address address{from_socket_address(*entry->ai_addr).ip, where.port};
+    if (std::ranges::count(addresses, address) == 0) addresses.push_back(address);
+  }
+  return addresses;
+}
+
+Address parse_address(std::string_view text) {
+  const std::vector<Address> addresses = resolve(parse_host_port(text));
+  const auto v4 = std::ranges::find_if(addresses, is_v4);
+  return v4 == addresses.end() ? addresses.front() : *v4;
+}
+
+std::string to_string(const HostPort& where) {
+  if (where.host.find(':') == std::string::npos)
+    return fmt::format("{}:{}", where.host, where.port);
+  return fmt::format("[{}]:{}", where.host, where.port);
+}
+
+std::string to_string(const Address& address) {
+  return to_string(HostPort{ip_to_string(address), address.port});
+}
+
+std::string ip_to_string(const Address& address) {
+  std::array<char, INET6_ADDRSTRLEN> text{};
+  if (is_v4(address)) return inet_ntop(AF_INET, &address.ip[kV4Offset], text.data(), text.size());
+  return inet_ntop(AF_INET6, address.ip.data(), text.data(), text.size());
+}
+
+bool is_v4(const Address& address) {
+  static constexpr Address kPrefix = Address::v4(0, 0);
+  return std::memcmp(address.ip.data(), kPrefix.ip.data(), kV4Offset) == 0;
+}
+
+bool is_wildcard(const Address& address) {
+  return address.ip == Address{}.ip || address.ip == Address::v4(0, 0).ip;
+}
+
+std::vector<Address> local_addresses(const Address& bound) {
+  if (!is_wildcard(bound)) return {bound};
+  ifaddrs* first = nullptr;
+  checked(getifaddrs(&first), "cannot list this machine's addresses");
+  const std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> owner(first, freeifaddrs);
+  std::vector<Address> addresses;
+  for (const ifaddrs* entry = first; entry != nullptr; entry = entry->ifa_next) {
+    if (entry->ifa_addr == nullptr) continue;
+    if ((entry->ifa_flags & (IFF_RUNNING | IFF_LOOPBACK)) != IFF_RUNNING) continue;
+    const int family = entry->ifa_addr->sa_family;
+    if (family != AF_INET && (family != AF_INET6 || is_v4(bound))) continue;
+    const Address address{from_socket_address(*entry->ifa_addr).ip, bound.port};
+    if (!is_link_local(address)) addresses.push_back(address);
+  }
+  return addresses;
+}
+
+socklen_t to_socket_address(const Address& address, int family, SocketAddress& out) {
+  if (family == AF_INET && is_v4(address)) {
+    out.v4 = {.sin_family = AF_INET, .sin_port = htons(address.port)};
+    std::memcpy(&out.v4.sin_addr, &address.ip[kV4Offset], sizeof out.v4.sin_addr);
+    return sizeof out.v4;
+  }
+  out.v6 = {.sin6_family = AF_INET6, .sin6_port = htons(address.port)};
+  std::memcpy(&out.v6.sin6_addr, address.ip.data(), address.ip.size());
+  return sizeof out.v6;
+}
+
+Address from_socket_address(const sockaddr& address) {
+  if (address.sa_family == AF_INET) {
+    const auto& v4 = reinterpret_cast<const sockaddr_in&>(address);
+    return Address::v4(ntohl(v4.sin_addr.s_addr), ntohs(v4.sin_port));
+  }
+  const auto& v6 = reinterpret_cast<const sockaddr_in6&>(address);
+  Address result{.port = ntohs(v6.sin6_port)};
+  std::memcpy(result.ip.data(), &v6.sin6_addr, result.ip.size());
+  return result;
+}
+
+}  // namespace lanternhall

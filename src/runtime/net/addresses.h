@@ -1,0 +1,47 @@
+#pragma once
+
+#include <netinet/in.h>
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "core/base/address.h"
+
+namespace lanternhall {
+
+// HOST:PORT as a user wrote it. The host is a name, an IPv4 address or an IPv6 address.
+struct HostPort {
+  std::string host;
+  uint16_t port = 0;
+  friend bool operator==(const HostPort&, const HostPort&) = default;
+};
+
+// These throw std::runtime_error, naming the cause. IPv6 addresses are written [::1]:5000.
+HostPort parse_host_port(std::string_view text);
+// Every address of the host, best first. May wait for the name service.
+std::vector<Address> resolve(const HostPort& where);
+// The host's IPv4 address if it has one, since that is where media tools listen by default.
+Address parse_address(std::string_view text);
+
+std::string to_string(const HostPort& where);
+std::string to_string(const Address& address);
+std::string ip_to_string(const Address& address);
+
+bool is_v4(const Address& address);
+bool is_wildcard(const Address& address);
+// Where a socket bound to `bound` can be reached from this machine's own networks.
+std::vector<Address> local_addresses(const Address& bound);
+
+// An address as system calls take it.
+union SocketAddress {
+  sockaddr any;
+  sockaddr_in v4;
+  sockaddr_in6 v6;
+};
+
+// Returns the length in use. An AF_INET6 socket takes IPv4 addresses in their mapped form.
+socklen_t to_socket_address(const Address& address, int family, SocketAddress& out);
+Address from_socket_address(const sockaddr& address);
+
+}  // namespace lanternhall

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <sys/socket.h>
+
+#include "runtime/net/udp_socket.h"
+
+namespace lanternhall {
+
+// Takes a batch of datagrams in one system call, and splits those that the kernel merged (GRO).
+class Inbox {
+ public:
+  Inbox();
+
+  void receive(int fd, const UdpSocket::Handler& handler);
+
+ private:
+  static constexpr size_t kBatch = 32;
+
+  struct Slot {
+    SocketAddress from;
+    iovec vector;
+    alignas(cmsghdr) std::array<uint8_t, CMSG_SPACE(sizeof(int))> control;
+  };
+  // As large as UDP allows, so nothing is cut short. Pages that no datagram reaches cost nothing.
+  using Buffer = std::array<uint8_t, 65536>;
+
+  void reset(size_t index);
+
+  std::unique_ptr<Buffer[]> buffers_ = std::make_unique_for_overwrite<Buffer[]>(kBatch);
+  std::array<Slot, kBatch> slots_{};
+  std::array<mmsghdr, kBatch> messages_{};
+};
+
+}  // namespace lanternhall

@@ -1,0 +1,103 @@
+#include "runtime/net/outbox.h"
+
+#include <netinet/udp.h>
+
+#include <cerrno>
+
+namespace lanternhall {
+namespace {
+
+constexpr size_t kMaxSegments = 64;        // the kernel's UDP_MAX_SEGMENTS since 4.18
+constexpr size_t kMaxTrainBytes = 65'487;  // 65,535 less the IPv6 and UDP headers
+
+}  // namespace
+
+void Outbox::add(int fd, int family, const Address& to, ByteView datagram) {
+  LANTERNHALL_REQUIRE(datagram.size() <= kMaxTrainBytes);
+  if (fd != fd_ || queued_count_ == kCapacity || arena_used_ + datagram.size() > kArenaBytes) {
+    flush();
+  }
+  fd_ = fd;
+  family_ = family;
+
+  const size_t index = queued_count_++;
+  queued_[index].bytes = {&arena_[arena_used_], datagram.size()};
+  std::ranges::copy(datagram, &arena_[arena_used_]);
+  arena_used_ += datagram.size();
+
+  if (Train* train = train_for(to, datagram.size())) {
+    queued_[train->last].next = index;
+    train->last = index;
+    train->total_bytes += datagram.size();
+    ++train->count;
+  } else {
+    trains_[train_count_++] = {to, datagram.size(), datagram.size(), 1, index, index};
+  }
+}
+
+// Only an address's newest train may grow, or its datagrams would change order.
+Outbox::Train* Outbox::train_for(const Address& to, size_t bytes) {
+  for (size_t index = train_count_; index-- > 0;) {
+    Train& train = trains_[index];
+    if (train.to.port != to.port || train.to != to) continue;
+    const bool open = train.total_bytes == train.count * train.segment_bytes;
+    const bool fits = bytes > 0 && bytes <= train.segment_bytes && train.count < kMaxSegments &&
+                      train.total_bytes + bytes <= kMaxTrainBytes;
+    return open && fits && train.segment_bytes <= max_segment_bytes_ ? &train : nullptr;
+  }
+  return nullptr;
+}
+
+void Outbox::flush() {
+  iovec* vectors = vectors_.data();
+  for (size_t index = 0; index < train_count_; ++index) {
+    describe(trains_[index], vectors, messages_[index].msg_hdr);
+    vectors += trains_[index].count;
+  }
+  for (size_t done = 0; done < train_count_;) {
+    const int sent = sendmmsg(fd_, &messages_[done], train_count_ - done, 0);
+    if (sent < 0) recover(trains_[done], messages_[done].msg_hdr, errno);
+    done += std::max(sent, 1);
+  }
+  arena_used_ = queued_count_ = train_count_ = 0;
+}
+
+void Outbox::describe(Train& train, iovec* vectors, msghdr& message) {
+  for (size_t index = 0, at = train.first; index < train.count; ++index, at = queued_[at].next) {
+    vectors[index] = queued_[at].bytes;
+  }
+  message = {.msg_name = &train.name,
+             .msg_namelen = to_socket_address(train.to, family_, train.name),
+             .msg_iov = vectors,
+             .msg_iovlen = train.count};
+  if (train.count == 1) return;
+  message.msg_control = train.control.data();
+  message.msg_controllen = train.control.size();
+  cmsghdr* control = CMSG_FIRSTHDR(&message);
+  control->cmsg_len = CMSG_LEN(sizeof(uint16_t));
+  control->cmsg_level = SOL_UDP;
+  control->cmsg_type = UDP_SEGMENT;
+  const auto segment_bytes = static_cast<uint16_t>(train.segment_bytes);
+  std::memcpy(CMSG_DATA(control), &segment_bytes, sizeof segment_bytes);
+}
+
+// The kernel refuses a train whose segments exceed the route's MTU (EINVAL or EMSGSIZE), or whose
+// device cannot checksum it (EIO). Single datagrams pass in both cases.
+void Outbox::recover(const Train& train, msghdr message, int error) {
+  if (train.count == 1 || (error != EINVAL && error != EMSGSIZE && error != EIO)) {
+    failures_ += train.count;
+    return;
+  }
+  message.msg_control = nullptr;
+  message.msg_controllen = 0;
+  message.msg_iovlen = 1;
+  for (size_t index = 0; index < train.count; ++index, ++message.msg_iov) {
+    if (sendmsg(fd_, &message, 0) < 0) {
+      ++failures_;
+    } else {
+      max_segment_bytes_ = std::min(max_segment_bytes_, error == EIO ? 0 : train.segment_bytes - 1);
+    }
+  }
+}
+
+}  // namespace lanternhall

@@ -1,0 +1,73 @@
+#include "runtime/net/udp_socket.h"
+
+#include <netinet/udp.h>
+
+#include "runtime/net/inbox.h"
+#include "runtime/net/outbox.h"
+
+namespace lanternhall {
+namespace {
+
+// Holds a keyframe for each of a dozen children. The kernel caps it at net.core.{r,w}mem_max.
+constexpr int kKernelBufferBytes = 4 << 20;
+
+// Each option only improves on the default, so a kernel may refuse it.
+void prefer(const Descriptor& fd, int level, int option, int value) {
+  setsockopt(fd.get(), level, option, &value, sizeof value);
+}
+
+int family_of(const Address& address) { return is_v4(address) ? AF_INET : AF_INET6; }
+
+Descriptor bind_udp(Address& address) {
+  constexpr int kType = SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC;
+  const std::string failure = "cannot listen on " + to_string(address);
+  int raw = socket(family_of(address), kType, 0);
+  if (raw < 0 && errno == EAFNOSUPPORT && is_wildcard(address)) {  // booted with IPv6 off
+    address = Address::v4(0, address.port);
+    raw = socket(AF_INET, kType, 0);
+  }
+  Descriptor fd(checked(raw, failure));
+  prefer(fd, IPPROTO_IPV6, IPV6_V6ONLY, 0);
+  // Routers may fragment an oversized payload: many home paths lose the ICMP that discovery needs.
+  prefer(fd, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DONT);
+  prefer(fd, SOL_SOCKET, SO_RCVBUF, kKernelBufferBytes);
+  prefer(fd, SOL_SOCKET, SO_SNDBUF, kKernelBufferBytes);
+  prefer(fd, SOL_UDP, UDP_GRO, 1);
+
+  SocketAddress name{};
+  socklen_t length = to_socket_address(address, family_of(address), name);
+  checked(bind(fd.get(), &name.any, length), failure);
+  checked(getsockname(fd.get(), &name.any, &length), failure);
+  address = from_socket_address(name.any);
+  return fd;
+}
+
+}  // namespace
+
+UdpBuffers::UdpBuffers(EventLoop& loop)
+    : loop_(loop), inbox_(std::make_unique<Inbox>()), outbox_(std::make_unique<Outbox>()) {
+  loop_.before_waiting([this] { flush(); });
+}
+
+UdpBuffers::~UdpBuffers() {
+  loop_.before_waiting([] {});
+}
+
+void UdpBuffers::flush() { outbox_->flush(); }
+
+uint64_t UdpBuffers::send_failures() const { return outbox_->failures(); }
+
+UdpSocket::UdpSocket(UdpBuffers& buffers, const Address& local, Handler handler)
+    : buffers_(buffers),
+      address_(local),
+      fd_(bind_udp(address_)),
+      handler_(std::move(handler)),
+      watch_(buffers.loop_, fd_.get(), [this] { buffers_.inbox_->receive(fd_.get(), handler_); }) {}
+
+UdpSocket::~UdpSocket() { buffers_.flush(); }
+
+void UdpSocket::send(const Address& to, ByteView datagram) {
+  buffers_.outbox_->add(fd_.get(), family_of(address_), to, datagram);
+}
+
+}  // namespace lanternhall

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "core/base/wire.h"
+#include "runtime/net/addresses.h"
+#include "runtime/os/event_loop.h"
+
+namespace lanternhall {
+
+class Inbox;
+class Outbox;
+
+// The buffers that all UDP sockets of one loop share, so that a socket costs about 100 bytes.
+// Make one for each loop. It outlives the sockets, and sends what is queued before the loop waits.
+class UdpBuffers {
+ public:
+  explicit UdpBuffers(EventLoop& loop);
+  ~UdpBuffers();
+
+  void flush();
+  // Datagrams that the kernel would not take: its buffer was full, say, or it had no route.
+  uint64_t send_failures() const;
+
+ private:
+  friend class UdpSocket;
+
+  EventLoop& loop_;
+  std::unique_ptr<Inbox> inbox_;
+  std::unique_ptr<Outbox> outbox_;
+};
+
+// A non-blocking UDP socket. Bound to [::], it carries IPv4 too.
+class UdpSocket {
+ public:
+  // May change the bytes, and must not destroy this socket.
+  using Handler = std::function<void(const Address& from, std::span<uint8_t> datagram)>;
+
+  // Port 0 takes any free port. Throws std::system_error, naming the address and the cause.
+  UdpSocket(UdpBuffers& buffers, const Address& local, Handler handler);
+  ~UdpSocket();
+
+  // Queues a copy. Datagrams for one address keep their order. Never blocks or throws.
+  void send(const Address& to, ByteView datagram);
+  const Address& address() const { return address_; }
+
+ private:
+  UdpBuffers& buffers_;
+  Address address_;
+  Descriptor fd_;
+  Handler handler_;
+  Watch watch_;
+};
+
+}  // namespace lanternhall

@@ -1,0 +1,96 @@
+#pragma once
+
+#include <sys/epoll.h>
+
+#include <array>
+#include <functional>
+#include <mutex>
+#include <vector>
+
+#include "core/base/time.h"
+#include "runtime/os/descriptor.h"
+
+namespace lanternhall {
+
+// CLOCK_BOOTTIME, which keeps counting under a shut lid.
+Time boot_time();
+
+class Timer;
+class Watch;
+
+// Runs the handlers of descriptors and timers on one thread. It outlives its timers and watches,
+// and only post() may be called from another thread.
+class EventLoop {
+ public:
+  EventLoop();
+
+  void run();
+  void stop() { stopped_ = true; }
+  void post(std::function<void()> task);
+  // Runs `task` each time the loop is about to wait. There is one such task.
+  void before_waiting(std::function<void()> task) { before_waiting_ = std::move(task); }
+
+  // Read before each handler. Never goes back.
+  Time now() const { return now_; }
+
+ private:
+  friend class Timer;
+  friend class Watch;
+
+  void wait_and_dispatch();
+  void run_posted();
+  void run_due_timers();
+  void arm_clock();
+  void reorder(size_t position);
+
+  Descriptor epoll_;
+  Descriptor clock_;
+  Descriptor doorbell_;
+  Time now_ = boot_time();
+  Time armed_for_ = kNever;
+  bool stopped_ = false;
+  std::function<void()> before_waiting_ = [] {};
+  std::vector<Timer*> timers_;  // a binary heap, earliest first
+  std::array<epoll_event, 256> ready_{};
+  size_t ready_count_ = 0;
+  std::mutex posted_mutex_;
+  std::vector<std::function<void()>> posted_;
+};
+
+// A deadline that can be moved without allocating. It fires once for each set().
+class Timer {
+ public:
+  Timer(EventLoop& loop, std::function<void()> handler)
+      : loop_(loop), handler_(std::move(handler)) {}
+  Timer(const Timer&) = delete;
+  ~Timer() { set(kNever); }
+
+  // kNever cancels.
+  void set(Time due);
+  Time due() const { return due_; }
+
+ private:
+  friend class EventLoop;
+
+  EventLoop& loop_;
+  std::function<void()> handler_;
+  Time due_ = kNever;
+  size_t position_ = 0;
+};
+
+// Calls a handler for as long as a descriptor is ready. The descriptor outlives the watch.
+class Watch {
+ public:
+  Watch(EventLoop& loop, int fd, std::function<void()> handler, uint32_t events = EPOLLIN);
+  Watch(const Watch&) = delete;
+  ~Watch();
+
+ private:
+  friend class EventLoop;
+
+  EventLoop& loop_;
+  int fd_;
+  std::function<void()> handler_;
+};
+
+}  // namespace lanternhall

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <filesystem>
+#include <string_view>
+
+namespace lanternhall {
+
+// These throw std::system_error, naming the path and the cause.
+
+// Durably creates the folder and its missing parents, for the owner alone. One that exists is left
+// as it is, since it may be the user's home or /tmp.
+void make_private_folder(const std::filesystem::path& folder);
+
+enum class IfPresent : bool { kKeep, kReplace };
+
+// The file appears whole or not at all, readable by its owner alone.
+void write_private_file(const std::filesystem::path& file, std::string_view text, IfPresent rule);
+
+// Waits until the file's bytes, or the folder's names, are on disk.
+void sync_to_disk(const std::filesystem::path& path);
+
+}  // namespace lanternhall

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <stdexcept>
+
+#include "core/base/wire.h"
+
+struct sqlite3;
+struct sqlite3_stmt;
+
+namespace lanternhall {
+
+// A failure of SQLite, with its cause in words for a user.
+class DatabaseError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+// One connection to an SQLite file that exists. Every method may throw DatabaseError.
+class Database {
+ public:
+  class Statement {
+   public:
+    // Binds the next parameter. Bytes are not copied.
+    Statement& bind(int64_t value);
+    Statement& bind(ByteView value);
+    // Runs up to the next row. False when there is none.
+    bool step();
+    int64_t integer(int column) const;
+    ByteView blob(int column) const;
+
+   private:
+    friend class Database;
+    Statement(const Database& database, sqlite3_stmt* statement);
+
+    const Database& database_;
+    std::unique_ptr<sqlite3_stmt, int (*)(sqlite3_stmt*)> statement_;
+    int bound_ = 0;
+  };
+
+  explicit Database(const std::filesystem::path& file);
+
+  void execute(const char* sql);
+  Statement prepare(const char* sql);
+  // The first column of the first row.
+  int64_t integer(const char* sql);
+  // Undoes the open transaction, if SQLite has not done so itself.
+  void roll_back() noexcept;
+
+ private:
+  void check(int result) const;
+
+  std::unique_ptr<sqlite3, int (*)(sqlite3*)> connection_;
+};
+
+}  // namespace lanternhall

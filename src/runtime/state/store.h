@@ -1,0 +1,33 @@
+#pragma once
+
+#include "runtime/os/event_loop.h"
+#include "runtime/os/workers.h"
+#include "runtime/state/state_folder.h"
+
+namespace lanternhall {
+
+// Carries a peer's writes to its state folder on a worker thread, in order. Writes that queue up
+// behind a sync share the next one. Stores on any number of loops may share one Workers, which must
+// go after the stores and before the loops.
+class Store {
+ public:
+  // Called on the loop. `failure` names the cause, and is empty if the write is durable.
+  using Done = std::function<void(WriteId write, const std::string& failure)>;
+
+  Store(EventLoop& loop, Workers& workers, StateFolder folder, Done done);
+  Store(const Store&) = delete;
+  // Like a crash: writes that have not begun are dropped, and `done` is never called again.
+  // Waits for one that has begun, and releases the folder.
+  ~Store();
+
+  void write(DiskWrite write);
+
+ private:
+  struct Shared;
+  static void drain(const std::shared_ptr<Shared>& shared);
+
+  Workers& workers_;
+  std::shared_ptr<Shared> shared_;
+};
+
+}  // namespace lanternhall
