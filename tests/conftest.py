@@ -1,0 +1,28 @@
+"""Fixtures for every test of real processes."""
+
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from harness import Call, ImpairedNetwork, Loopback, Network
+from harness.network import namespace_refusal
+
+
+@pytest.fixture
+def network() -> Iterator[ImpairedNetwork]:
+    if refusal := namespace_refusal():
+        pytest.skip(f"needs a user namespace: {refusal}")
+    with ImpairedNetwork() as made:
+        yield made
+
+
+@pytest.fixture
+def call(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Call]:
+    """An empty call: on `network` if the test asks for that too, or else on plain loopback."""
+    with Loopback() as loopback:
+        impaired = "network" in request.fixturenames
+        chosen: Network = request.getfixturevalue("network") if impaired else loopback
+        with Call(tmp_path, chosen) as made:
+            yield made
+            print(made.transcript())  # shown when the test fails

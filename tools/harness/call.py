@@ -1,0 +1,194 @@
+"""A rendezvous and the peers of one call."""
+
+import json
+from collections.abc import Iterable
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Self
+
+from .clock import now, sleep_until, wait_until
+from .media import RECOVERY_LIMIT_S, Floor, Kind, Ledger, advances, longest_gap_s
+from .network import Host, Network
+from .peer import Peer
+from .programs import PROGRAM
+from .pump import Pump
+
+_RENDEZVOUS_PORT = 7100
+_NAMES = "ada bo cy di ed flo gus hal ivy jo kai lu".split()
+_REGIONS = 5
+_DEFAULT_OPTIONS = {"uplink_kbps": 20_000}
+
+
+@dataclass
+class Rendezvous:
+    machine: Host
+    network: Network
+    program: Path
+
+    @property
+    def address(self) -> str:
+        return f"{self.machine.ip}:{_RENDEZVOUS_PORT}"
+
+    def launch(self) -> None:
+        self.process = self.network.spawn([self.program, "rendezvous", "--listen", self.address])
+
+    def kill(self) -> None:
+        self.process.kill()
+        self.process.wait()
+
+
+class Call:
+    """Keyword options go to the command line: `max_children=2` is `--max-children 2`, True is a
+    flag, and None leaves out one of the harness's own defaults."""
+
+    def __init__(self, folder: Path, network: Network, program: Path = PROGRAM) -> None:
+        self.folder = folder
+        self.network = network
+        self.program = program
+        self.peers: dict[str, Peer] = {}
+        self.floors: list[Floor] = []
+        self.invite = ""
+        self.rendezvous = Rendezvous(network.add_host(), network, program)
+        self._options: dict[Peer, list[object]] = {}
+        self._ledger: Ledger = {}
+        self._pump = Pump()
+
+    def __enter__(self) -> Self:
+        self._pump.__enter__()
+        self.rendezvous.launch()
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._pump.__exit__()
+
+    # Members
+
+    def add(self, name: str | None = None, read_output: bool = True, **options: object) -> Peer:
+        """The first peer starts the call and later ones join it. See also `settle`."""
+        number = len(self.peers)
+        name = name or (_NAMES[number] if number < len(_NAMES) else f"peer{number}")
+        peer = Peer(name, self.folder, self.network, self._pump, self._ledger)
+        self.peers[name] = peer
+        region = {"region": f"region{number % _REGIONS}"}
+        self._options[peer] = _arguments(_DEFAULT_OPTIONS | region | options)
+        start = ["start", "--rendezvous", self.rendezvous.address]
+        verb = ["join", self.invite] if number else start
+        peer.launch([self.program, *verb, *self._options[peer]], read_output)
+        if not number:
+            self.invite = peer.wait_for("ready")["invite"]
+        return peer
+
+    def gather(self, count: int, **options: object) -> list[Peer]:
+        """Adds peers, and waits until everyone is connected."""
+        peers = [self.add(None, True, **options) for _ in range(count)]
+        self.settle()
+        return peers
+
+    def restart(self, peer: Peer) -> None:
+        """Joins again under the same identity, with whatever is now in its state folder."""
+        peer.launch([self.program, "join", self.invite, *self._options[peer]])
+
+    def speak(self, peer: Peer, video_kbps: int = 900) -> Floor:
+        self.floors.append(Floor(self.network, self._pump, self._ledger, peer, video_kbps))
+        return self.floors[-1]
+
+    # The tree, as the peers describe it
+
+    def live(self) -> list[Peer]:
+        return [peer for peer in self.peers.values() if peer.alive and peer.state != "kicked"]
+
+    def host(self) -> Peer:
+        claims = [event for peer in self.live() if (event := peer.run.latest.get("host"))]
+        return self.peers[max(claims, key=lambda claim: int(claim["term"]))["name"]]
+
+    def children(self, parent: Peer) -> list[Peer]:
+        return [peer for peer in self.live() if peer.parent_name == parent.name]
+
+    def subtree(self, top: Peer) -> list[Peer]:
+        """`top` and everyone below it."""
+        found = [top]
+        for peer in found:
+            found += [child for child in self.children(peer) if child not in found]
+        return found
+
+    def relays(self) -> list[Peer]:
+        return [peer for peer in self.live() if peer.parent_name and self.children(peer)]
+
+    def voters(self) -> list[Peer]:
+        return [peer for peer in self.live() if peer.stats()["voter"]]
+
+    def settle(self, peers: Iterable[Peer] | None = None) -> None:
+        """Waits until these (by default all live ones) are connected in one tree among them."""
+        group = set(self.live() if peers is None else peers)
+
+        def settled() -> bool:
+            hosts = {peer.host_name for peer in group}
+            host = self.peers.get(hosts.pop() or "")
+            if hosts or host is None or host not in group:
+                return False
+            connected = all(peer.state == "connected" for peer in group)
+            return connected and group <= set(self.subtree(host))
+
+        wait_until(settled, "the call to settle")
+
+    def wait_for_voters(self, count: int) -> None:
+        """A call outlives its host only once its council has formed."""
+        wait_until(lambda: len(self.voters()) >= count, f"{count} voters")
+
+    # Media
+
+    def wait_for_media(self, floor: Floor, peers: Iterable[Peer] | None = None) -> None:
+        """Waits until these (by default all live ones) hear audio that is sent from now on."""
+        since = now()
+        for peer in self.live() if peers is None else peers:
+            arrivals = peer.heard[Kind.AUDIO].arrivals
+            wait_until(
+                lambda: peer is floor.holder
+                or any(p.floor is floor and p.sent_at >= since for _, p in arrivals[-50:]),
+                f"media at {peer}",
+            )
+
+    def gaps_ms(
+        self,
+        floor: Floor,
+        peers: Iterable[Peer],
+        struck_at: float,
+        window_s: float = RECOVERY_LIMIT_S,
+    ) -> dict[Peer, float]:
+        """Waits out the window after a strike, and gives each listener's media gap in it."""
+        sleep_until(struck_at + window_s)
+        return {
+            peer: 1000 * longest_gap_s(
+                advances(peer.heard[Kind.AUDIO].arrivals, floor), struck_at, struck_at + window_s
+            )
+            for peer in peers
+            if peer is not floor.holder
+        }
+
+    def transcript(self) -> str:
+        """Everyone's changes of state, host and parent in order, then the ends of their logs."""
+        start = min((peer.runs[0].started_at for peer in self.peers.values()), default=0)
+        lines: list[tuple[float, str, str]] = []
+        for peer in self.peers.values():
+            for run in peer.runs:
+                lines.append((run.started_at, peer.name, "launched"))
+                lines += [(run.stopped_at, peer.name, "stopped")] if run.stopped_at else []
+                lines += [(at, peer.name, "paused") for at, _ in run.pauses]
+                lines += [
+                    (event["at"], peer.name, json.dumps({k: event[k] for k in event if k != "at"}))
+                    for event in run.events
+                    if event["event"] in ("state", "host", "parent")
+                ]
+        story = [f"{at - start:8.3f} {name:8} {what}" for at, name, what in sorted(lines)]
+        for peer in self.peers.values():
+            tail = peer.log.read_text(errors="replace").splitlines()[-5:]
+            story += [f"{peer.log.name}: {line}" for line in tail]
+        return "\n".join(story)
+
+
+def _arguments(options: dict[str, object]) -> list[object]:
+    words: list[object] = []
+    for name, value in options.items():
+        flag = "--" + name.replace("_", "-")
+        words += [] if value is None else [flag] if value is True else [flag, value]
+    return words

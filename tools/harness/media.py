@@ -1,0 +1,174 @@
+"""Synthetic RTP at real bitrates, and a record of when each packet came out where."""
+
+import enum
+import random
+import socket
+import struct
+from dataclasses import dataclass, field
+from typing import NamedTuple, Protocol
+
+from .clock import now
+from .network import Network
+from .pump import Pump
+
+ON_TIME_S = 0.4
+RECOVERY_LIMIT_S = 6.0
+AUDIO_INTERVAL_S = 0.02
+MAX_PACKET_BYTES = 1100
+
+_AUDIO_BYTES = 80  # 32 kbit/s
+_FPS = 30
+_FRAMES_PER_KEYFRAME = 90
+_KEYFRAME_WEIGHT = 5
+_RTP_HEADER = struct.Struct("!BBHII")
+_SMALLEST_PACKET_BYTES = 32  # the headers, and enough noise to be unique
+_SO_TIMESTAMPNS = 35
+_TIMESPEC = struct.Struct("ll")
+
+Address = tuple[str, int]
+
+
+class Kind(enum.Enum):
+    """A kind of media, by its RTP payload type."""
+
+    AUDIO = 111
+    VIDEO = 96
+
+
+class Speaker(Protocol):
+    @property
+    def name(self) -> str: ...
+
+    def media_input(self, kind: Kind) -> Address: ...
+
+
+@dataclass(eq=False, slots=True)
+class Packet:
+    floor: "Floor"
+    speaker: str
+    kind: Kind
+    frame: int  # rises through the floor's life, for each kind
+    size: int
+    sent_at: float
+
+
+class Arrival(NamedTuple):
+    at: float
+    packet: Packet
+
+    @property
+    def delay_s(self) -> float:
+        return self.at - self.packet.sent_at
+
+
+# Every packet sent, by its bytes: whatever is not found here was altered on its way.
+Ledger = dict[bytes, Packet]
+
+
+@dataclass
+class _Stream:
+    ssrc: int = field(default_factory=lambda: random.getrandbits(32))
+    sequence: int = 0
+
+
+class Floor:
+    """Opus-like audio and VP8-like video, sent by whoever is `holder` now (None: silence)."""
+
+    def __init__(
+        self, network: Network, pump: Pump, ledger: Ledger, holder: Speaker, video_kbps: int
+    ) -> None:
+        self.holder: Speaker | None = holder
+        self.sent: list[Packet] = []
+        self._ledger = ledger
+        self._socket = network.open_socket()
+        self._streams: dict[tuple[str, Kind], _Stream] = {}
+        weights = _FRAMES_PER_KEYFRAME - 1 + _KEYFRAME_WEIGHT
+        self._frame_bytes = video_kbps * 125 * _FRAMES_PER_KEYFRAME // _FPS // weights
+        self._started_at = now()
+        self._audio_frame = 0
+        self._video_frame = 0
+        pump.add_timer(self._send_due)
+
+    def _send_due(self) -> float:
+        elapsed = now() - self._started_at
+        while self._audio_frame * AUDIO_INTERVAL_S <= elapsed:
+            self._send(Kind.AUDIO, self._audio_frame, _AUDIO_BYTES, b"\x78", last=False)
+            self._audio_frame += 1
+        while self._video_frame / _FPS <= elapsed:
+            self._send_video_frame(self._video_frame)
+            self._video_frame += 1
+        return self._started_at + min(
+            self._audio_frame * AUDIO_INTERVAL_S, self._video_frame / _FPS
+        )
+
+    def _send_video_frame(self, frame: int) -> None:
+        keyframe = frame % _FRAMES_PER_KEYFRAME == 0
+        total = self._frame_bytes * (_KEYFRAME_WEIGHT if keyframe else 1)
+        opening = b"\x10\x10\x00\x00\x9d\x01\x2a" if keyframe else b"\x10\x11"
+        for offset in range(0, total, MAX_PACKET_BYTES):
+            size = max(_SMALLEST_PACKET_BYTES, min(MAX_PACKET_BYTES, total - offset))
+            last = offset + MAX_PACKET_BYTES >= total
+            self._send(Kind.VIDEO, frame, size, b"\x00" if offset else opening, last)
+
+    def _send(self, kind: Kind, frame: int, size: int, opening: bytes, last: bool) -> None:
+        holder = self.holder
+        if holder is None:
+            return
+        stream = self._streams.setdefault((holder.name, kind), _Stream())
+        stream.sequence = (stream.sequence + 1) % (1 << 16)
+        timestamp = frame * (960 if kind is Kind.AUDIO else 90_000 // _FPS) % (1 << 32)
+        header = _RTP_HEADER.pack(
+            0x80, last << 7 | kind.value, stream.sequence, timestamp, stream.ssrc
+        )
+        data = header + opening + random.randbytes(size - len(header) - len(opening))
+        packet = Packet(self, holder.name, kind, frame, size, now())
+        self._ledger[data] = packet
+        self.sent.append(packet)
+        self._socket.sendto(data, holder.media_input(kind))
+
+
+class Recorder:
+    """A UDP port that notes what arrives. The kernel stamps the time, so reading late is safe."""
+
+    def __init__(self, network: Network, pump: Pump, ledger: Ledger, address: Address) -> None:
+        self.address = address
+        self.arrivals: list[Arrival] = []
+        self.unknown: list[bytes] = []
+        self._ledger = ledger
+        self._socket = network.open_socket()
+        self._socket.setsockopt(socket.SOL_SOCKET, _SO_TIMESTAMPNS, 1)
+        self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4 << 20)
+        self._socket.bind(address)
+        pump.watch(self._socket.fileno(), self._read)
+
+    def _read(self) -> None:
+        data, ((_, _, stamp),), _, _ = self._socket.recvmsg(2048, socket.CMSG_SPACE(_TIMESPEC.size))
+        seconds, nanoseconds = _TIMESPEC.unpack(stamp)
+        if packet := self._ledger.get(data):
+            self.arrivals.append(Arrival(seconds + nanoseconds / 1e9, packet))
+        else:
+            self.unknown.append(data)
+
+
+def advances(arrivals: list[Arrival], floor: Floor) -> list[float]:
+    """When audio arrived that was on time and newer than all of this floor's before it."""
+    moments = []
+    newest = -1
+    for arrival in arrivals:
+        packet = arrival.packet
+        if packet.floor is floor and packet.frame > newest and arrival.delay_s <= ON_TIME_S:
+            newest = packet.frame
+            moments.append(arrival.at)
+    return moments
+
+
+def longest_gap_s(moments: list[float], start: float, end: float) -> float:
+    """The longest interval that overlaps start..end. One that never closed runs until now."""
+    edges = [*moments, now()]
+    if edges[0] > start:
+        edges.insert(0, start)
+    return max(
+        later - earlier
+        for earlier, later in zip(edges, edges[1:])
+        if later >= start and earlier <= end
+    )

@@ -1,0 +1,194 @@
+"""Where processes run: plain loopback, or a private namespace with loss, delay and partitions."""
+
+import functools
+import json
+import os
+import random
+import socket
+import subprocess
+from collections.abc import Iterable, Sequence
+from contextlib import ExitStack
+from dataclasses import asdict, dataclass
+from typing import IO, Any, Protocol, Self
+
+from .programs import BUILD
+
+_EVERY_HOST = range(256)
+_NEW_NAMESPACE = ["unshare", "--user", "--map-root-user", "--net"]
+# Packets are held on their way in, so that a sender sees neither errors nor a full buffer.
+_SET_UP_NAMESPACE = """
+PATH=$PATH:/usr/sbin:/sbin
+ip link set lo up mtu 1500
+iptables --append INPUT --source 127.1.0.0/24 --jump NFQUEUE
+iptables --append INPUT --destination 127.1.0.0/24 --jump NFQUEUE
+exec "$0"
+"""
+
+Stream = int | IO[bytes]
+
+
+@dataclass(frozen=True)
+class Host:
+    """One machine: `ip` faces the network, and `local_ip` is its own loopback, never impaired."""
+
+    number: int
+    ip: str
+    local_ip: str
+
+
+class OnHost(Protocol):
+    @property
+    def machine(self) -> Host: ...
+
+
+class Network:
+    """Hands out hosts, sockets and processes, and ends them all when it closes."""
+
+    def __init__(self, subnet: str, local_subnet: str) -> None:
+        self._subnet = subnet
+        self._local_subnet = local_subnet
+        self._hosts = 0
+        self._entry: list[str] = []
+        self._cleanup = ExitStack()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._cleanup.close()
+
+    def add_host(self) -> Host:
+        self._hosts += 1
+        number = self._hosts
+        return Host(number, f"{self._subnet}.{number}", f"{self._local_subnet}.{number}")
+
+    def open_socket(self, kind: socket.SocketKind = socket.SOCK_DGRAM) -> socket.socket:
+        return self._cleanup.enter_context(self._new_socket(kind))
+
+    def spawn(
+        self,
+        command: Sequence[object],
+        stdin: Stream = subprocess.DEVNULL,
+        stdout: Stream = subprocess.DEVNULL,
+        stderr: Stream = subprocess.DEVNULL,
+    ) -> subprocess.Popen[bytes]:
+        """Starts a process that dies with the calling thread, even if that is killed."""
+        words = [*self._entry, "setpriv", "--pdeathsig", "KILL", *map(str, command)]
+        process = subprocess.Popen(words, stdin=stdin, stdout=stdout, stderr=stderr, bufsize=0)
+        self._cleanup.enter_context(process)
+        self._cleanup.callback(process.kill)
+        return process
+
+    def _new_socket(self, kind: socket.SocketKind) -> socket.socket:
+        return socket.socket(socket.AF_INET, kind)
+
+
+class Loopback(Network):
+    """A perfect network, on a random block of 127/8 so that parallel tests share no port."""
+
+    def __init__(self) -> None:
+        second, third = random.randrange(16, 255), random.randrange(0, 256, 2)
+        super().__init__(f"127.{second}.{third}", f"127.{second}.{third + 1}")
+
+
+@dataclass(eq=False)
+class Rule:
+    """Trouble on every packet from one of `sources` to one of `destinations`."""
+
+    sources: list[int]
+    destinations: list[int]
+    loss: float = 0
+    delay_ms: float = 0
+    jitter_ms: float = 0
+
+
+@dataclass(frozen=True)
+class Flow:
+    """What one host sent to another, lost packets included. `size` counts IP headers."""
+
+    source: int
+    destination: int
+    packets: int
+    size: int
+
+
+@dataclass(frozen=True)
+class Traffic:
+    flows: list[Flow]
+    overflows: int  # packets lost because the impairing process fell behind
+    worst_lag_ms: float  # how much longer than asked it held a packet
+
+
+@functools.cache
+def namespace_refusal() -> str:
+    """Why this machine cannot make an ImpairedNetwork, or an empty string."""
+    return subprocess.run([*_NEW_NAMESPACE, "true"], capture_output=True, text=True).stderr.strip()
+
+
+class ImpairedNetwork(Network):
+    """A network namespace whose packets pass through tools/impair. It needs no root."""
+
+    def __init__(self) -> None:
+        super().__init__("127.1.0", "127.2.0")
+        self._rules: list[Rule] = []
+        self._control, theirs = socket.socketpair()
+        with theirs:
+            command = [*_NEW_NAMESPACE, "sh", "-ec", _SET_UP_NAMESPACE, str(BUILD / "impair")]
+            impair = subprocess.Popen(command, stdin=theirs.fileno(), stdout=theirs.fileno())
+        self._cleanup.enter_context(impair)
+        self._cleanup.enter_context(self._control)
+        self._answers = self._cleanup.enter_context(self._control.makefile("rb"))
+        self._entry = ["nsenter", f"--target={impair.pid}", "-U", "-n", "--preserve-credentials"]
+        self._apply([])
+
+    def impair(self, loss: float = 0, delay_ms: float = 0, jitter_ms: float = 0) -> list[Rule]:
+        """Adds loss and delay to every packet, in each direction."""
+        return self._apply([Rule([*_EVERY_HOST], [*_EVERY_HOST], loss, delay_ms, jitter_ms)])
+
+    def impair_between(
+        self,
+        sources: Iterable[OnHost],
+        destinations: Iterable[OnHost],
+        loss: float = 0,
+        delay_ms: float = 0,
+    ) -> list[Rule]:
+        """The same in one direction only."""
+        return self._apply([Rule(_numbers(sources), _numbers(destinations), loss, delay_ms)])
+
+    def partition(self, side: Iterable[OnHost], one_way: bool = False) -> list[Rule]:
+        """Cuts these off from everyone else. With `one_way` they still hear, but are not heard."""
+        inside = _numbers(side)
+        outside = [number for number in _EVERY_HOST if number not in inside]
+        unheard, deaf = Rule(inside, outside, loss=1), Rule(outside, inside, loss=1)
+        return self._apply([unheard] if one_way else [unheard, deaf])
+
+    def heal(self, rules: list[Rule]) -> None:
+        """Undoes what one of the methods above returned."""
+        self._rules = [rule for rule in self._rules if rule not in rules]
+        self._apply([])
+
+    def traffic(self) -> Traffic:
+        answer = self._ask({"do": "traffic"})
+        return Traffic([Flow(**flow) for flow in answer.pop("flows")], **answer)
+
+    def _apply(self, added: list[Rule]) -> list[Rule]:
+        self._rules += added
+        self._ask({"do": "rules", "rules": [asdict(rule) for rule in self._rules]})
+        return added
+
+    def _send(self, request: dict[str, object]) -> None:
+        self._control.sendall(json.dumps(request).encode() + b"\n")
+
+    def _ask(self, request: dict[str, object]) -> Any:
+        self._send(request)
+        return json.loads(self._answers.readline())
+
+    def _new_socket(self, kind: socket.SocketKind) -> socket.socket:
+        self._send({"do": "socket", "type": kind})
+        _, (descriptor,), _, _ = socket.recv_fds(self._control, 1, 1)
+        os.set_inheritable(descriptor, False)
+        return socket.socket(fileno=descriptor)
+
+
+def _numbers(tenants: Iterable[OnHost]) -> list[int]:
+    return [tenant.machine.number for tenant in tenants]

@@ -1,0 +1,59 @@
+#include "paths.h"
+
+namespace impair {
+namespace {
+
+constexpr size_t kHosts = 256;
+constexpr uint32_t kFirstAddress = 0x7f010000;
+
+size_t host_of(uint32_t address) {
+  const uint32_t offset = address - kFirstAddress;
+  return offset < kHosts ? offset : 0;
+}
+
+}  // namespace
+
+Paths::Paths() : paths_(kHosts * kHosts) {}
+
+void Paths::set_rules(const nlohmann::json& rules) {
+  for (Path& path : paths_) path.conditions = {};
+  for (const auto& rule : rules) {
+    const Conditions added{1 - rule.at("loss").get<double>(), rule.at("delay_ms"),
+                           rule.at("jitter_ms")};
+    const std::vector<size_t> destinations = rule.at("destinations");
+    for (const size_t source : rule.at("sources")) {
+      for (const size_t destination : destinations) {
+        Conditions& conditions = paths_.at(source * kHosts + destination).conditions;
+        conditions.delivery *= added.delivery;
+        conditions.delay_ms += added.delay_ms;
+        conditions.jitter_ms += added.jitter_ms;
+      }
+    }
+  }
+}
+
+std::optional<std::chrono::nanoseconds> Paths::carry(const Packet& packet) {
+  Path& path = paths_[host_of(packet.source) * kHosts + host_of(packet.destination)];
+  ++path.packets;
+  path.bytes += packet.bytes;
+
+  std::uniform_real_distribution<double> unit;
+  if (unit(random_) >= path.conditions.delivery) return std::nullopt;
+  const std::chrono::duration<double, std::milli> delay(path.conditions.delay_ms +
+                                                        path.conditions.jitter_ms * unit(random_));
+  return std::chrono::duration_cast<std::chrono::nanoseconds>(delay);
+}
+
+nlohmann::json Paths::flows() const {
+  auto flows = nlohmann::json::array();
+  for (size_t i = 0; i < paths_.size(); ++i) {
+    if (paths_[i].packets == 0) continue;
+    flows.push_back({{"source", i / kHosts},
+                     {"destination", i % kHosts},
+                     {"packets", paths_[i].packets},
+                     {"size", paths_[i].bytes}});
+  }
+  return flows;
+}
+
+}  // namespace impair
