@@ -16,7 +16,7 @@ from .pump import Pump
 _RENDEZVOUS_PORT = 7100
 _NAMES = "ada bo cy di ed flo gus hal ivy jo kai lu".split()
 _REGIONS = 5
-_DEFAULT_OPTIONS = {"uplink_kbps": 20_000}
+_UPLINK_KBPS = 20_000
 
 
 @dataclass
@@ -69,8 +69,8 @@ class Call:
         name = name or (_NAMES[number] if number < len(_NAMES) else f"peer{number}")
         peer = Peer(name, self.folder, self.network, self._pump, self._ledger)
         self.peers[name] = peer
-        region = {"region": f"region{number % _REGIONS}"}
-        self._options[peer] = _arguments(_DEFAULT_OPTIONS | region | options)
+        defaults = {"region": f"region{number % _REGIONS}", "uplink_kbps": _UPLINK_KBPS}
+        self._options[peer] = _arguments(peer.own_options() | defaults | options)
         start = ["start", "--rendezvous", self.rendezvous.address]
         verb = ["join", self.invite] if number else start
         peer.launch([self.program, *verb, *self._options[peer]], read_output)

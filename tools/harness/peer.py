@@ -74,16 +74,23 @@ class Peer:
 
     # Its process
 
-    def launch(self, command: Sequence[object], read_output: bool = True) -> None:
-        """Runs `command` with this peer's name, addresses and state folder added."""
-        words = [*command, "--json", "--name", self.name, "--state-dir", self.state_dir]
-        words += ["--identity", self.identity, "--listen", f"{self.machine.ip}:{PEER_PORT}"]
+    def own_options(self) -> dict[str, object]:
+        options: dict[str, object] = {
+            "json": True,
+            "name": self.name,
+            "state_dir": self.state_dir,
+            "identity": self.identity,
+            "listen": f"{self.machine.ip}:{PEER_PORT}",
+        }
         for kind in Kind:
-            words += [f"--{kind.name.lower()}-in", "%s:%d" % self.media_input(kind)]
-            words += [f"--{kind.name.lower()}-out", "%s:%d" % self.heard[kind].address]
+            options[f"{kind.name.lower()}_in"] = "%s:%d" % self.media_input(kind)
+            options[f"{kind.name.lower()}_out"] = "%s:%d" % self.heard[kind].address
+        return options
+
+    def launch(self, command: Sequence[object], read_output: bool = True) -> None:
         had_state = self.state_dir.exists()
         with self.log.open("ab") as log:
-            process = self._network.spawn(words, subprocess.PIPE, subprocess.PIPE, log)
+            process = self._network.spawn(command, subprocess.PIPE, subprocess.PIPE, log)
         run = Run(process, now(), had_state)
         self.runs.append(run)
         if read_output:
