@@ -14,6 +14,7 @@ int run(int argc, char** argv) {
   app.require_subcommand(1);
 
   int exit_code = 0;
+  lanternhall::add_demo_command(app, exit_code);
 
   try {
     app.parse(argc, argv);

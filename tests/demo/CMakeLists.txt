@@ -1,0 +1,1 @@
+lanternhall_test(demo_tests lanternhall_demo)
