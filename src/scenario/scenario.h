@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "check/truth.h"
 #include "core/base/random.h"
 #include "core/base/time.h"
 
@@ -39,7 +40,7 @@ struct Loss {
   double burst_ms = 0;  // if above 0, the mean length of a burst, and `burst` is ignored
 };
 
-enum class NatKind : uint8_t { kNone, kCone, kSymmetric };
+using NatKind = check::Nat;
 
 struct LinkKind {
   std::string name;

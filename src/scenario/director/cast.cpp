@@ -1,0 +1,190 @@
+#include "scenario/director/cast.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "scenario/file/words.h"
+
+namespace lanternhall::scenario {
+namespace {
+
+// A process that was told to leave is ended after this long, whatever it says.
+constexpr Duration kLongestFarewell = 5s;
+
+}  // namespace
+
+std::string_view Cast::name(Seat seat) const {
+  return seat < size() ? std::string_view(actors_[seat].plan.name) : "nobody";
+}
+
+Seat Cast::named(std::string_view name) const {
+  return pick_one(0, [&](Seat seat) { return actors_[seat].plan.name == name; });
+}
+
+std::vector<Seat> Cast::pick(uint64_t draw, size_t count,
+                             const std::function<bool(Seat)>& eligible) const {
+  std::vector<Seat> seats;
+  for (Seat seat = 0; seat < size(); ++seat) {
+    if (eligible(seat)) seats.push_back(seat);
+  }
+  std::ranges::sort(seats, {}, [&](Seat seat) { return derive(draw, {seat}); });
+  seats.resize(std::min(count, seats.size()));
+  return seats;
+}
+
+Seat Cast::pick_one(uint64_t draw, const std::function<bool(Seat)>& eligible) const {
+  const std::vector<Seat> seats = pick(draw, 1, eligible);
+  return seats.empty() ? kNoSeat : seats.front();
+}
+
+Seat Cast::add(const MemberPlan& member) {
+  const Seat seat = size();
+  network_.add_member(member, agenda_.now());
+  actors_.push_back({.plan = member, .access = network_.access(seat)});
+  stage_.add_member(seat, member, actors_.back().access);
+  const Scenario& scenario = plan_.scenario();
+  const LinkKind& link = scenario.links[member.link];
+  stage_.narrate(fmt::format("{} arrives: region {}, link {}, NAT {}, uplink {} kbit/s, claims {}",
+                             member.name, scenario.regions[member.region].name, link.name,
+                             word(kNatWords, link.nat), link.up_kbps, member.claimed_kbps));
+  return seat;
+}
+
+void Cast::start(Seat seat) {
+  Actor& actor = actors_[seat];
+  if (actor.is_up()) return;
+  if (actor.runs > 0) {
+    stage_.narrate(fmt::format("{} restarts, disk {}", name(seat), word(kDiskWords, actor.disk)));
+  }
+  PeerConfig config = plan_.config(seat, actor.plan, actor.runs++);
+  config.rendezvous = Network::rendezvous_addresses();
+  config.local_addresses = {network_.socket_address(seat)};
+  actor.presence = Presence::kRunning;
+  actor.has_connected = false;
+  ++revision_;
+  stage_.start(seat, std::move(config), actor.disk);
+}
+
+void Cast::kill(Seat seat, DiskFate disk, std::optional<Duration> restart_after) {
+  Actor& actor = actors_[seat];
+  if (!actor.is_up()) return;
+  stage_.narrate(fmt::format("{} stops", name(seat)));
+  const bool returns = restart_after && actor.presence != Presence::kLeaving;
+  actor.presence = returns ? Presence::kRestarting : Presence::kGone;
+  actor.disk = disk;
+  ++revision_;
+  stage_.stop(seat, disk);
+  if (returns) agenda_.after(*restart_after, [this, seat] { start(seat); });
+}
+
+void Cast::pause(Seat seat, Duration length) {
+  if (actors_[seat].presence != Presence::kRunning) return;
+  stage_.narrate(fmt::format("{} is paused for {:.3f} s", name(seat), to_seconds(length)));
+  actors_[seat].presence = Presence::kPaused;
+  ++revision_;
+  stage_.set_paused(seat, true);
+  agenda_.after(length, [this, seat, run = actors_[seat].runs] {
+    if (actors_[seat].runs == run) resume(seat);
+  });
+}
+
+void Cast::resume(Seat seat) {
+  if (actors_[seat].presence != Presence::kPaused) return;
+  stage_.narrate(fmt::format("{} wakes", name(seat)));
+  actors_[seat].presence = Presence::kRunning;
+  ++revision_;
+  stage_.set_paused(seat, false);
+}
+
+void Cast::leave(Seat seat) {
+  if (actors_[seat].presence != Presence::kRunning) return;
+  stage_.narrate(fmt::format("{} is told to leave", name(seat)));
+  actors_[seat].presence = Presence::kLeaving;
+  ++revision_;
+  stage_.leave(seat);
+  stop_later(seat, agenda_.now() + kLongestFarewell);
+}
+
+void Cast::stop_later(Seat seat, Time when) {
+  agenda_.at(when, [this, seat, run = actors_[seat].runs] {
+    if (actors_[seat].runs == run) kill(seat);
+  });
+}
+
+RequestId Cast::submit(Seat seat, Request request) {
+  if (seat == kNoSeat || !actors_[seat].is_active()) return 0;
+  request.id = ++actors_[seat].last_request;
+  stage_.submit(seat, request);
+  return request.id;
+}
+
+void Cast::impair(Seat seat, TroubleId id, const Impairment& impairment, Duration length) {
+  network_.impair(seat, id, impairment, agenda_.now());
+  trouble_began(
+      seat, id,
+      fmt::format("is impaired (loss {:.3}, delay {:.0f} ms, duplicate {:.3}, uplink {:.0f})",
+                  impairment.loss.share, impairment.delay_ms, impairment.duplicate,
+                  impairment.up_kbps),
+      length);
+}
+
+void Cast::partition(Seat seat, TroubleId id, bool one_way, Duration length) {
+  network_.partition(seat, id, one_way);
+  trouble_began(seat, id, one_way ? "hears but is not heard" : "is partitioned", length);
+}
+
+void Cast::block(Seat seat, TroubleId id, Seat receiver, Duration length) {
+  network_.block(seat, id, receiver);
+  trouble_began(seat, id, fmt::format("is not heard by {}", name(receiver)), length);
+}
+
+void Cast::roam(Seat seat, TroubleId id, Duration length) {
+  network_.begin_roaming(seat, id);
+  trouble_began(seat, id, "roams", length);
+}
+
+void Cast::trouble_began(Seat seat, TroubleId id, std::string_view what, Duration length) {
+  stage_.narrate(fmt::format("{} {} for {:.3f} s", name(seat), what, to_seconds(length)));
+  report_access(seat);
+  agenda_.after(length, [this, seat, id, over = fmt::format("{} no longer {}", name(seat), what)] {
+    stage_.narrate(over);
+    end_trouble(seat, id);
+  });
+}
+
+void Cast::end_trouble(Seat seat, TroubleId id) {
+  network_.end_trouble(seat, id);
+  report_access(seat);
+}
+
+void Cast::report_access(Seat seat) {
+  actors_[seat].access = network_.access(seat);
+  ++revision_;
+  stage_.set_access(seat, actors_[seat].access);
+}
+
+void Cast::on_event(Time now, Seat seat, const Event& event) {
+  if (const auto* applied = std::get_if<Applied>(&event)) on_applied(*applied);
+  if (std::holds_alternative<JoinRefused>(event)) stop_later(seat, now);
+  if (const auto* changed = std::get_if<StateChanged>(&event)) {
+    actors_[seat].has_connected |= changed->state == PeerState::kConnected;
+    if (changed->state == PeerState::kLeft || changed->state == PeerState::kKicked) {
+      stop_later(seat, now);
+    }
+  }
+}
+
+// An order counts from the moment that any peer applies it.
+void Cast::on_applied(const Applied& applied) {
+  if (applied.index <= newest_applied_) return;
+  newest_applied_ = applied.index;
+  const Seat target = applied.target.empty() ? kNoSeat : named(applied.target);
+  if (target == kNoSeat) return;
+  if (applied.kind == EventKind::kMute) actors_[target].muted = true;
+  if (applied.kind == EventKind::kUnmute) actors_[target].muted = false;
+  if (applied.kind == EventKind::kKick) actors_[target].kicked = true;
+  ++revision_;
+}
+
+}  // namespace lanternhall::scenario

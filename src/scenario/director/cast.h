@@ -1,0 +1,85 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <vector>
+
+#include "core/boundary/events.h"
+#include "scenario/director/agenda.h"
+#include "scenario/network/network.h"
+#include "scenario/stage.h"
+
+namespace lanternhall::scenario {
+
+enum class Presence : uint8_t { kRunning, kPaused, kLeaving, kRestarting, kGone };
+
+struct Actor {
+  MemberPlan plan;
+  Presence presence = Presence::kRestarting;
+  uint32_t runs = 0;
+  DiskFate disk = DiskFate::kIntact;
+  bool has_connected = false;  // in this run
+  bool muted = false;
+  bool kicked = false;
+  RequestId last_request = 0;
+  check::Access access;
+
+  bool is_up() const { return presence < Presence::kRestarting; }
+  bool is_active() const { return presence == Presence::kRunning && !kicked; }
+};
+
+// The members of one call, and everything that can be done to one of them. An action that makes no
+// sense in the member's present state does nothing.
+class Cast {
+ public:
+  Cast(const CallPlan& plan, Agenda& agenda, Network& network, Stage& stage)
+      : plan_(plan), agenda_(agenda), network_(network), stage_(stage) {}
+
+  Seat size() const { return static_cast<Seat>(actors_.size()); }
+  const Actor& operator[](Seat seat) const { return actors_[seat]; }
+  std::string_view name(Seat seat) const;
+  Seat named(std::string_view name) const;
+  // Rises whenever who may hold a floor could have changed.
+  uint64_t revision() const { return revision_; }
+
+  // The `count` eligible seats that rank first under `draw`. A seat's rank does not depend on who
+  // else is eligible, so machines whose views differ a little mostly still agree.
+  std::vector<Seat> pick(uint64_t draw, size_t count,
+                         const std::function<bool(Seat)>& eligible) const;
+  Seat pick_one(uint64_t draw, const std::function<bool(Seat)>& eligible) const;
+
+  // Takes a seat for a newcomer, which start() then runs.
+  Seat add(const MemberPlan& member);
+  void start(Seat seat);
+  void kill(Seat seat, DiskFate disk = DiskFate::kIntact,
+            std::optional<Duration> restart_after = std::nullopt);
+  void pause(Seat seat, Duration length);
+  void resume(Seat seat);
+  void leave(Seat seat);
+  // Gives the request its id. 0 if the member cannot take requests now.
+  RequestId submit(Seat seat, Request request);
+
+  void impair(Seat seat, TroubleId id, const Impairment& impairment, Duration length);
+  void partition(Seat seat, TroubleId id, bool one_way, Duration length);
+  void block(Seat seat, TroubleId id, Seat receiver, Duration length);
+  void roam(Seat seat, TroubleId id, Duration length);
+  void end_trouble(Seat seat, TroubleId id);
+
+  void on_event(Time now, Seat seat, const Event& event);
+
+ private:
+  void trouble_began(Seat seat, TroubleId id, std::string_view what, Duration length);
+  void report_access(Seat seat);
+  void on_applied(const Applied& applied);
+  void stop_later(Seat seat, Time when);
+
+  const CallPlan& plan_;
+  Agenda& agenda_;
+  Network& network_;
+  Stage& stage_;
+  std::deque<Actor> actors_;
+  uint64_t newest_applied_ = 0;
+  uint64_t revision_ = 0;
+};
+
+}  // namespace lanternhall::scenario

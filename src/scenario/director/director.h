@@ -1,0 +1,54 @@
+#pragma once
+
+#include "scenario/director/incidents.h"
+
+namespace lanternhall::scenario {
+
+// Plays one call of a scenario on a Stage. Show it what each peer notifies and traces, and call
+// run() when next_deadline() comes, which any of those may bring forward. Times are on the
+// scenario's clock. No draw depends on an earlier outcome, so each machine of a call can run a
+// copy.
+class Director {
+ public:
+  Director(const CallPlan& plan, Network& network, Stage& stage)
+      : cast_(plan, agenda_, network, stage),
+        floors_(plan, agenda_, cast_, stage),
+        routine_(plan, agenda_, cast_),
+        incidents_(plan, agenda_, cast_, floors_, routine_, stage) {}
+
+  // Without this the call stays empty, to be played by hand through cast().
+  void follow_scenario() {
+    floors_.schedule_changes();
+    incidents_.schedule();
+    routine_.schedule();
+  }
+
+  Time next_deadline() const {
+    return floors_.needs_review() ? agenda_.now()
+                                  : std::min(agenda_.next(), floors_.next_capture());
+  }
+  void run(Time now) {
+    agenda_.run_until(now);
+    floors_.run(now);
+  }
+
+  void on_trace(Time now, Seat seat, const Trace& step) { incidents_.on_trace(now, seat, step); }
+  void on_event(Time now, Seat seat, const Event& event) {
+    if (std::holds_alternative<KeyframeWanted>(event)) floors_.want_keyframe(seat);
+    cast_.on_event(now, seat, event);
+  }
+
+  // For acting outside the scenario, as when a member's machine has died. Call run() first.
+  Cast& cast() { return cast_; }
+  const Cast& cast() const { return cast_; }
+  Floors& floors() { return floors_; }
+
+ private:
+  Agenda agenda_;
+  Cast cast_;
+  Floors floors_;
+  Routine routine_;
+  Incidents incidents_;
+};
+
+}  // namespace lanternhall::scenario

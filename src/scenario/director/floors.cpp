@@ -1,0 +1,113 @@
+#include "scenario/director/floors.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+
+namespace lanternhall::scenario {
+
+Floors::Floors(const CallPlan& plan, Agenda& agenda, const Cast& cast, Stage& stage)
+    : plan_(plan), agenda_(agenda), cast_(cast), stage_(stage) {
+  for (uint32_t floor = 0; floor < plan.group().speakers; ++floor) {
+    floors_.push_back({SyntheticSpeaker(plan, static_cast<uint8_t>(floor))});
+  }
+}
+
+void Floors::schedule_changes() {
+  agenda_.at(kMeasuredFrom, [this] {
+    if (const Seat host = stage_.host(); host != kNoSeat) give(0, host);
+    if (plan_.group().speaker_change_s <= 0) return;
+    for (uint32_t floor = 0; floor < floors_.size(); ++floor) {
+      schedule_change(floor, plan_.random(Purpose::kFloors, floor, 1));
+    }
+  });
+}
+
+void Floors::schedule_change(uint32_t floor, Random random) {
+  const Time when =
+      agenda_.now() + exponential(random, from_seconds(plan_.group().speaker_change_s));
+  if (when >= plan_.scenario().end()) return;
+  agenda_.at(when, [this, floor, random] {
+    pass_on(floor);
+    schedule_change(floor, random);
+  });
+}
+
+bool Floors::is_speaker(Seat seat) const {
+  return std::ranges::find(floors_, seat, &Floor::holder) != floors_.end();
+}
+
+void Floors::want_keyframe(Seat seat) {
+  for (Floor& floor : floors_) {
+    if (floor.holder == seat) floor.source.want_keyframe();
+  }
+}
+
+void Floors::give(uint32_t floor, Seat seat) {
+  const Seat before = floors_[floor].holder;
+  if (before == seat) return;
+  const auto other = std::ranges::find(floors_, seat, &Floor::holder);
+  if (seat != kNoSeat && other != floors_.end()) hand_over(other - floors_.begin(), before);
+  hand_over(floor, seat);
+}
+
+void Floors::hand_over(uint32_t floor, Seat seat) {
+  floors_[floor].holder = seat;
+  ++floors_[floor].changes;
+  floors_[floor].source.want_keyframe();
+  stage_.narrate(fmt::format("floor {} passes to {}", floor, cast_.name(seat)));
+  stage_.floor_passed(floor, seat);
+}
+
+// Where the call goes on if it is split: the side with the most voters, then the most members.
+uint64_t Floors::main_side() const {
+  std::map<uint64_t, std::pair<int, int>> strength{{0, {}}};
+  for (Seat seat = 0; seat < cast_.size(); ++seat) {
+    if (!cast_[seat].is_active() || cast_[seat].access.offline) continue;
+    auto& [voters, members] = strength[cast_[seat].access.side];
+    voters += stage_.is_voter(seat) || seat == stage_.host();
+    ++members;
+  }
+  return std::ranges::max_element(strength, {}, [](const auto& side) { return side.second; })
+      ->first;
+}
+
+bool Floors::can_speak(Seat seat) const {
+  if (seat == kNoSeat) return false;
+  const Actor& actor = cast_[seat];
+  return actor.is_active() && !actor.muted && !actor.access.offline &&
+         actor.access.side == main_side_;
+}
+
+void Floors::pass_on(uint32_t floor) {
+  const uint64_t draw = plan_.random(Purpose::kFloors, floor, 2 + floors_[floor].changes).next();
+  const auto free = [&](Seat seat) { return can_speak(seat) && !is_speaker(seat); };
+  Seat next = cast_.pick_one(draw, [&](Seat seat) {  //
+    return free(seat) && cast_[seat].has_connected;
+  });
+  if (next == kNoSeat && can_speak(holder(floor))) return;
+  if (next == kNoSeat) next = cast_.pick_one(draw, free);
+  give(floor, next);
+}
+
+void Floors::review() {
+  reviewed_ = cast_.revision();
+  main_side_ = main_side();
+  for (uint32_t floor = 0; floor < floors_.size(); ++floor) {
+    if (!can_speak(holder(floor))) pass_on(floor);
+  }
+}
+
+void Floors::run(Time now) {
+  if (needs_review()) review();
+  next_capture_ = kNever;
+  for (Floor& floor : floors_) {
+    const Seat seat = floor.holder;
+    floor.source.capture(now, seat != kNoSeat && stage_.is_local(seat) ? seat : kNoSeat,
+                         [&](const MediaPacket& packet) { stage_.publish(seat, packet); });
+    next_capture_ = std::min(next_capture_, floor.source.next_capture());
+  }
+}
+
+}  // namespace lanternhall::scenario

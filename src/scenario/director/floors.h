@@ -1,0 +1,52 @@
+#pragma once
+
+#include <vector>
+
+#include "scenario/director/cast.h"
+#include "scenario/speaker.h"
+
+namespace lanternhall::scenario {
+
+// Keeps each floor in the hands of a member who can speak, and makes that member's media.
+class Floors {
+ public:
+  Floors(const CallPlan& plan, Agenda& agenda, const Cast& cast, Stage& stage);
+
+  // The scenario's own changes: to the host when the measured time starts, and then at random.
+  void schedule_changes();
+  // A member who holds another floor trades it for this one.
+  void give(uint32_t floor, Seat seat);
+  Seat holder(uint32_t floor) const { return floors_[floor].holder; }
+  bool is_speaker(Seat seat) const;
+  void want_keyframe(Seat seat);
+
+  // Passes on any floor whose holder can no longer speak, then captures what is due.
+  void run(Time now);
+  Time next_capture() const { return next_capture_; }
+  bool needs_review() const { return reviewed_ != cast_.revision(); }
+
+ private:
+  struct Floor {
+    SyntheticSpeaker source;
+    Seat holder = kNoSeat;
+    uint64_t changes = 0;
+  };
+
+  void schedule_change(uint32_t floor, Random random);
+  void review();
+  void pass_on(uint32_t floor);
+  void hand_over(uint32_t floor, Seat seat);
+  bool can_speak(Seat seat) const;
+  uint64_t main_side() const;
+
+  const CallPlan& plan_;
+  Agenda& agenda_;
+  const Cast& cast_;
+  Stage& stage_;
+  std::vector<Floor> floors_;
+  Time next_capture_;
+  uint64_t reviewed_ = 0;
+  uint64_t main_side_ = 0;
+};
+
+}  // namespace lanternhall::scenario

@@ -1,0 +1,204 @@
+#include "scenario/director/incidents.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "scenario/file/words.h"
+
+namespace lanternhall::scenario {
+namespace {
+
+enum Draw : uint8_t { kShare, kOffset, kRank, kVictim, kTrouble };
+
+check::Blow blow_of(Action action) {
+  switch (action) {
+    case Action::kImpair:
+    case Action::kTransferHost:
+    case Action::kChat:
+      return check::Blow::kDisturbs;
+    case Action::kMove:
+      return check::Blow::kMoves;
+    default:
+      return check::Blow::kRemoves;
+  }
+}
+
+bool strikes_the_link(Action action) {
+  return action == Action::kImpair || action == Action::kPartition || action == Action::kRoam;
+}
+
+}  // namespace
+
+void Incidents::schedule() {
+  const std::vector<Incident>& incidents = plan_.scenario().incidents;
+  for (uint32_t position = 0; position < incidents.size(); ++position) {
+    const std::optional<size_t>& group = incidents[position].group;
+    if (!group || *group == plan_.id().group) schedule_round(position, 0);
+  }
+}
+
+void Incidents::schedule_round(uint32_t position, uint64_t number) {
+  const Incident& incident = plan_.scenario().incidents[position];
+  const Time when =
+      kMeasuredFrom + from_seconds(incident.at_s + incident.every_s * static_cast<double>(number));
+  if (number > 0 && (incident.every_s <= 0 || when >= plan_.scenario().end())) return;
+  agenda_.at(when, [=, this, &incident] {
+    const uint64_t seed = plan_.random(Purpose::kIncident, position, number).next();
+    if (Random(derive(seed, {kShare})).chance(incident.share)) {
+      begin_round(std::make_shared<Round>(Round{position, incident, seed}));
+    }
+    schedule_round(position, number + 1);
+  });
+}
+
+void Incidents::begin_round(const std::shared_ptr<Round>& round) {
+  const Incident& incident = round->incident;
+  stage_.narrate(
+      fmt::format("event {:?}: {}", incident.label, word(kActionWords, incident.action)));
+  const auto spread = [&](uint64_t turn, std::function<void()> task) {
+    Random offset(derive(round->seed, {kOffset, turn}));
+    agenda_.after(offset.between(0s, from_seconds(incident.over_s)), std::move(task));
+  };
+  if (incident.action == Action::kRendezvousDown) {
+    spread(0, [this, round] { take_rendezvous_down(*round); });
+  } else if (incident.action == Action::kJoin) {
+    for (uint32_t n = 0; n < incident.count; ++n) {
+      spread(n, [this, round] { bring_newcomer(*round); });
+    }
+  } else if (incident.over_s <= 0) {
+    strike(*round, incident.who == Who::kAll ? cast_.size() : incident.count, kNoSeat);
+  } else if (incident.who == Who::kAll) {
+    for (Seat seat = 0; seat < cast_.size(); ++seat) {
+      spread(seat, [this, round, seat] { strike(*round, 1, seat); });
+    }
+  } else {
+    for (uint32_t n = 0; n < incident.count; ++n) {
+      spread(n, [this, round] { strike(*round, 1, kNoSeat); });
+    }
+  }
+}
+
+void Incidents::bring_newcomer(const Round& round) {
+  const Incident& incident = round.incident;
+  MemberPlan member = incident.link ? plan_.draw_member(cast_.size(), *incident.link)
+                                    : plan_.draw_member(cast_.size());
+  member.region = incident.region.value_or(member.region);
+  const Seat seat = cast_.add(member);
+  stage_.struck(round.position, seat, check::Blow::kJoins);
+  cast_.start(seat);
+}
+
+void Incidents::take_rendezvous_down(const Round& round) {
+  stage_.struck(round.position, kNoSeat, check::Blow::kDisturbs);
+  if (rendezvous_outages_++ == 0) stage_.set_rendezvous_up(false);
+  Random draws(derive(round.seed, {kVictim}));
+  agenda_.after(from_seconds(round.incident.for_s.draw(draws)), [this] {
+    if (--rendezvous_outages_ > 0) return;
+    stage_.narrate("the rendezvous comes back, empty");
+    stage_.set_rendezvous_up(true);
+  });
+}
+
+Seat Incidents::newest() const {
+  for (Seat seat = cast_.size(); seat-- > 0;) {
+    if (cast_[seat].is_active()) return seat;
+  }
+  return kNoSeat;
+}
+
+bool Incidents::plays_role(Who who, Seat seat) const {
+  const bool hosts = seat == stage_.host();
+  switch (who) {
+    case Who::kHost:
+      return hosts;
+    case Who::kRelay:
+      return !hosts && stage_.has_children(seat);
+    case Who::kLeaf:
+      return !hosts && !stage_.has_children(seat);
+    case Who::kSpeaker:
+      return floors_.is_speaker(seat);
+    case Who::kVoter:
+      return !hosts && stage_.is_voter(seat);
+    default:
+      return true;
+  }
+}
+
+bool Incidents::is_eligible(const Round& round, Seat seat) const {
+  const Incident& incident = round.incident;
+  const Actor& actor = cast_[seat];
+  if (incident.region && *incident.region != actor.plan.region) return false;
+  if (std::ranges::find(round.struck, seat) != round.struck.end()) return false;
+
+  // An outage takes the sleeping too, and a link stays in trouble while its machine restarts.
+  if (incident.who == Who::kAll && incident.action == Action::kKill) return actor.is_up();
+  if (incident.who == Who::kAll && strikes_the_link(incident.action)) {
+    return actor.presence != Presence::kGone;
+  }
+  if (!actor.is_active()) return false;
+  if (incident.action == Action::kTransferHost) return seat == stage_.host();
+
+  const bool moves = incident.action == Action::kMove ||
+                     (incident.action == Action::kSabotage && incident.who != Who::kHost);
+  if (moves && seat == stage_.host()) return false;
+  if (incident.action == Action::kMove && incident.to == MoveTarget::kNewest) {
+    if (seat == newest() || stage_.parent_of(seat) == newest()) return false;
+  }
+  return plays_role(incident.who, seat);
+}
+
+void Incidents::strike(Round& round, size_t count, Seat only) {
+  const std::vector<Seat> victims = cast_.pick(derive(round.seed, {kRank}), count, [&](Seat seat) {
+    return (only == kNoSeat || seat == only) && is_eligible(round, seat);
+  });
+  // The checker sees the tree as it was before any of these blows.
+  for (const Seat victim : victims) {
+    round.struck.push_back(victim);
+    if (round.incident.action == Action::kSabotage || !cast_[victim].is_up()) continue;
+    stage_.struck(round.position, victim, blow_of(round.incident.action));
+  }
+  for (const Seat victim : victims) hit(round, victim);
+}
+
+void Incidents::hit(const Round& round, Seat victim) {
+  const Incident& incident = round.incident;
+  Random draws(derive(round.seed, {kVictim, victim}));
+  const TroubleId trouble = derive(round.seed, {kTrouble});
+  const Duration length = from_seconds(incident.for_s.draw(draws));
+  switch (incident.action) {
+    case Action::kKill: {
+      std::optional<Duration> restart;
+      if (incident.restart_after_s) restart = from_seconds(incident.restart_after_s->draw(draws));
+      return cast_.kill(victim, incident.disk, restart);
+    }
+    case Action::kPause:
+      return cast_.pause(victim, length);
+    case Action::kLeave:
+      return cast_.leave(victim);
+    case Action::kImpair:
+      return cast_.impair(victim, trouble, incident.impairment, length);
+    case Action::kPartition:
+      return cast_.partition(victim, trouble, incident.one_way, length);
+    case Action::kRoam:
+      return cast_.roam(victim, trouble, length);
+    case Action::kTransferHost:
+      cast_.submit(victim, {.kind = RequestKind::kTransferHost});
+      return;
+    case Action::kMove: {
+      const std::string_view target = incident.to == MoveTarget::kAny ? "" : cast_.name(newest());
+      cast_.submit(victim, {.kind = RequestKind::kMove, .target = std::string(target)});
+      return;
+    }
+    case Action::kSabotage:
+      return saboteur_.begin(round.position, incident, victim, draws);
+    case Action::kChat:
+      for (uint32_t n = 0; n < incident.messages; ++n) routine_.chat(victim);
+      return;
+    case Action::kJoin:
+    case Action::kRendezvousDown:
+      return;
+  }
+}
+
+}  // namespace lanternhall::scenario

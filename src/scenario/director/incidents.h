@@ -1,0 +1,58 @@
+#pragma once
+
+#include <memory>
+
+#include "scenario/director/floors.h"
+#include "scenario/director/routine.h"
+#include "scenario/director/saboteur.h"
+
+namespace lanternhall::scenario {
+
+// Carries out a scenario's [[events]] in one call.
+class Incidents {
+ public:
+  Incidents(const CallPlan& plan, Agenda& agenda, Cast& cast, const Floors& floors,
+            Routine& routine, Stage& stage)
+      : plan_(plan),
+        agenda_(agenda),
+        cast_(cast),
+        floors_(floors),
+        routine_(routine),
+        stage_(stage),
+        saboteur_(agenda, cast, stage) {}
+
+  void schedule();
+  void on_trace(Time now, Seat seat, const Trace& step) {
+    if (saboteur_.is_watching()) saboteur_.on_trace(now, seat, step);
+  }
+
+ private:
+  // One round of one incident. Its victims may be struck at different times.
+  struct Round {
+    uint32_t position;
+    const Incident& incident;
+    uint64_t seed;
+    std::vector<Seat> struck;
+  };
+
+  void schedule_round(uint32_t position, uint64_t number);
+  void begin_round(const std::shared_ptr<Round>& round);
+  void strike(Round& round, size_t count, Seat only);
+  void bring_newcomer(const Round& round);
+  void take_rendezvous_down(const Round& round);
+  bool plays_role(Who who, Seat seat) const;
+  bool is_eligible(const Round& round, Seat seat) const;
+  void hit(const Round& round, Seat victim);
+  Seat newest() const;
+
+  const CallPlan& plan_;
+  Agenda& agenda_;
+  Cast& cast_;
+  const Floors& floors_;
+  Routine& routine_;
+  Stage& stage_;
+  Saboteur saboteur_;
+  int rendezvous_outages_ = 0;
+};
+
+}  // namespace lanternhall::scenario

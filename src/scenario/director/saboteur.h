@@ -1,0 +1,44 @@
+#pragma once
+
+#include <vector>
+
+#include "core/boundary/trace.h"
+#include "scenario/director/cast.h"
+
+namespace lanternhall::scenario {
+
+// Starts planned moves and host transfers, follows their traces, and strikes at a chosen phase.
+class Saboteur {
+ public:
+  // How long `drop_acks` loses everything that the candidate sends to the mover.
+  static constexpr Duration kDeafness = 2s;
+
+  Saboteur(Agenda& agenda, Cast& cast, Stage& stage)
+      : agenda_(agenda), cast_(cast), stage_(stage) {}
+
+  void begin(uint32_t position, const Incident& incident, Seat mover, Random draws);
+  bool is_watching() const { return !plots_.empty(); }
+  void on_trace(Time now, Seat seat, const Trace& step);
+
+ private:
+  struct Plot {
+    uint32_t incident;
+    Seat mover;
+    bool of_host;
+    Phase phase;
+    Blow blow;
+    TroubleId id;
+    Seat old_parent;
+    std::optional<Generation> attempt;
+  };
+
+  std::optional<Phase> phase_reached(Plot& plot, const Trace& step) const;
+  void strike(const Plot& plot, Seat candidate);
+
+  Agenda& agenda_;
+  Cast& cast_;
+  Stage& stage_;
+  std::vector<Plot> plots_;
+};
+
+}  // namespace lanternhall::scenario

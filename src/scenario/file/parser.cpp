@@ -1,0 +1,251 @@
+#include "scenario/file/parser.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <fstream>
+#include <sstream>
+#include <system_error>
+
+#include "core/base/ids.h"
+#include "scenario/file/table.h"
+#include "scenario/file/words.h"
+
+namespace lanternhall::scenario {
+namespace {
+
+constexpr double kDay = 86'400;
+constexpr Limits kShare{0, 1};
+constexpr Limits kWeight{0, 1e9};
+constexpr Limits kSeconds{0, kDay};
+constexpr Limits kMilliseconds{0, 60'000};
+constexpr Limits kPerMinute{0, 60'000};
+constexpr Limits kKbps{1, 1e9};
+constexpr Limits kMembers{1, kMaxMembers};
+constexpr double kShortestPeriodSeconds = 0.01;
+constexpr uintmax_t kMaxFileBytes = 1 << 20;
+
+template <class Item>
+std::vector<std::string_view> names(const std::vector<Item>& items) {
+  std::vector<std::string_view> all;
+  all.reserve(items.size());
+  for (const Item& item : items) all.push_back(item.name);
+  return all;
+}
+
+template <class Item>
+void read_name(Table& table, std::string& name, const std::vector<Item>& earlier) {
+  table.read("name", name);
+  if (std::ranges::find(earlier, name, &Item::name) != earlier.end()) {
+    table.fail("name", fmt::format("repeats {:?}", name));
+  }
+}
+
+template <class Item>
+bool any_weight(const std::vector<Item>& items) {
+  return std::ranges::any_of(items, [](const Item& item) { return item.weight > 0; });
+}
+
+// 0 turns a period off, and a tiny one would never let the run advance.
+void read_period(Table& table, std::string_view key, double& seconds) {
+  table.read(key, seconds, kSeconds);
+  if (seconds > 0 && seconds < kShortestPeriodSeconds) {
+    table.fail(key, fmt::format("must be 0 or at least {}", kShortestPeriodSeconds));
+  }
+}
+
+void read_loss(Table& table, Loss& loss) {
+  table.read("loss", loss.share, kShare);
+  table.read("burst", loss.burst, {1, 1e6});
+  table.read("burst_ms", loss.burst_ms, kMilliseconds);
+}
+
+Region read_region(Table& table, const Scenario& scenario) {
+  Region region;
+  read_name(table, region.name, scenario.regions);
+  table.read("weight", region.weight, kWeight);
+  table.finish();
+  table.require({"name", "weight"});
+  return region;
+}
+
+LinkKind read_link(Table& table, const Scenario& scenario) {
+  LinkKind link;
+  read_name(table, link.name, scenario.links);
+  table.read("weight", link.weight, kWeight);
+  table.read("up_kbps", link.up_kbps, kKbps);
+  table.read("down_kbps", link.down_kbps, kKbps);
+  table.read("claim", link.claim, {0, 1000});
+  table.read("queue_ms", link.queue_ms, kMilliseconds);
+  table.read("delay_ms", link.delay_ms, kMilliseconds);
+  table.read("jitter_ms", link.jitter_ms, kMilliseconds);
+  read_loss(table, link.loss);
+  table.read("stalls_per_min", link.stalls_per_min, kPerMinute);
+  table.read("stall_ms", link.stall_ms, kMilliseconds);
+  table.read("stall_holds", link.stall_holds);
+  table.read("nat", link.nat, kNatWords);
+  table.finish();
+  table.require({"name", "weight", "up_kbps", "down_kbps"});
+  return link;
+}
+
+CallGroup read_group(Table& table, const Scenario& scenario) {
+  CallGroup group;
+  read_name(table, group.name, scenario.groups);
+  table.read("count", group.count, {0, 1e9});
+  table.read("size", group.size, {2, kMaxMembers});
+  if (std::trunc(group.size.low) != group.size.low ||
+      std::trunc(group.size.high) != group.size.high) {
+    table.fail("size", "must be in whole numbers");
+  }
+  table.read("home_share", group.home_share, kShare);
+  table.read_list("links", group.links, names(scenario.links));
+  const auto drawable = [&](size_t link) { return scenario.links[link].weight > 0; };
+  if (!group.links.empty() && std::ranges::none_of(group.links, drawable)) {
+    table.fail("links", "must name a link whose weight is above 0");
+  }
+  table.read("speakers", group.speakers, {1, 8});
+  read_period(table, "speaker_change_s", group.speaker_change_s);
+  table.read("audio_kbps", group.audio_kbps, {1, 510});
+  table.read("video_kbps", group.video_kbps, {0, 50'000});
+  table.read("fps", group.fps, {1, 240});
+  table.read("keyframe_s", group.keyframe_s, {kShortestPeriodSeconds, kDay});
+  table.read("max_children", group.max_children, kMembers);
+  table.read("chat_per_min", group.chat_per_min, kPerMinute);
+  table.read("orders_per_min", group.orders_per_min, kPerMinute);
+  table.read("joins_per_min", group.joins_per_min, kPerMinute);
+  table.read("leaves_per_min", group.leaves_per_min, kPerMinute);
+  table.read("crashes_per_min", group.crashes_per_min, kPerMinute);
+  table.finish();
+  table.require({"name", "count", "size"});
+  return group;
+}
+
+bool lasts(Action action) {
+  return action == Action::kPause || action == Action::kImpair || action == Action::kPartition ||
+         action == Action::kRoam || action == Action::kRendezvousDown;
+}
+
+void read_own_keys(Table& table, Incident& incident, const Scenario& scenario) {
+  if (lasts(incident.action)) table.read("for_s", incident.for_s, kSeconds);
+  switch (incident.action) {
+    case Action::kKill:
+      table.read("restart_after_s", incident.restart_after_s, kSeconds);
+      table.read("disk", incident.disk, kDiskWords);
+      break;
+    case Action::kJoin:
+      table.read("link", incident.link, names(scenario.links));
+      break;
+    case Action::kImpair:
+      read_loss(table, incident.impairment.loss);
+      table.read("delay_ms", incident.impairment.delay_ms, kMilliseconds);
+      table.read("duplicate", incident.impairment.duplicate, kShare);
+      table.read("up_kbps", incident.impairment.up_kbps, kKbps);
+      break;
+    case Action::kPartition:
+      table.read("one_way", incident.one_way);
+      break;
+    case Action::kMove:
+      table.read("to", incident.to, kMoveTargetWords);
+      break;
+    case Action::kSabotage:
+      table.read("phase", incident.phase, kPhaseWords);
+      table.read("strike", incident.strike, kBlowWords);
+      break;
+    case Action::kChat:
+      table.read("messages", incident.messages, {1, 10'000});
+      break;
+    default:
+      break;
+  }
+}
+
+Incident read_incident(Table& table, const Scenario& scenario) {
+  Incident incident{.label = std::to_string(scenario.incidents.size())};
+  table.require({"do"});
+  table.read("do", incident.action, kActionWords);
+  table.read("label", incident.label);
+  const auto& earlier = scenario.incidents;
+  if (std::ranges::find(earlier, incident.label, &Incident::label) != earlier.end()) {
+    table.fail("label", fmt::format("repeats {:?}", incident.label));
+  }
+  table.read("at_s", incident.at_s, {0, scenario.duration_s});
+  table.read("over_s", incident.over_s, kSeconds);
+  read_period(table, "every_s", incident.every_s);
+  table.read("group", incident.group, names(scenario.groups));
+  table.read("share", incident.share, kShare);
+  table.read("who", incident.who, kWhoWords);
+  table.read("count", incident.count, kMembers);
+  table.read("region", incident.region, names(scenario.regions));
+  read_own_keys(table, incident, scenario);
+  table.finish(fmt::format(" with do = {:?}", word(kActionWords, incident.action)));
+  table.require({"at_s"});
+  if (lasts(incident.action)) table.require({"for_s"});
+  return incident;
+}
+
+Scenario read_scenario(Table& top) {
+  Scenario scenario;
+  top.read("name", scenario.name);
+  top.read("seed", scenario.seed, {0, 0x1p63});
+  top.read("duration_s", scenario.duration_s, {kShortestPeriodSeconds, kDay});
+  top.read("rtt_same_region_ms", scenario.rtt_same_region_ms, kMilliseconds);
+  top.read("rtt_cross_region_ms", scenario.rtt_cross_region_ms, kMilliseconds);
+  top.read("clock_drift_ppm", scenario.clock_drift_ppm, {0, 10'000});
+  top.read("fsync_ms", scenario.fsync_ms, kMilliseconds);
+  std::vector<Table> regions = top.tables("regions");
+  std::vector<Table> links = top.tables("links");
+  std::vector<Table> groups = top.tables("calls");
+  std::vector<Table> incidents = top.tables("events");
+  top.finish();
+  top.require({"name", "seed", "duration_s", "links", "calls"});
+
+  for (Table& table : regions) scenario.regions.push_back(read_region(table, scenario));
+  if (regions.empty()) scenario.regions.push_back({"everywhere"});
+  if (!any_weight(scenario.regions)) top.fail("regions", "needs a weight above 0");
+  for (Table& table : links) scenario.links.push_back(read_link(table, scenario));
+  if (!any_weight(scenario.links)) top.fail("links", "needs a weight above 0");
+  for (Table& table : groups) scenario.groups.push_back(read_group(table, scenario));
+  if (groups.empty()) top.fail("calls", "needs at least one group");
+  for (Table& table : incidents) scenario.incidents.push_back(read_incident(table, scenario));
+  return scenario;
+}
+
+}  // namespace
+
+Scenario parse(std::string_view toml, const std::string& file_name) {
+  try {
+    const toml::table document = toml::parse(toml);
+    Table top(document, file_name, "the top level");
+    return read_scenario(top);
+  } catch (const toml::parse_error& error) {
+    std::istringstream lines{std::string(toml)};
+    std::string line;
+    for (uint32_t n = 0; n < error.source().begin.line; ++n) std::getline(lines, line);
+    throw std::runtime_error(fmt::format("{}:{}: {} (in the UTF-8 line {:?})", file_name,
+                                         error.source().begin.line, error.description(),
+                                         line.substr(0, 80)));
+  }
+}
+
+Scenario load(const std::filesystem::path& file) {
+  std::ifstream in(file, std::ios::binary);
+  std::string text(kMaxFileBytes + 1, '\0');
+  in.read(text.data(), static_cast<std::streamsize>(text.size()));
+  if (!in.is_open() || in.bad()) {
+    throw std::system_error(errno, std::generic_category(), file.string());
+  }
+  if (!in.eof()) throw std::runtime_error(file.string() + ": a scenario is at most 1 MiB");
+  text.resize(static_cast<size_t>(in.gcount()));
+  return parse(text, file.string());
+}
+
+void scale(Scenario& scenario, double factor) {
+  for (CallGroup& group : scenario.groups) {
+    if (group.count == 0) continue;
+    group.count = std::max(1LL, std::llround(static_cast<double>(group.count) * factor));
+  }
+}
+
+}  // namespace lanternhall::scenario

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <string_view>
+
+#include "scenario/scenario.h"
+
+namespace lanternhall::scenario {
+
+// Both throw std::runtime_error, with a message that names the file, the line and the key.
+Scenario load(const std::filesystem::path& file);
+Scenario parse(std::string_view toml, const std::string& file_name);
+
+// Multiplies every group's count. A group that had calls keeps at least one.
+void scale(Scenario& scenario, double factor);
+
+}  // namespace lanternhall::scenario

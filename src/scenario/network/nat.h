@@ -1,0 +1,65 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "scenario/scenario.h"
+
+namespace lanternhall::scenario {
+
+inline constexpr uint16_t kSocketPort = 7400;
+inline constexpr Duration kMappingLifetime = 30s;
+
+// An IPv4 endpoint of the model's own network.
+struct Endpoint {
+  uint32_t ip = 0;
+  uint16_t port = 0;
+};
+
+// The box in front of one socket. Only outgoing datagrams keep a mapping alive.
+class NatBox {
+ public:
+  explicit NatBox(NatKind kind) : kind_(kind) {}
+
+  // The public port from which a datagram to `remote` leaves.
+  uint16_t open(Endpoint remote, Time now) {
+    if (kind_ == NatKind::kNone) return kSocketPort;
+    Mapping& mapping = mappings_[key(remote)];
+    if (kind_ == NatKind::kCone) {
+      if (shared_.expires <= now) shared_.port = fresh_port();
+      shared_.expires = now + kMappingLifetime;
+      mapping = shared_;
+    } else {
+      if (mapping.expires <= now) mapping.port = fresh_port();
+      mapping.expires = now + kMappingLifetime;
+    }
+    return mapping.port;
+  }
+
+  bool admits(Endpoint remote, uint16_t port, Time now) const {
+    if (kind_ == NatKind::kNone) return port == kSocketPort;
+    const auto found = mappings_.find(key(remote));
+    return found != mappings_.end() && found->second.port == port && now < found->second.expires;
+  }
+
+  void forget_all() {
+    mappings_.clear();
+    shared_ = {};
+  }
+
+ private:
+  struct Mapping {
+    Time expires = kLongAgo;
+    uint16_t port = 0;
+  };
+
+  static uint64_t key(Endpoint remote) { return uint64_t{remote.ip} << 16 | remote.port; }
+  // Hops about the upper half of the ports, so that guessing the next one does not work.
+  uint16_t fresh_port() { return last_port_ = (last_port_ * 25'173 + 13'849) | 0x8000; }
+
+  NatKind kind_;
+  uint16_t last_port_ = 0;
+  Mapping shared_;
+  absl::flat_hash_map<uint64_t, Mapping> mappings_;
+};
+
+}  // namespace lanternhall::scenario

@@ -1,0 +1,103 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <optional>
+#include <vector>
+
+#include "core/base/address.h"
+#include "scenario/network/access_link.h"
+#include "scenario/network/nat.h"
+#include "scenario/plan.h"
+
+namespace lanternhall::scenario {
+
+// Whatever has an address: a member's seat, or one of the rendezvous servers.
+using Station = uint16_t;
+inline constexpr Station kFirstRendezvous = 0xff00;
+inline constexpr size_t kRendezvousServers = 3;
+constexpr bool is_rendezvous(Station station) { return station >= kFirstRendezvous; }
+
+// Names one partition or impairment, which several members may share. Never 0.
+using TroubleId = uint64_t;
+
+struct Route {
+  Station sender = 0;
+  Station receiver = 0;
+  Endpoint from;  // as the receiver sees it
+  Endpoint to;
+
+  Address source() const { return Address::v4(from.ip, from.port); }
+};
+
+// What became of a datagram on its way to the receiver's own link.
+struct Passage {
+  Route route;
+  absl::InlinedVector<Time, 2> arrivals;  // none if it was lost, several if it was duplicated
+};
+
+// The network of one call. A datagram is put through depart() when it is sent, and through arrive()
+// at each of its arrivals. Each half changes the queues and NAT of its own end only, so the halves
+// may run on different machines.
+class Network {
+ public:
+  explicit Network(const CallPlan& plan);
+
+  // Seats are added in order.
+  void add_member(const MemberPlan& member, Time now);
+  Address socket_address(Seat seat) const;
+  static std::vector<Address> rendezvous_addresses();
+  check::Access access(Seat seat) const;
+
+  Passage depart(Station sender, const Address& to, size_t bytes, Time now);
+  // When the datagram is to be handed to the receiver, which is usually `now`.
+  std::optional<Time> arrive(const Route& route, size_t bytes, Time now);
+
+  void impair(Seat seat, TroubleId id, const Impairment& impairment, Time now);
+  void partition(Seat seat, TroubleId id, bool one_way);
+  // Drops what `seat` sends to `receiver`.
+  void block(Seat seat, TroubleId id, Seat receiver);
+  // The link passes nothing, and comes back with a new address.
+  void begin_roaming(Seat seat, TroubleId id);
+  void end_trouble(Seat seat, TroubleId id);
+
+ private:
+  struct Impaired {
+    TroubleId id;
+    Impairment how;
+    Duration delay;
+    LossProcess outgoing;
+    LossProcess incoming;
+  };
+  enum class Reach : uint8_t { kPartitioned, kUnheard, kBlocked, kRoaming };
+  struct Barrier {
+    TroubleId id;
+    Reach reach;
+    Seat receiver = kNoSeat;
+  };
+  struct Site {
+    AccessLink link;
+    NatBox nat;
+    Random random;
+    size_t region;
+    uint8_t roams = 0;
+    std::vector<Impaired> impairments;
+    std::vector<Barrier> barriers;
+  };
+
+  uint32_t public_ip(Station station) const;
+  std::optional<Station> station_at(Endpoint endpoint) const;
+  Site* site(Station station) { return is_rendezvous(station) ? nullptr : &sites_[station]; }
+  Duration backbone_delay(Station a, Station b) const;
+  static bool barred(const Site* sender, const Site* receiver, Station receiver_station);
+  static double uplink_kbps(const Site& site);
+  // Returns how many copies go on, and adds to `time`.
+  static size_t suffer_impairments(Site* sender, Site* receiver, Random& random, Time& time);
+
+  const CallPlan& plan_;
+  uint64_t backbone_seed_;
+  Random rendezvous_random_;
+  std::vector<Site> sites_;
+};
+
+}  // namespace lanternhall::scenario

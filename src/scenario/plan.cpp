@@ -1,0 +1,90 @@
+#include "scenario/plan.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <limits>
+#include <optional>
+
+namespace lanternhall::scenario {
+namespace {
+
+// A position drawn by weight among those that `allowed` passes, if any of them has a weight.
+template <class Item, class Allowed>
+std::optional<size_t> draw_weighted(const std::vector<Item>& items, Random& random,
+                                    Allowed allowed) {
+  std::optional<size_t> drawn;
+  double total = 0;
+  for (size_t i = 0; i < items.size(); ++i) {
+    if (!allowed(i) || items[i].weight <= 0) continue;
+    total += items[i].weight;
+    if (random.chance(items[i].weight / total)) drawn = i;
+  }
+  return drawn;
+}
+
+Secret draw_secret(Random random) {
+  Secret secret;
+  for (uint8_t& byte : secret) byte = static_cast<uint8_t>(random.next());
+  return secret;
+}
+
+}  // namespace
+
+CallPlan::CallPlan(const Scenario& scenario, CallId id)
+    : scenario_(scenario), id_(id), seed_(derive(scenario.seed, {id.group, id.index})) {
+  Random draws = random(Purpose::kCall);
+  home_ = draw_weighted(scenario.regions, draws, [](size_t) { return true; }).value_or(0);
+  const Range& size = group().size;
+  arrivals_.resize(static_cast<size_t>(Range{size.low, size.high + 1}.draw(draws)));
+  for (size_t i = 1; i < arrivals_.size(); ++i) arrivals_[i] += draws.between(0s, kJoinWindow);
+  std::ranges::sort(arrivals_);
+}
+
+check::CallTruth CallPlan::truth() const {
+  return {.number = number_of(id_, scenario_.groups.size()),
+          .group = static_cast<uint32_t>(id_.group),
+          .floors = group().speakers,
+          .audio_kbps = group().audio_kbps,
+          .video_kbps = group().video_kbps,
+          .fps = group().fps,
+          .max_children = group().max_children,
+          .measured_from = kMeasuredFrom,
+          .measured_until = scenario_.end()};
+}
+
+MemberPlan CallPlan::draw_member(Seat seat) const {
+  Random draws = random(Purpose::kMember, seat, 1);
+  const std::vector<size_t>& listed = group().links;
+  const auto allowed = [&](size_t link) {
+    return listed.empty() || std::ranges::find(listed, link) != listed.end();
+  };
+  return draw_member(seat, draw_weighted(scenario_.links, draws, allowed).value_or(0));
+}
+
+MemberPlan CallPlan::draw_member(Seat seat, size_t link) const {
+  Random draws = random(Purpose::kMember, seat);
+  MemberPlan member{.name = fmt::format("p{}", seat), .region = home_, .link = link};
+  if (!draws.chance(group().home_share)) {
+    const auto away = [&](size_t region) { return region != home_; };
+    member.region = draw_weighted(scenario_.regions, draws, away).value_or(home_);
+  }
+  const LinkKind& kind = scenario_.links[link];
+  member.claimed_kbps = static_cast<uint32_t>(std::min<double>(
+      kind.up_kbps * kind.claim.draw(draws), std::numeric_limits<uint32_t>::max()));
+  member.drift_ppm = Range{-scenario_.clock_drift_ppm, scenario_.clock_drift_ppm}.draw(draws);
+  return member;
+}
+
+PeerConfig CallPlan::config(Seat seat, const MemberPlan& member, uint32_t run) const {
+  return {.call_secret = draw_secret(random(Purpose::kSecret)),
+          .identity = draw_secret(random(Purpose::kIdentity, seat)),
+          .entropy = draw_secret(random(Purpose::kEntropy, seat, run)),
+          .creates_call = seat == 0 && run == 0,
+          .name = member.name,
+          .region = scenario_.regions[member.region].name,
+          .uplink_kbps = member.claimed_kbps,
+          .max_children = group().max_children};
+}
+
+}  // namespace lanternhall::scenario

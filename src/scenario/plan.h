@@ -1,0 +1,76 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "check/truth.h"
+#include "core/boundary/config.h"
+#include "scenario/draws.h"
+#include "scenario/scenario.h"
+
+namespace lanternhall::scenario {
+
+using check::kNoSeat;
+using check::Seat;  // seat 0 creates the call
+
+struct MemberPlan {
+  std::string name;
+  size_t region = 0;
+  size_t link = 0;
+  uint32_t claimed_kbps = 0;
+  double drift_ppm = 0;
+};
+
+enum class Purpose : uint8_t {
+  kCall,
+  kMember,
+  kSecret,
+  kIdentity,
+  kEntropy,
+  kBackbone,
+  kAccess,
+  kMachine,
+  kFloors,
+  kChurn,
+  kIncident,
+  kRendezvous,
+};
+
+// One number for a call, the same at any scale.
+constexpr uint64_t number_of(CallId id, size_t groups) { return id.index * groups + id.group; }
+constexpr CallId call_numbered(uint64_t number, size_t groups) {
+  return {number % groups, number / groups};
+}
+
+// Who is in one call and where. Any machine works out the same plan from the scenario and the id.
+class CallPlan {
+ public:
+  CallPlan(const Scenario& scenario, CallId id);
+
+  const Scenario& scenario() const { return scenario_; }
+  const CallGroup& group() const { return scenario_.groups[id_.group]; }
+  CallId id() const { return id_; }
+  // How many members the call starts with. Later seats are newcomers'.
+  Seat founders() const { return static_cast<Seat>(arrivals_.size()); }
+  Time arrival(Seat founder) const { return arrivals_[founder]; }
+  size_t home_region() const { return home_; }
+  check::CallTruth truth() const;
+  MemberPlan draw_member(Seat seat) const;
+  // The same member on another kind of link.
+  MemberPlan draw_member(Seat seat, size_t link) const;
+  // All that a peer is told, but for its cipher suite and addresses. `run` counts its restarts.
+  PeerConfig config(Seat seat, const MemberPlan& member, uint32_t run) const;
+
+  Random random(Purpose purpose, uint64_t first = 0, uint64_t second = 0) const {
+    return Random(derive(seed_, {static_cast<uint64_t>(purpose), first, second}));
+  }
+
+ private:
+  const Scenario& scenario_;
+  CallId id_;
+  uint64_t seed_;
+  size_t home_ = 0;
+  std::vector<Time> arrivals_;
+};
+
+}  // namespace lanternhall::scenario

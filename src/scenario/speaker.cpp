@@ -1,0 +1,89 @@
+#include "scenario/speaker.h"
+
+#include <algorithm>
+#include <array>
+
+namespace lanternhall::scenario {
+namespace {
+
+constexpr double kBytesPerKilobit = 125;
+constexpr uint8_t kSpeechLevel = 30;
+
+size_t bytes_in(double kbps, double seconds) {
+  return std::max<size_t>(check::kStampBytes, std::lround(kbps * kBytesPerKilobit * seconds));
+}
+
+void emit(const check::Stamp& stamp, size_t bytes,
+          absl::FunctionRef<void(const MediaPacket&)> publish) {
+  std::array<uint8_t, kMaxPayloadBytes> buffer;
+  const std::span payload(buffer.data(), bytes);
+  check::write_synthetic(stamp, payload);
+  MediaPacket packet{
+      .kind = stamp.kind, .ends_frame = stamp.part + 1 == stamp.parts, .payload = payload};
+  if (stamp.kind == MediaKind::kAudio) {
+    packet.audio_level = kSpeechLevel;
+  } else {
+    packet.keyframe = stamp.since_keyframe == 0;
+  }
+  publish(packet);
+}
+
+}  // namespace
+
+SyntheticSpeaker::SyntheticSpeaker(const CallPlan& plan, uint8_t floor)
+    : floor_(floor), fps_(plan.group().fps) {
+  const CallGroup& group = plan.group();
+  Random random = plan.random(Purpose::kFloors, floor);
+  phase_ = Range{0.05, 0.95}.draw(random);
+  audio_bytes_ = bytes_in(group.audio_kbps, to_seconds(check::kAudioInterval));
+  frames_per_keyframe_ = std::clamp<long>(std::lround(fps_ * group.keyframe_s), 1, UINT16_MAX);
+  // The bitrate includes the regular keyframes.
+  frame_bytes_ = bytes_in(group.video_kbps, frames_per_keyframe_ / fps_ /
+                                                (frames_per_keyframe_ - 1.0 + kKeyframeFactor));
+  next_audio_ = Time{scaled(check::kAudioInterval, phase_)};
+  next_frame_ = group.video_kbps > 0 ? frame_time(0) : kNever;
+}
+
+Time SyntheticSpeaker::frame_time(uint32_t number) const {
+  return Time{from_seconds((number + phase_) / fps_)};
+}
+
+void SyntheticSpeaker::capture(Time now, Seat speaker,
+                               absl::FunctionRef<void(const MediaPacket&)> publish) {
+  for (; next_audio_ <= now; next_audio_ += check::kAudioInterval) {
+    if (speaker == kNoSeat) continue;
+    emit({.captured = next_audio_,
+          .number = check::audio_number_at(next_audio_),
+          .speaker = speaker,
+          .floor = floor_},
+         audio_bytes_, publish);
+  }
+  while (next_frame_ <= now) {
+    const uint32_t number = check::frame_number_at(next_frame_, fps_);
+    if (speaker != kNoSeat) {
+      capture_frame({.captured = next_frame_,
+                     .number = number,
+                     .speaker = speaker,
+                     .floor = floor_,
+                     .kind = MediaKind::kVideo},
+                    publish);
+    }
+    next_frame_ = frame_time(number + 1);
+  }
+}
+
+void SyntheticSpeaker::capture_frame(check::Stamp stamp,
+                                     absl::FunctionRef<void(const MediaPacket&)> publish) {
+  if (keyframe_wanted_ || stamp.number - last_keyframe_ >= frames_per_keyframe_) {
+    keyframe_wanted_ = false;
+    last_keyframe_ = stamp.number;
+  }
+  stamp.since_keyframe = static_cast<uint16_t>(stamp.number - last_keyframe_);
+  const size_t bytes = frame_bytes_ * (stamp.since_keyframe == 0 ? kKeyframeFactor : 1);
+  stamp.parts = static_cast<uint16_t>((bytes + kPacketBytes - 1) / kPacketBytes);
+  for (stamp.part = 0; stamp.part < stamp.parts; ++stamp.part) {
+    emit(stamp, (bytes + stamp.part) / stamp.parts, publish);
+  }
+}
+
+}  // namespace lanternhall::scenario

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <string_view>
+
+#include "check/truth.h"
+#include "core/boundary/media_packet.h"
+#include "core/boundary/requests.h"
+#include "scenario/plan.h"
+
+namespace lanternhall::scenario {
+
+// Where one call is played: on virtual time, or on real sockets. A Director calls these only from
+// its own run(), never from inside a peer's handler.
+class Stage {
+ public:
+  virtual ~Stage() = default;
+
+  // ---- Members' processes. Seats are added in order, each before it is first started.
+  virtual void add_member(Seat seat, const MemberPlan& member, const check::Access& access) = 0;
+  // `config` lacks only its cipher suite. The disk is as the last stop() left it, which is `disk`.
+  virtual void start(Seat seat, PeerConfig config, DiskFate disk) = 0;
+  // Without a word. Writes that are not yet durable are lost, and then the disk meets its fate.
+  virtual void stop(Seat seat, DiskFate disk) = 0;
+  virtual void set_paused(Seat seat, bool paused) = 0;
+  virtual void leave(Seat seat) = 0;
+  virtual void submit(Seat seat, const Request& request) = 0;
+  virtual void publish(Seat seat, const MediaPacket& packet) = 0;
+  // The servers come back empty.
+  virtual void set_rendezvous_up(bool up) = 0;
+
+  // ---- The truth, for the checker.
+  virtual void set_access(Seat seat, const check::Access& access) = 0;
+  virtual void floor_passed(uint32_t floor, Seat holder) = 0;
+  virtual void struck(uint32_t incident, Seat victim, check::Blow blow) = 0;
+  // A line for people who follow the call.
+  virtual void narrate(std::string_view /*line*/) {}
+
+  // ---- The call as it stands, for choosing victims.
+  virtual Seat host() const = 0;
+  virtual Seat parent_of(Seat seat) const = 0;
+  virtual bool has_children(Seat seat) const = 0;
+  virtual bool is_voter(Seat seat) const = 0;
+  virtual Seat seat_of(MemberId member) const = 0;
+  // False for a seat that another machine plays: no media is made for it here.
+  virtual bool is_local(Seat /*seat*/) const { return true; }
+};
+
+}  // namespace lanternhall::scenario
