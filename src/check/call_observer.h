@@ -1,9 +1,9 @@
 #pragma once
 
 #include <memory>
-#include <optional>
 
 #include "check/results.h"
+#include "check/synthetic.h"
 #include "check/truth.h"
 #include "core/boundary/driver.h"
 
@@ -33,10 +33,13 @@ class CallObserver {
   void set_access(Time now, Seat seat, const Access& access);
   // `holder` may be kNoSeat.
   void floor_passed(Time now, uint32_t floor, Seat holder);
-  // For each victim, BEFORE the blow lands and its floor passes; for a join, after add_member.
-  // `event` indexes RunPlan::events. With kNoSeat the whole call is affected and nobody is a
-  // victim. Blows of one event within a few seconds give each affected peer one sample.
-  void struck(Time now, uint32_t event, Seat victim, Blow blow);
+  void set_rendezvous_up(Time now, bool up);
+  // Once for each audio packet and each video frame, before its speaker gets it.
+  void published(Time now, const Stamp& stamp);
+  // For each victim, before the blow lands and its floor passes; for a join, after add_member.
+  // `event` indexes RunPlan::events, and `round` counts its repeats: one round gives each affected
+  // peer one sample. With kNoSeat the whole call is affected and nobody is a victim.
+  void struck(Time now, uint32_t event, Seat victim, Blow blow, uint32_t round = 0);
   // Before Peer::submit. Ids are unique for the seat, across its runs.
   void requested(Time now, Seat seat, const Request& request);
 
@@ -51,16 +54,20 @@ class CallObserver {
 
   // About every kTickInterval.
   void tick(Time now);
-  // Once, last. Run on for kRunOut after the measured time, with media and no new faults, so that
-  // the last packets can arrive; windows that are still open are cut at `now`.
+  // After the measured time, run on with media and no new faults for kRunOut, so that the last
+  // packets can arrive, and then until settled() or kLongestRunOut, so that late gaps can end.
   static constexpr Duration kRunOut = 500ms;
-  void finish(Time now);
+  static constexpr Duration kLongestRunOut = 6500ms;
+  bool settled() const;
+  // Once, last. Where several machines watch one call, only one of them counts the call itself.
+  void finish(Time now, bool counts_call = true);
 
   // ---- The call as its trace shows it, for choosing victims.
   Seat host() const;  // the running host of the newest term, or kNoSeat
   Seat parent_of(Seat seat) const;
   bool has_children(Seat seat) const;
   bool is_voter(Seat seat) const;
+  bool is_cut_off(Seat seat) const;
   uint64_t violations() const;  // counted in this call so far
 
  private:

@@ -41,6 +41,10 @@ struct Run {
 // Throws std::runtime_error if the plans differ or a share is there twice.
 Run merge_runs(std::span<const Run> runs);
 
+// A few KB of gzipped JSON. Both throw std::runtime_error, naming the file and the cause.
+void write_partial(const Run& run, const std::filesystem::path& file);
+Run read_partial(const std::filesystem::path& file);
+
 std::string report_json(const Run& run);
 std::string report_table(const Run& run);
 std::string report_html(const Run& run);

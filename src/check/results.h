@@ -55,6 +55,7 @@ struct Series {
     if (index >= values.size()) values.resize(index + 1);
     values[index] += amount;
   }
+  void merge(const Series& other);
   uint64_t at(size_t index) const { return index < values.size() ? values[index] : 0; }
 };
 
@@ -65,9 +66,18 @@ struct GroupResults {
   uint64_t audio_on_time = 0;
   uint64_t frozen_us = 0;
   uint64_t live_us = 0;
+
+  void merge(const GroupResults& other);
+};
+
+struct WorstGap {
+  uint64_t gap_us = 0;
+  uint64_t call = 0;
+  std::string peer;
 };
 
 struct EventResults {
+  static constexpr size_t kWorstGaps = 5;
   // The series below count in steps of kStep, from kLead before each call's strike.
   static constexpr Duration kStep = 100ms;
   static constexpr Duration kLead = 5s;
@@ -83,11 +93,21 @@ struct EventResults {
   uint64_t cut_off = 0;
   uint64_t parent_changes = 0;
   uint64_t control_peak = 0;
-  Series control;  // datagrams that survivors received
-  Series silent;   // affected peers in a media gap longer than kStep
-  Series swaps;    // parent changes
-  std::vector<Example> worst_gaps;
+  Series control;                    // datagrams that survivors received
+  Series silent;                     // affected peers in a media gap longer than kStep
+  Series swaps;                      // parent changes
+  std::vector<WorstGap> worst_gaps;  // longest first, one from a call
+
+  void keep(const WorstGap& gap);
 };
+
+// Grows a vector on demand.
+template <class T>
+T& grown(std::vector<T>& items, size_t index) {
+  if (index >= items.size()) [[unlikely]]
+    items.resize(index + 1);
+  return items[index];
+}
 
 // How well one machine kept up with real time.
 struct MachineHealth {
@@ -97,6 +117,7 @@ struct MachineHealth {
   uint64_t lag_max_us = 0;
   uint64_t socket_drops = 0;
   uint64_t clock_error_us = 0;
+  uint64_t bytes_sent = 0;  // in the measured time, IP and UDP headers included
   bool fell_behind = false;
   friend auto operator<=>(const MachineHealth&, const MachineHealth&) = default;
 };

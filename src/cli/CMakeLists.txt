@@ -9,6 +9,7 @@ target_compile_definitions(lanternhall PRIVATE LANTERNHALL_VERSION="${PROJECT_VE
 target_link_libraries(lanternhall PRIVATE
   CLI11::CLI11
   fmt::fmt
+  lanternhall_check
   lanternhall_demo
   lanternhall_runtime
 )

@@ -1,0 +1,245 @@
+#include "check/call_observer.h"
+
+#include <utility>
+
+#include "check/meters/paths.h"
+#include "check/meters/strike_meter.h"
+#include "check/rules/liveness_rules.h"
+#include "check/rules/log_rules.h"
+#include "check/rules/tree_rules.h"
+
+namespace lanternhall::check {
+
+class CallObserver::Parts {
+ public:
+  Parts(const CallTruth& truth, Results& results) : call(truth, results) {}
+
+  Parts& at(Time now) {
+    call.now = now;
+    return *this;
+  }
+
+  // Sets one of the flags that decide whether a peer is live.
+  void set(Seat seat, bool Member::*flag, bool value) {
+    Member& member = call.members[seat];
+    const bool was_live = member.live();
+    const bool before = std::exchange(member.*flag, value);
+    const bool is_live = member.live();
+    if (was_live && !is_live) {
+      member.*flag = before;
+      liveness.judge(seat);
+      strikes.on_going(seat);
+      member.*flag = value;
+    }
+    if (is_live && !was_live) liveness.on_live(seat, flag == &Member::running);
+    media.update(seat);
+  }
+
+  void on_state(Seat seat, PeerState state) {
+    Member& member = call.members[seat];
+    if (state == PeerState::kConnected) media.on_joined(seat);
+    const bool disconnected = state == PeerState::kDisconnected;
+    if (disconnected && !member.disconnected && member.local && member.live()) {
+      liveness.judge(seat);
+      liveness.on_disconnected(seat);
+      const bool cut_off = call.is_cut_off(seat);
+      strikes.on_disconnected(seat, cut_off);
+      if (call.measuring()) {
+        ++call.results.disconnected;
+        call.results.cut_off += cut_off ? 1 : 0;
+      }
+    }
+    member.disconnected = disconnected;
+  }
+
+  void on_applied(Seat seat, const Applied& applied) {
+    log.on_applied(seat, applied);
+    if (applied.kind == EventKind::kJoin && applied.from == call.members[seat].name) {
+      media.on_joined(seat);
+    }
+    if (applied.kind != EventKind::kKick) return;
+    const Seat target = call.seat_named(applied.target);
+    if (target == kNoSeat) return;
+    call.members[target].kicked = true;
+    set(target, &Member::departed, true);
+  }
+
+  bool is_as_sent(const Stamp& stamp, MemberId speaker, const MediaPacket& packet) const {
+    if (stamp.speaker >= call.seats() || stamp.floor >= call.truth.floors) return false;
+    if (call.members[stamp.speaker].id != speaker || stamp.kind != packet.kind) return false;
+    return stamp.kind == MediaKind::kAudio ||
+           (packet.keyframe == (stamp.since_keyframe == 0) &&
+            packet.ends_frame == (stamp.part + 1 == stamp.parts));
+  }
+
+  CallState call;
+  TreeRules tree{call};
+  LogRules log{call};
+  LivenessRules liveness{call};
+  MediaMeter media{call};
+  StrikeMeter strikes{call, media};
+};
+
+CallObserver::CallObserver(const CallTruth& call, Results& results)
+    : parts_(std::make_unique<Parts>(call, results)) {}
+
+CallObserver::~CallObserver() = default;
+
+void CallObserver::add_member(Seat seat, const MemberTruth& member) {
+  Parts& parts = *parts_;
+  while (parts.call.seats() <= seat) {
+    parts.call.members.emplace_back();
+    parts.tree.add_seat();
+    parts.log.add_seat();
+    parts.liveness.add_seat();
+    parts.media.add_seat();
+    parts.strikes.add_seat();
+  }
+  static_cast<MemberTruth&>(parts.call.members[seat]) = member;
+}
+
+void CallObserver::started(Time now, Seat seat, Disk disk) {
+  Parts& parts = parts_->at(now);
+  Member& member = parts.call.members[seat];
+  member.may_vote = ++member.run == 1;
+  member.departed = member.kicked;
+  parts.log.on_started(seat, disk);
+  parts.media.on_started(seat);
+  parts.set(seat, &Member::running, true);
+}
+
+void CallObserver::identify(Seat seat, MemberId id) { parts_->call.members[seat].id = id; }
+
+void CallObserver::leaving(Time now, Seat seat) {
+  parts_->at(now).set(seat, &Member::departed, true);
+}
+
+void CallObserver::stopped(Time now, Seat seat) {
+  Parts& parts = parts_->at(now);
+  parts.set(seat, &Member::running, false);
+  parts.tree.on_stopped(seat);
+  parts.log.on_stopped(seat);
+  Member& member = parts.call.members[seat];
+  member.paused = member.disconnected = false;
+  member.admitted_at = member.originated_at = kLongAgo;
+}
+
+void CallObserver::set_paused(Time now, Seat seat, bool paused) {
+  parts_->at(now).set(seat, &Member::paused, paused);
+}
+
+void CallObserver::set_access(Time now, Seat seat, const Access& access) {
+  parts_->at(now).call.members[seat].access = access;
+}
+
+void CallObserver::floor_passed(Time now, uint32_t floor, Seat holder) {
+  Parts& parts = parts_->at(now);
+  if (holder != kNoSeat) parts.strikes.on_takes_floor(holder, floor);
+  const Seat previous = std::exchange(parts.call.holders[floor], holder);
+  if (previous != kNoSeat) parts.media.update(previous);
+  if (holder != kNoSeat) parts.media.update(holder);
+}
+
+void CallObserver::set_rendezvous_up(Time now, bool up) { parts_->at(now).call.rendezvous_up = up; }
+
+void CallObserver::published(Time now, const Stamp& stamp) {
+  Parts& parts = parts_->at(now);
+  parts.media.on_published(stamp);
+  parts.liveness.on_published(stamp.floor);
+}
+
+void CallObserver::struck(Time now, uint32_t event, Seat victim, Blow blow, uint32_t round) {
+  parts_->at(now).strikes.on_struck(event, round, victim, blow);
+}
+
+void CallObserver::requested(Time now, Seat seat, const Request& request) {
+  parts_->at(now).log.on_request(seat, request);
+}
+
+void CallObserver::on_trace(Time now, Seat seat, const Trace& step) {
+  Parts& parts = parts_->at(now);
+  if (parts.tree.on_trace(seat, step)) parts.strikes.on_parent_changed();
+  if (step.kind == TraceKind::kAdmitted || step.kind == TraceKind::kFeedSent ||
+      step.kind == TraceKind::kOriginated) [[likely]] {
+    return;
+  }
+  if (step.kind == TraceKind::kAttemptBegan) parts.strikes.on_attempt(seat, step.other);
+  if (!parts.call.members[seat].local) return;
+  if (const std::string path = path_of(step); !path.empty()) ++parts.call.results.paths[path];
+}
+
+void CallObserver::on_event(Time now, Seat seat, const Event& event) {
+  Parts& parts = parts_->at(now);
+  if (const auto* changed = std::get_if<StateChanged>(&event)) parts.on_state(seat, changed->state);
+  if (const auto* applied = std::get_if<Applied>(&event)) parts.on_applied(seat, *applied);
+  if (const auto* acked = std::get_if<Acked>(&event)) parts.log.on_acked(seat, *acked);
+  if (const auto* refused = std::get_if<Refused>(&event)) parts.log.on_refused(seat, *refused);
+  if (std::holds_alternative<JoinRefused>(event) && parts.call.members[seat].local) {
+    ++parts.call.results.paths["join.refused"];
+  }
+}
+
+void CallObserver::on_deliver(Time now, Seat seat, MemberId speaker, const MediaPacket& packet) {
+  Parts& parts = parts_->at(now);
+  CallState& call = parts.call;
+  const std::optional<Stamp> stamp = read_synthetic(packet.payload);
+  if (!stamp || !parts.is_as_sent(*stamp, speaker, packet)) [[unlikely]] {
+    call.violated(Violation::kWrongMedia, seat, "was given {} bytes that {} did not send so",
+                  packet.payload.size(), call.name_of(call.seat_of(speaker)));
+    return;
+  }
+  if (parts.log.has_silenced(seat, stamp->speaker)) [[unlikely]] {
+    call.violated(Violation::kWrongMedia, seat, "was given {}'s media after muting or kicking them",
+                  call.name_of(stamp->speaker));
+  }
+  if (stamp->speaker == seat) return;
+  parts.liveness.on_media(seat);
+  if (const auto silence = parts.media.on_deliver(seat, *stamp, packet.payload.size())) {
+    parts.strikes.on_silence_ended(seat, *silence);
+  }
+}
+
+void CallObserver::on_send(Time now, size_t udp_payload_bytes) {
+  CallState& call = parts_->at(now).call;
+  if (call.measuring()) call.results.bytes_sent += udp_payload_bytes;
+}
+
+void CallObserver::on_control_received(Time now, Seat seat) {
+  parts_->at(now).strikes.on_control(seat);
+}
+
+void CallObserver::tick(Time now) {
+  Parts& parts = parts_->at(now);
+  parts.liveness.tick();
+  parts.media.tick();
+  parts.strikes.tick();
+}
+
+bool CallObserver::settled() const { return parts_->strikes.settled(); }
+
+void CallObserver::finish(Time now, bool counts_call) {
+  tick(now);
+  Parts& parts = *parts_;
+  parts.log.finish();
+  parts.strikes.finish(counts_call);
+  parts.media.finish();
+  if (!counts_call) return;
+  ++parts.call.results.calls;
+  parts.call.results.peers += parts.call.seats();
+  parts.call.results.host_changes += parts.tree.host_changes();
+}
+
+Seat CallObserver::host() const { return parts_->call.host(); }
+Seat CallObserver::parent_of(Seat seat) const { return parts_->call.parent_of(seat); }
+bool CallObserver::is_voter(Seat seat) const { return parts_->call.is_voter(seat); }
+bool CallObserver::is_cut_off(Seat seat) const { return parts_->call.is_cut_off(seat); }
+uint64_t CallObserver::violations() const { return parts_->call.violations(); }
+
+bool CallObserver::has_children(Seat seat) const {
+  for (Seat other = 0; other < parts_->call.seats(); ++other) {
+    if (parent_of(other) == seat) return true;
+  }
+  return false;
+}
+
+}  // namespace lanternhall::check

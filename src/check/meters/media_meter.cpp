@@ -1,0 +1,188 @@
+#include "check/meters/media_meter.h"
+
+#include <algorithm>
+
+namespace lanternhall::check {
+namespace {
+
+constexpr size_t index_of(MediaKind kind) { return static_cast<size_t>(kind); }
+
+// From W3C's webrtc-stats: the greater of three frame times, and one frame time plus 150 ms.
+Duration freeze_threshold(double fps) {
+  const Duration frame = scaled(1s, 1 / fps);
+  return std::max<Duration>(3 * frame, frame + 150ms);
+}
+
+}  // namespace
+
+MediaMeter::MediaMeter(CallState& call)
+    : call_(call), freeze_threshold_(freeze_threshold(call.truth.fps)), sent_(call.truth.floors) {}
+
+void MediaMeter::add_seat() { seats_.emplace_back(); }
+
+void MediaMeter::on_started(Seat seat) {
+  if (!call_.members[seat].local) return;
+  SeatState& state = seats_[seat];
+  state.tracks.resize(call_.truth.floors);
+  for (Track& track : state.tracks) track.reception.forget_run();
+  state.started_at = call_.now;
+  state.joining_since = media_began_ ? std::optional{call_.now} : std::nullopt;
+}
+
+void MediaMeter::on_joined(Seat seat) {
+  if (seats_[seat].joined) return;
+  seats_[seat].joined = true;
+  update(seat);
+}
+
+void MediaMeter::update(Seat seat) {
+  SeatState& state = seats_[seat];
+  const Member& member = call_.members[seat];
+  if (!member.local) return;
+  const bool live = member.live() && state.joined;
+  if (live && !state.live_since) state.live_since = call_.now;
+  if (!live && state.live_since) {
+    totals_.live_us += measured_us(*state.live_since, call_.now);
+    state.live_since.reset();
+  }
+  for (size_t floor = 0; floor < state.tracks.size(); ++floor) {
+    const bool speaks = call_.holders[floor] == seat;
+    if (speaks) state.joining_since.reset();
+    set_listening(state.tracks[floor], live && !speaks, live);
+  }
+}
+
+void MediaMeter::set_listening(Track& track, bool listening, bool live) {
+  const Time now = call_.now;
+  if (listening && !track.listening_since) {
+    track.listening_since = now;
+    track.advanced_at = {now, now};
+  } else if (!listening && track.listening_since) {
+    add_freeze(track.advanced_at[index_of(MediaKind::kVideo)], now);
+    // Media that was still in time when the peer went is neither owed to it nor credited.
+    track.listened.push_back({*track.listening_since, live ? now : now - kOnTime});
+    track.listening_since.reset();
+  }
+  // A floor carries on from the peer's own last packet, but not across its absence.
+  if (!listening) track.has_advanced = {live, live};
+}
+
+void MediaMeter::on_published(const Stamp& stamp) {
+  media_began_ = true;
+  grown(sent_[stamp.floor][index_of(stamp.kind)], stamp.number) = {stamp.speaker, stamp.parts};
+}
+
+std::optional<Silence> MediaMeter::on_deliver(Seat seat, const Stamp& stamp, size_t bytes) {
+  const Time now = call_.now;
+  SeatState& state = seats_[seat];
+  Results& results = call_.results;
+  ++results.media_packets;
+  if (call_.measuring()) {
+    results.media_bytes_delivered += bytes;
+    results.media_delay_us.add(std::max(now - stamp.captured, Duration{}).count());
+  }
+  if (state.joining_since) [[unlikely]] {
+    results.join_us.add((now - *state.joining_since).count());
+    state.joining_since.reset();
+  }
+  on_joined(seat);
+
+  Track& track = state.tracks[stamp.floor];
+  const bool audio = stamp.kind == MediaKind::kAudio;
+  const Reception::Outcome outcome =
+      audio ? track.reception.add_audio(now, stamp) : track.reception.add_video(now, stamp);
+  if (outcome == Reception::Outcome::kDuplicate) [[unlikely]] {
+    call_.violated(Violation::kDuplicate, seat, "was given {}'s {} {} (part {}) twice",
+                   call_.name_of(stamp.speaker), audio ? "audio packet" : "frame", stamp.number,
+                   stamp.part);
+  }
+  if (outcome != Reception::Outcome::kAdvanced || !track.listening_since) return std::nullopt;
+
+  const size_t kind = index_of(stamp.kind);
+  const Silence silence{stamp.kind, track.advanced_at[kind], now, track.has_advanced[kind]};
+  track.advanced_at[kind] = now;
+  track.has_advanced[kind] = true;
+  if (!audio) add_freeze(silence.from, now);
+  return silence;
+}
+
+void MediaMeter::tick() {
+  for (Seat seat = 0; seat < call_.seats(); ++seat) {
+    const bool overdue = call_.now - seats_[seat].started_at > kRecoveryLimit;
+    if (overdue && call_.members[seat].live()) on_joined(seat);
+  }
+}
+
+void MediaMeter::finish() {
+  for (SeatState& state : seats_) {
+    if (state.live_since) totals_.live_us += measured_us(*state.live_since, call_.now);
+    for (Track& track : state.tracks) {
+      set_listening(track, false, false);
+      for (const Span& span : track.listened) count_span(track, span);
+    }
+  }
+  grown(call_.results.groups, call_.truth.group).merge(totals_);
+}
+
+void MediaMeter::count_span(const Track& track, const Span& span) {
+  const Time from = std::max(span.from, call_.truth.measured_from);
+  const Time until = std::min(span.until, call_.truth.measured_until);
+  if (until <= from) return;
+  const auto count = [&](MediaKind kind, uint64_t& due, uint64_t& on_time) {
+    const uint32_t first = number_at(kind, from - 1us) + 1;
+    const uint32_t end = std::max(first, number_at(kind, until));
+    due += end - first;
+    on_time += track.reception.count_on_time(kind, first, end);
+  };
+  count(MediaKind::kAudio, totals_.audio_due, totals_.audio_on_time);
+  if (has_video()) count(MediaKind::kVideo, totals_.frames_due, totals_.frames_on_time);
+}
+
+void MediaMeter::add_freeze(Time from, Time until) {
+  if (has_video() && until - from > freeze_threshold_)
+    totals_.frozen_us += measured_us(from, until);
+}
+
+std::optional<Silence> MediaMeter::open_silence(Seat seat, uint32_t floor, MediaKind kind) const {
+  const SeatState& state = seats_[seat];
+  if (state.tracks.empty() || (kind == MediaKind::kVideo && !has_video())) return std::nullopt;
+  if (!state.joined) return Silence{kind, state.started_at, call_.now, false};
+  const Track& track = state.tracks[floor];
+  if (!track.listening_since) return std::nullopt;
+  return Silence{kind, track.advanced_at[index_of(kind)], call_.now,
+                 track.has_advanced[index_of(kind)]};
+}
+
+MediaMeter::Loss MediaMeter::loss(Seat seat, Time from, Time until,
+                                  const std::vector<bool>& speakers) const {
+  Loss loss;
+  const SeatState& state = seats_[seat];
+  if (until <= from) return loss;
+  for (size_t floor = 0; floor < state.tracks.size(); ++floor) {
+    for (const MediaKind kind : {MediaKind::kAudio, MediaKind::kVideo}) {
+      const std::vector<Sent>& sent = sent_[floor][index_of(kind)];
+      const size_t end = std::min<size_t>(number_at(kind, until), sent.size());
+      for (uint32_t number = number_at(kind, from); number < end; ++number) {
+        const auto [speaker, parts] = sent[number];
+        if (speaker == seat || speaker >= speakers.size() || !speakers[speaker]) continue;
+        loss.due += parts;
+        loss.got +=
+            std::min<uint32_t>(parts, state.tracks[floor].reception.packets_got(kind, number));
+      }
+    }
+  }
+  return loss;
+}
+
+uint64_t MediaMeter::measured_us(Time from, Time until) const {
+  const Duration length =
+      std::min(until, call_.truth.measured_until) - std::max(from, call_.truth.measured_from);
+  return std::max(length, Duration{}).count();
+}
+
+uint32_t MediaMeter::number_at(MediaKind kind, Time time) const {
+  time = std::max(time, Time{});
+  return kind == MediaKind::kAudio ? audio_number_at(time) : frame_number_at(time, call_.truth.fps);
+}
+
+}  // namespace lanternhall::check

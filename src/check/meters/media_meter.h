@@ -1,0 +1,83 @@
+#pragma once
+
+#include <optional>
+
+#include "check/meters/reception.h"
+
+namespace lanternhall::check {
+
+// The time between two advances of one floor at one peer, or since the last one.
+struct Silence {
+  MediaKind kind = MediaKind::kAudio;
+  Time from;
+  Time until;
+  bool follows_media = true;  // false if `from` is only when the peer began to listen
+};
+
+// Measures what reaches each peer against what a floor produces at its full rate.
+class MediaMeter {
+ public:
+  struct Loss {
+    uint64_t due = 0;
+    uint64_t got = 0;
+  };
+
+  explicit MediaMeter(CallState& call);
+
+  void add_seat();
+  void on_started(Seat seat);
+  // A newcomer's frames are due from when it gets into the call.
+  void on_joined(Seat seat);
+  // Call after the peer's liveness or floors change.
+  void update(Seat seat);
+  void on_published(const Stamp& stamp);
+  // Returns the silence that the packet ends, if it advances its floor.
+  std::optional<Silence> on_deliver(Seat seat, const Stamp& stamp, size_t bytes);
+  void tick();
+  void finish();
+
+  // For each kind, if the peer listens to the floor.
+  std::optional<Silence> open_silence(Seat seat, uint32_t floor, MediaKind kind) const;
+  // Of the packets that the chosen speakers captured in [from, until).
+  Loss loss(Seat seat, Time from, Time until, const std::vector<bool>& speakers) const;
+
+ private:
+  struct Span {
+    Time from;
+    Time until;
+  };
+  struct Track {
+    std::array<Time, 2> advanced_at;  // by kind
+    std::array<bool, 2> has_advanced{};
+    std::optional<Time> listening_since;
+    std::vector<Span> listened;
+    Reception reception;
+  };
+  struct SeatState {
+    std::vector<Track> tracks;  // by floor
+    std::optional<Time> joining_since;
+    std::optional<Time> live_since;
+    Time started_at;
+    bool joined = false;
+  };
+  struct Sent {
+    Seat speaker = kNoSeat;
+    uint16_t parts = 0;
+  };
+
+  void set_listening(Track& track, bool listening, bool live);
+  void add_freeze(Time from, Time until);
+  void count_span(const Track& track, const Span& span);
+  uint64_t measured_us(Time from, Time until) const;
+  uint32_t number_at(MediaKind kind, Time time) const;
+  bool has_video() const { return call_.truth.video_kbps > 0; }
+
+  CallState& call_;
+  const Duration freeze_threshold_;
+  GroupResults totals_;
+  std::vector<SeatState> seats_;
+  std::vector<std::array<std::vector<Sent>, 2>> sent_;  // by floor, kind and number
+  bool media_began_ = false;
+};
+
+}  // namespace lanternhall::check

@@ -1,0 +1,233 @@
+#include "check/meters/strike_meter.h"
+
+#include <algorithm>
+
+namespace lanternhall::check {
+namespace {
+
+constexpr Duration kStep = EventResults::kStep;
+constexpr size_t kLeadSteps = EventResults::kLead / kStep;
+constexpr size_t kStepsPerSecond = 1s / kStep;
+// Bounds the timelines where an event's blows are spread far apart.
+constexpr size_t kMostSteps = kLeadSteps + 15 * kStepsPerSecond;
+
+constexpr size_t kAudio = static_cast<size_t>(MediaKind::kAudio);
+constexpr size_t kVideo = static_cast<size_t>(MediaKind::kVideo);
+
+}  // namespace
+
+StrikeMeter::Strike& StrikeMeter::strike_for(uint32_t event, uint32_t round) {
+  for (Strike& strike : strikes_) {
+    if (strike.event == event && strike.round == round && call_.now <= strike.until) return strike;
+  }
+  return strikes_.emplace_back(Strike{.event = event, .round = round, .from = call_.now});
+}
+
+void StrikeMeter::on_struck(uint32_t event, uint32_t round, Seat victim, Blow blow) {
+  Strike& strike = strike_for(event, round);
+  strike.until = call_.now + kRecoveryLimit;
+  strike.is_move |= blow == Blow::kMoves;
+  strike.watches.resize(call_.seats());
+  if (victim != kNoSeat) {
+    ++strike.victims;
+    strike.watches[victim].removed |= blow == Blow::kRemoves;
+  }
+  const bool whole_call = victim == kNoSeat || blow == Blow::kJoins ||
+                          call_.members[victim].hosting != 0 || call_.holds_floor(victim);
+  strike.whole_call |= whole_call;
+  for (Seat seat = 0; seat < call_.seats(); ++seat) {
+    const Member& member = call_.members[seat];
+    const bool arriving = seat == victim && blow == Blow::kJoins;
+    if (!member.local || !(member.live() || arriving)) continue;
+    if (whole_call || seat == victim || call_.descends_from(seat, victim)) affect(strike, seat);
+  }
+}
+
+void StrikeMeter::affect(Strike& strike, Seat seat) {
+  Watch& watch = strike.watches[seat];
+  watch.until = strike.until;
+  if (watch.affected) return;
+  watch.affected = true;
+  watch.from = call_.now;
+  if (call_.members[seat].disconnected && is_sampled(strike, watch) && call_.is_cut_off(seat)) {
+    watch.excused = true;
+    ++results_of(strike).disconnected;
+    ++results_of(strike).cut_off;
+  }
+}
+
+// A live victim that loses its network is affected only as part of a whole call.
+bool StrikeMeter::is_sampled(const Strike& strike, const Watch& watch) {
+  return watch.affected && (!watch.removed || (strike.whole_call && watch.gone_at == kNever));
+}
+
+void StrikeMeter::note(Strike& strike, Seat seat, const Silence& silence, bool ended) {
+  if (seat >= strike.watches.size()) return;
+  Watch& watch = strike.watches[seat];
+  if (!watch.affected || watch.gone_at != kNever) return;
+  if (silence.from >= watch.until || silence.until <= watch.from) return;
+  const Duration length = silence.until - silence.from;
+  // The wait for a first packet is a join's, unless it is as long as a failed recovery. A silence
+  // that is cut short measures nothing unless it is already a gap.
+  if (!silence.follows_media && length < kRecoveryLimit) return;
+  if (!ended && length <= kStep) return;
+  Duration& longest = watch.longest[static_cast<size_t>(silence.kind)];
+  longest = std::max(longest, length);
+  if (silence.kind != MediaKind::kAudio || length <= kStep) return;
+  const auto step_of = [&](Time time) {
+    return std::clamp<int64_t>((time - strike.from + EventResults::kLead) / kStep, 0, kMostSteps);
+  };
+  watch.silent_steps.resize(kMostSteps);
+  std::fill(watch.silent_steps.begin() + step_of(silence.from),
+            watch.silent_steps.begin() + step_of(std::min(silence.until, strike.until)), true);
+}
+
+std::vector<Silence> StrikeMeter::open_silences(Seat seat) const {
+  std::vector<Silence> silences;
+  for (uint32_t floor = 0; floor < call_.truth.floors; ++floor) {
+    for (const MediaKind kind : {MediaKind::kAudio, MediaKind::kVideo}) {
+      if (const auto silence = media_.open_silence(seat, floor, kind)) silences.push_back(*silence);
+    }
+  }
+  return silences;
+}
+
+void StrikeMeter::on_takes_floor(Seat seat, uint32_t floor) {
+  for (const MediaKind kind : {MediaKind::kAudio, MediaKind::kVideo}) {
+    const std::optional<Silence> silence = media_.open_silence(seat, floor, kind);
+    if (!silence) continue;
+    for (Strike& strike : strikes_) note(strike, seat, *silence, false);
+  }
+}
+
+void StrikeMeter::on_going(Seat seat) {
+  for (Strike& strike : strikes_) {
+    for (const Silence& silence : open_silences(seat)) note(strike, seat, silence, false);
+    Watch& watch = grown(strike.watches, seat);
+    watch.gone_at = std::min(watch.gone_at, call_.now);
+  }
+}
+
+void StrikeMeter::on_disconnected(Seat seat, bool cut_off) {
+  for (Strike& strike : strikes_) {
+    Watch& watch = grown(strike.watches, seat);
+    if (!is_sampled(strike, watch) || watch.gone_at != kNever || call_.now > watch.until) continue;
+    ++results_of(strike).disconnected;
+    results_of(strike).cut_off += cut_off ? 1 : 0;
+    watch.excused |= cut_off;
+  }
+}
+
+void StrikeMeter::on_attempt(Seat seat, MemberId candidate) {
+  for (Strike& strike : strikes_) {
+    if (strike.is_move && call_.now <= strike.until) strike.askers[candidate].insert(seat);
+  }
+}
+
+// A silence that began in the window counts at its whole length, so wait for its end.
+bool StrikeMeter::is_over(const Strike& strike) const {
+  if (call_.now < strike.until + kOnTime) return false;
+  for (size_t seat = 0; seat < strike.watches.size(); ++seat) {
+    const Watch& watch = strike.watches[seat];
+    if (!is_sampled(strike, watch) || watch.excused || watch.gone_at != kNever) continue;
+    for (const Silence& silence : open_silences(seat)) {
+      if (silence.from < watch.until) return false;
+    }
+  }
+  return true;
+}
+
+void StrikeMeter::tick() {
+  for (auto strike = strikes_.begin(); strike != strikes_.end();) {
+    if (is_over(*strike)) {
+      close(*strike);
+      strike = strikes_.erase(strike);
+    } else {
+      ++strike;
+    }
+  }
+}
+
+void StrikeMeter::finish(bool counts_call) {
+  for (Strike& strike : strikes_) close(strike);
+  strikes_.clear();
+  if (!counts_call) return;
+  for (const CallFigures& figures : figures_) {
+    EventResults& results = grown(call_.results.events, figures.event);
+    results.victims += figures.victims;
+    if (figures.contenders) results.contenders.add(*figures.contenders);
+  }
+}
+
+void StrikeMeter::close(Strike& strike) {
+  strike.watches.resize(call_.seats());
+  std::vector<bool> survivors(call_.seats());
+  for (Seat seat = 0; seat < call_.seats(); ++seat) {
+    const Watch& watch = strike.watches[seat];
+    const bool stayed =
+        watch.gone_at == kNever ? call_.members[seat].live() : watch.gone_at > strike.until;
+    survivors[seat] = stayed && !watch.removed;
+  }
+  for (Seat seat = 0; seat < call_.seats(); ++seat) {
+    if (is_sampled(strike, strike.watches[seat])) sample(strike, seat, survivors);
+    if (survivors[seat] && call_.members[seat].local) count_control(strike, seat);
+  }
+
+  EventResults& results = results_of(strike);
+  for (const Time at : parent_changes_) {
+    if (at < strike.from - EventResults::kLead || at > strike.until) continue;
+    const auto step = static_cast<size_t>((at - strike.from + EventResults::kLead) / kStep);
+    if (step < kMostSteps) results.swaps.add(step);
+    if (at >= strike.from) ++results.parent_changes;
+  }
+  CallFigures& figures = figures_.emplace_back(CallFigures{strike.event, strike.victims});
+  if (!strike.is_move) return;
+  size_t most = 0;
+  for (const auto& [candidate, askers] : strike.askers) most = std::max(most, askers.size());
+  figures.contenders = most;
+}
+
+void StrikeMeter::sample(Strike& strike, Seat seat, const std::vector<bool>& survivors) {
+  Watch& watch = strike.watches[seat];
+  EventResults& results = results_of(strike);
+  ++results.affected;
+  if (watch.excused) return;
+  for (Silence silence : open_silences(seat)) {
+    const bool unrecovered = silence.until - silence.from > kOnTime;
+    if (unrecovered) silence.until = std::max(silence.until, silence.from + kRecoveryLimit);
+    note(strike, seat, silence, false);
+  }
+  if (const uint64_t gap_us = watch.longest[kAudio].count(); gap_us > 0) {
+    results.gap_us.add(gap_us);
+    results.keep({gap_us, call_.truth.number, call_.members[seat].name});
+  }
+  if (watch.longest[kVideo] > Duration{}) results.video_gap_us.add(watch.longest[kVideo].count());
+  for (size_t step = 0; step < watch.silent_steps.size(); ++step) {
+    if (watch.silent_steps[step]) results.silent.add(step);
+  }
+  const Time until = std::min(watch.until, std::min(watch.gone_at, call_.now) - kOnTime);
+  const MediaMeter::Loss loss = media_.loss(seat, watch.from, until, survivors);
+  results.packets_due += loss.due;
+  results.packets_got += loss.got;
+}
+
+void StrikeMeter::count_control(const Strike& strike, Seat seat) {
+  EventResults& results = results_of(strike);
+  const std::vector<uint16_t>& received = control_[seat];
+  const size_t struck = step_at(strike.from);
+  // A step before time 0 wraps around, and reads as empty.
+  const auto at = [&](size_t step) { return step < received.size() ? received[step] : 0; };
+  for (size_t step = 0; step < kMostSteps; ++step) {
+    const size_t absolute = struck + step - kLeadSteps;
+    if (step >= kLeadSteps && absolute >= step_at(strike.until)) break;
+    results.control.add(step, at(absolute));
+  }
+  uint64_t in_second = 0;
+  for (size_t step = struck; step < step_at(strike.until); ++step) {
+    in_second += at(step);
+    if (step >= struck + kStepsPerSecond) in_second -= at(step - kStepsPerSecond);
+    results.control_peak = std::max(results.control_peak, in_second);
+  }
+}
+
+}  // namespace lanternhall::check

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "check/meters/media_meter.h"
+
+namespace lanternhall::check {
+
+// Works out whom each of the scenario's events affects, and what they go through in its window.
+class StrikeMeter {
+ public:
+  StrikeMeter(CallState& call, const MediaMeter& media) : call_(call), media_(media) {}
+
+  void add_seat() { control_.emplace_back(); }
+  void on_struck(uint32_t event, uint32_t round, Seat victim, Blow blow);
+  void on_silence_ended(Seat seat, const Silence& silence) {
+    for (Strike& strike : strikes_) note(strike, seat, silence, true);
+  }
+  // Call before the peer takes the floor, and before it stops being live.
+  void on_takes_floor(Seat seat, uint32_t floor);
+  void on_going(Seat seat);
+  void on_disconnected(Seat seat, bool cut_off);
+  void on_attempt(Seat seat, MemberId candidate);
+  void on_parent_changed() { parent_changes_.push_back(call_.now); }
+  void on_control(Seat seat) { ++grown(control_[seat], step_at(call_.now)); }
+  void tick();
+  bool settled() const { return strikes_.empty(); }
+  void finish(bool counts_call);
+
+ private:
+  struct Watch {
+    bool affected = false;
+    bool removed = false;  // a victim that does not stay alive and reachable
+    bool excused = false;  // cut off, and said so
+    Time gone_at = kNever;
+    Time from;
+    Time until;
+    std::array<Duration, 2> longest{};  // by kind; zero while nothing has been measured
+    std::vector<bool> silent_steps;
+  };
+  // One round of one event in this call.
+  struct Strike {
+    uint32_t event = 0;
+    uint32_t round = 0;
+    Time from;
+    Time until;
+    bool whole_call = false;
+    bool is_move = false;
+    uint64_t victims = 0;
+    std::vector<Watch> watches;  // by seat
+    std::map<MemberId, std::set<Seat>> askers;
+  };
+  struct CallFigures {
+    uint32_t event = 0;
+    uint64_t victims = 0;
+    std::optional<uint64_t> contenders;
+  };
+
+  static size_t step_at(Time time) { return time.time_since_epoch() / EventResults::kStep; }
+  Strike& strike_for(uint32_t event, uint32_t round);
+  void affect(Strike& strike, Seat seat);
+  void note(Strike& strike, Seat seat, const Silence& silence, bool ended);
+  std::vector<Silence> open_silences(Seat seat) const;
+  static bool is_sampled(const Strike& strike, const Watch& watch);
+  bool is_over(const Strike& strike) const;
+  void close(Strike& strike);
+  void sample(Strike& strike, Seat seat, const std::vector<bool>& survivors);
+  void count_control(const Strike& strike, Seat seat);
+  EventResults& results_of(const Strike& strike) {
+    return grown(call_.results.events, strike.event);
+  }
+
+  CallState& call_;
+  const MediaMeter& media_;
+  std::vector<Strike> strikes_;
+  std::vector<CallFigures> figures_;
+  std::vector<std::vector<uint16_t>> control_;  // by seat and step
+  std::vector<Time> parent_changes_;
+};
+
+}  // namespace lanternhall::check

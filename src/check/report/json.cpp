@@ -1,0 +1,133 @@
+#include <nlohmann/json.hpp>
+
+#include "check/report/figures.h"
+
+namespace lanternhall::check {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr double kMicrosPerMilli = 1000;
+
+Json json_of(Figure figure) { return figure ? Json(*figure) : Json(nullptr); }
+
+Json spread(const Histogram& histogram, double unit = kMicrosPerMilli) {
+  const auto at = [&](double share) { return histogram.quantile(share) / unit; };
+  return {{"n", histogram.count()},
+          {"p50", at(0.5)},
+          {"p99", at(0.99)},
+          {"p999", at(0.999)},
+          {"max", at(1)}};
+}
+
+Json quality_json(const GroupResults& group) {
+  const Quality quality = quality_of(group);
+  return {{"frames_on_time", json_of(quality.frames_on_time)},
+          {"audio_on_time", json_of(quality.audio_on_time)},
+          {"freeze_s_per_peer_hour", quality.freeze_s_per_peer_hour.value_or(0)}};
+}
+
+Json event_json(const EventResults& event) {
+  Json worst = Json::array();
+  for (const WorstGap& gap : event.worst_gaps) {
+    worst.push_back({{"call", gap.call}, {"peer", gap.peer}, {"gap_ms", to_millis(gap.gap_us)}});
+  }
+  return {{"victims", event.victims},
+          {"affected", event.affected},
+          {"gap_ms", spread(event.gap_us)},
+          {"video_gap_ms", spread(event.video_gap_us)},
+          {"lost_media", lost_media(event).value_or(0)},
+          {"disconnected", event.disconnected},
+          {"cut_off", event.cut_off},
+          {"control_peak", event.control_peak},
+          {"control_peak_ratio", control_peak_ratio(event).value_or(0)},
+          {"parent_changes", event.parent_changes},
+          {"contenders", spread(event.contenders, 1)},
+          {"worst_gaps", worst}};
+}
+
+void add_violations(Json& report, const Results& results) {
+  Json counts;
+  Json examples = Json::object();
+  for (size_t i = 0; i < kViolationNames.size(); ++i) {
+    const std::string name{kViolationNames[i]};
+    counts[name] = results.violations[i].count;
+    for (const Example& example : results.violations[i].examples) {
+      examples[name].push_back({{"call", example.call},
+                                {"at_s", static_cast<double>(example.at_us) / 1e6},
+                                {"reason", example.reason}});
+    }
+  }
+  report["violations"] = counts;
+  report["examples"] = examples;
+}
+
+Json machines_json(const Run& run) {
+  MachineHealth worst;
+  for (const MachineHealth& machine : run.results.machines) {
+    worst.lag_p99_us = std::max(worst.lag_p99_us, machine.lag_p99_us);
+    worst.lag_max_us = std::max(worst.lag_max_us, machine.lag_max_us);
+    worst.clock_error_us = std::max(worst.clock_error_us, machine.clock_error_us);
+    worst.socket_drops += machine.socket_drops;
+    worst.bytes_sent += machine.bytes_sent;
+  }
+  return {{"count", run.plan.shares},
+          {"lost", missing_shares(run)},
+          {"fell_behind", machines_behind(run.results)},
+          {"worst_lag_p99_ms", to_millis(worst.lag_p99_us)},
+          {"worst_lag_ms", to_millis(worst.lag_max_us)},
+          {"worst_clock_error_ms", to_millis(worst.clock_error_us)},
+          {"socket_drops", worst.socket_drops},
+          {"udp_gbit_s", json_of(ratio(8e-9 * worst.bytes_sent, run.plan.duration_s))}};
+}
+
+}  // namespace
+
+std::string report_json(const Run& run) {
+  const Results& results = run.results;
+  Json report = {{"mode", run.plan.mode},
+                 {"scenario", run.plan.scenario},
+                 {"seed", run.plan.seed},
+                 {"scale", run.plan.scale},
+                 {"calls", results.calls},
+                 {"peers", results.peers},
+                 {"duration_s", run.plan.duration_s},
+                 {"wall_s", run.cost.wall_s},
+                 {"cpu_s", run.cost.cpu_s},
+                 {"peak_rss_mb", run.cost.peak_rss_mb}};
+  add_violations(report, results);
+  report["checked"] = {{"media_packets", results.media_packets},
+                       {"events_requested", results.events_requested},
+                       {"events_acked", results.events_acked},
+                       {"handoffs", results.handoffs}};
+  report.update(quality_json(all_groups(results)));
+  report["media_delay_ms"] = spread(results.media_delay_us);
+  report["ack_ms"] = spread(results.ack_us);
+  report["join_ms"] = spread(results.join_us);
+  report["wire_ratio"] = json_of(wire_ratio(results));
+  report["parent_changes_per_peer_hour"] = parent_changes_per_peer_hour(results).value_or(0);
+  report["host_changes_per_call_hour"] = host_changes_per_call_hour(run).value_or(0);
+  report["flaps"] = results.flaps;
+  report["disconnected"] = results.disconnected;
+  report["cut_off"] = results.cut_off;
+  const std::vector<uint64_t>& requests = results.rendezvous_requests.values;
+  report["rendezvous_peak_rps"] = requests.empty() ? 0 : std::ranges::max(requests);
+
+  report["groups"] = Json::object();
+  for (size_t i = 0; i < run.plan.groups.size(); ++i) {
+    report["groups"][run.plan.groups[i]] = quality_json(group_at(run, i));
+  }
+  report["events"] = Json::object();
+  for (size_t i = 0; i < run.plan.events.size(); ++i) {
+    report["events"][run.plan.events[i]] = event_json(event_at(run, i));
+  }
+  report["paths"] = results.paths;
+  if (results.machines.empty()) {
+    report["missing_shards"] = missing_shares(run);
+  } else {
+    report["machines"] = machines_json(run);
+  }
+  return report.dump(2, ' ', false, Json::error_handler_t::replace) + "\n";
+}
+
+}  // namespace lanternhall::check

@@ -1,0 +1,87 @@
+#include <fmt/core.h>
+#include <zlib.h>
+
+#include <cstring>
+#include <memory>
+#include <nlohmann/json.hpp>
+
+#include "check/report.h"
+
+namespace lanternhall::check {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Histogram, buckets, max)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Example, call, at_us, reason)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ViolationTally, count, examples)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Series, values)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(GroupResults, frames_due, frames_on_time, audio_due,
+                                   audio_on_time, frozen_us, live_us)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WorstGap, gap_us, call, peer)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EventResults, victims, affected, gap_us, video_gap_us,
+                                   contenders, packets_due, packets_got, disconnected, cut_off,
+                                   parent_changes, control_peak, control, silent, swaps, worst_gaps)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MachineHealth, index, peers, lag_p99_us, lag_max_us,
+                                   socket_drops, clock_error_us, bytes_sent, fell_behind)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Results, calls, peers, violations, media_packets,
+                                   events_requested, events_acked, handoffs, groups, events,
+                                   media_delay_us, ack_us, join_us, bytes_sent,
+                                   media_bytes_delivered, parent_changes, host_changes, flaps,
+                                   disconnected, cut_off, rendezvous_requests, paths, machines)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunPlan, mode, scenario, seed, scale, duration_s, groups, events,
+                                   replay, shares)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunCost, wall_s, cpu_s, peak_rss_mb)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Run, plan, shares, cost, results)
+
+namespace {
+
+constexpr int kFormatVersion = 1;
+constexpr size_t kMostBytes = 64 << 20;
+
+using GzipFile = std::unique_ptr<gzFile_s, decltype(&gzclose)>;
+
+[[noreturn]] void fail(const std::filesystem::path& file, std::string_view cause) {
+  throw std::runtime_error(fmt::format("{}: {}", file.string(), cause));
+}
+
+GzipFile open_gzip(const std::filesystem::path& file, const char* mode) {
+  GzipFile stream(gzopen(file.c_str(), mode), gzclose);
+  if (!stream) fail(file, std::strerror(errno));
+  return stream;
+}
+
+}  // namespace
+
+void write_partial(const Run& run, const std::filesystem::path& file) {
+  const nlohmann::json document = {{"lanternhall_partial", kFormatVersion}, {"run", run}};
+  const std::string text = document.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+  GzipFile stream = open_gzip(file, "wb9");
+  if (gzfwrite(text.data(), text.size(), 1, stream.get()) != 1 ||
+      gzclose(stream.release()) != Z_OK) {
+    fail(file, std::strerror(errno));
+  }
+}
+
+Run read_partial(const std::filesystem::path& file) {
+  const GzipFile stream = open_gzip(file, "rb");
+  std::string text;
+  std::array<char, 1 << 16> chunk{};
+  int size = 0;
+  while (text.size() < kMostBytes &&
+         (size = gzread(stream.get(), chunk.data(), chunk.size())) > 0) {
+    text.append(chunk.data(), size);
+  }
+  int status = Z_OK;
+  gzerror(stream.get(), &status);
+  if (status == Z_ERRNO) fail(file, std::strerror(errno));
+  try {
+    const auto document = nlohmann::json::parse(text);
+    if (document.at("lanternhall_partial") != kFormatVersion) {
+      fail(file, "written by another version of lanternhall");
+    }
+    if (status != Z_OK) fail(file, "damaged");
+    return document.at("run").get<Run>();
+  } catch (const nlohmann::json::exception&) {
+    fail(file, "not a whole partial result, as --partial writes");
+  }
+}
+
+}  // namespace lanternhall::check

@@ -1,0 +1,95 @@
+#include "check/results.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace lanternhall::check {
+namespace {
+
+// Keeps the first few in the given order, and only the first of each call.
+template <class T, class Order>
+void keep_first(std::vector<T>& kept, const T& item, size_t limit, Order before) {
+  const auto same_call = std::ranges::find(kept, item.call, &T::call);
+  if (same_call == kept.end()) {
+    kept.push_back(item);
+  } else if (before(item, *same_call)) {
+    *same_call = item;
+  }
+  std::ranges::sort(kept, before);
+  if (kept.size() > limit) kept.pop_back();
+}
+
+void merge_event(EventResults& into, const EventResults& other) {
+  into.victims += other.victims;
+  into.affected += other.affected;
+  into.gap_us.merge(other.gap_us);
+  into.video_gap_us.merge(other.video_gap_us);
+  into.contenders.merge(other.contenders);
+  into.packets_due += other.packets_due;
+  into.packets_got += other.packets_got;
+  into.disconnected += other.disconnected;
+  into.cut_off += other.cut_off;
+  into.parent_changes += other.parent_changes;
+  into.control_peak = std::max(into.control_peak, other.control_peak);
+  into.control.merge(other.control);
+  into.silent.merge(other.silent);
+  into.swaps.merge(other.swaps);
+  for (const WorstGap& gap : other.worst_gaps) into.keep(gap);
+}
+
+}  // namespace
+
+void ViolationTally::keep(const Example& example) {
+  keep_first(examples, example, kExamples, std::less<>{});
+}
+
+void EventResults::keep(const WorstGap& gap) {
+  if (worst_gaps.size() == kWorstGaps && gap.gap_us < worst_gaps.back().gap_us) return;
+  keep_first(worst_gaps, gap, kWorstGaps, [](const WorstGap& a, const WorstGap& b) {
+    return std::tie(b.gap_us, a.call, a.peer) < std::tie(a.gap_us, b.call, b.peer);
+  });
+}
+
+void Series::merge(const Series& other) {
+  for (size_t i = 0; i < other.values.size(); ++i) add(i, other.values[i]);
+}
+
+void GroupResults::merge(const GroupResults& other) {
+  frames_due += other.frames_due;
+  frames_on_time += other.frames_on_time;
+  audio_due += other.audio_due;
+  audio_on_time += other.audio_on_time;
+  frozen_us += other.frozen_us;
+  live_us += other.live_us;
+}
+
+void Results::merge(const Results& other) {
+  for (const auto total :
+       {&Results::calls, &Results::peers, &Results::media_packets, &Results::events_requested,
+        &Results::events_acked, &Results::handoffs, &Results::bytes_sent,
+        &Results::media_bytes_delivered, &Results::parent_changes, &Results::host_changes,
+        &Results::flaps, &Results::disconnected, &Results::cut_off}) {
+    this->*total += other.*total;
+  }
+  for (size_t i = 0; i < violations.size(); ++i) {
+    violations[i].count += other.violations[i].count;
+    for (const Example& example : other.violations[i].examples) violations[i].keep(example);
+  }
+  for (size_t i = 0; i < other.groups.size(); ++i) grown(groups, i).merge(other.groups[i]);
+  for (size_t i = 0; i < other.events.size(); ++i) merge_event(grown(events, i), other.events[i]);
+  media_delay_us.merge(other.media_delay_us);
+  ack_us.merge(other.ack_us);
+  join_us.merge(other.join_us);
+  rendezvous_requests.merge(other.rendezvous_requests);
+  for (const auto& [path, count] : other.paths) paths[path] += count;
+  machines.insert(machines.end(), other.machines.begin(), other.machines.end());
+  std::ranges::sort(machines);
+}
+
+uint64_t Results::violation_count() const {
+  uint64_t count = 0;
+  for (const ViolationTally& tally : violations) count += tally.count;
+  return count;
+}
+
+}  // namespace lanternhall::check

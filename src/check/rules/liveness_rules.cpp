@@ -1,0 +1,89 @@
+#include "check/rules/liveness_rules.h"
+
+namespace lanternhall::check {
+namespace {
+
+// Longer than a heartbeat and than a tick.
+constexpr Duration kRecently = 250ms;
+
+}  // namespace
+
+void LivenessRules::on_live(Seat seat, bool new_run) {
+  const Time now = call_.now;
+  const bool has_joined = !new_run && seats_[seat].has_joined;
+  seats_[seat] = {now, now, now, now};
+  seats_[seat].has_joined = has_joined;
+}
+
+// A peer that hears no media, as the only speaker does, still gets the host's packets if each edge
+// above it carries something. A parent's own heartbeats prove nothing.
+bool LivenessRules::fed_by_host(Seat seat) const {
+  for (Seat hops = 0; hops < call_.seats() && seat != kNoSeat; ++hops) {
+    const Member& member = call_.members[seat];
+    if (call_.now - member.originated_at <= kRecently) return true;
+    if (call_.now - member.admitted_at > kRecently) return false;
+    seat = call_.parent_of(seat);
+  }
+  return false;
+}
+
+bool LivenessRules::media_is_due(Seat seat) const {
+  for (size_t floor = 0; floor < spoke_at_.size(); ++floor) {
+    if (call_.holders[floor] != seat && call_.now - spoke_at_[floor] <= kRecently) return true;
+  }
+  return false;
+}
+
+bool LivenessRules::is_excused(Seat seat) const {
+  const bool finds_call =
+      seats_[seat].has_joined || (call_.rendezvous_up && call_.members[seat].access.side == 0);
+  return !finds_call || call_.is_cut_off(seat);
+}
+
+void LivenessRules::tick() {
+  const Time now = call_.now;
+  for (Seat seat = 0; seat < call_.seats(); ++seat) {
+    const Member& member = call_.members[seat];
+    if (!member.local || !member.live()) continue;
+    SeatState& state = seats_[seat];
+    if (member.parent != kNoSeat || member.hosting != 0) state.parent_at = now;
+    if (now - std::min(state.media_at, state.parent_at) <= kRecently) continue;
+    if (fed_by_host(seat)) {
+      state.host_heard_at = now;
+      state.has_joined = true;
+      if (!media_is_due(seat)) {
+        state.media_at = now;
+        continue;
+      }
+    }
+    if (is_excused(seat)) state.excused_at = now;
+    judge(seat);
+  }
+}
+
+void LivenessRules::judge(Seat seat) {
+  const Member& member = call_.members[seat];
+  if (!member.live()) return;
+  SeatState& state = seats_[seat];
+  const Time now = call_.now;
+
+  const Time starved_since = std::max(std::min(state.media_at, state.parent_at), state.excused_at);
+  if (now - starved_since > kRecoveryLimit && state.orphaned_at <= starved_since) {
+    state.orphaned_at = now;
+    call_.violated(Violation::kOrphaned, seat,
+                   "is not cut off, yet has had no {} for 6 s (parent {}, host {}, {}{})",
+                   state.media_at <= state.parent_at ? "media" : "parent",
+                   call_.name_of(member.parent), call_.name_of(call_.host()),
+                   state.has_joined ? "" : "never attached, ",
+                   member.disconnected ? "says disconnected" : "does not say so");
+  }
+  if (now - state.host_heard_at > kRecoveryLimit && !member.disconnected &&
+      state.warned_at <= state.host_heard_at) {
+    state.warned_at = now;
+    call_.violated(Violation::kSilentFailure, seat,
+                   "has had nothing from a host for 6 s, and does not say so (parent {}, host {})",
+                   call_.name_of(member.parent), call_.name_of(call_.host()));
+  }
+}
+
+}  // namespace lanternhall::check

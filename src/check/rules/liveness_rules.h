@@ -1,0 +1,48 @@
+#pragma once
+
+#include "check/call_state.h"
+
+namespace lanternhall::check {
+
+// Times each peer's silences, for orphaned and silent_failure. Each long silence counts once.
+class LivenessRules {
+ public:
+  explicit LivenessRules(CallState& call) : call_(call), spoke_at_(call.truth.floors, kLongAgo) {}
+
+  void add_seat() { seats_.emplace_back(); }
+  // A run began, or woke from a pause: time that it was not there is not held against it.
+  void on_live(Seat seat, bool new_run);
+  void on_published(uint32_t floor) { spoke_at_[floor] = call_.now; }
+  void on_media(Seat seat) {
+    SeatState& state = seats_[seat];
+    if (call_.now - state.media_at > kRecoveryLimit) [[unlikely]]
+      judge(seat);
+    state.media_at = state.host_heard_at = call_.now;
+    state.has_joined = true;
+  }
+  // Call before any change that would end a silence or excuse it.
+  void judge(Seat seat);
+  void on_disconnected(Seat seat) { seats_[seat].warned_at = call_.now; }
+  void tick();
+
+ private:
+  struct SeatState {
+    Time media_at;
+    Time parent_at;
+    Time host_heard_at;
+    Time excused_at;
+    Time warned_at = kLongAgo;  // it said so, or was counted for not saying so
+    Time orphaned_at = kLongAgo;
+    bool has_joined = false;  // in this run
+  };
+
+  bool fed_by_host(Seat seat) const;
+  bool media_is_due(Seat seat) const;
+  bool is_excused(Seat seat) const;
+
+  CallState& call_;
+  std::vector<SeatState> seats_;
+  std::vector<Time> spoke_at_;  // on each floor
+};
+
+}  // namespace lanternhall::check

@@ -1,0 +1,167 @@
+#include "check/rules/log_rules.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace lanternhall::check {
+namespace {
+
+// Flags of SeatState::silenced.
+constexpr uint8_t kMuted = 1;
+constexpr uint8_t kKicked = 2;
+
+// A host that has gone this long since an acknowledgement has had time to apply it.
+constexpr Duration kApplyAllowance = 2s;
+
+std::optional<EventKind> event_kind_of(RequestKind kind) {
+  switch (kind) {
+    case RequestKind::kChat:
+      return EventKind::kChat;
+    case RequestKind::kMute:
+      return EventKind::kMute;
+    case RequestKind::kUnmute:
+      return EventKind::kUnmute;
+    case RequestKind::kKick:
+      return EventKind::kKick;
+    default:
+      return std::nullopt;
+  }
+}
+
+}  // namespace
+
+void LogRules::on_started(Seat seat, Disk disk) {
+  SeatState& state = seats_[seat];
+  if (disk == Disk::kEmpty) state.highest_index.reset();
+  if (disk != Disk::kIntact && state.stopped_as_voter) state.lost_disk_at = call_.now;
+}
+
+void LogRules::on_stopped(Seat seat) {
+  SeatState& state = seats_[seat];
+  state.stopped_as_voter = call_.is_voter(seat);
+  state.last_index.reset();
+  state.silenced.clear();
+  state.pending.clear();
+}
+
+void LogRules::on_request(Seat seat, const Request& request) {
+  const std::optional<EventKind> kind = event_kind_of(request.kind);
+  if (!kind) return;
+  const Entry entry{*kind, call_.members[seat].name, request.target, request.text};
+  ++balances_[entry].requested;
+  seats_[seat].pending[request.id] = {entry, call_.now};
+  if (call_.members[seat].local) ++call_.results.events_requested;
+}
+
+void LogRules::on_applied(Seat seat, const Applied& applied) {
+  const Entry entry{applied.kind, applied.from, applied.target, applied.text};
+  check_sequence(seat, applied.index);
+  const auto [first, is_first] = log_.try_emplace(applied.index, entry);
+  if (is_first) {
+    record_first(seat, applied.index, entry);
+  } else if (first->second != entry) {
+    call_.violated(Violation::kOrder, seat, "applied {} at index {}, where another applied {}",
+                   describe(entry), applied.index, describe(first->second));
+  }
+  const auto acked = acked_.find(applied.index);
+  if (acked != acked_.end() && acked->second.entry != entry) {
+    report_lost(seat, applied.index, describe(entry));
+  }
+  obey(seat, entry);
+}
+
+void LogRules::check_sequence(Seat seat, uint64_t index) {
+  SeatState& state = seats_[seat];
+  const std::optional<uint64_t> before = state.last_index ? state.last_index : state.highest_index;
+  if (before && index > *before + 1) {
+    call_.violated(Violation::kGap, seat, "applied index {} after {}", index, *before);
+  } else if (state.last_index && index <= *state.last_index) {
+    call_.violated(Violation::kDuplicate, seat, "applied index {} after {} in the same run", index,
+                   *state.last_index);
+  } else if (!before && call_.members[seat].run == 1 && index > state.join_index.value_or(index)) {
+    call_.violated(Violation::kGap, seat, "began at index {}, past its own join", index);
+  }
+  state.last_index = index;
+  state.highest_index = std::max(index, state.highest_index.value_or(0));
+}
+
+void LogRules::record_first(Seat seat, uint64_t index, const Entry& entry) {
+  const Seat author = call_.seat_named(entry.from);
+  if (entry.kind == EventKind::kJoin && author != kNoSeat) seats_[author].join_index = index;
+  if (entry.kind == EventKind::kJoin || entry.kind == EventKind::kLeave) return;
+  // A machine that was lost may never have told of its peers' last requests.
+  if (author != kNoSeat && !call_.members[author].local) return;
+  Balance& balance = balances_[entry];
+  if (++balance.applied > balance.requested) {
+    call_.violated(Violation::kDuplicate, author == kNoSeat ? seat : author,
+                   "has {} applied {} times, last at index {}, for {} requests", describe(entry),
+                   balance.applied, index, balance.requested);
+  }
+}
+
+void LogRules::obey(Seat seat, const Entry& entry) {
+  const Seat target = entry.target.empty() ? kNoSeat : call_.seat_named(entry.target);
+  if (target == kNoSeat) return;
+  uint8_t& silenced = grown(seats_[seat].silenced, target);
+  if (entry.kind == EventKind::kMute) silenced |= kMuted;
+  if (entry.kind == EventKind::kUnmute) silenced &= ~kMuted;
+  if (entry.kind == EventKind::kKick) silenced |= kKicked;
+}
+
+void LogRules::on_acked(Seat seat, const Acked& acked) {
+  const auto request = seats_[seat].pending.extract(acked.request);
+  if (request.empty() || !acked.index) return;
+  const Entry& entry = request.mapped().entry;
+  if (call_.members[seat].local) {
+    ++call_.results.events_acked;
+    call_.results.ack_us.add((call_.now - request.mapped().at).count());
+  }
+  const uint64_t index = *acked.index;
+  if (acked_.contains(index)) report_lost(seat, index, "another acknowledged request");
+  acked_[index] = {entry, call_.now};
+  const auto applied = log_.find(index);
+  if (applied != log_.end() && applied->second != entry) {
+    report_lost(seat, index, describe(applied->second));
+  }
+}
+
+void LogRules::on_refused(Seat seat, const Refused& refused) {
+  const auto request = seats_[seat].pending.extract(refused.request);
+  if (request.empty()) return;
+  Balance& balance = balances_[request.mapped().entry];
+  if (--balance.requested < balance.applied) {
+    call_.violated(Violation::kDuplicate, seat, "was refused {}, which took effect",
+                   describe(request.mapped().entry));
+  }
+}
+
+// An event can also be lost off the end of the log, with nothing applied in its place.
+void LogRules::finish() {
+  const Seat host = call_.host();
+  if (host == kNoSeat || call_.now - call_.members[host].originated_at > kOnTime) return;
+  const SeatState& state = seats_[host];
+  const uint64_t end = state.last_index.value_or(state.highest_index.value_or(0));
+  for (auto next = acked_.upper_bound(end); next != acked_.end();) {
+    const auto& [index, acked] = *next++;
+    if (call_.now - acked.at > kApplyAllowance) report_lost(host, index, "nothing");
+  }
+}
+
+void LogRules::report_lost(Seat seat, uint64_t index, std::string_view instead) {
+  if (!call_.members[seat].local) return;
+  const Pending acked = acked_.extract(index).mapped();
+  const auto disks_lost = std::ranges::count_if(
+      seats_, [&](const SeatState& state) { return state.lost_disk_at >= acked.at; });
+  if (disks_lost > 1) return;
+  call_.violated(Violation::kAckedLost, seat, "has {} at index {}, where {} was acknowledged",
+                 instead, index, describe(acked.entry));
+}
+
+std::string LogRules::describe(const Entry& entry) {
+  constexpr std::array kKinds = {"join", "leave", "mute", "unmute", "kick", "chat"};
+  const auto kind = static_cast<size_t>(entry.kind);
+  return fmt::format("[{} from {}: {}{:.40}]", kind < kKinds.size() ? kKinds[kind] : "order",
+                     entry.from, entry.target, entry.text);
+}
+
+}  // namespace lanternhall::check

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "check/call_state.h"
+#include "core/boundary/events.h"
+
+namespace lanternhall::check {
+
+// Compares what peers apply with each other and with what was requested and acknowledged, for
+// order, gap, acked_lost and duplicate requests.
+class LogRules {
+ public:
+  explicit LogRules(CallState& call) : call_(call) {}
+
+  void add_seat() { seats_.emplace_back(); }
+  void on_started(Seat seat, Disk disk);
+  void on_stopped(Seat seat);
+  void on_request(Seat seat, const Request& request);
+  void on_applied(Seat seat, const Applied& applied);
+  void on_acked(Seat seat, const Acked& acked);
+  void on_refused(Seat seat, const Refused& refused);
+  void finish();
+
+  // Whether `seat` has applied a mute or a kick of `speaker` that still stands.
+  bool has_silenced(Seat seat, Seat speaker) const {
+    const std::vector<uint8_t>& silenced = seats_[seat].silenced;
+    return speaker < silenced.size() && silenced[speaker] != 0;
+  }
+
+ private:
+  struct Entry {
+    EventKind kind = EventKind::kChat;
+    std::string from;
+    std::string target;
+    std::string text;
+    friend auto operator<=>(const Entry&, const Entry&) = default;
+  };
+  struct Pending {
+    Entry entry;
+    Time at;
+  };
+  struct Balance {
+    uint32_t requested = 0;  // and not refused
+    uint32_t applied = 0;
+  };
+  struct SeatState {
+    std::optional<uint64_t> last_index;     // in this run
+    std::optional<uint64_t> highest_index;  // since its disk was last emptied
+    std::optional<uint64_t> join_index;
+    bool stopped_as_voter = false;
+    Time lost_disk_at = kLongAgo;  // as a voter
+    std::vector<uint8_t> silenced;
+    std::map<RequestId, Pending> pending;
+  };
+
+  void check_sequence(Seat seat, uint64_t index);
+  void record_first(Seat seat, uint64_t index, const Entry& entry);
+  void obey(Seat seat, const Entry& entry);
+  void report_lost(Seat seat, uint64_t index, std::string_view instead);
+  static std::string describe(const Entry& entry);
+
+  CallState& call_;
+  std::vector<SeatState> seats_;
+  std::map<uint64_t, Entry> log_;  // as first applied anywhere
+  std::map<uint64_t, Pending> acked_;
+  std::map<Entry, Balance> balances_;
+};
+
+}  // namespace lanternhall::check

@@ -1,0 +1,78 @@
+#include "check/synthetic.h"
+
+#include <array>
+#include <cstring>
+
+#include "core/base/random.h"
+
+namespace lanternhall::check {
+namespace {
+
+struct Head {
+  int64_t captured_us;
+  uint32_t number;
+  uint16_t since_keyframe;
+  uint16_t part;
+  uint16_t parts;
+  Seat speaker;
+  uint16_t length;
+  uint8_t floor;
+  MediaKind kind;
+  uint64_t digest;
+};
+static_assert(sizeof(Head) == kStampBytes && FixedWidth<Head>);
+
+constexpr size_t kPatternOffsets = 1024;
+
+const auto kPattern = []() noexcept {
+  std::array<uint8_t, kPatternOffsets + kMaxPayloadBytes> pattern{};
+  Random random(1);
+  for (uint8_t& byte : pattern) byte = static_cast<uint8_t>(random.next());
+  return pattern;
+}();
+
+// Each step is a bijection of one word, so a change within any one word always shows.
+uint64_t digest_of(const Head& head) {
+  const auto words = std::bit_cast<std::array<uint64_t, 4>>(head);
+  return Random(Random(Random(words[0]).next() ^ words[1]).next() ^ words[2]).next();
+}
+
+const uint8_t* body_of(const Head& head) { return &kPattern[head.digest % kPatternOffsets]; }
+
+}  // namespace
+
+void write_synthetic(const Stamp& stamp, std::span<uint8_t> payload) {
+  LANTERNHALL_REQUIRE(payload.size() >= kStampBytes && payload.size() <= kMaxPayloadBytes);
+  Head head{.captured_us = stamp.captured.time_since_epoch().count(),
+            .number = stamp.number,
+            .since_keyframe = stamp.since_keyframe,
+            .part = stamp.part,
+            .parts = stamp.parts,
+            .speaker = stamp.speaker,
+            .length = static_cast<uint16_t>(payload.size()),
+            .floor = stamp.floor,
+            .kind = stamp.kind};
+  head.digest = digest_of(head);
+  std::memcpy(payload.data(), &head, kStampBytes);
+  std::memcpy(payload.data() + kStampBytes, body_of(head), payload.size() - kStampBytes);
+}
+
+std::optional<Stamp> read_synthetic(ByteView payload) {
+  if (payload.size() < kStampBytes || payload.size() > kMaxPayloadBytes) return std::nullopt;
+  Head head{};
+  std::memcpy(&head, payload.data(), kStampBytes);
+  if (head.length != payload.size() || head.digest != digest_of(head) ||
+      std::memcmp(payload.data() + kStampBytes, body_of(head), head.length - kStampBytes) != 0) {
+    return std::nullopt;
+  }
+  return Stamp{.captured = Time{Duration{head.captured_us}},
+               .number = head.number,
+               .since_keyframe = head.since_keyframe,
+               .part = head.part,
+               .parts = head.parts,
+               .speaker = head.speaker,
+               .floor = head.floor,
+               .kind = head.kind};
+}
+
+}  // namespace lanternhall::check
