@@ -32,6 +32,7 @@ class Peer {
   // Gives away children and the host role. Any later network_changed() takes duties again.
   void prepare_to_sleep(Time now);
   bool ready_to_sleep() const;
+  void set_local_addresses(std::vector<Address> addresses);
   void network_changed(Time now);
 
   MemberId id() const;

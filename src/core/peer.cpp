@@ -1,0 +1,271 @@
+#include "core/peer.h"
+
+#include "core/link/links.h"
+#include "core/log/control_log.h"
+#include "core/media/media.h"
+#include "core/tree/tree.h"
+
+namespace lanternhall {
+namespace {
+
+constexpr Duration kRecoveringAfter = 500ms;
+// The promise is 6 s. The rest is margin for a late timer and a slow reader.
+constexpr Duration kDisconnectedAfter = 5s;
+constexpr Duration kHandOverWithin = 2200ms;
+constexpr Duration kLeaveWithin = 2900ms;
+
+uint64_t seed_from(const Secret& entropy) {
+  // Draws show on the wire, so the seed is a fold of the entropy and not a piece of it.
+  Reader in(entropy);
+  uint64_t seed = 0;
+  while (in.remaining() > 0) seed ^= in.fixed<uint64_t>();
+  return seed;
+}
+
+}  // namespace
+
+// Wires the four parts together, and owns what the application sees as the peer's state.
+class Peer::Parts final : private LinkListener, private FeedGate {
+ public:
+  Parts(PeerConfig config, uint64_t seed, const StoredState& stored, Driver& driver, Time now)
+      : context{std::move(config), driver, now, Random(seed)},
+        links(context, *this),
+        log(context, links, stored),
+        media(context, links, log, *this),
+        tree(context, links, log, media),
+        started_(now) {}
+
+  // Runs one input, then lets the parts catch up with each other.
+  template <class Input>
+  void handle(Time now, Input input) {
+    if (stopped_) return;
+    context.now = std::max(context.now, now);
+    if (!announced_) announce(PeerState::kJoining);
+    input();
+    follow_log();
+    if (state != PeerState::kConnected || leaving_since_ != kNever || banned_) update_state();
+  }
+
+  void run_timers() {
+    const Time now = context.now;
+    if (links.deadline() <= now) links.on_timer();
+    if (log.deadline() <= now) {
+      log.on_timer();
+      follow_log(true);
+    }
+    if (tree.deadline() <= now) {
+      tree.on_timer();
+      follow_log();
+      update_state();
+    }
+    if (!stopped_ && media.deadline() <= now) media.on_timer();
+  }
+
+  Time deadline() const {
+    if (stopped_) return kNever;
+    return std::min({links.deadline(), log.deadline(), tree.deadline(), media.deadline()});
+  }
+
+  void follow_log(bool lease_may_have_changed = false) {
+    const bool revised = log.revision() != seen_revision_;
+    if (stopped_ || (!revised && !lease_may_have_changed)) return;
+    seen_revision_ = log.revision();
+    tree.follow_log();
+    if (revised) media.on_log_changed();
+    if (log.standing() > Standing::kMember) update_state();
+  }
+
+  void begin_leaving() {
+    leaving_since_ = std::min(leaving_since_, context.now);
+    tree.set_retiring(true);
+  }
+
+  bool leaving() const { return leaving_since_ != kNever; }
+  bool stopped() const { return stopped_; }
+
+  Context context;
+  Links links;
+  ControlLog log;
+  Media media;
+  tree::Tree tree;
+  PeerState state = PeerState::kJoining;
+
+ private:
+  void on_message(const Contact& from, Channel channel, Reader& body) override {
+    switch (channel) {
+      case Channel::kFeed:
+        tree.on_feed(from, body);
+        break;
+      case Channel::kMedia:
+        media.on_message(from, body);
+        break;
+      case Channel::kTree:
+        tree.on_message(from, body);
+        break;
+      case Channel::kLog:
+        log.on_message(from, body);
+        follow_log(true);
+        break;
+      case Channel::kLink:
+        break;
+    }
+  }
+
+  void on_restart(MemberId member) override {
+    log.on_restart(member);
+    tree.on_restart(member);
+  }
+
+  void on_banned() override { banned_ = true; }
+
+  bool stamp(MemberId child, Message& message) override { return tree.stamp(child, message); }
+
+  void update_state() {
+    if (stopped_) return;
+    const Time now = context.now;
+    if (leaving() && !left_log_ && (tree.retired() || now - leaving_since_ >= kHandOverWithin)) {
+      left_log_ = true;
+      log.leave();
+    }
+    if (banned_ || log.standing() == Standing::kKicked) {
+      stop(PeerState::kKicked);
+    } else if (log.standing() > Standing::kMember ||
+               (leaving() && now - leaving_since_ >= kLeaveWithin)) {
+      stop(PeerState::kLeft);
+    } else if (now - tree.fed_at() < kRecoveringAfter) {
+      announce(PeerState::kConnected);
+    } else if (now - std::max(tree.fed_at(), started_) >= kDisconnectedAfter) {
+      announce(PeerState::kDisconnected);
+    } else if (state == PeerState::kConnected) {
+      announce(PeerState::kRecovering);
+    }
+  }
+
+  void stop(PeerState last_state) {
+    stopped_ = true;
+    tree.shut_down();
+    announce(last_state);
+  }
+
+  void announce(PeerState next) {
+    if (announced_ && next == state) return;
+    announced_ = true;
+    state = next;
+    context.driver.notify(
+        StateChanged{next, next == PeerState::kDisconnected ? why_disconnected() : ""});
+  }
+
+  std::string why_disconnected() const {
+    if (const std::string_view trouble = links.trouble(); !trouble.empty()) {
+      return std::string(trouble);
+    }
+    if (log.hosting()) return "a majority of the call's voters cannot be reached";
+    const Contact* host = links.find(log.host());
+    if (log.incarnation() == 0 || host == nullptr ||
+        context.now - host->last_heard >= kDisconnectedAfter / 2) {
+      return "the call has no host that this peer can reach";
+    }
+    return "no reachable parent has room";
+  }
+
+  Time started_;
+  Time leaving_since_ = kNever;
+  uint64_t seen_revision_ = UINT64_MAX;
+  bool announced_ = false;
+  bool banned_ = false;
+  bool left_log_ = false;
+  bool stopped_ = false;
+};
+
+Peer::Peer(PeerConfig config, const StoredState& stored, Driver& driver, Time now) {
+  const uint64_t seed = seed_from(config.entropy);
+  parts_ = std::make_unique<Parts>(std::move(config), seed, stored, driver, now);
+}
+
+Peer::~Peer() = default;
+
+void Peer::handle_datagram(Time now, const Address& from, std::span<uint8_t> datagram) {
+  parts_->handle(now, [&] { parts_->links.on_datagram(from, datagram); });
+}
+
+void Peer::handle_write_done(Time now, WriteId write, bool durable) {
+  parts_->handle(now, [&] {
+    parts_->log.on_write_done(write, durable);
+    parts_->follow_log(true);
+  });
+}
+
+void Peer::handle_timeout(Time now) {
+  parts_->handle(now, [&] { parts_->run_timers(); });
+}
+
+Time Peer::next_deadline() const { return parts_->deadline(); }
+
+void Peer::submit(Time now, const Request& request) {
+  if (parts_->stopped()) {
+    parts_->context.driver.notify(Refused{request.id, "this peer is no longer in the call"});
+    return;
+  }
+  parts_->handle(now, [&] {
+    if (request.kind == RequestKind::kMove || request.kind == RequestKind::kTransferHost) {
+      parts_->tree.submit(request);
+    } else {
+      parts_->log.submit(request);
+    }
+  });
+}
+
+void Peer::publish(Time now, const MediaPacket& packet) {
+  parts_->handle(now, [&] { parts_->media.publish(packet); });
+}
+
+void Peer::request_keyframe(Time now, MemberId speaker) {
+  parts_->handle(now, [&] { parts_->media.request_keyframe(speaker); });
+}
+
+void Peer::leave(Time now) {
+  parts_->handle(now, [&] { parts_->begin_leaving(); });
+}
+
+void Peer::prepare_to_sleep(Time now) {
+  parts_->handle(now, [&] { parts_->tree.set_retiring(true); });
+}
+
+bool Peer::ready_to_sleep() const { return parts_->stopped() || parts_->tree.retired(); }
+
+void Peer::set_local_addresses(std::vector<Address> addresses) {
+  parts_->context.config.local_addresses = std::move(addresses);
+}
+
+void Peer::network_changed(Time now) {
+  parts_->handle(now, [&] {
+    parts_->links.on_network_changed();
+    parts_->tree.set_retiring(parts_->leaving());
+  });
+}
+
+MemberId Peer::id() const { return parts_->links.self().id; }
+
+PeerState Peer::state() const { return parts_->state; }
+
+std::string_view Peer::name_of(MemberId member) const {
+  const Member* known = parts_->log.roster().find(member);
+  return known != nullptr ? std::string_view(known->name) : std::string_view();
+}
+
+PeerStats Peer::stats() const {
+  const ControlLog& log = parts_->log;
+  PeerStats stats{.term = log.term(),
+                  .voter = log.is_voter(),
+                  .receives_video = parts_->media.receives_video(),
+                  .uplink_kbps = parts_->links.self().profile.uplink_kbps,
+                  .counters = parts_->context.counters};
+  for (const Member& member : log.roster().members()) {
+    stats.members.push_back({member.name, member.moderator, member.muted});
+    if (member.id == log.host()) stats.host = member.name;
+  }
+  parts_->tree.add_stats(stats);
+  return stats;
+}
+
+}  // namespace lanternhall

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <vector>
+
+#include "core/tree/planner.h"
+#include "core/tree/survey.h"
+
+namespace lanternhall::tree {
+
+// The host's advice on optional moves: one round at a time, out of a ration for the whole call.
+// A child is free to ignore it, and still does the whole handshake itself.
+class Advisor {
+ public:
+  Advisor(Surroundings& around, const Survey& survey) : around_(around), survey_(survey) {}
+
+  void on_became_root();
+  // Only while this peer is the host, and is not handing over.
+  void tick();
+
+ private:
+  struct Pending {
+    PlannedMove move;
+    uint64_t id = 0;
+    Time give_up_at;
+  };
+  // A parent that the child has just left, or failed to reach.
+  struct Shunned {
+    MemberId child;
+    MemberId parent;
+    Time until;
+  };
+  struct Edge {
+    MemberId child;
+    MemberId parent;
+  };
+
+  void note_changes(const TreeMap& map);
+  void follow_up(const TreeMap& map);
+  void plan(const TreeMap& map);
+  bool allowed(MemberId child, MemberId parent) const;
+
+  Surroundings& around_;
+  const Survey& survey_;
+  std::vector<Pending> pending_;
+  std::vector<Shunned> shunned_;
+  std::vector<Edge> edges_;
+  double ration_ = 0;
+  MapVersion planned_for_;
+  Time planned_at_ = kLongAgo;
+  Time run_at_ = kLongAgo;
+};
+
+}  // namespace lanternhall::tree

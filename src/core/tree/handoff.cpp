@@ -1,0 +1,269 @@
+#include "core/tree/handoff.h"
+
+#include <algorithm>
+
+namespace lanternhall::tree {
+namespace {
+
+constexpr Duration kMoveLease = 1200ms;
+constexpr Duration kRescueLease = 1500ms;
+constexpr int kLeaseRoundTrips = 8;
+constexpr Duration kProbation = 500ms;
+constexpr Duration kQuickResend = 15ms;
+constexpr Duration kSlowResend = 200ms;
+constexpr Duration kStaleAnswerInterval = 20ms;
+
+AbortReason expiry_reason(const Attempt& attempt) {
+  if (!attempt.answered) return AbortReason::kGrantTimedOut;
+  return attempt.phase == Attempt::Phase::kProbing ? AbortReason::kProbeTimedOut
+                                                   : AbortReason::kLeaseEnded;
+}
+
+}  // namespace
+
+template <class Predicate>
+void Handoff::abort_where(Predicate doomed, AbortReason reason) {
+  for (;;) {
+    const auto attempt = std::find_if(attempts_.begin(), attempts_.end(), doomed);
+    if (attempt == attempts_.end()) return;
+    abort(attempt->generation, reason);
+  }
+}
+
+Attempt& Handoff::open(MemberId candidate, Duration lease, bool rescue) {
+  LANTERNHALL_REQUIRE(candidate != upstream_.parent() && attempt_at(candidate) == nullptr);
+  attempts_.push_back(
+      {.candidate = candidate,
+       .generation = upstream_.next_generation(),
+       .began = around_.now(),
+       .lease = std::min(lease + kLeaseRoundTrips * around_.round_trip(candidate), kLongestLease)});
+  around_.trace({.kind = TraceKind::kAttemptBegan,
+                 .other = candidate,
+                 .generation = attempts_.back().generation,
+                 .detail = rescue});
+  return attempts_.back();
+}
+
+void Handoff::begin_move(MemberId candidate) { transmit(open(candidate, kMoveLease, false)); }
+
+void Handoff::begin_rescue(MemberId candidate, const Rescue& plea) {
+  Attempt& attempt = open(candidate, kRescueLease, true);
+  attempt.rescue = plea;
+  enter(attempt, Attempt::Phase::kCommitting);
+}
+
+void Handoff::enter(Attempt& attempt, Attempt::Phase phase) {
+  attempt.phase = phase;
+  attempt.sends = 0;
+  around_.trace({.kind = phase == Attempt::Phase::kProbing ? TraceKind::kAttemptProbing
+                                                           : TraceKind::kAttemptCommitting,
+                 .other = attempt.candidate,
+                 .generation = attempt.generation});
+  transmit(attempt);
+}
+
+void Handoff::transmit(Attempt& attempt) {
+  const MemberId to = attempt.candidate;
+  if (attempt.phase == Attempt::Phase::kPreparing) {
+    around_.send(to, Prepare{attempt.generation, attempt.lease});
+  } else if (attempt.phase == Attempt::Phase::kProbing) {
+    around_.send(
+        to, Probe{attempt.generation, attempt.their_nonce, attempt.our_nonce, probe_padding()});
+  } else {
+    std::array<uint8_t, kMaxCursorBytes> storage;
+    Writer cursors(storage);
+    around_.media.write_cursors(cursors);
+    if (attempt.rescue) {
+      Rescue plea = *attempt.rescue;
+      plea.generation = attempt.generation;
+      plea.lease = attempt.lease;
+      plea.position = upstream_.position();
+      plea.cursors = cursors.written();
+      around_.send(to, plea);
+    } else {
+      around_.send(to, Commit{attempt.generation, upstream_.position(), cursors.written()});
+    }
+  }
+  ++attempt.sends;
+  attempt.resend_at = around_.now() + around_.context.random.jittered(resend_interval(attempt));
+  around_.alarm.no_later_than(attempt.resend_at);
+}
+
+// A rescue is repeated well within a round trip: a lost ask would otherwise add one to the gap.
+Duration Handoff::resend_interval(const Attempt& attempt) const {
+  if (!attempt.rescue) return around_.round_trip(attempt.candidate) / 2 + 2 * kQuickResend;
+  if (attempt.answered) return kSlowResend;
+  return std::min(kQuickResend * attempt.sends, kSlowResend);
+}
+
+void Handoff::abort(Generation generation, AbortReason reason, const Refusal* refusal) {
+  const auto found = std::find_if(attempts_.begin(), attempts_.end(), [&](const Attempt& attempt) {
+    return attempt.generation == generation;
+  });
+  if (found == attempts_.end()) return;
+  const Attempt attempt = *found;
+  attempts_.erase(found);
+  ++around_.context.counters.handoffs_aborted;
+  around_.trace({.kind = TraceKind::kAttemptAborted,
+                 .other = attempt.candidate,
+                 .generation = generation,
+                 .detail = static_cast<uint64_t>(reason)});
+  if (refusal == nullptr) around_.send(attempt.candidate, Release{generation});
+  listener_.on_aborted(attempt, reason, refusal);
+}
+
+void Handoff::abort_rescues(AbortReason reason) {
+  abort_where([](const Attempt& attempt) { return attempt.rescue.has_value(); }, reason);
+}
+
+void Handoff::detach() {
+  abort_where([](const Attempt&) { return true; }, AbortReason::kSuperseded);
+  if (upstream_.parent() != kNobody) {
+    around_.send(upstream_.parent(), Release{upstream_.generation()});
+  }
+  upstream_.drop_parent();
+}
+
+void Handoff::on_member_gone(MemberId member) {
+  abort_where([&](const Attempt& attempt) { return attempt.candidate == member; },
+              AbortReason::kCandidateGone);
+  if (member == upstream_.parent()) upstream_.drop_parent();
+}
+
+bool Handoff::admit(MemberId from, const FeedHeader& header) {
+  const bool active = from == upstream_.parent() && header.generation == upstream_.generation();
+  if (!active && !try_swap(from, header)) return false;
+  const Term term = header.position.label.term;
+  if (term < upstream_.position().label.term) {
+    ++around_.context.counters.stale_dropped;
+    return false;
+  }
+  upstream_.follow(header.position, holding_label());
+  around_.trace(
+      {.kind = TraceKind::kAdmitted, .other = from, .generation = header.generation, .term = term});
+  return true;
+}
+
+bool Handoff::try_swap(MemberId from, const FeedHeader& header) {
+  const Attempt* attempt = find(from, header.generation);
+  if (attempt == nullptr) {
+    reject_stale(from, header.generation);
+    return false;
+  }
+  // Checked here as well as by the timer, which a peer that has slept has not yet run.
+  if (around_.now() >= attempt->lease_end()) {
+    abort(header.generation, AbortReason::kLeaseEnded);
+    return false;
+  }
+  if (attempt->phase != Attempt::Phase::kCommitting || upstream_.is_root() ||
+      !header.position.label.better_than(upstream_.position().label)) {
+    return false;
+  }
+  swap(Attempt(*attempt));
+  return true;
+}
+
+void Handoff::swap(const Attempt& winner) {
+  std::erase_if(attempts_,
+                [&](const Attempt& attempt) { return attempt.generation == winner.generation; });
+  abort_where([](const Attempt&) { return true; }, AbortReason::kSuperseded);
+
+  const bool rollback =
+      winner.rescue && winner.candidate == draining_parent_ && winner.began < probation_end_;
+  const MemberId old_parent = upstream_.parent();
+  const Release release{upstream_.generation(), !winner.rescue};
+  draining_parent_ = release.drain ? old_parent : kNobody;
+  probation_end_ = around_.now() + kProbation;
+
+  Counters& counters = around_.context.counters;
+  ++(rollback ? counters.handoffs_rolled_back : counters.handoffs_completed);
+  around_.trace({.kind = TraceKind::kSwapped,
+                 .other = winner.candidate,
+                 .generation = winner.generation,
+                 .detail = rollback});
+  upstream_.swap_to(winner.candidate, winner.generation);
+  if (old_parent != kNobody) around_.send(old_parent, release);
+  listener_.on_swapped(winner);
+}
+
+// Answering the sender's own traffic makes a lost Release cost one round trip, not a lease.
+void Handoff::reject_stale(MemberId from, Generation generation) {
+  ++around_.context.counters.stale_dropped;
+  if (around_.now() - stale_answered_at_ < kStaleAnswerInterval) return;
+  stale_answered_at_ = around_.now();
+  around_.send(from, Release{generation, from == rollback_parent()});
+}
+
+// From the grant on, so that a slower or deeper candidate's label can pass ours.
+bool Handoff::holding_label() const {
+  const Attempt* move = planned_attempt();
+  return move != nullptr && move->answered && around_.now() < move->lease_end();
+}
+
+void Handoff::on(MemberId from, const Grant& grant) {
+  Attempt* attempt = find(from, grant.generation);
+  if (attempt == nullptr || attempt->answered) return;
+  attempt->answered = true;
+  if (attempt->rescue) {
+    attempt->resend_at = around_.now() + kSlowResend;
+    return;
+  }
+  attempt->their_nonce = grant.nonce;
+  attempt->our_nonce = around_.context.random.next();
+  enter(*attempt, Attempt::Phase::kProbing);
+}
+
+void Handoff::on(MemberId from, const ProbeEcho& echo) {
+  Attempt* attempt = find(from, echo.generation);
+  if (attempt != nullptr && attempt->phase == Attempt::Phase::kProbing &&
+      echo.echo == attempt->our_nonce) {
+    enter(*attempt, Attempt::Phase::kCommitting);
+  }
+}
+
+void Handoff::on(MemberId from, const Refusal& refusal) {
+  if (from == upstream_.parent() && refusal.generation == upstream_.generation()) {
+    upstream_.drop_parent();
+  } else if (find(from, refusal.generation) != nullptr) {
+    abort(refusal.generation, AbortReason::kRefused, &refusal);
+  }
+}
+
+void Handoff::tick() {
+  for (size_t i = attempts_.size(); i-- > 0;) {
+    Attempt& attempt = attempts_[i];
+    if (around_.now() >= attempt.lease_end()) {
+      abort(attempt.generation, expiry_reason(attempt));
+      continue;
+    }
+    if (around_.now() >= attempt.resend_at) transmit(attempt);
+    around_.alarm.no_later_than(std::min(attempt.resend_at, attempt.lease_end()));
+  }
+}
+
+Attempt* Handoff::find(MemberId candidate, Generation generation) {
+  for (Attempt& attempt : attempts_) {
+    if (attempt.candidate == candidate && attempt.generation == generation) return &attempt;
+  }
+  return nullptr;
+}
+
+const Attempt* Handoff::attempt_at(MemberId candidate) const {
+  for (const Attempt& attempt : attempts_) {
+    if (attempt.candidate == candidate) return &attempt;
+  }
+  return nullptr;
+}
+
+const Attempt* Handoff::planned_attempt() const {
+  for (const Attempt& attempt : attempts_) {
+    if (!attempt.rescue) return &attempt;
+  }
+  return nullptr;
+}
+
+MemberId Handoff::rollback_parent() const {
+  return around_.now() < probation_end_ ? draining_parent_ : kNobody;
+}
+
+}  // namespace lanternhall::tree

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "core/tree/upstream.h"
+
+namespace lanternhall::tree {
+
+// One try at one candidate, under a generation of its own.
+struct Attempt {
+  enum class Phase : uint8_t { kPreparing, kProbing, kCommitting };
+
+  MemberId candidate = kNobody;
+  Generation generation;
+  Phase phase = Phase::kPreparing;
+  std::optional<Rescue> rescue;  // set if it is not a planned move
+  bool answered = false;
+  Time began;
+  Duration lease{};
+  Time resend_at;
+  uint32_t sends = 0;  // in this phase
+  uint64_t their_nonce = 0;
+  uint64_t our_nonce = 0;
+
+  Time lease_end() const { return began + less_drift(lease); }
+};
+
+class HandoffListener {
+ public:
+  virtual ~HandoffListener() = default;
+  virtual void on_swapped(const Attempt& attempt) = 0;
+  // `refusal` is set if the candidate said no.
+  virtual void on_aborted(const Attempt& attempt, AbortReason reason, const Refusal* refusal) = 0;
+};
+
+// The child's side of prepare, probe, commit and drain, and the fence on arriving media.
+// Several attempts may be open. The first to deliver a feasible datagram wins, and ends the rest.
+class Handoff {
+ public:
+  Handoff(Surroundings& around, Upstream& upstream, HandoffListener& listener)
+      : around_(around), upstream_(upstream), listener_(listener) {}
+
+  void begin_move(MemberId candidate);
+  void begin_rescue(MemberId candidate, const Rescue& plea);
+  void abort(Generation generation, AbortReason reason, const Refusal* refusal = nullptr);
+  void abort_rescues(AbortReason reason);
+  // Ends every attempt, and the active edge.
+  void detach();
+  void on_member_gone(MemberId member);
+
+  // Whether the datagram's media may be used. May swap parents first.
+  bool admit(MemberId from, const FeedHeader& header);
+
+  void on(MemberId from, const Grant& grant);
+  void on(MemberId from, const Refusal& refusal);
+  void on(MemberId from, const ProbeEcho& echo);
+  void tick();
+
+  std::span<const Attempt> attempts() const { return attempts_; }
+  const Attempt* attempt_at(MemberId candidate) const;
+  const Attempt* planned_attempt() const;
+  // The parent before a planned move, while it still keeps the slot.
+  MemberId rollback_parent() const;
+
+ private:
+  Attempt& open(MemberId candidate, Duration lease, bool rescue);
+  Attempt* find(MemberId candidate, Generation generation);
+  void enter(Attempt& attempt, Attempt::Phase phase);
+  void transmit(Attempt& attempt);
+  Duration resend_interval(const Attempt& attempt) const;
+  bool try_swap(MemberId from, const FeedHeader& header);
+  void swap(const Attempt& winner);
+  void reject_stale(MemberId from, Generation generation);
+  bool holding_label() const;
+  template <class Predicate>
+  void abort_where(Predicate doomed, AbortReason reason);
+
+  Surroundings& around_;
+  Upstream& upstream_;
+  HandoffListener& listener_;
+  std::vector<Attempt> attempts_;
+  MemberId draining_parent_ = kNobody;
+  Time probation_end_ = kLongAgo;
+  Time stale_answered_at_ = kLongAgo;
+};
+
+}  // namespace lanternhall::tree

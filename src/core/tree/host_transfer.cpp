@@ -1,0 +1,144 @@
+#include "core/tree/host_transfer.h"
+
+#include <algorithm>
+
+namespace lanternhall::tree {
+namespace {
+
+constexpr Duration kLookInterval = 500ms;
+constexpr Duration kOutclassedFor = 2500ms;
+constexpr Duration kRestAfterFailure = 15s;
+constexpr Duration kPollInterval = 10ms;
+constexpr Duration kPhaseTime = 1s;
+constexpr Duration kEvacuationTime = 300ms;
+constexpr int kPhaseRoundTrips = 6;
+
+}  // namespace
+
+std::optional<TransferFailure> HostTransfer::consider(MemberId from, const TransferAsk& ask) {
+  if (!upstream_.is_root() || ask.term != around_.log.term()) return std::nullopt;
+  auto verdict = std::find_if(verdicts_.begin(), verdicts_.end(),
+                              [&](const Verdict& other) { return other.member == from; });
+  if (verdict != verdicts_.end() && ask.number <= verdict->number) {
+    return ask.number == verdict->number ? verdict->failure : std::nullopt;
+  }
+  if (verdict == verdicts_.end()) verdict = verdicts_.insert(verdict, {from});
+  verdict->number = ask.number;
+  verdict->failure = start_for(from, ask.to);
+  return verdict->failure;
+}
+
+std::optional<TransferFailure> HostTransfer::start_for(MemberId from, MemberId to) {
+  const Member* asker = around_.log.roster().find(from);
+  if (from != around_.self() && (asker == nullptr || !asker->moderator)) {
+    return TransferFailure::kNotModerator;
+  }
+  if (transfer_) {
+    return to == kNobody || to == transfer_->to ? std::nullopt
+                                                : std::optional(TransferFailure::kBusy);
+  }
+  if (to == kNobody) to = around_.log.best_successor();
+  if (around_.path_to(to) == Path::kNone) return TransferFailure::kNoSuccessor;
+  enter(to, TransferPhase::kPrepare);
+  return std::nullopt;
+}
+
+void HostTransfer::on_became_root() {
+  if (transfer_) end(transfer_->to, TransferPhase::kAborted);
+  verdicts_.clear();
+  outclassed_since_ = kNever;
+}
+
+void HostTransfer::tick() {
+  if (transfer_) {
+    advance(Transfer(*transfer_));
+  } else if (upstream_.is_root()) {
+    watch_for_better_host();
+  }
+  if (transfer_) around_.alarm.no_later_than(around_.now() + kPollInterval);
+}
+
+void HostTransfer::watch_for_better_host() {
+  const Time now = around_.now();
+  if (!retiring_ && now < next_look_) return;
+  next_look_ = now + kLookInterval;
+  const MemberId best = around_.log.best_successor();
+  if (best == kNobody || !(retiring_ || around_.log.outclassed_by(best))) {
+    outclassed_since_ = kNever;
+    return;
+  }
+  outclassed_since_ = std::min(outclassed_since_, now);
+  if (retiring_ || now - outclassed_since_ >= kOutclassedFor) enter(best, TransferPhase::kPrepare);
+}
+
+void HostTransfer::enter(MemberId to, TransferPhase phase) {
+  Duration slowest = around_.round_trip(to);
+  for (const Slot& slot : slots_.slots())
+    slowest = std::max(slowest, around_.round_trip(slot.child));
+  const Duration allowance = phase == TransferPhase::kProbe ? kEvacuationTime : kPhaseTime;
+  transfer_ = Transfer{to, phase, around_.now() + allowance + kPhaseRoundTrips * slowest};
+  around_.trace(
+      {.kind = TraceKind::kTransferPhase, .other = to, .detail = static_cast<uint64_t>(phase)});
+  if (phase == TransferPhase::kPrepare) {
+    around_.log.prepare_transfer(to);
+    survey_.announce_successor(to);
+  } else if (phase == TransferPhase::kProbe) {
+    slots_.evacuate_to(to, child_above(to));
+  } else {
+    slots_.evacuate_to(kNobody, kNobody);
+    // Our own slot, so that the successor feeds us from its first packet.
+    if (around_.path_to(to) == Path::kDirect && handoff_.attempt_at(to) == nullptr) {
+      handoff_.begin_rescue(to, {.desperate = true});
+    }
+    around_.log.commit_transfer();
+  }
+  around_.run_soon();
+}
+
+void HostTransfer::advance(const Transfer& transfer) {
+  const bool late = around_.now() >= transfer.deadline;
+  if (!upstream_.is_root()) {
+    const bool committed = transfer.phase == TransferPhase::kCommit;
+    end(transfer.to, committed ? TransferPhase::kDrain : TransferPhase::kAborted);
+  } else if (transfer.phase == TransferPhase::kPrepare && around_.log.transfer_prepared()) {
+    enter(transfer.to, TransferPhase::kProbe);
+  } else if (transfer.phase == TransferPhase::kProbe && around_.log.transfer_prepared() &&
+             (late || slots_.evacuated())) {
+    // A child that could not move stays below us, and sees a short gap.
+    enter(transfer.to, TransferPhase::kCommit);
+  } else if (late) {
+    // After the commit the outcome is the election's, and askers learn it from the next term.
+    for (Verdict& verdict : verdicts_) {
+      if (transfer.phase != TransferPhase::kCommit && !verdict.failure) {
+        verdict.failure = TransferFailure::kTimedOut;
+      }
+    }
+    end(transfer.to, TransferPhase::kAborted);
+    around_.log.abort_transfer();
+  }
+}
+
+void HostTransfer::end(MemberId to, TransferPhase outcome) {
+  transfer_.reset();
+  around_.trace(
+      {.kind = TraceKind::kTransferPhase, .other = to, .detail = static_cast<uint64_t>(outcome)});
+  slots_.evacuate_to(kNobody, kNobody);
+  outclassed_since_ = kNever;
+  if (outcome == TransferPhase::kDrain) return;
+  survey_.announce_successor(kNobody);
+  if (upstream_.is_root()) handoff_.abort_rescues(AbortReason::kSuperseded);
+  next_look_ = around_.now() + kRestAfterFailure;
+}
+
+MemberId HostTransfer::child_above(MemberId member) const {
+  const TreeMap map = survey_.map();
+  for (const Slot& slot : slots_.slots()) {
+    if (slot.child == member) return member;
+  }
+  for (const Slot& slot : slots_.slots()) {
+    if (map.within(map.index_of(member), map.index_of(slot.child))) return slot.child;
+  }
+  return kNobody;
+}
+
+}  // namespace lanternhall::tree

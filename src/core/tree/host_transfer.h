@@ -1,0 +1,60 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "core/tree/handoff.h"
+#include "core/tree/survey.h"
+
+namespace lanternhall::tree {
+
+// The host's side of a planned transfer. Its children first move under the successor, each with an
+// ordinary handoff, so when the role passes no edge below the successor has to change.
+class HostTransfer {
+ public:
+  HostTransfer(Surroundings& around, const Upstream& upstream, Handoff& handoff, Slots& slots,
+               Survey& survey)
+      : around_(around), upstream_(upstream), handoff_(handoff), slots_(slots), survey_(survey) {}
+
+  // Starts the transfer, or says why it will not happen. Asking again changes nothing.
+  std::optional<TransferFailure> consider(MemberId from, const TransferAsk& ask);
+  // A retiring host hands over to the best other member, better or not.
+  void set_retiring(bool retiring) { retiring_ = retiring; }
+  void on_became_root();
+  void tick();
+
+  bool under_way() const { return transfer_.has_value(); }
+
+ private:
+  struct Transfer {
+    MemberId to;
+    TransferPhase phase;
+    Time deadline;
+  };
+  // The last ask of each member in this term.
+  struct Verdict {
+    MemberId member;
+    uint64_t number;
+    std::optional<TransferFailure> failure;
+  };
+
+  std::optional<TransferFailure> start_for(MemberId from, MemberId to);
+  void watch_for_better_host();
+  void enter(MemberId to, TransferPhase phase);
+  void advance(const Transfer& transfer);
+  void end(MemberId to, TransferPhase outcome);
+  MemberId child_above(MemberId member) const;
+
+  Surroundings& around_;
+  const Upstream& upstream_;
+  Handoff& handoff_;
+  Slots& slots_;
+  Survey& survey_;
+  std::optional<Transfer> transfer_;
+  std::vector<Verdict> verdicts_;
+  bool retiring_ = false;
+  Time outclassed_since_ = kNever;
+  Time next_look_ = kLongAgo;
+};
+
+}  // namespace lanternhall::tree

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <tuple>
+
+#include "core/base/ids.h"
+#include "core/base/time.h"
+
+namespace lanternhall::tree {
+
+inline constexpr Duration kBeaconInterval = 20ms;
+
+// Babel's feasibility distance (RFC 8966). A peer's label only ever improves, and a parent's is
+// always strictly better than its child's, so active parents cannot form a cycle.
+struct Label {
+  Term term = 0;
+  uint64_t beacon = 0;
+  uint32_t hops = 0;
+
+  bool better_than(const Label& other) const {
+    return std::tie(term, beacon, other.hops) > std::tie(other.term, other.beacon, hops);
+  }
+};
+
+// Where a peer stands. The label may be held still for a move; the pulse never is, so it is the
+// pulse that tells whether the host's packets arrive.
+struct Position {
+  Label label;
+  uint64_t pulse = 0;  // newest beacon of label.term
+
+  bool leads(const Position& other, uint64_t beacons) const {
+    return label.term != other.label.term ? label.term > other.label.term
+                                          : pulse >= other.pulse + beacons;
+  }
+};
+
+}  // namespace lanternhall::tree

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "core/tree/handoff.h"
+#include "core/tree/survey.h"
+
+namespace lanternhall::tree {
+
+// Starts this peer's planned moves, one at a time: for the application, on the host's advice, or
+// because the parent asks.
+class Moves {
+ public:
+  Moves(Surroundings& around, const Upstream& upstream, Handoff& handoff, const Survey& survey)
+      : around_(around), upstream_(upstream), handoff_(handoff), survey_(survey) {}
+
+  void submit(const Request& request);
+  void on(MemberId from, const Advice& advice);
+  void on(MemberId from, const Evict& evict);
+  void on_swapped(const Attempt& attempt);
+  void on_aborted(const Attempt& attempt, AbortReason reason, const Refusal* refusal);
+  void tick();
+
+ private:
+  struct Failure {
+    MemberId candidate;
+    Time at;
+  };
+
+  std::string obstacle_to(MemberId target) const;
+  bool idle() const;
+  bool usable(MemberId candidate) const;
+  MemberId best_other_parent() const;
+
+  Surroundings& around_;
+  const Upstream& upstream_;
+  Handoff& handoff_;
+  const Survey& survey_;
+  std::optional<RequestId> requested_;
+  std::vector<Failure> failures_;
+  uint64_t advice_taken_ = 0;
+  Time direct_at_ = kLongAgo;
+};
+
+}  // namespace lanternhall::tree

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "core/tree/handoff.h"
+#include "core/tree/planner.h"
+#include "core/tree/silence.h"
+#include "core/tree/survey.h"
+
+namespace lanternhall::tree {
+
+// Decides when the feed has failed and whom to ask for another. Asking is cheap and commits to
+// nothing: the old parent stays active until a rescuer's media arrives while it is still silent.
+class Repair {
+ public:
+  Repair(Surroundings& around, const Upstream& upstream, Handoff& handoff, const Slots& slots,
+         const Survey& survey)
+      : around_(around), upstream_(upstream), handoff_(handoff), slots_(slots), survey_(survey) {}
+
+  // The active parent's datagram was admitted, this long after the one before.
+  void on_heard(Duration pause);
+  void on_swapped();
+  void on_aborted(const Attempt& attempt, AbortReason reason, const Refusal* refusal);
+  void on_term_known();
+  void tick();
+
+  bool under_way() const { return episode_.has_value(); }
+  // Whom this peer would ask first if its parent failed now.
+  MemberId standby() const;
+  // Who will host if the host has just failed; kNobody while its packets arrive.
+  MemberId expected_host() const;
+
+ private:
+  struct Skipped {
+    MemberId member;
+    Time until;
+    bool silent;  // probably dead, so plan without it
+  };
+  struct Episode {
+    Time began;
+    MemberId lost_parent = kNobody;
+    MemberId ask_first = kNobody;
+    Time next_try;
+    uint32_t tries = 0;
+    uint32_t refusals = 0;
+    std::vector<Skipped> skipped;
+  };
+
+  Time trouble_at() const;
+  Duration patience(MemberId candidate) const;
+  void try_next(Episode& episode);
+  std::optional<Candidate> choose(const Episode& episode) const;
+  std::vector<MemberId> presumed_dead(const Episode& episode) const;
+  MemberId likely_root(std::span<const MemberId> dead) const;
+  bool make_way();
+
+  Surroundings& around_;
+  const Upstream& upstream_;
+  Handoff& handoff_;
+  const Slots& slots_;
+  const Survey& survey_;
+  SilenceGauge gauge_;
+  Duration silence_limit_ = 100ms;
+  MemberId last_parent_ = kNobody;
+  Time term_known_at_ = kLongAgo;
+  std::optional<Episode> episode_;
+};
+
+}  // namespace lanternhall::tree

@@ -1,0 +1,336 @@
+#include "core/tree/slots.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace lanternhall::tree {
+namespace {
+
+using State = Slot::State;
+
+// An active slot lasts this long after a renewal, unless the child falls wholly silent.
+constexpr Duration kEdgeLease = 5s;
+constexpr Duration kSilentChild = 2500ms;
+// When an orphan needs the slot. The shorter wait is for the parent that the orphan says it lost.
+constexpr Duration kReclaimAny = 1s;
+constexpr Duration kReclaimAccused = 300ms;
+constexpr Duration kDrain = 500ms;
+constexpr Duration kRefusalWait = 250ms;
+// Siblings of a dead host's child are a beacon ahead of it by chance, and are no rescue.
+constexpr uint64_t kRescueLead = 2;
+constexpr Duration kUrgentEviction = 60ms;
+constexpr Duration kPoliteEviction = 500ms;
+// Time for a surplus child to move before it loses video.
+constexpr Duration kSurplusGrace = 800ms;
+
+// Who keeps video when not all can: those who pass it on, then those who could.
+int claim_to_video(const Slot& slot) {
+  return (slot.children > 0 ? 2 : 0) + (slot.room > 0 ? 1 : 0);
+}
+
+}  // namespace
+
+Room Slots::room() const {
+  if (retiring_) return {};
+  Room room = around_.media.room();
+  if (!upstream_.is_root() && !around_.media.receives_video()) room.comfortable = room.most = 0;
+  return room;
+}
+
+uint32_t Slots::active_count() const {
+  return std::count_if(slots_.begin(), slots_.end(),
+                       [](const Slot& slot) { return slot.state == State::kActive; });
+}
+
+Slot* Slots::find(MemberId child) {
+  for (Slot& slot : slots_) {
+    if (slot.child == child) return &slot;
+  }
+  return nullptr;
+}
+
+Slot* Slots::find(MemberId child, Generation generation) {
+  Slot* slot = find(child);
+  if (slot == nullptr || slot->generation != generation) return nullptr;
+  if (around_.now() < slot->expires) return slot;
+  free(*slot);
+  return nullptr;
+}
+
+Slot* Slots::find_or_refuse(MemberId child, Generation generation) {
+  Slot* slot = find(child, generation);
+  if (slot == nullptr) refuse(child, generation, RefusalReason::kNoSlot);
+  return slot;
+}
+
+// Each generation gets one chance here, so a late copy of an ask revives nothing.
+bool Slots::take_if_newest(MemberId child, Generation generation) {
+  for (Newest& newest : newest_) {
+    if (newest.child != child) continue;
+    if (generation <= newest.generation) return false;
+    newest.generation = generation;
+    return true;
+  }
+  if (newest_.size() >= 2 * kMaxMembers) {
+    std::erase_if(newest_, [&](const Newest& newest) {
+      return around_.transport.find(newest.child) == nullptr;
+    });
+  }
+  newest_.push_back({child, generation});
+  return true;
+}
+
+Slot* Slots::grant(MemberId child, Generation generation, Duration lease, const Rescue* rescue) {
+  if (Slot* repeated = find(child, generation)) return repeated;
+  const auto refused = [&](RefusalReason reason) {
+    refuse(child, generation, reason);
+    return nullptr;
+  };
+  if (!take_if_newest(child, generation)) return refused(RefusalReason::kStale);
+  if (const Slot* older = find(child)) free(*older);
+  // A rescue may come from our parent: it is the host that we are about to replace, say.
+  if (rescue == nullptr && child == upstream_.parent()) return refused(RefusalReason::kAncestor);
+  if (rescue == nullptr && !upstream_.fed()) return refused(RefusalReason::kUnfed);
+  if (rescue != nullptr && !retiring_) make_room_for(*rescue);
+
+  const Room now = room();
+  const bool video = slots_.size() < now.most;
+  const bool desperate = rescue != nullptr && rescue->desperate;
+  if (!video && !(desperate && slots_.size() < now.audio_only)) {
+    return refused(RefusalReason::kFull);
+  }
+  slots_.push_back({.child = child,
+                    .generation = generation,
+                    .expires = around_.now() + lease,
+                    .nonce = around_.context.random.next(),
+                    .rescue = rescue != nullptr,
+                    .video = video,
+                    .surplus_since = video ? kNever : kLongAgo});
+  around_.trace({.kind = TraceKind::kSlotGranted,
+                 .other = child,
+                 .generation = generation,
+                 .detail = video ? now.most : now.audio_only});
+  return &slots_.back();
+}
+
+// Orphans go before improvers, and before children that are probably dead.
+void Slots::make_room_for(const Rescue& rescue) {
+  const Room now = room();
+  if (slots_.size() < now.most) return;
+  const auto revoke_first = [&](auto expendable) {
+    const auto slot = std::find_if(slots_.begin(), slots_.end(), expendable);
+    if (slot == slots_.end()) return false;
+    revoke(*slot);
+    return true;
+  };
+  const bool freed =
+      revoke_first([](const Slot& slot) { return slot.state == State::kDraining; }) ||
+      revoke_first([](const Slot& slot) { return slot.state < State::kActive && !slot.rescue; }) ||
+      revoke_first([&](const Slot& slot) {
+        const Duration limit = slot.child == rescue.lost_parent ? kReclaimAccused : kReclaimAny;
+        return slot.state == State::kActive && silence_of(slot.child) > limit;
+      });
+  // The only free room may be below the orphan. It then trades places with a leaf.
+  if (!freed && rescue.desperate && rescue.spare > 0 && slots_.size() >= now.audio_only &&
+      upstream_.fed()) {
+    revoke_first([](const Slot& slot) {
+      return slot.state == State::kActive && slot.children == 0 && slot.room == 0;
+    });
+  }
+}
+
+void Slots::on(MemberId from, const Prepare& prepare) {
+  if (const Slot* slot = grant(from, prepare.generation, prepare.lease, nullptr)) {
+    around_.send(from, Grant{slot->generation, slot->nonce});
+  }
+}
+
+void Slots::on(MemberId from, const Probe& probe) {
+  Slot* slot = find_or_refuse(from, probe.generation);
+  // Without a live feed we do not echo, and the child's probe fails.
+  if (slot == nullptr || probe.echo != slot->nonce || !upstream_.fed()) return;
+  if (slot->state == State::kReserved) slot->state = State::kProbed;
+  around_.send(from, ProbeEcho{probe.generation, probe.nonce, probe_padding()});
+}
+
+void Slots::on(MemberId from, const Commit& commit) {
+  Slot* slot = find_or_refuse(from, commit.generation);
+  if (slot != nullptr && slot->state != State::kReserved) {
+    this->commit(*slot, commit.position, commit.cursors);
+  }
+}
+
+void Slots::on(MemberId from, const Rescue& rescue) {
+  Slot* slot = grant(from, rescue.generation, rescue.lease, &rescue);
+  if (slot == nullptr) return;
+  if (slot->state == State::kReserved) slot->room = rescue.spare;
+  commit(*slot, rescue.position, rescue.cursors);
+  if (slot->state == State::kCommitted) around_.send(from, Grant{slot->generation, slot->nonce});
+}
+
+void Slots::commit(Slot& slot, const Position& position, ByteView cursors) {
+  if (slot.state > State::kCommitted) return;
+  slot.state = State::kCommitted;
+  slot.position = position;
+  slot.cursors.assign(cursors.begin(), cursors.end());
+  any_committed_ = true;
+  open_committed();
+}
+
+void Slots::open_committed() {
+  if (!any_committed_ || !upstream_.fed() || (upstream_.is_root() && !upstream_.beat())) return;
+  any_committed_ = false;
+  const Position& own = upstream_.position();
+  for (Slot& slot : slots_) {
+    if (slot.state != State::kCommitted || around_.now() >= slot.expires) continue;
+    if (!own.label.better_than(slot.position.label) ||
+        (slot.rescue && !own.leads(slot.position, kRescueLead))) {
+      any_committed_ = true;
+      continue;
+    }
+    slot.state = State::kActive;
+    // Never before the grant's lease ends, since the child may swap until then.
+    slot.expires = std::max(slot.expires, around_.now() + kEdgeLease);
+    around_.media.open_feed(slot.child, slot.cursors);
+    if (!slot.video) around_.media.set_feed_video(slot.child, false);
+  }
+}
+
+void Slots::on(MemberId from, const Release& release) {
+  Slot* slot = find(from, release.generation);
+  if (slot == nullptr) {
+    take_if_newest(from, release.generation);  // it may have overtaken its own ask
+  } else if (!release.drain) {
+    if (slot->state != State::kDraining) free(*slot);
+  } else if (slot->state == State::kActive) {
+    slot->state = State::kDraining;
+    slot->expires = around_.now() + kDrain;
+    around_.media.close_feed(from);
+  }
+  if (retiring_ || successor_ != kNobody) around_.run_soon();
+}
+
+void Slots::on(MemberId from, const Renew& renew) {
+  Slot* slot = find_or_refuse(from, renew.generation);
+  if (slot == nullptr || slot->state != State::kActive) return;
+  slot->expires = around_.now() + kEdgeLease;
+  slot->children = renew.children;
+  slot->room = renew.room;
+}
+
+void Slots::on_member_gone(MemberId member) {
+  if (const Slot* slot = find(member)) free(*slot);
+}
+
+bool Slots::stamp(MemberId child, Message& message) {
+  const Slot* slot = find(child);
+  if (slot == nullptr || slot->state != State::kActive || around_.now() >= slot->expires ||
+      (upstream_.is_root() && !upstream_.beat())) {
+    return false;
+  }
+  encode(message, FeedHeader{slot->generation, upstream_.position()});
+  around_.trace({.kind = TraceKind::kFeedSent,
+                 .other = child,
+                 .generation = slot->generation,
+                 .term = upstream_.position().label.term});
+  return true;
+}
+
+void Slots::refuse(MemberId child, Generation generation, RefusalReason reason) {
+  Refusal refusal{.generation = generation, .reason = reason, .wait = kRefusalWait};
+  for (const Newest& newest : newest_) {
+    if (newest.child == child) refusal.newest = newest.generation;
+  }
+  if (reason == RefusalReason::kFull) refusal.try_instead = referee_(child);
+  around_.send(child, refusal);
+}
+
+void Slots::revoke(const Slot& slot) {
+  refuse(slot.child, slot.generation, RefusalReason::kNoSlot);
+  free(slot);
+}
+
+void Slots::free(const Slot& slot) {
+  if (slot.state == State::kActive) around_.media.close_feed(slot.child);
+  around_.trace(
+      {.kind = TraceKind::kSlotFreed, .other = slot.child, .generation = slot.generation});
+  slots_.erase(slots_.begin() + (&slot - slots_.data()));
+}
+
+void Slots::close_all() {
+  while (!slots_.empty()) revoke(slots_.back());
+}
+
+Duration Slots::silence_of(MemberId child) const {
+  const Contact* contact = around_.transport.find(child);
+  return contact != nullptr ? around_.now() - contact->last_heard : Duration::max();
+}
+
+void Slots::tick() {
+  for (size_t i = slots_.size(); i-- > 0;) {
+    const Slot& slot = slots_[i];
+    if (around_.now() >= slot.expires) {
+      free(slot);
+    } else if (silence_of(slot.child) > kSilentChild + 2 * around_.round_trip(slot.child)) {
+      revoke(slot);
+    }
+  }
+  open_committed();
+  if (!retiring_) share_video();
+  for (Slot& slot : slots_) {
+    if (slot.state == State::kActive && (must_leave(slot) || slot.surplus_since != kNever)) {
+      evict(slot);
+    }
+  }
+}
+
+// Keeps video within the uplink when the room shrinks, and gives it back when it grows.
+void Slots::share_video() {
+  const uint32_t most = room().most;
+  for (Slot& slot : slots_) {
+    if (slot.state != State::kActive) continue;
+    const auto ahead = [&](const Slot& other) {
+      return other.state == State::kActive &&
+             std::pair(claim_to_video(other), &std::as_const(slot)) >
+                 std::pair(claim_to_video(slot), &other);
+    };
+    const bool surplus =
+        slots_.size() > most && std::count_if(slots_.begin(), slots_.end(), ahead) >= most;
+    slot.surplus_since = surplus ? std::min(slot.surplus_since, around_.now()) : kNever;
+    const bool video = !surplus || around_.now() - slot.surplus_since < kSurplusGrace;
+    if (video != slot.video) around_.media.set_feed_video(slot.child, video);
+    slot.video = video;
+  }
+}
+
+void Slots::evict(Slot& slot) {
+  const bool closing = must_leave(slot);
+  const Duration interval = closing ? kUrgentEviction : kPoliteEviction;
+  if (around_.now() - slot.evicted_at >= interval) {
+    slot.evicted_at = around_.now();
+    around_.send(slot.child, Evict{slot.generation, closing, successor_});
+  }
+  around_.alarm.no_later_than(slot.evicted_at + interval);
+}
+
+bool Slots::must_leave(const Slot& slot) const {
+  return successor_ != kNobody ? slot.child != way_to_successor_ : retiring_;
+}
+
+bool Slots::evacuated() const {
+  return std::none_of(slots_.begin(), slots_.end(), [&](const Slot& slot) {
+    return slot.state == State::kActive && must_leave(slot);
+  });
+}
+
+void Slots::set_retiring(bool retiring) {
+  retiring_ = retiring;
+  around_.run_soon();
+}
+
+void Slots::evacuate_to(MemberId successor, MemberId via) {
+  successor_ = successor;
+  way_to_successor_ = via;
+}
+
+}  // namespace lanternhall::tree

@@ -1,0 +1,99 @@
+#pragma once
+
+#include <functional>
+#include <span>
+#include <vector>
+
+#include "core/tree/upstream.h"
+
+namespace lanternhall::tree {
+
+struct Slot {
+  enum class State : uint8_t { kReserved, kProbed, kCommitted, kActive, kDraining };
+
+  MemberId child = kNobody;
+  Generation generation;
+  State state = State::kReserved;
+  Time expires;
+  uint64_t nonce = 0;
+  bool rescue = false;
+  bool video = true;
+  // What the child last said of itself.
+  Position position;
+  Bytes cursors;
+  uint32_t children = 0;
+  uint32_t room = 0;
+  // Set while the uplink cannot carry this child's video.
+  Time surplus_since = kNever;
+  Time evicted_at = kLongAgo;
+};
+
+// The parent's side. A peer alone hands out its slots, so no race can overbook it: reserved, active
+// and draining slots all count, and each child holds at most one.
+class Slots {
+ public:
+  // Names another parent for a child that is turned away.
+  using Referee = std::function<MemberId(MemberId child)>;
+
+  Slots(Surroundings& around, Upstream& upstream, Referee referee)
+      : around_(around), upstream_(upstream), referee_(std::move(referee)) {}
+
+  void on(MemberId from, const Prepare& prepare);
+  void on(MemberId from, const Probe& probe);
+  void on(MemberId from, const Commit& commit);
+  void on(MemberId from, const Rescue& rescue);
+  void on(MemberId from, const Release& release);
+  void on(MemberId from, const Renew& renew);
+  void on_member_gone(MemberId member);
+  void tick();
+
+  // Starts feeding each committed child that this peer's label has now passed.
+  void open_committed();
+  bool stamp(MemberId child, Message& message);
+
+  // A retiring peer takes no children, and asks those that it has to move.
+  void set_retiring(bool retiring);
+  // The same for a host that is handing over, except that it keeps the way to its successor.
+  void evacuate_to(MemberId successor, MemberId via);
+  void close_all();
+  bool retiring() const { return retiring_; }
+
+  Room room() const;
+  std::span<const Slot> slots() const { return slots_; }
+  uint32_t active_count() const;
+  // No child that was asked to move is still here.
+  bool evacuated() const;
+
+ private:
+  struct Newest {
+    MemberId child;
+    Generation generation;
+  };
+
+  Slot* find(MemberId child);
+  Slot* find(MemberId child, Generation generation);
+  Slot* find_or_refuse(MemberId child, Generation generation);
+  bool take_if_newest(MemberId child, Generation generation);
+  Slot* grant(MemberId child, Generation generation, Duration lease, const Rescue* rescue);
+  void make_room_for(const Rescue& rescue);
+  void commit(Slot& slot, const Position& position, ByteView cursors);
+  void refuse(MemberId child, Generation generation, RefusalReason reason);
+  void revoke(const Slot& slot);
+  void free(const Slot& slot);
+  Duration silence_of(MemberId child) const;
+  void share_video();
+  void evict(Slot& slot);
+  bool must_leave(const Slot& slot) const;
+
+  Surroundings& around_;
+  Upstream& upstream_;
+  Referee referee_;
+  std::vector<Slot> slots_;
+  std::vector<Newest> newest_;
+  bool any_committed_ = false;
+  bool retiring_ = false;
+  MemberId successor_ = kNobody;
+  MemberId way_to_successor_ = kNobody;
+};
+
+}  // namespace lanternhall::tree

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "core/boundary/context.h"
+#include "core/log/control_log.h"
+#include "core/media/media.h"
+#include "core/tree/messages.h"
+
+namespace lanternhall::tree {
+
+// What every mechanism of the tree uses: the peer's other parts, and one alarm for them all.
+struct Surroundings {
+  Context& context;
+  Transport& transport;
+  ControlLog& log;
+  Media& media;
+  Alarm alarm;
+
+  Time now() const { return context.now; }
+  MemberId self() const { return transport.self().id; }
+  void run_soon() { alarm.no_later_than(context.now); }
+  void trace(const Trace& step) { context.driver.trace(step); }
+
+  void send(MemberId to, const TreeMessage& body) {
+    Message message(Channel::kTree);
+    encode(message, body);
+    transport.send(to, message);
+  }
+
+  Path path_to(MemberId member) const {
+    const Contact* contact = transport.find(member);
+    return contact != nullptr ? contact->path : Path::kNone;
+  }
+
+  Duration round_trip(MemberId member) const {
+    const Contact* contact = transport.find(member);
+    return contact != nullptr ? contact->round_trip : Contact{}.round_trip;
+  }
+};
+
+}  // namespace lanternhall::tree

@@ -1,0 +1,259 @@
+#include "core/tree/survey.h"
+
+#include <algorithm>
+
+namespace lanternhall::tree {
+namespace {
+
+constexpr Duration kReportRefresh = 1s;
+constexpr Duration kReportRetry = 400ms;
+constexpr Duration kReportLifetime = 4s;
+constexpr Duration kPublishInterval = 200ms;
+constexpr Duration kAccessInterval = 1s;
+constexpr uint32_t kUnknownAccessMs = 25;
+constexpr uint32_t kAccessHysteresisMs = 6;
+
+// Three bytes of the id keep the largest call in one datagram. A clash only spoils a hint.
+using Tag = std::array<uint8_t, 3>;
+struct PackedEntry {
+  Tag tag;
+  uint8_t parent;  // position in the map
+  uint8_t comfortable;
+  uint8_t most;
+  uint8_t access_ms;
+};
+constexpr uint8_t kNoParent = UINT8_MAX;
+static_assert(kMaxMembers < kNoParent && kMaxMembers * sizeof(PackedEntry) + 32 <= kMessageBudget);
+
+Tag tag_of(MemberId member) {
+  const auto bits = static_cast<uint64_t>(member);
+  return {static_cast<uint8_t>(bits), static_cast<uint8_t>(bits >> 8),
+          static_cast<uint8_t>(bits >> 16)};
+}
+
+uint8_t clamp_byte(uint64_t value) { return std::min<uint64_t>(value, UINT8_MAX); }
+
+PackedEntry entry_at(ByteView packed, size_t position) {
+  Reader in(packed.subspan(std::min(position * sizeof(PackedEntry), packed.size())));
+  return in.fixed<PackedEntry>();
+}
+
+}  // namespace
+
+Report Survey::own_report() {
+  // Half the shortest round trip to anyone is mostly this peer's own access link.
+  if (around_.now() - access_measured_at_ >= kAccessInterval) {
+    access_measured_at_ = around_.now();
+    Duration shortest = Duration::max();
+    for (const Contact& contact : around_.transport.contacts()) {
+      if (contact.path == Path::kDirect) shortest = std::min(shortest, contact.round_trip);
+    }
+    const uint32_t measured =
+        shortest == Duration::max() ? kUnknownAccessMs : clamp_byte(shortest / 2ms);
+    const uint32_t change = std::max(measured, access_ms_) - std::min(measured, access_ms_);
+    if (change > kAccessHysteresisMs + access_ms_ / 4) access_ms_ = measured;
+  }
+  const Room room = slots_.room();
+  return {upstream_.parent(), clamp_byte(room.comfortable), clamp_byte(room.most), access_ms_};
+}
+
+// The one-way cost of leaving the host's region, from the shortest round trip inside it and the
+// mean one out of it.
+uint32_t Survey::measure_region_gap() const {
+  Duration inside = Duration::max();
+  Duration outside{};
+  int outsiders = 0;
+  for (const Contact& contact : around_.transport.contacts()) {
+    if (contact.path != Path::kDirect) continue;
+    if (contact.profile.region == around_.transport.self().profile.region) {
+      inside = std::min(inside, contact.round_trip);
+    } else {
+      outside += contact.round_trip;
+      ++outsiders;
+    }
+  }
+  if (outsiders == 0) return 0;
+  outside /= outsiders;
+  constexpr int64_t kLargestGapMs = 2000;
+  return std::clamp<int64_t>((outside - std::min(inside, outside / 2)) / 3ms, 0, kLargestGapMs);
+}
+
+void Survey::tick() {
+  if (!upstream_.is_root()) {
+    report_to_host();
+    return;
+  }
+  record(around_.self(), own_report());
+  changed_ |=
+      std::erase_if(entries_, [&](const Entry& entry) {
+        return around_.now() - entry.heard_at > kReportLifetime ||
+               (entry.member != around_.self() && around_.path_to(entry.member) == Path::kNone);
+      }) > 0;
+  if (changed_ && around_.now() - published_at_ >= kPublishInterval) publish();
+}
+
+void Survey::report_to_host() {
+  const MemberId host = around_.log.host();
+  if (host == kNobody || upstream_.parent() == kNobody) return;
+  const Report report = own_report();
+  const Duration since = around_.now() - reported_at_;
+  if (report == reported_ && host == reported_to_ && since < kReportRefresh &&
+      (since < kReportRetry || map_shows(report))) {
+    return;
+  }
+  reported_ = report;
+  reported_to_ = host;
+  reported_at_ = around_.now();
+  around_.send(host, report);
+}
+
+bool Survey::map_shows(const Report& report) const {
+  const Tag own = tag_of(around_.self());
+  for (size_t i = 0; i < packed_.size() / sizeof(PackedEntry); ++i) {
+    const PackedEntry entry = entry_at(packed_, i);
+    if (entry.tag == own) {
+      return entry_at(packed_, entry.parent).tag == tag_of(report.parent) &&
+             entry.most == report.most;
+    }
+  }
+  return false;
+}
+
+void Survey::on(MemberId from, const Report& report) {
+  if (upstream_.is_root()) record(from, report);
+}
+
+void Survey::record(MemberId member, const Report& report) {
+  for (Entry& entry : entries_) {
+    if (entry.member != member) continue;
+    changed_ |= entry.report != report;
+    entry = {member, report, around_.now()};
+    return;
+  }
+  if (entries_.size() == kMaxMembers) return;
+  entries_.push_back({member, report, around_.now()});
+  changed_ = true;
+}
+
+void Survey::on_became_root() {
+  entries_ = unpack();
+  // The old host is probably dead. If not, it reports as soon as it has a parent.
+  if (!entries_.empty()) entries_.erase(entries_.begin());
+  std::erase_if(entries_, [&](const Entry& entry) {
+    return entry.member == around_.self() || entry.member == kNobody;
+  });
+  entries_.insert(entries_.begin(), {around_.self(), own_report(), around_.now()});
+  successor_ = kNobody;
+  changed_ = true;
+  // Until the orphans report, the old map is the better guide for them.
+  published_at_ = around_.now();
+}
+
+void Survey::announce_successor(MemberId successor) {
+  if (successor == successor_) return;
+  successor_ = successor;
+  if (upstream_.is_root()) publish();
+}
+
+void Survey::publish() {
+  packed_.resize(entries_.size() * sizeof(PackedEntry));
+  Writer out(packed_);
+  for (const Entry& entry : entries_) {
+    const auto parent = std::find_if(entries_.begin(), entries_.end(), [&](const Entry& other) {
+      return other.member == entry.report.parent;
+    });
+    out.fixed(PackedEntry{
+        tag_of(entry.member),
+        parent == entries_.end() ? kNoParent : static_cast<uint8_t>(parent - entries_.begin()),
+        clamp_byte(entry.report.comfortable), clamp_byte(entry.report.most),
+        clamp_byte(entry.report.access_ms)});
+  }
+  version_ = {upstream_.position().label.term, version_.number + 1};
+  region_gap_ms_ = measure_region_gap();
+  changed_ = false;
+  published_at_ = around_.now();
+  send_map_to_children();
+}
+
+void Survey::on(MemberId /*from*/, const MapUpdate& update) {
+  if (upstream_.is_root() || update.version <= version_ ||
+      update.entries.size() > kMaxMembers * sizeof(PackedEntry)) {
+    return;
+  }
+  version_ = update.version;
+  region_gap_ms_ = update.region_gap_ms;
+  if (successor_ != update.successor) around_.run_soon();
+  successor_ = update.successor;
+  packed_.assign(update.entries.begin(), update.entries.end());
+  send_map_to_children();
+}
+
+void Survey::on_child_has(MemberId child, MapVersion version) {
+  if (version < version_) send_map(child);
+}
+
+void Survey::send_map(MemberId child) {
+  around_.send(child, MapUpdate{version_, region_gap_ms_, successor_, packed_});
+}
+
+void Survey::send_map_to_children() {
+  for (const Slot& slot : slots_.slots()) {
+    if (slot.state == Slot::State::kActive) send_map(slot.child);
+  }
+}
+
+// Members that this peer does not know come out as kNobody.
+std::vector<Survey::Entry> Survey::unpack() const {
+  const auto resolve = [&](const Tag& tag) {
+    for (const Contact& contact : around_.transport.contacts()) {
+      if (tag_of(contact.id) == tag) return contact.id;
+    }
+    return tag == tag_of(around_.self()) ? around_.self() : kNobody;
+  };
+  std::vector<Entry> entries(packed_.size() / sizeof(PackedEntry));
+  for (size_t i = 0; i < entries.size(); ++i) entries[i].member = resolve(entry_at(packed_, i).tag);
+  for (size_t i = 0; i < entries.size(); ++i) {
+    const PackedEntry packed = entry_at(packed_, i);
+    const MemberId parent =
+        packed.parent < entries.size() ? entries[packed.parent].member : kNobody;
+    entries[i].report = {parent, packed.comfortable, packed.most, packed.access_ms};
+    entries[i].heard_at = around_.now();
+  }
+  return entries;
+}
+
+TreeMap Survey::map() const {
+  const std::vector<Entry> entries = upstream_.is_root() ? entries_ : unpack();
+  std::vector<TreeMap::Node> nodes;
+  std::vector<MemberId> parents;
+  const auto add = [&](const Contact& contact) {
+    Report report{.most = 1, .access_ms = kUnknownAccessMs};
+    for (const Entry& entry : entries) {
+      if (entry.member == contact.id) report = entry.report;
+    }
+    nodes.push_back({.id = contact.id,
+                     .profile = contact.profile,
+                     .comfortable = static_cast<int>(report.comfortable),
+                     .most = static_cast<int>(report.most),
+                     .access_ms = static_cast<int>(report.access_ms)});
+    parents.push_back(report.parent);
+  };
+  // In order of id, so that every member breaks ties the same way.
+  std::vector<const Contact*> contacts{&around_.transport.self()};
+  for (const Contact& contact : around_.transport.contacts()) contacts.push_back(&contact);
+  std::sort(contacts.begin(), contacts.end(),
+            [](const Contact* a, const Contact* b) { return a->id < b->id; });
+  for (const Contact* contact : contacts) add(*contact);
+
+  for (size_t child = 0; child < nodes.size(); ++child) {
+    const auto parent = std::find_if(nodes.begin(), nodes.end(), [&](const TreeMap::Node& node) {
+      return node.id == parents[child];
+    });
+    if (parent != nodes.end()) nodes[child].parent = static_cast<int>(parent - nodes.begin());
+  }
+  const auto succession = around_.log.succession();
+  return {std::move(nodes), entries.empty() ? around_.log.host() : entries.front().member,
+          succession.empty() ? kNobody : succession.front(), static_cast<int>(region_gap_ms_)};
+}
+
+}  // namespace lanternhall::tree

@@ -1,0 +1,76 @@
+#include "core/tree/transfer_request.h"
+
+namespace lanternhall::tree {
+namespace {
+
+constexpr Duration kResendInterval = 100ms;
+// Numbers start from the incarnation, so that they keep rising across a restart.
+constexpr int kIncarnationShift = 24;
+
+const char* explain(TransferFailure failure) {
+  switch (failure) {
+    case TransferFailure::kNotModerator:
+      return "not the host or a moderator";
+    case TransferFailure::kBusy:
+      return "another transfer is under way";
+    case TransferFailure::kNoSuccessor:
+      return "the host cannot reach a successor";
+    case TransferFailure::kTimedOut:
+      break;
+  }
+  return "the successor did not get ready in time";
+}
+
+}  // namespace
+
+void TransferRequest::submit(const Request& request) {
+  const ControlLog& log = around_.log;
+  const Member* target = log.roster().find(request.target);
+  if (pending_) {
+    around_.context.driver.notify(Refused{request.id, explain(TransferFailure::kBusy)});
+  } else if (!request.target.empty() && target == nullptr) {
+    answer(request.id, "no member has that name");
+  } else if (log.host() == kNobody || log.incarnation() == 0) {
+    answer(request.id, "this peer has not joined yet");
+  } else if (target != nullptr && target->id == log.host()) {
+    answer(request.id, nullptr);
+  } else {
+    const uint64_t number = (log.incarnation() << kIncarnationShift) + ++asked_;
+    pending_ = Pending{request.id,
+                       {log.term(), number, target != nullptr ? target->id : kNobody},
+                       log.host(),
+                       around_.now()};
+    tick();
+  }
+}
+
+void TransferRequest::on(MemberId from, const TransferRefusal& refusal) {
+  if (pending_ && from == pending_->host && refusal.number == pending_->ask.number) {
+    answer(pending_->id, explain(refusal.why));
+  }
+}
+
+void TransferRequest::tick() {
+  if (!pending_) return;
+  const auto [id, ask, old_host, resend_at] = *pending_;
+  const MemberId host = around_.log.host();
+  if (around_.log.term() > ask.term) {
+    const bool done = ask.to == kNobody ? host != old_host : host == ask.to;
+    answer(id, done ? nullptr : "the transfer was overtaken by an election");
+  } else if (around_.now() >= resend_at) {
+    pending_->resend_at = around_.now() + kResendInterval;
+    if (old_host != around_.self()) {
+      around_.send(old_host, ask);
+    } else if (const auto failure = local_.consider(old_host, ask)) {
+      answer(id, explain(*failure));
+    }
+  }
+}
+
+void TransferRequest::answer(RequestId request, const char* failure) {
+  pending_.reset();
+  around_.context.driver.notify(failure != nullptr ? Event(Refused{request, failure})
+                                                   : Event(Acked{request, std::nullopt}));
+}
+
+}  // namespace lanternhall::tree

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <optional>
+
+#include "core/tree/host_transfer.h"
+
+namespace lanternhall::tree {
+
+// The application's request for a change of host, carried to the host until its fate is known.
+class TransferRequest {
+ public:
+  TransferRequest(Surroundings& around, HostTransfer& local) : around_(around), local_(local) {}
+
+  void submit(const Request& request);
+  void on(MemberId from, const TransferRefusal& refusal);
+  void tick();
+
+ private:
+  struct Pending {
+    RequestId id;
+    TransferAsk ask;
+    MemberId host;
+    Time resend_at;
+  };
+
+  void answer(RequestId request, const char* failure);
+
+  Surroundings& around_;
+  HostTransfer& local_;
+  std::optional<Pending> pending_;
+  uint64_t asked_ = 0;
+};
+
+}  // namespace lanternhall::tree

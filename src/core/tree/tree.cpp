@@ -1,0 +1,222 @@
+#include "core/tree/tree.h"
+
+namespace lanternhall::tree {
+namespace {
+
+// Whatever has no deadline of its own is looked at this often.
+constexpr Duration kTickInterval = 100ms;
+// A relay renews often, so that its parent can soon give a dead one's slot to the orphans.
+constexpr Duration kRelayRenewal = 100ms;
+constexpr Duration kLeafRenewal = 250ms;
+
+}  // namespace
+
+Tree::Tree(Context& context, Transport& transport, ControlLog& log, Media& media)
+    : around_{context, transport, log, media},
+      upstream_(around_),
+      handoff_(around_, upstream_, *this),
+      slots_(around_, upstream_, [this](MemberId child) { return refer(child); }),
+      survey_(around_, upstream_, slots_),
+      repair_(around_, upstream_, handoff_, slots_, survey_),
+      moves_(around_, upstream_, handoff_, survey_),
+      advisor_(around_, survey_),
+      transfer_(around_, upstream_, handoff_, slots_, survey_),
+      transfer_request_(around_, transfer_) {
+  around_.run_soon();
+}
+
+void Tree::route(MemberId from, const auto& message) {
+  if constexpr (requires { handoff_.on(from, message); }) handoff_.on(from, message);
+  if constexpr (requires { slots_.on(from, message); }) slots_.on(from, message);
+  if constexpr (requires { survey_.on(from, message); }) survey_.on(from, message);
+  if constexpr (requires { moves_.on(from, message); }) moves_.on(from, message);
+  if constexpr (requires { transfer_request_.on(from, message); }) {
+    transfer_request_.on(from, message);
+  }
+}
+
+void Tree::on_message(const Contact& from, Reader& body) {
+  const std::optional<TreeMessage> message = decode_message(body);
+  if (!message) return;
+  const MemberId sender = from.id;
+  std::visit([&](const auto& content) { route(sender, content); }, *message);
+  if (const auto* renew = std::get_if<Renew>(&*message)) {
+    survey_.on_child_has(sender, renew->map);
+  } else if (const auto* ask = std::get_if<TransferAsk>(&*message)) {
+    if (const auto failure = transfer_.consider(sender, *ask)) {
+      around_.send(sender, TransferRefusal{ask->number, *failure});
+    }
+  }
+}
+
+void Tree::on_feed(const Contact& from, Reader& body) {
+  const FeedHeader header = decode_feed_header(body);
+  if (!body.ok()) return;
+  if (header.position.label.term > around_.log.term()) {
+    around_.log.note_term(header.position.label.term);
+    follow_log();
+  }
+  const Duration pause = around_.now() - upstream_.heard_at();
+  const bool had_parent = has_parent();
+  if (!handoff_.admit(from.id, header)) return;
+  repair_.on_heard(had_parent ? pause : Duration{});
+  around_.media.on_feed(from, body);
+  slots_.open_committed();
+}
+
+void Tree::on_restart(MemberId member) {
+  handoff_.on_member_gone(member);
+  slots_.on_member_gone(member);
+}
+
+void Tree::follow_log() {
+  const ControlLog& log = around_.log;
+  // A term that a feed has already passed is fenced, even if the log has not noticed yet.
+  const bool hosting = log.hosting() && log.term() >= upstream_.position().label.term;
+  if (hosting && (!upstream_.is_root() || log.term() > upstream_.position().label.term)) {
+    become_root();
+  } else if (!hosting && upstream_.is_root()) {
+    upstream_.leave_root();
+    around_.run_soon();
+  }
+  if (log.term() > known_term_) {
+    known_term_ = log.term();
+    repair_.on_term_known();
+    around_.run_soon();
+  }
+  if (parent_unannounced_) announce_parent();
+  slots_.open_committed();
+}
+
+void Tree::become_root() {
+  handoff_.detach();
+  parent_unannounced_ = false;
+  upstream_.become_root(around_.log.term());
+  upstream_.beat();
+  survey_.on_became_root();
+  advisor_.on_became_root();
+  transfer_.on_became_root();
+  around_.run_soon();
+}
+
+void Tree::on_timer() {
+  around_.alarm.clear();
+  around_.alarm.no_later_than(around_.now() + kTickInterval);
+  if (upstream_.is_root()) upstream_.beat();
+  keep_edge();
+  handoff_.tick();
+  repair_.tick();
+  moves_.tick();
+  transfer_.tick();
+  transfer_request_.tick();
+  // The children stay until the host's role has gone: the transfer moves them itself.
+  if (slots_.retiring() != (retiring_ && !upstream_.is_root())) {
+    slots_.set_retiring(!slots_.retiring());
+  }
+  slots_.tick();
+  survey_.tick();
+  if (upstream_.is_root() && !transfer_.under_way()) advisor_.tick();
+
+  const bool handing_over = survey_.version().term == around_.log.term();
+  MemberId expected = handing_over ? survey_.successor() : kNobody;
+  if (expected == kNobody) expected = repair_.expected_host();
+  if (expected != expected_host_) around_.media.expect_host(expected_host_ = expected);
+}
+
+void Tree::keep_edge() {
+  const MemberId parent = upstream_.parent();
+  if (parent == kNobody) return;
+  if (around_.transport.find(parent) == nullptr) {
+    handoff_.on_member_gone(parent);
+  } else if (around_.now() >= renew_at_) {
+    const uint32_t children = slots_.active_count();
+    renew_at_ = around_.now() + (children > 0 ? kRelayRenewal : kLeafRenewal);
+    around_.send(parent,
+                 Renew{upstream_.generation(), survey_.version(), children, slots_.room().most});
+  }
+}
+
+void Tree::on_swapped(const Attempt& attempt) {
+  parent_unannounced_ = true;
+  announce_parent();
+  repair_.on_swapped();
+  moves_.on_swapped(attempt);
+  renew_at_ = around_.now();
+  around_.run_soon();
+}
+
+void Tree::on_aborted(const Attempt& attempt, AbortReason reason, const Refusal* refusal) {
+  repair_.on_aborted(attempt, reason, refusal);
+  moves_.on_aborted(attempt, reason, refusal);
+}
+
+// Media can come before the log entry that names the parent.
+void Tree::announce_parent() {
+  auto name = name_of(upstream_.parent());
+  if (!name) return;
+  parent_unannounced_ = false;
+  around_.context.driver.notify(ParentChanged{std::move(name), upstream_.generation()});
+}
+
+// One of the better free parents, at random, so that those refused together do not meet again.
+MemberId Tree::refer(MemberId child) {
+  const TreeMap map = survey_.map();
+  const int node = map.index_of(child);
+  if (node == TreeMap::kNone) return kNobody;
+  const int self = map.index_of(around_.self());
+  const int best = map.best_parent(node, [&](int parent) { return parent != self; });
+  const int next =
+      map.best_parent(node, [&](int parent) { return parent != self && parent != best; });
+  const int chosen = next != TreeMap::kNone && around_.context.random.chance(0.3) ? next : best;
+  return chosen == TreeMap::kNone ? kNobody : map[chosen].id;
+}
+
+void Tree::submit(const Request& request) {
+  if (request.kind == RequestKind::kMove) {
+    moves_.submit(request);
+  } else {
+    transfer_request_.submit(request);
+  }
+}
+
+void Tree::set_retiring(bool retiring) {
+  retiring_ = retiring;
+  transfer_.set_retiring(retiring);
+  around_.run_soon();
+}
+
+bool Tree::retired() const {
+  if (!retiring_) return false;
+  if (upstream_.is_root()) return !transfer_.under_way() && around_.log.best_successor() == kNobody;
+  return slots_.active_count() == 0;
+}
+
+void Tree::shut_down() {
+  handoff_.detach();
+  slots_.close_all();
+}
+
+std::optional<std::string> Tree::name_of(MemberId member) const {
+  const Member* known = around_.log.roster().find(member);
+  return known != nullptr ? std::optional(known->name) : std::nullopt;
+}
+
+void Tree::add_stats(PeerStats& stats) const {
+  stats.parent = name_of(upstream_.parent());
+  stats.standby = name_of(repair_.standby());
+  stats.generation = upstream_.generation();
+  stats.depth = upstream_.position().label.hops;
+  if (has_parent()) stats.parent_round_trip = around_.round_trip(upstream_.parent());
+  for (const Slot& slot : slots_.slots()) {
+    const auto name = name_of(slot.child);
+    if (slot.state == Slot::State::kActive && name) {
+      stats.children.push_back(*name);
+    } else {
+      ++stats.reserved;
+    }
+  }
+  const Room room = around_.media.room();
+  stats.capacity = slots_.slots().size() > room.most ? room.audio_only : room.most;
+}
+
+}  // namespace lanternhall::tree

@@ -1,0 +1,125 @@
+#include "core/tree/tree_map.h"
+
+#include <algorithm>
+
+namespace lanternhall::tree {
+namespace {
+
+// Each hop is another chance of loss, a stall or a crash, however short it is.
+constexpr int kHopCost = 15;
+// Sizes in bits, which divided by kbit/s give milliseconds on the uplink.
+constexpr int kKeyframeBits = 120'000;
+constexpr int kFrameBits = 40'000;
+constexpr int kSlowestUplinkKbps = 500;
+constexpr int kUncomfortableSeatCost = 70;
+constexpr int kOverloadedSeatCost = 400;
+// The heir's slots are for the host's children, and it should be next to the host.
+constexpr int kHeirSeatCost = 70;
+constexpr int kDistantHeirCost = 150;
+
+int uplink_ms(int bits, const Profile& profile) {
+  return static_cast<int>(bits / std::max<int64_t>(profile.uplink_kbps, kSlowestUplinkKbps));
+}
+
+}  // namespace
+
+TreeMap::TreeMap(std::vector<Node> nodes, MemberId root, MemberId heir, int region_gap_ms)
+    : nodes_(std::move(nodes)),
+      root_(index_of(root)),
+      heir_(index_of(heir)),
+      region_gap_ms_(region_gap_ms) {
+  make_root(root_);
+}
+
+int TreeMap::index_of(MemberId member) const {
+  for (int node = 0; node < size(); ++node) {
+    if (nodes_[node].id == member) return node;
+  }
+  return kNone;
+}
+
+bool TreeMap::within(int node, int ancestor) const {
+  for (int steps = 0; node != kNone && steps < size(); ++steps, node = nodes_[node].parent) {
+    if (node == ancestor) return true;
+  }
+  return false;
+}
+
+bool TreeMap::may_adopt(int parent, int child) const {
+  return can_meet(nodes_[parent].profile, nodes_[child].profile) && !within(parent, child);
+}
+
+int TreeMap::relay_cost(int node) const {
+  return nodes_[node].access_ms + uplink_ms(kKeyframeBits, nodes_[node].profile);
+}
+
+int TreeMap::hop(int parent, int child) const {
+  const bool crosses = nodes_[parent].profile.region != nodes_[child].profile.region;
+  return kHopCost + relay_cost(parent) + nodes_[child].access_ms + (crosses ? region_gap_ms_ : 0);
+}
+
+int TreeMap::seat_cost(int parent, int seat) const {
+  const Node& node = nodes_[parent];
+  return uplink_ms(seat * kFrameBits, node.profile) + (parent == heir_ ? kHeirSeatCost : 0) +
+         (seat >= node.comfortable ? kUncomfortableSeatCost : 0) +
+         (seat >= node.most ? kOverloadedSeatCost : 0);
+}
+
+int TreeMap::offer(int parent, int child) const {
+  const int seat = nodes_[parent].load - (nodes_[child].parent == parent ? 1 : 0);
+  return nodes_[parent].delay + hop(parent, child) + seat_cost(parent, seat) +
+         (child == heir_ && parent != root_ ? kDistantHeirCost : 0);
+}
+
+int TreeMap::total_cost() const {
+  int total = heir_ != kNone && nodes_[heir_].parent != root_ ? kDistantHeirCost : 0;
+  for (int node = 0; node < size(); ++node) {
+    if (!attached(node)) continue;
+    total += nodes_[node].delay;
+    for (int seat = 0; seat < nodes_[node].load; ++seat) total += seat_cost(node, seat);
+  }
+  return total;
+}
+
+void TreeMap::move(int child, int parent) {
+  nodes_[child].parent = parent;
+  derive();
+}
+
+void TreeMap::remove(int node) {
+  for (Node& other : nodes_) {
+    if (other.parent == node) other.parent = kNone;
+  }
+  nodes_[node].comfortable = nodes_[node].most = 0;
+  if (node == root_) root_ = kNone;
+  derive();
+}
+
+void TreeMap::make_root(int node) {
+  root_ = node;
+  if (heir_ == node) heir_ = kNone;
+  if (node != kNone) nodes_[node].parent = kNone;
+  derive();
+}
+
+void TreeMap::derive() {
+  for (Node& node : nodes_) {
+    node.load = 0;
+    node.weight = 0;
+  }
+  for (int start = 0; start < size(); ++start) {
+    if (nodes_[start].parent != kNone) ++nodes_[nodes_[start].parent].load;
+    int delay = 0;
+    int node = start;
+    for (int steps = 0; steps < size(); ++steps) {
+      ++nodes_[node].weight;
+      const int parent = nodes_[node].parent;
+      if (parent == kNone) break;
+      delay += hop(parent, node);
+      node = parent;
+    }
+    nodes_[start].delay = node == root_ ? delay : kNone;
+  }
+}
+
+}  // namespace lanternhall::tree

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "core/link/transport.h"
+
+namespace lanternhall::tree {
+
+// A picture of the whole tree on which moves can be tried out. It may be stale or even cyclic: it
+// only ranks candidates, and no promise rests on it. Costs are rough milliseconds of delay.
+class TreeMap {
+ public:
+  static constexpr int kNone = -1;
+
+  struct Node {
+    MemberId id = kNobody;
+    Profile profile;
+    int parent = kNone;
+    int comfortable = 0;  // room, as in Room
+    int most = 0;
+    int access_ms = 0;
+    // Derived from the parents.
+    int load = 0;
+    int weight = 1;     // members in its subtree
+    int delay = kNone;  // from the root; kNone if it does not hang from the root
+  };
+
+  TreeMap(std::vector<Node> nodes, MemberId root, MemberId heir, int region_gap_ms);
+
+  int size() const { return static_cast<int>(nodes_.size()); }
+  const Node& operator[](int index) const { return nodes_[index]; }
+  int index_of(MemberId member) const;
+  int root() const { return root_; }
+  int heir() const { return heir_; }
+
+  bool attached(int node) const { return nodes_[node].delay != kNone; }
+  bool has_room(int node) const { return nodes_[node].load < nodes_[node].most; }
+  bool within(int node, int ancestor) const;
+  // Reachable, and not in the child's own subtree. Room is a separate question.
+  bool may_adopt(int parent, int child) const;
+
+  // What a hop from this member costs any child: lower makes a better relay.
+  int relay_cost(int node) const;
+  // The child's delay under this attached parent, plus what the extra load costs there.
+  int offer(int parent, int child) const;
+  // The attached parent with room that makes the best offer, among those that `allowed` accepts.
+  template <class Predicate>
+  int best_parent(int child, Predicate allowed) const;
+  int total_cost() const;
+
+  void move(int child, int parent);
+  // Cuts the member out. Its children are left without a parent, and it adopts nobody.
+  void remove(int node);
+  void make_root(int node);
+
+ private:
+  int hop(int parent, int child) const;
+  int seat_cost(int parent, int seat) const;
+  void derive();
+
+  std::vector<Node> nodes_;
+  int root_;
+  int heir_;
+  int region_gap_ms_;
+};
+
+template <class Predicate>
+int TreeMap::best_parent(int child, Predicate allowed) const {
+  int best = kNone;
+  int best_offer = 0;
+  for (int parent = 0; parent < size(); ++parent) {
+    if (!attached(parent) || !has_room(parent) || parent == nodes_[child].parent) continue;
+    const int cost = offer(parent, child);
+    if ((best == kNone || cost < best_offer) && may_adopt(parent, child) && allowed(parent)) {
+      best = parent;
+      best_offer = cost;
+    }
+  }
+  return best;
+}
+
+}  // namespace lanternhall::tree

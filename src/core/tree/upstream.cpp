@@ -1,0 +1,68 @@
+#include "core/tree/upstream.h"
+
+namespace lanternhall::tree {
+namespace {
+
+constexpr Duration kFreshFor = 6 * kHeartbeatInterval;
+
+}  // namespace
+
+bool Upstream::fed() const {
+  if (root_) return around_.log.may_originate();
+  return parent_ != kNobody && around_.now() - fed_at_ < kFreshFor;
+}
+
+Generation Upstream::next_generation() { return {around_.log.incarnation(), ++last_counter_}; }
+
+void Upstream::swap_to(MemberId parent, Generation generation) {
+  LANTERNHALL_REQUIRE(!root_ && generation > generation_);
+  parent_ = parent;
+  generation_ = generation;
+  attached_at_ = around_.now();
+  around_.media.set_parent(parent);
+}
+
+void Upstream::drop_parent() {
+  if (parent_ == kNobody) return;
+  parent_ = kNobody;
+  around_.trace({.kind = TraceKind::kParentDropped});
+  around_.media.set_parent(kNobody);
+  around_.run_soon();
+}
+
+void Upstream::follow(const Position& parent, bool hold_label) {
+  heard_at_ = around_.now();
+  // A hold never keeps an old term: the term is also the fence.
+  const bool new_term = parent.label.term > position_.label.term;
+  if (parent.leads(position_, 1)) {
+    position_.pulse = parent.pulse;
+    fed_at_ = heard_at_;
+  }
+  Label offered = parent.label;
+  ++offered.hops;
+  if (new_term || (!hold_label && offered.better_than(position_.label))) position_.label = offered;
+}
+
+void Upstream::become_root(Term term) {
+  LANTERNHALL_REQUIRE(parent_ == kNobody && term >= position_.label.term);
+  root_ = true;
+  if (term == position_.label.term) return;
+  generation_ = next_generation();
+  position_ = {.label = {.term = term}};
+  attached_at_ = around_.now();
+  around_.context.driver.notify(ParentChanged{std::nullopt, generation_});
+}
+
+bool Upstream::beat() {
+  // The log may have moved on within this input, before the tree has been told.
+  if (!around_.log.may_originate() || around_.log.term() != position_.label.term) return false;
+  fed_at_ = around_.now();
+  const auto beacon = static_cast<uint64_t>((fed_at_ - attached_at_) / kBeaconInterval) + 1;
+  if (beacon > position_.pulse) {
+    position_.pulse = position_.label.beacon = beacon;
+    around_.trace({.kind = TraceKind::kOriginated, .term = position_.label.term});
+  }
+  return true;
+}
+
+}  // namespace lanternhall::tree

@@ -1,0 +1,48 @@
+#pragma once
+
+#include "core/tree/surroundings.h"
+
+namespace lanternhall::tree {
+
+// This peer's one source of media: an active parent, the host's own lease, or nothing.
+class Upstream {
+ public:
+  explicit Upstream(Surroundings& around) : around_(around) {}
+
+  MemberId parent() const { return parent_; }
+  Generation generation() const { return generation_; }
+  const Position& position() const { return position_; }
+  bool is_root() const { return root_; }
+  Time attached_at() const { return attached_at_; }
+  Time heard_at() const { return heard_at_; }  // the parent's last datagram
+  Time fed_at() const { return fed_at_; }      // the last sign of life from the host
+
+  // The host's packets are arriving here now.
+  bool fed() const;
+
+  // Each call burns a generation, whether or not it is ever used.
+  Generation next_generation();
+
+  void swap_to(MemberId parent, Generation generation);
+  void drop_parent();
+  // Takes what an admitted datagram says of its sender.
+  void follow(const Position& parent, bool hold_label);
+
+  void become_root(Term term);
+  void leave_root() { root_ = false; }
+  // Brings a root's beacon up to date. False if its lease does not hold.
+  bool beat();
+
+ private:
+  Surroundings& around_;
+  MemberId parent_ = kNobody;
+  Generation generation_;
+  uint64_t last_counter_ = 0;
+  Position position_;
+  bool root_ = false;
+  Time attached_at_ = kLongAgo;
+  Time heard_at_ = kLongAgo;
+  Time fed_at_ = kLongAgo;
+};
+
+}  // namespace lanternhall::tree
