@@ -1,0 +1,1 @@
+lanternhall_test(tree_tests lanternhall_core)

@@ -1,0 +1,150 @@
+#include "core/tree/planner.h"
+
+#include <gmock/gmock.h>
+
+#include <map>
+
+namespace lanternhall::tree {
+namespace {
+
+struct Kind {
+  uint32_t uplink_kbps;
+  int room;
+  int access_ms;
+  Nat nat = Nat::kOpen;
+};
+constexpr Kind kFibre{100'000, 8, 6};
+constexpr Kind kCable{15'000, 8, 16, Nat::kCone};
+constexpr Kind kDsl{4'000, 2, 20, Nat::kCone};
+constexpr Kind kPhone{3'000, 1, 32};
+constexpr Kind kCarrierPhone{3'000, 1, 32, Nat::kSymmetric};
+
+MemberId id_of(int node) { return static_cast<MemberId>(node + 1); }
+
+// Node 0 is the host.
+class Sketch {
+ public:
+  int add(const Kind& kind, int parent = TreeMap::kNone) {
+    const int node = static_cast<int>(nodes_.size());
+    nodes_.push_back({.id = id_of(node),
+                      .profile = {.uplink_kbps = kind.uplink_kbps, .nat = kind.nat},
+                      .parent = parent,
+                      .comfortable = kind.room,
+                      .most = kind.room,
+                      .access_ms = kind.access_ms});
+    return node;
+  }
+
+  TreeMap map(MemberId heir = kNobody) const { return {nodes_, id_of(0), heir, 0}; }
+
+ private:
+  std::vector<TreeMap::Node> nodes_;
+};
+
+MemberId first_choice(const TreeMap& map, int orphan, int lost, int root) {
+  const MemberId gone = id_of(lost);
+  return rank_new_parents(map, id_of(orphan), {&gone, 1}, id_of(root)).at(0).id;
+}
+
+// Follows the advice until there is none, and returns the number of rounds.
+int settle(TreeMap& map) {
+  const MoveFilter anything = [](MemberId, MemberId) { return true; };
+  for (int round = 0; round < 50; ++round) {
+    const auto moves = plan_improvements(map, anything);
+    if (moves.empty()) return round;
+    for (const PlannedMove& move : moves) {
+      EXPECT_TRUE(map.has_room(map.index_of(move.to)));
+      EXPECT_TRUE(map.may_adopt(map.index_of(move.to), map.index_of(move.child)));
+      map.move(map.index_of(move.child), map.index_of(move.to));
+    }
+  }
+  ADD_FAILURE() << "the advice never stops";
+  return 0;
+}
+
+int depth_of(const TreeMap& map, int node) {
+  return node == map.root() ? 0 : 1 + depth_of(map, map[node].parent);
+}
+
+TEST(Standbys, SiblingsSpreadWithoutOverbookingAnyone) {
+  Sketch sketch;
+  sketch.add({100'000, 5, 6});
+  const int relay = sketch.add(kCable, 0);
+  for (int i = 0; i < 4; ++i) sketch.add(kDsl, 0);
+  std::vector<int> orphans(8);
+  for (int& orphan : orphans) orphan = sketch.add(kPhone, relay);
+
+  const TreeMap map = sketch.map();
+  std::map<MemberId, int> asks;
+  for (const int orphan : orphans) ++asks[first_choice(map, orphan, relay, 0)];
+  EXPECT_THAT(asks, testing::SizeIs(4));
+  EXPECT_THAT(asks, testing::Each(testing::Pair(testing::_, 2)));
+}
+
+TEST(Standbys, TheHostsChildrenGoToTheHeir) {
+  Sketch sketch;
+  sketch.add(kFibre);
+  const int heir = sketch.add(kFibre, 0);
+  for (int i = 0; i < 7; ++i) sketch.add(kCable, 0);
+  for (int child = 2; child < 9; ++child) {
+    EXPECT_EQ(first_choice(sketch.map(id_of(heir)), child, 0, heir), id_of(heir));
+  }
+}
+
+TEST(Standbys, NeverInTheOrphansSubtreeOrBehindAnImpassableNat) {
+  Sketch sketch;
+  sketch.add(kCable);
+  const int relay = sketch.add(kFibre, 0);
+  const int orphan = sketch.add(kCarrierPhone, relay);
+  sketch.add(kFibre, orphan);
+  const int open = sketch.add(kPhone, 0);
+  const MemberId gone = id_of(relay);
+  const auto ranked = rank_new_parents(sketch.map(), id_of(orphan), {&gone, 1}, id_of(0));
+  ASSERT_EQ(ranked.size(), 1U);
+  EXPECT_EQ(ranked[0].id, id_of(open));
+}
+
+TEST(Advice, LeavesAGoodTreeAlone) {
+  Sketch sketch;
+  sketch.add(kFibre);
+  for (int i = 0; i < 8; ++i) sketch.add(kCable, 0);
+  for (int i = 0; i < 16; ++i) sketch.add(kPhone, 1 + i % 8);
+  TreeMap map = sketch.map();
+  EXPECT_EQ(settle(map), 0);
+}
+
+TEST(Advice, BringsStrongRelaysUpPastWeakOnes) {
+  Sketch sketch;
+  sketch.add(kFibre);
+  for (int i = 0; i < 8; ++i) sketch.add(kPhone, 0);
+  for (int i = 1; i <= 8; ++i) sketch.add(kFibre, i);
+  for (int i = 0; i < 40; ++i) sketch.add(kDsl, 9 + i % 8);
+  TreeMap map = sketch.map();
+  EXPECT_LE(settle(map), 6);
+  for (int node = 0; node < map.size(); ++node) EXPECT_LE(depth_of(map, node), 2) << node;
+}
+
+TEST(Advice, KeepsTheHeirChildlessAndNextToTheHost) {
+  Sketch sketch;
+  sketch.add(kFibre);
+  for (int i = 0; i < 8; ++i) sketch.add(kCable, 0);
+  const int heir = sketch.add(kFibre, 1);
+  for (int i = 0; i < 4; ++i) sketch.add(kPhone, heir);
+  TreeMap map = sketch.map(id_of(heir));
+  settle(map);
+  EXPECT_EQ(map[heir].parent, 0);
+  EXPECT_EQ(map[heir].load, 0);
+}
+
+TEST(Advice, SurvivesAStaleMapWithACycle) {
+  Sketch sketch;
+  sketch.add(kFibre);
+  sketch.add(kCable, 2);
+  sketch.add(kCable, 1);
+  TreeMap map = sketch.map();
+  EXPECT_FALSE(map.attached(1));
+  EXPECT_EQ(settle(map), 0);
+}
+
+}  // namespace
+}  // namespace lanternhall::tree
