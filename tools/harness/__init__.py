@@ -11,7 +11,7 @@
 
 from .call import Call
 from .clock import now, sleep_until, wait_until
-from .media import Floor, Kind
+from .media import Floor, Kind, Profile
 from .network import ImpairedNetwork, Loopback, Network
 from .peer import Event, Peer, Request
 from .programs import BUILD, PROGRAM, ROOT
@@ -19,5 +19,5 @@ from .promises import broken_promises
 
 __all__ = [
     "BUILD", "PROGRAM", "ROOT", "Call", "Event", "Floor", "ImpairedNetwork", "Kind", "Loopback",
-    "Network", "Peer", "Request", "broken_promises", "now", "sleep_until", "wait_until",
+    "Network", "Peer", "Profile", "Request", "broken_promises", "now", "sleep_until", "wait_until",
 ]

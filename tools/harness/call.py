@@ -7,7 +7,7 @@ from pathlib import Path
 from typing import Self
 
 from .clock import now, sleep_until, wait_until
-from .media import RECOVERY_LIMIT_S, Floor, Kind, Ledger, advances, longest_gap_s
+from .media import RECOVERY_LIMIT_S, Floor, Kind, Ledger, Profile, advances, longest_gap_s
 from .network import Host, Network
 from .peer import Peer
 from .programs import PROGRAM
@@ -15,8 +15,8 @@ from .pump import Pump
 
 _RENDEZVOUS_PORT = 7100
 _NAMES = "ada bo cy di ed flo gus hal ivy jo kai lu".split()
-_REGIONS = 5
-_UPLINK_KBPS = 20_000
+REGIONS = 5
+UPLINK_KBPS = 20_000
 
 
 @dataclass
@@ -69,7 +69,7 @@ class Call:
         name = name or (_NAMES[number] if number < len(_NAMES) else f"peer{number}")
         peer = Peer(name, self.folder, self.network, self._pump, self._ledger)
         self.peers[name] = peer
-        defaults = {"region": f"region{number % _REGIONS}", "uplink_kbps": _UPLINK_KBPS}
+        defaults = {"region": f"region{number % REGIONS}", "uplink_kbps": UPLINK_KBPS}
         self._options[peer] = _arguments(peer.own_options() | defaults | options)
         start = ["start", "--rendezvous", self.rendezvous.address]
         verb = ["join", self.invite] if number else start
@@ -88,8 +88,8 @@ class Call:
         """Joins again under the same identity, with whatever is now in its state folder."""
         peer.launch([self.program, "join", self.invite, *self._options[peer]])
 
-    def speak(self, peer: Peer, video_kbps: int = 900) -> Floor:
-        self.floors.append(Floor(self.network, self._pump, self._ledger, peer, video_kbps))
+    def speak(self, peer: Peer, profile: Profile = Profile()) -> Floor:
+        self.floors.append(Floor(self.network, self._pump, self._ledger, peer, profile))
         return self.floors[-1]
 
     # The tree, as the peers describe it

@@ -20,7 +20,7 @@ def sleep_until(moment: float) -> None:
     time.sleep(max(0.0, moment - now()))
 
 
-def wait_until(probe: Callable[[], T | None], what: str, timeout_s: float = PATIENCE_S) -> T:
+def wait_until(probe: Callable[[], T], what: str, timeout_s: float = PATIENCE_S) -> T:
     """Returns the probe's first truthy result, or raises TimeoutError."""
     deadline = now() + timeout_s
     while not (result := probe()):

@@ -17,9 +17,7 @@ AUDIO_INTERVAL_S = 0.02
 MAX_PACKET_BYTES = 1100
 
 _AUDIO_BYTES = 80  # 32 kbit/s
-_FPS = 30
 _FRAMES_PER_KEYFRAME = 90
-_KEYFRAME_WEIGHT = 5
 _RTP_HEADER = struct.Struct("!BBHII")
 _SMALLEST_PACKET_BYTES = 32  # the headers, and enough noise to be unique
 _SO_TIMESTAMPNS = 35
@@ -33,6 +31,21 @@ class Kind(enum.Enum):
 
     AUDIO = 111
     VIDEO = 96
+
+
+@dataclass(frozen=True)
+class Profile:
+    """What a floor sends. The defaults are those of a scenario file."""
+
+    audio: bool = True
+    video_kbps: int = 900
+    fps: float = 30
+    keyframe_weight: int = 5
+
+    def frame_bytes(self, keyframe: bool) -> int:
+        mean_weight = 1 + (self.keyframe_weight - 1) / _FRAMES_PER_KEYFRAME
+        plain = round(self.video_kbps * 125 / self.fps / mean_weight)
+        return plain * self.keyframe_weight if keyframe else plain
 
 
 class Speaker(Protocol):
@@ -75,15 +88,14 @@ class Floor:
     """Opus-like audio and VP8-like video, sent by whoever is `holder` now (None: silence)."""
 
     def __init__(
-        self, network: Network, pump: Pump, ledger: Ledger, holder: Speaker, video_kbps: int
+        self, network: Network, pump: Pump, ledger: Ledger, holder: Speaker, profile: Profile
     ) -> None:
         self.holder: Speaker | None = holder
         self.sent: list[Packet] = []
         self._ledger = ledger
         self._socket = network.open_socket()
         self._streams: dict[tuple[str, Kind], _Stream] = {}
-        weights = _FRAMES_PER_KEYFRAME - 1 + _KEYFRAME_WEIGHT
-        self._frame_bytes = video_kbps * 125 * _FRAMES_PER_KEYFRAME // _FPS // weights
+        self._profile = profile
         self._started_at = now()
         self._audio_frame = 0
         self._video_frame = 0
@@ -92,18 +104,19 @@ class Floor:
     def _send_due(self) -> float:
         elapsed = now() - self._started_at
         while self._audio_frame * AUDIO_INTERVAL_S <= elapsed:
-            self._send(Kind.AUDIO, self._audio_frame, _AUDIO_BYTES, b"\x78", last=False)
+            if self._profile.audio:
+                self._send(Kind.AUDIO, self._audio_frame, _AUDIO_BYTES, b"\x78", last=False)
             self._audio_frame += 1
-        while self._video_frame / _FPS <= elapsed:
+        while self._video_frame / self._profile.fps <= elapsed:
             self._send_video_frame(self._video_frame)
             self._video_frame += 1
         return self._started_at + min(
-            self._audio_frame * AUDIO_INTERVAL_S, self._video_frame / _FPS
+            self._audio_frame * AUDIO_INTERVAL_S, self._video_frame / self._profile.fps
         )
 
     def _send_video_frame(self, frame: int) -> None:
         keyframe = frame % _FRAMES_PER_KEYFRAME == 0
-        total = self._frame_bytes * (_KEYFRAME_WEIGHT if keyframe else 1)
+        total = self._profile.frame_bytes(keyframe)
         opening = b"\x10\x10\x00\x00\x9d\x01\x2a" if keyframe else b"\x10\x11"
         for offset in range(0, total, MAX_PACKET_BYTES):
             size = max(_SMALLEST_PACKET_BYTES, min(MAX_PACKET_BYTES, total - offset))
@@ -116,7 +129,8 @@ class Floor:
             return
         stream = self._streams.setdefault((holder.name, kind), _Stream())
         stream.sequence = (stream.sequence + 1) % (1 << 16)
-        timestamp = frame * (960 if kind is Kind.AUDIO else 90_000 // _FPS) % (1 << 32)
+        ticks_a_frame = 960 if kind is Kind.AUDIO else round(90_000 / self._profile.fps)
+        timestamp = frame * ticks_a_frame % (1 << 32)
         header = _RTP_HEADER.pack(
             0x80, last << 7 | kind.value, stream.sequence, timestamp, stream.ssrc
         )

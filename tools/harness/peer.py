@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import Any
 
 from .clock import PATIENCE_S, now, wait_until
-from .media import Address, Kind, Ledger, Recorder
+from .media import Address, Arrival, Floor, Kind, Ledger, Recorder
 from .network import Network
 from .pump import Pump
 
@@ -95,7 +95,7 @@ class Peer:
         self.runs.append(run)
         if read_output:
             assert process.stdout
-            self._pump.watch_lines(process.stdout.fileno(), lambda line: self._note(run, line))
+            self._pump.watch_lines(process.stdout.fileno(), lambda line: self.note(run, line))
 
     @property
     def run(self) -> Run:
@@ -104,6 +104,10 @@ class Peer:
     @property
     def alive(self) -> bool:
         return self.run.stopped_at is None and self.run.process.poll() is None
+
+    @property
+    def paused(self) -> bool:
+        return bool(self.run.pauses) and self.run.pauses[-1][1] > now()
 
     def kill(self) -> float:
         """SIGKILL. Like the other faults, it returns the moment of the strike."""
@@ -128,8 +132,18 @@ class Peer:
         self.run.process.send_signal(signal.SIGCONT)
         self.run.pauses[-1] = (self.run.pauses[-1][0], now())
 
+    # Media
+
     def media_input(self, kind: Kind) -> Address:
         return self.machine.local_ip, _INPUT_PORTS[kind]
+
+    def arrivals(self, floor: Floor, since: float = 0) -> list[Arrival]:
+        return [
+            arrival
+            for recorder in self.heard.values()
+            for arrival in recorder.arrivals
+            if arrival.packet.floor is floor and arrival.at >= since
+        ]
 
     # Requests
 
@@ -173,6 +187,10 @@ class Peer:
         what = f"{event} {fields or ''} at {self}"
         return wait_until(lambda: self.events(event, since, **fields), what, timeout_s)[0]
 
+    def wait_for_member(self, kind: str, member: "Peer") -> Event:
+        """Waits for a member's join or leave."""
+        return self.wait_for("applied", 0, PATIENCE_S, **{"kind": kind, "from": member.name})
+
     @property
     def state(self) -> str | None:
         return self.run.latest.get("state", {}).get("state")
@@ -185,11 +203,7 @@ class Peer:
     def parent_name(self) -> str | None:
         return self.run.latest.get("parent", {}).get("name")
 
-    @property
-    def last_index(self) -> int:
-        return int(self.run.latest.get("applied", {}).get("index", 0))
-
-    def _note(self, run: Run, line: bytes) -> None:
+    def note(self, run: Run, line: bytes) -> None:
         event = json.loads(line) | {"at": now()}
         run.events.append(event)
         run.latest[event["event"]] = event

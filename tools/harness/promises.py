@@ -17,7 +17,7 @@ def broken_promises(call: Call) -> list[str]:
     """Everything wrong in the call's history so far. It can be asked at any moment."""
     peers = list(call.peers.values())
     log: Log = {}
-    findings = [*_one_host_a_term(peers)]
+    findings = [*_one_host_a_term(peers), *_one_request_an_index(peers)]
     for peer in peers:
         findings += _no_crash(peer)
         findings += _media_once_and_intact(peer)
@@ -58,6 +58,13 @@ def _one_host_a_term(peers: list[Peer]) -> Iterator[str]:
         for event in peer.events("host"):
             if hosts.setdefault(event["term"], event["name"]) != event["name"]:
                 yield f"term {event['term']} had hosts {hosts[event['term']]} and {event['name']}"
+
+
+def _one_request_an_index(peers: list[Peer]) -> Iterator[str]:
+    acked = Counter(event.get("index") for peer in peers for event in peer.events("acked"))
+    for index, count in acked.items():
+        if index is not None and count > 1:
+            yield f"{count} requests were acknowledged at index {index}"
 
 
 def _generations_rise(peer: Peer) -> Iterator[str]:
