@@ -3,28 +3,17 @@
 #include "core/boundary/context.h"
 #include "core/link/transport.h"
 #include "core/log/control_log.h"
+#include "core/media/feed_gate.h"
+#include "core/media/feeds.h"
+#include "core/media/intake.h"
+#include "core/media/relay.h"
+#include "core/media/room.h"
+#include "core/media/uplink_probe.h"
+#include "core/media/uploads.h"
 
 namespace lanternhall {
 
-// Every open feed carries a datagram at least this often, media or not.
-inline constexpr Duration kHeartbeatInterval = 25ms;
 inline constexpr size_t kMaxCursorBytes = 600;
-
-// The tree's fence on everything that goes down an edge.
-class FeedGate {
- public:
-  virtual ~FeedGate() = default;
-  // Starts a Channel::kFeed message with the edge's generation, term and label: about 10 bytes, at
-  // most 48. False if nothing may be sent to this child now. Never calls back into Media.
-  virtual bool stamp(MemberId child, Message& message) = 0;
-};
-
-// How many children this peer's uplink carries at the call's present bitrate, up to max_children.
-struct Room {
-  uint32_t comfortable = 0;  // with spare for heavy loss repair and for speaking
-  uint32_t most = 0;         // with video at all; above this the tree sheds children
-  uint32_t audio_only = 0;   // counting further children that get no video
-};
 
 // Moves packets from speakers to the host and down the edges that the tree opens.
 class Media {
@@ -58,6 +47,30 @@ class Media {
   Room room() const;
   // False while this peer's own downlink cannot carry video. Its parent learns that from feedback.
   bool receives_video() const;
+  // The figure behind room(): the claim, or what has been measured instead.
+  uint32_t uplink_kbps() const { return outlet_.uplink().kbps(); }
+
+ private:
+  void on_upload(MemberId speaker, Reader& body);
+  void review_if_due();
+  void advertise_uplink();
+
+  Context& context_;
+  Transport& transport_;
+  const ControlLog& log_;
+  media::Streams streams_;
+  media::CallRate call_rate_;
+  media::Outlet outlet_;
+  media::UplinkProbe probe_;
+  media::KeyframeRequests keyframes_;
+  media::SpeakerChoice choice_;
+  media::Intake intake_;
+  media::Relay relay_;
+  media::Feeds feeds_;
+  media::Uploads uploads_;
+  Time next_review_;
+  uint32_t advertised_kbps_;
+  bool receives_video_ = true;
 };
 
 }  // namespace lanternhall

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <vector>
+
+#include "core/media/stream.h"
+
+namespace lanternhall::media {
+
+// Says which packets of these streams have reached the stage here, in at most `limit` bytes.
+// `speaker` narrows it to one member's streams, unless it is kNobody.
+void write_cursors(Writer& out, size_t limit, const Streams& streams, Stage stage, MemberId speaker,
+                   Time now);
+
+// Another peer's place in one stream.
+struct Cursor {
+  Number end = 0;
+  ByteView holes;  // bit i is set if it lacks packet end - 1 - i
+
+  bool lacks(Number number) const {
+    if (number >= end) return true;
+    const Number back = end - 1 - number;
+    return back / 8 < holes.size() && (holes[back / 8] >> (back % 8) & 1) != 0;
+  }
+};
+
+std::optional<Cursor> find_cursor(ByteView cursors, const StreamName& stream);
+
+}  // namespace lanternhall::media

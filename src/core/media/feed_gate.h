@@ -1,0 +1,19 @@
+#pragma once
+
+#include "core/link/transport.h"
+
+namespace lanternhall {
+
+// Every open feed carries a datagram at least this often, media or not.
+inline constexpr Duration kHeartbeatInterval = 25ms;
+
+// The tree's fence on everything that goes down an edge.
+class FeedGate {
+ public:
+  virtual ~FeedGate() = default;
+  // Starts a Channel::kFeed message with the edge's generation, term and label: about 10 bytes, at
+  // most 48. False if nothing may be sent to this child now. Never calls back into Media.
+  virtual bool stamp(MemberId child, Message& message) = 0;
+};
+
+}  // namespace lanternhall

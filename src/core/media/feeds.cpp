@@ -1,0 +1,119 @@
+#include "core/media/feeds.h"
+
+#include "core/media/cursors.h"
+
+namespace lanternhall::media {
+namespace {
+
+constexpr Duration kNewcomerAudio = 40ms;
+// A newcomer starts from a stored keyframe only if it can still catch up in time.
+constexpr Duration kNewcomerKeyframe = 250ms;
+constexpr uint8_t kReviewsToPause = 5;
+constexpr Duration kFirstPause = 4s;
+constexpr Duration kLongestPause = 32s;
+
+}  // namespace
+
+void Feeds::open(MemberId child, ByteView cursors) {
+  Hop& hop = outlet_.open(child, Direction::kFeed);
+  for (Stream* stream : streams_.live()) {
+    if (stream->silenced || context_.now - stream->last_released() > kDecodable) continue;
+    if (stream->is_video()) {
+      replay_video(hop, *stream, cursors);
+    } else {
+      replay_audio(hop, *stream, cursors);
+    }
+  }
+  outlet_.flush();
+}
+
+void Feeds::replay_audio(Hop& hop, Stream& stream, ByteView cursors) {
+  const Cursor cursor = find_cursor(cursors, stream.name()).value_or(Cursor{});
+  const Duration oldest = cursors.empty() ? kNewcomerAudio : kPlayable;
+  std::optional<Time> freshest;
+  for (Number number = stream.released_end(); number > stream.first(); --number) {
+    const Stream::Slot* slot = stream.find(number - 1, Stage::kReleased);
+    if (slot == nullptr) continue;
+    if (!freshest) freshest = slot->born;
+    if (*freshest - slot->born > oldest) return;
+    if (cursor.lacks(slot->number)) outlet_.offer(hop, stream, *slot);
+  }
+}
+
+void Feeds::replay_video(Hop& hop, Stream& stream, ByteView cursors) {
+  const std::optional<Cursor> cursor = find_cursor(cursors, stream.name());
+  const auto replayable = [&](Number number) {
+    const Stream::Slot* slot = stream.find(number, Stage::kReleased);
+    return slot != nullptr && context_.now - slot->born < kDecodable ? slot : nullptr;
+  };
+  if (!cursor && (cursors.empty() || replayable(0) == nullptr)) return start_picture(hop, stream);
+  for (Number number = stream.first(); number < stream.released_end(); ++number) {
+    const Stream::Slot* slot = !cursor || cursor->lacks(number) ? replayable(number) : nullptr;
+    if (slot != nullptr) outlet_.offer(hop, stream, *slot);
+  }
+}
+
+void Feeds::start_picture(Hop& hop, Stream& stream) {
+  if (stream.name().speaker == hop.sender.to()) return;
+  const std::optional<Number> keyframe = stream.picture.keyframe;
+  const Stream::Slot* start = keyframe ? stream.find(*keyframe, Stage::kHeld) : nullptr;
+  if (start == nullptr || context_.now - start->born > kNewcomerKeyframe) {
+    return keyframes_.ask(stream, stream.end());
+  }
+  for (Number number = start->number; number < stream.released_end(); ++number) {
+    if (const auto* slot = stream.find(number, Stage::kReleased)) outlet_.offer(hop, stream, *slot);
+  }
+}
+
+void Feeds::allow_video(MemberId child, bool video) {
+  Hop* hop = outlet_.find(child, Direction::kFeed);
+  if (hop == nullptr || hop->video_allowed == video) return;
+  hop->video_allowed = video;
+  on_video_switched(*hop);
+}
+
+void Feeds::on_video_switched(Hop& hop) {
+  if (!hop.carries_video()) return hop.sender.drop_video();
+  for (Stream* stream : streams_.live()) {
+    const bool flowing = context_.now - stream->last_released() < kDecodable;
+    if (stream->is_video() && !stream->silenced && flowing) start_picture(hop, *stream);
+  }
+  outlet_.flush();
+}
+
+void Feeds::on_report(MemberId child, Reader& body) {
+  const Report report = read_report(body);
+  Hop* hop = outlet_.find(child, Direction::kFeed);
+  if (!body.ok() || hop == nullptr || !outlet_.on_report(*hop, report)) return;
+  hop->confirmed = true;
+  outlet_.flush();
+}
+
+void Feeds::review(const UplinkEvidence& evidence) {
+  const Time now = context_.now;
+  for (const auto& hop : outlet_.hops()) {
+    if (hop->direction != Direction::kFeed) continue;
+    const HopPath& path = hop->sender.path();
+    const bool alone = path.queueing() && !path.silent(now) && !evidence.congested();
+    if (alone && hop->carries_video()) {
+      ++hop->queueing_reviews;
+    } else if (hop->queueing_reviews > 0) {
+      --hop->queueing_reviews;
+    }
+
+    if (hop->queueing_reviews >= kReviewsToPause) {
+      const bool relapse = now - hop->video_resumes < kLongestPause;
+      hop->video_pause =
+          std::clamp(relapse ? 2 * hop->video_pause : 0s, kFirstPause, kLongestPause);
+      hop->video_resumes = now + context_.random.jittered(hop->video_pause);
+      hop->queueing_reviews = 0;
+      hop->video_paused = true;
+      on_video_switched(*hop);
+    } else if (hop->video_paused && now >= hop->video_resumes) {
+      hop->video_paused = false;
+      on_video_switched(*hop);
+    }
+  }
+}
+
+}  // namespace lanternhall::media

@@ -1,0 +1,58 @@
+#include "core/media/hop_path.h"
+
+namespace lanternhall::media {
+namespace {
+
+constexpr int kRoundTripWeight = 8;
+constexpr Duration kMaxRoundTripStep = 40ms;  // a stall is not a longer path
+constexpr uint32_t kFirstLossWeight = 32;
+constexpr uint32_t kLossWeight = 192;
+// Redundancy sent back to back is no help against an outage, so a long run counts as a short one.
+constexpr uint32_t kLongestCountedRun = 3;
+constexpr float kMostLossPlannedFor = 0.5F;
+// A loss shows when the next datagram arrives, and its first report may be lost too.
+constexpr Duration kNoticeTime = 15ms;
+constexpr Duration kSilence = 350ms;
+constexpr Duration kStandingQueue = 36ms;
+
+}  // namespace
+
+HopPath::HopPath(Time now, const Contact* contact) {
+  if (contact != nullptr) {
+    round_trip_ = contact->round_trip;
+    loss_ = contact->loss;
+  }
+  last_report_ = now + round_trip_;
+}
+
+Duration HopPath::on_report(Time now, const Report& report) {
+  const Duration sample = std::clamp(stamp_difference(stamp_of(now), report.echo), Duration{},
+                                     round_trip_ + kMaxRoundTripStep);
+  round_trip_ += (sample - round_trip_) / kRoundTripWeight;
+  way_back_.add(now, report.sent);
+  queueing_ = report.standing_queue - way_back_.standing_queue() >= kStandingQueue;
+  reordering_ = report.reordering;
+  audience_ = report.audience;
+  last_report_ = now;
+  return sample;
+}
+
+void HopPath::on_outcome(bool lost) {
+  lost_in_a_row_ = lost ? lost_in_a_row_ + 1 : 0;
+  if (lost_in_a_row_ > kLongestCountedRun) return;
+  outcomes_ = std::min(outcomes_ + 1, kLossWeight - kFirstLossWeight);
+  loss_ += ((lost ? 1.F : 0.F) - loss_) / static_cast<float>(kFirstLossWeight + outcomes_);
+  if (loss_ < 1e-4F) loss_ = 0;
+}
+
+bool HopPath::silent(Time now) const { return now - last_report_ > kSilence; }
+
+Odds HopPath::odds(Time now, Time born) const {
+  const Duration slack = kPlayable - (now - born) - one_way() - audience_.reach;
+  const auto rounds = slack / (round_trip_ + reordering_ + kNoticeTime);
+  return {.loss = std::min(loss_, kMostLossPlannedFor),
+          .later_rounds = static_cast<int>(std::max<int64_t>(rounds, 0)),
+          .listeners = audience_.listeners};
+}
+
+}  // namespace lanternhall::media

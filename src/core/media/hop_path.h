@@ -1,0 +1,44 @@
+#pragma once
+
+#include "core/link/transport.h"
+#include "core/media/delay_meter.h"
+#include "core/media/repair_plan.h"
+
+namespace lanternhall::media {
+
+// What a hop's sender has learnt of the path and the receiver, from reports.
+class HopPath {
+ public:
+  HopPath(Time now, const Contact* contact);
+
+  // Returns the round trip that the report took.
+  Duration on_report(Time now, const Report& report);
+  void on_outcome(bool lost);
+
+  Duration round_trip() const { return round_trip_; }
+  Duration one_way() const { return round_trip_ / 2; }
+  float loss() const { return loss_; }
+  const Audience& audience() const { return audience_; }
+  Time last_report() const { return last_report_; }
+  // Reports have stopped for longer than loss explains.
+  bool silent(Time now) const;
+  // A queue stands on the way there. Delay that shows both ways is a longer route instead.
+  bool queueing() const { return queueing_; }
+
+  // Whether a packet sent now would still be played by the receiver.
+  bool in_time(Time now, Time born) const { return now + one_way() - born <= kPlayable; }
+  Odds odds(Time now, Time born) const;
+
+ private:
+  Duration round_trip_ = 100ms;
+  Duration reordering_ = 12ms;
+  float loss_ = 0;
+  uint32_t outcomes_ = 0;
+  uint32_t lost_in_a_row_ = 0;
+  Audience audience_;
+  DelayMeter way_back_;
+  bool queueing_ = false;
+  Time last_report_;
+};
+
+}  // namespace lanternhall::media

@@ -1,0 +1,124 @@
+#include "core/media/hop_receiver.h"
+
+namespace lanternhall::media {
+namespace {
+
+constexpr Duration kLeastReordering = 1ms;
+constexpr Duration kMostReordering = 60ms;
+constexpr int kReorderingDecay = 512;  // datagrams
+constexpr Duration kLossReportedFor = 500ms;
+constexpr Duration kLeastReportSpacing = 5ms;
+constexpr uint8_t kLossReportRepeats = 1;
+// A session first heard of later than this was not lost from its start: this end forgot it.
+constexpr Sequence kMostLostAtStart = 256;
+// A congested link still passes datagrams. One that passed none has stalled, and the backlog that
+// follows says nothing about its rate.
+constexpr Duration kStall = 75ms;
+constexpr Duration kStallAftermath = 600ms;
+
+}  // namespace
+
+Duration HopReceiver::on_datagram(Time now, const HopHeader& header) {
+  if (header.session != session_) {
+    if (header.session == replaced_session_ && now - began_ < kKept) return {};
+    begin_session(now, header);
+  } else if (now - last_arrival_ > kStall) {
+    stall_ended_ = now;
+  }
+  note_arrival(now, nearest_sequence(header.sequence, end_));
+  last_sent_ = header.sent;
+  last_arrival_ = now;
+  return delay_.add(now, header.sent);
+}
+
+void HopReceiver::begin_session(Time now, const HopHeader& header) {
+  const std::optional<uint8_t> replaced = session_;
+  *this = HopReceiver(report_interval_);
+  replaced_session_ = replaced;
+  session_ = header.session;
+  began_ = now;
+  settled_ = end_ = header.sequence > kMostLostAtStart ? header.sequence : 0;
+  repeats_owed_ = kLossReportRepeats + 1;
+}
+
+void HopReceiver::note_arrival(Time now, Sequence sequence) {
+  reordering_ = std::max(reordering_ - reordering_ / kReorderingDecay, kLeastReordering);
+  if (static_cast<int32_t>(sequence - end_) < 0) {
+    note_straggler(now, sequence);
+    return;
+  }
+  if (sequence != end_) gaps_.push({sequence, now});
+  for (; end_ != sequence; ++end_) arrived_[end_ % kWindow] = false;
+  arrived_[end_++ % kWindow] = true;
+  if (end_ - settled_ > kWindow) settled_ = end_ - kWindow;
+}
+
+void HopReceiver::note_straggler(Time now, Sequence sequence) {
+  if (end_ - sequence > kWindow) return;
+  arrived_[sequence % kWindow] = true;
+  Time noticed = now;
+  if (static_cast<int32_t>(sequence - settled_) < 0) {
+    noticed = now - reordering_ - kLeastReordering;  // it was given up too soon
+  } else {
+    for (auto at = gaps_.first(); at != gaps_.end(); ++at) {
+      noticed = gaps_[at].noticed;
+      if (static_cast<int32_t>(sequence - gaps_[at].end) < 0) break;
+    }
+  }
+  reordering_ = std::clamp(now - noticed + kLeastReordering, reordering_, kMostReordering);
+}
+
+void HopReceiver::settle(Time now) {
+  for (; settled_ != end_; ++settled_) {
+    if (arrived_[settled_ % kWindow]) continue;
+    while (static_cast<int32_t>(gaps_.front().end - settled_) <= 0) gaps_.pop();
+    if (now < gaps_.front().noticed + reordering_) return;
+    if (!unreported_loss_) losses_.push({settled_, now});
+    unreported_loss_ = true;
+  }
+  gaps_.clear();
+}
+
+Time HopReceiver::deadline() const {
+  const Time soonest = last_report_ + kLeastReportSpacing;
+  if (unreported_loss_) return soonest;
+  if (losses_.empty() || gaps_.empty()) return kNever;
+  return std::max(gaps_.front().noticed + reordering_, soonest);
+}
+
+bool HopReceiver::report_due(Time now) {
+  settle(now);
+  const Duration since = now - last_report_;
+  if (unreported_loss_ || repeats_owed_ > 0) return since >= kLeastReportSpacing;
+  return since >= report_interval_ && last_arrival_ > last_report_;
+}
+
+void HopReceiver::write_report(Time now, Writer& out, const Audience& audience, bool wants_video) {
+  while (!losses_.empty() && now - losses_.front().noticed > kLossReportedFor) losses_.pop();
+  const uint32_t known = kWindow - (end_ - settled_);
+  const uint32_t span = losses_.empty() ? 0 : std::min(settled_ - losses_.front().end, known);
+  std::array<uint8_t, kWindow / 8> bits{};
+  for (uint32_t back = 0; back < span; ++back) {
+    bits[back / 8] |= static_cast<int>(!arrived_[(settled_ - 1 - back) % kWindow]) << (back % 8);
+  }
+  const bool stalled = now - stall_ended_ < kStallAftermath;
+  media::write_report(out,
+                      {.session = session_.value_or(0),
+                       .wants_video = wants_video,
+                       .settled = static_cast<uint16_t>(settled_),
+                       .sent = stamp_of(now),
+                       .echo = static_cast<Stamp>(last_sent_ + (now - last_arrival_) / kStampUnit),
+                       .standing_queue = stalled ? Duration{} : delay_.standing_queue(),
+                       .reordering = reordering_,
+                       .audience = audience,
+                       .losses = std::span(bits).first((span + 7) / 8)});
+  if (unreported_loss_) {
+    repeats_owed_ = kLossReportRepeats;
+  } else if (repeats_owed_ > 0) {
+    --repeats_owed_;
+  }
+  unreported_loss_ = false;
+  last_report_ = now;
+}
+
+}  // namespace lanternhall::media

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <bitset>
+
+#include "core/media/delay_meter.h"
+#include "core/media/messages.h"
+#include "core/media/ring.h"
+
+namespace lanternhall::media {
+
+// The receiving end of a hop. It tells lost datagrams from reordered ones and reports them. What
+// they held is the sender's business, so nobody asks for a packet that the sender itself lacks.
+class HopReceiver {
+ public:
+  explicit HopReceiver(Duration report_interval) : report_interval_(report_interval) {}
+
+  // Returns how much longer than usual the datagram took.
+  Duration on_datagram(Time now, const HopHeader& header);
+  // Arrivals are frequent enough to drive reports, except where loss makes every ms count.
+  Time deadline() const;
+  bool report_due(Time now);
+  void write_report(Time now, Writer& out, const Audience& audience, bool wants_video);
+
+  bool has_unreported_loss() const { return unreported_loss_; }
+  Time began() const { return began_; }
+  Time last_arrival() const { return last_arrival_; }
+
+ private:
+  static constexpr uint32_t kWindow = 2048;
+
+  // Datagrams before `end` that were missing when `end` arrived.
+  struct Gap {
+    Sequence end = 0;
+    Time noticed;
+  };
+
+  void begin_session(Time now, const HopHeader& header);
+  void note_arrival(Time now, Sequence sequence);
+  void note_straggler(Time now, Sequence sequence);
+  void settle(Time now);
+
+  Duration report_interval_;
+  std::optional<uint8_t> session_;
+  std::optional<uint8_t> replaced_session_;
+  Time began_ = kLongAgo;
+
+  std::bitset<kWindow> arrived_;
+  Sequence settled_ = 0;
+  Sequence end_ = 0;
+  Ring<Gap> gaps_;    // from settled_ on
+  Ring<Gap> losses_;  // `end` is the first datagram lost; kept while they are worth reporting
+  Duration reordering_ = 12ms;
+
+  DelayMeter delay_;
+  Stamp last_sent_ = 0;
+  Time last_arrival_ = kLongAgo;
+  Time stall_ended_ = kLongAgo;
+  Time last_report_ = kLongAgo;
+  bool unreported_loss_ = false;
+  uint8_t repeats_owed_ = 0;
+};
+
+}  // namespace lanternhall::media

@@ -1,0 +1,244 @@
+#include "core/media/hop_sender.h"
+
+#include "core/media/parity.h"
+
+namespace lanternhall::media {
+namespace {
+
+constexpr uint32_t kMaxBlocks = 2048;
+constexpr uint32_t kMaxUnreported = 8192;
+constexpr uint32_t kMaxWaiting = 8192;
+constexpr uint32_t kBlocksSearched = 64;
+constexpr float kLossThatRepeatsAudio = 0.03F;
+constexpr int kRoundsThatSpareAudio = 3;
+constexpr size_t kMaxRepeatedAudioBytes = 400;
+
+uint32_t bit(uint8_t index) { return uint32_t{1} << index; }
+uint8_t lowest(uint32_t bits) { return static_cast<uint8_t>(std::countr_zero(bits)); }
+
+Duration lifetime(const Stream& stream) { return stream.is_video() ? kDecodable : kPlayable; }
+
+}  // namespace
+
+HopSender::HopSender(Context& context, MemberId to, const Contact* contact, uint8_t session)
+    : context_(context), to_(to), session_(session), path_(context.now, contact) {}
+
+HopSender::Block* HopSender::block_of(const Job& job) {
+  return job.part != kNoPart && blocks_.contains(job.block) ? &blocks_[job.block] : nullptr;
+}
+
+std::optional<HopSender::BlockId> HopSender::find_block(const Stream& stream, Number base) const {
+  for (uint32_t back = 1; back <= std::min(blocks_.size(), kBlocksSearched); ++back) {
+    const Block& block = blocks_[blocks_.end() - back];
+    if (block.base == base && block.stream == &stream) return blocks_.end() - back;
+  }
+  return std::nullopt;
+}
+
+void HopSender::offer(Stream& stream, const Stream::Slot& slot, uint8_t group_size, bool thrifty) {
+  const bool echo = stream.name().speaker == to_;
+  if (echo && stream.is_video() && !slot.mark.ends_group()) return;
+  const bool alone = echo || !stream.is_video();
+  const uint8_t index = alone ? 0 : slot.mark.index();
+  const Number base = slot.number - index;
+
+  std::optional<BlockId> id = alone ? std::nullopt : find_block(stream, base);
+  if (!id) {
+    if (blocks_.size() == kMaxBlocks) blocks_.pop();
+    id = blocks_.push({.stream = &stream, .base = base, .born = slot.born, .echo = echo});
+  }
+  Block& block = blocks_[*id];
+  if ((block.offered & bit(index)) != 0) return;
+  block.offered |= bit(index);
+  block.missing |= bit(index);
+  const Priority priority = alone ? Priority::kAudio : Priority::kVideo;
+  enqueue(*id, index, priority);
+
+  if (alone) group_size = 1;
+  if (std::popcount(block.offered) == group_size) block.size = group_size;
+  if (group_size == 0 || echo) return;
+  const uint32_t spare = spare_for(block, block.needed(), thrifty);
+  enqueue_spare(*id, spare, block.missing, priority);
+}
+
+void HopSender::enqueue(BlockId id, uint8_t part, Priority priority) {
+  if (queue(priority).size() == kMaxWaiting) discard_first(priority);
+  queue(priority).push({id, part});
+  ++blocks_[id].underway;
+}
+
+// Parity stands in for any packet. Without it, the best to be had is copies of the likely losses.
+void HopSender::enqueue_spare(BlockId id, uint32_t count, uint32_t choices, Priority priority) {
+  const bool coded = blocks_[id].size > 1 && std::popcount(blocks_[id].missing) > 1;
+  for (uint32_t left = choices; count > 0; --count) {
+    if (left == 0) left = choices;
+    enqueue(id, coded ? kParityPart : lowest(left), priority);
+    left &= left - 1;
+  }
+}
+
+uint32_t HopSender::spare_for(const Block& block, uint32_t needed, bool thrifty) const {
+  const Time now = context_.now;
+  if (path_.loss() == 0 || !path_.in_time(now, block.born)) return 0;
+  if (block.stream->is_video() && (thrifty || path_.queueing())) return 0;
+  const Odds odds = path_.odds(now, block.born);
+  return block.size > 1 ? spare_datagrams(needed, odds) : needed * spare_datagrams(1, odds);
+}
+
+Duration HopSender::on_report(const Report& report, bool thrifty) {
+  const Duration round_trip = path_.on_report(context_.now, report);
+  const Sequence settled = nearest_sequence(report.settled, sent_.first());
+  if (!sent_.contains(settled - 1)) return round_trip;
+
+  damaged_.clear();
+  for (; sent_.first() != settled; sent_.pop()) {
+    const bool lost = report.lost(settled - 1 - sent_.first());
+    path_.on_outcome(lost);
+    ++(lost ? outcomes_.lost : outcomes_.arrived);
+    resolve(sent_.front().job, lost);
+    resolve(sent_.front().repeated, lost);
+  }
+  for (const BlockId id : damaged_) repair(id, thrifty);
+  drop_finished();
+  return round_trip;
+}
+
+void HopSender::resolve(const Job& job, bool lost) {
+  Block* block = block_of(job);
+  if (block == nullptr) return;
+  --block->underway;
+  if (job.part == kParityPart) {
+    if (!lost) ++block->rows_arrived;
+  } else if (lost) {
+    block->again |= bit(job.part);
+  } else {
+    block->missing &= ~bit(job.part);
+  }
+  const bool short_of_some = lost || block->needed() > block->underway;
+  if (short_of_some && std::ranges::find(damaged_, job.block) == damaged_.end()) {
+    damaged_.push_back(job.block);
+  }
+}
+
+void HopSender::repair(BlockId id, bool thrifty) {
+  Block& block = blocks_[id];
+  const Time now = context_.now;
+  const int needed = block.needed();
+  if (needed <= 0 || now + path_.one_way() - block.born > lifetime(*block.stream)) return;
+  const Priority priority =
+      block.echo || !block.stream->is_video() ? Priority::kAudio : Priority::kRepair;
+  const uint32_t lost = block.again & block.missing;
+
+  // Without parity, each packet answers only for itself.
+  int resends = std::popcount(lost);
+  int spare = 0;
+  if (block.size > 1) {
+    // What is underway may be enough, unless it is this same round and its margin has shrunk.
+    const bool same_round = now - block.repaired < path_.round_trip() / 2;
+    if (needed <= block.underway && !same_round) return;
+    const int wanted =
+        needed + static_cast<int>(spare_for(block, needed, thrifty)) - block.underway;
+    resends = std::clamp(needed - block.underway, 0, resends);
+    spare = std::max(wanted - resends, 0);
+  } else {
+    if (block.size == 1 && block.underway > 0) return;
+    spare = static_cast<int>(spare_for(block, resends, thrifty));
+  }
+
+  context_.counters.packets_resent += resends;
+  for (uint32_t left = lost; resends > 0; --resends, left &= left - 1) {
+    block.again &= ~bit(lowest(left));
+    enqueue(id, lowest(left), priority);
+  }
+  enqueue_spare(id, spare, lost != 0 ? lost : block.missing, priority);
+  block.repaired = now;
+}
+
+void HopSender::drop_finished() {
+  for (; !blocks_.empty(); blocks_.pop()) {
+    const Block& block = blocks_.front();
+    const bool done = block.size > 0 && block.needed() <= 0;
+    if (!done && context_.now - block.born <= kDecodable) return;
+  }
+}
+
+void HopSender::drop_video() {
+  for (const Priority priority : {Priority::kRepair, Priority::kVideo, Priority::kLate}) {
+    while (has_waiting(priority)) discard_first(priority);
+  }
+  for (BlockId id = blocks_.first(); id != blocks_.end(); ++id) {
+    if (blocks_[id].stream->is_video()) blocks_[id].missing = 0;
+  }
+}
+
+Time HopSender::first_due(Priority priority) const {
+  const BlockId id = queue(priority).front().block;
+  if (!blocks_.contains(id)) return kLongAgo;
+  return blocks_[id].born + kPlayable - path_.one_way() - path_.audience().reach;
+}
+
+bool HopSender::vet_first(Priority priority) {
+  const Job job = queue(priority).front();
+  const Block* block = block_of(job);
+  const Time now = context_.now;
+  if (block == nullptr || block->needed() <= 0 || block->stream->silenced ||
+      now + path_.one_way() - block->born > lifetime(*block->stream)) {
+    discard_first(priority);
+    return false;
+  }
+  if (priority == Priority::kAudio || priority == Priority::kLate) return true;
+  if (path_.in_time(now, block->born) && !path_.silent(now)) return true;
+  discard_first(priority);
+  enqueue(job.block, job.part, Priority::kLate);
+  return false;
+}
+
+void HopSender::discard_first(Priority priority) {
+  if (Block* block = block_of(queue(priority).front())) --block->underway;
+  queue(priority).pop();
+}
+
+void HopSender::write_first(Priority priority, uint8_t status, Writer& out) {
+  const Job job = queue(priority).front();
+  queue(priority).pop();
+  Block& block = blocks_[job.block];
+  const Stream& stream = *block.stream;
+  const Job repeated = block.echo || stream.is_video() ? Job{} : pick_previous_audio(block);
+  write_header({job, repeated}, status, out);
+
+  const Time arrival = context_.now + path_.one_way();
+  if (block.echo) {
+    write_echo(out, stream.name(), block.base);
+  } else if (job.part == kParityPart) {
+    const Parity parity{block.base, block.born, block.size,
+                        static_cast<uint8_t>(block.rows_sent++ % kParityRows)};
+    append_parity(out, stream, parity, arrival);
+  } else if (const std::optional<Packet> packet = stream.packet(block.base + job.part)) {
+    const auto previous = repeated.part == kNoPart ? std::nullopt : stream.packet(block.base - 1);
+    write_packet(out, stream.name(), *packet, previous, arrival);
+  }
+}
+
+// Audio is small beside a datagram's headers, so its redundancy rides with the next packet.
+HopSender::Job HopSender::pick_previous_audio(const Block& block) {
+  if (path_.loss() < kLossThatRepeatsAudio || block.underway > 1) return {};
+  const std::optional<BlockId> id = find_block(*block.stream, block.base - 1);
+  if (!id || blocks_[*id].needed() <= 0 || blocks_[*id].underway != 1) return {};
+  if (path_.odds(context_.now, blocks_[*id].born).later_rounds >= kRoundsThatSpareAudio) return {};
+  for (const Number number : {block.base - 1, block.base}) {
+    const std::optional<Packet> packet = block.stream->packet(number);
+    if (!packet || packet->payload.size() > kMaxRepeatedAudioBytes) return {};
+  }
+  ++blocks_[*id].underway;
+  return {*id, 0};
+}
+
+void HopSender::write_heartbeat(uint8_t status, Writer& out) { write_header({}, status, out); }
+
+void HopSender::write_header(const Sent& sent, uint8_t status, Writer& out) {
+  if (sent_.size() == kMaxUnreported) sent_.pop();
+  const Sequence sequence = sent_.push(sent);
+  out.fixed(HopHeader{session_, status, static_cast<uint16_t>(sequence), stamp_of(context_.now)});
+}
+
+}  // namespace lanternhall::media

@@ -1,0 +1,111 @@
+#pragma once
+
+#include <array>
+#include <utility>
+
+#include "core/boundary/context.h"
+#include "core/media/hop_path.h"
+#include "core/media/stream.h"
+
+namespace lanternhall::media {
+
+// The order in which the uplink serves waiting datagrams.
+enum class Priority : uint8_t { kAudio, kRepair, kVideo, kLate };
+inline constexpr size_t kPriorities = 4;
+
+// The sending end of a hop. It remembers what each datagram held, learns from reports what each
+// group still lacks, and queues whatever makes that up in time: resends, parity, or both.
+class HopSender {
+ public:
+  struct Outcomes {
+    uint32_t arrived = 0;
+    uint32_t lost = 0;
+  };
+
+  HopSender(Context& context, MemberId to, const Contact* contact, uint8_t session);
+
+  MemberId to() const { return to_; }
+  uint8_t session() const { return session_; }
+  const HopPath& path() const { return path_; }
+
+  // `group_size` is 0 unless the packet completes its group. `thrifty` forbids redundancy.
+  void offer(Stream& stream, const Stream::Slot& slot, uint8_t group_size, bool thrifty);
+  // Returns the round trip that the report took.
+  Duration on_report(const Report& report, bool thrifty);
+  void drop_video();
+
+  bool has_waiting(Priority priority) const { return !queue(priority).empty(); }
+  bool has_waiting() const {
+    return !std::ranges::all_of(queues_, [](const Ring<Job>& jobs) { return jobs.empty(); });
+  }
+  // When the first waiting datagram must leave to reach the farthest listener. The first also
+  // identifies its group, so that a group can be sent back to back.
+  Time first_due(Priority priority) const;
+  // Drops or demotes the first waiting datagram if it is no longer worth its place.
+  bool vet_first(Priority priority);
+  void discard_first(Priority priority);
+  // Appends the first waiting datagram, or a heartbeat, and counts it as sent.
+  void write_first(Priority priority, uint8_t status, Writer& out);
+  void write_heartbeat(uint8_t status, Writer& out);
+
+  // Whether some packet has been neither acknowledged nor given up.
+  bool has_unfinished() const { return !blocks_.empty(); }
+  void drop_finished();
+  Outcomes take_outcomes() { return std::exchange(outcomes_, {}); }
+
+ private:
+  using BlockId = uint32_t;
+  // Which datagram of a block: a packet's index in the group, or one of these.
+  static constexpr uint8_t kParityPart = 0xfe;
+  static constexpr uint8_t kNoPart = 0xff;
+
+  // One group's passage over this hop.
+  struct Block {
+    Stream* stream = nullptr;
+    Number base = 0;
+    Time born;
+    Time repaired = kLongAgo;
+    uint32_t offered = 0;  // a bit for each packet
+    uint32_t missing = 0;  // offered, and not known to have arrived
+    uint32_t again = 0;    // known to be lost, and not resent since
+    uint16_t underway = 0;
+    uint8_t size = 0;  // 0 until all of the group is offered, which parity needs
+    uint8_t rows_sent = 0;
+    uint8_t rows_arrived = 0;
+    bool echo = false;
+
+    int needed() const { return std::popcount(missing) - rows_arrived; }
+  };
+  struct Job {
+    BlockId block = 0;
+    uint8_t part = kNoPart;
+  };
+  struct Sent {
+    Job job;
+    Job repeated;  // the audio packet that rode along
+  };
+
+  Ring<Job>& queue(Priority priority) { return queues_[static_cast<size_t>(priority)]; }
+  const Ring<Job>& queue(Priority priority) const { return queues_[static_cast<size_t>(priority)]; }
+  Block* block_of(const Job& job);
+  std::optional<BlockId> find_block(const Stream& stream, Number base) const;
+  void enqueue(BlockId id, uint8_t part, Priority priority);
+  void enqueue_spare(BlockId id, uint32_t count, uint32_t choices, Priority priority);
+  uint32_t spare_for(const Block& block, uint32_t needed, bool thrifty) const;
+  void resolve(const Job& job, bool lost);
+  void repair(BlockId id, bool thrifty);
+  void write_header(const Sent& sent, uint8_t status, Writer& out);
+  Job pick_previous_audio(const Block& block);
+
+  Context& context_;
+  MemberId to_;
+  uint8_t session_;
+  HopPath path_;
+  Ring<Block> blocks_;
+  Ring<Sent> sent_;  // a datagram's position is its Sequence
+  std::array<Ring<Job>, kPriorities> queues_;
+  std::vector<BlockId> damaged_;
+  Outcomes outcomes_;
+};
+
+}  // namespace lanternhall::media

@@ -1,0 +1,96 @@
+#include "core/media/intake.h"
+
+#include "core/media/cursors.h"
+
+namespace lanternhall::media {
+namespace {
+
+constexpr Duration kFeedReportInterval = 100ms;
+// Shorter, because a speaker takes the lack of them for the host's death.
+constexpr Duration kUploadReportInterval = 40ms;
+constexpr size_t kUploadCursorBytes = 240;
+constexpr Duration kForgetSpeakerAfter = 3s;
+
+}  // namespace
+
+Intake::Intake(Context& context, Transport& transport, const Streams& streams, const Outlet& outlet,
+               const SpeakerChoice& choice)
+    : context_(context),
+      transport_(transport),
+      streams_(streams),
+      outlet_(outlet),
+      choice_(choice),
+      feed_(kFeedReportInterval) {}
+
+void Intake::set_parent(MemberId parent) {
+  if (parent == parent_) return;
+  parent_ = parent;
+  feed_ = HopReceiver(kFeedReportInterval);
+}
+
+Time Intake::on_feed(const HopHeader& header) {
+  return context_.now - feed_.on_datagram(context_.now, header);
+}
+
+Time Intake::on_upload(MemberId speaker, const HopHeader& header) {
+  auto upload = std::ranges::find(uploads_, speaker, &Upload::speaker);
+  if (upload == uploads_.end()) {
+    if (uploads_.size() == kMaxMembers) return context_.now;
+    upload = uploads_.insert(upload, {speaker, HopReceiver(kUploadReportInterval)});
+  }
+  return context_.now - upload->receiver.on_datagram(context_.now, header);
+}
+
+void Intake::report_feed() {
+  if (!feed_.report_due(context_.now)) return;
+  Message message(Channel::kMedia);
+  message.fixed(MessageType::kFeedReport);
+  const bool names_loss = feed_.has_unreported_loss();
+  feed_.write_report(context_.now, message, outlet_.audience(), true);
+  send(parent_, message, names_loss);
+}
+
+void Intake::report_upload(MemberId speaker) {
+  const auto upload = std::ranges::find(uploads_, speaker, &Upload::speaker);
+  if (upload != uploads_.end()) report(*upload);
+}
+
+void Intake::report(Upload& upload) {
+  const Time now = context_.now;
+  if (!upload.receiver.report_due(now)) return;
+  Message message(Channel::kMedia);
+  message.fixed(MessageType::kUploadReport);
+  const bool names_loss = upload.receiver.has_unreported_loss();
+  upload.receiver.write_report(now, message, outlet_.audience(),
+                               choice_.wants_video(upload.speaker));
+  if (now - upload.receiver.began() < kDecodable) {
+    write_cursors(message, kUploadCursorBytes, streams_, Stage::kHeld, upload.speaker, now);
+  }
+  send(upload.speaker, message, names_loss);
+}
+
+void Intake::send(MemberId to, const Message& message, bool names_loss) {
+  if (names_loss) ++context_.counters.nacks_sent;
+  transport_.send(to, message);
+}
+
+void Intake::on_timer() {
+  if (context_.now >= feed_.deadline()) report_feed();
+  for (Upload& upload : uploads_) {
+    if (context_.now >= upload.receiver.deadline()) report(upload);
+  }
+}
+
+Time Intake::deadline() const {
+  Time due = feed_.deadline();
+  for (const Upload& upload : uploads_) due = std::min(due, upload.receiver.deadline());
+  return due;
+}
+
+void Intake::forget_quiet_speakers() {
+  std::erase_if(uploads_, [this](const Upload& upload) {
+    return context_.now - upload.receiver.last_arrival() > kForgetSpeakerAfter;
+  });
+}
+
+}  // namespace lanternhall::media

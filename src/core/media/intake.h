@@ -1,0 +1,50 @@
+#pragma once
+
+#include "core/boundary/context.h"
+#include "core/link/transport.h"
+#include "core/media/hop_receiver.h"
+#include "core/media/outlet.h"
+#include "core/media/speaker_choice.h"
+
+namespace lanternhall::media {
+
+// The receiving ends of this peer's hops, one from its parent and one from each speaker that sends
+// to it, and the reports that they owe.
+class Intake {
+ public:
+  Intake(Context& context, Transport& transport, const Streams& streams, const Outlet& outlet,
+         const SpeakerChoice& choice);
+
+  MemberId parent() const { return parent_; }
+  void set_parent(MemberId parent);
+
+  // Each returns when the datagram would have arrived, had nothing held it up.
+  Time on_feed(const HopHeader& header);
+  Time on_upload(MemberId speaker, const HopHeader& header);
+
+  void report_feed();
+  void report_upload(MemberId speaker);
+  void on_timer();
+  Time deadline() const;
+  void forget_quiet_speakers();
+
+ private:
+  struct Upload {
+    MemberId speaker = kNobody;
+    HopReceiver receiver;
+  };
+
+  void report(Upload& upload);
+  void send(MemberId to, const Message& message, bool names_loss);
+
+  Context& context_;
+  Transport& transport_;
+  const Streams& streams_;
+  const Outlet& outlet_;
+  const SpeakerChoice& choice_;
+  MemberId parent_ = kNobody;
+  HopReceiver feed_;
+  std::vector<Upload> uploads_;
+};
+
+}  // namespace lanternhall::media

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "core/boundary/context.h"
+#include "core/link/transport.h"
+#include "core/media/messages.h"
+#include "core/media/stream.h"
+
+namespace lanternhall::media {
+
+// Notices when a picture cannot be repaired and asks for a keyframe. Asks climb the tree, merged at
+// each hop, and the speaker limits how often its encoder hears of them.
+class KeyframeRequests {
+ public:
+  KeyframeRequests(Context& context, Transport& transport, Streams& streams)
+      : context_(context), transport_(transport), streams_(streams) {}
+
+  // kNobody at the root, which asks speakers themselves.
+  void set_parent(MemberId parent) { parent_ = parent; }
+
+  void on_released(Stream& stream, const Stream::Slot& slot);
+  void on_published(Stream& stream, const Stream::Slot& slot);
+  void on_ask(Reader& body);
+  // Any keyframe that starts at or after `from` will do.
+  void ask(Stream& stream, Number from);
+
+  void on_timer();
+  Time deadline() const;
+
+ private:
+  void note_keyframe(Stream& stream, Number start);
+
+  Context& context_;
+  Transport& transport_;
+  Streams& streams_;
+  MemberId parent_ = kNobody;
+  bool wanted_ = false;  // of this peer's own encoder
+  Time last_wanted_ = kLongAgo;
+};
+
+}  // namespace lanternhall::media

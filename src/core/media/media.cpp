@@ -1,0 +1,169 @@
+#include "core/media/media.h"
+
+#include "core/media/cursors.h"
+
+namespace lanternhall {
+
+using media::Direction;
+using media::MessageType;
+using media::Stage;
+
+namespace {
+
+constexpr Duration kReviewInterval = 250ms;
+// Arrivals usually bring a review about, so its own timer seldom has to fire.
+constexpr Duration kReviewGrace = 50ms;
+
+}  // namespace
+
+Media::Media(Context& context, Transport& transport, const ControlLog& log, FeedGate& gate)
+    : context_(context),
+      transport_(transport),
+      log_(log),
+      outlet_(context, transport, gate, call_rate_),
+      probe_(context, transport, outlet_.uplink()),
+      keyframes_(context, transport, streams_),
+      choice_(transport),
+      intake_(context, transport, streams_, outlet_, choice_),
+      relay_(context, transport, log, streams_, outlet_, keyframes_, choice_, call_rate_),
+      feeds_(context, streams_, outlet_, keyframes_),
+      uploads_(context, transport, log, outlet_, keyframes_),
+      next_review_(context.now),
+      advertised_kbps_(context.config.uplink_kbps) {}
+
+void Media::on_message(const Contact& from, Reader& body) {
+  switch (body.fixed<MessageType>()) {
+    case MessageType::kUpload:
+      return on_upload(from.id, body);
+    case MessageType::kFeedReport:
+      return feeds_.on_report(from.id, body);
+    case MessageType::kUploadReport:
+      return uploads_.on_report(from.id, streams_, body);
+    case MessageType::kKeyframeAsk:
+      return keyframes_.on_ask(body);
+    case MessageType::kProbe:
+      return probe_.on_train_datagram(from.id, body);
+    case MessageType::kProbeResult:
+      probe_.on_result(body);
+      return advertise_uplink();
+  }
+  body.fail();
+}
+
+void Media::on_upload(MemberId speaker, Reader& body) {
+  const auto header = body.fixed<media::HopHeader>();
+  if (!body.ok()) return;
+  const Time arrival = intake_.on_upload(speaker, header);
+  if (body.remaining() > 0) {
+    const media::Entry entry = media::read_entry(body, arrival);
+    if (entry.stream.speaker != speaker) body.fail();
+    if (body.ok()) relay_.on_entry(entry, Stage::kHeld);
+  }
+  intake_.report_upload(speaker);
+  review_if_due();
+}
+
+void Media::on_feed(const Contact& parent, Reader& body) {
+  const auto header = body.fixed<media::HopHeader>();
+  if (!body.ok()) return;
+  if (parent.id != intake_.parent()) set_parent(parent.id);
+  const Time arrival = intake_.on_feed(header);
+  call_rate_.adopt(header.status & ~media::kVideoPaused);
+  receives_video_ = (header.status & media::kVideoPaused) == 0;
+  if (body.remaining() > 0) {
+    const media::Entry entry = media::read_entry(body, arrival);
+    if (body.ok()) relay_.on_entry(entry, Stage::kReleased);
+  }
+  intake_.report_feed();
+  review_if_due();
+}
+
+void Media::on_log_changed() {
+  relay_.update_silenced();
+  if (log_.hosting()) set_parent(kNobody);
+  uploads_.retarget();
+  relay_.originate_backlog_if_any();
+}
+
+void Media::on_timer() {
+  relay_.originate_backlog_if_any();
+  intake_.on_timer();
+  keyframes_.on_timer();
+  probe_.answer_finished_trains();
+  review_if_due();
+  if (context_.now >= outlet_.deadline()) outlet_.flush();
+}
+
+Time Media::deadline() const {
+  return std::min({next_review_ + kReviewGrace, outlet_.deadline(), intake_.deadline(),
+                   keyframes_.deadline(), probe_.deadline()});
+}
+
+void Media::review_if_due() {
+  const Time now = context_.now;
+  if (now < next_review_) return;
+  next_review_ = now + kReviewInterval;
+
+  const media::UplinkEvidence evidence = outlet_.review();
+  if (outlet_.uplink().review(now, evidence)) probe_.on_uplink_lowered();
+  feeds_.review(evidence);
+  const bool leads = intake_.parent() == kNobody && !outlet_.hops().empty();
+  probe_.send_if_due(leads ? outlet_.hops().front()->sender.to() : intake_.parent());
+  advertise_uplink();
+
+  call_rate_.review(now, log_.hosting());
+  if (choice_.review(now)) relay_.originate_backlog();
+  uploads_.retarget();
+  intake_.forget_quiet_speakers();
+  relay_.announce_speakers();
+  streams_.retire_quiet(now);
+}
+
+void Media::advertise_uplink() {
+  const uint32_t kbps = outlet_.uplink().kbps();
+  if (std::exchange(advertised_kbps_, kbps) != kbps) transport_.advertise_uplink(kbps);
+}
+
+void Media::publish(const MediaPacket& packet) {
+  if (packet.payload.size() > kMaxPayloadBytes) return;
+  media::Stream* stream = relay_.open_stream(uploads_.own_name(packet.kind));
+  if (stream == nullptr) return;
+  if (const auto* slot = uploads_.publish(*stream, packet)) relay_.on_held(*stream, *slot);
+}
+
+void Media::request_keyframe(MemberId speaker) {
+  for (media::Stream* stream : streams_.live()) {
+    if (stream->is_video() && stream->name().speaker == speaker) {
+      keyframes_.ask(*stream, stream->end());
+    }
+  }
+}
+
+void Media::write_cursors(Writer& out) const {
+  media::write_cursors(out, kMaxCursorBytes, streams_, Stage::kReleased, kNobody, context_.now);
+}
+
+void Media::set_parent(MemberId parent) {
+  intake_.set_parent(parent);
+  keyframes_.set_parent(parent);
+  if (parent == kNobody) receives_video_ = true;
+}
+
+void Media::open_feed(MemberId child, ByteView cursors) {
+  relay_.originate_backlog_if_any();
+  feeds_.open(child, cursors);
+}
+
+void Media::set_feed_video(MemberId child, bool video) { feeds_.allow_video(child, video); }
+
+void Media::close_feed(MemberId child) { outlet_.close(child, Direction::kFeed); }
+
+void Media::expect_host(MemberId member) { uploads_.expect_host(member); }
+
+Room Media::room() const {
+  return media::room_for(outlet_.uplink().kbps(), call_rate_.kbps(), context_.config.max_children);
+}
+
+bool Media::receives_video() const { return receives_video_; }
+
+}  // namespace lanternhall

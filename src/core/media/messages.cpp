@@ -1,0 +1,153 @@
+#include "core/media/messages.h"
+
+#include "core/media/stream.h"
+
+namespace lanternhall::media {
+namespace {
+
+constexpr Duration kShortUnit = 4ms;
+constexpr Number kMaxNumber = Number{1} << 56;
+
+// Up to a second, in one byte.
+void write_short(Writer& out, Duration duration) {
+  const auto units = (duration + kShortUnit / 2) / kShortUnit;
+  out.fixed(static_cast<uint8_t>(std::clamp<int64_t>(units, 0, UINT8_MAX)));
+}
+
+Duration read_short(Reader& in) { return in.fixed<uint8_t>() * kShortUnit; }
+
+// The kind shares a byte with what the name introduces.
+void write_tagged_name(Writer& out, EntryType type, const StreamName& stream) {
+  out.fixed(static_cast<uint8_t>(static_cast<int>(type) << 1 | static_cast<int>(stream.kind)));
+  out.fixed(stream.speaker);
+  out.fixed(stream.run);
+}
+
+EntryType read_tagged_name(Reader& in, StreamName& stream) {
+  const auto tag = in.fixed<uint8_t>();
+  stream.kind = static_cast<MediaKind>(tag & 1);
+  stream.speaker = in.fixed<MemberId>();
+  stream.run = in.fixed<uint32_t>();
+  return static_cast<EntryType>(tag >> 1);
+}
+
+void write_details(Writer& out, MediaKind kind, const Packet& packet, Time arrival) {
+  write_short(out, arrival - packet.born);
+  out.fixed(packet.mark);
+  if (kind == MediaKind::kAudio) out.fixed(packet.audio_level);
+}
+
+Packet read_details(Reader& in, MediaKind kind, Number number, Time arrival) {
+  Packet packet{.number = number, .born = arrival - read_short(in), .mark = in.fixed<Mark>()};
+  if (kind == MediaKind::kAudio) packet.audio_level = in.fixed<uint8_t>();
+  if (packet.mark.index() > (kind == MediaKind::kAudio ? 0 : number)) in.fail();
+  return packet;
+}
+
+Parity read_parity(Reader& in, Number base, Time arrival) {
+  const Parity parity{.base = base,
+                      .born = arrival - read_short(in),
+                      .group_size = in.fixed<uint8_t>(),
+                      .row = in.fixed<uint8_t>(),
+                      .symbol = in.rest()};
+  if (parity.group_size == 0 || parity.group_size > kMaxGroupSize ||
+      parity.symbol.size() < kSymbolHeaderBytes || parity.symbol.size() > kMaxSymbolBytes) {
+    in.fail();
+  }
+  return parity;
+}
+
+}  // namespace
+
+void write_stream_name(Writer& out, const StreamName& stream) {
+  write_tagged_name(out, EntryType::kPacket, stream);
+}
+
+StreamName read_stream_name(Reader& in) {
+  StreamName stream;
+  read_tagged_name(in, stream);
+  return stream;
+}
+
+Number read_number(Reader& in) { return in.varint_up_to(kMaxNumber); }
+
+void write_packet(Writer& out, const StreamName& stream, const Packet& packet,
+                  const std::optional<Packet>& previous, Time arrival) {
+  write_tagged_name(out, previous ? EntryType::kPacketWithPrevious : EntryType::kPacket, stream);
+  out.varint(packet.number);
+  if (previous) {
+    write_details(out, stream.kind, *previous, arrival);
+    out.blob(previous->payload);
+  }
+  write_details(out, stream.kind, packet, arrival);
+  out.raw(packet.payload);
+}
+
+void write_parity_header(Writer& out, const StreamName& stream, const Parity& parity,
+                         Time arrival) {
+  write_tagged_name(out, EntryType::kParity, stream);
+  out.varint(parity.base);
+  write_short(out, arrival - parity.born);
+  out.fixed(parity.group_size);
+  out.fixed(parity.row);
+}
+
+void write_echo(Writer& out, const StreamName& stream, Number number) {
+  write_tagged_name(out, EntryType::kEcho, stream);
+  out.varint(number);
+}
+
+Entry read_entry(Reader& in, Time arrival) {
+  Entry entry;
+  entry.type = read_tagged_name(in, entry.stream);
+  const Number number = read_number(in);
+  switch (entry.type) {
+    case EntryType::kPacketWithPrevious:
+      entry.previous = read_details(in, entry.stream.kind, number - 1, arrival);
+      entry.previous.payload = in.blob();
+      if (number == 0 || entry.previous.payload.size() > kMaxPayloadBytes) in.fail();
+      [[fallthrough]];
+    case EntryType::kPacket:
+      entry.packet = read_details(in, entry.stream.kind, number, arrival);
+      entry.packet.payload = in.rest();
+      if (entry.packet.payload.size() > kMaxPayloadBytes) in.fail();
+      break;
+    case EntryType::kParity:
+      entry.parity = read_parity(in, number, arrival);
+      if (entry.stream.kind != MediaKind::kVideo) in.fail();
+      break;
+    case EntryType::kEcho:
+      entry.packet.number = number;
+      break;
+    default:
+      in.fail();
+  }
+  return entry;
+}
+
+void write_report(Writer& out, const Report& report) {
+  out.fixed(report.session);
+  out.flag(report.wants_video);
+  out.fixed(report.settled);
+  out.fixed(report.sent);
+  out.fixed(report.echo);
+  write_short(out, report.standing_queue);
+  write_short(out, report.reordering);
+  out.fixed(report.audience.listeners);
+  write_short(out, report.audience.reach);
+  out.blob(report.losses);
+}
+
+Report read_report(Reader& in) {
+  return {.session = in.fixed<uint8_t>(),
+          .wants_video = in.flag(),
+          .settled = in.fixed<uint16_t>(),
+          .sent = in.fixed<Stamp>(),
+          .echo = in.fixed<Stamp>(),
+          .standing_queue = read_short(in),
+          .reordering = read_short(in),
+          .audience = {.listeners = in.fixed<uint8_t>(), .reach = read_short(in)},
+          .losses = in.blob()};
+}
+
+}  // namespace lanternhall::media

@@ -1,0 +1,109 @@
+#pragma once
+
+#include <optional>
+
+#include "core/media/packet.h"
+
+// What media puts on the wire. A hop is one direction between two peers: down an edge of the tree,
+// or from a speaker to a host. Its datagrams are a HopHeader and at most one Entry.
+
+namespace lanternhall::media {
+
+// The first byte of every Channel::kMedia message.
+enum class MessageType : uint8_t {
+  kUpload,        // HopHeader, Entry: from a speaker
+  kFeedReport,    // Report: from a child
+  kUploadReport,  // Report, then cursors while the hop is new: to a speaker
+  kKeyframeAsk,   // a stream, and the number from which a keyframe would do
+  kProbe,         // one datagram of a train that measures an uplink
+  kProbeResult,
+};
+
+// A clock reading that wraps every 16 s. Only differences mean anything.
+using Stamp = uint16_t;
+inline constexpr Duration kStampUnit = 250us;
+constexpr Stamp stamp_of(Time time) {
+  return static_cast<Stamp>(time.time_since_epoch() / kStampUnit);
+}
+constexpr Duration stamp_difference(Stamp later, Stamp earlier) {
+  return static_cast<int16_t>(later - earlier) * kStampUnit;
+}
+
+// Counts a hop's datagrams. Only the low 16 bits travel.
+using Sequence = uint32_t;
+constexpr Sequence nearest_sequence(uint16_t low_bits, Sequence near) {
+  return near + static_cast<int16_t>(low_bits - near);
+}
+
+struct HopHeader {
+  uint8_t session = 0;  // new each time the sender opens the hop
+  uint8_t status = 0;   // on a feed: the CallRate's step, and kVideoPaused
+  uint16_t sequence = 0;
+  Stamp sent = 0;
+};
+inline constexpr uint8_t kVideoPaused = 0x80;
+
+enum class EntryType : uint8_t {
+  kPacket,
+  kPacketWithPrevious,  // audio that repeats the packet before it
+  kParity,
+  kEcho,  // to a packet's own speaker, in its place: all up to this number are in the tree
+};
+
+// One erasure-coded row over a whole group. Rows are the same whoever computes them.
+struct Parity {
+  Number base = 0;
+  Time born;
+  uint8_t group_size = 0;
+  uint8_t row = 0;
+  ByteView symbol;
+};
+
+struct Entry {
+  EntryType type = EntryType::kPacket;
+  StreamName stream;
+  Packet packet;  // of an echo, only the number
+  Packet previous;
+  Parity parity;
+};
+
+// Ages travel in place of times: writers give the expected arrival, and readers the actual one.
+void write_packet(Writer& out, const StreamName& stream, const Packet& packet,
+                  const std::optional<Packet>& previous, Time arrival);
+// The caller appends the symbol.
+void write_parity_header(Writer& out, const StreamName& stream, const Parity& parity, Time arrival);
+void write_echo(Writer& out, const StreamName& stream, Number number);
+Entry read_entry(Reader& in, Time arrival);
+
+void write_stream_name(Writer& out, const StreamName& stream);
+StreamName read_stream_name(Reader& in);
+Number read_number(Reader& in);
+
+// Who depends on a hop's receiver, so that its sender knows what a delay costs.
+struct Audience {
+  uint8_t listeners = 0;  // not counting the receiver
+  Duration reach{};       // from the receiver to the farthest of them
+};
+
+// A receiver's account of a hop. It repeats recent losses, so a lost report costs only time.
+struct Report {
+  uint8_t session = 0;
+  bool wants_video = true;
+  uint16_t settled = 0;  // every datagram before this has arrived or is lost
+  Stamp sent = 0;
+  Stamp echo = 0;  // the newest HopHeader::sent, plus the time since it came
+  Duration standing_queue{};
+  Duration reordering{};
+  Audience audience;
+  ByteView losses;  // bit i is set if datagram settled - 1 - i is lost
+
+  bool lost(uint32_t before_settled) const {
+    return before_settled / 8 < losses.size() &&
+           (losses[before_settled / 8] >> (before_settled % 8) & 1) != 0;
+  }
+};
+
+void write_report(Writer& out, const Report& report);
+Report read_report(Reader& in);
+
+}  // namespace lanternhall::media

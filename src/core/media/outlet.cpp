@@ -1,0 +1,211 @@
+#include "core/media/outlet.h"
+
+namespace lanternhall::media {
+namespace {
+
+// A child swaps on the first datagram that reaches it, so a feed starts with a few close together.
+constexpr uint8_t kQuickHeartbeats = 4;
+constexpr Duration kQuickHeartbeatInterval = 4ms;
+// A backlog that outlasts a keyframe's burst means overload, which redundancy would only deepen.
+constexpr Duration kThriftyAfter = 120ms;
+constexpr std::array kPacedPriorities{Priority::kRepair, Priority::kVideo, Priority::kLate};
+
+Stage stage_carried(Direction direction) {
+  return direction == Direction::kFeed ? Stage::kReleased : Stage::kHeld;
+}
+
+// An upload beats only to bring the loss of its last datagrams to light.
+bool beats(const Hop& hop) {
+  return hop.direction == Direction::kFeed || hop.sender.has_unfinished();
+}
+
+}  // namespace
+
+Outlet::Outlet(Context& context, Transport& transport, FeedGate& gate, const CallRate& call_rate)
+    : context_(context),
+      transport_(transport),
+      gate_(gate),
+      call_rate_(call_rate),
+      uplink_(context.config.uplink_kbps),
+      next_session_(static_cast<uint8_t>(context.random.next())) {}
+
+Hop& Outlet::open(MemberId to, Direction direction) {
+  close(to, direction);
+  auto hop = std::make_unique<Hop>(
+      Hop{.sender = HopSender(context_, to, transport_.find(to), next_session_++),
+          .direction = direction,
+          .opened = context_.now,
+          .next_heartbeat = context_.now,
+          .quick_heartbeats = direction == Direction::kFeed ? kQuickHeartbeats : uint8_t{0}});
+  return *hops_.emplace_back(std::move(hop));
+}
+
+void Outlet::close(MemberId to, Direction direction) {
+  const Hop* closing = find(to, direction);
+  std::erase_if(hops_, [closing](const auto& hop) { return hop.get() == closing; });
+  update_deadline();
+}
+
+Hop* Outlet::find(MemberId to, Direction direction) const {
+  for (const auto& hop : hops_) {
+    if (hop->sender.to() == to && hop->direction == direction) return hop.get();
+  }
+  return nullptr;
+}
+
+bool Outlet::thrifty() const {
+  return backlog_since_ != kNever && context_.now - backlog_since_ > kThriftyAfter;
+}
+
+void Outlet::offer(Hop& hop, Stream& stream, const Stream::Slot& slot) {
+  if (stream.is_video() && !hop.carries_video()) return;
+  hop.sender.offer(stream, slot, stream.whole_group_size(slot, stage_carried(hop.direction)),
+                   thrifty());
+}
+
+void Outlet::send_to_all(Direction direction, Stream& stream, const Stream::Slot& slot) {
+  if (hops_.empty()) return;
+  const uint8_t group_size = stream.whole_group_size(slot, stage_carried(direction));
+  for (const auto& hop : hops_) {
+    if (hop->direction != direction || (stream.is_video() && !hop->carries_video())) continue;
+    hop->sender.offer(stream, slot, group_size, thrifty());
+    send_audio(*hop);
+    if (backlog_since_ == kNever) send_group(*hop, Priority::kVideo);
+  }
+  flush();
+}
+
+bool Outlet::on_report(Hop& hop, const Report& report) {
+  if (report.session != hop.sender.session()) return false;
+  const Duration round_trip = hop.sender.on_report(report, thrifty());
+  if (hop.confirmed) transport_.sample_round_trip(hop.sender.to(), round_trip);
+  hop.quick_heartbeats = 0;
+  return true;
+}
+
+bool Outlet::send(Hop& hop, std::optional<Priority> waiting) {
+  const bool feed = hop.direction == Direction::kFeed;
+  Message message(feed ? Channel::kFeed : Channel::kMedia,
+                  waiting ? Cargo::kMedia : Cargo::kControl);
+  const bool quick = hop.quick_heartbeats > 0;
+  hop.next_heartbeat = context_.now + (quick ? kQuickHeartbeatInterval : kHeartbeatInterval);
+  if (feed) {
+    hop.fenced = !gate_.stamp(hop.sender.to(), message);
+    if (hop.fenced) return false;
+  } else {
+    message.fixed(MessageType::kUpload);
+  }
+  if (quick) --hop.quick_heartbeats;
+  const uint8_t status = call_rate_.step() | (hop.video_paused ? kVideoPaused : 0);
+  if (waiting) {
+    hop.sender.write_first(*waiting, status, message);
+  } else {
+    hop.sender.write_heartbeat(status, message);
+  }
+  transport_.send(hop.sender.to(), message);
+  uplink_.charge(context_.now, message.size() + kLinkOverheadBytes);
+  return true;
+}
+
+void Outlet::send_audio(Hop& hop) {
+  while (!hop.fenced && hop.sender.has_waiting(Priority::kAudio)) {
+    if (hop.sender.vet_first(Priority::kAudio)) send(hop, Priority::kAudio);
+  }
+}
+
+void Outlet::send_group(Hop& hop, Priority priority) {
+  HopSender& sender = hop.sender;
+  if (!sender.has_waiting(priority)) return;
+  const Time due = sender.first_due(priority);
+  while (!hop.fenced && uplink_.open(context_.now) && sender.has_waiting(priority) &&
+         sender.first_due(priority) == due) {
+    if (sender.vet_first(priority)) send(hop, priority);
+  }
+}
+
+Hop* Outlet::most_urgent(Priority priority) const {
+  Hop* urgent = nullptr;
+  Time earliest = kNever;
+  for (const auto& hop : hops_) {
+    if (hop->fenced || !hop->sender.has_waiting(priority)) continue;
+    const Time due = hop->sender.first_due(priority);
+    if (due < earliest) {
+      earliest = due;
+      urgent = hop.get();
+    }
+  }
+  return urgent;
+}
+
+void Outlet::send_backlog() {
+  for (const Priority priority : kPacedPriorities) {
+    while (Hop* hop = most_urgent(priority)) {
+      if (!uplink_.open(context_.now)) {
+        backlog_since_ = std::min(backlog_since_, context_.now);
+        return;
+      }
+      send_group(*hop, priority);
+    }
+  }
+  backlog_since_ = kNever;
+}
+
+void Outlet::beat(Hop& hop) {
+  hop.sender.drop_finished();
+  if (beats(hop) && send(hop, std::nullopt)) send_audio(hop);
+}
+
+void Outlet::flush() {
+  bool waiting = false;
+  for (const auto& hop : hops_) {
+    send_audio(*hop);
+    if (context_.now >= hop->next_heartbeat) beat(*hop);
+    waiting = waiting || hop->sender.has_waiting();
+  }
+  if (waiting) {
+    send_backlog();
+  } else {
+    backlog_since_ = kNever;
+  }
+  update_deadline();
+}
+
+void Outlet::update_deadline() {
+  deadline_ = backlog_since_ == kNever ? kNever : uplink_.reopens();
+  for (const auto& hop : hops_) {
+    if (beats(*hop)) deadline_ = std::min(deadline_, hop->next_heartbeat);
+  }
+}
+
+Audience Outlet::audience() const {
+  uint32_t listeners = 0;
+  Duration reach{};
+  for (const auto& hop : hops_) {
+    if (hop->direction != Direction::kFeed) continue;
+    const HopPath& path = hop->sender.path();
+    listeners += 1 + path.audience().listeners;
+    reach = std::max(reach, path.one_way() + path.audience().reach);
+  }
+  return {static_cast<uint8_t>(std::min<uint32_t>(listeners, kMaxMembers)), reach};
+}
+
+UplinkEvidence Outlet::review() {
+  UplinkEvidence evidence{.saturated = backlog_since_ <= last_review_};
+  for (const auto& hop : hops_) {
+    const HopSender::Outcomes outcomes = hop->sender.take_outcomes();
+    hop->sender.drop_finished();
+    if (hop->sender.path().last_report() <= last_review_) continue;
+    ++evidence.reporting_hops;
+    if (hop->sender.path().queueing()) ++evidence.queueing_hops;
+    evidence.arrived += outcomes.arrived;
+    evidence.lost += outcomes.lost;
+  }
+  last_review_ = context_.now;
+  std::ranges::sort(hops_, {}, [](const auto& hop) {
+    return std::tuple(hop->direction != Direction::kUpload,
+                      -int{hop->sender.path().audience().listeners}, hop->sender.to());
+  });
+  return evidence;
+}
+
+}  // namespace lanternhall::media

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "core/media/feed_gate.h"
+#include "core/media/hop_sender.h"
+#include "core/media/room.h"
+#include "core/media/uplink.h"
+
+namespace lanternhall::media {
+
+enum class Direction : uint8_t { kFeed, kUpload };
+
+// A hop that this peer sends on.
+struct Hop {
+  HopSender sender;
+  Direction direction = Direction::kFeed;
+  Time opened;
+  Time next_heartbeat;
+  uint8_t quick_heartbeats = 0;
+  bool confirmed = false;  // a report has come
+  bool fenced = false;     // the gate refused, so nothing goes before the next heartbeat
+
+  bool video_allowed = true;  // by the tree on a feed, and by the host on an upload
+  bool video_paused = false;  // for the sake of the receiver's downlink
+  Time video_resumes;
+  Duration video_pause{};
+  uint8_t queueing_reviews = 0;
+
+  bool carries_video() const { return video_allowed && !video_paused; }
+};
+
+// Everything that leaves by this peer's uplink as media: it serves all hops' queues at the uplink's
+// pace, most urgent first, and keeps idle hops beating.
+class Outlet {
+ public:
+  Outlet(Context& context, Transport& transport, FeedGate& gate, const CallRate& call_rate);
+
+  // Replaces any such hop. Its first datagrams leave at the next flush().
+  Hop& open(MemberId to, Direction direction);
+  void close(MemberId to, Direction direction);
+  Hop* find(MemberId to, Direction direction) const;
+  // Those with the most listeners come first.
+  std::span<const std::unique_ptr<Hop>> hops() const { return hops_; }
+
+  // Queues a packet, and any redundancy that it calls for.
+  void offer(Hop& hop, Stream& stream, const Stream::Slot& slot);
+  // The same for every hop in that direction, sending at once while the uplink is free.
+  void send_to_all(Direction direction, Stream& stream, const Stream::Slot& slot);
+  // False if the report is for an earlier session.
+  bool on_report(Hop& hop, const Report& report);
+  void flush();
+  Time deadline() const { return deadline_; }
+
+  Audience audience() const;
+  Uplink& uplink() { return uplink_; }
+  const Uplink& uplink() const { return uplink_; }
+  // Call a few times a second.
+  UplinkEvidence review();
+
+ private:
+  bool thrifty() const;
+  bool send(Hop& hop, std::optional<Priority> waiting);
+  void send_audio(Hop& hop);
+  void send_group(Hop& hop, Priority priority);
+  Hop* most_urgent(Priority priority) const;
+  void send_backlog();
+  void beat(Hop& hop);
+  void update_deadline();
+
+  Context& context_;
+  Transport& transport_;
+  FeedGate& gate_;
+  const CallRate& call_rate_;
+  Uplink uplink_;
+  std::vector<std::unique_ptr<Hop>> hops_;
+  uint8_t next_session_;
+  Time backlog_since_ = kNever;
+  Time last_review_ = kLongAgo;
+  Time deadline_ = kNever;
+};
+
+}  // namespace lanternhall::media

@@ -1,0 +1,69 @@
+#pragma once
+
+#include "core/base/time.h"
+#include "core/boundary/media_packet.h"
+
+namespace lanternhall::media {
+
+// A packet older than this, counted from its capture, misses its turn to be played.
+inline constexpr Duration kPlayable = 400ms;
+// Late video still spares the whole call a keyframe, so an idle uplink carries it up to this age.
+inline constexpr Duration kDecodable = 700ms;
+// Payloads outlast every resend, and every parity that needs them.
+inline constexpr Duration kKept = 800ms;
+
+// Counts a stream's packets from 0. No term or generation changes it.
+using Number = uint64_t;
+
+// The audio or the video of one run of one member.
+struct StreamName {
+  MemberId speaker = kNobody;
+  uint32_t run = 0;
+  MediaKind kind = MediaKind::kAudio;
+  friend bool operator==(const StreamName&, const StreamName&) = default;
+};
+
+// Speakers cut video into groups, the unit of parity: a frame, or a piece of a large one. An audio
+// packet is a group by itself.
+inline constexpr uint8_t kMaxGroupSize = 32;
+
+// A packet's place in its group and frame, in the one byte that travels with it.
+class Mark {
+ public:
+  Mark() = default;
+  Mark(uint8_t index, bool keyframe, bool starts_frame, bool ends_frame)
+      : bits_(index | (keyframe ? kKeyframe : 0) | (starts_frame ? kStartsFrame : 0) |
+              (ends_frame ? kEndsFrame : 0)) {}
+
+  uint8_t index() const { return bits_ & (kMaxGroupSize - 1); }
+  bool keyframe() const { return (bits_ & kKeyframe) != 0; }
+  bool starts_keyframe() const { return keyframe() && (bits_ & kStartsFrame) != 0; }
+  bool ends_frame() const { return (bits_ & kEndsFrame) != 0; }
+  bool ends_group() const { return ends_frame() || index() == kMaxGroupSize - 1; }
+
+ private:
+  static constexpr uint8_t kKeyframe = 0x20;
+  static constexpr uint8_t kStartsFrame = 0x40;
+  static constexpr uint8_t kEndsFrame = 0x80;
+
+  uint8_t bits_ = 0;
+};
+
+inline constexpr uint8_t kSilentLevel = 127;
+
+struct Packet {
+  Number number = 0;
+  Time born;  // its capture, on this peer's clock
+  Mark mark;
+  uint8_t audio_level = kSilentLevel;
+  ByteView payload;
+};
+
+// How far a packet has come at this peer. Only released packets are delivered or sent down.
+enum class Stage : uint8_t {
+  kAbsent,
+  kHeld,      // this peer's own, or had straight from its speaker
+  kReleased,  // admitted from the parent, or originated here
+};
+
+}  // namespace lanternhall::media

@@ -1,0 +1,26 @@
+#include "core/media/payload_store.h"
+
+namespace lanternhall::media {
+
+PayloadStore::Reference PayloadStore::allocate(Time now, size_t size) {
+  if (used_ + size > kChunkBytes) start_chunk(now);
+  chunks_.back().written = now;
+  const Reference reference{chunks_.end() - 1, static_cast<uint16_t>(used_),
+                            static_cast<uint16_t>(size)};
+  used_ += size;
+  return reference;
+}
+
+void PayloadStore::start_chunk(Time now) {
+  Chunk chunk;
+  if (!chunks_.empty() && (now - chunks_.front().written > kKept || chunks_.size() == kMaxChunks)) {
+    chunk = std::move(chunks_.front());
+    chunks_.pop();
+  } else {
+    chunk.bytes = std::make_unique<std::array<uint8_t, kChunkBytes>>();
+  }
+  chunks_.push(std::move(chunk));
+  used_ = 0;
+}
+
+}  // namespace lanternhall::media

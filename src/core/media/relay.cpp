@@ -1,0 +1,161 @@
+#include "core/media/relay.h"
+
+namespace lanternhall::media {
+namespace {
+
+constexpr Duration kSpeakingFor = 1s;
+
+}  // namespace
+
+Relay::Relay(Context& context, const Transport& transport, const ControlLog& log, Streams& streams,
+             Outlet& outlet, KeyframeRequests& keyframes, SpeakerChoice& choice,
+             CallRate& call_rate)
+    : context_(context),
+      transport_(transport),
+      log_(log),
+      streams_(streams),
+      outlet_(outlet),
+      keyframes_(keyframes),
+      choice_(choice),
+      call_rate_(call_rate),
+      feed_parity_(streams.store(), Stage::kReleased, *this),
+      upload_parity_(streams.store(), Stage::kHeld, *this) {}
+
+Stream* Relay::open_stream(const StreamName& name) {
+  if (Stream* stream = streams_.find_live(name)) return stream->silenced ? nullptr : stream;
+  if (log_.roster().silenced(name.speaker)) return nullptr;
+  Stream* stream = streams_.open(name);
+  if (stream != nullptr) stream->silenced = false;
+  return stream;
+}
+
+void Relay::update_silenced() {
+  for (Stream* stream : streams_.live()) {
+    stream->silenced = log_.roster().silenced(stream->name().speaker);
+  }
+}
+
+void Relay::on_entry(const Entry& entry, Stage stage) {
+  Stream* stream = open_stream(entry.stream);
+  if (stream == nullptr) return;
+  ParityDecoder& parity = stage == Stage::kReleased ? feed_parity_ : upload_parity_;
+  switch (entry.type) {
+    case EntryType::kPacketWithPrevious:
+      if (take(*stream, entry.previous, stage)) ++context_.counters.packets_rebuilt;
+      [[fallthrough]];
+    case EntryType::kPacket:
+      take(*stream, entry.packet, stage);
+      if (stream->is_video()) parity.on_packet(context_.now, *stream, entry.packet);
+      break;
+    case EntryType::kParity:
+      parity.on_parity(context_.now, *stream, entry.parity);
+      break;
+    case EntryType::kEcho:
+      if (stage == Stage::kReleased) on_echo(*stream, entry.packet.number);
+      break;
+  }
+}
+
+void Relay::on_rebuilt(Stream& stream, const Packet& packet, Stage stage) {
+  if (take(stream, packet, stage)) ++context_.counters.packets_rebuilt;
+}
+
+bool Relay::take(Stream& stream, const Packet& packet, Stage stage) {
+  if (stream.find(packet.number, stage) != nullptr) return false;
+  const Stream::Slot* slot = stream.store(context_.now, packet);
+  if (slot == nullptr) return false;
+  if (stage == Stage::kReleased) {
+    release(stream, *slot);
+  } else {
+    on_held(stream, *slot);
+  }
+  return true;
+}
+
+// A speaker's own children get its packets only once the host has put them into the tree.
+void Relay::on_echo(Stream& stream, Number number) {
+  const Number end = std::min(number + 1, stream.end());
+  for (Number next = std::max(stream.first(), stream.released_end()); next < end; ++next) {
+    const Stream::Slot* slot = stream.find(next, Stage::kHeld);
+    if (slot != nullptr && context_.now - slot->born < kDecodable) release(stream, *slot);
+  }
+}
+
+void Relay::on_held(Stream& stream, const Stream::Slot& slot) {
+  const std::optional<Packet> packet = stream.packet(slot.number);
+  const bool seated = packet && choice_.hear(context_.now, stream.name(), *packet);
+  if (backlog_ || seated || !log_.may_originate()) {
+    backlog_ = true;
+    originate_backlog();
+  } else if (choice_.admits(stream.name())) {
+    originate(stream, slot);
+  }
+}
+
+void Relay::originate_backlog() {
+  if (!log_.may_originate()) return;
+  backlog_ = false;
+  for (const bool video : {false, true}) {
+    for (Stream* stream : streams_.live()) {
+      if (stream->is_video() == video && !stream->silenced && choice_.admits(stream->name())) {
+        originate_backlog(*stream);
+      }
+    }
+  }
+}
+
+void Relay::originate_backlog(Stream& stream) {
+  const Duration oldest = stream.is_video() ? kDecodable : kPlayable;
+  for (Number number = stream.first(); number < stream.end(); ++number) {
+    const Stream::Slot* slot = stream.find(number, Stage::kHeld);
+    if (slot != nullptr && slot->stage == Stage::kHeld && context_.now - slot->born < oldest) {
+      originate(stream, *slot);
+    }
+  }
+}
+
+void Relay::originate(Stream& stream, const Stream::Slot& slot) {
+  context_.driver.trace({.kind = TraceKind::kOriginated, .term = log_.term()});
+  release(stream, slot);
+}
+
+void Relay::release(Stream& stream, const Stream::Slot& slot) {
+  const std::optional<Packet> packet = stream.packet(slot.number);
+  if (!packet) return;
+  stream.release(context_.now, slot);
+  call_rate_.count(packet->payload.size());
+  outlet_.send_to_all(Direction::kFeed, stream, slot);
+
+  const StreamName& name = stream.name();
+  if (name.speaker == transport_.self().id) return;
+  ++context_.counters.packets_delivered;
+  context_.driver.deliver(name.speaker, {.kind = name.kind,
+                                         .keyframe = slot.mark.keyframe(),
+                                         .ends_frame = slot.mark.ends_frame(),
+                                         .audio_level = slot.audio_level,
+                                         .payload = packet->payload});
+  if (stream.is_video()) keyframes_.on_released(stream, slot);
+}
+
+void Relay::announce_speakers() {
+  speaking_.clear();
+  for (const Stream* stream : streams_.live()) {
+    const MemberId speaker = stream->name().speaker;
+    if (!stream->silenced && context_.now - stream->last_released() < kSpeakingFor &&
+        std::ranges::find(speaking_, speaker) == speaking_.end()) {
+      speaking_.push_back(speaker);
+    }
+  }
+  std::ranges::sort(speaking_);
+  if (speaking_ == announced_) return;
+  std::erase_if(speaking_, [this](MemberId id) { return log_.roster().find(id) == nullptr; });
+  if (speaking_ == announced_) return;
+  announced_ = speaking_;
+
+  SpeakersChanged event;
+  for (const MemberId speaker : speaking_) event.names.push_back(log_.roster().find(speaker)->name);
+  std::ranges::sort(event.names);
+  context_.driver.notify(std::move(event));
+}
+
+}  // namespace lanternhall::media

@@ -1,0 +1,57 @@
+#pragma once
+
+#include "core/log/control_log.h"
+#include "core/media/keyframes.h"
+#include "core/media/outlet.h"
+#include "core/media/parity.h"
+#include "core/media/speaker_choice.h"
+
+namespace lanternhall::media {
+
+// Decides which packets are released, and delivers and forwards each of those once. A packet is
+// released when it comes from the parent, or when this peer is the host and originates it.
+class Relay final : private PacketSink {
+ public:
+  Relay(Context& context, const Transport& transport, const ControlLog& log, Streams& streams,
+        Outlet& outlet, KeyframeRequests& keyframes, SpeakerChoice& choice, CallRate& call_rate);
+
+  // Null if the stream's packets are to be dropped.
+  Stream* open_stream(const StreamName& name);
+  // `stage` is kReleased for an entry of the feed, and kHeld for one of an upload.
+  void on_entry(const Entry& entry, Stage stage);
+  // For a packet newly held, this peer's own included.
+  void on_held(Stream& stream, const Stream::Slot& slot);
+
+  // A host starts from what it was sent before its lease began, or before a speaker had a seat.
+  void originate_backlog();
+  void originate_backlog_if_any() {
+    if (backlog_) originate_backlog();
+  }
+  void update_silenced();
+  void announce_speakers();
+
+ private:
+  void on_rebuilt(Stream& stream, const Packet& packet, Stage stage) override;
+  // False for a duplicate.
+  bool take(Stream& stream, const Packet& packet, Stage stage);
+  void on_echo(Stream& stream, Number number);
+  void originate(Stream& stream, const Stream::Slot& slot);
+  void originate_backlog(Stream& stream);
+  void release(Stream& stream, const Stream::Slot& slot);
+
+  Context& context_;
+  const Transport& transport_;
+  const ControlLog& log_;
+  Streams& streams_;
+  Outlet& outlet_;
+  KeyframeRequests& keyframes_;
+  SpeakerChoice& choice_;
+  CallRate& call_rate_;
+  ParityDecoder feed_parity_;
+  ParityDecoder upload_parity_;
+  bool backlog_ = false;
+  std::vector<MemberId> announced_;
+  std::vector<MemberId> speaking_;
+};
+
+}  // namespace lanternhall::media

@@ -1,0 +1,92 @@
+#include "core/media/room.h"
+
+#include <cmath>
+
+namespace lanternhall::media {
+namespace {
+
+constexpr double kUsableShare = 0.95;
+// Resends and parity at 20% loss, and what is left for a keyframe's burst.
+constexpr double kHeavyRepair = 1.45;
+constexpr double kLightRepair = 1.1;
+// In feeds. Less than one, since few speak and seldom under the heaviest loss.
+constexpr double kSpeakingReserve = 0.75;
+constexpr double kAudioFeedKbps = 160;
+
+constexpr double kLowestKbps = 100;
+constexpr double kStepRatio = 1.06;
+constexpr uint8_t kHighestStep = 127;
+constexpr double kAssumedKbps = 1000;
+constexpr Duration kSampleLength = 450ms;
+constexpr size_t kFewestSamples = 3;
+constexpr double kMargin = 1.12;
+constexpr Duration kFallAfter = 20s;
+
+uint8_t step_of(double kbps) {
+  const double step = std::log(std::max(kbps, kLowestKbps) / kLowestKbps) / std::log(kStepRatio);
+  return static_cast<uint8_t>(std::min<double>(std::round(step), kHighestStep));
+}
+
+}  // namespace
+
+Room room_for(uint32_t uplink_kbps, uint32_t call_kbps, uint32_t max_children) {
+  const auto children = [max_children](double count) {
+    return static_cast<uint32_t>(std::clamp<double>(count, 0, max_children));
+  };
+  const double usable = uplink_kbps * kUsableShare;
+  const double feeds = usable / call_kbps;
+  const uint32_t most = children(feeds / kLightRepair);
+  const double left = usable - most * static_cast<double>(call_kbps);
+  return {.comfortable = children(feeds / kHeavyRepair - kSpeakingReserve),
+          .most = most,
+          .audio_only = children(most + left / kAudioFeedKbps)};
+}
+
+CallRate::CallRate() {
+  adopt(step_of(kAssumedKbps));
+  measured_ = false;
+}
+
+void CallRate::adopt(uint8_t step) {
+  measured_ = true;
+  if (step == step_ && kbps_ != 0) return;
+  step_ = step;
+  kbps_ = static_cast<uint32_t>(kLowestKbps * std::pow(kStepRatio, step));
+  lower_since_ = kNever;
+}
+
+void CallRate::review(Time now, bool hosting) {
+  const Duration length = now - counting_since_;
+  if (length < kSampleLength) return;
+  if (!hosting) sample_count_ = 0;
+  // Silence says nothing about what the next speaker will need.
+  if (hosting && bytes_ > 0 && length < 4 * kSampleLength) {
+    add_sample(now, static_cast<double>(bytes_) * 8 / to_ms(length));
+  }
+  bytes_ = 0;
+  counting_since_ = now;
+}
+
+void CallRate::add_sample(Time now, double kbps) {
+  samples_[sample_count_++ % kSamples] = static_cast<float>(kbps);
+  if (sample_count_ < (measured_ ? kSamples : kFewestSamples)) return;
+  // The median passes over keyframes and the overlap of two speakers.
+  std::array<float, kSamples> sorted = samples_;
+  const size_t count = std::min(sample_count_, kSamples);
+  std::nth_element(sorted.begin(), sorted.begin() + count / 2, sorted.begin() + count);
+  const double typical = sorted[count / 2];
+
+  if (typical > kbps_ * kMargin) {
+    adopt(step_of(typical));
+  } else if (typical * kMargin > kbps_) {
+    lower_since_ = kNever;
+  } else if (lower_since_ == kNever) {
+    lower_since_ = now;
+    highest_while_lower_ = typical;
+  } else {
+    highest_while_lower_ = std::max(highest_while_lower_, typical);
+    if (now - lower_since_ >= kFallAfter) adopt(step_of(highest_while_lower_));
+  }
+}
+
+}  // namespace lanternhall::media

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "core/base/time.h"
+
+namespace lanternhall {
+
+// How many children this peer's uplink carries at the call's present bitrate, up to max_children.
+struct Room {
+  uint32_t comfortable = 0;  // with spare for heavy loss repair and for speaking
+  uint32_t most = 0;         // with video at all; above this the tree sheds children
+  uint32_t audio_only = 0;   // counting further children that get no video
+};
+
+namespace media {
+
+// What the link, the tree and a hop add to a payload, with IP and UDP.
+inline constexpr size_t kLinkOverheadBytes = 58;
+inline constexpr size_t kPacketOverheadBytes = kLinkOverheadBytes + 34;
+
+Room room_for(uint32_t uplink_kbps, uint32_t call_kbps, uint32_t max_children);
+
+// The wire bitrate of one feed before repair. The host measures it and every feed passes it down,
+// so a newcomer knows it at once. It is a step on a logarithmic scale, and moves only on a change
+// that lasts: up within seconds, down after much longer.
+class CallRate {
+ public:
+  CallRate();
+
+  uint8_t step() const { return step_; }
+  uint32_t kbps() const { return kbps_; }
+  void adopt(uint8_t step);
+
+  void count(size_t payload_bytes) { bytes_ += payload_bytes + kPacketOverheadBytes; }
+  // Call a few times a second. Only a host's count moves the figure.
+  void review(Time now, bool hosting);
+
+ private:
+  static constexpr size_t kSamples = 7;
+
+  void add_sample(Time now, double kbps);
+
+  uint8_t step_ = 0;
+  uint32_t kbps_ = 0;
+  bool measured_ = false;
+  size_t bytes_ = 0;
+  Time counting_since_ = kLongAgo;
+  std::array<float, kSamples> samples_{};
+  size_t sample_count_ = 0;
+  Time lower_since_ = kNever;
+  double highest_while_lower_ = 0;
+};
+
+}  // namespace media
+}  // namespace lanternhall

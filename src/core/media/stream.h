@@ -1,0 +1,106 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "core/media/packet.h"
+#include "core/media/payload_store.h"
+
+namespace lanternhall::media {
+
+// A packet is stored as the symbol that parity protects: its size, its mark, then its payload.
+inline constexpr size_t kSymbolHeaderBytes = 3;
+inline constexpr size_t kMaxSymbolBytes = kSymbolHeaderBytes + kMaxPayloadBytes;
+
+// The recent packets of one stream. It is both the replay buffer and the guard against duplicates:
+// a number that it has forgotten is never taken again.
+class Stream {
+ public:
+  struct Slot {
+    Number number = 0;
+    Time born;
+    PayloadStore::Reference symbol;
+    Mark mark;
+    uint8_t audio_level = kSilentLevel;
+    Stage stage = Stage::kAbsent;
+  };
+
+  // How far a decoder fed from here could get. Kept by KeyframeRequests.
+  struct Picture {
+    std::optional<Number> next;  // the first packet that it still lacks
+    std::optional<Number> keyframe;
+    Time decodable_born = kLongAgo;
+    Time next_ask = kNever;
+    Time passed_on = kLongAgo;
+    uint8_t asks = 0;
+  };
+
+  Stream(const StreamName& name, PayloadStore& store) : name_(name), store_(&store) {}
+
+  const StreamName& name() const { return name_; }
+  bool is_video() const { return name_.kind == MediaKind::kVideo; }
+  // Every packet that may still be here has a number from first() up to, but not including, end().
+  Number first() const;
+  Number end() const { return end_; }
+  Number released_end() const { return released_end_; }
+  Time last_stored() const { return last_stored_; }
+  Time last_released() const { return last_released_; }
+
+  const Slot* find(Number number, Stage at_least) const {
+    if (slots_.empty()) return nullptr;
+    const Slot& slot = slots_[number & (slots_.size() - 1)];
+    return slot.number == number && slot.stage >= at_least ? &slot : nullptr;
+  }
+  // Empty once the payload has been dropped.
+  ByteView symbol(const Slot& slot) const { return store_->bytes(slot.symbol); }
+  std::optional<Packet> packet(Number number) const;
+  // The size of this packet's group, or 0 while any of it has yet to reach that stage.
+  uint8_t whole_group_size(const Slot& slot, Stage at_least) const;
+
+  // Holds the packet unless it is here already. Null if its number has been forgotten.
+  const Slot* store(Time now, const Packet& packet);
+  void release(Time now, const Slot& slot);
+  // Frees the memory of a stream that has gone quiet.
+  void forget_all();
+
+  bool silenced = false;
+  Picture picture;
+
+ private:
+  bool make_room(Time now, Number number);
+
+  StreamName name_;
+  PayloadStore* store_;
+  std::vector<Slot> slots_;
+  Number forgotten_end_ = 0;
+  Number end_ = 0;
+  Number released_end_ = 0;
+  Time last_stored_ = kLongAgo;
+  Time last_released_ = kLongAgo;
+};
+
+// Every stream that this peer has seen. A Stream's address stays valid for good.
+class Streams {
+ public:
+  PayloadStore& store() { return store_; }
+  // Those that carried a packet in the last few seconds.
+  std::span<Stream* const> live() const { return live_; }
+
+  Stream* find_live(const StreamName& name) const {
+    for (Stream* stream : live_) {
+      if (stream->name() == name) return stream;
+    }
+    return nullptr;
+  }
+  // Makes the stream live. Null if too many are.
+  Stream* open(const StreamName& name);
+  void retire_quiet(Time now);
+
+ private:
+  PayloadStore store_;
+  std::vector<std::unique_ptr<Stream>> all_;
+  std::vector<Stream*> live_;
+};
+
+}  // namespace lanternhall::media

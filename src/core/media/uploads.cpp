@@ -1,0 +1,101 @@
+#include "core/media/uploads.h"
+
+#include "core/media/cursors.h"
+
+namespace lanternhall::media {
+namespace {
+
+// A speaker deep in the tree hears of the host's death late, but sees its reports stop.
+constexpr Duration kHostSuspect = 200ms;
+constexpr Duration kPause = 100ms;
+
+}  // namespace
+
+StreamName Uploads::own_name(MediaKind kind) const {
+  const Contact& self = transport_.self();
+  return {self.id, static_cast<uint32_t>(self.boot), kind};
+}
+
+const Stream::Slot* Uploads::publish(Stream& stream, const MediaPacket& packet) {
+  const Time now = context_.now;
+  Numbering& numbering = numbering_[static_cast<size_t>(packet.kind)];
+  const Mark mark(numbering.index, packet.keyframe, numbering.starts_frame, packet.ends_frame);
+  numbering.index = mark.ends_group() || !stream.is_video() ? 0 : numbering.index + 1;
+  numbering.starts_frame = packet.ends_frame;
+  const Stream::Slot* slot =
+      stream.store(now, {numbering.next++, now, mark, packet.audio_level, packet.payload});
+  if (slot == nullptr) return nullptr;
+  if (stream.is_video()) keyframes_.on_published(stream, *slot);
+
+  if (now - last_published_ > kPause) speaking_since_ = now;
+  last_published_ = now;
+  retarget();
+  outlet_.send_to_all(Direction::kUpload, stream, *slot);
+  return slot;
+}
+
+void Uploads::expect_host(MemberId member) {
+  expected_ = member;
+  retarget();
+}
+
+MemberId Uploads::likely_heir() const {
+  if (expected_ != kNobody) return expected_;
+  const Hop* hop = outlet_.find(log_.host(), Direction::kUpload);
+  if (hop == nullptr || log_.succession().empty()) return kNobody;
+  const HopPath& path = hop->sender.path();
+  const Time heard = std::max(path.last_report(), speaking_since_ + path.round_trip());
+  return last_published_ - heard > kHostSuspect ? log_.succession().front() : kNobody;
+}
+
+void Uploads::retarget() {
+  std::array<MemberId, 2> wanted{};
+  if (context_.now - last_published_ < kKept && !log_.hosting()) wanted[0] = log_.host();
+  if (context_.now - last_published_ < kKept) wanted[1] = likely_heir();
+  std::ranges::replace(wanted, transport_.self().id, kNobody);
+  if (wanted == targets_) return;
+
+  for (const MemberId target : targets_) {
+    if (std::ranges::find(wanted, target) == wanted.end())
+      outlet_.close(target, Direction::kUpload);
+  }
+  for (const MemberId target : wanted) {
+    if (target != kNobody && outlet_.find(target, Direction::kUpload) == nullptr) {
+      outlet_.open(target, Direction::kUpload);
+    }
+  }
+  targets_ = wanted;
+}
+
+void Uploads::on_report(MemberId host, Streams& streams, Reader& body) {
+  const Report report = read_report(body);
+  const ByteView cursors = body.rest();
+  Hop* hop = outlet_.find(host, Direction::kUpload);
+  if (!body.ok() || hop == nullptr || !outlet_.on_report(*hop, report)) return;
+
+  Stream* video = streams.find_live(own_name(MediaKind::kVideo));
+  if (report.wants_video != hop->video_allowed) {
+    hop->video_allowed = report.wants_video;
+    if (!report.wants_video) hop->sender.drop_video();
+    if (report.wants_video && video != nullptr) keyframes_.ask(*video, video->end());
+  }
+  if (!std::exchange(hop->confirmed, true)) {
+    for (Stream* stream : {streams.find_live(own_name(MediaKind::kAudio)), video}) {
+      if (stream != nullptr) replay(*hop, *stream, cursors);
+    }
+  }
+  outlet_.flush();
+}
+
+// A hop carries live packets from its start. What came before waits for the receiver's cursors.
+void Uploads::replay(Hop& hop, Stream& stream, ByteView cursors) {
+  const Cursor cursor = find_cursor(cursors, stream.name()).value_or(Cursor{});
+  for (Number number = stream.first(); number < stream.end(); ++number) {
+    const Stream::Slot* slot = stream.find(number, Stage::kHeld);
+    if (slot == nullptr || context_.now - slot->born > kDecodable) continue;
+    if (slot->born > hop.opened) return;
+    if (cursor.lacks(number)) outlet_.offer(hop, stream, *slot);
+  }
+}
+
+}  // namespace lanternhall::media

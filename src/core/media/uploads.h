@@ -1,0 +1,51 @@
+#pragma once
+
+#include "core/log/control_log.h"
+#include "core/media/keyframes.h"
+#include "core/media/outlet.h"
+
+namespace lanternhall::media {
+
+// The speaker's side: names this peer's own packets and sends them to the host, and to whoever may
+// be about to host.
+class Uploads {
+ public:
+  Uploads(Context& context, Transport& transport, const ControlLog& log, Outlet& outlet,
+          KeyframeRequests& keyframes)
+      : context_(context),
+        transport_(transport),
+        log_(log),
+        outlet_(outlet),
+        keyframes_(keyframes) {}
+
+  StreamName own_name(MediaKind kind) const;
+  // Holds the packet in `stream`, which has own_name(), and sends it.
+  const Stream::Slot* publish(Stream& stream, const MediaPacket& packet);
+  void expect_host(MemberId member);
+  // Opens and closes hops to follow the host.
+  void retarget();
+  void on_report(MemberId host, Streams& streams, Reader& body);
+
+ private:
+  struct Numbering {
+    Number next = 0;
+    uint8_t index = 0;
+    bool starts_frame = true;
+  };
+
+  MemberId likely_heir() const;
+  void replay(Hop& hop, Stream& stream, ByteView cursors);
+
+  Context& context_;
+  Transport& transport_;
+  const ControlLog& log_;
+  Outlet& outlet_;
+  KeyframeRequests& keyframes_;
+  std::array<Numbering, 2> numbering_;  // by MediaKind
+  MemberId expected_ = kNobody;
+  std::array<MemberId, 2> targets_{};
+  Time last_published_ = kLongAgo;
+  Time speaking_since_ = kLongAgo;  // with no pause that would explain a host's silence
+};
+
+}  // namespace lanternhall::media
