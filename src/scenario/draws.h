@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <initializer_list>
 
+#include "core/base/ids.h"
 #include "core/base/random.h"
 
 namespace lanternhall::scenario {
@@ -22,6 +23,12 @@ inline Duration exponential(Random& random, Duration mean) {
 inline Duration mean_wait(double per_minute) {
   constexpr double kRarest = 1e-9;  // keeps the longest wait within a Duration
   return scaled(1min, 1 / std::max(per_minute, kRarest));
+}
+
+inline Secret draw_secret(Random random) {
+  Secret secret;
+  for (uint8_t& byte : secret) byte = static_cast<uint8_t>(random.next());
+  return secret;
 }
 
 }  // namespace lanternhall::scenario

@@ -23,13 +23,18 @@ std::optional<size_t> draw_weighted(const std::vector<Item>& items, Random& rand
   return drawn;
 }
 
-Secret draw_secret(Random random) {
-  Secret secret;
-  for (uint8_t& byte : secret) byte = static_cast<uint8_t>(random.next());
-  return secret;
-}
-
 }  // namespace
+
+check::RunPlan run_plan(const Scenario& scenario, std::string mode, double scale) {
+  check::RunPlan plan{.mode = std::move(mode),
+                      .scenario = scenario.name,
+                      .seed = scenario.seed,
+                      .scale = scale,
+                      .duration_s = scenario.duration_s};
+  for (const CallGroup& group : scenario.groups) plan.groups.push_back(group.name);
+  for (const Incident& incident : scenario.incidents) plan.events.push_back(incident.label);
+  return plan;
+}
 
 CallPlan::CallPlan(const Scenario& scenario, CallId id)
     : scenario_(scenario), id_(id), seed_(derive(scenario.seed, {id.group, id.index})) {

@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "check/report.h"
 #include "check/truth.h"
 #include "core/boundary/config.h"
 #include "scenario/draws.h"
@@ -41,6 +42,9 @@ constexpr uint64_t number_of(CallId id, size_t groups) { return id.index * group
 constexpr CallId call_numbered(uint64_t number, size_t groups) {
   return {number % groups, number / groups};
 }
+
+// What a report says of the run itself.
+check::RunPlan run_plan(const Scenario& scenario, std::string mode, double scale);
 
 // Who is in one call and where. Any machine works out the same plan from the scenario and the id.
 class CallPlan {

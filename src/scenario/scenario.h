@@ -93,7 +93,7 @@ enum class Action : uint8_t {
   kRendezvousDown,
 };
 enum class Who : uint8_t { kHost, kRelay, kLeaf, kSpeaker, kVoter, kAny, kAll };
-enum class DiskFate : uint8_t { kIntact, kEmpty, kOld };
+using DiskFate = check::Disk;
 enum class MoveTarget : uint8_t { kAny, kNewest };
 enum class Phase : uint8_t { kPrepare, kProbe, kCommit, kDrain, kAny };
 enum class Blow : uint8_t { kKillCandidate, kKillOldParent, kKillBoth, kDropAcks, kAny };

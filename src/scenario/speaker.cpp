@@ -13,8 +13,9 @@ size_t bytes_in(double kbps, double seconds) {
   return std::max<size_t>(check::kStampBytes, std::lround(kbps * kBytesPerKilobit * seconds));
 }
 
-void emit(const check::Stamp& stamp, size_t bytes,
-          absl::FunctionRef<void(const MediaPacket&)> publish) {
+void emit(const check::Stamp& stamp, size_t bytes, Stage& stage) {
+  if (stamp.part == 0) stage.captured(stamp);
+  if (!stage.is_local(stamp.speaker)) return;
   std::array<uint8_t, kMaxPayloadBytes> buffer;
   const std::span payload(buffer.data(), bytes);
   check::write_synthetic(stamp, payload);
@@ -25,7 +26,7 @@ void emit(const check::Stamp& stamp, size_t bytes,
   } else {
     packet.keyframe = stamp.since_keyframe == 0;
   }
-  publish(packet);
+  stage.publish(stamp.speaker, packet);
 }
 
 }  // namespace
@@ -48,15 +49,14 @@ Time SyntheticSpeaker::frame_time(uint32_t number) const {
   return Time{from_seconds((number + phase_) / fps_)};
 }
 
-void SyntheticSpeaker::capture(Time now, Seat speaker,
-                               absl::FunctionRef<void(const MediaPacket&)> publish) {
+void SyntheticSpeaker::capture(Time now, Seat speaker, Stage& stage) {
   for (; next_audio_ <= now; next_audio_ += check::kAudioInterval) {
     if (speaker == kNoSeat) continue;
     emit({.captured = next_audio_,
           .number = check::audio_number_at(next_audio_),
           .speaker = speaker,
           .floor = floor_},
-         audio_bytes_, publish);
+         audio_bytes_, stage);
   }
   while (next_frame_ <= now) {
     const uint32_t number = check::frame_number_at(next_frame_, fps_);
@@ -66,14 +66,13 @@ void SyntheticSpeaker::capture(Time now, Seat speaker,
                      .speaker = speaker,
                      .floor = floor_,
                      .kind = MediaKind::kVideo},
-                    publish);
+                    stage);
     }
     next_frame_ = frame_time(number + 1);
   }
 }
 
-void SyntheticSpeaker::capture_frame(check::Stamp stamp,
-                                     absl::FunctionRef<void(const MediaPacket&)> publish) {
+void SyntheticSpeaker::capture_frame(check::Stamp stamp, Stage& stage) {
   if (keyframe_wanted_ || stamp.number - last_keyframe_ >= frames_per_keyframe_) {
     keyframe_wanted_ = false;
     last_keyframe_ = stamp.number;
@@ -82,7 +81,7 @@ void SyntheticSpeaker::capture_frame(check::Stamp stamp,
   const size_t bytes = frame_bytes_ * (stamp.since_keyframe == 0 ? kKeyframeFactor : 1);
   stamp.parts = static_cast<uint16_t>((bytes + kPacketBytes - 1) / kPacketBytes);
   for (stamp.part = 0; stamp.part < stamp.parts; ++stamp.part) {
-    emit(stamp, (bytes + stamp.part) / stamp.parts, publish);
+    emit(stamp, (bytes + stamp.part) / stamp.parts, stage);
   }
 }
 

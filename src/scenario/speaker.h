@@ -1,9 +1,6 @@
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
-#include "check/synthetic.h"
-#include "scenario/plan.h"
+#include "scenario/stage.h"
 
 namespace lanternhall::scenario {
 
@@ -17,12 +14,12 @@ class SyntheticSpeaker {
 
   Time next_capture() const { return std::min(next_audio_, next_frame_); }
   // Makes what is due by `now`. With kNoSeat the moment passes in silence.
-  void capture(Time now, Seat speaker, absl::FunctionRef<void(const MediaPacket&)> publish);
+  void capture(Time now, Seat speaker, Stage& stage);
   void want_keyframe() { keyframe_wanted_ = true; }
 
  private:
   Time frame_time(uint32_t number) const;
-  void capture_frame(check::Stamp stamp, absl::FunctionRef<void(const MediaPacket&)> publish);
+  void capture_frame(check::Stamp stamp, Stage& stage);
 
   uint8_t floor_;
   double fps_;

@@ -2,12 +2,18 @@
 
 #include <string_view>
 
-#include "check/truth.h"
+#include "check/synthetic.h"
 #include "core/boundary/media_packet.h"
 #include "core/boundary/requests.h"
 #include "scenario/plan.h"
 
 namespace lanternhall::scenario {
+
+// Which of the scenario's events, and which of its repeats.
+struct Occasion {
+  uint32_t incident = 0;
+  uint32_t round = 0;
+};
 
 // Where one call is played: on virtual time, or on real sockets. A Director calls these only from
 // its own run(), never from inside a peer's handler.
@@ -31,7 +37,9 @@ class Stage {
   // ---- The truth, for the checker.
   virtual void set_access(Seat seat, const check::Access& access) = 0;
   virtual void floor_passed(uint32_t floor, Seat holder) = 0;
-  virtual void struck(uint32_t incident, Seat victim, check::Blow blow) = 0;
+  // Once for each audio packet and each video frame, local or not, before publish().
+  virtual void captured(const check::Stamp& stamp) = 0;
+  virtual void struck(Occasion occasion, Seat victim, check::Blow blow) = 0;
   // A line for people who follow the call.
   virtual void narrate(std::string_view /*line*/) {}
 

@@ -103,9 +103,7 @@ void Floors::run(Time now) {
   if (needs_review()) review();
   next_capture_ = kNever;
   for (Floor& floor : floors_) {
-    const Seat seat = floor.holder;
-    floor.source.capture(now, seat != kNoSeat && stage_.is_local(seat) ? seat : kNoSeat,
-                         [&](const MediaPacket& packet) { stage_.publish(seat, packet); });
+    floor.source.capture(now, floor.holder, stage_);
     next_capture_ = std::min(next_capture_, floor.source.next_capture());
   }
 }

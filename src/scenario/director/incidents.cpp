@@ -38,15 +38,14 @@ void Incidents::schedule() {
   }
 }
 
-void Incidents::schedule_round(uint32_t position, uint64_t number) {
+void Incidents::schedule_round(uint32_t position, uint32_t number) {
   const Incident& incident = plan_.scenario().incidents[position];
-  const Time when =
-      kMeasuredFrom + from_seconds(incident.at_s + incident.every_s * static_cast<double>(number));
+  const Time when = kMeasuredFrom + from_seconds(incident.at_s + incident.every_s * number);
   if (number > 0 && (incident.every_s <= 0 || when >= plan_.scenario().end())) return;
   agenda_.at(when, [=, this, &incident] {
     const uint64_t seed = plan_.random(Purpose::kIncident, position, number).next();
     if (Random(derive(seed, {kShare})).chance(incident.share)) {
-      begin_round(std::make_shared<Round>(Round{position, incident, seed}));
+      begin_round(std::make_shared<Round>(Round{{position, number}, incident, seed}));
     }
     schedule_round(position, number + 1);
   });
@@ -85,12 +84,12 @@ void Incidents::bring_newcomer(const Round& round) {
                                     : plan_.draw_member(cast_.size());
   member.region = incident.region.value_or(member.region);
   const Seat seat = cast_.add(member);
-  stage_.struck(round.position, seat, check::Blow::kJoins);
+  stage_.struck(round.occasion, seat, check::Blow::kJoins);
   cast_.start(seat);
 }
 
 void Incidents::take_rendezvous_down(const Round& round) {
-  stage_.struck(round.position, kNoSeat, check::Blow::kDisturbs);
+  stage_.struck(round.occasion, kNoSeat, check::Blow::kDisturbs);
   if (rendezvous_outages_++ == 0) stage_.set_rendezvous_up(false);
   Random draws(derive(round.seed, {kVictim}));
   agenda_.after(from_seconds(round.incident.for_s.draw(draws)), [this] {
@@ -156,7 +155,7 @@ void Incidents::strike(Round& round, size_t count, Seat only) {
   for (const Seat victim : victims) {
     round.struck.push_back(victim);
     if (round.incident.action == Action::kSabotage || !cast_[victim].is_up()) continue;
-    stage_.struck(round.position, victim, blow_of(round.incident.action));
+    stage_.struck(round.occasion, victim, blow_of(round.incident.action));
   }
   for (const Seat victim : victims) hit(round, victim);
 }
@@ -191,7 +190,7 @@ void Incidents::hit(const Round& round, Seat victim) {
       return;
     }
     case Action::kSabotage:
-      return saboteur_.begin(round.position, incident, victim, draws);
+      return saboteur_.begin(round.occasion, incident, victim, draws);
     case Action::kChat:
       for (uint32_t n = 0; n < incident.messages; ++n) routine_.chat(victim);
       return;

@@ -29,13 +29,13 @@ class Incidents {
  private:
   // One round of one incident. Its victims may be struck at different times.
   struct Round {
-    uint32_t position;
+    Occasion occasion;
     const Incident& incident;
     uint64_t seed;
     std::vector<Seat> struck;
   };
 
-  void schedule_round(uint32_t position, uint64_t number);
+  void schedule_round(uint32_t position, uint32_t number);
   void begin_round(const std::shared_ptr<Round>& round);
   void strike(Round& round, size_t count, Seat only);
   void bring_newcomer(const Round& round);

@@ -18,9 +18,9 @@ Choice settle(Choice choice, Random& draws) {
 
 }  // namespace
 
-void Saboteur::begin(uint32_t position, const Incident& incident, Seat mover, Random draws) {
+void Saboteur::begin(Occasion occasion, const Incident& incident, Seat mover, Random draws) {
   const bool of_host = incident.who == Who::kHost;
-  const Plot plot{.incident = position,
+  const Plot plot{.occasion = occasion,
                   .mover = mover,
                   .of_host = of_host,
                   .phase = settle(incident.phase, draws),
@@ -88,9 +88,9 @@ void Saboteur::strike(const Plot& plot, Seat candidate) {
   std::erase_if(doomed, [this](Seat seat) { return seat == kNoSeat || !cast_[seat].is_up(); });
 
   if (cast_[plot.mover].is_up() && std::ranges::find(doomed, plot.mover) == doomed.end()) {
-    stage_.struck(plot.incident, plot.mover, check::Blow::kDisturbs);
+    stage_.struck(plot.occasion, plot.mover, check::Blow::kDisturbs);
   }
-  for (const Seat seat : doomed) stage_.struck(plot.incident, seat, check::Blow::kRemoves);
+  for (const Seat seat : doomed) stage_.struck(plot.occasion, seat, check::Blow::kRemoves);
   for (const Seat seat : doomed) cast_.kill(seat);
   if (plot.blow == Blow::kDropAcks && candidate != kNoSeat) {
     cast_.block(candidate, plot.id, plot.mover, kDeafness);

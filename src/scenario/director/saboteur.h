@@ -16,13 +16,13 @@ class Saboteur {
   Saboteur(Agenda& agenda, Cast& cast, Stage& stage)
       : agenda_(agenda), cast_(cast), stage_(stage) {}
 
-  void begin(uint32_t position, const Incident& incident, Seat mover, Random draws);
+  void begin(Occasion occasion, const Incident& incident, Seat mover, Random draws);
   bool is_watching() const { return !plots_.empty(); }
   void on_trace(Time now, Seat seat, const Trace& step);
 
  private:
   struct Plot {
-    uint32_t incident;
+    Occasion occasion;
     Seat mover;
     bool of_host;
     Phase phase;

@@ -24,6 +24,7 @@ constexpr Limits kPerMinute{0, 60'000};
 constexpr Limits kKbps{1, 1e9};
 constexpr Limits kMembers{1, kMaxMembers};
 constexpr double kShortestPeriodSeconds = 0.01;
+constexpr double kMaxScale = 1e6;
 constexpr uintmax_t kMaxFileBytes = 1 << 20;
 
 template <class Item>
@@ -242,6 +243,9 @@ Scenario load(const std::filesystem::path& file) {
 }
 
 void scale(Scenario& scenario, double factor) {
+  if (!(factor > 0 && factor <= kMaxScale)) {
+    throw std::runtime_error(fmt::format("the scale must be above 0 and at most {}", kMaxScale));
+  }
   for (CallGroup& group : scenario.groups) {
     if (group.count == 0) continue;
     group.count = std::max(1LL, std::llround(static_cast<double>(group.count) * factor));

@@ -14,7 +14,7 @@ inline constexpr Words<12> kActionWords{"kill",   "pause",     "leave", "join",
                                         "impair", "partition", "roam",  "transfer_host",
                                         "move",   "sabotage",  "chat",  "rendezvous_down"};
 inline constexpr Words<7> kWhoWords{"host", "relay", "leaf", "speaker", "voter", "any", "all"};
-inline constexpr Words<3> kDiskWords{"intact", "empty", "old"};
+inline constexpr Words<3> kDiskWords{"intact", "old", "empty"};
 inline constexpr Words<2> kMoveTargetWords{"any", "newest"};
 inline constexpr Words<5> kPhaseWords{"prepare", "probe", "commit", "drain", "any"};
 inline constexpr Words<5> kBlowWords{"kill_candidate", "kill_old_parent", "kill_both", "drop_acks",

@@ -47,12 +47,12 @@ uint32_t Network::public_ip(Station station) const {
   return kPublicNet | uint32_t{sites_[station].roams} << 16 | station;
 }
 
-std::optional<Station> Network::station_at(Endpoint endpoint) const {
+Station Network::station_at(Endpoint endpoint) const {
   if (const uint32_t server = endpoint.ip - kRendezvousNet; server < kRendezvousServers) {
     return kFirstRendezvous + server;
   }
   const auto seat = static_cast<Seat>(endpoint.ip);
-  if ((endpoint.ip & kNetMask) != kPublicNet || seat >= sites_.size()) return std::nullopt;
+  if ((endpoint.ip & kNetMask) != kPublicNet || seat >= sites_.size()) return kNoSeat;
   return seat;
 }
 
@@ -140,6 +140,7 @@ Passage Network::depart(Station sender, const Address& to, size_t bytes, Time no
   Passage passage;
   Route& route = passage.route;
   route = {.sender = sender, .from = {public_ip(sender), kSocketPort}, .to = endpoint_of(to)};
+  route.receiver = station_at(route.to);
   Site* const near = site(sender);
   Time time = now;
   if (near) {
@@ -149,15 +150,13 @@ Passage Network::depart(Station sender, const Address& to, size_t bytes, Time no
     time = *through;
   }
 
-  const std::optional<Station> receiver = station_at(route.to);
-  if (!receiver) return passage;
-  route.receiver = *receiver;
-  Site* const far = site(*receiver);
-  if (barred(near, far, *receiver)) return passage;
+  if (route.receiver == kNoSeat) return passage;
+  Site* const far = site(route.receiver);
+  if (barred(near, far, route.receiver)) return passage;
 
   Random& random = near ? near->random : rendezvous_random_;
   const size_t copies = suffer_impairments(near, far, random, time);
-  time += backbone_delay(sender, *receiver);
+  time += backbone_delay(sender, route.receiver);
   // Charged ahead, so that a datagram which finds the downlink idle needs no second wait.
   if (far) time += far->link.transmission_time(Direction::kDown, bytes);
   for (size_t copy = 0; copy < copies; ++copy) {

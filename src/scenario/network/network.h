@@ -23,8 +23,8 @@ using TroubleId = uint64_t;
 
 struct Route {
   Station sender = 0;
-  Station receiver = 0;
-  Endpoint from;  // as the receiver sees it
+  Station receiver = 0;  // kNoSeat if nobody has the address
+  Endpoint from;         // as the receiver sees it
   Endpoint to;
 
   Address source() const { return Address::v4(from.ip, from.port); }
@@ -86,7 +86,7 @@ class Network {
   };
 
   uint32_t public_ip(Station station) const;
-  std::optional<Station> station_at(Endpoint endpoint) const;
+  Station station_at(Endpoint endpoint) const;
   Site* site(Station station) { return is_rendezvous(station) ? nullptr : &sites_[station]; }
   Duration backbone_delay(Station a, Station b) const;
   static bool barred(const Site* sender, const Site* receiver, Station receiver_station);

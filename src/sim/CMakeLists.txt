@@ -1,0 +1,2 @@
+find_package(Threads REQUIRED)
+lanternhall_library(lanternhall_sim lanternhall_scenario lanternhall_core Threads::Threads)

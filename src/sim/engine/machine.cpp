@@ -1,0 +1,128 @@
+#include "sim/engine/machine.h"
+
+#include <utility>
+
+namespace lanternhall::sim {
+namespace {
+
+// The network outlives the process by a moment, so a waking peer first reads stale datagrams.
+constexpr Duration kLidCloses = 50ms;
+constexpr Duration kShortestUptime = 10s;
+constexpr Duration kLongestUptime = 240h;
+constexpr Duration kRetry = 100us;
+constexpr uint32_t kIdleWakesInASpin = 1000;
+
+}  // namespace
+
+Machine::Machine(Seat seat, double drift_ppm, const scenario::CallPlan& plan, World& world,
+                 check::CallObserver& observer, Listener& listener)
+    : seat_(seat),
+      world_(world),
+      observer_(observer),
+      listener_(listener),
+      drift_ppm_(drift_ppm),
+      random_(plan.random(scenario::Purpose::kMachine, seat)),
+      disk_(plan.scenario().fsync_ms, Random(random_.next())) {}
+
+void Machine::start(PeerConfig config) {
+  clock_ = {random_.between(kShortestUptime, kLongestUptime), drift_ppm_};
+  Driver& driver = *this;
+  id_ = peer_.emplace(std::move(config), disk_.stored(), driver, clock_.read(world_.now)).id();
+  observer_.identify(seat_, id_);
+  arm(world_.now);
+}
+
+void Machine::stop(scenario::DiskFate fate) {
+  peer_.reset();
+  paused_ = false;
+  armed_for_ = wakes_at_ = kNever;
+  unreported_.clear();
+  for (Datagram* datagram : std::exchange(socket_buffer_, {})) world_.pool.release(datagram);
+  disk_.lose_power(fate, world_.now);
+}
+
+void Machine::set_paused(bool paused) {
+  paused_ = paused;
+  paused_since_ = world_.now;
+  if (paused) return;
+  for (Datagram* datagram : std::exchange(socket_buffer_, {})) receive(datagram);
+  report_writes();
+  if (peer_) arm(world_.now);
+}
+
+void Machine::arm(Time earliest) {
+  const Time deadline = peer_->next_deadline();
+  if (deadline >= armed_for_) return;
+  armed_for_ = deadline;
+  const Time due = deadline <= clock_.read(earliest) ? earliest : clock_.reaches(deadline);
+  if (due == wakes_at_) return;
+  wakes_at_ = due;
+  world_.queue.push(due, {.kind = Happening::Kind::kTimer, .seat = seat_});
+}
+
+void Machine::on_timer() {
+  if (world_.now != wakes_at_) return;
+  armed_for_ = wakes_at_ = kNever;
+  if (!peer_ || paused_) return;
+  const Time local = clock_.read(world_.now);
+  if (peer_->next_deadline() <= local) peer_->handle_timeout(local);
+  if (peer_->next_deadline() > local) {
+    idle_wakes_ = 0;
+    arm(world_.now);
+    return;
+  }
+  if (++idle_wakes_ == kIdleWakesInASpin) listener_.on_spin(seat_);
+  arm(world_.now + kRetry);
+}
+
+void Machine::receive(Datagram* datagram) {
+  if (paused_ && world_.now - paused_since_ < kLidCloses) {
+    socket_buffer_.push_back(datagram);
+    return;
+  }
+  feed([&](Peer& peer, Time local) {
+    if (datagram->cargo == Cargo::kControl) observer_.on_control_received(world_.now, seat_);
+    peer.handle_datagram(local, datagram->route.source(), datagram->bytes());
+  });
+  world_.pool.release(datagram);
+}
+
+void Machine::on_write_done() {
+  while (const auto finished = disk_.finish_next(world_.now)) unreported_.push_back(*finished);
+  if (!paused_) report_writes();
+}
+
+void Machine::report_writes() {
+  for (const ModelDisk::Finished& write : std::exchange(unreported_, {})) {
+    feed([&](Peer& peer, Time local) { peer.handle_write_done(local, write.id, write.durable); });
+  }
+}
+
+void Machine::send(const Address& to, ByteView datagram, Cargo cargo) {
+  observer_.on_send(world_.now, datagram.size());
+  world_.send(seat_, to, datagram, cargo);
+}
+
+void Machine::write(DiskWrite write) {
+  world_.queue.push(disk_.begin(std::move(write), world_.now),
+                    {.kind = Happening::Kind::kWriteDone, .seat = seat_});
+}
+
+void Machine::deliver(MemberId speaker, const MediaPacket& packet) {
+  if (world_.tap) world_.tap->on_deliver(world_.now, seat_, packet);
+  observer_.on_deliver(world_.now, seat_, speaker, packet);
+}
+
+void Machine::notify(const Event& event) {
+  if (world_.tap) world_.tap->on_event(world_.now, seat_, event);
+  observer_.on_event(world_.now, seat_, event);
+  listener_.on_event(seat_, event);
+}
+
+void Machine::trace(const Trace& step) {
+  if (world_.tap) world_.tap->on_trace(world_.now, seat_, step);
+  observer_.on_trace(world_.now, seat_, step);
+  if (!is_per_packet(step.kind)) listener_.on_trace(seat_, step);
+}
+
+}  // namespace lanternhall::sim

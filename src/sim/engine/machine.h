@@ -1,0 +1,79 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "check/call_observer.h"
+#include "core/peer.h"
+#include "sim/engine/drifting_clock.h"
+#include "sim/engine/model_disk.h"
+#include "sim/engine/world.h"
+
+namespace lanternhall::sim {
+
+// One member's computer: a clock, a disk, and the production Peer while its process runs.
+class Machine final : private Driver {
+ public:
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    virtual void on_trace(Seat seat, const Trace& step) = 0;
+    virtual void on_event(Seat seat, const Event& event) = 0;
+    // The peer's deadline never moves past the present, so a real driver would spin.
+    virtual void on_spin(Seat seat) = 0;
+  };
+
+  Machine(Seat seat, double drift_ppm, const scenario::CallPlan& plan, World& world,
+          check::CallObserver& observer, Listener& listener);
+
+  void start(PeerConfig config);
+  void stop(scenario::DiskFate fate);
+  void set_paused(bool paused);
+
+  // Takes the datagram, and returns it to the pool.
+  void receive(Datagram* datagram);
+  void on_timer();
+  void on_write_done();
+
+  // Calls `input(peer, its time)` if the peer is running.
+  template <class Input>
+  void feed(Input&& input) {
+    if (!peer_ || paused_) return;
+    input(*peer_, clock_.read(world_.now));
+    arm(world_.now);
+  }
+
+  const Peer* peer() const { return peer_ ? &*peer_ : nullptr; }
+  MemberId id() const { return id_; }
+  ModelDisk& disk() { return disk_; }
+
+ private:
+  void send(const Address& to, ByteView datagram, Cargo cargo) override;
+  void write(DiskWrite write) override;
+  void deliver(MemberId speaker, const MediaPacket& packet) override;
+  void notify(const Event& event) override;
+  void trace(const Trace& step) override;
+
+  void arm(Time earliest);
+  void report_writes();
+
+  Seat seat_;
+  World& world_;
+  check::CallObserver& observer_;
+  Listener& listener_;
+  DriftingClock clock_;
+  Time armed_for_ = kNever;  // on the machine's clock
+  Time wakes_at_ = kNever;
+  bool paused_ = false;
+  uint32_t idle_wakes_ = 0;
+  Time paused_since_;
+  double drift_ppm_;
+  Random random_;
+  MemberId id_ = kNobody;
+  ModelDisk disk_;
+  std::vector<ModelDisk::Finished> unreported_;
+  std::vector<Datagram*> socket_buffer_;
+  std::optional<Peer> peer_;
+};
+
+}  // namespace lanternhall::sim

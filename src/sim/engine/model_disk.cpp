@@ -1,0 +1,46 @@
+#include "sim/engine/model_disk.h"
+
+#include <iterator>
+#include <utility>
+
+namespace lanternhall::sim {
+
+Time ModelDisk::begin(DiskWrite write, Time now) {
+  const Time start = pending_.empty() ? now : pending_.back().time;
+  pending_.push_back({start + scenario::from_ms(fsync_ms_.draw(random_)), std::move(write)});
+  return pending_.back().time;
+}
+
+std::optional<ModelDisk::Finished> ModelDisk::finish_next(Time now) {
+  if (pending_.empty() || pending_.front().time > now) return std::nullopt;
+  DiskWrite write = std::move(pending_.front().write);
+  pending_.pop_front();
+  const Finished finished{write.id, !full_ && write.keep <= stored_.records.size()};
+  if (finished.durable) undo_.push_back({now, apply(std::move(write))});
+  while (!undo_.empty() && undo_.front().time <= now - kAge) undo_.pop_front();
+  return finished;
+}
+
+DiskWrite ModelDisk::apply(DiskWrite write) {
+  std::vector<Bytes>& records = stored_.records;
+  DiskWrite undo{.keep = write.keep};
+  if (write.header) undo.header = std::exchange(stored_.header, std::move(*write.header));
+  std::move(records.begin() + write.keep, records.end(), std::back_inserter(undo.append));
+  records.resize(write.keep);
+  std::ranges::move(write.append, std::back_inserter(records));
+  return undo;
+}
+
+void ModelDisk::lose_power(scenario::DiskFate fate, Time now) {
+  pending_.clear();
+  if (fate == scenario::DiskFate::kEmpty) {
+    stored_ = {};
+    undo_.clear();
+  }
+  if (fate != scenario::DiskFate::kOld) return;
+  for (; !undo_.empty() && undo_.back().time > now - kAge; undo_.pop_back()) {
+    apply(std::move(undo_.back().write));
+  }
+}
+
+}  // namespace lanternhall::sim

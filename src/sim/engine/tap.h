@@ -1,0 +1,33 @@
+#pragma once
+
+#include <string_view>
+
+#include "core/boundary/driver.h"
+#include "scenario/network/network.h"
+
+namespace lanternhall::sim {
+
+using scenario::kNoSeat;
+using scenario::Seat;
+
+constexpr bool is_per_packet(TraceKind kind) {
+  return kind == TraceKind::kAdmitted || kind == TraceKind::kFeedSent ||
+         kind == TraceKind::kOriginated;
+}
+
+// Sees everything in one simulated call, for a transcript or a test. Times are true ones.
+class Tap {
+ public:
+  virtual ~Tap() = default;
+
+  virtual void on_note(Time /*now*/, std::string_view /*line*/) {}
+  virtual void on_request(Time /*now*/, Seat /*seat*/, const Request& /*request*/) {}
+  virtual void on_trace(Time /*now*/, Seat /*seat*/, const Trace& /*step*/) {}
+  virtual void on_event(Time /*now*/, Seat /*seat*/, const Event& /*event*/) {}
+  virtual void on_deliver(Time /*now*/, Seat /*seat*/, const MediaPacket& /*packet*/) {}
+  // The tap may drop, repeat or delay the datagram by changing the passage's arrivals.
+  virtual void on_send(Time /*now*/, scenario::Passage& /*passage*/, ByteView /*datagram*/,
+                       Cargo /*cargo*/) {}
+};
+
+}  // namespace lanternhall::sim

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <string_view>
+
+#include "sim/fleet/fleet.h"
+#include "sim/simulated_call.h"
+
+namespace lanternhall::sim {
+
+enum class Telling : uint8_t { kSilent, kSteps, kPackets };
+
+// Looks at a call after its measured time, and may run it on. Returns the faults that it finds.
+using Epilogue = std::function<std::vector<std::string>(SimulatedCall& call)>;
+
+// Plays one call to its end. Unless it is silent, it prints its transcript.
+CallOutcome play_call(const scenario::CallPlan& plan, const check::CallTruth& truth,
+                      Telling telling = Telling::kSilent, const Epilogue& epilogue = {});
+
+// The numbers of all the scenario's calls, with the groups mixed evenly.
+std::vector<uint64_t> call_numbers(const scenario::Scenario& scenario);
+
+// Reads "GROUP:INDEX" or a call's number. Throws std::runtime_error if it is neither.
+uint64_t find_call(const scenario::Scenario& scenario, std::string_view text);
+
+}  // namespace lanternhall::sim

@@ -1,0 +1,174 @@
+#include "sim/simulated_call.h"
+
+#include <fmt/format.h>
+
+namespace lanternhall::sim {
+
+using scenario::DiskFate;
+
+SimulatedCall::SimulatedCall(const scenario::CallPlan& plan, const check::CallTruth& truth,
+                             check::Results& results, const CipherSuite& suite)
+    : plan_(plan),
+      truth_(truth),
+      results_(results),
+      suite_(suite),
+      world_(plan),
+      observer_(truth, results),
+      director_(plan, world_.network, *this),
+      rendezvous_(plan, suite, world_) {}
+
+void SimulatedCall::run_out() {
+  using check::CallObserver;
+  run_until(truth_.measured_until + CallObserver::kRunOut);
+  while (!observer_.settled() && now() < truth_.measured_until + CallObserver::kLongestRunOut) {
+    run_until(now() + CallObserver::kTickInterval);
+  }
+}
+
+void SimulatedCall::finish() {
+  observer_.finish(world_.now);
+  narrate_violations();
+}
+
+void SimulatedCall::narrate_violations() {
+  for (size_t kind = 0; kind < narrated_.size(); ++kind) {
+    const check::ViolationTally& tally = results_.violations[kind];
+    if (narrated_[kind] || tally.examples.empty()) continue;
+    narrated_[kind] = true;
+    narrate(fmt::format("VIOLATION {}: {}", check::kViolationNames[kind],
+                        tally.examples.front().reason));
+  }
+}
+
+bool SimulatedCall::step(Time limit) {
+  if (world_.tap && observer_.violations() > 0) narrate_violations();
+  const Time cue = std::max(director_.next_deadline(), world_.now);
+  const Time pause = std::min({cue, next_tick_, limit});
+  if (const auto due = world_.queue.pop_before(pause)) {
+    world_.now = due->time;
+    happen(due->item);
+    return true;
+  }
+  world_.now = std::max(world_.now, pause);
+  if (pause == limit) return false;
+  if (pause == cue) {
+    director_.run(world_.now);
+  } else {
+    observer_.tick(world_.now);
+    next_tick_ += check::CallObserver::kTickInterval;
+  }
+  return true;
+}
+
+void SimulatedCall::happen(const Happening& happening) {
+  Datagram* const datagram = happening.datagram;
+  switch (happening.kind) {
+    case Happening::Kind::kArrival: {
+      const auto through = world_.network.arrive(datagram->route, datagram->size, world_.now);
+      if (!through) return world_.pool.release(datagram);
+      if (*through == world_.now) return deliver(datagram);
+      return world_.queue.push(*through, {Happening::Kind::kDelivery, 0, datagram});
+    }
+    case Happening::Kind::kDelivery:
+      return deliver(datagram);
+    case Happening::Kind::kTimer:
+      return machines_[happening.seat]->on_timer();
+    case Happening::Kind::kWriteDone:
+      return machines_[happening.seat]->on_write_done();
+  }
+}
+
+void SimulatedCall::deliver(Datagram* datagram) {
+  const scenario::Station receiver = datagram->route.receiver;
+  if (!scenario::is_rendezvous(receiver)) return machines_[receiver]->receive(datagram);
+  const bool measured = world_.now >= truth_.measured_from && world_.now < truth_.measured_until;
+  if (rendezvous_.receive(*datagram) && measured) {
+    results_.rendezvous_requests.add((world_.now - truth_.measured_from) / 1s);
+  }
+  world_.pool.release(datagram);
+}
+
+Seat SimulatedCall::seat_of(MemberId member) const {
+  for (size_t seat = 0; member != kNobody && seat < machines_.size(); ++seat) {
+    if (machines_[seat]->id() == member) return static_cast<Seat>(seat);
+  }
+  return kNoSeat;
+}
+
+void SimulatedCall::add_member(Seat seat, const scenario::MemberPlan& member,
+                               const check::Access& access) {
+  observer_.add_member(seat, {.name = member.name, .access = access});
+  Machine::Listener& listener = *this;
+  machines_.push_back(
+      std::make_unique<Machine>(seat, member.drift_ppm, plan_, world_, observer_, listener));
+}
+
+void SimulatedCall::start(Seat seat, PeerConfig config, DiskFate disk) {
+  config.suite = &suite_;
+  observer_.started(world_.now, seat, disk);
+  machines_[seat]->start(std::move(config));
+}
+
+void SimulatedCall::stop(Seat seat, DiskFate disk) {
+  observer_.stopped(world_.now, seat);
+  machines_[seat]->stop(disk);
+}
+
+void SimulatedCall::set_paused(Seat seat, bool paused) {
+  observer_.set_paused(world_.now, seat, paused);
+  machines_[seat]->set_paused(paused);
+}
+
+void SimulatedCall::leave(Seat seat) {
+  observer_.leaving(world_.now, seat);
+  machines_[seat]->feed([](Peer& peer, Time local) { peer.leave(local); });
+}
+
+void SimulatedCall::submit(Seat seat, const Request& request) {
+  if (world_.tap) world_.tap->on_request(world_.now, seat, request);
+  observer_.requested(world_.now, seat, request);
+  machines_[seat]->feed([&](Peer& peer, Time local) { peer.submit(local, request); });
+}
+
+void SimulatedCall::publish(Seat seat, const MediaPacket& packet) {
+  machines_[seat]->feed([&](Peer& peer, Time local) { peer.publish(local, packet); });
+}
+
+void SimulatedCall::set_access(Seat seat, const check::Access& access) {
+  observer_.set_access(world_.now, seat, access);
+}
+
+void SimulatedCall::floor_passed(uint32_t floor, Seat holder) {
+  observer_.floor_passed(world_.now, floor, holder);
+}
+
+void SimulatedCall::set_rendezvous_up(bool up) {
+  observer_.set_rendezvous_up(world_.now, up);
+  rendezvous_.set_up(up);
+}
+
+void SimulatedCall::captured(const check::Stamp& stamp) { observer_.published(world_.now, stamp); }
+
+void SimulatedCall::struck(scenario::Occasion occasion, Seat victim, check::Blow blow) {
+  observer_.struck(world_.now, occasion.incident, victim, blow, occasion.round);
+}
+
+void SimulatedCall::narrate(std::string_view line) {
+  if (world_.tap) world_.tap->on_note(world_.now, line);
+}
+
+void SimulatedCall::on_trace(Seat seat, const Trace& step) {
+  director_.on_trace(world_.now, seat, step);
+}
+
+void SimulatedCall::on_event(Seat seat, const Event& event) {
+  director_.on_event(world_.now, seat, event);
+}
+
+void SimulatedCall::on_spin(Seat seat) {
+  faults_.push_back(
+      fmt::format("busy loop: the deadline of {} stays in the past", cast().name(seat)));
+  narrate(faults_.back());
+}
+
+}  // namespace lanternhall::sim

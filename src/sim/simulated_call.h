@@ -1,0 +1,85 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "scenario/director/director.h"
+#include "sim/engine/machine.h"
+#include "sim/engine/rendezvous_servers.h"
+
+namespace lanternhall::sim {
+
+// One call on virtual time: production peers and rendezvous servers, the link model between them,
+// and the checker watching. It shares nothing with other calls but the `results` that it adds to.
+class SimulatedCall final : private scenario::Stage, private Machine::Listener {
+ public:
+  SimulatedCall(const scenario::CallPlan& plan, const check::CallTruth& truth,
+                check::Results& results, const CipherSuite& suite = cheap_suite());
+
+  void set_tap(Tap* tap) { world_.tap = tap; }
+
+  // Runs the next thing that is due before `limit`, or else moves the time there and returns false.
+  bool step(Time limit);
+  void run_until(Time limit) {
+    while (step(limit)) {
+    }
+  }
+  // Runs on past the measured time until the checker has seen the last gaps end.
+  void run_out();
+  void finish();
+
+  Time now() const { return world_.now; }
+  scenario::Director& director() { return director_; }
+  const scenario::Cast& cast() const { return director_.cast(); }
+  check::CallObserver& observer() { return observer_; }
+  Machine& machine(Seat seat) { return *machines_[seat]; }
+  uint64_t datagrams_sent() const { return world_.datagrams_sent; }
+  // What went wrong that the checker has no name for.
+  const std::vector<std::string>& faults() const { return faults_; }
+
+  Seat seat_of(MemberId member) const override;
+  void set_rendezvous_up(bool up) override;
+
+ private:
+  void add_member(Seat seat, const scenario::MemberPlan& member,
+                  const check::Access& access) override;
+  void start(Seat seat, PeerConfig config, scenario::DiskFate disk) override;
+  void stop(Seat seat, scenario::DiskFate disk) override;
+  void set_paused(Seat seat, bool paused) override;
+  void leave(Seat seat) override;
+  void submit(Seat seat, const Request& request) override;
+  void publish(Seat seat, const MediaPacket& packet) override;
+  void set_access(Seat seat, const check::Access& access) override;
+  void floor_passed(uint32_t floor, Seat holder) override;
+  void captured(const check::Stamp& stamp) override;
+  void struck(scenario::Occasion occasion, Seat victim, check::Blow blow) override;
+  void narrate(std::string_view line) override;
+  Seat host() const override { return observer_.host(); }
+  Seat parent_of(Seat seat) const override { return observer_.parent_of(seat); }
+  bool has_children(Seat seat) const override { return observer_.has_children(seat); }
+  bool is_voter(Seat seat) const override { return observer_.is_voter(seat); }
+
+  void on_trace(Seat seat, const Trace& step) override;
+  void on_event(Seat seat, const Event& event) override;
+  void on_spin(Seat seat) override;
+
+  void narrate_violations();
+  void happen(const Happening& happening);
+  void deliver(Datagram* datagram);
+
+  const scenario::CallPlan& plan_;
+  check::CallTruth truth_;
+  check::Results& results_;
+  const CipherSuite& suite_;
+  World world_;
+  check::CallObserver observer_;
+  scenario::Director director_;
+  RendezvousServers rendezvous_;
+  std::vector<std::unique_ptr<Machine>> machines_;
+  Time next_tick_;
+  std::array<bool, check::kViolationNames.size()> narrated_{};
+  std::vector<std::string> faults_;
+};
+
+}  // namespace lanternhall::sim

@@ -1,0 +1,146 @@
+#include "sim/transcript/transcript.h"
+
+#include "check/synthetic.h"
+#include "sim/transcript/names.h"
+
+namespace lanternhall::sim {
+namespace {
+
+constexpr Duration kGapWorthTelling = 120ms;
+constexpr Duration kUseless = 400ms;
+
+struct EventWords {
+  std::string operator()(const StateChanged& event) const {
+    return fmt::format("is {} {}", name_of(event.state), event.why);
+  }
+  std::string operator()(const HostChanged& event) const {
+    return fmt::format("knows host {}, term {}", event.name, event.term);
+  }
+  std::string operator()(const Applied& event) const {
+    return fmt::format("applies #{} {} from {} {}{}", event.index, name_of(event.kind), event.from,
+                       event.target, event.text);
+  }
+  std::string operator()(const Acked& event) const {
+    return fmt::format("request {} acked{}", event.request,
+                       event.index ? fmt::format(" as #{}", *event.index) : "");
+  }
+  std::string operator()(const Refused& event) const {
+    return fmt::format("request {} refused: {}", event.request, event.why);
+  }
+  std::string operator()(const JoinRefused& event) const { return "join refused: " + event.why; }
+  std::string operator()(const KeyframeWanted& /*event*/) const { return "keyframe wanted"; }
+  // The rest repeat what a trace step or a note has told.
+  std::string operator()(const auto& /*event*/) const { return {}; }
+};
+
+}  // namespace
+
+void Transcript::tell(Time now, std::string_view who, std::string_view what) {
+  sink_(fmt::format("{:9.4f} {:<5} {}", to_seconds(now - origin_), who, what));
+}
+
+std::string_view Transcript::name(scenario::Station station) const {
+  if (station != kNoSeat && scenario::is_rendezvous(station)) return "rendezvous";
+  return call_.cast().name(station);
+}
+
+std::string Transcript::subtree(Seat seat, int depth) const {
+  const check::CallObserver& observer = call_.observer();
+  std::vector<std::string> children;
+  for (Seat child = 0; child < call_.cast().size() && depth < call_.cast().size(); ++child) {
+    if (call_.cast()[child].is_up() && observer.parent_of(child) == seat) {
+      children.push_back(subtree(child, depth + 1));
+    }
+  }
+  const std::string self = fmt::format("{}{}", name(seat), observer.is_voter(seat) ? "*" : "");
+  return children.empty() ? self : fmt::format("{}({})", self, fmt::join(children, " "));
+}
+
+std::string Transcript::tree() const {
+  std::vector<std::string> roots;
+  for (Seat seat = 0; seat < call_.cast().size(); ++seat) {
+    const Seat parent = call_.observer().parent_of(seat);
+    const bool is_root = parent == kNoSeat || !call_.cast()[parent].is_up();
+    if (!call_.cast()[seat].is_up() || !is_root) continue;
+    roots.push_back(
+        fmt::format("{} {}", seat == call_.observer().host() ? "host" : "loose", subtree(seat, 0)));
+  }
+  return fmt::to_string(fmt::join(roots, ", "));
+}
+
+void Transcript::on_note(Time now, std::string_view line) {
+  if (line.starts_with("event")) tell(now, "==", tree());
+  tell(now, "==", line);
+}
+
+void Transcript::on_request(Time now, Seat seat, const Request& request) {
+  tell(now, name(seat),
+       fmt::format("request {}: {} {}", request.id, name_of(request.kind), request.target));
+}
+
+std::string Transcript::describe(const Trace& step) const {
+  std::string text(name_of(step.kind));
+  const auto add = [&](const auto& part) { text += fmt::format(" {}", part); };
+  if (step.other != kNobody) add(name(call_.seat_of(step.other)));
+  if (step.generation != Generation{}) {
+    add(fmt::format("g{}.{}", step.generation.incarnation, step.generation.counter));
+  }
+  if (step.term != 0) add(fmt::format("term {}", step.term));
+  for (const MemberId voter : step.voters) add(name(call_.seat_of(voter)));
+  if (step.kind == TraceKind::kAttemptBegan) {
+    add(step.detail != 0 ? "(repair)" : "(planned)");
+  } else if (step.kind == TraceKind::kAttemptAborted) {
+    add(name_of(static_cast<AbortReason>(step.detail)));
+  } else if (step.kind == TraceKind::kTransferPhase) {
+    add(name_of(static_cast<TransferPhase>(step.detail)));
+  } else if (step.detail != 0) {
+    add(step.kind == TraceKind::kSwapped ? "(rollback)" : fmt::format("[{}]", step.detail));
+  }
+  return text;
+}
+
+void Transcript::on_trace(Time now, Seat seat, const Trace& step) {
+  if (packets_ || !is_per_packet(step.kind)) tell(now, name(seat), describe(step));
+}
+
+void Transcript::on_event(Time now, Seat seat, const Event& event) {
+  if (const auto* applied = std::get_if<Applied>(&event); applied && !packets_) {
+    if (applied->index <= newest_applied_) return;
+    newest_applied_ = applied->index;
+  }
+  const std::string words = std::visit(EventWords{}, event);
+  if (!words.empty()) tell(now, name(seat), words);
+}
+
+void Transcript::on_deliver(Time now, Seat seat, const MediaPacket& packet) {
+  const std::optional<check::Stamp> stamp = check::read_synthetic(packet.payload);
+  if (!stamp) return tell(now, name(seat), "delivers a damaged packet");
+  const bool audio = stamp->kind == MediaKind::kAudio;
+  const Duration age = now - stamp->captured;
+  if (packets_) {
+    tell(now, name(seat),
+         fmt::format("delivers floor {} {} {} part {}/{} of {}, {:.1f} ms old", stamp->floor,
+                     audio ? "audio" : "video", stamp->number, stamp->part + 1, stamp->parts,
+                     name(stamp->speaker), to_ms(age)));
+  }
+  if (!audio || age > kUseless) return;
+  const auto [last, is_first] = last_audio_.try_emplace({seat, stamp->floor}, now);
+  if (is_first) tell(now, name(seat), fmt::format("first hears floor {}", stamp->floor));
+  if (const Duration gap = now - std::exchange(last->second, now); gap > kGapWorthTelling) {
+    tell(now, name(seat),
+         fmt::format("hears floor {} again after {:.0f} ms", stamp->floor, to_ms(gap)));
+  }
+}
+
+void Transcript::on_send(Time now, scenario::Passage& passage, ByteView datagram, Cargo cargo) {
+  if (!packets_) return;
+  const std::string fate =
+      passage.arrivals.empty()
+          ? "lost"
+          : fmt::format("takes {:.1f} ms", to_ms(passage.arrivals.front() - now));
+  tell(now, name(passage.route.sender),
+       fmt::format("sends {} {} bytes of {}, {}", name(passage.route.receiver), datagram.size(),
+                   cargo == Cargo::kMedia ? "media" : "control", fate));
+}
+
+}  // namespace lanternhall::sim
