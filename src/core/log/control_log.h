@@ -1,7 +1,14 @@
 #pragma once
 
+#include <memory>
+
 #include "core/boundary/context.h"
 #include "core/link/transport.h"
+#include "core/log/election.h"
+#include "core/log/follower.h"
+#include "core/log/joiner.h"
+#include "core/log/leader.h"
+#include "core/log/outbox.h"
 #include "core/log/roster.h"
 
 namespace lanternhall {
@@ -12,46 +19,54 @@ enum class Standing : uint8_t { kJoining, kMember, kLeft, kKicked, kRefused };
 // It notifies Applied, Acked, Refused, JoinRefused, HostChanged and InviteReplaced itself.
 class ControlLog {
  public:
-  // Throws std::runtime_error, naming the cause, if `stored` is damaged or from another call.
+  // Throws std::runtime_error, naming the cause, if `stored`  is damaged.
   ControlLog(Context& context, Transport& transport, const StoredState& stored);
 
   void on_message(const Contact& from, Reader& body);
   void on_restart(MemberId member);
+  // A member says that this peer was kicked.
+  void on_banned();
   void on_write_done(WriteId write, bool durable);
   void on_timer();
-  Time deadline() const;
+  Time deadline() const { return alarm_.due(); }
 
   // Chat and moderators' orders.
   void submit(const Request& request);
   // Ends in Standing::kLeft. A host hands over first.
   void leave();
+  // A resting member gives up its seat, and a resting host hands over.
+  void set_resting(bool resting);
 
   // Rises when anything below changes, may_originate() aside.
-  uint64_t revision() const;
+  uint64_t revision() const { return replica_.revision; }
 
-  Standing standing() const;
-  // Log position of this run's committed join; 0 before that.
-  uint64_t incarnation() const;
-  const Roster& roster() const;
+  Standing standing() const { return standing_; }
+  // Log position of this run's committed join; 0 before that. It rises if the run is dropped for a
+  // long silence and comes back. The roster may still be catching up when it is first set.
+  uint64_t incarnation() const { return replica_.incarnation; }
+  const Roster& roster() const { return replica_.ledger.roster(); }
   bool is_voter() const;
 
   // The newest host that this peer knows to have begun, and its term.
-  MemberId host() const;
-  Term term() const;
+  MemberId host() const { return replica_.host; }
+  Term term() const { return replica_.host_term; }
   // The voters that would follow the host, best first. Every member knows it.
-  std::span<const MemberId> succession() const;
+  std::span<const MemberId> succession() const { return replica_.succession; }
   // A feed showed a term newer than term().
   void note_term(Term term);
 
   // This peer is the root for term(): elected, with every earlier host's lease over or released.
   // A host that is handing over stays the root, under its old term, until it releases.
-  bool hosting() const;
+  bool hosting() const { return replica_.tenure.term != 0; }
   // Hosting, with a lease that holds now. Check at each use.
-  bool may_originate() const;
+  bool may_originate() const { return hosting() && replica_.now() < replica_.tenure.lease_until; }
 
   // For the host: the best member to take over, and whether the gain alone is worth a transfer.
   MemberId best_successor() const;
   bool outclassed_by(MemberId member) const;
+  // The host is resting, being kicked or unable to write. If no transfer has been committed a
+  // second later, the log makes one by itself.
+  bool must_hand_over() const;
 
   // A planned transfer. Preparing makes the member a voter and catches it up, while the host
   // carries on. Committing has it elected; hosting() turns false when the host releases.
@@ -60,6 +75,52 @@ class ControlLog {
   void commit_transfer();
   // Before the commit this is free. After it, the host rolls back under a newer term.
   void abort_transfer();
+
+ private:
+  template <class Body>
+  void receive(const Contact& from, Reader& in);
+  bool handle(const Contact& from, const control::Append& append);
+  bool handle(const Contact& from, const control::AppendReply& reply);
+  bool handle(const Contact& from, const control::Suspicion& suspicion);
+  bool handle(const Contact& from, const control::Ballot& ballot);
+  bool handle(const Contact& from, const control::Vote& vote);
+  bool handle(const Contact& from, const control::Knock& knock);
+  bool handle(const Contact& from, const control::Directions& directions);
+  bool handle(const Contact& from, const control::TurnedAway& refusal);
+  bool handle(const Contact& from, const control::Submit& submit);
+
+  bool stopped() const { return standing_ > Standing::kMember; }
+  void start();
+  void adopt_term(Term term);
+  void step_down();
+  void roll_back();
+  void stop(Standing standing, std::string_view why, bool saw_departure);
+
+  // Runs every role after an input, and works out the next deadline.
+  void settle();
+  void poll_roles();
+  void offer_requests();
+  void apply_committed();
+  void carry_out(const control::Entry& entry, const control::Outcome& outcome);
+  void report_changes();
+
+  control::Replica replica_;
+  control::Follower follower_;
+  control::Election election_;
+  control::Joiner joiner_;
+  control::Outbox outbox_;
+  std::unique_ptr<control::Leader> leader_;
+
+  Secret secret_;
+  Alarm alarm_;
+  Standing standing_ = Standing::kJoining;
+  bool started_ = false;
+  bool caught_up_ = false;  // has applied its own join, so what it applies is news
+  bool may_vote_ = false;
+  bool transferring_ = false;  // has committed a transfer of the tenure that it still holds
+  bool was_prepared_ = false;
+  Term reported_term_ = 0;
+  Time leave_by_ = kNever;
 };
 
 }  // namespace lanternhall

@@ -3,10 +3,15 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "core/base/ids.h"
 
 namespace lanternhall {
+
+namespace control {
+class Ledger;
+}
 
 struct Member {
   MemberId id = kNobody;
@@ -18,11 +23,17 @@ struct Member {
 // Who is in the call, going by the events that this peer has applied.
 class Roster {
  public:
-  std::span<const Member> members() const;
+  std::span<const Member> members() const { return members_; }
   const Member* find(MemberId member) const;
   const Member* find(std::string_view name) const;
   // Muted or kicked. False for a member whose join has not been applied yet.
   bool silenced(MemberId member) const;
+
+ private:
+  friend class control::Ledger;
+
+  std::vector<Member> members_;  // in order of joining
+  std::vector<MemberId> silenced_;
 };
 
 }  // namespace lanternhall

@@ -1,0 +1,154 @@
+#include "core/log/admission.h"
+
+namespace lanternhall::control {
+namespace {
+
+constexpr Position kMostUncommitted = 1024;
+constexpr Duration kExpireAfter = 30s;
+constexpr Duration kExpireForNameAfter = 5s;
+constexpr Duration kAliveIfHeardWithin = 250ms;
+constexpr Duration kSweepInterval = 1s;
+
+// Requests may take a tenth of the host's uplink, shared equally among those who are sending.
+constexpr double kShareOfUplink = 0.1;
+constexpr double kLeastUplinkKbps = 2'000;
+constexpr double kMostLogBytesPerSecond = 64'000;
+constexpr Duration kBurst = 250ms;
+
+}  // namespace
+
+template <class Predicate>
+bool Admission::any_uncommitted(const Predicate& matches) const {
+  const Store& store = replica_.store;
+  for (Position position = replica_.ledger.applied() + 1; position <= store.last(); ++position) {
+    if (matches(store.entry_at(position))) return true;
+  }
+  return false;
+}
+
+bool Admission::has_room() const {
+  return replication_.established() && replica_.store.last() - replica_.commit < kMostUncommitted;
+}
+
+void Admission::on_knock(const Contact& from, const Knock& knock) {
+  if (Progress* member = replication_.find_run(from)) member->due = replica_.now();
+  const auto is_theirs = [&](const Entry& entry) {
+    return !is_request(entry.kind) && entry.author.member == from.id;
+  };
+  if (!has_room() || any_uncommitted(is_theirs)) return;
+  const Entry join{.kind = EntryKind::kJoin,
+                   .author = {from.id, from.boot},
+                   .number = knock.replaces,
+                   .name = knock.name.size() <= kMaxNameBytes ? knock.name : std::string_view{},
+                   .key = from.key};
+  const Verdict verdict = replica_.ledger.judge(join);
+  if (verdict == Verdict::kAccepted) return replication_.append(join);
+  if (verdict == Verdict::kOutOfTurn || from.id == replica_.id()) return;
+  if (verdict == Verdict::kNameTaken && !name_is_settled(knock.name)) return;
+  const Account* account = replica_.ledger.account(from.id);
+  replica_.send_urgently(from.id, TurnedAway{verdict, account ? account->incarnation : 0});
+}
+
+// Someone who crashed and lost their identity must not be locked out by their own ghost.
+bool Admission::name_is_settled(std::string_view name) {
+  Progress* holder = replication_.find(replica_.ledger.roster().find(name)->id);
+  if (!holder || replica_.now() - holder->last_heard < kAliveIfHeardWithin) return true;
+  holder->due = replica_.now();
+  if (holder->silent_since < replica_.now() - kExpireForNameAfter) expire(*holder);
+  return false;
+}
+
+void Admission::expire(const Progress& member) {
+  const MemberId id = member.run.member;
+  const Account* account = replica_.ledger.account(id);
+  const auto is_theirs = [&](const Entry& entry) { return entry.author.member == id; };
+  if (!account || seat_of(replica_.store.council(), id) || any_uncommitted(is_theirs)) return;
+  replication_.append(Entry{
+      .kind = EntryKind::kExpire, .author = {id, account->boot}, .number = account->incarnation});
+}
+
+void Admission::poll(Alarm& alarm) {
+  const Time now = replica_.now();
+  if (now >= next_sweep_) {
+    next_sweep_ = now + kSweepInterval;
+    for (const Progress& member : replication_.members()) {
+      const bool gone = member.silent_since < now - kExpireAfter;
+      if (gone && has_room() && now < replication_.lease_until()) expire(member);
+    }
+  }
+  alarm.no_later_than(next_sweep_);
+}
+
+uint64_t Admission::next_request(const Account& author) const {
+  const Seat run{author.member.id, author.boot};
+  uint64_t next = author.last_request + 1;
+  any_uncommitted([&](const Entry& entry) {
+    if (is_request(entry.kind) && entry.author == run && entry.number == next) ++next;
+    return false;
+  });
+  return next;
+}
+
+bool Admission::on_submit(const Contact& from, const Submit& submit) {
+  const Seat run{from.id, from.boot};
+  if (!replication_.established()) return true;
+  const Account* author = replica_.ledger.present(run);
+  if (!author) {
+    const Account* gone = replica_.ledger.account(from.id);
+    if (gone && gone->boot == from.boot && gone->presence == Presence::kLeft) {
+      replica_.send(from.id, TurnedAway{Verdict::kLeft, gone->incarnation});
+    }
+    return true;
+  }
+  uint64_t next = next_request(*author);
+  Reader in(submit.requests);
+  while (in.remaining() > 0) {
+    const ByteView body = in.blob();
+    const std::optional<Entry> request = decode(body);
+    if (!request || !is_request(request->kind) || request->author != run) return false;
+    if (request->number != next) continue;
+    if (!has_room() || !clear_the_way(*request) || !charge(from.id, body.size())) break;
+    replication_.append(body);
+    ++next;
+  }
+  return true;
+}
+
+// Nobody leaves the roster while they hold a seat, so that no departure costs the majority.
+bool Admission::clear_the_way(const Entry& request) {
+  if (request.kind == EntryKind::kLeave) {
+    if (request.author.member == replica_.id()) return seating_.best_successor() == kNobody;
+    return seating_.vacate(request.author.member);
+  }
+  if (request.kind != EntryKind::kKick && request.kind != EntryKind::kReplaceInvite) return true;
+  // The roster must be final here: the kicked must get no new secret, and keep no seat.
+  if (any_uncommitted([](const Entry& entry) {
+        return entry.kind == EntryKind::kKick || entry.kind == EntryKind::kPromote ||
+               entry.kind == EntryKind::kJoin;
+      })) {
+    return false;
+  }
+  if (request.kind != EntryKind::kKick || replica_.ledger.judge(request) != Verdict::kAccepted) {
+    return true;
+  }
+  const MemberId target = replica_.ledger.roster().find(request.name)->id;
+  if (target != replica_.id()) return seating_.vacate(target);
+  host_unwanted_until_ = replica_.now() + kLongestLease;
+  return false;
+}
+
+bool Admission::charge(MemberId author, size_t bytes) {
+  const Time now = replica_.now();
+  std::erase_if(paid_until_, [&](const auto& sender) { return sender.second <= now; });
+  Time& paid_until = paid_until_.try_emplace(author, now).first->second;
+  if (paid_until > now + kBurst) return false;
+  const double uplink_kbps =
+      std::max<double>(replica_.transport.self().profile.uplink_kbps, kLeastUplinkKbps);
+  const auto copies = static_cast<double>(1 + replication_.members().size());
+  const double bytes_per_second =
+      std::min(uplink_kbps * 1000 / 8 * kShareOfUplink / copies, kMostLogBytesPerSecond);
+  paid_until += scaled(1s, static_cast<double>(bytes * paid_until_.size()) / bytes_per_second);
+  return true;
+}
+
+}  // namespace lanternhall::control

@@ -1,0 +1,377 @@
+#include "core/log/control_log.h"
+
+#include <utility>
+
+namespace lanternhall {
+
+using namespace control;
+
+namespace {
+
+constexpr Duration kLeaveWithin = 2500ms;
+
+}  // namespace
+
+ControlLog::ControlLog(Context& context, Transport& transport, const StoredState& stored)
+    : replica_(context, transport, stored),
+      follower_(replica_),
+      election_(replica_),
+      joiner_(replica_),
+      outbox_(replica_),
+      secret_(context.config.call_secret) {
+  alarm_.no_later_than(context.now);
+}
+
+void ControlLog::start() {
+  started_ = true;
+  Store& store = replica_.store;
+
+  if (replica_.context.config.creates_call && store.last() == 0) {
+    store.set_vote(store.term() + 1, replica_.id());
+    Mandate mandate;
+    mandate.council.push_back(replica_.seat());
+    leader_ = std::make_unique<Leader>(replica_, std::move(mandate));
+  }
+}
+
+void ControlLog::on_message(const Contact& from, Reader& body) {
+  if (!started_) settle();
+  if (stopped()) return;
+  switch (body.fixed<MessageType>()) {
+    case MessageType::kAppend:
+      return receive<Append>(from, body);
+    case MessageType::kAppendReply:
+      return receive<AppendReply>(from, body);
+    case MessageType::kSuspicion:
+      return receive<Suspicion>(from, body);
+    case MessageType::kBallot:
+      return receive<Ballot>(from, body);
+    case MessageType::kVote:
+      return receive<Vote>(from, body);
+    case MessageType::kKnock:
+      return receive<Knock>(from, body);
+    case MessageType::kDirections:
+      return receive<Directions>(from, body);
+    case MessageType::kTurnedAway:
+      return receive<TurnedAway>(from, body);
+    case MessageType::kSubmit:
+      return receive<Submit>(from, body);
+  }
+  body.fail();
+}
+
+template <class Body>
+void ControlLog::receive(const Contact& from, Reader& in) {
+  const auto body = read<Body>(in);
+  if (!in.ok() || !handle(from, body)) in.fail();
+  settle();
+}
+
+bool ControlLog::handle(const Contact& from, const Append& append) {
+  if (!well_formed(append)) return false;
+  adopt_term(append.term);
+  if (append.term < replica_.store.term()) {
+    follower_.rebuff(from.id);
+    return true;
+  }
+  if (leader_) return false;
+  election_.on_leader_heard();
+  follower_.on_append(from.id, append);
+  if (follower_.diverged()) {
+    stop(Standing::kRefused, "the call went on from state folders that had lost events", false);
+  } else if (append.take_over && !replica_.store.failing()) {
+    election_.stand(append.term + 1);
+  }
+  return true;
+}
+
+bool ControlLog::handle(const Contact& from, const AppendReply& reply) {
+  adopt_term(reply.term);
+  if (leader_ && reply.term == leader_->term()) leader_->on_reply(from, reply);
+  return true;
+}
+
+bool ControlLog::handle(const Contact& from, const Suspicion& suspicion) {
+  if (!leader_) election_.on_suspicion(from, suspicion);
+  return true;
+}
+
+bool ControlLog::handle(const Contact& from, const Ballot& ballot) {
+  adopt_term(ballot.term);
+  election_.on_ballot(from, ballot);
+  return true;
+}
+
+bool ControlLog::handle(const Contact& from, const Vote& vote) {
+  adopt_term(vote.term);
+  election_.on_vote(from, vote);
+  return true;
+}
+
+bool ControlLog::handle(const Contact& from, const Knock& knock) {
+  if (leader_) {
+    leader_->on_knock(from, knock);
+  } else {
+    const MemberId leader = replica_.now() < replica_.suspect_at ? replica_.leader : kNobody;
+    replica_.send(from.id, Directions{replica_.store.term(), leader, replica_.store.end()});
+  }
+  return true;
+}
+
+bool ControlLog::handle(const Contact& /*from*/, const Directions& directions) {
+  election_.note_log(directions.log);
+  joiner_.on_directions(directions);
+  return true;
+}
+
+bool ControlLog::handle(const Contact& from, const TurnedAway& refusal) {
+  if (refusal.why == Verdict::kStaleIncarnation) {
+    joiner_.on_stale_incarnation(from.id, refusal.incarnation);
+    return true;
+  }
+  const Standing standing = refusal.why == Verdict::kKicked ? Standing::kKicked
+                            : refusal.why == Verdict::kLeft ? Standing::kLeft
+                                                            : Standing::kRefused;
+  stop(standing, explain(refusal.why), false);
+  return true;
+}
+
+bool ControlLog::handle(const Contact& from, const Submit& submit) {
+  return !leader_ || leader_->on_submit(from, submit);
+}
+
+void ControlLog::on_restart(MemberId member) {
+  if (leader_) leader_->on_restart(member);
+  // Its leases still bind, but there is no doubt that the leader is gone.
+  if (member == replica_.leader) replica_.suspect_at = replica_.now();
+  alarm_.no_later_than(replica_.now());
+}
+
+void ControlLog::on_banned() { stop(Standing::kKicked, explain(Verdict::kKicked), false); }
+
+void ControlLog::on_write_done(WriteId write, bool durable) {
+  replica_.store.on_write_done(write, durable);
+  if (!stopped() && !leader_) follower_.on_write_done();
+  settle();
+}
+
+void ControlLog::on_timer() { settle(); }
+
+void ControlLog::submit(const Request& request) {
+  if (stopped() || leave_by_ != kNever) {
+    return replica_.context.driver.notify(Refused{request.id, "no longer in the call"});
+  }
+  outbox_.submit(request);
+  settle();
+}
+
+void ControlLog::leave() {
+  if (stopped() || leave_by_ != kNever) return;
+  if (replica_.incarnation == 0 && replica_.store.last() == 0) {
+    return stop(Standing::kLeft, explain(Verdict::kLeft), false);
+  }
+  leave_by_ = replica_.now() + kLeaveWithin;
+  replica_.resting = true;
+  outbox_.submit_leave();
+  settle();
+}
+
+void ControlLog::set_resting(bool resting) {
+  replica_.resting = resting || leave_by_ != kNever;
+  alarm_.no_later_than(replica_.now());
+}
+
+bool ControlLog::is_voter() const { return replica_.store.council().contains(replica_.seat()); }
+
+void ControlLog::note_term(Term term) {
+  joiner_.note_term(term);
+  alarm_.no_later_than(replica_.now());
+}
+
+MemberId ControlLog::best_successor() const {
+  return leader_ ? leader_->seating().best_successor() : kNobody;
+}
+
+bool ControlLog::outclassed_by(MemberId member) const {
+  return leader_ && leader_->seating().outclassed_by(member);
+}
+
+bool ControlLog::must_hand_over() const { return leader_ && leader_->must_hand_over(); }
+
+void ControlLog::prepare_transfer(MemberId to) {
+  if (leader_) leader_->prepare_transfer(to);
+  settle();
+}
+
+bool ControlLog::transfer_prepared() const { return leader_ && leader_->transfer_prepared(); }
+
+void ControlLog::commit_transfer() {
+  if (leader_) leader_->commit_transfer();
+  settle();
+}
+
+void ControlLog::abort_transfer() {
+  if (transferring_) {
+    roll_back();
+  } else if (leader_) {
+    leader_->prepare_transfer(kNobody);
+  }
+  settle();
+}
+
+void ControlLog::adopt_term(Term term) {
+  if (term <= replica_.store.term()) return;
+  if (leader_) {
+    step_down();
+    if (!transferring_) election_.reclaim_soon();
+  }
+  replica_.store.set_vote(term, kNobody);
+  replica_.leader = kNobody;
+}
+
+// Media may go on under what is left of the lease, which now binds this peer like any it granted.
+void ControlLog::step_down() {
+  const Time now = replica_.now();
+  Tenure& tenure = replica_.tenure;
+  tenure.lease_until = std::min(tenure.lease_until, now + kMostPatience);
+  if (tenure.term != 0) replica_.promises.grant(tenure.term, tenure.lease_until);
+  leader_.reset();
+  replica_.leader = kNobody;
+  replica_.suspect_at = std::max(now, tenure.lease_until);
+  ++replica_.revision;
+}
+
+// The successor may yet stand in the next term, so the rollback takes the one after.
+void ControlLog::roll_back() {
+  const Term term = std::max(replica_.store.term() + 1, replica_.tenure.term + 2);
+  if (leader_) step_down();
+  transferring_ = false;
+  election_.stand(term);
+}
+
+void ControlLog::stop(Standing standing, std::string_view why, bool saw_departure) {
+  if (stopped()) return;
+  standing_ = standing;
+  ++replica_.revision;
+  replica_.end_tenure();
+  leader_.reset();
+  outbox_.close(why, saw_departure);
+  if (standing == Standing::kRefused) replica_.context.driver.notify(JoinRefused{std::string(why)});
+  alarm_.clear();
+}
+
+void ControlLog::settle() {
+  if (!started_) start();
+  alarm_.clear();
+  if (replica_.now() >= leave_by_) stop(Standing::kLeft, explain(Verdict::kLeft), false);
+  if (leader_) leader_->replication().advance_commit();
+  apply_committed();
+  if (stopped()) return;
+  poll_roles();
+  replica_.store.poll(alarm_);
+  report_changes();
+  alarm_.no_later_than(leave_by_);
+}
+
+void ControlLog::poll_roles() {
+  if (!leader_) {
+    if (std::optional<Mandate> mandate = election_.poll(alarm_)) {
+      leader_ = std::make_unique<Leader>(replica_, std::move(*mandate));
+    } else {
+      joiner_.poll(alarm_);
+    }
+  }
+  offer_requests();
+  if (leader_) {
+    if (replica_.incarnation == 0) leader_->on_knock(replica_.transport.self(), joiner_.knock());
+    if (leave_by_ != kNever) leader_->hand_over_now();
+    const Leader::Wish wish = leader_->poll(alarm_);
+    transferring_ = leader_->transfer_committed();
+    if (wish == Leader::Wish::kStepDown) step_down();
+    if (wish == Leader::Wish::kRollBack) roll_back();
+    if (!leader_) alarm_.no_later_than(replica_.now());
+  }
+  const Tenure& tenure = replica_.tenure;
+  if (tenure.term != 0 && !(leader_ && leader_->term() == tenure.term)) {
+    if (replica_.now() >= tenure.lease_until) {
+      replica_.end_tenure();
+    } else {
+      alarm_.no_later_than(tenure.lease_until);
+    }
+  }
+  if (tenure.term == 0) transferring_ = false;
+}
+
+void ControlLog::offer_requests() {
+  std::array<uint8_t, kEntriesBudget> buffer;
+  const Submit submit{outbox_.poll(buffer, alarm_)};
+  if (submit.requests.empty()) return;
+  if (leader_) {
+    leader_->on_submit(replica_.transport.self(), submit);
+  } else {
+    replica_.send_urgently(replica_.leader, submit);
+  }
+}
+
+void ControlLog::apply_committed() {
+  Ledger& ledger = replica_.ledger;
+  while (ledger.applied() < replica_.commit && !stopped()) {
+    const Entry entry = replica_.store.entry_at(ledger.applied() + 1);
+    const Outcome outcome = ledger.apply(entry);
+    if (entry.kind != EntryKind::kChat) ++replica_.revision;
+    if (outcome.event) replica_.context.driver.notify(*outcome.event);
+    if (leader_) leader_->on_applied(entry, outcome);
+    if (outcome.verdict == Verdict::kAccepted) carry_out(entry, outcome);
+    outbox_.on_applied(entry, outcome);
+  }
+}
+
+// An entry's effects beyond the ledger. A newcomer replays history, and must not act that out.
+void ControlLog::carry_out(const Entry& entry, const Outcome& outcome) {
+  const bool about_self = outcome.subject == replica_.id();
+  const bool this_run = entry.author == replica_.seat();
+  if (entry.kind == EntryKind::kKick) {
+    if (about_self) return stop(Standing::kKicked, explain(Verdict::kKicked), true);
+    replica_.transport.ban(outcome.subject);
+  } else if (entry.kind == EntryKind::kJoin && this_run) {
+    caught_up_ = true;
+    replica_.set_incarnation(replica_.ledger.applied());
+  } else if (entry.kind == EntryKind::kJoin && about_self && caught_up_) {
+    return stop(Standing::kRefused, explain(Verdict::kStaleIncarnation), true);
+  } else if (entry.kind == EntryKind::kLeave && this_run) {
+    return stop(Standing::kLeft, explain(Verdict::kLeft), true);
+  } else if (entry.kind == EntryKind::kLeave || entry.kind == EntryKind::kExpire) {
+    // The member may be back already, in a run that the log has yet to tell of.
+    const Contact* contact = replica_.transport.find(outcome.subject);
+    const bool same_run = contact && contact->boot == entry.author.boot;
+    const bool heard_lately = contact && replica_.now() - contact->last_heard < kLongestLease;
+    if (same_run && !about_self && (entry.kind == EntryKind::kLeave || !heard_lately)) {
+      replica_.transport.forget(outcome.subject);
+    }
+  }
+  const std::optional<Secret>& secret = replica_.ledger.secret();
+  if (caught_up_ && secret && *secret != secret_) {
+    secret_ = *secret;
+    replica_.transport.replace_secret(*secret);
+    replica_.context.driver.notify(InviteReplaced{*secret});
+  }
+}
+
+void ControlLog::report_changes() {
+  if (standing_ == Standing::kJoining && replica_.incarnation != 0) standing_ = Standing::kMember;
+  if (!may_vote_ && caught_up_) {
+    const Seat* seat = seat_of(replica_.ledger.council(), replica_.id());
+    may_vote_ = !seat || *seat == replica_.seat();
+    if (may_vote_) replica_.context.driver.trace({.kind = TraceKind::kMayVote});
+  }
+  if (reported_term_ != replica_.host_term && caught_up_) {
+    if (const Member* host = roster().find(replica_.host)) {
+      reported_term_ = replica_.host_term;
+      replica_.context.driver.notify(HostChanged{host->name, reported_term_});
+    }
+  }
+  const bool prepared = transfer_prepared();
+  if (std::exchange(was_prepared_, prepared) != prepared) ++replica_.revision;
+}
+
+}  // namespace lanternhall

@@ -1,0 +1,275 @@
+#include "core/log/election.h"
+
+namespace lanternhall::control {
+namespace {
+
+constexpr Duration kRepeatInterval = 30ms;
+constexpr Duration kSlowestRepeat = 400ms;
+constexpr Duration kSuspicionHolds = 1s;
+// Covers a better-ranked voter that heard one more heartbeat, and lost a repeat or two.
+constexpr Duration kGrace = 100ms;
+constexpr Duration kShortestCandidacy = 300ms;
+
+// Suspicions repeat often at first, when time matters, and rarely in a call that has no majority.
+Duration repeat_interval(Duration waited) {
+  return std::clamp(waited / 10, kRepeatInterval, kSlowestRepeat);
+}
+
+// A majority of the seated runs elects. Where too many have restarted, their disks stand in, and
+// one more than a majority is needed so that one of those disks may be old or empty.
+class Tally {
+ public:
+  explicit Tally(const Council& council) : council_(council) {}
+
+  void add(const Seat& run, bool may_stand_in) {
+    if (council_.contains(run)) {
+      ++seated_;
+    } else if (may_stand_in && seat_of(council_, run.member)) {
+      ++restarted_;
+    }
+  }
+  bool seated_majority() const { return seated_ >= majority(council_); }
+  bool elects() const {
+    const size_t for_recovery = std::min(majority(council_) + 1, council_.size());
+    return seated_majority() || (restarted_ > 0 && seated_ + restarted_ >= for_recovery);
+  }
+
+ private:
+  const Council& council_;
+  size_t seated_ = 0;
+  size_t restarted_ = 0;
+};
+
+}  // namespace
+
+bool Election::suspecting() const {
+  return replica_.now() >= replica_.suspect_at && !replica_.store.failing();
+}
+
+Suspicion Election::own_suspicion() const {
+  return {.term = replica_.store.term(),
+          .log = replica_.store.end(),
+          .settled = replica_.now() - replica_.started >= kLongestLease};
+}
+
+void Election::on_suspicion(const Contact& from, const Suspicion& suspicion) {
+  note_log(suspicion.log);
+  if (from.id == replica_.leader && suspicion.term >= replica_.store.term()) {
+    replica_.suspect_at = std::min(replica_.suspect_at, replica_.now());  // it has stepped down
+  }
+  const Council& council = replica_.store.council();
+  if (seat_of(council, from.id) && seat_of(council, replica_.id())) {
+    std::erase_if(suspecters_, [&](const Suspecter& old) { return old.run.member == from.id; });
+    suspecters_.push_back({{from.id, from.boot}, suspicion, replica_.now()});
+  } else if (suspecting() && !suspicion.is_reply) {
+    // The sender's log gives this peer a seat, and may be the newer one.
+    Suspicion reply = own_suspicion();
+    reply.is_reply = true;
+    replica_.send(from.id, reply);
+  }
+}
+
+void Election::on_leader_heard() {
+  suspecters_.clear();
+  candidacy_.reset();
+  electable_since_ = reclaim_at_ = kNever;
+}
+
+void Election::on_ballot(const Contact& from, const Ballot& ballot) {
+  Store& store = replica_.store;
+  const bool eligible = ballot.term == store.term() && ballot.log >= store.end();
+  // Nobody else counts a candidate's own vote, so it may still give it away and mend a split.
+  const bool yields = candidacy_ && rank(from.id) < rank(replica_.id());
+  const bool free = store.voted_for() == kNobody || store.voted_for() == from.id || yields;
+  if (!eligible || !free) return replica_.send(from.id, Vote{.term = store.term()});
+  if (store.voted_for() != from.id) store.set_vote(ballot.term, from.id);
+  store.hurry();
+  on_leader_heard();
+  const Time until = replica_.now() + std::min(ballot.lease, kLongestLease);
+  replica_.promises.grant(ballot.term, until);
+  replica_.suspect_at = until;
+  owed_vote_ = {from.id, ballot};
+}
+
+void Election::send_owed_vote() {
+  if (!owed_vote_ || !replica_.store.vote_is_durable()) return;
+  const Ballot& ballot = owed_vote_->ballot;
+  if (ballot.term == replica_.store.term()) {
+    const Promise owed = replica_.promises.before(ballot.term);
+    replica_.send_urgently(owed_vote_->to, Vote{ballot.term, true, ballot.stamp, ballot.lease,
+                                                owed.term, owed.until - replica_.now()});
+  }
+  owed_vote_.reset();
+}
+
+void Election::on_vote(const Contact& from, const Vote& vote) {
+  if (!candidacy_ || vote.term != candidacy_->term || candidacy_->answered.contains(from.id) ||
+      !seat_of(replica_.store.council(), from.id)) {
+    return;
+  }
+  candidacy_->answered.push_back(from.id);
+  if (!vote.granted) return;
+  // The holder of a lease allows for drift, so counting from the vote's arrival is safe.
+  const Time owed_until = replica_.now() + std::min(vote.promise_left, kLongestLease);
+  candidacy_->backers.push_back({{from.id, from.boot},
+                                 replica_.lease_end(vote.stamp, vote.lease),
+                                 {vote.promised_term, owed_until}});
+}
+
+Duration Election::slowest_round_trip() const {
+  Duration slowest{};
+  for (const Seat& seat : replica_.store.council()) {
+    if (seat.member != replica_.id()) slowest = std::max(slowest, replica_.round_trip(seat.member));
+  }
+  return slowest;
+}
+
+void Election::reclaim_soon() { reclaim_at_ = replica_.now() + slowest_round_trip() + kGrace; }
+
+void Election::stand(Term term) {
+  const Duration lasts = replica_.context.random.jittered(kShortestCandidacy) +
+                         2 * slowest_round_trip() + replica_.patience.value() - kLeastPatience;
+  Candidacy candidacy{term, replica_.now() + std::min(lasts, less_drift(kLongestLease)),
+                      replica_.now()};
+  for (const Suspecter& suspecter : suspecters_) {
+    if (suspecter.said.settled) candidacy.restarted.push_back(suspecter.run);
+  }
+  if (own_suspicion().settled) candidacy.restarted.push_back(replica_.seat());
+  candidacy.backers.push_back({replica_.seat(), kNever, replica_.promises.before(term)});
+  on_leader_heard();
+  candidacy_ = std::move(candidacy);
+  replica_.leader = kNobody;
+  replica_.suspect_at = std::min(replica_.suspect_at, replica_.now());
+  replica_.store.set_vote(term, replica_.id());
+  replica_.store.hurry();
+}
+
+std::optional<Mandate> Election::poll(Alarm& alarm) {
+  const Time now = replica_.now();
+  send_owed_vote();
+  if (candidacy_ && (candidacy_->term != replica_.store.term() || now >= candidacy_->ends)) {
+    candidacy_.reset();
+  }
+  if (replica_.tenure.term == 0) reclaim_at_ = kNever;
+  if (now >= reclaim_at_) stand(replica_.store.term() + 1);
+  alarm.no_later_than(reclaim_at_);
+
+  if (!candidacy_ && seat_of(replica_.store.council(), replica_.id())) {
+    if (suspecting()) {
+      spread_suspicion(alarm);
+      consider_standing(alarm);
+    } else if (now < replica_.suspect_at) {
+      alarm.no_later_than(replica_.suspect_at);
+    }
+  }
+  if (!candidacy_) return std::nullopt;
+  std::optional<Mandate> mandate = campaign(*candidacy_, alarm);
+  if (mandate) candidacy_.reset();
+  return mandate;
+}
+
+void Election::spread_suspicion(Alarm& alarm) {
+  const Time now = replica_.now();
+  if (now >= next_suspicion_) {
+    const Duration waited = now - replica_.suspect_at;
+    for (const Seat& seat : replica_.store.council()) {
+      if (seat.member == replica_.id()) continue;
+      const bool awaited = waited < kRepeatInterval && rank(seat.member) == 1;
+      replica_.send(seat.member, own_suspicion(), awaited ? replica_.copies_for(seat.member) : 1);
+    }
+    next_suspicion_ = now + repeat_interval(waited);
+  }
+  alarm.no_later_than(next_suspicion_);
+}
+
+bool Election::electable(const LogEnd& log) const {
+  Tally tally(replica_.store.council());
+  if (replica_.store.end() <= log) tally.add(replica_.seat(), own_suspicion().settled);
+  for (const Suspecter& suspecter : suspecters_) {
+    if (suspecter.said.log <= log) tally.add(suspecter.run, suspecter.said.settled);
+  }
+  // A lone voter's disk has no other to check it, so any member's better log speaks against it.
+  const bool outdated = replica_.store.council().size() == 1 && best_log_heard_ > log;
+  return tally.seated_majority() || (tally.elects() && !outdated);
+}
+
+// The last host comes first, as the tree still hangs from it.
+size_t Election::rank(MemberId member) const {
+  if (member == replica_.host) return 0;
+  const MemberList& succession = replica_.succession;
+  if (succession.contains(member)) {
+    return 1 + (std::ranges::find(succession, member) - succession.begin());
+  }
+  const Council& council = replica_.store.council();
+  return 1 + kMaxSeats + (std::ranges::find(council, member, &Seat::member) - council.begin());
+}
+
+// How long to leave to better-ranked voters: a moment for those not heard from, who may have died
+// with the host, and time for a ballot to arrive from each one that could win.
+Duration Election::deference() const {
+  Duration for_silent{};
+  Duration for_electable{};
+  for (const Seat& seat : replica_.store.council()) {
+    if (rank(seat.member) >= rank(replica_.id())) continue;
+    const auto heard = std::ranges::find_if(
+        suspecters_, [&](const Suspecter& other) { return other.run.member == seat.member; });
+    const Duration round_trip = replica_.round_trip(seat.member);
+    if (heard != suspecters_.end() && electable(heard->said.log)) {
+      for_electable += round_trip + 2 * kGrace;
+    } else if (seat.member != replica_.host) {
+      for_silent = std::max(for_silent, round_trip / 2 + kGrace);
+    }
+  }
+  return for_silent + for_electable;
+}
+
+void Election::consider_standing(Alarm& alarm) {
+  const Time now = replica_.now();
+  std::erase_if(suspecters_,
+                [&](const Suspecter& old) { return now - old.heard > kSuspicionHolds; });
+  if (!electable(replica_.store.end())) {
+    electable_since_ = kNever;
+    return;
+  }
+  electable_since_ = std::min(electable_since_, now);
+  if (const Time turn = electable_since_ + deference(); now < turn) {
+    return alarm.no_later_than(turn);
+  }
+  Term newest = replica_.store.term();
+  for (const Suspecter& suspecter : suspecters_) newest = std::max(newest, suspecter.said.term);
+  stand(newest + 1);
+}
+
+std::optional<Mandate> Election::campaign(Candidacy& candidacy, Alarm& alarm) {
+  const Store& store = replica_.store;
+  const auto stands_in = [&](const Seat& run) {
+    return std::ranges::count(candidacy.restarted, run) > 0;
+  };
+  Tally tally(store.council());
+  for (const Backer& backer : candidacy.backers) tally.add(backer.run, stands_in(backer.run));
+  if (tally.elects() && store.vote_is_durable()) {
+    Mandate mandate{store.council(), std::move(candidacy.backers)};
+    std::erase_if(mandate.backers, [&](const Backer& backer) {
+      const bool counted = !tally.seated_majority() && stands_in(backer.run);
+      return !counted && !store.council().contains(backer.run) && backer.run != replica_.seat();
+    });
+    for (Seat& seat : mandate.council) {
+      for (const Backer& backer : mandate.backers) {
+        if (backer.run.member == seat.member) seat = backer.run;
+      }
+    }
+    return mandate;
+  }
+  if (replica_.now() >= candidacy.next_ballot) {
+    for (const Seat& seat : store.council()) {
+      if (seat.member == replica_.id() || candidacy.answered.contains(seat.member)) continue;
+      replica_.send_urgently(seat.member, Ballot{candidacy.term, store.end(), replica_.stamp(),
+                                                 replica_.lease_for(seat.member)});
+    }
+    candidacy.next_ballot = replica_.now() + std::max(kRepeatInterval, slowest_round_trip() / 4);
+  }
+  alarm.no_later_than(std::min(candidacy.next_ballot, candidacy.ends));
+  return std::nullopt;
+}
+
+}  // namespace lanternhall::control

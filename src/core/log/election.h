@@ -1,0 +1,83 @@
+#pragma once
+
+#include <vector>
+
+#include "core/log/replica.h"
+
+namespace lanternhall::control {
+
+struct Backer {
+  Seat run;
+  Time lease_until = kLongAgo;  // the first lease, which came with its vote
+  Promise owed;                 // what it had granted to earlier hosts, on the winner's clock
+};
+
+// What a won election hands to the new leader.
+struct Mandate {
+  Council council;              // restarted voters that took part hold their seats anew
+  std::vector<Backer> backers;  // the winner is one
+};
+
+// Raft's election, arranged so that little of it is left to do when the old lease ends. Voters that
+// miss the host tell each other unasked, which is the pre-vote. The best-ranked one that a majority
+// would accept then stands. Votes do not wait for the old lease: they say how long it still runs.
+class Election {
+ public:
+  explicit Election(Replica& replica) : replica_(replica) {}
+
+  void on_suspicion(const Contact& from, const Suspicion& suspicion);
+  // These two come after any newer term in the message has been adopted.
+  void on_ballot(const Contact& from, const Ballot& ballot);
+  void on_vote(const Contact& from, const Vote& vote);
+  void on_leader_heard();
+  // Some member's log ends here.
+  void note_log(const LogEnd& log) { best_log_heard_ = std::max(best_log_heard_, log); }
+
+  // Skips the pre-vote: for planned transfers and their rollback.
+  void stand(Term term);
+  // A host that a failed candidate's term has deposed takes its place back, if nobody else does.
+  void reclaim_soon();
+
+  std::optional<Mandate> poll(Alarm& alarm);
+
+ private:
+  struct Suspecter {
+    Seat run;
+    Suspicion said;
+    Time heard;
+  };
+  struct Candidacy {
+    Term term = 0;
+    Time ends;
+    Time next_ballot;
+    std::vector<Seat> restarted;  // backed the pre-vote, so their votes count in a recovery
+    std::vector<Backer> backers;
+    MemberList answered;
+  };
+  struct OwedVote {
+    MemberId to = kNobody;
+    Ballot ballot;
+  };
+
+  bool suspecting() const;
+  Suspicion own_suspicion() const;
+  void spread_suspicion(Alarm& alarm);
+  void consider_standing(Alarm& alarm);
+  bool electable(const LogEnd& log) const;
+  size_t rank(MemberId member) const;
+  Duration deference() const;
+  Duration slowest_round_trip() const;
+  void send_owed_vote();
+  std::optional<Mandate> campaign(Candidacy& candidacy, Alarm& alarm);
+
+  Replica& replica_;
+  std::vector<Suspecter> suspecters_;
+  Time next_suspicion_ = kLongAgo;
+  Time electable_since_ = kNever;
+  Time reclaim_at_ = kNever;
+  LogEnd best_log_heard_;
+  std::optional<Candidacy> candidacy_;
+  std::optional<OwedVote> owed_vote_;  // goes out once it is on disk
+};
+
+}  // namespace lanternhall::control

@@ -1,0 +1,45 @@
+#include "core/log/entry.h"
+
+#include "core/boundary/config.h"
+#include "core/boundary/requests.h"
+#include "core/link/transport.h"
+
+namespace lanternhall::control {
+
+const Seat* seat_of(const Council& council, MemberId member) {
+  const Seat* seat = std::ranges::find(council, member, &Seat::member);
+  return seat == council.end() ? nullptr : seat;
+}
+
+Bytes encode(const Entry& entry) {
+  std::array<uint8_t, kMessageBudget> buffer;
+  Writer out(buffer);
+  Encoder{out}(entry);
+  return {out.written().begin(), out.written().end()};
+}
+
+std::optional<Entry> decode(ByteView bytes) {
+  Reader in(bytes);
+  const auto entry = read<Entry>(in);
+  const bool valid = in.ok() && in.remaining() == 0 && entry.kind <= EntryKind::kReplaceInvite &&
+                     entry.name.size() <= kMaxNameBytes && entry.text.size() <= kMaxChatBytes &&
+                     (entry.kind != EntryKind::kCouncil || !entry.council.empty());
+  // Padded numbers could make an entry too long to be sent on.
+  if (!valid || encode(entry).size() != bytes.size()) return std::nullopt;
+  return entry;
+}
+
+Entry decode_trusted(ByteView bytes) {
+  Reader in(bytes);
+  return read<Entry>(in);
+}
+
+Bytes signed_part(Entry order) {
+  constexpr std::string_view kPurpose = "lanternhall order";
+  order.signature = {};
+  Bytes bytes = encode(order);
+  bytes.insert(bytes.begin(), kPurpose.begin(), kPurpose.end());
+  return bytes;
+}
+
+}  // namespace lanternhall::control

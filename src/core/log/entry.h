@@ -1,0 +1,89 @@
+#pragma once
+
+#include <optional>
+
+#include "core/base/ids.h"
+#include "core/log/codec.h"
+
+namespace lanternhall::control {
+
+// Counts log entries from 1. Event indexes count only the entries that applications see.
+using Position = uint64_t;
+
+// Where a log ends. The greater one is the more up to date.
+struct LogEnd {
+  Term term = 0;
+  Position position = 0;
+
+  friend auto operator<=>(const LogEnd&, const LogEnd&) = default;
+  static void fields(auto& self, auto& codec) { codec(self.term, self.position); }
+};
+
+// A vote belongs to one run of a member, because a later run may have lost what that one stored.
+struct Seat {
+  MemberId member = kNobody;
+  BootId boot{};
+
+  friend bool operator==(const Seat&, const Seat&) = default;
+  static void fields(auto& self, auto& codec) { codec(self.member, self.boot); }
+};
+
+// Five voters, and one more while a seat changes hands.
+inline constexpr size_t kMaxSeats = 6;
+using Council = ShortList<Seat, kMaxSeats>;
+using MemberList = ShortList<MemberId, kMaxSeats>;
+
+inline size_t majority(const Council& council) { return council.size() / 2 + 1; }
+const Seat* seat_of(const Council& council, MemberId member);
+
+enum class EntryKind : uint8_t {
+  // Made by the host.
+  kCouncil,
+  kJoin,
+  kExpire,
+  // Requests, numbered by their author.
+  kLeave,
+  kChat,
+  // Requests that only a moderator may make, and signs.
+  kMute,
+  kUnmute,
+  kKick,
+  kPromote,
+  kReplaceInvite,
+};
+
+constexpr bool is_request(EntryKind kind) { return kind >= EntryKind::kLeave; }
+constexpr bool is_order(EntryKind kind) { return kind >= EntryKind::kMute; }
+
+// One log entry without its term. Its views point into the bytes that it was decoded from.
+struct Entry {
+  EntryKind kind = EntryKind::kCouncil;
+  Council council;
+  Seat author;            // for kJoin and kExpire, the member concerned
+  uint64_t number = 0;    // for kJoin and kExpire, the incarnation that it ends
+  std::string_view name;  // the newcomer's, or the target's
+  std::string_view text;
+  PublicKey key{};
+  Secret secret{};
+  Signature signature{};
+
+  static void fields(auto& self, auto& codec) {
+    codec(self.kind);
+    if (self.kind == EntryKind::kCouncil) return codec(self.council);
+    codec(self.author, self.number);
+    if (self.kind == EntryKind::kJoin) codec(self.name, self.key);
+    if (self.kind == EntryKind::kChat) codec(self.text);
+    if (self.kind == EntryKind::kReplaceInvite) codec(self.secret);
+    if (is_order(self.kind)) codec(self.name, self.signature);
+  }
+};
+
+Bytes encode(const Entry& entry);
+// Nothing unless the bytes are exactly one entry, within the limits on its fields.
+std::optional<Entry> decode(ByteView bytes);
+// For bytes that decode() has accepted before.
+Entry decode_trusted(ByteView bytes);
+// What an order's signature covers.
+Bytes signed_part(Entry order);
+
+}  // namespace lanternhall::control

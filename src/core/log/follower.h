@@ -1,0 +1,44 @@
+#pragma once
+
+#include <map>
+
+#include "core/log/replica.h"
+
+namespace lanternhall::control {
+
+// Copies the leader's log and grants its leases. Voters and other members do the same; the leader
+// asks more of voters, and counts only them.
+class Follower {
+ public:
+  explicit Follower(Replica& replica) : replica_(replica) {}
+
+  // The message's term must be the current one, and its entries well formed.
+  void on_append(MemberId from, const Append& append);
+  void on_write_done();
+  // Tells the leader of an older term that it is over.
+  void rebuff(MemberId stale_leader);
+
+  // The leader's log contradicts an event that this peer has applied.
+  bool diverged() const { return diverged_; }
+
+ private:
+  bool holds(const LogEnd& previous) const;
+  Position last_before_conflict(Position rejected) const;
+  void take_entries(Position after, ByteView entries);
+  void take_early_entries();
+  AppendReply progress();
+
+  Replica& replica_;
+  Term term_ = 0;  // what follows holds for the leader of this term
+  Position matched_ = 0;
+  Position reported_stored_ = 0;
+  uint64_t notice_ = 0;
+  bool asked_to_vote_ = false;
+  std::map<LogEnd, Bytes> early_;  // entries that overtook those before them
+  bool diverged_ = false;
+};
+
+// Whether an Append's entries can all be stored.
+bool well_formed(const Append& append);
+
+}  // namespace lanternhall::control

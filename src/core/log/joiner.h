@@ -1,0 +1,34 @@
+#pragma once
+
+#include "core/log/replica.h"
+
+namespace lanternhall::control {
+
+// Finds the host and asks to be let in: at the start, after a restart, and whenever the host has
+// been silent for so long that this peer may have been dropped from the roster.
+class Joiner {
+ public:
+  explicit Joiner(Replica& replica) : replica_(replica) {}
+
+  void on_directions(const Directions& directions);
+  void on_stale_incarnation(MemberId from, Position current);
+  // Some other part has seen a host of this term.
+  void note_term(Term term);
+  void poll(Alarm& alarm);
+
+  Knock knock() const;
+
+ private:
+  Time lost_since() const;
+  void knock_around();
+
+  Replica& replica_;
+  MemberId pointed_to_ = kNobody;
+  Term pointed_term_ = 0;
+  Position replaces_ = 0;
+  Term noted_term_ = 0;
+  Time noted_at_ = kNever;
+  Time next_knock_ = kLongAgo;
+};
+
+}  // namespace lanternhall::control

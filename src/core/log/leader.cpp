@@ -1,0 +1,142 @@
+#include "core/log/leader.h"
+
+namespace lanternhall::control {
+namespace {
+
+// A shorter lapse of the lease costs a pause. After this one, the leader may be heard but deaf.
+constexpr Duration kStepDownAfter = 1500ms;
+constexpr Duration kAbsence = 1500ms;  // no timer of a leader is this long
+constexpr Duration kTransferTime = 500ms;
+// Lets the tree be moved under the successor first, where that can be done quickly.
+constexpr Duration kHandOverUnaskedAfter = 1s;
+
+}  // namespace
+
+Leader::Leader(Replica& replica, Mandate mandate)
+    : replica_(replica),
+      replication_(replica, mandate),
+      seating_(replica, replication_),
+      admission_(replica, replication_, seating_),
+      backers_(std::move(mandate.backers)),
+      released_(std::max(replica.tenure.term, replica.tenure.released)),
+      last_poll_(replica.now()),
+      in_touch_at_(replica.now()) {
+  replica_.leader = replica_.id();
+  replica_.suspect_at = kNever;
+}
+
+void Leader::on_reply(const Contact& from, const AppendReply& reply) {
+  released_ = std::max(released_, reply.released);
+  replication_.on_reply(from, reply);
+}
+
+void Leader::on_knock(const Contact& from, const Knock& knock) {
+  if (!transfer_committed()) admission_.on_knock(from, knock);
+}
+
+bool Leader::on_submit(const Contact& from, const Submit& submit) {
+  return transfer_committed() || admission_.on_submit(from, submit);
+}
+
+void Leader::on_restart(MemberId member) {
+  if (const Contact* contact = replica_.transport.find(member)) replication_.find_run(*contact);
+  seating_.review_now();
+}
+
+void Leader::on_applied(const Entry& entry, const Outcome& outcome) {
+  const Position position = replica_.ledger.applied();
+  if (outcome.verdict != Verdict::kAccepted || entry.kind == EntryKind::kChat) return;
+  if (replica_.store.term_at(position) != term()) return;
+  if (entry.kind == EntryKind::kLeave || entry.kind == EntryKind::kKick) {
+    replication_.send_farewell(outcome.subject, position);
+  }
+  replication_.update_members();
+  seating_.review_now();
+  if (entry.kind != EntryKind::kCouncil) return;
+  MemberList voters;
+  for (const Seat& seat : entry.council) voters.push_back(seat.member);
+  replica_.context.driver.trace(
+      {.kind = TraceKind::kVotersChanged, .term = term(), .detail = position, .voters = voters});
+}
+
+// Any majority that renewed an earlier lease includes one of the backers.
+Time Leader::earlier_leases_end() const {
+  Time end = kLongAgo;
+  for (const Backer& backer : backers_) {
+    if (backer.owed.term > released_) end = std::max(end, backer.owed.until);
+  }
+  return end;
+}
+
+// After a sleep, everyone seems silent. That says nothing about them.
+void Leader::forgive_own_absence() {
+  const Time now = replica_.now();
+  if (now - last_poll_ > kAbsence) {
+    in_touch_at_ = now;
+    for (Progress& member : replication_.members()) member.silent_since = kNever;
+  }
+  last_poll_ = now;
+}
+
+Leader::Wish Leader::poll(Alarm& alarm) {
+  const Time now = replica_.now();
+  forgive_own_absence();
+  if (!hosting() && replica_.incarnation != 0) {
+    if (now >= earlier_leases_end()) {
+      replica_.begin_tenure();
+      replication_.announce(seating_.succession());
+    } else {
+      alarm.no_later_than(earlier_leases_end());
+    }
+  }
+  if (hosting()) see_to_hand_over(alarm);
+  // The council stays as it is until earlier leases are over: later hosts learn of them from it.
+  if (hosting() && !transfer_committed()) {
+    seating_.poll(alarm);
+    admission_.poll(alarm);
+  }
+  replication_.poll(alarm);
+  if (hosting()) replica_.tenure.lease_until = replication_.lease_until();
+
+  if (now >= roll_back_at_) return Wish::kRollBack;
+  alarm.no_later_than(roll_back_at_);
+  in_touch_at_ = std::max(in_touch_at_, std::min(replication_.lease_until(), now));
+  const bool out_of_touch = now - in_touch_at_ > kStepDownAfter + replica_.patience.value() / 2;
+  // In a council of two, nobody else could be elected anyway.
+  return out_of_touch && replica_.store.council().size() > 2 ? Wish::kStepDown : Wish::kCarryOn;
+}
+
+void Leader::see_to_hand_over(Alarm& alarm) {
+  if (!must_hand_over()) {
+    hand_over_at_ = kNever;
+    return;
+  }
+  hand_over_at_ = std::min(hand_over_at_, replica_.now() + kHandOverUnaskedAfter);
+  if (replica_.now() < hand_over_at_) return alarm.no_later_than(hand_over_at_);
+  const Progress* successor = replication_.find(successor_);
+  if (!successor || !seating_.fit(*successor)) prepare_transfer(seating_.best_successor());
+  if (transfer_prepared()) commit_transfer();
+}
+
+void Leader::prepare_transfer(MemberId to) {
+  if (transfer_committed() || to == successor_) return;
+  successor_ = to;
+  seating_.require(to);
+}
+
+bool Leader::transfer_prepared() const {
+  const Progress* successor = replication_.find(successor_);
+  return hosting() && successor && seating_.fit(*successor) &&
+         replica_.store.council().contains(successor->run) &&
+         replica_.ledger.council().contains(successor->run) &&
+         replica_.ledger.present(successor->run) && successor->lease_until > replica_.now() &&
+         replica_.store.bytes_between(successor->matched, replica_.commit) <= kEntriesBudget;
+}
+
+void Leader::commit_transfer() {
+  if (transfer_committed() || successor_ == kNobody) return;
+  roll_back_at_ = replica_.now() + kTransferTime + 3 * replica_.round_trip(successor_);
+  replication_.order_take_over(successor_);
+}
+
+}  // namespace lanternhall::control

@@ -1,0 +1,54 @@
+#pragma once
+
+#include "core/log/admission.h"
+#include "core/log/replication.h"
+#include "core/log/seating.h"
+
+namespace lanternhall::control {
+
+// One term of leadership: waits out earlier hosts, hosts, and hands over or gives up.
+class Leader {
+ public:
+  enum class Wish : uint8_t { kCarryOn, kStepDown, kRollBack };
+
+  Leader(Replica& replica, Mandate mandate);
+
+  Term term() const { return replication_.term(); }
+  Replication& replication() { return replication_; }
+  const Seating& seating() const { return seating_; }
+
+  void on_reply(const Contact& from, const AppendReply& reply);
+  void on_knock(const Contact& from, const Knock& knock);
+  bool on_submit(const Contact& from, const Submit& submit);
+  void on_restart(MemberId member);
+  void on_applied(const Entry& entry, const Outcome& outcome);
+  Wish poll(Alarm& alarm);
+
+  void prepare_transfer(MemberId to);
+  bool transfer_prepared() const;
+  void commit_transfer();
+  bool transfer_committed() const { return roll_back_at_ != kNever; }
+  // The host is leaving, about to sleep, being kicked, or unable to write.
+  bool must_hand_over() const { return replica_.unfit() || admission_.host_is_unwanted(); }
+  void hand_over_now() { hand_over_at_ = std::min(hand_over_at_, replica_.now()); }
+
+ private:
+  bool hosting() const { return replica_.tenure.term == term(); }
+  Time earlier_leases_end() const;
+  void forgive_own_absence();
+  void see_to_hand_over(Alarm& alarm);
+
+  Replica& replica_;
+  Replication replication_;
+  Seating seating_;
+  Admission admission_;
+  std::vector<Backer> backers_;
+  Term released_;  // this term and all before it have no host any more
+  Time last_poll_;
+  Time in_touch_at_;  // when it last had reason to think that it has a majority
+  MemberId successor_ = kNobody;
+  Time roll_back_at_ = kNever;
+  Time hand_over_at_ = kNever;
+};
+
+}  // namespace lanternhall::control

@@ -1,0 +1,176 @@
+#include "core/log/ledger.h"
+
+namespace lanternhall::control {
+
+std::string_view explain(Verdict verdict) {
+  switch (verdict) {
+    case Verdict::kNotModerator:
+      return "not a moderator";
+    case Verdict::kBadSignature:
+      return "the order's signature is wrong";
+    case Verdict::kNoSuchMember:
+      return "no such member";
+    case Verdict::kOwnKick:
+      return "moderators cannot kick themselves";
+    case Verdict::kBadName:
+      return "a name must be 1 to 64 bytes long";
+    case Verdict::kNameTaken:
+      return "the name is taken by another member";
+    case Verdict::kOtherName:
+      return "this identity is still in the call under another name";
+    case Verdict::kCallFull:
+      return "the call is full";
+    case Verdict::kKicked:
+      return "kicked from the call";
+    case Verdict::kLeft:
+      return "left the call";
+    case Verdict::kStaleIncarnation:
+      return "this identity has joined from another process";
+    default:
+      return "refused by the host";
+  }
+}
+
+const Account* Ledger::account(MemberId member) const {
+  const auto found = accounts_.find(member);
+  return found == accounts_.end() ? nullptr : &found->second;
+}
+
+const Account* Ledger::present(const Seat& run) const {
+  const Account* found = account(run.member);
+  const bool in_call = found && found->presence == Presence::kPresent && found->boot == run.boot;
+  return in_call ? found : nullptr;
+}
+
+Verdict Ledger::judge_join(const Entry& join) const {
+  const Account* known = account(join.author.member);
+  if (known && known->presence == Presence::kKicked) return Verdict::kKicked;
+  if (known && known->boot == join.author.boot) {
+    if (known->presence == Presence::kLeft) return Verdict::kLeft;
+    if (known->presence == Presence::kPresent) return Verdict::kOutOfTurn;
+  }
+  if (join.number != (known ? known->incarnation : 0)) return Verdict::kStaleIncarnation;
+  if (join.name.empty()) return Verdict::kBadName;
+  if (known && known->presence == Presence::kPresent) {
+    return known->member.name == join.name ? Verdict::kAccepted : Verdict::kOtherName;
+  }
+  if (roster_.find(join.name)) return Verdict::kNameTaken;
+  return roster_.members().size() < kMemberLimit ? Verdict::kAccepted : Verdict::kCallFull;
+}
+
+Verdict Ledger::judge(const Entry& entry) const {
+  if (entry.kind == EntryKind::kJoin) return judge_join(entry);
+  const Account* author = present(entry.author);
+  if (!author) return Verdict::kOutOfTurn;
+  if (!is_order(entry.kind)) return Verdict::kAccepted;
+  if (!author->member.moderator) return Verdict::kNotModerator;
+  if (!transport_.verify(author->key, signed_part(entry), entry.signature)) {
+    return Verdict::kBadSignature;
+  }
+  if (entry.kind == EntryKind::kReplaceInvite) return Verdict::kAccepted;
+  const Member* target = roster_.find(entry.name);
+  if (!target) return Verdict::kNoSuchMember;
+  const bool own_kick = entry.kind == EntryKind::kKick && target->id == entry.author.member;
+  return own_kick ? Verdict::kOwnKick : Verdict::kAccepted;
+}
+
+Outcome Ledger::apply(const Entry& entry) {
+  ++applied_;
+  if (entry.kind == EntryKind::kCouncil) {
+    council_ = entry.council;
+    return {};
+  }
+  if (entry.kind == EntryKind::kJoin) return apply_join(entry);
+  const Account* author = present(entry.author);
+  if (!author) return {Verdict::kOutOfTurn};
+  if (is_request(entry.kind)) {
+    if (entry.number != author->last_request + 1) return {Verdict::kOutOfTurn};
+    return apply_request(entry);
+  }
+  if (entry.number != author->incarnation) return {Verdict::kOutOfTurn};
+  Account& expired = accounts_[entry.author.member];
+  expired.presence = Presence::kExpired;
+  publish(expired);
+  return {Verdict::kAccepted, expired.member.id, next_event(EventKind::kLeave, expired)};
+}
+
+Outcome Ledger::apply_join(const Entry& join) {
+  Outcome outcome{judge_join(join), join.author.member};
+  if (outcome.verdict != Verdict::kAccepted) return outcome;
+  const bool creator = accounts_.empty();
+  const bool restarted = roster_.find(join.author.member) != nullptr;
+  Account& joined = accounts_[join.author.member];
+  joined.member.id = join.author.member;
+  joined.member.name = join.name;
+  joined.member.moderator |= creator;
+  if (joined.boot != join.author.boot) joined.last_request = 0;
+  joined.boot = join.author.boot;
+  joined.key = join.key;
+  joined.incarnation = applied_;
+  joined.presence = Presence::kPresent;
+  publish(joined);
+  if (!restarted) outcome.event = next_event(EventKind::kJoin, joined);
+  return outcome;
+}
+
+Outcome Ledger::apply_request(const Entry& request) {
+  Account& author = accounts_[request.author.member];
+  author.last_request = request.number;
+  Outcome outcome{judge(request)};
+  if (outcome.verdict != Verdict::kAccepted) return outcome;
+  if (request.kind == EntryKind::kReplaceInvite) {
+    secret_ = request.secret;
+    return outcome;
+  }
+  Account& subject = is_order(request.kind) ? accounts_[roster_.find(request.name)->id] : author;
+  outcome.subject = subject.member.id;
+  switch (request.kind) {
+    case EntryKind::kChat:
+      outcome.event = next_event(EventKind::kChat, author);
+      break;
+    case EntryKind::kLeave:
+      subject.presence = Presence::kLeft;
+      outcome.event = next_event(EventKind::kLeave, author);
+      break;
+    case EntryKind::kKick:
+      subject.presence = Presence::kKicked;
+      outcome.event = next_event(EventKind::kKick, author);
+      break;
+    case EntryKind::kPromote:
+      subject.member.moderator = true;
+      break;
+    default:
+      subject.member.muted = request.kind == EntryKind::kMute;
+      outcome.event =
+          next_event(subject.member.muted ? EventKind::kMute : EventKind::kUnmute, author);
+  }
+  if (outcome.event) {
+    outcome.event->target = request.name;
+    outcome.event->text = request.text;
+  }
+  publish(subject);
+  return outcome;
+}
+
+Applied Ledger::next_event(EventKind kind, const Account& from) {
+  return {.index = ++last_index_, .kind = kind, .from = from.member.name};
+}
+
+void Ledger::publish(const Account& account) {
+  const MemberId id = account.member.id;
+  std::erase(roster_.silenced_, id);
+  if (account.member.muted || account.presence == Presence::kKicked) {
+    roster_.silenced_.push_back(id);
+  }
+  std::vector<Member>& members = roster_.members_;
+  const auto listed = std::ranges::find(members, id, &Member::id);
+  if (listed == members.end()) {
+    members.push_back(account.member);
+  } else if (account.presence == Presence::kPresent) {
+    *listed = account.member;
+  } else {
+    members.erase(listed);
+  }
+}
+
+}  // namespace lanternhall::control

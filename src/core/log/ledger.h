@@ -1,0 +1,84 @@
+#pragma once
+
+#include <map>
+
+#include "core/link/transport.h"
+#include "core/log/entry.h"
+#include "core/log/roster.h"
+
+namespace lanternhall::control {
+
+// Leaves the links room for newcomers who must be told that the call is full.
+inline constexpr size_t kMemberLimit = kMaxMembers - 10;
+
+enum class Verdict : uint8_t {
+  kAccepted,
+  kOutOfTurn,  // a repeat, or its author is not in the call: it may yet be sent again
+  kNotModerator,
+  kBadSignature,
+  kNoSuchMember,
+  kOwnKick,
+  kStaleIncarnation,
+  kBadName,
+  kNameTaken,
+  kOtherName,
+  kCallFull,
+  kKicked,
+  kLeft,
+};
+
+std::string_view explain(Verdict verdict);
+
+enum class Presence : uint8_t { kPresent, kLeft, kExpired, kKicked };
+
+// Kept for everyone who ever joined, so that rights, mutes and kicks outlast an absence.
+struct Account {
+  Member member;
+  BootId boot{};
+  PublicKey key{};
+  Position incarnation = 0;
+  uint64_t last_request = 0;
+  Presence presence = Presence::kPresent;
+};
+
+struct Outcome {
+  Verdict verdict = Verdict::kAccepted;
+  MemberId subject = kNobody;  // whom it is about
+  std::optional<Applied> event;
+};
+
+// The state that committed entries build. Every peer reaches the same verdict on each entry, so a
+// host decides nothing but their order.
+class Ledger {
+ public:
+  explicit Ledger(const Transport& transport) : transport_(transport) {}
+
+  // What apply() would say of a join or a request in its turn.
+  Verdict judge(const Entry& entry) const;
+  Outcome apply(const Entry& entry);
+
+  Position applied() const { return applied_; }
+  const Roster& roster() const { return roster_; }
+  const Council& council() const { return council_; }
+  const std::optional<Secret>& secret() const { return secret_; }
+  const Account* account(MemberId member) const;
+  // The account, if this very run of the member is in the call.
+  const Account* present(const Seat& run) const;
+
+ private:
+  Verdict judge_join(const Entry& join) const;
+  Outcome apply_join(const Entry& join);
+  Outcome apply_request(const Entry& request);
+  Applied next_event(EventKind kind, const Account& from);
+  void publish(const Account& account);
+
+  const Transport& transport_;
+  std::map<MemberId, Account> accounts_;
+  Roster roster_;
+  Council council_;
+  std::optional<Secret> secret_;
+  Position applied_ = 0;
+  uint64_t last_index_ = 0;
+};
+
+}  // namespace lanternhall::control

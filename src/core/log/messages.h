@@ -1,0 +1,141 @@
+#pragma once
+
+#include "core/log/entry.h"
+#include "core/log/ledger.h"
+
+// Everything that travels on Channel::kLog: one byte for the type, then the fields.
+namespace lanternhall::control {
+
+enum class MessageType : uint8_t {
+  kAppend,
+  kAppendReply,
+  kSuspicion,
+  kBallot,
+  kVote,
+  kKnock,
+  kDirections,
+  kTurnedAway,
+  kSubmit,
+};
+
+// Leader to member: heartbeat, request for a lease, and entries.
+struct Append {
+  static constexpr MessageType kType = MessageType::kAppend;
+  Term term = 0;
+  Duration stamp{};        // the leader's clock
+  Duration lease{};        // asked of voters only
+  Duration patience{};     // the silence after which to suspect the leader
+  bool begun = false;      // the leader is hosting
+  bool take_over = false;  // a planned transfer: stand now
+  Position commit = 0;
+  Position incarnation = 0;  // the receiver's committed join, while its log is short of it
+  uint64_t notice = 0;       // numbers `succession` within the term; 0 if that is left out
+  MemberList succession;
+  LogEnd previous;
+  ByteView entries;  // a term and a blob for each
+
+  static void fields(auto& self, auto& codec) {
+    codec(self.term, self.stamp, self.lease, self.patience, self.begun, self.take_over, self.commit,
+          self.incarnation, self.notice, self.succession, self.previous, self.entries);
+  }
+};
+
+struct AppendReply {
+  static constexpr MessageType kType = MessageType::kAppendReply;
+  Term term = 0;
+  Duration stamp{};  // echoed with the lease that was granted; 0 in a reply to a finished write
+  Duration lease{};
+  Position matched = 0;
+  Position stored = 0;
+  Position commit = 0;
+  Position rejected = 0;  // a `previous` that is not in this log, or 0
+  Position try_after = 0;
+  uint64_t notice = 0;
+  Term released = 0;   // the sender hosted this term, and never will again
+  bool unfit = false;  // leaving, about to sleep, or unable to write
+
+  static void fields(auto& self, auto& codec) {
+    codec(self.term, self.stamp, self.lease, self.matched, self.stored, self.commit, self.rejected,
+          self.try_after, self.notice, self.released, self.unfit);
+  }
+};
+
+// Voter to voters: a pre-vote, given unasked to whoever has a log as good as this one.
+struct Suspicion {
+  static constexpr MessageType kType = MessageType::kSuspicion;
+  Term term = 0;
+  LogEnd log;
+  bool settled = false;  // every promise of the sender's earlier runs is over
+  bool is_reply = false;
+
+  static void fields(auto& self, auto& codec) {
+    codec(self.term, self.log, self.settled, self.is_reply);
+  }
+};
+
+// Asks for a vote, and with it for the first lease of the term.
+struct Ballot {
+  static constexpr MessageType kType = MessageType::kBallot;
+  Term term = 0;
+  LogEnd log;
+  Duration stamp{};
+  Duration lease{};
+
+  static void fields(auto& self, auto& codec) {
+    codec(self.term, self.log, self.stamp, self.lease);
+  }
+};
+
+struct Vote {
+  static constexpr MessageType kType = MessageType::kVote;
+  Term term = 0;
+  bool granted = false;
+  Duration stamp{};
+  Duration lease{};
+  Term promised_term = 0;   // the newest earlier term that the voter granted a lease in
+  Duration promise_left{};  // until all its earlier leases are over
+
+  static void fields(auto& self, auto& codec) {
+    codec(self.term, self.granted, self.stamp, self.lease, self.promised_term, self.promise_left);
+  }
+};
+
+// To any member, from a peer that is not in the call or has lost touch with its host.
+struct Knock {
+  static constexpr MessageType kType = MessageType::kKnock;
+  std::string_view name;
+  Position replaces = 0;
+
+  static void fields(auto& self, auto& codec) { codec(self.name, self.replaces); }
+};
+
+// The answer to a knock from a member that does not lead.
+struct Directions {
+  static constexpr MessageType kType = MessageType::kDirections;
+  Term term = 0;
+  MemberId leader = kNobody;
+  LogEnd log;
+
+  static void fields(auto& self, auto& codec) { codec(self.term, self.leader, self.log); }
+};
+
+struct TurnedAway {
+  static constexpr MessageType kType = MessageType::kTurnedAway;
+  Verdict why = Verdict::kAccepted;
+  Position incarnation = 0;  // the current one
+
+  static void fields(auto& self, auto& codec) { codec(self.why, self.incarnation); }
+};
+
+// Member to leader: its oldest unanswered requests.
+struct Submit {
+  static constexpr MessageType kType = MessageType::kSubmit;
+  ByteView requests;  // a blob for each
+
+  static void fields(auto& self, auto& codec) { codec(self.requests); }
+};
+
+// What is left of a datagram for entries, beside the largest header.
+inline constexpr size_t kEntriesBudget = kMessageBudget - 140;
+
+}  // namespace lanternhall::control

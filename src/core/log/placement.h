@@ -1,0 +1,31 @@
+#pragma once
+
+#include <span>
+
+#include "core/link/transport.h"
+#include "core/log/entry.h"
+
+namespace lanternhall::control {
+
+// A member that is fit to vote, as the host sees it.
+struct Applicant {
+  MemberId id = kNobody;
+  Profile profile;
+  bool direct = true;
+  Duration round_trip{};
+  bool seated = false;
+  bool required = false;  // the host, or the target of its transfer
+};
+
+// How well the member would host. Only ratios mean anything.
+double hosting_merit(const Applicant& applicant);
+
+// The council to aim for: the one that strands the fewest members when any one region fails, with
+// five seats unless three do better. Among equals it prefers good hosts, and those already seated.
+MemberList plan_council(std::span<const Applicant> applicants);
+
+// Orders voters by who should host next. `previous` is the order so far, which a small gain keeps.
+MemberList rank_succession(std::span<const Applicant> voters, uint32_t host_region,
+                           const MemberList& previous);
+
+}  // namespace lanternhall::control

@@ -1,0 +1,86 @@
+#include "core/log/replica.h"
+
+namespace lanternhall::control {
+namespace {
+
+constexpr Contact kStranger;
+constexpr Duration kTimerSlack = 10ms;
+constexpr float kLossForTwoCopies = 0.02F;
+constexpr float kLossForThreeCopies = 0.15F;
+
+const Contact& contact_or_stranger(const Transport& transport, MemberId member) {
+  const Contact* contact = transport.find(member);
+  return contact ? *contact : kStranger;
+}
+
+}  // namespace
+
+void Promises::grant(Term term, Time until) {
+  if (term > newest_.term) earlier_ = newest_;
+  newest_ = {std::max(newest_.term, term), std::max(newest_.until, until)};
+}
+
+Replica::Replica(Context& shared, Transport& links, const StoredState& stored)
+    : context(shared),
+      transport(links),
+      started(shared.now),
+      store(shared, stored),
+      ledger(links),
+      suspect_at(started + kLongestLease) {}
+
+Time Replica::lease_end(Duration echoed, Duration lease) const {
+  return time_of(echoed) + less_drift(std::min(lease, kLongestLease));
+}
+
+Duration Replica::round_trip(MemberId member) const {
+  return contact_or_stranger(transport, member).round_trip;
+}
+
+Duration Replica::timeout(MemberId member) const {
+  const Contact& contact = contact_or_stranger(transport, member);
+  return contact.round_trip + 2 * contact.round_trip_spread + kTimerSlack;
+}
+
+Duration Replica::lease_for(MemberId voter) const {
+  return std::min(patience.value() + round_trip(voter), kLongestLease);
+}
+
+int Replica::copies_for(MemberId member) const {
+  const float loss = contact_or_stranger(transport, member).loss;
+  return loss >= kLossForThreeCopies ? 3 : loss >= kLossForTwoCopies ? 2 : 1;
+}
+
+void Replica::set_host(MemberId member, Term term) {
+  if (term <= host_term) return;
+  host = member;
+  host_term = term;
+  ++revision;
+}
+
+void Replica::set_succession(const MemberList& voters) {
+  if (voters == succession) return;
+  succession = voters;
+  ++revision;
+}
+
+void Replica::set_incarnation(Position position) {
+  if (position <= incarnation) return;
+  incarnation = position;
+  ++revision;
+}
+
+void Replica::begin_tenure() {
+  end_tenure();
+  tenure.term = store.term();
+  set_host(id(), tenure.term);
+  context.driver.trace({.kind = TraceKind::kHostBegan, .term = tenure.term});
+}
+
+void Replica::end_tenure() {
+  if (tenure.term == 0) return;
+  context.driver.trace({.kind = TraceKind::kHostEnded, .term = tenure.term});
+  tenure = {.released = tenure.term};
+  ++revision;
+}
+
+}  // namespace lanternhall::control

@@ -1,0 +1,96 @@
+#pragma once
+
+#include "core/boundary/context.h"
+#include "core/link/transport.h"
+#include "core/log/ledger.h"
+#include "core/log/messages.h"
+#include "core/log/patience.h"
+#include "core/log/store.h"
+
+namespace lanternhall::control {
+
+// No lease or candidacy lasts longer, so after this long a restarted peer owes nothing.
+inline constexpr Duration kLongestLease = 4s;
+
+// All leases granted in terms up to `term` are over at `until`.
+struct Promise {
+  Term term = 0;
+  Time until = kLongAgo;
+};
+
+// The leases that this peer has granted.
+class Promises {
+ public:
+  void grant(Term term, Time until);
+  Promise before(Term term) const { return newest_.term < term ? newest_ : earlier_; }
+
+ private:
+  Promise newest_;
+  Promise earlier_;
+};
+
+// This peer's time as host. It outlasts its leadership while the lease does, so that media flows
+// until the successor is ready.
+struct Tenure {
+  Term term = 0;  // 0 when not hosting
+  Time lease_until = kLongAgo;
+  Term released = 0;
+};
+
+// What the roles of one peer share: following, electing, leading and asking.
+struct Replica {
+  Replica(Context& shared, Transport& links, const StoredState& stored);
+
+  Time now() const { return context.now; }
+  MemberId id() const { return transport.self().id; }
+  Seat seat() const { return {id(), transport.self().boot}; }
+  bool unfit() const { return resting || store.failing(); }
+
+  // Readings of this peer's clock for others to echo. Never 0.
+  Duration stamp() const { return now() - started + 1us; }
+  Time time_of(Duration echoed) const { return std::min(started + echoed - 1us, now()); }
+  Time lease_end(Duration echoed, Duration lease) const;
+
+  Duration round_trip(MemberId member) const;
+  // When an answer from the member is overdue.
+  Duration timeout(MemberId member) const;
+  // The lease to ask of a voter: it must bridge a silence that does not yet raise suspicion.
+  Duration lease_for(MemberId voter) const;
+
+  void send(MemberId to, const auto& body, int copies = 1) {
+    Message message(Channel::kLog);
+    Encoder{message}(body.kType, body);
+    for (; copies > 0; --copies) transport.send(to, message);
+  }
+  // On a lossy path, copies cost less than waiting to learn that one was lost.
+  void send_urgently(MemberId to, const auto& body) { send(to, body, copies_for(to)); }
+  int copies_for(MemberId member) const;
+
+  void set_host(MemberId member, Term term);
+  void set_succession(const MemberList& voters);
+  void set_incarnation(Position position);
+  void begin_tenure();
+  void end_tenure();
+
+  Context& context;
+  Transport& transport;
+  const Time started;
+  Store store;
+  Ledger ledger;
+  Position commit = 0;
+  Promises promises;
+  Tenure tenure;
+  Patience patience;
+
+  MemberId leader = kNobody;  // of the store's term, if known
+  Time suspect_at;            // unless a leader is heard before
+  bool resting = false;
+
+  MemberId host = kNobody;
+  Term host_term = 0;
+  MemberList succession;
+  Position incarnation = 0;
+  uint64_t revision = 0;
+};
+
+}  // namespace lanternhall::control

@@ -1,0 +1,311 @@
+#include "core/log/replication.h"
+
+#include <utility>
+
+namespace lanternhall::control {
+namespace {
+
+constexpr Duration kIdleInterval = 2s;  // between messages to a member that does not vote
+constexpr Duration kIdlePatience = 4s;
+constexpr size_t kWindowBytes = 10 * kEntriesBudget;
+// A flood of events then costs the host's uplink 500 datagrams a second, whatever the call's size.
+constexpr Duration kSpacingPerMember = 2ms;
+constexpr Duration kEntriesUnwantedAfter = 1s;
+
+}  // namespace
+
+Replication::Replication(Replica& replica, const Mandate& mandate)
+    : replica_(replica), term_(replica.store.term()), first_position_(replica.store.last() + 1) {
+  replica_.patience.begin_leading(replica_.now());
+  append(Entry{.kind = EntryKind::kCouncil, .council = mandate.council});
+  newest_event_ = first_position_ - 1;
+  for (Progress& member : members_) member.resume_after = member.sent_through = newest_event_;
+  for (const Backer& backer : mandate.backers) {
+    if (Progress* member = find(backer.run.member)) {
+      member->run = backer.run;
+      member->lease_until = backer.lease_until;
+      member->last_heard = replica_.now();
+    }
+  }
+  count_lease();
+}
+
+const Progress* Replication::find(MemberId member) const {
+  const auto found = std::ranges::find_if(
+      members_, [&](const Progress& known) { return known.run.member == member; });
+  return found == members_.end() ? nullptr : &*found;
+}
+
+Progress* Replication::find(MemberId member) {
+  return const_cast<Progress*>(std::as_const(*this).find(member));
+}
+
+Progress* Replication::find_run(const Contact& contact) {
+  Progress* member = find(contact.id);
+  if (member && member->run.boot != contact.boot) {
+    *member = {.run = {contact.id, contact.boot},
+               .resume_after = replica_.commit,
+               .sent_through = replica_.commit,
+               .close = member->close};
+  }
+  return member;
+}
+
+void Replication::update_members() {
+  const Ledger& ledger = replica_.ledger;
+  const Council& council = replica_.store.council();
+  std::erase_if(members_, [&](const Progress& member) {
+    return !ledger.roster().find(member.run.member) && !seat_of(council, member.run.member);
+  });
+  const auto include = [&](const Seat& run, Position resume_after) {
+    if (run.member == replica_.id() || find(run.member)) return;
+    members_.push_back(
+        {.run = run, .resume_after = resume_after, .sent_through = resume_after, .urgent = true});
+  };
+  for (const Seat& seat : council) {
+    include(seat, replica_.commit);
+    if (Progress* voter = find(seat.member)) set_close(*voter, true);
+  }
+  // A short log is cheaper to send to a newcomer than to ask about.
+  const bool short_log = replica_.store.bytes_between(0, replica_.commit) <= kWindowBytes;
+  for (const Member& member : ledger.roster().members()) {
+    const Account& account = *ledger.account(member.id);
+    const bool newcomer = account.incarnation > first_position_;
+    include({member.id, account.boot}, newcomer && short_log ? 0 : replica_.commit);
+  }
+}
+
+void Replication::set_close(Progress& member, bool close) {
+  if (close && !member.close) member.due = replica_.now();
+  member.close = close;
+}
+
+void Replication::prod(Progress& member) {
+  member.due = replica_.now();
+  member.urgent = true;
+}
+
+void Replication::announce(const MemberList& succession) {
+  if (notice_ > 0 && succession == replica_.succession) return;
+  const auto heir = [](const MemberList& list) { return list.empty() ? kNobody : list[0]; };
+  const bool first = ++notice_ == 1;
+  if (first || heir(succession) != heir(replica_.succession)) {
+    newest_heir_notice_ = notice_;
+    for (Progress& member : members_) {
+      member.due = replica_.now();
+      member.urgent |= first;
+    }
+  }
+  replica_.set_succession(succession);
+}
+
+void Replication::order_take_over(MemberId member) {
+  taking_over_ = member;
+  if (Progress* successor = find(member)) prod(*successor);
+}
+
+void Replication::append(ByteView body) {
+  Store& store = replica_.store;
+  store.append(term_, body);
+  store.hurry();
+  if (store.council_position() == store.last()) {
+    update_members();
+    count_lease();
+  }
+  for (const Seat& seat : store.council()) {
+    if (Progress* voter = find(seat.member)) prod(*voter);
+  }
+}
+
+template <class T>
+T Replication::reached_by_majority(T own, T Progress::*field, T nothing) const {
+  const Council& council = replica_.store.council();
+  ShortList<T, kMaxSeats> values;
+  for (const Seat& seat : council) {
+    const Progress* voter = find(seat.member);
+    if (voter && voter->run == seat) {
+      values.push_back(voter->*field);
+    } else {
+      values.push_back(seat == replica_.seat() ? own : nothing);
+    }
+  }
+  std::ranges::partial_sort(values, values.end(), std::greater{});
+  return values[majority(council) - 1];
+}
+
+void Replication::count_lease() {
+  const Time until = reached_by_majority(kNever, &Progress::lease_until, kLongAgo);
+  if (until > lease_until_) replica_.patience.on_renewal(replica_.now());
+  lease_until_ = until;
+}
+
+void Replication::advance_commit() {
+  const Store& store = replica_.store;
+  if (replica_.commit == store.last()) return;
+  const Position stored = reached_by_majority(store.durable(), &Progress::stored, Position{0});
+  // Copies of an earlier term's entry prove nothing until one of this term follows it.
+  if (stored <= replica_.commit || stored < first_position_) return;
+  for (Position position = std::max(replica_.commit, first_position_) + 1; position <= stored;
+       ++position) {
+    const Entry entry = store.entry_at(position);
+    if (entry.kind == EntryKind::kCouncil) continue;
+    newest_event_ = position;
+    if (Progress* author = find(entry.author.member)) prod(*author);
+  }
+  replica_.commit = stored;
+  const Duration spacing = kSpacingPerMember * members_.size();
+  for (Progress& member : members_) {
+    if (!behind(member) || member.silent_since < replica_.now() - kEntriesUnwantedAfter) continue;
+    member.due = std::min(member.due, std::max(replica_.now(), member.last_sent + spacing));
+  }
+}
+
+void Replication::on_reply(const Contact& from, const AppendReply& reply) {
+  Progress* member = find_run(from);
+  if (!member || reply.matched > replica_.store.last() || reply.stored > reply.matched) return;
+  const Time now = replica_.now();
+  member->last_heard = now;
+  member->silent_since = kNever;
+  member->unfit = reply.unfit;
+  member->notice = std::max(member->notice, reply.notice);
+  member->commit = std::max(member->commit, reply.commit);
+  member->stored = std::max(member->stored, reply.stored);
+  if (reply.stamp > Duration{}) {
+    replica_.transport.sample_round_trip(from.id, now - replica_.time_of(reply.stamp));
+  }
+  if (reply.lease > Duration{}) {
+    member->lease_until =
+        std::max(member->lease_until, replica_.lease_end(reply.stamp, reply.lease));
+    count_lease();
+  }
+  take_progress(*member, reply);
+  if (member->close || member->urgent) return;
+  if (behind(*member)) {
+    member->due = std::min(member->due, now + replica_.timeout(from.id));
+  } else {
+    member->due = member->last_sent + replica_.context.random.jittered(kIdleInterval);
+  }
+}
+
+void Replication::take_progress(Progress& member, const AppendReply& reply) {
+  const Time now = replica_.now();
+  if (reply.matched > member.matched) {
+    member.matched = member.resume_after = reply.matched;
+    member.sent_through = std::max(member.sent_through, member.matched);
+    const bool outstanding = member.sent_through > member.matched;
+    member.resend_at = outstanding ? now + replica_.timeout(member.run.member) : kNever;
+    const bool window_was_full =
+        replica_.store.bytes_between(member.matched, sendable_through(member)) > kEntriesBudget;
+    if (window_was_full && member.sent_through < sendable_through(member)) member.due = now;
+    if (member.run.member == taking_over_) prod(member);
+  } else if (reply.rejected == member.resume_after && reply.rejected > member.matched) {
+    member.resume_after = std::clamp(reply.try_after, member.matched, reply.rejected - 1);
+    member.sent_through = member.resume_after;
+    member.resend_at = kNever;
+    member.due = now;
+  }
+}
+
+// A member that has lost its seat must not hold entries that the council lacks: it could block
+// every candidate without being able to stand itself.
+Position Replication::sendable_through(const Progress& member) const {
+  return replica_.store.council().contains(member.run) ? replica_.store.last() : replica_.commit;
+}
+
+bool Replication::behind(const Progress& member) const {
+  return member.commit < std::min(replica_.commit, newest_event_) ||
+         member.notice < newest_heir_notice_;
+}
+
+void Replication::poll(Alarm& alarm) {
+  for (Progress& member : members_) {
+    if (!member.close && notice_ == 0) continue;  // the others hear of a leader once it hosts
+    if (member.due <= replica_.now()) serve(member);
+    alarm.no_later_than(member.due);
+  }
+}
+
+Append Replication::heading_for(const Progress& member) const {
+  const MemberId id = member.run.member;
+  Append append{.term = term_,
+                .stamp = replica_.stamp(),
+                .lease = member.close ? replica_.lease_for(id) : Duration{},
+                .patience = member.close ? replica_.patience.value() : kIdlePatience,
+                .begun = notice_ > 0,
+                .take_over = id == taking_over_ && member.matched == replica_.store.last(),
+                .commit = replica_.commit};
+  if (member.notice < notice_) {
+    append.notice = notice_;
+    append.succession = replica_.succession;
+  }
+  if (member.commit < replica_.commit) {
+    const Account* account = replica_.ledger.present(member.run);
+    if (account && member.commit < account->incarnation) append.incarnation = account->incarnation;
+  }
+  return append;
+}
+
+// Sends one datagram, with as many of the entries as fit, and gives the last one's position.
+Position Replication::send_entries(const Progress& member, Position after, Position through) {
+  const Store& store = replica_.store;
+  std::array<uint8_t, kEntriesBudget> buffer;
+  Writer entries(buffer);
+  Position position = after;
+  while (position < through && store.bytes_between(after, position + 1) <= kEntriesBudget) {
+    entries.varint(store.term_at(++position));
+    entries.blob(store.body_at(position));
+  }
+  Append append = heading_for(member);
+  append.previous = {store.term_at(after), after};
+  append.entries = entries.written();
+  const MemberId id = member.run.member;
+  const bool repeat = member.urgent && entries.size() < kEntriesBudget / 4;
+  replica_.send(id, append, repeat ? replica_.copies_for(id) : 1);
+  return position;
+}
+
+void Replication::serve(Progress& member) {
+  const Store& store = replica_.store;
+  const Time now = replica_.now();
+  const MemberId id = member.run.member;
+  // A join's position must never reach a later run of the member.
+  if (const Contact* contact = replica_.transport.find(id)) find_run(*contact);
+  const Duration timeout = replica_.timeout(id);
+  const Duration silence = now - std::min(member.silent_since, now);
+  const Position through = silence < kEntriesUnwantedAfter + timeout ? sendable_through(member) : 0;
+  if (now >= member.resend_at) {
+    member.sent_through = member.resume_after;
+    member.resend_at = kNever;
+  }
+  // While all that is unconfirmed fits in one datagram, each carries all of it.
+  const bool small = store.bytes_between(member.resume_after, through) <= kEntriesBudget;
+  bool sent = false;
+  while (member.sent_through < through &&
+         store.bytes_between(member.resume_after, member.sent_through) < kWindowBytes) {
+    member.sent_through =
+        send_entries(member, small ? member.resume_after : member.sent_through, through);
+    sent = true;
+  }
+  if (sent) {
+    member.resend_at =
+        std::min(member.resend_at, now + (small && member.close ? timeout / 3 : timeout));
+  } else {
+    send_entries(member, member.resume_after, member.resume_after);
+  }
+  member.urgent = false;
+  member.last_sent = now;
+  member.silent_since = std::min(member.silent_since, now);
+  // Heartbeats share one grid, so that they cost the host one wake-up.
+  member.due = member.close
+                   ? now + kHeartbeatInterval - (now - replica_.started) % kHeartbeatInterval
+                   : now + std::max(timeout, std::min(silence / 2, kIdleInterval));
+}
+
+void Replication::send_farewell(MemberId member, Position through) {
+  Progress* parting = find(member);
+  if (!parting) return;
+  parting->urgent = true;
+  send_entries(*parting, std::min(parting->resume_after, through), through);
+}
+
+}  // namespace lanternhall::control

@@ -1,0 +1,94 @@
+#pragma once
+
+#include <vector>
+
+#include "core/log/election.h"
+#include "core/log/replica.h"
+
+namespace lanternhall::control {
+
+// What the leader knows of one run of another member.
+struct Progress {
+  Seat run;
+  Position resume_after = 0;  // a guess until `matched` has reached it
+  Position matched = 0;
+  Position stored = 0;
+  Position commit = 0;
+  Position sent_through = 0;
+  uint64_t notice = 0;
+  Time lease_until = kLongAgo;
+
+  Time due = kLongAgo;
+  Time resend_at = kNever;
+  Time last_sent = kLongAgo;
+  Time last_heard = kLongAgo;
+  Time silent_since = kNever;  // the first message that it has not answered
+  bool urgent = false;         // somebody waits on the next message
+
+  bool close = false;  // a voter, or about to be one: gets every heartbeat and grants leases
+  bool unfit = false;
+  Time unwanted_until = kLongAgo;  // its leave or kick waits for its seat to go
+
+  bool has_answered() const { return last_heard != kLongAgo; }
+};
+
+// The leader's half of Raft: sends the log to every member, commits what a majority of the council
+// has stored, and keeps the lease. Voters get entries at once, the others once they are committed.
+class Replication {
+ public:
+  Replication(Replica& replica, const Mandate& mandate);
+
+  Term term() const { return term_; }
+  // Has committed an entry of its own term, and so knows of everything committed before.
+  bool established() const { return replica_.ledger.applied() >= first_position_; }
+  // When a majority's leases end, counted against the newest council.
+  Time lease_until() const { return lease_until_; }
+
+  void append(const Entry& entry) { append(encode(entry)); }
+  void append(ByteView body);
+  void on_reply(const Contact& from, const AppendReply& reply);
+  // Counts stored copies. Members are sent what this commits before the leader applies it.
+  void advance_commit();
+  // Follows the roster and the council.
+  void update_members();
+  void poll(Alarm& alarm);
+
+  std::span<Progress> members() { return members_; }
+  std::span<const Progress> members() const { return members_; }
+  Progress* find(MemberId member);
+  const Progress* find(MemberId member) const;
+  // Forgets an earlier run's progress.
+  Progress* find_run(const Contact& contact);
+
+  void set_close(Progress& member, bool close);
+  void prod(Progress& member);
+  // Tells every member that the leader hosts, and who would follow it.
+  void announce(const MemberList& succession);
+  // From now on, tells the member to stand for election once it has the whole log.
+  void order_take_over(MemberId member);
+  // The last message to a member that an entry has just removed.
+  void send_farewell(MemberId member, Position through);
+
+ private:
+  Position sendable_through(const Progress& member) const;
+  bool behind(const Progress& member) const;
+  Append heading_for(const Progress& member) const;
+  Position send_entries(const Progress& member, Position after, Position through);
+  void serve(Progress& member);
+  void take_progress(Progress& member, const AppendReply& reply);
+  void count_lease();
+  template <class T>
+  T reached_by_majority(T own, T Progress::*field, T nothing) const;
+
+  Replica& replica_;
+  const Term term_;
+  const Position first_position_;
+  std::vector<Progress> members_;
+  Time lease_until_ = kLongAgo;
+  Position newest_event_ = 0;  // changes of council alone are no reason to hurry
+  uint64_t notice_ = 0;
+  uint64_t newest_heir_notice_ = 0;
+  MemberId taking_over_ = kNobody;
+};
+
+}  // namespace lanternhall::control

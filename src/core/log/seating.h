@@ -1,0 +1,46 @@
+#pragma once
+
+#include <vector>
+
+#include "core/log/placement.h"
+#include "core/log/replication.h"
+
+namespace lanternhall::control {
+
+// The host's care of its council: replaces lost voters, moves toward the planned placement one seat
+// at a time, and ranks the succession.
+class Seating {
+ public:
+  Seating(Replica& replica, Replication& replication)
+      : replica_(replica), replication_(replication) {}
+
+  // Gives the member a seat and keeps it there. kNobody for none.
+  void require(MemberId member);
+  void review_now() { next_review_ = kLongAgo; }
+  // Takes the member's seat away, if it has one and may lose it now. True once it has none.
+  bool vacate(MemberId member);
+  void poll(Alarm& alarm);
+
+  MemberList succession() const;
+  MemberId best_successor() const;
+  bool outclassed_by(MemberId member) const;
+  // Answers, stores, and is this run of a member that is staying.
+  bool fit(const Progress& member) const;
+
+ private:
+  bool answering(const Progress& member) const;
+  Applicant own_application() const;
+  Applicant application(const Progress& member) const;
+  bool ready_to_vote(const Progress& member) const;
+  void review();
+  bool step_toward(const MemberList& plan);
+  bool remove(MemberId member);
+  bool change_to(const Council& council);
+
+  Replica& replica_;
+  Replication& replication_;
+  MemberId required_ = kNobody;
+  Time next_review_ = kLongAgo;
+};
+
+}  // namespace lanternhall::control

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <vector>
+
+#include "core/boundary/context.h"
+#include "core/log/entry.h"
+
+namespace lanternhall::control {
+
+// The log, the term and the vote: whole in memory, and written behind to disk one batch at a time.
+class Store {
+ public:
+  // Throws std::runtime_error if `stored`  is damaged.
+  Store(Context& context, const StoredState& stored);
+
+  Term term() const { return term_; }
+  MemberId voted_for() const { return voted_for_; }
+  void set_vote(Term term, MemberId voted_for);
+  bool vote_is_durable() const { return durable_header_ == header_; }
+
+  Position last() const { return records_.size(); }
+  LogEnd end() const { return {term_at(last()), last()}; }
+  Term term_at(Position position) const;
+  ByteView body_at(Position position) const { return records_[position - 1].body; }
+  Entry entry_at(Position position) const { return decode_trusted(body_at(position)); }
+  // At most what the entries after `after`, up to `through`, take in a message.
+  size_t bytes_between(Position after, Position through) const;
+  Position durable() const { return durable_; }
+
+  // The newest council in the log, committed or not. Empty while the log is.
+  const Council& council() const { return council_; }
+  Position council_position() const { return council_position_; }
+
+  // `body` must have passed decode().
+  void append(Term term, ByteView body);
+  void truncate(Position keep);
+
+  // Somebody waits for what has changed so far. Otherwise changes are gathered for a while.
+  void hurry() { write_due_ = std::min(write_due_, context_.now); }
+  bool failing() const { return failing_; }
+  void on_write_done(WriteId write, bool durable);
+  void poll(Alarm& alarm);
+
+ private:
+  struct Record {
+    Term term = 0;
+    size_t total_bytes = 0;  // of the log up to and including this entry
+    Bytes body;
+  };
+  struct Write {
+    WriteId id = 0;
+    uint64_t header = 0;
+    Position through = 0;
+  };
+
+  void load_header(ByteView header);
+  Bytes encode_header() const;
+  void note_change();
+
+  Context& context_;
+  Term term_ = 0;
+  MemberId voted_for_ = kNobody;
+
+  std::vector<Record> records_;
+  Council council_;
+  Position council_position_ = 0;
+
+  uint64_t header_ = 0;  // counts changes to the header
+  uint64_t durable_header_ = 0;
+  Position durable_ = 0;
+  std::optional<Write> writing_;
+  WriteId last_write_ = 0;
+  Time write_due_ = kNever;
+  Time retry_at_ = kLongAgo;
+  bool failing_ = false;
+};
+
+}  // namespace lanternhall::control
