@@ -103,6 +103,11 @@ bool is_wildcard(const Address& address) {
   return address.ip == Address{}.ip || address.ip == Address::v4(0, 0).ip;
 }
 
+bool is_loopback(const Address& address) {
+  if (is_v4(address)) return address.ip[kV4Offset] == IN_LOOPBACKNET;
+  return std::memcmp(address.ip.data(), &in6addr_loopback, address.ip.size()) == 0;
+}
+
 std::vector<Address> local_addresses(const Address& bound) {
   if (!is_wildcard(bound)) return {bound};
   ifaddrs* first = nullptr;

@@ -45,13 +45,12 @@ Descriptor bind_udp(Address& address) {
 }  // namespace
 
 UdpBuffers::UdpBuffers(EventLoop& loop)
-    : loop_(loop), inbox_(std::make_unique<Inbox>()), outbox_(std::make_unique<Outbox>()) {
-  loop_.before_waiting([this] { flush(); });
-}
+    : loop_(loop),
+      inbox_(std::make_unique<Inbox>()),
+      outbox_(std::make_unique<Outbox>()),
+      flusher_(loop, [this] { flush(); }) {}
 
-UdpBuffers::~UdpBuffers() {
-  loop_.before_waiting([] {});
-}
+UdpBuffers::~UdpBuffers() = default;
 
 void UdpBuffers::flush() { outbox_->flush(); }
 

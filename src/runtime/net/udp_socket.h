@@ -13,8 +13,8 @@ namespace lanternhall {
 class Inbox;
 class Outbox;
 
-// The buffers that all UDP sockets of one loop share, so that a socket costs about 100 bytes.
-// Make one for each loop. It outlives the sockets, and sends what is queued before the loop waits.
+// Buffers that UDP sockets of one loop share, so that a socket costs about 100 bytes. They outlive
+// the sockets. What is queued goes out before the loop waits, or when another socket sends.
 class UdpBuffers {
  public:
   explicit UdpBuffers(EventLoop& loop);
@@ -30,6 +30,7 @@ class UdpBuffers {
   EventLoop& loop_;
   std::unique_ptr<Inbox> inbox_;
   std::unique_ptr<Outbox> outbox_;
+  BeforeWaiting flusher_;
 };
 
 // A non-blocking UDP socket. Bound to [::], it carries IPv4 too.

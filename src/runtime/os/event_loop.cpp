@@ -36,7 +36,7 @@ EventLoop::EventLoop()
 
 void EventLoop::run() {
   while (true) {
-    before_waiting_();
+    for (const BeforeWaiting* hook : before_waiting_) hook->task_();
     if (std::exchange(stopped_, false)) return;
     arm_clock();
     wait_and_dispatch();

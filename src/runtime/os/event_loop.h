@@ -15,6 +15,7 @@ namespace lanternhall {
 // CLOCK_BOOTTIME, which keeps counting under a shut lid.
 Time boot_time();
 
+class BeforeWaiting;
 class Timer;
 class Watch;
 
@@ -27,13 +28,12 @@ class EventLoop {
   void run();
   void stop() { stopped_ = true; }
   void post(std::function<void()> task);
-  // Runs `task` each time the loop is about to wait. There is one such task.
-  void before_waiting(std::function<void()> task) { before_waiting_ = std::move(task); }
 
   // Read before each handler. Never goes back.
   Time now() const { return now_; }
 
  private:
+  friend class BeforeWaiting;
   friend class Timer;
   friend class Watch;
 
@@ -49,7 +49,7 @@ class EventLoop {
   Time now_ = boot_time();
   Time armed_for_ = kNever;
   bool stopped_ = false;
-  std::function<void()> before_waiting_ = [] {};
+  std::vector<BeforeWaiting*> before_waiting_;
   std::vector<Timer*> timers_;  // a binary heap, earliest first
   std::array<epoll_event, 256> ready_{};
   size_t ready_count_ = 0;
@@ -91,6 +91,23 @@ class Watch {
   EventLoop& loop_;
   int fd_;
   std::function<void()> handler_;
+};
+
+// Runs a task each time the loop is about to wait, the newest task first. For work that is worth
+// doing once for a whole batch of input. The task must not make or destroy another.
+class BeforeWaiting {
+ public:
+  BeforeWaiting(EventLoop& loop, std::function<void()> task) : loop_(loop), task_(std::move(task)) {
+    loop_.before_waiting_.insert(loop_.before_waiting_.begin(), this);
+  }
+  BeforeWaiting(const BeforeWaiting&) = delete;
+  ~BeforeWaiting() { std::erase(loop_.before_waiting_, this); }
+
+ private:
+  friend class EventLoop;
+
+  EventLoop& loop_;
+  std::function<void()> task_;
 };
 
 }  // namespace lanternhall

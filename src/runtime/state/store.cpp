@@ -48,6 +48,19 @@ void Store::write(DiskWrite write) {
   if (!std::exchange(shared_->draining, true)) workers_.add([shared = shared_] { drain(shared); });
 }
 
+void Store::set_profile(Bytes profile, std::function<void(const std::string&)> failed) {
+  workers_.add([shared = shared_, profile = std::move(profile), failed = std::move(failed)] {
+    const std::lock_guard lock(shared->folder_mutex);
+    try {
+      if (shared->folder) shared->folder->set_profile(profile);
+    } catch (const std::runtime_error& error) {
+      shared->loop.post([shared, failed, failure = std::string(error.what())] {
+        if (shared->done) failed(failure);
+      });
+    }
+  });
+}
+
 void Store::drain(const std::shared_ptr<Shared>& shared) {
   const std::lock_guard lock(shared->folder_mutex);
   for (auto writes = shared->take_waiting(); !writes.empty(); writes = shared->take_waiting()) {

@@ -21,6 +21,8 @@ class Store {
   ~Store();
 
   void write(DiskWrite write);
+  // `failed` is called on the loop if it could not be stored.
+  void set_profile(Bytes profile, std::function<void(const std::string& failure)> failed);
 
  private:
   struct Shared;

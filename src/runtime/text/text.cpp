@@ -1,7 +1,10 @@
 #include "runtime/text/text.h"
 
+#include <fmt/format.h>
+
 #include <array>
 #include <bit>
+#include <cctype>
 #include <cstdint>
 #include <optional>
 
@@ -70,6 +73,23 @@ std::string printable(std::string_view text) {
     text.remove_prefix(bytes);
   }
   return result;
+}
+
+std::string file_name_for(std::string_view name) {
+  std::string result;
+  const bool keep_non_ascii = printable(name) == name;
+  for (const unsigned char byte : name) {
+    if (byte >= 0x80 ? keep_non_ascii : std::isalnum(byte) != 0 || byte == '-' || byte == '_') {
+      result += static_cast<char>(byte);
+    } else {
+      result += fmt::format("%{:02X}", byte);
+    }
+  }
+  return result;
+}
+
+std::string log_line(std::string_view message) {
+  return fmt::format("lanternhall: {}\n", printable(message));
 }
 
 }  // namespace lanternhall

@@ -14,4 +14,10 @@ bool is_utf8(std::string_view text);
 // direction and byte that is not UTF-8 becomes U+FFFD; tabs and line ends become spaces.
 std::string printable(std::string_view text);
 
+// A name as part of a file's name: distinct names stay distinct, and none can leave its folder.
+std::string file_name_for(std::string_view name);
+
+// A message for stderr, with the program's name and a line end.
+std::string log_line(std::string_view message);
+
 }  // namespace lanternhall

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+namespace lanternhall {
+
+// How one member takes part in a call. Addresses are HOST:PORT, and empty text means the default.
+struct CallOptions {
+  // Set exactly one of these two.
+  std::string rendezvous;  // starts a call: one or more addresses, with commas between
+  std::string invite;      // joins a call
+
+  std::string name;       // unique in the call. Default: the state folder's, else the login name
+  std::string listen;     // the one UDP socket. Default: any free port, IPv4 and IPv6
+  std::string state_dir;  // default: a folder for this call and name under ~/.local/state
+  std::string identity;   // the key's file, created if missing. Default: in the state folder
+  std::string region;     // the failure domain. Default: derived from the public address
+
+  uint32_t uplink_kbps = 0;  // a claim, which is checked by measuring. 0: unknown
+  uint32_t max_children = 8;
+};
+
+}  // namespace lanternhall

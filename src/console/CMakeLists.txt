@@ -1,0 +1,4 @@
+find_package(nlohmann_json REQUIRED)
+pkg_check_modules(httplib REQUIRED IMPORTED_TARGET cpp-httplib)
+lanternhall_library(lanternhall_console lanternhall_runtime nlohmann_json::nlohmann_json)
+target_link_libraries(lanternhall_console PRIVATE PkgConfig::httplib)

@@ -1,0 +1,48 @@
+#pragma once
+
+#include "console/screen.h"
+#include "console/view.h"
+
+namespace lanternhall {
+
+// A chat for people. A line is sent to the call, unless it is a command that starts with a slash.
+class ChatView final : public View {
+ public:
+  ChatView(Session& session, Output& out);
+
+  void on_ready(const Addresses& addresses) override;
+  void on_event(const Event& event) override;
+  void on_sdp(const std::string& speaker, const std::filesystem::path& file) override;
+  void on_warning(const std::string& text) override { notice(text); }
+  void on_ready_to_sleep() override { notice("ready to sleep; /wake takes up duties again"); }
+  void on_input(std::string_view chunk) override { screen_.on_input(chunk); }
+
+ private:
+  void on_line(std::string_view line);
+  void on_command(std::string_view name, std::string_view argument);
+  void submit(const Verb& verb, std::string_view argument);
+  void show_roster();
+  void show_stats();
+  void show_status();
+  void notice(std::string_view text);
+
+  void show(const StateChanged& event);
+  void show(const HostChanged& event);
+  void show(const ParentChanged& event);
+  void show(const Applied& event);
+  void show(const Acked& event);
+  void show(const Refused& event);
+  void show(const InviteReplaced& event);
+  void show(const SpeakersChanged& event) { speakers_ = event.names; }
+  template <class Other>
+  void show(const Other& /*event*/) {}
+
+  Session& session_;
+  Screen screen_;
+  RequestId last_request_ = 0;
+  std::map<RequestId, const Verb*> open_requests_;
+  std::vector<std::string> speakers_;
+  bool roster_shown_ = false;
+};
+
+}  // namespace lanternhall

@@ -1,0 +1,88 @@
+#include "console/json_events.h"
+
+#include "runtime/session/figures.h"
+#include "runtime/session/words.h"
+
+namespace lanternhall {
+namespace {
+
+Json or_null(const std::optional<std::string>& name) { return name ? Json(*name) : Json(); }
+
+Json list_of(const Generation& generation) {
+  return Json::array({generation.incarnation, generation.counter});
+}
+
+}  // namespace
+
+std::string line_of(const Json& value) {
+  return value.dump(-1, ' ', true, Json::error_handler_t::replace) + '\n';
+}
+
+Json json_of(const StateChanged& event) {
+  Json line{{"event", "state"}, {"state", word_for(event.state)}};
+  if (!event.why.empty()) line["why"] = event.why;
+  return line;
+}
+
+Json json_of(const HostChanged& event) {
+  return {{"event", "host"}, {"name", event.name}, {"term", event.term}};
+}
+
+Json json_of(const ParentChanged& event) {
+  return {{"event", "parent"},
+          {"name", or_null(event.name)},
+          {"generation", list_of(event.generation)}};
+}
+
+Json json_of(const Applied& event) {
+  Json line{{"event", "applied"},
+            {"index", event.index},
+            {"kind", word_for(event.kind)},
+            {"from", event.from}};
+  if (!event.target.empty()) line["target"] = event.target;
+  if (event.kind == EventKind::kChat) line["text"] = event.text;
+  return line;
+}
+
+Json json_of(const JoinRefused& event) { return {{"event", "error"}, {"why", event.why}}; }
+
+Json json_of(const KeyframeWanted& /*event*/) { return {{"event", "keyframe_wanted"}}; }
+
+Json json_of(const SpeakersChanged& event) {
+  return {{"event", "speakers"}, {"names", event.names}};
+}
+
+Json json_of(const Acked& event, const Json& request) {
+  Json line{{"event", "acked"}, {"request", request}};
+  if (event.index) line["index"] = *event.index;
+  return line;
+}
+
+Json json_of(const Refused& event, const Json& request) {
+  return {{"event", "refused"}, {"request", request}, {"why", event.why}};
+}
+
+Json json_of(const PeerStats& stats, PeerState state) {
+  Json line{{"event", "stats"},
+            {"state", word_for(state)},
+            {"children", stats.children},
+            {"voter", stats.voter},
+            {"host", or_null(stats.host)},
+            {"parent", or_null(stats.parent)},
+            {"standby", or_null(stats.standby)},
+            {"generation", list_of(stats.generation)},
+            {"receivesVideo", stats.receives_video}};
+  for (const Figure& figure : figures_of(stats)) {
+    const auto whole = static_cast<uint64_t>(figure.value);
+    line[std::string(figure.name)] =
+        static_cast<double>(whole) == figure.value ? Json(whole) : Json(figure.value);
+  }
+  Json& members = line["members"] = Json::array();
+  for (const MemberSummary& member : stats.members) {
+    members.push_back(
+        {{"name", member.name}, {"moderator", member.moderator}, {"muted", member.muted}});
+  }
+  return line;
+}
+
+}  // namespace lanternhall

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "core/boundary/events.h"
+#include "core/boundary/stats.h"
+
+namespace lanternhall {
+
+using Json = nlohmann::ordered_json;
+
+// One line of ASCII, so that no text in it can steer a terminal or pass for a line end.
+std::string line_of(const Json& value);
+
+Json json_of(const StateChanged& event);
+Json json_of(const HostChanged& event);
+Json json_of(const ParentChanged& event);
+Json json_of(const Applied& event);
+Json json_of(const JoinRefused& event);
+Json json_of(const KeyframeWanted& event);
+Json json_of(const SpeakersChanged& event);
+Json json_of(const Acked& event, const Json& request);
+Json json_of(const Refused& event, const Json& request);
+Json json_of(const PeerStats& stats, PeerState state);
+
+}  // namespace lanternhall

@@ -1,0 +1,188 @@
+#include "console/json_view.h"
+
+#include <fmt/format.h>
+
+#include "runtime/text/text.h"
+
+namespace lanternhall {
+namespace {
+
+using Line = nlohmann::json;  // sorts its keys, so their order does not make a request differ
+
+constexpr size_t kMaxIdBytes = 256;
+constexpr int kMaxDepth = 16;
+
+Line parse(std::string_view text) {
+  const auto bound_depth = [](int depth, Line::parse_event_t, const Line&) {
+    if (depth > kMaxDepth) throw std::invalid_argument("the line is nested too deeply");
+    return true;
+  };
+  if (!is_utf8(text)) throw std::invalid_argument("the line is not valid JSON: it is not UTF-8");
+  if (text.find('\0') != std::string_view::npos) {  // the parser would take it for the end
+    throw std::invalid_argument("the line is not valid JSON: it holds a NUL byte");
+  }
+  try {
+    Line line = Line::parse(text, bound_depth);
+    if (!line.is_object()) throw std::invalid_argument("the line is not a JSON object");
+    return line;
+  } catch (const Line::exception& error) {
+    std::string_view cause = error.what();
+    cause.remove_prefix(cause.find("] ") + 2);  // the library's own code for the error
+    throw std::invalid_argument(
+        fmt::format("the line is not valid JSON: {}", cause.substr(0, cause.find("; last read"))));
+  }
+}
+
+// As JSON text, which keeps 1 apart from "1".
+std::optional<std::string> id_of(const Line& line) {
+  const Line id = line.value("request", Line());
+  if (id.is_null()) return std::nullopt;
+  if ((!id.is_string() && !id.is_number()) || id.dump().size() > kMaxIdBytes + 2) {
+    throw std::invalid_argument(
+        fmt::format("'request' must be a number or a string of up to {} bytes", kMaxIdBytes));
+  }
+  return id.dump();
+}
+
+std::string text_field(const Line& line, std::string_view name, bool optional = false) {
+  const Line value = line.value(std::string(name), Line());
+  if (value.is_string()) return value;
+  if (value.is_null() && optional) return {};
+  throw std::invalid_argument(
+      fmt::format("'{}' {}", name, value.is_null() ? "is missing" : "must be a string"));
+}
+
+double loss_of(const Line& line) {
+  const Line percent = line.value("loss_percent", Line());
+  if (!percent.is_number() || percent < 0 || percent > 100) {
+    throw std::invalid_argument("'loss_percent' must be a number from 0 to 100");
+  }
+  return percent.get<double>() / 100;
+}
+
+Json id_value(const std::optional<std::string>& id) { return id ? Json::parse(*id) : Json(); }
+
+}  // namespace
+
+JsonView::JsonView(Session& session, RtpPorts& ports, Output& out, Output& log)
+    : session_(session),
+      ports_(ports),
+      out_(out),
+      log_(log),
+      lines_([this](std::optional<std::string_view> line) {
+        if (line) return on_line(trimmed(*line));
+        reject(fmt::format("the line is too long: the limit is {} bytes",
+                           LineSplitter::kMaxLineBytes));
+      }) {}
+
+void JsonView::on_line(std::string_view text) {
+  if (text.empty()) return;
+  Line line;
+  std::optional<std::string> id;
+  try {
+    line = parse(text);
+    id = id_of(line);
+  } catch (const std::invalid_argument& error) {
+    return reject(error.what());
+  }
+
+  // These three are answered by their events, and asking twice does no harm.
+  const Line verb = line.value("do", Line());
+  if (verb == "leave") return session_.leave();
+  if (verb == "sleep") return session_.prepare_to_sleep();
+  if (verb == "stats") {
+    Json stats = json_of(session_.peer().stats(), session_.peer().state());
+    stats["oversizedDropped"] = ports_.oversized_dropped();
+    if (id) stats["request"] = id_value(id);
+    return print(stats);
+  }
+
+  const size_t content = std::hash<Line>{}(line);
+  if (const RequestBook::Entry* earlier = id ? book_.find(*id) : nullptr) {
+    return repeat_answer(*earlier, content, id_value(id));
+  }
+  const RequestId number = book_.open(id, content);
+  try {
+    carry_out(line, number);
+  } catch (const std::invalid_argument& error) {
+    id ? show(Refused{number, error.what()}) : reject(error.what());
+  }
+}
+
+void JsonView::carry_out(const Line& line, RequestId number) {
+  const std::string name = text_field(line, "do");
+  if (const Verb* verb = find_verb(name)) {
+    if (verb->argument_optional && line.contains("target")) {
+      throw std::invalid_argument(fmt::format("'{}' takes 'to', not 'target'", name));
+    }
+    const std::string argument =
+        verb->argument.empty() ? "" : text_field(line, verb->argument, verb->argument_optional);
+    return session_.submit(request_for(*verb, number, argument));
+  }
+  if (name == "network_changed") {
+    session_.network_changed();
+  } else if (name == "impair") {
+    session_.impair(loss_of(line));
+  } else if (name == "keyframe") {
+    if (!ports_.request_keyframe(text_field(line, "target"))) {
+      throw std::invalid_argument("no media has come from anyone of that name");
+    }
+  } else {
+    throw std::invalid_argument(
+        fmt::format("unknown request '{}' in 'do'", name.substr(0, kMaxNameBytes)));
+  }
+  if (!line.value("request", Line()).is_null()) show(Acked{number});
+}
+
+// A repeat of a request that is still open shares the one answer to come.
+void JsonView::repeat_answer(const RequestBook::Entry& earlier, size_t content, const Json& id) {
+  if (earlier.content != content) {
+    // Not `refused`, which a caller would take for the fate of the first request.
+    reject(fmt::format("the request id {} was already used for a different request", id.dump()));
+  } else if (earlier.answer) {
+    std::visit([&](const auto& answer) { print(json_of(answer, id)); }, *earlier.answer);
+  }
+}
+
+void JsonView::reject(const std::string& why) {
+  print({{"event", "error"}, {"why", why}});
+  log_.write(log_line(why));
+}
+
+void JsonView::on_ready(const Addresses& addresses) {
+  Json line{{"event", "ready"},
+            {"name", session_.name()},
+            {"invite", session_.invite()},
+            {"state_dir", session_.state_dir().native()}};
+  for (const auto& [port, address] : addresses) line[port] = to_string(address);
+  print(line);
+}
+
+void JsonView::on_event(const Event& event) {
+  std::visit([this](const auto& each) { show(each); }, event);
+}
+
+void JsonView::show(const Acked& event) {
+  print(json_of(event, id_value(book_.close(event.request, event))));
+}
+
+void JsonView::show(const Refused& event) {
+  print(json_of(event, id_value(book_.close(event.request, event))));
+}
+
+void JsonView::show(const InviteReplaced& /*event*/) {
+  print({{"event", "invite"}, {"invite", session_.invite()}});
+}
+
+void JsonView::on_sdp(const std::string& speaker, const std::filesystem::path& file) {
+  print({{"event", "sdp"}, {"name", speaker}, {"path", file.native()}});
+}
+
+void JsonView::on_warning(const std::string& text) {
+  print({{"event", "warning"}, {"why", text}});
+  log_.write(log_line(text));
+}
+
+void JsonView::on_ready_to_sleep() { print({{"event", "ready_to_sleep"}}); }
+
+}  // namespace lanternhall

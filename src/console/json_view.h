@@ -1,0 +1,47 @@
+#pragma once
+
+#include "console/input.h"
+#include "console/json_events.h"
+#include "console/output.h"
+#include "console/request_book.h"
+#include "console/view.h"
+
+namespace lanternhall {
+
+// Requests and events as JSON lines. Every line that is wrong is told why.
+class JsonView final : public View {
+ public:
+  JsonView(Session& session, RtpPorts& ports, Output& out, Output& log);
+
+  void on_ready(const Addresses& addresses) override;
+  void on_event(const Event& event) override;
+  void on_sdp(const std::string& speaker, const std::filesystem::path& file) override;
+  void on_warning(const std::string& text) override;
+  void on_ready_to_sleep() override;
+  void on_input(std::string_view chunk) override { lines_.feed(chunk); }
+
+ private:
+  void on_line(std::string_view line);
+  // Throws std::invalid_argument with the reason for a refusal.
+  void carry_out(const nlohmann::json& line, RequestId number);
+  void repeat_answer(const RequestBook::Entry& earlier, size_t content, const Json& id);
+  void reject(const std::string& why);
+
+  void show(const Acked& event);
+  void show(const Refused& event);
+  void show(const InviteReplaced& event);
+  template <class Other>
+  void show(const Other& event) {
+    print(json_of(event));
+  }
+  void print(const Json& line) { out_.write(line_of(line)); }
+
+  Session& session_;
+  RtpPorts& ports_;
+  Output& out_;
+  Output& log_;
+  LineSplitter lines_;
+  RequestBook book_;
+};
+
+}  // namespace lanternhall

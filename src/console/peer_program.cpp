@@ -1,0 +1,139 @@
+#include "console/peer_program.h"
+
+#include <fmt/format.h>
+
+#include <csignal>
+
+#include "console/chat_view.h"
+#include "console/json_view.h"
+#include "console/metrics.h"
+#include "console/signals.h"
+#include "runtime/text/text.h"
+
+namespace lanternhall {
+namespace {
+
+constexpr size_t kMaxStdoutBacklogBytes = 64 << 20;
+constexpr size_t kMaxStderrBacklogBytes = 1 << 20;
+
+enum ExitCode : int { kLeft = 0, kFailed = 1, kKicked = 3 };
+
+class PeerProgram final : Session::Listener, RtpPorts::Listener {
+ public:
+  explicit PeerProgram(const PeerProgramOptions& options);
+
+  int run() {
+    loop_.run();
+    return exit_code_;
+  }
+
+ private:
+  void on_event(const Event& event) override;
+  void on_media(MemberId speaker, const MediaPacket& packet) override {
+    ports_.on_media(speaker, packet);
+  }
+  void on_sdp(const std::string& speaker, const std::filesystem::path& file) override {
+    view_->on_sdp(speaker, file);
+  }
+  void on_warning(const std::string& text) override { view_->on_warning(text); }
+  void on_ready_to_sleep() override { view_->on_ready_to_sleep(); }
+  void on_ended() override { loop_.stop(); }
+
+  std::unique_ptr<MetricsServer> serve_metrics(const std::string& address);
+  std::string metrics() const;
+  View::Addresses addresses() const;
+  void leave_if_unread();
+  void fail(std::string_view why);
+
+  EventLoop loop_;
+  StopSignals signals_{loop_, [this] { session_.leave(); }};
+  Output log_{STDERR_FILENO, kMaxStderrBacklogBytes};
+  Output out_{STDOUT_FILENO, kMaxStdoutBacklogBytes};
+  // Every port opens before the session, so that a bad option leaves nothing on disk.
+  std::unique_ptr<MetricsServer> metrics_;
+  RtpPorts ports_;
+  Session session_;
+  std::unique_ptr<View> view_;
+  std::optional<Input> input_;
+  ExitCode exit_code_ = kLeft;
+};
+
+PeerProgram::PeerProgram(const PeerProgramOptions& options)
+    : metrics_(serve_metrics(options.metrics)),
+      ports_(loop_, options.rtp, *this),
+      session_(loop_, options.call, *this) {
+  ports_.attach(session_);
+  if (options.json) {
+    view_ = std::make_unique<JsonView>(session_, ports_, out_, log_);
+  } else {
+    view_ = std::make_unique<ChatView>(session_, out_);
+  }
+  view_->on_ready(addresses());
+  input_.emplace(loop_, STDIN_FILENO, [this](std::string_view chunk) {
+    view_->on_input(chunk);
+    leave_if_unread();
+  });
+}
+
+void PeerProgram::on_event(const Event& event) {
+  ports_.on_event(event);
+  view_->on_event(event);
+  leave_if_unread();
+  if (const auto* refusal = std::get_if<JoinRefused>(&event)) fail("cannot join: " + refusal->why);
+  const auto* change = std::get_if<StateChanged>(&event);
+  if (change != nullptr && change->state == PeerState::kKicked) exit_code_ = kKicked;
+}
+
+// Dropping events and carrying on would hand the reader a log with gaps.
+void PeerProgram::leave_if_unread() {
+  if (!out_.overflowed() || exit_code_ != kLeft) return;
+  fail(fmt::format("leaving the call: the reader of stdout is {} MiB behind",
+                   kMaxStdoutBacklogBytes >> 20));
+  session_.leave();
+}
+
+void PeerProgram::fail(std::string_view why) {
+  log_.write(log_line(why));
+  exit_code_ = kFailed;
+}
+
+std::unique_ptr<MetricsServer> PeerProgram::serve_metrics(const std::string& address) {
+  if (address.empty()) return nullptr;
+  return std::make_unique<MetricsServer>(loop_, parse_address(address),
+                                         [this] { return metrics(); });
+}
+
+std::string PeerProgram::metrics() const {
+  const PeerStats stats = session_.peer().stats();
+  std::vector<Figure> figures = figures_of(stats);
+  figures.insert(
+      figures.end(),
+      {figure("", "connected", "1 while the host's packets arrive",
+              session_.peer().state() == PeerState::kConnected),
+       figure("", "hosting", "1 at the host", stats.host == session_.name()),
+       figure("", "voter", "1 at a member that stores the log and elects the host", stats.voter),
+       figure("", "members", "People in the call", stats.members.size()),
+       figure("", "children", "Peers that this one feeds", stats.children.size()),
+       figure("", "oversized_packets_total", "Packets too large to send to the call",
+              ports_.oversized_dropped())});
+  return exposition("lanternhall_", figures);
+}
+
+View::Addresses PeerProgram::addresses() const {
+  View::Addresses addresses{{"address", session_.address()}};
+  if (const auto audio = ports_.input_address(MediaKind::kAudio)) addresses["audio_in"] = *audio;
+  if (const auto video = ports_.input_address(MediaKind::kVideo)) addresses["video_in"] = *video;
+  if (metrics_) addresses["metrics"] = metrics_->address();
+  return addresses;
+}
+
+}  // namespace
+
+int run_peer(const PeerProgramOptions& options) {
+  // In the background, reading the terminal would otherwise stop the process, and its children's
+  // media.
+  std::signal(SIGTTIN, SIG_IGN);
+  return PeerProgram(options).run();
+}
+
+}  // namespace lanternhall

@@ -1,0 +1,19 @@
+#pragma once
+
+#include "lanternhall/options.h"
+#include "runtime/ports/rtp_ports.h"
+
+namespace lanternhall {
+
+struct PeerProgramOptions {
+  CallOptions call;
+  RtpOptions rtp;
+  std::string metrics;
+  bool json = false;
+};
+
+// Takes part in a call until the peer leaves, and returns the exit code. Throws std::runtime_error,
+// naming the cause, if it cannot begin.
+int run_peer(const PeerProgramOptions& options);
+
+}  // namespace lanternhall

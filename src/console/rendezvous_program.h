@@ -1,0 +1,19 @@
+#pragma once
+
+#include <string>
+
+#include "core/rendezvous/server.h"
+
+namespace lanternhall {
+
+struct RendezvousOptions {
+  std::string listen;
+  std::string metrics;
+  size_t max_calls = RendezvousServer::kDefaultMaxCalls;
+  bool json = false;
+};
+
+// Serves until SIGTERM or SIGINT. Throws std::runtime_error, naming the cause, if it cannot begin.
+void run_rendezvous(const RendezvousOptions& options);
+
+}  // namespace lanternhall

@@ -1,0 +1,28 @@
+#include "console/request_book.h"
+
+namespace lanternhall {
+
+const RequestBook::Entry* RequestBook::find(const std::string& id) const {
+  const auto found = entries_.find(id);
+  return found == entries_.end() ? nullptr : &found->second;
+}
+
+RequestId RequestBook::open(const std::optional<std::string>& id, size_t content) {
+  ++last_number_;
+  if (id) open_[last_number_] = entries_.emplace(*id, Entry{content}).first;
+  return last_number_;
+}
+
+std::optional<std::string> RequestBook::close(RequestId number, Answer answer) {
+  const auto request = open_.extract(number);
+  if (request.empty()) return std::nullopt;
+  if (closed_.size() == kAnswersKept) {
+    entries_.erase(closed_.front());
+    closed_.pop_front();
+  }
+  closed_.push_back(request.mapped());
+  request.mapped()->second.answer = std::move(answer);
+  return request.mapped()->first;
+}
+
+}  // namespace lanternhall

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <variant>
+
+#include "core/boundary/events.h"
+
+namespace lanternhall {
+
+// Gives callers' own request ids the numbers that the peer uses, and remembers the newest answers,
+// so that a line that is sent again takes no second effect.
+class RequestBook {
+ public:
+  static constexpr size_t kAnswersKept = 100'000;
+
+  using Answer = std::variant<Acked, Refused>;
+
+  struct Entry {
+    size_t content = 0;  // a hash of what was asked
+    std::optional<Answer> answer;
+  };
+
+  // The earlier request under this id, if there was one.
+  const Entry* find(const std::string& id) const;
+  // A request with no id is never taken for a repeat.
+  RequestId open(const std::optional<std::string>& id, size_t content);
+  // The caller's id for this number, if it gave one.
+  std::optional<std::string> close(RequestId number, Answer answer);
+
+ private:
+  using Entries = std::map<std::string, Entry>;
+
+  RequestId last_number_ = 0;
+  Entries entries_;
+  std::map<RequestId, Entries::iterator> open_;
+  std::deque<Entries::iterator> closed_;
+};
+
+}  // namespace lanternhall

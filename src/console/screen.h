@@ -1,0 +1,41 @@
+#pragma once
+
+#include <termios.h>
+
+#include <optional>
+
+#include "console/input.h"
+#include "console/output.h"
+
+namespace lanternhall {
+
+// Lines of text in and out. On a terminal, a status line and the line being typed stay below the
+// rest, so that an incoming message never cuts into a half-written one. All text is made printable.
+class Screen {
+ public:
+  Screen(Output& out, LineSplitter::Handler on_line);
+  Screen(const Screen&) = delete;
+  ~Screen();
+
+  void print(std::string_view line);
+  void set_status(std::string_view status);
+  void on_input(std::string_view chunk);
+
+ private:
+  enum class Escape : uint8_t { kNone, kBegun, kSequence };
+
+  void take_keys();
+  void on_key(char key);
+  void erase_character();
+  void redraw(std::string_view new_lines);
+
+  Output& out_;
+  LineSplitter lines_;
+  std::optional<termios> original_mode_;  // set only on a terminal
+  std::string status_;
+  std::string typed_;
+  Escape escape_ = Escape::kNone;
+  bool footer_shown_ = false;
+};
+
+}  // namespace lanternhall

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <map>
+
+#include "runtime/ports/rtp_ports.h"
+#include "runtime/session/figures.h"
+#include "runtime/session/session.h"
+
+namespace lanternhall {
+
+// The requests that the call answers, under the names that users give them.
+struct Verb {
+  std::string_view name;
+  RequestKind kind;
+  std::string_view argument;  // empty if it takes none
+  bool argument_optional = false;
+};
+
+inline constexpr std::array kVerbs{
+    Verb{"chat", RequestKind::kChat, "text"},
+    Verb{"mute", RequestKind::kMute, "target"},
+    Verb{"unmute", RequestKind::kUnmute, "target"},
+    Verb{"kick", RequestKind::kKick, "target"},
+    Verb{"promote", RequestKind::kPromote, "target"},
+    Verb{"replace_invite", RequestKind::kReplaceInvite},
+    Verb{"move", RequestKind::kMove, "to", true},
+    Verb{"transfer_host", RequestKind::kTransferHost, "to", true},
+};
+
+inline const Verb* find_verb(std::string_view name) {
+  const auto* found = std::ranges::find(kVerbs, name, &Verb::name);
+  return found == kVerbs.end() ? nullptr : found;
+}
+
+inline Request request_for(const Verb& verb, RequestId id, std::string_view argument) {
+  Request request{id, verb.kind};
+  (verb.kind == RequestKind::kChat ? request.text : request.target) = argument;
+  return request;
+}
+
+// What a peer shows on stdout and takes on stdin: JSON lines for programs, or a chat for people.
+class View {
+ public:
+  // Port names, as in "audio_in", and the addresses that they got.
+  using Addresses = std::map<std::string, Address>;
+
+  virtual ~View() = default;
+
+  virtual void on_ready(const Addresses& addresses) = 0;
+  virtual void on_event(const Event& event) = 0;
+  virtual void on_sdp(const std::string& speaker, const std::filesystem::path& file) = 0;
+  virtual void on_warning(const std::string& text) = 0;
+  virtual void on_ready_to_sleep() = 0;
+  // Empty at the end of input.
+  virtual void on_input(std::string_view chunk) = 0;
+};
+
+}  // namespace lanternhall

@@ -1,0 +1,65 @@
+#include "runtime/ports/player_ports.h"
+
+namespace lanternhall {
+namespace {
+
+// Below the kernel's range for passing ports, so that nothing takes one before the player starts.
+constexpr uint16_t kLowestPort = 21'000;
+constexpr uint16_t kHighestPort = 30'000;
+
+enum Offset : uint16_t { kAudio = 0, kVideo = 2, kVideoSource = 4, kFeedback = 5, kBlockSize = 6 };
+
+Address loopback(int port) { return Address::v4(INADDR_LOOPBACK, port); }
+
+// `attach` is bind or connect.
+bool attach_to(const Descriptor& fd, int port, int (*attach)(int, const sockaddr*, socklen_t)) {
+  SocketAddress name{};
+  const socklen_t length = to_socket_address(loopback(port), AF_INET, name);
+  return attach(fd.get(), &name.any, length) == 0;
+}
+
+Descriptor new_socket() {
+  return Descriptor(checked(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
+                            "cannot open a socket for a player"));
+}
+
+}  // namespace
+
+PlayerPorts::PlayerPorts(UdpBuffers& buffers, const UdpSocket::Handler& on_feedback) {
+  for (first_ = kLowestPort; first_ < kHighestPort; first_ += kBlockSize) {
+    if (claim(buffers, on_feedback)) return;
+  }
+  throw std::runtime_error("no loopback ports are free for a player");
+}
+
+bool PlayerPorts::claim(UdpBuffers& buffers, const UdpSocket::Handler& on_feedback) {
+  video_ = new_socket();
+  if (!attach_to(video_, first_ + kVideoSource, bind)) return false;
+  for (int offset = 0; offset < kBlockSize; ++offset) {
+    if (offset != kVideoSource && !attach_to(new_socket(), first_ + offset, bind)) return false;
+  }
+  audio_and_feedback_ =
+      std::make_unique<UdpSocket>(buffers, loopback(first_ + kFeedback), on_feedback);
+  return attach_to(video_, port(MediaKind::kVideo), connect);
+}
+
+uint16_t PlayerPorts::port(MediaKind kind) const {
+  return first_ + (kind == MediaKind::kAudio ? kAudio : kVideo);
+}
+
+bool PlayerPorts::send(const MediaPacket& packet) {
+  if (packet.kind == MediaKind::kAudio) {
+    audio_and_feedback_->send(loopback(port(packet.kind)), packet.payload);
+    return false;
+  }
+  // A send reports that the one before it found no listener, and then sends nothing itself.
+  const auto transmit = [&] {
+    return ::send(video_.get(), packet.payload.data(), packet.payload.size(), 0) >= 0;
+  };
+  const bool was_watched = watched_;
+  watched_ = transmit() || errno != ECONNREFUSED;
+  if (!watched_) transmit();
+  return watched_ && !was_watched;
+}
+
+}  // namespace lanternhall

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <map>
+
+#include "rtp/inspector.h"
+#include "runtime/ports/player_ports.h"
+#include "runtime/session/session.h"
+
+namespace lanternhall {
+
+// Addresses as the user gave them. Empty: not wanted.
+struct RtpOptions {
+  std::string audio_in;
+  std::string video_in;
+  std::string audio_out;
+  std::string video_out;
+  std::string rtcp_out;  // the encoder's RTCP port, for keyframe requests
+  std::string sdp_dir;
+};
+
+// Joins a session to encoders and players on this machine, over plain RTP.
+class RtpPorts {
+ public:
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    virtual void on_sdp(const std::string& speaker, const std::filesystem::path& file) = 0;
+    virtual void on_warning(const std::string& text) = 0;
+  };
+
+  // Opens the ports, which stay quiet until attach(). Throws std::runtime_error, naming the cause.
+  RtpPorts(EventLoop& loop, const RtpOptions& options, Listener& listener);
+  void attach(Session& session) { session_ = &session; }
+
+  void on_media(MemberId speaker, const MediaPacket& packet);
+  void on_event(const Event& event);
+  // False if no video has come from anyone of that name.
+  bool request_keyframe(std::string_view speaker);
+
+  std::optional<Address> input_address(MediaKind kind) const;
+  uint64_t oversized_dropped() const { return oversized_dropped_; }
+
+ private:
+  struct Lane {
+    rtp::Inspector inspector;
+    std::unique_ptr<UdpSocket> input;
+    Address encoder;
+    std::unique_ptr<UdpSocket> output;
+    Address player;
+  };
+
+  struct Speaker {
+    std::string name;
+    std::array<rtp::Inspector, 2> tracks{rtp::Inspector(MediaKind::kAudio),
+                                         rtp::Inspector(MediaKind::kVideo)};
+    std::unique_ptr<PlayerPorts> ports;
+  };
+
+  void open_lane(MediaKind kind, const std::string& input, const std::string& output);
+  std::unique_ptr<UdpSocket> socket_towards(const Address& address);
+  void on_input(MediaKind kind, const Address& from, ByteView datagram);
+  void on_feedback(ByteView datagram);
+  void ask_encoder_for_keyframe();
+  void describe(Speaker& speaker);
+  void forget(const std::string& name);
+  std::filesystem::path sdp_file(const std::string& name) const;
+
+  EventLoop& loop_;
+  Listener& listener_;
+  Session* session_ = nullptr;
+  UdpBuffers buffers_;
+  UdpSocket::Handler feedback_handler_;
+  std::array<Lane, 2> lanes_{Lane{rtp::Inspector(MediaKind::kAudio)},
+                             Lane{rtp::Inspector(MediaKind::kVideo)}};
+  std::unique_ptr<UdpSocket> rtcp_socket_;
+  Address rtcp_address_;
+  uint8_t keyframe_requests_ = 0;
+  uint64_t oversized_dropped_ = 0;
+  Time oversized_reported_ = kLongAgo;
+  std::filesystem::path sdp_dir_;
+  std::map<MemberId, Speaker> speakers_;
+  std::unique_ptr<Workers> file_thread_;
+};
+
+}  // namespace lanternhall

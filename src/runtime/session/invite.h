@@ -1,0 +1,27 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "core/base/ids.h"
+#include "runtime/net/addresses.h"
+
+namespace lanternhall {
+
+inline constexpr size_t kMaxRendezvous = 8;
+
+// All that a newcomer needs. As text: "lh1-", then these fields and a checksum in base64url.
+struct Invite {
+  uint64_t call = 0;  // ties a state folder to its call, even after the secret is replaced
+  Secret secret{};
+  std::vector<HostPort> rendezvous;
+  friend bool operator==(const Invite&, const Invite&) = default;
+};
+
+std::string to_string(const Invite& invite);
+
+// Ignores white space anywhere, and quotes or brackets around the whole. Throws std::runtime_error,
+// naming the cause without repeating the text, which is a secret.
+Invite parse_invite(std::string_view text);
+
+}  // namespace lanternhall

@@ -1,0 +1,161 @@
+#include "runtime/session/membership.h"
+
+#include <fmt/format.h>
+#include <pwd.h>
+
+#include <algorithm>
+#include <sstream>
+
+#include "core/crypto/cipher_suite.h"
+#include "runtime/os/entropy.h"
+#include "runtime/state/identity.h"
+#include "runtime/text/text.h"
+
+namespace lanternhall {
+namespace {
+
+namespace fs = std::filesystem;
+
+template <class... Values>
+[[noreturn]] void fail(fmt::format_string<Values...> message, Values&&... values) {
+  throw std::runtime_error(printable(fmt::format(message, std::forward<Values>(values)...)));
+}
+
+// Empty if the option was not given.
+std::string checked_label(std::string_view what, std::string_view given) {
+  const std::string_view label = trimmed(given);
+  if (label.empty() && !given.empty()) fail("the {} is blank", what);
+  if (label.size() > kMaxNameBytes) fail("the {} is longer than {} bytes", what, kMaxNameBytes);
+  if (!is_utf8(label)) fail("the {} is not valid UTF-8", what);
+  if (printable(label) != label) fail("the {} holds a control character", what);
+  return std::string(label);
+}
+
+std::string login_name() {
+  passwd entry{};
+  passwd* found = nullptr;
+  std::array<char, 4096> strings{};
+  getpwuid_r(geteuid(), &entry, strings.data(), strings.size(), &found);
+  if (found == nullptr) fail("this user has no login name, so give a name");
+  return checked_label("login name", found->pw_name);
+}
+
+Invite new_invite(std::string_view rendezvous) {
+  Invite invite{Reader(random_secret()).fixed<uint64_t>(), random_secret()};
+  std::istringstream list{std::string(rendezvous)};
+  for (std::string item; std::getline(list, item, ',');) {
+    const HostPort server = parse_host_port(item);
+    if (server.port == 0) fail("the rendezvous {} needs its real port, not 0", to_string(server));
+    if (std::ranges::count(invite.rendezvous, server) == 0) invite.rendezvous.push_back(server);
+  }
+  if (invite.rendezvous.size() > kMaxRendezvous) {
+    fail("a call takes at most {} rendezvous addresses", kMaxRendezvous);
+  }
+  return invite;
+}
+
+fs::path default_folder(const Invite& invite, const std::string& name) {
+  const char* state_home = std::getenv("XDG_STATE_HOME");
+  const char* home = std::getenv("HOME");
+  fs::path base;
+  if (state_home != nullptr && *state_home == '/') {
+    base = state_home;
+  } else if (home != nullptr && *home != '\0') {
+    base = fs::path(home) / ".local/state";
+  } else {
+    fail("neither XDG_STATE_HOME nor HOME is set, so give a state folder");
+  }
+  return base / "lanternhall" / fmt::format("{:016x}-{}", invite.call, file_name_for(name));
+}
+
+// Every member must pick the same address for a name, whatever order its name service gives.
+Address pick_address(const HostPort& server, const Address& bound) {
+  std::vector<Address> addresses = resolve(server);
+  if (std::ranges::any_of(addresses, is_wildcard)) {
+    fail("the rendezvous {} is not an address that others can reach", to_string(server));
+  }
+  const bool dual_stack = is_wildcard(bound) && !is_v4(bound);
+  if (!dual_stack) {
+    std::erase_if(addresses, [&](const Address& each) { return is_v4(each) != is_v4(bound); });
+  }
+  if (addresses.empty()) {
+    fail("the rendezvous {} cannot be reached from {}: one is IPv4 and the other IPv6",
+         to_string(server), ip_to_string(bound));
+  }
+  return std::ranges::min(addresses, {},
+                          [](const Address& each) { return std::pair(!is_v4(each), each); });
+}
+
+void resolve_rendezvous(Membership& membership, const Address& bound) {
+  for (const HostPort& server : membership.profile.invite.rendezvous) {
+    try {
+      membership.config.rendezvous.push_back(pick_address(server, bound));
+    } catch (const std::runtime_error& error) {
+      membership.warnings.emplace_back(error.what());
+    }
+  }
+  if (membership.config.rendezvous.empty()) fail("{}", fmt::join(membership.warnings, "; "));
+}
+
+// The folder's call wins over a new one that `start` would have made. Its rendezvous may move.
+Profile returning_profile(StateFolder& folder, const Invite& invite, bool joins) {
+  Profile profile = decode_profile(folder.profile());
+  if (joins && invite.call != profile.invite.call) {
+    fail("the state folder {} belongs to another call; give this call a folder of its own",
+         folder.path().native());
+  }
+  if (joins && !profile.is_retired(invite.secret)) profile.replace_secret(invite.secret);
+  profile.invite.rendezvous = invite.rendezvous;
+  return profile;
+}
+
+}  // namespace
+
+Membership open_membership(const CallOptions& options, const Address& bound) {
+  const bool joins = options.rendezvous.empty();
+  if (!joins && !options.invite.empty()) fail("give a rendezvous or an invite, not both");
+  const Invite invite = joins ? parse_invite(options.invite) : new_invite(options.rendezvous);
+  const std::string given_name = checked_label("name", options.name);
+  const std::string region = checked_label("region", options.region);
+  const auto name_or_login = [&] { return given_name.empty() ? login_name() : given_name; };
+
+  Membership membership{StateFolder(options.state_dir.empty()
+                                        ? default_folder(invite, name_or_login())
+                                        : fs::path(options.state_dir))};
+  auto& [folder, stored, profile, config, warnings] = membership;
+  stored = folder.load();
+  // A run that stored nothing was never in a call, and binds the folder to nothing.
+  const bool returning = !stored.header.empty() || !stored.records.empty();
+  profile = returning ? returning_profile(folder, invite, joins)
+                      : Profile{.name = name_or_login(), .invite = invite};
+  if (!given_name.empty()) profile.name = given_name;
+
+  const fs::path identity_file =
+      options.identity.empty() ? folder.path() / "identity" : fs::path(options.identity);
+  if (returning && !fs::exists(identity_file)) {
+    fail("the state folder {} needs the identity that made it, and {} is missing",
+         folder.path().native(), identity_file.native());
+  }
+  config = {.suite = &real_suite(),
+            .call_secret = profile.invite.secret,
+            .identity = load_identity(identity_file),
+            .entropy = random_secret(),
+            .local_addresses = local_addresses(bound),
+            .creates_call = !joins && !returning,
+            .name = profile.name,
+            .region = region,
+            .uplink_kbps = options.uplink_kbps,
+            .max_children = options.max_children};
+  const MemberId member = real_suite().member_id_of_identity(config.identity);
+  if (returning && member != profile.member) {
+    fail("the state folder {} was made with another identity than {}", folder.path().native(),
+         identity_file.native());
+  }
+  profile.member = member;
+
+  resolve_rendezvous(membership, bound);
+  folder.set_profile(encode(profile));
+  return membership;
+}
+
+}  // namespace lanternhall

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "core/boundary/config.h"
+#include "lanternhall/options.h"
+#include "runtime/session/profile.h"
+#include "runtime/state/state_folder.h"
+
+namespace lanternhall {
+
+// A person's place in a call, worked out from their options and whatever their folder holds.
+struct Membership {
+  StateFolder folder;
+  StoredState stored;
+  Profile profile;
+  PeerConfig config;
+  std::vector<std::string> warnings;
+};
+
+// For a peer whose socket is bound to `bound`. Blocks on the disk and the name service.
+// Throws std::runtime_error, naming the cause.
+Membership open_membership(const CallOptions& options, const Address& bound);
+
+}  // namespace lanternhall

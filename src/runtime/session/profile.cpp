@@ -1,0 +1,49 @@
+#include "runtime/session/profile.h"
+
+#include <algorithm>
+#include <stdexcept>
+
+namespace lanternhall {
+namespace {
+
+constexpr size_t kMaxRetired = 64;
+constexpr size_t kMaxBytes = 8192;
+
+}  // namespace
+
+void Profile::replace_secret(const Secret& secret) {
+  if (secret == invite.secret) return;
+  std::erase(retired, secret);
+  if (retired.size() == kMaxRetired) retired.erase(retired.begin());
+  retired.push_back(invite.secret);
+  invite.secret = secret;
+}
+
+bool Profile::is_retired(const Secret& secret) const {
+  return std::ranges::find(retired, secret) != retired.end();
+}
+
+Bytes encode(const Profile& profile) {
+  Bytes bytes(kMaxBytes);
+  Writer writer(bytes);
+  writer.text(profile.name);
+  writer.fixed(profile.member);
+  writer.text(to_string(profile.invite));
+  writer.varint(profile.retired.size());
+  for (const Secret& secret : profile.retired) writer.fixed(secret);
+  bytes.resize(writer.size());
+  return bytes;
+}
+
+Profile decode_profile(ByteView bytes) {
+  Reader reader(bytes);
+  Profile profile{std::string(reader.text()), reader.fixed<MemberId>()};
+  const std::string_view invite = reader.text();
+  profile.retired.resize(reader.varint_up_to(kMaxRetired));
+  for (Secret& secret : profile.retired) secret = reader.fixed<Secret>();
+  if (!reader.ok()) throw std::runtime_error("the state folder is damaged: it names no call");
+  profile.invite = parse_invite(invite);
+  return profile;
+}
+
+}  // namespace lanternhall

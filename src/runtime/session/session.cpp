@@ -1,0 +1,109 @@
+#include "runtime/session/session.h"
+
+namespace lanternhall {
+namespace {
+
+Address listen_address(const CallOptions& options) {
+  return options.listen.empty() ? Address{} : parse_address(options.listen);
+}
+
+bool ends_session(const Event& event) {
+  const auto* change = std::get_if<StateChanged>(&event);
+  if (change == nullptr) return std::holds_alternative<JoinRefused>(event);
+  return change->state == PeerState::kLeft || change->state == PeerState::kKicked;
+}
+
+}  // namespace
+
+Session::Session(EventLoop& loop, const CallOptions& options, Listener& listener)
+    : listener_(listener),
+      buffers_(loop),
+      socket_(buffers_, listen_address(options),
+              [this](const Address& from, std::span<uint8_t> bytes) { on_datagram(from, bytes); }),
+      deadline_(loop, [this] { peer_->handle_timeout(boot_time()); }),
+      network_watcher_(loop, [this] { network_changed(); }),
+      settler_(loop, [this] { settle(); }),
+      loss_draws_(boot_time().time_since_epoch().count()) {
+  Membership membership = open_membership(options, address());
+  profile_ = std::move(membership.profile);
+  warnings_ = std::move(membership.warnings);
+  state_dir_ = membership.folder.path();
+  store_ = std::make_unique<Store>(
+      loop, disk_thread_, std::move(membership.folder),
+      [this](WriteId write, const std::string& failure) { on_write_done(write, failure); });
+  Driver& driver = *this;
+  peer_ =
+      std::make_unique<Peer>(std::move(membership.config), membership.stored, driver, boot_time());
+}
+
+void Session::submit(const Request& request) { peer_->submit(boot_time(), request); }
+
+bool Session::publish(const MediaPacket& packet) {
+  if (packet.payload.size() > kMaxPayloadBytes) return false;
+  peer_->publish(boot_time(), packet);
+  return true;
+}
+
+void Session::request_keyframe(MemberId speaker) { peer_->request_keyframe(boot_time(), speaker); }
+
+void Session::leave() { peer_->leave(boot_time()); }
+
+void Session::prepare_to_sleep() {
+  going_to_sleep_ = true;
+  peer_->prepare_to_sleep(boot_time());
+}
+
+void Session::network_changed() {
+  going_to_sleep_ = false;
+  peer_->set_local_addresses(local_addresses(address()));
+  peer_->network_changed(boot_time());
+}
+
+void Session::send(const Address& to, ByteView datagram, Cargo /*cargo*/) {
+  socket_.send(to, datagram);
+}
+
+void Session::write(DiskWrite write) { store_->write(std::move(write)); }
+
+void Session::deliver(MemberId speaker, const MediaPacket& packet) {
+  listener_.on_media(speaker, packet);
+}
+
+// Held until the peer has returned, so that the listener may answer an event with a request.
+void Session::notify(const Event& event) { events_.push_back(event); }
+
+void Session::on_datagram(const Address& from, std::span<uint8_t> datagram) {
+  if (loss_ > 0 && loss_draws_.chance(loss_)) return;
+  peer_->handle_datagram(boot_time(), from, datagram);
+}
+
+void Session::on_write_done(WriteId write, const std::string& failure) {
+  if (!failure.empty() && failure != disk_failure_) warnings_.push_back(failure);
+  disk_failure_ = failure;
+  peer_->handle_write_done(boot_time(), write, failure.empty());
+}
+
+// Once for each batch of input, rather than for each datagram.
+void Session::settle() {
+  for (const std::string& text : std::exchange(warnings_, {})) listener_.on_warning(text);
+  const bool had_ended = ended_;
+  for (; !events_.empty(); events_.pop_front()) announce(events_.front());
+  if (going_to_sleep_ && peer_->ready_to_sleep()) {
+    going_to_sleep_ = false;
+    listener_.on_ready_to_sleep();
+  }
+  if (ended_ && !had_ended) listener_.on_ended();
+  deadline_.set(peer_->next_deadline());
+}
+
+void Session::announce(const Event& event) {
+  if (const auto* replaced = std::get_if<InviteReplaced>(&event)) {
+    profile_.replace_secret(replaced->call_secret);
+    store_->set_profile(encode(profile_),
+                        [this](const std::string& failure) { warnings_.push_back(failure); });
+  }
+  ended_ = ended_ || ends_session(event);
+  listener_.on_event(event);
+}
+
+}  // namespace lanternhall

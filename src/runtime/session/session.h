@@ -1,0 +1,84 @@
+#pragma once
+
+#include <deque>
+
+#include "core/base/random.h"
+#include "core/peer.h"
+#include "runtime/net/network_watcher.h"
+#include "runtime/net/udp_socket.h"
+#include "runtime/session/membership.h"
+#include "runtime/state/store.h"
+
+namespace lanternhall {
+
+// A real member of a call: the core's Peer with a socket, a clock and a state folder. The program
+// and the library both run this. It belongs to its loop's thread.
+class Session final : private Driver {
+ public:
+  // Called only while the loop runs.
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    virtual void on_event(const Event& event) = 0;
+    // Comes from inside the peer, so it may call only the session's const methods.
+    virtual void on_media(MemberId speaker, const MediaPacket& packet) = 0;
+    // Trouble that the user should hear of, though the call goes on.
+    virtual void on_warning(const std::string& text) = 0;
+    virtual void on_ready_to_sleep() = 0;
+    // After the event that says why: the peer left, was kicked or was refused.
+    virtual void on_ended() = 0;
+  };
+
+  // Throws std::runtime_error, naming the cause.
+  Session(EventLoop& loop, const CallOptions& options, Listener& listener);
+
+  void submit(const Request& request);
+  // False if the payload is over kMaxPayloadBytes.
+  bool publish(const MediaPacket& packet);
+  void request_keyframe(MemberId speaker);
+  void leave();
+  void prepare_to_sleep();
+  // The session notices a wake or a new address by itself. This is for callers that know sooner.
+  void network_changed();
+  // For demonstrations: drops this share of the datagrams that arrive.
+  void impair(double loss) { loss_ = loss; }
+
+  const std::string& name() const { return profile_.name; }
+  std::string invite() const { return to_string(profile_.invite); }
+  const Address& address() const { return socket_.address(); }
+  const std::filesystem::path& state_dir() const { return state_dir_; }
+  const Peer& peer() const { return *peer_; }
+
+ private:
+  void send(const Address& to, ByteView datagram, Cargo cargo) override;
+  void write(DiskWrite write) override;
+  void deliver(MemberId speaker, const MediaPacket& packet) override;
+  void notify(const Event& event) override;
+
+  void on_datagram(const Address& from, std::span<uint8_t> datagram);
+  void on_write_done(WriteId write, const std::string& failure);
+  void settle();
+  void announce(const Event& event);
+
+  Listener& listener_;
+  UdpBuffers buffers_;
+  UdpSocket socket_;
+  Profile profile_;
+  std::filesystem::path state_dir_;
+  Workers disk_thread_{1};
+  std::unique_ptr<Store> store_;
+  std::unique_ptr<Peer> peer_;
+  Timer deadline_;
+  NetworkWatcher network_watcher_;
+  BeforeWaiting settler_;
+
+  std::deque<Event> events_;
+  std::vector<std::string> warnings_;
+  std::string disk_failure_;
+  bool going_to_sleep_ = false;
+  bool ended_ = false;
+  double loss_ = 0;
+  Random loss_draws_;
+};
+
+}  // namespace lanternhall

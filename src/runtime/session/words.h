@@ -1,0 +1,21 @@
+#pragma once
+
+#include <array>
+#include <string_view>
+
+#include "core/boundary/events.h"
+
+namespace lanternhall {
+
+constexpr std::string_view word_for(PeerState state) {
+  constexpr std::array kWords{"joining",      "connected", "recovering",
+                              "disconnected", "left",      "kicked"};
+  return kWords.at(static_cast<size_t>(state));
+}
+
+constexpr std::string_view word_for(EventKind kind) {
+  constexpr std::array kWords{"join", "leave", "mute", "unmute", "kick", "chat"};
+  return kWords.at(static_cast<size_t>(kind));
+}
+
+}  // namespace lanternhall
