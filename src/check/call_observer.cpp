@@ -64,14 +64,6 @@ class CallObserver::Parts {
     set(target, &Member::departed, true);
   }
 
-  bool is_as_sent(const Stamp& stamp, MemberId speaker, const MediaPacket& packet) const {
-    if (stamp.speaker >= call.seats() || stamp.floor >= call.truth.floors) return false;
-    if (call.members[stamp.speaker].id != speaker || stamp.kind != packet.kind) return false;
-    return stamp.kind == MediaKind::kAudio ||
-           (packet.keyframe == (stamp.since_keyframe == 0) &&
-            packet.ends_frame == (stamp.part + 1 == stamp.parts));
-  }
-
   CallState call;
   TreeRules tree{call};
   LogRules log{call};
@@ -84,6 +76,10 @@ CallObserver::CallObserver(const CallTruth& call, Results& results)
     : parts_(std::make_unique<Parts>(call, results)) {}
 
 CallObserver::~CallObserver() = default;
+
+void CallObserver::listen(std::function<void(Violation, std::string_view)> listener) {
+  parts_->call.listener = std::move(listener);
+}
 
 void CallObserver::add_member(Seat seat, const MemberTruth& member) {
   Parts& parts = *parts_;
@@ -122,6 +118,12 @@ void CallObserver::stopped(Time now, Seat seat) {
   Member& member = parts.call.members[seat];
   member.paused = member.disconnected = false;
   member.admitted_at = member.originated_at = kLongAgo;
+}
+
+void CallObserver::lost(Time now, Seat seat) {
+  stopped(now, seat);
+  parts_->call.members[seat].lost = true;
+  parts_->log.on_lost(seat);
 }
 
 void CallObserver::set_paused(Time now, Seat seat, bool paused) {
@@ -179,13 +181,14 @@ void CallObserver::on_event(Time now, Seat seat, const Event& event) {
   }
 }
 
-void CallObserver::on_deliver(Time now, Seat seat, MemberId speaker, const MediaPacket& packet) {
+void CallObserver::on_deliver(Time now, Seat seat, const Delivery& delivery) {
   Parts& parts = parts_->at(now);
   CallState& call = parts.call;
-  const std::optional<Stamp> stamp = read_synthetic(packet.payload);
-  if (!stamp || !parts.is_as_sent(*stamp, speaker, packet)) [[unlikely]] {
+  const std::optional<Stamp>& stamp = delivery.stamp;
+  if (!stamp || stamp->speaker >= call.seats() || stamp->floor >= call.truth.floors ||
+      call.members[stamp->speaker].id != delivery.speaker) [[unlikely]] {
     call.violated(Violation::kWrongMedia, seat, "was given {} bytes that {} did not send so",
-                  packet.payload.size(), call.name_of(call.seat_of(speaker)));
+                  delivery.bytes, call.name_of(call.seat_of(delivery.speaker)));
     return;
   }
   if (parts.log.has_silenced(seat, stamp->speaker)) [[unlikely]] {
@@ -194,7 +197,7 @@ void CallObserver::on_deliver(Time now, Seat seat, MemberId speaker, const Media
   }
   if (stamp->speaker == seat) return;
   parts.liveness.on_media(seat);
-  if (const auto silence = parts.media.on_deliver(seat, *stamp, packet.payload.size())) {
+  if (const auto silence = parts.media.on_deliver(seat, *stamp, delivery.bytes)) {
     parts.strikes.on_silence_ended(seat, *silence);
   }
 }
@@ -224,6 +227,7 @@ void CallObserver::finish(Time now, bool counts_call) {
   parts.strikes.finish(counts_call);
   parts.media.finish();
   if (!counts_call) return;
+  parts.call.count_violations_of_lost_peers();
   ++parts.call.results.calls;
   parts.call.results.peers += parts.call.seats();
   parts.call.results.host_changes += parts.tree.host_changes();
@@ -231,6 +235,7 @@ void CallObserver::finish(Time now, bool counts_call) {
 
 Seat CallObserver::host() const { return parts_->call.host(); }
 Seat CallObserver::parent_of(Seat seat) const { return parts_->call.parent_of(seat); }
+Seat CallObserver::seat_of(MemberId member) const { return parts_->call.seat_of(member); }
 bool CallObserver::is_voter(Seat seat) const { return parts_->call.is_voter(seat); }
 bool CallObserver::is_cut_off(Seat seat) const { return parts_->call.is_cut_off(seat); }
 uint64_t CallObserver::violations() const { return parts_->call.violations(); }

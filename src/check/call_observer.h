@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "check/results.h"
@@ -18,6 +19,9 @@ class CallObserver {
   CallObserver(const CallTruth& call, Results& results);
   ~CallObserver();
 
+  // Hears each violation as it is counted, with its reason.
+  void listen(std::function<void(Violation, std::string_view)> listener);
+
   // ---- The truth. Tell it before the peer acts on it.
   // Once for each seat, before anything else names it.
   void add_member(Seat seat, const MemberTruth& member);
@@ -29,6 +33,8 @@ class CallObserver {
   void leaving(Time now, Seat seat);
   // The process is gone: killed, or ended after leaving or a kick.
   void stopped(Time now, Seat seat);
+  // Stopped with its whole machine, whose result is lost and whose last words may be missing.
+  void lost(Time now, Seat seat);
   void set_paused(Time now, Seat seat, bool paused);
   void set_access(Time now, Seat seat, const Access& access);
   // `holder` may be kNoSeat.
@@ -46,7 +52,10 @@ class CallObserver {
   // ---- What peers do.
   void on_trace(Time now, Seat seat, const Trace& step);
   void on_event(Time now, Seat seat, const Event& event);
-  void on_deliver(Time now, Seat seat, MemberId speaker, const MediaPacket& packet);
+  void on_deliver(Time now, Seat seat, const Delivery& delivery);
+  void on_deliver(Time now, Seat seat, MemberId speaker, const MediaPacket& packet) {
+    on_deliver(now, seat, read_delivery(speaker, packet));
+  }
   // Each Driver::send, whatever becomes of the datagram.
   void on_send(Time now, size_t udp_payload_bytes);
   // Each datagram that reaches a peer and was sent as Cargo::kControl, or by a rendezvous.
@@ -59,7 +68,8 @@ class CallObserver {
   static constexpr Duration kRunOut = 500ms;
   static constexpr Duration kLongestRunOut = 6500ms;
   bool settled() const;
-  // Once, last. Where several machines watch one call, only one of them counts the call itself.
+  // Once, last. Where several machines watch one call, only one of them counts the call itself,
+  // and the violations of its lost peers.
   void finish(Time now, bool counts_call = true);
 
   // ---- The call as its trace shows it, for choosing victims.
@@ -67,6 +77,7 @@ class CallObserver {
   Seat parent_of(Seat seat) const;
   bool has_children(Seat seat) const;
   bool is_voter(Seat seat) const;
+  Seat seat_of(MemberId member) const;
   bool is_cut_off(Seat seat) const;
   uint64_t violations() const;  // counted in this call so far
 

@@ -1,6 +1,7 @@
 #include "check/call_state.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace lanternhall::check {
 namespace {
@@ -103,12 +104,25 @@ bool CallState::is_cut_off(Seat seat) const {
 void CallState::count(Violation kind, Seat culprit, fmt::string_view reason,
                       fmt::format_args args) {
   const auto index = static_cast<size_t>(kind);
+  const auto example = [&] {
+    return Example{truth.number, (now - truth.measured_from).count(),
+                   members[culprit].name + " " + fmt::vformat(reason, args)};
+  };
+  if (!members[culprit].local) {
+    ViolationTally& tally = of_remote_peers_[{culprit, kind}];
+    if (tally.count++ == 0) tally.keep(example());
+    return;
+  }
   ++violations_;
   ++results.violations[index].count;
-  if (exemplified_[index]) return;
-  exemplified_[index] = true;
-  results.violations[index].keep({truth.number, (now - truth.measured_from).count(),
-                                  members[culprit].name + " " + fmt::vformat(reason, args)});
+  if (!std::exchange(exemplified_[index], true)) results.violations[index].keep(example());
+  if (listener) listener(kind, example().reason);
+}
+
+void CallState::count_violations_of_lost_peers() {
+  for (const auto& [key, tally] : of_remote_peers_) {
+    if (members[key.first].lost) results.violations[static_cast<size_t>(key.second)].merge(tally);
+  }
 }
 
 }  // namespace lanternhall::check

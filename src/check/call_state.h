@@ -2,7 +2,8 @@
 
 #include <fmt/core.h>
 
-#include <bitset>
+#include <functional>
+#include <map>
 #include <vector>
 
 #include "check/results.h"
@@ -23,6 +24,7 @@ struct Member : MemberTruth {
   bool paused = false;
   bool departed = false;  // told to leave, or kicked
   bool kicked = false;
+  bool lost = false;  // with its machine
   bool may_vote = false;
   bool disconnected = false;  // by its own report
 
@@ -49,6 +51,7 @@ class CallState {
   std::vector<Seat> holders;  // of each floor
   std::vector<MemberId> voters;
   bool rendezvous_up = true;
+  std::function<void(Violation, std::string_view)> listener;
 
   Seat seats() const { return static_cast<Seat>(members.size()); }
   Seat seat_of(MemberId id) const;
@@ -67,8 +70,9 @@ class CallState {
   // Counts a violation by `culprit`, unless another machine does. The reason follows its name.
   template <class... Args>
   void violated(Violation kind, Seat culprit, fmt::format_string<Args...> reason, Args&&... args) {
-    if (members[culprit].local) count(kind, culprit, reason, fmt::make_format_args(args...));
+    count(kind, culprit, reason, fmt::make_format_args(args...));
   }
+  void count_violations_of_lost_peers();
   uint64_t violations() const { return violations_; }
 
  private:
@@ -77,7 +81,8 @@ class CallState {
   bool has_room(Seat parent, Seat child) const;
 
   uint64_t violations_ = 0;
-  std::bitset<kViolationNames.size()> exemplified_;
+  std::array<bool, kViolationNames.size()> exemplified_{};
+  std::map<std::pair<Seat, Violation>, ViolationTally> of_remote_peers_;
 };
 
 }  // namespace lanternhall::check

@@ -43,6 +43,11 @@ void ViolationTally::keep(const Example& example) {
   keep_first(examples, example, kExamples, std::less<>{});
 }
 
+void ViolationTally::merge(const ViolationTally& other) {
+  count += other.count;
+  for (const Example& example : other.examples) keep(example);
+}
+
 void EventResults::keep(const WorstGap& gap) {
   if (worst_gaps.size() == kWorstGaps && gap.gap_us < worst_gaps.back().gap_us) return;
   keep_first(worst_gaps, gap, kWorstGaps, [](const WorstGap& a, const WorstGap& b) {
@@ -71,10 +76,7 @@ void Results::merge(const Results& other) {
         &Results::flaps, &Results::disconnected, &Results::cut_off}) {
     this->*total += other.*total;
   }
-  for (size_t i = 0; i < violations.size(); ++i) {
-    violations[i].count += other.violations[i].count;
-    for (const Example& example : other.violations[i].examples) violations[i].keep(example);
-  }
+  for (size_t i = 0; i < violations.size(); ++i) violations[i].merge(other.violations[i]);
   for (size_t i = 0; i < other.groups.size(); ++i) grown(groups, i).merge(other.groups[i]);
   for (size_t i = 0; i < other.events.size(); ++i) merge_event(grown(events, i), other.events[i]);
   media_delay_us.merge(other.media_delay_us);

@@ -45,6 +45,7 @@ struct ViolationTally {
   std::vector<Example> examples;  // the first of each of the lowest-numbered calls
 
   void keep(const Example& example);
+  void merge(const ViolationTally& other);
 };
 
 // Counts by index, grown on demand.

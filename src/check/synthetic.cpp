@@ -75,4 +75,17 @@ std::optional<Stamp> read_synthetic(ByteView payload) {
                .kind = head.kind};
 }
 
+Delivery read_delivery(MemberId speaker, const MediaPacket& packet) {
+  Delivery delivery{speaker, read_synthetic(packet.payload),
+                    static_cast<uint32_t>(packet.payload.size())};
+  if (!delivery.stamp) return delivery;
+  const Stamp& stamp = *delivery.stamp;
+  const bool flags_differ = packet.keyframe != (stamp.since_keyframe == 0) ||
+                            packet.ends_frame != (stamp.part + 1 == stamp.parts);
+  if (packet.kind != stamp.kind || (stamp.kind == MediaKind::kVideo && flags_differ)) {
+    delivery.stamp.reset();
+  }
+  return delivery;
+}
+
 }  // namespace lanternhall::check

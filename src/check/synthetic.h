@@ -39,4 +39,13 @@ void write_synthetic(const Stamp& stamp, std::span<uint8_t> payload);
 // Nothing if any byte, or the length, differs from what write_synthetic made.
 std::optional<Stamp> read_synthetic(ByteView payload);
 
+// All that the checker needs of a delivered packet, for a driver that cannot keep the packet.
+struct Delivery {
+  MemberId speaker = kNobody;
+  std::optional<Stamp> stamp;  // nothing if the payload or its flags are not as sent
+  uint32_t bytes = 0;
+};
+
+Delivery read_delivery(MemberId speaker, const MediaPacket& packet);
+
 }  // namespace lanternhall::check

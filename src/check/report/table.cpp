@@ -6,14 +6,16 @@ namespace lanternhall::check {
 namespace {
 
 // Names come from a scenario file, and must not steer the terminal.
-std::string inert(std::string text) {
+std::string inert(const std::string& text) {
   constexpr unsigned char kC1Lead = 0xc2;
+  std::string safe;
   for (size_t i = 0; i < text.size(); ++i) {
     const auto byte = static_cast<unsigned char>(text[i]);
     const bool c1 = byte == kC1Lead && static_cast<unsigned char>(text[i + 1]) < 0xa0;
-    if (c1 || byte == 0x7f || (byte < ' ' && byte != '\n')) text.replace(i, c1 ? 2 : 1, "?");
+    safe += c1 || byte == 0x7f || (byte < ' ' && byte != '\n') ? '?' : text[i];
+    if (c1) ++i;
   }
-  return text;
+  return safe;
 }
 
 std::string millis(const Histogram& histogram, double share) {

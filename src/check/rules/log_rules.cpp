@@ -90,7 +90,7 @@ void LogRules::record_first(Seat seat, uint64_t index, const Entry& entry) {
   if (entry.kind == EventKind::kJoin && author != kNoSeat) seats_[author].join_index = index;
   if (entry.kind == EventKind::kJoin || entry.kind == EventKind::kLeave) return;
   // A machine that was lost may never have told of its peers' last requests.
-  if (author != kNoSeat && !call_.members[author].local) return;
+  if (author != kNoSeat && call_.members[author].lost) return;
   Balance& balance = balances_[entry];
   if (++balance.applied > balance.requested) {
     call_.violated(Violation::kDuplicate, author == kNoSeat ? seat : author,
@@ -148,7 +148,6 @@ void LogRules::finish() {
 }
 
 void LogRules::report_lost(Seat seat, uint64_t index, std::string_view instead) {
-  if (!call_.members[seat].local) return;
   const Pending acked = acked_.extract(index).mapped();
   const auto disks_lost = std::ranges::count_if(
       seats_, [&](const SeatState& state) { return state.lost_disk_at >= acked.at; });

@@ -17,6 +17,7 @@ class LogRules {
   void add_seat() { seats_.emplace_back(); }
   void on_started(Seat seat, Disk disk);
   void on_stopped(Seat seat);
+  void on_lost(Seat seat) { seats_[seat].highest_index.reset(); }
   void on_request(Seat seat, const Request& request);
   void on_applied(Seat seat, const Applied& applied);
   void on_acked(Seat seat, const Acked& acked);

@@ -1,0 +1,1 @@
+lanternhall_test(check_tests lanternhall_check)
