@@ -43,7 +43,7 @@ class Peer::Parts final : private LinkListener, private FeedGate {
     if (!announced_) announce(PeerState::kJoining);
     input();
     follow_log();
-    if (state != PeerState::kConnected || leaving_since_ != kNever || banned_) update_state();
+    if (state != PeerState::kConnected || leaving()) update_state();
   }
 
   void run_timers() {
@@ -116,7 +116,7 @@ class Peer::Parts final : private LinkListener, private FeedGate {
     tree.on_restart(member);
   }
 
-  void on_banned() override { banned_ = true; }
+  void on_banned() override { log.on_banned(); }
 
   bool stamp(MemberId child, Message& message) override { return tree.stamp(child, message); }
 
@@ -127,7 +127,7 @@ class Peer::Parts final : private LinkListener, private FeedGate {
       left_log_ = true;
       log.leave();
     }
-    if (banned_ || log.standing() == Standing::kKicked) {
+    if (log.standing() == Standing::kKicked) {
       stop(PeerState::kKicked);
     } else if (log.standing() > Standing::kMember ||
                (leaving() && now - leaving_since_ >= kLeaveWithin)) {
@@ -172,7 +172,6 @@ class Peer::Parts final : private LinkListener, private FeedGate {
   Time leaving_since_ = kNever;
   uint64_t seen_revision_ = UINT64_MAX;
   bool announced_ = false;
-  bool banned_ = false;
   bool left_log_ = false;
   bool stopped_ = false;
 };

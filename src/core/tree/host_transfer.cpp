@@ -60,15 +60,16 @@ void HostTransfer::tick() {
 
 void HostTransfer::watch_for_better_host() {
   const Time now = around_.now();
-  if (!retiring_ && now < next_look_) return;
+  const bool forced = around_.log.must_hand_over();
+  if (!forced && now < next_look_) return;
   next_look_ = now + kLookInterval;
   const MemberId best = around_.log.best_successor();
-  if (best == kNobody || !(retiring_ || around_.log.outclassed_by(best))) {
+  if (best == kNobody || !(forced || around_.log.outclassed_by(best))) {
     outclassed_since_ = kNever;
     return;
   }
   outclassed_since_ = std::min(outclassed_since_, now);
-  if (retiring_ || now - outclassed_since_ >= kOutclassedFor) enter(best, TransferPhase::kPrepare);
+  if (forced || now - outclassed_since_ >= kOutclassedFor) enter(best, TransferPhase::kPrepare);
 }
 
 void HostTransfer::enter(MemberId to, TransferPhase phase) {

@@ -18,8 +18,6 @@ class HostTransfer {
 
   // Starts the transfer, or says why it will not happen. Asking again changes nothing.
   std::optional<TransferFailure> consider(MemberId from, const TransferAsk& ask);
-  // A retiring host hands over to the best other member, better or not.
-  void set_retiring(bool retiring) { retiring_ = retiring; }
   void on_became_root();
   void tick();
 
@@ -52,7 +50,6 @@ class HostTransfer {
   Survey& survey_;
   std::optional<Transfer> transfer_;
   std::vector<Verdict> verdicts_;
-  bool retiring_ = false;
   Time outclassed_since_ = kNever;
   Time next_look_ = kLongAgo;
 };

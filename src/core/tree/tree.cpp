@@ -181,7 +181,7 @@ void Tree::submit(const Request& request) {
 
 void Tree::set_retiring(bool retiring) {
   retiring_ = retiring;
-  transfer_.set_retiring(retiring);
+  around_.log.set_resting(retiring);
   around_.run_soon();
 }
 
