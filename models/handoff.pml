@@ -238,6 +238,9 @@ init {
     :: /* Moves cross, with one peer trying a child of its sibling. */
        starts_under(3, 2);
        may_try(1, 3); may_try(2, 1); may_try(3, 1)
+    :: /* An orphan asks two parents at once. */
+       starts_under(3, 2);
+       may_try(3, 0); may_try(3, 1)
     :: /* Three peers try a ring. */
        starts_under(3, 0);
        may_try(1, 2); may_try(2, 3); may_try(3, 1)
