@@ -1,3 +1,4 @@
+find_package(absl REQUIRED)
 find_package(CLI11 REQUIRED)
 find_package(fmt REQUIRED)
 
@@ -7,9 +8,11 @@ set_target_properties(lanternhall PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_
 target_compile_options(lanternhall PRIVATE ${lanternhall_warnings})
 target_compile_definitions(lanternhall PRIVATE LANTERNHALL_VERSION="${PROJECT_VERSION}")
 target_link_libraries(lanternhall PRIVATE
+  absl::strings
   CLI11::CLI11
   fmt::fmt
   lanternhall_check
   lanternhall_demo
   lanternhall_runtime
+  lanternhall_sim
 )

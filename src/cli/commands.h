@@ -7,6 +7,7 @@ namespace lanternhall {
 // Each function declares one subcommand, whose callback does the work and sets the exit code.
 // An exception from a callback is printed as one line, and the program exits with 1.
 void add_demo_command(CLI::App& app, int& exit_code);
+void add_sim_command(CLI::App& app, int& exit_code);
 void add_merge_command(CLI::App& app, int& exit_code);
 
 }  // namespace lanternhall
