@@ -8,6 +8,7 @@ namespace lanternhall {
 // An exception from a callback is printed as one line, and the program exits with 1.
 void add_demo_command(CLI::App& app, int& exit_code);
 void add_sim_command(CLI::App& app, int& exit_code);
+void add_search_command(CLI::App& app, int& exit_code);
 void add_merge_command(CLI::App& app, int& exit_code);
 
 }  // namespace lanternhall

@@ -1,12 +1,21 @@
 #include "cli/fleet_options.h"
 
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include "cli/report_options.h"
 
 namespace lanternhall {
+
+std::string shell_word(const std::string& text) {
+  const auto is_plain = [](unsigned char c) { return std::isalnum(c) || std::strchr("/._:-", c); };
+  if (std::ranges::all_of(text, is_plain)) return text;
+  return fmt::format("'{}'", absl::StrReplaceAll(text, {{"'", R"('\'')"}}));
+}
+
+std::string program_word() { return shell_word(program_invocation_name); }
 
 void FleetOptions::declare(CLI::App& command, CLI::Option* one_call) {
   const auto read_shard = [this](const std::string& text) {

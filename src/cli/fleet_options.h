@@ -7,6 +7,10 @@
 
 namespace lanternhall {
 
+// For commands that a user can paste: some text, and this program as it was called.
+std::string shell_word(const std::string& text);
+std::string program_word();
+
 // What `sim` and `search` have in common.
 struct FleetOptions {
   unsigned threads = std::max(1U, std::thread::hardware_concurrency());

@@ -16,6 +16,7 @@ int run(int argc, char** argv) {
   int exit_code = 0;
   lanternhall::add_demo_command(app, exit_code);
   lanternhall::add_sim_command(app, exit_code);
+  lanternhall::add_search_command(app, exit_code);
   lanternhall::add_merge_command(app, exit_code);
 
   try {

@@ -1,4 +1,3 @@
-#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
 #include <memory>
@@ -18,20 +17,14 @@ struct SimOptions {
   FleetOptions fleet;
 };
 
-std::string shell_word(const std::string& text) {
-  const auto is_plain = [](unsigned char c) { return std::isalnum(c) || std::strchr("/._:-", c); };
-  if (std::ranges::all_of(text, is_plain)) return text;
-  return fmt::format("'{}'", absl::StrReplaceAll(text, {{"'", R"('\'')"}}));
-}
-
-int simulate(const SimOptions& options, const std::string& program) {
+int simulate(const SimOptions& options) {
   scenario::Scenario scenario = scenario::load(options.file);
   scenario::scale(scenario, options.scale);
   scenario.seed = options.seed.value_or(scenario.seed);
   const size_t groups = scenario.groups.size();
 
   check::RunPlan plan = scenario::run_plan(scenario, "sim", options.scale);
-  plan.replay = fmt::format("{} sim {} --seed {} --trace --call", shell_word(program),
+  plan.replay = fmt::format("{} sim {} --seed {} --trace --call", program_word(),
                             shell_word(options.file), scenario.seed);
   const auto replay = [&](uint64_t number) {
     const scenario::CallId id = scenario::call_numbered(number, groups);
@@ -59,7 +52,7 @@ void add_sim_command(CLI::App& app, int& exit_code) {
   call->type_name("GROUP:INDEX");
   options->fleet.declare(*command, call);
   command->callback(
-      [options, &exit_code] { exit_code = simulate(*options, program_invocation_name); });
+      [options, &exit_code] { exit_code = simulate(*options); });
 }
 
 }  // namespace lanternhall

@@ -77,6 +77,7 @@ MemberPlan CallPlan::draw_member(Seat seat, size_t link) const {
   const LinkKind& kind = scenario_.links[link];
   member.claimed_kbps = static_cast<uint32_t>(std::min<double>(
       kind.up_kbps * kind.claim.draw(draws), std::numeric_limits<uint32_t>::max()));
+  member.max_children = group().max_children;
   member.drift_ppm = Range{-scenario_.clock_drift_ppm, scenario_.clock_drift_ppm}.draw(draws);
   return member;
 }
@@ -89,7 +90,7 @@ PeerConfig CallPlan::config(Seat seat, const MemberPlan& member, uint32_t run) c
           .name = member.name,
           .region = scenario_.regions[member.region].name,
           .uplink_kbps = member.claimed_kbps,
-          .max_children = group().max_children};
+          .max_children = member.max_children};
 }
 
 }  // namespace lanternhall::scenario

@@ -62,6 +62,8 @@ void Cast::start(Seat seat) {
   config.local_addresses = {network_.socket_address(seat)};
   actor.presence = Presence::kRunning;
   actor.has_connected = false;
+  actor.last_applied = 0;
+  actor.unanswered = 0;
   ++revision_;
   stage_.start(seat, std::move(config), actor.disk);
 }
@@ -115,6 +117,7 @@ void Cast::stop_later(Seat seat, Time when) {
 RequestId Cast::submit(Seat seat, Request request) {
   if (seat == kNoSeat || !actors_[seat].is_active()) return 0;
   request.id = ++actors_[seat].last_request;
+  ++actors_[seat].unanswered;
   stage_.submit(seat, request);
   return request.id;
 }
@@ -165,7 +168,13 @@ void Cast::report_access(Seat seat) {
 }
 
 void Cast::on_event(Time now, Seat seat, const Event& event) {
-  if (const auto* applied = std::get_if<Applied>(&event)) on_applied(*applied);
+  if (const auto* applied = std::get_if<Applied>(&event)) {
+    actors_[seat].last_applied = applied->index;
+    on_applied(*applied);
+  }
+  if (std::holds_alternative<Acked>(event) || std::holds_alternative<Refused>(event)) {
+    --actors_[seat].unanswered;
+  }
   if (std::holds_alternative<JoinRefused>(event)) stop_later(seat, now);
   if (const auto* changed = std::get_if<StateChanged>(&event)) {
     actors_[seat].has_connected |= changed->state == PeerState::kConnected;

@@ -18,11 +18,14 @@ struct Actor {
   Presence presence = Presence::kRestarting;
   uint32_t runs = 0;
   DiskFate disk = DiskFate::kIntact;
-  bool has_connected = false;  // in this run
   bool muted = false;
   bool kicked = false;
   RequestId last_request = 0;
   check::Access access;
+  // Of its present run.
+  bool has_connected = false;
+  uint64_t last_applied = 0;
+  int unanswered = 0;
 
   bool is_up() const { return presence < Presence::kRestarting; }
   bool is_active() const { return presence == Presence::kRunning && !kicked; }

@@ -1,0 +1,210 @@
+#include "sim/search/random_scenario.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "scenario/file/words.h"
+#include "scenario/scenario.h"
+
+namespace lanternhall::sim {
+namespace {
+
+using scenario::Action;
+
+constexpr double kAudioKbpsOnTheWire = 80;
+
+// Most calls are small, short and light, because faults find bugs and media only costs time.
+class Author {
+ public:
+  explicit Author(uint64_t seed) : random_(seed) {}
+
+  std::string write() {
+    regions_ = one_of({1, 1, 2, 3, 3, 5});
+    for (int region = 0; region < regions_; ++region) {
+      table("regions");
+      text("name", fmt::format("r{}", region));
+      key("weight", 1);
+    }
+    write_call();
+    for (int link = 0, links = one_of({1, 2, 3, 4}); link < links; ++link) write_link(link);
+    double at_s = between(0, 1);
+    for (int left = one_of({1, 2, 3, 4, 5, 6, 8, 12}); left > 0; --left) {
+      write_event(at_s);
+      // Half of the faults land in the middle of the recovery from the one before.
+      at_s += random_.chance(0.5) ? between(0, 0.8) : between(0.8, 4);
+    }
+    const std::string tables = std::exchange(out_, {});
+    write_top();
+    return out_ + tables;
+  }
+
+ private:
+  template <class T>
+  T one_of(std::initializer_list<T> choices) {
+    return choices.begin()[random_.below(choices.size())];
+  }
+  double between(double low, double high) {
+    return std::round(scenario::Range{low, high}.draw(random_) * 1e3) / 1e3;
+  }
+  void table(std::string_view name) { out_ += fmt::format("\n[[{}]]\n", name); }
+  void key(std::string_view name, const auto& value) {
+    out_ += fmt::format("{} = {}\n", name, value);
+  }
+  void text(std::string_view name, std::string_view value) { key(name, fmt::format("{:?}", value)); }
+  void range(std::string_view name, double low, double high) {
+    key(name, fmt::format("[{}, {}]", low, high));
+  }
+
+  void write_top() {
+    text("name", "drawn");
+    key("seed", random_.next() >> 1);
+    key("duration_s", std::ceil(healed_at_s_ + one_of({0.5, 2.0, 7.0})));
+    range("rtt_same_region_ms", 1, one_of({4, 16, 40}));
+    range("rtt_cross_region_ms", 10, one_of({40, 80, 80, 160}));
+    key("clock_drift_ppm", one_of({0, 100, 100, 1000, 4000}));
+    range("fsync_ms", 0.1, one_of({2, 10, 10, 40, 150}));
+  }
+
+  void write_call() {
+    const double kind = random_.unit();
+    const auto [least, most] = kind < 0.62   ? std::pair(2, 7)
+                               : kind < 0.94 ? std::pair(8, 13)
+                               : kind < 0.99 ? std::pair(14, 30)
+                                             : std::pair(31, 60);
+    const int speakers = one_of({1, 1, 1, 1, 2, 3});
+    const int video_kbps = one_of({0, 0, 0, 0, 100, 100, 250, 900 / speakers});
+    media_kbps_ = speakers * (video_kbps + kAudioKbpsOnTheWire);
+    table("calls");
+    text("name", "drawn");
+    key("count", 1);
+    range("size", least, most);
+    key("home_share", one_of({0.3, 0.7, 1.0}));
+    key("speakers", speakers);
+    key("speaker_change_s", one_of({0, 2, 10}));
+    key("video_kbps", video_kbps);
+    key("fps", one_of({10, 15, 30}));
+    key("max_children", most > 13 ? one_of({4, 8}) : one_of({2, 2, 3, 4, 8}));
+    key("chat_per_min", one_of({6, 60, 240}));
+    key("orders_per_min", one_of({0, 0, 6, 30}));
+    for (const char* churn : {"joins_per_min", "leaves_per_min", "crashes_per_min"}) {
+      key(churn, one_of({0, 0, 0, 6}));
+    }
+  }
+
+  void write_loss(double most) {
+    key("loss", between(0, most));
+    if (random_.chance(0.2)) key("burst", one_of({2, 4}));
+    if (random_.chance(0.2)) key("burst_ms", one_of({15, 50, 200}));
+  }
+
+  // The first kind of link is a good one, so that most calls have room for everyone.
+  void write_link(int link) {
+    const bool good = link == 0;
+    table("links");
+    text("name", fmt::format("l{}", link));
+    key("weight", good ? 2 : 1);
+    key("up_kbps", 1000 + media_kbps_ * (good ? one_of({16, 100}) : one_of({2, 4, 8, 16})));
+    key("down_kbps", 5000 + media_kbps_ * one_of({4, 40}));
+    if (random_.chance(0.4)) range("claim", 0.5, one_of({1.5, 4.0}));
+    key("delay_ms", one_of({0, 2, 8, 20}));
+    key("jitter_ms", one_of({0, 1, 4, 12}));
+    if (random_.chance(0.4)) write_loss(0.03);
+    if (random_.chance(0.3)) {
+      key("stalls_per_min", one_of({1, 6}));
+      range("stall_ms", 50, one_of({200, 600}));
+      key("stall_holds", random_.chance(0.7));
+    }
+    text("nat", good ? one_of({"none", "none", "cone"})
+                     : one_of({"none", "none", "cone", "cone", "cone", "symmetric"}));
+  }
+
+  double write_length(std::string_view name) {
+    const double length_s = between(0.05, one_of({0.5, 2.0, 2.0, 9.0}));
+    key(name, length_s);
+    return length_s;
+  }
+
+  double write_kill(bool of_one) {
+    // One bad disk is the most that the promises cover.
+    if (of_one && !has_bad_disk_ && random_.chance(0.4)) {
+      has_bad_disk_ = true;
+      text("disk", one_of({"old", "empty"}));
+    }
+    return random_.chance(0.7) ? write_length("restart_after_s") : 0;
+  }
+
+  double write_impairment() {
+    if (random_.chance(0.8)) write_loss(one_of({0.1, 0.2, 0.2, 0.4}));
+    if (random_.chance(0.3)) key("delay_ms", one_of({20, 60, 300}));
+    if (random_.chance(0.3)) key("duplicate", between(0, 0.3));
+    if (random_.chance(0.2)) key("up_kbps", 300 + media_kbps_ * one_of({1, 2, 4}));
+    return write_length("for_s");
+  }
+
+  // Returns how long the event lasts.
+  double write_own_keys(Action action, bool of_one) {
+    switch (action) {
+      case Action::kKill:
+        return write_kill(of_one);
+      case Action::kImpair:
+        return write_impairment();
+      case Action::kPartition:
+        key("one_way", random_.chance(0.4));
+        return write_length("for_s");
+      case Action::kPause:
+      case Action::kRoam:
+      case Action::kRendezvousDown:
+        return write_length("for_s");
+      case Action::kMove:
+        text("to", one_of({"any", "newest"}));
+        return 0;
+      case Action::kSabotage:
+        return 3;
+      case Action::kChat:
+        key("messages", one_of({1, 5, 20}));
+        return 0;
+      default:
+        return 0;
+    }
+  }
+
+  void write_event(double at_s) {
+    const Action action = one_of(
+        {Action::kKill, Action::kKill, Action::kKill, Action::kPause, Action::kPause, Action::kLeave,
+         Action::kJoin, Action::kImpair, Action::kImpair, Action::kPartition, Action::kPartition,
+         Action::kRoam, Action::kTransferHost, Action::kTransferHost, Action::kMove, Action::kMove,
+         Action::kSabotage, Action::kSabotage, Action::kChat, Action::kRendezvousDown});
+    std::string_view who = one_of({"host", "host", "host", "relay", "relay", "leaf", "speaker",
+                                   "voter", "voter", "any", "any", "all"});
+    if (action == Action::kImpair && random_.chance(0.5)) who = "all";
+    if (action == Action::kLeave && who == "all") who = "any";
+    const int count = one_of({1, 1, 1, 1, 2, 3});
+    const double over_s = one_of({0.0, 0.0, 0.3, 1.0});
+    table("events");
+    key("at_s", fmt::format("{:.3f}", at_s));
+    text("do", word(scenario::kActionWords, action));
+    text("who", who);
+    key("count", count);
+    key("over_s", over_s);
+    if (who == "all" && random_.chance(0.5)) {
+      text("region", fmt::format("r{}", random_.below(regions_)));
+    }
+    const double length_s = write_own_keys(action, count == 1 && who != "all");
+    healed_at_s_ = std::max(healed_at_s_, at_s + over_s + length_s);
+  }
+
+  Random random_;
+  std::string out_;
+  int regions_ = 1;
+  double media_kbps_ = 0;
+  double healed_at_s_ = 0;
+  bool has_bad_disk_ = false;
+};
+
+}  // namespace
+
+std::string random_scenario(uint64_t seed) { return Author(seed).write(); }
+
+}  // namespace lanternhall::sim

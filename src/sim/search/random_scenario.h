@@ -1,0 +1,12 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+namespace lanternhall::sim {
+
+// A scenario file of one call, all of it drawn from the seed: its size, links, NATs, clocks, disks
+// and a tangle of faults. Every fault that has an end has ended by the end of the measured time.
+std::string random_scenario(uint64_t seed);
+
+}  // namespace lanternhall::sim

@@ -1,0 +1,45 @@
+#include "sim/search/search.h"
+
+#include <fmt/format.h>
+
+#include "scenario/file/parser.h"
+#include "scenario/file/words.h"
+#include "sim/search/convergence.h"
+#include "sim/search/random_scenario.h"
+
+namespace lanternhall::sim {
+
+check::RunPlan search_plan(uint64_t seed) {
+  return {.mode = "sim",
+          .scenario = "search",
+          .seed = seed,
+          .groups = {"drawn"},
+          .events = {scenario::kActionWords.begin(), scenario::kActionWords.end()}};
+}
+
+CallOutcome play_drawn_call(uint64_t seed, uint64_t number, Telling telling) {
+  const std::string text = random_scenario(scenario::derive(seed, {number}));
+  if (telling != Telling::kSilent) fmt::print("{}\n", text);
+  const scenario::Scenario drawn = scenario::parse(text, "the drawn scenario");
+  const scenario::CallPlan plan(drawn, {});
+  check::CallTruth truth = plan.truth();
+  truth.number = number;
+
+  check::Results extra;
+  CallOutcome outcome = play_call(plan, truth, telling, [&](SimulatedCall& call) {
+    const std::optional<std::string> flaw = demand_convergence(call, extra.paths);
+    return flaw ? std::vector{*flaw} : std::vector<std::string>{};
+  });
+  outcome.results.merge(extra);
+
+  std::vector<check::EventResults> by_position = std::exchange(outcome.results.events, {});
+  for (size_t position = 0; position < by_position.size(); ++position) {
+    check::Results one;
+    check::grown(one.events, static_cast<size_t>(drawn.incidents[position].action)) =
+        std::move(by_position[position]);
+    outcome.results.merge(one);
+  }
+  return outcome;
+}
+
+}  // namespace lanternhall::sim
