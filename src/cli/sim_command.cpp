@@ -51,8 +51,7 @@ void add_sim_command(CLI::App& app, int& exit_code) {
   CLI::Option* call = command->add_option("--call", options->call, "Run only this call");
   call->type_name("GROUP:INDEX");
   options->fleet.declare(*command, call);
-  command->callback(
-      [options, &exit_code] { exit_code = simulate(*options); });
+  command->callback([options, &exit_code] { exit_code = simulate(*options); });
 }
 
 }  // namespace lanternhall

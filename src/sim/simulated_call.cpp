@@ -6,6 +6,8 @@ namespace lanternhall::sim {
 
 using scenario::DiskFate;
 
+constexpr uint64_t kViolationsNarrated = 10;  // of each kind
+
 SimulatedCall::SimulatedCall(const scenario::CallPlan& plan, const check::CallTruth& truth,
                              check::Results& results, const CipherSuite& suite)
     : plan_(plan),
@@ -15,7 +17,13 @@ SimulatedCall::SimulatedCall(const scenario::CallPlan& plan, const check::CallTr
       world_(plan),
       observer_(truth, results),
       director_(plan, world_.network, *this),
-      rendezvous_(plan, suite, world_) {}
+      rendezvous_(plan, suite, world_) {
+  observer_.listen([this](check::Violation kind, std::string_view reason) {
+    const auto position = static_cast<size_t>(kind);
+    if (++narrated_[position] > kViolationsNarrated) return;
+    narrate(fmt::format("VIOLATION {}: {}", check::kViolationNames[position], reason));
+  });
+}
 
 void SimulatedCall::run_out() {
   using check::CallObserver;
@@ -25,23 +33,14 @@ void SimulatedCall::run_out() {
   }
 }
 
-void SimulatedCall::finish() {
-  observer_.finish(world_.now);
-  narrate_violations();
-}
-
-void SimulatedCall::narrate_violations() {
-  for (size_t kind = 0; kind < narrated_.size(); ++kind) {
-    const check::ViolationTally& tally = results_.violations[kind];
-    if (narrated_[kind] || tally.examples.empty()) continue;
-    narrated_[kind] = true;
-    narrate(fmt::format("VIOLATION {}: {}", check::kViolationNames[kind],
-                        tally.examples.front().reason));
+bool SimulatedCall::is_under(Seat seat, Seat top) const {
+  for (Seat hops = 0; hops < cast().size() && seat != top && seat != kNoSeat; ++hops) {
+    seat = observer_.parent_of(seat);
   }
+  return seat == top;
 }
 
 bool SimulatedCall::step(Time limit) {
-  if (world_.tap && observer_.violations() > 0) narrate_violations();
   const Time cue = std::max(director_.next_deadline(), world_.now);
   const Time pause = std::min({cue, next_tick_, limit});
   if (const auto due = world_.queue.pop_before(pause)) {
@@ -86,13 +85,6 @@ void SimulatedCall::deliver(Datagram* datagram) {
     results_.rendezvous_requests.add((world_.now - truth_.measured_from) / 1s);
   }
   world_.pool.release(datagram);
-}
-
-Seat SimulatedCall::seat_of(MemberId member) const {
-  for (size_t seat = 0; member != kNobody && seat < machines_.size(); ++seat) {
-    if (machines_[seat]->id() == member) return static_cast<Seat>(seat);
-  }
-  return kNoSeat;
 }
 
 void SimulatedCall::add_member(Seat seat, const scenario::MemberPlan& member,
@@ -147,7 +139,10 @@ void SimulatedCall::set_rendezvous_up(bool up) {
   rendezvous_.set_up(up);
 }
 
-void SimulatedCall::captured(const check::Stamp& stamp) { observer_.published(world_.now, stamp); }
+void SimulatedCall::captured(const check::Stamp& stamp) {
+  if (world_.tap) world_.tap->on_capture(world_.now, stamp);
+  observer_.published(world_.now, stamp);
+}
 
 void SimulatedCall::struck(scenario::Occasion occasion, Seat victim, check::Blow blow) {
   observer_.struck(world_.now, occasion.incident, victim, blow, occasion.round);

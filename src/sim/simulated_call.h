@@ -27,18 +27,21 @@ class SimulatedCall final : private scenario::Stage, private Machine::Listener {
   }
   // Runs on past the measured time until the checker has seen the last gaps end.
   void run_out();
-  void finish();
+  void finish() { observer_.finish(world_.now); }
 
   Time now() const { return world_.now; }
   scenario::Director& director() { return director_; }
   const scenario::Cast& cast() const { return director_.cast(); }
-  check::CallObserver& observer() { return observer_; }
+  const check::CallObserver& observer() const { return observer_; }
+  const Machine& machine(Seat seat) const { return *machines_[seat]; }
   Machine& machine(Seat seat) { return *machines_[seat]; }
   uint64_t datagrams_sent() const { return world_.datagrams_sent; }
   // What went wrong that the checker has no name for.
   const std::vector<std::string>& faults() const { return faults_; }
 
-  Seat seat_of(MemberId member) const override;
+  // Whether active parents lead from `seat` to `top`, or the two are one.
+  bool is_under(Seat seat, Seat top) const;
+  Seat seat_of(MemberId member) const override { return observer_.seat_of(member); }
   void set_rendezvous_up(bool up) override;
 
  private:
@@ -64,7 +67,6 @@ class SimulatedCall final : private scenario::Stage, private Machine::Listener {
   void on_event(Seat seat, const Event& event) override;
   void on_spin(Seat seat) override;
 
-  void narrate_violations();
   void happen(const Happening& happening);
   void deliver(Datagram* datagram);
 
@@ -78,7 +80,7 @@ class SimulatedCall final : private scenario::Stage, private Machine::Listener {
   RendezvousServers rendezvous_;
   std::vector<std::unique_ptr<Machine>> machines_;
   Time next_tick_;
-  std::array<bool, check::kViolationNames.size()> narrated_{};
+  std::array<uint64_t, check::kViolationNames.size()> narrated_{};
   std::vector<std::string> faults_;
 };
 

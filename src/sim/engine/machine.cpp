@@ -27,8 +27,8 @@ Machine::Machine(Seat seat, double drift_ppm, const scenario::CallPlan& plan, Wo
 void Machine::start(PeerConfig config) {
   clock_ = {random_.between(kShortestUptime, kLongestUptime), drift_ppm_};
   Driver& driver = *this;
-  id_ = peer_.emplace(std::move(config), disk_.stored(), driver, clock_.read(world_.now)).id();
-  observer_.identify(seat_, id_);
+  peer_.emplace(std::move(config), disk_.stored(), driver, clock_.read(world_.now));
+  observer_.identify(seat_, peer_->id());
   arm(world_.now);
 }
 

@@ -44,7 +44,6 @@ class Machine final : private Driver {
   }
 
   const Peer* peer() const { return peer_ ? &*peer_ : nullptr; }
-  MemberId id() const { return id_; }
   ModelDisk& disk() { return disk_; }
 
  private:
@@ -69,7 +68,6 @@ class Machine final : private Driver {
   Time paused_since_;
   double drift_ppm_;
   Random random_;
-  MemberId id_ = kNobody;
   ModelDisk disk_;
   std::vector<ModelDisk::Finished> unreported_;
   std::vector<Datagram*> socket_buffer_;

@@ -2,6 +2,7 @@
 
 #include <string_view>
 
+#include "check/synthetic.h"
 #include "core/boundary/driver.h"
 #include "scenario/network/network.h"
 
@@ -22,6 +23,7 @@ class Tap {
 
   virtual void on_note(Time /*now*/, std::string_view /*line*/) {}
   virtual void on_request(Time /*now*/, Seat /*seat*/, const Request& /*request*/) {}
+  virtual void on_capture(Time /*now*/, const check::Stamp& /*stamp*/) {}
   virtual void on_trace(Time /*now*/, Seat /*seat*/, const Trace& /*step*/) {}
   virtual void on_event(Time /*now*/, Seat /*seat*/, const Event& /*event*/) {}
   virtual void on_deliver(Time /*now*/, Seat /*seat*/, const MediaPacket& /*packet*/) {}

@@ -64,11 +64,7 @@ class Healer {
         state != PeerState::kConnected) {
       return flawed(fmt::format("stays {}", name_of(state)));
     }
-    Seat top = seat;
-    for (Seat hops = 0; hops < cast_.size() && top != host && top != kNoSeat; ++hops) {
-      top = call_.observer().parent_of(top);
-    }
-    if (top != host) return flawed("not under the host");
+    if (!call_.is_under(seat, host)) return flawed("not under the host");
     if (should_hear(seat) && delivered(seat) == delivered_before_[seat]) return flawed("no media");
     if (cast_[seat].unanswered > 0) return flawed("request unanswered");
     if (cast_[seat].last_applied != cast_[host].last_applied) return flawed("log behind");

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "scenario/file/words.h"
 #include "scenario/scenario.h"
@@ -52,7 +53,9 @@ class Author {
   void key(std::string_view name, const auto& value) {
     out_ += fmt::format("{} = {}\n", name, value);
   }
-  void text(std::string_view name, std::string_view value) { key(name, fmt::format("{:?}", value)); }
+  void text(std::string_view name, std::string_view value) {
+    key(name, fmt::format("{:?}", value));
+  }
   void range(std::string_view name, double low, double high) {
     key(name, fmt::format("[{}, {}]", low, high));
   }
@@ -171,11 +174,13 @@ class Author {
   }
 
   void write_event(double at_s) {
-    const Action action = one_of(
-        {Action::kKill, Action::kKill, Action::kKill, Action::kPause, Action::kPause, Action::kLeave,
-         Action::kJoin, Action::kImpair, Action::kImpair, Action::kPartition, Action::kPartition,
-         Action::kRoam, Action::kTransferHost, Action::kTransferHost, Action::kMove, Action::kMove,
-         Action::kSabotage, Action::kSabotage, Action::kChat, Action::kRendezvousDown});
+    const Action action = one_of({Action::kKill,         Action::kKill,          Action::kKill,
+                                  Action::kPause,        Action::kPause,         Action::kLeave,
+                                  Action::kJoin,         Action::kImpair,        Action::kImpair,
+                                  Action::kPartition,    Action::kPartition,     Action::kRoam,
+                                  Action::kTransferHost, Action::kTransferHost,  Action::kMove,
+                                  Action::kMove,         Action::kSabotage,      Action::kSabotage,
+                                  Action::kChat,         Action::kRendezvousDown});
     std::string_view who = one_of({"host", "host", "host", "relay", "relay", "leaf", "speaker",
                                    "voter", "voter", "any", "any", "all"});
     if (action == Action::kImpair && random_.chance(0.5)) who = "all";

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <utility>
+
 #include "scenario/file/parser.h"
 #include "scenario/file/words.h"
 #include "sim/search/convergence.h"

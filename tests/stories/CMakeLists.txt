@@ -1,0 +1,1 @@
+lanternhall_test(story_tests lanternhall_story)
