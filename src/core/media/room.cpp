@@ -82,8 +82,8 @@ void CallRate::add_sample(Time now, double kbps) {
     lower_since_ = kNever;
   } else if (lower_since_ == kNever) {
     lower_since_ = now;
-    highest_while_lower_ = typical;
-  } else {
+    highest_while_lower_ = 0;
+  } else if (now - lower_since_ >= kFallAfter / 2) {
     highest_while_lower_ = std::max(highest_while_lower_, typical);
     if (now - lower_since_ >= kFallAfter) adopt(step_of(highest_while_lower_));
   }

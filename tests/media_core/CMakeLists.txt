@@ -1,0 +1,1 @@
+lanternhall_test(media_core_test lanternhall_core)

@@ -1,0 +1,169 @@
+#include <gtest/gtest.h>
+
+#include <map>
+
+#include "core/media/hop_receiver.h"
+#include "core/media/outlet.h"
+#include "core/media/parity.h"
+#include "media_core/fixtures.h"
+
+namespace lanternhall::media {
+namespace {
+
+// One feed of 30 frames a second, four packets each, over a path that a test can spoil.
+class OneHop : public testing::Test, private FeedGate, private PacketSink {
+ protected:
+  static constexpr Number kPacketsPerFrame = 4;
+
+  void run(Duration length) {
+    for (const Time end = now + length; now < end; now += 1ms) {
+      if (speaking && (now - kStart) % 33ms == 0ms) send_frame();
+      if (now >= outlet.deadline()) outlet.flush();
+      for (Recorder::Sent& sent : parent.sent) travel(down, std::move(sent.body));
+      datagrams += parent.sent.size();
+      parent.sent.clear();
+      for (; !down.empty() && down.begin()->first <= now; down.erase(down.begin())) {
+        receive(down.begin()->second);
+      }
+      if (now >= receiver.deadline()) report();
+      for (; !up.empty() && up.begin()->first <= now; up.erase(up.begin())) {
+        Reader in(up.begin()->second);
+        outlet.on_report(hop, read_report(in));
+        outlet.flush();
+      }
+    }
+  }
+  void fall_silent() {
+    speaking = false;
+    run(1s);
+  }
+  double share_on_time() const { return static_cast<double>(on_time) / static_cast<double>(next); }
+
+  double loss = 0;
+  Duration one_way = 20ms;
+  Duration jitter{};
+  Recorder parent{kCy};
+  Number next = 0;
+  size_t arrived = 0;
+  size_t on_time = 0;
+  size_t rebuilt = 0;
+  size_t datagrams = 0;
+
+ private:
+  using Pipe = std::multimap<Time, Bytes>;
+
+  bool stamp(MemberId, Message&) override { return true; }
+
+  void send_frame() {
+    for (uint8_t index = 0; index < kPacketsPerFrame; ++index) {
+      const Mark mark(index, false, index == 0, index + 1 == kPacketsPerFrame);
+      outlet.send_to_all(Direction::kFeed, source, put(source, now, next++, mark, 900));
+    }
+  }
+  void travel(Pipe& pipe, Bytes bytes) {
+    if (random.chance(loss)) return;
+    pipe.emplace(now + one_way + random.between(0ms, jitter), std::move(bytes));
+  }
+  void receive(ByteView bytes) {
+    Reader in(bytes);
+    receiver.on_datagram(now, in.fixed<HopHeader>());
+    if (in.remaining() > 0) {
+      const Entry entry = read_entry(in, now);
+      if (entry.type == EntryType::kParity) {
+        decoder.on_parity(now, copy, entry.parity);
+      } else if (copy.find(entry.packet.number, Stage::kHeld) == nullptr) {
+        take(entry.packet);
+        decoder.on_packet(now, copy, entry.packet);
+      }
+    }
+    report();
+  }
+  void on_rebuilt(Stream&, const Packet& packet, Stage) override {
+    ++rebuilt;
+    take(packet);
+  }
+  void take(const Packet& packet) {
+    EXPECT_TRUE(std::ranges::equal(packet.payload, payload_for(packet.number, 900)));
+    copy.release(now, *copy.store(now, packet));
+    ++arrived;
+    if (now - source.find(packet.number, Stage::kHeld)->born <= kPlayable) ++on_time;
+  }
+  void report() {
+    if (!receiver.report_due(now)) return;
+    Message out(Channel::kMedia);
+    receiver.write_report(now, out, {}, true);
+    travel(up, {out.written().begin(), out.written().end()});
+  }
+
+  Time& now = parent.context.now;
+  Random random{11};
+  bool speaking = true;
+  CallRate rate;
+  Outlet outlet{parent.context, parent, *this, rate};
+  Hop& hop = outlet.open(kBo, Direction::kFeed);
+  Streams near;
+  Streams far;
+  Stream& source = *near.open(kVideo);
+  Stream& copy = *far.open(kVideo);
+  HopReceiver receiver{100ms};
+  ParityDecoder decoder{far.store(), Stage::kReleased, *this};
+  Pipe down;
+  Pipe up;
+};
+
+TEST_F(OneHop, ReorderingIsNotTakenForLoss) {
+  jitter = 24ms;
+  run(30s);
+  fall_silent();
+  EXPECT_EQ(on_time, next);
+  EXPECT_LT(parent.context.counters.packets_resent, next / 100);
+}
+
+TEST_F(OneHop, AShortPathIsRepairedByResendsAlone) {
+  loss = 0.2;
+  run(30s);
+  fall_silent();
+  EXPECT_EQ(arrived, next);
+  EXPECT_GT(share_on_time(), 0.998);
+  EXPECT_LT(rebuilt, next / 50);
+}
+
+TEST_F(OneHop, APathTooLongForAResendIsRepairedByParity) {
+  loss = 0.2;
+  one_way = 180ms;
+  run(30s);
+  fall_silent();
+  EXPECT_GT(share_on_time(), 0.99);
+  EXPECT_GT(rebuilt, next / 10);
+}
+
+TEST_F(OneHop, TheLastFrameBeforeASilenceIsRepairedToo) {
+  run(1s);
+  loss = 1;
+  run(40ms);
+  loss = 0;
+  fall_silent();
+  EXPECT_EQ(on_time, next);
+}
+
+TEST_F(OneHop, NothingOlderThanItsWorthIsResentAfterAnOutage) {
+  run(1s);
+  loss = 1;
+  run(3s);
+  loss = 0;
+  fall_silent();
+  const size_t worth = kDecodable / 33ms * kPacketsPerFrame;
+  EXPECT_LE(parent.context.counters.packets_resent, worth);
+  EXPECT_GT(parent.context.counters.packets_resent, worth / 2);
+}
+
+TEST_F(OneHop, AnIdleFeedKeepsBeating) {
+  run(1s);
+  fall_silent();
+  const size_t before = datagrams;
+  run(1s);
+  EXPECT_EQ(datagrams - before, 1s / kHeartbeatInterval);
+}
+
+}  // namespace
+}  // namespace lanternhall::media
