@@ -5,8 +5,12 @@ namespace {
 
 constexpr int kRoundTripWeight = 8;
 constexpr Duration kMaxRoundTripStep = 40ms;  // a stall is not a longer path
-constexpr uint32_t kFirstLossWeight = 32;
+constexpr uint32_t kFirstLossWeight = 12;
 constexpr uint32_t kLossWeight = 192;
+// A quicker average lifts the slow one when loss sets in, once it is beyond its own noise.
+constexpr float kRecentLossWeight = 1.F / 24;
+constexpr float kRecentLossNoise = 0.12F;
+constexpr float kNegligibleLoss = 1e-4F;
 // Redundancy sent back to back is no help against an outage, so a long run counts as a short one.
 constexpr uint32_t kLongestCountedRun = 3;
 constexpr float kMostLossPlannedFor = 0.5F;
@@ -42,7 +46,9 @@ void HopPath::on_outcome(bool lost) {
   if (lost_in_a_row_ > kLongestCountedRun) return;
   outcomes_ = std::min(outcomes_ + 1, kLossWeight - kFirstLossWeight);
   loss_ += ((lost ? 1.F : 0.F) - loss_) / static_cast<float>(kFirstLossWeight + outcomes_);
-  if (loss_ < 1e-4F) loss_ = 0;
+  recent_loss_ += ((lost ? 1.F : 0.F) - recent_loss_) * kRecentLossWeight;
+  loss_ = std::max(loss_, recent_loss_ - kRecentLossNoise);
+  if (loss_ < kNegligibleLoss) loss_ = recent_loss_ = 0;
 }
 
 bool HopPath::silent(Time now) const { return now - last_report_ > kSilence; }

@@ -33,6 +33,7 @@ class HopPath {
   Duration round_trip_ = 100ms;
   Duration reordering_ = 12ms;
   float loss_ = 0;
+  float recent_loss_ = 0;
   uint32_t outcomes_ = 0;
   uint32_t lost_in_a_row_ = 0;
   Audience audience_;
