@@ -31,7 +31,7 @@ HopPath::HopPath(Time now, const Contact* contact) {
 
 Duration HopPath::on_report(Time now, const Report& report) {
   const Duration sample = std::clamp(stamp_difference(stamp_of(now), report.echo), Duration{},
-                                     round_trip_ + kMaxRoundTripStep);
+                                     round_trip_ + std::max(round_trip_, kMaxRoundTripStep));
   round_trip_ += (sample - round_trip_) / kRoundTripWeight;
   way_back_.add(now, report.sent);
   queueing_ = report.standing_queue - way_back_.standing_queue() >= kStandingQueue;

@@ -25,11 +25,16 @@ class HopPath {
   // A queue stands on the way there. Delay that shows both ways is a longer route instead.
   bool queueing() const { return queueing_; }
 
-  // Whether a packet sent now would still be played by the receiver.
-  bool in_time(Time now, Time born) const { return now + one_way() - born <= kPlayable; }
+  // Whether a packet sent now would still be played by the receiver, or be of any use to it.
+  bool in_time(Time now, Time born) const { return age_on_arrival(now, born) <= kPlayable; }
+  bool of_use(Time now, Time born) const { return age_on_arrival(now, born) <= kDecodable; }
   Odds odds(Time now, Time born) const;
 
  private:
+  Duration age_on_arrival(Time now, Time born) const {
+    return now - born + std::min(one_way(), kLongestHop);
+  }
+
   Duration round_trip_ = 100ms;
   Duration reordering_ = 12ms;
   float loss_ = 0;

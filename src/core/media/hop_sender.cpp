@@ -16,8 +16,6 @@ constexpr size_t kMaxRepeatedAudioBytes = 400;
 uint32_t bit(uint8_t index) { return uint32_t{1} << index; }
 uint8_t lowest(uint32_t bits) { return static_cast<uint8_t>(std::countr_zero(bits)); }
 
-Duration lifetime(const Stream& stream) { return stream.is_video() ? kDecodable : kPlayable; }
-
 }  // namespace
 
 HopSender::HopSender(Context& context, MemberId to, const Contact* contact, uint8_t session)
@@ -124,7 +122,7 @@ void HopSender::repair(BlockId id, bool thrifty) {
   Block& block = blocks_[id];
   const Time now = context_.now;
   const int needed = block.needed();
-  if (needed <= 0 || now + path_.one_way() - block.born > lifetime(*block.stream)) return;
+  if (needed <= 0 || !path_.of_use(now, block.born)) return;
   const Priority priority =
       block.echo || !block.stream->is_video() ? Priority::kAudio : Priority::kRepair;
   const uint32_t lost = block.again & block.missing;
@@ -182,7 +180,7 @@ bool HopSender::vet_first(Priority priority) {
   const Block* block = block_of(job);
   const Time now = context_.now;
   if (block == nullptr || block->needed() <= 0 || block->stream->silenced ||
-      now + path_.one_way() - block->born > lifetime(*block->stream)) {
+      !path_.of_use(now, block->born)) {
     discard_first(priority);
     return false;
   }

@@ -54,9 +54,13 @@ void KeyframeRequests::on_released(Stream& stream, const Stream::Slot& slot) {
 }
 
 void KeyframeRequests::on_published(Stream& stream, const Stream::Slot& slot) {
-  if (!slot.mark.starts_keyframe()) return;
-  note_keyframe(stream, slot.number);
-  wanted_ = false;
+  if (slot.mark.starts_keyframe()) {
+    note_keyframe(stream, slot.number);
+    wanted_ = false;
+  } else if (withheld_) {
+    ask(stream, slot.number);
+  }
+  withheld_ = false;
 }
 
 void KeyframeRequests::on_ask(Reader& body) {

@@ -19,6 +19,8 @@ class KeyframeRequests {
 
   void on_released(Stream& stream, const Stream::Slot& slot);
   void on_published(Stream& stream, const Stream::Slot& slot);
+  // Some of this peer's own video got no number, under a mute say, so no listener can miss it.
+  void on_withheld() { withheld_ = true; }
   void on_ask(Reader& body);
   // Any keyframe that starts at or after `from` will do.
   void ask(Stream& stream, Number from);
@@ -34,6 +36,7 @@ class KeyframeRequests {
   Streams& streams_;
   MemberId parent_ = kNobody;
   bool wanted_ = false;  // of this peer's own encoder
+  bool withheld_ = false;
   Time last_wanted_ = kLongAgo;
 };
 

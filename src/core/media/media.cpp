@@ -125,9 +125,13 @@ void Media::advertise_uplink() {
 }
 
 void Media::publish(const MediaPacket& packet) {
-  if (packet.payload.size() > kMaxPayloadBytes) return;
-  media::Stream* stream = relay_.open_stream(uploads_.own_name(packet.kind));
-  if (stream == nullptr) return;
+  media::Stream* stream = packet.payload.size() <= kMaxPayloadBytes
+                              ? relay_.open_stream(uploads_.own_name(packet.kind))
+                              : nullptr;
+  if (stream == nullptr) {
+    if (packet.kind == MediaKind::kVideo) keyframes_.on_withheld();
+    return;
+  }
   if (const auto* slot = uploads_.publish(*stream, packet)) relay_.on_held(*stream, *slot);
 }
 

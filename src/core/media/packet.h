@@ -7,10 +7,15 @@ namespace lanternhall::media {
 
 // A packet older than this, counted from its capture, misses its turn to be played.
 inline constexpr Duration kPlayable = 400ms;
-// Late video still spares the whole call a keyframe, so an idle uplink carries it up to this age.
+// A late packet may still spare the whole call a keyframe, so an idle uplink carries it to this
+// age.
 inline constexpr Duration kDecodable = 700ms;
 // Payloads outlast every resend, and every parity that needs them.
 inline constexpr Duration kKept = 800ms;
+// Listeners at the end of a very long path play later rather than not at all. So a stream's
+// quickest packets count as at most this old when they arrive, and one hop as at most this long.
+inline constexpr Duration kLongestTrip = 250ms;
+inline constexpr Duration kLongestHop = 100ms;
 
 // Counts a stream's packets from 0. No term or generation changes it.
 using Number = uint64_t;

@@ -63,13 +63,14 @@ void ParityDecoder::on_parity(Time now, Stream& stream, const Parity& parity) {
   if (rows_.size() == kMaxWaitingRows) rows_.erase(rows_.begin());
   const auto symbol = store_.allocate(now, parity.symbol.size());
   std::ranges::copy(parity.symbol, store_.bytes(symbol).begin());
-  rows_.push_back({stream.name(), parity.base, parity.born, symbol, parity.group_size, parity.row});
+  rows_.push_back(
+      {stream.name(), parity.base, parity.born, now, symbol, parity.group_size, parity.row});
   try_group(now, stream, parity.base);
 }
 
 void ParityDecoder::try_group(Time now, Stream& stream, Number base) {
   std::erase_if(rows_, [&](const Row& row) {
-    return now - row.born > kKept || store_.bytes(row.symbol).empty();
+    return now - row.arrived > kKept || store_.bytes(row.symbol).empty();
   });
   const auto in_group = [&](const Row& row) {
     return row.base == base && row.stream == stream.name();

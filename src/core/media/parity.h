@@ -36,6 +36,7 @@ class ParityDecoder {
     StreamName stream;
     Number base = 0;
     Time born;
+    Time arrived;
     PayloadStore::Reference symbol;
     uint8_t group_size = 0;
     uint8_t row = 0;

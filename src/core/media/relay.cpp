@@ -95,6 +95,7 @@ void Relay::on_held(Stream& stream, const Stream::Slot& slot) {
 void Relay::originate_backlog() {
   if (!log_.may_originate()) return;
   backlog_ = false;
+  update_silenced();  // the tree may ask for this before on_log_changed() comes
   for (const bool video : {false, true}) {
     for (Stream* stream : streams_.live()) {
       if (stream->is_video() == video && !stream->silenced && choice_.admits(stream->name())) {

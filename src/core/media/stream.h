@@ -76,6 +76,7 @@ class Stream {
   Number forgotten_end_ = 0;
   Number end_ = 0;
   Number released_end_ = 0;
+  Duration quickest_trip_{};
   Time last_stored_ = kLongAgo;
   Time last_released_ = kLongAgo;
 };

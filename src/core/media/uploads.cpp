@@ -19,9 +19,16 @@ StreamName Uploads::own_name(MediaKind kind) const {
 const Stream::Slot* Uploads::publish(Stream& stream, const MediaPacket& packet) {
   const Time now = context_.now;
   Numbering& numbering = numbering_[static_cast<size_t>(packet.kind)];
-  const Mark mark(numbering.index, packet.keyframe, numbering.starts_frame, packet.ends_frame);
-  numbering.index = mark.ends_group() || !stream.is_video() ? 0 : numbering.index + 1;
-  numbering.starts_frame = packet.ends_frame;
+  // An encoder that restarts leaves its last frame open, and H.264 may lead a keyframe with units
+  // that do not say so.
+  const bool starts_frame = numbering.last.ends_frame() ||
+                            packet.keyframe != numbering.last.keyframe() ||
+                            now - numbering.published > kPause;
+  const bool continues = stream.is_video() && !numbering.last.ends_group();
+  const Mark mark(continues ? numbering.last.index() + 1 : 0, packet.keyframe, starts_frame,
+                  packet.ends_frame);
+  numbering.last = mark;
+  numbering.published = now;
   const Stream::Slot* slot =
       stream.store(now, {numbering.next++, now, mark, packet.audio_level, packet.payload});
   if (slot == nullptr) return nullptr;

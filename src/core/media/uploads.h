@@ -29,8 +29,8 @@ class Uploads {
  private:
   struct Numbering {
     Number next = 0;
-    uint8_t index = 0;
-    bool starts_frame = true;
+    Mark last{0, false, false, true};
+    Time published = kLongAgo;
   };
 
   MemberId likely_heir() const;
