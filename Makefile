@@ -56,7 +56,7 @@ lint:
 	cmake -B build-lint -G Ninja --log-level=WARNING
 	@echo clang-tidy
 	@printf '%s\n' $(call sources,-name '*.cpp') | xargs -P $(JOBS) -n 1 \
-		clang-tidy -p build-lint --quiet --extra-arg=-fno-caret-diagnostics
+		clang-tidy -p build-lint --quiet
 
 format:
 	$(call need,lint)
