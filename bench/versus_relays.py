@@ -119,6 +119,7 @@ def trial(contestant: str) -> Outcome:
 @dataclass
 class Summary:
     late_percent: float  # lost packets included
+    lost_percent: float
     wire_ratio: float
     delay_ms: Spread
 
@@ -126,8 +127,10 @@ class Summary:
     def of(outcomes: list[Outcome]) -> "Summary":
         delays = [delay for outcome in outcomes for delay in outcome.delays_ms]
         on_time = sum(delay <= 1000 * ON_TIME_S for delay in delays)
+        sent = sum(outcome.sent for outcome in outcomes)
         return Summary(
-            100 * (1 - on_time / sum(outcome.sent for outcome in outcomes)),
+            100 * (1 - on_time / sent),
+            100 * (1 - len(delays) / sent),
             statistics.mean(outcome.wire_ratio for outcome in outcomes),
             Spread.of(delays),
         )
@@ -140,18 +143,21 @@ def main() -> None:
 
     print(f"1 Mbit/s over {HOPS} hops, each of {ROUND_TRIP_MS} ms round trip and {LOSS:.0%} loss.")
     print_table(
-        ["relay", "% late or lost", "wire bytes / payload", "delay p50 ms", "p99"],
+        ["relay", "% late or lost", "% lost", "wire bytes / payload", "delay p50 ms", "p99"],
         (
-            [name, f"{s.late_percent:.2f}", f"{s.wire_ratio:.2f}", f"{s.delay_ms.p50:.0f}",
-             f"{s.delay_ms.p99:.0f}"]
+            [name, f"{s.late_percent:.2f}", f"{s.lost_percent:.2f}", f"{s.wire_ratio:.2f}",
+             f"{s.delay_ms.p50:.0f}", f"{s.delay_ms.p99:.0f}"]
             for name, s in summaries.items()
         ),
     )
     ours = summaries.pop(OURS)
-    best = min(summaries.values(), key=lambda summary: summary.late_percent)
-    print_target("% late or lost", ours.late_percent, best.late_percent / 2)
-    print_target("wire bytes / payload", ours.wire_ratio, best.wire_ratio)
-    print_target("median delay in ms", ours.delay_ms.p50, best.delay_ms.p50 / 3)
+    # The rivals' buffers end just short of the deadline, where a busy machine would make them late
+    # through no fault of theirs. So only their lost packets count, and each target is set by
+    # whichever tuned rival makes it harder.
+    tuned = [summary for name, summary in summaries.items() if "tuned" in name]
+    print_target("% late or lost", ours.late_percent, min(s.lost_percent for s in tuned) / 2)
+    print_target("wire bytes / payload", ours.wire_ratio, min(s.wire_ratio for s in tuned))
+    print_target("median delay in ms", ours.delay_ms.p50, min(s.delay_ms.p50 for s in tuned) / 3)
 
 
 if __name__ == "__main__":

@@ -74,6 +74,11 @@ def crashes(ada: Peer, bo: Peer) -> None:
     bo.run.process.wait()
 
 
+def fails_while_leaving(ada: Peer, bo: Peer) -> None:
+    bo.stop()
+    bo.run.process.wait()
+
+
 FAULTS: dict[str, Callable[[Peer, Peer], None]] = {
     "packets twice": hears_twice,
     "nobody sent": lambda ada, bo: bo.heard[Kind.VIDEO].unknown.append(b"?"),
@@ -88,6 +93,7 @@ FAULTS: dict[str, Callable[[Peer, Peer], None]] = {
     "acknowledged at index 1": lambda ada, bo: says(ada, "acked", request="ada-2", index=1),
     "without saying so": silent_for_10_s,
     "exited by itself": crashes,
+    "on its way out": fails_while_leaving,
 }
 
 

@@ -1,6 +1,7 @@
 """A rendezvous and the peers of one call."""
 
 import json
+import subprocess
 from collections.abc import Iterable
 from dataclasses import dataclass
 from pathlib import Path
@@ -15,6 +16,7 @@ from .pump import Pump
 
 _RENDEZVOUS_PORT = 7100
 _NAMES = "ada bo cy di ed flo gus hal ivy jo kai lu".split()
+_LOG_TAIL_LINES = 60  # enough for a sanitizer's report
 REGIONS = 5
 UPLINK_KBPS = 20_000
 
@@ -24,17 +26,27 @@ class Rendezvous:
     machine: Host
     network: Network
     program: Path
+    log: Path
+    process: subprocess.Popen[bytes] | None = None
+
+    @property
+    def crashed(self) -> bool:
+        return self.process is not None and self.process.poll() is not None
 
     @property
     def address(self) -> str:
         return f"{self.machine.ip}:{_RENDEZVOUS_PORT}"
 
     def launch(self) -> None:
-        self.process = self.network.spawn([self.program, "rendezvous", "--listen", self.address])
+        command = [self.program, "rendezvous", "--listen", self.address]
+        with self.log.open("ab") as log:
+            self.process = self.network.spawn(command, stderr=log)
 
     def kill(self) -> None:
+        assert self.process and not self.crashed
         self.process.kill()
         self.process.wait()
+        self.process = None
 
 
 class Call:
@@ -48,7 +60,8 @@ class Call:
         self.peers: dict[str, Peer] = {}
         self.floors: list[Floor] = []
         self.invite = ""
-        self.rendezvous = Rendezvous(network.add_host(), network, program)
+        log = folder / "rendezvous.log"
+        self.rendezvous = Rendezvous(network.add_host(), network, program, log)
         self._options: dict[Peer, list[object]] = {}
         self._ledger: Ledger = {}
         self._pump = Pump()
@@ -177,12 +190,12 @@ class Call:
                 lines += [
                     (event["at"], peer.name, json.dumps({k: event[k] for k in event if k != "at"}))
                     for event in run.events
-                    if event["event"] in ("state", "host", "parent")
+                    if event["event"] in ("state", "host", "parent", "refused")
                 ]
         story = [f"{at - start:8.3f} {name:8} {what}" for at, name, what in sorted(lines)]
-        for peer in self.peers.values():
-            tail = peer.log.read_text(errors="replace").splitlines()[-5:]
-            story += [f"{peer.log.name}: {line}" for line in tail]
+        for log in self.rendezvous.log, *(peer.log for peer in self.peers.values()):
+            tail = log.read_text(errors="replace").splitlines()[-_LOG_TAIL_LINES:]
+            story += [f"{log.name}: {line}" for line in tail]
         return "\n".join(story)
 
 

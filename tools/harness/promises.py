@@ -1,5 +1,6 @@
 """The promises, judged only by what the applications sent and got."""
 
+import signal
 from collections import Counter
 from collections.abc import Iterator
 
@@ -18,6 +19,8 @@ def broken_promises(call: Call) -> list[str]:
     peers = list(call.peers.values())
     log: Log = {}
     findings = [*_one_host_a_term(peers), *_one_request_an_index(peers)]
+    if call.rendezvous.crashed:
+        findings.append("the rendezvous exited by itself")
     for peer in peers:
         findings += _no_crash(peer)
         findings += _media_once_and_intact(peer)
@@ -33,9 +36,12 @@ def broken_promises(call: Call) -> list[str]:
 def _no_crash(peer: Peer) -> Iterator[str]:
     for run in peer.runs:
         code = run.process.poll()
-        told_why = run.latest.get("state", {}).get("state") in ("left", "kicked")
-        if code is not None and run.stopped_at is None and not told_why:
-            yield f"{peer} exited by itself with code {code}"
+        state = run.latest.get("state", {}).get("state")
+        if run.stopped_at is None:
+            if code is not None and state not in ("left", "kicked"):
+                yield f"{peer} exited by itself with code {code}"
+        elif code not in (None, 0, -signal.SIGKILL) and state != "kicked":
+            yield f"{peer} failed on its way out, with code {code}"
 
 
 def _media_once_and_intact(peer: Peer) -> Iterator[str]:
