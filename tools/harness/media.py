@@ -1,6 +1,7 @@
 """Synthetic RTP at real bitrates, and a record of when each packet came out where."""
 
 import enum
+import math
 import random
 import socket
 import struct
@@ -118,10 +119,10 @@ class Floor:
         keyframe = frame % _FRAMES_PER_KEYFRAME == 0
         total = self._profile.frame_bytes(keyframe)
         opening = b"\x10\x10\x00\x00\x9d\x01\x2a" if keyframe else b"\x10\x11"
-        for offset in range(0, total, MAX_PACKET_BYTES):
-            size = max(_SMALLEST_PACKET_BYTES, min(MAX_PACKET_BYTES, total - offset))
-            last = offset + MAX_PACKET_BYTES >= total
-            self._send(Kind.VIDEO, frame, size, b"\x00" if offset else opening, last)
+        parts = math.ceil(total / MAX_PACKET_BYTES)
+        for part in range(parts):
+            size = max(_SMALLEST_PACKET_BYTES, (total + part) // parts)
+            self._send(Kind.VIDEO, frame, size, b"\x00" if part else opening, part == parts - 1)
 
     def _send(self, kind: Kind, frame: int, size: int, opening: bytes, last: bool) -> None:
         holder = self.holder
