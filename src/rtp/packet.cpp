@@ -8,7 +8,6 @@ namespace {
 constexpr uint8_t kHasPadding = 0x20;
 constexpr uint8_t kHasExtension = 0x10;
 constexpr uint8_t kContributorCount = 0x0f;
-constexpr uint8_t kMarker = 0x80;
 
 // RFC 8285's two forms of header extension.
 constexpr uint16_t kOneByteProfile = 0xbede;

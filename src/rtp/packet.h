@@ -7,6 +7,7 @@
 namespace lanternhall::rtp {
 
 inline constexpr uint8_t kVersion = 2;
+inline constexpr uint8_t kMarker = 0x80;  // shares a byte with the payload type
 inline constexpr size_t kWordBytes = 4;
 
 // An RTP packet (RFC 3550, section 5.1). The views point into the datagram.

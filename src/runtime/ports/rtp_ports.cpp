@@ -102,10 +102,16 @@ void RtpPorts::on_media(MemberId speaker_id, const MediaPacket& packet) {
   Speaker& speaker = speakers_[speaker_id];
   if (speaker.name != name) speaker = {std::string(name)};
   rtp::Inspector& track = speaker.tracks[index_of(packet.kind)];
-  const std::optional<rtp::Stream> before = track.stream();
   track.inspect(packet.payload);
-  if (file_thread_ && track.stream() != before) describe(speaker);
-  if (speaker.ports && speaker.ports->send(packet)) {
+  if (!file_thread_) return;
+
+  rtp::Splicer& played = speaker.played[index_of(packet.kind)];
+  const std::optional<rtp::Stream> before = played.stream();
+  const rtp::Codec codec = track.stream().value_or(rtp::Stream{}).codec;
+  const ByteView spliced = played.splice(loop_.now(), packet.payload, codec);
+  if (played.stream() != before) describe(speaker);
+  if (speaker.ports && !spliced.empty() &&
+      speaker.ports->send({.kind = packet.kind, .payload = spliced})) {
     loop_.post([this, speaker_id] { session_->request_keyframe(speaker_id); });
   }
 }
@@ -133,8 +139,10 @@ void RtpPorts::ask_encoder_for_keyframe() {
 void RtpPorts::on_feedback(ByteView datagram) {
   for (const uint32_t ssrc : rtp::keyframe_requests(datagram)) {
     for (const auto& [id, speaker] : speakers_) {
-      const std::optional<rtp::Stream>& stream = speaker.tracks[kVideo].stream();
-      if (stream && stream->ssrc == ssrc) session_->request_keyframe(id);
+      const auto named = [ssrc](const auto& stream) { return stream && stream->ssrc == ssrc; };
+      if (named(speaker.tracks[kVideo].stream()) || named(speaker.played[kVideo].stream())) {
+        session_->request_keyframe(id);
+      }
     }
   }
 }
@@ -155,7 +163,7 @@ void RtpPorts::describe(Speaker& speaker) {
   }
   std::vector<rtp::Track> tracks;
   for (const MediaKind kind : {MediaKind::kAudio, MediaKind::kVideo}) {
-    const std::optional<rtp::Stream>& stream = speaker.tracks[index_of(kind)].stream();
+    const std::optional<rtp::Stream>& stream = speaker.played[index_of(kind)].stream();
     if (stream) tracks.push_back({*stream, speaker.ports->port(kind)});
   }
   const std::optional<std::string> text = rtp::describe(speaker.name, PlayerPorts::kIp, tracks);

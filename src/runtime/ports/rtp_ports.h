@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "rtp/inspector.h"
+#include "rtp/splicer.h"
 #include "runtime/ports/player_ports.h"
 #include "runtime/session/session.h"
 
@@ -53,6 +53,7 @@ class RtpPorts {
     std::string name;
     std::array<rtp::Inspector, 2> tracks{rtp::Inspector(MediaKind::kAudio),
                                          rtp::Inspector(MediaKind::kVideo)};
+    std::array<rtp::Splicer, 2> played;
     std::unique_ptr<PlayerPorts> ports;
   };
 

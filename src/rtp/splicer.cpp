@@ -1,0 +1,77 @@
+#include "rtp/splicer.h"
+
+#include "rtp/network_order.h"
+
+namespace lanternhall::rtp {
+namespace {
+
+// A longer jump under one SSRC is a restart too (RFC 3550, appendix A.1). Going back, the limit is
+// wider than the RFC's 100, because a repaired packet can be most of a second late.
+constexpr int kLongestDropout = 3000;
+constexpr int kLongestMisorder = 1000;
+constexpr Duration kStragglersLast = 1s;
+
+int64_t ticks_per_ms(Codec codec) {
+  switch (codec) {
+    case Codec::kOpus:
+      return 48;
+    case Codec::kPcmu:
+    case Codec::kPcma:
+    case Codec::kG722:
+      return 8;
+    default:
+      return 90;
+  }
+}
+
+}  // namespace
+
+ByteView Splicer::splice(Time now, ByteView datagram, Codec codec) {
+  const std::optional<Packet> packet = parse(datagram);
+  if (!packet) return {};
+  if (!stream_) {
+    stream_ = Stream{packet->ssrc, packet->payload_type};
+    ssrc_ = packet->ssrc;
+    newest_sequence_ = packet->sequence - 1;
+  }
+  if (packet->ssrc == previous_ssrc_ && now - run_began_ < kStragglersLast) return {};
+
+  const auto lead = [&] {
+    return static_cast<int16_t>(packet->sequence + sequence_shift_ - newest_sequence_);
+  };
+  if (packet->ssrc != ssrc_ || lead() > kLongestDropout || lead() < -kLongestMisorder) {
+    begin_run(now, *packet);
+  }
+  // Another codec needs another description anyway, and may have a static payload type.
+  if (codec != Codec::kUnknown && codec != stream_->codec) {
+    stream_ = Stream{stream_->ssrc, packet->payload_type, codec};
+  }
+  const uint16_t sequence = packet->sequence + sequence_shift_;
+  const uint32_t timestamp = packet->timestamp + timestamp_shift_;
+  if (lead() > 0) {
+    newest_sequence_ = sequence;
+    newest_timestamp_ = timestamp;
+    newest_at_ = now;
+  }
+
+  rewritten_.assign(1, datagram[0]);
+  append_big_endian<uint8_t>(rewritten_, stream_->payload_type | (packet->marker ? kMarker : 0));
+  append_big_endian(rewritten_, sequence);
+  append_big_endian(rewritten_, timestamp);
+  append_big_endian(rewritten_, stream_->ssrc);
+  const ByteView rest = datagram.subspan(rewritten_.size());
+  rewritten_.insert(rewritten_.end(), rest.begin(), rest.end());
+  return rewritten_;
+}
+
+void Splicer::begin_run(Time now, const Packet& first) {
+  if (first.ssrc != ssrc_) previous_ssrc_ = ssrc_;
+  ssrc_ = first.ssrc;
+  run_began_ = now;
+  sequence_shift_ = newest_sequence_ + 1 - first.sequence;
+  const int64_t pause_ms = std::max<int64_t>((now - newest_at_) / 1ms, 1);
+  const Codec codec = stream_.value_or(Stream{}).codec;
+  timestamp_shift_ = newest_timestamp_ + pause_ms * ticks_per_ms(codec) - first.timestamp;
+}
+
+}  // namespace lanternhall::rtp

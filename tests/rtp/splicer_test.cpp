@@ -1,0 +1,68 @@
+#include "rtp/splicer.h"
+
+#include <gmock/gmock.h>
+
+namespace lanternhall::rtp {
+namespace {
+
+const Bytes kPayload{1, 2, 3};
+
+Bytes packet(uint32_t ssrc, uint16_t sequence, uint32_t timestamp, uint8_t payload_type = 96) {
+  return serialise({.marker = true,
+                    .payload_type = payload_type,
+                    .sequence = sequence,
+                    .timestamp = timestamp,
+                    .ssrc = ssrc,
+                    .payload = kPayload});
+}
+
+class Splicing : public ::testing::Test {
+ protected:
+  Bytes play(Duration at, const Bytes& datagram, Codec codec = Codec::kH264) {
+    const ByteView played = splicer.splice(Time{} + at, datagram, codec);
+    return {played.begin(), played.end()};
+  }
+
+  Splicer splicer;
+};
+
+TEST_F(Splicing, OneRunPassesUnchangedThroughLossReorderingAndWrapAround) {
+  for (const uint16_t sequence : {65534, 2, 65535, 0, 900, 1}) {
+    EXPECT_EQ(play(0s, packet(7, sequence, 100)), packet(7, sequence, 100));
+  }
+}
+
+TEST_F(Splicing, ANewRunContinuesFromTheNewestPacketAfterThePause) {
+  play(0s, packet(7, 501, 1000));
+  play(1s, packet(7, 500, 900));
+  EXPECT_EQ(play(2s, packet(8, 20, 5, 100), Codec::kUnknown), packet(7, 502, 181'000));
+  EXPECT_EQ(play(2s, packet(8, 22, 3005, 100)), packet(7, 504, 184'000));
+  EXPECT_EQ(splicer.stream(), (Stream{7, 96, Codec::kH264}));
+}
+
+TEST_F(Splicing, AnEncoderMayKeepItsSsrc) {
+  play(0s, packet(7, 20'000, 0), Codec::kOpus);
+  EXPECT_EQ(play(1s, packet(7, 5, 77), Codec::kOpus), packet(7, 20'001, 48'000));
+  EXPECT_EQ(play(1s, packet(7, 6, 78), Codec::kOpus), packet(7, 20'002, 48'001));
+}
+
+TEST_F(Splicing, AStragglerFromTheOldRunIsDroppedButItsSsrcMayReturn) {
+  play(0s, packet(7, 10, 0));
+  play(1s, packet(8, 500, 0));
+  EXPECT_EQ(play(1100ms, packet(7, 9, 0)), Bytes{});
+  EXPECT_EQ(play(3s, packet(7, 40, 0)), packet(7, 12, 270'000));
+}
+
+TEST_F(Splicing, AnotherCodecBringsItsOwnPayloadType) {
+  play(0s, packet(7, 10, 0, 111), Codec::kOpus);
+  play(1s, packet(8, 10, 0, 0), Codec::kPcmu);
+  EXPECT_EQ(splicer.stream(), (Stream{7, 0, Codec::kPcmu}));
+}
+
+TEST_F(Splicing, WhatIsNotRtpIsNotPlayed) {
+  EXPECT_EQ(play(0s, kPayload), Bytes{});
+  EXPECT_EQ(splicer.stream(), std::nullopt);
+}
+
+}  // namespace
+}  // namespace lanternhall::rtp
