@@ -1,7 +1,6 @@
-find_package(nlohmann_json REQUIRED)
 pkg_check_modules(httplib REQUIRED IMPORTED_TARGET cpp-httplib)
 lanternhall_library(lanternhall_demo
-  lanternhall_rtp lanternhall_runtime nlohmann_json::nlohmann_json PkgConfig::httplib)
+  lanternhall_console PkgConfig::httplib)
 
 # The page is compiled in, so that the program stays one file.
 foreach(type html css js)

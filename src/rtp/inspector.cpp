@@ -1,11 +1,15 @@
 #include "rtp/inspector.h"
 
+#include <algorithm>
+
 #include "rtp/keyframes.h"
 
 namespace lanternhall::rtp {
 namespace {
 
 constexpr uint8_t kFirstDynamicType = 96;
+// To relays 127 means that the sender gives no level, which is not the same as silence.
+constexpr uint8_t kQuietestKnown = 126;
 
 // RFC 3551, table 4. Nothing in an Opus packet identifies it, so a dynamic type is taken for Opus.
 Codec audio_codec(uint8_t payload_type) {
@@ -35,7 +39,7 @@ MediaPacket Inspector::inspect(ByteView datagram) {
   if (kind_ == MediaKind::kAudio) {
     // In audio the marker opens a talkspurt, and every packet is a whole frame.
     stream_->codec = audio_codec(packet->payload_type);
-    media.audio_level = packet->audio_level.value_or(media.audio_level);
+    if (packet->audio_level) media.audio_level = std::min(*packet->audio_level, kQuietestKnown);
   } else {
     media.keyframe = belongs_to_keyframe(*packet, stream_->codec);
     media.ends_frame = packet->marker;

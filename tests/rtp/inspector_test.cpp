@@ -55,6 +55,11 @@ TEST(Inspector, FindsTheAudioLevelInBothExtensionForms) {
   EXPECT_EQ(level_with({0x12, 0x34, 0, 1, 0x10, 36, 0, 0}), 127);
 }
 
+TEST(Inspector, SilenceDiffersFromNoLevelAtAll) {
+  EXPECT_EQ(level_with({0xbe, 0xde, 0, 1, 0x10, 127, 0, 0}), 126);
+  EXPECT_EQ(level_with({0xbe, 0xde, 0, 0}), 127);
+}
+
 TEST(Inspector, EveryAudioPacketEndsAFrame) {
   Inspector inspector(MediaKind::kAudio);
   const Bytes datagram = serialise({.payload_type = 111, .audio_level = 12});

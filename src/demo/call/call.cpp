@@ -1,15 +1,12 @@
 #include "demo/call/call.h"
 
 #include <fmt/format.h>
-#include <sys/signalfd.h>
-
-#include <csignal>
 
 namespace lanternhall::demo {
 namespace {
 
 constexpr const char* kAnyLoopbackPort = "127.0.0.1:0";
-constexpr Duration kStartPatience = 15s;
+constexpr Duration kStartPatience = 30s;
 constexpr Duration kStatsInterval = 250ms;
 constexpr Duration kWaitStep = 10ms;
 constexpr Duration kHeardLately = 150ms;
@@ -18,14 +15,6 @@ constexpr std::array kRegions{"north", "south", "west"};
 constexpr const char* kCreator = "ada";
 constexpr std::array kCableGuests{"bo", "cy", "dee", "eli", "fay", "gus", "hal"};
 constexpr std::array kPhoneGuests{"ivy", "jo", "kit", "lou"};
-
-Descriptor catch_signals() {
-  sigset_t signals;
-  sigemptyset(&signals);
-  for (const int number : {SIGINT, SIGTERM, SIGHUP}) sigaddset(&signals, number);
-  sigprocmask(SIG_BLOCK, &signals, nullptr);
-  return Descriptor(checked(signalfd(-1, &signals, SFD_CLOEXEC), "cannot catch signals"));
-}
 
 Member& named(std::list<Member>& members, std::string_view name) {
   const auto found = std::ranges::find_if(
@@ -50,11 +39,10 @@ Call::TemporaryFolder::~TemporaryFolder() {
 }
 
 Call::Call()
-    : signals_(catch_signals()),
-      signal_watch_(loop_, signals_.get(), [] { throw Interrupted(); }),
+    : signals_(loop_, [] { throw Interrupted(); }),
       microphone_(buffers_, parse_address(kAnyLoopbackPort), [](const Address&, ByteView) {}),
       floor_(loop_.now(), [this](const SentPacket& packet) { speak(packet); }),
-      capture_(loop_, [this] { capture_.set(floor_.capture(loop_.now())); }),
+      capture_(loop_, [this] { capture(); }),
       poll_stats_(loop_, [this] {
         for (const Member& member : members_) send(member.record.name, {{"do", "stats"}});
         poll_stats_.set(loop_.now() + kStatsInterval);
@@ -72,7 +60,8 @@ void Call::open() {
   require([&] { return creator.hosts(); }, "the call did not start");
   for (const char* name : kCableGuests) add(name, kCable, {"join", invite_});
   for (const char* name : kPhoneGuests) speaker_ = &add(name, kPhone, {"join", invite_});
-  capture_.set(loop_.now());
+  capture_due_ = loop_.now();
+  capture();
   poll_stats_.set(loop_.now());
   require([this] { return settled(); }, "not everyone joined and heard the speaker");
 }
@@ -120,6 +109,12 @@ void Call::on_event(Member& member, const Json& event) {
   } else if (event.at("event") == "keyframe_wanted") {
     floor_.force_keyframe();
   }
+}
+
+void Call::capture() {
+  longest_stall_ = std::max(longest_stall_, loop_.now() - capture_due_);
+  capture_due_ = floor_.capture(loop_.now());
+  capture_.set(capture_due_);
 }
 
 void Call::speak(const SentPacket& packet) {

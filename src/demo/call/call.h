@@ -1,7 +1,9 @@
 #pragma once
 
 #include <list>
+#include <utility>
 
+#include "console/signals.h"
 #include "demo/call/json_process.h"
 #include "demo/call/record.h"
 #include "runtime/net/udp_socket.h"
@@ -55,6 +57,9 @@ class Call {
   // Everyone alive is connected, below one living host, and hears the speaker.
   bool settled() const;
 
+  // The longest that this machine kept the speaker from capturing, since the last call.
+  Duration take_longest_stall() { return std::exchange(longest_stall_, {}); }
+
   EventLoop& loop() { return loop_; }
   const std::list<Member>& members() const { return members_; }
   Records records() const;
@@ -74,17 +79,19 @@ class Call {
   Member& add(const std::string& name, Access access, std::vector<std::string> arguments);
   void on_event(Member& member, const Json& event);
   void send(std::string_view name, const Json& request);
+  void capture();
   void speak(const SentPacket& packet);
   void require(const std::function<bool()>& done, std::string_view what);
 
-  Descriptor signals_;
   TemporaryFolder folder_;
   EventLoop loop_;
   UdpBuffers buffers_{loop_};
-  Watch signal_watch_;
+  StopSignals signals_;
   UdpSocket microphone_;
   Floor floor_;
   Timer capture_;
+  Time capture_due_;
+  Duration longest_stall_{};
   Timer poll_stats_;
   std::optional<JsonProcess> rendezvous_;
   std::list<Member> members_;

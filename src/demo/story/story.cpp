@@ -25,11 +25,11 @@ class Story {
                     call_.speaker()->name));
     chatter_.set(now());
     call_.wait(kWarmUp);
-    step("undisturbed", true, [] {});
-    step("planned moves to a fibre peer", true, [this] { bring_in_fibre(); });
-    step("aborted move", true, [this] { abort_a_move(); });
-    step("relay killed", false, [this] { kill(busiest_relay(), "the relay"); });
-    step("host killed", false, [this] { kill(find_host(call_.records()), "the host"); });
+    step("An ordinary moment", true, [] {});
+    step("Planned moves to a fibre peer", true, [this] { bring_in_fibre(); });
+    step("A move is aborted", true, [this] { abort_a_move(); });
+    step("A relay is killed", false, [this] { kill(busiest_relay(), "the relay"); });
+    step("The host is killed", false, [this] { kill(find_host(call_.records()), "the host"); });
     chatter_.set(kNever);
 
     evidence_.records = call_.records();
@@ -51,13 +51,16 @@ class Story {
   void step(std::string title, bool planned, const std::function<void()>& action) {
     frozen_ = nullptr;
     Records listeners = call_.records();
+    fmt::print("\n{}\n", paint(Tone::kHeading, title));
     const Time from = now();
+    call_.take_longest_stall();
     action();
     // Only a peer that is still silent after the limit can be shown to have missed it.
     call_.wait_until([this] { return call_.settled(); }, kRecoveryLimit + kPlayoutLimit);
     call_.wait(kAfterEachStep);
 
     Step& measured = evidence_.steps.emplace_back(Step{std::move(title), planned});
+    measured.stall = call_.take_longest_stall();
     for (const Record* record : listeners) {
       if (!record->alive || record == call_.speaker() || record == frozen_) continue;
       const Time reported = record->disconnected_at;
@@ -68,9 +71,9 @@ class Story {
     }
     say(fmt::format("The longest that anyone waited for audio: {:.0f} ms",
                     to_ms(measured.worst_gap())));
-    if (std::string tree = draw_tree(call_); tree != tree_) {
-      tree_ = std::move(tree);
-      fmt::print("\n{}\n", tree_);
+    if (Parents parents = parents_in(call_); parents != parents_) {
+      fmt::print("\n{}", draw_tree(call_, parents_));
+      parents_ = std::move(parents);
     }
   }
 
@@ -170,7 +173,7 @@ class Story {
   Timer chatter_{call_.loop(), [this] { chat(); }};
   size_t chats_ = 0;
   const Record* frozen_ = nullptr;  // its silence in this step is the demo's doing
-  std::string tree_;
+  Parents parents_;
   Evidence evidence_;
 };
 

@@ -21,6 +21,7 @@ struct Step {
   std::string title;
   bool planned = false;
   std::vector<Listener> listeners;
+  Duration stall{};  // the longest that the demo itself waited for a processor
 };
 
 struct FailedMove {

@@ -13,6 +13,7 @@ namespace {
 constexpr Duration kRefreshInterval = 100ms;
 constexpr Duration kGapWindow = 10s;
 constexpr ptrdiff_t kMaxLivingPeers = 24;
+constexpr size_t kChatsShown = 3;
 constexpr int kMaxLossPercent = 30;
 
 bool can_add_peer(const Call& call) {
@@ -31,6 +32,8 @@ Json describe(const Call& call, const Member& member, Time now) {
             {"generation", to_string(record.edge().generation)},
             {"standby", record.stats.value("standby", Json())},
             {"voter", record.stats.value("voter", false)},
+            {"repairs", record.stats.value("retransmittedPacketsSent", uint64_t{0}) +
+                            record.stats.value("packetsRebuilt", uint64_t{0})},
             {"speaking", &record == call.speaker()}};
   const Reception& reception = record.reception;
   if (&record != call.speaker() && reception.first_heard() <= now) {
@@ -41,23 +44,51 @@ Json describe(const Call& call, const Member& member, Time now) {
   return peer;
 }
 
+// Those who joined with the invite. All that is known of them is what the demo's own peers report.
+Json describe_visitors(const Records& records, const Record& witness) {
+  Json visitors = Json::array();
+  for (const Json& member : witness.stats.value("members", Json::array())) {
+    const std::string name = member.at("name");
+    if (std::ranges::count(records, name, &Record::name) > 0) continue;
+    const auto parent = std::ranges::find_if(records, [&](const Record* record) {
+      const Json children = record->stats.value("children", Json::array());
+      return record->alive && std::count(children.begin(), children.end(), name) > 0;
+    });
+    visitors.push_back({{"name", name},
+                        {"parent", parent == records.end() ? "" : (*parent)->name},
+                        {"host", witness.stats.at("host") == name},
+                        {"term", witness.term},
+                        {"visitor", true}});
+  }
+  return visitors;
+}
+
+Json latest_chats(const Record& witness) {
+  Json chats = Json::array();
+  for (auto event = witness.applied.rbegin();
+       event != witness.applied.rend() && chats.size() < kChatsShown; ++event) {
+    if (event->at("kind") == "chat") chats.insert(chats.begin(), *event);
+  }
+  return chats;
+}
+
 Json describe(const Call& call, Time now) {
-  Json peers = Json::array();
-  const Records records = call.records();
-  std::map<std::string, std::string> visitors;  // who joined with the invite, and under whom
+  Json state{{"peers", Json::array()},
+             {"chats", Json::array()},
+             {"loss_percent", call.loss_percent()},
+             {"can_add", can_add_peer(call)}};
   for (const Member& member : call.members()) {
-    if (!member.record.alive) continue;
-    peers.push_back(describe(call, member, now));
-    for (const Json& child : member.record.stats.value("children", Json::array())) {
-      if (std::ranges::count(records, child.get<std::string>(), &Record::name) == 0) {
-        visitors[child] = member.record.name;
-      }
+    if (member.record.alive) state["peers"].push_back(describe(call, member, now));
+  }
+  const Records records = call.records();
+  if (const auto witness = std::ranges::find(records, true, &Record::alive);
+      witness != records.end()) {
+    for (const Json& visitor : describe_visitors(records, **witness)) {
+      state["peers"].push_back(visitor);
     }
+    state["chats"] = latest_chats(**witness);
   }
-  for (const auto& [name, parent] : visitors) {
-    peers.push_back({{"name", name}, {"parent", parent}, {"visitor", true}});
-  }
-  return {{"peers", peers}, {"loss_percent", call.loss_percent()}, {"can_add", can_add_peer(call)}};
+  return state;
 }
 
 void press(Call& call, std::string_view button, std::string_view value) {

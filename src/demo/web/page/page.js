@@ -1,5 +1,5 @@
-// Draws the call from /state. Names are other people's text: they reach the page only through
-// textContent and attributes.
+// Draws the call from /state. Names and chat are other people's text: they reach the page only
+// through textContent and attributes.
 
 const REFRESH_MS = 150;
 const COLUMN_PX = 150;
@@ -9,7 +9,7 @@ const NOTICEABLE_MS = 150;
 const LONG_MS = 1000;
 const LOSS_STEP = 10;
 const MAX_LOSS = 30;
-const NEWS_KEPT = 3;
+const NEWS_KEPT = 50;
 
 const byId = (id) => document.getElementById(id);
 const cards = new Map();
@@ -79,6 +79,7 @@ function fillCard(card, peer, cell) {
   write(".gap", "gap_ms" in peer ? `${Math.round(peer.gap_ms)} ms` : "");
   write(".role", roles.filter(Boolean).join(" · "));
   for (const flag of ["host", "voter", "visitor"]) card.classList.toggle(flag, Boolean(peer[flag]));
+  card.dataset.parent = peer.parent;
   card.classList.toggle("silent", isSilent(peer));
   card.querySelector(".gap").classList.toggle("noticeable", peer.gap_ms > NOTICEABLE_MS);
   card.querySelector(".gap").classList.toggle("long", peer.gap_ms > LONG_MS);
@@ -117,19 +118,25 @@ function changeOf(before, after) {
   if (!before) return `${after.name} joins`;
   if (after.host && !before.host) return `${after.name} takes over as host`;
   if (after.parent === before.parent || !after.parent) return null;
-  return `${after.name} is under ${after.parent}, generation ${after.generation ?? "unknown"}`;
+  const fence = after.visitor ? "" : `, generation ${after.generation}`;
+  return `${after.name} is under ${after.parent}${fence}`;
+}
+
+function tell(news) {
+  const line = document.createElement("li");
+  line.textContent = `${new Date().toLocaleTimeString()} · ${news}`;
+  byId("news").prepend(line);
+  byId("news").children[NEWS_KEPT]?.remove();
 }
 
 function tellNews(before, after) {
-  const find = (peers, name) => peers.find((peer) => peer.name === name);
-  for (const name of new Set([...before, ...after].map((peer) => peer.name))) {
+  const find = (state, name) => state.peers.find((peer) => peer.name === name);
+  for (const name of new Set([...before.peers, ...after.peers].map((peer) => peer.name))) {
     const change = changeOf(find(before, name), find(after, name));
-    if (!change) continue;
-    const line = document.createElement("li");
-    line.textContent = `${new Date().toLocaleTimeString()} · ${change}`;
-    byId("news").prepend(line);
-    byId("news").children[NEWS_KEPT]?.remove();
+    if (change) tell(change);
   }
+  const told = before.chats.at(-1)?.index ?? 0;
+  for (const chat of after.chats) if (chat.index > told) tell(`${chat.from}: ${chat.text}`);
 }
 
 function draw() {
@@ -142,9 +149,11 @@ function draw() {
   const host = hostOf(peers);
   const worst = Math.round(Math.max(0, ...peers.map((peer) => peer.gap_ms ?? 0)));
   const hosting = host ? `${host.name} hosts` : "no host";
-  byId("summary").textContent = `${peers.length} peers · ${hosting} · worst gap ${worst} ms`;
+  const repairs = peers.reduce((sum, peer) => sum + (peer.repairs ?? 0), 0).toLocaleString("en");
+  byId("summary").textContent =
+    `${peers.length} peers · ${hosting} · worst gap ${worst} ms · ${repairs} packet repairs`;
   byId("loss").textContent = `${loss}% loss`;
-  byId("kill-host").disabled = !host;
+  byId("kill-host").disabled = !host || Boolean(host.visitor);
   byId("add-fibre").disabled = !call.can_add;
   byId("lower-loss").disabled = loss <= 0;
   byId("raise-loss").disabled = loss >= MAX_LOSS;
@@ -155,7 +164,7 @@ async function refresh() {
   if (!state) {
     byId("summary").textContent = "The demo has ended.";
   } else if (state.peers) {
-    if (call.peers.length) tellNews(call.peers, state.peers);
+    if (call.peers.length) tellNews(call, state);
     call = state;
     draw();
   }
