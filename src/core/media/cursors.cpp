@@ -36,7 +36,8 @@ void write_cursors(Writer& out, size_t limit, const Streams& streams, Stage stag
   for (const Stream* stream : streams.live()) {
     if (!listed(stream)) continue;
     if (stop - out.size() < kMaxFixedBytes) return;
-    const size_t share = std::max((stop - out.size()) / left--, kMaxFixedBytes) - kMaxFixedBytes;
+    const size_t even = (stop - out.size()) / std::max<size_t>(left--, 1);
+    const size_t share = std::max(even, kMaxFixedBytes) - kMaxFixedBytes;
     const Number end = released ? stream->released_end() : stream->end();
     std::array<uint8_t, kMaxHoleBytes> bits{};
     const size_t used =

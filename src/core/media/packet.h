@@ -54,7 +54,9 @@ class Mark {
   uint8_t bits_ = 0;
 };
 
+// Levels are in dB below full scale. The last one also stands for a sender that gives none.
 inline constexpr uint8_t kSilentLevel = 127;
+constexpr bool audible(uint8_t level) { return level < 60 || level == kSilentLevel; }
 
 struct Packet {
   Number number = 0;

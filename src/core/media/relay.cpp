@@ -124,6 +124,7 @@ void Relay::release(Stream& stream, const Stream::Slot& slot) {
   const std::optional<Packet> packet = stream.packet(slot.number);
   if (!packet) return;
   stream.release(context_.now, slot);
+  if (audible(slot.audio_level)) stream.last_audible = context_.now;
   call_rate_.count(packet->payload.size());
   outlet_.send_to_all(Direction::kFeed, stream, slot);
 
@@ -138,12 +139,18 @@ void Relay::release(Stream& stream, const Stream::Slot& slot) {
   if (stream.is_video()) keyframes_.on_released(stream, slot);
 }
 
+// Video stands for speech only where its sender has no audio to judge by.
+bool Relay::shows_speech(const Stream& stream) const {
+  if (stream.silenced || context_.now - stream.last_audible >= kSpeakingFor) return false;
+  const StreamName audio{stream.name().speaker, stream.name().run, MediaKind::kAudio};
+  return !stream.is_video() || streams_.find_live(audio) == nullptr;
+}
+
 void Relay::announce_speakers() {
   speaking_.clear();
   for (const Stream* stream : streams_.live()) {
     const MemberId speaker = stream->name().speaker;
-    if (!stream->silenced && context_.now - stream->last_released() < kSpeakingFor &&
-        std::ranges::find(speaking_, speaker) == speaking_.end()) {
+    if (shows_speech(*stream) && std::ranges::find(speaking_, speaker) == speaking_.end()) {
       speaking_.push_back(speaker);
     }
   }

@@ -38,6 +38,7 @@ class Relay final : private PacketSink {
   void originate(Stream& stream, const Stream::Slot& slot);
   void originate_backlog(Stream& stream);
   void release(Stream& stream, const Stream::Slot& slot);
+  bool shows_speech(const Stream& stream) const;
 
   Context& context_;
   const Transport& transport_;

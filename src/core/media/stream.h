@@ -65,6 +65,7 @@ class Stream {
   void forget_all();
 
   bool silenced = false;
+  Time last_audible = kLongAgo;
   Picture picture;
 
  private:
