@@ -19,7 +19,7 @@ enum class Standing : uint8_t { kJoining, kMember, kLeft, kKicked, kRefused };
 // It notifies Applied, Acked, Refused, JoinRefused, HostChanged and InviteReplaced itself.
 class ControlLog {
  public:
-  // Throws std::runtime_error, naming the cause, if `stored`  is damaged.
+  // Throws std::runtime_error, naming the cause, if `stored` is damaged.
   ControlLog(Context& context, Transport& transport, const StoredState& stored);
 
   void on_message(const Contact& from, Reader& body);

@@ -9,6 +9,9 @@ constexpr Duration kSuspicionHolds = 1s;
 // Covers a better-ranked voter that heard one more heartbeat, and lost a repeat or two.
 constexpr Duration kGrace = 100ms;
 constexpr Duration kShortestCandidacy = 300ms;
+// Not for ever, as the better log may have been in the memory of a run that has since died.
+constexpr Duration kOutdoneFor = 10s;
+constexpr int kMostFailuresCounted = 4;
 
 // Suspicions repeat often at first, when time matters, and rarely in a call that has no majority.
 Duration repeat_interval(Duration waited) {
@@ -19,28 +22,38 @@ Duration repeat_interval(Duration waited) {
 // one more than a majority is needed so that one of those disks may be old or empty.
 class Tally {
  public:
-  explicit Tally(const Council& council) : council_(council) {}
+  explicit Tally(const Store& store) : council_(store.council()), third_(store.third()) {}
 
   void add(const Seat& run, bool may_stand_in) {
     if (council_.contains(run)) {
       ++seated_;
-    } else if (may_stand_in && seat_of(council_, run.member)) {
+    } else if (may_stand_in && (seat_of(council_, run.member) || run.member == third_)) {
       ++restarted_;
     }
   }
   bool seated_majority() const { return seated_ >= majority(council_); }
   bool elects() const {
-    const size_t for_recovery = std::min(majority(council_) + 1, council_.size());
-    return seated_majority() || (restarted_ > 0 && seated_ + restarted_ >= for_recovery);
+    const size_t everyone = council_.size() + (third_ == kNobody ? 0 : 1);
+    return seated_majority() || seated_ + restarted_ >= std::min(majority(council_) + 1, everyone);
   }
 
  private:
   const Council& council_;
+  MemberId third_;
   size_t seated_ = 0;
   size_t restarted_ = 0;
 };
 
 }  // namespace
+
+MemberList Election::fellows() const {
+  MemberList others;
+  for (const Seat& seat : replica_.store.council()) {
+    if (seat.member != replica_.id()) others.push_back(seat.member);
+  }
+  if (replica_.store.third() != kNobody) others.push_back(replica_.store.third());
+  return others;
+}
 
 bool Election::suspecting() const {
   return replica_.now() >= replica_.suspect_at && !replica_.store.failing();
@@ -57,8 +70,7 @@ void Election::on_suspicion(const Contact& from, const Suspicion& suspicion) {
   if (from.id == replica_.leader && suspicion.term >= replica_.store.term()) {
     replica_.suspect_at = std::min(replica_.suspect_at, replica_.now());  // it has stepped down
   }
-  const Council& council = replica_.store.council();
-  if (seat_of(council, from.id) && seat_of(council, replica_.id())) {
+  if (fellows().contains(from.id) && seat_of(replica_.store.council(), replica_.id())) {
     std::erase_if(suspecters_, [&](const Suspecter& old) { return old.run.member == from.id; });
     suspecters_.push_back({{from.id, from.boot}, suspicion, replica_.now()});
   } else if (suspecting() && !suspicion.is_reply) {
@@ -69,7 +81,17 @@ void Election::on_suspicion(const Contact& from, const Suspicion& suspicion) {
   }
 }
 
+void Election::note_log(const LogEnd& log) {
+  if (log > replica_.store.end()) outdone_at_ = replica_.now();
+}
+
 void Election::on_leader_heard() {
+  start_afresh();
+  failures_ = 0;
+  backoff_ = {};
+}
+
+void Election::start_afresh() {
   suspecters_.clear();
   candidacy_.reset();
   electable_since_ = reclaim_at_ = kNever;
@@ -79,12 +101,13 @@ void Election::on_ballot(const Contact& from, const Ballot& ballot) {
   Store& store = replica_.store;
   const bool eligible = ballot.term == store.term() && ballot.log >= store.end();
   // Nobody else counts a candidate's own vote, so it may still give it away and mend a split.
-  const bool yields = candidacy_ && rank(from.id) < rank(replica_.id());
+  const bool yields =
+      candidacy_ && std::pair(ballot.rank, from.id) < std::pair(candidacy_->rank, replica_.id());
   const bool free = store.voted_for() == kNobody || store.voted_for() == from.id || yields;
   if (!eligible || !free) return replica_.send(from.id, Vote{.term = store.term()});
   if (store.voted_for() != from.id) store.set_vote(ballot.term, from.id);
   store.hurry();
-  on_leader_heard();
+  start_afresh();
   const Time until = replica_.now() + std::min(ballot.lease, kLongestLease);
   replica_.promises.grant(ballot.term, until);
   replica_.suspect_at = until;
@@ -104,7 +127,7 @@ void Election::send_owed_vote() {
 
 void Election::on_vote(const Contact& from, const Vote& vote) {
   if (!candidacy_ || vote.term != candidacy_->term || candidacy_->answered.contains(from.id) ||
-      !seat_of(replica_.store.council(), from.id)) {
+      !fellows().contains(from.id)) {
     return;
   }
   candidacy_->answered.push_back(from.id);
@@ -118,25 +141,23 @@ void Election::on_vote(const Contact& from, const Vote& vote) {
 
 Duration Election::slowest_round_trip() const {
   Duration slowest{};
-  for (const Seat& seat : replica_.store.council()) {
-    if (seat.member != replica_.id()) slowest = std::max(slowest, replica_.round_trip(seat.member));
-  }
+  for (const MemberId fellow : fellows()) slowest = std::max(slowest, replica_.round_trip(fellow));
   return slowest;
 }
 
 void Election::reclaim_soon() { reclaim_at_ = replica_.now() + slowest_round_trip() + kGrace; }
 
 void Election::stand(Term term) {
-  const Duration lasts = replica_.context.random.jittered(kShortestCandidacy) +
+  const Duration lasts = (1 + failures_) * replica_.context.random.jittered(kShortestCandidacy) +
                          2 * slowest_round_trip() + replica_.patience.value() - kLeastPatience;
   Candidacy candidacy{term, replica_.now() + std::min(lasts, less_drift(kLongestLease)),
-                      replica_.now()};
+                      replica_.now(), rank(replica_.id())};
   for (const Suspecter& suspecter : suspecters_) {
     if (suspecter.said.settled) candidacy.restarted.push_back(suspecter.run);
   }
   if (own_suspicion().settled) candidacy.restarted.push_back(replica_.seat());
   candidacy.backers.push_back({replica_.seat(), kNever, replica_.promises.before(term)});
-  on_leader_heard();
+  start_afresh();
   candidacy_ = std::move(candidacy);
   replica_.leader = kNobody;
   replica_.suspect_at = std::min(replica_.suspect_at, replica_.now());
@@ -144,11 +165,18 @@ void Election::stand(Term term) {
   replica_.store.hurry();
 }
 
+// Voters that disagree on the ranks split the vote every time, unless chance parts them.
+void Election::give_up() {
+  candidacy_.reset();
+  backoff_ = replica_.context.random.between({}, failures_ * 2 * (slowest_round_trip() + kGrace));
+  failures_ = std::min(failures_ + 1, kMostFailuresCounted);
+}
+
 std::optional<Mandate> Election::poll(Alarm& alarm) {
   const Time now = replica_.now();
   send_owed_vote();
   if (candidacy_ && (candidacy_->term != replica_.store.term() || now >= candidacy_->ends)) {
-    candidacy_.reset();
+    give_up();
   }
   if (replica_.tenure.term == 0) reclaim_at_ = kNever;
   if (now >= reclaim_at_) stand(replica_.store.term() + 1);
@@ -164,7 +192,7 @@ std::optional<Mandate> Election::poll(Alarm& alarm) {
   }
   if (!candidacy_) return std::nullopt;
   std::optional<Mandate> mandate = campaign(*candidacy_, alarm);
-  if (mandate) candidacy_.reset();
+  if (mandate) on_leader_heard();
   return mandate;
 }
 
@@ -172,10 +200,9 @@ void Election::spread_suspicion(Alarm& alarm) {
   const Time now = replica_.now();
   if (now >= next_suspicion_) {
     const Duration waited = now - replica_.suspect_at;
-    for (const Seat& seat : replica_.store.council()) {
-      if (seat.member == replica_.id()) continue;
-      const bool awaited = waited < kRepeatInterval && rank(seat.member) == 1;
-      replica_.send(seat.member, own_suspicion(), awaited ? replica_.copies_for(seat.member) : 1);
+    for (const MemberId fellow : fellows()) {
+      const bool awaited = waited < kRepeatInterval && rank(fellow) == 1;
+      replica_.send(fellow, own_suspicion(), awaited ? replica_.copies_for(fellow) : 1);
     }
     next_suspicion_ = now + repeat_interval(waited);
   }
@@ -183,13 +210,14 @@ void Election::spread_suspicion(Alarm& alarm) {
 }
 
 bool Election::electable(const LogEnd& log) const {
-  Tally tally(replica_.store.council());
+  Tally tally(replica_.store);
   if (replica_.store.end() <= log) tally.add(replica_.seat(), own_suspicion().settled);
   for (const Suspecter& suspecter : suspecters_) {
     if (suspecter.said.log <= log) tally.add(suspecter.run, suspecter.said.settled);
   }
   // A lone voter's disk has no other to check it, so any member's better log speaks against it.
-  const bool outdated = replica_.store.council().size() == 1 && best_log_heard_ > log;
+  const bool outdated =
+      replica_.store.council().size() == 1 && replica_.now() - outdone_at_ < kOutdoneFor;
   return tally.seated_majority() || (tally.elects() && !outdated);
 }
 
@@ -232,7 +260,7 @@ void Election::consider_standing(Alarm& alarm) {
     return;
   }
   electable_since_ = std::min(electable_since_, now);
-  if (const Time turn = electable_since_ + deference(); now < turn) {
+  if (const Time turn = electable_since_ + deference() + backoff_; now < turn) {
     return alarm.no_later_than(turn);
   }
   Term newest = replica_.store.term();
@@ -245,7 +273,7 @@ std::optional<Mandate> Election::campaign(Candidacy& candidacy, Alarm& alarm) {
   const auto stands_in = [&](const Seat& run) {
     return std::ranges::count(candidacy.restarted, run) > 0;
   };
-  Tally tally(store.council());
+  Tally tally(store);
   for (const Backer& backer : candidacy.backers) tally.add(backer.run, stands_in(backer.run));
   if (tally.elects() && store.vote_is_durable()) {
     Mandate mandate{store.council(), std::move(candidacy.backers)};
@@ -261,10 +289,10 @@ std::optional<Mandate> Election::campaign(Candidacy& candidacy, Alarm& alarm) {
     return mandate;
   }
   if (replica_.now() >= candidacy.next_ballot) {
-    for (const Seat& seat : store.council()) {
-      if (seat.member == replica_.id() || candidacy.answered.contains(seat.member)) continue;
-      replica_.send_urgently(seat.member, Ballot{candidacy.term, store.end(), replica_.stamp(),
-                                                 replica_.lease_for(seat.member)});
+    for (const MemberId fellow : fellows()) {
+      if (candidacy.answered.contains(fellow)) continue;
+      replica_.send_urgently(fellow, Ballot{candidacy.term, store.end(), replica_.stamp(),
+                                            replica_.lease_for(fellow), candidacy.rank});
     }
     candidacy.next_ballot = replica_.now() + std::max(kRepeatInterval, slowest_round_trip() / 4);
   }

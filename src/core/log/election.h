@@ -31,7 +31,7 @@ class Election {
   void on_vote(const Contact& from, const Vote& vote);
   void on_leader_heard();
   // Some member's log ends here.
-  void note_log(const LogEnd& log) { best_log_heard_ = std::max(best_log_heard_, log); }
+  void note_log(const LogEnd& log);
 
   // Skips the pre-vote: for planned transfers and their rollback.
   void stand(Term term);
@@ -50,6 +50,7 @@ class Election {
     Term term = 0;
     Time ends;
     Time next_ballot;
+    uint64_t rank = 0;
     std::vector<Seat> restarted;  // backed the pre-vote, so their votes count in a recovery
     std::vector<Backer> backers;
     MemberList answered;
@@ -59,6 +60,10 @@ class Election {
     Ballot ballot;
   };
 
+  void start_afresh();
+  void give_up();
+  // The others whose word counts in an election.
+  MemberList fellows() const;
   bool suspecting() const;
   Suspicion own_suspicion() const;
   void spread_suspicion(Alarm& alarm);
@@ -75,7 +80,9 @@ class Election {
   Time next_suspicion_ = kLongAgo;
   Time electable_since_ = kNever;
   Time reclaim_at_ = kNever;
-  LogEnd best_log_heard_;
+  int failures_ = 0;  // candidacies since the last leader
+  Duration backoff_{};
+  Time outdone_at_ = kLongAgo;  // when it last heard of a better log than its own
   std::optional<Candidacy> candidacy_;
   std::optional<OwedVote> owed_vote_;  // goes out once it is on disk
 };

@@ -23,7 +23,8 @@ std::optional<Entry> decode(ByteView bytes) {
   const auto entry = read<Entry>(in);
   const bool valid = in.ok() && in.remaining() == 0 && entry.kind <= EntryKind::kReplaceInvite &&
                      entry.name.size() <= kMaxNameBytes && entry.text.size() <= kMaxChatBytes &&
-                     (entry.kind != EntryKind::kCouncil || !entry.council.empty());
+                     (entry.kind != EntryKind::kCouncil || !entry.council.empty()) &&
+                     (entry.third == kNobody || entry.council.size() == 2);
   // Padded numbers could make an entry too long to be sent on.
   if (!valid || encode(entry).size() != bytes.size()) return std::nullopt;
   return entry;

@@ -59,6 +59,9 @@ constexpr bool is_order(EntryKind kind) { return kind >= EntryKind::kMute; }
 struct Entry {
   EntryKind kind = EntryKind::kCouncil;
   Council council;
+  // Set while a council of two borders on one of three. A majority of those three could rest on one
+  // lost disk, so the two may resume from their disks only together with this member.
+  MemberId third = kNobody;
   Seat author;            // for kJoin and kExpire, the member concerned
   uint64_t number = 0;    // for kJoin and kExpire, the incarnation that it ends
   std::string_view name;  // the newcomer's, or the target's
@@ -69,7 +72,7 @@ struct Entry {
 
   static void fields(auto& self, auto& codec) {
     codec(self.kind);
-    if (self.kind == EntryKind::kCouncil) return codec(self.council);
+    if (self.kind == EntryKind::kCouncil) return codec(self.council, self.third);
     codec(self.author, self.number);
     if (self.kind == EntryKind::kJoin) codec(self.name, self.key);
     if (self.kind == EntryKind::kChat) codec(self.text);

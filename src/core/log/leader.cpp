@@ -102,8 +102,10 @@ Leader::Wish Leader::poll(Alarm& alarm) {
   alarm.no_later_than(roll_back_at_);
   in_touch_at_ = std::max(in_touch_at_, std::min(replication_.lease_until(), now));
   const bool out_of_touch = now - in_touch_at_ > kStepDownAfter + replica_.patience.value() / 2;
-  // In a council of two, nobody else could be elected anyway.
-  return out_of_touch && replica_.store.council().size() > 2 ? Wish::kStepDown : Wish::kCarryOn;
+  // From a committed council of two, the host can go on alone.
+  const bool may_shrink =
+      hosting() && replica_.store.council().size() == 2 && seating_.may_change();
+  return out_of_touch && !may_shrink ? Wish::kStepDown : Wish::kCarryOn;
 }
 
 void Leader::see_to_hand_over(Alarm& alarm) {

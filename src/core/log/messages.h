@@ -80,9 +80,10 @@ struct Ballot {
   LogEnd log;
   Duration stamp{};
   Duration lease{};
+  uint64_t rank = 0;  // the candidate's place in the succession, as it knows it
 
   static void fields(auto& self, auto& codec) {
-    codec(self.term, self.log, self.stamp, self.lease);
+    codec(self.term, self.log, self.stamp, self.lease, self.rank);
   }
 };
 

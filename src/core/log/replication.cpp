@@ -17,7 +17,8 @@ constexpr Duration kEntriesUnwantedAfter = 1s;
 Replication::Replication(Replica& replica, const Mandate& mandate)
     : replica_(replica), term_(replica.store.term()), first_position_(replica.store.last() + 1) {
   replica_.patience.begin_leading(replica_.now());
-  append(Entry{.kind = EntryKind::kCouncil, .council = mandate.council});
+  append(Entry{
+      .kind = EntryKind::kCouncil, .council = mandate.council, .third = replica.store.third()});
   newest_event_ = first_position_ - 1;
   for (Progress& member : members_) member.resume_after = member.sent_through = newest_event_;
   for (const Backer& backer : mandate.backers) {

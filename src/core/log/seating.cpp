@@ -135,13 +135,24 @@ bool Seating::step_toward(const MemberList& plan) {
     vacancy = true;
     const Progress& recruit = *replication_.find(id);
     if (council.size() < kMaxSeats && ready_to_vote(recruit)) {
-      Council larger = council;
-      larger.push_back(recruit.run);
-      change_to(larger);
-      break;
+      add(recruit.run);
+      return true;
     }
   }
-  return vacancy;
+  if (replica_.store.third() == kNobody) return vacancy;
+  if (may_change()) change_to(council);
+  return true;
+}
+
+void Seating::add(const Seat& recruit) {
+  Council larger = replica_.store.council();
+  // Two voters store the name of a third before it gets its seat.
+  if (larger.size() == 2 && replica_.store.third() != recruit.member) {
+    if (may_change()) change_to(larger, recruit.member);
+    return;
+  }
+  larger.push_back(recruit);
+  change_to(larger);
 }
 
 bool Seating::vacate(MemberId member) {
@@ -165,16 +176,20 @@ bool Seating::remove(MemberId member) {
     }
   }
   // A host that hears too few is more likely cut off than bereaved.
-  return working >= majority(smaller) && change_to(smaller);
+  return working >= majority(smaller) && change_to(smaller, smaller.size() == 2 ? member : kNobody);
+}
+
+bool Seating::may_change() const {
+  return replication_.established() &&
+         replica_.ledger.applied() >= replica_.store.council_position();
 }
 
 // Any two councils that can be in force must differ by one seat at most, so that their majorities
 // meet. Going back to the committed one keeps that, and frees a host whose new voter died at once.
-bool Seating::change_to(const Council& council) {
-  const bool none_pending = replica_.ledger.applied() >= replica_.store.council_position();
-  const bool undoes = council == replica_.ledger.council();
-  if (!replication_.established() || !(none_pending || undoes)) return false;
-  replication_.append(Entry{.kind = EntryKind::kCouncil, .council = council});
+bool Seating::change_to(const Council& council, MemberId third) {
+  const bool undoes = std::ranges::is_permutation(council, replica_.ledger.council());
+  if (!may_change() && !(replication_.established() && undoes)) return false;
+  replication_.append(Entry{.kind = EntryKind::kCouncil, .council = council, .third = third});
   return true;
 }
 

@@ -21,6 +21,8 @@ class Seating {
   bool vacate(MemberId member);
   void poll(Alarm& alarm);
 
+  // The council is committed, and so is an entry of this term.
+  bool may_change() const;
   MemberList succession() const;
   MemberId best_successor() const;
   bool outclassed_by(MemberId member) const;
@@ -34,8 +36,9 @@ class Seating {
   bool ready_to_vote(const Progress& member) const;
   void review();
   bool step_toward(const MemberList& plan);
+  void add(const Seat& recruit);
   bool remove(MemberId member);
-  bool change_to(const Council& council);
+  bool change_to(const Council& council, MemberId third = kNobody);
 
   Replica& replica_;
   Replication& replication_;

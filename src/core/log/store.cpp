@@ -70,10 +70,7 @@ size_t Store::bytes_between(Position after, Position through) const {
 void Store::append(Term term, ByteView body) {
   const size_t total = bytes_between(0, last()) + body.size() + kFramingBytes;
   records_.push_back({term, total, Bytes(body.begin(), body.end())});
-  if (const Entry entry = entry_at(last()); entry.kind == EntryKind::kCouncil) {
-    council_ = entry.council;
-    council_position_ = last();
-  }
+  if (entry_at(last()).kind == EntryKind::kCouncil) adopt_council(last());
   note_change();
 }
 
@@ -82,11 +79,15 @@ void Store::truncate(Position keep) {
   durable_ = std::min(durable_, keep);
   if (writing_) writing_->through = std::min(writing_->through, keep);
   if (council_position_ <= keep) return;
-  council_position_ = keep;
-  while (council_position_ > 0 && entry_at(council_position_).kind != EntryKind::kCouncil) {
-    --council_position_;
-  }
-  council_ = council_position_ == 0 ? Council{} : entry_at(council_position_).council;
+  while (keep > 0 && entry_at(keep).kind != EntryKind::kCouncil) --keep;
+  adopt_council(keep);
+}
+
+void Store::adopt_council(Position position) {
+  const Entry entry = position == 0 ? Entry{} : entry_at(position);
+  council_ = entry.council;
+  third_ = entry.third;
+  council_position_ = position;
 }
 
 void Store::note_change() { write_due_ = std::min(write_due_, context_.now + kGatherFor); }

@@ -10,7 +10,7 @@ namespace lanternhall::control {
 // The log, the term and the vote: whole in memory, and written behind to disk one batch at a time.
 class Store {
  public:
-  // Throws std::runtime_error if `stored`  is damaged.
+  // Throws std::runtime_error if `stored` is damaged.
   Store(Context& context, const StoredState& stored);
 
   Term term() const { return term_; }
@@ -29,6 +29,7 @@ class Store {
 
   // The newest council in the log, committed or not. Empty while the log is.
   const Council& council() const { return council_; }
+  MemberId third() const { return third_; }
   Position council_position() const { return council_position_; }
 
   // `body` must have passed decode().
@@ -55,6 +56,7 @@ class Store {
 
   void load_header(ByteView header);
   Bytes encode_header() const;
+  void adopt_council(Position position);
   void note_change();
 
   Context& context_;
@@ -63,6 +65,7 @@ class Store {
 
   std::vector<Record> records_;
   Council council_;
+  MemberId third_ = kNobody;
   Position council_position_ = 0;
 
   uint64_t header_ = 0;  // counts changes to the header

@@ -1,0 +1,1 @@
+lanternhall_test(log_test lanternhall_core)

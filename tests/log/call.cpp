@@ -1,0 +1,139 @@
+#include "log/call.h"
+
+#include <gtest/gtest.h>
+
+#include <iostream>
+#include <sstream>
+
+#include "log/transcript.h"
+
+namespace lanternhall::log_test {
+
+void Witness::applied(const Applied& event) {
+  if (event.index > history_.size()) {
+    history_.push_back(event);
+    if (event.kind == EventKind::kChat) {
+      EXPECT_TRUE(chats_.insert(event.text).second) << event.text << " had an outcome already";
+    }
+  }
+  const Applied& first = history_.at(event.index - 1);
+  EXPECT_EQ(std::tie(event.kind, event.from, event.target, event.text),
+            std::tie(first.kind, first.from, first.target, first.text))
+      << "two events at index " << event.index;
+}
+
+void Witness::acked(const Request& request, const Acked& answer) {
+  if (!answer.index) return;
+  const Applied& event = history_.at(*answer.index - 1);
+  EXPECT_EQ(std::tie(event.target, event.text), std::tie(request.target, request.text));
+}
+
+void Witness::refused(const Request& request) {
+  if (request.kind != RequestKind::kChat) return;
+  EXPECT_TRUE(chats_.insert(request.text).second) << request.text << " was applied, yet refused";
+}
+
+void Witness::began(Term term, Time now) {
+  EXPECT_TRUE(terms_.insert(term).second) << "two hosts in term " << term;
+  last_began_ = now;
+}
+
+void Witness::originates(Term term) const {
+  EXPECT_EQ(term, *terms_.rbegin()) << "an old host may send after its successor began";
+}
+
+Node& Call::add(std::string name, std::optional<Profile> profile) {
+  const auto number = static_cast<uint32_t>(nodes_.size());
+  if (name.empty()) name.append("m").append(std::to_string(number));
+  nodes_.push_back(
+      std::make_unique<Node>(*this, MemberId{number + 1}, std::move(name),
+                             profile.value_or(Profile{number, 15'000, 8, Nat::kOpen})));
+  nodes_.back()->start(number == 0);
+  return *nodes_.back();
+}
+
+void Call::gather(size_t size) {
+  while (nodes_.size() < size) add();
+  run_for(2s + 25 * network.round_trip);
+  EXPECT_TRUE(converges()) << describe();
+}
+
+void Call::at(Time time, std::function<void()> action) {
+  agenda_.emplace(std::max(time, now_), std::move(action));
+}
+
+void Call::run_for(Duration duration) {
+  run_until([] { return false; }, duration);
+}
+
+bool Call::run_until(const std::function<bool()>& condition, Duration limit) {
+  const Time end = now_ + limit;
+  while (!condition()) {
+    if (agenda_.empty() || agenda_.begin()->first > end) {
+      now_ = end;
+      return false;
+    }
+    auto next = agenda_.extract(agenda_.begin());
+    now_ = next.key();
+    next.mapped()();
+  }
+  return true;
+}
+
+Node* Call::host() const {
+  for (const auto& node : nodes_) {
+    if (node->may_originate()) return node.get();
+  }
+  return nullptr;
+}
+
+std::vector<Node*> Call::voters() const {
+  std::vector<Node*> voters;
+  for (const auto& node : nodes_) {
+    if (node->running() && node->log().is_voter()) voters.push_back(node.get());
+  }
+  return voters;
+}
+
+bool Call::converged() const {
+  const Node* leader = host();
+  return leader && std::ranges::all_of(nodes_, [&](const auto& node) {
+           return !node->running() ||
+                  (node->told.may_vote && node->log().term() == leader->log().term() &&
+                   leader->log().roster().find(node->id()) &&
+                   node->told.events.size() == witness.events() &&
+                   node->told.answers.size() == node->told.requests.size());
+         });
+}
+
+std::string Call::describe() const {
+  std::ostringstream out;
+  for (const auto& node : nodes_) out << node->describe() << '\n';
+  return out.str();
+}
+
+void Call::isolate(const Node& node) {
+  hold = [&node](const Datagram& datagram) {
+    return &datagram.from == &node || &datagram.to == &node ? kLost : Duration{};
+  };
+}
+
+void Call::transmit(const control::Seat& from, const control::Seat& to, ByteView message) {
+  ++datagrams;
+  Datagram datagram{node(from.member), node(to.member)};
+  if (!message.empty()) datagram.type = MessageType{message[0]};
+  const Duration held = hold ? hold(datagram) : Duration{};
+  const bool lost = held == kLost || random.chance(network.loss);
+  if (transcribing_) {
+    std::cout << to_ms(now_.time_since_epoch()) << ' ' << datagram.from.name() << '/'
+              << static_cast<uint64_t>(from.boot) << " > " << datagram.to.name() << ' '
+              << spell(message) << (lost ? " (lost)\n" : "\n");
+  }
+  if (lost) return;
+  at(now_ + held + network.round_trip / 2 + random.between({}, network.jitter),
+     [this, from, to, bytes = Bytes(message.begin(), message.end())] {
+       node(to.member).receive(from, to.boot, bytes);
+     });
+}
+
+}  // namespace lanternhall::log_test

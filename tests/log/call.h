@@ -1,0 +1,101 @@
+#pragma once
+
+#include <cstdlib>
+#include <set>
+
+#include "log/node.h"
+
+namespace lanternhall::log_test {
+
+using control::MessageType;
+
+// Fails the running test as soon as the log breaks a promise.
+class Witness {
+ public:
+  void applied(const Applied& event);
+  void acked(const Request& request, const Acked& answer);
+  void refused(const Request& request);
+  void began(Term term, Time now);
+  void originates(Term term) const;
+
+  size_t events() const { return history_.size(); }
+  size_t hosts() const { return terms_.size(); }
+  Time last_began() const { return last_began_; }
+
+ private:
+  std::vector<Applied> history_;
+  std::set<std::string> chats_;  // applied or refused; tests never say the same thing twice
+  std::set<Term> terms_;
+  Time last_began_;
+};
+
+struct Network {
+  Duration round_trip = 40ms;
+  Duration jitter = 4ms;
+  double loss = 0;
+};
+
+struct Datagram {
+  const Node& from;
+  const Node& to;
+  std::optional<MessageType> type;
+};
+
+// Control logs alone, without links, tree or media, on virtual time. With TRANSCRIPT set in the
+// environment, it prints every message.
+class Call {
+ public:
+  explicit Call(uint64_t seed = 1, const Network& conditions = {})
+      : random(seed), network(conditions) {}
+
+  // The first one creates the call. By default each is in a region of its own, on the same link.
+  Node& add(std::string name = {}, std::optional<Profile> profile = {});
+  // Adds members until there are `size`, and lets the council settle.
+  void gather(size_t size);
+
+  Time now() const { return now_; }
+  void at(Time time, std::function<void()> action);
+  void run_for(Duration duration);
+  // False if it has not come true within the limit.
+  bool run_until(const std::function<bool()>& condition, Duration limit);
+
+  std::span<const std::unique_ptr<Node>> nodes() const { return nodes_; }
+  Node& node(MemberId id) const { return *nodes_.at(static_cast<size_t>(id) - 1); }
+  Node& operator[](size_t index) const { return *nodes_.at(index); }
+  // The one that may send media now, if any.
+  Node* host() const;
+  std::vector<Node*> voters() const;
+  Node& heir() const { return node(host()->log().succession()[0]); }
+  // One host, known to all, and every running member has all events and all its answers.
+  bool converged() const;
+  bool converges(Duration limit = 10s) {
+    return run_until([this] { return converged(); }, limit);
+  }
+
+  // A line for each member, to explain a failure.
+  std::string describe() const;
+
+  void isolate(const Node& node);
+  void heal() { hold = nullptr; }
+  // An empty message is the links' own greeting, by which runs learn of each other.
+  void transmit(const control::Seat& from, const control::Seat& to, ByteView message);
+  uint64_t next_boot() { return ++boots_; }
+
+  static constexpr Duration kLost = Duration::max();
+  // Extra delay for a datagram, or kLost.
+  std::function<Duration(const Datagram&)> hold;
+  Random random;
+  Network network;
+  Duration slowest_write = 10ms;
+  Witness witness;
+  size_t datagrams = 0;
+
+ private:
+  std::vector<std::unique_ptr<Node>> nodes_;
+  std::multimap<Time, std::function<void()>> agenda_;
+  Time now_;
+  uint64_t boots_ = 0;
+  const bool transcribing_ = std::getenv("TRANSCRIPT") != nullptr;
+};
+
+}  // namespace lanternhall::log_test

@@ -1,0 +1,224 @@
+#include "log/node.h"
+
+#include <gtest/gtest.h>
+
+#include <sstream>
+
+#include "core/crypto/cipher_suite.h"
+#include "log/call.h"
+
+namespace lanternhall::log_test {
+namespace {
+
+constexpr double kMostDrift = 0.004;
+
+Signature signature_of(const PublicKey& key, ByteView bytes) {
+  Signature signature{};
+  std::ranges::copy(cheap_suite().hash(key, bytes), signature.begin());
+  return signature;
+}
+
+}  // namespace
+
+Node::Node(Call& call, MemberId id, std::string name, const Profile& profile)
+    : call_(call),
+      name_(std::move(name)),
+      self_{.id = id, .profile = profile},
+      clock_rate_(1 + kMostDrift * (2 * call.random.unit() - 1)) {
+  self_.key[0] = static_cast<uint8_t>(id);
+}
+
+Time Node::local_time() const { return Time(scaled(call_.now().time_since_epoch(), clock_rate_)); }
+
+void Node::start(bool creates_call) {
+  kill();
+  told = {};
+  contacts_.clear();
+  self_.boot = BootId{call_.next_boot()};
+  PeerConfig config{.suite = &cheap_suite(), .creates_call = creates_call, .name = name_};
+  Writer(config.entropy).fixed(self_.boot);
+  context_ = std::make_unique<Context>(
+      Context{std::move(config), *this, local_time(), Random(call_.random.next())});
+  log_ = std::make_unique<ControlLog>(*context_, static_cast<Transport&>(*this), disk);
+  for (const auto& other : call_.nodes()) {
+    if (other.get() == this) continue;
+    meet(*other);
+    if (!other->find(id())) other->meet(*this);
+  }
+  arm_timer();
+}
+
+void Node::kill() {
+  log_.reset();
+  timer_ = kNever;
+  paused_until_ = kLongAgo;
+}
+
+void Node::meet(const Node& other) {
+  std::erase_if(contacts_, [&](const Contact& known) { return known.id == other.id(); });
+  Contact& contact = contacts_.emplace_back(other.self_);
+  contact.path = Path::kDirect;
+  contact.round_trip = call_.network.round_trip + call_.network.jitter;
+  contact.round_trip_spread = call_.network.jitter / 2;
+  contact.loss = static_cast<float>(call_.network.loss);
+}
+
+void Node::input(const std::function<void(ControlLog&)>& action) {
+  if (!log_) return;
+  if (paused()) {
+    return call_.at(paused_until_, [this, action, boot = self_.boot] {
+      if (boot == self_.boot) input(action);
+    });
+  }
+  context_->now = local_time();
+  action(*log_);
+  if (log_->may_originate()) call_.witness.originates(log_->term());
+  arm_timer();
+}
+
+void Node::arm_timer() {
+  if (log_->deadline() >= timer_) return;
+  const Time due = timer_ = log_->deadline();
+  const Time true_time(scaled(due.time_since_epoch(), 1 / clock_rate_) + 2us);
+  call_.at(true_time, [this, due] {
+    if (timer_ != due) return;
+    input([this](ControlLog& log) {
+      timer_ = kNever;
+      if (log.deadline() <= context_->now) log.on_timer();
+    });
+  });
+}
+
+void Node::pause_for(Duration duration) { paused_until_ = call_.now() + duration; }
+
+bool Node::paused() const { return call_.now() < paused_until_; }
+
+bool Node::may_originate() {
+  if (!log_) return false;
+  context_->now = local_time();
+  return log_->may_originate();
+}
+
+std::string Node::describe() {
+  std::ostringstream out;
+  out << name_ << " run " << static_cast<uint64_t>(self_.boot);
+  if (running()) {
+    out << ": host term " << log_->term() << (log_->hosting() ? " (hosting), " : ", ")
+        << told.events.size() << " events, " << told.answers.size() << '/' << told.requests.size()
+        << " answers" << (told.may_vote ? "" : ", may not vote");
+  } else {
+    out << ": stopped " << told.join_refusal;
+  }
+  const control::Store stored(*context_, disk);
+  out << "; on disk term " << stored.term() << ", log " << stored.end().term << ':' << stored.last()
+      << ", council";
+  for (const control::Seat& seat : stored.council()) {
+    out << ' ' << call_.node(seat.member).name() << '/' << static_cast<uint64_t>(seat.boot);
+  }
+  return out.str();
+}
+
+void Node::receive(const control::Seat& from, BootId addressee, const Bytes& message) {
+  input([this, from, addressee, message](ControlLog& log) {
+    if (std::ranges::count(told.banned, from.member) > 0) return;
+    const Contact* known = find(from.member);
+    if (known && from.boot < known->boot) return;
+    if (!known || from.boot > known->boot) {
+      const bool restarted = known != nullptr;
+      meet(call_.node(from.member));
+      contacts_.back().boot = from.boot;
+      if (restarted) log.on_restart(from.member);
+    }
+    // Links are keyed for each run, so what was meant for an earlier one cannot be read.
+    if (addressee != self_.boot) return call_.transmit({id(), self_.boot}, from, {});
+    if (message.empty()) return;
+    Reader body(message);
+    log.on_message(*find(from.member), body);
+    if (!body.ok()) ++told.malformed;
+  });
+}
+
+bool Node::send(MemberId to, const Message& message) {
+  EXPECT_LE(message.size(), kMessageBudget);
+  const Contact* contact = find(to);
+  if (!contact || std::ranges::count(told.banned, to) > 0) return false;
+  call_.transmit({id(), self_.boot}, {to, contact->boot}, message.written());
+  return true;
+}
+
+const Contact* Node::find(MemberId member) const {
+  const auto found = std::ranges::find(contacts_, member, &Contact::id);
+  return found == contacts_.end() ? nullptr : &*found;
+}
+
+void Node::write(DiskWrite write) {
+  const Time done = call_.now() + call_.random.between(1ms, call_.slowest_write);
+  call_.at(done, [this, write = std::move(write), boot = self_.boot] {
+    if (log_ && boot == self_.boot) finish_write(write);
+  });
+}
+
+void Node::finish_write(const DiskWrite& write) {
+  ASSERT_LE(write.keep, disk.records.size());
+  const bool durable = !disk_full;
+  if (durable) {
+    if (write.header) disk.header = *write.header;
+    disk.records.resize(write.keep);
+    disk.records.insert(disk.records.end(), write.append.begin(), write.append.end());
+  }
+  input([id = write.id, durable](ControlLog& log) { log.on_write_done(id, durable); });
+}
+
+RequestId Node::request(RequestKind kind, std::string target, std::string text) {
+  const Request request{++last_request_, kind, std::move(target), std::move(text)};
+  input([this, request](ControlLog& log) {
+    told.requests[request.id] = request;
+    log.submit(request);
+  });
+  return request.id;
+}
+
+bool Node::acked(RequestId id) const {
+  return told.answers.contains(id) && std::holds_alternative<Acked>(told.answers.at(id));
+}
+
+std::string Node::refusal(RequestId id) const {
+  return told.answers.contains(id) && !acked(id) ? std::get<Refused>(told.answers.at(id)).why : "";
+}
+
+void Node::notify(const Event& event) {
+  if (const auto* applied = std::get_if<Applied>(&event)) {
+    told.events.push_back(*applied);
+    EXPECT_EQ(applied->index, told.events.size());
+    call_.witness.applied(*applied);
+  } else if (const auto* acked = std::get_if<Acked>(&event)) {
+    EXPECT_TRUE(told.answers.emplace(acked->request, *acked).second) << "answered twice";
+    call_.witness.acked(told.requests.at(acked->request), *acked);
+  } else if (const auto* refused = std::get_if<Refused>(&event)) {
+    EXPECT_TRUE(told.answers.emplace(refused->request, *refused).second) << "answered twice";
+    call_.witness.refused(told.requests.at(refused->request));
+  } else if (const auto* turned_away = std::get_if<JoinRefused>(&event)) {
+    told.join_refusal = turned_away->why;
+  } else if (const auto* invite = std::get_if<InviteReplaced>(&event)) {
+    told.secrets.push_back(invite->call_secret);
+  }
+}
+
+void Node::trace(const Trace& step) {
+  if (step.kind == TraceKind::kMayVote) told.may_vote = true;
+  if (step.kind == TraceKind::kVotersChanged && step.voters.size() == 1) was_lone_voter = true;
+  if (step.kind != TraceKind::kHostBegan) return;
+  call_.witness.began(step.term, call_.now());
+  for (const auto& other : call_.nodes()) {
+    if (other.get() != this && other->may_originate())
+      call_.witness.originates(other->log().term());
+  }
+}
+
+Signature Node::sign(ByteView bytes) const { return signature_of(self_.key, bytes); }
+
+bool Node::verify(const PublicKey& key, ByteView bytes, const Signature& signature) const {
+  return signature == signature_of(key, bytes);
+}
+
+}  // namespace lanternhall::log_test

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "core/log/control_log.h"
+
+namespace lanternhall::log_test {
+
+class Call;
+
+// One machine of a Call: a disk, and at most one run of a ControlLog over a plain transport.
+class Node final : private Driver, private Transport {
+ public:
+  Node(Call& call, MemberId id, std::string name, const Profile& profile);
+
+  void start(bool creates_call = false);
+  void kill();
+  // Runs one input with the clock set, and arms the next timer. A paused node takes it on waking.
+  void input(const std::function<void(ControlLog&)>& action);
+  void pause_for(Duration duration);
+  void receive(const control::Seat& from, BootId addressee, const Bytes& message);
+
+  RequestId request(RequestKind kind, std::string target, std::string text = {});
+  RequestId chat(std::string text) { return request(RequestKind::kChat, {}, std::move(text)); }
+  bool acked(RequestId id) const;
+  // Empty unless it was refused.
+  std::string refusal(RequestId id) const;
+
+  bool running() const { return log_ && log_->standing() <= Standing::kMember; }
+  bool paused() const;
+  bool may_originate();
+  const ControlLog& log() const { return *log_; }
+  MemberId id() const { return self_.id; }
+  const std::string& name() const { return name_; }
+  std::string describe();
+
+  StoredState disk;
+  bool disk_full = false;
+  bool was_lone_voter = false;
+
+  // What this run has told its application and its links.
+  struct Told {
+    std::vector<Applied> events;
+    std::map<RequestId, std::variant<Acked, Refused>> answers;
+    std::map<RequestId, Request> requests;
+    std::string join_refusal;
+    std::vector<Secret> secrets;
+    std::vector<MemberId> banned;
+    bool may_vote = false;
+    size_t malformed = 0;
+  } told;
+
+ private:
+  Time local_time() const;
+  void meet(const Node& other);
+  void arm_timer();
+  void finish_write(const DiskWrite& write);
+
+  void send(const Address&, ByteView, Cargo) override {}
+  void write(DiskWrite write) override;
+  void deliver(MemberId, const MediaPacket&) override {}
+  void notify(const Event& event) override;
+  void trace(const Trace& step) override;
+
+  bool send(MemberId to, const Message& message) override;
+  const Contact& self() const override { return self_; }
+  const Contact* find(MemberId member) const override;
+  std::span<const Contact> contacts() const override { return contacts_; }
+  void sample_round_trip(MemberId, Duration) override {}
+  void advertise_uplink(uint32_t) override {}
+  void forget(MemberId) override {}
+  void ban(MemberId member) override { told.banned.push_back(member); }
+  void replace_secret(const Secret&) override {}
+  Signature sign(ByteView bytes) const override;
+  bool verify(const PublicKey& key, ByteView bytes, const Signature& signature) const override;
+
+  Call& call_;
+  std::string name_;
+  Contact self_;
+  std::vector<Contact> contacts_;
+  double clock_rate_;
+  std::unique_ptr<Context> context_;
+  std::unique_ptr<ControlLog> log_;
+  Time timer_ = kNever;
+  Time paused_until_ = kLongAgo;
+  RequestId last_request_ = 0;
+};
+
+}  // namespace lanternhall::log_test

@@ -1,0 +1,172 @@
+#include <gtest/gtest.h>
+
+#include <cstdlib>
+
+#include "log/call.h"
+
+namespace lanternhall::log_test {
+namespace {
+
+// Strikes one call with every kind of fault at once. The witness watches throughout.
+class Storm {
+ public:
+  explicit Storm(uint64_t seed) : call_(seed) {
+    Random& random = call_.random;
+    call_.network.round_trip = random.chance(0.1) ? 1000ms : random.between(2ms, 200ms);
+    call_.network.jitter = random.between(0ms, 60ms);
+    call_.slowest_write = random.between(2ms, random.chance(0.2) ? 300ms : 10ms);
+    for (uint64_t left = 2 + random.below(8); left > 0; --left) add();
+    call_.gather(0);
+    call_.network.loss = random.chance(0.3) ? 0 : 0.3 * random.unit();
+    // The promise covers one old or empty disk.
+    forgetful_ = &anyone();
+    forgetful_->was_lone_voter = false;
+  }
+
+  void rage() {
+    for (int step = 0; step < 60; ++step) {
+      strike(anyone());
+      call_.run_for(call_.random.between(0ms, call_.random.chance(0.3) ? 3s : 300ms));
+    }
+  }
+
+  // With everyone back, the call must go on.
+  bool recovers() {
+    call_.heal();
+    call_.network.loss = 0;
+    call_.run_until([&] { return std::ranges::none_of(call_.nodes(), &Node::paused); }, 1min);
+    call_.run_for(3s);
+    for (const auto& node : call_.nodes()) {
+      node->disk_full = false;
+      if (!node->running()) node->start();
+      node->input([](ControlLog& log) { log.set_resting(false); });
+      node->chat("last from " + node->name());
+    }
+    call_.run_for(10s);
+    return call_.converges(120s);
+  }
+
+  std::string describe() const { return call_.describe(); }
+
+ private:
+  Node& anyone() { return call_[call_.random.below(call_.nodes().size())]; }
+  Node& host_or(Node& other) { return call_.host() ? *call_.host() : other; }
+
+  void add() {
+    const auto draw = [&](uint32_t bound) {
+      return static_cast<uint32_t>(call_.random.below(bound));
+    };
+    call_.add({}, Profile{draw(4), 1'000 + draw(60'000), 8, Nat::kOpen});
+  }
+
+  void strike(Node& node) {
+    Random& random = call_.random;
+    Node& victim = random.chance(0.5) ? host_or(node) : node;
+    switch (random.below(16)) {
+      case 0:
+        return victim.kill();
+      case 1:
+      case 2:
+        return restart(victim);
+      case 3:
+        return victim.pause_for(random.between(50ms, random.chance(0.1) ? 40s : 2s));
+      case 4:
+        return partition();
+      case 5:
+      case 6:
+        return call_.heal();
+      case 7:
+        return transfer(host_or(node), anyone());
+      case 8:
+        return rare_fault(victim);
+      case 9:
+        node.request(random.chance(0.5) ? RequestKind::kMute : RequestKind::kPromote,
+                     anyone().name());
+        return;
+      case 10:
+        for (const auto& any : call_.nodes()) {
+          if (!any->running()) restart(*any);
+        }
+        return;
+      default:
+        for (uint64_t left = 1 + random.below(4); left > 0; --left) {
+          node.chat(std::to_string(++chats_) + std::string(random.below(2) * 800, '.'));
+        }
+    }
+  }
+
+  void rare_fault(Node& node) {
+    switch (call_.random.below(6)) {
+      case 0:
+        return add();
+      case 1:
+        return node.input([](ControlLog& log) { log.leave(); });
+      case 2:
+        return node.input([](ControlLog& log) { log.set_resting(true); });
+      case 3:
+        node.disk_full = !node.disk_full;
+        return;
+      case 4:
+        for (const auto& any : call_.nodes()) restart(*any);
+        return;
+      default:
+        old_disk_ = forgetful_->disk;
+    }
+  }
+
+  void restart(Node& node) {
+    // A lone voter holds the only copy, and no promise covers its disk.
+    if (&node == forgetful_ && !node.was_lone_voter && call_.random.chance(0.5)) {
+      node.kill();
+      node.disk = old_disk_;
+    }
+    node.start();
+  }
+
+  // Two sides, with the way between them cut or slow, in one direction or both.
+  void partition() {
+    const uint64_t side = call_.random.next();
+    const bool one_way = call_.random.chance(0.3);
+    const Duration held = call_.random.chance(0.3) ? call_.random.between(0ms, 2s) : Call::kLost;
+    call_.hold = [=](const Datagram& datagram) {
+      const bool from = (side >> static_cast<int>(datagram.from.id()) & 1) != 0;
+      const bool to = (side >> static_cast<int>(datagram.to.id()) & 1) != 0;
+      return from != to && (from || !one_way) ? held : Duration{};
+    };
+  }
+
+  void transfer(Node& host, const Node& to) {
+    host.input([id = to.id()](ControlLog& log) { log.prepare_transfer(id); });
+    call_.run_until([&] { return !host.running() || host.log().transfer_prepared(); }, 1s);
+    host.input([](ControlLog& log) {
+      if (log.transfer_prepared()) log.commit_transfer();
+    });
+    if (call_.random.chance(0.5)) return;
+    call_.run_for(call_.random.between(0ms, 3 * call_.network.round_trip));
+    host.input([](ControlLog& log) { log.abort_transfer(); });
+  }
+
+  Call call_;
+  Node* forgetful_ = nullptr;
+  StoredState old_disk_;
+  int chats_ = 0;
+};
+
+uint64_t from_environment(const char* name, uint64_t otherwise) {
+  const char* value = std::getenv(name);
+  return value ? std::strtoull(value, nullptr, 10) : otherwise;
+}
+
+TEST(RandomFaults, BreakNoPromiseAndEndInOneHistory) {
+  const uint64_t first = from_environment("FIRST_SEED", 1);
+  const uint64_t end = first + from_environment("SEEDS", 500);
+  for (uint64_t seed = first; seed < end && !HasFailure(); ++seed) {
+    SCOPED_TRACE("FIRST_SEED=" + std::to_string(seed) + " SEEDS=1");
+    Storm storm(seed);
+    storm.rage();
+    EXPECT_TRUE(storm.recovers()) << storm.describe();
+  }
+}
+
+}  // namespace
+}  // namespace lanternhall::log_test

@@ -1,0 +1,67 @@
+#include "log/transcript.h"
+
+#include <sstream>
+
+#include "core/log/messages.h"
+
+namespace lanternhall::log_test {
+namespace {
+
+using namespace control;
+
+struct Printer {
+  void operator()(const auto&... values) { ((out << ' ', put(values)), ...); }
+
+  void put(Duration value) { out << to_ms(value) << "ms"; }
+  void put(std::string_view value) { out << value; }
+  void put(ByteView value) { out << value.size() << 'B'; }
+  void put(const LogEnd& value) { out << value.term << ':' << value.position; }
+  void put(const MemberList& members) {
+    out << '[';
+    for (const MemberId member : members) (*this)(member);
+    out << " ]";
+  }
+  void put(MemberId member) { out << 'm' << static_cast<int64_t>(member) - 1; }
+  void put(auto value) { out << static_cast<uint64_t>(value); }
+
+  std::ostringstream out;
+};
+
+template <class Body>
+std::string spell_as(std::string_view name, Reader& in) {
+  Printer printer;
+  printer.out << name;
+  const auto body = read<Body>(in);
+  Body::fields(body, printer);
+  return printer.out.str();
+}
+
+}  // namespace
+
+std::string spell(ByteView message) {
+  if (message.empty()) return "greeting";
+  Reader in(message);
+  switch (in.fixed<MessageType>()) {
+    case MessageType::kAppend:
+      return spell_as<Append>("append", in);
+    case MessageType::kAppendReply:
+      return spell_as<AppendReply>("reply", in);
+    case MessageType::kSuspicion:
+      return spell_as<Suspicion>("suspicion", in);
+    case MessageType::kBallot:
+      return spell_as<Ballot>("ballot", in);
+    case MessageType::kVote:
+      return spell_as<Vote>("vote", in);
+    case MessageType::kKnock:
+      return spell_as<Knock>("knock", in);
+    case MessageType::kDirections:
+      return spell_as<Directions>("directions", in);
+    case MessageType::kTurnedAway:
+      return spell_as<TurnedAway>("turned away", in);
+    case MessageType::kSubmit:
+      return spell_as<Submit>("submit", in);
+  }
+  return "malformed";
+}
+
+}  // namespace lanternhall::log_test
