@@ -42,7 +42,8 @@ CallPlan::CallPlan(const Scenario& scenario, CallId id)
   home_ = draw_weighted(scenario.regions, draws, [](size_t) { return true; }).value_or(0);
   const Range& size = group().size;
   arrivals_.resize(static_cast<size_t>(Range{size.low, size.high + 1}.draw(draws)));
-  for (size_t i = 1; i < arrivals_.size(); ++i) arrivals_[i] += draws.between(0s, kJoinWindow);
+  for (size_t i = 1; i < arrivals_.size(); ++i)
+    arrivals_[i] += draws.between(0s, scenario.join_window());
   std::ranges::sort(arrivals_);
 }
 
@@ -54,7 +55,7 @@ check::CallTruth CallPlan::truth() const {
           .video_kbps = group().video_kbps,
           .fps = group().fps,
           .max_children = group().max_children,
-          .measured_from = kMeasuredFrom,
+          .measured_from = scenario_.measured_from(),
           .measured_until = scenario_.end()};
 }
 

@@ -12,10 +12,6 @@
 // A fleet of calls, its network and its faults. Fields are named after the file's keys.
 namespace lanternhall::scenario {
 
-// A run's time counts from each call's first join. A file's `at_s` counts from kMeasuredFrom.
-inline constexpr Duration kJoinWindow = 5s;
-inline constexpr Time kMeasuredFrom = Time{20s};
-
 constexpr Duration from_seconds(double seconds) {
   return std::chrono::round<Duration>(std::chrono::duration<double>{seconds});
 }
@@ -133,6 +129,7 @@ struct Incident {
 struct Scenario {
   std::string name;
   uint64_t seed = 0;
+  double warm_up_s = 20;
   double duration_s = 0;
   Range rtt_same_region_ms{4, 16};
   Range rtt_cross_region_ms{30, 80};
@@ -143,7 +140,10 @@ struct Scenario {
   std::vector<CallGroup> groups;
   std::vector<Incident> incidents;
 
-  Time end() const { return kMeasuredFrom + from_seconds(duration_s); }
+  // A run's time counts from each call's first join. A file's `at_s` counts from measured_from().
+  Duration join_window() const { return from_seconds(warm_up_s / 4); }
+  Time measured_from() const { return Time{from_seconds(warm_up_s)}; }
+  Time end() const { return measured_from() + from_seconds(duration_s); }
 };
 
 // Names one call of a scenario. With the seed, it fixes everything that happens in that call.

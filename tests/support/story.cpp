@@ -19,6 +19,7 @@ constexpr Duration kPoll = 10ms;
 scenario::Scenario scenario_of(const Setting& setting) {
   return {.name = "story",
           .seed = setting.seed,
+          .warm_up_s = 0,
           .duration_s = to_seconds(1h),
           .rtt_same_region_ms = {setting.rtt_same_region_ms, setting.rtt_same_region_ms},
           .rtt_cross_region_ms = {setting.rtt_cross_region_ms, setting.rtt_cross_region_ms},
@@ -26,11 +27,6 @@ scenario::Scenario scenario_of(const Setting& setting) {
           .groups = {{.speakers = setting.floors,
                       .video_kbps = setting.video_kbps,
                       .max_children = kMaxMembers}}};
-}
-
-check::CallTruth measured_from_the_start(check::CallTruth truth) {
-  truth.measured_from = {};
-  return truth;
 }
 
 std::string_view live_trace() {
@@ -43,7 +39,7 @@ std::string_view live_trace() {
 Story::Story(const Setting& setting)
     : scenario_(scenario_of(setting)),
       plan_(scenario_, {}),
-      call_(plan_, measured_from_the_start(plan_.truth()), results_, wiretap_),
+      call_(plan_, plan_.truth(), results_, wiretap_),
       transcript_(call_, {}, live_trace() == "packets", [this](std::string_view line) {
         if (live_trace().empty()) {
           told_.append(line) += '\n';

@@ -11,6 +11,7 @@ namespace {
 
 // A process that was told to leave is ended after this long, whatever it says.
 constexpr Duration kLongestFarewell = 5s;
+constexpr Seat kMostSeats = 5000;
 
 }  // namespace
 
@@ -40,6 +41,9 @@ Seat Cast::pick_one(uint64_t draw, const std::function<bool(Seat)>& eligible) co
 
 Seat Cast::add(const MemberPlan& member) {
   const Seat seat = size();
+  if (seat == kMostSeats) {
+    throw std::runtime_error(fmt::format("at most {} people may join one call", kMostSeats));
+  }
   network_.add_member(member, agenda_.now());
   actors_.push_back({.plan = member, .access = network_.access(seat)});
   stage_.add_member(seat, member, actors_.back().access);

@@ -15,7 +15,7 @@ Floors::Floors(const CallPlan& plan, Agenda& agenda, const Cast& cast, Stage& st
 }
 
 void Floors::schedule_changes() {
-  agenda_.at(kMeasuredFrom, [this] {
+  agenda_.at(plan_.scenario().measured_from(), [this] {
     if (const Seat host = stage_.host(); host != kNoSeat) give(0, host);
     if (plan_.group().speaker_change_s <= 0) return;
     for (uint32_t floor = 0; floor < floors_.size(); ++floor) {

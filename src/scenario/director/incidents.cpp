@@ -40,7 +40,8 @@ void Incidents::schedule() {
 
 void Incidents::schedule_round(uint32_t position, uint32_t number) {
   const Incident& incident = plan_.scenario().incidents[position];
-  const Time when = kMeasuredFrom + from_seconds(incident.at_s + incident.every_s * number);
+  const Time when =
+      plan_.scenario().measured_from() + from_seconds(incident.at_s + incident.every_s * number);
   if (number > 0 && (incident.every_s <= 0 || when >= plan_.scenario().end())) return;
   agenda_.at(when, [=, this, &incident] {
     const uint64_t seed = plan_.random(Purpose::kIncident, position, number).next();

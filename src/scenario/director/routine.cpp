@@ -22,7 +22,8 @@ void Routine::schedule() {
         {group.joins_per_min, &Routine::someone_joins},
         {group.leaves_per_min, &Routine::someone_leaves},
         {group.crashes_per_min, &Routine::someone_crashes}}) {
-    repeat(per_minute, happening, plan_.random(Purpose::kChurn, stream++), kMeasuredFrom);
+    repeat(per_minute, happening, plan_.random(Purpose::kChurn, stream++),
+           plan_.scenario().measured_from());
   }
 }
 

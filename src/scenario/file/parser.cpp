@@ -22,7 +22,6 @@ constexpr Limits kSeconds{0, kDay};
 constexpr Limits kMilliseconds{0, 60'000};
 constexpr Limits kPerMinute{0, 60'000};
 constexpr Limits kKbps{1, 1e9};
-constexpr Limits kMembers{1, kMaxMembers};
 constexpr double kShortestPeriodSeconds = 0.01;
 constexpr double kMaxScale = 1e6;
 constexpr uintmax_t kMaxFileBytes = 1 << 20;
@@ -54,6 +53,12 @@ void read_period(Table& table, std::string_view key, double& seconds) {
   if (seconds > 0 && seconds < kShortestPeriodSeconds) {
     table.fail(key, fmt::format("must be 0 or at least {}", kShortestPeriodSeconds));
   }
+}
+
+// More than a call can hold means all of it.
+void read_members(Table& table, std::string_view key, uint32_t& members) {
+  table.read(key, members, {1, 1e9});
+  members = std::min<uint32_t>(members, kMaxMembers);
 }
 
 void read_loss(Table& table, Loss& loss) {
@@ -112,7 +117,7 @@ CallGroup read_group(Table& table, const Scenario& scenario) {
   table.read("video_kbps", group.video_kbps, {0, 50'000});
   table.read("fps", group.fps, {1, 240});
   table.read("keyframe_s", group.keyframe_s, {kShortestPeriodSeconds, kDay});
-  table.read("max_children", group.max_children, kMembers);
+  read_members(table, "max_children", group.max_children);
   table.read("chat_per_min", group.chat_per_min, kPerMinute);
   table.read("orders_per_min", group.orders_per_min, kPerMinute);
   table.read("joins_per_min", group.joins_per_min, kPerMinute);
@@ -177,7 +182,7 @@ Incident read_incident(Table& table, const Scenario& scenario) {
   table.read("group", incident.group, names(scenario.groups));
   table.read("share", incident.share, kShare);
   table.read("who", incident.who, kWhoWords);
-  table.read("count", incident.count, kMembers);
+  read_members(table, "count", incident.count);
   table.read("region", incident.region, names(scenario.regions));
   read_own_keys(table, incident, scenario);
   table.finish(fmt::format(" with do = {:?}", word(kActionWords, incident.action)));
@@ -190,6 +195,7 @@ Scenario read_scenario(Table& top) {
   Scenario scenario;
   top.read("name", scenario.name);
   top.read("seed", scenario.seed, {0, 0x1p63});
+  top.read("warm_up_s", scenario.warm_up_s, kSeconds);
   top.read("duration_s", scenario.duration_s, {kShortestPeriodSeconds, kDay});
   top.read("rtt_same_region_ms", scenario.rtt_same_region_ms, kMilliseconds);
   top.read("rtt_cross_region_ms", scenario.rtt_cross_region_ms, kMilliseconds);

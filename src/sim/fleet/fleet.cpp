@@ -7,7 +7,7 @@
 #include <set>
 #include <thread>
 
-#include "sim/fleet/crash_note.h"
+#include "sim/fleet/crash_guard.h"
 #include "sim/fleet/progress_bar.h"
 
 namespace lanternhall::sim {
@@ -38,14 +38,10 @@ FleetOutcome run_fleet(const check::RunPlan& plan, std::span<const uint64_t> cal
   std::mutex mutex;
   const auto work = [&] {
     for (size_t turn = next++; turn < calls.size(); turn = next++) {
-      const CrashNote note(
-          fmt::format("\nA call crashed. Replay it:\n  {}\n", replay(calls[turn])));
       CallOutcome outcome;
-      try {
-        outcome = play(calls[turn]);
-      } catch (const std::exception& error) {
-        outcome.faults = {fmt::format("exception: {}", error.what())};
-      }
+      const std::optional<std::string> crash =
+          guard_against_crash(replay(calls[turn]), [&] { outcome = play(calls[turn]); });
+      if (crash) outcome.faults = {*crash};
       const std::lock_guard lock(mutex);
       add(fleet, calls[turn], outcome);
       progress.advance();

@@ -63,6 +63,7 @@ class Author {
   void write_top() {
     text("name", "drawn");
     key("seed", random_.next() >> 1);
+    key("warm_up_s", one_of({2, 4, 4, 8}));
     key("duration_s", std::ceil(healed_at_s_ + one_of({0.5, 2.0, 7.0})));
     range("rtt_same_region_ms", 1, one_of({4, 16, 40}));
     range("rtt_cross_region_ms", 10, one_of({40, 80, 80, 160}));

@@ -1,0 +1,145 @@
+#include "scenario/rehearsal.h"
+
+namespace lanternhall::scenario {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::SizeIs;
+using testing::UnorderedElementsAre;
+using testing::UnorderedElementsAreArray;
+
+// A quiet call of eight, with one event at 1 s.
+Example with_event(std::string_view keys) {
+  return {.group = "chat_per_min = 0\norders_per_min = 0\nvideo_kbps = 0",
+          .tables = fmt::format("[[events]]\nat_s = 1\n{}\n", keys)};
+}
+
+TEST(Events, WhoPicksByRoleAndTakesAllThereAreIfTooFew) {
+  const std::vector<std::pair<std::string, std::vector<Seat>>> roles = {
+      {"host", {1}},     {"relay", {2}},   {"leaf", {0, 3, 4, 5, 6, 7}},
+      {"voter", {3, 4}}, {"speaker", {1}}, {"any", {0, 1, 2, 3, 4, 5, 6, 7}}};
+  for (const auto& [who, seats] : roles) {
+    Rehearsal call(with_event(fmt::format("do = 'kill'\ncount = 20\nwho = '{}'", who)));
+    EXPECT_THAT(call.run_to(2).seats("stop"), UnorderedElementsAreArray(seats)) << who;
+  }
+  EXPECT_THAT(Rehearsal(with_event("do = 'leave'\ncount = 3")).run_to(2).seats("leave"), SizeIs(3));
+}
+
+TEST(Events, AnOutageTakesItsRegionAloneSpreadOverItsTime) {
+  Example example = with_event("do = 'kill'\nwho = 'all'\nregion = 'b'\nover_s = 2");
+  example.size = "100";
+  example.tables += "[[regions]]\nname = 'a'\nweight = 1\n[[regions]]\nname = 'b'\nweight = 1";
+  Rehearsal call(example);
+  const auto stops = call.run_to(9).deeds("stop");
+
+  for (Seat seat = 0; seat < 100; ++seat) {
+    EXPECT_EQ(call.cast()[seat].is_up(), call.cast()[seat].plan.region == 0);
+  }
+  EXPECT_NEAR(stops.front().at_s, 1.2, 0.2);
+  EXPECT_NEAR(stops.back().at_s, 2.8, 0.2);
+}
+
+TEST(Events, ShareAndGroupPickTheCalls) {
+  Example some = with_event("do = 'kill'\nshare = 0.25");
+  some.top = "warm_up_s = 0";
+  size_t struck = 0;
+  for (uint64_t index = 0; index < 400; ++index) {
+    struck += Rehearsal(some, index).run_to(1).seats("stop").size();
+  }
+  EXPECT_NEAR(struck, 100, 25);
+
+  Example other = with_event("do = 'kill'\ngroup = 'other'");
+  other.tables += "[[calls]]\nname = 'other'\ncount = 1\nsize = 2";
+  EXPECT_THAT(Rehearsal(other).run_to(2).seats("stop"), IsEmpty());
+}
+
+TEST(Events, ARepeatDrawsAfreshUntilTheEnd) {
+  Rehearsal call(with_event("do = 'chat'\nmessages = 2\nevery_s = 50"));
+  const std::vector<Seat> senders = call.run_to(700).seats("submit");
+  EXPECT_THAT(senders, SizeIs(24));
+  EXPECT_THAT(senders, testing::Not(testing::Each(senders.front())));
+}
+
+TEST(Events, AKilledPeerRestartsOnlyIfAskedTo) {
+  Rehearsal call(with_event("do = 'kill'\nwho = 'host'\nrestart_after_s = [2, 3]\ndisk = 'old'"));
+  EXPECT_NEAR(call.run_to(9).deeds("start").at(0).at_s, 3.5, 0.5);
+  EXPECT_EQ(call.cast()[1].disk, DiskFate::kOld);
+  EXPECT_THAT(Rehearsal(with_event("do = 'kill'")).run_to(99).seats("start"), IsEmpty());
+}
+
+TEST(Events, LastingOnesEndOnTime) {
+  const auto ends_at = [](const std::string& action, std::string_view deed) {
+    Rehearsal call(with_event(fmt::format("do = '{}'\nfor_s = 2.5", action)));
+    const auto deeds = call.run_to(9).deeds(deed);
+    return deeds.empty() ? 0 : deeds.back().at_s;
+  };
+  EXPECT_EQ(ends_at("pause", "wake"), 3.5);
+  EXPECT_EQ(ends_at("rendezvous_down", "up"), 3.5);
+  for (const char* action : {"impair", "partition", "roam"}) {
+    EXPECT_EQ(ends_at(action, "access"), 3.5) << action;
+  }
+}
+
+TEST(Events, NewcomersTakeTheirLinkAndACrowdAsksTheLastOfThem) {
+  Example example = with_event("do = 'join'\ncount = 2\nlink = 'fibre'");
+  example.tables +=
+      "[[events]]\nat_s = 2\ndo = 'move'\ncount = 30\nto = 'newest'\n"
+      "[[links]]\nname = 'fibre'\nweight = 0\nup_kbps = 1e5\ndown_kbps = 1e5";
+  Rehearsal call(example);
+
+  EXPECT_THAT(call.run_to(3).seats("start"), ElementsAre(8, 9));
+  EXPECT_EQ(call.cast()[9].plan.claimed_kbps, 100'000U);
+  EXPECT_THAT(call.seats("submit"), UnorderedElementsAre(0, 2, 3, 4, 5, 6, 7, 8));
+  for (const auto& deed : call.deeds("submit")) EXPECT_EQ(deed.request.target, "p9");
+}
+
+TEST(Events, ATransferIsAskedOfTheHost) {
+  Rehearsal call(with_event("do = 'transfer_host'"));
+  EXPECT_THAT(call.run_to(2).seats("submit"), ElementsAre(1));
+  EXPECT_EQ(call.deeds("submit").at(0).request.kind, RequestKind::kTransferHost);
+}
+
+TEST(Sabotage, StrikesAMoveAtItsPhaseAndNoSooner) {
+  const std::vector<std::pair<std::string, std::vector<Seat>>> blows = {
+      {"kill_candidate", {5}}, {"kill_old_parent", {1}}, {"kill_both", {5, 1}}, {"drop_acks", {}}};
+  for (const auto& [blow, dead] : blows) {
+    Rehearsal call(with_event(
+        fmt::format("do = 'sabotage'\nwho = 'relay'\nphase = 'commit'\nstrike = '{}'", blow)));
+    call.run_to(1).trace(2, {TraceKind::kAttemptBegan, MemberId{5}, {1, 1}});
+    call.trace(2, {TraceKind::kAttemptProbing, MemberId{5}, {1, 1}});
+    EXPECT_THAT(call.run_to(1.1).seats("struck"), IsEmpty());
+
+    call.trace(2, {TraceKind::kAttemptCommitting, MemberId{5}, {1, 1}});
+    EXPECT_EQ(call.run_to(1.1).seats("stop"), dead);
+    const Passage answer = call.network().depart(5, call.network().socket_address(2), 9, Time{22s});
+    EXPECT_EQ(answer.arrivals.empty(), blow == "drop_acks");
+  }
+}
+
+TEST(Sabotage, FollowsATransferOfTheHost) {
+  Rehearsal call(
+      with_event("do = 'sabotage'\nwho = 'host'\nphase = 'probe'\nstrike = 'kill_both'"));
+  const auto reach = [&](TransferPhase phase) {
+    call.trace(1, {TraceKind::kTransferPhase, MemberId{4}, {}, 0, static_cast<uint64_t>(phase)});
+    return call.run_to(1).seats("stop");
+  };
+  call.run_to(1);
+  EXPECT_THAT(reach(TransferPhase::kPrepare), IsEmpty());
+  EXPECT_THAT(reach(TransferPhase::kProbe), UnorderedElementsAre(1, 4));
+}
+
+TEST(Floors, TheHostHoldsTheFirstWhichPassesAtOnceWhenItCannotSpeak) {
+  for (const char* keys : {"do = 'kill'", "do = 'leave'", "do = 'pause'\nfor_s = 1",
+                           "do = 'partition'\nfor_s = 1", "do = 'roam'\nfor_s = 1"}) {
+    Rehearsal call(with_event(fmt::format("who = 'host'\n{}", keys)));
+    EXPECT_EQ(call.run_to(0).holder(0), 1);
+    EXPECT_THAT(call.run_to(1).holder(0), testing::AllOf(testing::Ne(1), testing::Lt(8))) << keys;
+  }
+  Rehearsal call({});
+  call.run_to(1).notify(0, Applied{.index = 9, .kind = EventKind::kMute, .target = "p1"});
+  EXPECT_NE(call.run_to(1).holder(0), 1);
+}
+
+}  // namespace
+}  // namespace lanternhall::scenario

@@ -1,0 +1,202 @@
+#include "scenario/network/network.h"
+
+#include <gmock/gmock.h>
+
+#include "scenario/example.h"
+
+namespace lanternhall::scenario {
+namespace {
+
+constexpr size_t kPayload = 972;  // 1,000 bytes on the wire
+constexpr Seat kSubject = 0;
+constexpr Seat kWitness = 1;
+constexpr Seat kBystander = 2;
+
+// One member on the link under test, and two on perfect links, 10 ms away.
+class Bench {
+ public:
+  explicit Bench(std::string link = "")
+      : scenario_(Example{.top = "rtt_same_region_ms = 20",
+                          .link = std::move(link),
+                          .tables = "[[links]]\nname = 'perfect'\nweight = 0\n"
+                                    "up_kbps = 1e9\ndown_kbps = 1e9"}
+                      .parsed()),
+        plan_(scenario_, {}),
+        network(plan_) {
+    for (const size_t link_kind : {0, 1, 1}) network.add_member({.link = link_kind}, now);
+  }
+
+  // The delay of each copy that is delivered.
+  std::vector<Duration> send(Station from, const Address& to) {
+    const Passage passage = network.depart(from, to, kPayload, now);
+    source = passage.route.source();
+    std::vector<Duration> delays;
+    for (const Time arrival : passage.arrivals) {
+      const std::optional<Time> through = network.arrive(passage.route, kPayload, arrival);
+      if (through) delays.push_back(*through - now);
+    }
+    return delays;
+  }
+  std::vector<Duration> send(Seat from, Seat to) { return send(from, network.socket_address(to)); }
+  bool passes(Seat from, const auto& to) { return !send(from, to).empty(); }
+
+  struct Tally {
+    double loss = 0;
+    double mean_burst = 0;
+    Duration fastest = Duration::max();
+    Duration slowest{};
+  };
+
+  Tally stream(Seat from, Seat to, Duration interval, int count) {
+    Tally tally;
+    int lost = 0;
+    int bursts = 0;
+    bool losing = false;
+    for (int sent = 0; sent < count; ++sent, now += interval) {
+      const std::vector<Duration> delays = send(from, to);
+      lost += delays.empty();
+      bursts += delays.empty() && !losing;
+      losing = delays.empty();
+      if (losing) continue;
+      tally.fastest = std::min(tally.fastest, delays.front());
+      tally.slowest = std::max(tally.slowest, delays.front());
+    }
+    tally.loss = static_cast<double>(lost) / count;
+    tally.mean_burst = static_cast<double>(lost) / std::max(bursts, 1);
+    return tally;
+  }
+
+ private:
+  Scenario scenario_;
+  CallPlan plan_;
+
+ public:
+  Network network;
+  Time now{1s};
+  Address source;  // of the last datagram, as its receiver sees it
+};
+
+TEST(LinkModel, DelayIsSerialisationPlusAccessPlusBackbone) {
+  Bench bench("delay_ms = 5");
+  EXPECT_NEAR(to_ms(bench.send(kSubject, kWitness).at(0)), 8 + 5 + 10, 0.01);
+  EXPECT_NEAR(to_ms(bench.send(kWitness, kSubject).at(0)), 10 + 5 + 1, 0.01);
+}
+
+TEST(LinkModel, JitterIsAUniformExtra) {
+  const auto tally = Bench("jitter_ms = 12").stream(kSubject, kWitness, 20ms, 5000);
+  EXPECT_NEAR(to_ms(tally.fastest), 18, 0.1);
+  EXPECT_NEAR(to_ms(tally.slowest), 30, 0.1);
+}
+
+TEST(LinkModel, RatesCountHeadersAndTheQueueDropsTheRest) {
+  const auto up = Bench("queue_ms = 50").stream(kSubject, kWitness, 4ms, 20'000);
+  EXPECT_NEAR(up.loss, 0.5, 0.002);
+  EXPECT_NEAR(to_ms(up.slowest - up.fastest), 50, 4);
+  EXPECT_NEAR(Bench().stream(kWitness, kSubject, 250us, 80'000).loss, 0.75, 0.002);
+  EXPECT_EQ(Bench().stream(kSubject, kWitness, 8ms, 20'000).loss, 0);
+}
+
+TEST(LinkModel, LossHasItsShareAndBurstLengthEachWay) {
+  for (const auto& [from, to] : {std::pair{kSubject, kWitness}, {kWitness, kSubject}}) {
+    const auto independent = Bench("loss = 0.2").stream(from, to, 10ms, 100'000);
+    EXPECT_NEAR(independent.loss, 0.2, 0.01);
+    EXPECT_NEAR(independent.mean_burst, 1 / 0.8, 0.03);
+    const auto bursty = Bench("loss = 0.2\nburst = 5").stream(from, to, 10ms, 100'000);
+    EXPECT_NEAR(bursty.loss, 0.2, 0.015);
+    EXPECT_NEAR(bursty.mean_burst, 5, 0.3);
+    EXPECT_EQ(Bench("loss = 1").stream(from, to, 10ms, 100).loss, 1);
+  }
+}
+
+TEST(LinkModel, ATimedBurstIsNotUsedUpByPadding) {
+  for (const Duration interval : {2ms, 10ms}) {
+    const auto tally =
+        Bench("loss = 0.1\nburst_ms = 200").stream(kWitness, kSubject, interval, 2000s / interval);
+    EXPECT_NEAR(tally.loss, 0.1, 0.015);
+    EXPECT_NEAR(tally.mean_burst * to_ms(interval), 200, 25);
+  }
+}
+
+TEST(LinkModel, AStallDropsOrHolds) {
+  const std::string stalls = "stalls_per_min = 6\nstall_ms = 300\n";
+  EXPECT_NEAR(Bench(stalls).stream(kWitness, kSubject, 20ms, 200'000).loss, 0.03, 0.005);
+  const auto held = Bench(stalls + "stall_holds = true").stream(kWitness, kSubject, 20ms, 200'000);
+  EXPECT_EQ(held.loss, 0);
+  EXPECT_GE(held.slowest - held.fastest, 295ms);
+}
+
+TEST(Nat, AConeAdmitsOnlyThoseItHasSentTo) {
+  Bench bench("nat = 'cone'");
+  EXPECT_FALSE(bench.passes(kWitness, kSubject)) << "its own address is private";
+  bench.send(kSubject, kWitness);
+  const Address mapped = bench.source;
+  EXPECT_TRUE(bench.passes(kWitness, mapped));
+  EXPECT_FALSE(bench.passes(kBystander, mapped));
+
+  bench.send(kSubject, kBystander);
+  EXPECT_EQ(bench.source, mapped);
+  EXPECT_TRUE(bench.passes(kBystander, mapped));
+  bench.now += kMappingLifetime;
+  EXPECT_FALSE(bench.passes(kWitness, mapped));
+}
+
+TEST(Nat, ASymmetricOneHasAPortForEachDestination) {
+  Bench bench("nat = 'symmetric'");
+  bench.send(kSubject, kWitness);
+  const Address for_witness = bench.source;
+  bench.send(kSubject, kBystander);
+  EXPECT_NE(bench.source, for_witness);
+  EXPECT_TRUE(bench.passes(kWitness, for_witness));
+  EXPECT_FALSE(bench.passes(kBystander, for_witness));
+}
+
+TEST(Trouble, AnImpairmentCountsOnceForBothEndsButOverlappingOnesAdd) {
+  Bench bench;
+  const Impairment lossy{.loss = {0.2}, .delay_ms = 30};
+  bench.network.impair(kWitness, 1, lossy, bench.now);
+  bench.network.impair(kBystander, 1, lossy, bench.now);
+  const auto once = bench.stream(kWitness, kBystander, 1ms, 50'000);
+  EXPECT_NEAR(once.loss, 0.2, 0.01);
+  EXPECT_NEAR(to_ms(once.slowest), 40, 0.01);
+  EXPECT_NEAR(bench.stream(kSubject, kWitness, 10ms, 50'000).loss, 0.2, 0.01);
+
+  bench.network.impair(kBystander, 2, lossy, bench.now);
+  EXPECT_NEAR(bench.stream(kWitness, kBystander, 1ms, 50'000).loss, 0.36, 0.01);
+}
+
+TEST(Trouble, AnImpairmentDuplicatesAndNarrowsUntilItEnds) {
+  Bench bench;
+  bench.network.impair(kSubject, 1, {.duplicate = 1, .up_kbps = 250}, bench.now);
+  EXPECT_EQ(bench.send(kWitness, kSubject).size(), 2U);
+  EXPECT_NEAR(bench.stream(kSubject, kWitness, 8ms, 10'000).loss, 0.75, 0.005);
+  bench.network.end_trouble(kSubject, 1);
+  bench.now += 1s;
+  EXPECT_EQ(bench.stream(kSubject, kWitness, 8ms, 1000).loss, 0);
+}
+
+TEST(Trouble, APartitionHoldsItsMembersTogetherAndTheRendezvousOut) {
+  for (const bool one_way : {false, true}) {
+    Bench bench;
+    bench.network.partition(kSubject, 1, one_way);
+    bench.network.partition(kWitness, 1, one_way);
+    EXPECT_TRUE(bench.passes(kSubject, kWitness));
+    EXPECT_FALSE(bench.passes(kWitness, kBystander));
+    EXPECT_FALSE(bench.passes(kWitness, Network::rendezvous_addresses().front()));
+    EXPECT_EQ(bench.passes(kBystander, kWitness), one_way);
+  }
+}
+
+TEST(Trouble, ARoamerIsSilentAndThenHasANewAddress) {
+  Bench bench;
+  const Address old_address = bench.network.socket_address(kSubject);
+  bench.network.begin_roaming(kSubject, 1);
+  EXPECT_FALSE(bench.passes(kSubject, kWitness));
+  bench.network.end_trouble(kSubject, 1);
+
+  EXPECT_FALSE(bench.passes(kWitness, old_address));
+  EXPECT_TRUE(bench.passes(kSubject, kWitness));
+  EXPECT_TRUE(bench.passes(kWitness, Address(bench.source)));
+}
+
+}  // namespace
+}  // namespace lanternhall::scenario
