@@ -9,7 +9,7 @@ each other at once, had not, and those are the races that a random simulation hi
 | --- | --- |
 | Four peers, any child may try any parent, a change of host at any time, 2 attempts in the call | 3.5 million states, 12.5 s, no error. Two attempts cannot form a ring of three or a rollback |
 | The same with 3 attempts | not finished after 30 s |
-| Five named races of 3 or 4 attempts, every rule active in each, and feed datagrams for a released edge left out | 0.83 million states, 2.5 s, no error |
+| Six named races of 2 to 4 attempts, every rule active in each, and feed datagrams for a released edge left out | 0.85 million states, 2.2 s, no error |
 
 The last is `models/handoff.pml`. Naming the races turns a product of choices into a sum. The price
 is that a race nobody thought of is not searched, so the seeded simulation still matters. As a

@@ -25,7 +25,7 @@ def verify(model: Path, folder: Path, *definitions: str, optimise: str) -> str:
     return subprocess.run(search, cwd=folder, capture_output=True, text=True, check=False).stdout
 
 
-@pytest.mark.parametrize("model", MODELS, ids=lambda model: model.stem)
+@pytest.mark.parametrize("model", MODELS, ids=[model.stem for model in MODELS])
 def test_every_reachable_state_keeps_the_promises(model: Path, tmp_path: Path) -> None:
     report = verify(model, tmp_path, optimise="-O2")
     assert "errors: 0\n" in report, report

@@ -180,10 +180,10 @@ bool Call::settled() const {
   const Records all = records();
   const Record* host = find_host(all);
   return host != nullptr && std::ranges::all_of(all, [&](const Record* record) {
-           const bool hears =
-               record == speaker() || loop_.now() - record->reception.last_heard() < kHeardLately;
-           return !record->alive || (record->state == "connected" && hears &&
-                                     (record == host || is_below(all, *record, host->name)));
+           if (!record->alive) return true;
+           const bool heard = loop_.now() - record->reception.last_heard() < kHeardLately;
+           return record->state == "connected" && (heard || record == speaker()) &&
+                  (record == host || is_below(all, *record, host->name));
          });
 }
 

@@ -35,7 +35,7 @@ PageServer::PageServer(uint16_t port, const OnPress& on_press)
       {{"Content-Security-Policy", "default-src 'self'; img-src data:; frame-ancestors 'none'"},
        {"X-Content-Type-Options", "nosniff"},
        {"Cache-Control", "no-store"}});
-  server_->set_pre_routing_handler([this](const auto& request, httplib::Response& response) {
+  server_->set_pre_routing_handler([](const auto& request, httplib::Response& response) {
     if (is_from_the_page(request)) return httplib::Server::HandlerResponse::Unhandled;
     response.status = kForbidden;
     return httplib::Server::HandlerResponse::Handled;
