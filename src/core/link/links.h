@@ -2,8 +2,8 @@
 
 #include <string_view>
 
-#include "core/boundary/context.h"
-#include "core/link/transport.h"
+#include "core/link/finder.h"
+#include "core/link/gossip.h"
 
 namespace lanternhall {
 
@@ -43,6 +43,44 @@ class Links final : public Transport {
   void replace_secret(const Secret& call_secret) override;
   Signature sign(ByteView bytes) const override;
   bool verify(const PublicKey& key, ByteView bytes, const Signature& signature) const override;
+
+ private:
+  using Link = link::Link;
+  using Route = link::Route;
+
+  void on_member_datagram(const Route& route, std::span<uint8_t> datagram);
+  void on_hello(const Route& route, std::span<uint8_t> datagram);
+  void on_sealed(const Route& route, std::span<uint8_t> datagram);
+  // False if the datagram is not under the link's keys.
+  bool open(Link& link, const Route& route, std::span<uint8_t> datagram);
+  void on_opened(Link& link, const Route& route, const Session::Opened& opened);
+  void on_link_message(Link& link, const Route& route, const Session::Opened& opened, Reader& body);
+  void on_probe(Link& link, const Route& route, const Session::Opened& opened, Reader& body);
+  // Whether the link is its member's current run, or becomes it by this datagram.
+  bool accept(Link& link, std::optional<Time> alive_since);
+  void note_heard(Link& link, const Route& route, uint64_t advance, bool is_probe);
+  void tell_banned(Link& link, const Route& route);
+
+  void on_sighting(const link::Whereabouts::Sighting& sighting);
+  void revise_details();
+  void review();
+
+  Context& context_;
+  LinkListener& listener_;
+  link::Identity identity_;
+  link::Whereabouts whereabouts_;
+  link::Directory directory_;
+  link::Courier courier_;
+  link::Paths paths_;
+  link::Gossip gossip_;
+  link::Finder finder_;
+  link::LossMeter loss_;  // over all links
+  uint32_t uplink_kbps_;
+  uint32_t spread_uplink_kbps_;
+  Time last_heard_ = kLongAgo;  // from anyone
+  Time in_touch_since_ = kNever;
+  Time review_due_;
+  RateLimit ban_notices_;
 };
 
 }  // namespace lanternhall

@@ -42,6 +42,7 @@ struct Profile {
   uint32_t uplink_kbps = 0;
   uint8_t max_children = 0;
   Nat nat = Nat::kUnknown;
+  friend bool operator==(const Profile&, const Profile&) = default;
 };
 
 // Whether two members can expect a direct path.

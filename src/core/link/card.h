@@ -1,0 +1,45 @@
+#pragma once
+
+#include "core/base/datagram.h"
+#include "core/crypto/cipher_suite.h"
+#include "core/link/transport.h"
+
+namespace lanternhall::link {
+
+// Who a run is. It never changes, and the member's key signs it.
+struct Credentials {
+  PublicKey key{};
+  BootId boot{};
+  PublicKey exchange{};
+  Signature signature{};
+};
+
+// Where a run is and what it offers. A higher version replaces a lower.
+struct Details {
+  static constexpr size_t kMaxLocals = 3;
+
+  uint32_t version = 0;
+  Profile profile;
+  Address outside;  // as the world sees it
+  std::array<Address, kMaxLocals> locals;
+};
+
+// All that is needed to call a run.
+struct Card {
+  Credentials credentials;
+  Details details;
+};
+
+inline constexpr size_t kMaxCardBytes =
+    sizeof(Credentials) + 16 + (1 + Details::kMaxLocals) * kMaxAddressBytes;
+
+Credentials make_credentials(const CipherSuite& suite, const SigningKey& key, BootId boot,
+                             const PublicKey& exchange);
+bool is_genuine(const CipherSuite& suite, const Credentials& credentials);
+
+void write(Writer& out, const Details& details);
+void write(Writer& out, const Card& card);
+Details read_details(Reader& in);
+Card read_card(Reader& in);
+
+}  // namespace lanternhall::link

@@ -1,0 +1,35 @@
+#pragma once
+
+#include "core/base/rate_limit.h"
+#include "core/link/directory.h"
+
+namespace lanternhall::link {
+
+// Seals messages and puts them on the wire, and carries datagrams between other members.
+class Courier {
+ public:
+  // A hello brings this peer's note along, for a receiver that may not have its card.
+  enum class Wrapping : uint8_t { kPlain, kHello };
+
+  Courier(Context& context, Identity& identity, Directory& directory)
+      : context_(context), identity_(identity), directory_(directory) {}
+
+  // False if the route leads nowhere.
+  bool send(Link& link, const Route& route, const Message& message,
+            Wrapping wrapping = Wrapping::kPlain);
+  void send_raw(const Address& to, ByteView datagram, Cargo cargo);
+  void on_forward(Reader& body);
+
+  // A member likely to reach `target`, other than the one in use. A new draw each time.
+  MemberId pick_relay(const Link& target);
+
+ private:
+  Link* direct_link(MemberId member) const;
+
+  Context& context_;
+  Identity& identity_;
+  Directory& directory_;
+  std::array<RateLimit, 2> forwarding_;  // by cargo
+};
+
+}  // namespace lanternhall::link

@@ -1,0 +1,144 @@
+#include "core/link/directory.h"
+
+namespace lanternhall::link {
+
+Link* Directory::enter(const Card& card) {
+  const Credentials& credentials = card.credentials;
+  for (const auto& link : links_) {
+    if (link->boot() != credentials.boot || link->card.credentials.key != credentials.key) continue;
+    return link->stage == Stage::kGone ? nullptr : link.get();
+  }
+  const MemberId id = context_.config.suite->member_id(credentials.key);
+  const auto epitaph = std::ranges::find(epitaphs_, credentials.boot, &Epitaph::boot);
+  const bool known_before = epitaph != epitaphs_.end();
+  if (id == identity_.contact().id || id == kNobody || (known_before && epitaph->replaced)) {
+    return nullptr;
+  }
+  if (links_.size() >= kMaxLinks) {
+    make_room();
+    return nullptr;
+  }
+  std::optional<Session> session = identity_.session_with(credentials, unused_number_);
+  if (!session) return nullptr;
+  Link& link =
+      *links_.emplace_back(std::make_unique<Link>(id, card, std::move(*session), context_.now));
+  tags_.push_back(tag_of(credentials.boot));
+  // The record of which datagrams an earlier link took went with it.
+  link.needs_proof = known_before || epitaphs_.size() == kMaxEpitaphs;
+  if (std::ranges::count(banned_, id) > 0) link.stage = Stage::kBanned;
+  return &link;
+}
+
+// The caller is turned away, and finds room when it tries again.
+void Directory::make_room() {
+  const auto& oldest = *std::ranges::min_element(
+      links_, {}, [&](const auto& link) { return std::pair(in_touch(*link), link->since); });
+  if (!in_touch(*oldest)) drop(*oldest);
+}
+
+void Directory::update(Link& link, const Details& details) {
+  if (details.version <= link.card.details.version) return;
+  link.card.details = details;
+  if (link.stage == Stage::kCurrent) contact(link).profile = details.profile;
+}
+
+Link* Directory::incumbent(MemberId member) const {
+  const auto found = std::ranges::find_if(links_, [&](const auto& link) {
+    return link->id == member && (link->stage == Stage::kCurrent || link->stage == Stage::kDormant);
+  });
+  return found == links_.end() ? nullptr : found->get();
+}
+
+bool Directory::make_current(Link& link) {
+  Link* old = incumbent(link.id);
+  const bool replaces = old != nullptr && old != &link;
+  const bool takes_place = replaces && old->stage == Stage::kCurrent;
+  if (replaces) {
+    drop(*old);
+    bury(old->boot(), true);
+  }
+  set_stage(link, Stage::kCurrent);
+  link.contact = takes_place ? old->contact : contacts_.size();
+  if (!takes_place) {
+    contacts_.emplace_back();
+    current_ids_.emplace_back();
+    current_links_.emplace_back();
+  }
+  link.measured = false;
+  contact(link) = {link.id, link.boot(), link.card.credentials.key, link.profile()};
+  current_ids_[link.contact] = link.id;
+  current_links_[link.contact] = &link;
+  return replaces;
+}
+
+void Directory::forget(MemberId member) {
+  if (Link* link = current(member)) set_stage(*link, Stage::kDormant);
+}
+
+void Directory::ban(MemberId member) {
+  if (std::ranges::count(banned_, member) == 0) banned_.push_back(member);
+  for (const auto& link : links_) {
+    if (link->id == member && link->stage != Stage::kGone) set_stage(*link, Stage::kBanned);
+  }
+}
+
+void Directory::set_stage(Link& link, Stage stage) {
+  if (link.stage == Stage::kCurrent) {
+    contact(link).path = Path::kNone;
+    current_ids_[link.contact] = kNobody;
+  }
+  if (stage != Stage::kCurrent) {
+    link.probe_due = kNever;
+    untidy_ = true;
+  }
+  link.stage = stage;
+  link.since = context_.now;
+}
+
+void Directory::bury(BootId boot, bool replaced) {
+  const auto known = std::ranges::find(epitaphs_, boot, &Epitaph::boot);
+  if (known != epitaphs_.end()) {
+    known->replaced |= replaced;
+    return;
+  }
+  if (epitaphs_.size() == kMaxEpitaphs) epitaphs_.erase(epitaphs_.begin());
+  epitaphs_.push_back({boot, replaced});
+}
+
+void Directory::tidy() {
+  untidy_ = false;
+  size_t kept = 0;
+  for (size_t place = 0; place < contacts_.size(); ++place) {
+    if (current_ids_[place] == kNobody) continue;
+    contacts_[kept] = contacts_[place];
+    current_ids_[kept] = current_ids_[place];
+    current_links_[kept] = current_links_[place];
+    current_links_[kept]->contact = kept;
+    ++kept;
+  }
+  contacts_.resize(kept);
+  current_ids_.resize(kept);
+  current_links_.resize(kept);
+
+  tags_.clear();
+  for (auto& link : links_) {
+    if (link->stage != Stage::kGone) {
+      tags_.push_back(tag_of(link->boot()));
+      continue;
+    }
+    unused_number_ = std::max(unused_number_, link->session.next_number());
+    if (link->session.has_received()) bury(link->boot(), false);
+    link.reset();
+  }
+  std::erase(links_, nullptr);
+}
+
+uint16_t Directory::company() const {
+  RunTag sum = tag_of(identity_.contact().boot);
+  for (const Contact& contact : contacts_) {
+    if (contact.path != Path::kNone) sum += tag_of(contact.boot);
+  }
+  return static_cast<uint16_t>(sum);
+}
+
+}  // namespace lanternhall::link

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "core/boundary/context.h"
+#include "core/link/identity.h"
+#include "core/link/link.h"
+
+namespace lanternhall::link {
+
+// Every run that this peer knows, and which one is current for each member. Nothing is freed or
+// moved until sweep(), so that references hold for the whole of one input.
+class Directory {
+ public:
+  static constexpr size_t kMaxLinks = 2 * kMaxMembers;
+  static constexpr size_t kMaxEpitaphs = 512;
+
+  Directory(Context& context, const Identity& identity) : context_(context), identity_(identity) {}
+
+  // The card's link, made if need be. Null for a forged card, a replaced run, this peer's own
+  // member, or a full directory.
+  Link* enter(const Card& card);
+  void update(Link& link, const Details& details);
+
+  // Gives the link a contact. True if that replaced another run of its member.
+  bool make_current(Link& link);
+  void forget(MemberId member);
+  void ban(MemberId member);
+  void drop(Link& link) { set_stage(link, Stage::kGone); }
+  void sweep() {
+    if (untidy_) tidy();
+  }
+
+  Link* current(MemberId member) const {
+    const auto found = std::ranges::find(current_ids_, member);
+    if (found == current_ids_.end() || member == kNobody) return nullptr;
+    return current_links_[found - current_ids_.begin()];
+  }
+  // The run that was accepted last, though the member may have left since.
+  Link* incumbent(MemberId member) const;
+  Contact& contact(const Link& link) { return contacts_[link.contact]; }
+  bool in_touch(const Link& link) const {
+    return link.stage == Stage::kCurrent && contacts_[link.contact].path != Path::kNone;
+  }
+  std::span<const Contact> contacts() const { return contacts_; }
+  std::span<const std::unique_ptr<Link>> links() const { return links_; }
+  // In the order of links().
+  std::span<const RunTag> tags() const { return tags_; }
+  // The same for two peers that are in touch with the same runs.
+  uint16_t company() const;
+
+ private:
+  struct Epitaph {
+    BootId boot{};
+    bool replaced = false;
+  };
+
+  void set_stage(Link& link, Stage stage);
+  void bury(BootId boot, bool replaced);
+  void make_room();
+  void tidy();
+
+  Context& context_;
+  const Identity& identity_;
+  std::vector<std::unique_ptr<Link>> links_;
+  std::vector<RunTag> tags_;
+  std::vector<Contact> contacts_;
+  std::vector<MemberId> current_ids_;  // these two in the order of contacts_
+  std::vector<Link*> current_links_;
+  std::vector<MemberId> banned_;
+  std::vector<Epitaph> epitaphs_;  // oldest first
+  uint64_t unused_number_ = 0;     // above all that any freed session has sent
+  bool untidy_ = false;
+};
+
+}  // namespace lanternhall::link

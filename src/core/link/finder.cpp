@@ -1,0 +1,117 @@
+#include "core/link/finder.h"
+
+#include <utility>
+
+namespace lanternhall::link {
+namespace {
+
+static_assert(Identity::kMaxNoteBytes <= rendezvous::kMaxNoteBytes);
+
+constexpr Duration kFindingHoldsFor = 10s;
+
+// Anyone can reach a member without a NAT, and few can reach one behind a symmetric NAT.
+auto anchor_rank(const Contact& contact) {
+  const Nat nat = contact.profile.nat;
+  return std::tuple(nat != Nat::kOpen, nat == Nat::kSymmetric, contact.id);
+}
+
+}  // namespace
+
+Finder::Finder(Context& context, Identity& identity, Directory& directory, Courier& courier,
+               Paths& paths)
+    : context_(context),
+      identity_(identity),
+      directory_(directory),
+      courier_(courier),
+      paths_(paths),
+      client_(context, identity.call()),
+      role_{.anchor = context.config.creates_call, .seeking = true},
+      seen_at_(context.config.rendezvous.size()) {
+  client_.set_role(role_);
+}
+
+void Finder::on_timer() {
+  while (std::optional<RendezvousClient::Errand> errand = client_.poll()) {
+    std::array<uint8_t, Identity::kMaxNoteBytes> storage;
+    Writer note(storage);
+    identity_.write_note(note);
+    errand->request.note = note.written();
+    std::array<uint8_t, rendezvous::kMaxBytes> buffer;
+    Writer out(buffer);
+    write(out, errand->request);
+    courier_.send_raw(errand->server, out.written(), Cargo::kControl);
+  }
+}
+
+bool Finder::among_anchors() const {
+  const size_t ahead = std::ranges::count_if(directory_.contacts(), [&](const Contact& contact) {
+    return contact.path != Path::kNone && anchor_rank(contact) < anchor_rank(identity_.contact());
+  });
+  return ahead < rendezvous::kAnchorsPerCall;
+}
+
+void Finder::review_role(bool alone, bool settled) {
+  role_.seeking = alone;
+  if (!alone && settled) role_.anchor = among_anchors();
+  client_.set_role(role_);
+}
+
+void Finder::on_secret_replaced() {
+  client_ = RendezvousClient(context_, identity_.call());
+  client_.set_role(role_);
+}
+
+std::optional<Whereabouts::Sighting> Finder::on_reply(ByteView datagram) {
+  const std::optional<rendezvous::Reply> reply = rendezvous::read_reply(datagram);
+  const std::optional<size_t> server = reply ? client_.server_of(reply->token) : std::nullopt;
+  if (!reply || !server) {
+    ++(reply ? context_.counters.foreign_dropped : context_.counters.malformed_dropped);
+    return std::nullopt;
+  }
+  if (!client_.on_reply(*server, *reply)) {
+    ++context_.counters.replayed_dropped;
+    return std::nullopt;
+  }
+  for (const auto& entry : std::span(reply->entries).first(reply->count)) meet(entry, false);
+  return Whereabouts::Sighting{context_.config.rendezvous[*server], reply->seen_at,
+                               std::exchange(seen_at_[*server], reply->seen_at)};
+}
+
+void Finder::on_introduction(ByteView datagram) {
+  const auto introduction = rendezvous::read_introduction(datagram);
+  if (!introduction) {
+    ++context_.counters.malformed_dropped;
+  } else if (!client_.server_of(introduction->token)) {
+    ++context_.counters.foreign_dropped;
+  } else {
+    meet(introduction->entry, true);
+  }
+}
+
+void Finder::meet(const rendezvous::Entry& entry, bool it_is_looking) {
+  const std::optional<Card> card = identity_.read_note(entry.note);
+  Link* link = card ? directory_.enter(*card) : nullptr;
+  if (!card || link == nullptr) return;
+  found_member_at_ = context_.now;
+  directory_.update(*link, card->details);
+  if (directory_.in_touch(*link) && !it_is_looking && !role_.seeking) return;
+  link->hint = entry.address;
+  paths_.search(*link);
+}
+
+std::string_view Finder::why_alone() const {
+  if (!client_.any_server_answers()) {
+    return "neither a member nor the rendezvous answers: the network is down or blocks UDP, or "
+           "the rendezvous is not running";
+  }
+  if (context_.now - found_member_at_ > kFindingHoldsFor) {
+    return "the rendezvous knows no other member: the call has ended, or its invite was replaced";
+  }
+  if (identity_.details().profile.nat == Nat::kSymmetric) {
+    return "no path to any member: this peer is behind a symmetric NAT, so the call needs a "
+           "member with a public address";
+  }
+  return "no path to any member: they have gone, or a firewall or symmetric NAT is in the way";
+}
+
+}  // namespace lanternhall::link

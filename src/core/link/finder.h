@@ -1,0 +1,44 @@
+#pragma once
+
+#include "core/link/paths.h"
+#include "core/link/whereabouts.h"
+#include "core/rendezvous/client.h"
+
+namespace lanternhall::link {
+
+// A peer's dealings with the rendezvous: finding the call while it hears no member, and keeping
+// the call findable if it is one of the anchors.
+class Finder {
+ public:
+  Finder(Context& context, Identity& identity, Directory& directory, Courier& courier,
+         Paths& paths);
+
+  void on_timer();
+  Time deadline() const { return client_.deadline(); }
+
+  // `alone`: no member is heard. `settled`: long enough in the call to know who else is in it.
+  void review_role(bool alone, bool settled);
+  void on_moved() { client_.hurry(); }
+  void on_secret_replaced();
+
+  std::optional<Whereabouts::Sighting> on_reply(ByteView datagram);
+  void on_introduction(ByteView datagram);
+
+  std::string_view why_alone() const;
+
+ private:
+  bool among_anchors() const;
+  void meet(const rendezvous::Entry& entry, bool it_is_looking);
+
+  Context& context_;
+  Identity& identity_;
+  Directory& directory_;
+  Courier& courier_;
+  Paths& paths_;
+  RendezvousClient client_;
+  RendezvousClient::Role role_;
+  std::vector<Address> seen_at_;  // by each server
+  Time found_member_at_ = kLongAgo;
+};
+
+}  // namespace lanternhall::link

@@ -1,0 +1,114 @@
+#include "core/link/gossip.h"
+
+namespace lanternhall::link {
+namespace {
+
+constexpr int kTries = 8;
+constexpr Duration kRetryMargin = 40ms;
+constexpr Duration kCompareEvery = 2s;
+constexpr Duration kSameSearchEvery = 250ms;
+constexpr Duration kSearchCost = 500ms;
+constexpr Duration kSearchBurst = 2s;
+constexpr int kDatagramsPerAnswer = 2;
+// At most about 400 kbit/s of cards.
+constexpr Duration kAnswerCost = 50ms;
+constexpr Duration kAnswerBurst = 200ms;
+constexpr size_t kMaxTags = (kMessageBudget - sizeof(Kind) - sizeof(MemberId)) / sizeof(RunTag);
+
+}  // namespace
+
+void Gossip::catch_up(Link& link) {
+  tries_left_ = kTries;
+  ask(link);
+}
+
+void Gossip::look_for(MemberId member) {
+  const Time now = context_.now;
+  if (member == wanted_ && now - wanted_at_ < kSameSearchEvery) return;
+  if (!searches_.take(now, kSearchCost, kSearchBurst)) return;
+  wanted_ = member;
+  wanted_at_ = ask_due_ = now;
+  tries_left_ = std::max(tries_left_, 2);
+}
+
+void Gossip::compare_company(Link& link, uint16_t theirs) {
+  if (context_.now - last_asked_ >= kCompareEvery && theirs != directory_.company()) ask(link);
+}
+
+void Gossip::on_timer() {
+  ask_due_ = kNever;
+  if (Link* informant = pick_informant()) ask(*informant);
+}
+
+Link* Gossip::pick_informant() {
+  Link* chosen = nullptr;
+  uint64_t seen = 0;
+  for (const auto& link : directory_.links()) {
+    if (!directory_.in_touch(*link) || !link->route.direct() || link->unanswered > 1) continue;
+    if (context_.random.below(++seen) == 0) chosen = link.get();
+  }
+  return chosen;
+}
+
+void Gossip::ask(Link& link) {
+  LinkMessage message(Kind::kAsk);
+  message.fixed(wanted_);
+  size_t count = 0;
+  for (const auto& known : directory_.links()) {
+    // A member that seems lost may have a newer card.
+    const bool content = known->stage == Stage::kStranger || known->stage == Stage::kBanned ||
+                         directory_.in_touch(*known);
+    if (content && count++ < kMaxTags) message.fixed(tag_of(known->boot()));
+  }
+  courier_.send(link, link.route, message);
+  last_asked_ = context_.now;
+  tries_left_ = std::max(tries_left_ - 1, 0);
+  const Duration wait = scaled(directory_.contact(link).round_trip, 1.25) + kRetryMargin;
+  ask_due_ = tries_left_ > 0 ? context_.now + wait : kNever;
+}
+
+void Gossip::on_ask(Link& link, Reader& body) {
+  const auto wanted = body.fixed<MemberId>();
+  std::vector<RunTag> known;
+  while (body.remaining() > 0) known.push_back(body.fixed<RunTag>());
+  if (!body.ok()) return;
+  std::vector<const Link*> news;
+  for (const auto& other : directory_.links()) {
+    if (other.get() != &link && directory_.in_touch(*other) &&
+        std::ranges::count(known, tag_of(other->boot())) == 0) {
+      news.push_back(other.get());
+    }
+  }
+  if (!news.empty() && !answers_.take(context_.now, kAnswerCost, kAnswerBurst)) return;
+  // The members that this peer talks to are the host and the relays, which a newcomer needs first.
+  std::ranges::stable_sort(news, std::greater(), [&](const Link* other) {
+    return std::pair(other->id == wanted, other->last_used);
+  });
+  auto next = news.begin();
+  for (int sent = 0; sent < kDatagramsPerAnswer && (sent == 0 || next != news.end()); ++sent) {
+    LinkMessage message(Kind::kCards);
+    for (; next != news.end() && message.size() + kMaxCardBytes <= kMessageBudget; ++next) {
+      write(message, (*next)->card);
+    }
+    courier_.send(link, link.route, message);
+  }
+}
+
+void Gossip::on_cards(const Link& link, Reader& body) {
+  bool learned = false;
+  while (body.remaining() > 0) {
+    const Card card = read_card(body);
+    Link* other = body.ok() ? directory_.enter(card) : nullptr;
+    if (other == nullptr || directory_.in_touch(*other)) continue;
+    directory_.update(*other, card.details);
+    learned |= other->stage == Stage::kStranger && other->probe_due == kNever;
+    other->introducer = link.id;
+    if (other->id == wanted_) paths_.on_used(*other);
+    paths_.search(*other);
+  }
+  // Only an answer with no news shows that nothing was left out or lost.
+  tries_left_ = learned ? kTries : 0;
+  ask_due_ = learned ? context_.now + kRetryMargin / 4 : kNever;
+}
+
+}  // namespace lanternhall::link

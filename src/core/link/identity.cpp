@@ -1,0 +1,63 @@
+#include "core/link/identity.h"
+
+namespace lanternhall::link {
+
+Identity::Identity(const PeerConfig& config)
+    : suite_(*config.suite),
+      signing_(suite_.signing_key(config.identity)),
+      exchange_secret_(suite_.derive(config.entropy, "lanternhall 1 exchange key")),
+      invite_(suite_, config.call_secret) {
+  const auto boot = Reader(suite_.derive(config.entropy, "lanternhall 1 boot id")).fixed<BootId>();
+  card_.credentials =
+      make_credentials(suite_, signing_, boot, suite_.exchange_key(exchange_secret_));
+  contact_ = {.id = suite_.member_id(signing_.key),
+              .boot = boot,
+              .key = signing_.key,
+              .path = Path::kDirect,
+              .round_trip = {},
+              .round_trip_spread = {}};
+}
+
+bool Identity::revise(Details details) {
+  const Details& old = card_.details;
+  if (old.version != 0 && details.profile == old.profile && details.outside == old.outside &&
+      details.locals == old.locals) {
+    return false;
+  }
+  details.version = old.version + 1;
+  card_.details = details;
+  contact_.profile = details.profile;
+  return true;
+}
+
+void Identity::write_note(Writer& out) {
+  std::array<uint8_t, kMaxCardBytes> buffer;
+  Writer text(buffer);
+  write(text, card_);
+  invite_.seal({contact_.boot, notes_written_++}, text.written(), out);
+}
+
+std::optional<Card> Identity::read_note(ByteView note) const {
+  std::array<uint8_t, kMaxNoteBytes> scratch;
+  const std::optional<ByteView> text = invite_.open(note, scratch);
+  if (!text) return std::nullopt;
+  Reader in(*text);
+  const Card card = read_card(in);
+  return in.ok() ? std::optional(card) : std::nullopt;
+}
+
+std::optional<Session> Identity::session_with(const Credentials& other,
+                                              uint64_t first_number) const {
+  if (!is_genuine(suite_, other)) return std::nullopt;
+  const std::optional<Secret> shared = suite_.agree(exchange_secret_, other.exchange);
+  if (!shared) return std::nullopt;
+  // Both credentials go into each key, so that a key belongs to two runs and one direction.
+  const auto key = [&](const Credentials& from, const Credentials& to) {
+    using Both = std::array<uint8_t, 2 * sizeof(Credentials)>;
+    return suite_.hash(*shared, std::bit_cast<Both>(std::array{from, to}));
+  };
+  return Session(suite_, key(card_.credentials, other), key(other, card_.credentials),
+                 tag_of(contact_.boot), first_number);
+}
+
+}  // namespace lanternhall::link

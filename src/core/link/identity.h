@@ -1,0 +1,42 @@
+#pragma once
+
+#include "core/boundary/config.h"
+#include "core/crypto/invite_key.h"
+#include "core/crypto/session.h"
+#include "core/link/card.h"
+
+namespace lanternhall::link {
+
+// This run's keys and card, and the invite that it holds.
+class Identity {
+ public:
+  static constexpr size_t kMaxNoteBytes = kMaxCardBytes + InviteKey::kOverheadBytes;
+
+  explicit Identity(const PeerConfig& config);
+
+  const Contact& contact() const { return contact_; }
+  const Details& details() const { return card_.details; }
+  // False if nothing changed. The version is chosen here.
+  bool revise(Details details);
+
+  const CallId& call() const { return invite_.call(); }
+  void replace_secret(const Secret& call_secret) { invite_ = InviteKey(suite_, call_secret); }
+  // A note is a card that only holders of the invite can write or read.
+  void write_note(Writer& out);
+  std::optional<Card> read_note(ByteView note) const;
+
+  // Nothing if the credentials are forged or their key is weak.
+  std::optional<Session> session_with(const Credentials& other, uint64_t first_number) const;
+  Signature sign(ByteView bytes) const { return suite_.sign(signing_, bytes); }
+
+ private:
+  const CipherSuite& suite_;
+  SigningKey signing_;
+  Secret exchange_secret_;
+  InviteKey invite_;
+  uint64_t notes_written_ = 0;
+  Card card_;
+  Contact contact_;
+};
+
+}  // namespace lanternhall::link

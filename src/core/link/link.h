@@ -1,0 +1,59 @@
+#pragma once
+
+#include "core/crypto/session.h"
+#include "core/link/card.h"
+#include "core/link/loss_meter.h"
+
+namespace lanternhall::link {
+
+// How a datagram travels: straight to or from an address, or else through a member.
+struct Route {
+  Address address;
+  MemberId relay = kNobody;
+
+  bool direct() const { return relay == kNobody; }
+  bool known() const { return !direct() || is_known(address); }
+  friend bool operator==(const Route&, const Route&) = default;
+};
+
+enum class Stage : uint8_t {
+  kStranger,  // known by its card, and not yet accepted as the member's current run
+  kCurrent,   // has a Contact
+  kDormant,   // the member has left; the keys are kept for a while in case it comes back
+  kBanned,
+  kGone,  // to be swept away
+};
+
+// All that this peer keeps about one run of one other member.
+struct Link {
+  Link(MemberId member, const Card& its_card, Session keys, Time now)
+      : id(member), session(std::move(keys)), since(now), card(its_card) {}
+
+  MemberId id;
+  Stage stage = Stage::kStranger;
+  bool needs_proof = false;  // of life: its datagrams could be old ones
+  bool measured = false;     // the round trip, on this kind of route
+  bool after_probe = true;   // the newest datagram was a probe
+  uint8_t unanswered = 0;    // probes in a row
+  uint8_t punches_left = 0;
+  uint16_t contact = 0;  // its place among the contacts, while current
+  Route route;
+  Time route_heard = kLongAgo;
+  Time last_used = kLongAgo;  // by the parts above
+  Time probe_due = kNever;
+  LossMeter loss;
+  Session session;
+
+  Time since;  // when it entered its stage
+  Time last_probed = kLongAgo;
+  uint32_t told_version = 0;  // of this peer's details
+  MemberId introducer = kNobody;
+  Address hint;     // where else it was last seen
+  Address sees_us;  // this peer's address, as it last reported
+  Card card;
+
+  BootId boot() const { return card.credentials.boot; }
+  const Profile& profile() const { return card.details.profile; }
+};
+
+}  // namespace lanternhall::link

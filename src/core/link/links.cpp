@@ -1,0 +1,321 @@
+#include "core/link/links.h"
+
+#include <utility>
+
+namespace lanternhall {
+
+using link::Kind;
+using link::Stage;
+
+namespace {
+
+// Silences, from every member at once.
+constexpr Duration kSoundOutAfter = 400ms;
+constexpr Duration kAloneAfter = 1200ms;
+constexpr Duration kTroubleAfter = 2500ms;
+
+constexpr Duration kSoundOutEvery = 200ms;
+constexpr Duration kSettledAfter = 1500ms;
+constexpr Duration kKeepIdleKeysFor = 5min;
+// A gap in the numbers after this silence is an outage, not loss.
+constexpr Duration kOutage = 500ms;
+constexpr Duration kBanNoticeCost = 50ms;
+constexpr Duration kBanNoticeBurst = 200ms;
+// A smaller change waits for the next keepalive.
+constexpr double kUplinkChangeWorthTelling = 1.25;
+
+}  // namespace
+
+Links::Links(Context& context, LinkListener& listener)
+    : context_(context),
+      listener_(listener),
+      identity_(context.config),
+      whereabouts_(context),
+      directory_(context, identity_),
+      courier_(context, identity_, directory_),
+      paths_(context, identity_, directory_, courier_),
+      gossip_(context, directory_, courier_, paths_),
+      finder_(context, identity_, directory_, courier_, paths_),
+      uplink_kbps_(context.config.uplink_kbps),
+      spread_uplink_kbps_(uplink_kbps_),
+      review_due_(context.now) {
+  revise_details();
+}
+
+void Links::on_datagram(const Address& from, std::span<uint8_t> datagram) {
+  directory_.sweep();
+  ++context_.counters.datagrams_received;
+  context_.counters.bytes_received += datagram.size();
+  if (datagram.empty() || datagram.size() > kMaxDatagramBytes || !is_known(from)) {
+    ++context_.counters.malformed_dropped;
+  } else if (DatagramKind{datagram[0]} == DatagramKind::kRendezvousReply) {
+    if (const auto sighting = finder_.on_reply(datagram)) on_sighting(*sighting);
+  } else if (DatagramKind{datagram[0]} == DatagramKind::kIntroduction) {
+    finder_.on_introduction(datagram);
+  } else {
+    on_member_datagram({from}, datagram);
+  }
+}
+
+void Links::on_member_datagram(const Route& route, std::span<uint8_t> datagram) {
+  const bool long_enough = datagram.size() >= Session::kOverheadBytes;
+  if (long_enough && DatagramKind{datagram[0]} == DatagramKind::kSealed) {
+    on_sealed(route, datagram);
+  } else if (long_enough && DatagramKind{datagram[0]} == DatagramKind::kHello) {
+    on_hello(route, datagram);
+  } else {
+    ++context_.counters.malformed_dropped;
+  }
+}
+
+void Links::on_hello(const Route& route, std::span<uint8_t> datagram) {
+  Reader in(datagram.subspan(1));
+  const ByteView note = in.blob();
+  if (in.remaining() < Session::kOverheadBytes) {
+    ++context_.counters.malformed_dropped;
+    return;
+  }
+  // A member that has missed a change of invite is still known by its keys.
+  const std::optional<link::Card> card = identity_.read_note(note);
+  if (Link* link = card ? directory_.enter(*card) : nullptr; card && link != nullptr) {
+    directory_.update(*link, card->details);
+  }
+  on_sealed(route, datagram.last(in.remaining()));
+}
+
+void Links::on_sealed(const Route& route, std::span<uint8_t> datagram) {
+  const RunTag tag = Session::sender_of(datagram);
+  const std::span<const RunTag> tags = directory_.tags();
+  for (auto match = std::ranges::find(tags, tag); match != tags.end();) {
+    Link& link = *directory_.links()[match - tags.begin()];
+    match = std::find(match + 1, tags.end(), tag);
+    if (match == tags.end()) [[likely]] {
+      if (open(link, route, datagram)) return;
+    } else {
+      // Two runs share the tag, and the wrong key would spoil the datagram for the right one.
+      Bytes copy(datagram.begin(), datagram.end());
+      if (open(link, route, copy)) return;
+    }
+  }
+  ++context_.counters.foreign_dropped;
+}
+
+bool Links::open(Link& link, const Route& route, std::span<uint8_t> datagram) {
+  const Session::Opened opened = link.session.open(datagram);
+  if (opened.verdict == Session::Verdict::kForeign) return false;
+  if (opened.verdict == Session::Verdict::kReplayed) {
+    ++context_.counters.replayed_dropped;
+  } else if (link.stage == Stage::kBanned) {
+    ++context_.counters.foreign_dropped;
+    const bool is_notice = opened.text.size() == 2 && Kind{opened.text[1]} == Kind::kBanned;
+    if (!is_notice) tell_banned(link, route);
+  } else if (link.stage != Stage::kGone) {
+    on_opened(link, route, opened);
+  }
+  return true;
+}
+
+void Links::on_opened(Link& link, const Route& route, const Session::Opened& opened) {
+  Reader body(opened.text);
+  const auto channel = body.fixed<Channel>();
+  if (channel == Channel::kLink) {
+    on_link_message(link, route, opened, body);
+  } else if (channel > Channel::kMedia) {
+    body.fail();
+  } else if (accept(link, std::nullopt)) {
+    note_heard(link, route, opened.advance, false);
+    listener_.on_message(directory_.contact(link), channel, body);
+  }
+  if (!body.ok()) ++context_.counters.malformed_dropped;
+}
+
+void Links::on_link_message(Link& link, const Route& route, const Session::Opened& opened,
+                            Reader& body) {
+  const auto kind = body.fixed<Kind>();
+  if (kind == Kind::kProbe) return on_probe(link, route, opened, body);
+  if (kind == Kind::kBanned) return listener_.on_banned();
+  if (!accept(link, std::nullopt)) return;
+  note_heard(link, route, opened.advance, false);
+  if (kind == Kind::kAsk) {
+    gossip_.on_ask(link, body);
+  } else if (kind == Kind::kCards) {
+    gossip_.on_cards(link, body);
+  } else if (kind == Kind::kForward && route.direct()) {
+    courier_.on_forward(body);
+  } else if (kind == Kind::kForwarded && route.direct()) {
+    on_member_datagram({.relay = link.id}, opened.text.last(body.remaining()));
+  } else {
+    body.fail();
+  }
+}
+
+void Links::on_probe(Link& link, const Route& route, const Session::Opened& opened, Reader& body) {
+  const link::Probe probe = link::read_probe(body);
+  if (!body.ok()) return;
+  if (probe.details) directory_.update(link, *probe.details);
+  const bool current = accept(link, paths_.asked_at(probe));
+  if (current) note_heard(link, route, opened.advance, true);
+  paths_.on_probe(link, route, probe);
+  if (!current || probe.echo == 0) return;
+  gossip_.compare_company(link, probe.company);
+  // A member that sees a local address may be on this peer's own network, so that shows nothing.
+  if (opened.advance > 0 && route.direct() && is_known(probe.seen_at) &&
+      !whereabouts_.is_local(probe.seen_at)) {
+    on_sighting({route.address, probe.seen_at, std::exchange(link.sees_us, probe.seen_at)});
+  }
+}
+
+// A member's runs do not overlap. So one that was alive after another had been accepted is the
+// newer, whatever their clocks and disks say.
+bool Links::accept(Link& link, std::optional<Time> alive_since) {
+  if (link.stage == Stage::kCurrent) [[likely]] {
+    return true;
+  }
+  const Link* rival = directory_.incumbent(link.id);
+  if (rival == &link) rival = nullptr;
+  if (link.needs_proof || rival != nullptr) {
+    if (!alive_since || *alive_since < (rival != nullptr ? rival->since : link.since) ||
+        *alive_since < link.since) {
+      if (link.probe_due == kNever) paths_.search(link);
+      return false;
+    }
+    if (std::exchange(link.needs_proof, false)) link.session.refuse_earlier_datagrams();
+  }
+  if (directory_.make_current(link)) listener_.on_restart(link.id);
+  return true;
+}
+
+void Links::note_heard(Link& link, const Route& route, uint64_t advance, bool is_probe) {
+  const Time now = context_.now;
+  Contact& contact = directory_.contact(link);
+  // Probes go to addresses that lead nowhere too, so the gaps around them are not loss.
+  if (!is_probe && !link.after_probe && now - contact.last_heard < kOutage) {
+    link.loss.record(advance);
+    loss_.record(advance);
+  }
+  contact.loss = link.loss.share(loss_.share(0));
+  contact.last_heard = now;
+  if (advance > 0 || contact.path == Path::kNone) {
+    link.after_probe = is_probe;
+    paths_.on_heard(link, route);
+  }
+  if (now - std::exchange(last_heard_, now) >= kAloneAfter) [[unlikely]] {
+    in_touch_since_ = review_due_ = now;
+    gossip_.catch_up(link);
+    paths_.retry_unanswered();
+  }
+}
+
+void Links::tell_banned(Link& link, const Route& route) {
+  if (!ban_notices_.take(context_.now, kBanNoticeCost, kBanNoticeBurst)) return;
+  courier_.send(link, route, link::LinkMessage(Kind::kBanned));
+}
+
+void Links::on_sighting(const link::Whereabouts::Sighting& sighting) {
+  const bool moved = whereabouts_.record(sighting);
+  revise_details();
+  if (!moved) return;
+  paths_.search_all();
+  finder_.on_moved();
+}
+
+void Links::revise_details() {
+  if (identity_.revise(whereabouts_.describe(uplink_kbps_))) paths_.spread_details();
+}
+
+void Links::on_timer() {
+  directory_.sweep();
+  const Time now = context_.now;
+  if (review_due_ <= now) review();
+  if (finder_.deadline() <= now) finder_.on_timer();
+  if (gossip_.deadline() <= now) gossip_.on_timer();
+  if (paths_.deadline() <= now) paths_.on_timer();
+}
+
+void Links::review() {
+  const Time now = context_.now;
+  const Duration silence = now - last_heard_;
+  const bool alone = silence >= kAloneAfter;
+  if (silence >= kSoundOutAfter) paths_.sound_out();
+  finder_.review_role(alone, !alone && now - in_touch_since_ >= kSettledAfter);
+  for (const auto& link : directory_.links()) {
+    const bool idle = link->stage != Stage::kCurrent && link->probe_due == kNever;
+    if (idle && now - link->since >= kKeepIdleKeysFor) directory_.drop(*link);
+  }
+  review_due_ = silence < kSoundOutAfter ? last_heard_ + kSoundOutAfter
+                                         : now + (alone ? kSoundOutAfter : kSoundOutEvery);
+}
+
+Time Links::deadline() const {
+  return std::min({review_due_, finder_.deadline(), gossip_.deadline(), paths_.deadline()});
+}
+
+void Links::on_network_changed() {
+  revise_details();
+  paths_.search_all();
+  finder_.on_moved();
+}
+
+std::string_view Links::trouble() const {
+  return context_.now - last_heard_ < kTroubleAfter ? std::string_view() : finder_.why_alone();
+}
+
+bool Links::send(MemberId to, const Message& message) {
+  if (Link* link = directory_.current(to)) [[likely]] {
+    paths_.on_used(*link);
+    // A lost member is still sent to, since it may be back before a probe shows that.
+    return courier_.send(*link, link->route, message) && directory_.in_touch(*link);
+  }
+  bool known = to == kNobody || to == self().id;
+  for (const auto& link : directory_.links()) {
+    if (link->id != to) continue;
+    known = true;
+    link->last_used = context_.now;
+  }
+  if (!known) gossip_.look_for(to);
+  return false;
+}
+
+const Contact& Links::self() const { return identity_.contact(); }
+
+const Contact* Links::find(MemberId member) const {
+  const Link* link = directory_.current(member);
+  return link != nullptr ? &directory_.contacts()[link->contact] : nullptr;
+}
+
+std::span<const Contact> Links::contacts() const { return directory_.contacts(); }
+
+void Links::sample_round_trip(MemberId member, Duration round_trip) {
+  if (Link* link = directory_.current(member)) paths_.sample_round_trip(*link, round_trip);
+}
+
+void Links::advertise_uplink(uint32_t kbps) {
+  uplink_kbps_ = kbps;
+  identity_.revise(whereabouts_.describe(kbps));
+  const auto [low, high] = std::minmax(kbps, spread_uplink_kbps_);
+  if (high <= low * kUplinkChangeWorthTelling) return;
+  spread_uplink_kbps_ = kbps;
+  paths_.spread_details();
+}
+
+void Links::forget(MemberId member) { directory_.forget(member); }
+
+void Links::ban(MemberId member) {
+  if (Link* link = directory_.current(member); link != nullptr && link->route.direct()) {
+    tell_banned(*link, link->route);
+  }
+  directory_.ban(member);
+}
+
+void Links::replace_secret(const Secret& call_secret) {
+  identity_.replace_secret(call_secret);
+  finder_.on_secret_replaced();
+}
+
+Signature Links::sign(ByteView bytes) const { return identity_.sign(bytes); }
+
+bool Links::verify(const PublicKey& key, ByteView bytes, const Signature& signature) const {
+  return context_.config.suite->verify(key, bytes, signature);
+}
+
+}  // namespace lanternhall

@@ -1,0 +1,300 @@
+#include "core/link/paths.h"
+
+#include <utility>
+
+namespace lanternhall::link {
+namespace {
+
+// One exchange serves both ends. With its retries it fits twice into a NAT's usual 30 s.
+constexpr Duration kKeepalive = 11s;
+// A member that is sent to but not heard is probed after this. A relay is one more thing to fail.
+constexpr Duration kDoubtDirectAfter = 1500ms;
+constexpr Duration kDoubtRelayedAfter = 250ms;
+constexpr Duration kInUseFor = 1s;
+
+// Counts of unanswered probes.
+constexpr uint8_t kSearchAfter = 3;
+constexpr uint8_t kBackOffAfter = 5;
+constexpr uint8_t kLostAfter = 8;
+constexpr uint8_t kStrangerTries = 12;
+
+constexpr Duration kLostAfterSilence = 3s;
+constexpr Duration kDroppedAfterSilence = 5min;
+constexpr Duration kUnmeasuredAnswerTime = 120ms;
+constexpr Duration kShortestAnswerTime = 50ms;
+constexpr Duration kLongestRoundTrip = 3s;
+// Retries slow down with the silence, between these.
+constexpr Duration kEarlyRetryCap = 1s;
+constexpr Duration kLateRetryCap = 8s;
+
+// The route in use gives way to another after this silence; a direct one to a relay, the second.
+constexpr Duration kRouteYieldsAfter = 100ms;
+constexpr Duration kDirectYieldsAfter = 500ms;
+constexpr uint8_t kPunches = 6;
+
+// Keeps a newcomer's greetings under about 250 kbit/s.
+constexpr Duration kProbeCost = 4ms;
+constexpr Duration kSearchCost = 16ms;
+constexpr Duration kProbeBurst = 160ms;
+constexpr Duration kSpreadDetailsEach = 30ms;
+
+bool may_share_network(const Details& a, const Details& b) {
+  return a.outside.ip == b.outside.ip || !is_known(a.outside) || !is_known(b.outside);
+}
+
+}  // namespace
+
+void Paths::schedule(Link& link, Time due) {
+  link.probe_due = due;
+  alarm_.no_later_than(due);
+}
+
+// Links in use go first, then those that have waited longest.
+Link* Paths::most_pressing() {
+  const Time now = context_.now;
+  const auto rank = [&](const Link& link) {
+    return std::pair(now - link.last_used > kInUseFor, link.probe_due);
+  };
+  alarm_.clear();
+  Link* first = nullptr;
+  for (const auto& link : directory_.links()) {
+    alarm_.no_later_than(link->probe_due);
+    if (link->probe_due <= now && (first == nullptr || rank(*link) < rank(*first))) {
+      first = link.get();
+    }
+  }
+  return first;
+}
+
+void Paths::on_timer() {
+  while (Link* link = most_pressing()) {
+    if (!pace_.take(context_.now, searching(*link) ? kSearchCost : kProbeCost, kProbeBurst)) return;
+    if (!give_up(*link)) probe(*link);
+  }
+}
+
+bool Paths::searching(const Link& link) const {
+  return !directory_.in_touch(link) || link.unanswered >= (link.route.direct() ? kSearchAfter : 1);
+}
+
+bool Paths::give_up(Link& link) {
+  if (link.stage != Stage::kCurrent) {
+    if (link.unanswered < kStrangerTries) return false;
+    link.probe_due = kNever;
+    if (link.stage == Stage::kStranger) directory_.drop(link);
+    return true;
+  }
+  if (link.unanswered < kLostAfter) return false;
+  Contact& contact = directory_.contact(link);
+  const Duration silence = context_.now - contact.last_heard;
+  if (silence >= kLostAfterSilence) contact.path = Path::kNone;
+  if (silence < kDroppedAfterSilence || link.unanswered < 2 * kLostAfter) return false;
+  directory_.forget(link.id);
+  return true;
+}
+
+void Paths::probe(Link& link) {
+  const bool search = searching(link);
+  const Probe ask{.stamp = stamp()};
+  if (link.route.known()) send_probe(link, link.route, ask);
+  if (search || !link.route.direct()) punch(link, link.route.address);
+  const bool first_try = link.unanswered == 0;
+  if (search && !(first_try && link.profile().nat == Nat::kOpen)) {
+    const bool introduced = first_try && link.introducer != kNobody;
+    const MemberId relay = introduced ? link.introducer : courier_.pick_relay(link);
+    if (relay != kNobody) send_probe(link, {.relay = relay}, ask);
+  }
+  if (link.unanswered < UINT8_MAX) ++link.unanswered;
+  link.last_probed = context_.now;
+  schedule(link, context_.now + retry_wait(link));
+}
+
+// Probes each address at which the link may be, which also opens this peer's NAT to it.
+void Paths::punch(Link& link, const Address& except) {
+  const Details& theirs = link.card.details;
+  const Details& ours = identity_.details();
+  const auto try_at = [&](const Address& address) {
+    if (is_known(address) && address != except) send_probe(link, {address}, {.stamp = stamp()});
+  };
+  // A card may be out of date about its NAT, so a link with no route tries regardless.
+  if (can_meet(ours.profile, theirs.profile) || !directory_.in_touch(link)) {
+    try_at(theirs.outside);
+    if (link.hint != theirs.outside) try_at(link.hint);
+  }
+  for (const Address& local : theirs.locals) {
+    if (local != link.hint && (!is_ipv4(local) || may_share_network(ours, theirs))) try_at(local);
+  }
+}
+
+void Paths::send_probe(Link& link, const Route& route, Probe probe) {
+  const bool may_not_know_us =
+      probe.echo == 0 && (!link.session.has_received() || link.unanswered >= kSearchAfter);
+  probe.your_version = link.card.details.version;
+  probe.company = directory_.company();
+  if (link.told_version < identity_.details().version && !may_not_know_us) {
+    probe.details = identity_.details();
+  }
+  LinkMessage message(Kind::kProbe);
+  write(message, probe);
+  courier_.send(link, route, message,
+                may_not_know_us ? Courier::Wrapping::kHello : Courier::Wrapping::kPlain);
+}
+
+Duration Paths::answer_time(const Link& link) {
+  if (link.stage != Stage::kCurrent || !link.measured) return kUnmeasuredAnswerTime;
+  const Contact& contact = directory_.contact(link);
+  return std::max(kShortestAnswerTime, contact.round_trip + 4 * contact.round_trip_spread);
+}
+
+Duration Paths::retry_wait(const Link& link) {
+  const int doublings = std::clamp(link.unanswered - kBackOffAfter, 0, 8);
+  const Duration silence = context_.now - std::max(link.route_heard, link.since);
+  const Duration cap = std::clamp(silence / 10, kEarlyRetryCap, kLateRetryCap);
+  return context_.random.jittered(std::min(answer_time(link) * (1 << doublings), cap));
+}
+
+void Paths::on_used(Link& link) {
+  const Time now = context_.now;
+  link.last_used = now;
+  const Duration patience = link.route.direct() ? kDoubtDirectAfter : kDoubtRelayedAfter;
+  if (now - std::max(link.route_heard, link.last_probed) < patience) return;
+  // Most messages are answered, which makes the probe needless.
+  hasten(link, now + answer_time(link));
+}
+
+void Paths::on_heard(Link& link, const Route& route) {
+  const Time now = context_.now;
+  const bool lost = !directory_.in_touch(link);
+  if (route != link.route || lost) [[unlikely]] {
+    const Duration silence = now - link.route_heard;
+    if (route.direct()) link.hint = route.address;
+    const bool same_kind = route.direct() == link.route.direct();
+    // From a relay to a direct route takes an answer, which shows that it works both ways.
+    const bool yields =
+        same_kind ? silence >= kRouteYieldsAfter : !route.direct() && silence >= kDirectYieldsAfter;
+    if (!lost && !yields) return;
+    adopt(link, route);
+  }
+  link.route_heard = now;
+}
+
+void Paths::adopt(Link& link, const Route& route) {
+  const Path path = route.direct() ? Path::kDirect : Path::kRelayed;
+  Contact& contact = directory_.contact(link);
+  if (contact.path != path) {
+    link.measured = false;
+    link.punches_left = route.direct() ? 0 : kPunches;
+  }
+  contact.path = path;
+  link.route = route;
+  link.route_heard = context_.now;
+  link.unanswered = 0;
+  schedule(link, context_.now + retry_wait(link));
+}
+
+std::optional<Time> Paths::asked_at(const Probe& probe) const {
+  if (probe.echo == 0 || probe.echo > stamp()) return std::nullopt;
+  return started_ + Duration(probe.echo - 1);
+}
+
+void Paths::on_probe(Link& link, const Route& route, const Probe& probe) {
+  link.told_version = probe.your_version;
+  if (link.stage == Stage::kCurrent) {
+    if (const std::optional<Time> asked = asked_at(probe)) {
+      on_answer(link, route, *asked);
+    } else if (route == link.route && link.measured && link.unanswered == 0 &&
+               link.told_version == identity_.details().version) {
+      schedule(link, context_.now + context_.random.jittered(kKeepalive));
+    }
+  } else if (link.probe_due == kNever || link.unanswered > kBackOffAfter) {
+    link.unanswered = 0;
+    schedule(link, context_.now + retry_wait(link));
+  }
+  if (link.stage != Stage::kCurrent) link.route = route;
+  if (probe.stamp != 0) answer(link, route, probe);
+}
+
+void Paths::answer(Link& link, const Route& route, const Probe& probe) {
+  const bool better_route = route.direct() && !link.route.direct();
+  const bool curious = link.stage != Stage::kCurrent || !link.measured || better_route;
+  const bool opens_exchange = probe.echo == 0;
+  send_probe(link, route,
+             {.stamp = curious && opens_exchange ? stamp() : 0,
+              .echo = probe.stamp,
+              .seen_at = route.address});
+  // The other end is punching at this moment too.
+  if (!route.direct() && opens_exchange) punch(link, {});
+}
+
+void Paths::on_answer(Link& link, const Route& route, Time asked) {
+  const bool better = route.direct() && !link.route.direct();
+  if (better || (route != link.route && link.unanswered >= kLostAfter)) adopt(link, route);
+  if (route != link.route) return;
+  link.unanswered = 0;
+  sample_round_trip(link, context_.now - asked);
+  Duration wait = kKeepalive;
+  if (link.told_version < identity_.details().version) wait = kInUseFor;
+  if (link.punches_left > 0 && can_meet(identity_.details().profile, link.profile())) {
+    wait = kShortestAnswerTime * (1 << (kPunches - link.punches_left--));
+  }
+  schedule(link, context_.now + context_.random.jittered(wait));
+}
+
+// As in RFC 6298.
+void Paths::sample_round_trip(Link& link, Duration round_trip) {
+  if (round_trip < Duration{} || round_trip > kLongestRoundTrip) return;
+  Contact& contact = directory_.contact(link);
+  if (!std::exchange(link.measured, true)) {
+    contact.round_trip = round_trip;
+    contact.round_trip_spread = round_trip / 4;
+    return;
+  }
+  const Duration error = round_trip - contact.round_trip;
+  contact.round_trip_spread += (std::chrono::abs(error) - contact.round_trip_spread) / 4;
+  contact.round_trip += error / 8;
+}
+
+void Paths::search(Link& link) {
+  if (link.stage == Stage::kBanned) return;
+  if (context_.now - link.last_probed < kShortestAnswerTime) return;
+  const bool known_to_it = link.session.has_received();
+  link.unanswered = known_to_it ? kSearchAfter : 0;
+  link.punches_left = link.route.direct() ? 0 : kPunches;
+  hasten(link, context_.now);
+}
+
+void Paths::search_all() {
+  for (const auto& link : directory_.links()) {
+    if (link->stage == Stage::kCurrent && link->route_heard < context_.now) search(*link);
+  }
+}
+
+void Paths::retry_unanswered() {
+  for (const auto& link : directory_.links()) {
+    if (link->stage == Stage::kCurrent && link->unanswered >= kSearchAfter) search(*link);
+  }
+}
+
+// A member without a NAT hears this peer even from a new address.
+void Paths::sound_out() {
+  Link* best = nullptr;
+  const auto rank = [](const Link& link) {
+    return std::tuple(link.unanswered > 0, link.profile().nat != Nat::kOpen, link.last_probed);
+  };
+  for (const auto& link : directory_.links()) {
+    if (link->stage != Stage::kCurrent || !link->route.direct()) continue;
+    if (best == nullptr || rank(*link) < rank(*best)) best = link.get();
+  }
+  if (best != nullptr) hasten(*best, context_.now);
+}
+
+void Paths::spread_details() {
+  const Duration over = kSpreadDetailsEach * static_cast<int>(directory_.contacts().size());
+  for (const auto& link : directory_.links()) {
+    if (!directory_.in_touch(*link)) continue;
+    const bool in_use = context_.now - link->last_used <= kInUseFor;
+    hasten(*link, context_.now + context_.random.between({}, in_use ? kSpreadDetailsEach : over));
+  }
+}
+
+}  // namespace lanternhall::link

@@ -1,0 +1,66 @@
+#pragma once
+
+#include "core/link/courier.h"
+#include "core/link/messages.h"
+
+namespace lanternhall::link {
+
+// Finds a route for each link and keeps it open and measured, all by probes.
+class Paths {
+ public:
+  Paths(Context& context, Identity& identity, Directory& directory, Courier& courier)
+      : context_(context),
+        identity_(identity),
+        directory_(directory),
+        courier_(courier),
+        started_(context.now) {}
+
+  void on_timer();
+  Time deadline() const { return std::max(alarm_.due(), pace_.ready_at()); }
+
+  // A current link's newest datagram came this way.
+  void on_heard(Link& link, const Route& route);
+  // A part above is sending to it, or wants to.
+  void on_used(Link& link);
+  // For a link at any stage. Comes after on_heard.
+  void on_probe(Link& link, const Route& route, const Probe& probe);
+  // When the probe that this one answers was sent.
+  std::optional<Time> asked_at(const Probe& probe) const;
+
+  // Tries every way to the link, starting now.
+  void search(Link& link);
+  // This peer's address is new, so other members' NATs no longer know it.
+  void search_all();
+  // Links that went unanswered while this peer was cut off need not wait out their back-off.
+  void retry_unanswered();
+  // Probes one member, to tell a quiet call from a dead connection.
+  void sound_out();
+  void spread_details();
+  void sample_round_trip(Link& link, Duration round_trip);
+
+ private:
+  void schedule(Link& link, Time due);
+  void hasten(Link& link, Time due) { schedule(link, std::min(due, link.probe_due)); }
+  Link* most_pressing();
+  bool searching(const Link& link) const;
+  void probe(Link& link);
+  bool give_up(Link& link);
+  void punch(Link& link, const Address& except);
+  void send_probe(Link& link, const Route& route, Probe probe);
+  void answer(Link& link, const Route& route, const Probe& probe);
+  void on_answer(Link& link, const Route& route, Time asked);
+  void adopt(Link& link, const Route& route);
+  Duration answer_time(const Link& link);
+  Duration retry_wait(const Link& link);
+  uint64_t stamp() const { return (context_.now - started_).count() + 1; }
+
+  Context& context_;
+  Identity& identity_;
+  Directory& directory_;
+  Courier& courier_;
+  Time started_;
+  Alarm alarm_;
+  RateLimit pace_;
+};
+
+}  // namespace lanternhall::link

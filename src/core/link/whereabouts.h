@@ -1,0 +1,35 @@
+#pragma once
+
+#include "core/boundary/context.h"
+#include "core/link/card.h"
+
+namespace lanternhall::link {
+
+// Works out this peer's outside address and kind of NAT from where others say that they see it.
+class Whereabouts {
+ public:
+  struct Sighting {
+    Address witness;
+    Address seen_at;
+    Address seen_before;  // by the same witness
+  };
+
+  explicit Whereabouts(const Context& context) : context_(context) {}
+
+  // True if it shows that the peer has moved.
+  bool record(const Sighting& sighting);
+  bool is_local(const Address& address) const;
+  // Fills in all but the version.
+  Details describe(uint32_t uplink_kbps) const;
+
+ private:
+  uint32_t region() const;
+
+  const Context& context_;
+  Nat nat_ = Nat::kUnknown;
+  Address outside_;
+  Sighting last_;
+  Time last_at_ = kLongAgo;
+};
+
+}  // namespace lanternhall::link

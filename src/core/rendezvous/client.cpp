@@ -1,0 +1,117 @@
+#include "core/rendezvous/client.h"
+
+#include <utility>
+
+namespace lanternhall {
+namespace {
+
+// Servers that hold each call, so that losing one delays no join.
+constexpr size_t kHolders = 2;
+constexpr uint32_t kFailingAfterRequests = 3;
+
+constexpr Duration kFirstRetry = 250ms;
+constexpr uint32_t kQuickRetries = 3;
+constexpr Duration kEagerSeekerRetry = 800ms;
+constexpr Duration kSlowestRetry = 3s;
+// A seeker asks every server after the first of these, and slows down after the second.
+constexpr Duration kSeekWidelyAfter = 2s;
+constexpr Duration kSeekEagerlyFor = 30s;
+
+}  // namespace
+
+bool RendezvousClient::Server::failing() const { return asked - answered >= kFailingAfterRequests; }
+
+RendezvousClient::RendezvousClient(Context& context, const CallId& call)
+    : context_(&context), call_(call), servers_(context.config.rendezvous.size()) {
+  const CipherSuite& suite = *context.config.suite;
+  Secret chain = suite.hash(suite.derive(context.config.entropy, "lanternhall 1 tokens"), call);
+  for (Server& server : servers_) {
+    server.token = suite.short_hash(chain, {});
+    chain = suite.derive(chain, "next");
+  }
+}
+
+void RendezvousClient::set_role(Role role) {
+  if (role == role_) return;
+  const bool starts_seeking = role.seeking && !role_.seeking;
+  const bool gains_duty = starts_seeking || (role.anchor && !role_.anchor);
+  if (starts_seeking) seeking_since_ = context_->now;
+  role_ = role;
+  if (gains_duty) return hurry();
+  plan();
+}
+
+void RendezvousClient::hurry() {
+  for (Server& server : servers_) {
+    server.due = context_->now;
+    server.retries = 0;
+  }
+  plan();
+}
+
+// The call's id picks where in the list its holders start. The next server stands in for one that
+// fails, which is still tried so that it refills when it is back.
+void RendezvousClient::plan() {
+  deadline_ = kNever;
+  if (!role_.anchor && !role_.seeking) return;
+  const bool widely = role_.seeking && context_->now - seeking_since_ >= kSeekWidelyAfter;
+  const size_t first = Reader(call_).fixed<uint32_t>();
+  size_t holders = 0;
+  for (size_t i = 0; i < servers_.size() && (widely || holders < kHolders); ++i) {
+    const size_t position = (first + i) % servers_.size();
+    const Server& server = servers_[position];
+    holders += !server.failing();
+    if (const Time due = std::max(server.due, context_->now); due < deadline_) {
+      deadline_ = due;
+      next_ = position;
+    }
+  }
+}
+
+Duration RendezvousClient::retry_wait(const Server& server) {
+  const uint32_t doublings = std::min(std::max(server.retries, kQuickRetries) - kQuickRetries, 8U);
+  const bool eager = role_.seeking && context_->now - seeking_since_ < kSeekEagerlyFor;
+  const Duration slowest = eager ? kEagerSeekerRetry : kSlowestRetry;
+  return context_->random.jittered(std::min(kFirstRetry * (1 << doublings), slowest));
+}
+
+std::optional<RendezvousClient::Errand> RendezvousClient::poll() {
+  if (context_->now < deadline_) return std::nullopt;
+  Server& server = servers_[next_];
+  // After a silence the call may have split, so the servers are asked to introduce its parts.
+  const bool seeking = role_.seeking || server.failing();
+  const Errand errand{context_->config.rendezvous[next_],
+                      {call_, server.token, ++server.asked, server.cookie, role_.anchor, seeking}};
+  ++server.retries;
+  server.due = context_->now + retry_wait(server);
+  plan();
+  return errand;
+}
+
+std::optional<size_t> RendezvousClient::server_of(uint64_t token) const {
+  const auto server = std::ranges::find(servers_, token, &Server::token);
+  if (server == servers_.end()) return std::nullopt;
+  return server - servers_.begin();
+}
+
+bool RendezvousClient::on_reply(size_t position, const rendezvous::Reply& reply) {
+  Server& server = servers_[position];
+  if (reply.serial <= server.answered || reply.serial > server.asked) return false;
+  server.answered = reply.serial;
+  const bool new_cookie = std::exchange(server.cookie, reply.cookie) != reply.cookie;
+  if (reply.proven && !role_.seeking) {
+    server.retries = 0;
+    server.due = context_->now + context_->random.jittered(rendezvous::kRefreshInterval);
+  } else if (!reply.proven && new_cookie && (role_.anchor || reply.count == 0)) {
+    server.due = context_->now;  // nothing was stored, and others depend on this entry
+  }
+  plan();
+  return true;
+}
+
+bool RendezvousClient::any_server_answers() const {
+  return std::ranges::any_of(
+      servers_, [](const Server& server) { return server.answered > 0 && !server.failing(); });
+}
+
+}  // namespace lanternhall

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <vector>
+
+#include "core/boundary/context.h"
+#include "core/rendezvous/protocol.h"
+
+namespace lanternhall {
+
+// Decides when a peer asks which of the rendezvous servers about one call id.
+class RendezvousClient {
+ public:
+  struct Role {
+    bool anchor = false;   // keeps the call findable
+    bool seeking = false;  // hears no member
+    friend bool operator==(const Role&, const Role&) = default;
+  };
+
+  struct Errand {
+    Address server;
+    rendezvous::Request request;  // lacks only the note
+  };
+
+  RendezvousClient(Context& context, const CallId& call);
+
+  void set_role(Role role);
+  // The peer's address has changed, so what the servers hold is wrong.
+  void hurry();
+
+  // The next request that is due, taken as sent.
+  std::optional<Errand> poll();
+  Time deadline() const { return deadline_; }
+
+  // The server that was given this token, as its position in PeerConfig::rendezvous.
+  std::optional<size_t> server_of(uint64_t token) const;
+  // False for a reply that is repeated or overtaken.
+  bool on_reply(size_t server, const rendezvous::Reply& reply);
+  bool any_server_answers() const;
+
+ private:
+  struct Server {
+    uint64_t token = 0;
+    uint64_t cookie = 0;
+    uint32_t asked = 0;  // serial of the last request
+    uint32_t answered = 0;
+    uint32_t retries = 0;  // requests since the last that settled anything
+    Time due = kLongAgo;
+
+    bool failing() const;
+  };
+
+  void plan();
+  Duration retry_wait(const Server& server);
+
+  Context* context_;
+  CallId call_;
+  std::vector<Server> servers_;
+  Role role_;
+  Time seeking_since_;
+  size_t next_ = 0;  // the server whose turn comes at the deadline
+  Time deadline_ = kNever;
+};
+
+}  // namespace lanternhall

@@ -1,0 +1,63 @@
+#pragma once
+
+#include "core/base/datagram.h"
+#include "core/base/time.h"
+#include "core/crypto/invite_key.h"
+
+namespace lanternhall::rendezvous {
+
+// A member's description of itself, sealed under the invite. The server cannot read it.
+inline constexpr size_t kMaxNoteBytes = 288;
+inline constexpr size_t kMaxBytes = 1200;
+
+// A call's entries: anchors are members that keep it findable, seekers are looking for it.
+inline constexpr size_t kAnchorsPerCall = 3;
+inline constexpr size_t kSeekersPerCall = 2;
+inline constexpr size_t kEntriesPerCall = kAnchorsPerCall + kSeekersPerCall;
+
+// Short enough to keep a NAT mapping open for introductions.
+inline constexpr Duration kRefreshInterval = 10s;
+inline constexpr Duration kAnchorLifetime = 25s;
+inline constexpr Duration kSeekerLifetime = 5s;
+
+struct Request {
+  CallId call{};
+  uint64_t token = 0;   // the client's secret, repeated in everything sent to it
+  uint32_t serial = 0;  // repeated in the reply
+  uint64_t cookie = 0;  // from an earlier reply; proves that the sender receives at its address
+  bool anchor = false;
+  bool seeking = false;  // asks to be introduced, and is padded to earn a full reply unproven
+  ByteView note;
+};
+
+struct Entry {
+  Address address;  // as the server saw it
+  ByteView note;
+};
+
+struct Reply {
+  uint64_t token = 0;
+  uint32_t serial = 0;
+  uint64_t cookie = 0;
+  bool proven = false;
+  Address seen_at;
+  size_t count = 0;
+  std::array<Entry, kEntriesPerCall> entries;
+};
+
+struct Introduction {
+  uint64_t token = 0;
+  Entry entry;
+};
+
+void write(Writer& out, const Request& request);
+// Leaves out the entries for which `out` has no room.
+void write(Writer& out, const Reply& reply);
+void write(Writer& out, const Introduction& introduction);
+
+// Each takes a whole datagram, and gives views into it.
+std::optional<Request> read_request(ByteView datagram);
+std::optional<Reply> read_reply(ByteView datagram);
+std::optional<Introduction> read_introduction(ByteView datagram);
+
+}  // namespace lanternhall::rendezvous
