@@ -5,6 +5,7 @@
 
 #include "check/report.h"
 #include "check/truth.h"
+#include "core/base/require.h"
 #include "core/boundary/config.h"
 #include "scenario/draws.h"
 #include "scenario/scenario.h"
@@ -41,6 +42,7 @@ enum class Purpose : uint8_t {
 // One number for a call, the same at any scale.
 constexpr uint64_t number_of(CallId id, size_t groups) { return id.index * groups + id.group; }
 constexpr CallId call_numbered(uint64_t number, size_t groups) {
+  LANTERNHALL_REQUIRE(groups > 0);
   return {number % groups, number / groups};
 }
 

@@ -119,6 +119,7 @@ struct Incident {
   DiskFate disk = DiskFate::kIntact;
   std::optional<size_t> link;
   Impairment impairment;
+  bool told = false;
   bool one_way = false;
   MoveTarget to = MoveTarget::kAny;
   Phase phase = Phase::kAny;

@@ -15,6 +15,9 @@ struct Occasion {
   uint32_t round = 0;
 };
 
+// What an operating system may tell a peer.
+enum class Notice : uint8_t { kAboutToSleep, kNetworkChanged };
+
 // Where one call is played: on virtual time, or on real sockets. A Director calls these only from
 // its own run(), never from inside a peer's handler.
 class Stage {
@@ -29,6 +32,7 @@ class Stage {
   virtual void stop(Seat seat, DiskFate disk) = 0;
   virtual void set_paused(Seat seat, bool paused) = 0;
   virtual void leave(Seat seat) = 0;
+  virtual void give_notice(Seat seat, Notice notice) = 0;
   virtual void submit(Seat seat, const Request& request) = 0;
   virtual void publish(Seat seat, const MediaPacket& packet) = 0;
   // The servers come back empty.

@@ -116,6 +116,14 @@ void SimulatedCall::leave(Seat seat) {
   machines_[seat]->feed([](Peer& peer, Time local) { peer.leave(local); });
 }
 
+void SimulatedCall::give_notice(Seat seat, scenario::Notice notice) {
+  machines_[seat]->feed([&](Peer& peer, Time local) {
+    if (notice == scenario::Notice::kAboutToSleep) return peer.prepare_to_sleep(local);
+    peer.set_local_addresses({world_.network.socket_address(seat)});
+    peer.network_changed(local);
+  });
+}
+
 void SimulatedCall::submit(Seat seat, const Request& request) {
   if (world_.tap) world_.tap->on_request(world_.now, seat, request);
   observer_.requested(world_.now, seat, request);

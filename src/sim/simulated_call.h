@@ -51,6 +51,7 @@ class SimulatedCall final : private scenario::Stage, private Machine::Listener {
   void stop(Seat seat, scenario::DiskFate disk) override;
   void set_paused(Seat seat, bool paused) override;
   void leave(Seat seat) override;
+  void give_notice(Seat seat, scenario::Notice notice) override;
   void submit(Seat seat, const Request& request) override;
   void publish(Seat seat, const MediaPacket& packet) override;
   void set_access(Seat seat, const check::Access& access) override;

@@ -81,6 +81,15 @@ TEST(Events, LastingOnesEndOnTime) {
   }
 }
 
+TEST(Events, ASleeperIsWarnedAndThenToldOfItsNetworkOnlyIfAsked) {
+  Rehearsal call(with_event("do = 'pause'\nfor_s = 3\ntold = true"));
+  EXPECT_EQ(call.run_to(9).deeds("notice").at(0).at_s, 1);
+  EXPECT_EQ(call.deeds("pause").at(0).at_s, 2);
+  EXPECT_EQ(call.deeds("notice").at(1).at_s, 5);
+  EXPECT_THAT(Rehearsal(with_event("do = 'pause'\nfor_s = 3")).run_to(9).seats("notice"),
+              IsEmpty());
+}
+
 TEST(Events, NewcomersTakeTheirLinkAndACrowdAsksTheLastOfThem) {
   Example example = with_event("do = 'join'\ncount = 2\nlink = 'fibre'");
   example.tables +=

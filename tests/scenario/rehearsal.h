@@ -72,6 +72,7 @@ class Rehearsal final : public Stage {
   void stop(Seat seat, DiskFate) override { note("stop", seat); }
   void set_paused(Seat seat, bool paused) override { note(paused ? "pause" : "wake", seat); }
   void leave(Seat seat) override { note("leave", seat); }
+  void give_notice(Seat seat, Notice) override { note("notice", seat); }
   void submit(Seat seat, const Request& request) override { note("submit", seat, request); }
   void publish(Seat, const MediaPacket& packet) override {
     packets_.push_back(

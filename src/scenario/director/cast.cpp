@@ -112,6 +112,14 @@ void Cast::leave(Seat seat) {
   stop_later(seat, agenda_.now() + kLongestFarewell);
 }
 
+void Cast::give_notice(Seat seat, Notice notice) {
+  if (!actors_[seat].is_active()) return;
+  const bool sleeps = notice == Notice::kAboutToSleep;
+  stage_.narrate(fmt::format("{} is told that {}", name(seat),
+                             sleeps ? "it is about to sleep" : "its network has changed"));
+  stage_.give_notice(seat, notice);
+}
+
 void Cast::stop_later(Seat seat, Time when) {
   agenda_.at(when, [this, seat, run = actors_[seat].runs] {
     if (actors_[seat].runs == run) kill(seat);

@@ -59,6 +59,7 @@ class Cast {
   void pause(Seat seat, Duration length);
   void resume(Seat seat);
   void leave(Seat seat);
+  void give_notice(Seat seat, Notice notice);
   // Gives the request its id. 0 if the member cannot take requests now.
   RequestId submit(Seat seat, Request request);
 

@@ -100,6 +100,18 @@ void Incidents::take_rendezvous_down(const Round& round) {
   });
 }
 
+void Incidents::put_to_sleep(Seat seat, Duration length) {
+  cast_.give_notice(seat, Notice::kAboutToSleep);
+  agenda_.after(kNoticeOfSleep, [=, this] {
+    cast_.pause(seat, length);
+    tell_of_new_network(seat, length);
+  });
+}
+
+void Incidents::tell_of_new_network(Seat seat, Duration after) {
+  agenda_.after(after, [=, this] { cast_.give_notice(seat, Notice::kNetworkChanged); });
+}
+
 Seat Incidents::newest() const {
   for (Seat seat = cast_.size(); seat-- > 0;) {
     if (cast_[seat].is_active()) return seat;
@@ -173,7 +185,7 @@ void Incidents::hit(const Round& round, Seat victim) {
       return cast_.kill(victim, incident.disk, restart);
     }
     case Action::kPause:
-      return cast_.pause(victim, length);
+      return incident.told ? put_to_sleep(victim, length) : cast_.pause(victim, length);
     case Action::kLeave:
       return cast_.leave(victim);
     case Action::kImpair:
@@ -181,7 +193,9 @@ void Incidents::hit(const Round& round, Seat victim) {
     case Action::kPartition:
       return cast_.partition(victim, trouble, incident.one_way, length);
     case Action::kRoam:
-      return cast_.roam(victim, trouble, length);
+      cast_.roam(victim, trouble, length);
+      if (incident.told) tell_of_new_network(victim, length);
+      return;
     case Action::kTransferHost:
       cast_.submit(victim, {.kind = RequestKind::kTransferHost});
       return;

@@ -11,6 +11,8 @@ namespace lanternhall::scenario {
 // Carries out a scenario's [[events]] in one call.
 class Incidents {
  public:
+  static constexpr Duration kNoticeOfSleep = 1s;
+
   Incidents(const CallPlan& plan, Agenda& agenda, Cast& cast, const Floors& floors,
             Routine& routine, Stage& stage)
       : plan_(plan),
@@ -40,6 +42,8 @@ class Incidents {
   void strike(Round& round, size_t count, Seat only);
   void bring_newcomer(const Round& round);
   void take_rendezvous_down(const Round& round);
+  void put_to_sleep(Seat seat, Duration length);
+  void tell_of_new_network(Seat seat, Duration after);
   bool plays_role(Who who, Seat seat) const;
   bool is_eligible(const Round& round, Seat seat) const;
   void hit(const Round& round, Seat victim);

@@ -140,6 +140,10 @@ void read_own_keys(Table& table, Incident& incident, const Scenario& scenario) {
       table.read("restart_after_s", incident.restart_after_s, kSeconds);
       table.read("disk", incident.disk, kDiskWords);
       break;
+    case Action::kPause:
+    case Action::kRoam:
+      table.read("told", incident.told);
+      break;
     case Action::kJoin:
       table.read("link", incident.link, names(scenario.links));
       break;

@@ -6,8 +6,8 @@
 #include <cmath>
 #include <utility>
 
+#include "scenario/director/incidents.h"
 #include "scenario/file/words.h"
-#include "scenario/scenario.h"
 
 namespace lanternhall::sim {
 namespace {
@@ -159,6 +159,8 @@ class Author {
         return write_length("for_s");
       case Action::kPause:
       case Action::kRoam:
+        key("told", random_.chance(0.4));
+        return to_seconds(scenario::Incidents::kNoticeOfSleep) + write_length("for_s");
       case Action::kRendezvousDown:
         return write_length("for_s");
       case Action::kMove:
