@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/base/datagram.h"
+
 namespace lanternhall::story {
 
 bool Kind::covers(ByteView plain) const {
@@ -34,7 +36,9 @@ std::function<void()> Rule::apply(std::string_view sender, std::string_view rece
 
 void Wiretap::seal(TrafficKey& key, uint64_t number, ByteView header, ByteView plain,
                    std::span<uint8_t> out) const {
-  sealed_.emplace_back(plain.begin(), plain.end());
+  const bool is_message =
+      !header.empty() && header[0] == static_cast<uint8_t>(DatagramKind::kSealed);
+  if (is_message) sealed_.emplace_back(plain.begin(), plain.end());
   inner_.seal(key, number, header, plain, out);
 }
 
