@@ -12,6 +12,7 @@ target_link_libraries(lanternhall PRIVATE
   CLI11::CLI11
   fmt::fmt
   lanternhall_check
+  lanternhall_console
   lanternhall_demo
   lanternhall_runtime
   lanternhall_sim

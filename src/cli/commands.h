@@ -6,6 +6,9 @@ namespace lanternhall {
 
 // Each function declares one subcommand, whose callback does the work and sets the exit code.
 // An exception from a callback is printed as one line, and the program exits with 1.
+void add_start_command(CLI::App& app, int& exit_code);
+void add_join_command(CLI::App& app, int& exit_code);
+void add_rendezvous_command(CLI::App& app, int& exit_code);
 void add_demo_command(CLI::App& app, int& exit_code);
 void add_sim_command(CLI::App& app, int& exit_code);
 void add_search_command(CLI::App& app, int& exit_code);

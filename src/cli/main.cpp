@@ -1,12 +1,23 @@
+#include <fcntl.h>
+#include <unistd.h>
+
 #include <csignal>
 #include <cstdio>
 #include <exception>
 
 #include "cli/commands.h"
+#include "runtime/text/text.h"
 
 namespace {
 
 constexpr int kUsageError = 2;
+
+// If one is closed, the next file opened takes its number and would be read or written in its place.
+void occupy_standard_descriptors() {
+  for (const int fd : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (fcntl(fd, F_GETFD) < 0) open("/dev/null", O_RDWR);
+  }
+}
 
 int run(int argc, char** argv) {
   CLI::App app{"Group calls with no media server.", "lanternhall"};
@@ -14,6 +25,9 @@ int run(int argc, char** argv) {
   app.require_subcommand(1);
 
   int exit_code = 0;
+  lanternhall::add_start_command(app, exit_code);
+  lanternhall::add_join_command(app, exit_code);
+  lanternhall::add_rendezvous_command(app, exit_code);
   lanternhall::add_demo_command(app, exit_code);
   lanternhall::add_sim_command(app, exit_code);
   lanternhall::add_search_command(app, exit_code);
@@ -33,10 +47,11 @@ int main(int argc, char** argv) {
   // A reader that went away, or a file at its size limit, is an error to handle and not a death.
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
+  occupy_standard_descriptors();
   try {
     return run(argc, argv);
   } catch (const std::exception& error) {
-    std::fprintf(stderr, "lanternhall: %s\n", error.what());
+    std::fputs(lanternhall::log_line(error.what()).c_str(), stderr);
     return 1;
   }
 }

@@ -1,0 +1,124 @@
+/* The C interface. It mirrors lanternhall/call.h, which documents the behaviour. */
+#ifndef LANTERNHALL_H
+#define LANTERNHALL_H
+
+#include <stddef.h>
+#include <stdint.h>
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+#pragma GCC visibility push(default)
+
+/* NOLINTBEGIN(readability-identifier-naming) */
+
+typedef struct lh_call lh_call;
+
+/* Text is UTF-8, and NULL means the default. Start from lh_default_options(). */
+typedef struct {
+  const char* rendezvous; /* set this to start a call, */
+  const char* invite;     /* or this to join one */
+  const char* name;
+  const char* listen;
+  const char* state_dir;
+  const char* identity;
+  const char* region;
+  uint32_t uplink_kbps;
+  uint32_t max_children;
+} lh_options;
+
+typedef enum {
+  LH_JOINING,
+  LH_CONNECTED,
+  LH_RECOVERING,
+  LH_DISCONNECTED,
+  LH_LEFT,
+  LH_KICKED
+} lh_state;
+
+typedef enum { LH_AUDIO, LH_VIDEO } lh_track;
+
+typedef enum {
+  LH_CHAT,
+  LH_MUTE,
+  LH_UNMUTE,
+  LH_KICK,
+  LH_PROMOTE,
+  LH_REPLACE_INVITE,
+  LH_MOVE,
+  LH_TRANSFER_HOST
+} lh_action;
+
+typedef enum {
+  LH_EVENT_JOIN,
+  LH_EVENT_LEAVE,
+  LH_EVENT_MUTE,
+  LH_EVENT_UNMUTE,
+  LH_EVENT_KICK,
+  LH_EVENT_CHAT,
+  LH_EVENT_STATE,
+  LH_EVENT_HOST,
+  LH_EVENT_PARENT,
+  LH_EVENT_ACKED,
+  LH_EVENT_REFUSED,
+  LH_EVENT_INVITE,
+  LH_EVENT_SPEAKERS,
+  LH_EVENT_KEYFRAME_WANTED,
+  LH_EVENT_AUDIO,
+  LH_EVENT_VIDEO,
+  LH_EVENT_WARNING,
+  LH_EVENT_ENDED
+} lh_event_type;
+
+/* Its strings are never NULL. They last until the next lh_next_event() or lh_close() on the call. */
+typedef struct {
+  lh_event_type type;
+  const char* name;
+  const char* target;
+  const char* text;
+  size_t text_size;
+  uint64_t index;
+  uint64_t request;
+  lh_state state;
+  const char* const* names;
+  size_t name_count;
+  const uint8_t* packet;
+  size_t packet_size;
+} lh_event;
+
+/* NOLINTEND(readability-identifier-naming) */
+
+/* A function that fails returns NULL or -1. This names the cause of the thread's last failure. */
+const char* lh_error(void);
+
+lh_options lh_default_options(void);
+lh_call* lh_open(const lh_options* options);
+/* Leaves in good order and frees the call, which no other thread may be using. Takes NULL too. */
+void lh_close(lh_call* call);
+
+/* Like snprintf: writes what fits, and returns the whole length. */
+int lh_invite(const lh_call* call, char* buffer, size_t size);
+/* One of the figures in stats, such as "packetsLost" or "currentRoundTripTime". */
+int lh_stat(const lh_call* call, const char* name, double* value);
+
+/* 1 with an event, or 0 without. A negative timeout has no end. One thread at a time. */
+int lh_next_event(lh_call* call, lh_event* event, int timeout_ms);
+int lh_event_fd(const lh_call* call);
+
+/* Returns the request's id. */
+int64_t lh_request(lh_call* call, lh_action action, const char* argument);
+
+int lh_send_rtp(lh_call* call, lh_track track, const uint8_t* packet, size_t size);
+int lh_request_keyframe(lh_call* call, const char* speaker);
+
+/* 1 once this peer's duties are with others, or 0 if the time ran out first. */
+int lh_about_to_sleep(lh_call* call, int timeout_ms);
+int lh_network_changed(lh_call* call);
+int lh_leave(lh_call* call);
+
+#pragma GCC visibility pop
+#ifdef __cplusplus
+}
+#endif
+
+#endif

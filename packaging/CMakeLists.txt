@@ -1,0 +1,30 @@
+include(CMakePackageConfigHelpers)
+include(GNUInstallDirs)
+
+install(TARGETS lanternhall)
+install(TARGETS lanternhall_api EXPORT lanternhall INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/include/lanternhall TYPE INCLUDE)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs ${PROJECT_SOURCE_DIR}/examples TYPE DOC)
+
+set(cmake_folder ${CMAKE_INSTALL_LIBDIR}/cmake/lanternhall)
+install(EXPORT lanternhall NAMESPACE lanternhall:: FILE lanternhallConfig.cmake
+        DESTINATION ${cmake_folder})
+write_basic_package_version_file(lanternhallConfigVersion.cmake COMPATIBILITY SameMinorVersion)
+install(FILES ${CMAKE_CURRENT_BINARY_DIR}/lanternhallConfigVersion.cmake DESTINATION ${cmake_folder})
+
+# Relative to the file itself, so that it holds under any prefix.
+file(RELATIVE_PATH headers_from_pc ${CMAKE_INSTALL_FULL_LIBDIR}/pkgconfig
+     ${CMAKE_INSTALL_FULL_INCLUDEDIR})
+configure_file(lanternhall.pc.in lanternhall.pc @ONLY)
+install(FILES ${CMAKE_CURRENT_BINARY_DIR}/lanternhall.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig)
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_PACKAGE_CONTACT "The Lanternhall project")
+set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "Group calls with no media server")
+set(CPACK_PACKAGE_DESCRIPTION "The lanternhall program, and its library for C and C++.")
+set(CPACK_STRIP_FILES ON)
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SECTION net)
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/triggers)
+include(CPack)

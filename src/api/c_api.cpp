@@ -1,0 +1,164 @@
+#include <cstdio>
+#include <stdexcept>
+
+#include "api/mirrors.h"
+#include "lanternhall/call.h"
+#include "lanternhall/lanternhall.h"
+
+using lanternhall::mirrors;
+
+static_assert(mirrors(LH_KICKED, lanternhall::CallState::kKicked));
+static_assert(mirrors(LH_VIDEO, lanternhall::Track::kVideo));
+static_assert(mirrors(LH_TRANSFER_HOST, lanternhall::Action::kTransferHost));
+static_assert(mirrors(LH_EVENT_ENDED, lanternhall::CallEvent::Type::kEnded));
+
+struct lh_call {  // NOLINT(readability-identifier-naming)
+  lanternhall::Call call;
+  // What the last lh_event points into.
+  lanternhall::CallEvent event;
+  std::vector<const char*> names;
+};
+
+namespace {
+
+thread_local std::string last_error;
+
+// No exception may cross into C.
+template <class Work>
+int64_t guarded(Work work) {
+  try {
+    if constexpr (std::is_void_v<decltype(work())>) {
+      work();
+      return 0;
+    } else {
+      return work();
+    }
+  } catch (const std::exception& error) {
+    last_error = error.what();
+    return -1;
+  }
+}
+
+template <class T>
+T& required(T* pointer) {
+  if (pointer == nullptr) throw std::invalid_argument("a required argument is NULL");
+  return *pointer;
+}
+
+template <class Inner, class Outer>
+Inner checked_enum(Outer value, Outer last) {
+  if (static_cast<unsigned>(value) > static_cast<unsigned>(last)) {
+    throw std::invalid_argument("an enum's value is out of range");
+  }
+  return static_cast<Inner>(value);
+}
+
+std::string text(const char* given) { return given == nullptr ? "" : given; }
+
+std::chrono::milliseconds timeout_of(int timeout_ms) {
+  return timeout_ms < 0 ? std::chrono::milliseconds::max() : std::chrono::milliseconds{timeout_ms};
+}
+
+lh_event view_of_event(lh_call& call) {
+  const lanternhall::CallEvent& event = call.event;
+  call.names.clear();
+  for (const std::string& name : event.names) call.names.push_back(name.c_str());
+  return {.type = static_cast<lh_event_type>(event.type),
+          .name = event.name.c_str(),
+          .target = event.target.c_str(),
+          .text = event.text.c_str(),
+          .text_size = event.text.size(),
+          .index = event.index,
+          .request = event.request,
+          .state = static_cast<lh_state>(event.state),
+          .names = call.names.data(),
+          .name_count = call.names.size(),
+          .packet = event.packet.data(),
+          .packet_size = event.packet.size()};
+}
+
+}  // namespace
+
+const char* lh_error() { return last_error.c_str(); }
+
+lh_options lh_default_options() { return {.max_children = lanternhall::CallOptions{}.max_children}; }
+
+lh_call* lh_open(const lh_options* options) {
+  lh_call* call = nullptr;
+  guarded([&] {
+    const lh_options& given = required(options);
+    call = new lh_call{lanternhall::Call({.rendezvous = text(given.rendezvous),
+                                          .invite = text(given.invite),
+                                          .name = text(given.name),
+                                          .listen = text(given.listen),
+                                          .state_dir = text(given.state_dir),
+                                          .identity = text(given.identity),
+                                          .region = text(given.region),
+                                          .uplink_kbps = given.uplink_kbps,
+                                          .max_children = given.max_children})};
+  });
+  return call;
+}
+
+void lh_close(lh_call* call) { delete call; }
+
+int lh_invite(const lh_call* call, char* buffer, size_t size) {
+  return guarded([&] {
+    const std::string invite = required(call).call.invite();
+    return std::snprintf(buffer, buffer == nullptr ? 0 : size, "%s", invite.c_str());
+  });
+}
+
+int lh_stat(const lh_call* call, const char* name, double* value) {
+  return guarded([&] {
+    const lanternhall::CallStats stats = required(call).call.stats();
+    const auto found = stats.figures.find(text(name));
+    if (found == stats.figures.end()) throw std::invalid_argument("no figure is named " + text(name));
+    required(value) = found->second;
+  });
+}
+
+int lh_next_event(lh_call* call, lh_event* event, int timeout_ms) {
+  return guarded([&] {
+    lh_event& out = required(event);
+    auto next = required(call).call.next_event(timeout_of(timeout_ms));
+    if (!next) return false;
+    call->event = std::move(*next);
+    out = view_of_event(*call);
+    return true;
+  });
+}
+
+int lh_event_fd(const lh_call* call) {
+  return guarded([&] { return required(call).call.event_fd(); });
+}
+
+int64_t lh_request(lh_call* call, lh_action action, const char* argument) {
+  return guarded([&] {
+    return required(call).call.request(checked_enum<lanternhall::Action>(action, LH_TRANSFER_HOST),
+                                       text(argument));
+  });
+}
+
+int lh_send_rtp(lh_call* call, lh_track track, const uint8_t* packet, size_t size) {
+  return guarded([&] {
+    required(call).call.send_rtp(checked_enum<lanternhall::Track>(track, LH_VIDEO),
+                                 {&required(packet), size});
+  });
+}
+
+int lh_request_keyframe(lh_call* call, const char* speaker) {
+  return guarded([&] { required(call).call.request_keyframe(text(speaker)); });
+}
+
+int lh_about_to_sleep(lh_call* call, int timeout_ms) {
+  return guarded([&] { return required(call).call.about_to_sleep(timeout_of(timeout_ms)); });
+}
+
+int lh_network_changed(lh_call* call) {
+  return guarded([&] { required(call).call.network_changed(); });
+}
+
+int lh_leave(lh_call* call) {
+  return guarded([&] { required(call).call.leave(); });
+}

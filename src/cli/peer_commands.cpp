@@ -1,0 +1,80 @@
+#include "cli/checks.h"
+#include "cli/commands.h"
+#include "console/peer_program.h"
+
+namespace lanternhall {
+namespace {
+
+constexpr uint64_t kMaxUplinkKbps = 100'000'000;
+
+void add_text(CLI::App& command, const std::string& name, const std::string& type,
+              std::string& value, const std::string& help) {
+  // An empty value is most often an unset shell variable, and must not pass for the default.
+  const auto check = [](const std::string& text) { return text.empty() ? "it is empty" : ""; };
+  command.add_option(name, value, help)->type_name(type)->check(check);
+}
+
+void add_call_options(CLI::App& command, CallOptions& call) {
+  add_text(command, "--name", "NAME", call.name,
+           "Shown to the others; unique in a call (default: your login name)");
+  add_address(command, "--listen", call.listen, "The peer's one UDP socket (default: a free port)");
+  add_text(command, "--state-dir", "DIR", call.state_dir,
+           "Its log and votes (default: under ~/.local/state/lanternhall)");
+  add_text(command, "--identity", "FILE", call.identity,
+           "Its key, created if missing (default: in the state folder)");
+  add_text(command, "--region", "NAME", call.region,
+           "Its failure domain (default: from its public address)");
+  command.add_option("--uplink-kbps", call.uplink_kbps, "A claim about its uplink (default: found)")
+      ->type_name("N")
+      ->transform(whole_number(1, kMaxUplinkKbps));
+  command.add_option("--max-children", call.max_children, "A cap on the peers that it feeds")
+      ->type_name("N")
+      ->capture_default_str()
+      ->transform(whole_number(0, kMaxMembers));
+}
+
+void add_rtp_options(CLI::App& command, RtpOptions& rtp) {
+  add_address(command, "--audio-in", rtp.audio_in, "Take RTP audio here and send it to the call");
+  add_address(command, "--video-in", rtp.video_in, "Take RTP video here and send it to the call");
+  add_address(command, "--audio-out", rtp.audio_out, "Send the other speakers' RTP audio here");
+  add_address(command, "--video-out", rtp.video_out, "Send the other speakers' RTP video here");
+  add_address(command, "--rtcp-out", rtp.rtcp_out,
+              "Send keyframe requests here (default: where the video comes from)");
+  add_text(command, "--sdp-dir", "DIR", rtp.sdp_dir,
+           "Give each speaker local ports, and write NAME.sdp here for a player");
+}
+
+void add_peer_options(CLI::App& command, const std::shared_ptr<PeerProgramOptions>& options,
+                      int& exit_code) {
+  add_call_options(command, options->call);
+  add_rtp_options(command, options->rtp);
+  add_address(command, "--metrics", options->metrics, "Serve Prometheus metrics over HTTP here");
+  command.add_flag("--json", options->json, "JSON lines on stdin and stdout, in place of the chat");
+  command.callback([options, &exit_code] { exit_code = run_peer(*options); });
+}
+
+}  // namespace
+
+void add_start_command(CLI::App& app, int& exit_code) {
+  const auto options = std::make_shared<PeerProgramOptions>();
+  CLI::App& command = *app.add_subcommand("start", "Create a call and print its invite");
+  add_text(command, "--rendezvous", "ADDR:PORT[,...]", options->call.rendezvous,
+           "Where newcomers find the call");
+  command.get_option("--rendezvous")->required();
+  add_peer_options(command, options, exit_code);
+}
+
+void add_join_command(CLI::App& app, int& exit_code) {
+  const auto options = std::make_shared<PeerProgramOptions>();
+  CLI::App& command = *app.add_subcommand("join", "Join a call, or come back to one");
+  // An invite that was wrapped onto two lines and pasted without quotes arrives in pieces.
+  command.add_option("invite", options->call.invite, "As printed by start")
+      ->type_name("INVITE")
+      ->expected(1, CLI::detail::expected_max_vector_size)
+      ->allow_extra_args()
+      ->join(' ')
+      ->required();
+  add_peer_options(command, options, exit_code);
+}
+
+}  // namespace lanternhall
