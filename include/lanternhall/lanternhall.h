@@ -70,7 +70,8 @@ typedef enum {
   LH_EVENT_ENDED
 } lh_event_type;
 
-/* Its strings are never NULL. They last until the next lh_next_event() or lh_close() on the call. */
+/* Its strings are never NULL. They last until the next lh_next_event() or lh_close() on the call.
+ */
 typedef struct {
   lh_event_type type;
   const char* name;

@@ -81,7 +81,9 @@ lh_event view_of_event(lh_call& call) {
 
 const char* lh_error() { return last_error.c_str(); }
 
-lh_options lh_default_options() { return {.max_children = lanternhall::CallOptions{}.max_children}; }
+lh_options lh_default_options() {
+  return {.max_children = lanternhall::CallOptions{}.max_children};
+}
 
 lh_call* lh_open(const lh_options* options) {
   lh_call* call = nullptr;
@@ -113,7 +115,8 @@ int lh_stat(const lh_call* call, const char* name, double* value) {
   return guarded([&] {
     const lanternhall::CallStats stats = required(call).call.stats();
     const auto found = stats.figures.find(text(name));
-    if (found == stats.figures.end()) throw std::invalid_argument("no figure is named " + text(name));
+    if (found == stats.figures.end())
+      throw std::invalid_argument("no figure is named " + text(name));
     required(value) = found->second;
   });
 }

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <csignal>
 #include <future>
 #include <semaphore>
 
@@ -23,6 +24,21 @@ static_assert(mirrors(Type::kChat, EventKind::kChat));
 
 // A caller that is this far ahead of the peer's thread waits for it.
 constexpr ptrdiff_t kMaxWaitingTasks = 1024;
+
+// Threads made while this lives never take a signal that the application is waiting for.
+class SignalsBlocked {
+ public:
+  SignalsBlocked() {
+    sigset_t all;
+    sigfillset(&all);
+    pthread_sigmask(SIG_SETMASK, &all, &before_);
+  }
+  SignalsBlocked(const SignalsBlocked&) = delete;
+  ~SignalsBlocked() { pthread_sigmask(SIG_SETMASK, &before_, nullptr); }
+
+ private:
+  sigset_t before_{};
+};
 
 CallEvent translated(const StateChanged& event) {
   return {.type = Type::kState, .text = event.why, .state = static_cast<CallState>(event.state)};
@@ -157,7 +173,10 @@ class Call::Engine final : Session::Listener {
   std::jthread thread_;
 };
 
-Call::Call(const CallOptions& options) : engine_(std::make_unique<Engine>(options)) {}
+Call::Call(const CallOptions& options) {
+  const SignalsBlocked while_threads_start;
+  engine_ = std::make_unique<Engine>(options);
+}
 
 Call::~Call() = default;
 
@@ -166,15 +185,15 @@ std::string Call::invite() const {
 }
 
 CallStats Call::stats() const {
-  const auto [state, inner] = engine_->ask([&peer = engine_->session().peer()] {
-    return std::pair(peer.state(), peer.stats());
+  const auto [state, inner, figures] = engine_->ask([&session = engine_->session()] {
+    return std::tuple(session.peer().state(), session.peer().stats(), session.figures());
   });
   CallStats stats{.state = static_cast<CallState>(state),
                   .host = inner.host.value_or(""),
                   .parent = inner.parent.value_or(""),
                   .children = inner.children};
   for (const MemberSummary& member : inner.members) stats.members.push_back(member.name);
-  for (const Figure& figure : figures_of(inner)) stats.figures.emplace(figure.name, figure.value);
+  for (const Figure& figure : figures) stats.figures.emplace(figure.name, figure.value);
   stats.figures.emplace("unreadDropped", engine_->events().packets_dropped());
   return stats;
 }
@@ -202,7 +221,8 @@ void Call::send_rtp(Track track, std::span<const uint8_t> packet) {
 }
 
 void Call::request_keyframe(std::string_view speaker) {
-  engine_->tell([&engine = *engine_, name = std::string(speaker)] { engine.request_keyframe(name); });
+  engine_->tell(
+      [&engine = *engine_, name = std::string(speaker)] { engine.request_keyframe(name); });
 }
 
 bool Call::about_to_sleep(std::chrono::milliseconds timeout) {

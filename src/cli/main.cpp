@@ -12,7 +12,8 @@ namespace {
 
 constexpr int kUsageError = 2;
 
-// If one is closed, the next file opened takes its number and would be read or written in its place.
+// If one is closed, the next file opened takes its number and would be read or written in its
+// place.
 void occupy_standard_descriptors() {
   for (const int fd : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
     if (fcntl(fd, F_GETFD) < 0) open("/dev/null", O_RDWR);

@@ -24,7 +24,8 @@ void add_call_options(CLI::App& command, CallOptions& call) {
            "Its key, created if missing (default: in the state folder)");
   add_text(command, "--region", "NAME", call.region,
            "Its failure domain (default: from its public address)");
-  command.add_option("--uplink-kbps", call.uplink_kbps, "A claim about its uplink (default: found)")
+  command
+      .add_option("--uplink-kbps", call.uplink_kbps, "A claim about its uplink (default: found)")
       ->type_name("N")
       ->transform(whole_number(1, kMaxUplinkKbps));
   command.add_option("--max-children", call.max_children, "A cap on the peers that it feeds")
@@ -73,6 +74,7 @@ void add_join_command(CLI::App& app, int& exit_code) {
       ->expected(1, CLI::detail::expected_max_vector_size)
       ->allow_extra_args()
       ->join(' ')
+      ->envname("LANTERNHALL_INVITE")  // other users can read a command line
       ->required();
   add_peer_options(command, options, exit_code);
 }

@@ -63,7 +63,6 @@ void ChatView::submit(const Verb& verb, std::string_view argument) {
   if (argument.empty() && !verb.argument.empty() && !verb.argument_optional) {
     return notice(fmt::format("/{} needs a {}; try /help", verb.name, verb.argument));
   }
-  if (!is_utf8(argument)) return notice("not sent: the line is not valid UTF-8");
   open_requests_[++last_request_] = &verb;
   session_.submit(request_for(verb, last_request_, argument));
 }
@@ -136,7 +135,7 @@ void ChatView::show_roster() {
 }
 
 void ChatView::show_stats() {
-  for (const Figure& figure : figures_of(session_.peer().stats())) {
+  for (const Figure& figure : session_.figures()) {
     notice(fmt::format("{:>12}  {}", figure.value, figure.meaning));
   }
 }

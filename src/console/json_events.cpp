@@ -1,6 +1,5 @@
 #include "console/json_events.h"
 
-#include "runtime/session/figures.h"
 #include "runtime/session/words.h"
 
 namespace lanternhall {
@@ -62,7 +61,7 @@ Json json_of(const Refused& event, const Json& request) {
   return {{"event", "refused"}, {"request", request}, {"why", event.why}};
 }
 
-Json json_of(const PeerStats& stats, PeerState state) {
+Json json_of(const PeerStats& stats, PeerState state, std::span<const Figure> figures) {
   Json line{{"event", "stats"},
             {"state", word_for(state)},
             {"children", stats.children},
@@ -72,7 +71,7 @@ Json json_of(const PeerStats& stats, PeerState state) {
             {"standby", or_null(stats.standby)},
             {"generation", list_of(stats.generation)},
             {"receivesVideo", stats.receives_video}};
-  for (const Figure& figure : figures_of(stats)) {
+  for (const Figure& figure : figures) {
     const auto whole = static_cast<uint64_t>(figure.value);
     line[std::string(figure.name)] =
         static_cast<double>(whole) == figure.value ? Json(whole) : Json(figure.value);

@@ -1,9 +1,10 @@
 #pragma once
 
 #include <nlohmann/json.hpp>
+#include <span>
 
 #include "core/boundary/events.h"
-#include "core/boundary/stats.h"
+#include "runtime/session/figures.h"
 
 namespace lanternhall {
 
@@ -21,6 +22,6 @@ Json json_of(const KeyframeWanted& event);
 Json json_of(const SpeakersChanged& event);
 Json json_of(const Acked& event, const Json& request);
 Json json_of(const Refused& event, const Json& request);
-Json json_of(const PeerStats& stats, PeerState state);
+Json json_of(const PeerStats& stats, PeerState state, std::span<const Figure> figures);
 
 }  // namespace lanternhall

@@ -91,15 +91,17 @@ void JsonView::on_line(std::string_view text) {
   if (verb == "leave") return session_.leave();
   if (verb == "sleep") return session_.prepare_to_sleep();
   if (verb == "stats") {
-    Json stats = json_of(session_.peer().stats(), session_.peer().state());
-    stats["oversizedDropped"] = ports_.oversized_dropped();
+    Json stats = json_of(session_.peer().stats(), session_.peer().state(), session_.figures());
     if (id) stats["request"] = id_value(id);
     return print(stats);
   }
 
   const size_t content = std::hash<Line>{}(line);
-  if (const RequestBook::Entry* earlier = id ? book_.find(*id) : nullptr) {
-    return repeat_answer(*earlier, content, id_value(id));
+  if (const RequestBook::Fate* fate = id ? book_.find(*id, content) : nullptr) {
+    // A repeat of a request that is still open shares the one answer to come.
+    if (*fate)
+      std::visit([&](const auto& answer) { print(json_of(answer, id_value(id))); }, **fate);
+    return;
   }
   const RequestId number = book_.open(id, content);
   try {
@@ -132,16 +134,6 @@ void JsonView::carry_out(const Line& line, RequestId number) {
         fmt::format("unknown request '{}' in 'do'", name.substr(0, kMaxNameBytes)));
   }
   if (!line.value("request", Line()).is_null()) show(Acked{number});
-}
-
-// A repeat of a request that is still open shares the one answer to come.
-void JsonView::repeat_answer(const RequestBook::Entry& earlier, size_t content, const Json& id) {
-  if (earlier.content != content) {
-    // Not `refused`, which a caller would take for the fate of the first request.
-    reject(fmt::format("the request id {} was already used for a different request", id.dump()));
-  } else if (earlier.answer) {
-    std::visit([&](const auto& answer) { print(json_of(answer, id)); }, *earlier.answer);
-  }
 }
 
 void JsonView::reject(const std::string& why) {

@@ -24,7 +24,6 @@ class JsonView final : public View {
   void on_line(std::string_view line);
   // Throws std::invalid_argument with the reason for a refusal.
   void carry_out(const nlohmann::json& line, RequestId number);
-  void repeat_answer(const RequestBook::Entry& earlier, size_t content, const Json& id);
   void reject(const std::string& why);
 
   void show(const Acked& event);

@@ -105,7 +105,7 @@ std::unique_ptr<MetricsServer> PeerProgram::serve_metrics(const std::string& add
 
 std::string PeerProgram::metrics() const {
   const PeerStats stats = session_.peer().stats();
-  std::vector<Figure> figures = figures_of(stats);
+  std::vector<Figure> figures = session_.figures();
   figures.insert(
       figures.end(),
       {figure("", "connected", "1 while the host's packets arrive",
@@ -113,9 +113,7 @@ std::string PeerProgram::metrics() const {
        figure("", "hosting", "1 at the host", stats.host == session_.name()),
        figure("", "voter", "1 at a member that stores the log and elects the host", stats.voter),
        figure("", "members", "People in the call", stats.members.size()),
-       figure("", "children", "Peers that this one feeds", stats.children.size()),
-       figure("", "oversized_packets_total", "Packets too large to send to the call",
-              ports_.oversized_dropped())});
+       figure("", "children", "Peers that this one feeds", stats.children.size())});
   return exposition("lanternhall_", figures);
 }
 

@@ -2,14 +2,14 @@
 
 namespace lanternhall {
 
-const RequestBook::Entry* RequestBook::find(const std::string& id) const {
-  const auto found = entries_.find(id);
+const RequestBook::Fate* RequestBook::find(const std::string& id, size_t content) const {
+  const auto found = entries_.find({id, content});
   return found == entries_.end() ? nullptr : &found->second;
 }
 
 RequestId RequestBook::open(const std::optional<std::string>& id, size_t content) {
   ++last_number_;
-  if (id) open_[last_number_] = entries_.emplace(*id, Entry{content}).first;
+  if (id) open_[last_number_] = entries_.try_emplace({*id, content}).first;
   return last_number_;
 }
 
@@ -21,8 +21,8 @@ std::optional<std::string> RequestBook::close(RequestId number, Answer answer) {
     closed_.pop_front();
   }
   closed_.push_back(request.mapped());
-  request.mapped()->second.answer = std::move(answer);
-  return request.mapped()->first;
+  request.mapped()->second = std::move(answer);
+  return request.mapped()->first.first;
 }
 
 }  // namespace lanternhall

@@ -13,24 +13,20 @@ namespace lanternhall {
 // so that a line that is sent again takes no second effect.
 class RequestBook {
  public:
-  static constexpr size_t kAnswersKept = 100'000;
+  static constexpr size_t kAnswersKept = 10'000;
 
   using Answer = std::variant<Acked, Refused>;
+  using Fate = std::optional<Answer>;  // nothing while the request is open
 
-  struct Entry {
-    size_t content = 0;  // a hash of what was asked
-    std::optional<Answer> answer;
-  };
-
-  // The earlier request under this id, if there was one.
-  const Entry* find(const std::string& id) const;
+  // Of the earlier request with this id and this hash of its content, if there was one.
+  const Fate* find(const std::string& id, size_t content) const;
   // A request with no id is never taken for a repeat.
   RequestId open(const std::optional<std::string>& id, size_t content);
   // The caller's id for this number, if it gave one.
   std::optional<std::string> close(RequestId number, Answer answer);
 
  private:
-  using Entries = std::map<std::string, Entry>;
+  using Entries = std::map<std::pair<std::string, size_t>, Fate>;
 
   RequestId last_number_ = 0;
   Entries entries_;

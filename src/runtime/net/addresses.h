@@ -31,6 +31,8 @@ std::string ip_to_string(const Address& address);
 bool is_v4(const Address& address);
 bool is_wildcard(const Address& address);
 bool is_loopback(const Address& address);
+// Whether the kernel knows a way there. Sends nothing.
+bool has_route(const Address& address);
 // Where a socket bound to `bound` can be reached from this machine's own networks.
 std::vector<Address> local_addresses(const Address& bound);
 

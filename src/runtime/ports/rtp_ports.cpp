@@ -84,13 +84,12 @@ void RtpPorts::on_input(MediaKind kind, const Address& from, ByteView datagram) 
   Lane& lane = lanes_[index_of(kind)];
   lane.encoder = from;
   if (session_->publish(lane.inspector.inspect(datagram))) return;
-  ++oversized_dropped_;
   if (loop_.now() - oversized_reported_ < kWarningInterval) return;
   oversized_reported_ = loop_.now();
   listener_.on_warning(fmt::format(
       "dropped a packet of {} bytes on {}: the limit is {} bytes, so lower the encoder's packet "
-      "size ({} dropped so far)",
-      datagram.size(), to_string(lane.input->address()), kMaxPayloadBytes, oversized_dropped_));
+      "size",
+      datagram.size(), to_string(lane.input->address()), kMaxPayloadBytes));
 }
 
 void RtpPorts::on_media(MemberId speaker_id, const MediaPacket& packet) {

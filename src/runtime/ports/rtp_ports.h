@@ -38,7 +38,6 @@ class RtpPorts {
   bool request_keyframe(std::string_view speaker);
 
   std::optional<Address> input_address(MediaKind kind) const;
-  uint64_t oversized_dropped() const { return oversized_dropped_; }
 
  private:
   struct Lane {
@@ -76,7 +75,6 @@ class RtpPorts {
   std::unique_ptr<UdpSocket> rtcp_socket_;
   Address rtcp_address_;
   uint8_t keyframe_requests_ = 0;
-  uint64_t oversized_dropped_ = 0;
   Time oversized_reported_ = kLongAgo;
   std::filesystem::path sdp_dir_;
   std::map<MemberId, Speaker> speakers_;

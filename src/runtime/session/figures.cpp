@@ -2,7 +2,7 @@
 
 namespace lanternhall {
 
-std::vector<Figure> figures_of(const PeerStats& stats) {
+std::vector<Figure> figures_of(const PeerStats& stats, const DriverCounters& driver) {
   const Counters& total = stats.counters;
   return {
       figure("term", "term", "Rises with each change of host", stats.term),
@@ -43,6 +43,21 @@ std::vector<Figure> figures_of(const PeerStats& stats) {
       figure("nackCount", "nacks_total", "Requests sent for missing media", total.nacks_sent),
       figure("pliCount", "keyframe_requests_total", "Requests sent for a keyframe",
              total.keyframe_requests_sent),
+      figure("framesReceived", "video_frames_total", "Video frames delivered", driver.video.frames),
+      figure("freezeCount", "video_freezes_total", "Gaps in video that a viewer would notice",
+             driver.video.freezes),
+      figure("totalFreezesDuration", "video_frozen_seconds_total", "Time spent in freezes",
+             to_seconds(driver.video.frozen)),
+      figure("pauseCount", "video_pauses_total", "Gaps of over 5 s in a speaker's video",
+             driver.video.pauses),
+      figure("totalPausesDuration", "video_paused_seconds_total", "Time spent in pauses",
+             to_seconds(driver.video.paused)),
+      figure("packetsDiscardedOnSend", "unsent_datagrams_total",
+             "Datagrams that the kernel would not take", driver.send_failures),
+      figure("oversizedDropped", "oversized_packets_total", "Packets too large to send to the call",
+             driver.oversized_dropped),
+      figure("diskFailures", "disk_failures_total", "Writes to the state folder that failed",
+             driver.disk_failures),
   };
 }
 

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "core/boundary/stats.h"
+#include "runtime/session/freeze_meter.h"
 
 namespace lanternhall {
 
@@ -21,6 +22,14 @@ Figure figure(std::string_view name, std::string_view metric, std::string_view m
   return {name, metric, meaning, static_cast<double>(value)};
 }
 
-std::vector<Figure> figures_of(const PeerStats& stats);
+// What the driver counts, since the core cannot see it.
+struct DriverCounters {
+  FreezeMeter::Totals video;
+  uint64_t send_failures = 0;
+  uint64_t oversized_dropped = 0;
+  uint64_t disk_failures = 0;
+};
+
+std::vector<Figure> figures_of(const PeerStats& stats, const DriverCounters& driver);
 
 }  // namespace lanternhall

@@ -68,7 +68,7 @@ fs::path default_folder(const Invite& invite, const std::string& name) {
   return base / "lanternhall" / fmt::format("{:016x}-{}", invite.call, file_name_for(name));
 }
 
-// Every member must pick the same address for a name, whatever order its name service gives.
+// Members pick the same address for a name if they can, whatever order their name service gives.
 Address pick_address(const HostPort& server, const Address& bound) {
   std::vector<Address> addresses = resolve(server);
   if (std::ranges::any_of(addresses, is_wildcard)) {
@@ -82,19 +82,27 @@ Address pick_address(const HostPort& server, const Address& bound) {
     fail("the rendezvous {} cannot be reached from {}: one is IPv4 and the other IPv6",
          to_string(server), ip_to_string(bound));
   }
-  return std::ranges::min(addresses, {},
-                          [](const Address& each) { return std::pair(!is_v4(each), each); });
+  return std::ranges::min(addresses, {}, [](const Address& each) {
+    return std::tuple(!has_route(each), !is_v4(each), each);
+  });
 }
 
-void resolve_rendezvous(Membership& membership, const Address& bound) {
-  for (const HostPort& server : membership.profile.invite.rendezvous) {
+struct Resolved {
+  std::vector<Address> addresses;
+  std::vector<std::string> failures;
+};
+
+Resolved resolve_rendezvous(const Invite& invite, const Address& bound) {
+  Resolved resolved;
+  for (const HostPort& server : invite.rendezvous) {
     try {
-      membership.config.rendezvous.push_back(pick_address(server, bound));
+      resolved.addresses.push_back(pick_address(server, bound));
     } catch (const std::runtime_error& error) {
-      membership.warnings.emplace_back(error.what());
+      resolved.failures.emplace_back(error.what());
     }
   }
-  if (membership.config.rendezvous.empty()) fail("{}", fmt::join(membership.warnings, "; "));
+  if (resolved.addresses.empty()) fail("{}", fmt::join(resolved.failures, "; "));
+  return resolved;
 }
 
 // The folder's call wins over a new one that `start` would have made. Its rendezvous may move.
@@ -118,11 +126,13 @@ Membership open_membership(const CallOptions& options, const Address& bound) {
   const std::string given_name = checked_label("name", options.name);
   const std::string region = checked_label("region", options.region);
   const auto name_or_login = [&] { return given_name.empty() ? login_name() : given_name; };
+  const Resolved servers = resolve_rendezvous(invite, bound);
 
   Membership membership{StateFolder(options.state_dir.empty()
                                         ? default_folder(invite, name_or_login())
                                         : fs::path(options.state_dir))};
   auto& [folder, stored, profile, config, warnings] = membership;
+  warnings = servers.failures;
   stored = folder.load();
   // A run that stored nothing was never in a call, and binds the folder to nothing.
   const bool returning = !stored.header.empty() || !stored.records.empty();
@@ -140,6 +150,7 @@ Membership open_membership(const CallOptions& options, const Address& bound) {
             .call_secret = profile.invite.secret,
             .identity = load_identity(identity_file),
             .entropy = random_secret(),
+            .rendezvous = servers.addresses,
             .local_addresses = local_addresses(bound),
             .creates_call = !joins && !returning,
             .name = profile.name,
@@ -153,7 +164,6 @@ Membership open_membership(const CallOptions& options, const Address& bound) {
   }
   profile.member = member;
 
-  resolve_rendezvous(membership, bound);
   folder.set_profile(encode(profile));
   return membership;
 }

@@ -1,5 +1,7 @@
 #include "runtime/session/session.h"
 
+#include "runtime/text/text.h"
+
 namespace lanternhall {
 namespace {
 
@@ -16,7 +18,8 @@ bool ends_session(const Event& event) {
 }  // namespace
 
 Session::Session(EventLoop& loop, const CallOptions& options, Listener& listener)
-    : listener_(listener),
+    : loop_(loop),
+      listener_(listener),
       buffers_(loop),
       socket_(buffers_, listen_address(options),
               [this](const Address& from, std::span<uint8_t> bytes) { on_datagram(from, bytes); }),
@@ -36,10 +39,16 @@ Session::Session(EventLoop& loop, const CallOptions& options, Listener& listener
       std::make_unique<Peer>(std::move(membership.config), membership.stored, driver, boot_time());
 }
 
-void Session::submit(const Request& request) { peer_->submit(boot_time(), request); }
+void Session::submit(const Request& request) {
+  if (!is_utf8(request.text)) return notify(Refused{request.id, "the text is not valid UTF-8"});
+  peer_->submit(boot_time(), request);
+}
 
 bool Session::publish(const MediaPacket& packet) {
-  if (packet.payload.size() > kMaxPayloadBytes) return false;
+  if (packet.payload.size() > kMaxPayloadBytes) {
+    ++oversized_dropped_;
+    return false;
+  }
   peer_->publish(boot_time(), packet);
   return true;
 }
@@ -59,6 +68,11 @@ void Session::network_changed() {
   peer_->network_changed(boot_time());
 }
 
+std::vector<Figure> Session::figures() const {
+  return figures_of(peer_->stats(), {freezes_.totals(), buffers_.send_failures(),
+                                     oversized_dropped_, disk_failures_});
+}
+
 void Session::send(const Address& to, ByteView datagram, Cargo /*cargo*/) {
   socket_.send(to, datagram);
 }
@@ -66,6 +80,8 @@ void Session::send(const Address& to, ByteView datagram, Cargo /*cargo*/) {
 void Session::write(DiskWrite write) { store_->write(std::move(write)); }
 
 void Session::deliver(MemberId speaker, const MediaPacket& packet) {
+  if (packet.kind == MediaKind::kVideo && packet.ends_frame)
+    freezes_.on_frame(loop_.now(), speaker);
   listener_.on_media(speaker, packet);
 }
 
@@ -80,6 +96,7 @@ void Session::on_datagram(const Address& from, std::span<uint8_t> datagram) {
 void Session::on_write_done(WriteId write, const std::string& failure) {
   if (!failure.empty() && failure != disk_failure_) warnings_.push_back(failure);
   disk_failure_ = failure;
+  disk_failures_ += failure.empty() ? 0 : 1;
   peer_->handle_write_done(boot_time(), write, failure.empty());
 }
 

@@ -6,6 +6,7 @@
 #include "core/peer.h"
 #include "runtime/net/network_watcher.h"
 #include "runtime/net/udp_socket.h"
+#include "runtime/session/figures.h"
 #include "runtime/session/membership.h"
 #include "runtime/state/store.h"
 
@@ -48,6 +49,7 @@ class Session final : private Driver {
   const Address& address() const { return socket_.address(); }
   const std::filesystem::path& state_dir() const { return state_dir_; }
   const Peer& peer() const { return *peer_; }
+  std::vector<Figure> figures() const;
 
  private:
   void send(const Address& to, ByteView datagram, Cargo cargo) override;
@@ -60,6 +62,7 @@ class Session final : private Driver {
   void settle();
   void announce(const Event& event);
 
+  EventLoop& loop_;
   Listener& listener_;
   UdpBuffers buffers_;
   UdpSocket socket_;
@@ -75,6 +78,9 @@ class Session final : private Driver {
   std::deque<Event> events_;
   std::vector<std::string> warnings_;
   std::string disk_failure_;
+  FreezeMeter freezes_;
+  uint64_t oversized_dropped_ = 0;
+  uint64_t disk_failures_ = 0;
   bool going_to_sleep_ = false;
   bool ended_ = false;
   double loss_ = 0;

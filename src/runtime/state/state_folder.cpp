@@ -51,6 +51,10 @@ void make_private_file(const std::filesystem::path& file) {
   if (errno != EEXIST) checked(created.get(), kFileName);
   if (!std::filesystem::is_regular_file(file)) throw DatabaseError("state.db is not a file");
   checked(chmod(file.c_str(), kOwnerOnly), kFileName);
+  // A folder that was copied after a crash has this too.
+  const std::string journal = file.native() + "-wal";
+  if (std::filesystem::is_regular_file(journal))
+    checked(chmod(journal.c_str(), kOwnerOnly), journal);
 }
 
 }  // namespace

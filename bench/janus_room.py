@@ -1,0 +1,74 @@
+"""Janus as a forwarder: one VideoRoom remote publisher, and an SRTP key for each child."""
+
+import base64
+import json
+import os
+import socket
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Any
+
+from harness import ROOT, Network, wait_until
+from harness.media import Address
+
+_UNPACKED = ROOT / "build/rivals/usr"
+_ROOM = 1
+_PUBLISHER = 7
+_IP = "127.0.0.1"
+
+
+class JanusRoom:
+    def __init__(self, folder: Path, network: Network, children: Iterable[Address]) -> None:
+        control = _configure(folder)
+        self.process = network.spawn([_UNPACKED / "bin/janus", "--configs-folder", folder])
+        self._control = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
+        with self._control:
+            wait_until(lambda: self._control.connect_ex(str(control)) == 0, "Janus to start")
+            self._handle = {"session_id": self._ask(janus="create")["data"]["id"]}
+            attached = self._ask(janus="attach", plugin="janus.plugin.videoroom", **self._handle)
+            self._handle["handle_id"] = attached["data"]["id"]
+            self._tell_room("create", videocodec="vp8")
+            stream = {"type": "video", "mindex": 0, "mid": "0", "codec": "vp8"}
+            added = self._tell_room(
+                "add_remote_publisher", id=_PUBLISHER, iface=_IP, streams=[stream]
+            )
+            self.input: Address = (_IP, added["port"])
+            for child_ip, port in children:
+                self._tell_room(
+                    "rtp_forward",
+                    publisher_id=_PUBLISHER,
+                    host=child_ip,
+                    streams=[{"mid": "0", "port": port}],
+                    srtp_suite=80,
+                    srtp_crypto=base64.b64encode(os.urandom(30)).decode(),
+                )
+
+    def _ask(self, **request: object) -> Any:
+        self._control.send(json.dumps({"transaction": "t", **request}).encode())
+        return json.loads(self._control.recv(1 << 16))
+
+    def _tell_room(self, request: str, **fields: object) -> Any:
+        body = {"request": request, "room": _ROOM, **fields}
+        answer = self._ask(janus="message", body=body, **self._handle)["plugindata"]["data"]
+        assert "error" not in answer, answer
+        return answer
+
+
+def _configure(folder: Path) -> Path:
+    """Loads the one plugin and a Unix socket to steer it, and returns that socket's path."""
+    control = folder / "janus.sock"
+    plugins, transports, loggers = (folder / kind for kind in ("plugins", "transports", "loggers"))
+    for place in (plugins, transports, loggers):
+        place.mkdir()
+    for place, name in ((plugins, "libjanus_videoroom.so"), (transports, "libjanus_pfunix.so")):
+        (module,) = _UNPACKED.glob(f"lib/*/janus/{place.name}/{name}")
+        (place / name).symlink_to(module)
+    (folder / "janus.jcfg").write_text(
+        f'general: {{ plugins_folder = "{plugins}"; transports_folder = "{transports}";'
+        f' loggers_folder = "{loggers}"; interface = "{_IP}"; session_timeout = 0;'
+        " debug_level = 3; };"
+    )
+    (folder / "janus.transport.pfunix.jcfg").write_text(
+        f'general: {{ enabled = true; path = "{control}"; }};'
+    )
+    return control
