@@ -1,0 +1,1 @@
+lanternhall_test(api_tests lanternhall_api lanternhall_runtime)

@@ -1,0 +1,1 @@
+lanternhall_test(console_tests lanternhall_console)

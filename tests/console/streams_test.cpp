@@ -1,0 +1,58 @@
+#include <fcntl.h>
+#include <gmock/gmock.h>
+
+#include "console/input.h"
+#include "console/output.h"
+#include "console/request_book.h"
+
+namespace lanternhall {
+namespace {
+
+TEST(LineSplitter, AnOverlongLineIsReportedOnceAndTheNextIsRead) {
+  std::vector<std::string> lines;
+  LineSplitter splitter([&](auto line) { lines.emplace_back(line.value_or("too long")); });
+  splitter.feed("one\ntw");
+  splitter.feed("o\n");
+  for (int part = 0; part < 3; ++part) splitter.feed(std::string(LineSplitter::kMaxLineBytes, 'x'));
+  splitter.feed("\nlast");
+  splitter.feed("");
+  EXPECT_THAT(lines, testing::ElementsAre("one", "two", "too long", "last"));
+}
+
+TEST(Output, AReaderThatFallsTooFarBehindGetsWholeLinesWithNoGap) {
+  std::array<int, 2> ends{};
+  ASSERT_EQ(pipe2(ends.data(), O_CLOEXEC), 0);
+  const Descriptor reading(ends[0]);
+  std::string written;
+  std::string got;
+  const Descriptor writing(ends[1]);
+
+  Output output(writing.get(), 200'000);
+  for (int number = 0; !output.overflowed(); ++number) {
+    const std::string line = std::to_string(number) + " is the number of this line\n";
+    output.write(line);
+    if (!output.overflowed()) written += line;
+  }
+  output.write("\n");  // would fit
+  std::array<char, 4096> buffer{};
+  while (got.size() < written.size()) {
+    got.append(buffer.data(), read(reading.get(), buffer.data(), buffer.size()));
+  }
+  EXPECT_EQ(got, written);
+}
+
+TEST(RequestBook, ForgetsOnlyTheOldestAnswersAndNoOpenRequest) {
+  RequestBook book;
+  book.open("open", 0);
+  for (size_t count = 0; count <= RequestBook::kAnswersKept; ++count) {
+    const RequestId number = book.open(std::to_string(count), 0);
+    EXPECT_EQ(book.close(number, Acked{number}), std::to_string(count));
+  }
+  EXPECT_NE(book.find("open", 0), nullptr);
+  EXPECT_EQ(book.find("0", 0), nullptr);
+  EXPECT_NE(book.find("1", 0), nullptr);
+  EXPECT_EQ(book.find("1", 7), nullptr);
+}
+
+}  // namespace
+}  // namespace lanternhall

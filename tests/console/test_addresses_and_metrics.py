@@ -1,0 +1,63 @@
+"""Host names, IPv6 and the Prometheus pages."""
+
+import json
+import re
+import subprocess
+import urllib.request
+from typing import Any
+
+import pytest
+
+from harness import PROGRAM, ROOT, Call, wait_until
+
+METRICS = "127.0.0.1:0"
+
+
+def own_rendezvous(call: Call, listen: str) -> Any:
+    command = [PROGRAM, "rendezvous", "--json", "--listen", listen, "--metrics", METRICS]
+    process = call.network.spawn(command, stdout=subprocess.PIPE)
+    assert process.stdout
+    return json.loads(process.stdout.readline())
+
+
+def scrape(address: str) -> dict[str, float]:
+    direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    page = direct.open(f"http://{address}/metrics").read().decode()
+    one_metric = r"# HELP (\w+) .+\n# TYPE \1 (?:counter|gauge)\n\1 (\S+)\n"
+    assert re.fullmatch(f"(?:{one_metric})+", page)
+    return {name: float(value) for name, value in re.findall(one_metric, page)}
+
+
+@pytest.mark.parametrize(
+    "server, written, listen",
+    [("[::1]", "[::1]", "[::1]:0"), ("127.0.0.1", "localhost", "localhost:0")],
+)
+def test_a_call_over(
+    call: Call, monkeypatch: pytest.MonkeyPatch, server: str, written: str, listen: str
+) -> None:
+    port = own_rendezvous(call, f"{server}:0")["address"].rpartition(":")[2]
+    monkeypatch.setattr(type(call.rendezvous), "address", f"{written}:{port}")
+    *_, speaker = call.gather(3, listen=listen)
+    call.wait_for_media(call.speak(speaker))
+    assert speaker.wait_for("ready")["address"].startswith(server)
+
+
+def test_metrics_follow_the_call_and_each_is_documented(
+    call: Call, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    server = own_rendezvous(call, "127.0.0.1:0")
+    monkeypatch.setattr(type(call.rendezvous), "address", server["address"])
+    ada, bo = call.gather(2, metrics=METRICS)
+    call.speak(ada)
+    wait_until(lambda: bo.stats()["framesReceived"] >= 10, "ten frames")
+
+    host, child = (scrape(peer.wait_for("ready")["metrics"]) for peer in (ada, bo))
+    rendezvous = scrape(server["metrics"])
+    assert (host["lanternhall_hosting"], host["lanternhall_children"]) == (1, 1)
+    assert (child["lanternhall_hosting"], child["lanternhall_depth"]) == (0, 1)
+    assert child["lanternhall_video_frames_total"] >= 10
+    assert rendezvous["lanternhall_rendezvous_calls"] == 1
+
+    documented = set(re.findall(r"`(\w+)`", (ROOT / "docs/metrics.md").read_text()))
+    names = [re.sub("^lanternhall_(rendezvous_)?", "", name) for name in [*host, *rendezvous]]
+    assert {*names, *bo.stats()} - {"at", "event"} <= documented

@@ -1,0 +1,161 @@
+"""The JSON lines, and the rest of what a script sees of a peer."""
+
+import json
+import resource
+import signal
+
+import pytest
+
+from harness import Call, Event, Kind, Peer, now, wait_until
+from harness.clock import PATIENCE_S
+
+
+def say(peer: Peer, line: bytes, answer: str) -> Event:
+    since = now()
+    peer.write(line + b"\n")
+    return peer.wait_for(answer, since)
+
+
+def without_time(event: Event) -> Event:
+    return {key: value for key, value in event.items() if key != "at"}
+
+
+def test_events_have_the_documented_fields(call: Call) -> None:
+    ada, bo = call.gather(2)
+    assert [event["event"] for event in bo.run.events[:2]] == ["ready", "state"]
+    assert [event["state"] for event in bo.events("state")] == ["joining", "connected"]
+    assert (ada.parent_name, bo.parent_name, bo.host_name) == (None, "ada", "ada")
+    assert ada.wait_for("parent")["generation"] < bo.wait_for("parent")["generation"]
+
+    acked = say(bo, b'{"do":"chat","request":"r1","text":"hello"}', "acked")
+    index = acked["index"]
+    assert without_time(acked) == {"event": "acked", "request": "r1", "index": index}
+    assert without_time(ada.wait_for("applied", index=index)) == {
+        "event": "applied", "index": index, "kind": "chat", "from": "bo", "text": "hello",
+    }
+    assert without_time(say(bo, b'{"do":"mute","request":2,"target":"ada"}', "refused")) == {
+        "event": "refused", "request": 2, "why": "not a moderator",
+    }
+    ada.request("mute", target="bo").acked()
+    assert without_time(bo.wait_for("applied", kind="mute")) == {
+        "event": "applied", "index": index + 1, "kind": "mute", "from": "ada", "target": "bo",
+    }
+    stats = ada.stats()
+    assert (stats["children"], stats["reserved"], stats["voter"]) == (["bo"], 0, True)
+    assert 1 <= stats["capacity"] <= 8
+    assert "index" not in ada.request("transfer_host", to="bo").acked()
+
+
+def test_each_bad_line_is_told_why_and_the_next_is_read(call: Call) -> None:
+    (ada,) = call.gather(1)
+    for line, answer, cause in [
+        (b"hello", "error", "not valid JSON"),
+        (b'{"do":"chat"', "error", "not valid JSON"),
+        (b"[1]", "error", "not a JSON object"),
+        (b'{"do":"chat","text":"\xff"}', "error", "not UTF-8"),
+        (b"[" * 10_000, "error", "nested too deeply"),
+        (b"x" * 100_000, "error", "too long"),
+        (b'{"do":"chat","request":[]}', "error", "'request' must be"),
+        (b'{"request":"r"}', "refused", "'do' is missing"),
+        (b'{"do":"dance","request":"r"}', "refused", "unknown request 'dance'"),
+        (b'{"do":"chat","request":"r","text":5}', "refused", "'text' must be a string"),
+        (b'{"do":"kick","request":"r"}', "refused", "'target' is missing"),
+        (b'{"do":"kick","request":"r","target":"zed"}', "refused", "no such member"),
+        (b'{"do":"move","request":"r","target":"zed"}', "refused", "takes 'to'"),
+        (b'{"do":"chat","request":"r","text":"%s"}' % (b"x" * 901), "refused", "900 bytes"),
+    ]:
+        assert cause in say(ada, line, answer)["why"]
+    say(ada, b'\xef\xbb\xbf {"do":"chat","request":"r","text":"%s"} \r' % (b"x" * 900), "acked")
+    assert len(ada.events("applied", kind="chat")) == 1
+
+
+def test_a_line_that_is_sent_again_takes_effect_once(call: Call) -> None:
+    (ada,) = call.gather(1)
+    first = say(ada, b'{"do":"chat","request":"r","text":"a"}', "acked")
+    again = say(ada, b'{"text":"a", "request":"r", "do":"chat"}', "acked")
+    other = say(ada, b'{"do":"chat","request":"r","text":"b"}', "acked")
+    assert (again["index"], other["index"]) == (first["index"], first["index"] + 1)
+
+
+def test_any_text_arrives_as_it_was_sent(call: Call) -> None:
+    ada, zoe = call.add("ada"), call.add("Zoë 山田")
+    text = 'two\nlines "\x1b[2J\0\u2028🏮'
+    zoe.request("chat", text=text).acked()
+    assert ada.wait_for("applied", kind="chat", text=text)["from"] == zoe.name
+
+
+@pytest.mark.parametrize("how", [signal.SIGTERM, signal.SIGINT, None])
+def test_only_a_signal_or_a_request_leaves(call: Call, how: signal.Signals | None) -> None:
+    ada, bo = call.gather(2)
+    assert ada.run.process.stdin
+    if how is None:
+        ada.write(b'{"do":"leave"}')  # the end of input ends the line
+    ada.run.process.stdin.close()
+    if how is not None:
+        ada.wait_for("applied", index=bo.chat().acked()["index"])
+        ada.stop(how)
+    assert ada.run.process.wait(PATIENCE_S) == 0
+    ada.wait_for("state", state="left")
+    bo.wait_for_member("leave", ada)
+
+
+def test_a_full_disk_acknowledges_nothing_until_there_is_room(call: Call) -> None:
+    (ada,) = call.gather(1)
+    pid = ada.run.process.pid
+    room = resource.prlimit(pid, resource.RLIMIT_FSIZE, (0, resource.RLIM_INFINITY))
+    chat = ada.chat()
+    assert "cannot write to the state folder" in ada.wait_for("warning")["why"]
+    wait_until(lambda: ada.stats()["diskFailures"] >= 3, "the peer to try again")
+    assert not chat.answers and not ada.events("applied", kind="chat")
+    resource.prlimit(pid, resource.RLIMIT_FSIZE, room)
+    chat.acked()
+
+
+def test_an_oversized_packet_is_dropped_with_a_warning(call: Call) -> None:
+    (ada,) = call.gather(1)
+    call.network.open_socket().sendto(bytes(1501), ada.media_input(Kind.VIDEO))
+    assert "the limit is 1500 bytes" in ada.wait_for("warning")["why"]
+    assert ada.stats()["oversizedDropped"] == 1
+
+
+def test_a_reader_that_comes_late_misses_no_event(call: Call) -> None:
+    (ada,) = call.gather(1)
+    bo = call.add(read_output=False)
+    ada.wait_for_member("join", bo)
+    texts = [f"{number:0900}" for number in range(200)]  # three pipes full
+    for text in texts:
+        request = ada.request("chat", text=text)
+    request.acked()
+    assert bo.run.process.stdout
+    chats = (line["text"] for line in map(json.loads, bo.run.process.stdout) if "text" in line)
+    assert [text for _, text in zip(texts, chats)] == texts
+
+
+def test_a_promoted_member_replaces_the_invite(call: Call) -> None:
+    ada, bo = call.gather(2)
+    assert bo.request("replace_invite").answer()["why"] == "not a moderator"
+    ada.request("promote", target="bo").acked()
+    bo.request("replace_invite").acked()
+    fresh = ada.wait_for("invite")["invite"]
+    assert bo.wait_for("invite")["invite"] == fresh != call.invite
+
+    late = call.add("late")
+    late.wait_for("state", state="disconnected")
+    assert not late.events("applied")
+    late.kill()
+
+    bo.kill()
+    call.restart(bo)  # a member's folder knows the new invite, so its old command line works
+    call.settle()
+    assert bo.run.latest["ready"]["invite"] == fresh
+    call.invite = fresh
+    call.gather(1)
+
+
+def test_a_peer_that_is_about_to_sleep_gives_away_its_duties(call: Call) -> None:
+    ada, *_ = call.gather(4)
+    say(ada, b'{"do":"sleep"}', "ready_to_sleep")
+    stats = ada.stats()
+    assert stats["host"] != "ada" and not stats["children"]
+    ada.request("network_changed").acked()
+    wait_until(lambda: ada.stats()["capacity"], "ada to offer room again")

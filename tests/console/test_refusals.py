@@ -1,0 +1,88 @@
+"""Whatever keeps the program from starting gets one message that names the cause."""
+
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from harness import PROGRAM, Call
+from harness.clock import PATIENCE_S
+
+FAILED, USAGE = 1, 2
+
+
+def assert_refused(folder: Path, words: list[object], code: int, cause: str) -> None:
+    done = subprocess.run(
+        [PROGRAM, *map(str, words)],
+        env={"XDG_STATE_HOME": str(folder / "default")},
+        stdin=subprocess.DEVNULL,
+        capture_output=True,
+        text=True,
+        timeout=PATIENCE_S,
+    )
+    assert (done.returncode, cause in done.stderr) == (code, True), done.stderr
+
+
+@pytest.mark.parametrize(
+    "options, code, cause",
+    [
+        (["--nmae", "ada"], USAGE, "--nmae"),
+        (["--name", ""], USAGE, "--name: it is empty"),
+        (["--listen", "7000"], USAGE, "--listen: '7000' is not an address"),
+        (["--uplink-kbps", "-5"], USAGE, "--uplink-kbps: '-5' is not a whole number"),
+        (["--max-children", "1e3"], USAGE, "--max-children: '1e3' is not a whole number"),
+        (["--name", "x" * 65], FAILED, "longer than 64 bytes"),
+        (["--name", "\x1b[2J"], FAILED, "control character"),
+        (["--video-out", "127.0.0.1:0"], FAILED, "port 0"),
+        (["--state-dir", "/dev/null/state"], FAILED, "Not a directory"),
+    ],
+)
+def test_a_bad_option(call: Call, options: list[str], code: int, cause: str) -> None:
+    start = ["start", "--rendezvous", call.rendezvous.address]
+    assert_refused(call.folder, [*start, *options], code, cause)
+    assert not (call.folder / "default").exists()
+
+
+def test_a_bad_command_rendezvous_or_invite(call: Call) -> None:
+    call.gather(1)
+    assert_refused(call.folder, ["strat"], USAGE, "strat")
+    assert_refused(call.folder, ["start"], USAGE, "--rendezvous is required")
+    assert_refused(call.folder, ["start", "--rendezvous", "localhost"], FAILED, "no port")
+    assert_refused(call.folder, ["start", "--rendezvous", "0.0.0.0:7"], FAILED, "others can reach")
+    assert_refused(call.folder, ["join", call.invite[:-3]], FAILED, "cut short or mistyped")
+    assert not (call.folder / "default").exists()
+
+
+def test_a_port_in_use(call: Call) -> None:
+    call.gather(1)
+    taken = call.rendezvous.address
+    cause = f"{taken}: Address already in use"
+    assert_refused(call.folder, ["rendezvous", "--listen", taken], FAILED, cause)
+    for option in ("--listen", "--audio-in", "--video-in"):
+        assert_refused(call.folder, ["join", call.invite, option, taken], FAILED, cause)
+
+
+def test_a_name_that_is_taken(call: Call) -> None:
+    call.gather(1)
+    join = ["join", call.invite, "--listen", "127.0.0.1:0", "--name", "ada"]
+    assert_refused(call.folder, [*join], FAILED, "the name is taken")
+
+
+def test_a_state_folder_that_cannot_be_used(call: Call) -> None:
+    (ada,) = call.gather(1)
+    ada.chat().acked()
+    join: list[object] = ["join", call.invite, "--state-dir", ada.state_dir]
+    assert_refused(call.folder, join, FAILED, "in use by another process")
+    ada.stop()
+    ada.run.process.wait()
+
+    assert_refused(call.folder, join, FAILED, "needs the identity that made it")
+    with Call(call.folder / "other", call.network) as other:
+        other.folder.mkdir()
+        (stranger,) = other.gather(1)
+        assert_refused(call.folder, [*join, "--identity", stranger.identity], FAILED, "another id")
+        assert_refused(call.folder, ["join", other.invite, *join[2:]], FAILED, "another call")
+
+    shutil.copy(ada.identity, ada.state_dir / "state.db")
+    assert_refused(call.folder, join, FAILED, "damaged")

@@ -1,0 +1,1 @@
+lanternhall_test(runtime_tests lanternhall_runtime)

@@ -1,0 +1,73 @@
+#include "runtime/net/udp_socket.h"
+
+#include "core/base/random.h"
+#include "runtime/fixtures.h"
+
+namespace lanternhall {
+namespace {
+
+class Udp : public testing::TestWithParam<const char*> {
+ protected:
+  struct Receiver {
+    Receiver(UdpBuffers& buffers, const Address& local)
+        : socket(buffers, local, [this](const Address&, ByteView datagram) {
+            got.emplace_back(datagram.begin(), datagram.end());
+          }) {}
+    std::vector<Bytes> sent;
+    std::vector<Bytes> got;
+    UdpSocket socket;
+  };
+
+  void send(Receiver& to, size_t size) {
+    Bytes& datagram = to.sent.emplace_back(size);
+    for (uint8_t& byte : datagram) byte = static_cast<uint8_t>(random.next());
+    sender.socket.send(to.socket.address(), datagram);
+  }
+
+  void expect_all_arrive() {
+    run_until(loop, [&] { return a.got.size() + b.got.size() >= a.sent.size() + b.sent.size(); });
+    EXPECT_TRUE(a.got == a.sent && b.got == b.sent);
+    EXPECT_EQ(buffers.send_failures(), 0);
+  }
+
+  Random random{7};
+  EventLoop loop;
+  UdpBuffers buffers{loop};
+  Address local = parse_address(GetParam());
+  Receiver sender{buffers, local};
+  Receiver a{buffers, local};
+  Receiver b{buffers, local};
+};
+
+TEST_P(Udp, AnyMixOfSizesArrivesWholeAndInOrder) {
+  constexpr std::array<size_t, 7> kSizes{0, 1, 80, 1100, 1100, 1100, 1760};
+  for (int round = 0; round < 20; ++round) {
+    for (int count = 0; count < 60; ++count) {
+      send(random.chance(0.5) ? a : b, kSizes[random.next() % kSizes.size()]);
+    }
+    expect_all_arrive();
+  }
+}
+
+TEST_P(Udp, ABurstBeyondTheKernelsLimitsForOneTrainIsSplit) {
+  for (int count = 0; count < 300; ++count) send(a, 40);   // over 64 segments, and over one batch
+  for (int count = 0; count < 60; ++count) send(b, 1400);  // over 65,507 bytes
+  expect_all_arrive();
+}
+
+TEST_P(Udp, ADatagramThatTheKernelRefusesIsCountedAndHoldsUpNoOther) {
+  sender.socket.send({local.ip, 0}, Bytes(10));
+  send(a, 10);
+  ASSERT_TRUE(run_until(loop, [&] { return a.got == a.sent; }));
+  EXPECT_EQ(buffers.send_failures(), 1);
+}
+
+TEST_P(Udp, APortInUseIsNamed) {
+  EXPECT_THAT([&] { Receiver(buffers, a.socket.address()); },
+              fails_with(to_string(a.socket.address()) + ": Address already in use"));
+}
+
+INSTANTIATE_TEST_SUITE_P(BothFamilies, Udp, testing::Values("127.0.0.1:0", "[::1]:0"));
+
+}  // namespace
+}  // namespace lanternhall
