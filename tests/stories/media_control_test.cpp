@@ -1,0 +1,132 @@
+#include "support/story.h"
+
+// Who gets which media: orders, newcomers, and links that are weaker than they seem.
+namespace lanternhall::story {
+namespace {
+
+// Packets of that kind that the member was given after `since`.
+size_t got(const Story& call, const std::string& name, MediaKind kind, Time since) {
+  return std::ranges::count_if(call.diary(name).arrivals, [&](const Arrival& arrival) {
+    return arrival.time > since && arrival.stamp.kind == kind;
+  });
+}
+
+// The synthetic speaker stops when it is muted. This one does not.
+void keep_talking(Story& call, const std::string& name, Duration length) {
+  const Bytes payload(80, 1);
+  for (const Time end = call.now() + length; call.now() < end; call.run_for(20ms)) {
+    call.tell(name, [&](Peer& peer, Time now) { peer.publish(now, {.payload = payload}); });
+  }
+}
+
+TEST(MediaOrders, AMutedMemberThatKeepsTalkingIsNotHeard) {
+  Story call;
+  call.join_all({"ada", "bo", "cy"});
+  ASSERT_EQ(call.await(call.order("ada", RequestKind::kMute, "bo")), Answer::kAcked);
+  ASSERT_TRUE(call.settle());
+  const uint64_t before = call.stats("ada").counters.packets_delivered;
+  keep_talking(call, "bo", 1s);
+
+  EXPECT_EQ(call.stats("ada").counters.packets_delivered, before);
+}
+
+// A member that missed an event acts on a stale roster (LiveKit client-sdk-js 561).
+TEST(MediaOrders, TheHostEnforcesAMuteThatItsTargetHasNotHeardOf) {
+  Story call;
+  call.join_all({"ada", "bo", "cy", "di", "eve"});
+  call.run_for(2s);
+  call.lose(Channel::kLog).to("eve");
+  ASSERT_EQ(call.await(call.order("ada", RequestKind::kMute, "eve")), Answer::kAcked);
+  const uint64_t before = call.stats("ada").counters.packets_delivered;
+  const Rule& uploads = call.watch(Channel::kMedia).from("eve").to("ada");
+  keep_talking(call, "eve", 600ms);
+
+  EXPECT_GE(uploads.hits(), 30U);
+  EXPECT_EQ(call.stats("ada").counters.packets_delivered, before);
+}
+
+TEST(MediaOrders, AKickedMemberGetsNoMoreMedia) {
+  Story call;
+  call.join_all({"ada", "bo", "cy", "di"});
+  call.place("di", "bo");
+  call.lose(Channel::kLog).to("di");
+  ASSERT_EQ(call.await(call.order("ada", RequestKind::kKick, "di")), Answer::kAcked);
+  call.run_for(200ms);
+  const Rule& feed = call.watch(Channel::kFeed).to("di");
+  call.run_for(2s);
+
+  EXPECT_EQ(feed.hits(), 0U);
+}
+
+TEST(MediaNewcomers, APictureComesAtOnceAndACrowdCostsOneKeyframe) {
+  Story call;
+  call.join_all({"ada", "bo"});
+  call.run_for(1s);
+  const size_t keyframes = call.diary("ada").all<KeyframeWanted>().size();
+  const Names crowd{"cy", "di", "eve", "fay"};
+  for (const std::string& name : crowd) call.arrive(name);
+  ASSERT_TRUE(call.settle());
+  call.run_for(1s);
+
+  for (const std::string& name : crowd) {
+    const std::vector<Arrival>& arrivals = call.diary(name).arrivals;
+    const auto picture = std::ranges::find_if(arrivals, [](const Arrival& arrival) {
+      return arrival.stamp.kind == MediaKind::kVideo && arrival.stamp.since_keyframe == 0;
+    });
+    ASSERT_NE(picture, arrivals.end()) << name;
+    EXPECT_LT(picture->time - arrivals.front().time, 150ms) << name;
+  }
+  EXPECT_EQ(call.diary("ada").all<KeyframeWanted>().size(), keyframes + 1);
+}
+
+TEST(MediaDownlink, AWeakOneKeepsAudioAndChatAndCostsItsSiblingsNothing) {
+  Story call({.video_kbps = 900});
+  call.join_all({"ada", "bo", "cy"});
+  call.join("di", {.link = {.name = "weak", .up_kbps = 400, .down_kbps = 400, .delay_ms = 20}});
+  ASSERT_TRUE(call.run_until([&] { return !call.stats("di").receives_video; }, 4s));
+  call.run_for(500ms);
+  call.mark();
+  const Time since = call.now();
+  EXPECT_EQ(call.await(call.chat("di", "still here")), Answer::kAcked);
+  call.run_for(30s);
+
+  EXPECT_GE(got(call, "di", MediaKind::kAudio, since), 30 * 49U);
+  EXPECT_LT(call.gap("di"), 200ms);
+  EXPECT_EQ(call.missed("bo"), 0U);
+}
+
+// A node that failed once is never probed again (jicofo 1143).
+TEST(MediaUplink, ARelayShedsChildrenWhileItIsSlowAndIsTrustedAgainAfterwards) {
+  Story call({.video_kbps = 900});
+  const Names leaves{"di", "eve", "fay", "gus"};
+  call.join_all({"ada", "bo", "cy"});
+  call.join_all(leaves, {.link = kPhone, .max_children = 0});
+  for (const std::string& leaf : leaves) call.place(leaf, "cy");
+
+  call.impair({"cy"}, {.up_kbps = 2500}, 8s);
+  call.run_for(4s);
+  EXPECT_LE(call.stats("cy").children.size(), 2U);
+  EXPECT_NEAR(call.stats("cy").uplink_kbps, 2200, 500);
+  call.mark();
+  call.run_for(3s);
+  for (const std::string& leaf : leaves) EXPECT_EQ(call.missed(leaf), 0U) << leaf;
+
+  EXPECT_TRUE(call.run_until([&] { return call.stats("cy").uplink_kbps > 10'000; }, 40s));
+}
+
+TEST(MediaUplink, WithNoClaimAPeerFindsASafeFigure) {
+  Story call({.video_kbps = 900});
+  call.join("ada", {.link = kFibre, .claimed_kbps = 0});
+  call.join("bo", {.link = kFibre, .claimed_kbps = 0});
+  call.join("cy", {.link = kCable, .claimed_kbps = 0});
+  call.join("di", {.link = kPhone, .claimed_kbps = 0});
+  call.run_for(5s);
+
+  for (const auto& [name, link] : {std::pair{"bo", kFibre}, {"cy", kCable}, {"di", kPhone}}) {
+    EXPECT_LE(call.stats(name).uplink_kbps, link.up_kbps) << name;
+    EXPECT_GE(call.stats(name).uplink_kbps, link.up_kbps / 2) << name;
+  }
+}
+
+}  // namespace
+}  // namespace lanternhall::story
