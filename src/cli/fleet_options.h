@@ -7,8 +7,7 @@
 
 namespace lanternhall {
 
-// For commands that a user can paste: some text, and this program as it was called.
-std::string shell_word(const std::string& text);
+// This program as it was called, for commands that a user can paste.
 std::string program_word();
 
 // What `sim` and `search` have in common.
@@ -21,13 +20,13 @@ struct FleetOptions {
   bool trace_packets = false;
   bool worst = false;
   bool paths = false;
+  size_t places = 5;
 
   // `one_call` is the option that a trace needs.
   void declare(CLI::App& command, CLI::Option* one_call);
   sim::Telling telling() const;
   // Runs this shard's share of the calls, reports, and returns the exit code.
-  int run(check::RunPlan plan, std::span<const uint64_t> calls, const sim::ReplayCommand& replay,
-          const std::function<sim::CallOutcome(uint64_t call)>& play) const;
+  int run(sim::Fleet fleet) const;
 };
 
 }  // namespace lanternhall

@@ -1,10 +1,10 @@
-#include <fmt/format.h>
-
 #include <memory>
 
+#include "cli/checks.h"
 #include "cli/commands.h"
 #include "cli/fleet_options.h"
 #include "scenario/file/parser.h"
+#include "sim/fleet/shell_word.h"
 
 namespace lanternhall {
 namespace {
@@ -21,23 +21,10 @@ int simulate(const SimOptions& options) {
   scenario::Scenario scenario = scenario::load(options.file);
   scenario::scale(scenario, options.scale);
   scenario.seed = options.seed.value_or(scenario.seed);
-  const size_t groups = scenario.groups.size();
-
-  check::RunPlan plan = scenario::run_plan(scenario, "sim", options.scale);
-  plan.replay = fmt::format("{} sim {} --seed {} --trace --call", program_word(),
-                            shell_word(options.file), scenario.seed);
-  const auto replay = [&](uint64_t number) {
-    const scenario::CallId id = scenario::call_numbered(number, groups);
-    return plan.replay + " " +
-           shell_word(fmt::format("{}:{}", scenario.groups[id.group].name, id.index));
-  };
-  const std::vector<uint64_t> calls = options.call
-                                          ? std::vector{sim::find_call(scenario, *options.call)}
-                                          : sim::call_numbers(scenario);
-  return options.fleet.run(plan, calls, replay, [&](uint64_t number) {
-    const scenario::CallPlan call(scenario, scenario::call_numbered(number, groups));
-    return sim::play_call(call, call.truth(), options.fleet.telling());
-  });
+  const std::string command = program_word() + " sim " + sim::shell_word(options.file);
+  sim::Fleet fleet = sim::scenario_fleet(scenario, options.scale, command, options.fleet.telling());
+  if (options.call) fleet.calls = {sim::find_call(scenario, *options.call)};
+  return options.fleet.run(std::move(fleet));
 }
 
 }  // namespace
@@ -47,7 +34,8 @@ void add_sim_command(CLI::App& app, int& exit_code) {
   CLI::App* command = app.add_subcommand("sim", "Run a scenario's calls on virtual time");
   command->add_option("FILE", options->file, "The scenario")->required();
   command->add_option("--scale", options->scale, "Multiply every group's count");
-  command->add_option("--seed", options->seed, "Use this seed instead of the file's");
+  command->add_option("--seed", options->seed, "Use this seed instead of the file's")
+      ->transform(whole_number(0, INT64_MAX));
   CLI::Option* call = command->add_option("--call", options->call, "Run only this call");
   call->type_name("GROUP:INDEX");
   options->fleet.declare(*command, call);

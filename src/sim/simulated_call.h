@@ -62,6 +62,7 @@ class SimulatedCall final : private scenario::Stage, private Machine::Listener {
   Seat host() const override { return observer_.host(); }
   Seat parent_of(Seat seat) const override { return observer_.parent_of(seat); }
   bool has_children(Seat seat) const override { return observer_.has_children(seat); }
+  bool is_cut_off(Seat seat) const override { return observer_.is_cut_off(seat); }
   bool is_voter(Seat seat) const override { return observer_.is_voter(seat); }
 
   void on_trace(Seat seat, const Trace& step) override;

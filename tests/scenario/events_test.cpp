@@ -150,5 +150,15 @@ TEST(Floors, TheHostHoldsTheFirstWhichPassesAtOnceWhenItCannotSpeak) {
   EXPECT_NE(call.run_to(1).holder(0), 1);
 }
 
+TEST(Floors, GoOnlyToMembersWhoHaveConnectedAndAreNotCutOff) {
+  Rehearsal call({});
+  call.run_to(1).notify(5, StateChanged{PeerState::kConnected});
+  EXPECT_EQ(call.run_to(1).holder(0), 5);
+
+  call.cut_off(5);
+  call.notify(6, StateChanged{PeerState::kConnected});
+  EXPECT_EQ(call.run_to(1).holder(0), 6);
+}
+
 }  // namespace
 }  // namespace lanternhall::scenario

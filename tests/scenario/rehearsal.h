@@ -39,6 +39,7 @@ class Rehearsal final : public Stage {
     now_ = limit;
     return *this;
   }
+  void cut_off(Seat seat) { cut_off_ = seat; }
   void trace(Seat seat, const Trace& step) { director_.on_trace(now_, seat, step); }
   void notify(Seat seat, const Event& event) { director_.on_event(now_, seat, event); }
 
@@ -87,6 +88,7 @@ class Rehearsal final : public Stage {
   Seat host() const override { return 1; }
   Seat parent_of(Seat seat) const override { return seat == 1 ? kNoSeat : seat > 3 ? 2 : 1; }
   bool has_children(Seat seat) const override { return seat == 1 || seat == 2; }
+  bool is_cut_off(Seat seat) const override { return seat == cut_off_; }
   bool is_voter(Seat seat) const override { return seat == 1 || seat == 3 || seat == 4; }
   Seat seat_of(MemberId member) const override { return static_cast<Seat>(member); }
 
@@ -95,6 +97,7 @@ class Rehearsal final : public Stage {
   Network network_;
   Director director_;
   Time now_;
+  Seat cut_off_ = kNoSeat;
   std::vector<Deed> deeds_;
   std::vector<Packet> packets_;
 };

@@ -189,6 +189,7 @@ void Cast::on_event(Time now, Seat seat, const Event& event) {
   }
   if (std::holds_alternative<JoinRefused>(event)) stop_later(seat, now);
   if (const auto* changed = std::get_if<StateChanged>(&event)) {
+    ++revision_;
     actors_[seat].has_connected |= changed->state == PeerState::kConnected;
     if (changed->state == PeerState::kLeft || changed->state == PeerState::kKicked) {
       stop_later(seat, now);

@@ -73,27 +73,35 @@ uint64_t Floors::main_side() const {
       ->first;
 }
 
-bool Floors::can_speak(Seat seat) const {
-  if (seat == kNoSeat) return false;
+bool Floors::is_present(Seat seat) const {
   const Actor& actor = cast_[seat];
-  return actor.is_active() && !actor.muted && !actor.access.offline &&
-         actor.access.side == main_side_;
+  return actor.is_active() && !actor.access.offline && actor.access.side == main_side_;
+}
+
+bool Floors::is_in_touch(Seat seat) const {
+  return is_present(seat) && cast_[seat].has_connected && !stage_.is_cut_off(seat);
+}
+
+// While the whole call is cut off or restarting, the floors still need holders.
+bool Floors::can_speak(Seat seat) const {
+  if (seat == kNoSeat || cast_[seat].muted) return false;
+  return anyone_in_touch_ ? is_in_touch(seat) : is_present(seat);
 }
 
 void Floors::pass_on(uint32_t floor) {
   const uint64_t draw = plan_.random(Purpose::kFloors, floor, 2 + floors_[floor].changes).next();
-  const auto free = [&](Seat seat) { return can_speak(seat) && !is_speaker(seat); };
-  Seat next = cast_.pick_one(draw, [&](Seat seat) {  //
-    return free(seat) && cast_[seat].has_connected;
-  });
-  if (next == kNoSeat && can_speak(holder(floor))) return;
-  if (next == kNoSeat) next = cast_.pick_one(draw, free);
-  give(floor, next);
+  const Seat next =
+      cast_.pick_one(draw, [&](Seat seat) { return !is_speaker(seat) && can_speak(seat); });
+  if (next != kNoSeat || !can_speak(holder(floor))) give(floor, next);
 }
 
 void Floors::review() {
   reviewed_ = cast_.revision();
   main_side_ = main_side();
+  anyone_in_touch_ = false;
+  for (Seat seat = 0; seat < cast_.size() && !anyone_in_touch_; ++seat) {
+    anyone_in_touch_ = is_in_touch(seat);
+  }
   for (uint32_t floor = 0; floor < floors_.size(); ++floor) {
     if (!can_speak(holder(floor))) pass_on(floor);
   }

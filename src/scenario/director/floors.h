@@ -36,6 +36,8 @@ class Floors {
   void review();
   void pass_on(uint32_t floor);
   void hand_over(uint32_t floor, Seat seat);
+  bool is_present(Seat seat) const;
+  bool is_in_touch(Seat seat) const;
   bool can_speak(Seat seat) const;
   uint64_t main_side() const;
 
@@ -47,6 +49,7 @@ class Floors {
   Time next_capture_;
   uint64_t reviewed_ = 0;
   uint64_t main_side_ = 0;
+  bool anyone_in_touch_ = false;
 };
 
 }  // namespace lanternhall::scenario

@@ -4,7 +4,6 @@
 
 #include <atomic>
 #include <mutex>
-#include <set>
 #include <thread>
 
 #include "sim/fleet/crash_guard.h"
@@ -13,26 +12,40 @@
 namespace lanternhall::sim {
 namespace {
 
+// The smallest calls come first, as they are the easiest to read.
+void list_failures(FleetOutcome& fleet, uint64_t call, const CallOutcome& outcome) {
+  std::map<std::string, std::string> failures;
+  for (const std::string& fault : outcome.faults) {
+    const size_t colon = fault.find(": ");
+    const std::string kind = "failed: " + fault.substr(0, colon);
+    if (failures.emplace(kind, fault.substr(colon + 2)).second) ++fleet.run.results.paths[kind];
+  }
+  for (size_t kind = 0; kind < check::kViolationNames.size(); ++kind) {
+    for (const check::Example& first : outcome.results.violations[kind].examples) {
+      failures.emplace(
+          fmt::format("violated: {}", check::kViolationNames[kind]),
+          fmt::format("at {:.3f} s, {}", to_seconds(Duration{first.at_us}), first.reason));
+    }
+  }
+  for (const auto& [kind, detail] : failures) {
+    fleet.failures.enter(kind, -static_cast<double>(outcome.results.peers), call, detail);
+  }
+  fleet.failed_calls += !failures.empty();
+}
+
 void add(FleetOutcome& fleet, uint64_t call, const CallOutcome& outcome) {
   fleet.datagrams += outcome.datagrams;
-  fleet.faulty_calls += !outcome.faults.empty();
   fleet.run.results.merge(outcome.results);
   fleet.worst.judge(call, outcome.results, fleet.run.plan.events);
-  std::set<std::string> headings;
-  for (const std::string& fault : outcome.faults) {
-    const std::string heading = "FAILED: " + fault.substr(0, fault.find(':'));
-    if (!headings.insert(heading).second) continue;
-    ++fleet.run.results.paths[heading];
-    fleet.faults.enter(heading, -static_cast<double>(outcome.results.peers), call, fault);
-  }
+  list_failures(fleet, call, outcome);
 }
 
 }  // namespace
 
-FleetOutcome run_fleet(const check::RunPlan& plan, std::span<const uint64_t> calls,
-                       unsigned threads, const ReplayCommand& replay,
-                       const std::function<CallOutcome(uint64_t call)>& play) {
-  FleetOutcome fleet{.run = {.plan = plan}};
+FleetOutcome run_fleet(const Fleet& job, unsigned threads, size_t places) {
+  const std::vector<uint64_t>& calls = job.calls;
+  FleetOutcome fleet{
+      .run = {.plan = job.plan}, .failures = Rankings(places), .worst = Rankings(places)};
   ProgressBar progress(calls.size());
   std::atomic<size_t> next = 0;
   std::mutex mutex;
@@ -40,7 +53,7 @@ FleetOutcome run_fleet(const check::RunPlan& plan, std::span<const uint64_t> cal
     for (size_t turn = next++; turn < calls.size(); turn = next++) {
       CallOutcome outcome;
       const std::optional<std::string> crash =
-          guard_against_crash(replay(calls[turn]), [&] { outcome = play(calls[turn]); });
+          guard_against_crash(job.replay(calls[turn]), [&] { outcome = job.play(calls[turn]); });
       if (crash) outcome.faults = {*crash};
       const std::lock_guard lock(mutex);
       add(fleet, calls[turn], outcome);

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <functional>
-#include <span>
 
 #include "check/report.h"
 #include "sim/fleet/rankings.h"
@@ -15,17 +14,24 @@ struct CallOutcome {
   std::vector<std::string> faults;
 };
 
+// Some numbered calls, which share nothing.
+struct Fleet {
+  check::RunPlan plan;
+  std::vector<uint64_t> calls;
+  ReplayCommand replay;
+  std::function<CallOutcome(uint64_t call)> play;
+};
+
 struct FleetOutcome {
   check::Run run;
   uint64_t datagrams = 0;
-  uint64_t faulty_calls = 0;
-  Rankings faults;
+  uint64_t failed_calls = 0;  // with a violation or a fault
+  Rankings failures;
   Rankings worst;
 };
 
-// Plays each numbered call on one of `threads` threads. The outcome does not depend on which.
-FleetOutcome run_fleet(const check::RunPlan& plan, std::span<const uint64_t> calls,
-                       unsigned threads, const ReplayCommand& replay,
-                       const std::function<CallOutcome(uint64_t call)>& play);
+// Plays each call on one of `threads` threads. The outcome does not depend on which.
+// Each of its lists has up to `places` calls.
+FleetOutcome run_fleet(const Fleet& job, unsigned threads, size_t places);
 
 }  // namespace lanternhall::sim

@@ -13,7 +13,7 @@ void Rankings::enter(const std::string& heading, double badness, uint64_t call,
   list.worst.push_back({badness, call, std::move(detail)});
   std::ranges::stable_sort(
       list.worst, {}, [](const Entry& entry) { return std::pair(-entry.badness, entry.call); });
-  if (list.worst.size() > kPlaces) list.worst.pop_back();
+  if (list.worst.size() > places_) list.worst.pop_back();
 }
 
 void Rankings::judge(uint64_t call, const check::Results& results,
@@ -42,13 +42,6 @@ void Rankings::judge(uint64_t call, const check::Results& results,
   rank_count("most disconnections", results.disconnected);
   rank_count("slowest join, ms", results.join_us.max / 1000);
   rank_count("slowest acknowledgement, ms", results.ack_us.max / 1000);
-  for (size_t kind = 0; kind < results.violations.size(); ++kind) {
-    if (results.violations[kind].examples.empty()) continue;
-    const check::Example& first = results.violations[kind].examples.front();
-    rank(fmt::format("smallest calls with {}", check::kViolationNames[kind]),
-         -static_cast<double>(results.peers),
-         fmt::format("at {:.3f} s: {}", to_seconds(Duration{first.at_us}), first.reason));
-  }
 }
 
 std::string Rankings::describe(const ReplayCommand& replay) const {

@@ -15,14 +15,14 @@ using ReplayCommand = std::function<std::string(uint64_t call)>;
 // The few worst calls under each heading, the same in whatever order they are entered.
 class Rankings {
  public:
+  explicit Rankings(size_t places) : places_(places) {}
+
   void enter(const std::string& heading, double badness, uint64_t call, std::string detail);
   // Enters one call under the usual headings, given the results of that call alone.
   void judge(uint64_t call, const check::Results& results, std::span<const std::string> events);
   std::string describe(const ReplayCommand& replay) const;
 
  private:
-  static constexpr size_t kPlaces = 5;
-
   struct Entry {
     double badness;
     uint64_t call;
@@ -33,6 +33,7 @@ class Rankings {
     std::vector<Entry> worst;
   };
 
+  size_t places_;
   std::map<std::string, List> lists_;
 };
 

@@ -5,12 +5,31 @@
 #include <algorithm>
 #include <charconv>
 
+#include "sim/fleet/shell_word.h"
 #include "sim/transcript/transcript.h"
 
 namespace lanternhall::sim {
 namespace {
 
 constexpr uint64_t kMaxCalls = 50'000'000;
+
+std::vector<uint64_t> call_numbers(const scenario::Scenario& scenario) {
+  const size_t groups = scenario.groups.size();
+  std::vector<uint64_t> numbers;
+  for (size_t group = 0; group < groups; ++group) {
+    if (scenario.groups[group].count > kMaxCalls - numbers.size()) {
+      throw std::runtime_error(fmt::format("a run holds at most {} calls", kMaxCalls));
+    }
+    for (uint64_t index = 0; index < scenario.groups[group].count; ++index) {
+      numbers.push_back(scenario::number_of({group, index}, groups));
+    }
+  }
+  std::ranges::stable_sort(numbers, {}, [&](uint64_t number) {
+    const scenario::CallId id = scenario::call_numbered(number, groups);
+    return static_cast<double>(id.index) / static_cast<double>(scenario.groups[id.group].count);
+  });
+  return numbers;
+}
 
 }  // namespace
 
@@ -30,30 +49,29 @@ CallOutcome play_call(const scenario::CallPlan& plan, const check::CallTruth& tr
   call.director().follow_scenario();
   call.run_out();
   if (epilogue) outcome.faults = epilogue(call);
-  if (telling != Telling::kSilent)
-    transcript.on_note(call.now(), fmt::format("ends: {}", transcript.tree()));
+  if (telling != Telling::kSilent) transcript.on_note(call.now(), "ends: " + transcript.tree());
   call.finish();
   outcome.datagrams = call.datagrams_sent();
   outcome.faults.insert(outcome.faults.end(), call.faults().begin(), call.faults().end());
   return outcome;
 }
 
-std::vector<uint64_t> call_numbers(const scenario::Scenario& scenario) {
-  const size_t groups = scenario.groups.size();
-  std::vector<uint64_t> numbers;
-  for (size_t group = 0; group < groups; ++group) {
-    if (scenario.groups[group].count > kMaxCalls - numbers.size()) {
-      throw std::runtime_error(fmt::format("a run holds at most {} calls", kMaxCalls));
-    }
-    for (uint64_t index = 0; index < scenario.groups[group].count; ++index) {
-      numbers.push_back(scenario::number_of({group, index}, groups));
-    }
-  }
-  std::ranges::stable_sort(numbers, {}, [&](uint64_t number) {
-    const scenario::CallId id = scenario::call_numbered(number, groups);
-    return static_cast<double>(id.index) / static_cast<double>(scenario.groups[id.group].count);
-  });
-  return numbers;
+Fleet scenario_fleet(const scenario::Scenario& scenario, double scale, std::string_view command,
+                     Telling telling) {
+  const auto id_of = [&scenario](uint64_t number) {
+    return scenario::call_numbered(number, scenario.groups.size());
+  };
+  Fleet fleet{scenario::run_plan(scenario, "sim", scale), call_numbers(scenario)};
+  fleet.plan.replay = fmt::format("{} --seed {} --trace --call", command, scenario.seed);
+  fleet.replay = [=, &scenario, start = fleet.plan.replay](uint64_t number) {
+    const auto [group, index] = id_of(number);
+    return start + " " + shell_word(fmt::format("{}:{}", scenario.groups[group].name, index));
+  };
+  fleet.play = [=, &scenario](uint64_t number) {
+    const scenario::CallPlan call(scenario, id_of(number));
+    return play_call(call, call.truth(), telling);
+  };
+  return fleet;
 }
 
 uint64_t find_call(const scenario::Scenario& scenario, std::string_view text) {

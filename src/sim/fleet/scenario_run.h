@@ -16,8 +16,10 @@ using Epilogue = std::function<std::vector<std::string>(SimulatedCall& call)>;
 CallOutcome play_call(const scenario::CallPlan& plan, const check::CallTruth& truth,
                       Telling telling = Telling::kSilent, const Epilogue& epilogue = {});
 
-// The numbers of all the scenario's calls, with the groups mixed evenly.
-std::vector<uint64_t> call_numbers(const scenario::Scenario& scenario);
+// All the scenario's calls, with the groups mixed evenly. `command` is how a user would run the
+// file.
+Fleet scenario_fleet(const scenario::Scenario& scenario, double scale, std::string_view command,
+                     Telling telling = Telling::kSilent);
 
 // Reads "GROUP:INDEX" or a call's number. Throws std::runtime_error if it is neither.
 uint64_t find_call(const scenario::Scenario& scenario, std::string_view text);

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <numeric>
 #include <utility>
 
 #include "scenario/file/parser.h"
@@ -10,14 +11,7 @@
 #include "sim/search/random_scenario.h"
 
 namespace lanternhall::sim {
-
-check::RunPlan search_plan(uint64_t seed) {
-  return {.mode = "sim",
-          .scenario = "search",
-          .seed = seed,
-          .groups = {"drawn"},
-          .events = {scenario::kActionWords.begin(), scenario::kActionWords.end()}};
-}
+namespace {
 
 CallOutcome play_drawn_call(uint64_t seed, uint64_t number, Telling telling) {
   const std::string text = random_scenario(scenario::derive(seed, {number}));
@@ -42,6 +36,24 @@ CallOutcome play_drawn_call(uint64_t seed, uint64_t number, Telling telling) {
     outcome.results.merge(one);
   }
   return outcome;
+}
+
+}  // namespace
+
+Fleet search_fleet(uint64_t seed, uint64_t calls, std::string_view command, Telling telling) {
+  Fleet fleet{{.mode = "sim",
+               .scenario = "search",
+               .seed = seed,
+               .groups = {"drawn"},
+               .events = {scenario::kActionWords.begin(), scenario::kActionWords.end()},
+               .replay = fmt::format("{} --seed {} --trace --call", command, seed)},
+              std::vector<uint64_t>(calls)};
+  std::iota(fleet.calls.begin(), fleet.calls.end(), 0);
+  fleet.replay = [start = fleet.plan.replay](uint64_t number) {
+    return fmt::format("{} {}", start, number);
+  };
+  fleet.play = [=](uint64_t number) { return play_drawn_call(seed, number, telling); };
+  return fleet;
 }
 
 }  // namespace lanternhall::sim

@@ -4,10 +4,9 @@
 
 namespace lanternhall::sim {
 
-// In a search's report, each kind of fault is one event.
-check::RunPlan search_plan(uint64_t seed);
-
-// Draws the scenario of one call, plays it, heals it and demands that it converge.
-CallOutcome play_drawn_call(uint64_t seed, uint64_t number, Telling telling = Telling::kSilent);
+// Calls that each draw their own scenario, play it, heal, and must then converge. In the report,
+// each kind of fault is one event. `command` is how a user would start a search.
+Fleet search_fleet(uint64_t seed, uint64_t calls, std::string_view command,
+                   Telling telling = Telling::kSilent);
 
 }  // namespace lanternhall::sim
