@@ -10,11 +10,18 @@
 namespace lanternhall::demo {
 namespace {
 
-constexpr Duration kWarmUp = 3s;
+constexpr Duration kWarmUp = 2s;
 constexpr Duration kAfterEachStep = 2s;
 constexpr Duration kAnswerPatience = 5s;
+constexpr Duration kTakeOverPatience = 8s;
+constexpr Duration kCalm = 700ms;
 constexpr Duration kChatInterval = 150ms;
-constexpr size_t kPlannedMoves = 3;
+constexpr size_t kPlannedMoves = 2;
+
+struct Move {
+  const Record& mover;
+  const Record& parent;
+};
 
 class Story {
  public:
@@ -26,7 +33,8 @@ class Story {
     chatter_.set(now());
     call_.wait(kWarmUp);
     step("An ordinary moment", true, [] {});
-    step("Planned moves to a fibre peer", true, [this] { bring_in_fibre(); });
+    step("A better peer joins", true, [this] { bring_in_fibre(); });
+    step("Two planned moves", true, [this] { make_planned_moves(); });
     step("A move is aborted", true, [this] { abort_a_move(); });
     step("A relay is killed", false, [this] { kill(busiest_relay(), "the relay"); });
     step("The host is killed", false, [this] { kill(find_host(call_.records()), "the host"); });
@@ -80,45 +88,44 @@ class Story {
   void bring_in_fibre() {
     say("A peer with fibre joins");
     const Record& fibre = call_.add_fibre_peer();
-    call_.wait_until([this] { return call_.settled(); }, kAnswerPatience);
-    std::map<const Record*, std::string> requests;
-    for (const Record* mover : could_move_under(fibre)) {
-      if (requests.size() < kPlannedMoves) requests[mover] = call_.move(mover->name, fibre.name);
+    if (call_.wait_until([&] { return fibre.hosts(); }, kTakeOverPatience)) {
+      say("It is clearly better placed, so the host hands the call over to it");
     }
-    for (const auto& [mover, request] : requests) {
-      const std::optional<Answer> answer = answer_to(*mover, request);
+    wait_for_calm();
+  }
+
+  void make_planned_moves() {
+    for (size_t i = 0; i < kPlannedMoves; ++i) {
+      const Move move = pick_move();
+      const std::string from = move.mover.edge().parent;
+      const std::optional<Answer> answer = ask_for(move);
       if (answer && answer->acked) {
         ++evidence_.planned_moves;
-        say(fmt::format("{} moved under {}", mover->name, fibre.name));
+        say(fmt::format("{} moves from {} to {}", move.mover.name, from, move.parent.name));
       } else {
-        say(fmt::format("{} did not move: {}", mover->name, answer ? answer->why : "no answer"));
+        say(fmt::format("{} stays: {}", move.mover.name, answer ? answer->why : "no answer"));
       }
+      wait_for_calm();
     }
   }
 
   // The candidate stops answering, as if its lid were shut, just as the move begins.
   void abort_a_move() {
-    const Records records = call_.records();
-    const auto leaf = std::ranges::find_if(records, [&](const Record* record) {
-      return record != call_.speaker() && record->stats.value("capacity", 0) > 0 &&
-             children_of(records, record->name).empty() && !could_move_under(*record).empty();
-    });
-    if (leaf == records.end()) throw std::runtime_error("the tree has no leaf to move under");
-    frozen_ = *leaf;
-    const Record& mover = *could_move_under(*frozen_).front();
-    say(fmt::format("{} starts to move under {}, whose process is frozen", mover.name,
+    const Move move = pick_move();
+    frozen_ = &move.parent;
+    say(fmt::format("{} starts to move under {}, whose process is frozen", move.mover.name,
                     frozen_->name));
 
-    FailedMove& move = evidence_.failed_move;
-    move.before = mover.edge();
+    FailedMove& failed = evidence_.failed_move;
+    failed.before = move.mover.edge();
     call_.signal(frozen_->name, SIGSTOP);
-    const std::optional<Answer> answer = answer_to(mover, call_.move(mover.name, frozen_->name));
+    const std::optional<Answer> answer = ask_for(move);
     call_.signal(frozen_->name, SIGCONT);
-    move.refused = answer && !answer->acked;
-    move.after = mover.edge();
-    say(fmt::format("The move {}. {} is under {}, and {} thaws",
-                    answer && move.refused ? "aborts (" + answer->why + ")" : "was not refused",
-                    mover.name, move.after.parent, frozen_->name));
+    failed.refused = answer && !answer->acked;
+    failed.after = move.mover.edge();
+    say(answer && failed.refused ? "The move aborts: " + answer->why : "The move was not refused");
+    say(fmt::format("{} is under {}, generation {}. {} thaws", move.mover.name, failed.after.parent,
+                    to_string(failed.after.generation), frozen_->name));
   }
 
   void kill(const Record* victim, std::string_view role) {
@@ -142,23 +149,43 @@ class Story {
     return load(busiest) > 0 ? busiest : nullptr;
   }
 
-  // Latest joiners first, as they tend to sit deepest.
-  Records could_move_under(const Record& parent) const {
+  // One leaf under another that has room. Voters come last, as the call itself arranges the tree
+  // around them.
+  Move pick_move() const {
     const Records records = call_.records();
-    Records movers;
-    std::copy_if(
-        records.rbegin(), records.rend(), std::back_inserter(movers), [&](const Record* record) {
-          return record != &parent && record != call_.speaker() && !record->hosts() &&
-                 record->edge().parent != parent.name && !is_below(records, parent, record->name);
-        });
-    return movers;
+    Records leaves;
+    std::ranges::copy_if(records, std::back_inserter(leaves), [&](const Record* record) {
+      return record != call_.speaker() && children_of(records, record->name).empty();
+    });
+    std::ranges::stable_sort(leaves, {},
+                             [](const Record* leaf) { return leaf->stats.value("voter", false); });
+    const auto parent = std::ranges::find_if(
+        leaves, [](const Record* leaf) { return leaf->stats.value("capacity", 0) > 0; });
+    if (parent == leaves.end() || leaves.size() < 2) {
+      throw std::runtime_error("the tree has no leaf to move under");
+    }
+    const Record& chosen = **parent;
+    leaves.erase(parent);
+    return {*std::ranges::min(leaves, {},
+                              [](const Record* leaf) { return leaf->stats.value("capacity", 0); }),
+            chosen};
   }
 
-  std::optional<Answer> answer_to(const Record& asker, const std::string& request) {
-    if (!call_.wait_until([&] { return asker.answers.contains(request); }, kAnswerPatience)) {
+  std::optional<Answer> ask_for(const Move& move) {
+    const std::string request = call_.move(move.mover.name, move.parent.name);
+    const auto& answers = move.mover.answers;
+    if (!call_.wait_until([&] { return answers.contains(request); }, kAnswerPatience)) {
       return std::nullopt;
     }
-    return asker.answers.at(request);
+    return answers.at(request);
+  }
+
+  // So that the call's own rearrangements are not taken for the next scene's doing.
+  void wait_for_calm() {
+    const Time give_up = now() + kAnswerPatience;
+    for (Parents seen; seen != parents_in(call_) && now() < give_up; call_.wait(kCalm)) {
+      seen = parents_in(call_);
+    }
   }
 
   void chat() {
