@@ -18,8 +18,8 @@ ctest --test-dir $(1) --parallel $(JOBS) --output-on-failure --no-tests=error
 LANTERNHALL_BUILD=$(1) $(PYTHON) -m pytest --numprocesses $(CALLS)
 endef
 
-.PHONY: all everything demo test sanitize lint format dist clean
-.PHONY: bench bench-sim bench-agreement bench-etcd bench-relays
+.PHONY: all everything demo test sanitize lint format dist deb clean
+.PHONY: bench bench-sim bench-agreement bench-etcd bench-relays bench-janus bench-leaf
 .NOTPARALLEL:
 
 all:
@@ -66,6 +66,10 @@ dist: all
 	$(call need,dist)
 	tools/bundle build/lanternhall dist
 
+deb: all
+	$(call need,dist)
+	cpack --config build/CPackConfig.cmake -B build
+
 bench: everything
 	$(call benchmark,gaps)
 
@@ -81,6 +85,13 @@ bench-etcd: everything build/rivals/usr/bin/etcd
 bench-relays: everything
 	$(call need,bench)
 	$(call benchmark,versus_relays)
+
+bench-janus: everything build/rivals/usr/bin/janus
+	$(call need,bench)
+	$(call benchmark,versus_janus)
+
+bench-leaf: everything
+	$(call benchmark,leaf_footprint)
 
 # Unpacked, because installing the package would start etcd as a system service.
 build/rivals/usr/bin/etcd:

@@ -23,7 +23,7 @@ void occupy_standard_descriptors() {
 int run(int argc, char** argv) {
   CLI::App app{"Group calls with no media server.", "lanternhall"};
   app.set_version_flag("--version", LANTERNHALL_VERSION);
-  app.require_subcommand(1);
+  app.require_subcommand(0, 1);  // so that a mistyped one is named in the error
 
   int exit_code = 0;
   lanternhall::add_start_command(app, exit_code);
@@ -39,7 +39,9 @@ int run(int argc, char** argv) {
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : kUsageError;
   }
-  return exit_code;
+  if (!app.get_subcommands().empty()) return exit_code;
+  std::fputs(app.help().c_str(), stderr);
+  return kUsageError;
 }
 
 }  // namespace

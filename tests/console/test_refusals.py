@@ -65,8 +65,8 @@ def test_a_port_in_use(call: Call) -> None:
 
 def test_a_name_that_is_taken(call: Call) -> None:
     call.gather(1)
-    join = ["join", call.invite, "--listen", "127.0.0.1:0", "--name", "ada"]
-    assert_refused(call.folder, [*join], FAILED, "the name is taken")
+    join: list[object] = ["join", call.invite, "--listen", "127.0.0.1:0", "--name", "ada"]
+    assert_refused(call.folder, join, FAILED, "the name is taken")
 
 
 def test_a_state_folder_that_cannot_be_used(call: Call) -> None:
@@ -78,8 +78,8 @@ def test_a_state_folder_that_cannot_be_used(call: Call) -> None:
     ada.run.process.wait()
 
     assert_refused(call.folder, join, FAILED, "needs the identity that made it")
+    (call.folder / "other").mkdir()
     with Call(call.folder / "other", call.network) as other:
-        other.folder.mkdir()
         (stranger,) = other.gather(1)
         assert_refused(call.folder, [*join, "--identity", stranger.identity], FAILED, "another id")
         assert_refused(call.folder, ["join", other.invite, *join[2:]], FAILED, "another call")
