@@ -93,10 +93,14 @@ bench-janus: everything build/rivals/usr/bin/janus
 bench-leaf: everything
 	$(call benchmark,leaf_footprint)
 
-# Unpacked, because installing the package would start etcd as a system service.
+# Unpacked, because installing these packages would start system services.
 build/rivals/usr/bin/etcd:
 	mkdir -p build/rivals
 	cd build/rivals && apt-get download etcd-server && dpkg-deb --extract etcd-server_*.deb .
+
+build/rivals/usr/bin/janus:
+	mkdir -p build/rivals
+	cd build/rivals && apt-get download janus && dpkg-deb --extract janus_*.deb .
 
 clean:
 	rm -rf build build-* dist

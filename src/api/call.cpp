@@ -9,8 +9,8 @@
 #include "api/event_queue.h"
 #include "api/mirrors.h"
 #include "rtp/inspector.h"
+#include "runtime/session/call_session.h"
 #include "runtime/session/figures.h"
-#include "runtime/session/session.h"
 
 namespace lanternhall {
 namespace {
@@ -65,8 +65,8 @@ CallEvent translated(const SpeakersChanged& event) {
 
 }  // namespace
 
-// Runs a Session on a thread of its own. Only tell(), ask() and events() are for other threads.
-class Call::Engine final : Session::Listener {
+// Runs a CallSession on a thread of its own. Only tell(), ask() and events() are for other threads.
+class Call::Engine final : CallSession::Listener {
  public:
   explicit Engine(const CallOptions& options) : session_(loop_, options, *this) {
     thread_ = std::jthread([this] { run(); });
@@ -94,7 +94,7 @@ class Call::Engine final : Session::Listener {
   }
   EventQueue& events() { return events_; }
 
-  Session& session() { return session_; }
+  CallSession& session() { return session_; }
   RequestId submit(Request request) {
     request.id = ++last_request_;
     session_.submit(request);
@@ -160,7 +160,7 @@ class Call::Engine final : Session::Listener {
   EventLoop loop_;
   EventQueue events_;
   std::counting_semaphore<> room_{kMaxWaitingTasks};
-  Session session_;
+  CallSession session_;
   rtp::Inspector audio_{MediaKind::kAudio};
   rtp::Inspector video_{MediaKind::kVideo};
   std::map<std::string, MemberId> speakers_;

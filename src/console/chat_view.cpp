@@ -33,7 +33,7 @@ std::string label_of(const MemberSummary& member, const PeerStats& stats, std::s
 
 }  // namespace
 
-ChatView::ChatView(Session& session, Output& out)
+ChatView::ChatView(CallSession& session, Output& out)
     : session_(session), screen_(out, [this](std::optional<std::string_view> line) {
         line ? on_line(trimmed(*line)) : notice("that line is too long to send");
       }) {}

@@ -8,7 +8,7 @@ namespace lanternhall {
 // A chat for people. A line is sent to the call, unless it is a command that starts with a slash.
 class ChatView final : public View {
  public:
-  ChatView(Session& session, Output& out);
+  ChatView(CallSession& session, Output& out);
 
   void on_ready(const Addresses& addresses) override;
   void on_event(const Event& event) override;
@@ -37,7 +37,7 @@ class ChatView final : public View {
   template <class Other>
   void show(const Other& /*event*/) {}
 
-  Session& session_;
+  CallSession& session_;
   Screen screen_;
   RequestId last_request_ = 0;
   std::map<RequestId, const Verb*> open_requests_;

@@ -64,7 +64,7 @@ Json id_value(const std::optional<std::string>& id) { return id ? Json::parse(*i
 
 }  // namespace
 
-JsonView::JsonView(Session& session, RtpPorts& ports, Output& out, Output& log)
+JsonView::JsonView(CallSession& session, RtpPorts& ports, Output& out, Output& log)
     : session_(session),
       ports_(ports),
       out_(out),

@@ -11,7 +11,7 @@ namespace lanternhall {
 // Requests and events as JSON lines. Every line that is wrong is told why.
 class JsonView final : public View {
  public:
-  JsonView(Session& session, RtpPorts& ports, Output& out, Output& log);
+  JsonView(CallSession& session, RtpPorts& ports, Output& out, Output& log);
 
   void on_ready(const Addresses& addresses) override;
   void on_event(const Event& event) override;
@@ -35,7 +35,7 @@ class JsonView final : public View {
   }
   void print(const Json& line) { out_.write(line_of(line)); }
 
-  Session& session_;
+  CallSession& session_;
   RtpPorts& ports_;
   Output& out_;
   Output& log_;

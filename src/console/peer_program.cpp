@@ -18,7 +18,7 @@ constexpr size_t kMaxStderrBacklogBytes = 1 << 20;
 
 enum ExitCode : int { kLeft = 0, kFailed = 1, kKicked = 3 };
 
-class PeerProgram final : Session::Listener, RtpPorts::Listener {
+class PeerProgram final : CallSession::Listener, RtpPorts::Listener {
  public:
   explicit PeerProgram(const PeerProgramOptions& options);
 
@@ -52,7 +52,7 @@ class PeerProgram final : Session::Listener, RtpPorts::Listener {
   // Every port opens before the session, so that a bad option leaves nothing on disk.
   std::unique_ptr<MetricsServer> metrics_;
   RtpPorts ports_;
-  Session session_;
+  CallSession session_;
   std::unique_ptr<View> view_;
   std::optional<Input> input_;
   ExitCode exit_code_ = kLeft;

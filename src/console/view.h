@@ -3,8 +3,8 @@
 #include <map>
 
 #include "runtime/ports/rtp_ports.h"
+#include "runtime/session/call_session.h"
 #include "runtime/session/figures.h"
-#include "runtime/session/session.h"
 
 namespace lanternhall {
 

@@ -4,7 +4,7 @@
 
 #include "rtp/splicer.h"
 #include "runtime/ports/player_ports.h"
-#include "runtime/session/session.h"
+#include "runtime/session/call_session.h"
 
 namespace lanternhall {
 
@@ -30,7 +30,7 @@ class RtpPorts {
 
   // Opens the ports, which stay quiet until attach(). Throws std::runtime_error, naming the cause.
   RtpPorts(EventLoop& loop, const RtpOptions& options, Listener& listener);
-  void attach(Session& session) { session_ = &session; }
+  void attach(CallSession& session) { session_ = &session; }
 
   void on_media(MemberId speaker, const MediaPacket& packet);
   void on_event(const Event& event);
@@ -67,7 +67,7 @@ class RtpPorts {
 
   EventLoop& loop_;
   Listener& listener_;
-  Session* session_ = nullptr;
+  CallSession* session_ = nullptr;
   UdpBuffers buffers_;
   UdpSocket::Handler feedback_handler_;
   std::array<Lane, 2> lanes_{Lane{rtp::Inspector(MediaKind::kAudio)},

@@ -106,8 +106,8 @@ Resolved resolve_rendezvous(const Invite& invite, const Address& bound) {
 }
 
 // The folder's call wins over a new one that `start` would have made. Its rendezvous may move.
-Profile returning_profile(StateFolder& folder, const Invite& invite, bool joins) {
-  Profile profile = decode_profile(folder.profile());
+StoredProfile returning_profile(StateFolder& folder, const Invite& invite, bool joins) {
+  StoredProfile profile = decode_profile(folder.profile());
   if (joins && invite.call != profile.invite.call) {
     fail("the state folder {} belongs to another call; give this call a folder of its own",
          folder.path().native());
@@ -137,7 +137,7 @@ Membership open_membership(const CallOptions& options, const Address& bound) {
   // A run that stored nothing was never in a call, and binds the folder to nothing.
   const bool returning = !stored.header.empty() || !stored.records.empty();
   profile = returning ? returning_profile(folder, invite, joins)
-                      : Profile{.name = name_or_login(), .invite = invite};
+                      : StoredProfile{.name = name_or_login(), .invite = invite};
   if (!given_name.empty()) profile.name = given_name;
 
   const fs::path identity_file =

@@ -2,7 +2,7 @@
 
 #include "core/boundary/config.h"
 #include "lanternhall/options.h"
-#include "runtime/session/profile.h"
+#include "runtime/session/stored_profile.h"
 #include "runtime/state/state_folder.h"
 
 namespace lanternhall {
@@ -11,7 +11,7 @@ namespace lanternhall {
 struct Membership {
   StateFolder folder;
   StoredState stored;
-  Profile profile;
+  StoredProfile profile;
   PeerConfig config;
   std::vector<std::string> warnings;
 };

@@ -14,7 +14,7 @@ namespace lanternhall {
 
 // A real member of a call: the core's Peer with a socket, a clock and a state folder. The program
 // and the library both run this. It belongs to its loop's thread.
-class Session final : private Driver {
+class CallSession final : private Driver {
  public:
   // Called only while the loop runs.
   class Listener {
@@ -31,7 +31,7 @@ class Session final : private Driver {
   };
 
   // Throws std::runtime_error, naming the cause.
-  Session(EventLoop& loop, const CallOptions& options, Listener& listener);
+  CallSession(EventLoop& loop, const CallOptions& options, Listener& listener);
 
   void submit(const Request& request);
   // False if the payload is over kMaxPayloadBytes.
@@ -66,7 +66,7 @@ class Session final : private Driver {
   Listener& listener_;
   UdpBuffers buffers_;
   UdpSocket socket_;
-  Profile profile_;
+  StoredProfile profile_;
   std::filesystem::path state_dir_;
   Workers disk_thread_{1};
   std::unique_ptr<Store> store_;

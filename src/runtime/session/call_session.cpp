@@ -1,4 +1,4 @@
-#include "runtime/session/session.h"
+#include "runtime/session/call_session.h"
 
 #include "runtime/text/text.h"
 
@@ -17,7 +17,7 @@ bool ends_session(const Event& event) {
 
 }  // namespace
 
-Session::Session(EventLoop& loop, const CallOptions& options, Listener& listener)
+CallSession::CallSession(EventLoop& loop, const CallOptions& options, Listener& listener)
     : loop_(loop),
       listener_(listener),
       buffers_(loop),
@@ -39,12 +39,12 @@ Session::Session(EventLoop& loop, const CallOptions& options, Listener& listener
       std::make_unique<Peer>(std::move(membership.config), membership.stored, driver, boot_time());
 }
 
-void Session::submit(const Request& request) {
+void CallSession::submit(const Request& request) {
   if (!is_utf8(request.text)) return notify(Refused{request.id, "the text is not valid UTF-8"});
   peer_->submit(boot_time(), request);
 }
 
-bool Session::publish(const MediaPacket& packet) {
+bool CallSession::publish(const MediaPacket& packet) {
   if (packet.payload.size() > kMaxPayloadBytes) {
     ++oversized_dropped_;
     return false;
@@ -53,47 +53,49 @@ bool Session::publish(const MediaPacket& packet) {
   return true;
 }
 
-void Session::request_keyframe(MemberId speaker) { peer_->request_keyframe(boot_time(), speaker); }
+void CallSession::request_keyframe(MemberId speaker) {
+  peer_->request_keyframe(boot_time(), speaker);
+}
 
-void Session::leave() { peer_->leave(boot_time()); }
+void CallSession::leave() { peer_->leave(boot_time()); }
 
-void Session::prepare_to_sleep() {
+void CallSession::prepare_to_sleep() {
   going_to_sleep_ = true;
   peer_->prepare_to_sleep(boot_time());
 }
 
-void Session::network_changed() {
+void CallSession::network_changed() {
   going_to_sleep_ = false;
   peer_->set_local_addresses(local_addresses(address()));
   peer_->network_changed(boot_time());
 }
 
-std::vector<Figure> Session::figures() const {
+std::vector<Figure> CallSession::figures() const {
   return figures_of(peer_->stats(), {freezes_.totals(), buffers_.send_failures(),
                                      oversized_dropped_, disk_failures_});
 }
 
-void Session::send(const Address& to, ByteView datagram, Cargo /*cargo*/) {
+void CallSession::send(const Address& to, ByteView datagram, Cargo /*cargo*/) {
   socket_.send(to, datagram);
 }
 
-void Session::write(DiskWrite write) { store_->write(std::move(write)); }
+void CallSession::write(DiskWrite write) { store_->write(std::move(write)); }
 
-void Session::deliver(MemberId speaker, const MediaPacket& packet) {
+void CallSession::deliver(MemberId speaker, const MediaPacket& packet) {
   if (packet.kind == MediaKind::kVideo && packet.ends_frame)
     freezes_.on_frame(loop_.now(), speaker);
   listener_.on_media(speaker, packet);
 }
 
 // Held until the peer has returned, so that the listener may answer an event with a request.
-void Session::notify(const Event& event) { events_.push_back(event); }
+void CallSession::notify(const Event& event) { events_.push_back(event); }
 
-void Session::on_datagram(const Address& from, std::span<uint8_t> datagram) {
+void CallSession::on_datagram(const Address& from, std::span<uint8_t> datagram) {
   if (loss_ > 0 && loss_draws_.chance(loss_)) return;
   peer_->handle_datagram(boot_time(), from, datagram);
 }
 
-void Session::on_write_done(WriteId write, const std::string& failure) {
+void CallSession::on_write_done(WriteId write, const std::string& failure) {
   if (!failure.empty() && failure != disk_failure_) warnings_.push_back(failure);
   disk_failure_ = failure;
   disk_failures_ += failure.empty() ? 0 : 1;
@@ -101,7 +103,7 @@ void Session::on_write_done(WriteId write, const std::string& failure) {
 }
 
 // Once for each batch of input, rather than for each datagram.
-void Session::settle() {
+void CallSession::settle() {
   for (const std::string& text : std::exchange(warnings_, {})) listener_.on_warning(text);
   const bool had_ended = ended_;
   for (; !events_.empty(); events_.pop_front()) announce(events_.front());
@@ -113,7 +115,7 @@ void Session::settle() {
   deadline_.set(peer_->next_deadline());
 }
 
-void Session::announce(const Event& event) {
+void CallSession::announce(const Event& event) {
   if (const auto* replaced = std::get_if<InviteReplaced>(&event)) {
     profile_.replace_secret(replaced->call_secret);
     store_->set_profile(encode(profile_),

@@ -1,4 +1,4 @@
-#include "runtime/session/profile.h"
+#include "runtime/session/stored_profile.h"
 
 #include <algorithm>
 #include <stdexcept>
@@ -11,7 +11,7 @@ constexpr size_t kMaxBytes = 8192;
 
 }  // namespace
 
-void Profile::replace_secret(const Secret& secret) {
+void StoredProfile::replace_secret(const Secret& secret) {
   if (secret == invite.secret) return;
   std::erase(retired, secret);
   if (retired.size() == kMaxRetired) retired.erase(retired.begin());
@@ -19,11 +19,11 @@ void Profile::replace_secret(const Secret& secret) {
   invite.secret = secret;
 }
 
-bool Profile::is_retired(const Secret& secret) const {
+bool StoredProfile::is_retired(const Secret& secret) const {
   return std::ranges::find(retired, secret) != retired.end();
 }
 
-Bytes encode(const Profile& profile) {
+Bytes encode(const StoredProfile& profile) {
   Bytes bytes(kMaxBytes);
   Writer writer(bytes);
   writer.text(profile.name);
@@ -35,9 +35,9 @@ Bytes encode(const Profile& profile) {
   return bytes;
 }
 
-Profile decode_profile(ByteView bytes) {
+StoredProfile decode_profile(ByteView bytes) {
   Reader reader(bytes);
-  Profile profile{std::string(reader.text()), reader.fixed<MemberId>()};
+  StoredProfile profile{std::string(reader.text()), reader.fixed<MemberId>()};
   const std::string_view invite = reader.text();
   profile.retired.resize(reader.varint_up_to(kMaxRetired));
   for (Secret& secret : profile.retired) secret = reader.fixed<Secret>();

@@ -6,7 +6,7 @@
 namespace lanternhall {
 
 // Whose a state folder is, and of which call.
-struct Profile {
+struct StoredProfile {
   std::string name;
   MemberId member = kNobody;
   Invite invite;
@@ -16,8 +16,8 @@ struct Profile {
   bool is_retired(const Secret& secret) const;
 };
 
-Bytes encode(const Profile& profile);
+Bytes encode(const StoredProfile& profile);
 // Throws std::runtime_error if the bytes are not a profile.
-Profile decode_profile(ByteView bytes);
+StoredProfile decode_profile(ByteView bytes);
 
 }  // namespace lanternhall
