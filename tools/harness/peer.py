@@ -187,9 +187,9 @@ class Peer:
         what = f"{event} {fields or ''} at {self}"
         return wait_until(lambda: self.events(event, since, **fields), what, timeout_s)[0]
 
-    def wait_for_member(self, kind: str, member: "Peer") -> Event:
+    def wait_for_member(self, kind: str, member: "Peer", timeout_s: float = PATIENCE_S) -> Event:
         """Waits for a member's join or leave."""
-        return self.wait_for("applied", 0, PATIENCE_S, **{"kind": kind, "from": member.name})
+        return self.wait_for("applied", 0, timeout_s, **{"kind": kind, "from": member.name})
 
     @property
     def state(self) -> str | None:

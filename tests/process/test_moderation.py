@@ -1,0 +1,103 @@
+"""Mute and kick really stop media, and one member cannot spoil the call for the others."""
+
+import json
+import time
+
+from harness import Call, Peer, now, wait_until
+from harness.meeting import Meeting
+
+# Events and media reach the harness by different ways, so their times differ a little.
+SLACK_S = 0.2
+
+
+def applied_everywhere(call: Call, index: int) -> float:
+    return float(max(peer.wait_for("applied", index=index)["at"] for peer in call.live()))
+
+
+def test_a_mute_stops_all_media_across_a_change_of_host_until_unmuted(call: Call) -> None:
+    meeting = Meeting(call)
+    moderator, speaker = meeting.moderator, meeting.speaker
+    host = meeting.bystander()
+    moderator.request("transfer_host", to=host.name).acked()
+
+    index = moderator.request("mute", target=speaker.name).acked()["index"]
+    muted_at = applied_everywhere(call, index)
+    time.sleep(1)
+    host.kill()
+    call.settle()
+    time.sleep(1)
+    for peer in call.live():
+        assert not peer.arrivals(meeting.floor, since=muted_at + SLACK_S)
+
+    moderator.request("unmute", target=speaker.name).acked()
+    meeting.assert_whole()
+
+
+def test_a_kicked_member_gets_and_sends_nothing_even_after_a_restart(call: Call) -> None:
+    meeting = Meeting(call)
+    kicked = meeting.bystander()
+    its_floor = call.speak(kicked)
+    call.wait_for_media(its_floor)
+
+    index = meeting.moderator.request("kick", target=kicked.name).acked()["index"]
+    kicked.wait_for("state", state="kicked")
+    kicked_at = applied_everywhere(call, index) + SLACK_S
+    kicked.kill()
+    call.restart(kicked)
+    secret = meeting.speaker.chat().acked()["index"]
+    time.sleep(2)
+    kicked.run.stopped_at = now()  # it may rightly have given up by itself
+
+    assert not kicked.arrivals(meeting.floor, since=kicked_at)
+    assert kicked.events("applied", index=secret) == []
+    for peer in call.live():
+        assert not peer.arrivals(its_floor, since=kicked_at)
+    meeting.assert_whole()
+
+
+def test_hosting_gives_no_right_to_mute_or_kick(call: Call) -> None:
+    meeting = Meeting(call, size=4)
+    host = meeting.bystander()
+    meeting.moderator.request("transfer_host", to=host.name).acked()
+
+    for order in "mute", "kick":
+        assert host.request(order, target=meeting.speaker.name).answer()["event"] == "refused"
+    meeting.assert_whole()
+
+
+def assert_undisturbed(meeting: Meeting, culprit: Peer, since: float) -> None:
+    others = [peer for peer in meeting.call.live() if peer is not culprit]
+    gaps = meeting.call.gaps_ms(meeting.floor, others, since, now() - since)
+    assert max(gaps.values()) < 300, gaps
+
+
+def test_a_flood_of_chat_and_moves_leaves_the_others_their_media_and_chat(call: Call) -> None:
+    meeting = Meeting(call)
+    flooder = meeting.bystander()
+    began_at = now()
+    for _ in range(30):
+        for _ in range(50):
+            flooder.chat()
+        for target in meeting.peers:
+            flooder.request("move", to=target.name)
+        time.sleep(0.05)
+
+    meeting.speaker.chat().acked(timeout_s=3)
+    assert_undisturbed(meeting, flooder, began_at)
+    meeting.assert_whole()
+
+
+def test_a_relay_whose_output_is_never_read_keeps_forwarding(call: Call) -> None:
+    call.add(max_children=1)
+    clogged = call.add(read_output=False, max_children=4)
+    call.host().wait_for_member("join", clogged)
+    wait_until(lambda: clogged.name in call.host().stats()["children"], "the only slot to fill")
+    listener = call.add(max_children=0)
+    listener.wait_for("parent", name=clogged.name)
+    floor = call.speak(call.host())
+    call.wait_for_media(floor, [listener])
+
+    began_at = now()
+    clogged.write((json.dumps({"do": "stats"}) + "\n").encode() * 1000)  # overfills its pipe
+    assert call.gaps_ms(floor, [listener], began_at, window_s=2)[listener] < 300
+    assert listener.parent_name == clogged.name
