@@ -117,6 +117,7 @@ struct Incident {
   Range for_s;
   std::optional<Range> restart_after_s;
   DiskFate disk = DiskFate::kIntact;
+  bool spare_lone_voter = false;
   std::optional<size_t> link;
   Impairment impairment;
   bool told = false;

@@ -126,6 +126,14 @@ TEST(Sabotage, StrikesAMoveAtItsPhaseAndNoSooner) {
   }
 }
 
+TEST(Sabotage, ARefusedMoveEndsThePlot) {
+  Rehearsal call(with_event("do = 'sabotage'\nwho = 'relay'\nphase = 'prepare'"));
+  const RequestId move = call.run_to(1).deeds("submit").at(0).request.id;
+  call.notify(2, Refused{move, "no other parent"});
+  call.run_to(2).trace(2, {TraceKind::kAttemptBegan, MemberId{5}, {1, 1}});
+  EXPECT_THAT(call.run_to(3).seats("struck"), IsEmpty());
+}
+
 TEST(Sabotage, FollowsATransferOfTheHost) {
   Rehearsal call(
       with_event("do = 'sabotage'\nwho = 'host'\nphase = 'probe'\nstrike = 'kill_both'"));

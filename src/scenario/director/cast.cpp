@@ -65,7 +65,7 @@ void Cast::start(Seat seat) {
   config.rendezvous = Network::rendezvous_addresses();
   config.local_addresses = {network_.socket_address(seat)};
   actor.presence = Presence::kRunning;
-  actor.has_connected = false;
+  actor.has_connected = actor.turned_away = false;
   actor.last_applied = 0;
   actor.unanswered = 0;
   ++revision_;
@@ -187,7 +187,10 @@ void Cast::on_event(Time now, Seat seat, const Event& event) {
   if (std::holds_alternative<Acked>(event) || std::holds_alternative<Refused>(event)) {
     --actors_[seat].unanswered;
   }
-  if (std::holds_alternative<JoinRefused>(event)) stop_later(seat, now);
+  if (std::holds_alternative<JoinRefused>(event)) {
+    actors_[seat].turned_away = true;
+    stop_later(seat, now);
+  }
   if (const auto* changed = std::get_if<StateChanged>(&event)) {
     ++revision_;
     actors_[seat].has_connected |= changed->state == PeerState::kConnected;

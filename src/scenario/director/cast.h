@@ -24,6 +24,7 @@ struct Actor {
   check::Access access;
   // Of its present run.
   bool has_connected = false;
+  bool turned_away = false;
   uint64_t last_applied = 0;
   int unanswered = 0;
 

@@ -35,6 +35,9 @@ class Director {
   void on_trace(Time now, Seat seat, const Trace& step) { incidents_.on_trace(now, seat, step); }
   void on_event(Time now, Seat seat, const Event& event) {
     if (std::holds_alternative<KeyframeWanted>(event)) floors_.want_keyframe(seat);
+    if (const auto* refused = std::get_if<Refused>(&event)) {
+      incidents_.on_refused(seat, refused->request);
+    }
     cast_.on_event(now, seat, event);
   }
 

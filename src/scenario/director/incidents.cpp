@@ -119,6 +119,11 @@ Seat Incidents::newest() const {
   return kNoSeat;
 }
 
+bool Incidents::has_other_voters(Seat seat) const {
+  return cast_.pick_one(0, [&](Seat other) { return other != seat && stage_.is_voter(other); }) !=
+         kNoSeat;
+}
+
 bool Incidents::plays_role(Who who, Seat seat) const {
   const bool hosts = seat == stage_.host();
   switch (who) {
@@ -182,7 +187,8 @@ void Incidents::hit(const Round& round, Seat victim) {
     case Action::kKill: {
       std::optional<Duration> restart;
       if (incident.restart_after_s) restart = from_seconds(incident.restart_after_s->draw(draws));
-      return cast_.kill(victim, incident.disk, restart);
+      const bool spared = incident.spare_lone_voter && !has_other_voters(victim);
+      return cast_.kill(victim, spared ? DiskFate::kIntact : incident.disk, restart);
     }
     case Action::kPause:
       return incident.told ? put_to_sleep(victim, length) : cast_.pause(victim, length);

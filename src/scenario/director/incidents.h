@@ -27,6 +27,7 @@ class Incidents {
   void on_trace(Time now, Seat seat, const Trace& step) {
     if (saboteur_.is_watching()) saboteur_.on_trace(now, seat, step);
   }
+  void on_refused(Seat seat, RequestId request) { saboteur_.on_refused(seat, request); }
 
  private:
   // One round of one incident. Its victims may be struck at different times.
@@ -44,6 +45,7 @@ class Incidents {
   void take_rendezvous_down(const Round& round);
   void put_to_sleep(Seat seat, Duration length);
   void tell_of_new_network(Seat seat, Duration after);
+  bool has_other_voters(Seat seat) const;
   bool plays_role(Who who, Seat seat) const;
   bool is_eligible(const Round& round, Seat seat) const;
   void hit(const Round& round, Seat victim);

@@ -7,7 +7,7 @@
 namespace lanternhall::scenario {
 namespace {
 
-// A move that has not reached its phase by now was refused, or failed by itself.
+// A move that has not reached its phase by now never will.
 constexpr Duration kPatience = 10s;
 
 template <class Choice>
@@ -26,6 +26,7 @@ void Saboteur::begin(Occasion occasion, const Incident& incident, Seat mover, Ra
                   .phase = settle(incident.phase, draws),
                   .blow = settle(incident.strike, draws),
                   .id = draws.next(),
+                  .request = cast_[mover].last_request + 1,
                   .old_parent = mover};
   plots_.push_back(plot);
   agenda_.after(kPatience, [this, id = plot.id] {
@@ -34,6 +35,11 @@ void Saboteur::begin(Occasion occasion, const Incident& incident, Seat mover, Ra
   stage_.narrate(fmt::format("sabotage of {}: {} at {}", cast_.name(mover),
                              word(kBlowWords, plot.blow), word(kPhaseWords, plot.phase)));
   cast_.submit(mover, {.kind = of_host ? RequestKind::kTransferHost : RequestKind::kMove});
+}
+
+void Saboteur::on_refused(Seat seat, RequestId request) {
+  std::erase_if(plots_,
+                [&](const Plot& plot) { return plot.mover == seat && plot.request == request; });
 }
 
 std::optional<Phase> Saboteur::phase_reached(Plot& plot, const Trace& step) const {

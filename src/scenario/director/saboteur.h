@@ -19,6 +19,7 @@ class Saboteur {
   void begin(Occasion occasion, const Incident& incident, Seat mover, Random draws);
   bool is_watching() const { return !plots_.empty(); }
   void on_trace(Time now, Seat seat, const Trace& step);
+  void on_refused(Seat seat, RequestId request);
 
  private:
   struct Plot {
@@ -28,6 +29,7 @@ class Saboteur {
     Phase phase;
     Blow blow;
     TroubleId id;
+    RequestId request;
     Seat old_parent;
     std::optional<Generation> attempt;
   };

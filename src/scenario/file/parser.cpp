@@ -139,6 +139,7 @@ void read_own_keys(Table& table, Incident& incident, const Scenario& scenario) {
     case Action::kKill:
       table.read("restart_after_s", incident.restart_after_s, kSeconds);
       table.read("disk", incident.disk, kDiskWords);
+      table.read("spare_lone_voter", incident.spare_lone_voter);
       break;
     case Action::kPause:
     case Action::kRoam:

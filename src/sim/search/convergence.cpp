@@ -2,13 +2,12 @@
 
 #include <fmt/format.h>
 
-#include <set>
-
 #include "sim/transcript/names.h"
 
 namespace lanternhall::sim {
 namespace {
 
+using scenario::Actor;
 using Flaw = std::optional<std::string>;
 
 constexpr Duration kPoll = 500ms;
@@ -20,9 +19,8 @@ class Healer {
   Flaw poll() {
     call_.director().run(call_.now());
     for (Seat seat = 0; seat < cast_.size(); ++seat) {
-      if (!cast_[seat].is_up() && !cast_[seat].kicked && recalled_.insert(seat).second) {
-        cast_.start(seat);
-      }
+      const Actor& actor = cast_[seat];
+      if (!actor.is_up() && !actor.kicked && !actor.turned_away) cast_.start(seat);
     }
     delivered_before_.clear();
     for (Seat seat = 0; seat < cast_.size(); ++seat) delivered_before_.push_back(delivered(seat));
@@ -59,7 +57,8 @@ class Healer {
     const auto flawed = [&](std::string_view kind) {
       return fmt::format("{}: {} of {}", kind, cast_.name(seat), cast_.size());
     };
-    if (!cast_[seat].is_active()) return flawed("cannot come back");
+    if (cast_[seat].turned_away) return flawed("turned away");
+    if (!cast_[seat].is_active()) return flawed("not running");
     if (const PeerState state = call_.machine(seat).peer()->state();
         state != PeerState::kConnected) {
       return flawed(fmt::format("stays {}", name_of(state)));
@@ -97,7 +96,6 @@ class Healer {
 
   SimulatedCall& call_;
   scenario::Cast& cast_;
-  std::set<Seat> recalled_;
   std::vector<uint64_t> delivered_before_;
   std::optional<uint64_t> before_chat_;
   bool excused_someone_ = false;
