@@ -1,0 +1,105 @@
+"""The page of `lanternhall demo --web`, over real peers."""
+
+import json
+import subprocess
+import urllib.error
+import urllib.parse
+import urllib.request
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from harness import PROGRAM, Loopback, wait_until
+from tests.browser.page import PEERS, Card, Demo, Page, open_page, web_demo
+
+VOTERS_TO_SURVIVE_THE_HOST = 3
+
+
+@pytest.fixture
+def demo() -> Iterator[Demo]:
+    with web_demo() as running:
+        yield running
+
+
+@pytest.fixture
+def page(demo: Demo) -> Iterator[Page]:
+    with open_page(demo.url) as opened:
+        yield opened
+        assert opened.browser.get_log("browser") == []
+
+
+def host_of(cards: dict[str, Card]) -> str:
+    return next(name for name, card in cards.items() if "host" in card.marks)
+
+
+def generation(card: Card) -> list[int]:
+    return [int(part) for part in card.generation.removeprefix("gen ").split(".")]
+
+
+def repairs(page: Page) -> int:
+    return int(page.text("#summary").split()[-3].replace(",", ""))
+
+
+def test_it_draws_the_live_tree_and_its_buttons_act_on_the_call(page: Page) -> None:
+    page.wait_for_tree(PEERS)
+    wait_until(lambda: page.count("path.feed") == PEERS - 1, "a line to each parent")
+    wait_until(lambda: page.count("path.standby") >= PEERS / 2, "standby links")
+    wait_until(lambda: page.count(".voter") >= VOTERS_TO_SURVIVE_THE_HOST, "a council")
+    before = page.wait_for_tree(PEERS)
+    assert sum(card.gap.endswith(" ms") for card in before.values()) == PEERS - 1
+
+    host = host_of(before)
+    page.press("#kill-host")
+    after = page.wait_for_tree(PEERS - 1)
+    assert host not in after
+    for orphan in (name for name, card in before.items() if card.parent == host):
+        assert generation(after[orphan]) > generation(before[orphan])
+    assert f"{host} is gone" in page.text("#news")
+
+    page.press("#add-fibre")
+    assert "fibre" in page.wait_for_tree(PEERS)
+
+    page.press("[aria-label='Kill ivy']")
+    assert "ivy" not in page.wait_for_tree(PEERS - 1)
+
+    repaired = repairs(page)
+    for button, percent in [("raise", 10), ("raise", 20), ("lower", 10)]:
+        page.press(f"#{button}-loss")
+        wait_until(lambda: page.text("#loss") == f"{percent}% loss", f"{percent}% loss")
+    wait_until(lambda: repairs(page) > repaired + 500, "lost packets to be repaired")
+    page.wait_for_tree(PEERS - 1)
+
+
+def test_a_visitors_name_and_chat_stay_text(demo: Demo, page: Page, tmp_path: Path) -> None:
+    name, chat = "<b id=marked>bold</b>", "<img id=marked src=x onerror=\"document.title=''\">"
+    with Loopback() as loopback:
+        join = [PROGRAM, "join", demo.invite, "--json", "--name", name, "--state-dir", tmp_path]
+        visitor = loopback.spawn([*join, "--listen", "127.0.0.1:0"], subprocess.PIPE)
+        assert "visitor" in page.wait_for_tree(PEERS + 1)[name].marks
+        assert visitor.stdin
+        visitor.stdin.write(json.dumps({"do": "chat", "text": chat}).encode() + b"\n")
+        wait_until(lambda: f"{name}: {chat}" in page.text("#news"), "the chat")
+        assert page.count("#marked") == 0
+
+
+def test_only_the_page_can_press_its_buttons(demo: Demo) -> None:
+    direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    foreign: list[tuple[str, bytes | None, dict[str, str]]] = [
+        ("kill", b"ada", {"Origin": "http://elsewhere.invalid"}),
+        ("kill", b"ada", {}),
+        ("state", None, {"Host": "elsewhere.invalid"}),
+    ]
+    for path, body, headers in foreign:
+        with pytest.raises(urllib.error.HTTPError, match="403"):
+            direct.open(urllib.request.Request(demo.url + path, body, headers))
+
+
+def test_a_taken_port_is_named_and_a_signal_ends_the_demo(demo: Demo) -> None:
+    port = str(urllib.parse.urlsplit(demo.url).port)
+    second = subprocess.run(
+        [PROGRAM, "demo", "--web", "--port", port], capture_output=True, text=True, check=False
+    )
+    assert second.returncode == 1 and f"cannot listen on 127.0.0.1:{port}" in second.stderr
+    demo.process.terminate()
+    assert demo.process.wait() == 0

@@ -1,0 +1,71 @@
+"""ffmpeg and GStreamer as the ends of a call, at their default packet sizes."""
+
+import time
+
+import pytest
+
+from harness import Call, wait_until
+from tests.media.media_tools import (
+    FPS, NEVER, TONE_HZ, Encoder, Player, add_member, assert_unbroken, gather, wait_for_sdp,
+)
+
+
+@pytest.mark.parametrize("codec", ["h264", "vp8"])
+@pytest.mark.parametrize("tool", ["ffmpeg", "gstreamer"])
+def test_both_players_decode_what_was_encoded(call: Call, tool: str, codec: str) -> None:
+    ada, bo, cy = gather(call, 3)
+    encoder = Encoder(call, bo, tool, codec)
+    for player in [Player(call, ada, bo, "ffmpeg"), Player(call, cy, bo, "gstreamer")]:
+        assert_unbroken(player.watch(2 * FPS), encoder)
+        assert player.pitch_hz() == pytest.approx(TONE_HZ, abs=10)
+
+
+def test_each_speaker_is_played_separately(call: Call) -> None:
+    ada, bo, cy = gather(call, 3)
+    encoders = {ada: Encoder(call, ada, "ffmpeg", "h264"), bo: Encoder(call, bo, "ffmpeg", "vp8")}
+    players = {speaker: Player(call, cy, speaker, "ffmpeg") for speaker in encoders}
+    for speaker, player in players.items():
+        assert_unbroken(player.watch(FPS), encoders[speaker])
+
+
+@pytest.mark.parametrize("codec", ["h264", "vp8"])
+def test_a_burst_of_keyframe_requests_reaches_the_encoder_merged(call: Call, codec: str) -> None:
+    ada, bo, cy = gather(call, 3)
+    encoder = Encoder(call, bo, "gstreamer", codec, keyframe_every=NEVER)
+    wait_for_sdp(cy, bo, "m=video")
+    time.sleep(2)  # past any request that the start of the stream set off
+    before = encoder.keyframes()
+    for _ in range(10):
+        for viewer in (ada, cy):
+            viewer.request("keyframe", target=bo.name)
+    wait_until(lambda: encoder.keyframes() > before, "a keyframe")
+    time.sleep(2)
+    assert encoder.keyframes() - before <= 2
+
+
+def test_a_newcomer_gets_a_picture_without_waiting_for_a_regular_keyframe(call: Call) -> None:
+    ada, bo = gather(call, 2)
+    encoder = Encoder(call, bo, "gstreamer", "h264", keyframe_every=NEVER)
+    Player(call, ada, bo, "ffmpeg").watch(3 * FPS)
+    newcomer = add_member(call, "cy")
+    assert_unbroken(Player(call, newcomer, bo, "ffmpeg").watch(FPS), encoder)
+
+
+def test_a_running_player_follows_a_restarted_encoder(call: Call) -> None:
+    ada, bo = gather(call, 2)
+    first = Encoder(call, bo, "ffmpeg", "h264")
+    player = Player(call, ada, bo, "ffmpeg")
+    player.watch(FPS)
+    first.stop()
+    second = Encoder(call, bo, "gstreamer", "h264")
+    assert_unbroken(player.watch(3 * FPS)[-FPS:], second)
+
+
+def test_the_sdp_follows_an_encoder_that_comes_back_with_another_codec(call: Call) -> None:
+    ada, bo = gather(call, 2)
+    first = Encoder(call, bo, "ffmpeg", "h264")
+    wait_for_sdp(ada, bo, "H264")
+    first.stop()
+    second = Encoder(call, bo, "ffmpeg", "vp8")
+    wait_for_sdp(ada, bo, "VP8")
+    assert_unbroken(Player(call, ada, bo, "ffmpeg").watch(FPS), second)
