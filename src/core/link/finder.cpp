@@ -93,6 +93,7 @@ void Finder::meet(const rendezvous::Entry& entry, bool it_is_looking) {
   Link* link = card ? directory_.enter(*card) : nullptr;
   if (!card || link == nullptr) return;
   found_member_at_ = context_.now;
+  found_symmetric_ = card->details.profile.nat == Nat::kSymmetric;
   directory_.update(*link, card->details);
   if (directory_.in_touch(*link) && !it_is_looking && !role_.seeking) return;
   link->hint = entry.address;
@@ -110,6 +111,10 @@ std::string_view Finder::why_alone() const {
   if (identity_.details().profile.nat == Nat::kSymmetric) {
     return "no path to any member: this peer is behind a symmetric NAT, so the call needs a "
            "member with a public address";
+  }
+  if (found_symmetric_) {
+    return "no path to a member behind a symmetric NAT: the call needs a member with a public "
+           "address";
   }
   return "no path to any member: they have gone, or a firewall or symmetric NAT is in the way";
 }

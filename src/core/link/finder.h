@@ -39,6 +39,7 @@ class Finder {
   RendezvousClient::Role role_;
   std::vector<Address> seen_at_;  // by each server
   Time found_member_at_ = kLongAgo;
+  bool found_symmetric_ = false;
 };
 
 }  // namespace lanternhall::link

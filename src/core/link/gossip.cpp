@@ -1,11 +1,13 @@
 #include "core/link/gossip.h"
 
+#include <utility>
+
 namespace lanternhall::link {
 namespace {
 
 constexpr int kTries = 8;
 constexpr Duration kRetryMargin = 40ms;
-constexpr Duration kCompareEvery = 2s;
+constexpr Duration kCompareEvery = 500ms;
 constexpr Duration kSameSearchEvery = 250ms;
 constexpr Duration kSearchCost = 500ms;
 constexpr Duration kSearchBurst = 2s;
@@ -31,8 +33,10 @@ void Gossip::look_for(MemberId member) {
   tries_left_ = std::max(tries_left_, 2);
 }
 
-void Gossip::compare_company(Link& link, uint16_t theirs) {
-  if (context_.now - last_asked_ >= kCompareEvery && theirs != directory_.company()) ask(link);
+void Gossip::compare_company(const Link& link, uint16_t theirs) {
+  if (theirs == directory_.company()) return;
+  differing_ = link.id;
+  ask_due_ = std::min(ask_due_, std::max(context_.now, last_asked_ + kCompareEvery));
 }
 
 void Gossip::on_timer() {
@@ -41,7 +45,8 @@ void Gossip::on_timer() {
 }
 
 Link* Gossip::pick_informant() {
-  Link* chosen = nullptr;
+  Link* chosen = directory_.current(std::exchange(differing_, kNobody));
+  if (chosen != nullptr && tries_left_ == 0) return chosen;
   uint64_t seen = 0;
   for (const auto& link : directory_.links()) {
     if (!directory_.in_touch(*link) || !link->route.direct() || link->unanswered > 1) continue;
@@ -108,7 +113,8 @@ void Gossip::on_cards(const Link& link, Reader& body) {
   }
   // Only an answer with no news shows that nothing was left out or lost.
   tries_left_ = learned ? kTries : 0;
-  ask_due_ = learned ? context_.now + kRetryMargin / 4 : kNever;
+  ask_due_ = differing_ != kNobody ? last_asked_ + kCompareEvery : kNever;
+  if (learned) ask_due_ = context_.now + kRetryMargin / 4;
 }
 
 }  // namespace lanternhall::link

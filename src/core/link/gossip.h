@@ -18,7 +18,7 @@ class Gossip {
   void catch_up(Link& link);
   // A part above has a message for a member that is not known here.
   void look_for(MemberId member);
-  void compare_company(Link& link, uint16_t theirs);
+  void compare_company(const Link& link, uint16_t theirs);
 
   void on_ask(Link& link, Reader& body);
   void on_cards(const Link& link, Reader& body);
@@ -34,6 +34,7 @@ class Gossip {
   Time ask_due_ = kNever;
   Time last_asked_ = kLongAgo;
   int tries_left_ = 0;
+  MemberId differing_ = kNobody;  // keeps other company than this peer
   MemberId wanted_ = kNobody;
   Time wanted_at_ = kLongAgo;
   RateLimit searches_;

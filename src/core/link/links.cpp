@@ -15,7 +15,7 @@ constexpr Duration kAloneAfter = 1200ms;
 constexpr Duration kTroubleAfter = 2500ms;
 
 constexpr Duration kSoundOutEvery = 200ms;
-constexpr Duration kSettledAfter = 1500ms;
+constexpr Duration kSettledAfter = 1s;
 constexpr Duration kKeepIdleKeysFor = 5min;
 // A gap in the numbers after this silence is an outage, not loss.
 constexpr Duration kOutage = 500ms;
@@ -79,6 +79,8 @@ void Links::on_hello(const Route& route, std::span<uint8_t> datagram) {
   const std::optional<link::Card> card = identity_.read_note(note);
   if (Link* link = card ? directory_.enter(*card) : nullptr; card && link != nullptr) {
     directory_.update(*link, card->details);
+    // The rest may be sealed for this member's previous run, and then nothing else would answer.
+    if (link->stage == Stage::kStranger) paths_.watch(*link);
   }
   on_sealed(route, datagram.last(in.remaining()));
 }
@@ -158,11 +160,10 @@ void Links::on_probe(Link& link, const Route& route, const Session::Opened& open
   paths_.on_probe(link, route, probe);
   if (!current || probe.echo == 0) return;
   gossip_.compare_company(link, probe.company);
+  if (opened.advance == 0 || !route.direct() || !is_known(probe.seen_at)) return;
+  const Address before = std::exchange(link.sees_us, probe.seen_at);
   // A member that sees a local address may be on this peer's own network, so that shows nothing.
-  if (opened.advance > 0 && route.direct() && is_known(probe.seen_at) &&
-      !whereabouts_.is_local(probe.seen_at)) {
-    on_sighting({route.address, probe.seen_at, std::exchange(link.sees_us, probe.seen_at)});
-  }
+  if (!whereabouts_.is_local(probe.seen_at)) on_sighting({route.address, probe.seen_at, before});
 }
 
 // A member's runs do not overlap. So one that was alive after another had been accepted is the
@@ -176,11 +177,17 @@ bool Links::accept(Link& link, std::optional<Time> alive_since) {
   if (link.needs_proof || rival != nullptr) {
     if (!alive_since || *alive_since < (rival != nullptr ? rival->since : link.since) ||
         *alive_since < link.since) {
-      if (link.probe_due == kNever) paths_.search(link);
+      paths_.watch(link);
       return false;
     }
     if (std::exchange(link.needs_proof, false)) link.session.refuse_earlier_datagrams();
   }
+  const bool first_relay =
+      link.profile().nat == Nat::kOpen &&
+      std::ranges::none_of(contacts(), [](const Contact& contact) {
+        return contact.profile.nat == Nat::kOpen && contact.path != Path::kNone;
+      });
+  if (first_relay) paths_.retry_unanswered();
   if (directory_.make_current(link)) listener_.on_restart(link.id);
   return true;
 }

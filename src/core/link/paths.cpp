@@ -31,6 +31,7 @@ constexpr Duration kLateRetryCap = 8s;
 constexpr Duration kRouteYieldsAfter = 100ms;
 constexpr Duration kDirectYieldsAfter = 500ms;
 constexpr uint8_t kPunches = 6;
+constexpr size_t kEnoughRelays = 12;
 
 // Keeps a newcomer's greetings under about 250 kbit/s.
 constexpr Duration kProbeCost = 4ms;
@@ -100,7 +101,9 @@ void Paths::probe(Link& link) {
   if (search || !link.route.direct()) punch(link, link.route.address);
   const bool first_try = link.unanswered == 0;
   if (search && !(first_try && link.profile().nat == Nat::kOpen)) {
-    const bool introduced = first_try && link.introducer != kNobody;
+    // The introducer is sure to know the link, but must not end up carrying every relayed path.
+    const bool introduced =
+        first_try && link.introducer != kNobody && directory_.contacts().size() < kEnoughRelays;
     const MemberId relay = introduced ? link.introducer : courier_.pick_relay(link);
     if (relay != kNobody) send_probe(link, {.relay = relay}, ask);
   }
@@ -144,6 +147,11 @@ Duration Paths::answer_time(const Link& link) {
   if (link.stage != Stage::kCurrent || !link.measured) return kUnmeasuredAnswerTime;
   const Contact& contact = directory_.contact(link);
   return std::max(kShortestAnswerTime, contact.round_trip + 4 * contact.round_trip_spread);
+}
+
+// The two legs of a relayed route are kept open anyway.
+Duration Paths::keepalive(const Link& link) const {
+  return can_meet(identity_.details().profile, link.profile()) ? kKeepalive : 2 * kKeepalive;
 }
 
 Duration Paths::retry_wait(const Link& link) {
@@ -204,7 +212,7 @@ void Paths::on_probe(Link& link, const Route& route, const Probe& probe) {
       on_answer(link, route, *asked);
     } else if (route == link.route && link.measured && link.unanswered == 0 &&
                link.told_version == identity_.details().version) {
-      schedule(link, context_.now + context_.random.jittered(kKeepalive));
+      schedule(link, context_.now + context_.random.jittered(keepalive(link)));
     }
   } else if (link.probe_due == kNever || link.unanswered > kBackOffAfter) {
     link.unanswered = 0;
@@ -232,7 +240,7 @@ void Paths::on_answer(Link& link, const Route& route, Time asked) {
   if (route != link.route) return;
   link.unanswered = 0;
   sample_round_trip(link, context_.now - asked);
-  Duration wait = kKeepalive;
+  Duration wait = keepalive(link);
   if (link.told_version < identity_.details().version) wait = kInUseFor;
   if (link.punches_left > 0 && can_meet(identity_.details().profile, link.profile())) {
     wait = kShortestAnswerTime * (1 << (kPunches - link.punches_left--));
@@ -254,6 +262,12 @@ void Paths::sample_round_trip(Link& link, Duration round_trip) {
   contact.round_trip += error / 8;
 }
 
+void Paths::watch(Link& link) {
+  if (link.probe_due != kNever) return;
+  link.unanswered = 0;
+  schedule(link, context_.now + kShortestAnswerTime);
+}
+
 void Paths::search(Link& link) {
   if (link.stage == Stage::kBanned) return;
   if (context_.now - link.last_probed < kShortestAnswerTime) return;
@@ -271,7 +285,7 @@ void Paths::search_all() {
 
 void Paths::retry_unanswered() {
   for (const auto& link : directory_.links()) {
-    if (link->stage == Stage::kCurrent && link->unanswered >= kSearchAfter) search(*link);
+    if (link->probe_due != kNever && link->unanswered >= kSearchAfter) search(*link);
   }
 }
 

@@ -27,11 +27,13 @@ class Paths {
   // When the probe that this one answers was sent.
   std::optional<Time> asked_at(const Probe& probe) const;
 
+  // Searches for the link shortly, unless it is being probed already or answers first.
+  void watch(Link& link);
   // Tries every way to the link, starting now.
   void search(Link& link);
   // This peer's address is new, so other members' NATs no longer know it.
   void search_all();
-  // Links that went unanswered while this peer was cut off need not wait out their back-off.
+  // There may be a new way to links that went unanswered, so they need not wait out their back-off.
   void retry_unanswered();
   // Probes one member, to tell a quiet call from a dead connection.
   void sound_out();
@@ -51,6 +53,7 @@ class Paths {
   void on_answer(Link& link, const Route& route, Time asked);
   void adopt(Link& link, const Route& route);
   Duration answer_time(const Link& link);
+  Duration keepalive(const Link& link) const;
   Duration retry_wait(const Link& link);
   uint64_t stamp() const { return (context_.now - started_).count() + 1; }
 

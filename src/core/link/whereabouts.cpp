@@ -17,7 +17,9 @@ bool Whereabouts::is_local(const Address& address) const {
 
 bool Whereabouts::record(const Sighting& sighting) {
   const Address& seen = sighting.seen_at;
-  const bool changed = is_known(sighting.seen_before) && sighting.seen_before != seen;
+  const Address& before = sighting.seen_before;
+  const bool changed =
+      is_known(before) && before != seen && (before == outside_ || !is_local(before));
   // IPv4 is where the NATs are, and IPv6 addresses are on the card anyway.
   const bool first = !is_known(outside_) || (is_ipv4(seen) && !is_ipv4(outside_));
   const bool same_ip = seen.ip == outside_.ip;

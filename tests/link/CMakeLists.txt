@@ -1,0 +1,1 @@
+lanternhall_test(link_tests lanternhall_scenario)

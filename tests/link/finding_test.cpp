@@ -1,0 +1,149 @@
+#include "link/mesh.h"
+
+namespace lanternhall::mesh {
+namespace {
+
+constexpr Options kCone{.nat = NatKind::kCone};
+
+// A quarter have no NAT, and one in twenty a symmetric one.
+void fill(Mesh& mesh, size_t size) {
+  for (size_t i = 0; i < size; ++i) {
+    const NatKind nat = i % 20 == 19 ? NatKind::kSymmetric : NatKind::kCone;
+    mesh.add({.nat = i % 4 == 1 ? NatKind::kNone : nat});
+    mesh.run_for(Duration(5s) / size);
+  }
+}
+
+TEST(Finding, ACallOf128AllReachEachOtherThroughLoss) {
+  Mesh mesh(1, cheap_suite());
+  mesh.loss = 0.2;
+  fill(mesh, 128);
+  mesh.run_for(15s);
+  EXPECT_TRUE(mesh.all_in_touch());
+}
+
+TEST(Finding, KeepingACallOf60LinkedTakesUnderOnePercentOfAMegabit) {
+  Mesh mesh(1, cheap_suite());
+  fill(mesh, 60);
+  mesh.run_for(10s);
+  ASSERT_TRUE(mesh.all_in_touch());
+  std::map<std::array<uint8_t, 16>, size_t> bytes;
+  mesh.tap = [&](const Packet& packet) {
+    return bytes[packet.from.ip] += packet.bytes.size() + 28;
+  };
+  mesh.run_for(60s);
+  size_t total = 0;
+  for (Node& node : mesh.nodes()) {
+    EXPECT_LT(bytes[node.address().ip] * 8 / 60, 10'000);
+    total += bytes[node.address().ip];
+  }
+  RecordProperty("mean_bits_per_second", static_cast<int>(total * 8 / 60 / 60));
+}
+
+TEST(Finding, NewcomersBehindNatsReachTheCreatorQuicklyThroughLoss) {
+  std::vector<Duration> times;
+  for (uint64_t seed = 0; seed < 200; ++seed) {
+    Mesh mesh(seed, cheap_suite());
+    for (int i = 0; i < 8; ++i) mesh.join(kCone);
+    mesh.loss = 0.2;
+    const Time began = mesh.now();
+    ASSERT_TRUE(mesh.reaches(mesh.add(kCone), mesh.nodes()[0], 3s)) << "seed " << seed;
+    times.push_back(mesh.now() - began);
+  }
+  std::ranges::sort(times);
+  EXPECT_LT(times[100], 300ms);
+  EXPECT_LT(times[197], 900ms);
+  RecordProperty("p50_ms", static_cast<int>(to_ms(times[100])));
+  RecordProperty("p99_ms", static_cast<int>(to_ms(times[197])));
+}
+
+TEST(Finding, AJoinDoesNotWaitForADeadServer) {
+  for (size_t dead = 0; dead < Mesh::kServers; ++dead) {
+    Mesh mesh;
+    Node& creator = mesh.join(kCone);
+    mesh.set_server(dead, false);
+    EXPECT_TRUE(mesh.reaches(mesh.add(kCone), creator, 250ms));
+  }
+}
+
+TEST(Finding, ServersRefillByThemselvesAndTheCallNeverNoticesTheirAbsence) {
+  Mesh mesh;
+  for (int i = 0; i < 5; ++i) mesh.join(kCone);
+  for (size_t server = 0; server < Mesh::kServers; ++server) mesh.set_server(server, false);
+  mesh.run_for(2min);
+  EXPECT_TRUE(mesh.all_in_touch());
+  for (size_t server = 0; server < Mesh::kServers; ++server) mesh.set_server(server, true);
+  EXPECT_TRUE(mesh.reaches(mesh.add(kCone), mesh.nodes()[0], 5s));
+}
+
+TEST(Finding, OnlyAFewMembersRefreshAndDeathsBringNoRush) {
+  Mesh mesh(1, cheap_suite());
+  fill(mesh, 30);
+  mesh.run_for(20s);
+  const uint64_t before = mesh.server_requests();
+  for (size_t i = 0; i < 10; ++i) mesh.nodes()[i].kill();
+  mesh.run_for(60s);
+  EXPECT_LT(mesh.server_requests() - before, 60);
+  EXPECT_TRUE(mesh.reaches(mesh.add(kCone), mesh.nodes()[20]));
+}
+
+TEST(Finding, AWholeCallThatRestartsComesTogether) {
+  Mesh mesh;
+  for (int i = 0; i < 12; ++i) mesh.join(kCone);
+  mesh.nodes()[0].kill();
+  for (Node& node : mesh.nodes()) {
+    if (node.running()) node.start();
+  }
+  EXPECT_TRUE(mesh.run_until([&] { return mesh.all_in_touch(); }, 4s));
+}
+
+TEST(Finding, ARestartedMemberIsFoundByThoseWhoCallItsOldRun) {
+  Mesh mesh;
+  Node& ada = mesh.join();
+  Node& bo = mesh.join();
+  for (size_t server = 0; server < Mesh::kServers; ++server) mesh.set_server(server, false);
+  bo.start();
+  EXPECT_TRUE(mesh.reaches(ada, bo, 2s));
+}
+
+TEST(Finding, HalvesThatHaveForgottenEachOtherMerge) {
+  Mesh mesh;
+  for (int i = 0; i < 10; ++i) mesh.join(kCone);
+  for (size_t a = 0; a < 10; ++a) {
+    for (size_t b = 0; b < 10; ++b) {
+      if (a % 2 == b % 2) continue;
+      mesh.block(mesh.nodes()[a], mesh.nodes()[b]);
+      mesh.nodes()[a].links().forget(mesh.nodes()[b].id());
+    }
+  }
+  mesh.run_for(2min);
+  mesh.heal();
+  EXPECT_TRUE(mesh.run_until([&] { return mesh.all_in_touch(); }, 15s));
+}
+
+TEST(Finding, AMemberWithAPublicAddressAtOnceUnitesThoseThatHadNoPath) {
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    Mesh mesh(seed, cheap_suite());
+    for (int i = 0; i < 8; ++i) {
+      mesh.add({.nat = i % 4 == 0 ? NatKind::kSymmetric : NatKind::kCone});
+      mesh.run_for(400ms);
+    }
+    mesh.run_for(3s);
+    mesh.add();
+    EXPECT_TRUE(mesh.run_until([&] { return mesh.all_in_touch(); }, 2s)) << "seed " << seed;
+  }
+}
+
+TEST(Finding, EndlessRestartsLeaveRoomForTheNextRun) {
+  Mesh mesh(1, cheap_suite());
+  Node& ada = mesh.join();
+  Node& bo = mesh.join();
+  for (size_t run = 0; run < 2 * link::Directory::kMaxEpitaphs; ++run) {
+    bo.start();
+    ASSERT_TRUE(mesh.reaches(bo, ada, 1s)) << "run " << run;
+  }
+  EXPECT_EQ(ada.links().contacts().size(), 1);
+}
+
+}  // namespace
+}  // namespace lanternhall::mesh

@@ -1,0 +1,224 @@
+#include "link/mesh.h"
+
+namespace lanternhall::mesh {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr Options kOpen{};
+constexpr Options kCone{.nat = NatKind::kCone};
+constexpr Options kSymmetric{.nat = NatKind::kSymmetric};
+
+TEST(Paths, MembersLearnTheirKindOfNatAndTellTheOthers) {
+  Mesh mesh;
+  Node& open = mesh.join(kOpen);
+  Node& cone = mesh.join(kCone);
+  Node& symmetric = mesh.join(kSymmetric);
+  EXPECT_EQ(cone.contact(open)->profile.nat, Nat::kOpen);
+  EXPECT_EQ(symmetric.contact(cone)->profile.nat, Nat::kCone);
+  EXPECT_EQ(cone.contact(symmetric)->profile.nat, Nat::kSymmetric);
+}
+
+TEST(Paths, EveryPairGoesDirectWhereItsNatsAllowAndElseThroughAMember) {
+  Mesh mesh;
+  for (const Options& options : {kOpen, kCone, kSymmetric, kCone, kOpen, kSymmetric, kCone}) {
+    mesh.join(options);
+  }
+  for (Node& a : mesh.nodes()) {
+    for (Node& b : mesh.nodes()) {
+      if (&a == &b) continue;
+      const auto [kinder, harsher] = std::minmax(a.options.nat, b.options.nat);
+      const bool direct = kinder == NatKind::kNone || harsher == NatKind::kCone;
+      EXPECT_EQ(a.path_to(b), direct ? Path::kDirect : Path::kRelayed);
+      EXPECT_EQ(a.contact(b)->round_trip, (direct ? 2 : 4) * kOneWay);
+      EXPECT_TRUE(mesh.reaches(a, b));
+    }
+  }
+}
+
+TEST(Paths, QuietLinksStayPunchedThroughLoss) {
+  Mesh mesh;
+  for (int i = 0; i < 6; ++i) mesh.join(kCone);
+  mesh.loss = 0.2;
+  mesh.run_for(5min);
+  mesh.loss = 0;
+  for (Node& a : mesh.nodes()) {
+    for (Node& b : mesh.nodes()) {
+      if (&a != &b) a.say(b, "once");
+    }
+  }
+  mesh.run_for(2 * kOneWay);
+  for (Node& node : mesh.nodes()) EXPECT_EQ(node.heard.size(), 5);
+}
+
+TEST(Paths, TheLargestMessagePassesARelayAndTheBudgetFitsTheSmallestIpv6Packet) {
+  Mesh mesh;
+  mesh.join(kOpen);
+  Node& a = mesh.join(kSymmetric);
+  Node& b = mesh.join(kSymmetric);
+  size_t largest = 0;
+  mesh.tap = [&](const Packet& packet) { return largest = std::max(largest, packet.bytes.size()); };
+  a.say(b, std::string(kMessageBudget - 2, 'x'));
+  mesh.run_for(2 * kOneWay);
+  EXPECT_LE(largest + 48, 1280);
+  a.say(b, std::string(kMaxMessageBytes - 2, 'x'));
+  mesh.run_for(2 * kOneWay);
+  EXPECT_EQ(b.heard.size(), 2);
+}
+
+TEST(Paths, ARelayCarriesNoMoreThanItsShareOfItsUplink) {
+  Mesh mesh;
+  mesh.join({.uplink_kbps = 1000});
+  Node& a = mesh.join(kSymmetric);
+  Node& b = mesh.join(kSymmetric);
+  for (int ms = 0; ms < 10'000; ++ms) {
+    a.say(b, std::string(1000, 'x'));
+    mesh.run_for(1ms);
+  }
+  const size_t kbps = b.heard.size() * 8 / 10;
+  EXPECT_GT(kbps, 300);
+  EXPECT_LT(kbps, 450);
+}
+
+TEST(Paths, ADeadRelayIsReplaced) {
+  Mesh mesh;
+  Node& first = mesh.join(kOpen);
+  Node& a = mesh.join(kSymmetric);
+  Node& b = mesh.join(kCone);
+  mesh.join(kOpen);
+  first.kill();
+  EXPECT_TRUE(mesh.reaches(a, b, 800ms));
+  EXPECT_TRUE(mesh.reaches(b, a));
+}
+
+TEST(Paths, ADirectPathThatFailsOneWayIsRelayedUntilItWorksAgain) {
+  Mesh mesh;
+  mesh.join(kOpen);
+  Node& a = mesh.join(kOpen);
+  Node& b = mesh.join(kOpen);
+  mesh.block(a, b);
+  EXPECT_TRUE(mesh.reaches(a, b, 4s));
+  mesh.run_for(30s);
+  EXPECT_EQ(a.path_to(b), Path::kRelayed);
+  EXPECT_TRUE(mesh.reaches(b, a));
+  mesh.heal();
+  mesh.run_for(30s);
+  EXPECT_EQ(a.path_to(b), Path::kDirect);
+  EXPECT_EQ(b.path_to(a), Path::kDirect);
+}
+
+struct Roam {
+  Options mover;
+  Options first;
+  Duration within;
+};
+
+class Roaming : public testing::TestWithParam<Roam> {};
+
+TEST_P(Roaming, AMemberIsFollowedToItsNewAddressAsTheSameRun) {
+  Mesh mesh;
+  Node& first = mesh.join(GetParam().first);
+  for (int i = 0; i < 4; ++i) mesh.join(kCone);
+  Node& partner = mesh.join(kCone);
+  Node& mover = mesh.join(GetParam().mover);
+  mesh.run_for(3s);
+  ASSERT_TRUE(mesh.reaches(partner, mover));
+  const Path before = partner.path_to(mover);
+
+  mover.roam();
+  EXPECT_TRUE(mesh.reaches(partner, mover, GetParam().within));
+  mesh.run_for(2s);
+  EXPECT_EQ(partner.path_to(mover), before);
+  for (Node& other : mesh.nodes())
+    EXPECT_TRUE(&other == &mover || mesh.reaches(other, mover, 50ms));
+  EXPECT_THAT(first.restarts, testing::IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Paths, Roaming,
+                         testing::Values(Roam{kOpen, kOpen, 700ms}, Roam{kCone, kOpen, 700ms},
+                                         Roam{kSymmetric, kOpen, 700ms},
+                                         Roam{kCone, kCone, 1600ms}));
+
+TEST(Paths, ANatThatForgetsItsMappingsIsNotTakenForASymmetricOne) {
+  Mesh mesh;
+  mesh.join(kOpen);
+  Node& partner = mesh.join(kCone);
+  Node& node = mesh.join(kCone);
+  node.rebind();
+  mesh.run_for(3s);
+  EXPECT_EQ(node.links().self().profile.nat, Nat::kCone);
+  EXPECT_EQ(partner.path_to(node), Path::kDirect);
+  EXPECT_TRUE(mesh.reaches(partner, node, 50ms));
+}
+
+TEST(Paths, AMemberComesBackFromALongSleepAfterTheOthersHaveDroppedItsKeys) {
+  Mesh mesh;
+  for (int i = 0; i < 4; ++i) mesh.join(kCone);
+  Node& sleeper = mesh.join(kCone);
+  sleeper.asleep = true;
+  mesh.run_for(15min);
+  EXPECT_EQ(mesh.nodes()[0].contact(sleeper), nullptr);
+  sleeper.asleep = false;
+  EXPECT_TRUE(mesh.run_until([&] { return mesh.all_in_touch(); }, 2s));
+  for (Node& other : mesh.nodes()) EXPECT_TRUE(&other == &sleeper || mesh.reaches(other, sleeper));
+}
+
+TEST(Paths, LossIsMeasuredAndLentToQuietLinks) {
+  Mesh mesh;
+  Node& a = mesh.join();
+  Node& b = mesh.join();
+  Node& quiet = mesh.join();
+  const auto talk = [&] {
+    for (int i = 0; i < 3000; ++i) {
+      a.say(b, "x");
+      mesh.run_for(10ms);
+    }
+  };
+  mesh.loss = 0.2;
+  talk();
+  EXPECT_NEAR(b.contact(a)->loss, 0.2, 0.05);
+  EXPECT_NEAR(b.contact(quiet)->loss, 0.2, 0.05);
+  mesh.loss = 0;
+  talk();
+  EXPECT_LT(b.contact(a)->loss, 0.001);
+}
+
+TEST(Paths, ASilentMemberLosesItsPathAndKeepsItsLastHeard) {
+  Mesh mesh;
+  Node& a = mesh.join();
+  Node& b = mesh.join();
+  mesh.join();
+  ASSERT_TRUE(mesh.reaches(b, a));
+  b.kill();
+  mesh.run_for(kOneWay);
+  const Time heard = a.contact(b)->last_heard;
+  EXPECT_TRUE(mesh.run_until([&] { return !a.say(b, "there?"); }, 4s));
+  EXPECT_EQ(a.contact(b)->last_heard, heard);
+  EXPECT_EQ(a.links().trouble(), "");
+}
+
+TEST(Paths, ANewUplinkFigureReachesEveryone) {
+  Mesh mesh;
+  Node& a = mesh.join();
+  Node& b = mesh.join();
+  a.links().advertise_uplink(777);
+  mesh.run_for(200ms);
+  EXPECT_EQ(b.contact(a)->profile.uplink_kbps, 777);
+}
+
+TEST(Trouble, NamesTheCause) {
+  Mesh mesh;
+  mesh.join(kCone);
+  Node& symmetric = mesh.add(kSymmetric);
+  Node& stranger = mesh.add({.invite = {2}});
+  mesh.run_for(5s);
+  EXPECT_THAT(symmetric.links().trouble(), HasSubstr("this peer is behind a symmetric NAT"));
+  EXPECT_THAT(mesh.nodes()[0].links().trouble(), HasSubstr("a member behind a symmetric NAT"));
+  EXPECT_THAT(stranger.links().trouble(), HasSubstr("knows no other member"));
+  mesh.loss = 1;
+  mesh.run_for(5s);
+  EXPECT_THAT(stranger.links().trouble(), HasSubstr("nor the rendezvous answers"));
+}
+
+}  // namespace
+}  // namespace lanternhall::mesh

@@ -1,0 +1,119 @@
+#include <gmock/gmock.h>
+
+#include <map>
+
+#include "core/rendezvous/protocol.h"
+#include "core/rendezvous/server.h"
+
+namespace lanternhall::rendezvous {
+namespace {
+
+constexpr size_t kMaxCalls = 4;
+
+Address person(uint32_t number) { return Address::v4(number, 1); }
+
+class Rendezvous : public testing::Test, private RendezvousServer::Output {
+ protected:
+  // Returns the reply, whose views hold until the next request.
+  Reply ask(uint32_t who, Request request, size_t note_bytes = kMaxNoteBytes) {
+    const Bytes note(note_bytes, who);
+    request.note = note;
+    request.token = who;
+    std::array<uint8_t, kMaxBytes> buffer;
+    Writer out(buffer);
+    write(out, request);
+    asked_bytes = out.size();
+    sent.clear();
+    server.handle_datagram(now, person(who), out.written());
+    return read_reply(sent.at(person(who))).value_or(Reply{});
+  }
+
+  Reply enrol(uint32_t who, Request request) {
+    request.cookie = ask(who, request).cookie;
+    return ask(who, request);
+  }
+
+  Time now{1h};
+  RendezvousServer server{real_suite(), {1}, *this, kMaxCalls};
+  std::map<Address, Bytes> sent;
+  size_t asked_bytes = 0;
+
+ private:
+  void send(const Address& to, ByteView datagram) override {
+    EXPECT_TRUE(sent.emplace(to, Bytes(datagram.begin(), datagram.end())).second);
+  }
+};
+
+TEST_F(Rendezvous, ListsAndIntroducesMembersOfTheSameCallOnly) {
+  enrol(1, {.call = {1}, .anchor = true});
+  enrol(2, {.call = {2}, .anchor = true});
+  const Reply reply = ask(3, {.call = {1}, .seeking = true});
+  EXPECT_EQ(reply.seen_at, person(3));
+  ASSERT_EQ(reply.count, 1);
+  EXPECT_EQ(reply.entries[0].address, person(1));
+  EXPECT_EQ(read_introduction(sent.at(person(1))).value_or(Introduction{}).entry.address,
+            person(3));
+  EXPECT_FALSE(sent.contains(person(2)));
+}
+
+TEST_F(Rendezvous, SendsAnUnprovenAddressNoMoreThanItGotAndStoresNothingOfIt) {
+  for (uint32_t who = 1; who <= kEntriesPerCall; ++who) enrol(who, {.anchor = who % 2 == 1});
+  const uint64_t cookie_of_another = ask(1, {}).cookie;
+  for (size_t bytes = InviteKey::kOverheadBytes; bytes <= kMaxNoteBytes; ++bytes) {
+    for (const bool seeking : {false, true}) {
+      EXPECT_FALSE(ask(9, {.cookie = cookie_of_another, .seeking = seeking}, bytes).proven);
+      ASSERT_LE(sent.at(person(9)).size(), asked_bytes);
+    }
+  }
+  ask(9, {.call = {7}, .anchor = true});
+  EXPECT_EQ(ask(8, {.call = {7}, .seeking = true}).count, 0);
+}
+
+TEST_F(Rendezvous, CookiesAndEntriesExpire) {
+  const uint64_t cookie = enrol(1, {.anchor = true}).cookie;
+  now += kAnchorLifetime;
+  EXPECT_EQ(ask(2, {.seeking = true}).count, 0);
+  EXPECT_EQ(server.counters().calls, 0);
+  EXPECT_TRUE(ask(1, {.cookie = cookie}).proven);
+  now += 20min;
+  EXPECT_FALSE(ask(1, {.cookie = cookie}).proven);
+}
+
+TEST_F(Rendezvous, SeekersNeverPushOutAnchorsAndNewAnchorsAlwaysGetIn) {
+  for (uint32_t who = 1; who <= 20; ++who) {
+    now += 100ms;
+    enrol(who, {.anchor = who <= 10});
+  }
+  const Reply reply = ask(99, {.seeking = true});
+  ASSERT_GE(reply.count, kAnchorsPerCall);
+  for (size_t i = 0; i < kAnchorsPerCall; ++i) {
+    EXPECT_THAT(reply.entries[i].address, testing::AnyOf(person(8), person(9), person(10)));
+  }
+}
+
+TEST_F(Rendezvous, AFullServerRefusesNewCallsAndKeepsThoseItHas) {
+  for (uint8_t call = 0; call < 2 * kMaxCalls; ++call) enrol(1, {.call = {call}, .anchor = true});
+  EXPECT_EQ(server.counters().calls, kMaxCalls);
+  EXPECT_EQ(server.counters().refused_full, kMaxCalls);
+  EXPECT_EQ(ask(2, {.call = {0}, .seeking = true}).count, 1);
+}
+
+TEST_F(Rendezvous, AFloodOfLookupsDoesNotBecomeAFloodOfIntroductions) {
+  enrol(1, {.anchor = true});
+  for (int ms = 0; ms < 10'000; ++ms) {
+    now += 1ms;
+    ask(2, {.seeking = true});
+  }
+  EXPECT_LT(server.counters().introductions, 1300);
+}
+
+TEST_F(Rendezvous, AnswersNothingThatIsMalformed) {
+  for (const Bytes& junk : {Bytes{}, Bytes(1, 0x12), Bytes(100, 0x12), Bytes(2000, 0x12)}) {
+    server.handle_datagram(now, person(1), junk);
+  }
+  EXPECT_TRUE(sent.empty());
+  EXPECT_EQ(server.counters().malformed_dropped, 4);
+}
+
+}  // namespace
+}  // namespace lanternhall::rendezvous

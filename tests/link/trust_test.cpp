@@ -1,0 +1,183 @@
+#include "link/mesh.h"
+
+namespace lanternhall::mesh {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+// Two members, and a copy of all that the second has sent the first.
+class Trust : public testing::Test {
+ protected:
+  Trust() {
+    mesh.tap = [this](const Packet& packet) {
+      if (packet.from != bo.address() || packet.to != ada.address()) return true;
+      recorded.push_back(packet);
+      return !holding;
+    };
+    EXPECT_TRUE(mesh.reaches(bo, ada));
+    mesh.run_for(1s);
+    ada.heard.clear();
+  }
+
+  Packet intercept(std::string_view text) {
+    holding = true;
+    bo.say(ada, text);
+    holding = false;
+    return recorded.back();
+  }
+
+  void deliver(const std::vector<Packet>& packets) {
+    for (const Packet& packet : packets) mesh.inject(packet);
+    mesh.run_for(1ms);
+  }
+
+  Mesh mesh;
+  Node& ada = mesh.join();
+  Node& bo = mesh.add();
+  std::vector<Packet> recorded;
+  bool holding = false;
+};
+
+TEST_F(Trust, NeitherTextNorKeysShowOnTheWire) {
+  const std::string text = "a secret between members";
+  intercept(text);
+  for (const Packet& packet : recorded) {
+    EXPECT_TRUE(std::ranges::search(packet.bytes, text).empty());
+    EXPECT_TRUE(std::ranges::search(packet.bytes, bo.links().self().key).empty());
+  }
+}
+
+TEST_F(Trust, MessagesMayBeReorderedButNeverRepeated) {
+  const Packet first = intercept("first");
+  const Packet second = intercept("second");
+  const uint64_t replayed = ada.counters().replayed_dropped;
+  deliver({second, first, second, first});
+  EXPECT_THAT(ada.heard, ElementsAre("second", "first"));
+  EXPECT_EQ(ada.counters().replayed_dropped, replayed + 2);
+}
+
+TEST_F(Trust, EveryChangedOrShortenedDatagramIsCountedAndDropped) {
+  const Packet whole = intercept("whole");
+  std::vector<Packet> damaged;
+  for (size_t at = 0; at < whole.bytes.size(); ++at) {
+    damaged.emplace_back(whole).bytes.resize(at);
+    for (int bit = 0; bit < 8; ++bit) damaged.emplace_back(whole).bytes[at] ^= 1 << bit;
+  }
+  const auto dropped = [&] {
+    return ada.counters().malformed_dropped + ada.counters().foreign_dropped;
+  };
+  const uint64_t before = dropped();
+  deliver(damaged);
+  EXPECT_EQ(dropped() - before, damaged.size());
+  deliver({whole});
+  EXPECT_THAT(ada.heard, ElementsAre("whole"));
+}
+
+TEST_F(Trust, AReplayFromAnotherAddressDivertsNothing) {
+  const Address elsewhere = Address::v4(99, 99);
+  std::vector<Packet> replays = recorded;
+  for (Packet& packet : replays) packet.from = elsewhere;
+  mesh.tap = [&](const Packet& packet) {
+    EXPECT_NE(packet.to, elsewhere);
+    return true;
+  };
+  deliver(replays);
+  EXPECT_TRUE(mesh.reaches(ada, bo, 30ms));
+  EXPECT_THAT(ada.heard, IsEmpty());
+}
+
+TEST_F(Trust, AReplayIsRefusedEvenAfterTheLinkWasDropped) {
+  const std::vector<Packet> old = recorded;
+  bo.asleep = true;
+  mesh.run_for(15min);
+  deliver(old);
+  EXPECT_EQ(ada.contact(bo), nullptr);
+  bo.asleep = false;
+  ASSERT_TRUE(mesh.reaches(ada, bo, 2s));
+  deliver(old);
+  EXPECT_THAT(ada.heard, IsEmpty());
+}
+
+TEST_F(Trust, ANewRunReplacesTheOldWhichIsNeverHeardAgain) {
+  intercept("from the old run");
+  const std::vector<Packet> old = recorded;
+  bo.start();
+  ASSERT_TRUE(mesh.run_until([&] { return mesh.all_in_touch(); }, 500ms));
+  deliver(old);
+  mesh.run_for(5s);
+  EXPECT_THAT(ada.heard, IsEmpty());
+  EXPECT_THAT(ada.restarts, ElementsAre(bo.id()));
+  EXPECT_TRUE(mesh.all_in_touch());
+}
+
+TEST_F(Trust, AnOlderRunWhoseGreetingsComeLateReplacesNothing) {
+  holding = true;
+  recorded.clear();
+  bo.start();
+  mesh.run_for(1s);
+  const std::vector<Packet> late = recorded;
+  ASSERT_THAT(late, testing::Not(IsEmpty()));
+  holding = false;
+  bo.start();
+  ASSERT_TRUE(mesh.run_until([&] { return mesh.all_in_touch(); }, 500ms));
+  deliver(late);
+  mesh.run_for(5s);
+  EXPECT_EQ(ada.restarts.size(), 1);
+  EXPECT_TRUE(mesh.all_in_touch());
+}
+
+TEST_F(Trust, AGreetingUnderAnotherInviteGetsNoAnswer) {
+  ada.options.invite = {2};
+  ada.start();
+  mesh.tap = [&](const Packet& packet) {
+    EXPECT_FALSE(packet.from == ada.address() && packet.to == bo.address());
+    return true;
+  };
+  mesh.run_for(10s);
+  EXPECT_GT(ada.counters().foreign_dropped, 0);
+  EXPECT_THAT(ada.links().contacts(), IsEmpty());
+}
+
+TEST_F(Trust, ABannedMemberIsToldSoAndGetsNothingElseInAnyRun) {
+  ada.links().ban(bo.id());
+  for (int run = 0; run < 2; ++run) {
+    EXPECT_FALSE(mesh.reaches(bo, ada, 3s));
+    EXPECT_FALSE(mesh.reaches(ada, bo, 3s));
+    EXPECT_EQ(ada.contact(bo), nullptr);
+    EXPECT_TRUE(std::exchange(bo.told_banned, false));
+    bo.start();
+  }
+}
+
+TEST_F(Trust, AForgottenMemberMayComeBack) {
+  ada.links().forget(bo.id());
+  EXPECT_EQ(ada.contact(bo), nullptr);
+  EXPECT_TRUE(mesh.reaches(bo, ada, 30ms));
+  EXPECT_TRUE(mesh.reaches(ada, bo, 30ms));
+  EXPECT_THAT(ada.restarts, IsEmpty());
+}
+
+TEST_F(Trust, AReplacedInviteAdmitsNobodyAndBreaksNoLink) {
+  const Secret replacement{2};
+  ada.links().replace_secret(replacement);
+  bo.links().replace_secret(replacement);
+  Node& late = mesh.add();
+  Node& invited = mesh.add({.invite = replacement});
+  EXPECT_TRUE(mesh.reaches(invited, bo, 1s));
+  mesh.run_for(30s);
+  EXPECT_THAT(late.links().contacts(), IsEmpty());
+  EXPECT_EQ(ada.links().contacts().size(), 2);
+  EXPECT_TRUE(mesh.reaches(bo, ada, 30ms));
+}
+
+TEST_F(Trust, SignaturesHoldForOneKeyAndOneText) {
+  const Bytes text{1, 2, 3};
+  const Signature signature = bo.links().sign(text);
+  EXPECT_TRUE(ada.links().verify(ada.contact(bo)->key, text, signature));
+  EXPECT_FALSE(ada.links().verify(ada.contact(bo)->key, Bytes{1, 2}, signature));
+  EXPECT_FALSE(ada.links().verify(ada.links().self().key, text, signature));
+}
+
+}  // namespace
+}  // namespace lanternhall::mesh
