@@ -28,8 +28,8 @@ void Intake::set_parent(MemberId parent) {
   feed_ = HopReceiver(kFeedReportInterval);
 }
 
-Time Intake::on_feed(const HopHeader& header) {
-  return context_.now - feed_.on_datagram(context_.now, header);
+Time Intake::on_feed(const HopHeader& header, Time arrived) {
+  return arrived - feed_.on_datagram(arrived, header);
 }
 
 Time Intake::on_upload(MemberId speaker, const HopHeader& header) {

@@ -19,7 +19,7 @@ class Intake {
   void set_parent(MemberId parent);
 
   // Each returns when the datagram would have arrived, had nothing held it up.
-  Time on_feed(const HopHeader& header);
+  Time on_feed(const HopHeader& header, Time arrived);
   Time on_upload(MemberId speaker, const HopHeader& header);
 
   void report_feed();

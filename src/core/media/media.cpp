@@ -63,11 +63,11 @@ void Media::on_upload(MemberId speaker, Reader& body) {
   review_if_due();
 }
 
-void Media::on_feed(const Contact& parent, Reader& body) {
+void Media::on_feed(const Contact& parent, Reader& body, Time arrived) {
   const auto header = body.fixed<media::HopHeader>();
   if (!body.ok()) return;
   if (parent.id != intake_.parent()) set_parent(parent.id);
-  const Time arrival = intake_.on_feed(header);
+  const Time arrival = intake_.on_feed(header, arrived);
   call_rate_.adopt(header.status & ~media::kVideoPaused);
   receives_video_ = (header.status & media::kVideoPaused) == 0;
   if (body.remaining() > 0) {

@@ -22,8 +22,8 @@ class Media {
 
   // Channel::kMedia: feedback from children, and speakers' packets on their way to the host.
   void on_message(const Contact& from, Reader& body);
-  // The rest of a feed datagram that the tree has admitted.
-  void on_feed(const Contact& parent, Reader& body);
+  // The rest of a feed datagram that the tree has admitted, and may have held since it arrived.
+  void on_feed(const Contact& parent, Reader& body, Time arrived);
   // ControlLog::revision() rose.
   void on_log_changed();
   void on_timer();

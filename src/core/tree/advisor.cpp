@@ -94,6 +94,7 @@ void Advisor::follow_up(const TreeMap& map) {
 }
 
 bool Advisor::allowed(MemberId child, MemberId parent) const {
+  if (survey_.pinned(child)) return false;
   const Contact* contact = around_.transport.find(parent);
   if (contact != nullptr && around_.now() - contact->last_heard > kRecentlyHeard) return false;
   return std::none_of(shunned_.begin(), shunned_.end(), [&](const Shunned& entry) {

@@ -1,6 +1,7 @@
 #include "core/tree/handoff.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace lanternhall::tree {
 namespace {
@@ -12,6 +13,10 @@ constexpr Duration kProbation = 500ms;
 constexpr Duration kQuickResend = 15ms;
 constexpr Duration kSlowResend = 200ms;
 constexpr Duration kStaleAnswerInterval = 20ms;
+// A difference this small is within the beacon's own grain.
+constexpr Duration kUnnoticedLag = 2 * kBeaconInterval;
+// Any later, and the media would be too old to play.
+constexpr Duration kLongestLag = 300ms;
 
 AbortReason expiry_reason(const Attempt& attempt) {
   if (!attempt.answered) return AbortReason::kGrantTimedOut;
@@ -67,8 +72,8 @@ void Handoff::transmit(Attempt& attempt) {
   if (attempt.phase == Attempt::Phase::kPreparing) {
     around_.send(to, Prepare{attempt.generation, attempt.lease});
   } else if (attempt.phase == Attempt::Phase::kProbing) {
-    around_.send(
-        to, Probe{attempt.generation, attempt.their_nonce, attempt.our_nonce, probe_padding()});
+    around_.send(to, Probe{attempt.generation, attempt.their_nonce, attempt.our_nonce,
+                           attempt.echoed ? ByteView{} : probe_padding()});
   } else {
     std::array<uint8_t, kMaxCursorBytes> storage;
     Writer cursors(storage);
@@ -91,6 +96,7 @@ void Handoff::transmit(Attempt& attempt) {
 
 // A rescue is repeated well within a round trip: a lost ask would otherwise add one to the gap.
 Duration Handoff::resend_interval(const Attempt& attempt) const {
+  if (attempt.phase == Attempt::Phase::kProbing && attempt.echoed) return kUnnoticedLag;
   if (!attempt.rescue) return around_.round_trip(attempt.candidate) / 2 + 2 * kQuickResend;
   if (attempt.answered) return kSlowResend;
   return std::min(kQuickResend * attempt.sends, kSlowResend);
@@ -103,6 +109,10 @@ void Handoff::abort(Generation generation, AbortReason reason, const Refusal* re
   if (found == attempts_.end()) return;
   const Attempt attempt = *found;
   attempts_.erase(found);
+  if (!attempt.rescue) {
+    easing_.aim_for({});
+    around_.run_soon();
+  }
   ++around_.context.counters.handoffs_aborted;
   around_.trace({.kind = TraceKind::kAttemptAborted,
                  .other = attempt.candidate,
@@ -168,6 +178,8 @@ void Handoff::swap(const Attempt& winner) {
                 [&](const Attempt& attempt) { return attempt.generation == winner.generation; });
   abort_where([](const Attempt&) { return true; }, AbortReason::kSuperseded);
 
+  easing_.aim_for({});
+
   const bool rollback =
       winner.rescue && winner.candidate == draining_parent_ && winner.began < probation_end_;
   const MemberId old_parent = upstream_.parent();
@@ -194,10 +206,11 @@ void Handoff::reject_stale(MemberId from, Generation generation) {
   around_.send(from, Release{generation, from == rollback_parent()});
 }
 
-// From the grant on, so that a slower or deeper candidate's label can pass ours.
+// So that a candidate that is deeper, or still a little behind, can pass our label.
 bool Handoff::holding_label() const {
   const Attempt* move = planned_attempt();
-  return move != nullptr && move->answered && around_.now() < move->lease_end();
+  return move != nullptr && move->phase == Attempt::Phase::kCommitting &&
+         around_.now() < move->lease_end();
 }
 
 void Handoff::on(MemberId from, const Grant& grant) {
@@ -215,9 +228,17 @@ void Handoff::on(MemberId from, const Grant& grant) {
 
 void Handoff::on(MemberId from, const ProbeEcho& echo) {
   Attempt* attempt = find(from, echo.generation);
-  if (attempt != nullptr && attempt->phase == Attempt::Phase::kProbing &&
-      echo.echo == attempt->our_nonce) {
+  if (attempt == nullptr || attempt->phase != Attempt::Phase::kProbing ||
+      echo.echo != attempt->our_nonce) {
+    return;
+  }
+  const Duration behind = std::min(echo.position.behind(upstream_.position()), kLongestLag);
+  if (behind >= kUnnoticedLag) easing_.aim_for(std::min(easing_.applied() + behind, kLongestLag));
+  // Easing goes on during the commit's round trip, at half speed.
+  if (behind <= kUnnoticedLag + around_.round_trip(from) / 2 || easing_.applied() >= kLongestLag) {
     enter(*attempt, Attempt::Phase::kCommitting);
+  } else if (!std::exchange(attempt->echoed, true)) {
+    transmit(*attempt);
   }
 }
 

@@ -3,6 +3,7 @@
 #include <span>
 #include <vector>
 
+#include "core/tree/easing.h"
 #include "core/tree/upstream.h"
 
 namespace lanternhall::tree {
@@ -16,6 +17,7 @@ struct Attempt {
   Phase phase = Phase::kPreparing;
   std::optional<Rescue> rescue;  // set if it is not a planned move
   bool answered = false;
+  bool echoed = false;
   Time began;
   Duration lease{};
   Time resend_at;
@@ -38,8 +40,8 @@ class HandoffListener {
 // Several attempts may be open. The first to deliver a feasible datagram wins, and ends the rest.
 class Handoff {
  public:
-  Handoff(Surroundings& around, Upstream& upstream, HandoffListener& listener)
-      : around_(around), upstream_(upstream), listener_(listener) {}
+  Handoff(Surroundings& around, Upstream& upstream, Easing& easing, HandoffListener& listener)
+      : around_(around), upstream_(upstream), easing_(easing), listener_(listener) {}
 
   void begin_move(MemberId candidate);
   void begin_rescue(MemberId candidate, const Rescue& plea);
@@ -78,6 +80,7 @@ class Handoff {
 
   Surroundings& around_;
   Upstream& upstream_;
+  Easing& easing_;
   HandoffListener& listener_;
   std::vector<Attempt> attempts_;
   MemberId draining_parent_ = kNobody;

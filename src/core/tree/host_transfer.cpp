@@ -7,10 +7,12 @@ namespace {
 
 constexpr Duration kLookInterval = 500ms;
 constexpr Duration kOutclassedFor = 2500ms;
+// Advice soon brings a good relay next to the host, from where a transfer adds the least delay.
+constexpr Duration kOutclassedFromAfar = 8s;
 constexpr Duration kRestAfterFailure = 15s;
 constexpr Duration kPollInterval = 10ms;
 constexpr Duration kPhaseTime = 1s;
-constexpr Duration kEvacuationTime = 300ms;
+constexpr Duration kEvacuationTime = 800ms;
 constexpr int kPhaseRoundTrips = 6;
 
 }  // namespace
@@ -47,6 +49,17 @@ void HostTransfer::on_became_root() {
   if (transfer_) end(transfer_->to, TransferPhase::kAborted);
   verdicts_.clear();
   outclassed_since_ = kNever;
+  passed_over_.clear();
+  if (survey_.successor() != around_.self()) return;
+  for (const Member& member : around_.log.roster().members()) passed_over_.push_back(member.id);
+  uplink_when_chosen_ = around_.media.uplink_kbps();
+}
+
+// A host that was chosen is not replaced by someone who could have been, while its uplink holds.
+bool HostTransfer::outclassed_by(MemberId member) const {
+  const bool passed_over = std::ranges::count(passed_over_, member) > 0 &&
+                           2 * around_.media.uplink_kbps() > uplink_when_chosen_;
+  return !passed_over && around_.log.outclassed_by(member);
 }
 
 void HostTransfer::tick() {
@@ -64,12 +77,13 @@ void HostTransfer::watch_for_better_host() {
   if (!forced && now < next_look_) return;
   next_look_ = now + kLookInterval;
   const MemberId best = around_.log.best_successor();
-  if (best == kNobody || !(forced || around_.log.outclassed_by(best))) {
+  if (best == kNobody || !(forced || outclassed_by(best))) {
     outclassed_since_ = kNever;
     return;
   }
   outclassed_since_ = std::min(outclassed_since_, now);
-  if (forced || now - outclassed_since_ >= kOutclassedFor) enter(best, TransferPhase::kPrepare);
+  const Duration wait = child_above(best) == best ? kOutclassedFor : kOutclassedFromAfar;
+  if (forced || now - outclassed_since_ >= wait) enter(best, TransferPhase::kPrepare);
 }
 
 void HostTransfer::enter(MemberId to, TransferPhase phase) {

@@ -37,6 +37,7 @@ class HostTransfer {
   };
 
   std::optional<TransferFailure> start_for(MemberId from, MemberId to);
+  bool outclassed_by(MemberId member) const;
   void watch_for_better_host();
   void enter(MemberId to, TransferPhase phase);
   void advance(const Transfer& transfer);
@@ -50,6 +51,8 @@ class HostTransfer {
   Survey& survey_;
   std::optional<Transfer> transfer_;
   std::vector<Verdict> verdicts_;
+  std::vector<MemberId> passed_over_;
+  uint32_t uplink_when_chosen_ = 0;
   Time outclassed_since_ = kNever;
   Time next_look_ = kLongAgo;
 };

@@ -31,6 +31,11 @@ struct Position {
     return label.term != other.label.term ? label.term > other.label.term
                                           : pulse >= other.pulse + beacons;
   }
+  // How much later the same term's media gets here.
+  Duration behind(const Position& other) const {
+    if (label.term != other.label.term || pulse >= other.pulse) return {};
+    return kBeaconInterval * std::min<uint64_t>(other.pulse - pulse, UINT16_MAX);
+  }
 };
 
 }  // namespace lanternhall::tree

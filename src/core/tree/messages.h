@@ -40,7 +40,7 @@ struct Refusal {
   auto fields() { return std::tie(generation, reason, newest, wait, try_instead); }
 };
 
-// Sent each way at the size of a media datagram.
+// Sent each way at the size of a media datagram, until the first echo.
 struct Probe {
   Generation generation;
   uint64_t echo = 0;
@@ -52,8 +52,9 @@ struct Probe {
 struct ProbeEcho {
   Generation generation;
   uint64_t echo = 0;
+  Position position;
   ByteView padding;
-  auto fields() { return std::tie(generation, echo, padding); }
+  auto fields() { return std::tie(generation, echo, position, padding); }
 };
 
 struct Commit {
@@ -75,6 +76,18 @@ struct Rescue {
   auto fields() {
     return std::tie(generation, lease, position, lost_parent, desperate, spare, cursors);
   }
+};
+
+// Asks whether a rescue would succeed, and takes no slot.
+struct Hail {
+  Position position;
+  auto fields() { return std::tie(position); }
+};
+
+struct HailReply {
+  bool ahead = false;  // has packets from the host that the asker has not
+  bool has_room = false;
+  auto fields() { return std::tie(ahead, has_room); }
 };
 
 struct Release {
@@ -111,7 +124,8 @@ struct Report {
   uint32_t comfortable = 0;
   uint32_t most = 0;
   uint32_t access_ms = 0;
-  auto fields() { return std::tie(parent, comfortable, most, access_ms); }
+  bool pinned = false;  // the application chose this parent, so advice is not wanted
+  auto fields() { return std::tie(parent, comfortable, most, access_ms, pinned); }
   friend bool operator==(const Report&, const Report&) = default;
 };
 
@@ -152,7 +166,7 @@ struct TransferRefusal {
 // A message's position here is its first byte on Channel::kTree, so only append.
 using TreeMessage =
     std::variant<Prepare, Grant, Refusal, Probe, ProbeEcho, Commit, Rescue, Release, Renew, Evict,
-                 Report, MapUpdate, Advice, TransferAsk, TransferRefusal>;
+                 Report, MapUpdate, Advice, TransferAsk, TransferRefusal, Hail, HailReply>;
 
 inline constexpr Duration kLongestLease = 15s;
 

@@ -55,7 +55,9 @@ void Moves::submit(const Request& request) {
     driver.notify(Refused{request.id, std::move(why)});
     return;
   }
+  named_parent_ = !request.target.empty();
   if (target == upstream_.parent()) {
+    upstream_.pin();
     driver.notify(Acked{request.id, std::nullopt});
     return;
   }
@@ -95,7 +97,7 @@ MemberId Moves::best_other_parent() const {
 }
 
 void Moves::on(MemberId from, const Advice& advice) {
-  if (from != around_.log.host() || advice.id == advice_taken_ ||
+  if (from != around_.log.host() || advice.id == advice_taken_ || upstream_.pinned() ||
       advice.from != upstream_.parent() || !idle() || !usable(advice.to)) {
     return;
   }
@@ -124,6 +126,7 @@ void Moves::on(MemberId from, const Evict& evict) {
 
 void Moves::on_swapped(const Attempt& attempt) {
   if (attempt.rescue || !requested_) return;
+  if (named_parent_) upstream_.pin();
   around_.context.driver.notify(Acked{*requested_, std::nullopt});
   requested_.reset();
 }

@@ -13,7 +13,7 @@ namespace lanternhall::tree {
 // because the parent asks.
 class Moves {
  public:
-  Moves(Surroundings& around, const Upstream& upstream, Handoff& handoff, const Survey& survey)
+  Moves(Surroundings& around, Upstream& upstream, Handoff& handoff, const Survey& survey)
       : around_(around), upstream_(upstream), handoff_(handoff), survey_(survey) {}
 
   void submit(const Request& request);
@@ -35,10 +35,11 @@ class Moves {
   MemberId best_other_parent() const;
 
   Surroundings& around_;
-  const Upstream& upstream_;
+  Upstream& upstream_;
   Handoff& handoff_;
   const Survey& survey_;
   std::optional<RequestId> requested_;
+  bool named_parent_ = false;
   std::vector<Failure> failures_;
   uint64_t advice_taken_ = 0;
   Time direct_at_ = kLongAgo;

@@ -30,6 +30,9 @@ void sort_heaviest_first(std::vector<int>& nodes, const TreeMap& map) {
 // Applies the losses to the map, and returns those who must now find a parent.
 std::vector<int> cut_out(TreeMap& map, int self, std::span<const MemberId> gone, int root) {
   std::vector<int> orphans{self};
+  for (int node = 0; node < map.size(); ++node) {
+    if (map[node].orphaned && node != self) orphans.push_back(node);
+  }
   const auto cut = [&](int lost) {
     for (int node = 0; node < map.size(); ++node) {
       if (map[node].parent == lost && node != self) orphans.push_back(node);

@@ -11,6 +11,7 @@ namespace lanternhall::tree {
 struct Candidate {
   MemberId id = kNobody;
   bool has_room = false;
+  bool unlikely = false;  // presumed dead, out of reach, or below the asker
 };
 
 // Where `self` should go, best first, once the `gone` members are out and `root` is the host.

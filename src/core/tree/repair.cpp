@@ -42,6 +42,14 @@ void Repair::on_heard(Duration pause) {
   handoff_.abort_rescues(AbortReason::kParentRecovered);
 }
 
+void Repair::on(MemberId from, const HailReply& reply) {
+  if (!episode_) return;
+  episode_->hailing.on(from, reply);
+  if (!reply.ahead) return;
+  episode_->next_try = around_.now();
+  around_.run_soon();
+}
+
 void Repair::on_swapped() {
   episode_.reset();
   last_parent_ = upstream_.parent();
@@ -59,9 +67,10 @@ void Repair::on_aborted(const Attempt& attempt, AbortReason reason, const Refusa
   }
   if (reason != AbortReason::kSuperseded) {
     const uint32_t excess = std::max(episode_->refusals, kDesperateRefusals) - kDesperateRefusals;
-    episode_->next_try = now + around_.context.random.between(
-                                   Duration{}, std::min(kBackoffStep * excess, kLongestBackoff));
-    around_.alarm.no_later_than(episode_->next_try);
+    episode_->next_guess = now + around_.context.random.between(
+                                     Duration{}, std::min(kBackoffStep * excess, kLongestBackoff));
+    episode_->next_try = episode_->hail_from = now;
+    around_.run_soon();
   }
 }
 
@@ -69,9 +78,13 @@ void Repair::on_term_known() {
   term_known_at_ = around_.now();
   if (!episode_) return;
   episode_->skipped.clear();
+  episode_->hailing = {};
   episode_->tries = episode_->refusals = 0;
+  episode_->next_try = episode_->next_guess = around_.now();
   // An attempt at the new host needs no company: its first datagram is on the way.
-  if (handoff_.attempt_at(around_.log.host()) == nullptr) episode_->next_try = around_.now();
+  if (const MemberId host = around_.log.host(); handoff_.attempt_at(host) != nullptr) {
+    episode_->next_try += patience(host);
+  }
   around_.run_soon();
 }
 
@@ -92,7 +105,8 @@ void Repair::tick() {
     episode_ = Episode{.began = around_.now(),
                        .lost_parent = last_parent_,
                        .ask_first = handoff_.rollback_parent(),
-                       .next_try = around_.now()};
+                       .next_try = around_.now(),
+                       .next_guess = around_.now()};
   }
   if (around_.now() >= episode_->next_try) try_next(*episode_);
   around_.alarm.no_later_than(episode_->next_try);
@@ -102,32 +116,56 @@ Duration Repair::patience(MemberId candidate) const {
   return around_.round_trip(candidate) + kAnswerMargin;
 }
 
+// The first ask is a guess from the map, which costs no round trip. If it does not bring media,
+// hails find out who can really help.
 void Repair::try_next(Episode& episode) {
   const Time now = around_.now();
   std::erase_if(episode.skipped, [&](const Skipped& skipped) { return now >= skipped.until; });
-  if (!handoff_.attempts().empty() && now - term_known_at_ > kHeldSlotWait) {
-    const Attempt& last = handoff_.attempts().back();
-    if (const Time due = last.began + patience(last.candidate) + kHeldSlotWait;
-        last.answered && last.rescue && now < due) {
-      episode.next_try = due;
-      return;
-    }
-  }
-  const Duration backoff = std::min(kBackoffStep * episode.tries, kLongestBackoff);
-  const std::optional<Candidate> candidate = choose(episode);
-  episode.ask_first = kNobody;
-  if (!candidate || !make_way()) {
-    episode.next_try = now + around_.context.random.jittered(kBackoffStep + backoff);
+  const auto attempts = handoff_.attempts();
+  const auto held = std::ranges::find_if(
+      attempts, [](const Attempt& attempt) { return attempt.rescue && attempt.answered; });
+  const bool waiting = held != attempts.end() && episode.tries > 0;
+  if (waiting && now < held->began + kHeldSlotWait) {
+    episode.next_try = held->began + kHeldSlotWait;
     return;
   }
+
+  const std::vector<Candidate> ranked = rank(episode);
+  // One offer is tried at a time, so that an orphan does not take slots from the others.
+  std::optional<Candidate> candidate;
+  if (now >= episode.next_offer) candidate = best_offer(episode, ranked);
+  if (candidate) {
+    episode.next_offer = now + patience(candidate->id);
+  } else if (now >= episode.next_guess && !waiting) {
+    candidate = best_guess(episode, ranked);
+  }
+  const Duration backoff = std::min(kBackoffStep * episode.tries, kLongestBackoff);
+  if (candidate && make_way()) {
+    ask(episode, *candidate);
+    episode.next_guess = now + patience(candidate->id) + around_.context.random.jittered(backoff);
+    episode.hail_from = std::min(episode.hail_from, episode.next_guess);
+  } else if (now >= episode.next_guess) {
+    episode.next_guess = now + around_.context.random.jittered(kBackoffStep + backoff);
+  }
+  episode.next_try = episode.next_guess;
+  if (now >= episode.hail_from) {
+    episode.next_try =
+        std::min(episode.next_try, episode.hailing.hail(around_, upstream_.position(), ranked));
+  }
+}
+
+void Repair::ask(Episode& episode, const Candidate& candidate) {
   const uint32_t room = slots_.room().most;
-  handoff_.begin_rescue(
-      candidate->id, {.lost_parent = episode.lost_parent,
-                      .desperate = !candidate->has_room || episode.refusals >= kDesperateRefusals ||
-                                   now - episode.began >= kDesperateAfter,
-                      .spare = room - std::min(room, slots_.active_count())});
+  handoff_.begin_rescue(candidate.id, {.lost_parent = episode.lost_parent,
+                                       .desperate = !candidate.has_room || desperate(episode),
+                                       .spare = room - std::min(room, slots_.active_count())});
+  episode.hailing.spend(candidate.id);
+  episode.ask_first = kNobody;
   ++episode.tries;
-  episode.next_try = now + patience(candidate->id) + around_.context.random.jittered(backoff);
+}
+
+bool Repair::desperate(const Episode& episode) const {
+  return episode.refusals >= kDesperateRefusals || around_.now() - episode.began >= kDesperateAfter;
 }
 
 // Ends the least promising rescue if too many are open. The first that was granted is kept.
@@ -155,6 +193,11 @@ std::vector<MemberId> Repair::presumed_dead(const Episode& episode) const {
       dead.push_back(attempt.candidate);
     }
   }
+  for (const Contact& contact : around_.transport.contacts()) {
+    if (episode.hailing.silent(around_, contact.id) && !contains(dead, contact.id)) {
+      dead.push_back(contact.id);
+    }
+  }
   return dead;
 }
 
@@ -167,31 +210,60 @@ MemberId Repair::likely_root(std::span<const MemberId> dead) const {
   return kNobody;
 }
 
-std::optional<Candidate> Repair::choose(const Episode& episode) const {
-  const auto untried = [&](MemberId member) {
-    return member != upstream_.parent() && handoff_.attempt_at(member) == nullptr &&
-           std::none_of(episode.skipped.begin(), episode.skipped.end(),
-                        [&](const Skipped& skipped) { return skipped.member == member; });
-  };
-  if (around_.path_to(episode.ask_first) == Path::kDirect && untried(episode.ask_first)) {
-    return Candidate{episode.ask_first, true};
-  }
+// The presumed dead come last, since they may only have stalled.
+std::vector<Candidate> Repair::rank(const Episode& episode) const {
   const std::vector<MemberId> dead = presumed_dead(episode);
-  const auto ranked = rank_new_parents(survey_.map(), around_.self(), dead, likely_root(dead));
-  for (const Candidate& candidate : ranked) {
-    if (around_.path_to(candidate.id) == Path::kDirect && untried(candidate.id)) return candidate;
-  }
-  // The map may be wrong about our subtree, and a relayed feed is better than none.
-  if (around_.now() - episode.began < kDesperateAfter) return std::nullopt;
+  auto ranked = rank_new_parents(survey_.map(), around_.self(), dead, likely_root(dead));
+  // The map may be wrong about our subtree, too.
   for (const Contact& contact : around_.transport.contacts()) {
-    if (contact.path != Path::kNone && untried(contact.id)) return Candidate{contact.id, false};
+    if (std::ranges::find(ranked, contact.id, &Candidate::id) == ranked.end()) {
+      ranked.push_back({.id = contact.id, .unlikely = true});
+    }
+  }
+  std::erase_if(ranked, [&](const Candidate& other) { return other.id == upstream_.parent(); });
+  return ranked;
+}
+
+bool Repair::untried(const Episode& episode, MemberId member) const {
+  return member != upstream_.parent() && handoff_.attempt_at(member) == nullptr &&
+         std::ranges::find(episode.skipped, member, &Skipped::member) == episode.skipped.end();
+}
+
+std::optional<Candidate> Repair::best_offer(const Episode& episode,
+                                            std::span<const Candidate> ranked) const {
+  std::optional<Candidate> without_room;
+  for (const Candidate& candidate : ranked) {
+    const std::optional<Candidate> offer = episode.hailing.offer_from(candidate.id);
+    if (!offer || !untried(episode, candidate.id)) continue;
+    if (offer->has_room) return offer;
+    if (!without_room && desperate(episode)) without_room = offer;
+  }
+  return without_room;
+}
+
+std::optional<Candidate> Repair::best_guess(const Episode& episode,
+                                            std::span<const Candidate> ranked) const {
+  const auto usable = [&](MemberId member) {
+    return around_.path_to(member) == Path::kDirect && untried(episode, member);
+  };
+  if (usable(episode.ask_first)) return Candidate{episode.ask_first, true};
+  for (const Candidate& candidate : ranked) {
+    if (!candidate.unlikely && usable(candidate.id)) return candidate;
+  }
+  // A relayed feed is better than none.
+  if (around_.now() - episode.began < kDesperateAfter) return std::nullopt;
+  for (const Candidate& candidate : ranked) {
+    if (around_.path_to(candidate.id) != Path::kNone && untried(episode, candidate.id)) {
+      return Candidate{candidate.id, false};
+    }
   }
   return std::nullopt;
 }
 
 MemberId Repair::standby() const {
   if (upstream_.parent() == kNobody) return kNobody;
-  const std::optional<Candidate> candidate = choose({.began = around_.now()});
+  const Episode rehearsal{.began = around_.now()};
+  const std::optional<Candidate> candidate = best_guess(rehearsal, rank(rehearsal));
   return candidate ? candidate->id : kNobody;
 }
 

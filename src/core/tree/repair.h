@@ -3,8 +3,8 @@
 #include <optional>
 #include <vector>
 
+#include "core/tree/hailing.h"
 #include "core/tree/handoff.h"
-#include "core/tree/planner.h"
 #include "core/tree/silence.h"
 #include "core/tree/survey.h"
 
@@ -20,6 +20,7 @@ class Repair {
 
   // The active parent's datagram was admitted, this long after the one before.
   void on_heard(Duration pause);
+  void on(MemberId from, const HailReply& reply);
   void on_swapped();
   void on_aborted(const Attempt& attempt, AbortReason reason, const Refusal* refusal);
   void on_term_known();
@@ -42,15 +43,26 @@ class Repair {
     MemberId lost_parent = kNobody;
     MemberId ask_first = kNobody;
     Time next_try;
+    Time next_guess;
+    Time next_offer = kLongAgo;
+    Time hail_from = kNever;
     uint32_t tries = 0;
     uint32_t refusals = 0;
     std::vector<Skipped> skipped;
+    Hailing hailing;
   };
 
   Time trouble_at() const;
   Duration patience(MemberId candidate) const;
   void try_next(Episode& episode);
-  std::optional<Candidate> choose(const Episode& episode) const;
+  void ask(Episode& episode, const Candidate& candidate);
+  std::vector<Candidate> rank(const Episode& episode) const;
+  std::optional<Candidate> best_offer(const Episode& episode,
+                                      std::span<const Candidate> ranked) const;
+  std::optional<Candidate> best_guess(const Episode& episode,
+                                      std::span<const Candidate> ranked) const;
+  bool desperate(const Episode& episode) const;
+  bool untried(const Episode& episode, MemberId member) const;
   std::vector<MemberId> presumed_dead(const Episode& episode) const;
   MemberId likely_root(std::span<const MemberId> dead) const;
   bool make_way();

@@ -28,6 +28,10 @@ int claim_to_video(const Slot& slot) {
   return (slot.children > 0 ? 2 : 0) + (slot.room > 0 ? 1 : 0);
 }
 
+bool yields_to_orphans(const Slot& slot) {
+  return slot.state == State::kDraining || (slot.state < State::kActive && !slot.rescue);
+}
+
 }  // namespace
 
 Room Slots::room() const {
@@ -125,8 +129,7 @@ void Slots::make_room_for(const Rescue& rescue) {
   };
   const bool freed =
       revoke_first([](const Slot& slot) { return slot.state == State::kDraining; }) ||
-      revoke_first([](const Slot& slot) { return slot.state < State::kActive && !slot.rescue; }) ||
-      revoke_first([&](const Slot& slot) {
+      revoke_first(yields_to_orphans) || revoke_first([&](const Slot& slot) {
         const Duration limit = slot.child == rescue.lost_parent ? kReclaimAccused : kReclaimAny;
         return slot.state == State::kActive && silence_of(slot.child) > limit;
       });
@@ -150,7 +153,7 @@ void Slots::on(MemberId from, const Probe& probe) {
   // Without a live feed we do not echo, and the child's probe fails.
   if (slot == nullptr || probe.echo != slot->nonce || !upstream_.fed()) return;
   if (slot->state == State::kReserved) slot->state = State::kProbed;
-  around_.send(from, ProbeEcho{probe.generation, probe.nonce, probe_padding()});
+  around_.send(from, ProbeEcho{probe.generation, probe.nonce, upstream_.position(), probe.padding});
 }
 
 void Slots::on(MemberId from, const Commit& commit) {
@@ -166,6 +169,14 @@ void Slots::on(MemberId from, const Rescue& rescue) {
   if (slot->state == State::kReserved) slot->room = rescue.spare;
   commit(*slot, rescue.position, rescue.cursors);
   if (slot->state == State::kCommitted) around_.send(from, Grant{slot->generation, slot->nonce});
+}
+
+void Slots::on(MemberId from, const Hail& hail) {
+  const auto firm = std::ranges::count_if(
+      slots_, [&](const Slot& slot) { return slot.child != from && !yields_to_orphans(slot); });
+  around_.send(from,
+               HailReply{upstream_.fed() && upstream_.position().leads(hail.position, kRescueLead),
+                         firm < room().most});
 }
 
 void Slots::commit(Slot& slot, const Position& position, ByteView cursors) {

@@ -42,6 +42,7 @@ class Slots {
   void on(MemberId from, const Probe& probe);
   void on(MemberId from, const Commit& commit);
   void on(MemberId from, const Rescue& rescue);
+  void on(MemberId from, const Hail& hail);
   void on(MemberId from, const Release& release);
   void on(MemberId from, const Renew& renew);
   void on_member_gone(MemberId member);

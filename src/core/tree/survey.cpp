@@ -54,7 +54,8 @@ Report Survey::own_report() {
     if (change > kAccessHysteresisMs + access_ms_ / 4) access_ms_ = measured;
   }
   const Room room = slots_.room();
-  return {upstream_.parent(), clamp_byte(room.comfortable), clamp_byte(room.most), access_ms_};
+  return {upstream_.parent(), clamp_byte(room.comfortable), clamp_byte(room.most), access_ms_,
+          upstream_.pinned()};
 }
 
 // The one-way cost of leaving the host's region, from the shortest round trip inside it and the
@@ -133,6 +134,11 @@ void Survey::record(MemberId member, const Report& report) {
   if (entries_.size() == kMaxMembers) return;
   entries_.push_back({member, report, around_.now()});
   changed_ = true;
+}
+
+bool Survey::pinned(MemberId member) const {
+  const auto entry = std::ranges::find(entries_, member, &Entry::member);
+  return entry != entries_.end() && entry->report.pinned;
 }
 
 void Survey::on_became_root() {
@@ -227,15 +233,15 @@ TreeMap Survey::map() const {
   std::vector<TreeMap::Node> nodes;
   std::vector<MemberId> parents;
   const auto add = [&](const Contact& contact) {
-    Report report{.most = 1, .access_ms = kUnknownAccessMs};
-    for (const Entry& entry : entries) {
-      if (entry.member == contact.id) report = entry.report;
-    }
+    const auto entry = std::ranges::find(entries, contact.id, &Entry::member);
+    const bool placed = entry != entries.end();
+    const Report report = placed ? entry->report : Report{.most = 1, .access_ms = kUnknownAccessMs};
     nodes.push_back({.id = contact.id,
                      .profile = contact.profile,
                      .comfortable = static_cast<int>(report.comfortable),
                      .most = static_cast<int>(report.most),
-                     .access_ms = static_cast<int>(report.access_ms)});
+                     .access_ms = static_cast<int>(report.access_ms),
+                     .orphaned = placed && entry != entries.begin() && report.parent == kNobody});
     parents.push_back(report.parent);
   };
   // In order of id, so that every member breaks ties the same way.

@@ -24,6 +24,9 @@ class Survey {
   void announce_successor(MemberId successor);
   MemberId successor() const { return successor_; }
 
+  // For the host.
+  bool pinned(MemberId member) const;
+
   MapVersion version() const { return version_; }
   // Every member that this peer has a path to. Those that the host has not placed are detached.
   TreeMap map() const;

@@ -14,7 +14,7 @@ constexpr Duration kLeafRenewal = 250ms;
 Tree::Tree(Context& context, Transport& transport, ControlLog& log, Media& media)
     : around_{context, transport, log, media},
       upstream_(around_),
-      handoff_(around_, upstream_, *this),
+      handoff_(around_, upstream_, easing_, *this),
       slots_(around_, upstream_, [this](MemberId child) { return refer(child); }),
       survey_(around_, upstream_, slots_),
       repair_(around_, upstream_, handoff_, slots_, survey_),
@@ -29,6 +29,7 @@ void Tree::route(MemberId from, const auto& message) {
   if constexpr (requires { handoff_.on(from, message); }) handoff_.on(from, message);
   if constexpr (requires { slots_.on(from, message); }) slots_.on(from, message);
   if constexpr (requires { survey_.on(from, message); }) survey_.on(from, message);
+  if constexpr (requires { repair_.on(from, message); }) repair_.on(from, message);
   if constexpr (requires { moves_.on(from, message); }) moves_.on(from, message);
   if constexpr (requires { transfer_request_.on(from, message); }) {
     transfer_request_.on(from, message);
@@ -50,17 +51,42 @@ void Tree::on_message(const Contact& from, Reader& body) {
 }
 
 void Tree::on_feed(const Contact& from, Reader& body) {
+  const ByteView datagram = Reader(body).rest();
   const FeedHeader header = decode_feed_header(body);
   if (!body.ok()) return;
+  const Duration pause = has_parent() ? around_.now() - upstream_.heard_at() : Duration{};
+  const auto on_active_edge = [&] {
+    return from.id == upstream_.parent() && header.generation == upstream_.generation();
+  };
+  if (easing_.active() && on_active_edge()) {
+    easing_.hold(around_.now(), header.generation, datagram);
+    release_eased();
+  } else {
+    take_feed(from, header, body, around_.now());
+  }
+  if (!on_active_edge() || header.position.label.term < upstream_.position().label.term) return;
+  upstream_.note_heard();
+  repair_.on_heard(pause);
+}
+
+// What was held is fenced as it comes out, like anything else that the network has delayed.
+void Tree::release_eased() {
+  while (const std::optional<Easing::Held> held = easing_.take_due(around_.now())) {
+    const Contact* parent = around_.transport.find(upstream_.parent());
+    if (parent == nullptr || held->generation != upstream_.generation()) continue;
+    Reader body(held->datagram);
+    const FeedHeader header = decode_feed_header(body);
+    take_feed(*parent, header, body, held->arrived);
+  }
+}
+
+void Tree::take_feed(const Contact& from, const FeedHeader& header, Reader& body, Time arrived) {
   if (header.position.label.term > around_.log.term()) {
     around_.log.note_term(header.position.label.term);
     follow_log();
   }
-  const Duration pause = around_.now() - upstream_.heard_at();
-  const bool had_parent = has_parent();
   if (!handoff_.admit(from.id, header)) return;
-  repair_.on_heard(had_parent ? pause : Duration{});
-  around_.media.on_feed(from, body);
+  around_.media.on_feed(from, body, arrived);
   slots_.open_committed();
 }
 
@@ -93,13 +119,15 @@ void Tree::become_root() {
   parent_unannounced_ = false;
   upstream_.become_root(around_.log.term());
   upstream_.beat();
+  transfer_.on_became_root();
   survey_.on_became_root();
   advisor_.on_became_root();
-  transfer_.on_became_root();
   around_.run_soon();
 }
 
 void Tree::on_timer() {
+  release_eased();
+  if (around_.now() < around_.alarm.due()) return;
   around_.alarm.clear();
   around_.alarm.no_later_than(around_.now() + kTickInterval);
   if (upstream_.is_root()) upstream_.beat();

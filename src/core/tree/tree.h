@@ -18,7 +18,7 @@ class Tree final : private HandoffListener {
   // After every input to the log, since a lease can return without a new revision.
   void follow_log();
   void on_timer();
-  Time deadline() const { return around_.alarm.due(); }
+  Time deadline() const { return std::min(around_.alarm.due(), easing_.deadline()); }
 
   bool stamp(MemberId child, Message& message) { return slots_.stamp(child, message); }
 
@@ -38,6 +38,8 @@ class Tree final : private HandoffListener {
   void on_aborted(const Attempt& attempt, AbortReason reason, const Refusal* refusal) override;
 
   void route(MemberId from, const auto& message);
+  void take_feed(const Contact& from, const FeedHeader& header, Reader& body, Time arrived);
+  void release_eased();
   void become_root();
   void keep_edge();
   void announce_parent();
@@ -46,6 +48,7 @@ class Tree final : private HandoffListener {
 
   Surroundings around_;
   Upstream upstream_;
+  Easing easing_;
   Handoff handoff_;
   Slots slots_;
   Survey survey_;

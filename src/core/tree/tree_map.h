@@ -20,6 +20,7 @@ class TreeMap {
     int comfortable = 0;  // room, as in Room
     int most = 0;
     int access_ms = 0;
+    bool orphaned = false;  // its parent has left the call
     // Derived from the parents.
     int load = 0;
     int weight = 1;     // members in its subtree

@@ -4,6 +4,7 @@ namespace lanternhall::tree {
 namespace {
 
 constexpr Duration kFreshFor = 6 * kHeartbeatInterval;
+constexpr Duration kPinnedFor = 60s;
 
 }  // namespace
 
@@ -19,8 +20,11 @@ void Upstream::swap_to(MemberId parent, Generation generation) {
   parent_ = parent;
   generation_ = generation;
   attached_at_ = around_.now();
+  pinned_until_ = kLongAgo;
   around_.media.set_parent(parent);
 }
+
+void Upstream::pin() { pinned_until_ = around_.now() + kPinnedFor; }
 
 void Upstream::drop_parent() {
   if (parent_ == kNobody) return;
@@ -31,12 +35,11 @@ void Upstream::drop_parent() {
 }
 
 void Upstream::follow(const Position& parent, bool hold_label) {
-  heard_at_ = around_.now();
   // A hold never keeps an old term: the term is also the fence.
   const bool new_term = parent.label.term > position_.label.term;
   if (parent.leads(position_, 1)) {
     position_.pulse = parent.pulse;
-    fed_at_ = heard_at_;
+    fed_at_ = around_.now();
   }
   Label offered = parent.label;
   ++offered.hops;

@@ -13,6 +13,8 @@ class Upstream {
   Generation generation() const { return generation_; }
   const Position& position() const { return position_; }
   bool is_root() const { return root_; }
+  // The application chose the present parent, not long ago.
+  bool pinned() const { return around_.now() < pinned_until_; }
   Time attached_at() const { return attached_at_; }
   Time heard_at() const { return heard_at_; }  // the parent's last datagram
   Time fed_at() const { return fed_at_; }      // the last sign of life from the host
@@ -24,7 +26,9 @@ class Upstream {
   Generation next_generation();
 
   void swap_to(MemberId parent, Generation generation);
+  void pin();
   void drop_parent();
+  void note_heard() { heard_at_ = around_.now(); }
   // Takes what an admitted datagram says of its sender.
   void follow(const Position& parent, bool hold_label);
 
@@ -41,6 +45,7 @@ class Upstream {
   Position position_;
   bool root_ = false;
   Time attached_at_ = kLongAgo;
+  Time pinned_until_ = kLongAgo;
   Time heard_at_ = kLongAgo;
   Time fed_at_ = kLongAgo;
 };
