@@ -20,7 +20,9 @@ _IP = "127.0.0.1"
 class JanusRoom:
     def __init__(self, folder: Path, network: Network, children: Iterable[Address]) -> None:
         control = _configure(folder)
-        self.process = network.spawn([_UNPACKED / "bin/janus", "--configs-folder", folder])
+        with (folder / "janus.log").open("wb") as log:
+            command = [_UNPACKED / "bin/janus", "--configs-folder", folder]
+            self.process = network.spawn(command, stdout=log, stderr=log)
         self._control = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
         with self._control:
             wait_until(lambda: self._control.connect_ex(str(control)) == 0, "Janus to start")

@@ -29,16 +29,16 @@ LOADS = {
 JANUS, RELAY, HOST = "Janus", "relay", "host"
 
 
-def build_star(call: Call, role: str, sinks: list[Sink]) -> tuple[Peer, Address]:
-    """The peer that feeds all the children, and where the video goes in."""
-    options = {"uplink_kbps": UPLINK_KBPS, "video_out": None}
-    centre = speaker = call.add(max_children=CHILDREN if role == HOST else 1, **options)
-    if role == RELAY:
-        (centre,) = call.gather(1, max_children=CHILDREN, **options)
+def build_tree(call: Call, role: str, sinks: list[Sink]) -> tuple[Peer, Address]:
+    """The peer that feeds a child for each sink, and where the video goes in."""
+    centre = host = call.add(uplink_kbps=UPLINK_KBPS, video_out=None)
+    if role == RELAY:  # the host is filled first, so that the rest can only go under the relay
+        call.gather(CHILDREN - 1, max_children=0, video_out=None)
+        (centre,) = call.gather(1, uplink_kbps=UPLINK_KBPS, video_out=None)
     for sink in sinks:
-        call.add(max_children=0, uplink_kbps=UPLINK_KBPS, video_out=sink)
+        call.add(max_children=0, video_out=sink)
     call.settle()
-    return centre, speaker.media_input(Kind.VIDEO)
+    return centre, host.media_input(Kind.VIDEO)
 
 
 def measure(pid: int, source: Source, sinks: list[Sink], seconds: float) -> float:
@@ -62,7 +62,7 @@ def trial(contestant: str, load: Profile, seconds: float) -> float:
             with Source(load, janus.input) as source:
                 return measure(janus.process.pid, source, sinks, seconds)
         call = stack.enter_context(Call(folder, network))
-        centre, video_in = build_star(call, contestant, sinks)
+        centre, video_in = build_tree(call, contestant, sinks)
         with Source(load, video_in) as source:
             cost = measure(centre.run.process.pid, source, sinks, seconds)
         assert len(call.children(centre)) == CHILDREN, "the tree changed"
