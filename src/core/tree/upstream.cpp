@@ -4,6 +4,7 @@ namespace lanternhall::tree {
 namespace {
 
 constexpr Duration kFreshFor = 6 * kHeartbeatInterval;
+constexpr int kCatchUpRate = 3;
 constexpr Duration kPinnedFor = 60s;
 
 }  // namespace
@@ -38,8 +39,10 @@ void Upstream::follow(const Position& parent, bool hold_label) {
   // A hold never keeps an old term: the term is also the fence.
   const bool new_term = parent.label.term > position_.label.term;
   if (parent.leads(position_, 1)) {
+    // One old beacon, delivered late, must not pass for a host that is alive now.
+    const Time dated = fed_at_ + kCatchUpRate * position_.behind(parent);
+    fed_at_ = new_term ? around_.now() : std::min(around_.now(), dated);
     position_.pulse = parent.pulse;
-    fed_at_ = around_.now();
   }
   Label offered = parent.label;
   ++offered.hops;
