@@ -139,6 +139,18 @@ INSTANTIATE_TEST_SUITE_P(Paths, Roaming,
                                          Roam{kSymmetric, kOpen, 700ms},
                                          Roam{kCone, kCone, 1600ms}));
 
+TEST(Paths, AMemberThatIsToldOfItsMoveDoesNotWaitForSilence) {
+  Mesh mesh;
+  for (int i = 0; i < 8; ++i) mesh.join(kCone);
+  for (Node& mover : mesh.nodes()) {
+    Node& partner = mesh.nodes()[&mover == &mesh.nodes()[0] ? 1 : 0];
+    mesh.run_for(3s);
+    mover.roam();
+    mover.links().on_network_changed();
+    EXPECT_TRUE(mesh.reaches(partner, mover, 600ms));
+  }
+}
+
 TEST(Paths, ANatThatForgetsItsMappingsIsNotTakenForASymmetricOne) {
   Mesh mesh;
   mesh.join(kOpen);

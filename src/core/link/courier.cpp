@@ -21,6 +21,9 @@ constexpr Duration kForwardingBurst = 500ms;
 // More uplink than this makes no better a relay, so the work is spread.
 constexpr uint32_t kAmpleUplinkKbps = 20'000;
 
+constexpr Duration kBanNoticeCost = 50ms;
+constexpr Duration kBanNoticeBurst = 200ms;
+
 constexpr auto kLinkChannel = static_cast<uint8_t>(Channel::kLink);
 
 }  // namespace
@@ -63,6 +66,11 @@ bool Courier::send(Link& link, const Route& route, const Message& message, Wrapp
   relay->session.seal(kLinkChannel, out.written(), outer);
   send_raw(relay->route.address, outer.written(), message.cargo());
   return true;
+}
+
+void Courier::tell_banned(Link& link, const Route& route) {
+  if (!ban_notices_.take(context_.now, kBanNoticeCost, kBanNoticeBurst)) return;
+  send(link, route, LinkMessage(Kind::kBanned));
 }
 
 void Courier::on_forward(Reader& body) {

@@ -18,6 +18,7 @@ class Courier {
   bool send(Link& link, const Route& route, const Message& message,
             Wrapping wrapping = Wrapping::kPlain);
   void send_raw(const Address& to, ByteView datagram, Cargo cargo);
+  void tell_banned(Link& link, const Route& route);
   void on_forward(Reader& body);
 
   // A member likely to reach `target`, other than the one in use. A new draw each time.
@@ -30,6 +31,7 @@ class Courier {
   Identity& identity_;
   Directory& directory_;
   std::array<RateLimit, 2> forwarding_;  // by cargo
+  RateLimit ban_notices_;
 };
 
 }  // namespace lanternhall::link

@@ -92,6 +92,8 @@ void Finder::meet(const rendezvous::Entry& entry, bool it_is_looking) {
   const std::optional<Card> card = identity_.read_note(entry.note);
   Link* link = card ? directory_.enter(*card) : nullptr;
   if (!card || link == nullptr) return;
+  // This also opens the NAT, so that it is told again if the notice comes too early.
+  if (link->stage == Stage::kBanned) return courier_.tell_banned(*link, {entry.address});
   found_member_at_ = context_.now;
   found_symmetric_ = card->details.profile.nat == Nat::kSymmetric;
   directory_.update(*link, card->details);

@@ -12,6 +12,7 @@ namespace {
 // Silences, from every member at once.
 constexpr Duration kSoundOutAfter = 400ms;
 constexpr Duration kAloneAfter = 1200ms;
+constexpr Duration kAloneAfterMove = 150ms;
 constexpr Duration kTroubleAfter = 2500ms;
 
 constexpr Duration kSoundOutEvery = 200ms;
@@ -19,8 +20,6 @@ constexpr Duration kSettledAfter = 1s;
 constexpr Duration kKeepIdleKeysFor = 5min;
 // A gap in the numbers after this silence is an outage, not loss.
 constexpr Duration kOutage = 500ms;
-constexpr Duration kBanNoticeCost = 50ms;
-constexpr Duration kBanNoticeBurst = 200ms;
 // A smaller change waits for the next keepalive.
 constexpr double kUplinkChangeWorthTelling = 1.25;
 
@@ -110,7 +109,7 @@ bool Links::open(Link& link, const Route& route, std::span<uint8_t> datagram) {
   } else if (link.stage == Stage::kBanned) {
     ++context_.counters.foreign_dropped;
     const bool is_notice = opened.text.size() == 2 && Kind{opened.text[1]} == Kind::kBanned;
-    if (!is_notice) tell_banned(link, route);
+    if (!is_notice) courier_.tell_banned(link, route);
   } else if (link.stage != Stage::kGone) {
     on_opened(link, route, opened);
   }
@@ -206,22 +205,23 @@ void Links::note_heard(Link& link, const Route& route, uint64_t advance, bool is
     link.after_probe = is_probe;
     paths_.on_heard(link, route);
   }
-  if (now - std::exchange(last_heard_, now) >= kAloneAfter) [[unlikely]] {
+  if (now - std::exchange(last_heard_, now) >= kAloneAfter || alone_) [[unlikely]] {
+    alone_ = false;
     in_touch_since_ = review_due_ = now;
     gossip_.catch_up(link);
     paths_.retry_unanswered();
   }
 }
 
-void Links::tell_banned(Link& link, const Route& route) {
-  if (!ban_notices_.take(context_.now, kBanNoticeCost, kBanNoticeBurst)) return;
-  courier_.send(link, route, link::LinkMessage(Kind::kBanned));
-}
-
 void Links::on_sighting(const link::Whereabouts::Sighting& sighting) {
   const bool moved = whereabouts_.record(sighting);
   revise_details();
-  if (!moved) return;
+  if (moved) on_moved();
+}
+
+void Links::on_moved() {
+  moved_at_ = context_.now;
+  review_due_ = std::min(review_due_, moved_at_ + kAloneAfterMove);
   paths_.search_all();
   finder_.on_moved();
 }
@@ -242,15 +242,18 @@ void Links::on_timer() {
 void Links::review() {
   const Time now = context_.now;
   const Duration silence = now - last_heard_;
-  const bool alone = silence >= kAloneAfter;
+  const bool unheard_since_move = last_heard_ < moved_at_;
+  alone_ = silence >= kAloneAfter || (unheard_since_move && now - moved_at_ >= kAloneAfterMove);
   if (silence >= kSoundOutAfter) paths_.sound_out();
-  finder_.review_role(alone, !alone && now - in_touch_since_ >= kSettledAfter);
+  finder_.review_role(alone_, !alone_ && now - in_touch_since_ >= kSettledAfter);
   for (const auto& link : directory_.links()) {
     const bool idle = link->stage != Stage::kCurrent && link->probe_due == kNever;
     if (idle && now - link->since >= kKeepIdleKeysFor) directory_.drop(*link);
   }
   review_due_ = silence < kSoundOutAfter ? last_heard_ + kSoundOutAfter
-                                         : now + (alone ? kSoundOutAfter : kSoundOutEvery);
+                                         : now + (alone_ ? kSoundOutAfter : kSoundOutEvery);
+  if (unheard_since_move && !alone_)
+    review_due_ = std::min(review_due_, moved_at_ + kAloneAfterMove);
 }
 
 Time Links::deadline() const {
@@ -259,8 +262,7 @@ Time Links::deadline() const {
 
 void Links::on_network_changed() {
   revise_details();
-  paths_.search_all();
-  finder_.on_moved();
+  on_moved();
 }
 
 std::string_view Links::trouble() const {
@@ -309,7 +311,7 @@ void Links::forget(MemberId member) { directory_.forget(member); }
 
 void Links::ban(MemberId member) {
   if (Link* link = directory_.current(member); link != nullptr && link->route.direct()) {
-    tell_banned(*link, link->route);
+    courier_.tell_banned(*link, link->route);
   }
   directory_.ban(member);
 }

@@ -59,9 +59,9 @@ class Links final : public Transport {
   // Whether the link is its member's current run, or becomes it by this datagram.
   bool accept(Link& link, std::optional<Time> alive_since);
   void note_heard(Link& link, const Route& route, uint64_t advance, bool is_probe);
-  void tell_banned(Link& link, const Route& route);
 
   void on_sighting(const link::Whereabouts::Sighting& sighting);
+  void on_moved();
   void revise_details();
   void review();
 
@@ -80,7 +80,8 @@ class Links final : public Transport {
   Time last_heard_ = kLongAgo;  // from anyone
   Time in_touch_since_ = kNever;
   Time review_due_;
-  RateLimit ban_notices_;
+  Time moved_at_ = kLongAgo;
+  bool alone_ = true;
 };
 
 }  // namespace lanternhall

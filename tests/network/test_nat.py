@@ -1,0 +1,153 @@
+"""Real processes in separate network namespaces, behind the kernel's own NAT."""
+
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from harness import Call, Floor, Peer, now
+from harness.internet import PUBLIC_V6, Internet, Machine, Nat
+from harness.meeting import assert_whole
+from harness.network import Host, namespace_refusal
+
+
+@pytest.fixture
+def internet(tmp_path: Path) -> Iterator[Internet]:
+    if refusal := namespace_refusal():
+        pytest.skip(f"needs a user namespace: {refusal}")
+    with Internet(tmp_path) as made:
+        yield made
+
+
+@pytest.fixture
+def call(internet: Internet, tmp_path: Path) -> Iterator[Call]:
+    """Its invite gives the rendezvous by host name."""
+    with Call(tmp_path, internet) as made:
+        yield made
+        print(made.transcript())
+
+
+def add(call: Call, machine: Machine) -> Peer:
+    """With no word of its address or region, as a user would start it."""
+    call.network = machine
+    return call.add(listen=None, region=None)
+
+
+def add_speaker(call: Call, machine: Machine) -> tuple[Peer, Floor]:
+    peer = add(call, machine)
+    return peer, call.speak(peer)
+
+
+def home(internet: Internet, nat: Nat = Nat.CONE) -> Machine:
+    return internet.machine_behind(internet.router(nat))
+
+
+def test_peers_behind_separate_nats_form_a_call_that_outlives_its_host(
+    internet: Internet, call: Call
+) -> None:
+    for _ in range(4):
+        add(call, home(internet))
+    speaker, floor = add_speaker(call, home(internet))
+    assert_whole(call, floor)
+    call.wait_for_voters(3)
+    if call.host() is speaker:
+        speaker.request("transfer_host").acked()
+        call.settle()
+    call.rendezvous.kill()
+    call.host().kill()
+    assert_whole(call, floor)
+
+
+def test_two_peers_in_one_home_meet_though_its_router_has_no_hairpin(
+    internet: Internet, call: Call
+) -> None:
+    router = internet.router(Nat.SYMMETRIC)
+    add(call, internet.machine_behind(router))
+    _, floor = add_speaker(call, internet.machine_behind(router))
+    assert_whole(call, floor)
+
+
+def test_a_peer_behind_a_symmetric_nat_finds_the_parent_that_it_can_reach(
+    internet: Internet, call: Call
+) -> None:
+    _, floor = add_speaker(call, home(internet))
+    add(call, home(internet))
+    public = add(call, internet.public_machine())
+    add(call, home(internet))
+    call.settle()
+    hidden, its_floor = add_speaker(call, home(internet, Nat.SYMMETRIC))
+    assert_whole(call, floor)
+    call.wait_for_media(its_floor)
+    hidden.wait_for("parent", name=public.name)
+    hidden.chat().acked()
+
+
+@pytest.mark.parametrize("change", ["new network", "new public address"])
+def test_a_peer_changes_address_without_rejoining(
+    internet: Internet, call: Call, change: str
+) -> None:
+    first, floor = add_speaker(call, home(internet))
+    add(call, home(internet))
+    add(call, home(internet))
+    router, elsewhere = internet.router(Nat.CONE), internet.router(Nat.CONE)
+    laptop = internet.machine_behind(router)
+    mover = add(call, laptop)
+    assert_whole(call, floor)
+
+    moved_at = now()
+    if change == "new network":
+        internet.move(laptop, elsewhere)
+    else:
+        internet.renumber(router)
+    call.wait_for_media(floor, [mover])
+    print(f"media was back after {now() - moved_at:.2f} s")
+    assert_whole(call, floor)
+    assert not mover.events("state", moved_at, state="disconnected")
+    assert not first.events("applied", moved_at, kind="join")
+
+
+def test_a_call_runs_on_ipv6_alone(internet: Internet, call: Call) -> None:
+    call.rendezvous.kill()
+    call.rendezvous.machine = Host(0, f"[{PUBLIC_V6}:1]", "")
+    call.rendezvous.launch()
+    for _ in range(2):
+        add(call, internet.public_machine(ipv6_only=True))
+    _, floor = add_speaker(call, internet.public_machine(ipv6_only=True))
+    assert_whole(call, floor)
+
+
+def test_a_peer_with_no_possible_path_is_told_why_and_gets_in_once_there_is_one(
+    internet: Internet, call: Call
+) -> None:
+    _, floor = add_speaker(call, home(internet))
+    hidden = add(call, home(internet, Nat.SYMMETRIC))
+    walled_in = home(internet)
+    walled_in.run("ip route delete default")
+    offline = add(call, walled_in)
+    assert "symmetric NAT" in hidden.wait_for("state", state="disconnected")["why"]
+    assert "the network is down" in offline.wait_for("state", state="disconnected")["why"]
+
+    add(call, internet.public_machine())
+    walled_in.run("ip route add default via 192.168.1.1")
+    assert_whole(call, floor)
+
+
+def test_a_kicked_member_gets_nothing_more_and_cannot_return(
+    internet: Internet, call: Call
+) -> None:
+    moderator, floor = add_speaker(call, home(internet))
+    add(call, home(internet))
+    machine = home(internet)
+    kicked = add(call, machine)
+    assert_whole(call, floor)
+    moderator.request("kick", target=kicked.name).acked()
+    kicked.wait_for("state", state="kicked")
+    kicked.run.process.wait()
+
+    kicked_at = now()
+    kicked.state_dir.rename(kicked.state_dir.with_suffix(".old"))
+    call.restart(kicked)
+    moderator.chat().acked()
+    kicked.wait_for("state", kicked_at, state="kicked")
+    assert not kicked.arrivals(floor, kicked_at)
+    assert not kicked.events("applied", kicked_at)

@@ -1,0 +1,131 @@
+"""A small internet of network namespaces, with homes behind the kernel's own NAT. Needs no root."""
+
+import enum
+import os
+import socket
+import subprocess
+import sys
+from pathlib import Path
+
+from .network import Host, Network
+
+# Ranges set aside for documentation. The namespaces have no route to anywhere else.
+PUBLIC_V4 = "198.51.100"
+PUBLIC_V6 = "2001:db8:"
+SERVER_NAME = "meet.lanternhall.test"
+
+_PASS_SOCKET = (
+    "import socket; made = socket.socket(type=socket.SOCK_DGRAM);"
+    "socket.send_fds(socket.socket(fileno=0), [b'.'], [made.fileno()])"
+)
+# Like a home router, it lets in only answers.
+_ROUTER_RULES = """
+table ip router {{
+    chain out {{ type nat hook postrouting priority srcnat; oifname wan masquerade {ports}; }}
+    chain own {{ type filter hook input priority filter; iifname wan drop; }}
+    chain through {{ type filter hook forward priority filter; iifname wan ct state new drop; }}
+}}
+"""
+
+
+class Nat(enum.Enum):
+    CONE = ""  # keeps the port, and admits only the address and port that were sent to
+    SYMMETRIC = "fully-random"
+
+
+class Machine(Network):
+    """One network namespace."""
+
+    def __init__(self, entry: list[str], spaces: list[str], address: str = "") -> None:
+        super().__init__("", "")
+        self.address = address
+        self._entry = entry
+        command = ["unshare", *spaces, "sh", "-c", "echo && exec cat"]
+        holder = self.spawn(command, subprocess.PIPE, subprocess.PIPE)
+        assert holder.stdout and holder.stdout.read(1), "cannot make a namespace"
+        self.pid = holder.pid
+        self._entry = ["nsenter", f"--target={self.pid}", "-U", "-n", "-m", "--preserve-credentials"]
+        self.run("ip link set lo up")
+
+    def run(self, script: str, text: str = "") -> None:
+        command = [*self._entry, "sh", "-ec", f"PATH=$PATH:/usr/sbin:/sbin\n{script}"]
+        subprocess.run(command, input=text, text=True, check=True)
+
+    def add_host(self) -> Host:
+        self._hosts += 1
+        return Host(self._hosts, self.address, f"127.2.0.{self._hosts}")
+
+    def _new_socket(self, kind: socket.SocketKind) -> socket.socket:
+        ours, theirs = socket.socketpair()
+        with ours, theirs:
+            command = [*self._entry, sys.executable, "-ISc", _PASS_SOCKET]
+            subprocess.run(command, stdin=theirs.fileno(), check=True)
+            _, (descriptor,), _, _ = socket.recv_fds(ours, 1, 1)
+        os.set_inheritable(descriptor, False)
+        return socket.socket(fileno=descriptor)
+
+
+class Internet(Machine):
+    """The switch that joins all public addresses. Its own machine is called SERVER_NAME."""
+
+    def __init__(self, folder: Path) -> None:
+        super().__init__([], ["--user", "--map-root-user", "--net", "--mount"], SERVER_NAME)
+        self._plugs = 1
+        hosts = folder / "hosts"
+        hosts.write_text(f"{PUBLIC_V4}.1 {SERVER_NAME}\n")
+        self.run(f"mount --bind {hosts} /etc/hosts")
+        self._make_switch(self, f"{PUBLIC_V4}.1")
+        self.run(f"ip address add {PUBLIC_V6}:1/64 dev switch nodad")
+
+    def public_machine(self, ipv6_only: bool = False) -> Machine:
+        machine = self._machine()
+        number = self._plug(machine, self)
+        address = f"{PUBLIC_V6}:{number}/64 nodad" if ipv6_only else f"{PUBLIC_V4}.{number}/24"
+        machine.run(f"ip address add dev wan {address}")
+        return machine
+
+    def router(self, nat: Nat) -> Machine:
+        """Every home uses the same private addresses, as real ones do."""
+        router = self.public_machine()
+        self._make_switch(router, "192.168.1.1")
+        router.run("echo 1 > /proc/sys/net/ipv4/ip_forward")
+        router.run("nft --file -", _ROUTER_RULES.format(ports=nat.value))
+        return router
+
+    def machine_behind(self, router: Machine) -> Machine:
+        machine = self._machine()
+        self.move(machine, router)
+        return machine
+
+    def move(self, machine: Machine, router: Machine) -> None:
+        """Unplugs a machine from wherever it is, and gives it a new address behind this router."""
+        machine.run("ip link delete wan 2>/dev/null || true")
+        number = self._plug(machine, router)
+        machine.run(f"ip address add 192.168.1.{number}/24 dev wan")
+        machine.run("ip route add default via 192.168.1.1")
+
+    def renumber(self, router: Machine) -> None:
+        """Gives a router a new public address, of which the machines behind it hear nothing."""
+        self._plugs += 1
+        router.run(f"ip -4 address flush wan; ip address add {PUBLIC_V4}.{self._plugs}/24 dev wan")
+
+    def _machine(self) -> Machine:
+        return self._cleanup.enter_context(Machine(self._entry, ["--net"]))
+
+    def _plug(self, machine: Machine, into: Machine) -> int:
+        self._plugs += 1
+        port = f"port{self._plugs}"
+        into.run(
+            f"ip link add name {port} type veth peer name wan netns {machine.pid}\n"
+            f"ip link set {port} master switch up"
+        )
+        machine.run("ip link set wan up")
+        return self._plugs
+
+    @staticmethod
+    def _make_switch(machine: Machine, address: str) -> None:
+        machine.run(
+            "ip link add name switch address 02:00:00:00:00:01 type bridge\n"
+            f"ip address add {address}/24 dev switch\n"
+            "ip link set switch up"
+        )
