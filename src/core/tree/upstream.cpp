@@ -4,7 +4,7 @@ namespace lanternhall::tree {
 namespace {
 
 constexpr Duration kFreshFor = 6 * kHeartbeatInterval;
-constexpr int kCatchUpRate = 3;
+constexpr Duration kCatchUpStep = 2 * kBeaconInterval;
 constexpr Duration kPinnedFor = 60s;
 
 }  // namespace
@@ -40,7 +40,7 @@ void Upstream::follow(const Position& parent, bool hold_label) {
   const bool new_term = parent.label.term > position_.label.term;
   if (parent.leads(position_, 1)) {
     // One old beacon, delivered late, must not pass for a host that is alive now.
-    const Time dated = fed_at_ + kCatchUpRate * position_.behind(parent);
+    const Time dated = fed_at_ + position_.behind(parent) + kCatchUpStep;
     fed_at_ = new_term ? around_.now() : std::min(around_.now(), dated);
     position_.pulse = parent.pulse;
   }
