@@ -8,14 +8,14 @@ using scenario::DiskFate;
 
 constexpr uint64_t kViolationsNarrated = 10;  // of each kind
 
-SimulatedCall::SimulatedCall(const scenario::CallPlan& plan, const check::CallTruth& truth,
-                             check::Results& results, const CipherSuite& suite)
+SimulatedCall::SimulatedCall(const scenario::CallPlan& plan, check::Results& results,
+                             const CipherSuite& suite)
     : plan_(plan),
-      truth_(truth),
+      truth_(plan.truth()),
       results_(results),
       suite_(suite),
       world_(plan),
-      observer_(truth, results),
+      observer_(truth_, results),
       director_(plan, world_.network, *this),
       rendezvous_(plan, suite, world_) {
   observer_.listen([this](check::Violation kind, std::string_view reason) {

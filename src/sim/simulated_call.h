@@ -14,8 +14,8 @@ namespace lanternhall::sim {
 // and the checker watching. It shares nothing with other calls but the `results` that it adds to.
 class SimulatedCall final : private scenario::Stage, private Machine::Listener {
  public:
-  SimulatedCall(const scenario::CallPlan& plan, const check::CallTruth& truth,
-                check::Results& results, const CipherSuite& suite = cheap_suite());
+  SimulatedCall(const scenario::CallPlan& plan, check::Results& results,
+                const CipherSuite& suite = cheap_suite());
 
   void set_tap(Tap* tap) { world_.tap = tap; }
 

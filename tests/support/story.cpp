@@ -39,7 +39,7 @@ std::string_view live_trace() {
 Story::Story(const Setting& setting)
     : scenario_(scenario_of(setting)),
       plan_(scenario_, {}),
-      call_(plan_, plan_.truth(), results_, wiretap_),
+      call_(plan_, results_, wiretap_),
       transcript_(call_, {}, live_trace() == "packets", [this](std::string_view line) {
         if (live_trace().empty()) {
           told_.append(line) += '\n';

@@ -200,7 +200,10 @@ void Incidents::hit(const Round& round, Seat victim) {
       return cast_.partition(victim, trouble, incident.one_way, length);
     case Action::kRoam:
       cast_.roam(victim, trouble, length);
-      if (incident.told) tell_of_new_network(victim, length);
+      // With no NAT, the new address is that of the peer's own interface.
+      if (incident.told || cast_[victim].access.nat == NatKind::kNone) {
+        tell_of_new_network(victim, length);
+      }
       return;
     case Action::kTransferHost:
       cast_.submit(victim, {.kind = RequestKind::kTransferHost});

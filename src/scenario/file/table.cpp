@@ -45,7 +45,7 @@ int64_t Table::whole(std::string_view key, const toml::node& node, Limits limits
   const std::optional<int64_t> value = node.is_number() ? node.value<int64_t>() : std::nullopt;
   if (!value || static_cast<double>(*value) < limits.low ||
       static_cast<double>(*value) > limits.high) {
-    fail(key, fmt::format("must be a whole number from {} to {}", limits.low, limits.high));
+    fail(key, fmt::format("must be a whole number from {:.0f} to {:.0f}", limits.low, limits.high));
   }
   return *value;
 }

@@ -33,13 +33,12 @@ std::vector<uint64_t> call_numbers(const scenario::Scenario& scenario) {
 
 }  // namespace
 
-CallOutcome play_call(const scenario::CallPlan& plan, const check::CallTruth& truth,
-                      Telling telling, const Epilogue& epilogue) {
+CallOutcome play_call(const scenario::CallPlan& plan, Telling telling, const Epilogue& epilogue) {
   CallOutcome outcome;
   outcome.results.groups.resize(plan.scenario().groups.size());
   outcome.results.events.resize(plan.scenario().incidents.size());
-  SimulatedCall call(plan, truth, outcome.results);
-  Transcript transcript(call, truth.measured_from, telling == Telling::kPackets,
+  SimulatedCall call(plan, outcome.results);
+  Transcript transcript(call, plan.scenario().measured_from(), telling == Telling::kPackets,
                         [](std::string_view line) {
                           fmt::print("{}\n", line);
                           std::fflush(stdout);  // the call may be about to crash
@@ -48,7 +47,7 @@ CallOutcome play_call(const scenario::CallPlan& plan, const check::CallTruth& tr
 
   call.director().follow_scenario();
   call.run_out();
-  if (epilogue) outcome.faults = epilogue(call);
+  if (auto fault = epilogue ? epilogue(call) : std::nullopt) outcome.faults = {std::move(*fault)};
   if (telling != Telling::kSilent) transcript.on_note(call.now(), "ends: " + transcript.tree());
   call.finish();
   outcome.datagrams = call.datagrams_sent();
@@ -69,7 +68,7 @@ Fleet scenario_fleet(const scenario::Scenario& scenario, double scale, std::stri
   };
   fleet.play = [=, &scenario](uint64_t number) {
     const scenario::CallPlan call(scenario, id_of(number));
-    return play_call(call, call.truth(), telling);
+    return play_call(call, telling);
   };
   return fleet;
 }

@@ -17,15 +17,11 @@ CallOutcome play_drawn_call(uint64_t seed, uint64_t number, Telling telling) {
   const std::string text = random_scenario(scenario::derive(seed, {number}));
   if (telling != Telling::kSilent) fmt::print("{}\n", text);
   const scenario::Scenario drawn = scenario::parse(text, "the drawn scenario");
-  const scenario::CallPlan plan(drawn, {});
-  check::CallTruth truth = plan.truth();
-  truth.number = number;
+  const scenario::CallPlan plan(drawn, {.index = number});
 
   check::Results extra;
-  CallOutcome outcome = play_call(plan, truth, telling, [&](SimulatedCall& call) {
-    const std::optional<std::string> flaw = demand_convergence(call, extra.paths);
-    return flaw ? std::vector{*flaw} : std::vector<std::string>{};
-  });
+  CallOutcome outcome = play_call(
+      plan, telling, [&](SimulatedCall& call) { return demand_convergence(call, extra.paths); });
   outcome.results.merge(extra);
 
   std::vector<check::EventResults> by_position = std::exchange(outcome.results.events, {});

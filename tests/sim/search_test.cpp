@@ -1,0 +1,65 @@
+#include "sim/search/search.h"
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "scenario/file/parser.h"
+#include "scenario/file/words.h"
+#include "sim/search/convergence.h"
+#include "sim/search/random_scenario.h"
+
+namespace lanternhall::sim {
+namespace {
+
+TEST(Search, DrawsValidFilesWithEveryKindOfFault) {
+  std::set<scenario::Action> actions;
+  std::set<scenario::NatKind> nats;
+  std::set<scenario::DiskFate> disks;
+  for (uint64_t seed = 0; seed < 1000; ++seed) {
+    const scenario::Scenario drawn = scenario::parse(random_scenario(seed), "drawn");
+    for (const scenario::LinkKind& link : drawn.links) nats.insert(link.nat);
+    for (const scenario::Incident& incident : drawn.incidents) {
+      actions.insert(incident.action);
+      disks.insert(incident.disk);
+      ASSERT_LE(incident.at_s + incident.over_s + incident.for_s.high, drawn.duration_s);
+    }
+  }
+  EXPECT_EQ(actions.size(), scenario::kActionWords.size());
+  EXPECT_EQ(nats.size(), scenario::kNatWords.size());
+  EXPECT_EQ(disks.size(), scenario::kDiskWords.size());
+}
+
+// What the search makes of a call of five after these events, which need not end.
+std::vector<std::string> flaws_after(std::string_view events) {
+  const scenario::Scenario scenario = scenario::parse(fmt::format(R"(
+name = "unhealed"
+seed = 1
+warm_up_s = 4
+duration_s = 2
+links = [{{name = "l", weight = 1, up_kbps = 9000, down_kbps = 9000}}]
+calls = [{{name = "a", count = 1, size = 5, video_kbps = 0}}]
+events = [{{at_s = 1, {}}}]
+)",
+                                                                  events),
+                                                      "unhealed.toml");
+  const scenario::CallPlan plan(scenario, {});
+  std::map<std::string, uint64_t> endings;
+  return play_call(plan, Telling::kSilent,
+                   [&](SimulatedCall& call) { return demand_convergence(call, endings); })
+      .faults;
+}
+
+TEST(Search, NoticesACallThatDoesNotConverge) {
+  using testing::ElementsAre;
+  using testing::StartsWith;
+  EXPECT_THAT(flaws_after("do = 'kill', who = 'all'"), testing::IsEmpty());
+  EXPECT_THAT(flaws_after("do = 'kill', who = 'all', disk = 'empty'"),
+              ElementsAre(StartsWith("no host")));
+  EXPECT_THAT(flaws_after("do = 'pause', who = 'leaf', for_s = 99"),
+              ElementsAre(StartsWith("not running")));
+}
+
+}  // namespace
+}  // namespace lanternhall::sim
