@@ -76,6 +76,16 @@ TEST(Finding, ServersRefillByThemselvesAndTheCallNeverNoticesTheirAbsence) {
   EXPECT_TRUE(mesh.reaches(mesh.add(kCone), mesh.nodes()[0], 5s));
 }
 
+TEST(Finding, ServersThatRestartUnnoticedRefillInSeconds) {
+  Mesh mesh(1, cheap_suite());
+  for (int i = 0; i < 5; ++i) mesh.join(kCone);
+  for (int round = 0; round < 20; ++round) {
+    mesh.run_for(20s);
+    for (size_t server = 0; server < Mesh::kServers; ++server) mesh.set_server(server, true);
+    EXPECT_TRUE(mesh.reaches(mesh.add(kCone), mesh.nodes()[0], 5500ms));
+  }
+}
+
 TEST(Finding, OnlyAFewMembersRefreshAndDeathsBringNoRush) {
   Mesh mesh(1, cheap_suite());
   fill(mesh, 30);

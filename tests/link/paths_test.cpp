@@ -91,6 +91,25 @@ TEST(Paths, ADeadRelayIsReplaced) {
   EXPECT_TRUE(mesh.reaches(b, a));
 }
 
+TEST(Paths, ABusyRelayedPathMovesToAMemberThatIsHeardWithoutAsking) {
+  Mesh mesh;
+  Node& first = mesh.join(kOpen);
+  Node& speaker = mesh.join(kSymmetric);
+  Node& host = mesh.join(kCone);
+  Node& parent = mesh.join({.uplink_kbps = 5000});
+  for (int tick = 0; tick < 100; ++tick) {
+    if (tick == 50) first.kill();
+    if (first.running()) first.say(speaker, "feed");
+    parent.say(speaker, "feed");
+    speaker.say(host, "audio");
+    host.say(speaker, "report");
+    mesh.run_for(20ms);
+  }
+  mesh.run_for(2 * kOneWay);
+  EXPECT_GE(host.heard.size(), 100 - 160ms / 20ms);
+  EXPECT_LT(host.heard.size(), 100);
+}
+
 TEST(Paths, ADirectPathThatFailsOneWayIsRelayedUntilItWorksAgain) {
   Mesh mesh;
   mesh.join(kOpen);
@@ -148,6 +167,20 @@ TEST(Paths, AMemberThatIsToldOfItsMoveDoesNotWaitForSilence) {
     mover.roam();
     mover.links().on_network_changed();
     EXPECT_TRUE(mesh.reaches(partner, mover, 600ms));
+  }
+}
+
+TEST(Paths, AWholeCallThatRoamsAtOnceComesTogether) {
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    Mesh mesh(seed, cheap_suite());
+    for (int i = 0; i < 10; ++i) mesh.join(kCone);
+    for (Node& node : mesh.nodes()) node.roam();
+    mesh.run_for(3500ms);
+    for (Node& a : mesh.nodes()) {
+      for (Node& b : mesh.nodes()) ASSERT_TRUE(&a == &b || (a.say(b, "here")));
+    }
+    mesh.run_for(2 * kOneWay);
+    for (Node& node : mesh.nodes()) ASSERT_EQ(node.heard.size(), 9) << "seed " << seed;
   }
 }
 

@@ -88,7 +88,7 @@ void Directory::set_stage(Link& link, Stage stage) {
     current_ids_[link.contact] = kNobody;
   }
   if (stage != Stage::kCurrent) {
-    link.probe_due = kNever;
+    link.probe_due = link.doubt_due = kNever;
     untidy_ = true;
   }
   link.stage = stage;

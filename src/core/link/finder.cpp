@@ -43,16 +43,19 @@ void Finder::on_timer() {
   }
 }
 
-bool Finder::among_anchors() const {
-  const size_t ahead = std::ranges::count_if(directory_.contacts(), [&](const Contact& contact) {
+size_t Finder::better_anchors() const {
+  return std::ranges::count_if(directory_.contacts(), [&](const Contact& contact) {
     return contact.path != Path::kNone && anchor_rank(contact) < anchor_rank(identity_.contact());
   });
-  return ahead < rendezvous::kAnchorsPerCall;
 }
 
 void Finder::review_role(bool alone, bool settled) {
   role_.seeking = alone;
-  if (!alone && settled) role_.anchor = among_anchors();
+  if (!alone && settled) {
+    const size_t ahead = better_anchors();
+    role_.anchor = ahead < rendezvous::kAnchorsPerCall;
+    role_.first = ahead == 0;
+  }
   client_.set_role(role_);
 }
 

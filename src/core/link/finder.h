@@ -27,7 +27,7 @@ class Finder {
   std::string_view why_alone() const;
 
  private:
-  bool among_anchors() const;
+  size_t better_anchors() const;
   void meet(const rendezvous::Entry& entry, bool it_is_looking);
 
   Context& context_;

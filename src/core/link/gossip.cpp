@@ -108,7 +108,7 @@ void Gossip::on_cards(const Link& link, Reader& body) {
     directory_.update(*other, card.details);
     learned |= other->stage == Stage::kStranger && other->probe_due == kNever;
     other->introducer = link.id;
-    if (other->id == wanted_) paths_.on_used(*other);
+    if (other->id == wanted_) other->last_used = context_.now;
     paths_.search(*other);
   }
   // Only an answer with no news shows that nothing was left out or lost.

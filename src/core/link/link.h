@@ -41,6 +41,7 @@ struct Link {
   Time route_heard = kLongAgo;
   Time last_used = kLongAgo;  // by the parts above
   Time probe_due = kNever;
+  Time doubt_due = kNever;  // an earlier probe, unless it is heard first
   LossMeter loss;
   Session session;
 
@@ -52,6 +53,7 @@ struct Link {
   Address sees_us;  // this peer's address, as it last reported
   Card card;
 
+  Time due() const { return std::min(probe_due, doubt_due); }
   BootId boot() const { return card.credentials.boot; }
   const Profile& profile() const { return card.details.profile; }
 };

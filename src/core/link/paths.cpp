@@ -30,6 +30,7 @@ constexpr Duration kLateRetryCap = 8s;
 // The route in use gives way to another after this silence; a direct one to a relay, the second.
 constexpr Duration kRouteYieldsAfter = 100ms;
 constexpr Duration kDirectYieldsAfter = 500ms;
+constexpr Duration kRelayLiveFor = 120ms;
 constexpr uint8_t kPunches = 6;
 constexpr size_t kEnoughRelays = 12;
 
@@ -54,13 +55,13 @@ void Paths::schedule(Link& link, Time due) {
 Link* Paths::most_pressing() {
   const Time now = context_.now;
   const auto rank = [&](const Link& link) {
-    return std::pair(now - link.last_used > kInUseFor, link.probe_due);
+    return std::pair(now - link.last_used > kInUseFor, link.due());
   };
   alarm_.clear();
   Link* first = nullptr;
   for (const auto& link : directory_.links()) {
-    alarm_.no_later_than(link->probe_due);
-    if (link->probe_due <= now && (first == nullptr || rank(*link) < rank(*first))) {
+    alarm_.no_later_than(link->due());
+    if (link->due() <= now && (first == nullptr || rank(*link) < rank(*first))) {
       first = link.get();
     }
   }
@@ -75,13 +76,15 @@ void Paths::on_timer() {
 }
 
 bool Paths::searching(const Link& link) const {
-  return !directory_.in_touch(link) || link.unanswered >= (link.route.direct() ? kSearchAfter : 1);
+  if (!directory_.in_touch(link)) return true;
+  if (link.route.direct()) return link.unanswered >= kSearchAfter;
+  return link.unanswered > 0 || link.doubt_due != kNever;
 }
 
 bool Paths::give_up(Link& link) {
   if (link.stage != Stage::kCurrent) {
     if (link.unanswered < kStrangerTries) return false;
-    link.probe_due = kNever;
+    link.probe_due = link.doubt_due = kNever;
     if (link.stage == Stage::kStranger) directory_.drop(link);
     return true;
   }
@@ -100,15 +103,16 @@ void Paths::probe(Link& link) {
   if (link.route.known()) send_probe(link, link.route, ask);
   if (search || !link.route.direct()) punch(link, link.route.address);
   const bool first_try = link.unanswered == 0;
-  if (search && !(first_try && link.profile().nat == Nat::kOpen)) {
+  if (search && !(first_try && !link.route.known() && link.profile().nat == Nat::kOpen)) {
     // The introducer is sure to know the link, but must not end up carrying every relayed path.
-    const bool introduced =
-        first_try && link.introducer != kNobody && directory_.contacts().size() < kEnoughRelays;
+    const bool introduced = first_try && !link.route.known() && link.introducer != kNobody &&
+                            directory_.contacts().size() < kEnoughRelays;
     const MemberId relay = introduced ? link.introducer : courier_.pick_relay(link);
     if (relay != kNobody) send_probe(link, {.relay = relay}, ask);
   }
   if (link.unanswered < UINT8_MAX) ++link.unanswered;
   link.last_probed = context_.now;
+  link.doubt_due = kNever;
   schedule(link, context_.now + retry_wait(link));
 }
 
@@ -164,10 +168,30 @@ Duration Paths::retry_wait(const Link& link) {
 void Paths::on_used(Link& link) {
   const Time now = context_.now;
   link.last_used = now;
+  if (!link.route.direct()) follow_live_relay(link);
   const Duration patience = link.route.direct() ? kDoubtDirectAfter : kDoubtRelayedAfter;
   if (now - std::max(link.route_heard, link.last_probed) < patience) return;
   // Most messages are answered, which makes the probe needless.
-  hasten(link, now + answer_time(link));
+  link.doubt_due = std::min(link.doubt_due, now + answer_time(link));
+  alarm_.no_later_than(link.doubt_due);
+}
+
+// Where NATs are what is in the way, any member without one will do. So a relay that has gone quiet
+// is swapped, without asking, for one that is being heard, such as this peer's parent.
+void Paths::follow_live_relay(Link& link) {
+  const Time live_since = context_.now - kRelayLiveFor;
+  const Link* relay = directory_.current(link.route.relay);
+  if (relay != nullptr && relay->route_heard >= live_since) return;
+  if (can_meet(identity_.details().profile, link.profile())) return;
+  const Contact* best = nullptr;
+  for (const Contact& contact : directory_.contacts()) {
+    if (contact.last_heard >= live_since && contact.path == Path::kDirect &&
+        contact.profile.nat == Nat::kOpen &&
+        (best == nullptr || contact.profile.uplink_kbps > best->profile.uplink_kbps)) {
+      best = &contact;
+    }
+  }
+  if (best != nullptr) link.route.relay = best->id;
 }
 
 void Paths::on_heard(Link& link, const Route& route) {
@@ -184,6 +208,7 @@ void Paths::on_heard(Link& link, const Route& route) {
     adopt(link, route);
   }
   link.route_heard = now;
+  link.doubt_due = kNever;
 }
 
 void Paths::adopt(Link& link, const Route& route) {

@@ -101,7 +101,9 @@ bool RendezvousClient::on_reply(size_t position, const rendezvous::Reply& reply)
   const bool new_cookie = std::exchange(server.cookie, reply.cookie) != reply.cookie;
   if (reply.proven && !role_.seeking) {
     server.retries = 0;
-    server.due = context_->now + context_->random.jittered(rendezvous::kRefreshInterval);
+    const Duration interval =
+        role_.first ? rendezvous::kFirstAnchorRefresh : rendezvous::kOtherAnchorRefresh;
+    server.due = context_->now + context_->random.jittered(interval);
   } else if (!reply.proven && new_cookie && (role_.anchor || reply.count == 0)) {
     server.due = context_->now;  // nothing was stored, and others depend on this entry
   }

@@ -12,6 +12,7 @@ class RendezvousClient {
  public:
   struct Role {
     bool anchor = false;   // keeps the call findable
+    bool first = false;    // among the anchors
     bool seeking = false;  // hears no member
     friend bool operator==(const Role&, const Role&) = default;
   };
