@@ -41,7 +41,6 @@ class CallObserver::Parts {
     const bool disconnected = state == PeerState::kDisconnected;
     if (disconnected && !member.disconnected && member.local && member.live()) {
       liveness.judge(seat);
-      liveness.on_disconnected(seat);
       const bool cut_off = call.is_cut_off(seat);
       strikes.on_disconnected(seat, cut_off);
       if (call.measuring()) {
@@ -49,6 +48,7 @@ class CallObserver::Parts {
         call.results.cut_off += cut_off ? 1 : 0;
       }
     }
+    if (member.disconnected && !disconnected) liveness.on_reconnecting(seat);
     member.disconnected = disconnected;
   }
 
@@ -136,10 +136,11 @@ void CallObserver::set_access(Time now, Seat seat, const Access& access) {
 
 void CallObserver::floor_passed(Time now, uint32_t floor, Seat holder) {
   Parts& parts = parts_->at(now);
-  if (holder != kNoSeat) parts.strikes.on_takes_floor(holder, floor);
-  const Seat previous = std::exchange(parts.call.holders[floor], holder);
-  if (previous != kNoSeat) parts.media.update(previous);
-  if (holder != kNoSeat) parts.media.update(holder);
+  for (Seat seat = 0; seat < parts.call.seats(); ++seat) {
+    if (holder == seat || holder == kNoSeat) parts.strikes.on_stops_listening(seat, floor);
+  }
+  parts.call.holders[floor] = holder;
+  for (Seat seat = 0; seat < parts.call.seats(); ++seat) parts.media.update(seat);
 }
 
 void CallObserver::set_rendezvous_up(Time now, bool up) { parts_->at(now).call.rendezvous_up = up; }

@@ -37,7 +37,7 @@ class CallObserver {
   void lost(Time now, Seat seat);
   void set_paused(Time now, Seat seat, bool paused);
   void set_access(Time now, Seat seat, const Access& access);
-  // `holder` may be kNoSeat.
+  // With kNoSeat the floor is vacant: it has no source, so nothing is due from it.
   void floor_passed(Time now, uint32_t floor, Seat holder);
   void set_rendezvous_up(Time now, bool up);
   // Once for each audio packet and each video frame, before its speaker gets it.

@@ -31,6 +31,15 @@ TEST_F(Gaps, AnUndisturbedPeerShowsOnePacketInterval) {
   EXPECT_EQ(results.groups[0].frames_due, 4 * 20 * kFps);
 }
 
+TEST_F(Gaps, NothingIsDueFromAVacantFloor) {
+  observer.floor_passed(now, 0, speaker = kNoSeat);
+  play(2s);
+  observer.floor_passed(now, 0, speaker = 0);
+  finish();
+  EXPECT_NEAR(results.groups[0].frames_due, 4 * 18 * kFps, 4);
+  EXPECT_EQ(results.groups[0].frozen_us, 0);
+}
+
 TEST_F(Gaps, ARelaysDeathAffectsItsSubtreeAndVideoWaitsForAKeyframe) {
   kill(1);
   starve({1, 2, 3, 4}, 600ms);

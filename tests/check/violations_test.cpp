@@ -146,6 +146,18 @@ TEST_F(Violations, SilentFailureEvenWhenCutOff) {
   EXPECT_EQ(violations(), (Counts{{"silent_failure", 1}}));
 }
 
+TEST_F(Violations, SilentFailureOnlySixSecondsAfterItTakesBackDisconnected) {
+  observer.set_access(now, 3, {.up_kbps = 10'000, .side = 1});
+  say(3, PeerState::kDisconnected);
+  play(100ms);
+  starve({3}, 10s);
+  say(3, PeerState::kConnected);
+  starve({3}, 5900ms);
+  EXPECT_EQ(violations(), Counts{});
+  starve({3}, 200ms);
+  EXPECT_EQ(violations(), (Counts{{"silent_failure", 1}}));
+}
+
 TEST_F(Violations, SilentFailureThoughAStarvedParentSendsHeartbeats) {
   observer.set_access(now, 3, {.up_kbps = 10'000, .side = 1});
   observer.set_access(now, 1, {.up_kbps = 10'000, .side = 1});

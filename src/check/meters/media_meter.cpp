@@ -48,7 +48,7 @@ void MediaMeter::update(Seat seat) {
   for (size_t floor = 0; floor < state.tracks.size(); ++floor) {
     const bool speaks = call_.holders[floor] == seat;
     if (speaks) state.joining_since.reset();
-    set_listening(state.tracks[floor], live && !speaks, live);
+    set_listening(state.tracks[floor], live && !speaks && call_.holders[floor] != kNoSeat, live);
   }
 }
 

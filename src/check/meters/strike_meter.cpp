@@ -92,7 +92,7 @@ std::vector<Silence> StrikeMeter::open_silences(Seat seat) const {
   return silences;
 }
 
-void StrikeMeter::on_takes_floor(Seat seat, uint32_t floor) {
+void StrikeMeter::on_stops_listening(Seat seat, uint32_t floor) {
   for (const MediaKind kind : {MediaKind::kAudio, MediaKind::kVideo}) {
     const std::optional<Silence> silence = media_.open_silence(seat, floor, kind);
     if (!silence) continue;

@@ -17,8 +17,8 @@ class StrikeMeter {
   void on_silence_ended(Seat seat, const Silence& silence) {
     for (Strike& strike : strikes_) note(strike, seat, silence, true);
   }
-  // Call before the peer takes the floor, and before it stops being live.
-  void on_takes_floor(Seat seat, uint32_t floor);
+  // Call before the peer takes the floor or it falls vacant, and before it stops being live.
+  void on_stops_listening(Seat seat, uint32_t floor);
   void on_going(Seat seat);
   void on_disconnected(Seat seat, bool cut_off);
   void on_attempt(Seat seat, MemberId candidate);

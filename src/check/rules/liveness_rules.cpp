@@ -77,9 +77,10 @@ void LivenessRules::judge(Seat seat) {
                    state.has_joined ? "" : "never attached, ",
                    member.disconnected ? "says disconnected" : "does not say so");
   }
-  if (now - state.host_heard_at > kRecoveryLimit && !member.disconnected &&
-      state.warned_at <= state.host_heard_at) {
-    state.warned_at = now;
+  const Time silent_since = std::max(state.host_heard_at, state.warned_until);
+  if (now - silent_since > kRecoveryLimit && !member.disconnected &&
+      state.silent_at <= silent_since) {
+    state.silent_at = now;
     call_.violated(Violation::kSilentFailure, seat,
                    "has had nothing from a host for 6 s, and does not say so (parent {}, host {})",
                    call_.name_of(member.parent), call_.name_of(call_.host()));

@@ -22,7 +22,8 @@ class LivenessRules {
   }
   // Call before any change that would end a silence or excuse it.
   void judge(Seat seat);
-  void on_disconnected(Seat seat) { seats_[seat].warned_at = call_.now; }
+  // It takes back `disconnected`, and has 6 s to make that true or to say it again.
+  void on_reconnecting(Seat seat) { seats_[seat].warned_until = call_.now; }
   void tick();
 
  private:
@@ -31,7 +32,8 @@ class LivenessRules {
     Time parent_at;
     Time host_heard_at;
     Time excused_at;
-    Time warned_at = kLongAgo;  // it said so, or was counted for not saying so
+    Time warned_until = kLongAgo;
+    Time silent_at = kLongAgo;
     Time orphaned_at = kLongAgo;
     bool has_joined = false;  // in this run
   };
