@@ -68,6 +68,20 @@ void GroupResults::merge(const GroupResults& other) {
   live_us += other.live_us;
 }
 
+void MachineHealth::merge(const MachineHealth& other) {
+  using Health = MachineHealth;
+  for (const auto total : {&Health::peers, &Health::socket_drops, &Health::beats_heard,
+                           &Health::beats_missed, &Health::bytes_sent, &Health::datagrams_sent}) {
+    this->*total += other.*total;
+  }
+  for (const auto worst : {&Health::lag_p99_us, &Health::lag_max_us, &Health::overdue_p99_us,
+                           &Health::clock_error_us}) {
+    this->*worst = std::max(this->*worst, other.*worst);
+  }
+  began_late |= other.began_late;
+  fell_behind |= other.fell_behind;
+}
+
 void Results::merge(const Results& other) {
   for (const auto total :
        {&Results::calls, &Results::peers, &Results::media_packets, &Results::events_requested,

@@ -116,10 +116,18 @@ struct MachineHealth {
   uint64_t peers = 0;
   uint64_t lag_p99_us = 0;
   uint64_t lag_max_us = 0;
+  uint64_t overdue_p99_us = 0;  // how long after the link model's time datagrams really came
   uint64_t socket_drops = 0;
   uint64_t clock_error_us = 0;
+  uint64_t beats_heard = 0;  // from other machines: a sample of the real network's loss
+  uint64_t beats_missed = 0;
   uint64_t bytes_sent = 0;  // in the measured time, IP and UDP headers included
+  uint64_t datagrams_sent = 0;
+  bool began_late = false;
   bool fell_behind = false;
+
+  // Adds the counts, and keeps the worse of the rest.
+  void merge(const MachineHealth& other);
   friend auto operator<=>(const MachineHealth&, const MachineHealth&) = default;
 };
 

@@ -16,4 +16,5 @@ target_link_libraries(lanternhall PRIVATE
   lanternhall_demo
   lanternhall_runtime
   lanternhall_sim
+  lanternhall_swarm
 )

@@ -31,6 +31,7 @@ int run(int argc, char** argv) {
   lanternhall::add_rendezvous_command(app, exit_code);
   lanternhall::add_demo_command(app, exit_code);
   lanternhall::add_sim_command(app, exit_code);
+  lanternhall::add_swarm_command(app, exit_code);
   lanternhall::add_search_command(app, exit_code);
   lanternhall::add_merge_command(app, exit_code);
 

@@ -76,12 +76,26 @@ std::vector<uint32_t> missing_shares(const Run& run) {
   return missing;
 }
 
-std::vector<uint32_t> machines_behind(const Results& results) {
-  std::vector<uint32_t> behind;
+std::vector<uint32_t> machines_that(bool MachineHealth::*did, const Results& results) {
+  std::vector<uint32_t> indexes;
   for (const MachineHealth& machine : results.machines) {
-    if (machine.fell_behind) behind.push_back(machine.index);
+    if (machine.*did) indexes.push_back(machine.index);
   }
-  return behind;
+  return indexes;
+}
+
+MachineHealth all_machines(const Results& results) {
+  MachineHealth all;
+  for (const MachineHealth& machine : results.machines) all.merge(machine);
+  return all;
+}
+
+Figure real_loss(const MachineHealth& health) {
+  return ratio(health.beats_missed, health.beats_missed + health.beats_heard);
+}
+
+Figure udp_gbit_s(const Run& run) {
+  return ratio(8e-9 * all_machines(run.results).bytes_sent, run.plan.duration_s);
 }
 
 std::string text_of(Figure figure, int decimals) {

@@ -32,7 +32,10 @@ GroupResults group_at(const Run& run, size_t index);
 EventResults event_at(const Run& run, size_t index);
 
 std::vector<uint32_t> missing_shares(const Run& run);
-std::vector<uint32_t> machines_behind(const Results& results);
+std::vector<uint32_t> machines_that(bool MachineHealth::*did, const Results& results);
+MachineHealth all_machines(const Results& results);
+Figure real_loss(const MachineHealth& health);
+Figure udp_gbit_s(const Run& run);
 
 // Fixed decimals, or a dash.
 std::string text_of(Figure figure, int decimals);

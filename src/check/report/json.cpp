@@ -63,22 +63,19 @@ void add_violations(Json& report, const Results& results) {
 }
 
 Json machines_json(const Run& run) {
-  MachineHealth worst;
-  for (const MachineHealth& machine : run.results.machines) {
-    worst.lag_p99_us = std::max(worst.lag_p99_us, machine.lag_p99_us);
-    worst.lag_max_us = std::max(worst.lag_max_us, machine.lag_max_us);
-    worst.clock_error_us = std::max(worst.clock_error_us, machine.clock_error_us);
-    worst.socket_drops += machine.socket_drops;
-    worst.bytes_sent += machine.bytes_sent;
-  }
+  const MachineHealth all = all_machines(run.results);
   return {{"count", run.plan.shares},
           {"lost", missing_shares(run)},
-          {"fell_behind", machines_behind(run.results)},
-          {"worst_lag_p99_ms", to_millis(worst.lag_p99_us)},
-          {"worst_lag_ms", to_millis(worst.lag_max_us)},
-          {"worst_clock_error_ms", to_millis(worst.clock_error_us)},
-          {"socket_drops", worst.socket_drops},
-          {"udp_gbit_s", json_of(ratio(8e-9 * worst.bytes_sent, run.plan.duration_s))}};
+          {"began_late", machines_that(&MachineHealth::began_late, run.results)},
+          {"fell_behind", machines_that(&MachineHealth::fell_behind, run.results)},
+          {"worst_lag_p99_ms", to_millis(all.lag_p99_us)},
+          {"worst_lag_ms", to_millis(all.lag_max_us)},
+          {"worst_overdue_p99_ms", to_millis(all.overdue_p99_us)},
+          {"worst_clock_error_ms", to_millis(all.clock_error_us)},
+          {"real_loss", real_loss(all).value_or(0)},
+          {"socket_drops", all.socket_drops},
+          {"udp_datagrams_s", json_of(ratio(all.datagrams_sent, run.plan.duration_s))},
+          {"udp_gbit_s", json_of(udp_gbit_s(run))}};
 }
 
 }  // namespace

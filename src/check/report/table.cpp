@@ -67,12 +67,26 @@ std::string warnings(const Run& run) {
     return fmt::format("{}{}", fmt::join(first, ", "), all.size() > kMostListed ? ", ..." : "");
   };
   std::string lines;
+  if (!run.results.machines.empty()) {
+    const MachineHealth all = all_machines(run.results);
+    lines += fmt::format(
+        "real UDP: {} Gbit/s, {} datagrams/s, {} lost between machines; worst machine's ms: "
+        "lag p99 {:.1f}, max {:.0f}, datagrams overdue p99 {:.1f}, clock error {:.1f}\n",
+        text_of(udp_gbit_s(run), 2), text_of(ratio(all.datagrams_sent, run.plan.duration_s), 0),
+        text_of(real_loss(all), 4), to_millis(all.lag_p99_us), to_millis(all.lag_max_us),
+        to_millis(all.overdue_p99_us), to_millis(all.clock_error_us));
+  }
+  if (const auto late = machines_that(&MachineHealth::began_late, run.results); !late.empty()) {
+    lines += fmt::format("{} of {} machines began late or restarted ({}).\n", late.size(),
+                         run.plan.shares, list(late));
+  }
   if (const auto missing = missing_shares(run); !missing.empty()) {
     lines += fmt::format("No result from {} of {} {} ({}): their peers are not counted.\n",
                          missing.size(), run.plan.shares,
                          run.results.machines.empty() ? "shards" : "machines", list(missing));
   }
-  if (const auto behind = machines_behind(run.results); !behind.empty()) {
+  if (const auto behind = machines_that(&MachineHealth::fell_behind, run.results);
+      !behind.empty()) {
     lines += fmt::format(
         "OVERLOAD: {} of {} machines fell behind real time ({}). Timings measure them, not the "
         "protocol: lower --scale.\n",

@@ -1,0 +1,82 @@
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "cli/commands.h"
+#include "cli/report_options.h"
+#include "scenario/file/parser.h"
+#include "swarm/swarm.h"
+
+namespace lanternhall {
+namespace {
+
+constexpr double kLatestUnixTime = 4e9;
+
+struct SwarmOptions {
+  std::filesystem::path file;
+  std::optional<uint64_t> seed;
+  std::filesystem::path machines;
+  std::optional<uint32_t> index;
+  std::optional<double> start;
+  bool describe = false;
+  swarm::Options swarm{.threads = std::max(1U, std::thread::hardware_concurrency())};
+  check::ReportFiles files;
+};
+
+int play(SwarmOptions& options) {
+  swarm::Options& swarm = options.swarm;
+  scenario::Scenario scenario = scenario::load(options.file);
+  scenario::scale(scenario, swarm.scale);
+  scenario.seed = options.seed.value_or(scenario.seed);
+  if (!options.machines.empty()) {
+    swarm.machines = swarm::read_machine_list(options.machines);
+    if (options.describe) {
+      fmt::print("{}", swarm::describe_machines(scenario, swarm));
+      return 0;
+    }
+    if (!options.index || !options.start)
+      throw CLI::RequiresError("--machines", "--index and --start");
+    if (*options.index >= swarm.machines.size()) {
+      throw CLI::ValidationError(
+          "--index", fmt::format("the list's machines are 0 to {}", swarm.machines.size() - 1));
+    }
+    swarm.index = *options.index;
+  }
+  if (options.start) swarm.start.emplace(scenario::from_seconds(*options.start));
+  if (swarm.state_dir.empty()) swarm.state_dir = std::filesystem::temp_directory_path();
+  return check::publish(swarm::run_swarm(scenario, swarm), options.files);
+}
+
+}  // namespace
+
+void add_swarm_command(CLI::App& app, int& exit_code) {
+  const auto options = std::make_shared<SwarmOptions>();
+  CLI::App& command =
+      *app.add_subcommand("swarm", "Run a scenario's calls in real time, over real UDP");
+  command.add_option("FILE", options->file, "The scenario")->required();
+  command.add_option("--scale", options->swarm.scale, "Multiply every group's count");
+  command.add_option("--seed", options->seed, "Use this seed instead of the file's");
+  command
+      .add_option("--threads", options->swarm.threads,
+                  "Threads that play peers; the same on every machine")
+      ->check(CLI::Range(1, 1024));
+  add_report_options(command, options->files);
+  command
+      .add_option("--state-dir", options->swarm.state_dir,
+                  "Where the peers' state goes while they run")
+      ->type_name("DIR");
+  CLI::Option* machines =
+      command
+          .add_option("--machines", options->machines, "All machines, one HOST:PORT on each line")
+          ->type_name("FILE");
+  command.add_option("--index", options->index, "This machine's place in that list, from 0")
+      ->needs(machines);
+  command.add_option("--start", options->start, "When the first members join, in Unix seconds")
+      ->check(CLI::Range(0.0, kLatestUnixTime).description(""))
+      ->type_name("TIME");
+  command.add_flag("--describe", options->describe, "Only list each machine's regions and peers")
+      ->needs(machines);
+  command.callback([options, &exit_code] { exit_code = play(*options); });
+}
+
+}  // namespace lanternhall

@@ -1,0 +1,1 @@
+lanternhall_library(lanternhall_swarm lanternhall_runtime lanternhall_sim)

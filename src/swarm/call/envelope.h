@@ -1,0 +1,30 @@
+#pragma once
+
+#include "core/boundary/driver.h"
+#include "scenario/network/network.h"
+
+namespace lanternhall::swarm {
+
+// Goes in front of each peer's datagram on the real network. The sender's machine applies its half
+// of the link model and writes down the outcome, and the receiver's applies the rest.
+struct Envelope {
+  uint32_t mark = 0;        // of the run and the call, so that strays are dropped
+  uint32_t arrival_us = 0;  // the low bits of when it reaches the receiver's link
+  uint32_t from_ip = 0;
+  uint32_t to_ip = 0;
+  uint16_t from_port = 0;
+  uint16_t to_port = 0;
+  scenario::Station sender = 0;
+  uint16_t carries_media = 0;
+
+  scenario::Route route(scenario::Station receiver) const {
+    return {sender, receiver, {from_ip, from_port}, {to_ip, to_port}};
+  }
+  // The instant nearest to `now` that has those bits.
+  Time arrival(Time now) const {
+    const auto now_us = static_cast<uint32_t>(now.time_since_epoch().count());
+    return now + Duration{static_cast<int32_t>(arrival_us - now_us)};
+  }
+};
+
+}  // namespace lanternhall::swarm

@@ -1,0 +1,243 @@
+#include "swarm/call/hosted_call.h"
+
+namespace lanternhall::swarm {
+namespace {
+
+using check::CallObserver;
+using scenario::DiskFate;
+
+// How long a machine that began late listens before it has a say in who holds a floor.
+constexpr Duration kCatchUp = 3s;
+// A backlog is checked a piece at a time, so that the live peers are not held up.
+constexpr Duration kCheckedAtOnce = 4 * CallObserver::kTickInterval;
+
+}  // namespace
+
+HostedCall::HostedCall(const scenario::CallPlan& plan, Placement placement, Facilities& facilities)
+    : facilities_(facilities),
+      plan_(plan),
+      truth_(plan.truth()),
+      placement_(std::move(placement)),
+      next_tick_(Random(truth_.number).between(0s, CallObserver::kTickInterval)),
+      has_saboteur_(std::ranges::any_of(
+          plan.scenario().incidents,
+          [](const auto& incident) { return incident.action == scenario::Action::kSabotage; })),
+      witness_(truth_, facilities.results, placement_.machines().size() > 1,
+               plan.scenario().incidents.size()),
+      network_(plan_),
+      director_(plan_, network_, *this),
+      claims_(truth_.floors) {
+  for (const MachineIndex machine : placement_.founders()) {
+    const auto seat = static_cast<Seat>(places_.size());
+    Place& place = places_.emplace_back(Place{machine});
+    if (machine != facilities_.machine.index) continue;
+    place.member = std::make_unique<Member>(*this, seat, facilities_);
+    place.member->prepare();
+  }
+}
+
+void HostedCall::begin() {
+  for (const MachineIndex machine : placement_.machines()) {
+    const auto neighbour = facilities_.neighbours.find(machine);
+    if (neighbour != facilities_.neighbours.end()) neighbours_.push_back(&neighbour->second);
+  }
+  set_rendezvous_up(true);
+  director_.follow_scenario();
+  if (facilities_.machine.began_late) {
+    replaying_ = true;
+    direct_until(facilities_.now);
+    replaying_ = false;
+    claims_from_ = now_ + kCatchUp;
+    for (Seat seat = 0; seat < director_.cast().size(); ++seat) {
+      std::optional<PeerConfig> config = std::exchange(places_[seat].held_back, std::nullopt);
+      if (!config) continue;
+      config->creates_call = false;
+      start(seat, std::move(*config), DiskFate::kIntact);
+    }
+  }
+  arm();
+}
+
+void HostedCall::run(Time due, const Task& task) {
+  if (has_ended()) {
+    if (task.datagram != nullptr) facilities_.pool.release(task.datagram);
+    return;
+  }
+  if (cue_ <= facilities_.now) direct_until(facilities_.now);
+  now_ = facilities_.now;
+  switch (task.kind) {
+    case Task::Kind::kArrival:
+      arrive(task.datagram, due);
+      break;
+    case Task::Kind::kDelivery:
+      deliver(task.datagram);
+      break;
+    case Task::Kind::kMemberWakes:
+      places_[task.seat].member->wake(due);
+      break;
+    case Task::Kind::kCallWakes:
+      if (due < wakes_at_) return;
+      wakes_at_ = kNever;
+      if (now_ >= next_tick_) tick();
+      arm();
+      break;
+  }
+}
+
+// Each cue is stamped with the time that it was due, which is the same on every machine. Another
+// machine's note counts only once this director has come as far, so both choose from the same call.
+void HostedCall::direct_until(Time time) {
+  while (true) {
+    const Time cue = director_.next_deadline();
+    const Time heard = to_follow_.empty() ? kNever : to_follow_.begin()->first + 2us;
+    if (std::min(cue, heard) > time) break;
+    now_ = std::max(now_, std::min(cue, heard));
+    if (cue <= heard) {
+      director_.run(now_);
+    } else {
+      follow(to_follow_.extract(to_follow_.begin()).mapped());
+    }
+  }
+  now_ = std::max(now_, time);
+  arm();
+}
+
+void HostedCall::arm() {
+  cue_ = director_.next_deadline();
+  if (!to_follow_.empty()) cue_ = std::min(cue_, to_follow_.begin()->first + 2us);
+  const Time due = std::max({std::min(cue_, next_tick_), facilities_.now, Time{}});
+  if (due >= wakes_at_ || has_ended()) return;
+  wakes_at_ = due;
+  facilities_.schedule(due, {.call = this});
+}
+
+void HostedCall::tick() {
+  while (next_tick_ <= now_) next_tick_ += CallObserver::kTickInterval;
+  record(kNoSeat, Tick{std::exchange(bytes_since_tick_, 0)});
+  if (!neighbours_.empty()) {
+    Time horizon = std::min(now_, witness_.checked_until() + kCheckedAtOnce);
+    for (const Neighbour* neighbour : neighbours_) {
+      horizon = std::min(horizon, neighbour->complete_until());
+    }
+    witness_.check_until(horizon);
+    for (uint32_t floor = 0; may_claim() && floor < truth_.floors; ++floor) follow_claim(floor);
+  }
+  const Duration past_end = now_ - truth_.measured_until;
+  if (past_end >= (witness_.settled() ? CallObserver::kRunOut : CallObserver::kLongestRunOut))
+    end();
+}
+
+void HostedCall::end() {
+  ended_at_ = now_;
+  to_follow_.clear();
+}
+
+void HostedCall::on_stall(Time from) {
+  if (has_ended()) return;
+  const auto mark_all = [&](bool paused) {
+    for (Seat seat = 0; seat < director_.cast().size(); ++seat) {
+      if (plays(seat) && places_[seat].member->is_awake()) announce(seat, Paused{paused});
+    }
+  };
+  now_ = std::max(now_, from);
+  mark_all(true);
+  stalled_ = true;
+  direct_until(facilities_.now);
+  stalled_ = false;
+  mark_all(false);
+}
+
+// The first machine that saw it all counts what belongs to the call and not to one peer.
+void HostedCall::finish() {
+  const bool outranked = std::ranges::any_of(neighbours_, [&](const Neighbour* neighbour) {
+    return neighbour->is_whole() && neighbour->machine() < facilities_.machine.index;
+  });
+  witness_.finish(ended_at_, !outranked && !facilities_.machine.began_late);
+}
+
+void HostedCall::add_member(Seat seat, const scenario::MemberPlan& member,
+                            const check::Access& access) {
+  if (seat == places_.size()) {
+    Place& place = places_.emplace_back(Place{placement_.machine_of(seat, member.region)});
+    if (place.machine == facilities_.machine.index) {
+      place.member = std::make_unique<Member>(*this, seat, facilities_);
+    }
+  }
+  // A moment early, to come before any machine's note of this seat.
+  const Seated seated{{member.name, access, places_[seat].member != nullptr}};
+  const Time time = std::max(now_ - 2us, Time{});
+  witness_.record(time, seat, seated);
+  witness_.follow({time, seat, seated});
+}
+
+void HostedCall::start(Seat seat, PeerConfig config, DiskFate disk) {
+  Place& place = places_[seat];
+  if (!place.member) return;
+  place.port = place.member->socket().address().port;
+  const Started started{disk, real_suite().member_id_of_identity(config.identity), place.port};
+  if (replaying_) {
+    for (const Fact& fact : {Fact{started}, Fact{Lost{}}}) {
+      std::visit([&](const auto& each) { record(seat, each); }, fact);
+      witness_.follow({now_, seat, fact});
+    }
+    place.held_back = std::move(config);
+    return;
+  }
+  announce(seat, started, true);
+  if (stalled_) announce(seat, Paused{true});
+  place.member->start(std::move(config), director_.cast()[seat].plan.drift_ppm);
+}
+
+void HostedCall::stop(Seat seat, DiskFate disk) {
+  places_[seat].held_back.reset();
+  if (!plays(seat)) return;
+  announce(seat, Stopped{}, true);
+  places_[seat].member->stop(disk);
+}
+
+void HostedCall::set_paused(Seat seat, bool paused) {
+  if (!plays(seat)) return;
+  announce(seat, Paused{paused || stalled_});
+  places_[seat].member->set_paused(paused);
+}
+
+void HostedCall::leave(Seat seat) {
+  if (!plays(seat)) return;
+  announce(seat, Leaving{});
+  places_[seat].member->feed([](Peer& peer, Time local) { peer.leave(local); });
+}
+
+void HostedCall::give_notice(Seat seat, scenario::Notice notice) {
+  if (!plays(seat)) return;
+  places_[seat].member->feed([&](Peer& peer, Time local) {
+    if (notice == scenario::Notice::kAboutToSleep) return peer.prepare_to_sleep(local);
+    peer.set_local_addresses({network_.socket_address(seat)});
+    peer.network_changed(local);
+  });
+}
+
+void HostedCall::submit(Seat seat, const Request& request) {
+  if (!plays(seat)) return;
+  places_[seat].member->feed([&](Peer& peer, Time local) {
+    announce(seat, request);
+    peer.submit(local, request);
+  });
+}
+
+void HostedCall::publish(Seat seat, const MediaPacket& packet) {
+  places_[seat].member->feed([&](Peer& peer, Time local) { peer.publish(local, packet); });
+}
+
+void HostedCall::set_access(Seat seat, const check::Access& access) {
+  if (places_[seat].member) announce(seat, access);
+}
+
+void HostedCall::struck(scenario::Occasion occasion, Seat victim, check::Blow blow) {
+  if (replaying_ || (victim != kNoSeat && !plays(victim))) return;
+  const Struck fact{occasion.incident, occasion.round, blow};
+  record(victim, fact);
+  // A moment early, so that the others' checkers see the call as it was before any blow.
+  if (victim != kNoSeat) tell({now_ - 1us, victim, fact});
+}
+
+}  // namespace lanternhall::swarm

@@ -1,0 +1,106 @@
+#include "runtime/os/entropy.h"
+#include "swarm/call/envelope.h"
+#include "swarm/call/hosted_call.h"
+
+namespace lanternhall::swarm {
+
+using scenario::is_rendezvous;
+using scenario::kFirstRendezvous;
+using scenario::Station;
+
+HostedCall::Rendezvous::Rendezvous(HostedCall& owner, Station place)
+    : call(owner), station(place), server(real_suite(), random_secret(), *this) {}
+
+void HostedCall::Rendezvous::send(const Address& to, ByteView datagram) {
+  call.send(station, *call.facilities_.socket, to, datagram, Cargo::kControl);
+}
+
+void HostedCall::set_rendezvous_up(bool up) {
+  record(kNoSeat, RendezvousUp{up});
+  for (size_t server = 0; server < rendezvous_.size(); ++server) {
+    const bool runs = up && placement_.rendezvous_machine(server) == facilities_.machine.index;
+    rendezvous_[server] =
+        runs ? std::make_unique<Rendezvous>(*this, kFirstRendezvous + server) : nullptr;
+  }
+}
+
+void HostedCall::send(Station sender, UdpSocket& socket, const Address& to, ByteView bytes,
+                      Cargo cargo) {
+  if (!is_rendezvous(sender)) bytes_since_tick_ += bytes.size();
+  const Time now = facilities_.now;
+  const auto [route, arrivals] = network_.depart(sender, to, bytes.size(), now);
+  if (arrivals.empty()) return;
+  const Address real =
+      is_rendezvous(route.receiver)
+          ? facilities_.address_of(placement_.rendezvous_machine(route.receiver - kFirstRendezvous))
+          : facilities_.address_of(places_[route.receiver].machine, places_[route.receiver].port);
+  if (real.port == 0) return;
+
+  for (const Time arrival : arrivals) {
+    std::array<uint8_t, sizeof(Envelope) + kMaxDatagramBytes> buffer;
+    Writer out(buffer);
+    out.fixed(Envelope{.mark = mark_of(number(), facilities_.machine),
+                       .arrival_us = static_cast<uint32_t>(arrival.time_since_epoch().count()),
+                       .from_ip = route.from.ip,
+                       .to_ip = route.to.ip,
+                       .from_port = route.from.port,
+                       .to_port = route.to.port,
+                       .sender = sender,
+                       .carries_media = cargo == Cargo::kMedia});
+    out.raw(bytes);
+    socket.send(real, out.written());
+    if (now < truth_.measured_from || now >= truth_.measured_until) continue;
+    ++facilities_.datagrams_sent;
+    facilities_.bytes_sent += out.size() + scenario::kIpAndUdpHeaderBytes;
+  }
+}
+
+void HostedCall::on_rendezvous_datagram(const Address& from, ByteView bytes) {
+  const auto envelope = Reader(bytes).fixed<Envelope>();
+  const std::vector<Address> servers = scenario::Network::rendezvous_addresses();
+  const auto server = std::ranges::find(servers, Address::v4(envelope.to_ip, envelope.to_port));
+  if (server != servers.end())
+    on_datagram(kFirstRendezvous + (server - servers.begin()), from, bytes);
+}
+
+void HostedCall::on_datagram(Station receiver, const Address& from, ByteView bytes) {
+  Reader in(bytes);
+  const auto envelope = in.fixed<Envelope>();
+  if (!in.ok() || in.remaining() > kMaxDatagramBytes || has_ended() ||
+      envelope.mark != mark_of(number(), facilities_.machine)) {
+    return;
+  }
+  // The answer may be due before the sender's machine has told of its port.
+  if (envelope.sender < places_.size()) places_[envelope.sender].port = from.port;
+  const Time now = facilities_.now;
+  const Time arrival = envelope.arrival(now);
+  if (now >= truth_.measured_from) facilities_.overdue_us.add(std::max(now - arrival, 0us).count());
+  const Cargo cargo = envelope.carries_media != 0 ? Cargo::kMedia : Cargo::kControl;
+  facilities_.schedule(arrival,
+                       {Task::Kind::kArrival, 0, this,
+                        facilities_.pool.copy(envelope.route(receiver), in.rest(), cargo)});
+}
+
+void HostedCall::arrive(sim::Datagram* datagram, Time due) {
+  const Station receiver = datagram->route.receiver;
+  const std::optional<Time> through = is_rendezvous(receiver) || receiver < director_.cast().size()
+                                          ? network_.arrive(datagram->route, datagram->size, due)
+                                          : std::nullopt;
+  if (!through) return facilities_.pool.release(datagram);
+  if (*through == due) return deliver(datagram);
+  facilities_.schedule(*through, {Task::Kind::kDelivery, 0, this, datagram});
+}
+
+void HostedCall::deliver(sim::Datagram* datagram) {
+  const Station receiver = datagram->route.receiver;
+  if (!is_rendezvous(receiver)) return places_[receiver].member->receive(datagram);
+  if (const auto& rendezvous = rendezvous_[receiver - kFirstRendezvous]) {
+    rendezvous->server.handle_datagram(now_ + 1h, datagram->route.source(), datagram->bytes());
+    if (now_ >= truth_.measured_from && now_ < truth_.measured_until) {
+      facilities_.results.rendezvous_requests.add((now_ - truth_.measured_from) / 1s);
+    }
+  }
+  facilities_.pool.release(datagram);
+}
+
+}  // namespace lanternhall::swarm

@@ -1,0 +1,162 @@
+#include "sim/engine/tap.h"
+#include "swarm/call/hosted_call.h"
+
+namespace lanternhall::swarm {
+namespace {
+
+// Of the steps that come with every packet, others hear each change and one in each such period.
+// That shows them who originates, and which edges carry something.
+constexpr Duration kOriginatedPeriod = 250ms;
+constexpr Duration kAdmittedPeriod = 500ms;
+constexpr Duration kUntilHeard = 48h;
+
+// The facts that a machine may state about its own seats.
+bool is_testimony(const Fact& fact, size_t events) {
+  if (const auto* struck = std::get_if<Struck>(&fact)) return struck->event < events;
+  return std::visit(
+      []<class T>(const T&) {
+        return NotedEvent<T> || std::is_same_v<T, Started> || std::is_same_v<T, Leaving> ||
+               std::is_same_v<T, Stopped> || std::is_same_v<T, Paused> ||
+               std::is_same_v<T, check::Access> || std::is_same_v<T, Request> ||
+               std::is_same_v<T, Step>;
+      },
+      fact);
+}
+
+}  // namespace
+
+void HostedCall::tell(const Note& note, bool urgent) {
+  for (Neighbour* neighbour : neighbours_) neighbour->tell(number(), note, urgent);
+}
+
+void HostedCall::announce(Seat seat, Fact fact, bool urgent) {
+  const Note note{now_, seat, std::move(fact)};
+  std::visit([&](const auto& each) { record(seat, each); }, note.fact);
+  witness_.follow(note);
+  tell(note, urgent);
+}
+
+void HostedCall::on_trace(Seat seat, const Trace& step) {
+  if (!sim::is_per_packet(step.kind)) {
+    announce(seat, Step{step, {step.voters.begin(), step.voters.end()}}, has_saboteur_);
+    director_.on_trace(now_, seat, step);
+    return arm();
+  }
+  record(seat, Step{step});
+  if (neighbours_.empty() || step.kind == TraceKind::kFeedSent) return;
+  const bool admitted = step.kind == TraceKind::kAdmitted;
+  const std::tuple news{now_.time_since_epoch() / (admitted ? kAdmittedPeriod : kOriginatedPeriod),
+                        step.generation, step.term};
+  if (std::exchange(places_[seat].last_told[admitted ? 1 : 0], news) != news) {
+    tell({now_, seat, Step{step}});
+  }
+}
+
+void HostedCall::on_event(Seat seat, const Event& event) {
+  const auto* applied = std::get_if<Applied>(&event);
+  const bool moves_a_floor = applied != nullptr && !applied->target.empty();
+  std::visit(
+      [&]<class T>(const T& fact) {
+        if constexpr (NotedEvent<T>) announce(seat, fact, moves_a_floor);
+      },
+      event);
+  director_.on_event(now_, seat, event);
+  arm();
+}
+
+void HostedCall::on_note(MachineIndex machine, Note note) {
+  if (const auto* took = std::get_if<TookFloor>(&note.fact)) {
+    if (took->floor >= truth_.floors) return;
+  } else if (note.seat != kNoSeat && is_testimony(note.fact, plan_.scenario().incidents.size())) {
+    if (note.seat < places_.size() && places_[note.seat].machine != machine) return;
+    witness_.hear(note);
+  } else {
+    return;
+  }
+  const auto* step = std::get_if<Step>(&note.fact);
+  if (has_ended() || (step != nullptr && sim::is_per_packet(step->trace.kind))) return;
+  to_follow_.emplace(note.time, std::move(note));
+  arm();
+}
+
+void HostedCall::follow(const Note& note) {
+  scenario::Cast& cast = director_.cast();
+  const Seat seat = note.seat;
+  if (seat >= cast.size()) return;
+  if (const auto* took = std::get_if<TookFloor>(&note.fact)) {
+    claims_[took->floor] = std::max(claims_[took->floor], {note.time, seat});
+    return follow_claim(took->floor);
+  }
+  witness_.follow(note);
+  std::visit(
+      [&]<class T>(const T& fact) {
+        if constexpr (NotedEvent<T>) {
+          director_.on_event(now_, seat, fact);
+        } else if constexpr (std::is_same_v<T, Step>) {
+          director_.on_trace(now_, seat, fact.whole());
+        } else if constexpr (std::is_same_v<T, Started>) {
+          places_[seat].port = fact.port;
+          cast.start(seat);
+        } else if constexpr (std::is_same_v<T, Stopped> || std::is_same_v<T, Lost>) {
+          cast.kill(seat);
+        }
+      },
+      note.fact);
+}
+
+// A machine that is itself cut off, or knows too little yet, must not move the others' floors.
+bool HostedCall::may_claim() const {
+  return !replaying_ && !stalled_ && now_ >= claims_from_ && facilities_.hears_most_neighbours();
+}
+
+void HostedCall::floor_passed(uint32_t floor, Seat holder) {
+  record(holder, TookFloor{floor});
+  if (following_claim_ || holder == kNoSeat || !may_claim()) return;
+  claims_[floor] = {now_, holder};
+  tell({now_, holder, TookFloor{floor}}, true);
+}
+
+void HostedCall::follow_claim(uint32_t floor) {
+  const Seat seat = claims_[floor].seat;
+  if (seat == kNoSeat) return;
+  const scenario::Actor& actor = director_.cast()[seat];
+  if (!actor.is_active() || actor.muted || actor.access.offline) return;
+  following_claim_ = true;
+  director_.floors().give(floor, seat);
+  following_claim_ = false;
+}
+
+std::vector<Seat> HostedCall::seats_on(MachineIndex machine) const {
+  std::vector<Seat> seats;
+  for (Seat seat = 0; seat < director_.cast().size(); ++seat) {
+    if (places_[seat].machine == machine) seats.push_back(seat);
+  }
+  return seats;
+}
+
+// To the director, the members of a silent machine are asleep.
+void HostedCall::on_suspicion(MachineIndex machine, bool suspected) {
+  if (has_ended() || !placement_.uses(machine)) return;
+  direct_until(facilities_.now);
+  scenario::Cast& cast = director_.cast();
+  for (const Seat seat : seats_on(machine)) {
+    if (suspected && cast[seat].presence == scenario::Presence::kRunning) {
+      places_[seat].suspected = true;
+      cast.pause(seat, kUntilHeard);
+    } else if (!suspected && std::exchange(places_[seat].suspected, false)) {
+      cast.resume(seat);
+    }
+  }
+  arm();
+}
+
+void HostedCall::on_silence(MachineIndex machine, Time from, Time until) {
+  if (!placement_.uses(machine)) return;
+  const std::vector<Seat> seats = seats_on(machine);
+  witness_.on_silence(seats, from, until);
+  if (until != kNever || has_ended()) return;
+  for (const Seat seat : seats) to_follow_.emplace(from, Note{from, seat, Lost{}});
+  arm();
+}
+
+}  // namespace lanternhall::swarm

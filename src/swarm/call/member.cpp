@@ -1,0 +1,121 @@
+#include "swarm/call/member.h"
+
+#include <fmt/format.h>
+
+#include "runtime/os/entropy.h"
+#include "swarm/call/hosted_call.h"
+
+namespace lanternhall::swarm {
+namespace {
+
+// The network outlives the process by a moment, so a waking peer first reads stale datagrams.
+constexpr Duration kLidCloses = 50ms;
+constexpr Duration kUptime = 1h;
+// So that a deadline which stays in the past cannot hold up the other peers.
+constexpr Duration kShortestWait = 50us;
+
+bool has_old_disks(const scenario::Scenario& scenario) {
+  return std::ranges::any_of(scenario.incidents, [](const scenario::Incident& incident) {
+    return incident.disk == scenario::DiskFate::kOld;
+  });
+}
+
+}  // namespace
+
+Member::Member(HostedCall& call, Seat seat, Facilities& facilities)
+    : call_(call),
+      seat_(seat),
+      facilities_(facilities),
+      socket_(facilities.open_socket([this](const Address& from, std::span<uint8_t> bytes) {
+        call_.on_datagram(seat_, from, bytes);
+      })),
+      disk_(facilities, facilities.machine.state_folder / fmt::format("{}-{}", call.number(), seat),
+            has_old_disks(call.plan().scenario()), [this](WriteId write, bool durable) {
+              answers_.push_back({write, durable});
+              wake_by(facilities_.now);
+            }) {}
+
+void Member::start(PeerConfig config, double drift_ppm) {
+  config.suite = &real_suite();
+  config.entropy = random_secret();
+  config_ = std::move(config);
+  clock_ = {kUptime * (1 + seat_), drift_ppm};
+  disk_.open([this](const StoredState& stored) {
+    stored_ = stored;
+    wake_by(facilities_.now);
+  });
+}
+
+void Member::stop(scenario::DiskFate fate) {
+  peer_.reset();
+  config_.reset();
+  stored_.reset();
+  paused_ = false;
+  armed_for_ = wakes_at_ = kNever;
+  answers_.clear();
+  for (sim::Datagram* datagram : std::exchange(unread_, {})) facilities_.pool.release(datagram);
+  disk_.close(fate);
+}
+
+void Member::set_paused(bool paused) {
+  paused_ = paused;
+  paused_since_ = facilities_.now;
+  if (paused) return;
+  for (sim::Datagram* datagram : std::exchange(unread_, {})) receive(datagram);
+  wake_by(facilities_.now);
+}
+
+void Member::receive(sim::Datagram* datagram) {
+  if (paused_ && facilities_.now - paused_since_ < kLidCloses) return unread_.push_back(datagram);
+  feed([&](Peer& peer, Time local) {
+    if (datagram->cargo == Cargo::kControl) call_.record(seat_, GotControl{});
+    peer.handle_datagram(local, datagram->route.source(), datagram->bytes());
+  });
+  facilities_.pool.release(datagram);
+}
+
+void Member::wake(Time due) {
+  if (due < wakes_at_) return;
+  armed_for_ = wakes_at_ = kNever;
+  if (paused_) return;
+  if (stored_ && config_) {
+    Driver& driver = *this;
+    peer_.emplace(*config_, *stored_, driver, clock_.read(facilities_.now));
+    stored_.reset();
+  }
+  feed([&](Peer& peer, Time local) {
+    for (const Answer& answer : std::exchange(answers_, {})) {
+      peer.handle_write_done(local, answer.write, answer.durable);
+    }
+    if (peer.next_deadline() <= local) peer.handle_timeout(local);
+  });
+}
+
+void Member::arm() {
+  const Time deadline = peer_->next_deadline();
+  if (deadline >= armed_for_) return;
+  armed_for_ = deadline;
+  const Time soonest = facilities_.now + kShortestWait;
+  wake_by(deadline <= clock_.read(soonest) ? soonest : clock_.reaches(deadline));
+}
+
+void Member::wake_by(Time time) {
+  time = std::max(time, facilities_.now);
+  if (time >= wakes_at_) return;
+  wakes_at_ = time;
+  facilities_.schedule(time, {Task::Kind::kMemberWakes, seat_, &call_});
+}
+
+void Member::send(const Address& to, ByteView datagram, Cargo cargo) {
+  call_.send(seat_, *socket_, to, datagram, cargo);
+}
+
+void Member::deliver(MemberId speaker, const MediaPacket& packet) {
+  call_.record(seat_, check::read_delivery(speaker, packet));
+}
+
+void Member::notify(const Event& event) { call_.on_event(seat_, event); }
+
+void Member::trace(const Trace& step) { call_.on_trace(seat_, step); }
+
+}  // namespace lanternhall::swarm

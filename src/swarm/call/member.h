@@ -1,0 +1,67 @@
+#pragma once
+
+#include "core/peer.h"
+#include "sim/engine/drifting_clock.h"
+#include "swarm/call/member_disk.h"
+
+namespace lanternhall::swarm {
+
+// One member that this machine plays: its socket, its disk, its own clock, and the production Peer
+// while it runs.
+class Member final : private Driver {
+ public:
+  Member(HostedCall& call, Seat seat, Facilities& facilities);
+
+  void prepare() { disk_.prepare(); }
+  void start(PeerConfig config, double drift_ppm);
+  void stop(scenario::DiskFate fate);
+  void set_paused(bool paused);
+  bool is_awake() const { return config_ && !paused_; }
+
+  // Takes the datagram, and returns it to the pool.
+  void receive(sim::Datagram* datagram);
+  void wake(Time due);
+
+  // Calls `input(peer, its time)` if the peer is running.
+  template <class Input>
+  void feed(Input&& input) {
+    if (!peer_ || paused_) return;
+    input(*peer_, clock_.read(facilities_.now));
+    arm();
+  }
+
+  UdpSocket& socket() { return *socket_; }
+
+ private:
+  struct Answer {
+    WriteId write;
+    bool durable;
+  };
+
+  void send(const Address& to, ByteView datagram, Cargo cargo) override;
+  void write(DiskWrite write) override { disk_.write(std::move(write)); }
+  void deliver(MemberId speaker, const MediaPacket& packet) override;
+  void notify(const Event& event) override;
+  void trace(const Trace& step) override;
+
+  void arm();
+  void wake_by(Time time);
+
+  HostedCall& call_;
+  Seat seat_;
+  Facilities& facilities_;
+  std::optional<Peer> peer_;
+  bool paused_ = false;
+  sim::DriftingClock clock_;
+  Time armed_for_ = kNever;  // on its own clock
+  Time wakes_at_ = kNever;
+  Time paused_since_;
+  std::unique_ptr<UdpSocket> socket_;
+  std::vector<sim::Datagram*> unread_;
+  std::vector<Answer> answers_;
+  std::optional<PeerConfig> config_;   // of the present run
+  std::optional<StoredState> stored_;  // loaded, for a run that is yet to begin
+  MemberDisk disk_;
+};
+
+}  // namespace lanternhall::swarm

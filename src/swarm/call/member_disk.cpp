@@ -1,0 +1,85 @@
+#include "swarm/call/member_disk.h"
+
+namespace lanternhall::swarm {
+
+MemberDisk::MemberDisk(Facilities& facilities, std::filesystem::path folder, bool may_age,
+                       Written written)
+    : facilities_(facilities), folder_(std::move(folder)), written_(std::move(written)) {
+  if (may_age) past_.emplace(scenario::Range{}, Random(0));
+}
+
+void MemberDisk::prepare() { load(); }
+
+void MemberDisk::load() {
+  StateFolder folder(folder_);
+  StoredState stored = folder.load();
+  loaded_ = std::make_unique<Loaded>(Loaded{std::move(folder), std::move(stored)});
+}
+
+void MemberDisk::open(Opened opened) {
+  opened_ = std::move(opened);
+  proceed();
+}
+
+void MemberDisk::write(DiskWrite write) {
+  if (past_) past_->finish_next(past_->begin(write, facilities_.now));
+  ++unanswered_;
+  store_->write(std::move(write));
+}
+
+void MemberDisk::on_written(WriteId write, bool durable) {
+  --unanswered_;
+  if (closing_) return proceed();
+  written_(write, durable);
+}
+
+void MemberDisk::close(scenario::DiskFate fate) {
+  if (past_) past_->lose_power(fate, facilities_.now);
+  if (fate == scenario::DiskFate::kEmpty) replacement_.emplace();
+  if (fate == scenario::DiskFate::kOld && past_) replacement_ = past_->stored();
+  opened_ = nullptr;
+  closing_ = true;
+  proceed();
+}
+
+void MemberDisk::proceed() {
+  if (busy_ || (closing_ && unanswered_ > 0)) return;
+  if (std::exchange(closing_, false)) {
+    in_background([this, replacement = std::exchange(replacement_, std::nullopt)] {
+      store_.reset();
+      loaded_.reset();
+      if (!replacement) return;
+      std::filesystem::remove_all(folder_);
+      if (replacement->header.empty() && replacement->records.empty()) return;
+      const DiskWrite all{.header = replacement->header, .append = replacement->records};
+      StateFolder(folder_).apply({&all, 1});
+    });
+  } else if (opened_ && !loaded_) {
+    in_background([this] { load(); });
+  } else if (opened_) {
+    const std::unique_ptr<Loaded> loaded = std::move(loaded_);
+    store_ = std::make_unique<Store>(
+        facilities_.loop, *facilities_.machine.disk_workers, std::move(loaded->folder),
+        [this](WriteId write, const std::string& failure) { on_written(write, failure.empty()); });
+    std::exchange(opened_, nullptr)(loaded->stored);
+  }
+}
+
+void MemberDisk::in_background(std::function<void()> work) {
+  busy_ = true;
+  facilities_.machine.disk_workers->add([this, work = std::move(work)] {
+    std::exception_ptr failure;
+    try {
+      work();
+    } catch (const std::runtime_error&) {
+      failure = std::current_exception();
+    }
+    facilities_.loop.post([this, failure] {
+      if (failure) std::rethrow_exception(failure);
+      busy_ = false;
+      proceed();
+    });
+  });
+}
+
+}  // namespace lanternhall::swarm

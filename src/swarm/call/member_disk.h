@@ -1,0 +1,50 @@
+#pragma once
+
+#include "runtime/state/store.h"
+#include "sim/engine/model_disk.h"
+#include "swarm/call/facilities.h"
+
+namespace lanternhall::swarm {
+
+// One member's real state folder, across its runs. All but prepare() leave the disk to workers.
+class MemberDisk {
+ public:
+  using Opened = std::function<void(const StoredState& stored)>;
+  using Written = std::function<void(WriteId write, bool durable)>;
+
+  // Only a disk that `may_age` remembers its past, for a restart with an old one.
+  MemberDisk(Facilities& facilities, std::filesystem::path folder, bool may_age, Written written);
+
+  // Opens the folder ahead of the first run, and blocks.
+  void prepare();
+  // `opened` is called on the loop, at once if possible, unless close() comes first.
+  void open(Opened opened);
+  void write(DiskWrite write);
+  // Writes under way are never answered.
+  void close(scenario::DiskFate fate);
+
+ private:
+  struct Loaded {
+    StateFolder folder;
+    StoredState stored;
+  };
+
+  void proceed();
+  void in_background(std::function<void()> work);
+  void load();
+  void on_written(WriteId write, bool durable);
+
+  Facilities& facilities_;
+  std::filesystem::path folder_;
+  Written written_;
+  std::optional<sim::ModelDisk> past_;
+  Opened opened_;
+  std::optional<StoredState> replacement_;
+  size_t unanswered_ = 0;
+  bool closing_ = false;
+  bool busy_ = false;  // a worker has the next two
+  std::unique_ptr<Loaded> loaded_;
+  std::unique_ptr<Store> store_;
+};
+
+}  // namespace lanternhall::swarm

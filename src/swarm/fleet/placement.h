@@ -1,0 +1,55 @@
+#pragma once
+
+#include <vector>
+
+#include "scenario/plan.h"
+#include "swarm/fleet/machine_list.h"
+
+namespace lanternhall::swarm {
+
+using scenario::kNoSeat;
+using scenario::Seat;
+
+// A run of machines that holds whole calls, so that none of them talks to a machine outside it.
+// Each region has its own machines in each cell, or shares one where there are too few.
+class Cell {
+ public:
+  // A cell has up to half as many again.
+  static constexpr MachineIndex kUsualSize = 40;
+
+  // The cell that holds `machine`.
+  Cell(const scenario::Scenario& scenario, MachineIndex machines, MachineIndex machine);
+
+  bool holds(MachineIndex machine) const { return machine >= first_ && machine < end_; }
+  const std::vector<MachineIndex>& machines_in(size_t region) const { return by_region_[region]; }
+  // The numbers of its calls.
+  std::vector<uint64_t> calls() const;
+
+ private:
+  const scenario::Scenario& scenario_;
+  MachineIndex all_;
+  MachineIndex first_ = 0;
+  MachineIndex end_ = 0;
+  std::vector<std::vector<MachineIndex>> by_region_;
+};
+
+// Where one call's members and rendezvous servers run. Each machine works out the same.
+class Placement {
+ public:
+  Placement(const scenario::CallPlan& plan, const Cell& cell);
+
+  // Sorted. Includes those that only a newcomer would use.
+  const std::vector<MachineIndex>& machines() const { return machines_; }
+  bool uses(MachineIndex machine) const { return std::ranges::binary_search(machines_, machine); }
+  const std::vector<MachineIndex>& founders() const { return founders_; }
+  MachineIndex machine_of(Seat seat, size_t region) const;
+  MachineIndex rendezvous_machine(size_t server) const;
+
+ private:
+  uint64_t rotation_;
+  std::vector<MachineIndex> machines_;
+  std::vector<MachineIndex> founders_;
+  std::vector<std::vector<MachineIndex>> by_region_;
+};
+
+}  // namespace lanternhall::swarm

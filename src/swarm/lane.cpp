@@ -1,0 +1,190 @@
+#include "swarm/lane.h"
+
+#include <fmt/format.h>
+
+#include "swarm/call/envelope.h"
+
+namespace lanternhall::swarm {
+namespace {
+
+// Work waits for the next turn, so that each wake-up and each system call serves many peers.
+constexpr Duration kTurn = 1ms;
+constexpr Duration kExchangeInterval = 10ms;
+// After its calls end: how long a thread waits for a silent neighbour, and for one that talks, and
+// how long it stays to acknowledge their last notes.
+constexpr Duration kLastSilence = 3s;
+constexpr Duration kLongestWait = 20s;
+constexpr Duration kLinger = 6 * Neighbour::kBeat;
+
+// Beyond these, the machine's own delays would show in the gaps.
+constexpr Duration kTolerableLagP99 = 20ms;
+constexpr Duration kTolerableLag = 200ms;
+
+// Begins a heartbeat, where an envelope has its mark. The last byte is the version.
+constexpr std::array<uint8_t, 8> kHeartbeatTag = {'L', 'N', 'H', 'L', 'S', 'W', 'M', 1};
+
+}  // namespace
+
+Lane::Lane(Machine& machine, uint16_t thread)
+    : facilities_(machine), timer_(facilities_.loop, [this] { turn(); }) {
+  facilities_.thread = thread;
+  const uint16_t first_port = machine.addresses[machine.index].port;
+  facilities_.socket = std::make_unique<UdpSocket>(
+      facilities_.buffers, facilities_.listening_address(first_port == 0 ? 0 : first_port + thread),
+      [this](const Address& from, std::span<uint8_t> bytes) { on_datagram(from, bytes); });
+}
+
+void Lane::add_call(const scenario::CallPlan& plan, Placement placement) {
+  peers_ += std::ranges::count(placement.founders(), facilities_.machine.index);
+  machines_.insert(machines_.end(), placement.machines().begin(), placement.machines().end());
+  calls_.push_back(std::make_unique<HostedCall>(plan, std::move(placement), facilities_));
+  by_mark_[HostedCall::mark_of(calls_.back()->number(), facilities_.machine)] = calls_.back().get();
+}
+
+void Lane::run(const scenario::Scenario& scenario) {
+  const Machine& machine = facilities_.machine;
+  measured_from_ = scenario.measured_from();
+  measured_until_ = scenario.end();
+  facilities_.now = machine.clock.now();
+  Neighbour::Listener& listener = *this;
+  for (const MachineIndex other : machines_) {
+    if (other == machine.index) continue;
+    const auto entry = facilities_.neighbours.try_emplace(other, other, machine.process,
+                                                          facilities_.now, listener);
+    by_address_[facilities_.address_of(other)] = &entry.first->second;
+  }
+  for (const auto& call : calls_) call->begin();
+  timer_.set(boot_time());
+  facilities_.loop.run();
+  if (machine.interrupted) return;
+  for (auto& [index, neighbour] : facilities_.neighbours) neighbour.give_up();
+  for (const auto& call : calls_) call->finish();
+}
+
+void Lane::read_clock() {
+  const Time before = facilities_.now;
+  const Time now = facilities_.now = facilities_.machine.clock.now();
+  if (now - before <= Neighbour::kSuspectAfter) [[likely]]
+    return;
+  for (auto& [index, neighbour] : facilities_.neighbours) neighbour.forgive(std::max(now, Time{}));
+  if (now - before <= Neighbour::kSilentAfter || now < Time{}) return;
+  for (const auto& call : calls_) call->on_stall(before);
+}
+
+void Lane::turn() {
+  read_clock();
+  const Time began = facilities_.now;
+  while (const auto due = facilities_.tasks.pop_before(began)) {
+    read_clock();
+    if (facilities_.now >= measured_from_ && due->time < measured_until_) {
+      lag_us_.add((facilities_.now - due->time).count());
+    }
+    due->item.call->run(due->time, due->item);
+  }
+  if (began >= next_exchange_) {
+    next_exchange_ = began + kExchangeInterval;
+    if (is_done()) return facilities_.loop.stop();
+    // A blow is noted a moment before its time.
+    exchange_notes(ended_at_ == kNever ? began - kTurn : kNever);
+  }
+  timer_.set(facilities_.machine.clock.boot_time_at(began + kTurn));
+}
+
+void Lane::exchange_notes(Time complete_until) {
+  for (auto& entry : facilities_.neighbours) {
+    entry.second.poll(facilities_.now, complete_until, [&](Heartbeat head, ByteView notes) {
+      head.fingerprint = facilities_.machine.fingerprint;
+      head.began_late = facilities_.machine.began_late ? 1 : 0;
+      std::array<uint8_t, kMaxDatagramBytes> buffer;
+      Writer out(buffer);
+      out.fixed(kHeartbeatTag);
+      out.fixed(head);
+      out.raw(notes);
+      facilities_.socket->send(facilities_.address_of(entry.first), out.written());
+    });
+  }
+}
+
+bool Lane::is_done() {
+  const Time now = facilities_.now;
+  if (facilities_.machine.interrupted) return true;
+  if (ended_at_ == kNever) {
+    if (now < measured_until_ || !std::ranges::all_of(calls_, &HostedCall::has_ended)) return false;
+    ended_at_ = now;
+  }
+  const bool waits = std::ranges::any_of(facilities_.neighbours, [&](const auto& entry) {
+    const Neighbour& neighbour = entry.second;
+    const bool finished = neighbour.complete_until() == kNever && neighbour.has_all_notes();
+    return !finished && neighbour.silence(now) < kLastSilence;
+  });
+  if (!waits)
+    leaves_at_ = std::min(leaves_at_, facilities_.neighbours.empty() ? now : now + kLinger);
+  return now >= std::min(leaves_at_, ended_at_ + kLongestWait);
+}
+
+void Lane::on_datagram(const Address& from, ByteView bytes) {
+  Reader in(bytes);
+  if (in.fixed<std::array<uint8_t, kHeartbeatTag.size()>>() == kHeartbeatTag)
+    return on_heartbeat(from, in);
+  if (HostedCall* call = call_marked(Reader(bytes).fixed<Envelope>().mark)) {
+    call->on_rendezvous_datagram(from, bytes);
+  }
+}
+
+void Lane::on_heartbeat(const Address& from, Reader& in) {
+  const auto head = in.fixed<Heartbeat>();
+  const auto sender = by_address_.find(from);
+  if (!in.ok() || sender == by_address_.end()) return;
+  if (head.fingerprint != facilities_.machine.fingerprint) {
+    // Once the run is under way, a machine that is started wrongly must not end it for the others.
+    if (facilities_.now >= Time{}) return;
+    throw std::runtime_error(fmt::format(
+        "machine {} was given another scenario, --scale, --seed, --threads, --start or list",
+        sender->second->machine()));
+  }
+  facilities_.machine.clock.hear(Time{Duration{head.clock_us}});
+  read_clock();
+  sender->second->receive(facilities_.now, head, in.rest());
+}
+
+HostedCall* Lane::call_marked(uint32_t mark) const {
+  const auto found = by_mark_.find(mark);
+  return found == by_mark_.end() ? nullptr : found->second;
+}
+
+void Lane::on_note(MachineIndex machine, uint64_t call, Note note) {
+  HostedCall* const hosted = call_marked(HostedCall::mark_of(call, facilities_.machine));
+  if (hosted != nullptr) hosted->on_note(machine, std::move(note));
+}
+
+void Lane::on_suspicion(MachineIndex machine, bool suspected) {
+  for (const auto& call : calls_) call->on_suspicion(machine, suspected);
+}
+
+void Lane::on_silence(MachineIndex machine, Time from, Time until) {
+  for (const auto& call : calls_) call->on_silence(machine, from, until);
+}
+
+check::MachineHealth Lane::health() const {
+  check::MachineHealth health{.index = facilities_.machine.index,
+                              .peers = peers_,
+                              .lag_p99_us = lag_us_.quantile(0.99),
+                              .lag_max_us = lag_us_.max,
+                              .overdue_p99_us = facilities_.overdue_us.quantile(0.99),
+                              .socket_drops = facilities_.buffers.send_failures(),
+                              .bytes_sent = facilities_.bytes_sent,
+                              .datagrams_sent = facilities_.datagrams_sent,
+                              .began_late = facilities_.machine.began_late};
+  for (const auto& [index, neighbour] : facilities_.neighbours) {
+    if (neighbour.beats_heard() == 0) continue;
+    health.clock_error_us =
+        std::max<uint64_t>(health.clock_error_us, neighbour.clock_error().count());
+    health.beats_heard += neighbour.beats_heard();
+    health.beats_missed += neighbour.beats_missed();
+  }
+  health.fell_behind =
+      Duration(health.lag_p99_us) > kTolerableLagP99 || Duration(health.lag_max_us) > kTolerableLag;
+  return health;
+}
+
+}  // namespace lanternhall::swarm

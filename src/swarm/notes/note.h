@@ -1,0 +1,79 @@
+#pragma once
+
+#include <variant>
+
+#include "check/call_observer.h"
+
+// One fact about one seat, as the machine that plays the seat saw it. Notes are all that machines
+// tell each other besides their peers' datagrams, and all that the checker is shown.
+namespace lanternhall::swarm {
+
+using check::Seat;
+
+struct Seated {
+  check::MemberTruth member;
+};
+struct Started {
+  check::Disk disk = check::Disk::kIntact;
+  MemberId id = kNobody;
+  uint16_t port = 0;  // of its real socket
+};
+struct Leaving {};
+struct Stopped {};
+struct Paused {
+  bool paused = false;
+};
+struct Struck {
+  uint32_t event = 0;
+  uint32_t round = 0;
+  check::Blow blow = check::Blow::kRemoves;
+};
+// A Trace that owns its voters.
+struct Step {
+  Trace trace;
+  std::vector<MemberId> voters;
+
+  Trace whole() const {
+    Trace step = trace;
+    step.voters = voters;
+    return step;
+  }
+};
+struct TookFloor {
+  uint32_t floor = 0;
+};
+struct RendezvousUp {
+  bool up = false;
+};
+struct GotControl {};
+struct Tick {
+  uint64_t bytes_sent = 0;  // since the last one
+};
+// What a machine concludes from the silence of the seat's own machine.
+struct Unheard {
+  bool unheard = false;
+};
+struct Lost {};
+
+using Fact =
+    std::variant<Seated, Started, Leaving, Stopped, Paused, check::Access, Struck, Request, Step,
+                 StateChanged, Applied, Acked, Refused, JoinRefused, TookFloor, RendezvousUp,
+                 check::Stamp, check::Delivery, GotControl, Tick, Unheard, Lost>;
+
+struct Note {
+  Time time;
+  Seat seat = 0;
+  Fact fact;
+};
+
+// The peer's events that the checker or the director reads.
+template <class T>
+concept NotedEvent = std::is_constructible_v<Event, T> && std::is_constructible_v<Fact, T>;
+
+inline constexpr size_t kMaxNoteBytes = 4096;
+
+void encode(const Note& note, Writer& out);
+// Check the reader afterwards.
+Note decode_note(Reader& in);
+
+}  // namespace lanternhall::swarm

@@ -1,0 +1,202 @@
+#include "swarm/swarm.h"
+
+#include <fmt/format.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <future>
+
+#include "runtime/os/files.h"
+#include "runtime/text/text.h"
+#include "swarm/lane.h"
+
+namespace lanternhall::swarm {
+namespace {
+
+using WallClock = std::chrono::system_clock;
+
+// A socket, a database and its journal; and some for newcomers.
+constexpr double kDescriptorsPerPeer = 3.3;
+constexpr size_t kSpareDescriptors = 256;
+constexpr unsigned kDiskWorkersPerThread = 4;
+constexpr Duration kLatestStart = 24h;
+
+struct PlacedCall {
+  scenario::CallPlan plan;
+  Placement placement;
+};
+
+// This machine's calls, by thread. A call has the same thread on each of its machines.
+std::vector<std::vector<PlacedCall>> share_out(const scenario::Scenario& scenario,
+                                               const Machine& machine, unsigned threads) {
+  const Cell cell(scenario, machine.addresses.size(), machine.index);
+  std::vector<std::vector<PlacedCall>> shares(threads);
+  std::vector<size_t> loads(threads);
+  for (const uint64_t number : cell.calls()) {
+    const scenario::CallPlan plan(scenario,
+                                  scenario::call_numbered(number, scenario.groups.size()));
+    const auto lightest = std::ranges::min_element(loads);
+    *lightest += plan.founders();
+    Placement placement(plan, cell);
+    if (!placement.uses(machine.index)) continue;
+    shares[lightest - loads.begin()].push_back({plan, std::move(placement)});
+  }
+  return shares;
+}
+
+void claim_descriptors(const std::vector<std::vector<PlacedCall>>& shares, MachineIndex index) {
+  size_t peers = 0;
+  for (const auto& share : shares) {
+    for (const PlacedCall& call : share)
+      peers += std::ranges::count(call.placement.founders(), index);
+  }
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+  const size_t needed = static_cast<size_t>(peers * kDescriptorsPerPeer) + kSpareDescriptors;
+  if (needed <= limit.rlim_max) return;
+  throw std::runtime_error(fmt::format(
+      "this machine's {} peers need {} open files, and it allows {}: lower --scale or add machines",
+      peers, needed, limit.rlim_max));
+}
+
+uint64_t micros_of(WallClock::time_point time) {
+  return std::chrono::duration_cast<Duration>(time.time_since_epoch()).count();
+}
+
+uint64_t fingerprint_of(const check::RunPlan& plan, const scenario::Scenario& scenario,
+                        const Options& options) {
+  uint64_t print = scenario::derive(
+      plan.seed, {plan.shares, options.threads, std::bit_cast<uint64_t>(plan.duration_s),
+                  plan.events.size(), options.start ? micros_of(*options.start) : getpid()});
+  for (const scenario::CallGroup& group : scenario.groups)
+    print = scenario::derive(print, {group.count});
+  for (const char letter : plan.scenario)
+    print = scenario::derive(print, {static_cast<uint8_t>(letter)});
+  return print;
+}
+
+// The peers' state lasts as long as the run. Only a crash leaves it, for the restart to find.
+class RunFolder {
+ public:
+  explicit RunFolder(std::filesystem::path path) : path_(std::move(path)) {
+    make_private_folder(path_);
+  }
+  RunFolder(const RunFolder&) = delete;
+  ~RunFolder() {
+    std::error_code ignored;
+    std::filesystem::remove_all(path_, ignored);
+  }
+
+ private:
+  std::filesystem::path path_;
+};
+
+// Runs `work(thread)` on that many threads. The first failure interrupts the rest, and is thrown.
+void on_each_thread(Machine& machine, unsigned threads, const std::function<void(unsigned)>& work) {
+  std::vector<std::future<void>> outcomes;
+  for (unsigned thread = 0; thread < threads; ++thread) {
+    outcomes.push_back(std::async(std::launch::async, [&, thread] {
+      try {
+        work(thread);
+      } catch (...) {
+        machine.interrupted = true;
+        throw;
+      }
+    }));
+  }
+  for (std::future<void>& outcome : outcomes) outcome.get();
+}
+
+Duration wait_for_start(const scenario::Scenario& scenario, const Options& options) {
+  if (!options.start) return 50ms;
+  const auto wait = std::chrono::duration_cast<Duration>(*options.start - WallClock::now());
+  if (Time{-wait} >= scenario.end() || wait > kLatestStart) {
+    throw std::runtime_error(
+        fmt::format("--start is {:.0f} s {}", std::abs(to_seconds(wait)),
+                    wait > 0s ? "away, which is over a day" : "ago, so the run is already over"));
+  }
+  return wait;
+}
+
+}  // namespace
+
+check::Run run_swarm(const scenario::Scenario& scenario, const Options& options) {
+  const Time began = boot_time();
+  wait_for_start(scenario, options);
+  Machine machine{.addresses = options.machines, .index = options.index};
+  if (machine.addresses.empty()) machine.addresses = {Address::v4(INADDR_LOOPBACK, 0)};
+  check::Run run{.plan = scenario::run_plan(scenario, "swarm", options.scale),
+                 .shares = {options.index}};
+  run.plan.shares = machine.addresses.size();
+  if (run.plan.shares > 1) run.plan.events.emplace_back(kOutsideLabel);
+
+  machine.fingerprint = fingerprint_of(run.plan, scenario, options);
+  machine.process = micros_of(WallClock::now());
+  if (const uint16_t port = machine.addresses[machine.index].port; port != 0) {
+    machine.next_port = port + options.threads;
+  }
+  auto shares = share_out(scenario, machine, options.threads);
+  claim_descriptors(shares, machine.index);
+  machine.state_folder = options.state_dir / fmt::format("lanternhall-swarm-{:016x}-{}",
+                                                         machine.fingerprint, machine.index);
+  std::optional<RunFolder> folder;
+  std::vector<std::unique_ptr<Lane>> lanes;
+  for (unsigned thread = 0; thread < options.threads; ++thread) {
+    lanes.push_back(std::make_unique<Lane>(machine, thread));
+  }
+  // Only now, since a second process with this index has failed to bind and leaves it alone.
+  folder.emplace(machine.state_folder);
+  {
+    Workers disk_workers(kDiskWorkersPerThread * options.threads);
+    machine.disk_workers = &disk_workers;
+    on_each_thread(machine, options.threads, [&](unsigned thread) {
+      for (PlacedCall& call : shares[thread]) {
+        if (!machine.interrupted) lanes[thread]->add_call(call.plan, std::move(call.placement));
+      }
+    });
+    const Duration wait = wait_for_start(scenario, options);
+    machine.began_late = wait < 0s;
+    machine.clock.start_in(wait);
+    on_each_thread(machine, options.threads,
+                   [&](unsigned thread) { lanes[thread]->run(scenario); });
+  }
+
+  check::MachineHealth health{.index = machine.index};
+  for (const auto& lane : lanes) {
+    run.results.merge(lane->results());
+    health.merge(lane->health());
+  }
+  run.results.machines = {health};
+  run.cost = check::measure_cost(to_seconds(boot_time() - began));
+  return run;
+}
+
+std::string describe_machines(const scenario::Scenario& scenario, const Options& options) {
+  std::string lines;
+  const auto count = static_cast<MachineIndex>(options.machines.size());
+  for (MachineIndex index = 0; index < count;) {
+    const Cell cell(scenario, count, index);
+    std::map<MachineIndex, size_t> peers;
+    for (const uint64_t number : cell.calls()) {
+      const Placement placement({scenario, scenario::call_numbered(number, scenario.groups.size())},
+                                cell);
+      for (const MachineIndex machine : placement.founders()) ++peers[machine];
+    }
+    for (; cell.holds(index); ++index) {
+      std::vector<std::string_view> regions;
+      for (size_t region = 0; region < scenario.regions.size(); ++region) {
+        if (std::ranges::binary_search(cell.machines_in(region), index)) {
+          regions.push_back(scenario.regions[region].name);
+        }
+      }
+      lines += printable(fmt::format("{} {} {} {}", index, to_string(options.machines[index]),
+                                     fmt::join(regions, ","), peers[index])) +
+               "\n";
+    }
+  }
+  return lines;
+}
+
+}  // namespace lanternhall::swarm

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <optional>
+
+#include "check/report.h"
+#include "scenario/scenario.h"
+#include "swarm/fleet/machine_list.h"
+
+namespace lanternhall::swarm {
+
+// The report's label for what was done to whole machines, from outside the scenario.
+inline constexpr std::string_view kOutsideLabel = "outside";
+
+// All machines of a run are given the same, but for `index` and `state_dir`.
+struct Options {
+  double scale = 1;  // already applied to the scenario
+  unsigned threads = 1;
+  std::vector<Address> machines;  // empty: this one alone, over loopback
+  MachineIndex index = 0;
+  std::optional<std::chrono::system_clock::time_point> start;  // nothing: as soon as it is ready
+  std::filesystem::path state_dir;
+};
+
+// Plays this machine's share of the scenario in real time. Throws std::runtime_error if it cannot,
+// or if it is interrupted.
+check::Run run_swarm(const scenario::Scenario& scenario, const Options& options);
+
+// A line for each machine: its index, address, regions and the peers that it starts with.
+std::string describe_machines(const scenario::Scenario& scenario, const Options& options);
+
+}  // namespace lanternhall::swarm
