@@ -95,6 +95,11 @@ std::vector<Node*> Call::voters() const {
   return voters;
 }
 
+Node& Call::non_voter() const {
+  return **std::ranges::find_if(
+      nodes_, [](const auto& node) { return node->running() && !node->log().is_voter(); });
+}
+
 bool Call::converged() const {
   const Node* leader = host();
   return leader && std::ranges::all_of(nodes_, [&](const auto& node) {
@@ -112,16 +117,19 @@ std::string Call::describe() const {
   return out.str();
 }
 
-void Call::isolate(const Node& node) {
-  hold = [&node](const Datagram& datagram) {
-    return &datagram.from == &node || &datagram.to == &node ? kLost : Duration{};
+void Call::lose(std::function<bool(const Datagram&)> which) {
+  hold = [which = std::move(which)](const Datagram& datagram) {
+    return which(datagram) ? kLost : Duration{};
   };
+}
+
+void Call::isolate(const Node& node) {
+  lose([&node](const Datagram& sent) { return &sent.from == &node || &sent.to == &node; });
 }
 
 void Call::transmit(const control::Seat& from, const control::Seat& to, ByteView message) {
   ++datagrams;
-  Datagram datagram{node(from.member), node(to.member)};
-  if (!message.empty()) datagram.type = MessageType{message[0]};
+  const Datagram datagram{node(from.member), node(to.member), message};
   const Duration held = hold ? hold(datagram) : Duration{};
   const bool lost = held == kLost || random.chance(network.loss);
   if (transcribing_) {

@@ -38,7 +38,14 @@ struct Network {
 struct Datagram {
   const Node& from;
   const Node& to;
-  std::optional<MessageType> type;
+  ByteView message;
+
+  template <class Body>
+  std::optional<Body> as() const {
+    Reader in(message);
+    if (message.empty() || in.fixed<MessageType>() != Body::kType) return std::nullopt;
+    return control::read<Body>(in);
+  }
 };
 
 // Control logs alone, without links, tree or media, on virtual time. With TRANSCRIPT set in the
@@ -65,6 +72,7 @@ class Call {
   // The one that may send media now, if any.
   Node* host() const;
   std::vector<Node*> voters() const;
+  Node& non_voter() const;
   Node& heir() const { return node(host()->log().succession()[0]); }
   // One host, known to all, and every running member has all events and all its answers.
   bool converged() const;
@@ -75,6 +83,7 @@ class Call {
   // A line for each member, to explain a failure.
   std::string describe() const;
 
+  void lose(std::function<bool(const Datagram&)> which);
   void isolate(const Node& node);
   void heal() { hold = nullptr; }
   // An empty message is the links' own greeting, by which runs learn of each other.

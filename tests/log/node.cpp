@@ -89,7 +89,9 @@ void Node::arm_timer() {
   });
 }
 
-void Node::pause_for(Duration duration) { paused_until_ = call_.now() + duration; }
+void Node::pause_for(Duration duration) {
+  paused_until_ = std::max(paused_until_, call_.now() + duration);
+}
 
 bool Node::paused() const { return call_.now() < paused_until_; }
 
@@ -99,7 +101,15 @@ bool Node::may_originate() {
   return log_->may_originate();
 }
 
-std::string Node::describe() {
+std::vector<std::string> Node::chats() const {
+  std::vector<std::string> texts;
+  for (const Applied& event : told.events) {
+    if (event.kind == EventKind::kChat) texts.push_back(event.text);
+  }
+  return texts;
+}
+
+std::string Node::describe() const {
   std::ostringstream out;
   out << name_ << " run " << static_cast<uint64_t>(self_.boot);
   if (running()) {
@@ -109,7 +119,7 @@ std::string Node::describe() {
   } else {
     out << ": stopped " << told.join_refusal;
   }
-  const control::Store stored(*context_, disk);
+  const control::Store stored = this->stored();
   out << "; on disk term " << stored.term() << ", log " << stored.end().term << ':' << stored.last()
       << ", council";
   for (const control::Seat& seat : stored.council()) {
@@ -130,7 +140,7 @@ void Node::receive(const control::Seat& from, BootId addressee, const Bytes& mes
       if (restarted) log.on_restart(from.member);
     }
     // Links are keyed for each run, so what was meant for an earlier one cannot be read.
-    if (addressee != self_.boot) return call_.transmit({id(), self_.boot}, from, {});
+    if (addressee != self_.boot) return call_.transmit(run(), from, {});
     if (message.empty()) return;
     Reader body(message);
     log.on_message(*find(from.member), body);
@@ -142,7 +152,7 @@ bool Node::send(MemberId to, const Message& message) {
   EXPECT_LE(message.size(), kMessageBudget);
   const Contact* contact = find(to);
   if (!contact || std::ranges::count(told.banned, to) > 0) return false;
-  call_.transmit({id(), self_.boot}, {to, contact->boot}, message.written());
+  call_.transmit(run(), {to, contact->boot}, message.written());
   return true;
 }
 
@@ -152,6 +162,12 @@ const Contact* Node::find(MemberId member) const {
 }
 
 void Node::write(DiskWrite write) {
+  for (const Bytes& record : write.append) {
+    Reader in(record);
+    in.varint();
+    const control::Council council = control::decode_trusted(in.rest()).council;
+    if (council.size() == 1) call_.node(council[0].member).was_lone_voter = true;
+  }
   const Time done = call_.now() + call_.random.between(1ms, call_.slowest_write);
   call_.at(done, [this, write = std::move(write), boot = self_.boot] {
     if (log_ && boot == self_.boot) finish_write(write);
@@ -206,7 +222,6 @@ void Node::notify(const Event& event) {
 
 void Node::trace(const Trace& step) {
   if (step.kind == TraceKind::kMayVote) told.may_vote = true;
-  if (step.kind == TraceKind::kVotersChanged && step.voters.size() == 1) was_lone_voter = true;
   if (step.kind != TraceKind::kHostBegan) return;
   call_.witness.began(step.term, call_.now());
   for (const auto& other : call_.nodes()) {
@@ -215,7 +230,9 @@ void Node::trace(const Trace& step) {
   }
 }
 
-Signature Node::sign(ByteView bytes) const { return signature_of(self_.key, bytes); }
+Signature Node::sign(ByteView bytes) const {
+  return signature_of(signs_wrongly ? PublicKey{} : self_.key, bytes);
+}
 
 bool Node::verify(const PublicKey& key, ByteView bytes, const Signature& signature) const {
   return signature == signature_of(key, bytes);

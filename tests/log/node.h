@@ -33,11 +33,17 @@ class Node final : private Driver, private Transport {
   bool may_originate();
   const ControlLog& log() const { return *log_; }
   MemberId id() const { return self_.id; }
+  control::Seat run() const { return {self_.id, self_.boot}; }
+  const Profile& profile() const { return self_.profile; }
   const std::string& name() const { return name_; }
-  std::string describe();
+  // The chat messages that this run has applied.
+  std::vector<std::string> chats() const;
+  control::Store stored() const { return {*context_, disk}; }
+  std::string describe() const;
 
   StoredState disk;
   bool disk_full = false;
+  bool signs_wrongly = false;
   bool was_lone_voter = false;
 
   // What this run has told its application and its links.

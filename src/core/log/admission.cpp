@@ -6,7 +6,6 @@ namespace {
 constexpr Position kMostUncommitted = 1024;
 constexpr Duration kExpireAfter = 30s;
 constexpr Duration kExpireForNameAfter = 5s;
-constexpr Duration kAliveIfHeardWithin = 250ms;
 constexpr Duration kSweepInterval = 1s;
 
 // Requests may take a tenth of the host's uplink, shared equally among those who are sending.
@@ -44,15 +43,17 @@ void Admission::on_knock(const Contact& from, const Knock& knock) {
   const Verdict verdict = replica_.ledger.judge(join);
   if (verdict == Verdict::kAccepted) return replication_.append(join);
   if (verdict == Verdict::kOutOfTurn || from.id == replica_.id()) return;
-  if (verdict == Verdict::kNameTaken && !name_is_settled(knock.name)) return;
+  if (verdict == Verdict::kNameTaken && !name_is_settled(knock.name, from.boot)) return;
   const Account* account = replica_.ledger.account(from.id);
   replica_.send_urgently(from.id, TurnedAway{verdict, account ? account->incarnation : 0});
 }
 
 // Someone who crashed and lost their identity must not be locked out by their own ghost.
-bool Admission::name_is_settled(std::string_view name) {
+bool Admission::name_is_settled(std::string_view name, BootId claimant) {
+  if (claimed_at_.size() > kMaxMembers) claimed_at_.clear();
+  const Time claimed = claimed_at_.try_emplace(claimant, replica_.now()).first->second;
   Progress* holder = replication_.find(replica_.ledger.roster().find(name)->id);
-  if (!holder || replica_.now() - holder->last_heard < kAliveIfHeardWithin) return true;
+  if (!holder || holder->answered_through >= claimed) return true;
   holder->due = replica_.now();
   if (holder->silent_since < replica_.now() - kExpireForNameAfter) expire(*holder);
   return false;

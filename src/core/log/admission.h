@@ -25,7 +25,7 @@ class Admission {
   template <class Predicate>
   bool any_uncommitted(const Predicate& matches) const;
   bool has_room() const;
-  bool name_is_settled(std::string_view name);
+  bool name_is_settled(std::string_view name, BootId claimant);
   void expire(const Progress& member);
   uint64_t next_request(const Account& author) const;
   bool clear_the_way(const Entry& request);
@@ -35,6 +35,7 @@ class Admission {
   Replication& replication_;
   Seating& seating_;
   std::map<MemberId, Time> paid_until_;  // of those who have lately used their share
+  std::map<BootId, Time> claimed_at_;    // when a run first asked for a name that is in use
   Time next_sweep_ = kLongAgo;
   Time host_unwanted_until_ = kLongAgo;
 };

@@ -51,8 +51,14 @@ MemberList Election::fellows() const {
   for (const Seat& seat : replica_.store.council()) {
     if (seat.member != replica_.id()) others.push_back(seat.member);
   }
-  if (replica_.store.third() != kNobody) others.push_back(replica_.store.third());
+  const MemberId third = replica_.store.third();
+  if (third != kNobody && third != replica_.id()) others.push_back(third);
   return others;
+}
+
+bool Election::takes_part() const {
+  return seat_of(replica_.store.council(), replica_.id()) ||
+         replica_.store.third() == replica_.id();
 }
 
 bool Election::suspecting() const {
@@ -70,7 +76,7 @@ void Election::on_suspicion(const Contact& from, const Suspicion& suspicion) {
   if (from.id == replica_.leader && suspicion.term >= replica_.store.term()) {
     replica_.suspect_at = std::min(replica_.suspect_at, replica_.now());  // it has stepped down
   }
-  if (fellows().contains(from.id) && seat_of(replica_.store.council(), replica_.id())) {
+  if (fellows().contains(from.id) && takes_part()) {
     std::erase_if(suspecters_, [&](const Suspecter& old) { return old.run.member == from.id; });
     suspecters_.push_back({{from.id, from.boot}, suspicion, replica_.now()});
   } else if (suspecting() && !suspicion.is_reply) {
@@ -182,7 +188,7 @@ std::optional<Mandate> Election::poll(Alarm& alarm) {
   if (now >= reclaim_at_) stand(replica_.store.term() + 1);
   alarm.no_later_than(reclaim_at_);
 
-  if (!candidacy_ && seat_of(replica_.store.council(), replica_.id())) {
+  if (!candidacy_ && takes_part()) {
     if (suspecting()) {
       spread_suspicion(alarm);
       consider_standing(alarm);
@@ -286,6 +292,8 @@ std::optional<Mandate> Election::campaign(Candidacy& candidacy, Alarm& alarm) {
         if (backer.run.member == seat.member) seat = backer.run;
       }
     }
+    // The third of a council of two wins only with both their votes, and takes its seat.
+    if (!seat_of(mandate.council, replica_.id())) mandate.council.push_back(replica_.seat());
     return mandate;
   }
   if (replica_.now() >= candidacy.next_ballot) {

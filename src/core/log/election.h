@@ -64,6 +64,7 @@ class Election {
   void give_up();
   // The others whose word counts in an election.
   MemberList fellows() const;
+  bool takes_part() const;
   bool suspecting() const;
   Suspicion own_suspicion() const;
   void spread_suspicion(Alarm& alarm);

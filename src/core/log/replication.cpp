@@ -17,8 +17,9 @@ constexpr Duration kEntriesUnwantedAfter = 1s;
 Replication::Replication(Replica& replica, const Mandate& mandate)
     : replica_(replica), term_(replica.store.term()), first_position_(replica.store.last() + 1) {
   replica_.patience.begin_leading(replica_.now());
-  append(Entry{
-      .kind = EntryKind::kCouncil, .council = mandate.council, .third = replica.store.third()});
+  append(Entry{.kind = EntryKind::kCouncil,
+               .council = mandate.council,
+               .third = mandate.council.size() == 2 ? replica.store.third() : kNobody});
   newest_event_ = first_position_ - 1;
   for (Progress& member : members_) member.resume_after = member.sent_through = newest_event_;
   for (const Backer& backer : mandate.backers) {
@@ -172,7 +173,9 @@ void Replication::on_reply(const Contact& from, const AppendReply& reply) {
   member->commit = std::max(member->commit, reply.commit);
   member->stored = std::max(member->stored, reply.stored);
   if (reply.stamp > Duration{}) {
-    replica_.transport.sample_round_trip(from.id, now - replica_.time_of(reply.stamp));
+    const Time asked = replica_.time_of(reply.stamp);
+    member->answered_through = std::max(member->answered_through, asked);
+    replica_.transport.sample_round_trip(from.id, now - asked);
   }
   if (reply.lease > Duration{}) {
     member->lease_until =

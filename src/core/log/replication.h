@@ -22,8 +22,9 @@ struct Progress {
   Time resend_at = kNever;
   Time last_sent = kLongAgo;
   Time last_heard = kLongAgo;
-  Time silent_since = kNever;  // the first message that it has not answered
-  bool urgent = false;         // somebody waits on the next message
+  Time answered_through = kLongAgo;  // when the newest message that it has answered was sent
+  Time silent_since = kNever;        // the first message that it has not answered
+  bool urgent = false;               // somebody waits on the next message
 
   bool close = false;  // a voter, or about to be one: gets every heartbeat and grants leases
   bool unfit = false;

@@ -1,0 +1,189 @@
+#include <gmock/gmock.h>
+
+#include "log/call.h"
+
+// Who votes, and how the council outlives deaths, restarts and power cuts.
+namespace lanternhall::log_test {
+namespace {
+
+using testing::ElementsAre;
+using testing::SizeIs;
+
+Profile in_region(uint32_t region, Nat nat = Nat::kCone) { return {region, 15'000, 8, nat}; }
+
+size_t voters_in(const Call& call, uint32_t region) {
+  return std::ranges::count_if(
+      call.voters(), [&](const Node* voter) { return voter->profile().region == region; });
+}
+
+void leave(Node& node) {
+  node.input([](ControlLog& log) { log.leave(); });
+}
+
+TEST(Council, NoRegionHoldsAMajorityWhereThatCanBeAvoided) {
+  Call call;
+  for (const uint32_t region : {1, 1, 1, 1, 1, 1, 2, 2, 3}) call.add({}, in_region(region));
+  call.gather(0);
+  EXPECT_THAT(call.voters(), SizeIs(5));
+  EXPECT_EQ(voters_in(call, 1), 2U);
+
+  for (size_t home = 0; home < 6; ++home) call[home].kill();
+  EXPECT_TRUE(call.converges(1s));
+}
+
+TEST(Council, ThreeSeatsAreTakenWhereOnlyThreeCanBeSpread) {
+  Call call;
+  for (const uint32_t region : {1, 1, 1, 1, 1, 1, 2, 3}) call.add({}, in_region(region));
+  call.gather(0);
+
+  EXPECT_THAT(call.voters(), SizeIs(3));
+  EXPECT_EQ(voters_in(call, 1), 1U);
+}
+
+TEST(Council, AMemberThatCannotMeetTheOthersGetsNoSeat) {
+  Call call;
+  for (uint32_t region = 0; region < 5; ++region) call.add({}, in_region(1 + region % 3));
+  const Node& hidden = call.add({}, in_region(4, Nat::kSymmetric));
+  call.gather(0);
+
+  EXPECT_FALSE(hidden.log().is_voter());
+}
+
+TEST(Council, EveryMemberKnowsTheHeirAndTheHeirTakesOver) {
+  Call call;
+  call.gather(9);
+  Node& heir = call.heir();
+  for (const auto& node : call.nodes()) EXPECT_EQ(node->log().succession()[0], heir.id());
+  call.host()->kill();
+
+  EXPECT_TRUE(call.run_until([&] { return call.host() == &heir; }, 500ms));
+}
+
+TEST(Council, ALostVoterIsReplacedWithinTwoSeconds) {
+  Call call;
+  call.gather(7);
+  call.heir().kill();
+  call.run_for(2s);
+
+  EXPECT_THAT(call.voters(), SizeIs(5));
+}
+
+TEST(Council, ACutOffVoterDeposesNobody) {
+  Call call;
+  call.gather(5);
+  call.isolate(call.heir());
+  call.run_for(10s);
+  call.heal();
+
+  EXPECT_TRUE(call.converges());
+  EXPECT_EQ(call.witness.hosts(), 1U);
+}
+
+TEST(Council, HeavyLossAloneChangesNoHost) {
+  for (const size_t size : {3, 5}) {
+    Call call(size, {.loss = 0.2});
+    call.gather(size);
+    call.run_for(30min);
+
+    EXPECT_EQ(call.witness.hosts(), 1U) << size;
+  }
+}
+
+TEST(Council, MembersCanLeaveUntilOneIsLeftAndOthersThenJoin) {
+  Call call;
+  call.gather(6);
+  for (int left = 6; left > 1; --left) {
+    Node& host = *call.host();
+    leave(host);
+    ASSERT_TRUE(call.run_until([&] { return !host.running(); }, 1s)) << left;
+    ASSERT_TRUE(call.converges()) << call.describe();
+  }
+  call.gather(8);
+
+  EXPECT_THAT(call.voters(), SizeIs(3));
+}
+
+TEST(Council, AHostWhoseOnlyCompanionCrashesGoesOnAlone) {
+  Call call;
+  call.gather(2);
+  call[1].kill();
+  const RequestId id = call[0].chat("anyone there?");
+
+  EXPECT_TRUE(call.run_until([&] { return call[0].acked(id); }, 2s));
+}
+
+class PowerCut : public testing::TestWithParam<size_t> {};
+
+TEST_P(PowerCut, LosesNoAcknowledgedEventWhicheverOneDiskIsOldOrEmpty) {
+  for (size_t trial = 0; trial < 2 * GetParam(); ++trial) {
+    Call call(trial);
+    call.gather(GetParam());
+    Node& forgetful = call[trial / 2];
+    const StoredState earlier = trial % 2 == 0 ? StoredState{} : forgetful.disk;
+    const RequestId id = call[1].chat("acknowledged");
+    ASSERT_TRUE(call.run_until([&] { return call[1].acked(id); }, 1s));
+    for (const auto& node : call.nodes()) node->kill();
+    forgetful.disk = earlier;
+    for (const auto& node : call.nodes()) node->start();
+
+    ASSERT_TRUE(call.converges(6s)) << call.describe();
+    EXPECT_THAT(forgetful.chats(), ElementsAre("acknowledged"));
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Members, PowerCut, testing::Values(2, 3, 7));
+
+TEST(Council, ABareMajorityOfDisksDoesNotResume) {
+  Call call;
+  call.gather(5);
+  for (const auto& node : call.nodes()) node->kill();
+  for (size_t back = 0; back < 3; ++back) call[back].start();
+  call.run_for(30s);
+  EXPECT_EQ(call.witness.hosts(), 1U);
+
+  call[3].start();
+  EXPECT_TRUE(call.converges(6s));
+}
+
+TEST(StateFolder, DamageIsNamed) {
+  Call call;
+  call.gather(2);
+  call[1].kill();
+  const StoredState good = call[1].disk;
+  const auto start = [&] { call[1].start(); };
+
+  call[1].disk.records[1].pop_back();
+  EXPECT_THAT(start, testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr("entry 2")));
+  call[1].disk = good;
+  call[1].disk.header[0] = 99;
+  EXPECT_THAT(start, testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr("format 99")));
+}
+
+TEST(Messages, EveryTruncatedOneIsCountedAndChangesNothing) {
+  Call call;
+  std::map<uint8_t, Bytes> samples;
+  call.lose([&](const Datagram& sent) {
+    if (!sent.message.empty())
+      samples[sent.message[0]] = {sent.message.begin(), sent.message.end()};
+    return false;
+  });
+  call.gather(5);
+  call[0].kill();
+  call.add("m1");
+  call[4].chat("hello");
+  call.gather(5);
+  ASSERT_THAT(samples, SizeIs(static_cast<size_t>(MessageType::kSubmit) + 1));
+
+  size_t sent = 0;
+  for (auto& [type, message] : samples) {
+    for (message.pop_back(); !message.empty(); message.pop_back(), ++sent) {
+      call[2].receive(call[3].run(), call[2].run().boot, message);
+    }
+  }
+  call.run_for(1s);
+  EXPECT_EQ(call[2].told.malformed, sent);
+  EXPECT_TRUE(call.converged());
+}
+
+}  // namespace
+}  // namespace lanternhall::log_test
