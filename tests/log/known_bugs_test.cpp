@@ -90,13 +90,18 @@ TEST_F(KnownBugs, CopiesOfAnEarlierTermsEntryCommitNothing) {
 TEST_F(KnownBugs, ANewHostChangesNoSeatBeforeItHasCommittedAnEntry) {
   Node& dead = *call.host();
   Node& heir = call.heir();
-  call.lose(carries_entries);
+  // The others' disks take their votes, and nothing after that.
+  call.lose([&](const Datagram& sent) {
+    if (&sent.from == &heir && sent.as<Append>()) call.node(sent.to.id()).disk_full = true;
+    return false;
+  });
   dead.kill();
   call.run_for(5s);
   EXPECT_EQ(call.host(), &heir);
   EXPECT_TRUE(seat_of(heir.stored().council(), dead.id()));
 
   call.heal();
+  for (const auto& node : call.nodes()) node->disk_full = false;
   call.run_for(2s);
   EXPECT_FALSE(seat_of(heir.stored().council(), dead.id()));
 }

@@ -16,15 +16,6 @@ constexpr Duration kBurst = 250ms;
 
 }  // namespace
 
-template <class Predicate>
-bool Admission::any_uncommitted(const Predicate& matches) const {
-  const Store& store = replica_.store;
-  for (Position position = replica_.ledger.applied() + 1; position <= store.last(); ++position) {
-    if (matches(store.entry_at(position))) return true;
-  }
-  return false;
-}
-
 bool Admission::has_room() const {
   return replication_.established() && replica_.store.last() - replica_.commit < kMostUncommitted;
 }
@@ -34,7 +25,7 @@ void Admission::on_knock(const Contact& from, const Knock& knock) {
   const auto is_theirs = [&](const Entry& entry) {
     return !is_request(entry.kind) && entry.author.member == from.id;
   };
-  if (!has_room() || any_uncommitted(is_theirs)) return;
+  if (!has_room() || replica_.any_uncommitted(is_theirs)) return;
   const Entry join{.kind = EntryKind::kJoin,
                    .author = {from.id, from.boot},
                    .number = knock.replaces,
@@ -63,7 +54,7 @@ void Admission::expire(const Progress& member) {
   const MemberId id = member.run.member;
   const Account* account = replica_.ledger.account(id);
   const auto is_theirs = [&](const Entry& entry) { return entry.author.member == id; };
-  if (!account || seat_of(replica_.store.council(), id) || any_uncommitted(is_theirs)) return;
+  if (!account || replica_.has_seat(id) || replica_.any_uncommitted(is_theirs)) return;
   replication_.append(Entry{
       .kind = EntryKind::kExpire, .author = {id, account->boot}, .number = account->incarnation});
 }
@@ -83,7 +74,7 @@ void Admission::poll(Alarm& alarm) {
 uint64_t Admission::next_request(const Account& author) const {
   const Seat run{author.member.id, author.boot};
   uint64_t next = author.last_request + 1;
-  any_uncommitted([&](const Entry& entry) {
+  replica_.any_uncommitted([&](const Entry& entry) {
     if (is_request(entry.kind) && entry.author == run && entry.number == next) ++next;
     return false;
   });
@@ -123,7 +114,7 @@ bool Admission::clear_the_way(const Entry& request) {
   }
   if (request.kind != EntryKind::kKick && request.kind != EntryKind::kReplaceInvite) return true;
   // The roster must be final here: the kicked must get no new secret, and keep no seat.
-  if (any_uncommitted([](const Entry& entry) {
+  if (replica_.any_uncommitted([](const Entry& entry) {
         return entry.kind == EntryKind::kKick || entry.kind == EntryKind::kPromote ||
                entry.kind == EntryKind::kJoin;
       })) {

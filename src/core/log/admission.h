@@ -22,8 +22,6 @@ class Admission {
   bool host_is_unwanted() const { return replica_.now() < host_unwanted_until_; }
 
  private:
-  template <class Predicate>
-  bool any_uncommitted(const Predicate& matches) const;
   bool has_room() const;
   bool name_is_settled(std::string_view name, BootId claimant);
   void expire(const Progress& member);

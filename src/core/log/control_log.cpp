@@ -171,13 +171,13 @@ void ControlLog::leave() {
     return stop(Standing::kLeft, explain(Verdict::kLeft), false);
   }
   leave_by_ = replica_.now() + kLeaveWithin;
-  replica_.resting = true;
+  replica_.leaving = true;
   outbox_.submit_leave();
   settle();
 }
 
 void ControlLog::set_resting(bool resting) {
-  replica_.resting = resting || leave_by_ != kNever;
+  replica_.resting = resting;
   alarm_.no_later_than(replica_.now());
 }
 

@@ -120,7 +120,7 @@ AppendReply Follower::progress() {
           .commit = replica_.commit,
           .notice = notice_,
           .released = replica_.tenure.released,
-          .unfit = replica_.unfit()};
+          .fitness = replica_.fitness()};
 }
 
 }  // namespace lanternhall::control

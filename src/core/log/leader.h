@@ -29,7 +29,9 @@ class Leader {
   void commit_transfer();
   bool transfer_committed() const { return roll_back_at_ != kNever; }
   // The host is leaving, about to sleep, being kicked, or unable to write.
-  bool must_hand_over() const { return replica_.unfit() || admission_.host_is_unwanted(); }
+  bool must_hand_over() const {
+    return replica_.fitness() != Fitness::kFit || admission_.host_is_unwanted();
+  }
   void hand_over_now() { hand_over_at_ = std::min(hand_over_at_, replica_.now()); }
 
  private:

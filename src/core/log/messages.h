@@ -40,6 +40,12 @@ struct Append {
   }
 };
 
+enum class Fitness : uint8_t {
+  kFit,
+  kResting,  // about to sleep: it serves only where nobody else can
+  kUnfit,    // leaving, or unable to write
+};
+
 struct AppendReply {
   static constexpr MessageType kType = MessageType::kAppendReply;
   Term term = 0;
@@ -51,12 +57,12 @@ struct AppendReply {
   Position rejected = 0;  // a `previous` that is not in this log, or 0
   Position try_after = 0;
   uint64_t notice = 0;
-  Term released = 0;   // the sender hosted this term, and never will again
-  bool unfit = false;  // leaving, about to sleep, or unable to write
+  Term released = 0;  // the sender hosted this term, and never will again
+  Fitness fitness = Fitness::kFit;
 
   static void fields(auto& self, auto& codec) {
     codec(self.term, self.stamp, self.lease, self.matched, self.stored, self.commit, self.rejected,
-          self.try_after, self.notice, self.released, self.unfit);
+          self.try_after, self.notice, self.released, self.fitness);
   }
 };
 

@@ -28,6 +28,11 @@ Replica::Replica(Context& shared, Transport& links, const StoredState& stored)
       ledger(links),
       suspect_at(started + kLongestLease) {}
 
+Fitness Replica::fitness() const {
+  if (leaving || store.failing()) return Fitness::kUnfit;
+  return resting ? Fitness::kResting : Fitness::kFit;
+}
+
 Time Replica::lease_end(Duration echoed, Duration lease) const {
   return time_of(echoed) + less_drift(std::min(lease, kLongestLease));
 }

@@ -44,7 +44,17 @@ struct Replica {
   Time now() const { return context.now; }
   MemberId id() const { return transport.self().id; }
   Seat seat() const { return {id(), transport.self().boot}; }
-  bool unfit() const { return resting || store.failing(); }
+  Fitness fitness() const;
+  // Until its removal is committed, a voter may still be needed in an election.
+  bool has_seat(MemberId member) const {
+    return seat_of(store.council(), member) || seat_of(ledger.council(), member);
+  }
+  bool any_uncommitted(const auto& matches) const {
+    for (Position position = ledger.applied() + 1; position <= store.last(); ++position) {
+      if (matches(store.entry_at(position))) return true;
+    }
+    return false;
+  }
 
   // Readings of this peer's clock for others to echo. Never 0.
   Duration stamp() const { return now() - started + 1us; }
@@ -85,6 +95,7 @@ struct Replica {
   MemberId leader = kNobody;  // of the store's term, if known
   Time suspect_at;            // unless a leader is heard before
   bool resting = false;
+  bool leaving = false;
 
   MemberId host = kNobody;
   Term host_term = 0;

@@ -168,7 +168,7 @@ void Replication::on_reply(const Contact& from, const AppendReply& reply) {
   const Time now = replica_.now();
   member->last_heard = now;
   member->silent_since = kNever;
-  member->unfit = reply.unfit;
+  member->fitness = reply.fitness;
   member->notice = std::max(member->notice, reply.notice);
   member->commit = std::max(member->commit, reply.commit);
   member->stored = std::max(member->stored, reply.stored);

@@ -27,7 +27,7 @@ struct Progress {
   bool urgent = false;               // somebody waits on the next message
 
   bool close = false;  // a voter, or about to be one: gets every heartbeat and grants leases
-  bool unfit = false;
+  Fitness fitness = Fitness::kFit;
   Time unwanted_until = kLongAgo;  // its leave or kick waits for its seat to go
 
   bool has_answered() const { return last_heard != kLongAgo; }

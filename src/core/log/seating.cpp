@@ -6,6 +6,7 @@ namespace {
 constexpr Duration kReviewInterval = 250ms;
 constexpr Duration kReviewIntervalInChange = 25ms;
 constexpr Duration kLostAfter = 500ms;  // beyond the patience shown to a host
+constexpr Duration kLateAfter = 100ms;  // beyond a round trip
 constexpr double kMeritWorthATransfer = 2.25;
 constexpr size_t kCaughtUpWithinBytes = 4 * kEntriesBudget;
 
@@ -26,7 +27,9 @@ bool Seating::fit(const Progress& member) const {
   // After a power cut, a run holds its seat before its rejoin is committed.
   const bool belongs =
       replica_.store.council().contains(member.run) || replica_.ledger.present(member.run);
-  return belongs && !member.unfit && member.unwanted_until <= replica_.now() && answering(member);
+  const bool willing =
+      member.fitness == Fitness::kFit || (member.fitness == Fitness::kResting && replica_.leaving);
+  return belongs && willing && member.unwanted_until <= replica_.now() && answering(member);
 }
 
 bool Seating::ready_to_vote(const Progress& member) const {
@@ -68,12 +71,14 @@ MemberList Seating::succession() const {
 
 MemberId Seating::best_successor() const {
   constexpr double kSeatedBonus = 1.2;  // it is ready sooner
+  constexpr double kLastResort = 1e-6;
   MemberId best = kNobody;
   double best_merit = 0;
   for (const Progress& member : replication_.members()) {
     if (!member.has_answered() || !fit(member)) continue;
     const Applicant applicant = application(member);
-    const double merit = hosting_merit(applicant) * (applicant.seated ? kSeatedBonus : 1);
+    const double merit = hosting_merit(applicant) * (applicant.seated ? kSeatedBonus : 1) *
+                         (member.fitness == Fitness::kFit ? 1 : kLastResort);
     if (merit > best_merit) {
       best = applicant.id;
       best_merit = merit;
@@ -104,28 +109,32 @@ void Seating::review() {
   const bool changing = step_toward(plan);
   for (Progress& member : replication_.members()) {
     const MemberId id = member.run.member;
-    // Until its removal is committed, a voter may still be needed in an election.
-    replication_.set_close(member, plan.contains(id) || seat_of(replica_.store.council(), id) ||
-                                       seat_of(replica_.ledger.council(), id));
+    replication_.set_close(member, plan.contains(id) || replica_.has_seat(id));
   }
   replication_.announce(succession());
   next_review_ = replica_.now() + (changing ? kReviewIntervalInChange : kReviewInterval);
 }
 
-// False if there is nothing to do. A useless seat goes first; a working one, after its replacement.
+// False if there is nothing to do. A dead seat goes first; a working one, after its replacement.
 bool Seating::step_toward(const MemberList& plan) {
   const Council council = replica_.store.council();
+  if (!may_change()) {
+    if (!responsive(council) && responsive(replica_.ledger.council())) undo();
+    return true;
+  }
   MemberId surplus = kNobody;
   for (const Seat& seat : council) {
     if (seat.member == replica_.id()) continue;
     const Progress* voter = replication_.find(seat.member);
-    if (!voter || voter->run != seat || !fit(*voter)) {
+    const bool dead = !voter || voter->run != seat || !answering(*voter);
+    if (dead || voter->unwanted_until > replica_.now()) {
       if (remove(seat.member)) return true;
-    } else if (!plan.contains(seat.member)) {
+    } else if (!plan.contains(seat.member) && (surplus == kNobody || !fit(*voter))) {
       surplus = seat.member;
     }
   }
-  if (surplus != kNobody && council.size() > plan.size()) {
+  // A lone voter's disk is the only copy, so any second voter is better than none.
+  if (surplus != kNobody && council.size() > std::max<size_t>(plan.size(), 2)) {
     remove(surplus);
     return true;
   }
@@ -140,15 +149,33 @@ bool Seating::step_toward(const MemberList& plan) {
     }
   }
   if (replica_.store.third() == kNobody) return vacancy;
-  if (may_change()) change_to(council);
+  change_to(council);
   return true;
 }
 
+// Whether a majority of the council has answered so lately that it could commit an entry now.
+bool Seating::responsive(const Council& council) const {
+  const auto heard = std::ranges::count_if(council, [&](const Seat& seat) {
+    const Progress* voter = replication_.find(seat.member);
+    return seat == replica_.seat() ||
+           (voter && voter->run == seat &&
+            voter->silent_since > replica_.now() - replica_.timeout(seat.member) - kLateAfter &&
+            voter->has_answered());
+  });
+  return static_cast<size_t>(heard) >= majority(council);
+}
+
 void Seating::add(const Seat& recruit) {
+  // The entry in question may be the recruit's.
+  const auto is_departure = [](const Entry& entry) {
+    return entry.kind == EntryKind::kKick || entry.kind == EntryKind::kLeave ||
+           entry.kind == EntryKind::kExpire;
+  };
+  if (replica_.any_uncommitted(is_departure)) return;
   Council larger = replica_.store.council();
   // Two voters store the name of a third before it gets its seat.
   if (larger.size() == 2 && replica_.store.third() != recruit.member) {
-    if (may_change()) change_to(larger, recruit.member);
+    change_to(larger, recruit.member);
     return;
   }
   larger.push_back(recruit);
@@ -159,24 +186,28 @@ bool Seating::vacate(MemberId member) {
   if (Progress* parting = replication_.find(member)) {
     parting->unwanted_until = replica_.now() + kLongestLease;
   }
-  if (!seat_of(replica_.store.council(), member)) return true;
-  review_now();
-  return replica_.tenure.term == replication_.term() && remove(member);
+  if (replica_.has_seat(member)) review_now();
+  return !replica_.has_seat(member);
 }
 
 bool Seating::remove(MemberId member) {
   Council smaller;
-  size_t working = 0;
   for (const Seat& seat : replica_.store.council()) {
-    if (seat.member == member) continue;
-    smaller.push_back(seat);
-    const Progress* voter = replication_.find(seat.member);
-    if (seat.member == replica_.id() || (voter && voter->run == seat && answering(*voter))) {
-      ++working;
-    }
+    if (seat.member != member) smaller.push_back(seat);
   }
-  // A host that hears too few is more likely cut off than bereaved.
-  return working >= majority(smaller) && change_to(smaller, smaller.size() == 2 ? member : kNobody);
+  return change_to(smaller, member);
+}
+
+// Any two councils that can be in force must differ by one seat at most, so that their majorities
+// meet. Going back to the committed one keeps that, and frees a host whose change cannot commit.
+void Seating::undo() {
+  const Council& committed = replica_.ledger.council();
+  if (!replication_.established() || replica_.store.council() == committed) return;
+  MemberId dropped = kNobody;
+  for (const Seat& seat : replica_.store.council()) {
+    if (!committed.contains(seat)) dropped = seat.member;
+  }
+  change_to(committed, dropped);
 }
 
 bool Seating::may_change() const {
@@ -184,12 +215,12 @@ bool Seating::may_change() const {
          replica_.ledger.applied() >= replica_.store.council_position();
 }
 
-// Any two councils that can be in force must differ by one seat at most, so that their majorities
-// meet. Going back to the committed one keeps that, and frees a host whose new voter died at once.
 bool Seating::change_to(const Council& council, MemberId third) {
-  const bool undoes = std::ranges::is_permutation(council, replica_.ledger.council());
-  if (!may_change() && !(replication_.established() && undoes)) return false;
-  replication_.append(Entry{.kind = EntryKind::kCouncil, .council = council, .third = third});
+  // A host that hears too few is more likely cut off than bereaved.
+  if (!responsive(council)) return false;
+  replication_.append(Entry{.kind = EntryKind::kCouncil,
+                            .council = council,
+                            .third = council.size() == 2 ? third : kNobody});
   return true;
 }
 

@@ -17,7 +17,7 @@ class Seating {
   // Gives the member a seat and keeps it there. kNobody for none.
   void require(MemberId member);
   void review_now() { next_review_ = kLongAgo; }
-  // Takes the member's seat away, if it has one and may lose it now. True once it has none.
+  // Has the member's seat taken away, if it has one. True once that is committed.
   bool vacate(MemberId member);
   void poll(Alarm& alarm);
 
@@ -36,6 +36,8 @@ class Seating {
   bool ready_to_vote(const Progress& member) const;
   void review();
   bool step_toward(const MemberList& plan);
+  bool responsive(const Council& council) const;
+  void undo();
   void add(const Seat& recruit);
   bool remove(MemberId member);
   bool change_to(const Council& council, MemberId third = kNobody);
