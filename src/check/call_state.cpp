@@ -81,6 +81,11 @@ std::vector<Seat> CallState::reachable_from(Seat seat) const {
   return reached;
 }
 
+bool CallState::has_path(Seat from, Seat to) const {
+  const std::vector<Seat> reached = reachable_from(from);
+  return std::ranges::find(reached, to) != reached.end();
+}
+
 // Room for audio is enough: a peer that could attach without video has no excuse.
 bool CallState::has_room(Seat parent, Seat child) const {
   uint32_t children = 1;

@@ -66,6 +66,7 @@ class CallState {
   bool is_voter(Seat seat) const;
   bool holds_floor(Seat seat) const;
   bool is_cut_off(Seat seat) const;
+  bool has_path(Seat from, Seat to) const;
 
   // Counts a violation by `culprit`, unless another machine does. The reason follows its name.
   template <class... Args>

@@ -181,6 +181,24 @@ TEST_F(Violations, NoneForAPausedPeerOrASoleSpeakerThatIsFed) {
   EXPECT_EQ(violations(), Counts{});
 }
 
+TEST_F(Violations, AHostIsOrphanedOnlyByASpeakerThatItHasAPathTo) {
+  const auto host_alone = [&] {
+    for (int beat = 0; beat < 70; ++beat) {
+      trace_term(0, kOriginated, 1);
+      starve({0}, 100ms);
+    }
+  };
+  observer.floor_passed(now, 0, speaker = 4);
+  observer.set_access(now, 4, {.up_kbps = 10'000, .side = 1});
+  say(4, PeerState::kDisconnected);
+  host_alone();
+  EXPECT_EQ(violations(), Counts{});
+  observer.set_access(now, 4, {.up_kbps = 10'000});
+  observer.floor_passed(now, 0, speaker = 2);
+  host_alone();
+  EXPECT_EQ(violations(), (Counts{{"orphaned", 1}}));
+}
+
 class AckedChat : public ScriptedCall {
  protected:
   AckedChat() {

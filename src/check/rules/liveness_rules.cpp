@@ -29,7 +29,9 @@ bool LivenessRules::fed_by_host(Seat seat) const {
 
 bool LivenessRules::media_is_due(Seat seat) const {
   for (size_t floor = 0; floor < spoke_at_.size(); ++floor) {
-    if (call_.holders[floor] != seat && call_.now - spoke_at_[floor] <= kRecently) return true;
+    const Seat holder = call_.holders[floor];
+    const bool spoke = holder != seat && call_.now - spoke_at_[floor] <= kRecently;
+    if (spoke && call_.has_path(seat, holder)) return true;
   }
   return false;
 }
