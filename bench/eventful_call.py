@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from harness import Call, Floor, ImpairedNetwork, broken_promises, now
+from harness.media import RECOVERY_LIMIT_S
 from harness.strikes import Strike, kill, move_someone, some_relay, transfer_host
 
 from .trials import ROUND_TRIP_MS
@@ -16,6 +17,7 @@ SIZE = 12
 MAX_CHILDREN = 3
 LOSS = 0.1
 WARM_UP_S = 10
+NO_STRIKE = "undisturbed"
 _UDP_IP_HEADER_BYTES = 28
 
 
@@ -36,6 +38,7 @@ STRIKES: list[tuple[str, Callable[[Call, Floor], Strike]]] = [
 @dataclass
 class Outcome:
     gaps_ms: list[list[float]] = field(default_factory=list)  # for each strike, of each peer
+    calm_gaps_ms: list[float] = field(default_factory=list)  # what the loss alone does
     delays_ms: list[float] = field(default_factory=list)
     wire_ratio: float = 0
     overflows: int = 0
@@ -65,6 +68,7 @@ def _play(call: Call, network: ImpairedNetwork, outcome: Outcome) -> None:
     call.gather(SIZE, max_children=MAX_CHILDREN)
     floor = call.speak(call.host())
     time.sleep(WARM_UP_S)
+    outcome.calm_gaps_ms = list(call.gaps_ms(floor, call.live(), now() - RECOVERY_LIMIT_S).values())
 
     began_at, payload_before = now(), _udp_payload_bytes(network)
     for kind, make_strike in STRIKES:
@@ -89,6 +93,8 @@ def _udp_payload_bytes(network: ImpairedNetwork) -> int:
 
 def strikes(outcomes: list[Outcome], kind: str) -> list[list[float]]:
     """The gaps at each strike of this kind."""
+    if kind == NO_STRIKE:
+        return [outcome.calm_gaps_ms for outcome in outcomes]
     return [
         gaps
         for outcome in outcomes

@@ -7,10 +7,11 @@ from pathlib import Path
 from harness import BUILD, PROGRAM, ROOT
 
 from . import eventful_call
-from .eventful_call import LOSS, SIZE, Outcome, strikes
+from .eventful_call import LOSS, NO_STRIKE, SIZE, Outcome, strikes
 from .trials import ROUND_TRIP_MS, Spread, print_table, run_trials, trial_parser
 
-KINDS = ["move", "host transfer", "relay kill", "host kill"]
+BASELINE = "73052a6"  # the tag `baseline`, by its hash, since not every clone has the tags
+KINDS = [NO_STRIKE, "move", "host transfer", "relay kill", "host kill"]
 
 
 def build_revision(revision: str) -> Path | None:
@@ -46,7 +47,7 @@ def report(name: str, outcomes: list[Outcome]) -> None:
 
 def main() -> int:
     parser = trial_parser(__doc__, trials=30)
-    parser.add_argument("--against", default="baseline", help="a git revision, or '' for none")
+    parser.add_argument("--against", default=BASELINE, help="a git revision, or '' for none")
     options = parser.parse_args()
     earlier = build_revision(options.against) if options.against else None
     if options.against and not earlier:
