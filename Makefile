@@ -6,6 +6,7 @@ JOBS ?= $(shell nproc)
 CALLS ?= $(shell echo $$(( ($(JOBS) + 3) / 4 )))
 PYTHON := /usr/bin/python3
 SANITIZERS := -fsanitize=address,undefined -fno-sanitize-recover=all -fno-omit-frame-pointer
+C_FAMILY := -name '*.cpp' -o -name '*.h' -o -name '*.c'
 
 need = @tools/install-packages $(patsubst %,packages/%.txt,$(1))
 sources = $(shell find $(wildcard src include examples tests tools bench models) $(1))
@@ -18,7 +19,7 @@ ctest --test-dir $(1) --parallel $(JOBS) --output-on-failure --no-tests=error
 LANTERNHALL_BUILD=$(1) $(PYTHON) -m pytest --numprocesses $(CALLS)
 endef
 
-.PHONY: all everything demo test sanitize lint format dist deb clean
+.PHONY: all everything demo test sanitize lint lint-format lint-python lint-cpp format dist deb clean
 .PHONY: bench bench-sim bench-agreement bench-etcd bench-relays bench-janus bench-leaf
 .NOTPARALLEL:
 
@@ -46,21 +47,27 @@ sanitize:
 	cmake --build build-sanitize --parallel $(JOBS)
 	$(call run_tests,build-sanitize)
 
-# clang-tidy gets its own configuration because clang does not know GCC's link-time options.
-lint:
-	$(call need,build test lint)
-	@echo clang-format
-	@clang-format --dry-run --Werror $(call sources,-name '*.cpp' -o -name '*.h' -o -name '*.c')
+lint: lint-format lint-python lint-cpp
+
+lint-format:
+	$(call need,lint)
+	@clang-format --dry-run --Werror $(call sources,$(C_FAMILY))
+
+lint-python:
+	$(call need,test lint)
 	$(PYTHON) -m flake8
 	$(PYTHON) -m mypy
+
+# clang-tidy gets its own configuration because clang does not know GCC's link-time options.
+lint-cpp:
+	$(call need,build test lint)
 	cmake -B build-lint -G Ninja --log-level=WARNING
 	@echo clang-tidy
-	@printf '%s\n' $(call sources,-name '*.cpp') | xargs -P $(JOBS) -n 1 \
-		clang-tidy -p build-lint --quiet
+	@ls -S $(call sources,-name '*.cpp') | xargs -P $(JOBS) -n 1 clang-tidy -p build-lint --quiet
 
 format:
 	$(call need,lint)
-	@clang-format -i $(call sources,-name '*.cpp' -o -name '*.h' -o -name '*.c')
+	@clang-format -i $(call sources,$(C_FAMILY))
 
 dist: all
 	$(call need,dist)
