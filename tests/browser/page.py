@@ -102,12 +102,15 @@ def open_page(url: str) -> Iterator[Page]:
 def photograph(path: str) -> None:
     with web_demo() as demo, open_page(demo.url) as page:
         page.wait_for_tree(PEERS)
-        time.sleep(3)
-        page.press("#kill-host")
-        page.wait_for_tree(PEERS - 1)
         page.press("#add-fibre")
+        page.press("#raise-loss")
+        time.sleep(8)
+        cards = page.wait_for_tree(PEERS + 1)
+        relay = next(c.parent for c in cards.values() if c.parent and cards[c.parent].parent)
+        page.press(f"[aria-label='Kill {relay}']")
         page.wait_for_tree(PEERS)
-        time.sleep(7)
+        time.sleep(2)
+        page.browser.execute_script("document.activeElement.blur()")
         page.browser.save_screenshot(path)
 
 

@@ -16,7 +16,8 @@ STAND_INS = {
     "-f v4l2 -i /dev/video0 -f pulse -i default": re.findall("inputs with `(.*?)`", PAGE)[0],
     "v4l2src": "videotestsrc is-live=true",
     "pulsesrc": "audiotestsrc is-live=true",
-    "ffplay": "env SDL_VIDEODRIVER=dummy SDL_AUDIODRIVER=dummy ffplay -vf showinfo",
+    "ffplay": "env SDL_VIDEODRIVER=dummy SDL_AUDIODRIVER=dummy ffplay -vf showinfo"
+    " -localaddr 127.0.0.1",
     "autovideosink": "checksumsink hash=md5",
     "autoaudiosink": "fakesink async=false",
 }
@@ -35,7 +36,7 @@ def test_the_webcam_call(tool: str, tmp_path: Path) -> None:
         ip = loopback.add_host().ip
 
         def run(name: str, command: str) -> Path:
-            for documented, stand_in in (STAND_INS | {"127.0.0.1": ip}).items():
+            for documented, stand_in in ({"127.0.0.1": ip} | STAND_INS).items():
                 command = command.replace(documented, stand_in)
             home = ["env", f"--chdir={tmp_path}", f"XDG_STATE_HOME={tmp_path}"]
             with (tmp_path / name).open("wb") as out:

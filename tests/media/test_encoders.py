@@ -1,10 +1,13 @@
 """ffmpeg and GStreamer as the ends of a call, at their default packet sizes."""
 
+import re
+import struct
 import time
 
 import pytest
 
-from harness import Call, wait_until
+from harness import Call, ImpairedNetwork, wait_until
+from harness.clock import PATIENCE_S
 from tests.media.media_tools import (
     FPS, NEVER, TONE_HZ, Encoder, Player, add_member, assert_unbroken, gather, wait_for_sdp,
 )
@@ -43,6 +46,27 @@ def test_a_burst_of_keyframe_requests_reaches_the_encoder_merged(call: Call, cod
     assert encoder.keyframes() - before <= 2
 
 
+def test_a_players_own_picture_loss_indication_reaches_the_encoder(call: Call) -> None:
+    ada, bo = gather(call, 2)
+    encoder = Encoder(call, bo, "gstreamer", "vp8", keyframe_every=NEVER)
+    (port,) = re.findall(r"m=video (\d+)", wait_for_sdp(ada, bo, "m=video").read_text())
+    player = call.network.open_socket()
+    player.bind(("127.0.0.1", int(port)))
+    player.settimeout(PATIENCE_S)
+    packet, (ip, rtp_port) = player.recvfrom(2000)
+    time.sleep(2)  # past the request that opening the port set off
+    before = encoder.keyframes()
+    player.sendto(struct.pack("!BBHI", 0x81, 206, 2, 1) + packet[8:12], (ip, rtp_port + 1))
+    wait_until(lambda: encoder.keyframes() > before, "a keyframe")
+
+
+def test_full_size_packets_cross_a_lossy_network(call: Call, network: ImpairedNetwork) -> None:
+    network.impair(loss=0.05, delay_ms=10)
+    ada, bo, cy = gather(call, 3)
+    encoder = Encoder(call, bo, "ffmpeg", "h264")
+    assert_unbroken(Player(call, cy, bo, "ffmpeg").watch(4 * FPS)[-2 * FPS:], encoder)
+
+
 def test_a_newcomer_gets_a_picture_without_waiting_for_a_regular_keyframe(call: Call) -> None:
     ada, bo = gather(call, 2)
     encoder = Encoder(call, bo, "gstreamer", "h264", keyframe_every=NEVER)
@@ -51,10 +75,11 @@ def test_a_newcomer_gets_a_picture_without_waiting_for_a_regular_keyframe(call: 
     assert_unbroken(Player(call, newcomer, bo, "ffmpeg").watch(FPS), encoder)
 
 
-def test_a_running_player_follows_a_restarted_encoder(call: Call) -> None:
+@pytest.mark.parametrize("tool", ["ffmpeg", "gstreamer"])
+def test_a_running_player_follows_a_restarted_encoder(call: Call, tool: str) -> None:
     ada, bo = gather(call, 2)
     first = Encoder(call, bo, "ffmpeg", "h264")
-    player = Player(call, ada, bo, "ffmpeg")
+    player = Player(call, ada, bo, tool)
     player.watch(FPS)
     first.stop()
     second = Encoder(call, bo, "gstreamer", "h264")
