@@ -8,9 +8,10 @@ namespace {
 constexpr Duration kNewcomerAudio = 40ms;
 // A newcomer starts from a stored keyframe only if it can still catch up in time.
 constexpr Duration kNewcomerKeyframe = 250ms;
-constexpr uint8_t kReviewsToPause = 5;
-constexpr Duration kFirstPause = 4s;
-constexpr Duration kLongestPause = 32s;
+constexpr uint8_t kReviewsToPause = 4;
+constexpr Duration kFirstPause = 3s;
+constexpr Duration kLongestPause = 24s;
+constexpr double kResumeMargin = 1.15;
 
 }  // namespace
 
@@ -90,29 +91,39 @@ void Feeds::on_report(MemberId child, Reader& body) {
 }
 
 void Feeds::review(const UplinkEvidence& evidence) {
-  const Time now = context_.now;
   for (const auto& hop : outlet_.hops()) {
     if (hop->direction != Direction::kFeed) continue;
-    const HopPath& path = hop->sender.path();
-    const bool alone = path.queueing() && !path.silent(now) && !evidence.congested();
+    const bool alone = hop->strained && !evidence.congested() && !evidence.saturated;
     if (alone && hop->carries_video()) {
-      ++hop->queueing_reviews;
-    } else if (hop->queueing_reviews > 0) {
-      --hop->queueing_reviews;
+      ++hop->strained_reviews;
+    } else if (hop->strained_reviews > 0) {
+      --hop->strained_reviews;
     }
 
-    if (hop->queueing_reviews >= kReviewsToPause) {
-      const bool relapse = now - hop->video_resumes < kLongestPause;
-      hop->video_pause =
-          std::clamp(relapse ? 2 * hop->video_pause : 0s, kFirstPause, kLongestPause);
-      hop->video_resumes = now + context_.random.jittered(hop->video_pause);
-      hop->queueing_reviews = 0;
-      hop->video_paused = true;
-      on_video_switched(*hop);
-    } else if (hop->video_paused && now >= hop->video_resumes) {
-      hop->video_paused = false;
-      on_video_switched(*hop);
+    if (hop->strained_reviews >= kReviewsToPause) {
+      pause_video(*hop);
+    } else if (hop->video_paused && context_.now >= hop->next_train) {
+      hop->next_train = context_.now + context_.random.jittered(hop->train_interval);
+      trains_.send(hop->sender.to(), 2 * call_rate_.kbps());
     }
+  }
+}
+
+void Feeds::pause_video(Hop& hop) {
+  const bool relapse = context_.now - hop.video_resumed < kLongestPause;
+  hop.train_interval = relapse ? std::min(2 * hop.train_interval, kLongestPause) : kFirstPause;
+  hop.next_train = context_.now + context_.random.jittered(hop.train_interval);
+  hop.strained_reviews = 0;
+  hop.video_paused = true;
+  on_video_switched(hop);
+}
+
+void Feeds::on_train_result(MemberId child, const TrainResult& result) {
+  Hop* hop = outlet_.find(child, Direction::kFeed);
+  if (hop != nullptr && hop->video_paused && result.kbps > kResumeMargin * call_rate_.kbps()) {
+    hop->video_paused = false;
+    hop->video_resumed = context_.now;
+    on_video_switched(*hop);
   }
 }
 

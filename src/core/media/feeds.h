@@ -2,31 +2,42 @@
 
 #include "core/media/keyframes.h"
 #include "core/media/outlet.h"
+#include "core/media/trains.h"
 
 namespace lanternhall::media {
 
 // The parent's side of the tree's edges: where each feed starts, and whether it carries video.
 class Feeds {
  public:
-  Feeds(Context& context, Streams& streams, Outlet& outlet, KeyframeRequests& keyframes)
-      : context_(context), streams_(streams), outlet_(outlet), keyframes_(keyframes) {}
+  Feeds(Context& context, Streams& streams, Outlet& outlet, KeyframeRequests& keyframes,
+        Trains& trains, const CallRate& call_rate)
+      : context_(context),
+        streams_(streams),
+        outlet_(outlet),
+        keyframes_(keyframes),
+        trains_(trains),
+        call_rate_(call_rate) {}
 
   void open(MemberId child, ByteView cursors);
   void allow_video(MemberId child, bool video);
   void on_report(MemberId child, Reader& body);
-  // Pauses video to a child whose own downlink is the bottleneck, and tries it again later.
+  // Pauses video to a child whose own downlink is the bottleneck, until a train finds room.
   void review(const UplinkEvidence& evidence);
+  void on_train_result(MemberId child, const TrainResult& result);
 
  private:
   void replay_audio(Hop& hop, Stream& stream, ByteView cursors);
   void replay_video(Hop& hop, Stream& stream, ByteView cursors);
   void start_picture(Hop& hop, Stream& stream);
+  void pause_video(Hop& hop);
   void on_video_switched(Hop& hop);
 
   Context& context_;
   Streams& streams_;
   Outlet& outlet_;
   KeyframeRequests& keyframes_;
+  Trains& trains_;
+  const CallRate& call_rate_;
 };
 
 }  // namespace lanternhall::media

@@ -8,13 +8,15 @@ constexpr Duration kMostReordering = 60ms;
 constexpr int kReorderingDecay = 512;  // datagrams
 constexpr Duration kLossReportedFor = 500ms;
 constexpr Duration kLeastReportSpacing = 5ms;
-constexpr uint8_t kLossReportRepeats = 1;
+// A loss is reported again after each of these waits, last first, to outlast a burst on the way
+// back.
+constexpr std::array<Duration, 3> kRepeatWaits{35ms, 20ms, 8ms};
 // A session first heard of later than this was not lost from its start: this end forgot it.
 constexpr Sequence kMostLostAtStart = 256;
-// A congested link still passes datagrams. One that passed none has stalled, and the backlog that
-// follows says nothing about its rate.
+// A queue builds up step by step. Delay that jumps is a stall, and the backlog that follows says
+// nothing about the link's rate.
 constexpr Duration kStall = 75ms;
-constexpr Duration kStallAftermath = 600ms;
+constexpr Duration kStallAftermath = 500ms;
 
 }  // namespace
 
@@ -22,7 +24,7 @@ Duration HopReceiver::on_datagram(Time now, const HopHeader& header) {
   if (header.session != session_) {
     if (header.session == replaced_session_ && now - began_ < kKept) return {};
     begin_session(now, header);
-  } else if (now - last_arrival_ > kStall) {
+  } else if (now - last_arrival_ - stamp_difference(header.sent, last_sent_) > kStall) {
     stall_ended_ = now;
   }
   note_arrival(now, nearest_sequence(header.sequence, end_));
@@ -38,7 +40,7 @@ void HopReceiver::begin_session(Time now, const HopHeader& header) {
   session_ = header.session;
   began_ = now;
   settled_ = end_ = header.sequence > kMostLostAtStart ? header.sequence : 0;
-  repeats_owed_ = kLossReportRepeats + 1;
+  repeats_owed_ = kRepeatWaits.size();
 }
 
 void HopReceiver::note_arrival(Time now, Sequence sequence) {
@@ -89,7 +91,8 @@ Time HopReceiver::deadline() const {
 bool HopReceiver::report_due(Time now) {
   settle(now);
   const Duration since = now - last_report_;
-  if (unreported_loss_ || repeats_owed_ > 0) return since >= kLeastReportSpacing;
+  if (unreported_loss_) return since >= kLeastReportSpacing;
+  if (repeats_owed_ > 0) return since >= kRepeatWaits[repeats_owed_ - 1];
   return since >= report_interval_ && last_arrival_ > last_report_;
 }
 
@@ -113,7 +116,7 @@ void HopReceiver::write_report(Time now, Writer& out, const Audience& audience, 
                        .audience = audience,
                        .losses = std::span(bits).first((span + 7) / 8)});
   if (unreported_loss_) {
-    repeats_owed_ = kLossReportRepeats;
+    repeats_owed_ = kRepeatWaits.size();
   } else if (repeats_owed_ > 0) {
     --repeats_owed_;
   }

@@ -33,7 +33,8 @@ std::optional<HopSender::BlockId> HopSender::find_block(const Stream& stream, Nu
   return std::nullopt;
 }
 
-void HopSender::offer(Stream& stream, const Stream::Slot& slot, uint8_t group_size, bool thrifty) {
+void HopSender::offer(Stream& stream, const Stream::Slot& slot, uint8_t group_size,
+                      float scarcity) {
   const bool echo = stream.name().speaker == to_;
   if (echo && stream.is_video() && !slot.mark.ends_group()) return;
   const bool alone = echo || !stream.is_video();
@@ -55,7 +56,7 @@ void HopSender::offer(Stream& stream, const Stream::Slot& slot, uint8_t group_si
   if (alone) group_size = 1;
   if (std::popcount(block.offered) == group_size) block.size = group_size;
   if (group_size == 0 || echo) return;
-  const uint32_t spare = spare_for(block, block.needed(), thrifty);
+  const uint32_t spare = spare_for(block, block.needed(), scarcity);
   enqueue_spare(*id, spare, block.missing, priority);
 }
 
@@ -75,15 +76,15 @@ void HopSender::enqueue_spare(BlockId id, uint32_t count, uint32_t choices, Prio
   }
 }
 
-uint32_t HopSender::spare_for(const Block& block, uint32_t needed, bool thrifty) const {
+uint32_t HopSender::spare_for(const Block& block, uint32_t needed, float scarcity) const {
   const Time now = context_.now;
-  if (path_.loss() == 0 || !path_.in_time(now, block.born)) return 0;
-  if (block.stream->is_video() && (thrifty || path_.queueing())) return 0;
-  const Odds odds = path_.odds(now, block.born);
+  if (path_.loss() == 0 || path_.queueing() || !path_.in_time(now, block.born)) return 0;
+  Odds odds = path_.odds(now, block.born);
+  if (block.stream->is_video()) odds.scarcity = scarcity;
   return block.size > 1 ? spare_datagrams(needed, odds) : needed * spare_datagrams(1, odds);
 }
 
-Duration HopSender::on_report(const Report& report, bool thrifty) {
+Duration HopSender::on_report(const Report& report, float scarcity) {
   const Duration round_trip = path_.on_report(context_.now, report);
   const Sequence settled = nearest_sequence(report.settled, sent_.first());
   if (!sent_.contains(settled - 1)) return round_trip;
@@ -93,10 +94,11 @@ Duration HopSender::on_report(const Report& report, bool thrifty) {
     const bool lost = report.lost(settled - 1 - sent_.first());
     path_.on_outcome(lost);
     ++(lost ? outcomes_.lost : outcomes_.arrived);
+    if (!lost) outcomes_.bytes_arrived += sent_.front().wire_bytes;
     resolve(sent_.front().job, lost);
     resolve(sent_.front().repeated, lost);
   }
-  for (const BlockId id : damaged_) repair(id, thrifty);
+  for (const BlockId id : damaged_) repair(id, scarcity);
   drop_finished();
   return round_trip;
 }
@@ -109,6 +111,7 @@ void HopSender::resolve(const Job& job, bool lost) {
     if (!lost) ++block->rows_arrived;
   } else if (lost) {
     block->again |= bit(job.part);
+    block->damaged = true;
   } else {
     block->missing &= ~bit(job.part);
   }
@@ -118,7 +121,7 @@ void HopSender::resolve(const Job& job, bool lost) {
   }
 }
 
-void HopSender::repair(BlockId id, bool thrifty) {
+void HopSender::repair(BlockId id, float scarcity) {
   Block& block = blocks_[id];
   const Time now = context_.now;
   const int needed = block.needed();
@@ -135,12 +138,12 @@ void HopSender::repair(BlockId id, bool thrifty) {
     const bool same_round = now - block.repaired < path_.round_trip() / 2;
     if (needed <= block.underway && !same_round) return;
     const int wanted =
-        needed + static_cast<int>(spare_for(block, needed, thrifty)) - block.underway;
+        needed + static_cast<int>(spare_for(block, needed, scarcity)) - block.underway;
     resends = std::clamp(needed - block.underway, 0, resends);
     spare = std::max(wanted - resends, 0);
   } else {
     if (block.size == 1 && block.underway > 0) return;
-    spare = static_cast<int>(spare_for(block, resends, thrifty));
+    spare = static_cast<int>(spare_for(block, resends, scarcity));
   }
 
   context_.counters.packets_resent += resends;
@@ -157,6 +160,9 @@ void HopSender::drop_finished() {
     const Block& block = blocks_.front();
     const bool done = block.size > 0 && block.needed() <= 0;
     if (!done && context_.now - block.born <= kDecodable) return;
+    if (!block.stream->is_video() || block.echo) continue;
+    ++outcomes_.groups;
+    if (block.needed() > 0 && block.damaged) ++outcomes_.groups_failed;
   }
 }
 

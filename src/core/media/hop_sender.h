@@ -20,6 +20,9 @@ class HopSender {
   struct Outcomes {
     uint32_t arrived = 0;
     uint32_t lost = 0;
+    uint32_t bytes_arrived = 0;
+    uint32_t groups = 0;         // of video, done with
+    uint32_t groups_failed = 0;  // of those, with a loss that was never made up
   };
 
   HopSender(Context& context, MemberId to, const Contact* contact, uint8_t session);
@@ -28,10 +31,10 @@ class HopSender {
   uint8_t session() const { return session_; }
   const HopPath& path() const { return path_; }
 
-  // `group_size` is 0 unless the packet completes its group. `thrifty` forbids redundancy.
-  void offer(Stream& stream, const Stream::Slot& slot, uint8_t group_size, bool thrifty);
+  // `group_size` is 0 unless the packet completes its group. `scarcity` prices redundancy.
+  void offer(Stream& stream, const Stream::Slot& slot, uint8_t group_size, float scarcity);
   // Returns the round trip that the report took.
-  Duration on_report(const Report& report, bool thrifty);
+  Duration on_report(const Report& report, float scarcity);
   void drop_video();
 
   bool has_waiting(Priority priority) const { return !queue(priority).empty(); }
@@ -47,6 +50,7 @@ class HopSender {
   // Appends the first waiting datagram, or a heartbeat, and counts it as sent.
   void write_first(Priority priority, uint8_t status, Writer& out);
   void write_heartbeat(uint8_t status, Writer& out);
+  void note_wire_bytes(size_t bytes) { sent_.back().wire_bytes = static_cast<uint16_t>(bytes); }
 
   // Whether some packet has been neither acknowledged nor given up.
   bool has_unfinished() const { return !blocks_.empty(); }
@@ -73,6 +77,7 @@ class HopSender {
     uint8_t rows_sent = 0;
     uint8_t rows_arrived = 0;
     bool echo = false;
+    bool damaged = false;
 
     int needed() const { return std::popcount(missing) - rows_arrived; }
   };
@@ -83,6 +88,7 @@ class HopSender {
   struct Sent {
     Job job;
     Job repeated;  // the audio packet that rode along
+    uint16_t wire_bytes = 0;
   };
 
   Ring<Job>& queue(Priority priority) { return queues_[static_cast<size_t>(priority)]; }
@@ -91,9 +97,9 @@ class HopSender {
   std::optional<BlockId> find_block(const Stream& stream, Number base) const;
   void enqueue(BlockId id, uint8_t part, Priority priority);
   void enqueue_spare(BlockId id, uint32_t count, uint32_t choices, Priority priority);
-  uint32_t spare_for(const Block& block, uint32_t needed, bool thrifty) const;
+  uint32_t spare_for(const Block& block, uint32_t needed, float scarcity) const;
   void resolve(const Job& job, bool lost);
-  void repair(BlockId id, bool thrifty);
+  void repair(BlockId id, float scarcity);
   void write_header(const Sent& sent, uint8_t status, Writer& out);
   Job pick_previous_audio(const Block& block);
 

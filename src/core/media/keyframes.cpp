@@ -9,7 +9,9 @@ constexpr Duration kNewcomerWait = 50ms;
 constexpr Duration kFirstRetry = 600ms;
 constexpr uint8_t kMostDoublings = 4;  // an encoder may never answer
 constexpr Duration kMergeWindow = 300ms;
-constexpr Duration kEncoderLimit = 500ms;
+// Keyframes are large, so a run of them would deepen the overload that most often causes it.
+constexpr Duration kShortestSpacing = 500ms;
+constexpr Duration kLongestSpacing = 2s;
 // A stream first seen this early will be repaired back to its start.
 constexpr Number kYoungStream = kMaxGroupSize;
 constexpr float kLossThatRepeatsAsks = 0.02F;
@@ -95,10 +97,12 @@ void KeyframeRequests::ask(Stream& stream, Number from) {
 void KeyframeRequests::on_timer() {
   if (context_.now < deadline()) return;
   wanted_ = false;
+  const bool in_a_run = context_.now - last_wanted_ < 2 * spacing_;
+  spacing_ = in_a_run ? std::min(spacing_ * 3 / 2, kLongestSpacing) : kShortestSpacing;
   last_wanted_ = context_.now;
   context_.driver.notify(KeyframeWanted{});
 }
 
-Time KeyframeRequests::deadline() const { return wanted_ ? last_wanted_ + kEncoderLimit : kNever; }
+Time KeyframeRequests::deadline() const { return wanted_ ? last_wanted_ + spacing_ : kNever; }
 
 }  // namespace lanternhall::media

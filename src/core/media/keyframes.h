@@ -38,6 +38,7 @@ class KeyframeRequests {
   bool wanted_ = false;  // of this peer's own encoder
   bool withheld_ = false;
   Time last_wanted_ = kLongAgo;
+  Duration spacing_{};
 };
 
 }  // namespace lanternhall::media

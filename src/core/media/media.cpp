@@ -21,12 +21,13 @@ Media::Media(Context& context, Transport& transport, const ControlLog& log, Feed
       transport_(transport),
       log_(log),
       outlet_(context, transport, gate, call_rate_),
-      probe_(context, transport, outlet_.uplink()),
+      trains_(context, transport, outlet_.uplink()),
+      probe_(context, transport, trains_, outlet_.uplink()),
       keyframes_(context, transport, streams_),
       choice_(transport),
       intake_(context, transport, streams_, outlet_, choice_),
       relay_(context, transport, log, streams_, outlet_, keyframes_, choice_, call_rate_),
-      feeds_(context, streams_, outlet_, keyframes_),
+      feeds_(context, streams_, outlet_, keyframes_, trains_, call_rate_),
       uploads_(context, transport, log, outlet_, keyframes_),
       next_review_(context.now),
       advertised_kbps_(context.config.uplink_kbps) {}
@@ -42,10 +43,9 @@ void Media::on_message(const Contact& from, Reader& body) {
     case MessageType::kKeyframeAsk:
       return keyframes_.on_ask(body);
     case MessageType::kProbe:
-      return probe_.on_train_datagram(from.id, body);
+      return trains_.on_datagram(from.id, body);
     case MessageType::kProbeResult:
-      probe_.on_result(body);
-      return advertise_uplink();
+      return on_train_result(from.id, body);
   }
   body.fail();
 }
@@ -61,6 +61,14 @@ void Media::on_upload(MemberId speaker, Reader& body) {
   }
   intake_.report_upload(speaker);
   review_if_due();
+}
+
+void Media::on_train_result(MemberId from, Reader& body) {
+  const media::TrainResult result = media::Trains::read_result(body);
+  if (!body.ok()) return;
+  probe_.on_result(result);
+  feeds_.on_train_result(from, result);
+  advertise_uplink();
 }
 
 void Media::on_feed(const Contact& parent, Reader& body, Time arrived) {
@@ -89,14 +97,14 @@ void Media::on_timer() {
   relay_.originate_backlog_if_any();
   intake_.on_timer();
   keyframes_.on_timer();
-  probe_.answer_finished_trains();
+  trains_.answer_finished();
   review_if_due();
   if (context_.now >= outlet_.deadline()) outlet_.flush();
 }
 
 Time Media::deadline() const {
   return std::min({next_review_ + kReviewGrace, outlet_.deadline(), intake_.deadline(),
-                   keyframes_.deadline(), probe_.deadline()});
+                   keyframes_.deadline(), trains_.deadline()});
 }
 
 void Media::review_if_due() {
@@ -107,8 +115,7 @@ void Media::review_if_due() {
   const media::UplinkEvidence evidence = outlet_.review();
   if (outlet_.uplink().review(now, evidence)) probe_.on_uplink_lowered();
   feeds_.review(evidence);
-  const bool leads = intake_.parent() == kNobody && !outlet_.hops().empty();
-  probe_.send_if_due(leads ? outlet_.hops().front()->sender.to() : intake_.parent());
+  probe_.send_if_due(intake_.parent());
   advertise_uplink();
 
   call_rate_.review(now, log_.hosting());

@@ -52,6 +52,7 @@ class Media {
 
  private:
   void on_upload(MemberId speaker, Reader& body);
+  void on_train_result(MemberId from, Reader& body);
   void review_if_due();
   void advertise_uplink();
 
@@ -61,6 +62,7 @@ class Media {
   media::Streams streams_;
   media::CallRate call_rate_;
   media::Outlet outlet_;
+  media::Trains trains_;
   media::UplinkProbe probe_;
   media::KeyframeRequests keyframes_;
   media::SpeakerChoice choice_;

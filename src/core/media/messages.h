@@ -15,7 +15,7 @@ enum class MessageType : uint8_t {
   kFeedReport,    // Report: from a child
   kUploadReport,  // Report, then cursors while the hop is new: to a speaker
   kKeyframeAsk,   // a stream, and the number from which a keyframe would do
-  kProbe,         // one datagram of a train that measures an uplink
+  kProbe,         // one datagram of a train that measures a path
   kProbeResult,
 };
 

@@ -7,7 +7,12 @@ namespace {
 constexpr uint8_t kQuickHeartbeats = 4;
 constexpr Duration kQuickHeartbeatInterval = 4ms;
 // A backlog that outlasts a keyframe's burst means overload, which redundancy would only deepen.
-constexpr Duration kThriftyAfter = 120ms;
+constexpr Duration kOverloadAfter = 120ms;
+constexpr Duration kShortestEvidence = 80ms;
+constexpr Duration kLongestEvidence = 450ms;  // any longer, and the hop had an outage, not a queue
+constexpr float kFailingShare = 0.25F;
+constexpr int kReviewsToFail = 3;
+constexpr float kUsualLossMargin = 0.2F;
 constexpr std::array kPacedPriorities{Priority::kRepair, Priority::kVideo, Priority::kLate};
 
 Stage stage_carried(Direction direction) {
@@ -35,6 +40,7 @@ Hop& Outlet::open(MemberId to, Direction direction) {
       Hop{.sender = HopSender(context_, to, transport_.find(to), next_session_++),
           .direction = direction,
           .opened = context_.now,
+          .reviewed_until = context_.now,
           .next_heartbeat = context_.now,
           .quick_heartbeats = direction == Direction::kFeed ? kQuickHeartbeats : uint8_t{0}});
   return *hops_.emplace_back(std::move(hop));
@@ -53,14 +59,16 @@ Hop* Outlet::find(MemberId to, Direction direction) const {
   return nullptr;
 }
 
-bool Outlet::thrifty() const {
-  return backlog_since_ != kNever && context_.now - backlog_since_ > kThriftyAfter;
+float Outlet::scarcity() const {
+  const bool overloaded =
+      backlog_since_ != kNever && context_.now - backlog_since_ > kOverloadAfter;
+  return overloaded ? std::numeric_limits<float>::infinity() : uplink_.scarcity();
 }
 
 void Outlet::offer(Hop& hop, Stream& stream, const Stream::Slot& slot) {
   if (stream.is_video() && !hop.carries_video()) return;
   hop.sender.offer(stream, slot, stream.whole_group_size(slot, stage_carried(hop.direction)),
-                   thrifty());
+                   scarcity());
 }
 
 void Outlet::send_to_all(Direction direction, Stream& stream, const Stream::Slot& slot) {
@@ -68,7 +76,7 @@ void Outlet::send_to_all(Direction direction, Stream& stream, const Stream::Slot
   const uint8_t group_size = stream.whole_group_size(slot, stage_carried(direction));
   for (const auto& hop : hops_) {
     if (hop->direction != direction || (stream.is_video() && !hop->carries_video())) continue;
-    hop->sender.offer(stream, slot, group_size, thrifty());
+    hop->sender.offer(stream, slot, group_size, scarcity());
     send_audio(*hop);
     if (backlog_since_ == kNever) send_group(*hop, Priority::kVideo);
   }
@@ -77,7 +85,7 @@ void Outlet::send_to_all(Direction direction, Stream& stream, const Stream::Slot
 
 bool Outlet::on_report(Hop& hop, const Report& report) {
   if (report.session != hop.sender.session()) return false;
-  const Duration round_trip = hop.sender.on_report(report, thrifty());
+  const Duration round_trip = hop.sender.on_report(report, scarcity());
   if (hop.confirmed) transport_.sample_round_trip(hop.sender.to(), round_trip);
   hop.quick_heartbeats = 0;
   return true;
@@ -103,7 +111,9 @@ bool Outlet::send(Hop& hop, std::optional<Priority> waiting) {
     hop.sender.write_heartbeat(status, message);
   }
   transport_.send(hop.sender.to(), message);
-  uplink_.charge(context_.now, message.size() + kLinkOverheadBytes);
+  const size_t wire_bytes = message.size() + kLinkOverheadBytes;
+  uplink_.charge(context_.now, wire_bytes);
+  hop.sender.note_wire_bytes(wire_bytes);
   return true;
 }
 
@@ -189,17 +199,38 @@ Audience Outlet::audience() const {
   return {static_cast<uint8_t>(std::min<uint32_t>(listeners, kMaxMembers)), reach};
 }
 
+void Outlet::weigh(Hop& hop, UplinkEvidence& evidence) const {
+  const HopPath& path = hop.sender.path();
+  const Duration span = path.last_report() - hop.reviewed_until;
+  hop.sender.drop_finished();
+  hop.strained = false;
+  if (!hop.confirmed || span < kShortestEvidence) return;
+  hop.reviewed_until = path.last_report();
+  const HopSender::Outcomes outcomes = hop.sender.take_outcomes();
+  if (span > kLongestEvidence) return;
+  const double kbps = outcomes.bytes_arrived * 8. / to_ms(span);
+  ++evidence.reporting_hops;
+  evidence.delivered_kbps += kbps;
+  if (hop.direction == Direction::kFeed) evidence.fed_kbps += kbps;
+
+  // A queue too short to notice, or older than the hop, still shows in what repair cannot mend.
+  const bool failing =
+      outcomes.lost > 0 && outcomes.groups_failed > kFailingShare * outcomes.groups;
+  hop.failing_reviews = failing ? std::min(hop.failing_reviews + 1, kReviewsToFail) : 0;
+  hop.strained = path.queueing() || hop.failing_reviews >= kReviewsToFail;
+  if (hop.strained) {
+    ++evidence.strained_hops;
+    return;
+  }
+  evidence.arrived += outcomes.arrived;
+  evidence.lost += outcomes.lost;
+  const float usual_loss = uplink_.calm_loss() + kUsualLossMargin;
+  if (outcomes.lost <= usual_loss * (outcomes.lost + outcomes.arrived)) ++evidence.clear_hops;
+}
+
 UplinkEvidence Outlet::review() {
   UplinkEvidence evidence{.saturated = backlog_since_ <= last_review_};
-  for (const auto& hop : hops_) {
-    const HopSender::Outcomes outcomes = hop->sender.take_outcomes();
-    hop->sender.drop_finished();
-    if (hop->sender.path().last_report() <= last_review_) continue;
-    ++evidence.reporting_hops;
-    if (hop->sender.path().queueing()) ++evidence.queueing_hops;
-    evidence.arrived += outcomes.arrived;
-    evidence.lost += outcomes.lost;
-  }
+  for (const auto& hop : hops_) weigh(*hop, evidence);
   last_review_ = context_.now;
   std::ranges::sort(hops_, {}, [](const auto& hop) {
     return std::tuple(hop->direction != Direction::kUpload,

@@ -17,16 +17,20 @@ struct Hop {
   HopSender sender;
   Direction direction = Direction::kFeed;
   Time opened;
+  Time reviewed_until;
   Time next_heartbeat;
   uint8_t quick_heartbeats = 0;
   bool confirmed = false;  // a report has come
   bool fenced = false;     // the gate refused, so nothing goes before the next heartbeat
+  bool strained = false;   // at the last review
+  uint8_t failing_reviews = 0;
 
   bool video_allowed = true;  // by the tree on a feed, and by the host on an upload
   bool video_paused = false;  // for the sake of the receiver's downlink
-  Time video_resumes;
-  Duration video_pause{};
-  uint8_t queueing_reviews = 0;
+  Time video_resumed = kLongAgo;
+  Time next_train;
+  Duration train_interval{};
+  uint8_t strained_reviews = 0;
 
   bool carries_video() const { return video_allowed && !video_paused; }
 };
@@ -60,7 +64,7 @@ class Outlet {
   UplinkEvidence review();
 
  private:
-  bool thrifty() const;
+  float scarcity() const;
   bool send(Hop& hop, std::optional<Priority> waiting);
   void send_audio(Hop& hop);
   void send_group(Hop& hop, Priority priority);
@@ -68,6 +72,7 @@ class Outlet {
   void send_backlog();
   void beat(Hop& hop);
   void update_deadline();
+  void weigh(Hop& hop, UplinkEvidence& evidence) const;
 
   Context& context_;
   Transport& transport_;

@@ -39,10 +39,10 @@ Choice cheapest(uint32_t needed, float loss, float failure_price) {
 
 uint32_t spare_datagrams(uint32_t needed, const Odds& odds) {
   const auto listeners = static_cast<float>(odds.listeners);
-  float price = kLateFramePrice * (1 + listeners);
+  float price = kLateFramePrice * (1 + listeners) / odds.scarcity;
   for (int round = 0; round < std::min(odds.later_rounds, kMostRoundsWeighed); ++round) {
-    price =
-        kTypicalShortfall * (1 + cheapest(1, odds.loss, price).cost) + kLostRoundPrice * listeners;
+    price = kTypicalShortfall * (1 + cheapest(1, odds.loss, price).cost) +
+            kLostRoundPrice * listeners / odds.scarcity;
   }
   return cheapest(needed, odds.loss, price).spare;
 }

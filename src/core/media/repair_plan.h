@@ -9,6 +9,7 @@ struct Odds {
   float loss = 0;
   int later_rounds = 0;    // resends that could still arrive in time, should this round fail
   uint32_t listeners = 0;  // others who wait for the receiver
+  float scarcity = 1;      // what a datagram costs, against one on an idle uplink
 };
 
 // How many datagrams to send beyond the `needed` that must arrive. It minimises the expected bytes

@@ -37,9 +37,10 @@ Room room_for(uint32_t uplink_kbps, uint32_t call_kbps, uint32_t max_children) {
   const double feeds = usable / call_kbps;
   const uint32_t most = children(feeds / kLightRepair);
   const double left = usable - most * static_cast<double>(call_kbps);
+  const double audio_kbps = std::min<double>(kAudioFeedKbps, call_kbps * kLightRepair);
   return {.comfortable = children(feeds / kHeavyRepair - kSpeakingReserve),
           .most = most,
-          .audio_only = children(most + left / kAudioFeedKbps)};
+          .audio_only = children(std::max(most + left / audio_kbps, 1.))};
 }
 
 CallRate::CallRate() {
@@ -76,7 +77,7 @@ void CallRate::add_sample(Time now, double kbps) {
   std::nth_element(sorted.begin(), sorted.begin() + count / 2, sorted.begin() + count);
   const double typical = sorted[count / 2];
 
-  if (typical > kbps_ * kMargin) {
+  if (!measured_ || typical > kbps_ * kMargin) {
     adopt(step_of(typical));
   } else if (typical * kMargin > kbps_) {
     lower_since_ = kNever;

@@ -12,11 +12,17 @@ constexpr uint32_t kMostKbps = 10'000'000;
 
 constexpr uint32_t kReviewsToConvict = 2;
 constexpr double kCut = 0.92;
-constexpr double kDeepestCut = 0.3;
 constexpr Duration kSettleTime = 400ms;  // until reports show what a cut did
 constexpr double kPaceRise = 1.1;
 constexpr float kCalmLossWeight = 0.15F;
 constexpr float kLossMargin = 0.05F;
+constexpr float kMostLossStep = 0.2F;  // an overflow may show as loss before it shows as delay
+constexpr float kMostCalmLoss = 0.35F;
+// Beyond this share of the pace, the wait behind redundancy costs more time than it saves.
+constexpr double kFullUse = 0.8;
+constexpr float kScarcityRise = 2;
+constexpr float kScarcityFall = 0.7F;
+constexpr float kMostScarcity = 2048;
 constexpr double kProbeTrust = 0.9;
 constexpr uint32_t kMostProbeGain = 4;
 
@@ -33,41 +39,54 @@ Uplink::Uplink(uint32_t claimed_kbps)
       measured_(claimed_kbps != 0) {}
 
 bool Uplink::review(Time now, const UplinkEvidence& evidence) {
-  const double sent_kbps = static_cast<double>(bytes_) * 8 / to_ms(now - last_review_);
+  const double use = static_cast<double>(bytes_) * 8 / to_ms(now - last_review_) / pace_kbps_;
   bytes_ = 0;
   last_review_ = now;
-  const uint32_t outcomes = evidence.arrived + evidence.lost;
-  if (outcomes == 0 || now < settles_) return false;
-  const float loss = static_cast<float>(evidence.lost) / static_cast<float>(outcomes);
+  const bool full = use > kFullUse || evidence.congested();
+  scarcity_ = std::clamp(scarcity_ * (full ? kScarcityRise : kScarcityFall), 1.F, kMostScarcity);
+  if (evidence.reporting_hops == 0 || now < settles_) return false;
 
   if (!evidence.congested()) {
-    if (evidence.saturated && evidence.queueing_hops == 0 && loss < calm_loss_ + kLossMargin) {
-      pace_kbps_ = bounded(pace_kbps_ * kPaceRise);  // the link takes all that the pacer gives it
-    }
-    calm_loss_ += (loss - calm_loss_) * kCalmLossWeight;
     congested_reviews_ = 0;
-    carried_kbps_ = 0;
+    review_calm(evidence);
     return false;
   }
-
-  // While a queue stands the link is never idle, so what it carried is its rate.
-  const double passed = std::min(1.0, (1.0 - loss) / std::max(1.0 - calm_loss_, 0.1));
-  carried_kbps_ = std::max(carried_kbps_, sent_kbps * passed);
-  if (++congested_reviews_ < kReviewsToConvict) return false;
-  const double rate = std::clamp<double>(carried_kbps_, sent_kbps * kDeepestCut, kMostKbps);
-  pace_kbps_ = bounded(std::min<double>(rate, pace_kbps_) * kCut);
-  kbps_ = std::min(kbps_, pace_kbps_);
+  if (congested_reviews_++ == 0 || evidence.delivered_kbps > best_.delivered_kbps) best_ = evidence;
+  if (congested_reviews_ < kReviewsToConvict) return false;
   congested_reviews_ = 0;
-  carried_kbps_ = 0;
   settles_ = now + kSettleTime;
+  cut();
   return true;
 }
 
+void Uplink::review_calm(const UplinkEvidence& evidence) {
+  const uint32_t outcomes = evidence.arrived + evidence.lost;
+  if (outcomes == 0) return;
+  const float excess =
+      static_cast<float>(evidence.lost) / static_cast<float>(outcomes) - calm_loss_;
+  if (evidence.saturated && evidence.strained_hops == 0 && excess < kLossMargin) {
+    pace_kbps_ = bounded(pace_kbps_ * kPaceRise);  // the link takes all that the pacer gives it
+  }
+  calm_loss_ =
+      std::min(calm_loss_ + std::min(excess, kMostLossStep) * kCalmLossWeight, kMostCalmLoss);
+}
+
+// While a queue stands the link is never idle, so what it carried is its rate. Children can count
+// only on what reached them, after loss and after this peer's own speech.
+void Uplink::cut() {
+  const double carried_kbps = best_.delivered_kbps / (1 - calm_loss_);
+  pace_kbps_ = bounded(std::min<double>(carried_kbps, pace_kbps_) * kCut);
+  const double useful_kbps = best_.fed_kbps > 0 ? best_.fed_kbps : best_.delivered_kbps;
+  kbps_ = std::min({kbps_, pace_kbps_, bounded(useful_kbps)});
+  measured_ = true;
+}
+
 void Uplink::on_probe_result(uint32_t kbps) {
-  const uint32_t found = bounded(std::min<double>(kbps * kProbeTrust, kbps_ * kMostProbeGain));
+  const double trusted_kbps = std::min<double>(kbps * kProbeTrust, kbps_ * kMostProbeGain);
+  const uint32_t found = bounded(trusted_kbps * (1 - calm_loss_));
   // A probe can be held back by its receiver, so it lowers nothing but the first guess.
   if (found > kbps_ || !measured_) kbps_ = std::min(found, ceiling_kbps_);
-  pace_kbps_ = measured_ ? std::max(pace_kbps_, kbps_) : bounded(kbps);
+  pace_kbps_ = measured_ ? std::max(pace_kbps_, bounded(trusted_kbps)) : bounded(kbps);
   measured_ = true;
 }
 

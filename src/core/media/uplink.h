@@ -9,13 +9,18 @@ namespace lanternhall::media {
 // What all hops' reports said since the last review.
 struct UplinkEvidence {
   uint32_t reporting_hops = 0;
-  uint32_t queueing_hops = 0;
-  uint32_t arrived = 0;
+  uint32_t strained_hops = 0;  // a queue stands on the way, or repair no longer keeps up
+  uint32_t clear_hops = 0;     // neither strained nor unusually lossy
+  uint32_t arrived = 0;        // datagrams on the hops that are not strained
   uint32_t lost = 0;
+  double delivered_kbps = 0;
+  double fed_kbps = 0;     // the part of that which went to children
   bool saturated = false;  // datagrams waited for the pacer all the while
 
-  // The uplink is the one link that all hops share.
-  bool congested() const { return queueing_hops * 2 > reporting_hops; }
+  // The uplink is the one link that all hops share, so a few clear ones acquit it.
+  bool congested() const {
+    return strained_hops * 3 >= reporting_hops && clear_hops * 4 < reporting_hops;
+  }
 };
 
 // This peer's estimate of its uplink, and the pacer that keeps the access queue short by it, so
@@ -29,6 +34,10 @@ class Uplink {
   bool measured() const { return measured_; }
   // Whether a measurement could raise the figure.
   bool may_be_faster() const { return kbps_ < ceiling_kbps_ * 9 / 10; }
+  // The loss that shows while no queue stands, and so is not congestion.
+  float calm_loss() const { return calm_loss_; }
+  // What a redundant datagram costs: 1 on an idle uplink, and far more on a nearly full one.
+  float scarcity() const { return scarcity_; }
 
   void charge(Time now, size_t wire_bytes) {
     busy_until_ = std::max(busy_until_, now) + Duration{wire_bytes * 8000 / pace_kbps_};
@@ -45,6 +54,9 @@ class Uplink {
   static constexpr Duration kLongestBurst = 20ms;
   static constexpr Duration kShortestQueue = 8ms;
 
+  void review_calm(const UplinkEvidence& evidence);
+  void cut();
+
   uint32_t ceiling_kbps_;
   uint32_t kbps_;
   uint32_t pace_kbps_;
@@ -53,9 +65,10 @@ class Uplink {
 
   size_t bytes_ = 0;
   Time last_review_ = kLongAgo;
-  float calm_loss_ = 0;  // while no queue stood: the loss that is not congestion
+  float calm_loss_ = 0;
+  float scarcity_ = 1;
   uint32_t congested_reviews_ = 0;
-  double carried_kbps_ = 0;  // the most, over those reviews
+  UplinkEvidence best_;  // of those reviews, the one that delivered most
   Time settles_ = kLongAgo;
 };
 

@@ -1,47 +1,34 @@
 #pragma once
 
-#include <vector>
-
-#include "core/boundary/context.h"
-#include "core/link/transport.h"
+#include "core/media/trains.h"
 #include "core/media/uplink.h"
 
 namespace lanternhall::media {
 
 // Measures an uplink that media cannot: one with no claim, or one whose figure was lowered and may
-// have recovered. A short train of datagrams leaves back to back, and the uplink spaces them out.
+// have recovered.
 class UplinkProbe {
  public:
-  UplinkProbe(Context& context, Transport& transport, Uplink& uplink)
-      : context_(context), transport_(transport), uplink_(uplink) {}
+  UplinkProbe(Context& context, const Transport& transport, Trains& trains, Uplink& uplink)
+      : context_(context), transport_(transport), trains_(trains), uplink_(uplink) {}
 
   // Call a few times a second.
-  void send_if_due(MemberId neighbour);
+  void send_if_due(MemberId parent);
   void on_uplink_lowered();
-  void on_result(Reader& body);
-
-  // The part that times other peers' trains.
-  void on_train_datagram(MemberId from, Reader& body);
-  void answer_finished_trains();
-  Time deadline() const;
+  void on_result(const TrainResult& result);
 
  private:
-  struct Train {
-    MemberId from = kNobody;
-    uint8_t id = 0;
-    uint32_t arrivals = 0;
-    Time first;
-    Time last;
-  };
+  MemberId timekeeper(MemberId parent) const;
 
   Context& context_;
-  Transport& transport_;
+  const Transport& transport_;
+  Trains& trains_;
   Uplink& uplink_;
-  uint8_t id_ = 0;
-  bool awaiting_result_ = false;
+  std::optional<TrainId> awaited_;
   Time next_ = kLongAgo;
-  Duration pause_ = 4s;
-  std::vector<Train> trains_;
+  Time lowered_ = kLongAgo;
+  Duration first_pause_{};
+  Duration pause_ = 2s;
 };
 
 }  // namespace lanternhall::media
