@@ -185,6 +185,7 @@ TEST_F(Violations, AHostIsOrphanedOnlyByASpeakerThatItHasAPathTo) {
   const auto host_alone = [&] {
     for (int beat = 0; beat < 70; ++beat) {
       trace_term(0, kOriginated, 1);
+      admit(2, 0, 1);
       starve({0}, 100ms);
     }
   };
