@@ -5,9 +5,9 @@
 namespace lanternhall::check {
 namespace {
 
-constexpr std::array kAbortReasons = {"refused",       "grant_timed_out",  "probe_timed_out",
-                                      "lease_ended",   "parent_recovered", "superseded",
-                                      "candidate_gone"};
+constexpr std::array kAbortReasons = {"refused",        "grant_timed_out",  "probe_timed_out",
+                                      "lease_ended",    "parent_recovered", "superseded",
+                                      "candidate_gone", "too_far_behind"};
 constexpr std::array kTransferPhases = {"prepare", "probe", "commit", "drain", "aborted"};
 
 std::string name_in(std::span<const char* const> names, uint64_t value) {

@@ -37,6 +37,7 @@ enum class AbortReason : uint8_t {
   kParentRecovered,
   kSuperseded,
   kCandidateGone,
+  kTooFarBehind,
 };
 
 enum class TransferPhase : uint8_t { kPrepare, kProbe, kCommit, kDrain, kAborted };

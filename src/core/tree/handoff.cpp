@@ -17,6 +17,11 @@ constexpr Duration kStaleAnswerInterval = 20ms;
 constexpr Duration kUnnoticedLag = 2 * kBeaconInterval;
 // Any later, and the media would be too old to play.
 constexpr Duration kLongestLag = 300ms;
+// A candidate that falls behind as fast as we do is below us, or is easing too.
+constexpr Duration kLagOvershoot = 100ms;
+// Asks are repeated at least eight times in this, so the candidate is gone.
+constexpr Duration kGrantWait = 400ms;
+constexpr int kGrantRoundTrips = 4;
 
 AbortReason expiry_reason(const Attempt& attempt) {
   if (!attempt.answered) return AbortReason::kGrantTimedOut;
@@ -73,7 +78,7 @@ void Handoff::transmit(Attempt& attempt) {
     around_.send(to, Prepare{attempt.generation, attempt.lease});
   } else if (attempt.phase == Attempt::Phase::kProbing) {
     around_.send(to, Probe{attempt.generation, attempt.their_nonce, attempt.our_nonce,
-                           attempt.echoed ? ByteView{} : probe_padding()});
+                           attempt.most_lag ? ByteView{} : probe_padding()});
   } else {
     std::array<uint8_t, kMaxCursorBytes> storage;
     Writer cursors(storage);
@@ -96,7 +101,7 @@ void Handoff::transmit(Attempt& attempt) {
 
 // A rescue is repeated well within a round trip: a lost ask would otherwise add one to the gap.
 Duration Handoff::resend_interval(const Attempt& attempt) const {
-  if (attempt.phase == Attempt::Phase::kProbing && attempt.echoed) return kUnnoticedLag;
+  if (attempt.phase == Attempt::Phase::kProbing && attempt.most_lag) return kUnnoticedLag;
   if (!attempt.rescue) return around_.round_trip(attempt.candidate) / 2 + 2 * kQuickResend;
   if (attempt.answered) return kSlowResend;
   return std::min(kQuickResend * attempt.sends, kSlowResend);
@@ -193,7 +198,8 @@ void Handoff::swap(const Attempt& winner) {
                  .other = winner.candidate,
                  .generation = winner.generation,
                  .detail = rollback});
-  upstream_.swap_to(winner.candidate, winner.generation);
+  upstream_.swap_to(winner.candidate, winner.generation, winner.rescue && old_parent != kNobody);
+  if (rollback) upstream_.pin();
   if (old_parent != kNobody) around_.send(old_parent, release);
   listener_.on_swapped(winner);
 }
@@ -233,11 +239,17 @@ void Handoff::on(MemberId from, const ProbeEcho& echo) {
     return;
   }
   const Duration behind = std::min(echo.position.behind(upstream_.position()), kLongestLag);
-  if (behind >= kUnnoticedLag) easing_.aim_for(std::min(easing_.applied() + behind, kLongestLag));
+  const bool first = !attempt->most_lag;
+  if (first) attempt->most_lag = std::min(behind + kLagOvershoot, kLongestLag);
+  if (behind >= kUnnoticedLag) {
+    easing_.aim_for(std::min(easing_.applied() + behind, *attempt->most_lag));
+  }
   // Easing goes on during the commit's round trip, at half speed.
-  if (behind <= kUnnoticedLag + around_.round_trip(from) / 2 || easing_.applied() >= kLongestLag) {
+  if (behind <= kUnnoticedLag + around_.round_trip(from) / 2) {
     enter(*attempt, Attempt::Phase::kCommitting);
-  } else if (!std::exchange(attempt->echoed, true)) {
+  } else if (easing_.applied() >= *attempt->most_lag) {
+    abort(attempt->generation, AbortReason::kTooFarBehind);
+  } else if (first) {
     transmit(*attempt);
   }
 }
@@ -253,7 +265,11 @@ void Handoff::on(MemberId from, const Refusal& refusal) {
 void Handoff::tick() {
   for (size_t i = attempts_.size(); i-- > 0;) {
     Attempt& attempt = attempts_[i];
-    if (around_.now() >= attempt.lease_end()) {
+    const Duration grant_wait =
+        kGrantWait + kGrantRoundTrips * around_.round_trip(attempt.candidate);
+    if (around_.now() >= attempt.lease_end() ||
+        (attempt.phase == Attempt::Phase::kPreparing &&
+         around_.now() >= attempt.began + grant_wait)) {
       abort(attempt.generation, expiry_reason(attempt));
       continue;
     }

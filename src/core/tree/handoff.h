@@ -17,7 +17,7 @@ struct Attempt {
   Phase phase = Phase::kPreparing;
   std::optional<Rescue> rescue;  // set if it is not a planned move
   bool answered = false;
-  bool echoed = false;
+  std::optional<Duration> most_lag;  // set by the first echo
   Time began;
   Duration lease{};
   Time resend_at;

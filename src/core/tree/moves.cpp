@@ -31,6 +31,8 @@ const char* explain(AbortReason reason, const Refusal* refusal) {
       return "the probe of the new parent failed";
     case AbortReason::kLeaseEnded:
       return "no media came from the new parent before the lease ended";
+    case AbortReason::kTooFarBehind:
+      return "the new parent's media is too far behind";
     case AbortReason::kCandidateGone:
       return "the new parent left or restarted";
     default:

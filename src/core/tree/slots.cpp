@@ -150,6 +150,7 @@ void Slots::on(MemberId from, const Prepare& prepare) {
 
 void Slots::on(MemberId from, const Probe& probe) {
   Slot* slot = find_or_refuse(from, probe.generation);
+  if (slot != nullptr && from == upstream_.parent()) return revoke(*slot, RefusalReason::kAncestor);
   // Without a live feed we do not echo, and the child's probe fails.
   if (slot == nullptr || probe.echo != slot->nonce || !upstream_.fed()) return;
   if (slot->state == State::kReserved) slot->state = State::kProbed;
@@ -256,8 +257,8 @@ void Slots::refuse(MemberId child, Generation generation, RefusalReason reason) 
   around_.send(child, refusal);
 }
 
-void Slots::revoke(const Slot& slot) {
-  refuse(slot.child, slot.generation, RefusalReason::kNoSlot);
+void Slots::revoke(const Slot& slot, RefusalReason reason) {
+  refuse(slot.child, slot.generation, reason);
   free(slot);
 }
 

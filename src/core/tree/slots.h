@@ -79,7 +79,7 @@ class Slots {
   void make_room_for(const Rescue& rescue);
   void commit(Slot& slot, const Position& position, ByteView cursors);
   void refuse(MemberId child, Generation generation, RefusalReason reason);
-  void revoke(const Slot& slot);
+  void revoke(const Slot& slot, RefusalReason reason = RefusalReason::kNoSlot);
   void free(const Slot& slot);
   Duration silence_of(MemberId child) const;
   void share_video();

@@ -55,7 +55,7 @@ Report Survey::own_report() {
   }
   const Room room = slots_.room();
   return {upstream_.parent(), clamp_byte(room.comfortable), clamp_byte(room.most), access_ms_,
-          upstream_.pinned()};
+          upstream_.rescued(), upstream_.pinned()};
 }
 
 // The one-way cost of leaving the host's region, from the shortest round trip inside it and the
@@ -128,12 +128,19 @@ void Survey::record(MemberId member, const Report& report) {
   for (Entry& entry : entries_) {
     if (entry.member != member) continue;
     changed_ |= entry.report != report;
+    if (report.rescued && report.parent != entry.report.parent) doubt(entry.report.parent);
     entry = {member, report, around_.now()};
     return;
   }
   if (entries_.size() == kMaxMembers) return;
   entries_.push_back({member, report, around_.now()});
   changed_ = true;
+}
+
+// It is offered to nobody until it reports again.
+void Survey::doubt(MemberId member) {
+  const auto entry = std::ranges::find(entries_, member, &Entry::member);
+  if (entry != entries_.end()) entry->report.comfortable = entry->report.most = 0;
 }
 
 bool Survey::pinned(MemberId member) const {

@@ -42,6 +42,7 @@ class Survey {
   uint32_t measure_region_gap() const;
   void report_to_host();
   void record(MemberId member, const Report& report);
+  void doubt(MemberId member);
   void publish();
   void send_map(MemberId child);
   void send_map_to_children();

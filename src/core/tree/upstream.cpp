@@ -16,9 +16,10 @@ bool Upstream::fed() const {
 
 Generation Upstream::next_generation() { return {around_.log.incarnation(), ++last_counter_}; }
 
-void Upstream::swap_to(MemberId parent, Generation generation) {
+void Upstream::swap_to(MemberId parent, Generation generation, bool rescued) {
   LANTERNHALL_REQUIRE(!root_ && generation > generation_);
   parent_ = parent;
+  rescued_ = rescued;
   generation_ = generation;
   attached_at_ = around_.now();
   pinned_until_ = kLongAgo;

@@ -13,8 +13,9 @@ class Upstream {
   Generation generation() const { return generation_; }
   const Position& position() const { return position_; }
   bool is_root() const { return root_; }
-  // The application chose the present parent, not long ago.
+  // The application chose the present parent not long ago, or a move away from it failed.
   bool pinned() const { return around_.now() < pinned_until_; }
+  bool rescued() const { return rescued_; }
   Time attached_at() const { return attached_at_; }
   Time heard_at() const { return heard_at_; }  // the parent's last datagram
   Time fed_at() const { return fed_at_; }      // the last sign of life from the host
@@ -25,7 +26,7 @@ class Upstream {
   // Each call burns a generation, whether or not it is ever used.
   Generation next_generation();
 
-  void swap_to(MemberId parent, Generation generation);
+  void swap_to(MemberId parent, Generation generation, bool rescued);
   void pin();
   void drop_parent();
   void note_heard() { heard_at_ = around_.now(); }
@@ -44,6 +45,7 @@ class Upstream {
   uint64_t last_counter_ = 0;
   Position position_;
   bool root_ = false;
+  bool rescued_ = false;
   Time attached_at_ = kLongAgo;
   Time pinned_until_ = kLongAgo;
   Time heard_at_ = kLongAgo;

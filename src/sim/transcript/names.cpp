@@ -22,7 +22,7 @@ std::string_view name_of(TraceKind kind) {
 
 std::string_view name_of(AbortReason reason) {
   return among(reason, {"refused", "grant timed out", "probe timed out", "lease ended",
-                        "parent recovered", "superseded", "candidate gone"});
+                        "parent recovered", "superseded", "candidate gone", "too far behind"});
 }
 
 std::string_view name_of(TransferPhase phase) {
