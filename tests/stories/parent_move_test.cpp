@@ -57,12 +57,10 @@ struct Message {
   const char* to;
 };
 
-const Message kBeforeTheSwap[] = {{"Prepare", tree::Prepare{}, "di", "cy"},
-                                  {"Grant", tree::Grant{}, "cy", "di"},
-                                  {"Probe", tree::Probe{}, "di", "cy"},
-                                  {"ProbeEcho", tree::ProbeEcho{}, "cy", "di"},
-                                  {"Commit", tree::Commit{}, "di", "cy"},
-                                  {"NewFeed", Channel::kFeed, "cy", "di"}};
+const Message kBeforeTheSwap[] = {
+    {"Prepare", tree::Prepare{}, "di", "cy"}, {"Grant", tree::Grant{}, "cy", "di"},
+    {"Probe", tree::Probe{}, "di", "cy"},     {"ProbeEcho", tree::ProbeEcho{}, "cy", "di"},
+    {"Commit", tree::Commit{}, "di", "cy"},   {"NewFeed", Channel::kFeed, "cy", "di"}};
 const Message kAfterTheSwap[] = {{"Release", tree::Release{}, "di", "bo"},
                                  {"Renew", tree::Renew{}, "di", "cy"}};
 

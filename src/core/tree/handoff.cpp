@@ -267,9 +267,8 @@ void Handoff::tick() {
     Attempt& attempt = attempts_[i];
     const Duration grant_wait =
         kGrantWait + kGrantRoundTrips * around_.round_trip(attempt.candidate);
-    if (around_.now() >= attempt.lease_end() ||
-        (attempt.phase == Attempt::Phase::kPreparing &&
-         around_.now() >= attempt.began + grant_wait)) {
+    if (around_.now() >= attempt.lease_end() || (attempt.phase == Attempt::Phase::kPreparing &&
+                                                 around_.now() >= attempt.began + grant_wait)) {
       abort(attempt.generation, expiry_reason(attempt));
       continue;
     }

@@ -125,7 +125,7 @@ struct Report {
   uint32_t most = 0;
   uint32_t access_ms = 0;
   bool rescued = false;  // its last parent fell silent
-  bool pinned = false;  // wants no advice
+  bool pinned = false;   // wants no advice
   auto fields() { return std::tie(parent, comfortable, most, access_ms, rescued, pinned); }
   friend bool operator==(const Report&, const Report&) = default;
 };

@@ -54,8 +54,8 @@ Report Survey::own_report() {
     if (change > kAccessHysteresisMs + access_ms_ / 4) access_ms_ = measured;
   }
   const Room room = slots_.room();
-  return {upstream_.parent(), clamp_byte(room.comfortable), clamp_byte(room.most), access_ms_,
-          upstream_.rescued(), upstream_.pinned()};
+  return {upstream_.parent(), clamp_byte(room.comfortable), clamp_byte(room.most),
+          access_ms_,         upstream_.rescued(),          upstream_.pinned()};
 }
 
 // The one-way cost of leaving the host's region, from the shortest round trip inside it and the
