@@ -1,8 +1,10 @@
 """`lanternhall demo`, as a new user runs it."""
 
+import os
 import re
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -58,3 +60,17 @@ def test_an_interrupted_demo_fails_and_leaves_no_process(
     assert demo.returncode != 0
     wait_until(lambda: not any(map(is_running, children)), "its processes to end")
     assert how is signal.SIGKILL or list(tmp_path.iterdir()) == []
+
+
+def test_a_broken_promise_is_named_and_fails_the_demo(tmp_path: Path) -> None:
+    with start_demo(tmp_path) as demo:
+        assert demo.stdout
+        next(line for line in demo.stdout if "An ordinary moment" in line)
+        _, *peers = children_of(demo)
+        listener = int(peers[-2])  # a phone, and not the one that speaks
+        os.kill(listener, signal.SIGSTOP)
+        time.sleep(2 * PLANNED_GAP_LIMIT_MS / 1000)
+        os.kill(listener, signal.SIGCONT)
+        story = demo.stdout.read()
+    assert re.search(r"Promise 4 BROKEN.*kit heard nothing", story, re.DOTALL), story
+    assert demo.returncode == 1

@@ -60,6 +60,7 @@ class Story {
     frozen_ = nullptr;
     Records listeners = call_.records();
     fmt::print("\n{}\n", paint(Tone::kHeading, title));
+    std::fflush(stdout);
     const Time from = now();
     call_.take_longest_stall();
     action();
