@@ -9,6 +9,8 @@ namespace {
 
 // Work waits for the next turn, so that each wake-up and each system call serves many peers.
 constexpr Duration kTurn = 1ms;
+// Over loopback, what these tasks sent is then read while it is still in the cache.
+constexpr size_t kTasksBetweenReads = 32;
 constexpr Duration kExchangeInterval = 10ms;
 // After its calls end: how long a thread waits for a silent neighbour, and for one that talks, and
 // how long it stays to acknowledge their last notes.
@@ -23,10 +25,19 @@ constexpr Duration kTolerableLag = 200ms;
 // Begins a heartbeat, where an envelope has its mark. The last byte is the version.
 constexpr std::array<uint8_t, 8> kHeartbeatTag = {'L', 'N', 'H', 'L', 'S', 'W', 'M', 1};
 
+void prefetch(const sim::Datagram* datagram) {
+  constexpr size_t kLineBytes = 64;
+  constexpr size_t kUsualBytes = 1152;
+  if (datagram == nullptr) return;
+  for (size_t at = 0; at < kUsualBytes; at += kLineBytes) {
+    __builtin_prefetch(reinterpret_cast<const char*>(datagram) + at);
+  }
+}
+
 }  // namespace
 
 Lane::Lane(Machine& machine, uint16_t thread)
-    : facilities_(machine), timer_(facilities_.loop, [this] { turn(); }) {
+    : facilities_(machine), timer_(facilities_.loop, [this] { work(); }) {
   facilities_.thread = thread;
   const uint16_t first_port = machine.addresses[machine.index].port;
   facilities_.socket = std::make_unique<UdpSocket>(
@@ -71,23 +82,41 @@ void Lane::read_clock() {
   for (const auto& call : calls_) call->on_stall(before);
 }
 
-void Lane::turn() {
+void Lane::work() {
   read_clock();
-  const Time began = facilities_.now;
-  while (const auto due = facilities_.tasks.pop_before(began)) {
+  if (next_task_ == turn_.size()) begin_turn();
+  const size_t end = std::min(turn_.size(), next_task_ + kTasksBetweenReads);
+  for (; next_task_ < end; ++next_task_) {
+    if (next_task_ + 1 < turn_.size()) prefetch(turn_[next_task_ + 1].item.datagram);
+    const auto& [due, task] = turn_[next_task_];
     read_clock();
-    if (facilities_.now >= measured_from_ && due->time < measured_until_) {
-      lag_us_.add((facilities_.now - due->time).count());
+    if (facilities_.now >= measured_from_ && due < measured_until_) {
+      lag_us_.add((facilities_.now - due).count());
     }
-    due->item.call->run(due->time, due->item);
+    task.call->run(due, task);
   }
-  if (began >= next_exchange_) {
-    next_exchange_ = began + kExchangeInterval;
+  if (next_task_ < turn_.size()) return timer_.set(facilities_.loop.now() + 1us);
+
+  if (turn_began_ >= next_exchange_) {
+    next_exchange_ = turn_began_ + kExchangeInterval;
     if (is_done()) return facilities_.loop.stop();
     // A blow is noted a moment before its time.
-    exchange_notes(ended_at_ == kNever ? began - kTurn : kNever);
+    exchange_notes(ended_at_ == kNever ? turn_began_ - kTurn : kNever);
   }
-  timer_.set(facilities_.machine.clock.boot_time_at(began + kTurn));
+  timer_.set(std::max(facilities_.machine.clock.boot_time_at(turn_began_ + kTurn),
+                      facilities_.loop.now() + 1us));
+}
+
+// Most of a task's cost is fetching its peer from memory, so each peer's tasks run together. The
+// further a thread falls behind, the more of them there are, and the less each costs.
+void Lane::begin_turn() {
+  turn_began_ = facilities_.now;
+  turn_.clear();
+  next_task_ = 0;
+  while (const auto due = facilities_.tasks.pop_before(turn_began_)) turn_.push_back(*due);
+  std::ranges::stable_sort(turn_, {}, [](const auto& due) {
+    return std::pair{due.item.call, due.item.seat};
+  });
 }
 
 void Lane::exchange_notes(Time complete_until) {

@@ -22,7 +22,8 @@ class Lane final : private Neighbour::Listener {
   check::MachineHealth health() const;
 
  private:
-  void turn();
+  void work();
+  void begin_turn();
   void read_clock();
   void exchange_notes(Time complete_until);
   bool is_done();
@@ -39,6 +40,9 @@ class Lane final : private Neighbour::Listener {
   std::vector<std::unique_ptr<HostedCall>> calls_;
   absl::flat_hash_map<uint32_t, HostedCall*> by_mark_;
   std::map<Address, Neighbour*> by_address_;
+  std::vector<sim::EventQueue<Task>::Due> turn_;
+  size_t next_task_ = 0;
+  Time turn_began_;
   Time measured_from_;
   Time measured_until_;
   Time next_exchange_ = kLongAgo;

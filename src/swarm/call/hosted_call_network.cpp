@@ -77,7 +77,7 @@ void HostedCall::on_datagram(Station receiver, const Address& from, ByteView byt
   if (now >= truth_.measured_from) facilities_.overdue_us.add(std::max(now - arrival, 0us).count());
   const Cargo cargo = envelope.carries_media != 0 ? Cargo::kMedia : Cargo::kControl;
   facilities_.schedule(arrival,
-                       {Task::Kind::kArrival, 0, this,
+                       {Task::Kind::kArrival, receiver, this,
                         facilities_.pool.copy(envelope.route(receiver), in.rest(), cargo)});
 }
 
@@ -87,8 +87,8 @@ void HostedCall::arrive(sim::Datagram* datagram, Time due) {
                                           ? network_.arrive(datagram->route, datagram->size, due)
                                           : std::nullopt;
   if (!through) return facilities_.pool.release(datagram);
-  if (*through == due) return deliver(datagram);
-  facilities_.schedule(*through, {Task::Kind::kDelivery, 0, this, datagram});
+  if (*through <= now_) return deliver(datagram);
+  facilities_.schedule(*through, {Task::Kind::kDelivery, receiver, this, datagram});
 }
 
 void HostedCall::deliver(sim::Datagram* datagram) {
