@@ -33,7 +33,7 @@ def test_a_relay_and_then_the_host_are_killed_amid_chat(
     call: Call, network: ImpairedNetwork, loss: float
 ) -> None:
     network.impair(loss=loss, delay_ms=20)
-    meeting = Meeting(call, size=8)
+    meeting = Meeting(call, size=9)
     for choose in lambda: some_relay(call, meeting.floor), call.host:
         chat_for(call, 0.5)
         victim = choose()
@@ -75,7 +75,7 @@ def test_a_host_that_wakes_after_being_replaced_does_no_harm(call: Call) -> None
 
 
 def test_a_sleeping_relay_loses_its_children_and_comes_back(call: Call) -> None:
-    meeting = Meeting(call)
+    meeting = Meeting(call, size=9)
     sleeper = some_relay(call, meeting.floor)
     below = call.subtree(sleeper)[1:]
     assert_recovers(meeting, Strike(sleeper.pause(), below))

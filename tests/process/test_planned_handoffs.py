@@ -1,5 +1,7 @@
 """A planned handoff interrupts media for under 300 ms, and a failed one changes nothing."""
 
+import time
+
 from harness import Call, ImpairedNetwork, Peer, Profile, now
 from harness.clock import PATIENCE_S
 from harness.media import RECOVERY_LIMIT_S
@@ -30,7 +32,7 @@ def test_moves_and_transfers_at_20_percent_loss(call: Call, network: ImpairedNet
 
 
 def test_a_relay_and_then_the_host_hand_over_on_sigterm(call: Call) -> None:
-    meeting = Meeting(call)
+    meeting = Meeting(call, size=9)
     for leaver in some_relay(call, meeting.floor), call.host():
         stopped_at = leaver.stop()
         assert leaver.run.process.wait(timeout=30) == 0
@@ -95,7 +97,8 @@ def test_thirty_peers_ask_for_eight_slots_at_once(call: Call) -> None:
     crowd = call.gather(30, max_children=4)
     floor = call.speak(host, Profile(video_kbps=100))
     (candidate,) = call.gather(1, max_children=8)
-    call.wait_for_media(floor)
+    assert_whole(call, floor)
+    time.sleep(2)  # for everyone to find a path to the newcomer
 
     began_at = now()
     movers = [peer for peer in crowd if candidate not in call.subtree(peer)]

@@ -111,7 +111,10 @@ class Call:
         return [peer for peer in self.peers.values() if peer.alive and peer.state != "kicked"]
 
     def host(self) -> Peer:
-        claims = [event for peer in self.live() if (event := peer.run.latest.get("host"))]
+        claims = wait_until(
+            lambda: [event for peer in self.live() if (event := peer.run.latest.get("host"))],
+            "a host",
+        )
         return self.peers[max(claims, key=lambda claim: int(claim["term"]))["name"]]
 
     def children(self, parent: Peer) -> list[Peer]:

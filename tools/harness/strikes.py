@@ -59,7 +59,8 @@ def transfer_host(call: Call) -> Strike:
 
 
 def some_relay(call: Call, floor: Floor) -> Peer:
-    """One that is not speaking, and feeds someone who is not speaking either."""
+    """One that is not speaking, and feeds someone who is not speaking either. With at most three
+    children each, any tree of nine has one."""
     return random.choice(wait_until(
         lambda: [
             relay for relay in call.relays()
