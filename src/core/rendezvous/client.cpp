@@ -68,7 +68,14 @@ void RendezvousClient::plan() {
   }
 }
 
+Duration RendezvousClient::refresh_wait() {
+  return context_->random.jittered(role_.first ? rendezvous::kFirstAnchorRefresh
+                                               : rendezvous::kOtherAnchorRefresh);
+}
+
 Duration RendezvousClient::retry_wait(const Server& server) {
+  // Another server stands in, so a whole fleet need not hammer this one, dead or coming back.
+  if (!role_.seeking && server.failing() && any_server_answers()) return refresh_wait();
   const uint32_t doublings = std::min(std::max(server.retries, kQuickRetries) - kQuickRetries, 8U);
   const bool eager = role_.seeking && context_->now - seeking_since_ < kSeekEagerlyFor;
   const Duration slowest = eager ? kEagerSeekerRetry : kSlowestRetry;
@@ -78,8 +85,8 @@ Duration RendezvousClient::retry_wait(const Server& server) {
 std::optional<RendezvousClient::Errand> RendezvousClient::poll() {
   if (context_->now < deadline_) return std::nullopt;
   Server& server = servers_[next_];
-  // After a silence the call may have split, so the servers are asked to introduce its parts.
-  const bool seeking = role_.seeking || server.failing();
+  // This peer may have been cut off with part of the call, so it asks to be introduced to the rest.
+  const bool seeking = role_.seeking || (server.failing() && !any_server_answers());
   const Errand errand{context_->config.rendezvous[next_],
                       {call_, server.token, ++server.asked, server.cookie, role_.anchor, seeking}};
   ++server.retries;
@@ -101,9 +108,7 @@ bool RendezvousClient::on_reply(size_t position, const rendezvous::Reply& reply)
   const bool new_cookie = std::exchange(server.cookie, reply.cookie) != reply.cookie;
   if (reply.proven && !role_.seeking) {
     server.retries = 0;
-    const Duration interval =
-        role_.first ? rendezvous::kFirstAnchorRefresh : rendezvous::kOtherAnchorRefresh;
-    server.due = context_->now + context_->random.jittered(interval);
+    server.due = context_->now + refresh_wait();
   } else if (!reply.proven && new_cookie && (role_.anchor || reply.count == 0)) {
     server.due = context_->now;  // nothing was stored, and others depend on this entry
   }

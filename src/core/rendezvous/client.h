@@ -51,6 +51,7 @@ class RendezvousClient {
   };
 
   void plan();
+  Duration refresh_wait();
   Duration retry_wait(const Server& server);
 
   Context* context_;

@@ -1,0 +1,228 @@
+// Plays the anchors of many calls, and a stream of newcomers, against running rendezvous servers.
+// Each is the peers' own RendezvousClient. Prints one JSON line a second until it is killed.
+//
+//   rendezvous_load CALLS JOINS_A_SECOND LOCAL_IP SERVER...
+
+#include <fmt/format.h>
+
+#include <cmath>
+#include <deque>
+#include <map>
+#include <unordered_map>
+#include <utility>
+
+#include "core/rendezvous/client.h"
+#include "runtime/net/udp_socket.h"
+#include "runtime/os/entropy.h"
+
+namespace lanternhall {
+namespace {
+
+using namespace rendezvous;
+
+constexpr size_t kNoteBytes = 200;  // a usual card, sealed
+constexpr size_t kNewcomerSockets = 16;
+constexpr size_t kSocketsForAnAnchor = 8;
+// Anchors start evenly over one refresh, and newcomers after that.
+constexpr Duration kWarmUp = kOtherAnchorRefresh;
+constexpr Duration kGiveUpAfter = 3s;
+
+// What a note says here, so that every answer can be checked.
+struct Note {
+  uint64_t call = 0;
+  uint64_t newcomer = 0;  // 0 for an anchor
+};
+
+class NoDriver final : public Driver {
+  void send(const Address& /*to*/, ByteView /*datagram*/, Cargo /*cargo*/) override {}
+  void write(DiskWrite /*write*/) override {}
+  void deliver(MemberId /*speaker*/, const MediaPacket& /*packet*/) override {}
+  void notify(const Event& /*event*/) override {}
+};
+
+class Load {
+ public:
+  Load(uint64_t calls, double joins_a_second, const Address& local, std::vector<Address> servers)
+      : calls_(calls), mean_join_gap_(1e6 / joins_a_second) {
+    context_.config.rendezvous = std::move(servers);
+    for (size_t i = 0; i < kAnchorsPerCall * kSocketsForAnAnchor + kNewcomerSockets; ++i) {
+      sockets_.emplace_back(buffers_, local,
+                            [this](const Address&, ByteView datagram) { receive(datagram); });
+    }
+    arrivals_.set(started_);
+    report_.set(started_ + kWarmUp + 2s);
+  }
+
+  void run() { loop_.run(); }
+
+ private:
+  struct Member {
+    Member(Load& load, const Note& its_note, UdpSocket& its_socket)
+        : note(its_note),
+          socket(its_socket),
+          client(load.context_, load.call_id(note.call)),
+          timer(load.loop_, [&load, this] { load.poll(*this); }) {}
+
+    Note note;
+    UdpSocket& socket;
+    RendezvousClient client;
+    Timer timer;
+    std::vector<uint64_t> tokens;
+    Time arrived;  // as scheduled, so that a late start counts against the result
+    bool listed = false;
+    bool introduced = false;
+  };
+
+  CallId call_id(uint64_t call) const {
+    return std::bit_cast<CallId>(std::array{Random(call).next(), fleet_});
+  }
+
+  void start(Member& member, RendezvousClient::Role role) {
+    member.client.set_role(role);
+    poll(member);
+  }
+
+  void refresh_context() {
+    context_.now = loop_.now();
+    Writer(context_.config.entropy).fixed(context_.random.next());
+  }
+
+  void admit_arrivals() {
+    const uint64_t all = calls_ * kAnchorsPerCall;
+    while (anchors_.size() < all && started_ + kWarmUp * anchors_.size() / all <= loop_.now()) {
+      refresh_context();
+      const uint64_t call = anchors_.size() % calls_;
+      const size_t rank = anchors_.size() / calls_;
+      UdpSocket& socket = sockets_[rank * kSocketsForAnAnchor + call % kSocketsForAnAnchor];
+      start(anchors_.emplace_back(*this, Note{call}, socket), {.anchor = true, .first = rank == 0});
+    }
+    while (next_join_ <= loop_.now()) {
+      refresh_context();
+      const Note note{context_.random.below(calls_), ++joins_};
+      UdpSocket& socket = sockets_[sockets_.size() - 1 - joins_ % kNewcomerSockets];
+      Member& newcomer = newcomers_.try_emplace(joins_, *this, note, socket).first->second;
+      newcomer.arrived = next_join_;
+      start(newcomer, {.seeking = true});
+      next_join_ += scaled(1us, 0.5 - mean_join_gap_ * std::log1p(-context_.random.unit()));
+    }
+    arrivals_.set(anchors_.size() < all ? loop_.now() + 1ms : next_join_);
+  }
+
+  void poll(Member& member) {
+    context_.now = loop_.now();
+    while (auto errand = member.client.poll()) {
+      std::array<uint8_t, kNoteBytes> note{};
+      Writer(note).fixed(member.note);
+      errand->request.note = note;
+      const uint64_t token = errand->request.token;
+      if (by_token_.emplace(token, &member).second) member.tokens.push_back(token);
+      std::array<uint8_t, kMaxBytes> buffer;
+      Writer out(buffer);
+      write(out, errand->request);
+      member.socket.send(errand->server, out.written());
+      ++requests_;
+    }
+    member.timer.set(member.client.deadline());
+  }
+
+  Member* owner(uint64_t token) {
+    const auto found = by_token_.find(token);
+    return found == by_token_.end() ? nullptr : found->second;
+  }
+
+  Note checked(const Member& receiver, const Entry& entry) {
+    const auto note = Reader(entry.note).fixed<Note>();
+    wrong_ += note.call != receiver.note.call;
+    return note;
+  }
+
+  void receive(ByteView datagram) {
+    context_.now = loop_.now();
+    if (const auto introduction = read_introduction(datagram)) {
+      const Member* anchor = owner(introduction->token);
+      if (anchor == nullptr || anchor->note.newcomer != 0) return;
+      const auto newcomer = newcomers_.find(checked(*anchor, introduction->entry).newcomer);
+      if (newcomer == newcomers_.end()) return;
+      newcomer->second.introduced = true;
+      finish_if_joined(newcomer->second);
+    } else if (const auto reply = read_reply(datagram)) {
+      Member* member = owner(reply->token);
+      if (member == nullptr) return;
+      member->client.on_reply(member->client.server_of(reply->token).value_or(0), *reply);
+      member->timer.set(member->client.deadline());
+      for (const Entry& entry : std::span(reply->entries).first(reply->count)) {
+        member->listed |= checked(*member, entry).newcomer == 0;
+      }
+      finish_if_joined(*member);
+    } else {
+      ++wrong_;
+    }
+  }
+
+  // A join takes both halves of a hole punch: the newcomer knows an anchor, and an anchor knows it.
+  void finish_if_joined(Member& member) {
+    if (member.listed && member.introduced) finish(member);
+  }
+
+  void finish(Member& newcomer) {
+    join_us_.push_back((loop_.now() - newcomer.arrived).count());
+    for (const uint64_t token : newcomer.tokens) by_token_.erase(token);
+    newcomers_.erase(uint64_t{newcomer.note.newcomer});
+  }
+
+  void report() {
+    uint64_t failed = 0;
+    for (; !newcomers_.empty(); ++failed) {
+      Member& oldest = newcomers_.begin()->second;
+      if (loop_.now() - oldest.arrived < kGiveUpAfter) break;
+      finish(oldest);
+    }
+    fmt::print(R"({{"requests":{},"wrong":{},"failed":{},"join_us":[{}]}})"
+               "\n",
+               std::exchange(requests_, 0), std::exchange(wrong_, 0), failed,
+               fmt::join(join_us_, ","));
+    std::fflush(stdout);
+    join_us_.clear();
+    report_.set(loop_.now() + 1s);
+  }
+
+  uint64_t calls_;
+  double mean_join_gap_;  // in microseconds
+  EventLoop loop_;
+  Time started_ = loop_.now();
+  Time next_join_ = started_ + kWarmUp + 1s;
+  NoDriver driver_;
+  Context context_{{.suite = &cheap_suite()},
+                   driver_,
+                   started_,
+                   Random(Reader(random_secret()).fixed<uint64_t>())};
+  uint64_t fleet_ = context_.random.next();  // keeps apart the calls of several processes
+  UdpBuffers buffers_{loop_};
+  std::deque<UdpSocket> sockets_;
+  std::deque<Member> anchors_;
+  std::map<uint64_t, Member> newcomers_;
+  std::unordered_map<uint64_t, Member*> by_token_;
+  Timer arrivals_{loop_, [this] { admit_arrivals(); }};
+  Timer report_{loop_, [this] { report(); }};
+  uint64_t joins_ = 0;
+  uint64_t requests_ = 0;
+  uint64_t wrong_ = 0;
+  std::vector<int64_t> join_us_;
+};
+
+}  // namespace
+}  // namespace lanternhall
+
+int main(int count, char** words) try {
+  using namespace lanternhall;
+  if (count < 5) throw std::runtime_error("takes CALLS JOINS_A_SECOND LOCAL_IP SERVER...");
+  std::vector<Address> servers;
+  for (const char* server : std::span(words + 4, count - 4))
+    servers.push_back(parse_address(server));
+  Load(std::stoul(words[1]), std::stod(words[2]), parse_address(words[3] + std::string(":0")),
+       std::move(servers))
+      .run();
+} catch (const std::exception& error) {
+  std::fprintf(stderr, "rendezvous_load: %s\n", error.what());
+  return 1;
+}
