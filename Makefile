@@ -21,6 +21,7 @@ endef
 
 .PHONY: all everything demo test sanitize lint lint-format lint-python lint-cpp format dist deb clean
 .PHONY: bench bench-sim bench-agreement bench-etcd bench-relays bench-janus bench-leaf
+.PHONY: bench-rendezvous fuzz
 .NOTPARALLEL:
 
 all:
@@ -46,6 +47,15 @@ sanitize:
 		-DCMAKE_C_FLAGS_SANITIZE="-O1 -g1 $(SANITIZERS)"
 	cmake --build build-sanitize --parallel $(JOBS)
 	$(call run_tests,build-sanitize)
+
+FUZZ_SECONDS ?= 10
+fuzz:
+	$(call need,build test fuzz)
+	cmake -B build-fuzz -G Ninja -DCMAKE_BUILD_TYPE=Fuzz --log-level=WARNING \
+		-DCMAKE_C_COMPILER=clang -DCMAKE_CXX_COMPILER=clang++ -DFUZZ_SECONDS=$(FUZZ_SECONDS) \
+		-DCMAKE_CXX_FLAGS_FUZZ="-O1 -g1 -D_GLIBCXX_ASSERTIONS $(SANITIZERS) -fsanitize=fuzzer-no-link"
+	cmake --build build-fuzz --parallel $(JOBS) --target fuzzers
+	ctest --test-dir build-fuzz/tests/fuzz --parallel $(JOBS) --output-on-failure --no-tests=error
 
 lint: lint-format lint-python lint-cpp
 
@@ -96,6 +106,9 @@ bench-relays: everything
 bench-janus: everything build/rivals/usr/bin/janus
 	$(call need,bench)
 	$(call benchmark,versus_janus)
+
+bench-rendezvous: everything
+	$(call benchmark,rendezvous)
 
 bench-leaf: everything
 	$(call benchmark,leaf_footprint)

@@ -25,8 +25,8 @@ Block squeeze(uint64_t state) {
 
 using Tag = std::array<uint8_t, kTagBytes>;
 
-Tag tag_of(const TrafficKey& key, uint64_t number, ByteView header, size_t size) {
-  const uint64_t state = Reader(key.secret).fixed<uint64_t>() + (number << 16) + size;
+Tag tag_of(const TrafficKey& key, uint64_t number, ByteView header) {
+  const uint64_t state = Reader(key.secret).fixed<uint64_t>() + number;
   return std::bit_cast<Tag>(std::array<uint64_t, 2>{absorb(state, header), number});
 }
 
@@ -55,13 +55,13 @@ class CheapSuite final : public CipherSuite {
   void seal(TrafficKey& key, uint64_t number, ByteView header, ByteView plain,
             std::span<uint8_t> out) const override {
     if (!plain.empty()) std::memmove(out.data(), plain.data(), plain.size());
-    Writer(out.last(kTagBytes)).fixed(tag_of(key, number, header, plain.size()));
+    Writer(out.last(kTagBytes)).fixed(tag_of(key, number, header));
   }
 
   bool open(TrafficKey& key, uint64_t number, ByteView header,
             std::span<uint8_t> sealed) const override {
     if (sealed.size() < kTagBytes) return false;
-    const Tag tag = tag_of(key, number, header, sealed.size() - kTagBytes);
+    const Tag tag = tag_of(key, number, header);
     return std::memcmp(sealed.last(kTagBytes).data(), tag.data(), kTagBytes) == 0;
   }
 };

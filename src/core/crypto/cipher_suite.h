@@ -67,7 +67,7 @@ class CipherSuite {
 const CipherSuite& real_suite();
 
 // For the simulator only: the same sizes, and wrong keys are rejected, but it hides nothing and
-// anyone can forge it. Its tag covers the header and the length, not the body.
+// anyone can forge it. Its tag covers only the header, so a fuzzer can edit the body.
 const CipherSuite& cheap_suite();
 
 }  // namespace lanternhall

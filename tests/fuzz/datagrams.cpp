@@ -1,0 +1,83 @@
+// Whole peers and a rendezvous, given junk from outside and edited messages from real members.
+// The cheap suite leaves a sealed message readable, and accepts it after an edit.
+
+#include "core/base/datagram.h"
+#include "core/crypto/session.h"
+#include "core/link/transport.h"
+#include "fuzz/fuzz.h"
+#include "fuzz/room.h"
+
+namespace lanternhall::fuzzing {
+namespace {
+
+constexpr int kMostSteps = 24;
+constexpr int kMostTicksInAStep = 31;
+
+// Waits for messages of one kind, and loses or edits them.
+struct Ambush {
+  explicit Ambush(FuzzedDataProvider& input)
+      : channel(input.ConsumeIntegralInRange<uint8_t>(0, kUnsealed)),
+        type(input.ConsumeIntegralInRange<uint8_t>(0, 2 * kTypes - 1)),
+        skipped(input.ConsumeIntegralInRange<int>(0, 7)),
+        times(input.ConsumeIntegralInRange<int>(1, 8)),
+        loses(input.ConsumeIntegralInRange<int>(0, 7) == 0),
+        edit(input) {}
+
+  void spring(Bytes& bytes) {
+    const bool sealed =
+        bytes.size() > Session::kOverheadBytes && DatagramKind{bytes[0]} == DatagramKind::kSealed;
+    const size_t head = sealed ? Session::kHeaderBytes + 1 : 0;
+    if (channel != (sealed ? bytes[head - 1] : kUnsealed)) return;
+    if (sealed && type < kTypes && bytes[head] != type) return;
+    if (skipped-- > 0 || times-- <= 0) return;
+    if (loses) return bytes.clear();
+    edit.apply(bytes, head, sealed ? kTagBytes : 0);
+  }
+
+  static constexpr uint8_t kUnsealed = static_cast<uint8_t>(Channel::kMedia) + 1;
+  static constexpr uint8_t kTypes = 16;  // a higher type stands for any
+
+  uint8_t channel;
+  uint8_t type;
+  int skipped;
+  int times;
+  bool loses;
+  Edit edit;
+};
+
+void play(FuzzedDataProvider& input) {
+  enum class Step : uint8_t { kAmbush, kJunk, kRequest, kRestart, kLeave, kMaxValue = kLeave };
+  Room room;
+  std::vector<Ambush> ambushes;
+  room.meddle = [&](Room::Datagram& datagram) {
+    for (Ambush& ambush : ambushes) ambush.spring(datagram.bytes);
+  };
+  const auto any_seat = [&] { return input.ConsumeIntegralInRange<size_t>(0, Room::kPeers - 1); };
+  for (RequestId id = 0; id < kMostSteps && input.remaining_bytes() > 0; ++id) {
+    const auto step = input.ConsumeEnum<Step>();
+    const size_t seat = any_seat();
+    if (step == Step::kAmbush) {
+      ambushes.emplace_back(input);
+    } else if (step == Step::kJunk) {
+      const Address to = Room::address(input.ConsumeBool() ? seat : Room::kPeers);
+      room.post({Room::address(any_seat()), to, some_bytes(input, 2047)});
+    } else if (step == Step::kRequest) {
+      const auto kind = static_cast<RequestKind>(
+          input.ConsumeIntegralInRange<int>(0, static_cast<int>(RequestKind::kTransferHost)));
+      room.peer(seat)->submit(room.now(), {id, kind, Room::name(any_seat()), "hello"});
+    } else if (step == Step::kRestart) {
+      // An edited entry may have reached the disk.
+      room.disk(seat) = {};
+      room.start(seat);
+    } else {
+      room.peer(seat)->leave(room.now());
+    }
+    room.run(input.ConsumeIntegralInRange<int>(0, kMostTicksInAStep));
+  }
+  room.run(kMostTicksInAStep);
+}
+
+}  // namespace
+}  // namespace lanternhall::fuzzing
+
+LANTERNHALL_FUZZ(input) { lanternhall::fuzzing::play(input); }

@@ -1,0 +1,100 @@
+#include "fuzz/room.h"
+
+#include <utility>
+
+namespace lanternhall::fuzzing {
+namespace {
+
+constexpr Duration kTick = 10ms;
+constexpr int kMostTicksToJoin = 300;
+
+}  // namespace
+
+void Room::Seat::send(const Address& to, ByteView datagram, Cargo /*cargo*/) {
+  LANTERNHALL_REQUIRE(datagram.size() <= kMaxDatagramBytes);
+  if (number >= kPeers - 2 && to == address(2 * kPeers - 3 - number)) return;
+  room->post({address(number), to, {datagram.begin(), datagram.end()}});
+}
+
+void Room::Seat::tick(Time now) {
+  for (DiskWrite& write : std::exchange(writes, {})) {
+    const bool durable = write.keep <= disk.records.size();
+    if (durable) {
+      disk.header = write.header.value_or(disk.header);
+      disk.records.resize(write.keep);
+      disk.records.insert(disk.records.end(), write.append.begin(), write.append.end());
+    }
+    peer->handle_write_done(now, write.id, durable);
+  }
+  if (peer->next_deadline() <= now) peer->handle_timeout(now);
+}
+
+Room::Room() {
+  for (size_t seat = 0; seat < kPeers; ++seat) {
+    seats_[seat].room = this;
+    seats_[seat].number = seat;
+    start(seat);
+  }
+  const auto joined = [](const Seat& seat) { return seat.peer->state() == PeerState::kConnected; };
+  for (int tick = 0; !std::ranges::all_of(seats_, joined); ++tick) {
+    LANTERNHALL_REQUIRE(tick < kMostTicksToJoin);
+    run(1);
+  }
+}
+
+void Room::start(size_t seat) {
+  Seat& place = seats_[seat];
+  place.peer.reset();
+  place.writes.clear();
+  const PeerConfig config{.suite = &cheap_suite(),
+                          .identity = {static_cast<uint8_t>(seat)},
+                          .entropy = {++runs_},
+                          .rendezvous = {address(kPeers)},
+                          .local_addresses = {address(seat)},
+                          .creates_call = runs_ == 1,
+                          .name = name(seat),
+                          .region = name(seat),
+                          .uplink_kbps = 10'000,
+                          .max_children = 2};
+  place.peer = std::make_unique<Peer>(config, place.disk, place, now_);
+}
+
+void Room::send(const Address& to, ByteView datagram) {
+  post({address(kPeers), to, {datagram.begin(), datagram.end()}});
+}
+
+void Room::arrive(Datagram& datagram) {
+  if (meddle) meddle(datagram);
+  // An exact fit, so that the sanitizer sees any read past the end.
+  datagram.bytes.shrink_to_fit();
+  if (datagram.to == address(kPeers)) server_.handle_datagram(now_, datagram.from, datagram.bytes);
+  for (Seat& seat : seats_) {
+    if (seat.peer && datagram.to == address(seat.number)) {
+      seat.peer->handle_datagram(now_, datagram.from, datagram.bytes);
+    }
+  }
+}
+
+void Room::speak() {
+  Peer* speaker = peer(1);
+  if (speaker == nullptr || ticks_ % 2 == 1) return;
+  const std::array<uint8_t, 24> payload{};
+  speaker->publish(now_, {.payload = payload});
+  if (ticks_ % 4 != 0) return;
+  for (const bool last : {false, true}) {
+    speaker->publish(now_, {MediaKind::kVideo, ticks_ % 32 == 0, last, 0, payload});
+  }
+}
+
+void Room::run(int ticks) {
+  for (; ticks > 0; --ticks, ++ticks_) {
+    now_ += kTick;
+    for (Datagram& datagram : std::exchange(in_flight_, {})) arrive(datagram);
+    for (Seat& seat : seats_) {
+      if (seat.peer) seat.tick(now_);
+    }
+    speak();
+  }
+}
+
+}  // namespace lanternhall::fuzzing

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <functional>
+
+#include "core/peer.h"
+#include "core/rendezvous/server.h"
+
+namespace lanternhall::fuzzing {
+
+// A call of whole peers and a rendezvous, in ticks of 10 ms. The last two peers have no direct
+// path.
+class Room final : private RendezvousServer::Output {
+ public:
+  static constexpr size_t kPeers = 4;
+
+  struct Datagram {
+    Address from;
+    Address to;
+    Bytes bytes;
+  };
+
+  // Runs until all have joined.
+  Room();
+
+  void run(int ticks);
+  // Throws std::runtime_error if the peer refuses what is on its disk.
+  void start(size_t seat);
+  // Null after such a refusal.
+  Peer* peer(size_t seat) { return seats_[seat].peer.get(); }
+  StoredState& disk(size_t seat) { return seats_[seat].disk; }
+  Time now() const { return now_; }
+  static std::string name(size_t seat) { return {static_cast<char>('a' + seat)}; }
+  // The rendezvous comes after the peers.
+  static Address address(size_t seat) { return Address::v4(1 + seat, 1); }
+  void post(Datagram datagram) { in_flight_.push_back(std::move(datagram)); }
+
+  // Sees each datagram before it arrives.
+  std::function<void(Datagram&)> meddle;
+
+ private:
+  struct Seat final : Driver {
+    void send(const Address& to, ByteView datagram, Cargo cargo) override;
+    void write(DiskWrite write) override { writes.push_back(std::move(write)); }
+    void deliver(MemberId /*speaker*/, const MediaPacket& /*packet*/) override {}
+    void notify(const Event& /*event*/) override {}
+    void tick(Time now);
+
+    Room* room = nullptr;
+    size_t number = 0;
+    StoredState disk;
+    std::vector<DiskWrite> writes;
+    std::unique_ptr<Peer> peer;
+  };
+
+  void send(const Address& to, ByteView datagram) override;
+  void arrive(Datagram& datagram);
+  void speak();
+
+  Time now_{1h};
+  uint8_t runs_ = 0;
+  uint64_t ticks_ = 0;
+  RendezvousServer server_{cheap_suite(), {}, *this};
+  std::array<Seat, kPeers> seats_;
+  std::vector<Datagram> in_flight_;
+};
+
+}  // namespace lanternhall::fuzzing
