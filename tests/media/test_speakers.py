@@ -1,7 +1,7 @@
 """The host's choice among real encoders, by the audio level in their RTP."""
 
 from harness import Call, Peer, wait_until
-from tests.media.media_tools import Encoder, gather
+from tests.media.media_tools import Encoder, gather, wait_for_sdp
 
 SEATS = 8
 LOUD, SOFT, FAINT = 0.8, 0.2, 0.01
@@ -22,3 +22,11 @@ def test_a_louder_sender_takes_the_seat_of_the_faintest(call: Call) -> None:
     wait_for_speakers(listener, [loud, *others])
     shouting.stop()
     wait_for_speakers(listener, [faint, *others])
+
+
+def test_a_silent_microphone_is_not_reported_but_one_with_no_level_is(call: Call) -> None:
+    listener, silent, unlabelled = gather(call, 3)
+    Encoder(call, silent, "gstreamer", "vp8", volume=0)
+    wait_for_sdp(listener, silent, "m=audio", "m=video")
+    Encoder(call, unlabelled, "ffmpeg", "vp8")
+    wait_for_speakers(listener, [unlabelled])
