@@ -90,12 +90,6 @@ struct HailReply {
   auto fields() { return std::tie(ahead, has_room); }
 };
 
-// Holds a slot at the standby, ahead of any failure.
-struct Reserve {
-  Duration lease{};
-  auto fields() { return std::tie(lease); }
-};
-
 struct Release {
   Generation generation;
   bool drain = false;  // keep the slot for a while, in case of a rollback
@@ -173,7 +167,7 @@ struct TransferRefusal {
 // A message's position here is its first byte on Channel::kTree, so only append.
 using TreeMessage =
     std::variant<Prepare, Grant, Refusal, Probe, ProbeEcho, Commit, Rescue, Release, Renew, Evict,
-                 Report, MapUpdate, Advice, TransferAsk, TransferRefusal, Hail, HailReply, Reserve>;
+                 Report, MapUpdate, Advice, TransferAsk, TransferRefusal, Hail, HailReply>;
 
 inline constexpr Duration kLongestLease = 15s;
 

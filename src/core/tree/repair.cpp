@@ -98,19 +98,13 @@ void Repair::tick() {
     silence_limit_ = gauge_.limit(*parent, around_.now());
   }
   if (!episode_) {
-    if (around_.now() >= reserve_again_) {
-      reserve_again_ = around_.now() + 500ms;
-      reserved_at_ = standby();
-      if (reserved_at_ != kNobody) around_.send(reserved_at_, Reserve{1200ms});
-    }
     if (const Time due = trouble_at(); around_.now() < due) {
       around_.alarm.no_later_than(due);
       return;
     }
-    const MemberId rollback = handoff_.rollback_parent();
     episode_ = Episode{.began = around_.now(),
                        .lost_parent = last_parent_,
-                       .ask_first = rollback != kNobody ? rollback : reserved_at_,
+                       .ask_first = handoff_.rollback_parent(),
                        .next_try = around_.now(),
                        .next_guess = around_.now()};
   }

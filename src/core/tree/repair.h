@@ -75,8 +75,6 @@ class Repair {
   SilenceGauge gauge_;
   Duration silence_limit_ = 100ms;
   MemberId last_parent_ = kNobody;
-  MemberId reserved_at_ = kNobody;
-  Time reserve_again_ = kLongAgo;
   Time term_known_at_ = kLongAgo;
   std::optional<Episode> episode_;
 };

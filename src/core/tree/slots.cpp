@@ -98,12 +98,11 @@ Slot* Slots::grant(MemberId child, Generation generation, Duration lease, const 
   if (rescue != nullptr && !retiring_) make_room_for(*rescue);
 
   const Room now = room();
+  const bool video = slots_.size() < now.most;
   const bool desperate = rescue != nullptr && rescue->desperate;
-  const bool video = slots_.size() + (desperate ? 0 : held_for_others(child)) < now.most;
   if (!video && !(desperate && slots_.size() < now.audio_only)) {
     return refused(RefusalReason::kFull);
   }
-  std::erase_if(standbys_, [&](const auto& held) { return held.first == child; });
   slots_.push_back({.child = child,
                     .generation = generation,
                     .expires = around_.now() + lease,
@@ -173,27 +172,12 @@ void Slots::on(MemberId from, const Rescue& rescue) {
   if (slot->state == State::kCommitted) around_.send(from, Grant{slot->generation, slot->nonce});
 }
 
-size_t Slots::held_for_others(MemberId child) const {
-  return std::ranges::count_if(standbys_, [&](const auto& held) {
-    return held.first != child && around_.now() < held.second;
-  });
-}
-
-void Slots::on(MemberId from, const Reserve& reserve) {
-  std::erase_if(standbys_, [&](const auto& held) {
-    return held.first == from || around_.now() >= held.second;
-  });
-  if (slots_.size() + standbys_.size() < room().most) {
-    standbys_.emplace_back(from, around_.now() + reserve.lease);
-  }
-}
-
 void Slots::on(MemberId from, const Hail& hail) {
   const auto firm = std::ranges::count_if(
       slots_, [&](const Slot& slot) { return slot.child != from && !yields_to_orphans(slot); });
   around_.send(from,
                HailReply{upstream_.fed() && upstream_.position().leads(hail.position, kRescueLead),
-                         firm + held_for_others(from) < room().most});
+                         firm < room().most});
 }
 
 void Slots::commit(Slot& slot, const Position& position, ByteView cursors) {

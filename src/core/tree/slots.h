@@ -43,7 +43,6 @@ class Slots {
   void on(MemberId from, const Commit& commit);
   void on(MemberId from, const Rescue& rescue);
   void on(MemberId from, const Hail& hail);
-  void on(MemberId from, const Reserve& reserve);
   void on(MemberId from, const Release& release);
   void on(MemberId from, const Renew& renew);
   void on_member_gone(MemberId member);
@@ -72,7 +71,6 @@ class Slots {
     Generation generation;
   };
 
-  size_t held_for_others(MemberId child) const;
   Slot* find(MemberId child);
   Slot* find(MemberId child, Generation generation);
   Slot* find_or_refuse(MemberId child, Generation generation);
@@ -93,7 +91,6 @@ class Slots {
   Referee referee_;
   std::vector<Slot> slots_;
   std::vector<Newest> newest_;
-  std::vector<std::pair<MemberId, Time>> standbys_;
   bool any_committed_ = false;
   bool retiring_ = false;
   MemberId successor_ = kNobody;
