@@ -1,7 +1,6 @@
 #include "core/tree/moves.h"
 
 #include <algorithm>
-#include <utility>
 
 #include "core/tree/planner.h"
 
@@ -142,30 +141,7 @@ void Moves::on_aborted(const Attempt& attempt, AbortReason reason, const Refusal
   requested_.reset();
 }
 
-// A margin that lasts, and a penalty for each move that halves in about 30 s.
-void Moves::look_for_better() {
-  const Time now = around_.now();
-  if (now < look_at_ || !idle() || upstream_.pinned()) return;
-  look_at_ = now + around_.context.random.jittered(1s);
-  penalty_ *= 0.977;
-  const TreeMap map = survey_.map();
-  const int self = map.index_of(around_.self());
-  const int best = map.best_parent(self, [&](int parent) { return usable(map[parent].id); });
-  if (best == TreeMap::kNone || !map.attached(self) || map[self].parent == TreeMap::kNone ||
-      (map.offer(map[self].parent, self) - map.offer(best, self)) * map[self].weight <=
-          40 + penalty_) {
-    favourite_ = kNobody;
-  } else if (map[best].id != favourite_) {
-    favourite_ = map[best].id;
-    favourite_since_ = now;
-  } else if (now - favourite_since_ >= 1500ms) {
-    penalty_ += 30;
-    handoff_.begin_move(std::exchange(favourite_, kNobody));
-  }
-}
-
 void Moves::tick() {
-  look_for_better();
   const Time now = around_.now();
   std::erase_if(failures_, [&](const Failure& failure) { return now - failure.at > kRetryAfter; });
   // A relayed edge spends a third member's uplink, which no slot accounts for.

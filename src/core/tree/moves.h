@@ -33,7 +33,6 @@ class Moves {
   bool idle() const;
   bool usable(MemberId candidate) const;
   MemberId best_other_parent() const;
-  void look_for_better();
 
   Surroundings& around_;
   Upstream& upstream_;
@@ -43,10 +42,6 @@ class Moves {
   bool named_parent_ = false;
   std::vector<Failure> failures_;
   uint64_t advice_taken_ = 0;
-  MemberId favourite_ = kNobody;
-  Time favourite_since_;
-  Time look_at_ = kLongAgo;
-  double penalty_ = 0;
   Time direct_at_ = kLongAgo;
 };
 

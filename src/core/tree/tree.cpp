@@ -143,6 +143,7 @@ void Tree::on_timer() {
   }
   slots_.tick();
   survey_.tick();
+  if (upstream_.is_root() && !transfer_.under_way()) advisor_.tick();
 
   const bool handing_over = survey_.version().term == around_.log.term();
   MemberId expected = handing_over ? survey_.successor() : kNobody;
