@@ -1,6 +1,6 @@
 #include "support/interference.h"
 
-#include <algorithm>
+#include <cstring>
 #include <utility>
 
 #include "core/base/datagram.h"
@@ -44,7 +44,8 @@ void Wiretap::seal(TrafficKey& key, uint64_t number, ByteView header, ByteView p
 
 Bytes Wiretap::take_plaintext(ByteView datagram) {
   for (Bytes& plain : std::exchange(sealed_, {})) {
-    if (!std::ranges::search(datagram, plain).empty()) return std::move(plain);
+    if (memmem(datagram.data(), datagram.size(), plain.data(), plain.size()))
+      return std::move(plain);
   }
   return {};
 }
