@@ -21,7 +21,7 @@ def trial_parser(description: str | None, trials: int) -> argparse.ArgumentParse
         description=description, formatter_class=argparse.ArgumentDefaultsHelpFormatter
     )
     parser.add_argument("--trials", type=int, default=trials, help="for each contestant")
-    parser.add_argument("--parallel", type=int, default=max(2, CORES // 2), help="trials at once")
+    parser.add_argument("--parallel", type=int, default=CORES, help="trials at once")
     return parser
 
 
