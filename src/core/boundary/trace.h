@@ -27,6 +27,9 @@ enum class TraceKind : uint8_t {
   kTransferPhase,  // other; detail: TransferPhase
   kVotersChanged,  // voters, term; detail: log position. Traced by the host once committed
   kMayVote,        // this run's join is committed, so it counts where it is a voter
+  kSuspectedHost,  // term; detail: the patience that has run out, in ms
+  kStood,  // term
+  kElected,  // term. It begins to host once earlier leases are over
 };
 
 enum class AbortReason : uint8_t {

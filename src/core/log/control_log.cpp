@@ -143,7 +143,7 @@ bool ControlLog::handle(const Contact& from, const Submit& submit) {
 void ControlLog::on_restart(MemberId member) {
   if (leader_) leader_->on_restart(member);
   // Its leases still bind, but there is no doubt that the leader is gone.
-  if (member == replica_.leader) replica_.suspect_at = replica_.now();
+  if (member == replica_.leader) replica_.suspect_leader_at(replica_.now());
   alarm_.no_later_than(replica_.now());
 }
 
@@ -223,7 +223,10 @@ void ControlLog::adopt_term(Term term) {
   if (term <= replica_.store.term()) return;
   if (leader_) {
     step_down();
-    if (!transferring_) election_.reclaim_soon();
+    if (!transferring_) {
+      replica_.stalled = replica_.patience.latest_silence(replica_.now());
+      election_.reclaim_soon();
+    }
   }
   replica_.store.set_vote(term, kNobody);
   replica_.leader = kNobody;
@@ -237,7 +240,7 @@ void ControlLog::step_down() {
   if (tenure.term != 0) replica_.promises.grant(tenure.term, tenure.lease_until);
   leader_.reset();
   replica_.leader = kNobody;
-  replica_.suspect_at = std::max(now, tenure.lease_until);
+  replica_.suspect_leader_at(std::max(now, tenure.lease_until));
   ++replica_.revision;
 }
 

@@ -8,6 +8,8 @@ constexpr Duration kSlowestRepeat = 400ms;
 constexpr Duration kSuspicionHolds = 1s;
 // Covers a better-ranked voter that heard one more heartbeat, and lost a repeat or two.
 constexpr Duration kGrace = 100ms;
+// Such traffic usually outlasts the last heartbeat by this much, and should delay no real failover.
+constexpr Duration kHeadStart = 25ms;
 constexpr Duration kShortestCandidacy = 300ms;
 // Not for ever, as the better log may have been in the memory of a run that has since died.
 constexpr Duration kOutdoneFor = 10s;
@@ -74,7 +76,8 @@ Suspicion Election::own_suspicion() const {
 void Election::on_suspicion(const Contact& from, const Suspicion& suspicion) {
   note_log(suspicion.log);
   if (from.id == replica_.leader && suspicion.term >= replica_.store.term()) {
-    replica_.suspect_at = std::min(replica_.suspect_at, replica_.now());  // it has stepped down
+    replica_.suspect_leader_at(
+        std::min(replica_.suspect_at, replica_.now()));  // it has stepped down
   }
   if (fellows().contains(from.id) && takes_part()) {
     std::erase_if(suspecters_, [&](const Suspecter& old) { return old.run.member == from.id; });
@@ -116,7 +119,7 @@ void Election::on_ballot(const Contact& from, const Ballot& ballot) {
   start_afresh();
   const Time until = replica_.now() + std::min(ballot.lease, kLongestLease);
   replica_.promises.grant(ballot.term, until);
-  replica_.suspect_at = until;
+  replica_.suspect_leader_at(until);
   owed_vote_ = {from.id, ballot};
 }
 
@@ -166,7 +169,8 @@ void Election::stand(Term term) {
   start_afresh();
   candidacy_ = std::move(candidacy);
   replica_.leader = kNobody;
-  replica_.suspect_at = std::min(replica_.suspect_at, replica_.now());
+  replica_.suspect_leader_at(std::min(replica_.suspect_at, replica_.now()));
+  replica_.context.driver.trace({.kind = TraceKind::kStood, .term = term});
   replica_.store.set_vote(term, replica_.id());
   replica_.store.hurry();
 }
@@ -189,6 +193,7 @@ std::optional<Mandate> Election::poll(Alarm& alarm) {
   alarm.no_later_than(reclaim_at_);
 
   if (!candidacy_ && takes_part()) {
+    heed_other_traffic();
     if (suspecting()) {
       spread_suspicion(alarm);
       consider_standing(alarm);
@@ -202,8 +207,23 @@ std::optional<Mandate> Election::poll(Alarm& alarm) {
   return mandate;
 }
 
+// A voter that is the host's child hears its feed far more often than its heartbeats.
+void Election::heed_other_traffic() {
+  if (replica_.now() < replica_.suspect_at) return;
+  if (const Contact* leader = replica_.transport.find(replica_.leader)) {
+    const Time silent = leader->last_heard + replica_.patience.value() - kHeadStart;
+    replica_.suspect_at = std::max(replica_.suspect_at, std::min(silent, replica_.suspect_by));
+  }
+}
+
 void Election::spread_suspicion(Alarm& alarm) {
   const Time now = replica_.now();
+  if (next_suspicion_ <= replica_.suspect_at) {
+    replica_.context.driver.trace(
+        {.kind = TraceKind::kSuspectedHost,
+         .term = replica_.store.term(),
+         .detail = static_cast<uint64_t>(replica_.patience.value() / 1ms)});
+  }
   if (now >= next_suspicion_) {
     const Duration waited = now - replica_.suspect_at;
     for (const MemberId fellow : fellows()) {

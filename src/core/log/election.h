@@ -67,6 +67,7 @@ class Election {
   bool takes_part() const;
   bool suspecting() const;
   Suspicion own_suspicion() const;
+  void heed_other_traffic();
   void spread_suspicion(Alarm& alarm);
   void consider_standing(Alarm& alarm);
   bool electable(const LogEnd& log) const;

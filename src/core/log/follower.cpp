@@ -1,5 +1,7 @@
 #include "core/log/follower.h"
 
+#include <utility>
+
 namespace lanternhall::control {
 namespace {
 
@@ -20,6 +22,7 @@ bool well_formed(const Append& append) {
 
 void Follower::on_append(MemberId from, const Append& append) {
   if (term_ != append.term) {
+    stalled_ = std::exchange(replica_.stalled, {});
     term_ = append.term;
     matched_ = reported_stored_ = notice_ = 0;
     early_.clear();
@@ -27,9 +30,10 @@ void Follower::on_append(MemberId from, const Append& append) {
   const bool releasing = replica_.tenure.term != 0;
   replica_.end_tenure();
   replica_.leader = from;
-  replica_.suspect_at = replica_.now() + append.patience;
+  replica_.suspect_leader_at(replica_.now() + append.patience);
   asked_to_vote_ = append.lease > Duration{};
   if (asked_to_vote_) {
+    replica_.suspect_by += 2 * append.patience;
     replica_.promises.grant(term_, replica_.now() + std::min(append.lease, kLongestLease));
     replica_.patience.follow(append.patience);
   }
@@ -120,6 +124,7 @@ AppendReply Follower::progress() {
           .commit = replica_.commit,
           .notice = notice_,
           .released = replica_.tenure.released,
+          .stalled = stalled_,
           .fitness = replica_.fitness()};
 }
 

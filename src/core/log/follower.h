@@ -33,6 +33,7 @@ class Follower {
   Position matched_ = 0;
   Position reported_stored_ = 0;
   uint64_t notice_ = 0;
+  Duration stalled_{};
   bool asked_to_vote_ = false;
   std::map<LogEnd, Bytes> early_;  // entries that overtook those before them
   bool diverged_ = false;

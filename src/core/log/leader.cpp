@@ -1,5 +1,7 @@
 #include "core/log/leader.h"
 
+#include <utility>
+
 namespace lanternhall::control {
 namespace {
 
@@ -22,11 +24,15 @@ Leader::Leader(Replica& replica, Mandate mandate)
       last_poll_(replica.now()),
       in_touch_at_(replica.now()) {
   replica_.leader = replica_.id();
-  replica_.suspect_at = kNever;
+  replica_.suspect_leader_at(kNever);
+  replica_.context.driver.trace({.kind = TraceKind::kElected, .term = term()});
 }
 
 void Leader::on_reply(const Contact& from, const AppendReply& reply) {
   released_ = std::max(released_, reply.released);
+  if (reply.stalled > Duration{} && !std::exchange(heard_of_stall_, true)) {
+    replica_.patience.on_false_alarm(reply.stalled, replica_.now());
+  }
   replication_.on_reply(from, reply);
 }
 

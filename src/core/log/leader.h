@@ -48,6 +48,7 @@ class Leader {
   Term released_;  // this term and all before it have no host any more
   Time last_poll_;
   Time in_touch_at_;  // when it last had reason to think that it has a majority
+  bool heard_of_stall_ = false;
   MemberId successor_ = kNobody;
   Time roll_back_at_ = kNever;
   Time hand_over_at_ = kNever;

@@ -57,12 +57,13 @@ struct AppendReply {
   Position rejected = 0;  // a `previous` that is not in this log, or 0
   Position try_after = 0;
   uint64_t notice = 0;
-  Term released = 0;  // the sender hosted this term, and never will again
+  Term released = 0;   // the sender hosted this term, and never will again
+  Duration stalled{};  // the silence for which the last election deposed the sender
   Fitness fitness = Fitness::kFit;
 
   static void fields(auto& self, auto& codec) {
     codec(self.term, self.stamp, self.lease, self.matched, self.stored, self.commit, self.rejected,
-          self.try_after, self.notice, self.released, self.fitness);
+          self.try_after, self.notice, self.released, self.stalled, self.fitness);
   }
 };
 

@@ -76,6 +76,7 @@ struct Replica {
   void send_urgently(MemberId to, const auto& body) { send(to, body, copies_for(to)); }
   int copies_for(MemberId member) const;
 
+  void suspect_leader_at(Time time) { suspect_at = suspect_by = time; }
   void set_host(MemberId member, Term term);
   void set_succession(const MemberList& voters);
   void set_incarnation(Position position);
@@ -92,8 +93,10 @@ struct Replica {
   Tenure tenure;
   Patience patience;
 
-  MemberId leader = kNobody;  // of the store's term, if known
-  Time suspect_at;            // unless a leader is heard before
+  MemberId leader = kNobody;   // of the store's term, if known
+  Time suspect_at;             // unless a leader is heard before
+  Time suspect_by = kLongAgo;  // until then, any datagram of the leader's puts suspicion off
+  Duration stalled{};  // the silence for which it was deposed, until it has told its successor
   bool resting = false;
   bool leaving = false;
 

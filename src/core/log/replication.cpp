@@ -5,7 +5,8 @@
 namespace lanternhall::control {
 namespace {
 
-constexpr Duration kIdleInterval = 2s;  // between messages to a member that does not vote
+constexpr Duration kHeartbeatInterval = 50ms;  // and half that on a lossy path
+constexpr Duration kIdleInterval = 2s;         // between messages to a member that does not vote
 constexpr Duration kIdlePatience = 4s;
 constexpr size_t kWindowBytes = 10 * kEntriesBudget;
 // A flood of events then costs the host's uplink 500 datagrams a second, whatever the call's size.
@@ -299,10 +300,10 @@ void Replication::serve(Progress& member) {
   member.urgent = false;
   member.last_sent = now;
   member.silent_since = std::min(member.silent_since, now);
-  // Heartbeats share one grid, so that they cost the host one wake-up.
-  member.due = member.close
-                   ? now + kHeartbeatInterval - (now - replica_.started) % kHeartbeatInterval
-                   : now + std::max(timeout, std::min(silence / 2, kIdleInterval));
+  // Heartbeats share a grid, so that they cost the host one wake-up.
+  const Duration beat = replica_.copies_for(id) > 1 ? kHeartbeatInterval / 2 : kHeartbeatInterval;
+  member.due = member.close ? now + beat - (now - replica_.started) % beat
+                            : now + std::max(timeout, std::min(silence / 2, kIdleInterval));
 }
 
 void Replication::send_farewell(MemberId member, Position through) {

@@ -17,7 +17,8 @@ std::string_view name_of(TraceKind kind) {
   return among(
       kind, {"prepares with", "probes", "commits to", "aborts with", "swaps to", "drops its parent",
              "admits from", "grants a slot to", "frees the slot of", "feeds", "BEGINS HOSTING",
-             "ends hosting", "originates", "transfers to", "voters are now", "may vote"});
+             "ends hosting", "originates", "transfers to", "voters are now", "may vote",
+             "suspects the host", "stands for", "is elected for"});
 }
 
 std::string_view name_of(AbortReason reason) {
