@@ -12,6 +12,7 @@ single missing packet spoils every later frame.
 | GStreamer's H.264 opens each frame with a 14-byte delimiter packet, before the parameter sets | a keyframe cannot be recognised by its first packet, so it starts at the first one that shows it |
 | ffmpeg sends 1,472-byte packets, GStreamer 1,400 | the payload limit is 1,500, not the 1,100 that fits every path |
 | ffmpeg gives no audio level, which relays read as 127, the level of silence | a level that is given is capped at 126, so the two can be told apart |
+| GStreamer labels digital silence with level 59, not 127 | a threshold of 60 reported a muted microphone as speaking; it is 55 |
 
 ## Choices
 **Finding the codec.** There is no signalling, and both tools use payload type 96 for either video

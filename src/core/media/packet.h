@@ -56,7 +56,8 @@ class Mark {
 
 // Levels are in dB below full scale. The last one also stands for a sender that gives none.
 inline constexpr uint8_t kSilentLevel = 127;
-constexpr bool audible(uint8_t level) { return level < 60 || level == kSilentLevel; }
+// GStreamer 1.22 labels digital silence 59, so the threshold must be louder than that.
+constexpr bool audible(uint8_t level) { return level < 55 || level == kSilentLevel; }
 
 struct Packet {
   Number number = 0;
