@@ -14,8 +14,9 @@ static_assert(kMessageBudget + kForwardHeaderBytes + 2 * Session::kOverheadBytes
                   kIpv6AndUdpBytes <=
               1280);
 
-// Others' traffic of each cargo may take this share of the uplink.
-constexpr double kForwardingShare = 0.4;
+// The share of the uplink that others' control and media may take. A phone must be able to pass on
+// one speaker, repair included.
+constexpr std::array kForwardingShare{0.4, 0.8};
 constexpr uint32_t kAssumedUplinkKbps = 4000;
 constexpr Duration kForwardingBurst = 500ms;
 // More uplink than this makes no better a relay, so the work is spread.
@@ -80,8 +81,10 @@ void Courier::on_forward(Reader& body) {
   if (datagram.size() > kMostForwardedBytes) body.fail();
   if (!body.ok() || target == nullptr) return;
 
-  const uint32_t claimed = identity_.details().profile.uplink_kbps;
-  const double kbps = kForwardingShare * (claimed != 0 ? claimed : kAssumedUplinkKbps);
+  const uint32_t claimed =
+      std::max(context_.config.uplink_kbps, identity_.details().profile.uplink_kbps);
+  const double kbps =
+      kForwardingShare[static_cast<size_t>(cargo)] * (claimed != 0 ? claimed : kAssumedUplinkKbps);
   const auto bits = static_cast<double>(8 * (datagram.size() + kIpv6AndUdpBytes));
   RateLimit& limit = forwarding_[static_cast<size_t>(cargo)];
   if (!limit.take(context_.now, scaled(1ms, bits / kbps), kForwardingBurst)) return;
@@ -104,7 +107,7 @@ MemberId Courier::pick_relay(const Link& target) {
     if (link->id == target.id || link->id == target.route.relay) continue;
     const Profile& profile = link->profile();
     const Contact& contact = directory_.contact(*link);
-    double weight = 1 + 3.0 * std::min(profile.uplink_kbps, kAmpleUplinkKbps) / kAmpleUplinkKbps;
+    double weight = 1 + 15.0 * std::min(profile.uplink_kbps, kAmpleUplinkKbps) / kAmpleUplinkKbps;
     if (profile.nat == Nat::kOpen) weight *= 2;
     if (!can_meet(profile, target.profile())) weight /= 100;
     weight /= (1 + link->unanswered * link->unanswered) * (50 + to_ms(contact.round_trip));

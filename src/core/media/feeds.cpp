@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kNewcomerAudio = 40ms;
 // A newcomer starts from a stored keyframe only if it can still catch up in time.
 constexpr Duration kNewcomerKeyframe = 250ms;
+// Any older, and the replay would run out of time on its way.
+constexpr Duration kLongestCatchUp = 600ms;
 constexpr uint8_t kReviewsToPause = 4;
 constexpr Duration kFirstPause = 3s;
 constexpr Duration kLongestPause = 24s;
@@ -41,13 +43,24 @@ void Feeds::replay_audio(Hop& hop, Stream& stream, ByteView cursors) {
   }
 }
 
+bool Feeds::can_catch_up(const Stream& stream, Number from) const {
+  if (from < stream.first()) return false;
+  for (Number number = from; number < stream.released_end(); ++number) {
+    const Stream::Slot* slot = stream.find(number, Stage::kHeld);
+    if (slot != nullptr) return context_.now - slot->born < kLongestCatchUp;
+  }
+  return true;
+}
+
 void Feeds::replay_video(Hop& hop, Stream& stream, ByteView cursors) {
   const std::optional<Cursor> cursor = find_cursor(cursors, stream.name());
   const auto replayable = [&](Number number) {
     const Stream::Slot* slot = stream.find(number, Stage::kReleased);
     return slot != nullptr && context_.now - slot->born < kDecodable ? slot : nullptr;
   };
-  if (!cursor && (cursors.empty() || replayable(0) == nullptr)) return start_picture(hop, stream);
+  if (cursors.empty() || !can_catch_up(stream, cursor ? cursor->end : 0)) {
+    return start_picture(hop, stream);
+  }
   for (Number number = stream.first(); number < stream.released_end(); ++number) {
     const Stream::Slot* slot = !cursor || cursor->lacks(number) ? replayable(number) : nullptr;
     if (slot != nullptr) outlet_.offer(hop, stream, *slot);

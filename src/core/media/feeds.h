@@ -27,6 +27,7 @@ class Feeds {
 
  private:
   void replay_audio(Hop& hop, Stream& stream, ByteView cursors);
+  bool can_catch_up(const Stream& stream, Number from) const;
   void replay_video(Hop& hop, Stream& stream, ByteView cursors);
   void start_picture(Hop& hop, Stream& stream);
   void pause_video(Hop& hop);

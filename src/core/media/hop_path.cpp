@@ -16,7 +16,7 @@ constexpr uint32_t kLongestCountedRun = 3;
 constexpr float kMostLossPlannedFor = 0.5F;
 // A loss shows when the next datagram arrives, and its first report may be lost too.
 constexpr Duration kNoticeTime = 15ms;
-constexpr Duration kSilence = 350ms;
+constexpr Duration kSilence = 260ms;
 constexpr Duration kStandingQueue = 36ms;
 
 }  // namespace

@@ -11,6 +11,8 @@ constexpr uint32_t kMaxWaiting = 8192;
 constexpr uint32_t kBlocksSearched = 64;
 constexpr float kLossThatRepeatsAudio = 0.03F;
 constexpr int kRoundsThatSpareAudio = 3;
+// A backlog this old lets a keyframe pass, since that restores the picture sooner.
+constexpr Duration kOvertakenAfter = 200ms;
 constexpr size_t kMaxRepeatedAudioBytes = 400;
 
 uint32_t bit(uint8_t index) { return uint32_t{1} << index; }
@@ -191,7 +193,9 @@ bool HopSender::vet_first(Priority priority) {
     return false;
   }
   if (priority == Priority::kAudio || priority == Priority::kLate) return true;
-  if (path_.in_time(now, block->born) && !path_.silent(now)) return true;
+  const bool overtaken = priority == Priority::kVideo && now - block->born > kOvertakenAfter &&
+                         block->stream->picture.keyframe > block->base;
+  if (path_.in_time(now, block->born) && !path_.silent(now) && !overtaken) return true;
   discard_first(priority);
   enqueue(job.block, job.part, Priority::kLate);
   return false;

@@ -65,6 +65,12 @@ void KeyframeRequests::on_published(Stream& stream, const Stream::Slot& slot) {
   withheld_ = false;
 }
 
+void KeyframeRequests::on_outage_over() {
+  wanted_ = true;
+  last_wanted_ = kLongAgo;
+  on_timer();
+}
+
 void KeyframeRequests::on_ask(Reader& body) {
   const StreamName name = read_stream_name(body);
   const Number from = read_number(body);

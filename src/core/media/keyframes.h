@@ -21,6 +21,8 @@ class KeyframeRequests {
   void on_published(Stream& stream, const Stream::Slot& slot);
   // Some of this peer's own video got no number, under a mute say, so no listener can miss it.
   void on_withheld() { withheld_ = true; }
+  // The whole call has lost this peer's picture, which is worth a keyframe however recent the last.
+  void on_outage_over();
   void on_ask(Reader& body);
   // Any keyframe that starts at or after `from` will do.
   void ask(Stream& stream, Number from);

@@ -115,7 +115,8 @@ void Media::review_if_due() {
   const media::UplinkEvidence evidence = outlet_.review();
   if (outlet_.uplink().review(now, evidence)) probe_.on_uplink_lowered();
   feeds_.review(evidence);
-  probe_.send_if_due(intake_.parent());
+  if (intake_.parent() != kNobody || log_.hosting() || outlet_.uplink().may_be_faster())
+    probe_.send_if_due();
   advertise_uplink();
 
   call_rate_.review(now, log_.hosting());

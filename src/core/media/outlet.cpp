@@ -213,9 +213,10 @@ void Outlet::weigh(Hop& hop, UplinkEvidence& evidence) const {
   evidence.delivered_kbps += kbps;
   if (hop.direction == Direction::kFeed) evidence.fed_kbps += kbps;
 
-  // A queue too short to notice, or older than the hop, still shows in what repair cannot mend.
-  const bool failing =
-      outcomes.lost > 0 && outcomes.groups_failed > kFailingShare * outcomes.groups;
+  // A queue too short to notice, or older than the hop, still shows in what repair cannot mend,
+  // unless the repairs were held up here.
+  const bool failing = outcomes.lost > 0 && context_.now - overloaded_ > kDecodable &&
+                       outcomes.groups_failed > kFailingShare * outcomes.groups;
   hop.failing_reviews = failing ? std::min(hop.failing_reviews + 1, kReviewsToFail) : 0;
   hop.strained = path.queueing() || hop.failing_reviews >= kReviewsToFail;
   if (hop.strained) {
@@ -230,6 +231,7 @@ void Outlet::weigh(Hop& hop, UplinkEvidence& evidence) const {
 
 UplinkEvidence Outlet::review() {
   UplinkEvidence evidence{.saturated = backlog_since_ <= last_review_};
+  if (evidence.saturated) overloaded_ = context_.now;
   for (const auto& hop : hops_) weigh(*hop, evidence);
   last_review_ = context_.now;
   std::ranges::sort(hops_, {}, [](const auto& hop) {

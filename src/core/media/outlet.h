@@ -82,6 +82,7 @@ class Outlet {
   std::vector<std::unique_ptr<Hop>> hops_;
   uint8_t next_session_;
   Time backlog_since_ = kNever;
+  Time overloaded_ = kLongAgo;
   Time last_review_ = kLongAgo;
   Time deadline_ = kNever;
 };

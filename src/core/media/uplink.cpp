@@ -24,6 +24,8 @@ constexpr float kScarcityRise = 2;
 constexpr float kScarcityFall = 0.7F;
 constexpr float kMostScarcity = 2048;
 constexpr double kProbeTrust = 0.9;
+constexpr double kPaceShare = 0.97;
+constexpr double kDeepestRefutation = 0.4;
 constexpr uint32_t kMostProbeGain = 4;
 
 uint32_t bounded(double kbps) {
@@ -79,6 +81,13 @@ void Uplink::cut() {
   const double useful_kbps = best_.fed_kbps > 0 ? best_.fed_kbps : best_.delivered_kbps;
   kbps_ = std::min({kbps_, pace_kbps_, bounded(useful_kbps)});
   measured_ = true;
+}
+
+// A busy machine can slow any train, so a deeper cut waits for media to confirm it.
+void Uplink::on_claim_refuted(uint32_t kbps) {
+  const uint32_t found = bounded(std::max(kbps * kPaceShare, ceiling_kbps_ * kDeepestRefutation));
+  pace_kbps_ = std::min(pace_kbps_, found);
+  kbps_ = std::min(kbps_, found);
 }
 
 void Uplink::on_probe_result(uint32_t kbps) {

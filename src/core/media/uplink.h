@@ -49,6 +49,8 @@ class Uplink {
   // Call a few times a second. True if it lowered the figure.
   bool review(Time now, const UplinkEvidence& evidence);
   void on_probe_result(uint32_t kbps);
+  // Trains that nothing else held back found the link slower than claimed.
+  void on_claim_refuted(uint32_t kbps);
 
  private:
   static constexpr Duration kLongestBurst = 20ms;

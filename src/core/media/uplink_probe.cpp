@@ -8,27 +8,51 @@ namespace {
 
 constexpr Duration kShortestPause = 1s;
 constexpr Duration kLongestPause = 16s;
+// Long after the last trouble, a figure is unlikely to change.
+constexpr Duration kSettledPause = 128s;
 constexpr Duration kRelapseWithin = 30s;
 constexpr Duration kRecentlyHeard = 2s;
+constexpr Duration kCheckPause = 500ms;
+constexpr uint8_t kChecks = 2;
+constexpr uint8_t kMostCheckTrains = 6;
+constexpr double kRefutedBelow = 0.88;
+constexpr double kFastestTimedKbps = 30'000;  // a faster train is over too soon to time well
 
 }  // namespace
 
-// Who is least likely to be the train's narrowest link. Parents spread the work over the call.
-MemberId UplinkProbe::timekeeper(MemberId parent) const {
+// The member least likely to be the train's narrowest link.
+const Contact* UplinkProbe::timekeeper() const {
   const std::span<const Contact> contacts = transport_.contacts();
-  const auto best = std::ranges::max_element(contacts, {}, [&](const Contact& contact) {
+  const auto best = std::ranges::max_element(contacts, {}, [this](const Contact& contact) {
     return std::tuple(context_.now - contact.last_heard < kRecentlyHeard, contact.path,
-                      contact.id == parent, contact.profile.uplink_kbps);
+                      contact.profile.uplink_kbps);
   });
-  return best == contacts.end() ? kNobody : best->id;
+  return best == contacts.end() ? nullptr : &*best;
 }
 
-void UplinkProbe::send_if_due(MemberId parent) {
-  if (context_.now < next_ || !uplink_.may_be_faster()) return;
-  awaited_ = trains_.send(timekeeper(parent), uplink_.kbps());
+bool UplinkProbe::checking_claim() const {
+  return context_.config.uplink_kbps != 0 && checks_ < kChecks && check_trains_ < kMostCheckTrains;
+}
+
+void UplinkProbe::send_if_due() {
+  const bool checking = checking_claim();
+  if (context_.now < next_ || !(checking || uplink_.may_be_faster())) return;
+  const Contact* contact = timekeeper();
+  awaited_ = contact == nullptr ? std::nullopt : trains_.send(contact->id, uplink_.kbps());
   if (!awaited_) return;
-  if (uplink_.measured()) pause_ = std::min(2 * pause_, kLongestPause);
-  next_ = context_.now + context_.random.jittered(uplink_.measured() ? pause_ : kShortestPause);
+  // No home link's downlink is slower than its uplink, and most are several times faster.
+  timed_up_to_kbps_ = contact->path == Path::kDirect ? contact->profile.uplink_kbps * 2. : 0;
+
+  const bool settled = context_.now - lowered_ > kSettledPause;
+  if (checking) {
+    ++check_trains_;
+    next_ = context_.now + context_.random.jittered(kCheckPause) + contact->round_trip;
+  } else if (uplink_.measured()) {
+    pause_ = std::min(2 * pause_, settled ? kSettledPause : kLongestPause);
+    next_ = context_.now + context_.random.jittered(pause_);
+  } else {
+    next_ = context_.now + context_.random.jittered(kShortestPause) + contact->round_trip;
+  }
 }
 
 // The first check comes soon, since a lone hop's queue may have been at its far end.
@@ -45,6 +69,19 @@ void UplinkProbe::on_result(const TrainResult& result) {
   const uint32_t before = uplink_.kbps();
   uplink_.on_probe_result(result.kbps);
   if (uplink_.kbps() > before + before / 2) next_ = context_.now;  // a longer train may find more
+  if (checking_claim()) check_claim(result.kbps);
+}
+
+// One train can confirm a claim. It takes two to refute one.
+void UplinkProbe::check_claim(uint32_t kbps) {
+  fastest_check_kbps_ = std::max(fastest_check_kbps_, kbps);
+  if (kbps >= std::min(kRefutedBelow * context_.config.uplink_kbps, kFastestTimedKbps)) {
+    checks_ = kChecks;
+  } else if (kbps < timed_up_to_kbps_ && ++checks_ == kChecks) {
+    uplink_.on_claim_refuted(fastest_check_kbps_);
+    pause_ = kSettledPause;
+    next_ = context_.now + context_.random.jittered(pause_);
+  }
 }
 
 }  // namespace lanternhall::media

@@ -46,13 +46,17 @@ void Uploads::expect_host(MemberId member) {
   retarget();
 }
 
-MemberId Uploads::likely_heir() const {
-  if (expected_ != kNobody) return expected_;
-  const Hop* hop = outlet_.find(log_.host(), Direction::kUpload);
-  if (hop == nullptr || log_.succession().empty()) return kNobody;
+bool Uploads::suspects(MemberId host) const {
+  const Hop* hop = outlet_.find(host, Direction::kUpload);
+  if (hop == nullptr) return false;
   const HopPath& path = hop->sender.path();
   const Time heard = std::max(path.last_report(), speaking_since_ + path.round_trip());
-  return last_published_ - heard > kHostSuspect ? log_.succession().front() : kNobody;
+  return last_published_ - heard > kHostSuspect;
+}
+
+MemberId Uploads::likely_heir() const {
+  if (expected_ != kNobody) return expected_;
+  return !log_.succession().empty() && suspects(log_.host()) ? log_.succession().front() : kNobody;
 }
 
 void Uploads::retarget() {
@@ -62,6 +66,10 @@ void Uploads::retarget() {
   std::ranges::replace(wanted, transport_.self().id, kNobody);
   if (wanted == targets_) return;
 
+  const Time filmed = numbering_[static_cast<size_t>(MediaKind::kVideo)].published;
+  if (targets_[0] != log_.host() && suspects(targets_[0]) && context_.now - filmed < kKept) {
+    keyframes_.on_outage_over();
+  }
   for (const MemberId target : targets_) {
     if (std::ranges::find(wanted, target) == wanted.end())
       outlet_.close(target, Direction::kUpload);

@@ -33,6 +33,7 @@ class Uploads {
     Time published = kLongAgo;
   };
 
+  bool suspects(MemberId host) const;
   MemberId likely_heir() const;
   void replay(Hop& hop, Stream& stream, ByteView cursors);
 
