@@ -17,9 +17,11 @@ enum class TraceKind : uint8_t {
   kParentDropped,      // no active parent from here on
   kAdmitted,           // other, generation, term: a feed datagram, before its media is handled
   // The parent's side.
-  kSlotGranted,  // other, generation; detail: the room that the parent believes it has
-  kSlotFreed,    // other, generation
-  kFeedSent,     // other, generation, term
+  kSlotGranted,    // other, generation; detail: the room that the parent believes it has
+  kSlotFreed,      // other, generation
+  kFeedSent,       // other, generation, term
+  kVideoWithheld,  // other; detail: the room for video
+  kVideoRestored,  // the same
   // The host's role.
   kHostBegan,      // term
   kHostEnded,      // term

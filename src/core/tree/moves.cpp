@@ -1,6 +1,7 @@
 #include "core/tree/moves.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "core/tree/planner.h"
 
@@ -9,6 +10,8 @@ namespace {
 
 constexpr Duration kRetryAfter = 1s;
 constexpr Duration kRelayedFor = 3s;
+// The path to a newcomer may still be being punched.
+constexpr Duration kPathWait = 2s;
 
 const char* explain(AbortReason reason, const Refusal* refusal) {
   if (refusal != nullptr) {
@@ -44,23 +47,28 @@ const char* explain(AbortReason reason, const Refusal* refusal) {
 
 void Moves::submit(const Request& request) {
   Driver& driver = around_.context.driver;
-  MemberId target = kNobody;
-  if (request.target.empty()) {
-    if (upstream_.parent() != kNobody) target = best_other_parent();
-  } else if (const Member* member = around_.log.roster().find(request.target)) {
-    target = member->id;
-  } else {
+  const Member* named = around_.log.roster().find(request.target);
+  if (requested_) {
+    driver.notify(Refused{request.id, "another move is under way"});
+  } else if (!request.target.empty() && named == nullptr) {
     driver.notify(Refused{request.id, "no member has that name"});
-    return;
+  } else {
+    requested_ = {request.id, named != nullptr ? named->id : kNobody, around_.now() + kPathWait};
+    start_requested();
   }
-  if (std::string why = obstacle_to(target); !why.empty()) {
-    driver.notify(Refused{request.id, std::move(why)});
-    return;
-  }
-  named_parent_ = !request.target.empty();
-  if (target == upstream_.parent()) {
-    upstream_.pin();
-    driver.notify(Acked{request.id, std::nullopt});
+}
+
+void Moves::start_requested() {
+  const MemberId named = requested_->named;
+  const MemberId parent = upstream_.parent();
+  const MemberId target = named != kNobody || parent == kNobody ? named : best_other_parent();
+  if (upstream_.is_root()) return answer("the host has no parent");
+  if (parent == kNobody) return answer("this peer has no parent to move from");
+  if (target == kNobody) return answer("no other parent has room");
+  if (target == around_.self()) return answer("a peer cannot be its own parent");
+  if (target == parent) return answer(nullptr);
+  if (around_.path_to(target) != Path::kDirect) {
+    if (around_.now() >= requested_->give_up_at) answer("there is no direct path to that member");
     return;
   }
   if (const Attempt* advised = handoff_.planned_attempt()) {
@@ -69,18 +77,15 @@ void Moves::submit(const Request& request) {
   if (const Attempt* rescue = handoff_.attempt_at(target)) {
     handoff_.abort(rescue->generation, AbortReason::kSuperseded);
   }
-  requested_ = request.id;
+  requested_->begun = true;
   handoff_.begin_move(target);
 }
 
-std::string Moves::obstacle_to(MemberId target) const {
-  if (upstream_.is_root()) return "the host has no parent";
-  if (upstream_.parent() == kNobody) return "this peer has no parent to move from";
-  if (requested_) return "another move is under way";
-  if (target == kNobody) return "no other parent has room";
-  if (target == around_.self()) return "a peer cannot be its own parent";
-  if (around_.path_to(target) != Path::kDirect) return "there is no direct path to that member";
-  return {};
+void Moves::answer(const char* failure) {
+  const Requested request = *std::exchange(requested_, std::nullopt);
+  if (failure == nullptr && request.named != kNobody) upstream_.pin();
+  around_.context.driver.notify(failure != nullptr ? Event(Refused{request.id, failure})
+                                                   : Event(Acked{request.id, std::nullopt}));
 }
 
 bool Moves::idle() const { return upstream_.parent() != kNobody && handoff_.attempts().empty(); }
@@ -127,21 +132,17 @@ void Moves::on(MemberId from, const Evict& evict) {
 }
 
 void Moves::on_swapped(const Attempt& attempt) {
-  if (attempt.rescue || !requested_) return;
-  if (named_parent_) upstream_.pin();
-  around_.context.driver.notify(Acked{*requested_, std::nullopt});
-  requested_.reset();
+  if (!attempt.rescue && requested_ && requested_->begun) answer(nullptr);
 }
 
 void Moves::on_aborted(const Attempt& attempt, AbortReason reason, const Refusal* refusal) {
   if (attempt.rescue) return;
   failures_.push_back({attempt.candidate, around_.now()});
-  if (!requested_) return;
-  around_.context.driver.notify(Refused{*requested_, explain(reason, refusal)});
-  requested_.reset();
+  if (requested_ && requested_->begun) answer(explain(reason, refusal));
 }
 
 void Moves::tick() {
+  if (requested_ && !requested_->begun) start_requested();
   const Time now = around_.now();
   std::erase_if(failures_, [&](const Failure& failure) { return now - failure.at > kRetryAfter; });
   // A relayed edge spends a third member's uplink, which no slot accounts for.

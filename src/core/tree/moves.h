@@ -1,7 +1,6 @@
 #pragma once
 
 #include <optional>
-#include <string>
 #include <vector>
 
 #include "core/tree/handoff.h"
@@ -24,12 +23,19 @@ class Moves {
   void tick();
 
  private:
+  struct Requested {
+    RequestId id;
+    MemberId named;  // kNobody for the best other parent
+    Time give_up_at;
+    bool begun = false;
+  };
   struct Failure {
     MemberId candidate;
     Time at;
   };
 
-  std::string obstacle_to(MemberId target) const;
+  void start_requested();
+  void answer(const char* failure);
   bool idle() const;
   bool usable(MemberId candidate) const;
   MemberId best_other_parent() const;
@@ -38,8 +44,7 @@ class Moves {
   Upstream& upstream_;
   Handoff& handoff_;
   const Survey& survey_;
-  std::optional<RequestId> requested_;
-  bool named_parent_ = false;
+  std::optional<Requested> requested_;
   std::vector<Failure> failures_;
   uint64_t advice_taken_ = 0;
   Time direct_at_ = kLongAgo;

@@ -204,7 +204,7 @@ void Slots::open_committed() {
     // Never before the grant's lease ends, since the child may swap until then.
     slot.expires = std::max(slot.expires, around_.now() + kEdgeLease);
     around_.media.open_feed(slot.child, slot.cursors);
-    if (!slot.video) around_.media.set_feed_video(slot.child, false);
+    if (!slot.video) switch_video(slot, false);
   }
 }
 
@@ -310,9 +310,16 @@ void Slots::share_video() {
         slots_.size() > most && std::count_if(slots_.begin(), slots_.end(), ahead) >= most;
     slot.surplus_since = surplus ? std::min(slot.surplus_since, around_.now()) : kNever;
     const bool video = !surplus || around_.now() - slot.surplus_since < kSurplusGrace;
-    if (video != slot.video) around_.media.set_feed_video(slot.child, video);
-    slot.video = video;
+    if (video != slot.video) switch_video(slot, video);
   }
+}
+
+void Slots::switch_video(Slot& slot, bool video) {
+  slot.video = video;
+  around_.media.set_feed_video(slot.child, video);
+  around_.trace({.kind = video ? TraceKind::kVideoRestored : TraceKind::kVideoWithheld,
+                 .other = slot.child,
+                 .detail = room().most});
 }
 
 void Slots::evict(Slot& slot) {

@@ -83,6 +83,7 @@ class Slots {
   void free(const Slot& slot);
   Duration silence_of(MemberId child) const;
   void share_video();
+  void switch_video(Slot& slot, bool video);
   void evict(Slot& slot);
   bool must_leave(const Slot& slot) const;
 

@@ -30,6 +30,9 @@ void Rankings::judge(uint64_t call, const check::Results& results,
     if (gaps.max == 0) continue;
     rank(fmt::format("largest gap at {:?}", events[event]), static_cast<double>(gaps.max),
          fmt::format("{} ms (median {})", gaps.max / 1000, gaps.quantile(0.5) / 1000));
+    const uint64_t video_us = results.events[event].video_gap_us.max;
+    rank(fmt::format("largest video gap at {:?}", events[event]), static_cast<double>(video_us),
+         fmt::format("{} ms", video_us / 1000));
   }
   for (const check::GroupResults& group : results.groups) {
     if (group.frames_due == 0) continue;

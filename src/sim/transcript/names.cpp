@@ -14,11 +14,27 @@ std::string_view among(Enum value, std::initializer_list<std::string_view> words
 }  // namespace
 
 std::string_view name_of(TraceKind kind) {
-  return among(
-      kind, {"prepares with", "probes", "commits to", "aborts with", "swaps to", "drops its parent",
-             "admits from", "grants a slot to", "frees the slot of", "feeds", "BEGINS HOSTING",
-             "ends hosting", "originates", "transfers to", "voters are now", "may vote",
-             "suspects the host", "stands for", "is elected for"});
+  return among(kind, {"prepares with",
+                      "probes",
+                      "commits to",
+                      "aborts with",
+                      "swaps to",
+                      "drops its parent",
+                      "admits from",
+                      "grants a slot to",
+                      "frees the slot of",
+                      "feeds",
+                      "withholds video from",
+                      "restores video to",
+                      "BEGINS HOSTING",
+                      "ends hosting",
+                      "originates",
+                      "transfers to",
+                      "voters are now",
+                      "may vote",
+                      "suspects the host",
+                      "stands for",
+                      "is elected for"});
 }
 
 std::string_view name_of(AbortReason reason) {
