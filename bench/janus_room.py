@@ -35,6 +35,7 @@ class JanusRoom:
                 "add_remote_publisher", id=_PUBLISHER, iface=_IP, streams=[stream]
             )
             self.input: Address = (_IP, added["port"])
+            wait_until(lambda: self._tell_room("listparticipants")["participants"], "a publisher")
             for child_ip, port in children:
                 self._tell_room(
                     "rtp_forward",

@@ -8,9 +8,9 @@
 namespace lanternhall {
 namespace {
 
-// A deadline that only moved later, as a silence timer does with each packet, is not worth a
-// system call until the old one is this close.
-constexpr Duration kRearmHorizon = 5ms;
+// A silence timer moves later with each packet. Following it saves a needless wake-up, which costs
+// more than the system call does, but a step this small can wait for the next.
+constexpr Duration kSmallestStep = 2ms;
 
 void add(const Descriptor& epoll, int fd, uint32_t events, void* tag) {
   epoll_event event{events, {.ptr = tag}};
@@ -95,7 +95,7 @@ void EventLoop::arm_clock() {
   if (timers_.empty()) return;
   const Time due = timers_.front()->due_;
   if (due <= now_ || due == armed_for_) return;
-  if (due > armed_for_ && armed_for_ > now_ + kRearmHorizon) return;
+  if (armed_for_ > now_ && due > armed_for_ && due - armed_for_ < kSmallestStep) return;
   const auto micros = due.time_since_epoch().count();
   const itimerspec once{.it_value = {micros / 1'000'000, micros % 1'000'000 * 1000}};
   checked(timerfd_settime(clock_.get(), TFD_TIMER_ABSTIME, &once, nullptr), "cannot set a timer");
