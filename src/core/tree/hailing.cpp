@@ -26,13 +26,13 @@ Hailing::Hailed* Hailing::find(MemberId member) {
 }
 
 Time Hailing::hail(Surroundings& around, const Position& position,
-                   std::span<const Candidate> ranked) {
+                   std::span<const Candidate> ranked, Path worst_path) {
   const Time now = around.now();
   if (now < next_round_) return next_round_;
   std::erase_if(hailed_, [&](const Hailed& old) { return !around.transport.find(old.member); });
   size_t sent = 0;
   for (const Candidate& candidate : ranked) {
-    if (around.path_to(candidate.id) != Path::kDirect) continue;
+    if (around.path_to(candidate.id) < worst_path) continue;
     Hailed* hailed = find(candidate.id);
     if (hailed == nullptr) hailed = &hailed_.emplace_back(Hailed{candidate.id, now, kLongAgo});
     // Everyone is called twice in a row, in case of loss.

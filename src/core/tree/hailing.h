@@ -13,7 +13,8 @@ namespace lanternhall::tree {
 class Hailing {
  public:
   // Starts the next round if it is due. Returns when the one after it is.
-  Time hail(Surroundings& around, const Position& position, std::span<const Candidate> ranked);
+  Time hail(Surroundings& around, const Position& position, std::span<const Candidate> ranked,
+            Path worst_path);
   void on(MemberId from, const HailReply& reply);
   // The member's last reply has been acted on.
   void spend(MemberId member);

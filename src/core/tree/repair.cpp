@@ -149,8 +149,10 @@ void Repair::try_next(Episode& episode) {
   }
   episode.next_try = episode.next_guess;
   if (now >= episode.hail_from) {
-    episode.next_try =
-        std::min(episode.next_try, episode.hailing.hail(around_, upstream_.position(), ranked));
+    // A relayed feed spends a third member's uplink, but is better than none.
+    const Path worst_path = desperate(episode) ? Path::kRelayed : Path::kDirect;
+    episode.next_try = std::min(
+        episode.next_try, episode.hailing.hail(around_, upstream_.position(), ranked, worst_path));
   }
 }
 
@@ -231,14 +233,17 @@ bool Repair::untried(const Episode& episode, MemberId member) const {
 
 std::optional<Candidate> Repair::best_offer(const Episode& episode,
                                             std::span<const Candidate> ranked) const {
-  std::optional<Candidate> without_room;
+  std::optional<Candidate> relayed;
+  std::optional<Candidate> full;
   for (const Candidate& candidate : ranked) {
     const std::optional<Candidate> offer = episode.hailing.offer_from(candidate.id);
     if (!offer || !untried(episode, candidate.id)) continue;
-    if (offer->has_room) return offer;
-    if (!without_room && desperate(episode)) without_room = offer;
+    const bool direct = around_.path_to(candidate.id) == Path::kDirect;
+    if (offer->has_room && direct) return offer;
+    if (offer->has_room && !relayed) relayed = offer;
+    if (!offer->has_room && !full && desperate(episode)) full = offer;
   }
-  return without_room;
+  return relayed ? relayed : full;
 }
 
 std::optional<Candidate> Repair::best_guess(const Episode& episode,
@@ -249,13 +254,6 @@ std::optional<Candidate> Repair::best_guess(const Episode& episode,
   if (usable(episode.ask_first)) return Candidate{episode.ask_first, true};
   for (const Candidate& candidate : ranked) {
     if (!candidate.unlikely && usable(candidate.id)) return candidate;
-  }
-  // A relayed feed is better than none.
-  if (around_.now() - episode.began < kDesperateAfter) return std::nullopt;
-  for (const Candidate& candidate : ranked) {
-    if (around_.path_to(candidate.id) != Path::kNone && untried(episode, candidate.id)) {
-      return Candidate{candidate.id, false};
-    }
   }
   return std::nullopt;
 }
