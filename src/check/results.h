@@ -114,6 +114,7 @@ T& grown(std::vector<T>& items, size_t index) {
 struct MachineHealth {
   uint32_t index = 0;
   uint64_t peers = 0;
+  uint64_t busy_us = 0;  // CPU time of its busiest thread, in the measured time
   uint64_t lag_p99_us = 0;
   uint64_t lag_max_us = 0;
   uint64_t overdue_p99_us = 0;  // how long after the link model's time datagrams really came

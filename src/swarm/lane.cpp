@@ -7,8 +7,6 @@
 namespace lanternhall::swarm {
 namespace {
 
-// Work waits for the next turn, so that each wake-up and each system call serves many peers.
-constexpr Duration kTurn = 1ms;
 // Over loopback, what these tasks sent is then read while it is still in the cache.
 constexpr size_t kTasksBetweenReads = 32;
 constexpr Duration kExchangeInterval = 10ms;
@@ -24,6 +22,12 @@ constexpr Duration kTolerableLag = 200ms;
 
 // Begins a heartbeat, where an envelope has its mark. The last byte is the version.
 constexpr std::array<uint8_t, 8> kHeartbeatTag = {'L', 'N', 'H', 'L', 'S', 'W', 'M', 1};
+
+Duration thread_cpu_time() {
+  timespec used{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
+  return std::chrono::seconds{used.tv_sec} + Duration{used.tv_nsec / 1000};
+}
 
 void prefetch(const sim::Datagram* datagram) {
   constexpr size_t kLineBytes = 64;
@@ -87,24 +91,28 @@ void Lane::work() {
   if (next_task_ == turn_.size()) begin_turn();
   const size_t end = std::min(turn_.size(), next_task_ + kTasksBetweenReads);
   for (; next_task_ < end; ++next_task_) {
-    if (next_task_ + 1 < turn_.size()) prefetch(turn_[next_task_ + 1].item.datagram);
-    const auto& [due, task] = turn_[next_task_];
+    if (next_task_ + 1 < turn_.size()) prefetch(turn_[next_task_ + 1].datagram);
+    const Task& task = turn_[next_task_];
     read_clock();
-    if (facilities_.now >= measured_from_ && due < measured_until_) {
-      lag_us_.add((facilities_.now - due).count());
+    if (facilities_.now >= measured_from_ && task.due < measured_until_) {
+      lag_us_.add((facilities_.now - task.due).count());
     }
-    task.call->run(due, task);
+    task.call->run(task);
   }
   if (next_task_ < turn_.size()) return timer_.set(facilities_.loop.now() + 1us);
 
   if (turn_began_ >= next_exchange_) {
     next_exchange_ = turn_began_ + kExchangeInterval;
+    if (turn_began_ < measured_until_)
+      (turn_began_ < measured_from_ ? cpu_at_start_ : cpu_at_end_) = thread_cpu_time();
     if (is_done()) return facilities_.loop.stop();
     // A blow is noted a moment before its time.
-    exchange_notes(ended_at_ == kNever ? turn_began_ - kTurn : kNever);
+    exchange_notes(ended_at_ == kNever ? turn_began_ - 2 * TaskQueue::kTurn : kNever);
   }
-  timer_.set(std::max(facilities_.machine.clock.boot_time_at(turn_began_ + kTurn),
-                      facilities_.loop.now() + 1us));
+  const Time next_turn =
+      std::min(facilities_.tasks.taken_until() + TaskQueue::kTurn, next_exchange_);
+  timer_.set(
+      std::max(facilities_.machine.clock.boot_time_at(next_turn), facilities_.loop.now() + 1us));
 }
 
 // Most of a task's cost is fetching its peer from memory, so each peer's tasks run together. The
@@ -113,9 +121,9 @@ void Lane::begin_turn() {
   turn_began_ = facilities_.now;
   turn_.clear();
   next_task_ = 0;
-  while (const auto due = facilities_.tasks.pop_before(turn_began_)) turn_.push_back(*due);
-  std::ranges::stable_sort(turn_, {}, [](const auto& due) {
-    return std::pair{due.item.call, due.item.seat};
+  facilities_.tasks.take(turn_began_, turn_);
+  std::ranges::stable_sort(turn_, {}, [](const Task& task) {
+    return std::tuple{task.call, task.seat, task.due};
   });
 }
 
@@ -195,15 +203,17 @@ void Lane::on_silence(MachineIndex machine, Time from, Time until) {
 }
 
 check::MachineHealth Lane::health() const {
-  check::MachineHealth health{.index = facilities_.machine.index,
-                              .peers = peers_,
-                              .lag_p99_us = lag_us_.quantile(0.99),
-                              .lag_max_us = lag_us_.max,
-                              .overdue_p99_us = facilities_.overdue_us.quantile(0.99),
-                              .socket_drops = facilities_.buffers.send_failures(),
-                              .bytes_sent = facilities_.bytes_sent,
-                              .datagrams_sent = facilities_.datagrams_sent,
-                              .began_late = facilities_.machine.began_late};
+  check::MachineHealth health{
+      .index = facilities_.machine.index,
+      .peers = peers_,
+      .busy_us = static_cast<uint64_t>(std::max(cpu_at_end_ - cpu_at_start_, 0us).count()),
+      .lag_p99_us = lag_us_.quantile(0.99),
+      .lag_max_us = lag_us_.max,
+      .overdue_p99_us = facilities_.overdue_us.quantile(0.99),
+      .socket_drops = facilities_.buffers.send_failures(),
+      .bytes_sent = facilities_.bytes_sent,
+      .datagrams_sent = facilities_.datagrams_sent,
+      .began_late = facilities_.machine.began_late};
   for (const auto& [index, neighbour] : facilities_.neighbours) {
     if (neighbour.beats_heard() == 0) continue;
     health.clock_error_us =

@@ -40,7 +40,7 @@ class Lane final : private Neighbour::Listener {
   std::vector<std::unique_ptr<HostedCall>> calls_;
   absl::flat_hash_map<uint32_t, HostedCall*> by_mark_;
   std::map<Address, Neighbour*> by_address_;
-  std::vector<sim::EventQueue<Task>::Due> turn_;
+  std::vector<Task> turn_;
   size_t next_task_ = 0;
   Time turn_began_;
   Time measured_from_;
@@ -49,6 +49,8 @@ class Lane final : private Neighbour::Listener {
   Time ended_at_ = kNever;
   Time leaves_at_ = kNever;
   check::Histogram lag_us_;
+  Duration cpu_at_start_{};  // of the measured time
+  Duration cpu_at_end_{};
   uint64_t peers_ = 0;
 };
 

@@ -94,6 +94,10 @@ Figure real_loss(const MachineHealth& health) {
   return ratio(health.beats_missed, health.beats_missed + health.beats_heard);
 }
 
+Figure busiest_thread(const Run& run) {
+  return ratio(seconds(all_machines(run.results).busy_us), run.plan.duration_s);
+}
+
 Figure udp_gbit_s(const Run& run) {
   return ratio(8e-9 * all_machines(run.results).bytes_sent, run.plan.duration_s);
 }

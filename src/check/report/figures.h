@@ -35,6 +35,7 @@ std::vector<uint32_t> missing_shares(const Run& run);
 std::vector<uint32_t> machines_that(bool MachineHealth::*did, const Results& results);
 MachineHealth all_machines(const Results& results);
 Figure real_loss(const MachineHealth& health);
+Figure busiest_thread(const Run& run);
 Figure udp_gbit_s(const Run& run);
 
 // Fixed decimals, or a dash.

@@ -68,6 +68,7 @@ Json machines_json(const Run& run) {
           {"lost", missing_shares(run)},
           {"began_late", machines_that(&MachineHealth::began_late, run.results)},
           {"fell_behind", machines_that(&MachineHealth::fell_behind, run.results)},
+          {"busiest_thread", json_of(busiest_thread(run))},
           {"worst_lag_p99_ms", to_millis(all.lag_p99_us)},
           {"worst_lag_ms", to_millis(all.lag_max_us)},
           {"worst_overdue_p99_ms", to_millis(all.overdue_p99_us)},

@@ -5,8 +5,7 @@
 
 #include "runtime/net/udp_socket.h"
 #include "runtime/os/workers.h"
-#include "sim/engine/datagram_pool.h"
-#include "sim/engine/event_queue.h"
+#include "swarm/call/task_queue.h"
 #include "swarm/fleet/fleet_clock.h"
 #include "swarm/notes/neighbour.h"
 
@@ -26,22 +25,6 @@ struct Machine {
   std::atomic<bool> interrupted = false;
 };
 
-class HostedCall;
-
-struct Task {
-  enum class Kind : uint8_t {
-    kArrival,   // a datagram reaches the receiver's link
-    kDelivery,  // it has come through that link's queue
-    kMemberWakes,
-    kCallWakes,
-  };
-
-  Kind kind = Kind::kCallWakes;
-  Seat seat = 0;
-  HostedCall* call = nullptr;
-  sim::Datagram* datagram = nullptr;
-};
-
 // What the calls of one thread share.
 struct Facilities {
   explicit Facilities(Machine& own) : machine(own) {}
@@ -52,7 +35,6 @@ struct Facilities {
   Address address_of(MachineIndex other) const;
   Address address_of(MachineIndex other, uint16_t port) const;
   Address listening_address(uint16_t port) const;
-  void schedule(Time time, const Task& task) { tasks.push(std::max({time, now, Time{}}), task); }
   bool hears_most_neighbours() const;
 
   Machine& machine;
@@ -62,7 +44,7 @@ struct Facilities {
   UdpBuffers buffers{loop};
   std::unique_ptr<UdpSocket> socket;  // for notes, and for the calls' rendezvous servers
   std::map<MachineIndex, Neighbour> neighbours;
-  sim::EventQueue<Task> tasks;
+  TaskQueue tasks;
   sim::DatagramPool pool;
   check::Results results;
   check::Histogram overdue_us;  // of datagrams that the real network delayed beyond the model

@@ -58,7 +58,7 @@ void HostedCall::begin() {
   arm();
 }
 
-void HostedCall::run(Time due, const Task& task) {
+void HostedCall::run(const Task& task) {
   if (has_ended()) {
     if (task.datagram != nullptr) facilities_.pool.release(task.datagram);
     return;
@@ -67,16 +67,16 @@ void HostedCall::run(Time due, const Task& task) {
   now_ = facilities_.now;
   switch (task.kind) {
     case Task::Kind::kArrival:
-      arrive(task.datagram, due);
+      arrive(task.datagram, task.due);
       break;
     case Task::Kind::kDelivery:
       deliver(task.datagram);
       break;
     case Task::Kind::kMemberWakes:
-      places_[task.seat].member->wake(due);
+      places_[task.seat].member->wake(task.due);
       break;
     case Task::Kind::kCallWakes:
-      if (due < wakes_at_) return;
+      if (task.due < wakes_at_) return;
       wakes_at_ = kNever;
       if (now_ >= next_tick_) tick();
       arm();
@@ -108,7 +108,7 @@ void HostedCall::arm() {
   const Time due = std::max({std::min(cue_, next_tick_), facilities_.now, Time{}});
   if (due >= wakes_at_ || has_ended()) return;
   wakes_at_ = due;
-  facilities_.schedule(due, {.call = this});
+  facilities_.tasks.add({.due = due, .call = this});
 }
 
 void HostedCall::tick() {

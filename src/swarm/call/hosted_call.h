@@ -24,7 +24,7 @@ class HostedCall final : private scenario::Stage {
 
   // ---- From its thread.
   void begin();
-  void run(Time due, const Task& task);
+  void run(const Task& task);
   // The whole process stood still from then until now.
   void on_stall(Time from);
   bool has_ended() const { return ended_at_ != kNever; }

@@ -36,8 +36,9 @@ void HostedCall::send(Station sender, UdpSocket& socket, const Address& to, Byte
           : facilities_.address_of(places_[route.receiver].machine, places_[route.receiver].port);
   if (real.port == 0) return;
 
+  const uint8_t padding = Envelope::padding_for(bytes.size());
   for (const Time arrival : arrivals) {
-    std::array<uint8_t, sizeof(Envelope) + kMaxDatagramBytes> buffer;
+    std::array<uint8_t, sizeof(Envelope) + kMaxDatagramBytes + UINT8_MAX> buffer;
     Writer out(buffer);
     out.fixed(Envelope{.mark = mark_of(number(), facilities_.machine),
                        .arrival_us = static_cast<uint32_t>(arrival.time_since_epoch().count()),
@@ -46,8 +47,10 @@ void HostedCall::send(Station sender, UdpSocket& socket, const Address& to, Byte
                        .from_port = route.from.port,
                        .to_port = route.to.port,
                        .sender = sender,
-                       .carries_media = cargo == Cargo::kMedia});
+                       .cargo = cargo,
+                       .padding = padding});
     out.raw(bytes);
+    std::ranges::fill(out.extend(padding), 0);
     socket.send(real, out.written());
     if (now < truth_.measured_from || now >= truth_.measured_until) continue;
     ++facilities_.datagrams_sent;
@@ -66,7 +69,8 @@ void HostedCall::on_rendezvous_datagram(const Address& from, ByteView bytes) {
 void HostedCall::on_datagram(Station receiver, const Address& from, ByteView bytes) {
   Reader in(bytes);
   const auto envelope = in.fixed<Envelope>();
-  if (!in.ok() || in.remaining() > kMaxDatagramBytes || has_ended() ||
+  const ByteView datagram = in.raw(in.remaining() - envelope.padding);
+  if (!in.ok() || datagram.size() > kMaxDatagramBytes || has_ended() ||
       envelope.mark != mark_of(number(), facilities_.machine)) {
     return;
   }
@@ -75,10 +79,10 @@ void HostedCall::on_datagram(Station receiver, const Address& from, ByteView byt
   const Time now = facilities_.now;
   const Time arrival = envelope.arrival(now);
   if (now >= truth_.measured_from) facilities_.overdue_us.add(std::max(now - arrival, 0us).count());
-  const Cargo cargo = envelope.carries_media != 0 ? Cargo::kMedia : Cargo::kControl;
-  facilities_.schedule(arrival,
-                       {Task::Kind::kArrival, receiver, this,
-                        facilities_.pool.copy(envelope.route(receiver), in.rest(), cargo)});
+
+  facilities_.tasks.add(
+      {std::max(arrival, now), Task::Kind::kArrival, receiver, this,
+       facilities_.pool.copy(envelope.route(receiver), datagram, envelope.cargo)});
 }
 
 void HostedCall::arrive(sim::Datagram* datagram, Time due) {
@@ -88,7 +92,7 @@ void HostedCall::arrive(sim::Datagram* datagram, Time due) {
                                           : std::nullopt;
   if (!through) return facilities_.pool.release(datagram);
   if (*through <= now_) return deliver(datagram);
-  facilities_.schedule(*through, {Task::Kind::kDelivery, receiver, this, datagram});
+  facilities_.tasks.add({*through, Task::Kind::kDelivery, receiver, this, datagram});
 }
 
 void HostedCall::deliver(sim::Datagram* datagram) {

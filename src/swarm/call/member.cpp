@@ -13,6 +13,7 @@ constexpr Duration kLidCloses = 50ms;
 constexpr Duration kUptime = 1h;
 // So that a deadline which stays in the past cannot hold up the other peers.
 constexpr Duration kShortestWait = 50us;
+constexpr Duration kLongestWait = 1s;
 
 bool has_old_disks(const scenario::Scenario& scenario) {
   return std::ranges::any_of(scenario.incidents, [](const scenario::Incident& incident) {
@@ -100,10 +101,10 @@ void Member::arm() {
 }
 
 void Member::wake_by(Time time) {
-  time = std::max(time, facilities_.now);
+  time = std::clamp(time, facilities_.now, facilities_.now + kLongestWait);
   if (time >= wakes_at_) return;
   wakes_at_ = time;
-  facilities_.schedule(time, {Task::Kind::kMemberWakes, seat_, &call_});
+  facilities_.tasks.add({time, Task::Kind::kMemberWakes, seat_, &call_});
 }
 
 void Member::send(const Address& to, ByteView datagram, Cargo cargo) {
