@@ -200,6 +200,17 @@ TEST_F(Violations, AHostIsOrphanedOnlyByASpeakerThatItHasAPathTo) {
   EXPECT_EQ(violations(), (Counts{{"orphaned", 1}}));
 }
 
+TEST_F(Violations, NoneForASpeakerWhoseFeedCameAndWentBetweenTwoTicks) {
+  observer.floor_passed(now, 0, speaker = 2);
+  play(4020ms);
+  admit(2, 0, 1);
+  trace(2, kParentDropped, 0, 1);
+  play(1s);
+  attach(2, 0, 2);
+  play(4s);
+  EXPECT_EQ(violations(), Counts{});
+}
+
 class AckedChat : public ScriptedCall {
  protected:
   AckedChat() {

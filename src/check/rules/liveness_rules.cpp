@@ -42,6 +42,21 @@ bool LivenessRules::is_excused(Seat seat) const {
   return !finds_call || call_.is_cut_off(seat);
 }
 
+void LivenessRules::on_feed(Seat seat) {
+  SeatState& state = seats_[seat];
+  if (call_.now - state.host_heard_at <= kRecently || !call_.members[seat].local) return;
+  if (!fed_by_host(seat)) return;
+  judge(seat);
+  note_host(seat);
+}
+
+void LivenessRules::note_host(Seat seat) {
+  SeatState& state = seats_[seat];
+  state.host_heard_at = call_.now;
+  state.has_joined = true;
+  if (!media_is_due(seat)) state.media_at = call_.now;
+}
+
 void LivenessRules::tick() {
   const Time now = call_.now;
   for (Seat seat = 0; seat < call_.seats(); ++seat) {
@@ -50,14 +65,8 @@ void LivenessRules::tick() {
     SeatState& state = seats_[seat];
     if (member.parent != kNoSeat || member.hosting != 0) state.parent_at = now;
     if (now - std::min(state.media_at, state.parent_at) <= kRecently) continue;
-    if (fed_by_host(seat)) {
-      state.host_heard_at = now;
-      state.has_joined = true;
-      if (!media_is_due(seat)) {
-        state.media_at = now;
-        continue;
-      }
-    }
+    if (fed_by_host(seat)) note_host(seat);
+    if (state.media_at == now) continue;
     if (is_excused(seat)) state.excused_at = now;
     judge(seat);
   }

@@ -20,6 +20,8 @@ class LivenessRules {
     state.media_at = state.host_heard_at = call_.now;
     state.has_joined = true;
   }
+  // A feed may come and go between two ticks.
+  void on_feed(Seat seat);
   // Call before any change that would end a silence or excuse it.
   void judge(Seat seat);
   // It takes back `disconnected`, and has 6 s to make that true or to say it again.
@@ -38,6 +40,7 @@ class LivenessRules {
     bool has_joined = false;  // in this run
   };
 
+  void note_host(Seat seat);
   bool fed_by_host(Seat seat) const;
   bool media_is_due(Seat seat) const;
   bool is_excused(Seat seat) const;
