@@ -61,6 +61,20 @@ bool in_struck_region(const TreeMap& map, int node, std::span<const MemberId> go
          }) >= 2;
 }
 
+std::vector<int> by_offer(const TreeMap& map, int orphan, std::span<const MemberId> gone) {
+  std::vector<int> nodes = all_nodes(map);
+  std::erase_if(nodes, [&](int node) {
+    return !map.may_adopt(node, orphan) || std::ranges::count(gone, map[node].id) > 0;
+  });
+  std::vector<int> costs(map.size());
+  for (const int node : nodes) {
+    costs[node] = map.offer(node, orphan) + (map.attached(node) ? 0 : kDetachedCost) +
+                  (in_struck_region(map, node, gone) ? kStruckRegionCost : 0);
+  }
+  std::ranges::sort(nodes, {}, [&](int node) { return std::pair(costs[node], node); });
+  return nodes;
+}
+
 class Rearrangement {
  public:
   Rearrangement(const TreeMap& map, const MoveFilter& allowed, int promotions)
@@ -74,6 +88,7 @@ class Rearrangement {
     for (int i = 0; i < promotions && i < std::ssize(nodes); ++i) promote(nodes[i]);
     sort_heaviest_first(nodes, map_);
     for (const int node : nodes) improve(node);
+    for (const int node : nodes) relieve(node);
   }
 
   const TreeMap& map() const { return map_; }
@@ -102,19 +117,34 @@ class Rearrangement {
     }
   }
 
-  // Gives the node the slot of the least useful member nearest the root.
   void promote(int node) {
     promoted_[node] = true;
     improve(node);
+    take_a_seat(node, [&](int parent) {
+      return map_[parent].delay + kMoveCost / 2 <= map_[map_[node].parent].delay;
+    });
+  }
+
+  // A child behind a hard NAT may have no video while those who could go anywhere fill the few
+  // parents that it can reach.
+  void relieve(int node) {
+    const auto overloaded = [&](int parent) { return map_[parent].load > map_[parent].most; };
+    if (!overloaded(map_[node].parent)) return;
+    promoted_[node] = true;
+    take_a_seat(node, [&](int parent) { return !overloaded(parent); });
+  }
+
+  // Gives the node the slot of the least useful member nearest the root.
+  template <class Predicate>
+  void take_a_seat(int node, Predicate wanted) {
     int victim = kNone;
     const auto rank = [&](int other) {
-      return std::tuple(map_[map_[other].parent].delay, map_[other].weight,
-                        -std::get<0>(merit(other)));
+      return std::tuple(map_[other].profile.nat == Nat::kSymmetric, map_[map_[other].parent].delay,
+                        map_[other].weight, -std::get<0>(merit(other)));
     };
     for (int other = 0; other < map_.size(); ++other) {
       const int parent = map_[other].parent;
-      if (promoted_[other] || parent == kNone || !map_.attached(other) ||
-          map_[parent].delay + kMoveCost / 2 > map_[map_[node].parent].delay ||
+      if (promoted_[other] || parent == kNone || !map_.attached(other) || !wanted(parent) ||
           map_.within(node, other) || !map_.may_adopt(parent, node) || !allowed(node, parent)) {
         continue;
       }
@@ -146,22 +176,15 @@ std::vector<Candidate> rank_new_parents(TreeMap map, MemberId self_id,
   const int self = map.index_of(self_id);
   for (const int orphan : cut_out(map, self, gone, map.index_of(root))) {
     if (orphan == self) break;
-    const int parent = map.best_parent(orphan, [](int) { return true; });
-    if (parent != kNone) map.move(orphan, parent);
+    // Where nobody has room, the first orphan squeezes in, and the others find room below it.
+    const std::vector<int> parents = by_offer(map, orphan, gone);
+    if (!parents.empty() && map.attached(parents.front())) map.move(orphan, parents.front());
   }
 
-  std::vector<std::pair<int, int>> ranked;
-  for (int node = 0; node < map.size(); ++node) {
-    if (!map.may_adopt(node, self)) continue;
-    if (std::find(gone.begin(), gone.end(), map[node].id) != gone.end()) continue;
-    ranked.emplace_back(map.offer(node, self) + (map.attached(node) ? 0 : kDetachedCost) +
-                            (in_struck_region(map, node, gone) ? kStruckRegionCost : 0),
-                        node);
-  }
-  std::sort(ranked.begin(), ranked.end());
   std::vector<Candidate> candidates;
-  candidates.reserve(ranked.size());
-  for (const auto& [cost, node] : ranked) candidates.push_back({map[node].id, map.has_room(node)});
+  for (const int node : by_offer(map, self, gone)) {
+    candidates.push_back({map[node].id, map.has_room(node)});
+  }
   return candidates;
 }
 

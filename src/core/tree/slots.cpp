@@ -23,11 +23,6 @@ constexpr Duration kPoliteEviction = 500ms;
 // Time for a surplus child to move before it loses video.
 constexpr Duration kSurplusGrace = 800ms;
 
-// Who keeps video when not all can: those who pass it on, then those who could.
-int claim_to_video(const Slot& slot) {
-  return (slot.children > 0 ? 2 : 0) + (slot.room > 0 ? 1 : 0);
-}
-
 bool yields_to_orphans(const Slot& slot) {
   return slot.state == State::kDraining || (slot.state < State::kActive && !slot.rescue);
 }
@@ -294,6 +289,12 @@ void Slots::tick() {
       evict(slot);
     }
   }
+}
+
+// Who keeps video when not all can: those who pass it on, then those who could.
+int Slots::claim_to_video(const Slot& slot) const {
+  if (silence_of(slot.child) > kReclaimAccused) return -1;
+  return (slot.children > 0 ? 2 : 0) + (slot.room > 0 ? 1 : 0);
 }
 
 // Keeps video within the uplink when the room shrinks, and gives it back when it grows.

@@ -82,6 +82,7 @@ class Slots {
   void revoke(const Slot& slot, RefusalReason reason = RefusalReason::kNoSlot);
   void free(const Slot& slot);
   Duration silence_of(MemberId child) const;
+  int claim_to_video(const Slot& slot) const;
   void share_video();
   void switch_video(Slot& slot, bool video);
   void evict(Slot& slot);

@@ -11,7 +11,7 @@ constexpr int kHopCost = 15;
 constexpr int kKeyframeBits = 120'000;
 constexpr int kFrameBits = 40'000;
 constexpr int kSlowestUplinkKbps = 500;
-constexpr int kUncomfortableSeatCost = 70;
+constexpr int kUncomfortableSeatCost = 180;
 constexpr int kOverloadedSeatCost = 400;
 // The heir's slots are for the host's children, and it should be next to the host.
 constexpr int kHeirSeatCost = 70;
