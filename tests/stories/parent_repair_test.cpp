@@ -125,6 +125,21 @@ TEST(NoRoom, AnOrphanWithRoomTradesPlacesWithALeaf) {
   EXPECT_TRUE(call.settle(1s));
 }
 
+TEST(NoRoom, AnOrphanFindsTheOneMemberItCanReachEvenIfThatWasItsChild) {
+  Story call;
+  call.join("ada", {.link = kFibre});
+  call.join_all({"bo", "cy", "di"}, {.nat = NatKind::kCone});
+  call.join("open", {.link = kPhone});
+  call.join("hidden", {.link = kPhone, .nat = NatKind::kSymmetric});
+  call.place("hidden", "ada");
+  call.place("open", "hidden");
+  call.run_for(1s);
+
+  call.kill("ada");
+  call.run_for(3s);
+  EXPECT_EQ(call.parent("hidden"), "open");
+}
+
 // gossipsub grafted and pruned for ever, with one peer more than the hub could take.
 TEST(Crowd, ThirtyChildrenMeetEightSlots) {
   Story call({.video_kbps = 100});

@@ -146,6 +146,7 @@ void Repair::try_next(Episode& episode) {
     episode.hail_from = std::min(episode.hail_from, episode.next_guess);
   } else if (now >= episode.next_guess) {
     episode.next_guess = now + around_.context.random.jittered(kBackoffStep + backoff);
+    episode.hail_from = std::min(episode.hail_from, now);
   }
   episode.next_try = episode.next_guess;
   if (now >= episode.hail_from) {
