@@ -80,9 +80,20 @@ TEST(Finding, ServersThatRestartUnnoticedRefillInSeconds) {
   Mesh mesh(1, cheap_suite());
   for (int i = 0; i < 5; ++i) mesh.join(kCone);
   for (int round = 0; round < 20; ++round) {
-    mesh.run_for(20s);
+    mesh.run_for(2s + round * 1s);
     for (size_t server = 0; server < Mesh::kServers; ++server) mesh.set_server(server, true);
-    EXPECT_TRUE(mesh.reaches(mesh.add(kCone), mesh.nodes()[0], 5500ms));
+    EXPECT_TRUE(mesh.reaches(mesh.add(kCone), mesh.nodes()[0], 4500ms));
+  }
+}
+
+TEST(Finding, AnyOneMemberCanRoamJustAsTheServersRestart) {
+  Mesh mesh(1, cheap_suite());
+  for (int i = 0; i < 4; ++i) mesh.join(kCone);
+  for (size_t turn = 0; turn < 20; ++turn) {
+    mesh.run_for(7s);
+    for (size_t server = 0; server < Mesh::kServers; ++server) mesh.set_server(server, true);
+    mesh.nodes()[turn % 4].roam();
+    EXPECT_TRUE(mesh.reaches(mesh.nodes()[(turn + 1) % 4], mesh.nodes()[turn % 4], 4500ms));
   }
 }
 

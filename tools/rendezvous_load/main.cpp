@@ -24,7 +24,7 @@ constexpr size_t kNoteBytes = 200;  // a usual card, sealed
 constexpr size_t kNewcomerSockets = 16;
 constexpr size_t kSocketsForAnAnchor = 8;
 // Anchors start evenly over one refresh, and newcomers after that.
-constexpr Duration kWarmUp = kOtherAnchorRefresh;
+constexpr Duration kWarmUp = kSlowRefresh;
 constexpr Duration kGiveUpAfter = 3s;
 
 // What a note says here, so that every answer can be checked.
@@ -94,7 +94,7 @@ class Load {
       const uint64_t call = anchors_.size() % calls_;
       const size_t rank = anchors_.size() / calls_;
       UdpSocket& socket = sockets_[rank * kSocketsForAnAnchor + call % kSocketsForAnAnchor];
-      start(anchors_.emplace_back(*this, Note{call}, socket), {.anchor = true, .first = rank == 0});
+      start(anchors_.emplace_back(*this, Note{call}, socket), {.anchor = true, .rank = rank});
     }
     while (next_join_ <= loop_.now()) {
       refresh_context();

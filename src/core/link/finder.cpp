@@ -52,9 +52,8 @@ size_t Finder::better_anchors() const {
 void Finder::review_role(bool alone, bool settled) {
   role_.seeking = alone;
   if (!alone && settled) {
-    const size_t ahead = better_anchors();
-    role_.anchor = ahead < rendezvous::kAnchorsPerCall;
-    role_.first = ahead == 0;
+    role_.rank = better_anchors();
+    role_.anchor = role_.rank < rendezvous::kAnchorsPerCall;
   }
   client_.set_role(role_);
 }

@@ -34,7 +34,8 @@ RendezvousClient::RendezvousClient(Context& context, const CallId& call)
 void RendezvousClient::set_role(Role role) {
   if (role == role_) return;
   const bool starts_seeking = role.seeking && !role_.seeking;
-  const bool gains_duty = starts_seeking || (role.anchor && !role_.anchor);
+  const bool gains_duty =
+      starts_seeking || (role.anchor && (!role_.anchor || role.rank != role_.rank));
   if (starts_seeking) seeking_since_ = context_->now;
   role_ = role;
   if (gains_duty) return hurry();
@@ -59,7 +60,8 @@ void RendezvousClient::plan() {
   size_t holders = 0;
   for (size_t i = 0; i < servers_.size() && (widely || holders < kHolders); ++i) {
     const size_t position = (first + i) % servers_.size();
-    const Server& server = servers_[position];
+    Server& server = servers_[position];
+    server.place = holders;
     holders += !server.failing();
     if (const Time due = std::max(server.due, context_->now); due < deadline_) {
       deadline_ = due;
@@ -68,14 +70,14 @@ void RendezvousClient::plan() {
   }
 }
 
-Duration RendezvousClient::refresh_wait() {
-  return context_->random.jittered(role_.first ? rendezvous::kFirstAnchorRefresh
-                                               : rendezvous::kOtherAnchorRefresh);
+Duration RendezvousClient::refresh_wait(const Server& server) {
+  const bool quick = server.place == role_.rank && role_.rank < kHolders;
+  return context_->random.jittered(quick ? rendezvous::kQuickRefresh : rendezvous::kSlowRefresh);
 }
 
 Duration RendezvousClient::retry_wait(const Server& server) {
   // Another server stands in, so a whole fleet need not hammer this one, dead or coming back.
-  if (!role_.seeking && server.failing() && any_server_answers()) return refresh_wait();
+  if (!role_.seeking && server.failing() && any_server_answers()) return refresh_wait(server);
   const uint32_t doublings = std::min(std::max(server.retries, kQuickRetries) - kQuickRetries, 8U);
   const bool eager = role_.seeking && context_->now - seeking_since_ < kSeekEagerlyFor;
   const Duration slowest = eager ? kEagerSeekerRetry : kSlowestRetry;
@@ -108,7 +110,7 @@ bool RendezvousClient::on_reply(size_t position, const rendezvous::Reply& reply)
   const bool new_cookie = std::exchange(server.cookie, reply.cookie) != reply.cookie;
   if (reply.proven && !role_.seeking) {
     server.retries = 0;
-    server.due = context_->now + refresh_wait();
+    server.due = context_->now + refresh_wait(server);
   } else if (!reply.proven && new_cookie && (role_.anchor || reply.count == 0)) {
     server.due = context_->now;  // nothing was stored, and others depend on this entry
   }

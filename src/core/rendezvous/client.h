@@ -12,7 +12,7 @@ class RendezvousClient {
  public:
   struct Role {
     bool anchor = false;   // keeps the call findable
-    bool first = false;    // among the anchors
+    size_t rank = 0;       // among the anchors
     bool seeking = false;  // hears no member
     friend bool operator==(const Role&, const Role&) = default;
   };
@@ -45,13 +45,14 @@ class RendezvousClient {
     uint32_t asked = 0;  // serial of the last request
     uint32_t answered = 0;
     uint32_t retries = 0;  // requests since the last that settled anything
+    uint32_t place = 0;    // among the call's servers that answer
     Time due = kLongAgo;
 
     bool failing() const;
   };
 
   void plan();
-  Duration refresh_wait();
+  Duration refresh_wait(const Server& server);
   Duration retry_wait(const Server& server);
 
   Context* context_;

@@ -15,10 +15,10 @@ inline constexpr size_t kAnchorsPerCall = 3;
 inline constexpr size_t kSeekersPerCall = 2;
 inline constexpr size_t kEntriesPerCall = kAnchorsPerCall + kSeekersPerCall;
 
-// The first anchor's pace bounds how long a restarted server stays empty. The others need only keep
-// a NAT mapping open for introductions.
-inline constexpr Duration kFirstAnchorRefresh = 4s;
-inline constexpr Duration kOtherAnchorRefresh = 15s;
+// Each of a call's servers has one anchor that refreshes quickly, which bounds how long it stays
+// empty after a restart. The rest need only keep a NAT mapping open for introductions.
+inline constexpr Duration kQuickRefresh = 3200ms;
+inline constexpr Duration kSlowRefresh = 15s;
 inline constexpr Duration kAnchorLifetime = 25s;
 inline constexpr Duration kSeekerLifetime = 5s;
 
