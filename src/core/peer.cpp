@@ -134,7 +134,7 @@ class Peer::Parts final : private LinkListener, private FeedGate {
       stop(PeerState::kLeft);
     } else if (now - tree.fed_at() < kRecoveringAfter) {
       announce(PeerState::kConnected);
-    } else if (now - std::max(tree.fed_at(), started_) >= kDisconnectedAfter) {
+    } else if (now - std::max(tree.steadily_fed_at(), started_) >= kDisconnectedAfter) {
       announce(PeerState::kDisconnected);
     } else if (state == PeerState::kConnected) {
       announce(PeerState::kRecovering);

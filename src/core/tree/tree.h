@@ -30,6 +30,7 @@ class Tree final : private HandoffListener {
   void shut_down();
 
   Time fed_at() const { return upstream_.fed_at(); }
+  Time steadily_fed_at() const { return upstream_.steadily_fed_at(); }
   bool has_parent() const { return upstream_.parent() != kNobody; }
   void add_stats(PeerStats& stats) const;
 

@@ -5,6 +5,7 @@ namespace {
 
 constexpr Duration kFreshFor = 6 * kHeartbeatInterval;
 constexpr Duration kCatchUpStep = 2 * kBeaconInterval;
+constexpr Duration kSteadyFor = 400ms;
 constexpr Duration kPinnedFor = 60s;
 
 }  // namespace
@@ -42,12 +43,18 @@ void Upstream::follow(const Position& parent, bool hold_label) {
   if (parent.leads(position_, 1)) {
     // One old beacon, delivered late, must not pass for a host that is alive now.
     const Time dated = fed_at_ + position_.behind(parent) + kCatchUpStep;
-    fed_at_ = new_term ? around_.now() : std::min(around_.now(), dated);
+    note_fed(new_term ? around_.now() : std::min(around_.now(), dated));
     position_.pulse = parent.pulse;
   }
   Label offered = parent.label;
   ++offered.hops;
   if (new_term || (!hold_label && offered.better_than(position_.label))) position_.label = offered;
+}
+
+void Upstream::note_fed(Time when) {
+  if (when - fed_at_ > kSteadyFor) fed_since_ = when;
+  fed_at_ = when;
+  if (when - fed_since_ >= kSteadyFor) steadily_fed_at_ = when;
 }
 
 void Upstream::become_root(Term term) {
@@ -63,7 +70,7 @@ void Upstream::become_root(Term term) {
 bool Upstream::beat() {
   // The log may have moved on within this input, before the tree has been told.
   if (!around_.log.may_originate() || around_.log.term() != position_.label.term) return false;
-  fed_at_ = around_.now();
+  note_fed(around_.now());
   const auto beacon = static_cast<uint64_t>((fed_at_ - attached_at_) / kBeaconInterval) + 1;
   if (beacon > position_.pulse) {
     position_.pulse = position_.label.beacon = beacon;

@@ -19,7 +19,8 @@ class Upstream {
   Time attached_at() const { return attached_at_; }
   Time heard_at() const { return heard_at_; }  // the parent's last datagram
   Time fed_at() const { return fed_at_; }      // the last sign of life from the host
-
+  // The same, but not counting a moment's packets between two silences.
+  Time steadily_fed_at() const { return steadily_fed_at_; }
   // The host's packets are arriving here now.
   bool fed() const;
 
@@ -39,6 +40,8 @@ class Upstream {
   bool beat();
 
  private:
+  void note_fed(Time when);
+
   Surroundings& around_;
   MemberId parent_ = kNobody;
   Generation generation_;
@@ -50,6 +53,8 @@ class Upstream {
   Time pinned_until_ = kLongAgo;
   Time heard_at_ = kLongAgo;
   Time fed_at_ = kLongAgo;
+  Time fed_since_ = kLongAgo;
+  Time steadily_fed_at_ = kLongAgo;
 };
 
 }  // namespace lanternhall::tree
