@@ -36,7 +36,8 @@ def run_trials(
         try:
             for done, future in enumerate(as_completed(running), 1):
                 results[running[future]].append(future.result())
-                print(f"\r{done} of {len(turns)} trials", end="", file=sys.stderr, flush=True)
+                if sys.stderr.isatty():
+                    print(f"\r{done} of {len(turns)} trials", end="", file=sys.stderr, flush=True)
         finally:
             print(file=sys.stderr)
             pool.shutdown(cancel_futures=True)
