@@ -9,12 +9,15 @@ namespace lanternhall {
 namespace {
 
 constexpr std::array kHelp{
-    "/who                    who is here, the host, and your parent and children",
+    "/who                    who is here, and who feeds whom",
     "/invite                 what others need to join",
-    "/mute NAME, /unmute NAME, /kick NAME, /promote NAME, /replace_invite (moderators)",
+    "/mute, /unmute NAME     stop or allow someone's media (moderators)",
+    "/kick NAME              remove someone for good (moderators)",
+    "/promote NAME           make someone a moderator (moderators)",
+    "/replace_invite         stop the old invite from working (moderators)",
     "/move [NAME]            take the call from another parent",
     "/transfer_host [NAME]   hand over the host's job",
-    "/sleep, /wake           give away duties before the lid shuts, and take them up again",
+    "/sleep, /wake           give away duties, and take them up again",
     "/stats                  figures for this peer",
     "/leave                  leave, as Ctrl-C does",
     "//text                  send a line that starts with a slash",

@@ -16,6 +16,7 @@ class ChatView final : public View {
   void on_warning(const std::string& text) override { notice(text); }
   void on_ready_to_sleep() override { notice("ready to sleep; /wake takes up duties again"); }
   void on_input(std::string_view chunk) override { screen_.on_input(chunk); }
+  void on_continued() override { screen_.on_continued(); }
 
  private:
   void on_line(std::string_view line);

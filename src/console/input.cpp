@@ -8,6 +8,7 @@ namespace {
 
 // Small, so that a flood of requests takes turns with media.
 constexpr size_t kChunkBytes = 1024;
+constexpr int kBackgroundWaitMs = 100;
 
 }  // namespace
 
@@ -29,6 +30,10 @@ void Input::pump(EventLoop& loop, int fd, const std::stop_token& stop) {
     if (stop.stop_requested()) return;
     const ssize_t count = read(fd, buffer.data(), buffer.size());
     if (count < 0 && (errno == EAGAIN || errno == EINTR)) continue;
+    if (count < 0 && errno == EIO) {  // a terminal that is the shell's until the user types fg
+      poll(&sources[1], 1, kBackgroundWaitMs);
+      continue;
+    }
 
     std::unique_lock lock(mutex_);
     in_flight_ = true;

@@ -47,6 +47,7 @@ class PeerProgram final : CallSession::Listener, RtpPorts::Listener {
 
   EventLoop loop_;
   StopSignals signals_{loop_, [this] { session_.leave(); }};
+  Signals continued_{loop_, {SIGCONT}, [this] { view_->on_continued(); }};
   Output log_{STDERR_FILENO, kMaxStderrBacklogBytes};
   Output out_{STDOUT_FILENO, kMaxStdoutBacklogBytes};
   // Every port opens before the session, so that a bad option leaves nothing on disk.

@@ -9,13 +9,10 @@ namespace lanternhall {
 namespace {
 
 constexpr std::string_view kEraseFooter = "\r\x1b[A\x1b[J";
+constexpr std::string_view kSaveCursor = "\0337";
+constexpr std::string_view kRestoreCursor = "\0338";
 constexpr std::string_view kPrompt = "> ";
 constexpr size_t kDefaultColumns = 80;
-
-constexpr char control(char letter) { return static_cast<char>(letter & 0x1f); }
-constexpr char kDelete = 0x7f;
-
-bool continues_character(char byte) { return (byte & 0xc0) == 0x80; }
 
 bool in_foreground_of_terminal() {
   return isatty(STDOUT_FILENO) != 0 && tcgetpgrp(STDIN_FILENO) == getpgrp();
@@ -44,7 +41,6 @@ Screen::Screen(Output& out, LineSplitter::Handler on_line) : out_(out), lines_(s
     return;
   }
   original_mode_ = mode;
-  take_keys();
 }
 
 Screen::~Screen() {
@@ -58,7 +54,7 @@ void Screen::take_keys() {
   mode.c_lflag &= ~(ICANON | ECHO);
   mode.c_cc[VMIN] = 1;
   mode.c_cc[VTIME] = 0;
-  if (in_foreground_of_terminal()) tcsetattr(STDIN_FILENO, TCSANOW, &mode);
+  tcsetattr(STDIN_FILENO, TCSANOW, &mode);
 }
 
 void Screen::print(std::string_view line) { redraw(printable(line) + '\n'); }
@@ -66,48 +62,33 @@ void Screen::print(std::string_view line) { redraw(printable(line) + '\n'); }
 void Screen::set_status(std::string_view status) {
   if (!original_mode_ || status_ == printable(status)) return;
   status_ = printable(status);
-  take_keys();  // a shell resets the mode when it suspends the program
   redraw("");
 }
 
 void Screen::on_input(std::string_view chunk) {
   if (!original_mode_) return lines_.feed(chunk);
-  for (const char key : chunk) on_key(key);
+  for (const char key : chunk) {
+    if (const auto line = editor_.on_key(key)) lines_.feed(*line + '\n');
+  }
   redraw("");
 }
 
-void Screen::on_key(char key) {
-  if (escape_ == Escape::kBegun) {  // arrows and function keys do nothing
-    escape_ = key == '[' || key == 'O' ? Escape::kSequence : Escape::kNone;
-  } else if (escape_ == Escape::kSequence) {
-    if (key >= '@') escape_ = Escape::kNone;
-  } else if (key == control('[')) {
-    escape_ = Escape::kBegun;
-  } else if (key == '\n' || key == '\r') {
-    lines_.feed(std::exchange(typed_, {}) + '\n');
-  } else if (key == kDelete || key == control('H')) {
-    erase_character();
-  } else if (key == control('U')) {
-    typed_.clear();
-  } else if (key == control('W')) {
-    typed_.erase(typed_.find_last_not_of(' ') + 1);
-    typed_.erase(typed_.rfind(' ') + 1);
-  } else if (static_cast<uint8_t>(key) >= ' ' && typed_.size() <= LineSplitter::kMaxLineBytes) {
-    typed_ += key;
-  }
-}
-
-void Screen::erase_character() {
-  while (!typed_.empty() && continues_character(typed_.back())) typed_.pop_back();
-  if (!typed_.empty()) typed_.pop_back();
+// The shell has had the terminal meanwhile: it has reset the mode, and written below the footer.
+void Screen::on_continued() {
+  footer_shown_ = false;
+  redraw("");
 }
 
 void Screen::redraw(std::string_view new_lines) {
-  if (!original_mode_) return out_.write(new_lines);
-  // Wrapping is off while the footer is drawn, so that it is always two rows.
-  out_.write(fmt::format("{}{}\x1b[?7l\x1b[7m{}\x1b[m\n{}{}\x1b[?7h",
+  if (!original_mode_ || !in_foreground_of_terminal()) return out_.write(new_lines);
+  if (!footer_shown_) take_keys();
+  // Wrapping is off while the footer is drawn, so that it is always two rows. The terminal itself
+  // remembers the cursor's place, since only it knows how wide each character is.
+  out_.write(fmt::format("{}{}\x1b[?7l\x1b[7m{}\x1b[m\n{}{}{}{}{}\x1b[?7h",
                          std::exchange(footer_shown_, true) ? kEraseFooter : "", new_lines, status_,
-                         kPrompt, printable(tail(typed_, columns() - kPrompt.size() - 1))));
+                         kPrompt,
+                         printable(tail(editor_.before_cursor(), columns() - kPrompt.size() - 1)),
+                         kSaveCursor, printable(editor_.after_cursor()), kRestoreCursor));
 }
 
 }  // namespace lanternhall

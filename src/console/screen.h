@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "console/input.h"
+#include "console/line_editor.h"
 #include "console/output.h"
 
 namespace lanternhall {
@@ -20,21 +21,17 @@ class Screen {
   void print(std::string_view line);
   void set_status(std::string_view status);
   void on_input(std::string_view chunk);
+  void on_continued();
 
  private:
-  enum class Escape : uint8_t { kNone, kBegun, kSequence };
-
   void take_keys();
-  void on_key(char key);
-  void erase_character();
   void redraw(std::string_view new_lines);
 
   Output& out_;
   LineSplitter lines_;
   std::optional<termios> original_mode_;  // set only on a terminal
   std::string status_;
-  std::string typed_;
-  Escape escape_ = Escape::kNone;
+  LineEditor editor_;
   bool footer_shown_ = false;
 };
 

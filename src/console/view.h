@@ -53,6 +53,8 @@ class View {
   virtual void on_ready_to_sleep() = 0;
   // Empty at the end of input.
   virtual void on_input(std::string_view chunk) = 0;
+  // The process was stopped, as by Ctrl-Z, and runs again.
+  virtual void on_continued() {}
 };
 
 }  // namespace lanternhall

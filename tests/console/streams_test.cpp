@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "console/input.h"
+#include "console/line_editor.h"
 #include "console/output.h"
 #include "console/request_book.h"
 
@@ -17,6 +18,21 @@ TEST(LineSplitter, AnOverlongLineIsReportedOnceAndTheNextIsRead) {
   splitter.feed("\nlast");
   splitter.feed("");
   EXPECT_THAT(lines, testing::ElementsAre("one", "two", "too long", "last"));
+}
+
+std::optional<std::string> typed(std::string_view keys) {
+  LineEditor editor;
+  for (const char key : keys) editor.on_key(key);
+  return editor.on_key('\r');
+}
+
+TEST(LineEditor, KeysMoveAndEraseByWholeCharacters) {
+  EXPECT_EQ(typed("山田\x1b[D-\x1b[C!"), "山-田!");
+  EXPECT_EQ(typed("ëx\x1b[H\x1b[3~<\x1bOF>"), "<x>");
+  EXPECT_EQ(typed("one two \x17"
+                  "ë\x7f"),
+            "one ");
+  EXPECT_EQ(typed("\x7f\x1b[D\x1b[C\x1b[3~\x1b[1;5Ax\x1by"), "xy");
 }
 
 TEST(Output, AReaderThatFallsTooFarBehindGetsWholeLinesWithNoGap) {

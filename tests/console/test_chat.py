@@ -11,7 +11,7 @@ import pytest
 from harness import PROGRAM, Call, wait_until
 from harness.clock import PATIENCE_S
 
-OWN_ESCAPES = re.compile(r"\x1b\[(A|J|\?7[lh]|7?m)")
+OWN_ESCAPES = re.compile(r"\x1b([78]|\[(A|J|\?7[lh]|7?m))")
 
 
 class Terminal:

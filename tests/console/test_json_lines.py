@@ -99,6 +99,24 @@ def test_only_a_signal_or_a_request_leaves(call: Call, how: signal.Signals | Non
     bo.wait_for_member("leave", ada)
 
 
+def test_start_resumes_a_call_after_a_crash_and_makes_a_new_one_after_a_leave(call: Call) -> None:
+    (ada,) = call.gather(1)
+    index = ada.chat().acked()["index"]
+    start: list[object] = [call.program, "start", "--rendezvous", call.rendezvous.address, "--json"]
+    start += ["--state-dir", ada.state_dir, "--identity", ada.identity, "--listen", "127.0.0.1:0"]
+
+    ada.kill()
+    ada.launch(start)
+    assert ada.chat().acked()["index"] == index + 1
+    assert ada.run.latest["ready"]["invite"] == call.invite
+
+    ada.stop()
+    ada.run.process.wait()
+    ada.launch(start)
+    assert ada.chat().acked()["index"] == index
+    assert ada.run.latest["ready"]["invite"] != call.invite
+
+
 def test_a_full_disk_acknowledges_nothing_until_there_is_room(call: Call) -> None:
     (ada,) = call.gather(1)
     pid = ada.run.process.pid

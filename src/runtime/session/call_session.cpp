@@ -105,23 +105,24 @@ void CallSession::on_write_done(WriteId write, const std::string& failure) {
 // Once for each batch of input, rather than for each datagram.
 void CallSession::settle() {
   for (const std::string& text : std::exchange(warnings_, {})) listener_.on_warning(text);
-  const bool had_ended = ended_;
   for (; !events_.empty(); events_.pop_front()) announce(events_.front());
   if (going_to_sleep_ && peer_->ready_to_sleep()) {
     going_to_sleep_ = false;
     listener_.on_ready_to_sleep();
   }
-  if (ended_ && !had_ended) listener_.on_ended();
   deadline_.set(peer_->next_deadline());
 }
 
 void CallSession::announce(const Event& event) {
   if (const auto* replaced = std::get_if<InviteReplaced>(&event)) {
     profile_.replace_secret(replaced->call_secret);
-    store_->set_profile(encode(profile_),
-                        [this](const std::string& failure) { warnings_.push_back(failure); });
+    store_->set_profile(encode(profile_), [this](const std::string& failure) {
+      if (!failure.empty()) warnings_.push_back(failure);
+    });
   }
-  ended_ = ended_ || ends_session(event);
+  if (ends_session(event) && !std::exchange(profile_.has_left, true)) {
+    store_->set_profile(encode(profile_), [this](const std::string&) { listener_.on_ended(); });
+  }
   listener_.on_event(event);
 }
 

@@ -11,7 +11,7 @@ std::vector<Figure> figures_of(const PeerStats& stats, const DriverCounters& dri
       figure("reserved", "slots_reserved", "Slots held for moves in progress", stats.reserved),
       figure("currentRoundTripTime", "parent_round_trip_seconds", "Round trip to the parent",
              to_seconds(stats.parent_round_trip)),
-      figure("availableOutgoingBitrate", "uplink_bits_per_second", "The uplink as estimated",
+      figure("availableOutgoingBitrate", "uplink_bitrate", "The estimated uplink, in bits a second",
              1e3 * stats.uplink_kbps),
       figure("packetsSent", "sent_datagrams_total", "Datagrams sent", total.datagrams_sent),
       figure("bytesSent", "sent_bytes_total", "UDP payload sent", total.bytes_sent),

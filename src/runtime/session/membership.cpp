@@ -105,7 +105,16 @@ Resolved resolve_rendezvous(const Invite& invite, const Address& bound) {
   return resolved;
 }
 
-// The folder's call wins over a new one that `start` would have made. Its rendezvous may move.
+// A `start` that is run again after a crash must not strand the others, so it resumes the folder's
+// call. After a leave it makes a new one.
+StoredState load_unless_finished(StateFolder& folder, bool joins) {
+  StoredState stored = folder.load();
+  if (joins || stored.records.empty() || !decode_profile(folder.profile()).has_left) return stored;
+  folder.apply({{{.header = Bytes{}, .keep = 0}}});
+  return {};
+}
+
+// The call's rendezvous may have moved.
 StoredProfile returning_profile(StateFolder& folder, const Invite& invite, bool joins) {
   StoredProfile profile = decode_profile(folder.profile());
   if (joins && invite.call != profile.invite.call) {
@@ -114,6 +123,7 @@ StoredProfile returning_profile(StateFolder& folder, const Invite& invite, bool 
   }
   if (joins && !profile.is_retired(invite.secret)) profile.replace_secret(invite.secret);
   profile.invite.rendezvous = invite.rendezvous;
+  profile.has_left = false;
   return profile;
 }
 
@@ -133,7 +143,7 @@ Membership open_membership(const CallOptions& options, const Address& bound) {
                                         : fs::path(options.state_dir))};
   auto& [folder, stored, profile, config, warnings] = membership;
   warnings = servers.failures;
-  stored = folder.load();
+  stored = load_unless_finished(folder, joins);
   // A run that stored nothing was never in a call, and binds the folder to nothing.
   const bool returning = !stored.header.empty() || !stored.records.empty();
   profile = returning ? returning_profile(folder, invite, joins)

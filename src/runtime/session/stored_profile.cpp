@@ -31,6 +31,7 @@ Bytes encode(const StoredProfile& profile) {
   writer.text(to_string(profile.invite));
   writer.varint(profile.retired.size());
   for (const Secret& secret : profile.retired) writer.fixed(secret);
+  writer.varint(profile.has_left);
   bytes.resize(writer.size());
   return bytes;
 }
@@ -41,6 +42,7 @@ StoredProfile decode_profile(ByteView bytes) {
   const std::string_view invite = reader.text();
   profile.retired.resize(reader.varint_up_to(kMaxRetired));
   for (Secret& secret : profile.retired) secret = reader.fixed<Secret>();
+  profile.has_left = reader.varint_up_to(1) == 1;
   if (!reader.ok()) throw std::runtime_error("the state folder is damaged: it names no call");
   profile.invite = parse_invite(invite);
   return profile;

@@ -3,13 +3,18 @@
 namespace lanternhall {
 namespace {
 
-std::string failure_of(StateFolder& folder, std::span<const DiskWrite> writes) {
+template <class Work>
+std::string failure_of(Work work) {
   try {
-    folder.apply(writes);
+    work();
     return {};
   } catch (const std::runtime_error& error) {
     return error.what();
   }
+}
+
+std::string failure_of(StateFolder& folder, std::span<const DiskWrite> writes) {
+  return failure_of([&] { folder.apply(writes); });
 }
 
 }  // namespace
@@ -48,16 +53,14 @@ void Store::write(DiskWrite write) {
   if (!std::exchange(shared_->draining, true)) workers_.add([shared = shared_] { drain(shared); });
 }
 
-void Store::set_profile(Bytes profile, std::function<void(const std::string&)> failed) {
-  workers_.add([shared = shared_, profile = std::move(profile), failed = std::move(failed)] {
+void Store::set_profile(Bytes profile, std::function<void(const std::string&)> done) {
+  workers_.add([shared = shared_, profile = std::move(profile), done = std::move(done)] {
     const std::lock_guard lock(shared->folder_mutex);
-    try {
-      if (shared->folder) shared->folder->set_profile(profile);
-    } catch (const std::runtime_error& error) {
-      shared->loop.post([shared, failed, failure = std::string(error.what())] {
-        if (shared->done) failed(failure);
-      });
-    }
+    if (!shared->folder) return;
+    const std::string failure = failure_of([&] { shared->folder->set_profile(profile); });
+    shared->loop.post([shared, done, failure] {
+      if (shared->done) done(failure);
+    });
   });
 }
 

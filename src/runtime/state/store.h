@@ -21,8 +21,7 @@ class Store {
   ~Store();
 
   void write(DiskWrite write);
-  // `failed` is called on the loop if it could not be stored.
-  void set_profile(Bytes profile, std::function<void(const std::string& failure)> failed);
+  void set_profile(Bytes profile, std::function<void(const std::string& failure)> done);
 
  private:
   struct Shared;

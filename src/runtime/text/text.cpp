@@ -28,7 +28,7 @@ std::optional<Character> first_character(std::string_view text) {
   if (bytes == 1 || bytes >= kLeastCodeOfLength.size() || bytes > text.size()) return {};
   char32_t code = lead & (0x7f >> bytes);
   for (const char next : text.substr(1, bytes - 1)) {
-    if ((next & 0xc0) != 0x80) return {};
+    if (!continues_character(next)) return {};
     code = code << 6 | (next & 0x3f);
   }
   const bool surrogate = code >= 0xd800 && code <= 0xdfff;
