@@ -120,7 +120,8 @@ void CallSession::announce(const Event& event) {
       if (!failure.empty()) warnings_.push_back(failure);
     });
   }
-  if (ends_session(event) && !std::exchange(profile_.has_left, true)) {
+  if (ends_session(event) && !std::exchange(ended_, true)) {
+    profile_.has_left = !std::holds_alternative<JoinRefused>(event);
     store_->set_profile(encode(profile_), [this](const std::string&) { listener_.on_ended(); });
   }
   listener_.on_event(event);

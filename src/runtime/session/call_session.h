@@ -82,6 +82,7 @@ class CallSession final : private Driver {
   uint64_t oversized_dropped_ = 0;
   uint64_t disk_failures_ = 0;
   bool going_to_sleep_ = false;
+  bool ended_ = false;
   double loss_ = 0;
   Random loss_draws_;
 };

@@ -11,7 +11,7 @@ struct StoredProfile {
   MemberId member = kNobody;
   Invite invite;
   std::vector<Secret> retired;  // of invites since replaced, oldest first
-  bool has_left = false;  // its last run ended in good order
+  bool has_left = false;        // its last run ended in good order
 
   void replace_secret(const Secret& secret);
   bool is_retired(const Secret& secret) const;
