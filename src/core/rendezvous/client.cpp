@@ -61,7 +61,7 @@ void RendezvousClient::plan() {
   for (size_t i = 0; i < servers_.size() && (widely || holders < kHolders); ++i) {
     const size_t position = (first + i) % servers_.size();
     Server& server = servers_[position];
-    server.place = holders;
+    server.place = server.failing() ? i : holders;
     holders += !server.failing();
     if (const Time due = std::max(server.due, context_->now); due < deadline_) {
       deadline_ = due;
@@ -76,8 +76,8 @@ Duration RendezvousClient::refresh_wait(const Server& server) {
 }
 
 Duration RendezvousClient::retry_wait(const Server& server) {
-  // Another server stands in, so a whole fleet need not hammer this one, dead or coming back.
-  if (!role_.seeking && server.failing() && any_server_answers()) return refresh_wait(server);
+  // Anchors are a whole fleet, and must not fall on a server as it comes back.
+  if (!role_.seeking && server.failing()) return refresh_wait(server);
   const uint32_t doublings = std::min(std::max(server.retries, kQuickRetries) - kQuickRetries, 8U);
   const bool eager = role_.seeking && context_->now - seeking_since_ < kSeekEagerlyFor;
   const Duration slowest = eager ? kEagerSeekerRetry : kSlowestRetry;

@@ -45,7 +45,7 @@ class RendezvousClient {
     uint32_t asked = 0;  // serial of the last request
     uint32_t answered = 0;
     uint32_t retries = 0;  // requests since the last that settled anything
-    uint32_t place = 0;    // among the call's servers that answer
+    uint32_t place = 0;    // among the call's servers; one that fails does not hold up the rest
     Time due = kLongAgo;
 
     bool failing() const;
