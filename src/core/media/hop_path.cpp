@@ -53,8 +53,8 @@ void HopPath::on_outcome(bool lost) {
 
 bool HopPath::silent(Time now) const { return now - last_report_ > kSilence; }
 
-Odds HopPath::odds(Time now, Time born) const {
-  const Duration slack = kPlayable - (now - born) - one_way() - audience_.reach;
+Odds HopPath::odds(Time now, Time due) const {
+  const Duration slack = due - now - one_way() - audience_.reach;
   const auto rounds = slack / (round_trip_ + reordering_ + kNoticeTime);
   return {.loss = std::min(loss_, kMostLossPlannedFor),
           .later_rounds = static_cast<int>(std::max<int64_t>(rounds, 0)),

@@ -28,7 +28,7 @@ class HopPath {
   // Whether a packet sent now would still be played by the receiver, or be of any use to it.
   bool in_time(Time now, Time born) const { return age_on_arrival(now, born) <= kPlayable; }
   bool of_use(Time now, Time born) const { return age_on_arrival(now, born) <= kDecodable; }
-  Odds odds(Time now, Time born) const;
+  Odds odds(Time now, Time due) const;
 
  private:
   Duration age_on_arrival(Time now, Time born) const {

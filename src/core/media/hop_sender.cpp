@@ -80,8 +80,10 @@ void HopSender::enqueue_spare(BlockId id, uint32_t count, uint32_t choices, Prio
 
 uint32_t HopSender::spare_for(const Block& block, uint32_t needed, float scarcity) const {
   const Time now = context_.now;
-  if (path_.loss() == 0 || path_.queueing() || !path_.in_time(now, block.born)) return 0;
-  Odds odds = path_.odds(now, block.born);
+  if (path_.loss() == 0 || path_.queueing()) return 0;
+  const bool in_time = path_.in_time(now, block.born);
+  if (!in_time && (!block.damaged || block.superseded() || !block.stream->is_video())) return 0;
+  Odds odds = path_.odds(now, block.born + (in_time ? kPlayable : kDecodable));
   if (block.stream->is_video()) odds.scarcity = scarcity;
   return block.size > 1 ? spare_datagrams(needed, odds) : needed * spare_datagrams(1, odds);
 }
@@ -183,6 +185,13 @@ Time HopSender::first_due(Priority priority) const {
   return blocks_[id].born + kPlayable - path_.one_way() - path_.audience().reach;
 }
 
+// A late repair still frees every frame that waits for it, unless a keyframe has done that.
+bool HopSender::is_urgent(const Block& block, Priority priority) const {
+  const bool in_time = path_.in_time(context_.now, block.born);
+  if (priority == Priority::kRepair) return in_time || !block.superseded();
+  return in_time && (!block.superseded() || context_.now - block.born < kOvertakenAfter);
+}
+
 bool HopSender::vet_first(Priority priority) {
   const Job job = queue(priority).front();
   const Block* block = block_of(job);
@@ -193,9 +202,7 @@ bool HopSender::vet_first(Priority priority) {
     return false;
   }
   if (priority == Priority::kAudio || priority == Priority::kLate) return true;
-  const bool overtaken = priority == Priority::kVideo && now - block->born > kOvertakenAfter &&
-                         block->stream->picture.keyframe > block->base;
-  if (path_.in_time(now, block->born) && !path_.silent(now) && !overtaken) return true;
+  if (!path_.silent(now) && is_urgent(*block, priority)) return true;
   discard_first(priority);
   enqueue(job.block, job.part, Priority::kLate);
   return false;
@@ -232,7 +239,8 @@ HopSender::Job HopSender::pick_previous_audio(const Block& block) {
   if (path_.loss() < kLossThatRepeatsAudio || block.underway > 1) return {};
   const std::optional<BlockId> id = find_block(*block.stream, block.base - 1);
   if (!id || blocks_[*id].needed() <= 0 || blocks_[*id].underway != 1) return {};
-  if (path_.odds(context_.now, blocks_[*id].born).later_rounds >= kRoundsThatSpareAudio) return {};
+  if (path_.odds(context_.now, blocks_[*id].born + kPlayable).later_rounds >= kRoundsThatSpareAudio)
+    return {};
   for (const Number number : {block.base - 1, block.base}) {
     const std::optional<Packet> packet = block.stream->packet(number);
     if (!packet || packet->payload.size() > kMaxRepeatedAudioBytes) return {};

@@ -80,6 +80,7 @@ class HopSender {
     bool damaged = false;
 
     int needed() const { return std::popcount(missing) - rows_arrived; }
+    bool superseded() const { return stream->picture.keyframe > base; }
   };
   struct Job {
     BlockId block = 0;
@@ -98,6 +99,7 @@ class HopSender {
   void enqueue(BlockId id, uint8_t part, Priority priority);
   void enqueue_spare(BlockId id, uint32_t count, uint32_t choices, Priority priority);
   uint32_t spare_for(const Block& block, uint32_t needed, float scarcity) const;
+  bool is_urgent(const Block& block, Priority priority) const;
   void resolve(const Job& job, bool lost);
   void repair(BlockId id, float scarcity);
   void write_header(const Sent& sent, uint8_t status, Writer& out);

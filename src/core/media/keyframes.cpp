@@ -11,7 +11,7 @@ constexpr uint8_t kMostDoublings = 4;  // an encoder may never answer
 constexpr Duration kMergeWindow = 300ms;
 // Keyframes are large, so a run of them would deepen the overload that most often causes it.
 constexpr Duration kShortestSpacing = 500ms;
-constexpr Duration kLongestSpacing = 2s;
+constexpr Duration kLongestSpacing = 1200ms;
 // A stream first seen this early will be repaired back to its start.
 constexpr Number kYoungStream = kMaxGroupSize;
 constexpr float kLossThatRepeatsAsks = 0.02F;
