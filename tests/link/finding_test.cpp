@@ -120,8 +120,8 @@ TEST(Finding, AWholeCallThatRestartsComesTogether) {
 
 TEST(Finding, ARestartedMemberIsFoundByThoseWhoCallItsOldRun) {
   Mesh mesh;
-  Node& ada = mesh.join();
   Node& bo = mesh.join();
+  Node& ada = mesh.join({.nat = NatKind::kSymmetric});
   for (size_t server = 0; server < Mesh::kServers; ++server) mesh.set_server(server, false);
   bo.start();
   EXPECT_TRUE(mesh.reaches(ada, bo, 2s));

@@ -76,29 +76,29 @@ void Links::on_hello(const Route& route, std::span<uint8_t> datagram) {
   }
   // A member that has missed a change of invite is still known by its keys.
   const std::optional<link::Card> card = identity_.read_note(note);
-  if (Link* link = card ? directory_.enter(*card) : nullptr; card && link != nullptr) {
-    directory_.update(*link, card->details);
-    // The rest may be sealed for this member's previous run, and then nothing else would answer.
-    if (link->stage == Stage::kStranger) paths_.watch(*link);
-  }
-  on_sealed(route, datagram.last(in.remaining()));
+  Link* link = card ? directory_.enter(*card) : nullptr;
+  if (card && link != nullptr) directory_.update(*link, card->details);
+  const bool opened = on_sealed(route, datagram.last(in.remaining()));
+  // It was calling this member's previous run.
+  if (!opened && link != nullptr && link->stage == Stage::kStranger) paths_.greet(*link, route);
 }
 
-void Links::on_sealed(const Route& route, std::span<uint8_t> datagram) {
+bool Links::on_sealed(const Route& route, std::span<uint8_t> datagram) {
   const RunTag tag = Session::sender_of(datagram);
   const std::span<const RunTag> tags = directory_.tags();
   for (auto match = std::ranges::find(tags, tag); match != tags.end();) {
     Link& link = *directory_.links()[match - tags.begin()];
     match = std::find(match + 1, tags.end(), tag);
     if (match == tags.end()) [[likely]] {
-      if (open(link, route, datagram)) return;
+      if (open(link, route, datagram)) return true;
     } else {
       // Two runs share the tag, and the wrong key would spoil the datagram for the right one.
       Bytes copy(datagram.begin(), datagram.end());
-      if (open(link, route, copy)) return;
+      if (open(link, route, copy)) return true;
     }
   }
   ++context_.counters.foreign_dropped;
+  return false;
 }
 
 bool Links::open(Link& link, const Route& route, std::span<uint8_t> datagram) {

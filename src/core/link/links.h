@@ -50,7 +50,8 @@ class Links final : public Transport {
 
   void on_member_datagram(const Route& route, std::span<uint8_t> datagram);
   void on_hello(const Route& route, std::span<uint8_t> datagram);
-  void on_sealed(const Route& route, std::span<uint8_t> datagram);
+  // False if the datagram is under no link's keys.
+  bool on_sealed(const Route& route, std::span<uint8_t> datagram);
   // False if the datagram is not under the link's keys.
   bool open(Link& link, const Route& route, std::span<uint8_t> datagram);
   void on_opened(Link& link, const Route& route, const Session::Opened& opened);

@@ -293,6 +293,11 @@ void Paths::watch(Link& link) {
   schedule(link, context_.now + kShortestAnswerTime);
 }
 
+void Paths::greet(Link& link, const Route& route) {
+  send_probe(link, route, {.stamp = stamp()});
+  watch(link);
+}
+
 void Paths::search(Link& link) {
   if (link.stage == Stage::kBanned) return;
   if (context_.now - link.last_probed < kShortestAnswerTime) return;

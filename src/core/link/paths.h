@@ -29,6 +29,8 @@ class Paths {
 
   // Searches for the link shortly, unless it is being probed already or answers first.
   void watch(Link& link);
+  // One probe along a route that is not proven, so that a replay cannot be amplified.
+  void greet(Link& link, const Route& route);
   // Tries every way to the link, starting now.
   void search(Link& link);
   // This peer's address is new, so other members' NATs no longer know it.
