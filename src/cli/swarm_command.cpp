@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include <csignal>
 #include <thread>
 
 #include "cli/commands.h"
@@ -44,7 +45,9 @@ int play(SwarmOptions& options) {
   }
   if (options.start) swarm.start.emplace(scenario::from_seconds(*options.start));
   if (swarm.state_dir.empty()) swarm.state_dir = std::filesystem::temp_directory_path();
-  return check::publish(swarm::run_swarm(scenario, swarm), options.files);
+  static std::atomic<bool> interrupted = false;
+  for (const int signal : {SIGINT, SIGTERM}) std::signal(signal, [](int) { interrupted = true; });
+  return check::publish(swarm::run_swarm(scenario, swarm, interrupted), options.files);
 }
 
 }  // namespace

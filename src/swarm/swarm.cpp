@@ -122,10 +122,12 @@ Duration wait_for_start(const scenario::Scenario& scenario, const Options& optio
 
 }  // namespace
 
-check::Run run_swarm(const scenario::Scenario& scenario, const Options& options) {
+check::Run run_swarm(const scenario::Scenario& scenario, const Options& options,
+                     std::atomic<bool>& interrupted) {
   const Time began = boot_time();
   wait_for_start(scenario, options);
-  Machine machine{.addresses = options.machines, .index = options.index};
+  Machine machine{
+      .addresses = options.machines, .index = options.index, .interrupted = interrupted};
   if (machine.addresses.empty()) machine.addresses = {Address::v4(INADDR_LOOPBACK, 0)};
   check::Run run{.plan = scenario::run_plan(scenario, "swarm", options.scale),
                  .shares = {options.index}};
@@ -135,6 +137,8 @@ check::Run run_swarm(const scenario::Scenario& scenario, const Options& options)
   machine.fingerprint = fingerprint_of(run.plan, scenario, options);
   machine.process = micros_of(WallClock::now());
   if (const uint16_t port = machine.addresses[machine.index].port; port != 0) {
+    if (port + options.threads > UINT16_MAX)
+      throw std::runtime_error("each thread and each peer needs a port above the listed one");
     machine.next_port = port + options.threads;
   }
   auto shares = share_out(scenario, machine, options.threads);
@@ -162,6 +166,8 @@ check::Run run_swarm(const scenario::Scenario& scenario, const Options& options)
     on_each_thread(machine, options.threads,
                    [&](unsigned thread) { lanes[thread]->run(scenario); });
   }
+
+  if (interrupted) throw std::runtime_error("interrupted, so there is no result");
 
   check::MachineHealth health{.index = machine.index};
   for (const auto& lane : lanes) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <optional>
 
 #include "check/report.h"
@@ -22,8 +23,9 @@ struct Options {
 };
 
 // Plays this machine's share of the scenario in real time. Throws std::runtime_error if it cannot,
-// or if it is interrupted.
-check::Run run_swarm(const scenario::Scenario& scenario, const Options& options);
+// or once `interrupted` is set.
+check::Run run_swarm(const scenario::Scenario& scenario, const Options& options,
+                     std::atomic<bool>& interrupted);
 
 // A line for each machine: its index, address, regions and the peers that it starts with.
 std::string describe_machines(const scenario::Scenario& scenario, const Options& options);

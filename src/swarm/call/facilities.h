@@ -22,7 +22,7 @@ struct Machine {
   FleetClock clock;
   Workers* disk_workers = nullptr;
   std::atomic<uint32_t> next_port = 0;  // 0: the kernel chooses
-  std::atomic<bool> interrupted = false;
+  std::atomic<bool>& interrupted;
 };
 
 // What the calls of one thread share.

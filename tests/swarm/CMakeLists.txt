@@ -1,0 +1,1 @@
+lanternhall_test(swarm_tests lanternhall_swarm)

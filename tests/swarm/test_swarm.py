@@ -1,0 +1,216 @@
+"""`lanternhall swarm` on one machine, and on several that are each a process on loopback."""
+
+import json
+import random
+import signal
+import subprocess
+import time
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from harness import PROGRAM
+
+WARM_UP_S = 5
+MACHINES = 5
+SCENARIO = f"""
+name = "small"
+seed = 5
+warm_up_s = {WARM_UP_S}
+duration_s = 8
+regions = [{", ".join(f'{{name = "r{n}", weight = 1}}' for n in range(MACHINES))}]
+
+[[links]]
+name = "cable"
+weight = 1
+up_kbps = 15000
+down_kbps = 50000
+delay_ms = 8
+loss = 0.01
+nat = "cone"
+
+[[calls]]
+name = "calls"
+count = 3
+size = 7
+home_share = 0.2
+video_kbps = 100
+fps = 10
+chat_per_min = 120
+orders_per_min = 0
+"""
+HOST_RESTARTS = """
+[[events]]
+label = "host"
+at_s = 1
+do = "kill"
+who = "host"
+restart_after_s = 1
+disk = "old"
+"""
+
+
+def run(*arguments: object) -> subprocess.CompletedProcess[str]:
+    command = [str(word) for word in (PROGRAM, *arguments)]
+    return subprocess.run(command, capture_output=True, text=True, timeout=120)
+
+
+def report_of(folder: Path, *arguments: object) -> Any:
+    done = run(*arguments, "--report", folder / "report.json")
+    print(done.stdout, done.stderr)
+    assert done.returncode == 0
+    return json.loads((folder / "report.json").read_text())
+
+
+class Fleet:
+    def __init__(self, folder: Path) -> None:
+        self.folder = folder
+        self.scenario = folder / "small.toml"
+        self.scenario.write_text(SCENARIO)
+        self.list = folder / "machines.txt"
+        network = f"127.{random.randrange(1, 255)}.{random.randrange(255)}"
+        self.list.write_text("".join(f"{network}.{n + 1}:21000\n" for n in range(MACHINES)))
+        self.start = time.time() + 3
+        self.processes: dict[int, subprocess.Popen[str]] = {}
+
+    def launch(self, index: int, *options: object) -> None:
+        command = [PROGRAM, "swarm", self.scenario, "--machines", self.list, "--index", index,
+                   "--start", self.start, "--threads", 2, "--state-dir", self.folder,
+                   "--partial", self.folder / f"{index}.part", *options]
+        self.processes[index] = subprocess.Popen(
+            list(map(str, command)), stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True)
+
+    def launch_all(self) -> None:
+        for index in range(MACHINES):
+            self.launch(index)
+
+    def wait_until(self, measured_s: float) -> None:
+        time.sleep(max(0, self.start + WARM_UP_S + measured_s - time.time()))
+
+    def kill(self, index: int) -> None:
+        self.processes[index].kill()
+        self.processes.pop(index).communicate()
+
+    def merge(self) -> Any:
+        for process in self.processes.values():
+            print(process.communicate(timeout=90)[1])
+        parts = sorted(self.folder.glob("*.part"))
+        assert all(part.stat().st_size < 50_000 for part in parts)
+        return report_of(self.folder, "merge", *parts)
+
+
+@pytest.fixture
+def fleet(tmp_path: Path) -> Iterator[Fleet]:
+    made = Fleet(tmp_path)
+    yield made
+    for process in made.processes.values():
+        process.kill()
+        process.wait()
+
+
+def assert_host_loss_as_simulated(report: Any, fleet: Fleet) -> None:
+    simulated = report_of(fleet.folder, "sim", fleet.scenario)
+    assert report["mode"] == "swarm"
+    assert (report["calls"], report["peers"]) == (simulated["calls"], simulated["peers"]) == (3, 21)
+    host = report["events"]["host"]
+    assert (host["victims"], host["gap_ms"]["n"]) == (3, 18)
+    assert 100 < host["gap_ms"]["p50"] and host["gap_ms"]["max"] < 6000
+    assert report["join_ms"]["n"] >= 3
+    assert report["checked"]["events_acked"] > 20
+    assert report["media_delay_ms"]["p50"] > 16  # the two access links' delay
+
+
+def test_one_machine_plays_what_the_simulator_does(fleet: Fleet) -> None:
+    fleet.scenario.write_text(SCENARIO + HOST_RESTARTS)
+    state = fleet.folder / "state"
+    report = report_of(fleet.folder, "swarm", fleet.scenario, "--threads", 2, "--state-dir", state)
+    assert_host_loss_as_simulated(report, fleet)
+    assert report["machines"]["udp_datagrams_s"] > 1000
+    assert not list(state.iterdir())
+
+
+def test_several_machines_count_each_call_and_peer_once(fleet: Fleet) -> None:
+    fleet.scenario.write_text(SCENARIO + HOST_RESTARTS)
+    fleet.launch_all()
+    report = fleet.merge()
+    assert_host_loss_as_simulated(report, fleet)
+    assert report["machines"]["lost"] == []
+
+
+def test_survivors_give_their_verdict_when_a_machine_is_killed(fleet: Fleet) -> None:
+    first = run("swarm", fleet.scenario, "--machines", fleet.list, "--describe").stdout.split()
+    fleet.launch_all()
+    fleet.wait_until(1)
+    fleet.kill(0)
+    report = fleet.merge()
+    assert (report["calls"], report["machines"]["lost"]) == (3, [0])
+    outside = report["events"]["outside"]
+    assert outside["victims"] == int(first[3]) > 0
+    assert outside["gap_ms"]["n"] > 0 and outside["gap_ms"]["max"] < 6000
+
+
+def test_a_restarted_machines_peers_rejoin_from_their_disks(fleet: Fleet) -> None:
+    fleet.launch_all()
+    fleet.wait_until(1)
+    fleet.kill(1)
+    assert list(fleet.folder.glob("lanternhall-swarm-*-1/*/state.db"))
+    fleet.wait_until(3)
+    fleet.launch(1)
+    report = fleet.merge()
+    assert (report["calls"], report["machines"]["began_late"]) == (3, [1])
+    assert report_of(fleet.folder, "merge", fleet.folder / "1.part")["join_ms"]["n"] > 0
+
+
+def test_a_machine_that_stands_still_says_that_it_fell_behind(fleet: Fleet) -> None:
+    fleet.launch_all()
+    fleet.wait_until(1)
+    fleet.processes[2].send_signal(signal.SIGSTOP)
+    fleet.wait_until(8)
+    fleet.processes[2].send_signal(signal.SIGCONT)
+    report = fleet.merge()
+    assert 2 in report["machines"]["fell_behind"]
+    assert report["machines"]["worst_lag_ms"] > 6000
+    assert report["events"]["outside"]["victims"] > 0
+
+
+def test_machines_that_were_given_different_runs_say_so(fleet: Fleet) -> None:
+    fleet.start += 60
+    fleet.launch(0, "--scale", 4)
+    fleet.launch(1, "--scale", 5)
+    for process in fleet.processes.values():
+        assert "was given another scenario, --scale" in process.communicate(timeout=30)[1]
+
+
+def test_an_interrupted_run_leaves_no_state(fleet: Fleet) -> None:
+    fleet.launch(0)
+    while not list(fleet.folder.glob("lanternhall-swarm-*")):
+        assert fleet.processes[0].poll() is None
+        time.sleep(0.05)
+    fleet.processes[0].terminate()
+    assert "interrupted" in fleet.processes[0].communicate(timeout=30)[1]
+    assert not list(fleet.folder.glob("lanternhall-swarm-*"))
+
+
+def test_a_list_saved_by_notepad_reads_the_same(fleet: Fleet) -> None:
+    describe = ("swarm", fleet.scenario, "--machines", fleet.list, "--describe")
+    clean = run(*describe).stdout
+    lines = "".join(f" {line}\t# a machine\r\n\r\n" for line in fleet.list.read_text().split())
+    fleet.list.write_bytes(f"\ufeff{lines.strip()}".encode())
+    assert len(clean.splitlines()) == MACHINES and run(*describe).stdout == clean
+
+
+@pytest.mark.parametrize("machines, options, message", [
+    ("", ["--describe"], "lists no machine"),
+    ("127.0.0.1:9000\n127.0.0.1:9000", ["--describe"], ":2: 127.0.0.1:9000 is listed twice"),
+    ("127.0.0.1", ["--describe"], "machines.txt:1: "),
+    ("127.0.0.1:9000", ["--index", 0], "--start"),
+    ("127.0.0.1:9000", ["--index", 1, "--start", 5], "machines are 0 to 0"),
+    ("127.0.0.1:9000", ["--index", 0, "--start", 5], "already over"),
+])
+def test_a_run_that_cannot_work_is_refused(
+        fleet: Fleet, machines: str, options: list[object], message: str) -> None:
+    fleet.list.write_text(machines)
+    done = run("swarm", fleet.scenario, "--machines", fleet.list, *options)
+    assert done.returncode != 0 and message in done.stderr

@@ -1,0 +1,92 @@
+#include "swarm/notes/witness.h"
+
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+namespace lanternhall::swarm {
+namespace {
+
+using check::Violation;
+
+// p0 hosts and p1 is its child, both elsewhere. p2 is here.
+class Witnessed : public testing::Test {
+ protected:
+  static constexpr uint32_t kOutside = 0;
+  static constexpr Seat kHere = 2;
+
+  Witnessed() {
+    for (Seat seat = 0; seat <= kHere; ++seat) {
+      witness.record(Time{}, seat, Seated{{fmt::format("p{}", seat), {}, seat == kHere}});
+    }
+    for (Seat seat = 0; seat <= kHere; ++seat) note(1ms, seat, Started{.id = id(seat)});
+    note(2ms, 0, Step{{.kind = TraceKind::kHostBegan, .term = 1}});
+    attach(3ms, 1, 0, 1);
+  }
+  static MemberId id(Seat seat) { return MemberId{100U + seat}; }
+  void note(Duration at, Seat seat, const auto& fact) {
+    if (seat == kHere) return witness.record(Time{at}, seat, fact);
+    witness.hear({Time{at}, seat, fact});
+  }
+  void attach(Duration at, Seat seat, Seat parent, uint64_t counter) {
+    note(at, seat, Step{{TraceKind::kAttemptBegan, id(parent), {1, counter}}});
+    note(at, seat, Step{{TraceKind::kSwapped, id(parent), {1, counter}}});
+  }
+  uint64_t count(Violation kind, bool counts_call = true) {
+    witness.finish(Time{3s}, counts_call);
+    return results.violations[static_cast<size_t>(kind)].count;
+  }
+
+  check::Results results;
+  Witness witness{{.measured_until = Time{3s}}, results, true, kOutside};
+};
+
+TEST_F(Witnessed, FindsALoopThatSpansMachinesThoughItsFirstEdgeIsToldLast) {
+  attach(2s, kHere, 1, 1);
+  witness.check_until(Time{500ms});
+  attach(1s, 1, kHere, 2);
+  EXPECT_EQ(count(Violation::kLoop), 1);
+}
+
+TEST_F(Witnessed, FindsNoLoopWhereALateNoteHadUndoneIt) {
+  attach(1s, 1, kHere, 2);
+  attach(2s, kHere, 1, 1);
+  witness.check_until(Time{1200ms});
+  attach(1900ms, 1, 0, 3);
+  EXPECT_EQ(count(Violation::kLoop), 0);
+}
+
+TEST_F(Witnessed, FindsTwoEventsAtOneIndexOnDifferentMachines) {
+  note(1s, 1, Applied{.index = 5, .kind = EventKind::kLeave, .from = "x"});
+  note(2s, kHere, Applied{.index = 5, .kind = EventKind::kLeave, .from = "y"});
+  EXPECT_EQ(count(Violation::kOrder), 1);
+}
+
+TEST_F(Witnessed, LeavesAViolationToItsPeersOwnMachine) {
+  note(1s, 1, Step{{.kind = TraceKind::kHostBegan, .term = 1}});
+  EXPECT_EQ(count(Violation::kTwoHosts), 0);
+}
+
+TEST_F(Witnessed, CountsTheViolationsAndTheVictimsOfALostMachine) {
+  note(1s, 1, Step{{.kind = TraceKind::kHostBegan, .term = 1}});
+  witness.on_silence(std::array<Seat, 2>{0, 1}, Time{2s}, kNever);
+  EXPECT_EQ(count(Violation::kTwoHosts), 1);
+  EXPECT_EQ(results.events.at(kOutside).victims, 2);
+  EXPECT_EQ(results.events.at(kOutside).affected, 1);
+}
+
+TEST(Notes, EveryTruncationIsRefused) {
+  std::array<uint8_t, kMaxNoteBytes> buffer{};
+  Writer out(buffer);
+  encode({Time{1s}, 3, Step{{.kind = TraceKind::kVotersChanged, .term = 7}, {MemberId{9}}}}, out);
+  for (size_t length = 0; length < out.size(); ++length) {
+    Reader in(out.written().first(length));
+    decode_note(in);
+    EXPECT_FALSE(in.ok());
+  }
+  Reader in(out.written());
+  EXPECT_THAT(std::get<Step>(decode_note(in).fact).voters, testing::ElementsAre(MemberId{9}));
+  EXPECT_TRUE(in.ok());
+}
+
+}  // namespace
+}  // namespace lanternhall::swarm
