@@ -129,17 +129,21 @@ void Lane::begin_turn() {
 
 void Lane::exchange_notes(Time complete_until) {
   for (auto& entry : facilities_.neighbours) {
-    entry.second.poll(facilities_.now, complete_until, [&](Heartbeat head, ByteView notes) {
-      head.fingerprint = facilities_.machine.fingerprint;
-      head.began_late = facilities_.machine.began_late ? 1 : 0;
-      std::array<uint8_t, kMaxDatagramBytes> buffer;
-      Writer out(buffer);
-      out.fixed(kHeartbeatTag);
-      out.fixed(head);
-      out.raw(notes);
-      facilities_.socket->send(facilities_.address_of(entry.first), out.written());
+    entry.second.poll(facilities_.now, complete_until, [&](const Heartbeat& head, ByteView notes) {
+      send_heartbeat(entry.first, head, notes);
     });
   }
+}
+
+void Lane::send_heartbeat(MachineIndex to, Heartbeat head, ByteView notes) {
+  head.fingerprint = facilities_.machine.fingerprint;
+  head.began_late = facilities_.machine.began_late ? 1 : 0;
+  std::array<uint8_t, kMaxDatagramBytes> buffer;
+  Writer out(buffer);
+  out.fixed(kHeartbeatTag);
+  out.fixed(head);
+  out.raw(notes);
+  facilities_.socket->send(facilities_.address_of(to), out.written());
 }
 
 bool Lane::is_done() {
@@ -175,6 +179,8 @@ void Lane::on_heartbeat(const Address& from, Reader& in) {
   if (head.fingerprint != facilities_.machine.fingerprint) {
     // Once the run is under way, a machine that is started wrongly must not end it for the others.
     if (facilities_.now >= Time{}) return;
+    send_heartbeat(sender->second->machine(), {}, {});
+    facilities_.buffers.flush();
     throw std::runtime_error(fmt::format(
         "machine {} was given another scenario, --scale, --seed, --threads, --start or list",
         sender->second->machine()));

@@ -26,6 +26,7 @@ class Lane final : private Neighbour::Listener {
   void begin_turn();
   void read_clock();
   void exchange_notes(Time complete_until);
+  void send_heartbeat(MachineIndex to, Heartbeat head, ByteView notes);
   bool is_done();
   void on_datagram(const Address& from, ByteView bytes);
   void on_heartbeat(const Address& from, Reader& in);

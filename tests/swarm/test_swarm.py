@@ -115,7 +115,7 @@ def assert_host_loss_as_simulated(report: Any, fleet: Fleet) -> None:
     assert report["mode"] == "swarm"
     assert (report["calls"], report["peers"]) == (simulated["calls"], simulated["peers"]) == (3, 21)
     host = report["events"]["host"]
-    assert (host["victims"], host["gap_ms"]["n"]) == (3, 18)
+    assert (host["victims"], host["affected"]) == (3, 18)
     assert 100 < host["gap_ms"]["p50"] and host["gap_ms"]["max"] < 6000
     assert report["join_ms"]["n"] >= 3
     assert report["checked"]["events_acked"] > 20
@@ -140,6 +140,8 @@ def test_several_machines_count_each_call_and_peer_once(fleet: Fleet) -> None:
 
 
 def test_survivors_give_their_verdict_when_a_machine_is_killed(fleet: Fleet) -> None:
+    # With most members speaking, some of the dead are sure to be missed.
+    fleet.scenario.write_text(SCENARIO + "speakers = 5")
     first = run("swarm", fleet.scenario, "--machines", fleet.list, "--describe").stdout.split()
     fleet.launch_all()
     fleet.wait_until(1)

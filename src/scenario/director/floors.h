@@ -17,6 +17,8 @@ class Floors {
   // A member who holds another floor trades it for this one.
   void give(uint32_t floor, Seat seat);
   Seat holder(uint32_t floor) const { return floors_[floor].holder; }
+  // Picks the draw for its next holder, so copies of a director must agree on it.
+  uint64_t& changes(uint32_t floor) { return floors_[floor].changes; }
   bool is_speaker(Seat seat) const;
   void want_keyframe(Seat seat);
 

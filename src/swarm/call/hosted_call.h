@@ -70,6 +70,7 @@ class HostedCall final : private scenario::Stage {
   struct Claim {
     Time time = kLongAgo;
     Seat seat = kNoSeat;
+    uint64_t changes = 0;
     friend auto operator<=>(const Claim&, const Claim&) = default;
   };
 

@@ -84,7 +84,7 @@ void HostedCall::follow(const Note& note) {
   const Seat seat = note.seat;
   if (seat >= cast.size()) return;
   if (const auto* took = std::get_if<TookFloor>(&note.fact)) {
-    claims_[took->floor] = std::max(claims_[took->floor], {note.time, seat});
+    claims_[took->floor] = std::max(claims_[took->floor], {note.time, seat, took->changes});
     return follow_claim(took->floor);
   }
   witness_.follow(note);
@@ -112,8 +112,9 @@ bool HostedCall::may_claim() const {
 void HostedCall::floor_passed(uint32_t floor, Seat holder) {
   record(holder, TookFloor{floor});
   if (following_claim_ || holder == kNoSeat || !may_claim()) return;
-  claims_[floor] = {now_, holder};
-  tell({now_, holder, TookFloor{floor}}, true);
+  const uint64_t changes = director_.floors().changes(floor);
+  claims_[floor] = {now_, holder, changes};
+  tell({now_, holder, TookFloor{floor, changes}}, true);
 }
 
 void HostedCall::follow_claim(uint32_t floor) {
@@ -123,6 +124,7 @@ void HostedCall::follow_claim(uint32_t floor) {
   if (!actor.is_active() || actor.muted || actor.access.offline) return;
   following_claim_ = true;
   director_.floors().give(floor, seat);
+  director_.floors().changes(floor) = claims_[floor].changes;
   following_claim_ = false;
 }
 

@@ -34,7 +34,7 @@ void fields(T& value, auto& code) {
   } else if constexpr (std::is_same_v<Type, Refused>) {
     code(value.request);
   } else if constexpr (std::is_same_v<Type, TookFloor>) {
-    code(value.floor);
+    code(value.floor, value.changes);
   } else if constexpr (std::is_same_v<Type, RendezvousUp>) {
     code(value.up);
   } else if constexpr (std::is_same_v<Type, check::Stamp>) {

@@ -41,6 +41,7 @@ struct Step {
 };
 struct TookFloor {
   uint32_t floor = 0;
+  uint64_t changes = 0;  // of that floor so far
 };
 struct RendezvousUp {
   bool up = false;
