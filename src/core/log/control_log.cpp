@@ -80,7 +80,7 @@ bool ControlLog::handle(const Contact& from, const Append& append) {
   if (follower_.diverged()) {
     stop(Standing::kRefused, "the call went on from state folders that had lost events", false);
   } else if (append.take_over && !replica_.store.failing()) {
-    election_.stand(append.term + 1);
+    election_.take_over(append.term + 1);
   }
   return true;
 }

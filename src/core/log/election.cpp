@@ -156,6 +156,11 @@ Duration Election::slowest_round_trip() const {
 
 void Election::reclaim_soon() { reclaim_at_ = replica_.now() + slowest_round_trip() + kGrace; }
 
+void Election::take_over(Term term) {
+  stand(term);
+  candidacy_->planned = true;
+}
+
 void Election::stand(Term term) {
   const Duration lasts = (1 + failures_) * replica_.context.random.jittered(kShortestCandidacy) +
                          2 * slowest_round_trip() + replica_.patience.value() - kLeastPatience;
@@ -302,7 +307,7 @@ std::optional<Mandate> Election::campaign(Candidacy& candidacy, Alarm& alarm) {
   Tally tally(store);
   for (const Backer& backer : candidacy.backers) tally.add(backer.run, stands_in(backer.run));
   if (tally.elects() && store.vote_is_durable()) {
-    Mandate mandate{store.council(), std::move(candidacy.backers)};
+    Mandate mandate{store.council(), std::move(candidacy.backers), candidacy.planned};
     std::erase_if(mandate.backers, [&](const Backer& backer) {
       const bool counted = !tally.seated_majority() && stands_in(backer.run);
       return !counted && !store.council().contains(backer.run) && backer.run != replica_.seat();
@@ -319,8 +324,9 @@ std::optional<Mandate> Election::campaign(Candidacy& candidacy, Alarm& alarm) {
   if (replica_.now() >= candidacy.next_ballot) {
     for (const MemberId fellow : fellows()) {
       if (candidacy.answered.contains(fellow)) continue;
-      replica_.send_urgently(fellow, Ballot{candidacy.term, store.end(), replica_.stamp(),
-                                            replica_.lease_for(fellow), candidacy.rank});
+      replica_.send_urgently(
+          fellow, Ballot{candidacy.term, store.end(), replica_.stamp(),
+                         replica_.lease_over(replica_.round_trip(fellow)), candidacy.rank});
     }
     candidacy.next_ballot = replica_.now() + std::max(kRepeatInterval, slowest_round_trip() / 4);
   }

@@ -16,6 +16,7 @@ struct Backer {
 struct Mandate {
   Council council;              // restarted voters that took part hold their seats anew
   std::vector<Backer> backers;  // the winner is one
+  bool planned = false;         // the last host asked it to take over
 };
 
 // Raft's election, arranged so that little of it is left to do when the old lease ends. Voters that
@@ -33,7 +34,8 @@ class Election {
   // Some member's log ends here.
   void note_log(const LogEnd& log);
 
-  // Skips the pre-vote: for planned transfers and their rollback.
+  // These two skip the pre-vote: for a planned transfer, and for its rollback.
+  void take_over(Term term);
   void stand(Term term);
   // A host that a failed candidate's term has deposed takes its place back, if nobody else does.
   void reclaim_soon();
@@ -54,6 +56,7 @@ class Election {
     std::vector<Seat> restarted;  // backed the pre-vote, so their votes count in a recovery
     std::vector<Backer> backers;
     MemberList answered;
+    bool planned = false;
   };
   struct OwedVote {
     MemberId to = kNobody;

@@ -26,6 +26,7 @@ void Follower::on_append(MemberId from, const Append& append) {
     term_ = append.term;
     matched_ = reported_stored_ = notice_ = 0;
     early_.clear();
+    replica_.patience.begin_following();
   }
   const bool releasing = replica_.tenure.term != 0;
   replica_.end_tenure();
@@ -35,7 +36,7 @@ void Follower::on_append(MemberId from, const Append& append) {
   if (asked_to_vote_) {
     replica_.suspect_by += 2 * append.patience;
     replica_.promises.grant(term_, replica_.now() + std::min(append.lease, kLongestLease));
-    replica_.patience.follow(append.patience);
+    replica_.patience.on_heartbeat(append.patience, replica_.now());
   }
   if (append.begun) replica_.set_host(from, term_);
   if (append.notice > notice_) {
@@ -53,6 +54,7 @@ void Follower::on_append(MemberId from, const Append& append) {
   }
   replica_.commit = std::max(replica_.commit, std::min(append.commit, matched_));
   if (asked_to_vote_) replica_.store.hurry();
+  if (fits && append.stamp == Duration{}) return;
 
   AppendReply reply = progress();
   reply.stamp = append.stamp;

@@ -22,7 +22,7 @@ enum class MessageType : uint8_t {
 struct Append {
   static constexpr MessageType kType = MessageType::kAppend;
   Term term = 0;
-  Duration stamp{};        // the leader's clock
+  Duration stamp{};        // the leader's clock; 0 if it wants no reply
   Duration lease{};        // asked of voters only
   Duration patience{};     // the silence after which to suspect the leader
   bool begun = false;      // the leader is hosting

@@ -1,6 +1,7 @@
 #include "core/log/patience.h"
 
 #include <cmath>
+#include <utility>
 
 #include "core/log/codec.h"
 
@@ -9,15 +10,15 @@ namespace {
 
 // Wi-Fi stalls come minutes apart and mostly end within this, so patience up to it is kept for
 // long. Anything more was for trouble that has to go on showing itself.
-constexpr Duration kLongestStall = 450ms;
+constexpr Duration kLongestStall = 400ms;
 constexpr Duration kStallHalfLife = 10min;
-constexpr Duration kTroubleHalfLife = 15s;
+constexpr Duration kTroubleHalfLife = 30s;
 
 constexpr Duration kOrdinaryGap = 125ms;
 constexpr Duration kGapMemory = 30s;
 // Fewer gaps are a stall or two, which say little of the next one's length.
-constexpr double kGapsIgnored = 3;
-constexpr double kGapsForFullWeight = 8;
+constexpr double kGapsIgnored = 2;
+constexpr double kGapsForFullWeight = 5;
 constexpr Duration kBetweenFalseAlarms = 4h;
 
 Duration decayed(Duration amount, Duration age, Duration half_life) {
@@ -26,26 +27,34 @@ Duration decayed(Duration amount, Duration age, Duration half_life) {
 
 }  // namespace
 
-void Patience::follow(Duration hosts_value) {
+bool Patience::troubled() const { return value_ > kLongestStall; }
+
+void Patience::on_heartbeat(Duration hosts_value, Time now) {
+  note_gap(now);
   value_ = std::clamp(hosts_value, kLeastPatience, kMostPatience);
 }
 
-void Patience::begin_leading(Time now) {
+void Patience::begin_leading(Time now, bool planned) {
+  // A host that was chosen for its link should not pay for the stalls of the last one's.
+  if (planned && !troubled()) value_ = kLeastPatience;
   learned_ = value_;
   learned_at_ = now;
-  last_renewal_ = kLongAgo;
+  last_contact_ = kLongAgo;
 }
 
 void Patience::on_renewal(Time now) {
-  const Duration gap = now - last_renewal_;
-  last_renewal_ = now;
+  note_gap(now);
+  learn(for_recurring_gaps(now), now);
+}
+
+void Patience::note_gap(Time now) {
+  const Duration gap = now - std::exchange(last_contact_, now);
   if (gap > kOrdinaryGap && gap < kMostPatience) gaps_[next_gap_++ % gaps_.size()] = {now, gap};
-  follow(std::max(for_false_alarms(now), for_recurring_gaps(now)));
 }
 
 // A stall may release the replies that it held just ahead of the news of a new term.
 Duration Patience::latest_silence(Time now) const {
-  Duration silence = now - last_renewal_;
+  Duration silence = now - last_contact_;
   for (const Gap& gap : gaps_) {
     if (now - gap.ended < kLongestStall) silence = std::max(silence, gap.length);
   }
@@ -54,11 +63,19 @@ Duration Patience::latest_silence(Time now) const {
 
 void Patience::on_false_alarm(Duration silence, Time now) {
   if (silence > kMostPatience) return;  // no patience would have covered it
-  learned_ = std::clamp(scaled(silence, 1.25), value_, std::max(2 * value_, kLongestStall));
-  learned_at_ = now;
+  learn(std::min(silence, std::max(2 * value_, kLongestStall)), now);
 }
 
-Duration Patience::for_false_alarms(Time now) const {
+void Patience::learn(Duration needed, Time now) {
+  if (needed > remembered(now)) {
+    learned_ = std::min(needed, kMostPatience);
+    learned_at_ = now;
+  }
+  value_ = remembered(now);
+}
+
+Duration Patience::remembered(Time now) const {
+  if (learned_ == kLeastPatience) return learned_;
   const Duration for_stalls = std::min(learned_, kLongestStall);
   return kLeastPatience + decayed(for_stalls - kLeastPatience, now - learned_at_, kStallHalfLife) +
          decayed(learned_ - for_stalls, now - learned_at_, kTroubleHalfLife);

@@ -16,10 +16,14 @@ inline constexpr Duration kMostPatience = 1800ms;
 class Patience {
  public:
   Duration value() const { return value_; }
+  // The network is so poor that what members measure of their links means little.
+  bool troubled() const;
 
-  // A voter takes the host's figure, and starts from it if it becomes the host.
-  void follow(Duration hosts_value);
-  void begin_leading(Time now);
+  // A voter takes the host's figure, and starts from it if it becomes the host. It notes the gaps
+  // between heartbeats too, so that it would not have to learn them anew.
+  void on_heartbeat(Duration hosts_value, Time now);
+  void begin_leading(Time now, bool planned);
+  void begin_following() { last_contact_ = kLongAgo; }
   void on_renewal(Time now);
   // The gap that is still open, or a longer one that has only just ended.
   Duration latest_silence(Time now) const;
@@ -32,12 +36,14 @@ class Patience {
     Duration length{};
   };
 
-  Duration for_false_alarms(Time now) const;
+  void note_gap(Time now);
+  void learn(Duration needed, Time now);
+  Duration remembered(Time now) const;
   Duration for_recurring_gaps(Time now) const;
 
   std::array<Gap, 16> gaps_{};
   size_t next_gap_ = 0;
-  Time last_renewal_ = kLongAgo;
+  Time last_contact_ = kLongAgo;
   Time learned_at_ = kLongAgo;
   Duration learned_ = kLeastPatience;
   Duration value_ = kLeastPatience;

@@ -46,8 +46,8 @@ Duration Replica::timeout(MemberId member) const {
   return contact.round_trip + 2 * contact.round_trip_spread + kTimerSlack;
 }
 
-Duration Replica::lease_for(MemberId voter) const {
-  return std::min(patience.value() + round_trip(voter), kLongestLease);
+Duration Replica::lease_over(Duration round_trip) const {
+  return std::min(patience.value() + round_trip, kLongestLease);
 }
 
 int Replica::copies_for(MemberId member) const {

@@ -65,7 +65,7 @@ struct Replica {
   // When an answer from the member is overdue.
   Duration timeout(MemberId member) const;
   // The lease to ask of a voter: it must bridge a silence that does not yet raise suspicion.
-  Duration lease_for(MemberId voter) const;
+  Duration lease_over(Duration round_trip) const;
 
   void send(MemberId to, const auto& body, int copies = 1) {
     Message message(Channel::kLog);

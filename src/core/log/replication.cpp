@@ -7,17 +7,19 @@ namespace {
 
 constexpr Duration kHeartbeatInterval = 50ms;  // and half that on a lossy path
 constexpr Duration kIdleInterval = 2s;         // between messages to a member that does not vote
+constexpr Duration kAskInterval = 1s;
 constexpr Duration kIdlePatience = 4s;
 constexpr size_t kWindowBytes = 10 * kEntriesBudget;
 // A flood of events then costs the host's uplink 500 datagrams a second, whatever the call's size.
 constexpr Duration kSpacingPerMember = 2ms;
+constexpr Duration kRoundTripRise = 4ms;  // with each reply
 constexpr Duration kEntriesUnwantedAfter = 1s;
 
 }  // namespace
 
 Replication::Replication(Replica& replica, const Mandate& mandate)
     : replica_(replica), term_(replica.store.term()), first_position_(replica.store.last() + 1) {
-  replica_.patience.begin_leading(replica_.now());
+  replica_.patience.begin_leading(replica_.now(), mandate.planned);
   append(Entry{.kind = EntryKind::kCouncil,
                .council = mandate.council,
                .third = mandate.council.size() == 2 ? replica.store.third() : kNobody});
@@ -177,6 +179,9 @@ void Replication::on_reply(const Contact& from, const AppendReply& reply) {
     const Time asked = replica_.time_of(reply.stamp);
     member->answered_through = std::max(member->answered_through, asked);
     replica_.transport.sample_round_trip(from.id, now - asked);
+    const bool first = member->round_trip == Duration{};
+    member->round_trip =
+        first ? now - asked : std::min(now - asked, member->round_trip + kRoundTripRise);
   }
   if (reply.lease > Duration{}) {
     member->lease_until =
@@ -189,6 +194,7 @@ void Replication::on_reply(const Contact& from, const AppendReply& reply) {
     member->due = std::min(member->due, now + replica_.timeout(from.id));
   } else {
     member->due = member->last_sent + replica_.context.random.jittered(kIdleInterval);
+    member->next_ask = now + kAskInterval;
   }
 }
 
@@ -232,9 +238,11 @@ void Replication::poll(Alarm& alarm) {
 
 Append Replication::heading_for(const Progress& member) const {
   const MemberId id = member.run.member;
+  const Duration round_trip =
+      member.round_trip > Duration{} ? member.round_trip : replica_.round_trip(id);
   Append append{.term = term_,
                 .stamp = replica_.stamp(),
-                .lease = member.close ? replica_.lease_for(id) : Duration{},
+                .lease = member.close ? replica_.lease_over(round_trip) : Duration{},
                 .patience = member.close ? replica_.patience.value() : kIdlePatience,
                 .begun = notice_ > 0,
                 .take_over = id == taking_over_ && member.matched == replica_.store.last(),
@@ -251,7 +259,8 @@ Append Replication::heading_for(const Progress& member) const {
 }
 
 // Sends one datagram, with as many of the entries as fit, and gives the last one's position.
-Position Replication::send_entries(const Progress& member, Position after, Position through) {
+Position Replication::send_entries(const Progress& member, Position after, Position through,
+                                   bool ask) {
   const Store& store = replica_.store;
   std::array<uint8_t, kEntriesBudget> buffer;
   Writer entries(buffer);
@@ -263,10 +272,22 @@ Position Replication::send_entries(const Progress& member, Position after, Posit
   Append append = heading_for(member);
   append.previous = {store.term_at(after), after};
   append.entries = entries.written();
+  if (!ask) append.stamp = {};
   const MemberId id = member.run.member;
-  const bool repeat = member.urgent && entries.size() < kEntriesBudget / 4;
+  const bool repeat = (member.urgent || !ask) && entries.size() < kEntriesBudget / 4;
   replica_.send(id, append, repeat ? replica_.copies_for(id) : 1);
   return position;
+}
+
+// Otherwise each event in a large call would bring the host a reply from every member. What is lost
+// goes again with the next event, or with the next request for a reply.
+bool Replication::tell_without_asking(Progress& member, Position through) {
+  const bool small = replica_.store.bytes_between(member.resume_after, through) <= kEntriesBudget;
+  if (member.close || member.urgent || !small || replica_.now() >= member.next_ask) return false;
+  send_entries(member, member.resume_after, through, false);
+  member.last_sent = replica_.now();
+  member.due = member.next_ask;
+  return true;
 }
 
 void Replication::serve(Progress& member) {
@@ -278,6 +299,7 @@ void Replication::serve(Progress& member) {
   const Duration timeout = replica_.timeout(id);
   const Duration silence = now - std::min(member.silent_since, now);
   const Position through = silence < kEntriesUnwantedAfter + timeout ? sendable_through(member) : 0;
+  if (tell_without_asking(member, through)) return;
   if (now >= member.resend_at) {
     member.sent_through = member.resume_after;
     member.resend_at = kNever;

@@ -17,9 +17,11 @@ struct Progress {
   Position sent_through = 0;
   uint64_t notice = 0;
   Time lease_until = kLongAgo;
+  Duration round_trip{};  // the least of late, which a stall does not move; 0 until measured
 
   Time due = kLongAgo;
   Time resend_at = kNever;
+  Time next_ask = kLongAgo;  // until then, short messages to a member without a seat want no reply
   Time last_sent = kLongAgo;
   Time last_heard = kLongAgo;
   Time answered_through = kLongAgo;  // when the newest message that it has answered was sent
@@ -74,7 +76,8 @@ class Replication {
   Position sendable_through(const Progress& member) const;
   bool behind(const Progress& member) const;
   Append heading_for(const Progress& member) const;
-  Position send_entries(const Progress& member, Position after, Position through);
+  Position send_entries(const Progress& member, Position after, Position through, bool ask = true);
+  bool tell_without_asking(Progress& member, Position through);
   void serve(Progress& member);
   void take_progress(Progress& member, const AppendReply& reply);
   void count_lease();

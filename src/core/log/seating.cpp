@@ -89,7 +89,8 @@ MemberId Seating::best_successor() const {
 
 bool Seating::outclassed_by(MemberId member) const {
   const Progress* rival = replication_.find(member);
-  if (!rival || !rival->has_answered() || !fit(*rival)) return false;
+  if (!rival || !rival->has_answered() || !fit(*rival) || replica_.patience.troubled())
+    return false;
   return hosting_merit(application(*rival)) >
          kMeritWorthATransfer * hosting_merit(own_application());
 }
