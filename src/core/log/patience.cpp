@@ -17,8 +17,8 @@ constexpr Duration kTroubleHalfLife = 30s;
 constexpr Duration kOrdinaryGap = 125ms;
 constexpr Duration kGapMemory = 30s;
 // Fewer gaps are a stall or two, which say little of the next one's length.
-constexpr double kGapsIgnored = 2;
-constexpr double kGapsForFullWeight = 5;
+constexpr size_t kGapsInAPattern = 3;
+constexpr size_t kGapsInTrouble = 6;
 constexpr Duration kBetweenFalseAlarms = 4h;
 
 Duration decayed(Duration amount, Duration age, Duration half_life) {
@@ -92,13 +92,13 @@ Duration Patience::for_recurring_gaps(Time now) const {
     excesses.push_back(gap.length - kOrdinaryGap);
     span = std::max(span, now - gap.ended);
   }
-  const auto count = static_cast<double>(excesses.size());
-  if (count <= kGapsIgnored) return {};
+  if (excesses.size() < kGapsInAPattern) return {};
   Duration* median = excesses.begin() + (excesses.size() - 1) / 2;
   std::ranges::nth_element(excesses, median);
-  const double weight = std::min((count - kGapsIgnored) / (kGapsForFullWeight - kGapsIgnored), 1.0);
-  const double between_alarms = count * to_seconds(kBetweenFalseAlarms) / to_seconds(span);
-  return kOrdinaryGap + scaled(*median, weight * std::log2(between_alarms));
+  const double between_alarms =
+      to_seconds(excesses.size() * kBetweenFalseAlarms) / to_seconds(span);
+  const Duration needed = kOrdinaryGap + scaled(*median, std::log2(between_alarms));
+  return std::min(needed, excesses.size() < kGapsInTrouble ? kLongestStall : kMostPatience);
 }
 
 }  // namespace lanternhall::control
