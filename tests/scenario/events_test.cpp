@@ -68,6 +68,21 @@ TEST(Events, AKilledPeerRestartsOnlyIfAskedTo) {
   EXPECT_THAT(Rehearsal(with_event("do = 'kill'")).run_to(99).seats("start"), IsEmpty());
 }
 
+TEST(Events, ALoneVotersDiskIsSparedOnlyIfAsked) {
+  const auto fate = [](std::string_view keys, double alone_from_s, double alone_until_s) {
+    Rehearsal call(with_event(fmt::format("do = 'kill'\nwho = 'host'\n{}", keys)));
+    const std::array voters{MemberId{1}, MemberId{3}};
+    call.run_to(alone_from_s)
+        .trace(1, {.kind = TraceKind::kVotersChanged, .voters = {&voters[0], 1}});
+    call.run_to(alone_until_s).trace(1, {.kind = TraceKind::kVotersChanged, .voters = voters});
+    return call.run_to(9).cast()[1].disk;
+  };
+  EXPECT_EQ(fate("disk = 'empty'", -15, 5), DiskFate::kEmpty);
+  EXPECT_EQ(fate("disk = 'empty'\nspare_lone_voter = true", -15, 5), DiskFate::kIntact);
+  EXPECT_EQ(fate("disk = 'old'\nspare_lone_voter = true", -15, -5), DiskFate::kIntact);
+  EXPECT_EQ(fate("disk = 'old'\nspare_lone_voter = true", -15, -12), DiskFate::kOld);
+}
+
 TEST(Events, LastingOnesEndOnTime) {
   const auto ends_at = [](const std::string& action, std::string_view deed) {
     Rehearsal call(with_event(fmt::format("do = '{}'\nfor_s = 2.5", action)));

@@ -119,9 +119,27 @@ Seat Incidents::newest() const {
   return kNoSeat;
 }
 
-bool Incidents::has_other_voters(Seat seat) const {
-  return cast_.pick_one(0, [&](Seat other) { return other != seat && stage_.is_voter(other); }) !=
-         kNoSeat;
+void Incidents::on_trace(Time now, Seat seat, const Trace& step) {
+  if (step.kind == TraceKind::kVotersChanged) {
+    lone_voters_[now] = step.voters.size() == 1 ? stage_.seat_of(step.voters.front()) : kNoSeat;
+  }
+  saboteur_.on_trace(now, seat, step);
+}
+
+// A set of voters is on disk a little before it is traced, and some disks get it a little after.
+bool Incidents::was_lone_voter(Seat seat, Time when) const {
+  constexpr Duration kMargin = 500ms;
+  auto change = lone_voters_.upper_bound(when - kMargin);
+  if (change != lone_voters_.begin()) --change;
+  return std::any_of(change, lone_voters_.upper_bound(when + kMargin),
+                     [&](const auto& lone) { return lone.second == seat; });
+}
+
+DiskFate Incidents::fate_of_disk(const Incident& incident, Seat seat) const {
+  const Time now = agenda_.now();
+  const bool alone = was_lone_voter(seat, now) ||
+                     (incident.disk == DiskFate::kOld && was_lone_voter(seat, now - kOldDiskAge));
+  return incident.spare_lone_voter && alone ? DiskFate::kIntact : incident.disk;
 }
 
 bool Incidents::plays_role(Who who, Seat seat) const {
@@ -187,8 +205,7 @@ void Incidents::hit(const Round& round, Seat victim) {
     case Action::kKill: {
       std::optional<Duration> restart;
       if (incident.restart_after_s) restart = from_seconds(incident.restart_after_s->draw(draws));
-      const bool spared = incident.spare_lone_voter && !has_other_voters(victim);
-      return cast_.kill(victim, spared ? DiskFate::kIntact : incident.disk, restart);
+      return cast_.kill(victim, fate_of_disk(incident, victim), restart);
     }
     case Action::kPause:
       return incident.told ? put_to_sleep(victim, length) : cast_.pause(victim, length);

@@ -24,9 +24,7 @@ class Incidents {
         saboteur_(agenda, cast, stage) {}
 
   void schedule();
-  void on_trace(Time now, Seat seat, const Trace& step) {
-    if (saboteur_.is_watching()) saboteur_.on_trace(now, seat, step);
-  }
+  void on_trace(Time now, Seat seat, const Trace& step);
   void on_refused(Seat seat, RequestId request) { saboteur_.on_refused(seat, request); }
 
  private:
@@ -45,7 +43,8 @@ class Incidents {
   void take_rendezvous_down(const Round& round);
   void put_to_sleep(Seat seat, Duration length);
   void tell_of_new_network(Seat seat, Duration after);
-  bool has_other_voters(Seat seat) const;
+  bool was_lone_voter(Seat seat, Time when) const;
+  DiskFate fate_of_disk(const Incident& incident, Seat seat) const;
   bool plays_role(Who who, Seat seat) const;
   bool is_eligible(const Round& round, Seat seat) const;
   void hit(const Round& round, Seat victim);
@@ -59,6 +58,7 @@ class Incidents {
   Stage& stage_;
   Saboteur saboteur_;
   int rendezvous_outages_ = 0;
+  std::map<Time, Seat> lone_voters_;  // from each change of voters; kNoSeat if there are several
 };
 
 }  // namespace lanternhall::scenario

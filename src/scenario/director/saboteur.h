@@ -17,7 +17,6 @@ class Saboteur {
       : agenda_(agenda), cast_(cast), stage_(stage) {}
 
   void begin(Occasion occasion, const Incident& incident, Seat mover, Random draws);
-  bool is_watching() const { return !plots_.empty(); }
   void on_trace(Time now, Seat seat, const Trace& step);
   void on_refused(Seat seat, RequestId request);
 

@@ -17,7 +17,7 @@ std::optional<ModelDisk::Finished> ModelDisk::finish_next(Time now) {
   pending_.pop_front();
   const Finished finished{write.id, !full_ && write.keep <= stored_.records.size()};
   if (finished.durable) undo_.push_back({now, apply(std::move(write))});
-  while (!undo_.empty() && undo_.front().time <= now - kAge) undo_.pop_front();
+  while (!undo_.empty() && undo_.front().time <= now - scenario::kOldDiskAge) undo_.pop_front();
   return finished;
 }
 
@@ -38,7 +38,7 @@ void ModelDisk::lose_power(scenario::DiskFate fate, Time now) {
     undo_.clear();
   }
   if (fate != scenario::DiskFate::kOld) return;
-  for (; !undo_.empty() && undo_.back().time > now - kAge; undo_.pop_back()) {
+  for (; !undo_.empty() && undo_.back().time > now - scenario::kOldDiskAge; undo_.pop_back()) {
     apply(std::move(undo_.back().write));
   }
 }

@@ -11,9 +11,6 @@ namespace lanternhall::sim {
 // One member's disk. Writes take their turns, and each is durable only once its time is up.
 class ModelDisk {
  public:
-  // How far back an old disk is.
-  static constexpr Duration kAge = 10s;
-
   struct Finished {
     WriteId id = 0;
     bool durable = false;

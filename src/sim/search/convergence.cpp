@@ -28,6 +28,12 @@ class Healer {
     return flaw();
   }
 
+  int backlog() const {
+    int requests = 0;
+    for (Seat seat = 0; seat < cast_.size(); ++seat) requests += cast_[seat].unanswered;
+    return requests;
+  }
+
   bool excused_someone() const { return excused_someone_; }
 
   // A symmetric NAT can be reached only from outside any NAT.
@@ -105,9 +111,16 @@ class Healer {
 
 Flaw demand_convergence(SimulatedCall& call, std::map<std::string, uint64_t>& endings) {
   Healer healer(call);
-  const Time deadline = call.now() + kTimeToConverge;
+  Time deadline = call.now() + kTimeToConverge;
   Flaw flaw = healer.poll();
-  while (flaw && call.now() < deadline) flaw = healer.poll();
+  for (int backlog = healer.backlog(); flaw && call.now() < deadline;) {
+    flaw = healer.poll();
+    // A flood of chat drains at the pace that the host's uplink allows.
+    if (healer.backlog() < backlog) {
+      backlog = healer.backlog();
+      deadline = call.now() + kTimeToConverge;
+    }
+  }
 
   if (!flaw) {
     ++endings[healer.excused_someone() ? "search.converged_but_for_cut_off" : "search.converged"];

@@ -19,13 +19,14 @@ using scenario::Incident;
 // Members who get new addresses while the rendezvous is out of reach may have a path to each other,
 // and no way to learn it. The checker goes by paths, so it counts them as orphaned.
 bool may_lose_each_other(const scenario::Scenario& drawn) {
+  constexpr double kSecondsToMeet = 1;
   const auto end_s = [](const Incident& it) { return it.at_s + it.over_s + it.for_s.high; };
   for (const Incident& roam : drawn.incidents) {
     for (const Incident& outage : drawn.incidents) {
       const bool hides_rendezvous =
           outage.action == Action::kRendezvousDown || outage.action == Action::kPartition;
-      if (roam.action == Action::kRoam && hides_rendezvous && outage.at_s <= end_s(roam) &&
-          end_s(roam) <= end_s(outage)) {
+      if (roam.action == Action::kRoam && hides_rendezvous &&
+          outage.at_s <= end_s(roam) + kSecondsToMeet && end_s(roam) <= end_s(outage)) {
         return true;
       }
     }
