@@ -102,7 +102,7 @@ MemberList plan_council(std::span<const Applicant> applicants) {
   std::ranges::stable_sort(by_merit, std::greater{}, voting_merit);
   const Choice small = choose(kSmallCouncil, by_merit);
   const Choice large = choose(kLargeCouncil, by_merit);
-  const bool take_large = false;
+  const bool take_large = large.size() == kLargeCouncil;
   MemberList plan;
   for (const Applicant* chosen : take_large ? large : small) plan.push_back(chosen->id);
   return plan;
