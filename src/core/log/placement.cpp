@@ -45,7 +45,7 @@ bool meets_all(const Choice& choice, const Applicant& applicant) {
 }
 
 // Members left without a majority, summed over the loss of each region.
-[[maybe_unused]] size_t stranded(const Choice& choice, std::span<const Applicant> applicants) {
+size_t stranded(const Choice& choice, std::span<const Applicant> applicants) {
   for (const Applicant* chosen : choice) {
     const uint32_t region = chosen->profile.region;
     if (2 * count_in(choice, region) > choice.size()) {
@@ -102,7 +102,8 @@ MemberList plan_council(std::span<const Applicant> applicants) {
   std::ranges::stable_sort(by_merit, std::greater{}, voting_merit);
   const Choice small = choose(kSmallCouncil, by_merit);
   const Choice large = choose(kLargeCouncil, by_merit);
-  const bool take_large = large.size() == kLargeCouncil;
+  const bool take_large =
+      large.size() == kLargeCouncil && stranded(large, by_merit) <= stranded(small, by_merit);
   MemberList plan;
   for (const Applicant* chosen : take_large ? large : small) plan.push_back(chosen->id);
   return plan;
