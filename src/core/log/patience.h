@@ -15,7 +15,7 @@ inline constexpr Duration kMostPatience = 1800ms;
 // depose it.
 class Patience {
  public:
-  Duration value() const { return 600ms; }
+  Duration value() const { return kLeastPatience; }
   // The network is so poor that what members measure of their links means little.
   bool troubled() const;
 
