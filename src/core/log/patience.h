@@ -15,7 +15,7 @@ inline constexpr Duration kMostPatience = 1800ms;
 // depose it.
 class Patience {
  public:
-  Duration value() const { return kLeastPatience; }
+  Duration value() const { return value_; }
   // The network is so poor that what members measure of their links means little.
   bool troubled() const;
 
