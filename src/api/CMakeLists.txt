@@ -7,6 +7,7 @@ set_target_properties(lanternhall_api PROPERTIES
   SOVERSION ${PROJECT_VERSION_MAJOR}.${PROJECT_VERSION_MINOR}
 )
 target_include_directories(lanternhall_api PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
-target_compile_features(lanternhall_api PUBLIC cxx_std_20)
+# A project in C alone has no C++ compiler to ask this of.
+target_compile_features(lanternhall_api INTERFACE $<$<BOOL:$<CXX_COMPILER_ID>>:cxx_std_20>)
 target_compile_options(lanternhall_api PRIVATE ${lanternhall_warnings})
 target_link_libraries(lanternhall_api PRIVATE lanternhall_runtime)

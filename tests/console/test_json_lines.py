@@ -1,12 +1,13 @@
 """The JSON lines, and the rest of what a script sees of a peer."""
 
 import json
+import random
 import resource
 import signal
 
 import pytest
 
-from harness import Call, Event, Kind, Peer, now, wait_until
+from harness import Call, Event, ImpairedNetwork, Kind, Peer, now, wait_until
 from harness.clock import PATIENCE_S
 
 
@@ -177,3 +178,18 @@ def test_a_peer_that_is_about_to_sleep_gives_away_its_duties(call: Call) -> None
     assert stats["host"] != "ada" and not stats["children"]
     ada.request("network_changed").acked()
     wait_until(lambda: ada.stats()["capacity"], "ada to offer room again")
+
+
+def test_a_burst_of_packets_beyond_the_mtu_arrives_whole(
+    call: Call, network: ImpairedNetwork
+) -> None:
+    """The kernel refuses to segment such a train, so it must go as single datagrams."""
+    ada, bo = call.gather(2)
+    packets = [random.randbytes(1500) for _ in range(20)]
+    encoder = network.open_socket()
+    ada.pause()  # so that it finds them all at once
+    for packet in packets:
+        encoder.sendto(packet, ada.media_input(Kind.VIDEO))
+    ada.resume()
+    wait_until(lambda: sorted(bo.heard[Kind.VIDEO].unknown) == sorted(packets), "every packet")
+    assert ada.stats()["packetsDiscardedOnSend"] == 0

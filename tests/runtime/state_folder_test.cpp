@@ -104,6 +104,18 @@ TEST_F(State, AFileThatWasCutShortOrOverwrittenIsFound) {
   EXPECT_THAT([&] { load(); }, fails_with("damaged"));
 }
 
+TEST_F(State, AfterACrashTheLossOfEitherFileIsFound) {
+  StateFolder running(scratch / "running");
+  running.set_profile(bytes("only in the journal"));
+  for (const char* name : {"state.db", "state.db-wal"}) {
+    fs::remove_all(path);
+    fs::create_directories(path);
+    fs::copy(running.path(), path);
+    std::ofstream(path / name) << std::string(path / name == file ? 0 : 4096, 'x');
+    EXPECT_THAT([&] { load(); }, fails_with("damaged"));
+  }
+}
+
 TEST_F(State, ANewerFormatIsRefusedByNumber) {
   write_sample();
   Database(file).execute("PRAGMA user_version = 2");

@@ -7,7 +7,8 @@
 namespace lanternhall {
 namespace {
 
-constexpr size_t kMaxSegments = 64;        // the kernel's UDP_MAX_SEGMENTS since 4.18
+// The kernel's UDP_MAX_SEGMENTS is at least 64, but older kernels count the headers against it.
+constexpr size_t kMaxSegments = 60;
 constexpr size_t kMaxTrainBytes = 65'487;  // 65,535 less the IPv6 and UDP headers
 
 }  // namespace

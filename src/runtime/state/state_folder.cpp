@@ -5,6 +5,8 @@
 #include <isa-l/crc.h>
 #include <sys/stat.h>
 
+#include <fstream>
+
 #include "runtime/os/descriptor.h"
 #include "runtime/os/files.h"
 #include "runtime/text/text.h"
@@ -15,6 +17,7 @@ namespace {
 constexpr int64_t kApplicationId = 0x4c4e484c;  // "LNHL"
 constexpr int64_t kFormatVersion = 1;
 constexpr const char* kFileName = "state.db";
+constexpr mode_t kOwnerOnly = S_IRUSR | S_IWUSR;
 
 // Records take positions from 0.
 constexpr int64_t kHeaderPosition = -1;
@@ -46,15 +49,25 @@ Bytes verified(int64_t position, const Database::Statement& row) {
 // SQLite gives its other files this one's permissions. The file is never opened here once it
 // exists, because closing it would release the locks that this process holds on it.
 void make_private_file(const std::filesystem::path& file) {
-  constexpr mode_t kOwnerOnly = S_IRUSR | S_IWUSR;
   const Descriptor created(open(file.c_str(), O_CREAT | O_EXCL | O_CLOEXEC, kOwnerOnly));
   if (errno != EEXIST) checked(created.get(), kFileName);
   if (!std::filesystem::is_regular_file(file)) throw DatabaseError("state.db is not a file");
   checked(chmod(file.c_str(), kOwnerOnly), kFileName);
-  // A folder that was copied after a crash has this too.
+}
+
+// After a crash the newest writes are in the journal, and SQLite would silently start without one
+// that is unreadable or has lost its database. It syncs both headers before it writes any page.
+void vet_journal(const std::filesystem::path& file) {
+  constexpr size_t kHeaderBytes = 32;
+  constexpr std::string_view kMagic = "\x37\x7f\x06";
   const std::string journal = file.native() + "-wal";
-  if (std::filesystem::is_regular_file(journal))
-    checked(chmod(journal.c_str(), kOwnerOnly), journal);
+  if (!std::filesystem::is_regular_file(journal)) return;
+  checked(chmod(journal.c_str(), kOwnerOnly), journal);
+  if (std::filesystem::file_size(journal) <= kHeaderBytes) return;
+  std::string start(kMagic.size(), '\0');
+  std::ifstream(journal).read(start.data(), std::ssize(start));
+  if (start != kMagic) throw DatabaseError("it is damaged (state.db-wal is not a journal)");
+  if (std::filesystem::is_empty(file)) throw DatabaseError("it is damaged (state.db is lost)");
 }
 
 }  // namespace
@@ -74,6 +87,7 @@ StateFolder::StateFolder(std::filesystem::path folder) : folder_(std::move(folde
   guarded("open", [&] {
     make_private_folder(folder_);
     make_private_file(folder_ / kFileName);
+    vet_journal(folder_ / kFileName);
     database_.emplace(folder_ / kFileName);
     database_->execute(kSettings);
     prepare_tables();
