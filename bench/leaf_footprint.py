@@ -19,7 +19,7 @@ def log_mib(peer: Peer) -> float:
     return sum(file.stat().st_size for file in peer.state_dir.iterdir()) / (1 << 20)
 
 
-def watch(call: Call, leaf: Peer, seconds: float) -> None:
+def watch(call: Call, leaf: Peer, seconds: float, chat: bool) -> None:
     pid = leaf.run.process.pid
     start, cpu_at_start = now(), cpu_seconds(pid)
     own: list[float] = []
@@ -27,7 +27,8 @@ def watch(call: Call, leaf: Peer, seconds: float) -> None:
     for sample in range(1, SAMPLES + 1):
         since, cpu_before = now(), cpu_seconds(pid)
         while now() < start + seconds * sample / SAMPLES:
-            call.peers["bo"].chat()
+            if chat:
+                call.peers["bo"].chat()
             sleep_until(now() + CHAT_INTERVAL_S)
         share = 100 * (cpu_seconds(pid) - cpu_before) / (now() - since)
         memory = memory_mib(pid)
@@ -45,6 +46,7 @@ def watch(call: Call, leaf: Peer, seconds: float) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--minutes", type=float, default=60)
+    parser.add_argument("--no-chat", action="store_true", help="so that the log does not grow")
     options = parser.parse_args()
 
     with ExitStack() as stack:
@@ -56,7 +58,7 @@ def main() -> None:
         (leaf,) = call.gather(1, max_children=0, audio_out=sink, video_out=sink)
         inputs = speaker.media_input(Kind.VIDEO), speaker.media_input(Kind.AUDIO)
         with Source(Profile(), *inputs) as source:
-            watch(call, leaf, 60 * options.minutes)
+            watch(call, leaf, 60 * options.minutes, not options.no_chat)
         voter = "a voter" if leaf.stats()["voter"] else "no voter"
         print(f"The leaf is {voter}, and got {sink.count} of {sum(source.sent.values())} packets.")
 
