@@ -105,7 +105,7 @@ class OneHop : public testing::Test, private FeedGate, private PacketSink {
   Streams far;
   Stream& source = *near.open(kVideo);
   Stream& copy = *far.open(kVideo);
-  HopReceiver receiver{100ms};
+  HopReceiver receiver{kFeedReports};
   ParityDecoder decoder{far.store(), Stage::kReleased, *this};
   Pipe down;
   Pipe up;

@@ -4,7 +4,7 @@
 
 namespace lanternhall {
 
-// Every open feed carries a datagram at least this often, media or not.
+// Every open feed carries a datagram about this often or more, media or not.
 inline constexpr Duration kHeartbeatInterval = 25ms;
 
 // The tree's fence on everything that goes down an edge.

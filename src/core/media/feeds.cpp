@@ -6,10 +6,8 @@ namespace lanternhall::media {
 namespace {
 
 constexpr Duration kNewcomerAudio = 40ms;
-// A newcomer starts from a stored keyframe only if it can still catch up in time.
-constexpr Duration kNewcomerKeyframe = 250ms;
 // Any older, and the replay would run out of time on its way.
-constexpr Duration kLongestCatchUp = 600ms;
+constexpr Duration kLongestReplay = 600ms;
 constexpr uint8_t kReviewsToPause = 4;
 constexpr Duration kFirstPause = 3s;
 constexpr Duration kLongestPause = 24s;
@@ -43,11 +41,11 @@ void Feeds::replay_audio(Hop& hop, Stream& stream, ByteView cursors) {
   }
 }
 
-bool Feeds::can_catch_up(const Stream& stream, Number from) const {
+bool Feeds::can_replay(const Stream& stream, Number from) const {
   if (from < stream.first()) return false;
   for (Number number = from; number < stream.released_end(); ++number) {
     const Stream::Slot* slot = stream.find(number, Stage::kHeld);
-    if (slot != nullptr) return context_.now - slot->born < kLongestCatchUp;
+    if (slot != nullptr) return context_.now - slot->born < kLongestReplay;
   }
   return true;
 }
@@ -58,24 +56,11 @@ void Feeds::replay_video(Hop& hop, Stream& stream, ByteView cursors) {
     const Stream::Slot* slot = stream.find(number, Stage::kReleased);
     return slot != nullptr && context_.now - slot->born < kDecodable ? slot : nullptr;
   };
-  if (cursors.empty() || !can_catch_up(stream, cursor ? cursor->end : 0)) {
-    return start_picture(hop, stream);
-  }
+  if (cursors.empty()) return pictures_.start(hop, stream);
+  if (!can_replay(stream, cursor ? cursor->end : 0)) return pictures_.restart(hop, stream);
   for (Number number = stream.first(); number < stream.released_end(); ++number) {
     const Stream::Slot* slot = !cursor || cursor->lacks(number) ? replayable(number) : nullptr;
     if (slot != nullptr) outlet_.offer(hop, stream, *slot);
-  }
-}
-
-void Feeds::start_picture(Hop& hop, Stream& stream) {
-  if (stream.name().speaker == hop.sender.to()) return;
-  const std::optional<Number> keyframe = stream.picture.keyframe;
-  const Stream::Slot* start = keyframe ? stream.find(*keyframe, Stage::kHeld) : nullptr;
-  if (start == nullptr || context_.now - start->born > kNewcomerKeyframe) {
-    return keyframes_.ask(stream, stream.end());
-  }
-  for (Number number = start->number; number < stream.released_end(); ++number) {
-    if (const auto* slot = stream.find(number, Stage::kReleased)) outlet_.offer(hop, stream, *slot);
   }
 }
 
@@ -87,10 +72,11 @@ void Feeds::allow_video(MemberId child, bool video) {
 }
 
 void Feeds::on_video_switched(Hop& hop) {
+  hop.catch_ups.clear();
   if (!hop.carries_video()) return hop.sender.drop_video();
   for (Stream* stream : streams_.live()) {
     const bool flowing = context_.now - stream->last_released() < kDecodable;
-    if (stream->is_video() && !stream->silenced && flowing) start_picture(hop, *stream);
+    if (stream->is_video() && !stream->silenced && flowing) pictures_.start(hop, *stream);
   }
   outlet_.flush();
 }

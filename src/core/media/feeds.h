@@ -1,7 +1,7 @@
 #pragma once
 
-#include "core/media/keyframes.h"
 #include "core/media/outlet.h"
+#include "core/media/pictures.h"
 #include "core/media/trains.h"
 
 namespace lanternhall::media {
@@ -9,12 +9,12 @@ namespace lanternhall::media {
 // The parent's side of the tree's edges: where each feed starts, and whether it carries video.
 class Feeds {
  public:
-  Feeds(Context& context, Streams& streams, Outlet& outlet, KeyframeRequests& keyframes,
-        Trains& trains, const CallRate& call_rate)
+  Feeds(Context& context, Streams& streams, Outlet& outlet, Pictures& pictures, Trains& trains,
+        const CallRate& call_rate)
       : context_(context),
         streams_(streams),
         outlet_(outlet),
-        keyframes_(keyframes),
+        pictures_(pictures),
         trains_(trains),
         call_rate_(call_rate) {}
 
@@ -27,16 +27,15 @@ class Feeds {
 
  private:
   void replay_audio(Hop& hop, Stream& stream, ByteView cursors);
-  bool can_catch_up(const Stream& stream, Number from) const;
+  bool can_replay(const Stream& stream, Number from) const;
   void replay_video(Hop& hop, Stream& stream, ByteView cursors);
-  void start_picture(Hop& hop, Stream& stream);
   void pause_video(Hop& hop);
   void on_video_switched(Hop& hop);
 
   Context& context_;
   Streams& streams_;
   Outlet& outlet_;
-  KeyframeRequests& keyframes_;
+  Pictures& pictures_;
   Trains& trains_;
   const CallRate& call_rate_;
 };

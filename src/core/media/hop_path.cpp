@@ -16,12 +16,12 @@ constexpr uint32_t kLongestCountedRun = 3;
 constexpr float kMostLossPlannedFor = 0.5F;
 // A loss shows when the next datagram arrives, and its first report may be lost too.
 constexpr Duration kNoticeTime = 15ms;
-constexpr Duration kSilence = 260ms;
-constexpr Duration kStandingQueue = 36ms;
+constexpr Duration kSilence = 220ms;  // beyond the usual wait for a report
 
 }  // namespace
 
-HopPath::HopPath(Time now, const Contact* contact) {
+HopPath::HopPath(Time now, const Contact* contact, const ReportPace& pace)
+    : silence_(pace.calm + kSilence) {
   if (contact != nullptr) {
     round_trip_ = contact->round_trip;
     loss_ = contact->loss;
@@ -50,8 +50,6 @@ void HopPath::on_outcome(bool lost) {
   loss_ = std::max(loss_, recent_loss_ - kRecentLossNoise);
   if (loss_ < kNegligibleLoss) loss_ = recent_loss_ = 0;
 }
-
-bool HopPath::silent(Time now) const { return now - last_report_ > kSilence; }
 
 Odds HopPath::odds(Time now, Time due) const {
   const Duration slack = due - now - one_way() - audience_.reach;

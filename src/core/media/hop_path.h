@@ -9,7 +9,7 @@ namespace lanternhall::media {
 // What a hop's sender has learnt of the path and the receiver, from reports.
 class HopPath {
  public:
-  HopPath(Time now, const Contact* contact);
+  HopPath(Time now, const Contact* contact, const ReportPace& pace);
 
   // Returns the round trip that the report took.
   Duration on_report(Time now, const Report& report);
@@ -21,7 +21,7 @@ class HopPath {
   const Audience& audience() const { return audience_; }
   Time last_report() const { return last_report_; }
   // Reports have stopped for longer than loss explains.
-  bool silent(Time now) const;
+  bool silent(Time now) const { return now - last_report_ > silence_; }
   // A queue stands on the way there. Delay that shows both ways is a longer route instead.
   bool queueing() const { return queueing_; }
 
@@ -35,6 +35,7 @@ class HopPath {
     return now - born + std::min(one_way(), kLongestHop);
   }
 
+  Duration silence_;
   Duration round_trip_ = 100ms;
   Duration reordering_ = 12ms;
   float loss_ = 0;

@@ -35,7 +35,7 @@ Duration HopReceiver::on_datagram(Time now, const HopHeader& header) {
 
 void HopReceiver::begin_session(Time now, const HopHeader& header) {
   const std::optional<uint8_t> replaced = session_;
-  *this = HopReceiver(report_interval_);
+  *this = HopReceiver(pace_);
   replaced_session_ = replaced;
   session_ = header.session;
   began_ = now;
@@ -93,7 +93,8 @@ bool HopReceiver::report_due(Time now) {
   const Duration since = now - last_report_;
   if (unreported_loss_) return since >= kLeastReportSpacing;
   if (repeats_owed_ > 0) return since >= kRepeatWaits[repeats_owed_ - 1];
-  return since >= report_interval_ && last_arrival_ > last_report_;
+  const bool troubled = !losses_.empty() || delay_.standing_queue() >= kStandingQueue;
+  return since >= (troubled ? pace_.troubled : pace_.calm) && last_arrival_ > last_report_;
 }
 
 void HopReceiver::write_report(Time now, Writer& out, const Audience& audience, bool wants_video) {

@@ -12,7 +12,7 @@ namespace lanternhall::media {
 // they held is the sender's business, so nobody asks for a packet that the sender itself lacks.
 class HopReceiver {
  public:
-  explicit HopReceiver(Duration report_interval) : report_interval_(report_interval) {}
+  explicit HopReceiver(const ReportPace& pace) : pace_(pace) {}
 
   // Returns how much longer than usual the datagram took.
   Duration on_datagram(Time now, const HopHeader& header);
@@ -39,7 +39,7 @@ class HopReceiver {
   void note_straggler(Time now, Sequence sequence);
   void settle(Time now);
 
-  Duration report_interval_;
+  ReportPace pace_;
   std::optional<uint8_t> session_;
   std::optional<uint8_t> replaced_session_;
   Time began_ = kLongAgo;

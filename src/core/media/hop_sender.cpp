@@ -20,8 +20,8 @@ uint8_t lowest(uint32_t bits) { return static_cast<uint8_t>(std::countr_zero(bit
 
 }  // namespace
 
-HopSender::HopSender(Context& context, MemberId to, const Contact* contact, uint8_t session)
-    : context_(context), to_(to), session_(session), path_(context.now, contact) {}
+HopSender::HopSender(Context& context, MemberId to, const HopPath& path, uint8_t session)
+    : context_(context), to_(to), session_(session), path_(path) {}
 
 HopSender::Block* HopSender::block_of(const Job& job) {
   return job.part != kNoPart && blocks_.contains(job.block) ? &blocks_[job.block] : nullptr;

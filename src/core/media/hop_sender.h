@@ -25,7 +25,7 @@ class HopSender {
     uint32_t groups_failed = 0;  // of those, with a loss that was never made up
   };
 
-  HopSender(Context& context, MemberId to, const Contact* contact, uint8_t session);
+  HopSender(Context& context, MemberId to, const HopPath& path, uint8_t session);
 
   MemberId to() const { return to_; }
   uint8_t session() const { return session_; }

@@ -5,9 +5,6 @@
 namespace lanternhall::media {
 namespace {
 
-constexpr Duration kFeedReportInterval = 100ms;
-// Shorter, because a speaker takes the lack of them for the host's death.
-constexpr Duration kUploadReportInterval = 40ms;
 constexpr size_t kUploadCursorBytes = 240;
 constexpr Duration kForgetSpeakerAfter = 3s;
 
@@ -20,12 +17,12 @@ Intake::Intake(Context& context, Transport& transport, const Streams& streams, c
       streams_(streams),
       outlet_(outlet),
       choice_(choice),
-      feed_(kFeedReportInterval) {}
+      feed_(kFeedReports) {}
 
 void Intake::set_parent(MemberId parent) {
   if (parent == parent_) return;
   parent_ = parent;
-  feed_ = HopReceiver(kFeedReportInterval);
+  feed_ = HopReceiver(kFeedReports);
 }
 
 Time Intake::on_feed(const HopHeader& header, Time arrived) {
@@ -36,7 +33,7 @@ Time Intake::on_upload(MemberId speaker, const HopHeader& header) {
   auto upload = std::ranges::find(uploads_, speaker, &Upload::speaker);
   if (upload == uploads_.end()) {
     if (uploads_.size() == kMaxMembers) return context_.now;
-    upload = uploads_.insert(upload, {speaker, HopReceiver(kUploadReportInterval)});
+    upload = uploads_.insert(upload, {speaker, HopReceiver(kUploadReports)});
   }
   return context_.now - upload->receiver.on_datagram(context_.now, header);
 }

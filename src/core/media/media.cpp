@@ -27,7 +27,8 @@ Media::Media(Context& context, Transport& transport, const ControlLog& log, Feed
       choice_(transport),
       intake_(context, transport, streams_, outlet_, choice_),
       relay_(context, transport, log, streams_, outlet_, keyframes_, choice_, call_rate_),
-      feeds_(context, streams_, outlet_, keyframes_, trains_, call_rate_),
+      pictures_(context, streams_, outlet_, keyframes_),
+      feeds_(context, streams_, outlet_, pictures_, trains_, call_rate_),
       uploads_(context, transport, log, outlet_, keyframes_),
       next_review_(context.now),
       advertised_kbps_(context.config.uplink_kbps) {}
@@ -59,6 +60,7 @@ void Media::on_upload(MemberId speaker, Reader& body) {
     if (entry.stream.speaker != speaker) body.fail();
     if (body.ok()) relay_.on_entry(entry, Stage::kHeld);
   }
+  pictures_.advance();
   intake_.report_upload(speaker);
   review_if_due();
 }
@@ -82,6 +84,7 @@ void Media::on_feed(const Contact& parent, Reader& body, Time arrived) {
     const media::Entry entry = media::read_entry(body, arrival);
     if (body.ok()) relay_.on_entry(entry, Stage::kReleased);
   }
+  pictures_.advance();
   intake_.report_feed();
   review_if_due();
 }
@@ -115,6 +118,7 @@ void Media::review_if_due() {
   const media::UplinkEvidence evidence = outlet_.review();
   if (outlet_.uplink().review(now, evidence)) probe_.on_uplink_lowered();
   feeds_.review(evidence);
+  pictures_.review(log_.hosting());
   if (intake_.parent() != kNobody || log_.hosting() || outlet_.uplink().may_be_faster())
     probe_.send_if_due();
   advertise_uplink();
@@ -141,6 +145,7 @@ void Media::publish(const MediaPacket& packet) {
     return;
   }
   if (const auto* slot = uploads_.publish(*stream, packet)) relay_.on_held(*stream, *slot);
+  pictures_.advance();
 }
 
 void Media::request_keyframe(MemberId speaker) {

@@ -68,6 +68,7 @@ class Media {
   media::SpeakerChoice choice_;
   media::Intake intake_;
   media::Relay relay_;
+  media::Pictures pictures_;
   media::Feeds feeds_;
   media::Uploads uploads_;
   Time next_review_;

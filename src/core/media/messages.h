@@ -85,6 +85,16 @@ struct Audience {
   Duration reach{};       // from the receiver to the farthest of them
 };
 
+// How often a receiver reports when it has no loss to name.
+struct ReportPace {
+  Duration calm;
+  Duration troubled;  // after recent loss, or while a queue stands
+};
+inline constexpr ReportPace kFeedReports{200ms, 100ms};
+// Quicker, because a speaker takes the lack of them for the host's death.
+inline constexpr ReportPace kUploadReports{40ms, 40ms};
+inline constexpr Duration kStandingQueue = 36ms;
+
 // A receiver's account of a hop. It repeats recent losses, so a lost report costs only time.
 struct Report {
   uint8_t session = 0;

@@ -6,6 +6,8 @@ namespace {
 // A child swaps on the first datagram that reaches it, so a feed starts with a few close together.
 constexpr uint8_t kQuickHeartbeats = 4;
 constexpr Duration kQuickHeartbeatInterval = 4ms;
+// On a path that loses nothing, the next frame at 30 a second is heartbeat enough.
+constexpr Duration kPauseBetweenFrames = 37ms;
 // A backlog that outlasts a keyframe's burst means overload, which redundancy would only deepen.
 constexpr Duration kOverloadAfter = 120ms;
 constexpr Duration kShortestEvidence = 80ms;
@@ -36,8 +38,10 @@ Outlet::Outlet(Context& context, Transport& transport, FeedGate& gate, const Cal
 
 Hop& Outlet::open(MemberId to, Direction direction) {
   close(to, direction);
+  const HopPath path(context_.now, transport_.find(to),
+                     direction == Direction::kFeed ? kFeedReports : kUploadReports);
   auto hop = std::make_unique<Hop>(
-      Hop{.sender = HopSender(context_, to, transport_.find(to), next_session_++),
+      Hop{.sender = HopSender(context_, to, path, next_session_++),
           .direction = direction,
           .opened = context_.now,
           .reviewed_until = context_.now,
@@ -75,7 +79,7 @@ void Outlet::send_to_all(Direction direction, Stream& stream, const Stream::Slot
   if (hops_.empty()) return;
   const uint8_t group_size = stream.whole_group_size(slot, stage_carried(direction));
   for (const auto& hop : hops_) {
-    if (hop->direction != direction || (stream.is_video() && !hop->carries_video())) continue;
+    if (hop->direction != direction || !hop->takes_live(stream, slot.number)) continue;
     hop->sender.offer(stream, slot, group_size, scarcity());
     send_audio(*hop);
     if (backlog_since_ == kNever) send_group(*hop, Priority::kVideo);
@@ -96,7 +100,9 @@ bool Outlet::send(Hop& hop, std::optional<Priority> waiting) {
   Message message(feed ? Channel::kFeed : Channel::kMedia,
                   waiting ? Cargo::kMedia : Cargo::kControl);
   const bool quick = hop.quick_heartbeats > 0;
-  hop.next_heartbeat = context_.now + (quick ? kQuickHeartbeatInterval : kHeartbeatInterval);
+  const bool flawless_video = waiting == Priority::kVideo && hop.sender.path().loss() == 0;
+  const Duration pause = flawless_video ? kPauseBetweenFrames : kHeartbeatInterval;
+  hop.next_heartbeat = context_.now + (quick ? kQuickHeartbeatInterval : pause);
   if (feed) {
     hop.fenced = !gate_.stamp(hop.sender.to(), message);
     if (hop.fenced) return false;

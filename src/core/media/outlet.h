@@ -12,6 +12,14 @@ namespace lanternhall::media {
 
 enum class Direction : uint8_t { kFeed, kUpload };
 
+// A child with no picture gets a stream in order from a keyframe, until it has caught up.
+struct CatchUp {
+  Stream* stream = nullptr;
+  Number next = 0;
+  Time starts;
+  Time keyframe_born;
+};
+
 // A hop that this peer sends on.
 struct Hop {
   HopSender sender;
@@ -32,7 +40,15 @@ struct Hop {
   Duration train_interval{};
   uint8_t strained_reviews = 0;
 
+  std::vector<CatchUp> catch_ups;
+
   bool carries_video() const { return video_allowed && !video_paused; }
+  bool takes_live(const Stream& stream, Number number) const {
+    if (!stream.is_video()) return true;
+    return carries_video() && std::ranges::none_of(catch_ups, [&](const CatchUp& catch_up) {
+             return catch_up.stream == &stream && number >= catch_up.next;
+           });
+  }
 };
 
 // Everything that leaves by this peer's uplink as media: it serves all hops' queues at the uplink's

@@ -9,9 +9,9 @@ namespace lanternhall::media {
 inline constexpr Duration kPlayable = 400ms;
 // A late packet may still spare the whole call a keyframe, so an idle uplink carries it to this
 // age.
-inline constexpr Duration kDecodable = 700ms;
+inline constexpr Duration kDecodable = 900ms;
 // Payloads outlast every resend, and every parity that needs them.
-inline constexpr Duration kKept = 800ms;
+inline constexpr Duration kKept = 1s;
 // Listeners at the end of a very long path play later rather than not at all. So a stream's
 // quickest packets count as at most this old when they arrive, and one hop as at most this long.
 inline constexpr Duration kLongestTrip = 250ms;

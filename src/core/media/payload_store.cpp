@@ -13,7 +13,8 @@ PayloadStore::Reference PayloadStore::allocate(Time now, size_t size) {
 
 void PayloadStore::start_chunk(Time now) {
   Chunk chunk;
-  if (!chunks_.empty() && (now - chunks_.front().written > kKept || chunks_.size() == kMaxChunks)) {
+  if (!chunks_.empty() &&
+      (may_drop(now, chunks_.front().written) || chunks_.size() == kMaxChunks)) {
     chunk = std::move(chunks_.front());
     chunks_.pop();
   } else {

@@ -18,6 +18,10 @@ class PayloadStore {
     uint16_t size = 0;
   };
 
+  // Keeps what was stored from then on, beyond the usual time, for as long as there is room.
+  void keep_from(Time time) { kept_from_ = time; }
+  bool may_drop(Time now, Time stored) const { return now - stored > kKept && stored < kept_from_; }
+
   Reference allocate(Time now, size_t size);
   // Empty once the chunk has been reused.
   std::span<uint8_t> bytes(Reference reference) const {
@@ -38,6 +42,7 @@ class PayloadStore {
 
   Ring<Chunk> chunks_;
   size_t used_ = kChunkBytes;
+  Time kept_from_ = kNever;
 };
 
 }  // namespace lanternhall::media

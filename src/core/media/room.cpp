@@ -77,9 +77,12 @@ void CallRate::add_sample(Time now, double kbps) {
   std::nth_element(sorted.begin(), sorted.begin() + count / 2, sorted.begin() + count);
   const double typical = sorted[count / 2];
 
-  if (!measured_ || typical > kbps_ * kMargin) {
+  // The first figure rests on few samples, so a full set may correct it either way.
+  const bool first = !measured_ || (provisional_ && count == kSamples);
+  provisional_ = count < kSamples;
+  if (first || typical > kbps_ * kMargin) {
     adopt(step_of(typical));
-  } else if (typical * kMargin > kbps_) {
+  } else if (typical * kStepRatio > kbps_) {
     lower_since_ = kNever;
   } else if (lower_since_ == kNever) {
     lower_since_ = now;

@@ -45,6 +45,7 @@ class CallRate {
   uint8_t step_ = 0;
   uint32_t kbps_ = 0;
   bool measured_ = false;
+  bool provisional_ = false;
   size_t bytes_ = 0;
   Time counting_since_ = kLongAgo;
   std::array<float, kSamples> samples_{};

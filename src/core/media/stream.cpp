@@ -61,7 +61,7 @@ bool Stream::make_room(Time now, Number number) {
   while (true) {
     const Slot& taken = slots_[number & (slots_.size() - 1)];
     if (taken.stage == Stage::kAbsent) return true;
-    if (now - taken.born > kKept || slots_.size() == kMaxSlots) {
+    if (store_->may_drop(now, taken.born) || slots_.size() == kMaxSlots) {
       if (taken.number > number) return false;
       forgotten_end_ = std::max(forgotten_end_, taken.number + 1);
       return true;

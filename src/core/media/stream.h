@@ -45,6 +45,8 @@ class Stream {
   Number end() const { return end_; }
   Number released_end() const { return released_end_; }
   Time last_stored() const { return last_stored_; }
+  // From capture to here, lately.
+  Duration quickest_trip() const { return quickest_trip_; }
   Time last_released() const { return last_released_; }
 
   const Slot* find(Number number, Stage at_least) const {

@@ -1,0 +1,87 @@
+#include "core/media/pictures.h"
+
+namespace lanternhall::media {
+namespace {
+
+// From a keyframe this young, a child catches up before the frames are due.
+constexpr Duration kFreshKeyframe = 250ms;
+constexpr Duration kOldestKeyframe = 5s;
+// An encoder's time to answer, on top of the trip to it and back.
+constexpr Duration kAnswerTime = 150ms;
+constexpr int kCatchUpSpeed = 4;
+
+}  // namespace
+
+const Stream::Slot* Pictures::stored_keyframe(const Stream& stream) const {
+  const std::optional<Number> keyframe = stream.picture.keyframe;
+  const Stream::Slot* slot = keyframe ? stream.find(*keyframe, Stage::kHeld) : nullptr;
+  const bool usable = slot != nullptr && context_.now - slot->born < kOldestKeyframe &&
+                      !stream.symbol(*slot).empty();
+  return usable ? slot : nullptr;
+}
+
+void Pictures::start(Hop& hop, Stream& stream) {
+  if (stream.name().speaker == hop.sender.to()) return;
+  const Stream::Slot* keyframe = stored_keyframe(stream);
+  const bool fresh = keyframe != nullptr && context_.now - keyframe->born <= kFreshKeyframe;
+  if (!fresh) keyframes_.ask(stream, stream.end());
+  if (keyframe == nullptr) return;
+  const Duration wait = fresh ? 0ms : kAnswerTime + 2 * stream.quickest_trip();
+  hop.catch_ups.push_back({&stream, keyframe->number, context_.now + wait, keyframe->born});
+  advance_all();
+}
+
+void Pictures::restart(Hop& hop, Stream& stream) {
+  const Stream::Slot* keyframe = stored_keyframe(stream);
+  if (keyframe != nullptr && context_.now - keyframe->born <= kFreshKeyframe) {
+    start(hop, stream);
+  } else if (stream.name().speaker != hop.sender.to()) {
+    keyframes_.ask(stream, stream.end());
+  }
+}
+
+void Pictures::advance_all() {
+  catching_up_ = false;
+  for (const auto& hop : outlet_.hops()) {
+    std::erase_if(hop->catch_ups, [&](CatchUp& catch_up) { return advance(*hop, catch_up); });
+    catching_up_ = catching_up_ || !hop->catch_ups.empty();
+  }
+  outlet_.flush();
+}
+
+bool Pictures::advance(Hop& hop, CatchUp& catch_up) {
+  const Time now = context_.now;
+  Stream& stream = *catch_up.stream;
+  const Stream::Slot* keyframe = stored_keyframe(stream);
+  if (keyframe != nullptr && keyframe->number > catch_up.next) {
+    catch_up = {&stream, keyframe->number, now, keyframe->born};
+  }
+  if (now < catch_up.starts) return false;
+  const Time reached =
+      catch_up.keyframe_born + kFreshKeyframe + kCatchUpSpeed * (now - catch_up.starts);
+  for (; catch_up.next < stream.released_end(); ++catch_up.next) {
+    const Stream::Slot* slot = stream.find(catch_up.next, Stage::kReleased);
+    if (slot == nullptr) continue;
+    if (slot->born > reached) return false;
+    Stream::Slot renewed = *slot;
+    renewed.born =
+        std::max(slot->born, now - kLongestHop);  // or it would count as too late to send
+    outlet_.offer(hop, stream, renewed);
+  }
+  return true;
+}
+
+// A newcomer seldom attaches to a leaf, so leaves save the memory.
+void Pictures::review(bool hosting) {
+  Time oldest = kNever;
+  if (hosting || outlet_.audience().listeners > 0) {
+    for (const Stream* stream : streams_.live()) {
+      if (const auto* keyframe = stored_keyframe(*stream))
+        oldest = std::min(oldest, keyframe->born);
+    }
+  }
+  streams_.store().keep_from(oldest);
+  advance();
+}
+
+}  // namespace lanternhall::media

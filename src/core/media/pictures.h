@@ -1,0 +1,39 @@
+#pragma once
+
+#include "core/media/keyframes.h"
+#include "core/media/outlet.h"
+
+namespace lanternhall::media {
+
+// Gets a picture to a child that has none. A fresh keyframe is best, but many encoders ignore the
+// request, so a parent also keeps each stream from its last keyframe and can play that fast.
+class Pictures {
+ public:
+  Pictures(Context& context, Streams& streams, Outlet& outlet, KeyframeRequests& keyframes)
+      : context_(context), streams_(streams), outlet_(outlet), keyframes_(keyframes) {}
+
+  // For a child that has not been getting the stream.
+  void start(Hop& hop, Stream& stream);
+  // For a child that has lost more than can be replayed. Its player would not go back in time.
+  void restart(Hop& hop, Stream& stream);
+  // Call after packets were released.
+  void advance() {
+    if (catching_up_) advance_all();
+  }
+  // Call a few times a second.
+  void review(bool hosting);
+
+ private:
+  const Stream::Slot* stored_keyframe(const Stream& stream) const;
+  void advance_all();
+  // True once the child has caught up.
+  bool advance(Hop& hop, CatchUp& catch_up);
+
+  Context& context_;
+  Streams& streams_;
+  Outlet& outlet_;
+  KeyframeRequests& keyframes_;
+  bool catching_up_ = false;
+};
+
+}  // namespace lanternhall::media
