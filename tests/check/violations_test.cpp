@@ -211,6 +211,16 @@ TEST_F(Violations, NoneForASpeakerWhoseFeedCameAndWentBetweenTwoTicks) {
   EXPECT_EQ(violations(), Counts{});
 }
 
+TEST_F(Violations, APeerThatWakesNeedsNoRendezvousToFindItsCall) {
+  observer.set_rendezvous_up(now, false);
+  observer.set_paused(now, 3, true);
+  starve({3}, 1s);
+  observer.set_paused(now, 3, false);
+  say(3, PeerState::kDisconnected);
+  starve({3}, 7s);
+  EXPECT_EQ(violations(), (Counts{{"orphaned", 1}}));
+}
+
 class AckedChat : public ScriptedCall {
  protected:
   AckedChat() {

@@ -74,6 +74,13 @@ TEST_F(Witnessed, CountsTheViolationsAndTheVictimsOfALostMachine) {
   EXPECT_EQ(results.events.at(kOutside).affected, 1);
 }
 
+TEST_F(Witnessed, DoesNotCallALostPeerOrphanedForMediaThatOnlyItsMachineSaw) {
+  note(1s, kHere, Stopped{});
+  witness.on_silence(std::array<Seat, 1>{1}, Time{20s}, kNever);
+  witness.finish(Time{21s}, true);
+  EXPECT_EQ(results.violation_count(), 0);
+}
+
 TEST(Notes, EveryTruncationIsRefused) {
   std::array<uint8_t, kMaxNoteBytes> buffer{};
   Writer out(buffer);

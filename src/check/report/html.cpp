@@ -77,7 +77,7 @@ std::string gap_chart(const EventResults& event) {
   };
   Chart chart;
   for (const int ms : {10, 30, 100, 300, 1000, 3000, 10000}) {
-    chart.x_tick(x_of(ms), fmt::format("{} ms", ms));
+    chart.x_tick(x_of(ms), ms < 1000 ? fmt::format("{} ms", ms) : fmt::format("{} s", ms / 1000));
   }
   for (const double percent : {100.0, 10.0, 1.0, 0.1, 0.01}) {
     chart.y_tick(y_of(percent / 100), fmt::format("{}%", percent));

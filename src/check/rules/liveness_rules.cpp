@@ -74,7 +74,7 @@ void LivenessRules::tick() {
 
 void LivenessRules::judge(Seat seat) {
   const Member& member = call_.members[seat];
-  if (!member.live()) return;
+  if (!member.live() || !member.local) return;
   SeatState& state = seats_[seat];
   const Time now = call_.now;
 
