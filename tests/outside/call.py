@@ -1,0 +1,120 @@
+"""The members of the call under test, and how to start them."""
+
+import asyncio
+import itertools
+import random
+import shutil
+import signal
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from tests.outside import media
+from tests.outside.network import RENDEZVOUS, address
+from tests.outside.plan import SPEAKERS
+from tests.outside.process import DIES_WITH_US, Process
+from tests.outside.record import RecordWriter
+
+MODERATORS = 3  # One more than two faults can stop.
+FIBRE_KBPS = 200_000
+
+
+@dataclass(eq=False)
+class Member:
+    name: str
+    seat: int
+    max_children: int
+    uplink_kbps: int
+    moderator: bool = False
+    busy: bool = False  # A step is about to stop, cut off or remove it.
+    process: Process = field(init=False)
+
+
+class Call:
+    def __init__(self, program: Path, folder: Path, record: RecordWriter, size: int,
+                 draw: random.Random) -> None:
+        self.size = size
+        self.draw = draw
+        self.record = record
+        self.invite = ""
+        self.seats: dict[int, Member] = {}
+        self._program = program
+        self._folder = folder
+        self._runs = itertools.count()
+        self._people = itertools.count()
+
+    def running(self) -> list[Member]:
+        return [member for member in self.seats.values() if member.process.running]
+
+    def named(self, name: str | None) -> Member | None:
+        return next((member for member in self.seats.values() if member.name == name), None)
+
+    def host(self) -> Member | None:
+        newest = max(self.seats.values(), key=lambda each: each.process.last("host", "term") or 0)
+        return self.named(newest.process.last("host", "name"))
+
+    def children(self, parent: Member) -> list[Member]:
+        return [member for member in self.running()
+                if member.process.last("parent", "name") == parent.name]
+
+    def pick(self, role: str, but: tuple[Member | None, ...] = ()) -> Member | None:
+        """Someone in that role whom no other step is using, or else anyone so free."""
+        host = self.host()
+        free = [member for member in self.running() if not member.busy and member not in but]
+        fitting = [member for member in free if {
+            "anyone": True,
+            "host": member is host,
+            "relay": member is not host and self.children(member),
+            "leaf": member is not host and not self.children(member),
+            "voter": member is not host and member.process.last("stats", "voter"),
+            "speaker": member.seat < SPEAKERS,
+            "moderator": member.moderator,
+        }[role]]
+        return self.draw.choice(fitting or free) if free else None
+
+    def moderators(self) -> tuple[Member, ...]:
+        return tuple(member for member in self.seats.values() if member.moderator)
+
+    async def admit(self, seat: int, fibre: bool = False) -> Member:
+        # Few slots force a deep tree, and leave room for everyone after two faults.
+        slots = self.draw.choice((2, 2, 3) if self.size < 10 or seat < 8 else (0, 2, 3, 4, 8))
+        member = Member(f"p{next(self._people)}", seat, 8 if fibre else slots,
+                        FIBRE_KBPS if fibre else self.draw.choice((10_000, 20_000, 30_000)))
+        await self.start(member, "new")
+        self.seats[seat] = member
+        return member
+
+    async def start(self, member: Member, state: str) -> None:
+        """Starts a run with a `new`, `intact`, `old` or `empty` state folder."""
+        folder = self._folder / member.name
+        if state in ("old", "empty"):
+            shutil.rmtree(folder)
+        if state == "old":
+            shutil.copytree(folder.with_suffix(".old"), folder)
+        options = {
+            "name": member.name, "state-dir": folder, "identity": folder.with_suffix(".key"),
+            "listen": f"{address(member.seat)}:7000", "metrics": "127.0.0.1:0",
+            "max-children": member.max_children, "uplink-kbps": member.uplink_kbps,
+        }
+        for track, direction in itertools.product(media.TRACKS, ("in", "out")):
+            port = media.port(member.seat, track, direction)
+            options[f"{track}-{direction}"] = f"127.0.0.1:{port}"
+        command = ["join", self.invite] if self.invite else ["start", "--rendezvous", RENDEZVOUS]
+        command += [f"--{option}={value}" for option, value in options.items()]
+        run = next(self._runs)
+        self.record.write("started", run=run, name=member.name, seat=member.seat, state=state,
+                          max_children=member.max_children)
+        stderr = self._folder / f"{run}.stderr"
+        with stderr.open("wb") as log:
+            child = await asyncio.create_subprocess_exec(
+                *DIES_WITH_US, self._program, *command, "--json",
+                stdin=asyncio.subprocess.PIPE, stdout=asyncio.subprocess.PIPE, stderr=log)
+        member.process = Process(self.record, run, child, stderr)
+
+    async def back_up(self, member: Member) -> None:
+        """Keeps the copy that a later restart with `old` state will use."""
+        folder = self._folder / member.name
+        member.process.signal(signal.SIGSTOP)
+        await asyncio.sleep(0.01)
+        shutil.rmtree(folder.with_suffix(".old"), ignore_errors=True)
+        shutil.copytree(folder, folder.with_suffix(".old"))
+        member.process.signal(signal.SIGCONT)

@@ -1,0 +1,134 @@
+"""Ordered events and requests."""
+
+from collections import Counter
+from itertools import pairwise
+
+from tests.outside.history import History, Run
+from tests.outside.plan import EXPIRY_S
+from tests.outside.record import Json
+from tests.outside.tally import Tally
+
+ORDERED = ("chat", "mute", "unmute", "kick")
+
+
+def _content(event: Json) -> tuple[object, ...]:
+    return event["kind"], event["from"], event.get("text", event.get("target"))
+
+
+def _wanted(run: Run, line: Json) -> tuple[object, ...]:
+    return _content({**line, "kind": line["do"], "from": run.name})
+
+
+def one_order(history: History, tally: Tally) -> None:
+    """An index names the same event at every peer."""
+    for run in history.runs:
+        for event in run.printed("applied"):
+            first = history.log[event["index"]]
+            tally.expect(_content(event) == _content(first), event["t"],
+                         f"{run} and another differ at index {event['index']}")
+
+
+def no_gaps(history: History, tally: Tally) -> None:
+    """Indexes rise by 1, from a newcomer's join or from where its state folder had got to."""
+    for run in history.runs:
+        applied = run.printed("applied")
+        for before, event in pairwise(applied):
+            tally.expect(event["index"] == before["index"] + 1, event["t"],
+                         f"{run} went from index {before['index']} to {event['index']}")
+        if not applied:
+            continue
+        earlier = [event["index"] + 1 for life in history.lives(run.name)
+                   for event in life.printed("applied", run.start)]
+        joins = [event["index"] for event in history.logged("join") if event["from"] == run.name]
+        due = max(earlier + joins[-1 if run.state == "empty" else 0:][:1], default=0)
+        tally.expect(applied[0]["index"] <= due, applied[0]["t"],
+                     f"{run}, with {run.state} state, began at {applied[0]['index']}, after {due}")
+
+
+def acked_survives(history: History, tally: Tally) -> None:
+    """An acknowledged request is the event at its index, and every member comes to apply it."""
+    acks = []
+    for run in history.runs:
+        for request in run.asked(*ORDERED):
+            if request.fate == "acked" and request.answers[0]["t"] < history.episodes[-1]["healed"]:
+                acks.append(ack := request.answers[0])
+                event = history.log.get(ack["index"])
+                tally.expect(event and _content(event) == _wanted(run, request.line), ack["t"],
+                             f"{run} had {ack['request']} acked, but its index holds {event}")
+    for episode in history.episodes:
+        due = max((ack["index"] for ack in acks if ack["t"] < episode["healed"]), default=0)
+        for run in history.running(episode["until"]):
+            reached = max((each["index"] for each in run.printed("applied", episode["until"])),
+                          default=0)
+            tally.expect(reached >= due, episode["until"], f"{run} is at {reached}, not {due}")
+
+
+def at_most_once(history: History, tally: Tally) -> None:
+    """Each chat or order that is applied was asked for, was not refused, and is applied once."""
+    allowed = Counter(_wanted(run, request.line) for run in history.runs
+                      for request in run.asked(*ORDERED) if request.fate != "refused")
+    for kind in ORDERED:
+        for event in history.logged(kind):
+            allowed[_content(event)] -= 1
+            tally.expect(allowed[_content(event)] >= 0, event["t"],
+                         f"index {event['index']} was refused, repeated or never asked for")
+
+
+def one_answer(history: History, tally: Tally) -> None:
+    """A request gets one answer by the time that the call is whole, and a retry the same one."""
+    for run in history.runs:
+        due = max((each["healed"] for each in history.episodes if each["until"] < run.stop),
+                  default=0)
+        for request in run.requests.values():
+            fates = {(each["event"], each.get("index")) for each in request.answers}
+            if fates or request.sent[0] < due:
+                tally.expect(len(fates) == 1 and len(request.answers) <= len(request.sent),
+                             request.sent[0], f"{run} got {request.answers} for {request.line}")
+
+
+def senders_order(history: History, tally: Tally) -> None:
+    """A peer's ordered requests apply in the order in which it read them."""
+    for run in history.runs:
+        acks = [each.answers[0] for each in run.asked(*ORDERED) if each.fate == "acked"]
+        for before, ack in pairwise(acks):
+            tally.expect(before["index"] < ack["index"], ack["t"],
+                         f"{run} had {ack['request']} applied before {before['request']}")
+
+
+def moderators_only(history: History, tally: Tally) -> None:
+    """Moderators alone give orders, and stay moderators across restarts."""
+    moderators = {history.runs[0].name} | {request.line["target"] for run in history.runs
+                                           for request in run.asked("promote")}
+    for run in history.runs:
+        for request in run.asked("mute", "unmute", "kick"):
+            for answer in request.answers:
+                wrong = ("moderator" in answer.get("why", "") if run.name in moderators
+                         else answer["event"] == "acked")
+                tally.expect(not wrong, answer["t"], f"{run} got {answer} for {request.line}")
+
+
+def membership(history: History, tally: Tally) -> None:
+    """Joins and leaves alternate, and a member leaves only by choice or after 30 s of silence."""
+    present: set[str] = set()
+    for _, event in sorted(history.log.items()):
+        name, t = event["from"], event["t"]
+        if event["kind"] == "join":
+            tally.expect(name not in present, t, f"{name} joined twice, at {event['index']}")
+            present.add(name)
+            continue
+        tally.expect(name in present, t, f"{name} is absent at its index {event['index']}")
+        if event["kind"] == "kick":
+            present.discard(event["target"])
+        elif event["kind"] == "leave":
+            present.discard(name)
+            tally.expect(_had_cause_to_leave(history, name, t), t,
+                         f"{name} was dropped at index {event['index']}")
+
+
+def _had_cause_to_leave(history: History, name: str, t: float) -> bool:
+    lives = history.lives(name)
+    chose = any(run.signal == "TERM" and run.stop <= t for run in lives)
+    # It may go unheard from its fault until its return is noticed, so judge from the start.
+    silent = any(start + EXPIRY_S - 1 <= t and end > start + EXPIRY_S - 5
+                 for start, end in history.faults(name))
+    return chose or silent or lives[-1].stop + EXPIRY_S - 1 <= t

@@ -1,0 +1,105 @@
+"""What came out of the media ports."""
+
+from collections import Counter
+from math import inf
+
+from tests.outside.history import History
+from tests.outside.plan import SPEAKERS
+from tests.outside.silences import not_listening, off_air, streams
+from tests.outside.spans import within
+from tests.outside.tally import Tally
+
+PLANNED_LIMIT_S = 0.3
+RECOVERY_LIMIT_S = 6.0
+REPAIR_S = 0.4  # The longest that a packet may be on its way.
+
+
+def exact_and_once(history: History, tally: Tally) -> None:
+    """A packet comes out byte for byte, on its own track, at most once, and not at its speaker."""
+    for run in history.runs:
+        seen = set()
+        tally.cases += len(run.heard)
+        for t, digest, track in run.heard:
+            packet = history.sent.get(digest)
+            if not packet or packet.track != track or packet.seat == run.seat or digest in seen:
+                again = " again" * (digest in seen)
+                tally.broken.append((t, f"{run} got {track} {digest}{again}, sent as {packet}"))
+            seen.add(digest)
+
+
+def nothing_lost(history: History, tally: Tally) -> None:
+    """With no loss and no fault, all audio reaches everyone, across planned handoffs too."""
+    silent = [off_air(history, seat) for seat in range(SPEAKERS)]
+    overflowed = {entry["seat"] for entry in history.entries["overflow"]}
+    for episode in history.episodes:
+        if episode["kind"] != "planned" or episode["loss"]:
+            continue
+        window = episode["t"], episode["until"]
+        sent = [(digest, packet) for digest, packet in history.sent.items()
+                if packet.track == "audio" and window[0] <= packet.t <= window[1] - REPAIR_S]
+        for run in history.running(episode["t"]):
+            heard = {digest for _, digest, _ in run.heard}
+            absent = not_listening(history, run)
+            lost = Counter(packet.seat for digest, packet in sent
+                           if packet.seat != run.seat and digest not in heard
+                           and not within(packet.t, ((start - REPAIR_S, end + REPAIR_S) for
+                                                     start, end in absent + silent[packet.seat])))
+            if run.seat not in overflowed:
+                tally.expect_unless_stalled(not lost, window, f"{run} lost, by seat, {dict(lost)}")
+
+
+def planned_gap(history: History, tally: Tally) -> None:
+    """While nothing fails, no handoff interrupts anyone's audio for 300 ms."""
+    for episode in history.episodes:
+        if episode["kind"] in ("planned", "aborted"):
+            for stream in streams(history):
+                if stream.listener.start < episode["t"] < stream.listener.stop:
+                    tally.expect_shorter(stream.longest((episode["t"], episode["until"])),
+                                         PLANNED_LIMIT_S, str(stream))
+
+
+def recovers_or_says_so(history: History, tally: Tally) -> None:
+    """Whatever fails, a peer hears each working speaker within 6 s or has said `disconnected`."""
+    for stream in streams(history):
+        for gap in stream.gaps:
+            tally.expect_shorter(gap, RECOVERY_LIMIT_S, str(stream))
+
+
+def mute_holds(history: History, tally: Tally) -> None:
+    """Nothing that is sent after a mute is heard before a request to unmute."""
+    unmutes = [request for run in history.runs for request in run.asked("unmute")]
+    for mute in history.logged("mute"):
+        lifted = min((each.sent[0] for each in unmutes if each.line["target"] == mute["target"]
+                      and not (each.answers and each.answers[0]["t"] < mute["t"])), default=inf)
+        lives = history.lives(mute["target"])
+        end = min(lifted, lives[-1].end)
+        hushed = {digest for digest, packet in history.sent.items()
+                  if packet.seat == lives[0].seat and mute["t"] < packet.t < end}
+        for run in history.runs if hushed else ():
+            leaked = [t for t, digest, _ in run.heard if t < lifted and digest in hushed]
+            tally.expect(not leaked, min(leaked, default=0),
+                         f"{run} got {len(leaked)} packets of {mute['target']}, who was muted")
+
+
+def kick_holds(history: History, tally: Tally) -> None:
+    """A kicked member gets no later event or media, is not heard, and cannot come back."""
+    for kick in history.logged("kick"):
+        lives = history.lives(kick["target"])
+        # A relay can only act on the kick once it has applied it.
+        known = max(event["t"] for run in history.running(kick["t"])
+                    for event in run.printed("applied") if event["index"] == kick["index"])
+        later = {digest: packet for digest, packet in history.sent.items()
+                 if known < packet.t < lives[-1].end}
+        for run in lives:
+            events = [each for each in run.printed("applied") if each["index"] > kick["index"]]
+            packets = sum(digest in later for _, digest, _ in run.heard)
+            back = run.start > kick["t"] and run.in_state("connected")
+            tally.expect(not (events or packets or back), kick["t"],
+                         f"{run} was kicked, and got {len(events)} events and {packets} packets")
+        told = history.occupant(lives[0].seat, kick["t"])
+        tally.expect(told.exit["code"] == 3 and told.in_state("kicked"), kick["t"],
+                     f"{told} was kicked, and ended with {told.exit['code']}")
+        spoken = {digest for digest, packet in later.items() if packet.seat == told.seat}
+        for run in history.runs if spoken else ():
+            tally.expect(not any(digest in spoken for _, digest, _ in run.heard), kick["t"],
+                         f"{run} still heard {kick['target']}, who was kicked")

@@ -1,0 +1,38 @@
+"""Checks a record against each promise."""
+
+from collections.abc import Iterator
+
+from tests.outside import check_events, check_media, check_process, check_tree
+from tests.outside.history import History
+from tests.outside.tally import Tally
+
+CHECKS = (
+    check_media.exact_and_once, check_tree.one_tree, check_tree.one_host,
+    check_tree.never_overbooked,
+    check_events.one_order, check_events.no_gaps, check_events.acked_survives,
+    check_events.at_most_once, check_events.one_answer, check_events.senders_order,
+    check_events.membership, check_events.moderators_only,
+    check_media.mute_holds, check_media.kick_holds,
+    check_tree.generations_rise, check_tree.moves_are_real, check_tree.failed_move_stays,
+    check_media.planned_gap, check_media.nothing_lost, check_media.recovers_or_says_so,
+    check_process.no_crash, check_process.leaves_in_time, check_process.counters_rise,
+)
+EXAMPLES = 4
+
+
+def judge(history: History) -> dict[str, Tally]:
+    tallies = {check.__name__: Tally(history.stalls) for check in CHECKS}
+    for check in CHECKS:
+        check(history, tallies[check.__name__])
+    return tallies
+
+
+def findings(history: History, tallies: dict[str, Tally]) -> Iterator[str]:
+    """The first few of each check's findings, each with the episode that it fell in."""
+    for name, tally in tallies.items():
+        for verdict, found in (("BROKEN", tally.broken), ("unjudged", tally.unjudged)):
+            for t, text in sorted(found)[:EXAMPLES]:
+                episode = next((each for each in history.episodes if t <= each["until"]),
+                               history.episodes[-1])
+                yield (f"{verdict} {name} (of {len(found)}) at t={t:.3f}: {text}\n"
+                       f"    in {episode['label']} at {episode['loss']}% loss")

@@ -1,0 +1,49 @@
+"""The record: one file of JSON lines, which the recorder writes and the judge reads.
+
+Each line has a `type` and a time `t` on the monotonic clock. A run is one life of one process. A
+seat is an address and its media ports, which a newcomer takes over from a member who has gone.
+
+    call      seed, size
+    started   run, name, seat, max_children, state: new, intact, old or empty
+    request   run, line          what was written to its stdin
+    event     run, line          what it printed
+    garbage   run, text          a printed line that is not an ASCII JSON object
+    metrics   run, values        one scrape
+    signal    run, signal        KILL or TERM
+    exited    run, code, stderr
+    fault     kind, names, until
+    episode   kind, label, loss, healed, until
+    sent      seat, track, packets: [[t, digest], ...]
+    heard     seat, track, packets
+    stall     who, until         the recorder, or a run, was ready to work and got no processor
+    overflow  seat               the recorder's own socket dropped packets
+"""
+
+import json
+import os
+import time
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+Json = dict[str, Any]
+
+
+def now() -> float:
+    return round(time.monotonic(), 5)
+
+
+class RecordWriter:
+    """Appends whole lines, so that several processes can share the file."""
+
+    def __init__(self, path: Path) -> None:
+        self._file = os.open(path, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o644)
+
+    def write(self, type_: str, **fields: Any) -> None:
+        line = json.dumps({"type": type_, "t": now(), **fields}, separators=(",", ":"))
+        os.write(self._file, line.encode() + b"\n")
+
+
+def read_record(path: Path) -> Iterator[Json]:
+    with path.open() as lines:
+        yield from map(json.loads, lines)

@@ -1,0 +1,163 @@
+"""Takes a real call through a plan and writes the record. It judges nothing."""
+
+import asyncio
+import itertools
+import os
+import pickle
+import random
+import signal
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+from tests.outside.call import MODERATORS, Call
+from tests.outside.network import NAMESPACE, RENDEZVOUS, Network
+from tests.outside.plan import Episode, Plan
+from tests.outside.process import DIES_WITH_US, PATIENCE_S, until
+from tests.outside.record import RecordWriter, now
+from tests.outside.stalls import note_lateness
+from tests.outside.steps import Steps
+from tests.outside.tree import tree_defect
+
+CHATS_A_SECOND = 20
+CHAT_ENDINGS = ("", "", "", ' "quoted" \\ \n\t\x1b[2J', " żółć 灯 🏮", " long" * 170)
+AFTERMATH_S = 1.0
+
+
+class Recorder:
+    def __init__(self, program: Path, plan: Plan, path: Path, folder: Path) -> None:
+        self._program = program
+        self._plan = plan
+        self._path = path
+        self._record = RecordWriter(path)
+        self._network = Network()
+        self._call = Call(program, folder, self._record, plan.size, random.Random(plan.seed))
+        self._backed_up: set[str] = set()
+
+    async def run(self) -> None:
+        plan = self._plan
+        self._record.write("call", seed=plan.seed, size=plan.size)
+        rendezvous = await asyncio.create_subprocess_exec(
+            *DIES_WITH_US, self._program, "rendezvous", "--listen", RENDEZVOUS,
+            stdout=asyncio.subprocess.DEVNULL)
+        studio = await asyncio.create_subprocess_exec(
+            sys.executable, "-m", "tests.outside.media", self._path, str(plan.size),
+            str(plan.seed), stdin=asyncio.subprocess.PIPE)
+        async with asyncio.TaskGroup() as group:
+            background = [group.create_task(self._watch()), group.create_task(self._chat())]
+            await self._gather()
+            for episode in (Episode("joining", 0, ()), *plan.episodes):
+                if not await self._play(episode):
+                    break
+            for task in background:
+                task.cancel()
+        await asyncio.gather(*(each.process.end(signal.SIGKILL) for each in self._call.running()))
+        await studio.communicate(b"\n")
+        rendezvous.terminate()
+        await rendezvous.wait()
+
+    async def _gather(self) -> None:
+        call = self._call
+        creator = await call.admit(0)
+        await until(lambda: creator.process.last("ready", "invite"))
+        call.invite = creator.process.last("ready", "invite")
+        for seat in range(1, call.size):
+            await call.admit(seat)
+        await until(lambda: all(each.process.last("state", "state") == "connected"
+                                for each in call.running()))
+        creator.moderator = True
+        for member in call.draw.sample(call.running()[1:], MODERATORS - 1):
+            answer = await creator.process.ask("promote", target=member.name)
+            member.moderator = answer.get("event") == "acked"
+
+    async def _play(self, episode: Episode) -> bool:
+        start = now()
+        self._network.set_loss(episode.loss)
+        await asyncio.gather(*map(Steps(self._call, self._network).take, episode.steps))
+        healed = now()
+        whole = await self._settle()
+        if whole:
+            await asyncio.sleep(AFTERMATH_S)
+            for member in self._call.running()[:3]:
+                await member.process.scrape()
+        self._record.write("episode", t=start, healed=healed, until=now(), kind=episode.kind,
+                           loss=episode.loss, label=episode.label())
+        await self._back_up_newcomers()
+        return whole
+
+    async def _settle(self) -> bool:
+        """Waits until all is answered and applied, and the members report one tree."""
+        deadline = now() + PATIENCE_S
+        processes = {member.name: member.process for member in self._call.running()}
+        waiting = [(each, set(each.unanswered)) for each in processes.values()]
+        await until(lambda: not any(each.unanswered & asked for each, asked in waiting))
+        newest = max((each.last("applied", "index") or 0 for each in processes.values()), default=0)
+        await until(lambda: all((each.last("applied", "index") or 0) >= newest
+                                for each in processes.values()), deadline - now())
+        while True:
+            for each in processes.values():
+                each.latest.pop("stats", None)
+                each.write({"do": "stats"})
+            await until(lambda: all("stats" in each.latest for each in processes.values()), 5)
+            stats = {name: each.latest.get("stats", {}) for name, each in processes.items()}
+            if now() > deadline:
+                return False
+            if tree_defect(stats) is None and not await self._unmute_leftovers():
+                return True
+            await asyncio.sleep(0.25)
+
+    async def _unmute_leftovers(self) -> bool:
+        """A mute whose moderator died unanswered may have landed after its unmute."""
+        moderator = self._call.pick("moderator")
+        assert moderator
+        muted = [each["name"] for each in moderator.process.last("stats", "members")
+                 if each["muted"]]
+        for name in muted:
+            await moderator.process.ask("unmute", target=name)
+        return bool(muted)
+
+    async def _back_up_newcomers(self) -> None:
+        newcomers = [each for each in self._call.running() if each.name not in self._backed_up]
+        for member in newcomers:
+            self._backed_up.add(member.name)
+            await self._call.back_up(member)
+        if newcomers:  # The copy froze them for a moment, which is no part of the next episode.
+            await asyncio.sleep(AFTERMATH_S)
+
+    async def _chat(self) -> None:
+        draw = random.Random(self._plan.seed)
+        for number in itertools.count():
+            await asyncio.sleep(draw.expovariate(CHATS_A_SECOND))
+            if members := self._call.running():
+                process = draw.choice(members).process
+                line = process.request("chat", text=f"#{number}{draw.choice(CHAT_ENDINGS)}")
+                if draw.random() < 0.05:
+                    asyncio.get_running_loop().call_later(draw.random(), process.write, line)
+
+    async def _watch(self) -> None:
+        for turn in itertools.count():
+            due = now() + 0.02
+            await asyncio.sleep(0.02)
+            note_lateness(self._record, due)
+            for member in self._call.running():
+                if (turn + member.seat) % 10 == 0:
+                    member.process.run_queue.sample()
+
+
+def _record(program: Path, plan: Plan, path: Path) -> None:
+    with tempfile.TemporaryDirectory(prefix="outside-") as folder:
+        asyncio.run(Recorder(program, plan, path, Path(folder)).run())
+
+
+def record_call(program: Path, plan: Plan, path: Path) -> None:
+    """Runs the recorder in a network namespace of its own."""
+    path.unlink(missing_ok=True)
+    subprocess.run([*DIES_WITH_US, *NAMESPACE, sys.executable, "-m", __name__], check=True,
+                   input=pickle.dumps((program.resolve(), plan, path.resolve())),
+                   cwd=Path(__file__).parents[2],
+                   env={**os.environ, "PATH": os.environ["PATH"] + ":/usr/sbin"})
+
+
+if __name__ == "__main__":
+    _record(*pickle.load(sys.stdin.buffer))

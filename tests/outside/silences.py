@@ -1,0 +1,87 @@
+"""Finds the gaps in what each listener heard of each speaker."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass
+from functools import lru_cache
+from itertools import pairwise
+from math import inf
+
+from tests.outside.history import History, Run
+from tests.outside.plan import FAULTS, SPEAKERS
+from tests.outside.spans import Span, without
+
+NO_GAP_S = 0.04  # Audio is sent every 20 ms.
+AWAY = ("joining", "disconnected", "left", "kicked")
+# A speaker that loses one link can still reach the host through another member.
+SILENCING = (*(kind for kind in FAULTS if "link" not in kind), "leave", "kick", "power_cut")
+
+
+@dataclass(frozen=True)
+class Stream:
+    """One speaker's audio at one listener."""
+
+    listener: Run
+    seat: int
+    gaps: list[Span]
+
+    def __str__(self) -> str:
+        return f"{self.listener} did not hear seat {self.seat} for"
+
+    def longest(self, window: Span) -> Span:
+        clipped = [(max(start, window[0]), min(end, window[1])) for start, end in self.gaps
+                   if start < window[1] and end > window[0]]
+        return max(clipped, key=lambda gap: gap[1] - gap[0], default=(window[0], window[0]))
+
+
+def maybe_muted(history: History, name: str) -> list[Span]:
+    """From each request to mute until the speaker has applied the next unmute."""
+    asked = [request.sent[0] for run in history.runs for request in run.asked("mute")
+             if request.line["target"] == name and request.fate != "refused"]
+    spans = []
+    for mute in history.logged("mute"):
+        if mute["target"] == name:
+            lifted = [event["t"] for run in history.lives(name) for event in run.printed("applied")
+                      if event["kind"] == "unmute" and event["target"] == name
+                      and event["index"] > mute["index"]]
+            spans.append((max((t for t in asked if t <= mute["t"]), default=mute["t"]),
+                          min(lifted, default=inf)))
+    return spans
+
+
+def off_air(history: History, seat: int) -> list[Span]:
+    """When nobody could be expected to hear this seat."""
+    runs = history.seats[seat]
+    spans = without((-inf, inf), [(run.start, run.stop) for run in runs])
+    for run in runs:
+        spans += run.in_state(*AWAY)
+    for name in {run.name for run in runs}:
+        spans += history.faults(name, *SILENCING) + maybe_muted(history, name)
+    return spans
+
+
+def not_listening(history: History, run: Run) -> list[Span]:
+    return [(-inf, run.start), (min(run.stop, history.end), inf), *run.in_state(*AWAY),
+            *history.faults(run.name, "pause", "kick")]
+
+
+@lru_cache(maxsize=1)
+def streams(history: History) -> list[Stream]:
+    """A gap is a wait between packets that advance the stream, while both ends were present."""
+    silent = [off_air(history, seat) for seat in range(SPEAKERS)]
+    return [stream for run in history.runs for stream in _streams_at(history, run, silent)]
+
+
+def _streams_at(history: History, run: Run, silent: list[list[Span]]) -> Iterator[Stream]:
+    newest: dict[int, float] = defaultdict(float)
+    arrivals = defaultdict(list)
+    for t, digest, track in run.heard:
+        packet = history.sent.get(digest)
+        if packet and track == "audio" and packet.t > newest[packet.seat]:
+            newest[packet.seat] = packet.t
+            arrivals[packet.seat].append(t)
+    absent = not_listening(history, run)
+    for seat in set(range(SPEAKERS)) - {run.seat}:
+        waits = pairwise([run.start, *arrivals[seat], run.end])
+        yield Stream(run, seat, [piece for wait in waits if wait[1] - wait[0] > NO_GAP_S
+                                 for piece in without(wait, absent + silent[seat])])

@@ -1,0 +1,178 @@
+"""Carries out the steps of a plan: the faults, and what people ask of a call."""
+
+import asyncio
+from collections.abc import Iterator
+from contextlib import contextmanager
+from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
+
+from tests.outside.call import Call, Member
+from tests.outside.network import Network, Pair
+from tests.outside.plan import FAULTS, Step
+from tests.outside.process import until
+from tests.outside.record import now
+
+CROWD = 30
+
+
+class Steps:
+    def __init__(self, call: Call, network: Network) -> None:
+        self._call = call
+        self._network = network
+
+    async def take(self, step: Step) -> None:
+        await asyncio.sleep(step.at)
+        for_good = step.action in ("kill_for_good", "kick", "fibre")
+        member = self._call.pick("speaker" if step.action == "mute" else step.role,
+                                 but=self._call.moderators() if for_good else ())
+        if member is None:
+            return
+        if step.action.startswith("restart_"):
+            await self._restart(member, step)
+        elif step.action in FAULTS and step.action.startswith(("cut_", "split")):
+            await self._cut(member, step)
+        else:
+            await getattr(self, f"_{step.action}")(member, step)
+
+    @contextmanager
+    def _fault(self, kind: str, *members: Member) -> Iterator[None]:
+        start = now()
+        for member in members:
+            member.busy = True
+        yield
+        for member in members:
+            member.busy = False
+        self._call.record.write("fault", t=start, until=now(), kind=kind,
+                                names=[member.name for member in members])
+
+    async def _restart(self, member: Member, step: Step) -> None:
+        with self._fault(step.action, member):
+            await member.process.end(SIGKILL)
+            if step.action == "restart_intact":
+                await self._call.back_up(member)
+            await asyncio.sleep(step.seconds)
+            await self._call.start(member, step.action.removeprefix("restart_"))
+
+    async def _kill_for_good(self, member: Member, step: Step) -> None:
+        with self._fault(step.action, member):
+            await member.process.end(SIGKILL)
+            await asyncio.sleep(step.seconds)
+            await self._call.admit(member.seat)
+
+    async def _power_cut(self, _: Member, step: Step) -> None:
+        everyone = self._call.running()
+        with self._fault(step.action, *everyone):
+            await asyncio.gather(*(member.process.end(SIGKILL) for member in everyone))
+            for member in self._call.draw.sample(everyone, len(everyone)):
+                await self._call.start(member, "intact")
+
+    async def _pause(self, member: Member, step: Step) -> None:
+        with self._fault("pause", member):
+            member.process.signal(SIGSTOP)
+            await asyncio.sleep(step.seconds)
+            member.process.signal(SIGCONT)
+
+    async def _cut(self, member: Member, step: Step) -> None:
+        call = self._call
+        inside = [member]
+        outside = set(call.seats) - {member.seat}
+        if step.action == "split":
+            others = [each for each in call.running() if each is not member and not each.busy]
+            inside += call.draw.sample(others, call.draw.randint(0, len(others) // 2))
+            outside -= {each.seat for each in inside}
+        elif "link" in step.action:
+            neighbour = (call.named(member.process.last("parent", "name"))
+                         or call.draw.choice(call.children(member) or [member]))
+            outside &= {neighbour.seat}
+        pairs: list[Pair] = []
+        if not step.action.endswith("_out"):
+            pairs += [(seat, each.seat) for seat in outside for each in inside]
+        if not step.action.endswith("_in"):
+            pairs += [(each.seat, seat) for seat in outside for each in inside]
+        with self._fault(step.action, *inside), self._network.cut(pairs):
+            await asyncio.sleep(step.seconds)
+
+    async def _move(self, member: Member, _: Step) -> None:
+        parent = self._call.named(member.process.last("parent", "name"))
+        mover = member if parent else self._call.pick("anyone", but=(member,))
+        target = self._call.pick("leaf", but=(mover, parent))
+        if mover and target:
+            await mover.process.ask("move", to=target.name)
+
+    async def _doomed_move(self, _: Member, step: Step) -> None:
+        target = self._call.pick("leaf")
+        mover = self._call.pick("anyone", but=(target, self._call.host()))
+        assert target and mover
+        with self._fault("pause", target):
+            target.process.signal(SIGSTOP)
+            await asyncio.sleep(0.01)
+            await mover.process.ask("move", to=target.name)
+            target.process.signal(SIGCONT)
+
+    async def _crowd(self, member: Member, _: Step) -> None:
+        """Many ask for one peer's few slots at once, while it reports how many it has given."""
+        others = [each for each in self._call.running() if each is not member]
+        moves = asyncio.gather(*(each.process.ask("move", to=member.name) for each in
+                                 self._call.draw.sample(others, min(CROWD, len(others)))))
+        while not moves.done():
+            member.process.write({"do": "stats"})
+            await asyncio.sleep(0.01)
+
+    async def _fibre(self, member: Member, step: Step) -> None:
+        with self._fault("leave", member):
+            await member.process.end(SIGTERM)
+        newcomer = await self._call.admit(member.seat, fibre=True)
+        await until(lambda: newcomer.process.last("state", "state") == "connected")
+        await self._crowd(newcomer, step)
+        await until(lambda: self._call.host() is newcomer, 5)
+
+    async def _transfer(self, member: Member, _: Step) -> None:
+        host = self._call.host()
+        successor = self._call.pick("anyone", but=(host,)) if member is host else member
+        asker = self._call.draw.choice((host, self._call.pick("moderator")))
+        if asker and successor:
+            await asker.process.ask("transfer_host", to=successor.name)
+
+    async def _leave(self, member: Member, step: Step) -> None:
+        with self._fault("leave", member):
+            await member.process.end(SIGTERM)
+            await asyncio.sleep(step.seconds)
+            await self._call.start(member, "intact")
+
+    async def _sleep(self, member: Member, step: Step) -> None:
+        member.process.latest.pop("ready_to_sleep", None)
+        member.process.write({"do": "sleep"})
+        await until(lambda: "ready_to_sleep" in member.process.latest)
+        await self._pause(member, step)
+        await member.process.ask("network_changed")
+
+    async def _order(self, do: str, **fields: str) -> bool:
+        """Has moderators give the order until one of them learns its fate."""
+        for _ in range(3):
+            moderator = self._call.pick("moderator")
+            if moderator and (answer := await moderator.process.ask(do, **fields)):
+                return bool(answer["event"] == "acked")
+        return False
+
+    async def _mute(self, member: Member, step: Step) -> None:
+        await self._order("mute", target=member.name)
+        await asyncio.sleep(step.seconds)
+        await self._order("unmute", target=member.name)
+
+    async def _kick(self, member: Member, _: Step) -> None:
+        with self._fault("kick", member):
+            kicked = await self._order("kick", target=member.name)
+            if await until(lambda: not member.process.running, 30 if kicked else 1):
+                await self._call.start(member, self._call.draw.choice(("intact", "empty")))
+                await until(lambda: not member.process.running, 3)
+            await member.process.end(SIGKILL)
+            await self._call.admit(member.seat)
+
+    async def _usurp(self, member: Member, _: Step) -> None:
+        commoner = self._call.pick("anyone", but=self._call.moderators())
+        if commoner:
+            await commoner.process.ask(self._call.draw.choice(("mute", "kick")), target=member.name)
+
+    async def _replace_invite(self, member: Member, _: Step) -> None:
+        if await self._order("replace_invite"):
+            await until(lambda: member.process.last("invite", "invite"))
+            self._call.invite = member.process.last("invite", "invite")
