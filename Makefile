@@ -22,6 +22,7 @@ endef
 .PHONY: all everything demo test sanitize lint lint-format lint-python lint-cpp format dist deb clean
 .PHONY: bench bench-sim bench-agreement bench-etcd bench-relays bench-janus bench-leaf
 .PHONY: bench-rendezvous fuzz
+.PHONY: outside
 .NOTPARALLEL:
 
 all:
@@ -47,6 +48,9 @@ sanitize:
 		-DCMAKE_C_FLAGS_SANITIZE="-O1 -g1 $(SANITIZERS)"
 	cmake --build build-sanitize --parallel $(JOBS)
 	$(call run_tests,build-sanitize)
+
+outside: everything
+	$(PYTHON) -m tests.outside $(ARGS)
 
 FUZZ_SECONDS ?= 10
 fuzz:

@@ -94,6 +94,7 @@ class Call:
             "name": member.name, "state-dir": folder, "identity": folder.with_suffix(".key"),
             "listen": f"{address(member.seat)}:7000", "metrics": "127.0.0.1:0",
             "max-children": member.max_children, "uplink-kbps": member.uplink_kbps,
+            "region": f"region{member.seat % 7}",
         }
         for track, direction in itertools.product(media.TRACKS, ("in", "out")):
             port = media.port(member.seat, track, direction)

@@ -38,7 +38,7 @@ def no_gaps(history: History, tally: Tally) -> None:
         if not applied:
             continue
         earlier = [event["index"] + 1 for life in history.lives(run.name)
-                   for event in life.printed("applied", run.start)]
+                   if life.number < run.number for event in life.printed("applied")]
         joins = [event["index"] for event in history.logged("join") if event["from"] == run.name]
         due = max(earlier + joins[-1 if run.state == "empty" else 0:][:1], default=0)
         tally.expect(applied[0]["index"] <= due, applied[0]["t"],

@@ -6,6 +6,7 @@ from tests.outside.history import History
 from tests.outside.tally import Tally
 
 LEAVE_LIMIT_S = 3.0
+EXIT_CODES: dict[str | None, int] = {"KILL": -9, "TERM": 0}
 
 
 def no_crash(history: History, tally: Tally) -> None:
@@ -15,7 +16,7 @@ def no_crash(history: History, tally: Tally) -> None:
         tally.expect(not run.garbage, run.start, f"{run} printed {run.garbage[:1]}")
         tally.expect(not run.events or run.events[0]["event"] == "ready", run.start,
                      f"{run} began with {run.events[:1]}")
-        codes = {"KILL": [-9], "TERM": [0], None: []}[run.signal] + [1, 3] * (run.name in kicked)
+        codes = [EXIT_CODES.get(run.signal)] + [1, 3] * (run.name in kicked)
         tally.expect(run.exit["code"] in codes and "Sanitizer" not in run.exit["stderr"], run.end,
                      f"{run} ended with {run.exit['code']}: {run.exit['stderr']!r}")
 

@@ -3,6 +3,7 @@
 from itertools import pairwise
 
 from tests.outside.history import History
+from tests.outside.record import Json
 from tests.outside.tally import Tally
 from tests.outside.tree import tree_defect
 
@@ -32,9 +33,10 @@ def one_host(history: History, tally: Tally) -> None:
 def one_tree(history: History, tally: Tally) -> None:
     """After every episode all come back by themselves, each with one parent and with no loop."""
     for episode in history.episodes:
-        stats = {run.name: ([{}] + [each for each in run.printed("stats", episode["until"])
-                                    if each["t"] >= episode["healed"]])[-1]
-                 for run in history.running(episode["until"])}
+        stats: dict[str, Json] = {}
+        for run in history.running(episode["until"]):
+            reports = reversed(run.printed("stats", episode["until"]))
+            stats[run.name] = next((each for each in reports if each["t"] >= episode["healed"]), {})
         defect = tree_defect(stats)
         tally.expect(defect is None, episode["until"], str(defect))
 

@@ -5,6 +5,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 from functools import cached_property
 from math import inf
+from operator import itemgetter
 from typing import NamedTuple
 
 from tests.outside.record import Json
@@ -118,8 +119,9 @@ class History:
     @cached_property
     def log(self) -> dict[int, Json]:
         """Each index, as and when anyone first applied it."""
-        applied = (event for run in self.runs for event in run.printed("applied"))
-        return {event["index"]: event for event in sorted(applied, key=lambda each: -each["t"])}
+        applied = [event for run in self.runs for event in run.printed("applied")]
+        applied.sort(key=itemgetter("t"), reverse=True)
+        return {event["index"]: event for event in applied}
 
     def logged(self, kind: str) -> list[Json]:
         return [event for _, event in sorted(self.log.items()) if event["kind"] == kind]

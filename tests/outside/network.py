@@ -1,10 +1,14 @@
-"""Loss and partitions, in the private network namespace that the recorder runs in."""
+"""Loss, delay and partitions, in the private network namespace that the recorder runs in."""
 
+import json
+import random
 import subprocess
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
+from pathlib import Path
 
-RENDEZVOUS = "10.200.0.1:7100"
+RENDEZVOUS = "127.1.0.200:7100"
+PEERS = "127.1.0.0/24"
 NAMESPACE = ("unshare", "--map-root-user", "--net")
 
 Pair = tuple[int, int]
@@ -15,18 +19,31 @@ def namespaces_allowed() -> bool:
 
 
 def address(seat: int) -> str:
-    return f"10.{seat + 1}.0.1"
+    return f"127.1.0.{seat + 1}"
 
 
 class Network:
-    """Peers talk over 10/8. Their applications use 127.0.0.1, which loses nothing."""
+    """Impairs what peers send each other. Their applications use 127.0.0.1, which is clean."""
 
     def __init__(self) -> None:
         self._loss = 0
         self._cuts: list[set[Pair]] = []
         # With one segment a packet, a batch of datagrams is not lost as a whole.
         subprocess.run(["ip", "link", "set", "lo", "up", "gso_max_segs", "1"], check=True)
-        subprocess.run(["ip", "address", "add", "10.0.0.1/8", "dev", "lo"], check=True)
+
+    def add_delay(self, impair: Path, size: int, draw: random.Random) -> int:
+        """Gives each seat's uplink a delay of its own. Returns the id of the process for it."""
+        self._impair = subprocess.Popen(impair, stdin=subprocess.PIPE, stdout=subprocess.PIPE,
+                                        text=True)
+        assert self._impair.stdin and self._impair.stdout
+        hosts = list(range(1, size + 1))
+        rules = [{"sources": [host], "destinations": hosts, "loss": 0,
+                  "delay_ms": draw.randint(5, 35), "jitter_ms": draw.randint(0, 4)}
+                 for host in hosts]
+        print(json.dumps({"do": "rules", "rules": rules}), file=self._impair.stdin, flush=True)
+        self._impair.stdout.readline()
+        subprocess.run(["iptables", "-A", "INPUT", "-d", PEERS, "-j", "NFQUEUE"], check=True)
+        return self._impair.pid
 
     def set_loss(self, percent: int) -> None:
         self._loss = percent
@@ -44,10 +61,13 @@ class Network:
 
     def _apply(self) -> None:
         pairs = sorted({pair for cut in self._cuts for pair in cut})
-        rules = [f"ip daddr 10.0.0.0/8 numgen random mod 100 < {self._loss} drop"]
+        rules = [f"ip daddr {PEERS} numgen random mod 100 < {self._loss} drop"]
         if pairs:
             listed = ", ".join(f"{address(a)} . {address(b)}" for a, b in pairs)
             rules.append(f"ip saddr . ip daddr {{ {listed} }} drop")
-        chain = "; ".join(["type filter hook input priority 0", *rules])
-        script = f"flush ruleset\ntable ip outside {{ chain input {{ {chain}; }}; }}\n"
-        subprocess.run(["nft", "-f", "-"], input=script, text=True, check=True)
+        # The chain stays: unhooking it would drop the packets that are being delayed.
+        script = ["add table outside",
+                  "add chain outside input { type filter hook input priority -1; }",
+                  "flush chain outside input",
+                  *(f"add rule outside input {rule}" for rule in rules)]
+        subprocess.run(["nft", "-f", "-"], input="\n".join(script), text=True, check=True)

@@ -45,6 +45,7 @@ class Episode:
 class Plan:
     seed: int
     size: int
+    delayed: bool  # Home links, with round trips of 10 to 70 ms. Otherwise a LAN.
     episodes: tuple[Episode, ...]
 
 
@@ -80,12 +81,12 @@ def full_plan(seed: int, size: int) -> Plan:
         Episode("faults", draw.choice(LOSSES), (Step("power_cut", at=0.5),)),
     ]
     draw.shuffle(episodes)
-    return Plan(seed, size, tuple(episodes))
+    return Plan(seed, size, seed % 4 != 0, tuple(episodes))
 
 
 def short_plan(seed: int) -> Plan:
     """The fewest episodes that put every check to the test."""
-    return Plan(seed, 6, (
+    return Plan(seed, 6, True, (
         Episode("planned", 0, (Step("move"), Step("mute", at=0.3), Step("transfer", at=0.6))),
         Episode("aborted", 0, (Step("doomed_move"),)),
         Episode("faults", 10, (Step("restart_empty", "host", 0.5), Step("move", at=0.45),

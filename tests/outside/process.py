@@ -3,6 +3,7 @@
 import asyncio
 import json
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 from signal import SIGKILL, SIGTERM, Signals
 from typing import Any
@@ -81,7 +82,7 @@ class Process:
                            values={name: float(value) for name, value in samples})
 
     async def _read(self, stderr: Path) -> None:
-        assert self._child.stdout
+        assert self._child.stdin and self._child.stdout
         async for text in self._child.stdout:
             try:
                 line = json.loads(text.decode("ascii"))
@@ -97,5 +98,8 @@ class Process:
                 self.unanswered.discard(line["request"])
         code = await self._child.wait()
         self.running = False
+        self._child.stdin.close()
+        with suppress(BrokenPipeError):  # A request raced with its death.
+            await self._child.stdin.wait_closed()
         self._record.write("exited", run=self.run, code=code,
                            stderr=stderr.read_text(errors="replace")[-2000:])

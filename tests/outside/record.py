@@ -15,7 +15,7 @@ seat is an address and its media ports, which a newcomer takes over from a membe
     episode   kind, label, loss, healed, until
     sent      seat, track, packets: [[t, digest], ...]
     heard     seat, track, packets
-    stall     who, until         the recorder, or a run, was ready to work and got no processor
+    stall     who, until         the recorder, the network or a run was waiting for a processor
     overflow  seat               the recorder's own socket dropped packets
 """
 

@@ -16,7 +16,7 @@ from tests.outside.network import NAMESPACE, RENDEZVOUS, Network
 from tests.outside.plan import Episode, Plan
 from tests.outside.process import DIES_WITH_US, PATIENCE_S, until
 from tests.outside.record import RecordWriter, now
-from tests.outside.stalls import note_lateness
+from tests.outside.stalls import RunQueueWatch, note_lateness
 from tests.outside.steps import Steps
 from tests.outside.tree import tree_defect
 
@@ -34,6 +34,10 @@ class Recorder:
         self._network = Network()
         self._call = Call(program, folder, self._record, plan.size, random.Random(plan.seed))
         self._backed_up: set[str] = set()
+        self._plumbing: list[RunQueueWatch] = []
+        if plan.delayed:
+            pid = self._network.add_delay(program.with_name("impair"), plan.size, self._call.draw)
+            self._plumbing.append(RunQueueWatch(self._record, "network", pid))
 
     async def run(self) -> None:
         plan = self._plan
@@ -140,6 +144,8 @@ class Recorder:
             due = now() + 0.02
             await asyncio.sleep(0.02)
             note_lateness(self._record, due)
+            for watch in self._plumbing:
+                watch.sample()
             for member in self._call.running():
                 if (turn + member.seat) % 10 == 0:
                     member.process.run_queue.sample()

@@ -18,9 +18,9 @@ def note_lateness(record: RecordWriter, due: float) -> None:
 class RunQueueWatch:
     """Notes how long the threads of a process were runnable and not running."""
 
-    def __init__(self, record: RecordWriter, run: int, pid: int) -> None:
+    def __init__(self, record: RecordWriter, who: int | str, pid: int) -> None:
         self._record = record
-        self._run = run
+        self._who = who
         self._threads = Path(f"/proc/{pid}/task")
         self._waited: dict[str, float] = {}
 
@@ -34,4 +34,4 @@ class RunQueueWatch:
                     default=0.0)
         self._waited = waited
         if worst > NOTICEABLE_S:
-            self._record.write("stall", who=self._run, t=now() - worst, until=now())
+            self._record.write("stall", who=self._who, t=now() - worst, until=now())

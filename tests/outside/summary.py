@@ -22,7 +22,7 @@ class Summary:
             summary.counts[name, "broken"] = len(tally.broken)
             summary.counts[name, "unjudged"] = len(tally.unjudged)
         for stall in history.entries["stall"]:
-            who = "the recorder" if stall["who"] == "recorder" else "a peer"
+            who = "a peer" if isinstance(stall["who"], int) else f"the {stall['who']}"
             summary.samples[f"stall of {who}"].append(stall["until"] - stall["t"])
         for episode in history.episodes[1:]:
             summary.samples["from healed to whole"].append(episode["until"] - episode["healed"])

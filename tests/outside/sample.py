@@ -1,0 +1,91 @@
+"""A small made-up record in which every promise holds, to plant faults in."""
+
+from typing import Any
+
+from tests.outside.record import Json
+
+NAMES = ("ada", "bo", "cy", "di")  # Each one's first run and its seat have its position.
+ADA, BO, CY, DI, CY_AGAIN = range(5)
+MUTED = (12.0, 13.0)
+KICKED = 14.0
+END = 30.0
+
+# Time, who asks, what, and its text or target.
+LOG = [(0.0, run, "join", "") for run in (ADA, BO, CY, DI)] + [
+    (2.0, BO, "chat", "one"), (2.5, BO, "chat", "two"), (MUTED[0], ADA, "mute", "bo"),
+    (MUTED[1], ADA, "unmute", "bo"), (KICKED, ADA, "kick", "di"), (15.0, CY, "leave", ""),
+    (16.0, CY_AGAIN, "join", ""), (17.0, BO, "chat", "three")]
+LIVES = {ADA: (0.0, END + 1), BO: (0.0, END + 1), CY: (0.0, 15.0), DI: (0.0, KICKED),
+         CY_AGAIN: (16.0, END + 1)}
+SEATS = {ADA: 0, BO: 1, CY: 2, DI: 3, CY_AGAIN: 2}
+
+
+def entry(type_: str, t: float, **fields: Any) -> Json:
+    return {"type": type_, "t": t, **fields}
+
+
+def event(t: float, run: int, kind: str, /, **fields: Any) -> Json:
+    return entry("event", t, run=run, line={"event": kind, **fields})
+
+
+def _request(t: float, run: int, line: Json, fate: str, **answer: Any) -> list[Json]:
+    return [entry("request", t - 0.01, run=run, line={"request": f"at {t}", **line}),
+            event(t, run, fate, request=f"at {t}", **answer)]
+
+
+def _life(run: int) -> list[Json]:
+    start, end = LIVES[run]
+    record = [
+        entry("started", start, run=run, name=NAMES[SEATS[run]], seat=SEATS[run], max_children=3,
+              state="intact" if start else "new"),
+        event(start, run, "ready"), event(start, run, "host", name="ada", term=1),
+        event(start, run, "parent", name="ada" if run else None, generation=[run + 1, 1]),
+        event(start, run, "state", state="connected")]
+    for t in (4.9, 9.9, 19.9, END - 0.1):
+        if start < t < end:
+            children = [NAMES[SEATS[each]] for each, life in LIVES.items()
+                        if each and not run and life[0] < t < life[1]]
+            record += [event(t, run, "stats", state="connected", host="ada", reserved=0,
+                             parent="ada" if run else None, children=children),
+                       entry("metrics", t, run=run, values={"bytes_total": t})]
+    signal, state, code = {CY: ("TERM", "left", 0), DI: (None, "kicked", 3)}.get(
+        run, ("KILL", None, -9))
+    record += [entry("signal", end - 0.01, run=run, signal=signal)] if signal else []
+    record += [event(end, run, "state", state=state)] if state else []
+    return record + [entry("exited", end + 0.01, run=run, code=code, stderr="")]
+
+
+def _events() -> list[Json]:
+    record = _request(3, BO, {"do": "move", "to": "ada"}, "acked")
+    record += _request(4, DI, {"do": "kick", "target": "bo"}, "refused", why="not a moderator")
+    record += _request(6, BO, {"do": "move", "to": "cy"}, "refused", why="no answer")
+    for index, (t, asker, kind, argument) in enumerate(LOG, 1):
+        detail = {"text" if kind == "chat" else "target": argument} if argument else {}
+        record += [event(t, run, "applied", index=index, kind=kind, **detail,
+                         **{"from": NAMES[SEATS[asker]]})
+                   for run, (start, end) in LIVES.items() if start <= t <= end]
+        if argument:
+            record += _request(t, asker, {"do": kind, **detail}, "acked", index=index)
+    return record
+
+
+def _audio() -> list[Json]:
+    record = []
+    for t in (0.005 + tick / 20 for tick in range(int(END) * 20)):
+        present = [SEATS[run] for run, (start, end) in LIVES.items() if start <= t <= end]
+        for speaker in range(3):
+            packets = [[t, f"{speaker} at {t:.3f}"]]
+            record.append(entry("sent", t, seat=speaker, track="audio", packets=packets))
+            if speaker in present and not (speaker == BO and MUTED[0] < t < MUTED[1]):
+                record += [entry("heard", t, seat=seat, track="audio", packets=packets)
+                           for seat in present if seat != speaker]
+    return record
+
+
+def sample_record() -> list[Json]:
+    episodes = [entry("episode", start, healed=end - 1, until=end, kind=kind, label=kind, loss=0)
+                for kind, start, end in (("planned", 1, 5), ("aborted", 5, 10),
+                                         ("planned", 10, 20), ("faults", 20, END))]
+    lives = [each for run in LIVES for each in _life(run)]
+    return sorted([entry("call", 0, seed=0, size=4), *lives, *_events(), *_audio(), *episodes],
+                  key=lambda each: float(each["t"]))
