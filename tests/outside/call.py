@@ -106,8 +106,9 @@ class Call:
                           max_children=member.max_children)
         stderr = self._folder / f"{run}.stderr"
         with stderr.open("wb") as log:
+            # A paused peer in our process group would get SIGHUP if our shell ended.
             child = await asyncio.create_subprocess_exec(
-                *DIES_WITH_US, self._program, *command, "--json",
+                *DIES_WITH_US, self._program, *command, "--json", start_new_session=True,
                 stdin=asyncio.subprocess.PIPE, stdout=asyncio.subprocess.PIPE, stderr=log)
         member.process = Process(self.record, run, child, stderr)
 

@@ -21,7 +21,9 @@ def exact_and_once(history: History, tally: Tally) -> None:
         tally.cases += len(run.heard)
         for t, digest, track in run.heard:
             packet = history.sent.get(digest)
-            if not packet or packet.track != track or packet.seat == run.seat or digest in seen:
+            own = packet and packet.seat == run.seat and history.occupant(
+                run.seat, packet.t).name == run.name
+            if not packet or packet.track != track or own or digest in seen:
                 again = " again" * (digest in seen)
                 tally.broken.append((t, f"{run} got {track} {digest}{again}, sent as {packet}"))
             seen.add(digest)
