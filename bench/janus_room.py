@@ -35,7 +35,7 @@ class JanusRoom:
                 "add_remote_publisher", id=_PUBLISHER, iface=_IP, streams=[stream]
             )
             self.input: Address = (_IP, added["port"])
-            wait_until(lambda: self._tell_room("listparticipants")["participants"], "a publisher")
+            wait_until(self._has_publisher, "the publisher")
             for child_ip, port in children:
                 self._tell_room(
                     "rtp_forward",
@@ -45,6 +45,9 @@ class JanusRoom:
                     srtp_suite=80,
                     srtp_crypto=base64.b64encode(os.urandom(30)).decode(),
                 )
+
+    def _has_publisher(self) -> bool:
+        return bool(self._tell_room("listparticipants")["participants"])
 
     def _ask(self, **request: object) -> Any:
         self._control.send(json.dumps({"transaction": "t", **request}).encode())

@@ -46,7 +46,8 @@ class Source:
         self.sent[kind] += 1
         ssrc = VIDEO_SSRC if kind is Kind.VIDEO else _AUDIO_SSRC
         sequence = self.sent[kind] % (1 << 16)
-        return _HEADER.pack(0x80, last << 7 | kind.value, sequence, ticks % (1 << 32), ssrc) + payload
+        header = _HEADER.pack(0x80, last << 7 | kind.value, sequence, ticks % (1 << 32), ssrc)
+        return header + payload
 
     def _send_audio(self, to: Address) -> None:
         start, frame = now(), 0

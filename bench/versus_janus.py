@@ -67,7 +67,7 @@ def trial(contestant: str, load: Profile, seconds: float) -> float:
             cost = measure(centre.run.process.pid, source, sinks, seconds)
         assert len(call.children(centre)) == CHILDREN, "the tree changed"
         assert (call.host() is centre) == (contestant == HOST), "the host changed"
-        return cost
+    return cost
 
 
 def main() -> None:

@@ -49,7 +49,7 @@ def test_metrics_follow_the_call_and_each_is_documented(
     monkeypatch.setattr(type(call.rendezvous), "address", server["address"])
     ada, bo = call.gather(2, metrics=METRICS)
     call.speak(ada)
-    wait_until(lambda: bo.stats()["framesReceived"] >= 10, "ten frames")
+    wait_until(lambda: int(bo.stats()["framesReceived"]) >= 10, "ten frames")
 
     host, child = (scrape(peer.wait_for("ready")["metrics"]) for peer in (ada, bo))
     rendezvous = scrape(server["metrics"])

@@ -49,7 +49,7 @@ def terminal(call: Call) -> Iterator[Terminal]:
     os.close(made.device)
 
 
-def test_a_message_that_arrives_leaves_a_half_typed_one_whole(call: Call, terminal: Terminal) -> None:
+def test_an_incoming_message_leaves_a_half_typed_one_whole(call: Call, terminal: Terminal) -> None:
     ada = call.peers["ada"]
     terminal.type("good mornë")
     terminal.expect("> good mornë")

@@ -124,7 +124,7 @@ def test_a_full_disk_acknowledges_nothing_until_there_is_room(call: Call) -> Non
     room = resource.prlimit(pid, resource.RLIMIT_FSIZE, (0, resource.RLIM_INFINITY))
     chat = ada.chat()
     assert "cannot write to the state folder" in ada.wait_for("warning")["why"]
-    wait_until(lambda: ada.stats()["diskFailures"] >= 3, "the peer to try again")
+    wait_until(lambda: int(ada.stats()["diskFailures"]) >= 3, "the peer to try again")
     assert not chat.answers and not ada.events("applied", kind="chat")
     resource.prlimit(pid, resource.RLIMIT_FSIZE, room)
     chat.acked()
@@ -177,7 +177,7 @@ def test_a_peer_that_is_about_to_sleep_gives_away_its_duties(call: Call) -> None
     stats = ada.stats()
     assert stats["host"] != "ada" and not stats["children"]
     ada.request("network_changed").acked()
-    wait_until(lambda: ada.stats()["capacity"], "ada to offer room again")
+    wait_until(lambda: int(ada.stats()["capacity"]), "ada to offer room again")
 
 
 def test_a_burst_of_packets_beyond_the_mtu_arrives_whole(
