@@ -171,6 +171,20 @@ TEST_F(Trust, AReplacedInviteAdmitsNobodyAndBreaksNoLink) {
   EXPECT_TRUE(mesh.reaches(bo, ada, 30ms));
 }
 
+TEST_F(Trust, AMemberThatMissedTheReplacementCannotBringInAHolderOfTheOldInvite) {
+  const Secret replacement{2};
+  ada.links().replace_secret(replacement);
+  Node& late = mesh.add();
+  Node& invited = mesh.add({.invite = replacement});
+  ASSERT_TRUE(mesh.reaches(late, bo, 5s));
+  mesh.run_for(30s);
+  bo.links().replace_secret(replacement);
+  mesh.run_for(30s);
+  EXPECT_EQ(ada.contact(late), nullptr);
+  EXPECT_EQ(invited.contact(late), nullptr);
+  EXPECT_TRUE(mesh.reaches(invited, bo, 30ms));
+}
+
 TEST_F(Trust, SignaturesHoldForOneKeyAndOneText) {
   const Bytes text{1, 2, 3};
   const Signature signature = bo.links().sign(text);

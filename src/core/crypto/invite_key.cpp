@@ -7,7 +7,8 @@ namespace lanternhall {
 InviteKey::InviteKey(const CipherSuite& suite, const Secret& call_secret)
     : suite_(&suite),
       call_(Reader(suite.derive(call_secret, "lanternhall 1 call id")).fixed<CallId>()),
-      secret_(suite.derive(call_secret, "lanternhall 1 notes")) {}
+      secret_(suite.derive(call_secret, "lanternhall 1 notes")),
+      pass_key_(suite.derive(call_secret, "lanternhall 1 passes")) {}
 
 void InviteKey::seal(const Salt& salt, ByteView text, Writer& out) const {
   out.fixed(salt);

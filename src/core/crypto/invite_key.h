@@ -21,6 +21,9 @@ class InviteKey {
 
   const CallId& call() const { return call_; }
 
+  // Shows that the owner of this key holds the invite, and is of no use to anyone else.
+  uint64_t pass_for(const PublicKey& key) const { return suite_->short_hash(pass_key_, key); }
+
   // No salt may be used twice.
   void seal(const Salt& salt, ByteView text, Writer& out) const;
   // The text, inside `scratch`. Nothing if the note is under another invite, or does not fit.
@@ -30,6 +33,7 @@ class InviteKey {
   const CipherSuite* suite_;
   CallId call_;
   Secret secret_;
+  Secret pass_key_;
 };
 
 }  // namespace lanternhall

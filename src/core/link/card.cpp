@@ -29,6 +29,7 @@ bool is_genuine(const CipherSuite& suite, const Credentials& credentials) {
 
 void write(Writer& out, const Details& details) {
   out.varint(details.version);
+  out.fixed(details.pass);
   out.fixed(details.profile.region);
   out.varint(details.profile.uplink_kbps);
   out.fixed(details.profile.max_children);
@@ -45,6 +46,7 @@ void write(Writer& out, const Card& card) {
 Details read_details(Reader& in) {
   Details details;
   details.version = in.varint_up_to(UINT32_MAX);
+  details.pass = in.fixed<uint64_t>();
   details.profile.region = in.fixed<uint32_t>();
   details.profile.uplink_kbps = in.varint_up_to(UINT32_MAX);
   details.profile.max_children = in.fixed<uint8_t>();

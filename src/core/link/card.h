@@ -19,6 +19,7 @@ struct Details {
   static constexpr size_t kMaxLocals = 3;
 
   uint32_t version = 0;
+  uint64_t pass = 0;  // under the newest invite that it holds
   Profile profile;
   Address outside;  // as the world sees it
   std::array<Address, kMaxLocals> locals;
@@ -31,7 +32,7 @@ struct Card {
 };
 
 inline constexpr size_t kMaxCardBytes =
-    sizeof(Credentials) + 16 + (1 + Details::kMaxLocals) * kMaxAddressBytes;
+    sizeof(Credentials) + 24 + (1 + Details::kMaxLocals) * kMaxAddressBytes;
 
 Credentials make_credentials(const CipherSuite& suite, const SigningKey& key, BootId boot,
                              const PublicKey& exchange);

@@ -8,6 +8,7 @@ Link* Directory::enter(const Card& card) {
     if (link->boot() != credentials.boot || link->card.credentials.key != credentials.key) continue;
     return link->stage == Stage::kGone ? nullptr : link.get();
   }
+  if (!identity_.is_invited(card)) return nullptr;
   const MemberId id = context_.config.suite->member_id(credentials.key);
   const auto epitaph = std::ranges::find(epitaphs_, credentials.boot, &Epitaph::boot);
   const bool known_before = epitaph != epitaphs_.end();

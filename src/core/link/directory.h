@@ -18,8 +18,8 @@ class Directory {
 
   Directory(Context& context, const Identity& identity) : context_(context), identity_(identity) {}
 
-  // The card's link, made if need be. Null for a forged card, a replaced run, this peer's own
-  // member, or a full directory.
+  // The card's link, made if need be. Null for a forged or uninvited card, a replaced run, this
+  // peer's own member, or a full directory.
   Link* enter(const Card& card);
   void update(Link& link, const Details& details);
 

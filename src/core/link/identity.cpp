@@ -20,8 +20,9 @@ Identity::Identity(const PeerConfig& config)
 
 bool Identity::revise(Details details) {
   const Details& old = card_.details;
-  if (old.version != 0 && details.profile == old.profile && details.outside == old.outside &&
-      details.locals == old.locals) {
+  details.pass = invite_.pass_for(signing_.key);
+  if (details.pass == old.pass && details.profile == old.profile &&
+      details.outside == old.outside && details.locals == old.locals) {
     return false;
   }
   details.version = old.version + 1;

@@ -16,11 +16,14 @@ class Identity {
 
   const Contact& contact() const { return contact_; }
   const Details& details() const { return card_.details; }
-  // False if nothing changed. The version is chosen here.
+  // False if nothing changed. The version and the pass are chosen here.
   bool revise(Details details);
 
   const CallId& call() const { return invite_.call(); }
   void replace_secret(const Secret& call_secret) { invite_ = InviteKey(suite_, call_secret); }
+  bool is_invited(const Card& card) const {
+    return card.details.pass == invite_.pass_for(card.credentials.key);
+  }
   // A note is a card that only holders of the invite can write or read.
   void write_note(Writer& out);
   std::optional<Card> read_note(ByteView note) const;

@@ -318,7 +318,11 @@ void Links::ban(MemberId member) {
 
 void Links::replace_secret(const Secret& call_secret) {
   identity_.replace_secret(call_secret);
+  revise_details();
   finder_.on_secret_replaced();
+  for (const auto& link : directory_.links()) {
+    if (link->stage == Stage::kStranger) directory_.drop(*link);
+  }
 }
 
 Signature Links::sign(ByteView bytes) const { return identity_.sign(bytes); }

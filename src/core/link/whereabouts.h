@@ -19,7 +19,7 @@ class Whereabouts {
   // True if it shows that the peer has moved.
   bool record(const Sighting& sighting);
   bool is_local(const Address& address) const;
-  // Fills in all but the version.
+  // Fills in all but the version and the pass.
   Details describe(uint32_t uplink_kbps) const;
 
  private:
