@@ -81,6 +81,10 @@ def full_plan(seed: int, size: int) -> Plan:
         Episode("faults", draw.choice(LOSSES), (Step("power_cut", at=0.5),)),
     ]
     draw.shuffle(episodes)
+    # Last, when the log is longest: someone is away for long enough to be dropped, and returns.
+    away = Step(draw.choice(("cut_both", "cut_in", "cut_out", "pause", "restart_old")),
+                draw.choice(VICTIMS), 0.5, EXPIRY_S + 4)
+    episodes.append(Episode("faults", draw.choice(LOSSES), (away, *_orders(draw))))
     return Plan(seed, size, seed % 4 != 0, tuple(episodes))
 
 
