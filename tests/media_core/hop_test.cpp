@@ -49,7 +49,6 @@ class OneHop : public testing::Test, private FeedGate, private PacketSink {
   size_t rebuilt = 0;
   size_t datagrams = 0;
 
- private:
   using Pipe = std::multimap<Time, Bytes>;
 
   bool stamp(MemberId, Message&) override { return true; }

@@ -44,11 +44,9 @@ class Newcomer : public testing::Test, private FeedGate {
     return numbers;
   }
 
-  Number next = 0;
-
- private:
   bool stamp(MemberId, Message&) override { return true; }
 
+  Number next = 0;
   Recorder host{kCy};
   CallRate rate;
   Streams streams;

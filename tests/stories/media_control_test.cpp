@@ -45,6 +45,26 @@ TEST(MediaOrders, TheHostEnforcesAMuteThatItsTargetHasNotHeardOf) {
   EXPECT_EQ(call.stats("ada").counters.packets_delivered, before);
 }
 
+TEST(MediaOrders, ARelayWhoseLogIsBehindDoesNotEnforceAMuteThatHasEnded) {
+  Story call;
+  call.join_all({"ada", "bo", "cy", "di", "eve", "fay"});
+  call.run_for(2s);
+  call.place("di", "fay");
+  ASSERT_EQ(call.await(call.order("ada", RequestKind::kMute, "bo")), Answer::kAcked);
+  ASSERT_TRUE(call.settle());
+  call.lose(Channel::kLog).to("fay");
+  ASSERT_EQ(call.await(call.order("ada", RequestKind::kUnmute, "bo")), Answer::kAcked);
+  ASSERT_TRUE(call.run_until(
+      [&] { return call.diary("di").all<Applied>().back().kind == EventKind::kUnmute; }));
+  call.give_floor("bo");
+  call.mark();
+  call.run_for(800ms);
+
+  ASSERT_EQ(call.parent("di"), "fay");
+  EXPECT_EQ(call.missed("di"), 0U);
+  EXPECT_GT(call.missed("fay"), 0U);
+}
+
 TEST(MediaOrders, AKickedMemberGetsNoMoreMedia) {
   Story call;
   call.join_all({"ada", "bo", "cy", "di"});

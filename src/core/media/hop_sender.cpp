@@ -196,8 +196,7 @@ bool HopSender::vet_first(Priority priority) {
   const Job job = queue(priority).front();
   const Block* block = block_of(job);
   const Time now = context_.now;
-  if (block == nullptr || block->needed() <= 0 || block->stream->silenced ||
-      !path_.of_use(now, block->born)) {
+  if (block == nullptr || block->needed() <= 0 || !path_.of_use(now, block->born)) {
     discard_first(priority);
     return false;
   }

@@ -138,7 +138,7 @@ void Media::advertise_uplink() {
 
 void Media::publish(const MediaPacket& packet) {
   media::Stream* stream = packet.payload.size() <= kMaxPayloadBytes
-                              ? relay_.open_stream(uploads_.own_name(packet.kind))
+                              ? relay_.open_stream(uploads_.own_name(packet.kind), Stage::kHeld)
                               : nullptr;
   if (stream == nullptr) {
     if (packet.kind == MediaKind::kVideo) keyframes_.on_withheld();

@@ -8,6 +8,11 @@ PayloadStore::Reference PayloadStore::allocate(Time now, size_t size) {
   const Reference reference{chunks_.end() - 1, static_cast<uint16_t>(used_),
                             static_cast<uint16_t>(size)};
   used_ += size;
+  // The chunk was last touched a second ago, so the next packet's bytes are far from the cache.
+  for (size_t ahead = used_; ahead < std::min(used_ + size, kChunkBytes);
+       ahead += kCacheLineBytes) {
+    __builtin_prefetch(chunks_.back().bytes->data() + ahead, 1);
+  }
   return reference;
 }
 

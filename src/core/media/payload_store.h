@@ -31,6 +31,7 @@ class PayloadStore {
 
  private:
   static constexpr size_t kChunkBytes = size_t{16} * 1024;
+  static constexpr size_t kCacheLineBytes = 64;
   static constexpr size_t kMaxChunks = 512;  // 8 speakers at 8 Mbit/s, with room to spare
 
   struct Chunk {

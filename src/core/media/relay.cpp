@@ -21,11 +21,14 @@ Relay::Relay(Context& context, const Transport& transport, const ControlLog& log
       feed_parity_(streams.store(), Stage::kReleased, *this),
       upload_parity_(streams.store(), Stage::kHeld, *this) {}
 
-Stream* Relay::open_stream(const StreamName& name) {
-  if (Stream* stream = streams_.find_live(name)) return stream->silenced ? nullptr : stream;
-  if (log_.roster().silenced(name.speaker)) return nullptr;
-  Stream* stream = streams_.open(name);
-  if (stream != nullptr) stream->silenced = false;
+// The host keeps a silenced speaker out of the tree. A relay passes on whatever it is fed, because
+// its own log may be behind, and only its application goes without.
+Stream* Relay::open_stream(const StreamName& name, Stage stage) {
+  Stream* stream = streams_.find_live(name);
+  const bool silenced = stream != nullptr ? stream->silenced : log_.roster().silenced(name.speaker);
+  if (silenced && stage == Stage::kHeld) return nullptr;
+  if (stream == nullptr) stream = streams_.open(name);
+  if (stream != nullptr) stream->silenced = silenced;
   return stream;
 }
 
@@ -36,7 +39,7 @@ void Relay::update_silenced() {
 }
 
 void Relay::on_entry(const Entry& entry, Stage stage) {
-  Stream* stream = open_stream(entry.stream);
+  Stream* stream = open_stream(entry.stream, stage);
   if (stream == nullptr) return;
   ParityDecoder& parity = stage == Stage::kReleased ? feed_parity_ : upload_parity_;
   switch (entry.type) {
@@ -127,16 +130,26 @@ void Relay::release(Stream& stream, const Stream::Slot& slot) {
   if (audible(slot.audio_level)) stream.last_audible = context_.now;
   call_rate_.count(packet->payload.size());
   outlet_.send_to_all(Direction::kFeed, stream, slot);
+  if (stream.name().speaker == transport_.self().id) return;
+  if (stream.is_video()) keyframes_.on_released(stream, slot);
+  if (stream.silenced) {
+    stream.picture.withheld = true;
+  } else {
+    deliver(stream, slot, packet->payload);
+  }
+}
 
+void Relay::deliver(Stream& stream, const Stream::Slot& slot, ByteView payload) {
   const StreamName& name = stream.name();
-  if (name.speaker == transport_.self().id) return;
   ++context_.counters.packets_delivered;
   context_.driver.deliver(name.speaker, {.kind = name.kind,
                                          .keyframe = slot.mark.keyframe(),
                                          .ends_frame = slot.mark.ends_frame(),
                                          .audio_level = slot.audio_level,
-                                         .payload = packet->payload});
-  if (stream.is_video()) keyframes_.on_released(stream, slot);
+                                         .payload = payload});
+  if (stream.is_video() && std::exchange(stream.picture.withheld, false)) {
+    keyframes_.ask(stream, slot.number);
+  }
 }
 
 // Video stands for speech only where its sender has no audio to judge by.

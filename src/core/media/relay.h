@@ -16,7 +16,7 @@ class Relay final : private PacketSink {
         Outlet& outlet, KeyframeRequests& keyframes, SpeakerChoice& choice, CallRate& call_rate);
 
   // Null if the stream's packets are to be dropped.
-  Stream* open_stream(const StreamName& name);
+  Stream* open_stream(const StreamName& name, Stage stage);
   // `stage` is kReleased for an entry of the feed, and kHeld for one of an upload.
   void on_entry(const Entry& entry, Stage stage);
   // For a packet newly held, this peer's own included.
@@ -38,6 +38,7 @@ class Relay final : private PacketSink {
   void originate(Stream& stream, const Stream::Slot& slot);
   void originate_backlog(Stream& stream);
   void release(Stream& stream, const Stream::Slot& slot);
+  void deliver(Stream& stream, const Stream::Slot& slot, ByteView payload);
   bool shows_speech(const Stream& stream) const;
 
   Context& context_;

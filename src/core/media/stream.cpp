@@ -11,6 +11,8 @@ constexpr size_t kMaxLiveStreams = 2 * kMaxMembers;
 constexpr size_t kMaxStreams = 2 * kMaxLiveStreams;
 constexpr Duration kRetireAfter = 3s;
 constexpr int kTripCreep = 4;  // a longer path is believed four times slower than the clock runs
+// Until then, a stream's newest packet must still count as worth passing on.
+constexpr Duration kOldestNews = kDecodable - 2 * kLongestHop;
 
 }  // namespace
 
@@ -47,10 +49,11 @@ const Stream::Slot* Stream::store(Time now, const Packet& packet) {
   out.fixed(packet.mark);
   out.raw(packet.payload);
 
-  end_ = std::max(end_, packet.number + 1);
   quickest_trip_ = std::min(quickest_trip_ + (now - last_stored_) / kTripCreep, now - packet.born);
   last_stored_ = now;
-  const Time born = packet.born + std::max(quickest_trip_ - kLongestTrip, Duration{});
+  Time born = packet.born + std::max(quickest_trip_ - kLongestTrip, Duration{});
+  if (packet.number >= end_) born = std::max(born, now - kOldestNews);
+  end_ = std::max(end_, packet.number + 1);
   Slot& slot = slots_[packet.number & (slots_.size() - 1)];
   slot = {packet.number, born, reference, packet.mark, packet.audio_level, Stage::kHeld};
   return &slot;

@@ -34,6 +34,7 @@ class Stream {
     Time next_ask = kNever;
     Time passed_on = kLongAgo;
     uint8_t asks = 0;
+    bool withheld = false;  // the application has missed packets that are here
   };
 
   Stream(const StreamName& name, PayloadStore& store) : name_(name), store_(&store) {}
