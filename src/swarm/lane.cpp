@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <thread>
+
 #include "swarm/call/envelope.h"
 
 namespace lanternhall::swarm {
@@ -109,10 +111,13 @@ void Lane::work() {
     // A blow is noted a moment before its time.
     exchange_notes(ended_at_ == kNever ? turn_began_ - 2 * TaskQueue::kTurn : kNever);
   }
+  // Asleep, and not waiting on the sockets: a wake-up for each datagram costs more than the
+  // datagram.
+  facilities_.buffers.flush();
   const Time next_turn =
       std::min(facilities_.tasks.taken_until() + TaskQueue::kTurn, next_exchange_);
-  timer_.set(
-      std::max(facilities_.machine.clock.boot_time_at(next_turn), facilities_.loop.now() + 1us));
+  std::this_thread::sleep_for(next_turn - facilities_.machine.clock.now());
+  timer_.set(facilities_.loop.now() + 1us);
 }
 
 // Most of a task's cost is fetching its peer from memory, so each peer's tasks run together. The

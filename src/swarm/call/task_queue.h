@@ -29,7 +29,7 @@ struct Task {
 // each turn up to the last task's.
 class TaskQueue {
  public:
-  static constexpr Duration kTurn = 1ms;
+  static constexpr Duration kTurn = 2ms;
 
   // Every task that was due before this has been taken, or was added since the last take().
   Time taken_until() const { return taken_until_; }
