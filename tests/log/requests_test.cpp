@@ -89,6 +89,19 @@ TEST_F(Requests, AMuteOutlastsLeavingAndComingBack) {
   EXPECT_TRUE(call[1].log().roster().silenced(call[6].id()));
 }
 
+TEST_F(Requests, ANewcomerNeverActsOnAMuteThatWasLiftedBeforeItCame) {
+  EXPECT_EQ(order(call[0], RequestKind::kMute, "m6"), "acked");
+  for (int number = 0; number < 50; ++number) {
+    call[1].chat(std::to_string(number) + std::string(800, '.'));
+  }
+  ASSERT_TRUE(call.converges());
+  EXPECT_EQ(order(call[0], RequestKind::kUnmute, "m6"), "acked");
+  const Node& newcomer = call.add();
+
+  EXPECT_FALSE(call.run_until([&] { return newcomer.log().roster().silenced(call[6].id()); }, 2s));
+  EXPECT_TRUE(call.converged());
+}
+
 TEST_F(Requests, AKickedVoterLosesItsSeatAndHearsNoMore) {
   Node& kicked = call.heir();
   EXPECT_EQ(order(call[0], RequestKind::kKick, kicked.name()), "acked");

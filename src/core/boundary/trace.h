@@ -23,15 +23,16 @@ enum class TraceKind : uint8_t {
   kVideoWithheld,  // other; detail: the room for video
   kVideoRestored,  // the same
   // The host's role.
-  kHostBegan,      // term
-  kHostEnded,      // term
-  kOriginated,     // term: the host put a packet or a beacon into the tree
-  kTransferPhase,  // other; detail: TransferPhase
-  kVotersChanged,  // voters, term; detail: log position. Traced by the host once committed
-  kMayVote,        // this run's join is committed, so it counts where it is a voter
-  kSuspectedHost,  // term; detail: the patience that has run out, in ms
-  kStood,  // term
-  kElected,  // term. It begins to host once earlier leases are over
+  kHostBegan,       // term
+  kHostEnded,       // term
+  kOriginated,      // term: the host put a packet or a beacon into the tree
+  kTransferPhase,   // other; detail: TransferPhase
+  kVotersChanged,   // voters, term; detail: log position. Traced by the host once committed
+  kMayVote,         // this run's join is committed, so it counts where it is a voter
+  kSuspectedHost,   // term; detail: the patience that has run out, in ms
+  kStood,           // term
+  kElected,         // term. It begins to host once earlier leases are over
+  kVotersProposed,  // as kVotersChanged, but once appended: elections may need this set too
 };
 
 enum class AbortReason : uint8_t {

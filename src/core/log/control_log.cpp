@@ -221,13 +221,7 @@ void ControlLog::abort_transfer() {
 
 void ControlLog::adopt_term(Term term) {
   if (term <= replica_.store.term()) return;
-  if (leader_) {
-    step_down();
-    if (!transferring_) {
-      replica_.stalled = replica_.patience.latest_silence(replica_.now());
-      election_.reclaim_soon();
-    }
-  }
+  if (leader_) step_down();
   replica_.store.set_vote(term, kNobody);
   replica_.leader = kNobody;
 }
@@ -238,6 +232,7 @@ void ControlLog::step_down() {
   Tenure& tenure = replica_.tenure;
   tenure.lease_until = std::min(tenure.lease_until, now + kMostPatience);
   if (tenure.term != 0) replica_.promises.grant(tenure.term, tenure.lease_until);
+  if (!transferring_) replica_.patience.on_deposed(now);
   leader_.reset();
   replica_.leader = kNobody;
   replica_.suspect_leader_at(std::max(now, tenure.lease_until));
@@ -317,6 +312,9 @@ void ControlLog::offer_requests() {
 }
 
 void ControlLog::apply_committed() {
+  // A newcomer takes in all history in one step, so that no old mute ever acts on live media.
+  const bool has_own_join = replica_.incarnation != 0 && replica_.commit >= replica_.incarnation;
+  if (!caught_up_ && !has_own_join && !leader_) return;
   Ledger& ledger = replica_.ledger;
   while (ledger.applied() < replica_.commit && !stopped()) {
     const Entry entry = replica_.store.entry_at(ledger.applied() + 1);

@@ -103,7 +103,7 @@ void Election::on_leader_heard() {
 void Election::start_afresh() {
   suspecters_.clear();
   candidacy_.reset();
-  electable_since_ = reclaim_at_ = kNever;
+  electable_since_ = kNever;
 }
 
 void Election::on_ballot(const Contact& from, const Ballot& ballot) {
@@ -154,8 +154,6 @@ Duration Election::slowest_round_trip() const {
   return slowest;
 }
 
-void Election::reclaim_soon() { reclaim_at_ = replica_.now() + slowest_round_trip() + kGrace; }
-
 void Election::take_over(Term term) {
   stand(term);
   candidacy_->planned = true;
@@ -193,10 +191,6 @@ std::optional<Mandate> Election::poll(Alarm& alarm) {
   if (candidacy_ && (candidacy_->term != replica_.store.term() || now >= candidacy_->ends)) {
     give_up();
   }
-  if (replica_.tenure.term == 0) reclaim_at_ = kNever;
-  if (now >= reclaim_at_) stand(replica_.store.term() + 1);
-  alarm.no_later_than(reclaim_at_);
-
   if (!candidacy_ && takes_part()) {
     heed_other_traffic();
     if (suspecting()) {
@@ -274,7 +268,7 @@ Duration Election::deference() const {
         suspecters_, [&](const Suspecter& other) { return other.run.member == seat.member; });
     const Duration round_trip = replica_.round_trip(seat.member);
     if (heard != suspecters_.end() && electable(heard->said.log)) {
-      for_electable += round_trip + 2 * kGrace;
+      for_electable += round_trip + kGrace;
     } else if (seat.member != replica_.host) {
       for_silent = std::max(for_silent, round_trip / 2 + kGrace);
     }
@@ -324,9 +318,10 @@ std::optional<Mandate> Election::campaign(Candidacy& candidacy, Alarm& alarm) {
   if (replica_.now() >= candidacy.next_ballot) {
     for (const MemberId fellow : fellows()) {
       if (candidacy.answered.contains(fellow)) continue;
+      // It is not renewed until the vote is back and the first heartbeat has been answered.
+      const Duration lease = replica_.lease_over(2 * replica_.round_trip(fellow));
       replica_.send_urgently(
-          fellow, Ballot{candidacy.term, store.end(), replica_.stamp(),
-                         replica_.lease_over(replica_.round_trip(fellow)), candidacy.rank});
+          fellow, Ballot{candidacy.term, store.end(), replica_.stamp(), lease, candidacy.rank});
     }
     candidacy.next_ballot = replica_.now() + std::max(kRepeatInterval, slowest_round_trip() / 4);
   }

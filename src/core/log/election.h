@@ -37,8 +37,6 @@ class Election {
   // These two skip the pre-vote: for a planned transfer, and for its rollback.
   void take_over(Term term);
   void stand(Term term);
-  // A host that a failed candidate's term has deposed takes its place back, if nobody else does.
-  void reclaim_soon();
 
   std::optional<Mandate> poll(Alarm& alarm);
 
@@ -84,7 +82,6 @@ class Election {
   std::vector<Suspecter> suspecters_;
   Time next_suspicion_ = kLongAgo;
   Time electable_since_ = kNever;
-  Time reclaim_at_ = kNever;
   int failures_ = 0;  // candidacies since the last leader
   Duration backoff_{};
   Time outdone_at_ = kLongAgo;  // when it last heard of a better log than its own

@@ -1,7 +1,5 @@
 #include "core/log/follower.h"
 
-#include <utility>
-
 namespace lanternhall::control {
 namespace {
 
@@ -22,7 +20,7 @@ bool well_formed(const Append& append) {
 
 void Follower::on_append(MemberId from, const Append& append) {
   if (term_ != append.term) {
-    stalled_ = std::exchange(replica_.stalled, {});
+    stalled_ = replica_.patience.take_stall(replica_.now());
     term_ = append.term;
     matched_ = reported_stored_ = notice_ = 0;
     early_.clear();

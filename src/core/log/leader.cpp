@@ -5,8 +5,6 @@
 namespace lanternhall::control {
 namespace {
 
-// A shorter lapse of the lease costs a pause. After this one, the leader may be heard but deaf.
-constexpr Duration kStepDownAfter = 1500ms;
 constexpr Duration kAbsence = 1500ms;  // no timer of a leader is this long
 constexpr Duration kTransferTime = 500ms;
 // Lets the tree be moved under the successor first, where that can be done quickly.
@@ -24,6 +22,7 @@ Leader::Leader(Replica& replica, Mandate mandate)
       last_poll_(replica.now()),
       in_touch_at_(replica.now()) {
   replica_.leader = replica_.id();
+  replica_.patience.on_false_alarm(replica_.patience.take_stall(replica_.now()), replica_.now());
   replica_.suspect_leader_at(kNever);
   replica_.context.driver.trace({.kind = TraceKind::kElected, .term = term()});
 }
@@ -58,11 +57,8 @@ void Leader::on_applied(const Entry& entry, const Outcome& outcome) {
   }
   replication_.update_members();
   seating_.review_now();
-  if (entry.kind != EntryKind::kCouncil) return;
-  MemberList voters;
-  for (const Seat& seat : entry.council) voters.push_back(seat.member);
-  replica_.context.driver.trace(
-      {.kind = TraceKind::kVotersChanged, .term = term(), .detail = position, .voters = voters});
+  if (entry.kind == EntryKind::kCouncil)
+    replica_.trace_council(TraceKind::kVotersChanged, entry.council, position);
 }
 
 // Any majority that renewed an earlier lease includes one of the backers.
@@ -107,7 +103,8 @@ Leader::Wish Leader::poll(Alarm& alarm) {
   if (now >= roll_back_at_) return Wish::kRollBack;
   alarm.no_later_than(roll_back_at_);
   in_touch_at_ = std::max(in_touch_at_, std::min(replication_.lease_until(), now));
-  const bool out_of_touch = now - in_touch_at_ > kStepDownAfter + replica_.patience.value() / 2;
+  // A short lapse of the lease costs a pause. After a long one, the leader may be heard but deaf.
+  const bool out_of_touch = now - in_touch_at_ > 2 * replica_.patience.value();
   // From a committed council of two, the host can go on alone.
   const bool may_shrink =
       hosting() && replica_.store.council().size() == 2 && seating_.may_change();

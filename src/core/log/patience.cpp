@@ -53,16 +53,19 @@ void Patience::note_gap(Time now) {
 }
 
 // A stall may release the replies that it held just ahead of the news of a new term.
-Duration Patience::latest_silence(Time now) const {
-  Duration silence = now - last_contact_;
+void Patience::on_deposed(Time now) {
+  stall_ = {now, now - last_contact_};
   for (const Gap& gap : gaps_) {
-    if (now - gap.ended < kLongestStall) silence = std::max(silence, gap.length);
+    if (now - gap.ended < kLongestStall) stall_.length = std::max(stall_.length, gap.length);
   }
-  return silence;
+}
+
+Duration Patience::take_stall(Time now) {
+  const Gap stall = std::exchange(stall_, {});
+  return now - stall.ended + stall.length > kMostPatience ? Duration{} : stall.length;
 }
 
 void Patience::on_false_alarm(Duration silence, Time now) {
-  if (silence > kMostPatience) return;  // no patience would have covered it
   learn(std::min(silence, std::max(2 * value_, kLongestStall)), now);
 }
 

@@ -25,8 +25,9 @@ class Patience {
   void begin_leading(Time now, bool planned);
   void begin_following() { last_contact_ = kLongAgo; }
   void on_renewal(Time now);
-  // The gap that is still open, or a longer one that has only just ended.
-  Duration latest_silence(Time now) const;
+  void on_deposed(Time now);
+  // Once, the silence for which this peer was deposed. 0 if no patience would have covered it.
+  Duration take_stall(Time now);
   // The last host turned out to be alive, after a silence this long.
   void on_false_alarm(Duration silence, Time now);
 
@@ -43,6 +44,7 @@ class Patience {
 
   std::array<Gap, 16> gaps_{};
   size_t next_gap_ = 0;
+  Gap stall_;
   Time last_contact_ = kLongAgo;
   Time learned_at_ = kLongAgo;
   Duration learned_ = kLeastPatience;

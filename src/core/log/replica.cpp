@@ -74,6 +74,12 @@ void Replica::set_incarnation(Position position) {
   ++revision;
 }
 
+void Replica::trace_council(TraceKind kind, const Council& council, Position position) {
+  MemberList voters;
+  for (const Seat& seat : council) voters.push_back(seat.member);
+  context.driver.trace({.kind = kind, .term = store.term(), .detail = position, .voters = voters});
+}
+
 void Replica::begin_tenure() {
   end_tenure();
   tenure.term = store.term();

@@ -80,6 +80,7 @@ struct Replica {
   void set_host(MemberId member, Term term);
   void set_succession(const MemberList& voters);
   void set_incarnation(Position position);
+  void trace_council(TraceKind kind, const Council& council, Position position);
   void begin_tenure();
   void end_tenure();
 
@@ -96,7 +97,6 @@ struct Replica {
   MemberId leader = kNobody;   // of the store's term, if known
   Time suspect_at;             // unless a leader is heard before
   Time suspect_by = kLongAgo;  // until then, any datagram of the leader's puts suspicion off
-  Duration stalled{};  // the silence for which it was deposed, until it has told its successor
   bool resting = false;
   bool leaving = false;
 

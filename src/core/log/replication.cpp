@@ -9,6 +9,7 @@ constexpr Duration kHeartbeatInterval = 50ms;  // and half that on a lossy path
 constexpr Duration kIdleInterval = 2s;         // between messages to a member that does not vote
 constexpr Duration kAskInterval = 1s;
 constexpr Duration kIdlePatience = 4s;
+constexpr size_t kShortEntries = kEntriesBudget / 4;
 constexpr size_t kWindowBytes = 10 * kEntriesBudget;
 // A flood of events then costs the host's uplink 500 datagrams a second, whatever the call's size.
 constexpr Duration kSpacingPerMember = 2ms;
@@ -114,6 +115,7 @@ void Replication::append(ByteView body) {
   store.append(term_, body);
   store.hurry();
   if (store.council_position() == store.last()) {
+    replica_.trace_council(TraceKind::kVotersProposed, store.council(), store.last());
     update_members();
     count_lease();
   }
@@ -274,7 +276,7 @@ Position Replication::send_entries(const Progress& member, Position after, Posit
   append.entries = entries.written();
   if (!ask) append.stamp = {};
   const MemberId id = member.run.member;
-  const bool repeat = (member.urgent || !ask) && entries.size() < kEntriesBudget / 4;
+  const bool repeat = (member.urgent || !ask) && entries.size() < kShortEntries;
   replica_.send(id, append, repeat ? replica_.copies_for(id) : 1);
   return position;
 }
@@ -300,7 +302,8 @@ void Replication::serve(Progress& member) {
   const Duration silence = now - std::min(member.silent_since, now);
   const Position through = silence < kEntriesUnwantedAfter + timeout ? sendable_through(member) : 0;
   if (tell_without_asking(member, through)) return;
-  if (now >= member.resend_at) {
+  const bool resending = now >= member.resend_at;
+  if (resending) {
     member.sent_through = member.resume_after;
     member.resend_at = kNever;
   }
@@ -316,9 +319,11 @@ void Replication::serve(Progress& member) {
   if (sent) {
     member.resend_at =
         std::min(member.resend_at, now + (small && member.close ? timeout / 3 : timeout));
-  } else {
-    send_entries(member, member.resume_after, member.resume_after);
   }
+  // A path that drops long datagrams must not cost the lease too.
+  const bool long_resend = resending && member.close &&
+                           store.bytes_between(member.resume_after, through) > kShortEntries;
+  if (!sent || long_resend) send_entries(member, member.resume_after, member.resume_after);
   member.urgent = false;
   member.last_sent = now;
   member.silent_since = std::min(member.silent_since, now);

@@ -34,7 +34,8 @@ std::string_view name_of(TraceKind kind) {
                       "may vote",
                       "suspects the host",
                       "stands for",
-                      "is elected for"});
+                      "is elected for",
+                      "proposes voters"});
 }
 
 std::string_view name_of(AbortReason reason) {

@@ -1,0 +1,177 @@
+#include "support/story.h"
+
+// Promises 2 and 4 when the host goes without warning. In each story ada hosts, bo to eli vote with
+// her, fay speaks and gus listens.
+namespace lanternhall::story {
+namespace {
+
+using control::MessageType;
+using testing::ElementsAre;
+using testing::Values;
+
+const Names kEveryone = {"ada", "bo", "cy", "di", "eli", "fay", "gus"};
+
+class HostLoss : public testing::Test {
+ protected:
+  void SetUp() override {
+    call.join_all({"ada", "bo", "cy", "di", "eli"});
+    ASSERT_TRUE(call.run_until([&] { return call.voters().size() == 5; }));
+    call.join_all({"fay", "gus"});
+    call.give_floor("fay");
+    ASSERT_EQ(call.await(call.chat("gus", "before")), Answer::kAcked);
+    call.run_for(1s);
+    call.mark();
+  }
+
+  size_t elections() const { return call.count("", TraceKind::kHostBegan); }
+
+  void expect_the_call_goes_on(const std::string& witness) {
+    EXPECT_TRUE(call.settle());
+    EXPECT_EQ(call.await(call.chat(witness, "after")), Answer::kAcked);
+    EXPECT_THAT(call.chats(witness), ElementsAre("before", "after"));
+  }
+
+  Story call;
+};
+
+TEST_F(HostLoss, TheHeirFeedsEveryoneWithinAThirdOfASecond) {
+  call.kill("ada");
+  call.run_for(2s);
+
+  EXPECT_EQ(elections(), 1U);
+  EXPECT_LT(call.gap("gus"), 333ms);
+  expect_the_call_goes_on("gus");
+}
+
+TEST_F(HostLoss, TheHeirMayDieAsItStands) {
+  call.when("", TraceKind::kStood, [&] { call.kill(call.steps("", TraceKind::kStood)[0].who); });
+  call.kill("ada");
+  call.run_for(3s);
+
+  EXPECT_LT(call.gap("gus"), 1s);
+  expect_the_call_goes_on("gus");
+}
+
+TEST_F(HostLoss, FourHostsMayDieOneAfterAnother) {
+  call.join_all({"hal", "ida"});
+  for (int deaths = 0; deaths < 4; ++deaths) {
+    call.kill(call.host());
+    call.run_for(2s);
+  }
+
+  EXPECT_EQ(elections(), 4U);
+  expect_the_call_goes_on("ida");
+}
+
+TEST_F(HostLoss, AWokenHostSendsNothingAndComesBackAsAChild) {
+  call.pause("ada", 3s);
+  call.run_for(5s);
+
+  EXPECT_EQ(call.count("ada", TraceKind::kOriginated), 0U);
+  EXPECT_EQ(elections(), 1U);
+  EXPECT_NE(call.parent("ada"), "");
+  EXPECT_LT(call.gap("gus"), 333ms);
+  expect_the_call_goes_on("ada");
+}
+
+TEST_F(HostLoss, ABriefStallChangesNothing) {
+  call.pause("ada", 100ms);
+  call.run_for(2s);
+
+  EXPECT_EQ(elections(), 0U);
+  EXPECT_EQ(call.missed("gus"), 0U);
+}
+
+TEST_F(HostLoss, AfterOneNeedlessChangeTheCallBearsSuchStalls) {
+  for (int stalls = 0; stalls < 4; ++stalls) {
+    call.pause(call.host(), 300ms);
+    call.run_for(20s);
+  }
+
+  EXPECT_EQ(elections(), 1U);
+}
+
+TEST_F(HostLoss, ACutOffHostFallsSilentAndSaysSo) {
+  call.partition({"ada", "gus"});
+  call.run_for(6s);
+
+  EXPECT_EQ(call.state("ada"), PeerState::kDisconnected);
+  EXPECT_EQ(call.state("gus"), PeerState::kDisconnected);
+  EXPECT_EQ(call.state("fay"), PeerState::kConnected);
+  call.heal();
+  expect_the_call_goes_on("gus");
+  EXPECT_EQ(elections(), 1U);
+}
+
+TEST_F(HostLoss, AHostThatIsHeardButDeafGivesWay) {
+  call.lose(kEverything).to("ada");
+  call.run_for(3s);
+  call.heal();
+
+  EXPECT_NE(call.host(), "ada");
+  EXPECT_LT(call.gap("gus"), 1s);
+  expect_the_call_goes_on("ada");
+}
+
+TEST_F(HostLoss, WithoutAMajorityNothingIsAcknowledgedUntilItIsBack) {
+  call.partition({"ada", "bo"});
+  call.partition({"cy"});
+  const Ticket ticket = call.chat("gus", "waits");
+  call.run_for(6s);
+  EXPECT_EQ(call.answer(ticket), Answer::kNone);
+  EXPECT_EQ(call.state("gus"), PeerState::kDisconnected);
+
+  call.heal();
+  EXPECT_EQ(call.await(ticket), Answer::kAcked);
+  EXPECT_TRUE(call.settle());
+}
+
+class EachElectionMessage : public HostLoss, public testing::WithParamInterface<MessageType> {
+ protected:
+  void lose_the_host_despite(Rule& rule) {
+    rule.times(8);
+    call.kill("ada");
+    call.run_for(3s);
+
+    EXPECT_GT(rule.hits(), 0U);
+    EXPECT_EQ(elections(), 1U);
+    EXPECT_LT(call.gap("gus"), 500ms);
+    expect_the_call_goes_on("gus");
+  }
+};
+
+TEST_P(EachElectionMessage, MayBeLost) { lose_the_host_despite(call.lose(GetParam())); }
+TEST_P(EachElectionMessage, MayBeRepeated) { lose_the_host_despite(call.repeat(GetParam(), 1s)); }
+TEST_P(EachElectionMessage, MayComeLate) { lose_the_host_despite(call.delay(GetParam(), 1s)); }
+
+INSTANTIATE_TEST_SUITE_P(Host, EachElectionMessage,
+                         Values(MessageType::kSuspicion, MessageType::kBallot, MessageType::kVote));
+
+class EachDisk : public HostLoss, public testing::WithParamInterface<DiskFate> {};
+
+TEST_P(EachDisk, AHostThatRestartsAtOnceComesBackAsAModerator) {
+  const Generation before = call.generation("ada");
+  call.kill("ada", GetParam());
+  call.restart("ada");
+
+  expect_the_call_goes_on("ada");
+  EXPECT_GT(call.generation("ada"), before);
+  EXPECT_LT(call.gap("gus"), 333ms);
+  EXPECT_EQ(call.await(call.order("ada", RequestKind::kMute, "gus")), Answer::kAcked);
+}
+
+TEST_P(EachDisk, TheWholeCallComesBackFromAPowerCut) {
+  for (const std::string& name : kEveryone) {
+    call.kill(name, name == "bo" ? GetParam() : DiskFate::kIntact);
+  }
+  call.run_for(1s);
+  for (const std::string& name : kEveryone) call.restart(name);
+
+  expect_the_call_goes_on("bo");
+}
+
+INSTANTIATE_TEST_SUITE_P(Host, EachDisk,
+                         Values(DiskFate::kIntact, DiskFate::kOld, DiskFate::kEmpty));
+
+}  // namespace
+}  // namespace lanternhall::story

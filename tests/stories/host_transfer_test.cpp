@@ -1,0 +1,183 @@
+#include "sim/transcript/names.h"
+#include "support/story.h"
+
+// Promises 2 to 4 for a planned change of host. In each story ada hosts and hands over to bo. The
+// speaker is fay, who is also a moderator, and gus listens.
+namespace lanternhall::story {
+namespace {
+
+using control::MessageType;
+using testing::Combine;
+using testing::Contains;
+using testing::Values;
+using testing::ValuesIn;
+
+constexpr Duration kPlannedGap = 300ms;
+
+class Transfer : public testing::Test {
+ protected:
+  void SetUp() override {
+    call.join_all({"ada", "bo", "cy", "di", "eli"});
+    ASSERT_TRUE(call.run_until([&] { return call.voters().size() == 5; }));
+    call.join_all({"fay", "gus"});
+    call.give_floor("fay");
+    ASSERT_EQ(call.await(call.order("ada", RequestKind::kPromote, "fay")), Answer::kAcked);
+    call.run_for(1s);
+    term = call.stats("ada").term;
+    call.mark();
+  }
+
+  Ticket hand_over() { return call.transfer_host("fay", "bo"); }
+
+  void expect_bo_hosts_without_a_break() {
+    call.run_for(2s);
+    EXPECT_EQ(call.host(), "bo");
+    EXPECT_EQ(call.stats("gus").term, term + 1);
+    EXPECT_LT(call.gap("gus"), kPlannedGap);
+    EXPECT_EQ(call.missed("gus"), 0U);
+  }
+
+  Story call;
+  Term term = 0;
+};
+
+TEST_F(Transfer, MovesTheTreeAndLosesNoPacket) {
+  EXPECT_EQ(call.await(hand_over()), Answer::kAcked);
+
+  expect_bo_hosts_without_a_break();
+  EXPECT_LT(call.gap("gus"), 100ms);
+  EXPECT_EQ(call.parent("ada"), "bo");
+}
+
+TEST_F(Transfer, SeatsASuccessorThatWasNoVoter) {
+  EXPECT_EQ(call.await(call.transfer_host("fay", "gus")), Answer::kAcked);
+
+  EXPECT_EQ(call.host(), "gus");
+  EXPECT_THAT(call.voters(), Contains("gus"));
+  EXPECT_LT(call.gap("cy"), 100ms);
+}
+
+TEST_F(Transfer, IsNotForAnOrdinaryMemberToAsk) {
+  EXPECT_EQ(call.await(call.transfer_host("gus", "gus")), Answer::kRefused);
+  EXPECT_EQ(call.host(), "ada");
+}
+
+TEST_F(Transfer, ComesFirstWhenTheHostLeaves) {
+  call.leave("ada");
+  call.run_for(2s);
+
+  EXPECT_EQ(call.diary("ada").all<StateChanged>().back().state, PeerState::kLeft);
+  EXPECT_LT(call.gap("gus"), 100ms);
+  EXPECT_EQ(call.missed("gus"), 0U);
+}
+
+TEST_F(Transfer, ComesFirstWhenTheHostIsAboutToSleep) {
+  call.tell("ada", [](Peer& peer, Time now) { peer.prepare_to_sleep(now); });
+  ASSERT_TRUE(call.run_until([&] { return call.peer("ada").ready_to_sleep(); }, 2s));
+  call.pause("ada");
+  call.run_for(2s);
+
+  EXPECT_LT(call.gap("gus"), 100ms);
+}
+
+TEST_F(Transfer, FollowsTheArrivalOfAFibrePeer) {
+  call.join("hal", {.link = kFibre});
+
+  EXPECT_TRUE(call.run_until([&] { return call.host() == "hal"; }));
+  EXPECT_LT(call.gap("gus"), 100ms);
+}
+
+TEST_F(Transfer, ThatNoVoterHearsOfRollsBackUnderANewerTerm) {
+  call.lose(MessageType::kBallot).from("bo");
+
+  EXPECT_EQ(call.await(hand_over()), Answer::kRefused);
+  call.run_for(2s);
+  EXPECT_EQ(call.host(), "ada");
+  EXPECT_GT(call.stats("gus").term, term + 1);
+  EXPECT_LT(call.gap("gus"), kPlannedGap);
+}
+
+template <class Body>
+Body body_of(Reader in) {
+  in.fixed<MessageType>();
+  return control::read<Body>(in);
+}
+
+struct Message {
+  const char* name;
+  Kind kind;
+  const char* from;
+  const char* to;  // empty for anyone
+  bool (*test)(Reader) = [](Reader) { return true; };
+};
+
+const Message kMessages[] = {{"Ask", tree::TransferAsk{}, "fay", "ada"},
+                             {"OrderToMove", tree::Evict{}, "ada", "gus"},
+                             {"OldHostsRescue", tree::Rescue{}, "ada", "bo"},
+                             {"TakeOver", MessageType::kAppend, "ada", "bo",
+                              [](Reader in) { return body_of<control::Append>(in).take_over; }},
+                             {"Ballot", MessageType::kBallot, "bo", ""},
+                             {"Vote", MessageType::kVote, "", "bo"},
+                             {"FirstAppend", MessageType::kAppend, "bo", "ada"},
+                             {"Release", MessageType::kAppendReply, "ada", "bo"}};
+
+class EachTransferMessage : public Transfer, public testing::WithParamInterface<Message> {
+ protected:
+  // Strikes the first copy, or the first to or from each of the four other voters.
+  void transfer_despite(Rule& rule) {
+    const Message& message = GetParam();
+    const bool to_or_from_all = *message.from == 0 || *message.to == 0;
+    rule.from(message.from).to(message.to).only_if(message.test).times(to_or_from_all ? 4 : 1);
+    const Ticket chat = call.chat("gus", "meanwhile");
+
+    EXPECT_EQ(call.await(hand_over()), Answer::kAcked);
+    expect_bo_hosts_without_a_break();
+    EXPECT_EQ(call.answer(chat), Answer::kAcked);
+    EXPECT_GT(rule.hits(), 0U);
+  }
+};
+
+TEST_P(EachTransferMessage, MayBeLost) { transfer_despite(call.lose(GetParam().kind)); }
+TEST_P(EachTransferMessage, MayBeRepeated) {
+  transfer_despite(call.repeat(GetParam().kind, 200ms));
+}
+TEST_P(EachTransferMessage, MayComeLate) { transfer_despite(call.delay(GetParam().kind, 1s)); }
+
+INSTANTIATE_TEST_SUITE_P(Host, EachTransferMessage, ValuesIn(kMessages),
+                         [](const auto& message) { return message.param.name; });
+
+using Death = std::tuple<Names, TransferPhase>;
+
+class EachTransferDeath : public Transfer, public testing::WithParamInterface<Death> {};
+
+TEST_P(EachTransferDeath, EndsWithOneHostAndEveryMessageOnce) {
+  const auto& [victims, phase] = GetParam();
+  ASSERT_EQ(call.await(call.chat("gus", "before")), Answer::kAcked);
+  call.when("ada", phase, [&, &victims = victims] {
+    call.chat("gus", "during");
+    for (const std::string& victim : victims) call.kill(victim);
+  });
+  const Ticket ticket = hand_over();
+  call.run_for(5s);
+
+  EXPECT_TRUE(call.settle());
+  EXPECT_NE(call.answer(ticket), Answer::kNone);
+  EXPECT_THAT(victims, testing::Not(Contains(call.host())));
+  EXPECT_THAT(call.chats("fay"), testing::ElementsAre("before", "during"));
+  EXPECT_LT(call.gap("gus"), 1s);
+}
+
+std::string death_name(const testing::TestParamInfo<Death>& death) {
+  std::string name;
+  for (const std::string& victim : std::get<Names>(death.param)) name += victim + "_";
+  return name.append("at_").append(sim::name_of(std::get<TransferPhase>(death.param)));
+}
+
+INSTANTIATE_TEST_SUITE_P(Host, EachTransferDeath,
+                         Combine(Values(Names{"ada"}, Names{"bo"}, Names{"cy"}, Names{"ada", "bo"}),
+                                 Values(TransferPhase::kPrepare, TransferPhase::kProbe,
+                                        TransferPhase::kCommit, TransferPhase::kDrain)),
+                         death_name);
+
+}  // namespace
+}  // namespace lanternhall::story
