@@ -49,6 +49,17 @@ def maybe_muted(history: History, name: str) -> list[Span]:
     return spans
 
 
+def missed_unmute(history: History, listener: Run, seat: int) -> list[Span]:
+    """A listener that is cut off from everyone cannot learn that a mute was lifted."""
+    cuts = history.faults(listener.name, *SILENCING)
+    speakers = {run.name for run in history.seats[seat]}
+    unmutes = ((history.log[event["index"]]["t"], event["t"])
+               for event in listener.printed("applied")
+               if event["kind"] == "unmute" and event["target"] in speakers)
+    return [(max(lifted, start), min(learnt, end))
+            for lifted, learnt in unmutes for start, end in cuts if lifted < end and start < learnt]
+
+
 def off_air(history: History, seat: int) -> list[Span]:
     """When nobody could be expected to hear this seat."""
     runs = history.seats[seat]
@@ -83,5 +94,6 @@ def _streams_at(history: History, run: Run, silent: list[list[Span]]) -> Iterato
     absent = not_listening(history, run)
     for seat in set(range(SPEAKERS)) - {run.seat}:
         waits = pairwise([run.start, *arrivals[seat], run.end])
+        excused = absent + silent[seat] + missed_unmute(history, run, seat)
         yield Stream(run, seat, [piece for wait in waits if wait[1] - wait[0] > NO_GAP_S
-                                 for piece in without(wait, absent + silent[seat])])
+                                 for piece in without(wait, excused)])
