@@ -57,7 +57,9 @@ void HopSender::offer(Stream& stream, const Stream::Slot& slot, uint8_t group_si
 
   if (alone) group_size = 1;
   if (std::popcount(block.offered) == group_size) block.size = group_size;
-  std::ignore = scarcity;
+  if (group_size == 0 || echo) return;
+  const uint32_t spare = spare_for(block, block.needed(), scarcity);
+  enqueue_spare(*id, spare, block.missing, priority);
 }
 
 void HopSender::enqueue(BlockId id, uint8_t part, Priority priority) {
@@ -66,11 +68,12 @@ void HopSender::enqueue(BlockId id, uint8_t part, Priority priority) {
   ++blocks_[id].underway;
 }
 
-// Copies of the known losses.
+// Parity stands in for any packet. Without it, the best to be had is copies of the likely losses.
 void HopSender::enqueue_spare(BlockId id, uint32_t count, uint32_t choices, Priority priority) {
+  const bool coded = blocks_[id].size > 1 && std::popcount(blocks_[id].missing) > 1;
   for (uint32_t left = choices; count > 0; --count) {
     if (left == 0) left = choices;
-    enqueue(id, lowest(left), priority);
+    enqueue(id, coded ? kParityPart : lowest(left), priority);
     left &= left - 1;
   }
 }
@@ -82,7 +85,7 @@ uint32_t HopSender::spare_for(const Block& block, uint32_t needed, float scarcit
   if (!in_time && (!block.damaged || block.superseded() || !block.stream->is_video())) return 0;
   Odds odds = path_.odds(now, block.born + (in_time ? kPlayable : kDecodable));
   if (block.stream->is_video()) odds.scarcity = scarcity;
-  return needed * spare_datagrams(1, odds);
+  return block.size > 1 ? spare_datagrams(needed, odds) : needed * spare_datagrams(1, odds);
 }
 
 Duration HopSender::on_report(const Report& report, float scarcity) {
@@ -131,9 +134,21 @@ void HopSender::repair(BlockId id, float scarcity) {
       block.echo || !block.stream->is_video() ? Priority::kAudio : Priority::kRepair;
   const uint32_t lost = block.again & block.missing;
 
+  // Without parity, each packet answers only for itself.
   int resends = std::popcount(lost);
-  if (block.size == 1 && block.underway > 0) return;
-  const int spare = static_cast<int>(spare_for(block, resends, scarcity));
+  int spare = 0;
+  if (block.size > 1) {
+    // What is underway may be enough, unless it is this same round and its margin has shrunk.
+    const bool same_round = now - block.repaired < path_.round_trip() / 2;
+    if (needed <= block.underway && !same_round) return;
+    const int wanted =
+        needed + static_cast<int>(spare_for(block, needed, scarcity)) - block.underway;
+    resends = std::clamp(needed - block.underway, 0, resends);
+    spare = std::max(wanted - resends, 0);
+  } else {
+    if (block.size == 1 && block.underway > 0) return;
+    spare = static_cast<int>(spare_for(block, resends, scarcity));
+  }
 
   context_.counters.packets_resent += resends;
   for (uint32_t left = lost; resends > 0; --resends, left &= left - 1) {
@@ -202,7 +217,7 @@ void HopSender::write_first(Priority priority, uint8_t status, Writer& out) {
   queue(priority).pop();
   Block& block = blocks_[job.block];
   const Stream& stream = *block.stream;
-  const Job repeated = Job{};
+  const Job repeated = block.echo || stream.is_video() ? Job{} : pick_previous_audio(block);
   write_header({job, repeated}, status, out);
 
   const Time arrival = context_.now + path_.one_way();
