@@ -35,6 +35,7 @@ class RendezvousProgram final : RendezvousServer::Output {
                 [this](const Address& from, ByteView datagram) {
                   server_.handle_datagram(loop_.now(), from, datagram);
                 }) {
+    socket_.answer_as_called();
     if (options.metrics.empty()) return;
     metrics_.emplace(loop_, parse_address(options.metrics),
                      [this] { return metrics_of(server_.counters()); });

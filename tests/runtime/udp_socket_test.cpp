@@ -67,6 +67,26 @@ TEST_P(Udp, APortInUseIsNamed) {
               fails_with(to_string(a.socket.address()) + ": Address already in use"));
 }
 
+TEST(UdpServer, AnswersFromTheAddressThatItWasCalledAt) {
+  for (const char* wildcard : {"0.0.0.0:0", "[::]:0"}) {
+    EventLoop loop;
+    UdpBuffers buffers(loop);
+    UdpSocket server(buffers, parse_address(wildcard), [&](const Address& from, ByteView datagram) {
+      server.send(from, datagram);
+      server.send(from, datagram);
+    });
+    server.answer_as_called();
+    std::vector<Address> answered_by;
+    UdpSocket client(buffers, parse_address("127.0.0.1:0"),
+                     [&](const Address& from, ByteView) { answered_by.push_back(from); });
+
+    const Address called{parse_address("127.0.0.2:0").ip, server.address().port};
+    client.send(called, Bytes(10));
+    run_until(loop, [&] { return answered_by.size() == 2; });
+    EXPECT_THAT(answered_by, testing::ElementsAre(called, called));
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(BothFamilies, Udp, testing::Values("127.0.0.1:0", "[::1]:0"));
 
 }  // namespace

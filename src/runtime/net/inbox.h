@@ -2,6 +2,7 @@
 
 #include <sys/socket.h>
 
+#include "runtime/net/control_messages.h"
 #include "runtime/net/udp_socket.h"
 
 namespace lanternhall {
@@ -11,7 +12,8 @@ class Inbox {
  public:
   Inbox();
 
-  void receive(int fd, const UdpSocket::Handler& handler);
+  // Sets `called` to each datagram's destination, if the socket reports that, before its handler.
+  void receive(int fd, Address& called, const UdpSocket::Handler& handler);
 
  private:
   static constexpr size_t kBatch = 32;
@@ -19,7 +21,7 @@ class Inbox {
   struct Slot {
     SocketAddress from;
     iovec vector;
-    alignas(cmsghdr) std::array<uint8_t, CMSG_SPACE(sizeof(int))> control;
+    ControlBuffer control;
   };
   // As large as UDP allows, so nothing is cut short. Pages that no datagram reaches cost nothing.
   using Buffer = std::array<uint8_t, 65536>;

@@ -1,7 +1,5 @@
 #include "runtime/net/outbox.h"
 
-#include <netinet/udp.h>
-
 #include <cerrno>
 
 namespace lanternhall {
@@ -13,7 +11,7 @@ constexpr size_t kMaxTrainBytes = 65'487;  // 65,535 less the IPv6 and UDP heade
 
 }  // namespace
 
-void Outbox::add(int fd, int family, const Address& to, ByteView datagram) {
+void Outbox::add(int fd, int family, const Address& from, const Address& to, ByteView datagram) {
   LANTERNHALL_REQUIRE(datagram.size() <= kMaxTrainBytes);
   if (fd != fd_ || queued_count_ == kCapacity || arena_used_ + datagram.size() > kArenaBytes) {
     flush();
@@ -32,7 +30,7 @@ void Outbox::add(int fd, int family, const Address& to, ByteView datagram) {
     train->total_bytes += datagram.size();
     ++train->count;
   } else {
-    trains_[train_count_++] = {to, datagram.size(), datagram.size(), 1, index, index};
+    trains_[train_count_++] = {from, to, datagram.size(), datagram.size(), 1, index, index};
   }
 }
 
@@ -71,26 +69,18 @@ void Outbox::describe(Train& train, iovec* vectors, msghdr& message) {
              .msg_namelen = to_socket_address(train.to, family_, train.name),
              .msg_iov = vectors,
              .msg_iovlen = train.count};
-  if (train.count == 1) return;
-  message.msg_control = train.control.data();
-  message.msg_controllen = train.control.size();
-  cmsghdr* control = CMSG_FIRSTHDR(&message);
-  control->cmsg_len = CMSG_LEN(sizeof(uint16_t));
-  control->cmsg_level = SOL_UDP;
-  control->cmsg_type = UDP_SEGMENT;
-  const auto segment_bytes = static_cast<uint16_t>(train.segment_bytes);
-  std::memcpy(CMSG_DATA(control), &segment_bytes, sizeof segment_bytes);
+  write_extras({train.from, train.count > 1 ? train.segment_bytes : 0}, family_, train.control,
+               message);
 }
 
 // The kernel refuses a train whose segments exceed the route's MTU (EINVAL or EMSGSIZE), or whose
 // device cannot checksum it (EIO). Single datagrams pass in both cases.
-void Outbox::recover(const Train& train, msghdr message, int error) {
+void Outbox::recover(Train& train, msghdr message, int error) {
   if (train.count == 1 || (error != EINVAL && error != EMSGSIZE && error != EIO)) {
     failures_ += train.count;
     return;
   }
-  message.msg_control = nullptr;
-  message.msg_controllen = 0;
+  write_extras({train.from}, family_, train.control, message);
   message.msg_iovlen = 1;
   for (size_t index = 0; index < train.count; ++index, ++message.msg_iov) {
     if (sendmsg(fd_, &message, 0) < 0) {

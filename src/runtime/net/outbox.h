@@ -6,7 +6,7 @@
 #include <memory>
 
 #include "core/boundary/driver.h"
-#include "runtime/net/addresses.h"
+#include "runtime/net/control_messages.h"
 
 namespace lanternhall {
 
@@ -14,8 +14,9 @@ namespace lanternhall {
 // address, such as a video frame for a child, cross the kernel as a single train (GSO).
 class Outbox {
  public:
-  // A datagram for another socket flushes what is queued first.
-  void add(int fd, int family, const Address& to, ByteView datagram);
+  // A datagram for another socket flushes what is queued first. A wildcard `from` is the kernel's
+  // choice.
+  void add(int fd, int family, const Address& from, const Address& to, ByteView datagram);
   void flush();
 
   uint64_t failures() const { return failures_; }
@@ -31,6 +32,7 @@ class Outbox {
 
   // Segments of one size, of which only the last may be shorter.
   struct Train {
+    Address from;
     Address to;
     size_t segment_bytes;
     size_t total_bytes;
@@ -38,12 +40,12 @@ class Outbox {
     size_t first;
     size_t last;
     SocketAddress name;
-    alignas(cmsghdr) std::array<uint8_t, CMSG_SPACE(sizeof(uint16_t))> control;
+    ControlBuffer control;
   };
 
   Train* train_for(const Address& to, size_t bytes);
   void describe(Train& train, iovec* vectors, msghdr& message);
-  void recover(const Train& train, msghdr message, int error);
+  void recover(Train& train, msghdr message, int error);
 
   int fd_ = -1;
   int family_ = AF_INET;

@@ -61,12 +61,22 @@ UdpSocket::UdpSocket(UdpBuffers& buffers, const Address& local, Handler handler)
       address_(local),
       fd_(bind_udp(address_)),
       handler_(std::move(handler)),
-      watch_(buffers.loop_, fd_.get(), [this] { buffers_.inbox_->receive(fd_.get(), handler_); }) {}
+      watch_(buffers.loop_, fd_.get(),
+             [this] { buffers_.inbox_->receive(fd_.get(), called_, handler_); }) {}
 
 UdpSocket::~UdpSocket() { buffers_.flush(); }
 
 void UdpSocket::send(const Address& to, ByteView datagram) {
-  buffers_.outbox_->add(fd_.get(), family_of(address_), to, datagram);
+  const bool can_reach = !is_wildcard(called_) && is_v4(called_) == is_v4(to) &&
+                         is_loopback(called_) == is_loopback(to);
+  buffers_.outbox_->add(fd_.get(), family_of(address_), can_reach ? called_ : Address{}, to,
+                        datagram);
+}
+
+void UdpSocket::answer_as_called() {
+  if (!is_wildcard(address_)) return;
+  is_v4(address_) ? prefer(fd_, IPPROTO_IP, IP_PKTINFO, 1)
+                  : prefer(fd_, IPPROTO_IPV6, IPV6_RECVPKTINFO, 1);
 }
 
 }  // namespace lanternhall

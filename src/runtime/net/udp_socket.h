@@ -45,11 +45,15 @@ class UdpSocket {
 
   // Queues a copy. Datagrams for one address keep their order. Never blocks or throws.
   void send(const Address& to, ByteView datagram);
+  // For a server on a wildcard address: sends from the address that the latest datagram was sent
+  // to. A NAT lets in no answer from any other, and the kernel would choose by its routes.
+  void answer_as_called();
   const Address& address() const { return address_; }
 
  private:
   UdpBuffers& buffers_;
   Address address_;
+  Address called_;
   Descriptor fd_;
   Handler handler_;
   Watch watch_;
