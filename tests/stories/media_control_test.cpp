@@ -65,6 +65,24 @@ TEST(MediaOrders, ARelayWhoseLogIsBehindDoesNotEnforceAMuteThatHasEnded) {
   EXPECT_GT(call.missed("fay"), 0U);
 }
 
+TEST(MediaOrders, AMuteThatTheHostAcknowledgedAsItDiedBindsItsHeir) {
+  const Names others{"bo", "cy", "di", "eve"};
+  Story call;
+  call.join("ada");
+  call.join_all(others);
+  call.run_for(3s);
+  const Ticket mute = call.order("ada", RequestKind::kMute, "eve");
+  call.run_for(5ms);
+  call.lose(Channel::kLog).from("ada");  // the voters get the entry, but never hear of its commit
+  ASSERT_EQ(call.await(mute), Answer::kAcked);
+  call.kill("ada");
+  keep_talking(call, "eve", 1s);
+
+  // The checker does not know these packets, so delivering one is a violation.
+  EXPECT_NE(call.host(), "");
+  EXPECT_EQ(call.diary("cy").all<Applied>().back().kind, EventKind::kMute);
+}
+
 TEST(MediaOrders, AKickedMemberGetsNoMoreMedia) {
   Story call;
   call.join_all({"ada", "bo", "cy", "di"});

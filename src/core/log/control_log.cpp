@@ -196,6 +196,20 @@ bool ControlLog::outclassed_by(MemberId member) const {
   return leader_ && leader_->seating().outclassed_by(member);
 }
 
+bool ControlLog::silences(MemberId member) const {
+  if (roster().silenced(member)) return true;
+  const Member* known = hosting() ? roster().find(member) : nullptr;
+  if (known == nullptr) return false;
+  const Store& store = replica_.store;
+  for (Position at = replica_.ledger.applied() + 1;
+       at <= store.last() && store.term_at(at) < replica_.tenure.term; ++at) {
+    const Entry entry = store.entry_at(at);
+    const bool silencing = entry.kind == EntryKind::kMute || entry.kind == EntryKind::kKick;
+    if (silencing && entry.name == known->name) return true;
+  }
+  return false;
+}
+
 bool ControlLog::must_hand_over() const { return leader_ && leader_->must_hand_over(); }
 
 void ControlLog::prepare_transfer(MemberId to) {

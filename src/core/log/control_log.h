@@ -46,6 +46,8 @@ class ControlLog {
   uint64_t incarnation() const { return replica_.incarnation; }
   const Roster& roster() const { return replica_.ledger.roster(); }
   bool is_voter() const;
+  // Muted or kicked. A new host also obeys orders that the last one may have acknowledged.
+  bool silences(MemberId member) const;
 
   // The newest host that this peer knows to have begun, and its term.
   MemberId host() const { return replica_.host; }

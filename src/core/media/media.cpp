@@ -127,6 +127,7 @@ void Media::review_if_due() {
   if (choice_.review(now)) relay_.originate_backlog();
   uploads_.retarget();
   intake_.forget_quiet_speakers();
+  relay_.update_silenced();
   relay_.announce_speakers();
   streams_.retire_quiet(now);
 }

@@ -25,7 +25,7 @@ Relay::Relay(Context& context, const Transport& transport, const ControlLog& log
 // its own log may be behind, and only its application goes without.
 Stream* Relay::open_stream(const StreamName& name, Stage stage) {
   Stream* stream = streams_.find_live(name);
-  const bool silenced = stream != nullptr ? stream->silenced : log_.roster().silenced(name.speaker);
+  const bool silenced = stream != nullptr ? stream->silenced : log_.silences(name.speaker);
   if (silenced && stage == Stage::kHeld) return nullptr;
   if (stream == nullptr) stream = streams_.open(name);
   if (stream != nullptr) stream->silenced = silenced;
@@ -34,7 +34,7 @@ Stream* Relay::open_stream(const StreamName& name, Stage stage) {
 
 void Relay::update_silenced() {
   for (Stream* stream : streams_.live()) {
-    stream->silenced = log_.roster().silenced(stream->name().speaker);
+    stream->silenced = log_.silences(stream->name().speaker);
   }
 }
 
