@@ -97,8 +97,8 @@ class Call::Engine final : CallSession::Listener {
   CallSession& session() { return session_; }
   RequestId submit(Request request) {
     request.id = ++last_request_;
-    session_.submit(request);
-    return request.id;
+    session_.submit(std::move(request));
+    return last_request_;
   }
   void publish(Track track, ByteView packet) {
     session_.publish((track == Track::kAudio ? audio_ : video_).inspect(packet));

@@ -37,7 +37,7 @@ def test_events_have_the_documented_fields(call: Call) -> None:
     assert without_time(say(bo, b'{"do":"mute","request":2,"target":"ada"}', "refused")) == {
         "event": "refused", "request": 2, "why": "not a moderator",
     }
-    ada.request("mute", target="bo").acked()
+    ada.request("mute", target=" bo ").acked()
     assert without_time(bo.wait_for("applied", kind="mute")) == {
         "event": "applied", "index": index + 1, "kind": "mute", "from": "ada", "target": "bo",
     }
@@ -128,6 +128,12 @@ def test_a_full_disk_acknowledges_nothing_until_there_is_room(call: Call) -> Non
     assert not chat.answers and not ada.events("applied", kind="chat")
     resource.prlimit(pid, resource.RLIMIT_FSIZE, room)
     chat.acked()
+
+
+def test_a_host_is_warned_of_a_rendezvous_that_does_not_answer(call: Call) -> None:
+    call.rendezvous.kill()
+    (ada,) = call.gather(1)
+    assert f"{call.rendezvous.address} does not answer" in ada.wait_for("warning")["why"]
 
 
 def test_an_oversized_packet_is_dropped_with_a_warning(call: Call) -> None:

@@ -30,6 +30,7 @@ CallSession::CallSession(EventLoop& loop, const CallOptions& options, Listener& 
   Membership membership = open_membership(options, address());
   profile_ = std::move(membership.profile);
   warnings_ = std::move(membership.warnings);
+  for (const Address& server : membership.config.rendezvous) rendezvous_.watch(server);
   state_dir_ = membership.folder.path();
   store_ = std::make_unique<Store>(
       loop, disk_thread_, std::move(membership.folder),
@@ -39,8 +40,9 @@ CallSession::CallSession(EventLoop& loop, const CallOptions& options, Listener& 
       std::make_unique<Peer>(std::move(membership.config), membership.stored, driver, boot_time());
 }
 
-void CallSession::submit(const Request& request) {
+void CallSession::submit(Request request) {
   if (!is_utf8(request.text)) return notify(Refused{request.id, "the text is not valid UTF-8"});
+  request.target = std::string(trimmed(request.target));  // as names are
   peer_->submit(boot_time(), request);
 }
 
@@ -77,6 +79,10 @@ std::vector<Figure> CallSession::figures() const {
 
 void CallSession::send(const Address& to, ByteView datagram, Cargo /*cargo*/) {
   socket_.send(to, datagram);
+  if (rendezvous_.on_sent(to)) {
+    warnings_.push_back("the rendezvous " + to_string(to) +
+                        " does not answer, so nobody can join through it");
+  }
 }
 
 void CallSession::write(DiskWrite write) { store_->write(std::move(write)); }
@@ -92,6 +98,7 @@ void CallSession::notify(const Event& event) { events_.push_back(event); }
 
 void CallSession::on_datagram(const Address& from, std::span<uint8_t> datagram) {
   if (loss_ > 0 && loss_draws_.chance(loss_)) return;
+  rendezvous_.on_received(from);
   peer_->handle_datagram(boot_time(), from, datagram);
 }
 

@@ -8,6 +8,7 @@
 #include "runtime/net/udp_socket.h"
 #include "runtime/session/figures.h"
 #include "runtime/session/membership.h"
+#include "runtime/session/rendezvous_watch.h"
 #include "runtime/state/store.h"
 
 namespace lanternhall {
@@ -33,7 +34,7 @@ class CallSession final : private Driver {
   // Throws std::runtime_error, naming the cause.
   CallSession(EventLoop& loop, const CallOptions& options, Listener& listener);
 
-  void submit(const Request& request);
+  void submit(Request request);
   // False if the payload is over kMaxPayloadBytes.
   bool publish(const MediaPacket& packet);
   void request_keyframe(MemberId speaker);
@@ -78,6 +79,7 @@ class CallSession final : private Driver {
   std::deque<Event> events_;
   std::vector<std::string> warnings_;
   std::string disk_failure_;
+  RendezvousWatch rendezvous_;
   FreezeMeter freezes_;
   uint64_t oversized_dropped_ = 0;
   uint64_t disk_failures_ = 0;
