@@ -10,7 +10,7 @@ from pathlib import Path
 
 from tests.outside import media
 from tests.outside.network import RENDEZVOUS, address
-from tests.outside.plan import SPEAKERS
+from tests.outside.plan import SPEAKERS, Plan
 from tests.outside.process import DIES_WITH_US, Process
 from tests.outside.record import RecordWriter
 
@@ -30,13 +30,13 @@ class Member:
 
 
 class Call:
-    def __init__(self, program: Path, folder: Path, record: RecordWriter, size: int,
-                 draw: random.Random) -> None:
-        self.size = size
-        self.draw = draw
+    def __init__(self, program: Path, folder: Path, record: RecordWriter, plan: Plan) -> None:
+        self.size = plan.size
+        self.draw = random.Random(plan.seed)
         self.record = record
         self.invite = ""
         self.seats: dict[int, Member] = {}
+        self._leaf_seats = plan.leaf_seats
         self._program = program
         self._folder = folder
         self._runs = itertools.count()
@@ -77,6 +77,7 @@ class Call:
     async def admit(self, seat: int, fibre: bool = False) -> Member:
         # Few slots force a deep tree, and leave room for everyone after two faults.
         slots = self.draw.choice((2, 2, 3) if self.size < 10 or seat < 8 else (0, 2, 3, 4, 8))
+        slots = 0 if seat in self._leaf_seats else slots
         member = Member(f"p{next(self._people)}", seat, 8 if fibre else slots,
                         FIBRE_KBPS if fibre else self.draw.choice((10_000, 20_000, 30_000)))
         await self.start(member, "new")

@@ -47,6 +47,7 @@ class Plan:
     size: int
     delayed: bool  # Home links, with round trips of 10 to 70 ms. Otherwise a LAN.
     episodes: tuple[Episode, ...]
+    leaf_seats: tuple[int, ...] = ()  # These take no children, however few the others are.
 
 
 def _fault(draw: random.Random, action: str, at: float) -> Step:
@@ -85,7 +86,7 @@ def full_plan(seed: int, size: int) -> Plan:
     away = Step(draw.choice(("cut_both", "cut_in", "cut_out", "pause", "restart_old")),
                 draw.choice(VICTIMS), 0.5, EXPIRY_S + 4)
     episodes.append(Episode("faults", draw.choice(LOSSES), (away, *_orders(draw))))
-    return Plan(seed, size, seed % 4 != 0, tuple(episodes))
+    return Plan(seed, size, seed % 4 != 0, tuple(episodes), (2, 5) if seed % 3 == 0 else ())
 
 
 def short_plan(seed: int) -> Plan:

@@ -32,7 +32,7 @@ class Recorder:
         self._path = path
         self._record = RecordWriter(path)
         self._network = Network()
-        self._call = Call(program, folder, self._record, plan.size, random.Random(plan.seed))
+        self._call = Call(program, folder, self._record, plan)
         self._backed_up: set[str] = set()
         self._plumbing: list[RunQueueWatch] = []
         if plan.delayed:
