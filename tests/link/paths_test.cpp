@@ -126,6 +126,22 @@ TEST(Paths, ADirectPathThatFailsOneWayIsRelayedUntilItWorksAgain) {
   EXPECT_EQ(b.path_to(a), Path::kDirect);
 }
 
+TEST(Paths, AMemberThatHearsButIsNotHeardTakesARelay) {
+  Mesh mesh;
+  mesh.join(kOpen);
+  Node& speaker = mesh.join(kCone);
+  Node& host = mesh.join(kCone);
+  for (int tick = 0; tick < 1000; ++tick) {
+    if (tick == 50) mesh.block(speaker, host);
+    speaker.say(host, "audio");
+    host.say(speaker, "feed");
+    mesh.run_for(20ms);
+  }
+  mesh.run_for(2 * kOneWay);
+  EXPECT_GE(host.heard.size(), 1000 - 1s / 20ms);
+  EXPECT_EQ(speaker.heard.size(), 1000);
+}
+
 struct Roam {
   Options mover;
   Options first;

@@ -6,6 +6,10 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
+bool holds(const Bytes& whole, const auto& part) {
+  return std::search(whole.begin(), whole.end(), part.begin(), part.end()) != whole.end();
+}
+
 // Two members, and a copy of all that the second has sent the first.
 class Trust : public testing::Test {
  protected:
@@ -43,8 +47,8 @@ TEST_F(Trust, NeitherTextNorKeysShowOnTheWire) {
   const std::string text = "a secret between members";
   intercept(text);
   for (const Packet& packet : recorded) {
-    EXPECT_TRUE(std::ranges::search(packet.bytes, text).empty());
-    EXPECT_TRUE(std::ranges::search(packet.bytes, bo.links().self().key).empty());
+    EXPECT_FALSE(holds(packet.bytes, text));
+    EXPECT_FALSE(holds(packet.bytes, bo.links().self().key));
   }
 }
 

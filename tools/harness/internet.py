@@ -44,7 +44,7 @@ class Machine(Network):
         holder = self.spawn(command, subprocess.PIPE, subprocess.PIPE)
         assert holder.stdout and holder.stdout.read(1), "cannot make a namespace"
         self.pid = holder.pid
-        self._entry = ["nsenter", f"--target={self.pid}", "-U", "-n", "-m", "--preserve-credentials"]
+        self._entry = ["nsenter", f"-t{self.pid}", "-U", "-n", "-m", "--preserve-credentials"]
         self.run("ip link set lo up")
 
     def run(self, script: str, text: str = "") -> None:

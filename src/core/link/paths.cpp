@@ -9,6 +9,7 @@ namespace {
 constexpr Duration kKeepalive = 11s;
 // A member that is sent to but not heard is probed after this. A relay is one more thing to fail.
 constexpr Duration kDoubtDirectAfter = 1500ms;
+constexpr Duration kDoubtStreamAfter = 500ms;
 constexpr Duration kDoubtRelayedAfter = 250ms;
 constexpr Duration kInUseFor = 1s;
 
@@ -167,9 +168,10 @@ Duration Paths::retry_wait(const Link& link) {
 
 void Paths::on_used(Link& link) {
   const Time now = context_.now;
-  link.last_used = now;
+  const bool streaming = now - std::exchange(link.last_used, now) < kDoubtStreamAfter / 2;
   if (!link.route.direct()) follow_live_relay(link);
-  const Duration patience = link.route.direct() ? kDoubtDirectAfter : kDoubtRelayedAfter;
+  Duration patience = streaming ? kDoubtStreamAfter : kDoubtDirectAfter;
+  if (!link.route.direct()) patience = kDoubtRelayedAfter;
   if (now - std::max(link.route_heard, link.last_probed) < patience) return;
   // Most messages are answered, which makes the probe needless.
   link.doubt_due = std::min(link.doubt_due, now + answer_time(link));
@@ -202,8 +204,10 @@ void Paths::on_heard(Link& link, const Route& route) {
     if (route.direct()) link.hint = route.address;
     const bool same_kind = route.direct() == link.route.direct();
     // From a relay to a direct route takes an answer, which shows that it works both ways.
-    const bool yields =
-        same_kind ? silence >= kRouteYieldsAfter : !route.direct() && silence >= kDirectYieldsAfter;
+    // A member that sends more than probes through a relay has stopped hearing this peer directly.
+    const Time trusted_at = link.after_probe ? link.route_heard : link.answered_at;
+    const bool yields = same_kind ? silence >= kRouteYieldsAfter
+                                  : !route.direct() && now - trusted_at >= kDirectYieldsAfter;
     if (!lost && !yields) return;
     adopt(link, route);
   }
@@ -220,7 +224,7 @@ void Paths::adopt(Link& link, const Route& route) {
   }
   contact.path = path;
   link.route = route;
-  link.route_heard = context_.now;
+  link.route_heard = link.answered_at = context_.now;
   link.unanswered = 0;
   schedule(link, context_.now + retry_wait(link));
 }
@@ -264,6 +268,7 @@ void Paths::on_answer(Link& link, const Route& route, Time asked) {
   if (better || (route != link.route && link.unanswered >= kLostAfter)) adopt(link, route);
   if (route != link.route) return;
   link.unanswered = 0;
+  link.answered_at = context_.now;
   sample_round_trip(link, context_.now - asked);
   Duration wait = keepalive(link);
   if (link.told_version < identity_.details().version) wait = kInUseFor;
