@@ -1,0 +1,37 @@
+# A link to every member
+
+## The problem
+After a death, a peer may need any other within one round trip: a standby, the heir, a voter, a
+second and third rescue. Between two NATs, first contact takes a third party and at least one and a
+half round trips, and the third party is often the one that died.
+
+## Options
+| option | verdict |
+| --- | --- |
+| Links on demand, with the standby and council kept warm | Not built. Every part above would have to say in advance whom it might need, and a wrong guess lands in the p99 |
+| A link to everyone | Built. Its cost grows with the square of the call, so that is what was measured |
+
+## What it costs
+| | |
+| --- | --- |
+| A quiet call of 60 | 3.7 kbit/s sent by the average member |
+| Memory | 688 bytes a link and 96 a contact, before the cipher's contexts |
+| Share of all bytes sent, joins included | 0.29% on `evening.toml`, 0.68% on `regional-outage.toml`, 0.19% on `loss-20.toml` (seed 502, 80 to 200 calls, counters added to 040b6f3) |
+| Share of control datagrams, in the same runs | 12%, 19% and 5% |
+| Simulator time | About 13%, nearly all of it sealing and opening, which any design pays |
+
+## What went wrong
+- **One member carried the relayed paths.** A newcomer relayed through whoever had introduced it, and
+  that member sent 12.8 kbit/s in the call of 60. Drawing relays at random, once there are a dozen
+  to choose from, gave 11.0. Relayed links need no keepalive for the NAT's sake, and halving theirs
+  brought the worst under 10.
+- **Probing every link that was sent to.** The probe was meant to be cancelled by any answer, and at
+  first it was not. It now has its own timer, which any datagram clears.
+- **Hearing a member was taken to mean that it hears us.** With one direction cut and both ends
+  sending, the end that still heard never left the dead path: 50 of 1,000 messages arrived. A flag
+  on probes, "I cannot hear you", was tried first. Set after three unanswered probes, it fired on
+  plain 20% loss. Set after five, it never fired, because its sender had already moved to a relay.
+  That move is itself the signal, so now a peer follows when more than probes come through a relay.
+  Under a second is lost, with no new field.
+- **Loss from gaps in numbers** would count probes sent to addresses that lead nowhere. Gaps next to
+  a probe are ignored, which leaves a quiet link with no figure, so it borrows the peer's overall one.

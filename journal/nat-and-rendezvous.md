@@ -1,0 +1,41 @@
+# NATs and the rendezvous
+
+## Symmetric NATs
+A symmetric NAT and a port-restricted one cannot meet from one socket each. Guessing the port means
+scanning some 30,000 of them, and the birthday trick needs hundreds of sockets. Relaying at the
+rendezvous would make it a media server. So such pairs go through a member with no NAT, and a call
+without one says why.
+
+That is the far tail of `join_ms` on `evening.toml`. The five slowest joins of 200 calls (seed 13)
+took from 3 to 69 s. Four were traced, and in each a symmetric peer had arrived before any member
+without a NAT. In one call the creator was symmetric and all eight others were behind cones, so
+nobody ever got in. The p99 was 1,130 to 1,376 ms over four other seeds, so the target of 1,500
+holds with little to spare, and would not with many more symmetric NATs.
+
+Taking an unsolicited datagram as proof of an open port was considered and dropped. Holes made by
+the previous run on the same port would pass for one.
+
+## A relay that dies
+Finding out by probes takes 250 ms of silence, a probe and a retry. But any member without a NAT can
+stand in, and a symmetric peer's parent is always one. So a path in use moves, without asking, to
+such a member that was heard in the last 120 ms. In the test at most 160 ms of a stream is lost.
+
+## How often anchors refresh
+A restarted server is empty until an anchor's next refresh, and a newcomer may wait only 6 s.
+
+| schedule | requests a second for each call, by arithmetic | result |
+| --- | --- | --- |
+| Three anchors, each at two servers every 10 s | 0.6 | The search found newcomers that waited over 6 s |
+| The first anchor every 4 s, the others every 15 s | 0.77 | Up to 12 s still: a member that became first kept its slow timer. And when the first was the one that roamed, nobody was quick |
+| Each server has its own quick anchor, at 3.2 s | 0.89 | Under 4.5 s from restart to join, whichever member roams. Kept |
+
+## Retries were the load
+At first an anchor retried a silent server every 3 s at most, with padded lookups.
+
+| | before | after |
+| --- | --- | --- |
+| One of three servers killed, under 40,000 calls | 150,000 requests a second, and most joins failed | 70,000, and none failed |
+| All servers return after 12 s (`regional-outage.toml`, 200 calls, seed 502) | 968 requests in the busiest second | 406 |
+
+Now anchors try a failing server only at their usual pace. The first row overstates the gain: that
+run had one load process, which was itself saturated, and the second had six.
