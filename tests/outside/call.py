@@ -36,6 +36,7 @@ class Call:
         self.record = record
         self.invite = ""
         self.seats: dict[int, Member] = {}
+        self.processes: list[Process] = []  # Those that have ended too.
         self._leaf_seats = plan.leaf_seats
         self._program = program
         self._folder = folder
@@ -112,6 +113,7 @@ class Call:
                 *DIES_WITH_US, self._program, *command, "--json", start_new_session=True,
                 stdin=asyncio.subprocess.PIPE, stdout=asyncio.subprocess.PIPE, stderr=log)
         member.process = Process(self.record, run, child, stderr)
+        self.processes.append(member.process)
 
     async def back_up(self, member: Member) -> None:
         """Keeps the copy that a later restart with `old` state will use."""

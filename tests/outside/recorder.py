@@ -96,7 +96,7 @@ class Recorder:
         processes = {member.name: member.process for member in self._call.running()}
         waiting = [(each, set(each.unanswered)) for each in processes.values()]
         await until(lambda: not any(each.unanswered & asked for each, asked in waiting))
-        newest = max((each.last("applied", "index") or 0 for each in processes.values()), default=0)
+        newest = max(each.last("applied", "index") or 0 for each in self._call.processes)
         await until(lambda: all((each.last("applied", "index") or 0) >= newest
                                 for each in processes.values()), deadline - now())
         while True:
