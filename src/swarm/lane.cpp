@@ -101,23 +101,27 @@ void Lane::work() {
     }
     task.call->run(task);
   }
-  if (next_task_ < turn_.size()) return timer_.set(facilities_.loop.now() + 1us);
-
-  if (turn_began_ >= next_exchange_) {
-    next_exchange_ = turn_began_ + kExchangeInterval;
-    if (turn_began_ < measured_until_)
-      (turn_began_ < measured_from_ ? cpu_at_start_ : cpu_at_end_) = thread_cpu_time();
+  const bool turn_is_over = next_task_ == turn_.size();
+  // Less a margin: tasks wait for the end of their turn, and a blow is noted a moment early.
+  if (turn_is_over) complete_until_ = turn_began_ - 2 * TaskQueue::kTurn;
+  if (facilities_.now >= next_exchange_) {
+    const Time now = facilities_.now;
+    next_exchange_ = now + kExchangeInterval;
+    if (now < measured_until_)
+      (now < measured_from_ ? cpu_at_start_ : cpu_at_end_) = thread_cpu_time();
     if (is_done()) return facilities_.loop.stop();
-    // A blow is noted a moment before its time.
-    exchange_notes(ended_at_ == kNever ? turn_began_ - 2 * TaskQueue::kTurn : kNever);
+    exchange_notes(ended_at_ == kNever ? complete_until_ : kNever);
   }
-  // Asleep, and not waiting on the sockets: a wake-up for each datagram costs more than the
-  // datagram.
+  if (turn_is_over) rest();
+  timer_.set(facilities_.loop.now() + 1us);
+}
+
+// Asleep, and not waiting on the sockets: a wake-up for each datagram costs more than the datagram.
+void Lane::rest() {
   facilities_.buffers.flush();
   const Time next_turn =
       std::min(facilities_.tasks.taken_until() + TaskQueue::kTurn, next_exchange_);
   std::this_thread::sleep_for(next_turn - facilities_.machine.clock.now());
-  timer_.set(facilities_.loop.now() + 1us);
 }
 
 // Most of a task's cost is fetching its peer from memory, so each peer's tasks run together. The

@@ -24,6 +24,7 @@ class Lane final : private Neighbour::Listener {
  private:
   void work();
   void begin_turn();
+  void rest();
   void read_clock();
   void exchange_notes(Time complete_until);
   void send_heartbeat(MachineIndex to, Heartbeat head, ByteView notes);
@@ -44,6 +45,7 @@ class Lane final : private Neighbour::Listener {
   std::vector<Task> turn_;
   size_t next_task_ = 0;
   Time turn_began_;
+  Time complete_until_ = kLongAgo;
   Time measured_from_;
   Time measured_until_;
   Time next_exchange_ = kLongAgo;

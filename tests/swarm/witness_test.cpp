@@ -81,6 +81,16 @@ TEST_F(Witnessed, DoesNotCallALostPeerOrphanedForMediaThatOnlyItsMachineSaw) {
   EXPECT_EQ(results.violation_count(), 0);
 }
 
+TEST(Roles, KnowEachMembersUplinkSoThatAFloorCanPassToAnyone) {
+  check::Results results;
+  Witness witness({}, results, true, 0);
+  for (Seat seat = 0; seat < 2; ++seat) {
+    witness.follow({Time{}, seat, Seated{{.access = {.up_kbps = 5000}}}});
+    witness.follow({Time{}, seat, Started{.id = MemberId{1U + seat}}});
+  }
+  EXPECT_FALSE(witness.roles().is_cut_off(1));
+}
+
 TEST(Notes, EveryTruncationIsRefused) {
   std::array<uint8_t, kMaxNoteBytes> buffer{};
   Writer out(buffer);

@@ -16,7 +16,6 @@ class FleetClock {
 
   void start_in(Duration wait) { zero_ = boot_time() + wait; }
   Time now() const { return Time{boot_time() - zero_.load(std::memory_order_relaxed)}; }
-  Time boot_time_at(Time time) const { return zero_.load() + time.time_since_epoch(); }
 
   void hear(Time theirs) {
     Time zero = zero_.load();

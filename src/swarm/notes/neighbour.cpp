@@ -78,7 +78,7 @@ void Neighbour::receive(Time now, const Heartbeat& head, ByteView notes) {
   }
   newest_serial_ = std::max(newest_serial_, head.serial);
   heard_at_ = std::max(now, Time{});
-  last_word_ = std::max(last_word_, said);
+
   clock_error_ = std::min(clock_error_, std::chrono::abs(now - said));
   suspect(false);
 
@@ -89,6 +89,7 @@ void Neighbour::receive(Time now, const Heartbeat& head, ByteView notes) {
   }
   take(head.offset, notes);
   if (received_ >= head.written) {
+    last_word_ = std::max(last_word_, said);
     complete_until_ = std::max(complete_until_, Time{Duration{head.complete_until_us}});
   }
 }
@@ -125,7 +126,9 @@ void Neighbour::read_notes() {
     left = stream.remaining();
     const uint64_t call = in.varint();
     Note note = decode_note(in);
-    if (in.ok()) listener_.on_note(machine_, call, std::move(note));
+    if (!in.ok()) continue;
+    last_word_ = std::max(last_word_, note.time);
+    listener_.on_note(machine_, call, std::move(note));
   }
   unread_.erase(unread_.begin(), unread_.end() - left);
 }

@@ -92,7 +92,7 @@ class Neighbour {
   std::map<uint64_t, Bytes> early_;
   Time complete_until_ = kLongAgo;
   Time heard_at_;
-  Time last_word_ = kLongAgo;  // by its own clock
+  Time last_word_ = kLongAgo;  // by its own clock, and with no note missing before it
   bool suspected_ = false;
   bool whole_ = false;
   bool given_up_ = false;

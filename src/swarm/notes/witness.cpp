@@ -66,8 +66,8 @@ void Witness::hear(Note note) { heard_.emplace(note.time, std::move(note)); }
 
 void Witness::follow(const Note& note) {
   if (!roles_ || std::holds_alternative<Struck>(note.fact)) return;
-  if (std::holds_alternative<Seated>(note.fact)) {
-    roles_->read(note.time, note.seat, Seated{{.local = false}});
+  if (const auto* seated = std::get_if<Seated>(&note.fact)) {
+    roles_->read(note.time, note.seat, Seated{{seated->member.name, seated->member.access, false}});
   } else {
     roles_->read(note);
   }
