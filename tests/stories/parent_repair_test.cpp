@@ -101,7 +101,7 @@ TEST_F(ParentFails, CandidatesThatFailedAreAskedAgain) {
 }
 
 TEST_F(ParentFails, HeavyLossAloneMovesNobody) {
-  call.impair({"ada", "bo", "cy", "di", "eli", "fay", "gus"}, {.loss = 0.2});
+  call.impair({"ada", "bo", "cy", "di", "eli", "fay", "gus"}, {.loss = {.share = 0.2}});
   call.run_for(2s);
   call.mark();
   call.run_for(50s);

@@ -6,8 +6,8 @@ namespace {
 // Whatever has no deadline of its own is looked at this often.
 constexpr Duration kTickInterval = 100ms;
 // A relay renews often, so that its parent can soon give a dead one's slot to the orphans.
-constexpr Duration kRelayRenewal = 100ms;
-constexpr Duration kLeafRenewal = 250ms;
+constexpr Duration kRelayRenewal = 200ms;
+constexpr Duration kLeafRenewal = 500ms;
 
 }  // namespace
 
