@@ -152,6 +152,19 @@ TEST(MediaUplink, ARelayShedsChildrenWhileItIsSlowAndIsTrustedAgainAfterwards) {
   EXPECT_TRUE(call.run_until([&] { return call.stats("cy").uplink_kbps > 10'000; }, 40s));
 }
 
+TEST(MediaUplink, ARouteThatGetsLongerOneWayIsNotAQueue) {
+  Story call({.video_kbps = 900});
+  call.join_all({"ada", "bo"});
+  call.run_for(3s);
+  call.mark();
+  call.delay(kEverything, 60ms).from("ada");
+  for (int second = 0; second < 10; ++second) {
+    call.run_for(1s);
+    ASSERT_EQ(call.stats("ada").uplink_kbps, kCable.up_kbps);
+  }
+  EXPECT_EQ(call.missed("bo"), 0U);
+}
+
 TEST(MediaUplink, WithNoClaimAPeerFindsASafeFigure) {
   Story call({.video_kbps = 900});
   call.join("ada", {.link = kFibre, .claimed_kbps = 0});

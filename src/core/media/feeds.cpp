@@ -92,7 +92,7 @@ void Feeds::on_report(MemberId child, Reader& body) {
 void Feeds::review(const UplinkEvidence& evidence) {
   for (const auto& hop : outlet_.hops()) {
     if (hop->direction != Direction::kFeed) continue;
-    const bool alone = hop->strained && !evidence.congested() && !evidence.saturated;
+    const bool alone = hop->sender.strained() && !evidence.congested() && !evidence.saturated;
     if (alone && hop->carries_video()) {
       ++hop->strained_reviews;
     } else if (hop->strained_reviews > 0) {

@@ -34,7 +34,7 @@ Duration HopPath::on_report(Time now, const Report& report) {
                                      round_trip_ + std::max(round_trip_, kMaxRoundTripStep));
   round_trip_ += (sample - round_trip_) / kRoundTripWeight;
   way_back_.add(now, report.sent);
-  queueing_ = report.standing_queue - way_back_.standing_queue() >= kStandingQueue;
+  queue_ = report.standing_queue - way_back_.standing_queue();
   reordering_ = report.reordering;
   audience_ = report.audience;
   last_report_ = now;

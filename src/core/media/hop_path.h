@@ -22,8 +22,8 @@ class HopPath {
   Time last_report() const { return last_report_; }
   // Reports have stopped for longer than loss explains.
   bool silent(Time now) const { return now - last_report_ > silence_; }
-  // A queue stands on the way there. Delay that shows both ways is a longer route instead.
-  bool queueing() const { return queueing_; }
+  // The queue that stands on the way there. Delay that shows both ways is a longer route instead.
+  Duration queue() const { return queue_; }
 
   // Whether a packet sent now would still be played by the receiver, or be of any use to it.
   bool in_time(Time now, Time born) const { return age_on_arrival(now, born) <= kPlayable; }
@@ -44,7 +44,7 @@ class HopPath {
   uint32_t lost_in_a_row_ = 0;
   Audience audience_;
   DelayMeter way_back_;
-  bool queueing_ = false;
+  Duration queue_{};
   Time last_report_;
 };
 

@@ -21,7 +21,7 @@ uint8_t lowest(uint32_t bits) { return static_cast<uint8_t>(std::countr_zero(bit
 }  // namespace
 
 HopSender::HopSender(Context& context, MemberId to, const HopPath& path, uint8_t session)
-    : context_(context), to_(to), session_(session), path_(path) {}
+    : context_(context), to_(to), session_(session), path_(path), strain_(context.now) {}
 
 HopSender::Block* HopSender::block_of(const Job& job) {
   return job.part != kNoPart && blocks_.contains(job.block) ? &blocks_[job.block] : nullptr;
@@ -80,7 +80,7 @@ void HopSender::enqueue_spare(BlockId id, uint32_t count, uint32_t choices, Prio
 
 uint32_t HopSender::spare_for(const Block& block, uint32_t needed, float scarcity) const {
   const Time now = context_.now;
-  if (path_.loss() == 0 || path_.queueing()) return 0;
+  if (path_.loss() == 0 || strained()) return 0;
   const bool in_time = path_.in_time(now, block.born);
   if (!in_time && (!block.damaged || block.superseded() || !block.stream->is_video())) return 0;
   Odds odds = path_.odds(now, block.born + (in_time ? kPlayable : kDecodable));
@@ -97,8 +97,8 @@ Duration HopSender::on_report(const Report& report, float scarcity) {
   for (; sent_.first() != settled; sent_.pop()) {
     const bool lost = report.lost(settled - 1 - sent_.first());
     path_.on_outcome(lost);
-    ++(lost ? outcomes_.lost : outcomes_.arrived);
-    if (!lost) outcomes_.bytes_arrived += sent_.front().wire_bytes;
+    ++(lost ? strain_.outcomes().lost : strain_.outcomes().arrived);
+    if (!lost) strain_.outcomes().bytes_arrived += sent_.front().wire_bytes;
     resolve(sent_.front().job, lost);
     resolve(sent_.front().repeated, lost);
   }
@@ -165,8 +165,8 @@ void HopSender::drop_finished() {
     const bool done = block.size > 0 && block.needed() <= 0;
     if (!done && context_.now - block.born <= kDecodable) return;
     if (!block.stream->is_video() || block.echo) continue;
-    ++outcomes_.groups;
-    if (block.needed() > 0 && block.damaged) ++outcomes_.groups_failed;
+    ++strain_.outcomes().groups;
+    if (block.needed() > 0 && block.damaged) ++strain_.outcomes().groups_failed;
   }
 }
 

@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "core/boundary/context.h"
-#include "core/media/hop_path.h"
+#include "core/media/strain.h"
 #include "core/media/stream.h"
 
 namespace lanternhall::media {
@@ -17,14 +17,6 @@ inline constexpr size_t kPriorities = 4;
 // group still lacks, and queues whatever makes that up in time: resends, parity, or both.
 class HopSender {
  public:
-  struct Outcomes {
-    uint32_t arrived = 0;
-    uint32_t lost = 0;
-    uint32_t bytes_arrived = 0;
-    uint32_t groups = 0;         // of video, done with
-    uint32_t groups_failed = 0;  // of those, with a loss that was never made up
-  };
-
   HopSender(Context& context, MemberId to, const HopPath& path, uint8_t session);
 
   MemberId to() const { return to_; }
@@ -55,7 +47,12 @@ class HopSender {
   // Whether some packet has been neither acknowledged nor given up.
   bool has_unfinished() const { return !blocks_.empty(); }
   void drop_finished();
-  Outcomes take_outcomes() { return std::exchange(outcomes_, {}); }
+  // Call a few times a second.
+  void review(const Uplink& uplink, bool feed, UplinkEvidence& evidence) {
+    drop_finished();
+    strain_.review(context_.now, path_, uplink, feed, evidence);
+  }
+  bool strained() const { return strain_.strained(); }
 
  private:
   using BlockId = uint32_t;
@@ -113,7 +110,7 @@ class HopSender {
   Ring<Sent> sent_;  // a datagram's position is its Sequence
   std::array<Ring<Job>, kPriorities> queues_;
   std::vector<BlockId> damaged_;
-  Outcomes outcomes_;
+  StrainGauge strain_;
 };
 
 }  // namespace lanternhall::media

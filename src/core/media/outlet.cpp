@@ -10,11 +10,6 @@ constexpr Duration kQuickHeartbeatInterval = 4ms;
 constexpr Duration kPauseBetweenFrames = 37ms;
 // A backlog that outlasts a keyframe's burst means overload, which redundancy would only deepen.
 constexpr Duration kOverloadAfter = 120ms;
-constexpr Duration kShortestEvidence = 80ms;
-constexpr Duration kLongestEvidence = 450ms;  // any longer, and the hop had an outage, not a queue
-constexpr float kFailingShare = 0.25F;
-constexpr int kReviewsToFail = 3;
-constexpr float kUsualLossMargin = 0.2F;
 constexpr std::array kPacedPriorities{Priority::kRepair, Priority::kVideo, Priority::kLate};
 
 Stage stage_carried(Direction direction) {
@@ -44,7 +39,6 @@ Hop& Outlet::open(MemberId to, Direction direction) {
       Hop{.sender = HopSender(context_, to, path, next_session_++),
           .direction = direction,
           .opened = context_.now,
-          .reviewed_until = context_.now,
           .next_heartbeat = context_.now,
           .quick_heartbeats = direction == Direction::kFeed ? kQuickHeartbeats : uint8_t{0}});
   return *hops_.emplace_back(std::move(hop));
@@ -205,40 +199,11 @@ Audience Outlet::audience() const {
   return {static_cast<uint8_t>(std::min<uint32_t>(listeners, kMaxMembers)), reach};
 }
 
-void Outlet::weigh(Hop& hop, UplinkEvidence& evidence) const {
-  const HopPath& path = hop.sender.path();
-  const Duration span = path.last_report() - hop.reviewed_until;
-  hop.sender.drop_finished();
-  hop.strained = false;
-  if (!hop.confirmed || span < kShortestEvidence) return;
-  hop.reviewed_until = path.last_report();
-  const HopSender::Outcomes outcomes = hop.sender.take_outcomes();
-  if (span > kLongestEvidence) return;
-  const double kbps = outcomes.bytes_arrived * 8. / to_ms(span);
-  ++evidence.reporting_hops;
-  evidence.delivered_kbps += kbps;
-  if (hop.direction == Direction::kFeed) evidence.fed_kbps += kbps;
-
-  // A queue too short to notice, or older than the hop, still shows in what repair cannot mend,
-  // unless the repairs were held up here.
-  const bool failing = outcomes.lost > 0 && context_.now - overloaded_ > kDecodable &&
-                       outcomes.groups_failed > kFailingShare * outcomes.groups;
-  hop.failing_reviews = failing ? std::min(hop.failing_reviews + 1, kReviewsToFail) : 0;
-  hop.strained = path.queueing() || hop.failing_reviews >= kReviewsToFail;
-  if (hop.strained) {
-    ++evidence.strained_hops;
-    return;
-  }
-  evidence.arrived += outcomes.arrived;
-  evidence.lost += outcomes.lost;
-  const float usual_loss = uplink_.calm_loss() + kUsualLossMargin;
-  if (outcomes.lost <= usual_loss * (outcomes.lost + outcomes.arrived)) ++evidence.clear_hops;
-}
-
 UplinkEvidence Outlet::review() {
   UplinkEvidence evidence{.saturated = backlog_since_ <= last_review_};
-  if (evidence.saturated) overloaded_ = context_.now;
-  for (const auto& hop : hops_) weigh(*hop, evidence);
+  for (const auto& hop : hops_) {
+    hop->sender.review(uplink_, hop->direction == Direction::kFeed, evidence);
+  }
   last_review_ = context_.now;
   std::ranges::sort(hops_, {}, [](const auto& hop) {
     return std::tuple(hop->direction != Direction::kUpload,

@@ -25,13 +25,10 @@ struct Hop {
   HopSender sender;
   Direction direction = Direction::kFeed;
   Time opened;
-  Time reviewed_until;
   Time next_heartbeat;
   uint8_t quick_heartbeats = 0;
   bool confirmed = false;  // a report has come
   bool fenced = false;     // the gate refused, so nothing goes before the next heartbeat
-  bool strained = false;   // at the last review
-  uint8_t failing_reviews = 0;
 
   bool video_allowed = true;  // by the tree on a feed, and by the host on an upload
   bool video_paused = false;  // for the sake of the receiver's downlink
@@ -88,7 +85,6 @@ class Outlet {
   void send_backlog();
   void beat(Hop& hop);
   void update_deadline();
-  void weigh(Hop& hop, UplinkEvidence& evidence) const;
 
   Context& context_;
   Transport& transport_;
@@ -98,7 +94,6 @@ class Outlet {
   std::vector<std::unique_ptr<Hop>> hops_;
   uint8_t next_session_;
   Time backlog_since_ = kNever;
-  Time overloaded_ = kLongAgo;
   Time last_review_ = kLongAgo;
   Time deadline_ = kNever;
 };

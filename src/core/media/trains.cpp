@@ -11,7 +11,7 @@ constexpr size_t kWireBytes = kPaddingBytes + kLinkOverheadBytes;
 // At the expected rate. It fits an access queue, and lasts long enough to time at twice the rate.
 constexpr Duration kTrainLength = 50ms;
 constexpr size_t kShortestTrain = 8;
-constexpr size_t kLongestTrain = 64;
+constexpr size_t kLongestTrain = 40;
 constexpr double kFewestArrivals = 4;
 constexpr Duration kTrainEndsAfter = 60ms;
 constexpr Duration kTimingError = 2ms;

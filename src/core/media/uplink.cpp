@@ -44,7 +44,9 @@ bool Uplink::review(Time now, const UplinkEvidence& evidence) {
   const double use = static_cast<double>(bytes_) * 8 / to_ms(now - last_review_) / pace_kbps_;
   bytes_ = 0;
   last_review_ = now;
-  const bool full = use > kFullUse || evidence.congested();
+  nearly_full_ = use > kFullUse;
+  if (evidence.saturated) last_saturated_ = now;
+  const bool full = nearly_full_ || evidence.congested();
   scarcity_ = std::clamp(scarcity_ * (full ? kScarcityRise : kScarcityFall), 1.F, kMostScarcity);
   if (evidence.reporting_hops == 0 || now < settles_) return false;
 

@@ -38,6 +38,8 @@ class Uplink {
   float calm_loss() const { return calm_loss_; }
   // What a redundant datagram costs: 1 on an idle uplink, and far more on a nearly full one.
   float scarcity() const { return scarcity_; }
+  bool nearly_full() const { return nearly_full_; }
+  Time last_saturated() const { return last_saturated_; }
 
   void charge(Time now, size_t wire_bytes) {
     busy_until_ = std::max(busy_until_, now) + Duration{wire_bytes * 8000 / pace_kbps_};
@@ -69,6 +71,8 @@ class Uplink {
   Time last_review_ = kLongAgo;
   float calm_loss_ = 0;
   float scarcity_ = 1;
+  bool nearly_full_ = false;
+  Time last_saturated_ = kLongAgo;
   uint32_t congested_reviews_ = 0;
   UplinkEvidence best_;  // of those reviews, the one that delivered most
   Time settles_ = kLongAgo;

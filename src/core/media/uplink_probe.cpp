@@ -16,18 +16,23 @@ constexpr Duration kCheckPause = 500ms;
 constexpr uint8_t kChecks = 2;
 constexpr uint8_t kMostCheckTrains = 6;
 constexpr double kRefutedBelow = 0.88;
-constexpr double kFastestTimedKbps = 30'000;  // a faster train is over too soon to time well
+constexpr double kFastestTimedKbps = 25'000;  // a faster train is over too soon to time well
 
 }  // namespace
 
-// The member least likely to be the train's narrowest link.
+// A member unlikely to be the train's narrowest link, by lot, so that no one member gets them all.
 const Contact* UplinkProbe::timekeeper() const {
-  const std::span<const Contact> contacts = transport_.contacts();
-  const auto best = std::ranges::max_element(contacts, {}, [this](const Contact& contact) {
-    return std::tuple(context_.now - contact.last_heard < kRecentlyHeard, contact.path,
-                      contact.profile.uplink_kbps);
-  });
-  return best == contacts.end() ? nullptr : &*best;
+  const Contact* best = nullptr;
+  std::tuple<bool, Path, uint32_t, uint64_t> best_rank;
+  for (const Contact& contact : transport_.contacts()) {
+    const std::tuple rank(context_.now - contact.last_heard < kRecentlyHeard, contact.path,
+                          std::min(contact.profile.uplink_kbps, uplink_.kbps()),
+                          context_.random.next());
+    if (best != nullptr && rank < best_rank) continue;
+    best = &contact;
+    best_rank = rank;
+  }
+  return best;
 }
 
 bool UplinkProbe::checking_claim() const {

@@ -1,0 +1,60 @@
+#include "core/media/strain.h"
+
+#include <utility>
+
+namespace lanternhall::media {
+namespace {
+
+constexpr Duration kShortestEvidence = 80ms;
+constexpr Duration kLongestEvidence = 450ms;  // any longer, and the hop had an outage, not a queue
+constexpr Duration kQueueGrowth = 8ms;
+constexpr Duration kLongQueue = 150ms;
+constexpr float kOverflowLoss = 0.1F;
+constexpr float kUnusualLoss = 0.2F;
+constexpr float kFailingShare = 0.25F;
+constexpr int kReviewsToFail = 3;
+
+}  // namespace
+
+// Steady extra delay on a link with room to spare is a longer route.
+bool StrainGauge::queue_does_harm(Duration queue, float excess_loss, const Uplink& uplink) const {
+  return queue >= kStandingQueue && (queue >= last_queue_ + kQueueGrowth || queue >= kLongQueue ||
+                                     excess_loss >= kOverflowLoss || uplink.nearly_full());
+}
+
+void StrainGauge::review(Time now, const HopPath& path, const Uplink& uplink, bool feed,
+                         UplinkEvidence& evidence) {
+  const Duration span = path.last_report() - judged_until_;
+  strained_ = false;
+  if (span < kShortestEvidence || outcomes_.arrived + outcomes_.lost == 0) return;
+  judged_until_ = path.last_report();
+  const Outcomes seen = std::exchange(outcomes_, {});
+  if (span > kLongestEvidence) return;
+
+  const double kbps = seen.bytes_arrived * 8. / to_ms(span);
+  ++evidence.reporting_hops;
+  evidence.delivered_kbps += kbps;
+  if (feed) evidence.fed_kbps += kbps;
+
+  // A queue too short to notice, or older than the hop, still shows in what repair cannot mend,
+  // unless the repairs were held up by this peer's own pacer.
+  const bool failing = seen.lost > 0 && now - uplink.last_saturated() > kDecodable &&
+                       seen.groups_failed > kFailingShare * seen.groups;
+  failing_reviews_ = failing ? std::min(failing_reviews_ + 1, kReviewsToFail) : 0;
+  const float excess_loss =
+      static_cast<float>(seen.lost) / static_cast<float>(seen.lost + seen.arrived) -
+      uplink.calm_loss();
+  strained_ =
+      failing_reviews_ == kReviewsToFail || queue_does_harm(path.queue(), excess_loss, uplink);
+  last_queue_ = path.queue();
+
+  if (strained_) {
+    ++evidence.strained_hops;
+    return;
+  }
+  evidence.arrived += seen.arrived;
+  evidence.lost += seen.lost;
+  if (excess_loss <= kUnusualLoss) ++evidence.clear_hops;
+}
+
+}  // namespace lanternhall::media

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "core/media/hop_path.h"
+#include "core/media/uplink.h"
+
+namespace lanternhall::media {
+
+// What became of a hop's datagrams.
+struct Outcomes {
+  uint32_t arrived = 0;
+  uint32_t lost = 0;
+  uint32_t bytes_arrived = 0;
+  uint32_t groups = 0;         // of video, done with
+  uint32_t groups_failed = 0;  // of those, with a loss that was never made up
+};
+
+// Judges whether a hop is given more than its path carries. Loss alone never says so.
+class StrainGauge {
+ public:
+  explicit StrainGauge(Time now) : judged_until_(now) {}
+
+  Outcomes& outcomes() { return outcomes_; }
+  bool strained() const { return strained_; }
+  // Adds the outcomes since the last review to the evidence, if reports have brought enough.
+  void review(Time now, const HopPath& path, const Uplink& uplink, bool feed,
+              UplinkEvidence& evidence);
+
+ private:
+  bool queue_does_harm(Duration queue, float excess_loss, const Uplink& uplink) const;
+
+  Outcomes outcomes_;
+  Time judged_until_;
+  Duration last_queue_{};
+  int failing_reviews_ = 0;
+  bool strained_ = false;
+};
+
+}  // namespace lanternhall::media
