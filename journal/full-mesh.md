@@ -16,7 +16,7 @@ half round trips, and the third party is often the one that died.
 | --- | --- |
 | A quiet call of 60 | 3.7 kbit/s sent by the average member |
 | Memory | 688 bytes a link and 96 a contact, before the cipher's contexts |
-| Share of all bytes sent, joins included | 0.29% on `evening.toml`, 0.68% on `regional-outage.toml`, 0.19% on `loss-20.toml` (seed 502, 80 to 200 calls, counters added to 040b6f3) |
+| Share of all bytes sent, joins included | 0.29% on `evening.toml`, 0.69% on `regional-outage.toml`, 0.19% on `loss-20.toml` (seed 502, 80 to 200 calls, counters added to 040b6f3) |
 | Share of control datagrams, in the same runs | 12%, 19% and 5% |
 | Simulator time | About 13%, nearly all of it sealing and opening, which any design pays |
 

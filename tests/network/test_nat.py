@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from harness import Call, Floor, Peer, now
-from harness.internet import PUBLIC_V6, Internet, Machine, Nat
+from harness.internet import Internet, Machine, Nat
 from harness.meeting import assert_whole
 from harness.network import Host, namespace_refusal
 
@@ -21,8 +21,13 @@ def internet(tmp_path: Path) -> Iterator[Internet]:
 
 @pytest.fixture
 def call(internet: Internet, tmp_path: Path) -> Iterator[Call]:
-    """Its invite gives the rendezvous by host name."""
+    """Its invite gives the rendezvous by a host name, which has an IPv4 and an IPv6 address."""
     with Call(tmp_path, internet) as made:
+        named = made.rendezvous.machine
+        made.rendezvous.kill()
+        made.rendezvous.machine = Host(0, "[::]", "")
+        made.rendezvous.launch()
+        made.rendezvous.machine = named
         yield made
         print(made.transcript())
 
@@ -107,13 +112,21 @@ def test_a_peer_changes_address_without_rejoining(
 
 
 def test_a_call_runs_on_ipv6_alone(internet: Internet, call: Call) -> None:
-    call.rendezvous.kill()
-    call.rendezvous.machine = Host(0, f"[{PUBLIC_V6}:1]", "")
-    call.rendezvous.launch()
     for _ in range(2):
-        add(call, internet.public_machine(ipv6_only=True))
-    _, floor = add_speaker(call, internet.public_machine(ipv6_only=True))
+        add(call, internet.public_machine(ipv4=False, ipv6=True))
+    _, floor = add_speaker(call, internet.public_machine(ipv4=False, ipv6=True))
     assert_whole(call, floor)
+
+
+def test_a_member_with_both_kinds_of_address_joins_those_with_one(
+    internet: Internet, call: Call
+) -> None:
+    _, floor = add_speaker(call, home(internet))
+    add(call, internet.public_machine(ipv6=True))
+    add(call, home(internet))
+    _, other_floor = add_speaker(call, internet.public_machine(ipv4=False, ipv6=True))
+    assert_whole(call, floor)
+    call.wait_for_media(other_floor)
 
 
 def test_a_peer_with_no_possible_path_is_told_why_and_gets_in_once_there_is_one(

@@ -72,16 +72,18 @@ class Internet(Machine):
         super().__init__([], ["--user", "--map-root-user", "--net", "--mount"], SERVER_NAME)
         self._plugs = 1
         hosts = folder / "hosts"
-        hosts.write_text(f"{PUBLIC_V4}.1 {SERVER_NAME}\n")
+        hosts.write_text(f"{PUBLIC_V4}.1 {SERVER_NAME}\n{PUBLIC_V6}:1 {SERVER_NAME}\n")
         self.run(f"mount --bind {hosts} /etc/hosts")
         self._make_switch(self, f"{PUBLIC_V4}.1")
         self.run(f"ip address add {PUBLIC_V6}:1/64 dev switch nodad")
 
-    def public_machine(self, ipv6_only: bool = False) -> Machine:
+    def public_machine(self, ipv4: bool = True, ipv6: bool = False) -> Machine:
         machine = self._machine()
         number = self._plug(machine, self)
-        address = f"{PUBLIC_V6}:{number}/64 nodad" if ipv6_only else f"{PUBLIC_V4}.{number}/24"
-        machine.run(f"ip address add dev wan {address}")
+        if ipv4:
+            machine.run(f"ip address add dev wan {PUBLIC_V4}.{number}/24")
+        if ipv6:
+            machine.run(f"ip address add dev wan {PUBLIC_V6}:{number}/64 nodad")
         return machine
 
     def router(self, nat: Nat) -> Machine:
