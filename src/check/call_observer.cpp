@@ -57,9 +57,11 @@ class CallObserver::Parts {
     if (applied.kind == EventKind::kJoin && applied.from == call.members[seat].name) {
       media.on_joined(seat);
     }
-    if (applied.kind != EventKind::kKick) return;
+    if (applied.kind != EventKind::kKick && applied.kind != EventKind::kMute) return;
     const Seat target = call.seat_named(applied.target);
     if (target == kNoSeat) return;
+    media.on_silenced(seat, target);
+    if (applied.kind == EventKind::kMute) return;
     call.members[target].kicked = true;
     set(target, &Member::departed, true);
   }

@@ -98,10 +98,14 @@ bool CallState::has_room(Seat parent, Seat child) const {
 
 bool CallState::is_cut_off(Seat seat) const {
   const std::vector<Seat> reached = reachable_from(seat);
-  const auto votes = static_cast<size_t>(std::ranges::count_if(
-      reached, [&](Seat other) { return members[other].may_vote && is_voter(other); }));
-  if (!voters.empty() && 2 * votes <= voters.size()) return true;
-  if (members[seat].hosting != 0 || (reached.size() == 1 && votes > 0)) return false;
+  const auto lacks_majority = [&](const std::vector<MemberId>& council) {
+    const auto votes = static_cast<size_t>(std::ranges::count_if(reached, [&](Seat other) {
+      return members[other].may_vote && std::ranges::count(council, members[other].id) > 0;
+    }));
+    return !council.empty() && 2 * votes <= council.size();
+  };
+  if (lacks_majority(voters) || lacks_majority(proposed_voters)) return true;
+  if (members[seat].hosting != 0 || (reached.size() == 1 && is_voter(seat))) return false;
   return std::none_of(reached.begin() + 1, reached.end(),
                       [&](Seat other) { return members[other].live() && has_room(other, seat); });
 }

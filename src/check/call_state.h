@@ -50,6 +50,8 @@ class CallState {
   std::vector<Member> members;
   std::vector<Seat> holders;  // of each floor
   std::vector<MemberId> voters;
+  // While a change is under way nobody can know which set rules, so both are the call's voters.
+  std::vector<MemberId> proposed_voters;
   bool rendezvous_up = true;
   std::function<void(Violation, std::string_view)> listener;
 

@@ -40,6 +40,31 @@ TEST_F(Gaps, NothingIsDueFromAVacantFloor) {
   EXPECT_EQ(results.groups[0].frozen_us, 0);
 }
 
+TEST_F(Gaps, MediaThatAMuteForbidsIsNotLostButWhatCameEarlierIs) {
+  observer.struck(now, 0, 3, Blow::kDisturbs);
+  starve({3}, 20ms);
+  play(1s);
+  starve({3}, 200ms);
+  observer.requested(now, 1, {.id = 1, .kind = RequestKind::kMute, .target = name(0)});
+  observer.on_event(now, 3, Applied{1, EventKind::kMute, name(1), name(0)});
+  observer.floor_passed(now, 0, speaker = 2);
+  finish();
+  EXPECT_THAT(event().packets_due - event().packets_got, testing::AnyOf(1, 1 + kParts));
+}
+
+TEST_F(Gaps, BothSetsOfVotersCountUntilAChangeIsCommitted) {
+  const auto trace_voters = [&](TraceKind kind, uint64_t position, std::vector<MemberId> voters) {
+    observer.on_trace(now, 0, {.kind = kind, .term = 1, .detail = position, .voters = voters});
+  };
+  kill(1);
+  kill(4);
+  EXPECT_FALSE(observer.is_cut_off(2));
+  trace_voters(TraceKind::kVotersProposed, 5, {id(0), id(1), id(2), id(4)});
+  EXPECT_TRUE(observer.is_cut_off(2));
+  trace_voters(TraceKind::kVotersChanged, 6, {id(0), id(1), id(2)});
+  EXPECT_FALSE(observer.is_cut_off(2));
+}
+
 TEST_F(Gaps, ARelaysDeathAffectsItsSubtreeAndVideoWaitsForAKeyframe) {
   kill(1);
   starve({1, 2, 3, 4}, 600ms);

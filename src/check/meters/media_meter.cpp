@@ -165,6 +165,12 @@ MediaMeter::Loss MediaMeter::loss(Seat seat, Time from, Time until,
       for (uint32_t number = number_at(kind, from); number < end; ++number) {
         const auto [speaker, parts] = sent[number];
         if (speaker == seat || speaker >= speakers.size() || !speakers[speaker]) continue;
+        const auto forbids = [&](const std::pair<Seat, Time>& order) {
+          return order.first == sent[number].speaker &&
+                 number >= number_at(kind, order.second - kOnTime) &&
+                 number <= number_at(kind, order.second);
+        };
+        if (std::ranges::any_of(state.silenced, forbids)) continue;
         loss.due += parts;
         loss.got +=
             std::min<uint32_t>(parts, state.tracks[floor].reception.packets_got(kind, number));

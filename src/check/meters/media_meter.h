@@ -30,6 +30,10 @@ class MediaMeter {
   void on_joined(Seat seat);
   // Call after the peer's liveness or floors change.
   void update(Seat seat);
+  // The peer applied a mute or a kick, so it must drop what is still on its way from that speaker.
+  void on_silenced(Seat seat, Seat speaker) {
+    seats_[seat].silenced.emplace_back(speaker, call_.now);
+  }
   void on_published(const Stamp& stamp);
   // Returns the silence that the packet ends, if it advances its floor.
   std::optional<Silence> on_deliver(Seat seat, const Stamp& stamp, size_t bytes);
@@ -57,6 +61,7 @@ class MediaMeter {
     std::vector<Track> tracks;  // by floor
     std::optional<Time> joining_since;
     std::optional<Time> live_since;
+    std::vector<std::pair<Seat, Time>> silenced;
     Time started_at;
     bool joined = false;
   };

@@ -69,6 +69,7 @@ bool TreeRules::on_trace(Seat seat, const Trace& step) {
     case TraceKind::kHostEnded:
       if (call_.members[seat].hosting <= step.term) call_.members[seat].hosting = 0;
       break;
+    case TraceKind::kVotersProposed:
     case TraceKind::kVotersChanged:
       change_voters(step);
       break;
@@ -216,6 +217,12 @@ void TreeRules::originate(Seat seat, Term term) {
 void TreeRules::change_voters(const Trace& step) {
   const std::pair position{step.term, step.detail};
   if (position < voters_position_) return;
+  const bool committed = step.kind == TraceKind::kVotersChanged;
+  if (position >= proposed_position_) {
+    proposed_position_ = position;
+    call_.proposed_voters.assign(step.voters.begin(), step.voters.end());
+  }
+  if (!committed) return;
   voters_position_ = position;
   call_.voters.assign(step.voters.begin(), step.voters.end());
 }

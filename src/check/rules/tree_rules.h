@@ -63,6 +63,7 @@ class TreeRules {
   Seat last_host_ = kNoSeat;
   uint64_t host_changes_ = 0;
   std::pair<Term, uint64_t> voters_position_;
+  std::pair<Term, uint64_t> proposed_position_;
 };
 
 }  // namespace lanternhall::check

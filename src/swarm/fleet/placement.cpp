@@ -14,6 +14,29 @@ constexpr uint64_t kMostCalls = 1'000'000;
 
 using Regions = std::vector<scenario::Region>;
 
+// The regions, weighted by their members rather than by the calls that are at home there.
+Regions by_members(const scenario::Scenario& scenario) {
+  double at_home = 0;
+  double away = 0;
+  for (const scenario::CallGroup& group : scenario.groups) {
+    const double members = static_cast<double>(group.count) * (group.size.low + group.size.high);
+    at_home += members * group.home_share;
+    away += members * (1 - group.home_share);
+  }
+  double total = 0;
+  for (const scenario::Region& region : scenario.regions) total += region.weight;
+  Regions regions = scenario.regions;
+  for (size_t region = 0; region < regions.size(); ++region) {
+    double share = at_home;
+    for (size_t home = 0; home < regions.size(); ++home) {
+      const double weight = scenario.regions[home].weight;
+      if (home != region && weight < total) share += away * weight / (total - weight);
+    }
+    regions[region].weight *= share;
+  }
+  return regions;
+}
+
 // Each further machine goes to the region whose machines carry the most.
 std::vector<std::vector<MachineIndex>> divide(const Regions& regions, MachineIndex first,
                                               MachineIndex end) {
@@ -67,8 +90,9 @@ Cell::Cell(const scenario::Scenario& scenario, MachineIndex machines, MachineInd
   for (size_t cell = 1; end_ <= machine; ++cell) {
     first_ = std::exchange(end_, static_cast<MachineIndex>(cell * machines / cells));
   }
-  by_region_ = end_ - first_ >= scenario.regions.size() ? divide(scenario.regions, first_, end_)
-                                                        : share(scenario.regions, first_, end_);
+  const Regions regions = by_members(scenario);
+  by_region_ = end_ - first_ >= regions.size() ? divide(regions, first_, end_)
+                                               : share(regions, first_, end_);
 }
 
 std::vector<uint64_t> Cell::calls() const {
