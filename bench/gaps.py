@@ -10,7 +10,7 @@ from . import eventful_call
 from .eventful_call import LOSS, NO_STRIKE, SIZE, Outcome, strikes
 from .trials import ROUND_TRIP_MS, Spread, print_table, run_trials, trial_parser
 
-BASELINE = "73052a6"  # the tag `baseline`, by its hash, since not every clone has the tags
+BASELINE = "ceceed3"  # the tag `baseline`, by its hash, since not every clone has the tags
 KINDS = [NO_STRIKE, "move", "host transfer", "relay kill", "host kill"]
 
 
@@ -53,6 +53,7 @@ def main() -> int:
     if options.against and not earlier:
         print(f"Git does not know '{options.against}' here, so there is no comparison.")
 
+    against = "baseline" if options.against == BASELINE else options.against
     results = run_trials(eventful_call.run, [PROGRAM, *filter(None, [earlier])], options)
     everything = [outcome for outcomes in results.values() for outcome in outcomes]
     print(f"Calls of {SIZE}, {ROUND_TRIP_MS} ms round trips, {LOSS:.0%} loss each way.")
@@ -61,11 +62,11 @@ def main() -> int:
         f"and lost {sum(o.overflows for o in everything)} packets by overflow.\n",
     )
     if earlier:
-        report(options.against, results[earlier])
+        report(against, results[earlier])
     report("this build", results[PROGRAM])
     p99 = {program: gap_spread(results[program], "host kill").p99 for program in results}
     if earlier:
-        print(f"{options.against} takes {p99[earlier] / p99[PROGRAM]:.2f} times as long at p99.")
+        print(f"{against} takes {p99[earlier] / p99[PROGRAM]:.2f} times as long at p99.")
     print(f"host kill p99: {p99[PROGRAM]:.0f} ms")
     return int(any(outcome.findings for outcome in results[PROGRAM]))
 

@@ -55,7 +55,9 @@ class Spread:
     @staticmethod
     def of(samples: Iterable[float]) -> "Spread":
         """By nearest rank, so each figure is a sample."""
-        ordered = sorted(samples) or [math.nan]
+        ordered = sorted(samples)
+        if not ordered:
+            return Spread(0, math.nan, math.nan, math.nan, math.nan)
         ranks = (math.ceil(share * len(ordered)) for share in (0.5, 0.9, 0.99, 1))
         return Spread(len(ordered), *(ordered[rank - 1] for rank in ranks))
 
