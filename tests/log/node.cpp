@@ -35,7 +35,10 @@ void Node::start(bool creates_call) {
   told = {};
   contacts_.clear();
   self_.boot = BootId{call_.next_boot()};
-  PeerConfig config{.suite = &cheap_suite(), .creates_call = creates_call, .name = name_};
+  PeerConfig config{.suite = &cheap_suite(),
+                    .creates_call = creates_call,
+                    .name = name_,
+                    .max_children = self_.profile.max_children};
   Writer(config.entropy).fixed(self_.boot);
   context_ = std::make_unique<Context>(
       Context{std::move(config), *this, local_time(), Random(call_.random.next())});

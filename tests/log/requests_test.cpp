@@ -153,6 +153,15 @@ TEST_F(Requests, AFloodDelaysNobodyElseAndTakesATenthOfTheHostsUplink) {
   EXPECT_LT(8e-3 * static_cast<double>(bytes) / to_seconds(call.now() - began), 0.2 * 15'000);
 }
 
+TEST_F(Requests, ALongMessageSentInARushHoldsItsAuthorBackOnlyWhileTheRushLasts) {
+  call.gather(40);
+  for (const auto& node : call.nodes()) node->chat("short from " + node->name());
+  call[39].chat(std::string(kMaxChatBytes, 'a'));
+  const RequestId next = call[39].chat("next");
+
+  EXPECT_TRUE(call.run_until([&] { return call[39].acked(next); }, 1s));
+}
+
 TEST_F(Requests, NothingIsAcknowledgedWhileTheDisksAreFull) {
   for (const auto& node : call.nodes()) node->disk_full = true;
   const RequestId id = call[6].chat("waits");

@@ -126,6 +126,23 @@ TEST_F(HostLoss, WithoutAMajorityNothingIsAcknowledgedUntilItIsBack) {
   EXPECT_TRUE(call.settle());
 }
 
+TEST(HostWithoutRoom, HandsOverAsSoonAsItIsElected) {
+  Story call;
+  call.join("ada", {.region = "north"});
+  call.join("bo", {.region = "east", .max_children = 0});
+  call.join("cy", {.region = "west", .max_children = 0});
+  call.join_all({"di", "eli"}, {.region = "north"});
+  call.give_floor("di");
+  call.run_for(2s);
+  ASSERT_THAT(call.voters(), testing::UnorderedElementsAre("ada", "bo", "cy"));
+  call.mark();
+  call.kill("ada");
+  call.run_for(4s);
+
+  EXPECT_THAT(call.host(), testing::AnyOf("di", "eli"));
+  EXPECT_LT(call.gap("eli"), 1500ms);
+}
+
 class EachElectionMessage : public HostLoss, public testing::WithParamInterface<MessageType> {
  protected:
   void lose_the_host_despite(Rule& rule) {

@@ -62,6 +62,14 @@ TEST_F(Transfer, IsNotForAnOrdinaryMemberToAsk) {
   EXPECT_EQ(call.host(), "ada");
 }
 
+TEST_F(Transfer, ToAMemberThatTakesNoChildrenIsRefused) {
+  call.join("hal", {.max_children = 0});
+
+  EXPECT_EQ(call.await(call.transfer_host("fay", "hal")), Answer::kRefused);
+  EXPECT_EQ(call.host(), "ada");
+  EXPECT_LT(call.gap("gus"), 100ms);
+}
+
 TEST_F(Transfer, ComesFirstWhenTheHostLeaves) {
   call.leave("ada");
   call.run_for(2s);

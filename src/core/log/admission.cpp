@@ -1,5 +1,7 @@
 #include "core/log/admission.h"
 
+#include <utility>
+
 namespace lanternhall::control {
 namespace {
 
@@ -8,10 +10,11 @@ constexpr Duration kExpireAfter = 30s;
 constexpr Duration kExpireForNameAfter = 5s;
 constexpr Duration kSweepInterval = 1s;
 
-// Requests may take a tenth of the host's uplink, shared equally among those who are sending.
-constexpr double kShareOfUplink = 0.1;
+// Requests may take a fifth of the host's uplink, and one member's a tenth.
+constexpr double kShareOfUplink = 0.2;
+constexpr double kLeastSharers = 2;
 constexpr double kLeastUplinkKbps = 2'000;
-constexpr double kMostLogBytesPerSecond = 64'000;
+constexpr double kMostLogBytesPerSecond = 128'000;
 constexpr Duration kBurst = 250ms;
 
 }  // namespace
@@ -129,17 +132,21 @@ bool Admission::clear_the_way(const Entry& request) {
   return false;
 }
 
+// Senders pay off what they have put in the log at one pace, so a light one never waits for a
+// flood.
 bool Admission::charge(MemberId author, size_t bytes) {
-  const Time now = replica_.now();
-  std::erase_if(paid_until_, [&](const auto& sender) { return sender.second <= now; });
-  Time& paid_until = paid_until_.try_emplace(author, now).first->second;
-  if (paid_until > now + kBurst) return false;
   const double uplink_kbps =
       std::max<double>(replica_.transport.self().profile.uplink_kbps, kLeastUplinkKbps);
   const auto copies = static_cast<double>(1 + replication_.members().size());
   const double bytes_per_second =
       std::min(uplink_kbps * 1000 / 8 * kShareOfUplink / copies, kMostLogBytesPerSecond);
-  paid_until += scaled(1s, static_cast<double>(bytes * paid_until_.size()) / bytes_per_second);
+  const double each = bytes_per_second / std::max<double>(debts_.size(), kLeastSharers);
+  const double paid = each * to_seconds(replica_.now() - std::exchange(paid_at_, replica_.now()));
+  for (auto& [sender, debt] : debts_) debt -= paid;
+  std::erase_if(debts_, [](const auto& sender) { return sender.second <= 0; });
+  double& debt = debts_[author];
+  if (debt > each * to_seconds(kBurst)) return false;
+  debt += static_cast<double>(bytes);
   return true;
 }
 

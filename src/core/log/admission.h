@@ -32,8 +32,9 @@ class Admission {
   Replica& replica_;
   Replication& replication_;
   Seating& seating_;
-  std::map<MemberId, Time> paid_until_;  // of those who have lately used their share
-  std::map<BootId, Time> claimed_at_;    // when a run first asked for a name that is in use
+  std::map<MemberId, double> debts_;  // bytes of each sender that its share has yet to cover
+  Time paid_at_ = kLongAgo;
+  std::map<BootId, Time> claimed_at_;  // when a run first asked for a name that is in use
   Time next_sweep_ = kLongAgo;
   Time host_unwanted_until_ = kLongAgo;
 };

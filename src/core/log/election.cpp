@@ -13,7 +13,7 @@ constexpr Duration kHeadStart = 25ms;
 constexpr Duration kShortestCandidacy = 300ms;
 // Not for ever, as the better log may have been in the memory of a run that has since died.
 constexpr Duration kOutdoneFor = 10s;
-constexpr int kMostFailuresCounted = 4;
+constexpr int kMostRoundsCounted = 4;
 
 // Suspicions repeat often at first, when time matters, and rarely in a call that has no majority.
 Duration repeat_interval(Duration waited) {
@@ -96,7 +96,7 @@ void Election::note_log(const LogEnd& log) {
 
 void Election::on_leader_heard() {
   start_afresh();
-  failures_ = 0;
+  rounds_ = 0;
   backoff_ = {};
 }
 
@@ -114,9 +114,11 @@ void Election::on_ballot(const Contact& from, const Ballot& ballot) {
       candidacy_ && std::pair(ballot.rank, from.id) < std::pair(candidacy_->rank, replica_.id());
   const bool free = store.voted_for() == kNobody || store.voted_for() == from.id || yields;
   if (!eligible || !free) return replica_.send(from.id, Vote{.term = store.term()});
-  if (store.voted_for() != from.id) store.set_vote(ballot.term, from.id);
+  if (store.voted_for() != from.id) {
+    store.set_vote(ballot.term, from.id);
+    begin_round();
+  }
   store.hurry();
-  start_afresh();
   const Time until = replica_.now() + std::min(ballot.lease, kLongestLease);
   replica_.promises.grant(ballot.term, until);
   replica_.suspect_leader_at(until);
@@ -160,7 +162,7 @@ void Election::take_over(Term term) {
 }
 
 void Election::stand(Term term) {
-  const Duration lasts = (1 + failures_) * replica_.context.random.jittered(kShortestCandidacy) +
+  const Duration lasts = (1 + rounds_) * replica_.context.random.jittered(kShortestCandidacy) +
                          2 * slowest_round_trip() + replica_.patience.value() - kLeastPatience;
   Candidacy candidacy{term, replica_.now() + std::min(lasts, less_drift(kLongestLease)),
                       replica_.now(), rank(replica_.id())};
@@ -169,7 +171,7 @@ void Election::stand(Term term) {
   }
   if (own_suspicion().settled) candidacy.restarted.push_back(replica_.seat());
   candidacy.backers.push_back({replica_.seat(), kNever, replica_.promises.before(term)});
-  start_afresh();
+  begin_round();
   candidacy_ = std::move(candidacy);
   replica_.leader = kNobody;
   replica_.suspect_leader_at(std::min(replica_.suspect_at, replica_.now()));
@@ -179,17 +181,17 @@ void Election::stand(Term term) {
 }
 
 // Voters that disagree on the ranks split the vote every time, unless chance parts them.
-void Election::give_up() {
-  candidacy_.reset();
-  backoff_ = replica_.context.random.between({}, failures_ * 2 * (slowest_round_trip() + kGrace));
-  failures_ = std::min(failures_ + 1, kMostFailuresCounted);
+void Election::begin_round() {
+  start_afresh();
+  backoff_ = replica_.context.random.between({}, rounds_ * 2 * (slowest_round_trip() + kGrace));
+  rounds_ = std::min(rounds_ + 1, kMostRoundsCounted);
 }
 
 std::optional<Mandate> Election::poll(Alarm& alarm) {
   const Time now = replica_.now();
   send_owed_vote();
   if (candidacy_ && (candidacy_->term != replica_.store.term() || now >= candidacy_->ends)) {
-    give_up();
+    candidacy_.reset();
   }
   if (!candidacy_ && takes_part()) {
     heed_other_traffic();

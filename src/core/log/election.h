@@ -62,7 +62,7 @@ class Election {
   };
 
   void start_afresh();
-  void give_up();
+  void begin_round();
   // The others whose word counts in an election.
   MemberList fellows() const;
   bool takes_part() const;
@@ -82,7 +82,7 @@ class Election {
   std::vector<Suspecter> suspecters_;
   Time next_suspicion_ = kLongAgo;
   Time electable_since_ = kNever;
-  int failures_ = 0;  // candidacies since the last leader
+  int rounds_ = 0;  // votes cast since the last leader
   Duration backoff_{};
   Time outdone_at_ = kLongAgo;  // when it last heard of a better log than its own
   std::optional<Candidacy> candidacy_;

@@ -111,6 +111,11 @@ Leader::Wish Leader::poll(Alarm& alarm) {
   return out_of_touch && !may_shrink ? Wish::kStepDown : Wish::kCarryOn;
 }
 
+bool Leader::must_hand_over() const {
+  return replica_.fitness() != Fitness::kFit || admission_.host_is_unwanted() ||
+         (replica_.context.config.max_children == 0 && seating_.best_successor() != kNobody);
+}
+
 void Leader::see_to_hand_over(Alarm& alarm) {
   if (!must_hand_over()) {
     hand_over_at_ = kNever;
@@ -119,7 +124,7 @@ void Leader::see_to_hand_over(Alarm& alarm) {
   hand_over_at_ = std::min(hand_over_at_, replica_.now() + kHandOverUnaskedAfter);
   if (replica_.now() < hand_over_at_) return alarm.no_later_than(hand_over_at_);
   const Progress* successor = replication_.find(successor_);
-  if (!successor || !seating_.fit(*successor)) prepare_transfer(seating_.best_successor());
+  if (!successor || !seating_.may_host(*successor)) prepare_transfer(seating_.best_successor());
   if (transfer_prepared()) commit_transfer();
 }
 
@@ -131,7 +136,7 @@ void Leader::prepare_transfer(MemberId to) {
 
 bool Leader::transfer_prepared() const {
   const Progress* successor = replication_.find(successor_);
-  return hosting() && successor && seating_.fit(*successor) &&
+  return hosting() && successor && seating_.may_host(*successor) &&
          replica_.store.council().contains(successor->run) &&
          replica_.ledger.council().contains(successor->run) &&
          replica_.ledger.present(successor->run) && successor->lease_until > replica_.now() &&

@@ -28,10 +28,8 @@ class Leader {
   bool transfer_prepared() const;
   void commit_transfer();
   bool transfer_committed() const { return roll_back_at_ != kNever; }
-  // The host is leaving, about to sleep, being kicked, or unable to write.
-  bool must_hand_over() const {
-    return replica_.fitness() != Fitness::kFit || admission_.host_is_unwanted();
-  }
+  // The host is leaving, about to sleep, being kicked, unable to write, or allowed no children.
+  bool must_hand_over() const;
   void hand_over_now() { hand_over_at_ = std::min(hand_over_at_, replica_.now()); }
 
  private:

@@ -325,6 +325,7 @@ void Replication::serve(Progress& member) {
                            store.bytes_between(member.resume_after, through) > kShortEntries;
   if (!sent || long_resend) send_entries(member, member.resume_after, member.resume_after);
   member.urgent = false;
+  member.next_ask = kLongAgo;
   member.last_sent = now;
   member.silent_since = std::min(member.silent_since, now);
   // Heartbeats share a grid, so that they cost the host one wake-up.

@@ -32,6 +32,12 @@ bool Seating::fit(const Progress& member) const {
   return belongs && willing && member.unwanted_until <= replica_.now() && answering(member);
 }
 
+// A host without children feeds nobody, but a leaving host's seat must go to someone.
+bool Seating::may_host(const Progress& member) const {
+  return member.has_answered() && fit(member) &&
+         (replica_.leaving || application(member).profile.max_children > 0);
+}
+
 bool Seating::ready_to_vote(const Progress& member) const {
   return member.lease_until > replica_.now() && member.stored > 0 &&
          replica_.store.bytes_between(member.stored, replica_.commit) <= kCaughtUpWithinBytes;
@@ -75,7 +81,7 @@ MemberId Seating::best_successor() const {
   MemberId best = kNobody;
   double best_merit = 0;
   for (const Progress& member : replication_.members()) {
-    if (!member.has_answered() || !fit(member)) continue;
+    if (!may_host(member)) continue;
     const Applicant applicant = application(member);
     const double merit = hosting_merit(applicant) * (applicant.seated ? kSeatedBonus : 1) *
                          (member.fitness == Fitness::kFit ? 1 : kLastResort);
@@ -89,8 +95,7 @@ MemberId Seating::best_successor() const {
 
 bool Seating::outclassed_by(MemberId member) const {
   const Progress* rival = replication_.find(member);
-  if (!rival || !rival->has_answered() || !fit(*rival) || replica_.patience.troubled())
-    return false;
+  if (!rival || !may_host(*rival) || replica_.patience.troubled()) return false;
   return hosting_merit(application(*rival)) >
          kMeritWorthATransfer * hosting_merit(own_application());
 }

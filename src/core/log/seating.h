@@ -28,6 +28,7 @@ class Seating {
   bool outclassed_by(MemberId member) const;
   // Answers, stores, and is this run of a member that is staying.
   bool fit(const Progress& member) const;
+  bool may_host(const Progress& member) const;
 
  private:
   bool answering(const Progress& member) const;
