@@ -76,7 +76,7 @@ void Feeds::on_video_switched(Hop& hop) {
   if (!hop.carries_video()) return hop.sender.drop_video();
   for (Stream* stream : streams_.live()) {
     const bool flowing = context_.now - stream->last_released() < kDecodable;
-    if (stream->is_video() && !stream->silenced && flowing) pictures_.start(hop, *stream);
+    if (stream->is_video() && !stream->silenced && flowing) pictures_.restart(hop, *stream);
   }
   outlet_.flush();
 }

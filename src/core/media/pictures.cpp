@@ -25,7 +25,7 @@ void Pictures::start(Hop& hop, Stream& stream) {
   const Stream::Slot* keyframe = stored_keyframe(stream);
   const bool fresh = keyframe != nullptr && context_.now - keyframe->born <= kFreshKeyframe;
   if (!fresh) keyframes_.ask(stream, stream.end());
-  if (keyframe == nullptr) return;
+  if (keyframe == nullptr || (!fresh && outlet_.uplink().nearly_full())) return;
   const Duration wait = fresh ? 0ms : kAnswerTime + 2 * stream.quickest_trip();
   hop.catch_ups.push_back({&stream, keyframe->number, context_.now + wait, keyframe->born});
   advance_all();

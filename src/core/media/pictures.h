@@ -12,9 +12,9 @@ class Pictures {
   Pictures(Context& context, Streams& streams, Outlet& outlet, KeyframeRequests& keyframes)
       : context_(context), streams_(streams), outlet_(outlet), keyframes_(keyframes) {}
 
-  // For a child that has not been getting the stream.
+  // For a newcomer to the call.
   void start(Hop& hop, Stream& stream);
-  // For a child that has lost more than can be replayed. Its player would not go back in time.
+  // For a child that has missed more than can be replayed. Its player would not go back in time.
   void restart(Hop& hop, Stream& stream);
   // Call after packets were released.
   void advance() {

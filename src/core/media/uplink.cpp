@@ -12,7 +12,7 @@ constexpr uint32_t kMostKbps = 10'000'000;
 
 constexpr uint32_t kReviewsToConvict = 2;
 constexpr double kCut = 0.92;
-constexpr Duration kSettleTime = 400ms;  // until reports show what a cut did
+constexpr Duration kSettleTime = 850ms;  // until reports show what a cut did
 constexpr double kPaceRise = 1.1;
 constexpr float kCalmLossWeight = 0.15F;
 constexpr float kLossMargin = 0.05F;
@@ -48,18 +48,21 @@ bool Uplink::review(Time now, const UplinkEvidence& evidence) {
   if (evidence.saturated) last_saturated_ = now;
   const bool full = nearly_full_ || evidence.congested();
   scarcity_ = std::clamp(scarcity_ * (full ? kScarcityRise : kScarcityFall), 1.F, kMostScarcity);
-  if (evidence.reporting_hops == 0 || now < settles_) return false;
+  if (evidence.reporting_hops == 0) return false;
 
   if (!evidence.congested()) {
     congested_reviews_ = 0;
-    review_calm(evidence);
+    best_ = {};
+    if (now >= settles_) review_calm(evidence);
     return false;
   }
-  if (congested_reviews_++ == 0 || evidence.delivered_kbps > best_.delivered_kbps) best_ = evidence;
-  if (congested_reviews_ < kReviewsToConvict) return false;
-  congested_reviews_ = 0;
+  // The first review began before the queue did. Later ones may miss children that have just left.
+  if (++congested_reviews_ < kReviewsToConvict) return false;
+  if (evidence.delivered_kbps > best_.delivered_kbps) best_ = evidence;
+  if (now < settles_) return false;
   settles_ = now + kSettleTime;
   cut();
+  best_ = evidence;
   return true;
 }
 
