@@ -236,6 +236,16 @@ TEST_F(Move, ToAParentAQuarterSecondBehindEasesIn) {
   expect_no_interruption();
 }
 
+TEST_F(Move, ToAParentWhoseMediaIsTooOldToPlayIsRefused) {
+  call.impair({"cy"}, {.delay_ms = 400});
+  call.run_for(6s);
+  call.mark();
+
+  EXPECT_EQ(call.await(call.move("di", "cy")), Answer::kRefused);
+  EXPECT_EQ(call.count("di", AbortReason::kTooFarBehind), 1U);
+  expect_no_interruption();
+}
+
 TEST_F(Move, ThatWasRequestedIsNotUndoneByAdvice) {
   call.place("fay", "eli");
   call.run_for(40s);

@@ -185,6 +185,39 @@ TEST(BetterPeer, TakesChildrenAndThenTheHostsRole) {
   for (size_t i = 1; i < phones.size(); ++i) EXPECT_LT(call.gap(phones[i]), 150ms);
 }
 
+TEST(BarrenHost, CannotBeChosen) {
+  Story call;
+  call.join_all({"ada", "cy"});
+  call.join("bo", {.max_children = 0});
+
+  EXPECT_EQ(call.await(call.transfer_host("ada", "bo")), Answer::kRefused);
+  EXPECT_EQ(call.host(), "ada");
+}
+
+TEST(BarrenHost, HandsOverToTheFirstMemberThatCanFeedOthers) {
+  Story call;
+  call.join("ada", {.max_children = 0});
+  call.arrive("bo", {.link = kPhone});
+
+  EXPECT_TRUE(call.run_until([&] { return call.parent("ada") == "bo"; }, 1500ms));
+  EXPECT_EQ(call.host(), "bo");
+}
+
+TEST(DeepSuccessor, MovesUpUnderAFullHostFirst) {
+  Story call;
+  call.join("ada", {.max_children = 2});
+  call.join_all({"bo", "cy", "di", "eli"}, {.link = kPhone});
+  call.place("di", "bo");
+  call.place("eli", "di");
+  call.mark();
+
+  const Ticket ticket = call.transfer_host("ada", "eli");
+  call.when("ada", TransferPhase::kCommit, [&] { EXPECT_EQ(call.parent("eli"), "ada"); });
+  EXPECT_EQ(call.await(ticket), Answer::kAcked);
+  call.run_for(2s);
+  for (const char* name : {"bo", "cy", "di", "eli"}) EXPECT_LT(call.gap(name), 120ms) << name;
+}
+
 TEST(BetterPeer, DoesNotUndoARequestedTransfer) {
   Story call;
   call.join("ada", {.link = kFibre});

@@ -83,11 +83,18 @@ void Media::on_feed(const Contact& parent, Reader& body, Time arrived) {
   if (body.remaining() > 0) {
     const media::Entry entry = media::read_entry(body, arrival);
     if (body.ok()) relay_.on_entry(entry, Stage::kReleased);
+    if (body.ok() && entry.stream.kind == MediaKind::kAudio &&
+        entry.type != media::EntryType::kEcho) {
+      constexpr int kAgeWeight = 16;
+      audio_age_ += (arrived - entry.packet.born - audio_age_) / kAgeWeight;
+    }
   }
   pictures_.advance();
   intake_.report_feed();
   review_if_due();
 }
+
+Duration Media::slack() const { return media::kPlayable - audio_age_ - outlet_.audience().reach; }
 
 void Media::on_log_changed() {
   relay_.update_silenced();

@@ -44,6 +44,9 @@ class Media {
   // The member that may be about to host, or kNobody. A speaker sends to it as well as to the host.
   void expect_host(MemberId member);
 
+  // How much later the feed could come, and still be in time for everyone below this peer.
+  Duration slack() const;
+
   Room room() const;
   // False while this peer's own downlink cannot carry video. Its parent learns that from feedback.
   bool receives_video() const;
@@ -71,6 +74,7 @@ class Media {
   media::Pictures pictures_;
   media::Feeds feeds_;
   media::Uploads uploads_;
+  Duration audio_age_{};
   Time next_review_;
   uint32_t advertised_kbps_;
   bool receives_video_ = true;

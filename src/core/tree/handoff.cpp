@@ -15,8 +15,8 @@ constexpr Duration kSlowResend = 200ms;
 constexpr Duration kStaleAnswerInterval = 20ms;
 // A difference this small is within the beacon's own grain.
 constexpr Duration kUnnoticedLag = 2 * kBeaconInterval;
-// Any later, and the media would be too old to play.
-constexpr Duration kLongestLag = 300ms;
+// Of the time that media has left to be played, this much is kept for jitter and repair.
+constexpr Duration kSpareSlack = 40ms;
 // A candidate that falls behind as fast as we do is below us, or is easing too.
 constexpr Duration kLagOvershoot = 100ms;
 // Asks are repeated at least eight times in this, so the candidate is gone.
@@ -238,17 +238,21 @@ void Handoff::on(MemberId from, const ProbeEcho& echo) {
       echo.echo != attempt->our_nonce) {
     return;
   }
-  const Duration behind = std::min(echo.position.behind(upstream_.position()), kLongestLag);
+  const Duration behind = echo.position.behind(upstream_.position());
   const bool first = !attempt->most_lag;
-  if (first) attempt->most_lag = std::min(behind + kLagOvershoot, kLongestLag);
-  if (behind >= kUnnoticedLag) {
-    easing_.aim_for(std::min(easing_.applied() + behind, *attempt->most_lag));
+  if (first) {
+    attempt->most_lag =
+        std::clamp(around_.media.slack() - kSpareSlack, Duration{}, behind + kLagOvershoot);
   }
   // Easing goes on during the commit's round trip, at half speed.
-  if (behind <= kUnnoticedLag + around_.round_trip(from) / 2) {
+  const Duration near_enough = kUnnoticedLag + around_.round_trip(from) / 2;
+  const Duration lag = easing_.applied() + behind;
+  if (behind > near_enough && lag > *attempt->most_lag + kUnnoticedLag) {
+    return abort(attempt->generation, AbortReason::kTooFarBehind);
+  }
+  if (behind >= kUnnoticedLag) easing_.aim_for(std::min(lag, *attempt->most_lag));
+  if (behind <= near_enough) {
     enter(*attempt, Attempt::Phase::kCommitting);
-  } else if (easing_.applied() >= *attempt->most_lag) {
-    abort(attempt->generation, AbortReason::kTooFarBehind);
   } else if (first) {
     transmit(*attempt);
   }

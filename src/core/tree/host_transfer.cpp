@@ -2,13 +2,14 @@
 
 #include <algorithm>
 
+#include "core/tree/planner.h"
+
 namespace lanternhall::tree {
 namespace {
 
 constexpr Duration kLookInterval = 500ms;
 constexpr Duration kOutclassedFor = 2500ms;
-// Advice soon brings a good relay next to the host, from where a transfer adds the least delay.
-constexpr Duration kOutclassedFromAfar = 8s;
+constexpr Duration kSummonsInterval = 60ms;
 constexpr Duration kRestAfterFailure = 15s;
 constexpr Duration kPollInterval = 10ms;
 constexpr Duration kPhaseTime = 1s;
@@ -41,8 +42,14 @@ std::optional<TransferFailure> HostTransfer::start_for(MemberId from, MemberId t
   }
   if (to == kNobody) to = around_.log.best_successor();
   if (around_.path_to(to) == Path::kNone) return TransferFailure::kNoSuccessor;
+  if (!takes_children(to)) return TransferFailure::kTakesNoChildren;
   enter(to, TransferPhase::kPrepare);
   return std::nullopt;
+}
+
+bool HostTransfer::takes_children(MemberId member) const {
+  const Contact* contact = around_.transport.find(member);
+  return contact != nullptr && contact->profile.max_children > 0;
 }
 
 void HostTransfer::on_became_root() {
@@ -57,7 +64,7 @@ void HostTransfer::on_became_root() {
 
 // A host that was chosen is not replaced by someone who could have been, while its uplink holds.
 bool HostTransfer::outclassed_by(MemberId member) const {
-  const bool passed_over = std::ranges::count(passed_over_, member) > 0 &&
+  const bool passed_over = std::ranges::count(passed_over_, member) > 0 && slots_.room().most > 0 &&
                            2 * around_.media.uplink_kbps() > uplink_when_chosen_;
   return !passed_over && around_.log.outclassed_by(member);
 }
@@ -73,23 +80,25 @@ void HostTransfer::tick() {
 
 void HostTransfer::watch_for_better_host() {
   const Time now = around_.now();
-  const bool forced = around_.log.must_hand_over();
-  if (!forced && now < next_look_) return;
+  // An election needs only a majority, so it can fall to a member that feeds nobody.
+  const bool barren = around_.transport.self().profile.max_children == 0;
+  if (!barren && !around_.log.must_hand_over() && now < next_look_) return;
   next_look_ = now + kLookInterval;
   const MemberId best = around_.log.best_successor();
+  const bool forced = around_.log.must_hand_over() || (barren && takes_children(best));
   if (best == kNobody || !(forced || outclassed_by(best))) {
     outclassed_since_ = kNever;
     return;
   }
   outclassed_since_ = std::min(outclassed_since_, now);
-  const Duration wait = child_above(best) == best ? kOutclassedFor : kOutclassedFromAfar;
-  if (forced || now - outclassed_since_ >= wait) enter(best, TransferPhase::kPrepare);
+  if (forced || now - outclassed_since_ >= kOutclassedFor) enter(best, TransferPhase::kPrepare);
 }
 
 void HostTransfer::enter(MemberId to, TransferPhase phase) {
   Duration slowest = around_.round_trip(to);
-  for (const Slot& slot : slots_.slots())
+  for (const Slot& slot : slots_.slots()) {
     slowest = std::max(slowest, around_.round_trip(slot.child));
+  }
   const Duration allowance = phase == TransferPhase::kProbe ? kEvacuationTime : kPhaseTime;
   transfer_ = Transfer{to, phase, around_.now() + allowance + kPhaseRoundTrips * slowest};
   around_.trace(
@@ -97,14 +106,13 @@ void HostTransfer::enter(MemberId to, TransferPhase phase) {
   if (phase == TransferPhase::kPrepare) {
     around_.log.prepare_transfer(to);
     survey_.announce_successor(to);
+    summons_ = around_.context.random.next();
   } else if (phase == TransferPhase::kProbe) {
     slots_.evacuate_to(to, child_above(to));
   } else {
     slots_.evacuate_to(kNobody, kNobody);
-    // Our own slot, so that the successor feeds us from its first packet.
-    if (around_.path_to(to) == Path::kDirect && handoff_.attempt_at(to) == nullptr) {
-      handoff_.begin_rescue(to, {.desperate = true});
-    }
+    asked_for_seat_.clear();
+    ask_for_seat(to);
     around_.log.commit_transfer();
   }
   around_.run_soon();
@@ -112,6 +120,9 @@ void HostTransfer::enter(MemberId to, TransferPhase phase) {
 
 void HostTransfer::advance(const Transfer& transfer) {
   const bool late = around_.now() >= transfer.deadline;
+  if (upstream_.is_root() && transfer.phase == TransferPhase::kPrepare && !late &&
+      summon(transfer.to))
+    return;
   if (!upstream_.is_root()) {
     const bool committed = transfer.phase == TransferPhase::kCommit;
     end(transfer.to, committed ? TransferPhase::kDrain : TransferPhase::kAborted);
@@ -130,6 +141,39 @@ void HostTransfer::advance(const Transfer& transfer) {
     }
     end(transfer.to, TransferPhase::kAborted);
     around_.log.abort_transfer();
+  } else if (transfer.phase == TransferPhase::kCommit && handoff_.attempts().empty()) {
+    ask_for_seat(transfer.to);
+  }
+}
+
+// Everyone's media will pass through the successor for a while, so a deep one first moves up under
+// the host, unless the host is in a hurry. True while that is going on.
+bool HostTransfer::summon(MemberId to) {
+  const auto slots = slots_.slots();
+  const auto slot = std::ranges::find(slots, to, &Slot::child);
+  if (slot != slots.end()) return slot->state != Slot::State::kActive;
+  const MemberId parent = survey_.parent_of(to);
+  if (around_.log.must_hand_over() || slots_.room().most == 0 || parent == kNobody ||
+      around_.path_to(to) != Path::kDirect) {
+    return false;
+  }
+  if (around_.now() >= summon_at_) {
+    summon_at_ = around_.now() + kSummonsInterval;
+    if (slots_.free_one_slot()) around_.send(to, Advice{summons_, parent, around_.self()});
+  }
+  return true;
+}
+
+// Our own slot, so that we are fed from the successor's first packet.
+void HostTransfer::ask_for_seat(MemberId to) {
+  for (const Candidate& candidate : rank_new_parents(survey_.map(), around_.self(), {}, to)) {
+    if (around_.path_to(candidate.id) != Path::kDirect ||
+        handoff_.attempt_at(candidate.id) != nullptr ||
+        std::ranges::count(asked_for_seat_, candidate.id) > 0) {
+      continue;
+    }
+    asked_for_seat_.push_back(candidate.id);
+    return handoff_.begin_rescue(candidate.id, {.desperate = !candidate.has_room});
   }
 }
 

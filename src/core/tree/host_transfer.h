@@ -37,10 +37,13 @@ class HostTransfer {
   };
 
   std::optional<TransferFailure> start_for(MemberId from, MemberId to);
+  bool takes_children(MemberId member) const;
   bool outclassed_by(MemberId member) const;
   void watch_for_better_host();
   void enter(MemberId to, TransferPhase phase);
   void advance(const Transfer& transfer);
+  bool summon(MemberId to);
+  void ask_for_seat(MemberId to);
   void end(MemberId to, TransferPhase outcome);
   MemberId child_above(MemberId member) const;
 
@@ -51,6 +54,9 @@ class HostTransfer {
   Survey& survey_;
   std::optional<Transfer> transfer_;
   std::vector<Verdict> verdicts_;
+  uint64_t summons_ = 0;
+  Time summon_at_ = kLongAgo;
+  std::vector<MemberId> asked_for_seat_;
   std::vector<MemberId> passed_over_;
   uint32_t uplink_when_chosen_ = 0;
   Time outclassed_since_ = kNever;

@@ -156,7 +156,13 @@ struct TransferAsk {
   auto fields() { return std::tie(term, number, to); }
 };
 
-enum class TransferFailure : uint8_t { kNotModerator, kBusy, kNoSuccessor, kTimedOut };
+enum class TransferFailure : uint8_t {
+  kNotModerator,
+  kBusy,
+  kNoSuccessor,
+  kTakesNoChildren,
+  kTimedOut
+};
 
 struct TransferRefusal {
   uint64_t number = 0;

@@ -10,8 +10,8 @@ namespace {
 
 constexpr Duration kRetryAfter = 1s;
 constexpr Duration kRelayedFor = 3s;
-// The path to a newcomer may still be being punched.
-constexpr Duration kPathWait = 2s;
+constexpr Duration kObstacleWait = 1500ms;
+constexpr const char* kBelowUs = "the new parent is below this peer in the tree";
 
 const char* explain(AbortReason reason, const Refusal* refusal) {
   if (refusal != nullptr) {
@@ -19,7 +19,7 @@ const char* explain(AbortReason reason, const Refusal* refusal) {
       case RefusalReason::kFull:
         return "the new parent has no room";
       case RefusalReason::kAncestor:
-        return "the new parent is below this peer in the tree";
+        return kBelowUs;
       case RefusalReason::kUnfed:
         return "the new parent is not receiving the call";
       case RefusalReason::kStale:
@@ -53,7 +53,8 @@ void Moves::submit(const Request& request) {
   } else if (!request.target.empty() && named == nullptr) {
     driver.notify(Refused{request.id, "no member has that name"});
   } else {
-    requested_ = {request.id, named != nullptr ? named->id : kNobody, around_.now() + kPathWait};
+    requested_ = {request.id, named != nullptr ? named->id : kNobody,
+                  around_.now() + kObstacleWait};
     start_requested();
   }
 }
@@ -67,8 +68,8 @@ void Moves::start_requested() {
   if (target == kNobody) return answer("no other parent has room");
   if (target == around_.self()) return answer("a peer cannot be its own parent");
   if (target == parent) return answer(nullptr);
-  if (around_.path_to(target) != Path::kDirect) {
-    if (around_.now() >= requested_->give_up_at) answer("there is no direct path to that member");
+  if (const char* obstacle = passing_obstacle_to(target)) {
+    if (around_.now() >= requested_->give_up_at) answer(obstacle);
     return;
   }
   if (const Attempt* advised = handoff_.planned_attempt()) {
@@ -79,6 +80,13 @@ void Moves::start_requested() {
   }
   requested_->begun = true;
   handoff_.begin_move(target);
+}
+
+// The path to a newcomer may still be being punched, and the map may be a move behind.
+const char* Moves::passing_obstacle_to(MemberId target) const {
+  if (around_.path_to(target) != Path::kDirect) return "there is no direct path to that member";
+  const TreeMap map = survey_.map();
+  return map.within(map.index_of(target), map.index_of(around_.self())) ? kBelowUs : nullptr;
 }
 
 void Moves::answer(const char* failure) {
@@ -104,7 +112,8 @@ MemberId Moves::best_other_parent() const {
 }
 
 void Moves::on(MemberId from, const Advice& advice) {
-  if (from != around_.log.host() || advice.id == advice_taken_ || upstream_.pinned() ||
+  const bool pinned = upstream_.pinned() && survey_.successor() != around_.self();
+  if (from != around_.log.host() || advice.id == advice_taken_ || pinned ||
       advice.from != upstream_.parent() || !idle() || !usable(advice.to)) {
     return;
   }

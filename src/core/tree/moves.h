@@ -35,6 +35,7 @@ class Moves {
   };
 
   void start_requested();
+  const char* passing_obstacle_to(MemberId target) const;
   void answer(const char* failure);
   bool idle() const;
   bool usable(MemberId candidate) const;

@@ -264,6 +264,18 @@ void Slots::free(const Slot& slot) {
   slots_.erase(slots_.begin() + (&slot - slots_.data()));
 }
 
+bool Slots::free_one_slot() {
+  if (slots_.size() < room().most) return true;
+  const auto draining = std::ranges::find(slots_, State::kDraining, &Slot::state);
+  if (draining != slots_.end()) {
+    revoke(*draining);
+  } else if (!slots_.empty()) {
+    const Slot& lightest = *std::ranges::min_element(slots_, {}, &Slot::children);
+    around_.send(lightest.child, Evict{lightest.generation});
+  }
+  return slots_.size() < room().most;
+}
+
 void Slots::close_all() {
   while (!slots_.empty()) revoke(slots_.back());
 }

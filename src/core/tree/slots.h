@@ -56,6 +56,8 @@ class Slots {
   void set_retiring(bool retiring);
   // The same for a host that is handing over, except that it keeps the way to its successor.
   void evacuate_to(MemberId successor, MemberId via);
+  // True if a slot is free now. If not, asks the child with the fewest below it to move.
+  bool free_one_slot();
   void close_all();
   bool retiring() const { return retiring_; }
 

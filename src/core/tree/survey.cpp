@@ -148,6 +148,11 @@ bool Survey::pinned(MemberId member) const {
   return entry != entries_.end() && entry->report.pinned;
 }
 
+MemberId Survey::parent_of(MemberId member) const {
+  const auto entry = std::ranges::find(entries_, member, &Entry::member);
+  return entry != entries_.end() ? entry->report.parent : kNobody;
+}
+
 void Survey::on_became_root() {
   entries_ = unpack();
   // The old host is probably dead. If not, it reports as soon as it has a parent.

@@ -26,6 +26,7 @@ class Survey {
 
   // For the host.
   bool pinned(MemberId member) const;
+  MemberId parent_of(MemberId member) const;
 
   MapVersion version() const { return version_; }
   // Every member that this peer has a path to. Those that the host has not placed are detached.

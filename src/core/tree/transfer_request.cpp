@@ -15,6 +15,8 @@ const char* explain(TransferFailure failure) {
       return "another transfer is under way";
     case TransferFailure::kNoSuccessor:
       return "the host cannot reach a successor";
+    case TransferFailure::kTakesNoChildren:
+      return "that member takes no children, so it cannot host";
     case TransferFailure::kTimedOut:
       break;
   }
