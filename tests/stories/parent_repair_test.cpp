@@ -218,6 +218,20 @@ TEST(DeepSuccessor, MovesUpUnderAFullHostFirst) {
   for (const char* name : {"bo", "cy", "di", "eli"}) EXPECT_LT(call.gap(name), 120ms) << name;
 }
 
+TEST(FullSuccessor, GivesALeafsSlotToTheOldHost) {
+  Story call;
+  call.join_all({"ada", "bo", "cy", "di"}, {.max_children = 2});
+  call.join_all({"leaf1", "leaf2"}, {.max_children = 0});
+  call.place("di", "cy");
+  call.place("leaf1", "bo");
+  call.place("leaf2", "bo");
+  call.mark();
+
+  EXPECT_EQ(call.await(call.transfer_host("ada", "bo")), Answer::kAcked);
+  call.run_for(2s);
+  for (const char* name : {"cy", "di", "leaf1", "leaf2"}) EXPECT_LT(call.gap(name), 150ms) << name;
+}
+
 TEST(BetterPeer, DoesNotUndoARequestedTransfer) {
   Story call;
   call.join("ada", {.link = kFibre});

@@ -42,14 +42,10 @@ std::optional<TransferFailure> HostTransfer::start_for(MemberId from, MemberId t
   }
   if (to == kNobody) to = around_.log.best_successor();
   if (around_.path_to(to) == Path::kNone) return TransferFailure::kNoSuccessor;
-  if (!takes_children(to)) return TransferFailure::kTakesNoChildren;
+  if (around_.transport.find(to)->profile.max_children == 0)
+    return TransferFailure::kTakesNoChildren;
   enter(to, TransferPhase::kPrepare);
   return std::nullopt;
-}
-
-bool HostTransfer::takes_children(MemberId member) const {
-  const Contact* contact = around_.transport.find(member);
-  return contact != nullptr && contact->profile.max_children > 0;
 }
 
 void HostTransfer::on_became_root() {
@@ -80,12 +76,10 @@ void HostTransfer::tick() {
 
 void HostTransfer::watch_for_better_host() {
   const Time now = around_.now();
-  // An election needs only a majority, so it can fall to a member that feeds nobody.
-  const bool barren = around_.transport.self().profile.max_children == 0;
-  if (!barren && !around_.log.must_hand_over() && now < next_look_) return;
+  const bool forced = around_.log.must_hand_over();
+  if (!forced && now < next_look_) return;
   next_look_ = now + kLookInterval;
   const MemberId best = around_.log.best_successor();
-  const bool forced = around_.log.must_hand_over() || (barren && takes_children(best));
   if (best == kNobody || !(forced || outclassed_by(best))) {
     outclassed_since_ = kNever;
     return;
@@ -173,7 +167,9 @@ void HostTransfer::ask_for_seat(MemberId to) {
       continue;
     }
     asked_for_seat_.push_back(candidate.id);
-    return handoff_.begin_rescue(candidate.id, {.desperate = !candidate.has_room});
+    // The successor's own slot here is about to come free, so we can trade places with a leaf.
+    const uint32_t spare = slots_.room().most > 0 ? 1 : 0;
+    return handoff_.begin_rescue(candidate.id, {.desperate = !candidate.has_room, .spare = spare});
   }
 }
 

@@ -37,7 +37,6 @@ class HostTransfer {
   };
 
   std::optional<TransferFailure> start_for(MemberId from, MemberId to);
-  bool takes_children(MemberId member) const;
   bool outclassed_by(MemberId member) const;
   void watch_for_better_host();
   void enter(MemberId to, TransferPhase phase);

@@ -105,9 +105,9 @@ struct MapVersion {
 struct Renew {
   Generation generation;
   MapVersion map;
-  uint32_t children = 0;
+  uint32_t descendants = 0;
   uint32_t room = 0;
-  auto fields() { return std::tie(generation, map.term, map.number, children, room); }
+  auto fields() { return std::tie(generation, map.term, map.number, descendants, room); }
 };
 
 // Asks a child to move. The parent keeps feeding it meanwhile.

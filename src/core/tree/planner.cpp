@@ -213,6 +213,11 @@ std::vector<PlannedMove> plan_improvements(const TreeMap& map, const MoveFilter&
         map.within(to, node) || after.within(to, node)) {
       continue;
     }
+    // Nobody moves under a parent that has yet to move up itself, except to make way for it.
+    const bool makes_way = std::ranges::any_of(all_nodes(map), [&](int other) {
+      return best[other].parent == map[node].parent && map[other].parent != map[node].parent;
+    });
+    if (map[to].delay > best[to].delay + kMoveCost && !makes_way) continue;
     ++arrivals[to];
     after.move(node, to);
     moves.push_back({map[node].id, map[map[node].parent].id, map[to].id});

@@ -41,6 +41,12 @@ uint32_t Slots::active_count() const {
                        [](const Slot& slot) { return slot.state == State::kActive; });
 }
 
+uint32_t Slots::descendants() const {
+  uint32_t count = 0;
+  for (const Slot& slot : slots_) count += slot.state == State::kActive ? 1 + slot.descendants : 0;
+  return std::min<uint32_t>(count, kMaxMembers);
+}
+
 Slot* Slots::find(MemberId child) {
   for (Slot& slot : slots_) {
     if (slot.child == child) return &slot;
@@ -132,7 +138,7 @@ void Slots::make_room_for(const Rescue& rescue) {
   if (!freed && rescue.desperate && rescue.spare > 0 && slots_.size() >= now.audio_only &&
       upstream_.fed()) {
     revoke_first([](const Slot& slot) {
-      return slot.state == State::kActive && slot.children == 0 && slot.room == 0;
+      return slot.state == State::kActive && slot.descendants == 0 && slot.room == 0;
     });
   }
 }
@@ -221,7 +227,7 @@ void Slots::on(MemberId from, const Renew& renew) {
   Slot* slot = find_or_refuse(from, renew.generation);
   if (slot == nullptr || slot->state != State::kActive) return;
   slot->expires = around_.now() + kEdgeLease;
-  slot->children = renew.children;
+  slot->descendants = renew.descendants;
   slot->room = renew.room;
 }
 
@@ -270,7 +276,7 @@ bool Slots::free_one_slot() {
   if (draining != slots_.end()) {
     revoke(*draining);
   } else if (!slots_.empty()) {
-    const Slot& lightest = *std::ranges::min_element(slots_, {}, &Slot::children);
+    const Slot& lightest = *std::ranges::min_element(slots_, {}, &Slot::descendants);
     around_.send(lightest.child, Evict{lightest.generation});
   }
   return slots_.size() < room().most;
@@ -303,10 +309,10 @@ void Slots::tick() {
   }
 }
 
-// Who keeps video when not all can: those who pass it on, then those who could.
+// Who keeps video when not all can: those who pass it on to the most, then those who could.
 int Slots::claim_to_video(const Slot& slot) const {
   if (silence_of(slot.child) > kReclaimAccused) return -1;
-  return (slot.children > 0 ? 2 : 0) + (slot.room > 0 ? 1 : 0);
+  return 2 * static_cast<int>(slot.descendants) + (slot.room > 0 ? 1 : 0);
 }
 
 // Keeps video within the uplink when the room shrinks, and gives it back when it grows.

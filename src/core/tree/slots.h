@@ -21,7 +21,7 @@ struct Slot {
   // What the child last said of itself.
   Position position;
   Bytes cursors;
-  uint32_t children = 0;
+  uint32_t descendants = 0;
   uint32_t room = 0;
   // Set while the uplink cannot carry this child's video.
   Time surplus_since = kNever;
@@ -64,6 +64,7 @@ class Slots {
   Room room() const;
   std::span<const Slot> slots() const { return slots_; }
   uint32_t active_count() const;
+  uint32_t descendants() const;
   // No child that was asked to move is still here.
   bool evacuated() const;
 

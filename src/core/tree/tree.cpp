@@ -157,10 +157,10 @@ void Tree::keep_edge() {
   if (around_.transport.find(parent) == nullptr) {
     handoff_.on_member_gone(parent);
   } else if (around_.now() >= renew_at_) {
-    const uint32_t children = slots_.active_count();
-    renew_at_ = around_.now() + (children > 0 ? kRelayRenewal : kLeafRenewal);
+    const uint32_t below = slots_.descendants();
+    renew_at_ = around_.now() + (below > 0 ? kRelayRenewal : kLeafRenewal);
     around_.send(parent,
-                 Renew{upstream_.generation(), survey_.version(), children, slots_.room().most});
+                 Renew{upstream_.generation(), survey_.version(), below, slots_.room().most});
   }
 }
 

@@ -11,7 +11,8 @@ constexpr int kHopCost = 15;
 constexpr int kKeyframeBits = 120'000;
 constexpr int kFrameBits = 40'000;
 constexpr int kSlowestUplinkKbps = 500;
-constexpr int kUncomfortableSeatCost = 180;
+// For the last seat with video. The uncomfortable ones before it cost in proportion.
+constexpr int kLastSeatCost = 180;
 constexpr int kOverloadedSeatCost = 400;
 // The heir's slots are for the host's children, and it should be next to the host.
 constexpr int kHeirSeatCost = 70;
@@ -60,9 +61,10 @@ int TreeMap::hop(int parent, int child) const {
 
 int TreeMap::seat_cost(int parent, int seat) const {
   const Node& node = nodes_[parent];
+  const int cramped_seats = std::max(node.most - node.comfortable, 1);
+  const int cramp = std::clamp(seat + 1 - node.comfortable, 0, cramped_seats);
   return uplink_ms(seat * kFrameBits, node.profile) + (parent == heir_ ? kHeirSeatCost : 0) +
-         (seat >= node.comfortable ? kUncomfortableSeatCost : 0) +
-         (seat >= node.most ? kOverloadedSeatCost : 0);
+         kLastSeatCost * cramp / cramped_seats + (seat >= node.most ? kOverloadedSeatCost : 0);
 }
 
 int TreeMap::offer(int parent, int child) const {
