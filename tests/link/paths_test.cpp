@@ -142,6 +142,20 @@ TEST(Paths, AMemberThatHearsButIsNotHeardTakesARelay) {
   EXPECT_EQ(speaker.heard.size(), 1000);
 }
 
+TEST(Paths, SoDoesOneThatSendsOnlyNowAndThen) {
+  Mesh mesh;
+  mesh.join(kOpen);
+  Node& leaf = mesh.join(kCone);
+  Node& host = mesh.join(kCone);
+  for (int tick = 0; tick < 200; ++tick) {
+    if (tick == 20) mesh.block(host, leaf);
+    if (tick % 10 == 0) leaf.say(host, "report");
+    host.say(leaf, "entries");
+    mesh.run_for(100ms);
+  }
+  EXPECT_GE(leaf.heard.size(), 200 - 3s / 100ms);
+}
+
 struct Roam {
   Options mover;
   Options first;

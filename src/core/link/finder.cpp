@@ -120,7 +120,8 @@ std::string_view Finder::why_alone() const {
     return "no path to a member behind a symmetric NAT: the call needs a member with a public "
            "address";
   }
-  return "no path to any member: they have gone, or a firewall or symmetric NAT is in the way";
+  return "no path to any member: they have gone, the invite was just replaced, or a firewall or "
+         "symmetric NAT is in the way";
 }
 
 }  // namespace lanternhall::link
