@@ -1,6 +1,5 @@
 """What came out of the media ports."""
 
-from collections import Counter
 from math import inf
 
 from tests.outside.history import History
@@ -40,14 +39,18 @@ def nothing_lost(history: History, tally: Tally) -> None:
         sent = [(digest, packet) for digest, packet in history.sent.items()
                 if packet.track == "audio" and window[0] <= packet.t <= window[1] - REPAIR_S]
         for run in history.running(episode["t"]):
+            if run.seat in overflowed:
+                continue
             heard = {digest for _, digest, _ in run.heard}
             absent = not_listening(history, run)
-            lost = Counter(packet.seat for digest, packet in sent
-                           if packet.seat != run.seat and digest not in heard
-                           and not within(packet.t, ((start - REPAIR_S, end + REPAIR_S) for
-                                                     start, end in absent + silent[packet.seat])))
-            if run.seat not in overflowed:
-                tally.expect_unless_stalled(not lost, window, f"{run} lost, by seat, {dict(lost)}")
+            for digest, packet in sent:
+                if digest in heard:
+                    tally.cases += 1
+                elif packet.seat != run.seat and not within(packet.t, (
+                        (start - REPAIR_S, end + REPAIR_S)
+                        for start, end in absent + silent[packet.seat])):
+                    tally.expect_unless_stalled(False, (packet.t - REPAIR_S, packet.t + REPAIR_S),
+                                                f"{run} never got a packet of seat {packet.seat}")
 
 
 def planned_gap(history: History, tally: Tally) -> None:
