@@ -1,0 +1,34 @@
+# When to suspect a parent
+
+## The problem
+A dead parent should be noticed in under 100 ms, yet at 20% loss a live one must be left less than
+twice a peer-hour. The starting design probes the parent hard after a silence.
+
+## The design
+We dropped the probing. A feed already carries a datagram every 25 ms, and a probe needs two trips
+to succeed where a heartbeat needs one. Suspicion only sends a rescue to the standby, and the parent
+has that whole round trip to speak again. In `host-loss` (160 calls) 1,791 rescues ended that way.
+
+The limit covers the heartbeats that the measured loss would swallow once in 10,000 tries. That is
+about 70 ms on a clean link and 160 ms at 20% loss, where `loss-20` then showed 1.2 parent changes a
+peer-hour.
+
+## Bursts: three tries
+Loss in bursts breaks that arithmetic, so the gauge also learns from long pauses. All figures are
+parent changes a peer-hour at 20% loss (120 calls, seed 108), and the `relay` gap p99 of `host-loss`
+(600 calls, seed 109).
+
+| estimate | bursts of 50 ms | of 200 ms | `relay` p99 |
+| --- | --- | --- | --- |
+| 8 times the mean of pauses over 70 ms, ignoring the first two | 73 | 197 | 532 ms |
+| Predictive tail of an exponential, from pauses over 45 ms | 61 | 143 | 918 ms |
+| The median of those pauses, times the logarithm of their rate | 65 | 171 | 655 ms |
+
+The second allows for how little three samples say, and so two Wi-Fi stalls could raise its limit to
+2 s. It also left 17 peers disconnected under the long bursts. The third was close to the first on
+a larger sample (606 against 573 ms, 4,000 samples). We kept the first.
+
+We had guessed that the estimate was the problem. A count over time showed that it is not. In eight
+calls with 50 ms bursts, 72 of 86 repairs came in the first 6 s. The first long burst on a link that
+has been clean looks exactly like a death, and only waiting longer for every death could tell them
+apart. Most later changes were planned moves.
