@@ -113,6 +113,16 @@ TEST_F(HostLoss, AHostThatIsHeardButDeafGivesWay) {
   expect_the_call_goes_on("ada");
 }
 
+TEST_F(HostLoss, ASuddenlySlowNetworkHasAHostAgainWithinThreeSeconds) {
+  call.impair(kEveryone, {.delay_ms = 300});
+  call.run_for(3s);
+  call.mark();
+  call.run_for(8s);
+
+  EXPECT_EQ(elections(), 0U);
+  for (const std::string& name : kEveryone) EXPECT_EQ(call.state(name), PeerState::kConnected);
+}
+
 TEST_F(HostLoss, WithoutAMajorityNothingIsAcknowledgedUntilItIsBack) {
   call.partition({"ada", "bo"});
   call.partition({"cy"});

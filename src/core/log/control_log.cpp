@@ -86,6 +86,7 @@ bool ControlLog::handle(const Contact& from, const Append& append) {
 }
 
 bool ControlLog::handle(const Contact& from, const AppendReply& reply) {
+  replica_.sample_round_trip(from.id, reply.stamp);
   adopt_term(reply.term);
   if (leader_ && reply.term == leader_->term()) leader_->on_reply(from, reply);
   return true;
@@ -103,6 +104,7 @@ bool ControlLog::handle(const Contact& from, const Ballot& ballot) {
 }
 
 bool ControlLog::handle(const Contact& from, const Vote& vote) {
+  replica_.sample_round_trip(from.id, vote.stamp);
   adopt_term(vote.term);
   election_.on_vote(from, vote);
   return true;

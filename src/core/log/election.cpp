@@ -113,7 +113,8 @@ void Election::on_ballot(const Contact& from, const Ballot& ballot) {
   const bool yields =
       candidacy_ && std::pair(ballot.rank, from.id) < std::pair(candidacy_->rank, replica_.id());
   const bool free = store.voted_for() == kNobody || store.voted_for() == from.id || yields;
-  if (!eligible || !free) return replica_.send(from.id, Vote{.term = store.term()});
+  if (!eligible || !free)
+    return replica_.send(from.id, Vote{.term = store.term(), .stamp = ballot.stamp});
   if (store.voted_for() != from.id) {
     store.set_vote(ballot.term, from.id);
     begin_round();
@@ -147,7 +148,8 @@ void Election::on_vote(const Contact& from, const Vote& vote) {
   const Time owed_until = replica_.now() + std::min(vote.promise_left, kLongestLease);
   candidacy_->backers.push_back({{from.id, from.boot},
                                  replica_.lease_end(vote.stamp, vote.lease),
-                                 {vote.promised_term, owed_until}});
+                                 {vote.promised_term, owed_until},
+                                 replica_.now() - replica_.time_of(vote.stamp)});
 }
 
 Duration Election::slowest_round_trip() const {
@@ -156,16 +158,20 @@ Duration Election::slowest_round_trip() const {
   return slowest;
 }
 
+Time Election::end_of(const Candidacy& candidacy) const {
+  return candidacy.began +
+         std::min(candidacy.allowance + 2 * slowest_round_trip(), less_drift(kLongestLease));
+}
+
 void Election::take_over(Term term) {
   stand(term);
   candidacy_->planned = true;
 }
 
 void Election::stand(Term term) {
-  const Duration lasts = (1 + rounds_) * replica_.context.random.jittered(kShortestCandidacy) +
-                         2 * slowest_round_trip() + replica_.patience.value() - kLeastPatience;
-  Candidacy candidacy{term, replica_.now() + std::min(lasts, less_drift(kLongestLease)),
-                      replica_.now(), rank(replica_.id())};
+  const Duration allowance = (1 + rounds_) * replica_.context.random.jittered(kShortestCandidacy) +
+                             replica_.patience.value() - kLeastPatience;
+  Candidacy candidacy{term, replica_.now(), allowance, replica_.now(), rank(replica_.id())};
   for (const Suspecter& suspecter : suspecters_) {
     if (suspecter.said.settled) candidacy.restarted.push_back(suspecter.run);
   }
@@ -190,7 +196,7 @@ void Election::begin_round() {
 std::optional<Mandate> Election::poll(Alarm& alarm) {
   const Time now = replica_.now();
   send_owed_vote();
-  if (candidacy_ && (candidacy_->term != replica_.store.term() || now >= candidacy_->ends)) {
+  if (candidacy_ && (candidacy_->term != replica_.store.term() || now >= end_of(*candidacy_))) {
     candidacy_.reset();
   }
   if (!candidacy_ && takes_part()) {
@@ -327,7 +333,7 @@ std::optional<Mandate> Election::campaign(Candidacy& candidacy, Alarm& alarm) {
     }
     candidacy.next_ballot = replica_.now() + std::max(kRepeatInterval, slowest_round_trip() / 4);
   }
-  alarm.no_later_than(std::min(candidacy.next_ballot, candidacy.ends));
+  alarm.no_later_than(std::min(candidacy.next_ballot, end_of(candidacy)));
   return std::nullopt;
 }
 

@@ -10,6 +10,7 @@ struct Backer {
   Seat run;
   Time lease_until = kLongAgo;  // the first lease, which came with its vote
   Promise owed;                 // what it had granted to earlier hosts, on the winner's clock
+  Duration round_trip{};
 };
 
 // What a won election hands to the new leader.
@@ -48,7 +49,8 @@ class Election {
   };
   struct Candidacy {
     Term term = 0;
-    Time ends;
+    Time began;
+    Duration allowance{};  // beyond two round trips
     Time next_ballot;
     uint64_t rank = 0;
     std::vector<Seat> restarted;  // backed the pre-vote, so their votes count in a recovery
@@ -75,6 +77,7 @@ class Election {
   size_t rank(MemberId member) const;
   Duration deference() const;
   Duration slowest_round_trip() const;
+  Time end_of(const Candidacy& candidacy) const;
   void send_owed_vote();
   std::optional<Mandate> campaign(Candidacy& candidacy, Alarm& alarm);
 

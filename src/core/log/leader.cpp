@@ -102,8 +102,8 @@ Leader::Wish Leader::poll(Alarm& alarm) {
 
   if (now >= roll_back_at_) return Wish::kRollBack;
   alarm.no_later_than(roll_back_at_);
-  in_touch_at_ = std::max(in_touch_at_, std::min(replication_.lease_until(), now));
-  // A short lapse of the lease costs a pause. After a long one, the leader may be heard but deaf.
+  in_touch_at_ = std::max(in_touch_at_, std::min(replication_.in_touch_until(), now));
+  // A lapse of the lease costs a pause. After a long silence, the leader may be heard but deaf.
   const bool out_of_touch = now - in_touch_at_ > 2 * replica_.patience.value();
   // From a committed council of two, the host can go on alone.
   const bool may_shrink =

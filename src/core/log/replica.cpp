@@ -37,6 +37,10 @@ Time Replica::lease_end(Duration echoed, Duration lease) const {
   return time_of(echoed) + less_drift(std::min(lease, kLongestLease));
 }
 
+void Replica::sample_round_trip(MemberId member, Duration echoed) {
+  if (echoed > Duration{}) transport.sample_round_trip(member, now() - time_of(echoed));
+}
+
 Duration Replica::round_trip(MemberId member) const {
   return contact_or_stranger(transport, member).round_trip;
 }

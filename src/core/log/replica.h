@@ -61,6 +61,7 @@ struct Replica {
   Time time_of(Duration echoed) const { return std::min(started + echoed - 1us, now()); }
   Time lease_end(Duration echoed, Duration lease) const;
 
+  void sample_round_trip(MemberId member, Duration echoed);
   Duration round_trip(MemberId member) const;
   // When an answer from the member is overdue.
   Duration timeout(MemberId member) const;

@@ -1,5 +1,6 @@
 #include "core/log/replication.h"
 
+#include <functional>
 #include <utility>
 
 namespace lanternhall::control {
@@ -13,7 +14,7 @@ constexpr size_t kShortEntries = kEntriesBudget / 4;
 constexpr size_t kWindowBytes = 10 * kEntriesBudget;
 // A flood of events then costs the host's uplink 500 datagrams a second, whatever the call's size.
 constexpr Duration kSpacingPerMember = 2ms;
-constexpr Duration kRoundTripRise = 4ms;  // with each reply
+constexpr Duration kRoundTripRise = 100ms;  // with each reply
 constexpr Duration kEntriesUnwantedAfter = 1s;
 
 }  // namespace
@@ -31,6 +32,7 @@ Replication::Replication(Replica& replica, const Mandate& mandate)
       member->run = backer.run;
       member->lease_until = backer.lease_until;
       member->last_heard = replica_.now();
+      member->round_trip = backer.round_trip;
     }
   }
   count_lease();
@@ -125,19 +127,24 @@ void Replication::append(ByteView body) {
 }
 
 template <class T>
-T Replication::reached_by_majority(T own, T Progress::*field, T nothing) const {
+T Replication::reached_by_majority(T own, const auto& field, T nothing) const {
   const Council& council = replica_.store.council();
   ShortList<T, kMaxSeats> values;
   for (const Seat& seat : council) {
     const Progress* voter = find(seat.member);
     if (voter && voter->run == seat) {
-      values.push_back(voter->*field);
+      values.push_back(std::invoke(field, *voter));
     } else {
       values.push_back(seat == replica_.seat() ? own : nothing);
     }
   }
   std::ranges::partial_sort(values, values.end(), std::greater{});
   return values[majority(council) - 1];
+}
+
+Time Replication::in_touch_until() const {
+  const auto next_reply = [](const Progress& voter) { return voter.last_heard + voter.round_trip; };
+  return reached_by_majority(kNever, next_reply, kLongAgo);
 }
 
 void Replication::count_lease() {
@@ -171,7 +178,7 @@ void Replication::on_reply(const Contact& from, const AppendReply& reply) {
   Progress* member = find_run(from);
   if (!member || reply.matched > replica_.store.last() || reply.stored > reply.matched) return;
   const Time now = replica_.now();
-  member->last_heard = now;
+  const Duration since_last = now - std::exchange(member->last_heard, now);
   member->silent_since = kNever;
   member->fitness = reply.fitness;
   member->notice = std::max(member->notice, reply.notice);
@@ -180,10 +187,10 @@ void Replication::on_reply(const Contact& from, const AppendReply& reply) {
   if (reply.stamp > Duration{}) {
     const Time asked = replica_.time_of(reply.stamp);
     member->answered_through = std::max(member->answered_through, asked);
-    replica_.transport.sample_round_trip(from.id, now - asked);
-    const bool first = member->round_trip == Duration{};
+    // Replies that a stall has held come all at once, and so raise it little.
+    const Duration ceiling = member->round_trip + std::min(2 * since_last, kRoundTripRise);
     member->round_trip =
-        first ? now - asked : std::min(now - asked, member->round_trip + kRoundTripRise);
+        member->round_trip == Duration{} ? now - asked : std::min(now - asked, ceiling);
   }
   if (reply.lease > Duration{}) {
     member->lease_until =

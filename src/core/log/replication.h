@@ -17,7 +17,7 @@ struct Progress {
   Position sent_through = 0;
   uint64_t notice = 0;
   Time lease_until = kLongAgo;
-  Duration round_trip{};  // the least of late, which a stall does not move; 0 until measured
+  Duration round_trip{};  // 0 until measured
 
   Time due = kLongAgo;
   Time resend_at = kNever;
@@ -46,6 +46,8 @@ class Replication {
   bool established() const { return replica_.ledger.applied() >= first_position_; }
   // When a majority's leases end, counted against the newest council.
   Time lease_until() const { return lease_until_; }
+  // After this, a majority's replies are overdue.
+  Time in_touch_until() const;
 
   void append(const Entry& entry) { append(encode(entry)); }
   void append(ByteView body);
@@ -82,7 +84,7 @@ class Replication {
   void take_progress(Progress& member, const AppendReply& reply);
   void count_lease();
   template <class T>
-  T reached_by_majority(T own, T Progress::*field, T nothing) const;
+  T reached_by_majority(T own, const auto& field, T nothing) const;
 
   Replica& replica_;
   const Term term_;
