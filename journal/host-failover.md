@@ -1,0 +1,44 @@
+# Shortening the gap when a host dies
+
+## The problem
+The first complete version had a p50 of 483 ms and a p99 of 934 on host-loss.toml (200 calls), with
+single calls above 2 s. To see why, the trace marks when a voter suspects, stands and is elected, and
+each peer's gap was cut at those marks.
+
+## Where the time goes
+Mean ms for each part, 1,500 calls, seed 73, commit 489f052 and the tree of that time. Speakers are
+left out. "Before" is media that was still on its way when the host died.
+
+| peers | gap | before | detection | pre-vote | vote and disk | lease | reattach | downstream | unrelated stall |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| middle fifth | 330 | -28 | 148 | 57 | 79 | 11 | 15 | 43 | 5 |
+| p90 to p99 | 476 | -22 | 181 | 57 | 87 | 8 | 35 | 35 | 95 |
+| slowest 1% | 691 | -13 | 151 | 42 | 68 | 5 | 43 | 32 | 363 |
+
+Over half of the slowest 1% is now a Wi-Fi stall that falls in the same six seconds. With no death at
+all, the p99 on those links is 430 ms.
+
+## What was removed, largest first
+| cause | change | effect |
+| --- | --- | --- |
+| Detection took 300 ms, and up to 1.8 s after a few stalls | Patience of 150 ms that rises only on evidence ([host-lease.md](host-lease.md)). Heartbeats double under loss, and any datagram of the host's puts suspicion off | p50 332, p99 623 (800 calls) |
+| A voter's stall inflated its smoothed round trip, and so its lease. Winners waited up to 205 ms for it | Leases use a round trip that held replies do not raise | The lease's part of the slowest 1% fell from 42 ms to 5 |
+| A fibre host inherited the patience of the Wi-Fi host that it had outclassed | A planned successor starts afresh | With the row above, and patience capped at 400 ms, detection's part fell from 230 ms to 151 |
+| A host that is heard but deaf kept the others waiting | It steps down after twice the patience | From 2.4 s to under 1 s, in its story |
+
+## What failed
+- **Suspecting early.** Other voters suspected up to 50 ms before the heir, so that their word was
+  there when it was needed, and the lease was 50 ms shorter. On 1,000 calls the p50 fell from 336 to
+  303, but the p99 only from 631 to 623, and changes of host on Wi-Fi rose from 18.0 to 23.2 a
+  call-hour. It is a shorter patience in disguise. Not kept.
+- **A round trip that rises slowly.** My first filter for held replies let it rise 4 ms a reply. The
+  random search then added 300 ms of delay to a call, whose host had no lease for six seconds. It now
+  rises with the time between replies, and votes measure it too.
+- **Shorter step-down, same first lease.** At a round trip of 1 s the lease that comes with a vote ran
+  out before the first renewal, and every winner stepped down again. The first lease now covers two
+  round trips.
+
+## Not built
+A suspicion could be a revocable vote for the heir, which would save the ballot's round trip, 79 ms.
+But the old lease ends about when the votes arrive, so it would have to shrink as much, and it has only
+150 ms of slack to give. A voter whose heir died would also need a new term to be set free.
