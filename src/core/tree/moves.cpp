@@ -98,10 +98,13 @@ void Moves::answer(const char* failure) {
 
 bool Moves::idle() const { return upstream_.parent() != kNobody && handoff_.attempts().empty(); }
 
+bool Moves::failed_lately(MemberId candidate) const {
+  return std::ranges::count(failures_, candidate, &Failure::candidate) > 0;
+}
+
 bool Moves::usable(MemberId candidate) const {
   return candidate != upstream_.parent() && around_.path_to(candidate) == Path::kDirect &&
-         std::none_of(failures_.begin(), failures_.end(),
-                      [&](const Failure& failure) { return failure.candidate == candidate; });
+         !failed_lately(candidate);
 }
 
 MemberId Moves::best_other_parent() const {
@@ -129,10 +132,10 @@ void Moves::on(MemberId from, const Evict& evict) {
     const MemberId root = evict.successor != kNobody ? evict.successor : around_.log.host();
     for (const Candidate& candidate :
          rank_new_parents(survey_.map(), around_.self(), {&from, 1}, root)) {
-      if (candidate.has_room && usable(candidate.id)) {
-        target = candidate.id;
-        break;
-      }
+      if (!candidate.has_room || failed_lately(candidate.id)) continue;
+      // A path that has been down may be back, and asking is what finds that out.
+      if (target == kNobody || usable(candidate.id)) target = candidate.id;
+      if (usable(target)) break;
     }
   } else {
     target = best_other_parent();
