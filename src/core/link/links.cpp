@@ -307,7 +307,10 @@ void Links::advertise_uplink(uint32_t kbps) {
   paths_.spread_details();
 }
 
-void Links::forget(MemberId member) { directory_.forget(member); }
+void Links::forget(MemberId member) {
+  directory_.forget(member);
+  paths_.do_without(member);
+}
 
 void Links::ban(MemberId member) {
   if (Link* link = directory_.current(member); link != nullptr && link->route.direct()) {

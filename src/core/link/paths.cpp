@@ -170,6 +170,11 @@ void Paths::on_used(Link& link) {
   const Time now = context_.now;
   const bool streaming = now - std::exchange(link.last_used, now) < kDoubtStreamAfter / 2;
   if (!link.route.direct()) follow_live_relay(link);
+  // A direct path that was down may be back, and a stream should not wait for the next keepalive.
+  if (!link.route.direct() && streaming && now - link.last_probed >= kInUseFor &&
+      can_meet(identity_.details().profile, link.profile())) {
+    hasten(link, now);
+  }
   Duration patience = streaming ? kDoubtStreamAfter : kDoubtDirectAfter;
   if (!link.route.direct()) patience = kDoubtRelayedAfter;
   if (now - std::max(link.route_heard, link.last_probed) < patience) return;
@@ -315,6 +320,12 @@ void Paths::search(Link& link) {
 void Paths::search_all() {
   for (const auto& link : directory_.links()) {
     if (link->stage == Stage::kCurrent && link->route_heard < context_.now) search(*link);
+  }
+}
+
+void Paths::do_without(MemberId relay) {
+  for (const auto& link : directory_.links()) {
+    if (link->stage == Stage::kCurrent && link->route.relay == relay) search(*link);
   }
 }
 

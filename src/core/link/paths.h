@@ -35,6 +35,8 @@ class Paths {
   void search(Link& link);
   // This peer's address is new, so other members' NATs no longer know it.
   void search_all();
+  // The member is leaving, so whatever it relays needs another route.
+  void do_without(MemberId relay);
   // There may be a new way to links that went unanswered, so they need not wait out their back-off.
   void retry_unanswered();
   // Probes one member, to tell a quiet call from a dead connection.
