@@ -116,3 +116,8 @@ def test_late_and_overtaken_packets_do_not_close_a_gap() -> None:
 
 def test_a_gap_that_never_closes_lasts_until_now() -> None:
     assert longest_gap_s([now() - 7], start=now() - 6, end=now()) >= 7
+
+
+def test_a_gap_leaves_out_only_the_time_in_which_nothing_was_sent() -> None:
+    stalls = [(0.0, 0.5), (1.25, 1.5)]
+    assert longest_gap_s([1.0, 2.0], start=1.0, end=1.5, stalls=stalls) == 0.75

@@ -18,9 +18,13 @@ def assert_barely_interrupted(meeting: Meeting, strike: Strike) -> None:
 
 
 def harmless_move(meeting: Meeting) -> tuple[Peer, Peer]:
-    """A peer and a possible parent for it, neither of them the speaker or the host."""
-    spared = {meeting.speaker, meeting.call.host()}
-    return next(move for move in possible_moves(meeting.call) if spared.isdisjoint(move))
+    """A peer, and a possible parent that neither it nor the speaker depends on."""
+    call = meeting.call
+    return next(
+        (mover, target)
+        for mover, target in possible_moves(call)
+        if {mover, meeting.speaker}.isdisjoint(call.subtree(target))
+    )
 
 
 def test_moves_and_transfers_at_20_percent_loss(call: Call, network: ImpairedNetwork) -> None:
@@ -47,7 +51,7 @@ def test_a_move_to_an_unreachable_peer_keeps_the_old_parent(
     meeting = Meeting(call)
     mover, target = harmless_move(meeting)
     strike = Strike(now(), [mover])
-    cut = network.impair_between([target], [mover], loss=1)
+    cut = network.partition([target], one_way=True)
 
     assert mover.request("move", to=target.name).answer()["event"] == "refused"
     assert_barely_interrupted(meeting, strike)

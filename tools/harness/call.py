@@ -172,10 +172,12 @@ class Call:
         window_s: float = RECOVERY_LIMIT_S,
     ) -> dict[Peer, float]:
         """Waits out the window after a strike, and gives each listener's media gap in it."""
-        sleep_until(struck_at + window_s)
+        end = struck_at + window_s
+        sleep_until(end)
+        stalls = floor.stalls()
         return {
             peer: 1000 * longest_gap_s(
-                advances(peer.heard[Kind.AUDIO].arrivals, floor), struck_at, struck_at + window_s
+                advances(peer.heard[Kind.AUDIO].arrivals, floor), struck_at, end, stalls
             )
             for peer in peers
             if peer is not floor.holder
@@ -195,6 +197,8 @@ class Call:
                     for event in run.events
                     if event["event"] in ("state", "host", "parent", "refused")
                 ]
+        for floor in self.floors:
+            lines += [(a, "harness", f"sent nothing for {b - a:.3f} s") for a, b in floor.stalls()]
         story = [f"{at - start:8.3f} {name:8} {what}" for at, name, what in sorted(lines)]
         for log in self.rendezvous.log, *(peer.log for peer in self.peers.values()):
             tail = log.read_text(errors="replace").splitlines()[-_LOG_TAIL_LINES:]

@@ -5,6 +5,7 @@ import math
 import random
 import socket
 import struct
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple, Protocol
 
@@ -17,6 +18,7 @@ RECOVERY_LIMIT_S = 6.0
 AUDIO_INTERVAL_S = 0.02
 MAX_PACKET_BYTES = 1100
 
+_STALL_S = 0.1
 _AUDIO_BYTES = 80  # 32 kbit/s
 _FRAMES_PER_KEYFRAME = 90
 _RTP_HEADER = struct.Struct("!BBHII")
@@ -25,6 +27,7 @@ _SO_TIMESTAMPNS = 35
 _TIMESPEC = struct.Struct("ll")
 
 Address = tuple[str, int]
+Span = tuple[float, float]
 
 
 class Kind(enum.Enum):
@@ -102,6 +105,11 @@ class Floor:
         self._video_frame = 0
         pump.add_timer(self._send_due)
 
+    def stalls(self) -> list[Span]:
+        """When nothing was sent, because the floor was vacant or the machine was stuck."""
+        moments = [packet.sent_at for packet in self.sent]
+        return [(a, b) for a, b in zip(moments, moments[1:]) if b - a > _STALL_S]
+
     def _send_due(self) -> float:
         elapsed = now() - self._started_at
         while self._audio_frame * AUDIO_INTERVAL_S <= elapsed:
@@ -177,13 +185,16 @@ def advances(arrivals: list[Arrival], floor: Floor) -> list[float]:
     return moments
 
 
-def longest_gap_s(moments: list[float], start: float, end: float) -> float:
-    """The longest interval that overlaps start..end. One that never closed runs until now."""
+def longest_gap_s(
+    moments: list[float], start: float, end: float, stalls: Sequence[Span] = ()
+) -> float:
+    """The longest interval that overlaps start..end. One that never closed runs until now.
+    Time in which the harness itself sent nothing is not held against the call."""
     edges = [*moments, now()]
     if edges[0] > start:
         edges.insert(0, start)
     return max(
-        later - earlier
+        later - earlier - sum(max(0, min(later, b) - max(earlier, a)) for a, b in stalls)
         for earlier, later in zip(edges, edges[1:])
         if later >= start and earlier <= end
     )
