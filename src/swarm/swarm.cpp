@@ -18,7 +18,8 @@ using WallClock = std::chrono::system_clock;
 // A socket, a database and its journal; and some for newcomers.
 constexpr double kDescriptorsPerPeer = 3.3;
 constexpr size_t kSpareDescriptors = 256;
-constexpr unsigned kDiskWorkersPerThread = 4;
+// Syncs that wait together share a commit of the file system, which can take tens of ms.
+constexpr unsigned kDiskWorkers = 32;
 constexpr Duration kLatestStart = 24h;
 
 struct PlacedCall {
@@ -153,13 +154,17 @@ check::Run run_swarm(const scenario::Scenario& scenario, const Options& options,
   // Only now, since a second process with this index has failed to bind and leaves it alone.
   folder.emplace(machine.state_folder);
   {
-    Workers disk_workers(kDiskWorkersPerThread * options.threads);
-    machine.disk_workers = &disk_workers;
+    Workers openers(kDiskWorkers);
+    machine.disk_workers = &openers;
     on_each_thread(machine, options.threads, [&](unsigned thread) {
       for (PlacedCall& call : shares[thread]) {
         if (!machine.interrupted) lanes[thread]->add_call(call.plan, std::move(call.placement));
       }
     });
+  }
+  {
+    Workers disk_workers(kDiskWorkers);
+    machine.disk_workers = &disk_workers;
     const Duration wait = wait_for_start(scenario, options);
     machine.began_late = wait < 0s;
     machine.clock.start_in(wait);

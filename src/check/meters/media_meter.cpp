@@ -87,6 +87,9 @@ std::optional<Silence> MediaMeter::on_deliver(Seat seat, const Stamp& stamp, siz
   }
   on_joined(seat);
 
+  // Only a speaker's own machine knows which frames it was asked to make keyframes.
+  if (!call_.members[stamp.speaker].local) on_published(stamp);
+
   Track& track = state.tracks[stamp.floor];
   const bool audio = stamp.kind == MediaKind::kAudio;
   const Reception::Outcome outcome =

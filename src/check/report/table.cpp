@@ -79,8 +79,9 @@ std::string warnings(const Run& run) {
         to_millis(all.clock_error_us));
   }
   if (const auto late = machines_that(&MachineHealth::began_late, run.results); !late.empty()) {
-    lines += fmt::format("{} of {} machines began late or restarted ({}).\n", late.size(),
-                         run.plan.shares, list(late));
+    lines +=
+        fmt::format("{} of {} machines began late or restarted ({}). A late one creates no call.\n",
+                    late.size(), run.plan.shares, list(late));
   }
   if (const auto missing = missing_shares(run); !missing.empty()) {
     lines += fmt::format("No result from {} of {} {} ({}): their peers are not counted.\n",

@@ -8,7 +8,9 @@ MemberDisk::MemberDisk(Facilities& facilities, std::filesystem::path folder, boo
   if (may_age) past_.emplace(scenario::Range{}, Random(0));
 }
 
-void MemberDisk::prepare() { load(); }
+void MemberDisk::prepare() {
+  in_background([this] { load(); });
+}
 
 void MemberDisk::load() {
   StateFolder folder(folder_);
@@ -55,7 +57,7 @@ void MemberDisk::proceed() {
       StateFolder(folder_).apply({&all, 1});
     });
   } else if (opened_ && !loaded_) {
-    in_background([this] { load(); });
+    prepare();
   } else if (opened_) {
     const std::unique_ptr<Loaded> loaded = std::move(loaded_);
     store_ = std::make_unique<Store>(

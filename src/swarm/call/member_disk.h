@@ -6,7 +6,7 @@
 
 namespace lanternhall::swarm {
 
-// One member's real state folder, across its runs. All but prepare() leave the disk to workers.
+// One member's real state folder, across its runs. Only workers touch the disk.
 class MemberDisk {
  public:
   using Opened = std::function<void(const StoredState& stored)>;
@@ -15,7 +15,7 @@ class MemberDisk {
   // Only a disk that `may_age` remembers its past, for a restart with an old one.
   MemberDisk(Facilities& facilities, std::filesystem::path folder, bool may_age, Written written);
 
-  // Opens the folder ahead of the first run, and blocks.
+  // Opens the folder ahead of a run.
   void prepare();
   // `opened` is called on the loop, at once if possible, unless close() comes first.
   void open(Opened opened);
