@@ -15,15 +15,11 @@ CHAT_INTERVAL_S = 2
 SAMPLES = 12
 
 
-def log_mib(peer: Peer) -> float:
-    return sum(file.stat().st_size for file in peer.state_dir.iterdir()) / (1 << 20)
-
-
 def watch(call: Call, leaf: Peer, seconds: float, chat: bool) -> None:
     pid = leaf.run.process.pid
     start, cpu_at_start = now(), cpu_seconds(pid)
     own: list[float] = []
-    print("minute  % of a core  resident MiB  own MiB  state folder MiB")
+    print("minute  % of a core  resident MiB  own MiB  events")
     for sample in range(1, SAMPLES + 1):
         since, cpu_before = now(), cpu_seconds(pid)
         while now() < start + seconds * sample / SAMPLES:
@@ -35,12 +31,12 @@ def watch(call: Call, leaf: Peer, seconds: float, chat: bool) -> None:
         own.append(memory["RssAnon"])
         print(
             f"{(now() - start) / 60:6.1f}  {share:11.2f}  {memory['VmRSS']:12.2f}  {own[-1]:7.2f}"
-            f"  {log_mib(leaf):16.2f}",
+            f"  {len(leaf.events('applied')):6}",
             flush=True,
         )
     print_target("% of a core", 100 * (cpu_seconds(pid) - cpu_at_start) / (now() - start), 2)
     print_target("peak resident MiB", memory_mib(pid)["VmHWM"], 20)
-    print_target("MiB grown since the first sample", own[-1] - own[0], log_mib(leaf))
+    print(f"Its own memory grew by {1024 * (own[-1] - own[0]):.0f} KiB after the first sample.")
 
 
 def main() -> None:
