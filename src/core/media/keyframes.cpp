@@ -58,6 +58,7 @@ void KeyframeRequests::on_released(Stream& stream, const Stream::Slot& slot) {
 void KeyframeRequests::on_published(Stream& stream, const Stream::Slot& slot) {
   if (slot.mark.starts_keyframe()) {
     note_keyframe(stream, slot.number);
+    last_published_ = context_.now;
     wanted_ = false;
   } else if (withheld_) {
     ask(stream, slot.number);
@@ -66,6 +67,7 @@ void KeyframeRequests::on_published(Stream& stream, const Stream::Slot& slot) {
 }
 
 void KeyframeRequests::on_outage_over() {
+  if (context_.now - last_published_ < kShortestWait) return;
   wanted_ = true;
   last_wanted_ = kLongAgo;
   on_timer();

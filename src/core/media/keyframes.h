@@ -21,7 +21,7 @@ class KeyframeRequests {
   void on_published(Stream& stream, const Stream::Slot& slot);
   // Some of this peer's own video got no number, under a mute say, so no listener can miss it.
   void on_withheld() { withheld_ = true; }
-  // The whole call has lost this peer's picture, which is worth a keyframe however recent the last.
+  // The whole call has lost this peer's picture, which is worth a keyframe out of turn.
   void on_outage_over();
   void on_ask(Reader& body);
   // Any keyframe that starts at or after `from` will do.
@@ -40,6 +40,7 @@ class KeyframeRequests {
   bool wanted_ = false;  // of this peer's own encoder
   bool withheld_ = false;
   Time last_wanted_ = kLongAgo;
+  Time last_published_ = kLongAgo;  // of its keyframes
   Duration spacing_{};
 };
 

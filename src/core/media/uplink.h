@@ -17,8 +17,10 @@ struct UplinkEvidence {
   double fed_kbps = 0;     // the part of that which went to children
   bool saturated = false;  // datagrams waited for the pacer all the while
 
-  // The uplink is the one link that all hops share, so a few clear ones acquit it.
+  // The uplink is the one link that all hops share, so a few clear ones acquit it, unless it is
+  // known to be full. A hop that opened during the overload cannot see its queue.
   bool congested() const {
+    if (saturated && strained_hops * 2 > reporting_hops) return true;
     return strained_hops * 3 >= reporting_hops && clear_hops * 4 < reporting_hops;
   }
 };
