@@ -11,6 +11,8 @@ from tests.outside.tally import Tally
 PLANNED_LIMIT_S = 0.3
 RECOVERY_LIMIT_S = 6.0
 REPAIR_S = 0.4  # The longest that a packet may be on its way.
+# A stall looks like a full uplink, and a peer rightly sheds video for a while after one.
+STALL_HURTS_S = {"audio": REPAIR_S, "video": 10.0}
 
 
 def exact_and_once(history: History, tally: Tally) -> None:
@@ -29,7 +31,7 @@ def exact_and_once(history: History, tally: Tally) -> None:
 
 
 def nothing_lost(history: History, tally: Tally) -> None:
-    """With no loss and no fault, all audio reaches everyone, across planned handoffs too."""
+    """With no loss and no fault, all media reaches everyone, across planned handoffs too."""
     silent = [off_air(history, seat) for seat in range(SPEAKERS)]
     overflowed = {entry["seat"] for entry in history.entries["overflow"]}
     for episode in history.episodes:
@@ -37,7 +39,7 @@ def nothing_lost(history: History, tally: Tally) -> None:
             continue
         window = episode["t"], episode["until"]
         sent = [(digest, packet) for digest, packet in history.sent.items()
-                if packet.track == "audio" and window[0] <= packet.t <= window[1] - REPAIR_S]
+                if window[0] <= packet.t <= window[1] - REPAIR_S]
         for run in history.running(episode["t"]):
             if run.seat in overflowed:
                 continue
@@ -49,8 +51,9 @@ def nothing_lost(history: History, tally: Tally) -> None:
                 elif packet.seat != run.seat and not within(packet.t, (
                         (start - REPAIR_S, end + REPAIR_S)
                         for start, end in absent + silent[packet.seat])):
-                    tally.expect_unless_stalled(False, (packet.t - REPAIR_S, packet.t + REPAIR_S),
-                                                f"{run} never got a packet of seat {packet.seat}")
+                    tally.expect_unless_stalled(
+                        False, (packet.t - STALL_HURTS_S[packet.track], packet.t + REPAIR_S),
+                        f"{run} never got the {packet.track} of seat {packet.seat}")
 
 
 def planned_gap(history: History, tally: Tally) -> None:

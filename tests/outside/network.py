@@ -7,7 +7,8 @@ from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-RENDEZVOUS = "127.1.0.200:7100"
+RENDEZVOUS_SEAT = 199
+RENDEZVOUS = f"127.1.0.{RENDEZVOUS_SEAT + 1}:7100"
 PEERS = "127.1.0.0/24"
 NAMESPACE = ("unshare", "--map-root-user", "--net")
 

@@ -82,10 +82,12 @@ def full_plan(seed: int, size: int) -> Plan:
         Episode("faults", draw.choice(LOSSES), (Step("power_cut", at=0.5),)),
     ]
     draw.shuffle(episodes)
-    # Last, when the log is longest: someone is away for long enough to be dropped, and returns.
+    # When the log is longest, someone is away for long enough to be dropped, and returns.
     away = Step(draw.choice(("cut_both", "cut_in", "cut_out", "pause", "restart_old")),
                 draw.choice(VICTIMS), 0.5, EXPIRY_S + 4)
     episodes.append(Episode("faults", draw.choice(LOSSES), (away, *_orders(draw))))
+    episodes.append(Episode("faults", draw.choice(LOSSES), (
+        Step("no_rendezvous", seconds=9), Step("move"), Step("pause", "host", 1, 8))))
     return Plan(seed, size, seed % 4 != 0, tuple(episodes), (2, 5) if seed % 3 == 0 else ())
 
 

@@ -6,7 +6,7 @@ from contextlib import contextmanager
 from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 
 from tests.outside.call import Call, Member
-from tests.outside.network import Network, Pair
+from tests.outside.network import RENDEZVOUS_SEAT, Network, Pair
 from tests.outside.plan import FAULTS, Step
 from tests.outside.process import until
 from tests.outside.record import now
@@ -89,6 +89,10 @@ class Steps:
         if not step.action.endswith("_in"):
             pairs += [(each.seat, seat) for seat in outside for each in inside]
         with self._fault(step.action, *inside), self._network.cut(pairs):
+            await asyncio.sleep(step.seconds)
+
+    async def _no_rendezvous(self, _: Member, step: Step) -> None:
+        with self._network.cut((seat, RENDEZVOUS_SEAT) for seat in self._call.seats):
             await asyncio.sleep(step.seconds)
 
     async def _move(self, member: Member, _: Step) -> None:

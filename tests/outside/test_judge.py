@@ -117,7 +117,10 @@ PLANTED: dict[str, dict[str, Plant]] = {
         "acked": change({"event": "acked"}, event="refused", run=BO),
     },
     "planned_gap": {"300 ms": deafen(3, 0.3)},
-    "nothing_lost": {"one packet": deafen(3, 0.05)},
+    "nothing_lost": {
+        "audio": deafen(3, 0.05),
+        "video": add(entry("sent", 3, seat=ADA, track="video", packets=[[3, "a frame"]])),
+    },
     "recovers_or_says_so": {"6 s": deafen(21, 6), "for ever": deafen(21, 99)},
     "no_crash": {
         "abort": change({"code": -6}, type="exited", run=BO),
