@@ -79,7 +79,7 @@ def full_plan(seed: int, size: int) -> Plan:
     episodes += [
         Episode("aborted", 0, (Step("doomed_move"),)),
         Episode("faults", draw.choice(LOSSES), (Step("restart_intact", "host", seconds=3),)),
-        Episode("faults", draw.choice(LOSSES), (Step("power_cut", at=0.5),)),
+        Episode("faults", draw.choice(LOSSES), (Step("power_cut", "voter", 0.5),)),
     ]
     draw.shuffle(episodes)
     # When the log is longest, someone is away for long enough to be dropped, and returns.

@@ -58,12 +58,13 @@ class Steps:
             await asyncio.sleep(step.seconds)
             await self._call.admit(member.seat)
 
-    async def _power_cut(self, _: Member, step: Step) -> None:
+    async def _power_cut(self, unlucky: Member, step: Step) -> None:
         everyone = self._call.running()
+        disk = self._call.draw.choice(("intact", "old", "empty"))
         with self._fault(step.action, *everyone):
             await asyncio.gather(*(member.process.end(SIGKILL) for member in everyone))
             for member in self._call.draw.sample(everyone, len(everyone)):
-                await self._call.start(member, "intact")
+                await self._call.start(member, disk if member is unlucky else "intact")
 
     async def _pause(self, member: Member, step: Step) -> None:
         with self._fault("pause", member):
