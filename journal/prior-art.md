@@ -104,7 +104,7 @@ that it has seen. A client's copy of a lease is a cautious estimate of the maste
 refuses an old epoch and says what the new one is.
 
 - **Taken:** all three. The child fences on arrival, with no one to consult; its lease runs from its
-  first ask, so it ends before the parent's; a refusal names the newest generation. Chubby's state
+  first ask, so it ends before the parent's; a refused ballot names the newest term. Chubby's state
   of doubt between a lapsed lease and a lost session is our `recovering`.
 - **Rejected:** waiting as a stand-in for fencing, which Chubby itself calls imperfect, and its 45 s of
   grace. We own both ends of every link, so every datagram can carry its generation.

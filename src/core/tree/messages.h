@@ -34,10 +34,9 @@ enum class RefusalReason : uint8_t { kFull, kAncestor, kUnfed, kStale, kNoSlot }
 struct Refusal {
   Generation generation;
   RefusalReason reason = RefusalReason::kFull;
-  Generation newest;  // the newest generation seen from this child
   Duration wait{};
   MemberId try_instead = kNobody;
-  auto fields() { return std::tie(generation, reason, newest, wait, try_instead); }
+  auto fields() { return std::tie(generation, reason, wait, try_instead); }
 };
 
 // Sent each way at the size of a media datagram, until the first echo.

@@ -251,9 +251,6 @@ bool Slots::stamp(MemberId child, Message& message) {
 
 void Slots::refuse(MemberId child, Generation generation, RefusalReason reason) {
   Refusal refusal{.generation = generation, .reason = reason, .wait = kRefusalWait};
-  for (const Newest& newest : newest_) {
-    if (newest.child == child) refusal.newest = newest.generation;
-  }
   if (reason == RefusalReason::kFull) refusal.try_instead = referee_(child);
   around_.send(child, refusal);
 }
