@@ -59,6 +59,7 @@ bool Pictures::advance(Hop& hop, CatchUp& catch_up) {
   if (now < catch_up.starts) return false;
   const Time reached =
       catch_up.keyframe_born + kFreshKeyframe + kCatchUpSpeed * (now - catch_up.starts);
+  catch_up.next = std::max(catch_up.next, stream.first());  // numbers may have leapt
   for (; catch_up.next < stream.released_end(); ++catch_up.next) {
     const Stream::Slot* slot = stream.find(catch_up.next, Stage::kReleased);
     if (slot == nullptr) continue;
