@@ -12,8 +12,8 @@ from the host to each member, not down the tree. That costs the host one small d
 means that the log needs nothing from the tree, which needs the log to find its root.
 
 ## What random faults found
-The logs alone, with no links or media, run a call of 60 faults in about 5 ms. Once the harness was
-right, 120 of the first 8,000 seeds failed. The rarest bug took 40,000 seeds to show.
+The logs alone, with no links or media, run a call of 60 faults in about 5 ms. Of the first 8,000
+seeds 120 failed, a few through faults of the harness. The rarest bug showed in two seeds of 80,000.
 
 | bug | fix |
 | --- | --- |
@@ -37,7 +37,7 @@ dead host may have committed that change and the next, and councils two steps ap
 `models/host_change.pml` makes a log a set of numbered entries, so that comparing logs is comparing
 numbers, and takes an election as one step. Following every term's leases took 5.4 million states and
 25 s with two terms, and did not finish in a minute with three. Following them only in the terms that
-can be overtaken, and fixing the first leader, brought each of eight scenes under half a million.
+can be overtaken, and fixing the first leader, brought all eight scenes to 1.3 million.
 
 It found no error in the rules as built, and each of twelve rules is needed. One of them is easy to
 miss: a new host must not change the council until earlier leases are over, or its own successor can

@@ -26,6 +26,8 @@ all, the p99 on those links is 430 ms.
 | A fibre host inherited the patience of the Wi-Fi host that it had outclassed | A planned successor starts afresh | With the row above, and patience capped at 400 ms, detection's part fell from 230 ms to 151 |
 | A host that is heard but deaf kept the others waiting | It steps down after twice the patience | From 2.4 s to under 1 s, in its story |
 
+The slowest 1% is a different set of peers after each change, so its parts are only a guide.
+
 ## What failed
 - **Suspecting early.** Other voters suspected up to 50 ms before the heir, so that their word was
   there when it was needed, and the lease was 50 ms shorter. On 1,000 calls the p50 fell from 336 to

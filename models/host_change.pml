@@ -165,9 +165,9 @@ inline copy_inherited() {
 #define willing (electors & (backs(0) | backs(1) << 1 | backs(2) << 2 | backs(3) << 3))
 /* The peers start alike, so peer 0 may as well be first. */
 #define may_stand ((t == 1 -> p == 0 : reign[t - 1].leader) && has(willing, p))
-#define elects(set) (has(set, p) && contains(willing, set) && \
+#define elects(set) \
     (is_majority(set, peer[p].last) && !((set) & ~only(p) & ~seated(peer[p].last)) || \
-     settled((set) & ~seated(peer[p].last)) && ((set) == electors || size(set) >= disks_needed)))
+     settled((set) & ~seated(peer[p].last)) && ((set) == electors || size(set) >= disks_needed))
 
 inline win(backers) {
   assert(!R.leader && contains(peer[p].log, committed));
@@ -270,12 +270,22 @@ inline lose_disk() {
   peer[p].log = 1
 }
 
-#define election(set) :: d_step { may_stand && elects(set) -> win(set); assert(one_host) }
+#define pick(set) :: contains(willing, set) && has(set, p) -> chosen = set
+byte chosen;
 
 proctype steps(byte t, p) {
   do
-  election(1) election(2) election(3) election(4) election(5) election(6) election(7) election(8)
-  election(9) election(10) election(11) election(12) election(13) election(14) election(15)
+  :: atomic {
+       may_stand ->
+       if
+       pick(1) pick(2) pick(3) pick(4) pick(5) pick(6) pick(7) pick(8)
+       pick(9) pick(10) pick(11) pick(12) pick(13) pick(14) pick(15)
+       fi;
+       d_step {
+         if :: elects(chosen) -> win(chosen); assert(one_host) :: else fi;
+         chosen = 0
+       }
+     }
   :: d_step { reaches -> copy_log(); assert(one_host) }
   :: d_step { with_partial_copies && reaches && !shares(p) -> copy_inherited(); skip }
   :: d_step { may_change -> change_seat(); assert(one_host) }
@@ -302,16 +312,17 @@ init {
     if
     /* Leaders take turns, and their entries arrive in part. */
     :: scene(3, 3, 4, 0, 0); with_partial_copies = 1
-    /* Rival leaders change the council. */
-    :: scene(4, 4, 3, 2, 0)
     /* Power cuts, with one disk lost. */
     :: scene(3, 3, 2, 1, 3); may_lose_a_disk = 1
     :: scene(3, 2, 2, 2, 3); may_lose_a_disk = 1
-    /* Leases across changes of voters and restarts. */
-    :: scene(3, 3, 3, 2, 0); leased_terms = 1
-    :: scene(3, 3, 3, 0, 0); leased_terms = 2
-    :: scene(4, 3, 2, 2, 0); leased_terms = 1
+    /* Leases across restarts and changes of voters. */
     :: scene(3, 3, 2, 1, 3); leased_terms = 1
+    :: scene(4, 3, 2, 2, 0); leased_terms = 1
+    :: scene(3, 3, 3, 2, 0); leased_terms = 1
+    /* Rival leaders change the council. */
+    :: scene(4, 4, 3, 2, 0)
+    /* A release speaks for earlier hosts. */
+    :: scene(3, 3, 3, 0, 0); leased_terms = 2
     fi;
     disk_to_lose = may_lose_a_disk;
     for (t : 1 .. terms) {

@@ -95,6 +95,7 @@ class Call {
   std::function<Duration(const Datagram&)> hold;
   Random random;
   Network network;
+  Duration quickest_write = 1ms;
   Duration slowest_write = 10ms;
   Witness witness;
   size_t datagrams = 0;

@@ -133,6 +133,39 @@ TEST_P(PowerCut, LosesNoAcknowledgedEventWhicheverOneDiskIsOldOrEmpty) {
 
 INSTANTIATE_TEST_SUITE_P(Members, PowerCut, testing::Values(2, 3, 7));
 
+TEST(Council, TwoStaleDisksDoNotResumeWhileEitherHearsOfANewerLog) {
+  Call call;
+  call.gather(2);
+  call[1].kill();
+  call.run_for(2s);
+  call.gather(3);
+  call[0].kill();
+  call[0].disk = {};
+  call.lose([&](const Datagram& sent) { return &sent.from != &call[0] && &sent.to != &call[0]; });
+  call[0].start();
+  call[1].start();
+
+  EXPECT_TRUE(call.run_until([&] { return call.witness.hosts() == 2; }, 20s));
+  EXPECT_EQ(call.host(), &call[2]);
+}
+
+TEST(Council, SlowDisksDelayATransferButDoNotUndoIt) {
+  Call call;
+  call.gather(5);
+  call.quickest_write = call.slowest_write = 600ms;
+  call[0].chat("measures the disks");
+  call.run_for(2s);
+  Node& heir = call.heir();
+  call[0].input([&](ControlLog& log) {
+    log.prepare_transfer(heir.id());
+    log.commit_transfer();
+  });
+  call.run_for(5s);
+
+  EXPECT_EQ(call.host(), &heir);
+  EXPECT_EQ(heir.log().term(), 2U);
+}
+
 TEST(Council, ABareMajorityOfDisksDoesNotResume) {
   Call call;
   call.gather(5);

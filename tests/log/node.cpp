@@ -171,7 +171,7 @@ void Node::write(DiskWrite write) {
     const control::Council council = control::decode_trusted(in.rest()).council;
     if (council.size() == 1) call_.node(council[0].member).was_lone_voter = true;
   }
-  const Time done = call_.now() + call_.random.between(1ms, call_.slowest_write);
+  const Time done = call_.now() + call_.random.between(call_.quickest_write, call_.slowest_write);
   call_.at(done, [this, write = std::move(write), boot = self_.boot] {
     if (log_ && boot == self_.boot) finish_write(write);
   });

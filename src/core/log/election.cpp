@@ -11,8 +11,8 @@ constexpr Duration kGrace = 100ms;
 // Such traffic usually outlasts the last heartbeat by this much, and should delay no real failover.
 constexpr Duration kHeadStart = 25ms;
 constexpr Duration kShortestCandidacy = 300ms;
-// Not for ever, as the better log may have been in the memory of a run that has since died.
-constexpr Duration kOutdoneFor = 10s;
+// Not for ever, as a log may have been in the memory of a run that has since died.
+constexpr Duration kLogRememberedFor = 10s;
 constexpr int kMostRoundsCounted = 4;
 
 // Suspicions repeat often at first, when time matters, and rarely in a call that has no majority.
@@ -70,6 +70,7 @@ bool Election::suspecting() const {
 Suspicion Election::own_suspicion() const {
   return {.term = replica_.store.term(),
           .log = replica_.store.end(),
+          .best_heard = best_heard(),
           .settled = replica_.now() - replica_.started >= kLongestLease};
 }
 
@@ -91,7 +92,13 @@ void Election::on_suspicion(const Contact& from, const Suspicion& suspicion) {
 }
 
 void Election::note_log(const LogEnd& log) {
-  if (log > replica_.store.end()) outdone_at_ = replica_.now();
+  if (log < best_heard()) return;
+  best_heard_ = log;
+  best_heard_at_ = replica_.now();
+}
+
+LogEnd Election::best_heard() const {
+  return replica_.now() - best_heard_at_ < kLogRememberedFor ? best_heard_ : LogEnd{};
 }
 
 void Election::on_leader_heard() {
@@ -170,7 +177,8 @@ void Election::take_over(Term term) {
 
 void Election::stand(Term term) {
   const Duration allowance = (1 + rounds_) * replica_.context.random.jittered(kShortestCandidacy) +
-                             replica_.patience.value() - kLeastPatience;
+                             replica_.patience.value() - kLeastPatience +
+                             2 * replica_.store.write_time();
   Candidacy candidacy{term, replica_.now(), allowance, replica_.now(), rank(replica_.id())};
   for (const Suspecter& suspecter : suspecters_) {
     if (suspecter.said.settled) candidacy.restarted.push_back(suspecter.run);
@@ -245,12 +253,14 @@ void Election::spread_suspicion(Alarm& alarm) {
 bool Election::electable(const LogEnd& log) const {
   Tally tally(replica_.store);
   if (replica_.store.end() <= log) tally.add(replica_.seat(), own_suspicion().settled);
+  LogEnd best = best_heard();
   for (const Suspecter& suspecter : suspecters_) {
     if (suspecter.said.log <= log) tally.add(suspecter.run, suspecter.said.settled);
+    best = std::max(best, suspecter.said.best_heard);
   }
-  // A lone voter's disk has no other to check it, so any member's better log speaks against it.
-  const bool outdated =
-      replica_.store.council().size() == 1 && replica_.now() - outdone_at_ < kOutdoneFor;
+  // One of two voters may have gone on alone, with no other disk to check its own. So any member's
+  // better log speaks against so small a council.
+  const bool outdated = replica_.store.council().size() <= 2 && best > log;
   return tally.seated_majority() || (tally.elects() && !outdated);
 }
 

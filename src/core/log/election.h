@@ -69,6 +69,7 @@ class Election {
   MemberList fellows() const;
   bool takes_part() const;
   bool suspecting() const;
+  LogEnd best_heard() const;
   Suspicion own_suspicion() const;
   void heed_other_traffic();
   void spread_suspicion(Alarm& alarm);
@@ -87,7 +88,8 @@ class Election {
   Time electable_since_ = kNever;
   int rounds_ = 0;  // votes cast since the last leader
   Duration backoff_{};
-  Time outdone_at_ = kLongAgo;  // when it last heard of a better log than its own
+  LogEnd best_heard_;
+  Time best_heard_at_ = kLongAgo;
   std::optional<Candidacy> candidacy_;
   std::optional<OwedVote> owed_vote_;  // goes out once it is on disk
 };

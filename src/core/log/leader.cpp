@@ -145,7 +145,8 @@ bool Leader::transfer_prepared() const {
 
 void Leader::commit_transfer() {
   if (transfer_committed() || successor_ == kNobody) return;
-  roll_back_at_ = replica_.now() + kTransferTime + 3 * replica_.round_trip(successor_);
+  roll_back_at_ = replica_.now() + kTransferTime + 3 * replica_.round_trip(successor_) +
+                  2 * replica_.store.write_time();
   replication_.order_take_over(successor_);
 }
 

@@ -72,11 +72,12 @@ struct Suspicion {
   static constexpr MessageType kType = MessageType::kSuspicion;
   Term term = 0;
   LogEnd log;
+  LogEnd best_heard;     // of any member's, lately
   bool settled = false;  // every promise of the sender's earlier runs is over
   bool is_reply = false;
 
   static void fields(auto& self, auto& codec) {
-    codec(self.term, self.log, self.settled, self.is_reply);
+    codec(self.term, self.log, self.best_heard, self.settled, self.is_reply);
   }
 };
 

@@ -8,6 +8,7 @@ namespace {
 constexpr uint64_t kFormatVersion = 1;
 constexpr Duration kGatherFor = 2s;
 constexpr Duration kRetryAfter = 500ms;
+constexpr Duration kLongestWrite = 1s;  // more is a sleep
 constexpr size_t kLongestVarint = 10;
 constexpr size_t kFramingBytes = kLongestVarint + 2;  // an entry's term and length
 
@@ -95,6 +96,7 @@ void Store::note_change() { write_due_ = std::min(write_due_, context_.now + kGa
 void Store::on_write_done(WriteId write, bool durable) {
   if (!writing_ || writing_->id != write) return;
   failing_ = !durable;
+  write_time_ = std::min(context_.now - writing_->began, kLongestWrite);
   if (durable) {
     durable_ = writing_->through;
     durable_header_ = writing_->header;
@@ -120,7 +122,7 @@ void Store::poll(Alarm& alarm) {
     out.raw(body_at(position));
     record.resize(out.size());
   }
-  writing_ = Write{write.id, header_, last()};
+  writing_ = Write{write.id, header_, last(), context_.now};
   write_due_ = kNever;
   context_.driver.write(std::move(write));
 }

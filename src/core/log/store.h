@@ -39,6 +39,8 @@ class Store {
   // Somebody waits for what has changed so far. Otherwise changes are gathered for a while.
   void hurry() { write_due_ = std::min(write_due_, context_.now); }
   bool failing() const { return failing_; }
+  // How long the latest write took.
+  Duration write_time() const { return write_time_; }
   void on_write_done(WriteId write, bool durable);
   void poll(Alarm& alarm);
 
@@ -52,6 +54,7 @@ class Store {
     WriteId id = 0;
     uint64_t header = 0;
     Position through = 0;
+    Time began;
   };
 
   void load_header(ByteView header);
@@ -75,6 +78,7 @@ class Store {
   WriteId last_write_ = 0;
   Time write_due_ = kNever;
   Time retry_at_ = kLongAgo;
+  Duration write_time_{};
   bool failing_ = false;
 };
 
