@@ -42,6 +42,7 @@ class OneHop : public testing::Test, private FeedGate, private PacketSink {
   double loss = 0;
   Duration one_way = 20ms;
   Duration jitter{};
+  Audience audience;
   Recorder parent{kCy};
   Number next = 0;
   size_t arrived = 0;
@@ -90,7 +91,7 @@ class OneHop : public testing::Test, private FeedGate, private PacketSink {
   void report() {
     if (!receiver.report_due(now)) return;
     Message out(Channel::kMedia);
-    receiver.write_report(now, out, {}, true);
+    receiver.write_report(now, out, audience, true);
     travel(up, {out.written().begin(), out.written().end()});
   }
 
@@ -134,6 +135,19 @@ TEST_F(OneHop, APathTooLongForAResendIsRepairedByParity) {
   fall_silent();
   EXPECT_GT(share_on_time(), 0.99);
   EXPECT_GT(rebuilt, next / 10);
+}
+
+TEST_F(OneHop, ShortOutagesOnALongPathAreBridgedByALaterCopy) {
+  one_way = 150ms;
+  audience.listeners = 5;
+  for (int outage = 0; outage < 300; ++outage) {
+    loss = 1;
+    run(40ms);
+    loss = 0;
+    run(160ms);
+  }
+  fall_silent();
+  EXPECT_GT(share_on_time(), 0.95) << "a fifth is lost, and a resend would come too late";
 }
 
 TEST_F(OneHop, TheLastFrameBeforeASilenceIsRepairedToo) {

@@ -13,6 +13,8 @@ constexpr float kRecentLossNoise = 0.12F;
 constexpr float kNegligibleLoss = 1e-4F;
 // Redundancy sent back to back is no help against an outage, so a long run counts as a short one.
 constexpr uint32_t kLongestCountedRun = 3;
+constexpr float kOutageWeight = 1.F / 1024;
+constexpr float kBurstyShare = 0.04F;
 constexpr float kMostLossPlannedFor = 0.5F;
 // A loss shows when the next datagram arrives, and its first report may be lost too.
 constexpr Duration kNoticeTime = 15ms;
@@ -43,13 +45,19 @@ Duration HopPath::on_report(Time now, const Report& report) {
 
 void HopPath::on_outcome(bool lost) {
   lost_in_a_row_ = lost ? lost_in_a_row_ + 1 : 0;
-  if (lost_in_a_row_ > kLongestCountedRun) return;
+  const bool in_outage = lost_in_a_row_ > kLongestCountedRun;
+  outage_share_ += ((in_outage ? 1.F : 0.F) - outage_share_) * kOutageWeight;
+  if (outage_share_ < kNegligibleLoss) outage_share_ = 0;
+  if (in_outage) return;
   outcomes_ = std::min(outcomes_ + 1, kLossWeight - kFirstLossWeight);
   loss_ += ((lost ? 1.F : 0.F) - loss_) / static_cast<float>(kFirstLossWeight + outcomes_);
   recent_loss_ += ((lost ? 1.F : 0.F) - recent_loss_) * kRecentLossWeight;
   loss_ = std::max(loss_, recent_loss_ - kRecentLossNoise);
   if (loss_ < kNegligibleLoss) loss_ = recent_loss_ = 0;
 }
+
+// Independent loss makes long runs too, but only as many as its rate explains.
+bool HopPath::bursty() const { return outage_share_ > kBurstyShare + loss_ * loss_ * loss_; }
 
 Odds HopPath::odds(Time now, Time due) const {
   const Duration slack = due - now - one_way() - audience_.reach;

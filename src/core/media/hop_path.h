@@ -18,6 +18,8 @@ class HopPath {
   Duration round_trip() const { return round_trip_; }
   Duration one_way() const { return round_trip_ / 2; }
   float loss() const { return loss_; }
+  // Much of the loss comes in short outages.
+  bool bursty() const;
   const Audience& audience() const { return audience_; }
   Time last_report() const { return last_report_; }
   // Reports have stopped for longer than loss explains.
@@ -40,6 +42,7 @@ class HopPath {
   Duration reordering_ = 12ms;
   float loss_ = 0;
   float recent_loss_ = 0;
+  float outage_share_ = 0;
   uint32_t outcomes_ = 0;
   uint32_t lost_in_a_row_ = 0;
   Audience audience_;

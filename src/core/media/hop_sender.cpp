@@ -13,6 +13,9 @@ constexpr float kLossThatRepeatsAudio = 0.03F;
 constexpr int kRoundsThatSpareAudio = 3;
 // A backlog this old lets a keyframe pass, since that restores the picture sooner.
 constexpr Duration kOvertakenAfter = 200ms;
+constexpr Duration kSecondTryAfter = 45ms;
+constexpr uint8_t kListenersWorthACopy = 3;
+constexpr float kScarcityThatForbidsCopies = 3;
 constexpr size_t kMaxRepeatedAudioBytes = 400;
 
 uint32_t bit(uint8_t index) { return uint32_t{1} << index; }
@@ -58,6 +61,7 @@ void HopSender::offer(Stream& stream, const Stream::Slot& slot, uint8_t group_si
   if (alone) group_size = 1;
   if (std::popcount(block.offered) == group_size) block.size = group_size;
   if (group_size == 0 || echo) return;
+  if (path_.audience().listeners >= kListenersWorthACopy && plan_second_try(*id, scarcity)) return;
   const uint32_t spare = spare_for(block, block.needed(), scarcity);
   enqueue_spare(*id, spare, block.missing, priority);
 }
@@ -130,8 +134,7 @@ void HopSender::repair(BlockId id, float scarcity) {
   const Time now = context_.now;
   const int needed = block.needed();
   if (needed <= 0 || !path_.of_use(now, block.born)) return;
-  const Priority priority =
-      block.echo || !block.stream->is_video() ? Priority::kAudio : Priority::kRepair;
+  const Priority priority = block.repair_priority();
   const uint32_t lost = block.again & block.missing;
 
   // Without parity, each packet answers only for itself.
@@ -155,8 +158,28 @@ void HopSender::repair(BlockId id, float scarcity) {
     block.again &= ~bit(lowest(left));
     enqueue(id, lowest(left), priority);
   }
-  enqueue_spare(id, spare, lost != 0 ? lost : block.missing, priority);
+  const bool last_rounds =
+      path_.bursty() && path_.odds(now, block.born + kPlayable).later_rounds <= 1;
+  if (!last_rounds || !plan_second_try(id, scarcity)) {
+    enqueue_spare(id, spare, lost != 0 ? lost : block.missing, priority);
+  }
   block.repaired = now;
+}
+
+bool HopSender::plan_second_try(BlockId id, float scarcity) {
+  if (!path_.bursty() || scarcity > kScarcityThatForbidsCopies || strained()) return false;
+  const Time due = context_.now + kSecondTryAfter;
+  if (!path_.in_time(due, blocks_[id].born) || second_tries_.size() == kMaxBlocks) return false;
+  second_tries_.push({due, id});
+  return true;
+}
+
+void HopSender::enqueue_second_tries() {
+  for (; !second_tries_.empty() && second_tries_.front().due <= context_.now; second_tries_.pop()) {
+    const BlockId id = second_tries_.front().block;
+    if (!blocks_.contains(id) || blocks_[id].needed() <= 0) continue;
+    enqueue_spare(id, blocks_[id].needed(), blocks_[id].missing, blocks_[id].repair_priority());
+  }
 }
 
 void HopSender::drop_finished() {

@@ -28,6 +28,8 @@ class HopSender {
   // Returns the round trip that the report took.
   Duration on_report(const Report& report, float scarcity);
   void drop_video();
+  // Arrivals and heartbeats are frequent enough to drive this.
+  void enqueue_second_tries();
 
   bool has_waiting(Priority priority) const { return !queue(priority).empty(); }
   bool has_waiting() const {
@@ -77,11 +79,19 @@ class HopSender {
     bool damaged = false;
 
     int needed() const { return std::popcount(missing) - rows_arrived; }
+    Priority repair_priority() const {
+      return echo || !stream->is_video() ? Priority::kAudio : Priority::kRepair;
+    }
     bool superseded() const { return stream->picture.keyframe > base; }
   };
   struct Job {
     BlockId block = 0;
     uint8_t part = kNoPart;
+  };
+  // Redundancy that waits, so that one outage does not take it too.
+  struct SecondTry {
+    Time due;
+    BlockId block = 0;
   };
   struct Sent {
     Job job;
@@ -97,6 +107,7 @@ class HopSender {
   void enqueue_spare(BlockId id, uint32_t count, uint32_t choices, Priority priority);
   uint32_t spare_for(const Block& block, uint32_t needed, float scarcity) const;
   bool is_urgent(const Block& block, Priority priority) const;
+  bool plan_second_try(BlockId id, float scarcity);
   void resolve(const Job& job, bool lost);
   void repair(BlockId id, float scarcity);
   void write_header(const Sent& sent, uint8_t status, Writer& out);
@@ -110,6 +121,7 @@ class HopSender {
   Ring<Sent> sent_;  // a datagram's position is its Sequence
   std::array<Ring<Job>, kPriorities> queues_;
   std::vector<BlockId> damaged_;
+  Ring<SecondTry> second_tries_;
   StrainGauge strain_;
 };
 

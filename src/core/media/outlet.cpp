@@ -168,6 +168,7 @@ void Outlet::beat(Hop& hop) {
 void Outlet::flush() {
   bool waiting = false;
   for (const auto& hop : hops_) {
+    hop->sender.enqueue_second_tries();
     send_audio(*hop);
     if (context_.now >= hop->next_heartbeat) beat(*hop);
     waiting = waiting || hop->sender.has_waiting();
