@@ -14,10 +14,10 @@ constexpr double kFewestHeartbeats = 2;
 constexpr Duration kLongestJitter = 60ms;
 constexpr Duration kMemory = 15s;
 // One stall says nothing about the next. Only pauses that keep coming raise the limit, up to this
-// many times their mean: an exponential burst outlasts that once in 3,000.
+// many times their mean without the largest.
 constexpr double kPausesIgnored = 2;
 constexpr double kPausesForFullWeight = 5;
-constexpr double kMeansOfCover = 8;
+constexpr double kMeansOfCover = 9;
 constexpr Duration kLongestLimit = 2s;
 
 }  // namespace
@@ -29,7 +29,9 @@ double SilenceGauge::decay(Time now) const {
 void SilenceGauge::record(Duration pause, Time now) {
   const double kept = decay(now);
   count_ = count_ * kept + 1;
-  excess_ms_ = excess_ms_ * kept + to_ms(std::min(pause, kLongestLimit) - kNotable);
+  const double excess_ms = to_ms(std::min(pause, kLongestLimit) - kNotable);
+  excess_ms_ = excess_ms_ * kept + excess_ms;
+  largest_ms_ = std::max(largest_ms_ * kept, excess_ms);
   updated_ = now;
 }
 
@@ -41,7 +43,8 @@ Duration SilenceGauge::limit(const Contact& parent, Time now) const {
   if (count_ > kPausesIgnored) {
     const double weight = std::clamp(
         (count_ * decay(now) - kPausesIgnored) / (kPausesForFullWeight - kPausesIgnored), 0., 1.);
-    limit = std::max(limit, kNotable + scaled(1ms, weight * kMeansOfCover * excess_ms_ / count_));
+    const double mean_ms = (excess_ms_ - largest_ms_) / (count_ - 1);
+    limit = std::max(limit, kNotable + scaled(1ms, weight * kMeansOfCover * mean_ms));
   }
   return std::min(limit, kLongestLimit);
 }

@@ -22,6 +22,7 @@ class SilenceGauge {
   // Decaying sums over the notable pauses.
   double count_ = 0;
   double excess_ms_ = 0;
+  double largest_ms_ = 0;
   Time updated_ = kLongAgo;
 };
 
