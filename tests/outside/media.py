@@ -1,13 +1,19 @@
-"""Every seat's encoder and player, in a process of its own: `media RECORD SIZE SEED`."""
+"""The encoders, `media speak RECORD SEED`, and the players, `media listen RECORD SIZE`.
+
+Each is a process of its own, which runs until its stdin ends.
+"""
 
 import hashlib
+import itertools
 import random
-import selectors
+import select
 import socket
 import struct
 import sys
 import time
 from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 
 from tests.outside.plan import SPEAKERS
@@ -16,6 +22,7 @@ from tests.outside.stalls import note_lateness
 
 TRACKS = ("audio", "video")
 FLUSH_S = 0.5
+READ_EVERY_S = 0.05
 SO_TIMESTAMPNS = 35
 SO_RXQ_OVFL = 40
 
@@ -55,68 +62,72 @@ class Encoder:
                            self._frame * ticks, port(self.seat, self.track, "in")) + payload
 
 
-class Studio:
-    def __init__(self, record: RecordWriter, size: int, seed: int) -> None:
+class PacketNotes:
+    """Writes from a thread, so that a slow disk holds up no packet."""
+
+    def __init__(self, record: RecordWriter, type_: str) -> None:
         self._record = record
-        self._encoders = [Encoder(seat, "audio", seed) for seat in range(SPEAKERS)]
-        self._encoders.append(Encoder(0, "video", seed))
-        self._sender = socket.socket(type=socket.SOCK_DGRAM)
-        self._pending: dict[tuple[str, int, str], list[tuple[float, str]]] = defaultdict(list)
-        self._selector = selectors.DefaultSelector()
-        for seat in range(size):
-            for track in TRACKS:
-                player = socket.socket(type=socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
-                player.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4 << 20)
-                player.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
-                player.setsockopt(socket.SOL_SOCKET, SO_RXQ_OVFL, 1)
-                player.bind(("127.0.0.1", port(seat, track, "out")))
-                self._selector.register(player, selectors.EVENT_READ, (player, seat, track))
+        self._type = type_
+        self._pending: dict[tuple[int, str], list[tuple[float, str]]] = defaultdict(list)
+        self._flushed = now()
+        self.writer = ThreadPoolExecutor(1)
 
-    def run_until_stdin_ends(self) -> None:
-        self._selector.register(sys.stdin, selectors.EVENT_READ)
-        flush_due = now()
-        while True:
-            encoder = min(self._encoders, key=lambda each: each.due)
-            if encoder.due <= now():
-                self._send(encoder)
-                continue
-            if flush_due <= now():
-                flush_due = now() + FLUSH_S
-                self._flush()
-            for key, _ in self._selector.select(encoder.due - now()):
-                if key.data is None:
-                    return self._flush()
-                self._receive(*key.data)
+    def add(self, seat: int, track: str, when: float, packet: bytes) -> None:
+        digest = hashlib.blake2b(packet, digest_size=8).hexdigest()
+        self._pending[seat, track].append((when, digest))
+        if when > self._flushed + FLUSH_S:
+            self.flush()
 
-    def _send(self, encoder: Encoder) -> None:
-        note_lateness(self._record, encoder.due)
+    def flush(self) -> None:
+        for (seat, track), packets in self._pending.items():
+            self.writer.submit(self._record.write, self._type, seat=seat, track=track,
+                               packets=packets)
+        self._pending.clear()
+        self._flushed = now()
+
+
+def speak(record: RecordWriter, seed: int) -> None:
+    notes = PacketNotes(record, "sent")
+    encoders = [Encoder(seat, "audio", seed) for seat in range(SPEAKERS)]
+    encoders.append(Encoder(0, "video", seed))
+    sender = socket.socket(type=socket.SOCK_DGRAM)
+    while True:
+        encoder = min(encoders, key=lambda each: each.due)
+        if select.select([sys.stdin], [], [], max(encoder.due - now(), 0))[0]:
+            return notes.flush()
+        notes.writer.submit(note_lateness, record, encoder.due, now())
         encoder.due = max(encoder.due, now() - 0.1)  # A stalled camera drops frames.
         for packet in encoder.next_frame():
-            self._note("sent", encoder.seat, encoder.track, now(), packet)
-            self._sender.sendto(packet, ("127.0.0.1", port(encoder.seat, encoder.track, "in")))
+            notes.add(encoder.seat, encoder.track, now(), packet)
+            sender.sendto(packet, ("127.0.0.1", port(encoder.seat, encoder.track, "in")))
 
-    def _receive(self, player: socket.socket, seat: int, track: str) -> None:
+
+def listen(record: RecordWriter, size: int) -> None:
+    notes = PacketNotes(record, "heard")
+    players = {}
+    for seat, track in itertools.product(range(size), TRACKS):
+        player = socket.socket(type=socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
+        player.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4 << 20)
+        player.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
+        player.setsockopt(socket.SOL_SOCKET, SO_RXQ_OVFL, 1)
+        player.bind(("127.0.0.1", port(seat, track, "out")))
+        players[seat, track] = player
+    ending = False
+    while not ending:
         # The kernel's stamp makes arrival times independent of how soon they are read.
-        offset = time.clock_gettime(time.CLOCK_MONOTONIC) - time.time()
-        while True:
-            try:
-                packet, notes, _, _ = player.recvmsg(2048, 128)
-            except BlockingIOError:
-                return
-            seconds, nanoseconds = struct.unpack("ll", notes[0][2])
-            self._note("heard", seat, track, round(seconds + nanoseconds / 1e9 + offset, 5), packet)
-            if len(notes) > 1:
-                self._record.write("overflow", seat=seat)
-
-    def _note(self, type_: str, seat: int, track: str, when: float, packet: bytes) -> None:
-        digest = hashlib.blake2b(packet, digest_size=8).hexdigest()
-        self._pending[type_, seat, track].append((when, digest))
-
-    def _flush(self) -> None:
-        for (type_, seat, track), packets in self._pending.items():
-            self._record.write(type_, seat=seat, track=track, packets=packets)
-        self._pending.clear()
+        ending = bool(select.select([sys.stdin], [], [], READ_EVERY_S)[0])
+        offset = max(time.monotonic() - time.time() for _ in range(3))  # The least delayed.
+        for (seat, track), player in players.items():
+            with suppress(BlockingIOError):
+                while True:
+                    packet, (stamp, *dropped), _, _ = player.recvmsg(2048, 128)
+                    seconds, nanoseconds = struct.unpack("ll", stamp[2])
+                    notes.add(seat, track, round(seconds + nanoseconds / 1e9 + offset, 5), packet)
+                    if dropped:
+                        record.write("overflow", seat=seat)
+    notes.flush()
 
 
 if __name__ == "__main__":
-    Studio(RecordWriter(Path(sys.argv[1])), *map(int, sys.argv[2:])).run_until_stdin_ends()
+    job = speak if sys.argv[1] == "speak" else listen
+    job(RecordWriter(Path(sys.argv[2])), int(sys.argv[3]))

@@ -35,7 +35,7 @@ class Network:
     def add_delay(self, impair: Path, size: int, draw: random.Random) -> int:
         """Gives each seat's uplink a delay of its own. Returns the id of the process for it."""
         self._impair = subprocess.Popen(impair, stdin=subprocess.PIPE, stdout=subprocess.PIPE,
-                                        text=True)
+                                        text=True, start_new_session=True)
         assert self._impair.stdin and self._impair.stdout
         hosts = list(range(1, size + 1))
         rules = [{"sources": [host], "destinations": hosts, "loss": 0,

@@ -45,9 +45,10 @@ class Recorder:
         rendezvous = await asyncio.create_subprocess_exec(
             *DIES_WITH_US, self._program, "rendezvous", "--listen", RENDEZVOUS,
             stdout=asyncio.subprocess.DEVNULL)
-        studio = await asyncio.create_subprocess_exec(
-            sys.executable, "-m", "tests.outside.media", self._path, str(plan.size),
-            str(plan.seed), stdin=asyncio.subprocess.PIPE)
+        applications = [await asyncio.create_subprocess_exec(
+            sys.executable, "-m", "tests.outside.media", job, self._path, str(argument),
+            stdin=asyncio.subprocess.PIPE, start_new_session=True)
+            for job, argument in (("listen", plan.size), ("speak", plan.seed))]
         async with asyncio.TaskGroup() as group:
             background = [group.create_task(self._watch()), group.create_task(self._chat())]
             await self._gather()
@@ -57,7 +58,8 @@ class Recorder:
             for task in background:
                 task.cancel()
         await asyncio.gather(*(each.process.end(signal.SIGKILL) for each in self._call.running()))
-        await studio.communicate(b"\n")
+        for application in applications:
+            await application.communicate(b"\n")
         rendezvous.terminate()
         await rendezvous.wait()
 
@@ -143,7 +145,7 @@ class Recorder:
         for turn in itertools.count():
             due = now() + 0.02
             await asyncio.sleep(0.02)
-            note_lateness(self._record, due)
+            note_lateness(self._record, due, now())
             for watch in self._plumbing:
                 watch.sample()
             for member in self._call.running():

@@ -10,9 +10,9 @@ from tests.outside.record import RecordWriter, now
 NOTICEABLE_S = 0.03
 
 
-def note_lateness(record: RecordWriter, due: float) -> None:
-    if now() - due > NOTICEABLE_S:
-        record.write("stall", who="recorder", t=due, until=now())
+def note_lateness(record: RecordWriter, due: float, woke: float) -> None:
+    if woke - due > NOTICEABLE_S:
+        record.write("stall", who="recorder", t=due, until=woke)
 
 
 class RunQueueWatch:

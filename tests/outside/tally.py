@@ -35,6 +35,6 @@ class Tally:
     def expect_unless_stalled(self, holds: object, span: Span, otherwise: str) -> None:
         """For what is promised only while no peer freezes, as a starved one does."""
         if not holds and (stalled := covered(span, self.stalls)) > 1e-6:
-            self.unjudged.append((span[0], f"{otherwise}, with {stalled * 1000:.0f} ms of stalls"))
+            self.unjudged.append((span[1], f"{otherwise}, with {stalled * 1000:.0f} ms of stalls"))
         else:
-            self.expect(holds, span[0], otherwise)
+            self.expect(holds, span[1], otherwise)
