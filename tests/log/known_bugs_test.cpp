@@ -61,6 +61,22 @@ TEST_F(KnownBugs, AWokenHostHasNoLeaseAndExpelsNobody) {
   EXPECT_EQ(call.witness.hosts(), 2U);
 }
 
+TEST(KnownBugsOfTwo, AWokenHostThatNobodyReplacedDoesNotTakeItsSleepForTheirSilence) {
+  Call call;
+  call.gather(2);
+  call.isolate(call[0]);
+  call.run_for(60ms);
+  call[0].pause_for(1min);
+  call[0].was_lone_voter = false;
+  call.run_for(1min);
+  call.heal();
+  call.run_for(5s);
+
+  EXPECT_TRUE(call.converged());
+  EXPECT_FALSE(call[0].was_lone_voter);
+  EXPECT_EQ(call.witness.events(), 2U);
+}
+
 // canonical/raft, commit 524f735
 TEST_F(KnownBugs, CopiesOfAnEarlierTermsEntryCommitNothing) {
   Node& host = *call.host();
