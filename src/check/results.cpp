@@ -78,6 +78,7 @@ void MachineHealth::merge(const MachineHealth& other) {
                            &Health::overdue_p99_us, &Health::clock_error_us}) {
     this->*worst = std::max(this->*worst, other.*worst);
   }
+  unheard.insert(other.unheard.begin(), other.unheard.end());
   began_late |= other.began_late;
   fell_behind |= other.fell_behind;
 }

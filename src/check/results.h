@@ -2,6 +2,7 @@
 
 #include <array>
 #include <map>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -124,6 +125,7 @@ struct MachineHealth {
   uint64_t beats_missed = 0;
   uint64_t bytes_sent = 0;  // in the measured time, IP and UDP headers included
   uint64_t datagrams_sent = 0;
+  std::set<uint32_t> unheard;  // machines that it did not hear for a second or more
   bool began_late = false;
   bool fell_behind = false;
 

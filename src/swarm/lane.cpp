@@ -214,6 +214,7 @@ void Lane::on_suspicion(MachineIndex machine, bool suspected) {
 }
 
 void Lane::on_silence(MachineIndex machine, Time from, Time until) {
+  unheard_.insert(machine);
   for (const auto& call : calls_) call->on_silence(machine, from, until);
 }
 
@@ -228,6 +229,7 @@ check::MachineHealth Lane::health() const {
       .socket_drops = facilities_.buffers.send_failures(),
       .bytes_sent = facilities_.bytes_sent,
       .datagrams_sent = facilities_.datagrams_sent,
+      .unheard = unheard_,
       .began_late = facilities_.machine.began_late};
   for (const auto& [index, neighbour] : facilities_.neighbours) {
     if (neighbour.beats_heard() == 0) continue;

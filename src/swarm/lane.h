@@ -54,6 +54,7 @@ class Lane final : private Neighbour::Listener {
   check::Histogram lag_us_;
   Duration cpu_at_start_{};  // of the measured time
   Duration cpu_at_end_{};
+  std::set<MachineIndex> unheard_;
   uint64_t peers_ = 0;
 };
 

@@ -16,9 +16,9 @@ class Witnessed : public testing::Test {
 
   Witnessed() {
     for (Seat seat = 0; seat <= kHere; ++seat) {
-      witness.record(Time{}, seat, Seated{{fmt::format("p{}", seat), {}, seat == kHere}});
+      witness.record(Time{}, seat, Seated{{fmt::format("p{}", seat), {}, seat == kHere}, id(seat)});
     }
-    for (Seat seat = 0; seat <= kHere; ++seat) note(1ms, seat, Started{.id = id(seat)});
+    for (Seat seat = 0; seat <= kHere; ++seat) note(1ms, seat, Started{});
     note(2ms, 0, Step{{.kind = TraceKind::kHostBegan, .term = 1}});
     attach(3ms, 1, 0, 1);
   }
@@ -86,7 +86,7 @@ TEST(Roles, KnowEachMembersUplinkSoThatAFloorCanPassToAnyone) {
   Witness witness({}, results, true, 0);
   for (Seat seat = 0; seat < 2; ++seat) {
     witness.follow({Time{}, seat, Seated{{.access = {.up_kbps = 5000}}}});
-    witness.follow({Time{}, seat, Started{.id = MemberId{1U + seat}}});
+    witness.follow({Time{}, seat, Started{}});
   }
   EXPECT_FALSE(witness.roles().is_cut_off(1));
 }

@@ -84,6 +84,13 @@ std::vector<uint32_t> machines_that(bool MachineHealth::*did, const Results& res
   return indexes;
 }
 
+std::vector<uint32_t> machines_unheard(const Run& run) {
+  std::vector<uint32_t> unheard;
+  std::ranges::set_intersection(all_machines(run.results).unheard, run.shares,
+                                std::back_inserter(unheard));
+  return unheard;
+}
+
 MachineHealth all_machines(const Results& results) {
   MachineHealth all;
   for (const MachineHealth& machine : results.machines) all.merge(machine);

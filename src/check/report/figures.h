@@ -33,6 +33,8 @@ EventResults event_at(const Run& run, size_t index);
 
 std::vector<uint32_t> missing_shares(const Run& run);
 std::vector<uint32_t> machines_that(bool MachineHealth::*did, const Results& results);
+// Those that gave a result although another machine lost touch with them.
+std::vector<uint32_t> machines_unheard(const Run& run);
 MachineHealth all_machines(const Results& results);
 Figure real_loss(const MachineHealth& health);
 Figure busiest_thread(const Run& run);

@@ -67,6 +67,7 @@ Json machines_json(const Run& run) {
   return {{"count", run.plan.shares},
           {"lost", missing_shares(run)},
           {"began_late", machines_that(&MachineHealth::began_late, run.results)},
+          {"unheard", machines_unheard(run)},
           {"fell_behind", machines_that(&MachineHealth::fell_behind, run.results)},
           {"busiest_thread", json_of(busiest_thread(run))},
           {"worst_lag_p99_ms", to_millis(all.lag_p99_us)},

@@ -21,7 +21,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EventResults, victims, affected, gap_us, vide
                                    parent_changes, control_peak, control, silent, swaps, worst_gaps)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MachineHealth, index, peers, busy_us, lag_p99_us, lag_max_us,
                                    overdue_p99_us, socket_drops, clock_error_us, beats_heard,
-                                   beats_missed, bytes_sent, datagrams_sent, began_late,
+                                   beats_missed, bytes_sent, datagrams_sent, unheard, began_late,
                                    fell_behind)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Results, calls, peers, violations, media_packets,
                                    events_requested, events_acked, handoffs, groups, events,

@@ -83,6 +83,10 @@ std::string warnings(const Run& run) {
         fmt::format("{} of {} machines began late or restarted ({}). A late one creates no call.\n",
                     late.size(), run.plan.shares, list(late));
   }
+  if (const auto unheard = machines_unheard(run); !unheard.empty()) {
+    lines += fmt::format("{} of {} machines went unheard by another for a second or more ({}).\n",
+                         unheard.size(), run.plan.shares, list(unheard));
+  }
   if (const auto missing = missing_shares(run); !missing.empty()) {
     lines += fmt::format("No result from {} of {} {} ({}): their peers are not counted.\n",
                          missing.size(), run.plan.shares,

@@ -120,7 +120,7 @@ void HostedCall::tick() {
       horizon = std::min(horizon, neighbour->complete_until());
     }
     witness_.check_until(horizon);
-    for (uint32_t floor = 0; may_claim() && floor < truth_.floors; ++floor) follow_claim(floor);
+    for (uint32_t floor = 0; may_claim() && floor < truth_.floors; ++floor) settle_floor(floor);
   }
   const Duration past_end = now_ - truth_.measured_until;
   if (past_end >= (witness_.settled() ? CallObserver::kRunOut : CallObserver::kLongestRunOut))
@@ -164,7 +164,8 @@ void HostedCall::add_member(Seat seat, const scenario::MemberPlan& member,
     }
   }
   // A moment early, to come before any machine's note of this seat.
-  const Seated seated{{member.name, access, places_[seat].member != nullptr}};
+  const Seated seated{{member.name, access, places_[seat].member != nullptr},
+                      real_suite().member_id_of_identity(plan_.config(seat, member, 0).identity)};
   const Time time = std::max(now_ - 2us, Time{});
   witness_.record(time, seat, seated);
   witness_.follow({time, seat, seated});
@@ -174,7 +175,7 @@ void HostedCall::start(Seat seat, PeerConfig config, DiskFate disk) {
   Place& place = places_[seat];
   if (!place.member) return;
   place.port = place.member->socket().address().port;
-  const Started started{disk, real_suite().member_id_of_identity(config.identity), place.port};
+  const Started started{disk, place.port};
   if (replaying_) {
     for (const Fact& fact : {Fact{started}, Fact{Lost{}}}) {
       std::visit([&](const auto& each) { record(seat, each); }, fact);

@@ -109,7 +109,10 @@ class HostedCall final : private scenario::Stage {
   void tell(const Note& note, bool urgent = false);
   void announce(Seat seat, Fact fact, bool urgent = false);
   void follow(const Note& note);
-  void follow_claim(uint32_t floor);
+  void claim(uint32_t floor, Seat holder);
+  void settle_floor(uint32_t floor);
+  // False if the newest claim is of no use.
+  bool follow_claim(uint32_t floor);
   bool may_claim() const;
   std::vector<Seat> seats_on(MachineIndex machine) const;
 

@@ -85,7 +85,8 @@ void HostedCall::follow(const Note& note) {
   if (seat >= cast.size()) return;
   if (const auto* took = std::get_if<TookFloor>(&note.fact)) {
     claims_[took->floor] = std::max(claims_[took->floor], {note.time, seat, took->changes});
-    return follow_claim(took->floor);
+    follow_claim(took->floor);
+    return;
   }
   witness_.follow(note);
   std::visit(
@@ -111,21 +112,31 @@ bool HostedCall::may_claim() const {
 
 void HostedCall::floor_passed(uint32_t floor, Seat holder) {
   record(holder, TookFloor{floor});
-  if (following_claim_ || holder == kNoSeat || !may_claim()) return;
-  const uint64_t changes = director_.floors().changes(floor);
-  claims_[floor] = {now_, holder, changes};
-  tell({now_, holder, TookFloor{floor, changes}}, true);
+  if (!following_claim_ && holder != kNoSeat && may_claim()) claim(floor, holder);
 }
 
-void HostedCall::follow_claim(uint32_t floor) {
+void HostedCall::claim(uint32_t floor, Seat holder) {
+  Claim& newest = claims_[floor];
+  newest = {std::max(now_, newest.time + 1us), holder, director_.floors().changes(floor)};
+  tell({newest.time, holder, TookFloor{floor, newest.changes}}, true);
+}
+
+// A claim for a member who cannot speak would leave each machine with a holder of its own.
+void HostedCall::settle_floor(uint32_t floor) {
+  const Seat holder = director_.floors().holder(floor);
+  if (!follow_claim(floor) && holder != kNoSeat) claim(floor, holder);
+}
+
+bool HostedCall::follow_claim(uint32_t floor) {
   const Seat seat = claims_[floor].seat;
-  if (seat == kNoSeat) return;
+  if (seat == kNoSeat) return false;
   const scenario::Actor& actor = director_.cast()[seat];
-  if (!actor.is_active() || actor.muted || actor.access.offline) return;
+  if (!actor.is_active() || actor.muted || actor.access.offline) return false;
   following_claim_ = true;
   director_.floors().give(floor, seat);
   director_.floors().changes(floor) = claims_[floor].changes;
   following_claim_ = false;
+  return true;
 }
 
 std::vector<Seat> HostedCall::seats_on(MachineIndex machine) const {
@@ -142,6 +153,7 @@ void HostedCall::on_suspicion(MachineIndex machine, bool suspected) {
   direct_until(facilities_.now);
   scenario::Cast& cast = director_.cast();
   for (const Seat seat : seats_on(machine)) {
+    witness_.follow({now_, seat, Unheard{suspected}});
     if (suspected && cast[seat].presence == scenario::Presence::kRunning) {
       places_[seat].suspected = true;
       cast.pause(seat, kUntilHeard);

@@ -10,9 +10,9 @@ template <class T>
 void fields(T& value, auto& code) {
   using Type = std::remove_const_t<T>;
   if constexpr (std::is_same_v<Type, Seated>) {
-    code(value.member.name, value.member.access, value.member.local);
+    code(value.member.name, value.member.access, value.member.local, value.id);
   } else if constexpr (std::is_same_v<Type, Started>) {
-    code(value.disk, value.id, value.port);
+    code(value.disk, value.port);
   } else if constexpr (std::is_same_v<Type, Paused>) {
     code(value.paused);
   } else if constexpr (std::is_same_v<Type, check::Access>) {

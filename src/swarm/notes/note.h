@@ -12,10 +12,10 @@ using check::Seat;
 
 struct Seated {
   check::MemberTruth member;
+  MemberId id = kNobody;
 };
 struct Started {
   check::Disk disk = check::Disk::kIntact;
-  MemberId id = kNobody;
   uint16_t port = 0;  // of its real socket
 };
 struct Leaving {};

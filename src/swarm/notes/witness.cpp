@@ -7,13 +7,13 @@ namespace lanternhall::swarm {
 void NoteReader::show(Seat seat, const Seated& fact) {
   check::grown(seats_, seat).access = fact.member.access;
   observer.add_member(seat, fact.member);
+  observer.identify(seat, fact.id);
 }
 
 void NoteReader::show(Seat seat, const Started& fact) {
   if (seats_[seat].running) observer.stopped(now_, seat);
   seats_[seat].running = true;
   observer.started(now_, seat, fact.disk);
-  observer.identify(seat, fact.id);
 }
 
 void NoteReader::show(Seat seat, const Stopped& /*fact*/) {
@@ -67,7 +67,8 @@ void Witness::hear(Note note) { heard_.emplace(note.time, std::move(note)); }
 void Witness::follow(const Note& note) {
   if (!roles_ || std::holds_alternative<Struck>(note.fact)) return;
   if (const auto* seated = std::get_if<Seated>(&note.fact)) {
-    roles_->read(note.time, note.seat, Seated{{seated->member.name, seated->member.access, false}});
+    roles_->read(note.time, note.seat,
+                 Seated{{seated->member.name, seated->member.access, false}, seated->id});
   } else {
     roles_->read(note);
   }
