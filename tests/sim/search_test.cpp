@@ -31,6 +31,21 @@ TEST(Search, DrawsValidFilesWithEveryKindOfFault) {
   EXPECT_EQ(disks.size(), scenario::kDiskWords.size());
 }
 
+TEST(Search, ASeededSliceHoldsThePromisesAndReachesEveryAbortAndRollback) {
+  const Fleet fleet = search_fleet(1, 300, "lanternhall search");
+  const FleetOutcome outcome = run_fleet(fleet, 2, 5);
+
+  EXPECT_EQ(outcome.failures.describe(fleet.replay), "");
+  const std::map<std::string, uint64_t>& paths = outcome.run.results.paths;
+  for (const char* path :
+       {"abort.refused", "abort.grant_timed_out", "abort.probe_timed_out", "abort.lease_ended",
+        "abort.parent_recovered", "abort.superseded", "abort.candidate_gone",
+        "abort.too_far_behind", "swap.rollback", "transfer.aborted"}) {
+    EXPECT_TRUE(paths.contains(path)) << path;
+  }
+  EXPECT_GT(paths.at("search.converged"), 270U);
+}
+
 // What the search makes of a call of five after these events, which need not end.
 std::vector<std::string> flaws_after(std::string_view events) {
   const scenario::Scenario scenario = scenario::parse(fmt::format(R"(

@@ -1,0 +1,86 @@
+# The random search, and what it found
+
+## The problem
+
+The shipped scenarios strike one thing at a time, in calls of six or more, ten seconds apart. The
+first runs of `host-loss.toml` and `evening.toml` had no violation. We did not believe that this
+said much about a second fault in the middle of a recovery, or about a call of two.
+
+## What we chose
+
+A seed writes a whole **scenario file**, which the ordinary parser then reads. So the search can do
+nothing that a user cannot, and its replay starts by printing the file.
+
+**Calls are small, short and mostly without video**, because faults find bugs and media only costs
+time. They have 8.5 members on average and 2 to 8 s of warm-up, which also puts faults among the
+first joins. One costs about 25 ms, against about 230 for a call of `host-loss.toml`, so a million
+take 7 core-hours. Half of the faults land within 0.8 s of the one before.
+
+**After the faults it heals everything and demands convergence.** Three of the bugs below left a
+call with no host for good. The checker rightly calls that "cut off", and only this step saw it.
+
+## What it found
+
+Each row is a fresh seed, on the code of that moment.
+
+| seed | calls | `orphaned` | `silent_failure` | `acked_lost` | did not converge |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 3,000 | 86 | 16 | 3 | 12 |
+| 2 | 5,000 | 107 | 21 | 1 | 20 |
+| 3 | 5,000 | 26 | 34 | 1 | 2 |
+| 4 | 10,000 | 36 | 6 | 0 | 0 |
+| 5 | 12,000 | 23 | 1 | 0 | 3 |
+| 6 | 15,000 | 11 | 0 | 1 | 1 |
+| 7 | 18,000 | 9 | 0 | 0 | 1 |
+| 8 | 16,000 | 15 | 0 | 1 | 1 |
+| 9, 10 | 32,000 | 2 | 0 | 0 | 0 |
+
+The figures count calls. No unmodified call ever had `two_parents`, `stale_forward`, `loop`,
+`overbooked` or `revived`. The handoff was modelled before it was written, and the bugs were in what
+surrounds it:
+
+| part | bug |
+| --- | --- |
+| link | Two members that restarted together, while there was no host, never met again |
+| link | After a rendezvous came back empty, or everyone roamed at once, finding each other took 6 to 12 s |
+| log | The host removed a live but silent voter while another was dead. The change could never commit, and nobody could be elected |
+| log | After a blackout, a former voter and an old disk resumed the call and overwrote acknowledged chat, though a member with the newer log was up |
+| log | A kicked member was seated again behind its own uncommitted kick |
+| log | Voters that gave their votes away never backed off, so an election failed every 0.5 s for ever. It came up once in 18,000 calls |
+| log | When the round trip jumped by 600 ms, four or five hosts in a row lost leases sized by the old one |
+| tree | A stale beacon from a host that had lost its lease counted as fresh, so `disconnected` came late |
+| tree | Symmetric-NAT leaves filled every slot that an orphan could reach directly, and it never tried a relayed path |
+| media | An uplink estimate collapsed and stayed down, so a two-person call had "no room" |
+| media | After a jump in delay, every packet counted as too late to forward |
+
+About as many reports were the fault of the tools: a floor left with a speaker whom nobody could
+reach, a sabotage that outlived its refused move, and a checker that missed a recovery between two
+of its ticks, or did not know of a change of voters that was appended and not yet committed.
+
+## What it no longer asks
+
+We first held the search to the letter of the promises. Two demands proved impossible:
+
+- **A lone voter's disk.** What one voter acknowledged alone is gone with its disk, and an old disk
+  from such a time cannot know that the call has grown. The search spares that disk, and
+  docs/control-log.md states the limit.
+- **Roaming with no rendezvous.** Two members with new addresses have a path and cannot learn it.
+  `orphaned` in such a call is counted apart: 10 calls of the last 32,000. They must still converge.
+
+## Can it fail?
+
+We took one rule at a time out of the core at 7579233, and ran `search --seed 100 --calls 3000`.
+Unmodified, five calls had `orphaned` and nothing else.
+
+| rule taken out | calls that showed it |
+| --- | --- |
+| the loop rule, at both ends | 968 `loop` |
+| the fence on older terms | 579 `stale_forward` |
+| a new host waits out earlier leases | 1,368 `two_hosts` |
+| a majority stores an event before it is acknowledged | 133 `acked_lost`, 138 `order` |
+| a restarted voter does not count as its earlier run | 435 did not converge |
+| resuming from disks takes a majority plus one | 5 did not converge; no safety violation |
+| an earlier term's entry is not committed by counting copies | **none** |
+
+The last needs two changes of leader with particular messages lost, which random faults did not
+arrange in 3,000 calls. A search is no substitute for the scripted tests and the models.
