@@ -26,6 +26,9 @@ all, the p99 on those links is 430 ms.
 | A fibre host inherited the patience of the Wi-Fi host that it had outclassed | A planned successor starts afresh | With the row above, and patience capped at 400 ms, detection's part fell from 230 ms to 151 |
 | A host that is heard but deaf kept the others waiting | It steps down after twice the patience | From 2.4 s to under 1 s, in its story |
 
+On a seed that had no part in this, 907, commit 64f8399 gave a p50 of 332 and a p99 of 631 over 1,599
+deaths.
+
 The slowest 1% is a different set of peers after each change, so its parts are only a guide.
 
 ## What failed
