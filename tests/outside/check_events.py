@@ -9,6 +9,7 @@ from tests.outside.record import Json
 from tests.outside.tally import Tally
 
 ORDERED = ("chat", "mute", "unmute", "kick")
+RETURN_S = 5.0  # From the end of a fault until the call has heard the member again.
 
 
 def _content(event: Json) -> tuple[object, ...]:
@@ -127,8 +128,9 @@ def membership(history: History, tally: Tally) -> None:
 
 def _had_cause_to_leave(history: History, name: str, t: float) -> bool:
     lives = history.lives(name)
-    chose = any(run.signal == "TERM" and run.stop <= t for run in lives)
-    # It may go unheard from its fault until its return is noticed, so judge from the start.
-    silent = any(start + EXPIRY_S - 1 <= t and end > start + EXPIRY_S - 5
-                 for start, end in history.faults(name))
+    chose = any(run.signal == "TERM" and run.stop <= t < run.end + 2 * EXPIRY_S for run in lives)
+    splits = [(fault["t"], fault["until"]) for fault in history.entries["fault"]
+              if fault["kind"] == "split"]  # Either side may be the one that carries on.
+    silent = any(start + EXPIRY_S - 1 <= t < end + RETURN_S and end > start + EXPIRY_S - RETURN_S
+                 for start, end in history.faults(name) + splits)
     return chose or silent or lives[-1].stop + EXPIRY_S - 1 <= t
