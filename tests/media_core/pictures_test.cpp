@@ -56,11 +56,11 @@ class Newcomer : public testing::Test, private FeedGate {
   Pictures pictures{host.context, streams, outlet, requests};
 };
 
-TEST_F(Newcomer, StartsAtAFreshKeyframeIfTheEncoderAnswers) {
+TEST_F(Newcomer, IsSparedTheStoredFramesIfTheEncoderAnswers) {
   frame();
   frame(true);
   frame();
-  EXPECT_EQ(fed(), all_from(kJoinsAt + 1));
+  EXPECT_EQ(fed(), all_from(kJoinsAt));
 }
 
 TEST_F(Newcomer, IsPlayedTheStoredFramesInOrderIfItDoesNot) {

@@ -126,6 +126,36 @@ TEST(MediaLimits, ARoundTripOfASecondDelaysMediaButLosesNone) {
   EXPECT_GE(call.diary("cy").arrivals.size() - before, kSent);
 }
 
+TEST(MediaLimits, ASpeakersChildHearsItThoughTheEchoTakesSeconds) {
+  Story call({.rtt_same_region_ms = 1000});
+  for (const std::string name : {"ada", "bo", "cy", "di"}) {
+    call.arrive(name, {.max_children = 1});
+    ASSERT_TRUE(call.settle(30s));
+  }
+  ASSERT_EQ(call.parent("di"), "cy");
+  call.give_floor("cy");
+  call.run_for(5s);
+  const size_t before = call.diary("di").arrivals.size();
+  call.run_for(6s);
+
+  EXPECT_GE(call.diary("di").arrivals.size() - before, 6 * (50 + 60U));
+}
+
+TEST(MediaHandoff, AChildThatMovesUnderAMemberWhoHasJustJoinedLosesNothing) {
+  Story call({.video_kbps = 900});
+  call.join_all({"ada", "bo", "cy", "di"});
+  call.run_for(2500ms);
+  call.lose(media::MessageType::kKeyframeAsk);
+  call.give_floor("bo");
+  call.run_for(2500ms);
+  call.join("eve");
+  call.mark();
+  ASSERT_EQ(call.await(call.move("di", "eve")), Answer::kAcked);
+  call.run_for(2s);
+
+  EXPECT_EQ(call.missed("di"), 0U);
+}
+
 TEST(MediaLimits, EightSpeakersAtEightMegabitsEach) {
   const Person campus{.link = {.name = "campus", .up_kbps = 1e6, .down_kbps = 1e6, .delay_ms = 2}};
   const Names names{"ada", "bo", "cy", "di", "eve", "fay", "gus", "hal", "ivy"};

@@ -40,8 +40,10 @@ void HopReceiver::begin_session(Time now, const HopHeader& header) {
   session_ = header.session;
   began_ = now;
   settled_ = end_ = header.sequence > kMostLostAtStart ? header.sequence : 0;
-  repeats_owed_ = kRepeatWaits.size();
+  hurry();
 }
+
+void HopReceiver::hurry() { repeats_owed_ = kRepeatWaits.size(); }
 
 void HopReceiver::note_arrival(Time now, Sequence sequence) {
   reordering_ = std::max(reordering_ - reordering_ / kReorderingDecay, kLeastReordering);

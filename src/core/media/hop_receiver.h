@@ -21,6 +21,8 @@ class HopReceiver {
   bool report_due(Time now);
   void write_report(Time now, Writer& out, const Audience& audience, bool wants_video);
 
+  // Something in the report has changed that the sender should hear of soon.
+  void hurry();
   bool has_unreported_loss() const { return unreported_loss_; }
   Time began() const { return began_; }
   Time last_arrival() const { return last_arrival_; }

@@ -23,6 +23,7 @@ class Intake {
   Time on_upload(MemberId speaker, const HopHeader& header);
 
   void report_feed();
+  void hurry_feed_report() { feed_.hurry(); }
   void report_upload(MemberId speaker);
   void on_timer();
   Time deadline() const;

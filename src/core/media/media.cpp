@@ -176,6 +176,7 @@ void Media::set_parent(MemberId parent) {
 
 void Media::open_feed(MemberId child, ByteView cursors) {
   relay_.originate_backlog_if_any();
+  if (outlet_.audience().listeners == 0) intake_.hurry_feed_report();
   feeds_.open(child, cursors);
 }
 

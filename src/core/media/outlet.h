@@ -16,6 +16,7 @@ enum class Direction : uint8_t { kFeed, kUpload };
 struct CatchUp {
   Stream* stream = nullptr;
   Number next = 0;
+  Number live_from = 0;  // where the stream stood when the child came
   Time starts;
   Time keyframe_born;
 };

@@ -27,7 +27,8 @@ void Pictures::start(Hop& hop, Stream& stream) {
   if (!fresh) keyframes_.ask(stream, stream.end());
   if (keyframe == nullptr || (!fresh && outlet_.uplink().nearly_full())) return;
   const Duration wait = fresh ? 0ms : kAnswerTime + 2 * stream.quickest_trip();
-  hop.catch_ups.push_back({&stream, keyframe->number, context_.now + wait, keyframe->born});
+  hop.catch_ups.push_back(
+      {&stream, keyframe->number, stream.released_end(), context_.now + wait, keyframe->born});
   advance_all();
 }
 
@@ -53,8 +54,12 @@ bool Pictures::advance(Hop& hop, CatchUp& catch_up) {
   const Time now = context_.now;
   Stream& stream = *catch_up.stream;
   const Stream::Slot* keyframe = stored_keyframe(stream);
-  if (keyframe != nullptr && keyframe->number > catch_up.next) {
-    catch_up = {&stream, keyframe->number, now, keyframe->born};
+  // The past is skipped for a newer keyframe, and for the child's own children, who cannot wait.
+  // Nothing since the child came is skipped, because they may need it.
+  const bool outdated = keyframe != nullptr && keyframe->born > catch_up.keyframe_born;
+  if (outdated || hop.sender.path().audience().listeners > 0) {
+    catch_up.next = std::max(catch_up.next, catch_up.live_from);
+    catch_up.starts = catch_up.keyframe_born = now;
   }
   if (now < catch_up.starts) return false;
   const Time reached =
@@ -77,6 +82,12 @@ void Pictures::review(bool hosting) {
   Time oldest = kNever;
   if (hosting || outlet_.audience().listeners > 0) {
     for (const Stream* stream : streams_.live()) {
+      // A speaker's own packets wait for their echo, which on a long path takes seconds.
+      if (stream->released_end() < stream->end()) {
+        const auto* waiting = stream->find(stream->released_end(), Stage::kHeld);
+        const Time born = waiting != nullptr ? waiting->born : kLongAgo;
+        oldest = std::min(oldest, std::max(born, context_.now - kOldestKeyframe));
+      }
       if (const auto* keyframe = stored_keyframe(*stream))
         oldest = std::min(oldest, keyframe->born);
     }

@@ -77,10 +77,14 @@ bool Relay::take(Stream& stream, const Packet& packet, Stage stage) {
 
 // A speaker's own children get its packets only once the host has put them into the tree.
 void Relay::on_echo(Stream& stream, Number number) {
-  const Number end = std::min(number + 1, stream.end());
-  for (Number next = std::max(stream.first(), stream.released_end()); next < end; ++next) {
+  const Stream::Slot* echoed = stream.find(number, Stage::kHeld);
+  if (echoed == nullptr) return;
+  const Time oldest = echoed->born - kDecodable;
+  for (Number next = std::max(stream.first(), stream.released_end()); next <= number; ++next) {
     const Stream::Slot* slot = stream.find(next, Stage::kHeld);
-    if (slot != nullptr && context_.now - slot->born < kDecodable) release(stream, *slot);
+    if (slot == nullptr || slot->born < oldest) continue;
+    if (context_.now - slot->born > kPlayable) stream.renew(*slot, context_.now - kLongestTrip);
+    release(stream, *slot);
   }
 }
 

@@ -64,6 +64,7 @@ class Stream {
   // Holds the packet unless it is here already. Null if its number has been forgotten.
   const Slot* store(Time now, const Packet& packet);
   void release(Time now, const Slot& slot);
+  void renew(const Slot& slot, Time born) { slots_[slot.number & (slots_.size() - 1)].born = born; }
   // Frees the memory of a stream that has gone quiet.
   void forget_all();
 
