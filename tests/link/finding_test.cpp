@@ -155,6 +155,14 @@ TEST(Finding, AMemberWithAPublicAddressAtOnceUnitesThoseThatHadNoPath) {
   }
 }
 
+TEST(Finding, TheOnlyMemberWithAPublicAddressCanBeFoundAsSoonAsItIsIn) {
+  Mesh mesh;
+  Node& creator = mesh.join(kCone);
+  mesh.add();
+  mesh.run_for(200ms);
+  EXPECT_TRUE(mesh.reaches(mesh.add({.nat = NatKind::kSymmetric}), creator, 500ms));
+}
+
 TEST(Finding, EndlessRestartsLeaveRoomForTheNextRun) {
   Mesh mesh(1, cheap_suite());
   Node& ada = mesh.join();

@@ -134,6 +134,12 @@ void Directory::tidy() {
   std::erase(links_, nullptr);
 }
 
+bool Directory::knows_open_member() const {
+  return std::ranges::any_of(contacts_, [](const Contact& contact) {
+    return contact.profile.nat == Nat::kOpen && contact.path != Path::kNone;
+  });
+}
+
 uint16_t Directory::company() const {
   RunTag sum = tag_of(identity_.contact().boot);
   for (const Contact& contact : contacts_) {

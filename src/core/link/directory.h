@@ -47,6 +47,7 @@ class Directory {
   std::span<const std::unique_ptr<Link>> links() const { return links_; }
   // In the order of links().
   std::span<const RunTag> tags() const { return tags_; }
+  bool knows_open_member() const;
   // The same for two peers that are in touch with the same runs.
   uint16_t company() const;
 

@@ -51,7 +51,10 @@ size_t Finder::better_anchors() const {
 
 void Finder::review_role(bool alone, bool settled) {
   role_.seeking = alone;
-  if (!alone && settled) {
+  // Members behind symmetric NATs can find nobody else, so this one does not wait to be sure.
+  const bool only_door =
+      identity_.details().profile.nat == Nat::kOpen && !directory_.knows_open_member();
+  if (!alone && (settled || only_door)) {
     role_.rank = better_anchors();
     role_.anchor = role_.rank < rendezvous::kAnchorsPerCall;
   }

@@ -181,11 +181,7 @@ bool Links::accept(Link& link, std::optional<Time> alive_since) {
     }
     if (std::exchange(link.needs_proof, false)) link.session.refuse_earlier_datagrams();
   }
-  const bool first_relay =
-      link.profile().nat == Nat::kOpen &&
-      std::ranges::none_of(contacts(), [](const Contact& contact) {
-        return contact.profile.nat == Nat::kOpen && contact.path != Path::kNone;
-      });
+  const bool first_relay = link.profile().nat == Nat::kOpen && !directory_.knows_open_member();
   if (first_relay) paths_.retry_unanswered();
   if (directory_.make_current(link)) listener_.on_restart(link.id);
   return true;
