@@ -79,6 +79,20 @@ TEST(Council, ACutOffVoterDeposesNobody) {
   EXPECT_EQ(call.witness.hosts(), 1U);
 }
 
+TEST(Council, ASleeperThatWasDroppedIsBackWithinASecondDespiteStaleHeartbeats) {
+  Call call;
+  call.gather(6);
+  Node& sleeper = call.heir();
+  sleeper.pause_for(40s);
+  for (int number = 0; number < 399; ++number) {
+    call.host()->chat(std::to_string(number) + std::string(200, '.'));
+    call.run_for(100ms);
+  }
+  call.run_for(100ms);
+
+  EXPECT_TRUE(call.converges(1s)) << call.describe();
+}
+
 TEST(Council, HeavyLossAloneChangesNoHost) {
   for (const size_t size : {3, 5}) {
     Call call(size, {.loss = 0.2});

@@ -9,6 +9,7 @@ using namespace control;
 namespace {
 
 constexpr Duration kLeaveWithin = 2500ms;
+constexpr Duration kOverslept = 5s;
 
 }  // namespace
 
@@ -276,6 +277,7 @@ void ControlLog::stop(Standing standing, std::string_view why, bool saw_departur
 
 void ControlLog::settle() {
   if (!started_) start();
+  if (alarm_.due() < replica_.now() - kOverslept) joiner_.on_woken();
   alarm_.clear();
   if (replica_.now() >= leave_by_) stop(Standing::kLeft, explain(Verdict::kLeft), false);
   if (leader_) leader_->replication().advance_commit();

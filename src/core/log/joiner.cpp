@@ -8,6 +8,7 @@ constexpr Duration kFastestRepeat = 60ms;
 constexpr Duration kSlowestRepeat = 1s;
 constexpr Duration kAnnouncementTime = 150ms;  // a new host's own word is usually on its way
 constexpr Duration kElectionTime = 500ms;
+constexpr Duration kKnockAfterSleepFor = 2s;
 constexpr int kContactsPerRound = 2;
 
 }  // namespace
@@ -40,6 +41,7 @@ void Joiner::note_term(Term term) {
 
 Time Joiner::lost_since() const {
   if (replica_.incarnation == 0) return replica_.started;
+  if (replica_.now() - woken_at_ < kKnockAfterSleepFor) return woken_at_;
   const Time missed = noted_term_ > replica_.host_term ? noted_at_ + kAnnouncementTime : kNever;
   return std::min(missed, replica_.suspect_at + kElectionTime);
 }

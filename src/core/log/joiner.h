@@ -14,6 +14,8 @@ class Joiner {
   void on_stale_incarnation(MemberId from, Position current);
   // Some other part has seen a host of this term.
   void note_term(Term term);
+  // Heartbeats that waited in the socket meanwhile do not show that this peer is still a member.
+  void on_woken() { woken_at_ = replica_.now(); }
   void poll(Alarm& alarm);
 
   Knock knock() const;
@@ -28,6 +30,7 @@ class Joiner {
   Position replaces_ = 0;
   Term noted_term_ = 0;
   Time noted_at_ = kNever;
+  Time woken_at_ = kLongAgo;
   Time next_knock_ = kLongAgo;
 };
 

@@ -200,7 +200,7 @@ void Replication::on_reply(const Contact& from, const AppendReply& reply) {
   take_progress(*member, reply);
   if (member->close || member->urgent) return;
   if (behind(*member)) {
-    member->due = std::min(member->due, now + replica_.timeout(from.id));
+    member->due = std::min(member->due, now + timeout_for(*member));
   } else {
     member->due = member->last_sent + replica_.context.random.jittered(kIdleInterval);
     member->next_ask = now + kAskInterval;
@@ -213,7 +213,7 @@ void Replication::take_progress(Progress& member, const AppendReply& reply) {
     member.matched = member.resume_after = reply.matched;
     member.sent_through = std::max(member.sent_through, member.matched);
     const bool outstanding = member.sent_through > member.matched;
-    member.resend_at = outstanding ? now + replica_.timeout(member.run.member) : kNever;
+    member.resend_at = outstanding ? now + timeout_for(member) : kNever;
     const bool window_was_full =
         replica_.store.bytes_between(member.matched, sendable_through(member)) > kEntriesBudget;
     if (window_was_full && member.sent_through < sendable_through(member)) member.due = now;
@@ -230,6 +230,13 @@ void Replication::take_progress(Progress& member, const AppendReply& reply) {
 // every candidate without being able to stand itself.
 Position Replication::sendable_through(const Progress& member) const {
   return replica_.store.council().contains(member.run) ? replica_.store.last() : replica_.commit;
+}
+
+// The links' smoothed figure stays high for a while after a sleeper has answered all that waited.
+Duration Replication::timeout_for(const Progress& member) const {
+  const Duration smoothed = replica_.timeout(member.run.member);
+  if (member.round_trip == Duration{}) return smoothed;
+  return std::min(smoothed, 2 * member.round_trip + kHeartbeatInterval);
 }
 
 bool Replication::behind(const Progress& member) const {
@@ -305,7 +312,7 @@ void Replication::serve(Progress& member) {
   const MemberId id = member.run.member;
   // A join's position must never reach a later run of the member.
   if (const Contact* contact = replica_.transport.find(id)) find_run(*contact);
-  const Duration timeout = replica_.timeout(id);
+  const Duration timeout = timeout_for(member);
   const Duration silence = now - std::min(member.silent_since, now);
   const Position through = silence < kEntriesUnwantedAfter + timeout ? sendable_through(member) : 0;
   if (tell_without_asking(member, through)) return;

@@ -76,6 +76,7 @@ class Replication {
 
  private:
   Position sendable_through(const Progress& member) const;
+  Duration timeout_for(const Progress& member) const;
   bool behind(const Progress& member) const;
   Append heading_for(const Progress& member) const;
   Position send_entries(const Progress& member, Position after, Position through, bool ask = true);
