@@ -110,6 +110,23 @@ TEST(MediaHandoff, MovesAndATransferLoseNothingAndNeedNoKeyframe) {
   EXPECT_EQ(call.diary("eve").all<KeyframeWanted>().size(), keyframes);
 }
 
+TEST(MediaUpload, ASpeakerThatCannotReachTheHostSendsByItsParent) {
+  Story call({.video_kbps = 900});
+  call.join_all({"ada", "bo", "cy"}, {.nat = NatKind::kCone});
+  call.join("di", {.link = kPhone});
+  call.join("eve", {.link = kPhone, .nat = NatKind::kSymmetric});
+  call.run_for(2s);
+  ASSERT_EQ(call.parent("eve"), "di");
+  const Rule& onward = call.watch(media::MessageType::kUploadOnward).from("eve").to("di");
+  call.mark();
+  call.impair({"ada", "bo", "cy", "di", "eve"}, {.loss = {.share = 0.1}});
+  call.give_floor("eve");
+  call.run_for(5s);
+
+  EXPECT_GT(onward.hits(), 800U);
+  for (const std::string name : {"ada", "bo", "di"}) EXPECT_EQ(call.missed(name), 0U) << name;
+}
+
 TEST(MediaLimits, ARoundTripOfASecondDelaysMediaButLosesNone) {
   Story call({.rtt_same_region_ms = 1000});
   for (const std::string name : {"ada", "bo", "cy"}) {

@@ -29,13 +29,19 @@ Time Intake::on_feed(const HopHeader& header, Time arrived) {
   return arrived - feed_.on_datagram(arrived, header);
 }
 
-Time Intake::on_upload(MemberId speaker, const HopHeader& header) {
-  auto upload = std::ranges::find(uploads_, speaker, &Upload::speaker);
+Time Intake::on_upload(MemberId sender, const HopHeader& header, bool onward) {
+  auto upload = std::ranges::find(uploads_, sender, &Upload::sender);
   if (upload == uploads_.end()) {
     if (uploads_.size() == kMaxMembers) return context_.now;
-    upload = uploads_.insert(upload, {speaker, HopReceiver(kUploadReports)});
+    upload = uploads_.insert(upload, {sender, HopReceiver(kUploadReports)});
   }
+  upload->onward = onward;
   return context_.now - upload->receiver.on_datagram(context_.now, header);
+}
+
+void Intake::note_guest(MemberId sender) {
+  const auto upload = std::ranges::find(uploads_, sender, &Upload::sender);
+  if (upload != uploads_.end()) upload->has_guests = true;
 }
 
 void Intake::report_feed() {
@@ -47,8 +53,8 @@ void Intake::report_feed() {
   send(parent_, message, names_loss);
 }
 
-void Intake::report_upload(MemberId speaker) {
-  const auto upload = std::ranges::find(uploads_, speaker, &Upload::speaker);
+void Intake::report_upload(MemberId sender) {
+  const auto upload = std::ranges::find(uploads_, sender, &Upload::sender);
   if (upload != uploads_.end()) report(*upload);
 }
 
@@ -58,12 +64,14 @@ void Intake::report(Upload& upload) {
   Message message(Channel::kMedia);
   message.fixed(MessageType::kUploadReport);
   const bool names_loss = upload.receiver.has_unreported_loss();
-  upload.receiver.write_report(now, message, outlet_.audience(),
-                               choice_.wants_video(upload.speaker));
+  upload.receiver.write_report(
+      now, message, outlet_.audience(upload.onward ? Direction::kUpload : Direction::kFeed),
+      upload.has_guests || choice_.wants_video(upload.sender));
   if (now - upload.receiver.began() < kDecodable) {
-    write_cursors(message, kUploadCursorBytes, streams_, Stage::kHeld, upload.speaker, now);
+    write_cursors(message, kUploadCursorBytes, streams_, Stage::kHeld,
+                  upload.has_guests ? kNobody : upload.sender, now);
   }
-  send(upload.speaker, message, names_loss);
+  send(upload.sender, message, names_loss);
 }
 
 void Intake::send(MemberId to, const Message& message, bool names_loss) {

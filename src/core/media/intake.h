@@ -20,19 +20,23 @@ class Intake {
 
   // Each returns when the datagram would have arrived, had nothing held it up.
   Time on_feed(const HopHeader& header, Time arrived);
-  Time on_upload(MemberId speaker, const HopHeader& header);
+  Time on_upload(MemberId sender, const HopHeader& header, bool onward);
+  // The upload carries another member's packets too.
+  void note_guest(MemberId sender);
 
   void report_feed();
   void hurry_feed_report() { feed_.hurry(); }
-  void report_upload(MemberId speaker);
+  void report_upload(MemberId sender);
   void on_timer();
   Time deadline() const;
   void forget_quiet_speakers();
 
  private:
   struct Upload {
-    MemberId speaker = kNobody;
+    MemberId sender = kNobody;
     HopReceiver receiver;
+    bool onward = false;
+    bool has_guests = false;
   };
 
   void report(Upload& upload);

@@ -26,17 +26,19 @@ Media::Media(Context& context, Transport& transport, const ControlLog& log, Feed
       keyframes_(context, transport, streams_),
       choice_(transport),
       intake_(context, transport, streams_, outlet_, choice_),
-      relay_(context, transport, log, streams_, outlet_, keyframes_, choice_, call_rate_),
+      uploads_(context, transport, log, outlet_, keyframes_),
+      relay_(context, transport, log, streams_, outlet_, uploads_, keyframes_, choice_, call_rate_),
       pictures_(context, streams_, outlet_, keyframes_),
       feeds_(context, streams_, outlet_, pictures_, trains_, call_rate_),
-      uploads_(context, transport, log, outlet_, keyframes_),
       next_review_(context.now),
       advertised_kbps_(context.config.uplink_kbps) {}
 
 void Media::on_message(const Contact& from, Reader& body) {
   switch (body.fixed<MessageType>()) {
     case MessageType::kUpload:
-      return on_upload(from.id, body);
+      return on_upload(from.id, body, false);
+    case MessageType::kUploadOnward:
+      return on_upload(from.id, body, true);
     case MessageType::kFeedReport:
       return feeds_.on_report(from.id, body);
     case MessageType::kUploadReport:
@@ -51,17 +53,17 @@ void Media::on_message(const Contact& from, Reader& body) {
   body.fail();
 }
 
-void Media::on_upload(MemberId speaker, Reader& body) {
+void Media::on_upload(MemberId from, Reader& body, bool onward) {
   const auto header = body.fixed<media::HopHeader>();
   if (!body.ok()) return;
-  const Time arrival = intake_.on_upload(speaker, header);
+  const Time arrival = intake_.on_upload(from, header, onward);
   if (body.remaining() > 0) {
     const media::Entry entry = media::read_entry(body, arrival);
-    if (entry.stream.speaker != speaker) body.fail();
-    if (body.ok()) relay_.on_entry(entry, Stage::kHeld);
+    if (body.ok() && entry.stream.speaker != from) intake_.note_guest(from);
+    if (body.ok()) relay_.on_entry(entry, Stage::kHeld, onward);
   }
   pictures_.advance();
-  intake_.report_upload(speaker);
+  intake_.report_upload(from);
   review_if_due();
 }
 
@@ -171,6 +173,7 @@ void Media::write_cursors(Writer& out) const {
 void Media::set_parent(MemberId parent) {
   intake_.set_parent(parent);
   keyframes_.set_parent(parent);
+  uploads_.set_parent(parent);
   if (parent == kNobody) receives_video_ = true;
 }
 

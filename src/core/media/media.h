@@ -54,7 +54,7 @@ class Media {
   uint32_t uplink_kbps() const { return outlet_.uplink().kbps(); }
 
  private:
-  void on_upload(MemberId speaker, Reader& body);
+  void on_upload(MemberId from, Reader& body, bool onward);
   void on_train_result(MemberId from, Reader& body);
   void review_if_due();
   void advertise_uplink();
@@ -70,10 +70,10 @@ class Media {
   media::KeyframeRequests keyframes_;
   media::SpeakerChoice choice_;
   media::Intake intake_;
+  media::Uploads uploads_;
   media::Relay relay_;
   media::Pictures pictures_;
   media::Feeds feeds_;
-  media::Uploads uploads_;
   Duration audio_age_{};
   Time next_review_;
   uint32_t advertised_kbps_;

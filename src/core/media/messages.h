@@ -17,6 +17,7 @@ enum class MessageType : uint8_t {
   kKeyframeAsk,   // a stream, and the number from which a keyframe would do
   kProbe,         // one datagram of a train that measures a path
   kProbeResult,
+  kUploadOnward,  // as kUpload, but to the sender's parent, which is to pass it on to the host
 };
 
 // A clock reading that wraps every 16 s. Only differences mean anything.

@@ -101,7 +101,7 @@ bool Outlet::send(Hop& hop, std::optional<Priority> waiting) {
     hop.fenced = !gate_.stamp(hop.sender.to(), message);
     if (hop.fenced) return false;
   } else {
-    message.fixed(MessageType::kUpload);
+    message.fixed(hop.onward ? MessageType::kUploadOnward : MessageType::kUpload);
   }
   if (quick) --hop.quick_heartbeats;
   const uint8_t status = call_rate_.step() | (hop.video_paused ? kVideoPaused : 0);
@@ -188,11 +188,11 @@ void Outlet::update_deadline() {
   }
 }
 
-Audience Outlet::audience() const {
+Audience Outlet::audience(Direction direction) const {
   uint32_t listeners = 0;
   Duration reach{};
   for (const auto& hop : hops_) {
-    if (hop->direction != Direction::kFeed) continue;
+    if (hop->direction != direction) continue;
     const HopPath& path = hop->sender.path();
     listeners += 1 + path.audience().listeners;
     reach = std::max(reach, path.one_way() + path.audience().reach);

@@ -29,6 +29,7 @@ struct Hop {
   Time next_heartbeat;
   uint8_t quick_heartbeats = 0;
   bool confirmed = false;  // a report has come
+  bool onward = false;     // an upload that its receiver is to pass on
   bool fenced = false;     // the gate refused, so nothing goes before the next heartbeat
 
   bool video_allowed = true;  // by the tree on a feed, and by the host on an upload
@@ -71,7 +72,7 @@ class Outlet {
   void flush();
   Time deadline() const { return deadline_; }
 
-  Audience audience() const;
+  Audience audience(Direction direction = Direction::kFeed) const;
   Uplink& uplink() { return uplink_; }
   const Uplink& uplink() const { return uplink_; }
   // Call a few times a second.

@@ -8,13 +8,14 @@ constexpr Duration kSpeakingFor = 1s;
 }  // namespace
 
 Relay::Relay(Context& context, const Transport& transport, const ControlLog& log, Streams& streams,
-             Outlet& outlet, KeyframeRequests& keyframes, SpeakerChoice& choice,
+             Outlet& outlet, Uploads& uploads, KeyframeRequests& keyframes, SpeakerChoice& choice,
              CallRate& call_rate)
     : context_(context),
       transport_(transport),
       log_(log),
       streams_(streams),
       outlet_(outlet),
+      uploads_(uploads),
       keyframes_(keyframes),
       choice_(choice),
       call_rate_(call_rate),
@@ -38,9 +39,10 @@ void Relay::update_silenced() {
   }
 }
 
-void Relay::on_entry(const Entry& entry, Stage stage) {
+void Relay::on_entry(const Entry& entry, Stage stage, bool onward) {
   Stream* stream = open_stream(entry.stream, stage);
   if (stream == nullptr) return;
+  if (stage == Stage::kHeld) stream->passed_up = onward;
   ParityDecoder& parity = stage == Stage::kReleased ? feed_parity_ : upload_parity_;
   switch (entry.type) {
     case EntryType::kPacketWithPrevious:
@@ -70,6 +72,7 @@ bool Relay::take(Stream& stream, const Packet& packet, Stage stage) {
   if (stage == Stage::kReleased) {
     release(stream, *slot);
   } else {
+    if (stream.passed_up) uploads_.send(stream, *slot);
     on_held(stream, *slot);
   }
   return true;

@@ -5,6 +5,7 @@
 #include "core/media/outlet.h"
 #include "core/media/parity.h"
 #include "core/media/speaker_choice.h"
+#include "core/media/uploads.h"
 
 namespace lanternhall::media {
 
@@ -13,12 +14,14 @@ namespace lanternhall::media {
 class Relay final : private PacketSink {
  public:
   Relay(Context& context, const Transport& transport, const ControlLog& log, Streams& streams,
-        Outlet& outlet, KeyframeRequests& keyframes, SpeakerChoice& choice, CallRate& call_rate);
+        Outlet& outlet, Uploads& uploads, KeyframeRequests& keyframes, SpeakerChoice& choice,
+        CallRate& call_rate);
 
   // Null if the stream's packets are to be dropped.
   Stream* open_stream(const StreamName& name, Stage stage);
   // `stage` is kReleased for an entry of the feed, and kHeld for one of an upload.
-  void on_entry(const Entry& entry, Stage stage);
+  // An `onward` upload is for this peer to pass on to the host.
+  void on_entry(const Entry& entry, Stage stage, bool onward = false);
   // For a packet newly held, this peer's own included.
   void on_held(Stream& stream, const Stream::Slot& slot);
 
@@ -46,6 +49,7 @@ class Relay final : private PacketSink {
   const ControlLog& log_;
   Streams& streams_;
   Outlet& outlet_;
+  Uploads& uploads_;
   KeyframeRequests& keyframes_;
   SpeakerChoice& choice_;
   CallRate& call_rate_;

@@ -69,6 +69,7 @@ class Stream {
   void forget_all();
 
   bool silenced = false;
+  bool passed_up = false;  // this peer takes it to the host: its own, or a child's
   Time last_audible = kLongAgo;
   Picture picture;
 

@@ -33,12 +33,16 @@ const Stream::Slot* Uploads::publish(Stream& stream, const MediaPacket& packet) 
       stream.store(now, {numbering.next++, now, mark, packet.audio_level, packet.payload});
   if (slot == nullptr) return nullptr;
   if (stream.is_video()) keyframes_.on_published(stream, *slot);
-
-  if (now - last_published_ > kPause) speaking_since_ = now;
-  last_published_ = now;
-  retarget();
-  outlet_.send_to_all(Direction::kUpload, stream, *slot);
+  stream.passed_up = true;
+  send(stream, *slot);
   return slot;
+}
+
+void Uploads::send(Stream& stream, const Stream::Slot& slot) {
+  if (context_.now - last_published_ > kPause) speaking_since_ = context_.now;
+  last_published_ = context_.now;
+  retarget();
+  outlet_.send_to_all(Direction::kUpload, stream, slot);
 }
 
 void Uploads::expect_host(MemberId member) {
@@ -59,15 +63,30 @@ MemberId Uploads::likely_heir() const {
   return !log_.succession().empty() && suspects(log_.host()) ? log_.succession().front() : kNobody;
 }
 
+// Two hops that each repair their own loss beat one relayed path with twice the loss and delay.
+bool Uploads::goes_by_parent() const {
+  const Contact* host = transport_.find(log_.host());
+  if (host == nullptr || host->path == Path::kDirect || parent_ == log_.host()) return false;
+  const Contact* parent = transport_.find(parent_);
+  return parent != nullptr && parent->path == Path::kDirect &&
+         context_.now - parent->last_heard < kHostSuspect;
+}
+
 void Uploads::retarget() {
   std::array<MemberId, 2> wanted{};
-  if (context_.now - last_published_ < kKept && !log_.hosting()) wanted[0] = log_.host();
-  if (context_.now - last_published_ < kKept) wanted[1] = likely_heir();
+  const bool speaking = context_.now - last_published_ < kKept;
+  const bool onward = speaking && !log_.hosting() && goes_by_parent();
+  if (onward) {
+    wanted[0] = parent_;
+  } else if (speaking) {
+    wanted = {log_.hosting() ? kNobody : log_.host(), likely_heir()};
+  }
   std::ranges::replace(wanted, transport_.self().id, kNobody);
-  if (wanted == targets_) return;
+  const MemberId last_host = std::exchange(host_, log_.host());
+  if (wanted == targets_ && last_host == host_) return;
 
   const Time filmed = numbering_[static_cast<size_t>(MediaKind::kVideo)].published;
-  if (targets_[0] != log_.host() && suspects(targets_[0]) && context_.now - filmed < kKept) {
+  if (last_host != host_ && suspects(last_host) && context_.now - filmed < kKept) {
     keyframes_.on_outage_over();
   }
   for (const MemberId target : targets_) {
@@ -75,9 +94,9 @@ void Uploads::retarget() {
       outlet_.close(target, Direction::kUpload);
   }
   for (const MemberId target : wanted) {
-    if (target != kNobody && outlet_.find(target, Direction::kUpload) == nullptr) {
-      outlet_.open(target, Direction::kUpload);
-    }
+    if (target == kNobody) continue;
+    Hop* hop = outlet_.find(target, Direction::kUpload);
+    (hop != nullptr ? *hop : outlet_.open(target, Direction::kUpload)).onward = onward;
   }
   targets_ = wanted;
 }
@@ -95,8 +114,8 @@ void Uploads::on_report(MemberId host, Streams& streams, Reader& body) {
     if (report.wants_video && video != nullptr) keyframes_.ask(*video, video->end());
   }
   if (!std::exchange(hop->confirmed, true)) {
-    for (Stream* stream : {streams.find_live(own_name(MediaKind::kAudio)), video}) {
-      if (stream != nullptr) replay(*hop, *stream, cursors);
+    for (Stream* stream : streams.live()) {
+      if (stream->passed_up) replay(*hop, *stream, cursors);
     }
   }
   outlet_.flush();

@@ -7,7 +7,7 @@
 namespace lanternhall::media {
 
 // The speaker's side: names this peer's own packets and sends them to the host, and to whoever may
-// be about to host.
+// be about to host. It does the same for a child that cannot reach the host itself.
 class Uploads {
  public:
   Uploads(Context& context, Transport& transport, const ControlLog& log, Outlet& outlet,
@@ -21,6 +21,8 @@ class Uploads {
   StreamName own_name(MediaKind kind) const;
   // Holds the packet in `stream`, which has own_name(), and sends it.
   const Stream::Slot* publish(Stream& stream, const MediaPacket& packet);
+  void send(Stream& stream, const Stream::Slot& slot);
+  void set_parent(MemberId parent) { parent_ = parent; }
   void expect_host(MemberId member);
   // Opens and closes hops to follow the host.
   void retarget();
@@ -33,6 +35,7 @@ class Uploads {
     Time published = kLongAgo;
   };
 
+  bool goes_by_parent() const;
   bool suspects(MemberId host) const;
   MemberId likely_heir() const;
   void replay(Hop& hop, Stream& stream, ByteView cursors);
@@ -43,6 +46,8 @@ class Uploads {
   Outlet& outlet_;
   KeyframeRequests& keyframes_;
   std::array<Numbering, 2> numbering_;  // by MediaKind
+  MemberId parent_ = kNobody;
+  MemberId host_ = kNobody;  // when the targets were chosen
   MemberId expected_ = kNobody;
   std::array<MemberId, 2> targets_{};
   Time last_published_ = kLongAgo;
