@@ -19,6 +19,20 @@ TEST(Paths, MembersLearnTheirKindOfNatAndTellTheOthers) {
   EXPECT_EQ(cone.contact(symmetric)->profile.nat, Nat::kSymmetric);
 }
 
+TEST(Paths, AMemberThatGotInBeforeAnyServerAnsweredStillLearnsThatItHasNoNat) {
+  Mesh mesh;
+  for (int i = 0; i < 8; ++i) mesh.join(kCone);
+  Node& open = mesh.add(kOpen);
+  mesh.tap = [&](const Packet& packet) {
+    return packet.to != open.address() ||
+           DatagramKind{packet.bytes[0]} != DatagramKind::kRendezvousReply;
+  };
+  mesh.run_for(100ms);
+  mesh.tap = nullptr;
+  mesh.run_for(500ms);
+  EXPECT_EQ(open.links().self().profile.nat, Nat::kOpen);
+}
+
 TEST(Paths, EveryPairGoesDirectWhereItsNatsAllowAndElseThroughAMember) {
   Mesh mesh;
   for (const Options& options : {kOpen, kCone, kSymmetric, kCone, kOpen, kSymmetric, kCone}) {

@@ -43,6 +43,7 @@ void RendezvousClient::set_role(Role role) {
 }
 
 void RendezvousClient::hurry() {
+  wants_address_ = true;
   for (Server& server : servers_) {
     server.due = context_->now;
     server.retries = 0;
@@ -54,7 +55,7 @@ void RendezvousClient::hurry() {
 // fails, which is still tried so that it refills when it is back.
 void RendezvousClient::plan() {
   deadline_ = kNever;
-  if (!role_.anchor && !role_.seeking) return;
+  if (!role_.anchor && !role_.seeking && !wants_address_) return;
   const bool widely = role_.seeking && context_->now - seeking_since_ >= kSeekWidelyAfter;
   const size_t first = Reader(call_).fixed<uint32_t>();
   size_t holders = 0;
@@ -107,6 +108,7 @@ bool RendezvousClient::on_reply(size_t position, const rendezvous::Reply& reply)
   Server& server = servers_[position];
   if (reply.serial <= server.answered || reply.serial > server.asked) return false;
   server.answered = reply.serial;
+  wants_address_ = false;
   const bool new_cookie = std::exchange(server.cookie, reply.cookie) != reply.cookie;
   if (reply.proven && !role_.seeking) {
     server.retries = 0;

@@ -59,6 +59,7 @@ class RendezvousClient {
   CallId call_;
   std::vector<Server> servers_;
   Role role_;
+  bool wants_address_ = true;  // only a server can show that a peer has no NAT
   Time seeking_since_;
   size_t next_ = 0;  // the server whose turn comes at the deadline
   Time deadline_ = kNever;
