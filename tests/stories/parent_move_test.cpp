@@ -272,5 +272,22 @@ TEST_F(Move, ARelayAboutToSleepHandsItsChildOverFirst) {
   EXPECT_EQ(call.count("di", kRepairAttempt), 0U);
 }
 
+TEST(LeavingRelay, HandsOverAlongAPathThatHasJustHealed) {
+  Story call;
+  call.join_all({"ada", "bo"});
+  call.join("cy", {.max_children = 0});
+  call.place("cy", "bo");
+  call.lose(kEverything).from("cy").to("ada");
+  call.run_for(7s);
+  call.heal();
+  call.mark();
+
+  call.leave("bo");
+  call.run_for(4s);
+  EXPECT_EQ(call.parent("cy"), "ada");
+  EXPECT_EQ(call.count("cy", kRepairAttempt), 0U);
+  EXPECT_LT(call.gap("cy"), 100ms);
+}
+
 }  // namespace
 }  // namespace lanternhall::story

@@ -215,8 +215,13 @@ void Tree::set_retiring(bool retiring) {
 
 bool Tree::retired() const {
   if (!retiring_) return false;
-  if (upstream_.is_root()) return !transfer_.under_way() && around_.log.best_successor() == kNobody;
-  return slots_.active_count() == 0;
+  if (!upstream_.is_root()) {
+    // A release can be lost, so an old host is needed until it has heard that the new one began.
+    return slots_.active_count() == 0 && around_.log.host() != around_.self();
+  }
+  return std::ranges::none_of(around_.transport.contacts(), [](const Contact& contact) {
+    return contact.path != Path::kNone && contact.profile.max_children > 0;
+  });
 }
 
 void Tree::shut_down() {

@@ -1,0 +1,75 @@
+#include "support/story.h"
+
+// What happens when children want more slots than there are.
+namespace lanternhall::story {
+namespace {
+
+Names numbered(const std::string& stem, int count) {
+  Names names;
+  for (int i = 0; i < count; ++i) names.push_back(stem + std::to_string(i));
+  return names;
+}
+
+TEST(NoRoom, AnOrphanWithRoomTradesPlacesWithALeaf) {
+  Story call;
+  call.join("ada", {.max_children = 2});
+  call.join("bo", {.max_children = 1});
+  call.join("leaf", {.max_children = 0});
+  call.join("di", {.max_children = 2});
+  ASSERT_EQ(call.parent("di"), "bo");
+
+  call.tell("bo", [](Peer& peer, Time now) { peer.prepare_to_sleep(now); });
+  call.run_for(5s);
+
+  EXPECT_EQ(call.parent("di"), "ada");
+  EXPECT_TRUE(call.peer("bo").ready_to_sleep());
+  EXPECT_TRUE(call.settle(1s));
+}
+
+TEST(NoRoom, AnOrphanFindsTheOneMemberItCanReachEvenIfThatWasItsChild) {
+  Story call;
+  call.join("ada", {.link = kFibre});
+  call.join_all({"bo", "cy", "di"}, {.nat = NatKind::kCone});
+  call.join("open", {.link = kPhone});
+  call.join("hidden", {.link = kPhone, .nat = NatKind::kSymmetric});
+  call.place("hidden", "ada");
+  call.place("open", "hidden");
+  call.run_for(1s);
+
+  call.kill("ada");
+  call.run_for(3s);
+  EXPECT_EQ(call.parent("hidden"), "open");
+}
+
+// gossipsub grafted and pruned for ever, with one peer more than the hub could take.
+TEST(Crowd, ThirtyChildrenMeetEightSlots) {
+  Story call({.video_kbps = 100});
+  const Names crowd = numbered("child", 30);
+  call.join("ada", {.link = kFibre});
+  call.join_all(numbered("relay", 8), {.link = kFibre});
+  call.join_all(crowd, {.max_children = 0});
+  call.join("hub", {.link = kFibre});
+  call.mark();
+
+  std::vector<Ticket> tickets;
+  std::vector<std::string> parents;
+  for (const std::string& child : crowd) {
+    parents.push_back(call.parent(child));
+    tickets.push_back(call.move(child, "hub"));
+  }
+  call.run_for(1s);
+
+  EXPECT_EQ(call.stats("hub").children.size(), 8U);
+  for (size_t i = 0; i < crowd.size(); ++i) {
+    const bool moved = call.answer(tickets[i]) == Answer::kAcked;
+    EXPECT_NE(call.answer(tickets[i]), Answer::kNone);
+    EXPECT_EQ(call.parent(crowd[i]), moved ? "hub" : parents[i]);
+    EXPECT_LT(call.gap(crowd[i]), moved ? 100ms : 40ms);
+  }
+  call.mark();
+  call.run_for(10s);
+  EXPECT_LE(call.count("", kPlannedAttempt), 8U);
+}
+
+}  // namespace
+}  // namespace lanternhall::story

@@ -1,0 +1,107 @@
+#include "support/story.h"
+
+// Who takes the host's role in a planned transfer, and how the tree makes way.
+namespace lanternhall::story {
+namespace {
+
+using testing::AnyOf;
+
+TEST(BetterPeer, TakesChildrenAndThenTheHostsRole) {
+  Story call({.video_kbps = 900});
+  const Names phones{"ada", "bo", "cy", "di", "eli", "fay", "gus"};
+  call.join_all(phones, {.link = kPhone});
+  call.run_for(5s);
+  call.mark();
+
+  call.join("fibre", {.link = kFibre});
+  call.run_for(12s);
+
+  EXPECT_EQ(call.host(), "fibre");
+  EXPECT_GE(call.stats("fibre").children.size(), 5U);
+  for (size_t i = 1; i < phones.size(); ++i) EXPECT_LT(call.gap(phones[i]), 150ms);
+}
+
+TEST(SleepingHost, IsNotReadyUntilItsSuccessorHostsEvenIfItsReleaseIsLost) {
+  Story call;
+  call.join_all({"ada", "bo", "cy", "di"});
+  call.run_for(2s);
+
+  call.when("", TraceKind::kStood, [&] { call.lose(Channel::kLog).from("ada"); });
+  call.tell("ada", [](Peer& peer, Time now) { peer.prepare_to_sleep(now); });
+  ASSERT_TRUE(call.run_until([&] { return call.peer("ada").ready_to_sleep(); }, 3s));
+  EXPECT_THAT(call.host(), AnyOf("bo", "cy", "di"));
+}
+
+TEST(SleepingHost, IsNotReadyWhileNobodyCanTakeOver) {
+  Story call;
+  call.join_all({"ada", "bo"});
+  call.tell("bo", [](Peer& peer, Time now) { peer.prepare_to_sleep(now); });
+  call.run_for(1s);
+
+  call.tell("ada", [](Peer& peer, Time now) { peer.prepare_to_sleep(now); });
+  EXPECT_FALSE(call.run_until([&] { return call.peer("ada").ready_to_sleep(); }, 1s));
+
+  call.tell("bo", [](Peer& peer, Time now) { peer.network_changed(now); });
+  EXPECT_TRUE(call.run_until([&] { return call.peer("ada").ready_to_sleep(); }, 3s));
+  EXPECT_EQ(call.host(), "bo");
+}
+
+TEST(BarrenHost, CannotBeChosen) {
+  Story call;
+  call.join_all({"ada", "cy"});
+  call.join("bo", {.max_children = 0});
+
+  EXPECT_EQ(call.await(call.transfer_host("ada", "bo")), Answer::kRefused);
+  EXPECT_EQ(call.host(), "ada");
+}
+
+TEST(BarrenHost, HandsOverToTheFirstMemberThatCanFeedOthers) {
+  Story call;
+  call.join("ada", {.max_children = 0});
+  call.arrive("bo", {.link = kPhone});
+
+  EXPECT_TRUE(call.run_until([&] { return call.parent("ada") == "bo"; }, 1500ms));
+  EXPECT_EQ(call.host(), "bo");
+}
+
+TEST(DeepSuccessor, MovesUpUnderAFullHostFirst) {
+  Story call;
+  call.join("ada", {.max_children = 2});
+  call.join_all({"bo", "cy", "di", "eli"}, {.link = kPhone});
+  call.place("di", "bo");
+  call.place("eli", "di");
+  call.mark();
+
+  const Ticket ticket = call.transfer_host("ada", "eli");
+  call.when("ada", TransferPhase::kCommit, [&] { EXPECT_EQ(call.parent("eli"), "ada"); });
+  EXPECT_EQ(call.await(ticket), Answer::kAcked);
+  call.run_for(2s);
+  for (const char* name : {"bo", "cy", "di", "eli"}) EXPECT_LT(call.gap(name), 120ms) << name;
+}
+
+TEST(FullSuccessor, GivesALeafsSlotToTheOldHost) {
+  Story call;
+  call.join_all({"ada", "bo", "cy", "di"}, {.max_children = 2});
+  call.join_all({"leaf1", "leaf2"}, {.max_children = 0});
+  call.place("di", "cy");
+  call.place("leaf1", "bo");
+  call.place("leaf2", "bo");
+  call.mark();
+
+  EXPECT_EQ(call.await(call.transfer_host("ada", "bo")), Answer::kAcked);
+  call.run_for(2s);
+  for (const char* name : {"cy", "di", "leaf1", "leaf2"}) EXPECT_LT(call.gap(name), 150ms) << name;
+}
+
+TEST(BetterPeer, DoesNotUndoARequestedTransfer) {
+  Story call;
+  call.join("ada", {.link = kFibre});
+  call.join_all({"bo", "cy"}, {.link = kPhone});
+
+  EXPECT_EQ(call.await(call.transfer_host("ada", "bo")), Answer::kAcked);
+  call.run_for(30s);
+  EXPECT_EQ(call.host(), "bo");
+}
+
+}  // namespace
+}  // namespace lanternhall::story
