@@ -9,8 +9,14 @@ without one says why.
 That is the far tail of `join_ms` on `evening.toml`. The five slowest joins of 200 calls (seed 13)
 took from 3 to 69 s. Four were traced, and in each a symmetric peer had arrived before any member
 without a NAT. In one call the creator was symmetric and all eight others were behind cones, so
-nobody ever got in. The p99 was 1,130 to 1,376 ms over four other seeds, so the target of 1,500
-holds with little to spare, and would not with many more symmetric NATs.
+nobody ever got in. The p99 was 1,130 to 1,376 ms over four other seeds, and then 1,507 on seed 604,
+against a target of 1,500. Part of that was ours: a member waited a second before it would be an
+anchor, even as the only one that a symmetric peer could reach. Without that wait seed 604 gave
+1,327, and four fresh seeds 1,196 to 1,311. The target would not hold with many more symmetric NATs.
+
+Only a server can show that a peer has no NAT, since a member may be on its own network. A peer that
+got in by an introduction, with the server's reply lost, at first never asked again and never knew.
+The search found that once in 40,000 calls.
 
 Taking an unsolicited datagram as proof of an open port was considered and dropped. Holes made by
 the previous run on the same port would pass for one.
