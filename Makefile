@@ -2,8 +2,8 @@
 # CMake does the real work. docs/development.md describes the targets.
 
 JOBS ?= $(shell nproc)
-# Each test of real processes runs a whole call, so it gets several cores to itself.
-CALLS ?= $(shell echo $$(( ($(JOBS) + 3) / 4 )))
+# Tests of real processes at once. Each runs a whole call in real time, so cores are left spare.
+CALLS ?= $(shell echo $$(( $(JOBS) / 5 + 2 )))
 PYTHON := /usr/bin/python3
 SANITIZERS := -fsanitize=address,undefined -fno-sanitize-recover=all -fno-omit-frame-pointer
 C_FAMILY := -name '*.cpp' -o -name '*.h' -o -name '*.c'

@@ -143,7 +143,9 @@ class Call:
             if hosts or host is None or host not in group:
                 return False
             connected = all(peer.state == "connected" for peer in group)
-            return connected and group <= set(self.subtree(host))
+            parents = {peer.parent_name for peer in group - {host}}
+            among_them = parents <= {peer.name for peer in group}
+            return connected and among_them and group <= set(self.subtree(host))
 
         wait_until(settled, "the call to settle")
 
@@ -174,10 +176,9 @@ class Call:
         """Waits out the window after a strike, and gives each listener's media gap in it."""
         end = struck_at + window_s
         sleep_until(end)
-        stalls = floor.stalls()
         return {
             peer: 1000 * longest_gap_s(
-                advances(peer.heard[Kind.AUDIO].arrivals, floor), struck_at, end, stalls
+                advances(peer.heard[Kind.AUDIO].arrivals, floor), struck_at, end, floor.stalls
             )
             for peer in peers
             if peer is not floor.holder
@@ -198,7 +199,7 @@ class Call:
                     if event["event"] in ("state", "host", "parent", "refused")
                 ]
         for floor in self.floors:
-            lines += [(a, "harness", f"sent nothing for {b - a:.3f} s") for a, b in floor.stalls()]
+            lines += [(a, "harness", f"sent nothing for {b - a:.3f} s") for a, b in floor.stalls]
         story = [f"{at - start:8.3f} {name:8} {what}" for at, name, what in sorted(lines)]
         for log in self.rendezvous.log, *(peer.log for peer in self.peers.values()):
             tail = log.read_text(errors="replace").splitlines()[-_LOG_TAIL_LINES:]

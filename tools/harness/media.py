@@ -96,6 +96,7 @@ class Floor:
     ) -> None:
         self.holder: Speaker | None = holder
         self.sent: list[Packet] = []
+        self.stalls: list[Span] = []  # when packets were overdue because this process was stuck
         self._ledger = ledger
         self._socket = network.open_socket()
         self._streams: dict[tuple[str, Kind], _Stream] = {}
@@ -105,12 +106,14 @@ class Floor:
         self._video_frame = 0
         pump.add_timer(self._send_due)
 
-    def stalls(self) -> list[Span]:
-        """When nothing was sent, because the floor was vacant or the machine was stuck."""
-        moments = [packet.sent_at for packet in self.sent]
-        return [(a, b) for a, b in zip(moments, moments[1:]) if b - a > _STALL_S]
+    def _next_due(self) -> float:
+        return self._started_at + min(
+            self._audio_frame * AUDIO_INTERVAL_S, self._video_frame / self._profile.fps
+        )
 
     def _send_due(self) -> float:
+        if now() - self._next_due() > _STALL_S:
+            self.stalls.append((self._next_due(), now()))
         elapsed = now() - self._started_at
         while self._audio_frame * AUDIO_INTERVAL_S <= elapsed:
             if self._profile.audio:
@@ -119,9 +122,7 @@ class Floor:
         while self._video_frame / self._profile.fps <= elapsed:
             self._send_video_frame(self._video_frame)
             self._video_frame += 1
-        return self._started_at + min(
-            self._audio_frame * AUDIO_INTERVAL_S, self._video_frame / self._profile.fps
-        )
+        return self._next_due()
 
     def _send_video_frame(self, frame: int) -> None:
         keyframe = frame % _FRAMES_PER_KEYFRAME == 0
