@@ -61,7 +61,8 @@ orders_per_min = 0
 
 
 def main() -> int:
-    options = trial_parser(__doc__, trials=30).parse_args()
+    # A relay kill touches two or three peers, so with fewer calls its p99 is only the worst sample.
+    options = trial_parser(__doc__, trials=120).parse_args()
     with tempfile.TemporaryDirectory() as folder:
         path = Path(folder) / "agreement.toml"
         path.write_text(scenario())

@@ -1,0 +1,32 @@
+# Comparing with etcd, SRT and RIST
+
+Method and current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
+
+## Failover beside etcd
+The aim was half the median of etcd's best setting, with a tenth of the needless elections of its
+calmest, at 20% loss. Each row is three runs of 24 kills, but the first.
+
+| commit | Lanternhall p50, ms | etcd's best p50, ms | needless elections, ours and etcd's calmest |
+| --- | --- | --- | --- |
+| d5a8924, two kills on a shared machine | 456 | 835 | 0 and 1 |
+| 709df51, which waits at least 300 ms for a silent host | 471, 472, 472 | 1,187, 1,240, 1,215 | 0 and 4 in 24 minutes |
+| 6c1ab50, which waits at least 150 ms | 331, 320, 334 | 956, 1,349, 1,454 | 0 and 11 in 24 minutes |
+
+The first row read as a miss, and was noise: etcd's median moves by hundreds of ms between runs even
+with 24 kills, and taking the best of four settings favours it further. Ours barely moves. Against
+the 956 ms run, the longer wait would have passed by 6 ms; the shorter one has a real margin. We
+feared that it would cost needless elections, and saw none. With only 24 calm minutes, that shows a
+rate under about one in eight minutes; the simulator's loss scenario measures it properly.
+
+Both sides get the same client: a write every 25 ms, never waiting for the last. For etcd each write
+has its own connection, since one stuck write would otherwise hold up the probe and be counted as
+failover time.
+
+## Three hops beside SRT and RIST
+The aim was half the late packets of the best tuned rival, with fewer bytes and a third of the median
+delay. The first run met all three (0.00% late, 1.39 wire bytes for each of payload, 62 ms).
+
+The median is the easy one. The rivals must split 400 ms into three fixed buffers, so each hop has
+about 100 ms for its repairs. Ours forwards at once, so a packet spends the whole allowance on
+whichever hop loses it. The price is that packets arrive out of order, and a player that wants 99%
+of them must still wait 287 ms.
