@@ -1,0 +1,54 @@
+# Finding out what an uplink carries
+
+## The problem
+A peer's claim may be wrong by any factor, and a link may slow down mid-call. Loss cannot be the
+signal, since 20% of it may be random. The sender also has to tell its own uplink from a child's
+downlink, and a queue from a Wi-Fi stall or a longer route.
+
+## First design, and how it failed
+A hop counted as queueing when no datagram in 120 ms escaped 36 ms of extra one-way delay. A
+majority of such hops cut the uplink's figure, and a lone one paused that child's video, which was
+retried later by sending it again. It met the targets on the standard scenarios at the first run,
+which hid how wrong it was. Variants of the evening showed that (60 calls, 40 s, frames on time and
+wire ratio):
+
+| variant | first design | rebuilt (707d251) |
+| --- | --- | --- |
+| a relay throttled to 2.5 Mbit/s for 20 s | 0.989, 1.14 | 0.996, 1.12 |
+| the host throttled so | 0.907, 1.22 | 0.949, 1.14 |
+| 25 ms queues, claims up to 3 times too high | 0.991, 1.19 | 0.996, 1.13 |
+| claims up to 5 times too high | 0.995, 1.12 | 0.997, 1.12 |
+| phones' downlinks at 700 kbit/s, so 0.80 is the most | 0.802, 1.67 | 0.800, 1.17 |
+
+One throttled host never noticed, and sent 35 to 42 Mbit/s into 2.5. The causes:
+
+- Any gap of 75 ms counted as a stall and silenced the signal. Under heavy overflow each child sees
+  such gaps all the time. A stall is now a jump in *delay*.
+- A hop opened during an overload takes the full queue for the path's least delay, and then treats
+  40% loss as random. So repair that keeps failing is now a second sign of strain, and a hop clears
+  the uplink only if it is neither strained nor unusually lossy.
+- The cut was worked out from what was sent. It now comes from what was delivered.
+
+## Later corrections
+| seen | change |
+| --- | --- |
+| After a child died, the figure fell to 100 kbit/s and stayed, with no traffic to raise it | Reports that span an outage are not evidence, and trains go to any member |
+| A phone speaker cut its pace, which made repair fail, which cut it again | Failure does not count while the pacer itself is the limit |
+| With 40 ms added to every path, 1.6% of frames were paused away | A steady queue that does no harm is a longer route (0.979 to 0.997) |
+| Trains from a whole call met at its best member, near 300 datagrams a second | The member who times a train is drawn by lot, and trains are shorter |
+| The check of claims refuted a true 1 Gbit/s | Above 25 Mbit/s a train is too short to refute anything |
+
+## Trains
+Datagrams in a train are numbered, and the rate is the slope of arrival time against number. Counting
+arrivals had read random loss as a slower link. Trains only raise a figure, except the first two,
+which may lower a claim to no less than 40% of itself: a busy receiver can slow any train.
+
+## Tried without gain
+On calls with little fibre and many phones behind symmetric NATs (500 calls), the share of video gaps
+over 1.3 s after a host's death was 14.0%. Learning the random loss faster gave 15.0%, and capping
+the price of redundancy as well 15.5%. Both were dropped.
+
+## Left as it is
+A sender with one hop cannot tell which end is slow. It blames itself, the child moves, and a train
+to another member restores the figure about a second later. When a host's uplink collapses, the cut comes
+after 0.6 to 0.7 s, but some calls lose video for three seconds, until the role has moved.
