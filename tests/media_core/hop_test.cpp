@@ -2,9 +2,9 @@
 
 #include <map>
 
-#include "core/media/hop_receiver.h"
+#include "core/media/hop/hop_receiver.h"
 #include "core/media/outlet.h"
-#include "core/media/parity.h"
+#include "core/media/store/parity.h"
 #include "media_core/fixtures.h"
 
 namespace lanternhall::media {

@@ -1,4 +1,4 @@
-#include "core/media/parity.h"
+#include "core/media/store/parity.h"
 
 #include <gtest/gtest.h>
 

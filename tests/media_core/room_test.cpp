@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "core/media/repair_plan.h"
+#include "core/media/hop/repair_plan.h"
 #include "media_core/fixtures.h"
 
 namespace lanternhall::media {

@@ -1,10 +1,10 @@
-#include "core/media/stream.h"
+#include "core/media/store/stream.h"
 
 #include <gtest/gtest.h>
 
 #include <set>
 
-#include "core/media/cursors.h"
+#include "core/media/store/cursors.h"
 #include "media_core/fixtures.h"
 
 namespace lanternhall::media {

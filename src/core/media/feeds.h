@@ -2,7 +2,7 @@
 
 #include "core/media/outlet.h"
 #include "core/media/pictures.h"
-#include "core/media/trains.h"
+#include "core/media/uplink/trains.h"
 
 namespace lanternhall::media {
 

@@ -1,6 +1,6 @@
 #include "core/media/intake.h"
 
-#include "core/media/cursors.h"
+#include "core/media/store/cursors.h"
 
 namespace lanternhall::media {
 namespace {

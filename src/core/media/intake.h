@@ -2,7 +2,7 @@
 
 #include "core/boundary/context.h"
 #include "core/link/transport.h"
-#include "core/media/hop_receiver.h"
+#include "core/media/hop/hop_receiver.h"
 #include "core/media/outlet.h"
 #include "core/media/speaker_choice.h"
 

@@ -3,7 +3,7 @@
 #include "core/boundary/context.h"
 #include "core/link/transport.h"
 #include "core/media/messages.h"
-#include "core/media/stream.h"
+#include "core/media/store/stream.h"
 
 namespace lanternhall::media {
 

@@ -1,6 +1,6 @@
 #include "core/media/messages.h"
 
-#include "core/media/stream.h"
+#include "core/media/store/stream.h"
 
 namespace lanternhall::media {
 namespace {

@@ -4,9 +4,9 @@
 #include <vector>
 
 #include "core/media/feed_gate.h"
-#include "core/media/hop_sender.h"
+#include "core/media/hop/hop_sender.h"
 #include "core/media/room.h"
-#include "core/media/uplink.h"
+#include "core/media/uplink/uplink.h"
 
 namespace lanternhall::media {
 

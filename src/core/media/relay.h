@@ -3,8 +3,8 @@
 #include "core/log/control_log.h"
 #include "core/media/keyframes.h"
 #include "core/media/outlet.h"
-#include "core/media/parity.h"
 #include "core/media/speaker_choice.h"
+#include "core/media/store/parity.h"
 #include "core/media/uploads.h"
 
 namespace lanternhall::media {

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "core/link/transport.h"
-#include "core/media/delay_meter.h"
-#include "core/media/repair_plan.h"
+#include "core/media/hop/delay_meter.h"
+#include "core/media/hop/repair_plan.h"
 
 namespace lanternhall::media {
 

@@ -1,4 +1,4 @@
-#include "core/media/trains.h"
+#include "core/media/uplink/trains.h"
 
 #include "core/media/messages.h"
 #include "core/media/room.h"

@@ -2,7 +2,7 @@
 
 #include <bitset>
 
-#include "core/media/delay_meter.h"
+#include "core/media/hop/delay_meter.h"
 #include "core/media/messages.h"
 #include "core/media/ring.h"
 

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "core/media/trains.h"
-#include "core/media/uplink.h"
+#include "core/media/uplink/trains.h"
+#include "core/media/uplink/uplink.h"
 
 namespace lanternhall::media {
 

@@ -1,4 +1,4 @@
-#include "core/media/delay_meter.h"
+#include "core/media/hop/delay_meter.h"
 
 namespace lanternhall::media {
 namespace {

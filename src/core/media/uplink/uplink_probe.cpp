@@ -1,4 +1,4 @@
-#include "core/media/uplink_probe.h"
+#include "core/media/uplink/uplink_probe.h"
 
 #include <tuple>
 #include <utility>

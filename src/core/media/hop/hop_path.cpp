@@ -1,4 +1,4 @@
-#include "core/media/hop_path.h"
+#include "core/media/hop/hop_path.h"
 
 namespace lanternhall::media {
 namespace {

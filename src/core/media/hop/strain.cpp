@@ -1,4 +1,4 @@
-#include "core/media/strain.h"
+#include "core/media/hop/strain.h"
 
 #include <utility>
 

@@ -1,4 +1,4 @@
-#include "core/media/repair_plan.h"
+#include "core/media/hop/repair_plan.h"
 
 #include <algorithm>
 

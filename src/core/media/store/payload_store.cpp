@@ -1,4 +1,4 @@
-#include "core/media/payload_store.h"
+#include "core/media/store/payload_store.h"
 
 namespace lanternhall::media {
 

@@ -1,4 +1,4 @@
-#include "core/media/hop_receiver.h"
+#include "core/media/hop/hop_receiver.h"
 
 namespace lanternhall::media {
 namespace {

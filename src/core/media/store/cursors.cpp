@@ -1,4 +1,4 @@
-#include "core/media/cursors.h"
+#include "core/media/store/cursors.h"
 
 #include "core/media/messages.h"
 

@@ -1,6 +1,6 @@
-#include "core/media/hop_sender.h"
+#include "core/media/hop/hop_sender.h"
 
-#include "core/media/parity.h"
+#include "core/media/store/parity.h"
 
 namespace lanternhall::media {
 namespace {

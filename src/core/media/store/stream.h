@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "core/media/packet.h"
-#include "core/media/payload_store.h"
+#include "core/media/store/payload_store.h"
 
 namespace lanternhall::media {
 

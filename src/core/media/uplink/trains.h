@@ -5,7 +5,7 @@
 
 #include "core/boundary/context.h"
 #include "core/link/transport.h"
-#include "core/media/uplink.h"
+#include "core/media/uplink/uplink.h"
 
 namespace lanternhall::media {
 

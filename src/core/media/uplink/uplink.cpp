@@ -1,4 +1,4 @@
-#include "core/media/uplink.h"
+#include "core/media/uplink/uplink.h"
 
 namespace lanternhall::media {
 namespace {

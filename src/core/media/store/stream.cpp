@@ -1,4 +1,4 @@
-#include "core/media/stream.h"
+#include "core/media/store/stream.h"
 
 #include <algorithm>
 

@@ -4,8 +4,8 @@
 #include <utility>
 
 #include "core/boundary/context.h"
-#include "core/media/strain.h"
-#include "core/media/stream.h"
+#include "core/media/hop/strain.h"
+#include "core/media/store/stream.h"
 
 namespace lanternhall::media {
 

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "core/media/hop_path.h"
-#include "core/media/uplink.h"
+#include "core/media/hop/hop_path.h"
+#include "core/media/uplink/uplink.h"
 
 namespace lanternhall::media {
 

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "core/media/stream.h"
+#include "core/media/store/stream.h"
 
 namespace lanternhall::media {
 
