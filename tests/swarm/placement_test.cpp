@@ -30,7 +30,11 @@ TEST_P(Fleets, EveryCallHasOneCellAndEveryMachineFewNeighbours) {
   std::map<MachineIndex, std::set<size_t>> regions;
   for (MachineIndex next = 0; next < machines;) {
     const Cell cell(fleet, machines, next);
-    for (const uint64_t number : cell.calls()) {
+    const std::vector<uint64_t> calls = cell.calls();
+    const auto large =
+        std::ranges::count_if(calls, [](uint64_t number) { return number % 2 == 1; });
+    EXPECT_NEAR(large, calls.size() / 11.0, 1);
+    for (const uint64_t number : calls) {
       EXPECT_TRUE(placed.insert(number).second);
       const scenario::CallPlan plan(fleet, scenario::call_numbered(number, 2));
       const Placement placement(plan, cell);

@@ -84,12 +84,12 @@ bool takes_newcomers(const scenario::CallPlan& plan) {
 }  // namespace
 
 Cell::Cell(const scenario::Scenario& scenario, MachineIndex machines, MachineIndex machine)
-    : scenario_(scenario), all_(machines) {
+    : scenario_(scenario) {
   const size_t usual = std::max<size_t>(kUsualSize, 2 * scenario.regions.size());
-  const size_t cells = std::max<size_t>(1, (machines + usual / 2) / usual);
-  for (size_t cell = 1; end_ <= machine; ++cell) {
-    first_ = std::exchange(end_, static_cast<MachineIndex>(cell * machines / cells));
-  }
+  cells_ = std::max<size_t>(1, (machines + usual / 2) / usual);
+  while ((number_ + 1) * machines / cells_ <= machine) ++number_;
+  first_ = number_ * machines / cells_;
+  end_ = (number_ + 1) * machines / cells_;
   const Regions regions = by_members(scenario);
   by_region_ = end_ - first_ >= regions.size() ? divide(regions, first_, end_)
                                                : share(regions, first_, end_);
@@ -103,7 +103,7 @@ std::vector<uint64_t> Cell::calls() const {
       throw std::runtime_error(fmt::format("a group holds at most {} calls", kMostCalls));
     }
     for (uint64_t index = 0; index < scenario_.groups[group].count; ++index) {
-      if (!holds(turn++ % all_)) continue;
+      if (turn++ % cells_ != number_) continue;
       calls.push_back(scenario::number_of({group, index}, scenario_.groups.size()));
     }
   }

@@ -27,7 +27,8 @@ class Cell {
 
  private:
   const scenario::Scenario& scenario_;
-  MachineIndex all_;
+  size_t cells_ = 1;
+  size_t number_ = 0;
   MachineIndex first_ = 0;
   MachineIndex end_ = 0;
   std::vector<std::vector<MachineIndex>> by_region_;
