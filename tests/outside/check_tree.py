@@ -4,6 +4,7 @@ from itertools import pairwise
 
 from tests.outside.history import History
 from tests.outside.record import Json
+from tests.outside.spans import within
 from tests.outside.tally import Tally
 from tests.outside.tree import tree_defect
 
@@ -69,7 +70,8 @@ def failed_move_stays(history: History, tally: Tally) -> None:
     for episode in history.episodes:
         for run in history.runs if episode["kind"] == "aborted" else ():
             for request in run.asked("move"):
-                if episode["t"] <= request.sent[0] <= episode["healed"]:
+                if (episode["t"] <= request.sent[0] <= episode["healed"]
+                        and within(request.sent[0], history.faults(request.line["to"], "pause"))):
                     before = run.printed("parent", request.sent[0])[-1]
                     after = run.printed("parent", episode["healed"])[-1]
                     tally.expect(request.fate == "refused", request.sent[0],

@@ -87,5 +87,6 @@ def sample_record() -> list[Json]:
                 for kind, start, end in (("planned", 1, 5), ("aborted", 5, 10),
                                          ("planned", 10, 20), ("faults", 20, END))]
     lives = [each for run in LIVES for each in _life(run)]
-    return sorted([entry("call", 0, seed=0, size=4), *lives, *_events(), *_audio(), *episodes],
-                  key=lambda each: float(each["t"]))
+    frozen = entry("fault", 5.9, until=6.1, kind="pause", names=["cy"])
+    return sorted([entry("call", 0, seed=0, size=4), *lives, *_events(), *_audio(), *episodes,
+                   frozen], key=lambda each: float(each["t"]))

@@ -105,8 +105,12 @@ class Steps:
 
     async def _doomed_move(self, _: Member, step: Step) -> None:
         target = self._call.pick("leaf")
-        mover = self._call.pick("anyone", but=(target, self._call.host()))
-        assert target and mover
+        assert target
+        feeder = self._call.named(target.process.last("parent", "name"))
+        mover = self._call.pick("leaf", but=(target, feeder, self._call.host()))
+        assert mover
+        # Naming its present parent keeps the host's advice from moving it meanwhile.
+        await mover.process.ask("move", to=mover.process.last("parent", "name"))
         with self._fault("pause", target):
             target.process.signal(SIGSTOP)
             await asyncio.sleep(0.01)
