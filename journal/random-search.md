@@ -34,6 +34,8 @@ Each row is a fresh seed, on the code of that moment.
 | 7 | 18,000 | 9 | 0 | 0 | 1 |
 | 8 | 16,000 | 15 | 0 | 1 | 1 |
 | 9, 10 | 32,000 | 2 | 0 | 0 | 0 |
+| 11 | 40,000 | 4 | 0 | 0 | 1 |
+| 12, at f446348 | 45,000 | 3 | 0 | 0 | 0 |
 
 The figures count calls. No unmodified call ever had `two_parents`, `stale_forward`, `loop`,
 `overbooked` or `revived`. The handoff was modelled before it was written, and the bugs were in what
@@ -43,6 +45,7 @@ surrounds it:
 | --- | --- |
 | link | Two members that restarted together, while there was no host, never met again |
 | link | After a rendezvous came back empty, or everyone roamed at once, finding each other took 6 to 12 s |
+| link | A member that lost one rendezvous reply never learned that it had no NAT, so a symmetric-NAT newcomer never got in |
 | log | The host removed a live but silent voter while another was dead. The change could never commit, and nobody could be elected |
 | log | After a blackout, a former voter and an old disk resumed the call and overwrote acknowledged chat, though a member with the newer log was up |
 | log | A kicked member was seated again behind its own uncommitted kick |
@@ -52,10 +55,15 @@ surrounds it:
 | tree | Symmetric-NAT leaves filled every slot that an orphan could reach directly, and it never tried a relayed path |
 | media | An uplink estimate collapsed and stayed down, so a two-person call had "no room" |
 | media | After a jump in delay, every packet counted as too late to forward |
+| media | A speaker's own subtree starved when the host's echo took over 0.9 s |
 
 About as many reports were the fault of the tools: a floor left with a speaker whom nobody could
 reach, a sabotage that outlived its refused move, and a checker that missed a recovery between two
 of its ticks, or did not know of a change of voters that was appended and not yet committed.
+
+The three calls of seed 12 are still open, and all converged. In one, a burst took a newcomer's first
+31 datagrams. One had 39% loss, a 600 ms round trip and two voters gone. In call 29222, two
+symmetric-NAT members lost their relay and took over 6 s to find the last open member.
 
 ## What it no longer asks
 
@@ -65,7 +73,7 @@ We first held the search to the letter of the promises. Two demands proved impos
   from such a time cannot know that the call has grown. The search spares that disk, and
   docs/control-log.md states the limit.
 - **Roaming with no rendezvous.** Two members with new addresses have a path and cannot learn it.
-  `orphaned` in such a call is counted apart: 10 calls of the last 32,000. They must still converge.
+  `orphaned` in such a call is counted apart: 12 calls of the last 45,000. They must still converge.
 
 ## Can it fail?
 
