@@ -61,9 +61,9 @@ About as many reports were the fault of the tools: a floor left with a speaker w
 reach, a sabotage that outlived its refused move, and a checker that missed a recovery between two
 of its ticks, or did not know of a change of voters that was appended and not yet committed.
 
-The three calls of seed 12 are still open, and all converged. In one, a burst took a newcomer's first
-31 datagrams. One had 39% loss, a 600 ms round trip and two voters gone. In call 29222, two
-symmetric-NAT members lost their relay and took over 6 s to find the last open member.
+The three calls of seed 12 all converged. In one, a burst took a newcomer's first 31 datagrams. One
+had 39% loss, a 600 ms round trip and two voters gone. The third was the simulator's: a peer that
+roamed in its sleep was not told of its new address on waking, as it now is.
 
 ## What it no longer asks
 

@@ -105,6 +105,12 @@ TEST(Events, ASleeperIsWarnedAndThenToldOfItsNetworkOnlyIfAsked) {
               IsEmpty());
 }
 
+TEST(Events, APeerThatRoamsInItsSleepIsToldWhenItWakes) {
+  Example example = with_event("do = 'roam'\nwho = 'host'\nfor_s = 1");
+  example.tables += "[[events]]\nat_s = 1.5\ndo = 'pause'\nwho = 'host'\nfor_s = 3";
+  EXPECT_EQ(Rehearsal(example).run_to(9).deeds("notice").at(0).at_s, 4.5);
+}
+
 TEST(Events, NewcomersTakeTheirLinkAndACrowdAsksTheLastOfThem) {
   Example example = with_event("do = 'join'\ncount = 2\nlink = 'fibre'");
   example.tables +=

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "scenario/file/words.h"
 
@@ -65,7 +66,7 @@ void Cast::start(Seat seat) {
   config.rendezvous = Network::rendezvous_addresses();
   config.local_addresses = {network_.socket_address(seat)};
   actor.presence = Presence::kRunning;
-  actor.has_connected = actor.turned_away = false;
+  actor.has_connected = actor.turned_away = actor.moved_asleep = false;
   actor.last_applied = 0;
   actor.unanswered = 0;
   ++revision_;
@@ -101,6 +102,7 @@ void Cast::resume(Seat seat) {
   actors_[seat].presence = Presence::kRunning;
   ++revision_;
   stage_.set_paused(seat, false);
+  if (std::exchange(actors_[seat].moved_asleep, false)) give_notice(seat, Notice::kNetworkChanged);
 }
 
 void Cast::leave(Seat seat) {
@@ -113,8 +115,9 @@ void Cast::leave(Seat seat) {
 }
 
 void Cast::give_notice(Seat seat, Notice notice) {
-  if (!actors_[seat].is_active()) return;
   const bool sleeps = notice == Notice::kAboutToSleep;
+  actors_[seat].moved_asleep |= !sleeps && actors_[seat].presence == Presence::kPaused;
+  if (!actors_[seat].is_active()) return;
   stage_.narrate(fmt::format("{} is told that {}", name(seat),
                              sleeps ? "it is about to sleep" : "its network has changed"));
   stage_.give_notice(seat, notice);

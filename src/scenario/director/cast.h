@@ -25,6 +25,7 @@ struct Actor {
   // Of its present run.
   bool has_connected = false;
   bool turned_away = false;
+  bool moved_asleep = false;  // it is told of its new network when it wakes
   uint64_t last_applied = 0;
   int unanswered = 0;
 
