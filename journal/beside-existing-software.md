@@ -30,3 +30,10 @@ The median is the easy one. The rivals must split 400 ms into three fixed buffer
 about 100 ms for its repairs. Ours forwards at once, so a packet spends the whole allowance on
 whichever hop loses it. The price is that packets arrive out of order, and a player that wants 99%
 of them must still wait 287 ms.
+
+## Beside our own simulator
+With 30 real calls, 12 of 13 figures agreed within 11%, but the p99 gap at a relay kill was 21%, 22%
+and 4% higher on processes (262, 271 and 225 ms against about 220). Neither was wrong. A relay has two
+or three peers below it, so 30 calls give about 80 samples, and their p99 is the worst one. The
+simulator itself, cut to 30 calls, gave 196 to 259 ms over 20 seeds. With 150 real calls the figure
+was 228 ms, and the benchmark now takes 120.
