@@ -40,3 +40,7 @@ after a new host begins. Repair never waits for advice.
 - **It ignored NATs.** Peers that could go anywhere filled the only parents that a symmetric NAT can
   reach. It now swaps such seats, and a desperate orphan may attach over a relayed path. Without
   that, 3 random calls in 12,000 never converged.
+- **Its moves chained.** Several that each added a hop made one path twelve hops long for a second,
+  and one `crowd` call in 300 had a 925 ms gap. A round now stops at moves that would lengthen the
+  longest path, and the largest gap in those calls is 159 ms. Applied to a round's first move too,
+  that rule kept strong relays from ever moving up.

@@ -19,6 +19,7 @@ constexpr Duration kUnnoticedLag = 2 * kBeaconInterval;
 constexpr Duration kSpareSlack = 40ms;
 // A candidate that falls behind as fast as we do is below us, or is easing too.
 constexpr Duration kLagOvershoot = 100ms;
+constexpr uint32_t kCommitsWorthEasing = 6;
 // Asks are repeated at least eight times in this, so the candidate is gone.
 constexpr Duration kGrantWait = 400ms;
 constexpr int kGrantRoundTrips = 4;
@@ -277,6 +278,11 @@ void Handoff::tick() {
       continue;
     }
     if (around_.now() >= attempt.resend_at) transmit(attempt);
+    // A commit that brings nothing has probably met the loop rule, and the lag only does harm.
+    if (!attempt.rescue && attempt.phase == Attempt::Phase::kCommitting &&
+        attempt.sends > kCommitsWorthEasing) {
+      easing_.aim_for({});
+    }
     around_.alarm.no_later_than(std::min(attempt.resend_at, attempt.lease_end()));
   }
 }

@@ -20,6 +20,12 @@ std::vector<int> all_nodes(const TreeMap& map) {
   return nodes;
 }
 
+int longest_delay(const TreeMap& map) {
+  int longest = 0;
+  for (int node = 0; node < map.size(); ++node) longest = std::max(longest, map[node].delay);
+  return longest;
+}
+
 void sort_heaviest_first(std::vector<int>& nodes, const TreeMap& map) {
   std::sort(nodes.begin(), nodes.end(), [&](int a, int b) {
     return std::tuple(map[b].weight, map[b].most, map[a].id) <
@@ -206,6 +212,7 @@ std::vector<PlannedMove> plan_improvements(const TreeMap& map, const MoveFilter&
   // A slot that a move gives up still drains, so it is not offered in the same round.
   std::vector<PlannedMove> moves;
   std::vector<int> arrivals(map.size());
+  const int tolerable_delay = std::max(longest_delay(map), longest_delay(best)) + 2 * kMoveCost;
   TreeMap after = map;
   for (int node = 0; node < map.size(); ++node) {
     const int to = best[node].parent;
@@ -218,8 +225,13 @@ std::vector<PlannedMove> plan_improvements(const TreeMap& map, const MoveFilter&
       return best[other].parent == map[node].parent && map[other].parent != map[node].parent;
     });
     if (map[to].delay > best[to].delay + kMoveCost && !makes_way) continue;
-    ++arrivals[to];
     after.move(node, to);
+    // Moves that each add a hop or two can chain into a path too long to play.
+    if (!moves.empty() && longest_delay(after) > tolerable_delay) {
+      after.move(node, map[node].parent);
+      continue;
+    }
+    ++arrivals[to];
     moves.push_back({map[node].id, map[map[node].parent].id, map[to].id});
   }
   return moves;
