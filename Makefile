@@ -21,7 +21,7 @@ endef
 
 .PHONY: all everything demo test sanitize lint lint-format lint-python lint-cpp format dist deb clean
 .PHONY: bench bench-sim bench-agreement bench-etcd bench-relays bench-janus bench-leaf
-.PHONY: bench-rendezvous fuzz
+.PHONY: bench-rendezvous bench-swarm fuzz
 .PHONY: outside
 .NOTPARALLEL:
 
@@ -96,6 +96,9 @@ bench: everything
 
 bench-sim: all
 	$(call benchmark,sim_speed)
+
+bench-swarm: all
+	$(call benchmark,swarm_density)
 
 bench-agreement: everything
 	$(call benchmark,agreement)

@@ -146,6 +146,7 @@ check::Run run_swarm(const scenario::Scenario& scenario, const Options& options,
   claim_descriptors(shares, machine.index);
   machine.state_folder = options.state_dir / fmt::format("lanternhall-swarm-{:016x}-{}",
                                                          machine.fingerprint, machine.index);
+  const bool restarts = std::filesystem::exists(machine.state_folder);
   std::optional<RunFolder> folder;
   std::vector<std::unique_ptr<Lane>> lanes;
   for (unsigned thread = 0; thread < options.threads; ++thread) {
@@ -167,6 +168,12 @@ check::Run run_swarm(const scenario::Scenario& scenario, const Options& options,
     machine.disk_workers = &disk_workers;
     const Duration wait = wait_for_start(scenario, options);
     machine.began_late = wait < 0s;
+    if (machine.began_late && !restarts) {
+      throw std::runtime_error(
+          fmt::format("--start passed {:.1f} s before this machine was ready, and it has no state "
+                      "from an earlier start",
+                      -to_seconds(wait)));
+    }
     machine.clock.start_in(wait);
     on_each_thread(machine, options.threads,
                    [&](unsigned thread) { lanes[thread]->run(scenario); });

@@ -72,7 +72,7 @@ class Fleet:
         self.list = folder / "machines.txt"
         network = f"127.{random.randrange(1, 255)}.{random.randrange(255)}"
         self.list.write_text("".join(f"{network}.{n + 1}:21000\n" for n in range(MACHINES)))
-        self.start = time.time() + 3
+        self.start = time.time() + 5
         self.processes: dict[int, subprocess.Popen[str]] = {}
 
     def launch(self, index: int, *options: object) -> None:
@@ -183,6 +183,12 @@ def test_machines_that_were_given_different_runs_say_so(fleet: Fleet) -> None:
     fleet.launch(1, "--scale", 5)
     for process in fleet.processes.values():
         assert "was given another scenario, --scale" in process.communicate(timeout=30)[1]
+
+
+def test_a_machine_that_misses_the_start_says_so_at_once(fleet: Fleet) -> None:
+    fleet.start -= 6
+    fleet.launch(0)
+    assert "before this machine was ready" in fleet.processes[0].communicate(timeout=30)[1]
 
 
 def test_an_interrupted_run_leaves_no_state(fleet: Fleet) -> None:

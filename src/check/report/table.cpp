@@ -79,9 +79,8 @@ std::string warnings(const Run& run) {
         to_millis(all.clock_error_us));
   }
   if (const auto late = machines_that(&MachineHealth::began_late, run.results); !late.empty()) {
-    lines +=
-        fmt::format("{} of {} machines began late or restarted ({}). A late one creates no call.\n",
-                    late.size(), run.plan.shares, list(late));
+    lines += fmt::format("{} of {} machines began late or restarted ({}).\n", late.size(),
+                         run.plan.shares, list(late));
   }
   if (const auto unheard = machines_unheard(run); !unheard.empty()) {
     lines += fmt::format("{} of {} machines went unheard by another for a second or more ({}).\n",
