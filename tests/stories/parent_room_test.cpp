@@ -41,6 +41,26 @@ TEST(NoRoom, AnOrphanFindsTheOneMemberItCanReachEvenIfThatWasItsChild) {
   EXPECT_EQ(call.parent("hidden"), "open");
 }
 
+TEST(NoRoom, ALeavingRelayPassesItsOwnSlotToItsRoomiestChild) {
+  Story call;
+  call.join("ada", {.max_children = 2});
+  call.join("leaf", {.max_children = 0});
+  call.join("bo", {.max_children = 3});
+  call.join("cy", {.max_children = 3});
+  call.join_all({"di", "eli"}, {.max_children = 0});
+  for (const char* name : {"cy", "di", "eli"}) call.place(name, "bo");
+  call.mark();
+
+  call.leave("bo");
+  call.run_for(4s);
+
+  EXPECT_EQ(call.parent("cy"), "ada");
+  for (const char* name : {"cy", "di", "eli"}) {
+    EXPECT_LT(call.gap(name), 100ms) << name;
+    EXPECT_EQ(call.missed(name), 0U) << name;
+  }
+}
+
 // gossipsub grafted and pruned for ever, with one peer more than the hub could take.
 TEST(Crowd, ThirtyChildrenMeetEightSlots) {
   Story call({.video_kbps = 100});

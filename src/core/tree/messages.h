@@ -106,7 +106,8 @@ struct Renew {
   MapVersion map;
   uint32_t descendants = 0;
   uint32_t room = 0;
-  auto fields() { return std::tie(generation, map.term, map.number, descendants, room); }
+  bool retiring = false;
+  auto fields() { return std::tie(generation, map.term, map.number, descendants, room, retiring); }
 };
 
 // Asks a child to move. The parent keeps feeding it meanwhile.
@@ -114,7 +115,9 @@ struct Evict {
   Generation generation;
   bool closing = false;          // all children must go, and soon
   MemberId successor = kNobody;  // the host is handing over to this member
-  auto fields() { return std::tie(generation, closing, successor); }
+  // Set for the last child of a leaving relay, which may take over the relay's own slot there.
+  MemberId grandparent = kNobody;
+  auto fields() { return std::tie(generation, closing, successor, grandparent); }
 };
 
 // From each member to the host.

@@ -140,7 +140,12 @@ void Moves::on(MemberId from, const Evict& evict) {
   } else {
     target = best_other_parent();
   }
-  if (target != kNobody) handoff_.begin_move(target);
+  if (target != kNobody) {
+    handoff_.begin_move(target);
+  } else if (usable(evict.grandparent)) {
+    // With no slot to spare there is no making before breaking, but a rescue swaps in one step.
+    handoff_.begin_rescue(evict.grandparent, {.lost_parent = from});
+  }
 }
 
 void Moves::on_swapped(const Attempt& attempt) {

@@ -118,7 +118,7 @@ Slot* Slots::grant(MemberId child, Generation generation, Duration lease, const 
   return &slots_.back();
 }
 
-// Orphans go before improvers, and before children that are probably dead.
+// Orphans go before improvers, and before children that are leaving or probably dead.
 void Slots::make_room_for(const Rescue& rescue) {
   const Room now = room();
   if (slots_.size() < now.most) return;
@@ -131,8 +131,10 @@ void Slots::make_room_for(const Rescue& rescue) {
   const bool freed =
       revoke_first([](const Slot& slot) { return slot.state == State::kDraining; }) ||
       revoke_first(yields_to_orphans) || revoke_first([&](const Slot& slot) {
-        const Duration limit = slot.child == rescue.lost_parent ? kReclaimAccused : kReclaimAny;
-        return slot.state == State::kActive && silence_of(slot.child) > limit;
+        const bool accused = slot.child == rescue.lost_parent;
+        return slot.state == State::kActive &&
+               ((accused && slot.retiring) ||
+                silence_of(slot.child) > (accused ? kReclaimAccused : kReclaimAny));
       });
   // The only free room may be below the orphan. It then trades places with a leaf.
   if (!freed && rescue.desperate && rescue.spare > 0 && slots_.size() >= now.audio_only &&
@@ -229,6 +231,7 @@ void Slots::on(MemberId from, const Renew& renew) {
   slot->expires = around_.now() + kEdgeLease;
   slot->descendants = renew.descendants;
   slot->room = renew.room;
+  slot->retiring = renew.retiring;
 }
 
 void Slots::on_member_gone(MemberId member) {
@@ -343,7 +346,8 @@ void Slots::evict(Slot& slot) {
   const Duration interval = closing ? kUrgentEviction : kPoliteEviction;
   if (around_.now() - slot.evicted_at >= interval) {
     slot.evicted_at = around_.now();
-    around_.send(slot.child, Evict{slot.generation, closing, successor_});
+    const MemberId grandparent = retiring_ && active_count() == 1 ? upstream_.parent() : kNobody;
+    around_.send(slot.child, Evict{slot.generation, closing, successor_, grandparent});
   }
   around_.alarm.no_later_than(slot.evicted_at + interval);
 }

@@ -23,6 +23,7 @@ struct Slot {
   Bytes cursors;
   uint32_t descendants = 0;
   uint32_t room = 0;
+  bool retiring = false;
   // Set while the uplink cannot carry this child's video.
   Time surplus_since = kNever;
   Time evicted_at = kLongAgo;

@@ -159,8 +159,8 @@ void Tree::keep_edge() {
   } else if (around_.now() >= renew_at_) {
     const uint32_t below = slots_.descendants();
     renew_at_ = around_.now() + (below > 0 ? kRelayRenewal : kLeafRenewal);
-    around_.send(parent,
-                 Renew{upstream_.generation(), survey_.version(), below, slots_.room().most});
+    around_.send(parent, Renew{upstream_.generation(), survey_.version(), below, slots_.room().most,
+                               slots_.retiring()});
   }
 }
 
