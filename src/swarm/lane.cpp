@@ -96,8 +96,12 @@ void Lane::work() {
     if (next_task_ + 1 < turn_.size()) prefetch(turn_[next_task_ + 1].datagram);
     const Task& task = turn_[next_task_];
     read_clock();
-    if (facilities_.now >= measured_from_ && task.due < measured_until_) {
-      lag_us_.add((facilities_.now - task.due).count());
+    const uint64_t lag_us = (facilities_.now - task.due).count();
+    // Peers set their timers by what they go through while warming up, so a stall then matters too.
+    if (facilities_.now < measured_from_) {
+      lag_us_.max = std::max(lag_us_.max, lag_us);
+    } else if (task.due < measured_until_) {
+      lag_us_.add(lag_us);
     }
     task.call->run(task);
   }
