@@ -25,8 +25,14 @@ detour through the successor.
 That detour was our wrong guess. We assumed that the successor is next to the host. With round trips
 of 90 to 200 ms and a successor three hops down, media became too old to play, and the largest gap
 was 2,026 ms. Bringing the successor up under the host first, and never easing past what can be
-played, made that 463 ms. A leaving host has no time to bring anyone up, so there it is still about
-1 s in the worst of 120 calls.
+played, made that 463 ms. It still hurt a leaving host, which has no time to bring anyone up. So a
+child that cannot afford the detour now does what it would do if the host had died: it reserves a slot
+and swaps on the new term. On those long paths (240 calls) that took the p99.9 from 2,163 to 328 ms
+for `transfer`, and from 1,040 to 295 ms for `leave`.
+
+The first run at full size had four calls in 40,000 with a planned gap of 300 ms or more. In two, a
+moderator happened to kick a relay, which was as abrupt as a death. A kick now waits up to 1 s for the
+relay's children to move.
 
 The outside recorder found two more. A transfer to a member with `--max-children 0` was accepted,
 and the call had no media from then on. A transfer to a full successor left the old host without a

@@ -11,8 +11,9 @@ namespace {
 constexpr Duration kRecoveringAfter = 500ms;
 // The promise is 6 s. The rest is margin for a late timer and a slow reader.
 constexpr Duration kDisconnectedAfter = 5s;
-constexpr Duration kHandOverWithin = 2200ms;
-constexpr Duration kLeaveWithin = 2900ms;
+constexpr Duration kHandOverWithin = 2100ms;
+// Leaving takes at most 3 s, and closing the state folder is part of that.
+constexpr Duration kLeaveWithin = 2600ms;
 
 uint64_t seed_from(const Secret& entropy) {
   // Draws show on the wire, so the seed is a fold of the entropy and not a piece of it.

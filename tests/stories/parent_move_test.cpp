@@ -263,6 +263,22 @@ TEST_F(Move, ALeavingRelayHandsItsChildOverFirst) {
   EXPECT_THAT(call.parent("di"), AnyOf("ada", "cy", "fay", "gus"));
 }
 
+TEST_F(Move, AKickWaitsForItsTargetsChildToMove) {
+  EXPECT_EQ(call.await(call.order("ada", RequestKind::kKick, "bo"), 1s), Answer::kAcked);
+
+  expect_no_interruption();
+  EXPECT_EQ(call.count("di", kRepairAttempt), 0U);
+  EXPECT_EQ(call.diary("bo").all<StateChanged>().back().state, PeerState::kKicked);
+}
+
+TEST_F(Move, AKickDoesNotWaitLongForARelayThatKeepsItsChild) {
+  call.lose(tree::Dismiss{});
+
+  EXPECT_EQ(call.await(call.order("ada", RequestKind::kKick, "bo"), 2s), Answer::kAcked);
+  call.run_for(1s);
+  EXPECT_THAT(call.parent("di"), AnyOf("ada", "cy", "fay", "gus"));
+}
+
 TEST_F(Move, ARelayAboutToSleepHandsItsChildOverFirst) {
   call.tell("bo", [](Peer& peer, Time now) { peer.prepare_to_sleep(now); });
   ASSERT_TRUE(call.run_until([&] { return call.peer("bo").ready_to_sleep(); }, 1s));

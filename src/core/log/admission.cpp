@@ -127,7 +127,10 @@ bool Admission::clear_the_way(const Entry& request) {
     return true;
   }
   const MemberId target = replica_.ledger.roster().find(request.name)->id;
-  if (target != replica_.id()) return seating_.vacate(target);
+  if (target != replica_.id()) {
+    const bool unseated = seating_.vacate(target);
+    return replica_.may_kick(target) && unseated;
+  }
   host_unwanted_until_ = replica_.now() + kLongestLease;
   return false;
 }

@@ -32,6 +32,10 @@ class ControlLog {
 
   // Chat and moderators' orders.
   void submit(const Request& request);
+  // The host asks this before it lets a kick in, and again with each repeat of the request.
+  void gate_kicks(std::function<bool(MemberId)> may_kick) {
+    replica_.may_kick = std::move(may_kick);
+  }
   // Ends in Standing::kLeft. A host hands over first.
   void leave();
   // A resting member gives up its seat, and a resting host hands over.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "core/boundary/context.h"
 #include "core/link/transport.h"
 #include "core/log/ledger.h"
@@ -100,6 +102,7 @@ struct Replica {
   Time suspect_by = kLongAgo;  // until then, any datagram of the leader's puts suspicion off
   bool resting = false;
   bool leaving = false;
+  std::function<bool(MemberId)> may_kick = [](MemberId) { return true; };
 
   MemberId host = kNobody;
   Term host_term = 0;

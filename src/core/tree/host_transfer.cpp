@@ -13,7 +13,7 @@ constexpr Duration kSummonsInterval = 60ms;
 constexpr Duration kRestAfterFailure = 15s;
 constexpr Duration kPollInterval = 10ms;
 constexpr Duration kPhaseTime = 1s;
-constexpr Duration kEvacuationTime = 800ms;
+constexpr Duration kEvacuationTime = 900ms;
 constexpr int kPhaseRoundTrips = 6;
 
 }  // namespace
@@ -94,7 +94,10 @@ void HostTransfer::enter(MemberId to, TransferPhase phase) {
     slowest = std::max(slowest, around_.round_trip(slot.child));
   }
   const Duration allowance = phase == TransferPhase::kProbe ? kEvacuationTime : kPhaseTime;
-  transfer_ = Transfer{to, phase, around_.now() + allowance + kPhaseRoundTrips * slowest};
+  // A host in a hurry must commit before the log does so by itself.
+  const bool hurried = phase == TransferPhase::kProbe && around_.log.must_hand_over();
+  const Duration for_the_network = hurried ? Duration{} : kPhaseRoundTrips * slowest;
+  transfer_ = Transfer{to, phase, around_.now() + allowance + for_the_network};
   around_.trace(
       {.kind = TraceKind::kTransferPhase, .other = to, .detail = static_cast<uint64_t>(phase)});
   if (phase == TransferPhase::kPrepare) {

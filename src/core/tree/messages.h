@@ -150,6 +150,12 @@ struct Advice {
   auto fields() { return std::tie(id, from, to); }
 };
 
+// From the host to a relay that is about to be kicked: give your children away.
+struct Dismiss {
+  Duration lasts{};
+  auto fields() { return std::tie(lasts); }
+};
+
 // Valid only in its term, so a late copy can start nothing.
 struct TransferAsk {
   Term term = 0;
@@ -175,7 +181,7 @@ struct TransferRefusal {
 // A message's position here is its first byte on Channel::kTree, so only append.
 using TreeMessage =
     std::variant<Prepare, Grant, Refusal, Probe, ProbeEcho, Commit, Rescue, Release, Renew, Evict,
-                 Report, MapUpdate, Advice, TransferAsk, TransferRefusal, Hail, HailReply>;
+                 Report, MapUpdate, Advice, TransferAsk, TransferRefusal, Hail, HailReply, Dismiss>;
 
 inline constexpr Duration kLongestLease = 15s;
 

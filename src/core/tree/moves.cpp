@@ -10,6 +10,7 @@ namespace {
 
 constexpr Duration kRetryAfter = 1s;
 constexpr Duration kRelayedFor = 3s;
+constexpr Duration kDetourMargin = 60ms;
 constexpr Duration kObstacleWait = 1500ms;
 constexpr const char* kBelowUs = "the new parent is below this peer in the tree";
 
@@ -124,6 +125,11 @@ void Moves::on(MemberId from, const Advice& advice) {
   handoff_.begin_move(advice.to);
 }
 
+// Until the role has passed, media would go from the host to its successor and on from there.
+bool Moves::can_afford_detour(MemberId via) const {
+  return around_.media.slack() > scaled(around_.round_trip(via), 1.5) + kDetourMargin;
+}
+
 void Moves::on(MemberId from, const Evict& evict) {
   if (from != upstream_.parent() || evict.generation != upstream_.generation() || !idle()) return;
   MemberId target = kNobody;
@@ -140,7 +146,10 @@ void Moves::on(MemberId from, const Evict& evict) {
   } else {
     target = best_other_parent();
   }
-  if (target != kNobody) {
+  if (target != kNobody && evict.successor != kNobody && !can_afford_detour(target)) {
+    // The candidate holds the slot, and starts the feed when the new term reaches it.
+    handoff_.begin_rescue(target, {});
+  } else if (target != kNobody) {
     handoff_.begin_move(target);
   } else if (usable(evict.grandparent)) {
     // With no slot to spare there is no making before breaking, but a rescue swaps in one step.

@@ -38,6 +38,7 @@ class Moves {
   const char* passing_obstacle_to(MemberId target) const;
   void answer(const char* failure);
   bool idle() const;
+  bool can_afford_detour(MemberId via) const;
   bool failed_lately(MemberId candidate) const;
   bool usable(MemberId candidate) const;
   MemberId best_other_parent() const;

@@ -216,7 +216,11 @@ MemberId Repair::likely_root(std::span<const MemberId> dead) const {
 // The presumed dead come last, since they may only have stalled.
 std::vector<Candidate> Repair::rank(const Episode& episode) const {
   const std::vector<MemberId> dead = presumed_dead(episode);
-  auto ranked = rank_new_parents(survey_.map(), around_.self(), dead, likely_root(dead));
+  const MemberId root = likely_root(dead);
+  auto ranked = rank_new_parents(survey_.map(), around_.self(), dead, root);
+  // A child that has just moved here is not on the map yet.
+  std::erase_if(ranked,
+                [&](const Candidate& other) { return other.id != root && slots_.feeds(other.id); });
   // The map may be wrong about our subtree, too.
   for (const Contact& contact : around_.transport.contacts()) {
     if (std::ranges::find(ranked, contact.id, &Candidate::id) == ranked.end()) {

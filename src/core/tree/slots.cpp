@@ -36,6 +36,11 @@ Room Slots::room() const {
   return room;
 }
 
+bool Slots::feeds(MemberId member) const {
+  const auto slot = std::ranges::find(slots_, member, &Slot::child);
+  return slot != slots_.end() && slot->state == State::kActive;
+}
+
 uint32_t Slots::active_count() const {
   return std::count_if(slots_.begin(), slots_.end(),
                        [](const Slot& slot) { return slot.state == State::kActive; });

@@ -64,6 +64,7 @@ class Slots {
 
   Room room() const;
   std::span<const Slot> slots() const { return slots_; }
+  bool feeds(MemberId member) const;
   uint32_t active_count() const;
   uint32_t descendants() const;
   // No child that was asked to move is still here.

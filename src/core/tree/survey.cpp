@@ -148,6 +148,11 @@ bool Survey::pinned(MemberId member) const {
   return entry != entries_.end() && entry->report.pinned;
 }
 
+bool Survey::has_children(MemberId member) const {
+  return std::ranges::any_of(entries_,
+                             [&](const Entry& entry) { return entry.report.parent == member; });
+}
+
 MemberId Survey::parent_of(MemberId member) const {
   const auto entry = std::ranges::find(entries_, member, &Entry::member);
   return entry != entries_.end() ? entry->report.parent : kNobody;

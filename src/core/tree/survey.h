@@ -26,6 +26,7 @@ class Survey {
 
   // For the host.
   bool pinned(MemberId member) const;
+  bool has_children(MemberId member) const;
   MemberId parent_of(MemberId member) const;
 
   MapVersion version() const { return version_; }

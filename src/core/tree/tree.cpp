@@ -20,8 +20,10 @@ Tree::Tree(Context& context, Transport& transport, ControlLog& log, Media& media
       repair_(around_, upstream_, handoff_, slots_, survey_),
       moves_(around_, upstream_, handoff_, survey_),
       advisor_(around_, survey_),
+      dismissal_(around_, survey_),
       transfer_(around_, upstream_, handoff_, slots_, survey_),
       transfer_request_(around_, transfer_) {
+  log.gate_kicks([this](MemberId target) { return dismissal_.may_kick(target); });
   around_.run_soon();
 }
 
@@ -31,6 +33,7 @@ void Tree::route(MemberId from, const auto& message) {
   if constexpr (requires { survey_.on(from, message); }) survey_.on(from, message);
   if constexpr (requires { repair_.on(from, message); }) repair_.on(from, message);
   if constexpr (requires { moves_.on(from, message); }) moves_.on(from, message);
+  if constexpr (requires { dismissal_.on(from, message); }) dismissal_.on(from, message);
   if constexpr (requires { transfer_request_.on(from, message); }) {
     transfer_request_.on(from, message);
   }
@@ -138,9 +141,8 @@ void Tree::on_timer() {
   transfer_.tick();
   transfer_request_.tick();
   // The children stay until the host's role has gone: the transfer moves them itself.
-  if (slots_.retiring() != (retiring_ && !upstream_.is_root())) {
-    slots_.set_retiring(!slots_.retiring());
-  }
+  const bool shedding = (retiring_ || dismissal_.dismissed()) && !upstream_.is_root();
+  if (slots_.retiring() != shedding) slots_.set_retiring(shedding);
   slots_.tick();
   survey_.tick();
   if (upstream_.is_root() && !transfer_.under_way()) advisor_.tick();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/tree/advisor.h"
+#include "core/tree/dismissal.h"
 #include "core/tree/moves.h"
 #include "core/tree/repair.h"
 #include "core/tree/transfer_request.h"
@@ -56,6 +57,7 @@ class Tree final : private HandoffListener {
   Repair repair_;
   Moves moves_;
   Advisor advisor_;
+  Dismissal dismissal_;
   HostTransfer transfer_;
   TransferRequest transfer_request_;
 
