@@ -163,7 +163,9 @@ bool HostTransfer::summon(MemberId to) {
 
 // Our own slot, so that we are fed from the successor's first packet.
 void HostTransfer::ask_for_seat(MemberId to) {
-  for (const Candidate& candidate : rank_new_parents(survey_.map(), around_.self(), {}, to)) {
+  const auto ranked = rank_new_parents(survey_.map(), around_.self(), {}, to);
+  const bool only_hope = std::ranges::count_if(ranked, &Candidate::has_room) <= 1;
+  for (const Candidate& candidate : ranked) {
     if (around_.path_to(candidate.id) != Path::kDirect ||
         handoff_.attempt_at(candidate.id) != nullptr ||
         std::ranges::count(asked_for_seat_, candidate.id) > 0) {
@@ -172,7 +174,8 @@ void HostTransfer::ask_for_seat(MemberId to) {
     asked_for_seat_.push_back(candidate.id);
     // The successor's own slot here is about to come free, so we can trade places with a leaf.
     const uint32_t spare = slots_.room().most > 0 ? 1 : 0;
-    return handoff_.begin_rescue(candidate.id, {.desperate = !candidate.has_room, .spare = spare});
+    return handoff_.begin_rescue(candidate.id,
+                                 {.desperate = !candidate.has_room || only_hope, .spare = spare});
   }
 }
 

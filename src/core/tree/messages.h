@@ -107,7 +107,10 @@ struct Renew {
   uint32_t descendants = 0;
   uint32_t room = 0;
   bool retiring = false;
-  auto fields() { return std::tie(generation, map.term, map.number, descendants, room, retiring); }
+  bool standing_by = false;  // holds a slot elsewhere, which opens when the host changes
+  auto fields() {
+    return std::tie(generation, map.term, map.number, descendants, room, retiring, standing_by);
+  }
 };
 
 // Asks a child to move. The parent keeps feeding it meanwhile.

@@ -237,6 +237,7 @@ void Slots::on(MemberId from, const Renew& renew) {
   slot->descendants = renew.descendants;
   slot->room = renew.room;
   slot->retiring = renew.retiring;
+  slot->standing_by = renew.standing_by;
 }
 
 void Slots::on_member_gone(MemberId member) {
@@ -363,7 +364,7 @@ bool Slots::must_leave(const Slot& slot) const {
 
 bool Slots::evacuated() const {
   return std::none_of(slots_.begin(), slots_.end(), [&](const Slot& slot) {
-    return slot.state == State::kActive && must_leave(slot);
+    return slot.state == State::kActive && must_leave(slot) && !slot.standing_by;
   });
 }
 

@@ -24,6 +24,7 @@ struct Slot {
   uint32_t descendants = 0;
   uint32_t room = 0;
   bool retiring = false;
+  bool standing_by = false;
   // Set while the uplink cannot carry this child's video.
   Time surplus_since = kNever;
   Time evicted_at = kLongAgo;
@@ -67,7 +68,7 @@ class Slots {
   bool feeds(MemberId member) const;
   uint32_t active_count() const;
   uint32_t descendants() const;
-  // No child that was asked to move is still here.
+  // No child that was asked to move still has nowhere to go.
   bool evacuated() const;
 
  private:

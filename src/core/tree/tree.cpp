@@ -156,13 +156,17 @@ void Tree::on_timer() {
 void Tree::keep_edge() {
   const MemberId parent = upstream_.parent();
   if (parent == kNobody) return;
+  const bool standing_by = std::ranges::any_of(handoff_.attempts(), [](const Attempt& attempt) {
+    return attempt.rescue && attempt.answered;
+  });
   if (around_.transport.find(parent) == nullptr) {
     handoff_.on_member_gone(parent);
-  } else if (around_.now() >= renew_at_) {
+  } else if (around_.now() >= renew_at_ || standing_by != standing_by_) {
+    standing_by_ = standing_by;
     const uint32_t below = slots_.descendants();
     renew_at_ = around_.now() + (below > 0 ? kRelayRenewal : kLeafRenewal);
     around_.send(parent, Renew{upstream_.generation(), survey_.version(), below, slots_.room().most,
-                               slots_.retiring()});
+                               slots_.retiring(), standing_by});
   }
 }
 
