@@ -28,7 +28,7 @@ class Network:
 
     def __init__(self) -> None:
         self._loss = 0
-        self._cuts: list[set[Pair]] = []
+        self.cuts: list[set[Pair]] = []
         # With one segment a packet, a batch of datagrams is not lost as a whole.
         subprocess.run(["ip", "link", "set", "lo", "up", "gso_max_segs", "1"], check=True)
 
@@ -54,14 +54,14 @@ class Network:
     def cut(self, pairs: Iterable[Pair]) -> Iterator[None]:
         """Drops everything from the first seat of each pair to the second."""
         cut = set(pairs)
-        self._cuts.append(cut)
+        self.cuts.append(cut)
         self._apply()
         yield
-        self._cuts.remove(cut)
+        self.cuts.remove(cut)
         self._apply()
 
     def _apply(self) -> None:
-        pairs = sorted({pair for cut in self._cuts for pair in cut})
+        pairs = sorted({pair for cut in self.cuts for pair in cut})
         rules = [f"ip daddr {PEERS} numgen random mod 100 < {self._loss} drop"]
         if pairs:
             listed = ", ".join(f"{address(a)} . {address(b)}" for a, b in pairs)

@@ -8,7 +8,7 @@ from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 from tests.outside.call import Call, Member
 from tests.outside.network import RENDEZVOUS_SEAT, Network, Pair
 from tests.outside.plan import FAULTS, Step
-from tests.outside.process import until
+from tests.outside.process import PATIENCE_S, until
 from tests.outside.record import now
 
 CROWD = 30
@@ -170,7 +170,9 @@ class Steps:
     async def _kick(self, member: Member, _: Step) -> None:
         with self._fault("kick", member):
             kicked = await self._order("kick", target=member.name)
-            if await until(lambda: not member.process.running, 30 if kicked else 1):
+            # While a cut lasts, those who know of the kick may be unable to tell it.
+            await until(lambda: not (member.process.running and self._network.cuts), 2 * PATIENCE_S)
+            if await until(lambda: not member.process.running, PATIENCE_S if kicked else 1):
                 await self._call.start(member, self._call.draw.choice(("intact", "empty")))
                 await until(lambda: not member.process.running, 3)
             await member.process.end(SIGKILL)
