@@ -12,6 +12,9 @@ from tests.media.media_tools import (
     FPS, NEVER, TONE_HZ, Encoder, Player, add_member, assert_unbroken, gather, wait_for_sdp,
 )
 
+# Players' ports are the same in every call, so each test needs a loopback of its own.
+pytestmark = pytest.mark.usefixtures("network")
+
 
 @pytest.mark.parametrize("codec", ["h264", "vp8"])
 @pytest.mark.parametrize("tool", ["ffmpeg", "gstreamer"])

@@ -1,7 +1,12 @@
 """Real video, decoded at the bottom of the tree while the tree changes."""
 
+import pytest
+
 from harness import Call, Peer, wait_until
 from tests.media.media_tools import FPS, NEVER, Encoder, Player, assert_unbroken, gather
+
+# Players' ports are the same in every call, so each test needs a loopback of its own.
+pytestmark = pytest.mark.usefixtures("network")
 
 HOPS = 3
 

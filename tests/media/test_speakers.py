@@ -1,7 +1,12 @@
 """The host's choice among real encoders, by the audio level in their RTP."""
 
+import pytest
+
 from harness import Call, Peer, wait_until
 from tests.media.media_tools import Encoder, gather, wait_for_sdp
+
+# Players' ports are the same in every call, so each test needs a loopback of its own.
+pytestmark = pytest.mark.usefixtures("network")
 
 SEATS = 8
 LOUD, SOFT, FAINT = 0.8, 0.2, 0.01

@@ -16,11 +16,11 @@ from .programs import BUILD
 _EVERY_HOST = range(256)
 _NEW_NAMESPACE = ["unshare", "--user", "--map-root-user", "--net"]
 # Packets are held on their way in, so that a sender sees neither errors nor a full buffer.
-# There is no ICMP, because a dead machine would not say that its port is closed.
+# No ICMP crosses it, because a dead machine would not say that its port is closed.
 _SET_UP_NAMESPACE = """
 PATH=$PATH:/usr/sbin:/sbin
 ip link set lo up mtu 1500
-iptables --append OUTPUT --protocol icmp --jump DROP
+iptables --append OUTPUT --protocol icmp --source 127.1.0.0/24 --jump DROP
 iptables --append INPUT --source 127.1.0.0/24 --jump NFQUEUE
 iptables --append INPUT --destination 127.1.0.0/24 --jump NFQUEUE
 exec "$0"

@@ -46,9 +46,9 @@ std::string summary(const Run& run) {
 std::string event_rows(const Run& run) {
   if (run.plan.events.empty()) return {};
   constexpr auto kRow = "{:<14.14}{:>8}{:>8}{:>8}{:>6}{:>7}{:>7}{:>10}{:>7}{:>7}{:>8}{:>11}\n";
-  std::string rows =
-      "\n" + fmt::format(kRow, "event", "victims", "samples", "gap p50", "p99", "p99.9", "max",
-                         "video p99", "lost", "disc.", "cut off", "worst call");
+  std::string rows = "\n";
+  rows += fmt::format(kRow, "event", "victims", "samples", "gap p50", "p99", "p99.9", "max",
+                      "video p99", "lost", "disc.", "cut off", "worst call");
   for (size_t i = 0; i < run.plan.events.size(); ++i) {
     const EventResults event = event_at(run, i);
     rows += fmt::format(
