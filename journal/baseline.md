@@ -7,4 +7,4 @@ We first tagged 73052a6, four commits earlier, after running its demo from a qui
 `make`, with link-time optimisation, it crashed on every join: two classes in one namespace had the
 same name, which links silently. The core is the same in both commits.
 
-The tag `sim-baseline` marks the first commit at which every scenario was run at full size.
+The tag `sim-baseline`, commit 94bdee2, is the first at which every scenario ran at full size.

@@ -27,8 +27,9 @@ of 90 to 200 ms and a successor three hops down, media became too old to play, a
 was 2,026 ms. Bringing the successor up under the host first, and never easing past what can be
 played, made that 463 ms. It still hurt a leaving host, which has no time to bring anyone up. So a
 child that cannot afford the detour now does what it would do if the host had died: it reserves a slot
-and swaps on the new term. On those long paths (240 calls) that took the p99.9 from 2,163 to 328 ms
-for `transfer`, and from 1,040 to 295 ms for `leave`.
+and swaps on the new term. On those long paths (240 calls) that took the largest gap from 2,174 to 324 ms
+for `transfer`, and from 2,242 to 313 ms for `leave`. Our first version opened that slot at once, and
+wasted a feed that the child could not yet take.
 
 The first run at full size had four calls in 40,000 with a planned gap of 300 ms or more. In two, a
 moderator happened to kick a relay, which was as abrupt as a death. A kick now waits up to 1 s for the

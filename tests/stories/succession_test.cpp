@@ -93,6 +93,23 @@ TEST(FullSuccessor, GivesALeafsSlotToTheOldHost) {
   for (const char* name : {"cy", "di", "leaf1", "leaf2"}) EXPECT_LT(call.gap(name), 150ms) << name;
 }
 
+TEST(FarSuccessor, ChildrenThatCannotAffordTheDetourSwapOnTheNewTerm) {
+  Story call({.rtt_same_region_ms = 220});
+  call.join_all({"ada", "bo", "cy", "di"});
+  call.place("cy", "ada");
+  call.place("di", "cy");
+  call.run_for(2s);
+  call.mark();
+
+  const Rule& new_feed = call.watch(Channel::kFeed).from("bo").to("cy");
+  call.when("ada", TraceKind::kHostEnded, [&] { EXPECT_EQ(new_feed.hits(), 0U); });
+  EXPECT_EQ(call.await(call.transfer_host("ada", "bo")), Answer::kAcked);
+  call.run_for(1s);
+  EXPECT_EQ(call.count("cy", kPlannedAttempt), 0U);
+  EXPECT_EQ(call.parent("cy"), "bo");
+  EXPECT_LT(call.gap("cy"), 300ms);
+}
+
 TEST(BetterPeer, DoesNotUndoARequestedTransfer) {
   Story call;
   call.join("ada", {.link = kFibre});

@@ -69,11 +69,13 @@ struct Rescue {
   Duration lease{};
   Position position;
   MemberId lost_parent = kNobody;
-  bool desperate = false;  // a slot without video will do
-  uint32_t spare = 0;      // children that the asker could still take
+  bool desperate = false;      // a slot without video will do
+  uint32_t spare = 0;          // children that the asker could still take
+  bool for_next_term = false;  // the asker is still fed, and wants nothing until the host changes
   ByteView cursors;
   auto fields() {
-    return std::tie(generation, lease, position, lost_parent, desperate, spare, cursors);
+    return std::tie(generation, lease, position, lost_parent, desperate, spare, for_next_term,
+                    cursors);
   }
 };
 

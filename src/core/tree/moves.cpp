@@ -147,8 +147,7 @@ void Moves::on(MemberId from, const Evict& evict) {
     target = best_other_parent();
   }
   if (target != kNobody && evict.successor != kNobody && !can_afford_detour(target)) {
-    // The candidate holds the slot, and starts the feed when the new term reaches it.
-    handoff_.begin_rescue(target, {});
+    handoff_.begin_rescue(target, {.for_next_term = true});
   } else if (target != kNobody) {
     handoff_.begin_move(target);
   } else if (usable(evict.grandparent)) {

@@ -176,7 +176,9 @@ void Slots::on(MemberId from, const Rescue& rescue) {
   Slot* slot = grant(from, rescue.generation, rescue.lease, &rescue);
   if (slot == nullptr) return;
   if (slot->state == State::kReserved) slot->room = rescue.spare;
-  commit(*slot, rescue.position, rescue.cursors);
+  Position to_pass = rescue.position;
+  if (rescue.for_next_term) to_pass.label.beacon = UINT64_MAX;
+  commit(*slot, to_pass, rescue.cursors);
   if (slot->state == State::kCommitted) around_.send(from, Grant{slot->generation, slot->nonce});
 }
 
