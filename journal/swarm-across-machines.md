@@ -31,8 +31,9 @@ Running the same calls in the simulator found more than the tests did.
 | 215 orphans on 1,000 machines, all in one cell | Calls were dealt to machines in turn. With 109 large calls, three neighbouring cells got them all: up to 103 peers on a machine against a mean of 21. A rehearsal on 40 machines is one cell and could not show it. |
 | Five runs in which no call began | The start time passed before the machines were ready. I blamed page faults the first time, but touching 200 MB took 1 s: it was 160 state folders opened one by one, in about 15 s. They now open together. Later I simply left too little time to copy the program. A machine that misses the start now refuses at once, instead of playing out a dead run. |
 
-The 16.5 s gaps did not come back on loopback with either version, so their cause is an inference.
-Those two runs, at low priority on a crowded machine, had a p99 of 2 s against the simulator's 0.66,
+The first mass outage (3431a3b, 240 machines) had those faults, and a p99 gap of 5,177 ms. With the
+fixes it was 647 ms against the simulator's 639, with no violation. The 16.5 s gaps never showed on
+loopback with either version, so which fix cured them is not known. Those two loopback runs, at low priority on a crowded machine, had a p99 of 2 s against the simulator's 0.66,
 and the second reported no lag. At normal priority and with a longer warm-up it was 0.66. I suspect
 timers learned in a starved warm-up, so lag in the warm-up now counts too.
 
