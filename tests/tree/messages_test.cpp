@@ -17,7 +17,8 @@ TEST(Label, OrdersByTermThenBeaconThenFewestHops) {
 TEST(TreeMessages, ARescueSurvivesTheWireButNoTruncationDoes) {
   const std::array<uint8_t, 3> cursors{1, 2, 3};
   Message message(Channel::kTree);
-  encode(message, Rescue{{7, 300}, 1500ms, {{3, 990, 2}, 1000}, MemberId{42}, true, 5, cursors});
+  encode(message,
+         Rescue{{7, 300}, 1500ms, {{3, 990, 2}, 1000}, MemberId{42}, true, 5, true, cursors});
 
   Reader whole(message.written());
   const Rescue rescue = std::get<Rescue>(decode_message(whole).value());
