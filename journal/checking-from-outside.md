@@ -1,0 +1,45 @@
+# Checking from outside
+
+## The problem
+
+The simulator's checker and the process tests were written by the code's authors, so they could
+share its blind spots. `tests/outside` was written from the documents alone. About 270 calls went
+through it, of up to 25 episodes each. [promises.md](../docs/promises.md) has the current results.
+
+## What it found
+
+No run broke the order or survival of events, or a generation. The faults were in media and in
+liveness. Plans have grown since the early seeds, so those now draw somewhat different calls.
+
+| seed, commit | fault | outcome |
+| --- | --- | --- |
+| 108, 9ccdad0 | A newcomer replaying the log enforced an old mute on the media that it relayed: 480 ms lost | fixed |
+| 215, 2936326 | A new host delivered 38 packets sent after an acknowledged mute | fixed |
+| 202 and 220, 2936326 | One direction of one link to the host was cut. A speaker went unheard for 7.5 s, or a member got no events for 7 s, and all said `connected` | fixed |
+| 201, 2936326 | A member back from a 34 s cut had 4 of its 11 held chats applied in 30 s | not seen since f6cad19 shared the log's budget fairly |
+| 301, 2d6334d | A transfer to a member with no slots was acknowledged, and disconnected all 60 | fixed |
+| 402, 30c39d8 | A transfer to a full successor: gaps of up to 399 ms | fixed |
+| 603, 0d30de6 | A relay left just after its child's link to the host had healed: 436 ms | fixed |
+| 802, d60acc1 | A newcomer's switch from stored to live video cost its children 15 packets | fixed |
+| 806, d60acc1 | A member woken after 32 s got no events for 6.8 s | fixed |
+| 825, d60acc1 | A host said `ready_to_sleep` while it was still host | fixed |
+| 921, 23a9447 | A leaving relay held the only slot above it: 373 ms | fixed |
+| 1115, 379c0b9 | SIGTERM during a partition took 3,062 ms | fixed |
+| 1224, e6bf8c6 | A leave, a kick, a death and a restart within 310 ms left no council | a stated limit |
+
+Tight trees found the most: two or three slots each, and members with none.
+
+## Wrong guesses
+
+- **That a miss during a stall is the machine's.** Seeds 108 and 802 were first only unjudged, and
+  both were real. So unjudged cases are printed, and worth reading. A lost audio packet is now
+  excused only by a stall near its own flight, where at first any stall in the episode would do.
+- **That one process could send and receive all media.** In a call of 60 on a busy machine it stalled
+  for up to 480 ms, and left 172 gaps unjudged in one call. With a process for each, no gap in 14 calls
+  of 60 was.
+- **That a paused peer stays paused.** When the shell that started the recorder ended, the kernel sent
+  its orphaned process group SIGHUP and SIGCONT, and the peer left. Peers now get their own sessions.
+- **That rules can be replaced freely.** Deleting an nftables chain drops every packet held in the
+  namespace's queues, so the chain is flushed and refilled.
+- The judge was wrong three times, in blaming a cut-off listener for a mute whose end it could not
+  learn, the wrong side of a split for being dropped, and a failed move for the host's advice.
