@@ -33,6 +33,18 @@ safe, but one member who crashed for good would have ended the call.
 Electing by the committed council when the newer one cannot be reached looks harmless, and is not. The
 dead host may have committed that change and the next, and councils two steps apart share no majority.
 
+## One disk is not enough
+The million-call search found three forks, all alike. In a call of two the companion failed, the host
+went on alone within a second and acknowledged chat, and then lost its disk. The companion came back
+with the council of two, and the call resumed without that chat. We had written this down as a limit,
+and the search was meant to spare such disks, but it missed a lone seat taken just before the crash.
+
+A limit that loses acknowledged events is a bug. Our first fix refused requests while the host was
+alone, and changed nothing: the lost ones had entered the log before it noticed, and the smaller
+council committed them. So the host now also keeps the dead seat while requests are waiting, until
+someone knocks or 30 s have passed. Never going on alone would close the rest, but one crash in a call
+of two would then end it for good.
+
 ## The model
 `models/host_change.pml` makes a log a set of numbered entries, so that comparing logs is comparing
 numbers, and takes an election as one step. Following every term's leases took 5.4 million states and

@@ -166,7 +166,7 @@ class Peer::Parts final : private LinkListener, private FeedGate {
         context.now - host->last_heard >= kDisconnectedAfter / 2) {
       return "the call has no host that this peer can reach";
     }
-    return "no reachable parent has room";
+    return "no parent took this peer: they are full, have no media, or do not hear it";
   }
 
   Time started_;

@@ -117,13 +117,14 @@ TEST(Council, MembersCanLeaveUntilOneIsLeftAndOthersThenJoin) {
   EXPECT_THAT(call.voters(), SizeIs(3));
 }
 
-TEST(Council, AHostWhoseOnlyCompanionCrashesGoesOnAlone) {
+TEST(Council, AHostWhoseOnlyCompanionCrashesGoesOnAloneOnceThatCompanionHasExpired) {
   Call call;
   call.gather(2);
   call[1].kill();
   const RequestId id = call[0].chat("anyone there?");
 
-  EXPECT_TRUE(call.run_until([&] { return call[0].acked(id); }, 2s));
+  EXPECT_FALSE(call.run_until([&] { return call[0].acked(id); }, 29s));
+  EXPECT_TRUE(call.run_until([&] { return call[0].acked(id); }, 3s));
 }
 
 class PowerCut : public testing::TestWithParam<size_t> {};

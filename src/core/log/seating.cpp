@@ -121,6 +121,17 @@ void Seating::review() {
   next_review_ = replica_.now() + (changing ? kReviewIntervalInChange : kReviewInterval);
 }
 
+// Going on alone would acknowledge the waiting requests from one disk. That is put off until
+// someone is at the door to take a second copy, or the fellow has gone for good.
+bool Seating::worth_waiting_for(const Progress* fellow) const {
+  return fellow != nullptr && fellow->silent_since > replica_.now() - kExpireAfter &&
+         replica_.any_uncommitted([](const Entry& entry) {
+           return is_request(entry.kind) && entry.kind != EntryKind::kLeave;
+         }) &&
+         !replica_.any_uncommitted(
+             [](const Entry& entry) { return entry.kind == EntryKind::kJoin; });
+}
+
 // False if there is nothing to do. A dead seat goes first; a working one, after its replacement.
 bool Seating::step_toward(const MemberList& plan) {
   const Council council = replica_.store.council();
@@ -133,6 +144,7 @@ bool Seating::step_toward(const MemberList& plan) {
     if (seat.member == replica_.id()) continue;
     const Progress* voter = replication_.find(seat.member);
     const bool dead = !voter || voter->run != seat || !answering(*voter);
+    if (dead && plan.size() == 1 && council.size() == 2 && worth_waiting_for(voter)) return false;
     if (dead || voter->unwanted_until > replica_.now()) {
       if (remove(seat.member)) return true;
     } else if (!plan.contains(seat.member) && (surplus == kNobody || !fit(*voter))) {

@@ -7,6 +7,9 @@
 
 namespace lanternhall::control {
 
+// A member that has been silent for this long is taken to have left.
+inline constexpr Duration kExpireAfter = 30s;
+
 // The host's care of its council: replaces lost voters, moves toward the planned placement one seat
 // at a time, and ranks the succession.
 class Seating {
@@ -36,6 +39,7 @@ class Seating {
   Applicant application(const Progress& member) const;
   bool ready_to_vote(const Progress& member) const;
   void review();
+  bool worth_waiting_for(const Progress* fellow) const;
   bool step_toward(const MemberList& plan);
   bool responsive(const Council& council) const;
   void undo();
