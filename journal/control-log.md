@@ -45,6 +45,11 @@ council committed them. So the host now also keeps the dead seat while requests 
 someone knocks or 30 s have passed. Never going on alone would close the rest, but one crash in a call
 of two would then end it for good.
 
+A fresh million calls then had no fork. A review found what is left: after a knock the host commits
+alone for a moment before the newcomer has a copy, and wiping its disk in that moment, while the
+newcomer crashes too, still loses the chat. Holding back `applied` and `acked` until a second disk has
+the entry should close that. It has not been built.
+
 ## The model
 `models/host_change.pml` makes a log a set of numbered entries, so that comparing logs is comparing
 numbers, and takes an election as one step. Following every term's leases took 5.4 million states and

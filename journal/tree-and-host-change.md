@@ -35,6 +35,11 @@ The first run at full size had four calls in 40,000 with a planned gap of 300 ms
 moderator happened to kick a relay, which was as abrupt as a death. A kick now waits up to 1 s for the
 relay's children to move.
 
+That did not end them: 1 in 240,000 host handoffs on the next three seeds, and 10 on three more, all
+in small calls of phones. In one, a phone that was speaking and relaying also had to send to both
+hosts, which overfilled its uplink. Skipping that second copy would cost its listeners a trip, in
+far more calls than it would help, so we did not try it. Sending only audio twice is untried.
+
 The outside recorder found two more. A transfer to a member with `--max-children 0` was accepted,
 and the call had no media from then on. A transfer to a full successor left the old host without a
 slot, and the tree was rebuilt by rescue in 350 to 400 ms. The first is now refused, and in the
