@@ -47,12 +47,11 @@ const char* explain(AbortReason reason, const Refusal* refusal) {
 }  // namespace
 
 void Moves::submit(const Request& request) {
-  Driver& driver = around_.context.driver;
   const Member* named = around_.log.roster().find(request.target);
   if (requested_) {
-    driver.notify(Refused{request.id, "another move is under way"});
+    around_.answer(request.id, "another move is under way");
   } else if (!request.target.empty() && named == nullptr) {
-    driver.notify(Refused{request.id, "no member has that name"});
+    around_.answer(request.id, "no member has that name");
   } else {
     requested_ = {request.id, named != nullptr ? named->id : kNobody,
                   around_.now() + kObstacleWait};
@@ -93,8 +92,7 @@ const char* Moves::passing_obstacle_to(MemberId target) const {
 void Moves::answer(const char* failure) {
   const Requested request = *std::exchange(requested_, std::nullopt);
   if (failure == nullptr && request.named != kNobody) upstream_.pin();
-  around_.context.driver.notify(failure != nullptr ? Event(Refused{request.id, failure})
-                                                   : Event(Acked{request.id, std::nullopt}));
+  around_.answer(request.id, failure);
 }
 
 bool Moves::idle() const { return upstream_.parent() != kNobody && handoff_.attempts().empty(); }

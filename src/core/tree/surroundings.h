@@ -26,6 +26,12 @@ struct Surroundings {
     transport.send(to, message);
   }
 
+  // Acknowledges the application's request, or refuses it if there is a failure to name.
+  void answer(RequestId request, const char* failure) {
+    context.driver.notify(failure != nullptr ? Event(Refused{request, failure})
+                                             : Event(Acked{request, std::nullopt}));
+  }
+
   Path path_to(MemberId member) const {
     const Contact* contact = transport.find(member);
     return contact != nullptr ? contact->path : Path::kNone;

@@ -29,7 +29,7 @@ void TransferRequest::submit(const Request& request) {
   const ControlLog& log = around_.log;
   const Member* target = log.roster().find(request.target);
   if (pending_) {
-    around_.context.driver.notify(Refused{request.id, explain(TransferFailure::kBusy)});
+    around_.answer(request.id, explain(TransferFailure::kBusy));
   } else if (!request.target.empty() && target == nullptr) {
     answer(request.id, "no member has that name");
   } else if (log.host() == kNobody || log.incarnation() == 0) {
@@ -71,8 +71,7 @@ void TransferRequest::tick() {
 
 void TransferRequest::answer(RequestId request, const char* failure) {
   pending_.reset();
-  around_.context.driver.notify(failure != nullptr ? Event(Refused{request, failure})
-                                                   : Event(Acked{request, std::nullopt}));
+  around_.answer(request, failure);
 }
 
 }  // namespace lanternhall::tree

@@ -122,7 +122,7 @@ void Tree::become_root() {
   parent_unannounced_ = false;
   upstream_.become_root(around_.log.term());
   upstream_.beat();
-  transfer_.on_became_root();
+  transfer_.on_became_root();  // first, since the survey then forgets who was named successor
   survey_.on_became_root();
   advisor_.on_became_root();
   around_.run_soon();
