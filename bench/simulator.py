@@ -9,9 +9,12 @@ from typing import Any
 from harness import PROGRAM
 
 
-def simulate(scenario: Path, *options: object) -> Any:
-    """Raises if the simulator finds a violation."""
+def simulate(scenario: Path, *options: object, check: bool = True) -> Any:
+    """With `check`, raises if a call fails. A run that wrote no report raises either way."""
     with tempfile.NamedTemporaryFile(suffix=".json") as report:
         command = [PROGRAM, "sim", scenario, "--report", report.name, *options]
-        subprocess.run(list(map(str, command)), stdout=subprocess.DEVNULL, check=True)
-        return json.loads(Path(report.name).read_text())
+        done = subprocess.run(list(map(str, command)), stdout=subprocess.DEVNULL)
+        text = Path(report.name).read_text()
+    if check or not text:
+        done.check_returncode()
+    return json.loads(text)

@@ -3,13 +3,12 @@
 import argparse
 import json
 import random
-import subprocess
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 from typing import Any
 
-from harness import BUILD, PROGRAM
+from harness import BUILD
 
+from .simulator import simulate
 from .trials import CORES, print_table
 
 FOLDER = BUILD / "sweep"
@@ -70,19 +69,17 @@ def play(seed: int) -> dict[str, Any]:
     drawn = {key: draw.choice(values) for key, values in CHOICES.items()}
     file = FOLDER / f"{seed}.toml"
     file.write_text(scenario(seed, drawn))
-    report = read_report(file)
+    report = simulate(file, "--threads=1", check=False)
     gaps = {label: round(report["events"][label]["gap_ms"]["max"] or 0) for label in STRIKES}
     if report["cut_off"]:  # a member with no path waits for as long as that lasts
         gaps = dict.fromkeys(STRIKES, 0)
-    return {"seed": seed, **drawn, **gaps, "violations": sum(report["violations"].values())}
+    return {"seed": seed, **drawn, **gaps, "violations": failures(report)}
 
 
-def read_report(file: Path) -> Any:
-    report = file.with_suffix(".json")
-    report.unlink(missing_ok=True)
-    # It exits with 1 on a violation, which the report then counts.
-    subprocess.run([PROGRAM, "sim", file, "--threads=1", "--report", report], capture_output=True)
-    return json.loads(report.read_text())
+def failures(report: Any) -> int:
+    """A peer that breaks its own invariant or spins is no violation to the checker."""
+    faults = [count for path, count in report["paths"].items() if path.startswith("failed: ")]
+    return int(sum(report["violations"].values()) + sum(faults))
 
 
 def main() -> None:
