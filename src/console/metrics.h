@@ -1,15 +1,10 @@
 #pragma once
 
 #include <span>
-#include <thread>
 
-#include "runtime/net/addresses.h"
+#include "console/http_server.h"
 #include "runtime/os/event_loop.h"
 #include "runtime/session/figures.h"
-
-namespace httplib {
-class Server;
-}
 
 namespace lanternhall {
 
@@ -20,16 +15,13 @@ std::string exposition(std::string_view prefix, std::span<const Figure> figures)
 class MetricsServer {
  public:
   // `collect` runs on the loop. Throws std::runtime_error, naming the cause.
-  MetricsServer(EventLoop& loop, const Address& address, std::function<std::string()> collect);
-  ~MetricsServer();
+  MetricsServer(EventLoop& loop, const Address& address,
+                const std::function<std::string()>& collect);
 
-  const Address& address() const { return address_; }
+  const Address& address() const { return http_.address(); }
 
  private:
-  Address address_;
-  std::function<std::string()> collect_;
-  std::unique_ptr<httplib::Server> server_;
-  std::jthread thread_;
+  HttpServer http_;
 };
 
 }  // namespace lanternhall

@@ -41,6 +41,11 @@ def repairs(page: Page) -> int:
     return int(page.text("#summary").split()[-3].replace(",", ""))
 
 
+def visit(loopback: Loopback, demo: Demo, name: str, folder: Path) -> subprocess.Popen[bytes]:
+    join = [PROGRAM, "join", demo.invite, "--json", "--name", name, "--state-dir", folder]
+    return loopback.spawn([*join, "--listen", "127.0.0.1:0"], subprocess.PIPE)
+
+
 def test_it_draws_the_live_tree_and_its_buttons_act_on_the_call(page: Page) -> None:
     page.wait_for_tree(PEERS)
     wait_until(lambda: page.count("path.feed") == PEERS - 1, "a line to each parent")
@@ -74,13 +79,20 @@ def test_it_draws_the_live_tree_and_its_buttons_act_on_the_call(page: Page) -> N
 def test_a_visitors_name_and_chat_stay_text(demo: Demo, page: Page, tmp_path: Path) -> None:
     name, chat = "<b id=marked>bold</b>", "<img id=marked src=x onerror=\"document.title=''\">"
     with Loopback() as loopback:
-        join = [PROGRAM, "join", demo.invite, "--json", "--name", name, "--state-dir", tmp_path]
-        visitor = loopback.spawn([*join, "--listen", "127.0.0.1:0"], subprocess.PIPE)
+        visitor = visit(loopback, demo, name, tmp_path)
         assert "visitor" in page.wait_for_tree(PEERS + 1)[name].marks
         assert visitor.stdin
         visitor.stdin.write(json.dumps({"do": "chat", "text": chat}).encode() + b"\n")
         wait_until(lambda: f"{name}: {chat}" in page.text("#news"), "the chat")
         assert page.count("#marked") == 0
+
+
+def test_a_fibre_peer_does_without_a_visitors_name(demo: Demo, page: Page, tmp_path: Path) -> None:
+    with Loopback() as loopback:
+        visit(loopback, demo, "fibre", tmp_path)
+        page.wait_for_tree(PEERS + 1)
+        page.press("#add-fibre")
+        assert "fibre2" in page.wait_for_tree(PEERS + 2)
 
 
 def test_only_the_page_can_press_its_buttons(demo: Demo) -> None:
@@ -100,6 +112,7 @@ def test_a_taken_port_is_named_and_a_signal_ends_the_demo(demo: Demo) -> None:
     second = subprocess.run(
         [PROGRAM, "demo", "--web", "--port", port], capture_output=True, text=True, check=False
     )
-    assert second.returncode == 1 and f"cannot listen on 127.0.0.1:{port}" in second.stderr
+    assert second.returncode == 1
+    assert f"cannot listen on 127.0.0.1:{port}: Address already in use" in second.stderr
     demo.process.terminate()
     assert demo.process.wait() == 0

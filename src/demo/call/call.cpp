@@ -23,6 +23,13 @@ Member& named(std::list<Member>& members, std::string_view name) {
   return *found;
 }
 
+bool has_seen_join(const Records& records, const std::string& name) {
+  return std::ranges::any_of(records, [&](const Record* record) {
+    return std::ranges::any_of(record->applied,
+                               [&](const Json& event) { return event.at("from") == name; });
+  });
+}
+
 Json impairment(int loss_percent) { return {{"do", "impair"}, {"loss_percent", loss_percent}}; }
 
 }  // namespace
@@ -67,7 +74,11 @@ void Call::open() {
 }
 
 const Record& Call::add_fibre_peer() {
-  const std::string name = ++fibre_peers_ == 1 ? "fibre" : fmt::format("fibre{}", fibre_peers_);
+  const auto next_name = [this] {
+    return ++fibre_peers_ == 1 ? "fibre" : fmt::format("fibre{}", fibre_peers_);
+  };
+  std::string name = next_name();
+  while (has_seen_join(records(), name)) name = next_name();  // a visitor may have taken it
   return add(name, kFibre, {"join", invite_}).record;
 }
 

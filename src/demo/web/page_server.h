@@ -1,15 +1,10 @@
 #pragma once
 
 #include <functional>
-#include <memory>
 #include <mutex>
 #include <string>
-#include <thread>
 
-namespace httplib {
-class Server;
-struct Request;
-}  // namespace httplib
+#include "console/http_server.h"
 
 namespace lanternhall::demo {
 
@@ -22,19 +17,16 @@ class PageServer {
 
   // Port 0 takes any free port. Throws std::runtime_error if the port is taken.
   PageServer(uint16_t port, const OnPress& on_press);
-  ~PageServer();
 
   void publish(std::string state_json);
   std::string url() const;
 
  private:
-  static bool is_from_the_page(const httplib::Request& request);
+  void add_routes(httplib::Server& server, const OnPress& on_press);
 
-  std::unique_ptr<httplib::Server> server_;
-  int port_;
   std::mutex mutex_;
   std::string state_json_ = "{}";
-  std::jthread thread_;
+  HttpServer http_;
 };
 
 }  // namespace lanternhall::demo
