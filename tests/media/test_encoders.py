@@ -103,3 +103,21 @@ def test_the_sdp_follows_an_encoder_that_comes_back_with_another_codec(call: Cal
     same_session, later_version = origin_of(wait_for_sdp(ada, bo, "VP8"))
     assert same_session == session and later_version > version
     assert_unbroken(Player(call, ada, bo, "ffmpeg").watch(FPS), second)
+
+
+def test_an_sdp_file_goes_with_its_speaker_or_with_the_peer_that_wrote_it(call: Call) -> None:
+    ada, bo, cy = gather(call, 3)
+    Encoder(call, ada, "gstreamer", None)
+    at_bo, at_cy = (wait_for_sdp(peer, ada, "m=audio") for peer in (bo, cy))
+    cy.stop()
+    cy.run.process.wait()
+    assert not at_cy.exists()
+
+    di = call.add("di", sdp_dir=at_bo.parent)
+    wait_for_sdp(di, ada, "m=audio")
+    bo.stop()
+    bo.run.process.wait()
+    assert at_bo.exists(), "the file is now di's"
+
+    ada.stop()
+    wait_until(lambda: not at_bo.exists(), "the file to go")

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <fstream>
+
 #include "rtp/rtcp.h"
 #include "rtp/sdp.h"
 #include "runtime/os/files.h"
@@ -53,6 +55,10 @@ RtpPorts::RtpPorts(EventLoop& loop, const RtpOptions& options, Listener& listene
     make_private_folder(sdp_dir_);
     file_thread_ = std::make_unique<Workers>(1);
   }
+}
+
+RtpPorts::~RtpPorts() {
+  for (const auto& [id, speaker] : speakers_) withdraw(speaker);
 }
 
 void RtpPorts::open_lane(MediaKind kind, const std::string& input, const std::string& output) {
@@ -170,6 +176,7 @@ void RtpPorts::describe(Speaker& speaker) {
   const std::optional<std::string> text =
       rtp::describe(speaker.name, origin, PlayerPorts::kIp, tracks);
   if (!text) return;
+  speaker.description = *text;
   file_thread_->add([this, name = speaker.name, text = *text] {
     try {
       write_private_file(sdp_file(name), text, IfPresent::kReplace);
@@ -181,10 +188,20 @@ void RtpPorts::describe(Speaker& speaker) {
 }
 
 void RtpPorts::forget(const std::string& name) {
-  const size_t erased =
-      std::erase_if(speakers_, [&](const auto& entry) { return entry.second.name == name; });
-  if (erased > 0 && file_thread_)
-    file_thread_->add([file = sdp_file(name)] { unlink(file.c_str()); });
+  for (const auto& [id, speaker] : speakers_) {
+    if (speaker.name == name) withdraw(speaker);
+  }
+  std::erase_if(speakers_, [&](const auto& entry) { return entry.second.name == name; });
+}
+
+// A peer that shares the folder may have put its own description in this one's place.
+void RtpPorts::withdraw(const Speaker& speaker) {
+  if (speaker.description.empty()) return;
+  file_thread_->add([file = sdp_file(speaker.name), ours = speaker.description] {
+    std::string found;
+    std::getline(std::ifstream(file), found, '\0');
+    if (found == ours) unlink(file.c_str());
+  });
 }
 
 std::filesystem::path RtpPorts::sdp_file(const std::string& name) const {

@@ -30,6 +30,8 @@ class RtpPorts {
 
   // Opens the ports, which stay quiet until attach(). Throws std::runtime_error, naming the cause.
   RtpPorts(EventLoop& loop, const RtpOptions& options, Listener& listener);
+  // Removes the SDP files, whose ports a later run may give to other speakers.
+  ~RtpPorts();
   void attach(CallSession& session) { session_ = &session; }
 
   void on_media(MemberId speaker, const MediaPacket& packet);
@@ -55,6 +57,7 @@ class RtpPorts {
     std::array<rtp::Splicer, 2> played;
     std::unique_ptr<PlayerPorts> ports;
     uint64_t descriptions = 0;
+    std::string description;  // the latest
   };
 
   void open_lane(MediaKind kind, const std::string& input, const std::string& output);
@@ -64,6 +67,7 @@ class RtpPorts {
   void ask_encoder_for_keyframe();
   void describe(Speaker& speaker);
   void forget(const std::string& name);
+  void withdraw(const Speaker& speaker);
   std::filesystem::path sdp_file(const std::string& name) const;
 
   EventLoop& loop_;
