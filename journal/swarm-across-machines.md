@@ -28,7 +28,7 @@ Running the same calls in the simulator found more than the tests did.
 | 39 orphans at the instant of a power cut | The machine that counts a lost machine's violations judged silences that it had never been able to see. |
 | Gaps of 16.5 s and 2 orphans, when 90 machines died at once | Read from the code: two floor claims in one instant tied, so that a dead member's could win; and the director still relayed through the dead. |
 | 99,895 `wrong_media`, all in one cell | The network between one machine and much of its cell was down, so its members' ids were never told. Ids now follow from the scenario, and the report names machines that went unheard. |
-| 215 orphans on 1,000 machines, all in one cell | Calls were dealt to machines in turn. With 109 large calls, three neighbouring cells got them all: up to 103 peers on a machine against a mean of 21. A rehearsal on 40 machines is one cell and could not show it. |
+| 215 orphans on 1,000 machines, all in one cell | Calls were dealt to machines in turn. With 109 large calls, three neighbouring cells got them all: up to 103 peers on a machine against a mean of 21. A rehearsal on 40 machines is one cell and could not show it. By `--describe`, 82ad579 brought the worst machine to 57, with 110 over 30, and 4bdfcb1 to 27. |
 | Five runs in which no call began | The start time passed before the machines were ready. I blamed page faults the first time, but touching 200 MB took 1 s: it was 160 state folders opened one by one, in about 15 s. They now open together. Later I simply left too little time to copy the program. A machine that misses the start now refuses at once, instead of playing out a dead run. |
 
 The first mass outage (3431a3b, 240 machines) had those faults, and a p99 gap of 5,177 ms. With the

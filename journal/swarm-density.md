@@ -34,7 +34,13 @@ of a real peer's kernel time. Between machines it is off, since that delay hides
 
 Together they took 379 peers from 0.91 to 0.51 there, but raised the limit of an older EPYC by only
 about a third: a thread at its limit already had long batches. [swarm.md](../docs/swarm.md) has the
-present figures.
+present figures. Frames on time in those runs, in turn with fd3f8eb, which differs only in the speed-ups:
+
+| peers | fd3f8eb | after |
+| --- | --- | --- |
+| 551 | 0.931-0.966 | 0.9941-0.9963 |
+| 710 | 0.30-0.39 | 0.983-0.989 |
+| 858 | 0.14-0.17 | 0.61-0.90 |
 
 ## All cores at once
 Thirty-two threads hold far fewer peers each. On host-loss, 250 a thread gave a median gap of 950 ms
