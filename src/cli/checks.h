@@ -10,18 +10,23 @@ namespace lanternhall {
 
 inline constexpr uint64_t kMostThreads = 1024;
 
-// Checked while parsing, so that the message names the option.
+// Why `parse` refuses the text, or nothing. As an option's check, it makes the message name the
+// option.
+template <auto parse>
+std::string fault_in(const std::string& text) {
+  try {
+    parse(text);
+    return {};
+  } catch (const std::runtime_error& error) {
+    return error.what();
+  }
+}
+
 inline CLI::Option* add_address(CLI::App& command, const std::string& name, std::string& value,
                                 const std::string& help) {
-  const auto check = [](const std::string& text) -> std::string {
-    try {
-      parse_host_port(text);
-      return {};
-    } catch (const std::runtime_error& error) {
-      return error.what();
-    }
-  };
-  return command.add_option(name, value, help)->type_name("ADDR:PORT")->check(check);
+  return command.add_option(name, value, help)
+      ->type_name("ADDR:PORT")
+      ->check(fault_in<parse_host_port>);
 }
 
 // CLI11 by itself would read 010 as eight.

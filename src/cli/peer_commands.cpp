@@ -1,6 +1,9 @@
+#include <fmt/format.h>
+
 #include "cli/checks.h"
 #include "cli/commands.h"
 #include "console/peer_program.h"
+#include "runtime/session/invite.h"
 
 namespace lanternhall {
 namespace {
@@ -17,11 +20,35 @@ bool is_dashed_piece(std::string_view word) {
          std::ranges::any_of(word, [](char c) { return c >= 'A' && c <= 'Z'; });
 }
 
-void add_text(CLI::App& command, const std::string& name, const std::string& type,
-              std::string& value, const std::string& help) {
-  // An empty value is most often an unset shell variable, and must not pass for the default.
-  const auto check = [](const std::string& text) { return text.empty() ? "it is empty" : ""; };
-  command.add_option(name, value, help)->type_name(type)->check(check);
+// An invite that was wrapped and pasted without quotes arrives in pieces. A word that is no piece
+// of it is most often the rest of a name with a space in it.
+std::string invite_among(std::vector<std::string> words) {
+  std::erase_if(words, [](const std::string& word) { return trimmed(word).empty(); });
+  for (auto first = words.begin(); first != words.end(); ++first) {
+    if (first->find("lh") == std::string::npos) continue;
+    std::string invite;
+    for (auto piece = first; piece != words.end(); ++piece) {
+      if (!fault_in<parse_invite>(invite += *piece).empty()) continue;
+      words.erase(first, piece + 1);
+      if (words.empty()) return invite;
+      throw CLI::ValidationError(fmt::format(
+          "'{}' is no part of the invite. A name follows --name, in quotes if it has a space",
+          printable(words.front())));
+    }
+  }
+  return fmt::to_string(fmt::join(words, " "));
+}
+
+CLI::Option* add_text(CLI::App& command, const std::string& name, const std::string& type,
+                      std::string& value, const std::string& help) {
+  // An unset shell variable leaves an empty value, or the next option in its place.
+  const auto check = [&command](const std::string& text) -> std::string {
+    if (text.starts_with("--") &&
+        command.get_option_no_throw(text.substr(0, text.find('='))) != nullptr)
+      return "it has no value";
+    return text.empty() ? "it is empty" : "";
+  };
+  return command.add_option(name, value, help)->type_name(type)->check(check);
 }
 
 void add_call_options(CLI::App& command, CallOptions& call) {
@@ -55,13 +82,11 @@ void add_rtp_options(CLI::App& command, RtpOptions& rtp) {
            "Give each speaker local ports, and write NAME.sdp here for a player");
 }
 
-void add_peer_options(CLI::App& command, const std::shared_ptr<PeerProgramOptions>& options,
-                      int& exit_code) {
-  add_call_options(command, options->call);
-  add_rtp_options(command, options->rtp);
-  add_address(command, "--metrics", options->metrics, "Serve Prometheus metrics over HTTP here");
-  command.add_flag("--json", options->json, "JSON lines on stdin and stdout, in place of the chat");
-  command.callback([options, &exit_code] { exit_code = run_peer(*options); });
+void add_peer_options(CLI::App& command, PeerProgramOptions& options) {
+  add_call_options(command, options.call);
+  add_rtp_options(command, options.rtp);
+  add_address(command, "--metrics", options.metrics, "Serve Prometheus metrics over HTTP here");
+  command.add_flag("--json", options.json, "JSON lines on stdin and stdout, in place of the chat");
 }
 
 }  // namespace
@@ -70,23 +95,26 @@ void add_start_command(CLI::App& app, int& exit_code) {
   const auto options = std::make_shared<PeerProgramOptions>();
   CLI::App& command = *app.add_subcommand("start", "Create a call and print its invite");
   add_text(command, "--rendezvous", "ADDR:PORT[,...]", options->call.rendezvous,
-           "Where newcomers find the call");
-  command.get_option("--rendezvous")->required();
-  add_peer_options(command, options, exit_code);
+           "Where newcomers find the call")
+      ->check(fault_in<parse_host_ports>)
+      ->required();
+  add_peer_options(command, *options);
+  command.callback([options, &exit_code] { exit_code = run_peer(*options); });
 }
 
 void add_join_command(CLI::App& app, int& exit_code) {
   const auto options = std::make_shared<PeerProgramOptions>();
   CLI::App& command = *app.add_subcommand("join", "Join a call, or come back to one");
-  // An invite that was wrapped onto two lines and pasted without quotes arrives in pieces.
-  command.add_option("invite", options->call.invite, "As printed by start")
+  const auto words = std::make_shared<std::vector<std::string>>();
+  command.add_option("invite", *words, "As printed by start")
       ->type_name("INVITE")
-      ->expected(1, CLI::detail::expected_max_vector_size)
-      ->allow_extra_args()
-      ->join(' ')
       ->envname("LANTERNHALL_INVITE")  // other users can read a command line
       ->required();
-  add_peer_options(command, options, exit_code);
+  add_peer_options(command, *options);
+  command.callback([options, words, &exit_code] {
+    options->call.invite = invite_among(*words);
+    exit_code = run_peer(*options);
+  });
 }
 
 void shield_invite_pieces(std::vector<std::string>& words) {

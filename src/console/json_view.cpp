@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
+
 #include "runtime/text/text.h"
 
 namespace lanternhall {
@@ -33,13 +35,19 @@ Line parse(std::string_view text) {
   }
 }
 
+bool comes_back_whole(const Line& id) {
+  if (id.is_string()) return id.get_ref<const std::string&>().size() <= kMaxIdBytes;
+  // The parser rounds an integer that does not fit in 64 bits.
+  return id.is_number_float() ? std::abs(id.get<double>()) < 0x1p63 : id.is_number();
+}
+
 // As JSON text, which keeps 1 apart from "1".
 std::optional<std::string> id_of(const Line& line) {
   const Line id = line.value("request", Line());
   if (id.is_null()) return std::nullopt;
-  if ((!id.is_string() && !id.is_number()) || id.dump().size() > kMaxIdBytes + 2) {
-    throw std::invalid_argument(
-        fmt::format("'request' must be a number or a string of up to {} bytes", kMaxIdBytes));
+  if (!comes_back_whole(id)) {
+    throw std::invalid_argument(fmt::format(
+        "'request' must be a 64-bit number or a string of up to {} bytes", kMaxIdBytes));
   }
   return id.dump();
 }
@@ -126,7 +134,7 @@ void JsonView::carry_out(const Line& line, RequestId number) {
   } else if (name == "impair") {
     session_.impair(loss_of(line));
   } else if (name == "keyframe") {
-    if (!ports_.request_keyframe(text_field(line, "target"))) {
+    if (!ports_.request_keyframe(trimmed(text_field(line, "target")))) {
       throw std::invalid_argument("no media has come from anyone of that name");
     }
   } else {

@@ -57,6 +57,7 @@ def test_each_bad_line_is_told_why_and_the_next_is_read(call: Call) -> None:
         (b"[" * 10_000, "error", "nested too deeply"),
         (b"x" * 100_000, "error", "too long"),
         (b'{"do":"chat","request":[]}', "error", "'request' must be"),
+        (b'{"do":"chat","request":%d}' % 2**64, "error", "'request' must be"),
         (b'{"request":"r"}', "refused", "'do' is missing"),
         (b'{"do":"dance","request":"r"}', "refused", "unknown request 'dance'"),
         (b'{"do":"chat","request":"r","text":5}', "refused", "'text' must be a string"),
@@ -76,6 +77,13 @@ def test_a_line_that_is_sent_again_takes_effect_once(call: Call) -> None:
     again = say(ada, b'{"text":"a", "request":"r", "do":"chat"}', "acked")
     other = say(ada, b'{"do":"chat","request":"r","text":"b"}', "acked")
     assert (again["index"], other["index"]) == (first["index"], first["index"] + 1)
+
+
+def test_any_id_within_the_limits_comes_back_as_it_was_sent(call: Call) -> None:
+    (ada,) = call.gather(1)
+    for identifier in '"' * 256, "é" * 128, 2**64 - 1, -(2**63), 0.1:
+        line = json.dumps({"do": "network_changed", "request": identifier})
+        assert say(ada, line.encode(), "acked")["request"] == identifier
 
 
 def test_any_text_arrives_as_it_was_sent(call: Call) -> None:

@@ -29,6 +29,8 @@ def assert_refused(folder: Path, words: list[object], code: int, cause: str) -> 
     [
         (["--nmae", "ada"], USAGE, "--nmae"),
         (["--name", ""], USAGE, "--name: it is empty"),
+        (["--name", "--json"], USAGE, "--name: it has no value"),
+        (["--state-dir", "--name=ada"], USAGE, "--state-dir: it has no value"),
         (["--listen", "7000"], USAGE, "--listen: '7000' is not an address"),
         (["--uplink-kbps", "-5"], USAGE, "--uplink-kbps: '-5' is not a whole number"),
         (["--max-children", "1e3"], USAGE, "--max-children: '1e3' is not a whole number"),
@@ -48,7 +50,7 @@ def test_a_bad_command_rendezvous_or_invite(call: Call) -> None:
     call.gather(1)
     assert_refused(call.folder, ["strat"], USAGE, "strat")
     assert_refused(call.folder, ["start"], USAGE, "--rendezvous is required")
-    assert_refused(call.folder, ["start", "--rendezvous", "localhost"], FAILED, "no port")
+    assert_refused(call.folder, ["start", "--rendezvous", "localhost"], USAGE, "no port")
     assert_refused(call.folder, ["start", "--rendezvous", "0.0.0.0:7"], FAILED, "others can reach")
     assert_refused(call.folder, ["join", call.invite[:-3]], FAILED, "cut short or mistyped")
     assert not (call.folder / "default").exists()
@@ -61,6 +63,17 @@ def test_a_piece_of_an_invite_that_begins_with_a_dash_is_no_option(call: Call) -
     assert_refused(call.folder, [*pieces, "--Name", "bo"], USAGE, "--Name")
     for start in "-h", "--":
         assert_refused(call.folder, ["join", start + call.invite[4:]], FAILED, "not an invite")
+
+
+def test_a_word_that_is_no_part_of_the_invite_is_named(call: Call) -> None:
+    call.gather(1)
+    for words, stray in [
+        ([call.invite, "--name", "Ada", "Lovelace"], "Lovelace"),
+        (["--name", "Kaiser", "Wilhelm", call.invite[:3], call.invite[3:]], "Wilhelm"),
+        (["--name", "Taro", "山田", call.invite], "山田"),  # an invite's parser skips such text
+    ]:
+        join: list[object] = ["join", "--listen", "127.0.0.1:0", *words]
+        assert_refused(call.folder, join, USAGE, f"'{stray}' is no part of the invite")
 
 
 def test_a_swarms_numbers_are_decimal(tmp_path: Path) -> None:
@@ -92,7 +105,7 @@ def test_a_state_folder_that_cannot_be_used(call: Call) -> None:
     (ada,) = call.gather(1)
     ada.chat().acked()
     join: list[object] = ["join", call.invite, "--state-dir", ada.state_dir]
-    assert_refused(call.folder, join, FAILED, "in use by another process")
+    assert_refused(call.folder, join, FAILED, "in use by another process. Each member needs")
     ada.stop()
     ada.run.process.wait()
 

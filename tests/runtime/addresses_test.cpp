@@ -21,6 +21,7 @@ TEST(Addresses, EachMistakeIsNamed) {
            {"[::1]", "no port"},
            {":5000", "no host"},
            {"::1:5000", "brackets"},
+           {"rtp://127.0.0.1:5004", "leave out 'rtp://'"},
            {"a:65536", "0 to 65535"},
            {"a:-1", "0 to 65535"},
            {"a:80x", "0 to 65535"},

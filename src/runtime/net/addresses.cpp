@@ -10,6 +10,7 @@
 #include <charconv>
 #include <cstring>
 #include <memory>
+#include <sstream>
 
 #include "runtime/os/descriptor.h"
 #include "runtime/text/text.h"
@@ -36,6 +37,9 @@ HostPort parse_host_port(std::string_view text) {
     return std::runtime_error(
         fmt::format("'{}' is not an address (ADDR:PORT): {}", printable(text), cause));
   };
+  if (const size_t end = text.find("://"); end != std::string_view::npos) {
+    throw bad(fmt::format("leave out '{}://'", printable(text.substr(0, end))));
+  }
   const size_t colon = text.rfind(':');
   if (colon == std::string_view::npos || text.ends_with(']')) throw bad("it has no port");
 
@@ -54,6 +58,13 @@ HostPort parse_host_port(std::string_view text) {
   const auto [end, error] = std::from_chars(text.data() + colon + 1, text.end(), port);
   if (error != std::errc{} || end != text.end()) throw bad("the port must be from 0 to 65535");
   return {std::string(host), port};
+}
+
+std::vector<HostPort> parse_host_ports(std::string_view list) {
+  std::vector<HostPort> all;
+  std::istringstream items{std::string(list)};
+  for (std::string item; std::getline(items, item, ',');) all.push_back(parse_host_port(item));
+  return all;
 }
 
 std::vector<Address> resolve(const HostPort& where) {

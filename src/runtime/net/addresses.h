@@ -19,6 +19,8 @@ struct HostPort {
 
 // These throw std::runtime_error, naming the cause. IPv6 addresses are written [::1]:5000.
 HostPort parse_host_port(std::string_view text);
+// With commas between.
+std::vector<HostPort> parse_host_ports(std::string_view list);
 // Every address of the host, best first. May wait for the name service.
 std::vector<Address> resolve(const HostPort& where);
 // The host's IPv4 address if it has one, since that is where media tools listen by default.

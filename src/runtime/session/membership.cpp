@@ -4,7 +4,6 @@
 #include <pwd.h>
 
 #include <algorithm>
-#include <sstream>
 
 #include "core/crypto/cipher_suite.h"
 #include "runtime/os/entropy.h"
@@ -42,9 +41,7 @@ std::string login_name() {
 
 Invite new_invite(std::string_view rendezvous) {
   Invite invite{Reader(random_secret()).fixed<uint64_t>(), random_secret()};
-  std::istringstream list{std::string(rendezvous)};
-  for (std::string item; std::getline(list, item, ',');) {
-    const HostPort server = parse_host_port(item);
+  for (const HostPort& server : parse_host_ports(rendezvous)) {
     if (server.port == 0) fail("the rendezvous {} needs its real port, not 0", to_string(server));
     if (std::ranges::count(invite.rendezvous, server) == 0) invite.rendezvous.push_back(server);
   }

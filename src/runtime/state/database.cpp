@@ -23,7 +23,8 @@ void Database::check(int result) const {
     case SQLITE_DONE:
       return;
     case SQLITE_BUSY:
-      throw DatabaseError("it is in use by another process");
+      throw DatabaseError(
+          "it is in use by another process. Each member needs its own name and folder");
     case SQLITE_FULL:
       throw DatabaseError("the disk is full");
     case SQLITE_IOERR:
