@@ -88,5 +88,12 @@ TEST_F(RoundTrip, DoesNotTakeAStallForALongerPath) {
   EXPECT_LT(converse(2s), 350ms);
 }
 
+TEST_F(RoundTrip, IsHardlyMovedByTheAnswersThatALongPauseHeld) {
+  const Time wakes = mesh.now() + 2500ms;
+  hold_packets([&] { return std::max(wakes - mesh.now(), Duration{}); });
+
+  EXPECT_LT(converse(3s), 200ms);
+}
+
 }  // namespace
 }  // namespace lanternhall::mesh

@@ -325,15 +325,20 @@ void Paths::sample_round_trip(Link& link, Duration round_trip) {
   Contact& contact = directory_.contact(link);
   const Duration error = round_trip - contact.round_trip;
   const Duration step = round_trip - std::exchange(link.last_sample, round_trip);
-  const bool apart = context_.now - std::exchange(link.sampled_at, context_.now) >= kSamplesApart;
+  const Time last_sampled = std::exchange(link.sampled_at, context_.now);
+  const bool apart = context_.now - last_sampled >= kSamplesApart;
   const bool leap = link.measured && apart && abs(error) > std::max(kRoundTripLeap, 4 * abs(step));
+  // A pause holds many answers for seconds, and a quiet link would get no samples to undo them.
+  const Duration most = std::max(kRoundTripLeap, contact.round_trip);
+  const Duration believed = leap || last_sampled == kLongAgo ? error : std::min(error, most);
   if (!std::exchange(link.measured, true) || leap) {
-    contact.round_trip = round_trip;
-    contact.round_trip_spread = leap ? std::max(abs(step), round_trip / 16) : round_trip / 4;
-    return;
+    contact.round_trip += believed;
+    contact.round_trip_spread =
+        leap ? std::max(abs(step), round_trip / 16) : contact.round_trip / 4;
+  } else if (apart || error <= most) {
+    contact.round_trip_spread += (abs(believed) - contact.round_trip_spread) / 4;
+    contact.round_trip += believed / 8;
   }
-  contact.round_trip_spread += (std::chrono::abs(error) - contact.round_trip_spread) / 4;
-  contact.round_trip += error / 8;
 }
 
 void Paths::watch(Link& link) {
