@@ -313,18 +313,24 @@ TEST(Messages, EveryTruncatedOneIsCountedAndChangesNothing) {
   ASSERT_THAT(samples, SizeIs(static_cast<size_t>(MessageType::kSubmit) + 1));
 
   // Cut just before its added field, a vote is a whole one of the first release.
-  Bytes& vote = samples[static_cast<uint8_t>(MessageType::kVote)];
-  Reader in(ByteView(vote).subspan(1));
-  auto without_holder = control::read<control::Vote>(in);
-  without_holder.holder = {};
-  Message shorter(Channel::kLog);
-  control::Encoder{shorter}(MessageType::kVote, without_holder);
-  vote.resize(shorter.size());
+  Bytes& sample = samples[static_cast<uint8_t>(MessageType::kVote)];
+  Reader in(ByteView(sample).subspan(1));
+  auto vote = control::read<control::Vote>(in);
+  const auto encoded = [&](const control::LastHolder& holder) {
+    vote.holder.value = holder;
+    Message message(Channel::kLog);
+    control::Encoder{message}(MessageType::kVote, vote);
+    return Bytes(message.written().begin(), message.written().end());
+  };
+  const Bytes first_release = encoded({});
+  sample = encoded({call[3].run(), 1, 1s});
 
   size_t sent = 0;
   for (auto& [type, message] : samples) {
-    for (message.pop_back(); !message.empty(); message.pop_back(), ++sent) {
+    for (message.pop_back(); !message.empty(); message.pop_back()) {
+      if (message == first_release) continue;
       call[2].receive(call[3].run(), call[2].run().boot, message);
+      ++sent;
     }
   }
   call.run_for(1s);
