@@ -44,16 +44,16 @@ const char* explain(AbortReason reason, const Refusal* refusal) {
 }  // namespace
 
 void Moves::submit(const Request& request) {
-  const Member* named = around_.log.roster().find(request.target);
-  if (requested_) {
-    around_.answer(request.id, "another move is under way");
-  } else if (!request.target.empty() && named == nullptr) {
-    around_.answer(request.id, "no member has that name");
-  } else {
-    requested_ = {request.id, named != nullptr ? named->id : kNobody,
-                  around_.now() + kObstacleWait};
-    start_requested();
+  if (requested_) return around_.answer(request.id, "another move is under way");
+  name_wait_.hold(request);
+  advance_request();
+}
+
+void Moves::advance_request() {
+  if (const auto named = name_wait_.take()) {
+    requested_ = {named->id, named->member, around_.now() + kObstacleWait};
   }
+  if (requested_ && !requested_->begun) start_requested();
 }
 
 void Moves::start_requested() {
@@ -153,7 +153,7 @@ void Moves::on_aborted(const Attempt& attempt, AbortReason reason, const Refusal
 }
 
 void Moves::tick() {
-  if (requested_ && !requested_->begun) start_requested();
+  advance_request();
   const Time now = around_.now();
   std::erase_if(failures_, [&](const Failure& failure) { return now - failure.at > kRetryAfter; });
   // A relayed edge spends a third member's uplink, which no slot accounts for.

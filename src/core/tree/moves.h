@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "core/tree/handoff.h"
+#include "core/tree/name_wait.h"
 #include "core/tree/survey.h"
 
 namespace lanternhall::tree {
@@ -45,6 +46,7 @@ class Moves {
     bool reservation;  // of a slot for the next term, and not a move
   };
 
+  void advance_request();
   void start_requested();
   const char* passing_obstacle_to(MemberId target) const;
   void answer(const char* failure);
@@ -53,6 +55,7 @@ class Moves {
   Upstream& upstream_;
   Handoff& handoff_;
   const Survey& survey_;
+  NameWait name_wait_{around_};
   std::optional<Requested> requested_;
   std::vector<Failure> failures_;
   uint64_t advice_taken_ = 0;

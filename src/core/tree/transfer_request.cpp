@@ -26,23 +26,20 @@ const char* explain(TransferFailure failure) {
 }  // namespace
 
 void TransferRequest::submit(const Request& request) {
+  if (pending_) return around_.answer(request.id, explain(TransferFailure::kBusy));
+  name_wait_.hold(request);
+  tick();
+}
+
+void TransferRequest::begin(RequestId request, MemberId to) {
   const ControlLog& log = around_.log;
-  const Member* target = log.roster().find(request.target);
-  if (pending_) {
-    around_.answer(request.id, explain(TransferFailure::kBusy));
-  } else if (!request.target.empty() && target == nullptr) {
-    answer(request.id, "no member has that name");
-  } else if (log.host() == kNobody || log.incarnation() == 0) {
-    answer(request.id, "this peer has not joined yet");
-  } else if (target != nullptr && target->id == log.host()) {
-    answer(request.id, nullptr);
+  if (log.host() == kNobody || log.incarnation() == 0) {
+    answer(request, "this peer has not joined yet");
+  } else if (to == log.host()) {
+    answer(request, nullptr);
   } else {
     const uint64_t number = (log.incarnation() << kIncarnationShift) + ++asked_;
-    pending_ = Pending{request.id,
-                       {log.term(), number, target != nullptr ? target->id : kNobody},
-                       log.host(),
-                       around_.now()};
-    tick();
+    pending_ = Pending{request, {log.term(), number, to}, log.host(), around_.now()};
   }
 }
 
@@ -53,6 +50,7 @@ void TransferRequest::on(MemberId from, const TransferRefusal& refusal) {
 }
 
 void TransferRequest::tick() {
+  if (const auto named = name_wait_.take()) begin(named->id, named->member);
   if (!pending_) return;
   const auto [id, ask, old_host, resend_at] = *pending_;
   const MemberId host = around_.log.host();

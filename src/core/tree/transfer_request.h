@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "core/tree/host_transfer.h"
+#include "core/tree/name_wait.h"
 
 namespace lanternhall::tree {
 
@@ -23,10 +24,12 @@ class TransferRequest {
     Time resend_at;
   };
 
+  void begin(RequestId request, MemberId to);
   void answer(RequestId request, const char* failure);
 
   Surroundings& around_;
   HostTransfer& local_;
+  NameWait name_wait_{around_};
   std::optional<Pending> pending_;
   uint64_t asked_ = 0;
 };
