@@ -141,3 +141,40 @@ Frames on time over 32 s, when for 6 s of them every uplink is 300 kbit/s, so th
 The rest is the climb back: a train raises the figure at most fourfold. With the host alone capped to
 400 kbit/s, frames went from 0.81 to 0.84. While the fault lasts, such a host still keeps more children
 than its audio fits, if they find no other place in time.
+
+## Audio's redundancy on a full uplink
+Audio is never held back, and its redundancy had no price. In searched calls with uplinks capped near
+460 kbit/s, one upload of 80 kbit/s went out at 400 to 900, with the pace already cut to 100: the
+copies caused the loss that asked for them. Now audio gets no spare copies while the pacer is over 100 ms
+in debt, which only audio or a standing queue can bring about.
+
+Every uplink capped for 9 s of 16, in 400 calls of `handoff.toml` (seed 73):
+
+| cap, added delay, loss | audio on time, before and after | `orphaned`, before and after |
+| --- | --- | --- |
+| 460 kbit/s, 300 ms, 6% | 0.455, 0.457 | 120, 65 |
+| 460, 0, 20% | 0.589, 0.613 | 0, 0 |
+| 700, 100, 20% | 0.543, 0.569 | 0, 0 |
+| 600, 300, 30% | 0.458, 0.461 | 19, 15 |
+
+In the orphan that we traced afterwards, the host had eight children and room for the audio of one or two.
+The queue drops the last copies of each packet, so the same child gets nothing.
+
+## Trying a faster pace
+A speaker whose video fills its uplink tries a faster pace every few seconds. At 10% a review, the pace was
+20% too high before a report showed the queue, and audio waited up to 300 ms in it. In the sweep, that
+looked like a fault of whatever handoff came at the same moment.
+
+Of 1,000 drawn scenarios, the 400 with queues of 100 ms or more and video of 900 kbit/s or more. Each cell is
+the share of audio that was late, and the calls with a gap of over 300 ms at a planned strike:
+
+| | seeds from 31000 | seeds from 32000 |
+| --- | --- | --- |
+| as it was | 0.15%, 60 | 0.26%, 97 |
+| steps of a third of the distance from the last limit, from 1% to 10% (chosen) | 0.11%, 56 | 0.19%, 90 |
+| no step while any queue is over 12 ms | 0.14%, 59 | |
+| trains may refute a claim to a fifth, not to 0.4 | 0.13%, 57 | |
+
+We had expected far fewer gaps. Those that we traced afterwards were calls that could not do better: the only
+member with a public address leaves, or the host is behind a symmetric NAT and feeds the rest through one phone.
+The cost is about two seconds more to find that a link is faster than claimed, where no train has found it.

@@ -195,6 +195,24 @@ TEST_F(OneHop, RedundancyStopsWhileMostDatagramsAreLost) {
   EXPECT_GT(rebuilt, before);
 }
 
+TEST_F(OneHop, AudioGetsNoSpareCopiesWhileTheUplinkIsOverdrawn) {
+  one_way = 150ms;
+  loss = 0.3;
+  run(3s);
+  fall_silent();
+  Stream& audio = *near.open(kAudio);
+  const auto datagrams_for = [&](Number number) {
+    parent.sent.clear();
+    outlet.send_to_all(Direction::kFeed, audio,
+                       put(audio, now, number, {0, false, true, true}, 80));
+    return parent.sent.size();
+  };
+
+  EXPECT_GT(datagrams_for(0), 1U);
+  outlet.uplink().charge(now, 10'000'000);
+  EXPECT_EQ(datagrams_for(1), 1U);
+}
+
 TEST(HopPath, DelayThatShowsBothWaysIsAQueueOnlyThroughARelay) {
   for (const Path way : {Path::kDirect, Path::kRelayed}) {
     const Contact contact{.path = way};

@@ -46,6 +46,13 @@ TEST_F(ClaimedUplink, ALastingBacklogShedsLoadBeforeItTriesAFasterPace) {
   EXPECT_GT(pace_kbps(), 3000);
 }
 
+TEST_F(ClaimedUplink, AFasterPaceIsTriedGentlyNearTheClaimAndBoldlyFarFromIt) {
+  stay_saturated_for(4s);
+  EXPECT_LT(pace_kbps(), 3300);
+  stay_saturated_for(6s);
+  EXPECT_GT(pace_kbps(), 9000);
+}
+
 TEST_F(ClaimedUplink, ChildrenThatLeaveDoNotLowerTheFigureAgain) {
   stay_saturated_for(1500ms);
   stay_saturated_for(250ms, 1100);

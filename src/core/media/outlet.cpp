@@ -62,10 +62,12 @@ Hop* Outlet::find(MemberId to, Direction direction) const {
   return nullptr;
 }
 
-float Outlet::scarcity() const {
+Scarcity Outlet::scarcity() const {
+  constexpr float kProhibitive = std::numeric_limits<float>::infinity();
   const bool overloaded =
       backlog_since_ != kNever && context_.now - backlog_since_ > kOverloadAfter;
-  return overloaded ? std::numeric_limits<float>::infinity() : uplink_.scarcity();
+  return {.audio = uplink_.overdrawn(context_.now) ? kProhibitive : 1,
+          .video = overloaded ? kProhibitive : uplink_.scarcity()};
 }
 
 // Video sent into a stall piles up in the modem, and audio would then wait behind all of it.

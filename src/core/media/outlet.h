@@ -82,7 +82,7 @@ class Outlet {
   UplinkEvidence review();
 
  private:
-  float scarcity() const;
+  Scarcity scarcity() const;
   bool link_stalled();
   bool send(Hop& hop, std::optional<Priority> waiting);
   void send_audio(Hop& hop);

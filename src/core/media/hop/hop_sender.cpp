@@ -39,7 +39,7 @@ std::optional<HopSender::BlockId> HopSender::find_block(const Stream& stream, Nu
 }
 
 void HopSender::offer(Stream& stream, const Stream::Slot& slot, uint8_t group_size,
-                      float scarcity) {
+                      Scarcity scarcity) {
   const bool echo = stream.name().speaker == to_;
   if (echo && stream.is_video() && !slot.mark.ends_group()) return;
   const bool alone = echo || !stream.is_video();
@@ -82,17 +82,17 @@ void HopSender::enqueue_spare(BlockId id, uint32_t count, uint32_t choices, Prio
   }
 }
 
-uint32_t HopSender::spare_for(const Block& block, uint32_t needed, float scarcity) const {
+uint32_t HopSender::spare_for(const Block& block, uint32_t needed, Scarcity scarcity) const {
   const Time now = context_.now;
   if (path_.loss() == 0 || !affords_redundancy()) return 0;
   const bool in_time = path_.in_time(now, block.born);
   if (!in_time && (!block.damaged || block.superseded() || !block.stream->is_video())) return 0;
   Odds odds = path_.odds(now, block.born + (in_time ? kPlayable : kDecodable));
-  if (block.stream->is_video()) odds.scarcity = scarcity;
+  odds.scarcity = block.stream->is_video() ? scarcity.video : scarcity.audio;
   return block.size > 1 ? spare_datagrams(needed, odds) : needed * spare_datagrams(1, odds);
 }
 
-Duration HopSender::on_report(const Report& report, float scarcity) {
+Duration HopSender::on_report(const Report& report, Scarcity scarcity) {
   const Duration round_trip = path_.on_report(context_.now, report);
   const Sequence settled = nearest_sequence(report.settled, sent_.first());
   if (!sent_.contains(settled - 1)) return round_trip;
@@ -129,7 +129,7 @@ void HopSender::resolve(const Job& job, bool lost) {
   }
 }
 
-void HopSender::repair(BlockId id, float scarcity) {
+void HopSender::repair(BlockId id, Scarcity scarcity) {
   Block& block = blocks_[id];
   const Time now = context_.now;
   const int needed = block.needed();
@@ -166,8 +166,8 @@ void HopSender::repair(BlockId id, float scarcity) {
   block.repaired = now;
 }
 
-bool HopSender::plan_second_try(BlockId id, float scarcity) {
-  if (!path_.bursty() || scarcity > kScarcityThatForbidsCopies || !affords_redundancy())
+bool HopSender::plan_second_try(BlockId id, Scarcity scarcity) {
+  if (!path_.bursty() || scarcity.video > kScarcityThatForbidsCopies || !affords_redundancy())
     return false;
   const Time due = context_.now + kSecondTryAfter;
   if (!path_.in_time(due, blocks_[id].born) || second_tries_.size() == kMaxBlocks) return false;

@@ -24,9 +24,9 @@ class HopSender {
   const HopPath& path() const { return path_; }
 
   // `group_size` is 0 unless the packet completes its group. `scarcity` prices redundancy.
-  void offer(Stream& stream, const Stream::Slot& slot, uint8_t group_size, float scarcity);
+  void offer(Stream& stream, const Stream::Slot& slot, uint8_t group_size, Scarcity scarcity);
   // Returns the round trip that the report took.
-  Duration on_report(const Report& report, float scarcity);
+  Duration on_report(const Report& report, Scarcity scarcity);
   void drop_video();
   // Arrivals and heartbeats are frequent enough to drive this.
   void enqueue_second_tries();
@@ -114,12 +114,12 @@ class HopSender {
   void enqueue(BlockId id, uint8_t part, Priority priority);
   void enqueue_spare(BlockId id, uint32_t count, uint32_t choices, Priority priority);
   bool affords_redundancy() const { return !strained() && !strain_.flooded(); }
-  uint32_t spare_for(const Block& block, uint32_t needed, float scarcity) const;
+  uint32_t spare_for(const Block& block, uint32_t needed, Scarcity scarcity) const;
   bool is_of_use(const Block& block) const;
   bool is_urgent(const Block& block, Priority priority) const;
-  bool plan_second_try(BlockId id, float scarcity);
+  bool plan_second_try(BlockId id, Scarcity scarcity);
   void resolve(const Job& job, bool lost);
-  void repair(BlockId id, float scarcity);
+  void repair(BlockId id, Scarcity scarcity);
   void write_header(const Sent& sent, uint8_t status, Writer& out);
   Job pick_previous_audio(const Block& block);
 

@@ -4,6 +4,12 @@
 
 namespace lanternhall::media {
 
+// What a redundant datagram of each kind costs, against one on an idle uplink.
+struct Scarcity {
+  float audio = 1;
+  float video = 1;
+};
+
 // What a sender knows when it decides how much redundancy to add.
 struct Odds {
   float loss = 0;

@@ -18,7 +18,10 @@ constexpr uint32_t kReviewsToShed = 4;
 // Trying a faster pace puts audio behind a queue in the modem. A new speaker or a change of host
 // fills the uplink for less than this, so only a load that the tree has not shed is worth the try.
 constexpr uint32_t kReviewsToTryFaster = 8;
-constexpr double kPaceRise = 1.1;
+// As in CUBIC (RFC 9438), it rises slowest near where the link was last found to end.
+constexpr double kShareOfDistance = 1. / 3;
+constexpr double kLeastPaceRise = 0.01;
+constexpr double kMostPaceRise = 0.1;
 constexpr float kCalmLossWeight = 0.15F;
 constexpr float kLossMargin = 0.05F;
 constexpr float kMostLossStep = 0.2F;  // an overflow may show as loss before it shows as delay
@@ -44,6 +47,7 @@ Uplink::Uplink(uint32_t claimed_kbps)
     : ceiling_kbps_(claimed_kbps == 0 ? kUnknownCeilingKbps : std::min(claimed_kbps, kMostKbps)),
       kbps_(claimed_kbps == 0 ? kUnknownKbps : ceiling_kbps_),
       pace_kbps_(claimed_kbps == 0 ? kUnknownPaceKbps : bounded(claimed_kbps * kPaceShare)),
+      limit_kbps_(claimed_kbps),
       measured_(claimed_kbps != 0) {}
 
 bool Uplink::review(Time now, const UplinkEvidence& evidence) {
@@ -98,7 +102,10 @@ void Uplink::review_calm(const UplinkEvidence& evidence) {
       static_cast<float>(evidence.lost) / static_cast<float>(outcomes) - calm_loss_;
   if (saturated_reviews_ >= kReviewsToTryFaster && evidence.strained_hops == 0 &&
       excess < kLossMargin) {
-    pace_kbps_ = bounded(pace_kbps_ * kPaceRise);  // the link takes all that the pacer gives it
+    // The link takes all that the pacer gives it.
+    const double distance = std::abs(1 - 1. * limit_kbps_ / pace_kbps_);
+    const double rise = std::clamp(distance * kShareOfDistance, kLeastPaceRise, kMostPaceRise);
+    pace_kbps_ = bounded(pace_kbps_ * (1 + rise));
   }
   calm_loss_ =
       std::min(calm_loss_ + std::min(excess, kMostLossStep) * kCalmLossWeight, kMostCalmLoss);
@@ -116,7 +123,8 @@ bool Uplink::lower_to(double delivered_kbps) {
 void Uplink::cut(Time now, double delivered_kbps) {
   settles_ = now + kSettleTime;
   const double carried_kbps = delivered_kbps / (1 - calm_loss_);
-  pace_kbps_ = bounded(std::min<double>(carried_kbps, pace_kbps_) * kCut);
+  limit_kbps_ = bounded(std::min<double>(carried_kbps, pace_kbps_));
+  pace_kbps_ = bounded(limit_kbps_ * kCut);
   lower_to(delivered_kbps);
 }
 
@@ -128,8 +136,10 @@ void Uplink::on_claim_refuted(uint32_t kbps) {
 }
 
 bool Uplink::would_quicken(uint32_t kbps) const {
-  return measured_ && kbps * kProbeTrust > pace_kbps_ * kProbeNoise;
+  return measured_ && beats_pace(kbps * kProbeTrust);
 }
+
+bool Uplink::beats_pace(double kbps) const { return kbps > pace_kbps_ * kProbeNoise; }
 
 void Uplink::on_probe_result(uint32_t kbps) {
   const double trusted_kbps = std::min<double>(kbps * kProbeTrust, kbps_ * kMostProbeGain);
@@ -138,7 +148,7 @@ void Uplink::on_probe_result(uint32_t kbps) {
   if (found > kbps_ || !measured_) kbps_ = std::min(found, ceiling_kbps_);
   if (!measured_) {
     pace_kbps_ = bounded(kbps);
-  } else if (trusted_kbps > pace_kbps_ * kProbeNoise) {
+  } else if (beats_pace(trusted_kbps)) {
     pace_kbps_ = bounded(trusted_kbps);
   }
   pace_kbps_ = std::max(pace_kbps_, bounded(kbps_ * kPaceShare));

@@ -32,6 +32,8 @@ class Uplink {
     bytes_ += wire_bytes;
   }
   bool open(Time now) const { return busy_until_ - now < kLongestBurst; }
+  // A queue stands that holding video back does not clear at once, as when audio alone is too much.
+  bool overdrawn(Time now) const { return busy_until_ - now > kOverdraft; }
   Time reopens() const { return busy_until_ - kShortestQueue; }
 
   // Call a few times a second. True if it lowered the figure.
@@ -45,17 +47,20 @@ class Uplink {
  private:
   static constexpr Duration kLongestBurst = 20ms;
   static constexpr Duration kShortestQueue = 8ms;
+  static constexpr Duration kOverdraft = 100ms;
   // Audio is never held back, and what it sends beyond this was dropped, so video need not wait.
   static constexpr Duration kLongestQueue = 1s;
 
   bool review_trial(Time now, const UplinkEvidence& evidence);
   void review_calm(const UplinkEvidence& evidence);
+  bool beats_pace(double kbps) const;
   bool lower_to(double delivered_kbps);
   void cut(Time now, double delivered_kbps);
 
   uint32_t ceiling_kbps_;
   uint32_t kbps_;
   uint32_t pace_kbps_;
+  uint32_t limit_kbps_;               // the claim, or what the link carried at the last cut
   uint32_t trial_kbps_ = UINT32_MAX;  // a slower pace, while loss is on trial
   bool measured_;
   Time busy_until_ = kLongAgo;
