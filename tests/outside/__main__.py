@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 from tests.outside.history import History
 from tests.outside.judge import findings, judge
-from tests.outside.plan import Plan, disk_plan, full_plan, thin_plan, tiny_plan
+from tests.outside.plan import Plan, aftermath_plan, disk_plan, full_plan, thin_plan, tiny_plan
 from tests.outside.record import read_record
 from tests.outside.recorder import record_call
 from tests.outside.summary import Summary
@@ -28,7 +28,9 @@ KINDS = {"large": Kind(full_plan, 60, 2), "small": Kind(full_plan, 6, 6),
          "pairs": Kind(tiny_plan, 2, 2), "trios": Kind(tiny_plan, 3, 2),
          "thin": Kind(thin_plan, 8, 2),
          "pair-disks": Kind(disk_plan, 2, 2), "trio-disks": Kind(disk_plan, 3, 2),
-         "huge": Kind(full_plan, 128, 0)}
+         "huge": Kind(full_plan, 128, 0),
+         "aftermath": Kind(aftermath_plan, 6, 2), "trio-aftermath": Kind(aftermath_plan, 3, 2),
+         "large-aftermath": Kind(aftermath_plan, 20, 2)}
 
 
 def judge_file(path: Path) -> Summary:

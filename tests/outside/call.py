@@ -38,6 +38,7 @@ class Call:
         self.invite = ""
         self.seats: dict[int, Member] = {}
         self.processes: list[Process] = []  # Those that have ended too.
+        self.struck: int | None = None  # The seat of the last fault's victim.
         self._leaf_seats = plan.leaf_seats
         self._uplinks_kbps = plan.uplinks_kbps
         self._program = program
@@ -72,6 +73,7 @@ class Call:
             "voter": member is not host and member.process.last("stats", "voter"),
             "speaker": member.seat < SPEAKERS,
             "moderator": member.moderator,
+            "struck": member.seat == self.struck,
         }[role]]
         return self.draw.choice(fitting or free) if free else None
 

@@ -2,6 +2,7 @@
 
 import random
 from dataclasses import dataclass
+from itertools import cycle
 
 LOSSES = (0, 10, 20)
 SPEAKERS = 3  # One more than two faults can silence. Seat 0 also sends video.
@@ -174,6 +175,27 @@ def thin_plan(seed: int, size: int) -> Plan:
     episodes = [Episode("planned", loss, (step,)) for step in 2 * steps for loss in LOSSES]
     draw.shuffle(episodes)
     return Plan(seed, size, FAR_LINKS, tuple(episodes), uplinks_kbps=(THIN_KBPS,))
+
+
+def aftermath_plan(seed: int, size: int) -> Plan:
+    """Each fault, short and long, and next a change with no loss, which shows what it left behind.
+
+    The `struck` member is the fault's victim, or the newcomer in its seat.
+    """
+    draw = random.Random(f"{seed}/{size}")
+    changes = [Episode("planned", 0, (Step(action, role),)) for action, role in (
+        ("transfer", "struck"), ("transfer", "struck"), ("transfer", "host"), ("leave", "host"),
+        ("kick", "host"), ("adopt", "struck"), ("move", "struck"), ("leave", "struck"),
+        ("leave", "relay"))]
+    changes += 2 * [Episode("faults", 0, (Step("restart_intact", "host", seconds=3),))]
+    faults = [Step(action, draw.choice(("host", "relay", "voter", "speaker")), 0.5,
+                   draw.choice(lengths) * draw.uniform(1, 1.3))
+              for action in FAULTS for lengths in ((0.1, 0.4, 1.2), (3, 3, 7))]
+    draw.shuffle(faults)
+    episodes: list[Episode] = []
+    for fault, change in zip(faults, cycle(changes)):
+        episodes += [Episode("faults", draw.choice(LOSSES), (fault,)), change]
+    return Plan(seed, size, HOME_LINKS if seed % 4 else None, tuple(episodes))
 
 
 def short_plan(seed: int) -> Plan:

@@ -27,6 +27,8 @@ class Steps:
         member = self._call.pick("speaker" if step.action == "mute" else step.role, but=spared)
         if member is None:
             return
+        if step.action in FAULTS:
+            self._call.struck = member.seat
         if step.action.startswith("restart_"):
             await self._restart(member, step)
         elif step.action.startswith(("mislay_", "risk_")):
@@ -135,6 +137,12 @@ class Steps:
         target = self._call.pick("leaf", but=(mover, parent))
         if mover and target:
             await mover.process.ask("move", to=target.name)
+
+    async def _adopt(self, member: Member, _: Step) -> None:
+        mover = self._call.pick("leaf", but=(member, self._call.host(),
+                                             *self._call.children(member)))
+        if mover:
+            await mover.process.ask("move", to=member.name)
 
     async def _doomed_move(self, _: Member, step: Step) -> None:
         target = self._call.pick("leaf")
