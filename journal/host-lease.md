@@ -40,3 +40,10 @@ Short, raised on evidence. Its price is about one needless change for each call 
 Wi-Fi, and one to four when bursts of loss set in. Under bursts that misses the aim of 0.5 changes a
 call-hour: nothing can be learned before the first burst, so only a long lease from the start would
 meet it.
+
+## Freezes that no patience covers
+An outside run saw a gap of 803 ms at a host's death. Its plan had frozen two earlier hosts, for 1.5 s and, 12 s
+before the death, for 1.4 s. The first raised the patience to 400 ms and the second doubled it, although neither
+figure would have covered such a freeze, and viewers are better off when such a host is replaced. A story with those two
+freezes gave a gap of 730 ms. A stall of over 800 ms and twice the patience now teaches nothing. Wi-Fi stalls are shorter, and
+bursts-50.toml and bursts-200.toml (scale 0.002, seed 7711) gave the same results as before.

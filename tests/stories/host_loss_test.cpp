@@ -91,6 +91,22 @@ TEST_F(HostLoss, AfterOneNeedlessChangeTheCallBearsSuchStalls) {
   EXPECT_EQ(elections(), 1U);
 }
 
+TEST_F(HostLoss, HostsThatFrozeForLongDoNotSlowTheNextFailover) {
+  for (const Duration calm : {60s, 12s}) {
+    call.pause(call.host(), 1400ms);
+    call.run_for(calm);
+  }
+  const std::string host = call.host();
+  const std::string listener = host == "gus" ? "eli" : "gus";
+  call.give_floor(host == "fay" ? "di" : "fay");
+  call.run_for(500ms);
+  call.mark();
+  call.kill(host);
+  call.run_for(2s);
+
+  EXPECT_LT(call.gap(listener), 333ms);
+}
+
 TEST_F(HostLoss, ACutOffHostFallsSilentAndSaysSo) {
   call.partition({"ada", "gus"});
   call.run_for(6s);

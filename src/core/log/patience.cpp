@@ -65,7 +65,9 @@ Duration Patience::take_stall(Time now) {
   return now - stall.ended + stall.length > kMostPatience ? Duration{} : stall.length;
 }
 
+// A host that froze for far longer was rightly replaced, and no rise would have covered that.
 void Patience::on_false_alarm(Duration silence, Time now) {
+  if (silence > 2 * std::max(value_, kLongestStall)) return;
   learn(std::min(silence, std::max(2 * value_, kLongestStall)), now);
 }
 
