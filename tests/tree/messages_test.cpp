@@ -37,14 +37,14 @@ TEST(TreeMessages, ARescueSurvivesTheWireButNoTruncationDoes) {
 
 TEST(TreeMessages, AHailReplyOfTheFirstReleaseLacksOnlyItsLastField) {
   Message message(Channel::kTree);
-  encode(message, HailReply{true, false, true});
+  encode(message, HailReply{true, false, {true}});
 
   Reader whole(message.written());
-  EXPECT_EQ(std::get<HailReply>(decode_message(whole).value()).has_audio_room, true);
+  EXPECT_TRUE(std::get<HailReply>(decode_message(whole).value()).has_audio_room.value);
   Reader older(message.written().first(message.size() - 1));
   const HailReply reply = std::get<HailReply>(decode_message(older).value());
   EXPECT_TRUE(reply.ahead);
-  EXPECT_EQ(reply.has_audio_room, std::nullopt);
+  EXPECT_FALSE(reply.has_audio_room.value);
 }
 
 TEST(TreeMessages, ALeaseBeyondTheLongestIsMalformed) {

@@ -36,12 +36,6 @@ class ShortList {
   size_t size_ = 0;
 };
 
-// A message's last field, which the first release neither sends nor reads. It is left out if empty.
-template <class T>
-struct Added {
-  T value{};
-};
-
 // A struct lists its fields once, in `static void fields(auto& self, auto& codec)`, for both ways.
 class Encoder {
  public:
@@ -65,7 +59,7 @@ class Encoder {
   }
   template <class T>
   void put(const Added<T>& field) {
-    if (field.value != T{}) put(field.value);
+    if (field.worth_sending()) put(field.value);
   }
   template <class T>
   void put(const T& value) {

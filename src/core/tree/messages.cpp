@@ -11,8 +11,8 @@ constexpr size_t kProbePaddingBytes = 1100;
 constexpr uint64_t kLargestCount = std::numeric_limits<uint16_t>::max();
 
 void put(Writer& out, std::unsigned_integral auto value) { out.varint(value); }
-void put(Writer& out, std::optional<bool> last) {
-  if (last) out.flag(*last);
+void put(Writer& out, Added<bool> last) {
+  if (last.worth_sending()) out.flag(last.value);
 }
 void put(Writer& out, MemberId member) { out.fixed(member); }
 void put(Writer& out, RefusalReason reason) { out.fixed(reason); }
@@ -36,8 +36,8 @@ Enum take_enum(Reader& in, Enum last) {
 }
 
 void take(Reader& in, bool& value) { value = in.flag(); }
-void take(Reader& in, std::optional<bool>& last) {
-  if (in.remaining() > 0) last = in.flag();
+void take(Reader& in, Added<bool>& last) {
+  if (in.remaining() > 0) last.value = in.flag();
 }
 void take(Reader& in, uint32_t& value) { value = in.varint_up_to(kLargestCount); }
 void take(Reader& in, uint64_t& value) { value = in.varint(); }

@@ -88,7 +88,7 @@ struct Hail {
 struct HailReply {
   bool ahead = false;  // has packets from the host that the asker has not
   bool has_room = false;
-  std::optional<bool> has_audio_room;  // the first release does not say
+  Added<bool> has_audio_room;
   auto fields() { return std::tie(ahead, has_room, has_audio_room); }
 };
 

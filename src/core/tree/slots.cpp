@@ -198,7 +198,8 @@ void Slots::on(MemberId from, const Hail& hail) {
   });
   around_.send(from,
                HailReply{upstream_.fed() && upstream_.position().leads(hail.position, kRescueLead),
-                         firm < room().most, firm < room().audio_only});
+                         firm < room().most,
+                         {firm < room().audio_only}});
 }
 
 void Slots::commit(Slot& slot, const Position& position, ByteView cursors) {
