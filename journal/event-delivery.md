@@ -77,3 +77,58 @@ seeds of 6,000 deliveries):
 | a refusal resends it, and uses up a repeat (chosen) | 130-140 | 155-185 |
 
 The last sends nothing to members that have merely lost their replies.
+
+## Busy chat in a large call
+A call of 128 whose host had 10 Mbit/s admitted 2 kB of chat a second, members wrote 2.6 kB, and lines waited
+up to 36 s. The test network limits no rate, which hid the worse half: in the simulator that chat also
+broke the video. Admission counted one copy for each member, a fifth of the uplink. With headers, repeats and
+unconfirmed entries carried again, the host sent 3.7 Mbit/s, in unpaced bursts of 127 datagrams.
+
+| option | verdict |
+| --- | --- |
+| Let requests use what media leaves | A host of 128 is full of children, so nothing is left when it matters |
+| Count the true cost | Protects the video, and doubles the waits |
+| Pass entries down the tree | The log would depend on the tree, and every relay would need loss repair with state for each child |
+| Deputies push to their members | The same state, in fewer peers |
+| Members fetch from deputies, and those from the host | Kept. An answer needs no state, a loss is mended by the next fetch, and the fallback is the same message to the host |
+
+Rate-limited uplinks, video at 900 kbit/s, 30 s of chat with one line in seven of 850 bytes. One seed, on which
+the design was developed. Each cell has the p50 and p99 from writing to applying in ms, the host's log traffic in
+kbit/s, and frames on time.
+
+| members, uplink, lines a second | before | after |
+| --- | --- | --- |
+| 128, 10 Mbit/s, 20 | 355 / 20,695; 3,665; 0.793 | 220 / 330; 723; 1.000 |
+| the same at 20% loss | 710 / 8,335; over 2,151; 0.306 | 280 / 705; 1,186; 0.992 |
+| 128, 10 Mbit/s, 200 | 852 lines admitted; over 3,328; 0.322 | 1,498 lines; 1,400; 1.000 |
+| the same at 20% loss | 630 lines; over 4,025; 0.126 | 1,001 lines; 1,683; 0.945 |
+| 128, 10 Mbit/s, 3 short ones | 155 / 325; 1,170; 1.000 | 210 / 310; 248; 1.000 |
+| 60, 10 Mbit/s, 20 | 165 / 2,015; 2,819; 1.000 | 225 / 335; 647; 1.000 |
+| 60, 30 Mbit/s, 20, at 20% loss | 135 / 335; 4,318; 1.000 | 235 / 555; 2,051; 1.000 |
+| 20, 3 Mbit/s, 20 | 835 / 13,705; 1,410; 0.881 | 245 / 2,035; 494; 1.000 |
+
+The price is 60 to 100 ms at the median, and about 35 kbit/s at the average member. The calls of 60 at 20% loss also had an
+order each second, which took 35 / 120 / 210 ms (p50 / p99 / worst) before and 30 / 145 / 210 after. With 10 Mbit/s those
+were 55 / 1,190 / 2,035 and are 50 / 330 / 545: an order still costs the host a datagram or two for each member at once.
+
+What went wrong on the way:
+- With the deputies' answers lost, everyone turned to the host, whose answers filled its uplink, so that the deputies
+  fell behind too. Answers are now rationed, and deputies come first.
+- The host waited for a member to confirm its source before it stopped sending. The onset of a flood then cost 2% of frames.
+- Scaling the admitted rate by (1 - loss)^2 raised frames under a flood at 20% loss only from 0.88-0.98 to 0.94-0.99
+  (four seeds), and made ordinary lines wait 10 s. Dropped. A full host at 20% loss has no room for both.
+
+## A long log under loss
+A newcomer got 10 datagrams for each round trip, and all of them again after a timeout. At 20% loss nearly every
+window had a hole. A refusal already names the datagram that came early, and members keep those, so only the lost
+ones need to go again, with no new field. Seconds for 790 kB, the median of six seeds, at 0 / 20% loss:
+
+| | 10 Mbit/s, 42 ms | 10 Mbit/s, 162 ms | 3 Mbit/s | 1.5 Mbit/s, nearly full of media |
+| --- | --- | --- | --- | --- |
+| as it was | 3.5 / 12.2 | 13.2 / 39.2 | 4.3 / 16.0 | 10.9 / 24.6 |
+| only the lost again, in a window for 30% of the uplink | 3.2 / 5.3 | 6.1 / 9.4 | 13.0 / 21.0 | 18.6 / 31.7 |
+| and paced, by what other traffic leaves (chosen) | 1.3 / 2.1 | 3.6 / 6.2 | 5.6 / 8.5 | 15.5 / 20.9 |
+
+Thin uplinks without loss are slower than they were. At 1.5 Mbit/s the old bursts delayed 7% of another member's media past
+200 ms, and now none. Pacing alone sent a 1 Mbit/s downlink the log 2.5 to 3.7 times over, so a window that shrinks
+when the round trip rises stays: 12 s and 1.02 times, against 19 s and 1.6 times before.

@@ -325,6 +325,15 @@ TEST(Messages, EveryTruncatedOneIsCountedAndChangesNothing) {
   const Bytes first_release = encoded({});
   sample = encoded({call[3].run(), 1, 1s});
 
+  samples[static_cast<uint8_t>(MessageType::kAppendReply)].pop_back();  // likewise
+  const auto add_sample = [&](const auto& body) {
+    Message message(Channel::kLog);
+    control::Encoder{message}(body.kType, body);
+    samples[message.written()[0]] = {message.written().begin(), message.written().end()};
+  };
+  add_sample(control::Fetch{});
+  add_sample(control::Fetched{});
+
   size_t sent = 0;
   for (auto& [type, message] : samples) {
     for (message.pop_back(); !message.empty(); message.pop_back()) {

@@ -67,6 +67,10 @@ std::string spell(ByteView message) {
       return spell_as<TurnedAway>("turned away", in);
     case MessageType::kSubmit:
       return spell_as<Submit>("submit", in);
+    case MessageType::kFetch:
+      return spell_as<Fetch>("fetch", in);
+    case MessageType::kFetched:
+      return spell_as<Fetched>("fetched", in);
   }
   return "malformed";
 }

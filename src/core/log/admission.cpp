@@ -9,11 +9,7 @@ constexpr Position kMostUncommitted = 1024;
 constexpr Duration kExpireForNameAfter = 5s;
 constexpr Duration kSweepInterval = 1s;
 
-// Requests may take a fifth of the host's uplink, and one member's a tenth.
-constexpr double kShareOfUplink = 0.2;
 constexpr double kLeastSharers = 2;
-constexpr double kLeastUplinkKbps = 2'000;
-constexpr double kMostLogBytesPerSecond = 128'000;
 constexpr Duration kBurst = 250ms;
 
 }  // namespace
@@ -75,6 +71,7 @@ void Admission::poll(Alarm& alarm) {
     }
   }
   alarm.no_later_than(next_sweep_);
+  deputies_.poll(alarm);
 }
 
 uint64_t Admission::next_request(const Account& author) const {
@@ -107,6 +104,7 @@ bool Admission::on_submit(const Contact& from, const Submit& submit) {
     if (request->number != next) continue;
     if (!has_room() || !clear_the_way(*request) || !charge(from.id, body.size())) break;
     replication_.append(body);
+    if (request->kind == EntryKind::kChat) deputies_.on_chat(body.size());
     ++next;
   }
   return true;
@@ -143,12 +141,7 @@ bool Admission::clear_the_way(const Entry& request) {
 // Senders pay off what they have put in the log at one pace, so a light one never waits for a
 // flood.
 bool Admission::charge(MemberId author, size_t bytes) {
-  const double uplink_kbps =
-      std::max<double>(replica_.transport.self().profile.uplink_kbps, kLeastUplinkKbps);
-  const auto copies = static_cast<double>(1 + replication_.members().size());
-  const double bytes_per_second =
-      std::min(uplink_kbps * 1000 / 8 * kShareOfUplink / copies, kMostLogBytesPerSecond);
-  const double each = bytes_per_second / std::max<double>(debts_.size(), kLeastSharers);
+  const double each = deputies_.bytes_per_second() / std::max<double>(debts_.size(), kLeastSharers);
   const double paid = each * to_seconds(replica_.now() - std::exchange(paid_at_, replica_.now()));
   for (auto& [sender, debt] : debts_) debt -= paid;
   std::erase_if(debts_, [](const auto& sender) { return sender.second <= 0; });

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "core/log/deputies.h"
 #include "core/log/seating.h"
 
 namespace lanternhall::control {
@@ -11,7 +12,10 @@ namespace lanternhall::control {
 class Admission {
  public:
   Admission(Replica& replica, Replication& replication, Seating& seating)
-      : replica_(replica), replication_(replication), seating_(seating) {}
+      : replica_(replica),
+        replication_(replication),
+        seating_(seating),
+        deputies_(replica, replication) {}
 
   void on_knock(const Contact& from, const Knock& knock);
   // False if the message is malformed.
@@ -32,6 +36,7 @@ class Admission {
   Replica& replica_;
   Replication& replication_;
   Seating& seating_;
+  Deputies deputies_;
   std::map<MemberId, double> debts_;  // bytes of each sender that its share has yet to cover
   Time paid_at_ = kLongAgo;
   std::map<BootId, Time> claimed_at_;  // when a run first asked for a name that is in use

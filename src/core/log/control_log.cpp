@@ -57,6 +57,10 @@ void ControlLog::on_message(const Contact& from, Reader& body) {
       return receive<TurnedAway>(from, body);
     case MessageType::kSubmit:
       return receive<Submit>(from, body);
+    case MessageType::kFetch:
+      return receive<Fetch>(from, body);
+    case MessageType::kFetched:
+      return receive<Fetched>(from, body);
   }
   body.fail();
 }
@@ -140,6 +144,17 @@ bool ControlLog::handle(const Contact& from, const TurnedAway& refusal) {
 
 bool ControlLog::handle(const Contact& from, const Submit& submit) {
   return !leader_ || leader_->on_submit(from, submit);
+}
+
+bool ControlLog::handle(const Contact& from, const Fetch& fetch) {
+  follower_.fetcher().on_fetch(from, fetch);
+  return true;
+}
+
+bool ControlLog::handle(const Contact& from, const Fetched& fetched) {
+  if (!well_formed(fetched)) return false;
+  follower_.on_fetched(from.id, fetched);
+  return true;
 }
 
 void ControlLog::on_restart(MemberId member) {
@@ -294,6 +309,7 @@ void ControlLog::poll_roles() {
       leader_ = std::make_unique<Leader>(replica_, std::move(*mandate));
     } else {
       joiner_.poll(alarm_);
+      follower_.fetcher().poll(alarm_);
     }
   }
   offer_requests();

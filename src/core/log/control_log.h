@@ -96,6 +96,8 @@ class ControlLog {
   bool handle(const Contact& from, const control::Directions& directions);
   bool handle(const Contact& from, const control::TurnedAway& refusal);
   bool handle(const Contact& from, const control::Submit& submit);
+  bool handle(const Contact& from, const control::Fetch& fetch);
+  bool handle(const Contact& from, const control::Fetched& fetched);
 
   bool stopped() const { return standing_ > Standing::kMember; }
   void start();

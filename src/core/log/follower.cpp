@@ -1,29 +1,13 @@
 #include "core/log/follower.h"
 
 namespace lanternhall::control {
-namespace {
-
-constexpr size_t kMostEarlyMessages = 16;
-
-}  // namespace
-
-bool well_formed(const Append& append) {
-  Reader in(append.entries);
-  Term previous = append.previous.term;
-  while (in.remaining() > 0) {
-    const Term term = in.varint_up_to(append.term);
-    if (!decode(in.blob()) || term < previous) return false;
-    previous = term;
-  }
-  return true;
-}
 
 void Follower::on_append(const Seat& leader, const Append& append) {
   const MemberId from = leader.member;
   if (term_ != append.term) {
     stalled_ = replica_.patience.take_stall(replica_.now());
     term_ = append.term;
-    matched_ = reported_stored_ = notice_ = 0;
+    matched_ = announced_ = reported_stored_ = notice_ = 0;
     early_.clear();
     replica_.patience.begin_following();
   }
@@ -44,15 +28,12 @@ void Follower::on_append(const Seat& leader, const Append& append) {
     replica_.set_succession(append.succession);
   }
   replica_.set_incarnation(append.incarnation);
+  fetcher_.set_source(append.source.value);
 
-  const bool fits = holds(append.previous);
-  if (fits) {
-    take_entries(append.previous.position, append.entries);
-    take_early_entries();
-  } else if (!append.entries.empty() && early_.size() < kMostEarlyMessages) {
-    early_[append.previous].assign(append.entries.begin(), append.entries.end());
-  }
-  replica_.commit = std::max(replica_.commit, std::min(append.commit, matched_));
+  const bool fits = take_or_keep(append.previous, append.entries);
+  if (!fits) fetcher_.hurry();
+  announced_ = std::max(announced_, append.commit);
+  replica_.commit = std::max(replica_.commit, std::min(announced_, matched_));
   // Another host announces only what is safe.
   if (replica_.second_copy.holds_back(append.commit)) replica_.second_copy.on_stored();
   if (asked_to_vote_) replica_.store.hurry();
@@ -67,6 +48,20 @@ void Follower::on_append(const Seat& leader, const Append& append) {
   }
   // The successor's first packet waits for the release.
   replica_.send(from, reply, releasing ? 1 + replica_.copies_for(from) : 1);
+}
+
+// What is committed by this term is in its leader's log, so it counts as if that had sent it.
+void Follower::on_fetched(MemberId from, const Fetched& fetched) {
+  if (!fetcher_.fetching() || fetched.term != term_ || term_ != replica_.store.term()) return;
+  take_or_keep(fetched.previous, fetched.entries);
+  Position last = fetched.previous.position;
+  for (Reader in(fetched.entries); in.remaining() > 0; ++last) {
+    in.varint();
+    in.blob();
+  }
+  announced_ = std::max(announced_, last);
+  replica_.commit = std::max(replica_.commit, std::min(announced_, matched_));
+  fetcher_.on_answer(from, fetched.stamp);
 }
 
 void Follower::on_write_done() {
@@ -93,6 +88,19 @@ Position Follower::last_before_conflict(Position rejected) const {
   Position position = rejected;
   while (position > 0 && store.term_at(position) == store.term_at(rejected)) --position;
   return position;
+}
+
+// False if they do not fit the log yet.
+bool Follower::take_or_keep(const LogEnd& previous, ByteView entries) {
+  if (holds(previous)) {
+    take_entries(previous.position, entries);
+    take_early_entries();
+    return true;
+  }
+  if (!entries.empty() && early_.size() < kMostEarlyMessages) {
+    early_[previous].assign(entries.begin(), entries.end());
+  }
+  return false;
 }
 
 void Follower::take_entries(Position after, ByteView entries) {
@@ -129,7 +137,8 @@ AppendReply Follower::progress() {
           .notice = notice_,
           .released = replica_.tenure.released,
           .stalled = stalled_,
-          .fitness = replica_.fitness()};
+          .fitness = replica_.fitness(),
+          .fetching = {fetcher_.fetching() ? Fetching::kYes : Fetching::kNo}};
 }
 
 }  // namespace lanternhall::control

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "core/log/replica.h"
+#include "core/log/fetcher.h"
 
 namespace lanternhall::control {
 
@@ -10,10 +10,13 @@ namespace lanternhall::control {
 // asks more of voters, and counts only them.
 class Follower {
  public:
-  explicit Follower(Replica& replica) : replica_(replica) {}
+  explicit Follower(Replica& replica) : replica_(replica), fetcher_(replica) {}
 
   // The message's term must be the current one, and its entries well formed.
   void on_append(const Seat& leader, const Append& append);
+  // Its entries must be well formed.
+  void on_fetched(MemberId from, const Fetched& fetched);
+  Fetcher& fetcher() { return fetcher_; }
   void on_write_done();
   // Tells the leader of an older term that it is over.
   void rebuff(MemberId stale_leader);
@@ -24,13 +27,16 @@ class Follower {
  private:
   bool holds(const LogEnd& previous) const;
   Position last_before_conflict(Position rejected) const;
+  bool take_or_keep(const LogEnd& previous, ByteView entries);
   void take_entries(Position after, ByteView entries);
   void take_early_entries();
   AppendReply progress();
 
   Replica& replica_;
+  Fetcher fetcher_;
   Term term_ = 0;  // what follows holds for the leader of this term
   Position matched_ = 0;
+  Position announced_ = 0;  // as committed
   Position reported_stored_ = 0;
   uint64_t notice_ = 0;
   Duration stalled_{};
@@ -39,7 +45,16 @@ class Follower {
   bool diverged_ = false;
 };
 
-// Whether an Append's entries can all be stored.
-bool well_formed(const Append& append);
+// Whether the entries of an Append or a Fetched can all be stored.
+bool well_formed(const auto& message) {
+  Reader in(message.entries);
+  Term previous = message.previous.term;
+  while (in.remaining() > 0) {
+    const Term term = in.varint_up_to(message.term);
+    if (!decode(in.blob()) || term < previous) return false;
+    previous = term;
+  }
+  return true;
+}
 
 }  // namespace lanternhall::control

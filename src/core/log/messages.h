@@ -16,6 +16,8 @@ enum class MessageType : uint8_t {
   kDirections,
   kTurnedAway,
   kSubmit,
+  kFetch,
+  kFetched,
 };
 
 // Leader to member: heartbeat, request for a lease, and entries.
@@ -32,11 +34,12 @@ struct Append {
   uint64_t notice = 0;       // numbers `succession` within the term; 0 if that is left out
   MemberList succession;
   LogEnd previous;
-  ByteView entries;  // a term and a blob for each
+  ByteView entries;        // a term and a blob for each
+  Added<MemberId> source;  // from whom the receiver is to fetch entries, if from anyone
 
   static void fields(auto& self, auto& codec) {
     codec(self.term, self.stamp, self.lease, self.patience, self.begun, self.take_over, self.commit,
-          self.incarnation, self.notice, self.succession, self.previous, self.entries);
+          self.incarnation, self.notice, self.succession, self.previous, self.entries, self.source);
   }
 };
 
@@ -44,6 +47,12 @@ enum class Fitness : uint8_t {
   kFit,
   kResting,  // about to sleep: it serves only where nobody else can
   kUnfit,    // leaving, or unable to write
+};
+
+enum class Fetching : uint8_t {
+  kUnable,  // the first release
+  kNo,
+  kYes,
 };
 
 struct AppendReply {
@@ -60,10 +69,11 @@ struct AppendReply {
   Term released = 0;   // the sender hosted this term, and never will again
   Duration stalled{};  // the silence for which the last election deposed the sender
   Fitness fitness = Fitness::kFit;
+  Added<Fetching> fetching;
 
   static void fields(auto& self, auto& codec) {
     codec(self.term, self.stamp, self.lease, self.matched, self.stored, self.commit, self.rejected,
-          self.try_after, self.notice, self.released, self.stalled, self.fitness);
+          self.try_after, self.notice, self.released, self.stalled, self.fitness, self.fetching);
   }
 };
 
@@ -162,7 +172,35 @@ struct Submit {
   static void fields(auto& self, auto& codec) { codec(self.requests); }
 };
 
+// Member to its source, in a busy call: asks for the committed entries that follow its own.
+struct Fetch {
+  static constexpr MessageType kType = MessageType::kFetch;
+  Term term = 0;
+  Duration stamp{};
+  Position after = 0;
+  bool fallback = false;  // to the leader, because the source does not answer
+
+  static void fields(auto& self, auto& codec) {
+    codec(self.term, self.stamp, self.after, self.fallback);
+  }
+};
+
+// The answer, or one datagram of it. It is sent even if there is nothing new.
+struct Fetched {
+  static constexpr MessageType kType = MessageType::kFetched;
+  Term term = 0;
+  Duration stamp{};  // echoed
+  LogEnd previous;
+  ByteView entries;
+
+  static void fields(auto& self, auto& codec) {
+    codec(self.term, self.stamp, self.previous, self.entries);
+  }
+};
+
 // What is left of a datagram for entries, beside the largest header.
 inline constexpr size_t kEntriesBudget = kMessageBudget - 140;
+// How many datagrams of entries a member keeps while it lacks an earlier one.
+inline constexpr size_t kMostEarlyMessages = 128;
 
 }  // namespace lanternhall::control

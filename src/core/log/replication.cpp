@@ -11,6 +11,7 @@ constexpr Duration kIdleInterval = 2s;         // between messages to a member t
 constexpr Duration kIdlePatience = 4s;
 constexpr size_t kShortEntries = kEntriesBudget / 4;
 constexpr size_t kWindowBytes = 10 * kEntriesBudget;
+constexpr size_t kLongBacklog = 2 * kWindowBytes;
 // A flood of events then costs the host's uplink 500 datagrams a second, whatever the call's size.
 constexpr Duration kSpacingPerMember = 2ms;
 // Measured loss lags by seconds on a path this quiet, so events are repeated whatever it says. At
@@ -92,6 +93,16 @@ void Replication::update_members() {
 void Replication::set_close(Progress& member, bool close) {
   if (close && !member.close) member.due = replica_.now();
   member.close = close;
+  if (close) member.source = kNobody;
+}
+
+void Replication::set_source(Progress& member, MemberId source) {
+  if (source == member.source) return;
+  // It most likely holds more than it has confirmed, so it is asked before it is sent anything.
+  if (source == kNobody) member.sent_through = replica_.shared_commit();
+  member.source = source;
+  member.due = replica_.now();
+  member.next_ask = kLongAgo;
 }
 
 void Replication::prod(Progress& member) {
@@ -206,13 +217,15 @@ void Replication::spread_commit(Position after) {
     if (entry.kind == EntryKind::kCouncil) continue;
     newest_event_ = position;
     if (is_order(entry.kind)) newest_order_ = position;
-    if (Progress* author = find(entry.author.member)) prod(*author);
+    Progress* author = find(entry.author.member);
+    if (author && !author->fetches()) prod(*author);
   }
   for (Progress& member : members_) {
     if (!behind(member)) continue;
     if (newest_order_ > after) {
       member.repeats = kRepeatsOfAnOrder;
       member.next_ask = kLongAgo;
+      if (member.fetches()) member.sent_through = newest_order_;
     } else if (member.silent_since < replica_.now() - kEntriesUnwantedAfter) {
       continue;
     } else if (newest_event_ > after) {
@@ -230,6 +243,7 @@ void Replication::on_reply(const Contact& from, const AppendReply& reply) {
   const Duration since_last = now - std::exchange(member->last_heard, now);
   member->silent_since = kNever;
   member->fitness = reply.fitness;
+  member->fetching = reply.fetching.value;
   member->notice = std::max(member->notice, reply.notice);
   member->commit = std::max(member->commit, reply.commit);
   member->stored = std::max(member->stored, reply.stored);
@@ -247,8 +261,12 @@ void Replication::on_reply(const Contact& from, const AppendReply& reply) {
     count_lease();
   }
   take_progress(*member, reply);
+  if (member->backlog) member->backlog->on_reply(reply, replica_.time_of(reply.stamp), now);
   // An order waits behind a lost entry. Filling the hole uses up a repeat, which bounds the cost.
-  if (reply.rejected > member->matched && member->commit < newest_order_ && repeating(*member)) {
+  // A wide one is filled only once in a round trip.
+  if (reply.rejected > member->matched && member->commit < newest_order_ && repeating(*member) &&
+      (member->answered_through >= member->resent_at ||
+       replica_.store.bytes_between(member->matched, reply.rejected) <= 2 * kEntriesBudget)) {
     member->resend_at = member->due = now;
   }
   if (member->close || member->urgent) return;
@@ -266,17 +284,21 @@ void Replication::take_progress(Progress& member, const AppendReply& reply) {
   if (reply.matched > member.matched) {
     member.matched = member.resume_after = reply.matched;
     member.sent_through = std::max(member.sent_through, member.matched);
-    const bool outstanding = member.sent_through > member.matched;
-    member.resend_at = outstanding ? now + timeout_for(member) : kNever;
+    member.resend_at = kNever;
     const bool window_was_full =
         replica_.store.bytes_between(member.matched, sendable_through(member)) > kEntriesBudget;
-    if (window_was_full && member.sent_through < sendable_through(member)) member.due = now;
+    if (window_was_full && member.sent_through < sendable_through(member) && !member.backlog) {
+      member.due = now;
+    }
     if (member.run.member == taking_over_) prod(member);
   } else if (reply.rejected == member.resume_after && reply.rejected > member.matched) {
     member.resume_after = std::clamp(reply.try_after, member.matched, reply.rejected - 1);
     member.sent_through = member.resume_after;
     member.resend_at = kNever;
     member.due = now;
+  }
+  if (member.sent_through > member.resume_after && member.resend_at == kNever) {
+    member.resend_at = now + timeout_for(member);
   }
 }
 
@@ -286,7 +308,7 @@ Position Replication::sendable_through(const Progress& member) const {
   const Store& store = replica_.store;
   if (store.council().contains(member.run)) return store.last();
   if (&member == parting_companion()) return std::min(replica_.commit, store.council_position());
-  return replica_.shared_commit();
+  return member.fetches() ? newest_order_ : replica_.shared_commit();
 }
 
 // The links' smoothed figure stays high for a while after a sleeper has answered all that waited.
@@ -297,8 +319,10 @@ Duration Replication::timeout_for(const Progress& member) const {
 }
 
 bool Replication::behind(const Progress& member) const {
-  return member.commit < std::min(replica_.shared_commit(), newest_event_) ||
-         member.notice < newest_heir_notice_;
+  const Position owed = member.fetches() ? newest_order_ : newest_event_;
+  return member.commit < std::min(replica_.shared_commit(), owed) ||
+         member.notice < newest_heir_notice_ ||
+         (member.fetches() && member.fetching != Fetching::kYes);
 }
 
 // Media waits on orders, so they may take more of the uplink. So may short messages.
@@ -315,7 +339,7 @@ bool Replication::repeating(const Progress& member) const {
   const size_t bytes = replica_.store.bytes_between(member.resume_after, sendable_through(member));
   const size_t most = member.commit < newest_order_ ? kWindowBytes : kEntriesBudget / 2;
   return member.repeats > 0 && !member.close && member.matched == member.resume_after &&
-         bytes <= most && behind(member) && !replica_.uplink_is_thin();
+         (bytes <= most || member.fetches()) && behind(member) && !replica_.uplink_is_thin();
 }
 
 // Uses one up. kNever if there is none.
@@ -326,9 +350,11 @@ Time Replication::next_repeat(Progress& member) const {
 }
 
 void Replication::poll(Alarm& alarm) {
+  spare_.review();
   for (Progress& member : members_) {
     if (!member.close && notice_ == 0) continue;  // the others hear of a leader once it hosts
     if (member.due <= replica_.now()) serve(member);
+    if (member.backlog) send_backlog(member, alarm);
     alarm.no_later_than(member.due);
   }
 }
@@ -343,7 +369,8 @@ Append Replication::heading_for(const Progress& member) const {
                 .patience = member.close ? replica_.patience.value() : kIdlePatience,
                 .begun = notice_ > 0,
                 .take_over = id == taking_over_ && member.matched == replica_.store.last(),
-                .commit = replica_.shared_commit()};
+                .commit = replica_.shared_commit(),
+                .source = {member.source}};
   if (member.notice < notice_) {
     append.notice = notice_;
     append.succession = replica_.succession;
@@ -362,11 +389,7 @@ Position Replication::send_entries(const Progress& member, Position after, Posit
   const Store& store = replica_.store;
   std::array<uint8_t, kEntriesBudget> buffer;
   Writer entries(buffer);
-  Position position = after;
-  while (position < through && store.bytes_between(after, position + 1) <= kEntriesBudget) {
-    entries.varint(store.term_at(++position));
-    entries.blob(store.body_at(position));
-  }
+  const Position position = store.pack(after, through, entries);
   Append append = heading_for(member);
   append.previous = {store.term_at(after), after};
   append.entries = entries.written();
@@ -397,6 +420,48 @@ bool Replication::tell_without_asking(Progress& member, Position through) {
   return true;
 }
 
+// After a timeout, all that is unconfirmed goes again. False if there was nothing to send.
+bool Replication::send_window(Progress& member, Position through) {
+  const Store& store = replica_.store;
+  if (replica_.now() >= member.resend_at) {
+    member.sent_through = member.resume_after;
+    member.resend_at = kNever;
+    member.resent_at = replica_.now();
+  }
+  // While all that is unconfirmed fits in one datagram, each carries all of it.
+  const bool small = store.bytes_between(member.resume_after, through) <= kEntriesBudget;
+  bool sent = false;
+  while (member.sent_through < through &&
+         store.bytes_between(member.resume_after, member.sent_through) < kWindowBytes) {
+    member.sent_through =
+        send_entries(member, small ? member.resume_after : member.sent_through, through);
+    sent = true;
+  }
+  if (sent) {
+    const Duration timeout = timeout_for(member) / (small && member.close ? 3 : 1);
+    member.resend_at = std::min(member.resend_at, replica_.now() + timeout);
+  }
+  return sent;
+}
+
+void Replication::send_backlog(Progress& member, Alarm& alarm) {
+  const Store& store = replica_.store;
+  const Position through = sendable_through(member);
+  if (store.bytes_between(member.matched, through) <= kEntriesBudget) {
+    member.backlog.reset();
+    member.resend_at = member.due = replica_.now();
+    return;
+  }
+  const auto sharers =
+      std::ranges::count_if(members_, [](const Progress& one) { return one.backlog.has_value(); });
+  const double rate = spare_.bytes_per_second() / static_cast<double>(sharers);
+  while (const auto piece =
+             member.backlog->next(replica_, through, timeout_for(member), rate, alarm)) {
+    send_entries(member, piece->after, piece->through);
+    spare_.note_backlog(store.bytes_between(piece->after, piece->through));
+  }
+}
+
 void Replication::serve(Progress& member) {
   const Store& store = replica_.store;
   const Time now = replica_.now();
@@ -409,28 +474,16 @@ void Replication::serve(Progress& member) {
   const bool listening = silence < kEntriesUnwantedAfter + timeout || repeating(member);
   const Position through = listening ? sendable_through(member) : 0;
   if (tell_without_asking(member, through)) return;
-  const bool resending = now >= member.resend_at;
-  if (resending) {
-    member.sent_through = member.resume_after;
-    member.resend_at = kNever;
-  }
-  // While all that is unconfirmed fits in one datagram, each carries all of it.
-  const bool small = store.bytes_between(member.resume_after, through) <= kEntriesBudget;
-  bool sent = false;
-  while (member.sent_through < through &&
-         store.bytes_between(member.resume_after, member.sent_through) < kWindowBytes) {
-    member.sent_through =
-        send_entries(member, small ? member.resume_after : member.sent_through, through);
-    sent = true;
-  }
-  if (sent) {
-    member.resend_at =
-        std::min(member.resend_at, now + (small && member.close ? timeout / 3 : timeout));
+  const size_t unconfirmed = store.bytes_between(member.resume_after, through);
+  if (!listening) member.backlog.reset();
+  if (!member.backlog && unconfirmed > kLongBacklog && member.matched == member.resume_after &&
+      member.has_answered() && !member.fetches()) {
+    member.backlog.emplace(member.matched, member.fetching == Fetching::kUnable);
   }
   // A path that drops long datagrams must not cost the lease too.
-  const bool long_resend = resending && member.close &&
-                           store.bytes_between(member.resume_after, through) > kShortEntries;
-  if (repeating(member) && !(sent && small)) {
+  const bool long_resend = now >= member.resend_at && member.close && unconfirmed > kShortEntries;
+  const bool sent = !member.backlog && send_window(member, through);
+  if (repeating(member) && !(sent && unconfirmed <= kEntriesBudget)) {
     send_newest_entries(member, through);
   } else if (!sent || long_resend) {
     send_entries(member, member.resume_after, member.resume_after);
@@ -455,7 +508,11 @@ void Replication::send_farewell(MemberId member, Position through) {
   if (!parting) return;
   parting->urgent = true;
   through = replica_.second_copy.shared(through);
-  send_entries(*parting, std::min(parting->resume_after, through), through);
+  // One that fetches has confirmed less than it holds.
+  Position after = std::min(parting->resume_after, through);
+  do {
+    after = send_entries(*parting, after, through);
+  } while (after < through && parting->fetches());
 }
 
 }  // namespace lanternhall::control

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "core/log/backlog.h"
 #include "core/log/election.h"
 #include "core/log/replica.h"
 
@@ -17,10 +18,12 @@ struct Progress {
   Position sent_through = 0;
   uint64_t notice = 0;
   Time lease_until = kLongAgo;
-  Duration round_trip{};  // 0 until measured
+  Duration round_trip{};           // 0 until measured
+  std::optional<Backlog> backlog;  // while it is far behind
 
   Time due = kLongAgo;
   Time resend_at = kNever;
+  Time resent_at = kLongAgo;
   Time next_ask = kLongAgo;  // until then, short messages to a member without a seat want no reply
   int repeats = 0;           // of the newest event, still to be sent unless a reply comes first
   Time last_sent = kLongAgo;
@@ -33,7 +36,11 @@ struct Progress {
   Fitness fitness = Fitness::kFit;
   Time unwanted_until = kLongAgo;  // its leave or kick waits for its seat to go
   Time unwanted_since = kLongAgo;  // and answering
+  MemberId source = kNobody;       // from whom it is told to fetch entries
+  Fetching fetching = Fetching::kUnable;
 
+  // The leader then sends it nothing but orders, and what they wait behind.
+  bool fetches() const { return source != kNobody; }
   bool has_answered() const { return last_heard != kLongAgo; }
 };
 
@@ -70,6 +77,7 @@ class Replication {
   const Progress* parting_companion() const;
 
   void set_close(Progress& member, bool close);
+  void set_source(Progress& member, MemberId source);
   void prod(Progress& member);
   // Tells every member that the leader hosts, and who would follow it.
   void announce(const MemberList& succession);
@@ -94,6 +102,8 @@ class Replication {
   Position send_entries(const Progress& member, Position after, Position through, bool ask = true);
   void send_newest_entries(const Progress& member, Position through);
   bool tell_without_asking(Progress& member, Position through);
+  bool send_window(Progress& member, Position through);
+  void send_backlog(Progress& member, Alarm& alarm);
   void serve(Progress& member);
   void take_progress(Progress& member, const AppendReply& reply);
   void count_lease();
@@ -104,6 +114,7 @@ class Replication {
   const Term term_;
   const Position first_position_;
   std::vector<Progress> members_;
+  SpareUplink spare_{replica_};
   Time lease_until_ = kLongAgo;
   Duration extra_lease_{};
   Position newest_event_ = 0;  // changes of council alone are no reason to hurry

@@ -85,6 +85,21 @@ size_t Store::bytes_between(Position after, Position through) const {
   return records_[through - 1].total_bytes - (after == 0 ? 0 : records_[after - 1].total_bytes);
 }
 
+Position Store::last_within(size_t bytes, Position after, Position through) const {
+  Position position = after;
+  while (position < through && bytes_between(after, position + 1) <= bytes) ++position;
+  return position;
+}
+
+Position Store::pack(Position after, Position through, Writer& out) const {
+  through = last_within(out.room(), after, through);
+  for (Position position = after + 1; position <= through; ++position) {
+    out.varint(term_at(position));
+    out.blob(body_at(position));
+  }
+  return through;
+}
+
 void Store::append(Term term, ByteView body) {
   const size_t total = bytes_between(0, last()) + body.size() + kFramingBytes;
   records_.push_back({term, total, Bytes(body.begin(), body.end())});

@@ -31,6 +31,10 @@ class Store {
   Entry entry_at(Position position) const { return decode_trusted(body_at(position)); }
   // At most what the entries after `after`, up to `through`, take in a message.
   size_t bytes_between(Position after, Position through) const;
+  // The last of those entries that is sure to fit in `bytes`, with all before it.
+  Position last_within(size_t bytes, Position after, Position through) const;
+  // Writes as many of those entries as are sure to fit, and gives the last one's position.
+  Position pack(Position after, Position through, Writer& out) const;
   Position durable() const { return durable_; }
 
   // The newest council in the log, committed or not. Empty while the log is.

@@ -1,0 +1,218 @@
+#include "support/story.h"
+
+// Much chat and long logs, on uplinks that the media needs too.
+namespace lanternhall::story {
+namespace {
+
+using control::MessageType;
+
+const LinkKind kHome{.name = "home", .up_kbps = 10e3, .down_kbps = 1e5, .delay_ms = 8};
+
+// One line in seven is long. Twenty a second are 3 kB.
+std::string line(size_t number) {
+  return std::to_string(number) + std::string(number % 7 == 0 ? 850 : 5, '.');
+}
+
+class BusyChat : public testing::Test {
+ protected:
+  void gather(size_t size) {
+    while (everyone.size() < size) {
+      call.join(everyone.emplace_back("m" + std::to_string(everyone.size())), {.link = kHome});
+    }
+    call.run_for(5s);
+    call.mark();
+  }
+
+  void chat_for(Duration length, Duration apart = 50ms) {
+    for (const Time end = call.now() + length; call.now() < end; call.run_for(apart)) {
+      call.chat(everyone[lines % everyone.size()], line(lines));
+      ++lines;
+    }
+  }
+
+  Names lacking_lines() const {
+    Names names = everyone;
+    std::erase_if(names, [&](const std::string& name) { return call.chats(name).size() == lines; });
+    return names;
+  }
+
+  // A member other than the host that answers fetches.
+  std::string deputy() {
+    std::map<std::string, const Rule*> answers;
+    for (const std::string& name : everyone) {
+      answers[name] = &call.watch(MessageType::kFetched).from(name);
+    }
+    answers.erase(call.host());
+    chat_for(500ms);
+    for (const auto& [name, rule] : answers) {
+      if (rule->hits() > 0) return name;
+    }
+    return {};
+  }
+
+  Story call{{.video_kbps = 900}};
+  Names everyone;
+  size_t lines = 0;
+};
+
+TEST_F(BusyChat, NoLineWaitsAndNoFrameIsLostInACallOf128) {
+  gather(128);
+  chat_for(15s);
+  call.run_for(600ms);
+
+  EXPECT_THAT(lacking_lines(), testing::IsEmpty());
+  for (const std::string& name : everyone) EXPECT_EQ(call.missed(name), 0U) << name;
+}
+
+TEST_F(BusyChat, AFloodFromEveryoneTakesUnderAFifthOfTheHostsUplink) {
+  gather(60);
+  double bytes = 0;
+  call.watch(Channel::kLog).from(call.host()).only_if([&](Reader body) {
+    bytes += static_cast<double>(body.remaining());
+    return false;
+  });
+  chat_for(10s, 5ms);
+
+  EXPECT_LT(bytes * 8 / 10'000, kHome.up_kbps / 5);
+  for (const std::string& name : everyone) EXPECT_EQ(call.missed(name), 0U) << name;
+}
+
+TEST_F(BusyChat, GoesOnWhenADeputyDies) {
+  gather(40);
+  chat_for(3s);
+  const std::string victim = deputy();
+  ASSERT_NE(victim, "");
+  call.kill(victim);
+  std::erase(everyone, victim);
+  const size_t before = call.chats(call.host()).size();
+  chat_for(1s);
+
+  for (const std::string& name : everyone) EXPECT_GT(call.chats(name).size(), before + 5) << name;
+}
+
+TEST_F(BusyChat, GoesOnWhenADeputyLosesTheHost) {
+  gather(40);
+  chat_for(3s);
+  const std::string cut_off = deputy();
+  ASSERT_NE(cut_off, "");
+  call.lose(Channel::kLog).from(call.host()).to(cut_off);
+  chat_for(500ms);
+  call.run_for(1s);
+
+  EXPECT_THAT(lacking_lines(), testing::ElementsAre(cut_off));
+}
+
+TEST_F(BusyChat, MembersWhoAllTurnToTheHostDoNotFloodItsUplink) {
+  gather(60);
+  chat_for(3s);
+  for (const std::string& name : everyone) {
+    if (name != call.host()) call.lose(MessageType::kFetch).to(name);
+  }
+  chat_for(5s, 25ms);
+
+  for (const std::string& name : everyone) EXPECT_EQ(call.missed(name), 0U) << name;
+  call.run_for(10s);
+  EXPECT_THAT(lacking_lines(), testing::IsEmpty());
+}
+
+TEST_F(BusyChat, SurvivesTheHostsDeath) {
+  gather(40);
+  chat_for(3s);
+  everyone.erase(everyone.begin());
+  call.run_for(500ms);
+  call.kill("m0");
+  chat_for(3s);
+
+  EXPECT_NE(deputy(), "");
+  call.run_for(1s);
+  EXPECT_THAT(lacking_lines(), testing::IsEmpty());
+}
+
+TEST_F(BusyChat, AnOrderDoesNotWaitForTheDeputies) {
+  gather(40);
+  chat_for(5s);
+  call.lose(MessageType::kFetch);
+  chat_for(500ms);
+  ASSERT_EQ(call.await(call.order("m0", RequestKind::kMute, "m1")), Answer::kAcked);
+  call.run_for(300ms);
+
+  for (const std::string& name : everyone) EXPECT_TRUE(call.stats(name).members[1].muted) << name;
+}
+
+TEST_F(BusyChat, AMemberThatLeavesHasAllItsAnswers) {
+  gather(40);
+  chat_for(5s);
+  const Ticket last_words = call.chat("m39", "goodbye");
+  call.leave("m39");
+  call.run_for(3s);
+
+  EXPECT_EQ(call.answer(last_words), Answer::kAcked);
+  EXPECT_EQ(call.diary("m39").all<Applied>().back().kind, EventKind::kLeave);
+}
+
+TEST_F(BusyChat, FetchingEndsWithIt) {
+  gather(40);
+  const Rule& fetches = call.watch(MessageType::kFetch);
+  chat_for(3s);
+  call.run_for(15s);
+  const uint64_t so_far = fetches.hits();
+  chat_for(50ms);
+  call.run_for(100ms);
+
+  EXPECT_GT(so_far, 0U);
+  EXPECT_EQ(fetches.hits(), so_far);
+  EXPECT_THAT(lacking_lines(), testing::IsEmpty());
+}
+
+TEST_F(BusyChat, WhatAMemberCouldNotFetchIsSentAfterwards) {
+  gather(40);
+  call.lose(MessageType::kFetch).from("m39");
+  chat_for(3s);
+  call.run_for(15s);
+
+  EXPECT_THAT(lacking_lines(), testing::IsEmpty());
+}
+
+class LongLog : public testing::Test {
+ protected:
+  // 750 kB.
+  void SetUp() override {
+    call.join_all({"ada", "bo"}, {.link = kHome});
+    for (size_t number = 1; number <= 5000; ++number) {
+      const Ticket ticket = call.chat(number % 2 == 0 ? "ada" : "bo", line(number));
+      if (number % 100 == 0) call.await(ticket);
+    }
+    call.watch(Channel::kLog).to("cy").only_if([this](Reader body) {
+      bytes_sent += body.remaining();
+      return false;
+    });
+    call.mark();
+  }
+
+  bool caught_up_within(Duration limit) {
+    return call.run_until([&] { return !call.stats("cy").members.empty(); }, limit);
+  }
+
+  Story call{{.rtt_same_region_ms = 20}};
+  size_t bytes_sent = 0;
+};
+
+TEST_F(LongLog, ReachesANewcomerInSecondsAtTwentyPercentLoss) {
+  call.arrive("cy", {.link = kHome});
+  call.impair({"cy"}, {.loss = {.share = 0.2}});
+
+  EXPECT_TRUE(caught_up_within(4s));
+  EXPECT_EQ(call.missed("bo"), 0U);
+}
+
+TEST_F(LongLog, DoesNotFloodANarrowDownlink) {
+  LinkKind narrow = kHome;
+  narrow.down_kbps = 1000;
+  call.arrive("cy", {.link = narrow});
+
+  EXPECT_TRUE(caught_up_within(15s));
+  EXPECT_LT(bytes_sent, 900'000U);
+}
+
+}  // namespace
+}  // namespace lanternhall::story
