@@ -33,3 +33,14 @@ agree.
 
 We did not let a new host send older audio. That would have hidden the wrong estimate, which also times
 elections, leases and rescues.
+
+## The same mistake in the lease
+The outside check then got plans that follow each fault at once with a change of host or a kill. One of its
+first 132 host kills left a gap of 2,244 ms. The former host had woken from a pause 1.8 s before, and its
+successor began exactly 4 s after that waking, which is the longest lease.
+
+The host keeps a quicker figure of its own for each member, to size leases. Its rise was bounded, but again the
+first sample was believed whole, and a new host's first reply from the frozen one was seconds old. So it asked that
+member for one lease of 4 s, which the next host had to wait out. The first sample is now bounded by the link's figure.
+A test showed it only once the frozen member's buffer was made to overflow: otherwise fresher replies undo the figure
+before any lease is asked.

@@ -251,9 +251,8 @@ void Replication::on_reply(const Contact& from, const AppendReply& reply) {
     const Time asked = replica_.time_of(reply.stamp);
     member->answered_through = std::max(member->answered_through, asked);
     // Replies that a stall has held come all at once, and so raise it little.
-    const Duration ceiling = member->round_trip + std::min(2 * since_last, kRoundTripRise);
-    member->round_trip =
-        member->round_trip == Duration{} ? now - asked : std::min(now - asked, ceiling);
+    const Duration ceiling = round_trip_to(*member) + std::min(2 * since_last, kRoundTripRise);
+    member->round_trip = std::min(now - asked, ceiling);
   }
   if (reply.lease > Duration{}) {
     member->lease_until =
@@ -311,7 +310,12 @@ Position Replication::sendable_through(const Progress& member) const {
   return member.fetches() ? newest_order_ : replica_.shared_commit();
 }
 
-// The links' smoothed figure stays high for a while after a sleeper has answered all that waited.
+Duration Replication::round_trip_to(const Progress& member) const {
+  return member.round_trip > Duration{} ? member.round_trip
+                                        : replica_.round_trip(member.run.member);
+}
+
+// The links' smoothed figure is slow to fall.
 Duration Replication::timeout_for(const Progress& member) const {
   const Duration smoothed = replica_.timeout(member.run.member);
   if (member.round_trip == Duration{}) return smoothed;
@@ -361,8 +365,7 @@ void Replication::poll(Alarm& alarm) {
 
 Append Replication::heading_for(const Progress& member) const {
   const MemberId id = member.run.member;
-  const Duration round_trip =
-      member.round_trip > Duration{} ? member.round_trip : replica_.round_trip(id);
+  const Duration round_trip = round_trip_to(member);
   Append append{.term = term_,
                 .stamp = replica_.stamp(),
                 .lease = member.close ? replica_.lease_over(round_trip + extra_lease_) : Duration{},

@@ -93,6 +93,7 @@ class Replication {
   void count_copies();
   void spread_commit(Position after);
   Position sendable_through(const Progress& member) const;
+  Duration round_trip_to(const Progress& member) const;
   Duration timeout_for(const Progress& member) const;
   bool behind(const Progress& member) const;
   Duration spacing_for(const Progress& member) const;
