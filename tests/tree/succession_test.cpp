@@ -56,6 +56,20 @@ TEST(Succession, AHostThatLeavesKeepsNoChild) {
   }
 }
 
+// The map may be wrong about a subtree that it puts past the deadline, so that must get no later.
+TEST(Succession, ASubtreeThatLooksLateAlreadyGivesUpVideoRatherThanSink) {
+  Sketch sketch;
+  sketch.add(kPhoneAmongPhones);
+  const int successor = sketch.add({3'000, 0, 65, Nat::kOpen, 1}, 0);
+  sketch.add(kPhoneAmongPhones, successor);
+  int last = 0;
+  for (int i = 0; i < 5; ++i) last = sketch.add(kPhoneAmongPhones, last);
+  const TreeMap before = sketch.map();
+  ASSERT_GT(before.late_count(), 0);
+  const TreeMap after = carried_out(before, plan_succession(before, id_of(successor), true));
+  EXPECT_EQ(depth_of(after, last), depth_of(before, last));
+}
+
 // The successor, node 1, is full, and so are its children.
 Succession plan_for_a_full(const Kind& kind) {
   Sketch sketch;

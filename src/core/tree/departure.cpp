@@ -10,7 +10,6 @@ namespace {
 constexpr int kNone = TreeMap::kNone;
 // By then the children have tried moving and the host, and have reserved seats of their own choice.
 constexpr Duration kStuckAfter = 1500ms;
-constexpr int kMapNoise = 20;  // ms
 
 // Video is given up only for a seat that would be in time. No child is sent `above`, where it would
 // take the relay's slot too soon.
@@ -48,12 +47,18 @@ Bequest plan_bequest(TreeMap map, MemberId relay, MemberId parent,
     return std::tuple(map[node].reach, map[node].weight, map[node].id);
   });
 
+  std::vector<int> heirs = orphans;
+  std::erase_if(heirs, [&](int heir) { return !map.may_adopt(above, heir); });
+  if (heirs.empty() && !orphans.empty()) heirs.push_back(kNone);
+
   std::optional<std::tuple<int, int, int>> best_score;
-  for (const int heir : orphans) {
-    if (!map.may_adopt(above, heir)) continue;
+  for (const int heir : heirs) {
     TreeMap after = map;
-    after.move(heir, above);
-    Bequest plan{.heir = map[heir].id};
+    Bequest plan;
+    if (heir != kNone) {
+      after.move(heir, above);
+      plan.heir = map[heir].id;
+    }
     int unseated = 0;
     for (const int orphan : orphans) {
       if (orphan == heir) continue;
@@ -102,7 +107,9 @@ void Departure::tick(bool leaving) {
     plan_ = plan_bequest(survey_.map(), around_.self(), parent, children_,
                          around_.media.slack() - kSlackKept);
   }
-  slot_offered_ = stuck || others_stand_by();
+  // With no heir to end the feed, the reserved seats open only when this peer does so itself.
+  if (plan_.heir == kNobody && others_stand_by()) return slots_.close_all();
+  slot_offered_ = plan_.heir != kNobody && (stuck || others_stand_by());
   std::vector<PlannedMove> seats = plan_.seats;
   if (slot_offered_) seats.push_back({plan_.heir, around_.self(), parent});
   slots_.evacuate({.moves = std::move(seats)});

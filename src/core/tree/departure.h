@@ -9,7 +9,7 @@ namespace lanternhall::tree {
 
 // Where a leaving relay's children can go if no ordinary move would keep their audio in time.
 struct Bequest {
-  MemberId heir = kNobody;         // takes over the relay's own slot
+  MemberId heir = kNobody;         // takes over the relay's own slot, if any child can reach it
   std::vector<PlannedMove> seats;  // for the others, in the tree that this leaves
 };
 

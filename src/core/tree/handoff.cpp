@@ -10,6 +10,7 @@ constexpr Duration kMoveLease = 1200ms;
 constexpr Duration kRescueLease = 1500ms;
 constexpr int kLeaseRoundTrips = 8;
 constexpr Duration kProbation = 500ms;
+constexpr Duration kReservedSeatWait = 300ms;
 constexpr Duration kQuickResend = 15ms;
 constexpr Duration kSlowResend = 200ms;
 constexpr Duration kCursorRefresh = 40ms;
@@ -100,6 +101,7 @@ void Handoff::transmit(Attempt& attempt) {
       plea.lease = attempt.lease;
       plea.position = upstream_.position();
       plea.cursors = cursors.written();
+      if (awaits_reserved_seat()) plea.spare = 0;
       around_.send(to, plea);
     } else {
       around_.send(to, Commit{attempt.generation, upstream_.position(), cursors.written()});
@@ -108,6 +110,14 @@ void Handoff::transmit(Attempt& attempt) {
   ++attempt.sends;
   attempt.resend_at = around_.now() + around_.context.random.jittered(resend_interval(attempt));
   around_.alarm.no_later_than(attempt.resend_at);
+}
+
+// Such a peer has no need yet to trade places with a leaf, which costs the leaf a gap.
+bool Handoff::awaits_reserved_seat() const {
+  return around_.now() < upstream_.fed_at() + kReservedSeatWait &&
+         std::ranges::any_of(attempts_, [](const Attempt& attempt) {
+           return attempt.rescue && attempt.rescue->for_next_term && attempt.answered;
+         });
 }
 
 // A rescue is repeated well within a round trip: a lost ask would otherwise add one to the gap.
@@ -172,7 +182,7 @@ bool Handoff::admit(MemberId from, const FeedHeader& header) {
 }
 
 bool Handoff::try_swap(MemberId from, const FeedHeader& header) {
-  const Attempt* attempt = find(from, header.generation);
+  Attempt* attempt = find(from, header.generation);
   if (attempt == nullptr) {
     reject_stale(from, header.generation);
     return false;
@@ -184,6 +194,8 @@ bool Handoff::try_swap(MemberId from, const FeedHeader& header) {
   }
   if (attempt->phase != Attempt::Phase::kCommitting || upstream_.is_root() ||
       !header.position.label.better_than(upstream_.position().label)) {
+    // A candidate that opens the slot at once sends no grant, though our own feed may stay ahead.
+    if (attempt->rescue && !std::exchange(attempt->answered, true)) around_.run_soon();
     return false;
   }
   swap(Attempt(*attempt));
@@ -274,6 +286,11 @@ void Handoff::on(MemberId from, const ProbeEcho& echo) {
 void Handoff::on(MemberId from, const Refusal& refusal) {
   if (from == upstream_.parent() && refusal.generation == upstream_.generation()) {
     upstream_.drop_parent();
+    // The parent knows of a seat that the map does not show yet.
+    const MemberId seat = refusal.try_instead;
+    if (around_.path_to(seat) != Path::kNone && attempt_at(seat) == nullptr) {
+      begin_rescue(seat, {.lost_parent = from, .desperate = true});
+    }
   } else if (find(from, refusal.generation) != nullptr) {
     abort(refusal.generation, AbortReason::kRefused, &refusal);
   }

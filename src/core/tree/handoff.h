@@ -84,6 +84,7 @@ class Handoff {
   void swap(const Attempt& winner);
   void reject_stale(MemberId from, Generation generation);
   bool holding_label() const;
+  bool awaits_reserved_seat() const;
   template <class Predicate>
   void abort_where(Predicate doomed, AbortReason reason);
 

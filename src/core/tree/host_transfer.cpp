@@ -67,8 +67,13 @@ void HostTransfer::on_became_root() {
 MemberId HostTransfer::choose_successor(bool optional) const {
   const TreeMap map = optional ? survey_.map() : present_map();
   return around_.log.best_successor([&](MemberId member) {
-    return centrality(map, member) * (optional ? 1 : readiness(map, member));
+    if (optional) return centrality(map, member);
+    return centrality(map, member) * readiness(map, member) * safety(plan_for(map, member));
   });
+}
+
+Succession HostTransfer::plan_for(const TreeMap& map, MemberId successor) const {
+  return plan_succession(map, successor, !around_.log.must_hand_over());
 }
 
 // A host that was chosen is not replaced by someone who could have been, while its uplink holds.
@@ -92,10 +97,22 @@ void HostTransfer::tick() {
 
 // They must send to the successor before it begins, and the map may come down the tree too late.
 void HostTransfer::tell_speakers() {
-  if (notices_left_ == 0 || around_.now() < notice_at_) return;
-  --notices_left_;
+  if (around_.now() < notice_at_) return;
   notice_at_ = around_.now() + kNoticeInterval;
-  for (const MemberId speaker : around_.media.uploaders()) survey_.send_map(speaker);
+  for (const MemberId speaker : around_.media.uploaders()) {
+    if (told(speaker)) continue;
+    notified_.push_back(speaker);
+    survey_.send_map(speaker);
+  }
+}
+
+bool HostTransfer::told(MemberId speaker) const {
+  return std::ranges::count(notified_, speaker) >= kNotices;
+}
+
+bool HostTransfer::ready_to_commit() const {
+  return slots_.evacuated() && std::ranges::all_of(around_.media.uploaders(),
+                                                   [&](MemberId speaker) { return told(speaker); });
 }
 
 void HostTransfer::watch_for_better_host() {
@@ -124,12 +141,13 @@ void HostTransfer::enter(MemberId to, TransferPhase phase) {
   if (phase == TransferPhase::kPrepare) {
     around_.log.prepare_transfer(to);
     survey_.announce_successor(to);
-    notices_left_ = kNotices;
+    notified_.clear();
     summons_ = around_.context.random.next();
   } else if (phase == TransferPhase::kProbe) {
-    plan_ = plan_succession(present_map(), to, !around_.log.must_hand_over());
-    slots_.evacuate(plan_);
+    plan_ = {.successor = to};
+    replan(false);
   } else {
+    if (!slots_.evacuated()) replan(true);
     slots_.evacuate({});
     asked_for_seat_.clear();
     ask_for_seat(to);
@@ -153,7 +171,7 @@ void HostTransfer::advance(const Transfer& transfer) {
   } else if (transfer.phase == TransferPhase::kPrepare && around_.log.transfer_prepared()) {
     enter(transfer.to, TransferPhase::kProbe);
   } else if (transfer.phase == TransferPhase::kProbe && around_.log.transfer_prepared() &&
-             (late || overdue || slots_.evacuated())) {
+             (late || overdue || ready_to_commit())) {
     // A child that could not move stays below us, and sees a short gap.
     enter(transfer.to, TransferPhase::kCommit);
   } else if (late) {
@@ -165,6 +183,8 @@ void HostTransfer::advance(const Transfer& transfer) {
     }
     end(transfer.to, TransferPhase::kAborted);
     around_.log.abort_transfer();
+  } else if (transfer.phase == TransferPhase::kProbe && survey_.version() != planned_on_) {
+    replan(false);
   } else if (transfer.phase == TransferPhase::kCommit && handoff_.attempts().empty()) {
     ask_for_seat(transfer.to);
   }
@@ -182,15 +202,38 @@ bool HostTransfer::summon(MemberId to) {
   const auto slot = std::ranges::find(slots, to, &Slot::child);
   if (slot != slots.end()) return slot->state != Slot::State::kActive;
   const MemberId parent = survey_.parent_of(to);
-  if (around_.log.must_hand_over() || parent == kNobody || around_.path_to(to) != Path::kDirect ||
-      !can_seat_another()) {
+  if (around_.log.must_hand_over() || parent == kNobody || around_.path_to(to) != Path::kDirect) {
     return false;
   }
+  const bool room = slots_.free_one_slot();
+  if (!room && !way_) way_ = make_way_for(to);
+  if (!room && !(way_ && slots_.feeds(way_->child))) return false;
   if (around_.now() >= summon_at_) {
     summon_at_ = around_.now() + kSummonsInterval;
-    if (slots_.free_one_slot()) around_.send(to, Advice{summons_, parent, around_.self()});
+    const PlannedMove next = room ? PlannedMove{to, parent, around_.self()} : *way_;
+    around_.send(next.child, Advice{summons_, next.from, next.to});
   }
   return true;
+}
+
+// Children that hold a seat keep it. At the commit the others stay below this peer, whose own seat
+// may have been below one of them.
+void HostTransfer::replan(bool committing) {
+  const auto slots = slots_.slots();
+  const auto unplaced = [&](MemberId child) {
+    return slots_.feeds(child) && !std::ranges::find(slots, child, &Slot::child)->standing_by;
+  };
+  std::vector<PlannedMove> settled = plan_.moves;
+  std::erase_if(settled, [&](const PlannedMove& move) { return unplaced(move.child); });
+  for (const Slot& slot : slots) {
+    if (committing && unplaced(slot.child) && slot.child != plan_.successor) {
+      settled.push_back({slot.child, around_.self(), around_.self()});
+    }
+  }
+  plan_ = plan_succession(present_map(), plan_.successor, !around_.log.must_hand_over(), settled);
+  plan_.moves.insert(plan_.moves.end(), settled.begin(), settled.end());
+  planned_on_ = survey_.version();
+  slots_.evacuate(plan_);
 }
 
 // Our own slot, so that we are fed from the successor's first packet.
@@ -216,6 +259,7 @@ void HostTransfer::ask_for_seat(MemberId to) {
 
 void HostTransfer::end(MemberId to, TransferPhase outcome) {
   transfer_.reset();
+  way_.reset();
   around_.trace(
       {.kind = TraceKind::kTransferPhase, .other = to, .detail = static_cast<uint64_t>(outcome)});
   slots_.evacuate({});
@@ -227,23 +271,33 @@ void HostTransfer::end(MemberId to, TransferPhase outcome) {
   next_look_ = around_.now() + kRestAfterFailure;
 }
 
-// A full host has to send a child down for that, whose subtree must still hear in time.
-bool HostTransfer::can_seat_another() const {
+// A full host has to send a child down for that. Its subtree must still hear in time, and it must
+// not take a seat that the next tree needs.
+std::optional<PlannedMove> HostTransfer::make_way_for(MemberId to) const {
   const auto slots = slots_.slots();
-  if (slots.size() < slots_.room().most) return true;
-  if (slots_.room().most == 0) return false;
-  const TreeMap map = present_map();
-  const int child = map.index_of(std::ranges::min_element(slots, {}, &Slot::descendants)->child);
-  return child != TreeMap::kNone && map.best_parent(child, [&](int parent) {
-    return map.is_comfortable(parent, child);
-  }) != TreeMap::kNone;
+  if (slots.empty() || slots.size() != slots_.room().most) return std::nullopt;
+  const MemberId lightest = std::ranges::min_element(slots, {}, &Slot::descendants)->child;
+  TreeMap map = present_map();
+  const int child = map.index_of(lightest);
+  const int successor = map.index_of(to);
+  if (std::min(child, successor) == TreeMap::kNone || survey_.pinned(lightest)) return std::nullopt;
+  const int seat =
+      map.best_parent(child, [&](int parent) { return map.is_comfortable(parent, child); });
+  if (seat == TreeMap::kNone) return std::nullopt;
+  const double safety_without = safety(plan_for(map, to));
+  map.move(child, seat);
+  map.move(successor, map.root());
+  if (safety(plan_for(map, to)) < safety_without) return std::nullopt;
+  return PlannedMove{lightest, around_.self(), map[seat].id};
 }
 
 // The map may be a move behind. Awaited moves are taken as made, and the slots are the truth about
 // this peer's own children.
 TreeMap HostTransfer::present_map() const {
   TreeMap map = survey_.map();
-  for (const PlannedMove& move : awaited_moves()) {
+  std::vector<PlannedMove> moves = awaited_moves();
+  if (way_) moves.push_back(*way_);
+  for (const PlannedMove& move : moves) {
     const int child = map.index_of(move.child);
     const int parent = map.index_of(move.to);
     if (child != TreeMap::kNone && parent != TreeMap::kNone && parent != map.root() &&
@@ -252,6 +306,12 @@ TreeMap HostTransfer::present_map() const {
     }
   }
   for (int node = 0; node < map.size(); ++node) {
+    // The last report of a member that has left stays for seconds.
+    if (node != map.root() && around_.log.roster().find(map[node].id) == nullptr) {
+      map.remove(node);
+      map.move(node, TreeMap::kNone);
+      continue;
+    }
     const bool child = slots_.feeds(map[node].id);
     if (child != (map[node].parent == map.root()))
       map.move(node, child ? map.root() : TreeMap::kNone);

@@ -44,16 +44,20 @@ class HostTransfer {
 
   std::optional<TransferFailure> start_for(MemberId from, MemberId to);
   MemberId choose_successor(bool optional) const;
+  Succession plan_for(const TreeMap& map, MemberId successor) const;
   bool outclassed_by(MemberId member) const;
   void watch_for_better_host();
   void enter(MemberId to, TransferPhase phase);
   void advance(const Transfer& transfer);
   void tell_speakers();
+  bool told(MemberId speaker) const;
+  bool ready_to_commit() const;
   std::vector<PlannedMove> awaited_moves() const;
   bool summon(MemberId to);
+  void replan(bool committing);
   void ask_for_seat(MemberId to);
   void end(MemberId to, TransferPhase outcome);
-  bool can_seat_another() const;
+  std::optional<PlannedMove> make_way_for(MemberId to) const;
   TreeMap present_map() const;
 
   Surroundings& around_;
@@ -65,10 +69,12 @@ class HostTransfer {
   std::optional<Transfer> transfer_;
   std::vector<Verdict> verdicts_;
   uint64_t summons_ = 0;
+  std::optional<PlannedMove> way_;  // of the child whose slot the successor is to have
   Time summon_at_ = kLongAgo;
-  int notices_left_ = 0;
+  std::vector<MemberId> notified_;  // a speaker for each notice sent
   Time notice_at_ = kLongAgo;
   Succession plan_;
+  MapVersion planned_on_;
   std::vector<MemberId> asked_for_seat_;
   std::vector<MemberId> passed_over_;
   uint32_t uplink_when_chosen_ = 0;

@@ -59,7 +59,7 @@ void Moves::advance_request() {
 void Moves::start_requested() {
   const MemberId named = requested_->named;
   const MemberId parent = upstream_.parent();
-  const MemberId target = named != kNobody || parent == kNobody ? named : best_other_parent();
+  const MemberId target = named != kNobody || parent == kNobody ? named : best_seat();
   if (upstream_.is_root()) return answer("the host has no parent");
   if (parent == kNobody) return answer("this peer has no parent to move from");
   if (target == kNobody) return answer("no other parent has room");
@@ -117,7 +117,12 @@ bool Moves::can_afford(const TreeMap& map, int trip) const {
   return added <= std::max(around_.media.slack() - kSlackKept, Duration{});
 }
 
+// The host has planned the next tree on the seats and depths that there are.
 MemberId Moves::best_other_parent() const {
+  return survey_.successor() == kNobody ? best_seat() : kNobody;
+}
+
+MemberId Moves::best_seat() const {
   const TreeMap map = survey_.map();
   const int self = map.index_of(around_.self());
   const int best = map.best_parent(self, [&](int parent) {

@@ -31,6 +31,7 @@ class Moves {
   bool usable(MemberId candidate) const;
   // Whether this peer's subtree has time for a seat that audio takes `trip` to reach from the root.
   bool can_afford(const TreeMap& map, int trip) const;
+  // For a move that can wait. Nobody, while the host is handing over.
   MemberId best_other_parent() const;
 
  private:
@@ -47,6 +48,7 @@ class Moves {
   };
 
   void advance_request();
+  MemberId best_seat() const;
   void start_requested();
   const char* passing_obstacle_to(MemberId target) const;
   void answer(const char* failure);

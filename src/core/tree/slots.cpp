@@ -22,6 +22,7 @@ constexpr Duration kPoliteEviction = 500ms;
 // Time for a surplus child to move before it loses video.
 constexpr Duration kSurplusGrace = 800ms;
 constexpr Duration kSettling = 2s;
+constexpr int kPartingCopies = 2;
 
 bool yields_to_orphans(const Slot& slot) {
   return slot.state == State::kDraining || (slot.state < State::kActive && !slot.rescue);
@@ -48,7 +49,10 @@ uint32_t Slots::active_count() const {
 
 uint32_t Slots::descendants() const {
   uint32_t count = 0;
-  for (const Slot& slot : slots_) count += slot.state == State::kActive ? 1 + slot.descendants : 0;
+  for (const Slot& slot : slots_) {
+    if (slot.state == State::kCommitted || slot.state == State::kActive)
+      count += 1 + slot.descendants;
+  }
   return std::min<uint32_t>(count, kMaxMembers);
 }
 
@@ -101,7 +105,7 @@ Slot* Slots::grant(MemberId child, Generation generation, Duration lease, const 
   // A rescue may come from our parent: it is the host that we are about to replace, say.
   if (rescue == nullptr && child == upstream_.parent()) return refused(RefusalReason::kAncestor);
   if (rescue == nullptr && !upstream_.fed()) return refused(RefusalReason::kUnfed);
-  if (rescue != nullptr && !retiring_) make_room_for(*rescue);
+  if (rescue != nullptr && !retiring_) make_room_for(child, *rescue);
 
   const Room now = room();
   const bool video = slots_.size() < now.most;
@@ -124,7 +128,7 @@ Slot* Slots::grant(MemberId child, Generation generation, Duration lease, const 
 }
 
 // Orphans go before improvers, and before children that are leaving or probably dead.
-void Slots::make_room_for(const Rescue& rescue) {
+void Slots::make_room_for(MemberId orphan, const Rescue& rescue) {
   const Room now = room();
   if (slots_.size() < now.most) return;
   const auto revoke_first = [&](auto expendable) {
@@ -147,12 +151,33 @@ void Slots::make_room_for(const Rescue& rescue) {
   // enough.
   if (!freed && rescue.desperate && rescue.spare > 0 && slots_.size() == now.audio_only &&
       upstream_.fed()) {
-    revoke_first([](const Slot& slot) {
-      // A child that has yet to renew may be a relay.
-      return slot.state == State::kActive && slot.renewed && slot.descendants == 0 &&
-             slot.room == 0;
-    });
+    trade_a_leaf_for(orphan);
   }
+}
+
+// The leaf is sent straight to the orphan, so one that has a direct path there goes first.
+void Slots::trade_a_leaf_for(MemberId orphan) {
+  const Contact* asker = around_.transport.find(orphan);
+  const Slot* leaf = nullptr;
+  for (const Slot& slot : slots_) {
+    // A child that has yet to renew may be a relay.
+    if (slot.state != State::kActive || !slot.renewed || slot.descendants > 0 || slot.room > 0) {
+      continue;
+    }
+    const Contact* child = around_.transport.find(slot.child);
+    const bool meets =
+        asker != nullptr && child != nullptr && can_meet(asker->profile, child->profile);
+    if (leaf == nullptr || meets) leaf = &slot;
+    if (meets) break;
+  }
+  if (leaf != nullptr) send_away(*leaf, orphan);
+}
+
+// Nothing is left to repeat it from, and without it the child waits out a silence and then guesses.
+void Slots::send_away(const Slot& slot, MemberId seat) {
+  const Refusal refusal{slot.generation, RefusalReason::kNoSlot, kRefusalWait, seat};
+  for (int copy = 0; copy < kPartingCopies; ++copy) around_.send(slot.child, refusal);
+  free(slot);
 }
 
 void Slots::on(MemberId from, const Prepare& prepare) {
@@ -294,17 +319,12 @@ void Slots::free(const Slot& slot) {
 bool Slots::free_one_slot() {
   if (slots_.size() < room().most) return true;
   const auto draining = std::ranges::find(slots_, State::kDraining, &Slot::state);
-  if (draining != slots_.end()) {
-    revoke(*draining);
-  } else if (!slots_.empty()) {
-    const Slot& lightest = *std::ranges::min_element(slots_, {}, &Slot::descendants);
-    around_.send(lightest.child, Evict{lightest.generation});
-  }
+  if (draining != slots_.end()) revoke(*draining);
   return slots_.size() < room().most;
 }
 
 void Slots::close_all() {
-  while (!slots_.empty()) revoke(slots_.back());
+  while (!slots_.empty()) send_away(slots_.back(), planned_seat(slots_.back()));
 }
 
 Duration Slots::silence_of(MemberId child) const {

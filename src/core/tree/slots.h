@@ -65,7 +65,7 @@ class Slots {
   void set_retiring(bool retiring);
   // Asks those children to move that the plan names, and tells them where.
   void evacuate(Succession plan) { evacuation_ = std::move(plan); }
-  // True if a slot is free now. If not, asks the child with the fewest below it to move.
+  // True if a slot is free now, if need be by ending a drain.
   bool free_one_slot();
   void close_all();
   bool retiring() const { return retiring_; }
@@ -74,6 +74,7 @@ class Slots {
   std::span<const Slot> slots() const { return slots_; }
   bool feeds(MemberId member) const;
   uint32_t active_count() const;
+  // With the children that only wait for their feed to open.
   uint32_t descendants() const;
   // No child that was asked to move still has nowhere to go.
   bool evacuated() const;
@@ -89,10 +90,12 @@ class Slots {
   Slot* find_or_refuse(MemberId child, Generation generation);
   bool take_if_newest(MemberId child, Generation generation);
   Slot* grant(MemberId child, Generation generation, Duration lease, const Rescue* rescue);
-  void make_room_for(const Rescue& rescue);
+  void make_room_for(MemberId orphan, const Rescue& rescue);
+  void trade_a_leaf_for(MemberId orphan);
   void commit(Slot& slot, const Position& position, ByteView cursors);
   void refuse(MemberId child, Generation generation, RefusalReason reason);
   void revoke(const Slot& slot, RefusalReason reason = RefusalReason::kNoSlot);
+  void send_away(const Slot& slot, MemberId seat);
   void free(const Slot& slot);
   Duration silence_of(MemberId child) const;
   int claim_to_video(const Slot& slot) const;

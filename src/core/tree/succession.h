@@ -14,6 +14,9 @@ struct Succession {
   Duration old_hosts_wait{};
   int late = 0;  // members whose audio would be too old to play
   int cost = 0;
+  // These two leave out a host that does not stay.
+  int discomfort = 0;  // as in TreeMap
+  int unseated = 0;    // must take a leaf's slot, or have no direct path to their seat
 };
 
 // Factors from 1 down to 0 on a member's merit as the next host. All media passes through the host,
@@ -26,7 +29,12 @@ double readiness(const TreeMap& map, MemberId member);
 // swaps to `parent` on the new term. The map's root is the successor.
 Duration wait_for_next_term(const TreeMap& next, int old_host, int parent, int member);
 
+// A third factor on merit, for how far the plan is from a gap.
+double safety(const Succession& plan);
+
 // A host that does not stay keeps no children, and gets only a seat that nobody else needs.
-Succession plan_succession(TreeMap map, MemberId successor, bool host_stays);
+// The `settled` children of the old host are not seated again.
+Succession plan_succession(TreeMap map, MemberId successor, bool host_stays,
+                           std::span<const PlannedMove> settled = {});
 
 }  // namespace lanternhall::tree

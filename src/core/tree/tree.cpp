@@ -184,11 +184,13 @@ void Tree::keep_edge() {
   const bool standing_by = std::ranges::any_of(handoff_.attempts(), [](const Attempt& attempt) {
     return attempt.rescue && attempt.answered;
   });
+  // The parent may give a leaf's slot away, so it hears at once that this peer is one no longer.
+  const uint32_t below = slots_.descendants();
   if (around_.transport.find(parent) == nullptr) {
     handoff_.on_member_gone(parent);
-  } else if (around_.now() >= renew_at_ || standing_by != standing_by_) {
+  } else if (around_.now() >= renew_at_ || standing_by != standing_by_ || (leaf_ && below > 0)) {
     standing_by_ = standing_by;
-    const uint32_t below = slots_.descendants();
+    leaf_ = below == 0;
     renew_at_ = around_.now() + (below > 0 ? kRelayRenewal : kLeafRenewal);
     around_.send(parent, Renew{upstream_.generation(), survey_.version(), below, slots_.room().most,
                                slots_.retiring(), standing_by});

@@ -73,6 +73,7 @@ class Tree final : private HandoffListener {
   MemberId expected_host_ = kNobody;
   Time renew_at_ = kLongAgo;
   bool parent_unannounced_ = false;
+  bool leaf_ = true;
   bool standing_by_ = false;
   bool retiring_ = false;
 };

@@ -134,6 +134,10 @@ int TreeMap::late_count() const {
   }));
 }
 
+int TreeMap::discomfort() const {
+  return root_ == kNone ? 0 : std::max(longest_upload_ + nodes_[root_].reach - kComfortableAge, 0);
+}
+
 void TreeMap::move(int child, int parent) {
   nodes_[child].parent = parent;
   derive();

@@ -7,6 +7,9 @@
 
 namespace lanternhall::tree {
 
+// Two of the map's trips that differ by less, in ms, may be the same.
+inline constexpr int kMapNoise = 20;
+
 // A picture of the whole tree on which moves can be tried out. It may be stale or even cyclic: it
 // only ranks candidates, and no promise rests on it. Costs are rough milliseconds of delay.
 class TreeMap {
@@ -81,6 +84,8 @@ class TreeMap {
   int total_cost() const;
   // Members that would hear some speaker too late.
   int late_count() const;
+  // By how much the last member's audio is older than is comfortable.
+  int discomfort() const;
 
   void move(int child, int parent);
   // Cuts the member out. Its children are left without a parent, and it adopts nobody.
