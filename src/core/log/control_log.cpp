@@ -264,6 +264,7 @@ void ControlLog::step_down() {
   tenure.lease_until = std::min(tenure.lease_until, now + kMostPatience);
   if (tenure.term != 0) replica_.promises.grant(tenure.term, {}, now, tenure.lease_until);
   if (!transferring_) replica_.patience.on_deposed(now);
+  leader_->on_stepping_down();
   leader_.reset();
   replica_.leader = kNobody;
   replica_.suspect_leader_at(std::max(now, tenure.lease_until));

@@ -122,6 +122,11 @@ Leader::Wish Leader::poll(Alarm& alarm) {
   return out_of_touch() && !may_shrink ? Wish::kStepDown : Wish::kCarryOn;
 }
 
+// A successor's log must stay as good as this one.
+void Leader::on_stepping_down() {
+  if (!transfer_committed()) seating_.withdraw_change();
+}
+
 // A lapse of the lease costs a pause. After a long silence, the leader may be heard but deaf. One
 // that hears anybody waits longer, since a path that has grown holds replies up twice as long.
 bool Leader::out_of_touch() const {

@@ -23,6 +23,7 @@ class Leader {
   void on_restart(MemberId member);
   void on_applied(const Entry& entry, const Outcome& outcome);
   Wish poll(Alarm& alarm);
+  void on_stepping_down();
 
   void prepare_transfer(MemberId to);
   bool transfer_prepared() const;

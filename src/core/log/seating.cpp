@@ -234,6 +234,16 @@ void Seating::undo() {
   change_to(committed, dropped);
 }
 
+// Every majority of the council that follows an odd one is also a majority of that, but not the
+// other way round. So a change that this peer's log ends in could only hinder the next election.
+void Seating::withdraw_change() {
+  const Council& committed = replica_.ledger.council();
+  if (replication_.established() && committed.size() % 2 == 1 && committed.size() > 1 &&
+      replica_.store.council() != committed) {
+    replication_.append(Entry{.kind = EntryKind::kCouncil, .council = committed});
+  }
+}
+
 bool Seating::may_change() const {
   return replication_.established() &&
          replica_.ledger.applied() >= replica_.store.council_position();

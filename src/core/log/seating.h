@@ -25,6 +25,8 @@ class Seating {
   // The last companion, while it is given time to store the loss of its seat before it goes.
   MemberId seeing_off() const;
   void poll(Alarm& alarm);
+  // The last thing that a leader does, unless it has handed over.
+  void withdraw_change();
 
   // The council is committed, and so is an entry of this term.
   bool may_change() const;
