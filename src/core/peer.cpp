@@ -120,6 +120,10 @@ class Peer::Parts final : private LinkListener, private FeedGate {
 
   void on_banned() override { log.on_banned(); }
 
+  bool write_errand(MemberId stranger, bool is_listed, Message& message) override {
+    return log.knock_ahead(stranger, is_listed, message);
+  }
+
   bool stamp(MemberId child, Message& message) override { return tree.stamp(child, message); }
 
   void update_state() {

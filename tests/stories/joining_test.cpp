@@ -23,6 +23,35 @@ TEST(Joining, TheRendezvousListsWhoeverHosts) {
   }
 }
 
+// It never hears a greeting or an answer to one.
+TEST(Joining, ASlowNewcomersKnockGoesWithItsGreeting) {
+  Story call({.video_kbps = 0});
+  call.join_all({"ada", "bo", "cy"});
+  call.run_for(2s);
+  call.lose(Channel::kLink).to("di");
+  call.arrive("di");
+
+  EXPECT_TRUE(call.run_until([&] { return call.state("di") == PeerState::kConnected; }, 1s));
+}
+
+// It knows no address that still holds, so only a sleeper without a NAT can be reached.
+TEST(Joining, ASleeperThatMissedEveryRoamIsCalledBackWithoutTheRendezvous) {
+  Story call({.video_kbps = 0});
+  call.join_all({"ada", "bo", "cy"}, {.nat = NatKind::kCone});
+  call.join("di");
+  call.run_for(3s);
+  call.pause("di");
+  for (const char* name : {"ada", "bo", "cy"}) {
+    call.roam(name, 100ms);
+    call.run_for(3s);
+  }
+  call.set_rendezvous_up(false);
+  call.wake("di");
+  call.run_for(2s);
+
+  EXPECT_TRUE(call.settle(1s));
+}
+
 TEST(Joining, ANewcomerDoesNotAskAHostThatIsFull) {
   Story call;
   call.join("ada", {.max_children = 2});

@@ -131,6 +131,47 @@ TEST(SlowRepair, AnOrphanAsksASecondMemberBeforeTheFirstCouldHaveAnswered) {
   EXPECT_TRUE(call.run_until([&] { return call.count("eli", kRepairAttempt) > 1; }, 400ms));
 }
 
+TEST(SlowRepair, AnOrphanThatHasWaitedASecondKeepsMoreAsksOpen) {
+  Story call({.video_kbps = 0, .rtt_same_region_ms = 600});
+  call.join_all({"ada", "bo", "cy", "di", "eli", "fay", "gus", "hal"});
+  call.run_for(5s);
+  call.mark();
+  call.lose(tree::Rescue{}).from("hal");
+  call.lose(Channel::kFeed).to("hal");
+  ASSERT_TRUE(call.run_until([&] { return call.count("hal", kRepairAttempt) > 0; }));
+
+  const auto open = [&] {
+    return call.count("hal", kRepairAttempt) - call.count("hal", TraceKind::kAttemptAborted);
+  };
+  call.run_for(450ms);
+  EXPECT_EQ(open(), 3U);
+  EXPECT_TRUE(call.run_until([&] { return open() > 4; }, 1500ms));
+}
+
+// The speaker takes the slow reports for a dying host, and uploads to the heir as well.
+TEST(SlowFeed, AnHeirPassesOnPacketsThatItHeldLongBeforeTheyCameDownTheTree) {
+  Story call({.video_kbps = 0});
+  ASSERT_NO_FATAL_FAILURE(seat_all(call, {"ada", "bo", "cy", "di", "eli"}));
+  call.join_all({"fay", "gus"});
+  const std::string heir = call.stats("gus").standby.value_or("");
+  call.place("gus", heir);
+  call.lose(tree::Rescue{});
+  call.lose(tree::Prepare{});
+  call.give_floor("fay");
+  call.lose(media::MessageType::kUploadReport).from("ada");
+  for (Duration delay = 20ms; delay <= 1100ms; delay += 20ms) {
+    call.delay(Channel::kFeed, 20ms).from("ada").to(heir);
+    call.run_for(100ms);
+  }
+  call.run_for(1s);
+  ASSERT_EQ(call.parent("gus"), heir);
+  ASSERT_EQ(call.parent(heir), "ada");
+  const uint64_t before = call.stats("gus").counters.packets_delivered;
+  call.run_for(1s);
+
+  EXPECT_GE(call.stats("gus").counters.packets_delivered, before + 45);
+}
+
 TEST(SlowRepair, AChildThatWaitedThroughALongElectionDoesNotWaitAgain) {
   Story call({.video_kbps = 0});
   call.join_all({"ada", "bo", "cy", "di", "eli", "fay", "gus"});

@@ -32,7 +32,7 @@ Links::Links(Context& context, LinkListener& listener)
       whereabouts_(context),
       directory_(context, identity_),
       courier_(context, identity_, directory_),
-      paths_(context, identity_, directory_, courier_),
+      paths_(context, identity_, directory_, courier_, listener),
       gossip_(context, directory_, courier_, paths_),
       finder_(context, identity_, directory_, courier_, paths_),
       uplink_kbps_(context.config.uplink_kbps),

@@ -7,17 +7,6 @@
 
 namespace lanternhall {
 
-class LinkListener {
- public:
-  virtual ~LinkListener() = default;
-  // A body left failed is counted as malformed.
-  virtual void on_message(const Contact& from, Channel channel, Reader& body) = 0;
-  // A new run of the member has replaced the one that was known.
-  virtual void on_restart(MemberId member) = 0;
-  // A member says that this peer was kicked.
-  virtual void on_banned() = 0;
-};
-
 // Finds the call's members and keeps a keyed, punched path to every one of them.
 class Links final : public Transport {
  public:

@@ -156,6 +156,11 @@ void Paths::send_probe(Link& link, const Route& route, Probe probe) {
   write(message, probe);
   courier_.send(link, route, message,
                 may_not_know_us ? Courier::Wrapping::kHello : Courier::Wrapping::kPlain);
+  if (link.stage != Stage::kStranger || probe.echo != 0) return;
+  Message errand(Channel::kLog);
+  if (listener_.write_errand(link.id, link.introducer == kNobody, errand)) {
+    courier_.send(link, route, errand, Courier::Wrapping::kHello);
+  }
 }
 
 Duration Paths::answer_time(const Link& link) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/link/courier.h"
+#include "core/link/listener.h"
 #include "core/link/messages.h"
 
 namespace lanternhall::link {
@@ -8,11 +9,13 @@ namespace lanternhall::link {
 // Finds a route for each link and keeps it open and measured, all by probes.
 class Paths {
  public:
-  Paths(Context& context, Identity& identity, Directory& directory, Courier& courier)
+  Paths(Context& context, Identity& identity, Directory& directory, Courier& courier,
+        LinkListener& listener)
       : context_(context),
         identity_(identity),
         directory_(directory),
         courier_(courier),
+        listener_(listener),
         started_(context.now) {}
 
   void on_timer();
@@ -71,6 +74,7 @@ class Paths {
   Identity& identity_;
   Directory& directory_;
   Courier& courier_;
+  LinkListener& listener_;
   Time started_;
   Alarm alarm_;
   RateLimit pace_;

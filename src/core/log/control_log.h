@@ -26,6 +26,9 @@ class ControlLog {
   void on_restart(MemberId member);
   // A member says that this peer was kicked.
   void on_banned();
+  bool knock_ahead(MemberId stranger, bool is_listed, Message& message) const {
+    return joiner_.knock_ahead(stranger, is_listed, message);
+  }
   void on_write_done(WriteId write, bool durable);
   void on_timer();
   Time deadline() const { return alarm_.due(); }

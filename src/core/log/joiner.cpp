@@ -11,6 +11,8 @@ constexpr Duration kSlowestRepeat = 1s;
 constexpr Duration kAnnouncementTime = 150ms;  // a new host's own word is usually on its way
 constexpr Duration kElectionTime = 500ms;
 constexpr Duration kKnockAfterSleepFor = 2s;
+// On a short path, a knock that goes with a greeting saves little and outruns the map.
+constexpr Duration kKnockAheadAfter = 500ms;
 constexpr int kContactsPerRound = 2;
 
 }  // namespace
@@ -20,6 +22,16 @@ Knock Joiner::knock() const {
   const std::string_view name = replica_.context.config.name;
   return {name.substr(0, kMaxNameBytes + 1),
           std::max({replaces_, replica_.incarnation, account ? account->incarnation : 0})};
+}
+
+bool Joiner::knock_ahead(MemberId stranger, bool is_listed, Message& message) const {
+  const MemberId leader = likely_leader();
+  const bool may_lead = leader == kNobody ? is_listed : stranger == leader;
+  const bool slow = replica_.now() - replica_.started >= kKnockAheadAfter;
+  if (replica_.incarnation != 0 || !may_lead || !slow) return false;
+  const Knock body = knock();
+  Encoder{message}(Knock::kType, body);
+  return true;
 }
 
 void Joiner::direct(const Contact& from, const Knock& knock) {

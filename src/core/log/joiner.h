@@ -21,6 +21,8 @@ class Joiner {
   void poll(Alarm& alarm);
 
   Knock knock() const;
+  // Writes a knock, if one should go out with a greeting to this member.
+  bool knock_ahead(MemberId stranger, bool is_listed, Message& message) const;
 
  private:
   Time lost_since() const;

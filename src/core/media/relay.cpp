@@ -67,9 +67,11 @@ void Relay::on_rebuilt(Stream& stream, const Packet& packet, Stage stage) {
 
 bool Relay::take(Stream& stream, const Packet& packet, Stage stage) {
   if (stream.find(packet.number, stage) != nullptr) return false;
+  // An heir gets uploads too, and holds them long before they come down the tree.
+  const bool returns = stream.passed_up || stream.find(packet.number, Stage::kHeld) != nullptr;
   const Stream::Slot* slot = stream.store(context_.now, packet);
   if (slot == nullptr) return false;
-  if (stage == Stage::kReleased && stream.passed_up) {
+  if (stage == Stage::kReleased && returns) {
     release_returned(stream, *slot);
   } else if (stage == Stage::kReleased) {
     release(stream, *slot);

@@ -11,8 +11,11 @@ namespace {
 constexpr Duration kStarvedWait = 800ms;
 constexpr Duration kNewTermWait = 200ms;
 constexpr size_t kMostOpenAttempts = 3;
+// After kDesperateAfter. On a long path, answers are slow and most slots are held without a feed.
+constexpr size_t kMostOpenAttemptsLater = 6;
 constexpr Duration kAnswerMargin = 50ms;
 constexpr Duration kLongestTurn = 250ms;
+constexpr Duration kTurnOnLongPath = 120ms;
 // A candidate that holds a slot for us but has no feed yet is usually about to get one.
 constexpr Duration kHeldSlotWait = 300ms;
 constexpr Duration kBackoffStep = 30ms;
@@ -148,7 +151,7 @@ Duration Repair::patience(MemberId candidate) const {
 
 // How long a candidate is the only one asked. On a long path, too few turns would fit the promise.
 Duration Repair::turn(MemberId candidate) const {
-  return std::min(patience(candidate), kLongestTurn);
+  return patience(candidate) <= kLongestTurn ? patience(candidate) : kTurnOnLongPath;
 }
 
 // The first ask is a guess from the map, which costs no round trip. If it does not bring media,
@@ -177,7 +180,7 @@ void Repair::try_next(Episode& episode) {
     if (waiting && candidate && candidate->id != next_root(episode)) candidate.reset();
   }
   const Duration backoff = std::min(kBackoffStep * episode.tries, kLongestBackoff);
-  if (candidate && make_way()) {
+  if (candidate && make_way(episode)) {
     ask(episode, *candidate);
     episode.next_guess = now + turn(candidate->id) + around_.context.random.jittered(backoff);
     episode.hail_from = std::min(episode.hail_from, episode.next_guess);
@@ -209,9 +212,10 @@ bool Repair::desperate(const Episode& episode) const {
 
 // Ends the least promising rescue if too many are open. The first that was granted is kept, and so
 // is one at a new host, which may be the only member with a feed.
-bool Repair::make_way() {
+bool Repair::make_way(const Episode& episode) {
   const auto attempts = handoff_.attempts();
-  if (attempts.size() < kMostOpenAttempts) return true;
+  const bool late = around_.now() - episode.began >= kDesperateAfter;
+  if (attempts.size() < (late ? kMostOpenAttemptsLater : kMostOpenAttempts)) return true;
   const auto at_host = [&](const Attempt& attempt) {
     return attempt.candidate == around_.log.host() &&
            around_.log.term() > upstream_.position().label.term;

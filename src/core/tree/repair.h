@@ -69,7 +69,7 @@ class Repair {
   std::vector<MemberId> presumed_dead(const Episode& episode) const;
   MemberId likely_root(std::span<const MemberId> dead) const;
   MemberId next_root(const Episode& episode) const;
-  bool make_way();
+  bool make_way(const Episode& episode);
 
   Surroundings& around_;
   const Upstream& upstream_;

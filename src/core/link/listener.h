@@ -1,0 +1,23 @@
+#pragma once
+
+#include "core/link/transport.h"
+
+namespace lanternhall {
+
+class LinkListener {
+ public:
+  virtual ~LinkListener() = default;
+  // A body left failed is counted as malformed.
+  virtual void on_message(const Contact& from, Channel channel, Reader& body) = 0;
+  // A new run of the member has replaced the one that was known.
+  virtual void on_restart(MemberId member) = 0;
+  // A member says that this peer was kicked.
+  virtual void on_banned() = 0;
+  // A message on the log's channel may go with a greeting, and so not wait for its answer.
+  // `is_listed` if the stranger is known from the rendezvous or its own call, not from a member.
+  virtual bool write_errand(MemberId /*stranger*/, bool /*is_listed*/, Message& /*message*/) {
+    return false;
+  }
+};
+
+}  // namespace lanternhall
