@@ -34,6 +34,25 @@ TEST(Joining, ASlowNewcomersKnockGoesWithItsGreeting) {
   EXPECT_TRUE(call.run_until([&] { return call.state("di") == PeerState::kConnected; }, 1s));
 }
 
+TEST(Joining, AStaleGuessFromAnOldDiskIsCorrectedAndReusesNoIncarnation) {
+  uint64_t corrected = 0;
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    Story call({.seed = seed, .video_kbps = 0});
+    call.join_all({"ada", "bo", "cy", "di"});
+    const Rule& told = call.watch(control::MessageType::kTurnedAway).to("di");
+    for (const DiskFate disk : {DiskFate::kIntact, DiskFate::kIntact, DiskFate::kOld}) {
+      call.run_for(2s);
+      const Generation before = call.generation("di");
+      call.kill("di", disk);
+      call.restart("di");
+      ASSERT_TRUE(call.settle());
+      EXPECT_GT(call.generation("di").incarnation, before.incarnation);
+    }
+    corrected += told.hits();
+  }
+  EXPECT_GT(corrected, 0U);
+}
+
 // It knows no address that still holds, so only a sleeper without a NAT can be reached.
 TEST(Joining, ASleeperThatMissedEveryRoamIsCalledBackWithoutTheRendezvous) {
   Story call({.video_kbps = 0});

@@ -112,11 +112,27 @@ TEST(SlowElection, ARestartedMemberLearnsItsIncarnationBeforeTheNewHostHasCommit
   call.mark();
   const Rule& told = call.watch(control::MessageType::kTurnedAway).to("fay");
   call.kill("ada");
-  call.kill("fay");
+  call.kill("fay", DiskFate::kEmpty);
   call.restart("fay");
 
   ASSERT_TRUE(call.run_until([&] { return call.count("", TraceKind::kVotersChanged) > 0; }));
   EXPECT_GT(told.hits(), 0U);
+}
+
+TEST(SlowElection, AMemberWithItsOwnDiskNeedsNoHintAndJoinsAheadOfTheFirstChangeOfSeats) {
+  Story call({.video_kbps = 0, .rtt_same_region_ms = 100, .fsync_ms = 400});
+  call.join_all({"ada", "bo", "cy", "di", "eli", "fay"});
+  call.run_for(10s);
+  call.mark();
+  const Rule& told = call.watch(control::MessageType::kTurnedAway).to("fay");
+  call.kill("ada");
+  call.kill("fay");
+  call.restart("fay");
+
+  ASSERT_TRUE(call.run_until([&] { return call.state("fay") == PeerState::kConnected; }));
+  const uint64_t terms_first = call.steps("", TraceKind::kVotersProposed).front().detail;
+  EXPECT_EQ(call.generation("fay").incarnation, terms_first + 1);
+  EXPECT_EQ(told.hits(), 0U);
 }
 
 TEST(SlowRepair, AnOrphanAsksASecondMemberBeforeTheFirstCouldHaveAnswered) {

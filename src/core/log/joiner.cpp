@@ -15,13 +15,25 @@ constexpr Duration kKnockAfterSleepFor = 2s;
 constexpr Duration kKnockAheadAfter = 500ms;
 constexpr int kContactsPerRound = 2;
 
+Position last_join_of(MemberId member, const Store& store) {
+  for (Position at = store.last(); at > 0; --at) {
+    const Entry entry = store.entry_at(at);
+    if (entry.kind == EntryKind::kJoin && entry.author.member == member) return at;
+  }
+  return 0;
+}
+
 }  // namespace
+
+Joiner::Joiner(Replica& replica)
+    : replica_(replica), stored_join_(last_join_of(replica.id(), replica.store)) {}
 
 Knock Joiner::knock() const {
   const Account* account = replica_.ledger.account(replica_.id());
   const std::string_view name = replica_.context.config.name;
-  return {name.substr(0, kMaxNameBytes + 1),
-          std::max({replaces_, replica_.incarnation, account ? account->incarnation : 0})};
+  const Position known =
+      std::max({replaces_, replica_.incarnation, account ? account->incarnation : 0});
+  return {name.substr(0, kMaxNameBytes + 1), known > 0 ? known : stored_join_};
 }
 
 bool Joiner::knock_ahead(MemberId stranger, bool is_listed, Message& message) const {
@@ -67,7 +79,7 @@ void Joiner::on_directions(const Directions& directions) {
 }
 
 void Joiner::on_stale_incarnation(MemberId from, Position current) {
-  if (current <= replaces_) return;
+  if (std::exchange(stored_join_, 0) == 0 && current <= replaces_) return;
   replaces_ = current;
   replica_.send_urgently(from, knock());
   if (from != likely_leader()) next_knock_ = kLongAgo;

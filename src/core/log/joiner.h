@@ -8,7 +8,7 @@ namespace lanternhall::control {
 // been silent for so long that this peer may have been dropped from the roster. Helps others do so.
 class Joiner {
  public:
-  explicit Joiner(Replica& replica) : replica_(replica) {}
+  explicit Joiner(Replica& replica);
 
   // Answers another's knock, as a member that does not lead.
   void direct(const Contact& from, const Knock& knock);
@@ -36,6 +36,7 @@ class Joiner {
   MemberId last_leader_ = kNobody;
   Time news_at_ = kLongAgo;  // of who leads
   Position replaces_ = 0;
+  Position stored_join_;  // a guess at that, until a member tells it
   Term noted_term_ = 0;
   Time noted_at_ = kNever;
   Time woken_at_ = kLongAgo;
