@@ -139,6 +139,53 @@ Quicker refreshes would mend that, but the whole fleet would then fall on a serv
 did not try them. In call 151726 of seed 10909, the only member with a public address arrives while the
 rendezvous is down, and nobody can learn of it.
 
+## A round trip here and there
+
+We took the 488 delayed calls of seed 611 in which someone waited over 4 s, and played each under 12
+other seeds, of which 4% fail. The table uses 2,850 playings of the hardest with no cap on the uplink.
+Each row takes one change out of a build that had them all, with a mean worst wait of 3,860 ms and 534
+waits over 5 s. The noise is about 20 in both.
+
+| change taken out | mean, ms | over 5 s | kept |
+| --- | --- | --- | --- |
+| A knock goes with the greeting | 3,952 | 627 | yes, after 500 ms |
+| A restarted member guesses its incarnation from its disk | 3,939 | 564 | yes |
+| An ask every 120 ms on a long path | 3,905 | 581 | yes |
+| Six open asks after a second | 3,893 | 573 | yes |
+| An heir passes on packets that it held early | 3,880 | 549 | yes, as a plain bug |
+| A leap in two links' round trips is assumed for all links | 3,880 | 541 | no |
+| A starved child's wait is capped, or does not end when the round trip rises | 3,861, 3,870 | 534, 544 | no |
+| A candidate that may still win does not give way | 3,864 | 544 | no |
+| An offer with room ends an older ask sooner | 3,862 | 541 | no |
+| Anchors pad their requests, so that an unproven reply has one entry | 3,866 | 552 | no |
+
+Nor did it help for a deposed host to stand again at once, for a host to wait 2 s before it steps down,
+or to renew a slot that is held without a feed. A rescue lease of 4 s gave 38 ms, too little to be sure.
+
+On a short path, the early knock saved 15 ms but outran the map, and the refusal cost 30. A wrong guess
+at the incarnation costs nothing: the host judges it as it does any other, and answers with the right one.
+
+A host whose uplink is capped keeps all its audio children, and those that it serves last get nothing.
+Dropping those beyond its room gave 33 calls with an orphan against 21, of 400 such calls. Keeping at
+least three gave 18, and 25 against 34 on another seed, but 84 against 85 of the search's capped calls,
+with more peers `disconnected` in each. We did not keep it.
+
+| fresh seeds | before | after |
+| --- | --- | --- |
+| Of the 31,993 delayed calls in 5,600,000 draws of seed 83117, those with `orphaned` | 58 | 34 |
+| with a wait of over 5 s | 212 | 148 |
+| Join p50 and p99 at round trips of 600 to 1,000 ms, in 400 calls of 4 to 12 | 3,572 and 4,391 ms | 3,047 and 3,703 ms |
+
+`host-loss.toml`, `handoff.toml`, `evening.toml`, `loss-20.toml` and `regional-outage.toml` did not move
+beyond their noise, on seed 9134. What is left is mostly two elections within 6 s at a round trip of
+650 ms, or a capped uplink. These are rarer:
+
+| cause | call of seed 20909 |
+| --- | --- |
+| A burst takes a newcomer's first 34 datagrams. Quicker retries would also fall on an overloaded server | 168937 |
+| The voters can meet only through a newcomer, who waits for the rendezvous until a second is left | 284125 |
+| The rendezvous restarts as the quick anchor without a NAT dies, and the next takes 4.5 s to stand in | 231889 |
+
 ## What it no longer asks
 
 We first held the search to the letter of the promises. Two demands proved impossible:
@@ -170,5 +217,6 @@ arrange in 3,000 calls. A search is no substitute for the scripted tests and the
 ## What the checker counts and nobody can mend
 - **A change of council that only some disks hold.** The host proposes one and dies, or undoes it
   unheard. A voter whose log ends in it needs that council's majority, while the checker knows only
-  the newest proposal (seed 36, call 5583).
+  the newest proposal (seed 36, call 5583; seed 7741, call 20073). See
+  [unsettled-council.md](unsettled-council.md).
 - **Sleeping through a roam**, behind cone NATs and with the rendezvous down (seed 8808, call 20834).

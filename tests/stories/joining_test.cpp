@@ -34,6 +34,22 @@ TEST(Joining, ASlowNewcomersKnockGoesWithItsGreeting) {
   EXPECT_TRUE(call.run_until([&] { return call.state("di") == PeerState::kConnected; }, 1s));
 }
 
+// A restarted voter hears of the host's term long before its join has committed.
+TEST(Joining, TheFirstAskDoesNotWaitForATick) {
+  for (uint64_t seed = 1; seed <= 5; ++seed) {
+    Story call({.seed = seed, .video_kbps = 0, .fsync_ms = 40});
+    call.join_all({"ada", "bo", "cy", "di"});
+    call.run_for(2s);
+    call.mark();
+    call.kill("di");
+    call.restart("di");
+    ASSERT_TRUE(call.run_until([&] { return call.count("di", TraceKind::kMayVote) > 0; }));
+    call.run_for(1ms);
+
+    EXPECT_GT(call.count("di", kRepairAttempt), 0U) << "seed " << seed;
+  }
+}
+
 TEST(Joining, AStaleGuessFromAnOldDiskIsCorrectedAndReusesNoIncarnation) {
   uint64_t corrected = 0;
   for (uint64_t seed = 1; seed <= 10; ++seed) {

@@ -1,5 +1,7 @@
 #include "core/tree/tree.h"
 
+#include <utility>
+
 namespace lanternhall::tree {
 namespace {
 
@@ -117,6 +119,8 @@ void Tree::follow_log() {
     repair_.on_term_known();
     around_.run_soon();
   }
+  // The first ask waits for this.
+  if (std::exchange(known_incarnation_, log.incarnation()) != log.incarnation()) around_.run_soon();
   if (parent_unannounced_) announce_parent();
   slots_.open_committed();
 }

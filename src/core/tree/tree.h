@@ -70,6 +70,7 @@ class Tree final : private HandoffListener {
   TransferRequest transfer_request_;
 
   Term known_term_ = 0;
+  uint64_t known_incarnation_ = 0;
   MemberId expected_host_ = kNobody;
   Time renew_at_ = kLongAgo;
   bool parent_unannounced_ = false;
