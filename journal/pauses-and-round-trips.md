@@ -44,3 +44,9 @@ first sample was believed whole, and a new host's first reply from the frozen on
 member for one lease of 4 s, which the next host had to wait out. The first sample is now bounded by the link's figure.
 A test showed it only once the frozen member's buffer was made to overflow: otherwise fresher replies undo the figure
 before any lease is asked.
+
+## And in the speaker's room
+With a wait of 50 ms in place of 1 s before the change, those plans also lost video when a speaker was made host
+just after it woke. It had read three seconds of its encoder's packets at once, took that for the rate of its
+upload, and so had no room for video until its next review. An upload now counts for one feed at most, and for
+nothing once the speaker hosts. Ten real calls with three such transfers each: all lost video before, and none after.

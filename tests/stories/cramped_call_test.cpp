@@ -109,5 +109,36 @@ TEST(Speaker, AsksForAKeyframeAfterAStallOnlyIfItsBacklogWouldBeSlowToClear) {
   EXPECT_EQ(asks(kCable), 0U);
 }
 
+TEST(SpeakingSuccessor, HasTheRoomOfItsUploadAsSoonAsItHosts) {
+  Story call({.video_kbps = 900});
+  call.join("ada", {.link = kPhone});
+  call.join("bo", {.link = kPhone});
+  call.join("cy", {.link = kPhone});
+  call.give_floor("bo");
+  call.run_for(5s);
+  ASSERT_EQ(call.stats("bo").capacity, 1U);
+  call.transfer_host("ada", "bo");
+  ASSERT_TRUE(call.run_until([&] { return call.count("bo", TraceKind::kHostBegan) > 0; }));
+
+  EXPECT_EQ(call.stats("bo").capacity, 2U);
+}
+
+TEST(Speaker, KeepsItsRoomThroughABurstOfHeldInput) {
+  Story call({.video_kbps = 900});
+  call.join_all({"ada", "bo"});
+  call.give_floor("bo");
+  call.run_for(5s);
+  const uint32_t before = call.stats("bo").capacity;
+  call.lose(Channel::kMedia).from("bo");  // the checker knows nothing of these packets
+  call.tell("bo", [](Peer& peer, Time now) {
+    const Bytes payload(1000);
+    for (int packet = 0; packet < 400; ++packet) {
+      peer.publish(now, {.kind = MediaKind::kVideo, .ends_frame = true, .payload = payload});
+    }
+  });
+
+  EXPECT_FALSE(call.run_until([&] { return call.stats("bo").capacity < before; }, 300ms));
+}
+
 }  // namespace
 }  // namespace lanternhall::story

@@ -225,7 +225,9 @@ Room Media::room() const {
     return media::room_for(kbps, call_rate_.kbps(), context_.config.max_children);
   };
   const uint32_t kbps = outlet_.uplink().kbps();
-  Room room = room_in(kbps - std::min(kbps, uploads_.kbps()));
+  // More than the whole call's rate is a burst, such as the input that a pause has held.
+  const uint32_t upload_kbps = log_.hosting() ? 0 : std::min(uploads_.kbps(), call_rate_.kbps());
+  Room room = room_in(kbps - std::min(kbps, upload_kbps));
   room.comfortable = std::min(room_in(kbps).comfortable, room.most);
   return room;
 }
