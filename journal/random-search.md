@@ -177,8 +177,10 @@ with more peers `disconnected` in each. We did not keep it.
 | Join p50 and p99 at round trips of 600 to 1,000 ms, in 400 calls of 4 to 12 | 3,572 and 4,391 ms | 3,047 and 3,703 ms |
 
 `host-loss.toml`, `handoff.toml`, `evening.toml`, `loss-20.toml` and `regional-outage.toml` did not move
-beyond their noise, on seed 9134. What is left is mostly two elections within 6 s at a round trip of
-650 ms, or a capped uplink. These are rarer:
+beyond their noise, on seed 9134. Whole searches still fail: 2 of 40,000 calls on seed 7741, and 3 of
+45,000 on seed 7742. Two of those five were a change of council that only some disks held. The rest,
+like most delayed calls that fail, had two elections or more at a round trip of 650 ms, or a capped
+uplink. These causes are also left:
 
 | cause | call of seed 20909 |
 | --- | --- |
