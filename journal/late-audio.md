@@ -97,4 +97,4 @@ tree has shed it again.
 
 With a cap of two children, about one change of host in 3,000 still leaves someone late for a second. In those
 traced, another move had just taken a seat that the plan counted on, or the tree was at the deadline already.
-The plan moves only the host's own children.
+The plan moves only the host's own children. It is now [made again when a seat is taken](few-seats.md).
