@@ -90,7 +90,7 @@ class Author {
     key("video_kbps", video_kbps);
     key("fps", one_of({10, 15, 30}));
     key("max_children", most > 13 ? one_of({4, 8}) : one_of({2, 2, 3, 4, 8}));
-    key("chat_per_min", one_of({6, 60, 240}));
+    key("chat_per_min", most > 13 ? one_of({6, 60, 240, 1200}) : one_of({6, 60, 240}));
     key("orders_per_min", one_of({0, 0, 6, 30}));
     for (const char* churn : {"joins_per_min", "leaves_per_min", "crashes_per_min"}) {
       key(churn, one_of({0, 0, 0, 6}));
