@@ -3,7 +3,7 @@
 ## The problem
 
 The simulator's checker and the process tests were written by the code's authors, so they could
-share its blind spots. `tests/outside` was written from the documents alone. Over 300 calls went
+share its blind spots. `tests/outside` was written from the documents alone. Over 400 calls went
 through it, of up to 36 episodes each. [promises.md](../docs/promises.md) has the current results.
 
 ## What it found
@@ -28,14 +28,18 @@ liveness. Plans have grown since the early seeds, so those now draw somewhat dif
 | 1224, e6bf8c6 | A leave, a kick, a death and a restart within 310 ms left no council | a stated limit |
 | 72013 to 72018, 73021 and 73022, 7811f13 | Thin, far links: 19 of 96 transfers passed 300 ms, mostly at the old host, and one took 755 ms | 1 of 96 at e05fb5f: 421 ms, seed 74016 |
 | 72015, 7811f13; 74011 and 74016, e05fb5f | Thin, far links with loss: a host or relay left while it still had a child, whose subtree waited up to 381 ms | not seen on seeds 88029 to 88040 |
-| 72002 and 72006, 7811f13 | In a call of two at 20% loss, a peer with an empty disk took 13 to 18 s to connect, behind a log of 4,000 to 5,000 events | open; it said `disconnected`. At dd6188a and 86f1421, seeds 130017, 130019 and 130022 took as long to fetch the log |
+| 72002 and 72006, 7811f13 | In a call of two at 20% loss, a peer with an empty disk took 13 to 18 s to connect, behind a log of 4,000 to 5,000 events | It said `disconnected`, for up to 11 s. At dd6188a and 86f1421, seeds 130017, 130019 and 130022 took as long. [Fixed](event-delivery.md#a-long-log-under-loss): at 4add188 no call of up to 60 needed over 10 s to be whole |
 | 88029, de35ec6 | Thin, far links at 20% loss: a leaving relay moved deep into the tree with its subtree: 336 ms | fixed in ad832fc: [the relay's slot was refused to its heir](late-audio.md) |
 | 88037 and 88040, de35ec6 | The same links: after a transfer the old host was late to get a parent: 496 and 307 ms | two causes fixed in a5bbc38; not seen on seeds 99025 to 99036, 110025 to 110036, 120025 to 120036, or 130025 to 130036 |
 | 99036, a5bbc38 | The same links at 10% loss: a leaving relay moved deep into the tree with its subtree: 309 ms | the same fault, fixed in ad832fc; not seen on seeds 110025 to 110036, 120025 to 120036, or 130025 to 130036 |
 | 130003, dd6188a; 140001, 86f1421 | A call of 60 at 20% loss: an `unmute` reached one listener 402 and 352 ms after the host, so it waited 389 and 324 ms for that speaker | [changed in 05354b2 and 4d535bb](#late-unmutes); not seen in 150 unmutes at 4d535bb |
 | no seed, dd6188a and 0.1.0 | `receivesVideo` was true at members whose parents had room only for audio | fixed in 86f1421, except at and below a peer of 0.1.0 |
-| 130023, 86f1421 | A call of 3 with no loss: one audio packet was lost as a kicked host handed over | [open](#one-lost-packet) |
-| 130041, 86f1421 | A call of 128 whose host claimed 10 Mbit/s: chat waited up to 36 s, so the call was not whole in 30 s | open: the chat exceeded a documented limit. [The judge missed it](#wrong-guesses), and now reports it |
+| 130023, 86f1421 | A call of 3 with no loss: one audio packet was lost as a kicked host handed over | [fixed](#one-lost-packet) |
+| 130041, 86f1421 | A call of 128 whose host claimed 10 Mbit/s: chat waited up to 36 s, so the call was not whole in 30 s | The limit was 2 kB a second, and members wrote 2.6. [Deputies](event-delivery.md#busy-chat-in-a-large-call) fix it in the simulator, but [this plan still fails](#calls-of-128-overload-the-test-network). [The judge missed it](#wrong-guesses), and now reports it |
+| 150010, 4d535bb | A gap of 803 ms at a host's death, after two hosts had frozen | [fixed](host-lease.md#freezes-that-no-patience-covers) |
+| 160013, 6380246 | A gap of 2,244 ms at a host's death, just after the former host woke | [fixed](pauses-and-round-trips.md#the-same-mistake-in-the-lease) |
+| 160503, a25e2c7 | A speaker made host just after it woke lost video | [fixed](pauses-and-round-trips.md#and-in-the-speakers-room); none in 30 such transfers at 4add188 |
+| 130041, 200101 and 200106, 4add188 | Calls of 128 with delay were not whole in 30 s | [open](#calls-of-128-overload-the-test-network) |
 
 Tight trees found the most: two or three slots each, and members with none.
 
@@ -43,7 +47,7 @@ Tight trees found the most: two or three slots each, and members with none.
 
 On seeds 74011 to 74026, 16 thin calls, `planned_gap` broke in 20, then 15, then 0 of 12,096 cases as
 the product was fixed: a fallback on the new host, speakers told directly, and no seat planned at a
-capped successor. So those seeds are tuned-on, and their 0 is no measure. Seven runs had fresh seeds, and
+capped successor. So those seeds are tuned-on, and their 0 is no measure. Eight runs had fresh seeds, and
 each was made once.
 
 | commit | first seed | thin seeds | `planned_gap` broken | worst | other checks |
@@ -55,12 +59,13 @@ each was made once.
 | dd6188a | 130001 | 130025 to 130036 | 1 of 22,002 cases, after an `unmute` | 389 ms; 199 ms in thin calls | held |
 | 86f1421 | 140001 | none; six calls of 60 | 1 of 10,620 cases, after an `unmute` | 324 ms | held |
 | 4d535bb | 150001 | 150025 to 150036 | 0 of 18,192 cases, with no call of 128 | 239 ms | held |
+| 4add188 | 200001 | 200025 to 200036 | 0 of 22,296 cases, with the aftermath plans added | 228 ms | held; calls of 128 ran apart |
 
 The first two runs' broken gaps, and the third run's worst, were among a run's 9,072 cases of thin calls.
 No case was unjudged. After the first run, two causes of the slow transfers were fixed: the plan was made while
 advised moves were under way, and the old host never asked a planned parent that was still below it.
 After the second, the [leaving relay](late-audio.md) was. After the third, a stuck relay's heaviest child
-was allowed to take its slot. Three bad thin episodes of 432, then one, then none four times are too few
+was allowed to take its slot. Three bad thin episodes of 432, then one, then none five times are too few
 to measure the gain.
 
 The fifth run's seeds were run once more at 86f1421, after a change made for its miss, so they are now
@@ -76,10 +81,14 @@ survivors said `recovering` 521 ms after the kill, with no stall of the machine,
 In the fifth it was 432 ms, on seed 130016, a call of 6 at 20% loss. In the seventh it was 803 ms, on seed
 150010, a call of 6 with no loss. The first survivor said `recovering` 529 ms after the kill, and there was a
 host 285 ms later. The machine did not stall then, but did so often in that run, and a host had been paused
-in an episode 12 s earlier. The cause was not established.
+in an episode 12 s earlier. That had [raised the patience](host-lease.md#freezes-that-no-patience-covers). In the
+eighth it was 684 ms, on seed 200050, a call of 3 with no loss. Its host had been cut off, and the next one killed with a
+gap of 517 ms, in the 15 s before.
 
-All 29 trials held at 4504003, d12233e, dd6188a, 86f1421 and 4d535bb. Peers and state folders of 0.1.0 worked with 4504003
-and with dd6188a, whose votes and replies to hails have a new field. Its peers also worked with 86f1421.
+All 29 trials held at 4504003, d12233e, dd6188a, 86f1421, 4d535bb and 4add188. Peers and state folders of 0.1.0 worked with 4504003
+and with dd6188a, whose votes and replies to hails have a new field. Its peers also worked with 86f1421,
+and both with 4add188. In mixed calls of 24, a third of them of 0.1.0, the delay of deputies showed in only two of
+the steps under a new host, so a call of 40 with a sixth was added. It showed there in every such step.
 
 Four fixes in the changelog were [tried once](../docs/promises.md#checked-once) at dd6188a, with 0.1.0 as a
 control. All four held. The control failed only for the wrapped invite and the woken successor, so the
@@ -96,7 +105,7 @@ left as it is.
 
 After the second of these, 05354b2 made the host repeat an order to a member that has left much
 unconfirmed. The failing seeds then passed, but that says little: their plans hold only one planned mute at
-20% loss in a large call. So calls of nothing but mutes [compared the two commits](../docs/promises.md#how-soon-a-mute-arrives).
+20% loss in a large call. So calls of nothing but mutes [compared the two commits](#how-soon-a-mute-arrived).
 The p99 of an order's delivery fell from 210 to 155 ms, and was lower on each of three seeds. The worst
 stayed near 600 ms, where the [simulated worst](../docs/control-log.md#requests) with short chat is 170 ms. Nine broken
 gaps against five are too few to measure a gain.
@@ -112,13 +121,76 @@ no check, and their worst gap fell from 566 to 189 ms. The p99 of delivery rose 
 far busier: every delivery over 200 ms met a stall, against 7 of 91 before, and 57 of those 182 were of one
 order. The run was not repeated on a quiet machine, so the gain in delivery time is not measured.
 
+### How soon a mute arrived
+
+From the host's `applied` of a mute or unmute to each other member's, at 20% loss in calls of 60. These calls
+are outside the suite. Each commit had three, on seeds 150001 to 150003, recorded and judged as usual, with
+this plan. That makes 300 orders, half of them unmutes.
+
+```python
+Plan(seed, 60, HOME_LINKS, (Episode("planned", 20, (Step("mute"),)),) * 50)
+```
+
+| commit | deliveries | p50, ms | p99 | p99.9 | worst | over 200 ms | of those, during a stall | `planned_gap` broken, of 26,550 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| dd6188a | 17,700 | 34 | 210 | 345 | 589 | 221 | 36 | 9, and 1 unjudged |
+| 86f1421, which repeats an order to a member that has left much unconfirmed | 17,700 | 34 | 155 | 292 | 600 | 91 | 7 | 5, with a worst of 566 ms |
+| 4d535bb, which also resends what the order waits behind | 17,700 | 27 | 204 | 383 | 403 | 182 | 182 | 0, with a worst gap of 189 ms |
+
+The last row ran beside 40 other calls, and its peers stalled 16,759 times, against 413 at 86f1421. Its 4,796
+deliveries that met no stall had a p99 of 84 ms and a worst of 188, but that sample favours short ones. The change
+was made for the misses on these seeds, so they are not fresh.
+
 ## One lost packet
 
 On seed 130023 at 86f1421, the packet before the lost one went through the old host, and those sent from
 13 ms after it came straight to the successor. The lost one would have reached the old host about 15 ms
 after it let go, and the successor 26 ms before it became host. A speaker should be sending to both by
 then. Whether it had not begun to, or the successor dropped its copy, cannot be seen from outside.
-Nothing was changed for it. The seventh run lost no packet in 790,029 cases, on other seeds.
+The cause was [a pause that passed for a long path](pauses-and-round-trips.md). At 4add188 that plan held every
+check, and the eighth run lost no packet in 1,495,160 cases.
+
+## Calls of 128 overload the test network
+
+The plan of seed 130041 was first run again on a build between 4d535bb and 4add188, at a load of 35 to 43. It failed
+at episode 15, on `plan_finished`, `one_tree`, `acked_survives` and `one_answer`. Round trips rose to 0.5 s everywhere,
+and a member restarted with an empty folder never caught up. The single process of the test network was probably
+saturated, which that record cannot prove. **No acknowledged event was lost.** All 2,728 were in the log at their
+indexes, and the other 127 members had applied all that were due. That one member said `connected` for 29 s, but
+applied nothing and got no answer.
+
+At 4add188, that plan and a fresh one failed in the same way, beside each other and the trials, with hardly a stall. So
+later runs had a probe: a datagram between two addresses with no rule, whose delay is the network's own. It also read
+the netfilter queue's counters and the state of `impair`. These are all the runs, and simulations at the lowest
+priority went on beside each.
+
+| build | seed | ran beside | outcome |
+| --- | --- | --- | --- |
+| 4add188 | 200101 | the next, and the trials | stopped at episode 3 |
+| 4add188 | 130041 | | stopped at episode 2 |
+| 4add188, no delay | 200104 | the next two, and later three calls of 60 | all 25 held |
+| 4add188, probed | 200101 | | stopped at episode 12; the queue overflowed in 106 of 121 samples |
+| 0.1.0, probed | 200101 | | stopped at episode 12; it overflowed in 39 of 66 |
+| 4add188, probed | 200106 | no other call | stopped at episode 1; it overflowed in 19 of 21 |
+| dd6188a, probed | 200106 | no other call | stopped at episode 3; it overflowed in 27 of 31 |
+
+Once behind, `impair` was always runnable. It passed about 60,000 packets a second, the probe waited about 150 ms, and up
+to a quarter were dropped. That proves the saturation for the probed runs. The judge's stalls measure waiting for a
+processor, so they miss a process that has one and is too slow.
+
+Had the product begun to send more? Calls of 60 on seed 200105, side by side, say no. All three held every check.
+
+| median packets a second | no loss | 10% | 20% |
+| --- | --- | --- | --- |
+| 0.1.0 | 18,500 | 21,900 | 24,100 |
+| a build from before deputies | 18,800 | 21,900 | 24,100 |
+| 4add188 | 18,400 | 22,300 | 23,900 |
+
+So a call of 128 at 20% loss needs about 51,000, close to all there is, and any burst tips it over. The product has a
+part in what follows: when all its paths share one limit on packets, it goes from 40,000 a second to 70,000, and can stay
+there after the loss has ended. Three calls of 128 with delay did finish at 4504003 to dd6188a, which now fails too. Why they had room is not
+known, and these few runs cannot say whether 4add188 gets out of an overload more slowly. Spreading the test network
+over several queues and processes would settle it, and has not been tried. No check or plan was changed.
 
 ## Bad disks in calls of two and three
 
