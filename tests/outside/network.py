@@ -11,6 +11,9 @@ RENDEZVOUS_SEAT = 199
 RENDEZVOUS = f"127.1.0.{RENDEZVOUS_SEAT + 1}:7100"
 PEERS = "127.1.0.0/24"
 NAMESPACE = ("unshare", "--map-root-user", "--net")
+# One process passes about 60,000 packets a second, and a call of 128 needs more after a fault.
+ONE_QUEUE_CARRIES = 64  # members
+QUEUES = 4
 
 Pair = tuple[int, int]
 
@@ -33,19 +36,25 @@ class Network:
         subprocess.run(["ip", "link", "set", "lo", "up", "gso_max_segs", "1"], check=True)
 
     def add_delay(self, impair: Path, size: int, delay_ms: tuple[int, int],
-                  draw: random.Random) -> int:
-        """Gives each seat's uplink a delay of its own. Returns the id of the process for it."""
-        self._impair = subprocess.Popen(impair, stdin=subprocess.PIPE, stdout=subprocess.PIPE,
-                                        text=True, start_new_session=True)
-        assert self._impair.stdin and self._impair.stdout
+                  draw: random.Random) -> list[int]:
+        """Gives each seat's uplink a delay of its own. Returns the ids of the processes for it."""
         hosts = list(range(1, size + 1))
         rules = [{"sources": [host], "destinations": hosts, "loss": 0,
                   "delay_ms": draw.randint(*delay_ms), "jitter_ms": draw.randint(0, 4)}
                  for host in hosts]
-        print(json.dumps({"do": "rules", "rules": rules}), file=self._impair.stdin, flush=True)
-        self._impair.stdout.readline()
-        subprocess.run(["iptables", "-A", "INPUT", "-d", PEERS, "-j", "NFQUEUE"], check=True)
-        return self._impair.pid
+        queues = 1 if size <= ONE_QUEUE_CARRIES else QUEUES
+        self._impairs = [subprocess.Popen([impair, str(queue)], stdin=subprocess.PIPE,
+                                          stdout=subprocess.PIPE, text=True, start_new_session=True)
+                         for queue in range(queues)]
+        for process in self._impairs:
+            assert process.stdin and process.stdout
+            print(json.dumps({"do": "rules", "rules": rules}), file=process.stdin, flush=True)
+            process.stdout.readline()
+        # The kernel picks a queue by the pair of addresses.
+        balance = ["--queue-balance", f"0:{queues - 1}"] if queues > 1 else []
+        subprocess.run(["iptables", "-A", "INPUT", "-d", PEERS, "-j", "NFQUEUE", *balance],
+                       check=True)
+        return [process.pid for process in self._impairs]
 
     def set_loss(self, percent: int) -> None:
         self._loss = percent

@@ -36,9 +36,9 @@ class Recorder:
         self._backed_up: set[str] = set()
         self._plumbing: list[RunQueueWatch] = []
         if plan.delay_ms:
-            pid = self._network.add_delay(program.with_name("impair"), plan.size, plan.delay_ms,
-                                          self._call.draw)
-            self._plumbing.append(RunQueueWatch(self._record, "network", pid))
+            pids = self._network.add_delay(program.with_name("impair"), plan.size, plan.delay_ms,
+                                           self._call.draw)
+            self._plumbing += [RunQueueWatch(self._record, "network", pid) for pid in pids]
 
     async def run(self) -> None:
         plan = self._plan

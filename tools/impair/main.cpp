@@ -45,6 +45,8 @@ void lend_socket(int type) {
 
 class Network {
  public:
+  explicit Network(uint16_t queue) : queue_(queue) {}
+
   void run() {
     for (;;) {
       std::array<pollfd, 2> inputs{{{queue_.descriptor(), POLLIN}, {STDIN_FILENO, POLLIN}}};
@@ -115,9 +117,9 @@ class Network {
 }  // namespace
 }  // namespace impair
 
-int main() {
+int main(int count, char** arguments) {
   try {
-    impair::Network().run();
+    impair::Network(static_cast<uint16_t>(count > 1 ? std::stoi(arguments[1]) : 0)).run();
   } catch (const std::exception& error) {
     std::cerr << "impair: " << error.what() << '\n';
     return 1;

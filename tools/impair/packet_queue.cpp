@@ -21,8 +21,9 @@ constexpr size_t kMessageBytes = 512;
 
 }  // namespace
 
-PacketQueue::PacketQueue()
-    : socket_(mnl_socket_open(NETLINK_NETFILTER), mnl_socket_close),
+PacketQueue::PacketQueue(uint16_t number)
+    : number_(number),
+      socket_(mnl_socket_open(NETLINK_NETFILTER), mnl_socket_close),
       batch_(kBatchBytes + kMessageBytes) {
   checked(socket_ ? mnl_socket_bind(socket_.get(), 0, MNL_SOCKET_AUTOPID) : -1, "netlink socket");
   int on = 1;
@@ -76,7 +77,7 @@ void PacketQueue::flush() {
 }
 
 nlmsghdr* PacketQueue::start_message(int type) {
-  return nfq_nlmsg_put(batch_.data() + batch_bytes_, type, 0);
+  return nfq_nlmsg_put(batch_.data() + batch_bytes_, type, number_);
 }
 
 void PacketQueue::add_verdict(uint32_t id, int verdict) {

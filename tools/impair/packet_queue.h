@@ -21,7 +21,7 @@ struct Packet {
 // Netfilter's queue 0. Only headers cross into user space.
 class PacketQueue {
  public:
-  PacketQueue();
+  explicit PacketQueue(uint16_t number);
 
   int descriptor() const;
   std::optional<Packet> take();
@@ -36,6 +36,7 @@ class PacketQueue {
   nlmsghdr* start_message(int type);
   void add_verdict(uint32_t id, int verdict);
 
+  uint16_t number_;
   std::unique_ptr<mnl_socket, int (*)(mnl_socket*)> socket_;
   std::vector<char> batch_;
   size_t batch_bytes_ = 0;
