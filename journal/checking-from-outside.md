@@ -35,11 +35,11 @@ liveness. Plans have grown since the early seeds, so those now draw somewhat dif
 | 130003, dd6188a; 140001, 86f1421 | A call of 60 at 20% loss: an `unmute` reached one listener 402 and 352 ms after the host, so it waited 389 and 324 ms for that speaker | [changed in 05354b2 and 4d535bb](#late-unmutes); not seen in 150 unmutes at 4d535bb |
 | no seed, dd6188a and 0.1.0 | `receivesVideo` was true at members whose parents had room only for audio | fixed in 86f1421, except at and below a peer of 0.1.0 |
 | 130023, 86f1421 | A call of 3 with no loss: one audio packet was lost as a kicked host handed over | [fixed](#one-lost-packet) |
-| 130041, 86f1421 | A call of 128 whose host claimed 10 Mbit/s: chat waited up to 36 s, so the call was not whole in 30 s | The limit was 2 kB a second, and members wrote 2.6. [Deputies](event-delivery.md#busy-chat-in-a-large-call) fix it in the simulator, but [this plan still fails](#calls-of-128-overload-the-test-network). [The judge missed it](#wrong-guesses), and now reports it |
+| 130041, 86f1421 | A call of 128 whose host claimed 10 Mbit/s: chat waited up to 36 s, so the call was not whole in 30 s | The limit was 2 kB a second, and members wrote 2.6. [Deputies](event-delivery.md#busy-chat-in-a-large-call) fix it, and the plan [holds on four queues](#four-queues). [The judge missed it](#wrong-guesses), and now reports it |
 | 150010, 4d535bb | A gap of 803 ms at a host's death, after two hosts had frozen | [fixed](host-lease.md#freezes-that-no-patience-covers) |
 | 160013, 6380246 | A gap of 2,244 ms at a host's death, just after the former host woke | [fixed](pauses-and-round-trips.md#the-same-mistake-in-the-lease) |
 | 160503, a25e2c7 | A speaker made host just after it woke lost video | [fixed](pauses-and-round-trips.md#and-in-the-speakers-room); none in 30 such transfers at 4add188 |
-| 130041, 200101 and 200106, 4add188 | Calls of 128 with delay were not whole in 30 s | [open](#calls-of-128-overload-the-test-network) |
+| 130041, 200101 and 200106, 4add188 | Calls of 128 with delay were not whole in 30 s | They [overloaded the test network](#calls-of-128-overload-the-test-network), and hold on [four queues](#four-queues). Open: peers can keep a shared bottleneck overloaded |
 
 Tight trees found the most: two or three slots each, and members with none.
 
@@ -189,8 +189,35 @@ Had the product begun to send more? Calls of 60 on seed 200105, side by side, sa
 So a call of 128 at 20% loss needs about 51,000, close to all there is, and any burst tips it over. The product has a
 part in what follows: when all its paths share one limit on packets, it goes from 40,000 a second to 70,000, and can stay
 there after the loss has ended. Three calls of 128 with delay did finish at 4504003 to dd6188a, which now fails too. Why they had room is not
-known, and these few runs cannot say whether 4add188 gets out of an overload more slowly. Spreading the test network
-over several queues and processes would settle it, and has not been tried. No check or plan was changed.
+known, and these few runs cannot say whether 4add188 gets out of an overload more slowly.
+
+### Four queues
+
+No plan calls for that overload, so 976fd69 spreads a call of over 64 members over four queues, each with its own
+process. The product, plans and checks are unchanged. These are all the runs with it, two at a time beside simulations
+at the lowest priority. Each played 25 episodes, with nothing broken or unjudged. Only 200201 was fresh.
+
+| seed | packets a second: median, and most over 2 s | each queue's share | overflows | round trip over the drawn one, ms: p50, p99 | time in any stall | in one of the network |
+| --- | --- | --- | --- | --- | --- | --- |
+| 130041 | 42,200, 57,000 | 22 to 28% | 0 | 1.1, 4.9 | 13.7% | 0.5% |
+| 200101 | 47,400, 58,100 | 24 to 26% | 0 | 1.2, 4.3 | 15.2% | 0.2% |
+| 200106 | 43,400, 67,400 | 24 to 26% | 0 | 0.9, 4.2 | 12.1% | 0.3% |
+| 200201 | 42,800, 55,400 | 22 to 28% | 0 | 0.9, 4.2 | 8.9% | 0.2% |
+
+Packets and overflows are the kernel's counters. Round trips are the peers' `currentRoundTripTime`, less both seats'
+drawn delays and mean jitter.
+
+The change was reviewed separately, for whether it made the test easier:
+
+- A seed draws the same delays, and every process gets the same rules. Loss and cuts act before the queues. With one
+  datagram for each of the 16,256 pairs of 128 seats, all arrived, with the drawn delay and jitter at the median. At 20%
+  loss 80.2% arrived, and across a cut none. With 64 seats there was one queue, and the same results.
+- A stall of any of the four processes counts for the whole call, as any peer's does, though it holds up only a quarter
+  of the pairs. That could turn a broken case into an unjudged one, but never into a held one. Here the network's stalls
+  added about 0.1% of the time at most to the others'.
+
+These calls no longer meet a shared bottleneck, so they say nothing about getting out of one. That stays a
+[limit](../docs/promises.md#calls-of-128). The judge still does not notice a queue that overflows.
 
 ## Bad disks in calls of two and three
 

@@ -18,7 +18,7 @@ struct Packet {
   uint32_t bytes = 0;  // IP header included
 };
 
-// Netfilter's queue 0. Only headers cross into user space.
+// One netfilter queue. Only headers cross into user space.
 class PacketQueue {
  public:
   explicit PacketQueue(uint16_t number);
