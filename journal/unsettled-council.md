@@ -45,3 +45,17 @@ The search also counts a member that sleeps while all others change address, and
 rendezvous down. The others keep probing its address, which brings it back within 2 s if it has no NAT.
 Behind a NAT it does not: the NAT admits only addresses that the sleeper has sent to, and it knows no
 address that still holds. Neither side can send anything that arrives, so only the rendezvous helps.
+
+## What the undoing did to the search
+The next search had `orphaned` in 19 of 400,000 calls (seed 40909), against 5 on an earlier seed. We replayed eight. In six,
+the earlier code had no host for as long, and was not blamed. In the other two it had run differently by then.
+
+The checker counts a peer as cut off while it lacks a majority of the newest proposal. That is now the undoing, which has
+reached nobody, while a voter's log still ends in the change. So the stated limit, which used to be excused, now counts.
+
+We tried counting an undone change for peers that cannot reach the member who undid it. All eight then passed, but a review
+rejected it: a later leader's first entry replaces that member, which excuses the very case that the undoing mends, and a
+change that commits after its undoing is forgotten. The checker stays as it was. It would need the set of all who undid it.
+
+The review also saw what the product could do better. The undoing is appended as the leader steps down, and so is never
+sent. In calls 63572 and 65706 its author stayed up for 2 s and 0.2 s, apparently within reach of a voter.
