@@ -10,18 +10,21 @@ struct ScenarioOptions {
   std::filesystem::path file;
   double scale = 1;
   std::optional<uint64_t> seed;
+  bool untold = false;
 
   void declare(CLI::App& command) {
     command.add_option("FILE", file, "The scenario")->required();
     command.add_option("--scale", scale, "Multiply every group's count");
     command.add_option("--seed", seed, "Use this seed instead of the file's")
         ->transform(whole_number(0, INT64_MAX));
+    command.add_flag("--untold", untold, "Tell no peer its region or uplink, as with told = []");
   }
 
   scenario::Scenario load() const {
     scenario::Scenario scenario = scenario::load(file);
     scenario::scale(scenario, scale);
     scenario.seed = seed.value_or(scenario.seed);
+    if (untold) scenario::leave_untold(scenario);
     return scenario;
   }
 };

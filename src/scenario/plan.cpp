@@ -76,8 +76,9 @@ MemberPlan CallPlan::draw_member(Seat seat, size_t link) const {
     member.region = draw_weighted(scenario_.regions, draws, away).value_or(home_);
   }
   const LinkKind& kind = scenario_.links[link];
-  member.claimed_kbps = static_cast<uint32_t>(std::min<double>(
-      kind.up_kbps * kind.claim.draw(draws), std::numeric_limits<uint32_t>::max()));
+  const double claim =
+      std::min<double>(kind.up_kbps * kind.claim.draw(draws), std::numeric_limits<uint32_t>::max());
+  member.claimed_kbps = scenario_.told.uplink ? static_cast<uint32_t>(claim) : 0;
   member.max_children = group().max_children;
   member.drift_ppm = Range{-scenario_.clock_drift_ppm, scenario_.clock_drift_ppm}.draw(draws);
   return member;
@@ -89,7 +90,7 @@ PeerConfig CallPlan::config(Seat seat, const MemberPlan& member, uint32_t run) c
           .entropy = draw_secret(random(Purpose::kEntropy, seat, run)),
           .creates_call = seat == 0 && run == 0,
           .name = member.name,
-          .region = scenario_.regions[member.region].name,
+          .region = scenario_.told.region ? scenario_.regions[member.region].name : "",
           .uplink_kbps = member.claimed_kbps,
           .max_children = member.max_children};
 }

@@ -19,7 +19,7 @@ struct MemberPlan {
   std::string name;
   size_t region = 0;
   size_t link = 0;
-  uint32_t claimed_kbps = 0;
+  uint32_t claimed_kbps = 0;  // 0: it is not told
   uint32_t max_children = 0;
   double drift_ppm = 0;
 };

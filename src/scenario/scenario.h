@@ -129,6 +129,13 @@ struct Incident {
   uint32_t messages = 1;
 };
 
+// What each peer is told of its own place. For the rest it runs on the product's defaults.
+struct Told {
+  bool region = true;
+  bool uplink = true;
+  friend bool operator==(const Told&, const Told&) = default;
+};
+
 struct Scenario {
   std::string name;
   uint64_t seed = 0;
@@ -138,6 +145,7 @@ struct Scenario {
   Range rtt_cross_region_ms{30, 80};
   double clock_drift_ppm = 100;
   Range fsync_ms{1, 10};
+  Told told;
   std::vector<Region> regions;
   std::vector<LinkKind> links;
   std::vector<CallGroup> groups;

@@ -38,6 +38,22 @@ TEST(Plan, MembersFollowTheWeightsAndRanges) {
   EXPECT_NEAR(first_link / kCalls, 0.25, 0.02);
 }
 
+TEST(Plan, APeerKnowsOnlyWhatItIsTold) {
+  const auto knows = [](const Scenario& scenario) {
+    const CallPlan plan(scenario, {});
+    const PeerConfig config = plan.config(1, plan.draw_member(1), 0);
+    return fmt::format("{}/{}", config.region, config.uplink_kbps);
+  };
+  EXPECT_EQ(knows(Example{.top = "told = ['region']"}.parsed()), "everywhere/0");
+  EXPECT_EQ(knows(Example{.top = "told = ['uplink']"}.parsed()), "/1000");
+  EXPECT_EQ(knows(Example{.top = "told = []"}.parsed()), "/0");
+  Scenario scenario = Example{}.parsed();
+  EXPECT_EQ(knows(scenario), "everywhere/1000");
+  leave_untold(scenario);
+  EXPECT_EQ(knows(scenario), "/0");
+  EXPECT_EQ(scenario.name, "example (untold)");
+}
+
 TEST(Plan, ARestartKeepsTheIdentityAndDrawsNewEntropy) {
   const Scenario scenario = Example{}.parsed();
   const CallPlan plan(scenario, {});

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "scenario/example.h"
 
 namespace lanternhall::scenario {
@@ -123,6 +125,18 @@ TEST(LinkModel, AStallDropsOrHolds) {
   const auto held = Bench(stalls + "stall_holds = true").stream(kWitness, kSubject, 20ms, 200'000);
   EXPECT_EQ(held.loss, 0);
   EXPECT_GE(held.slowest - held.fastest, 295ms);
+}
+
+TEST(Addresses, NeighboursInARegionShareNoPrefix) {
+  Bench bench;
+  std::set<int> prefixes;
+  for (Seat seat = 3; seat < 131; ++seat) {
+    bench.network.add_member({.link = 1}, bench.now);
+    const Address address = bench.network.socket_address(seat);
+    prefixes.insert(address.ip[12] << 8 | address.ip[13]);
+    EXPECT_EQ(bench.network.depart(kWitness, address, kPayload, bench.now).route.receiver, seat);
+  }
+  EXPECT_EQ(prefixes.size(), 128U);
 }
 
 TEST(Nat, AConeAdmitsOnlyThoseItHasSentTo) {

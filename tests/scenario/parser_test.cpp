@@ -52,6 +52,9 @@ TEST(Parser, AnErrorNamesTheFileTheLineAndTheKey) {
       {{.top = "fsync_ms = [9, 1]"}, R"(4: "fsync_ms" must give its lower end first)"},
       {{.top = "fsync_ms = [1, 2, 3]"}, R"(4: "fsync_ms" must be a number, or two)"},
       {{.top = "clock_drift_ppm = nan"}, R"(4: "clock_drift_ppm" must be a number)"},
+      {{.top = "told = ['name']"}, R"(4: "told" must be one of "region", "uplink", not "name")"},
+      {{.top = "told = false"}, R"(4: "told" must be a list)"},
+      {{.group = "links = []"}, R"(15: "links" must name a link)"},
       {{.top = "events = 3"}, R"(4: "events" must be written as [[events]])"},
       {{.link = "loss = 1.5"}, R"(10: "loss" must be a number from 0 to 1)"},
       {{.link = "loss = '10%'"}, R"(10: "loss" must be a number)"},
@@ -110,6 +113,16 @@ TEST(Parser, AnUnreadableFileIsNamedWithTheCause) {
               testing::ThrowsMessage<std::runtime_error>(HasSubstr("absent.toml: No such file")));
   EXPECT_THAT([] { load(SCENARIOS); },
               testing::ThrowsMessage<std::runtime_error>(HasSubstr("Is a directory")));
+}
+
+TEST(Parser, EveryScenarioThatShipsCanBeRead) {
+  int files = 0;
+  for (const auto& entry : std::filesystem::recursive_directory_iterator(SCENARIOS)) {
+    if (entry.path().extension() != ".toml") continue;
+    EXPECT_NO_THROW(load(entry.path()));
+    ++files;
+  }
+  EXPECT_GT(files, 10);
 }
 
 TEST(Parser, ScalingKeepsEveryGroup) {

@@ -7,6 +7,7 @@
 #include <fstream>
 #include <sstream>
 #include <system_error>
+#include <utility>
 
 #include "core/base/ids.h"
 #include "scenario/file/table.h"
@@ -67,6 +68,12 @@ void read_loss(Table& table, Loss& loss) {
   table.read("burst_ms", loss.burst_ms, kMilliseconds);
 }
 
+Told read_told(Table& top) {
+  std::vector<size_t> told{0, 1};
+  top.read_list("told", told, kToldWords);
+  return {.region = std::ranges::count(told, 0) > 0, .uplink = std::ranges::count(told, 1) > 0};
+}
+
 Region read_region(Table& table, const Scenario& scenario) {
   Region region;
   read_name(table, region.name, scenario.regions);
@@ -108,7 +115,7 @@ CallGroup read_group(Table& table, const Scenario& scenario) {
   table.read("home_share", group.home_share, kShare);
   table.read_list("links", group.links, names(scenario.links));
   const auto drawable = [&](size_t link) { return scenario.links[link].weight > 0; };
-  if (!group.links.empty() && std::ranges::none_of(group.links, drawable)) {
+  if (table.has("links") && std::ranges::none_of(group.links, drawable)) {
     table.fail("links", "must name a link whose weight is above 0");
   }
   table.read("speakers", group.speakers, {1, 8});
@@ -206,6 +213,7 @@ Scenario read_scenario(Table& top) {
   top.read("rtt_cross_region_ms", scenario.rtt_cross_region_ms, kMilliseconds);
   top.read("clock_drift_ppm", scenario.clock_drift_ppm, {0, 10'000});
   top.read("fsync_ms", scenario.fsync_ms, kMilliseconds);
+  scenario.told = read_told(top);
   std::vector<Table> regions = top.tables("regions");
   std::vector<Table> links = top.tables("links");
   std::vector<Table> groups = top.tables("calls");
@@ -251,6 +259,11 @@ Scenario load(const std::filesystem::path& file) {
   if (!in.eof()) throw std::runtime_error(file.string() + ": a scenario is at most 1 MiB");
   text.resize(static_cast<size_t>(in.gcount()));
   return parse(text, file.string());
+}
+
+void leave_untold(Scenario& scenario) {
+  constexpr Told kNothing{.region = false, .uplink = false};
+  if (std::exchange(scenario.told, kNothing) != kNothing) scenario.name += " (untold)";
 }
 
 void scale(Scenario& scenario, double factor) {

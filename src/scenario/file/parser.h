@@ -12,6 +12,8 @@ namespace lanternhall::scenario {
 Scenario load(const std::filesystem::path& file);
 Scenario parse(std::string_view toml, const std::string& file_name);
 
+// As `told = []`. The name says so, which keeps its reports and shares apart from the file's own.
+void leave_untold(Scenario& scenario);
 // Multiplies every group's count. A group that had calls keeps at least one.
 void scale(Scenario& scenario, double factor);
 

@@ -97,7 +97,8 @@ void Table::read_list(std::string_view key, std::vector<size_t>& choices,
   const toml::node* node = take(key);
   if (!node) return;
   const toml::array* list = node->as_array();
-  if (!list || list->empty()) fail(key, R"(must be a list of names, as in ["a", "b"])");
+  if (!list) fail(key, R"(must be a list of names, as in ["a", "b"])");
+  choices.clear();
   for (const toml::node& item : *list) choices.push_back(position(key, item, words));
 }
 

@@ -9,6 +9,7 @@ namespace lanternhall::scenario {
 template <size_t N>
 using Words = std::array<std::string_view, N>;
 
+inline constexpr Words<2> kToldWords{"region", "uplink"};
 inline constexpr Words<3> kNatWords{"none", "cone", "symmetric"};
 inline constexpr Words<12> kActionWords{"kill",   "pause",     "leave", "join",
                                         "impair", "partition", "roam",  "transfer_host",

@@ -8,10 +8,7 @@
 namespace lanternhall::scenario {
 namespace {
 
-// A member is NET.roams.seat.seat, so an address says whose it is. None reaches a real network.
-constexpr uint32_t kPublicNet = 44U << 24;
 constexpr uint32_t kPrivateNet = 10U << 24;
-constexpr uint32_t kNetMask = 0xff00'0000;
 constexpr uint32_t kRendezvousNet = 203U << 24 | 113U << 8 | 1;
 
 Endpoint endpoint_of(const Address& address) {
@@ -31,7 +28,8 @@ bool holds(const std::vector<Trouble>& troubles, TroubleId id) {
 Network::Network(const CallPlan& plan)
     : plan_(plan),
       backbone_seed_(plan.random(Purpose::kBackbone).next()),
-      rendezvous_random_(plan.random(Purpose::kBackbone, 1)) {}
+      rendezvous_random_(plan.random(Purpose::kBackbone, 1)),
+      addresses_(plan.random(Purpose::kBackbone, 2).next()) {}
 
 void Network::add_member(const MemberPlan& member, Time now) {
   LANTERNHALL_REQUIRE(sites_.size() < kFirstRendezvous);
@@ -44,22 +42,21 @@ void Network::add_member(const MemberPlan& member, Time now) {
 
 uint32_t Network::public_ip(Station station) const {
   if (is_rendezvous(station)) return kRendezvousNet + (station - kFirstRendezvous);
-  return kPublicNet | uint32_t{sites_[station].roams} << 16 | station;
+  return addresses_.of(station, sites_[station].roams);
 }
 
 Station Network::station_at(Endpoint endpoint) const {
   if (const uint32_t server = endpoint.ip - kRendezvousNet; server < kRendezvousServers) {
     return kFirstRendezvous + server;
   }
-  const auto seat = static_cast<Seat>(endpoint.ip);
-  if ((endpoint.ip & kNetMask) != kPublicNet || seat >= sites_.size()) return kNoSeat;
-  return seat;
+  const Seat seat = addresses_.owner(endpoint.ip).value_or(kNoSeat);
+  return seat < sites_.size() ? seat : kNoSeat;
 }
 
 Address Network::socket_address(Seat seat) const {
   const bool open = sites_[seat].link.kind().nat == NatKind::kNone;
-  return Address::v4((public_ip(seat) & ~kNetMask) | (open ? kPublicNet : kPrivateNet),
-                     kSocketPort);
+  const uint32_t inside = kPrivateNet | uint32_t{sites_[seat].roams} << 16 | seat;
+  return Address::v4(open ? public_ip(seat) : inside, kSocketPort);
 }
 
 std::vector<Address> Network::rendezvous_addresses() {

@@ -8,6 +8,7 @@
 #include "core/base/address.h"
 #include "core/base/footprint.h"
 #include "scenario/network/access_link.h"
+#include "scenario/network/addresses.h"
 #include "scenario/network/nat.h"
 #include "scenario/plan.h"
 
@@ -100,6 +101,7 @@ class Network {
   const CallPlan& plan_;
   uint64_t backbone_seed_;
   Random rendezvous_random_;
+  PublicAddresses addresses_;
   std::vector<Site> sites_;
 };
 
