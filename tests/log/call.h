@@ -44,7 +44,7 @@ struct Datagram {
   std::optional<Body> as() const {
     Reader in(message);
     if (message.empty() || in.fixed<MessageType>() != Body::kType) return std::nullopt;
-    return control::read<Body>(in);
+    return read_as<Body>(in);
   }
 };
 

@@ -312,23 +312,9 @@ TEST(Messages, EveryTruncatedOneIsCountedAndChangesNothing) {
   call.gather(5);
   ASSERT_THAT(samples, SizeIs(static_cast<size_t>(MessageType::kSubmit) + 1));
 
-  // Cut just before its added field, a vote is a whole one of the first release.
-  Bytes& sample = samples[static_cast<uint8_t>(MessageType::kVote)];
-  Reader in(ByteView(sample).subspan(1));
-  auto vote = control::read<control::Vote>(in);
-  const auto encoded = [&](const control::LastHolder& holder) {
-    vote.holder.value = holder;
-    Message message(Channel::kLog);
-    control::Encoder{message}(MessageType::kVote, vote);
-    return Bytes(message.written().begin(), message.written().end());
-  };
-  const Bytes first_release = encoded({});
-  sample = encoded({call[3].run(), 1, 1s});
-
-  samples[static_cast<uint8_t>(MessageType::kAppendReply)].pop_back();  // likewise
   const auto add_sample = [&](const auto& body) {
     Message message(Channel::kLog);
-    control::Encoder{message}(body.kType, body);
+    Encoder{message}(body.kType, body);
     samples[message.written()[0]] = {message.written().begin(), message.written().end()};
   };
   add_sample(control::Fetch{});
@@ -337,7 +323,6 @@ TEST(Messages, EveryTruncatedOneIsCountedAndChangesNothing) {
   size_t sent = 0;
   for (auto& [type, message] : samples) {
     for (message.pop_back(); !message.empty(); message.pop_back()) {
-      if (message == first_release) continue;
       call[2].receive(call[3].run(), call[2].run().boot, message);
       ++sent;
     }

@@ -162,30 +162,6 @@ TEST_F(Requests, ALongMessageSentInARushHoldsItsAuthorBackOnlyWhileTheRushLasts)
   EXPECT_TRUE(call.run_until([&] { return call[39].acked(next); }, 1s));
 }
 
-TEST_F(Requests, AMemberOfTheFirstReleaseIsSentBusyChatByTheHost) {
-  call.gather(40);
-  Node& old = call.add();
-  size_t fetches = 0;
-  call.lose([&](const Datagram& sent) {
-    if (sent.as<control::Fetch>()) {
-      ++fetches;
-      EXPECT_TRUE(&sent.from != &old && &sent.to != &old);
-    }
-    if (&sent.from != &old || !sent.as<control::AppendReply>()) return false;
-    Node& to = call.node(sent.to.id());
-    const Bytes shorter(sent.message.begin(), sent.message.end() - 1);
-    call.at(call.now() + 20ms, [&, shorter] { to.receive(old.run(), to.run().boot, shorter); });
-    return true;
-  });
-  for (size_t number = 0; number < 100; ++number) {
-    call[number % 40].chat(std::to_string(number) + std::string(100, '.'));
-    call.run_for(50ms);
-  }
-
-  EXPECT_GT(fetches, 0U);
-  EXPECT_TRUE(call.converges(500ms));
-}
-
 TEST_F(Requests, NothingIsAcknowledgedWhileTheDisksAreFull) {
   for (const auto& node : call.nodes()) node->disk_full = true;
   const RequestId id = call[6].chat("waits");

@@ -22,10 +22,6 @@ struct Printer {
     out << " ]";
   }
   void put(MemberId member) { out << 'm' << static_cast<int64_t>(member) - 1; }
-  template <class T>
-  void put(Added<T> field) {
-    put(field.value);
-  }
   void put(const LastHolder& holder) {
     (*this)(holder.run.member, holder.others_term, holder.others_left);
   }
@@ -38,7 +34,7 @@ template <class Body>
 std::string spell_as(std::string_view name, Reader& in) {
   Printer printer;
   printer.out << name;
-  const auto body = read<Body>(in);
+  const auto body = read_as<Body>(in);
   Body::fields(body, printer);
   return printer.out.str();
 }

@@ -8,7 +8,7 @@ using testing::ElementsAre;
 
 bool has_entries(Reader append) {
   append.fixed<control::MessageType>();
-  return !control::read<control::Append>(append).entries.empty();
+  return !read_as<control::Append>(append).entries.empty();
 }
 
 // Restarts both, and expects them to say why they wait, and to start no second history.

@@ -232,7 +232,7 @@ TEST_F(Transfer, ThatNoVoterHearsOfRollsBackUnderANewerTerm) {
 template <class Body>
 Body body_of(Reader in) {
   in.fixed<MessageType>();
-  return control::read<Body>(in);
+  return read_as<Body>(in);
 }
 
 struct Message {

@@ -35,18 +35,6 @@ TEST(TreeMessages, ARescueSurvivesTheWireButNoTruncationDoes) {
   }
 }
 
-TEST(TreeMessages, AHailReplyOfTheFirstReleaseLacksOnlyItsLastField) {
-  Message message(Channel::kTree);
-  encode(message, HailReply{true, false, {true}});
-
-  Reader whole(message.written());
-  EXPECT_TRUE(std::get<HailReply>(decode_message(whole).value()).has_audio_room.value);
-  Reader older(message.written().first(message.size() - 1));
-  const HailReply reply = std::get<HailReply>(decode_message(older).value());
-  EXPECT_TRUE(reply.ahead);
-  EXPECT_FALSE(reply.has_audio_room.value);
-}
-
 TEST(TreeMessages, ALeaseBeyondTheLongestIsMalformed) {
   Message message(Channel::kTree);
   encode(message, Prepare{{1, 1}, kLongestLease + 1ms});

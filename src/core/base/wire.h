@@ -21,14 +21,6 @@ static_assert(std::endian::native == std::endian::little, "fixed-width fields ar
 template <class T>
 concept FixedWidth = std::has_unique_object_representations_v<T> && !std::is_same_v<T, bool>;
 
-// A message's last field, which the first release neither sends nor reads. It is left out if empty.
-template <class T>
-struct Added {
-  T value{};
-
-  bool worth_sending() const { return value != T{}; }
-};
-
 // Appends fields to a buffer that it does not own. Overflow is our own bug, and aborts.
 class Writer {
  public:

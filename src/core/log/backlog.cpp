@@ -8,7 +8,6 @@ constexpr double kMostUse = 0.85;
 constexpr double kLeastShare = 0.2;
 constexpr double kLeastUplinkKbps = 500;
 
-constexpr size_t kKeptByFirstRelease = 16;
 constexpr size_t kLeastWindow = 10;  // since the queue may be of others' making
 constexpr size_t kMostWindow = 64;
 constexpr Duration kQueueDelay = 40ms;
@@ -33,10 +32,7 @@ double SpareUplink::bytes_per_second() const {
   return std::max(uplink * kMostUse - used_.value_or(uplink), uplink * kLeastShare);
 }
 
-Backlog::Backlog(Position after, bool first_release)
-    : sent_through_(after),
-      most_pieces_(first_release ? kKeptByFirstRelease : kMostEarlyMessages),
-      window_(kLeastWindow) {}
+Backlog::Backlog(Position after) : sent_through_(after), window_(kLeastWindow) {}
 
 void Backlog::on_reply(const AppendReply& reply, Time asked, Time now) {
   if (reply.stamp > Duration{}) {
@@ -58,7 +54,7 @@ bool Backlog::has_room() const {
   const size_t in_flight = std::ranges::count_if(pieces_, [&](const Piece& piece) {
     return !piece.arrived && piece.sent >= answered_through_;
   });
-  return pieces_.size() < most_pieces_ && in_flight < window_;
+  return pieces_.size() < kMostEarlyMessages && in_flight < window_;
 }
 
 std::optional<Backlog::Piece> Backlog::next(const Replica& replica, Position through,

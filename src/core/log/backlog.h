@@ -37,7 +37,7 @@ class Backlog {
     bool arrived = false;
   };
 
-  Backlog(Position after, bool first_release);
+  explicit Backlog(Position after);
 
   void on_reply(const AppendReply& reply, Time asked, Time now);
   // What to send now, if anything.
@@ -49,7 +49,6 @@ class Backlog {
 
   std::vector<Piece> pieces_;
   Position sent_through_;
-  size_t most_pieces_;
   size_t window_;  // of pieces that are neither answered nor overtaken
   RateLimit pace_;
   Time answered_through_ = kLongAgo;

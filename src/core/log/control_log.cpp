@@ -67,7 +67,7 @@ void ControlLog::on_message(const Contact& from, Reader& body) {
 
 template <class Body>
 void ControlLog::receive(const Contact& from, Reader& in) {
-  const auto body = read<Body>(in);
+  const auto body = read_as<Body>(in);
   if (!in.ok() || !handle(from, body)) in.fail();
   settle();
 }

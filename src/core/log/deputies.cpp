@@ -59,8 +59,8 @@ void Deputies::poll(Alarm& alarm) {
 
 bool Deputies::may_fetch(const Progress& member) const {
   const Account* account = replica_.ledger.present(member.run);
-  return member.fetching != Fetching::kUnable && !member.close && !member.backlog && account &&
-         member.commit >= account->incarnation && member.matched == member.resume_after &&
+  return !member.close && !member.backlog && account && member.commit >= account->incarnation &&
+         member.matched == member.resume_after &&
          member.silent_since > replica_.now() - kLongestSilence &&
          replica_.store.bytes_between(member.matched, replica_.commit) <= kMostBytesBehind &&
          replica_.transport.find(member.run.member);

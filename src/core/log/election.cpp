@@ -106,7 +106,7 @@ void Election::on_suspicion(const Contact& from, const Suspicion& suspicion) {
   note_log(suspicion.log);
   if (!suspicion.is_reply && suspicion.log > replica_.store.end())
     found_behind_at_ = replica_.now();
-  if (suspicion.doubts_disk.value) doubted_at_ = replica_.now();
+  if (suspicion.doubts_disk) doubted_at_ = replica_.now();
   const bool trusted = from.id == replica_.leader ||
                        (replica_.leader == kNobody && from.id == replica_.store.voted_for());
   if (trusted && suspicion.term >= replica_.store.term()) {
@@ -185,7 +185,7 @@ void Election::send_owed_vote() {
     const auto [in_all, holder, to_others] = replica_.promises.before(ballot.term);
     const Time now = replica_.now();
     Vote vote{ballot.term, true, ballot.stamp, ballot.lease, in_all.term, in_all.until - now};
-    if (holder != Seat{}) vote.holder.value = {holder, to_others.term, to_others.until - now};
+    if (holder != Seat{}) vote.holder = {holder, to_others.term, to_others.until - now};
     replica_.send_urgently(owed_vote_->to, vote);
   }
   owed_vote_.reset();
@@ -205,7 +205,7 @@ void Election::on_vote(const Contact& from, const Vote& vote) {
   const auto promise = [&](Term term, Duration left) {
     return Promise{term, replica_.now() + std::min(left, kLongestLease)};
   };
-  const LastHolder& holder = vote.holder.value;
+  const LastHolder& holder = vote.holder;
   const Seat run{from.id, from.boot};
   const auto suspecter = std::ranges::find(candidacy_->awaited, run, &Suspecter::run);
   candidacy_->backers.push_back(
@@ -330,7 +330,7 @@ void Election::spread_suspicion(Alarm& alarm) {
     for (const MemberId fellow : fellows()) {
       const bool awaited = waited < kRepeatInterval && rank(fellow) == 1;
       Suspicion suspicion = own_suspicion();
-      suspicion.doubts_disk.value = doubts_disk_of(fellow);
+      suspicion.doubts_disk = doubts_disk_of(fellow);
       replica_.send(fellow, suspicion, awaited ? replica_.copies_for(fellow) : 1);
     }
     next_suspicion_ = now + repeat_interval(waited);
@@ -426,7 +426,7 @@ Time Election::better_voters_heard_at() const {
 void Election::consider_standing(Alarm& alarm) {
   const Time now = replica_.now();
   // A suspicion from before this term may have been answered by it. A voter that still suspects
-  // soon repeats the new term, but one of the first release never does.
+  // soon repeats the new term.
   std::erase_if(suspecters_, [&](const Suspecter& old) {
     return now - old.heard > kSuspicionHolds ||
            (old.said.term < term_ && old.heard - term_began_ < kSuspicionHolds);

@@ -20,7 +20,7 @@ Bytes encode(const Entry& entry) {
 
 std::optional<Entry> decode(ByteView bytes) {
   Reader in(bytes);
-  const auto entry = read<Entry>(in);
+  const auto entry = read_as<Entry>(in);
   const bool valid = in.ok() && in.remaining() == 0 && entry.kind <= EntryKind::kReplaceInvite &&
                      entry.name.size() <= kMaxNameBytes && entry.text.size() <= kMaxChatBytes &&
                      (entry.kind != EntryKind::kCouncil || !entry.council.empty()) &&
@@ -32,7 +32,7 @@ std::optional<Entry> decode(ByteView bytes) {
 
 Entry decode_trusted(ByteView bytes) {
   Reader in(bytes);
-  return read<Entry>(in);
+  return read_as<Entry>(in);
 }
 
 Bytes signed_part(Entry order) {

@@ -2,8 +2,8 @@
 
 #include <optional>
 
+#include "core/base/codec.h"
 #include "core/base/ids.h"
-#include "core/log/codec.h"
 
 namespace lanternhall::control {
 

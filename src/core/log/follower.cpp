@@ -28,7 +28,7 @@ void Follower::on_append(const Seat& leader, const Append& append) {
     replica_.set_succession(append.succession);
   }
   replica_.set_incarnation(append.incarnation);
-  fetcher_.set_source(append.source.value);
+  fetcher_.set_source(append.source);
 
   const bool fits = take_or_keep(append.previous, append.entries);
   if (!fits) fetcher_.hurry();
@@ -138,7 +138,7 @@ AppendReply Follower::progress() {
           .released = replica_.tenure.released,
           .stalled = stalled_,
           .fitness = replica_.fitness(),
-          .fetching = {fetcher_.fetching() ? Fetching::kYes : Fetching::kNo}};
+          .fetching = fetcher_.fetching()};
 }
 
 }  // namespace lanternhall::control

@@ -53,7 +53,7 @@ void Joiner::direct(const Contact& from, const Knock& knock) {
     // An earlier run's vote says nothing of who is standing now.
     const bool voted = replica_.promises.newest_term() == directions.term;
     if (replica_.leader == kNobody && voted) {
-      directions.candidate.value = replica_.store.voted_for();
+      directions.candidate = replica_.store.voted_for();
     }
   }
   replica_.send(from.id, directions);
@@ -67,7 +67,7 @@ void Joiner::direct(const Contact& from, const Knock& knock) {
 // A candidate has usually won by the time that a knock reaches it.
 void Joiner::on_directions(const Directions& directions) {
   const bool elected = directions.leader != kNobody;
-  const MemberId named = elected ? directions.leader : directions.candidate.value;
+  const MemberId named = elected ? directions.leader : directions.candidate;
   if (named == kNobody ||
       std::pair(directions.term, elected) <= std::pair(pointed_term_, pointed_to_elected_)) {
     return;

@@ -34,8 +34,8 @@ struct Append {
   uint64_t notice = 0;       // numbers `succession` within the term; 0 if that is left out
   MemberList succession;
   LogEnd previous;
-  ByteView entries;        // a term and a blob for each
-  Added<MemberId> source;  // from whom the receiver is to fetch entries, if from anyone
+  ByteView entries;           // a term and a blob for each
+  MemberId source = kNobody;  // from whom the receiver is to fetch entries, if from anyone
 
   static void fields(auto& self, auto& codec) {
     codec(self.term, self.stamp, self.lease, self.patience, self.begun, self.take_over, self.commit,
@@ -47,12 +47,6 @@ enum class Fitness : uint8_t {
   kFit,
   kResting,  // about to sleep: it serves only where nobody else can
   kUnfit,    // leaving, or unable to write
-};
-
-enum class Fetching : uint8_t {
-  kUnable,  // the first release
-  kNo,
-  kYes,
 };
 
 struct AppendReply {
@@ -69,7 +63,7 @@ struct AppendReply {
   Term released = 0;   // the sender hosted this term, and never will again
   Duration stalled{};  // the silence for which the last election deposed the sender
   Fitness fitness = Fitness::kFit;
-  Added<Fetching> fetching;
+  bool fetching = false;
 
   static void fields(auto& self, auto& codec) {
     codec(self.term, self.stamp, self.lease, self.matched, self.stored, self.commit, self.rejected,
@@ -85,7 +79,7 @@ struct Suspicion {
   LogEnd best_heard;     // of any member's, lately
   bool settled = false;  // every promise of the sender's earlier runs is over
   bool is_reply = false;
-  Added<bool> doubts_disk;  // the receiver's disk lacks entries that it had stored
+  bool doubts_disk = false;  // the receiver's disk lacks entries that it had stored
 
   static void fields(auto& self, auto& codec) {
     codec(self.term, self.log, self.best_heard, self.settled, self.is_reply, self.doubts_disk);
@@ -126,7 +120,7 @@ struct Vote {
   Duration lease{};
   Term promised_term = 0;   // the newest earlier term that the voter granted a lease in
   Duration promise_left{};  // until all its earlier leases are over
-  Added<LastHolder> holder;
+  LastHolder holder;
 
   static void fields(auto& self, auto& codec) {
     codec(self.term, self.granted, self.stamp, self.lease, self.promised_term, self.promise_left,
@@ -149,7 +143,7 @@ struct Directions {
   Term term = 0;
   MemberId leader = kNobody;
   LogEnd log;
-  Added<MemberId> candidate;  // whom the sender voted for, while it expects that one to win
+  MemberId candidate = kNobody;  // whom the sender voted for, while it expects that one to win
 
   static void fields(auto& self, auto& codec) {
     codec(self.term, self.leader, self.log, self.candidate);

@@ -3,7 +3,7 @@
 #include <cmath>
 #include <utility>
 
-#include "core/log/codec.h"
+#include "core/base/codec.h"
 
 namespace lanternhall::control {
 namespace {

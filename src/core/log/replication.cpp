@@ -243,7 +243,7 @@ void Replication::on_reply(const Contact& from, const AppendReply& reply) {
   const Duration since_last = now - std::exchange(member->last_heard, now);
   member->silent_since = kNever;
   member->fitness = reply.fitness;
-  member->fetching = reply.fetching.value;
+  member->fetching = reply.fetching;
   member->notice = std::max(member->notice, reply.notice);
   member->commit = std::max(member->commit, reply.commit);
   member->stored = std::max(member->stored, reply.stored);
@@ -325,8 +325,7 @@ Duration Replication::timeout_for(const Progress& member) const {
 bool Replication::behind(const Progress& member) const {
   const Position owed = member.fetches() ? newest_order_ : newest_event_;
   return member.commit < std::min(replica_.shared_commit(), owed) ||
-         member.notice < newest_heir_notice_ ||
-         (member.fetches() && member.fetching != Fetching::kYes);
+         member.notice < newest_heir_notice_ || (member.fetches() && !member.fetching);
 }
 
 // Media waits on orders, so they may take more of the uplink. So may short messages.
@@ -481,7 +480,7 @@ void Replication::serve(Progress& member) {
   if (!listening) member.backlog.reset();
   if (!member.backlog && unconfirmed > kLongBacklog && member.matched == member.resume_after &&
       member.has_answered() && !member.fetches()) {
-    member.backlog.emplace(member.matched, member.fetching == Fetching::kUnable);
+    member.backlog.emplace(member.matched);
   }
   // A path that drops long datagrams must not cost the lease too.
   const bool long_resend = now >= member.resend_at && member.close && unconfirmed > kShortEntries;

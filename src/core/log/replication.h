@@ -37,7 +37,7 @@ struct Progress {
   Time unwanted_until = kLongAgo;  // its leave or kick waits for its seat to go
   Time unwanted_since = kLongAgo;  // and answering
   MemberId source = kNobody;       // from whom it is told to fetch entries
-  Fetching fetching = Fetching::kUnable;
+  bool fetching = false;
 
   // The leader then sends it nothing but orders, and what they wait behind.
   bool fetches() const { return source != kNobody; }

@@ -83,7 +83,7 @@ std::optional<Candidate> Hailing::offer_from(MemberId member) const {
 // A full member may yet make room. Taking turns keeps the best placed from being asked for ever.
 std::pair<bool, Time> Hailing::turn_of(MemberId member) const {
   const Hailed& hailed = *find(member);
-  return {!hailed.reply.has_audio_room.value, hailed.asked_at};
+  return {!hailed.reply.has_audio_room, hailed.asked_at};
 }
 
 bool Hailing::silent(const Surroundings& around, MemberId member) const {

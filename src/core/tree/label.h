@@ -43,6 +43,12 @@ struct Position {
     if (label.term != other.label.term || pulse >= other.pulse) return {};
     return kBeaconInterval * std::min<uint64_t>(other.pulse - pulse, UINT16_MAX);
   }
+
+  static void fields(auto& self, auto& codec) {
+    codec(self.label.term, self.pulse, self.label.hops);
+    codec.below(self.label.beacon, self.pulse);
+    codec.require(self.label.hops <= UINT16_MAX);
+  }
 };
 
 }  // namespace lanternhall::tree

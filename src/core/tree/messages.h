@@ -1,31 +1,41 @@
 #pragma once
 
 #include <optional>
-#include <tuple>
 #include <variant>
 
+#include "core/base/codec.h"
 #include "core/link/transport.h"
 #include "core/tree/label.h"
 
 namespace lanternhall::tree {
 
+inline constexpr Duration kLongestLease = 15s;
+// Far above any real value, and low enough that sums of them cannot wrap.
+inline constexpr uint32_t kLargestCount = UINT16_MAX;
+
 // Starts every datagram on Channel::kFeed.
 struct FeedHeader {
   Generation generation;
   Position position;
-  auto fields() { return std::tie(generation, position); }
+  static void fields(auto& self, auto& codec) { codec(self.generation, self.position); }
 };
 
 struct Prepare {
   Generation generation;
   Duration lease{};
-  auto fields() { return std::tie(generation, lease); }
+  static void fields(auto& self, auto& codec) {
+    codec(self.generation, self.lease);
+    codec.require(self.lease <= kLongestLease);
+  }
 };
 
 struct Grant {
   Generation generation;
   uint64_t nonce = 0;
-  auto fields() { return std::tie(generation, nonce); }
+  static void fields(auto& self, auto& codec) {
+    codec(self.generation);
+    codec.fixed(self.nonce);
+  }
 };
 
 enum class RefusalReason : uint8_t { kFull, kAncestor, kUnfed, kStale, kNoSlot };
@@ -36,7 +46,10 @@ struct Refusal {
   RefusalReason reason = RefusalReason::kFull;
   Duration wait{};
   MemberId try_instead = kNobody;
-  auto fields() { return std::tie(generation, reason, wait, try_instead); }
+  static void fields(auto& self, auto& codec) {
+    codec(self.generation, self.reason, self.wait, self.try_instead);
+    codec.require(self.wait <= kLongestLease && self.reason <= RefusalReason::kNoSlot);
+  }
 };
 
 // Sent each way at the size of a media datagram, until the first echo.
@@ -45,7 +58,11 @@ struct Probe {
   uint64_t echo = 0;
   uint64_t nonce = 0;
   ByteView padding;
-  auto fields() { return std::tie(generation, echo, nonce, padding); }
+  static void fields(auto& self, auto& codec) {
+    codec(self.generation);
+    codec.fixed(self.echo, self.nonce);
+    codec(self.padding);
+  }
 };
 
 struct ProbeEcho {
@@ -53,14 +70,20 @@ struct ProbeEcho {
   uint64_t echo = 0;
   Position position;
   ByteView padding;
-  auto fields() { return std::tie(generation, echo, position, padding); }
+  static void fields(auto& self, auto& codec) {
+    codec(self.generation);
+    codec.fixed(self.echo);
+    codec(self.position, self.padding);
+  }
 };
 
 struct Commit {
   Generation generation;
   Position position;
   ByteView cursors;
-  auto fields() { return std::tie(generation, position, cursors); }
+  static void fields(auto& self, auto& codec) {
+    codec(self.generation, self.position, self.cursors);
+  }
 };
 
 // Prepare and commit in one datagram, from a child that has no feed.
@@ -73,29 +96,32 @@ struct Rescue {
   uint32_t spare = 0;          // children that the asker could still take
   bool for_next_term = false;  // the asker is still fed, and wants nothing until the host changes
   ByteView cursors;
-  auto fields() {
-    return std::tie(generation, lease, position, lost_parent, desperate, spare, for_next_term,
-                    cursors);
+  static void fields(auto& self, auto& codec) {
+    codec(self.generation, self.lease, self.position, self.lost_parent, self.desperate, self.spare,
+          self.for_next_term, self.cursors);
+    codec.require(self.lease <= kLongestLease && self.spare <= kLargestCount);
   }
 };
 
 // Asks whether a rescue would succeed, and takes no slot.
 struct Hail {
   Position position;
-  auto fields() { return std::tie(position); }
+  static void fields(auto& self, auto& codec) { codec(self.position); }
 };
 
 struct HailReply {
   bool ahead = false;  // has packets from the host that the asker has not
   bool has_room = false;
-  Added<bool> has_audio_room;
-  auto fields() { return std::tie(ahead, has_room, has_audio_room); }
+  bool has_audio_room = false;
+  static void fields(auto& self, auto& codec) {
+    codec(self.ahead, self.has_room, self.has_audio_room);
+  }
 };
 
 struct Release {
   Generation generation;
   bool drain = false;  // keep the slot for a while, in case of a rollback
-  auto fields() { return std::tie(generation, drain); }
+  static void fields(auto& self, auto& codec) { codec(self.generation, self.drain); }
 };
 
 struct MapVersion {
@@ -111,8 +137,10 @@ struct Renew {
   uint32_t room = 0;
   bool retiring = false;
   bool standing_by = false;  // holds a slot elsewhere, which opens when the host changes
-  auto fields() {
-    return std::tie(generation, map.term, map.number, descendants, room, retiring, standing_by);
+  static void fields(auto& self, auto& codec) {
+    codec(self.generation, self.map.term, self.map.number, self.descendants, self.room,
+          self.retiring, self.standing_by);
+    codec.require(std::max({self.descendants, self.room}) <= kLargestCount);
   }
 };
 
@@ -124,7 +152,9 @@ struct Evict {
   // Where the sender's plan puts the child. For one child of a leaving relay that is the relay's
   // own parent, whose slot it may take over.
   MemberId seat = kNobody;
-  auto fields() { return std::tie(generation, closing, successor, seat); }
+  static void fields(auto& self, auto& codec) {
+    codec(self.generation, self.closing, self.successor, self.seat);
+  }
 };
 
 // From each member to the host.
@@ -135,7 +165,10 @@ struct Report {
   uint32_t access_ms = 0;
   bool rescued = false;  // its last parent fell silent
   bool pinned = false;   // wants no advice
-  auto fields() { return std::tie(parent, comfortable, most, access_ms, rescued, pinned); }
+  static void fields(auto& self, auto& codec) {
+    codec(self.parent, self.comfortable, self.most, self.access_ms, self.rescued, self.pinned);
+    codec.require(std::max({self.comfortable, self.most, self.access_ms}) <= kLargestCount);
+  }
   friend bool operator==(const Report&, const Report&) = default;
 };
 
@@ -145,8 +178,9 @@ struct MapUpdate {
   uint32_t region_gap_ms = 0;
   MemberId successor = kNobody;
   ByteView entries;
-  auto fields() {
-    return std::tie(version.term, version.number, region_gap_ms, successor, entries);
+  static void fields(auto& self, auto& codec) {
+    codec(self.version.term, self.version.number, self.region_gap_ms, self.successor, self.entries);
+    codec.require(self.region_gap_ms <= kLargestCount);
   }
 };
 
@@ -154,13 +188,19 @@ struct Advice {
   uint64_t id = 0;
   MemberId from = kNobody;
   MemberId to = kNobody;
-  auto fields() { return std::tie(id, from, to); }
+  static void fields(auto& self, auto& codec) {
+    codec.fixed(self.id);
+    codec(self.from, self.to);
+  }
 };
 
 // From the host to a relay that is about to be kicked: give your children away.
 struct Dismiss {
   Duration lasts{};
-  auto fields() { return std::tie(lasts); }
+  static void fields(auto& self, auto& codec) {
+    codec(self.lasts);
+    codec.require(self.lasts <= kLongestLease);
+  }
 };
 
 // Valid only in its term, so a late copy can start nothing.
@@ -168,7 +208,11 @@ struct TransferAsk {
   Term term = 0;
   uint64_t number = 0;
   MemberId to = kNobody;
-  auto fields() { return std::tie(term, number, to); }
+  static void fields(auto& self, auto& codec) {
+    codec(self.term);
+    codec.fixed(self.number);
+    codec(self.to);
+  }
 };
 
 enum class TransferFailure : uint8_t {
@@ -182,20 +226,22 @@ enum class TransferFailure : uint8_t {
 struct TransferRefusal {
   uint64_t number = 0;
   TransferFailure why = TransferFailure::kBusy;
-  auto fields() { return std::tie(number, why); }
+  static void fields(auto& self, auto& codec) {
+    codec.fixed(self.number);
+    codec(self.why);
+    codec.require(self.why <= TransferFailure::kTimedOut);
+  }
 };
 
-// A message's position here is its first byte on Channel::kTree, so only append.
+// A message's position here is its first byte on Channel::kTree.
 using TreeMessage =
     std::variant<Prepare, Grant, Refusal, Probe, ProbeEcho, Commit, Rescue, Release, Renew, Evict,
                  Report, MapUpdate, Advice, TransferAsk, TransferRefusal, Hail, HailReply, Dismiss>;
 
-inline constexpr Duration kLongestLease = 15s;
-
 ByteView probe_padding();
 
-void encode(Writer& out, TreeMessage message);
-void encode(Writer& out, FeedHeader header);
+void encode(Writer& out, const TreeMessage& message);
+void encode(Writer& out, const FeedHeader& header);
 // Views in the result point into the reader's bytes.
 std::optional<TreeMessage> decode_message(Reader& in);
 FeedHeader decode_feed_header(Reader& in);
