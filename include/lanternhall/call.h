@@ -54,6 +54,7 @@ struct CallEvent {
     kVideo,           // name, packet
     kWarning,         // text
     kEnded,           // the last event. text says why, unless the member left as asked
+    kRoot,            // name: where media comes from; empty while none does
   };
 
   Type type = Type::kState;

@@ -67,7 +67,8 @@ typedef enum {
   LH_EVENT_AUDIO,
   LH_EVENT_VIDEO,
   LH_EVENT_WARNING,
-  LH_EVENT_ENDED
+  LH_EVENT_ENDED,
+  LH_EVENT_ROOT
 } lh_event_type;
 
 /* Its strings are never NULL. They last until the next lh_next_event() or lh_close() on the call.

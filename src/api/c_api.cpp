@@ -10,7 +10,7 @@ using lanternhall::mirrors;
 static_assert(mirrors(LH_KICKED, lanternhall::CallState::kKicked));
 static_assert(mirrors(LH_VIDEO, lanternhall::Track::kVideo));
 static_assert(mirrors(LH_TRANSFER_HOST, lanternhall::Action::kTransferHost));
-static_assert(mirrors(LH_EVENT_ENDED, lanternhall::CallEvent::Type::kEnded));
+static_assert(mirrors(LH_EVENT_ROOT, lanternhall::CallEvent::Type::kRoot));
 
 struct lh_call {  // NOLINT(readability-identifier-naming)
   lanternhall::Call call;

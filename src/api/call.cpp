@@ -44,6 +44,7 @@ CallEvent translated(const StateChanged& event) {
   return {.type = Type::kState, .text = event.why, .state = static_cast<CallState>(event.state)};
 }
 CallEvent translated(const HostChanged& event) { return {Type::kHost, event.name}; }
+CallEvent translated(const RootChanged& event) { return {Type::kRoot, event.name.value_or("")}; }
 CallEvent translated(const ParentChanged& event) {
   return {Type::kParent, event.name.value_or("")};
 }

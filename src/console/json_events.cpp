@@ -27,6 +27,13 @@ Json json_of(const HostChanged& event) {
   return {{"event", "host"}, {"name", event.name}, {"term", event.term}};
 }
 
+Json json_of(const RootChanged& event) {
+  const Epoch& epoch = event.epoch;
+  return {{"event", "root"},
+          {"name", or_null(event.name)},
+          {"epoch", Json::array({epoch.term, epoch.count, epoch.run})}};
+}
+
 Json json_of(const ParentChanged& event) {
   return {{"event", "parent"},
           {"name", or_null(event.name)},

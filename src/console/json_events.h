@@ -15,6 +15,7 @@ std::string line_of(const Json& value);
 
 Json json_of(const StateChanged& event);
 Json json_of(const HostChanged& event);
+Json json_of(const RootChanged& event);
 Json json_of(const ParentChanged& event);
 Json json_of(const Applied& event);
 Json json_of(const JoinRefused& event);

@@ -26,13 +26,13 @@ uint64_t seed_from(const Secret& entropy) {
 }  // namespace
 
 // Wires the four parts together, and owns what the application sees as the peer's state.
-class Peer::Parts final : private LinkListener, private FeedGate {
+class Peer::Parts final : private LinkListener, private FeedGate, private RootView {
  public:
   Parts(PeerConfig config, uint64_t seed, const StoredState& stored, Driver& driver, Time now)
       : context{std::move(config), driver, now, Random(seed)},
         links(context, *this),
         log(context, links, stored),
-        media(context, links, log, *this),
+        media(context, links, log, *this, *this),
         tree(context, links, log, media),
         started_(now) {}
 
@@ -73,7 +73,10 @@ class Peer::Parts final : private LinkListener, private FeedGate {
     seen_revision_ = log.revision();
     links.set_host(log.host());
     tree.follow_log();
-    if (revised) media.on_log_changed();
+    if (revised) {
+      media.on_log_changed();
+      media.on_root_changed();
+    }
     if (log.standing() > Standing::kMember) update_state();
   }
 
@@ -125,6 +128,14 @@ class Peer::Parts final : private LinkListener, private FeedGate {
   }
 
   bool stamp(MemberId child, Message& message) override { return tree.stamp(child, message); }
+
+  MemberId root() const override { return log.host(); }
+  MemberId backup() const override {
+    return log.succession().empty() ? kNobody : log.succession().front();
+  }
+  Epoch epoch() const override { return {.term = log.term()}; }
+  bool is_root() const override { return log.hosting(); }
+  bool may_originate() const override { return log.may_originate(); }
 
   void update_state() {
     if (stopped_) return;

@@ -17,6 +17,15 @@ enum class BootId : uint64_t {};
 // Rises with each change of host. No host has term 0.
 using Term = uint64_t;
 
+// One reign of one root of the tree. Epochs have one order, and none is used twice: no two runs of
+// any members share an incarnation, and a run's own epochs rise.
+struct Epoch {
+  Term term = 0;       // the newest that the root knew of when it began
+  uint64_t count = 0;  // one more than in the epoch that it outbid
+  uint64_t run = 0;    // the root's incarnation
+  friend auto operator<=>(const Epoch&, const Epoch&) = default;
+};
+
 // Authorises one edge of the tree. It belongs to the child, and each attempt takes a new one.
 struct Generation {
   uint64_t incarnation = 0;  // log position of the child's latest join or rejoin

@@ -22,8 +22,14 @@ struct HostChanged {
   Term term = 0;
 };
 
+// Where this peer's media comes from.
+struct RootChanged {
+  std::optional<std::string> name;  // none while no root's packets arrive
+  Epoch epoch;
+};
+
 struct ParentChanged {
-  std::optional<std::string> name;  // none for the host
+  std::optional<std::string> name;  // none for the root
   Generation generation;
 };
 
@@ -65,7 +71,8 @@ struct SpeakersChanged {
   std::vector<std::string> names;
 };
 
-using Event = std::variant<StateChanged, HostChanged, ParentChanged, Applied, Acked, Refused,
-                           JoinRefused, InviteReplaced, KeyframeWanted, SpeakersChanged>;
+using Event =
+    std::variant<StateChanged, HostChanged, ParentChanged, Applied, Acked, Refused, JoinRefused,
+                 InviteReplaced, KeyframeWanted, SpeakersChanged, RootChanged>;
 
 }  // namespace lanternhall

@@ -16,18 +16,20 @@ constexpr Duration kReviewGrace = 50ms;
 
 }  // namespace
 
-Media::Media(Context& context, Transport& transport, const ControlLog& log, FeedGate& gate)
+Media::Media(Context& context, Transport& transport, const ControlLog& log, const RootView& root,
+             FeedGate& gate)
     : context_(context),
       transport_(transport),
-      log_(log),
+      root_(root),
       outlet_(context, transport, gate, call_rate_),
       trains_(context, transport, outlet_.uplink()),
       probe_(context, transport, trains_, outlet_.uplink()),
       keyframes_(context, transport, streams_),
       choice_(transport),
       intake_(context, transport, streams_, outlet_, choice_),
-      uploads_(context, transport, log, outlet_, keyframes_),
-      relay_(context, transport, log, streams_, outlet_, uploads_, keyframes_, choice_, call_rate_),
+      uploads_(context, transport, root, outlet_, keyframes_),
+      relay_(context, transport, log, root, streams_, outlet_, uploads_, keyframes_, choice_,
+             call_rate_),
       pictures_(context, streams_, outlet_, keyframes_),
       feeds_(context, streams_, outlet_, pictures_, trains_, call_rate_),
       withheld_(context, transport, outlet_),
@@ -122,9 +124,10 @@ void Media::expect_reach(Duration reach) {
   intake_.on_audience_changed();
 }
 
-void Media::on_log_changed() {
-  relay_.update_silenced();
-  if (log_.hosting()) set_parent(kNobody);
+void Media::on_log_changed() { relay_.update_silenced(); }
+
+void Media::on_root_changed() {
+  if (root_.is_root()) set_parent(kNobody);
   uploads_.retarget();
   relay_.originate_backlog_if_any();
 }
@@ -153,12 +156,12 @@ void Media::review_if_due() {
   if (outlet_.uplink().review(now, evidence)) probe_.on_uplink_lowered();
   feeds_.review(evidence);
   withheld_.tell_children(video_paused_);
-  pictures_.review(log_.hosting());
-  if (intake_.parent() != kNobody || log_.hosting() || outlet_.uplink().may_be_faster())
+  pictures_.review(root_.is_root());
+  if (intake_.parent() != kNobody || root_.is_root() || outlet_.uplink().may_be_faster())
     probe_.send_if_due();
   advertise_uplink();
 
-  call_rate_.review(now, log_.hosting());
+  call_rate_.review(now, root_.is_root());
   if (choice_.review(now)) relay_.originate_backlog();
   uploads_.review();
   intake_.forget_quiet_speakers();
@@ -226,7 +229,7 @@ Room Media::room() const {
   };
   const uint32_t kbps = outlet_.uplink().kbps();
   // More than the whole call's rate is a burst, such as the input that a pause has held.
-  const uint32_t upload_kbps = log_.hosting() ? 0 : std::min(uploads_.kbps(), call_rate_.kbps());
+  const uint32_t upload_kbps = root_.is_root() ? 0 : std::min(uploads_.kbps(), call_rate_.kbps());
   Room room = room_in(kbps - std::min(kbps, upload_kbps));
   room.comfortable = std::min(room_in(kbps).comfortable, room.most);
   return room;
@@ -244,7 +247,7 @@ void Media::outline(Footprint& footprint, const link::Directory& directory) cons
 }
 
 bool Media::receives_video() const {
-  return log_.hosting() || !(video_paused_ || withheld_.from_this_peer());
+  return root_.is_root() || !(video_paused_ || withheld_.from_this_peer());
 }
 
 }  // namespace lanternhall

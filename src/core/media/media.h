@@ -9,6 +9,7 @@
 #include "core/media/feeds.h"
 #include "core/media/intake.h"
 #include "core/media/relay.h"
+#include "core/media/root_view.h"
 #include "core/media/uplink/room.h"
 #include "core/media/uplink/uplink_probe.h"
 #include "core/media/uploads.h"
@@ -21,7 +22,8 @@ inline constexpr size_t kMaxCursorBytes = 600;
 // Moves packets from speakers to the host and down the edges that the tree opens.
 class Media {
  public:
-  Media(Context& context, Transport& transport, const ControlLog& log, FeedGate& gate);
+  Media(Context& context, Transport& transport, const ControlLog& log, const RootView& root,
+        FeedGate& gate);
 
   // Channel::kMedia: feedback from children, and speakers' packets on their way to the host.
   void on_message(const Contact& from, Reader& body);
@@ -29,6 +31,7 @@ class Media {
   void on_feed(const Contact& parent, Reader& body, Time arrived);
   // ControlLog::revision() rose.
   void on_log_changed();
+  void on_root_changed();
   void on_timer();
   Time deadline() const;
 
@@ -77,7 +80,7 @@ class Media {
 
   Context& context_;
   Transport& transport_;
-  const ControlLog& log_;
+  const RootView& root_;
   media::Streams streams_;
   media::CallRate call_rate_;
   media::Outlet outlet_;

@@ -7,12 +7,13 @@ constexpr Duration kSpeakingFor = 1s;
 
 }  // namespace
 
-Relay::Relay(Context& context, const Transport& transport, const ControlLog& log, Streams& streams,
-             Outlet& outlet, Uploads& uploads, KeyframeRequests& keyframes, SpeakerChoice& choice,
-             CallRate& call_rate)
+Relay::Relay(Context& context, const Transport& transport, const ControlLog& log,
+             const RootView& root, Streams& streams, Outlet& outlet, Uploads& uploads,
+             KeyframeRequests& keyframes, SpeakerChoice& choice, CallRate& call_rate)
     : context_(context),
       transport_(transport),
       log_(log),
+      root_(root),
       streams_(streams),
       outlet_(outlet),
       uploads_(uploads),
@@ -102,7 +103,7 @@ void Relay::release_returned(Stream& stream, const Stream::Slot& slot) {
 void Relay::on_held(Stream& stream, const Stream::Slot& slot) {
   const std::optional<Packet> packet = stream.packet(slot.number);
   const bool seated = packet && choice_.hear(context_.now, stream.name(), *packet);
-  if (backlog_ || seated || !log_.may_originate()) {
+  if (backlog_ || seated || !root_.may_originate()) {
     backlog_ = true;
     originate_backlog();
   } else if (choice_.admits(stream.name())) {
@@ -111,7 +112,7 @@ void Relay::on_held(Stream& stream, const Stream::Slot& slot) {
 }
 
 void Relay::originate_backlog() {
-  if (!log_.may_originate()) return;
+  if (!root_.may_originate()) return;
   backlog_ = false;
   update_silenced();  // the tree may ask for this before on_log_changed() comes
   for (const bool video : {false, true}) {
@@ -134,7 +135,8 @@ void Relay::originate_backlog(Stream& stream) {
 }
 
 void Relay::originate(Stream& stream, const Stream::Slot& slot) {
-  context_.driver.trace({.kind = TraceKind::kOriginated, .term = log_.term()});
+  context_.driver.trace(
+      {.kind = TraceKind::kOriginated, .term = root_.epoch().term, .epoch = root_.epoch()});
   release(stream, slot);
 }
 

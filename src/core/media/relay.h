@@ -14,9 +14,9 @@ namespace lanternhall::media {
 // released when it comes from the parent, or when this peer is the host and originates it.
 class Relay final : private PacketSink {
  public:
-  Relay(Context& context, const Transport& transport, const ControlLog& log, Streams& streams,
-        Outlet& outlet, Uploads& uploads, KeyframeRequests& keyframes, SpeakerChoice& choice,
-        CallRate& call_rate);
+  Relay(Context& context, const Transport& transport, const ControlLog& log, const RootView& root,
+        Streams& streams, Outlet& outlet, Uploads& uploads, KeyframeRequests& keyframes,
+        SpeakerChoice& choice, CallRate& call_rate);
 
   // Null if the stream's packets are to be dropped.
   Stream* open_stream(const StreamName& name, Stage stage);
@@ -53,6 +53,7 @@ class Relay final : private PacketSink {
   Context& context_;
   const Transport& transport_;
   const ControlLog& log_;
+  const RootView& root_;
   Streams& streams_;
   Outlet& outlet_;
   Uploads& uploads_;

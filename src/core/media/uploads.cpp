@@ -78,13 +78,13 @@ bool Uploads::suspects(MemberId host) const {
 
 MemberId Uploads::likely_heir() const {
   if (expected_ != kNobody) return expected_;
-  return !log_.succession().empty() && suspects(log_.host()) ? log_.succession().front() : kNobody;
+  return suspects(root_.root()) ? root_.backup() : kNobody;
 }
 
 // Two hops that each repair their own loss beat one relayed path with twice the loss and delay.
 bool Uploads::goes_by_parent() const {
-  const Contact* host = transport_.find(log_.host());
-  if (host == nullptr || host->path == Path::kDirect || parent_ == log_.host()) return false;
+  const Contact* host = transport_.find(root_.root());
+  if (host == nullptr || host->path == Path::kDirect || parent_ == root_.root()) return false;
   const Contact* parent = transport_.find(parent_);
   return parent != nullptr && parent->path == Path::kDirect &&
          context_.now - parent->last_heard < kHostSuspect;
@@ -93,14 +93,14 @@ bool Uploads::goes_by_parent() const {
 void Uploads::retarget() {
   std::array<MemberId, 2> wanted{};
   const bool speaking = context_.now - last_published_ < kKept;
-  const bool onward = speaking && !log_.hosting() && goes_by_parent();
+  const bool onward = speaking && !root_.is_root() && goes_by_parent();
   if (onward) {
     wanted[0] = parent_;
   } else if (speaking) {
-    wanted = {log_.hosting() ? kNobody : log_.host(), likely_heir()};
+    wanted = {root_.is_root() ? kNobody : root_.root(), likely_heir()};
   }
   std::ranges::replace(wanted, transport_.self().id, kNobody);
-  const MemberId last_host = std::exchange(host_, log_.host());
+  const MemberId last_host = std::exchange(host_, root_.root());
   if (wanted == targets_ && last_host == host_) return;
 
   const Time filmed = numbering_[static_cast<size_t>(MediaKind::kVideo)].published;

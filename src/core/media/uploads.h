@@ -1,8 +1,8 @@
 #pragma once
 
-#include "core/log/control_log.h"
 #include "core/media/keyframes.h"
 #include "core/media/outlet.h"
+#include "core/media/root_view.h"
 
 namespace lanternhall::media {
 
@@ -10,11 +10,11 @@ namespace lanternhall::media {
 // be about to host. It does the same for a child that cannot reach the host itself.
 class Uploads {
  public:
-  Uploads(Context& context, Transport& transport, const ControlLog& log, Outlet& outlet,
+  Uploads(Context& context, Transport& transport, const RootView& root, Outlet& outlet,
           KeyframeRequests& keyframes)
       : context_(context),
         transport_(transport),
-        log_(log),
+        root_(root),
         outlet_(outlet),
         keyframes_(keyframes) {}
 
@@ -46,7 +46,7 @@ class Uploads {
 
   Context& context_;
   Transport& transport_;
-  const ControlLog& log_;
+  const RootView& root_;
   Outlet& outlet_;
   KeyframeRequests& keyframes_;
   std::array<Numbering, 2> numbering_;  // by MediaKind

@@ -53,7 +53,8 @@ Attempt& Handoff::open(MemberId candidate, Duration lease, bool rescue) {
   around_.trace({.kind = TraceKind::kAttemptBegan,
                  .other = candidate,
                  .generation = attempts_.back().generation,
-                 .detail = rescue});
+                 .detail = rescue,
+                 .lease = less_drift(attempts_.back().lease)});
   return attempts_.back();
 }
 
@@ -176,8 +177,11 @@ bool Handoff::admit(MemberId from, const FeedHeader& header) {
     return false;
   }
   upstream_.follow(header.position, holding_label());
-  around_.trace(
-      {.kind = TraceKind::kAdmitted, .other = from, .generation = header.generation, .term = term});
+  around_.trace({.kind = TraceKind::kAdmitted,
+                 .other = from,
+                 .generation = header.generation,
+                 .term = term,
+                 .epoch = {.term = term}});
   return true;
 }
 

@@ -123,7 +123,8 @@ Slot* Slots::grant(MemberId child, Generation generation, Duration lease, const 
   around_.trace({.kind = TraceKind::kSlotGranted,
                  .other = child,
                  .generation = generation,
-                 .detail = video ? now.most : now.audio_only});
+                 .detail = video ? now.most : now.audio_only,
+                 .lease = lease});
   return &slots_.back();
 }
 
@@ -249,7 +250,7 @@ void Slots::open_committed() {
     }
     slot.state = State::kActive;
     // Never before the grant's lease ends, since the child may swap until then.
-    slot.expires = std::max(slot.expires, around_.now() + kEdgeLease);
+    renew_lease(slot, std::max(slot.expires - around_.now(), kEdgeLease));
     around_.media.open_feed(slot.child, slot.cursors);
     if (!slot.video) switch_video(slot, false);
   }
@@ -272,12 +273,20 @@ void Slots::on(MemberId from, const Release& release) {
 void Slots::on(MemberId from, const Renew& renew) {
   Slot* slot = find_or_refuse(from, renew.generation);
   if (slot == nullptr || slot->state != State::kActive) return;
-  slot->expires = around_.now() + kEdgeLease;
+  renew_lease(*slot, kEdgeLease);
   slot->renewed = true;
   slot->descendants = renew.descendants;
   slot->room = renew.room;
   slot->retiring = renew.retiring;
   slot->standing_by = renew.standing_by;
+}
+
+void Slots::renew_lease(Slot& slot, Duration lease) {
+  slot.expires = around_.now() + lease;
+  around_.trace({.kind = TraceKind::kSlotRenewed,
+                 .other = slot.child,
+                 .generation = slot.generation,
+                 .lease = lease});
 }
 
 void Slots::on_member_gone(MemberId member) {
@@ -294,7 +303,8 @@ bool Slots::stamp(MemberId child, Message& message) {
   around_.trace({.kind = TraceKind::kFeedSent,
                  .other = child,
                  .generation = slot->generation,
-                 .term = upstream_.position().label.term});
+                 .term = upstream_.position().label.term,
+                 .epoch = {.term = upstream_.position().label.term}});
   return true;
 }
 

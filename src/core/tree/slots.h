@@ -93,6 +93,7 @@ class Slots {
   void make_room_for(MemberId orphan, const Rescue& rescue);
   void trade_a_leaf_for(MemberId orphan);
   void commit(Slot& slot, const Position& position, ByteView cursors);
+  void renew_lease(Slot& slot, Duration lease);
   void refuse(MemberId child, Generation generation, RefusalReason reason);
   void revoke(const Slot& slot, RefusalReason reason = RefusalReason::kNoSlot);
   void send_away(const Slot& slot, MemberId seat);

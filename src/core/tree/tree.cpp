@@ -112,6 +112,8 @@ void Tree::follow_log() {
     become_root();
   } else if (!hosting && upstream_.is_root()) {
     upstream_.leave_root();
+    around_.trace(
+        {.kind = TraceKind::kRootEnded, .epoch = {.term = upstream_.position().label.term}});
     around_.run_soon();
   }
   if (log.term() > known_term_) {
@@ -142,6 +144,7 @@ void Tree::on_timer() {
   around_.alarm.clear();
   around_.alarm.no_later_than(around_.now() + kTickInterval);
   if (upstream_.is_root()) upstream_.beat();
+  announce_root();
   keep_edge();
   handoff_.tick();
   repair_.tick();
@@ -222,6 +225,15 @@ void Tree::announce_parent() {
   if (!name) return;
   parent_unannounced_ = false;
   around_.context.driver.notify(ParentChanged{std::move(name), upstream_.generation()});
+}
+
+void Tree::announce_root() {
+  const Epoch epoch{.term = upstream_.position().label.term};
+  if (epoch == announced_epoch_ || epoch.term != around_.log.term()) return;
+  auto name = name_of(around_.log.host());
+  if (!name) return;
+  announced_epoch_ = epoch;
+  around_.context.driver.notify(RootChanged{std::move(name), epoch});
 }
 
 // One of the better free parents, at random, so that those refused together do not meet again.

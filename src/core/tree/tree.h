@@ -50,6 +50,7 @@ class Tree final : private HandoffListener {
   Duration arriving_reach() const;
   void keep_edge();
   void announce_parent();
+  void announce_root();
   MemberId refer(MemberId child);
   std::optional<std::string> name_of(MemberId member) const;
 
@@ -69,6 +70,7 @@ class Tree final : private HandoffListener {
   HostTransfer transfer_;
   TransferRequest transfer_request_;
 
+  Epoch announced_epoch_;
   Term known_term_ = 0;
   uint64_t known_incarnation_ = 0;
   MemberId expected_host_ = kNobody;

@@ -67,6 +67,7 @@ void Upstream::note_fed(Time when) {
 void Upstream::become_root(Term term) {
   LANTERNHALL_REQUIRE(parent_ == kNobody && term >= position_.label.term);
   root_ = true;
+  around_.trace({.kind = TraceKind::kRootBegan, .epoch = {.term = term}});
   if (term == position_.label.term) return;
   generation_ = next_generation();
   position_ = {.label = {.term = term}};
@@ -81,7 +82,9 @@ bool Upstream::beat() {
   const auto beacon = static_cast<uint64_t>((fed_at_ - attached_at_) / kBeaconInterval) + 1;
   if (beacon > position_.pulse) {
     position_.pulse = position_.label.beacon = beacon;
-    around_.trace({.kind = TraceKind::kOriginated, .term = position_.label.term});
+    around_.trace({.kind = TraceKind::kOriginated,
+                   .term = position_.label.term,
+                   .epoch = {.term = position_.label.term}});
   }
   return true;
 }

@@ -13,7 +13,11 @@ using scenario::Seat;
 
 constexpr bool is_per_packet(TraceKind kind) {
   return kind == TraceKind::kAdmitted || kind == TraceKind::kFeedSent ||
-         kind == TraceKind::kOriginated;
+         kind == TraceKind::kOriginated || kind == TraceKind::kStandbySent;
+}
+
+constexpr bool is_renewal(TraceKind kind) {
+  return kind == TraceKind::kSlotRenewed || kind == TraceKind::kAttemptRenewed;
 }
 
 // Sees everything in one simulated call, for a transcript or a test. Times are true ones.

@@ -35,7 +35,14 @@ std::string_view name_of(TraceKind kind) {
                       "suspects the host",
                       "stands for",
                       "is elected for",
-                      "proposes voters"});
+                      "proposes voters",
+                      "BECOMES THE ROOT",
+                      "ends as the root",
+                      "renews its lease with",
+                      "renews the slot of",
+                      "stands by for",
+                      "stops standing by for",
+                      "pulses"});
 }
 
 std::string_view name_of(AbortReason reason) {

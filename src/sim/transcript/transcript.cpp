@@ -86,9 +86,12 @@ std::string Transcript::describe(const Trace& step) const {
     add(fmt::format("g{}.{}", step.generation.incarnation, step.generation.counter));
   }
   if (step.term != 0) add(fmt::format("term {}", step.term));
+  if (step.epoch != Epoch{}) {
+    add(fmt::format("epoch {}.{}.{}", step.epoch.term, step.epoch.count, step.epoch.run));
+  }
   for (const MemberId voter : step.voters) add(name(call_.seat_of(voter)));
   if (step.kind == TraceKind::kAttemptBegan) {
-    add(step.detail != 0 ? "(repair)" : "(planned)");
+    add(std::array{"(planned)", "(repair)", "(standby)"}.at(step.detail));
   } else if (step.kind == TraceKind::kAttemptAborted) {
     add(name_of(static_cast<AbortReason>(step.detail)));
   } else if (step.kind == TraceKind::kTransferPhase) {
@@ -100,7 +103,8 @@ std::string Transcript::describe(const Trace& step) const {
 }
 
 void Transcript::on_trace(Time now, Seat seat, const Trace& step) {
-  if (packets_ || !is_per_packet(step.kind)) tell(now, name(seat), describe(step));
+  if (packets_ || !(is_per_packet(step.kind) || is_renewal(step.kind)))
+    tell(now, name(seat), describe(step));
 }
 
 void Transcript::on_event(Time now, Seat seat, const Event& event) {

@@ -37,14 +37,14 @@ void HostedCall::announce(Seat seat, Fact fact, bool urgent) {
 }
 
 void HostedCall::on_trace(Seat seat, const Trace& step) {
-  if (!sim::is_per_packet(step.kind)) {
+  if (!sim::is_per_packet(step.kind) && !sim::is_renewal(step.kind)) {
     announce(seat, Step{step, {step.voters.begin(), step.voters.end()}}, has_saboteur_);
     director_.on_trace(now_, seat, step);
     return arm();
   }
   record(seat, step);
-  if (neighbours_.empty() || step.kind == TraceKind::kFeedSent) return;
   const bool admitted = step.kind == TraceKind::kAdmitted;
+  if (neighbours_.empty() || !(admitted || step.kind == TraceKind::kOriginated)) return;
   const std::tuple news{now_.time_since_epoch() / (admitted ? kAdmittedPeriod : kOriginatedPeriod),
                         step.generation, step.term};
   if (std::exchange(places_[seat].last_told[admitted ? 1 : 0], news) != news) {

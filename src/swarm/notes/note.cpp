@@ -24,7 +24,8 @@ void fields(T& value, auto& code) {
   } else if constexpr (std::is_same_v<Type, Step>) {
     auto& step = value.trace;
     code(step.kind, step.other, step.generation.incarnation, step.generation.counter, step.term,
-         step.detail, value.voters);
+         step.detail, value.voters, step.epoch.term, step.epoch.count, step.epoch.run, step.lease,
+         step.covers);
   } else if constexpr (std::is_same_v<Type, StateChanged>) {
     code(value.state);
   } else if constexpr (std::is_same_v<Type, Applied>) {
@@ -56,6 +57,7 @@ struct Encoder {
 
   void operator()(const auto&... values) { (put(values), ...); }
   void put(Time time) { out.varint(time.time_since_epoch().count()); }
+  void put(Duration span) { out.varint(span.count()); }
   void put(const std::string& text) { out.text(text); }
   void put(const std::vector<MemberId>& members) {
     out.varint(members.size());
@@ -83,6 +85,7 @@ struct Decoder {
 
   void operator()(auto&... values) { (get(values), ...); }
   void get(Time& time) { time = Time{Duration{in.varint_up_to(uint64_t{1} << 48)}}; }
+  void get(Duration& span) { span = Duration{in.varint_up_to(uint64_t{1} << 48)}; }
   void get(std::string& text) { text = in.text(); }
   void get(std::vector<MemberId>& members) {
     members.resize(in.varint_up_to(kMaxMembers));

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "core/base/ids.h"
+
+namespace lanternhall {
+
+// All that media knows of where the tree starts. Media::on_root_changed() follows each change.
+class RootView {
+ public:
+  virtual ~RootView() = default;
+
+  // Where speakers send their media. kNobody while this peer knows of no root.
+  virtual MemberId root() const = 0;
+  // Who takes over if the root falls silent, or kNobody.
+  virtual MemberId backup() const = 0;
+  virtual Epoch epoch() const = 0;
+  virtual bool is_root() const = 0;
+  // This peer may put a packet into the tree now. Check at each use.
+  virtual bool may_originate() const = 0;
+};
+
+}  // namespace lanternhall
