@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <unistd.h>
 
+#include <fstream>
 #include <nlohmann/json.hpp>
 
 #include "core/base/random.h"
@@ -80,6 +81,15 @@ TEST(Partial, IsSmallAndWholeOrRefused) {
   remove(file);
   EXPECT_THAT([&] { read_partial(file); },
               ThrowsMessage<std::runtime_error>(HasSubstr("No such file")));
+}
+
+// Both files were written by one run of the release 724afe6.
+TEST(Partial, OfVersionOneGivesEveryFigureThatItsOwnReleaseGave) {
+  const auto then = nlohmann::json::parse(std::ifstream(DATA "/version-1.json")).flatten();
+  const auto now = nlohmann::json::parse(report_json(read_partial(DATA "/version-1.partial")));
+  const nlohmann::json figures = now.flatten();
+  ASSERT_GT(then.size(), 100);
+  for (const auto& [key, figure] : then.items()) EXPECT_EQ(figures.at(key), figure) << key;
 }
 
 TEST(Report, KeepsNamesAsText) {

@@ -9,26 +9,29 @@
 
 namespace lanternhall::check {
 
+// A count that an earlier release did not keep reads as nothing measured.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Histogram, buckets, max)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Example, call, at_us, reason)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ViolationTally, count, examples)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Series, values)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(GroupResults, frames_due, frames_on_time, audio_due,
-                                   audio_on_time, frozen_us, live_us)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(GroupResults, frames_due, frames_on_time, audio_due,
+                                                audio_on_time, frozen_us, live_us)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WorstGap, gap_us, call, peer)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EventResults, victims, affected, gap_us, video_gap_us,
-                                   contenders, packets_due, packets_got, disconnected, cut_off,
-                                   parent_changes, control_peak, control, silent, swaps, worst_gaps)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(EventResults, victims, affected, gap_us,
+                                                video_gap_us, contenders, packets_due, packets_got,
+                                                disconnected, cut_off, parent_changes, control_peak,
+                                                control, silent, swaps, worst_gaps)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MachineHealth, index, peers, busy_us, lag_p99_us,
                                                 lag_max_us, disk_wait_max_us, overdue_p99_us,
                                                 socket_drops, clock_error_us, beats_heard,
                                                 beats_missed, bytes_sent, datagrams_sent, unheard,
                                                 began_late, fell_behind)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Results, calls, peers, violations, media_packets,
-                                   events_requested, events_acked, handoffs, groups, events,
-                                   media_delay_us, ack_us, join_us, bytes_sent,
-                                   media_bytes_delivered, parent_changes, host_changes, flaps,
-                                   disconnected, cut_off, rendezvous_requests, paths, machines)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Results, calls, peers, violations, media_packets,
+                                                events_requested, events_acked, handoffs, groups,
+                                                events, media_delay_us, ack_us, join_us, bytes_sent,
+                                                media_bytes_delivered, parent_changes, host_changes,
+                                                flaps, disconnected, cut_off, rendezvous_requests,
+                                                paths, machines)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunPlan, mode, scenario, seed, scale, duration_s, groups, events,
                                    replay, shares)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunCost, wall_s, cpu_s, peak_rss_mb)
