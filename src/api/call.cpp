@@ -60,6 +60,9 @@ CallEvent translated(const Refused& event) {
 CallEvent translated(const JoinRefused& event) { return {.type = Type::kEnded, .text = event.why}; }
 CallEvent translated(const InviteReplaced& /*event*/) { return {Type::kInvite}; }
 CallEvent translated(const KeyframeWanted& /*event*/) { return {Type::kKeyframeWanted}; }
+CallEvent translated(const DevicesChanged& event) { return {Type::kWarning, event.name}; }
+CallEvent translated(const Showing& /*event*/) { return {Type::kWarning}; }
+CallEvent translated(const SendAdvice& /*event*/) { return {Type::kWarning}; }
 CallEvent translated(const SpeakersChanged& event) {
   return {.type = Type::kSpeakers, .names = event.names};
 }

@@ -11,6 +11,10 @@ Json list_of(const Generation& generation) {
   return Json::array({generation.incarnation, generation.counter});
 }
 
+const char* track_word(VideoTrack track) {
+  return track == VideoTrack::kScreen ? "screen" : "camera";
+}
+
 }  // namespace
 
 std::string line_of(const Json& value) {
@@ -56,6 +60,27 @@ Json json_of(const KeyframeWanted& /*event*/) { return {{"event", "keyframe_want
 
 Json json_of(const SpeakersChanged& event) {
   return {{"event", "speakers"}, {"names", event.names}};
+}
+
+Json json_of(const DevicesChanged& event) {
+  return {{"event", "devices"},
+          {"name", event.name},
+          {"microphone", event.devices.microphone},
+          {"camera", event.devices.camera}};
+}
+
+Json json_of(const Showing& event) {
+  Json tracks = Json::array();
+  for (const Showing::Tile& tile : event.tiles) {
+    tracks.push_back(
+        {{"name", tile.name}, {"track", track_word(tile.track)}, {"layer", tile.layer}});
+  }
+  return {{"event", "showing"}, {"tracks", tracks}};
+}
+
+Json json_of(const SendAdvice& event) {
+  return {
+      {"event", "send"}, {"track", track_word(event.track)}, {"layers_kbps", event.layers_kbps}};
 }
 
 Json json_of(const Acked& event, const Json& request) {

@@ -238,8 +238,18 @@ void Peer::publish(Time now, const MediaPacket& packet) {
   parts_->handle(now, [&] { parts_->media.publish(packet); });
 }
 
-void Peer::request_keyframe(Time now, MemberId speaker) {
-  parts_->handle(now, [&] { parts_->media.request_keyframe(speaker); });
+bool Peer::request_keyframe(Time now, MemberId speaker) {
+  bool asked = false;
+  parts_->handle(now, [&] { asked = parts_->media.request_keyframe(speaker); });
+  return asked;
+}
+
+void Peer::watch(Time now, Watching watch) {
+  parts_->handle(now, [&] { parts_->media.watch(std::move(watch)); });
+}
+
+void Peer::set_devices(Time now, Devices devices) {
+  parts_->handle(now, [&] { parts_->media.set_devices(devices); });
 }
 
 void Peer::leave(Time now) {

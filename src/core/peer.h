@@ -27,7 +27,10 @@ class Peer {
 
   void submit(Time now, const Request& request);
   void publish(Time now, const MediaPacket& packet);
-  void request_keyframe(Time now, MemberId speaker);
+  // Of that member's camera and screen. False if it sends no video.
+  bool request_keyframe(Time now, MemberId speaker);
+  void watch(Time now, Watching watch);
+  void set_devices(Time now, Devices devices);
   // Hands over, then ends in PeerState::kLeft within 3 s.
   void leave(Time now);
   // Gives away children and the host role. Any later network_changed() takes duties again.

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "core/base/ids.h"
+#include "core/boundary/gallery.h"
 #include "core/boundary/requests.h"
 
 namespace lanternhall {
@@ -65,14 +66,17 @@ struct InviteReplaced {
 };
 
 // This peer's video encoder should make its next frame a keyframe.
-struct KeyframeWanted {};
+struct KeyframeWanted {
+  VideoTrack track = VideoTrack::kCamera;
+  uint8_t layer = 0;
+};
 
 struct SpeakersChanged {
   std::vector<std::string> names;
 };
 
-using Event =
-    std::variant<StateChanged, HostChanged, ParentChanged, Applied, Acked, Refused, JoinRefused,
-                 InviteReplaced, KeyframeWanted, SpeakersChanged, RootChanged>;
+using Event = std::variant<StateChanged, HostChanged, ParentChanged, Applied, Acked, Refused,
+                           JoinRefused, InviteReplaced, KeyframeWanted, SpeakersChanged,
+                           RootChanged, DevicesChanged, Showing, SendAdvice>;
 
 }  // namespace lanternhall

@@ -7,16 +7,31 @@ namespace lanternhall {
 
 // Fits ffmpeg's and GStreamer's default RTP sizes. Up to 1,100 bytes stay within 1,280 on the wire.
 inline constexpr size_t kMaxPayloadBytes = 1500;
+// The sizes in which a camera may be sent. A screen has one.
+inline constexpr size_t kMaxLayers = 3;
 
 enum class MediaKind : uint8_t { kAudio, kVideo };
+enum class VideoTrack : uint8_t { kCamera, kScreen };
 
 // An opaque payload, with the little that relays need to know about it.
+//
+// Audio and plain video are delivered as they arrive: each packet once, in any order, whatever
+// `keyframe` and `ends_frame` say. Layered video is delivered as one stream for each speaker and
+// track: whole frames, in order, and only those that decode. It begins, changes size and recovers
+// from a loss at a keyframe, and leaves out droppable frames when it must. So whoever plays it
+// only has to number the packets and frames afresh.
 struct MediaPacket {
   MediaKind kind = MediaKind::kAudio;
   bool keyframe = false;      // belongs to a keyframe
   bool ends_frame = true;     // last packet of its frame
-  uint8_t audio_level = 127;  // RFC 6464: 0 is loudest, 127 is silent or unknown
+  uint8_t audio_level = 127;  // RFC 6464: 0 is loudest, 126 is silent, 127 is unknown
   ByteView payload;
+
+  VideoTrack track = VideoTrack::kCamera;
+  bool layered = false;    // the camera has several sizes, or labels its temporal layers
+  uint8_t layer = 0;       // which size, smallest first. Layered only, as are the next two
+  bool droppable = false;  // of the top temporal layer: only other droppable frames may need it
+  bool sync = false;       // a droppable frame that needs no earlier droppable one
 };
 
 }  // namespace lanternhall

@@ -6,6 +6,7 @@
 
 #include "core/base/ids.h"
 #include "core/base/time.h"
+#include "core/boundary/gallery.h"
 
 namespace lanternhall {
 
@@ -36,6 +37,7 @@ struct MemberSummary {
   std::string name;
   bool moderator = false;
   bool muted = false;
+  Devices devices;
 };
 
 struct PeerStats {

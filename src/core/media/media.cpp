@@ -187,12 +187,15 @@ void Media::publish(const MediaPacket& packet) {
   pictures_.advance();
 }
 
-void Media::request_keyframe(MemberId speaker) {
+bool Media::request_keyframe(MemberId speaker) {
+  bool asked = false;
   for (media::Stream* stream : streams_.live()) {
     if (stream->is_video() && stream->name().speaker == speaker) {
       keyframes_.ask(*stream, stream->end());
+      asked = true;
     }
   }
+  return asked;
 }
 
 void Media::write_cursors(Writer& out) const {

@@ -36,7 +36,9 @@ class Media {
   Time deadline() const;
 
   void publish(const MediaPacket& packet);
-  void request_keyframe(MemberId speaker);
+  bool request_keyframe(MemberId speaker);
+  void watch(Watching watch) { watch_ = std::move(watch); }
+  void set_devices(Devices devices) { devices_ = devices; }
 
   // Where this peer is in each stream, for a candidate to replay from.
   void write_cursors(Writer& out) const;
@@ -95,6 +97,8 @@ class Media {
   media::Feeds feeds_;
   media::WithheldVideo withheld_;
   media::AudioAge audio_age_;
+  Watching watch_;
+  Devices devices_;
   Time next_review_;
   uint32_t advertised_kbps_;
   bool video_paused_ = false;

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "core/boundary/media_packet.h"
+
+namespace lanternhall {
+
+inline constexpr size_t kMaxTiles = 49;
+
+// What this member wants to see. Those who talk and those who are pinned come at their best, and
+// the other tiles, latest to talk first, at their smallest. A screen takes no tile.
+struct Watching {
+  uint32_t tiles = 9;             // cameras, talkers and pins included; 0 is no video at all
+  std::vector<std::string> pins;  // members' names, which need not be in the call yet
+  uint32_t max_kbps = 0;          // on the video shown here; 0 is no cap
+};
+
+// What a member lets into the call. Unlike a mute, it is the member's own choice.
+struct Devices {
+  bool microphone = true;
+  bool camera = true;
+  friend bool operator==(const Devices&, const Devices&) = default;
+};
+
+// Another member has stopped or restarted its microphone or camera. All start with both on.
+struct DevicesChanged {
+  std::string name;
+  Devices devices;
+};
+
+// The pictures that are being delivered, by name and then track.
+struct Showing {
+  struct Tile {
+    std::string name;
+    VideoTrack track = VideoTrack::kCamera;
+    uint8_t layer = 0;
+    friend bool operator==(const Tile&, const Tile&) = default;
+  };
+  std::vector<Tile> tiles;
+};
+
+// For this peer's encoder: the most that each size should take. It may be more than it takes now.
+// At 0 a size is not wanted or not carried, and may stop; it resumes with a keyframe.
+struct SendAdvice {
+  VideoTrack track = VideoTrack::kCamera;
+  std::vector<uint32_t> layers_kbps;  // one for each size that has been published
+};
+
+}  // namespace lanternhall
