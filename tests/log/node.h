@@ -76,6 +76,7 @@ class Node final : private Driver, private Transport {
   const Contact& self() const override { return self_; }
   const Contact* find(MemberId member) const override;
   std::span<const Contact> contacts() const override { return contacts_; }
+  Time clear_at(MemberId, Priority) const override { return kLongAgo; }
   void sample_round_trip(MemberId, Duration) override {}
   void advertise_uplink(uint32_t) override {}
   void forget(MemberId) override {}

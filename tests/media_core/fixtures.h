@@ -49,6 +49,7 @@ class Recorder final : public Driver, public Transport {
     sent.push_back({to, {message.written().begin(), message.written().end()}});
     return true;
   }
+  Time clear_at(MemberId, lanternhall::Priority) const override { return context.now; }
   const Contact& self() const override { return own; }
   const Contact* find(MemberId member) const override {
     const auto found = std::ranges::find(others, member, &Contact::id);

@@ -23,11 +23,14 @@ constexpr auto kLinkChannel = static_cast<uint8_t>(Channel::kLink);
 
 }  // namespace
 
-void Courier::send_raw(const Address& to, ByteView datagram, Cargo cargo) {
+void Courier::send_raw(const Address& to, ByteView datagram, Priority priority) {
   ++context_.counters.datagrams_sent;
   context_.counters.bytes_sent += datagram.size();
   forwarding_.on_sent(context_.now, datagram.size());
-  context_.driver.send(to, datagram, cargo);
+  if (pacer_.clear_at(context_.now, Priority::kAudio) <= context_.now) {
+    pacer_.charge(context_.now, datagram.size() + kIpv6AndUdpBytes, priority);
+  }
+  context_.driver.send(to, datagram, cargo_of(priority));
 }
 
 Link* Courier::direct_link(MemberId member) const {
@@ -43,7 +46,7 @@ bool Courier::send(Link& link, const Route& route, const Message& message, Wrapp
   if (relay != nullptr) {
     out.fixed(Kind::kForward);
     out.fixed(link.id);
-    out.fixed(message.cargo());
+    out.fixed(cargo_of(message.priority()));
   }
   if (wrapping == Wrapping::kHello) {
     std::array<uint8_t, Identity::kMaxNoteBytes> storage;
@@ -54,13 +57,13 @@ bool Courier::send(Link& link, const Route& route, const Message& message, Wrapp
   }
   link.session.seal(static_cast<uint8_t>(message.channel()), message.written(), out);
   if (relay == nullptr) {
-    send_raw(route.address, out.written(), message.cargo());
+    send_raw(route.address, out.written(), message.priority());
     return true;
   }
   std::array<uint8_t, kMaxDatagramBytes> outer_buffer;
   Writer outer(outer_buffer);
   relay->session.seal(kLinkChannel, out.written(), outer);
-  send_raw(relay->route.address, outer.written(), message.cargo());
+  send_raw(relay->route.address, outer.written(), message.priority());
   return true;
 }
 
@@ -87,7 +90,8 @@ void Courier::on_forward(Reader& body) {
   std::array<uint8_t, kMaxDatagramBytes> buffer;
   Writer out(buffer);
   target->session.seal(kLinkChannel, text.written(), out);
-  send_raw(target->route.address, out.written(), cargo);
+  send_raw(target->route.address, out.written(),
+           cargo == Cargo::kMedia ? Priority::kVideo : Priority::kControl);
 }
 
 MemberId Courier::pick_relay(const Link& target) {

@@ -13,14 +13,20 @@ class Courier {
   enum class Wrapping : uint8_t { kPlain, kHello };
 
   Courier(Context& context, Identity& identity, Directory& directory)
-      : context_(context), identity_(identity), directory_(directory) {}
+      : context_(context),
+        identity_(identity),
+        directory_(directory),
+        pacer_(std::max(context.config.uplink_kbps, 2500U)) {}
 
   // False if the route leads nowhere.
   bool send(Link& link, const Route& route, const Message& message,
             Wrapping wrapping = Wrapping::kPlain);
-  void send_raw(const Address& to, ByteView datagram, Cargo cargo);
+  void send_raw(const Address& to, ByteView datagram, Priority priority);
   void tell_banned(Link& link, const Route& route);
   void on_forward(Reader& body);
+
+  flow::Pacer& pacer() { return pacer_; }
+  const flow::Pacer& pacer() const { return pacer_; }
 
   // A member likely to reach `target`, other than the one in use. A new draw each time.
   MemberId pick_relay(const Link& target);
@@ -31,6 +37,7 @@ class Courier {
   Context& context_;
   Identity& identity_;
   Directory& directory_;
+  flow::Pacer pacer_;
   ForwardingBudget forwarding_;
   RateLimit ban_notices_;
 };

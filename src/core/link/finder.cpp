@@ -41,7 +41,7 @@ void Finder::on_timer() {
     std::array<uint8_t, rendezvous::kMaxBytes> buffer;
     Writer out(buffer);
     write(out, errand->request);
-    courier_.send_raw(errand->server, out.written(), Cargo::kControl);
+    courier_.send_raw(errand->server, out.written(), Priority::kControl);
   }
 }
 

@@ -281,6 +281,10 @@ bool Links::send(MemberId to, const Message& message) {
   return false;
 }
 
+Time Links::clear_at(MemberId /*to*/, Priority priority) const {
+  return courier_.pacer().clear_at(context_.now, priority);
+}
+
 const Contact& Links::self() const { return identity_.contact(); }
 
 const Contact* Links::find(MemberId member) const {
@@ -296,6 +300,7 @@ void Links::sample_round_trip(MemberId member, Duration round_trip) {
 
 void Links::advertise_uplink(uint32_t kbps) {
   uplink_kbps_ = kbps;
+  courier_.pacer().set_rate(context_.now, kbps);
   identity_.revise(whereabouts_.describe(kbps));
   const auto [low, high] = std::minmax(kbps, spread_uplink_kbps_);
   if (high <= low * kUplinkChangeWorthTelling) return;

@@ -24,6 +24,7 @@ class Links final : public Transport {
   const link::Directory& directory() const { return directory_; }
 
   bool send(MemberId to, const Message& message) override;
+  Time clear_at(MemberId to, Priority priority) const override;
   const Contact& self() const override;
   const Contact* find(MemberId member) const override;
   std::span<const Contact> contacts() const override;

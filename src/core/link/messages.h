@@ -30,9 +30,7 @@ struct Probe {
 
 class LinkMessage : public Message {
  public:
-  explicit LinkMessage(Kind kind, Cargo cargo = Cargo::kControl) : Message(Channel::kLink, cargo) {
-    fixed(kind);
-  }
+  explicit LinkMessage(Kind kind) : Message(Channel::kLink) { fixed(kind); }
 };
 
 inline void write(Writer& out, const Probe& probe) {

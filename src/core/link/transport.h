@@ -7,6 +7,7 @@
 #include "core/base/time.h"
 #include "core/base/wire.h"
 #include "core/boundary/driver.h"
+#include "core/flow/pacer.h"
 
 namespace lanternhall {
 
@@ -22,19 +23,24 @@ inline constexpr double kUsableUplinkShare = 0.95;
 // One datagram's plaintext, built on the stack.
 class Message : public Writer {
  public:
-  explicit Message(Channel channel, Cargo cargo = Cargo::kControl)
-      : Writer(storage_), channel_(channel), cargo_(cargo) {}
+  explicit Message(Channel channel, Priority priority = Priority::kControl)
+      : Writer(storage_), channel_(channel), priority_(priority) {}
   Message(const Message&) = delete;
   Message& operator=(const Message&) = delete;
 
   Channel channel() const { return channel_; }
-  Cargo cargo() const { return cargo_; }
+  Priority priority() const { return priority_; }
 
  private:
   uint8_t storage_[kMaxMessageBytes];
   Channel channel_;
-  Cargo cargo_;
+  Priority priority_;
 };
+
+constexpr Cargo cargo_of(Priority priority) {
+  const bool control = priority == Priority::kControl || priority == Priority::kBulk;
+  return control ? Cargo::kControl : Cargo::kMedia;
+}
 
 enum class Nat : uint8_t { kUnknown, kOpen, kCone, kSymmetric };
 
@@ -44,6 +50,8 @@ struct Profile {
   uint32_t uplink_kbps = 0;
   uint8_t max_children = 0;
   Nat nat = Nat::kUnknown;
+  // A queue on its own link, either way, that backing off does not clear: a download, say.
+  uint16_t lag_ms = 0;
   friend bool operator==(const Profile&, const Profile&) = default;
 };
 
@@ -66,6 +74,12 @@ struct Contact {
   Duration round_trip_spread = 25ms;
   float loss = 0;  // recent share of its datagrams that never arrived
   Time last_heard = kLongAgo;
+  Duration outage{};  // mean length of the bursts and stalls that keep coming; 0 if none do
+  uint32_t limit_kbps = kNoLimit;  // what the path there may carry, beyond this peer's uplink
+  bool housemate = false;          // on this peer's own network, and behind the same uplink
+
+  // How long a member that sends every `pulse` may be silent before the path no longer explains it.
+  Duration silence_limit(Duration pulse) const;
 };
 
 // Unreliable, encrypted messages to any member of the call. None is delivered twice, and none from
@@ -75,7 +89,10 @@ class Transport {
   virtual ~Transport() = default;
 
   // Sends at once, through another member if there is no direct path. False if there is no path.
+  // Under lasting overload a message may be dropped here, as the network would.
   virtual bool send(MemberId to, const Message& message) = 0;
+  // When the pacer will take a message of this priority. Senders of bulk and media wait for that.
+  virtual Time clear_at(MemberId to, Priority priority) const = 0;
 
   virtual const Contact& self() const = 0;
   // Pointers and spans hold until the peer's next input.

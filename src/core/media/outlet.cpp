@@ -118,7 +118,7 @@ bool Outlet::on_report(Hop& hop, const Report& report) {
 bool Outlet::send(Hop& hop, std::optional<Priority> waiting) {
   const bool feed = hop.direction == Direction::kFeed;
   Message message(feed ? Channel::kFeed : Channel::kMedia,
-                  waiting ? Cargo::kMedia : Cargo::kControl);
+                  waiting ? lanternhall::Priority::kVideo : lanternhall::Priority::kControl);
   const bool quick = hop.quick_heartbeats > 0;
   const bool flawless_video = waiting == Priority::kVideo && hop.sender.path().loss() == 0;
   const Duration pause = flawless_video ? kPauseBetweenFrames : kHeartbeatInterval;

@@ -1,0 +1,43 @@
+#include "core/flow/pacer.h"
+
+namespace lanternhall::flow {
+namespace {
+
+constexpr Duration kControlQueue = 400ms;
+constexpr Duration kAudioQueue = 150ms;
+constexpr Duration kVideoQueue = 20ms;
+// Video that had to wait goes on at this length, and so in batches. Bulk never makes it longer.
+constexpr Duration kShortQueue = 8ms;
+// However much media waits, one part in this many is bulk's.
+constexpr int kBulkShare = 10;
+
+}  // namespace
+
+void Pacer::set_rate(Time now, uint32_t kbps) {
+  // What is owed was counted at the old rate. A slower one must not shut out control.
+  if (kbps > kbps_) busy_until_ = now + scaled(backlog(now), 1. * kbps_ / kbps);
+  kbps_ = kbps;
+}
+
+Time Pacer::clear_at(Time now, Priority priority) const {
+  switch (priority) {
+    case Priority::kControl:
+      return busy_until_ - kControlQueue;
+    case Priority::kAudio:
+      return busy_until_ - kAudioQueue;
+    case Priority::kBulk:
+      return std::min(std::max(held_until_, busy_until_ - kShortQueue),
+                      std::max(bulk_owed_at_, busy_until_ - kAudioQueue));
+    default:
+      return std::max(held_until_, backlog(now) < kVideoQueue ? now : busy_until_ - kShortQueue);
+  }
+}
+
+void Pacer::charge(Time now, size_t wire_bytes, Priority priority) {
+  if (kbps_ == kNoLimit) return;
+  const Duration length{wire_bytes * 8000 / kbps_};
+  busy_until_ = std::max(busy_until_, now) + length;
+  if (priority == Priority::kBulk) bulk_owed_at_ = now + kBulkShare * length;
+}
+
+}  // namespace lanternhall::flow
