@@ -86,9 +86,9 @@ class Call:
         defaults = {"region": f"region{number % REGIONS}", "uplink_kbps": UPLINK_KBPS}
         self._options[peer] = _arguments(peer.own_options() | defaults | options)
         start = ["start", "--rendezvous", self.rendezvous.address]
-        verb = ["join", self.invite] if number else start
+        verb = ["join", self.invite] if self.invite else start
         peer.launch([self.program, *verb, *self._options[peer]], read_output)
-        if not number:
+        if not self.invite:
             self.invite = peer.wait_for("ready")["invite"]
         return peer
 

@@ -1,0 +1,104 @@
+"""Records the state folders and invites of a released program, for test_released_folders.py.
+
+    PYTHONPATH=tools python3 tests/upgrade/record_calls.py PROGRAM ARCHIVE.tar.xz
+"""
+
+import json
+import sys
+import tarfile
+import tempfile
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+from harness import Call, ImpairedNetwork, Peer
+
+
+def alone(call: Call) -> None:
+    call.gather(1)[0].request("chat", text="a note to myself: naïve 日本語").acked()
+
+
+def alone_and_left(call: Call) -> None:
+    alone(call)
+    leave(call.peers["ada"])
+
+
+def pair(call: Call) -> None:
+    ada, bo = call.gather(2)
+    call.wait_for_voters(2)
+    bo.chat().acked()
+    ada.request("mute", target=bo.name).acked()
+
+
+def three_with_a_long_chat(call: Call) -> None:
+    peers = call.gather(3)
+    call.wait_for_voters(3)
+    peers[0].request("mute", target="cy").acked()
+    for number in range(300):
+        peers[number % 3].request("chat", text=f"line {number} ".ljust(400, ".")).acked()
+
+
+def five_with_orders(call: Call) -> None:
+    ada, bo, cy, di, ed, flo, gus = call.gather(7)
+    for do, target in ("mute", cy), ("mute", di), ("unmute", cy), ("promote", bo), ("kick", flo):
+        ada.request(do, target=target.name).acked()
+        ed.chat().acked()
+    flo.run.process.wait()
+    bo.request("replace_invite").acked()
+    gus.wait_for("invite")
+    leave(gus)
+    call.wait_for_voters(5)
+
+
+def three_without_a_moderator(call: Call) -> None:
+    """Holds an order that was refused, and two names that differ only invisibly."""
+    ada, bo = call.gather(2)
+    call.add("b\u200bo")
+    cy = call.add("cy")
+    call.settle()
+    ada.request("mute", target=cy.name).acked()
+    leave(ada)
+    for peer in call.live():
+        assert peer.request("unmute", target=cy.name).answer()["event"] == "refused"
+    call.wait_for_voters(3)
+
+
+def leave(peer: Peer) -> None:
+    peer.stop()
+    peer.run.process.wait()
+
+
+def record(story: Callable[[Call], None], program: Path, folder: Path) -> None:
+    """Whoever still runs at the end of the story is killed, as in a power cut."""
+    folder.mkdir()
+    with ImpairedNetwork() as network, Call(folder, network, program) as call:
+        story(call)
+        time.sleep(4)  # members without a seat write at leisure
+        live = call.live()
+        witness = (live or [call.peers["ada"]])[-1]
+        notes = {
+            "first_invite": call.invite,
+            "last_invite": witness.run.latest.get("invite", {"invite": call.invite})["invite"],
+            "ends": {name: peer.state for name, peer in call.peers.items()},
+            "members": witness.stats()["members"] if live else [],
+            "events": [{k: e[k] for k in e if k != "at"} for e in witness.events("applied")],
+        }
+        for fault in Peer.pause, Peer.kill:
+            for peer in live:
+                fault(peer)
+    for log in folder.glob("*.log"):
+        log.unlink()
+    (folder / "call.json").write_text(json.dumps(notes))
+
+
+def main() -> None:
+    stories = (alone, alone_and_left, pair, three_with_a_long_chat, five_with_orders,
+               three_without_a_moderator)
+    with tempfile.TemporaryDirectory() as scratch, tarfile.open(sys.argv[2], "w:xz") as archive:
+        for story in stories:
+            record(story, Path(sys.argv[1]), Path(scratch, story.__name__))
+            archive.add(Path(scratch, story.__name__), story.__name__)
+
+
+if __name__ == "__main__":
+    main()

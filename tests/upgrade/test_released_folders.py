@@ -1,0 +1,83 @@
+"""State folders and invites that the first release made open whole.
+
+724afe6.tar.xz has a folder for each story of record_calls.py. Their invites name a fixed address,
+so these tests need a network of their own.
+"""
+
+import json
+import tarfile
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from harness import Call, Event, ImpairedNetwork, Peer, wait_until
+
+CUT_OFF_CALLS = [
+    "alone", "pair", "three_with_a_long_chat", "five_with_orders", "three_without_a_moderator"
+]
+
+
+def unpack(story: str, call: Call) -> dict[str, Any]:
+    with tarfile.open(Path(__file__).with_name("724afe6.tar.xz")) as archive:
+        archive.extractall(call.folder / "released")
+    for path in (call.folder / "released" / story).iterdir():
+        path.rename(call.folder / path.name)
+    notes: dict[str, Any] = json.loads((call.folder / "call.json").read_text())
+    call.invite = notes["first_invite"]
+    return notes
+
+
+def resume(call: Call, notes: dict[str, Any]) -> list[Peer]:
+    peers = [call.add(name) for name, end in notes["ends"].items() if end == "connected"]
+    call.settle()
+    return peers
+
+
+def applied(peer: Peer) -> list[Event]:
+    return [{key: event[key] for key in event if key != "at"} for event in peer.events("applied")]
+
+
+@pytest.mark.parametrize("story", CUT_OFF_CALLS)
+def test_a_call_goes_on_with_all_its_events_and_verdicts(
+    call: Call, network: ImpairedNetwork, story: str
+) -> None:
+    notes = unpack(story, call)
+    peers = resume(call, notes)
+    index = peers[-1].request("chat", text="after the upgrade").acked()["index"]
+
+    assert index == len(notes["events"]) + 1
+    for peer in peers:
+        peer.wait_for("applied", index=index)
+        assert applied(peer)[:index - 1] == notes["events"]
+        for before, after in zip(notes["members"], peer.stats()["members"], strict=True):
+            assert (after["name"], after["muted"]) == (before["name"], before["muted"])
+            assert after["moderator"] == before["moderator"] or story.endswith("a_moderator")
+
+
+def test_an_invite_lets_in_a_newcomer_and_a_member_who_left_but_not_one_who_was_kicked(
+    call: Call, network: ImpairedNetwork
+) -> None:
+    notes = unpack("five_with_orders", call)
+    resume(call, notes)
+    returned = call.add("gus")
+    call.invite = notes["last_invite"]
+    newcomer = call.add("hal")
+    call.settle()
+    kicked = call.add("flo")
+    wait_until(lambda: not kicked.alive, "the kicked member to stop")
+    index = newcomer.chat().acked()["index"]
+
+    returned.wait_for("applied", index=index)
+    assert applied(returned)[:len(notes["events"])] == notes["events"]
+    assert not kicked.events("state", state="connected")
+
+
+def test_start_resumes_a_call_that_crashed(call: Call, network: ImpairedNetwork) -> None:
+    notes = unpack("alone", call)
+    call.invite = ""
+    ada = call.add("ada")
+    ada.chat().acked()
+
+    assert call.invite == notes["first_invite"]
+    assert applied(ada)[:len(notes["events"])] == notes["events"]
