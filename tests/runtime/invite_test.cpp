@@ -29,7 +29,13 @@ TEST(Invite, EveryTypoAndEveryCutIsNoticed) {
 TEST(Invite, SomethingElseIsToldWhatItIs) {
   EXPECT_THAT([] { parse_invite(" "); }, fails_with("empty"));
   EXPECT_THAT([] { parse_invite("127.0.0.1:7100"); }, fails_with("not an invite"));
-  EXPECT_THAT([] { parse_invite("lh2-AAAA"); }, fails_with("version 2"));
+  EXPECT_THAT([] { parse_invite("lh3-AAAA"); }, fails_with("version 3"));
+}
+
+TEST(Invite, OneOfVersion1KeepsItsText) {
+  const std::string text = "lh1" + to_string(sample()).substr(3);
+  EXPECT_EQ(parse_invite(text).secret, sample().secret);
+  EXPECT_EQ(to_string(parse_invite(text)), text);
 }
 
 }  // namespace

@@ -62,6 +62,21 @@ TEST_P(Udp, ADatagramThatTheKernelRefusesIsCountedAndHoldsUpNoOther) {
   EXPECT_EQ(buffers.send_failures(), 1);
 }
 
+TEST_P(Udp, AClosedPortIsReportedAndCostsNoOtherDatagram) {
+  const Address closed = Receiver(buffers, local).socket.address();
+  std::vector<Address> refused;
+  sender.socket.report_errors([&](const Address& to) { refused.push_back(to); });
+  sender.socket.send(closed, Bytes(10), 2);
+  for (int count = 0; count < 3; ++count) send(a, 10);
+  buffers.flush();
+  sender.socket.send(closed, Bytes(10));
+  buffers.flush();
+  send(b, 10);
+  expect_all_arrive();
+  run_until(loop, [&] { return refused.size() == 2; });
+  EXPECT_THAT(refused, testing::ElementsAre(closed, closed));
+}
+
 TEST_P(Udp, APortInUseIsNamed) {
   EXPECT_THAT([&] { Receiver(buffers, a.socket.address()); },
               fails_with(to_string(a.socket.address()) + ": Address already in use"));

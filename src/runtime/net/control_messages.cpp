@@ -34,16 +34,24 @@ Extras read_extras(msghdr& message) {
       extras.local = Address::v4(ntohl(value_of<in_pktinfo>(each).ipi_spec_dst.s_addr), 0);
     } else if (each->cmsg_level == IPPROTO_IPV6 && each->cmsg_type == IPV6_PKTINFO) {
       extras.local.ip = value_of<decltype(Address::ip)>(each);  // in6_pktinfo starts with it
+    } else if ((each->cmsg_level == IPPROTO_IP && each->cmsg_type == IP_RECVERR) ||
+               (each->cmsg_level == IPPROTO_IPV6 && each->cmsg_type == IPV6_RECVERR)) {
+      extras.error = static_cast<int>(value_of<sock_extended_err>(each).ee_errno);
     }
   }
   return extras;
 }
 
-void write_extras(const Extras& extras, int family, ControlBuffer& buffer, msghdr& message) {
+void write_extras(const Extras& extras, int family, const Address& to, ControlBuffer& buffer,
+                  msghdr& message) {
   message.msg_control = &buffer;
   message.msg_controllen = 0;
   if (extras.segment_bytes > 0) {
     append(message, SOL_UDP, UDP_SEGMENT, static_cast<uint16_t>(extras.segment_bytes));
+  }
+  if (extras.hops > 0) {
+    is_v4(to) ? append(message, IPPROTO_IP, IP_TTL, int{extras.hops})
+              : append(message, IPPROTO_IPV6, IPV6_HOPLIMIT, int{extras.hops});
   }
   if (is_wildcard(extras.local)) return;
   SocketAddress local{};

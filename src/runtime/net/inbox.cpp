@@ -17,7 +17,7 @@ void Inbox::reset(size_t index) {
                               .msg_controllen = sizeof slot.control};
 }
 
-void Inbox::receive(int fd, Address& called, const UdpSocket::Handler& handler) {
+bool Inbox::receive(int fd, Address& called, const UdpSocket::Handler& handler) {
   const int count = recvmmsg(fd, messages_.data(), kBatch, 0, nullptr);
   for (int index = 0; index < count; ++index) {
     const Address from = from_socket_address(slots_[index].from.any);
@@ -31,6 +31,17 @@ void Inbox::receive(int fd, Address& called, const UdpSocket::Handler& handler) 
       handler(from, rest.first(bytes));
       rest = rest.subspan(bytes);
     } while (!rest.empty());
+  }
+  return count > 0;
+}
+
+void Inbox::receive_errors(int fd, const UdpSocket::OnRefused& on_refused) {
+  const int count = recvmmsg(fd, messages_.data(), kBatch, MSG_ERRQUEUE, nullptr);
+  for (int index = 0; index < count; ++index) {
+    const Address to = from_socket_address(slots_[index].from.any);
+    const int error = read_extras(messages_[index].msg_hdr).error;
+    reset(index);
+    if (error == ECONNREFUSED) on_refused(to);
   }
 }
 

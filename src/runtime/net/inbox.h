@@ -13,7 +13,9 @@ class Inbox {
   Inbox();
 
   // Sets `called` to each datagram's destination, if the socket reports that, before its handler.
-  void receive(int fd, Address& called, const UdpSocket::Handler& handler);
+  // False if there was none.
+  bool receive(int fd, Address& called, const UdpSocket::Handler& handler);
+  void receive_errors(int fd, const UdpSocket::OnRefused& on_refused);
 
  private:
   static constexpr size_t kBatch = 32;

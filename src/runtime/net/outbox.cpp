@@ -11,7 +11,8 @@ constexpr size_t kMaxTrainBytes = 65'487;  // 65,535 less the IPv6 and UDP heade
 
 }  // namespace
 
-void Outbox::add(int fd, int family, const Address& from, const Address& to, ByteView datagram) {
+void Outbox::add(int fd, int family, const Address& from, const Address& to, ByteView datagram,
+                 uint8_t hops) {
   LANTERNHALL_REQUIRE(datagram.size() <= kMaxTrainBytes);
   if (fd != fd_ || queued_count_ == kCapacity || arena_used_ + datagram.size() > kArenaBytes) {
     flush();
@@ -24,25 +25,27 @@ void Outbox::add(int fd, int family, const Address& from, const Address& to, Byt
   std::ranges::copy(datagram, &arena_[arena_used_]);
   arena_used_ += datagram.size();
 
-  if (Train* train = train_for(from, to, datagram.size())) {
+  if (Train* train = train_for(from, to, datagram.size(), hops)) {
     queued_[train->last].next = index;
     train->last = index;
     train->total_bytes += datagram.size();
     ++train->count;
   } else {
-    trains_[train_count_++] = {from, to, datagram.size(), datagram.size(), 1, index, index};
+    trains_[train_count_++] = {from, to, datagram.size(), datagram.size(), 1, index, index, hops};
   }
 }
 
 // Only an address's newest train may grow, or its datagrams would change order.
-Outbox::Train* Outbox::train_for(const Address& from, const Address& to, size_t bytes) {
+Outbox::Train* Outbox::train_for(const Address& from, const Address& to, size_t bytes,
+                                 uint8_t hops) {
   for (size_t index = train_count_; index-- > 0;) {
     Train& train = trains_[index];
     if (train.to.port != to.port || train.to != to) continue;
-    const bool open = train.from == from && train.total_bytes == train.count * train.segment_bytes;
+    const bool open = train.from == from && train.hops == hops &&
+                      train.total_bytes == train.count * train.segment_bytes;
     const bool fits = bytes > 0 && bytes <= train.segment_bytes && train.count < kMaxSegments &&
                       train.total_bytes + bytes <= kMaxTrainBytes;
-    return open && fits && train.segment_bytes <= max_segment_bytes_ ? &train : nullptr;
+    return open && fits ? &train : nullptr;
   }
   return nullptr;
 }
@@ -69,25 +72,21 @@ void Outbox::describe(Train& train, iovec* vectors, msghdr& message) {
              .msg_namelen = to_socket_address(train.to, family_, train.name),
              .msg_iov = vectors,
              .msg_iovlen = train.count};
-  write_extras({train.from, train.count > 1 ? train.segment_bytes : 0}, family_, train.control,
-               message);
+  write_extras({train.from, train.count > 1 ? train.segment_bytes : 0, train.hops}, family_,
+               train.to, train.control, message);
 }
 
-// The kernel refuses a train whose segments exceed the route's MTU (EINVAL or EMSGSIZE), or whose
-// device cannot checksum it (EIO). Single datagrams pass in both cases.
+// The kernel refuses a train whose segments exceed the route's MTU or whose device cannot checksum
+// it, and any send after an ICMP error about another. Single datagrams pass in each case.
 void Outbox::recover(Train& train, msghdr message, int error) {
-  if (train.count == 1 || (error != EINVAL && error != EMSGSIZE && error != EIO)) {
+  if (error == ENOBUFS || error == EAGAIN) {
     failures_ += train.count;
     return;
   }
-  write_extras({train.from}, family_, train.control, message);
+  write_extras({train.from, 0, train.hops}, family_, train.to, train.control, message);
   message.msg_iovlen = 1;
   for (size_t index = 0; index < train.count; ++index, ++message.msg_iov) {
-    if (sendmsg(fd_, &message, 0) < 0) {
-      ++failures_;
-    } else {
-      max_segment_bytes_ = std::min(max_segment_bytes_, error == EIO ? 0 : train.segment_bytes - 1);
-    }
+    if (sendmsg(fd_, &message, 0) < 0 && errno != ECONNREFUSED) ++failures_;
   }
 }
 

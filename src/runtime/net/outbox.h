@@ -2,7 +2,6 @@
 
 #include <sys/socket.h>
 
-#include <limits>
 #include <memory>
 
 #include "core/boundary/driver.h"
@@ -16,7 +15,8 @@ class Outbox {
  public:
   // A datagram for another socket flushes what is queued first. A wildcard `from` is the kernel's
   // choice.
-  void add(int fd, int family, const Address& from, const Address& to, ByteView datagram);
+  void add(int fd, int family, const Address& from, const Address& to, ByteView datagram,
+           uint8_t hops);
   void flush();
 
   uint64_t failures() const { return failures_; }
@@ -39,17 +39,17 @@ class Outbox {
     size_t count;
     size_t first;
     size_t last;
+    uint8_t hops;
     SocketAddress name;
     ControlBuffer control;
   };
 
-  Train* train_for(const Address& from, const Address& to, size_t bytes);
+  Train* train_for(const Address& from, const Address& to, size_t bytes, uint8_t hops);
   void describe(Train& train, iovec* vectors, msghdr& message);
   void recover(Train& train, msghdr message, int error);
 
   int fd_ = -1;
   int family_ = AF_INET;
-  size_t max_segment_bytes_ = std::numeric_limits<uint16_t>::max();
   uint64_t failures_ = 0;
   size_t arena_used_ = 0;
   size_t queued_count_ = 0;

@@ -61,16 +61,26 @@ UdpSocket::UdpSocket(UdpBuffers& buffers, const Address& local, Handler handler)
       address_(local),
       fd_(bind_udp(address_)),
       handler_(std::move(handler)),
-      watch_(buffers.loop_, fd_.get(),
-             [this] { buffers_.inbox_->receive(fd_.get(), called_, handler_); }) {}
+      watch_(buffers.loop_, fd_.get(), [this] {
+        Inbox& inbox = *buffers_.inbox_;
+        if (!inbox.receive(fd_.get(), called_, handler_) && on_refused_) {
+          inbox.receive_errors(fd_.get(), on_refused_);
+        }
+      }) {}
 
 UdpSocket::~UdpSocket() { buffers_.flush(); }
 
-void UdpSocket::send(const Address& to, ByteView datagram) {
+void UdpSocket::send(const Address& to, ByteView datagram, uint8_t hops) {
   const bool can_reach = !is_wildcard(called_) && is_v4(called_) == is_v4(to) &&
                          is_loopback(called_) == is_loopback(to);
   buffers_.outbox_->add(fd_.get(), family_of(address_), can_reach ? called_ : Address{}, to,
-                        datagram);
+                        datagram, hops);
+}
+
+void UdpSocket::report_errors(OnRefused on_refused) {
+  on_refused_ = std::move(on_refused);
+  prefer(fd_, IPPROTO_IP, IP_RECVERR, 1);
+  prefer(fd_, IPPROTO_IPV6, IPV6_RECVERR, 1);
 }
 
 void UdpSocket::answer_as_called() {

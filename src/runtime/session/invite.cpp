@@ -12,7 +12,6 @@ namespace lanternhall {
 namespace {
 
 constexpr std::string_view kPrefix = "lh";
-constexpr unsigned kVersion = 1;
 constexpr int kAlphabet = sodium_base64_VARIANT_URLSAFE_NO_PADDING;
 constexpr size_t kMaxBytes = 4096;
 constexpr std::string_view kWrappers = "\"'`<>";
@@ -28,20 +27,21 @@ std::string without_padding(std::string_view text) {
   return result;
 }
 
-std::string_view after_version(std::string_view text) {
+std::pair<unsigned, std::string_view> split_version(std::string_view text) {
   if (text.empty()) throw std::runtime_error("the invite is empty");
   unsigned version = 0;
   const size_t dash = text.find('-');
   if (!text.starts_with(kPrefix) || dash == std::string_view::npos ||
       std::from_chars(&text[kPrefix.size()], &text[dash], version).ptr != &text[dash]) {
-    throw std::runtime_error(
-        fmt::format("this is not an invite: an invite starts with '{}{}-'", kPrefix, kVersion));
+    throw std::runtime_error(fmt::format("this is not an invite: an invite starts with '{}{}-'",
+                                         kPrefix, kInviteVersion));
   }
-  if (version != kVersion) {
+  if (version == 0 || version > kInviteVersion) {
     throw std::runtime_error(fmt::format(
-        "the invite is of version {}, and this program reads version {}", version, kVersion));
+        "the invite is of version {}, and this program reads up to version {}: upgrade Lanternhall",
+        version, kInviteVersion));
   }
-  return text.substr(dash + 1);
+  return {version, text.substr(dash + 1)};
 }
 
 }  // namespace
@@ -57,7 +57,7 @@ std::string to_string(const Invite& invite) {
 
   std::array<char, sodium_base64_ENCODED_LEN(kMaxBytes, kAlphabet)> text{};
   sodium_bin2base64(text.data(), text.size(), bytes.data(), writer.size(), kAlphabet);
-  return fmt::format("{}{}-{}", kPrefix, kVersion, text.data());
+  return fmt::format("{}{}-{}", kPrefix, invite.version, text.data());
 }
 
 Invite parse_invite(std::string_view text) {
@@ -65,7 +65,7 @@ Invite parse_invite(std::string_view text) {
     return std::runtime_error("the invite is damaged: it was cut short or mistyped");
   };
   const std::string cleaned = without_padding(text);
-  const std::string_view encoded = after_version(cleaned);
+  const auto [version, encoded] = split_version(cleaned);
   std::array<uint8_t, kMaxBytes> bytes{};
   size_t size = 0;
   if (sodium_base642bin(bytes.data(), bytes.size(), encoded.data(), encoded.size(), nullptr, &size,
@@ -78,7 +78,7 @@ Invite parse_invite(std::string_view text) {
   if (whole.fixed<uint32_t>() != checksum(fields)) throw damaged();
 
   Reader reader(fields);
-  Invite invite{reader.fixed<uint64_t>(), reader.fixed<Secret>()};
+  Invite invite{reader.fixed<uint64_t>(), reader.fixed<Secret>(), {}, version};
   for (size_t count = reader.varint_up_to(kMaxRendezvous); count > 0; --count) {
     const std::string_view server = reader.text();
     if (reader.ok()) invite.rendezvous.push_back(parse_host_port(server));

@@ -9,12 +9,16 @@
 namespace lanternhall {
 
 inline constexpr size_t kMaxRendezvous = 8;
+// Versions 1 and 2 have the same fields. A program of wire version 1 refuses the second by name.
+inline constexpr unsigned kInviteVersion = 2;
 
-// All that a newcomer needs. As text: "lh1-", then these fields and a checksum in base64url.
+// All that a newcomer needs. As text: "lh", the version and a dash, then the other fields and a
+// checksum in base64url.
 struct Invite {
   uint64_t call = 0;  // ties a state folder to its call, even after the secret is replaced
   Secret secret{};
   std::vector<HostPort> rendezvous;
+  unsigned version = kInviteVersion;
   friend bool operator==(const Invite&, const Invite&) = default;
 };
 

@@ -17,6 +17,7 @@ void StoredProfile::replace_secret(const Secret& secret) {
   if (retired.size() == kMaxRetired) retired.erase(retired.begin());
   retired.push_back(invite.secret);
   invite.secret = secret;
+  invite.version = kInviteVersion;
 }
 
 bool StoredProfile::is_retired(const Secret& secret) const {

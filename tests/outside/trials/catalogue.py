@@ -17,11 +17,11 @@ class Trial(NamedTuple):
 
 
 TRIALS = {trial.play.__name__: trial for trial in (
-    Trial(limits.member_cap, option("one was told", "rival0", "lh1-", "lh1-"), False),
+    Trial(limits.member_cap, option("one was told", "rival0", "lh2-", "lh2-"), False),
     Trial(invites.replaced_invite, lax_invite("stranger got in", "stranger")),
     Trial(invites.invite_after_kicking_host, leaked_invite("learnt the new", "di"), False),
     Trial(invites.invite_after_host_dies, lax_invite("stranger got in", "stranger"), False),
-    Trial(invites.pasted_invites, option("before wrapped prints", "wrapped", "lh1-", "lh1-")),
+    Trial(invites.pasted_invites, option("before wrapped prints", "wrapped", "lh2-", "lh2-")),
     Trial(limits.held_requests, read_as("once and in order", b'"#7"', b'"#6"')),
     Trial(limits.slow_reader, printed("skipped index", "ada", 0, text="behind the flood")),
     Trial(limits.absent_reader, printed("skipped index", "ada", 0, text="behind the flood"), False),

@@ -62,7 +62,7 @@ def lax_invite(caught_by: str, who: str) -> Fault:
         return [event]
 
     return Fault(caught_by, event=note, word=lambda name, word: (
-        invites[-1] if name == who and word.startswith("lh1-") else word))
+        invites[-1] if name == who and word.startswith("lh2-") else word))
 
 
 def hasty_sleep(caught_by: str) -> Fault:
