@@ -6,6 +6,8 @@
 #include "check/meters/strike_meter.h"
 #include "check/rules/liveness_rules.h"
 #include "check/rules/log_rules.h"
+#include "check/rules/role_rules.h"
+#include "check/rules/slot_rules.h"
 #include "check/rules/tree_rules.h"
 
 namespace lanternhall::check {
@@ -31,9 +33,13 @@ class CallObserver::Parts {
       strikes.on_going(seat);
       member.*flag = value;
     }
-    if (is_live && !was_live) liveness.on_live(seat, flag == &Member::running);
+    call.network.set_awake(seat, member.awake());
+    if (is_live && !was_live) liveness.on_live(seat);
     media.update(seat);
+    review_hosts();
   }
+
+  void review_hosts() { strikes.review_host(); }
 
   void on_state(Seat seat, PeerState state) {
     Member& member = call.members[seat];
@@ -68,6 +74,8 @@ class CallObserver::Parts {
 
   CallState call;
   TreeRules tree{call};
+  SlotRules slots{call};
+  RoleRules roles{call};
   LogRules log{call};
   LivenessRules liveness{call};
   MediaMeter media{call};
@@ -87,13 +95,16 @@ void CallObserver::add_member(Seat seat, const MemberTruth& member) {
   Parts& parts = *parts_;
   while (parts.call.seats() <= seat) {
     parts.call.members.emplace_back();
+    parts.call.network.add_seat();
     parts.tree.add_seat();
+    parts.slots.add_seat();
     parts.log.add_seat();
     parts.liveness.add_seat();
     parts.media.add_seat();
     parts.strikes.add_seat();
   }
   static_cast<MemberTruth&>(parts.call.members[seat]) = member;
+  parts.call.network.set_access(seat, member.access);
 }
 
 void CallObserver::started(Time now, Seat seat, Disk disk) {
@@ -101,6 +112,7 @@ void CallObserver::started(Time now, Seat seat, Disk disk) {
   Member& member = parts.call.members[seat];
   member.may_vote = ++member.run == 1;
   member.departed = member.kicked;
+  parts.call.network.on_started(seat);
   parts.log.on_started(seat, disk);
   parts.media.on_started(seat);
   parts.set(seat, &Member::running, true);
@@ -116,9 +128,12 @@ void CallObserver::stopped(Time now, Seat seat) {
   Parts& parts = parts_->at(now);
   parts.set(seat, &Member::running, false);
   parts.tree.on_stopped(seat);
+  parts.slots.on_stopped(seat);
+  parts.roles.on_stopped(seat);
   parts.log.on_stopped(seat);
   Member& member = parts.call.members[seat];
-  member.paused = member.disconnected = false;
+  member.paused = member.disconnected = member.joined = false;
+  member.named_host = kNoSeat;
   member.admitted_at = member.originated_at = kLongAgo;
 }
 
@@ -133,7 +148,10 @@ void CallObserver::set_paused(Time now, Seat seat, bool paused) {
 }
 
 void CallObserver::set_access(Time now, Seat seat, const Access& access) {
-  parts_->at(now).call.members[seat].access = access;
+  Parts& parts = parts_->at(now);
+  parts.call.members[seat].access = access;
+  parts.call.network.set_access(seat, access);
+  parts.review_hosts();
 }
 
 void CallObserver::floor_passed(Time now, uint32_t floor, Seat holder) {
@@ -145,7 +163,9 @@ void CallObserver::floor_passed(Time now, uint32_t floor, Seat holder) {
   for (Seat seat = 0; seat < parts.call.seats(); ++seat) parts.media.update(seat);
 }
 
-void CallObserver::set_rendezvous_up(Time now, bool up) { parts_->at(now).call.rendezvous_up = up; }
+void CallObserver::set_rendezvous_up(Time now, bool up) {
+  parts_->at(now).call.network.set_rendezvous_up(up);
+}
 
 void CallObserver::published(Time now, const Stamp& stamp) {
   Parts& parts = parts_->at(now);
@@ -164,13 +184,20 @@ void CallObserver::requested(Time now, Seat seat, const Request& request) {
 void CallObserver::on_trace(Time now, Seat seat, const Trace& step) {
   Parts& parts = parts_->at(now);
   if (parts.tree.on_trace(seat, step)) parts.strikes.on_parent_changed();
+  parts.slots.on_trace(seat, step);
+  parts.roles.on_trace(seat, step);
   if (step.kind == TraceKind::kFeedSent) {
     return parts.liveness.on_feed_sent(seat, step.other, step.generation);
   }
   if (step.kind == TraceKind::kAdmitted || step.kind == TraceKind::kOriginated) {
     return parts.liveness.on_feed(seat, step.generation);
   }
-  if (step.kind == TraceKind::kAttemptBegan) parts.strikes.on_attempt(seat, step.other);
+  if (step.kind == TraceKind::kHostBegan || step.kind == TraceKind::kHostEnded)
+    parts.review_hosts();
+  if (step.kind == TraceKind::kAttemptBegan &&
+      step.detail != static_cast<uint64_t>(AttemptKind::kStandby)) {
+    parts.strikes.on_attempt(seat, step.other);
+  }
   if (!parts.call.members[seat].local) return;
   if (const std::string path = path_of(step); !path.empty()) ++parts.call.results.paths[path];
 }
@@ -178,6 +205,9 @@ void CallObserver::on_trace(Time now, Seat seat, const Trace& step) {
 void CallObserver::on_event(Time now, Seat seat, const Event& event) {
   Parts& parts = parts_->at(now);
   if (const auto* changed = std::get_if<StateChanged>(&event)) parts.on_state(seat, changed->state);
+  if (const auto* host = std::get_if<HostChanged>(&event)) {
+    parts.call.members[seat].named_host = parts.call.seat_named(host->name);
+  }
   if (const auto* applied = std::get_if<Applied>(&event)) parts.on_applied(seat, *applied);
   if (const auto* acked = std::get_if<Acked>(&event)) parts.log.on_acked(seat, *acked);
   if (const auto* refused = std::get_if<Refused>(&event)) parts.log.on_refused(seat, *refused);
@@ -218,6 +248,9 @@ void CallObserver::on_control_received(Time now, Seat seat) {
 
 void CallObserver::tick(Time now) {
   Parts& parts = parts_->at(now);
+  parts.call.network.tick(now);
+  parts.roles.tick();
+  parts.review_hosts();
   parts.liveness.tick();
   parts.media.tick();
   parts.strikes.tick();
@@ -235,10 +268,12 @@ void CallObserver::finish(Time now, bool counts_call) {
   parts.call.count_violations_of_lost_peers();
   ++parts.call.results.calls;
   parts.call.results.peers += parts.call.seats();
-  parts.call.results.host_changes += parts.tree.host_changes();
+  parts.call.results.host_changes += parts.roles.host_changes();
+  parts.call.results.root_changes += parts.roles.root_changes();
 }
 
 Seat CallObserver::host() const { return parts_->call.host(); }
+Seat CallObserver::root() const { return parts_->call.root(); }
 Seat CallObserver::parent_of(Seat seat) const { return parts_->call.parent_of(seat); }
 Seat CallObserver::seat_of(MemberId member) const { return parts_->call.seat_of(member); }
 bool CallObserver::is_voter(Seat seat) const { return parts_->call.is_voter(seat); }

@@ -74,6 +74,7 @@ class CallObserver {
 
   // ---- The call as its trace shows it, for choosing victims.
   Seat host() const;  // the running host of the newest term, or kNoSeat
+  Seat root() const;  // the running root of the newest epoch, or kNoSeat
   Seat parent_of(Seat seat) const;
   bool has_children(Seat seat) const;
   bool is_voter(Seat seat) const;

@@ -11,7 +11,6 @@ class Gaps : public ScriptedCall {
     observer.stopped(now, seat);
     starved.insert(seat);
   }
-  void isolate(Seat seat) { observer.set_access(now, seat, {.up_kbps = 10'000, .side = 1}); }
   const EventResults& event() const { return results.events.at(0); }
   double longest_ms() const { return to_millis(event().gap_us.max); }
 };

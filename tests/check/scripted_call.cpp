@@ -10,7 +10,8 @@ ScriptedCall::ScriptedCall()
                 .measured_until = kMeasuredFrom + kMeasured},
                results) {
   for (Seat seat = 0; seat < kSeats; ++seat) add_peer(seat);
-  trace_term(0, TraceKind::kHostBegan, 1);
+  begin_hosting(0, 1);
+  trace_term(0, TraceKind::kRootBegan, 1);
   const std::array voters = {id(0), id(1), id(2)};
   observer.on_trace(now, 0, {.kind = TraceKind::kVotersChanged, .term = 1, .voters = voters});
   for (Seat seat = 1; seat < kSeats; ++seat) attach(seat, seat < 3 ? 0 : 1, 1);
@@ -31,15 +32,31 @@ void ScriptedCall::restart(Seat seat, Disk disk) {
 }
 
 void ScriptedCall::trace(Seat seat, TraceKind kind, Seat other, uint64_t counter, uint64_t detail) {
-  observer.on_trace(now, seat, {kind, id(other), {1, counter}, 1, detail});
+  observer.on_trace(now, seat,
+                    {.kind = kind,
+                     .other = id(other),
+                     .generation = {1, counter},
+                     .detail = detail,
+                     .lease = lease});
 }
 
 void ScriptedCall::trace_term(Seat seat, TraceKind kind, Term term) {
-  observer.on_trace(now, seat, {.kind = kind, .term = term});
+  observer.on_trace(now, seat, {.kind = kind, .term = term, .epoch = {term}});
+}
+
+void ScriptedCall::begin_hosting(Seat host, Term term) {
+  trace_term(host, TraceKind::kHostBegan, term);
+  for (Seat seat = 0; seat < kSeats; ++seat) {
+    observer.on_event(now, seat, HostChanged{name(host), term});
+  }
 }
 
 void ScriptedCall::admit(Seat seat, Seat from, uint64_t counter, Term term) {
-  observer.on_trace(now, seat, {TraceKind::kAdmitted, id(from), {1, counter}, term});
+  observer.on_trace(now, seat,
+                    {.kind = TraceKind::kAdmitted,
+                     .other = id(from),
+                     .generation = {1, counter},
+                     .epoch = {term}});
 }
 
 void ScriptedCall::attach(Seat seat, Seat parent, uint64_t counter, bool rollback) {
@@ -84,7 +101,9 @@ void ScriptedCall::play(Duration length) {
     now += kAudioInterval;
     if (now.time_since_epoch() % CallObserver::kTickInterval == 0s) observer.tick(now);
     if (speaker == kNoSeat) continue;
-    if (!starved.contains(0)) trace_term(0, TraceKind::kOriginated, 1);
+    for (const auto& [root, term] : roots) {
+      if (!starved.contains(root)) trace_term(root, TraceKind::kOriginated, term);
+    }
     Stamp stamp = audio_stamp();
     send(stamp);
     if (stamp.number % 2 != 0) continue;

@@ -34,8 +34,11 @@ class ScriptedCall : public testing::Test {
 
   void trace(Seat seat, TraceKind kind, Seat other, uint64_t counter, uint64_t detail = 0);
   void trace_term(Seat seat, TraceKind kind, Term term);
+  // Everybody hears of it.
+  void begin_hosting(Seat host, Term term);
   void admit(Seat seat, Seat from, uint64_t counter, Term term = 1);
   void attach(Seat seat, Seat parent, uint64_t counter, bool rollback = false);
+  void isolate(Seat seat) { observer.set_access(now, seat, {.up_kbps = 10'000, .side = 1}); }
   void say(Seat seat, PeerState state) { observer.on_event(now, seat, StateChanged{state}); }
   void request_chat(Seat seat, RequestId request, const std::string& text);
   void apply_chat(Seat seat, uint64_t index, Seat from, const std::string& text);
@@ -54,6 +57,8 @@ class ScriptedCall : public testing::Test {
   CallObserver observer;
   Time now;
   Seat speaker = 0;
+  Duration lease = 1h;                 // of every step
+  std::map<Seat, Term> roots{{0, 1}};  // who originates
   std::set<Seat> starved;
   std::set<Seat> without_video;
 

@@ -35,7 +35,7 @@ TEST_F(Violations, TwoParentsWhenACandidateIsAdmittedBeforeTheSwap) {
             "p3 admitted from p2 (generation 1.2) while its parent was p1 (generation 1.1)");
 }
 
-TEST_F(Violations, StaleForwardUnderAnOlderTerm) {
+TEST_F(Violations, StaleForwardUnderAnOlderEpoch) {
   admit(3, 1, 1, 2);
   admit(3, 1, 1, 1);
   EXPECT_EQ(violations(), (Counts{{"stale_forward", 1}}));
@@ -104,15 +104,6 @@ TEST_F(Violations, RevivedByAParentThatHadFreedTheSlot) {
 
 TEST_F(Violations, TwoHostsInOneTerm) {
   trace_term(1, kHostBegan, 1);
-  EXPECT_EQ(violations(), (Counts{{"two_hosts", 1}}));
-}
-
-TEST_F(Violations, TwoHostsOnlyOnceTheSuccessorHasOriginated) {
-  trace_term(1, kHostBegan, 2);
-  trace_term(0, kOriginated, 1);
-  trace_term(1, kOriginated, 2);
-  EXPECT_EQ(violations(), Counts{});
-  trace_term(0, kOriginated, 1);
   EXPECT_EQ(violations(), (Counts{{"two_hosts", 1}}));
 }
 

@@ -9,11 +9,6 @@ namespace {
 // 50 packets a second, each with 28 bytes of IP and UDP headers.
 constexpr double kAudioHeadersKbps = 11.2;
 
-bool direct_path(const Access& a, const Access& b) {
-  if (a.offline || b.offline || a.side != b.side) return false;
-  return a.nat == Nat::kNone || b.nat == Nat::kNone || (a.nat == Nat::kCone && b.nat == Nat::kCone);
-}
-
 template <class Value, class Field>
 Seat find_seat(const std::vector<Member>& members, const Value& value, Field field) {
   const auto found = std::ranges::find(members, value, field);
@@ -37,6 +32,12 @@ std::string_view CallState::name_of(Seat seat) const {
 Seat CallState::host() const {
   const auto newest = std::ranges::max_element(members, {}, &Member::hosting);
   if (newest == members.end() || newest->hosting == 0) return kNoSeat;
+  return static_cast<Seat>(newest - members.begin());
+}
+
+Seat CallState::root() const {
+  const auto newest = std::ranges::max_element(members, {}, &Member::reign);
+  if (newest == members.end() || !newest->reign) return kNoSeat;
   return static_cast<Seat>(newest - members.begin());
 }
 
@@ -64,50 +65,64 @@ bool CallState::holds_floor(Seat seat) const {
   return std::ranges::find(holders, seat) != holders.end();
 }
 
-// Through any number of relays. The peer itself comes first.
-std::vector<Seat> CallState::reachable_from(Seat seat) const {
-  std::vector<Seat> reached{seat};
-  std::vector<bool> seen(seats());
-  seen[seat] = true;
-  for (size_t next = 0; next < reached.size(); ++next) {
-    const Access& from = members[reached[next]].access;
-    for (Seat other = 0; other < seats(); ++other) {
-      if (seen[other] || !members[other].awake()) continue;
-      if (!direct_path(from, members[other].access)) continue;
-      seen[other] = true;
-      reached.push_back(other);
-    }
-  }
-  return reached;
-}
-
-bool CallState::has_path(Seat from, Seat to) const {
-  const std::vector<Seat> reached = reachable_from(from);
-  return std::ranges::find(reached, to) != reached.end();
-}
-
 // Room for audio is enough: a peer that could attach without video has no excuse.
+uint32_t CallState::audio_room(Seat parent) const {
+  const double feed_kbps = truth.floors * (truth.audio_kbps + kAudioHeadersKbps);
+  return static_cast<uint32_t>(
+      std::min<double>(truth.max_children, members[parent].access.up_kbps / feed_kbps));
+}
+
 bool CallState::has_room(Seat parent, Seat child) const {
   uint32_t children = 1;
   for (Seat other = 0; other < seats(); ++other) {
     if (other != child && members[other].live() && parent_of(other) == parent) ++children;
   }
-  const double feed_kbps = truth.floors * (truth.audio_kbps + kAudioHeadersKbps);
-  return children <= truth.max_children && children * feed_kbps <= members[parent].access.up_kbps;
+  return children <= audio_room(parent);
+}
+
+bool CallState::fits_one_tree(Seat seat) const {
+  int64_t spare = 1;
+  for (Seat other = 0; other < seats(); ++other) {
+    if (members[other].live() && has_path(seat, other)) spare += int64_t{audio_room(other)} - 1;
+  }
+  return spare >= 0;
+}
+
+bool CallState::reaches_majority(Seat seat, const std::vector<MemberId>& council,
+                                 bool as_electors) const {
+  const auto votes = static_cast<size_t>(std::ranges::count_if(council, [&](MemberId id) {
+    const Seat voter = seat_of(id);
+    return voter != kNoSeat && has_path(seat, voter) && (members[voter].may_vote || !as_electors);
+  }));
+  return council.empty() || 2 * votes > council.size();
+}
+
+bool CallState::can_acknowledge(Seat host) const {
+  if (host == kNoSeat || members[host].hosting == 0 || !members[host].awake()) return false;
+  const auto backs = [&](const auto& council) { return reaches_majority(host, council, false); };
+  return backs(voters) || std::ranges::any_of(proposed_voters, backs);
+}
+
+bool CallState::has_host(Seat seat) const {
+  const Seat host = members[seat].named_host;
+  return can_acknowledge(host) && has_path(seat, host);
+}
+
+bool CallState::could_have_host(Seat seat) const {
+  const auto elects = [&](const auto& council) { return reaches_majority(seat, council, true); };
+  return elects(voters) && std::ranges::all_of(proposed_voters, elects);
 }
 
 bool CallState::is_cut_off(Seat seat) const {
-  const std::vector<Seat> reached = reachable_from(seat);
-  const auto lacks_majority = [&](const std::vector<MemberId>& council) {
-    const auto votes = static_cast<size_t>(std::ranges::count_if(reached, [&](Seat other) {
-      return members[other].may_vote && std::ranges::count(council, members[other].id) > 0;
-    }));
-    return !council.empty() && 2 * votes <= council.size();
-  };
-  if (lacks_majority(voters) || lacks_majority(proposed_voters)) return true;
-  if (members[seat].hosting != 0 || (reached.size() == 1 && is_voter(seat))) return false;
-  return std::none_of(reached.begin() + 1, reached.end(),
-                      [&](Seat other) { return members[other].live() && has_room(other, seat); });
+  if (!could_have_host(seat)) return true;
+  if (members[seat].hosting != 0) return false;
+  bool alone = true;
+  for (Seat other = 0; other < seats(); ++other) {
+    if (other == seat || !has_path(seat, other)) continue;
+    if (members[other].live() && has_room(other, seat)) return false;
+    alone = false;
+  }
+  return !alone || !is_voter(seat);
 }
 
 void CallState::count(Violation kind, Seat culprit, fmt::string_view reason,

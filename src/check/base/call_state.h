@@ -4,10 +4,11 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "check/base/results.h"
-#include "check/base/truth.h"
+#include "check/base/topology.h"
 #include "core/base/ids.h"
 
 namespace lanternhall::check {
@@ -26,11 +27,14 @@ struct Member : MemberTruth {
   bool kicked = false;
   bool lost = false;  // with its machine
   bool may_vote = false;
+  bool joined = false;        // it has had a place in the tree, in this run
   bool disconnected = false;  // by its own report
 
   Seat parent = kNoSeat;
   uint32_t parent_run = 0;  // an edge dies with the parent's run
   Term hosting = 0;
+  Seat named_host = kNoSeat;   // by its own report
+  std::optional<Epoch> reign;  // while it is a root
   Time admitted_at = kLongAgo;
   Time originated_at = kLongAgo;
 
@@ -50,9 +54,9 @@ class CallState {
   std::vector<Member> members;
   std::vector<Seat> holders;  // of each floor
   std::vector<MemberId> voters;
-  // While a change is under way nobody can know which set rules, so both are the call's voters.
-  std::vector<MemberId> proposed_voters;
-  bool rendezvous_up = true;
+  // While changes are under way, nobody can know which of these or `voters` rules.
+  std::vector<std::vector<MemberId>> proposed_voters;
+  Topology network;
   std::function<void(Violation, std::string_view)> listener;
 
   Seat seats() const { return static_cast<Seat>(members.size()); }
@@ -62,13 +66,27 @@ class CallState {
   bool measuring() const { return now >= truth.measured_from && now < truth.measured_until; }
 
   Seat host() const;
+  Seat root() const;  // of the newest epoch
   // kNoSeat also if the parent's run has ended.
   Seat parent_of(Seat seat) const;
   bool descends_from(Seat seat, Seat ancestor) const;
   bool is_voter(Seat seat) const;
   bool holds_floor(Seat seat) const;
   bool is_cut_off(Seat seat) const;
-  bool has_path(Seat from, Seat to) const;
+  bool has_path(Seat from, Seat to) const { return network.has_path(from, to); }
+  bool can_find(Seat from, Seat to) const { return network.can_find(from, to); }
+  // A run that has yet to join knows only the rendezvous.
+  bool finds_call(Seat seat) const {
+    return members[seat].joined || network.reaches_rendezvous(seat);
+  }
+  // Whether all whom the peer reaches have room for each other's audio.
+  bool fits_one_tree(Seat seat) const;
+
+  bool can_acknowledge(Seat host) const;
+  // It names a host that it reaches, and that can acknowledge.
+  bool has_host(Seat seat) const;
+  // It reaches a majority of every council that may be in force, of voters who may vote.
+  bool could_have_host(Seat seat) const;
 
   // Counts a violation by `culprit`, unless another machine does. The reason follows its name.
   template <class... Args>
@@ -79,7 +97,8 @@ class CallState {
 
  private:
   void count(Violation kind, Seat culprit, fmt::string_view reason, fmt::format_args args);
-  std::vector<Seat> reachable_from(Seat seat) const;
+  bool reaches_majority(Seat seat, const std::vector<MemberId>& council, bool as_electors) const;
+  uint32_t audio_room(Seat parent) const;
   bool has_room(Seat parent, Seat child) const;
 
   std::array<bool, kViolationNames.size()> exemplified_{};

@@ -29,6 +29,12 @@ void merge_event(EventResults& into, const EventResults& other) {
   into.packets_got += other.packets_got;
   into.disconnected += other.disconnected;
   into.cut_off += other.cut_off;
+  into.alive += other.alive;
+  into.hostless += other.hostless;
+  into.without_media += other.without_media;
+  into.hostless_us.merge(other.hostless_us);
+  into.bulk_bytes += other.bulk_bytes;
+  into.bulk_capacity_bytes += other.bulk_capacity_bytes;
   into.parent_changes += other.parent_changes;
   into.control_peak = std::max(into.control_peak, other.control_peak);
   into.control.merge(other.control);
@@ -89,7 +95,7 @@ void Results::merge(const Results& other) {
        {&Results::calls, &Results::peers, &Results::media_packets, &Results::events_requested,
         &Results::events_acked, &Results::handoffs, &Results::bytes_sent,
         &Results::media_bytes_delivered, &Results::parent_changes, &Results::host_changes,
-        &Results::flaps, &Results::disconnected, &Results::cut_off}) {
+        &Results::root_changes, &Results::flaps, &Results::disconnected, &Results::cut_off}) {
     this->*total += other.*total;
   }
   for (size_t i = 0; i < violations.size(); ++i) violations[i].merge(other.violations[i]);

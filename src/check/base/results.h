@@ -93,6 +93,13 @@ struct EventResults {
   uint64_t packets_got = 0;
   uint64_t disconnected = 0;
   uint64_t cut_off = 0;
+  // Affected peers that are alive 6 s after the strike, and what they then lack.
+  uint64_t alive = 0;
+  uint64_t hostless = 0;
+  uint64_t without_media = 0;
+  Histogram hostless_us;
+  uint64_t bulk_bytes = 0;
+  uint64_t bulk_capacity_bytes = 0;
   uint64_t parent_changes = 0;
   uint64_t control_peak = 0;
   Series control;                    // datagrams that survivors received
@@ -156,6 +163,7 @@ struct Results {
   uint64_t media_bytes_delivered = 0;
   uint64_t parent_changes = 0;
   uint64_t host_changes = 0;
+  uint64_t root_changes = 0;
   uint64_t flaps = 0;
   uint64_t disconnected = 0;
   uint64_t cut_off = 0;

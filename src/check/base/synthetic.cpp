@@ -18,10 +18,13 @@ struct Head {
   uint16_t length;
   uint8_t floor;
   MediaKind kind;
-  uint64_t digest;
+  std::array<uint8_t, 3> mark;
+  uint8_t seals;  // 0 outside a datagram
+  uint32_t check;
 };
 static_assert(sizeof(Head) == kStampBytes && FixedWidth<Head>);
 
+constexpr std::array<uint8_t, 3> kMark{0xb7, 0x5d, 0xe3};
 constexpr size_t kPatternOffsets = 1024;
 
 const auto kPattern = []() noexcept {
@@ -31,13 +34,21 @@ const auto kPattern = []() noexcept {
   return pattern;
 }();
 
-// Each step is a bijection of one word, so a change within any one word always shows.
 uint64_t digest_of(const Head& head) {
   const auto words = std::bit_cast<std::array<uint64_t, 4>>(head);
   return Random(Random(Random(words[0]).next() ^ words[1]).next() ^ words[2]).next();
 }
 
-const uint8_t* body_of(const Head& head) { return &kPattern[head.digest % kPatternOffsets]; }
+bool is_whole(const Head& head) {
+  return head.mark == kMark && head.check == static_cast<uint32_t>(digest_of(head));
+}
+
+const uint8_t* body_of(const Head& head) { return &kPattern[head.check % kPatternOffsets]; }
+
+Sighting sighting_of(const Head& head) {
+  return {digest_of(head), Time{Duration{head.captured_us}}, head.length, head.speaker, head.floor,
+          head.kind};
+}
 
 }  // namespace
 
@@ -51,8 +62,9 @@ void write_synthetic(const Stamp& stamp, std::span<uint8_t> payload) {
             .speaker = stamp.speaker,
             .length = static_cast<uint16_t>(payload.size()),
             .floor = stamp.floor,
-            .kind = stamp.kind};
-  head.digest = digest_of(head);
+            .kind = stamp.kind,
+            .mark = kMark};
+  head.check = static_cast<uint32_t>(digest_of(head));
   std::memcpy(payload.data(), &head, kStampBytes);
   std::memcpy(payload.data() + kStampBytes, body_of(head), payload.size() - kStampBytes);
 }
@@ -61,7 +73,7 @@ std::optional<Stamp> read_synthetic(ByteView payload) {
   if (payload.size() < kStampBytes || payload.size() > kMaxPayloadBytes) return std::nullopt;
   Head head{};
   std::memcpy(&head, payload.data(), kStampBytes);
-  if (head.length != payload.size() || head.digest != digest_of(head) ||
+  if (head.length != payload.size() || !is_whole(head) || head.seals != 0 ||
       std::memcmp(payload.data() + kStampBytes, body_of(head), head.length - kStampBytes) != 0) {
     return std::nullopt;
   }
@@ -75,10 +87,34 @@ std::optional<Stamp> read_synthetic(ByteView payload) {
                .kind = head.kind};
 }
 
+size_t find_packets(std::span<uint8_t> text, int seals, std::vector<Sighting>& found) {
+  constexpr size_t kMarkAt = offsetof(Head, mark);
+  size_t explained = 0;
+  for (size_t at = 0; at + kStampBytes <= text.size();) {
+    const void* mark =
+        std::memchr(&text[at + kMarkAt], kMark[0], text.size() - at - kStampBytes + 1);
+    if (mark == nullptr) break;
+    at = static_cast<const uint8_t*>(mark) - text.data() - kMarkAt;
+    Head head{};
+    std::memcpy(&head, &text[at], kStampBytes);
+    if (!is_whole(head) || head.length < kStampBytes) {
+      ++at;
+      continue;
+    }
+    uint8_t& count = text[at + offsetof(Head, seals)];
+    count = static_cast<uint8_t>(count + seals);
+    if (head.seals == 0 || count == 0) found.push_back(sighting_of(head));
+    explained += std::min<size_t>(head.length, text.size() - at);
+    at += head.length;
+  }
+  return text.size() - explained;
+}
+
 Delivery read_delivery(MemberId speaker, const MediaPacket& packet) {
   Delivery delivery{speaker, read_synthetic(packet.payload),
                     static_cast<uint32_t>(packet.payload.size())};
   if (!delivery.stamp) return delivery;
+  delivery.packet = digest_of(Reader(packet.payload).fixed<Head>());
   const Stamp& stamp = *delivery.stamp;
   const bool flags_differ = packet.keyframe != (stamp.since_keyframe == 0) ||
                             packet.ends_frame != (stamp.part + 1 == stamp.parts);

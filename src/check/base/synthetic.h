@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "check/base/truth.h"
 #include "core/base/wire.h"
@@ -39,11 +40,28 @@ void write_synthetic(const Stamp& stamp, std::span<uint8_t> payload);
 // Nothing if any byte, or the length, differs from what write_synthetic made.
 std::optional<Stamp> read_synthetic(ByteView payload);
 
+// A synthetic packet, or the start of one, in the plain text of a datagram.
+struct Sighting {
+  uint64_t packet = 0;  // differs between any two
+  Time captured;
+  uint16_t bytes = 0;
+  Seat speaker = 0;
+  uint8_t floor = 0;
+  MediaKind kind = MediaKind::kAudio;
+};
+
+// Finds packets by their heads, whatever the wire's format, in a text that is about to be sealed
+// (`seals` is 1) or has just been opened (-1). Each head counts the seals around it, so that under
+// a cipher that hides nothing, a peer still does not seem to read what it only relays. Returns how
+// many of the bytes belong to no packet.
+size_t find_packets(std::span<uint8_t> text, int seals, std::vector<Sighting>& found);
+
 // All that the checker needs of a delivered packet, for a driver that cannot keep the packet.
 struct Delivery {
   MemberId speaker = kNobody;
   std::optional<Stamp> stamp;  // nothing if the payload or its flags are not as sent
   uint32_t bytes = 0;
+  uint64_t packet = 0;  // as in a Sighting
 };
 
 Delivery read_delivery(MemberId speaker, const MediaPacket& packet);

@@ -8,6 +8,7 @@ namespace {
 constexpr std::array kAbortReasons = {"refused",        "grant_timed_out",  "probe_timed_out",
                                       "lease_ended",    "parent_recovered", "superseded",
                                       "candidate_gone", "too_far_behind"};
+constexpr std::array kAttemptKinds = {"planned", "repair", "standby"};
 constexpr std::array kTransferPhases = {"prepare", "probe", "commit", "drain", "aborted"};
 
 std::string name_in(std::span<const char* const> names, uint64_t value) {
@@ -19,7 +20,7 @@ std::string name_in(std::span<const char* const> names, uint64_t value) {
 std::string path_of(const Trace& step) {
   switch (step.kind) {
     case TraceKind::kAttemptBegan:
-      return step.detail == 1 ? "attempt.repair" : "attempt.planned";
+      return "attempt." + name_in(kAttemptKinds, step.detail);
     case TraceKind::kAttemptAborted:
       return "abort." + name_in(kAbortReasons, step.detail);
     case TraceKind::kSwapped:
@@ -30,6 +31,8 @@ std::string path_of(const Trace& step) {
       return "host.began";
     case TraceKind::kHostEnded:
       return "host.ended";
+    case TraceKind::kRootBegan:
+      return "root.began";
     case TraceKind::kVotersChanged:
       return "voters.changed";
     default:

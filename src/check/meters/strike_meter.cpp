@@ -1,6 +1,7 @@
 #include "check/meters/strike_meter.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace lanternhall::check {
 namespace {
@@ -10,6 +11,8 @@ constexpr size_t kLeadSteps = EventResults::kLead / kStep;
 constexpr size_t kStepsPerSecond = 1s / kStep;
 // Bounds the timelines where an event's blows are spread far apart.
 constexpr size_t kMostSteps = kLeadSteps + 15 * kStepsPerSecond;
+// Longer than a link's stall, which is not what the strike left behind.
+constexpr Duration kLeftWithout = 2s;
 
 constexpr size_t kAudio = index_of(MediaKind::kAudio);
 constexpr size_t kVideo = index_of(MediaKind::kVideo);
@@ -38,7 +41,8 @@ void StrikeMeter::on_struck(uint32_t event, uint32_t round, Seat victim, Blow bl
     strike.watches[victim].removed |= blow == Blow::kRemoves;
   }
   const bool whole_call = victim == kNoSeat || blow == Blow::kJoins ||
-                          call_.members[victim].hosting != 0 || call_.holds_floor(victim);
+                          call_.members[victim].hosting != 0 || call_.members[victim].reign ||
+                          call_.holds_floor(victim);
   strike.whole_call |= whole_call;
   for (Seat seat = 0; seat < call_.seats(); ++seat) {
     const Member& member = call_.members[seat];
@@ -143,7 +147,39 @@ bool StrikeMeter::is_over(const Strike& strike) const {
   return true;
 }
 
+void StrikeMeter::review_host() {
+  if (strikes_.empty() && (vacancies_.empty() || vacancies_.back().until != kNever)) return;
+  bool hosted = false;
+  for (Seat seat = 0; seat < call_.seats(); ++seat) hosted |= call_.can_acknowledge(seat);
+  if (hosted) {
+    for (Vacancy& vacancy : vacancies_) vacancy.until = std::min(vacancy.until, call_.now);
+    return;
+  }
+  for (Strike& strike : strikes_) {
+    if (call_.now > strike.until || std::exchange(strike.lost_host, true)) continue;
+    vacancies_.push_back({strike.event, strike.from});
+  }
+}
+
+void StrikeMeter::survey(Strike& strike, Seat seat) {
+  Watch& watch = strike.watches[seat];
+  if (!is_sampled(strike, watch) || std::exchange(watch.surveyed, true)) return;
+  if (!call_.members[seat].live()) return;
+  const auto lacks = [](const Silence& silence) {
+    return silence.kind == MediaKind::kAudio && silence.until - silence.from > kLeftWithout;
+  };
+  EventResults& results = results_of(strike);
+  ++results.alive;
+  results.hostless += call_.has_host(seat) ? 0 : 1;
+  results.without_media += std::ranges::any_of(open_silences(seat), lacks) ? 1 : 0;
+}
+
 void StrikeMeter::tick() {
+  for (Strike& strike : strikes_) {
+    for (size_t seat = 0; seat < strike.watches.size(); ++seat) {
+      if (call_.now >= strike.watches[seat].until) survey(strike, seat);
+    }
+  }
   for (auto strike = strikes_.begin(); strike != strikes_.end();) {
     if (is_over(*strike)) {
       close(*strike);
@@ -158,6 +194,9 @@ void StrikeMeter::finish(bool counts_call) {
   for (Strike& strike : strikes_) close(strike);
   strikes_.clear();
   if (!counts_call) return;
+  for (const auto& [event, from, until] : vacancies_) {
+    if (until != kNever) grown(call_.results.events, event).hostless_us.add((until - from).count());
+  }
   for (const CallFigures& figures : figures_) {
     EventResults& results = grown(call_.results.events, figures.event);
     results.victims += figures.victims;

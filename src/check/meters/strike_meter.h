@@ -24,6 +24,8 @@ class StrikeMeter {
   void on_attempt(Seat seat, MemberId candidate);
   void on_parent_changed() { parent_changes_.push_back(call_.now); }
   void on_control(Seat seat) { ++grown(control_[seat], step_at(call_.now)); }
+  // Call after any change to whether a host can acknowledge.
+  void review_host();
   void tick();
   bool settled() const { return strikes_.empty(); }
   void finish(bool counts_call);
@@ -31,8 +33,9 @@ class StrikeMeter {
  private:
   struct Watch {
     bool affected = false;
-    bool removed = false;  // a victim that does not stay alive and reachable
-    bool excused = false;  // cut off, and said so
+    bool removed = false;   // a victim that does not stay alive and reachable
+    bool excused = false;   // cut off, and said so
+    bool surveyed = false;  // at the end of its window
     Time gone_at = kNever;
     Time from;
     Time until;
@@ -47,6 +50,7 @@ class StrikeMeter {
     Time until;
     bool whole_call = false;
     bool is_move = false;
+    bool lost_host = false;
     uint64_t victims = 0;
     std::vector<Watch> watches;  // by seat
     std::map<MemberId, std::set<Seat>> askers;
@@ -55,6 +59,13 @@ class StrikeMeter {
     uint32_t event = 0;
     uint64_t victims = 0;
     std::optional<uint64_t> contenders;
+  };
+
+  // From a strike that left its call with no host that can acknowledge, until there is one.
+  struct Vacancy {
+    uint32_t event = 0;
+    Time from;
+    Time until = kNever;
   };
 
   static size_t step_at(Time time) { return time.time_since_epoch() / EventResults::kStep; }
@@ -66,6 +77,7 @@ class StrikeMeter {
   std::vector<Silence> open_silences(Seat seat) const;
   static bool is_sampled(const Strike& strike, const Watch& watch);
   bool is_over(const Strike& strike) const;
+  void survey(Strike& strike, Seat seat);
   void close(Strike& strike);
   void sample(Strike& strike, Seat seat, const std::vector<bool>& survivors);
   void count_control(const Strike& strike, Seat seat);
@@ -77,6 +89,7 @@ class StrikeMeter {
   const MediaMeter& media_;
   std::vector<Strike> strikes_;
   std::vector<CallFigures> figures_;
+  std::vector<Vacancy> vacancies_;
   std::vector<std::vector<uint16_t>> control_;  // by seat and step
   std::vector<Time> parent_changes_;
 };

@@ -33,8 +33,8 @@ Figure parent_changes_per_peer_hour(const Results& results) {
   return ratio(results.parent_changes, seconds(all_groups(results).live_us) / kSecondsPerHour);
 }
 
-Figure host_changes_per_call_hour(const Run& run) {
-  return ratio(run.results.host_changes, run.results.calls * run.plan.duration_s / kSecondsPerHour);
+Figure per_call_hour(uint64_t count, const Run& run) {
+  return ratio(count, run.results.calls * run.plan.duration_s / kSecondsPerHour);
 }
 
 Figure wire_ratio(const Results& results) {

@@ -22,7 +22,7 @@ struct Quality {
 GroupResults all_groups(const Results& results);
 Quality quality_of(const GroupResults& group);
 Figure parent_changes_per_peer_hour(const Results& results);
-Figure host_changes_per_call_hour(const Run& run);
+Figure per_call_hour(uint64_t count, const Run& run);
 Figure wire_ratio(const Results& results);
 Figure lost_media(const EventResults& event);
 Figure control_peak_ratio(const EventResults& event);

@@ -39,6 +39,12 @@ Json event_json(const EventResults& event) {
           {"lost_media", lost_media(event).value_or(0)},
           {"disconnected", event.disconnected},
           {"cut_off", event.cut_off},
+          {"hostless", event.hostless},
+          {"hostless_share", json_of(ratio(event.hostless, event.alive))},
+          {"hostless_ms", spread(event.hostless_us)},
+          {"without_media", event.without_media},
+          {"without_media_share", json_of(ratio(event.without_media, event.alive))},
+          {"bulk_share", json_of(ratio(event.bulk_bytes, event.bulk_capacity_bytes))},
           {"control_peak", event.control_peak},
           {"control_peak_ratio", control_peak_ratio(event).value_or(0)},
           {"parent_changes", event.parent_changes},
@@ -106,7 +112,8 @@ std::string report_json(const Run& run) {
   report["join_ms"] = spread(results.join_us);
   report["wire_ratio"] = json_of(wire_ratio(results));
   report["parent_changes_per_peer_hour"] = parent_changes_per_peer_hour(results).value_or(0);
-  report["host_changes_per_call_hour"] = host_changes_per_call_hour(run).value_or(0);
+  report["host_changes_per_call_hour"] = per_call_hour(results.host_changes, run).value_or(0);
+  report["root_changes_per_call_hour"] = per_call_hour(results.root_changes, run).value_or(0);
   report["flaps"] = results.flaps;
   report["disconnected"] = results.disconnected;
   report["cut_off"] = results.cut_off;

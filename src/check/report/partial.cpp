@@ -20,7 +20,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WorstGap, gap_us, call, peer)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(EventResults, victims, affected, gap_us,
                                                 video_gap_us, contenders, packets_due, packets_got,
                                                 disconnected, cut_off, parent_changes, control_peak,
-                                                control, silent, swaps, worst_gaps)
+                                                control, silent, swaps, worst_gaps, alive, hostless,
+                                                without_media, hostless_us, bulk_bytes,
+                                                bulk_capacity_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MachineHealth, index, peers, busy_us, lag_p99_us,
                                                 lag_max_us, disk_wait_max_us, overdue_p99_us,
                                                 socket_drops, clock_error_us, beats_heard,
@@ -31,7 +33,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Results, calls, peers, violation
                                                 events, media_delay_us, ack_us, join_us, bytes_sent,
                                                 media_bytes_delivered, parent_changes, host_changes,
                                                 flaps, disconnected, cut_off, rendezvous_requests,
-                                                paths, machines)
+                                                paths, machines, root_changes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunPlan, mode, scenario, seed, scale, duration_s, groups, events,
                                    replay, shares)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunCost, wall_s, cpu_s, peak_rss_mb)
@@ -39,7 +41,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Run, plan, shares, cost, results)
 
 namespace {
 
-constexpr int kFormatVersion = 1;
+constexpr int kFormatVersion = 2;
 constexpr size_t kMostBytes = 64 << 20;
 
 using GzipFile = std::unique_ptr<gzFile_s, decltype(&gzclose)>;
@@ -80,11 +82,13 @@ Run read_partial(const std::filesystem::path& file) {
   if (status == Z_ERRNO) fail(file, std::strerror(errno));
   try {
     const auto document = nlohmann::json::parse(text);
-    if (document.at("lanternhall_partial") != kFormatVersion) {
-      fail(file, "written by another version of lanternhall");
-    }
+    const int version = document.at("lanternhall_partial");
+    if (version > kFormatVersion) fail(file, "written by a later version of lanternhall");
     if (status != Z_OK) fail(file, "damaged");
-    return document.at("run").get<Run>();
+    Run run = document.at("run").get<Run>();
+    // In that release the host was always the root.
+    if (version == 1) run.results.root_changes = run.results.host_changes;
+    return run;
   } catch (const nlohmann::json::exception&) {
     fail(file, "not a whole partial result, as --partial writes");
   }

@@ -29,7 +29,7 @@ std::string summary(const Run& run) {
       "{} {} (seed {}): {} calls, {} peers, {} s measured; took {:.1f} s, {:.1f} CPU s, {:.0f} MB\n"
       "on time: frames {}, audio {}; frozen {} s a peer-hour; wire ratio {}\n"
       "p50/p99 ms: delay {}/{}, ack {}/{}, join {}/{}; {} of {} requests acknowledged\n"
-      "changes: {} parents a peer-hour, {} hosts a call-hour, {} flaps; "
+      "changes: {} parents a peer-hour, {} roots and {} hosts a call-hour, {} flaps; "
       "{} disconnected, {} of them cut off\n",
       run.plan.mode, run.plan.scenario, run.plan.seed, results.calls, results.peers,
       run.plan.duration_s, run.cost.wall_s, run.cost.cpu_s, run.cost.peak_rss_mb,
@@ -39,7 +39,8 @@ std::string summary(const Run& run) {
       millis(results.ack_us, 0.5), millis(results.ack_us, 0.99), millis(results.join_us, 0.5),
       millis(results.join_us, 0.99), results.events_acked, results.events_requested,
       text_of(parent_changes_per_peer_hour(results), 2),
-      text_of(host_changes_per_call_hour(run), 2), results.flaps, results.disconnected,
+      text_of(per_call_hour(results.root_changes, run), 2),
+      text_of(per_call_hour(results.host_changes, run), 2), results.flaps, results.disconnected,
       results.cut_off);
 }
 
@@ -58,6 +59,25 @@ std::string event_rows(const Run& run) {
         event.cut_off, event.worst_gaps.empty() ? "-" : std::to_string(event.worst_gaps[0].call));
   }
   return rows;
+}
+
+// Only for events that cost some call its host, or left somebody without media.
+std::string aftermath_rows(const Run& run) {
+  constexpr auto kRow = "{:<14.14}{:>12}{:>10}{:>9}{:>18}{:>7}\n";
+  std::string rows;
+  for (size_t i = 0; i < run.plan.events.size(); ++i) {
+    const EventResults event = event_at(run, i);
+    if (event.hostless + event.without_media + event.hostless_us.count() == 0) continue;
+    rows += fmt::format(kRow, run.plan.events[i], event.alive,
+                        text_of(ratio(event.without_media, event.alive), 4),
+                        text_of(ratio(event.hostless, event.alive), 4),
+                        millis(event.hostless_us, 0.5), millis(event.hostless_us, 0.99));
+  }
+  if (rows.empty()) return {};
+  return "\n" +
+         fmt::format(kRow, "event", "alive at 6 s", "no media", "no host", "hostless ms p50",
+                     "p99") +
+         rows;
 }
 
 std::string warnings(const Run& run) {
@@ -127,7 +147,8 @@ std::string verdict(const Run& run) {
 }  // namespace
 
 std::string report_table(const Run& run) {
-  return inert(summary(run) + event_rows(run) + "\n" + warnings(run) + verdict(run));
+  return inert(summary(run) + event_rows(run) + aftermath_rows(run) + "\n" + warnings(run) +
+               verdict(run));
 }
 
 }  // namespace lanternhall::check

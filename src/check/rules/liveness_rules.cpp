@@ -8,16 +8,14 @@ constexpr Duration kRecently = 250ms;
 
 }  // namespace
 
-void LivenessRules::on_live(Seat seat, bool new_run) {
+void LivenessRules::on_live(Seat seat) {
   const Time now = call_.now;
-  const bool has_joined = !new_run && seats_[seat].has_joined;
   seats_[seat] = {now, now, now, now};
-  seats_[seat].has_joined = has_joined;
 }
 
-// A peer that hears no media, as the only speaker does, still gets the host's packets if each edge
+// A peer that hears no media, as the only speaker does, still gets the root's packets if each edge
 // above it carries something. A parent's own heartbeats prove nothing.
-bool LivenessRules::fed_by_host(Seat seat) const {
+bool LivenessRules::fed_by_root(Seat seat) const {
   for (Seat hops = 0; hops < call_.seats() && seat != kNoSeat; ++hops) {
     const Member& member = call_.members[seat];
     if (call_.now - member.originated_at <= kRecently) return true;
@@ -30,16 +28,15 @@ bool LivenessRules::fed_by_host(Seat seat) const {
 bool LivenessRules::media_is_due(Seat seat) const {
   for (size_t floor = 0; floor < spoke_at_.size(); ++floor) {
     const Seat holder = call_.holders[floor];
-    const bool spoke = holder != seat && call_.now - spoke_at_[floor] <= kRecently;
+    const bool spoke =
+        holder != seat && holder != kNoSeat && call_.now - spoke_at_[floor] <= kRecently;
     if (spoke && call_.has_path(seat, holder)) return true;
   }
   return false;
 }
 
 bool LivenessRules::is_excused(Seat seat) const {
-  const bool finds_call =
-      seats_[seat].has_joined || (call_.rendezvous_up && call_.members[seat].access.side == 0);
-  return !finds_call || call_.is_cut_off(seat);
+  return !call_.finds_call(seat) || call_.is_cut_off(seat);
 }
 
 void LivenessRules::on_feed_sent(Seat seat, MemberId child, Generation generation) {
@@ -65,22 +62,21 @@ void LivenessRules::on_feed(Seat seat, Generation generation) {
   const Member& member = call_.members[seat];
   state.newest_sent_at =
       std::max({state.newest_sent_at, member.originated_at, newest_from_parent(seat, generation)});
-  if (call_.now - state.host_heard_at <= kRecently || !member.local) return;
-  if (fed_by_host(seat)) {
+  if (call_.now - state.root_heard_at <= kRecently || !member.local) return;
+  if (fed_by_root(seat)) {
     judge(seat);
-    note_host(seat);
-  } else if (state.newest_sent_at > state.host_heard_at) {
+    note_root(seat);
+  } else if (state.newest_sent_at > state.root_heard_at) {
     // A long path still carries packets after an edge above has failed. They count only from when
-    // the host sent them.
+    // the root sent them.
     judge(seat);
-    state.host_heard_at = state.newest_sent_at;
+    state.root_heard_at = state.newest_sent_at;
   }
 }
 
-void LivenessRules::note_host(Seat seat) {
+void LivenessRules::note_root(Seat seat) {
   SeatState& state = seats_[seat];
-  state.host_heard_at = call_.now;
-  state.has_joined = true;
+  state.root_heard_at = call_.now;
   if (!media_is_due(seat)) state.media_at = call_.now;
 }
 
@@ -90,9 +86,9 @@ void LivenessRules::tick() {
     const Member& member = call_.members[seat];
     if (!member.local || !member.live()) continue;
     SeatState& state = seats_[seat];
-    if (member.parent != kNoSeat || member.hosting != 0) state.parent_at = now;
+    if (member.parent != kNoSeat || member.reign) state.parent_at = now;
     if (now - std::min(state.media_at, state.parent_at) <= kRecently) continue;
-    if (fed_by_host(seat)) note_host(seat);
+    if (fed_by_root(seat)) note_root(seat);
     if (state.media_at == now) continue;
     if (is_excused(seat)) state.excused_at = now;
     judge(seat);
@@ -109,19 +105,19 @@ void LivenessRules::judge(Seat seat) {
   if (now - starved_since > kRecoveryLimit && state.orphaned_at <= starved_since) {
     state.orphaned_at = now;
     call_.violated(Violation::kOrphaned, seat,
-                   "is not cut off, yet has had no {} for 6 s (parent {}, host {}, {}{})",
+                   "is not cut off, yet has had no {} for 6 s (parent {}, root {}, {}{})",
                    state.media_at <= state.parent_at ? "media" : "parent",
-                   call_.name_of(member.parent), call_.name_of(call_.host()),
-                   state.has_joined ? "" : "never attached, ",
+                   call_.name_of(member.parent), call_.name_of(call_.root()),
+                   member.joined ? "" : "never attached, ",
                    member.disconnected ? "says disconnected" : "does not say so");
   }
-  const Time silent_since = std::max(state.host_heard_at, state.warned_until);
+  const Time silent_since = std::max(state.root_heard_at, state.warned_until);
   if (now - silent_since > kRecoveryLimit && !member.disconnected &&
       state.silent_at <= silent_since) {
     state.silent_at = now;
     call_.violated(Violation::kSilentFailure, seat,
-                   "has had nothing from a host for 6 s, and does not say so (parent {}, host {})",
-                   call_.name_of(member.parent), call_.name_of(call_.host()));
+                   "has had nothing from a root for 6 s, and does not say so (parent {}, root {})",
+                   call_.name_of(member.parent), call_.name_of(call_.root()));
   }
 }
 

@@ -14,14 +14,13 @@ class LivenessRules {
     passed_on_.emplace_back();
   }
   // A run began, or woke from a pause: time that it was not there is not held against it.
-  void on_live(Seat seat, bool new_run);
+  void on_live(Seat seat);
   void on_published(uint32_t floor) { spoke_at_[floor] = call_.now; }
   void on_media(Seat seat) {
     SeatState& state = seats_[seat];
     if (call_.now - state.media_at > kRecoveryLimit) [[unlikely]]
       judge(seat);
-    state.media_at = state.host_heard_at = call_.now;
-    state.has_joined = true;
+    state.media_at = state.root_heard_at = call_.now;
   }
   // A feed may come and go between two ticks.
   void on_feed(Seat seat, Generation generation);
@@ -36,13 +35,12 @@ class LivenessRules {
   struct SeatState {
     Time media_at;
     Time parent_at;
-    Time host_heard_at;
+    Time root_heard_at;
     Time excused_at;
-    Time newest_sent_at = kLongAgo;  // by a host, of what has come down edge by edge
+    Time newest_sent_at = kLongAgo;  // by a root, of what has come down edge by edge
     Time warned_until = kLongAgo;
     Time silent_at = kLongAgo;
     Time orphaned_at = kLongAgo;
-    bool has_joined = false;  // in this run
   };
 
   // A parent's `newest_sent_at`, as of its last datagram to one child.
@@ -53,8 +51,8 @@ class LivenessRules {
   };
 
   Time newest_from_parent(Seat seat, Generation generation) const;
-  void note_host(Seat seat);
-  bool fed_by_host(Seat seat) const;
+  void note_root(Seat seat);
+  bool fed_by_root(Seat seat) const;
   bool media_is_due(Seat seat) const;
   bool is_excused(Seat seat) const;
 

@@ -24,6 +24,12 @@ class LogRules {
   void on_refused(Seat seat, const Refused& refused);
   void finish();
 
+  // Whether another peer has applied an event that this one has yet to.
+  bool is_behind(Seat seat) const {
+    const SeatState& state = seats_[seat];
+    return !log_.empty() &&
+           state.last_index.value_or(state.highest_index.value_or(0)) < log_.rbegin()->first;
+  }
   // Whether `seat` has applied a mute or a kick of `speaker` that still stands.
   bool has_silenced(Seat seat, Seat speaker) const {
     const std::vector<uint8_t>& silenced = seats_[seat].silenced;

@@ -8,40 +8,22 @@ namespace {
 
 constexpr Duration kFlapWindow = 10s;
 
-template <class T>
-bool holds(const std::vector<T>& items, const T& item) {
-  return std::ranges::find(items, item) != items.end();
-}
-
-std::string text_of(const Generation& generation) {
-  return fmt::format("{}.{}", generation.incarnation, generation.counter);
-}
-
 }  // namespace
 
 void TreeRules::on_stopped(Seat seat) {
-  SeatState& state = seats_[seat];
-  state.freed_slots.insert(state.run.slots.begin(), state.run.slots.end());
-  state.run = {};
+  seats_[seat].run = {};
   call_.members[seat].parent = kNoSeat;
-  call_.members[seat].hosting = 0;
 }
 
 bool TreeRules::on_trace(Seat seat, const Trace& step) {
   const Edge edge{step.other, step.generation};
-  SeatState& state = seats_[seat];
+  RunState& run = seats_[seat].run;
   switch (step.kind) {
     case TraceKind::kAdmitted:
-      admit(seat, edge, step.term);
-      break;
-    case TraceKind::kFeedSent:
-      feed(seat, edge);
-      break;
-    case TraceKind::kOriginated:
-      originate(seat, step.term);
+      admit(seat, edge, step.epoch);
       break;
     case TraceKind::kAttemptBegan:
-      begin_attempt(seat, edge);
+      begin_attempt(seat, edge, step.lease);
       break;
     case TraceKind::kAttemptProbing:
       require_open(seat, edge, "probed");
@@ -49,32 +31,22 @@ bool TreeRules::on_trace(Seat seat, const Trace& step) {
     case TraceKind::kAttemptCommitting:
       require_open(seat, edge, "committed to");
       break;
+    case TraceKind::kAttemptRenewed:
+      if (require_open(seat, edge, "renewed its lease with")) {
+        run.attempts[edge] = end_of_lease(call_.now, step.lease);
+      }
+      break;
     case TraceKind::kAttemptAborted:
-      std::erase(state.run.attempts, edge);
+      run.attempts.erase(edge);
       break;
     case TraceKind::kSwapped:
       return swap(seat, edge, step.detail == 1);
     case TraceKind::kParentDropped:
       drop_parent(seat);
       break;
-    case TraceKind::kSlotGranted:
-      grant(seat, edge, step.detail);
-      break;
-    case TraceKind::kSlotFreed:
-      if (std::erase(state.run.slots, edge) > 0) state.freed_slots.insert(edge);
-      break;
-    case TraceKind::kHostBegan:
-      begin_hosting(seat, step.term);
-      break;
-    case TraceKind::kHostEnded:
-      if (call_.members[seat].hosting <= step.term) call_.members[seat].hosting = 0;
-      break;
-    case TraceKind::kVotersProposed:
-    case TraceKind::kVotersChanged:
-      change_voters(step);
-      break;
-    case TraceKind::kMayVote:
-      call_.members[seat].may_vote = true;
+    case TraceKind::kRootBegan:
+      run.last_parent = seat;
+      call_.members[seat].joined = true;
       break;
     default:
       break;
@@ -82,40 +54,51 @@ bool TreeRules::on_trace(Seat seat, const Trace& step) {
   return false;
 }
 
-void TreeRules::begin_attempt(Seat seat, const Edge& edge) {
+void TreeRules::begin_attempt(Seat seat, const Edge& edge, Duration lease) {
   SeatState& state = seats_[seat];
   if (edge.generation <= state.newest_begun) {
     call_.violated(Violation::kRevived, seat, "began an attempt with {} after using {}",
-                   describe(edge), text_of(state.newest_begun));
+                   describe(call_, edge), text_of(state.newest_begun));
   }
   state.newest_begun = std::max(state.newest_begun, edge.generation);
-  state.run.attempts.push_back(edge);
+  state.run.attempts[edge] = end_of_lease(call_.now, lease);
 }
 
-void TreeRules::require_open(Seat seat, const Edge& edge, std::string_view deed) {
+bool TreeRules::require_open(Seat seat, const Edge& edge, std::string_view deed) {
   const SeatState& state = seats_[seat];
-  if (!holds(state.run.attempts, edge)) {
+  if (!state.run.attempts.contains(edge)) {
     call_.violated(Violation::kRevived, seat, "{} {}, which is not an open attempt", deed,
-                   describe(edge));
-  } else if (edge.generation <= state.newest_swapped) {
-    call_.violated(Violation::kRevived, seat, "{} {}, which {} had superseded", deed,
-                   describe(edge), text_of(state.newest_swapped));
+                   describe(call_, edge));
+    return false;
   }
+  if (edge.generation <= state.newest_swapped) {
+    call_.violated(Violation::kRevived, seat, "{} {}, which {} had superseded", deed,
+                   describe(call_, edge), text_of(state.newest_swapped));
+    return false;
+  }
+  return true;
 }
 
 bool TreeRules::swap(Seat seat, const Edge& edge, bool rollback) {
-  require_open(seat, edge, "swapped to");
-  drop_parent(seat);
   SeatState& state = seats_[seat];
-  std::erase(state.run.attempts, edge);
+  // Only its own machine sees a peer's renewals.
+  if (require_open(seat, edge, "swapped to") && call_.members[seat].local &&
+      call_.now > state.run.attempts[edge]) {
+    call_.violated(Violation::kRevived, seat, "swapped to {}, {:.0f} ms after its lease",
+                   describe(call_, edge), to_ms(call_.now - state.run.attempts[edge]));
+  }
+  drop_parent(seat);
+  state.run.attempts.erase(edge);
   state.newest_swapped = std::max(state.newest_swapped, edge.generation);
   state.run.active = edge;
 
   Member& member = call_.members[seat];
+  member.joined = true;
   member.parent = call_.seat_of(edge.other);
   if (member.parent != kNoSeat) member.parent_run = call_.members[member.parent].run;
   if (call_.descends_from(seat, seat)) {
-    call_.violated(Violation::kLoop, seat, "swapped to its own descendant {}", describe(edge));
+    call_.violated(Violation::kLoop, seat, "swapped to its own descendant {}",
+                   describe(call_, edge));
   }
 
   const Seat previous = std::exchange(state.run.last_parent, member.parent);
@@ -138,99 +121,30 @@ void TreeRules::drop_parent(Seat seat) {
   seats_[seat].run.active = {};
 }
 
-void TreeRules::admit(Seat seat, const Edge& edge, Term term) {
+void TreeRules::admit(Seat seat, const Edge& edge, const Epoch& epoch) {
   RunState& run = seats_[seat].run;
   call_.members[seat].admitted_at = call_.now;
   if (edge.other != run.active.other) [[unlikely]] {
     call_.violated(Violation::kTwoParents, seat, "admitted from {} while its parent was {}",
-                   describe(edge), describe(run.active));
+                   describe(call_, edge), describe(call_, run.active));
   }
   if (edge.generation != run.active.generation) [[unlikely]] {
-    if (!holds(run.attempts, edge)) {
+    if (!run.attempts.contains(edge)) {
       call_.violated(Violation::kRevived, seat, "admitted from {}, a dead generation",
-                     describe(edge));
+                     describe(call_, edge));
     } else if (edge.other == run.active.other) {
       call_.violated(Violation::kTwoParents, seat, "admitted from {} before swapping to it",
-                     describe(edge));
+                     describe(call_, edge));
     }
   }
-  if (edge.generation < run.newest_admitted || term < run.newest_term) [[unlikely]] {
+  if (edge.generation < run.newest_admitted || epoch < run.newest_epoch) [[unlikely]] {
     call_.violated(Violation::kStaleForward, seat,
-                   "admitted from {} in term {}, after generation {} and term {}", describe(edge),
-                   term, text_of(run.newest_admitted), run.newest_term);
+                   "admitted from {} in epoch {}, after generation {} and epoch {}",
+                   describe(call_, edge), text_of(epoch), text_of(run.newest_admitted),
+                   text_of(run.newest_epoch));
   }
   run.newest_admitted = std::max(run.newest_admitted, edge.generation);
-  run.newest_term = std::max(run.newest_term, term);
-}
-
-void TreeRules::grant(Seat seat, const Edge& edge, uint64_t room) {
-  SeatState& state = seats_[seat];
-  if (holds(state.run.slots, edge)) return;
-  if (state.freed_slots.contains(edge)) {
-    call_.violated(Violation::kRevived, seat, "granted {} again after freeing it", describe(edge));
-  }
-  state.run.slots.push_back(edge);
-  room = std::min<uint64_t>(room, call_.truth.max_children);
-  if (state.run.slots.size() > room) {
-    call_.violated(Violation::kOverbooked, seat, "granted {} slot {} with room for {}",
-                   describe(edge), state.run.slots.size(), room);
-  }
-}
-
-void TreeRules::feed(Seat seat, const Edge& edge) {
-  if (holds(seats_[seat].run.slots, edge)) [[likely]]
-    return;
-  call_.violated(Violation::kRevived, seat, "fed {}, which holds no slot", describe(edge));
-}
-
-void TreeRules::begin_hosting(Seat seat, Term term) {
-  claim_term(seat, term);
-  call_.members[seat].hosting = term;
-  seats_[seat].run.last_parent = seat;
-  const Seat previous = std::exchange(last_host_, seat);
-  if (previous == kNoSeat || previous == seat) return;
-  if (call_.members[seat].local) ++call_.results.handoffs;
-  if (call_.measuring()) ++host_changes_;
-}
-
-void TreeRules::claim_term(Seat seat, Term term) {
-  const Seat host = hosts_.try_emplace(term, seat).first->second;
-  if (host == seat) return;
-  call_.violated(Violation::kTwoHosts, seat, "hosts term {}, and so does {}", term,
-                 call_.name_of(host));
-}
-
-void TreeRules::originate(Seat seat, Term term) {
-  call_.members[seat].originated_at = call_.now;
-  if (term == newest_originated_ && seat == newest_originator_) [[likely]]
-    return;
-  claim_term(seat, term);
-  if (term > newest_originated_) {
-    newest_originated_ = term;
-    newest_originator_ = seat;
-  } else if (term < newest_originated_) {
-    call_.violated(Violation::kTwoHosts, seat, "originated in term {} after {} began to in term {}",
-                   term, call_.name_of(newest_originator_), newest_originated_);
-  }
-}
-
-void TreeRules::change_voters(const Trace& step) {
-  const std::pair position{step.term, step.detail};
-  if (position < voters_position_) return;
-  const bool committed = step.kind == TraceKind::kVotersChanged;
-  if (position >= proposed_position_) {
-    proposed_position_ = position;
-    call_.proposed_voters.assign(step.voters.begin(), step.voters.end());
-  }
-  if (!committed) return;
-  voters_position_ = position;
-  call_.voters.assign(step.voters.begin(), step.voters.end());
-}
-
-std::string TreeRules::describe(const Edge& edge) const {
-  if (edge.other == kNobody) return "nobody";
-  return fmt::format("{} (generation {})", call_.name_of(call_.seat_of(edge.other)),
-                     text_of(edge.generation));
+  run.newest_epoch = std::max(run.newest_epoch, epoch);
 }
 
 }  // namespace lanternhall::check

@@ -16,7 +16,8 @@ void fields(T& value, auto& code) {
   } else if constexpr (std::is_same_v<Type, Paused>) {
     code(value.paused);
   } else if constexpr (std::is_same_v<Type, check::Access>) {
-    code(value.nat, value.offline, value.up_kbps, value.side);
+    code(value.nat, value.offline, value.up_kbps, value.side, value.household, value.address,
+         value.delay);
   } else if constexpr (std::is_same_v<Type, Struck>) {
     code(value.event, value.round, value.blow);
   } else if constexpr (std::is_same_v<Type, Request>) {
@@ -28,6 +29,8 @@ void fields(T& value, auto& code) {
          step.covers);
   } else if constexpr (std::is_same_v<Type, StateChanged>) {
     code(value.state);
+  } else if constexpr (std::is_same_v<Type, HostChanged>) {
+    code(value.name, value.term);
   } else if constexpr (std::is_same_v<Type, Applied>) {
     code(value.index, value.kind, value.from, value.target, value.text);
   } else if constexpr (std::is_same_v<Type, Acked>) {
@@ -42,7 +45,7 @@ void fields(T& value, auto& code) {
     code(value.captured, value.number, value.since_keyframe, value.part, value.parts, value.speaker,
          value.floor, value.kind);
   } else if constexpr (std::is_same_v<Type, check::Delivery>) {
-    code(value.speaker, value.stamp, value.bytes);
+    code(value.speaker, value.stamp, value.bytes, value.packet);
   } else if constexpr (std::is_same_v<Type, Tick>) {
     code(value.bytes_sent);
   } else if constexpr (std::is_same_v<Type, Unheard>) {

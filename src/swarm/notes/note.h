@@ -58,8 +58,8 @@ struct Lost {};
 
 using Fact =
     std::variant<Seated, Started, Leaving, Stopped, Paused, check::Access, Struck, Request, Step,
-                 StateChanged, Applied, Acked, Refused, JoinRefused, TookFloor, RendezvousUp,
-                 check::Stamp, check::Delivery, GotControl, Tick, Unheard, Lost>;
+                 StateChanged, HostChanged, Applied, Acked, Refused, JoinRefused, TookFloor,
+                 RendezvousUp, check::Stamp, check::Delivery, GotControl, Tick, Unheard, Lost>;
 
 struct Note {
   Time time;

@@ -1,0 +1,97 @@
+#include "check/base/topology.h"
+
+namespace lanternhall::check {
+namespace {
+
+// Peers that could meet for less than this may not have got round to it.
+constexpr Duration kTimeToMeet = 1s;
+
+// Splits seats into the parts that links join, through any number of members. A part is named by
+// its lowest seat.
+template <class Linked>
+std::vector<Seat> split_into_parts(Seat seats, Linked linked) {
+  std::vector<Seat> parts(seats, kNoSeat);
+  std::vector<Seat> pending;
+  for (Seat first = 0; first < seats; ++first) {
+    if (parts[first] != kNoSeat) continue;
+    parts[first] = first;
+    for (pending = {first}; !pending.empty();) {
+      const Seat from = pending.back();
+      pending.pop_back();
+      for (Seat other = first + 1; other < seats; ++other) {
+        if (parts[other] != kNoSeat || !linked(from, other)) continue;
+        parts[other] = first;
+        pending.push_back(other);
+      }
+    }
+  }
+  return parts;
+}
+
+}  // namespace
+
+void Topology::set_access(Seat seat, const Access& access) {
+  if (access.address != sites_[seat].access.address) forget_address_of(seat);
+  sites_[seat].access = access;
+  parts_.reset();
+}
+
+void Topology::set_awake(Seat seat, bool awake) {
+  sites_[seat].awake = awake;
+  parts_.reset();
+}
+
+void Topology::on_started(Seat seat) {
+  forget_address_of(seat);
+  for (Seat other = 0; other < seats(); ++other) unknown_[{seat, other}] = kNever;
+  parts_.reset();
+}
+
+void Topology::forget_address_of(Seat seat) {
+  for (Seat other = 0; other < seats(); ++other) unknown_[{other, seat}] = kNever;
+}
+
+void Topology::set_rendezvous_up(bool up) {
+  rendezvous_up_ = up;
+  parts_.reset();
+}
+
+bool Topology::reaches_rendezvous(Seat seat) const {
+  return rendezvous_up_ && sites_[seat].access.side == 0;
+}
+
+void Topology::tick(Time now) {
+  if (unknown_.empty()) return;
+  for (auto& [pair, since] : unknown_) {
+    since = can_find(pair.first, pair.second) ? std::min(since, now) : kNever;
+  }
+  // This joins no parts, so they stay valid.
+  std::erase_if(unknown_, [&](const auto& entry) { return entry.second <= now - kTimeToMeet; });
+}
+
+bool Topology::is_direct(Seat a, Seat b) const {
+  const Access& one = sites_[a].access;
+  const Access& other = sites_[b].access;
+  if (!sites_[a].awake || !sites_[b].awake) return false;
+  if (one.offline || other.offline || one.side != other.side) return false;
+  return one.nat == Nat::kNone || other.nat == Nat::kNone ||
+         (one.nat == Nat::kCone && other.nat == Nat::kCone) ||
+         (one.household != 0 && one.household == other.household);
+}
+
+// A NAT lets in only those whom its own peer has written to.
+bool Topology::can_write(Seat from, Seat to) const {
+  return !unknown_.contains({from, to}) &&
+         (sites_[to].access.nat == Nat::kNone || !unknown_.contains({to, from}));
+}
+
+const Topology::Parts& Topology::parts() const {
+  if (parts_ && parts_->joined.size() == seats()) return *parts_;
+  const auto direct = [&](Seat a, Seat b) { return is_direct(a, b); };
+  const auto known = [&](Seat a, Seat b) {
+    return is_direct(a, b) && (reaches_rendezvous(a) || can_write(a, b) || can_write(b, a));
+  };
+  return parts_.emplace(Parts{split_into_parts(seats(), direct), split_into_parts(seats(), known)});
+}
+
+}  // namespace lanternhall::check

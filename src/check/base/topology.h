@@ -1,0 +1,50 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "check/base/truth.h"
+
+namespace lanternhall::check {
+
+// Who has a two-way path to whom on the true network, direct or relayed, and who could also learn
+// the addresses to use it.
+class Topology {
+ public:
+  void add_seat() { sites_.emplace_back(); }
+  void set_access(Seat seat, const Access& access);
+  void set_awake(Seat seat, bool awake);
+  // A new run knows no address, and nobody knows that it is back.
+  void on_started(Seat seat);
+  void set_rendezvous_up(bool up);
+  void tick(Time now);
+
+  bool has_path(Seat from, Seat to) const { return parts().joined[from] == parts().joined[to]; }
+  bool can_find(Seat from, Seat to) const { return parts().found[from] == parts().found[to]; }
+  bool reaches_rendezvous(Seat seat) const;
+
+ private:
+  struct Site {
+    Access access;
+    bool awake = false;
+  };
+  struct Parts {
+    std::vector<Seat> joined;
+    std::vector<Seat> found;
+  };
+
+  Seat seats() const { return static_cast<Seat>(sites_.size()); }
+  const Parts& parts() const;
+  bool is_direct(Seat a, Seat b) const;
+  bool can_write(Seat from, Seat to) const;
+  void forget_address_of(Seat seat);
+
+  std::vector<Site> sites_;
+  bool rendezvous_up_ = true;
+  // Who lacks whose present address, and since when it could have learned it.
+  std::map<std::pair<Seat, Seat>, Time> unknown_;
+  mutable std::optional<Parts> parts_;
+};
+
+}  // namespace lanternhall::check

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <map>
+
+#include "check/base/call_state.h"
+#include "core/boundary/trace.h"
+
+namespace lanternhall::check {
+
+// Follows who hosts, who votes and who is a root, for two_hosts.
+class RoleRules {
+ public:
+  explicit RoleRules(CallState& call) : call_(call) {}
+
+  void on_stopped(Seat seat);
+  void on_trace(Seat seat, const Trace& step);
+  void tick();
+  uint64_t host_changes() const { return host_changes_; }
+  uint64_t root_changes() const { return root_changes_; }
+
+ private:
+  using Position = std::pair<Term, uint64_t>;
+  // Two roots that could be one.
+  struct Duel {
+    Time since;
+    Duration round_trip{};  // the longest since then
+    bool counted = false;
+  };
+
+  void begin_hosting(Seat seat, Term term);
+  void begin_as_root(Seat seat, const Epoch& epoch);
+  void claim(Seat seat, const Epoch& epoch);
+  void change_voters(const Trace& step);
+  void judge(Seat first, Seat second, Duel& duel);
+
+  CallState& call_;
+  std::map<Term, Seat> hosts_;
+  std::map<Epoch, std::pair<Seat, uint32_t>> roots_;  // with the run
+  std::map<std::pair<Seat, Seat>, Duel> duels_;
+  std::map<Position, std::vector<MemberId>> proposals_;
+  Position voters_position_;
+  Seat last_host_ = kNoSeat;
+  Seat last_root_ = kNoSeat;
+  uint64_t host_changes_ = 0;
+  uint64_t root_changes_ = 0;
+};
+
+}  // namespace lanternhall::check

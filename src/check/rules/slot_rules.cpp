@@ -1,0 +1,142 @@
+#include "check/rules/slot_rules.h"
+
+#include <utility>
+
+namespace lanternhall::check {
+namespace {
+
+template <class Held>
+Held* find(std::vector<Held>& held, const Edge& edge) {
+  const auto found = std::ranges::find(held, edge, &Held::edge);
+  return found == held.end() ? nullptr : &*found;
+}
+
+}  // namespace
+
+void SlotRules::on_stopped(Seat seat) {
+  SeatState& state = seats_[seat];
+  for (const Slot& slot : std::exchange(state.slots, {})) state.ended.insert(slot.edge);
+  for (const Grant& grant : std::exchange(state.grants, {})) state.ended.insert(grant.edge);
+  state.claimable = {};
+}
+
+template <class Held>
+Held* SlotRules::use(Seat seat, std::vector<Held>& held, const Edge& edge, std::string_view deed) {
+  Held* found = find(held, edge);
+  if (found == nullptr) [[unlikely]] {
+    call_.violated(Violation::kRevived, seat, "{} {}, which it does not hold", deed,
+                   describe(call_, edge));
+  } else if (call_.now > found->expires) [[unlikely]] {
+    call_.violated(Violation::kRevived, seat, "{} {}, {:.0f} ms after its lease", deed,
+                   describe(call_, edge), to_ms(call_.now - found->expires));
+  }
+  return found;
+}
+
+void SlotRules::on_trace(Seat seat, const Trace& step) {
+  const Edge edge{step.other, step.generation};
+  SeatState& state = seats_[seat];
+  switch (step.kind) {
+    case TraceKind::kFeedSent:
+      use(seat, state.slots, edge, "fed the slot of");
+      break;
+    case TraceKind::kStandbySent:
+      use(seat, state.grants, edge, "sent under the standby grant of");
+      break;
+    case TraceKind::kSlotGranted:
+      grant_slot(seat, edge, step);
+      break;
+    case TraceKind::kSlotRenewed:
+      if (Slot* slot = use(seat, state.slots, edge, "renewed the slot of")) {
+        slot->expires = end_of_lease(call_.now, step.lease);
+      }
+      break;
+    case TraceKind::kSlotFreed:
+      if (std::erase_if(state.slots, [&](const Slot& slot) { return slot.edge == edge; }) > 0) {
+        state.ended.insert(edge);
+      }
+      break;
+    case TraceKind::kStandbyGranted:
+      grant_standby(seat, edge, step);
+      break;
+    case TraceKind::kStandbyFreed:
+      free_standby(seat, edge);
+      break;
+    default:
+      break;
+  }
+}
+
+void SlotRules::grant_slot(Seat seat, const Edge& edge, const Trace& step) {
+  SeatState& state = seats_[seat];
+  if (find(state.slots, edge) != nullptr) return;
+  const bool claims = state.claimable == edge && call_.now <= state.claimable_until;
+  if (claims) state.claimable = {};
+  if (state.ended.contains(edge) && !claims) {
+    call_.violated(Violation::kRevived, seat, "granted {} again after it had ended",
+                   describe(call_, edge));
+  }
+  state.slots.push_back({edge, end_of_lease(call_.now, step.lease)});
+  // The room stated with a slot may be that for video, which standby grants do not take.
+  const size_t standby = most_standing_by(seat);
+  if (state.slots.size() > step.detail || state.slots.size() + standby > call_.truth.max_children) {
+    call_.violated(Violation::kOverbooked, seat,
+                   "granted {} slot {} beside {} standby grants, with room for {} and a cap of {}",
+                   describe(call_, edge), state.slots.size(), standby, step.detail,
+                   call_.truth.max_children);
+  }
+}
+
+void SlotRules::grant_standby(Seat seat, const Edge& edge, const Trace& step) {
+  SeatState& state = seats_[seat];
+  const Grant granted{edge, end_of_lease(call_.now, step.lease), step.covers};
+  if (find(state.grants, edge) != nullptr) {
+    Grant* renewed = use(seat, state.grants, edge, "renewed the standby grant of");
+    if (std::exchange(*renewed, granted).covers == step.covers) return;
+  } else {
+    if (state.ended.contains(edge)) {
+      call_.violated(Violation::kRevived, seat, "stood by for {} again after it had ended",
+                     describe(call_, edge));
+    }
+    state.grants.push_back(granted);
+  }
+  const size_t standby = standing_by(seat, step.covers);
+  const uint64_t room = std::min<uint64_t>(step.detail, call_.truth.max_children);
+  if (state.slots.size() + standby > room) {
+    call_.violated(
+        Violation::kOverbooked, seat,
+        "stood by for {}, as for {} children of {} in all, beside {} slots in room for {}",
+        describe(call_, edge), standby, call_.name_of(call_.seat_of(step.covers)),
+        state.slots.size(), room);
+  }
+}
+
+void SlotRules::free_standby(Seat seat, const Edge& edge) {
+  SeatState& state = seats_[seat];
+  const Grant* grant = find(state.grants, edge);
+  if (grant == nullptr) return;
+  state.claimable = edge;
+  state.claimable_until = std::min(call_.now, grant->expires);
+  state.ended.insert(edge);
+  std::erase_if(state.grants, [&](const Grant& other) { return other.edge == edge; });
+}
+
+// A child that also holds a slot here will never need both.
+size_t SlotRules::standing_by(Seat seat, MemberId covered) const {
+  const SeatState& state = seats_[seat];
+  return std::ranges::count_if(state.grants, [&](const Grant& grant) {
+    const auto same_child = [&](const Slot& slot) { return slot.edge.other == grant.edge.other; };
+    return grant.covers == covered && call_.now < grant.expires &&
+           std::ranges::none_of(state.slots, same_child);
+  });
+}
+
+size_t SlotRules::most_standing_by(Seat seat) const {
+  size_t most = 0;
+  for (const Grant& grant : seats_[seat].grants) {
+    most = std::max(most, standing_by(seat, grant.covers));
+  }
+  return most;
+}
+
+}  // namespace lanternhall::check

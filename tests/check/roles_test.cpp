@@ -1,0 +1,126 @@
+#include "check/scripted_call.h"
+
+namespace lanternhall::check {
+namespace {
+
+using enum TraceKind;
+
+class Roles : public ScriptedCall {
+ protected:
+  void take_over(Seat seat, Term term) {
+    observer.on_trace(now, seat, {.kind = kParentDropped});
+    trace_term(seat, kRootBegan, roots[seat] = term);
+  }
+  void kill(Seat seat) {
+    observer.struck(now, 0, seat, Blow::kRemoves);
+    observer.stopped(now, seat);
+    starved.insert(seat);
+  }
+  // The speaker's media flows on under p1, though nobody hosts.
+  void lose_host() {
+    observer.floor_passed(now, 0, speaker = 4);
+    kill(0);
+    take_over(1, 2);
+    attach(2, 1, 2);
+  }
+  void all_say(PeerState state) {
+    for (Seat seat = 1; seat < kSeats; ++seat) say(seat, state);
+  }
+  void play_fed(Duration length) {
+    for (const Time end = now + length; now < end; play(100ms)) admit(4, 1, 1, 2);
+  }
+  const EventResults& event() const { return results.events.at(0); }
+};
+
+TEST_F(Roles, AnEpochHasOneRootAndOneRun) {
+  take_over(1, 2);
+  EXPECT_EQ(violations(), Counts{});
+  take_over(2, 2);
+  restart(1, Disk::kOld);
+  take_over(1, 2);
+  EXPECT_EQ(violations(), (Counts{{"two_hosts", 2}}));
+}
+
+TEST_F(Roles, TwoRootsHaveThreeSecondsAndTenRoundTrips) {
+  observer.set_access(now, 2, {.up_kbps = 10'000, .delay = 50ms});
+  take_over(2, 2);
+  play(4s);
+  EXPECT_EQ(violations(), Counts{});
+  play(1s);
+  EXPECT_EQ(violations(), (Counts{{"two_hosts", 1}}));
+}
+
+TEST_F(Roles, TwoRootsMayLastWhileTheyHaveNoPath) {
+  isolate(2);
+  say(2, PeerState::kDisconnected);
+  take_over(2, 2);
+  play(10s);
+  observer.set_access(now, 2, {.up_kbps = 10'000});
+  play(3s);
+  EXPECT_EQ(violations(), Counts{});
+  play(300ms);
+  EXPECT_EQ(violations(), (Counts{{"two_hosts", 1}}));
+}
+
+TEST_F(Roles, TwoRootsMayLastWhileNeitherSideCanLearnTheOthersAddress) {
+  observer.set_rendezvous_up(now, false);
+  for (Seat seat = 0; seat < kSeats; ++seat) {
+    observer.set_access(now, seat, {.nat = Nat::kCone, .up_kbps = 10'000, .address = seat == 2});
+  }
+  take_over(2, 2);
+  play(5s);
+  EXPECT_EQ(violations(), Counts{});
+  observer.set_access(now, 3, {.up_kbps = 10'000});
+  play(3300ms);
+  EXPECT_EQ(violations(), (Counts{{"two_hosts", 1}}));
+}
+
+TEST_F(Roles, TwoRootsMayLastWhileOneTreeHasNoRoom) {
+  for (Seat seat = 0; seat < kSeats; ++seat) {
+    observer.set_access(now, seat, {.up_kbps = seat < 3 ? 50U : 20U});
+  }
+  take_over(2, 2);
+  play(5s);
+  EXPECT_EQ(violations(), Counts{});
+}
+
+TEST_F(Roles, TakingOverAndGivingBackAreTwoChangesAndRaisingIsNone) {
+  take_over(0, 2);
+  take_over(1, 3);
+  take_over(0, 4);
+  trace_term(1, kRootEnded, 3);
+  roots.erase(1);
+  attach(1, 0, 2);
+  finish();
+  EXPECT_EQ(results.root_changes, 2);
+  EXPECT_EQ(results.host_changes, 0);
+  EXPECT_EQ(violations(), Counts{});
+}
+
+TEST_F(Roles, ANewHostWithinSixSecondsIsOnlyMeasured) {
+  lose_host();
+  play_fed(5900ms);
+  begin_hosting(1, 2);
+  play_fed(15s);
+  finish();
+  EXPECT_EQ(violations(), Counts{});
+  EXPECT_EQ(event().hostless_us.count(), 1);
+  EXPECT_EQ(event().hostless_us.max, 5'900'000);
+  EXPECT_EQ(event().alive, 4);
+  EXPECT_EQ(event().hostless, 0);
+  EXPECT_EQ(event().without_media, 0);
+}
+
+TEST_F(Roles, PeersLeftWithoutMediaAreCountedSixSecondsOn) {
+  kill(1);
+  attach(4, 0, 2);
+  starved.insert(3);
+  finish();
+  EXPECT_EQ(event().alive, 2);
+  EXPECT_EQ(event().without_media, 1);
+  EXPECT_EQ(event().hostless, 0);
+  EXPECT_EQ(event().hostless_us.count(), 0);
+}
+
+}  // namespace
+}  // namespace lanternhall::check
