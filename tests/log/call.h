@@ -97,6 +97,7 @@ class Call {
   Network network;
   Duration quickest_write = 1ms;
   Duration slowest_write = 10ms;
+  bool rendezvous_is_up = true;
   Witness witness;
   size_t datagrams = 0;
 

@@ -68,6 +68,97 @@ TEST(Council, ALostVoterIsReplacedWithinTwoSeconds) {
   EXPECT_THAT(call.voters(), SizeIs(5));
 }
 
+TEST(Council, AGuestOfThreeWhoReturnsAsTheHostDiesStillHasItsVote) {
+  for (const Duration away : {2s, 10s, 25s}) {
+    Call call;
+    call.gather(3);
+    call.isolate(call[1]);
+    call[0].chat("while you were away");
+    call.run_for(away);
+    call[0].kill();
+    call.heal();
+
+    ASSERT_TRUE(call.converges(3s)) << call.describe();
+    EXPECT_THAT(call[1].chats(), ElementsAre("while you were away"));
+  }
+}
+
+TEST(Council, AOneWayCutTakesNoSeatAway) {
+  Call call;
+  call.gather(7);
+  Node& host = *call.host();
+  Node& heir = call.heir();
+  const Node& third = call.node(host.log().succession()[1]);
+  call.lose([&](const Datagram& sent) {
+    return &sent.from != &host && &sent.from != &heir && &sent.from != &third;
+  });
+  call.run_for(10s);
+  host.kill();
+  heir.start();
+  call.heal();
+
+  EXPECT_TRUE(call.converges(3s)) << call.describe();
+}
+
+TEST(Council, TheSeatOfOneWhoIsGoneForGoodGoesInTheEnd) {
+  Call call;
+  call.gather(5);
+  call[3].kill();
+  call[4].kill();
+  call.run_for(35s);
+  call[0].kill();
+
+  EXPECT_TRUE(call.converges(3s)) << call.describe();
+}
+
+TEST(Council, MembersCanLeaveWhileAVoterIsAbsent) {
+  for (const size_t leaver : {0, 1}) {
+    Call call;
+    call.gather(3);
+    call[2].kill();
+    call.run_for(2s);
+    leave(call[leaver]);
+    call.run_for(3s);
+
+    EXPECT_EQ(call[1 - leaver].log().roster().find(call[leaver].id()), nullptr) << leaver;
+    call.add();
+    EXPECT_TRUE(call.converges()) << call.describe();
+  }
+}
+
+TEST(Council, TheHostsRoleFollowsARootThatLasts) {
+  Call call;
+  call.gather(8);
+  Node& first = *call.host();
+  Node& root = call.non_voter();
+  const auto follow = [&](const Node& whom) {
+    for (const auto& node : call.nodes()) {
+      node->input([&](ControlLog& log) { log.follow_root(whom.id()); });
+    }
+  };
+  follow(root);
+  call.run_for(500ms);
+  follow(first);
+  call.run_for(5s);
+  EXPECT_EQ(call.witness.hosts(), 1U);
+
+  follow(root);
+  EXPECT_TRUE(call.run_until([&] { return call.host() == &root; }, 3s));
+}
+
+TEST(Council, AHostThatCannotAcknowledgeCountsAsNone) {
+  for (const size_t size : {2, 7}) {
+    Call call;
+    call.gather(size);
+    for (const auto& node : call.nodes()) EXPECT_LT(node->hostless_for(), 3s);
+    Node& host = *call.host();
+    call.lose([&](const Datagram& sent) { return &sent.from != &host; });
+    call.run_for(5100ms);
+
+    for (const auto& node : call.nodes()) EXPECT_GT(node->hostless_for(), 5s) << node->name();
+  }
+}
+
 TEST(Council, ACutOffVoterDeposesNobody) {
   Call call;
   call.gather(5);
@@ -189,6 +280,7 @@ TEST(Council, TwoStaleDisksGiveWayToTheHostThatHoldsANewerLog) {
     call[0].input([](ControlLog& log) { log.commit_transfer(); });
     call.run_for(1s);
     ASSERT_EQ(call.host(), &call[2]);
+    call[1].listed = false;
     for (const auto& node : call.nodes()) node->kill();
     call[0].disk = earlier;
     call.lose([&](const Datagram& sent) { return &sent.from != &call[0] && &sent.to != &call[0]; });
@@ -217,7 +309,7 @@ TEST(Council, AHostOfTwoLearnsWhyItWaitsThoughItsOldDiskNamesThreeVoters) {
   Call call;
   call.gather(3);
   const StoredState earlier = call[0].disk;
-  call[2].kill();
+  leave(call[2]);
   call.run_for(3s);
   ASSERT_EQ(call[1].stored().council().size(), 2U);
   call[0].kill();
@@ -310,15 +402,16 @@ TEST(Messages, EveryTruncatedOneIsCountedAndChangesNothing) {
   call.add("m1");
   call[4].chat("hello");
   call.gather(5);
-  ASSERT_THAT(samples, SizeIs(static_cast<size_t>(MessageType::kSubmit) + 1));
 
   const auto add_sample = [&](const auto& body) {
     Message message(Channel::kLog);
-    Encoder{message}(body.kType, body);
+    Encoder{message}(body.kType, body, control::HistoryId{0});
     samples[message.written()[0]] = {message.written().begin(), message.written().end()};
   };
   add_sample(control::Fetch{});
   add_sample(control::Fetched{});
+  add_sample(control::Ancestry{});
+  ASSERT_THAT(samples, SizeIs(static_cast<size_t>(MessageType::kAncestry) + 1));
 
   size_t sent = 0;
   for (auto& [type, message] : samples) {

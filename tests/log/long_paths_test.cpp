@@ -20,7 +20,7 @@ class LongPaths : public testing::Test {
   // As if it had been on its way for a long time.
   static void deliver(const Node& from, Node& to, const auto& body) {
     Message message(Channel::kLog);
-    Encoder{message}(body.kType, body);
+    Encoder{message}(body.kType, body, control::HistoryId{0});
     to.receive(from.run(), to.run().boot, {message.written().begin(), message.written().end()});
   }
 

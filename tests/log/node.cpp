@@ -38,7 +38,8 @@ void Node::start(bool creates_call) {
   PeerConfig config{.suite = &cheap_suite(),
                     .creates_call = creates_call,
                     .name = name_,
-                    .max_children = self_.profile.max_children};
+                    .max_children = self_.profile.max_children,
+                    .wall_clock = call_.now().time_since_epoch()};
   Writer(config.entropy).fixed(self_.boot);
   context_ = std::make_unique<Context>(
       Context{std::move(config), *this, local_time(), Random(call_.random.next())});
@@ -162,6 +163,15 @@ bool Node::send(MemberId to, const Message& message) {
 const Contact* Node::find(MemberId member) const {
   const auto found = std::ranges::find(contacts_, member, &Contact::id);
   return found == contacts_.end() ? nullptr : &*found;
+}
+
+std::optional<std::vector<MemberId>> Node::listed_members() {
+  if (!call_.rendezvous_is_up) return std::nullopt;
+  std::vector<MemberId> listed;
+  for (const auto& other : call_.nodes()) {
+    if (other.get() != this && other->running() && other->listed) listed.push_back(other->id());
+  }
+  return listed;
 }
 
 void Node::write(DiskWrite write) {

@@ -32,6 +32,7 @@ class Node final : private Driver, private Transport {
   bool running() const { return log_ && log_->standing() <= Standing::kMember; }
   bool paused() const;
   bool may_originate();
+  Duration hostless_for() const { return local_time() - log_->hosted_at(); }
   const ControlLog& log() const { return *log_; }
   MemberId id() const { return self_.id; }
   control::Seat run() const { return {self_.id, self_.boot}; }
@@ -44,6 +45,7 @@ class Node final : private Driver, private Transport {
 
   StoredState disk;
   bool disk_full = false;
+  bool listed = true;  // at the rendezvous, while it runs
   bool signs_wrongly = false;
   bool was_lone_voter = false;
   std::set<Term> terms_led;  // by any of its runs, whatever its disk says
@@ -79,6 +81,7 @@ class Node final : private Driver, private Transport {
   Time clear_at(MemberId, Priority) const override { return kLongAgo; }
   void sample_round_trip(MemberId, Duration) override {}
   void advertise_uplink(uint32_t) override {}
+  std::optional<std::vector<MemberId>> listed_members() override;
   void forget(MemberId) override {}
   void ban(MemberId member) override { told.banned.push_back(member); }
   void replace_secret(const Secret&) override {}

@@ -2,7 +2,7 @@
 
 #include <sstream>
 
-#include "core/log/messages.h"
+#include "core/log/election_messages.h"
 
 namespace lanternhall::log_test {
 namespace {
@@ -55,6 +55,8 @@ std::string spell(ByteView message) {
       return spell_as<Ballot>("ballot", in);
     case MessageType::kVote:
       return spell_as<Vote>("vote", in);
+    case MessageType::kAncestry:
+      return "Ancestry";
     case MessageType::kKnock:
       return spell_as<Knock>("knock", in);
     case MessageType::kDirections:

@@ -58,6 +58,7 @@ class Recorder final : public Driver, public Transport {
   std::span<const Contact> contacts() const override { return others; }
   void sample_round_trip(MemberId, Duration) override {}
   void advertise_uplink(uint32_t) override {}
+  std::optional<std::vector<MemberId>> listed_members() override { return std::nullopt; }
   void forget(MemberId) override {}
   void ban(MemberId) override {}
   void replace_secret(const Secret&) override {}

@@ -1,3 +1,4 @@
+#include "core/rendezvous/protocol.h"
 #include "support/story.h"
 
 // Promise 2 when the host's only companion fails, so that one disk is all that is left.
@@ -77,11 +78,13 @@ TEST_P(CallOfTwo, NorWhileANewcomerHasNoCopyYet) {
 TEST_P(CallOfTwo, SettingTheHostsDiskBackUnseenLosesNothingThatWasAcknowledged) {
   lose_a_newcomer_before_it_has_a_copy();
   call.kill("ada", DiskFate::kOld);
+  call.run_for(rendezvous::kAnchorLifetime);  // they would wait for cy, who is still listed
   expect_resumption(call, {"back"});
 }
 
 TEST_P(CallOfTwo, ARestartedHostStillKnowsThatItHoldsTheOnlyCopy) {
   call.kill("ada");
+  call.run_for(rendezvous::kAnchorLifetime);
   call.restart("ada");
   EXPECT_EQ(call.await(call.chat("ada", "again"), 10s), Answer::kNone);
   EXPECT_THAT(call.chats("ada"), testing::IsEmpty());
@@ -309,6 +312,7 @@ class LeftAlone : public testing::TestWithParam<bool> {
 
 TEST_P(LeftAlone, TheHostAnswersByItselfEvenAfterARestart) {
   call.kill("ada");
+  call.run_for(rendezvous::kAnchorLifetime);
   call.restart("ada");
   EXPECT_EQ(call.await(call.chat("ada", "still alone"), 5s), Answer::kAcked);
 }

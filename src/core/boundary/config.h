@@ -5,6 +5,7 @@
 
 #include "core/base/address.h"
 #include "core/base/ids.h"
+#include "core/base/time.h"
 
 namespace lanternhall {
 
@@ -24,6 +25,7 @@ struct PeerConfig {
   std::string region;        // empty: derived from the public address
   uint32_t uplink_kbps = 0;  // only a claim; 0: unknown
   uint32_t max_children = 8;
+  Duration wall_clock{};  // Unix time at the start. It only orders histories that have forked
 };
 
 }  // namespace lanternhall

@@ -44,6 +44,7 @@ enum class TraceKind : uint8_t {
   kStandbyGranted,  // other, generation, lease, covers; detail: the room for audio. Also a renewal
   kStandbyFreed,    // other, generation. If the child has claimed it, kSlotGranted comes next
   kStandbySent,     // other, generation, epoch: a pulse or audio, under a grant and not a slot
+  kHistoryBegan,    // term; detail: its id. Traced by its first host, before kElected
 };
 
 enum class AttemptKind : uint8_t { kPlanned, kRepair, kStandby };

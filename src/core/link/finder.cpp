@@ -8,6 +8,7 @@ namespace {
 static_assert(Identity::kMaxNoteBytes <= rendezvous::kMaxNoteBytes);
 
 constexpr Duration kFindingHoldsFor = 10s;
+constexpr Duration kListWantedFor = 1s;
 constexpr size_t kAnchorsAndUnderstudies = 2 * rendezvous::kAnchorsPerCall;
 
 // The host is the member that a newcomer needs, and the one whose death is noticed at once. Anyone
@@ -28,7 +29,8 @@ Finder::Finder(Context& context, Identity& identity, Directory& directory, Couri
       paths_(paths),
       client_(context, identity.call()),
       role_{.anchor = context.config.creates_call, .seeking = true},
-      seen_at_(context.config.rendezvous.size()) {
+      seen_at_(context.config.rendezvous.size()),
+      listed_(seen_at_.size()) {
   client_.set_role(role_);
 }
 
@@ -62,7 +64,7 @@ void Finder::check_on_open_anchors() {
 }
 
 void Finder::review_role(bool alone, bool settled) {
-  role_.seeking = alone;
+  role_.seeking = alone || context_.now - list_wanted_at_ < kListWantedFor;
   // Members behind symmetric NATs can find nobody else, so this one does not wait to be sure.
   const bool only_door =
       identity_.details().profile.nat == Nat::kOpen && !directory_.knows_open_member();
@@ -91,7 +93,12 @@ std::optional<Whereabouts::Sighting> Finder::on_reply(ByteView datagram) {
     ++context_.counters.replayed_dropped;
     return std::nullopt;
   }
-  for (const auto& entry : std::span(reply->entries).first(reply->count)) meet(entry, false);
+  listed_[*server].clear();
+  for (const auto& entry : std::span(reply->entries).first(reply->count)) {
+    if (const MemberId member = meet(entry, false); member != kNobody) {
+      listed_[*server].push_back(member);
+    }
+  }
   return Whereabouts::Sighting{context_.config.rendezvous[*server], reply->seen_at,
                                std::exchange(seen_at_[*server], reply->seen_at)};
 }
@@ -107,18 +114,36 @@ void Finder::on_introduction(ByteView datagram) {
   }
 }
 
-void Finder::meet(const rendezvous::Entry& entry, bool it_is_looking) {
+MemberId Finder::meet(const rendezvous::Entry& entry, bool it_is_looking) {
   const std::optional<Card> card = identity_.read_note(entry.note);
   Link* link = card ? directory_.enter(*card) : nullptr;
-  if (!card || link == nullptr) return;
-  // This also opens the NAT, so that it is told again if the notice comes too early.
-  if (link->stage == Stage::kBanned) return courier_.tell_banned(*link, {entry.address});
+  if (!card || link == nullptr) return kNobody;
+  if (link->stage == Stage::kBanned) {
+    // This also opens the NAT, so that it is told again if the notice comes too early.
+    courier_.tell_banned(*link, {entry.address});
+    return kNobody;
+  }
   found_member_at_ = context_.now;
   found_symmetric_ = card->details.profile.nat == Nat::kSymmetric;
   directory_.update(*link, card->details);
-  if (directory_.in_touch(*link) && !it_is_looking && !role_.seeking) return;
-  link->hint = entry.address;
-  paths_.search(*link);
+  if (!directory_.in_touch(*link) || it_is_looking || role_.seeking) {
+    link->hint = entry.address;
+    paths_.search(*link);
+  }
+  return link->id;
+}
+
+std::optional<std::vector<MemberId>> Finder::listed_members() {
+  list_wanted_at_ = context_.now;
+  role_.seeking = true;
+  client_.set_role(role_);
+  if (!client_.any_server_answers()) return std::nullopt;
+  std::vector<MemberId> members;
+  for (size_t server = 0; server < listed_.size(); ++server) {
+    if (!client_.answers(server)) continue;
+    members.insert(members.end(), listed_[server].begin(), listed_[server].end());
+  }
+  return members;
 }
 
 std::string_view Finder::why_alone() const {

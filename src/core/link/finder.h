@@ -25,12 +25,15 @@ class Finder {
   std::optional<Whereabouts::Sighting> on_reply(ByteView datagram);
   void on_introduction(ByteView datagram);
 
+  // Nothing while no server answers. Asking has the servers called often for a while.
+  std::optional<std::vector<MemberId>> listed_members();
   std::string_view why_alone() const;
 
  private:
   bool is_better_anchor(const Contact& contact) const;
   void check_on_open_anchors();
-  void meet(const rendezvous::Entry& entry, bool it_is_looking);
+  // kNobody if the entry is not of another member who may be in the call.
+  MemberId meet(const rendezvous::Entry& entry, bool it_is_looking);
 
   Context& context_;
   Identity& identity_;
@@ -39,7 +42,9 @@ class Finder {
   Paths& paths_;
   RendezvousClient client_;
   RendezvousClient::Role role_;
-  std::vector<Address> seen_at_;  // by each server
+  std::vector<Address> seen_at_;               // by each server
+  std::vector<std::vector<MemberId>> listed_;  // likewise
+  Time list_wanted_at_ = kLongAgo;
   MemberId host_ = kNobody;
   Time found_member_at_ = kLongAgo;
   bool found_symmetric_ = false;

@@ -30,6 +30,9 @@ class Links final : public Transport {
   std::span<const Contact> contacts() const override;
   void sample_round_trip(MemberId member, Duration round_trip) override;
   void advertise_uplink(uint32_t kbps) override;
+  std::optional<std::vector<MemberId>> listed_members() override {
+    return finder_.listed_members();
+  }
   void forget(MemberId member) override;
   void ban(MemberId member) override;
   void replace_secret(const Secret& call_secret) override;

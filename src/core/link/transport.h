@@ -1,7 +1,9 @@
 #pragma once
 
 #include <array>
+#include <optional>
 #include <span>
+#include <vector>
 
 #include "core/base/ids.h"
 #include "core/base/time.h"
@@ -102,6 +104,10 @@ class Transport {
   // For parts whose own traffic measures the path more often than keepalives do.
   virtual void sample_round_trip(MemberId member, Duration round_trip) = 0;
   virtual void advertise_uplink(uint32_t kbps) = 0;
+
+  // The other members whom the rendezvous lists, or nothing while it does not answer. The list is
+  // kept fresh only while this is called often.
+  virtual std::optional<std::vector<MemberId>> listed_members() = 0;
 
   // The member has left. It may come back.
   virtual void forget(MemberId member) = 0;

@@ -16,7 +16,8 @@ constexpr Duration kOverslept = 5s;
 ControlLog::ControlLog(Context& context, Transport& transport, const StoredState& stored)
     : replica_(context, transport, stored),
       follower_(replica_),
-      election_(replica_),
+      histories_(replica_),
+      election_(replica_, histories_),
       joiner_(replica_),
       outbox_(replica_),
       secret_(context.config.call_secret) {
@@ -31,7 +32,7 @@ void ControlLog::start() {
     store.set_vote(store.term() + 1, replica_.id());
     Mandate mandate;
     mandate.council.push_back(replica_.seat());
-    leader_ = std::make_unique<Leader>(replica_, std::move(mandate));
+    lead(std::move(mandate));
   }
 }
 
@@ -39,6 +40,8 @@ void ControlLog::on_message(const Contact& from, Reader& body) {
   if (!started_) settle();
   if (stopped()) return;
   switch (body.fixed<MessageType>()) {
+    case MessageType::kAncestry:
+      return receive<Ancestry>(from, body);
     case MessageType::kAppend:
       return receive<Append>(from, body);
     case MessageType::kAppendReply:
@@ -68,6 +71,10 @@ void ControlLog::on_message(const Contact& from, Reader& body) {
 template <class Body>
 void ControlLog::receive(const Contact& from, Reader& in) {
   const auto body = read_as<Body>(in);
+  const HistoryId history = in.varint();
+  if (in.ok() && history != replica_.store.lineage().id() && !std::is_same_v<Body, Ancestry>) {
+    return histories_.on_stranger(from.id);
+  }
   if (!in.ok() || !handle(from, body)) in.fail();
   settle();
 }
@@ -94,24 +101,6 @@ bool ControlLog::handle(const Contact& from, const AppendReply& reply) {
   replica_.sample_round_trip(from.id, reply.stamp);
   adopt_term(reply.term);
   if (leader_ && reply.term == leader_->term()) leader_->on_reply(from, reply);
-  return true;
-}
-
-bool ControlLog::handle(const Contact& from, const Suspicion& suspicion) {
-  if (!leader_) election_.on_suspicion(from, suspicion);
-  return true;
-}
-
-bool ControlLog::handle(const Contact& from, const Ballot& ballot) {
-  adopt_term(ballot.term);
-  election_.on_ballot(from, ballot);
-  return true;
-}
-
-bool ControlLog::handle(const Contact& from, const Vote& vote) {
-  replica_.sample_round_trip(from.id, vote.stamp);
-  adopt_term(vote.term);
-  election_.on_vote(from, vote);
   return true;
 }
 
@@ -205,14 +194,6 @@ void ControlLog::note_term(Term term) {
   alarm_.no_later_than(replica_.now());
 }
 
-MemberId ControlLog::best_successor(const Preference& preference) const {
-  return leader_ ? leader_->seating().best_successor(preference) : kNobody;
-}
-
-bool ControlLog::outclassed_by(MemberId member) const {
-  return leader_ && leader_->seating().outclassed_by(member);
-}
-
 bool ControlLog::silences(MemberId member) const {
   if (roster().silenced(member) || replica_.second_copy.keeps_muted(member)) return true;
   const Member* known = hosting() ? roster().find(member) : nullptr;
@@ -225,58 +206,6 @@ bool ControlLog::silences(MemberId member) const {
     if (silencing && entry.name == known->name) return true;
   }
   return false;
-}
-
-bool ControlLog::must_hand_over() const { return leader_ && leader_->must_hand_over(); }
-
-void ControlLog::prepare_transfer(MemberId to) {
-  if (leader_) leader_->prepare_transfer(to);
-  settle();
-}
-
-bool ControlLog::transfer_prepared() const { return leader_ && leader_->transfer_prepared(); }
-
-void ControlLog::commit_transfer() {
-  if (leader_) leader_->commit_transfer();
-  settle();
-}
-
-void ControlLog::abort_transfer() {
-  if (transferring_) {
-    roll_back();
-  } else if (leader_) {
-    leader_->prepare_transfer(kNobody);
-  }
-  settle();
-}
-
-void ControlLog::adopt_term(Term term) {
-  if (term <= replica_.store.term()) return;
-  if (leader_) step_down();
-  replica_.store.set_vote(term, kNobody);
-  replica_.leader = kNobody;
-}
-
-// Media may go on under what is left of the lease, which now binds this peer like any it granted.
-void ControlLog::step_down() {
-  const Time now = replica_.now();
-  Tenure& tenure = replica_.tenure;
-  tenure.lease_until = std::min(tenure.lease_until, now + kMostPatience);
-  if (tenure.term != 0) replica_.promises.grant(tenure.term, {}, now, tenure.lease_until);
-  if (!transferring_) replica_.patience.on_deposed(now);
-  leader_->on_stepping_down();
-  leader_.reset();
-  replica_.leader = kNobody;
-  replica_.suspect_leader_at(std::max(now, tenure.lease_until));
-  ++replica_.revision;
-}
-
-// The successor may yet stand in the next term, so the rollback takes the one after.
-void ControlLog::roll_back() {
-  const Term term = std::max(replica_.store.term() + 1, replica_.tenure.term + 2);
-  if (leader_) step_down();
-  transferring_ = false;
-  election_.stand(term);
 }
 
 void ControlLog::stop(Standing standing, std::string_view why, bool saw_departure) {
@@ -305,9 +234,10 @@ void ControlLog::settle() {
 }
 
 void ControlLog::poll_roles() {
+  histories_.poll(leader_ != nullptr, election_.would_begin_history(), alarm_);
   if (!leader_) {
     if (std::optional<Mandate> mandate = election_.poll(alarm_)) {
-      leader_ = std::make_unique<Leader>(replica_, std::move(*mandate));
+      lead(std::move(*mandate));
     } else {
       joiner_.poll(alarm_);
       follower_.fetcher().poll(alarm_);
@@ -350,6 +280,7 @@ void ControlLog::apply_committed() {
   const bool has_own_join = replica_.incarnation != 0 && replica_.commit >= replica_.incarnation;
   if (!caught_up_ && !has_own_join && !leader_) return;
   Ledger& ledger = replica_.ledger;
+  if (ledger.applied() < replica_.commit) histories_.announce();
   while (ledger.applied() < replica_.commit && !stopped()) {
     const Entry entry = replica_.store.entry_at(ledger.applied() + 1);
     if (entry.kind == EntryKind::kUnmute && replica_.second_copy.holds_back(ledger.applied() + 1)) {

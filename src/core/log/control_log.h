@@ -16,7 +16,7 @@ namespace lanternhall {
 enum class Standing : uint8_t { kJoining, kMember, kLeft, kKicked, kRefused };
 
 // The call's ordered events, the council that stores them, and the host that the council elects.
-// It notifies Applied, Acked, Refused, JoinRefused, HostChanged and InviteReplaced itself.
+// It notifies Applied, Acked, Refused, JoinRefused, HostChanged, HistoryBegan and InviteReplaced.
 class ControlLog {
  public:
   // Throws std::runtime_error, naming the cause, if `stored` is damaged.
@@ -63,6 +63,15 @@ class ControlLog {
   std::span<const MemberId> succession() const { return replica_.succession; }
   // There is no host, because a voter's disk has lost what it had stored.
   bool stopped_by_lost_disk() const { return election_.stopped_by_lost_disk(); }
+  // When this peer last knew of a host that can acknowledge, and whose events reach it. A member
+  // without a seat learns that every 2 s.
+  Time hosted_at() const { return replica_.hosted_at; }
+  // Why that is long ago, in words for a user.
+  std::string_view why_no_host() const;
+  // The root that this peer's media comes from. Elections prefer it, and a host hands over to it.
+  void follow_root(MemberId root);
+  // Members of one domain are likely to fail together.
+  uint32_t domain_of(MemberId member) const;
   // A feed showed a term newer than term().
   void note_term(Term term);
 
@@ -95,6 +104,7 @@ class ControlLog {
   bool handle(const Contact& from, const control::Suspicion& suspicion);
   bool handle(const Contact& from, const control::Ballot& ballot);
   bool handle(const Contact& from, const control::Vote& vote);
+  bool handle(const Contact& from, const control::Ancestry& ancestry);
   bool handle(const Contact& from, const control::Knock& knock);
   bool handle(const Contact& from, const control::Directions& directions);
   bool handle(const Contact& from, const control::TurnedAway& refusal);
@@ -104,6 +114,7 @@ class ControlLog {
 
   bool stopped() const { return standing_ > Standing::kMember; }
   void start();
+  void lead(control::Mandate mandate);
   void adopt_term(Term term);
   void step_down();
   void roll_back();
@@ -119,6 +130,7 @@ class ControlLog {
 
   control::Replica replica_;
   control::Follower follower_;
+  control::Histories histories_;
   control::Election election_;
   control::Joiner joiner_;
   control::Outbox outbox_;

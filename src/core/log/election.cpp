@@ -269,7 +269,7 @@ void Election::stand(Term term) {
 void Election::begin_round() {
   start_afresh();
   // One failed round is more often bad luck, and on a long path a wait would cost seconds.
-  const Duration slot = 2 * (rounds_ > 1 ? slowest_round_trip() + kGrace : kGrace);
+  const Duration slot = rounds_ > 1 ? 2 * (slowest_round_trip() + kGrace) : kGrace;
   backoff_ = replica_.context.random.between({}, rounds_ * slot);
   rounds_ = std::min(rounds_ + 1, kMostRoundsCounted);
 }
@@ -338,6 +338,23 @@ void Election::spread_suspicion(Alarm& alarm) {
   alarm.no_later_than(next_suspicion_);
 }
 
+// The leader of one or two voters can go on with no disk but its own knowing of that. So only its
+// memory can vouch for a log that ends in such a council.
+bool Election::proves_newest(const auto& still_runs) const {
+  const Store& store = replica_.store;
+  const bool led_last = store.council().size() == 1 || store.led_two_in() == store.end().term;
+  return store.council().size() > 2 || std::ranges::all_of(store.council(), [&](const Seat& seat) {
+           return (seat.member == replica_.id()) != led_last || still_runs(seat);
+         });
+}
+
+bool Election::would_begin_history() const {
+  return takes_part() && !replica_.hears_leader() && !proves_newest([&](const Seat& seat) {
+           const Contact* contact = replica_.transport.find(seat.member);
+           return seat == replica_.seat() || (contact && contact->boot == seat.boot);
+         });
+}
+
 bool Election::electable(const LogEnd& log) const {
   Tally tally(replica_.store);
   if (replica_.store.end() <= log) tally.add(replica_.seat(), own_suspicion().settled);
@@ -351,7 +368,8 @@ bool Election::electable(const LogEnd& log) const {
   // One of two voters may have gone on alone, with no other disk to check its own. So any member's
   // better log speaks against so small a council.
   const bool outdated = replica_.store.council().size() <= 2 && best > log;
-  return tally.seated_majority() || (tally.elects() && !outdated);
+  const bool may_resume = !outdated && (!would_begin_history() || histories_.may_begin());
+  return tally.seated_majority() || (tally.elects() && may_resume);
 }
 
 // The leader of two can go on without the other, and acknowledge events with a newcomer. Only its
@@ -380,9 +398,9 @@ bool Election::stopped_by_lost_disk() const {
          std::ranges::any_of(fellows(), [&](MemberId fellow) { return doubts_disk_of(fellow); });
 }
 
-// The last host comes first, as the tree still hangs from it.
+// The root comes first, as the tree hangs from it.
 size_t Election::rank(MemberId member) const {
-  if (member == replica_.host) return 0;
+  if (member == (replica_.root != kNobody ? replica_.root : replica_.host)) return 0;
   const MemberList& succession = replica_.succession;
   if (succession.contains(member)) {
     return 1 + (std::ranges::find(succession, member) - succession.begin());
@@ -453,6 +471,9 @@ std::optional<Mandate> Election::campaign(Candidacy& candidacy, Alarm& alarm) {
   for (const Backer& backer : candidacy.backers) tally.add(backer.run, stands_in(backer.run));
   if (tally.elects() && store.vote_is_durable()) {
     Mandate mandate{store.council(), std::move(candidacy.backers), candidacy.planned};
+    mandate.begins_history = !proves_newest([&](const Seat& seat) {
+      return std::ranges::count(mandate.backers, seat, &Backer::run) > 0;
+    });
     std::erase_if(mandate.backers, [&](const Backer& backer) {
       const bool counted = !tally.seated_majority() && stands_in(backer.run);
       return !counted && !store.council().contains(backer.run) && backer.run != replica_.seat();

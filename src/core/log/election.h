@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "core/log/replica.h"
+#include "core/log/histories.h"
 
 namespace lanternhall::control {
 
@@ -19,6 +19,7 @@ struct Mandate {
   Council council;              // restarted voters that took part hold their seats anew
   std::vector<Backer> backers;  // the winner is one
   bool planned = false;         // the last host asked it to take over
+  bool begins_history = false;
 };
 
 // Raft's election, arranged so that little of it is left to do when the old lease ends. Voters that
@@ -26,7 +27,8 @@ struct Mandate {
 // would accept then stands. Votes do not wait for the old lease: they say how long it still runs.
 class Election {
  public:
-  explicit Election(Replica& replica) : replica_(replica) {}
+  Election(Replica& replica, const Histories& histories)
+      : replica_(replica), histories_(histories) {}
 
   void on_suspicion(const Contact& from, const Suspicion& suspicion);
   // These two come after any newer term in the message has been adopted.
@@ -37,6 +39,8 @@ class Election {
   void note_log(const LogEnd& log);
   // No host is elected because this peer's disk, or a fellow's, has lost what it had stored.
   bool stopped_by_lost_disk() const;
+  // This peer has no leader, and its council's disks cannot prove that they are the newest.
+  bool would_begin_history() const;
 
   // These two skip the pre-vote: for a planned transfer, and for its rollback.
   void take_over(Term term);
@@ -82,6 +86,7 @@ class Election {
   void spread_suspicion(Alarm& alarm);
   void consider_standing(Alarm& alarm);
   bool electable(const LogEnd& log) const;
+  bool proves_newest(const auto& still_runs) const;
   bool may_have_lost_events(const Suspecter& fellow) const;
   bool doubts_disk_of(MemberId member) const;
   size_t rank(MemberId member) const;
@@ -94,6 +99,7 @@ class Election {
   std::optional<Mandate> campaign(Candidacy& candidacy, Alarm& alarm);
 
   Replica& replica_;
+  const Histories& histories_;
   std::vector<Suspecter> suspecters_;
   Term term_ = 0;
   Time term_began_ = kLongAgo;

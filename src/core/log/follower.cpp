@@ -1,5 +1,7 @@
 #include "core/log/follower.h"
 
+#include <utility>
+
 namespace lanternhall::control {
 
 void Follower::on_append(const Seat& leader, const Append& append) {
@@ -34,6 +36,10 @@ void Follower::on_append(const Seat& leader, const Append& append) {
   if (!fits) fetcher_.hurry();
   announced_ = std::max(announced_, append.commit);
   replica_.commit = std::max(replica_.commit, std::min(announced_, matched_));
+  const bool advanced = replica_.commit > std::exchange(commit_at_last_append_, replica_.commit);
+  if (advanced || replica_.commit >= append.commit) {
+    replica_.note_host(replica_.now() - append.majority_age);
+  }
   // Another host announces only what is safe.
   if (replica_.second_copy.holds_back(append.commit)) replica_.second_copy.on_stored();
   if (asked_to_vote_) replica_.store.hurry();

@@ -18,6 +18,8 @@ class Follower {
   void on_fetched(MemberId from, const Fetched& fetched);
   Fetcher& fetcher() { return fetcher_; }
   void on_write_done();
+  // Terms of another history say nothing of this one's.
+  void forget_leader() { term_ = 0; }
   // Tells the leader of an older term that it is over.
   void rebuff(MemberId stale_leader);
 
@@ -38,6 +40,7 @@ class Follower {
   Position matched_ = 0;
   Position announced_ = 0;  // as committed
   Position reported_stored_ = 0;
+  Position commit_at_last_append_ = 0;
   uint64_t notice_ = 0;
   Duration stalled_{};
   bool asked_to_vote_ = false;

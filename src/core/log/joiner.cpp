@@ -41,8 +41,7 @@ bool Joiner::knock_ahead(MemberId stranger, bool is_listed, Message& message) co
   const bool may_lead = leader == kNobody ? is_listed : stranger == leader;
   const bool slow = replica_.now() - replica_.started >= kKnockAheadAfter;
   if (replica_.incarnation != 0 || !may_lead || !slow) return false;
-  const Knock body = knock();
-  Encoder{message}(Knock::kType, body);
+  replica_.write(message, knock());
   return true;
 }
 

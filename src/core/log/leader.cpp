@@ -110,6 +110,7 @@ Leader::Wish Leader::poll(Alarm& alarm) {
     seating_.poll(alarm);
     admission_.poll(alarm);
   }
+  if (hosting() && !replica_.second_copy.awaited()) replica_.note_host(replication_.confirmed_at());
   replication_.poll(alarm);
   if (hosting()) replica_.tenure.lease_until = replication_.lease_until();
 
@@ -144,15 +145,32 @@ bool Leader::must_hand_over() const {
          (replica_.context.config.max_children == 0 && seating_.best_successor() != kNobody);
 }
 
+// Events and media are best served from one peer, so the host's role follows the root.
+void Leader::follow_root(Alarm& alarm) {
+  const Progress* root = replication_.find(replica_.root);
+  const bool planned = successor_ == replica_.root || must_hand_over();
+  const Time due = replica_.root_since + (planned ? Duration{} : kHandOverUnaskedAfter);
+  if (root && replica_.now() < due) alarm.no_later_than(due);
+  const bool follows = root && replica_.now() >= due && seating_.may_host(*root);
+  if (std::exchange(following_root_, follows) || follows) {
+    prepare_transfer(follows ? replica_.root : kNobody);
+  }
+  if (follows && transfer_prepared()) commit_transfer();
+}
+
 void Leader::see_to_hand_over(Alarm& alarm) {
-  if (!must_hand_over()) {
+  follow_root(alarm);
+  if (!must_hand_over() || following_root_) {
     hand_over_at_ = kNever;
     return;
   }
   hand_over_at_ = std::min(hand_over_at_, replica_.now() + kHandOverUnaskedAfter);
   if (replica_.now() < hand_over_at_) return alarm.no_later_than(hand_over_at_);
   const Progress* successor = replication_.find(successor_);
-  if (!successor || !seating_.may_host(*successor)) prepare_transfer(seating_.best_successor());
+  if (!successor || !seating_.may_host(*successor)) {
+    const Progress* root = replication_.find(replica_.root);
+    prepare_transfer(root && seating_.may_host(*root) ? replica_.root : seating_.best_successor());
+  }
   if (transfer_prepared()) commit_transfer();
 }
 

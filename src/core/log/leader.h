@@ -40,6 +40,7 @@ class Leader {
   Time earlier_leases_end() const;
   Duration election_time() const;
   void forgive_own_absence();
+  void follow_root(Alarm& alarm);
   void see_to_hand_over(Alarm& alarm);
 
   Replica& replica_;
@@ -51,6 +52,7 @@ class Leader {
   Time last_poll_;
   Time in_touch_at_;  // when it last had reason to think that it has a majority
   bool heard_of_stall_ = false;
+  bool following_root_ = false;
   MemberId successor_ = kNobody;
   Time roll_back_at_ = kNever;
   Time hand_over_at_ = kNever;

@@ -3,7 +3,7 @@
 #include "core/log/entry.h"
 #include "core/log/ledger.h"
 
-// Everything that travels on Channel::kLog: one byte for the type, then the fields.
+// Everything that travels on Channel::kLog: a byte for the type, the fields, the sender's history.
 namespace lanternhall::control {
 
 enum class MessageType : uint8_t {
@@ -18,17 +18,19 @@ enum class MessageType : uint8_t {
   kSubmit,
   kFetch,
   kFetched,
+  kAncestry,
 };
 
 // Leader to member: heartbeat, request for a lease, and entries.
 struct Append {
   static constexpr MessageType kType = MessageType::kAppend;
   Term term = 0;
-  Duration stamp{};        // the leader's clock; 0 if it wants no reply
-  Duration lease{};        // asked of voters only
-  Duration patience{};     // the silence after which to suspect the leader
-  bool begun = false;      // the leader is hosting
-  bool take_over = false;  // a planned transfer: stand now
+  Duration stamp{};         // the leader's clock; 0 if it wants no reply
+  Duration lease{};         // asked of voters only
+  Duration patience{};      // the silence after which to suspect the leader
+  Duration majority_age{};  // since the leader was last known to be able to acknowledge
+  bool begun = false;       // the leader is hosting
+  bool take_over = false;   // a planned transfer: stand now
   Position commit = 0;
   Position incarnation = 0;  // the receiver's committed join, while its log is short of it
   uint64_t notice = 0;       // numbers `succession` within the term; 0 if that is left out
@@ -38,8 +40,9 @@ struct Append {
   MemberId source = kNobody;  // from whom the receiver is to fetch entries, if from anyone
 
   static void fields(auto& self, auto& codec) {
-    codec(self.term, self.stamp, self.lease, self.patience, self.begun, self.take_over, self.commit,
-          self.incarnation, self.notice, self.succession, self.previous, self.entries, self.source);
+    codec(self.term, self.stamp, self.lease, self.patience, self.majority_age, self.begun,
+          self.take_over, self.commit, self.incarnation, self.notice, self.succession,
+          self.previous, self.entries, self.source);
   }
 };
 
@@ -68,63 +71,6 @@ struct AppendReply {
   static void fields(auto& self, auto& codec) {
     codec(self.term, self.stamp, self.lease, self.matched, self.stored, self.commit, self.rejected,
           self.try_after, self.notice, self.released, self.stalled, self.fitness, self.fetching);
-  }
-};
-
-// Voter to voters: a pre-vote, given unasked to whoever has a log as good as this one.
-struct Suspicion {
-  static constexpr MessageType kType = MessageType::kSuspicion;
-  Term term = 0;  // the newest that the sender has heard of
-  LogEnd log;
-  LogEnd best_heard;     // of any member's, lately
-  bool settled = false;  // every promise of the sender's earlier runs is over
-  bool is_reply = false;
-  bool doubts_disk = false;  // the receiver's disk lacks entries that it had stored
-
-  static void fields(auto& self, auto& codec) {
-    codec(self.term, self.log, self.best_heard, self.settled, self.is_reply, self.doubts_disk);
-  }
-};
-
-// Asks for a vote, and with it for the first lease of the term.
-struct Ballot {
-  static constexpr MessageType kType = MessageType::kBallot;
-  Term term = 0;
-  LogEnd log;
-  Duration stamp{};
-  Duration lease{};
-  uint64_t rank = 0;  // the candidate's place in the succession, as it knows it
-
-  static void fields(auto& self, auto& codec) {
-    codec(self.term, self.log, self.stamp, self.lease, self.rank);
-  }
-};
-
-// Who holds the last to end of a voter's earlier leases, and what the others come to.
-struct LastHolder {
-  Seat run;
-  Term others_term = 0;
-  Duration others_left{};
-
-  static void fields(auto& self, auto& codec) {
-    codec(self.run, self.others_term, self.others_left);
-  }
-  friend bool operator==(const LastHolder&, const LastHolder&) = default;
-};
-
-struct Vote {
-  static constexpr MessageType kType = MessageType::kVote;
-  Term term = 0;
-  bool granted = false;
-  Duration stamp{};
-  Duration lease{};
-  Term promised_term = 0;   // the newest earlier term that the voter granted a lease in
-  Duration promise_left{};  // until all its earlier leases are over
-  LastHolder holder;
-
-  static void fields(auto& self, auto& codec) {
-    codec(self.term, self.granted, self.stamp, self.lease, self.promised_term, self.promise_left,
-          self.holder);
   }
 };
 

@@ -104,8 +104,21 @@ MemberList plan_council(std::span<const Applicant> applicants) {
   const Choice large = choose(kLargeCouncil, by_merit);
   const bool take_large =
       large.size() == kLargeCouncil && stranded(large, by_merit) <= stranded(small, by_merit);
+  const Choice& if_all_were_here = take_large ? large : small;
+
+  std::vector<Applicant> present = by_merit;
+  std::erase_if(present, [](const Applicant& applicant) { return applicant.absent; });
   MemberList plan;
-  for (const Applicant* chosen : take_large ? large : small) plan.push_back(chosen->id);
+  for (const Applicant* chosen : choose(take_large ? kLargeCouncil : kSmallCouncil, present)) {
+    plan.push_back(chosen->id);
+  }
+  for (const bool seated : {true, false}) {
+    for (const Applicant& applicant : by_merit) {
+      if (plan.size() < if_all_were_here.size() && applicant.absent && applicant.seated == seated) {
+        plan.push_back(applicant.id);
+      }
+    }
+  }
   return plan;
 }
 

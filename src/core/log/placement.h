@@ -8,7 +8,7 @@
 
 namespace lanternhall::control {
 
-// A member that is fit to vote, as the host sees it.
+// A member that is willing to vote, as the host sees it.
 struct Applicant {
   MemberId id = kNobody;
   Profile profile;
@@ -16,6 +16,7 @@ struct Applicant {
   Duration round_trip{};
   bool seated = false;
   bool required = false;  // the host, or the target of its transfer
+  bool absent = false;    // silent or restarting, for what may be a short while
 };
 
 // How well the member would host. Only ratios mean anything.
@@ -27,6 +28,7 @@ double nearness(const Applicant& applicant);
 
 // The council to aim for: the one that strands the fewest members when any one region fails, with
 // five seats unless three do better. Among equals it prefers good hosts, and those already seated.
+// An absence never makes it smaller: the absent are named where nobody can take their place.
 MemberList plan_council(std::span<const Applicant> applicants);
 
 // Orders voters by who should host next. `previous` is the order so far, which a small gain keeps.

@@ -5,8 +5,8 @@
 
 #include "core/boundary/context.h"
 #include "core/link/transport.h"
+#include "core/log/election_messages.h"
 #include "core/log/ledger.h"
-#include "core/log/messages.h"
 #include "core/log/patience.h"
 #include "core/log/second_copy.h"
 #include "core/log/store.h"
@@ -89,9 +89,12 @@ struct Replica {
   // The lease to ask of a voter: it must bridge a silence that does not yet raise suspicion.
   Duration lease_over(Duration round_trip) const;
 
+  void write(Message& message, const auto& body) const {
+    Encoder{message}(body.kType, body, store.lineage().id());
+  }
   void send(MemberId to, const auto& body, int copies = 1) {
     Message message(Channel::kLog);
-    Encoder{message}(body.kType, body);
+    write(message, body);
     for (; copies > 0; --copies) transport.send(to, message);
   }
   // On a lossy path, copies cost less than waiting to learn that one was lost.
@@ -100,6 +103,9 @@ struct Replica {
   // Too thin for anything to be sent twice before it is known to be lost.
   bool uplink_is_thin() const;
 
+  bool hears_leader() const { return leader != kNobody && now() < suspect_at; }
+  // A host whose events reach this peer was able to acknowledge at that time.
+  void note_host(Time able_at) { hosted_at = std::max(hosted_at, able_at); }
   void suspect_leader_at(Time time) { suspect_at = suspect_by = time; }
   void set_host(MemberId member, Term term);
   void set_succession(const MemberList& voters);
@@ -126,6 +132,10 @@ struct Replica {
   bool leaving = false;
   std::function<bool(MemberId)> may_kick = [](MemberId) { return true; };
 
+  MemberId root = kNobody;  // of the tree, which the host's role follows
+  Time root_since = kLongAgo;
+
+  Time hosted_at = kLongAgo;
   MemberId host = kNobody;
   Term host_term = 0;
   MemberList succession;

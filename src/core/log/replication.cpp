@@ -37,6 +37,7 @@ Replication::Replication(Replica& replica, const Mandate& mandate)
       member->run = backer.run;
       member->lease_until = backer.lease_until;
       member->last_heard = replica_.now();
+      member->answered_through = replica_.now() - backer.round_trip;
       member->round_trip = backer.round_trip;
       // A voter that is behind would otherwise cost the term's first commit a round trip.
       member->resume_after = member->sent_through = std::min(backer.log.position, newest_event_);
@@ -183,6 +184,10 @@ Time Replication::in_touch_until() const {
   return reached_by_majority(kNever, next_reply, kLongAgo);
 }
 
+Time Replication::confirmed_at() const {
+  return reached_by_majority(replica_.now(), &Progress::answered_through, kLongAgo);
+}
+
 void Replication::count_lease() {
   const Time until = reached_by_majority(kNever, &Progress::lease_until, kLongAgo);
   if (until > lease_until_) replica_.patience.on_renewal(replica_.now());
@@ -305,7 +310,9 @@ void Replication::take_progress(Progress& member, const AppendReply& reply) {
 // every candidate without being able to stand itself.
 Position Replication::sendable_through(const Progress& member) const {
   const Store& store = replica_.store;
-  if (store.council().contains(member.run)) return store.last();
+  // A sole voter that restarts goes on from its disk, which no other log may then be ahead of.
+  const bool from_one_disk = replica_.ledger.council().size() == 1;
+  if (store.council().contains(member.run)) return from_one_disk ? store.durable() : store.last();
   if (&member == parting_companion()) return std::min(replica_.commit, store.council_position());
   return member.fetches() ? newest_order_ : replica_.shared_commit();
 }
@@ -369,6 +376,7 @@ Append Replication::heading_for(const Progress& member) const {
                 .stamp = replica_.stamp(),
                 .lease = member.close ? replica_.lease_over(round_trip + extra_lease_) : Duration{},
                 .patience = member.close ? replica_.patience.value() : kIdlePatience,
+                .majority_age = replica_.now() - replica_.hosted_at,
                 .begun = notice_ > 0,
                 .take_over = id == taking_over_ && member.matched == replica_.store.last(),
                 .commit = replica_.shared_commit(),

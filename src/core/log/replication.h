@@ -58,6 +58,9 @@ class Replication {
   // After this, a majority's replies are overdue.
   Time in_touch_until() const;
 
+  // When the newest message that a majority has answered was sent.
+  Time confirmed_at() const;
+
   void append(const Entry& entry) { append(encode(entry)); }
   void append(ByteView body);
   void on_reply(const Contact& from, const AppendReply& reply);

@@ -28,9 +28,14 @@ bool Seating::fit(const Progress& member) const {
   // After a power cut, a run holds its seat before its rejoin is committed.
   const bool belongs =
       replica_.store.council().contains(member.run) || replica_.ledger.present(member.run);
-  const bool willing =
+  return belongs && willing(member) && answering(member);
+}
+
+bool Seating::willing(const Progress& member) const {
+  const bool able =
       member.fitness == Fitness::kFit || (member.fitness == Fitness::kResting && replica_.leaving);
-  return belongs && willing && member.unwanted_until <= replica_.now() && answering(member);
+  return able && member.unwanted_until <= replica_.now() &&
+         member.silent_since >= replica_.now() - kExpireAfter;
 }
 
 // A host without children feeds nobody, but a leaving host's seat must go to someone.
@@ -57,7 +62,8 @@ Applicant Seating::application(const Progress& member) const {
   Applicant applicant{.id = id,
                       .direct = false,
                       .seated = replica_.store.council().contains(member.run),
-                      .required = id == required_};
+                      .required = id == required_,
+                      .absent = !fit(member)};
   if (const Contact* contact = replica_.transport.find(id)) {
     applicant.profile = contact->profile;
     applicant.direct = contact->path == Path::kDirect;
@@ -113,7 +119,7 @@ void Seating::review() {
   std::vector<Applicant> applicants{own_application()};
   applicants.reserve(1 + replication_.members().size());
   for (const Progress& member : replication_.members()) {
-    if (fit(member)) applicants.push_back(application(member));
+    if (willing(member)) applicants.push_back(application(member));
   }
   const MemberList plan = plan_council(applicants);
   const bool changing = step_toward(plan);
@@ -127,7 +133,7 @@ void Seating::review() {
   next_review_ = replica_.now() + (changing ? kReviewIntervalInChange : kReviewInterval);
 }
 
-// False if there is nothing to do. A dead seat goes first; a working one, after its replacement.
+// False if there is nothing to do. A seat that may still be of use goes after its replacement.
 bool Seating::step_toward(const MemberList& plan) {
   const Council council = replica_.store.council();
   if (!may_change()) {
@@ -135,34 +141,50 @@ bool Seating::step_toward(const MemberList& plan) {
     return true;
   }
   MemberId surplus = kNobody;
+  MemberId silent = kNobody;
+  bool stuck = false;
   for (const Seat& seat : council) {
     if (seat.member == replica_.id()) continue;
     const Progress* voter = replication_.find(seat.member);
-    const bool dead = !voter || voter->run != seat || !answering(*voter);
-    if (dead || voter->unwanted_until > replica_.now()) {
+    const bool over = !voter || voter->run != seat || voter->unwanted_until > replica_.now();
+    // Two voters tolerate no loss, so the host gives up nothing by going on alone.
+    if (over || (council.size() == 2 && !answering(*voter))) {
       if (remove(seat.member)) return true;
-    } else if (!plan.contains(seat.member) && (surplus == kNobody || !fit(*voter))) {
+      stuck = true;
+      continue;
+    }
+    if (!answering(*voter)) silent = seat.member;
+    if (!plan.contains(seat.member) && (surplus == kNobody || silent == seat.member)) {
       surplus = seat.member;
     }
   }
   // A lone voter's disk is the only copy, so any second voter is better than none.
   if (surplus != kNobody && council.size() > std::max<size_t>(plan.size(), 2)) {
-    remove(surplus);
-    return true;
+    if (remove(surplus)) return true;
+    stuck = true;
   }
-  bool vacancy = false;
-  for (const MemberId id : plan) {
-    if (seat_of(council, id)) continue;
-    vacancy = true;
-    const Progress& recruit = *replication_.find(id);
-    if (council.size() < kMaxSeats && ready_to_vote(recruit)) {
-      add(recruit.run);
-      return true;
-    }
-  }
-  if (replica_.store.third() == kNobody) return vacancy;
+  if (fill_vacancy(plan)) return true;
+  // The rest would be no majority without the voter that must go, so a silent one goes first.
+  if (stuck && silent != kNobody) remove(silent);
+  if (stuck || replica_.store.third() == kNobody) return stuck;
   change_to(council);
   return true;
+}
+
+// False if there is none that a member who answers could fill.
+bool Seating::fill_vacancy(const MemberList& plan) {
+  const Council council = replica_.store.council();
+  bool vacancy = false;
+  for (const MemberId id : plan) {
+    const Progress* recruit = replication_.find(id);
+    if (seat_of(council, id) || !fit(*recruit) || council.size() == kMaxSeats) continue;
+    vacancy = true;
+    if (ready_to_vote(*recruit)) {
+      add(recruit->run);
+      break;
+    }
+  }
+  return vacancy;
 }
 
 // Whether a majority of the council has answered so lately that it could commit an entry now.

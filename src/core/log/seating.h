@@ -39,11 +39,14 @@ class Seating {
 
  private:
   bool answering(const Progress& member) const;
+  // Is staying and can write, as far as it last said, and has not been silent for long.
+  bool willing(const Progress& member) const;
   Applicant own_application() const;
   Applicant application(const Progress& member) const;
   bool ready_to_vote(const Progress& member) const;
   void review();
   bool step_toward(const MemberList& plan);
+  bool fill_vacancy(const MemberList& plan);
   bool responsive(const Council& council) const;
   void undo();
   void add(const Seat& recruit);

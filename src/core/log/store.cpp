@@ -43,15 +43,14 @@ void Store::load_header(ByteView header) {
   Decoder{in}(term_, voted_for_);
   if (in.remaining() > 0) Decoder{in}(unshared_from_);
   if (in.remaining() > 0) Decoder{in}(led_two_in_);
+  if (in.remaining() > 0) Decoder{in}(lineage_);
   if (!in.ok()) throw_damaged("its header cannot be read");
 }
 
 Bytes Store::encode_header() const {
-  Bytes header(5 * kLongestVarint);
+  Bytes header(5 * kLongestVarint + sizeof(Lineage) * 2);
   Writer out(header);
-  Encoder{out}(kFormatVersion, term_, voted_for_);
-  if (unshared_from_ != 0 || led_two_in_ != 0) Encoder{out}(unshared_from_);
-  if (led_two_in_ != 0) Encoder{out}(led_two_in_);
+  Encoder{out}(kFormatVersion, term_, voted_for_, unshared_from_, led_two_in_, lineage_);
   header.resize(out.size());
   return header;
 }
@@ -72,6 +71,12 @@ void Store::set_unshared_from(Position position) {
 void Store::set_led_two_in(Term term) {
   if (term == led_two_in_) return;
   led_two_in_ = term;
+  ++header_;
+  note_change();
+}
+
+void Store::set_lineage(const Lineage& lineage) {
+  lineage_ = lineage;
   ++header_;
   note_change();
 }

@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "core/boundary/context.h"
-#include "core/log/entry.h"
+#include "core/log/lineage.h"
 
 namespace lanternhall::control {
 
@@ -23,6 +23,8 @@ class Store {
   // The newest term in which this peer led a council of two, or 0.
   Term led_two_in() const { return led_two_in_; }
   void set_led_two_in(Term term);
+  const Lineage& lineage() const { return lineage_; }
+  void set_lineage(const Lineage& lineage);
 
   Position last() const { return records_.size(); }
   LogEnd end() const { return {term_at(last()), last()}; }
@@ -77,6 +79,7 @@ class Store {
   MemberId voted_for_ = kNobody;
   Position unshared_from_ = 0;
   Term led_two_in_ = 0;
+  Lineage lineage_;
 
   std::vector<Record> records_;
   Council council_;

@@ -126,8 +126,7 @@ bool RendezvousClient::on_reply(size_t position, const rendezvous::Reply& reply)
 }
 
 bool RendezvousClient::any_server_answers() const {
-  return std::ranges::any_of(
-      servers_, [](const Server& server) { return server.answered > 0 && !server.failing(); });
+  return std::ranges::any_of(servers_, &Server::answers);
 }
 
 }  // namespace lanternhall

@@ -36,6 +36,7 @@ class RendezvousClient {
   std::optional<size_t> server_of(uint64_t token) const;
   // False for a reply that is repeated or overtaken.
   bool on_reply(size_t server, const rendezvous::Reply& reply);
+  bool answers(size_t server) const { return servers_[server].answers(); }
   bool any_server_answers() const;
 
  private:
@@ -49,6 +50,7 @@ class RendezvousClient {
     Time quick_due = kNever;  // if this peer is its quick anchor by then, or wants its address
 
     bool failing() const;
+    bool answers() const { return answered > 0 && !failing(); }
   };
 
   void plan();

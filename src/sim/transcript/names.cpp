@@ -42,7 +42,8 @@ std::string_view name_of(TraceKind kind) {
                       "renews the slot of",
                       "stands by for",
                       "stops standing by for",
-                      "pulses"});
+                      "pulses",
+                      "BEGINS A HISTORY"});
 }
 
 std::string_view name_of(AbortReason reason) {

@@ -1,0 +1,139 @@
+// The part of ControlLog that takes, keeps and gives up the host's role.
+
+#include "core/log/control_log.h"
+
+namespace lanternhall {
+
+using namespace control;
+
+bool ControlLog::handle(const Contact& from, const Ancestry& ancestry) {
+  const Histories::Outcome outcome = histories_.on_ancestry(from.id, ancestry);
+  if (outcome == Histories::Outcome::kMustStop) {
+    stop(Standing::kRefused,
+         "the call's history has forked: one side went on from a state folder that lacked "
+         "events. This peer's folder is kept as it is; join with a new one",
+         false);
+  } else if (outcome == Histories::Outcome::kFollowed) {
+    replica_.leader = kNobody;
+    replica_.host_term = reported_term_ = 0;
+    follower_.forget_leader();
+    election_.on_leader_heard();
+  } else if (ancestry.lineage.id() == replica_.store.lineage().id()) {
+    election_.note_log(ancestry.log);
+  }
+  return true;
+}
+
+void ControlLog::lead(Mandate mandate) {
+  if (mandate.begins_history) histories_.begin();
+  histories_.announce();
+  leader_ = std::make_unique<Leader>(replica_, std::move(mandate));
+}
+
+std::string_view ControlLog::why_no_host() const {
+  if (leader_ && replica_.second_copy.awaited()) {
+    return "the only other voter is gone, and events wait until a second member has stored them";
+  }
+  if (stopped_by_lost_disk()) {
+    return "a voter's state folder is empty or old, and acknowledged events may be missing";
+  }
+  if (!histories_.why_waiting().empty()) return histories_.why_waiting();
+  if (!leader_ && replica_.hears_leader()) {
+    return "the host is heard, but it cannot acknowledge events or they do not get here";
+  }
+  if (replica_.has_seat(replica_.id())) return "a majority of the call's voters cannot be reached";
+  return "the call has no host that this peer can reach";
+}
+
+void ControlLog::follow_root(MemberId root) {
+  if (root == replica_.root) return;
+  replica_.root = root;
+  replica_.root_since = replica_.now();
+  alarm_.no_later_than(replica_.now());
+}
+
+uint32_t ControlLog::domain_of(MemberId member) const {
+  const Transport& transport = replica_.transport;
+  const Contact* contact = member == replica_.id() ? &transport.self() : transport.find(member);
+  return contact ? contact->profile.region : 0;
+}
+
+bool ControlLog::handle(const Contact& from, const Suspicion& suspicion) {
+  if (!leader_) election_.on_suspicion(from, suspicion);
+  return true;
+}
+
+bool ControlLog::handle(const Contact& from, const Ballot& ballot) {
+  adopt_term(ballot.term);
+  election_.on_ballot(from, ballot);
+  return true;
+}
+
+bool ControlLog::handle(const Contact& from, const Vote& vote) {
+  replica_.sample_round_trip(from.id, vote.stamp);
+  adopt_term(vote.term);
+  election_.on_vote(from, vote);
+  return true;
+}
+
+MemberId ControlLog::best_successor(const Preference& preference) const {
+  return leader_ ? leader_->seating().best_successor(preference) : kNobody;
+}
+
+bool ControlLog::outclassed_by(MemberId member) const {
+  return leader_ && leader_->seating().outclassed_by(member);
+}
+
+bool ControlLog::must_hand_over() const { return leader_ && leader_->must_hand_over(); }
+
+void ControlLog::prepare_transfer(MemberId to) {
+  if (leader_) leader_->prepare_transfer(to);
+  settle();
+}
+
+bool ControlLog::transfer_prepared() const { return leader_ && leader_->transfer_prepared(); }
+
+void ControlLog::commit_transfer() {
+  if (leader_) leader_->commit_transfer();
+  settle();
+}
+
+void ControlLog::abort_transfer() {
+  if (transferring_) {
+    roll_back();
+  } else if (leader_) {
+    leader_->prepare_transfer(kNobody);
+  }
+  settle();
+}
+
+void ControlLog::adopt_term(Term term) {
+  if (term <= replica_.store.term()) return;
+  if (leader_) step_down();
+  replica_.store.set_vote(term, kNobody);
+  replica_.leader = kNobody;
+}
+
+// Media may go on under what is left of the lease, which now binds this peer like any it granted.
+void ControlLog::step_down() {
+  const Time now = replica_.now();
+  Tenure& tenure = replica_.tenure;
+  tenure.lease_until = std::min(tenure.lease_until, now + kMostPatience);
+  if (tenure.term != 0) replica_.promises.grant(tenure.term, {}, now, tenure.lease_until);
+  if (!transferring_) replica_.patience.on_deposed(now);
+  leader_->on_stepping_down();
+  leader_.reset();
+  replica_.leader = kNobody;
+  replica_.suspect_leader_at(std::max(now, tenure.lease_until));
+  ++replica_.revision;
+}
+
+// The successor may yet stand in the next term, so the rollback takes the one after.
+void ControlLog::roll_back() {
+  const Term term = std::max(replica_.store.term() + 1, replica_.tenure.term + 2);
+  if (leader_) step_down();
+  transferring_ = false;
+  election_.stand(term);
+}
+
+}  // namespace lanternhall
