@@ -16,7 +16,7 @@ namespace lanternhall {
 
 enum class CallState { kJoining, kConnected, kRecovering, kDisconnected, kLeft, kKicked };
 
-enum class Track { kAudio, kVideo };
+enum class Track { kAudio, kVideo /* the camera */, kScreen };
 
 enum class Action {
   kChat,  // the argument is the text
@@ -49,12 +49,20 @@ struct CallEvent {
     kRefused,         // request, text: it never will take effect
     kInvite,          // text: the new invite
     kSpeakers,        // names: who is audible
-    kKeyframeWanted,  // the video encoder should make a keyframe
+    kKeyframeWanted,  // index: the camera's size that should make a keyframe; packet: as RTCP
     kAudio,           // name, packet
     kVideo,           // name, packet
     kWarning,         // text
     kEnded,           // the last event. text says why, unless the member left as asked
-    kRoot,            // name: where media comes from; empty while none does
+
+    kRoot,     // name: where media comes from, or empty while none does; text: its epoch, as 3,17,4
+    kHistory,  // text: an id, before the log's first event. An index holds within one history
+    kMembers,  // members() has changed
+    kShowing,  // showing() has changed
+    kSend,     // layers_kbps() has changed; text: "camera" or "screen"
+    kScreen,   // name, packet
+    kScreenKeyframeWanted,  // packet: the request as RTCP
+    kSenderReport,          // name; packet: RTCP that aligns one of its streams with the others
   };
 
   Type type = Type::kState;
@@ -77,6 +85,29 @@ struct CallStats {
   std::map<std::string, double, std::less<>> figures;  // under W3C's WebRTC names where they exist
 };
 
+struct CallMember {
+  std::string name;
+  bool moderator = false;
+  bool muted = false;      // by a moderator
+  bool microphone = true;  // this and the next are the member's own choice
+  bool camera = true;
+  friend bool operator==(const CallMember&, const CallMember&) = default;
+};
+
+// Those who talk and those who are pinned come at their best, and the other tiles, latest to talk
+// first, at their smallest. A screen takes no tile.
+struct WatchOptions {
+  uint32_t tiles = 9;             // cameras, up to 49. 0 is no video at all
+  std::vector<std::string> pins;  // members' names
+  uint32_t max_kbps = 0;          // a cap on the video. 0 is none
+};
+
+struct ShownTrack {
+  std::string name;
+  Track track = Track::kVideo;
+  uint32_t layer = 0;  // which of the camera's sizes
+};
+
 // One member of one call. It runs on threads of its own, so an application that is slow to take
 // events holds up nobody else. Any thread may call any method.
 class Call {
@@ -88,6 +119,12 @@ class Call {
 
   std::string invite() const;
   CallStats stats() const;
+  std::vector<CallMember> members() const;
+  // The pictures that are arriving.
+  std::vector<ShownTrack> showing() const;
+  // The most that each size of this member's camera or screen should take. A size at 0 is not
+  // wanted or not carried, and may pause. Empty until the track has been sent.
+  std::vector<uint32_t> layers_kbps(Track track) const;
 
   // Nothing if the time runs out, or if kEnded has been taken.
   std::optional<CallEvent> next_event(std::chrono::milliseconds timeout);
@@ -99,7 +136,20 @@ class Call {
 
   // The others get these bytes as they are. Throws std::length_error over 1,500 bytes.
   void send_rtp(Track track, std::span<const uint8_t> packet);
+  // For a camera in two or three sizes, say so before sending it. Each listener then gets one size
+  // at a time, renumbered as one stream. Layer 0 is the smallest.
+  void set_camera_layers(uint32_t count);
+  void send_camera_rtp(uint32_t layer, std::span<const uint8_t> packet);
+  // An encoder's RTCP, whose sender reports keep picture and sound together. Without them the
+  // streams are aligned by when they are sent.
+  void send_rtcp(Track track, std::span<const uint8_t> packet);
   void request_keyframe(std::string_view speaker);
+
+  // Throws std::invalid_argument past 49 tiles or pins.
+  void watch(const WatchOptions& options);
+  // While one is off its packets go nowhere, and the others see that in members().
+  void set_microphone(bool on);
+  void set_camera(bool on);
 
   // Hands this peer's children and the host's job to others. False if the time ran out first.
   bool about_to_sleep(std::chrono::milliseconds timeout);

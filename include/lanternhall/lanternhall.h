@@ -36,7 +36,7 @@ typedef enum {
   LH_KICKED
 } lh_state;
 
-typedef enum { LH_AUDIO, LH_VIDEO } lh_track;
+typedef enum { LH_AUDIO, LH_VIDEO, LH_SCREEN } lh_track;
 
 typedef enum {
   LH_CHAT,
@@ -68,7 +68,14 @@ typedef enum {
   LH_EVENT_VIDEO,
   LH_EVENT_WARNING,
   LH_EVENT_ENDED,
-  LH_EVENT_ROOT
+  LH_EVENT_ROOT,
+  LH_EVENT_HISTORY,
+  LH_EVENT_MEMBERS,
+  LH_EVENT_SHOWING,
+  LH_EVENT_SEND,
+  LH_EVENT_SCREEN,
+  LH_EVENT_SCREEN_KEYFRAME_WANTED,
+  LH_EVENT_SENDER_REPORT
 } lh_event_type;
 
 /* Its strings are never NULL. They last until the next lh_next_event() or lh_close() on the call.
@@ -88,6 +95,22 @@ typedef struct {
   size_t packet_size;
 } lh_event;
 
+enum { LH_NAME_SIZE = 65 }; /* the longest name, and its NUL */
+
+typedef struct {
+  char name[LH_NAME_SIZE];
+  int moderator;
+  int muted;
+  int microphone;
+  int camera;
+} lh_member;
+
+typedef struct {
+  char name[LH_NAME_SIZE];
+  lh_track track;
+  uint32_t layer;
+} lh_shown_track;
+
 /* NOLINTEND(readability-identifier-naming) */
 
 /* A function that fails returns NULL or -1. This names the cause of the thread's last failure. */
@@ -102,6 +125,10 @@ void lh_close(lh_call* call);
 int lh_invite(const lh_call* call, char* buffer, size_t size);
 /* One of the figures in stats, such as "packetsLost" or "currentRoundTripTime". */
 int lh_stat(const lh_call* call, const char* name, double* value);
+/* These three write as many as fit in `count`, and return how many there are. */
+int lh_members(const lh_call* call, lh_member* members, size_t count);
+int lh_showing(const lh_call* call, lh_shown_track* tracks, size_t count);
+int lh_layers_kbps(const lh_call* call, lh_track track, uint32_t* kbps, size_t count);
 
 /* 1 with an event, or 0 without. A negative timeout has no end. One thread at a time. */
 int lh_next_event(lh_call* call, lh_event* event, int timeout_ms);
@@ -111,7 +138,15 @@ int lh_event_fd(const lh_call* call);
 int64_t lh_request(lh_call* call, lh_action action, const char* argument);
 
 int lh_send_rtp(lh_call* call, lh_track track, const uint8_t* packet, size_t size);
+int lh_set_camera_layers(lh_call* call, uint32_t count);
+int lh_send_camera_rtp(lh_call* call, uint32_t layer, const uint8_t* packet, size_t size);
+int lh_send_rtcp(lh_call* call, lh_track track, const uint8_t* packet, size_t size);
 int lh_request_keyframe(lh_call* call, const char* speaker);
+
+int lh_watch(lh_call* call, uint32_t tiles, const char* const* pins, size_t pin_count,
+             uint32_t max_kbps);
+int lh_set_microphone(lh_call* call, int on);
+int lh_set_camera(lh_call* call, int on);
 
 /* 1 once this peer's duties are with others, or 0 if the time ran out first. */
 int lh_about_to_sleep(lh_call* call, int timeout_ms);

@@ -1,16 +1,19 @@
 #include <cstdio>
+#include <functional>
 #include <stdexcept>
 
 #include "api/mirrors.h"
+#include "core/boundary/config.h"
 #include "lanternhall/call.h"
 #include "lanternhall/lanternhall.h"
 
 using lanternhall::mirrors;
 
 static_assert(mirrors(LH_KICKED, lanternhall::CallState::kKicked));
-static_assert(mirrors(LH_VIDEO, lanternhall::Track::kVideo));
+static_assert(mirrors(LH_SCREEN, lanternhall::Track::kScreen));
 static_assert(mirrors(LH_TRANSFER_HOST, lanternhall::Action::kTransferHost));
-static_assert(mirrors(LH_EVENT_ROOT, lanternhall::CallEvent::Type::kRoot));
+static_assert(mirrors(LH_EVENT_SENDER_REPORT, lanternhall::CallEvent::Type::kSenderReport));
+static_assert(LH_NAME_SIZE == lanternhall::kMaxNameBytes + 1);
 
 struct lh_call {  // NOLINT(readability-identifier-naming)
   lanternhall::Call call;
@@ -77,6 +80,18 @@ lh_event view_of_event(lh_call& call) {
           .packet_size = event.packet.size()};
 }
 
+template <class Inner, class Outer, class Convert>
+size_t copy_out(const std::vector<Inner>& all, Outer* out, size_t room, Convert convert) {
+  for (size_t i = 0; i < std::min(all.size(), room); ++i) (&required(out))[i] = convert(all[i]);
+  return all.size();
+}
+
+template <class Outer>
+Outer named(const std::string& name, Outer outer) {
+  name.copy(outer.name, LH_NAME_SIZE - 1);
+  return outer;
+}
+
 }  // namespace
 
 const char* lh_error() { return last_error.c_str(); }
@@ -121,6 +136,29 @@ int lh_stat(const lh_call* call, const char* name, double* value) {
   });
 }
 
+int lh_members(const lh_call* call, lh_member* members, size_t count) {
+  return guarded([&] {
+    return copy_out(required(call).call.members(), members, count, [](const auto& one) {
+      return named(one.name, lh_member{{}, one.moderator, one.muted, one.microphone, one.camera});
+    });
+  });
+}
+
+int lh_showing(const lh_call* call, lh_shown_track* tracks, size_t count) {
+  return guarded([&] {
+    return copy_out(required(call).call.showing(), tracks, count, [](const auto& one) {
+      return named(one.name, lh_shown_track{{}, static_cast<lh_track>(one.track), one.layer});
+    });
+  });
+}
+
+int lh_layers_kbps(const lh_call* call, lh_track track, uint32_t* kbps, size_t count) {
+  return guarded([&] {
+    const auto inner = checked_enum<lanternhall::Track>(track, LH_SCREEN);
+    return copy_out(required(call).call.layers_kbps(inner), kbps, count, std::identity{});
+  });
+}
+
 int lh_next_event(lh_call* call, lh_event* event, int timeout_ms) {
   return guarded([&] {
     lh_event& out = required(event);
@@ -145,9 +183,41 @@ int64_t lh_request(lh_call* call, lh_action action, const char* argument) {
 
 int lh_send_rtp(lh_call* call, lh_track track, const uint8_t* packet, size_t size) {
   return guarded([&] {
-    required(call).call.send_rtp(checked_enum<lanternhall::Track>(track, LH_VIDEO),
+    required(call).call.send_rtp(checked_enum<lanternhall::Track>(track, LH_SCREEN),
                                  {&required(packet), size});
   });
+}
+
+int lh_set_camera_layers(lh_call* call, uint32_t count) {
+  return guarded([&] { required(call).call.set_camera_layers(count); });
+}
+
+int lh_send_camera_rtp(lh_call* call, uint32_t layer, const uint8_t* packet, size_t size) {
+  return guarded([&] { required(call).call.send_camera_rtp(layer, {&required(packet), size}); });
+}
+
+int lh_send_rtcp(lh_call* call, lh_track track, const uint8_t* packet, size_t size) {
+  return guarded([&] {
+    required(call).call.send_rtcp(checked_enum<lanternhall::Track>(track, LH_SCREEN),
+                                  {&required(packet), size});
+  });
+}
+
+int lh_watch(lh_call* call, uint32_t tiles, const char* const* pins, size_t pin_count,
+             uint32_t max_kbps) {
+  return guarded([&] {
+    lanternhall::WatchOptions options{.tiles = tiles, .max_kbps = max_kbps};
+    for (size_t i = 0; i < pin_count; ++i) options.pins.push_back(text((&required(pins))[i]));
+    required(call).call.watch(options);
+  });
+}
+
+int lh_set_microphone(lh_call* call, int on) {
+  return guarded([&] { required(call).call.set_microphone(on != 0); });
+}
+
+int lh_set_camera(lh_call* call, int on) {
+  return guarded([&] { required(call).call.set_camera(on != 0); });
 }
 
 int lh_request_keyframe(lh_call* call, const char* speaker) {

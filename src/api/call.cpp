@@ -2,13 +2,14 @@
 
 #include <fmt/format.h>
 
+#include <atomic>
 #include <csignal>
 #include <future>
 #include <semaphore>
 
 #include "api/event_queue.h"
 #include "api/mirrors.h"
-#include "rtp/inspector.h"
+#include "api/translation.h"
 #include "runtime/session/call_session.h"
 #include "runtime/session/figures.h"
 
@@ -17,10 +18,7 @@ namespace {
 
 using Type = CallEvent::Type;
 
-static_assert(mirrors(CallState::kKicked, PeerState::kKicked));
-static_assert(mirrors(Track::kVideo, MediaKind::kVideo));
 static_assert(mirrors(Action::kTransferHost, RequestKind::kTransferHost));
-static_assert(mirrors(Type::kChat, EventKind::kChat));
 
 // A caller that is this far ahead of the peer's thread waits for it.
 constexpr ptrdiff_t kMaxWaitingTasks = 1024;
@@ -40,36 +38,21 @@ class SignalsBlocked {
   sigset_t before_{};
 };
 
-CallEvent translated(const StateChanged& event) {
-  return {.type = Type::kState, .text = event.why, .state = static_cast<CallState>(event.state)};
+void check_size(std::span<const uint8_t> packet) {
+  if (packet.size() <= kMaxPayloadBytes) return;
+  throw std::length_error(
+      fmt::format("a packet of {} bytes is over the limit of {}", packet.size(), kMaxPayloadBytes));
 }
-CallEvent translated(const HostChanged& event) { return {Type::kHost, event.name}; }
-CallEvent translated(const RootChanged& event) { return {Type::kRoot, event.name.value_or("")}; }
-CallEvent translated(const ParentChanged& event) {
-  return {Type::kParent, event.name.value_or("")};
-}
-CallEvent translated(const Applied& event) {
-  return {static_cast<Type>(event.kind), event.from, event.target, event.text, event.index};
-}
-CallEvent translated(const Acked& event) {
-  return {.type = Type::kAcked, .index = event.index.value_or(0), .request = event.request};
-}
-CallEvent translated(const Refused& event) {
-  return {.type = Type::kRefused, .text = event.why, .request = event.request};
-}
-CallEvent translated(const JoinRefused& event) { return {.type = Type::kEnded, .text = event.why}; }
-CallEvent translated(const InviteReplaced& /*event*/) { return {Type::kInvite}; }
-CallEvent translated(const KeyframeWanted& /*event*/) { return {Type::kKeyframeWanted}; }
-CallEvent translated(const DevicesChanged& event) { return {Type::kWarning, event.name}; }
-CallEvent translated(const Showing& /*event*/) { return {Type::kWarning}; }
-CallEvent translated(const SendAdvice& /*event*/) { return {Type::kWarning}; }
-CallEvent translated(const SpeakersChanged& event) {
-  return {.type = Type::kSpeakers, .names = event.names};
+
+rtp::Input input_of(Track track, uint32_t layer = 0) {
+  return {track == Track::kAudio ? MediaKind::kAudio : MediaKind::kVideo,
+          track == Track::kScreen ? VideoTrack::kScreen : VideoTrack::kCamera,
+          static_cast<uint8_t>(layer)};
 }
 
 }  // namespace
 
-// Runs a CallSession on a thread of its own. Only tell(), ask() and events() are for other threads.
+// Runs a CallSession on a thread of its own. Other threads reach it through tell() and ask().
 class Call::Engine final : CallSession::Listener {
  public:
   explicit Engine(const CallOptions& options) : session_(loop_, options, *this) {
@@ -104,14 +87,22 @@ class Call::Engine final : CallSession::Listener {
     session_.submit(std::move(request));
     return last_request_;
   }
-  void publish(Track track, ByteView packet) {
-    session_.publish((track == Track::kAudio ? audio_ : video_).inspect(packet));
+  void send(rtp::Input input, std::span<const uint8_t> packet) {
+    check_size(packet);
+    tell([this, input, copy = Bytes(packet.begin(), packet.end())] {
+      session_.send_rtp(input, copy);
+    });
   }
-  void request_keyframe(const std::string& name) {
-    if (const auto found = speakers_.find(name); found != speakers_.end()) {
-      session_.request_keyframe(found->second);
-    }
+  void switch_device(bool Devices::*device, bool on) {
+    tell([this, device, on] {
+      Devices devices = session_.devices();
+      devices.*device = on;
+      session_.set_devices(devices);
+      note_members();
+    });
   }
+  std::atomic<uint32_t>& camera_layers() { return camera_layers_; }
+  const std::vector<ShownTrack>& showing() const { return showing_; }
   std::shared_future<void> prepare_to_sleep() {
     if (!sleep_ready_) sleep_future_ = sleep_ready_.emplace().get_future();
     ended_ ? on_ready_to_sleep() : session_.prepare_to_sleep();
@@ -130,22 +121,26 @@ class Call::Engine final : CallSession::Listener {
   }
 
   void on_event(const Event& event) override {
-    CallEvent outer = std::visit([](const auto& each) { return translated(each); }, event);
-    if (outer.type == Type::kInvite) outer.text = session_.invite();
-    if (outer.type == Type::kLeave) speakers_.erase(outer.name);
-    if (outer.type == Type::kKick) speakers_.erase(outer.target);
+    if (const auto* shown = std::get_if<Showing>(&event)) showing_ = translated(*shown);
+    CallEvent outer = translated(event, session_);
+    const bool changes_members =
+        outer.type == Type::kMembers || outer.type < Type::kChat || outer.type == Type::kState;
     if (outer.state == CallState::kKicked) why_ended_ = "kicked by a moderator";
-    if (!events_.push(std::move(outer)) && why_ended_.empty()) {
-      why_ended_ = fmt::format("the application is {} events behind", EventQueue::kMaxOtherEvents);
-      session_.leave();
-    }
+    if (outer.type != Type::kMembers) push(std::move(outer));
+    if (changes_members) note_members();
   }
-  void on_media(MemberId speaker, const MediaPacket& packet) override {
-    CallEvent event{.type = packet.kind == MediaKind::kAudio ? Type::kAudio : Type::kVideo,
-                    .name = std::string(session_.peer().name_of(speaker)),
-                    .packet = {packet.payload.begin(), packet.payload.end()}};
-    speakers_[event.name] = speaker;
-    events_.push(std::move(event));
+  void note_members() {
+    std::vector<CallMember> members = translated(session_.peer().stats().members);
+    if (std::exchange(members_, members) != members) push({Type::kMembers});
+  }
+  void push(CallEvent event) {
+    if (events_.push(std::move(event)) || !why_ended_.empty()) return;
+    why_ended_ = fmt::format("the application is {} events behind", EventQueue::kMaxOtherEvents);
+    session_.leave();
+  }
+  void on_media(std::string_view speaker, const rtp::Delivery& delivery) override {
+    events_.push(packet_event(speaker, delivery.media));
+    if (auto report = report_event(speaker, delivery)) events_.push(std::move(*report));
   }
   void on_warning(const std::string& text) override {
     events_.push({.type = Type::kWarning, .text = text});
@@ -165,9 +160,9 @@ class Call::Engine final : CallSession::Listener {
   EventQueue events_;
   std::counting_semaphore<> room_{kMaxWaitingTasks};
   CallSession session_;
-  rtp::Inspector audio_{MediaKind::kAudio};
-  rtp::Inspector video_{MediaKind::kVideo};
-  std::map<std::string, MemberId> speakers_;
+  std::atomic<uint32_t> camera_layers_ = 1;
+  std::vector<CallMember> members_;
+  std::vector<ShownTrack> showing_;
   RequestId last_request_ = 0;
   std::optional<std::promise<void>> sleep_ready_;
   std::shared_future<void> sleep_future_;
@@ -202,6 +197,19 @@ CallStats Call::stats() const {
   return stats;
 }
 
+std::vector<CallMember> Call::members() const {
+  return engine_->ask([this] { return translated(engine_->session().peer().stats().members); });
+}
+
+std::vector<ShownTrack> Call::showing() const {
+  return engine_->ask([this] { return engine_->showing(); });
+}
+
+std::vector<uint32_t> Call::layers_kbps(Track track) const {
+  if (track == Track::kAudio) return {};
+  return engine_->ask([&] { return engine_->session().advice(input_of(track).track); });
+}
+
 std::optional<CallEvent> Call::next_event(std::chrono::milliseconds timeout) {
   return engine_->events().pop(timeout);
 }
@@ -215,19 +223,50 @@ uint64_t Call::request(Action action, std::string_view argument) {
 }
 
 void Call::send_rtp(Track track, std::span<const uint8_t> packet) {
-  if (packet.size() > kMaxPayloadBytes) {
-    throw std::length_error(fmt::format("a packet of {} bytes is over the limit of {}",
-                                        packet.size(), kMaxPayloadBytes));
+  engine_->send(input_of(track), packet);
+}
+
+void Call::set_camera_layers(uint32_t count) {
+  if (count == 0 || count > kMaxLayers) {
+    throw std::invalid_argument(fmt::format("a camera has 1 to {} layers", kMaxLayers));
   }
-  engine_->tell([&engine = *engine_, track, copy = Bytes(packet.begin(), packet.end())] {
-    engine.publish(track, copy);
+  engine_->tell([&session = engine_->session(), count] { session.set_camera_sizes(count); });
+  engine_->camera_layers() = count;
+}
+
+void Call::send_camera_rtp(uint32_t layer, std::span<const uint8_t> packet) {
+  if (const uint32_t count = engine_->camera_layers(); layer >= count) {
+    throw std::invalid_argument(
+        fmt::format("there is no layer {}: the camera was set to have {}", layer, count));
+  }
+  engine_->send(input_of(Track::kVideo, layer), packet);
+}
+
+void Call::send_rtcp(Track track, std::span<const uint8_t> packet) {
+  check_size(packet);
+  engine_->tell([&session = engine_->session(), track, copy = Bytes(packet.begin(), packet.end())] {
+    const uint32_t layers = track == Track::kVideo ? kMaxLayers : 1;
+    for (uint32_t layer = 0; layer < layers; ++layer)
+      session.send_rtcp(input_of(track, layer), copy);
   });
 }
 
 void Call::request_keyframe(std::string_view speaker) {
-  engine_->tell(
-      [&engine = *engine_, name = std::string(speaker)] { engine.request_keyframe(name); });
+  engine_->tell([&session = engine_->session(), name = std::string(speaker)] {
+    session.request_keyframe(name);
+  });
 }
+
+void Call::watch(const WatchOptions& options) {
+  engine_->tell([&session = engine_->session(),
+                 watching = checked(Watching{options.tiles, options.pins, options.max_kbps})] {
+    session.watch(watching);
+  });
+}
+
+void Call::set_microphone(bool on) { engine_->switch_device(&Devices::microphone, on); }
+
+void Call::set_camera(bool on) { engine_->switch_device(&Devices::camera, on); }
 
 bool Call::about_to_sleep(std::chrono::milliseconds timeout) {
   const auto ready = engine_->ask([this] { return engine_->prepare_to_sleep(); });

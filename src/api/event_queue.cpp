@@ -16,7 +16,8 @@ bool EventQueue::push(CallEvent event) {
   if (overflowed_ && !ended_) return false;
 
   if (empty()) eventfd_write(fd(), 1);
-  const bool media = event.type == Type::kAudio || event.type == Type::kVideo;
+  const bool media = event.type == Type::kAudio || event.type == Type::kVideo ||
+                     event.type == Type::kScreen || event.type == Type::kSenderReport;
   (media ? packets_ : others_).push_back({next_number_++, std::move(event)});
   if (packets_.size() > kMaxPackets) {
     packets_.pop_front();

@@ -71,13 +71,26 @@ void add_call_options(CLI::App& command, CallOptions& call) {
       ->transform(whole_number(0, kMaxMembers));
 }
 
+void add_addresses(CLI::App& command, const std::string& name, std::vector<std::string>& values,
+                   size_t most, const std::string& help) {
+  command.add_option(name, values, help)
+      ->type_name("ADDR:PORT")
+      ->check(fault_in<parse_host_port>)
+      ->expected(1, static_cast<int>(most))
+      ->allow_extra_args(false);
+}
+
 void add_rtp_options(CLI::App& command, RtpOptions& rtp) {
   add_address(command, "--audio-in", rtp.audio_in, "Take RTP audio here and send it to the call");
-  add_address(command, "--video-in", rtp.video_in, "Take RTP video here and send it to the call");
+  add_addresses(command, "--video-in", rtp.video_in, kMaxLayers,
+                "Take a camera's RTP here. Repeat it for up to three sizes, smallest first");
+  add_address(command, "--screen-in", rtp.screen_in, "Take a shared screen's RTP here");
   add_address(command, "--audio-out", rtp.audio_out, "Send the other speakers' RTP audio here");
   add_address(command, "--video-out", rtp.video_out, "Send the other speakers' RTP video here");
-  add_address(command, "--rtcp-out", rtp.rtcp_out,
-              "Send keyframe requests here (default: where the video comes from)");
+  add_address(command, "--screen-out", rtp.screen_out, "Send the others' shared screens here");
+  add_addresses(command, "--rtcp-out", rtp.rtcp_out, kMaxLayers + 1,
+                "Send keyframe requests and rate advice here; repeat it for each encoder "
+                "(default: where the video comes from)");
   add_text(command, "--sdp-dir", "DIR", rtp.sdp_dir,
            "Give each speaker local ports, and write NAME.sdp here for a player");
 }

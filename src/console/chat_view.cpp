@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <charconv>
+
 #include "runtime/session/words.h"
 #include "runtime/text/text.h"
 
@@ -17,13 +19,18 @@ constexpr std::array kHelp{
     "/replace_invite         stop the old invite from working (moderators)",
     "/move [NAME]            take the call from another parent",
     "/transfer_host [NAME]   hand over the host's job",
+    "/mic, /camera on|off    stop or restart your own",
+    "/tiles N                see up to N cameras; 0 for no video",
+    "/pin, /unpin NAME       always see someone, at their best",
+    "/max_kbps N             cap the video that you take; 0 for no cap",
     "/sleep, /wake           give away duties, and take them up again",
     "/stats                  figures for this peer",
     "/leave                  leave, as Ctrl-C does",
     "//text                  send a line that starts with a slash",
 };
 
-std::string label_of(const MemberSummary& member, const PeerStats& stats, std::string_view self) {
+std::string label_of(const MemberSummary& member, const PeerStats& stats, std::string_view self,
+                     std::string_view root) {
   std::vector<std::string_view> notes;
   if (member.name == self) notes.emplace_back("you");
   if (member.name == stats.host) notes.emplace_back("host");
@@ -31,6 +38,9 @@ std::string label_of(const MemberSummary& member, const PeerStats& stats, std::s
   if (std::ranges::count(stats.children, member.name) > 0) notes.emplace_back("your child");
   if (member.moderator) notes.emplace_back("moderator");
   if (member.muted) notes.emplace_back("muted");
+  if (member.name == root && member.name != stats.host) notes.emplace_back("root");
+  if (!member.devices.microphone) notes.emplace_back("microphone off");
+  if (!member.devices.camera) notes.emplace_back("camera off");
   return notes.empty() ? member.name : fmt::format("{} ({})", member.name, fmt::join(notes, ", "));
 }
 
@@ -55,11 +65,45 @@ void ChatView::on_command(std::string_view name, std::string_view argument) {
   if (name == "who") return show_roster();
   if (name == "stats") return show_stats();
   if (name == "invite") return notice("invite: " + session_.invite());
+  if (name == "mic" || name == "camera") return switch_device(name, argument);
+  if (name == "tiles" || name == "max_kbps" || name == "pin" || name == "unpin") {
+    return change_watching(name, argument);
+  }
   if (name == "sleep") return session_.prepare_to_sleep();
   if (name == "wake") return session_.network_changed();
   if (name == "leave" || name == "quit") return session_.leave();
   if (name != "help") return notice(fmt::format("unknown command /{}; try /help", name));
   for (const char* line : kHelp) notice(line);
+}
+
+void ChatView::switch_device(std::string_view name, std::string_view argument) {
+  if (argument != "on" && argument != "off")
+    return notice(fmt::format("/{} takes on or off", name));
+  Devices devices = session_.devices();
+  (name == "mic" ? devices.microphone : devices.camera) = argument == "on";
+  session_.set_devices(devices);
+  notice(fmt::format("your {} is {}", name == "mic" ? "microphone" : name, argument));
+}
+
+void ChatView::change_watching(std::string_view name, std::string_view argument) {
+  Watching watching = session_.watching();
+  if (name.ends_with("pin")) {
+    if (argument.empty()) return notice(fmt::format("/{} needs a name; try /help", name));
+    std::erase(watching.pins, argument);
+    if (name == "pin") watching.pins.emplace_back(argument);
+  } else {
+    uint32_t& number = name == "tiles" ? watching.tiles : watching.max_kbps;
+    const auto [end, error] = std::from_chars(argument.begin(), argument.end(), number);
+    if (error != std::errc{} || end != argument.end()) {
+      return notice(fmt::format("/{} needs a whole number; try /help", name));
+    }
+  }
+  try {
+    session_.watch(std::move(watching));
+    notice(fmt::format("{}: done", name));
+  } catch (const std::invalid_argument& error) {
+    notice(fmt::format("{} refused: {}", name, error.what()));
+  }
 }
 
 void ChatView::submit(const Verb& verb, std::string_view argument) {
@@ -73,7 +117,9 @@ void ChatView::submit(const Verb& verb, std::string_view argument) {
 void ChatView::on_ready(const Addresses& addresses) {
   notice(fmt::format("you are {}. Type to chat, or /help", session_.name()));
   notice("invite: " + session_.invite());
-  for (const auto& [port, address] : addresses) notice(port + ": " + to_string(address));
+  for (const auto& [port, each] : addresses) {
+    for (const Address& address : each) notice(port + ": " + to_string(address));
+  }
   show_status();
 }
 
@@ -82,8 +128,10 @@ void ChatView::on_event(const Event& event) {
   show_status();
 }
 
-void ChatView::on_sdp(const std::string& speaker, const std::filesystem::path& file) {
-  notice(fmt::format("to play {}, open {}", speaker, file.native()));
+void ChatView::on_sdp(const std::string& speaker, VideoTrack track,
+                      const std::filesystem::path& file) {
+  notice(fmt::format("to play {}{}, open {}", speaker,
+                     track == VideoTrack::kScreen ? "'s screen" : "", file.native()));
 }
 
 void ChatView::show(const StateChanged& event) {
@@ -92,6 +140,29 @@ void ChatView::show(const StateChanged& event) {
 }
 
 void ChatView::show(const HostChanged& event) { notice("the host is " + event.name); }
+
+// The root is nearly always the host, which has a line of its own.
+void ChatView::show(const RootChanged& event) {
+  const std::string before = std::exchange(root_, event.name.value_or(""));
+  const std::optional<std::string> host = session_.peer().stats().host;
+  if (event.name && root_ != before && host && root_ != host) notice("media comes from " + root_);
+}
+
+void ChatView::show(const DevicesChanged& event) {
+  const auto word = [](bool on) { return on ? "on" : "off"; };
+  notice(fmt::format("{}: microphone {}, camera {}", event.name, word(event.devices.microphone),
+                     word(event.devices.camera)));
+}
+
+void ChatView::show(const HistoryBegan& event) {
+  if (std::exchange(history_, event.id).value_or(0) == event.id) return;
+  notice("the call went on from a saved copy of its log, which may lack what was said last");
+}
+
+void ChatView::show(const ModeratorsChanged& event) {
+  if (roster_shown_)
+    notice(fmt::format("the moderators are now: {}", fmt::join(event.names, ", ")));
+}
 
 void ChatView::show(const ParentChanged& event) {
   if (event.name) notice("your parent is " + *event.name);
@@ -133,11 +204,19 @@ void ChatView::show_roster() {
   const PeerStats stats = session_.peer().stats();
   notice(fmt::format("{} in the call:", stats.members.size()));
   for (const MemberSummary& member : stats.members) {
-    notice("  " + label_of(member, stats, session_.name()));
+    notice("  " + label_of(member, stats, session_.name(), root_));
   }
 }
 
 void ChatView::show_stats() {
+  for (const Showing::Tile& tile : showing_.tiles) {
+    notice(fmt::format("showing {}'s {} in size {}", tile.name, word_for(tile.track), tile.layer));
+  }
+  for (const VideoTrack track : {VideoTrack::kCamera, VideoTrack::kScreen}) {
+    if (session_.advice(track).empty()) continue;
+    notice(fmt::format("your {} should send up to {} kbit/s", word_for(track),
+                       fmt::join(session_.advice(track), ", ")));
+  }
   for (const Figure& figure : session_.figures()) {
     notice(fmt::format("{:>12}  {}", figure.value, figure.meaning));
   }

@@ -12,7 +12,8 @@ class ChatView final : public View {
 
   void on_ready(const Addresses& addresses) override;
   void on_event(const Event& event) override;
-  void on_sdp(const std::string& speaker, const std::filesystem::path& file) override;
+  void on_sdp(const std::string& speaker, VideoTrack track,
+              const std::filesystem::path& file) override;
   void on_warning(const std::string& text) override { notice(text); }
   void on_ready_to_sleep() override { notice("ready to sleep; /wake takes up duties again"); }
   void on_input(std::string_view chunk) override { screen_.on_input(chunk); }
@@ -22,6 +23,8 @@ class ChatView final : public View {
   void on_line(std::string_view line);
   void on_command(std::string_view name, std::string_view argument);
   void submit(const Verb& verb, std::string_view argument);
+  void switch_device(std::string_view name, std::string_view argument);
+  void change_watching(std::string_view name, std::string_view argument);
   void show_roster();
   void show_stats();
   void show_status();
@@ -29,6 +32,11 @@ class ChatView final : public View {
 
   void show(const StateChanged& event);
   void show(const HostChanged& event);
+  void show(const RootChanged& event);
+  void show(const DevicesChanged& event);
+  void show(const Showing& event) { showing_ = event; }
+  void show(const HistoryBegan& event);
+  void show(const ModeratorsChanged& event);
   void show(const ParentChanged& event);
   void show(const Applied& event);
   void show(const Acked& event);
@@ -43,6 +51,9 @@ class ChatView final : public View {
   RequestId last_request_ = 0;
   std::map<RequestId, const Verb*> open_requests_;
   std::vector<std::string> speakers_;
+  std::optional<uint64_t> history_;
+  std::string root_;
+  Showing showing_;
   bool roster_shown_ = false;
 };
 

@@ -11,10 +11,6 @@ Json list_of(const Generation& generation) {
   return Json::array({generation.incarnation, generation.counter});
 }
 
-const char* track_word(VideoTrack track) {
-  return track == VideoTrack::kScreen ? "screen" : "camera";
-}
-
 }  // namespace
 
 std::string line_of(const Json& value) {
@@ -56,7 +52,9 @@ Json json_of(const Applied& event) {
 
 Json json_of(const JoinRefused& event) { return {{"event", "error"}, {"why", event.why}}; }
 
-Json json_of(const KeyframeWanted& /*event*/) { return {{"event", "keyframe_wanted"}}; }
+Json json_of(const KeyframeWanted& event) {
+  return {{"event", "keyframe_wanted"}, {"track", word_for(event.track)}, {"layer", event.layer}};
+}
 
 Json json_of(const SpeakersChanged& event) {
   return {{"event", "speakers"}, {"names", event.names}};
@@ -69,18 +67,20 @@ Json json_of(const DevicesChanged& event) {
           {"camera", event.devices.camera}};
 }
 
+Json json_of(const ModeratorsChanged& event) {
+  return {{"event", "moderators"}, {"names", event.names}};
+}
+
 Json json_of(const Showing& event) {
   Json tracks = Json::array();
   for (const Showing::Tile& tile : event.tiles) {
-    tracks.push_back(
-        {{"name", tile.name}, {"track", track_word(tile.track)}, {"layer", tile.layer}});
+    tracks.push_back({{"name", tile.name}, {"track", word_for(tile.track)}, {"layer", tile.layer}});
   }
   return {{"event", "showing"}, {"tracks", tracks}};
 }
 
 Json json_of(const SendAdvice& event) {
-  return {
-      {"event", "send"}, {"track", track_word(event.track)}, {"layers_kbps", event.layers_kbps}};
+  return {{"event", "send"}, {"track", word_for(event.track)}, {"layers_kbps", event.layers_kbps}};
 }
 
 Json json_of(const Acked& event, const Json& request) {
@@ -110,8 +110,11 @@ Json json_of(const PeerStats& stats, PeerState state, std::span<const Figure> fi
   }
   Json& members = line["members"] = Json::array();
   for (const MemberSummary& member : stats.members) {
-    members.push_back(
-        {{"name", member.name}, {"moderator", member.moderator}, {"muted", member.muted}});
+    members.push_back({{"name", member.name},
+                       {"moderator", member.moderator},
+                       {"muted", member.muted},
+                       {"microphone", member.devices.microphone},
+                       {"camera", member.devices.camera}});
   }
   return line;
 }

@@ -68,16 +68,59 @@ double loss_of(const Line& line) {
   return percent.get<double>() / 100;
 }
 
+// A field that is left out keeps its value, and null restores the default.
+template <class Whole, class Field, class Read>
+void update(const Line& line, const char* name, Whole& whole, Field Whole::*field, Read read) {
+  const auto value = line.find(name);
+  if (value == line.end()) return;
+  whole.*field = value->is_null() ? Whole{}.*field : read(*value, name);
+}
+
+auto whole_number_up_to(uint32_t most) {
+  return [most](const Line& value, const char* name) {
+    const double number = value.is_number() ? value.get<double>() : -1;
+    if (number >= 0 && number <= most && number == std::floor(number)) {
+      return static_cast<uint32_t>(number);
+    }
+    throw std::invalid_argument(
+        fmt::format("'{}' must be a whole number from 0 to {}", name, most));
+  };
+}
+
+std::vector<std::string> names_in(const Line& value, const char* name) {
+  if (value.is_array() && std::all_of(value.begin(), value.end(), std::mem_fn(&Line::is_string))) {
+    return value;
+  }
+  throw std::invalid_argument(fmt::format("'{}' must be a list of names", name));
+}
+
+bool flag_in(const Line& value, const char* name) {
+  if (value.is_boolean()) return value;
+  throw std::invalid_argument(fmt::format("'{}' must be true or false", name));
+}
+
+Watching watching_of(const Line& line, Watching watching) {
+  update(line, "tiles", watching, &Watching::tiles, whole_number_up_to(kMaxTiles));
+  update(line, "pin", watching, &Watching::pins, names_in);
+  update(line, "max_kbps", watching, &Watching::max_kbps, whole_number_up_to(UINT32_MAX));
+  return watching;
+}
+
+Devices devices_of(const Line& line, Devices devices) {
+  if (!line.contains("microphone") && !line.contains("camera")) {
+    throw std::invalid_argument("'devices' takes 'microphone', 'camera' or both");
+  }
+  update(line, "microphone", devices, &Devices::microphone, flag_in);
+  update(line, "camera", devices, &Devices::camera, flag_in);
+  return devices;
+}
+
 Json id_value(const std::optional<std::string>& id) { return id ? Json::parse(*id) : Json(); }
 
 }  // namespace
 
-JsonView::JsonView(CallSession& session, RtpPorts& ports, Output& out, Output& log)
-    : session_(session),
-      ports_(ports),
-      out_(out),
-      log_(log),
-      lines_([this](std::optional<std::string_view> line) {
+JsonView::JsonView(CallSession& session, Output& out, Output& log)
+    : session_(session), out_(out), log_(log), lines_([this](std::optional<std::string_view> line) {
         if (line) return on_line(trimmed(*line));
         reject(fmt::format("the line is too long: the limit is {} bytes",
                            LineSplitter::kMaxLineBytes));
@@ -133,9 +176,13 @@ void JsonView::carry_out(const Line& line, RequestId number) {
     session_.network_changed();
   } else if (name == "impair") {
     session_.impair(loss_of(line));
+  } else if (name == "watch") {
+    session_.watch(watching_of(line, session_.watching()));
+  } else if (name == "devices") {
+    session_.set_devices(devices_of(line, session_.devices()));
   } else if (name == "keyframe") {
-    if (!ports_.request_keyframe(trimmed(text_field(line, "target")))) {
-      throw std::invalid_argument("no media has come from anyone of that name");
+    if (!session_.request_keyframe(trimmed(text_field(line, "target")))) {
+      throw std::invalid_argument("no video has come from anyone of that name");
     }
   } else {
     throw std::invalid_argument(
@@ -154,7 +201,11 @@ void JsonView::on_ready(const Addresses& addresses) {
             {"name", session_.name()},
             {"invite", session_.invite()},
             {"state_dir", session_.state_dir().native()}};
-  for (const auto& [port, address] : addresses) line[port] = to_string(address);
+  for (const auto& [port, each] : addresses) {
+    line[port] = to_string(each.front());
+    if (each.size() == 1) continue;
+    for (const Address& address : each) line[port + "_layers"].push_back(to_string(address));
+  }
   print(line);
 }
 
@@ -174,8 +225,14 @@ void JsonView::show(const InviteReplaced& /*event*/) {
   print({{"event", "invite"}, {"invite", session_.invite()}});
 }
 
-void JsonView::on_sdp(const std::string& speaker, const std::filesystem::path& file) {
-  print({{"event", "sdp"}, {"name", speaker}, {"path", file.native()}});
+void JsonView::show(const HistoryBegan& event) {
+  print({{"event", "history"}, {"id", session_.id_of(event)}});
+}
+
+void JsonView::on_sdp(const std::string& speaker, VideoTrack track,
+                      const std::filesystem::path& file) {
+  const char* event = track == VideoTrack::kScreen ? "screen_sdp" : "sdp";
+  print({{"event", event}, {"name", speaker}, {"path", file.native()}});
 }
 
 void JsonView::on_warning(const std::string& text) {

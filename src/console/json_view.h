@@ -11,11 +11,12 @@ namespace lanternhall {
 // Requests and events as JSON lines. Every line that is wrong is told why.
 class JsonView final : public View {
  public:
-  JsonView(CallSession& session, RtpPorts& ports, Output& out, Output& log);
+  JsonView(CallSession& session, Output& out, Output& log);
 
   void on_ready(const Addresses& addresses) override;
   void on_event(const Event& event) override;
-  void on_sdp(const std::string& speaker, const std::filesystem::path& file) override;
+  void on_sdp(const std::string& speaker, VideoTrack track,
+              const std::filesystem::path& file) override;
   void on_warning(const std::string& text) override;
   void on_ready_to_sleep() override;
   void on_input(std::string_view chunk) override { lines_.feed(chunk); }
@@ -29,6 +30,7 @@ class JsonView final : public View {
   void show(const Acked& event);
   void show(const Refused& event);
   void show(const InviteReplaced& event);
+  void show(const HistoryBegan& event);
   template <class Other>
   void show(const Other& event) {
     print(json_of(event));
@@ -36,7 +38,6 @@ class JsonView final : public View {
   void print(const Json& line) { out_.write(line_of(line)); }
 
   CallSession& session_;
-  RtpPorts& ports_;
   Output& out_;
   Output& log_;
   LineSplitter lines_;

@@ -29,11 +29,12 @@ class PeerProgram final : CallSession::Listener, RtpPorts::Listener {
 
  private:
   void on_event(const Event& event) override;
-  void on_media(MemberId speaker, const MediaPacket& packet) override {
-    ports_.on_media(speaker, packet);
+  void on_media(std::string_view speaker, const rtp::Delivery& delivery) override {
+    ports_.on_media(speaker, delivery);
   }
-  void on_sdp(const std::string& speaker, const std::filesystem::path& file) override {
-    view_->on_sdp(speaker, file);
+  void on_sdp(const std::string& speaker, VideoTrack track,
+              const std::filesystem::path& file) override {
+    view_->on_sdp(speaker, track, file);
   }
   void on_warning(const std::string& text) override { view_->on_warning(text); }
   void on_ready_to_sleep() override { view_->on_ready_to_sleep(); }
@@ -65,7 +66,7 @@ PeerProgram::PeerProgram(const PeerProgramOptions& options)
       session_(loop_, options.call, *this) {
   ports_.attach(session_);
   if (options.json) {
-    view_ = std::make_unique<JsonView>(session_, ports_, out_, log_);
+    view_ = std::make_unique<JsonView>(session_, out_, log_);
   } else {
     view_ = std::make_unique<ChatView>(session_, out_);
   }
@@ -119,10 +120,16 @@ std::string PeerProgram::metrics() const {
 }
 
 View::Addresses PeerProgram::addresses() const {
-  View::Addresses addresses{{"address", session_.address()}};
-  if (const auto audio = ports_.input_address(MediaKind::kAudio)) addresses["audio_in"] = *audio;
-  if (const auto video = ports_.input_address(MediaKind::kVideo)) addresses["video_in"] = *video;
-  if (metrics_) addresses["metrics"] = metrics_->address();
+  View::Addresses addresses{{"address", {session_.address()}}};
+  const auto add = [&](const char* name, rtp::Input input) {
+    if (const auto address = ports_.input_address(input)) addresses[name].push_back(*address);
+  };
+  add("audio_in", {MediaKind::kAudio});
+  add("screen_in", {MediaKind::kVideo, VideoTrack::kScreen});
+  for (uint8_t size = 0; size < kMaxLayers; ++size) {
+    add("video_in", {MediaKind::kVideo, VideoTrack::kCamera, size});
+  }
+  if (metrics_) addresses["metrics"] = {metrics_->address()};
   return addresses;
 }
 

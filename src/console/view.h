@@ -2,7 +2,6 @@
 
 #include <map>
 
-#include "runtime/ports/rtp_ports.h"
 #include "runtime/session/call_session.h"
 #include "runtime/session/figures.h"
 
@@ -41,14 +40,15 @@ inline Request request_for(const Verb& verb, RequestId id, std::string_view argu
 // What a peer shows on stdout and takes on stdin: JSON lines for programs, or a chat for people.
 class View {
  public:
-  // Port names, as in "audio_in", and the addresses that they got.
-  using Addresses = std::map<std::string, Address>;
+  // Port names, as in "audio_in", and the addresses that they got. A camera may have several.
+  using Addresses = std::map<std::string, std::vector<Address>>;
 
   virtual ~View() = default;
 
   virtual void on_ready(const Addresses& addresses) = 0;
   virtual void on_event(const Event& event) = 0;
-  virtual void on_sdp(const std::string& speaker, const std::filesystem::path& file) = 0;
+  virtual void on_sdp(const std::string& speaker, VideoTrack track,
+                      const std::filesystem::path& file) = 0;
   virtual void on_warning(const std::string& text) = 0;
   virtual void on_ready_to_sleep() = 0;
   // Empty at the end of input.

@@ -2,78 +2,87 @@
 
 #include <algorithm>
 
-#include "rtp/keyframes.h"
-
 namespace lanternhall::rtp {
 namespace {
 
-constexpr uint8_t kFirstDynamicType = 96;
-// To relays 127 means that the sender gives no level, which is not the same as silence.
-constexpr uint8_t kQuietestKnown = 126;
-constexpr size_t kDtmfBytes = 4;  // RFC 4733, section 2.3
-
-// RFC 3551, table 4. Nothing in an Opus packet identifies it, so a dynamic type is taken for Opus.
-Codec audio_codec(uint8_t payload_type) {
-  switch (payload_type) {
-    case 0:
-      return Codec::kPcmu;
-    case 8:
-      return Codec::kPcma;
-    case 9:
-      return Codec::kG722;
-    default:
-      return payload_type >= kFirstDynamicType ? Codec::kOpus : Codec::kUnknown;
-  }
-}
+constexpr size_t kMaxSources = 16;
+// No encoder restarts faster, and one that is still running seldom pauses for longer.
+constexpr Duration kShortestRestart = 100ms;
+// How long a rival must be sent alone, if it may be no more than the main stream's companion.
+constexpr Duration kLongestPause = 1s;
+constexpr size_t kMoreThanRepairs = 50;
 
 }  // namespace
 
-MediaPacket Inspector::inspect(ByteView datagram) {
-  MediaPacket media{.kind = kind_, .payload = datagram};
-  const std::optional<Packet> packet = parse(datagram);
-  if (!packet) return media;
+bool Inspector::Source::playable() const {
+  return witness.codec() != Codec::kUnknown && witness.codec() != Codec::kDtmf;
+}
 
-  if (!stream_ || stream_->ssrc != packet->ssrc || stream_->payload_type != packet->payload_type) {
-    stream_ = Stream{.ssrc = packet->ssrc, .payload_type = packet->payload_type};
-    keyframe_timestamp_.reset();
-  }
+Inspector::Finding Inspector::inspect(Time now, const Packet& packet) {
+  Source& source = source_of(packet);
+  source.heard = now;
   if (kind_ == MediaKind::kAudio) {
-    // In audio the marker opens a talkspurt, and every packet is a whole frame.
-    stream_->codec = codec_of_audio(*packet);
-    if (packet->audio_level) media.audio_level = std::min(*packet->audio_level, kQuietestKnown);
-  } else {
-    media.keyframe = belongs_to_keyframe(*packet, stream_->codec);
-    media.ends_frame = packet->marker;
-    // Padding may follow under the same timestamp, and relays would take it for a new keyframe.
-    if (packet->marker) keyframe_timestamp_.reset();
+    source.witness.hear(packet);
+  } else if (source.witness.see(packet)) {
+    source.keyframe_timestamp = packet.timestamp;
   }
-  return media;
+  const bool keyframe = source.keyframe_timestamp == packet.timestamp;
+  // Padding may follow under the same timestamp, and relays would take it for a new keyframe.
+  if (packet.marker) source.keyframe_timestamp.reset();
+
+  if (packet.ssrc != main_) {
+    if (source.packets_alone == 0) source.alone_since = now;
+    source.packets_alone += packet.payload.empty() ? 0 : 1;
+    if (takes_over(now, source)) {
+      for (Source& other : sources_) other.overlapped = other.overlapped || other.ssrc == main_;
+      main_ = packet.ssrc;
+    }
+  }
+  if (packet.ssrc == main_) {
+    main_heard_ = now;
+    for (Source& other : sources_) {
+      other.overlapped = other.ssrc != main_ && (other.overlapped || other.packets_alone > 0);
+      other.packets_alone = 0;
+    }
+  }
+  const CodecWitness& witness = source.witness;
+  return {{packet.ssrc, packet.payload_type, witness.codec(), witness.profile_and_level()},
+          packet.ssrc == main_,
+          keyframe,
+          witness.undecided()};
 }
 
-// DTMF has a dynamic type too. Opus is now and then as short, but under the type that it had
-// before.
-Codec Inspector::codec_of_audio(const Packet& packet) {
-  if (packet.payload_type >= kFirstDynamicType && packet.payload_type != speech_type_ &&
-      packet.payload.size() == kDtmfBytes) {
-    return Codec::kDtmf;
-  }
-  const Codec codec = audio_codec(packet.payload_type);
-  if (codec != Codec::kUnknown) speech_type_ = packet.payload_type;
-  return codec;
+bool Inspector::takes_over(Time now, const Source& rival) const {
+  if (!main_) return true;
+  const bool long_alone = now - rival.alone_since > kLongestPause;
+  if (!rival.playable()) return long_alone && rival.packets_alone > kMoreThanRepairs;
+  const bool main_playable = std::ranges::any_of(
+      sources_, [this](const Source& one) { return one.ssrc == main_ && one.playable(); });
+  return !main_playable || long_alone ||
+         (!rival.overlapped && now - main_heard_ > kShortestRestart);
 }
 
-// The later packets of a VP8 frame can start like H.264 key units (0x25 and 0x27), so those bytes
-// prove nothing in a stream known to be VP8. A wrong first guess ends at the next keyframe.
-bool Inspector::belongs_to_keyframe(const Packet& packet, Codec& codec) {
-  if (opens_vp8_keyframe(packet.payload)) {
-    codec = Codec::kVp8;
-    keyframe_timestamp_ = packet.timestamp;
-  } else if (holds_h264_keyframe(packet.payload) &&
-             (codec != Codec::kVp8 || cannot_be_vp8(packet.payload))) {
-    codec = Codec::kH264;
-    keyframe_timestamp_ = packet.timestamp;
+Inspector::Source& Inspector::source_of(const Packet& packet) {
+  const auto found = std::ranges::find_if(sources_, [&](const Source& one) {
+    return one.ssrc == packet.ssrc && one.payload_type == packet.payload_type;
+  });
+  if (found != sources_.end()) return *found;
+  if (sources_.size() == kMaxSources) {
+    sources_.erase(std::ranges::min_element(sources_, {}, [this](const Source& one) {
+      return std::pair(one.ssrc == main_, one.heard);
+    }));
   }
-  return keyframe_timestamp_ == packet.timestamp;
+  return sources_.emplace_back(Source{.ssrc = packet.ssrc, .payload_type = packet.payload_type});
+}
+
+std::vector<uint32_t> Inspector::ssrcs() const {
+  std::vector<uint32_t> found;
+  if (main_) found.push_back(*main_);
+  for (const Source& source : sources_) {
+    const bool current = source.heard > main_heard_ - kLongestPause && source.ssrc != main_;
+    if (current && source.playable()) found.push_back(source.ssrc);
+  }
+  return found;
 }
 
 }  // namespace lanternhall::rtp

@@ -18,4 +18,9 @@ void append_big_endian(Bytes& out, T value) {
   for (size_t i = sizeof(T); i-- > 0;) out.push_back(static_cast<uint8_t>(value >> (8 * i)));
 }
 
+template <std::unsigned_integral T>
+void store_big_endian(std::span<uint8_t> out, T value) {
+  for (size_t i = sizeof(T); i-- > 0; value >>= 8) out[i] = static_cast<uint8_t>(value);
+}
+
 }  // namespace lanternhall::rtp

@@ -64,6 +64,13 @@ std::optional<Packet> parse(ByteView datagram) {
   return packet;
 }
 
+void rewrite_header(std::span<uint8_t> datagram, const Packet& header) {
+  datagram[1] = (datagram[1] & kMarker) | header.payload_type;
+  store_big_endian(datagram.subspan(2), header.sequence);
+  store_big_endian(datagram.subspan(4), header.timestamp);
+  store_big_endian(datagram.subspan(8), header.ssrc);
+}
+
 Bytes serialise(const Packet& packet) {
   Bytes out;
   append_big_endian<uint8_t>(out, kVersion << 6 | (packet.audio_level ? kHasExtension : 0));

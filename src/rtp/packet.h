@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "core/base/time.h"
 #include "core/base/wire.h"
 
 namespace lanternhall::rtp {
@@ -22,6 +23,18 @@ struct Packet {
 };
 
 std::optional<Packet> parse(ByteView datagram);
+
+// Writes the payload type, sequence number, timestamp and SSRC over those of an RTP datagram.
+void rewrite_header(std::span<uint8_t> datagram, const Packet& header);
+
+// How far one sequence number or timestamp is ahead of another, the short way round.
+constexpr int steps_from(uint16_t from, uint16_t to) { return static_cast<int16_t>(to - from); }
+constexpr Duration time_from(uint32_t from, uint32_t to, uint32_t clock_hz) {
+  return Duration{1s} * static_cast<int32_t>(to - from) / int64_t{clock_hz};
+}
+constexpr uint32_t ticks_in(Duration span, uint32_t clock_hz) {
+  return static_cast<uint32_t>(span / 1ms * clock_hz / 1000);
+}
 
 // Writes an audio level as header extension 1.
 Bytes serialise(const Packet& packet);

@@ -10,17 +10,27 @@ namespace {
 
 constexpr uint8_t kFirstType = 192;
 constexpr uint8_t kLastType = 223;
+constexpr uint8_t kSenderReport = 200;
 constexpr uint8_t kReceiverReport = 201;
 constexpr uint8_t kSourceDescription = 202;
+constexpr uint8_t kApplication = 204;
 constexpr uint8_t kPayloadFeedback = 206;
 
 constexpr uint8_t kFormatBits = 0x1f;
 constexpr uint8_t kPictureLoss = 1;
 constexpr uint8_t kFullIntraRequest = 4;
+constexpr uint8_t kApplicationFeedback = 15;
 constexpr size_t kFirEntryBytes = 2 * kWordBytes;
 
+constexpr uint32_t kRembName = 0x52454d42;  // "REMB"
+constexpr int kRembMantissaBits = 18;
+constexpr uint32_t kNoteName = 0x4c48544d;  // "LHTM"
+constexpr uint16_t kNoteWords = 6;
+constexpr std::chrono::seconds kNtpYearsBefore1970{2'208'988'800};
+constexpr uint64_t kMicrosecondsPerSecond = 1'000'000;
+
 constexpr uint8_t kCanonicalNameItem = 1;
-constexpr std::string_view kCanonicalName = "lanternhall";
+constexpr std::string_view kOwnName = "lanternhall";
 
 // Calls visit(type, format, body) for each packet of a compound. False if it is not RTCP.
 template <class Visit>
@@ -46,12 +56,28 @@ void append_header(Bytes& out, uint8_t type, uint8_t format, uint16_t words, uin
   append_big_endian(out, sender);
 }
 
-void append_canonical_name(Bytes& out, uint32_t sender) {
-  Bytes items{kCanonicalNameItem, kCanonicalName.size()};
-  for (const char letter : kCanonicalName) items.push_back(letter);
+void append_canonical_name(Bytes& out, uint32_t sender, std::string_view name) {
+  Bytes items{kCanonicalNameItem, static_cast<uint8_t>(name.size())};
+  for (const char letter : name) items.push_back(letter);
   items.resize((items.size() / kWordBytes + 1) * kWordBytes);  // at least one zero ends the list
   append_header(out, kSourceDescription, 1, 1 + items.size() / kWordBytes, sender);
   out.insert(out.end(), items.begin(), items.end());
+}
+
+void append_ntp(Bytes& out, WallTime time) {
+  const auto micros =
+      static_cast<uint64_t>((time.time_since_epoch() + kNtpYearsBefore1970).count());
+  append_big_endian<uint32_t>(out, micros / kMicrosecondsPerSecond);
+  append_big_endian<uint32_t>(out,
+                              (micros % kMicrosecondsPerSecond << 32) / kMicrosecondsPerSecond);
+}
+
+// The seconds wrap in 2036, so they are counted from 1970.
+WallTime read_ntp(Reader& in) {
+  const uint32_t seconds = read_big_endian<uint32_t>(in) - kNtpYearsBefore1970.count();
+  const uint64_t fraction = read_big_endian<uint32_t>(in);
+  return WallTime{std::chrono::microseconds{seconds * kMicrosecondsPerSecond +
+                                            ((fraction + 1) * kMicrosecondsPerSecond >> 32)}};
 }
 
 }  // namespace
@@ -77,18 +103,87 @@ std::vector<uint32_t> keyframe_requests(ByteView datagram) {
   return wanted;
 }
 
-Bytes build_keyframe_request(uint32_t media_ssrc, uint8_t number) {
-  const uint32_t sender = ~media_ssrc;  // can never collide with the encoder's own
-  Bytes out;
-  append_header(out, kReceiverReport, 0, 1, sender);
-  append_canonical_name(out, sender);
-  append_header(out, kPayloadFeedback, kPictureLoss, 2, sender);
-  append_big_endian(out, media_ssrc);
-  append_header(out, kPayloadFeedback, kFullIntraRequest, 4, sender);
-  append_big_endian<uint32_t>(out, 0);  // a FIR names its targets in its entries
-  append_big_endian(out, media_ssrc);
-  out.insert(out.end(), {number, 0, 0, 0});
+Bytes build_keyframe_request(std::span<const uint32_t> media_ssrcs, uint8_t number) {
+  const uint32_t sender = ~media_ssrcs.front();  // can never collide with the encoder's own
+  Bytes out = build_sign_of_life(sender, kOwnName);
+  for (const uint32_t ssrc : media_ssrcs) {
+    append_header(out, kPayloadFeedback, kPictureLoss, 2, sender);
+    append_big_endian(out, ssrc);
+    append_header(out, kPayloadFeedback, kFullIntraRequest, 4, sender);
+    append_big_endian<uint32_t>(out, 0);  // a FIR names its targets in its entries
+    append_big_endian(out, ssrc);
+    out.insert(out.end(), {number, 0, 0, 0});
+  }
   return out;
+}
+
+Bytes build_rate_advice(std::span<const uint32_t> media_ssrcs, uint32_t kbps) {
+  const uint32_t sender = ~media_ssrcs.front();
+  const uint64_t bits = uint64_t{kbps} * 1000;
+  const int exponent = std::max<int>(std::bit_width(bits), kRembMantissaBits) - kRembMantissaBits;
+  Bytes out = build_sign_of_life(sender, kOwnName);
+  append_header(out, kPayloadFeedback, kApplicationFeedback, 4 + media_ssrcs.size(), sender);
+  append_big_endian<uint32_t>(out, 0);
+  append_big_endian(out, kRembName);
+  append_big_endian<uint32_t>(
+      out, media_ssrcs.size() << 24 | exponent << kRembMantissaBits | bits >> exponent);
+  for (const uint32_t ssrc : media_ssrcs) append_big_endian(out, ssrc);
+  return out;
+}
+
+std::vector<SenderReport> sender_reports(ByteView datagram) {
+  std::vector<SenderReport> reports;
+  const bool valid = for_each_packet(datagram, [&](uint8_t type, uint8_t, ByteView body) {
+    Reader in(body);
+    const SenderReport report{.ssrc = read_big_endian<uint32_t>(in),
+                              .time = read_ntp(in),
+                              .timestamp = read_big_endian<uint32_t>(in),
+                              .packets = read_big_endian<uint32_t>(in),
+                              .payload_bytes = read_big_endian<uint32_t>(in)};
+    if (type == kSenderReport && in.ok()) reports.push_back(report);
+  });
+  if (!valid) reports.clear();
+  return reports;
+}
+
+Bytes build_sender_report(const SenderReport& report, std::string_view canonical_name) {
+  Bytes out;
+  append_header(out, kSenderReport, 0, 6, report.ssrc);
+  append_ntp(out, report.time);
+  append_big_endian(out, report.timestamp);
+  append_big_endian(out, report.packets);
+  append_big_endian(out, report.payload_bytes);
+  append_canonical_name(out, report.ssrc, canonical_name);
+  return out;
+}
+
+Bytes build_sign_of_life(uint32_t ssrc, std::string_view canonical_name) {
+  Bytes out;
+  append_header(out, kReceiverReport, 0, 1, ssrc);
+  append_canonical_name(out, ssrc, canonical_name);
+  return out;
+}
+
+Bytes build_timing_note(const TimingNote& note) {
+  Bytes out;
+  append_header(out, kApplication, 0, kNoteWords, note.ssrc);
+  append_big_endian(out, kNoteName);
+  append_big_endian(out, note.timestamp);
+  append_big_endian(out, note.clock_hz);
+  append_ntp(out, note.time);
+  return out;
+}
+
+std::optional<TimingNote> parse_timing_note(ByteView datagram) {
+  if (datagram.size() != (1 + kNoteWords) * kWordBytes || datagram[1] != kApplication) return {};
+  Reader in(datagram.subspan(kWordBytes));
+  const auto ssrc = read_big_endian<uint32_t>(in);
+  if (read_big_endian<uint32_t>(in) != kNoteName) return {};
+  const TimingNote note{.ssrc = ssrc,
+                        .timestamp = read_big_endian<uint32_t>(in),
+                        .clock_hz = read_big_endian<uint32_t>(in),
+                        .time = read_ntp(in)};
+  return note.clock_hz > 0 ? std::optional(note) : std::nullopt;
 }
 
 }  // namespace lanternhall::rtp

@@ -2,9 +2,6 @@
 
 #include <algorithm>
 
-#include "rtp/keyframes.h"
-#include "rtp/network_order.h"
-
 namespace lanternhall::rtp {
 namespace {
 
@@ -12,95 +9,98 @@ namespace {
 // wider than the RFC's 100, because a repaired packet can be most of a second late.
 constexpr int kLongestDropout = 3000;
 constexpr int kLongestMisorder = 1000;
-constexpr Duration kStragglersLast = 1s;
-
-int steps_from(uint16_t from, uint16_t to) { return static_cast<int16_t>(to - from); }
-
-int64_t ticks_per_ms(Codec codec) {
-  switch (codec) {
-    case Codec::kOpus:
-      return 48;
-    case Codec::kPcmu:
-    case Codec::kPcma:
-    case Codec::kG722:
-      return 8;
-    default:
-      return 90;
-  }
-}
+constexpr Duration kLatestRepair = 2s;
+// B-frames are sent after frames that are shown later.
+constexpr Duration kFurthestReordered = 250ms;
+// A newcomer's stored frames may give way to a live keyframe.
+constexpr Duration kLongestSkip = 10s;
 
 }  // namespace
 
-ByteView Splicer::splice(Time now, ByteView datagram, Codec codec) {
+ByteView Splicer::splice(Time now, ByteView datagram, const Stream& source) {
   const std::optional<Packet> packet = parse(datagram);
   if (!packet) return {};
   std::erase_if(left_out_, [&](uint16_t sequence) {
     return packet->ssrc == ssrc_ && steps_from(sequence, packet->sequence) > kLongestMisorder;
   });
-  if (codec == Codec::kDtmf) {
+  if (source.codec == Codec::kDtmf) {
     leave_out(*packet);
     return {};
   }
-  if (!stream_) {
-    stream_ = Stream{packet->ssrc, packet->payload_type};
+  if (!ssrc_) {
+    stream_ = {packet->ssrc, packet->payload_type};
     ssrc_ = packet->ssrc;
     payload_type_ = packet->payload_type;
     newest_sequence_ = packet->sequence - 1;
-  }
-  if (packet->ssrc == previous_ssrc_ && now - run_began_ < kStragglersLast) return {};
-
-  if (const int lead = lead_of(*packet);
-      packet->ssrc != ssrc_ || lead > kLongestDropout || lead < -kLongestMisorder) {
+  } else if (!continues_run(now, *packet)) {
     begin_run(now, *packet);
   }
-  if (codec != Codec::kUnknown) {
-    payload_type_ = packet->payload_type;
-    // Another codec needs another description anyway, and may have a static payload type.
-    if (codec != stream_->codec) stream_ = Stream{stream_->ssrc, payload_type_, codec};
-  }
-  if (codec == Codec::kH264) {
-    if (const auto found = h264_profile_and_level(packet->payload)) {
-      stream_->profile_and_level = found;
-    }
-  }
+  follow_codec(*packet, source);
+
   // Comfort noise and the like keep their own type, by which a player knows to skip them.
-  const uint8_t type =
-      packet->payload_type == payload_type_ ? stream_->payload_type : packet->payload_type;
-  const uint16_t sequence = renumbered(*packet);
-  const uint32_t timestamp = packet->timestamp + timestamp_shift_;
+  const bool described = packet->payload_type == payload_type_ && codec_known_;
+  const Packet header{.payload_type = described ? stream_.payload_type : packet->payload_type,
+                      .sequence = renumbered(*packet),
+                      .timestamp = packet->timestamp + timestamp_shift_,
+                      .ssrc = stream_.ssrc};
   if (lead_of(*packet) > 0) {
-    newest_sequence_ = sequence;
-    newest_timestamp_ = timestamp;
+    newest_sequence_ = header.sequence;
+    newest_timestamp_ = header.timestamp;
     newest_at_ = now;
   }
+  if (seam_ && steps_from(*seam_, newest_sequence_) > kLongestMisorder) seam_.reset();
+  if (seam_ && steps_from(*seam_, header.sequence) <= 0) return {};
+  if (!described && header.payload_type == stream_.payload_type) return {};
 
-  rewritten_.assign(1, datagram[0]);
-  append_big_endian<uint8_t>(rewritten_, type | (packet->marker ? kMarker : 0));
-  append_big_endian(rewritten_, sequence);
-  append_big_endian(rewritten_, timestamp);
-  append_big_endian(rewritten_, stream_->ssrc);
-  const ByteView rest = datagram.subspan(rewritten_.size());
-  rewritten_.insert(rewritten_.end(), rest.begin(), rest.end());
+  rewritten_.assign(datagram.begin(), datagram.end());
+  rewrite_header(rewritten_, header);
   return rewritten_;
 }
 
+std::optional<Stream> Splicer::stream() const {
+  return codec_known_ ? std::optional(stream_) : std::nullopt;
+}
+
+// An encoder may come back with its old SSRC and with numbers near its old ones, and after a long
+// mute the numbers may have gone right round. So they must also agree with the timestamp, and the
+// timestamp with the clock.
+bool Splicer::continues_run(Time now, const Packet& packet) const {
+  const int lead = lead_of(packet);
+  if (packet.ssrc != ssrc_ || lead > kLongestDropout || lead < -kLongestMisorder) return false;
+  const Duration silence = now - newest_at_;
+  const Duration ahead = time_from(newest_timestamp_, packet.timestamp + timestamp_shift_, hz());
+  if (ahead < -kLatestRepair) return false;
+  if (lead > 0) return ahead < silence + kLongestSkip;
+  return ahead < kFurthestReordered && silence < kLatestRepair;
+}
+
 void Splicer::begin_run(Time now, const Packet& first) {
-  if (first.ssrc != ssrc_) previous_ssrc_ = ssrc_;
+  if (first.ssrc != ssrc_) payload_type_ = first.payload_type;
   ssrc_ = first.ssrc;
-  payload_type_ = first.payload_type;
-  run_began_ = now;
   left_out_.clear();
+  seam_ = newest_sequence_;
   sequence_shift_ = newest_sequence_ + 1 - first.sequence;
-  const int64_t pause_ms = std::max<int64_t>((now - newest_at_) / 1ms, 1);
-  const Codec codec = stream_.value_or(Stream{}).codec;
-  timestamp_shift_ = newest_timestamp_ + pause_ms * ticks_per_ms(codec) - first.timestamp;
+  const Duration pause = std::max<Duration>(now - newest_at_, 1ms);
+  timestamp_shift_ = newest_timestamp_ + ticks_in(pause, hz()) - first.timestamp;
+}
+
+void Splicer::follow_codec(const Packet& packet, const Stream& source) {
+  if (source.codec == Codec::kUnknown) {
+    if (packet.payload_type == payload_type_) codec_known_ = false;
+    return;
+  }
+  codec_known_ = true;
+  payload_type_ = packet.payload_type;
+  // Another codec needs another description anyway, and may have a static payload type.
+  if (source.codec != stream_.codec) stream_ = {stream_.ssrc, payload_type_, source.codec};
+  stream_.profile_and_level = source.profile_and_level;
 }
 
 // A player would wait for the missing number as long as it waits for a repair, so later packets
 // close up. It is too late for that once one of them has been played.
 void Splicer::leave_out(const Packet& packet) {
   const int lead = lead_of(packet);
-  if (!stream_ || packet.ssrc != ssrc_ || lead <= 0 || lead > kLongestDropout ||
+  if (packet.ssrc != ssrc_ || lead <= 0 || lead > kLongestDropout ||
       std::ranges::count(left_out_, packet.sequence) > 0) {
     return;
   }

@@ -41,9 +41,9 @@ TEST_F(ReceptionTest, TheFloorSendsRealBitratesWithKeyframes) {
   int keyframes = 0;
   for (const SentPacket& packet : sent) {
     if (packet.kind != MediaKind::kVideo || packet.captured >= kStart + 5990ms) continue;
-    const MediaPacket media = inspector.inspect(packet.datagram);
+    const rtp::Packet parsed = rtp::parse(packet.datagram).value_or(rtp::Packet{});
     bytes += packet.datagram.size();
-    keyframes += media.keyframe && media.ends_frame;
+    keyframes += inspector.inspect(packet.captured, parsed).keyframe && parsed.marker;
   }
   EXPECT_NEAR(bytes * 8 / 6e3, 900, 20);
   EXPECT_EQ(keyframes, 2);

@@ -1,26 +1,33 @@
 // Everything that reads what an encoder or a player sends, over a run of datagrams.
 
 #include "fuzz/fuzz.h"
-#include "rtp/rtcp.h"
+#include "rtp/played_track.h"
 #include "rtp/sdp.h"
-#include "rtp/splicer.h"
 
 using namespace lanternhall;
 
 LANTERNHALL_FUZZ(input) {
-  rtp::Inspector inspector(input.ConsumeBool() ? MediaKind::kVideo : MediaKind::kAudio);
-  rtp::Splicer splicer;
+  const MediaKind kind = input.ConsumeBool() ? MediaKind::kVideo : MediaKind::kAudio;
+  const uint8_t sizes = input.ConsumeIntegralInRange<uint8_t>(1, kMaxLayers);
   Time now{};
+  rtp::Receiver receiver;
+  rtp::PlayedTrack track(kind);
+  rtp::Publisher publisher({}, [&](const MediaPacket& packet) {
+    if (const auto delivery = receiver.receive(now, packet)) {
+      track.take(now, *delivery, [](ByteView played) { LANTERNHALL_REQUIRE(rtp::parse(played)); });
+    }
+  });
+  publisher.set_camera_sizes(sizes);
   while (input.remaining_bytes() > 0) {
     now += 1ms * input.ConsumeIntegral<uint16_t>();
+    const rtp::Input port{kind, VideoTrack::kCamera,
+                          input.ConsumeIntegralInRange<uint8_t>(0, sizes - 1)};
     const Bytes datagram = fuzzing::some_bytes(input, 255);
-    rtp::is_rtcp(datagram);
     rtp::keyframe_requests(datagram);
-    LANTERNHALL_REQUIRE(std::ranges::equal(inspector.inspect(datagram).payload, datagram));
-
-    const rtp::Stream stream = inspector.stream().value_or(rtp::Stream{});
-    const ByteView spliced = splicer.splice(now, datagram, stream.codec);
-    LANTERNHALL_REQUIRE(spliced.empty() || rtp::parse(spliced));
-    rtp::describe("ada", {}, "127.0.0.1", std::array{rtp::Track{stream, 5000}});
+    rtp::is_rtcp(datagram) ? publisher.on_rtcp(now, port, datagram)
+                           : publisher.on_rtp(now, port, datagram);
+    track.report("ada");
+    const rtp::Track described{track.stream().value_or(rtp::Stream{}), 5000};
+    rtp::describe("ada", {}, "127.0.0.1", std::array{described});
   }
 }

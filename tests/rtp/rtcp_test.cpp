@@ -33,11 +33,28 @@ TEST(Rtcp, SkipsALaterPacketOfAnUnknownType) {
 }
 
 TEST(Rtcp, OurRequestIsACompoundThatAsksBothWays) {
-  Bytes request = build_keyframe_request(77, 3);
+  Bytes request = build_keyframe_request(std::array{77U}, 3);
   EXPECT_EQ(request[1], 201) << "a compound must open with a report";
   EXPECT_THAT(keyframe_requests(request), ElementsAre(77, 77));
   request.pop_back();
   EXPECT_THAT(keyframe_requests(request), IsEmpty());
+}
+
+TEST(Rtcp, RateAdviceEndsWithARemb) {
+  const Bytes advice = build_rate_advice(std::array{77U}, 1000);
+  EXPECT_TRUE(is_rtcp(advice));
+  // 1,000,000 is 250,000 times 2 to the power of 2.
+  EXPECT_THAT(Bytes(advice.end() - 12, advice.end()),
+              ElementsAre('R', 'E', 'M', 'B', 1, 2 << 2 | 0x03, 0xd0, 0x90, 0, 0, 0, 77));
+}
+
+TEST(Rtcp, ASenderReportCountsSecondsFrom1900) {
+  const WallTime time{1s + 500ms};
+  const Bytes report = build_sender_report({7, time, 9000}, "ada");
+  EXPECT_THAT(Bytes(report.begin() + 8, report.begin() + 16),
+              ElementsAre(0x83, 0xaa, 0x7e, 0x81, 0x80, 0, 0, 0));
+  const SenderReport read = sender_reports(report).at(0);
+  EXPECT_EQ(std::tuple(read.ssrc, read.time, read.timestamp), std::tuple(7, time, 9000));
 }
 
 TEST(Rtcp, MediaIsNotRtcp) {

@@ -19,7 +19,8 @@ Bytes packet(uint32_t ssrc, uint16_t sequence, uint32_t timestamp, uint8_t paylo
 class Splicing : public ::testing::Test {
  protected:
   Bytes play(Duration at, const Bytes& datagram, Codec codec = Codec::kH264) {
-    const ByteView played = splicer.splice(Time{} + at, datagram, codec);
+    if (codec != Codec::kH264 && codec != Codec::kUnknown) splicer = &audio;
+    const ByteView played = splicer->splice(Time{} + at, datagram, {.codec = codec});
     return {played.begin(), played.end()};
   }
 
@@ -28,7 +29,9 @@ class Splicing : public ::testing::Test {
     EXPECT_EQ(play(0s, packet(ssrc, sequence, 0, 101), Codec::kDtmf), Bytes{});
   }
 
-  Splicer splicer;
+  Splicer audio{MediaKind::kAudio};
+  Splicer video{MediaKind::kVideo};
+  Splicer* splicer = &video;
 };
 
 TEST_F(Splicing, OneRunPassesUnchangedThroughLossReorderingAndWrapAround) {
@@ -40,9 +43,9 @@ TEST_F(Splicing, OneRunPassesUnchangedThroughLossReorderingAndWrapAround) {
 TEST_F(Splicing, ANewRunContinuesFromTheNewestPacketAfterThePause) {
   play(0s, packet(7, 501, 1000));
   play(1s, packet(7, 500, 900));
-  EXPECT_EQ(play(2s, packet(8, 20, 5, 100), Codec::kUnknown), packet(7, 502, 181'000));
+  EXPECT_EQ(play(2s, packet(8, 20, 5, 100)), packet(7, 502, 181'000));
   EXPECT_EQ(play(2s, packet(8, 22, 3005, 100)), packet(7, 504, 184'000));
-  EXPECT_EQ(splicer.stream(), (Stream{7, 96, Codec::kH264}));
+  EXPECT_EQ(splicer->stream(), (Stream{7, 96, Codec::kH264}));
 }
 
 TEST_F(Splicing, AnEncoderMayKeepItsSsrc) {
@@ -51,17 +54,36 @@ TEST_F(Splicing, AnEncoderMayKeepItsSsrc) {
   EXPECT_EQ(play(1s, packet(7, 6, 78), Codec::kOpus), packet(7, 20'002, 48'001));
 }
 
-TEST_F(Splicing, AStragglerFromTheOldRunIsDroppedButItsSsrcMayReturn) {
+TEST_F(Splicing, ARestartIsSeenThoughItsNumbersAreNearTheOldOnes) {
+  play(0s, packet(7, 400, 5'000'000));
+  // Back, with the timestamp back too; forward; and back, with the timestamp running on.
+  EXPECT_EQ(play(100ms, packet(7, 0, 0)), packet(7, 401, 5'009'000));
+  EXPECT_EQ(play(200ms, packet(7, 900, 77'000'000)), packet(7, 402, 5'018'000));
+  EXPECT_EQ(play(700ms, packet(7, 850, 77'045'000)), packet(7, 403, 5'063'000));
+}
+
+TEST_F(Splicing, NumbersMayGoRightRoundDuringAMute) {
+  play(0s, packet(7, 500, 0), Codec::kOpus);
+  const uint32_t later = 48'000 * 1310;
+  EXPECT_EQ(play(1310s, packet(7, 464, later), Codec::kOpus), packet(7, 501, later));
+}
+
+TEST_F(Splicing, APacketFromBeforeTheSeamTakesNoPlayedNumber) {
   play(0s, packet(7, 10, 0));
   play(1s, packet(8, 500, 0));
-  EXPECT_EQ(play(1100ms, packet(7, 9, 0)), Bytes{});
-  EXPECT_EQ(play(3s, packet(7, 40, 0)), packet(7, 12, 270'000));
+  EXPECT_EQ(play(1s, packet(8, 499, 0)), Bytes{});
+}
+
+TEST_F(Splicing, AnUnknownCodecIsNotPassedOffAsTheLastOne) {
+  play(0s, packet(7, 10, 0));
+  EXPECT_EQ(play(1s, packet(8, 10, 0), Codec::kUnknown), Bytes{});
+  EXPECT_EQ(splicer->stream(), std::nullopt);
 }
 
 TEST_F(Splicing, AnotherCodecBringsItsOwnPayloadType) {
   play(0s, packet(7, 10, 0, 111), Codec::kOpus);
   play(1s, packet(8, 10, 0, 0), Codec::kPcmu);
-  EXPECT_EQ(splicer.stream(), (Stream{7, 0, Codec::kPcmu}));
+  EXPECT_EQ(splicer->stream(), (Stream{7, 0, Codec::kPcmu}));
 }
 
 TEST_F(Splicing, ComfortNoiseIsNotPassedOffAsSpeech) {
@@ -69,7 +91,7 @@ TEST_F(Splicing, ComfortNoiseIsNotPassedOffAsSpeech) {
   play(0s, packet(7, 10, 0, 0), Codec::kPcmu);
   const Bytes noise = packet(7, 11, 160, kComfortNoise);
   EXPECT_EQ(play(20ms, noise, Codec::kUnknown), noise);
-  EXPECT_EQ(splicer.stream(), (Stream{7, 0, Codec::kPcmu}));
+  EXPECT_EQ(splicer->stream(), (Stream{7, 0, Codec::kPcmu}));
 }
 
 TEST_F(Splicing, DtmfIsLeftOutAndLeavesNoGapEvenIfPacketsAreLateOrRepeated) {
@@ -79,7 +101,7 @@ TEST_F(Splicing, DtmfIsLeftOutAndLeavesNoGapEvenIfPacketsAreLateOrRepeated) {
   EXPECT_EQ(speak(2), packet(7, 0, 0));
   EXPECT_EQ(speak(0), packet(7, 65535, 0));
   EXPECT_EQ(speak(65534), packet(7, 65534, 0));
-  EXPECT_EQ(splicer.stream(), (Stream{7, 96, Codec::kOpus}));
+  EXPECT_EQ(splicer->stream(), (Stream{7, 96, Codec::kOpus}));
 }
 
 TEST_F(Splicing, DtmfThatIsLateOrHasItsOwnSsrcMovesNothing) {
@@ -103,21 +125,9 @@ TEST_F(Splicing, ANewRunForgetsTheOldOnesDtmf) {
   EXPECT_EQ(play(1s, packet(8, 5, 0), Codec::kOpus), packet(7, 11, 48'000));
 }
 
-TEST_F(Splicing, TheStreamTakesItsProfileAndLevelFromTheParameterSet) {
-  const auto declared = [&](uint16_t sequence, const Bytes& payload, Codec codec = Codec::kH264) {
-    play(0s, serialise({.payload_type = 96, .sequence = sequence, .payload = payload}), codec);
-    return splicer.stream().value_or(Stream{}).profile_and_level;
-  };
-  EXPECT_EQ(declared(1, {0x67, 0x42, 0xc0, 0x1e, 0xd9}), 0x42c01eU);
-  EXPECT_EQ(declared(2, {0x65, 0x88, 0x84, 0x21}), 0x42c01eU);
-  EXPECT_EQ(declared(3, {0x18, 0, 2, 0x09, 0x10, 0, 4, 0x67, 0x64, 0x00, 0x1f}), 0x64001fU);
-  EXPECT_EQ(declared(4, {0x67, 0x42}), 0x64001fU);
-  EXPECT_EQ(declared(5, {0x27, 1, 2, 3}, Codec::kVp8), std::nullopt);
-}
-
 TEST_F(Splicing, WhatIsNotRtpIsNotPlayed) {
   EXPECT_EQ(play(0s, kPayload), Bytes{});
-  EXPECT_EQ(splicer.stream(), std::nullopt);
+  EXPECT_EQ(splicer->stream(), std::nullopt);
 }
 
 }  // namespace

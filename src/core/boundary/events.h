@@ -75,8 +75,20 @@ struct SpeakersChanged {
   std::vector<std::string> names;
 };
 
-using Event = std::variant<StateChanged, HostChanged, ParentChanged, Applied, Acked, Refused,
-                           JoinRefused, InviteReplaced, KeyframeWanted, SpeakersChanged,
-                           RootChanged, DevicesChanged, Showing, SendAdvice>;
+// The events that follow belong to this history, within which an index names one event. The first
+// is 0. Another, of a greater id, begins where the call goes on from disks that may be old.
+struct HistoryBegan {
+  uint64_t id = 0;
+};
+
+// Somebody has become a moderator, or is one no longer.
+struct ModeratorsChanged {
+  std::vector<std::string> names;
+};
+
+using Event =
+    std::variant<StateChanged, HostChanged, ParentChanged, Applied, Acked, Refused, JoinRefused,
+                 InviteReplaced, KeyframeWanted, SpeakersChanged, RootChanged, DevicesChanged,
+                 Showing, SendAdvice, HistoryBegan, ModeratorsChanged>;
 
 }  // namespace lanternhall

@@ -26,14 +26,15 @@ Descriptor new_socket() {
 
 }  // namespace
 
-PlayerPorts::PlayerPorts(UdpBuffers& buffers, const UdpSocket::Handler& on_feedback) {
+PlayerPorts::PlayerPorts(UdpBuffers& buffers, const UdpSocket::Handler& on_feedback)
+    : buffers_(buffers) {
   for (first_ = kLowestPort; first_ < kHighestPort; first_ += kBlockSize) {
-    if (claim(buffers, on_feedback)) return;
+    if (claim(on_feedback)) return;
   }
   throw std::runtime_error("no loopback ports are free for a player");
 }
 
-bool PlayerPorts::claim(UdpBuffers& buffers, const UdpSocket::Handler& on_feedback) {
+bool PlayerPorts::claim(const UdpSocket::Handler& on_feedback) {
   video_ = new_socket();
   if (!attach_to(video_, loopback(first_ + kVideoSource), bind)) return false;
   for (int offset = 0; offset < kBlockSize; ++offset) {
@@ -42,7 +43,7 @@ bool PlayerPorts::claim(UdpBuffers& buffers, const UdpSocket::Handler& on_feedba
     if (offset != kVideoSource && !attach_to(new_socket(), anywhere, bind)) return false;
   }
   audio_and_feedback_ =
-      std::make_unique<UdpSocket>(buffers, loopback(first_ + kFeedback), on_feedback);
+      std::make_unique<UdpSocket>(buffers_, loopback(first_ + kFeedback), on_feedback);
   return attach_to(video_, loopback(port(MediaKind::kVideo)), connect);
 }
 
@@ -50,14 +51,19 @@ uint16_t PlayerPorts::port(MediaKind kind) const {
   return first_ + (kind == MediaKind::kAudio ? kAudio : kVideo);
 }
 
-bool PlayerPorts::send(const MediaPacket& packet) {
-  if (packet.kind == MediaKind::kAudio) {
-    audio_and_feedback_->send(loopback(port(packet.kind)), packet.payload);
+void PlayerPorts::send_rtcp(MediaKind kind, ByteView datagram) {
+  audio_and_feedback_->send(loopback(port(kind) + 1), datagram);
+  buffers_.flush();  // ahead of the video, which is not queued
+}
+
+bool PlayerPorts::send(MediaKind kind, ByteView datagram) {
+  if (kind == MediaKind::kAudio) {
+    audio_and_feedback_->send(loopback(port(kind)), datagram);
     return false;
   }
   // A send reports that the one before it found no listener, and then sends nothing itself.
   const auto transmit = [&] {
-    return ::send(video_.get(), packet.payload.data(), packet.payload.size(), 0) >= 0;
+    return ::send(video_.get(), datagram.data(), datagram.size(), 0) >= 0;
   };
   const bool was_watched = watched_;
   watched_ = transmit() || errno != ECONNREFUSED;

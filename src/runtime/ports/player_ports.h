@@ -17,11 +17,14 @@ class PlayerPorts {
 
   uint16_t port(MediaKind kind) const;
   // True when this finds that a player has just opened the video port.
-  bool send(const MediaPacket& packet);
+  bool send(MediaKind kind, ByteView datagram);
+  void send_rtcp(MediaKind kind, ByteView datagram);
+  bool watched() const { return watched_; }
 
  private:
-  bool claim(UdpBuffers& buffers, const UdpSocket::Handler& on_feedback);
+  bool claim(const UdpSocket::Handler& on_feedback);
 
+  UdpBuffers& buffers_;
   uint16_t first_ = 0;
   Descriptor video_;  // connected, so that it is told when nobody listens
   std::unique_ptr<UdpSocket> audio_and_feedback_;

@@ -2,26 +2,18 @@
 
 #include <fmt/format.h>
 
-#include <fstream>
-
-#include "rtp/rtcp.h"
-#include "rtp/sdp.h"
-#include "runtime/os/files.h"
 #include "runtime/text/text.h"
 
 namespace lanternhall {
 namespace {
 
 constexpr Duration kWarningInterval = 10s;
+// An encoder that starts later, or that lost a datagram, hears the advice all the same.
+constexpr Duration kAdviceInterval = 1s;
 
-constexpr size_t index_of(MediaKind kind) { return static_cast<size_t>(kind); }
-constexpr size_t kVideo = index_of(MediaKind::kVideo);
-
-Address parse_destination(const std::string& text) {
-  Address address = parse_address(text);
-  if (address.port == 0) throw std::runtime_error("cannot send to port 0 of " + printable(text));
-  return address;
-}
+constexpr rtp::Input kMicrophone{MediaKind::kAudio};
+constexpr rtp::Input kCamera{MediaKind::kVideo};
+constexpr rtp::Input kScreen{MediaKind::kVideo, VideoTrack::kScreen};
 
 bool reaches(const Address& destination, const Address& bound) {
   return destination.port == bound.port &&
@@ -32,180 +24,133 @@ bool reaches(const Address& destination, const Address& bound) {
 }  // namespace
 
 RtpPorts::RtpPorts(EventLoop& loop, const RtpOptions& options, Listener& listener)
-    : loop_(loop),
-      listener_(listener),
-      buffers_(loop),
-      feedback_handler_([this](const Address&, ByteView datagram) { on_feedback(datagram); }),
-      sdp_dir_(options.sdp_dir) {
-  open_lane(MediaKind::kAudio, options.audio_in, options.audio_out);
-  open_lane(MediaKind::kVideo, options.video_in, options.video_out);
-  for (const Lane& out : lanes_) {
-    for (const Lane& in : lanes_) {
-      if (out.output && in.input && reaches(out.player, in.input->address())) {
-        throw std::runtime_error(to_string(out.player) +
-                                 " is both an input and an output, which would echo the call");
-      }
+    : loop_(loop), listener_(listener), buffers_(loop), camera_sizes_(options.video_in.size()) {
+  LANTERNHALL_REQUIRE(camera_sizes_ <= kMaxLayers);
+  open_input(kMicrophone, options.audio_in);
+  open_input(kScreen, options.screen_in);
+  for (uint8_t size = 0; size < camera_sizes_; ++size) {
+    open_input({MediaKind::kVideo, VideoTrack::kCamera, size}, options.video_in[size]);
+  }
+  outputs_[kMicrophone.index()] = open_destination(options.audio_out);
+  outputs_[kCamera.index()] = open_destination(options.video_out);
+  outputs_[kScreen.index()] = open_destination(options.screen_out);
+  for (const InputPort& input : inputs_) {
+    if (input.socket && sends_to(input.socket->address())) {
+      throw std::runtime_error(to_string(input.socket->address()) +
+                               " is both an input and an output, which would echo the call");
     }
   }
-  if (!options.rtcp_out.empty()) {
-    rtcp_address_ = parse_destination(options.rtcp_out);
-    rtcp_socket_ = socket_towards(rtcp_address_);
-  }
-  if (!sdp_dir_.empty()) {
-    make_private_folder(sdp_dir_);
-    file_thread_ = std::make_unique<Workers>(1);
+  for (const std::string& text : options.rtcp_out) rtcp_outputs_.push_back(open_destination(text));
+  if (!options.sdp_dir.empty()) {
+    players_.emplace(loop, buffers_, options.sdp_dir, listener,
+                     [this](const std::string& speaker) { session_->request_keyframe(speaker); });
   }
 }
 
-RtpPorts::~RtpPorts() {
-  for (const auto& [id, speaker] : speakers_) withdraw(speaker);
+void RtpPorts::attach(CallSession& session) {
+  session_ = &session;
+  session.set_camera_sizes(std::max<size_t>(camera_sizes_, 1));
 }
 
-void RtpPorts::open_lane(MediaKind kind, const std::string& input, const std::string& output) {
-  Lane& lane = lanes_[index_of(kind)];
-  if (!input.empty()) {
-    lane.input = std::make_unique<UdpSocket>(
-        buffers_, parse_address(input),
-        [this, kind](const Address& from, ByteView datagram) { on_input(kind, from, datagram); });
-  }
-  if (!output.empty()) {
-    lane.player = parse_destination(output);
-    lane.output = socket_towards(lane.player);
-  }
+void RtpPorts::open_input(rtp::Input input, const std::string& address) {
+  if (address.empty()) return;
+  const Address local = parse_address(address);
+  InputPort& port = inputs_[input.index()];
+  port.socket = std::make_unique<UdpSocket>(
+      buffers_, local,
+      [this, input](const Address& from, ByteView datagram) { on_input(input, from, datagram); });
+  port.may_have_rtcp_port = local.port % 2 == 0;
 }
 
-// Open to the network only if the far end is on the network.
-std::unique_ptr<UdpSocket> RtpPorts::socket_towards(const Address& address) {
-  const Address local = is_loopback(address) ? Address{address.ip} : Address{};
-  return std::make_unique<UdpSocket>(buffers_, local, feedback_handler_);
+RtpPorts::Destination RtpPorts::open_destination(const std::string& address) {
+  if (address.empty()) return {};
+  const Address to = parse_address(address);
+  if (to.port == 0) throw std::runtime_error("cannot send to port 0 of " + printable(address));
+  // Open to the network only if the far end is on the network.
+  const Address local = is_loopback(to) ? Address{to.ip} : Address{};
+  const auto handler = [this](const Address&, ByteView datagram) { on_feedback(datagram); };
+  return {std::make_unique<UdpSocket>(buffers_, local, handler), to};
 }
 
-std::optional<Address> RtpPorts::input_address(MediaKind kind) const {
-  const Lane& lane = lanes_[index_of(kind)];
-  return lane.input ? std::optional(lane.input->address()) : std::nullopt;
+bool RtpPorts::sends_to(const Address& local) const {
+  const auto arrives = [&](const Destination& to) {
+    return to.socket && reaches(to.address, local);
+  };
+  return std::ranges::any_of(outputs_, arrives) || std::ranges::any_of(rtcp_outputs_, arrives);
 }
 
-void RtpPorts::on_input(MediaKind kind, const Address& from, ByteView datagram) {
-  if (rtp::is_rtcp(datagram)) return;
-  Lane& lane = lanes_[index_of(kind)];
-  lane.encoder = from;
-  if (session_->publish(lane.inspector.inspect(datagram))) return;
+std::optional<Address> RtpPorts::input_address(rtp::Input input) const {
+  const InputPort& port = inputs_[input.index()];
+  return port.socket ? std::optional(port.socket->address()) : std::nullopt;
+}
+
+void RtpPorts::on_input(rtp::Input input, const Address& from, ByteView datagram) {
+  if (rtp::is_rtcp(datagram)) return session_->send_rtcp(input, datagram);
+  InputPort& port = inputs_[input.index()];
+  port.encoder = from;
+  if (port.may_have_rtcp_port && session_->has_streams_to_align()) open_rtcp_port(input);
+  if (session_->send_rtp(input, datagram)) return;
   if (loop_.now() - oversized_reported_ < kWarningInterval) return;
   oversized_reported_ = loop_.now();
   listener_.on_warning(fmt::format(
       "dropped a packet of {} bytes on {}: the limit is {} bytes, so lower the encoder's packet "
       "size",
-      datagram.size(), to_string(lane.input->address()), kMaxPayloadBytes));
+      datagram.size(), to_string(port.socket->address()), kMaxPayloadBytes));
 }
 
-void RtpPorts::on_media(MemberId speaker_id, const MediaPacket& packet) {
-  const Lane& lane = lanes_[index_of(packet.kind)];
-  if (lane.output) lane.output->send(lane.player, packet.payload);
-
-  const std::string_view name = session_->peer().name_of(speaker_id);
-  if (name.empty()) return;
-  Speaker& speaker = speakers_[speaker_id];
-  if (speaker.name != name) speaker = {std::string(name)};
-  rtp::Inspector& track = speaker.tracks[index_of(packet.kind)];
-  track.inspect(packet.payload);
-  if (!file_thread_) return;
-
-  rtp::Splicer& played = speaker.played[index_of(packet.kind)];
-  const std::optional<rtp::Stream> before = played.stream();
-  const rtp::Codec codec = track.stream().value_or(rtp::Stream{}).codec;
-  const ByteView spliced = played.splice(loop_.now(), packet.payload, codec);
-  if (played.stream() != before) describe(speaker);
-  if (speaker.ports && !spliced.empty() &&
-      speaker.ports->send({.kind = packet.kind, .payload = spliced})) {
-    loop_.post([this, speaker_id] { session_->request_keyframe(speaker_id); });
+// RTCP goes to the port after an even one (RFC 3550, section 11). The user has not given us that
+// port, so it is taken only once the reports are of use, and only if it is free.
+void RtpPorts::open_rtcp_port(rtp::Input input) {
+  InputPort& port = inputs_[input.index()];
+  port.may_have_rtcp_port = false;
+  Address next = port.socket->address();
+  if (++next.port == 0 || sends_to(next)) return;
+  try {
+    port.rtcp = std::make_unique<UdpSocket>(
+        buffers_, next,
+        [this, input](const Address&, ByteView datagram) { session_->send_rtcp(input, datagram); });
+  } catch (const std::system_error&) {
+    return;  // the streams are aligned by their arrival
   }
+}
+
+void RtpPorts::on_media(std::string_view speaker, const rtp::Delivery& delivery) {
+  const MediaPacket& media = delivery.media;
+  const Destination& output = outputs_[rtp::Input{media.kind, media.track}.index()];
+  if (output.socket) output.socket->send(output.address, media.payload);
+  if (players_ && !speaker.empty()) players_->play(speaker, delivery);
 }
 
 void RtpPorts::on_event(const Event& event) {
-  if (std::holds_alternative<KeyframeWanted>(event)) ask_encoder_for_keyframe();
-  if (const auto* applied = std::get_if<Applied>(&event)) {
-    if (applied->kind == EventKind::kLeave) forget(applied->from);
-    if (applied->kind == EventKind::kKick) forget(applied->target);
+  if (const auto* wanted = std::get_if<KeyframeWanted>(&event)) {
+    const rtp::Input input{MediaKind::kVideo, wanted->track, wanted->layer};
+    tell_encoder(input, session_->keyframe_request_for(input));
+  }
+  if (std::holds_alternative<SendAdvice>(event)) repeat_advice();
+  if (const auto* applied = std::get_if<Applied>(&event); applied != nullptr && players_) {
+    if (applied->kind == EventKind::kLeave) players_->forget(applied->from);
+    if (applied->kind == EventKind::kKick) players_->forget(applied->target);
   }
 }
 
-void RtpPorts::ask_encoder_for_keyframe() {
-  const Lane& lane = lanes_[kVideo];
-  const std::optional<rtp::Stream>& stream = lane.inspector.stream();
-  if (!stream) return;
-  const Bytes request = rtp::build_keyframe_request(stream->ssrc, ++keyframe_requests_);
-  if (rtcp_socket_) {
-    rtcp_socket_->send(rtcp_address_, request);
-  } else {
-    lane.input->send(lane.encoder, request);
+void RtpPorts::repeat_advice() {
+  tell_encoder(kScreen, session_->rate_advice_for(kScreen));
+  for (uint8_t size = 0; size < camera_sizes_; ++size) {
+    const rtp::Input input{MediaKind::kVideo, VideoTrack::kCamera, size};
+    tell_encoder(input, session_->rate_advice_for(input));
   }
+  advice_timer_.set(loop_.now() + kAdviceInterval);
+}
+
+void RtpPorts::tell_encoder(rtp::Input input, ByteView rtcp) {
+  if (rtcp.empty()) return;
+  for (const Destination& to : rtcp_outputs_) to.socket->send(to.address, rtcp);
+  const InputPort& port = inputs_[input.index()];
+  if (rtcp_outputs_.empty()) port.socket->send(port.encoder, rtcp);
 }
 
 void RtpPorts::on_feedback(ByteView datagram) {
-  for (const uint32_t ssrc : rtp::keyframe_requests(datagram)) {
-    for (const auto& [id, speaker] : speakers_) {
-      const auto named = [ssrc](const auto& stream) { return stream && stream->ssrc == ssrc; };
-      if (named(speaker.tracks[kVideo].stream()) || named(speaker.played[kVideo].stream())) {
-        session_->request_keyframe(id);
-      }
-    }
-  }
-}
-
-bool RtpPorts::request_keyframe(std::string_view name) {
-  const auto found = std::ranges::find(
-      speakers_, name, [](const auto& entry) -> std::string_view { return entry.second.name; });
-  if (found == speakers_.end()) return false;
-  session_->request_keyframe(found->first);
-  return true;
-}
-
-void RtpPorts::describe(Speaker& speaker) {
-  try {
-    if (!speaker.ports) speaker.ports = std::make_unique<PlayerPorts>(buffers_, feedback_handler_);
-  } catch (const std::runtime_error& error) {
-    return listener_.on_warning(error.what());
-  }
-  std::vector<rtp::Track> tracks;
-  for (const MediaKind kind : {MediaKind::kAudio, MediaKind::kVideo}) {
-    const std::optional<rtp::Stream>& stream = speaker.played[index_of(kind)].stream();
-    if (stream) tracks.push_back({*stream, speaker.ports->port(kind)});
-  }
-  // No two speakers on one machine hold the same port.
-  const rtp::Origin origin{speaker.ports->port(MediaKind::kAudio), ++speaker.descriptions};
-  const std::optional<std::string> text =
-      rtp::describe(speaker.name, origin, PlayerPorts::kIp, tracks);
-  if (!text) return;
-  speaker.description = *text;
-  file_thread_->add([this, name = speaker.name, text = *text] {
-    try {
-      write_private_file(sdp_file(name), text, IfPresent::kReplace);
-      loop_.post([this, name] { listener_.on_sdp(name, sdp_file(name)); });
-    } catch (const std::runtime_error& error) {
-      loop_.post([this, failure = std::string(error.what())] { listener_.on_warning(failure); });
-    }
-  });
-}
-
-void RtpPorts::forget(const std::string& name) {
-  for (const auto& [id, speaker] : speakers_) {
-    if (speaker.name == name) withdraw(speaker);
-  }
-  std::erase_if(speakers_, [&](const auto& entry) { return entry.second.name == name; });
-}
-
-// A peer that shares the folder may have put its own description in this one's place.
-void RtpPorts::withdraw(const Speaker& speaker) {
-  if (speaker.description.empty()) return;
-  file_thread_->add([file = sdp_file(speaker.name), ours = speaker.description] {
-    std::string found;
-    std::getline(std::ifstream(file), found, '\0');
-    if (found == ours) unlink(file.c_str());
-  });
-}
-
-std::filesystem::path RtpPorts::sdp_file(const std::string& name) const {
-  return sdp_dir_ / (file_name_for(name) + ".sdp");
+  for (const uint32_t ssrc : rtp::keyframe_requests(datagram)) session_->request_keyframe(ssrc);
 }
 
 }  // namespace lanternhall

@@ -1,5 +1,7 @@
 #include "runtime/session/call_session.h"
 
+#include <fmt/format.h>
+
 #include "runtime/text/text.h"
 
 namespace lanternhall {
@@ -15,7 +17,26 @@ bool ends_session(const Event& event) {
   return change->state == PeerState::kLeft || change->state == PeerState::kKicked;
 }
 
+rtp::WallTime wall_time_at_boot() {
+  return std::chrono::floor<Duration>(std::chrono::system_clock::now()) -
+         boot_time().time_since_epoch();
+}
+
 }  // namespace
+
+Watching checked(Watching watching) {
+  if (watching.tiles > kMaxTiles || watching.pins.size() > kMaxTiles) {
+    throw std::invalid_argument(
+        fmt::format("at most {} tiles can be watched or pinned", kMaxTiles));
+  }
+  for (std::string& name : watching.pins) {
+    name = std::string(trimmed(name));
+    if (name.empty() || name.size() > kMaxNameBytes || !is_utf8(name)) {
+      throw std::invalid_argument("a pin must be a member's name");
+    }
+  }
+  return watching;
+}
 
 CallSession::CallSession(EventLoop& loop, const CallOptions& options, Listener& listener)
     : loop_(loop),
@@ -26,6 +47,8 @@ CallSession::CallSession(EventLoop& loop, const CallOptions& options, Listener& 
       deadline_(loop, [this] { peer_->handle_timeout(boot_time()); }),
       network_watcher_(loop, [this] { network_changed(); }),
       settler_(loop, [this] { settle(); }),
+      publisher_(wall_time_at_boot(),
+                 [this](const MediaPacket& packet) { peer_->publish(boot_time(), packet); }),
       loss_draws_(boot_time().time_since_epoch().count()) {
   Membership membership = open_membership(options, address());
   profile_ = std::move(membership.profile);
@@ -46,17 +69,61 @@ void CallSession::submit(Request request) {
   peer_->submit(boot_time(), request);
 }
 
-bool CallSession::publish(const MediaPacket& packet) {
-  if (packet.payload.size() > kMaxPayloadBytes) {
+bool CallSession::send_rtp(rtp::Input input, ByteView datagram) {
+  if (datagram.size() > kMaxPayloadBytes) {
     ++oversized_dropped_;
     return false;
   }
-  peer_->publish(boot_time(), packet);
+  publisher_.on_rtp(loop_.now(), input, datagram);
   return true;
 }
 
-void CallSession::request_keyframe(MemberId speaker) {
-  peer_->request_keyframe(boot_time(), speaker);
+void CallSession::send_rtcp(rtp::Input input, ByteView datagram) {
+  publisher_.on_rtcp(loop_.now(), input, datagram);
+}
+
+void CallSession::set_devices(Devices devices) {
+  devices_ = devices;
+  peer_->set_devices(boot_time(), devices);
+}
+
+void CallSession::watch(Watching watching) {
+  watching_ = checked(std::move(watching));
+  peer_->watch(boot_time(), watching_);
+}
+
+bool CallSession::request_keyframe(std::string_view speaker) {
+  return std::ranges::any_of(receivers_, [&](const auto& entry) {
+    return peer_->name_of(entry.first) == speaker &&
+           peer_->request_keyframe(boot_time(), entry.first);
+  });
+}
+
+void CallSession::request_keyframe(uint32_t ssrc) {
+  for (const auto& [speaker, receiver] : receivers_) {
+    if (receiver.shows(ssrc)) peer_->request_keyframe(boot_time(), speaker);
+  }
+}
+
+std::string CallSession::id_of(const HistoryBegan& history) const {
+  return fmt::format("{:016x}", history.id ^ profile_.invite.call);
+}
+
+const std::vector<uint32_t>& CallSession::advice(VideoTrack track) const {
+  return advice_[static_cast<size_t>(track)];
+}
+
+Bytes CallSession::keyframe_request_for(rtp::Input input) {
+  const std::vector<uint32_t> ssrcs = publisher_.ssrcs(input);
+  if (ssrcs.empty()) return {};
+  return rtp::build_keyframe_request(ssrcs, ++keyframe_requests_[input.index()]);
+}
+
+Bytes CallSession::rate_advice_for(rtp::Input input) const {
+  const std::vector<uint32_t> ssrcs = publisher_.ssrcs(input);
+  const std::vector<uint32_t>& kbps = advice(input.track);
+  if (ssrcs.empty() || input.layer >= kbps.size()) return {};
+  return rtp::build_rate_advice(ssrcs, kbps[input.layer]);
 }
 
 void CallSession::leave() { peer_->leave(boot_time()); }
@@ -73,8 +140,10 @@ void CallSession::network_changed() {
 }
 
 std::vector<Figure> CallSession::figures() const {
-  return figures_of(peer_->stats(), {freezes_.totals(), buffers_.send_failures(),
-                                     oversized_dropped_, disk_failures_});
+  PeerStats stats = peer_->stats();
+  stats.counters.packets_delivered -= undelivered_;
+  return figures_of(
+      stats, {freezes_.totals(), buffers_.send_failures(), oversized_dropped_, disk_failures_});
 }
 
 void CallSession::send(const Address& to, ByteView datagram, Cargo /*cargo*/) {
@@ -88,9 +157,16 @@ void CallSession::send(const Address& to, ByteView datagram, Cargo /*cargo*/) {
 void CallSession::write(DiskWrite write) { store_->write(std::move(write)); }
 
 void CallSession::deliver(MemberId speaker, const MediaPacket& packet) {
-  if (packet.kind == MediaKind::kVideo && packet.ends_frame)
+  const std::optional<rtp::Delivery> delivery = receivers_[speaker].receive(loop_.now(), packet);
+  if (!delivery) {
+    ++undelivered_;
+    return;
+  }
+  if (packet.kind == MediaKind::kVideo && packet.track == VideoTrack::kCamera &&
+      packet.ends_frame) {
     freezes_.on_frame(loop_.now(), speaker);
-  listener_.on_media(speaker, packet);
+  }
+  listener_.on_media(peer_->name_of(speaker), *delivery);
 }
 
 // Held until the peer has returned, so that the listener may answer an event with a request.
@@ -120,7 +196,19 @@ void CallSession::settle() {
   deadline_.set(peer_->next_deadline());
 }
 
+void CallSession::forget_those_who_left() {
+  const PeerStats stats = peer_->stats();
+  std::erase_if(receivers_, [&](const auto& entry) {
+    const std::string_view name = peer_->name_of(entry.first);
+    return std::ranges::count(stats.members, name, &MemberSummary::name) == 0;
+  });
+}
+
 void CallSession::announce(const Event& event) {
+  if (const auto* advised = std::get_if<SendAdvice>(&event)) {
+    advice_[static_cast<size_t>(advised->track)] = advised->layers_kbps;
+  }
+  if (receivers_.size() > kMaxMembers) forget_those_who_left();
   if (const auto* replaced = std::get_if<InviteReplaced>(&event)) {
     profile_.replace_secret(replaced->call_secret);
     store_->set_profile(encode(profile_), [this](const std::string& failure) {

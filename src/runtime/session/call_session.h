@@ -4,6 +4,7 @@
 
 #include "core/base/random.h"
 #include "core/peer.h"
+#include "rtp/receiver.h"
 #include "runtime/net/network_watcher.h"
 #include "runtime/net/udp_socket.h"
 #include "runtime/session/figures.h"
@@ -12,6 +13,9 @@
 #include "runtime/state/store.h"
 
 namespace lanternhall {
+
+// With its pins trimmed. Throws std::invalid_argument if that is more than can be watched.
+Watching checked(Watching watching);
 
 // A real member of a call: the core's Peer with a socket, a clock and a state folder. The program
 // and the library both run this. It belongs to its loop's thread.
@@ -23,7 +27,8 @@ class CallSession final : private Driver {
     virtual ~Listener() = default;
     virtual void on_event(const Event& event) = 0;
     // Comes from inside the peer, so it may call only the session's const methods.
-    virtual void on_media(MemberId speaker, const MediaPacket& packet) = 0;
+    // The name is empty until the speaker's join has been applied here.
+    virtual void on_media(std::string_view speaker, const rtp::Delivery& delivery) = 0;
     // Trouble that the user should hear of, though the call goes on.
     virtual void on_warning(const std::string& text) = 0;
     virtual void on_ready_to_sleep() = 0;
@@ -35,9 +40,16 @@ class CallSession final : private Driver {
   CallSession(EventLoop& loop, const CallOptions& options, Listener& listener);
 
   void submit(Request request);
-  // False if the payload is over kMaxPayloadBytes.
-  bool publish(const MediaPacket& packet);
-  void request_keyframe(MemberId speaker);
+  // False if the datagram is over kMaxPayloadBytes.
+  bool send_rtp(rtp::Input input, ByteView datagram);
+  void send_rtcp(rtp::Input input, ByteView datagram);
+  void set_camera_sizes(size_t sizes) { publisher_.set_camera_sizes(sizes); }
+  void set_devices(Devices devices);
+  // Throws as checked() does.
+  void watch(Watching watching);
+  // False if nobody of that name sends video.
+  bool request_keyframe(std::string_view speaker);
+  void request_keyframe(uint32_t ssrc);
   void leave();
   void prepare_to_sleep();
   // The session notices a wake or a new address by itself. This is for callers that know sooner.
@@ -47,8 +59,18 @@ class CallSession final : private Driver {
 
   const std::string& name() const { return profile_.name; }
   std::string invite() const { return to_string(profile_.invite); }
+  // Differs from call to call.
+  std::string id_of(const HistoryBegan& history) const;
   const Address& address() const { return socket_.address(); }
   const std::filesystem::path& state_dir() const { return state_dir_; }
+  const Devices& devices() const { return devices_; }
+  const Watching& watching() const { return watching_; }
+  bool has_streams_to_align() const { return publisher_.has_streams_to_align(loop_.now()); }
+  // The latest advice for each size of the track.
+  const std::vector<uint32_t>& advice(VideoTrack track) const;
+  // RTCP for that input's encoder. Empty if there is nothing to say, or nobody to say it to.
+  Bytes keyframe_request_for(rtp::Input input);
+  Bytes rate_advice_for(rtp::Input input) const;
   const Peer& peer() const { return *peer_; }
   std::vector<Figure> figures() const;
 
@@ -61,6 +83,7 @@ class CallSession final : private Driver {
   void on_datagram(const Address& from, std::span<uint8_t> datagram);
   void on_write_done(WriteId write, const std::string& failure);
   void settle();
+  void forget_those_who_left();
   void announce(const Event& event);
 
   EventLoop& loop_;
@@ -75,6 +98,14 @@ class CallSession final : private Driver {
   Timer deadline_;
   NetworkWatcher network_watcher_;
   BeforeWaiting settler_;
+
+  rtp::Publisher publisher_;
+  std::map<MemberId, rtp::Receiver> receivers_;
+  std::array<std::vector<uint32_t>, 2> advice_;
+  std::array<uint8_t, rtp::Input::kCount> keyframe_requests_{};
+  uint64_t undelivered_ = 0;  // what the core delivered, but was not for the application
+  Devices devices_;
+  Watching watching_;
 
   std::deque<Event> events_;
   std::vector<std::string> warnings_;

@@ -18,4 +18,8 @@ constexpr std::string_view word_for(EventKind kind) {
   return kWords.at(static_cast<size_t>(kind));
 }
 
+constexpr std::string_view word_for(VideoTrack track) {
+  return track == VideoTrack::kScreen ? "screen" : "camera";
+}
+
 }  // namespace lanternhall

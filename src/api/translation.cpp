@@ -1,0 +1,109 @@
+#include "api/translation.h"
+
+#include <fmt/format.h>
+
+#include "api/mirrors.h"
+#include "runtime/session/words.h"
+
+namespace lanternhall {
+namespace {
+
+using Type = CallEvent::Type;
+
+static_assert(mirrors(CallState::kKicked, PeerState::kKicked));
+static_assert(mirrors(Type::kChat, EventKind::kChat));
+
+struct Translator {
+  CallSession& session;
+
+  CallEvent operator()(const StateChanged& event) const {
+    return {.type = Type::kState, .text = event.why, .state = static_cast<CallState>(event.state)};
+  }
+  CallEvent operator()(const HostChanged& event) const { return {Type::kHost, event.name}; }
+  CallEvent operator()(const RootChanged& event) const {
+    const Epoch& epoch = event.epoch;
+    return {.type = Type::kRoot,
+            .name = event.name.value_or(""),
+            .text = fmt::format("{},{},{}", epoch.term, epoch.count, epoch.run)};
+  }
+  CallEvent operator()(const ParentChanged& event) const {
+    return {Type::kParent, event.name.value_or("")};
+  }
+  CallEvent operator()(const HistoryBegan& event) const {
+    return {.type = Type::kHistory, .text = session.id_of(event)};
+  }
+  CallEvent operator()(const Applied& event) const {
+    return {static_cast<Type>(event.kind), event.from, event.target, event.text, event.index};
+  }
+  CallEvent operator()(const Acked& event) const {
+    return {.type = Type::kAcked, .index = event.index.value_or(0), .request = event.request};
+  }
+  CallEvent operator()(const Refused& event) const {
+    return {.type = Type::kRefused, .text = event.why, .request = event.request};
+  }
+  CallEvent operator()(const JoinRefused& event) const {
+    return {.type = Type::kEnded, .text = event.why};
+  }
+  CallEvent operator()(const InviteReplaced& /*event*/) const {
+    return {.type = Type::kInvite, .text = session.invite()};
+  }
+  CallEvent operator()(const KeyframeWanted& event) const {
+    const bool screen = event.track == VideoTrack::kScreen;
+    return {.type = screen ? Type::kScreenKeyframeWanted : Type::kKeyframeWanted,
+            .index = event.layer,
+            .packet = session.keyframe_request_for({MediaKind::kVideo, event.track, event.layer})};
+  }
+  CallEvent operator()(const SpeakersChanged& event) const {
+    return {.type = Type::kSpeakers, .names = event.names};
+  }
+  CallEvent operator()(const DevicesChanged& /*event*/) const { return {Type::kMembers}; }
+  CallEvent operator()(const ModeratorsChanged& /*event*/) const { return {Type::kMembers}; }
+  CallEvent operator()(const Showing& /*event*/) const { return {Type::kShowing}; }
+  CallEvent operator()(const SendAdvice& event) const {
+    return {.type = Type::kSend, .text = std::string(word_for(event.track))};
+  }
+};
+
+}  // namespace
+
+CallEvent translated(const Event& event, CallSession& session) {
+  return std::visit(Translator{session}, event);
+}
+
+std::vector<CallMember> translated(const std::vector<MemberSummary>& members) {
+  std::vector<CallMember> outer;
+  outer.reserve(members.size());
+  for (const MemberSummary& one : members) {
+    outer.push_back(
+        {one.name, one.moderator, one.muted, one.devices.microphone, one.devices.camera});
+  }
+  return outer;
+}
+
+std::vector<ShownTrack> translated(const Showing& showing) {
+  std::vector<ShownTrack> outer;
+  outer.reserve(showing.tiles.size());
+  for (const Showing::Tile& tile : showing.tiles) {
+    const Track track = tile.track == VideoTrack::kScreen ? Track::kScreen : Track::kVideo;
+    outer.push_back({tile.name, track, tile.layer});
+  }
+  return outer;
+}
+
+CallEvent packet_event(std::string_view speaker, const MediaPacket& packet) {
+  const Type video = packet.track == VideoTrack::kScreen ? Type::kScreen : Type::kVideo;
+  return {.type = packet.kind == MediaKind::kAudio ? Type::kAudio : video,
+          .name = std::string(speaker),
+          .packet = {packet.payload.begin(), packet.payload.end()}};
+}
+
+std::optional<CallEvent> report_event(std::string_view speaker, const rtp::Delivery& delivery) {
+  if (!delivery.retimed || !delivery.captured) return std::nullopt;
+  const rtp::Packet packet = rtp::parse(delivery.media.payload).value_or(rtp::Packet{});
+  return CallEvent{.type = Type::kSenderReport,
+                   .name = std::string(speaker),
+                   .packet = rtp::build_sender_report(
+                       {packet.ssrc, *delivery.captured, packet.timestamp}, speaker)};
+}
+
+}  // namespace lanternhall

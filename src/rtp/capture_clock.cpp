@@ -1,0 +1,54 @@
+#include "rtp/capture_clock.h"
+
+#include <algorithm>
+
+namespace lanternhall::rtp {
+namespace {
+
+// Nobody sees less than this, and each correction is a small jolt to a player.
+constexpr Duration kTolerance = 20ms;
+constexpr Duration kWindow = 1s;
+// Past these a timestamp is of another run of the encoder.
+constexpr Duration kLongestEncoding = 10s;
+constexpr Duration kFurthestAhead = 1s;
+constexpr size_t kMostReports = 8;
+
+}  // namespace
+
+void CaptureClock::on_report(Time now, uint32_t ssrc, uint32_t timestamp) {
+  std::erase_if(reports_, [ssrc](const Anchor& report) { return report.ssrc == ssrc; });
+  if (reports_.size() == kMostReports) reports_.erase(reports_.begin());
+  reports_.push_back({ssrc, timestamp, now});
+}
+
+Time CaptureClock::captured(Time now, const Packet& packet, uint32_t clock_hz) {
+  const auto by = [&](const std::optional<Anchor>& anchor) -> std::optional<Time> {
+    if (!anchor || anchor->ssrc != packet.ssrc) return std::nullopt;
+    const Time time = anchor->time + time_from(anchor->timestamp, packet.timestamp, clock_hz);
+    if (time < now - kLongestEncoding || time > now + kFurthestAhead) return std::nullopt;
+    return time;
+  };
+  const auto report = std::ranges::find(reports_, packet.ssrc, &Anchor::ssrc);
+  const std::optional<Time> reported = report == reports_.end() ? std::nullopt : by(*report);
+  const std::optional<Time> before = by(anchor_);
+  Time time = before.value_or(now);
+  least_delay_ = std::min(least_delay_, now - time);
+  const bool window_over = now - anchored_ >= kWindow;
+
+  Duration error{};
+  if (reported) {
+    error = *reported - time;
+  } else if (window_over || least_delay_ < Duration{}) {
+    error = least_delay_;
+  }
+  const bool corrected = std::chrono::abs(error) > kTolerance;
+  if (corrected) time += error;
+  if (corrected || window_over || !before) {
+    anchor_ = {packet.ssrc, packet.timestamp, time};
+    anchored_ = now;
+    least_delay_ = Duration::max();
+  }
+  return time;
+}
+
+}  // namespace lanternhall::rtp

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "rtp/packet.h"
+
+namespace lanternhall::rtp {
+
+// Finds when one stream's timestamps were captured, on this machine's clock. An encoder's sender
+// report says which timestamp is now. Without one, the quickest packets must do, and the encoder's
+// own delay is missed.
+class CaptureClock {
+ public:
+  void on_report(Time now, uint32_t ssrc, uint32_t timestamp);
+  Time captured(Time now, const Packet& packet, uint32_t clock_hz);
+
+ private:
+  struct Anchor {
+    uint32_t ssrc = 0;
+    uint32_t timestamp = 0;
+    Time time;
+  };
+
+  std::vector<Anchor> reports_;  // the latest of each SSRC
+  std::optional<Anchor> anchor_;
+  Duration least_delay_{};  // since the anchor was set
+  Time anchored_;
+};
+
+}  // namespace lanternhall::rtp

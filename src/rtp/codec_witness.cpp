@@ -1,0 +1,149 @@
+#include "rtp/codec_witness.h"
+
+#include <opus.h>
+
+#include <algorithm>
+#include <array>
+
+#include "rtp/h264.h"
+#include "rtp/vp8.h"
+
+namespace lanternhall::rtp {
+namespace {
+
+constexpr uint8_t kFirstDynamicType = 96;
+constexpr size_t kDtmfBytes = 4;  // RFC 4733, section 2.3
+constexpr uint32_t kOpusClockHz = 48'000;
+constexpr uint32_t kTelephoneClockHz = 8000;
+constexpr size_t kMostOpusFrames = 48;
+
+// Bytes of another codec pass for one Opus packet at most one time in five, and for an H.264 packet
+// one time in four.
+constexpr int kOpusProof = 5;
+constexpr int kH264Proof = 8;
+constexpr int kDisproof = 3;
+
+// RFC 3551, table 4.
+Codec static_audio_codec(uint8_t payload_type) {
+  switch (payload_type) {
+    case 0:
+      return Codec::kPcmu;
+    case 8:
+      return Codec::kPcma;
+    case 9:
+      return Codec::kG722;
+    default:
+      return Codec::kUnknown;
+  }
+}
+
+// How long the payload lasts if it is Opus, or 0 if it cannot be.
+int opus_ticks(ByteView payload) {
+  const auto size = static_cast<opus_int32>(payload.size());
+  std::array<opus_int16, kMostOpusFrames> sizes{};
+  if (payload.empty() ||
+      opus_packet_parse(payload.data(), size, nullptr, nullptr, sizes.data(), nullptr) < 0) {
+    return 0;
+  }
+  const int ticks = std::max(0, opus_packet_get_nb_samples(payload.data(), size, kOpusClockHz));
+  // Uncompressed silence is valid Opus, but has a byte or more for every tick.
+  return size >= ticks && payload[0] == 0 ? 0 : ticks;
+}
+
+}  // namespace
+
+uint32_t clock_hz(Codec codec, bool video) {
+  if (video) return kVideoClockHz;
+  const bool telephone = codec == Codec::kPcmu || codec == Codec::kPcma || codec == Codec::kG722;
+  return telephone ? kTelephoneClockHz : kOpusClockHz;
+}
+
+// Nothing in one Opus packet identifies it. But each says how long it lasts, and the next packet's
+// timestamp must agree.
+void CodecWitness::hear(const Packet& packet) {
+  if (packet.payload_type < kFirstDynamicType) {
+    return conclude(static_audio_codec(packet.payload_type));
+  }
+  if (packet.payload.empty()) return;
+  ++packets_heard_;
+  if (codec_ != Codec::kOpus) {
+    codec_ =
+        packet.payload.size() == kDtmfBytes && agreements_ == 0 ? Codec::kDtmf : Codec::kUnknown;
+  }
+  const int ticks = opus_ticks(packet.payload);
+  if (ticks == 0) {
+    doubt();
+  } else if (follows_previous(packet) && previous_->opus_ticks > 0) {
+    // Encoders skip silence, and correct for their sound card's drift, so only a lasting
+    // disagreement counts.
+    const auto step = static_cast<int32_t>(packet.timestamp - previous_->timestamp);
+    const int error = step - previous_->opus_ticks;
+    if (std::abs(error) <= previous_->opus_ticks / 8) {
+      if (codec_ == Codec::kOpus || ++agreements_ >= kOpusProof) conclude(Codec::kOpus);
+    } else if (codec_ != Codec::kOpus) {
+      agreements_ = std::max(agreements_ - 2, 0);
+    }
+  }
+  previous_ = {packet.sequence, packet.timestamp, packet.marker, ticks};
+}
+
+bool CodecWitness::see(const Packet& packet) {
+  const bool opens_frame =
+      follows_previous(packet) && previous_->marker && packet.timestamp != previous_->timestamp;
+  if (!previous_ || previous_->timestamp != packet.timestamp) frame_is_not_h264_ = false;
+  previous_ = {packet.sequence, packet.timestamp, packet.marker};
+  if (packet.payload.empty() || packet.payload_type < kFirstDynamicType) return false;
+
+  const std::optional<Vp8Descriptor> vp8 = parse_vp8(packet.payload);
+  if (vp8 && vp8->opens_keyframe) {
+    conclude(Codec::kVp8);
+    ruled_out_h264_ = frame_is_not_h264_ = true;
+    return true;
+  }
+  if (codec_ == Codec::kVp8 && opens_frame) {
+    vp8 && vp8->starts_frame ? conclude(Codec::kVp8) : doubt();
+  }
+  return see_h264(packet);
+}
+
+bool CodecWitness::see_h264(const Packet& packet) {
+  const std::optional<H264Payload> h264 = parse_h264(packet.payload);
+  if (!h264) {
+    if (codec_ == Codec::kH264) doubt();
+    ruled_out_h264_ = codec_ != Codec::kH264;
+    frame_is_not_h264_ = true;
+    return false;
+  }
+  // Bytes from the middle of another codec's frame look like a parameter set now and then.
+  if (h264->profile_and_level && !frame_is_not_h264_) {
+    conclude(Codec::kH264);
+    profile_and_level_ = h264->profile_and_level;
+    ruled_out_h264_ = false;
+  }
+  if (ruled_out_h264_) return false;
+  // An encoder may leave its parameter sets to an SDP file of its own.
+  agreements_ = std::min(agreements_ + 1, kH264Proof);
+  if (h264->key_unit && agreements_ == kH264Proof) conclude(Codec::kH264);
+  return h264->key_unit;
+}
+
+bool CodecWitness::undecided() const {
+  return codec_ == Codec::kUnknown && packets_heard_ > 0 && packets_heard_ <= 2 * kOpusProof;
+}
+
+bool CodecWitness::follows_previous(const Packet& packet) const {
+  return previous_ && static_cast<uint16_t>(previous_->sequence + 1) == packet.sequence;
+}
+
+void CodecWitness::conclude(Codec codec) {
+  if (codec != codec_) profile_and_level_.reset();
+  codec_ = codec;
+  doubts_ = 0;
+}
+
+void CodecWitness::doubt() {
+  agreements_ = 0;
+  if (codec_ != Codec::kDtmf && ++doubts_ >= kDisproof) conclude(Codec::kUnknown);
+}
+
+}  // namespace lanternhall::rtp

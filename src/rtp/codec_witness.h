@@ -1,0 +1,52 @@
+#pragma once
+
+#include <optional>
+
+#include "rtp/packet.h"
+
+namespace lanternhall::rtp {
+
+enum class Codec : uint8_t { kUnknown, kOpus, kPcmu, kPcma, kG722, kDtmf, kH264, kVp8 };
+
+inline constexpr uint32_t kVideoClockHz = 90'000;
+
+// Of the RTP timestamps. Audio of an unknown codec is taken to run at Opus's rate.
+uint32_t clock_hz(Codec codec, bool video);
+
+// Finds the codec of one payload type of one SSRC from its packets, since nothing signals it. It
+// names a codec only on evidence that another would not give, and takes that back on evidence
+// against.
+class CodecWitness {
+ public:
+  void hear(const Packet& packet);
+  // True if the packet shows that its frame is a keyframe.
+  bool see(const Packet& packet);
+
+  Codec codec() const { return codec_; }
+  bool undecided() const;
+  std::optional<uint32_t> profile_and_level() const { return profile_and_level_; }
+
+ private:
+  struct Previous {
+    uint16_t sequence = 0;
+    uint32_t timestamp = 0;
+    bool marker = false;
+    int opus_ticks = 0;
+  };
+
+  bool follows_previous(const Packet& packet) const;
+  void conclude(Codec codec);
+  void doubt();
+  bool see_h264(const Packet& packet);
+
+  Codec codec_ = Codec::kUnknown;
+  std::optional<uint32_t> profile_and_level_;
+  std::optional<Previous> previous_;
+  uint64_t packets_heard_ = 0;
+  int agreements_ = 0;
+  int doubts_ = 0;
+  bool ruled_out_h264_ = false;  // until a parameter set says otherwise
+  bool frame_is_not_h264_ = false;
+};
+
+}  // namespace lanternhall::rtp

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+
+#include "rtp/receiver.h"
+#include "rtp/splicer.h"
+
+namespace lanternhall::rtp {
+
+// A speaker's audio or video as a simple player needs it: one SSRC, in one unbroken run, with
+// sender reports.
+class PlayedTrack {
+ public:
+  explicit PlayedTrack(MediaKind kind) : inspector_(kind), splicer_(kind) {}
+
+  // Calls `play` for each datagram that is due: none, this one, or also some that had to wait.
+  void take(Time now, const Delivery& delivery, const std::function<void(ByteView)>& play);
+
+  // What the player is to be told of. Its codec may be unknown.
+  std::optional<Stream> stream() const { return splicer_.stream(); }
+  // RTCP for the player. Empty until there is something to play.
+  Bytes report(std::string_view canonical_name) const;
+
+ private:
+  struct Waiting {
+    Time arrived;
+    Bytes datagram;
+  };
+
+  void play_waiting(const Stream& stream, const std::function<void(ByteView)>& play);
+
+  Inspector inspector_;
+  Splicer splicer_;
+  // Other SSRCs since the main one was last heard. One may prove to be its encoder's next run.
+  std::deque<Waiting> waiting_;
+  SenderReport report_;
+  bool timed_ = false;
+};
+
+}  // namespace lanternhall::rtp

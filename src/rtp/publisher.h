@@ -1,0 +1,71 @@
+#pragma once
+
+#include <array>
+#include <functional>
+
+#include "rtp/capture_clock.h"
+#include "rtp/inspector.h"
+#include "rtp/level_meter.h"
+#include "rtp/rtcp.h"
+
+namespace lanternhall::rtp {
+
+// One of a member's inputs: the microphone, the screen, or one size of the camera.
+struct Input {
+  MediaKind kind = MediaKind::kAudio;
+  VideoTrack track = VideoTrack::kCamera;
+  uint8_t layer = 0;
+
+  static constexpr size_t kCount = 2 + kMaxLayers;
+  constexpr size_t index() const {
+    if (kind == MediaKind::kAudio) return 0;
+    return track == VideoTrack::kScreen ? 1 : 2 + layer;
+  }
+};
+
+// Turns what a member's encoders send into packets for the call: the same bytes, labelled with what
+// relays need to know. Now and then it adds a timing note, by which listeners align the streams.
+class Publisher {
+ public:
+  using Sink = std::function<void(const MediaPacket& packet)>;
+
+  // `clock_zero` is the wall time at which this machine's own clock read zero.
+  Publisher(WallTime clock_zero, Sink sink);
+
+  void set_camera_sizes(size_t sizes) { camera_sizes_ = sizes; }
+
+  // A datagram that is not RTP becomes a frame of its own.
+  void on_rtp(Time now, Input input, ByteView datagram);
+  void on_rtcp(Time now, Input input, ByteView datagram);
+
+  std::vector<uint32_t> ssrcs(Input input) const { return lanes_[input.index()].inspector.ssrcs(); }
+  // Whether more than one input is in use, so that there is something to align.
+  bool has_streams_to_align(Time now) const;
+
+ private:
+  struct Lane {
+    Inspector inspector;
+    CaptureClock clock;
+    Time heard = kLongAgo;
+    Time noted = kLongAgo;
+    TimingNote note;     // of the main stream's latest packet
+    MediaPacket latest;  // its labels
+    bool labels_temporal_layers = false;
+    uint8_t top_temporal_layer = 0;
+    std::vector<Bytes> preamble;
+  };
+
+  static MediaPacket bystander(Time now, const Lane& lane, MediaPacket labels);
+  void label_audio(MediaPacket& media, const Packet& packet, const Inspector::Finding& found);
+  void label_video(Lane& lane, MediaPacket& media, const Packet& packet, Codec codec) const;
+  void publish(Time now, Lane& lane, const MediaPacket& media, const TimingNote& note);
+  void emit(MediaPacket labels, bool ends_frame, ByteView payload) const;
+
+  size_t camera_sizes_ = 1;
+  WallTime clock_zero_;
+  Sink sink_;
+  std::vector<Lane> lanes_;
+  LevelMeter meter_;
+};
+
+}  // namespace lanternhall::rtp

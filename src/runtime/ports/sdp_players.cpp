@@ -1,0 +1,124 @@
+#include "runtime/ports/sdp_players.h"
+
+#include <fmt/format.h>
+
+#include <fstream>
+
+#include "rtp/sdp.h"
+#include "runtime/os/files.h"
+#include "runtime/text/text.h"
+
+namespace lanternhall {
+namespace {
+
+// Reports also keep a player from giving up on a speaker who is muted, which takes it 10 s.
+constexpr Duration kReportInterval = 1s;
+// A player that starts without a report aligns the tracks by their first packets, and has to jump.
+constexpr Duration kReportIntervalUntilPlayed = 20ms;
+
+constexpr std::array kKinds{MediaKind::kAudio, MediaKind::kVideo};
+constexpr size_t index_of(MediaKind kind) { return static_cast<size_t>(kind); }
+
+}  // namespace
+
+SdpPlayers::SdpPlayers(EventLoop& loop, UdpBuffers& buffers, std::filesystem::path folder,
+                       Listener& listener, AskKeyframe ask_keyframe)
+    : loop_(loop),
+      buffers_(buffers),
+      folder_(std::move(folder)),
+      listener_(listener),
+      ask_keyframe_(std::move(ask_keyframe)) {
+  make_private_folder(folder_);
+  report_to_all();
+}
+
+SdpPlayers::~SdpPlayers() {
+  for (auto& [key, player] : players_) withdraw(key, player);
+}
+
+void SdpPlayers::play(std::string_view speaker, const rtp::Delivery& delivery) {
+  const MediaKind kind = delivery.media.kind;
+  auto& [key, player] = *players_.try_emplace({std::string(speaker), delivery.media.track}).first;
+  rtp::PlayedTrack& track = player.tracks[index_of(kind)];
+  const std::optional<rtp::Stream> before = track.stream();
+  track.take(loop_.now(), delivery, [&, &name = key.first, &to = player](ByteView datagram) {
+    if (!to.ports) return;
+    const bool awaited = kind == MediaKind::kVideo && !to.ports->watched();
+    if (awaited && loop_.now() - to.reported >= kReportIntervalUntilPlayed) report(to);
+    if (to.ports->send(kind, datagram)) loop_.post([this, name] { ask_keyframe_(name); });
+  });
+  if (track.stream() != before) describe(key, player);
+}
+
+void SdpPlayers::report(Player& player) {
+  player.reported = loop_.now();
+  const std::string name = fmt::format("lanternhall-{}", player.ports->port(MediaKind::kAudio));
+  for (const MediaKind kind : kKinds) {
+    const Bytes rtcp = player.tracks[index_of(kind)].report(name);
+    if (!rtcp.empty()) player.ports->send_rtcp(kind, rtcp);
+  }
+}
+
+void SdpPlayers::report_to_all() {
+  for (auto& [key, player] : players_) {
+    if (player.ports) report(player);
+  }
+  report_timer_.set(loop_.now() + kReportInterval);
+}
+
+void SdpPlayers::describe(const Key& key, Player& player) {
+  const auto on_feedback = [this, name = key.first](const Address&, ByteView datagram) {
+    if (!rtp::keyframe_requests(datagram).empty()) ask_keyframe_(name);
+  };
+  try {
+    if (!player.ports) player.ports = std::make_unique<PlayerPorts>(buffers_, on_feedback);
+  } catch (const std::runtime_error& error) {
+    return listener_.on_warning(error.what());
+  }
+  std::vector<rtp::Track> tracks;
+  for (const MediaKind kind : kKinds) {
+    const std::optional<rtp::Stream> stream = player.tracks[index_of(kind)].stream();
+    if (stream) tracks.push_back({*stream, player.ports->port(kind)});
+  }
+  // No two speakers on one machine hold the same port.
+  const auto text_of = [&](uint64_t version) {
+    return rtp::describe(key.first, {player.ports->port(MediaKind::kAudio), version},
+                         PlayerPorts::kIp, tracks);
+  };
+  if (text_of(player.descriptions) == player.description) return;
+  const std::optional<std::string> text = text_of(++player.descriptions);
+  if (!text) return withdraw(key, player);
+  player.description = *text;
+  file_thread_.add([this, key, text = *text] {
+    try {
+      write_private_file(file_of(key), text, IfPresent::kReplace);
+      loop_.post([this, key] { listener_.on_sdp(key.first, key.second, file_of(key)); });
+    } catch (const std::runtime_error& error) {
+      loop_.post([this, failure = std::string(error.what())] { listener_.on_warning(failure); });
+    }
+  });
+}
+
+void SdpPlayers::forget(const std::string& speaker) {
+  for (const VideoTrack track : {VideoTrack::kCamera, VideoTrack::kScreen}) {
+    if (auto gone = players_.extract({speaker, track})) withdraw(gone.key(), gone.mapped());
+  }
+}
+
+// A peer that shares the folder may have put its own description in this one's place.
+void SdpPlayers::withdraw(const Key& key, Player& player) {
+  if (player.description.empty()) return;
+  file_thread_.add([file = file_of(key), ours = std::exchange(player.description, {})] {
+    std::string found;
+    std::getline(std::ifstream(file), found, '\0');
+    if (found == ours) unlink(file.c_str());
+  });
+}
+
+// A dot in a name is escaped, so no speaker's file is another's screen.
+std::filesystem::path SdpPlayers::file_of(const Key& key) const {
+  return folder_ /
+         (file_name_for(key.first) + (key.second == VideoTrack::kScreen ? ".screen.sdp" : ".sdp"));
+}
+
+}  // namespace lanternhall

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+
+#include "rtp/played_track.h"
+#include "runtime/os/workers.h"
+#include "runtime/ports/player_ports.h"
+
+namespace lanternhall {
+
+// Gives each speaker, and each shared screen, loopback ports of its own and an SDP file that
+// describes them, for players that know nothing of the call.
+class SdpPlayers {
+ public:
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    virtual void on_sdp(const std::string& speaker, VideoTrack track,
+                        const std::filesystem::path& file) = 0;
+    virtual void on_warning(const std::string& text) = 0;
+  };
+  using AskKeyframe = std::function<void(const std::string& speaker)>;
+
+  // Throws std::runtime_error, naming the cause.
+  SdpPlayers(EventLoop& loop, UdpBuffers& buffers, std::filesystem::path folder, Listener& listener,
+             AskKeyframe ask_keyframe);
+  // Removes the files, whose ports a later run may give to other speakers.
+  ~SdpPlayers();
+
+  void play(std::string_view speaker, const rtp::Delivery& delivery);
+  void forget(const std::string& speaker);
+
+ private:
+  using Key = std::pair<std::string, VideoTrack>;  // audio goes with the camera
+
+  struct Player {
+    std::array<rtp::PlayedTrack, 2> tracks{rtp::PlayedTrack(MediaKind::kAudio),
+                                           rtp::PlayedTrack(MediaKind::kVideo)};
+    std::unique_ptr<PlayerPorts> ports;
+    uint64_t descriptions = 0;
+    std::string description;  // the latest
+    Time reported = kLongAgo;
+  };
+
+  void describe(const Key& key, Player& player);
+  void withdraw(const Key& key, Player& player);
+  void report(Player& player);
+  void report_to_all();
+  std::filesystem::path file_of(const Key& key) const;
+
+  EventLoop& loop_;
+  UdpBuffers& buffers_;
+  std::filesystem::path folder_;
+  Listener& listener_;
+  AskKeyframe ask_keyframe_;
+  std::map<Key, Player> players_;
+  Timer report_timer_{loop_, [this] { report_to_all(); }};
+  Workers file_thread_{1};
+};
+
+}  // namespace lanternhall
