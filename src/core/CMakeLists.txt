@@ -1,4 +1,4 @@
-pkg_check_modules(core_libraries REQUIRED IMPORTED_TARGET libsodium libcrypto libisal)
+pkg_check_modules(core_libraries REQUIRED IMPORTED_TARGET libsodium libcrypto libisal icu-uc icu-i18n)
 lanternhall_library(lanternhall_core PkgConfig::core_libraries)
 
 # A faster AES-GCM than OpenSSL 3.0's, which exists only for x86-64.

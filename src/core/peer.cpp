@@ -97,6 +97,8 @@ class Peer::Parts final : private LinkListener, private FeedGate, private RootVi
 
  private:
   void on_message(const Contact& from, Channel channel, Reader& body) override {
+    const bool asks_for_media = channel == Channel::kTree || channel == Channel::kMedia;
+    if (asks_for_media && log.shuts_out(from.id)) return;
     switch (channel) {
       case Channel::kFeed:
         tree.on_feed(from, body);
@@ -212,6 +214,10 @@ void Peer::handle_write_done(Time now, WriteId write, bool durable) {
     parts_->log.on_write_done(write, durable);
     parts_->follow_log(true);
   });
+}
+
+void Peer::handle_read_done(Time now, Records records) {
+  parts_->handle(now, [&] { parts_->log.on_read_done(std::move(records)); });
 }
 
 void Peer::handle_timeout(Time now) {

@@ -22,6 +22,7 @@ class Peer {
   // Decrypts in place.
   void handle_datagram(Time now, const Address& from, std::span<uint8_t> datagram);
   void handle_write_done(Time now, WriteId write, bool durable);
+  void handle_read_done(Time now, Records records);
   void handle_timeout(Time now);
   Time next_deadline() const;
 

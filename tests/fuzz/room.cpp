@@ -18,14 +18,11 @@ void Room::Seat::send(const Address& to, ByteView datagram, Cargo /*cargo*/) {
 
 void Room::Seat::tick(Time now) {
   for (DiskWrite& write : std::exchange(writes, {})) {
-    const bool durable = write.keep <= disk.records.size();
-    if (durable) {
-      disk.header = write.header.value_or(disk.header);
-      disk.records.resize(write.keep);
-      disk.records.insert(disk.records.end(), write.append.begin(), write.append.end());
-    }
-    peer->handle_write_done(now, write.id, durable);
+    const WriteId id = write.id;
+    peer->handle_write_done(now, id, disk.apply(std::move(write)));
   }
+  for (const DiskRead& read : std::exchange(reads, {}))
+    peer->handle_read_done(now, disk.read(read));
   if (peer->next_deadline() <= now) peer->handle_timeout(now);
 }
 

@@ -41,6 +41,7 @@ class Room final : private RendezvousServer::Output {
   struct Seat final : Driver {
     void send(const Address& to, ByteView datagram, Cargo cargo) override;
     void write(DiskWrite write) override { writes.push_back(std::move(write)); }
+    void read(const DiskRead& read) override { reads.push_back(read); }
     void deliver(MemberId /*speaker*/, const MediaPacket& /*packet*/) override {}
     void notify(const Event& /*event*/) override {}
     void tick(Time now);
@@ -49,6 +50,7 @@ class Room final : private RendezvousServer::Output {
     size_t number = 0;
     StoredState disk;
     std::vector<DiskWrite> writes;
+    std::vector<DiskRead> reads;
     std::unique_ptr<Peer> peer;
   };
 

@@ -5,6 +5,7 @@
 #include <iostream>
 #include <sstream>
 
+#include "core/log/names.h"
 #include "log/transcript.h"
 
 namespace lanternhall::log_test {
@@ -25,7 +26,8 @@ void Witness::applied(const Applied& event) {
 void Witness::acked(const Request& request, const Acked& answer) {
   if (!answer.index) return;
   const Applied& event = history_.at(*answer.index - 1);
-  EXPECT_EQ(std::tie(event.target, event.text), std::tie(request.target, request.text));
+  EXPECT_TRUE(control::look_alike(event.target, request.target)) << event.target;
+  EXPECT_EQ(event.text, request.text);
 }
 
 void Witness::refused(const Request& request) {

@@ -36,6 +36,7 @@ void Node::start(bool creates_call) {
   contacts_.clear();
   self_.boot = BootId{call_.next_boot()};
   PeerConfig config{.suite = &cheap_suite(),
+                    .invite_code = invite_code,
                     .creates_call = creates_call,
                     .name = name_,
                     .max_children = self_.profile.max_children,
@@ -229,7 +230,7 @@ void Node::notify(const Event& event) {
   } else if (const auto* turned_away = std::get_if<JoinRefused>(&event)) {
     told.join_refusal = turned_away->why;
   } else if (const auto* invite = std::get_if<InviteReplaced>(&event)) {
-    told.secrets.push_back(invite->call_secret);
+    told.invites.push_back(*invite);
   }
 }
 

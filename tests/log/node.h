@@ -44,6 +44,7 @@ class Node final : private Driver, private Transport {
   std::string describe() const;
 
   StoredState disk;
+  std::optional<Secret> invite_code;
   bool disk_full = false;
   bool listed = true;  // at the rendezvous, while it runs
   bool signs_wrongly = false;
@@ -56,7 +57,7 @@ class Node final : private Driver, private Transport {
     std::map<RequestId, std::variant<Acked, Refused>> answers;
     std::map<RequestId, Request> requests;
     std::string join_refusal;
-    std::vector<Secret> secrets;
+    std::vector<InviteReplaced> invites;
     std::vector<MemberId> banned;
     bool may_vote = false;
     size_t malformed = 0;

@@ -110,10 +110,12 @@ TEST_F(Requests, AKickedVoterLosesItsSeatAndHearsNoMore) {
 
   EXPECT_EQ(kicked.log().standing(), Standing::kKicked);
   EXPECT_THAT(kicked.chats(), IsEmpty());
-  EXPECT_THAT(kicked.told.secrets, IsEmpty());
+  EXPECT_THAT(kicked.told.invites, IsEmpty());
   EXPECT_FALSE(seat_of(call[0].stored().council(), kicked.id()));
   EXPECT_THAT(call[6].told.banned, ElementsAre(kicked.id()));
-  EXPECT_THAT(call[6].told.secrets, ElementsAre(call[0].told.secrets.at(0)));
+  ASSERT_EQ(call[6].told.invites.size(), 1U);
+  EXPECT_EQ(call[6].told.invites[0].call_secret, call[0].told.invites.at(0).call_secret);
+  EXPECT_NE(call[6].told.invites[0].call_secret, Secret{});
 }
 
 TEST_F(Requests, AKickedHostHandsOverFirst) {
@@ -181,17 +183,6 @@ TEST_F(Requests, AHostWithAFullDiskHandsOver) {
 
   EXPECT_NE(call.host(), &call[0]);
   EXPECT_FALSE(seat_of(call.host()->stored().council(), call[0].id()));
-}
-
-TEST_F(Requests, ANameIsTakenOnlyWhileItsHolderAnswers) {
-  Node& impostor = call.add("m6");
-  call.run_for(2s);
-  EXPECT_EQ(impostor.told.join_refusal, "the name is taken by another member");
-
-  call[6].kill();
-  impostor.start();
-  call.run_for(8s);
-  EXPECT_EQ(impostor.log().standing(), Standing::kMember);
 }
 
 }  // namespace

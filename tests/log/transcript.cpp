@@ -25,6 +25,7 @@ struct Printer {
   void put(const LastHolder& holder) {
     (*this)(holder.run.member, holder.others_term, holder.others_left);
   }
+  void put(const std::optional<Secret>& pass) { out << (pass ? "pass" : "-"); }
   void put(auto value) { out << static_cast<uint64_t>(value); }
 
   std::ostringstream out;

@@ -16,6 +16,12 @@ TEST(Invite, SurvivesWhatMailAndChatDoToIt) {
   }
 }
 
+TEST(Invite, CarriesTheCodeThatAKickGaveIt) {
+  Invite invite = sample();
+  invite.code = Secret{4, 5, 6};
+  EXPECT_EQ(parse_invite(to_string(invite)), invite);
+}
+
 TEST(Invite, EveryTypoAndEveryCutIsNoticed) {
   const std::string text = to_string(sample());
   for (size_t at = std::string_view("lh1-").size(); at < text.size(); ++at) {

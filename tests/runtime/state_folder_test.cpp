@@ -2,6 +2,7 @@
 
 #include <csignal>
 #include <fstream>
+#include <set>
 
 #include "runtime/fixtures.h"
 #include "runtime/state/identity.h"
@@ -67,6 +68,43 @@ TEST_F(State, AWriteThatWouldLeaveAHoleChangesNothing) {
   EXPECT_EQ(folder.load().records.size(), 2);
 }
 
+TEST_F(State, LoadsOnlyWhatFollowsItsSnapshotAndReadsTheRestOnDemand) {
+  StateFolder folder(path);
+  StoredState in_memory;
+  const std::vector<DiskWrite> writes{
+      {.snapshot = StoredSnapshot{4, bytes("first four")}, .skip = 4},
+      {.keep = 4, .append = {bytes("five"), bytes("six")}},
+      {.snapshot = StoredSnapshot{5, bytes("first five")},
+       .keep = 6,
+       .older = {2, {bytes("three"), bytes("four")}}}};
+  folder.apply(writes);
+  for (const DiskWrite& write : writes) EXPECT_TRUE(in_memory.apply(write));
+
+  const StoredState loaded = folder.load();
+  EXPECT_EQ(loaded.snapshot, in_memory.snapshot);
+  EXPECT_EQ(std::tuple(loaded.missing, in_memory.missing, loaded.left_out), std::tuple(2, 2, 5));
+  EXPECT_THAT(loaded.records, ElementsAre(bytes("six")));
+  EXPECT_THAT(folder.read({2, 6}).blobs, ElementsAre(bytes("three"), bytes("four")));
+  for (size_t after = 0; after < 8; ++after) {
+    EXPECT_EQ(folder.read({after, 10}).blobs, in_memory.read({after, 10}).blobs) << after;
+  }
+}
+
+TEST_F(State, WhatIsSetAsideIsAStateFolderOfItsOwn) {
+  std::set<fs::path> kept;
+  for (int call = 0; call < 2; ++call) {
+    write_sample();
+    kept.insert(StateFolder(path).set_aside("earlier"));
+  }
+
+  EXPECT_FALSE(StateFolder(path).load().holds_log());
+  EXPECT_THAT(kept, ElementsAre(path / "earlier", path / "earlier-2"));
+  for (const fs::path& folder : kept) {
+    EXPECT_TRUE(is_private(folder / "state.db"));
+    EXPECT_THAT(StateFolder(folder).load().records, ElementsAre(bytes("one"), bytes("two")));
+  }
+}
+
 TEST_F(State, IsForItsOwnerAloneEvenAfterACarelessCopy) {
   StateFolder original(path);
   original.set_profile(bytes("secret"));
@@ -118,8 +156,8 @@ TEST_F(State, AfterACrashTheLossOfEitherFileIsFound) {
 
 TEST_F(State, ANewerFormatIsRefusedByNumber) {
   write_sample();
-  Database(file).execute("PRAGMA user_version = 2");
-  EXPECT_THAT([&] { load(); }, fails_with("version 2, and this program reads version 1"));
+  Database(file).execute("PRAGMA user_version = 3");
+  EXPECT_THAT([&] { load(); }, fails_with("version 3, and this program reads version 2"));
 }
 
 TEST_F(State, AFullDiskFailsOnlyTheWritesThatDoNotFit) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -15,9 +16,10 @@ inline constexpr size_t kMaxNameBytes = 64;
 
 struct PeerConfig {
   const CipherSuite* suite = nullptr;
-  Secret call_secret{};  // from the invite
-  Secret identity{};     // seed of the member's signing key
-  Secret entropy{};      // fresh for each run, never stored
+  Secret call_secret{};               // from the invite
+  std::optional<Secret> invite_code;  // from the invite too, once anyone has been kicked
+  Secret identity{};                  // seed of the member's signing key
+  Secret entropy{};                   // fresh for each run, never stored
   std::vector<Address> rendezvous;
   std::vector<Address> local_addresses;  // where its socket can be reached without crossing a NAT
   bool creates_call = false;             // ignored if the stored state already holds a log

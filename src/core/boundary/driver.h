@@ -21,6 +21,8 @@ class Driver {
   virtual void send(const Address& to, ByteView datagram, Cargo cargo) = 0;
   // Answered later by Peer::handle_write_done.
   virtual void write(DiskWrite write) = 0;
+  // Answered later by Peer::handle_read_done, in order, with as much as could be read.
+  virtual void read(const DiskRead& /*read*/) {}
   virtual void deliver(MemberId speaker, const MediaPacket& packet) = 0;
   virtual void notify(const Event& event) = 0;
   virtual void trace(const Trace& /*step*/) {}

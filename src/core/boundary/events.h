@@ -63,6 +63,7 @@ struct JoinRefused {
 
 struct InviteReplaced {
   Secret call_secret{};
+  std::optional<Secret> code;
 };
 
 // This peer's video encoder should make its next frame a keyframe.

@@ -5,12 +5,20 @@
 
 #include "core/base/wire.h"
 
+// What a peer keeps on disk: a header, a list of records, and a snapshot that can stand for the
+// first of those. Drivers store the blobs and never look inside.
 namespace lanternhall {
 
-// What a peer keeps on disk. Drivers store the blobs and never look inside.
-struct StoredState {
-  Bytes header;
-  std::vector<Bytes> records;
+struct StoredSnapshot {
+  size_t covers = 0;  // records
+  Bytes bytes;
+  friend bool operator==(const StoredSnapshot&, const StoredSnapshot&) = default;
+};
+
+// Consecutive records. An empty one was never stored.
+struct Records {
+  size_t after = 0;
+  std::vector<Bytes> blobs;
 };
 
 using WriteId = uint64_t;
@@ -19,8 +27,31 @@ using WriteId = uint64_t;
 struct DiskWrite {
   WriteId id = 0;
   std::optional<Bytes> header;  // replaces the stored one
-  size_t keep = 0;              // records after the first `keep` go; fails if fewer are stored
+  std::optional<StoredSnapshot> snapshot;
+  size_t keep = 0;  // records after the first `keep` go; fails if fewer are stored or covered
+  size_t skip = 0;  // places left empty before `append`, which the snapshot covers
   std::vector<Bytes> append;
+  Records older;  // fill places that were left empty
+};
+
+// Asks for the records that follow the first `after`, until they come to `bytes`.
+struct DiskRead {
+  size_t after = 0;
+  size_t bytes = 0;
+};
+
+// What a run starts from. With all its records, it also serves as a disk in memory.
+struct StoredState {
+  Bytes header;
+  StoredSnapshot snapshot;
+  size_t missing = 0;   // places before the first record that is stored
+  size_t left_out = 0;  // places before `records`; at most as many as the snapshot covers
+  std::vector<Bytes> records;
+
+  bool holds_log() const { return snapshot.covers > 0 || !records.empty(); }
+  // False if the write fails.
+  bool apply(DiskWrite write);
+  Records read(const DiskRead& read) const;
 };
 
 }  // namespace lanternhall

@@ -5,72 +5,13 @@
 namespace lanternhall::control {
 namespace {
 
-constexpr Position kMostUncommitted = 1024;
-constexpr Duration kExpireForNameAfter = 5s;
-constexpr Duration kSweepInterval = 1s;
-
 constexpr double kLeastSharers = 2;
 constexpr Duration kBurst = 250ms;
 
 }  // namespace
 
-bool Admission::has_room() const {
-  return replica_.store.last() - replica_.commit < kMostUncommitted;
-}
-
-void Admission::on_knock(const Contact& from, const Knock& knock) {
-  if (Progress* member = replication_.find_run(from)) member->due = replica_.now();
-  const auto is_theirs = [&](const Entry& entry) {
-    return !is_request(entry.kind) && entry.author.member == from.id;
-  };
-  if (replica_.any_uncommitted(is_theirs)) return;
-  const Entry join{.kind = EntryKind::kJoin,
-                   .author = {from.id, from.boot},
-                   .number = knock.replaces,
-                   .name = knock.name.size() <= kMaxNameBytes ? knock.name : std::string_view{},
-                   .key = from.key};
-  const Verdict verdict = replica_.ledger.judge(join);
-  // A join is judged again where it is applied, so it need not wait for the ledger to catch up.
-  if (verdict == Verdict::kAccepted && has_room()) return replication_.append(join);
-  // Nor does a hint wait, but a refusal is final.
-  if (verdict != Verdict::kStaleIncarnation && !(has_room() && replication_.established())) return;
-  if (verdict == Verdict::kOutOfTurn || from.id == replica_.id()) return;
-  if (verdict == Verdict::kNameTaken && !name_is_settled(knock.name, from.boot)) return;
-  const Account* account = replica_.ledger.account(from.id);
-  replica_.send_urgently(from.id, TurnedAway{verdict, account ? account->incarnation : 0});
-}
-
-// Someone who crashed and lost their identity must not be locked out by their own ghost.
-bool Admission::name_is_settled(std::string_view name, BootId claimant) {
-  if (claimed_at_.size() > kMaxMembers) claimed_at_.clear();
-  const Time claimed = claimed_at_.try_emplace(claimant, replica_.now()).first->second;
-  Progress* holder = replication_.find(replica_.ledger.roster().find(name)->id);
-  if (!holder || holder->answered_through >= claimed) return true;
-  holder->due = replica_.now();
-  if (holder->silent_since < replica_.now() - kExpireForNameAfter) expire(*holder);
-  return false;
-}
-
-void Admission::expire(const Progress& member) {
-  const MemberId id = member.run.member;
-  const Account* account = replica_.ledger.account(id);
-  const auto is_theirs = [&](const Entry& entry) { return entry.author.member == id; };
-  if (!account || replica_.has_seat(id) || replica_.any_uncommitted(is_theirs)) return;
-  replication_.append(Entry{
-      .kind = EntryKind::kExpire, .author = {id, account->boot}, .number = account->incarnation});
-}
-
 void Admission::poll(Alarm& alarm) {
-  const Time now = replica_.now();
-  if (now >= next_sweep_) {
-    next_sweep_ = now + kSweepInterval;
-    for (const Progress& member : replication_.members()) {
-      const bool gone = member.silent_since < now - kExpireAfter;
-      const bool may_expire = replication_.established() && now < replication_.lease_until();
-      if (gone && may_expire && has_room()) expire(member);
-    }
-  }
-  alarm.no_later_than(next_sweep_);
+  door_.poll(alarm);
   deputies_.poll(alarm);
 }
 
@@ -102,7 +43,7 @@ bool Admission::on_submit(const Contact& from, const Submit& submit) {
     const std::optional<Entry> request = decode(body);
     if (!request || !is_request(request->kind) || request->author != run) return false;
     if (request->number != next) continue;
-    if (!has_room() || !clear_the_way(*request) || !charge(from.id, body.size())) break;
+    if (!door_.has_room() || !clear_the_way(*request) || !charge(from.id, body.size())) break;
     replication_.append(body);
     if (request->kind == EntryKind::kChat) deputies_.on_chat(body.size());
     ++next;
@@ -120,7 +61,7 @@ bool Admission::clear_the_way(const Entry& request) {
   // The roster must be final here: the kicked must get no new secret, and keep no seat.
   if (replica_.any_uncommitted([](const Entry& entry) {
         return entry.kind == EntryKind::kKick || entry.kind == EntryKind::kPromote ||
-               entry.kind == EntryKind::kJoin;
+               entry.kind == EntryKind::kSuccession || entry.kind == EntryKind::kJoin;
       })) {
     return false;
   }

@@ -19,8 +19,7 @@ ControlLog::ControlLog(Context& context, Transport& transport, const StoredState
       histories_(replica_),
       election_(replica_, histories_),
       joiner_(replica_),
-      outbox_(replica_),
-      secret_(context.config.call_secret) {
+      outbox_(replica_) {
   alarm_.no_later_than(context.now);
 }
 
@@ -194,18 +193,31 @@ void ControlLog::note_term(Term term) {
   alarm_.no_later_than(replica_.now());
 }
 
+bool ControlLog::shuts_out(MemberId member) const {
+  return caught_up_ && replica_.ledger.invite_code() && !replica_.ledger.account(member);
+}
+
 bool ControlLog::silences(MemberId member) const {
-  if (roster().silenced(member) || replica_.second_copy.keeps_muted(member)) return true;
-  const Member* known = hosting() ? roster().find(member) : nullptr;
-  if (known == nullptr) return false;
-  const Store& store = replica_.store;
-  for (Position at = replica_.ledger.applied() + 1;
-       at <= store.last() && store.term_at(at) < replica_.tenure.term; ++at) {
-    const Entry entry = store.entry_at(at);
-    const bool silencing = entry.kind == EntryKind::kMute || entry.kind == EntryKind::kKick;
-    if (silencing && entry.name == known->name) return true;
+  return roster().silenced(member) || replica_.second_copy.keeps_muted(member) ||
+         std::ranges::count(held_silent_, member) > 0;
+}
+
+void ControlLog::note_held_orders() {
+  const Ledger& ledger = replica_.ledger;
+  const std::pair held(ledger.applied(), replica_.store.end());
+  if (!caught_up_ || std::exchange(held_in_, held) == held) return;
+  std::vector<MemberId> silent;
+  bool promoted = false;
+  for (Position at = ledger.applied() + 1; at <= replica_.store.last(); ++at) {
+    const Entry entry = replica_.store.entry_at(at);
+    const Account* author = ledger.present(entry.author);
+    const bool binds = promoted || (author && author->member.moderator);
+    promoted |=
+        entry.kind == EntryKind::kSuccession || (entry.kind == EntryKind::kPromote && binds);
+    if (!binds || (entry.kind != EntryKind::kMute && entry.kind != EntryKind::kKick)) continue;
+    if (const Member* target = ledger.roster().find(entry.name)) silent.push_back(target->id);
   }
-  return false;
+  if (std::exchange(held_silent_, silent) != silent) ++replica_.revision;
 }
 
 void ControlLog::stop(Standing standing, std::string_view why, bool saw_departure) {
@@ -229,6 +241,7 @@ void ControlLog::settle() {
   if (stopped()) return;
   poll_roles();
   replica_.store.poll(alarm_);
+  note_held_orders();
   report_changes();
   alarm_.no_later_than(leave_by_);
 }
@@ -319,12 +332,28 @@ void ControlLog::carry_out(const Entry& entry, const Outcome& outcome) {
       replica_.transport.forget(outcome.subject);
     }
   }
-  const std::optional<Secret>& secret = replica_.ledger.secret();
-  if (caught_up_ && secret && *secret != secret_) {
-    secret_ = *secret;
-    replica_.transport.replace_secret(*secret);
-    replica_.context.driver.notify(InviteReplaced{*secret});
+}
+
+void ControlLog::report_invite() {
+  const Ledger& ledger = replica_.ledger;
+  PeerConfig& config = replica_.context.config;
+  const Secret secret = ledger.secret().value_or(config.call_secret);
+  const std::optional<Secret>& code =
+      ledger.invite_code() == kDoorShut ? config.invite_code : ledger.invite_code();
+  if (secret == config.call_secret && code == config.invite_code) return;
+  if (secret != config.call_secret) replica_.transport.replace_secret(secret);
+  config.call_secret = secret;
+  config.invite_code = code;
+  replica_.context.driver.notify(InviteReplaced{secret, code});
+}
+
+void ControlLog::report_moderators() {
+  std::vector<std::string> names;
+  for (const Member& member : roster().members()) {
+    if (member.moderator) names.push_back(member.name);
   }
+  if (std::exchange(moderators_, names) == names) return;
+  replica_.context.driver.notify(ModeratorsChanged{std::move(names)});
 }
 
 void ControlLog::report_changes() {
@@ -339,6 +368,10 @@ void ControlLog::report_changes() {
       reported_term_ = replica_.host_term;
       replica_.context.driver.notify(HostChanged{host->name, reported_term_});
     }
+  }
+  if (caught_up_ && std::exchange(reported_revision_, replica_.revision) != replica_.revision) {
+    report_invite();
+    report_moderators();
   }
   const bool prepared = transfer_prepared();
   if (std::exchange(was_prepared_, prepared) != prepared) ++replica_.revision;

@@ -16,7 +16,7 @@ namespace lanternhall {
 enum class Standing : uint8_t { kJoining, kMember, kLeft, kKicked, kRefused };
 
 // The call's ordered events, the council that stores them, and the host that the council elects.
-// It notifies Applied, Acked, Refused, JoinRefused, HostChanged, HistoryBegan and InviteReplaced.
+// It notifies the application of those, of the answers to requests, and of the invite.
 class ControlLog {
  public:
   // Throws std::runtime_error, naming the cause, if `stored` is damaged.
@@ -30,6 +30,7 @@ class ControlLog {
     return joiner_.knock_ahead(stranger, is_listed, message);
   }
   void on_write_done(WriteId write, bool durable);
+  void on_read_done(const Records& /*records*/) {}
   void on_timer();
   Time deadline() const { return alarm_.due(); }
 
@@ -53,7 +54,10 @@ class ControlLog {
   uint64_t incarnation() const { return replica_.incarnation; }
   const Roster& roster() const { return replica_.ledger.roster(); }
   bool is_voter() const;
-  // Muted or kicked. A new host also obeys orders that the last one may have acknowledged.
+  // Someone has been kicked, and this may be that person again: no join of it has been applied.
+  bool shuts_out(MemberId member) const;
+  // Muted or kicked by an order that this peer holds. One that it does not know to be committed
+  // may have been acknowledged all the same.
   bool silences(MemberId member) const;
 
   // The newest host that this peer knows to have begun, and its term.
@@ -126,6 +130,9 @@ class ControlLog {
   void offer_requests();
   void apply_committed();
   void carry_out(const control::Entry& entry, const control::Outcome& outcome);
+  void note_held_orders();
+  void report_invite();
+  void report_moderators();
   void report_changes();
 
   control::Replica replica_;
@@ -136,7 +143,10 @@ class ControlLog {
   control::Outbox outbox_;
   std::unique_ptr<control::Leader> leader_;
 
-  Secret secret_;
+  std::vector<std::string> moderators_;
+  uint64_t reported_revision_ = 0;
+  std::vector<MemberId> held_silent_;  // by orders that are yet to be applied
+  std::pair<control::Position, control::LogEnd> held_in_;
   Alarm alarm_;
   Standing standing_ = Standing::kJoining;
   bool started_ = false;

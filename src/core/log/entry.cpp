@@ -21,7 +21,7 @@ Bytes encode(const Entry& entry) {
 std::optional<Entry> decode(ByteView bytes) {
   Reader in(bytes);
   const auto entry = read_as<Entry>(in);
-  const bool valid = in.ok() && in.remaining() == 0 && entry.kind <= EntryKind::kReplaceInvite &&
+  const bool valid = in.ok() && in.remaining() == 0 && entry.kind <= EntryKind::kSuccession &&
                      entry.name.size() <= kMaxNameBytes && entry.text.size() <= kMaxChatBytes &&
                      (entry.kind != EntryKind::kCouncil || !entry.council.empty()) &&
                      (entry.third == kNobody || entry.council.size() == 2);

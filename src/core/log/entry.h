@@ -50,10 +50,17 @@ enum class EntryKind : uint8_t {
   kKick,
   kPromote,
   kReplaceInvite,
+  // Made by the host too. Stored logs fix the numbers of the kinds above.
+  kInviteCode,  // what strangers must know from now on, or kDoorShut
+  kSuccession,  // makes its subject a moderator, if the call has none
 };
 
-constexpr bool is_request(EntryKind kind) { return kind >= EntryKind::kLeave; }
-constexpr bool is_order(EntryKind kind) { return kind >= EntryKind::kMute; }
+constexpr bool is_request(EntryKind kind) {
+  return kind >= EntryKind::kLeave && kind <= EntryKind::kReplaceInvite;
+}
+constexpr bool is_order(EntryKind kind) { return is_request(kind) && kind >= EntryKind::kMute; }
+
+inline constexpr Secret kDoorShut{};
 
 // One log entry without its term. Its views point into the bytes that it was decoded from.
 struct Entry {
@@ -62,7 +69,7 @@ struct Entry {
   // Set while a council of two borders on one of three. A majority of those three could rest on one
   // lost disk, so the two may resume from their disks only together with this member.
   MemberId third = kNobody;
-  Seat author;            // for kJoin and kExpire, the member concerned
+  Seat author;            // where the host made it, the member concerned
   uint64_t number = 0;    // for kJoin and kExpire, the incarnation that it ends
   std::string_view name;  // the newcomer's, or the target's
   std::string_view text;
@@ -73,6 +80,7 @@ struct Entry {
   static void fields(auto& self, auto& codec) {
     codec(self.kind);
     if (self.kind == EntryKind::kCouncil) return codec(self.council, self.third);
+    if (self.kind == EntryKind::kInviteCode) return codec(self.secret);
     codec(self.author, self.number);
     if (self.kind == EntryKind::kJoin) codec(self.name, self.key);
     if (self.kind == EntryKind::kChat) codec(self.text);

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "core/log/door.h"
+
 namespace lanternhall::control {
 namespace {
 
@@ -33,7 +35,11 @@ Knock Joiner::knock() const {
   const std::string_view name = replica_.context.config.name;
   const Position known =
       std::max({replaces_, replica_.incarnation, account ? account->incarnation : 0});
-  return {name.substr(0, kMaxNameBytes + 1), known > 0 ? known : stored_join_};
+  Knock knock{name.substr(0, kMaxNameBytes + 1), known > 0 ? known : stored_join_};
+  if (const std::optional<Secret>& code = replica_.context.config.invite_code) {
+    knock.pass = pass_for(*replica_.context.config.suite, *code, replica_.transport.self().key);
+  }
+  return knock;
 }
 
 bool Joiner::knock_ahead(MemberId stranger, bool is_listed, Message& message) const {

@@ -13,9 +13,14 @@ std::string_view explain(Verdict verdict) {
     case Verdict::kOwnKick:
       return "moderators cannot kick themselves";
     case Verdict::kBadName:
-      return "a name must be 1 to 64 bytes long";
+      return "a name must be visible, and 1 to 64 bytes long";
     case Verdict::kNameTaken:
       return "the name is taken by another member";
+    case Verdict::kNameKept:
+      return "the name is kept for a member who is away. Choose another, or use that member's "
+             "state folder";
+    case Verdict::kOldInvite:
+      return "the invite was replaced when someone was kicked. Ask a member for the new one";
     case Verdict::kOtherName:
       return "this identity is still in the call under another name";
     case Verdict::kCallFull:
@@ -80,7 +85,12 @@ Outcome Ledger::apply(const Entry& entry) {
     council_ = entry.council;
     return {};
   }
+  if (entry.kind == EntryKind::kInviteCode) {
+    invite_code_ = entry.secret;
+    return {};
+  }
   if (entry.kind == EntryKind::kJoin) return apply_join(entry);
+  if (entry.kind == EntryKind::kSuccession) return apply_succession(entry);
   const Account* author = present(entry.author);
   if (!author) return {Verdict::kOutOfTurn};
   if (is_request(entry.kind)) {
@@ -111,6 +121,14 @@ Outcome Ledger::apply_join(const Entry& join) {
   publish(joined);
   if (!restarted) outcome.event = next_event(EventKind::kJoin, joined);
   return outcome;
+}
+
+Outcome Ledger::apply_succession(const Entry& succession) {
+  if (roster_.has_moderator() || !present(succession.author)) return {Verdict::kOutOfTurn};
+  Account& successor = accounts_[succession.author.member];
+  successor.member.moderator = true;
+  publish(successor);
+  return {Verdict::kAccepted, successor.member.id};
 }
 
 Outcome Ledger::apply_request(const Entry& request) {

@@ -25,13 +25,15 @@ enum class Verdict : uint8_t {
   kCallFull,
   kKicked,
   kLeft,
+  kNameKept,
+  kOldInvite,
 };
 
 std::string_view explain(Verdict verdict);
 
 enum class Presence : uint8_t { kPresent, kLeft, kExpired, kKicked };
 
-// Kept for everyone who ever joined, so that rights, mutes and kicks outlast an absence.
+// Kept after a member has gone, so that its name, rights, mutes and kicks outlast an absence.
 struct Account {
   Member member;
   BootId boot{};
@@ -39,6 +41,11 @@ struct Account {
   Position incarnation = 0;
   uint64_t last_request = 0;
   Presence presence = Presence::kPresent;
+
+  // Only a guest who says goodbye gives its name up. Anyone else may be back at any moment.
+  bool keeps_name() const {
+    return presence == Presence::kLeft ? member.moderator : presence != Presence::kKicked;
+  }
 };
 
 struct Outcome {
@@ -61,6 +68,9 @@ class Ledger {
   const Roster& roster() const { return roster_; }
   const Council& council() const { return council_; }
   const std::optional<Secret>& secret() const { return secret_; }
+  // None until the first kick.
+  const std::optional<Secret>& invite_code() const { return invite_code_; }
+  const std::map<MemberId, Account>& accounts() const { return accounts_; }
   const Account* account(MemberId member) const;
   // The account, if this very run of the member is in the call.
   const Account* present(const Seat& run) const;
@@ -68,6 +78,7 @@ class Ledger {
  private:
   Verdict judge_join(const Entry& join) const;
   Outcome apply_join(const Entry& join);
+  Outcome apply_succession(const Entry& succession);
   Outcome apply_request(const Entry& request);
   Applied next_event(EventKind kind, const Account& from);
   void publish(const Account& account);
@@ -77,6 +88,7 @@ class Ledger {
   Roster roster_;
   Council council_;
   std::optional<Secret> secret_;
+  std::optional<Secret> invite_code_;
   Position applied_ = 0;
   uint64_t last_index_ = 0;
 };

@@ -79,8 +79,9 @@ struct Knock {
   static constexpr MessageType kType = MessageType::kKnock;
   std::string_view name;
   Position replaces = 0;
+  std::optional<Secret> pass;  // see pass_for()
 
-  static void fields(auto& self, auto& codec) { codec(self.name, self.replaces); }
+  static void fields(auto& self, auto& codec) { codec(self.name, self.replaces, self.pass); }
 };
 
 // The answer to a knock from a member that does not lead.

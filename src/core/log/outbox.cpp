@@ -49,6 +49,8 @@ void Outbox::submit(const Request& request) {
     entry.text = request.text;
   } else if (*kind == EntryKind::kReplaceInvite) {
     entry.secret = fresh_secret();
+  } else if (const Member* target = replica_.ledger.roster().find_by_sight(request.target)) {
+    entry.name = target->name;
   } else if (request.target.size() <= kMaxNameBytes) {
     entry.name = request.target;
   } else {

@@ -26,6 +26,9 @@ class Roster {
   std::span<const Member> members() const { return members_; }
   const Member* find(MemberId member) const;
   const Member* find(std::string_view name) const;
+  // The member that a person means by the name: the one who has it, or else one that looks alike.
+  const Member* find_by_sight(std::string_view name) const;
+  bool has_moderator() const;
   // Muted or kicked. False for a member whose join has not been applied yet.
   bool silenced(MemberId member) const;
 

@@ -156,6 +156,11 @@ void CallSession::send(const Address& to, ByteView datagram, Cargo /*cargo*/) {
 
 void CallSession::write(DiskWrite write) { store_->write(std::move(write)); }
 
+void CallSession::read(const DiskRead& read) {
+  store_->read(
+      read, [this](Records records) { peer_->handle_read_done(boot_time(), std::move(records)); });
+}
+
 void CallSession::deliver(MemberId speaker, const MediaPacket& packet) {
   const std::optional<rtp::Delivery> delivery = receivers_[speaker].receive(loop_.now(), packet);
   if (!delivery) {
@@ -211,6 +216,8 @@ void CallSession::announce(const Event& event) {
   if (receivers_.size() > kMaxMembers) forget_those_who_left();
   if (const auto* replaced = std::get_if<InviteReplaced>(&event)) {
     profile_.replace_secret(replaced->call_secret);
+    profile_.invite.code = replaced->code;
+    profile_.invite.version = kInviteVersion;
     store_->set_profile(encode(profile_), [this](const std::string& failure) {
       if (!failure.empty()) warnings_.push_back(failure);
     });

@@ -77,6 +77,7 @@ class CallSession final : private Driver {
  private:
   void send(const Address& to, ByteView datagram, Cargo cargo) override;
   void write(DiskWrite write) override;
+  void read(const DiskRead& read) override;
   void deliver(MemberId speaker, const MediaPacket& packet) override;
   void notify(const Event& event) override;
 

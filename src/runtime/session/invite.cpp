@@ -53,6 +53,7 @@ std::string to_string(const Invite& invite) {
   writer.fixed(invite.secret);
   writer.varint(invite.rendezvous.size());
   for (const HostPort& server : invite.rendezvous) writer.text(to_string(server));
+  if (invite.code) writer.fixed(*invite.code);
   writer.fixed(checksum(writer.written()));
 
   std::array<char, sodium_base64_ENCODED_LEN(kMaxBytes, kAlphabet)> text{};
@@ -83,6 +84,7 @@ Invite parse_invite(std::string_view text) {
     const std::string_view server = reader.text();
     if (reader.ok()) invite.rendezvous.push_back(parse_host_port(server));
   }
+  if (reader.remaining() > 0) invite.code = reader.fixed<Secret>();
   if (!reader.ok() || reader.remaining() > 0 || invite.rendezvous.empty()) throw damaged();
   return invite;
 }

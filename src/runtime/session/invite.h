@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -9,7 +10,8 @@
 namespace lanternhall {
 
 inline constexpr size_t kMaxRendezvous = 8;
-// Versions 1 and 2 have the same fields. A program of wire version 1 refuses the second by name.
+// Version 2 is version 1 with an optional code. A program of wire version 1 refuses the second by
+// name.
 inline constexpr unsigned kInviteVersion = 2;
 
 // All that a newcomer needs. As text: "lh", the version and a dash, then the other fields and a
@@ -19,6 +21,8 @@ struct Invite {
   Secret secret{};
   std::vector<HostPort> rendezvous;
   unsigned version = kInviteVersion;
+  // Changed by each kick. Strangers need it, and those who have been members do not.
+  std::optional<Secret> code;
   friend bool operator==(const Invite&, const Invite&) = default;
 };
 

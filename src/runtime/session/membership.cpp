@@ -15,6 +15,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr const char* kIdentityFile = "identity";
+
 template <class... Values>
 [[noreturn]] void fail(fmt::format_string<Values...> message, Values&&... values) {
   throw std::runtime_error(printable(fmt::format(message, std::forward<Values>(values)...)));
@@ -103,11 +105,18 @@ Resolved resolve_rendezvous(const Invite& invite, const Address& bound) {
 }
 
 // A `start` that is run again after a crash must not strand the others, so it resumes the folder's
-// call. After a leave it makes a new one.
-StoredState load_unless_finished(StateFolder& folder, bool joins) {
+// call. After a leave it makes a new one, and the old one gets a folder of its own.
+StoredState load_unless_finished(StateFolder& folder, bool joins,
+                                 std::vector<std::string>& warnings) {
   StoredState stored = folder.load();
-  if (joins || stored.records.empty() || !decode_profile(folder.profile()).has_left) return stored;
-  folder.apply({{{.header = Bytes{}, .keep = 0}}});
+  if (joins || !stored.holds_log()) return stored;
+  const StoredProfile earlier = decode_profile(folder.profile());
+  if (!earlier.has_left) return stored;
+  const fs::path aside = folder.set_aside(fmt::format("call-{:016x}", earlier.invite.call));
+  if (const fs::path identity = folder.path() / kIdentityFile; fs::exists(identity)) {
+    fs::copy_file(identity, aside / kIdentityFile);
+  }
+  warnings.push_back(printable("this is a new call. The earlier one is kept in " + aside.native()));
   return {};
 }
 
@@ -120,6 +129,7 @@ StoredProfile returning_profile(StateFolder& folder, const Invite& invite, bool 
   }
   if (joins && !profile.is_retired(invite.secret)) profile.replace_secret(invite.secret);
   profile.invite.rendezvous = invite.rendezvous;
+  if (invite.code && !profile.invite.code) profile.invite.code = invite.code;
   profile.has_left = false;
   return profile;
 }
@@ -140,21 +150,22 @@ Membership open_membership(const CallOptions& options, const Address& bound) {
                                         : fs::path(options.state_dir))};
   auto& [folder, stored, profile, config, warnings] = membership;
   warnings = servers.failures;
-  stored = load_unless_finished(folder, joins);
+  stored = load_unless_finished(folder, joins, warnings);
   // A run that stored nothing was never in a call, and binds the folder to nothing.
-  const bool returning = !stored.header.empty() || !stored.records.empty();
+  const bool returning = !stored.header.empty() || stored.holds_log();
   profile = returning ? returning_profile(folder, invite, joins)
                       : StoredProfile{.name = name_or_login(), .invite = invite};
   if (!given_name.empty()) profile.name = given_name;
 
   const fs::path identity_file =
-      options.identity.empty() ? folder.path() / "identity" : fs::path(options.identity);
+      options.identity.empty() ? folder.path() / kIdentityFile : fs::path(options.identity);
   if (returning && !fs::exists(identity_file)) {
     fail("the state folder {} needs the identity that made it, and {} is missing",
          folder.path().native(), identity_file.native());
   }
   config = {.suite = &real_suite(),
             .call_secret = profile.invite.secret,
+            .invite_code = profile.invite.code,
             .identity = load_identity(identity_file),
             .entropy = random_secret(),
             .rendezvous = servers.addresses,
@@ -163,7 +174,9 @@ Membership open_membership(const CallOptions& options, const Address& bound) {
             .name = profile.name,
             .region = region,
             .uplink_kbps = options.uplink_kbps,
-            .max_children = options.max_children};
+            .max_children = options.max_children,
+            .wall_clock = std::chrono::duration_cast<Duration>(
+                std::chrono::system_clock::now().time_since_epoch())};
   const MemberId member = real_suite().member_id_of_identity(config.identity);
   if (returning && member != profile.member) {
     fail("the state folder {} was made with another identity than {}", folder.path().native(),

@@ -15,13 +15,16 @@ namespace lanternhall {
 namespace {
 
 constexpr int64_t kApplicationId = 0x4c4e484c;  // "LNHL"
-constexpr int64_t kFormatVersion = 1;
+// Version 1 has no snapshot, and so is also a folder of version 2.
+constexpr int64_t kFormatVersion = 2;
 constexpr const char* kFileName = "state.db";
 constexpr mode_t kOwnerOnly = S_IRUSR | S_IWUSR;
 
 // Records take positions from 0.
 constexpr int64_t kHeaderPosition = -1;
 constexpr int64_t kProfilePosition = -2;
+constexpr int64_t kSnapshotPosition = -3;
+constexpr int64_t kCoveredPosition = -4;
 
 // The exclusive lock is what keeps a second process out, and it spares WAL its shared memory.
 // FULL syncs the WAL at each commit; NORMAL could lose acknowledged events in a power cut.
@@ -32,6 +35,9 @@ constexpr const char* kSettings = R"(
   PRAGMA synchronous = FULL;
   PRAGMA journal_mode = WAL;
   PRAGMA wal_autocheckpoint = 256;)";
+
+constexpr const char* kRecordsFrom =
+    "SELECT bytes, checksum, position FROM entries WHERE position >= ? ORDER BY position";
 
 // SQLite checks its own structure but not what a row holds.
 int64_t checksum(int64_t position, ByteView bytes) {
@@ -45,6 +51,8 @@ Bytes verified(int64_t position, const Database::Statement& row) {
   }
   return {bytes.begin(), bytes.end()};
 }
+
+size_t as_count(const Bytes& bytes) { return Reader(bytes).fixed<uint64_t>(); }
 
 // SQLite gives its other files this one's permissions. The file is never opened here once it
 // exists, because closing it would release the locks that this process holds on it.
@@ -96,7 +104,7 @@ StateFolder::StateFolder(std::filesystem::path folder) : folder_(std::move(folde
 
 void StateFolder::prepare_tables() {
   database_->execute("BEGIN EXCLUSIVE");
-  const int64_t version = database_->integer("PRAGMA user_version");
+  version_ = database_->integer("PRAGMA user_version");
   if (database_->integer("SELECT count(*) FROM sqlite_schema") == 0) {
     database_->execute(fmt::format(R"(
       PRAGMA application_id = {};
@@ -107,9 +115,9 @@ void StateFolder::prepare_tables() {
                            .c_str());
   } else if (database_->integer("PRAGMA application_id") != kApplicationId) {
     throw DatabaseError("state.db was not written by Lanternhall");
-  } else if (version != kFormatVersion) {
+  } else if (version_ < 1 || version_ > kFormatVersion) {
     throw DatabaseError(fmt::format("its format is version {}, and this program reads version {}",
-                                    version, kFormatVersion));
+                                    version_, kFormatVersion));
   } else if (database_->integer("SELECT quick_check = 'ok' FROM pragma_quick_check") == 0) {
     throw DatabaseError("it is damaged (it fails SQLite's integrity check)");
   }
@@ -118,31 +126,87 @@ void StateFolder::prepare_tables() {
 
 StoredState StateFolder::load() {
   return guarded("read", [&] {
-    StoredState state{.header = get(kHeaderPosition)};
-    auto rows = database_->prepare(
-        "SELECT bytes, checksum FROM entries WHERE position >= 0 ORDER BY position");
-    while (rows.step()) state.records.push_back(verified(std::ssize(state.records), rows));
+    const size_t covers = as_count(get(kCoveredPosition));
+    StoredState state{.header = get(kHeaderPosition),
+                      .snapshot = {covers, get(kSnapshotPosition)},
+                      .missing = covers,
+                      .left_out = covers};
+    auto first = database_->prepare(
+        "SELECT position FROM entries WHERE position >= 0 ORDER BY position LIMIT 1");
+    if (first.step()) state.missing = std::min<size_t>(covers, first.integer(0));
+    auto position = static_cast<int64_t>(covers);
+    auto rows = database_->prepare(kRecordsFrom);
+    for (rows.bind(position); rows.step();) state.records.push_back(verified(position++, rows));
     return state;
+  });
+}
+
+Records StateFolder::read(const DiskRead& read) {
+  return guarded("read", [&] {
+    Records found{read.after};
+    auto position = static_cast<int64_t>(read.after);
+    auto rows = database_->prepare(kRecordsFrom);
+    rows.bind(position);
+    for (size_t bytes = 0; bytes < read.bytes && rows.step() && rows.integer(2) == position;) {
+      bytes += found.blobs.emplace_back(verified(position++, rows)).size();
+    }
+    return found;
   });
 }
 
 void StateFolder::apply(std::span<const DiskWrite> writes) {
   guarded("write to", [&] {
     database_->execute("BEGIN");
+    if (version_ != kFormatVersion) {
+      database_->execute(fmt::format("PRAGMA user_version = {}", kFormatVersion).c_str());
+    }
     for (const DiskWrite& write : writes) stage(write);
     database_->execute("COMMIT");
+    version_ = kFormatVersion;
   });
 }
 
+size_t StateFolder::stored_or_covered() {
+  const int64_t stored = database_->integer("SELECT max(max(position) + 1, 0) FROM entries");
+  return std::max<size_t>(stored, as_count(get(kCoveredPosition)));
+}
+
 void StateFolder::stage(const DiskWrite& write) {
+  const size_t stored = stored_or_covered();
+  if (write.keep > stored) throw DatabaseError("an earlier write failed");
   auto position = static_cast<int64_t>(write.keep);
-  const int64_t stored = database_->integer("SELECT max(position) + 1 FROM entries");
-  if (position > std::max<int64_t>(stored, 0)) throw DatabaseError("an earlier write failed");
-  if (position < stored) {
+  if (write.keep < stored) {
     database_->prepare("DELETE FROM entries WHERE position >= ?").bind(position).step();
   }
   if (write.header) put(kHeaderPosition, *write.header);
+  if (write.snapshot) {
+    std::array<uint8_t, sizeof(uint64_t)> covers{};
+    Writer(covers).fixed<uint64_t>(write.snapshot->covers);
+    put(kCoveredPosition, covers);
+    put(kSnapshotPosition, write.snapshot->bytes);
+  }
+  position += static_cast<int64_t>(write.skip);
   for (const Bytes& record : write.append) put(position++, record);
+  position = static_cast<int64_t>(write.older.after);
+  for (const Bytes& record : write.older.blobs) put(position++, record);
+}
+
+std::filesystem::path StateFolder::set_aside(std::string_view name) {
+  std::filesystem::path aside = folder_ / name;
+  guarded("keep the earlier call of", [&] {
+    for (int copy = 2; std::filesystem::exists(aside); ++copy) {
+      aside = folder_ / fmt::format("{}-{}", name, copy);
+    }
+    make_private_folder(aside);
+    const std::string file = aside / kFileName;
+    make_private_file(file);
+    const Bytes target(file.begin(), file.end());
+    database_->prepare("VACUUM INTO CAST(? AS TEXT)").bind(target).step();
+    sync_to_disk(file);
+    sync_to_disk(aside);
+    database_->execute("DELETE FROM entries");
+  });
+  return aside;
 }
 
 Bytes StateFolder::profile() {

@@ -17,9 +17,13 @@ class StateFolder {
   // Creates what is missing.
   explicit StateFolder(std::filesystem::path folder);
 
+  // Leaves out the records that the snapshot covers.
   StoredState load();
+  Records read(const DiskRead& read);
   // All or none, and on disk when it returns.
   void apply(std::span<const DiskWrite> writes);
+  // Moves all that is stored to a new state folder inside this one, and gives its path.
+  std::filesystem::path set_aside(std::string_view name);
 
   // The driver's own note of who this is and in which call. Empty in a new folder.
   Bytes profile();
@@ -33,10 +37,12 @@ class StateFolder {
   void prepare_tables();
   Bytes get(int64_t position);
   void put(int64_t position, ByteView bytes);
+  size_t stored_or_covered();
   void stage(const DiskWrite& write);
 
   std::filesystem::path folder_;
   std::optional<Database> database_;
+  int64_t version_ = 0;
 };
 
 }  // namespace lanternhall

@@ -1,5 +1,7 @@
 #include "runtime/state/store.h"
 
+#include <deque>
+
 namespace lanternhall {
 namespace {
 
@@ -27,6 +29,7 @@ struct Store::Shared {
   std::mutex folder_mutex;
 
   std::vector<DiskWrite> waiting;
+  std::deque<std::pair<DiskRead, std::function<void(Records)>>> reads;
   bool draining = false;
   std::mutex waiting_mutex;
 
@@ -51,6 +54,26 @@ void Store::write(DiskWrite write) {
   const std::lock_guard lock(shared_->waiting_mutex);
   shared_->waiting.push_back(std::move(write));
   if (!std::exchange(shared_->draining, true)) workers_.add([shared = shared_] { drain(shared); });
+}
+
+void Store::read(const DiskRead& read, std::function<void(Records)> done) {
+  const std::lock_guard lock(shared_->waiting_mutex);
+  shared_->reads.emplace_back(read, std::move(done));
+  workers_.add([shared = shared_] { read_next(shared); });
+}
+
+void Store::read_next(const std::shared_ptr<Shared>& shared) {
+  const std::lock_guard lock(shared->folder_mutex);
+  if (!shared->folder) return;
+  std::unique_lock waiting(shared->waiting_mutex);
+  auto job = std::move(shared->reads.front());
+  shared->reads.pop_front();
+  waiting.unlock();
+  Records records{job.first.after};
+  failure_of([&] { records = shared->folder->read(job.first); });
+  shared->loop.post([shared, done = std::move(job.second), records = std::move(records)]() mutable {
+    if (shared->done) done(std::move(records));
+  });
 }
 
 void Store::set_profile(Bytes profile, std::function<void(const std::string&)> done) {

@@ -6,9 +6,9 @@
 
 namespace lanternhall {
 
-// Carries a peer's writes to its state folder on a worker thread, in order. Writes that queue up
-// behind a sync share the next one. Stores on any number of loops may share one Workers, which must
-// go after the stores and before the loops.
+// Carries a peer's reads and writes to its state folder on a worker thread, in order. Writes that
+// queue up behind a sync share the next one. Stores on any number of loops may share one Workers,
+// which must go after the stores and before the loops.
 class Store {
  public:
   // Called on the loop. `failure` names the cause, and is empty if the write is durable.
@@ -21,11 +21,14 @@ class Store {
   ~Store();
 
   void write(DiskWrite write);
+  // What cannot be read counts as not stored, so that another member is asked for it.
+  void read(const DiskRead& read, std::function<void(Records)> done);
   void set_profile(Bytes profile, std::function<void(const std::string& failure)> done);
 
  private:
   struct Shared;
   static void drain(const std::shared_ptr<Shared>& shared);
+  static void read_next(const std::shared_ptr<Shared>& shared);
 
   Workers& workers_;
   std::shared_ptr<Shared> shared_;

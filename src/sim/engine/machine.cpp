@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kShortestUptime = 10s;
 constexpr Duration kLongestUptime = 240h;
+constexpr Duration kReadTime = 1ms;
 constexpr Duration kRetry = 100us;
 constexpr uint32_t kIdleWakesInASpin = 1000;
 
@@ -37,6 +38,7 @@ void Machine::stop(scenario::DiskFate fate) {
   paused_ = false;
   armed_for_ = wakes_at_ = kNever;
   unreported_.clear();
+  read_.clear();
   for (Datagram* datagram : std::exchange(socket_buffer_, {})) world_.pool.release(datagram);
   disk_.lose_power(fate, world_.now);
 }
@@ -46,7 +48,7 @@ void Machine::set_paused(bool paused) {
   paused_since_ = world_.now;
   if (paused) return;
   for (Datagram* datagram : std::exchange(socket_buffer_, {})) receive(datagram);
-  report_writes();
+  report_disk_work();
   if (peer_) arm(world_.now);
 }
 
@@ -89,12 +91,15 @@ void Machine::receive(Datagram* datagram) {
 
 void Machine::on_write_done() {
   while (const auto finished = disk_.finish_next(world_.now)) unreported_.push_back(*finished);
-  if (!paused_) report_writes();
+  if (!paused_) report_disk_work();
 }
 
-void Machine::report_writes() {
+void Machine::report_disk_work() {
   for (const ModelDisk::Finished& write : std::exchange(unreported_, {})) {
     feed([&](Peer& peer, Time local) { peer.handle_write_done(local, write.id, write.durable); });
+  }
+  for (Records& records : std::exchange(read_, {})) {
+    feed([&](Peer& peer, Time local) { peer.handle_read_done(local, std::move(records)); });
   }
 }
 
@@ -106,6 +111,11 @@ void Machine::send(const Address& to, ByteView datagram, Cargo cargo) {
 void Machine::write(DiskWrite write) {
   world_.queue.push(disk_.begin(std::move(write), world_.now),
                     {.kind = Happening::Kind::kWriteDone, .seat = seat_});
+}
+
+void Machine::read(const DiskRead& read) {
+  read_.push_back(disk_.stored().read(read));
+  world_.queue.push(world_.now + kReadTime, {.kind = Happening::Kind::kWriteDone, .seat = seat_});
 }
 
 void Machine::deliver(MemberId speaker, const MediaPacket& packet) {

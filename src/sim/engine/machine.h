@@ -49,12 +49,13 @@ class Machine final : private Driver {
  private:
   void send(const Address& to, ByteView datagram, Cargo cargo) override;
   void write(DiskWrite write) override;
+  void read(const DiskRead& read) override;
   void deliver(MemberId speaker, const MediaPacket& packet) override;
   void notify(const Event& event) override;
   void trace(const Trace& step) override;
 
   void arm(Time earliest);
-  void report_writes();
+  void report_disk_work();
 
   Seat seat_;
   World& world_;
@@ -70,6 +71,7 @@ class Machine final : private Driver {
   Random random_;
   ModelDisk disk_;
   std::vector<ModelDisk::Finished> unreported_;
+  std::vector<Records> read_;
   std::vector<Datagram*> socket_buffer_;
   std::optional<Peer> peer_;
 };

@@ -1,6 +1,5 @@
 #include "sim/engine/model_disk.h"
 
-#include <iterator>
 #include <utility>
 
 namespace lanternhall::sim {
@@ -22,12 +21,13 @@ std::optional<ModelDisk::Finished> ModelDisk::finish_next(Time now) {
 }
 
 DiskWrite ModelDisk::apply(DiskWrite write) {
-  std::vector<Bytes>& records = stored_.records;
-  DiskWrite undo{.keep = write.keep};
-  if (write.header) undo.header = std::exchange(stored_.header, std::move(*write.header));
-  std::move(records.begin() + write.keep, records.end(), std::back_inserter(undo.append));
-  records.resize(write.keep);
-  std::ranges::move(write.append, std::back_inserter(records));
+  const std::vector<Bytes>& records = stored_.records;
+  DiskWrite undo{.keep = write.keep,
+                 .append = {records.begin() + static_cast<ptrdiff_t>(write.keep), records.end()},
+                 .older = {write.older.after, std::vector<Bytes>(write.older.blobs.size())}};
+  if (write.header) undo.header = stored_.header;
+  if (write.snapshot) undo.snapshot = stored_.snapshot;
+  stored_.apply(std::move(write));
   return undo;
 }
 

@@ -52,6 +52,7 @@ void Member::stop(scenario::DiskFate fate) {
   paused_ = false;
   armed_for_ = wakes_at_ = kNever;
   answers_.clear();
+  read_.clear();
   for (sim::Datagram* datagram : std::exchange(unread_, {})) facilities_.pool.release(datagram);
   disk_.close(fate);
 }
@@ -88,6 +89,8 @@ void Member::wake(Time due) {
     for (const Answer& answer : std::exchange(answers_, {})) {
       peer.handle_write_done(local, answer.write, answer.durable);
     }
+    for (Records& records : std::exchange(read_, {}))
+      peer.handle_read_done(local, std::move(records));
     if (peer.next_deadline() <= local) peer.handle_timeout(local);
   });
 }
@@ -117,6 +120,13 @@ void Member::wake_by(Time time) {
 
 void Member::send(const Address& to, ByteView datagram, Cargo cargo) {
   call_.send(seat_, *socket_, to, datagram, cargo);
+}
+
+void Member::read(const DiskRead& read) {
+  disk_.read(read, [this](Records records) {
+    read_.push_back(std::move(records));
+    wake_by(facilities_.now);
+  });
 }
 
 void Member::deliver(MemberId speaker, const MediaPacket& packet) {

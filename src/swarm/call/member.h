@@ -45,6 +45,7 @@ class Member final : private Driver {
 
   void send(const Address& to, ByteView datagram, Cargo cargo) override;
   void write(DiskWrite write) override { disk_.write(std::move(write)); }
+  void read(const DiskRead& read) override;
   void deliver(MemberId speaker, const MediaPacket& packet) override;
   void notify(const Event& event) override;
   void trace(const Trace& step) override;
@@ -65,6 +66,7 @@ class Member final : private Driver {
   Footprint footprint_;
   std::vector<sim::Datagram*> unread_;
   std::vector<Answer> answers_;
+  std::vector<Records> read_;
   std::optional<PeerConfig> config_;   // of the present run
   std::optional<StoredState> stored_;  // loaded, for a run that is yet to begin
   MemberDisk disk_;

@@ -30,6 +30,12 @@ void MemberDisk::write(DiskWrite write) {
   store_->write(std::move(write));
 }
 
+void MemberDisk::read(const DiskRead& read, std::function<void(Records)> done) {
+  store_->read(read, [this, run = runs_ended_, done = std::move(done)](Records records) {
+    if (run == runs_ended_) done(std::move(records));
+  });
+}
+
 void MemberDisk::note_wait(Time since) {
   facilities_.longest_disk_wait = std::max(facilities_.longest_disk_wait, facilities_.now - since);
 }
@@ -47,6 +53,7 @@ void MemberDisk::close(scenario::DiskFate fate) {
   if (fate == scenario::DiskFate::kOld && past_) replacement_ = past_->stored();
   opened_ = nullptr;
   closing_ = true;
+  ++runs_ended_;
   proceed();
 }
 
@@ -59,7 +66,12 @@ void MemberDisk::proceed() {
       if (!replacement) return;
       std::filesystem::remove_all(folder_);
       if (replacement->header.empty() && replacement->records.empty()) return;
-      const DiskWrite all{.header = replacement->header, .append = replacement->records};
+      const auto first =
+          replacement->records.begin() + static_cast<ptrdiff_t>(replacement->missing);
+      const DiskWrite all{.header = replacement->header,
+                          .snapshot = replacement->snapshot,
+                          .skip = replacement->missing,
+                          .append = {first, replacement->records.end()}};
       StateFolder(folder_).apply({&all, 1});
     });
   } else if (opened_ && !loaded_) {

@@ -20,7 +20,8 @@ class MemberDisk {
   // `opened` is called on the loop, at once if possible, unless close() comes first.
   void open(Opened opened);
   void write(DiskWrite write);
-  // Writes under way are never answered.
+  void read(const DiskRead& read, std::function<void(Records)> done);
+  // Reads and writes under way are never answered.
   void close(scenario::DiskFate fate);
 
  private:
@@ -43,6 +44,7 @@ class MemberDisk {
   std::optional<StoredState> replacement_;
   Time asked_to_open_;
   std::vector<Time> unanswered_;  // when each write was asked for
+  uint32_t runs_ended_ = 0;
   bool closing_ = false;
   bool busy_ = false;  // a worker has the next two
   std::unique_ptr<Loaded> loaded_;

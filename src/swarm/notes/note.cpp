@@ -37,6 +37,8 @@ void fields(T& value, auto& code) {
     code(value.request, value.index);
   } else if constexpr (std::is_same_v<Type, Refused>) {
     code(value.request);
+  } else if constexpr (std::is_same_v<Type, InviteReplaced>) {
+    code(value.call_secret, value.code);
   } else if constexpr (std::is_same_v<Type, TookFloor>) {
     code(value.floor, value.changes);
   } else if constexpr (std::is_same_v<Type, RendezvousUp>) {
@@ -61,6 +63,7 @@ struct Encoder {
   void operator()(const auto&... values) { (put(values), ...); }
   void put(Time time) { out.varint(time.time_since_epoch().count()); }
   void put(Duration span) { out.varint(span.count()); }
+  void put(const Secret& secret) { out.fixed(secret); }
   void put(const std::string& text) { out.text(text); }
   void put(const std::vector<MemberId>& members) {
     out.varint(members.size());
@@ -89,6 +92,7 @@ struct Decoder {
   void operator()(auto&... values) { (get(values), ...); }
   void get(Time& time) { time = Time{Duration{in.varint_up_to(uint64_t{1} << 48)}}; }
   void get(Duration& span) { span = Duration{in.varint_up_to(uint64_t{1} << 48)}; }
+  void get(Secret& secret) { secret = in.fixed<Secret>(); }
   void get(std::string& text) { text = in.text(); }
   void get(std::vector<MemberId>& members) {
     members.resize(in.varint_up_to(kMaxMembers));

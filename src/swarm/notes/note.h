@@ -56,10 +56,10 @@ struct Unheard {
 };
 struct Lost {};
 
-using Fact =
-    std::variant<Seated, Started, Leaving, Stopped, Paused, check::Access, Struck, Request, Step,
-                 StateChanged, HostChanged, Applied, Acked, Refused, JoinRefused, TookFloor,
-                 RendezvousUp, check::Stamp, check::Delivery, GotControl, Tick, Unheard, Lost>;
+using Fact = std::variant<Seated, Started, Leaving, Stopped, Paused, check::Access, Struck, Request,
+                          Step, StateChanged, HostChanged, Applied, Acked, Refused, JoinRefused,
+                          InviteReplaced, TookFloor, RendezvousUp, check::Stamp, check::Delivery,
+                          GotControl, Tick, Unheard, Lost>;
 
 struct Note {
   Time time;

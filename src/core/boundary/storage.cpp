@@ -1,0 +1,29 @@
+#include "core/boundary/storage.h"
+
+#include <algorithm>
+
+namespace lanternhall {
+
+bool StoredState::apply(DiskWrite write) {
+  LANTERNHALL_REQUIRE(left_out == 0);
+  if (write.keep > records.size()) return false;
+  if (write.header) header = std::move(*write.header);
+  if (write.snapshot) snapshot = std::move(*write.snapshot);
+  records.resize(write.keep);
+  records.resize(write.keep + write.skip);
+  std::ranges::move(write.append, std::back_inserter(records));
+  std::ranges::move(write.older.blobs, records.begin() + static_cast<ptrdiff_t>(write.older.after));
+  missing = std::ranges::find_if_not(records, &Bytes::empty) - records.begin();
+  return true;
+}
+
+Records StoredState::read(const DiskRead& read) const {
+  Records found{read.after};
+  for (size_t at = read.after, bytes = 0;
+       at < records.size() && bytes < read.bytes && !records[at].empty(); ++at) {
+    bytes += found.blobs.emplace_back(records[at]).size();
+  }
+  return found;
+}
+
+}  // namespace lanternhall

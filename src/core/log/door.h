@@ -1,0 +1,37 @@
+#pragma once
+
+#include "core/log/replication.h"
+
+namespace lanternhall::control {
+
+// Shows that the holder of `key` knows the invite's code, and is of no use to anyone else.
+Secret pass_for(const CipherSuite& suite, const Secret& invite_code, const PublicKey& key);
+
+// The leader's care of the roster: who may join and under which name, who has been silent for too
+// long, and who moderates once the last moderator has gone. These rules decide only what enters the
+// log, so they can change without changing the verdicts on a stored one.
+class Door {
+ public:
+  Door(Replica& replica, Replication& replication) : replica_(replica), replication_(replication) {}
+
+  // The log may grow.
+  bool has_room() const;
+  void on_knock(const Contact& from, const Knock& knock);
+  // Also changes the invite's code, so that the target cannot come back as a stranger.
+  void append_kick(ByteView kick);
+  void poll(Alarm& alarm);
+
+ private:
+  Verdict judge(const Entry& join, const Knock& knock) const;
+  Verdict judge_name(const Entry& join) const;
+  bool any_uncommitted(EntryKind kind) const;
+  void append_new_code();
+  void expire(const Progress& member);
+  void name_a_moderator();
+
+  Replica& replica_;
+  Replication& replication_;
+  Time next_sweep_ = kLongAgo;
+};
+
+}  // namespace lanternhall::control

@@ -1,0 +1,12 @@
+#pragma once
+
+#include <string_view>
+
+namespace lanternhall::control {
+
+// Whether people would take the two for one name. They may differ in characters that are not drawn,
+// in spacing, in how letters are composed, or by letters of other scripts that look the same.
+// The answer depends on the Unicode release, so no verdict on a log entry may rest on it.
+bool look_alike(std::string_view one, std::string_view other);
+
+}  // namespace lanternhall::control
