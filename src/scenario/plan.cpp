@@ -40,8 +40,7 @@ CallPlan::CallPlan(const Scenario& scenario, CallId id)
     : scenario_(scenario), id_(id), seed_(derive(scenario.seed, {id.group, id.index})) {
   Random draws = random(Purpose::kCall);
   home_ = draw_weighted(scenario.regions, draws, [](size_t) { return true; }).value_or(0);
-  const Range& size = group().size;
-  arrivals_.resize(static_cast<size_t>(Range{size.low, size.high + 1}.draw(draws)));
+  arrivals_.resize(group().size.draw_whole(draws));
   for (size_t i = 1; i < arrivals_.size(); ++i)
     arrivals_[i] += draws.between(0s, scenario.join_window());
   std::ranges::sort(arrivals_);
@@ -81,6 +80,7 @@ MemberPlan CallPlan::draw_member(Seat seat, size_t link) const {
   member.claimed_kbps = scenario_.told.uplink ? static_cast<uint32_t>(claim) : 0;
   member.max_children = group().max_children;
   member.drift_ppm = Range{-scenario_.clock_drift_ppm, scenario_.clock_drift_ppm}.draw(draws);
+  member.household = kind.household.draw_whole(draws);
   return member;
 }
 
@@ -93,6 +93,18 @@ PeerConfig CallPlan::config(Seat seat, const MemberPlan& member, uint32_t run) c
           .region = scenario_.told.region ? scenario_.regions[member.region].name : "",
           .uplink_kbps = member.claimed_kbps,
           .max_children = member.max_children};
+}
+
+MemberPlan Households::house(Seat seat, MemberPlan member) {
+  Vacancy& vacancy = check::grown(by_link_, member.link);
+  if (vacancy.rooms == 0 || (member.keeps_region && member.region != vacancy.region)) {
+    vacancy = {seat, member.region, member.household - 1};
+    return member;
+  }
+  --vacancy.rooms;
+  member.region = vacancy.region;
+  member.lives_with = vacancy.founder;
+  return member;
 }
 
 }  // namespace lanternhall::scenario

@@ -22,6 +22,9 @@ struct MemberPlan {
   uint32_t claimed_kbps = 0;  // 0: it is not told
   uint32_t max_children = 0;
   double drift_ppm = 0;
+  bool keeps_region = false;  // it joins no household elsewhere
+  uint32_t household = 1;     // the size of the one that it would found
+  Seat lives_with = kNoSeat;  // the founder of the household that it has joined
 };
 
 enum class Purpose : uint8_t {
@@ -37,6 +40,7 @@ enum class Purpose : uint8_t {
   kChurn,
   kIncident,
   kRendezvous,
+  kCameras,
 };
 
 // One number for a call, the same at any scale.
@@ -78,6 +82,21 @@ class CallPlan {
   uint64_t seed_;
   size_t home_ = 0;
   std::vector<Time> arrivals_;
+};
+
+// Fills one household of each kind of link at a time, in order of arrival.
+class Households {
+ public:
+  // The member as it is once it has a home. Seats come in order.
+  MemberPlan house(Seat seat, MemberPlan member);
+
+ private:
+  struct Vacancy {
+    Seat founder = kNoSeat;
+    size_t region = 0;
+    uint32_t rooms = 0;
+  };
+  std::vector<Vacancy> by_link_;
 };
 
 }  // namespace lanternhall::scenario

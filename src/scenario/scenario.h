@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -8,6 +9,7 @@
 #include "check/base/truth.h"
 #include "core/base/random.h"
 #include "core/base/time.h"
+#include "scenario/delivery_trace.h"
 
 // A fleet of calls, its network and its faults. Fields are named after the file's keys.
 namespace lanternhall::scenario {
@@ -22,6 +24,10 @@ struct Range {
   double high = 0;
 
   double draw(Random& random) const { return low + (high - low) * random.unit(); }
+  // For a range of whole numbers.
+  uint32_t draw_whole(Random& random) const {
+    return static_cast<uint32_t>(Range{low, high + 1}.draw(random));
+  }
   friend bool operator==(const Range&, const Range&) = default;
 };
 
@@ -52,6 +58,11 @@ struct LinkKind {
   Range stall_ms;
   bool stall_holds = false;
   NatKind nat = NatKind::kNone;
+  double burst_kb = 0;
+  uint32_t mtu = 1500;
+  Range household{1, 1};
+  std::shared_ptr<const DeliveryTrace> trace_up;
+  std::shared_ptr<const DeliveryTrace> trace_down;
 };
 
 struct CallGroup {
@@ -66,6 +77,8 @@ struct CallGroup {
   double video_kbps = 900;
   double fps = 30;
   double keyframe_s = 3;
+  uint32_t packet_bytes = 1100;
+  double keyframe_ratio = 5;
   uint32_t max_children = 8;
   double chat_per_min = 2;
   double orders_per_min = 0.5;
@@ -87,7 +100,9 @@ enum class Action : uint8_t {
   kSabotage,
   kChat,
   kRendezvousDown,
+  kBulk,
 };
+enum class Direction : uint8_t { kUp, kDown };
 enum class Who : uint8_t { kHost, kRelay, kLeaf, kSpeaker, kVoter, kAny, kAll };
 using DiskFate = check::Disk;
 inline constexpr Duration kOldDiskAge = 10s;
@@ -99,7 +114,8 @@ struct Impairment {
   Loss loss;
   double delay_ms = 0;
   double duplicate = 0;
-  double up_kbps = 0;  // 0: the link's own
+  double up_kbps = 0;      // 0: the link's own
+  double shared_kbps = 0;  // of one queue for all that the struck peers send; 0: none
 };
 
 // One [[events]] table.
@@ -127,6 +143,7 @@ struct Incident {
   Phase phase = Phase::kAny;
   Blow strike = Blow::kAny;
   uint32_t messages = 1;
+  Direction direction = Direction::kDown;
 };
 
 // What each peer is told of its own place. For the rest it runs on the product's defaults.

@@ -31,16 +31,22 @@ void emit(const check::Stamp& stamp, size_t bytes, Stage& stage) {
 
 }  // namespace
 
+FrameSizes::FrameSizes(const CallGroup& group, double kbps)
+    : frames_per_keyframe(
+          std::clamp<long>(std::lround(group.fps * group.keyframe_s), 1, UINT16_MAX)),
+      frame(bytes_in(kbps, frames_per_keyframe / group.fps /
+                               (frames_per_keyframe - 1.0 + group.keyframe_ratio))),
+      keyframe(std::lround(static_cast<double>(frame) * group.keyframe_ratio)) {}
+
 SyntheticSpeaker::SyntheticSpeaker(const CallPlan& plan, uint8_t floor)
-    : floor_(floor), fps_(plan.group().fps) {
+    : floor_(floor),
+      fps_(plan.group().fps),
+      packet_bytes_(plan.group().packet_bytes),
+      sizes_(plan.group(), plan.group().video_kbps) {
   const CallGroup& group = plan.group();
   Random random = plan.random(Purpose::kFloors, floor);
   phase_ = Range{0.05, 0.95}.draw(random);
   audio_bytes_ = bytes_in(group.audio_kbps, to_seconds(check::kAudioInterval));
-  frames_per_keyframe_ = std::clamp<long>(std::lround(fps_ * group.keyframe_s), 1, UINT16_MAX);
-  // The bitrate includes the regular keyframes.
-  frame_bytes_ = bytes_in(group.video_kbps, frames_per_keyframe_ / fps_ /
-                                                (frames_per_keyframe_ - 1.0 + kKeyframeFactor));
   next_audio_ = Time{scaled(check::kAudioInterval, phase_)};
   next_frame_ = group.video_kbps > 0 ? frame_time(0) : kNever;
 }
@@ -73,13 +79,13 @@ void SyntheticSpeaker::capture(Time now, Seat speaker, Stage& stage) {
 }
 
 void SyntheticSpeaker::capture_frame(check::Stamp stamp, Stage& stage) {
-  if (keyframe_wanted_ || stamp.number - last_keyframe_ >= frames_per_keyframe_) {
+  if (keyframe_wanted_ || stamp.number - last_keyframe_ >= sizes_.frames_per_keyframe) {
     keyframe_wanted_ = false;
     last_keyframe_ = stamp.number;
   }
   stamp.since_keyframe = static_cast<uint16_t>(stamp.number - last_keyframe_);
-  const size_t bytes = frame_bytes_ * (stamp.since_keyframe == 0 ? kKeyframeFactor : 1);
-  stamp.parts = static_cast<uint16_t>((bytes + kPacketBytes - 1) / kPacketBytes);
+  const size_t bytes = stamp.since_keyframe == 0 ? sizes_.keyframe : sizes_.frame;
+  stamp.parts = static_cast<uint16_t>((bytes + packet_bytes_ - 1) / packet_bytes_);
   for (stamp.part = 0; stamp.part < stamp.parts; ++stamp.part) {
     emit(stamp, (bytes + stamp.part) / stamp.parts, stage);
   }

@@ -4,12 +4,18 @@
 
 namespace lanternhall::scenario {
 
+// In bytes. The bitrate includes the regular keyframes.
+struct FrameSizes {
+  FrameSizes(const CallGroup& group, double kbps);
+
+  uint32_t frames_per_keyframe;
+  size_t frame;
+  size_t keyframe;
+};
+
 // The microphone and camera of one floor: audio every 20 ms, and each frame as a burst of packets.
 class SyntheticSpeaker {
  public:
-  static constexpr size_t kPacketBytes = 1100;
-  static constexpr size_t kKeyframeFactor = 5;
-
   SyntheticSpeaker(const CallPlan& plan, uint8_t floor);
 
   Time next_capture() const { return std::min(next_audio_, next_frame_); }
@@ -25,8 +31,8 @@ class SyntheticSpeaker {
   double fps_;
   double phase_;  // where in its interval each capture falls
   size_t audio_bytes_;
-  uint32_t frames_per_keyframe_;
-  size_t frame_bytes_;
+  size_t packet_bytes_;
+  FrameSizes sizes_;
   Time next_audio_;
   Time next_frame_;
   uint32_t last_keyframe_ = 0;

@@ -5,6 +5,7 @@
 #include "check/base/synthetic.h"
 #include "core/boundary/media_packet.h"
 #include "core/boundary/requests.h"
+#include "scenario/bulk_use.h"
 #include "scenario/plan.h"
 
 namespace lanternhall::scenario {
@@ -47,11 +48,13 @@ class Stage {
   // Once for each audio packet and each video frame, local or not, before publish().
   virtual void captured(const check::Stamp& stamp) = 0;
   virtual void struck(Occasion occasion, Seat victim, check::Blow blow) = 0;
+  virtual void bulk_measured(Occasion /*occasion*/, Seat /*victim*/, const BulkUse& /*use*/) {}
   // A line for people who follow the call.
   virtual void narrate(std::string_view /*line*/) {}
 
   // ---- The call as it stands, for choosing victims.
   virtual Seat host() const = 0;
+  virtual Seat root() const = 0;
   virtual Seat parent_of(Seat seat) const = 0;
   virtual bool has_children(Seat seat) const = 0;
   virtual bool is_voter(Seat seat) const = 0;

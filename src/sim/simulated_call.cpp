@@ -156,6 +156,11 @@ void SimulatedCall::struck(scenario::Occasion occasion, Seat victim, check::Blow
   observer_.struck(world_.now, occasion.incident, victim, blow, occasion.round);
 }
 
+void SimulatedCall::bulk_measured(scenario::Occasion occasion, Seat /*victim*/,
+                                  const scenario::BulkUse& use) {
+  use.add_to(check::grown(results_.events, occasion.incident));
+}
+
 void SimulatedCall::narrate(std::string_view line) {
   if (world_.tap) world_.tap->on_note(world_.now, line);
 }

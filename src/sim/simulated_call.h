@@ -58,8 +58,11 @@ class SimulatedCall final : private scenario::Stage, private Machine::Listener {
   void floor_passed(uint32_t floor, Seat holder) override;
   void captured(const check::Stamp& stamp) override;
   void struck(scenario::Occasion occasion, Seat victim, check::Blow blow) override;
+  void bulk_measured(scenario::Occasion occasion, Seat victim,
+                     const scenario::BulkUse& use) override;
   void narrate(std::string_view line) override;
   Seat host() const override { return observer_.host(); }
+  Seat root() const override { return observer_.root(); }
   Seat parent_of(Seat seat) const override { return observer_.parent_of(seat); }
   bool has_children(Seat seat) const override { return observer_.has_children(seat); }
   bool is_cut_off(Seat seat) const override { return observer_.is_cut_off(seat); }

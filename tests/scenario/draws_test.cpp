@@ -112,6 +112,37 @@ TEST(Speaker, SendsItsBitratesInPacketsOfTheStatedSizes) {
   EXPECT_EQ(frames[90], 5 * frames[89]);
 }
 
+TEST(Speaker, FollowsThePacketSizeAndTheKeyframeRatio) {
+  Rehearsal call({.top = "warm_up_s = 0", .group = "packet_bytes = 1472\nkeyframe_ratio = 20"});
+  size_t largest = 0;
+  double video_bytes = 0;
+  std::map<uint32_t, size_t> frames;
+  for (const auto& [stamp, bytes] : call.run_to(30).packets()) {
+    if (stamp.kind == MediaKind::kAudio) continue;
+    largest = std::max(largest, bytes);
+    video_bytes += static_cast<double>(bytes);
+    frames[stamp.number] += bytes;
+  }
+  EXPECT_THAT(largest, testing::AllOf(testing::Gt(1400U), testing::Le(1472U)));
+  EXPECT_NEAR(video_bytes * 8 / 30 / 1000, 900, 1);
+  EXPECT_EQ(frames[90], 20 * frames[89]);
+}
+
+TEST(Plan, HouseholdsFillInTurnAndShareARegion) {
+  Rehearsal call({.link = "household = 3",
+                  .group = "home_share = 0.5",
+                  .tables =
+                      "[[regions]]\nname = 'a'\nweight = 1\n[[regions]]\nname = 'b'\nweight = 1\n"
+                      "[[events]]\nat_s = 1\ndo = 'join'\ncount = 4"});
+  const Cast& cast = call.run_to(2).cast();
+  ASSERT_EQ(cast.size(), 12);
+  for (Seat seat = 0; seat < cast.size(); ++seat) {
+    const Seat first = seat - seat % 3;
+    EXPECT_EQ(cast[seat].plan.region, cast[first].plan.region);
+    EXPECT_EQ(call.network().are_housemates(seat, first), seat != first);
+  }
+}
+
 TEST(Speaker, AnswersAKeyframeRequestWithItsNextFrame) {
   Rehearsal call({});
   const size_t before = call.run_to(1).packets().size();

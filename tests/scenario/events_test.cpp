@@ -15,6 +15,12 @@ Example with_event(std::string_view keys) {
           .tables = fmt::format("[[events]]\nat_s = 1\n{}\n", keys)};
 }
 
+TEST(Events, TheRootStandsInForAMissingHost) {
+  Rehearsal call({.tables = "[[events]]\nat_s = 1\ndo = 'kill'\nwho = 'host'"});
+  call.run_to(0.5).lose_host();
+  EXPECT_THAT(call.run_to(2).seats("stop"), testing::ElementsAre(2));
+}
+
 TEST(Events, WhoPicksByRoleAndTakesAllThereAreIfTooFew) {
   const std::vector<std::pair<std::string, std::vector<Seat>>> roles = {
       {"host", {1}},     {"relay", {2}},   {"leaf", {0, 3, 4, 5, 6, 7}},

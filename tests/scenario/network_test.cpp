@@ -4,79 +4,10 @@
 
 #include <set>
 
-#include "scenario/example.h"
+#include "scenario/bench.h"
 
 namespace lanternhall::scenario {
 namespace {
-
-constexpr size_t kPayload = 972;  // 1,000 bytes on the wire
-constexpr Seat kSubject = 0;
-constexpr Seat kWitness = 1;
-constexpr Seat kBystander = 2;
-
-// One member on the link under test, and two on perfect links, 10 ms away.
-class Bench {
- public:
-  explicit Bench(std::string link = "")
-      : scenario_(Example{.top = "rtt_same_region_ms = 20",
-                          .link = std::move(link),
-                          .tables = "[[links]]\nname = 'perfect'\nweight = 0\n"
-                                    "up_kbps = 1e9\ndown_kbps = 1e9"}
-                      .parsed()),
-        plan_(scenario_, {}),
-        network(plan_) {
-    for (const size_t link_kind : {0, 1, 1}) network.add_member({.link = link_kind}, now);
-  }
-
-  // The delay of each copy that is delivered.
-  std::vector<Duration> send(Station from, const Address& to) {
-    const Passage passage = network.depart(from, to, kPayload, now);
-    source = passage.route.source();
-    std::vector<Duration> delays;
-    for (const Time arrival : passage.arrivals) {
-      const std::optional<Time> through = network.arrive(passage.route, kPayload, arrival);
-      if (through) delays.push_back(*through - now);
-    }
-    return delays;
-  }
-  std::vector<Duration> send(Seat from, Seat to) { return send(from, network.socket_address(to)); }
-  bool passes(Seat from, const auto& to) { return !send(from, to).empty(); }
-
-  struct Tally {
-    double loss = 0;
-    double mean_burst = 0;
-    Duration fastest = Duration::max();
-    Duration slowest{};
-  };
-
-  Tally stream(Seat from, Seat to, Duration interval, int count) {
-    Tally tally;
-    int lost = 0;
-    int bursts = 0;
-    bool losing = false;
-    for (int sent = 0; sent < count; ++sent, now += interval) {
-      const std::vector<Duration> delays = send(from, to);
-      lost += delays.empty();
-      bursts += delays.empty() && !losing;
-      losing = delays.empty();
-      if (losing) continue;
-      tally.fastest = std::min(tally.fastest, delays.front());
-      tally.slowest = std::max(tally.slowest, delays.front());
-    }
-    tally.loss = static_cast<double>(lost) / count;
-    tally.mean_burst = static_cast<double>(lost) / std::max(bursts, 1);
-    return tally;
-  }
-
- private:
-  Scenario scenario_;
-  CallPlan plan_;
-
- public:
-  Network network;
-  Time now{1s};
-  Address source;  // of the last datagram, as its receiver sees it
-};
 
 TEST(LinkModel, DelayIsSerialisationPlusAccessPlusBackbone) {
   Bench bench("delay_ms = 5");
@@ -183,7 +114,7 @@ TEST(Trouble, AnImpairmentDuplicatesAndNarrowsUntilItEnds) {
   bench.network.impair(kSubject, 1, {.duplicate = 1, .up_kbps = 250}, bench.now);
   EXPECT_EQ(bench.send(kWitness, kSubject).size(), 2U);
   EXPECT_NEAR(bench.stream(kSubject, kWitness, 8ms, 10'000).loss, 0.75, 0.005);
-  bench.network.end_trouble(kSubject, 1);
+  bench.network.end_trouble(kSubject, 1, bench.now);
   bench.now += 1s;
   EXPECT_EQ(bench.stream(kSubject, kWitness, 8ms, 1000).loss, 0);
 }
@@ -203,9 +134,9 @@ TEST(Trouble, APartitionHoldsItsMembersTogetherAndTheRendezvousOut) {
 TEST(Trouble, ARoamerIsSilentAndThenHasANewAddress) {
   Bench bench;
   const Address old_address = bench.network.socket_address(kSubject);
-  bench.network.begin_roaming(kSubject, 1);
+  bench.network.begin_roaming(kSubject, 1, bench.now);
   EXPECT_FALSE(bench.passes(kSubject, kWitness));
-  bench.network.end_trouble(kSubject, 1);
+  bench.network.end_trouble(kSubject, 1, bench.now);
 
   EXPECT_FALSE(bench.passes(kWitness, old_address));
   EXPECT_TRUE(bench.passes(kSubject, kWitness));

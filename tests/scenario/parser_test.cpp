@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "scenario/example.h"
+#include "scenario/scratch.h"
 
 namespace lanternhall::scenario {
 namespace {
@@ -61,6 +62,16 @@ TEST(Parser, AnErrorNamesTheFileTheLineAndTheKey) {
       {{.link = "loss = true"}, R"(10: "loss" must be a number)"},
       {{.link = "stall_holds = 1"}, R"(10: "stall_holds" must be true or false)"},
       {{.link = "nat = 'strict'"}, R"(10: "nat" must be one of "none", "cone", "symmetric")"},
+      {{.link = "mtu = 20"}, R"(10: "mtu" must be a whole number from 68)"},
+      {{.link = "burst_kb = -1"}, R"(10: "burst_kb" must be a number from 0)"},
+      {{.link = "household = [1.5, 3]"}, R"(10: "household" must be in whole numbers)"},
+      {{.link = "trace_up = 'absent'"},
+       R"(10: "trace_up" must name a Mahimahi trace, but: absent: No such)"},
+      {{.group = "packet_bytes = 1501"},
+       R"(15: "packet_bytes" must be a whole number from 64 to 1500)"},
+      {{.group = "keyframe_ratio = 1000\npacket_bytes = 64\nvideo_kbps = 50000"},
+       R"(15: "keyframe_ratio" makes a keyframe of over)"},
+      {with_event("do = 'bulk'\nfor_s = 1"), R"(16: "direction" is missing)"},
       {{.size = "1"}, R"(14: "size" must be a number from 2)"},
       {{.size = "[2.5, 4]"}, R"(14: "size" must be in whole numbers)"},
       {{.group = "links = ['fibre']"}, R"(15: "links" must be one of "line", not "fibre")"},
@@ -115,14 +126,22 @@ TEST(Parser, AnUnreadableFileIsNamedWithTheCause) {
               testing::ThrowsMessage<std::runtime_error>(HasSubstr("Is a directory")));
 }
 
-TEST(Parser, EveryScenarioThatShipsCanBeRead) {
-  int files = 0;
-  for (const auto& entry : std::filesystem::recursive_directory_iterator(SCENARIOS)) {
-    if (entry.path().extension() != ".toml") continue;
-    EXPECT_NO_THROW(load(entry.path()));
-    ++files;
+TEST(Parser, ATraceIsFoundBesideItsScenarioAndItsFaultsAreNamed) {
+  const Scratch scratch;
+  const auto file = scratch.write("s.toml", Example{.link = "trace_down = 'lte'"}.text());
+  scratch.write("lte",
+                "\xEF\xBB\xBF"
+                "0\r\n 5\r\n\r\n5\r\n12");
+  EXPECT_EQ(load(file).links.at(0).trace_down->mean_kbps(), 4000);
+  for (const auto& [text, fault] : {std::pair{"1\n2.5\n", "line 2 is not a whole number"},
+                                    {"1\n7\n6\n", "line 3 goes back"},
+                                    {"0\n", "no time above 0"},
+                                    {"", "no time above 0"}}) {
+    scratch.write("lte", text);
+    EXPECT_THAT([&] { load(file); },
+                testing::ThrowsMessage<std::runtime_error>(
+                    testing::AllOf(HasSubstr(R"(s.toml:10: "trace_down")"), HasSubstr(fault))));
   }
-  EXPECT_GT(files, 10);
 }
 
 TEST(Parser, ScalingKeepsEveryGroup) {

@@ -39,6 +39,8 @@ class Rehearsal final : public Stage {
     now_ = limit;
     return *this;
   }
+  // And p2 becomes the root.
+  void lose_host() { hosted_ = false; }
   void cut_off(Seat seat) { cut_off_ = seat; }
   void trace(Seat seat, const Trace& step) { director_.on_trace(now_, seat, step); }
   void notify(Seat seat, const Event& event) { director_.on_event(now_, seat, event); }
@@ -85,7 +87,8 @@ class Rehearsal final : public Stage {
   void captured(const check::Stamp&) override {}
   void struck(Occasion, Seat victim, check::Blow) override { note("struck", victim); }
 
-  Seat host() const override { return 1; }
+  Seat host() const override { return hosted_ ? 1 : kNoSeat; }
+  Seat root() const override { return hosted_ ? 1 : 2; }
   Seat parent_of(Seat seat) const override { return seat == 1 ? kNoSeat : seat > 3 ? 2 : 1; }
   bool has_children(Seat seat) const override { return seat == 1 || seat == 2; }
   bool is_cut_off(Seat seat) const override { return seat == cut_off_; }
@@ -98,6 +101,7 @@ class Rehearsal final : public Stage {
   Director director_;
   Time now_;
   Seat cut_off_ = kNoSeat;
+  bool hosted_ = true;
   std::vector<Deed> deeds_;
   std::vector<Packet> packets_;
 };

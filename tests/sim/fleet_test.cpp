@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "scenario/file/parser.h"
+#include "scenario/scratch.h"
 #include "sim/fleet/scenario_run.h"
 
 namespace lanternhall::sim {
@@ -100,7 +101,16 @@ TEST(Fleet, AWrongCallNameSaysWhy) {
 class Shipped : public testing::TestWithParam<std::filesystem::path> {};
 
 TEST_P(Shipped, EndsWithNoViolation) {
-  scenario::Scenario scenario = scenario::load(SCENARIOS / GetParam());
+  // The recorded link does not ship, so this one stands in: 6 Mbit/s, with a gap in each 3 s.
+  std::string trace;
+  for (int ms = 300; ms <= 3000; ms += 2) trace += std::to_string(ms) + "\n";
+  const scenario::Scratch scratch;
+  std::filesystem::create_directory(scratch.folder() / "traces");
+  for (const std::string end : {"up", "down"})
+    scratch.write("traces/Verizon-LTE-short." + end, trace);
+  std::filesystem::copy(SCENARIOS / GetParam(), scratch.folder());
+
+  scenario::Scenario scenario = scenario::load(scratch.folder() / GetParam().filename());
   scenario::scale(scenario, 1e-5);
   for (scenario::Incident& incident : scenario.incidents) incident.share = 1;
   const Fleet fleet = scenario_fleet(scenario, 1e-5, "lanternhall sim " + GetParam().string());

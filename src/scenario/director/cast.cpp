@@ -40,11 +40,12 @@ Seat Cast::pick_one(uint64_t draw, const std::function<bool(Seat)>& eligible) co
   return seats.empty() ? kNoSeat : seats.front();
 }
 
-Seat Cast::add(const MemberPlan& member) {
+Seat Cast::add(const MemberPlan& newcomer) {
   const Seat seat = size();
   if (seat == kMostSeats) {
     throw std::runtime_error(fmt::format("at most {} people may join one call", kMostSeats));
   }
+  const MemberPlan member = households_.house(seat, newcomer);
   network_.add_member(member, agenda_.now());
   actors_.push_back({.plan = member, .access = network_.access(seat)});
   stage_.add_member(seat, member, actors_.back().access);
@@ -53,6 +54,9 @@ Seat Cast::add(const MemberPlan& member) {
   stage_.narrate(fmt::format("{} arrives: region {}, link {}, NAT {}, uplink {} kbit/s, claims {}",
                              member.name, scenario.regions[member.region].name, link.name,
                              word(kNatWords, link.nat), link.up_kbps, member.claimed_kbps));
+  if (member.lives_with != kNoSeat) {
+    stage_.narrate(fmt::format("{} lives with {}", member.name, name(member.lives_with)));
+  }
   return seat;
 }
 
@@ -63,6 +67,7 @@ void Cast::start(Seat seat) {
     stage_.narrate(fmt::format("{} restarts, disk {}", name(seat), word(kDiskWords, actor.disk)));
   }
   PeerConfig config = plan_.config(seat, actor.plan, actor.runs++);
+  config.wall_clock = agenda_.now().time_since_epoch();
   config.rendezvous = Network::rendezvous_addresses();
   config.local_addresses = {network_.socket_address(seat)};
   actor.presence = Presence::kRunning;
@@ -163,8 +168,24 @@ void Cast::block(Seat seat, TroubleId id, Seat receiver, Duration length) {
 }
 
 void Cast::roam(Seat seat, TroubleId id, Duration length) {
-  network_.begin_roaming(seat, id);
+  const auto left =
+      pick(0, size(), [&](Seat other) { return network_.are_housemates(seat, other); });
+  network_.begin_roaming(seat, id, agenda_.now());
+  if (!left.empty()) report_access(left.front());
   trouble_began(seat, id, "roams", length);
+}
+
+void Cast::start_bulk(Seat seat, TroubleId id, Direction direction, Duration length,
+                      Occasion occasion) {
+  network_.begin_bulk(seat, id, direction, agenda_.now());
+  const Time measured_until = std::max(plan_.scenario().end(), agenda_.now());
+  agenda_.at(std::min(agenda_.now() + length, measured_until), [=, this] {
+    const BulkUse use = network_.bulk_use(seat, id, agenda_.now());
+    stage_.narrate(fmt::format("{}'s flow has had {:.0f} of {:.0f} bytes", name(seat), use.bytes,
+                               use.capacity_bytes));
+    stage_.bulk_measured(occasion, seat, use);
+  });
+  trouble_began(seat, id, direction == Direction::kUp ? "uploads" : "downloads", length);
 }
 
 void Cast::trouble_began(Seat seat, TroubleId id, std::string_view what, Duration length) {
@@ -177,14 +198,17 @@ void Cast::trouble_began(Seat seat, TroubleId id, std::string_view what, Duratio
 }
 
 void Cast::end_trouble(Seat seat, TroubleId id) {
-  network_.end_trouble(seat, id);
+  network_.end_trouble(seat, id, agenda_.now());
   report_access(seat);
 }
 
 void Cast::report_access(Seat seat) {
-  actors_[seat].access = network_.access(seat);
   ++revision_;
-  stage_.set_access(seat, actors_[seat].access);
+  for (Seat other = 0; other < size(); ++other) {
+    if (other != seat && !network_.are_housemates(seat, other)) continue;
+    actors_[other].access = network_.access(other);
+    stage_.set_access(other, actors_[other].access);
+  }
 }
 
 void Cast::on_event(Time now, Seat seat, const Event& event) {

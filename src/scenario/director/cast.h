@@ -55,7 +55,7 @@ class Cast {
   Seat pick_one(uint64_t draw, const std::function<bool(Seat)>& eligible) const;
 
   // Takes a seat for a newcomer, which start() then runs.
-  Seat add(const MemberPlan& member);
+  Seat add(const MemberPlan& newcomer);
   void start(Seat seat);
   void kill(Seat seat, DiskFate disk = DiskFate::kIntact,
             std::optional<Duration> restart_after = std::nullopt);
@@ -70,12 +70,14 @@ class Cast {
   void partition(Seat seat, TroubleId id, bool one_way, Duration length);
   void block(Seat seat, TroubleId id, Seat receiver, Duration length);
   void roam(Seat seat, TroubleId id, Duration length);
+  void start_bulk(Seat seat, TroubleId id, Direction direction, Duration length, Occasion occasion);
   void end_trouble(Seat seat, TroubleId id);
 
   void on_event(Time now, Seat seat, const Event& event);
 
  private:
   void trouble_began(Seat seat, TroubleId id, std::string_view what, Duration length);
+  // Also of its housemates, whose uplink is the same.
   void report_access(Seat seat);
   void on_applied(const Applied& applied);
   // The task is dropped if the member restarts first.
@@ -86,6 +88,7 @@ class Cast {
   Agenda& agenda_;
   Network& network_;
   Stage& stage_;
+  Households households_;
   std::deque<Actor> actors_;
   uint64_t newest_applied_ = 0;
   uint64_t revision_ = 0;

@@ -14,6 +14,7 @@ enum Draw : uint8_t { kShare, kOffset, kRank, kVictim, kTrouble };
 check::Blow blow_of(Action action) {
   switch (action) {
     case Action::kImpair:
+    case Action::kBulk:
     case Action::kTransferHost:
     case Action::kChat:
       return check::Blow::kDisturbs;
@@ -25,7 +26,8 @@ check::Blow blow_of(Action action) {
 }
 
 bool strikes_the_link(Action action) {
-  return action == Action::kImpair || action == Action::kPartition || action == Action::kRoam;
+  return action == Action::kImpair || action == Action::kPartition || action == Action::kRoam ||
+         action == Action::kBulk;
 }
 
 }  // namespace
@@ -84,6 +86,7 @@ void Incidents::bring_newcomer(const Round& round) {
   MemberPlan member = incident.link ? plan_.draw_member(cast_.size(), *incident.link)
                                     : plan_.draw_member(cast_.size());
   member.region = incident.region.value_or(member.region);
+  member.keeps_region = incident.region.has_value();
   const Seat seat = cast_.add(member);
   stage_.struck(round.occasion, seat, check::Blow::kJoins);
   cast_.start(seat);
@@ -151,19 +154,21 @@ DiskFate Incidents::fate_of_disk(const Incident& incident, Seat seat) const {
   return incident.spare_lone_voter && alone ? DiskFate::kIntact : incident.disk;
 }
 
+Seat Incidents::head() const { return stage_.host() != kNoSeat ? stage_.host() : stage_.root(); }
+
 bool Incidents::plays_role(Who who, Seat seat) const {
-  const bool hosts = seat == stage_.host();
+  const bool hosts = seat == head();
   switch (who) {
     case Who::kHost:
       return hosts;
     case Who::kRelay:
-      return !hosts && stage_.has_children(seat);
+      return !hosts && seat != stage_.root() && stage_.has_children(seat);
     case Who::kLeaf:
       return !hosts && !stage_.has_children(seat);
     case Who::kSpeaker:
       return floors_.is_speaker(seat);
     case Who::kVoter:
-      return !hosts && stage_.is_voter(seat);
+      return seat != stage_.host() && stage_.is_voter(seat);
     default:
       return true;
   }
@@ -185,7 +190,7 @@ bool Incidents::is_eligible(const Round& round, Seat seat) const {
 
   const bool moves = incident.action == Action::kMove ||
                      (incident.action == Action::kSabotage && incident.who != Who::kHost);
-  if (moves && seat == stage_.host()) return false;
+  if (moves && (seat == stage_.host() || seat == stage_.root())) return false;
   if (incident.action == Action::kMove && incident.to == MoveTarget::kNewest) {
     if (seat == newest() || stage_.parent_of(seat) == newest()) return false;
   }
@@ -224,6 +229,8 @@ void Incidents::hit(const Round& round, Seat victim) {
       return cast_.impair(victim, trouble, incident.impairment, length);
     case Action::kPartition:
       return cast_.partition(victim, trouble, incident.one_way, length);
+    case Action::kBulk:
+      return cast_.start_bulk(victim, trouble, incident.direction, length, round.occasion);
     case Action::kRoam:
       cast_.roam(victim, trouble, length);
       // With no NAT, the new address is that of the peer's own interface.

@@ -46,6 +46,8 @@ class Incidents {
   void note_voters(Time now, std::span<const MemberId> voters);
   bool was_lone_voter(Seat seat, Time when) const;
   DiskFate fate_of_disk(const Incident& incident, Seat seat) const;
+  // The host, or the root while there is none.
+  Seat head() const;
   bool plays_role(Who who, Seat seat) const;
   bool is_eligible(const Round& round, Seat seat) const;
   void hit(const Round& round, Seat victim);

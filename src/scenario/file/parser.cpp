@@ -10,8 +10,10 @@
 #include <utility>
 
 #include "core/base/ids.h"
+#include "scenario/file/mahimahi.h"
 #include "scenario/file/table.h"
 #include "scenario/file/words.h"
+#include "scenario/speaker.h"
 
 namespace lanternhall::scenario {
 namespace {
@@ -25,7 +27,26 @@ constexpr Limits kPerMinute{0, 60'000};
 constexpr Limits kKbps{1, 1e9};
 constexpr double kShortestPeriodSeconds = 0.01;
 constexpr double kMaxScale = 1e6;
-constexpr uintmax_t kMaxFileBytes = 1 << 20;
+constexpr size_t kMostScenarioMib = 1;
+constexpr size_t kMostTraceMib = 64;
+
+std::string read_file(const std::filesystem::path& file, std::string_view what, size_t most_mib) {
+  std::ifstream in(file, std::ios::binary);
+  std::string text;
+  std::array<char, 1 << 16> chunk{};
+  while (in && text.size() <= most_mib << 20) {
+    in.read(chunk.data(), chunk.size());
+    text.append(chunk.data(), in.gcount());
+  }
+  if (!in.is_open() || in.bad()) {
+    throw std::system_error(errno, std::generic_category(), file.string());
+  }
+  if (text.size() > most_mib << 20) {
+    throw std::runtime_error(
+        fmt::format("{}: {} is at most {} MiB", file.string(), what, most_mib));
+  }
+  return text;
+}
 
 template <class Item>
 std::vector<std::string_view> names(const std::vector<Item>& items) {
@@ -60,6 +81,26 @@ void read_period(Table& table, std::string_view key, double& seconds) {
 void read_members(Table& table, std::string_view key, uint32_t& members) {
   table.read(key, members, {1, 1e9});
   members = std::min<uint32_t>(members, kMaxMembers);
+}
+
+void read_whole_range(Table& table, std::string_view key, Range& range, Limits limits) {
+  table.read(key, range, limits);
+  if (std::trunc(range.low) != range.low || std::trunc(range.high) != range.high) {
+    table.fail(key, "must be in whole numbers");
+  }
+}
+
+std::shared_ptr<const DeliveryTrace> read_trace(Table& table, std::string_view key) {
+  std::string name;
+  table.read(key, name);
+  if (name.empty()) return nullptr;
+  const std::filesystem::path file = std::filesystem::path(table.file()).parent_path() / name;
+  try {
+    return std::make_shared<DeliveryTrace>(
+        parse_mahimahi(read_file(file, "a trace", kMostTraceMib)));
+  } catch (const std::runtime_error& error) {
+    table.fail(key, fmt::format("must name a Mahimahi trace, but: {}", error.what()));
+  }
 }
 
 void read_loss(Table& table, Loss& loss) {
@@ -98,20 +139,37 @@ LinkKind read_link(Table& table, const Scenario& scenario) {
   table.read("stall_ms", link.stall_ms, kMilliseconds);
   table.read("stall_holds", link.stall_holds);
   table.read("nat", link.nat, kNatWords);
+  table.read("burst_kb", link.burst_kb, {0, 1e6});
+  table.read("mtu", link.mtu, {68, 65'535});
+  read_whole_range(table, "household", link.household, {1, kMaxMembers});
+  link.trace_up = read_trace(table, "trace_up");
+  link.trace_down = read_trace(table, "trace_down");
+  if (link.trace_up && link.burst_kb > 0) {
+    table.fail("burst_kb", R"(needs a rate, which "trace_up" replaces)");
+  }
   table.finish();
   table.require({"name", "weight", "up_kbps", "down_kbps"});
   return link;
+}
+
+void read_media(Table& table, CallGroup& group) {
+  table.read("audio_kbps", group.audio_kbps, {1, 510});
+  table.read("video_kbps", group.video_kbps, {0, 50'000});
+  table.read("fps", group.fps, {1, 240});
+  table.read("keyframe_s", group.keyframe_s, {kShortestPeriodSeconds, kDay});
+  table.read("packet_bytes", group.packet_bytes, {2 * check::kStampBytes, kMaxPayloadBytes});
+  table.read("keyframe_ratio", group.keyframe_ratio, {1, 1000});
+  if (FrameSizes(group, group.video_kbps).keyframe > size_t{UINT16_MAX} * group.packet_bytes) {
+    table.fail(table.has("keyframe_ratio") ? "keyframe_ratio" : "packet_bytes",
+               fmt::format("makes a keyframe of over {} packets", UINT16_MAX));
+  }
 }
 
 CallGroup read_group(Table& table, const Scenario& scenario) {
   CallGroup group;
   read_name(table, group.name, scenario.groups);
   table.read("count", group.count, {0, 1e9});
-  table.read("size", group.size, {2, kMaxMembers});
-  if (std::trunc(group.size.low) != group.size.low ||
-      std::trunc(group.size.high) != group.size.high) {
-    table.fail("size", "must be in whole numbers");
-  }
+  read_whole_range(table, "size", group.size, {2, kMaxMembers});
   table.read("home_share", group.home_share, kShare);
   table.read_list("links", group.links, names(scenario.links));
   const auto drawable = [&](size_t link) { return scenario.links[link].weight > 0; };
@@ -120,10 +178,7 @@ CallGroup read_group(Table& table, const Scenario& scenario) {
   }
   table.read("speakers", group.speakers, {1, 8});
   read_period(table, "speaker_change_s", group.speaker_change_s);
-  table.read("audio_kbps", group.audio_kbps, {1, 510});
-  table.read("video_kbps", group.video_kbps, {0, 50'000});
-  table.read("fps", group.fps, {1, 240});
-  table.read("keyframe_s", group.keyframe_s, {kShortestPeriodSeconds, kDay});
+  read_media(table, group);
   read_members(table, "max_children", group.max_children);
   table.read("chat_per_min", group.chat_per_min, kPerMinute);
   table.read("orders_per_min", group.orders_per_min, kPerMinute);
@@ -137,7 +192,7 @@ CallGroup read_group(Table& table, const Scenario& scenario) {
 
 bool lasts(Action action) {
   return action == Action::kPause || action == Action::kImpair || action == Action::kPartition ||
-         action == Action::kRoam || action == Action::kRendezvousDown;
+         action == Action::kRoam || action == Action::kRendezvousDown || action == Action::kBulk;
 }
 
 void read_own_keys(Table& table, Incident& incident, const Scenario& scenario) {
@@ -160,6 +215,7 @@ void read_own_keys(Table& table, Incident& incident, const Scenario& scenario) {
       table.read("delay_ms", incident.impairment.delay_ms, kMilliseconds);
       table.read("duplicate", incident.impairment.duplicate, kShare);
       table.read("up_kbps", incident.impairment.up_kbps, kKbps);
+      table.read("shared_kbps", incident.impairment.shared_kbps, kKbps);
       break;
     case Action::kPartition:
       table.read("one_way", incident.one_way);
@@ -170,6 +226,9 @@ void read_own_keys(Table& table, Incident& incident, const Scenario& scenario) {
     case Action::kSabotage:
       table.read("phase", incident.phase, kPhaseWords);
       table.read("strike", incident.strike, kBlowWords);
+      break;
+    case Action::kBulk:
+      table.read("direction", incident.direction, kDirectionWords);
       break;
     case Action::kChat:
       table.read("messages", incident.messages, {1, 10'000});
@@ -200,6 +259,7 @@ Incident read_incident(Table& table, const Scenario& scenario) {
   table.finish(fmt::format(" with do = {:?}", word(kActionWords, incident.action)));
   table.require({"at_s"});
   if (lasts(incident.action)) table.require({"for_s"});
+  if (incident.action == Action::kBulk) table.require({"direction"});
   return incident;
 }
 
@@ -250,15 +310,7 @@ Scenario parse(std::string_view toml, const std::string& file_name) {
 }
 
 Scenario load(const std::filesystem::path& file) {
-  std::ifstream in(file, std::ios::binary);
-  std::string text(kMaxFileBytes + 1, '\0');
-  in.read(text.data(), static_cast<std::streamsize>(text.size()));
-  if (!in.is_open() || in.bad()) {
-    throw std::system_error(errno, std::generic_category(), file.string());
-  }
-  if (!in.eof()) throw std::runtime_error(file.string() + ": a scenario is at most 1 MiB");
-  text.resize(static_cast<size_t>(in.gcount()));
-  return parse(text, file.string());
+  return parse(read_file(file, "a scenario", kMostScenarioMib), file.string());
 }
 
 void leave_untold(Scenario& scenario) {

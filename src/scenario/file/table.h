@@ -24,6 +24,7 @@ class Table {
       : table_(table), file_(file), title_(std::move(title)) {}
 
   bool has(std::string_view key) const { return table_.contains(key); }
+  const std::string& file() const { return file_; }
   void require(std::initializer_list<std::string_view> keys) const;
 
   void read(std::string_view key, std::string& text);

@@ -11,9 +11,10 @@ using Words = std::array<std::string_view, N>;
 
 inline constexpr Words<2> kToldWords{"region", "uplink"};
 inline constexpr Words<3> kNatWords{"none", "cone", "symmetric"};
-inline constexpr Words<12> kActionWords{"kill",   "pause",     "leave", "join",
-                                        "impair", "partition", "roam",  "transfer_host",
-                                        "move",   "sabotage",  "chat",  "rendezvous_down"};
+inline constexpr Words<13> kActionWords{
+    "kill",          "pause", "leave",    "join", "impair",          "partition", "roam",
+    "transfer_host", "move",  "sabotage", "chat", "rendezvous_down", "bulk"};
+inline constexpr Words<2> kDirectionWords{"up", "down"};
 inline constexpr Words<7> kWhoWords{"host", "relay", "leaf", "speaker", "voter", "any", "all"};
 inline constexpr Words<3> kDiskWords{"intact", "old", "empty"};
 inline constexpr Words<2> kMoveTargetWords{"any", "newest"};

@@ -3,18 +3,34 @@
 namespace lanternhall::scenario {
 namespace {
 
-double micros(Time time) { return static_cast<double>(time.time_since_epoch().count()); }
-Time instant(double us) { return Time{Duration{static_cast<Duration::rep>(us)}}; }
+// Every machine's own interface is Ethernet, and IP splits a larger datagram to fit it.
+constexpr size_t kInterfaceMtu = 1500;
+constexpr size_t kIpHeaderBytes = 20;
+constexpr size_t kJitterPackets = 4;
+
+// Both directions were recorded together, so they start at the same place.
+Shaper shaper_of(const LinkKind& kind, Direction direction, Random random) {
+  const bool up = direction == Direction::kUp;
+  if (const auto& trace = up ? kind.trace_up : kind.trace_down) {
+    const double place = Random(derive(random.next(), {0})).unit();
+    return {*trace, static_cast<uint64_t>(place * trace->period_ms())};
+  }
+  return up ? Shaper(kind.up_kbps, kind.burst_kb * 1e3) : Shaper(kind.down_kbps);
+}
 
 }  // namespace
 
 AccessLink::AccessLink(const LinkKind& kind, Random random, Time now)
-    : kind_(kind),
-      random_(random),
-      lanes_{Lane{us_per_byte_at(kind.up_kbps), {kind.loss, Random(random_.next()), now}},
-             Lane{us_per_byte_at(kind.down_kbps), {kind.loss, Random(random_.next()), now}}},
+    : random_(random),
+      lanes_{
+          Lane{shaper_of(kind, Direction::kUp, random), {kind.loss, Random(random_.next()), now}},
+          Lane{shaper_of(kind, Direction::kDown, random),
+               {kind.loss, Random(random_.next()), now}}},
       delay_(from_ms(kind.delay_ms)),
-      jitter_(from_ms(kind.jitter_ms)) {
+      jitter_(from_ms(kind.jitter_ms)),
+      queue_us_(kind.queue_ms * 1e3),
+      mtu_(kind.mtu),
+      kind_(kind) {
   if (kind.stalls_per_min <= 0) return;
   stall_begins_ = stall_ends_ = now;
   draw_next_stall();
@@ -26,27 +42,91 @@ void AccessLink::draw_next_stall() {
 }
 
 Duration AccessLink::transmission_time(Direction direction, size_t bytes) const {
-  const Lane& lane = lanes_[static_cast<size_t>(direction)];
-  return scaled(1us, lane.us_to_send(bytes));
+  const Shaper& shaper = lanes_[static_cast<size_t>(direction)].shaper;
+  return scaled(1us, shaper.us_to_send(static_cast<double>(bytes + kIpAndUdpHeaderBytes)));
 }
 
 std::optional<Time> AccessLink::carry(Direction direction, size_t bytes, Time now, Duration early) {
-  Lane& lane = lanes_[static_cast<size_t>(direction)];
+  if (!bulk_.empty()) [[unlikely]]
+    play_bulk(now - early);
+  size_t left = bytes + kIpAndUdpHeaderBytes;
+  bool whole = true;
+  for (; left > kInterfaceMtu; left -= kInterfaceMtu - kIpHeaderBytes) {
+    whole &= carry_packet(lane(direction), kInterfaceMtu, now, early).has_value();
+  }
+  const std::optional<Time> through = carry_packet(lane(direction), left, now, early);
+  return whole ? through : std::nullopt;
+}
+
+std::optional<Time> AccessLink::carry_packet(Lane& lane, size_t ip_bytes, Time now,
+                                             Duration early) {
+  if (ip_bytes > mtu_) return std::nullopt;
   while (stall_ends_ <= now) draw_next_stall();
 
   double offered = micros(now - early);
-  const Time turn = std::max(now, instant(lane.free_at_us));
-  if (turn >= stall_begins_) [[unlikely]] {
+  double turn = lane.shaper.turn(offered);
+  if (const Time due = std::max(now, instant(turn)); due >= stall_begins_) [[unlikely]] {
+    if (!kind_.stall_holds && due < stall_ends_) return std::nullopt;
     // A stall's own wait does not count against the queue, but the backlog that it leaves does.
-    if (kind_.stall_holds) offered = micros(stall_ends_);
-    if (!kind_.stall_holds && turn < stall_ends_) return std::nullopt;
+    if (kind_.stall_holds) {
+      offered = micros(stall_ends_);
+      turn = lane.shaper.turn(offered);
+    }
   }
-  if (lane.free_at_us - offered > kind_.queue_ms * 1e3) return std::nullopt;
+  if (turn - offered > queue_us_) return std::nullopt;
 
-  lane.free_at_us = std::max(offered, lane.free_at_us) + lane.us_to_send(bytes);
-  const Time through = std::max(now, instant(lane.free_at_us));
+  const Time through =
+      std::max(now, instant(lane.shaper.send(offered, static_cast<double>(ip_bytes))));
   if (lane.loss.loses(through)) return std::nullopt;
   return through;
+}
+
+void AccessLink::limit_uplink(double kbps, Time now) {
+  count_capacity(now);
+  lane(Direction::kUp).shaper.set_rate(kind_.trace_up ? kbps : std::min(kbps, kind_.up_kbps));
+}
+
+size_t AccessLink::segment_bytes() const { return std::min(mtu_, kInterfaceMtu); }
+
+void AccessLink::play_bulk(Time now) {
+  const auto next_step = [](const Bulk& bulk) { return bulk.flow.next_step(); };
+  while (!bulk_.empty()) {
+    Bulk& next = *std::ranges::min_element(bulk_, {}, next_step);
+    if (next_step(next) > now) return;
+    next.flow.step(
+        [&](Time at) { return carry_packet(lane(next.direction), segment_bytes(), at, 0us); });
+  }
+}
+
+void AccessLink::count_capacity(Time now) {
+  play_bulk(now);
+  for (Bulk& bulk : bulk_) {
+    if (&*std::ranges::find(bulk_, bulk.id, &Bulk::id) != &bulk) continue;
+    bulk.capacity_bytes +=
+        lane(bulk.direction).shaper.capacity_bytes(micros(capacity_counted_), micros(now));
+  }
+  capacity_counted_ = now;
+}
+
+void AccessLink::begin_bulk(check::Seat owner, TroubleId id, Direction direction, Time now) {
+  count_capacity(now);
+  const Duration jitter = transmission_time(direction, kJitterPackets * segment_bytes());
+  bulk_.push_back({owner, id, direction, BulkFlow(now, jitter, Random(derive(id, {owner})))});
+}
+
+std::optional<BulkUse> AccessLink::bulk_use(check::Seat owner, TroubleId id, Time now) {
+  count_capacity(now);
+  for (const Bulk& bulk : bulk_) {
+    if (bulk.owner != owner || bulk.id != id) continue;
+    return BulkUse{static_cast<double>(bulk.flow.packets_delivered() * segment_bytes()),
+                   bulk.capacity_bytes};
+  }
+  return std::nullopt;
+}
+
+void AccessLink::end_bulk(check::Seat owner, TroubleId id, Time now) {
+  count_capacity(now);
+  std::erase_if(bulk_, [&](const Bulk& bulk) { return bulk.owner == owner && bulk.id == id; });
 }
 
 }  // namespace lanternhall::scenario

@@ -2,16 +2,22 @@
 
 #include <array>
 #include <optional>
+#include <vector>
 
+#include "scenario/bulk_use.h"
+#include "scenario/network/bulk_flow.h"
 #include "scenario/network/loss.h"
+#include "scenario/network/shaper.h"
 
 namespace lanternhall::scenario {
 
 inline constexpr size_t kIpAndUdpHeaderBytes = 28;
 
-enum class Direction : uint8_t { kUp, kDown };
+// Names one partition, impairment or download, which several members may share. Never 0.
+using TroubleId = uint64_t;
 
-// One member's line to the backbone: a queue, a rate and a loss process each way, and stalls.
+// One household's line to the backbone: a queue, a shaper and a loss process each way, and stalls.
+// Bulk flows need no timers: they are played up to the present whenever the link is used.
 class AccessLink {
  public:
   AccessLink(const LinkKind& kind, Random random, Time now);
@@ -23,29 +29,45 @@ class AccessLink {
   Duration draw_delay(Random& random) const { return delay_ + scaled(jitter_, random.unit()); }
 
   const LinkKind& kind() const { return kind_; }
-  void set_uplink(double kbps) { lanes_[0].us_per_byte = us_per_byte_at(kbps); }
+  // Shaper::kUnlimited restores the link's own.
+  void limit_uplink(double kbps, Time now);
+
+  void begin_bulk(check::Seat owner, TroubleId id, Direction direction, Time now);
+  // Nothing if there is no such flow. Flows with one id count the link's capacity once.
+  std::optional<BulkUse> bulk_use(check::Seat owner, TroubleId id, Time now);
+  void end_bulk(check::Seat owner, TroubleId id, Time now);
 
  private:
   struct Lane {
-    double us_per_byte;
+    Shaper shaper;
     LossProcess loss;
-    double free_at_us = 0;  // fractions matter: a small datagram takes 2 us on fibre
-
-    double us_to_send(size_t bytes) const {
-      return static_cast<double>(bytes + kIpAndUdpHeaderBytes) * us_per_byte;
-    }
+  };
+  struct Bulk {
+    check::Seat owner;
+    TroubleId id;
+    Direction direction;
+    BulkFlow flow;
+    double capacity_bytes = 0;
   };
 
-  static double us_per_byte_at(double kbps) { return 8e3 / kbps; }
+  Lane& lane(Direction direction) { return lanes_[static_cast<size_t>(direction)]; }
+  std::optional<Time> carry_packet(Lane& lane, size_t ip_bytes, Time now, Duration early);
   void draw_next_stall();
+  size_t segment_bytes() const;
+  void play_bulk(Time now);
+  void count_capacity(Time now);
 
-  LinkKind kind_;
   Random random_;
   std::array<Lane, 2> lanes_;
   Duration delay_;
   Duration jitter_;
+  double queue_us_;
+  size_t mtu_;
   Time stall_begins_ = kNever;
   Time stall_ends_ = kNever;
+  std::vector<Bulk> bulk_;
+  Time capacity_counted_;
+  LinkKind kind_;
 };
 
 }  // namespace lanternhall::scenario

@@ -13,16 +13,24 @@ inline constexpr Duration kMappingLifetime = 30s;
 struct Endpoint {
   uint32_t ip = 0;
   uint16_t port = 0;
+  friend bool operator==(const Endpoint&, const Endpoint&) = default;
 };
 
-// The box in front of one socket. Only outgoing datagrams keep a mapping alive.
+// The box in front of one socket. Only outgoing datagrams keep a mapping alive. The sockets behind
+// one address have a room each, and a public port says which.
 class NatBox {
  public:
-  explicit NatBox(NatKind kind) : kind_(kind) {}
+  explicit NatBox(NatKind kind, uint16_t room = 0, uint16_t rooms = 1)
+      : kind_(kind), room_(room), rooms_(rooms) {}
+
+  static size_t room_of(uint16_t port, size_t rooms) {
+    return static_cast<size_t>(port - (port < kFirstMapped ? kSocketPort : kFirstMapped)) % rooms;
+  }
+  uint16_t socket_port() const { return kSocketPort + (kind_ == NatKind::kNone ? room_ : 0); }
 
   // The public port from which a datagram to `remote` leaves.
   uint16_t open(Endpoint remote, Time now) {
-    if (kind_ == NatKind::kNone) return kSocketPort;
+    if (kind_ == NatKind::kNone) return socket_port();
     Mapping& mapping = mappings_[key(remote)];
     if (kind_ == NatKind::kCone) {
       if (shared_.expires <= now) shared_.port = fresh_port();
@@ -36,7 +44,7 @@ class NatBox {
   }
 
   bool admits(Endpoint remote, uint16_t port, Time now) {
-    if (kind_ == NatKind::kNone) return port == kSocketPort;
+    if (kind_ == NatKind::kNone) return port == socket_port();
     // Most datagrams come from where the last one did, and a mapping keeps its port while it lives.
     if (key(remote) != last_remote_ || last_mapping_.expires <= now) {
       const auto found = mappings_.find(key(remote));
@@ -53,6 +61,8 @@ class NatBox {
   }
 
  private:
+  static constexpr uint16_t kFirstMapped = 0x8000;
+
   struct Mapping {
     Time expires = kLongAgo;
     uint16_t port = 0;
@@ -60,10 +70,15 @@ class NatBox {
 
   static uint64_t key(Endpoint remote) { return uint64_t{remote.ip} << 16 | remote.port; }
   // Hops about the upper half of the ports, so that guessing the next one does not work.
-  uint16_t fresh_port() { return last_port_ = (last_port_ * 25'173 + 13'849) | 0x8000; }
+  uint16_t fresh_port() {
+    hop_ = (hop_ * 25'173 + 13'849) % kFirstMapped;
+    return kFirstMapped + hop_ % (kFirstMapped / rooms_) * rooms_ + room_;
+  }
 
   NatKind kind_;
-  uint16_t last_port_ = 0;
+  uint16_t room_;
+  uint16_t rooms_;
+  uint16_t hop_ = 0;
   Mapping shared_;
   uint64_t last_remote_ = 0;
   Mapping last_mapping_;

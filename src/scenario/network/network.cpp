@@ -2,14 +2,19 @@
 
 #include <algorithm>
 #include <cstring>
+#include <utility>
 
 #include "core/base/require.h"
 
 namespace lanternhall::scenario {
 namespace {
 
-constexpr uint32_t kPrivateNet = 10U << 24;
+constexpr uint32_t kPrivateNet = 10U << 24;  // 10.roams.seat.seat
 constexpr uint32_t kRendezvousNet = 203U << 24 | 113U << 8 | 1;
+constexpr Duration kLanDelay = 1ms;
+constexpr Duration kBottleneckQueue = 100ms;
+
+bool is_private(Endpoint endpoint) { return endpoint.ip >> 24 == kPrivateNet >> 24; }
 
 Endpoint endpoint_of(const Address& address) {
   const auto& ip = address.ip;
@@ -31,32 +36,66 @@ Network::Network(const CallPlan& plan)
       rendezvous_random_(plan.random(Purpose::kBackbone, 1)),
       addresses_(plan.random(Purpose::kBackbone, 2).next()) {}
 
+uint32_t Network::found_home(const LinkKind& kind, Seat seat, uint8_t roams, size_t rooms,
+                             Time now) {
+  homes_.push_back({.link = {kind, plan_.random(Purpose::kAccess, seat, 2 * uint64_t{roams}), now},
+                    .ip = addresses_.of(seat, roams),
+                    .rooms = std::vector(rooms, kNoSeat)});
+  return homes_.size() - 1;
+}
+
 void Network::add_member(const MemberPlan& member, Time now) {
   LANTERNHALL_REQUIRE(sites_.size() < kFirstRendezvous);
+  const auto seat = static_cast<Seat>(sites_.size());
   const LinkKind& kind = plan_.scenario().links[member.link];
-  sites_.push_back({.link = {kind, plan_.random(Purpose::kAccess, sites_.size()), now},
-                    .nat = NatBox(kind.nat),
-                    .random = plan_.random(Purpose::kAccess, sites_.size(), 1),
+  const uint32_t home = member.lives_with == kNoSeat
+                            ? found_home(kind, seat, 0, member.household, now)
+                            : sites_[member.lives_with].first_home;
+  std::vector<Seat>& rooms = homes_[home].rooms;
+  const auto room = std::ranges::find(rooms, kNoSeat);
+  LANTERNHALL_REQUIRE(room != rooms.end());
+  *room = seat;
+  sites_.push_back({.home = home,
+                    .first_home = home,
+                    .nat = NatBox(kind.nat, room - rooms.begin(), rooms.size()),
+                    .random = plan_.random(Purpose::kAccess, seat, 1),
                     .region = member.region});
 }
 
 uint32_t Network::public_ip(Station station) const {
   if (is_rendezvous(station)) return kRendezvousNet + (station - kFirstRendezvous);
-  return addresses_.of(station, sites_[station].roams);
+  return homes_[sites_[station].home].ip;
 }
 
-Station Network::station_at(Endpoint endpoint) const {
+bool Network::are_housemates(Station a, Station b) const {
+  return a != b && std::max(a, b) < sites_.size() && sites_[a].home == sites_[b].home;
+}
+
+Station Network::station_at(Endpoint endpoint, Station sender) const {
   if (const uint32_t server = endpoint.ip - kRendezvousNet; server < kRendezvousServers) {
     return kFirstRendezvous + server;
   }
-  const Seat seat = addresses_.owner(endpoint.ip).value_or(kNoSeat);
-  return seat < sites_.size() ? seat : kNoSeat;
+  if (is_private(endpoint)) {
+    const auto seat = static_cast<Seat>(endpoint.ip);
+    return are_housemates(sender, seat) ? seat : kNoSeat;
+  }
+  const Seat founder = addresses_.owner(endpoint.ip).value_or(kNoSeat);
+  if (founder >= sites_.size()) return kNoSeat;
+  const Home& home = homes_[sites_[founder].first_home];
+  if (home.rooms.size() == 1 || home.ip != endpoint.ip) return founder;
+  return home.rooms[NatBox::room_of(endpoint.port, home.rooms.size())];
+}
+
+Endpoint Network::socket_of(Seat seat) const {
+  const Site& site = sites_[seat];
+  const bool open = homes_[site.home].link.kind().nat == NatKind::kNone;
+  const uint32_t inside = kPrivateNet | uint32_t{site.roams} << 16 | seat;
+  return {open ? public_ip(seat) : inside, site.nat.socket_port()};
 }
 
 Address Network::socket_address(Seat seat) const {
-  const bool open = sites_[seat].link.kind().nat == NatKind::kNone;
-  const uint32_t inside = kPrivateNet | uint32_t{sites_[seat].roams} << 16 | seat;
-  return Address::v4(open ? public_ip(seat) : inside, kSocketPort);
+  const Endpoint socket = socket_of(seat);
+  return Address::v4(socket.ip, socket.port);
 }
 
 std::vector<Address> Network::rendezvous_addresses() {
@@ -67,20 +106,35 @@ std::vector<Address> Network::rendezvous_addresses() {
   return addresses;
 }
 
-double Network::uplink_kbps(const Site& site) {
-  double kbps = site.link.kind().up_kbps;
-  for (const Impaired& impaired : site.impairments) {
-    if (impaired.how.up_kbps > 0) kbps = std::min(kbps, impaired.how.up_kbps);
+double Network::uplink_limit(const Home& home) const {
+  double kbps = Shaper::kUnlimited;
+  for (const Seat seat : home.rooms) {
+    if (seat == kNoSeat || &homes_[sites_[seat].home] != &home) continue;
+    for (const Impaired& impaired : sites_[seat].impairments) {
+      if (impaired.how.up_kbps > 0) kbps = std::min(kbps, impaired.how.up_kbps);
+    }
   }
   return kbps;
 }
 
 check::Access Network::access(Seat seat) const {
   const Site& site = sites_[seat];
-  check::Access access{.nat = site.link.kind().nat,
-                       .offline = site.link.kind().loss.share >= 1,
-                       .up_kbps = static_cast<uint32_t>(uplink_kbps(site))};
-  for (const Impaired& impaired : site.impairments) access.offline |= impaired.how.loss.share >= 1;
+  const Home& home = homes_[site.home];
+  const LinkKind& kind = home.link.kind();
+  const double own_kbps = kind.trace_up ? kind.trace_up->mean_kbps() : kind.up_kbps;
+  const Scenario& scenario = plan_.scenario();
+  const double longest_rtt_ms =
+      std::max(scenario.rtt_same_region_ms.high, scenario.rtt_cross_region_ms.high);
+  check::Access access{.nat = kind.nat,
+                       .offline = kind.loss.share >= 1,
+                       .up_kbps = static_cast<uint32_t>(std::min(own_kbps, uplink_limit(home))),
+                       .household = home.rooms.size() > 1 ? home.rooms.front() + 1U : 0,
+                       .address = site.roams,
+                       .delay = from_ms(kind.delay_ms + kind.jitter_ms + longest_rtt_ms / 4)};
+  for (const Impaired& impaired : site.impairments) {
+    access.offline |= impaired.how.loss.share >= 1;
+    access.delay += impaired.delay;
+  }
   for (const Barrier& barrier : site.barriers) {
     if (barrier.reach == Reach::kRoaming) {
       access.offline = true;
@@ -133,33 +187,56 @@ size_t Network::suffer_impairments(Site* sender, Site* receiver, Random& random,
   return lost ? 0 : copies;
 }
 
+bool Network::pass_bottlenecks(const Site& sender, size_t bytes, Time now, Time& time) {
+  for (const Impaired& impaired : sender.impairments) {
+    if (impaired.how.shared_kbps <= 0) continue;
+    Shaper& queue = bottlenecks_.at(impaired.id);
+    if (instant(queue.turn(micros(now))) - now > kBottleneckQueue) return false;
+    time +=
+        instant(queue.send(micros(now), static_cast<double>(bytes + kIpAndUdpHeaderBytes))) - now;
+  }
+  return true;
+}
+
+// The router turns a datagram for its own public address straight back, so that stays inside too.
+std::optional<Time> Network::leave_home(Site& site, Route& route, size_t bytes, Time now) {
+  const bool inside = are_housemates(route.sender, route.receiver);
+  if (inside && is_private(route.to)) {
+    route.from = socket_of(route.sender);
+  } else {
+    route.from.port = site.nat.open(route.to, now);
+  }
+  if (!inside) return link_of(site).carry(Direction::kUp, bytes, now);
+  const auto ip_bytes = static_cast<double>(bytes + kIpAndUdpHeaderBytes);
+  return instant(site.lan.send(micros(now), ip_bytes)) + kLanDelay;
+}
+
 Passage Network::depart(Station sender, const Address& to, size_t bytes, Time now) {
   Passage passage;
   Route& route = passage.route;
   route = {.sender = sender, .from = {public_ip(sender), kSocketPort}, .to = endpoint_of(to)};
-  route.receiver = station_at(route.to);
+  route.receiver = station_at(route.to, sender);
   Site* const near = site(sender);
-  Time time = now;
-  if (near) {
-    route.from.port = near->nat.open(route.to, now);
-    const std::optional<Time> through = near->link.carry(Direction::kUp, bytes, now);
-    if (!through) return passage;
-    time = *through;
-  }
-
-  if (route.receiver == kNoSeat) return passage;
+  const std::optional<Time> out = near ? leave_home(*near, route, bytes, now) : now;
+  if (!out || route.receiver == kNoSeat) return passage;
   Site* const far = site(route.receiver);
   if (barred(near, far, route.receiver)) return passage;
 
+  Time time = *out;
   Random& random = near ? near->random : rendezvous_random_;
   const size_t copies = suffer_impairments(near, far, random, time);
+  if (are_housemates(sender, route.receiver)) {
+    passage.arrivals.assign(copies, time);
+    return passage;
+  }
+  if (near && !bottlenecks_.empty() && !pass_bottlenecks(*near, bytes, now, time)) return passage;
   time += backbone_delay(sender, route.receiver);
   // Charged ahead, so that a datagram which finds the downlink idle needs no second wait.
-  if (far) time += far->link.transmission_time(Direction::kDown, bytes);
+  if (far) time += link_of(*far).transmission_time(Direction::kDown, bytes);
   for (size_t copy = 0; copy < copies; ++copy) {
     Time arrival = time;
-    if (near) arrival += near->link.draw_delay(random);
-    if (far) arrival += far->link.draw_delay(random);
+    if (near) arrival += link_of(*near).draw_delay(random);
+    if (far) arrival += link_of(*far).draw_delay(random);
     passage.arrivals.push_back(arrival);
   }
   return passage;
@@ -168,9 +245,16 @@ Passage Network::depart(Station sender, const Address& to, size_t bytes, Time no
 std::optional<Time> Network::arrive(const Route& route, size_t bytes, Time now) {
   Site* const here = site(route.receiver);
   if (!here) return route.to.port == kSocketPort ? std::optional(now) : std::nullopt;
+  if (is_private(route.to)) {
+    return route.to == socket_of(route.receiver) ? std::optional(now) : std::nullopt;
+  }
   if (route.to.ip != public_ip(route.receiver)) return std::nullopt;
-  const Duration charged = here->link.transmission_time(Direction::kDown, bytes);
-  const std::optional<Time> through = here->link.carry(Direction::kDown, bytes, now, charged);
+  std::optional<Time> through = now;
+  if (!are_housemates(route.sender, route.receiver)) {
+    AccessLink& link = link_of(*here);
+    through =
+        link.carry(Direction::kDown, bytes, now, link.transmission_time(Direction::kDown, bytes));
+  }
   return here->nat.admits(route.from, route.to.port, now) ? through : std::nullopt;
 }
 
@@ -181,7 +265,8 @@ void Network::impair(Seat seat, TroubleId id, const Impairment& impairment, Time
                               from_ms(impairment.delay_ms),
                               {impairment.loss, Random(derive(id, {seat, 0})), now},
                               {impairment.loss, Random(derive(id, {seat, 1})), now}});
-  site.link.set_uplink(uplink_kbps(site));
+  if (impairment.shared_kbps > 0) bottlenecks_.try_emplace(id, impairment.shared_kbps);
+  link_of(site).limit_uplink(uplink_limit(homes_[site.home]), now);
 }
 
 void Network::partition(Seat seat, TroubleId id, bool one_way) {
@@ -192,12 +277,35 @@ void Network::block(Seat seat, TroubleId id, Seat receiver) {
   sites_[seat].barriers.push_back({id, Reach::kBlocked, receiver});
 }
 
-void Network::begin_roaming(Seat seat, TroubleId id) {
-  sites_[seat].barriers.push_back({id, Reach::kRoaming});
-  ++sites_[seat].roams;
+void Network::begin_roaming(Seat seat, TroubleId id, Time now) {
+  Site& site = sites_[seat];
+  site.barriers.push_back({id, Reach::kRoaming});
+  ++site.roams;
+  if (homes_[site.home].rooms.size() == 1) {
+    homes_[site.home].ip = addresses_.of(seat, site.roams);
+    return;
+  }
+  const LinkKind kind = link_of(site).kind();
+  const uint32_t left = std::exchange(site.home, found_home(kind, seat, site.roams, 1, now));
+  homes_[site.home].rooms = {seat};
+  site.nat = NatBox(kind.nat);
+  for (const uint32_t home : {left, site.home}) {
+    homes_[home].link.limit_uplink(uplink_limit(homes_[home]), now);
+  }
 }
 
-void Network::end_trouble(Seat seat, TroubleId id) {
+void Network::begin_bulk(Seat seat, TroubleId id, Direction direction, Time now) {
+  link_of(sites_[seat]).begin_bulk(seat, id, direction, now);
+}
+
+// A flow stays in the household that its owner roams from.
+BulkUse Network::bulk_use(Seat seat, TroubleId id, Time now) {
+  const Site& site = sites_[seat];
+  if (const auto use = link_of(site).bulk_use(seat, id, now)) return *use;
+  return homes_[site.first_home].link.bulk_use(seat, id, now).value_or(BulkUse{});
+}
+
+void Network::end_trouble(Seat seat, TroubleId id, Time now) {
   Site& site = sites_[seat];
   const auto barrier = std::ranges::find(site.barriers, id, &Barrier::id);
   if (barrier != site.barriers.end()) {
@@ -205,7 +313,9 @@ void Network::end_trouble(Seat seat, TroubleId id) {
     site.barriers.erase(barrier);
   }
   std::erase_if(site.impairments, [&](const Impaired& impaired) { return impaired.id == id; });
-  site.link.set_uplink(uplink_kbps(site));
+  for (const uint32_t home : {site.first_home, site.home})
+    homes_[home].link.end_bulk(seat, id, now);
+  link_of(site).limit_uplink(uplink_limit(homes_[site.home]), now);
 }
 
 }  // namespace lanternhall::scenario

@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -20,9 +21,6 @@ inline constexpr Station kFirstRendezvous = 0xff00;
 inline constexpr size_t kRendezvousServers = 3;
 constexpr bool is_rendezvous(Station station) { return station >= kFirstRendezvous; }
 
-// Names one partition or impairment, which several members may share. Never 0.
-using TroubleId = uint64_t;
-
 struct Route {
   Station sender = 0;
   Station receiver = 0;  // kNoSeat if nobody has the address
@@ -40,7 +38,7 @@ struct Passage {
 
 // The network of one call. A datagram is put through depart() when it is sent, and through arrive()
 // at each of its arrivals. Each half changes the queues and NAT of its own end only, so the halves
-// may run on different machines.
+// may run on different machines, as long as housemates are on one.
 class Network {
  public:
   explicit Network(const CallPlan& plan);
@@ -50,22 +48,31 @@ class Network {
   Address socket_address(Seat seat) const;
   static std::vector<Address> rendezvous_addresses();
   check::Access access(Seat seat) const;
+  bool are_housemates(Station a, Station b) const;
 
   Passage depart(Station sender, const Address& to, size_t bytes, Time now);
   // When the datagram is to be handed to the receiver, which is usually `now`.
   std::optional<Time> arrive(const Route& route, size_t bytes, Time now);
 
-  void outline(Seat seat, Footprint& footprint) const { footprint.add(sites_[seat]); }
+  void outline(Seat seat, Footprint& footprint) const {
+    footprint.add(sites_[seat]);
+    footprint.add(homes_[sites_[seat].home]);
+  }
 
   void impair(Seat seat, TroubleId id, const Impairment& impairment, Time now);
   void partition(Seat seat, TroubleId id, bool one_way);
   // Drops what `seat` sends to `receiver`.
   void block(Seat seat, TroubleId id, Seat receiver);
-  // The link passes nothing, and comes back with a new address.
-  void begin_roaming(Seat seat, TroubleId id);
-  void end_trouble(Seat seat, TroubleId id);
+  // The link passes nothing, and comes back with a new address. A housemate goes to a link of its
+  // own.
+  void begin_roaming(Seat seat, TroubleId id, Time now);
+  void begin_bulk(Seat seat, TroubleId id, Direction direction, Time now);
+  BulkUse bulk_use(Seat seat, TroubleId id, Time now);
+  void end_trouble(Seat seat, TroubleId id, Time now);
 
  private:
+  static constexpr double kLanKbps = 500'000;
+
   struct Impaired {
     TroubleId id;
     Impairment how;
@@ -79,30 +86,46 @@ class Network {
     Reach reach;
     Seat receiver = kNoSeat;
   };
-  struct Site {
+  // One link and one public address.
+  struct Home {
     AccessLink link;
+    uint32_t ip;
+    std::vector<Seat> rooms;  // kNoSeat where nobody lives
+  };
+  struct Site {
+    uint32_t home;
+    uint32_t first_home;
     NatBox nat;
     Random random;
     size_t region;
     uint8_t roams = 0;
+    Shaper lan{kLanKbps};
     std::vector<Impaired> impairments;
     std::vector<Barrier> barriers;
   };
 
+  uint32_t found_home(const LinkKind& kind, Seat seat, uint8_t roams, size_t rooms, Time now);
   uint32_t public_ip(Station station) const;
-  Station station_at(Endpoint endpoint) const;
+  Endpoint socket_of(Seat seat) const;
+  Station station_at(Endpoint endpoint, Station sender) const;
+  std::optional<Time> leave_home(Site& site, Route& route, size_t bytes, Time now);
+  AccessLink& link_of(const Site& site) { return homes_[site.home].link; }
   Site* site(Station station) { return is_rendezvous(station) ? nullptr : &sites_[station]; }
   Duration backbone_delay(Station a, Station b) const;
   static bool barred(const Site* sender, const Site* receiver, Station receiver_station);
-  static double uplink_kbps(const Site& site);
+  double uplink_limit(const Home& home) const;
   // Returns how many copies go on, and adds to `time`.
   static size_t suffer_impairments(Site* sender, Site* receiver, Random& random, Time& time);
+  // Adds to `time`, or returns false if the datagram is dropped.
+  bool pass_bottlenecks(const Site& sender, size_t bytes, Time now, Time& time);
 
   const CallPlan& plan_;
   uint64_t backbone_seed_;
   Random rendezvous_random_;
   PublicAddresses addresses_;
   std::vector<Site> sites_;
+  std::vector<Home> homes_;
+  std::map<TroubleId, Shaper> bottlenecks_;
 };
 
 }  // namespace lanternhall::scenario

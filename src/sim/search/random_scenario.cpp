@@ -165,6 +165,9 @@ class Author {
         return to_seconds(scenario::Incidents::kNoticeOfSleep) + write_length("for_s");
       case Action::kRendezvousDown:
         return write_length("for_s");
+      case Action::kBulk:
+        text("direction", one_of({"up", "down"}));
+        return write_length("for_s");
       case Action::kMove:
         text("to", one_of({"any", "newest"}));
         return 0;
@@ -179,13 +182,13 @@ class Author {
   }
 
   void write_event(double at_s) {
-    const Action action = one_of({Action::kKill,         Action::kKill,          Action::kKill,
-                                  Action::kPause,        Action::kPause,         Action::kLeave,
-                                  Action::kJoin,         Action::kImpair,        Action::kImpair,
-                                  Action::kPartition,    Action::kPartition,     Action::kRoam,
-                                  Action::kTransferHost, Action::kTransferHost,  Action::kMove,
-                                  Action::kMove,         Action::kSabotage,      Action::kSabotage,
-                                  Action::kChat,         Action::kRendezvousDown});
+    const Action action = one_of({Action::kKill,         Action::kKill,           Action::kKill,
+                                  Action::kPause,        Action::kPause,          Action::kLeave,
+                                  Action::kJoin,         Action::kImpair,         Action::kImpair,
+                                  Action::kPartition,    Action::kPartition,      Action::kRoam,
+                                  Action::kTransferHost, Action::kTransferHost,   Action::kMove,
+                                  Action::kMove,         Action::kSabotage,       Action::kSabotage,
+                                  Action::kChat,         Action::kRendezvousDown, Action::kBulk});
     std::string_view who = one_of({"host", "host", "host", "relay", "relay", "leaf", "speaker",
                                    "voter", "voter", "any", "any", "all"});
     if (action == Action::kImpair && random_.chance(0.5)) who = "all";

@@ -161,7 +161,9 @@ void HostedCall::finish() {
 void HostedCall::add_member(Seat seat, const scenario::MemberPlan& member,
                             const check::Access& access) {
   if (seat == places_.size()) {
-    Place& place = places_.emplace_back(Place{placement_.machine_of(seat, member.region)});
+    // Housemates share the queues of one link, so they share a machine.
+    const Seat first = member.lives_with == kNoSeat ? seat : member.lives_with;
+    Place& place = places_.emplace_back(Place{placement_.machine_of(first, member.region)});
     if (place.machine == facilities_.machine.index) {
       place.member = std::make_unique<Member>(*this, seat, facilities_);
     }
@@ -234,6 +236,11 @@ void HostedCall::publish(Seat seat, const MediaPacket& packet) {
 
 void HostedCall::set_access(Seat seat, const check::Access& access) {
   if (places_[seat].member) announce(seat, access);
+}
+
+void HostedCall::bulk_measured(scenario::Occasion occasion, Seat victim,
+                               const scenario::BulkUse& use) {
+  if (plays(victim)) use.add_to(check::grown(facilities_.results.events, occasion.incident));
 }
 
 void HostedCall::struck(scenario::Occasion occasion, Seat victim, check::Blow blow) {

@@ -92,7 +92,10 @@ class HostedCall final : private scenario::Stage {
   void floor_passed(uint32_t floor, Seat holder) override;
   void captured(const check::Stamp& stamp) override { record(kNoSeat, stamp); }
   void struck(scenario::Occasion occasion, Seat victim, check::Blow blow) override;
+  void bulk_measured(scenario::Occasion occasion, Seat victim,
+                     const scenario::BulkUse& use) override;
   Seat host() const override { return witness_.roles().host(); }
+  Seat root() const override { return witness_.roles().root(); }
   Seat parent_of(Seat seat) const override { return witness_.roles().parent_of(seat); }
   bool has_children(Seat seat) const override { return witness_.roles().has_children(seat); }
   bool is_voter(Seat seat) const override { return witness_.roles().is_voter(seat); }

@@ -118,8 +118,11 @@ Placement::Placement(const scenario::CallPlan& plan, const Cell& cell, std::vect
     machines_.push_back(machine);
     return machine;
   };
+  scenario::Households households;
   for (Seat seat = 0; seat < plan.founders(); ++seat) {
-    founders_.push_back(take_next(plan.draw_member(seat).region));
+    const scenario::MemberPlan member = households.house(seat, plan.draw_member(seat));
+    founders_.push_back(member.lives_with == kNoSeat ? take_next(member.region)
+                                                     : founders_[member.lives_with]);
   }
   const bool grows = takes_newcomers(plan);
   for (size_t region = 0; region < by_region_.size(); ++region) {
