@@ -151,14 +151,17 @@ class Peer::Parts final : private LinkListener, private FeedGate, private RootVi
     } else if (log.standing() > Standing::kMember ||
                (leaving() && now - leaving_since_ >= kLeaveWithin)) {
       stop(PeerState::kLeft);
-    } else if (now - tree.fed_at() < kRecoveringAfter) {
+    } else if (now - tree.fed_at() < kRecoveringAfter && hosted()) {
       announce(PeerState::kConnected);
-    } else if (now - std::max(tree.steadily_fed_at(), started_) >= kDisconnectedAfter) {
+    } else if (now - started_ >= kDisconnectedAfter &&
+               (!hosted() || now - tree.steadily_fed_at() >= kDisconnectedAfter)) {
       announce(PeerState::kDisconnected);
     } else if (state == PeerState::kConnected) {
       announce(PeerState::kRecovering);
     }
   }
+
+  bool hosted() const { return context.now - log.hosted_at() < kDisconnectedAfter; }
 
   void stop(PeerState last_state) {
     stopped_ = true;
@@ -178,15 +181,7 @@ class Peer::Parts final : private LinkListener, private FeedGate, private RootVi
     if (const std::string_view trouble = links.trouble(); !trouble.empty()) {
       return std::string(trouble);
     }
-    if (log.hosting()) return "a majority of the call's voters cannot be reached";
-    if (log.stopped_by_lost_disk()) {
-      return "a voter's state folder is empty or old, and acknowledged events may be missing";
-    }
-    const Contact* host = links.find(log.host());
-    if (log.incarnation() == 0 || host == nullptr ||
-        context.now - host->last_heard >= kDisconnectedAfter / 2) {
-      return "the call has no host that this peer can reach";
-    }
+    if (!hosted()) return std::string(log.why_no_host());
     return "no parent took this peer: they are full, have no media, or do not hear it";
   }
 
@@ -277,6 +272,14 @@ void Peer::network_changed(Time now) {
     parts_->links.on_network_changed();
     parts_->tree.set_retiring(parts_->leaving());
   });
+}
+
+void Peer::handle_refusal(Time now, const Address& address) {
+  parts_->handle(now, [&] { parts_->links.on_refused(address); });
+}
+
+void Peer::move_rendezvous(Time now, size_t server, const Address& address) {
+  parts_->handle(now, [&] { parts_->links.move_rendezvous(server, address); });
 }
 
 MemberId Peer::id() const { return parts_->links.self().id; }

@@ -39,6 +39,10 @@ class Peer {
   bool ready_to_sleep() const;
   void set_local_addresses(std::vector<Address> addresses);
   void network_changed(Time now);
+  // That address answered a datagram with "port unreachable".
+  void handle_refusal(Time now, const Address& address);
+  // The name of PeerConfig::rendezvous[server] now gives another address.
+  void move_rendezvous(Time now, size_t server, const Address& address);
 
   MemberId id() const;
   PeerState state() const;

@@ -82,7 +82,8 @@ std::optional<link::Card> shown(link::Identity& by, const link::Identity& to) {
   std::array<uint8_t, link::Identity::kMaxNoteBytes> storage;
   Writer note(storage);
   by.write_note(note);
-  return to.read_note(note.written());
+  const auto read = to.read_note(note.written());
+  return read ? std::optional(read->card) : std::nullopt;
 }
 
 TEST(Identity, ANoteNeedsTheInviteAndASessionNeedsTheMembersSignature) {

@@ -63,6 +63,54 @@ def test_peers_behind_separate_nats_form_a_call_that_outlives_its_host(
     assert_whole(call, floor)
 
 
+def test_peers_behind_routers_without_a_firewall_all_meet_directly(
+    internet: Internet, call: Call
+) -> None:
+    routers = [internet.distance(internet.router(Nat.CONE, firewall=False)) for _ in range(4)]
+    first, *others = [add(call, internet.machine_behind(router)) for router in routers]
+    call.settle()
+    assert_whole(call, call.speak(first))
+    # With nobody left to relay, these two need a path of their own.
+    call.rendezvous.kill()
+    for peer in first, others[0]:
+        peer.stop()
+    call.settle()
+    others[1].chat().acked()
+    assert_whole(call, call.speak(others[2]))
+
+
+def test_peers_meet_once_a_router_gives_up_the_port_that_a_punch_made_it_take(
+    internet: Internet, call: Call
+) -> None:
+    routers = [internet.router(Nat.CONE, firewall=False) for _ in range(2)]
+    _, floor = add_speaker(call, internet.machine_behind(routers[0]))
+    call.settle()
+    guest = add(call, internet.machine_behind(routers[1]))
+    assert "router" in guest.wait_for("state", state="disconnected")["why"]
+    guest.wait_for("state", timeout_s=75, state="connected")
+    assert_whole(call, floor)
+
+
+def test_a_newcomer_finds_a_call_whose_rendezvous_has_moved_with_its_name(
+    internet: Internet, call: Call
+) -> None:
+    _, floor = add_speaker(call, home(internet))
+    call.settle()
+    internet.move_server()
+    add(call, home(internet)).wait_for("state", timeout_s=30, state="connected")
+    assert_whole(call, floor)
+
+
+def test_homes_that_share_a_carriers_nat_are_told_so(internet: Internet, call: Call) -> None:
+    carrier = internet.router(Nat.CONE)
+    add(call, internet.machine_behind(carrier))
+    call.settle()
+    neighbour = internet.machine_behind(carrier)
+    neighbour.run("ip route add unreachable 192.168.1.2/31")  # the other home's own network
+    why = add(call, neighbour).wait_for("state", state="disconnected")["why"]
+    assert "same public address" in why
+
+
 def test_two_peers_in_one_home_meet_though_its_router_has_no_hairpin(
     internet: Internet, call: Call
 ) -> None:

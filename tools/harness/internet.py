@@ -22,7 +22,7 @@ _PASS_SOCKET = (
 _ROUTER_RULES = """
 table ip router {{
     chain out {{ type nat hook postrouting priority srcnat; oifname wan masquerade {ports}; }}
-    chain own {{ type filter hook input priority filter; iifname wan drop; }}
+    chain own {{ type filter hook input priority filter; iifname wan {unasked}; }}
     chain through {{ type filter hook forward priority filter; iifname wan ct state new drop; }}
 }}
 """
@@ -71,7 +71,7 @@ class Internet(Machine):
     def __init__(self, folder: Path) -> None:
         super().__init__([], ["--user", "--map-root-user", "--net", "--mount"], SERVER_NAME)
         self._plugs = 1
-        hosts = folder / "hosts"
+        hosts = self._hosts_file = folder / "hosts"
         hosts.write_text(f"{PUBLIC_V4}.1 {SERVER_NAME}\n{PUBLIC_V6}:1 {SERVER_NAME}\n")
         self.run(f"mount --bind {hosts} /etc/hosts")
         self._make_switch(self, f"{PUBLIC_V4}.1")
@@ -86,13 +86,30 @@ class Internet(Machine):
             machine.run(f"ip address add dev wan {PUBLIC_V6}:{number}/64 nodad")
         return machine
 
-    def router(self, nat: Nat) -> Machine:
-        """Every home uses the same private addresses, as real ones do."""
+    def router(self, nat: Nat, firewall: bool = True) -> Machine:
+        """Every home uses the same private addresses, as real ones do.
+
+        Without a firewall the router itself takes what comes unasked, as plain Linux does."""
         router = self.public_machine()
         self._make_switch(router, "192.168.1.1")
         router.run("echo 1 > /proc/sys/net/ipv4/ip_forward")
-        router.run("nft --file -", _ROUTER_RULES.format(ports=nat.value))
+        unasked = "drop" if firewall else "accept"
+        router.run("nft --file -", _ROUTER_RULES.format(ports=nat.value, unasked=unasked))
         return router
+
+    def distance(self, router: Machine) -> Machine:
+        """Makes its traffic to other homes pass one more router, as on the real internet."""
+        self.run("echo 1 > /proc/sys/net/ipv4/ip_forward")
+        self.run("echo 0 | tee /proc/sys/net/ipv4/conf/*/send_redirects > /dev/null")
+        router.run(f"ip route add {PUBLIC_V4}.1/32 dev wan")
+        router.run(f"ip route add {PUBLIC_V4}.0/25 via {PUBLIC_V4}.1")
+        return router
+
+    def move_server(self) -> None:
+        """Gives this machine another address, which SERVER_NAME follows."""
+        self.run(f"ip address del {PUBLIC_V4}.1/24 dev switch")
+        self.run(f"ip address add {PUBLIC_V4}.254/24 dev switch")
+        self._hosts_file.write_text(f"{PUBLIC_V4}.254 {SERVER_NAME}\n")
 
     def machine_behind(self, router: Machine) -> Machine:
         machine = self._machine()

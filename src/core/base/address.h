@@ -1,10 +1,15 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <compare>
+#include <cstddef>
 #include <cstdint>
 
 namespace lanternhall {
+
+inline constexpr size_t kV4PrefixBytes = 12;
+inline constexpr size_t kMaxAddressBytes = 19;
 
 // A UDP endpoint. IPv4 is held in its IPv6-mapped form, ::ffff:a.b.c.d.
 struct Address {
@@ -20,5 +25,12 @@ struct Address {
 
   friend auto operator<=>(const Address&, const Address&) = default;
 };
+
+constexpr bool is_known(const Address& address) { return address.port != 0; }
+
+constexpr bool is_ipv4(const Address& address) {
+  return std::equal(address.ip.begin(), address.ip.begin() + kV4PrefixBytes,
+                    Address::v4(0, 0).ip.begin());
+}
 
 }  // namespace lanternhall

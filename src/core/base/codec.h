@@ -4,6 +4,7 @@
 #include <optional>
 #include <variant>
 
+#include "core/base/address.h"
 #include "core/base/ids.h"
 #include "core/base/short_list.h"
 #include "core/base/time.h"
@@ -42,6 +43,12 @@ class Encoder {
   void put(Duration value) { out_.varint(std::max(value, Duration{}).count()); }
   void put(std::string_view value) { out_.text(value); }
   void put(ByteView value) { out_.blob(value); }
+  void put(const Address& address) {
+    out_.fixed(address.port);
+    if (!is_known(address)) return;
+    out_.flag(is_ipv4(address));
+    out_.raw(ByteView(address.ip).subspan(is_ipv4(address) ? kV4PrefixBytes : 0));
+  }
   void put(const Generation& value) { (*this)(value.incarnation, value.counter); }
   template <class T, size_t kCapacity>
   void put(const ShortList<T, kCapacity>& list) {
@@ -96,6 +103,13 @@ class Decoder {
   void get(Duration& value) { value = Duration(in_.varint_up_to(kLargestNumber)); }
   void get(std::string_view& value) { value = in_.text(); }
   void get(ByteView& value) { value = in_.blob(); }
+  void get(Address& address) {
+    address = {.port = in_.fixed<uint16_t>()};
+    if (!is_known(address)) return;
+    address = Address::v4(0, address.port);
+    const size_t skipped = in_.flag() ? kV4PrefixBytes : 0;
+    std::ranges::copy(in_.raw(address.ip.size() - skipped), address.ip.begin() + skipped);
+  }
   void get(Generation& value) { (*this)(value.incarnation, value.counter); }
   template <class T, size_t kCapacity>
   void get(ShortList<T, kCapacity>& list) {

@@ -19,12 +19,19 @@ class Driver {
   virtual ~Driver() = default;
 
   virtual void send(const Address& to, ByteView datagram, Cargo cargo) = 0;
+  // A datagram that should open the NATs on its way, and end at the router so many hops out. A
+  // network that has no routers between its NATs just sends it.
+  virtual void send_near(const Address& to, ByteView datagram, uint8_t /*hops*/) {
+    send(to, datagram, Cargo::kControl);
+  }
   // Answered later by Peer::handle_write_done.
   virtual void write(DiskWrite write) = 0;
   // Answered later by Peer::handle_read_done, in order, with as much as could be read.
   virtual void read(const DiskRead& /*read*/) {}
   virtual void deliver(MemberId speaker, const MediaPacket& packet) = 0;
   virtual void notify(const Event& event) = 0;
+  // Trouble that the user should hear of, though the call goes on.
+  virtual void warn(std::string_view /*text*/) {}
   virtual void trace(const Trace& /*step*/) {}
 };
 

@@ -27,35 +27,4 @@ bool is_genuine(const CipherSuite& suite, const Credentials& credentials) {
                       credentials.signature);
 }
 
-void write(Writer& out, const Details& details) {
-  out.varint(details.version);
-  out.fixed(details.pass);
-  out.fixed(details.profile.region);
-  out.varint(details.profile.uplink_kbps);
-  out.fixed(details.profile.max_children);
-  out.fixed(details.profile.nat);
-  write_address(out, details.outside);
-  for (const Address& local : details.locals) write_address(out, local);
-}
-
-void write(Writer& out, const Card& card) {
-  out.fixed(card.credentials);
-  write(out, card.details);
-}
-
-Details read_details(Reader& in) {
-  Details details;
-  details.version = in.varint_up_to(UINT32_MAX);
-  details.pass = in.fixed<uint64_t>();
-  details.profile.region = in.fixed<uint32_t>();
-  details.profile.uplink_kbps = in.varint_up_to(UINT32_MAX);
-  details.profile.max_children = in.fixed<uint8_t>();
-  details.profile.nat = static_cast<Nat>(in.varint_up_to(static_cast<uint8_t>(Nat::kSymmetric)));
-  details.outside = read_address(in);
-  for (Address& local : details.locals) local = read_address(in);
-  return details;
-}
-
-Card read_card(Reader& in) { return {in.fixed<Credentials>(), read_details(in)}; }
-
 }  // namespace lanternhall::link

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/base/codec.h"
 #include "core/base/datagram.h"
 #include "core/crypto/cipher_suite.h"
 #include "core/link/transport.h"
@@ -23,24 +24,27 @@ struct Details {
   Profile profile;
   Address outside;  // as the world sees it
   std::array<Address, kMaxLocals> locals;
+
+  static void fields(auto& self, auto& codec) {
+    codec.fixed(self.pass);
+    codec(self.version, self.profile, self.outside);
+    for (auto& local : self.locals) codec(local);
+  }
 };
 
 // All that is needed to call a run.
 struct Card {
   Credentials credentials;
   Details details;
+
+  static void fields(auto& self, auto& codec) { codec(self.credentials, self.details); }
 };
 
 inline constexpr size_t kMaxCardBytes =
-    sizeof(Credentials) + 24 + (1 + Details::kMaxLocals) * kMaxAddressBytes;
+    sizeof(Credentials) + 32 + (1 + Details::kMaxLocals) * kMaxAddressBytes;
 
 Credentials make_credentials(const CipherSuite& suite, const SigningKey& key, BootId boot,
                              const PublicKey& exchange);
 bool is_genuine(const CipherSuite& suite, const Credentials& credentials);
-
-void write(Writer& out, const Details& details);
-void write(Writer& out, const Card& card);
-Details read_details(Reader& in);
-Card read_card(Reader& in);
 
 }  // namespace lanternhall::link

@@ -23,13 +23,14 @@ constexpr auto kLinkChannel = static_cast<uint8_t>(Channel::kLink);
 
 }  // namespace
 
-void Courier::send_raw(const Address& to, ByteView datagram, Priority priority) {
+void Courier::send_raw(const Address& to, ByteView datagram, Priority priority, uint8_t hops) {
   ++context_.counters.datagrams_sent;
   context_.counters.bytes_sent += datagram.size();
   forwarding_.on_sent(context_.now, datagram.size());
   if (pacer_.clear_at(context_.now, Priority::kAudio) <= context_.now) {
     pacer_.charge(context_.now, datagram.size() + kIpv6AndUdpBytes, priority);
   }
+  if (hops != Puncher::kAllTheWay) return context_.driver.send_near(to, datagram, hops);
   context_.driver.send(to, datagram, cargo_of(priority));
 }
 
@@ -38,7 +39,8 @@ Link* Courier::direct_link(MemberId member) const {
   return link != nullptr && link->route.direct() ? link : nullptr;
 }
 
-bool Courier::send(Link& link, const Route& route, const Message& message, Wrapping wrapping) {
+bool Courier::send(Link& link, const Route& route, const Message& message, Wrapping wrapping,
+                   uint8_t hops) {
   Link* relay = route.direct() ? nullptr : direct_link(route.relay);
   if (relay == nullptr && !is_known(route.address)) return false;
   std::array<uint8_t, kMaxDatagramBytes> buffer;
@@ -57,7 +59,7 @@ bool Courier::send(Link& link, const Route& route, const Message& message, Wrapp
   }
   link.session.seal(static_cast<uint8_t>(message.channel()), message.written(), out);
   if (relay == nullptr) {
-    send_raw(route.address, out.written(), message.priority());
+    send_raw(route.address, out.written(), message.priority(), hops);
     return true;
   }
   std::array<uint8_t, kMaxDatagramBytes> outer_buffer;

@@ -9,6 +9,8 @@ static_assert(Identity::kMaxNoteBytes <= rendezvous::kMaxNoteBytes);
 
 constexpr Duration kFindingHoldsFor = 10s;
 constexpr Duration kListWantedFor = 1s;
+// An introduced member gets this long to open its NAT, counted from when this peer asked.
+constexpr Duration kHeadStart = 25ms;
 constexpr size_t kAnchorsAndUnderstudies = 2 * rendezvous::kAnchorsPerCall;
 
 // The host is the member that a newcomer needs, and the one whose death is noticed at once. Anyone
@@ -77,6 +79,11 @@ void Finder::review_role(bool alone, bool settled) {
   client_.set_role(role_);
 }
 
+void Finder::on_server_moved(size_t server) {
+  seen_at_[server] = {};
+  client_.hurry();
+}
+
 void Finder::on_secret_replaced() {
   client_ = RendezvousClient(context_, identity_.call());
   client_.set_role(role_);
@@ -93,9 +100,10 @@ std::optional<Whereabouts::Sighting> Finder::on_reply(ByteView datagram) {
     ++context_.counters.replayed_dropped;
     return std::nullopt;
   }
+  const Duration round_trip = context_.now - client_.asked_at(*server);
   listed_[*server].clear();
   for (const auto& entry : std::span(reply->entries).first(reply->count)) {
-    if (const MemberId member = meet(entry, false); member != kNobody) {
+    if (const MemberId member = meet(entry, false, round_trip); member != kNobody) {
       listed_[*server].push_back(member);
     }
   }
@@ -114,21 +122,43 @@ void Finder::on_introduction(ByteView datagram) {
   }
 }
 
-MemberId Finder::meet(const rendezvous::Entry& entry, bool it_is_looking) {
-  const std::optional<Card> card = identity_.read_note(entry.note);
-  Link* link = card ? directory_.enter(*card) : nullptr;
-  if (!card || link == nullptr) return kNobody;
+void Finder::note_version(uint8_t version) {
+  const bool news = context_.now - found_other_version_at_ > kFindingHoldsFor;
+  found_other_version_at_ = context_.now;
+  found_older_ = version < kWireVersion;
+  if (!news) return;
+  context_.driver.warn(
+      found_older_
+          ? "someone with this invite runs an older version of Lanternhall, and must upgrade to "
+            "take part"
+          : "someone with this invite runs a newer version of Lanternhall: upgrade to meet them");
+}
+
+MemberId Finder::meet(const rendezvous::Entry& entry, bool it_is_looking, Duration round_trip) {
+  const std::optional<Identity::Note> note = identity_.read_note(entry.note);
+  if (!note) return kNobody;
+  if (note->version != kWireVersion) {
+    note_version(note->version);
+    return kNobody;
+  }
+  const Card& card = note->card;
+  Link* link = directory_.enter(card);
+  if (link == nullptr) return kNobody;
   if (link->stage == Stage::kBanned) {
     // This also opens the NAT, so that it is told again if the notice comes too early.
     courier_.tell_banned(*link, {entry.address});
     return kNobody;
   }
   found_member_at_ = context_.now;
-  found_symmetric_ = card->details.profile.nat == Nat::kSymmetric;
-  directory_.update(*link, card->details);
+  found_symmetric_ = card.details.profile.nat == Nat::kSymmetric;
+  found_neighbour_ = entry.address.ip == identity_.details().outside.ip;
+  directory_.update(*link, card.details);
   if (!directory_.in_touch(*link) || it_is_looking || role_.seeking) {
     link->hint = entry.address;
-    paths_.search(*link);
+    const bool introduced = role_.seeking && !it_is_looking;
+    if (introduced) link->puncher.on_introduced();
+    const bool behind_nat = card.details.profile.nat != Nat::kOpen;
+    paths_.search(*link, introduced && behind_nat ? std::max(kHeadStart - round_trip, {}) : 0ms);
   }
   return link->id;
 }
@@ -137,7 +167,8 @@ std::optional<std::vector<MemberId>> Finder::listed_members() {
   list_wanted_at_ = context_.now;
   role_.seeking = true;
   client_.set_role(role_);
-  if (!client_.any_server_answers()) return std::nullopt;
+  const bool unreadable = context_.now - found_other_version_at_ <= kFindingHoldsFor;
+  if (!client_.any_server_answers() || unreadable) return std::nullopt;
   std::vector<MemberId> members;
   for (size_t server = 0; server < listed_.size(); ++server) {
     if (!client_.answers(server)) continue;
@@ -151,8 +182,22 @@ std::string_view Finder::why_alone() const {
     return "neither a member nor the rendezvous answers: the network is down or blocks UDP, or "
            "the rendezvous is not running";
   }
+  if (context_.now - found_other_version_at_ <= kFindingHoldsFor) {
+    return found_older_ ? "the call's members run an older version of Lanternhall: they must "
+                          "upgrade before this peer can join"
+                        : "the call's members run a newer version of Lanternhall: upgrade to join";
+  }
   if (context_.now - found_member_at_ > kFindingHoldsFor) {
     return "the rendezvous knows no other member: the call has ended, or its invite was replaced";
+  }
+  if (found_neighbour_ && identity_.details().profile.nat != Nat::kOpen) {
+    return "no path to a member with the same public address: it has just gone, or the NAT that "
+           "the two share does not hairpin, and the call needs a member on another network";
+  }
+  if (std::ranges::any_of(directory_.links(),
+                          [](const auto& link) { return link->puncher.taking_turns(); })) {
+    return "a member's router refuses this peer: it has just gone, or the router has taken the "
+           "port, which it gives up in about 30 s";
   }
   if (identity_.details().profile.nat == Nat::kSymmetric) {
     return "no path to any member: this peer is behind a symmetric NAT, so the call needs a "

@@ -20,6 +20,7 @@ class Finder {
   void review_role(bool alone, bool settled);
   void set_host(MemberId host) { host_ = host; }
   void on_moved() { client_.hurry(); }
+  void on_server_moved(size_t server);
   void on_secret_replaced();
 
   std::optional<Whereabouts::Sighting> on_reply(ByteView datagram);
@@ -33,7 +34,8 @@ class Finder {
   bool is_better_anchor(const Contact& contact) const;
   void check_on_open_anchors();
   // kNobody if the entry is not of another member who may be in the call.
-  MemberId meet(const rendezvous::Entry& entry, bool it_is_looking);
+  MemberId meet(const rendezvous::Entry& entry, bool it_is_looking, Duration round_trip = {});
+  void note_version(uint8_t version);
 
   Context& context_;
   Identity& identity_;
@@ -47,7 +49,10 @@ class Finder {
   Time list_wanted_at_ = kLongAgo;
   MemberId host_ = kNobody;
   Time found_member_at_ = kLongAgo;
+  Time found_other_version_at_ = kLongAgo;
+  bool found_older_ = false;
   bool found_symmetric_ = false;
+  bool found_neighbour_ = false;  // behind this peer's own public address
 };
 
 }  // namespace lanternhall::link

@@ -100,7 +100,7 @@ void Gossip::on_ask(Link& link, Reader& body) {
   for (int sent = 0; sent < kDatagramsPerAnswer && (sent == 0 || next != news.end()); ++sent) {
     LinkMessage message(Kind::kCards);
     for (; next != news.end() && message.size() + kMaxCardBytes <= kMessageBudget; ++next) {
-      write(message, (*next)->card);
+      Encoder{message}((*next)->card);
     }
     courier_.send(link, link.route, message);
   }
@@ -109,7 +109,7 @@ void Gossip::on_ask(Link& link, Reader& body) {
 void Gossip::on_cards(const Link& link, Reader& body) {
   bool learned = false;
   while (body.remaining() > 0) {
-    const Card card = read_card(body);
+    const auto card = read_as<Card>(body);
     Link* other = body.ok() ? directory_.enter(card) : nullptr;
     if (other == nullptr || directory_.in_touch(*other)) continue;
     directory_.update(*other, card.details);

@@ -1,6 +1,15 @@
 #include "core/link/identity.h"
 
+#include "core/rendezvous/protocol.h"
+
 namespace lanternhall::link {
+
+namespace {
+
+// Starts a note of every version but the first, so that all can tell each other apart.
+constexpr std::array<uint8_t, 3> kVersionFollows{'L', 'H', 'v'};
+
+}  // namespace
 
 Identity::Identity(const PeerConfig& config)
     : suite_(*config.suite),
@@ -32,19 +41,21 @@ bool Identity::revise(Details details) {
 }
 
 void Identity::write_note(Writer& out) {
-  std::array<uint8_t, kMaxCardBytes> buffer;
+  std::array<uint8_t, kMaxNoteBytes> buffer;
   Writer text(buffer);
-  write(text, card_);
+  Encoder{text}(kVersionFollows, kWireVersion, card_);
   invite_.seal({contact_.boot, notes_written_++}, text.written(), out);
 }
 
-std::optional<Card> Identity::read_note(ByteView note) const {
-  std::array<uint8_t, kMaxNoteBytes> scratch;
+std::optional<Identity::Note> Identity::read_note(ByteView note) const {
+  std::array<uint8_t, rendezvous::kMaxNoteBytes> scratch;
   const std::optional<ByteView> text = invite_.open(note, scratch);
   if (!text) return std::nullopt;
   Reader in(*text);
-  const Card card = read_card(in);
-  return in.ok() ? std::optional(card) : std::nullopt;
+  if (in.fixed<std::array<uint8_t, 3>>() != kVersionFollows) return Note{1};
+  Note read{in.fixed<uint8_t>()};
+  if (read.version == kWireVersion) read.card = read_as<Card>(in);
+  return in.ok() ? std::optional(read) : std::nullopt;
 }
 
 std::optional<Session> Identity::session_with(const Credentials& other,

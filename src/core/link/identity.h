@@ -10,7 +10,13 @@ namespace lanternhall::link {
 // This run's keys and card, and the invite that it holds.
 class Identity {
  public:
-  static constexpr size_t kMaxNoteBytes = kMaxCardBytes + InviteKey::kOverheadBytes;
+  static constexpr size_t kMaxNoteBytes =
+      sizeof(uint32_t) + kMaxCardBytes + InviteKey::kOverheadBytes;
+
+  struct Note {
+    uint8_t version = kWireVersion;
+    Card card;  // only if the version is this peer's
+  };
 
   explicit Identity(const PeerConfig& config);
 
@@ -26,7 +32,7 @@ class Identity {
   }
   // A note is a card that only holders of the invite can write or read.
   void write_note(Writer& out);
-  std::optional<Card> read_note(ByteView note) const;
+  std::optional<Note> read_note(ByteView note) const;
 
   // Nothing if the credentials are forged or their key is weak.
   std::optional<Session> session_with(const Credentials& other, uint64_t first_number) const;

@@ -3,6 +3,7 @@
 #include "core/crypto/session.h"
 #include "core/link/card.h"
 #include "core/link/loss_meter.h"
+#include "core/link/puncher.h"
 
 namespace lanternhall::link {
 
@@ -56,6 +57,7 @@ struct Link {
   MemberId introducer = kNobody;
   Address hint;     // where else it was last seen
   Address sees_us;  // this peer's address, as it last reported
+  Puncher puncher;
   Card card;
 
   Time due() const { return std::min(probe_due, doubt_due); }

@@ -75,9 +75,9 @@ void Links::on_hello(const Route& route, std::span<uint8_t> datagram) {
     return;
   }
   // A member that has missed a change of invite is still known by its keys.
-  const std::optional<link::Card> card = identity_.read_note(note);
-  Link* link = card ? directory_.enter(*card) : nullptr;
-  if (card && link != nullptr) directory_.update(*link, card->details);
+  const auto read = identity_.read_note(note);
+  Link* link = read && read->version == kWireVersion ? directory_.enter(read->card) : nullptr;
+  if (read && link != nullptr) directory_.update(*link, read->card.details);
   const bool opened = on_sealed(route, datagram.last(in.remaining()));
   // It was calling this member's previous run.
   if (!opened && link != nullptr && link->stage == Stage::kStranger) paths_.greet(*link, route);
@@ -135,6 +135,10 @@ void Links::on_link_message(Link& link, const Route& route, const Session::Opene
   const auto kind = body.fixed<Kind>();
   if (kind == Kind::kProbe) return on_probe(link, route, opened, body);
   if (kind == Kind::kBanned) return listener_.on_banned();
+  if (kind == Kind::kReplaced) {
+    replaced_ = true;
+    return;
+  }
   if (!accept(link, std::nullopt)) return;
   note_heard(link, route, opened.advance, false);
   if (kind == Kind::kAsk) {
@@ -151,7 +155,7 @@ void Links::on_link_message(Link& link, const Route& route, const Session::Opene
 }
 
 void Links::on_probe(Link& link, const Route& route, const Session::Opened& opened, Reader& body) {
-  const link::Probe probe = link::read_probe(body);
+  const auto probe = read_as<link::Probe>(body);
   if (!body.ok()) return;
   if (probe.details) directory_.update(link, *probe.details);
   const bool current = accept(link, paths_.asked_at(probe));
@@ -171,7 +175,7 @@ bool Links::accept(Link& link, std::optional<Time> alive_since) {
   if (link.stage == Stage::kCurrent) [[likely]] {
     return true;
   }
-  const Link* rival = directory_.incumbent(link.id);
+  Link* rival = directory_.incumbent(link.id);
   if (rival == &link) rival = nullptr;
   if (link.needs_proof || rival != nullptr) {
     if (!alive_since || *alive_since < (rival != nullptr ? rival->since : link.since) ||
@@ -183,6 +187,7 @@ bool Links::accept(Link& link, std::optional<Time> alive_since) {
   }
   const bool first_relay = link.profile().nat == Nat::kOpen && !directory_.knows_open_member();
   if (first_relay) paths_.retry_unanswered();
+  if (rival != nullptr) courier_.send(*rival, rival->route, link::LinkMessage(Kind::kReplaced));
   if (directory_.make_current(link)) listener_.on_restart(link.id);
   return true;
 }
@@ -256,12 +261,21 @@ Time Links::deadline() const {
   return std::min({review_due_, finder_.deadline(), gossip_.deadline(), paths_.deadline()});
 }
 
+void Links::on_refused(const Address& address) { paths_.on_refused(address); }
+
+void Links::move_rendezvous(size_t server, const Address& address) {
+  context_.config.rendezvous.at(server) = address;
+  finder_.on_server_moved(server);
+}
+
 void Links::on_network_changed() {
   revise_details();
   on_moved();
 }
 
 std::string_view Links::trouble() const {
+  if (replaced_)
+    return "another process has joined the call with this identity, and took its place";
   return context_.now - last_heard_ < kTroubleAfter ? std::string_view() : finder_.why_alone();
 }
 

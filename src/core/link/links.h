@@ -17,6 +17,9 @@ class Links final : public Transport {
   Time deadline() const;
   // The peer woke, or its address may have changed.
   void on_network_changed();
+  // That address answered a datagram with "port unreachable".
+  void on_refused(const Address& address);
+  void move_rendezvous(size_t server, const Address& address);
   void set_host(MemberId host) { finder_.set_host(host); }
 
   // Why no member can be reached, in words for a user. Empty if some member can.
@@ -78,6 +81,7 @@ class Links final : public Transport {
   Time review_due_;
   Time moved_at_ = kLongAgo;
   bool alone_ = true;
+  bool replaced_ = false;
 };
 
 }  // namespace lanternhall

@@ -16,6 +16,7 @@ enum class Kind : uint8_t {
   kForward,  // a member, a cargo, then a datagram to pass on to that member
   kForwarded,
   kBanned,
+  kReplaced,  // a newer run of the receiver's member has taken its place
 };
 
 // Keepalive, hole punch and handshake in one. It may both answer a probe and ask for an answer.
@@ -26,31 +27,15 @@ struct Probe {
   uint16_t company = 0;       // a digest of the runs that the sender is in touch with
   Address seen_at;            // where the answered probe came from
   std::optional<Details> details;
+
+  static void fields(auto& self, auto& codec) {
+    codec(self.stamp, self.echo, self.your_version, self.company, self.seen_at, self.details);
+  }
 };
 
 class LinkMessage : public Message {
  public:
   explicit LinkMessage(Kind kind) : Message(Channel::kLink) { fixed(kind); }
 };
-
-inline void write(Writer& out, const Probe& probe) {
-  out.varint(probe.stamp);
-  out.varint(probe.echo);
-  out.varint(probe.your_version);
-  out.fixed(probe.company);
-  write_address(out, probe.seen_at);
-  if (probe.details) write(out, *probe.details);
-}
-
-inline Probe read_probe(Reader& in) {
-  Probe probe;
-  probe.stamp = in.varint();
-  probe.echo = in.varint();
-  probe.your_version = in.varint_up_to(UINT32_MAX);
-  probe.company = in.fixed<uint16_t>();
-  probe.seen_at = read_address(in);
-  if (in.remaining() > 0) probe.details = read_details(in);
-  return probe;
-}
 
 }  // namespace lanternhall::link

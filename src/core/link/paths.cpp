@@ -58,8 +58,8 @@ bool may_share_network(const Details& a, const Details& b) {
 }  // namespace
 
 void Paths::schedule(Link& link, Time due) {
-  link.probe_due = due;
-  alarm_.no_later_than(due);
+  link.probe_due = std::min(due, link.puncher.next_turn(context_.now));
+  alarm_.no_later_than(link.probe_due);
 }
 
 // Links in use go first, then those that have waited longest.
@@ -121,6 +121,7 @@ void Paths::probe(Link& link) {
     const MemberId relay = introduced ? link.introducer : courier_.pick_relay(link);
     if (relay != kNobody) send_probe(link, {.relay = relay}, ask);
   }
+  link.puncher.on_tried();
   if (link.unanswered < UINT8_MAX) ++link.unanswered;
   link.last_probed = context_.now;
   link.doubt_due = kNever;
@@ -144,7 +145,23 @@ void Paths::punch(Link& link, const Address& except) {
   }
 }
 
+bool Paths::is_punch(const Link& link, const Route& route) const {
+  return route.direct() && !(directory_.in_touch(link) && link.route.direct()) &&
+         link.profile().nat != Nat::kOpen && identity_.details().profile.nat != Nat::kSymmetric &&
+         std::ranges::count(link.card.details.locals, route.address) == 0;
+}
+
+void Paths::on_refused(const Address& address) {
+  for (const auto& link : directory_.links()) {
+    const bool its = address == link->card.details.outside || address == link->hint;
+    if (its && is_punch(*link, {address})) link->puncher.on_refused(context_.now);
+  }
+}
+
 void Paths::send_probe(Link& link, const Route& route, Probe probe) {
+  const std::optional<uint8_t> hops =
+      is_punch(link, route) ? link.puncher.hops(context_.now) : Puncher::kAllTheWay;
+  if (!hops) return;
   const bool may_not_know_us =
       probe.echo == 0 && (!link.session.has_received() || link.unanswered >= kSearchAfter);
   probe.your_version = link.card.details.version;
@@ -153,10 +170,10 @@ void Paths::send_probe(Link& link, const Route& route, Probe probe) {
     probe.details = identity_.details();
   }
   LinkMessage message(Kind::kProbe);
-  write(message, probe);
+  Encoder{message}(probe);
   courier_.send(link, route, message,
-                may_not_know_us ? Courier::Wrapping::kHello : Courier::Wrapping::kPlain);
-  if (link.stage != Stage::kStranger || probe.echo != 0) return;
+                may_not_know_us ? Courier::Wrapping::kHello : Courier::Wrapping::kPlain, *hops);
+  if (link.stage != Stage::kStranger || probe.echo != 0 || *hops != Puncher::kAllTheWay) return;
   Message errand(Channel::kLog);
   if (listener_.write_errand(link.id, link.introducer == kNobody, errand)) {
     courier_.send(link, route, errand, Courier::Wrapping::kHello);
@@ -282,6 +299,7 @@ std::optional<Time> Paths::asked_at(const Probe& probe) const {
 
 void Paths::on_probe(Link& link, const Route& route, const Probe& probe) {
   link.told_version = probe.your_version;
+  route.direct() ? link.puncher.on_met() : link.puncher.on_introduced();
   if (link.stage == Stage::kCurrent) {
     if (const std::optional<Time> asked = asked_at(probe)) {
       on_answer(link, route, *asked);
@@ -353,17 +371,18 @@ void Paths::watch(Link& link) {
 }
 
 void Paths::greet(Link& link, const Route& route) {
+  if (route.direct()) link.puncher.on_met();
   send_probe(link, route, {.stamp = stamp()});
   watch(link);
 }
 
-void Paths::search(Link& link) {
+void Paths::search(Link& link, Duration wait) {
   if (link.stage == Stage::kBanned) return;
   if (context_.now - link.last_probed < kShortestAnswerTime) return;
   const bool known_to_it = link.session.has_received();
   link.unanswered = known_to_it ? kSearchAfter : 0;
   link.punches_left = link.route.direct() ? 0 : kPunches;
-  hasten(link, context_.now);
+  hasten(link, context_.now + wait);
 }
 
 void Paths::search_all() {

@@ -36,8 +36,9 @@ class Paths {
   void watch(Link& link);
   // One probe along a route that is not proven, so that a replay cannot be amplified.
   void greet(Link& link, const Route& route);
-  // Tries every way to the link, starting now.
-  void search(Link& link);
+  // Tries every way to the link, starting now or after `wait`.
+  void search(Link& link, Duration wait = {});
+  void on_refused(const Address& address);
   // This peer's address is new, so other members' NATs no longer know it.
   void search_all();
   // The member is leaving, so whatever it relays needs another route.
@@ -59,6 +60,7 @@ class Paths {
   void probe(Link& link);
   bool give_up(Link& link);
   void punch(Link& link, const Address& except);
+  bool is_punch(const Link& link, const Route& route) const;
   void send_probe(Link& link, const Route& route, Probe probe);
   void answer(Link& link, const Route& route, const Probe& probe);
   void on_answer(Link& link, const Route& route, Time asked);

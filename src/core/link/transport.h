@@ -55,6 +55,12 @@ struct Profile {
   // A queue on its own link, either way, that backing off does not clear: a download, say.
   uint16_t lag_ms = 0;
   friend bool operator==(const Profile&, const Profile&) = default;
+
+  static void fields(auto& self, auto& codec) {
+    codec.fixed(self.region);
+    codec(self.uplink_kbps, self.max_children, self.nat, self.lag_ms);
+    codec.require(self.nat <= Nat::kSymmetric);
+  }
 };
 
 // Whether two members can expect a direct path.

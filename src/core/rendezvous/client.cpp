@@ -96,6 +96,7 @@ std::optional<RendezvousClient::Errand> RendezvousClient::poll() {
   const Errand errand{context_->config.rendezvous[next_],
                       {call_, server.token, ++server.asked, server.cookie, role_.anchor, seeking}};
   ++server.retries;
+  server.asked_at = context_->now;
   await_refresh(server);
   // Anchors are a whole fleet, and must not fall on a server as it comes back.
   if (role_.seeking || !server.failing()) server.due = context_->now + retry_wait(server);

@@ -38,6 +38,7 @@ class RendezvousClient {
   bool on_reply(size_t server, const rendezvous::Reply& reply);
   bool answers(size_t server) const { return servers_[server].answers(); }
   bool any_server_answers() const;
+  Time asked_at(size_t server) const { return servers_[server].asked_at; }
 
  private:
   struct Server {
@@ -48,6 +49,7 @@ class RendezvousClient {
     uint32_t retries = 0;  // requests since the last that settled anything
     Time due = kLongAgo;
     Time quick_due = kNever;  // if this peer is its quick anchor by then, or wants its address
+    Time asked_at = kLongAgo;
 
     bool failing() const;
     bool answers() const { return answered > 0 && !failing(); }

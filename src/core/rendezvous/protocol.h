@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/base/codec.h"
 #include "core/base/datagram.h"
 #include "core/base/time.h"
 #include "core/crypto/invite_key.h"
@@ -22,6 +23,11 @@ inline constexpr Duration kSlowRefresh = 15s;
 inline constexpr Duration kAnchorLifetime = 25s;
 inline constexpr Duration kSeekerLifetime = 5s;
 
+// A note's least size makes every request longer than a reply without entries.
+constexpr bool is_note(ByteView note) {
+  return note.size() >= InviteKey::kOverheadBytes && note.size() <= kMaxNoteBytes;
+}
+
 struct Request {
   CallId call{};
   uint64_t token = 0;   // the client's secret, repeated in everything sent to it
@@ -30,11 +36,22 @@ struct Request {
   bool anchor = false;
   bool seeking = false;  // asks to be introduced, and is padded to earn a full reply unproven
   ByteView note;
+
+  static void fields(auto& self, auto& codec) {
+    codec.fixed(self.call, self.token, self.serial, self.cookie);
+    codec(self.anchor, self.seeking, self.note);
+    codec.require(is_note(self.note));
+  }
 };
 
 struct Entry {
   Address address;  // as the server saw it
   ByteView note;
+
+  static void fields(auto& self, auto& codec) {
+    codec(self.address, self.note);
+    codec.require(is_note(self.note));
+  }
 };
 
 struct Reply {
@@ -44,12 +61,22 @@ struct Reply {
   bool proven = false;
   Address seen_at;
   size_t count = 0;
-  std::array<Entry, kEntriesPerCall> entries;
+  std::array<Entry, kEntriesPerCall> entries;  // these follow, to the datagram's end
+
+  static void fields(auto& self, auto& codec) {
+    codec.fixed(self.token, self.serial, self.cookie);
+    codec(self.proven, self.seen_at);
+  }
 };
 
 struct Introduction {
   uint64_t token = 0;
   Entry entry;
+
+  static void fields(auto& self, auto& codec) {
+    codec.fixed(self.token);
+    codec(self.entry);
+  }
 };
 
 void write(Writer& out, const Request& request);

@@ -145,7 +145,7 @@ class RendezvousServer::Desk {
     std::array<uint8_t, sizeof(int64_t) + kMaxAddressBytes> bytes;
     Writer out(bytes);
     out.fixed<int64_t>(now.time_since_epoch() / kCookiePeriod);
-    write_address(out, address);
+    Encoder{out}(address);
     return suite_.short_hash(cookie_key_, out.written());
   }
 

@@ -49,11 +49,18 @@ CallSession::CallSession(EventLoop& loop, const CallOptions& options, Listener& 
       settler_(loop, [this] { settle(); }),
       publisher_(wall_time_at_boot(),
                  [this](const MediaPacket& packet) { peer_->publish(boot_time(), packet); }),
+      rendezvous_(loop, address(),
+                  [this](size_t server, const Address& found) {
+                    peer_->move_rendezvous(boot_time(), server, found);
+                  }),
       loss_draws_(boot_time().time_since_epoch().count()) {
   Membership membership = open_membership(options, address());
   profile_ = std::move(membership.profile);
   warnings_ = std::move(membership.warnings);
-  for (const Address& server : membership.config.rendezvous) rendezvous_.watch(server);
+  for (size_t server = 0; server < membership.config.rendezvous.size(); ++server) {
+    rendezvous_.watch(profile_.invite.rendezvous[server], membership.config.rendezvous[server]);
+  }
+  socket_.report_errors([this](const Address& to) { peer_->handle_refusal(boot_time(), to); });
   state_dir_ = membership.folder.path();
   store_ = std::make_unique<Store>(
       loop, disk_thread_, std::move(membership.folder),
@@ -147,11 +154,15 @@ std::vector<Figure> CallSession::figures() const {
 }
 
 void CallSession::send(const Address& to, ByteView datagram, Cargo /*cargo*/) {
-  socket_.send(to, datagram);
+  if (is_known(to)) socket_.send(to, datagram);
   if (rendezvous_.on_sent(to)) {
     warnings_.push_back("the rendezvous " + to_string(to) +
                         " does not answer, so nobody can join through it");
   }
+}
+
+void CallSession::send_near(const Address& to, ByteView datagram, uint8_t hops) {
+  socket_.send(to, datagram, hops);
 }
 
 void CallSession::write(DiskWrite write) { store_->write(std::move(write)); }

@@ -76,10 +76,12 @@ class CallSession final : private Driver {
 
  private:
   void send(const Address& to, ByteView datagram, Cargo cargo) override;
+  void send_near(const Address& to, ByteView datagram, uint8_t hops) override;
   void write(DiskWrite write) override;
   void read(const DiskRead& read) override;
   void deliver(MemberId speaker, const MediaPacket& packet) override;
   void notify(const Event& event) override;
+  void warn(std::string_view text) override { warnings_.emplace_back(text); }
 
   void on_datagram(const Address& from, std::span<uint8_t> datagram);
   void on_write_done(WriteId write, const std::string& failure);

@@ -7,6 +7,7 @@
 
 #include "core/crypto/cipher_suite.h"
 #include "runtime/os/entropy.h"
+#include "runtime/session/rendezvous_watch.h"
 #include "runtime/state/identity.h"
 #include "runtime/text/text.h"
 
@@ -67,25 +68,6 @@ fs::path default_folder(const Invite& invite, const std::string& name) {
   return base / "lanternhall" / fmt::format("{:016x}-{}", invite.call, file_name_for(name));
 }
 
-// Members pick the same address for a name if they can, whatever order their name service gives.
-Address pick_address(const HostPort& server, const Address& bound) {
-  std::vector<Address> addresses = resolve(server);
-  if (std::ranges::any_of(addresses, is_wildcard)) {
-    fail("the rendezvous {} is not an address that others can reach", to_string(server));
-  }
-  const bool dual_stack = is_wildcard(bound) && !is_v4(bound);
-  if (!dual_stack) {
-    std::erase_if(addresses, [&](const Address& each) { return is_v4(each) != is_v4(bound); });
-  }
-  if (addresses.empty()) {
-    fail("the rendezvous {} cannot be reached from {}: one is IPv4 and the other IPv6",
-         to_string(server), ip_to_string(bound));
-  }
-  return std::ranges::min(addresses, {}, [](const Address& each) {
-    return std::tuple(!has_route(each), !is_v4(each), each);
-  });
-}
-
 struct Resolved {
   std::vector<Address> addresses;
   std::vector<std::string> failures;
@@ -95,12 +77,15 @@ Resolved resolve_rendezvous(const Invite& invite, const Address& bound) {
   Resolved resolved;
   for (const HostPort& server : invite.rendezvous) {
     try {
-      resolved.addresses.push_back(pick_address(server, bound));
+      resolved.addresses.push_back(locate_rendezvous(server, bound));
     } catch (const std::runtime_error& error) {
+      resolved.addresses.emplace_back();
       resolved.failures.emplace_back(error.what());
     }
   }
-  if (resolved.addresses.empty()) fail("{}", fmt::join(resolved.failures, "; "));
+  if (resolved.failures.size() == invite.rendezvous.size()) {
+    fail("{}", fmt::join(resolved.failures, "; "));
+  }
   return resolved;
 }
 

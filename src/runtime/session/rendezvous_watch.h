@@ -1,42 +1,49 @@
 #pragma once
 
+#include <functional>
+#include <future>
 #include <vector>
 
-#include "core/base/address.h"
+#include "runtime/net/addresses.h"
+#include "runtime/os/event_loop.h"
 
 namespace lanternhall {
 
-// Notices a rendezvous that does not answer. The call goes on without it, so nothing else would
-// tell whoever mistyped its address that nobody can join.
+// Where a socket bound to `bound` reaches that rendezvous. May wait for the name service.
+// Throws std::runtime_error, naming the cause.
+Address locate_rendezvous(const HostPort& server, const Address& bound);
+
+// Follows each rendezvous's name as it moves, and notices one that does not answer. The call goes
+// on without it, so nothing else would tell whoever mistyped its address that nobody can join.
 class RendezvousWatch {
  public:
-  void watch(const Address& server) { servers_.push_back({server}); }
+  using OnMoved = std::function<void(size_t server, const Address& address)>;
 
+  RendezvousWatch(EventLoop& loop, const Address& bound, OnMoved on_moved);
+
+  // The address has no port if the name did not resolve.
+  void watch(const HostPort& name, const Address& address);
   // True once for each silence, when it has grown too long for loss to explain.
-  bool on_sent(const Address& to) {
-    Server* server = find(to);
-    return server != nullptr && ++server->unanswered == kTooMany;
-  }
-  void on_received(const Address& from) {
-    if (Server* server = find(from)) server->unanswered = 0;
-  }
+  bool on_sent(const Address& to);
+  void on_received(const Address& from);
 
  private:
-  static constexpr uint64_t kTooMany = 7;
-
   struct Server {
+    HostPort name;
     Address address;
     uint64_t unanswered = 0;
+    Time looked_up;
+    std::future<Address> lookup;
   };
 
-  Server* find(const Address& address) {
-    for (Server& server : servers_) {
-      if (server.address.port == address.port && server.address == address) return &server;
-    }
-    return nullptr;
-  }
+  void look_up(Server& server);
+  void collect();
 
+  EventLoop& loop_;
+  Address bound_;
+  OnMoved on_moved_;
   std::vector<Server> servers_;
+  Timer collector_;
 };
 
 }  // namespace lanternhall

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <optional>
+
+#include "core/base/time.h"
+
+namespace lanternhall::link {
+
+// How far punches toward one member's NAT may travel.
+//
+// A router that accepts strangers' packets, as plain Linux does, records a punch that arrives
+// before its own side has sent. That takes the port for 30 s, and every retry keeps it taken. So
+// whoever starts is the opener, whose first punches end a few hops out, and the caller goes all the
+// way once it has been told to. If a router refuses a punch all the same, the two take turns: one
+// keeps its own mapping open and sends no further, until the other's router has forgotten.
+class Puncher {
+ public:
+  static constexpr uint8_t kAllTheWay = 0;
+
+  // The other end has been told of this peer, so its NAT is open.
+  void on_introduced();
+  // A round of punches went out.
+  void on_tried();
+  // A datagram came straight from the other end.
+  void on_met();
+  // Its router answered "port unreachable".
+  void on_refused(Time now);
+
+  // The hop limit of a punch now. Nothing if none may be sent.
+  std::optional<uint8_t> hops(Time now) const;
+  // When this peer's next turn to call begins, if it is waiting for one.
+  Time next_turn(Time now) const;
+  bool taking_turns() const { return first_turn_ != kNever; }
+
+ private:
+  Time first_turn_ = kNever;
+  uint8_t tries_ = 0;
+  uint8_t keeping_hops_ = 1;
+  bool calls_ = false;
+  bool invited_ = false;
+};
+
+}  // namespace lanternhall::link

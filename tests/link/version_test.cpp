@@ -1,0 +1,36 @@
+#include "core/rendezvous/protocol.h"
+#include "link/mesh.h"
+
+namespace lanternhall::mesh {
+namespace {
+
+using testing::HasSubstr;
+
+// Lists every member under a note with this text, as if all ran another version.
+std::string trouble_among(const Bytes& text) {
+  Mesh mesh;
+  mesh.tap = [&](const Packet& packet) {
+    auto reply = rendezvous::read_reply(packet.bytes);
+    if (!reply || reply->count > 0) return true;
+    std::array<uint8_t, rendezvous::kMaxBytes> note_bytes;
+    Writer note(note_bytes);
+    InviteKey(real_suite(), kInvite).seal({}, text, note);
+    reply->entries[reply->count++] = {Address::v4(1, 1), note.written()};
+    std::array<uint8_t, rendezvous::kMaxBytes> bytes;
+    Writer out(bytes);
+    write(out, *reply);
+    mesh.inject({packet.from, packet.to, {out.written().begin(), out.written().end()}});
+    return false;
+  };
+  Node& node = mesh.add();
+  mesh.run_for(5s);
+  return std::string(node.links().trouble());
+}
+
+TEST(Versions, APeerSaysWhoMustUpgrade) {
+  EXPECT_THAT(trouble_among(Bytes(200, 7)), HasSubstr("an older version"));
+  EXPECT_THAT(trouble_among({'L', 'H', 'v', kWireVersion + 1}), HasSubstr("a newer version"));
+}
+
+}  // namespace
+}  // namespace lanternhall::mesh
