@@ -99,6 +99,9 @@ class Call {
   Duration slowest_write = 10ms;
   bool rendezvous_is_up = true;
   Witness witness;
+  // Unless this is set, a later history must agree with the first at every index.
+  bool may_fork = false;
+  std::map<control::HistoryId, Witness> forks;
   size_t datagrams = 0;
 
  private:

@@ -411,7 +411,8 @@ TEST(Messages, EveryTruncatedOneIsCountedAndChangesNothing) {
   add_sample(control::Fetch{});
   add_sample(control::Fetched{});
   add_sample(control::Ancestry{});
-  ASSERT_THAT(samples, SizeIs(static_cast<size_t>(MessageType::kAncestry) + 1));
+  add_sample(control::Distances{});
+  ASSERT_THAT(samples, SizeIs(static_cast<size_t>(MessageType::kDistances) + 1));
 
   size_t sent = 0;
   for (auto& [type, message] : samples) {

@@ -28,6 +28,11 @@ Node::Node(Call& call, MemberId id, std::string name, const Profile& profile)
   self_.key[0] = static_cast<uint8_t>(id);
 }
 
+Witness& Node::witness() const {
+  return call_.may_fork && told.history.value_or(0) != 0 ? call_.forks[*told.history]
+                                                         : call_.witness;
+}
+
 Time Node::local_time() const { return Time(scaled(call_.now().time_since_epoch(), clock_rate_)); }
 
 void Node::start(bool creates_call) {
@@ -41,6 +46,7 @@ void Node::start(bool creates_call) {
                     .name = name_,
                     .max_children = self_.profile.max_children,
                     .wall_clock = call_.now().time_since_epoch()};
+  config.region = std::to_string(self_.profile.region);
   Writer(config.entropy).fixed(self_.boot);
   context_ = std::make_unique<Context>(
       Context{std::move(config), *this, local_time(), Random(call_.random.next())});
@@ -77,7 +83,7 @@ void Node::input(const std::function<void(ControlLog&)>& action) {
   }
   context_->now = local_time();
   action(*log_);
-  if (log_->may_originate()) call_.witness.originates(log_->term());
+  if (log_->may_originate()) witness().originates(log_->term());
   arm_timer();
 }
 
@@ -168,11 +174,11 @@ const Contact* Node::find(MemberId member) const {
 
 std::optional<std::vector<MemberId>> Node::listed_members() {
   if (!call_.rendezvous_is_up) return std::nullopt;
-  std::vector<MemberId> listed;
+  std::vector<MemberId> members;
   for (const auto& other : call_.nodes()) {
-    if (other.get() != this && other->running() && other->listed) listed.push_back(other->id());
+    if (other.get() != this && other->running() && other->listed) members.push_back(other->id());
   }
-  return listed;
+  return members;
 }
 
 void Node::write(DiskWrite write) {
@@ -218,15 +224,18 @@ std::string Node::refusal(RequestId id) const {
 
 void Node::notify(const Event& event) {
   if (const auto* applied = std::get_if<Applied>(&event)) {
+    EXPECT_TRUE(told.history);
     told.events.push_back(*applied);
     EXPECT_EQ(applied->index, told.events.size());
-    call_.witness.applied(*applied);
+    witness().applied(*applied);
   } else if (const auto* acked = std::get_if<Acked>(&event)) {
     EXPECT_TRUE(told.answers.emplace(acked->request, *acked).second) << "answered twice";
-    call_.witness.acked(told.requests.at(acked->request), *acked);
+    witness().acked(told.requests.at(acked->request), *acked);
   } else if (const auto* refused = std::get_if<Refused>(&event)) {
     EXPECT_TRUE(told.answers.emplace(refused->request, *refused).second) << "answered twice";
-    call_.witness.refused(told.requests.at(refused->request));
+    witness().refused(told.requests.at(refused->request));
+  } else if (const auto* history = std::get_if<HistoryBegan>(&event)) {
+    told.history = history->id;
   } else if (const auto* turned_away = std::get_if<JoinRefused>(&event)) {
     told.join_refusal = turned_away->why;
   } else if (const auto* invite = std::get_if<InviteReplaced>(&event)) {
@@ -238,10 +247,10 @@ void Node::trace(const Trace& step) {
   if (step.kind == TraceKind::kMayVote) told.may_vote = true;
   if (step.kind == TraceKind::kElected) terms_led.insert(step.term);
   if (step.kind != TraceKind::kHostBegan) return;
-  call_.witness.began(step.term, call_.now());
+  witness().began(step.term, call_.now());
   for (const auto& other : call_.nodes()) {
-    if (other.get() != this && other->may_originate())
-      call_.witness.originates(other->log().term());
+    if (other.get() != this && other->may_originate() && &other->witness() == &witness())
+      witness().originates(other->log().term());
   }
 }
 

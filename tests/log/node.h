@@ -10,6 +10,7 @@
 namespace lanternhall::log_test {
 
 class Call;
+class Witness;
 
 // One machine of a Call: a disk, and at most one run of a ControlLog over a plain transport.
 class Node final : private Driver, private Transport {
@@ -53,6 +54,7 @@ class Node final : private Driver, private Transport {
 
   // What this run has told its application and its links.
   struct Told {
+    std::optional<control::HistoryId> history;
     std::vector<Applied> events;
     std::map<RequestId, std::variant<Acked, Refused>> answers;
     std::map<RequestId, Request> requests;
@@ -64,6 +66,7 @@ class Node final : private Driver, private Transport {
   } told;
 
  private:
+  Witness& witness() const;
   Time local_time() const;
   void meet(const Node& other);
   void arm_timer();

@@ -58,6 +58,8 @@ std::string spell(ByteView message) {
       return spell_as<Vote>("vote", in);
     case MessageType::kAncestry:
       return "Ancestry";
+    case MessageType::kDistances:
+      return "Distances";
     case MessageType::kKnock:
       return spell_as<Knock>("knock", in);
     case MessageType::kDirections:

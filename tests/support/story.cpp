@@ -24,6 +24,7 @@ scenario::Scenario scenario_of(const Setting& setting) {
           .rtt_same_region_ms = {setting.rtt_same_region_ms, setting.rtt_same_region_ms},
           .rtt_cross_region_ms = {setting.rtt_cross_region_ms, setting.rtt_cross_region_ms},
           .fsync_ms = {setting.fsync_ms, setting.fsync_ms},
+          .told = {.region = setting.told_region},
           .groups = {{.speakers = setting.floors,
                       .video_kbps = setting.video_kbps,
                       .max_children = kMaxMembers}}};

@@ -35,6 +35,7 @@ struct Setting {
   double rtt_same_region_ms = 10;  // of the backbone; each end's link adds its delay
   double rtt_cross_region_ms = 40;
   double fsync_ms = 5;
+  bool told_region = true;
 };
 
 struct Person {

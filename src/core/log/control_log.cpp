@@ -39,6 +39,8 @@ void ControlLog::on_message(const Contact& from, Reader& body) {
   if (!started_) settle();
   if (stopped()) return;
   switch (body.fixed<MessageType>()) {
+    case MessageType::kDistances:
+      return receive<Distances>(from, body);
     case MessageType::kAncestry:
       return receive<Ancestry>(from, body);
     case MessageType::kAppend:
@@ -253,6 +255,7 @@ void ControlLog::poll_roles() {
       lead(std::move(*mandate));
     } else {
       joiner_.poll(alarm_);
+      distances_.poll(alarm_);
       follower_.fetcher().poll(alarm_);
     }
   }

@@ -74,8 +74,6 @@ class ControlLog {
   std::string_view why_no_host() const;
   // The root that this peer's media comes from. Elections prefer it, and a host hands over to it.
   void follow_root(MemberId root);
-  // Members of one domain are likely to fail together.
-  uint32_t domain_of(MemberId member) const;
   // A feed showed a term newer than term().
   void note_term(Term term);
 
@@ -109,6 +107,7 @@ class ControlLog {
   bool handle(const Contact& from, const control::Ballot& ballot);
   bool handle(const Contact& from, const control::Vote& vote);
   bool handle(const Contact& from, const control::Ancestry& ancestry);
+  bool handle(const Contact& from, const control::Distances& distances);
   bool handle(const Contact& from, const control::Knock& knock);
   bool handle(const Contact& from, const control::Directions& directions);
   bool handle(const Contact& from, const control::TurnedAway& refusal);
@@ -139,6 +138,7 @@ class ControlLog {
   control::Follower follower_;
   control::Histories histories_;
   control::Election election_;
+  control::DistanceReporter distances_{replica_};
   control::Joiner joiner_;
   control::Outbox outbox_;
   std::unique_ptr<control::Leader> leader_;

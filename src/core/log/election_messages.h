@@ -63,6 +63,20 @@ struct Vote {
   }
 };
 
+// Member to leader: its least round trips, from which failure domains are inferred.
+struct Distances {
+  static constexpr MessageType kType = MessageType::kDistances;
+  struct To {
+    uint16_t tag = 0;  // the end of the member's id
+    uint8_t ms = 0;
+
+    static void fields(auto& self, auto& codec) { codec(self.tag, self.ms); }
+  };
+  ShortList<To, kMaxMembers> members;
+
+  static void fields(auto& self, auto& codec) { codec(self.members); }
+};
+
 // The one message that passes between histories.
 struct Ancestry {
   static constexpr MessageType kType = MessageType::kAncestry;

@@ -114,7 +114,7 @@ void Histories::begin() {
 
 void Histories::announce() {
   const HistoryId id = replica_.store.lineage().id();
-  announced_ = id;
+  if (std::exchange(announced_, id) != id) replica_.context.driver.notify(HistoryBegan{id});
 }
 
 }  // namespace lanternhall::control

@@ -52,10 +52,9 @@ void ControlLog::follow_root(MemberId root) {
   alarm_.no_later_than(replica_.now());
 }
 
-uint32_t ControlLog::domain_of(MemberId member) const {
-  const Transport& transport = replica_.transport;
-  const Contact* contact = member == replica_.id() ? &transport.self() : transport.find(member);
-  return contact ? contact->profile.region : 0;
+bool ControlLog::handle(const Contact& from, const Distances& distances) {
+  if (leader_) leader_->seating().domains().on_distances(from.id, distances);
+  return true;
 }
 
 bool ControlLog::handle(const Contact& from, const Suspicion& suspicion) {

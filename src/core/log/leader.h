@@ -15,6 +15,7 @@ class Leader {
 
   Term term() const { return replication_.term(); }
   Replication& replication() { return replication_; }
+  Seating& seating() { return seating_; }
   const Seating& seating() const { return seating_; }
 
   void on_reply(const Contact& from, const AppendReply& reply);

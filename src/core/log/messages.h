@@ -19,6 +19,7 @@ enum class MessageType : uint8_t {
   kFetch,
   kFetched,
   kAncestry,
+  kDistances,
 };
 
 // Leader to member: heartbeat, request for a lease, and entries.

@@ -1,5 +1,6 @@
 #include "core/log/placement.h"
 
+#include <cmath>
 #include <vector>
 
 namespace lanternhall::control {
@@ -13,25 +14,17 @@ constexpr uint32_t kAmpleUplinkKbps = 50'000;  // more makes no better host
 constexpr int kAmpleChildren = 8;
 constexpr double kHardToReach = 0.1;
 constexpr double kSeatedBonus = 2.5;
-constexpr double kOtherRegionBonus = 1.5;
+constexpr double kOtherDomainBonus = 1.5;
 constexpr double kBonusPerRankHeld = 1.25;
 constexpr Duration kRoundTripThatHalvesMerit = 300ms;
 
+// A seat's worth for each factor of e in merit, where sharing a domain with one voter costs 1.
+constexpr double kWorthOfMerit = 0.07;
+// The share of a call that three seats must save from an outage to be worth two seats fewer. Half
+// as much keeps them.
+constexpr double kWorthTwoSeats = 0.06;
+
 using Choice = ShortList<const Applicant*, kMaxSeats>;
-
-double voting_merit(const Applicant& applicant) {
-  return hosting_merit(applicant) * nearness(applicant) * (applicant.seated ? kSeatedBonus : 1);
-}
-
-size_t count_in(const Choice& choice, uint32_t region) {
-  return std::ranges::count_if(
-      choice, [&](const Applicant* chosen) { return chosen->profile.region == region; });
-}
-
-size_t population(std::span<const Applicant> applicants, uint32_t region) {
-  return std::ranges::count_if(
-      applicants, [&](const Applicant& applicant) { return applicant.profile.region == region; });
-}
 
 // A relayed path may run through the very host whose death the voters must agree on.
 bool meets_all(const Choice& choice, const Applicant& applicant) {
@@ -40,47 +33,83 @@ bool meets_all(const Choice& choice, const Applicant& applicant) {
   });
 }
 
-// Members left without a majority, summed over the loss of each region.
-size_t stranded(const Choice& choice, std::span<const Applicant> applicants) {
-  for (const Applicant* chosen : choice) {
-    const uint32_t region = chosen->profile.region;
-    if (2 * count_in(choice, region) > choice.size()) {
-      return applicants.size() - population(applicants, region);
+// The share of members left without a majority, summed over the loss of each domain.
+double stranded(const Choice& choice, std::span<const Applicant> applicants) {
+  size_t sum = 0;
+  for (size_t guess = 0; guess < Domain{}.size(); ++guess) {
+    for (const Applicant* chosen : choice) {
+      const auto beside = [&](const Applicant& other) {
+        return other.domain[guess] == chosen->domain[guess];
+      };
+      const size_t voters =
+          std::ranges::count_if(choice, [&](const Applicant* voter) { return beside(*voter); });
+      if (2 * voters <= choice.size()) continue;
+      sum += applicants.size() - std::ranges::count_if(applicants, beside);
+      break;
     }
   }
-  return 0;
+  return static_cast<double>(sum) / static_cast<double>(Domain{}.size() * applicants.size());
 }
 
-Choice choose(size_t seats, std::span<const Applicant> by_merit) {
-  Choice choice;
-  const auto fill = [&](const auto& acceptable) {
-    for (const Applicant& applicant : by_merit) {
-      if (choice.size() < seats && !choice.contains(&applicant) && acceptable(applicant)) {
-        choice.push_back(&applicant);
-      }
+// In each guess, the domain with the most members, and among equals with the most seats.
+Domain largest_domain(std::span<const Applicant> applicants) {
+  Domain largest{};
+  std::vector<std::pair<uint32_t, size_t>> weights;
+  for (size_t guess = 0; guess < largest.size(); ++guess) {
+    weights.clear();
+    for (const Applicant& applicant : applicants) {
+      const uint32_t label = applicant.domain[guess];
+      auto found = std::ranges::find(weights, label, &std::pair<uint32_t, size_t>::first);
+      if (found == weights.end()) found = weights.insert(found, {label, 0});
+      found->second += kMaxSeats + (applicant.seated ? 1 : 0);
     }
-  };
-  fill([](const Applicant& applicant) { return applicant.required; });
-  fill([&](const Applicant& applicant) {
-    return meets_all(choice, applicant) && count_in(choice, applicant.profile.region) < seats / 2;
-  });
-  if (choice.size() == seats) return choice;
-  // Some region must hold a majority. The largest leaves the fewest outside it, and among equals
-  // the one that has it keeps it.
-  const auto weight = [&](const Applicant& applicant) {
-    const uint32_t region = applicant.profile.region;
-    const auto seated = std::ranges::count_if(by_merit, [&](const Applicant& other) {
-      return other.seated && other.profile.region == region;
-    });
-    return std::pair(population(by_merit, region), seated);
-  };
-  const uint32_t largest = std::ranges::max(by_merit, {}, weight).profile.region;
-  fill([&](const Applicant& applicant) {
-    return meets_all(choice, applicant) && applicant.profile.region == largest;
-  });
-  fill([&](const Applicant& applicant) { return meets_all(choice, applicant); });
-  if (seats == kSmallCouncil) fill([](const Applicant&) { return true; });
+    largest[guess] = std::ranges::max(weights, {}, &std::pair<uint32_t, size_t>::second).first;
+  }
+  return largest;
+}
+
+// Fills one seat after another with whoever shares the least with those chosen. Given a `home`, it
+// first gives that domain a majority.
+Choice choose(size_t seats, std::span<const Applicant> applicants, const Domain* home) {
+  std::vector<double> worth;
+  for (const Applicant& applicant : applicants) {
+    const double merit =
+        hosting_merit(applicant) * nearness(applicant) * (applicant.seated ? kSeatedBonus : 1);
+    worth.push_back(kWorthOfMerit * std::log(merit));
+  }
+  Choice choice;
+  std::vector<double> shared(applicants.size());
+  for (double at_home = 0; choice.size() < seats;) {
+    const bool gathers = home && 2 * at_home < static_cast<double>(seats);
+    const Applicant* best = nullptr;
+    std::tuple best_score(false, false, -HUGE_VAL);
+    for (size_t index = 0; index < applicants.size(); ++index) {
+      const Applicant& one = applicants[index];
+      const std::tuple score(
+          one.required, meets_all(choice, one),
+          worth[index] + (gathers ? together(one.domain, *home) : -shared[index]));
+      if (score <= best_score || choice.contains(&one)) continue;
+      best = &one;
+      best_score = score;
+    }
+    if (!best || !(best->required || meets_all(choice, *best) || seats == kSmallCouncil)) break;
+    choice.push_back(best);
+    if (home) at_home += together(best->domain, *home);
+    for (size_t index = 0; index < applicants.size(); ++index) {
+      shared[index] += together(applicants[index].domain, best->domain);
+    }
+  }
   return choice;
+}
+
+// Where some domain must hold a majority, the largest leaves the fewest outside it.
+Choice choose(size_t seats, std::span<const Applicant> applicants) {
+  const Choice spread = choose(seats, applicants, nullptr);
+  const double cost = stranded(spread, applicants);
+  if (cost == 0) return spread;
+  const Domain home = largest_domain(applicants);
+  const Choice gathered = choose(seats, applicants, &home);
+  return stranded(gathered, applicants) <= cost ? gathered : spread;
 }
 
 }  // namespace
@@ -97,24 +126,26 @@ double nearness(const Applicant& applicant) {
   return 1 / (1 + to_ms(applicant.round_trip) / to_ms(kRoundTripThatHalvesMerit));
 }
 
-MemberList plan_council(std::span<const Applicant> applicants) {
-  std::vector<Applicant> by_merit(applicants.begin(), applicants.end());
-  std::ranges::stable_sort(by_merit, std::greater{}, voting_merit);
-  const Choice small = choose(kSmallCouncil, by_merit);
-  const Choice large = choose(kLargeCouncil, by_merit);
-  const bool take_large =
-      large.size() == kLargeCouncil && stranded(large, by_merit) <= stranded(small, by_merit);
-  const Choice& if_all_were_here = take_large ? large : small;
+MemberList plan_council(std::span<const Applicant> applicants, bool domains_known) {
+  const Choice small = choose(kSmallCouncil, applicants);
+  const Choice large = choose(kLargeCouncil, applicants);
+  const bool is_small = std::ranges::count_if(applicants, &Applicant::seated) <= int{kSmallCouncil};
+  const double saved = stranded(large, applicants) - stranded(small, applicants);
+  const bool stays_small = domains_known ? saved > kWorthTwoSeats / (is_small ? 2 : 1) : is_small;
+  const bool take_large = large.size() == kLargeCouncil && !stays_small;
+  Choice choice = take_large ? large : small;
+  const size_t seats = choice.size();
 
-  std::vector<Applicant> present = by_merit;
-  std::erase_if(present, [](const Applicant& applicant) { return applicant.absent; });
-  MemberList plan;
-  for (const Applicant* chosen : choose(take_large ? kLargeCouncil : kSmallCouncil, present)) {
-    plan.push_back(chosen->id);
+  std::vector<Applicant> present(applicants.begin(), applicants.end());
+  if (std::ranges::any_of(choice, &Applicant::absent)) {
+    std::erase_if(present, [](const Applicant& applicant) { return applicant.absent; });
+    choice = choose(take_large ? kLargeCouncil : kSmallCouncil, present);
   }
+  MemberList plan;
+  for (const Applicant* chosen : choice) plan.push_back(chosen->id);
   for (const bool seated : {true, false}) {
-    for (const Applicant& applicant : by_merit) {
-      if (plan.size() < if_all_were_here.size() && applicant.absent && applicant.seated == seated) {
+    for (const Applicant& applicant : applicants) {
+      if (plan.size() < seats && applicant.absent && applicant.seated == seated) {
         plan.push_back(applicant.id);
       }
     }
@@ -122,12 +153,12 @@ MemberList plan_council(std::span<const Applicant> applicants) {
   return plan;
 }
 
-MemberList rank_succession(std::span<const Applicant> voters, uint32_t host_region,
+MemberList rank_succession(std::span<const Applicant> voters, const Domain& hosts,
                            const MemberList& previous) {
   std::vector<Applicant> ranked(voters.begin(), voters.end());
   std::ranges::stable_sort(ranked, std::greater{}, [&](const Applicant& voter) {
     double merit = hosting_merit(voter) * nearness(voter);
-    if (voter.profile.region != host_region) merit *= kOtherRegionBonus;
+    merit *= std::lerp(kOtherDomainBonus, 1, together(voter.domain, hosts));
     for (const MemberId* held = std::ranges::find(previous, voter.id); held != previous.end();
          ++held) {
       merit *= kBonusPerRankHeld;

@@ -4,6 +4,7 @@
 #include <span>
 
 #include "core/link/transport.h"
+#include "core/log/domain_sampler.h"
 #include "core/log/entry.h"
 
 namespace lanternhall::control {
@@ -12,6 +13,7 @@ namespace lanternhall::control {
 struct Applicant {
   MemberId id = kNobody;
   Profile profile;
+  Domain domain{};
   bool direct = true;
   Duration round_trip{};
   bool seated = false;
@@ -26,13 +28,14 @@ using Preference = std::function<double(MemberId)>;
 // From 1 down to 0, as the round trip grows.
 double nearness(const Applicant& applicant);
 
-// The council to aim for: the one that strands the fewest members when any one region fails, with
+// The council to aim for: the one that strands the fewest members when any one domain fails, with
 // five seats unless three do better. Among equals it prefers good hosts, and those already seated.
 // An absence never makes it smaller: the absent are named where nobody can take their place.
-MemberList plan_council(std::span<const Applicant> applicants);
+// Until the domains are known, its size is kept.
+MemberList plan_council(std::span<const Applicant> applicants, bool domains_known);
 
 // Orders voters by who should host next. `previous` is the order so far, which a small gain keeps.
-MemberList rank_succession(std::span<const Applicant> voters, uint32_t host_region,
+MemberList rank_succession(std::span<const Applicant> voters, const Domain& hosts,
                            const MemberList& previous);
 
 }  // namespace lanternhall::control

@@ -53,6 +53,7 @@ bool Seating::ready_to_vote(const Progress& member) const {
 Applicant Seating::own_application() const {
   return {.id = replica_.id(),
           .profile = replica_.transport.self().profile,
+          .domain = domains_.of(replica_.transport.self()),
           .seated = true,
           .required = true};
 }
@@ -66,6 +67,7 @@ Applicant Seating::application(const Progress& member) const {
                       .absent = !fit(member)};
   if (const Contact* contact = replica_.transport.find(id)) {
     applicant.profile = contact->profile;
+    applicant.domain = domains_.of(*contact);
     applicant.direct = contact->path == Path::kDirect;
     applicant.round_trip = contact->round_trip;
   }
@@ -80,7 +82,7 @@ MemberList Seating::succession() const {
       voters.push_back(application(*voter));
     }
   }
-  return rank_succession(voters, replica_.transport.self().profile.region, replica_.succession);
+  return rank_succession(voters, domains_.of(replica_.transport.self()), replica_.succession);
 }
 
 MemberId Seating::best_successor(const Preference& preference) const {
@@ -116,12 +118,13 @@ void Seating::poll(Alarm& alarm) {
 }
 
 void Seating::review() {
+  domains_.review();
   std::vector<Applicant> applicants{own_application()};
   applicants.reserve(1 + replication_.members().size());
   for (const Progress& member : replication_.members()) {
     if (willing(member)) applicants.push_back(application(member));
   }
-  const MemberList plan = plan_council(applicants);
+  const MemberList plan = plan_council(applicants, domains_.known());
   const bool changing = step_toward(plan);
   for (Progress& member : replication_.members()) {
     const MemberId id = member.run.member;

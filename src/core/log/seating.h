@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "core/log/domains.h"
 #include "core/log/placement.h"
 #include "core/log/replication.h"
 
@@ -15,8 +16,9 @@ inline constexpr Duration kExpireAfter = 30s;
 class Seating {
  public:
   Seating(Replica& replica, Replication& replication)
-      : replica_(replica), replication_(replication) {}
+      : replica_(replica), replication_(replication), domains_(replica) {}
 
+  Domains& domains() { return domains_; }
   // Gives the member a seat and keeps it there. kNobody for none.
   void require(MemberId member);
   void review_now() { next_review_ = kLongAgo; }
@@ -55,6 +57,7 @@ class Seating {
 
   Replica& replica_;
   Replication& replication_;
+  Domains domains_;
   MemberId required_ = kNobody;
   Time next_review_ = kLongAgo;
 };
