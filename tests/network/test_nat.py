@@ -67,16 +67,15 @@ def test_peers_behind_routers_without_a_firewall_all_meet_directly(
     internet: Internet, call: Call
 ) -> None:
     routers = [internet.distance(internet.router(Nat.CONE, firewall=False)) for _ in range(4)]
-    first, *others = [add(call, internet.machine_behind(router)) for router in routers]
-    call.settle()
-    assert_whole(call, call.speak(first))
-    # With nobody left to relay, these two need a path of their own.
+    *leavers, stayer = [add(call, internet.machine_behind(router)) for router in routers[1:]]
+    _, floor = add_speaker(call, internet.machine_behind(routers[0]))
+    assert_whole(call, floor)
+    # With nobody left to relay, the last two need a path of their own.
     call.rendezvous.kill()
-    for peer in first, others[0]:
+    for peer in leavers:
         peer.stop()
-    call.settle()
-    others[1].chat().acked()
-    assert_whole(call, call.speak(others[2]))
+    stayer.chat().acked()
+    assert_whole(call, floor)
 
 
 def test_peers_meet_once_a_router_gives_up_the_port_that_a_punch_made_it_take(
@@ -103,11 +102,12 @@ def test_a_newcomer_finds_a_call_whose_rendezvous_has_moved_with_its_name(
 
 def test_homes_that_share_a_carriers_nat_are_told_so(internet: Internet, call: Call) -> None:
     carrier = internet.router(Nat.CONE)
-    add(call, internet.machine_behind(carrier))
+    homes = [internet.machine_behind(carrier) for _ in range(2)]
+    for each in homes:
+        each.run("ip rule add to 192.168.1.0/24 ipproto udp prohibit")
+    add(call, homes[0])
     call.settle()
-    neighbour = internet.machine_behind(carrier)
-    neighbour.run("ip route add unreachable 192.168.1.2/31")  # the other home's own network
-    why = add(call, neighbour).wait_for("state", state="disconnected")["why"]
+    why = add(call, homes[1]).wait_for("state", state="disconnected")["why"]
     assert "same public address" in why
 
 
