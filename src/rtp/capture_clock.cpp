@@ -21,7 +21,8 @@ void CaptureClock::on_report(Time now, uint32_t ssrc, uint32_t timestamp) {
   reports_.push_back({ssrc, timestamp, now});
 }
 
-Time CaptureClock::captured(Time now, const Packet& packet, uint32_t clock_hz) {
+CaptureClock::Reading CaptureClock::read(Time now, const Packet& packet, uint32_t clock_hz,
+                                         bool use_report) {
   const auto by = [&](const std::optional<Anchor>& anchor) -> std::optional<Time> {
     if (!anchor || anchor->ssrc != packet.ssrc) return std::nullopt;
     const Time time = anchor->time + time_from(anchor->timestamp, packet.timestamp, clock_hz);
@@ -36,7 +37,8 @@ Time CaptureClock::captured(Time now, const Packet& packet, uint32_t clock_hz) {
   const bool window_over = now - anchored_ >= kWindow;
 
   Duration error{};
-  if (reported) {
+  has_report_ = reported.has_value();
+  if (reported && use_report) {
     error = *reported - time;
   } else if (window_over || least_delay_ < Duration{}) {
     error = least_delay_;
@@ -48,7 +50,7 @@ Time CaptureClock::captured(Time now, const Packet& packet, uint32_t clock_hz) {
     anchored_ = now;
     least_delay_ = Duration::max();
   }
-  return time;
+  return {time, corrected && before ? error : Duration{}};
 }
 
 }  // namespace lanternhall::rtp

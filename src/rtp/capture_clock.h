@@ -12,8 +12,15 @@ namespace lanternhall::rtp {
 // own delay is missed.
 class CaptureClock {
  public:
+  struct Reading {
+    Time captured;
+    Duration correction{};  // how much later this is than earlier readings foretold
+  };
+
   void on_report(Time now, uint32_t ssrc, uint32_t timestamp);
-  Time captured(Time now, const Packet& packet, uint32_t clock_hz);
+  Reading read(Time now, const Packet& packet, uint32_t clock_hz, bool use_report);
+  // Whether a report applied to the last packet.
+  bool has_report() const { return has_report_; }
 
  private:
   struct Anchor {
@@ -23,6 +30,7 @@ class CaptureClock {
   };
 
   std::vector<Anchor> reports_;  // the latest of each SSRC
+  bool has_report_ = false;
   std::optional<Anchor> anchor_;
   Duration least_delay_{};  // since the anchor was set
   Time anchored_;

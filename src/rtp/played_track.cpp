@@ -4,6 +4,7 @@ namespace lanternhall::rtp {
 namespace {
 
 constexpr size_t kMostWaiting = 512;
+constexpr Duration kLongestPacket = 200ms;
 
 }  // namespace
 
@@ -18,6 +19,7 @@ void PlayedTrack::take(Time now, const Delivery& delivery,
     waiting_.push_back({now, {datagram.begin(), datagram.end()}});
     return;
   }
+  undecided_until_ = found.undecided ? now + kLongestPacket : kLongAgo;
   play_waiting(found.stream, play);
   const ByteView spliced = splicer_.splice(now, datagram, found.stream);
   const std::optional<Packet> played = parse(spliced);

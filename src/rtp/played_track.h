@@ -19,6 +19,8 @@ class PlayedTrack {
 
   // What the player is to be told of. Its codec may be unknown.
   std::optional<Stream> stream() const { return splicer_.stream(); }
+  // Its first packets have just come, and a few more will tell the codec.
+  bool undecided(Time now) const { return now < undecided_until_; }
   // RTCP for the player. Empty until there is something to play.
   Bytes report(std::string_view canonical_name) const;
 
@@ -35,6 +37,7 @@ class PlayedTrack {
   // Other SSRCs since the main one was last heard. One may prove to be its encoder's next run.
   std::deque<Waiting> waiting_;
   SenderReport report_;
+  Time undecided_until_ = kLongAgo;
   bool timed_ = false;
 };
 

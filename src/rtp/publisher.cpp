@@ -73,9 +73,22 @@ void Publisher::on_rtp(Time now, Input input, ByteView datagram) {
   const bool timed = video || (codec != Codec::kUnknown && codec != Codec::kDtmf);
   const uint32_t hz = clock_hz(codec, video);
   if (!timed) return sink_(media);
-  const Time captured = lane.clock.captured(now, *packet, hz);
   publish(now, lane, media,
-          {packet->ssrc, packet->timestamp, hz, clock_zero_ + captured.time_since_epoch()});
+          {packet->ssrc, packet->timestamp, hz, captured(now, lane, *packet, hz)});
+}
+
+// Only the differences between streams matter, so all must be read the same way. And a jump in
+// sound is worse than one in the picture, so a correction to the audio moves the others instead.
+WallTime Publisher::captured(Time now, Lane& lane, const Packet& packet, uint32_t hz) {
+  const Lane& audio = lanes_[Input{MediaKind::kAudio}.index()];
+  if (&lane == &audio || now - audio.heard >= kIdle) {
+    use_reports_ = std::ranges::all_of(lanes_, [now](const Lane& one) {
+      return now - one.heard >= kIdle || one.clock.has_report();
+    });
+  }
+  const CaptureClock::Reading reading = lane.clock.read(now, packet, hz, use_reports_);
+  if (&lane == &audio) clock_zero_ -= reading.correction;
+  return clock_zero_ + reading.captured.time_since_epoch();
 }
 
 // What is not the main stream's must not break up its frames.

@@ -58,11 +58,13 @@ class Publisher {
   static MediaPacket bystander(Time now, const Lane& lane, MediaPacket labels);
   void label_audio(MediaPacket& media, const Packet& packet, const Inspector::Finding& found);
   void label_video(Lane& lane, MediaPacket& media, const Packet& packet, Codec codec) const;
+  WallTime captured(Time now, Lane& lane, const Packet& packet, uint32_t hz);
   void publish(Time now, Lane& lane, const MediaPacket& media, const TimingNote& note);
   void emit(MediaPacket labels, bool ends_frame, ByteView payload) const;
 
   size_t camera_sizes_ = 1;
   WallTime clock_zero_;
+  bool use_reports_ = false;
   Sink sink_;
   std::vector<Lane> lanes_;
   LevelMeter meter_;

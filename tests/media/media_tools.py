@@ -52,21 +52,38 @@ def _checksums(report: str) -> list[str]:
     return re.findall(r" ([0-9a-f]{32})\n", report)
 
 
-class _Tool:
+class Tool:
     def __init__(self, call: Call, name: str) -> None:
         self._call = call
         self.folder = Path(tempfile.mkdtemp(prefix=f"{name}-", dir=call.folder))
 
-    def _launch(self, command: str) -> None:
+    def launch(self, command: str) -> None:
         with (self.folder / "out").open("wb") as out, (self.folder / "log").open("wb") as log:
             self._process = self._call.network.spawn(shlex.split(command), stdout=out, stderr=log)
+
+    def output(self) -> str:
+        return (self.folder / "out").read_text()
 
     def stop(self) -> None:
         self._process.kill()
         self._process.wait()
 
 
-class Encoder(_Tool):
+def run(call: Call, command: str) -> Tool:
+    tool = Tool(call, "tool")
+    tool.launch(command)
+    return tool
+
+
+def ffmpeg(call: Call, arguments: str) -> Tool:
+    return run(call, f"{_FFMPEG} {arguments}")
+
+
+def rtp_url(peer: Peer, kind: Kind) -> str:
+    return "rtp://%s:%d" % peer.media_input(kind)
+
+
+class Encoder(Tool):
     """Sends a moving picture and a tone into a peer, and records the video that it sent."""
 
     def __init__(
@@ -77,15 +94,16 @@ class Encoder(_Tool):
         codec: str | None,
         keyframe_every: int = FPS,
         volume: float = 0.5,
+        ffmpeg_rtp: str = "",
     ) -> None:
         super().__init__(call, f"{peer}-encoder")
         self._peer = peer
         self._recording = self.folder / "sent"
         if tool == "ffmpeg":
-            self._launch(self._ffmpeg(codec or "", keyframe_every))
+            self.launch(self._ffmpeg(codec or "", keyframe_every, ffmpeg_rtp))
         else:
             video = self._gstreamer_video(codec, keyframe_every) if codec else ""
-            self._launch(f"gst-launch-1.0 -q {self._gstreamer_audio(volume)} {video}")
+            self.launch(f"gst-launch-1.0 -q {self._gstreamer_audio(volume)} {video}")
 
     def frames(self) -> list[str]:
         """The checksum of each frame sent so far, as a decoder that missed nothing shows it."""
@@ -96,11 +114,11 @@ class Encoder(_Tool):
         probe = f"ffprobe -show_entries packet=flags -of csv=p=0 {self._recording}"
         return _output_of(probe).count("K")
 
-    def _ffmpeg(self, codec: str, keyframe_every: int) -> str:
-        audio, video = ("rtp://%s:%d" % self._peer.media_input(kind) for kind in Kind)
+    def _ffmpeg(self, codec: str, keyframe_every: int, rtp_options: str) -> str:
+        audio, video = (rtp_url(self._peer, kind) for kind in Kind)
         return f"""{_FFMPEG} -re -f lavfi -i testsrc2=640x360:{FPS} -re -f lavfi -i sine={TONE_HZ}
             -map 0 -c:v {_FFMPEG_CODECS[codec]} -threads 1 -b:v 900k -g {keyframe_every}
-            -f tee [f=rtp]{video}|[f=nut:flush_packets=1]{self._recording}
+            -f tee [f=rtp{rtp_options}]{video}|[f=nut:flush_packets=1]{self._recording}
             -map 1 -c:a libopus -b:a 32k -f rtp {audio}"""
 
     def _udpsink(self, kind: Kind) -> str:
@@ -124,7 +142,7 @@ class Encoder(_Tool):
             ! filesink location={self._recording} buffer-mode=unbuffered"""
 
 
-class Player(_Tool):
+class Player(Tool):
     """Plays one speaker from the SDP file that a peer wrote, into files."""
 
     def __init__(self, call: Call, peer: Peer, speaker: Peer, tool: str) -> None:
@@ -132,12 +150,12 @@ class Player(_Tool):
         sdp = wait_for_sdp(peer, speaker, "m=audio", "m=video")
         self._sound = self.folder / "sound"
         if tool == "ffmpeg":
-            self._launch(f"""{_FFMPEG} -protocol_whitelist file,udp,rtp -max_delay 400000
+            self.launch(f"""{_FFMPEG} -protocol_whitelist file,udp,rtp -max_delay 400000
                 -analyzeduration 100000 -localaddr 127.0.0.1 -threads 1 -i {sdp}
                 -map 0:v -fps_mode passthrough -flush_packets 1 -f framemd5 -
                 -map 0:a -ac 1 -ar {_SAMPLE_RATE} -flush_packets 1 -f s16le {self._sound}""")
         else:
-            self._launch(f"""gst-launch-1.0 -q filesrc location={sdp} ! sdpdemux latency=400
+            self.launch(f"""gst-launch-1.0 -q filesrc location={sdp} ! sdpdemux latency=400
                 name=call
                 call. ! application/x-rtp,media=video ! decodebin ! checksumsink hash=md5
                 call. ! application/x-rtp,media=audio ! decodebin ! audioconvert ! audioresample
@@ -146,13 +164,16 @@ class Player(_Tool):
 
     def frames(self) -> list[str]:
         """The checksum of each frame decoded so far."""
-        return _checksums((self.folder / "out").read_text())
+        return _checksums(self.output())
 
     def watch(self, count: int) -> list[str]:
         """Waits for that many more frames, and returns all so far."""
         goal = len(self.frames()) + count
         wait_until(lambda: len(self.frames()) >= goal, f"{count} frames in {self.folder}")
         return self.frames()
+
+    def seconds_of_sound(self) -> float:
+        return self._sound.stat().st_size / 2 / _SAMPLE_RATE
 
     def pitch_hz(self) -> int:
         """Of the last second of sound, by counting the times that the wave rises through zero."""

@@ -7,14 +7,17 @@ from pathlib import Path
 
 import pytest
 
-from harness import Call, ImpairedNetwork, wait_until
+from harness import Call, ImpairedNetwork, Kind, wait_until
 from harness.clock import PATIENCE_S
 from tests.media.media_tools import (
-    FPS, NEVER, TONE_HZ, Encoder, Player, add_member, assert_unbroken, gather, wait_for_sdp,
+    FPS, NEVER, TONE_HZ, Encoder, Player, add_member, assert_unbroken, ffmpeg, gather, rtp_url,
+    wait_for_sdp,
 )
 
 # Players' ports are the same in every call, so each test needs a loopback of its own.
 pytestmark = pytest.mark.usefixtures("network")
+
+LONGER_THAN_PLAYERS_WAIT_S = 35  # ffmpeg gives up after 10 s, and GStreamer after 25 to 30
 
 
 def origin_of(sdp: Path) -> list[int]:
@@ -92,6 +95,67 @@ def test_a_running_player_follows_a_restarted_encoder(call: Call, tool: str) -> 
     first.stop()
     second = Encoder(call, bo, "gstreamer", "h264")
     assert_unbroken(player.watch(3 * FPS)[-FPS:], second)
+
+
+@pytest.mark.parametrize("tool", ["ffmpeg", "gstreamer"])
+@pytest.mark.parametrize("sequence", [0, 1500])
+def test_a_restart_may_keep_its_ssrc(call: Call, tool: str, sequence: int) -> None:
+    ada, bo = gather(call, 2)
+    first = Encoder(call, bo, "ffmpeg", "h264", ffmpeg_rtp=":ssrc=5:seq=0")
+    player = Player(call, ada, bo, tool)
+    player.watch(3 * FPS)
+    first.stop()
+    second = Encoder(call, bo, "ffmpeg", "h264", NEVER, ffmpeg_rtp=f":ssrc=5:seq={sequence}")
+    assert_unbroken(player.watch(3 * FPS)[-FPS:], second)
+
+
+def test_both_players_outlast_a_long_mute(call: Call) -> None:
+    ada, bo, cy = gather(call, 3)
+    encoder = Encoder(call, bo, "ffmpeg", "vp8")
+    players = [Player(call, ada, bo, "ffmpeg"), Player(call, cy, bo, "gstreamer")]
+    for player in players:
+        player.watch(FPS)
+    ada.request("mute", target=bo.name).acked()
+    time.sleep(LONGER_THAN_PLAYERS_WAIT_S)
+    heard = [player.seconds_of_sound() for player in players]
+    ada.request("unmute", target=bo.name).acked()
+    for player, before in zip(players, heard):
+        assert_unbroken(player.watch(4 * FPS)[-FPS:], encoder)
+        assert player.seconds_of_sound() > before + 2
+        assert player.pitch_hz() == pytest.approx(TONE_HZ, abs=10)
+
+
+def test_a_second_encoder_on_the_port_leaves_the_first_ones_picture_whole(call: Call) -> None:
+    ada, bo = gather(call, 2)
+    encoder = Encoder(call, bo, "ffmpeg", "h264")
+    player = Player(call, ada, bo, "ffmpeg")
+    player.watch(FPS)
+    ffmpeg(call, f"""-re -f lavfi -i testsrc=160x90:{FPS} -pix_fmt yuv420p -c:v libvpx
+        -deadline realtime -g 10 -f rtp {rtp_url(bo, Kind.VIDEO)}""")
+    assert_unbroken(player.watch(4 * FPS), encoder)
+
+
+@pytest.mark.parametrize("kind, encoder", [
+    (Kind.VIDEO, "mpeg4 -b:v 900k"),
+    (Kind.VIDEO, "libx265 -preset ultrafast -tune zerolatency -g 10"),
+    (Kind.VIDEO, "libvpx-vp9 -deadline realtime -cpu-used 8 -g 10 -strict experimental"),
+    (Kind.VIDEO, "mjpeg -pix_fmt yuvj420p -huffman default -force_duplicated_matrix 1"),
+    (Kind.AUDIO, "aac -muxdelay 0"),
+    (Kind.AUDIO, "pcm_s16be -ar 16000"),
+    (Kind.AUDIO, "libspeex -ar 16000"),
+])
+def test_another_codec_is_carried_and_not_described(call: Call, kind: Kind, encoder: str) -> None:
+    ada = call.add("ada", sdp_dir=call.folder / "sdp")
+    bo = add_member(call, "bo")
+    call.settle()
+    source = "sine" if kind is Kind.AUDIO else "testsrc2=320x180:30"
+    ffmpeg(call, f"-re -f lavfi -i {source} -c {encoder} -f rtp {rtp_url(bo, kind)}")
+    arrived = ada.heard[kind].unknown
+    wait_until(lambda: len(arrived) > 150, "packets")
+    numbers = sorted((int.from_bytes(p[2:4]) - int.from_bytes(arrived[0][2:4])) % 2**16
+                     for p in arrived[:])
+    assert numbers == list(range(len(numbers)))
+    assert "sdp" not in ada.run.latest
 
 
 def test_the_sdp_follows_an_encoder_that_comes_back_with_another_codec(call: Call) -> None:

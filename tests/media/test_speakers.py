@@ -1,9 +1,9 @@
-"""The host's choice among real encoders, by the audio level in their RTP."""
+"""The host's choice among real encoders, by the audio level that they give or that is measured."""
 
 import pytest
 
-from harness import Call, Peer, wait_until
-from tests.media.media_tools import Encoder, gather, wait_for_sdp
+from harness import Call, Kind, Peer, wait_until
+from tests.media.media_tools import Encoder, ffmpeg, gather, rtp_url, wait_for_sdp
 
 # Players' ports are the same in every call, so each test needs a loopback of its own.
 pytestmark = pytest.mark.usefixtures("network")
@@ -35,3 +35,18 @@ def test_a_silent_microphone_is_not_reported_but_one_with_no_level_is(call: Call
     wait_for_sdp(listener, silent, "m=audio", "m=video")
     Encoder(call, unlabelled, "ffmpeg", "vp8")
     wait_for_speakers(listener, [unlabelled])
+
+
+@pytest.mark.parametrize("codec", ["libopus -b:a 32k -vbr off", "pcm_mulaw -ar 8000"])
+def test_a_talker_is_heard_over_a_full_set_of_quiet_rooms(call: Call, codec: str) -> None:
+    """ffmpeg gives no level, and at a constant rate its packets all look alike."""
+    listener, talker, *quiet = gather(call, SEATS + 2)
+
+    def send(peer: Peer, source: str) -> None:
+        ffmpeg(call, f"-re -f lavfi -i {source} -c:a {codec} -f rtp {rtp_url(peer, Kind.AUDIO)}")
+        wait_for_sdp(listener, peer, "m=audio")
+
+    for peer in quiet:
+        send(peer, "anoisesrc=amplitude=0.001")
+    send(talker, "sine")
+    wait_for_speakers(listener, [talker])

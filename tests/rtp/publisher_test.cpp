@@ -141,10 +141,11 @@ TEST_F(Publishing, WithoutReportsTheQuickestPacketsGiveTheTime) {
   for (uint16_t frame = 0; frame < 200; ++frame) {
     now = began + frame * 40ms + (frame == 0 ? 300ms : frame % 3 * 15ms);
     send(kMicrophone, {false, 0, frame, frame * 320U, 1, {}, sound});
-    send(kSmall, {true, 96, frame, frame * 3600U, 2, {}, kVp8Keyframe});
+    if (frame > 50) send(kSmall, {true, 96, frame, frame * 3600U, 2, {}, kVp8Keyframe});
   }
-  const WallTime truth{began.time_since_epoch() + 199 * 40ms};
-  EXPECT_LE(std::chrono::abs(heard.back().captured.value_or(WallTime{}) - truth), 20ms);
+  const WallTime sound_at = heard.end()[-2].captured.value_or(WallTime{});
+  EXPECT_EQ(sound_at, WallTime{began.time_since_epoch() + 300ms + 199 * 40ms}) << "it never jumps";
+  EXPECT_LE(std::chrono::abs(heard.back().captured.value_or(WallTime{}) - sound_at), 20ms);
 }
 
 TEST_F(Publishing, OnlyTheTopTemporalLayerMayBeDroppedAndItLeavesNoGap) {

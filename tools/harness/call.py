@@ -52,7 +52,7 @@ class Rendezvous:
 
 class Call:
     """Keyword options go to the command line: `max_children=2` is `--max-children 2`, True is a
-    flag, and None leaves out one of the harness's own defaults."""
+    flag, a list repeats the option, and None leaves out one of the harness's own defaults."""
 
     def __init__(self, folder: Path, network: Network, program: Path = PROGRAM) -> None:
         self.folder = folder
@@ -222,5 +222,6 @@ def _arguments(options: dict[str, object]) -> list[object]:
     words: list[object] = []
     for name, value in options.items():
         flag = "--" + name.replace("_", "-")
-        words += [] if value is None else [flag] if value is True else [flag, value]
+        for each in value if isinstance(value, list) else [value]:
+            words += [] if each is None else [flag] if each is True else [flag, each]
     return words

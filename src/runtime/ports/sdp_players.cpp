@@ -47,7 +47,8 @@ void SdpPlayers::play(std::string_view speaker, const rtp::Delivery& delivery) {
     if (awaited && loop_.now() - to.reported >= kReportIntervalUntilPlayed) report(to);
     if (to.ports->send(kind, datagram)) loop_.post([this, name] { ask_keyframe_(name); });
   });
-  if (track.stream() != before) describe(key, player);
+  player.outdated = player.outdated || track.stream() != before;
+  describe(key, player);
 }
 
 void SdpPlayers::report(Player& player) {
@@ -61,12 +62,16 @@ void SdpPlayers::report(Player& player) {
 
 void SdpPlayers::report_to_all() {
   for (auto& [key, player] : players_) {
+    describe(key, player);
     if (player.ports) report(player);
   }
   report_timer_.set(loop_.now() + kReportInterval);
 }
 
+// A player reads the file once, so video waits for audio that is about to be recognised.
 void SdpPlayers::describe(const Key& key, Player& player) {
+  if (!player.outdated || player.tracks[index_of(MediaKind::kAudio)].undecided(loop_.now())) return;
+  player.outdated = false;
   const auto on_feedback = [this, name = key.first](const Address&, ByteView datagram) {
     if (!rtp::keyframe_requests(datagram).empty()) ask_keyframe_(name);
   };

@@ -40,6 +40,7 @@ class SdpPlayers {
     std::unique_ptr<PlayerPorts> ports;
     uint64_t descriptions = 0;
     std::string description;  // the latest
+    bool outdated = false;
     Time reported = kLongAgo;
   };
 
