@@ -1,31 +1,29 @@
 #pragma once
 
-#include <optional>
+#include <memory>
 #include <string>
 #include <string_view>
+#include <vector>
 
 namespace lanternhall {
 
-// The line being typed, edited with the usual keys. Readline and libedit write to the terminal
-// themselves, and a terminal that has stopped reading would then stop the peer's media.
+// The line being typed, edited by libedit with the usual keys. libedit gets a terminal of its own
+// that nobody sees, because one that has stopped reading would otherwise stop the peer's media.
 class LineEditor {
  public:
-  // The line, once this key has ended it.
-  std::optional<std::string> on_key(char key);
+  // Throws std::system_error, naming the cause.
+  LineEditor();
+  ~LineEditor();
 
-  std::string_view before_cursor() const { return before_; }
-  std::string_view after_cursor() const { return after_; }
+  // The lines that these keys have ended.
+  std::vector<std::string> on_keys(std::string_view keys);
+
+  std::string before_cursor() const;
+  std::string after_cursor() const;
 
  private:
-  void on_sequence(std::string_view sequence);
-  void move_left(size_t bytes);
-  void move_right(size_t bytes);
-  size_t previous_character() const;
-  size_t next_character() const;
-
-  std::string before_;
-  std::string after_;
-  std::optional<std::string> sequence_;  // what has followed an escape so far
+  class Session;
+  std::unique_ptr<Session> session_;
 };
 
 }  // namespace lanternhall

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <sys/ioctl.h>
+#include <unicode/utf8.h>
 
 #include "runtime/text/text.h"
 
@@ -27,7 +28,7 @@ size_t columns() {
 // No character is wider than its bytes, so this much of the end fits.
 std::string_view tail(std::string_view text, size_t width) {
   if (text.size() > width) text.remove_prefix(text.size() - width);
-  while (!text.empty() && continues_character(text.front())) text.remove_prefix(1);
+  while (!text.empty() && U8_IS_TRAIL(text.front())) text.remove_prefix(1);
   return text;
 }
 
@@ -40,6 +41,7 @@ Screen::Screen(Output& out, LineSplitter::Handler on_line) : out_(out), lines_(s
       tcgetattr(STDIN_FILENO, &mode) != 0) {
     return;
   }
+  editor_.emplace();
   original_mode_ = mode;
 }
 
@@ -66,10 +68,8 @@ void Screen::set_status(std::string_view status) {
 }
 
 void Screen::on_input(std::string_view chunk) {
-  if (!original_mode_) return lines_.feed(chunk);
-  for (const char key : chunk) {
-    if (const auto line = editor_.on_key(key)) lines_.feed(*line + '\n');
-  }
+  if (!editor_) return lines_.feed(chunk);
+  for (const std::string& line : editor_->on_keys(chunk)) lines_.feed(line + '\n');
   redraw("");
 }
 
@@ -80,15 +80,15 @@ void Screen::on_continued() {
 }
 
 void Screen::redraw(std::string_view new_lines) {
-  if (!original_mode_ || !in_foreground_of_terminal()) return out_.write(new_lines);
+  if (!editor_ || !in_foreground_of_terminal()) return out_.write(new_lines);
   if (!footer_shown_) take_keys();
   // Wrapping is off while the footer is drawn, so that it is always two rows. The terminal itself
   // remembers the cursor's place, since only it knows how wide each character is.
   out_.write(fmt::format("{}{}\x1b[?7l\x1b[7m{}\x1b[m\n{}{}{}{}{}\x1b[?7h",
                          std::exchange(footer_shown_, true) ? kEraseFooter : "", new_lines, status_,
                          kPrompt,
-                         printable(tail(editor_.before_cursor(), columns() - kPrompt.size() - 1)),
-                         kSaveCursor, printable(editor_.after_cursor()), kRestoreCursor));
+                         printable(tail(editor_->before_cursor(), columns() - kPrompt.size() - 1)),
+                         kSaveCursor, printable(editor_->after_cursor()), kRestoreCursor));
 }
 
 }  // namespace lanternhall

@@ -31,7 +31,7 @@ class Screen {
   LineSplitter lines_;
   std::optional<termios> original_mode_;  // set only on a terminal
   std::string status_;
-  LineEditor editor_;
+  std::optional<LineEditor> editor_;
   bool footer_shown_ = false;
 };
 

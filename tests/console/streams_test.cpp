@@ -20,10 +20,11 @@ TEST(LineSplitter, AnOverlongLineIsReportedOnceAndTheNextIsRead) {
   EXPECT_THAT(lines, testing::ElementsAre("one", "two", "too long", "last"));
 }
 
-std::optional<std::string> typed(std::string_view keys) {
+// The last line, with the keys arriving a byte at a time.
+std::string typed(std::string_view keys) {
   LineEditor editor;
-  for (const char key : keys) editor.on_key(key);
-  return editor.on_key('\r');
+  for (const char key : keys) editor.on_keys({&key, 1});
+  return editor.on_keys("\r").at(0);
 }
 
 TEST(LineEditor, KeysMoveAndEraseByWholeCharacters) {
@@ -33,6 +34,24 @@ TEST(LineEditor, KeysMoveAndEraseByWholeCharacters) {
                   "ë\x7f"),
             "one ");
   EXPECT_EQ(typed("\x7f\x1b[D\x1b[C\x1b[3~\x1b[1;5Ax\x1by"), "xy");
+}
+
+TEST(LineEditor, TheUpArrowBringsBackEarlierLines) {
+  EXPECT_EQ(typed("één\rtwo\r\x1b[A\x1b[A!"), "één!");
+  EXPECT_EQ(typed("ab cd\x1b[1;5D\x15\x05\x19"), "cdab ");
+  EXPECT_EQ(typed("old\rnew"), "new");
+  EXPECT_EQ(typed("a naïve\x17"), "a ");
+}
+
+TEST(LineEditor, NoControlKeyLeavesAMark) {
+  for (char key = 0; key < ' '; ++key) {
+    EXPECT_EQ(typed(std::string{key, 'x'}), "x") << int{key};
+  }
+}
+
+TEST(LineEditor, APasteMayBeLongAndHoldSeveralLines) {
+  const std::string paste(5000, 'x');
+  EXPECT_THAT(LineEditor().on_keys(paste + "\nb\n"), testing::ElementsAre(paste, "b"));
 }
 
 TEST(Output, AReaderThatFallsTooFarBehindGetsWholeLinesWithNoGap) {

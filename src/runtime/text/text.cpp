@@ -1,12 +1,10 @@
 #include "runtime/text/text.h"
 
 #include <fmt/format.h>
+#include <unicode/utf8.h>
 
-#include <array>
-#include <bit>
 #include <cctype>
 #include <cstdint>
-#include <optional>
 
 namespace lanternhall {
 namespace {
@@ -15,28 +13,17 @@ constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
 constexpr std::string_view kReplacement = "\xef\xbf\xbd";
 constexpr std::string_view kSpaces = " \t\r\n";
 
-struct Character {
-  char32_t code;
-  size_t bytes;
-};
-
-std::optional<Character> first_character(std::string_view text) {
-  static constexpr std::array<char32_t, 5> kLeastCodeOfLength{0, 0, 0x80, 0x800, 0x10000};
-  const auto lead = static_cast<uint8_t>(text.front());
-  const auto bytes = static_cast<size_t>(std::countl_one(lead));
-  if (bytes == 0) return Character{lead, 1};
-  if (bytes == 1 || bytes >= kLeastCodeOfLength.size() || bytes > text.size()) return {};
-  char32_t code = lead & (0x7f >> bytes);
-  for (const char next : text.substr(1, bytes - 1)) {
-    if (!continues_character(next)) return {};
-    code = code << 6 | (next & 0x3f);
-  }
-  const bool surrogate = code >= 0xd800 && code <= 0xdfff;
-  if (code < kLeastCodeOfLength[bytes] || code > 0x10ffff || surrogate) return {};
-  return Character{code, bytes};
+// Takes the first character off the text. Negative if its bytes are not UTF-8.
+UChar32 take_character(std::string_view& text) {
+  const auto* bytes = reinterpret_cast<const uint8_t*>(text.data());
+  size_t taken = 0;
+  UChar32 code = 0;
+  U8_NEXT(bytes, taken, text.size(), code);
+  text.remove_prefix(taken);
+  return code;
 }
 
-bool steers_terminal(char32_t code) {
+bool steers_terminal(UChar32 code) {
   const bool control = code < 0x20 || (code >= 0x7f && code <= 0x9f);
   const bool layout = (code >= 0x2028 && code <= 0x202e) || (code >= 0x2066 && code <= 0x2069);
   return control || layout;
@@ -52,9 +39,7 @@ std::string_view trimmed(std::string_view text) {
 
 bool is_utf8(std::string_view text) {
   while (!text.empty()) {
-    const auto character = first_character(text);
-    if (!character) return false;
-    text.remove_prefix(character->bytes);
+    if (take_character(text) < 0) return false;
   }
   return true;
 }
@@ -62,15 +47,14 @@ bool is_utf8(std::string_view text) {
 std::string printable(std::string_view text) {
   std::string result;
   while (!text.empty()) {
-    const auto character = first_character(text);
-    const size_t bytes = character ? character->bytes : 1;
-    if (kSpaces.find(text.front()) != std::string_view::npos) {
+    const std::string_view rest = text;
+    const UChar32 code = take_character(text);
+    if (kSpaces.find(rest.front()) != std::string_view::npos) {
       result += ' ';
     } else {
-      result +=
-          character && !steers_terminal(character->code) ? text.substr(0, bytes) : kReplacement;
+      result += code < 0 || steers_terminal(code) ? kReplacement
+                                                  : rest.substr(0, rest.size() - text.size());
     }
-    text.remove_prefix(bytes);
   }
   return result;
 }

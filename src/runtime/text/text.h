@@ -9,7 +9,6 @@ namespace lanternhall {
 std::string_view trimmed(std::string_view text);
 
 bool is_utf8(std::string_view text);
-constexpr bool continues_character(char byte) { return (byte & 0xc0) == 0x80; }
 
 // Safe to show on one line of a terminal or log. Each control character, change of writing
 // direction and byte that is not UTF-8 becomes U+FFFD; tabs and line ends become spaces.
