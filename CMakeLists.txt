@@ -18,6 +18,11 @@ include(cmake/parts.cmake)
 
 if(NOT PROJECT_IS_TOP_LEVEL)
   # An application that fetches this project gets the library, and none of the tools' dependencies.
+  if(NOT CMAKE_CXX_FLAGS MATCHES "(^| )-O")
+    # With no build type nothing is optimised, and a relay would take several times the CPU.
+    separate_arguments(release_flags UNIX_COMMAND "${CMAKE_CXX_FLAGS_RELEASE}")
+    add_compile_options("$<$<CONFIG:>:${release_flags}>")
+  endif()
   foreach(part core rtp runtime api)
     add_subdirectory(src/${part})
   endforeach()

@@ -67,7 +67,7 @@ def test_the_debian_package_serves_pkg_config(call: Call, tmp_path: Path) -> Non
     (description,) = tmp_path.glob("root/usr/lib/**/lanternhall.pc")
     flags = run(
         "pkg-config", "--cflags", "--libs", "lanternhall", PKG_CONFIG_PATH=str(description.parent)
-    ).split() + [f"-Wl,-rpath,{description.parents[1]}"]
+    ).split()
     example = tmp_path / "root/usr/share/doc/lanternhall/examples/greeter"
     run("cc", "-std=c99", "-Werror", example / "greeter.c", *flags, "-o", tmp_path / "greeter-c")
     run("c++", "-std=c++20", example / "greeter.cpp", *flags, "-o", tmp_path / "greeter")
@@ -83,4 +83,9 @@ def test_a_git_url_serves_fetch_content(call: Call, tmp_path: Path) -> None:
     run(*git, "init", "--initial-branch=main")
     run(*git, "add", ".")
     run(*git, "commit", "--no-gpg-sign", "--message=The working tree")
-    assert_both_greeters_work(call, build_example(tmp_path, f"LANTERNHALL_GIT={origin.as_uri()}"))
+    built = build_example(tmp_path, f"LANTERNHALL_GIT={origin.as_uri()}")
+    assert_both_greeters_work(call, built)
+
+    commands = run("ninja", "-C", built, "-t", "commands").splitlines()
+    compiled = [command for command in commands if " -c " in command]
+    assert all((" -O3 " in command) == ("lanternhall-src/src" in command) for command in compiled)

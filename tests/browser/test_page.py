@@ -14,6 +14,15 @@ from harness import PROGRAM, Loopback, wait_until
 from tests.browser.page import PEERS, Card, Demo, Page, open_page, web_demo
 
 VOTERS_TO_SURVIVE_THE_HOST = 3
+MOST_PEERS = 24
+ALL_IN_SIGHT_AND_APART = """
+    const frame = document.querySelector("main").getBoundingClientRect();
+    const cards = [...document.querySelectorAll(".peer")].map((c) => c.getBoundingClientRect());
+    const within = (a, b) =>
+        a.left >= b.left && a.right <= b.right && a.top >= b.top && a.bottom <= b.bottom;
+    const overlap = (a, b) =>
+        a !== b && a.left < b.right && b.left < a.right && a.top < b.bottom && b.top < a.bottom;
+    return cards.every((a) => within(a, frame) && !cards.some((b) => overlap(a, b)));"""
 
 
 @pytest.fixture
@@ -74,6 +83,15 @@ def test_it_draws_the_live_tree_and_its_buttons_act_on_the_call(page: Page) -> N
         wait_until(lambda: page.text("#loss") == f"{percent}% loss", f"{percent}% loss")
     wait_until(lambda: repairs(page) > repaired + 500, "lost packets to be repaired")
     page.wait_for_tree(PEERS - 1)
+
+
+def test_the_largest_call_fits_a_small_laptops_screen(page: Page) -> None:
+    page.browser.set_window_size(1366, 768)
+    for size in range(PEERS, MOST_PEERS):
+        page.wait_for_tree(size)
+        page.press("#add-fibre")
+    page.wait_for_tree(MOST_PEERS)
+    wait_until(lambda: bool(page.browser.execute_script(ALL_IN_SIGHT_AND_APART)), "cards to fit")
 
 
 def test_a_visitors_name_and_chat_stay_text(demo: Demo, page: Page, tmp_path: Path) -> None:

@@ -53,9 +53,9 @@ def test_a_late_joiner_sees_and_hears_in_step(call: Call, tool: str, video_delay
 
     def second_flash_and_beeps() -> tuple[float, list[float]] | None:
         time.sleep(1)
-        log = subprocess.run(shlex.split(f"""ffmpeg -nostdin -copyts -i {played}
-            -vf blackdetect=d=1 -af silencedetect=n=-30dB:d=1 -f null -"""),
-            capture_output=True, text=True, check=False).stderr
+        detect = shlex.split(f"""ffmpeg -nostdin -copyts -i {played} -vf blackdetect=d=1
+            -af silencedetect=n=-30dB:d=1 -f null -""")
+        log = subprocess.run(detect, capture_output=True, text=True, check=False).stderr
         # The file's end counts as the end of a dark spell too.
         flashes = [float(at) for at in re.findall(r"black_end:([\d.]+)", log)]
         beeps = [float(at) for at in re.findall(r"silence_end: ([\d.]+)", log)]

@@ -3,7 +3,8 @@
 
 const REFRESH_MS = 150;
 const COLUMN_PX = 150;
-const MIN_ROW_PX = 112;
+const MIN_ROW_PX = 104;
+const MIN_ZOOM = 0.7;
 const HALF_CARD_PX = 40;
 const NOTICEABLE_MS = 150;
 const LONG_MS = 1000;
@@ -36,12 +37,36 @@ function layOut(peers) {
   const hasParent = (peer) => peers.some((other) => other.name === peer.parent);
   for (const peer of peers) if (!hasParent(peer)) place(peer, peer.host ? 0 : 1);
   for (const peer of peers) if (!cells.has(peer.name)) place(peer, 1);
+  return fit(cells, columns);
+}
 
-  const rows = Math.max(2, ...[...cells.values()].map((cell) => cell.row + 1));
+// A tree that is too wide spreads each level evenly instead. A level that is still too wide takes
+// several rows in turn, so that the lines to the lower cards pass between the upper ones.
+function stagger(cells, columns) {
+  const levels = [];
+  for (const cell of cells.values()) (levels[cell.row] ??= []).push(cell);
+  let top = levels[0] ? 0 : 1;
+  for (const level of levels.filter(Boolean)) {
+    const rows = level.length <= columns ? 1 : Math.ceil(level.length / Math.max(1, columns - 1));
+    const spread = Math.min(columns - 1, level.length - 1);
+    const step = spread / Math.max(1, level.length - 1);
+    level.forEach((cell, place) => {
+      cell.column = (columns - 1 - spread) / 2 + place * step;
+      cell.row = top + (place % rows);
+    });
+    top += rows;
+  }
+}
+
+function fit(cells, leaves) {
   const frame = byId("tree").parentElement;
-  const width = Math.max(frame.clientWidth, columns * COLUMN_PX);
-  const height = Math.max(frame.clientHeight, rows * MIN_ROW_PX);
-  Object.assign(byId("tree").style, { width: `${width}px`, height: `${height}px` });
+  const columns = Math.max(1, Math.min(leaves, Math.floor(frame.clientWidth / COLUMN_PX)));
+  if (columns < leaves) stagger(cells, columns);
+  const rows = Math.max(2, ...[...cells.values()].map((cell) => cell.row + 1));
+  const zoom = Math.max(MIN_ZOOM, Math.min(1, frame.clientHeight / (rows * MIN_ROW_PX)));
+  const width = Math.floor(frame.clientWidth / zoom);
+  const height = Math.floor(Math.max(frame.clientHeight / zoom, rows * MIN_ROW_PX));
+  Object.assign(byId("tree").style, { width: `${width}px`, height: `${height}px`, zoom });
   for (const cell of cells.values()) {
     cell.x = ((cell.column + 0.5) * width) / columns;
     cell.y = ((cell.row + 0.5) * height) / rows;
