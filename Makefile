@@ -109,6 +109,7 @@ bench-swarm-scenarios: all
 	$(call benchmark,swarm_scenarios)
 
 bench-agreement: everything
+	$(call need,bench)
 	$(call benchmark,agreement)
 
 bench-etcd: everything build/rivals/usr/bin/etcd

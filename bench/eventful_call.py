@@ -18,7 +18,6 @@ MAX_CHILDREN = 3
 LOSS = 0.1
 WARM_UP_S = 10
 NO_STRIKE = "undisturbed"
-_UDP_IP_HEADER_BYTES = 28
 
 
 def _kill_host(call: Call, floor: Floor) -> Strike:
@@ -70,7 +69,7 @@ def _play(call: Call, network: ImpairedNetwork, outcome: Outcome) -> None:
     time.sleep(WARM_UP_S)
     outcome.calm_gaps_ms = list(call.gaps_ms(floor, call.live(), now() - RECOVERY_LIMIT_S).values())
 
-    began_at, payload_before = now(), _udp_payload_bytes(network)
+    began_at, payload_before = now(), network.traffic().udp_payload_bytes
     for kind, make_strike in STRIKES:
         call.settle()
         gaps = make_strike(call, floor).gaps_ms(call, floor)
@@ -81,14 +80,10 @@ def _play(call: Call, network: ImpairedNetwork, outcome: Outcome) -> None:
 
     traffic = network.traffic()
     outcome.overflows, outcome.worst_lag_ms = traffic.overflows, traffic.worst_lag_ms
-    payload = _udp_payload_bytes(network) - payload_before
+    payload = traffic.udp_payload_bytes - payload_before
     arrivals = [a for peer in call.peers.values() for a in peer.arrivals(floor, since=began_at)]
     outcome.delays_ms = [1000 * arrival.delay_s for arrival in arrivals]
     outcome.wire_ratio = payload / sum(arrival.packet.size for arrival in arrivals)
-
-
-def _udp_payload_bytes(network: ImpairedNetwork) -> int:
-    return sum(flow.size - flow.packets * _UDP_IP_HEADER_BYTES for flow in network.traffic().flows)
 
 
 def strikes(outcomes: list[Outcome], kind: str) -> list[list[float]]:

@@ -32,6 +32,20 @@ queue and always finds room.
 | and round trips that vary by 2 packets' time | 0.16 to 0.66% |
 | by 4 packets' time, as built | 0.12 to 0.56% |
 
+**Slow start.** We first left out HyStart, as a detail that would not matter in flows of 20 s. Beside
+iperf3 on the test network it mattered most, since a gap is the worst moment of the first 6 s. The model
+overflowed the queue where Linux stops as the queue begins to form. Gaps are p50 / p99 in ms, from 300 simulated
+calls and two runs of 12 real ones, on the core of 724afe6.
+
+| | without HyStart | with it | real processes |
+| --- | --- | --- | --- |
+| gap in a download | 145 / 320 | 40 / 81 | 40 / 81, 40 / 96 |
+| gap in an upload | 154 / 401 | 81 / 184 | 101 / 172, 125 / 210 |
+| the upload's share of the link | 0.84 | 0.70 | 0.81, 0.81 |
+
+**The test network uses the simulator's shaper and loss process,** so the comparison tests the peers and
+TCP, and not the queue itself. `tc tbf` would have been independent, but needs a namespace for each home.
+
 **Housemates share a machine** in a swarm, since their queue is one piece of state.
 
 **Addresses.** Every peer used to be in one /16, which told an untold peer that all were in its region.
@@ -41,24 +55,24 @@ They are now scattered by a multiplication that can be undone, so no machine nee
 
 The core of 724afe6 in this model, on seed 901.
 
-`homes.toml`, `--scale 0.05`: 240 calls. There were 119 parent changes a peer-hour and 74 host changes
+`homes.toml`, `--scale 0.05`: 240 calls. There were 116 parent changes a peer-hour and 76 host changes
 a call-hour.
 
 | group | frames on time | audio on time |
 | --- | --- | --- |
-| `small` | 0.873 | 0.993 |
-| `medium` | 0.913 | 0.993 |
-| `large` | 0.922 | 0.998 |
-| `slides` | 0.912 | 0.976 |
-| `backup` | 0.816 | 0.991 |
+| `small` | 0.901 | 0.996 |
+| `medium` | 0.942 | 0.996 |
+| `large` | 0.924 | 0.998 |
+| `slides` | 0.916 | 0.978 |
+| `backup` | 0.900 | 0.994 |
 
 | event | gap p50 / p99, ms | video gap p50 / p99, ms | `bulk_share` |
 | --- | --- | --- | --- |
-| `download` | 95 / 958 | 1,081 / 116,000 | 0.99 |
-| `upload` | 113 / 1,655 | 22,300 / 116,000 | 0.93 |
-| `backup` | 79 / 5,177 | 4,980 / 116,000 | 0.91 |
-| `after-backup` | 55 / 557 | 180 / 116,000 | |
-| `slides` | 86 / 426 | 336 / 28,800 | |
+| `download` | 68 / 532 | 340 / 116,000 | 0.94 |
+| `upload` | 104 / 680 | 8,900 / 116,000 | 0.93 |
+| `backup` | 75 / 2,392 | 279 / 116,000 | 0.87 |
+| `after-backup` | 42 / 3,342 | 164 / 116,000 | |
+| `slides` | 80 / 475 | 332 / 20,400 | |
 
 A video gap of 116 s is the whole run: that member never decoded a frame.
 

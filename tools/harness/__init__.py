@@ -12,12 +12,13 @@
 from .call import Call
 from .clock import now, sleep_until, wait_until
 from .media import Floor, Kind, Profile
-from .network import ImpairedNetwork, Loopback, Network
+from .network import ImpairedNetwork, Link, Loopback, Network
 from .peer import Event, Peer, Request
 from .programs import BUILD, PROGRAM, ROOT
 from .promises import broken_promises
 
 __all__ = [
-    "BUILD", "PROGRAM", "ROOT", "Call", "Event", "Floor", "ImpairedNetwork", "Kind", "Loopback",
-    "Network", "Peer", "Profile", "Request", "broken_promises", "now", "sleep_until", "wait_until",
+    "BUILD", "PROGRAM", "ROOT", "Call", "Event", "Floor", "ImpairedNetwork", "Kind", "Link",
+    "Loopback", "Network", "Peer", "Profile", "Request", "broken_promises", "now", "sleep_until",
+    "wait_until",
 ]

@@ -1,4 +1,4 @@
-"""Where processes run: plain loopback, or a private namespace with loss, delay and partitions."""
+"""Where processes run: plain loopback, or a private namespace with shaped links and faults."""
 
 import errno
 import functools
@@ -61,9 +61,14 @@ class Network:
         self._cleanup.close()
 
     def add_host(self) -> Host:
+        (host,) = self.next_hosts(1)
         self._hosts += 1
-        number = self._hosts
-        return Host(number, f"{self._subnet}.{number}", f"{self._local_subnet}.{number}")
+        return host
+
+    def next_hosts(self, count: int) -> list[Host]:
+        """Those that the next peers will run on."""
+        numbers = range(self._hosts + 1, self._hosts + 1 + count)
+        return [Host(n, f"{self._subnet}.{n}", f"{self._local_subnet}.{n}") for n in numbers]
 
     def open_socket(self, kind: socket.SocketKind = socket.SOCK_DGRAM) -> socket.socket:
         return self._cleanup.enter_context(self._new_socket(kind))
@@ -120,6 +125,20 @@ class Rule:
 
 
 @dataclass(frozen=True)
+class Link:
+    """One direction of an access link. The fields mean what a scenario file's keys do."""
+
+    kbps: float = 0  # 0 is no limit
+    queue_ms: float = 100
+    burst_kb: float = 0
+    mtu: int = 1500
+    loss: float = 0
+    burst: float = 1
+    burst_ms: float = 0
+    lan: bool = True  # hosts that share it reach each other without it
+
+
+@dataclass(frozen=True)
 class Flow:
     """What one host sent to another, lost packets included. `size` counts IP headers."""
 
@@ -132,6 +151,7 @@ class Flow:
 @dataclass(frozen=True)
 class Traffic:
     flows: list[Flow]
+    udp_payload_bytes: int  # of all those flows
     overflows: int  # packets lost because the impairing process fell behind
     worst_lag_ms: float  # how much longer than asked it held a packet
 
@@ -158,9 +178,19 @@ class ImpairedNetwork(Network):
         self._entry = ["nsenter", f"--target={impair.pid}", "-U", "-n", "--preserve-credentials"]
         self._apply([])
 
-    def impair(self, loss: float = 0, delay_ms: float = 0, jitter_ms: float = 0) -> list[Rule]:
+    def impair(
+        self, loss: float = 0, delay_ms: float = 0, jitter_ms: float = 0,
+        sparing: Iterable[Host] = (),
+    ) -> list[Rule]:
         """Adds loss and delay to every packet, in each direction."""
-        return self._apply([Rule([*_EVERY_HOST], [*_EVERY_HOST], loss, delay_ms, jitter_ms)])
+        hosts = sorted({*_EVERY_HOST} - {host.number for host in sparing})
+        return self._apply([Rule(hosts, hosts, loss, delay_ms, jitter_ms)])
+
+    def shape(self, home: Iterable[Host], up: Link = Link(), down: Link = Link()) -> None:
+        """Puts these hosts behind one access link, in place of any that they had."""
+        hosts = [host.number for host in home]
+        for direction, link in ("up", up), ("down", down):
+            self._ask({"do": "link", "hosts": hosts, "direction": direction, **asdict(link)})
 
     def partition(self, side: Iterable[OnHost], one_way: bool = False) -> list[Rule]:
         """Cuts these off from everyone else. With `one_way` they still hear, but are not heard."""

@@ -1,6 +1,7 @@
 find_package(nlohmann_json REQUIRED)
 pkg_check_modules(impair_libraries REQUIRED IMPORTED_TARGET libmnl libnetfilter_queue)
-add_executable(impair main.cpp packet_queue.cpp paths.cpp)
+add_executable(impair links.cpp main.cpp packet_queue.cpp paths.cpp)
+target_include_directories(impair PRIVATE ${PROJECT_SOURCE_DIR}/src)
 target_compile_options(impair PRIVATE ${lanternhall_warnings})
 target_link_libraries(impair PRIVATE PkgConfig::impair_libraries nlohmann_json::nlohmann_json)
 set_target_properties(impair PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})

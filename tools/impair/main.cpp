@@ -1,6 +1,7 @@
-// Delays, drops and counts the packets of a network namespace, for any program, without netem.
-// tools/harness/network.py makes the namespace and drives this program: stdin is a Unix socket that
-// carries one JSON request and one JSON answer a line. The program ends when that socket closes.
+// Shapes, delays, drops and counts the packets of a network namespace, for any program, without
+// netem. tools/harness/network.py makes the namespace and drives this program: stdin is a Unix
+// socket that carries one JSON request and one JSON answer a line. The program ends when that
+// socket closes.
 
 #include <poll.h>
 #include <sys/socket.h>
@@ -12,13 +13,13 @@
 #include <queue>
 
 #include "checked.h"
+#include "links.h"
 #include "packet_queue.h"
 #include "paths.h"
 
 namespace impair {
 namespace {
 
-using Clock = std::chrono::steady_clock;
 using nlohmann::json;
 
 // Small enough that a flood of arrivals does not hold up packets that are due.
@@ -61,11 +62,19 @@ class Network {
   }
 
  private:
-  using Held = std::pair<Clock::time_point, uint32_t>;
+  struct Held {
+    Clock::time_point until;
+    Packet packet;
+    bool is_through = false;  // its destination's downlink
+
+    bool operator>(const Held& other) const {
+      return std::tie(until, packet.id) > std::tie(other.until, other.packet.id);
+    }
+  };
 
   timespec time_to_next_release() const {
     if (held_.empty()) return {};
-    const auto wait = std::max(held_.top().first - Clock::now(), Clock::duration::zero());
+    const auto wait = std::max(held_.top().until - Clock::now(), Clock::duration::zero());
     const auto seconds = std::chrono::floor<std::chrono::seconds>(wait);
     return {seconds.count(), std::chrono::nanoseconds(wait - seconds).count()};
   }
@@ -75,8 +84,10 @@ class Network {
     for (int i = 0; i < kArrivalsPerTurn; ++i) {
       const auto packet = queue_.take();
       if (!packet) return;
-      if (const auto delay = paths_.carry(*packet)) {
-        held_.emplace(now + *delay, packet->id);
+      paths_.count(*packet);
+      const auto sent = links_.carry(Direction::kUp, *packet, now);
+      if (const auto delay = sent ? paths_.carry(*packet) : std::nullopt) {
+        held_.push({*sent + *delay, *packet});
       } else {
         queue_.drop(packet->id);
       }
@@ -85,9 +96,19 @@ class Network {
 
   void release_due() {
     const auto now = Clock::now();
-    for (; !held_.empty() && held_.top().first <= now; held_.pop()) {
-      worst_lag_ = std::max(worst_lag_, now - held_.top().first);
-      queue_.release(held_.top().second);
+    while (!held_.empty() && held_.top().until <= now) {
+      const Held due = held_.top();
+      held_.pop();
+      const auto through =
+          due.is_through ? due.until : links_.carry(Direction::kDown, due.packet, due.until);
+      if (!through) {
+        queue_.drop(due.packet.id);
+      } else if (*through > due.until) {
+        held_.push({*through, due.packet, true});
+      } else {
+        worst_lag_ = std::max(worst_lag_, now - due.until);
+        queue_.release(due.packet.id);
+      }
     }
   }
 
@@ -100,8 +121,12 @@ class Network {
     } else if (request.at("do") == "rules") {
       paths_.set_rules(request.at("rules"));
       answer(json::object());
+    } else if (request.at("do") == "link") {
+      links_.set(request);
+      answer(json::object());
     } else {
       answer({{"flows", paths_.flows()},
+              {"udp_payload_bytes", paths_.udp_payload_bytes()},
               {"overflows", queue_.overflows()},
               {"worst_lag_ms", std::chrono::duration<double, std::milli>(worst_lag_).count()}});
     }
@@ -110,6 +135,7 @@ class Network {
 
   PacketQueue queue_;
   Paths paths_;
+  Links links_;
   std::priority_queue<Held, std::vector<Held>, std::greater<>> held_;
   Clock::duration worst_lag_{};
 };

@@ -63,7 +63,8 @@ std::optional<Packet> PacketQueue::take() {
   const uint32_t id = ntohl(header.packet_id);
   overflows_ += id - last_id_ - 1;
   last_id_ = id;
-  return Packet{id, ntohl(ip.saddr), ntohl(ip.daddr), ntohs(ip.tot_len)};
+  return Packet{id, ntohl(ip.saddr), ntohl(ip.daddr), ntohs(ip.tot_len),
+                ip.protocol == IPPROTO_UDP};
 }
 
 void PacketQueue::release(uint32_t id) { add_verdict(id, NF_ACCEPT); }

@@ -16,6 +16,7 @@ struct Packet {
   uint32_t source = 0;
   uint32_t destination = 0;
   uint32_t bytes = 0;  // IP header included
+  bool is_udp = false;
 };
 
 // One netfilter queue. Only headers cross into user space.

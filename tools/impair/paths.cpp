@@ -1,17 +1,6 @@
 #include "paths.h"
 
 namespace impair {
-namespace {
-
-constexpr size_t kHosts = 256;
-constexpr uint32_t kFirstAddress = 0x7f010000;
-
-size_t host_of(uint32_t address) {
-  const uint32_t offset = address - kFirstAddress;
-  return offset < kHosts ? offset : 0;
-}
-
-}  // namespace
 
 Paths::Paths() : paths_(kHosts * kHosts) {}
 
@@ -32,11 +21,16 @@ void Paths::set_rules(const nlohmann::json& rules) {
   }
 }
 
-std::optional<std::chrono::nanoseconds> Paths::carry(const Packet& packet) {
-  Path& path = paths_[host_of(packet.source) * kHosts + host_of(packet.destination)];
+void Paths::count(const Packet& packet) {
+  constexpr uint32_t kIpAndUdpHeaderBytes = 28;
+  Path& path = path_of(packet);
   ++path.packets;
   path.bytes += packet.bytes;
+  if (packet.is_udp) udp_payload_bytes_ += packet.bytes - kIpAndUdpHeaderBytes;
+}
 
+std::optional<std::chrono::nanoseconds> Paths::carry(const Packet& packet) {
+  const Path& path = path_of(packet);
   std::uniform_real_distribution<double> unit;
   if (unit(random_) >= path.conditions.delivery) return std::nullopt;
   const std::chrono::duration<double, std::milli> delay(path.conditions.delay_ms +

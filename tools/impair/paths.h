@@ -6,21 +6,22 @@
 #include <random>
 #include <vector>
 
-#include "packet_queue.h"
+#include "hosts.h"
 
 namespace impair {
 
 // What happens to packets between each ordered pair of hosts, and how many were sent.
-// A host is the last byte of its address in 127.1.0.0/24. Any other address is host 0.
 class Paths {
  public:
   Paths();
 
   // Each rule has `sources`, `destinations`, `loss`, `delay_ms` and `jitter_ms`. Overlaps add up.
   void set_rules(const nlohmann::json& rules);
-  // Counts the packet and draws its delay, or nothing if it is lost.
+  void count(const Packet& packet);
+  // Draws the packet's delay, or nothing if it is lost.
   std::optional<std::chrono::nanoseconds> carry(const Packet& packet);
   nlohmann::json flows() const;
+  uint64_t udp_payload_bytes() const { return udp_payload_bytes_; }
 
  private:
   struct Conditions {
@@ -34,7 +35,12 @@ class Paths {
     uint64_t bytes = 0;
   };
 
+  Path& path_of(const Packet& packet) {
+    return paths_[host_of(packet.source) * kHosts + host_of(packet.destination)];
+  }
+
   std::vector<Path> paths_;
+  uint64_t udp_payload_bytes_ = 0;
   std::mt19937_64 random_{std::random_device{}()};
 };
 

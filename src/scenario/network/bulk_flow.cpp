@@ -32,12 +32,23 @@ void BulkFlow::on_ack() {
   ++delivered_;
   timeouts_ = 0;
   round_trip_ += (ack.heard - ack.sent - round_trip_) / 8;
+  if (window_ < threshold_) watch_for_queue(ack.heard - ack.sent);
   if (ack.packet > std::max(settled_, recovered_at_)) {
     back_off();
   } else if (ack.packet >= recovered_at_) {
     grow();
   }
   settled_ = ack.packet + 1;
+}
+
+// HyStart, with Linux's constants: slow start ends when a queue forms, and not when it overflows.
+void BulkFlow::watch_for_queue(Duration round_trip) {
+  constexpr int kSamples = 8;
+  constexpr double kLeastWindow = 16;
+  least_round_trip_ = std::min(least_round_trip_, round_trip);
+  const Duration margin = std::clamp<Duration>(least_round_trip_ / 8, 4ms, 16ms);
+  queued_ = round_trip > least_round_trip_ + margin ? queued_ + 1 : 0;
+  if (queued_ >= kSamples && window_ >= kLeastWindow) threshold_ = window_;
 }
 
 void BulkFlow::on_timeout() {

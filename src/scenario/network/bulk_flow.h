@@ -41,6 +41,7 @@ class BulkFlow {
   void on_sent(std::optional<Time> through);
   void on_ack();
   void on_timeout();
+  void watch_for_queue(Duration round_trip);
   void back_off();
   void grow();
 
@@ -53,6 +54,8 @@ class BulkFlow {
   uint64_t recovered_at_ = 0;  // one reduction answers for all losses before this packet
   uint64_t delivered_ = 0;
   Duration round_trip_ = kRoundTrip;
+  Duration least_round_trip_ = Duration::max();
+  int queued_ = 0;    // acknowledgements in a row that were late
   int timeouts_ = 0;  // in a row
 
   // In packets.
