@@ -1,4 +1,6 @@
+find_package(absl REQUIRED)
 find_package(fmt REQUIRED)
 find_package(nlohmann_json REQUIRED)
 find_package(ZLIB REQUIRED)
-lanternhall_library(lanternhall_check lanternhall_core fmt::fmt nlohmann_json::nlohmann_json ZLIB::ZLIB)
+lanternhall_library(lanternhall_check lanternhall_core absl::flat_hash_map absl::flat_hash_set
+                    fmt::fmt nlohmann_json::nlohmann_json ZLIB::ZLIB)

@@ -8,7 +8,9 @@
 #include "check/rules/log_rules.h"
 #include "check/rules/role_rules.h"
 #include "check/rules/slot_rules.h"
+#include "check/rules/source_rules.h"
 #include "check/rules/tree_rules.h"
+#include "check/rules/uplink_rules.h"
 
 namespace lanternhall::check {
 
@@ -75,9 +77,11 @@ class CallObserver::Parts {
   CallState call;
   TreeRules tree{call};
   SlotRules slots{call};
+  UplinkRules uplinks{call, slots};
+  SourceRules sources{call};
   RoleRules roles{call};
   LogRules log{call};
-  LivenessRules liveness{call};
+  LivenessRules liveness{call, log};
   MediaMeter media{call};
   StrikeMeter strikes{call, media};
 };
@@ -91,6 +95,8 @@ void CallObserver::listen(std::function<void(Violation, std::string_view)> liste
   parts_->call.listener = std::move(listener);
 }
 
+void CallObserver::excuse_lost_addresses() { parts_->call.excuses_lost_addresses = true; }
+
 void CallObserver::add_member(Seat seat, const MemberTruth& member) {
   Parts& parts = *parts_;
   while (parts.call.seats() <= seat) {
@@ -98,6 +104,8 @@ void CallObserver::add_member(Seat seat, const MemberTruth& member) {
     parts.call.network.add_seat();
     parts.tree.add_seat();
     parts.slots.add_seat();
+    parts.uplinks.add_seat();
+    parts.sources.add_seat();
     parts.log.add_seat();
     parts.liveness.add_seat();
     parts.media.add_seat();
@@ -127,6 +135,7 @@ void CallObserver::leaving(Time now, Seat seat) {
 void CallObserver::stopped(Time now, Seat seat) {
   Parts& parts = parts_->at(now);
   parts.set(seat, &Member::running, false);
+  parts.sources.end_tenure(seat);
   parts.tree.on_stopped(seat);
   parts.slots.on_stopped(seat);
   parts.roles.on_stopped(seat);
@@ -183,6 +192,7 @@ void CallObserver::requested(Time now, Seat seat, const Request& request) {
 
 void CallObserver::on_trace(Time now, Seat seat, const Trace& step) {
   Parts& parts = parts_->at(now);
+  parts.sources.on_trace(seat, step);
   if (parts.tree.on_trace(seat, step)) parts.strikes.on_parent_changed();
   parts.slots.on_trace(seat, step);
   parts.roles.on_trace(seat, step);
@@ -231,10 +241,36 @@ void CallObserver::on_deliver(Time now, Seat seat, const Delivery& delivery) {
                   call.name_of(stamp->speaker));
   }
   if (stamp->speaker == seat) return;
-  parts.liveness.on_media(seat);
+  parts.sources.on_used(
+      seat,
+      {delivery.packet, stamp->captured, static_cast<uint16_t>(delivery.bytes), stamp->speaker},
+      delivery.during, false);
+  parts.liveness.on_media(seat, stamp->floor);
   if (const auto silence = parts.media.on_deliver(seat, *stamp, delivery.bytes)) {
     parts.strikes.on_silence_ended(seat, *silence);
   }
+}
+
+void CallObserver::overhear(Time now, Seat seat, const LinkEnd& fact) {
+  parts_->at(now).sources.on_link(seat, fact);
+}
+
+void CallObserver::overhear(Time now, Seat seat, const Opened& fact) {
+  parts_->at(now).sources.on_opened(seat, fact);
+}
+
+void CallObserver::overhear(Time now, Seat seat, const Sealed& fact) {
+  Parts& parts = parts_->at(now);
+  const Seat receiver = parts.sources.receiver_of(fact.link);
+  if (receiver == kNoSeat) return;
+  if (parts.log.has_kicked(seat, receiver)) [[unlikely]] {
+    parts.call.violated(Violation::kWrongMedia, seat,
+                        "sent {}'s media to {} after applying its kick",
+                        parts.call.name_of(fact.packet.speaker), parts.call.name_of(receiver));
+  }
+  if (!parts.slots.holds_slot(seat, receiver)) return;
+  parts.sources.on_used(seat, fact.packet, fact.during, true);
+  parts.uplinks.on_forwarded(seat, receiver, fact.packet);
 }
 
 void CallObserver::on_send(Time now, size_t udp_payload_bytes) {
@@ -250,6 +286,8 @@ void CallObserver::tick(Time now) {
   Parts& parts = parts_->at(now);
   parts.call.network.tick(now);
   parts.roles.tick();
+  parts.uplinks.tick();
+  parts.sources.tick();
   parts.review_hosts();
   parts.liveness.tick();
   parts.media.tick();

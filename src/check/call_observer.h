@@ -6,6 +6,7 @@
 #include "check/base/results.h"
 #include "check/base/synthetic.h"
 #include "check/base/truth.h"
+#include "check/base/wiretap.h"
 #include "core/boundary/driver.h"
 
 namespace lanternhall::check {
@@ -21,6 +22,9 @@ class CallObserver {
 
   // Hears each violation as it is counted, with its reason.
   void listen(std::function<void(Violation, std::string_view)> listener);
+  // An orphan whose only paths lead to addresses that it has no way to learn then counts as
+  // excused.
+  void excuse_lost_addresses();
 
   // ---- The truth. Tell it before the peer acts on it.
   // Once for each seat, before anything else names it.
@@ -53,9 +57,10 @@ class CallObserver {
   void on_trace(Time now, Seat seat, const Trace& step);
   void on_event(Time now, Seat seat, const Event& event);
   void on_deliver(Time now, Seat seat, const Delivery& delivery);
-  void on_deliver(Time now, Seat seat, MemberId speaker, const MediaPacket& packet) {
-    on_deliver(now, seat, read_delivery(speaker, packet));
-  }
+  // All that the peer's Wiretap overhears.
+  void overhear(Time now, Seat seat, const LinkEnd& fact);
+  void overhear(Time now, Seat seat, const Opened& fact);
+  void overhear(Time now, Seat seat, const Sealed& fact);
   // Each Driver::send, whatever becomes of the datagram.
   void on_send(Time now, size_t udp_payload_bytes);
   // Each datagram that reaches a peer and was sent as Cargo::kControl, or by a rendezvous.

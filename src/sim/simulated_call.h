@@ -33,6 +33,7 @@ class SimulatedCall final : private scenario::Stage, private Machine::Listener {
   scenario::Director& director() { return director_; }
   const scenario::Cast& cast() const { return director_.cast(); }
   const check::CallObserver& observer() const { return observer_; }
+  check::CallObserver& observer() { return observer_; }
   const Machine& machine(Seat seat) const { return *machines_[seat]; }
   Machine& machine(Seat seat) { return *machines_[seat]; }
   uint64_t datagrams_sent() const { return world_.datagrams_sent; }

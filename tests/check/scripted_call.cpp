@@ -2,8 +2,9 @@
 
 namespace lanternhall::check {
 
-ScriptedCall::ScriptedCall()
+ScriptedCall::ScriptedCall(uint32_t floors)
     : observer({.number = 7,
+                .floors = floors,
                 .fps = kFps,
                 .max_children = 3,
                 .measured_from = kMeasuredFrom,
@@ -72,14 +73,19 @@ void ScriptedCall::apply_chat(Seat seat, uint64_t index, Seat from, const std::s
   observer.on_event(now, seat, Applied{.index = index, .from = name(from), .text = text});
 }
 
-void ScriptedCall::deliver(Seat seat, const Stamp& stamp) {
-  std::array<uint8_t, 100> payload{};
+Delivery ScriptedCall::delivery_of(const Stamp& stamp, size_t bytes) {
+  Bytes payload(bytes);
   write_synthetic(stamp, payload);
-  observer.on_deliver(now, seat, id(stamp.speaker),
-                      {.kind = stamp.kind,
-                       .keyframe = stamp.since_keyframe == 0,
-                       .ends_frame = stamp.part + 1 == stamp.parts,
-                       .payload = payload});
+  return read_delivery(id(stamp.speaker), {.kind = stamp.kind,
+                                           .keyframe = stamp.since_keyframe == 0,
+                                           .ends_frame = stamp.part + 1 == stamp.parts,
+                                           .payload = payload});
+}
+
+void ScriptedCall::deliver(Seat seat, const Stamp& stamp) {
+  const Delivery delivery = delivery_of(stamp);
+  observer.overhear(now, seat, Opened{kUnknownLink, Sighting{delivery.packet, stamp.captured}});
+  observer.on_deliver(now, seat, delivery);
 }
 
 Stamp ScriptedCall::audio_stamp() const {

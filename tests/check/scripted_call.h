@@ -23,9 +23,11 @@ class ScriptedCall : public testing::Test {
   static constexpr uint32_t kFramesPerKeyframe = 50;
   static constexpr uint16_t kParts = 2;
 
+  static constexpr LinkId kUnknownLink = UINT64_MAX;
+
   using Counts = std::map<std::string, uint64_t>;
 
-  ScriptedCall();
+  explicit ScriptedCall(uint32_t floors = 1);
 
   static MemberId id(Seat seat) { return MemberId{100U + seat}; }
   static std::string name(Seat seat) { return fmt::format("p{}", seat); }
@@ -42,6 +44,8 @@ class ScriptedCall : public testing::Test {
   void say(Seat seat, PeerState state) { observer.on_event(now, seat, StateChanged{state}); }
   void request_chat(Seat seat, RequestId request, const std::string& text);
   void apply_chat(Seat seat, uint64_t index, Seat from, const std::string& text);
+  static Delivery delivery_of(const Stamp& stamp, size_t bytes = 100);
+  // Over a link whose sender the checker does not know, and so does not judge.
   void deliver(Seat seat, const Stamp& stamp);
   Stamp audio_stamp() const;
 

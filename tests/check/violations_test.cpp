@@ -292,6 +292,33 @@ TEST_F(Violations, APeerThatWakesNeedsNoRendezvousToFindItsCall) {
   EXPECT_EQ(violations(), (Counts{{"orphaned", 1}}));
 }
 
+TEST_F(Violations, AnOrphanThatCanLearnNoAddressIsExcusedOnlyOnRequestAndOnlySoLong) {
+  observer.set_rendezvous_up(now, false);
+  for (Seat seat = 0; seat < kSeats; ++seat) {
+    observer.set_access(now, seat, {.nat = Nat::kCone, .up_kbps = 10'000, .address = seat == 3});
+  }
+  say(3, PeerState::kDisconnected);
+  starve({3}, 7s);
+  EXPECT_EQ(violations(), (Counts{{"orphaned", 1}}));
+  play(100ms);
+  observer.excuse_lost_addresses();
+  starve({3}, 20s);
+  observer.set_rendezvous_up(now, true);
+  starve({3}, 5s);
+  EXPECT_EQ(violations(), (Counts{{"orphaned", 1}}));
+  EXPECT_THAT(results.excused, testing::ElementsAre(testing::Pair(testing::_, 1)));
+  starve({3}, 2s);
+  EXPECT_EQ(violations(), (Counts{{"orphaned", 2}}));
+}
+
+TEST_F(Violations, AJoinOrALeaveIsLostIfTheLogEndsBeforeIt) {
+  observer.on_event(now, 1, Applied{1, EventKind::kJoin, name(3)});
+  observer.on_event(now, 1, Applied{2, EventKind::kLeave, name(4)});
+  for (Seat seat = 0; seat < kSeats; ++seat) say(seat, PeerState::kDisconnected);
+  finish();
+  EXPECT_EQ(violations(), (Counts{{"acked_lost", 2}}));
+}
+
 class AckedChat : public ScriptedCall {
  protected:
   AckedChat() {
@@ -375,11 +402,11 @@ TEST_F(Violations, WrongMediaForAnyChangedByteLengthOrSpeaker) {
   write_synthetic(audio_stamp(), payload);
   for (uint8_t& byte : payload) {
     byte ^= 1;
-    observer.on_deliver(now, 2, id(0), {.payload = payload});
+    observer.on_deliver(now, 2, read_delivery(id(0), {.payload = payload}));
     byte ^= 1;
   }
-  observer.on_deliver(now, 2, id(0), {.payload = std::span(payload).first(79)});
-  observer.on_deliver(now, 2, id(1), {.payload = payload});
+  observer.on_deliver(now, 2, read_delivery(id(0), {.payload = std::span(payload).first(79)}));
+  observer.on_deliver(now, 2, read_delivery(id(1), {.payload = payload}));
   EXPECT_EQ(violations(), (Counts{{"wrong_media", 82}}));
 }
 

@@ -60,9 +60,12 @@ events = [{{at_s = 1, {}}}]
                                                                   size, events),
                                                       "unhealed.toml");
   const scenario::CallPlan plan(scenario, {});
-  std::map<std::string, uint64_t> endings;
+  check::Results endings;
   return play_call(plan, Telling::kSilent,
-                   [&](SimulatedCall& call) { return demand_convergence(call, plan, endings); })
+                   [&](SimulatedCall& call) {
+                     call.run_out();
+                     return demand_convergence(call, plan, endings);
+                   })
       .faults;
 }
 

@@ -15,6 +15,12 @@ Seat find_seat(const std::vector<Member>& members, const Value& value, Field fie
   return found == members.end() ? kNoSeat : static_cast<Seat>(found - members.begin());
 }
 
+template <class Counts>
+bool has_majority(const std::vector<MemberId>& council, Counts counts) {
+  return council.empty() ||
+         2 * static_cast<size_t>(std::ranges::count_if(council, counts)) > council.size();
+}
+
 }  // namespace
 
 Seat CallState::seat_of(MemberId id) const {
@@ -65,11 +71,14 @@ bool CallState::holds_floor(Seat seat) const {
   return std::ranges::find(holders, seat) != holders.end();
 }
 
+double CallState::audio_feed_kbps() const {
+  return truth.floors * (truth.audio_kbps + kAudioHeadersKbps);
+}
+
 // Room for audio is enough: a peer that could attach without video has no excuse.
 uint32_t CallState::audio_room(Seat parent) const {
-  const double feed_kbps = truth.floors * (truth.audio_kbps + kAudioHeadersKbps);
   return static_cast<uint32_t>(
-      std::min<double>(truth.max_children, members[parent].access.up_kbps / feed_kbps));
+      std::min<double>(truth.max_children, members[parent].access.up_kbps / audio_feed_kbps()));
 }
 
 bool CallState::has_room(Seat parent, Seat child) const {
@@ -88,18 +97,14 @@ bool CallState::fits_one_tree(Seat seat) const {
   return spare >= 0;
 }
 
-bool CallState::reaches_majority(Seat seat, const std::vector<MemberId>& council,
-                                 bool as_electors) const {
-  const auto votes = static_cast<size_t>(std::ranges::count_if(council, [&](MemberId id) {
-    const Seat voter = seat_of(id);
-    return voter != kNoSeat && has_path(seat, voter) && (members[voter].may_vote || !as_electors);
-  }));
-  return council.empty() || 2 * votes > council.size();
-}
-
 bool CallState::can_acknowledge(Seat host) const {
   if (host == kNoSeat || members[host].hosting == 0 || !members[host].awake()) return false;
-  const auto backs = [&](const auto& council) { return reaches_majority(host, council, false); };
+  const auto backs = [&](const std::vector<MemberId>& council) {
+    return has_majority(council, [&](MemberId id) {
+      const Seat voter = seat_of(id);
+      return voter != kNoSeat && has_path(host, voter);
+    });
+  };
   return backs(voters) || std::ranges::any_of(proposed_voters, backs);
 }
 
@@ -108,17 +113,22 @@ bool CallState::has_host(Seat seat) const {
   return can_acknowledge(host) && has_path(seat, host);
 }
 
-bool CallState::could_have_host(Seat seat) const {
-  const auto elects = [&](const auto& council) { return reaches_majority(seat, council, true); };
+bool CallState::could_have_host(Seat seat, Paths paths) const {
+  const auto elects = [&](const std::vector<MemberId>& council) {
+    return has_majority(council, [&](MemberId id) {
+      const Seat voter = seat_of(id);
+      return voter != kNoSeat && members[voter].may_vote && has_path(seat, voter, paths);
+    });
+  };
   return elects(voters) && std::ranges::all_of(proposed_voters, elects);
 }
 
-bool CallState::is_cut_off(Seat seat) const {
-  if (!could_have_host(seat)) return true;
+bool CallState::is_cut_off(Seat seat, Paths paths) const {
+  if (!could_have_host(seat, paths)) return true;
   if (members[seat].hosting != 0) return false;
   bool alone = true;
   for (Seat other = 0; other < seats(); ++other) {
-    if (other == seat || !has_path(seat, other)) continue;
+    if (other == seat || !has_path(seat, other, paths)) continue;
     if (members[other].live() && has_room(other, seat)) return false;
     alone = false;
   }
@@ -140,6 +150,12 @@ void CallState::count(Violation kind, Seat culprit, fmt::string_view reason,
   ++results.violations[index].count;
   if (!std::exchange(exemplified_[index], true)) results.violations[index].keep(example());
   if (listener) listener(kind, example().reason);
+}
+
+void CallState::excuse_orphan(Seat seat) {
+  ++results
+        .excused[members[seat].joined ? "orphaned, with no way to learn the others' addresses"
+                                      : "orphaned, while joining with no way to learn an address"];
 }
 
 void CallState::count_violations_of_lost_peers() {

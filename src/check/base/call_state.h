@@ -57,6 +57,7 @@ class CallState {
   // While changes are under way, nobody can know which of these or `voters` rules.
   std::vector<std::vector<MemberId>> proposed_voters;
   Topology network;
+  bool excuses_lost_addresses = false;
   std::function<void(Violation, std::string_view)> listener;
 
   Seat seats() const { return static_cast<Seat>(members.size()); }
@@ -72,13 +73,15 @@ class CallState {
   bool descends_from(Seat seat, Seat ancestor) const;
   bool is_voter(Seat seat) const;
   bool holds_floor(Seat seat) const;
-  bool is_cut_off(Seat seat) const;
-  bool has_path(Seat from, Seat to) const { return network.has_path(from, to); }
-  bool can_find(Seat from, Seat to) const { return network.can_find(from, to); }
-  // A run that has yet to join knows only the rendezvous.
-  bool finds_call(Seat seat) const {
-    return members[seat].joined || network.reaches_rendezvous(seat);
+  bool is_cut_off(Seat seat, Paths paths = Paths::kTrue) const;
+  bool has_path(Seat from, Seat to, Paths paths = Paths::kTrue) const {
+    return network.has_path(from, to, paths);
   }
+  bool shares_lan(Seat a, Seat b) const {
+    return members[a].access.household != 0 &&
+           members[a].access.household == members[b].access.household;
+  }
+  double audio_feed_kbps() const;
   // Whether all whom the peer reaches have room for each other's audio.
   bool fits_one_tree(Seat seat) const;
 
@@ -86,18 +89,21 @@ class CallState {
   // It names a host that it reaches, and that can acknowledge.
   bool has_host(Seat seat) const;
   // It reaches a majority of every council that may be in force, of voters who may vote.
-  bool could_have_host(Seat seat) const;
+  bool could_have_host(Seat seat, Paths paths = Paths::kTrue) const;
 
   // Counts a violation by `culprit`, unless another machine does. The reason follows its name.
   template <class... Args>
   void violated(Violation kind, Seat culprit, fmt::format_string<Args...> reason, Args&&... args) {
     count(kind, culprit, reason, fmt::make_format_args(args...));
   }
+  // Whether a peer is let off for what it lacks only because it cannot learn an address. One that
+  // has yet to join knows only the rendezvous, and always is.
+  bool needs_addresses(Seat seat) const { return excuses_lost_addresses || !members[seat].joined; }
+  void excuse_orphan(Seat seat);
   void count_violations_of_lost_peers();
 
  private:
   void count(Violation kind, Seat culprit, fmt::string_view reason, fmt::format_args args);
-  bool reaches_majority(Seat seat, const std::vector<MemberId>& council, bool as_electors) const;
   uint32_t audio_room(Seat parent) const;
   bool has_room(Seat parent, Seat child) const;
 

@@ -148,6 +148,7 @@ struct Results {
   uint64_t calls = 0;
   uint64_t peers = 0;
   std::array<ViolationTally, kViolationNames.size()> violations;
+  std::map<std::string, uint64_t> excused;  // how often less was demanded, by reason
 
   uint64_t media_packets = 0;
   uint64_t events_requested = 0;

@@ -110,9 +110,10 @@ size_t find_packets(std::span<uint8_t> text, int seals, std::vector<Sighting>& f
   return text.size() - explained;
 }
 
-Delivery read_delivery(MemberId speaker, const MediaPacket& packet) {
+Delivery read_delivery(MemberId speaker, const MediaPacket& packet, uint64_t during) {
   Delivery delivery{speaker, read_synthetic(packet.payload),
                     static_cast<uint32_t>(packet.payload.size())};
+  delivery.during = during;
   if (!delivery.stamp) return delivery;
   delivery.packet = digest_of(Reader(packet.payload).fixed<Head>());
   const Stamp& stamp = *delivery.stamp;

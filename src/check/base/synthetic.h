@@ -62,8 +62,9 @@ struct Delivery {
   std::optional<Stamp> stamp;  // nothing if the payload or its flags are not as sent
   uint32_t bytes = 0;
   uint64_t packet = 0;  // as in a Sighting
+  uint64_t during = 0;  // Wiretap::handling() at the time
 };
 
-Delivery read_delivery(MemberId speaker, const MediaPacket& packet);
+Delivery read_delivery(MemberId speaker, const MediaPacket& packet, uint64_t during = 0);
 
 }  // namespace lanternhall::check

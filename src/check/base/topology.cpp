@@ -63,7 +63,7 @@ bool Topology::reaches_rendezvous(Seat seat) const {
 void Topology::tick(Time now) {
   if (unknown_.empty()) return;
   for (auto& [pair, since] : unknown_) {
-    since = can_find(pair.first, pair.second) ? std::min(since, now) : kNever;
+    since = has_path(pair.first, pair.second, Paths::kKnown) ? std::min(since, now) : kNever;
   }
   // This joins no parts, so they stay valid.
   std::erase_if(unknown_, [&](const auto& entry) { return entry.second <= now - kTimeToMeet; });

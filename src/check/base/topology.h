@@ -8,8 +8,10 @@
 
 namespace lanternhall::check {
 
-// Who has a two-way path to whom on the true network, direct or relayed, and who could also learn
-// the addresses to use it.
+// kKnown are those of the true paths whose ends could also learn each other's addresses.
+enum class Paths : uint8_t { kTrue, kKnown };
+
+// Who has a two-way path to whom on the true network, direct or relayed.
 class Topology {
  public:
   void add_seat() { sites_.emplace_back(); }
@@ -20,9 +22,10 @@ class Topology {
   void set_rendezvous_up(bool up);
   void tick(Time now);
 
-  bool has_path(Seat from, Seat to) const { return parts().joined[from] == parts().joined[to]; }
-  bool can_find(Seat from, Seat to) const { return parts().found[from] == parts().found[to]; }
-  bool reaches_rendezvous(Seat seat) const;
+  bool has_path(Seat from, Seat to, Paths paths) const {
+    const std::vector<Seat>& part = paths == Paths::kTrue ? parts().joined : parts().found;
+    return part[from] == part[to];
+  }
 
  private:
   struct Site {
@@ -36,6 +39,7 @@ class Topology {
 
   Seat seats() const { return static_cast<Seat>(sites_.size()); }
   const Parts& parts() const;
+  bool reaches_rendezvous(Seat seat) const;
   bool is_direct(Seat a, Seat b) const;
   bool can_write(Seat from, Seat to) const;
   void forget_address_of(Seat seat);

@@ -66,6 +66,7 @@ void add_violations(Json& report, const Results& results) {
   }
   report["violations"] = counts;
   report["examples"] = examples;
+  report["excused"] = results.excused;
 }
 
 Json machines_json(const Run& run) {

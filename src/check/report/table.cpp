@@ -121,6 +121,14 @@ std::string warnings(const Run& run) {
   return lines;
 }
 
+std::string excuses(const Run& run) {
+  std::string lines;
+  for (const auto& [reason, count] : run.results.excused) {
+    lines += fmt::format("Excused {}: {}\n", count, reason);
+  }
+  return lines;
+}
+
 std::string verdict(const Run& run) {
   const Results& results = run.results;
   if (results.violation_count() == 0) {
@@ -148,7 +156,7 @@ std::string verdict(const Run& run) {
 
 std::string report_table(const Run& run) {
   return inert(summary(run) + event_rows(run) + aftermath_rows(run) + "\n" + warnings(run) +
-               verdict(run));
+               excuses(run) + verdict(run));
 }
 
 }  // namespace lanternhall::check

@@ -1,5 +1,7 @@
 #include "check/rules/liveness_rules.h"
 
+#include <utility>
+
 namespace lanternhall::check {
 namespace {
 
@@ -11,6 +13,7 @@ constexpr Duration kRecently = 250ms;
 void LivenessRules::on_live(Seat seat) {
   const Time now = call_.now;
   seats_[seat] = {now, now, now, now};
+  seats_[seat].floors_at.assign(spoke_at_.size(), now);
 }
 
 // A peer that hears no media, as the only speaker does, still gets the root's packets if each edge
@@ -25,18 +28,19 @@ bool LivenessRules::fed_by_root(Seat seat) const {
   return false;
 }
 
-bool LivenessRules::media_is_due(Seat seat) const {
-  for (size_t floor = 0; floor < spoke_at_.size(); ++floor) {
-    const Seat holder = call_.holders[floor];
-    const bool spoke =
-        holder != seat && holder != kNoSeat && call_.now - spoke_at_[floor] <= kRecently;
-    if (spoke && call_.has_path(seat, holder)) return true;
-  }
-  return false;
+// A peer must not deliver a holder whose mute it has applied, though it may lack only the unmute.
+bool LivenessRules::is_owed(Seat seat, uint32_t floor, Paths paths) const {
+  const Seat holder = call_.holders[floor];
+  return holder != seat && holder != kNoSeat && call_.now - spoke_at_[floor] <= kRecently &&
+         call_.has_path(seat, holder, paths) && !log_.has_silenced(seat, holder) &&
+         !call_.is_cut_off(holder, paths);
 }
 
-bool LivenessRules::is_excused(Seat seat) const {
-  return !call_.finds_call(seat) || call_.is_cut_off(seat);
+bool LivenessRules::media_is_due(Seat seat, Paths paths) const {
+  for (uint32_t floor = 0; floor < spoke_at_.size(); ++floor) {
+    if (is_owed(seat, floor, paths)) return true;
+  }
+  return false;
 }
 
 void LivenessRules::on_feed_sent(Seat seat, MemberId child, Generation generation) {
@@ -87,30 +91,60 @@ void LivenessRules::tick() {
     if (!member.local || !member.live()) continue;
     SeatState& state = seats_[seat];
     if (member.parent != kNoSeat || member.reign) state.parent_at = now;
+    judge_floors(seat);
     if (now - std::min(state.media_at, state.parent_at) <= kRecently) continue;
     if (fed_by_root(seat)) note_root(seat);
     if (state.media_at == now) continue;
-    if (is_excused(seat)) state.excused_at = now;
+    if (call_.is_cut_off(seat)) state.excused_at = now;
+    const bool lost = call_.is_cut_off(seat, Paths::kKnown) ||
+                      (fed_by_root(seat) && !media_is_due(seat, Paths::kKnown));
+    if (lost && call_.needs_addresses(seat)) state.lost_at = now;
     judge(seat);
   }
+}
+
+// Hearing one floor is no excuse for missing another.
+void LivenessRules::judge_floors(Seat seat) {
+  SeatState& state = seats_[seat];
+  const Time now = call_.now;
+  for (uint32_t floor = 0; floor < spoke_at_.size(); ++floor) {
+    Time& heard_at = state.floors_at[floor];
+    if (now - heard_at <= kRecently) continue;
+    if (now - state.media_at > kRecently || !is_owed(seat, floor, Paths::kKnown)) {
+      heard_at = now;
+    } else if (now - heard_at > kRecoveryLimit) {
+      heard_at = kNever;
+      call_.violated(Violation::kOrphaned, seat, "hears others, but has not heard {} for 6 s",
+                     call_.name_of(call_.holders[floor]));
+    }
+  }
+}
+
+void LivenessRules::judge_orphan(Seat seat) {
+  const Member& member = call_.members[seat];
+  SeatState& state = seats_[seat];
+  const Time now = call_.now;
+  const Time starved_since = std::max(std::min(state.media_at, state.parent_at), state.excused_at);
+  if (now - starved_since <= kRecoveryLimit || state.orphaned_at > starved_since) return;
+  if (now - state.lost_at <= kRecoveryLimit) {
+    if (std::exchange(state.let_off_at, now) <= starved_since) call_.excuse_orphan(seat);
+    return;
+  }
+  state.orphaned_at = now;
+  call_.violated(Violation::kOrphaned, seat,
+                 "is not cut off, yet has had no {} for 6 s (parent {}, root {}, {}{})",
+                 state.media_at <= state.parent_at ? "media" : "parent",
+                 call_.name_of(member.parent), call_.name_of(call_.root()),
+                 member.joined ? "" : "never attached, ",
+                 member.disconnected ? "says disconnected" : "does not say so");
 }
 
 void LivenessRules::judge(Seat seat) {
   const Member& member = call_.members[seat];
   if (!member.live() || !member.local) return;
+  judge_orphan(seat);
   SeatState& state = seats_[seat];
   const Time now = call_.now;
-
-  const Time starved_since = std::max(std::min(state.media_at, state.parent_at), state.excused_at);
-  if (now - starved_since > kRecoveryLimit && state.orphaned_at <= starved_since) {
-    state.orphaned_at = now;
-    call_.violated(Violation::kOrphaned, seat,
-                   "is not cut off, yet has had no {} for 6 s (parent {}, root {}, {}{})",
-                   state.media_at <= state.parent_at ? "media" : "parent",
-                   call_.name_of(member.parent), call_.name_of(call_.root()),
-                   member.joined ? "" : "never attached, ",
-                   member.disconnected ? "says disconnected" : "does not say so");
-  }
   const Time silent_since = std::max(state.root_heard_at, state.warned_until);
   if (now - silent_since > kRecoveryLimit && !member.disconnected &&
       state.silent_at <= silent_since) {

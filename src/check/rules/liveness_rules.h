@@ -1,13 +1,14 @@
 #pragma once
 
-#include "check/base/call_state.h"
+#include "check/rules/log_rules.h"
 
 namespace lanternhall::check {
 
 // Times each peer's silences, for orphaned and silent_failure. Each long silence counts once.
 class LivenessRules {
  public:
-  explicit LivenessRules(CallState& call) : call_(call), spoke_at_(call.truth.floors, kLongAgo) {}
+  LivenessRules(CallState& call, const LogRules& log)
+      : call_(call), log_(log), spoke_at_(call.truth.floors, kLongAgo) {}
 
   void add_seat() {
     seats_.emplace_back();
@@ -16,11 +17,11 @@ class LivenessRules {
   // A run began, or woke from a pause: time that it was not there is not held against it.
   void on_live(Seat seat);
   void on_published(uint32_t floor) { spoke_at_[floor] = call_.now; }
-  void on_media(Seat seat) {
+  void on_media(Seat seat, uint32_t floor) {
     SeatState& state = seats_[seat];
     if (call_.now - state.media_at > kRecoveryLimit) [[unlikely]]
       judge(seat);
-    state.media_at = state.root_heard_at = call_.now;
+    state.media_at = state.root_heard_at = grown(state.floors_at, floor) = call_.now;
   }
   // A feed may come and go between two ticks.
   void on_feed(Seat seat, Generation generation);
@@ -37,10 +38,13 @@ class LivenessRules {
     Time parent_at;
     Time root_heard_at;
     Time excused_at;
+    Time lost_at = kLongAgo;         // it lacked an address that it needs
     Time newest_sent_at = kLongAgo;  // by a root, of what has come down edge by edge
     Time warned_until = kLongAgo;
     Time silent_at = kLongAgo;
     Time orphaned_at = kLongAgo;
+    Time let_off_at = kLongAgo;
+    std::vector<Time> floors_at;  // when each was last heard, or not owed
   };
 
   // A parent's `newest_sent_at`, as of its last datagram to one child.
@@ -53,10 +57,13 @@ class LivenessRules {
   Time newest_from_parent(Seat seat, Generation generation) const;
   void note_root(Seat seat);
   bool fed_by_root(Seat seat) const;
-  bool media_is_due(Seat seat) const;
-  bool is_excused(Seat seat) const;
+  bool is_owed(Seat seat, uint32_t floor, Paths paths) const;
+  bool media_is_due(Seat seat, Paths paths = Paths::kTrue) const;
+  void judge_floors(Seat seat);
+  void judge_orphan(Seat seat);
 
   CallState& call_;
+  const LogRules& log_;
   std::vector<SeatState> seats_;
   std::vector<std::vector<PassedOn>> passed_on_;  // by parent; it outlasts a run
   std::vector<Time> spoke_at_;                    // on each floor

@@ -88,7 +88,11 @@ void LogRules::check_sequence(Seat seat, uint64_t index) {
 void LogRules::record_first(Seat seat, uint64_t index, const Entry& entry) {
   const Seat author = call_.seat_named(entry.from);
   if (entry.kind == EventKind::kJoin && author != kNoSeat) seats_[author].join_index = index;
-  if (entry.kind == EventKind::kJoin || entry.kind == EventKind::kLeave) return;
+  if (entry.kind == EventKind::kJoin || entry.kind == EventKind::kLeave) {
+    // Nobody is answered for these, so being applied anywhere is their acknowledgement.
+    acked_.try_emplace(index, Pending{entry, call_.now});
+    return;
+  }
   // A machine that was lost may never have told of its peers' last requests.
   if (author != kNoSeat && call_.members[author].lost) return;
   Balance& balance = balances_[entry];
@@ -106,6 +110,10 @@ void LogRules::obey(Seat seat, const Entry& entry) {
   if (entry.kind == EventKind::kMute) silenced |= kMuted;
   if (entry.kind == EventKind::kUnmute) silenced &= ~kMuted;
   if (entry.kind == EventKind::kKick) silenced |= kKicked;
+}
+
+bool LogRules::has_kicked(Seat seat, Seat target) const {
+  return has_silenced(seat, target) && (seats_[seat].silenced[target] & kKicked) != 0;
 }
 
 void LogRules::on_acked(Seat seat, const Acked& acked) {
@@ -138,7 +146,7 @@ void LogRules::on_refused(Seat seat, const Refused& refused) {
 // An event can also be lost off the end of the log, with nothing applied in its place.
 void LogRules::finish() {
   const Seat host = call_.host();
-  if (host == kNoSeat || call_.now - call_.members[host].originated_at > kOnTime) return;
+  if (!call_.can_acknowledge(host)) return;
   const SeatState& state = seats_[host];
   const uint64_t end = state.last_index.value_or(state.highest_index.value_or(0));
   for (auto next = acked_.upper_bound(end); next != acked_.end();) {

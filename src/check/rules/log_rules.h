@@ -30,6 +30,7 @@ class LogRules {
     return !log_.empty() &&
            state.last_index.value_or(state.highest_index.value_or(0)) < log_.rbegin()->first;
   }
+  bool has_kicked(Seat seat, Seat target) const;
   // Whether `seat` has applied a mute or a kick of `speaker` that still stands.
   bool has_silenced(Seat seat, Seat speaker) const {
     const std::vector<uint8_t>& silenced = seats_[seat].silenced;

@@ -102,7 +102,8 @@ void RoleRules::tick() {
   const auto earlier = std::exchange(duels_, {});
   for (const Seat first : roots) {
     for (const Seat second : roots) {
-      if (first >= second || !call_.can_find(first, second) || !call_.fits_one_tree(first))
+      if (first >= second || !call_.has_path(first, second, Paths::kKnown) ||
+          !call_.fits_one_tree(first))
         continue;
       const auto known = earlier.find({first, second});
       Duel& duel = duels_[{first, second}];

@@ -121,6 +121,14 @@ void SlotRules::free_standby(Seat seat, const Edge& edge) {
   std::erase_if(state.grants, [&](const Grant& other) { return other.edge == edge; });
 }
 
+size_t SlotRules::booked_beyond_lan(Seat seat) const {
+  if (call_.members[seat].access.household == 0) return booked(seat);
+  return booked(seat) - std::ranges::count_if(seats_[seat].slots, [&](const Slot& slot) {
+           const Seat child = call_.seat_of(slot.edge.other);
+           return child != kNoSeat && call_.shares_lan(seat, child);
+         });
+}
+
 // A child that also holds a slot here will never need both.
 size_t SlotRules::standing_by(Seat seat, MemberId covered) const {
   const SeatState& state = seats_[seat];

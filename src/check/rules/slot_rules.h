@@ -16,6 +16,15 @@ class SlotRules {
   void on_stopped(Seat seat);
   void on_trace(Seat seat, const Trace& step);
 
+  bool holds_slot(Seat seat, Seat child) const {
+    return std::ranges::any_of(seats_[seat].slots, [&](const Slot& slot) {
+      return slot.edge.other == call_.members[child].id;
+    });
+  }
+  // Its slots, and the standby grants that cover any one parent.
+  size_t booked(Seat seat) const { return seats_[seat].slots.size() + most_standing_by(seat); }
+  size_t booked_beyond_lan(Seat seat) const;
+
  private:
   struct Slot {
     Edge edge;

@@ -27,6 +27,8 @@ Machine::Machine(Seat seat, double drift_ppm, const scenario::CallPlan& plan, Wo
 
 void Machine::start(PeerConfig config) {
   clock_ = {random_.between(kShortestUptime, kLongestUptime), drift_ppm_};
+  check::Wiretap::Listener& eavesdropper = *this;
+  config.suite = &wiretap_.emplace(*config.suite, eavesdropper);
   Driver& driver = *this;
   peer_.emplace(std::move(config), disk_.stored(), driver, clock_.read(world_.now));
   observer_.identify(seat_, peer_->id());
@@ -85,6 +87,7 @@ void Machine::receive(Datagram* datagram) {
   feed([&](Peer& peer, Time local) {
     if (datagram->cargo == Cargo::kControl) observer_.on_control_received(world_.now, seat_);
     peer.handle_datagram(local, datagram->route.source(), datagram->bytes());
+    wiretap_->on_handled();
   });
   world_.pool.release(datagram);
 }
@@ -120,7 +123,8 @@ void Machine::read(const DiskRead& read) {
 
 void Machine::deliver(MemberId speaker, const MediaPacket& packet) {
   if (world_.tap) world_.tap->on_deliver(world_.now, seat_, packet);
-  observer_.on_deliver(world_.now, seat_, speaker, packet);
+  observer_.on_deliver(world_.now, seat_,
+                       check::read_delivery(speaker, packet, wiretap_->handling()));
 }
 
 void Machine::notify(const Event& event) {

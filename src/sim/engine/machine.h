@@ -12,7 +12,7 @@
 namespace lanternhall::sim {
 
 // One member's computer: a clock, a disk, and the production Peer while its process runs.
-class Machine final : private Driver {
+class Machine final : private Driver, private check::Wiretap::Listener {
  public:
   class Listener {
    public:
@@ -53,6 +53,11 @@ class Machine final : private Driver {
   void deliver(MemberId speaker, const MediaPacket& packet) override;
   void notify(const Event& event) override;
   void trace(const Trace& step) override;
+  void overhear(const check::LinkEnd& fact) override {
+    observer_.overhear(world_.now, seat_, fact);
+  }
+  void overhear(const check::Opened& fact) override { observer_.overhear(world_.now, seat_, fact); }
+  void overhear(const check::Sealed& fact) override { observer_.overhear(world_.now, seat_, fact); }
 
   void arm(Time earliest);
   void report_disk_work();
@@ -73,6 +78,7 @@ class Machine final : private Driver {
   std::vector<ModelDisk::Finished> unreported_;
   std::vector<Records> read_;
   std::vector<Datagram*> socket_buffer_;
+  std::optional<check::Wiretap> wiretap_;
   std::optional<Peer> peer_;
 };
 

@@ -33,7 +33,7 @@ std::vector<uint64_t> call_numbers(const scenario::Scenario& scenario) {
 
 }  // namespace
 
-CallOutcome play_call(const scenario::CallPlan& plan, Telling telling, const Epilogue& epilogue) {
+CallOutcome play_call(const scenario::CallPlan& plan, Telling telling, const Conductor& conduct) {
   CallOutcome outcome;
   outcome.results.groups.resize(plan.scenario().groups.size());
   outcome.results.events.resize(plan.scenario().incidents.size());
@@ -46,8 +46,11 @@ CallOutcome play_call(const scenario::CallPlan& plan, Telling telling, const Epi
   if (telling != Telling::kSilent) call.set_tap(&transcript);
 
   call.director().follow_scenario();
-  call.run_out();
-  if (auto fault = epilogue ? epilogue(call) : std::nullopt) outcome.faults = {std::move(*fault)};
+  if (!conduct) {
+    call.run_out();
+  } else if (auto fault = conduct(call)) {
+    outcome.faults = {std::move(*fault)};
+  }
   if (telling != Telling::kSilent) transcript.on_note(call.now(), "ends: " + transcript.tree());
   call.finish();
   outcome.datagrams = call.datagrams_sent();

@@ -9,12 +9,12 @@ namespace lanternhall::sim {
 
 enum class Telling : uint8_t { kSilent, kSteps, kPackets };
 
-// Looks at a call after its measured time, and may run it on. Returns any fault that it finds.
-using Epilogue = std::function<std::optional<std::string>(SimulatedCall& call)>;
+// Runs a call in place of SimulatedCall::run_out. Returns any fault that it finds.
+using Conductor = std::function<std::optional<std::string>(SimulatedCall& call)>;
 
 // Plays one call to its end. Unless it is silent, it prints its transcript.
 CallOutcome play_call(const scenario::CallPlan& plan, Telling telling = Telling::kSilent,
-                      const Epilogue& epilogue = {});
+                      const Conductor& conduct = {});
 
 // All the scenario's calls, with the groups mixed evenly. `command` is how a user would run the
 // file.

@@ -140,16 +140,17 @@ bool waits_for_lost_disk(const scenario::CallPlan& plan) {
 }  // namespace
 
 Flaw demand_convergence(SimulatedCall& call, const scenario::CallPlan& plan,
-                        std::map<std::string, uint64_t>& endings) {
+                        check::Results& endings) {
   Healer healer(call);
   Flaw flaw = heal(call, healer);
   if (!flaw) {
-    ++endings[healer.excused_someone() ? "search.converged_but_for_cut_off" : "search.converged"];
+    ++endings.paths["search.converged"];
+    if (healer.excused_someone()) ++endings.excused["converged but for peers that are cut off"];
   } else if (healer.is_split_by_nats()) {
-    ++endings["search.split_by_nats"];
+    ++endings.excused["no convergence, with no path between its NATs"];
     return std::nullopt;
   } else if (call.observer().host() == kNoSeat && waits_for_lost_disk(plan)) {
-    ++endings["search.host_of_two_lost_its_disk"];
+    ++endings.excused["no convergence, as the host of two lost its disk"];
     return std::nullopt;
   }
   return flaw;

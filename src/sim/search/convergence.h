@@ -1,6 +1,5 @@
 #pragma once
 
-#include <map>
 #include <string>
 
 #include "sim/simulated_call.h"
@@ -14,6 +13,6 @@ inline constexpr Duration kTimeToConverge = 30s;
 // Returns what is still wrong after kTimeToConverge, as "kind: detail", or nothing.
 // `endings` counts how it went, with any reason why less was demanded.
 std::optional<std::string> demand_convergence(SimulatedCall& call, const scenario::CallPlan& plan,
-                                              std::map<std::string, uint64_t>& endings);
+                                              check::Results& endings);
 
 }  // namespace lanternhall::sim

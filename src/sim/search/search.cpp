@@ -13,27 +13,6 @@
 namespace lanternhall::sim {
 namespace {
 
-using scenario::Action;
-using scenario::Incident;
-
-// Members who get new addresses while the rendezvous is out of reach may have a path to each other,
-// and no way to learn it. The checker goes by paths, so it counts them as orphaned.
-bool may_lose_each_other(const scenario::Scenario& drawn) {
-  constexpr double kSecondsToMeet = 1;
-  const auto end_s = [](const Incident& it) { return it.at_s + it.over_s + it.for_s.high; };
-  for (const Incident& roam : drawn.incidents) {
-    for (const Incident& outage : drawn.incidents) {
-      const bool hides_rendezvous =
-          outage.action == Action::kRendezvousDown || outage.action == Action::kPartition;
-      if (roam.action == Action::kRoam && hides_rendezvous &&
-          outage.at_s <= end_s(roam) + kSecondsToMeet && end_s(roam) <= end_s(outage)) {
-        return true;
-      }
-    }
-  }
-  return false;
-}
-
 CallOutcome play_drawn_call(uint64_t seed, uint64_t number, Telling telling) {
   const std::string text = random_scenario(scenario::derive(seed, {number}));
   if (telling != Telling::kSilent) fmt::print("{}\n", text);
@@ -42,13 +21,10 @@ CallOutcome play_drawn_call(uint64_t seed, uint64_t number, Telling telling) {
 
   check::Results extra;
   CallOutcome outcome = play_call(plan, telling, [&](SimulatedCall& call) {
-    return demand_convergence(call, plan, extra.paths);
+    call.observer().excuse_lost_addresses();
+    call.run_out();
+    return demand_convergence(call, plan, extra);
   });
-  auto& orphaned = outcome.results.violations[static_cast<size_t>(check::Violation::kOrphaned)];
-  if (orphaned.count > 0 && may_lose_each_other(drawn)) {
-    orphaned = {};
-    ++extra.paths["search.orphaned_while_roaming_with_no_rendezvous"];
-  }
   outcome.results.merge(extra);
 
   std::vector<check::EventResults> by_position = std::exchange(outcome.results.events, {});

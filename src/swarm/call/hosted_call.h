@@ -42,6 +42,7 @@ class HostedCall final : private scenario::Stage {
   // ---- From its members.
   void send(scenario::Station sender, UdpSocket& socket, const Address& to, ByteView bytes,
             Cargo cargo);
+  void on_link(Seat seat, const check::LinkEnd& end) { announce(seat, end); }
   void on_trace(Seat seat, const Trace& step);
   void on_event(Seat seat, const Event& event);
   void outline(Seat seat, Footprint& footprint) const;

@@ -18,7 +18,7 @@ bool is_testimony(const Fact& fact, size_t events) {
         return NotedEvent<T> || std::is_same_v<T, Started> || std::is_same_v<T, Leaving> ||
                std::is_same_v<T, Stopped> || std::is_same_v<T, Paused> ||
                std::is_same_v<T, check::Access> || std::is_same_v<T, Request> ||
-               std::is_same_v<T, Step>;
+               std::is_same_v<T, Step> || std::is_same_v<T, check::LinkEnd>;
       },
       fact);
 }

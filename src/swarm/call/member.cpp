@@ -35,7 +35,7 @@ Member::Member(HostedCall& call, Seat seat, Facilities& facilities)
             }) {}
 
 void Member::start(PeerConfig config, double drift_ppm) {
-  config.suite = &real_suite();
+  config.suite = &wiretap_;
   config.entropy = random_secret();
   config_ = std::move(config);
   clock_ = {kUptime * (1 + seat_), drift_ppm};
@@ -72,6 +72,7 @@ void Member::receive(sim::Datagram* datagram) {
   feed([&](Peer& peer, Time local) {
     if (datagram->cargo == Cargo::kControl) call_.record(seat_, GotControl{});
     peer.handle_datagram(local, datagram->route.source(), datagram->bytes());
+    wiretap_.on_handled();
   });
   facilities_.pool.release(datagram);
 }
@@ -130,8 +131,14 @@ void Member::read(const DiskRead& read) {
 }
 
 void Member::deliver(MemberId speaker, const MediaPacket& packet) {
-  call_.record(seat_, check::read_delivery(speaker, packet));
+  call_.record(seat_, check::read_delivery(speaker, packet, wiretap_.handling()));
 }
+
+void Member::overhear(const check::LinkEnd& fact) { call_.on_link(seat_, fact); }
+
+void Member::overhear(const check::Opened& fact) { call_.record(seat_, fact); }
+
+void Member::overhear(const check::Sealed& fact) { call_.record(seat_, fact); }
 
 void Member::notify(const Event& event) { call_.on_event(seat_, event); }
 

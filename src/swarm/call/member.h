@@ -1,5 +1,6 @@
 #pragma once
 
+#include "check/base/wiretap.h"
 #include "core/peer.h"
 #include "sim/engine/drifting_clock.h"
 #include "swarm/call/member_disk.h"
@@ -8,7 +9,7 @@ namespace lanternhall::swarm {
 
 // One member that this machine plays: its socket, its disk, its own clock, and the production Peer
 // while it runs.
-class Member final : private Driver {
+class Member final : private Driver, private check::Wiretap::Listener {
  public:
   Member(HostedCall& call, Seat seat, Facilities& facilities);
 
@@ -49,6 +50,9 @@ class Member final : private Driver {
   void deliver(MemberId speaker, const MediaPacket& packet) override;
   void notify(const Event& event) override;
   void trace(const Trace& step) override;
+  void overhear(const check::LinkEnd& fact) override;
+  void overhear(const check::Opened& fact) override;
+  void overhear(const check::Sealed& fact) override;
 
   void arm();
   void wake_by(Time time);
@@ -56,6 +60,7 @@ class Member final : private Driver {
   HostedCall& call_;
   Seat seat_;
   Facilities& facilities_;
+  check::Wiretap wiretap_{real_suite(), *this};
   std::optional<Peer> peer_;
   bool paused_ = false;
   sim::DriftingClock clock_;

@@ -47,7 +47,15 @@ void fields(T& value, auto& code) {
     code(value.captured, value.number, value.since_keyframe, value.part, value.parts, value.speaker,
          value.floor, value.kind);
   } else if constexpr (std::is_same_v<Type, check::Delivery>) {
-    code(value.speaker, value.stamp, value.bytes, value.packet);
+    code(value.speaker, value.stamp, value.bytes, value.packet, value.during);
+  } else if constexpr (std::is_same_v<Type, check::LinkEnd>) {
+    code(value.link, value.sends);
+  } else if constexpr (std::is_same_v<Type, check::Opened>) {
+    code(value.link, value.packet);
+  } else if constexpr (std::is_same_v<Type, check::Sealed>) {
+    code(value.link, value.packet, value.during);
+  } else if constexpr (std::is_same_v<Type, check::Sighting>) {
+    code(value.packet, value.captured, value.bytes, value.speaker, value.floor, value.kind);
   } else if constexpr (std::is_same_v<Type, Tick>) {
     code(value.bytes_sent);
   } else if constexpr (std::is_same_v<Type, Unheard>) {

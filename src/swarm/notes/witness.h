@@ -49,6 +49,9 @@ class NoteReader {
   void show(Seat /*seat*/, const RendezvousUp& fact) { observer.set_rendezvous_up(now_, fact.up); }
   void show(Seat /*seat*/, const check::Stamp& fact) { observer.published(now_, fact); }
   void show(Seat seat, const check::Delivery& fact) { observer.on_deliver(now_, seat, fact); }
+  void show(Seat seat, const check::LinkEnd& fact) { observer.overhear(now_, seat, fact); }
+  void show(Seat seat, const check::Opened& fact) { observer.overhear(now_, seat, fact); }
+  void show(Seat seat, const check::Sealed& fact) { observer.overhear(now_, seat, fact); }
   void show(Seat seat, const GotControl& /*fact*/) { observer.on_control_received(now_, seat); }
 
   Time now_;
@@ -69,8 +72,7 @@ class Witness {
   template <class T>
   void record(Time time, Seat seat, const T& fact) {
     if (roles_) return keep({time, seat, fact});
-    if constexpr (std::is_same_v<T, check::Delivery> || std::is_same_v<T, GotControl> ||
-                  std::is_same_v<T, check::Stamp>) {
+    if constexpr (std::is_constructible_v<decltype(PacketFact::fact), T>) {
       batch_.push_back({time, seat, fact});
     } else {
       read_batch();
@@ -103,7 +105,8 @@ class Witness {
   struct PacketFact {
     Time time;
     Seat seat;
-    std::variant<check::Delivery, GotControl, check::Stamp, Trace> fact;
+    std::variant<check::Delivery, GotControl, check::Stamp, Trace, check::Opened, check::Sealed>
+        fact;
   };
 
   void read_batch();

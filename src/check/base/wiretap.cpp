@@ -1,0 +1,40 @@
+#include "check/base/wiretap.h"
+
+#include <cstring>
+
+namespace lanternhall::check {
+
+LinkId Wiretap::link_of(const TrafficKey& key, bool sends) const {
+  const LinkId link = Reader(key.secret).fixed<uint64_t>() | 1;
+  if (told_.insert(link).second) listener_.overhear(LinkEnd{link, sends});
+  return link;
+}
+
+void Wiretap::seal(TrafficKey& key, uint64_t number, ByteView header, ByteView plain,
+                   std::span<uint8_t> out) const {
+  const std::span<uint8_t> text = out.first(plain.size());
+  if (!plain.empty() && plain.data() != out.data()) {
+    std::memmove(text.data(), plain.data(), plain.size());
+  }
+  found_.clear();
+  const size_t opaque = find_packets(text, 1, found_);
+  if (opaque >= kOpaqueBytes || !found_.empty()) {
+    const LinkId link = link_of(key, true);
+    for (const Sighting& packet : found_) listener_.overhear(Sealed{link, packet, handling_});
+  }
+  suite_.seal(key, number, header, text, out);
+}
+
+bool Wiretap::open(TrafficKey& key, uint64_t number, ByteView header,
+                   std::span<uint8_t> sealed) const {
+  if (!suite_.open(key, number, header, sealed)) return false;
+  found_.clear();
+  const size_t opaque = find_packets(sealed.first(sealed.size() - kTagBytes), -1, found_);
+  if (opaque < kOpaqueBytes && found_.empty()) return true;
+  handling_ = link_of(key, false);
+  if (opaque >= kOpaqueBytes) listener_.overhear(Opened{handling_, std::nullopt});
+  for (const Sighting& packet : found_) listener_.overhear(Opened{handling_, packet});
+  return true;
+}
+
+}  // namespace lanternhall::check

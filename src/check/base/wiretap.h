@@ -1,0 +1,79 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include "check/base/synthetic.h"
+#include "core/crypto/cipher_suite.h"
+
+namespace lanternhall::check {
+
+// One direction of one encrypted link, named after its key. Never 0.
+using LinkId = uint64_t;
+
+// The peer is at one end of the link. Told once, before anything else names the link at that end.
+struct LinkEnd {
+  LinkId link = 0;
+  bool sends = false;
+};
+// A datagram that came over the link held this packet, or else kOpaqueBytes that are no packet's.
+struct Opened {
+  LinkId link = 0;
+  std::optional<Sighting> packet;
+};
+struct Sealed {
+  LinkId link = 0;
+  Sighting packet;
+  LinkId during = 0;  // as in a Delivery
+};
+
+// More than the headers of any packet, so it may be parity or the rest of a split packet.
+inline constexpr size_t kOpaqueBytes = 256;
+
+// A peer's cipher suite, which shows the checker what really came and went, and over which link.
+// Nothing that the peer says about itself has a part in that.
+class Wiretap final : public CipherSuite {
+ public:
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    virtual void overhear(const LinkEnd& fact) = 0;
+    virtual void overhear(const Opened& fact) = 0;
+    virtual void overhear(const Sealed& fact) = 0;
+  };
+
+  Wiretap(const CipherSuite& suite, Listener& listener) : suite_(suite), listener_(listener) {}
+
+  // The link that brought the packets which the peer is handling, or 0.
+  LinkId handling() const { return handling_; }
+  // Call when Peer::handle_datagram has returned.
+  void on_handled() { handling_ = 0; }
+
+  void seal(TrafficKey& key, uint64_t number, ByteView header, ByteView plain,
+            std::span<uint8_t> out) const override;
+  bool open(TrafficKey& key, uint64_t number, ByteView header,
+            std::span<uint8_t> sealed) const override;
+
+  SigningKey signing_key(const Secret& seed) const override { return suite_.signing_key(seed); }
+  Signature sign(const SigningKey& key, ByteView bytes) const override {
+    return suite_.sign(key, bytes);
+  }
+  bool verify(const PublicKey& key, ByteView bytes, const Signature& signature) const override {
+    return suite_.verify(key, bytes, signature);
+  }
+  PublicKey exchange_key(const Secret& mine) const override { return suite_.exchange_key(mine); }
+  std::optional<Secret> agree(const Secret& mine, const PublicKey& theirs) const override {
+    return suite_.agree(mine, theirs);
+  }
+  Secret hash(const Secret& key, ByteView bytes) const override { return suite_.hash(key, bytes); }
+
+ private:
+  LinkId link_of(const TrafficKey& key, bool sends) const;
+
+  const CipherSuite& suite_;
+  Listener& listener_;
+  mutable absl::flat_hash_set<LinkId> told_;
+  mutable std::vector<Sighting> found_;
+  mutable LinkId handling_ = 0;
+};
+
+}  // namespace lanternhall::check

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "check/base/call_state.h"
+#include "check/base/wiretap.h"
+#include "core/boundary/trace.h"
+
+namespace lanternhall::check {
+
+// Traces each packet that a peer delivers or passes down back to a datagram from its parent, for
+// two_parents. Of the trace it takes only who the parent is, and never an admission.
+class SourceRules {
+ public:
+  explicit SourceRules(CallState& call) : call_(call) {}
+
+  void add_seat() { seats_.emplace_back(); }
+  void on_link(Seat seat, const LinkEnd& end);
+  // kNoSeat until the link has carried something.
+  Seat receiver_of(LinkId link) const { return ends_of(link).receiver; }
+  // Call before the step changes the peer's parent or role, and before its run ends.
+  void on_trace(Seat seat, const Trace& step);
+  void end_tenure(Seat seat);
+  void on_opened(Seat seat, const Opened& opened);
+  void on_used(Seat seat, const Sighting& packet, LinkId during, bool forwarded);
+  void tick();
+
+ private:
+  struct Ends {
+    Seat sender = kNoSeat;
+    Seat receiver = kNoSeat;
+  };
+  // What one peer has had from one other.
+  struct Source {
+    Time parent_until = kLongAgo;  // unless it is the parent now
+    Time opaque_at = kLongAgo;
+    bool was_child = false;
+  };
+  struct SeatState {
+    std::vector<Source> sources;
+    Time root_until = kLongAgo;  // unless it is a root now
+  };
+  struct Arrival {
+    Seat seat;
+    Seat from;
+    Time at;
+  };
+  // One packet, at 64 seats.
+  struct Passage {
+    Time captured;
+    uint64_t traced = 0;
+    std::vector<Arrival> from_others;
+  };
+  enum class Origin : uint8_t { kParent, kBelow, kStranger };
+
+  static uint64_t bit_of(Seat seat) { return uint64_t{1} << seat % 64; }
+  Ends ends_of(LinkId link) const;
+  Passage& passage(Seat seat, const Sighting& packet);
+  Source& source(Seat seat, Seat from) { return grown(seats_[seat].sources, from); }
+  Origin origin_of(Seat seat, Seat from, Time arrived, const Sighting& packet);
+  Origin origin_of_rebuilt(Seat seat, const Sighting& packet);
+
+  CallState& call_;
+  std::vector<SeatState> seats_;
+  absl::flat_hash_map<LinkId, Ends> links_;
+  absl::flat_hash_map<uint64_t, Passage> passages_;
+  Time swept_at_;
+};
+
+}  // namespace lanternhall::check

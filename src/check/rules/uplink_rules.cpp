@@ -1,0 +1,65 @@
+#include "check/rules/uplink_rules.h"
+
+#include <utility>
+
+namespace lanternhall::check {
+namespace {
+
+constexpr Duration kLongestExcess = 3s;
+// A full uplink sends each picture in fits and starts.
+constexpr Duration kStillSent = 1s;
+
+}  // namespace
+
+void UplinkRules::on_forwarded(Seat seat, Seat child, const Sighting& packet) {
+  if (packet.kind != MediaKind::kVideo || call_.shares_lan(seat, child)) return;
+  for (Picture& picture : seats_[seat].pictures) {
+    if (picture.child != child || picture.floor != packet.floor) continue;
+    picture.sent_at = call_.now;
+    return;
+  }
+  seats_[seat].pictures.push_back({child, packet.floor, call_.now});
+}
+
+double UplinkRules::own_kbps(Seat seat, Time sent_since) const {
+  const auto pictures = std::ranges::count_if(seats_[seat].pictures, [&](const Picture& picture) {
+    return picture.sent_at >= sent_since && slots_.holds_slot(seat, picture.child);
+  });
+  return slots_.booked_beyond_lan(seat) * call_.audio_feed_kbps() +
+         pictures * call_.truth.video_kbps;
+}
+
+double UplinkRules::shared_kbps(Seat seat, Time sent_since) const {
+  double kbps = own_kbps(seat, sent_since);
+  if (call_.members[seat].access.household == 0) return kbps;
+  for (Seat other = 0; other < call_.seats(); ++other) {
+    if (other != seat && call_.shares_lan(seat, other) && call_.members[other].awake()) {
+      kbps += own_kbps(other, sent_since);
+    }
+  }
+  return kbps;
+}
+
+void UplinkRules::tick() {
+  const Time now = call_.now;
+  for (Seat seat = 0; seat < call_.seats(); ++seat) {
+    const Member& member = call_.members[seat];
+    SeatState& state = seats_[seat];
+    std::erase_if(state.pictures,
+                  [&](const Picture& picture) { return now - picture.sent_at > kStillSent; });
+    // Somebody has to take the first child, whatever its uplink.
+    const bool over = member.local && member.awake() && slots_.booked(seat) > 1 &&
+                      shared_kbps(seat, kLongAgo) > member.access.up_kbps;
+    state.over_since = over ? std::min(state.over_since, now) : kNever;
+    state.counted &= over;
+    if (!over || now - state.over_since <= kLongestExcess || state.counted) continue;
+    const double kbps = shared_kbps(seat, state.over_since + kLongestExcess);
+    if (kbps <= member.access.up_kbps) continue;
+    state.counted = true;
+    call_.violated(Violation::kOverbooked, seat,
+                   "has for 3 s kept {} children, who take {:.0f} kbit/s of a true {}",
+                   slots_.booked(seat), kbps, member.access.up_kbps);
+  }
+}
+
+}  // namespace lanternhall::check

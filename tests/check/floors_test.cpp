@@ -1,0 +1,37 @@
+#include "check/scripted_call.h"
+
+namespace lanternhall::check {
+namespace {
+
+class TwoFloors : public ScriptedCall {
+ protected:
+  TwoFloors() : ScriptedCall(2) { observer.floor_passed(now, 1, 2); }
+
+  void speak_to(const std::set<Seat>& listeners, Duration length) {
+    for (const Time end = now + length; now < end; play(100ms)) {
+      Stamp stamp = audio_stamp();
+      stamp.speaker = 2;
+      stamp.floor = 1;
+      observer.published(now, stamp);
+      for (const Seat seat : listeners) deliver(seat, stamp);
+    }
+  }
+};
+
+TEST_F(TwoFloors, HearingOneIsNoExcuseForMissingTheOther) {
+  speak_to({0, 1, 3}, 5s);
+  speak_to({0, 1, 3, 4}, 2s);
+  EXPECT_EQ(violations(), Counts{});
+  speak_to({0, 1, 3}, 15s);
+  EXPECT_EQ(violations(), (Counts{{"orphaned", 1}}));
+}
+
+TEST_F(TwoFloors, OneWhoseHolderIsOutOfReachIsNotOwed) {
+  isolate(2);
+  say(2, PeerState::kDisconnected);
+  speak_to({}, 10s);
+  EXPECT_EQ(violations(), Counts{});
+}
+
+}  // namespace
+}  // namespace lanternhall::check

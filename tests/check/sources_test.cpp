@@ -1,0 +1,185 @@
+#include "check/scripted_call.h"
+
+namespace lanternhall::check {
+namespace {
+
+using enum TraceKind;
+
+// What datagrams really carry, with no admission in the trace.
+class Sources : public ScriptedCall {
+ protected:
+  Sources() {
+    for (Seat from = 0; from < kSeats; ++from) {
+      for (Seat to = 0; to < kSeats; ++to) {
+        observer.overhear(now, from, LinkEnd{link(from, to), true});
+        observer.overhear(now, to, LinkEnd{link(from, to), false});
+      }
+    }
+  }
+
+  static LinkId link(Seat from, Seat to) { return 1 + from * kSeats + to; }
+
+  // A large video packet that nobody has had yet.
+  void capture(Seat by = 0) {
+    delivery = delivery_of(
+        {.captured = now, .number = ++frames, .speaker = by, .kind = MediaKind::kVideo}, 1000);
+    packet = {delivery.packet, now, 1000, by, 0, MediaKind::kVideo};
+  }
+  void bring(Seat from, Seat to) { observer.overhear(now, to, Opened{link(from, to), packet}); }
+  void bring_parity(Seat from, Seat to) { observer.overhear(now, to, Opened{link(from, to)}); }
+  void hand_over(Seat seat, Seat while_reading) {
+    delivery.during = link(while_reading, seat);
+    observer.on_deliver(now, seat, delivery);
+  }
+  void send(Seat from, Seat to) { observer.overhear(now, from, Sealed{link(from, to), packet}); }
+
+  // p2 sends video to these for so long.
+  void feed(std::vector<Seat> children, Duration length) {
+    for (const Time end = now + length; now < end; play(100ms)) {
+      capture();
+      bring(0, 2);
+      for (const Seat child : children) send(2, child);
+    }
+  }
+
+  uint32_t frames = 10'000;
+  Delivery delivery;
+  Sighting packet;
+};
+
+TEST_F(Sources, ADeliveryMustHaveComeFromTheParent) {
+  capture();
+  bring(2, 3);
+  bring(1, 3);
+  hand_over(3, 1);
+  EXPECT_EQ(violations(), Counts{});
+  hand_over(4, 1);
+  EXPECT_EQ(violations(), (Counts{{"two_parents", 1}}));
+}
+
+TEST_F(Sources, WhatTheOldParentSentCountsOnlyUntilTheSwap) {
+  capture();
+  bring(1, 3);
+  for (const Seat child : {3, 4}) attach(child, 2, 2);
+  hand_over(3, 2);
+  EXPECT_EQ(violations(), Counts{});
+  bring_parity(2, 4);
+  bring(1, 4);
+  hand_over(4, 1);
+  EXPECT_EQ(violations(), (Counts{{"two_parents", 1}}));
+}
+
+TEST_F(Sources, WhatAStandbySentCountsOnlyAfterTheSwap) {
+  capture();
+  for (const Seat child : {3, 4}) bring(2, child);
+  play(20ms);
+  attach(3, 2, 2);
+  hand_over(3, 2);
+  EXPECT_EQ(violations(), Counts{});
+  hand_over(4, 1);
+  EXPECT_EQ(violations(), (Counts{{"two_parents", 1}}));
+}
+
+TEST_F(Sources, ARebuiltPacketNeedsTheParentsParity) {
+  capture();
+  bring_parity(1, 3);
+  hand_over(3, 1);
+  EXPECT_EQ(violations(), Counts{});
+  bring_parity(2, 4);
+  hand_over(4, 2);
+  EXPECT_EQ(violations(), (Counts{{"two_parents", 1}}));
+}
+
+TEST_F(Sources, AnUploadIsPassedOnAtOnceButPlayedOnlyOnTheParentsWord) {
+  trace(1, kSlotGranted, 4, 1, 3);
+  capture(3);
+  bring(3, 1);
+  send(1, 0);
+  send(1, 4);
+  bring(1, 0);
+  hand_over(0, 1);
+  play(20ms);
+  hand_over(1, 0);
+  EXPECT_EQ(violations(), Counts{});
+  capture(3);
+  bring(3, 1);
+  hand_over(1, 3);
+  EXPECT_EQ(violations(), (Counts{{"two_parents", 1}}));
+}
+
+TEST_F(Sources, AForwardedPacketMustHaveComeFromTheParentToo) {
+  trace(1, kSlotGranted, 3, 1, 3);
+  capture();
+  bring(2, 1);
+  send(1, 3);
+  EXPECT_EQ(violations(), (Counts{{"two_parents", 1}}));
+}
+
+TEST_F(Sources, NothingMayBeSentToAMemberOnceItsKickIsApplied) {
+  observer.requested(now, 1, {1, RequestKind::kKick, name(3)});
+  observer.on_event(now, 2, Applied{1, EventKind::kKick, name(1), name(3)});
+  capture();
+  send(1, 3);
+  send(2, 4);
+  EXPECT_EQ(violations(), Counts{});
+  send(2, 3);
+  EXPECT_EQ(violations(), (Counts{{"wrong_media", 1}}));
+}
+
+TEST_F(Sources, AParentHasThreeSecondsToShedWhatItsTrueUplinkCannotCarry) {
+  for (const Seat child : {3, 4}) trace(2, kSlotGranted, child, 2, 3);
+  feed({3, 4}, 5s);
+  observer.set_access(now, 2, {.up_kbps = 1500});
+  feed({3, 4}, 3s);
+  feed({3}, 5s);
+  EXPECT_EQ(violations(), Counts{});
+  feed({3, 4}, 3500ms);
+  EXPECT_EQ(violations(), (Counts{{"overbooked", 1}}));
+}
+
+TEST_F(Sources, SlotsWithoutVideoMustFitTheTrueUplinkToo) {
+  observer.set_access(now, 2, {.up_kbps = 100});
+  for (const Seat child : {3, 4}) trace(2, kSlotGranted, child, 2, 3);
+  play(5s);
+  EXPECT_EQ(violations(), Counts{});
+  trace(2, kSlotGranted, 1, 2, 3);
+  play(3500ms);
+  EXPECT_EQ(violations(), (Counts{{"overbooked", 1}}));
+}
+
+class Overheard final : public Wiretap::Listener {
+ public:
+  void overhear(const LinkEnd& /*fact*/) override {}
+  void overhear(const Opened& fact) override { ++(fact.packet ? opened : opaque); }
+  void overhear(const Sealed& /*fact*/) override { ++sealed; }
+
+  int sealed = 0;
+  int opened = 0;
+  int opaque = 0;
+};
+
+TEST(Wiretap, SeesAPacketAtBothEndsAndNotInsideASecondSeal) {
+  for (const CipherSuite* suite : {&cheap_suite(), &real_suite()}) {
+    Overheard heard;
+    const Wiretap wiretap(*suite, heard);
+    TrafficKey sending{Secret{1}};
+    TrafficKey receiving{Secret{1}};
+    Bytes bytes(7 + 100 + 2 * kTagBytes);
+    const std::span inner = std::span(bytes).first(bytes.size() - kTagBytes);
+    const std::span payload = inner.subspan(7, 100);
+    write_synthetic({.number = 5}, payload);
+
+    wiretap.seal(sending, 1, {}, inner.first(107), inner);
+    wiretap.seal(sending, 2, {}, inner, bytes);
+    EXPECT_EQ(heard.sealed, 1);
+    ASSERT_TRUE(wiretap.open(receiving, 2, {}, bytes));
+    EXPECT_EQ(heard.opened, 0);
+    ASSERT_TRUE(wiretap.open(receiving, 1, {}, inner));
+    EXPECT_EQ(heard.opened, 1);
+    EXPECT_EQ(heard.opaque, 0);
+    EXPECT_TRUE(read_synthetic(payload));
+  }
+}
+
+}  // namespace
+}  // namespace lanternhall::check
