@@ -123,6 +123,59 @@ TEST_F(Membership, AModeratorWhoCrashesIsSucceededOnceItIsDropped) {
   EXPECT_THAT(moderators(), ElementsAre(testing::Ne("m0")));
 }
 
+TEST_F(Membership, AKickKeepsStrangersOutUntilTheyHaveTheNewInvite) {
+  ASSERT_TRUE(carried_out(call[0], RequestKind::kKick, "m6"));
+  const std::optional<Secret> code = call[3].told.invites.at(0).code;
+  EXPECT_THAT(refusal_of("again"), HasSubstr("invite was replaced"));
+  Node& stranger = call[7];
+  EXPECT_THAT(stranger.told.events, testing::IsEmpty());
+  EXPECT_TRUE(call[3].log().shuts_out(stranger.id()));
+
+  stranger.invite_code = code;
+  stranger.start();
+  ASSERT_TRUE(call.converges());
+  ASSERT_TRUE(carried_out(call[0], RequestKind::kKick, "again"));
+  EXPECT_THAT(stranger.told.invites, testing::IsEmpty());
+  Node& third = call.add();
+  third.invite_code = code;
+  third.start();
+  call.run_for(2s);
+  EXPECT_THAT(third.told.join_refusal, HasSubstr("invite was replaced"));
+}
+
+TEST_F(Membership, KicksLockOutNobodyWhoWasAway) {
+  call[4].kill();
+  call[4].disk = {};
+  leave(call[3]);
+  call.run_for(40s);
+  ASSERT_TRUE(carried_out(call[0], RequestKind::kKick, "m6"));
+  ASSERT_TRUE(carried_out(call[0], RequestKind::kKick, "m2"));
+
+  for (Node* node : {&call[3], &call[4]}) {
+    node->start();
+    EXPECT_TRUE(carried_out(*node, RequestKind::kChat));
+    EXPECT_EQ(node->told.invites.back().code, call[0].told.invites.back().code);
+  }
+}
+
+TEST_F(Membership, AKickWhoseHostDiesAtAnyMomentNeverLeavesTheOldInviteWorking) {
+  for (Duration lives = 0ms; lives <= 200ms; lives += 10ms) {
+    Call trial;
+    trial.gather(7);
+    trial[0].request(RequestKind::kPromote, "m5");
+    trial.run_for(1s);
+    const RequestId kick = trial[5].request(RequestKind::kKick, "m6");
+    trial.run_for(lives);
+    trial[0].kill();
+    ASSERT_TRUE(trial.run_until([&] { return trial[5].acked(kick); }, 10s));
+    const Node& stranger = trial.add();
+    trial.run_for(3s);
+
+    EXPECT_THAT(stranger.told.join_refusal, HasSubstr("invite was replaced"));
+    EXPECT_TRUE(trial[3].told.invites.back().code);
+  }
+}
+
 TEST_F(Membership, AVoterObeysAModeratorsOrderBeforeItIsKnownToBeCommitted) {
   const Node& voter = call.heir();
   call.lose([](const Datagram& sent) { return sent.as<control::AppendReply>().has_value(); });

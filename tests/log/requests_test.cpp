@@ -113,9 +113,9 @@ TEST_F(Requests, AKickedVoterLosesItsSeatAndHearsNoMore) {
   EXPECT_THAT(kicked.told.invites, IsEmpty());
   EXPECT_FALSE(seat_of(call[0].stored().council(), kicked.id()));
   EXPECT_THAT(call[6].told.banned, ElementsAre(kicked.id()));
-  ASSERT_EQ(call[6].told.invites.size(), 1U);
-  EXPECT_EQ(call[6].told.invites[0].call_secret, call[0].told.invites.at(0).call_secret);
-  EXPECT_NE(call[6].told.invites[0].call_secret, Secret{});
+  ASSERT_EQ(call[6].told.invites.size(), 2U);
+  EXPECT_EQ(call[6].told.invites[1].call_secret, call[0].told.invites.at(1).call_secret);
+  EXPECT_NE(call[6].told.invites[1].call_secret, Secret{});
 }
 
 TEST_F(Requests, AKickedHostHandsOverFirst) {

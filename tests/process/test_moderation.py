@@ -55,6 +55,39 @@ def test_a_kicked_member_gets_and_sends_nothing_even_after_a_restart(call: Call)
     meeting.assert_whole()
 
 
+def test_a_kick_keeps_the_person_out_and_nobody_else(call: Call) -> None:
+    meeting = Meeting(call, size=6)
+    moderator = meeting.moderator
+    away, kicked = [peer for peer in meeting.peers if peer not in (moderator, meeting.speaker)][:2]
+    away.kill()
+    moderator.request("kick", target=kicked.name).acked()
+    new_invite = moderator.wait_for("invite")["invite"]
+
+    disguised = call.add("disguised")
+    assert disguised.run.process.wait(10) == 1
+    disguised.run.stopped_at = kicked.run.stopped_at = disguised.run.started_at
+    assert "invite was replaced" in disguised.log.read_text()
+    assert not disguised.events("applied") and not disguised.arrivals(meeting.floor)
+
+    call.restart(away)
+    assert away.wait_for("invite")["invite"] == new_invite
+    call.invite = new_invite
+    call.wait_for_media(meeting.floor, [away, call.add("guest")])
+
+
+def test_someone_succeeds_the_last_moderator(call: Call) -> None:
+    creator, *rest = call.gather(3)
+    muted = rest[0]
+    creator.request("mute", target=muted.name).acked()
+    creator.stop()
+    creator.run.process.wait()
+    muted.wait_for("moderators", names=[rest[1].name])
+    rest[1].request("unmute", target=muted.name).acked()
+
+    call.restart(creator)
+    creator.request("mute", target=muted.name).acked()
+
+
 def test_hosting_gives_no_right_to_mute_or_kick(call: Call) -> None:
     meeting = Meeting(call, size=4)
     host = meeting.bystander()

@@ -44,7 +44,12 @@ bool Admission::on_submit(const Contact& from, const Submit& submit) {
     if (!request || !is_request(request->kind) || request->author != run) return false;
     if (request->number != next) continue;
     if (!door_.has_room() || !clear_the_way(*request) || !charge(from.id, body.size())) break;
-    replication_.append(body);
+    if (request->kind == EntryKind::kKick &&
+        replica_.ledger.judge(*request) == Verdict::kAccepted) {
+      door_.append_kick(body);
+    } else {
+      replication_.append(body);
+    }
     if (request->kind == EntryKind::kChat) deputies_.on_chat(body.size());
     ++next;
   }

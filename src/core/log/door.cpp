@@ -37,6 +37,7 @@ void Door::on_knock(const Contact& from, const Knock& knock) {
             look_alike(entry.name, join.name));
   };
   if (replica_.any_uncommitted(bears_on_it)) return;
+  if (!account && replica_.ledger.invite_code() == kDoorShut) return;
   const Verdict verdict = judge(join, knock);
   // A join is judged again where it is applied, so it need not wait for the ledger to catch up.
   if (verdict == Verdict::kAccepted && has_room()) return replication_.append(join);
@@ -51,8 +52,7 @@ Verdict Door::judge(const Entry& join, const Knock& knock) const {
   const Ledger& ledger = replica_.ledger;
   const std::optional<Secret>& code = ledger.invite_code();
   if (code && !ledger.account(join.author.member) &&
-      (*code == kDoorShut ||
-       knock.pass != pass_for(*replica_.context.config.suite, *code, join.key))) {
+      knock.pass != pass_for(*replica_.context.config.suite, *code, join.key)) {
     return Verdict::kOldInvite;
   }
   const Verdict verdict = ledger.judge(join);

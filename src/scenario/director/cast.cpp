@@ -68,6 +68,7 @@ void Cast::start(Seat seat) {
   }
   PeerConfig config = plan_.config(seat, actor.plan, actor.runs++);
   config.wall_clock = agenda_.now().time_since_epoch();
+  config.invite_code = actor.invite_code = invite_code_;
   config.rendezvous = Network::rendezvous_addresses();
   config.local_addresses = {network_.socket_address(seat)};
   actor.presence = Presence::kRunning;
@@ -219,10 +220,12 @@ void Cast::on_event(Time now, Seat seat, const Event& event) {
   if (std::holds_alternative<Acked>(event) || std::holds_alternative<Refused>(event)) {
     --actors_[seat].unanswered;
   }
-  if (std::holds_alternative<JoinRefused>(event)) {
-    actors_[seat].turned_away = true;
-    stop_later(seat, now);
+  if (const auto* invite = std::get_if<InviteReplaced>(&event);
+      invite != nullptr && actors_[seat].last_applied >= invite_index_) {
+    invite_index_ = actors_[seat].last_applied;
+    invite_code_ = invite->code;
   }
+  if (std::holds_alternative<JoinRefused>(event)) on_turned_away(seat, now);
   if (const auto* changed = std::get_if<StateChanged>(&event)) {
     ++revision_;
     actors_[seat].has_connected |= changed->state == PeerState::kConnected;
@@ -231,6 +234,17 @@ void Cast::on_event(Time now, Seat seat, const Event& event) {
       stop_later(seat, now);
     }
   }
+}
+
+// A newcomer whose invite a kick has just replaced asks for the new one, as it is told to.
+void Cast::on_turned_away(Seat seat, Time now) {
+  constexpr Duration kAskingTime = 1s;
+  Actor& actor = actors_[seat];
+  if (actor.last_applied == 0 && actor.invite_code != invite_code_) {
+    return in_this_run(seat, now, [=, this] { kill(seat, DiskFate::kIntact, kAskingTime); });
+  }
+  actor.turned_away = true;
+  stop_later(seat, now);
 }
 
 // An order counts from the moment that any peer applies it.

@@ -24,6 +24,7 @@ struct Actor {
   RequestId last_request = 0;
   check::Access access;
   // Of its present run.
+  std::optional<Secret> invite_code;
   bool has_connected = false;
   bool turned_away = false;
   bool moved_asleep = false;  // it is told of its new network when it wakes
@@ -79,6 +80,7 @@ class Cast {
   void trouble_began(Seat seat, TroubleId id, std::string_view what, Duration length);
   // Also of its housemates, whose uplink is the same.
   void report_access(Seat seat);
+  void on_turned_away(Seat seat, Time now);
   void on_applied(const Applied& applied);
   // The task is dropped if the member restarts first.
   void in_this_run(Seat seat, Time when, std::function<void()> task);
@@ -91,6 +93,8 @@ class Cast {
   Households households_;
   std::deque<Actor> actors_;
   uint64_t newest_applied_ = 0;
+  std::optional<Secret> invite_code_;  // the newest that any member has announced
+  uint64_t invite_index_ = 0;          // how far that member had got
   uint64_t revision_ = 0;
 };
 
