@@ -16,8 +16,8 @@ single missing packet spoils every later frame.
 
 ## Choices
 **Finding the codec.** There is no signalling, and both tools use payload type 96 for either video
-codec. An option would be one more thing to get wrong, so the codec is read from the first keyframe:
-VP8's has a three-byte start code, and H.264's sets bits that VP8 reserves.
+codec. An option would be one more thing to get wrong, so the codec is read from the packets.
+[reading-rtp.md](reading-rtp.md) has what counts as proof.
 
 **A restarted encoder.** It draws a new SSRC and sequence number, and ffmpeg's receiver drops packets
 whose number seems old. Rewriting headers at the sender would have broken the byte-for-byte promise,
