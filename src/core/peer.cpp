@@ -52,7 +52,7 @@ class Peer::Parts final : private LinkListener, private FeedGate, private RootVi
     if (links.deadline() <= now) links.on_timer();
     if (log.deadline() <= now) {
       log.on_timer();
-      follow_log(true);
+      follow_log();
     }
     if (tree.deadline() <= now) {
       tree.on_timer();
@@ -67,16 +67,11 @@ class Peer::Parts final : private LinkListener, private FeedGate, private RootVi
     return std::min({links.deadline(), log.deadline(), tree.deadline(), media.deadline()});
   }
 
-  void follow_log(bool lease_may_have_changed = false) {
-    const bool revised = log.revision() != seen_revision_;
-    if (stopped_ || (!revised && !lease_may_have_changed)) return;
-    seen_revision_ = log.revision();
+  void follow_log() {
+    if (stopped_ || std::exchange(seen_revision_, log.revision()) == log.revision()) return;
     links.set_host(log.host());
+    media.on_log_changed();
     tree.follow_log();
-    if (revised) {
-      media.on_log_changed();
-      media.on_root_changed();
-    }
     if (log.standing() > Standing::kMember) update_state();
   }
 
@@ -111,7 +106,7 @@ class Peer::Parts final : private LinkListener, private FeedGate, private RootVi
         break;
       case Channel::kLog:
         log.on_message(from, body);
-        follow_log(true);
+        follow_log();
         break;
       case Channel::kLink:
         break;
@@ -131,13 +126,12 @@ class Peer::Parts final : private LinkListener, private FeedGate, private RootVi
 
   bool stamp(MemberId child, Message& message) override { return tree.stamp(child, message); }
 
-  MemberId root() const override { return log.host(); }
-  MemberId backup() const override {
-    return log.succession().empty() ? kNobody : log.succession().front();
-  }
-  Epoch epoch() const override { return {.term = log.term()}; }
-  bool is_root() const override { return log.hosting(); }
-  bool may_originate() const override { return log.may_originate(); }
+  MemberId root() const override { return tree.root(); }
+  MemberId backup() const override { return tree.backup(); }
+  Epoch epoch() const override { return tree.epoch(); }
+  bool is_root() const override { return tree.is_root(); }
+  bool is_successor() const override { return tree.is_successor(); }
+  bool may_originate() const override { return tree.may_originate(); }
 
   void update_state() {
     if (stopped_) return;
@@ -207,7 +201,7 @@ void Peer::handle_datagram(Time now, const Address& from, std::span<uint8_t> dat
 void Peer::handle_write_done(Time now, WriteId write, bool durable) {
   parts_->handle(now, [&] {
     parts_->log.on_write_done(write, durable);
-    parts_->follow_log(true);
+    parts_->follow_log();
   });
 }
 

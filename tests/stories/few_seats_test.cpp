@@ -66,7 +66,7 @@ TEST(OldHost, TakesNoLeafsSlotWhileItHoldsASeat) {
 
   EXPECT_EQ(call.await(call.transfer_host("ada", "bo")), Answer::kAcked);
   call.run_for(1s);
-  EXPECT_EQ(call.count("leaf", TraceKind::kAttemptBegan), 0U) << call.tree();
+  EXPECT_EQ(call.count("leaf", TraceKind::kAttemptCommitting), 0U) << call.tree();
 }
 
 TEST(OldHost, DoesNotSeatItselfBelowAChildThatCouldNotMove) {

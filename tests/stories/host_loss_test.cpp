@@ -34,12 +34,12 @@ class HostLoss : public testing::Test {
   Story call;
 };
 
-TEST_F(HostLoss, TheHeirFeedsEveryoneWithinAThirdOfASecond) {
+TEST_F(HostLoss, TheHeirFeedsEveryoneWithinASixthOfASecond) {
   call.kill("ada");
   call.run_for(2s);
 
   EXPECT_EQ(elections(), 1U);
-  EXPECT_LT(call.gap("gus"), 333ms);
+  EXPECT_LT(call.gap("gus"), 166ms);
   expect_the_call_goes_on("gus");
 }
 
@@ -63,11 +63,12 @@ TEST_F(HostLoss, FourHostsMayDieOneAfterAnother) {
   expect_the_call_goes_on("ida");
 }
 
-TEST_F(HostLoss, AWokenHostSendsNothingAndComesBackAsAChild) {
+TEST_F(HostLoss, AWokenHostFeedsNobodyAndComesBackAsAChild) {
   call.pause("ada", 3s);
   call.run_for(5s);
 
-  EXPECT_EQ(call.count("ada", TraceKind::kOriginated), 0U);
+  EXPECT_EQ(call.count("", TraceKind::kRootBegan), 1U);
+  for (const Step& swap : call.steps("", TraceKind::kSwapped)) EXPECT_NE(swap.other, "ada");
   EXPECT_EQ(elections(), 1U);
   EXPECT_NE(call.parent("ada"), "");
   EXPECT_LT(call.gap("gus"), 333ms);
@@ -75,20 +76,26 @@ TEST_F(HostLoss, AWokenHostSendsNothingAndComesBackAsAChild) {
 }
 
 TEST_F(HostLoss, ABriefStallChangesNothing) {
-  call.pause("ada", 100ms);
+  call.pause("ada", 45ms);
   call.run_for(2s);
 
+  EXPECT_EQ(call.count("", TraceKind::kRootBegan), 0U);
   EXPECT_EQ(elections(), 0U);
   EXPECT_EQ(call.missed("gus"), 0U);
 }
 
-TEST_F(HostLoss, AfterOneNeedlessChangeTheCallBearsSuchStalls) {
-  for (int stalls = 0; stalls < 4; ++stalls) {
-    call.pause(call.host(), 300ms);
-    call.run_for(20s);
-  }
+TEST_F(HostLoss, AStallOfAnyLengthLosesNothingAndEndsWithOneRoot) {
+  for (const Duration stall : {70ms, 85ms, 100ms, 120ms, 150ms, 300ms, 600ms}) {
+    const std::string listener = call.host() == "gus" ? "eli" : "gus";
+    call.mark();
+    call.pause(call.host(), stall);
+    call.run_for(5s);
 
-  EXPECT_EQ(elections(), 1U);
+    EXPECT_LE(call.count("", TraceKind::kRootBegan), 2U) << to_ms(stall);
+    EXPECT_LT(call.gap(listener), 166ms) << to_ms(stall);
+    EXPECT_EQ(call.missed(listener), 0U) << to_ms(stall);
+    EXPECT_TRUE(call.settle(1s));
+  }
 }
 
 TEST_F(HostLoss, HostsThatFrozeForLongDoNotSlowTheNextFailover) {

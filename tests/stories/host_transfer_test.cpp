@@ -117,7 +117,7 @@ TEST(FullSuccessor, FeedsAnOldHostWhoseReservedSeatBringsNothing) {
   call.give_floor("di");
   call.run_for(5s);
   call.mark();
-  call.when("ada", TransferPhase::kDrain, [&] {
+  call.when("ada", TransferPhase::kCommit, [&] {
     for (const std::string& name : others) call.lose(Channel::kFeed).from(name).to("ada");
   });
 
@@ -219,13 +219,24 @@ TEST_F(Transfer, FollowsTheArrivalOfAFibrePeer) {
   EXPECT_LT(call.gap("gus"), 100ms);
 }
 
-TEST_F(Transfer, ThatNoVoterHearsOfRollsBackUnderANewerTerm) {
-  call.lose(MessageType::kBallot).from("bo");
+TEST_F(Transfer, ThatTheSuccessorNeverHearsOfRollsBackUnderANewerEpoch) {
+  call.lose(tree::Crown{});
 
   EXPECT_EQ(call.await(hand_over()), Answer::kRefused);
   call.run_for(2s);
   EXPECT_EQ(call.host(), "ada");
-  EXPECT_GT(call.stats("gus").term, term + 1);
+  EXPECT_EQ(call.count("ada", TraceKind::kRootBegan), 1U);
+  EXPECT_EQ(call.count("bo", TraceKind::kRootBegan), 0U);
+  EXPECT_LT(call.gap("gus"), kPlannedGap);
+}
+
+TEST_F(Transfer, ThatNoVoterHearsOfCostsNoMediaAndIsAnswered) {
+  call.lose(MessageType::kBallot).from("bo");
+
+  EXPECT_EQ(call.await(hand_over(), 30s), Answer::kRefused);
+  call.heal();
+  call.run_for(5s);
+  EXPECT_THAT(call.host(), testing::Not(testing::AnyOf("", "bo")));
   EXPECT_LT(call.gap("gus"), kPlannedGap);
 }
 

@@ -49,7 +49,9 @@ TEST(LateAudio, FromASpeakerFartherThanTheMapAllowsForMakesNobodyFlap) {
   call.mark();
 
   call.run_for(120s);
-  EXPECT_LT(call.count("", TraceKind::kAttemptBegan), 12U);
+  EXPECT_LT(
+      call.count("", kPlannedAttempt) + call.count("", kRepairAttempt) + call.count("", kClaim),
+      12U);
   for (const char* name : {"bo", "cy", "di", "eli", "fay"}) EXPECT_LT(call.gap(name), 100ms);
 }
 

@@ -154,27 +154,27 @@ TEST(SlowRepair, AnOrphanThatHasWaitedASecondKeepsMoreAsksOpen) {
   call.mark();
   call.lose(tree::Rescue{}).from("hal");
   call.lose(Channel::kFeed).to("hal");
-  ASSERT_TRUE(call.run_until([&] { return call.count("hal", kRepairAttempt) > 0; }));
+  ASSERT_TRUE(call.run_until([&] { return call.count("hal", TraceKind::kAttemptCommitting) > 0; }));
 
   const auto open = [&] {
-    return call.count("hal", kRepairAttempt) - call.count("hal", TraceKind::kAttemptAborted);
+    return call.count("hal", TraceKind::kAttemptCommitting) -
+           call.count("hal", TraceKind::kAttemptAborted);
   };
   call.run_for(450ms);
   EXPECT_EQ(open(), 3U);
   EXPECT_TRUE(call.run_until([&] { return open() > 4; }, 1500ms));
 }
 
-// The speaker takes the slow reports for a dying host, and uploads to the heir as well.
 TEST(SlowFeed, AnHeirPassesOnPacketsThatItHeldLongBeforeTheyCameDownTheTree) {
   Story call({.video_kbps = 0});
   ASSERT_NO_FATAL_FAILURE(seat_all(call, {"ada", "bo", "cy", "di", "eli"}));
   call.join_all({"fay", "gus"});
+  call.run_for(1s);
   const std::string heir = call.stats("gus").standby.value_or("");
   call.place("gus", heir);
   call.lose(tree::Rescue{});
   call.lose(tree::Prepare{});
   call.give_floor("fay");
-  call.lose(media::MessageType::kUploadReport).from("ada");
   for (Duration delay = 20ms; delay <= 1100ms; delay += 20ms) {
     call.delay(Channel::kFeed, 20ms).from("ada").to(heir);
     call.run_for(100ms);
@@ -188,19 +188,16 @@ TEST(SlowFeed, AnHeirPassesOnPacketsThatItHeldLongBeforeTheyCameDownTheTree) {
   EXPECT_GE(call.stats("gus").counters.packets_delivered, before + 45);
 }
 
-TEST(SlowRepair, AChildThatWaitedThroughALongElectionDoesNotWaitAgain) {
+TEST(SlowRepair, AChildWhoseParentFindsNoSeatGoesToTheNewRootWithoutAnElection) {
   Story call({.video_kbps = 0});
   call.join_all({"ada", "bo", "cy", "di", "eli", "fay", "gus"});
   call.place("gus", "fay");
   call.lose(tree::Rescue{}).from("fay");
-  Rule& no_votes = call.lose(control::MessageType::kVote);
-  call.lose(Channel::kFeed).from("bo").to("gus").times(10);
-  call.kill("ada");
-  call.run_for(1500ms);
+  call.lose(control::MessageType::kVote);
   call.mark();
-  no_votes.end();
+  call.kill("ada");
 
-  ASSERT_TRUE(call.run_until([&] { return call.count("gus", TraceKind::kSwapped) > 0; }));
+  EXPECT_TRUE(call.run_until([&] { return call.count("gus", TraceKind::kSwapped) > 0; }, 500ms));
   EXPECT_EQ(call.count("gus", AbortReason::kParentRecovered), 0U);
 }
 

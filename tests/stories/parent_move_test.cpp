@@ -45,7 +45,8 @@ TEST_F(Move, TakesTheSubtreeAlongUnderTheNextGeneration) {
 
   EXPECT_EQ(call.parent("di"), "cy");
   EXPECT_EQ(call.parent("eli"), "di");
-  EXPECT_EQ(call.generation("di"), (Generation{before.incarnation, before.counter + 1}));
+  EXPECT_EQ(call.generation("di"), call.steps("di", kPlannedAttempt).at(0).generation);
+  EXPECT_GT(call.generation("di"), before);
   expect_no_interruption();
   expect_no_slot_left_behind();
 }
@@ -108,7 +109,8 @@ class NeededMessage : public EachMessage {
 
     call.heal();
     EXPECT_EQ(call.await(call.move("di", "cy")), Answer::kAcked);
-    EXPECT_GT(call.generation("di").counter, before.counter + 1);
+    EXPECT_GT(call.generation("di"), before);
+    EXPECT_NE(call.generation("di"), call.steps("di", kPlannedAttempt).at(0).generation);
   }
 };
 
@@ -150,7 +152,8 @@ TEST_P(DeathInEachPhase, TheCandidateDies) {
   EXPECT_EQ(swapped, GetParam().cue.kind == TraceKind::kSwapped);
   EXPECT_EQ(call.parent("di"), "bo");
   EXPECT_EQ(call.count("di", kRollback), swapped ? 1U : 0U);
-  EXPECT_EQ(call.generation("di").counter, before.counter + (swapped ? 2 : 0));
+  const Generation tried = call.steps("di", kPlannedAttempt).at(0).generation;
+  EXPECT_TRUE(swapped ? call.generation("di") > tried : call.generation("di") == before);
   EXPECT_LT(call.gap("eli"), swapped ? 200ms : kPlannedGap);
   EXPECT_EQ(call.missed("eli"), 0U);
 }
@@ -170,7 +173,8 @@ TEST_P(DeathInEachPhase, BothDie) {
 
   EXPECT_NE(call.answer(ticket), Answer::kNone);
   EXPECT_THAT(call.parent("di"), AnyOf("ada", "fay", "gus"));
-  EXPECT_GT(call.generation("di").counter, before.counter + 1);
+  EXPECT_GT(call.generation("di"), before);
+  EXPECT_NE(call.generation("di"), call.steps("di", kPlannedAttempt).at(0).generation);
   EXPECT_LT(call.gap("eli"), 400ms);
 }
 

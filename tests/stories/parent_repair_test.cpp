@@ -26,8 +26,9 @@ TEST_F(ParentFails, OnlyTheTopOfTheSubtreeMovesAndItGoesToItsStandby) {
   call.run_for(1s);
 
   EXPECT_EQ(call.parent("di"), standby);
-  EXPECT_EQ(call.count("di", kRepairAttempt), 1U);
-  EXPECT_EQ(call.count("eli", kRepairAttempt), 0U);
+  EXPECT_EQ(call.count("di", kClaim), 1U);
+  EXPECT_EQ(call.count("di", kRepairAttempt), 0U);
+  EXPECT_EQ(call.count("eli", TraceKind::kAttemptCommitting), 0U);
   EXPECT_LT(call.gap("eli"), 150ms);
   EXPECT_EQ(call.missed("eli"), 0U);
 }

@@ -60,8 +60,8 @@ TEST(BarrenHost, HandsOverToTheFirstMemberThatCanFeedOthers) {
   call.join("ada", {.max_children = 0});
   call.arrive("bo", {.link = kPhone});
 
-  EXPECT_TRUE(call.run_until([&] { return call.parent("ada") == "bo"; }, 1500ms));
-  EXPECT_EQ(call.host(), "bo");
+  EXPECT_TRUE(call.run_until([&] { return call.host() == "bo"; }, 1500ms));
+  EXPECT_EQ(call.parent("ada"), "bo");
 }
 
 TEST(DeepSuccessor, MovesUpUnderAFullHostFirst) {
@@ -93,7 +93,7 @@ TEST(FullSuccessor, GivesALeafsSlotToTheOldHost) {
   for (const char* name : {"cy", "di", "leaf1", "leaf2"}) EXPECT_LT(call.gap(name), 150ms) << name;
 }
 
-TEST(FarSuccessor, ChildrenThatCannotAffordTheDetourSwapOnTheNewTerm) {
+TEST(FarSuccessor, ChildrenThatCannotAffordTheDetourSwapOnTheNewEpoch) {
   Story call({.rtt_same_region_ms = 220});
   call.join_all({"ada", "bo", "cy", "di"});
   call.place("cy", "ada");
@@ -102,7 +102,7 @@ TEST(FarSuccessor, ChildrenThatCannotAffordTheDetourSwapOnTheNewTerm) {
   call.mark();
 
   const Rule& new_feed = call.watch(Channel::kFeed).from("bo").to("cy");
-  call.when("ada", TraceKind::kHostEnded, [&] { EXPECT_EQ(new_feed.hits(), 0U); });
+  call.when("ada", TransferPhase::kCommit, [&] { EXPECT_EQ(new_feed.hits(), 0U); });
   EXPECT_EQ(call.await(call.transfer_host("ada", "bo")), Answer::kAcked);
   call.run_for(1s);
   EXPECT_EQ(call.count("cy", kPlannedAttempt), 0U);

@@ -36,6 +36,7 @@ struct Cue {
 
 inline const Cue kPlannedAttempt{TraceKind::kAttemptBegan, 0};
 inline const Cue kRepairAttempt{TraceKind::kAttemptBegan, 1};
+inline const Cue kClaim{TraceKind::kAttemptRenewed, 1};  // of a standby's grant
 inline const Cue kRollback{TraceKind::kSwapped, 1};
 
 struct Arrival {

@@ -24,12 +24,16 @@ class Easing {
   bool active() const { return target_ > Duration{} || holding(); }
   Time deadline() const { return holding() ? line_->front().due : kNever; }
 
-  // Zero lets everything go at once.
+  // Zero holds back nothing more. What is held keeps its time, unless it is flushed.
   void aim_for(Duration lag) {
     target_ = std::max(lag, Duration{});
     if (lag > Duration{}) return;
     lag_ = applied_ = {};
     last_arrival_ = kNever;
+  }
+
+  void flush() {
+    aim_for({});
     if (!line_) return;
     for (Held& held : *line_) held.due = held.arrived;
   }

@@ -24,6 +24,7 @@ struct Epoch {
   uint64_t count = 0;  // one more than in the epoch that it outbid
   uint64_t run = 0;    // the root's incarnation
   friend auto operator<=>(const Epoch&, const Epoch&) = default;
+  static void fields(auto& self, auto& codec) { codec(self.term, self.count, self.run); }
 };
 
 // Authorises one edge of the tree. It belongs to the child, and each attempt takes a new one.

@@ -6,7 +6,6 @@ namespace lanternhall::control {
 namespace {
 
 constexpr Duration kAbsence = 1500ms;  // no timer of a leader is this long
-constexpr Duration kDeafAfter = 400ms;
 constexpr Duration kOutOfTouchAfter = 1s;
 constexpr Duration kTransferTime = 500ms;
 // A host that dies during a transfer is replaced this much later.
@@ -128,16 +127,9 @@ void Leader::on_stepping_down() {
   if (!transfer_committed()) seating_.withdraw_change();
 }
 
-// A lapse of the lease costs a pause. After a long silence, the leader may be heard but deaf. One
-// that hears anybody waits longer, since a path that has grown holds replies up twice as long.
+// After a long silence, the leader may be heard but deaf.
 bool Leader::out_of_touch() const {
-  const Time now = replica_.now();
-  const Duration silence = now - in_touch_at_;
-  if (silence <= 2 * replica_.patience.value()) return false;
-  return silence > kOutOfTouchAfter ||
-         std::ranges::all_of(replica_.transport.contacts(), [&](const Contact& contact) {
-           return now - contact.last_heard > kDeafAfter;
-         });
+  return replica_.now() - in_touch_at_ > std::max(2 * replica_.patience.value(), kOutOfTouchAfter);
 }
 
 bool Leader::must_hand_over() const {

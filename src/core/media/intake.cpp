@@ -12,12 +12,13 @@ constexpr Duration kForgetSpeakerAfter = 3s;
 }  // namespace
 
 Intake::Intake(Context& context, Transport& transport, const Streams& streams, const Outlet& outlet,
-               const SpeakerChoice& choice)
+               const SpeakerChoice& choice, const RootView& root)
     : context_(context),
       transport_(transport),
       streams_(streams),
       outlet_(outlet),
       choice_(choice),
+      root_(root),
       feed_(kFeedReports) {}
 
 void Intake::set_parent(MemberId parent) {
@@ -80,14 +81,26 @@ void Intake::report(Upload& upload) {
   Message message(Channel::kMedia);
   message.fixed(MessageType::kUploadReport);
   const bool names_loss = upload.receiver.has_unreported_loss();
+  const bool takes_video = upload.onward || root_.is_root() || root_.is_successor();
+  upload.filming_since = takes_video ? std::min(upload.filming_since, now) : kNever;
   upload.receiver.write_report(
       now, message, outlet_.audience(upload.onward ? Direction::kUpload : Direction::kFeed),
-      upload.has_guests || choice_.wants_video(upload.sender));
-  if (now - upload.receiver.began() < kDecodable) {
+      takes_video && (upload.has_guests || choice_.wants_video(upload.sender)));
+  if (now - upload.receiver.began() < kDecodable ||
+      (takes_video && now - upload.filming_since < kDecodable)) {
     write_cursors(message, kUploadCursorBytes, streams_, Stage::kHeld,
                   upload.has_guests ? kNobody : upload.sender, now);
   }
   send(upload.sender, message, names_loss);
+}
+
+void Intake::on_root_changed() {
+  if (!root_.is_root()) return;
+  for (Upload& upload : uploads_) {
+    if (upload.filming_since != kNever) continue;
+    upload.receiver.hurry();
+    report(upload);
+  }
 }
 
 void Intake::send(MemberId to, const Message& message, bool names_loss) {

@@ -4,6 +4,7 @@
 #include "core/link/transport.h"
 #include "core/media/hop/hop_receiver.h"
 #include "core/media/outlet.h"
+#include "core/media/root_view.h"
 #include "core/media/speaker_choice.h"
 
 namespace lanternhall::media {
@@ -13,7 +14,7 @@ namespace lanternhall::media {
 class Intake {
  public:
   Intake(Context& context, Transport& transport, const Streams& streams, const Outlet& outlet,
-         const SpeakerChoice& choice);
+         const SpeakerChoice& choice, const RootView& root);
 
   MemberId parent() const { return parent_; }
   void set_parent(MemberId parent);
@@ -30,6 +31,8 @@ class Intake {
   void hurry_feed_report() { feed_.hurry(); }
   void on_audience_changed();
   void report_upload(MemberId sender);
+  // A new root asks each speaker for its video at once.
+  void on_root_changed();
   void on_timer();
   Time deadline() const;
   void forget_quiet_speakers();
@@ -40,6 +43,7 @@ class Intake {
     HopReceiver receiver;
     bool onward = false;
     bool has_guests = false;
+    Time filming_since = kNever;  // its video is wanted
   };
 
   void report(Upload& upload);
@@ -50,6 +54,7 @@ class Intake {
   const Streams& streams_;
   const Outlet& outlet_;
   const SpeakerChoice& choice_;
+  const RootView& root_;
   MemberId parent_ = kNobody;
   HopReceiver feed_;
   Duration reported_reach_{};

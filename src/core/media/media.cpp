@@ -26,7 +26,7 @@ Media::Media(Context& context, Transport& transport, const ControlLog& log, cons
       probe_(context, transport, trains_, outlet_.uplink()),
       keyframes_(context, transport, streams_),
       choice_(transport),
-      intake_(context, transport, streams_, outlet_, choice_),
+      intake_(context, transport, streams_, outlet_, choice_, root),
       uploads_(context, transport, root, outlet_, keyframes_),
       relay_(context, transport, log, root, streams_, outlet_, uploads_, keyframes_, choice_,
              call_rate_),
@@ -129,6 +129,7 @@ void Media::on_log_changed() { relay_.update_silenced(); }
 void Media::on_root_changed() {
   if (root_.is_root()) set_parent(kNobody);
   uploads_.retarget();
+  intake_.on_root_changed();
   relay_.originate_backlog_if_any();
 }
 
@@ -222,8 +223,6 @@ void Media::open_feed(MemberId child, ByteView cursors) {
 void Media::set_feed_video(MemberId child, bool video) { feeds_.allow_video(child, video); }
 
 void Media::close_feed(MemberId child) { outlet_.close(child, Direction::kFeed); }
-
-void Media::expect_host(MemberId member) { uploads_.expect_host(member); }
 
 // The comfortable figure already keeps a reserve for speaking.
 Room Media::room() const {

@@ -51,8 +51,6 @@ class Media {
 
   // Those who send their media to this peer.
   std::vector<MemberId> uploaders() const { return intake_.uploaders(); }
-  // The member that may be about to host, or kNobody. A speaker sends to it as well as to the host.
-  void expect_host(MemberId member);
 
   // The reach of children that are about to move in, which counts as if they had.
   void expect_reach(Duration reach);

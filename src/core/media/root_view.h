@@ -11,10 +11,12 @@ class RootView {
 
   // Where speakers send their media. kNobody while this peer knows of no root.
   virtual MemberId root() const = 0;
-  // Who takes over if the root falls silent, or kNobody.
+  // Who may be the root next, and gets the speakers' audio meanwhile; or kNobody.
   virtual MemberId backup() const = 0;
   virtual Epoch epoch() const = 0;
   virtual bool is_root() const = 0;
+  // The root is handing over to this peer.
+  virtual bool is_successor() const = 0;
   // This peer may put a packet into the tree now. Check at each use.
   virtual bool may_originate() const = 0;
 };

@@ -5,8 +5,7 @@
 namespace lanternhall::media {
 namespace {
 
-// A speaker deep in the tree hears of the host's death late, but sees its reports stop.
-constexpr Duration kHostSuspect = 200ms;
+constexpr Duration kParentSuspect = 200ms;
 constexpr Duration kPause = 100ms;
 constexpr double kRateWeight = 0.25;
 // The figure sets the room for children, so it follows only changes of this much.
@@ -43,7 +42,6 @@ const Stream::Slot* Uploads::publish(Stream& stream, const MediaPacket& packet) 
 }
 
 void Uploads::send(Stream& stream, const Stream::Slot& slot) {
-  if (context_.now - last_published_ > kPause) speaking_since_ = context_.now;
   last_published_ = context_.now;
   retarget();
   const Hop* hop = outlet_.find(targets_[0], Direction::kUpload);
@@ -63,31 +61,13 @@ void Uploads::review() {
   retarget();
 }
 
-void Uploads::expect_host(MemberId member) {
-  expected_ = member;
-  retarget();
-}
-
-bool Uploads::suspects(MemberId host) const {
-  const Hop* hop = outlet_.find(host, Direction::kUpload);
-  if (hop == nullptr) return false;
-  const HopPath& path = hop->sender.path();
-  const Time heard = std::max(path.last_report(), speaking_since_ + path.round_trip());
-  return last_published_ - heard > kHostSuspect;
-}
-
-MemberId Uploads::likely_heir() const {
-  if (expected_ != kNobody) return expected_;
-  return suspects(root_.root()) ? root_.backup() : kNobody;
-}
-
 // Two hops that each repair their own loss beat one relayed path with twice the loss and delay.
 bool Uploads::goes_by_parent() const {
-  const Contact* host = transport_.find(root_.root());
-  if (host == nullptr || host->path == Path::kDirect || parent_ == root_.root()) return false;
+  const Contact* root = transport_.find(root_.root());
+  if (root == nullptr || root->path == Path::kDirect || parent_ == root_.root()) return false;
   const Contact* parent = transport_.find(parent_);
   return parent != nullptr && parent->path == Path::kDirect &&
-         context_.now - parent->last_heard < kHostSuspect;
+         context_.now - parent->last_heard < kParentSuspect;
 }
 
 void Uploads::retarget() {
@@ -97,16 +77,11 @@ void Uploads::retarget() {
   if (onward) {
     wanted[0] = parent_;
   } else if (speaking) {
-    wanted = {root_.is_root() ? kNobody : root_.root(), likely_heir()};
+    wanted = {root_.is_root() ? kNobody : root_.root(), root_.backup()};
   }
   std::ranges::replace(wanted, transport_.self().id, kNobody);
-  const MemberId last_host = std::exchange(host_, root_.root());
-  if (wanted == targets_ && last_host == host_) return;
+  if (wanted == targets_) return;
 
-  const Time filmed = numbering_[static_cast<size_t>(MediaKind::kVideo)].published;
-  if (last_host != host_ && suspects(last_host) && context_.now - filmed < kKept) {
-    keyframes_.on_outage_over();
-  }
   for (const MemberId target : targets_) {
     if (std::ranges::find(wanted, target) == wanted.end())
       outlet_.close(target, Direction::kUpload);
@@ -114,38 +89,43 @@ void Uploads::retarget() {
   for (const MemberId target : wanted) {
     if (target == kNobody) continue;
     Hop* hop = outlet_.find(target, Direction::kUpload);
-    (hop != nullptr ? *hop : outlet_.open(target, Direction::kUpload)).onward = onward;
+    if (hop == nullptr) {
+      hop = &outlet_.open(target, Direction::kUpload);
+      hop->video_allowed = target == wanted[0];
+    }
+    hop->onward = onward;
   }
   targets_ = wanted;
 }
 
-void Uploads::on_report(MemberId host, Streams& streams, Reader& body) {
+void Uploads::on_report(MemberId root, Streams& streams, Reader& body) {
   const Report report = read_report(body);
   const ByteView cursors = body.rest();
-  Hop* hop = outlet_.find(host, Direction::kUpload);
+  Hop* hop = outlet_.find(root, Direction::kUpload);
   if (!body.ok() || hop == nullptr || !outlet_.on_report(*hop, report)) return;
 
-  Stream* video = streams.find_live(own_name(MediaKind::kVideo));
-  if (report.wants_video != hop->video_allowed) {
-    hop->video_allowed = report.wants_video;
-    if (!report.wants_video) hop->sender.drop_video();
-    if (report.wants_video && video != nullptr) keyframes_.ask(*video, video->end());
-  }
-  if (!std::exchange(hop->confirmed, true)) {
-    for (Stream* stream : streams.live()) {
-      if (stream->passed_up) replay(*hop, *stream, cursors);
+  const bool first = !std::exchange(hop->confirmed, true);
+  const bool resumes = !std::exchange(hop->video_allowed, report.wants_video) && report.wants_video;
+  if (!report.wants_video) hop->sender.drop_video();
+  for (Stream* stream : streams.live()) {
+    if (!stream->passed_up) continue;
+    // A backup that takes over has had the picture through the tree until a moment ago.
+    const bool joins = resumes && stream->is_video();
+    if (first || joins) replay(*hop, *stream, cursors, joins ? kNever : hop->opened);
+    if (joins && stream->first() > find_cursor(cursors, stream->name()).value_or(Cursor{}).end) {
+      keyframes_.ask(*stream, stream->end());
     }
   }
   outlet_.flush();
 }
 
 // A hop carries live packets from its start. What came before waits for the receiver's cursors.
-void Uploads::replay(Hop& hop, Stream& stream, ByteView cursors) {
+void Uploads::replay(Hop& hop, Stream& stream, ByteView cursors, Time until) {
   const Cursor cursor = find_cursor(cursors, stream.name()).value_or(Cursor{});
   for (Number number = stream.first(); number < stream.end(); ++number) {
     const Stream::Slot* slot = stream.find(number, Stage::kHeld);
     if (slot == nullptr || context_.now - slot->born > kDecodable) continue;
-    if (slot->born > hop.opened) return;
+    if (slot->born > until) return;
     if (cursor.lacks(number)) outlet_.offer(hop, stream, *slot);
   }
 }

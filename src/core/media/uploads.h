@@ -6,8 +6,8 @@
 
 namespace lanternhall::media {
 
-// The speaker's side: names this peer's own packets and sends them to the host, and to whoever may
-// be about to host. It does the same for a child that cannot reach the host itself.
+// The speaker's side: names this peer's own packets and sends them to the root, and its audio to
+// the backup root. It does the same for a child that cannot reach the root itself.
 class Uploads {
  public:
   Uploads(Context& context, Transport& transport, const RootView& root, Outlet& outlet,
@@ -23,14 +23,13 @@ class Uploads {
   const Stream::Slot* publish(Stream& stream, const MediaPacket& packet);
   void send(Stream& stream, const Stream::Slot& slot);
   void set_parent(MemberId parent) { parent_ = parent; }
-  void expect_host(MemberId member);
-  // Opens and closes hops to follow the host.
+  // Opens and closes hops to follow the root.
   void retarget();
   // Call a few times a second.
   void review();
-  // What the upload to the host takes of this peer's uplink, keyframes and repair aside.
+  // What the upload to the root takes of this peer's uplink, keyframes and repair aside.
   uint32_t kbps() const { return kbps_; }
-  void on_report(MemberId host, Streams& streams, Reader& body);
+  void on_report(MemberId root, Streams& streams, Reader& body);
 
  private:
   struct Numbering {
@@ -40,9 +39,7 @@ class Uploads {
   };
 
   bool goes_by_parent() const;
-  bool suspects(MemberId host) const;
-  MemberId likely_heir() const;
-  void replay(Hop& hop, Stream& stream, ByteView cursors);
+  void replay(Hop& hop, Stream& stream, ByteView cursors, Time until);
 
   Context& context_;
   Transport& transport_;
@@ -51,11 +48,8 @@ class Uploads {
   KeyframeRequests& keyframes_;
   std::array<Numbering, 2> numbering_;  // by MediaKind
   MemberId parent_ = kNobody;
-  MemberId host_ = kNobody;  // when the targets were chosen
-  MemberId expected_ = kNobody;
   std::array<MemberId, 2> targets_{};
   Time last_published_ = kLongAgo;
-  Time speaking_since_ = kLongAgo;  // with no pause that would explain a host's silence
   size_t bytes_ = 0;
   Time counting_since_ = kLongAgo;
   double mean_kbps_ = 0;

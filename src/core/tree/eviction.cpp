@@ -68,14 +68,14 @@ void Eviction::follow_succession(const Evict& evict) {
   if (can_take_detour(seat, evict.successor)) {
     handoff_.begin_move(seat);
   } else {
-    handoff_.begin_rescue(seat, {.desperate = as_planned, .for_next_term = true});
+    handoff_.begin_rescue(seat, {.desperate = as_planned, .for_next_epoch = true});
     ease_towards(seat, evict.successor);
   }
 }
 
 // Audio from the host is better than a gap, and is never later than another parent's.
 void Eviction::fall_back_on_host() {
-  const MemberId host = around_.log.host();
+  const MemberId host = upstream_.newest_root();
   if (host == upstream_.parent() || around_.path_to(host) != Path::kDirect) return;
   if (const Attempt* open = handoff_.attempt_at(host)) {
     if (open->rescue && (open->rescue->desperate || open->answered)) return;
@@ -105,7 +105,7 @@ void Eviction::take_named_seat(MemberId seat) {
 
 // A seat that is too late is worse than waiting for the one that the relay names.
 void Eviction::leave_relay(const Evict& evict) {
-  const MemberId target = moves_.idle() ? seat_without_parent(around_.log.host(), true) : kNobody;
+  const MemberId target = moves_.idle() ? seat_without_parent(upstream_.root(), true) : kNobody;
   if (target != kNobody) {
     handoff_.begin_move(target);
   } else if (handoff_.planned_attempt() == nullptr) {
@@ -115,21 +115,23 @@ void Eviction::leave_relay(const Evict& evict) {
 
 // The named seat has not worked so far, so any other is reserved as well.
 void Eviction::prepare_for_break(const Evict& evict) {
-  const MemberId seat = moves_.idle() ? seat_without_parent(around_.log.host()) : kNobody;
+  const MemberId seat = moves_.idle() ? seat_without_parent(upstream_.root()) : kNobody;
   take_named_seat(evict.seat);
   if (seat != kNobody && handoff_.attempt_at(seat) == nullptr) handoff_.begin_rescue(seat, {});
 }
 
 // The host planned the reserved seat on a map that may have been a move behind.
 void Eviction::tick() {
-  const Term term = around_.log.term();
+  const Time known_at = upstream_.rival_known_at();
   const bool reserved = std::ranges::any_of(handoff_.attempts(), [](const Attempt& attempt) {
-    return attempt.rescue && attempt.rescue->for_next_term;
+    return attempt.rescue && attempt.rescue->for_next_epoch;
   });
-  if (!reserved || term <= std::max(upstream_.position().label.term, fell_back_in_)) return;
-  const Time due = upstream_.fed_at() + kLongestPlannedGap - around_.round_trip(around_.log.host());
+  if (!reserved || upstream_.rival() == kNobody || known_at == fell_back_for_) return;
+  // The old root's beacons go on for a while without its speakers.
+  const Duration round_trip = around_.round_trip(upstream_.rival());
+  const Time due = std::min(upstream_.fed_at(), known_at) + kLongestPlannedGap - round_trip;
   if (around_.now() < due) return around_.alarm.no_later_than(due);
-  fell_back_in_ = term;
+  fell_back_for_ = known_at;
   fall_back_on_host();
 }
 

@@ -33,7 +33,7 @@ class Eviction {
   const Moves& moves_;
   Time fall_back_at_ = kNever;
   Time told_to_go_at_ = kLongAgo;
-  Term fell_back_in_ = 0;
+  Time fell_back_for_ = kLongAgo;
 };
 
 }  // namespace lanternhall::tree

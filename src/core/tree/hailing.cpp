@@ -32,8 +32,8 @@ bool Hailing::rests(const Surroundings& around, MemberId member) const {
          around.now() - hailed->last_at < (silent(around, member) ? kSilentRest : kRest);
 }
 
-Time Hailing::hail(Surroundings& around, const Position& position,
-                   std::span<const Candidate> ranked, bool desperate) {
+Time Hailing::hail(Surroundings& around, const Hail& hail, std::span<const Candidate> ranked,
+                   bool desperate) {
   const Time now = around.now();
   if (now < next_round_) return next_round_;
   std::erase_if(hailed_, [&](const Hailed& old) { return !around.transport.find(old.member); });
@@ -57,7 +57,7 @@ Time Hailing::hail(Surroundings& around, const Position& position,
     if (hailed == nullptr) hailed = &hailed_.emplace_back(Hailed{member, now, kLongAgo});
     ++hailed->times;
     hailed->last_at = now;
-    around.send(member, Hail{position});
+    around.send(member, hail);
   }
   const Duration pause = std::min(kRoundStep + kRoundStep * (rounds_++ / 2), kLongestRound);
   return next_round_ = now + around.context.random.jittered(pause);

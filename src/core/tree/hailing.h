@@ -14,7 +14,7 @@ namespace lanternhall::tree {
 class Hailing {
  public:
   // Starts the next round if it is due. Returns when the one after it is.
-  Time hail(Surroundings& around, const Position& position, std::span<const Candidate> ranked,
+  Time hail(Surroundings& around, const Hail& hail, std::span<const Candidate> ranked,
             bool desperate);
   void on(MemberId from, const HailReply& reply);
   // The member's last reply has been acted on.

@@ -45,12 +45,14 @@ void Handoff::abort_where(Predicate doomed, AbortReason reason) {
 
 Attempt& Handoff::open(MemberId candidate, Duration lease, bool rescue) {
   LANTERNHALL_REQUIRE(candidate != upstream_.parent() && attempt_at(candidate) == nullptr);
+  if (!rescue && standby_.is_at(candidate)) standby_.drop(AbortReason::kSuperseded);
+  const std::optional<Generation> granted = standby_.claim(candidate);
   attempts_.push_back(
       {.candidate = candidate,
-       .generation = upstream_.next_generation(),
+       .generation = granted ? *granted : upstream_.next_generation(),
        .began = around_.now(),
        .lease = std::min(lease + kLeaseRoundTrips * around_.round_trip(candidate), kLongestLease)});
-  around_.trace({.kind = TraceKind::kAttemptBegan,
+  around_.trace({.kind = granted ? TraceKind::kAttemptRenewed : TraceKind::kAttemptBegan,
                  .other = candidate,
                  .generation = attempts_.back().generation,
                  .detail = rescue,
@@ -71,7 +73,7 @@ void Handoff::ease(Duration lag) {
 }
 
 void Handoff::stop_easing() {
-  easing_.aim_for({});
+  easing_.flush();
   upstream_.expect_lag({});
 }
 
@@ -117,7 +119,7 @@ void Handoff::transmit(Attempt& attempt) {
 bool Handoff::awaits_reserved_seat() const {
   return around_.now() < upstream_.fed_at() + kReservedSeatWait &&
          std::ranges::any_of(attempts_, [](const Attempt& attempt) {
-           return attempt.rescue && attempt.rescue->for_next_term && attempt.answered;
+           return attempt.rescue && attempt.rescue->for_next_epoch && attempt.answered;
          });
 }
 
@@ -126,7 +128,7 @@ Duration Handoff::resend_interval(const Attempt& attempt) const {
   if (attempt.phase == Attempt::Phase::kProbing && attempt.most_lag) return kUnnoticedLag;
   if (!attempt.rescue) return around_.round_trip(attempt.candidate) / 2 + 2 * kQuickResend;
   // A peer that is still fed keeps its cursors fresh, so that the replay is short.
-  if (attempt.answered) return attempt.rescue->for_next_term ? kCursorRefresh : kSlowResend;
+  if (attempt.answered) return attempt.rescue->for_next_epoch ? kCursorRefresh : kSlowResend;
   return std::min(kQuickResend * attempt.sends, kSlowResend);
 }
 
@@ -137,7 +139,7 @@ void Handoff::abort(Generation generation, AbortReason reason, const Refusal* re
   if (found == attempts_.end()) return;
   const Attempt attempt = *found;
   attempts_.erase(found);
-  if (!attempt.rescue || attempt.rescue->for_next_term) {
+  if (!attempt.rescue || attempt.rescue->for_next_epoch) {
     stop_easing();
     around_.run_soon();
   }
@@ -155,6 +157,7 @@ void Handoff::abort_rescues(AbortReason reason) {
 }
 
 void Handoff::detach() {
+  standby_.drop(AbortReason::kSuperseded);
   abort_where([](const Attempt&) { return true; }, AbortReason::kSuperseded);
   if (upstream_.parent() != kNobody) {
     around_.send(upstream_.parent(), Release{upstream_.generation()});
@@ -165,23 +168,23 @@ void Handoff::detach() {
 void Handoff::on_member_gone(MemberId member) {
   abort_where([&](const Attempt& attempt) { return attempt.candidate == member; },
               AbortReason::kCandidateGone);
+  if (standby_.is_at(member)) standby_.drop(AbortReason::kCandidateGone);
   if (member == upstream_.parent()) upstream_.drop_parent();
 }
 
 bool Handoff::admit(MemberId from, const FeedHeader& header) {
   const bool active = from == upstream_.parent() && header.generation == upstream_.generation();
   if (!active && !try_swap(from, header)) return false;
-  const Term term = header.position.label.term;
-  if (term < upstream_.position().label.term) {
+  const Epoch& epoch = header.position.label.epoch;
+  if (epoch < upstream_.epoch()) {
     ++around_.context.counters.stale_dropped;
     return false;
   }
-  upstream_.follow(header.position, holding_label());
+  upstream_.follow(header, holding_label());
   around_.trace({.kind = TraceKind::kAdmitted,
                  .other = from,
                  .generation = header.generation,
-                 .term = term,
-                 .epoch = {.term = term}});
+                 .epoch = epoch});
   return true;
 }
 
@@ -196,7 +199,7 @@ bool Handoff::try_swap(MemberId from, const FeedHeader& header) {
     abort(header.generation, AbortReason::kLeaseEnded);
     return false;
   }
-  if (attempt->phase != Attempt::Phase::kCommitting || upstream_.is_root() ||
+  if (attempt->phase != Attempt::Phase::kCommitting ||
       !header.position.label.better_than(upstream_.position().label)) {
     // A candidate that opens the slot at once sends no grant, though our own feed may stay ahead.
     if (attempt->rescue && !std::exchange(attempt->answered, true)) around_.run_soon();
@@ -211,7 +214,9 @@ void Handoff::swap(const Attempt& winner) {
                 [&](const Attempt& attempt) { return attempt.generation == winner.generation; });
   abort_where([](const Attempt&) { return true; }, AbortReason::kSuperseded);
 
+  standby_.drop(AbortReason::kSuperseded);
   stop_easing();
+  upstream_.leave_root();
 
   const bool rollback =
       winner.rescue && winner.candidate == draining_parent_ && winner.began < probation_end_;
@@ -298,6 +303,12 @@ void Handoff::on(MemberId from, const Refusal& refusal) {
   } else if (find(from, refusal.generation) != nullptr) {
     abort(refusal.generation, AbortReason::kRefused, &refusal);
   }
+}
+
+// A standby whose release was lost would pulse until its grant ran out.
+void Handoff::on(MemberId from, const Pulse& pulse) {
+  if (standby_.is_at(from) || attempt_at(from) != nullptr || from == upstream_.parent()) return;
+  around_.send(from, Release{pulse.generation});
 }
 
 void Handoff::tick() {

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "core/base/easing.h"
-#include "core/tree/upstream.h"
+#include "core/tree/standby.h"
 
 namespace lanternhall::tree {
 
@@ -46,12 +46,17 @@ class HandoffListener {
 // Several attempts may be open. The first to deliver a feasible datagram wins, and ends the rest.
 class Handoff {
  public:
-  Handoff(Surroundings& around, Upstream& upstream, FeedEasing& easing, HandoffListener& listener)
-      : around_(around), upstream_(upstream), easing_(easing), listener_(listener) {}
+  Handoff(Surroundings& around, Upstream& upstream, Standby& standby, FeedEasing& easing,
+          HandoffListener& listener)
+      : around_(around),
+        upstream_(upstream),
+        standby_(standby),
+        easing_(easing),
+        listener_(listener) {}
 
   void begin_move(MemberId candidate);
   void begin_rescue(MemberId candidate, const Rescue& plea);
-  // For a rescue that waits for the next term, whose media will come this much later.
+  // For a rescue that waits for the next epoch, whose media will come this much later.
   void ease(Duration lag);
   void abort(Generation generation, AbortReason reason, const Refusal* refusal = nullptr);
   void abort_rescues(AbortReason reason);
@@ -65,6 +70,7 @@ class Handoff {
   void on(MemberId from, const Grant& grant);
   void on(MemberId from, const Refusal& refusal);
   void on(MemberId from, const ProbeEcho& echo);
+  void on(MemberId from, const Pulse& pulse);
   void tick();
 
   std::span<const Attempt> attempts() const { return attempts_; }
@@ -90,6 +96,7 @@ class Handoff {
 
   Surroundings& around_;
   Upstream& upstream_;
+  Standby& standby_;
   FeedEasing& easing_;
   HandoffListener& listener_;
   std::vector<Attempt> attempts_;

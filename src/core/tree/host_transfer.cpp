@@ -23,7 +23,9 @@ constexpr int kPhaseRoundTrips = 6;
 }  // namespace
 
 std::optional<TransferFailure> HostTransfer::consider(MemberId from, const TransferAsk& ask) {
-  if (!upstream_.is_root() || ask.term != around_.log.term()) return std::nullopt;
+  if (!upstream_.is_root() || !around_.log.hosting() || ask.term != around_.log.term())
+    return std::nullopt;
+  if (std::exchange(verdicts_term_, ask.term) != ask.term) verdicts_.clear();
   auto verdict = std::find_if(verdicts_.begin(), verdicts_.end(),
                               [&](const Verdict& other) { return other.member == from; });
   if (verdict != verdicts_.end() && ask.number <= verdict->number) {
@@ -55,7 +57,7 @@ std::optional<TransferFailure> HostTransfer::start_for(MemberId from, MemberId t
 void HostTransfer::on_became_root() {
   if (transfer_) end(transfer_->to, TransferPhase::kAborted);
   around_.media.ease_playout({});
-  verdicts_.clear();
+  fail_asks();
   outclassed_since_ = kNever;
   passed_over_.clear();
   if (survey_.successor() != around_.self()) return;
@@ -65,6 +67,7 @@ void HostTransfer::on_became_root() {
 
 // A member that outclasses the host is soon full for that very reason, which must not count.
 MemberId HostTransfer::choose_successor(bool optional) const {
+  if (!around_.log.hosting()) return optional ? kNobody : survey_.backup();
   const TreeMap map = optional ? survey_.map() : present_map();
   return around_.log.best_successor([&](MemberId member) {
     if (optional) return centrality(map, member);
@@ -73,7 +76,7 @@ MemberId HostTransfer::choose_successor(bool optional) const {
 }
 
 Succession HostTransfer::plan_for(const TreeMap& map, MemberId successor) const {
-  return plan_succession(map, successor, !around_.log.must_hand_over());
+  return plan_succession(map, successor, !hurried());
 }
 
 // A host that was chosen is not replaced by someone who could have been, while its uplink holds.
@@ -83,11 +86,20 @@ bool HostTransfer::outclassed_by(MemberId member) const {
   return !passed_over && around_.log.outclassed_by(member);
 }
 
-void HostTransfer::tick() {
-  hurried_since_ = around_.log.must_hand_over() ? std::min(hurried_since_, around_.now()) : kNever;
+bool HostTransfer::hurried() const { return retiring_ || around_.log.must_hand_over(); }
+
+void HostTransfer::fail_asks() {
+  for (Verdict& verdict : verdicts_) {
+    if (!verdict.failure) verdict.failure = TransferFailure::kTimedOut;
+  }
+}
+
+void HostTransfer::tick(bool retiring) {
+  retiring_ = retiring;
+  hurried_since_ = hurried() ? std::min(hurried_since_, around_.now()) : kNever;
   if (transfer_) {
     advance(Transfer(*transfer_));
-  } else if (upstream_.is_root()) {
+  } else if (upstream_.is_root() && !upstream_.yielding()) {
     watch_for_better_host();
   }
   if (!transfer_) return;
@@ -117,9 +129,17 @@ bool HostTransfer::ready_to_commit() const {
 
 void HostTransfer::watch_for_better_host() {
   const Time now = around_.now();
-  const bool forced = around_.log.must_hand_over();
+  const bool forced = hurried();
   if (!forced && now < next_look_) return;
   next_look_ = now + kLookInterval;
+  // The host follows the root. If it has not, this peer cannot host, and the root goes back.
+  const Contact* host = around_.transport.find(around_.log.host());
+  const bool apart =
+      host != nullptr && survey_.has_reported(host->id) && host->profile.max_children > 0;
+  hostless_root_since_ = apart ? std::min(hostless_root_since_, now) : kNever;
+  if (!forced && hostless_root_since_ <= now - kRestAfterFailure) {
+    return enter(host->id, TransferPhase::kPrepare);
+  }
   const MemberId best = choose_successor(!forced);
   if (best == kNobody || !(forced || outclassed_by(best))) {
     outclassed_since_ = kNever;
@@ -153,7 +173,7 @@ void HostTransfer::enter(MemberId to, TransferPhase phase) {
     ask_for_seat(to);
     const Duration wait = std::max(plan_.old_hosts_wait, around_.round_trip(to));
     around_.media.ease_playout(std::min(wait - kUnnoticedWait, kLongestEasing));
-    around_.log.commit_transfer();
+    around_.send(to, Crown{upstream_.epoch()});
   }
   around_.run_soon();
 }
@@ -165,34 +185,31 @@ void HostTransfer::advance(const Transfer& transfer) {
   if (upstream_.is_root() && transfer.phase == TransferPhase::kPrepare && !late &&
       (!awaited_moves().empty() || summon(transfer.to)))
     return;
-  if (!upstream_.is_root()) {
+  const bool prepared = hurried() || !around_.log.hosting() || around_.log.transfer_prepared();
+  if (!upstream_.is_root() || (upstream_.yielding() && transfer.phase != TransferPhase::kCommit)) {
     const bool committed = transfer.phase == TransferPhase::kCommit;
     end(transfer.to, committed ? TransferPhase::kDrain : TransferPhase::kAborted);
-  } else if (transfer.phase == TransferPhase::kPrepare && around_.log.transfer_prepared()) {
+  } else if (transfer.phase == TransferPhase::kPrepare && prepared) {
     enter(transfer.to, TransferPhase::kProbe);
-  } else if (transfer.phase == TransferPhase::kProbe && around_.log.transfer_prepared() &&
+  } else if (transfer.phase == TransferPhase::kProbe && prepared &&
              (late || overdue || ready_to_commit())) {
     // A child that could not move stays below us, and sees a short gap.
     enter(transfer.to, TransferPhase::kCommit);
-  } else if (late) {
-    // After the commit the outcome is the election's, and askers learn it from the next term.
-    for (Verdict& verdict : verdicts_) {
-      if (transfer.phase != TransferPhase::kCommit && !verdict.failure) {
-        verdict.failure = TransferFailure::kTimedOut;
-      }
-    }
+  } else if (late && !upstream_.yielding()) {
+    fail_asks();
     end(transfer.to, TransferPhase::kAborted);
-    around_.log.abort_transfer();
+    if (transfer.phase == TransferPhase::kCommit) root_.revoke_crown();
   } else if (transfer.phase == TransferPhase::kProbe && survey_.version() != planned_on_) {
     replan(false);
-  } else if (transfer.phase == TransferPhase::kCommit && handoff_.attempts().empty()) {
-    ask_for_seat(transfer.to);
+  } else if (transfer.phase == TransferPhase::kCommit && !upstream_.yielding()) {
+    around_.send(transfer.to, Crown{upstream_.epoch()});
+    if (handoff_.attempts().empty()) ask_for_seat(transfer.to);
   }
 }
 
 // The next tree is planned on the map, which does not show a move until it is over.
 std::vector<PlannedMove> HostTransfer::awaited_moves() const {
-  return around_.log.must_hand_over() ? std::vector<PlannedMove>{} : advisor_.moves_under_way();
+  return hurried() ? std::vector<PlannedMove>{} : advisor_.moves_under_way();
 }
 
 // Everyone's media will pass through the successor for a while, so a deep one first moves up under
@@ -202,7 +219,7 @@ bool HostTransfer::summon(MemberId to) {
   const auto slot = std::ranges::find(slots, to, &Slot::child);
   if (slot != slots.end()) return slot->state != Slot::State::kActive;
   const MemberId parent = survey_.parent_of(to);
-  if (around_.log.must_hand_over() || parent == kNobody || around_.path_to(to) != Path::kDirect) {
+  if (hurried() || parent == kNobody || around_.path_to(to) != Path::kDirect) {
     return false;
   }
   const bool room = slots_.free_one_slot();
@@ -230,7 +247,7 @@ void HostTransfer::replan(bool committing) {
       settled.push_back({slot.child, around_.self(), around_.self()});
     }
   }
-  plan_ = plan_succession(present_map(), plan_.successor, !around_.log.must_hand_over(), settled);
+  plan_ = plan_succession(present_map(), plan_.successor, !hurried(), settled);
   plan_.moves.insert(plan_.moves.end(), settled.begin(), settled.end());
   planned_on_ = survey_.version();
   slots_.evacuate(plan_);
@@ -253,7 +270,7 @@ void HostTransfer::ask_for_seat(MemberId to) {
     const uint32_t spare = slots_.room().most > 0 ? 1 : 0;
     return handoff_.begin_rescue(
         candidate.id,
-        {.desperate = !candidate.has_room || only_hope, .spare = spare, .for_next_term = true});
+        {.desperate = !candidate.has_room || only_hope, .spare = spare, .for_next_epoch = true});
   }
 }
 
@@ -265,6 +282,7 @@ void HostTransfer::end(MemberId to, TransferPhase outcome) {
   slots_.evacuate({});
   outclassed_since_ = kNever;
   if (outcome == TransferPhase::kDrain) return;
+  around_.log.prepare_transfer(kNobody);
   around_.media.ease_playout({});
   survey_.announce_successor(kNobody);
   if (upstream_.is_root()) handoff_.abort_rescues(AbortReason::kSuperseded);

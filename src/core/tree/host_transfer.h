@@ -5,6 +5,7 @@
 
 #include "core/tree/advisor.h"
 #include "core/tree/handoff.h"
+#include "core/tree/root.h"
 #include "core/tree/survey.h"
 
 namespace lanternhall::tree {
@@ -14,18 +15,20 @@ namespace lanternhall::tree {
 class HostTransfer {
  public:
   HostTransfer(Surroundings& around, const Upstream& upstream, Handoff& handoff, Slots& slots,
-               Survey& survey, const Advisor& advisor)
+               Survey& survey, Root& root, const Advisor& advisor)
       : around_(around),
         upstream_(upstream),
         handoff_(handoff),
         slots_(slots),
         survey_(survey),
+        root_(root),
         advisor_(advisor) {}
 
   // Starts the transfer, or says why it will not happen. Asking again changes nothing.
   std::optional<TransferFailure> consider(MemberId from, const TransferAsk& ask);
   void on_became_root();
-  void tick();
+  // `retiring`: this peer is leaving, or about to sleep or to be kicked.
+  void tick(bool retiring);
 
   bool under_way() const { return transfer_.has_value(); }
 
@@ -46,6 +49,8 @@ class HostTransfer {
   MemberId choose_successor(bool optional) const;
   Succession plan_for(const TreeMap& map, MemberId successor) const;
   bool outclassed_by(MemberId member) const;
+  bool hurried() const;
+  void fail_asks();
   void watch_for_better_host();
   void enter(MemberId to, TransferPhase phase);
   void advance(const Transfer& transfer);
@@ -65,6 +70,7 @@ class HostTransfer {
   Handoff& handoff_;
   Slots& slots_;
   Survey& survey_;
+  Root& root_;
   const Advisor& advisor_;
   std::optional<Transfer> transfer_;
   std::vector<Verdict> verdicts_;
@@ -78,6 +84,9 @@ class HostTransfer {
   std::vector<MemberId> asked_for_seat_;
   std::vector<MemberId> passed_over_;
   uint32_t uplink_when_chosen_ = 0;
+  Term verdicts_term_ = 0;
+  bool retiring_ = false;
+  Time hostless_root_since_ = kNever;
   Time hurried_since_ = kNever;
   Time outclassed_since_ = kNever;
   Time next_look_ = kLongAgo;

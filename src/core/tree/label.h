@@ -13,24 +13,24 @@ inline constexpr Duration kBeaconInterval = 20ms;
 // Babel's feasibility distance (RFC 8966). A peer's label only ever improves, and a parent's is
 // always strictly better than its child's, so active parents cannot form a cycle.
 struct Label {
-  Term term = 0;
+  Epoch epoch;
   uint64_t beacon = 0;
   uint32_t hops = 0;
 
   bool better_than(const Label& other) const {
-    return std::tie(term, beacon, other.hops) > std::tie(other.term, other.beacon, hops);
+    return std::tie(epoch, beacon, other.hops) > std::tie(other.epoch, other.beacon, hops);
   }
 };
 
 // Where a peer stands. The label may be held still for a move; the pulse never is, so it is the
-// pulse that tells whether the host's packets arrive.
+// pulse that tells whether the root's packets arrive.
 struct Position {
   Label label;
-  uint64_t pulse = 0;  // newest beacon of label.term
+  uint64_t pulse = 0;  // newest beacon of label.epoch
 
   bool leads(const Position& other, uint64_t beacons) const {
-    return label.term != other.label.term ? label.term > other.label.term
-                                          : pulse >= other.pulse + beacons;
+    return label.epoch != other.label.epoch ? label.epoch > other.label.epoch
+                                            : pulse >= other.pulse + beacons;
   }
   Position later_by(Duration lag) const {
     Position later = *this;
@@ -38,14 +38,14 @@ struct Position {
     later.label.beacon = std::min(label.beacon, later.pulse);
     return later;
   }
-  // How much later the same term's media gets here.
+  // How much later the same epoch's media gets here.
   Duration behind(const Position& other) const {
-    if (label.term != other.label.term || pulse >= other.pulse) return {};
+    if (label.epoch != other.label.epoch || pulse >= other.pulse) return {};
     return kBeaconInterval * std::min<uint64_t>(other.pulse - pulse, UINT16_MAX);
   }
 
   static void fields(auto& self, auto& codec) {
-    codec(self.label.term, self.pulse, self.label.hops);
+    codec(self.label.epoch, self.pulse, self.label.hops);
     codec.below(self.label.beacon, self.pulse);
     codec.require(self.label.hops <= UINT16_MAX);
   }

@@ -17,7 +17,11 @@ inline constexpr uint32_t kLargestCount = UINT16_MAX;
 struct FeedHeader {
   Generation generation;
   Position position;
-  static void fields(auto& self, auto& codec) { codec(self.generation, self.position); }
+  uint8_t serial = 0;            // counts the edge's datagrams, to tell loss from delay
+  std::optional<MemberId> root;  // until the child has said that it follows this epoch
+  static void fields(auto& self, auto& codec) {
+    codec(self.generation, self.position, self.serial, self.root);
+  }
 };
 
 struct Prepare {
@@ -92,13 +96,13 @@ struct Rescue {
   Duration lease{};
   Position position;
   MemberId lost_parent = kNobody;
-  bool desperate = false;      // a slot without video will do
-  uint32_t spare = 0;          // children that the asker could still take
-  bool for_next_term = false;  // the asker is still fed, and wants nothing until the host changes
+  bool desperate = false;       // a slot without video will do
+  uint32_t spare = 0;           // children that the asker could still take
+  bool for_next_epoch = false;  // the asker is still fed, and wants nothing until the root changes
   ByteView cursors;
   static void fields(auto& self, auto& codec) {
     codec(self.generation, self.lease, self.position, self.lost_parent, self.desperate, self.spare,
-          self.for_next_term, self.cursors);
+          self.for_next_epoch, self.cursors);
     codec.require(self.lease <= kLongestLease && self.spare <= kLargestCount);
   }
 };
@@ -106,15 +110,17 @@ struct Rescue {
 // Asks whether a rescue would succeed, and takes no slot.
 struct Hail {
   Position position;
-  static void fields(auto& self, auto& codec) { codec(self.position); }
+  bool stranded = false;  // the root of its epoch seems to be gone
+  static void fields(auto& self, auto& codec) { codec(self.position, self.stranded); }
 };
 
 struct HailReply {
-  bool ahead = false;  // has packets from the host that the asker has not
+  bool ahead = false;   // has packets from the root that the asker has not
+  bool rooted = false;  // the same, or has them from another root
   bool has_room = false;
   bool has_audio_room = false;
   static void fields(auto& self, auto& codec) {
-    codec(self.ahead, self.has_room, self.has_audio_room);
+    codec(self.ahead, self.rooted, self.has_room, self.has_audio_room);
   }
 };
 
@@ -124,21 +130,58 @@ struct Release {
   static void fields(auto& self, auto& codec) { codec(self.generation, self.drain); }
 };
 
+// Asks for a standby's grant, or renews it.
+struct Reserve {
+  Generation generation;
+  uint32_t ask = 0;
+  MemberId covers = kNobody;  // the asker's parent
+  static void fields(auto& self, auto& codec) { codec(self.generation, self.ask, self.covers); }
+};
+
+// From a standby, as often as a feed's heartbeat.
+struct Pulse {
+  Generation generation;
+  uint32_t ask = 0;  // the latest that it has granted
+  Position position;
+  static void fields(auto& self, auto& codec) { codec(self.generation, self.ask, self.position); }
+};
+
+// From a root to each member that does not follow it.
+struct Proclaim {
+  Epoch epoch;
+  Epoch overrules;  // whose root must yield, however many members it has
+  uint32_t members = 0;
+  static void fields(auto& self, auto& codec) { codec(self.epoch, self.overrules, self.members); }
+};
+
+// From the root of this epoch to its successor: take over now.
+struct Crown {
+  Epoch epoch;
+  static void fields(auto& self, auto& codec) { codec(self.epoch); }
+};
+
+// To a root: a member has followed this higher epoch, and gets nothing from it.
+struct Stranded {
+  Epoch epoch;
+  static void fields(auto& self, auto& codec) { codec(self.epoch); }
+};
+
 struct MapVersion {
-  Term term = 0;
+  Epoch epoch;
   uint64_t number = 0;
   friend auto operator<=>(const MapVersion&, const MapVersion&) = default;
 };
 
 struct Renew {
   Generation generation;
+  Epoch epoch;
   MapVersion map;
   uint32_t descendants = 0;
   uint32_t room = 0;
   bool retiring = false;
-  bool standing_by = false;  // holds a slot elsewhere, which opens when the host changes
+  bool standing_by = false;  // holds a slot elsewhere, which opens when the root changes
   static void fields(auto& self, auto& codec) {
-    codec(self.generation, self.map.term, self.map.number, self.descendants, self.room,
+    codec(self.generation, self.epoch, self.map.epoch, self.map.number, self.descendants, self.room,
           self.retiring, self.standing_by);
     codec.require(std::max({self.descendants, self.room}) <= kLargestCount);
   }
@@ -148,7 +191,7 @@ struct Renew {
 struct Evict {
   Generation generation;
   bool closing = false;          // all children must go, and soon
-  MemberId successor = kNobody;  // the host is handing over to this member
+  MemberId successor = kNobody;  // the root is handing over to this member
   // Where the sender's plan puts the child. For one child of a leaving relay that is the relay's
   // own parent, whose slot it may take over.
   MemberId seat = kNobody;
@@ -157,7 +200,7 @@ struct Evict {
   }
 };
 
-// From each member to the host.
+// From each member to the root.
 struct Report {
   MemberId parent = kNobody;
   uint32_t comfortable = 0;
@@ -172,14 +215,16 @@ struct Report {
   friend bool operator==(const Report&, const Report&) = default;
 };
 
-// The host's picture of the tree, passed down each edge.
+// The root's picture of the tree, passed down each edge.
 struct MapUpdate {
   MapVersion version;
   uint32_t region_gap_ms = 0;
+  MemberId backup = kNobody;
   MemberId successor = kNobody;
   ByteView entries;
   static void fields(auto& self, auto& codec) {
-    codec(self.version.term, self.version.number, self.region_gap_ms, self.successor, self.entries);
+    codec(self.version.epoch, self.version.number, self.region_gap_ms, self.backup, self.successor,
+          self.entries);
     codec.require(self.region_gap_ms <= kLargestCount);
   }
 };
@@ -236,7 +281,8 @@ struct TransferRefusal {
 // A message's position here is its first byte on Channel::kTree.
 using TreeMessage =
     std::variant<Prepare, Grant, Refusal, Probe, ProbeEcho, Commit, Rescue, Release, Renew, Evict,
-                 Report, MapUpdate, Advice, TransferAsk, TransferRefusal, Hail, HailReply, Dismiss>;
+                 Report, MapUpdate, Advice, TransferAsk, TransferRefusal, Hail, HailReply, Dismiss,
+                 Reserve, Pulse, Proclaim, Crown, Stranded>;
 
 ByteView probe_padding();
 

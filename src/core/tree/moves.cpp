@@ -134,7 +134,7 @@ MemberId Moves::best_seat() const {
 
 void Moves::on(MemberId from, const Advice& advice) {
   const bool pinned = upstream_.pinned() && survey_.successor() != around_.self();
-  if (from != around_.log.host() || advice.id == advice_taken_ || pinned ||
+  if (from != upstream_.root() || advice.id == advice_taken_ || pinned ||
       advice.from != upstream_.parent() || !idle() || !usable(advice.to)) {
     return;
   }
@@ -151,7 +151,7 @@ void Moves::on_swapped(const Attempt& attempt) {
 }
 
 void Moves::on_aborted(const Attempt& attempt, AbortReason reason, const Refusal* refusal) {
-  const bool reservation = attempt.rescue && attempt.rescue->for_next_term;
+  const bool reservation = attempt.rescue && attempt.rescue->for_next_epoch;
   if (attempt.rescue && !reservation) return;
   failures_.push_back({attempt.candidate, around_.now(), reservation});
   if (!reservation && requested_ && requested_->begun) answer(explain(reason, refusal));

@@ -10,6 +10,7 @@ namespace {
 // should move, so its children wait, but not for ever.
 constexpr Duration kStarvedWait = 800ms;
 constexpr Duration kNewTermWait = 200ms;
+constexpr Duration kEarliestClaim = 2 * kHeartbeatInterval + 5ms;
 constexpr size_t kMostOpenAttempts = 3;
 // After kDesperateAfter. On a long path, answers are slow and most slots are held without a feed.
 constexpr size_t kMostOpenAttemptsLater = 6;
@@ -36,14 +37,22 @@ Time Repair::trouble_at() const {
   if (upstream_.parent() == kNobody) return kLongAgo;
   const Duration round_trips = 2 * around_.round_trip(upstream_.parent());
   Time starved = std::max(upstream_.fed_at(), upstream_.attached_at()) + kStarvedWait;
-  if (around_.log.term() > upstream_.position().label.term) {
-    starved = std::min(starved, std::max(term_known_at_, upstream_.attached_at()) + kNewTermWait);
+  if (upstream_.rival() != kNobody) {
+    const Time since =
+        std::max({upstream_.rival_known_at(), upstream_.fed_at(), upstream_.attached_at()});
+    starved = std::min(starved, since + kNewTermWait);
   }
-  return std::min(upstream_.heard_at() + silence_limit_, starved + round_trips);
+  const Duration limit = upstream_.silence_limit();
+  Time silent = upstream_.heard_at() + limit;
+  if (const Time alone = standby_.heard_alone_at(); alone != kNever) {
+    // The parent has the claim's round trip in which to speak again.
+    const Duration early = std::max(limit - around_.round_trip(standby_.member()), kEarliestClaim);
+    silent = std::max(upstream_.heard_at() + early, alone + kHeartbeatInterval / 4);
+  }
+  return std::min(silent, starved + round_trips);
 }
 
-void Repair::on_heard(Duration pause) {
-  gauge_.observe(pause, around_.now());
+void Repair::on_heard() {
   if (!episode_ || around_.now() >= trouble_at()) return;
   episode_.reset();
   handoff_.abort_rescues(AbortReason::kParentRecovered);
@@ -84,31 +93,25 @@ void Repair::on_aborted(const Attempt& attempt, AbortReason reason, const Refusa
   }
 }
 
-void Repair::on_term_known() {
-  term_known_at_ = around_.now();
-  if (!episode_) return;
+void Repair::on_rival_known() {
+  if (!episode_ || upstream_.epoch() == Epoch{}) return;
   episode_->skipped.clear();
   episode_->hailing = {};
   episode_->tries = episode_->refusals = 0;
   episode_->next_try = episode_->next_guess = around_.now();
-  // An attempt at the new host needs no company: its first datagram is on the way.
-  if (const MemberId host = around_.log.host(); handoff_.attempt_at(host) != nullptr) {
-    episode_->next_try += patience(host);
-  }
+  // An open attempt needs no company: its first datagram may be on the way.
+  if (!handoff_.attempts().empty()) episode_->next_try += patience(upstream_.rival());
   around_.run_soon();
 }
 
 void Repair::tick() {
-  if (upstream_.is_root()) {
+  if (upstream_.is_root() && !upstream_.yielding()) {
     episode_.reset();
     scouting_ = {};
     last_parent_ = kNobody;
     return;
   }
   if (around_.log.incarnation() == 0) return scout();
-  if (const Contact* parent = around_.transport.find(upstream_.parent())) {
-    silence_limit_ = gauge_.limit(*parent, around_.now());
-  }
   if (!episode_) {
     if (const Time due = trouble_at(); around_.now() < due) {
       around_.alarm.no_later_than(due);
@@ -120,17 +123,35 @@ void Repair::tick() {
                        .next_try = around_.now(),
                        .next_guess = around_.now(),
                        .hailing = std::exchange(scouting_, {})};
+    // With the standby silent too, the fault is probably this peer's own, and hails commit to
+    // nothing.
+    if (standby_.member() != kNobody && !standby_would_help()) {
+      episode_->hail_from = around_.now();
+      episode_->next_guess += turn(standby_.member());
+    }
+  }
+  if (episode_->tries == 0 && episode_->ask_first == kNobody && standby_would_help() &&
+      untried(*episode_, standby_.member())) {
+    const MemberId standby = standby_.member();
+    ask(*episode_, {.id = standby});
+    episode_->next_try = episode_->next_guess = episode_->hail_from = around_.now() + turn(standby);
   }
   release_unheard_parent(*episode_);
   if (around_.now() >= episode_->next_try) try_next(*episode_);
   around_.alarm.no_later_than(episode_->next_try);
 }
 
+bool Repair::standby_would_help() const {
+  return standby_.member() != kNobody &&
+         (upstream_.parent() == kNobody || standby_.heard_alone_at() != kNever ||
+          standby_.is_ahead());
+}
+
 // A join this slow has met an election or a long path. The map is then stale, and a refusal dear.
 void Repair::scout() {
   if (around_.now() - started_ < kScoutAfter) return;
   const std::vector<Candidate> ranked = rank(Episode{.began = around_.now()});
-  around_.alarm.no_later_than(scouting_.hail(around_, upstream_.position(), ranked, true));
+  around_.alarm.no_later_than(scouting_.hail(around_, upstream_.hail(), ranked, true));
 }
 
 // It may still hear this peer, and would keep from others a slot that carries nothing.
@@ -190,9 +211,8 @@ void Repair::try_next(Episode& episode) {
   }
   episode.next_try = episode.next_guess;
   if (now >= episode.hail_from) {
-    episode.next_try =
-        std::min(episode.next_try,
-                 episode.hailing.hail(around_, upstream_.position(), ranked, desperate(episode)));
+    episode.next_try = std::min(episode.next_try, episode.hailing.hail(around_, upstream_.hail(),
+                                                                       ranked, desperate(episode)));
   }
 }
 
@@ -217,8 +237,7 @@ bool Repair::make_way(const Episode& episode) {
   const bool late = around_.now() - episode.began >= kDesperateAfter;
   if (attempts.size() < (late ? kMostOpenAttemptsLater : kMostOpenAttempts)) return true;
   const auto at_host = [&](const Attempt& attempt) {
-    return attempt.candidate == around_.log.host() &&
-           around_.log.term() > upstream_.position().label.term;
+    return attempt.candidate == upstream_.rival();
   };
   auto victim = std::ranges::find_if(attempts, [&](const Attempt& attempt) {
     return attempt.rescue && !attempt.answered && !at_host(attempt);
@@ -251,9 +270,10 @@ std::vector<MemberId> Repair::presumed_dead(const Episode& episode) const {
 }
 
 MemberId Repair::likely_root(std::span<const MemberId> dead) const {
-  const MemberId host = around_.log.host();
+  const MemberId host =
+      upstream_.newest_root() != kNobody ? upstream_.newest_root() : around_.log.host();
   if (host != around_.self() && !contains(dead, host)) return host;
-  for (const MemberId heir : around_.log.succession()) {
+  for (const MemberId heir : survey_.line()) {
     if (!contains(dead, heir)) return heir;
   }
   return kNobody;
@@ -262,9 +282,7 @@ MemberId Repair::likely_root(std::span<const MemberId> dead) const {
 // The likely root of a term that has yet to reach this peer, if it expects one.
 MemberId Repair::next_root(const Episode& episode) const {
   const MemberId root = likely_root(presumed_dead(episode));
-  const bool same_term =
-      root == around_.log.host() && around_.log.term() <= upstream_.position().label.term;
-  return same_term ? kNobody : root;
+  return root == upstream_.root() && root != upstream_.rival() ? kNobody : root;
 }
 
 // The presumed dead come last, since they may only have stalled.
@@ -317,24 +335,6 @@ std::optional<Candidate> Repair::best_guess(const Episode& episode,
     if (!candidate.unlikely && usable(candidate.id)) return candidate;
   }
   return std::nullopt;
-}
-
-MemberId Repair::standby() const {
-  if (upstream_.parent() == kNobody) return kNobody;
-  const Episode rehearsal{.began = around_.now()};
-  const std::optional<Candidate> candidate = best_guess(rehearsal, rank(rehearsal));
-  return candidate ? candidate->id : kNobody;
-}
-
-MemberId Repair::expected_host() const {
-  if (upstream_.is_root() ||
-      around_.now() - upstream_.fed_at() < silence_limit_ + kBeaconInterval ||
-      around_.log.term() > upstream_.position().label.term) {
-    return kNobody;
-  }
-  std::vector<MemberId> dead = episode_ ? presumed_dead(*episode_) : std::vector<MemberId>{};
-  dead.push_back(around_.log.host());
-  return likely_root(dead);
 }
 
 }  // namespace lanternhall::tree

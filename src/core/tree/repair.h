@@ -5,7 +5,6 @@
 
 #include "core/tree/hailing.h"
 #include "core/tree/handoff.h"
-#include "core/tree/silence.h"
 #include "core/tree/survey.h"
 
 namespace lanternhall::tree {
@@ -14,22 +13,22 @@ namespace lanternhall::tree {
 // nothing: the old parent stays active until a rescuer's media arrives while it is still silent.
 class Repair {
  public:
-  Repair(Surroundings& around, const Upstream& upstream, Handoff& handoff, const Slots& slots,
-         const Survey& survey)
-      : around_(around), upstream_(upstream), handoff_(handoff), slots_(slots), survey_(survey) {}
+  Repair(Surroundings& around, const Upstream& upstream, Handoff& handoff, const Standby& standby,
+         const Slots& slots, const Survey& survey)
+      : around_(around),
+        upstream_(upstream),
+        handoff_(handoff),
+        standby_(standby),
+        slots_(slots),
+        survey_(survey) {}
 
-  // The active parent's datagram was admitted, this long after the one before.
-  void on_heard(Duration pause);
+  // The active parent's datagram was admitted.
+  void on_heard();
   void on(MemberId from, const HailReply& reply);
   void on_swapped();
   void on_aborted(const Attempt& attempt, AbortReason reason, const Refusal* refusal);
-  void on_term_known();
+  void on_rival_known();
   void tick();
-
-  // Whom this peer would ask first if its parent failed now.
-  MemberId standby() const;
-  // Who will host if the host has just failed; kNobody while its packets arrive.
-  MemberId expected_host() const;
 
  private:
   struct Skipped {
@@ -53,6 +52,7 @@ class Repair {
   };
 
   Time trouble_at() const;
+  bool standby_would_help() const;
   void scout();
   void release_unheard_parent(Episode& episode);
   Duration patience(MemberId candidate) const;
@@ -74,12 +74,10 @@ class Repair {
   Surroundings& around_;
   const Upstream& upstream_;
   Handoff& handoff_;
+  const Standby& standby_;
   const Slots& slots_;
   const Survey& survey_;
-  SilenceGauge gauge_;
-  Duration silence_limit_ = 100ms;
   MemberId last_parent_ = kNobody;
-  Time term_known_at_ = kLongAgo;
   std::optional<Episode> episode_;
   const Time started_ = around_.now();
   Hailing scouting_;  // until this peer's join is committed

@@ -77,12 +77,12 @@ Slot* Slots::find_or_refuse(MemberId child, Generation generation) {
   return slot;
 }
 
-// Each generation gets one chance here, so a late copy of an ask revives nothing.
 bool Slots::take_if_newest(MemberId child, Generation generation) {
   for (Newest& newest : newest_) {
     if (newest.child != child) continue;
-    if (generation <= newest.generation) return false;
-    newest.generation = generation;
+    if (generation < newest.generation || (generation == newest.generation && !newest.honoured))
+      return false;
+    newest = {child, generation};
     return true;
   }
   if (newest_.size() >= 2 * kMaxMembers) {
@@ -92,6 +92,17 @@ bool Slots::take_if_newest(MemberId child, Generation generation) {
   }
   newest_.push_back({child, generation});
   return true;
+}
+
+void Slots::honour(MemberId child, Generation generation) {
+  for (Newest& newest : newest_) {
+    if (newest.child == child && newest.generation == generation) newest.honoured = true;
+  }
+}
+
+bool Slots::holds(MemberId child, Generation generation) const {
+  const auto slot = std::ranges::find(slots_, child, &Slot::child);
+  return slot != slots_.end() && slot->generation == generation;
 }
 
 Slot* Slots::grant(MemberId child, Generation generation, Duration lease, const Rescue* rescue) {
@@ -113,6 +124,7 @@ Slot* Slots::grant(MemberId child, Generation generation, Duration lease, const 
   if (!video && !(desperate && slots_.size() < now.audio_only)) {
     return refused(RefusalReason::kFull);
   }
+  listener_.before_slot_granted(child);
   slots_.push_back({.child = child,
                     .generation = generation,
                     .expires = around_.now() + lease,
@@ -210,8 +222,8 @@ void Slots::on(MemberId from, const Rescue& rescue) {
   if (slot == nullptr) return;
   if (slot->state == State::kReserved) slot->room = rescue.spare;
   Position to_pass = rescue.position;
-  if (rescue.for_next_term) to_pass.label.beacon = UINT64_MAX;
-  if (rescue.for_next_term && !slot->video) slot->yields_until = around_.now() + kSettling;
+  if (rescue.for_next_epoch) to_pass.label.beacon = UINT64_MAX;
+  if (rescue.for_next_epoch && !slot->video) slot->yields_until = around_.now() + kSettling;
   commit(*slot, to_pass, rescue.cursors);
   if (slot->state == State::kCommitted) around_.send(from, Grant{slot->generation, slot->nonce});
 }
@@ -222,10 +234,10 @@ void Slots::on(MemberId from, const Hail& hail) {
     return slot.child != from && !yields_to_orphans(slot) &&
            silence_of(slot.child) <= kReclaimAccused;
   });
+  const bool ahead = upstream_.fed() && upstream_.position().leads(hail.position, kRescueLead);
+  const bool other_root = upstream_.fed() && upstream_.epoch() != hail.position.label.epoch;
   around_.send(from,
-               HailReply{upstream_.fed() && upstream_.position().leads(hail.position, kRescueLead),
-                         firm < room().most,
-                         {firm < room().audio_only}});
+               HailReply{ahead, ahead || other_root, firm < room().most, firm < room().audio_only});
 }
 
 void Slots::commit(Slot& slot, const Position& position, ByteView cursors) {
@@ -275,6 +287,7 @@ void Slots::on(MemberId from, const Renew& renew) {
   if (slot == nullptr || slot->state != State::kActive) return;
   renew_lease(*slot, kEdgeLease);
   slot->renewed = true;
+  slot->position.label.epoch = renew.epoch;
   slot->descendants = renew.descendants;
   slot->room = renew.room;
   slot->retiring = renew.retiring;
@@ -294,23 +307,24 @@ void Slots::on_member_gone(MemberId member) {
 }
 
 bool Slots::stamp(MemberId child, Message& message) {
-  const Slot* slot = find(child);
+  Slot* slot = find(child);
   if (slot == nullptr || slot->state != State::kActive || around_.now() >= slot->expires ||
       (upstream_.is_root() && !upstream_.beat())) {
     return false;
   }
-  encode(message, FeedHeader{slot->generation, upstream_.position()});
+  FeedHeader header{slot->generation, upstream_.position(), ++slot->serial};
+  if (slot->position.label.epoch != upstream_.epoch()) header.root = upstream_.root();
+  encode(message, header);
   around_.trace({.kind = TraceKind::kFeedSent,
                  .other = child,
                  .generation = slot->generation,
-                 .term = upstream_.position().label.term,
-                 .epoch = {.term = upstream_.position().label.term}});
+                 .epoch = upstream_.epoch()});
   return true;
 }
 
 void Slots::refuse(MemberId child, Generation generation, RefusalReason reason) {
   Refusal refusal{.generation = generation, .reason = reason, .wait = kRefusalWait};
-  if (reason == RefusalReason::kFull) refusal.try_instead = referee_(child);
+  if (reason == RefusalReason::kFull) refusal.try_instead = listener_.refer(child);
   around_.send(child, refusal);
 }
 

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <span>
 #include <vector>
 
@@ -20,6 +19,7 @@ struct Slot {
   State state = State::kReserved;
   Time expires;
   uint64_t nonce = 0;
+  uint8_t serial = 0;
   bool rescue = false;
   bool video = true;
   // What the child last said of itself.
@@ -41,11 +41,16 @@ struct Slot {
 // and draining slots all count, and each child holds at most one.
 class Slots {
  public:
-  // Names another parent for a child that is turned away.
-  using Referee = std::function<MemberId(MemberId child)>;
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    // Names another parent for a child that is turned away.
+    virtual MemberId refer(MemberId child) = 0;
+    virtual void before_slot_granted(MemberId child) = 0;
+  };
 
-  Slots(Surroundings& around, Upstream& upstream, Referee referee)
-      : around_(around), upstream_(upstream), referee_(std::move(referee)) {}
+  Slots(Surroundings& around, Upstream& upstream, Listener& listener)
+      : around_(around), upstream_(upstream), listener_(listener) {}
 
   void on(MemberId from, const Prepare& prepare);
   void on(MemberId from, const Probe& probe);
@@ -56,6 +61,12 @@ class Slots {
   void on(MemberId from, const Renew& renew);
   void on_member_gone(MemberId member);
   void tick();
+
+  // Each generation gets one chance here, so a late copy of an ask revives nothing.
+  bool take_if_newest(MemberId child, Generation generation);
+  // The generation's chance was a standby's grant, which its next ask may turn into a slot.
+  void honour(MemberId child, Generation generation);
+  bool holds(MemberId child, Generation generation) const;
 
   // Starts feeding each committed child that this peer's label has now passed.
   void open_committed();
@@ -83,12 +94,12 @@ class Slots {
   struct Newest {
     MemberId child;
     Generation generation;
+    bool honoured = false;
   };
 
   Slot* find(MemberId child);
   Slot* find(MemberId child, Generation generation);
   Slot* find_or_refuse(MemberId child, Generation generation);
-  bool take_if_newest(MemberId child, Generation generation);
   Slot* grant(MemberId child, Generation generation, Duration lease, const Rescue* rescue);
   void make_room_for(MemberId orphan, const Rescue& rescue);
   void trade_a_leaf_for(MemberId orphan);
@@ -108,7 +119,7 @@ class Slots {
 
   Surroundings& around_;
   Upstream& upstream_;
-  Referee referee_;
+  Listener& listener_;
   std::vector<Slot> slots_;
   std::vector<Newest> newest_;
   bool any_committed_ = false;

@@ -8,6 +8,7 @@ namespace {
 constexpr Duration kReportRefresh = 1s;
 constexpr Duration kReportRetry = 400ms;
 constexpr Duration kReportLifetime = 4s;
+constexpr Duration kReportOverdue = 2 * kReportRefresh + kReportRetry;
 constexpr Duration kPublishInterval = 200ms;
 constexpr Duration kMapAskStep = 50ms;
 constexpr Duration kAccessInterval = 1s;
@@ -59,7 +60,7 @@ Report Survey::own_report() {
           access_ms_,         upstream_.rescued(),          upstream_.pinned()};
 }
 
-// The one-way cost of leaving the host's region, from the shortest round trip inside it and the
+// The one-way cost of leaving the root's region, from the shortest round trip inside it and the
 // mean one out of it.
 uint32_t Survey::measure_region_gap() const {
   Duration inside = Duration::max();
@@ -83,7 +84,7 @@ uint32_t Survey::measure_region_gap() const {
 void Survey::tick() {
   if (!upstream_.is_root()) {
     ask_for_first_map();
-    report_to_host();
+    report_to_root();
     return;
   }
   record(around_.self(), own_report());
@@ -92,13 +93,54 @@ void Survey::tick() {
         return around_.now() - entry.heard_at > kReportLifetime ||
                (entry.member != around_.self() && around_.path_to(entry.member) == Path::kNone);
       }) > 0;
+  name_backup();
+  changed_ |= version_.epoch != upstream_.epoch();
   if (changed_ && around_.now() - published_at_ >= kPublishInterval) publish();
+}
+
+// The log's succession is spread over failure domains, and its first member is the next root.
+std::vector<MemberId> Survey::line() const {
+  std::vector<const Contact*> members{&around_.transport.self()};
+  for (const Contact& contact : around_.transport.contacts()) {
+    if (contact.profile.max_children > 0 && around_.log.roster().find(contact.id) != nullptr) {
+      members.push_back(&contact);
+    }
+  }
+  const auto succession = around_.log.succession();
+  std::ranges::sort(members, {}, [&](const Contact* member) {
+    return std::tuple(member->id != backup_ || upstream_.is_root(),
+                      std::ranges::find(succession, member->id), ~member->profile.uplink_kbps,
+                      member->id);
+  });
+  std::vector<MemberId> line;
+  for (const Contact* member : members) {
+    if (member->id != upstream_.root() || member->id == around_.self()) line.push_back(member->id);
+  }
+  return line;
+}
+
+void Survey::name_backup() {
+  const std::vector<MemberId> members = line();
+  const auto best = std::ranges::find_if(members, [&](MemberId member) {
+    const Contact* contact = around_.transport.find(member);
+    const auto entry = std::ranges::find(entries_, member, &Entry::member);
+    return contact != nullptr && contact->path == Path::kDirect && entry != entries_.end() &&
+           !entry->inherited && around_.now() - contact->last_heard < kReportRefresh + kReportRetry;
+  });
+  const MemberId backup = best != members.end() ? *best : kNobody;
+  changed_ |= std::exchange(backup_, backup) != backup;
+}
+
+bool Survey::has_reported(MemberId member) const {
+  const auto entry = std::ranges::find(entries_, member, &Entry::member);
+  return entry != entries_.end() && !entry->inherited &&
+         entry->heard_at >= std::max(around_.now() - kReportOverdue, upstream_.attached_at());
 }
 
 // While its join is being committed, so that a newcomer's first ask goes to a parent with room.
 void Survey::ask_for_first_map() {
   const std::span<const Contact> contacts = around_.transport.contacts();
-  if (upstream_.position().label.term != 0 || contacts.empty() || around_.now() < next_map_ask_) {
+  if (upstream_.epoch() != Epoch{} || contacts.empty() || around_.now() < next_map_ask_) {
     return;
   }
   next_map_ask_ = around_.now() + std::min(kMapAskStep * ++map_asks_, kReportRefresh);
@@ -106,22 +148,22 @@ void Survey::ask_for_first_map() {
 }
 
 void Survey::on(MemberId from, const Hail& hail) {
-  if (hail.position.label.term == 0 && upstream_.fed()) send_map(from);
+  if (hail.position.label.epoch == Epoch{} && upstream_.fed()) send_map(from);
 }
 
-void Survey::report_to_host() {
-  const MemberId host = around_.log.host();
-  if (host == kNobody || upstream_.parent() == kNobody) return;
+void Survey::report_to_root() {
+  const MemberId root = upstream_.root();
+  if (root == kNobody || upstream_.parent() == kNobody) return;
   const Report report = own_report();
   const Duration since = around_.now() - reported_at_;
-  if (report == reported_ && host == reported_to_ && since < kReportRefresh &&
+  if (report == reported_ && upstream_.epoch() == reported_in_ && since < kReportRefresh &&
       (since < kReportRetry || map_shows(report))) {
     return;
   }
   reported_ = report;
-  reported_to_ = host;
+  reported_in_ = upstream_.epoch();
   reported_at_ = around_.now();
-  around_.send(host, report);
+  around_.send(root, report);
 }
 
 bool Survey::map_shows(const Report& report) const {
@@ -176,13 +218,13 @@ MemberId Survey::parent_of(MemberId member) const {
 
 void Survey::on_became_root() {
   entries_ = unpack();
-  // The old host is probably dead. If not, it reports as soon as it has a parent.
+  // The old root is probably dead. If not, it reports as soon as it has a parent.
   if (!entries_.empty()) entries_.erase(entries_.begin());
   std::erase_if(entries_, [&](const Entry& entry) {
     return entry.member == around_.self() || entry.member == kNobody;
   });
   entries_.insert(entries_.begin(), {around_.self(), own_report(), around_.now()});
-  successor_ = kNobody;
+  successor_ = backup_ = kNobody;
   changed_ = true;
   // Until the orphans report, the old map is the better guide for them.
   published_at_ = around_.now();
@@ -207,7 +249,7 @@ void Survey::publish() {
         clamp_byte(entry.report.comfortable), clamp_byte(entry.report.most),
         clamp_byte(entry.report.access_ms)});
   }
-  version_ = {upstream_.position().label.term, version_.number + 1};
+  version_ = {upstream_.position().label.epoch, version_.number + 1};
   region_gap_ms_ = measure_region_gap();
   changed_ = false;
   published_at_ = around_.now();
@@ -215,24 +257,27 @@ void Survey::publish() {
 }
 
 void Survey::on(MemberId /*from*/, const MapUpdate& update) {
-  if (upstream_.is_root() || update.version <= version_ ||
+  const bool followed = upstream_.epoch() == Epoch{} || update.version.epoch == upstream_.epoch();
+  if (upstream_.is_root() || !followed ||
+      (update.version.epoch == version_.epoch && update.version <= version_) ||
       update.entries.size() > kMaxMembers * sizeof(PackedEntry)) {
     return;
   }
   version_ = update.version;
   region_gap_ms_ = update.region_gap_ms;
-  if (successor_ != update.successor) around_.run_soon();
+  if (successor_ != update.successor || backup_ != update.backup) around_.run_soon();
+  backup_ = update.backup;
   successor_ = update.successor;
   packed_.assign(update.entries.begin(), update.entries.end());
   send_map_to_children();
 }
 
 void Survey::on_child_has(MemberId child, MapVersion version) {
-  if (version < version_) send_map(child);
+  if (version != version_ && version_.epoch == upstream_.epoch()) send_map(child);
 }
 
 void Survey::send_map(MemberId to) {
-  around_.send(to, MapUpdate{version_, region_gap_ms_, successor_, packed_});
+  around_.send(to, MapUpdate{version_, region_gap_ms_, backup_, successor_, packed_});
 }
 
 void Survey::send_map_to_children() {
@@ -257,6 +302,7 @@ std::vector<Survey::Entry> Survey::unpack() const {
         packed.parent < entries.size() ? entries[packed.parent].member : kNobody;
     entries[i].report = {parent, packed.comfortable, packed.most, packed.access_ms};
     entries[i].heard_at = around_.now();
+    entries[i].inherited = true;
   }
   return entries;
 }
@@ -290,9 +336,8 @@ TreeMap Survey::map() const {
     });
     if (parent != nodes.end()) nodes[child].parent = static_cast<int>(parent - nodes.begin());
   }
-  const auto succession = around_.log.succession();
-  return {std::move(nodes), entries.empty() ? around_.log.host() : entries.front().member,
-          succession.empty() ? kNobody : succession.front(), static_cast<int>(region_gap_ms_)};
+  return {std::move(nodes), entries.empty() ? upstream_.newest_root() : entries.front().member,
+          backup_, static_cast<int>(region_gap_ms_)};
 }
 
 }  // namespace lanternhall::tree

@@ -7,8 +7,8 @@
 
 namespace lanternhall::tree {
 
-// Keeps a map of the tree at every member. Members report to the host, and the host's map flows
-// down the edges, so a peer that loses its parent or its host already knows where to go.
+// Keeps a map of the tree at every member. Members report to the root, and the root's map flows
+// down the edges, so a peer that loses its parent or its root already knows where to go.
 class Survey {
  public:
   Survey(Surroundings& around, const Upstream& upstream, const Slots& slots)
@@ -21,18 +21,24 @@ class Survey {
   void on_became_root();
   void tick();
 
-  // For the host: tells every member whom it is handing over to, or kNobody.
+  // For the root: tells every member whom it is handing over to, or kNobody.
   void announce_successor(MemberId successor);
   void send_map(MemberId to);
   MemberId successor() const { return successor_; }
 
-  // For the host.
+  // The member that the root has named to take over from it.
+  MemberId backup() const { return backup_; }
+  // Those who may follow the present root, in their order, this peer included.
+  std::vector<MemberId> line() const;
+
+  // For the root.
+  bool has_reported(MemberId member) const;
   bool pinned(MemberId member) const;
   bool has_children(MemberId member) const;
   MemberId parent_of(MemberId member) const;
 
   MapVersion version() const { return version_; }
-  // Every member that this peer has a path to. Those that the host has not placed are detached.
+  // Every member that this peer has a path to. Those that the root has not placed are detached.
   TreeMap map() const;
 
  private:
@@ -40,14 +46,16 @@ class Survey {
     MemberId member = kNobody;
     Report report;
     Time heard_at;
+    bool inherited = false;  // from the last root's map
   };
 
   Report own_report();
   uint32_t measure_region_gap() const;
   void ask_for_first_map();
-  void report_to_host();
+  void report_to_root();
   void record(MemberId member, const Report& report);
   void doubt(MemberId member);
+  void name_backup();
   void publish();
   void send_map_to_children();
   std::vector<Entry> unpack() const;
@@ -58,19 +66,20 @@ class Survey {
   const Slots& slots_;
 
   MapVersion version_;
-  Bytes packed_;  // the host first
+  Bytes packed_;  // the root first
   uint32_t region_gap_ms_ = 0;
+  MemberId backup_ = kNobody;
   MemberId successor_ = kNobody;
 
   uint32_t access_ms_ = 0;
   Time access_measured_at_ = kLongAgo;
   Report reported_;
-  MemberId reported_to_ = kNobody;
+  Epoch reported_in_;
   Time next_map_ask_ = kLongAgo;
   int64_t map_asks_ = 0;
   Time reported_at_ = kLongAgo;
 
-  std::vector<Entry> entries_;  // the host's own, newer than what it has published
+  std::vector<Entry> entries_;  // the root's own, newer than what it has published
   bool changed_ = false;
   Time published_at_ = kLongAgo;
 };

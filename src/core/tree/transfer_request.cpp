@@ -56,6 +56,8 @@ void TransferRequest::tick() {
   const MemberId host = around_.log.host();
   if (around_.log.term() > ask.term) {
     const bool done = ask.to == kNobody ? host != old_host : host == ask.to;
+    // The host follows the root, so the transfer may yet take effect.
+    if (!done && ask.to == upstream_.newest_root()) return;
     answer(id, done ? nullptr : "the transfer was overtaken by an election");
   } else if (around_.now() >= resend_at) {
     pending_->resend_at = around_.now() + kResendInterval;

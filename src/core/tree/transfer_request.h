@@ -10,7 +10,8 @@ namespace lanternhall::tree {
 // The application's request for a change of host, carried to the host until its fate is known.
 class TransferRequest {
  public:
-  TransferRequest(Surroundings& around, HostTransfer& local) : around_(around), local_(local) {}
+  TransferRequest(Surroundings& around, const Upstream& upstream, HostTransfer& local)
+      : around_(around), upstream_(upstream), local_(local) {}
 
   void submit(const Request& request);
   void on(MemberId from, const TransferRefusal& refusal);
@@ -28,6 +29,7 @@ class TransferRequest {
   void answer(RequestId request, const char* failure);
 
   Surroundings& around_;
+  const Upstream& upstream_;
   HostTransfer& local_;
   NameWait name_wait_{around_};
   std::optional<Pending> pending_;

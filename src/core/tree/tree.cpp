@@ -16,24 +16,30 @@ constexpr Duration kLeafRenewal = 500ms;
 Tree::Tree(Context& context, Transport& transport, ControlLog& log, Media& media)
     : around_{context, transport, log, media},
       upstream_(around_),
-      handoff_(around_, upstream_, easing_, *this),
-      slots_(around_, upstream_, [this](MemberId child) { return refer(child); }),
+      slots_(around_, upstream_, *this),
+      grants_(around_, upstream_, slots_),
       survey_(around_, upstream_, slots_),
-      repair_(around_, upstream_, handoff_, slots_, survey_),
+      standby_(around_, upstream_, slots_, survey_),
+      handoff_(around_, upstream_, standby_, easing_, *this),
+      root_(around_, upstream_, handoff_, slots_, survey_, [this] { on_became_root(); }),
+      repair_(around_, upstream_, handoff_, standby_, slots_, survey_),
       moves_(around_, upstream_, handoff_, survey_),
       eviction_(around_, upstream_, handoff_, survey_, moves_),
       climb_(around_, upstream_, handoff_, survey_, moves_),
       advisor_(around_, survey_),
       dismissal_(around_, survey_),
       departure_(around_, upstream_, slots_, survey_),
-      transfer_(around_, upstream_, handoff_, slots_, survey_, advisor_),
-      transfer_request_(around_, transfer_) {
+      transfer_(around_, upstream_, handoff_, slots_, survey_, root_, advisor_),
+      transfer_request_(around_, upstream_, transfer_) {
   log.gate_kicks([this](MemberId target) { return dismissal_.may_kick(target); });
   around_.run_soon();
 }
 
 void Tree::route(MemberId from, const auto& message) {
   if constexpr (requires { handoff_.on(from, message); }) handoff_.on(from, message);
+  if constexpr (requires { standby_.on(from, message); }) standby_.on(from, message);
+  if constexpr (requires { grants_.on(from, message); }) grants_.on(from, message);
+  if constexpr (requires { root_.on(from, message); }) root_.on(from, message);
   if constexpr (requires { slots_.on(from, message); }) slots_.on(from, message);
   if constexpr (requires { survey_.on(from, message); }) survey_.on(from, message);
   if constexpr (requires { repair_.on(from, message); }) repair_.on(from, message);
@@ -52,6 +58,12 @@ void Tree::on_message(const Contact& from, Reader& body) {
   std::visit([&](const auto& content) { route(sender, content); }, *message);
   if (const auto* renew = std::get_if<Renew>(&*message)) {
     survey_.on_child_has(sender, renew->map);
+  } else if (const auto* rescue = std::get_if<Rescue>(&*message)) {
+    grants_.end(sender, rescue->generation);
+  } else if (upstream_.rival_known_at() != rival_known_at_) {
+    rival_known_at_ = upstream_.rival_known_at();
+    repair_.on_rival_known();
+    around_.run_soon();
   } else if (const auto* ask = std::get_if<TransferAsk>(&*message)) {
     if (const auto failure = transfer_.consider(sender, *ask)) {
       around_.send(sender, TransferRefusal{ask->number, *failure});
@@ -63,7 +75,6 @@ void Tree::on_feed(const Contact& from, Reader& body) {
   const ByteView datagram = Reader(body).rest();
   const FeedHeader header = decode_feed_header(body);
   if (!body.ok()) return;
-  const Duration pause = has_parent() ? around_.now() - upstream_.heard_at() : Duration{};
   const auto on_active_edge = [&] {
     return from.id == upstream_.parent() && header.generation == upstream_.generation();
   };
@@ -73,9 +84,9 @@ void Tree::on_feed(const Contact& from, Reader& body) {
   } else {
     take_feed(from, header, body, around_.now());
   }
-  if (!on_active_edge() || header.position.label.term < upstream_.position().label.term) return;
-  upstream_.note_heard();
-  repair_.on_heard(pause);
+  if (!on_active_edge() || header.position.label.epoch < upstream_.position().label.epoch) return;
+  upstream_.note_heard(header.serial);
+  repair_.on_heard();
 }
 
 // What was held is fenced as it comes out, like anything else that the network has delayed.
@@ -90,10 +101,9 @@ void Tree::release_eased() {
 }
 
 void Tree::take_feed(const Contact& from, const FeedHeader& header, Reader& body, Time arrived) {
-  if (header.position.label.term > around_.log.term()) {
-    around_.log.note_term(header.position.label.term);
-    follow_log();
-  }
+  const Epoch& epoch = header.position.label.epoch;
+  if (epoch > upstream_.epoch() && epoch.term > around_.log.term())
+    around_.log.note_term(epoch.term);
   if (!handoff_.admit(from.id, header)) return;
   around_.media.on_feed(from, body, arrived);
   slots_.open_committed();
@@ -102,48 +112,47 @@ void Tree::take_feed(const Contact& from, const FeedHeader& header, Reader& body
 void Tree::on_restart(MemberId member) {
   handoff_.on_member_gone(member);
   slots_.on_member_gone(member);
+  grants_.on_member_gone(member);
 }
 
 void Tree::follow_log() {
-  const ControlLog& log = around_.log;
-  // A term that a feed has already passed is fenced, even if the log has not noticed yet.
-  const bool hosting = log.hosting() && log.term() >= upstream_.position().label.term;
-  if (hosting && (!upstream_.is_root() || log.term() > upstream_.position().label.term)) {
-    become_root();
-  } else if (!hosting && upstream_.is_root()) {
-    upstream_.leave_root();
-    around_.trace(
-        {.kind = TraceKind::kRootEnded, .epoch = {.term = upstream_.position().label.term}});
-    around_.run_soon();
-  }
-  if (log.term() > known_term_) {
-    known_term_ = log.term();
-    repair_.on_term_known();
-    around_.run_soon();
-  }
-  // The first ask waits for this.
-  if (std::exchange(known_incarnation_, log.incarnation()) != log.incarnation()) around_.run_soon();
+  // The first ask waits for the join, and a host without a root becomes one.
+  around_.run_soon();
   if (parent_unannounced_) announce_parent();
-  slots_.open_committed();
 }
 
-void Tree::become_root() {
-  handoff_.detach();
+void Tree::on_became_root() {
   parent_unannounced_ = false;
-  upstream_.become_root(around_.log.term());
-  upstream_.beat();
   transfer_.on_became_root();  // first, since the survey then forgets who was named successor
   survey_.on_became_root();
   advisor_.on_became_root();
-  around_.run_soon();
+  publish_root();
+  slots_.open_committed();
+}
+
+// A speaker whose feed has stopped need not wait for the newer root's packets to come down to it.
+MemberId Tree::root() const { return upstream_.fed() ? upstream_.root() : upstream_.newest_root(); }
+
+MemberId Tree::backup() const {
+  if (const MemberId rival = upstream_.rival(); rival != kNobody && rival != root()) return rival;
+  if (survey_.successor() != kNobody && survey_.successor() != root()) return survey_.successor();
+  return upstream_.is_root() ? kNobody : survey_.backup();
+}
+
+void Tree::publish_root() {
+  const std::tuple now(root(), backup(), may_originate());
+  if (std::exchange(published_, now) != now) around_.media.on_root_changed();
+  around_.log.follow_root(upstream_.root());
 }
 
 void Tree::on_timer() {
   release_eased();
+  grants_.pulse();
   if (around_.now() < around_.alarm.due()) return;
   around_.alarm.clear();
   around_.alarm.no_later_than(around_.now() + kTickInterval);
-  if (upstream_.is_root()) upstream_.beat();
+  upstream_.review_silence();
+  root_.tick();
   announce_root();
   keep_edge();
   handoff_.tick();
@@ -151,7 +160,7 @@ void Tree::on_timer() {
   moves_.tick();
   eviction_.tick();
   climb_.tick();
-  transfer_.tick();
+  transfer_.tick(retiring_ || dismissal_.dismissed());
   transfer_request_.tick();
   // The children stay until the host's role has gone: the transfer moves them itself.
   const bool shedding = (retiring_ || dismissal_.dismissed()) && !upstream_.is_root();
@@ -163,10 +172,8 @@ void Tree::on_timer() {
   survey_.tick();
   if (upstream_.is_root() && !transfer_.under_way()) advisor_.tick();
 
-  const bool handing_over = survey_.version().term == around_.log.term();
-  MemberId expected = handing_over ? survey_.successor() : kNobody;
-  if (expected == kNobody) expected = repair_.expected_host();
-  if (expected != expected_host_) around_.media.expect_host(expected_host_ = expected);
+  standby_.tick(handoff_.attempts().empty());
+  publish_root();
 }
 
 // A child says what its reach is only once it is fed, and by then a move of our own may be over.
@@ -199,8 +206,8 @@ void Tree::keep_edge() {
     standing_by_ = standing_by;
     leaf_ = below == 0;
     renew_at_ = around_.now() + (below > 0 ? kRelayRenewal : kLeafRenewal);
-    around_.send(parent, Renew{upstream_.generation(), survey_.version(), below, slots_.room().most,
-                               slots_.retiring(), standing_by});
+    around_.send(parent, Renew{upstream_.generation(), upstream_.epoch(), survey_.version(), below,
+                               slots_.room().most, slots_.retiring(), standing_by});
   }
 }
 
@@ -228,12 +235,16 @@ void Tree::announce_parent() {
 }
 
 void Tree::announce_root() {
-  const Epoch epoch{.term = upstream_.position().label.term};
-  if (epoch == announced_epoch_ || epoch.term != around_.log.term()) return;
-  auto name = name_of(around_.log.host());
-  if (!name) return;
-  announced_epoch_ = epoch;
-  around_.context.driver.notify(RootChanged{std::move(name), epoch});
+  constexpr Duration kRootlessAfter = 500ms;
+  auto name = name_of(upstream_.root());
+  if (around_.now() - upstream_.fed_at() >= kRootlessAfter) {
+    if (std::exchange(announced_epoch_, std::nullopt)) {
+      around_.context.driver.notify(RootChanged{std::nullopt, upstream_.epoch()});
+    }
+  } else if (name && announced_epoch_ != upstream_.epoch()) {
+    announced_epoch_ = upstream_.epoch();
+    around_.context.driver.notify(RootChanged{std::move(name), upstream_.epoch()});
+  }
 }
 
 // One of the better free parents, at random, so that those refused together do not meet again.
@@ -276,6 +287,7 @@ bool Tree::retired() const {
 
 void Tree::shut_down() {
   handoff_.detach();
+  upstream_.leave_root();
   slots_.close_all();
 }
 
@@ -284,9 +296,17 @@ std::optional<std::string> Tree::name_of(MemberId member) const {
   return known != nullptr ? std::optional(known->name) : std::nullopt;
 }
 
+std::vector<MemberId> Tree::children() const {
+  std::vector<MemberId> children;
+  for (const Slot& slot : slots_.slots()) {
+    if (slot.state == Slot::State::kActive) children.push_back(slot.child);
+  }
+  return children;
+}
+
 void Tree::add_stats(PeerStats& stats) const {
   stats.parent = name_of(upstream_.parent());
-  stats.standby = name_of(repair_.standby());
+  stats.standby = name_of(standby_.member());
   stats.generation = upstream_.generation();
   stats.depth = upstream_.position().label.hops;
   if (has_parent()) stats.parent_round_trip = around_.round_trip(upstream_.parent());

@@ -7,24 +7,34 @@
 #include "core/tree/dismissal.h"
 #include "core/tree/eviction.h"
 #include "core/tree/repair.h"
+#include "core/tree/root.h"
+#include "core/tree/standby_grants.h"
 #include "core/tree/transfer_request.h"
 
 namespace lanternhall::tree {
 
 // This peer's place in the forwarding tree. Routes each input to the mechanism that it concerns.
-class Tree final : private HandoffListener {
+class Tree final : public RootView, private HandoffListener, private Slots::Listener {
  public:
   Tree(Context& context, Transport& transport, ControlLog& log, Media& media);
 
   void on_message(const Contact& from, Reader& body);
   void on_feed(const Contact& from, Reader& body);
   void on_restart(MemberId member);
-  // After every input to the log, since a lease can return without a new revision.
   void follow_log();
   void on_timer();
-  Time deadline() const { return std::min(around_.alarm.due(), easing_.deadline()); }
+  Time deadline() const {
+    return std::min({around_.alarm.due(), easing_.deadline(), grants_.deadline()});
+  }
 
   bool stamp(MemberId child, Message& message) { return slots_.stamp(child, message); }
+
+  MemberId root() const override;
+  MemberId backup() const override;
+  Epoch epoch() const override { return upstream_.epoch(); }
+  bool is_root() const override { return upstream_.is_root(); }
+  bool is_successor() const override { return survey_.successor() == around_.self(); }
+  bool may_originate() const override { return upstream_.may_originate(); }
 
   // A move or a transfer of the host's role.
   void submit(const Request& request);
@@ -36,30 +46,37 @@ class Tree final : private HandoffListener {
   Time fed_at() const { return upstream_.fed_at(); }
   Time steadily_fed_at() const { return upstream_.steadily_fed_at(); }
   bool has_parent() const { return upstream_.parent() != kNobody; }
+  MemberId parent() const { return upstream_.parent(); }
+  std::vector<MemberId> children() const;
   void add_stats(PeerStats& stats) const;
   void outline(Footprint& footprint) const { footprint.add_items(slots_.slots()); }
 
  private:
   void on_swapped(const Attempt& attempt) override;
   void on_aborted(const Attempt& attempt, AbortReason reason, const Refusal* refusal) override;
+  MemberId refer(MemberId child) override;
+  void before_slot_granted(MemberId child) override { grants_.make_way(child); }
 
   void route(MemberId from, const auto& message);
   void take_feed(const Contact& from, const FeedHeader& header, Reader& body, Time arrived);
   void release_eased();
-  void become_root();
+  void on_became_root();
+  void publish_root();
   Duration arriving_reach() const;
   void keep_edge();
   void announce_parent();
   void announce_root();
-  MemberId refer(MemberId child);
   std::optional<std::string> name_of(MemberId member) const;
 
   Surroundings around_;
   Upstream upstream_;
   FeedEasing easing_;
-  Handoff handoff_;
   Slots slots_;
+  StandbyGrants grants_;
   Survey survey_;
+  Standby standby_;
+  Handoff handoff_;
+  Root root_;
   Repair repair_;
   Moves moves_;
   Eviction eviction_;
@@ -70,10 +87,9 @@ class Tree final : private HandoffListener {
   HostTransfer transfer_;
   TransferRequest transfer_request_;
 
-  Epoch announced_epoch_;
-  Term known_term_ = 0;
-  uint64_t known_incarnation_ = 0;
-  MemberId expected_host_ = kNobody;
+  std::optional<Epoch> announced_epoch_;
+  std::tuple<MemberId, MemberId, bool> published_;
+  Time rival_known_at_ = kLongAgo;
   Time renew_at_ = kLongAgo;
   bool parent_unannounced_ = false;
   bool leaf_ = true;

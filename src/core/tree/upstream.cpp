@@ -8,7 +8,7 @@ constexpr Duration kCatchUpStep = 2 * kBeaconInterval;
 constexpr Duration kSteadyFor = 400ms;
 constexpr Duration kPinnedFor = 60s;
 
-// The promise runs from the host's loss, and its last packets may take half a second for each hop.
+// The promise runs from the root's loss, and its last packets may take half a second for each hop.
 // This is the part of that which the promise's own margin does not cover.
 Duration uncovered_trip(uint32_t hops) {
   return std::clamp<Duration>(int64_t{hops} * 500ms - 750ms, {}, 2s);
@@ -17,14 +17,47 @@ Duration uncovered_trip(uint32_t hops) {
 }  // namespace
 
 bool Upstream::fed() const {
-  if (root_) return around_.log.may_originate();
+  if (reigns_) return may_originate();
   return parent_ != kNobody && around_.now() - fed_at_ < kFreshFor;
+}
+
+Hail Upstream::hail() const {
+  return {position_, !reigns_ && rival() == kNobody &&
+                         around_.now() - fed_at_ > silence_limit_ + kLongestProclaimInterval};
+}
+
+MemberId Upstream::rival() const {
+  return rival_.epoch > epoch() && around_.now() < rival_.expires ? rival_.member : kNobody;
+}
+
+bool Upstream::note_rival(MemberId member, const Epoch& epoch) {
+  if (rival() != kNobody && epoch < rival_.epoch) return false;
+  const bool news = epoch != rival_.epoch;
+  if (news) rival_ = {member, epoch, around_.now()};
+  rival_.expires = around_.now() + 3 * kLongestProclaimInterval + silence_limit_;
+  return news;
+}
+
+void Upstream::note_heard(uint8_t serial) {
+  const auto step = static_cast<uint8_t>(serial - serial_);
+  constexpr uint8_t kLongestStep = UINT8_MAX - 32;  // any longer, and it is a straggler
+  if (heard_at_ < attached_at_ || step <= kLongestStep) serial_ = serial;
+  if (heard_at_ >= attached_at_ && step > 0 && step <= kLongestStep) {
+    gauge_.observe(around_.now() - heard_at_, step - 1, around_.now());
+  }
+  heard_at_ = around_.now();
+}
+
+void Upstream::review_silence() {
+  if (const Contact* parent = around_.transport.find(parent_)) {
+    silence_limit_ = gauge_.limit(*parent, around_.now());
+  }
 }
 
 Generation Upstream::next_generation() { return {around_.log.incarnation(), ++last_counter_}; }
 
 void Upstream::swap_to(MemberId parent, Generation generation, bool rescued) {
-  LANTERNHALL_REQUIRE(!root_ && generation > generation_);
+  LANTERNHALL_REQUIRE(!reigns_ && generation > generation_);
   parent_ = parent;
   rescued_ = rescued;
   generation_ = generation;
@@ -43,18 +76,23 @@ void Upstream::drop_parent() {
   around_.run_soon();
 }
 
-void Upstream::follow(const Position& parent, bool hold_label) {
-  // A hold never keeps an old term: the term is also the fence.
-  const bool new_term = parent.label.term > position_.label.term;
+void Upstream::follow(const FeedHeader& header, bool hold_label) {
+  const Position& parent = header.position;
+  // A hold never keeps an old epoch: the epoch is also the fence.
+  const bool new_epoch = parent.label.epoch > position_.label.epoch;
   if (parent.leads(position_, 1)) {
-    // One old beacon, delivered late, must not pass for a host that is alive now.
+    // One old beacon, delivered late, must not pass for a root that is alive now.
     const Time dated = fed_at_ + position_.behind(parent) + kCatchUpStep;
-    note_fed(new_term ? around_.now() : std::min(around_.now(), dated));
+    note_fed(new_epoch ? around_.now() : std::min(around_.now(), dated));
     position_.pulse = parent.pulse;
+  }
+  if (new_epoch) {
+    root_ = header.root.value_or(kNobody);
+    around_.run_soon();
   }
   Label offered = parent.label;
   ++offered.hops;
-  if (new_term || (!hold_label && offered.better_than(position_.label))) position_.label = offered;
+  if (new_epoch || (!hold_label && offered.better_than(position_.label))) position_.label = offered;
 }
 
 void Upstream::note_fed(Time when) {
@@ -64,27 +102,33 @@ void Upstream::note_fed(Time when) {
   steadily_fed_at_ = std::max(steadily_fed_at_, when - uncovered_trip(position_.label.hops));
 }
 
-void Upstream::become_root(Term term) {
-  LANTERNHALL_REQUIRE(parent_ == kNobody && term >= position_.label.term);
-  root_ = true;
-  around_.trace({.kind = TraceKind::kRootBegan, .epoch = {.term = term}});
-  if (term == position_.label.term) return;
-  generation_ = next_generation();
-  position_ = {.label = {.term = term}};
+void Upstream::become_root(const Epoch& epoch) {
+  LANTERNHALL_REQUIRE(parent_ == kNobody && epoch > this->epoch());
+  root_ = around_.self();
+  yields_ = deaf_ = false;
+  position_ = {.label = {.epoch = epoch}};
   attached_at_ = around_.now();
-  around_.context.driver.notify(ParentChanged{std::nullopt, generation_});
+  around_.trace({.kind = TraceKind::kRootBegan, .epoch = epoch});
+  if (!std::exchange(reigns_, true)) {
+    generation_ = next_generation();
+    around_.context.driver.notify(ParentChanged{std::nullopt, generation_});
+  }
+  beat();
+}
+
+void Upstream::leave_root() {
+  yields_ = false;
+  if (!std::exchange(reigns_, false)) return;
+  around_.trace({.kind = TraceKind::kRootEnded, .epoch = epoch()});
 }
 
 bool Upstream::beat() {
-  // The log may have moved on within this input, before the tree has been told.
-  if (!around_.log.may_originate() || around_.log.term() != position_.label.term) return false;
+  if (!may_originate()) return false;
   note_fed(around_.now());
   const auto beacon = static_cast<uint64_t>((fed_at_ - attached_at_) / kBeaconInterval) + 1;
   if (beacon > position_.pulse) {
     position_.pulse = position_.label.beacon = beacon;
-    around_.trace({.kind = TraceKind::kOriginated,
-                   .term = position_.label.term,
-                   .epoch = {.term = position_.label.term}});
+    around_.trace({.kind = TraceKind::kOriginated, .epoch = epoch()});
   }
   return true;
 }

@@ -1,10 +1,14 @@
 #pragma once
 
+#include "core/tree/silence.h"
 #include "core/tree/surroundings.h"
 
 namespace lanternhall::tree {
 
-// This peer's one source of media: an active parent, the host's own lease, or nothing.
+// A root calls out at least this often to each member that does not follow it.
+inline constexpr Duration kLongestProclaimInterval = 200ms;
+
+// This peer's one source of media: an active parent, its own epoch as the root, or nothing.
 class Upstream {
  public:
   explicit Upstream(Surroundings& around) : around_(around) {}
@@ -12,18 +16,32 @@ class Upstream {
   MemberId parent() const { return parent_; }
   Generation generation() const { return generation_; }
   const Position& position() const { return position_; }
-  bool is_root() const { return root_; }
+  const Epoch& epoch() const { return position_.label.epoch; }
+  // Of that epoch.
+  MemberId root() const { return root_; }
+  bool is_root() const { return reigns_; }
+  // A living root of a higher epoch, or kNobody.
+  MemberId rival() const;
+  MemberId newest_root() const { return rival() != kNobody ? rival() : root_; }
+  Time rival_known_at() const { return rival_.known_at; }
+  // This root looks for a parent in its rival's tree.
+  bool yielding() const { return yields_ && rival() != kNobody; }
+  bool may_originate() const { return reigns_ && !deaf_; }
+
   // The application chose the present parent not long ago, or a move away from it failed.
   bool pinned() const { return around_.now() < pinned_until_; }
   bool rescued() const { return rescued_; }
   Time attached_at() const { return attached_at_; }
   Time heard_at() const { return heard_at_; }  // the parent's last datagram
-  Time fed_at() const { return fed_at_; }      // the last sign of life from the host
+  // How long the parent may be silent before loss and jitter no longer explain it.
+  Duration silence_limit() const { return silence_limit_; }
+  Time fed_at() const { return fed_at_; }  // the last sign of life from the root
   // The same, but not counting a moment's packets between two silences, and dated earlier deep in
   // the tree.
   Time steadily_fed_at() const { return steadily_fed_at_; }
-  // The host's packets are arriving here now.
+  // The root's packets are arriving here now.
   bool fed() const;
+  Hail hail() const;
 
   // How much later a move that is under way will make this peer's media.
   void expect_lag(Duration lag) { coming_lag_ = lag; }
@@ -35,25 +53,44 @@ class Upstream {
   void swap_to(MemberId parent, Generation generation, bool rescued);
   void pin();
   void drop_parent();
-  void note_heard() { heard_at_ = around_.now(); }
+  void note_heard(uint8_t serial);
+  void review_silence();
   // Takes what an admitted datagram says of its sender.
-  void follow(const Position& parent, bool hold_label);
+  void follow(const FeedHeader& header, bool hold_label);
+  // True if it is news.
+  bool note_rival(MemberId member, const Epoch& epoch);
 
-  void become_root(Term term);
-  void leave_root() { root_ = false; }
-  // Brings a root's beacon up to date. False if its lease does not hold.
+  void become_root(const Epoch& epoch);
+  void yield() { yields_ = true; }
+  void set_deaf(bool deaf) { deaf_ = deaf; }
+  void leave_root();
+  // Brings a root's beacon up to date. False if it may not originate.
   bool beat();
 
  private:
+  struct Rival {
+    MemberId member = kNobody;
+    Epoch epoch;
+    Time known_at = kLongAgo;
+    Time expires = kLongAgo;
+  };
+
   void note_fed(Time when);
 
   Surroundings& around_;
   MemberId parent_ = kNobody;
+  MemberId root_ = kNobody;
   Generation generation_;
   uint64_t last_counter_ = 0;
   Position position_;
+  Rival rival_;
+  SilenceGauge gauge_;
+  Duration silence_limit_ = 4 * kHeartbeatInterval;
   Duration coming_lag_{};
-  bool root_ = false;
+  uint8_t serial_ = 0;
+  bool reigns_ = false;
+  bool yields_ = false;
+  bool deaf_ = false;
   bool rescued_ = false;
   Time attached_at_ = kLongAgo;
   Time pinned_until_ = kLongAgo;

@@ -1,0 +1,125 @@
+#include "core/tree/standby.h"
+
+#include <algorithm>
+
+#include "core/tree/planner.h"
+
+namespace lanternhall::tree {
+
+Time Standby::heard_alone_at() const {
+  return member() != kNobody && alone_at_ > upstream_.heard_at() ? alone_at_ : kNever;
+}
+
+bool Standby::is_ahead() const {
+  return member() != kNobody &&
+         lease_->position.leads(upstream_.position(), upstream_.silence_limit() / kBeaconInterval);
+}
+
+void Standby::on(MemberId from, const Pulse& pulse) {
+  const Time now = around_.now();
+  if (!lease_ || from != lease_->member || pulse.generation != lease_->generation) return;
+  if (now >= lease_->ends) return drop(AbortReason::kLeaseEnded);
+  lease_->granted = true;
+  lease_->position = pulse.position;
+  pulsed_at_ = now;
+  if (alone_at_ <= upstream_.heard_at() && now - upstream_.heard_at() > kHeartbeatInterval) {
+    alone_at_ = now;
+    if (now - upstream_.heard_at() > 2 * kHeartbeatInterval) around_.run_soon();
+  }
+  if (lease_->answered || pulse.ask != lease_->ask) return;
+  lease_->answered = true;
+  lease_->next_ask = lease_->asked_at + kStandbyLease / 3;
+  lease_->ends = lease_->asked_at + less_drift(kStandbyLease);
+  around_.trace({.kind = TraceKind::kAttemptRenewed,
+                 .other = from,
+                 .generation = pulse.generation,
+                 .lease = std::max(lease_->ends - now, Duration{})});
+}
+
+void Standby::on(MemberId from, const Refusal& refusal) {
+  if (lease_ && from == lease_->member && refusal.generation == lease_->generation) {
+    drop(AbortReason::kRefused);
+  }
+}
+
+std::optional<Generation> Standby::claim(MemberId candidate) {
+  if (!lease_ || lease_->member != candidate) return std::nullopt;
+  if (around_.now() >= lease_->ends) {
+    drop(AbortReason::kLeaseEnded);
+    return std::nullopt;
+  }
+  chosen_at_ = kLongAgo;
+  return std::exchange(lease_, std::nullopt)->generation;
+}
+
+void Standby::drop(AbortReason reason) {
+  if (!lease_) return;
+  const Lease lease = *std::exchange(lease_, std::nullopt);
+  chosen_at_ = kLongAgo;
+  around_.trace({.kind = TraceKind::kAttemptAborted,
+                 .other = lease.member,
+                 .generation = lease.generation,
+                 .detail = static_cast<uint64_t>(reason)});
+  if (reason != AbortReason::kRefused) around_.send(lease.member, Release{lease.generation});
+  if (reason != AbortReason::kSuperseded) {
+    shunned_.push_back({lease.member, around_.now() + 2 * kStandbyLease});
+  }
+}
+
+// Siblings seat each other on the same map in the same order, so they spread out without a word.
+MemberId Standby::choose() const {
+  const MemberId parent = upstream_.parent();
+  const MemberId root = parent == upstream_.root() ? survey_.backup() : upstream_.root();
+  if (root == around_.self() || root == kNobody) return kNobody;
+  for (const Candidate& candidate :
+       rank_new_parents(survey_.map(), around_.self(), {&parent, 1}, root)) {
+    if (candidate.trip && around_.path_to(candidate.id) == Path::kDirect &&
+        (candidate.id == root || !slots_.feeds(candidate.id)) &&
+        std::ranges::count(shunned_, candidate.id, &Shunned::member) == 0) {
+      return candidate.id;
+    }
+  }
+  return kNobody;
+}
+
+void Standby::open(MemberId member) {
+  drop(AbortReason::kSuperseded);
+  if (member == kNobody) return;
+  lease_ = Lease{member, upstream_.next_generation(), around_.now() + less_drift(kStandbyLease)};
+  pulsed_at_ = around_.now();
+  around_.trace({.kind = TraceKind::kAttemptBegan,
+                 .other = member,
+                 .generation = lease_->generation,
+                 .detail = static_cast<uint64_t>(AttemptKind::kStandby),
+                 .lease = less_drift(kStandbyLease)});
+}
+
+void Standby::renew() {
+  if (std::exchange(lease_->answered, false)) {
+    ++lease_->ask;
+    lease_->asked_at = around_.now();
+  }
+  lease_->next_ask = around_.now() + around_.round_trip(lease_->member) + 2 * kHeartbeatInterval;
+  around_.send(lease_->member, Reserve{lease_->generation, lease_->ask, upstream_.parent()});
+}
+
+void Standby::tick(bool settled) {
+  const Time now = around_.now();
+  std::erase_if(shunned_, [&](const Shunned& entry) { return now >= entry.until; });
+  if (lease_ && now >= lease_->ends) drop(AbortReason::kLeaseEnded);
+  // The parent is heard and the standby is not, so the standby is the one that has gone.
+  if (lease_ && upstream_.heard_at() - pulsed_at_ >
+                    2 * (upstream_.silence_limit() + around_.round_trip(lease_->member))) {
+    drop(AbortReason::kCandidateGone);
+  }
+  const Duration rest = survey_.version() == chosen_on_ ? kStandbyLease : kStandbyLease / 6;
+  if (settled && upstream_.parent() != kNobody && upstream_.fed() && now - chosen_at_ >= rest &&
+      survey_.version().epoch == upstream_.epoch()) {
+    if (const MemberId best = choose(); !lease_ || best != lease_->member) open(best);
+    chosen_on_ = survey_.version();
+    chosen_at_ = now;
+  }
+  if (lease_ && now >= lease_->next_ask) renew();
+}
+
+}  // namespace lanternhall::tree

@@ -1,0 +1,86 @@
+#include "core/tree/standby_grants.h"
+
+#include <algorithm>
+
+#include "core/tree/standby.h"
+
+namespace lanternhall::tree {
+
+bool StandbyGrants::fits(MemberId child, MemberId covers) const {
+  const auto others = std::ranges::count_if(
+      grants_, [&](const Held& grant) { return grant.covers == covers && grant.child != child; });
+  return slots_.slots().size() + others < slots_.room().audio_only;
+}
+
+void StandbyGrants::on(MemberId from, const Reserve& reserve) {
+  auto grant = std::ranges::find(grants_, from, &Held::child);
+  const bool renews = grant != grants_.end() && grant->generation == reserve.generation &&
+                      around_.now() < grant->expires;
+  if (!renews) end(from, reserve.generation);
+  const bool fresh = renews || slots_.take_if_newest(from, reserve.generation);
+  if (!fresh || !fits(from, reserve.covers)) {
+    end(from, reserve.generation);
+    // A late copy must not end the slot that the grant has become.
+    if (fresh || !slots_.holds(from, reserve.generation)) {
+      around_.send(
+          from, Refusal{reserve.generation, fresh ? RefusalReason::kFull : RefusalReason::kStale});
+    }
+    return;
+  }
+  if (!renews) grant = grants_.insert(grants_.end(), {from, reserve.generation, reserve.covers});
+  grant->ask = std::max(grant->ask, reserve.ask);
+  grant->expires = around_.now() + kStandbyLease;
+  around_.trace({.kind = TraceKind::kStandbyGranted,
+                 .other = from,
+                 .generation = reserve.generation,
+                 .detail = slots_.room().audio_only,
+                 .lease = kStandbyLease,
+                 .covers = grant->covers});
+}
+
+void StandbyGrants::on(MemberId from, const Rescue& rescue) {
+  const auto grant = std::ranges::find(grants_, from, &Held::child);
+  if (grant == grants_.end()) return;
+  if (grant->generation == rescue.generation && around_.now() < grant->expires) {
+    slots_.honour(from, rescue.generation);
+  }
+}
+
+void StandbyGrants::on_member_gone(MemberId member) { end(member, {UINT64_MAX, UINT64_MAX}); }
+
+void StandbyGrants::make_way(MemberId child) {
+  for (size_t i = grants_.size(); i-- > 0;) {
+    const Held grant = grants_[i];
+    if (grant.child == child || fits(child, grant.covers)) continue;
+    around_.send(grant.child, Refusal{grant.generation, RefusalReason::kFull});
+    end(grant.child, grant.generation);
+  }
+  on_member_gone(child);
+}
+
+void StandbyGrants::end(MemberId child, Generation generation) {
+  const auto grant = std::ranges::find(grants_, child, &Held::child);
+  if (grant == grants_.end() || grant->generation > generation) return;
+  around_.trace(
+      {.kind = TraceKind::kStandbyFreed, .other = child, .generation = grant->generation});
+  grants_.erase(grant);
+}
+
+void StandbyGrants::pulse() {
+  if (around_.now() < deadline()) return;
+  next_pulse_ = around_.now() + kHeartbeatInterval;
+  for (size_t i = grants_.size(); i-- > 0;) {
+    const Held& grant = grants_[i];
+    if (around_.now() >= grant.expires || around_.transport.find(grant.child) == nullptr) {
+      on_member_gone(grant.child);
+      continue;
+    }
+    around_.trace({.kind = TraceKind::kStandbySent,
+                   .other = grant.child,
+                   .generation = grant.generation,
+                   .epoch = upstream_.epoch()});
+    around_.send(grant.child, Pulse{grant.generation, grant.ask, upstream_.position()});
+  }
+}
+
+}  // namespace lanternhall::tree

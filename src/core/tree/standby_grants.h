@@ -1,0 +1,46 @@
+#pragma once
+
+#include <vector>
+
+#include "core/tree/slots.h"
+
+namespace lanternhall::tree {
+
+// The standby's side. A grant promises a seat with audio if the child's present parent dies. It
+// takes no slot, but all the grants that cover one parent fit beside the slots that are taken.
+class StandbyGrants {
+ public:
+  StandbyGrants(Surroundings& around, const Upstream& upstream, Slots& slots)
+      : around_(around), upstream_(upstream), slots_(slots) {}
+
+  void on(MemberId from, const Reserve& reserve);
+  void on(MemberId from, const Release& release) { end(from, release.generation); }
+  void on(MemberId from, const Rescue& rescue);
+  void on_member_gone(MemberId member);
+  // Takes back the newest grants that would not fit beside one more slot, and the child's own.
+  void make_way(MemberId child);
+  // Ends the child's grant, if it is for this generation or an older one.
+  void end(MemberId child, Generation generation);
+
+  void pulse();
+  Time deadline() const { return grants_.empty() ? kNever : next_pulse_; }
+
+ private:
+  struct Held {
+    MemberId child;
+    Generation generation;
+    MemberId covers;
+    uint32_t ask = 0;
+    Time expires;
+  };
+
+  bool fits(MemberId child, MemberId covers) const;
+
+  Surroundings& around_;
+  const Upstream& upstream_;
+  Slots& slots_;
+  std::vector<Held> grants_;
+  Time next_pulse_ = kLongAgo;
+};
+
+}  // namespace lanternhall::tree
