@@ -65,6 +65,11 @@ class CallObserver::Parts {
     if (applied.kind == EventKind::kJoin && applied.from == call.members[seat].name) {
       media.on_joined(seat);
     }
+    const bool muted = applied.kind == EventKind::kMute;
+    if ((muted || applied.kind == EventKind::kUnmute) &&
+        applied.target == call.members[seat].name) {
+      media.set_muted(seat, muted);
+    }
     if (applied.kind != EventKind::kKick && applied.kind != EventKind::kMute) return;
     const Seat target = call.seat_named(applied.target);
     if (target == kNoSeat) return;
@@ -230,7 +235,8 @@ void CallObserver::on_deliver(Time now, Seat seat, const Delivery& delivery) {
   Parts& parts = parts_->at(now);
   CallState& call = parts.call;
   const std::optional<Stamp>& stamp = delivery.stamp;
-  if (!stamp || stamp->speaker >= call.seats() || stamp->floor >= call.truth.floors ||
+  if (!stamp || stamp->speaker >= call.seats() ||
+      (stamp->floor >= call.truth.floors && stamp->floor != kNoFloor) ||
       call.members[stamp->speaker].id != delivery.speaker) [[unlikely]] {
     call.violated(Violation::kWrongMedia, seat, "was given {} bytes that {} did not send so",
                   delivery.bytes, call.name_of(call.seat_of(delivery.speaker)));
@@ -245,7 +251,7 @@ void CallObserver::on_deliver(Time now, Seat seat, const Delivery& delivery) {
       seat,
       {delivery.packet, stamp->captured, static_cast<uint16_t>(delivery.bytes), stamp->speaker},
       delivery.during, false);
-  parts.liveness.on_media(seat, stamp->floor);
+  if (stamp->floor != kNoFloor) parts.liveness.on_media(seat, stamp->floor);
   if (const auto silence = parts.media.on_deliver(seat, *stamp, delivery.bytes)) {
     parts.strikes.on_silence_ended(seat, *silence);
   }

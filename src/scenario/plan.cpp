@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <numeric>
 #include <optional>
 
 namespace lanternhall::scenario {
@@ -22,6 +23,14 @@ std::optional<size_t> draw_weighted(const std::vector<Item>& items, Random& rand
   }
   return drawn;
 }
+
+// Up to `count` of the seats, in order.
+std::vector<Seat> draw_some(std::vector<Seat> seats, size_t count, Random random) {
+  while (seats.size() > count) seats.erase(seats.begin() + random.below(seats.size()));
+  return seats;
+}
+
+std::string name_of(Seat seat) { return fmt::format("p{}", seat); }
 
 }  // namespace
 
@@ -44,18 +53,42 @@ CallPlan::CallPlan(const Scenario& scenario, CallId id)
   for (size_t i = 1; i < arrivals_.size(); ++i)
     arrivals_[i] += draws.between(0s, scenario.join_window());
   std::ranges::sort(arrivals_);
+
+  std::vector<Seat> everyone(founders());
+  std::iota(everyone.begin(), everyone.end(), 0);
+  cameras_ = draw_some(everyone, group().cameras.draw_whole(draws), random(Purpose::kCameras));
+}
+
+std::vector<Seat> CallPlan::pins_of(Seat seat) const {
+  std::vector<Seat> others = cameras_;
+  std::erase(others, seat);
+  return draw_some(others, group().pins, random(Purpose::kCameras, seat, 2));
+}
+
+Watching CallPlan::watching(Seat seat) const {
+  Watching watching{.tiles = group().tiles};
+  for (const Seat pin : pins_of(seat)) watching.pins.push_back(name_of(pin));
+  return watching;
+}
+
+check::MemberTruth CallPlan::truth(Seat seat, const MemberPlan& member,
+                                   const check::Access& access) const {
+  return {.name = member.name, .access = access, .camera = has_camera(seat), .pins = pins_of(seat)};
 }
 
 check::CallTruth CallPlan::truth() const {
-  return {.number = number_of(id_, scenario_.groups.size()),
-          .group = static_cast<uint32_t>(id_.group),
-          .floors = group().speakers,
-          .audio_kbps = group().audio_kbps,
-          .video_kbps = group().video_kbps,
-          .fps = group().fps,
-          .max_children = group().max_children,
-          .measured_from = scenario_.measured_from(),
-          .measured_until = scenario_.end()};
+  return {
+      .number = number_of(id_, scenario_.groups.size()),
+      .group = static_cast<uint32_t>(id_.group),
+      .floors = group().speakers,
+      .audio_kbps = group().audio_kbps,
+      .video_kbps = group().layers_kbps.empty() ? group().video_kbps : group().layers_kbps.front(),
+      .layered = !group().layers_kbps.empty(),
+      .tiles = group().tiles,
+      .fps = group().fps,
+      .max_children = group().max_children,
+      .measured_from = scenario_.measured_from(),
+      .measured_until = scenario_.end()};
 }
 
 MemberPlan CallPlan::draw_member(Seat seat) const {
@@ -69,7 +102,7 @@ MemberPlan CallPlan::draw_member(Seat seat) const {
 
 MemberPlan CallPlan::draw_member(Seat seat, size_t link) const {
   Random draws = random(Purpose::kMember, seat);
-  MemberPlan member{.name = fmt::format("p{}", seat), .region = home_, .link = link};
+  MemberPlan member{.name = name_of(seat), .region = home_, .link = link};
   if (!draws.chance(group().home_share)) {
     const auto away = [&](size_t region) { return region != home_; };
     member.region = draw_weighted(scenario_.regions, draws, away).value_or(home_);

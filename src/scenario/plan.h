@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <string>
 #include <vector>
 
@@ -7,6 +8,7 @@
 #include "check/report/report.h"
 #include "core/base/require.h"
 #include "core/boundary/config.h"
+#include "core/boundary/gallery.h"
 #include "scenario/draws.h"
 #include "scenario/scenario.h"
 
@@ -66,6 +68,11 @@ class CallPlan {
   Time arrival(Seat founder) const { return arrivals_[founder]; }
   size_t home_region() const { return home_; }
   check::CallTruth truth() const;
+  // The founders whose camera is always on, in order.
+  const std::vector<Seat>& cameras() const { return cameras_; }
+  bool has_camera(Seat seat) const { return std::ranges::binary_search(cameras_, seat); }
+  check::MemberTruth truth(Seat seat, const MemberPlan& member, const check::Access& access) const;
+  Watching watching(Seat seat) const;
   MemberPlan draw_member(Seat seat) const;
   // The same member on another kind of link.
   MemberPlan draw_member(Seat seat, size_t link) const;
@@ -77,11 +84,14 @@ class CallPlan {
   }
 
  private:
+  std::vector<Seat> pins_of(Seat seat) const;
+
   const Scenario& scenario_;
   CallId id_;
   uint64_t seed_;
   size_t home_ = 0;
   std::vector<Time> arrivals_;
+  std::vector<Seat> cameras_;
 };
 
 // Fills one household of each kind of link at a time, in order of arrival.

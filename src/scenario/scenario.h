@@ -79,12 +79,20 @@ struct CallGroup {
   double keyframe_s = 3;
   uint32_t packet_bytes = 1100;
   double keyframe_ratio = 5;
+  Range cameras;                    // 0: only floors send
+  std::vector<double> layers_kbps;  // if any, in place of video_kbps
+  uint32_t tiles = 9;
+  uint32_t pins = 0;
   uint32_t max_children = 8;
   double chat_per_min = 2;
   double orders_per_min = 0.5;
   double joins_per_min = 0;
   double leaves_per_min = 0;
   double crashes_per_min = 0;
+
+  std::vector<double> encodings_kbps() const {
+    return layers_kbps.empty() && video_kbps > 0 ? std::vector{video_kbps} : layers_kbps;
+  }
 };
 
 enum class Action : uint8_t {

@@ -89,7 +89,7 @@ void SimulatedCall::deliver(Datagram* datagram) {
 
 void SimulatedCall::add_member(Seat seat, const scenario::MemberPlan& member,
                                const check::Access& access) {
-  observer_.add_member(seat, {.name = member.name, .access = access});
+  observer_.add_member(seat, plan_.truth(seat, member, access));
   Machine::Listener& listener = *this;
   machines_.push_back(
       std::make_unique<Machine>(seat, member.drift_ppm, plan_, world_, observer_, listener));
@@ -99,6 +99,7 @@ void SimulatedCall::start(Seat seat, PeerConfig config, DiskFate disk) {
   config.suite = &suite_;
   observer_.started(world_.now, seat, disk);
   machines_[seat]->start(std::move(config));
+  machines_[seat]->feed([&](Peer& peer, Time local) { peer.watch(local, plan_.watching(seat)); });
 }
 
 void SimulatedCall::stop(Seat seat, DiskFate disk) {

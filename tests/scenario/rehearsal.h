@@ -59,6 +59,7 @@ class Rehearsal final : public Stage {
   }
   const std::vector<Packet>& packets() const { return packets_; }
   const Cast& cast() const { return director_.cast(); }
+  const CallPlan& plan() const { return plan_; }
   Network& network() { return network_; }
   Seat holder(uint32_t floor) { return director_.floors().holder(floor); }
 

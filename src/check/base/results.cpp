@@ -72,6 +72,12 @@ void GroupResults::merge(const GroupResults& other) {
   audio_on_time += other.audio_on_time;
   frozen_us += other.frozen_us;
   live_us += other.live_us;
+  talker_seconds += other.talker_seconds;
+  talker_seconds_seen += other.talker_seconds_seen;
+  talker_bytes += other.talker_bytes;
+  tile_seconds += other.tile_seconds;
+  tiles_seen_ppm += other.tiles_seen_ppm;
+  layer_changes += other.layer_changes;
 }
 
 void MachineHealth::merge(const MachineHealth& other) {

@@ -68,6 +68,12 @@ struct GroupResults {
   uint64_t audio_on_time = 0;
   uint64_t frozen_us = 0;
   uint64_t live_us = 0;
+  uint64_t talker_seconds = 0;  // of each listener and floor
+  uint64_t talker_seconds_seen = 0;
+  uint64_t talker_bytes = 0;
+  uint64_t tile_seconds = 0;    // of each listener
+  uint64_t tiles_seen_ppm = 0;  // the sum of those seconds' shares
+  uint64_t layer_changes = 0;
 
   void merge(const GroupResults& other);
 };

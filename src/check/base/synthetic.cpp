@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstring>
+#include <tuple>
 
 #include "core/base/random.h"
 
@@ -17,7 +18,9 @@ struct Head {
   Seat speaker;
   uint16_t length;
   uint8_t floor;
-  MediaKind kind;
+  MediaKind kind : 1;
+  bool layered : 1;
+  uint8_t layer : 6;
   std::array<uint8_t, 3> mark;
   uint8_t seals;  // 0 outside a datagram
   uint32_t check;
@@ -63,10 +66,29 @@ void write_synthetic(const Stamp& stamp, std::span<uint8_t> payload) {
             .length = static_cast<uint16_t>(payload.size()),
             .floor = stamp.floor,
             .kind = stamp.kind,
+            .layered = stamp.layered,
+            .layer = stamp.layer,
             .mark = kMark};
   head.check = static_cast<uint32_t>(digest_of(head));
   std::memcpy(payload.data(), &head, kStampBytes);
   std::memcpy(payload.data() + kStampBytes, body_of(head), payload.size() - kStampBytes);
+}
+
+MediaPacket packet_of(const Stamp& stamp, ByteView payload) {
+  constexpr uint8_t kSpeechLevel = 30;
+  constexpr uint8_t kSilentLevel = 126;
+  if (stamp.kind == MediaKind::kAudio) {
+    return {.audio_level = stamp.floor == kNoFloor ? kSilentLevel : kSpeechLevel,
+            .payload = payload};
+  }
+  return {.kind = MediaKind::kVideo,
+          .keyframe = stamp.since_keyframe == 0,
+          .ends_frame = stamp.part + 1 == stamp.parts,
+          .payload = payload,
+          .layered = stamp.layered,
+          .layer = stamp.layer,
+          .droppable = stamp.is_droppable(),
+          .sync = stamp.is_droppable()};
 }
 
 std::optional<Stamp> read_synthetic(ByteView payload) {
@@ -84,7 +106,9 @@ std::optional<Stamp> read_synthetic(ByteView payload) {
                .parts = head.parts,
                .speaker = head.speaker,
                .floor = head.floor,
-               .kind = head.kind};
+               .kind = head.kind,
+               .layered = head.layered,
+               .layer = head.layer};
 }
 
 size_t find_packets(std::span<uint8_t> text, int seals, std::vector<Sighting>& found) {
@@ -117,8 +141,10 @@ Delivery read_delivery(MemberId speaker, const MediaPacket& packet, uint64_t dur
   if (!delivery.stamp) return delivery;
   delivery.packet = digest_of(Reader(packet.payload).fixed<Head>());
   const Stamp& stamp = *delivery.stamp;
-  const bool flags_differ = packet.keyframe != (stamp.since_keyframe == 0) ||
-                            packet.ends_frame != (stamp.part + 1 == stamp.parts);
+  const auto flags = [](const MediaPacket& of) {
+    return std::tuple(of.keyframe, of.ends_frame, of.track, of.layered, of.layer);
+  };
+  const bool flags_differ = flags(packet) != flags(packet_of(stamp, packet.payload));
   if (packet.kind != stamp.kind || (stamp.kind == MediaKind::kVideo && flags_differ)) {
     delivery.stamp.reset();
   }

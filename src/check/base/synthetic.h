@@ -10,6 +10,8 @@
 namespace lanternhall::check {
 
 inline constexpr Duration kAudioInterval = 20ms;
+// In place of a floor, for a camera that holds none.
+inline constexpr uint8_t kNoFloor = UINT8_MAX;
 
 // The head of every synthetic payload. The rest is a pattern that follows from it, so a receiver
 // can tell what was sent, by whom and when, without hearing from the sender.
@@ -26,6 +28,11 @@ struct Stamp {
   Seat speaker = 0;
   uint8_t floor = 0;
   MediaKind kind = MediaKind::kAudio;
+  // Layered video has every other frame droppable, and the rest need only each other.
+  bool layered = false;
+  uint8_t layer = 0;
+
+  bool is_droppable() const { return layered && since_keyframe % 2 == 1; }
 };
 
 inline constexpr size_t kStampBytes = 32;
@@ -37,6 +44,8 @@ constexpr uint32_t frame_number_at(Time time, double fps) {
 
 // Fills all of `payload`, which holds kStampBytes to kMaxPayloadBytes.
 void write_synthetic(const Stamp& stamp, std::span<uint8_t> payload);
+// With the flags that go with the stamp.
+MediaPacket packet_of(const Stamp& stamp, ByteView payload);
 // Nothing if any byte, or the length, differs from what write_synthetic made.
 std::optional<Stamp> read_synthetic(ByteView payload);
 

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <string>
+#include <vector>
 
 #include "core/base/time.h"
 
@@ -18,7 +19,9 @@ struct CallTruth {
   uint32_t group = 0;   // index into RunPlan::groups
   uint32_t floors = 1;
   double audio_kbps = 32;
-  double video_kbps = 900;
+  double video_kbps = 900;  // of the lowest layer, if there are layers
+  bool layered = false;
+  uint32_t tiles = 9;
   double fps = 30;
   uint32_t max_children = 8;
   Time measured_from;
@@ -46,6 +49,8 @@ struct MemberTruth {
   // False for a peer on another machine: its packets are not seen here, and its own machine counts
   // its samples and violations.
   bool local = true;
+  bool camera = false;  // on even while it holds no floor
+  std::vector<Seat> pins;
 };
 
 enum class Disk : uint8_t { kIntact, kOld, kEmpty };

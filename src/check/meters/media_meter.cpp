@@ -16,13 +16,17 @@ Duration freeze_threshold(double fps) {
 MediaMeter::MediaMeter(CallState& call)
     : call_(call), freeze_threshold_(freeze_threshold(call.truth.fps)), sent_(call.truth.floors) {}
 
-void MediaMeter::add_seat() { seats_.emplace_back(); }
+void MediaMeter::add_seat() {
+  seats_.emplace_back();
+  picture_meter_.add_seat();
+}
 
 void MediaMeter::on_started(Seat seat) {
   if (!call_.members[seat].local) return;
   SeatState& state = seats_[seat];
   state.tracks.resize(call_.truth.floors);
   for (Track& track : state.tracks) track.reception.forget_run();
+  state.streams.clear();
   state.started_at = call_.now;
   state.joining_since = media_began_ ? std::optional{call_.now} : std::nullopt;
 }
@@ -36,8 +40,9 @@ void MediaMeter::on_joined(Seat seat) {
 void MediaMeter::update(Seat seat) {
   SeatState& state = seats_[seat];
   const Member& member = call_.members[seat];
-  if (!member.local) return;
   const bool live = member.live() && state.joined;
+  picture_meter_.update(seat, live);
+  if (!member.local) return;
   if (live && !state.live_since) state.live_since = call_.now;
   if (!live && state.live_since) {
     totals_.live_us += measured_us(*state.live_since, call_.now);
@@ -67,7 +72,58 @@ void MediaMeter::set_listening(Track& track, bool listening, bool live) {
 
 void MediaMeter::on_published(const Stamp& stamp) {
   media_began_ = true;
+  if (stamp.floor == kNoFloor || (stamp.kind == MediaKind::kVideo && !owes_frames())) return;
   grown(sent_[stamp.floor][index_of(stamp.kind)], stamp.number) = {stamp.speaker, stamp.parts};
+}
+
+// A member's own camera runs on, whether or not it holds a floor.
+Reception& MediaMeter::reception_of(SeatState& state, const Stamp& stamp) {
+  const bool video = stamp.kind == MediaKind::kVideo;
+  const bool own = stamp.floor == kNoFloor || (video && call_.members[stamp.speaker].camera);
+  if (!own && !stamp.layered) return state.tracks[stamp.floor].reception;
+  const size_t source = own ? state.tracks.size() + stamp.speaker : stamp.floor;
+  std::unique_ptr<Reception>& stream = grown(state.streams, source * kMaxLayers + stamp.layer);
+  if (!stream) stream = std::make_unique<Reception>();
+  return *stream;
+}
+
+void MediaMeter::note_duplicate(Seat seat, const Stamp& stamp) {
+  call_.violated(Violation::kDuplicate, seat, "was given {}'s {} {} (part {}) twice",
+                 call_.name_of(stamp.speaker),
+                 stamp.kind == MediaKind::kAudio ? "audio packet" : "frame", stamp.number,
+                 stamp.part);
+}
+
+MediaMeter::Track* MediaMeter::add_audio(Seat seat, const Stamp& stamp) {
+  SeatState& state = seats_[seat];
+  const Reception::Outcome outcome = reception_of(state, stamp).add_audio(call_.now, stamp);
+  if (outcome == Reception::Outcome::kDuplicate) [[unlikely]]
+    note_duplicate(seat, stamp);
+  const bool advances = outcome == Reception::Outcome::kAdvanced && stamp.floor != kNoFloor;
+  return advances ? &state.tracks[stamp.floor] : nullptr;
+}
+
+MediaMeter::Track* MediaMeter::add_video(Seat seat, const Stamp& stamp, size_t bytes) {
+  SeatState& state = seats_[seat];
+  if (call_.members[stamp.speaker].camera && stamp.floor != kNoFloor && owes_frames()) {
+    // Only to count the floor's whole frames, since it may begin between two keyframes.
+    state.tracks[stamp.floor].reception.add_video(call_.now, stamp, bytes, pictures_);
+  }
+  pictures_.clear();
+  const Reception::Outcome outcome =
+      reception_of(state, stamp).add_video(call_.now, stamp, bytes, pictures_);
+  if (outcome == Reception::Outcome::kDuplicate) [[unlikely]]
+    note_duplicate(seat, stamp);
+
+  Track* advanced = nullptr;
+  for (const Picture& picture : pictures_) {
+    picture_meter_.on_picture(seat, picture);
+    if (picture.floor == kNoFloor || picture.number <= state.tracks[picture.floor].newest_frame)
+      continue;
+    advanced = &state.tracks[picture.floor];
+    advanced->newest_frame = picture.number;
+  }
+  return advanced;
 }
 
 std::optional<Silence> MediaMeter::on_deliver(Seat seat, const Stamp& stamp, size_t bytes) {
@@ -88,17 +144,11 @@ std::optional<Silence> MediaMeter::on_deliver(Seat seat, const Stamp& stamp, siz
   // Only a speaker's own machine knows which frames it was asked to make keyframes.
   if (!call_.members[stamp.speaker].local) on_published(stamp);
 
-  Track& track = state.tracks[stamp.floor];
   const bool audio = stamp.kind == MediaKind::kAudio;
-  const Reception::Outcome outcome =
-      audio ? track.reception.add_audio(now, stamp) : track.reception.add_video(now, stamp);
-  if (outcome == Reception::Outcome::kDuplicate) [[unlikely]] {
-    call_.violated(Violation::kDuplicate, seat, "was given {}'s {} {} (part {}) twice",
-                   call_.name_of(stamp.speaker), audio ? "audio packet" : "frame", stamp.number,
-                   stamp.part);
-  }
-  if (outcome != Reception::Outcome::kAdvanced || !track.listening_since) return std::nullopt;
+  Track* const advanced = audio ? add_audio(seat, stamp) : add_video(seat, stamp, bytes);
+  if (advanced == nullptr || !advanced->listening_since) return std::nullopt;
 
+  Track& track = *advanced;
   const size_t kind = index_of(stamp.kind);
   const Silence silence{stamp.kind, track.advanced_at[kind], now, track.has_advanced[kind]};
   track.advanced_at[kind] = now;
@@ -122,6 +172,7 @@ void MediaMeter::finish() {
       for (const Span& span : track.listened) count_span(track, span);
     }
   }
+  if (has_video()) picture_meter_.finish(totals_);
   grown(call_.results.groups, call_.truth.group).merge(totals_);
 }
 
@@ -136,7 +187,7 @@ void MediaMeter::count_span(const Track& track, const Span& span) {
     on_time += track.reception.count_on_time(kind, first, end);
   };
   count(MediaKind::kAudio, totals_.audio_due, totals_.audio_on_time);
-  if (has_video()) count(MediaKind::kVideo, totals_.frames_due, totals_.frames_on_time);
+  if (owes_frames()) count(MediaKind::kVideo, totals_.frames_due, totals_.frames_on_time);
 }
 
 void MediaMeter::add_freeze(Time from, Time until) {

@@ -1,8 +1,9 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 
-#include "check/meters/reception.h"
+#include "check/meters/picture_meter.h"
 
 namespace lanternhall::check {
 
@@ -37,6 +38,8 @@ class MediaMeter {
   void on_silenced(Seat seat, Seat speaker) {
     seats_[seat].silenced.emplace_back(speaker, call_.now);
   }
+  // As the member itself has applied.
+  void set_muted(Seat seat, bool muted) { picture_meter_.set_muted(seat, muted); }
   void on_published(const Stamp& stamp);
   // Returns the silence that the packet ends, if it advances its floor.
   std::optional<Silence> on_deliver(Seat seat, const Stamp& stamp, size_t bytes);
@@ -56,12 +59,14 @@ class MediaMeter {
   struct Track {
     std::array<Time, 2> advanced_at;  // by kind
     std::array<bool, 2> has_advanced{};
+    int64_t newest_frame = -1;
     std::optional<Time> listening_since;
     std::vector<Span> listened;
     Reception reception;
   };
   struct SeatState {
-    std::vector<Track> tracks;  // by floor
+    std::vector<Track> tracks;                        // by floor
+    std::vector<std::unique_ptr<Reception>> streams;  // where the floors' do not suffice
     std::optional<Time> joining_since;
     std::optional<Time> live_since;
     std::vector<std::pair<Seat, Time>> silenced;
@@ -73,15 +78,24 @@ class MediaMeter {
     uint16_t parts = 0;
   };
 
+  Reception& reception_of(SeatState& state, const Stamp& stamp);
+  // Both return the track that the packet advances, if any.
+  Track* add_audio(Seat seat, const Stamp& stamp);
+  Track* add_video(Seat seat, const Stamp& stamp, size_t bytes);
+  void note_duplicate(Seat seat, const Stamp& stamp);
   void set_listening(Track& track, bool listening, bool live);
   void add_freeze(Time from, Time until);
   void count_span(const Track& track, const Span& span);
   uint64_t measured_us(Time from, Time until) const;
   uint32_t number_at(MediaKind kind, Time time) const;
-  bool has_video() const { return call_.truth.video_kbps > 0; }
+  bool has_video() const { return call_.truth.video_kbps > 0 && call_.truth.tiles > 0; }
+  // A listener is not owed every frame of every layer.
+  bool owes_frames() const { return has_video() && !call_.truth.layered; }
 
   CallState& call_;
   const Duration freeze_threshold_;
+  PictureMeter picture_meter_{call_};
+  std::vector<Picture> pictures_;  // scratch
   GroupResults totals_;
   std::vector<SeatState> seats_;
   std::vector<std::array<std::vector<Sent>, 2>> sent_;  // by floor, kind and number

@@ -9,17 +9,28 @@
 
 namespace lanternhall::check {
 
-// Which packets of one floor one peer got, and whether in time.
+// A frame that could be decoded in time.
+struct Picture {
+  Time captured;
+  uint32_t number = UINT32_MAX;
+  uint32_t bytes = 0;
+  Seat speaker = kNoSeat;
+  uint8_t floor = 0;
+  uint8_t layer = 0;
+};
+
+// Which packets of one floor, or of one size of one camera, one peer got, and whether in time.
 class Reception {
  public:
   enum class Outcome : uint8_t {
     kDuplicate,
     kKept,
-    kAdvanced,  // the floor moved on, in time: to a newer audio packet, or a newer decodable frame
+    kAdvanced,  // to a newer audio packet, in time
   };
 
   Outcome add_audio(Time now, const Stamp& stamp);
-  Outcome add_video(Time now, const Stamp& stamp);
+  // Appends the pictures that the packet completes or frees.
+  Outcome add_video(Time now, const Stamp& stamp, size_t bytes, std::vector<Picture>& pictures);
   // A new run may be given again what the last one got, and cannot decode from it.
   void forget_run();
 
@@ -37,23 +48,21 @@ class Reception {
     bool on_time : 1 = false;
     bool complete : 1 = false;
     bool decodable : 1 = false;
+    uint8_t reach : 2 = 0;  // how many frames back the one that it needs is
   };
-  struct Frame {
+  struct Frame : Picture {
     uint64_t parts = 0;
-    Time captured;
-    uint32_t number = UINT32_MAX;
-  };
-  struct Stream {
-    std::vector<Mark> marks;  // by number
-    int64_t newest = -1;      // that advanced the floor
   };
 
-  const Stream& stream(MediaKind kind) const { return kind == MediaKind::kAudio ? audio_ : video_; }
+  const std::vector<Mark>& marks_of(MediaKind kind) const {
+    return kind == MediaKind::kAudio ? audio_ : video_;
+  }
   bool note_part(Frame& frame, const Stamp& stamp);
-  bool decode_from(Time now, uint32_t number);
+  void decode_from(Time now, uint32_t number, std::vector<Picture>& pictures);
 
-  Stream audio_;
-  Stream video_;
+  std::vector<Mark> audio_;  // by number
+  std::vector<Mark> video_;
+  int64_t newest_audio_ = -1;
   std::array<Frame, kRecentFrames> frames_;
   std::set<std::pair<uint32_t, uint16_t>> high_parts_;  // past the mask, of recent frames
 };

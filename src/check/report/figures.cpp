@@ -26,7 +26,11 @@ GroupResults all_groups(const Results& results) {
 Quality quality_of(const GroupResults& group) {
   return {ratio(group.frames_on_time, group.frames_due),
           ratio(group.audio_on_time, group.audio_due),
-          ratio(seconds(group.frozen_us), seconds(group.live_us) / kSecondsPerHour)};
+          ratio(seconds(group.frozen_us), seconds(group.live_us) / kSecondsPerHour),
+          ratio(group.talker_seconds_seen, group.talker_seconds),
+          ratio(8e-3 * group.talker_bytes, group.talker_seconds),
+          ratio(1e-6 * group.tiles_seen_ppm, group.tile_seconds),
+          ratio(group.layer_changes, seconds(group.live_us) / 60)};
 }
 
 Figure parent_changes_per_peer_hour(const Results& results) {

@@ -17,6 +17,10 @@ struct Quality {
   Figure frames_on_time;
   Figure audio_on_time;
   Figure freeze_s_per_peer_hour;
+  Figure talker_seen;
+  Figure talker_kbps;
+  Figure tiles_seen;
+  Figure layer_changes_per_peer_minute;
 };
 
 GroupResults all_groups(const Results& results);

@@ -24,7 +24,11 @@ Json quality_json(const GroupResults& group) {
   const Quality quality = quality_of(group);
   return {{"frames_on_time", json_of(quality.frames_on_time)},
           {"audio_on_time", json_of(quality.audio_on_time)},
-          {"freeze_s_per_peer_hour", quality.freeze_s_per_peer_hour.value_or(0)}};
+          {"freeze_s_per_peer_hour", quality.freeze_s_per_peer_hour.value_or(0)},
+          {"talker_seen", json_of(quality.talker_seen)},
+          {"talker_kbps", json_of(quality.talker_kbps)},
+          {"tiles_seen", json_of(quality.tiles_seen)},
+          {"layer_changes_per_peer_minute", json_of(quality.layer_changes_per_peer_minute)}};
 }
 
 Json event_json(const EventResults& event) {

@@ -15,7 +15,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Example, call, at_us, reason)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ViolationTally, count, examples)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Series, values)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(GroupResults, frames_due, frames_on_time, audio_due,
-                                                audio_on_time, frozen_us, live_us)
+                                                audio_on_time, frozen_us, live_us, talker_seconds,
+                                                talker_seconds_seen, talker_bytes, tile_seconds,
+                                                tiles_seen_ppm, layer_changes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WorstGap, gap_us, call, peer)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(EventResults, victims, affected, gap_us,
                                                 video_gap_us, contenders, packets_due, packets_got,

@@ -44,6 +44,20 @@ std::string summary(const Run& run) {
       results.cut_off);
 }
 
+std::string group_rows(const Run& run) {
+  constexpr auto kRow = "{:<14.14}{:>8}{:>8}{:>13}{:>8}{:>12}{:>19}\n";
+  std::string rows = "\n" + fmt::format(kRow, "group", "frames", "audio", "talker seen", "kbit/s",
+                                        "tiles seen", "layer changes/min");
+  for (size_t i = 0; i < run.plan.groups.size(); ++i) {
+    const Quality quality = quality_of(group_at(run, i));
+    rows += fmt::format(kRow, run.plan.groups[i], text_of(quality.frames_on_time, 4),
+                        text_of(quality.audio_on_time, 4), text_of(quality.talker_seen, 4),
+                        text_of(quality.talker_kbps, 0), text_of(quality.tiles_seen, 4),
+                        text_of(quality.layer_changes_per_peer_minute, 1));
+  }
+  return rows;
+}
+
 std::string event_rows(const Run& run) {
   if (run.plan.events.empty()) return {};
   constexpr auto kRow = "{:<14.14}{:>8}{:>8}{:>8}{:>6}{:>7}{:>7}{:>10}{:>7}{:>7}{:>8}{:>11}\n";
@@ -155,8 +169,8 @@ std::string verdict(const Run& run) {
 }  // namespace
 
 std::string report_table(const Run& run) {
-  return inert(summary(run) + event_rows(run) + aftermath_rows(run) + "\n" + warnings(run) +
-               excuses(run) + verdict(run));
+  return inert(summary(run) + group_rows(run) + event_rows(run) + aftermath_rows(run) + "\n" +
+               warnings(run) + excuses(run) + verdict(run));
 }
 
 }  // namespace lanternhall::check

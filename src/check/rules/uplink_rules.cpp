@@ -8,17 +8,21 @@ namespace {
 constexpr Duration kLongestExcess = 3s;
 // A full uplink sends each picture in fits and starts.
 constexpr Duration kStillSent = 1s;
+// Its encoder may halve it, and a relay may keep 60% of that.
+constexpr double kLeastOfALayer = 0.3;
 
 }  // namespace
 
 void UplinkRules::on_forwarded(Seat seat, Seat child, const Sighting& packet) {
   if (packet.kind != MediaKind::kVideo || call_.shares_lan(seat, child)) return;
+  const bool own = packet.speaker < call_.seats() && call_.members[packet.speaker].camera;
+  const int source = own ? kNoFloor + packet.speaker : packet.floor;
   for (Picture& picture : seats_[seat].pictures) {
-    if (picture.child != child || picture.floor != packet.floor) continue;
+    if (picture.child != child || picture.source != source) continue;
     picture.sent_at = call_.now;
     return;
   }
-  seats_[seat].pictures.push_back({child, packet.floor, call_.now});
+  seats_[seat].pictures.push_back({child, source, call_.now});
 }
 
 double UplinkRules::own_kbps(Seat seat, Time sent_since) const {
@@ -26,7 +30,7 @@ double UplinkRules::own_kbps(Seat seat, Time sent_since) const {
     return picture.sent_at >= sent_since && slots_.holds_slot(seat, picture.child);
   });
   return slots_.booked_beyond_lan(seat) * call_.audio_feed_kbps() +
-         pictures * call_.truth.video_kbps;
+         pictures * call_.truth.video_kbps * (call_.truth.layered ? kLeastOfALayer : 1);
 }
 
 double UplinkRules::shared_kbps(Seat seat, Time sent_since) const {

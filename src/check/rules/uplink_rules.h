@@ -18,7 +18,7 @@ class UplinkRules {
  private:
   struct Picture {
     Seat child;
-    uint8_t floor;
+    int source;  // a floor, or past those a member's own camera
     Time sent_at;
   };
   struct SeatState {

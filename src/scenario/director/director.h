@@ -12,7 +12,8 @@ class Director {
  public:
   Director(const CallPlan& plan, Network& network, Stage& stage)
       : cast_(plan, agenda_, network, stage),
-        floors_(plan, agenda_, cast_, stage),
+        sources_(plan, agenda_, cast_, stage),
+        floors_(plan, agenda_, cast_, sources_, stage),
         routine_(plan, agenda_, cast_),
         incidents_(plan, agenda_, cast_, floors_, routine_, stage) {}
 
@@ -25,16 +26,17 @@ class Director {
 
   Time next_deadline() const {
     return floors_.needs_review() ? agenda_.now()
-                                  : std::min(agenda_.next(), floors_.next_capture());
+                                  : std::min(agenda_.next(), sources_.next_capture());
   }
   void run(Time now) {
     agenda_.run_until(now);
-    floors_.run(now);
+    if (floors_.needs_review()) floors_.review();
+    sources_.capture(now);
   }
 
   void on_trace(Time now, Seat seat, const Trace& step) { incidents_.on_trace(now, seat, step); }
   void on_event(Time now, Seat seat, const Event& event) {
-    if (std::holds_alternative<KeyframeWanted>(event)) floors_.want_keyframe(seat);
+    sources_.on_event(now, seat, event);
     if (const auto* refused = std::get_if<Refused>(&event)) {
       incidents_.on_refused(seat, refused->request);
     }
@@ -49,6 +51,7 @@ class Director {
  private:
   Agenda agenda_;
   Cast cast_;
+  Sources sources_;
   Floors floors_;
   Routine routine_;
   Incidents incidents_;

@@ -7,12 +7,14 @@
 
 namespace lanternhall::scenario {
 
-Floors::Floors(const CallPlan& plan, Agenda& agenda, const Cast& cast, Stage& stage)
-    : plan_(plan), agenda_(agenda), cast_(cast), stage_(stage) {
-  for (uint32_t floor = 0; floor < plan.group().speakers; ++floor) {
-    floors_.push_back({SyntheticSpeaker(plan, static_cast<uint8_t>(floor))});
-  }
-}
+Floors::Floors(const CallPlan& plan, Agenda& agenda, const Cast& cast, Sources& sources,
+               Stage& stage)
+    : plan_(plan),
+      agenda_(agenda),
+      cast_(cast),
+      sources_(sources),
+      stage_(stage),
+      floors_(plan.group().speakers) {}
 
 void Floors::schedule_changes() {
   agenda_.at(plan_.scenario().measured_from(), [this] {
@@ -38,12 +40,6 @@ bool Floors::is_speaker(Seat seat) const {
   return std::ranges::find(floors_, seat, &Floor::holder) != floors_.end();
 }
 
-void Floors::want_keyframe(Seat seat) {
-  for (Floor& floor : floors_) {
-    if (floor.holder == seat) floor.source.want_keyframe();
-  }
-}
-
 void Floors::give(uint32_t floor, Seat seat) {
   const Seat before = floors_[floor].holder;
   if (before == seat) return;
@@ -55,7 +51,7 @@ void Floors::give(uint32_t floor, Seat seat) {
 void Floors::hand_over(uint32_t floor, Seat seat) {
   floors_[floor].holder = seat;
   ++floors_[floor].changes;
-  floors_[floor].source.want_keyframe();
+  sources_.floor_passed(floor, seat);
   stage_.narrate(fmt::format("floor {} passes to {}", floor, cast_.name(seat)));
   stage_.floor_passed(floor, seat);
 }
@@ -90,9 +86,13 @@ bool Floors::can_speak(Seat seat) const {
 
 void Floors::pass_on(uint32_t floor) {
   const uint64_t draw = plan_.random(Purpose::kFloors, floor, 2 + floors_[floor].changes).next();
-  const Seat next =
-      cast_.pick_one(draw, [&](Seat seat) { return !is_speaker(seat) && can_speak(seat); });
-  if (next != kNoSeat || !can_speak(holder(floor))) give(floor, next);
+  const auto is_free = [&](Seat seat) { return !is_speaker(seat) && can_speak(seat); };
+  const bool may_stay = can_speak(holder(floor));
+  Seat next =
+      cast_.pick_one(draw, [&](Seat seat) { return plan_.has_camera(seat) && is_free(seat); });
+  if (next == kNoSeat && !(may_stay && plan_.has_camera(holder(floor))))
+    next = cast_.pick_one(draw, is_free);
+  if (next != kNoSeat || !may_stay) give(floor, next);
 }
 
 void Floors::review() {
@@ -104,15 +104,6 @@ void Floors::review() {
   }
   for (uint32_t floor = 0; floor < floors_.size(); ++floor) {
     if (!can_speak(holder(floor))) pass_on(floor);
-  }
-}
-
-void Floors::run(Time now) {
-  if (needs_review()) review();
-  next_capture_ = kNever;
-  for (Floor& floor : floors_) {
-    floor.source.capture(now, floor.holder, stage_);
-    next_capture_ = std::min(next_capture_, floor.source.next_capture());
   }
 }
 

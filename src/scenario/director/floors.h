@@ -2,15 +2,14 @@
 
 #include <vector>
 
-#include "scenario/director/cast.h"
-#include "scenario/speaker.h"
+#include "scenario/director/sources.h"
 
 namespace lanternhall::scenario {
 
-// Keeps each floor in the hands of a member who can speak, and makes that member's media.
+// Keeps each floor in the hands of a member who can speak.
 class Floors {
  public:
-  Floors(const CallPlan& plan, Agenda& agenda, const Cast& cast, Stage& stage);
+  Floors(const CallPlan& plan, Agenda& agenda, const Cast& cast, Sources& sources, Stage& stage);
 
   // The scenario's own changes: to the host when the measured time starts, and then at random.
   void schedule_changes();
@@ -20,22 +19,18 @@ class Floors {
   // Picks the draw for its next holder, so copies of a director must agree on it.
   uint64_t& changes(uint32_t floor) { return floors_[floor].changes; }
   bool is_speaker(Seat seat) const;
-  void want_keyframe(Seat seat);
 
-  // Passes on any floor whose holder can no longer speak, then captures what is due.
-  void run(Time now);
-  Time next_capture() const { return next_capture_; }
+  // Passes on any floor whose holder can no longer speak.
+  void review();
   bool needs_review() const { return reviewed_ != cast_.revision(); }
 
  private:
   struct Floor {
-    SyntheticSpeaker source;
     Seat holder = kNoSeat;
     uint64_t changes = 0;
   };
 
   void schedule_change(uint32_t floor, Random random);
-  void review();
   void pass_on(uint32_t floor);
   void hand_over(uint32_t floor, Seat seat);
   bool is_present(Seat seat) const;
@@ -46,9 +41,9 @@ class Floors {
   const CallPlan& plan_;
   Agenda& agenda_;
   const Cast& cast_;
+  Sources& sources_;
   Stage& stage_;
   std::vector<Floor> floors_;
-  Time next_capture_;
   uint64_t reviewed_ = 0;
   uint64_t main_side_ = 0;
   bool anyone_in_touch_ = false;

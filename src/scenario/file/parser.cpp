@@ -10,10 +10,11 @@
 #include <utility>
 
 #include "core/base/ids.h"
+#include "core/boundary/gallery.h"
 #include "scenario/file/mahimahi.h"
 #include "scenario/file/table.h"
 #include "scenario/file/words.h"
-#include "scenario/speaker.h"
+#include "scenario/media/frame_sizes.h"
 
 namespace lanternhall::scenario {
 namespace {
@@ -159,10 +160,28 @@ void read_media(Table& table, CallGroup& group) {
   table.read("keyframe_s", group.keyframe_s, {kShortestPeriodSeconds, kDay});
   table.read("packet_bytes", group.packet_bytes, {2 * check::kStampBytes, kMaxPayloadBytes});
   table.read("keyframe_ratio", group.keyframe_ratio, {1, 1000});
-  if (FrameSizes(group, group.video_kbps).keyframe > size_t{UINT16_MAX} * group.packet_bytes) {
+  table.read_list("layers_kbps", group.layers_kbps, kMaxLayers, {1, 50'000});
+  if (table.has("layers_kbps") && table.has("video_kbps")) {
+    table.fail("layers_kbps", R"(takes the place of "video_kbps", so give only one)");
+  }
+  if (!std::ranges::is_sorted(group.layers_kbps))
+    table.fail("layers_kbps", "must give the lowest first");
+  for (const double kbps : group.encodings_kbps()) {
+    if (FrameSizes(group, kbps).keyframe <= double{UINT16_MAX} * group.packet_bytes) continue;
     table.fail(table.has("keyframe_ratio") ? "keyframe_ratio" : "packet_bytes",
                fmt::format("makes a keyframe of over {} packets", UINT16_MAX));
   }
+}
+
+void read_gallery(Table& table, CallGroup& group) {
+  read_whole_range(table, "cameras", group.cameras, {0, 1e9});
+  table.read("tiles", group.tiles, {0, kMaxTiles});
+  table.read("pins", group.pins, {0, static_cast<double>(group.tiles)});
+  if (group.cameras.high > 0 && group.encodings_kbps().empty()) {
+    table.fail("cameras", R"(needs video, but "video_kbps" is 0)");
+  }
+  if (group.pins > 0 && group.cameras.high == 0)
+    table.fail("pins", R"(needs "cameras" to draw from)");
 }
 
 CallGroup read_group(Table& table, const Scenario& scenario) {
@@ -179,6 +198,7 @@ CallGroup read_group(Table& table, const Scenario& scenario) {
   table.read("speakers", group.speakers, {1, 8});
   read_period(table, "speaker_change_s", group.speaker_change_s);
   read_media(table, group);
+  read_gallery(table, group);
   read_members(table, "max_children", group.max_children);
   table.read("chat_per_min", group.chat_per_min, kPerMinute);
   table.read("orders_per_min", group.orders_per_min, kPerMinute);

@@ -102,6 +102,17 @@ void Table::read_list(std::string_view key, std::vector<size_t>& choices,
   for (const toml::node& item : *list) choices.push_back(position(key, item, words));
 }
 
+void Table::read_list(std::string_view key, std::vector<double>& numbers, size_t most,
+                      Limits limits) {
+  const toml::node* node = take(key);
+  if (!node) return;
+  const toml::array* list = node->as_array();
+  if (!list || list->empty() || list->size() > most) {
+    fail(key, fmt::format("must be a list of 1 to {} numbers", most));
+  }
+  for (const toml::node& item : *list) numbers.push_back(real(key, item, limits));
+}
+
 std::vector<Table> Table::tables(std::string_view key) {
   const toml::node* node = take(key);
   const toml::array* list = node ? node->as_array() : nullptr;

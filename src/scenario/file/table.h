@@ -45,6 +45,7 @@ class Table {
   }
   void read_list(std::string_view key, std::vector<size_t>& choices,
                  std::span<const std::string_view> words);
+  void read_list(std::string_view key, std::vector<double>& numbers, size_t most, Limits limits);
   std::vector<Table> tables(std::string_view key);
 
   // Refuses any key that nothing has read. `context` says where it does not belong.

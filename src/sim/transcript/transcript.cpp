@@ -120,14 +120,17 @@ void Transcript::on_deliver(Time now, Seat seat, const MediaPacket& packet) {
   const std::optional<check::Stamp> stamp = check::read_synthetic(packet.payload);
   if (!stamp) return tell(now, name(seat), "delivers a damaged packet");
   const bool audio = stamp->kind == MediaKind::kAudio;
+  const bool on_floor = stamp->floor != check::kNoFloor;
   const Duration age = now - stamp->captured;
   if (packets_) {
     tell(now, name(seat),
-         fmt::format("delivers floor {} {} {} part {}/{} of {}, {:.1f} ms old", stamp->floor,
-                     audio ? "audio" : "video", stamp->number, stamp->part + 1, stamp->parts,
-                     name(stamp->speaker), to_ms(age)));
+         fmt::format("delivers {}{} {}{} part {}/{} of {}, {:.1f} ms old",
+                     on_floor ? fmt::format("floor {} ", stamp->floor) : "",
+                     audio ? "audio" : "video", stamp->number,
+                     stamp->layered ? fmt::format(" layer {}", stamp->layer) : "", stamp->part + 1,
+                     stamp->parts, name(stamp->speaker), to_ms(age)));
   }
-  if (!audio || age > kUseless) return;
+  if (!audio || !on_floor || age > kUseless) return;
   const auto [last, is_first] = last_audio_.try_emplace({seat, stamp->floor}, now);
   if (is_first) tell(now, name(seat), fmt::format("first hears floor {}", stamp->floor));
   if (const Duration gap = now - std::exchange(last->second, now); gap > kGapWorthTelling) {

@@ -169,8 +169,9 @@ void HostedCall::add_member(Seat seat, const scenario::MemberPlan& member,
     }
   }
   // A moment early, to come before any machine's note of this seat.
-  const Seated seated{{member.name, access, places_[seat].member != nullptr},
-                      real_suite().member_id_of_identity(plan_.config(seat, member, 0).identity)};
+  Seated seated{plan_.truth(seat, member, access),
+                real_suite().member_id_of_identity(plan_.config(seat, member, 0).identity)};
+  seated.member.local = places_[seat].member != nullptr;
   const Time time = std::max(now_ - 2us, Time{});
   witness_.record(time, seat, seated);
   witness_.follow({time, seat, seated});

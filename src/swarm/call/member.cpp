@@ -85,6 +85,7 @@ void Member::wake(Time due) {
     Driver& driver = *this;
     peer_.emplace(*config_, *stored_, driver, clock_.read(facilities_.now));
     stored_.reset();
+    peer_->watch(clock_.read(facilities_.now), call_.plan().watching(seat_));
   }
   feed([&](Peer& peer, Time local) {
     for (const Answer& answer : std::exchange(answers_, {})) {

@@ -10,7 +10,8 @@ template <class T>
 void fields(T& value, auto& code) {
   using Type = std::remove_const_t<T>;
   if constexpr (std::is_same_v<Type, Seated>) {
-    code(value.member.name, value.member.access, value.member.local, value.id);
+    code(value.member.name, value.member.access, value.member.local, value.member.camera,
+         value.member.pins, value.id);
   } else if constexpr (std::is_same_v<Type, Started>) {
     code(value.disk, value.port);
   } else if constexpr (std::is_same_v<Type, Paused>) {
@@ -45,7 +46,7 @@ void fields(T& value, auto& code) {
     code(value.up);
   } else if constexpr (std::is_same_v<Type, check::Stamp>) {
     code(value.captured, value.number, value.since_keyframe, value.part, value.parts, value.speaker,
-         value.floor, value.kind);
+         value.floor, value.kind, value.layered, value.layer);
   } else if constexpr (std::is_same_v<Type, check::Delivery>) {
     code(value.speaker, value.stamp, value.bytes, value.packet, value.during);
   } else if constexpr (std::is_same_v<Type, check::LinkEnd>) {
@@ -73,9 +74,10 @@ struct Encoder {
   void put(Duration span) { out.varint(span.count()); }
   void put(const Secret& secret) { out.fixed(secret); }
   void put(const std::string& text) { out.text(text); }
-  void put(const std::vector<MemberId>& members) {
+  template <class T>
+  void put(const std::vector<T>& members) {
     out.varint(members.size());
-    for (const MemberId member : members) put(member);
+    for (const T member : members) put(member);
   }
   template <class T>
   void put(const std::optional<T>& value) {
@@ -102,9 +104,10 @@ struct Decoder {
   void get(Duration& span) { span = Duration{in.varint_up_to(uint64_t{1} << 48)}; }
   void get(Secret& secret) { secret = in.fixed<Secret>(); }
   void get(std::string& text) { text = in.text(); }
-  void get(std::vector<MemberId>& members) {
+  template <class T>
+  void get(std::vector<T>& members) {
     members.resize(in.varint_up_to(kMaxMembers));
-    for (MemberId& member : members) get(member);
+    for (T& member : members) get(member);
   }
   template <class T>
   void get(std::optional<T>& value) {

@@ -1,0 +1,109 @@
+#include "check/meters/picture_meter.h"
+
+#include <utility>
+
+namespace lanternhall::check {
+namespace {
+
+constexpr uint32_t kTalkerFrames = 10;  // a second, to count as seen
+constexpr uint32_t kTileFrames = 5;
+// A camera's size is meant to change for this long after it takes or leaves a floor.
+constexpr Duration kChangeOfTalker = 3s;
+
+}  // namespace
+
+void PictureMeter::update(Seat seat, bool present) {
+  SeatState& state = seats_[seat];
+  const Time now = call_.now;
+  // Frames that were still in time when the peer went are not owed to it.
+  const Time owed_until = present ? now : now - kOnTime;
+  state.present.set(present, owed_until);
+  for (size_t floor = 0; floor < state.floors.size(); ++floor) {
+    const Seat holder = call_.holders[floor];
+    state.floors[floor].listened.set(present && holder != seat && holder != kNoSeat, owed_until);
+  }
+  const bool talks = call_.holds_floor(seat);
+  if (std::exchange(state.talks, talks) != talks) state.talk_changed_at = now;
+  state.on.set(present && !state.muted && (talks || call_.members[seat].camera), now);
+}
+
+void PictureMeter::set_muted(Seat seat, bool muted) {
+  seats_[seat].muted = muted;
+  update(seat, seats_[seat].present.is_open());
+}
+
+void PictureMeter::on_picture(Seat seat, const Picture& picture) {
+  SeatState& state = seats_[seat];
+  Tile& tile = grown(state.tiles, picture.speaker);
+  const bool resized =
+      std::exchange(tile.layer, picture.layer) != picture.layer && tile.newest >= 0;
+  if (resized && call_.measuring() &&
+      call_.now - seats_[picture.speaker].talk_changed_at > kChangeOfTalker) {
+    ++layer_changes_;
+  }
+  // One instant in two sizes is one frame.
+  if (picture.number <= tile.newest) return;
+  tile.newest = picture.number;
+  if (picture.captured < call_.truth.measured_from) return;
+
+  const size_t second = (picture.captured - call_.truth.measured_from) / 1s;
+  ++grown(tile.frames, second);
+  if (picture.floor == kNoFloor) return;
+  Second& of_talker = grown(state.floors[picture.floor].seconds, second);
+  ++of_talker.frames;
+  of_talker.bytes += picture.bytes;
+}
+
+bool PictureMeter::lasts(const Spans& spans, size_t second) const {
+  const Time from = call_.truth.measured_from + second * 1s;
+  return spans.covers(from, from + 1s);
+}
+
+void PictureMeter::count_talkers(const SeatState& state, size_t second,
+                                 GroupResults& totals) const {
+  for (const Floor& floor : state.floors) {
+    if (!lasts(floor.listened, second)) continue;
+    ++totals.talker_seconds;
+    if (second >= floor.seconds.size()) continue;
+    totals.talker_seconds_seen += floor.seconds[second].frames >= kTalkerFrames ? 1 : 0;
+    totals.talker_bytes += floor.seconds[second].bytes;
+  }
+}
+
+void PictureMeter::count_tiles(Seat seat, size_t second, GroupResults& totals) const {
+  const std::vector<Tile>& tiles = seats_[seat].tiles;
+  const std::vector<Seat>& pins = call_.members[seat].pins;
+  struct Count {
+    uint32_t live = 0;
+    uint32_t seen = 0;
+  };
+  Count pinned;
+  Count others;
+  for (Seat camera = 0; camera < call_.seats(); ++camera) {
+    const bool live = camera != seat && lasts(seats_[camera].on, second);
+    Count& count = live && std::ranges::count(pins, camera) > 0 ? pinned : others;
+    count.live += live ? 1 : 0;
+    if (camera >= tiles.size() || second >= tiles[camera].frames.size()) continue;
+    count.seen += tiles[camera].frames[second] >= kTileFrames ? 1 : 0;
+  }
+  const uint32_t wanted = std::min(call_.truth.tiles, pinned.live + others.live);
+  if (wanted == 0) return;
+  const uint64_t seen = pinned.seen + std::min(others.seen, wanted - pinned.live);
+  ++totals.tile_seconds;
+  totals.tiles_seen_ppm += seen * 1'000'000 / wanted;
+}
+
+void PictureMeter::finish(GroupResults& totals) const {
+  totals.layer_changes += layer_changes_;
+  const size_t seconds =
+      (std::min(call_.now, call_.truth.measured_until) - call_.truth.measured_from) / 1s;
+  for (Seat seat = 0; seat < call_.seats() && call_.now > call_.truth.measured_from; ++seat) {
+    for (size_t second = 0; call_.members[seat].local && second < seconds; ++second) {
+      if (!lasts(seats_[seat].present, second)) continue;
+      count_talkers(seats_[seat], second, totals);
+      count_tiles(seat, second, totals);
+    }
+  }
+}
+
+}  // namespace lanternhall::check

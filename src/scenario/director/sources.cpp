@@ -1,0 +1,102 @@
+#include "scenario/director/sources.h"
+
+namespace lanternhall::scenario {
+namespace {
+
+// Clear of the interval's ends, where rounding would give a capture its neighbour's number.
+double draw_phase(Random& random) { return Range{0.05, 0.95}.draw(random); }
+
+}  // namespace
+
+Sources::Sources(const CallPlan& plan, Agenda& agenda, const Cast& cast, Stage& stage)
+    : plan_(plan),
+      agenda_(agenda),
+      cast_(cast),
+      stage_(stage),
+      audio_bytes_(bytes_in(plan.group().audio_kbps, to_seconds(check::kAudioInterval))) {
+  for (uint32_t floor = 0; floor < plan.group().speakers; ++floor) {
+    Random random = plan.random(Purpose::kFloors, floor);
+    const double phase = draw_phase(random);
+    floors_.push_back({Time{scaled(check::kAudioInterval, phase)}, Encoder(plan.group(), phase)});
+  }
+  for (const Seat seat : plan.cameras()) {
+    Random random = plan.random(Purpose::kCameras, seat, 1);
+    cameras_.push_back({seat, Time{random.between(0s, kSilenceInterval)},
+                        Encoder(plan.group(), draw_phase(random))});
+  }
+}
+
+void Sources::on_event(Time now, Seat seat, const Event& event) {
+  if (const auto* wanted = std::get_if<KeyframeWanted>(&event)) {
+    if (wanted->track != VideoTrack::kCamera) return;
+    if (const auto own = std::ranges::find(cameras_, seat, &Camera::seat); own != cameras_.end()) {
+      own->encoder.want_keyframe(wanted->layer);
+    } else if (const uint8_t floor = floor_of(seat); floor != check::kNoFloor) {
+      floors_[floor].encoder.want_keyframe(wanted->layer);
+    }
+  }
+  if (const auto* advice = std::get_if<SendAdvice>(&event)) {
+    if (advice->track != VideoTrack::kCamera) return;
+    agenda_.at(now + kAdviceDelay,
+               [this, seat, given = Advice{cast_[seat].runs, advice->layers_kbps}] {
+                 check::grown(advice_, seat) = given;
+               });
+  }
+}
+
+uint8_t Sources::floor_of(Seat seat) const {
+  const auto held = std::ranges::find(floors_, seat, &Floor::holder);
+  return held == floors_.end() ? check::kNoFloor : static_cast<uint8_t>(held - floors_.begin());
+}
+
+const Ceilings& Sources::ceilings_of(Seat seat) const {
+  static const Ceilings none;
+  const bool advised = seat < advice_.size() && advice_[seat].run == cast_[seat].runs;
+  return advised ? advice_[seat].ceilings : none;
+}
+
+void Sources::capture_floor(Time now, uint8_t number) {
+  Floor& floor = floors_[number];
+  for (; floor.next_audio <= now; floor.next_audio += check::kAudioInterval) {
+    if (floor.holder == kNoSeat) continue;
+    const check::Stamp stamp{.captured = floor.next_audio,
+                             .number = check::audio_number_at(floor.next_audio),
+                             .speaker = floor.holder,
+                             .floor = number};
+    stage_.captured(stamp);
+    if (stage_.is_local(floor.holder)) publish_synthetic(stamp, audio_bytes_, stage_);
+  }
+  const Seat shown = plan_.has_camera(floor.holder) ? kNoSeat : floor.holder;
+  floor.encoder.capture(now, shown, number, ceilings_of(shown), stage_);
+}
+
+void Sources::capture_camera(Time now, Camera& camera) {
+  const Seat seat = camera.seat;
+  const bool on = seat < cast_.size() && cast_[seat].is_active();
+  const uint8_t floor = floor_of(seat);
+  for (; camera.next_silence <= now; camera.next_silence += kSilenceInterval) {
+    if (!on || floor != check::kNoFloor || !stage_.is_local(seat)) continue;
+    publish_synthetic({.captured = camera.next_silence,
+                       .number = check::audio_number_at(camera.next_silence),
+                       .speaker = seat,
+                       .floor = floor},
+                      check::kStampBytes, stage_);
+  }
+  camera.encoder.capture(now, on ? seat : kNoSeat, floor, ceilings_of(seat), stage_);
+}
+
+void Sources::capture(Time now) {
+  next_capture_ = kNever;
+  for (size_t number = 0; number < floors_.size(); ++number) {
+    capture_floor(now, static_cast<uint8_t>(number));
+    next_capture_ = std::min(
+        {next_capture_, floors_[number].next_audio, floors_[number].encoder.next_capture()});
+  }
+  for (Camera& camera : cameras_) {
+    const auto due = [&] { return std::min(camera.next_silence, camera.encoder.next_capture()); };
+    if (due() <= now) capture_camera(now, camera);
+    next_capture_ = std::min(next_capture_, due());
+  }
+}
+
+}  // namespace lanternhall::scenario
