@@ -34,3 +34,5 @@ What remains is mostly beyond placement. Of 50 peers disconnected by the outage 
 (seed 72), 39 were in calls with only two regions, where one of them has to hold the majority. The
 other 11 involved a symmetric NAT: five had one and found no parent, and six were in calls whose only
 member in a third region had one.
+
+Seven seats were weighed later, and [gain nothing](failure-domains.md).

@@ -39,7 +39,8 @@ Take a call of A and B, where A's disk is later set back to when both were there
 A and B have the same disks and hear the same in both. Either they resume in both, and the second
 loses chat, or a call of two never outlives a restart of its host, or A never goes on without B. The
 same argument holds for a disk set back to when its owner was alone. There we keep the call usable:
-any member with a newer log that answers stops the resumption.
+any member with a newer log that answers stops the resumption, and what does resume is
+[a new history](histories.md).
 
 A host that restarts while it waits takes a term that only its disk knows of. If that disk is then
 lost, the number is used again. No event is lost by that.

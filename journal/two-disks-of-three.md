@@ -27,5 +27,5 @@ the second. It makes no difference that A was the host, or that it has never res
 | Trust any disk that is not empty | Gives up the promise for old disks |
 
 ## The choice
-The limit stays. It needs both faults within the second or so that it takes to remove a silent voter,
-and the call resumes if C ever returns.
+The limit stays. It needs both faults before the silent voter is replaced, which takes a second, or
+[30 s](absent-voters.md) where nobody can take its seat, and the call resumes if C ever returns.

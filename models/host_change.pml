@@ -1,9 +1,9 @@
-/* Change of host, with leases, changes of voters and restarts: the rules of src/core/log.
+/* Change of host, with changes of voters, restarts and histories: the rules of src/core/log.
  *
  * A step is one message that gets through, so any loss and any partition is covered. An election is
- * one step, taken with any set of backers. There is no clock: any lease may end at any step, for its
- * holder and its granter at once. Each WITHOUT_ switch takes one rule out, and must break a promise.
- * init lists the scenes, each with a budget of faults; every interleaving of each is searched.
+ * one step, taken with any set of backers. There is no clock, since no promise rests on one, and the
+ * rendezvous is taken to list nobody. Each WITHOUT_ switch takes one rule out, and must break a
+ * promise. init lists the scenes, each with a budget of faults; every interleaving of each is searched.
  */
 
 #define TERMS 4
@@ -22,34 +22,30 @@ typedef Entry {
   byte third        /* named by a council of two that borders on one of three */
 };
 Entry entry[3 * TERMS + 1];
-short committed = 1;
 
-typedef Peer { byte term, last; short log = 1 };
+/* A history is named by the term that began it, and the first is 0. */
+typedef History { byte parent; short base, committed = 1 };
+History history[TERMS + 1];
+
+typedef Peer { byte term, last, in_history; short log = 1 };
 Peer peer[4];
 byte restarted;
 byte emptied; /* has lost its disk, and got no log since */
-
-/* Sets of leases have four bits for each of the first three terms, one for each granter. */
-#define of_term(t, granters) ((granters) << 4 * ((t) - 1))
-#define by(granters) ((granters) * 273)
-#define granters(set, t) (((set) >> 4 * ((t) - 1)) & 15)
-short running, forgotten;
 
 typedef Reign {
   byte leader; /* as a set: empty until somebody has won the term */
   byte last, commit;
   byte holding;  /* who is known to have stored entry `last` */
-  short awaited; /* the earlier leases that its backers told of */
-  bit leading, hosting, began
+  byte of_history;
+  bit leading
 };
 Reign reign[TERMS + 1];
 
 /* The scene. */
 byte everyone, terms, changes, restarts;
-byte leased_terms; /* the terms whose leases are followed */
-#define with_leases (t <= leased_terms)
 bit may_lose_a_disk, disk_to_lose, with_partial_copies;
 bit loss_is_unseen; /* the disk is set back, and nobody can tell */
+bit went_on_alone;  /* a sole voter has acknowledged, or taken a new companion */
 
 hidden byte i, u, e, seats;
 
@@ -67,18 +63,17 @@ hidden byte i, u, e, seats;
 
 /* ---- The promises ---- */
 
-#ifdef WITHOUT_LEASE_COUNTED_AGAINST_NEWEST_COUNCIL
-#define lessors(t) entry[first_of(t)].members
-#else
-#define lessors(t) entry[reign[t].last].members
-#endif
-#define may_send(t) (reign[t].hosting && size(granters(running, t) & lessors(t)) >= majority(lessors(t)))
-#define one_host (!(may_send(1) && (reign[2].began || reign[3].began)) && !(may_send(2) && reign[3].began))
-
 #define contains(log, entries) (((log) & (entries)) == (entries))
+#define COMMITTED history[R.of_history].committed
 inline acknowledge(entries) {
-  assert(contains(committed, entries) || contains(entries, committed));
-  committed = committed | (entries)
+  assert(contains(COMMITTED, entries) || contains(entries, COMMITTED));
+  COMMITTED = COMMITTED | (entries)
+}
+
+/* No entry that any history has committed is overwritten. */
+inline overwrite(with) {
+  for (i : 0 .. TERMS) { assert(contains(with, peer[p].log & history[i].committed)) }
+  peer[p].log = with
 }
 
 /* ---- The log ---- */
@@ -95,11 +90,12 @@ inline adopt_term(v) {
 /* A voter that is left alone acknowledges once its last companion has stored that. Where no disk
  * can be lost, it is the harder test to let it acknowledge at once. */
 #define lone(e) (may_lose_a_disk && size(entry[e].members) == 1)
+#define founded_alone (size(entry[0].members) == 1)
 #ifdef WITHOUT_SECOND_COPY
 #define held_back 0
 #else
 #define held_back \
-    (lone(R.last) && !(R.last > first_of(t) && contains(R.holding, entry[R.last - 1].members)))
+    (lone(R.last) && !founded_alone && !(R.last > first_of(t) && contains(R.holding, entry[R.last - 1].members)))
 #endif
 
 inline count_copies() {
@@ -123,21 +119,15 @@ inline append(new_members, new_second_runs, new_third) {
 }
 
 /* Members without a seat get only what is committed. */
-#define reaches (R.leading && R.leader != only(p) && peer[p].term <= t && \
+#define reaches (R.leading && peer[p].in_history == R.of_history && R.leader != only(p) && peer[p].term <= t && \
                  (has(seated(R.last), p) || R.commit == R.last))
 
 inline copy_log() {
   adopt_term(p);
   emptied = emptied & ~only(p);
-  peer[p].log = L.log;
+  overwrite(L.log);
   peer[p].last = R.last;
   R.holding = R.holding | only(p);
-  if
-  :: with_leases && has(seated(R.last), p) ->
-     running = running | of_term(t, only(p));
-     forgotten = forgotten & ~of_term(t, only(p))
-  :: else
-  fi;
   count_copies()
 }
 
@@ -155,17 +145,43 @@ inline copy_inherited() {
 #endif
 }
 
+/* ---- Histories ---- */
+
+#ifdef WITHOUT_FOLLOWING_ONLY_WITH_NOTHING_TO_LOSE
+#define fits 1
+#else
+#define fits (peer[p].log <= history[t].base)
+#endif
+#define may_follow (R.of_history == t && peer[p].in_history == history[t].parent && fits)
+
+/* The leader of one or two voters may have gone on with no other disk knowing of it. */
+#define last_leader (peer[p].last == 0 -> entry[0].members : reign[(peer[p].last + 2) / 3].leader)
+#define unproven (size(entry[peer[p].last].members) <= 2 && (last_leader & ~seated(peer[p].last)))
+
+/* Only an unseen loss, by a voter that had gone on alone, may cost a new history anything. */
+inline enter_history() {
+  R.of_history = peer[p].in_history;
+#ifndef WITHOUT_A_NEW_HISTORY_FOR_UNPROVEN_DISKS
+  if
+  :: unproven ->
+     history[t].parent = R.of_history;
+     history[t].base = peer[p].log;
+     history[t].committed =
+         COMMITTED & (loss_is_unseen && !disk_to_lose && went_on_alone -> peer[p].log : COMMITTED);
+     R.of_history = t;
+     peer[p].in_history = t
+  :: else
+  fi
+#endif
+}
+
 /* ---- Elections ---- */
 
+#define may_vote(v) (peer[v].term < t && peer[v].in_history == peer[p].in_history)
 #ifdef WITHOUT_VOTES_ONLY_FOR_A_LOG_AS_GOOD
-#define backs(v) (peer[v].term < t)
+#define backs(v) may_vote(v)
 #else
-#define backs(v) (peer[v].term < t && peer[v].log <= peer[p].log)
-#endif
-#ifdef WITHOUT_WAIT_AFTER_A_RESTART
-#define settled(set) 1
-#else
-#define settled(set) !(forgotten & by(set))
+#define backs(v) (may_vote(v) && peer[v].log <= peer[p].log)
 #endif
 #ifdef WITHOUT_THIRD_FOR_A_COUNCIL_OF_TWO
 #define electors entry[peer[p].last].members
@@ -186,61 +202,28 @@ inline copy_inherited() {
                  (entry[peer[p].last].members & emptied))
 #endif
 #define willing (electors & (backs(0) | backs(1) << 1 | backs(2) << 2 | backs(3) << 3))
+/* Two histories may each have a term of one number. That is left out, as no message passes between. */
+#define is_anothers (R.leader && (unproven || R.of_history != peer[p].in_history))
 /* The peers start alike, so peer 0 may as well be first. */
 /* A term that one disk alone knows of is forgotten with that disk, so none is begun before then. */
-#define may_stand ((t == 1 -> p == 0 : reign[t - 1].leader) && has(willing, p) && \
-                   !(disk_to_lose && lone(peer[p].last)))
+#define may_stand (!is_anothers && (t == 1 -> p == 0 : reign[t - 1].leader) && has(willing, p) && \
+                   !(disk_to_lose && lone(peer[p].last) && (t > 1 || restarted)))
 #define elects(set) \
     (is_majority(set, peer[p].last) && !((set) & ~only(p) & ~seated(peer[p].last)) || \
-     settled((set) & ~seated(peer[p].last)) && !refused && ((set) == electors || size(set) >= disks_needed))
+     !refused && ((set) == electors || size(set) >= disks_needed))
 
 inline win(backers) {
-  assert(!R.leader && contains(peer[p].log, committed));
+  enter_history();
+  assert(!R.leader && contains(peer[p].log, COMMITTED));
   for (i : 0 .. 3) {
     if :: has(backers, i) -> adopt_term(i) :: else fi
   }
   R.leader = only(p);
   R.leading = 1;
-#ifndef WITHOUT_WAIT_FOR_EARLIER_LEASES
-  R.awaited = running & ~forgotten & by(backers);
-#endif
-  running = running | (with_leases -> of_term(t, backers) : 0);
   R.last = first_of(t) - 1;
   e = peer[p].last;
   append(entry[e].members | only(p), entry[e].second_runs | backers & restarted, entry[e].third)
 }
-
-/* ---- Leases ---- */
-
-/* A leader's lease from itself lasts while it leads. */
-#define may_end (has(granters(running, t), p) && !(R.leading && R.leader == only(p)))
-
-inline drop(leases) {
-  for (u : 1 .. TERMS) { reign[u].awaited = reign[u].awaited & ~(leases) }
-}
-
-inline end_lease() {
-  running = running & ~of_term(t, only(p));
-  forgotten = forgotten & running;
-  drop(of_term(t, only(p)))
-}
-
-/* A deposed host gives up what is left of its lease, which speaks for all earlier hosts too. */
-inline release() {
-#ifndef WITHOUT_RELEASE_BEING_FINAL
-  R.hosting = 0;
-#endif
-  drop(only(4 * t) - 1)
-}
-
-/* A leader that has backed or followed a later one speaks for the leases of its own term. Its vote
- * tells how long it may still send, and only that is waited out. */
-#ifdef WITHOUT_WAIT_FOR_A_BACKERS_OWN_TENURE
-#define tenure_is_over 1
-#else
-#define tenure_is_over (!may_send(t))
-#endif
-#define has_given_way (with_leases && R.leader == only(p) && !R.leading && tenure_is_over)
 
 /* ---- Changes of voters ---- */
 
@@ -256,27 +239,18 @@ inline release() {
                 has(entry[R.commit].second_runs, p) == has(restarted, p))
 #define in_turn (R.commit == R.last || R.last == first_of(t) || undoes)
 #endif
-#ifdef WITHOUT_SAME_COUNCIL_UNTIL_EARLIER_LEASES_END
-#define in_office 1
-#else
-#define in_office (R.began || !leased_terms)
-#endif
-/* No promise covers an unseen loss by a voter that was left alone and went on with someone else. */
-#define takes_a_new_companion (loss_is_unseen && lone(R.last) && !has(entry[R.last - 1].members, p))
 #define may_change (changes > 0 && t < terms && R.leading && R.leader != only(p) && R.last < first_of(t) + 2 && \
-                    established && in_turn && in_office && !takes_a_new_companion)
+                    established && in_turn)
 
 inline change_seat() {
   changes--;
   e = R.last;
+  went_on_alone = went_on_alone || lone(e) && (founded_alone || !has(entry[e - 1].members, p));
   seats = entry[e].second_runs & ~only(p) | restarted & only(p);
   if
   :: size(COUNCIL.members) == 2 && !has(COUNCIL.members | COUNCIL.third, p) ->
      append(entry[e].members, seats, only(p))
   :: else ->
-     /* The leader counts no lease of a run that it knows to be over. */
-     running = running & ~(forgotten & of_term(t, only(p)));
-     forgotten = forgotten & running;
      append(entry[e].members ^ only(p), seats, only(p))
   fi
 }
@@ -288,10 +262,9 @@ inline change_seat() {
 inline restart() {
   restarts--;
   restarted = restarted | only(p);
-  forgotten = forgotten | running & by(only(p));
   for (u : 1 .. TERMS) {
     if
-    :: reign[u].leader == only(p) -> reign[u].leading = 0; reign[u].hosting = 0; reign[u].holding = 0
+    :: reign[u].leader == only(p) -> reign[u].leading = 0; reign[u].holding = 0
     :: else
     fi
   }
@@ -302,6 +275,7 @@ inline lose_disk() {
   emptied = (loss_is_unseen -> 0 : only(p));
   peer[p].term = 0;
   peer[p].last = 0;
+  peer[p].in_history = 0;
   peer[p].log = 1
 }
 
@@ -317,18 +291,14 @@ proctype steps(byte t, p) {
        pick(9) pick(10) pick(11) pick(12) pick(13) pick(14) pick(15)
        fi;
        d_step {
-         if :: elects(chosen) -> win(chosen); assert(one_host) :: else fi;
+         if :: elects(chosen) -> win(chosen) :: else fi;
          chosen = 0
        }
      }
-  :: d_step { reaches -> copy_log(); assert(one_host) }
+  :: d_step { reaches -> copy_log(); skip }
   :: d_step { with_partial_copies && reaches && !shares(p) -> copy_inherited(); skip }
-  :: d_step { may_change -> change_seat(); assert(one_host) }
-  :: d_step { with_leases && may_end -> end_lease(); skip }
-  :: d_step { leased_terms && R.leading && R.leader == only(p) && !R.began && !R.awaited ->
-              R.hosting = 1; R.began = 1; assert(one_host) }
-  :: d_step { R.leader == only(p) && R.hosting && !R.leading -> release(); skip }
-  :: d_step { has_given_way -> drop(of_term(t, 15)); skip }
+  :: d_step { may_change -> change_seat(); skip }
+  :: d_step { may_follow -> peer[p].in_history = t }
   :: d_step { may_restart -> restart(); skip }
   :: d_step { may_restart && disk_to_lose -> restart(); lose_disk() }
   od
@@ -353,14 +323,13 @@ init {
     :: scene(3, 2, 2, 2, 3); may_lose_a_disk = 1
     :: scene(3, 3, 2, 1, 3); may_lose_a_disk = 1; loss_is_unseen = 1
     :: scene(3, 2, 2, 2, 3); may_lose_a_disk = 1; loss_is_unseen = 1
-    /* Leases across restarts and changes of voters. */
-    :: scene(3, 3, 2, 1, 3); leased_terms = 1
-    :: scene(4, 3, 2, 2, 0); leased_terms = 1
-    :: scene(3, 3, 3, 2, 0); leased_terms = 1
+    /* A founder's disk goes back to when it was alone. */
+    :: scene(3, 1, 2, 2, 3); may_lose_a_disk = 1; loss_is_unseen = 1; went_on_alone = 1
+    /* Restarts and changes of voters. */
+    :: scene(4, 3, 2, 2, 2)
+    :: scene(3, 3, 3, 2, 0)
     /* Rival leaders change the council. */
     :: scene(4, 4, 3, 2, 0)
-    /* A release speaks for earlier hosts. */
-    :: scene(3, 3, 3, 0, 0); leased_terms = 2
     fi;
     disk_to_lose = may_lose_a_disk;
     for (t : 1 .. terms) {

@@ -13,11 +13,11 @@ struct Normal {
 };
 
 // What each part adds to a round trip: a domain is about a thousand kilometres across.
-constexpr Normal kAccess{20, 15};
-constexpr Normal kWithinDomain{20, 10};
-constexpr Normal kBetweenDomains{55, 20};
+constexpr Normal kAccess{18, 11};
+constexpr Normal kWithinDomain{17, 10};
+constexpr Normal kBetweenDomains{50, 20};
 // How many members' company is as likely as a domain of one's own.
-constexpr double kPullOfANewDomain = 1.5;
+constexpr double kPullOfANewDomain = 3;
 constexpr double kLogOddsOfASharedPrefix = 3;
 
 constexpr size_t kGuesses = std::tuple_size_v<Domain>;

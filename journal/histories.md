@@ -1,0 +1,51 @@
+# Disks that cannot prove that they are the newest
+
+## The problem
+A founder came back on a copy of its folder from when it was alone. Its council was itself, so it
+elected itself, in a term that the call had already used. A member who returned had its intact log
+overwritten, with an acknowledged chat and kick in it. The follower's guard compared conflicts with
+its commit position, which a restart forgets. And where the two sides had written the same term at
+the same position, Raft's matching rule took different entries for equal, and the fork was silent.
+
+## Which disks prove something
+| council | proof |
+| --- | --- |
+| three or more | Any way out of it is stored by two of its disks, and recovery hears one more than a majority |
+| two, whose last leader still runs | Only that leader can have gone on alone, and it would remember |
+| two whose last leader restarted, or one | None. An intact disk and an old copy look the same ([second-copy.md](second-copy.md)) |
+
+## The options
+| option | verdict |
+| --- | --- |
+| Never resume without proof | A founder who restarts while alone, or a call of two whose host restarts, ends for good |
+| Store the commit position, and refuse to overwrite up to it | An acknowledged entry is often on a disk that never learned of its commit. Nor does it show a fork with equal terms |
+| Jump the term by a random amount | Mends the matching rule, but the old disk's log then wins every election |
+| Begin a new history when a host goes on alone, not when it resumes | The pair's resumption could then be proved, but the honest side would be the later one, and would stop |
+| A new history at each unproven resumption | Kept |
+
+## The design
+Every log message ends in its history's id, one byte for the first history, and is dropped across
+histories. The two peers exchange their lineage instead: the earlier ids, and how much of each log
+was kept.
+
+I first meant to ask whether the member's extra entries were committed, which nobody knows. The
+question is simpler. Within one history the more up-to-date log holds all that is committed in the
+other, so a member loses nothing if its log is no newer than the one that the history began from.
+That is every member after an honest restart, which is why those go unnoticed but for the event.
+One exception needed a rule: a sole voter used to send a recruit entries that it had not yet written.
+
+The lineage is in the state folder's header and not in the log, so that snapshots need not carry it.
+
+Two histories from one copy have no ancestry to order them. Both began on the same person's machine,
+so the id starts with the wall clock's seconds. A wrong clock can only choose the other side to stop.
+
+## What it costs
+- The rendezvous lists a member for up to 25 s after it has died or left, and such a disk waits that out.
+- One returning member with a longer log stops a later history of any size. The alternative is to
+  choose whose acknowledged events are lost, and that is for people.
+- A lineage remembers 40 histories. A member older than that stops, in place of the call.
+
+## The model
+`models/host_change.pml` now asserts that no peer overwrites an entry that any history committed, and
+has a scene in which a founder's disk is set back. It fails without the new history, and if a member
+follows one that lacks part of its log. It no longer has to spare a voter that went on alone.
