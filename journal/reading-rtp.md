@@ -41,8 +41,9 @@ A sequence number alone cannot tell a restart from a repair: ffmpeg draws its fi
 small range, and after a long mute the numbers may have gone round. A packet continues a run only if its
 number agrees with its timestamp, and the timestamp with the clock.
 
-Both players give up on a silent source. Any RTCP from its SSRC keeps them waiting, so nothing has to
-be made up on the RTP ports. Both now come back from a mute of 35 s.
+A player gives up on a silent source: with the first release, GStreamer showed no frame after a mute of
+70 s. Any RTCP from the source's SSRC keeps it waiting, so nothing has to be made up on the RTP ports.
+ffplay and GStreamer now both show 60 frames in the first 2 s after such a mute.
 
 ## Lip sync
 Three ways to carry timing were weighed. A field in every packet costs audio 5% or more. The age that
@@ -59,9 +60,10 @@ start would break peers on consecutive ports, so it is taken once two streams fl
 ffmpeg's first report; the next comes after 5 s, and until then arrival times serve.
 
 **A wrong guess.** With `-rc-lookahead 20`, ffmpeg was expected to send the picture 0.8 s after the
-sound. It holds the sound back just as long, so arrival times were right and so were its reports, but
-the two streams changed from one to the other 0.85 s apart, and both players ended 0.8 s out. Now all
-streams change together, and a correction to the sound moves the picture instead.
+sound. It holds the sound back just as long, so arrival times were right, and so were its reports. Yet
+both players ended 0.8 s out. ffmpeg spaces its reports by the bytes that it has sent, so a plain test
+picture gets none for a long time, and one stream was read by its report and the other by arrival. Now
+all streams change together, and a correction to the sound moves the picture instead.
 
 A flash and a beep, for a member who joins 2.5 to 3.5 s after a keyframe, on loopback:
 

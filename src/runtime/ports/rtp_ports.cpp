@@ -25,7 +25,7 @@ bool reaches(const Address& destination, const Address& bound) {
 
 RtpPorts::RtpPorts(EventLoop& loop, const RtpOptions& options, Listener& listener)
     : loop_(loop), listener_(listener), buffers_(loop), camera_sizes_(options.video_in.size()) {
-  LANTERNHALL_REQUIRE(camera_sizes_ <= kMaxLayers);
+  LANTERNHALL_REQUIRE(options.video_in.size() <= kMaxLayers);
   open_input(kMicrophone, options.audio_in);
   open_input(kScreen, options.screen_in);
   for (uint8_t size = 0; size < camera_sizes_; ++size) {
@@ -68,8 +68,10 @@ RtpPorts::Destination RtpPorts::open_destination(const std::string& address) {
   if (to.port == 0) throw std::runtime_error("cannot send to port 0 of " + printable(address));
   // Open to the network only if the far end is on the network.
   const Address local = is_loopback(to) ? Address{to.ip} : Address{};
-  const auto handler = [this](const Address&, ByteView datagram) { on_feedback(datagram); };
-  return {std::make_unique<UdpSocket>(buffers_, local, handler), to};
+  Destination destination{.address = to};
+  destination.socket = std::make_unique<UdpSocket>(
+      buffers_, local, [this](const Address&, ByteView datagram) { on_feedback(datagram); });
+  return destination;
 }
 
 bool RtpPorts::sends_to(const Address& local) const {

@@ -56,7 +56,7 @@ class RtpPorts {
   Listener& listener_;
   CallSession* session_ = nullptr;
   UdpBuffers buffers_;
-  size_t camera_sizes_;
+  uint8_t camera_sizes_;
   std::array<InputPort, rtp::Input::kCount> inputs_;
   std::array<Destination, rtp::Input::kCount> outputs_;  // each size goes to the smallest's
   std::vector<Destination> rtcp_outputs_;
