@@ -16,6 +16,8 @@ constexpr Duration kReportInterval = 1s;
 // A player that starts without a report aligns the tracks by their first packets, and has to jump.
 constexpr Duration kReportIntervalUntilPlayed = 20ms;
 
+constexpr Duration kOtherTrackWait = 100ms;
+
 constexpr std::array kKinds{MediaKind::kAudio, MediaKind::kVideo};
 constexpr size_t index_of(MediaKind kind) { return static_cast<size_t>(kind); }
 
@@ -39,6 +41,7 @@ SdpPlayers::~SdpPlayers() {
 void SdpPlayers::play(std::string_view speaker, const rtp::Delivery& delivery) {
   const MediaKind kind = delivery.media.kind;
   auto& [key, player] = *players_.try_emplace({std::string(speaker), delivery.media.track}).first;
+  player.began = std::min(player.began, loop_.now());
   rtp::PlayedTrack& track = player.tracks[index_of(kind)];
   const std::optional<rtp::Stream> before = track.stream();
   track.take(loop_.now(), delivery, [&, &name = key.first, &to = player](ByteView datagram) {
@@ -61,16 +64,21 @@ void SdpPlayers::report(Player& player) {
 }
 
 void SdpPlayers::report_to_all() {
+  report_timer_.set(loop_.now() + kReportInterval);
   for (auto& [key, player] : players_) {
     describe(key, player);
     if (player.ports) report(player);
   }
-  report_timer_.set(loop_.now() + kReportInterval);
 }
 
-// A player reads the file once, so video waits for audio that is about to be recognised.
+// A player reads the file once, so it waits for audio that is about to come or to be recognised.
 void SdpPlayers::describe(const Key& key, Player& player) {
-  if (!player.outdated || player.tracks[index_of(MediaKind::kAudio)].undecided(loop_.now())) return;
+  if (!player.outdated) return;
+  const Time now = loop_.now();
+  if (now - player.began < kOtherTrackWait ||
+      player.tracks[index_of(MediaKind::kAudio)].undecided(now)) {
+    return report_timer_.set(std::min(report_timer_.due(), now + kOtherTrackWait));
+  }
   player.outdated = false;
   const auto on_feedback = [this, name = key.first](const Address&, ByteView datagram) {
     if (!rtp::keyframe_requests(datagram).empty()) ask_keyframe_(name);

@@ -41,6 +41,7 @@ class SdpPlayers {
     uint64_t descriptions = 0;
     std::string description;  // the latest
     bool outdated = false;
+    Time began = kNever;
     Time reported = kLongAgo;
   };
 
