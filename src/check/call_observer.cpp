@@ -322,6 +322,7 @@ Seat CallObserver::parent_of(Seat seat) const { return parts_->call.parent_of(se
 Seat CallObserver::seat_of(MemberId member) const { return parts_->call.seat_of(member); }
 bool CallObserver::is_voter(Seat seat) const { return parts_->call.is_voter(seat); }
 bool CallObserver::is_cut_off(Seat seat) const { return parts_->call.is_cut_off(seat); }
+bool CallObserver::is_apart(Seat seat) const { return parts_->call.is_apart(seat); }
 
 bool CallObserver::has_children(Seat seat) const {
   for (Seat other = 0; other < parts_->call.seats(); ++other) {

@@ -85,6 +85,7 @@ class CallObserver {
   bool is_voter(Seat seat) const;
   Seat seat_of(MemberId member) const;
   bool is_cut_off(Seat seat) const;
+  bool is_apart(Seat seat) const;  // from the largest part of the call, where the floors belong
 
  private:
   class Parts;

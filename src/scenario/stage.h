@@ -58,7 +58,7 @@ class Stage {
   virtual Seat parent_of(Seat seat) const = 0;
   virtual bool has_children(Seat seat) const = 0;
   virtual bool is_voter(Seat seat) const = 0;
-  virtual bool is_cut_off(Seat seat) const = 0;
+  virtual bool is_apart(Seat seat) const = 0;
   virtual Seat seat_of(MemberId member) const = 0;
   // False for a seat that another machine plays: no media is made for it here.
   virtual bool is_local(Seat /*seat*/) const { return true; }

@@ -66,7 +66,7 @@ class SimulatedCall final : private scenario::Stage, private Machine::Listener {
   Seat root() const override { return observer_.root(); }
   Seat parent_of(Seat seat) const override { return observer_.parent_of(seat); }
   bool has_children(Seat seat) const override { return observer_.has_children(seat); }
-  bool is_cut_off(Seat seat) const override { return observer_.is_cut_off(seat); }
+  bool is_apart(Seat seat) const override { return observer_.is_apart(seat); }
   bool is_voter(Seat seat) const override { return observer_.is_voter(seat); }
 
   void on_trace(Seat seat, const Trace& step) override;

@@ -51,19 +51,6 @@ TEST_F(Gaps, MediaThatAMuteForbidsIsNotLostButWhatCameEarlierIs) {
   EXPECT_THAT(event().packets_due - event().packets_got, testing::AnyOf(1, 1 + kParts));
 }
 
-TEST_F(Gaps, BothSetsOfVotersCountUntilAChangeIsCommitted) {
-  const auto trace_voters = [&](TraceKind kind, uint64_t position, std::vector<MemberId> voters) {
-    observer.on_trace(now, 0, {.kind = kind, .term = 1, .detail = position, .voters = voters});
-  };
-  kill(1);
-  kill(4);
-  EXPECT_FALSE(observer.is_cut_off(2));
-  trace_voters(TraceKind::kVotersProposed, 5, {id(0), id(1), id(2), id(4)});
-  EXPECT_TRUE(observer.is_cut_off(2));
-  trace_voters(TraceKind::kVotersChanged, 6, {id(0), id(1), id(2)});
-  EXPECT_FALSE(observer.is_cut_off(2));
-}
-
 TEST_F(Gaps, ARelaysDeathAffectsItsSubtreeAndVideoWaitsForAKeyframe) {
   kill(1);
   starve({1, 2, 3, 4}, 600ms);
@@ -193,13 +180,37 @@ TEST_F(Gaps, MovesCountContendersChangesAndFlaps) {
 
 using CutOff = ScriptedCall;
 
-TEST_F(CutOff, WithoutAMajorityThatMayVote) {
-  observer.stopped(now, 0);
+TEST_F(CutOff, NotForWantOfAMajority) {
+  for (const Seat voter : {1, 2}) observer.stopped(now, voter);
   EXPECT_FALSE(observer.is_cut_off(3));
-  restart(1, Disk::kIntact);
+}
+
+TEST_F(CutOff, WithNoPathToAnyFloorsHolder) {
+  for (const Seat seat : {1, 2, 3}) isolate(seat);
   EXPECT_TRUE(observer.is_cut_off(3));
-  trace_term(1, TraceKind::kMayVote, 0);
+  EXPECT_FALSE(observer.is_apart(3));
+  EXPECT_TRUE(observer.is_apart(0));
+  observer.floor_passed(now, 0, 2);
   EXPECT_FALSE(observer.is_cut_off(3));
+  EXPECT_TRUE(observer.is_cut_off(4));
+}
+
+TEST_F(CutOff, BeforeItsJoinWithoutAMajorityOfEachCouncilThatMayBeInForce) {
+  const auto trace_voters = [&](TraceKind kind, uint64_t position, std::vector<MemberId> voters) {
+    observer.on_trace(now, 0, {.kind = kind, .term = 1, .detail = position, .voters = voters});
+  };
+  observer.stopped(now, 4);
+  restart(1, Disk::kIntact);
+  EXPECT_FALSE(observer.is_cut_off(1));
+  trace_voters(TraceKind::kVotersProposed, 5, {id(0), id(1), id(2), id(4)});
+  trace_voters(TraceKind::kVotersProposed, 6, {id(0), id(1), id(2)});
+  EXPECT_TRUE(observer.is_cut_off(1));
+  trace_voters(TraceKind::kVotersChanged, 6, {id(0), id(1), id(2)});
+  EXPECT_FALSE(observer.is_cut_off(1));
+  restart(2, Disk::kIntact);
+  EXPECT_TRUE(observer.is_cut_off(1));
+  trace_term(2, TraceKind::kMayVote, 0);
+  EXPECT_FALSE(observer.is_cut_off(1));
 }
 
 TEST_F(CutOff, BehindASymmetricNatOnlyOnceNobodyCanRelay) {

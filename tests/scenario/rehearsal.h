@@ -92,7 +92,7 @@ class Rehearsal final : public Stage {
   Seat root() const override { return hosted_ ? 1 : 2; }
   Seat parent_of(Seat seat) const override { return seat == 1 ? kNoSeat : seat > 3 ? 2 : 1; }
   bool has_children(Seat seat) const override { return seat == 1 || seat == 2; }
-  bool is_cut_off(Seat seat) const override { return seat == cut_off_; }
+  bool is_apart(Seat seat) const override { return seat == cut_off_; }
   bool is_voter(Seat seat) const override { return seat == 1 || seat == 3 || seat == 4; }
   Seat seat_of(MemberId member) const override { return static_cast<Seat>(member); }
 

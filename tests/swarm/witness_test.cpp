@@ -106,8 +106,9 @@ TEST(Roles, KnowEachMembersUplinkSoThatAFloorCanPassToAnyone) {
   for (Seat seat = 0; seat < 2; ++seat) {
     witness.follow({Time{}, seat, Seated{{.access = {.up_kbps = 5000}}}});
     witness.follow({Time{}, seat, Started{}});
+    witness.follow({Time{}, seat, Step{{.kind = TraceKind::kSwapped}}});
   }
-  EXPECT_FALSE(witness.roles().is_cut_off(1));
+  EXPECT_FALSE(witness.roles().is_apart(1));
 }
 
 TEST(Notes, EveryTruncationIsRefused) {

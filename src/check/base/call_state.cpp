@@ -123,16 +123,45 @@ bool CallState::could_have_host(Seat seat, Paths paths) const {
   return elects(voters) && std::ranges::all_of(proposed_voters, elects);
 }
 
-bool CallState::is_cut_off(Seat seat, Paths paths) const {
-  if (!could_have_host(seat, paths)) return true;
-  if (members[seat].hosting != 0) return false;
+// Only a peer that has yet to join needs a host.
+bool CallState::takes_part(Seat seat, Paths paths) const {
+  return members[seat].live() && (members[seat].joined || could_have_host(seat, paths));
+}
+
+// A peer that is alone and could host has to be its own root.
+bool CallState::lacks_parent(Seat seat, Paths paths) const {
+  if (members[seat].reign) return false;
   bool alone = true;
   for (Seat other = 0; other < seats(); ++other) {
-    if (other == seat || !has_path(seat, other, paths)) continue;
-    if (members[other].live() && has_room(other, seat)) return false;
+    if (other == seat || !has_path(seat, other, paths) || !takes_part(other, paths)) continue;
+    if (has_room(other, seat)) return false;
     alone = false;
   }
-  return !alone || !is_voter(seat);
+  return !alone || !is_voter(seat) || !could_have_host(seat, paths);
+}
+
+bool CallState::is_cut_off(Seat seat, Paths paths) const {
+  if (!takes_part(seat, paths) || lacks_parent(seat, paths)) return true;
+  const auto is_vacant = [](Seat holder) { return holder == kNoSeat; };
+  const auto is_within_reach = [&](Seat holder) {
+    return holder != kNoSeat && has_path(seat, holder, paths) && takes_part(holder, paths);
+  };
+  return !std::ranges::all_of(holders, is_vacant) && std::ranges::none_of(holders, is_within_reach);
+}
+
+// Of equal parts, the one that no partition holds comes first, and then that of the lowest seat.
+bool CallState::is_apart(Seat seat) const {
+  std::map<Seat, std::pair<int, bool>> parts;
+  for (Seat other = 0; other < seats(); ++other) {
+    if (!members[other].live() || !members[other].joined) continue;
+    auto& [size, is_open] = parts[network.part_of(other)];
+    ++size;
+    is_open = members[other].access.side == 0 && !members[other].access.offline;
+  }
+  const auto largest =
+      std::ranges::max_element(parts, {}, [](const auto& part) { return part.second; });
+  if (largest == parts.end() || largest->first != network.part_of(seat)) return true;
+  return largest->second.first > 1 && lacks_parent(seat, Paths::kTrue);
 }
 
 void CallState::count(Violation kind, Seat culprit, fmt::string_view reason,

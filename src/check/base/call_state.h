@@ -74,6 +74,8 @@ class CallState {
   bool is_voter(Seat seat) const;
   bool holds_floor(Seat seat) const;
   bool is_cut_off(Seat seat, Paths paths = Paths::kTrue) const;
+  // It is outside the largest part of the call, or has no room there.
+  bool is_apart(Seat seat) const;
   bool has_path(Seat from, Seat to, Paths paths = Paths::kTrue) const {
     return network.has_path(from, to, paths);
   }
@@ -104,6 +106,8 @@ class CallState {
 
  private:
   void count(Violation kind, Seat culprit, fmt::string_view reason, fmt::format_args args);
+  bool takes_part(Seat seat, Paths paths) const;
+  bool lacks_parent(Seat seat, Paths paths) const;
   uint32_t audio_room(Seat parent) const;
   bool has_room(Seat parent, Seat child) const;
 

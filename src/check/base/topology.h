@@ -26,6 +26,7 @@ class Topology {
     const std::vector<Seat>& part = paths == Paths::kTrue ? parts().joined : parts().found;
     return part[from] == part[to];
   }
+  Seat part_of(Seat seat) const { return parts().joined[seat]; }
 
  private:
   struct Site {

@@ -56,14 +56,12 @@ void Floors::hand_over(uint32_t floor, Seat seat) {
   stage_.floor_passed(floor, seat);
 }
 
-// Where the call goes on if it is split: the side with the most voters, then the most members.
+// Where the call goes on if it is split: the side with the most members.
 uint64_t Floors::main_side() const {
-  std::map<uint64_t, std::pair<int, int>> strength{{0, {}}};
+  std::map<uint64_t, int> strength{{0, {}}};
   for (Seat seat = 0; seat < cast_.size(); ++seat) {
     if (!cast_[seat].is_active() || cast_[seat].access.offline) continue;
-    auto& [voters, members] = strength[cast_[seat].access.side];
-    voters += stage_.is_voter(seat) || seat == stage_.host();
-    ++members;
+    ++strength[cast_[seat].access.side];
   }
   return std::ranges::max_element(strength, {}, [](const auto& side) { return side.second; })
       ->first;
@@ -75,7 +73,8 @@ bool Floors::is_present(Seat seat) const {
 }
 
 bool Floors::is_in_touch(Seat seat) const {
-  return is_present(seat) && cast_[seat].has_connected && !stage_.is_cut_off(seat);
+  return cast_[seat].is_active() && !cast_[seat].access.offline && cast_[seat].has_connected &&
+         !stage_.is_apart(seat);
 }
 
 // While the whole call is cut off or restarting, the floors still need holders.

@@ -101,7 +101,7 @@ class HostedCall final : private scenario::Stage {
   bool has_children(Seat seat) const override { return witness_.roles().has_children(seat); }
   bool is_voter(Seat seat) const override { return witness_.roles().is_voter(seat); }
   Seat seat_of(MemberId member) const override { return witness_.roles().seat_of(member); }
-  bool is_cut_off(Seat seat) const override { return witness_.roles().is_cut_off(seat); }
+  bool is_apart(Seat seat) const override { return witness_.roles().is_apart(seat); }
   bool is_local(Seat seat) const override { return plays(seat) && !stalled_; }
 
   // hosted_call.cpp: the stage.
