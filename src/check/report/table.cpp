@@ -88,10 +88,9 @@ std::string aftermath_rows(const Run& run) {
                         millis(event.hostless_us, 0.5), millis(event.hostless_us, 0.99));
   }
   if (rows.empty()) return {};
-  return "\n" +
-         fmt::format(kRow, "event", "alive at 6 s", "no media", "no host", "hostless ms p50",
-                     "p99") +
-         rows;
+  const std::string heads =
+      fmt::format(kRow, "event", "alive at 6 s", "no media", "no host", "hostless ms p50", "p99");
+  return fmt::format("\n{}{}", heads, rows);
 }
 
 std::string warnings(const Run& run) {
