@@ -79,6 +79,7 @@ TEST(Parser, AnErrorNamesTheFileTheLineAndTheKey) {
       {{.group = "tiles = 50"}, R"(15: "tiles" must be a whole number from 0 to 49)"},
       {{.group = "pins = 3\ntiles = 2"}, R"(15: "pins" must be a whole number from 0 to 2)"},
       {{.group = "pins = 1"}, R"(15: "pins" needs "cameras")"},
+      {{.link = "trace_up = [2, 1]"}, R"(10: "trace_up" must list whole ms in order)"},
       {{.size = "1"}, R"(14: "size" must be a number from 2)"},
       {{.size = "[2.5, 4]"}, R"(14: "size" must be in whole numbers)"},
       {{.group = "links = ['fibre']"}, R"(15: "links" must be one of "line", not "fibre")"},

@@ -92,6 +92,16 @@ void read_whole_range(Table& table, std::string_view key, Range& range, Limits l
 }
 
 std::shared_ptr<const DeliveryTrace> read_trace(Table& table, std::string_view key) {
+  if (table.has_list(key)) {
+    std::vector<double> times_ms;
+    table.read_list(key, times_ms, 1'000'000, {0, kDay * 1e3});
+    const auto is_whole = [](double ms) { return std::trunc(ms) == ms; };
+    if (!std::ranges::is_sorted(times_ms) || !std::ranges::all_of(times_ms, is_whole) ||
+        times_ms.back() == 0) {
+      table.fail(key, "must list whole ms in order, and end above 0");
+    }
+    return std::make_shared<DeliveryTrace>(std::vector<uint32_t>(times_ms.begin(), times_ms.end()));
+  }
   std::string name;
   table.read(key, name);
   if (name.empty()) return nullptr;

@@ -25,6 +25,7 @@ class Table {
 
   bool has(std::string_view key) const { return table_.contains(key); }
   const std::string& file() const { return file_; }
+  bool has_list(std::string_view key) const { return table_[key].is_array(); }
   void require(std::initializer_list<std::string_view> keys) const;
 
   void read(std::string_view key, std::string& text);

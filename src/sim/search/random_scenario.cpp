@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 #include <utility>
+#include <vector>
 
 #include "scenario/director/incidents.h"
 #include "scenario/file/words.h"
@@ -69,6 +70,7 @@ class Author {
     range("rtt_cross_region_ms", 10, one_of({40, 80, 80, 160}));
     key("clock_drift_ppm", one_of({0, 100, 100, 1000, 4000}));
     range("fsync_ms", 0.1, one_of({2, 10, 10, 40, 150}));
+    key("told", one_of({"[]", "[]", "['region']", "['uplink']", "['region', 'uplink']"}));
   }
 
   void write_call() {
@@ -87,13 +89,47 @@ class Author {
     key("home_share", one_of({0.3, 0.7, 1.0}));
     key("speakers", speakers);
     key("speaker_change_s", one_of({0, 2, 10}));
-    key("video_kbps", video_kbps);
-    key("fps", one_of({10, 15, 30}));
+    write_video(video_kbps);
     key("max_children", most > 13 ? one_of({4, 8}) : one_of({2, 2, 3, 4, 8}));
     key("chat_per_min", most > 13 ? one_of({6, 60, 240, 1200}) : one_of({6, 60, 240}));
     key("orders_per_min", one_of({0, 0, 6, 30}));
     for (const char* churn : {"joins_per_min", "leaves_per_min", "crashes_per_min"}) {
       key(churn, one_of({0, 0, 0, 6}));
+    }
+  }
+
+  void write_video(int kbps) {
+    key("video_kbps", kbps);
+    if (kbps == 0) return;
+    key("fps", one_of({10, 15, 30}));
+    key("packet_bytes", one_of({200, 1100, 1100, 1200, 1472, 1500}));
+    key("keyframe_ratio", one_of({1, 5, 5, 20}));
+  }
+
+  // The same number of chances in each ms but for one gap, so that the mean rate is `kbps`. The
+  // queue outlasts the gap: a trace never heals, so it must not lose more than the promises cover.
+  void write_trace(std::string_view name, double kbps, double queue_ms) {
+    const double period_ms = between(700, 1500);
+    const double gap_ms = between(0, std::min(queue_ms, 250.0));
+    const double chances = std::ceil(kbps * period_ms / 8 / scenario::DeliveryTrace::kBytes);
+    std::vector<long> times_ms;
+    for (int chance = 1; chance <= chances; ++chance) {
+      times_ms.push_back(std::lround(gap_ms + (period_ms - gap_ms) * chance / chances));
+    }
+    key(name, fmt::format("[{}]", fmt::join(times_ms, ",")));
+  }
+
+  void write_home(double up_kbps, double down_kbps) {
+    constexpr double kFastestTraceKbps = 8000;  // the file lists each packet's time
+    const double queue_ms = one_of({30, 100, 100, 250, 500});
+    key("queue_ms", queue_ms);
+    if (random_.chance(0.25)) key("mtu", one_of({1280, 1400, 1492}));
+    if (random_.chance(0.2)) range("household", 1, one_of({2, 4}));
+    if (random_.chance(0.25)) {
+      key("burst_kb", one_of({16, 64, 256}));
+    } else if (random_.chance(0.2)) {
+      if (up_kbps <= kFastestTraceKbps) write_trace("trace_up", up_kbps, queue_ms);
+      if (down_kbps <= kFastestTraceKbps) write_trace("trace_down", down_kbps, queue_ms);
     }
   }
 
@@ -109,8 +145,11 @@ class Author {
     table("links");
     text("name", fmt::format("l{}", link));
     key("weight", good ? 2 : 1);
-    key("up_kbps", 1000 + media_kbps_ * (good ? one_of({16, 100}) : one_of({2, 4, 8, 16})));
-    key("down_kbps", 5000 + media_kbps_ * one_of({4, 40}));
+    const double up_kbps = 1000 + media_kbps_ * (good ? one_of({16, 100}) : one_of({2, 4, 8, 16}));
+    const double down_kbps = 5000 + media_kbps_ * one_of({4, 40});
+    key("up_kbps", up_kbps);
+    key("down_kbps", down_kbps);
+    write_home(up_kbps, down_kbps);
     if (random_.chance(0.4)) range("claim", 0.5, one_of({1.5, 4.0}));
     key("delay_ms", one_of({0, 2, 8, 20}));
     key("jitter_ms", one_of({0, 1, 4, 12}));
