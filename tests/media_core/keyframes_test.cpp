@@ -1,4 +1,4 @@
-#include "core/media/keyframes.h"
+#include "core/media/gallery/keyframes.h"
 
 #include <gtest/gtest.h>
 

@@ -18,7 +18,9 @@ class Newcomer : public testing::Test, private FeedGate {
     host.others = {{.id = kAda}};
     frame(true);
     while (next < kJoinsAt) frame();
-    pictures.start(outlet.open(kBo, Direction::kFeed), stream);
+    Hop& hop = outlet.open(kBo, Direction::kFeed);
+    hop.gate.open(host.context.now, kVideo, 0);
+    pictures.start(hop, stream);
   }
 
   void frame(bool keyframe = false) {

@@ -76,7 +76,11 @@ TEST_F(ParentFails, AParentThatRestartsAtOnceHasNoEdgeLeft) {
 TEST_F(ParentFails, AnOrphanNeverAttachesBelowItself) {
   call.partition({"di", "eli"}, 8s);
   call.run_for(6s);
-  EXPECT_EQ(call.count("di", TraceKind::kSwapped), 0U);
+  // Its child may leave it to be the root of their part.
+  const std::vector<Step> left = call.steps("eli", TraceKind::kParentDropped);
+  for (const Step& swap : call.steps("di", TraceKind::kSwapped)) {
+    EXPECT_TRUE(!left.empty() && left.front().time < swap.time);
+  }
   EXPECT_EQ(call.state("di"), PeerState::kDisconnected);
   EXPECT_EQ(call.state("eli"), PeerState::kDisconnected);
 

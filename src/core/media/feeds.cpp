@@ -17,6 +17,7 @@ constexpr double kResumeMargin = 1.15;
 
 void Feeds::open(MemberId child, ByteView cursors) {
   Hop& hop = outlet_.open(child, Direction::kFeed);
+  switchboard_.on_feed_opened(hop, cursors);
   for (Stream* stream : streams_.live()) {
     if (stream->silenced || context_.now - stream->last_released() > kDecodable) continue;
     if (stream->is_video()) {
@@ -56,10 +57,10 @@ void Feeds::replay_video(Hop& hop, Stream& stream, ByteView cursors) {
     const Stream::Slot* slot = stream.find(number, Stage::kReleased);
     return slot != nullptr && context_.now - slot->born < kDecodable ? slot : nullptr;
   };
-  if (cursors.empty()) return pictures_.start(hop, stream);
-  if (!can_replay(stream, cursor ? cursor->end : 0)) return pictures_.restart(hop, stream);
+  if (!cursor || !hop.gate.passes(stream, stream.released_end())) return;
+  if (!can_replay(stream, cursor->end)) return pictures_.restart(hop, stream);
   for (Number number = stream.first(); number < stream.released_end(); ++number) {
-    const Stream::Slot* slot = !cursor || cursor->lacks(number) ? replayable(number) : nullptr;
+    const Stream::Slot* slot = cursor->lacks(number) ? replayable(number) : nullptr;
     if (slot != nullptr) outlet_.offer(hop, stream, *slot);
   }
 }
@@ -73,12 +74,19 @@ void Feeds::allow_video(MemberId child, bool video) {
 
 void Feeds::on_video_switched(Hop& hop) {
   hop.catch_ups.clear();
-  if (!hop.carries_video()) return hop.sender.drop_video();
+  if (!hop.carries_video()) hop.sender.drop_video();
+  switchboard_.replan_soon();
+}
+
+// A frame's end may never be marked, and its speaker's children wait for the echo.
+void Feeds::echo_open_frames(Hop& hop) {
   for (Stream* stream : streams_.live()) {
-    const bool flowing = context_.now - stream->last_released() < kDecodable;
-    if (stream->is_video() && !stream->silenced && flowing) pictures_.restart(hop, *stream);
+    if (stream->name().speaker != hop.sender.to()) continue;
+    const Stream::Slot* last = stream->find(stream->released_end() - 1, Stage::kReleased);
+    if (last != nullptr && !last->mark.ends_group() && context_.now - last->born < kDecodable) {
+      outlet_.offer(hop, *stream, *last);
+    }
   }
-  outlet_.flush();
 }
 
 void Feeds::on_report(MemberId child, Reader& body) {
@@ -92,6 +100,7 @@ void Feeds::on_report(MemberId child, Reader& body) {
 void Feeds::review(const UplinkEvidence& evidence) {
   for (const auto& hop : outlet_.hops()) {
     if (hop->direction != Direction::kFeed) continue;
+    echo_open_frames(*hop);
     const bool alone = hop->sender.strained() && !evidence.congested() && !evidence.saturated;
     if (alone && hop->carries_video()) {
       ++hop->strained_reviews;

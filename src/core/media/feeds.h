@@ -1,7 +1,6 @@
 #pragma once
 
-#include "core/media/outlet.h"
-#include "core/media/pictures.h"
+#include "core/media/switchboard.h"
 #include "core/media/uplink/trains.h"
 
 namespace lanternhall::media {
@@ -9,12 +8,13 @@ namespace lanternhall::media {
 // The parent's side of the tree's edges: where each feed starts, and whether it carries video.
 class Feeds {
  public:
-  Feeds(Context& context, Streams& streams, Outlet& outlet, Pictures& pictures, Trains& trains,
-        const CallRate& call_rate)
+  Feeds(Context& context, Streams& streams, Outlet& outlet, Pictures& pictures,
+        Switchboard& switchboard, Trains& trains, const CallRate& call_rate)
       : context_(context),
         streams_(streams),
         outlet_(outlet),
         pictures_(pictures),
+        switchboard_(switchboard),
         trains_(trains),
         call_rate_(call_rate) {}
 
@@ -29,6 +29,7 @@ class Feeds {
   void replay_audio(Hop& hop, Stream& stream, ByteView cursors);
   bool can_replay(const Stream& stream, Number from) const;
   void replay_video(Hop& hop, Stream& stream, ByteView cursors);
+  void echo_open_frames(Hop& hop);
   void pause_video(Hop& hop);
   void on_video_switched(Hop& hop);
 
@@ -36,6 +37,7 @@ class Feeds {
   Streams& streams_;
   Outlet& outlet_;
   Pictures& pictures_;
+  Switchboard& switchboard_;
   Trains& trains_;
   const CallRate& call_rate_;
 };

@@ -12,12 +12,11 @@ constexpr Duration kForgetSpeakerAfter = 3s;
 }  // namespace
 
 Intake::Intake(Context& context, Transport& transport, const Streams& streams, const Outlet& outlet,
-               const SpeakerChoice& choice, const RootView& root)
+               const RootView& root)
     : context_(context),
       transport_(transport),
       streams_(streams),
       outlet_(outlet),
-      choice_(choice),
       root_(root),
       feed_(kFeedReports) {}
 
@@ -85,7 +84,7 @@ void Intake::report(Upload& upload) {
   upload.filming_since = takes_video ? std::min(upload.filming_since, now) : kNever;
   upload.receiver.write_report(
       now, message, outlet_.audience(upload.onward ? Direction::kUpload : Direction::kFeed),
-      takes_video && (upload.has_guests || choice_.wants_video(upload.sender)));
+      takes_video);
   if (now - upload.receiver.began() < kDecodable ||
       (takes_video && now - upload.filming_since < kDecodable)) {
     write_cursors(message, kUploadCursorBytes, streams_, Stage::kHeld,

@@ -5,7 +5,6 @@
 #include "core/media/hop/hop_receiver.h"
 #include "core/media/outlet.h"
 #include "core/media/root_view.h"
-#include "core/media/speaker_choice.h"
 
 namespace lanternhall::media {
 
@@ -14,7 +13,7 @@ namespace lanternhall::media {
 class Intake {
  public:
   Intake(Context& context, Transport& transport, const Streams& streams, const Outlet& outlet,
-         const SpeakerChoice& choice, const RootView& root);
+         const RootView& root);
 
   MemberId parent() const { return parent_; }
   void set_parent(MemberId parent);
@@ -53,7 +52,6 @@ class Intake {
   Transport& transport_;
   const Streams& streams_;
   const Outlet& outlet_;
-  const SpeakerChoice& choice_;
   const RootView& root_;
   MemberId parent_ = kNobody;
   HopReceiver feed_;

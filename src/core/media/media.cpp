@@ -1,5 +1,7 @@
 #include "core/media/media.h"
 
+#include <cmath>
+
 #include "core/media/store/cursors.h"
 
 namespace lanternhall {
@@ -25,14 +27,16 @@ Media::Media(Context& context, Transport& transport, const ControlLog& log, cons
       trains_(context, transport, outlet_.uplink()),
       probe_(context, transport, trains_, outlet_.uplink()),
       keyframes_(context, transport, streams_),
-      choice_(transport),
-      intake_(context, transport, streams_, outlet_, choice_, root),
+      intake_(context, transport, streams_, outlet_, root),
+      studio_(context),
       uploads_(context, transport, root, outlet_, keyframes_),
-      relay_(context, transport, log, root, streams_, outlet_, uploads_, keyframes_, choice_,
-             call_rate_),
       pictures_(context, streams_, outlet_, keyframes_),
-      feeds_(context, streams_, outlet_, pictures_, trains_, call_rate_),
-      withheld_(context, transport, outlet_),
+      viewer_(context, keyframes_),
+      switchboard_(context, transport, log, root, streams_, outlet_, pictures_, keyframes_, studio_,
+                   viewer_),
+      relay_(context, transport, log, root, streams_, outlet_, uploads_, keyframes_, choice_,
+             switchboard_, viewer_, call_rate_),
+      feeds_(context, streams_, outlet_, pictures_, switchboard_, trains_, call_rate_),
       next_review_(context.now),
       advertised_kbps_(context.config.uplink_kbps) {}
 
@@ -53,9 +57,10 @@ void Media::on_message(const Contact& from, Reader& body) {
       return trains_.on_datagram(from.id, body);
     case MessageType::kProbeResult:
       return on_train_result(from.id, body);
-    case MessageType::kVideoWithheld:
-      if (from.id == intake_.parent()) withheld_.on_notice();
-      return;
+    case MessageType::kNotice:
+      return switchboard_.on_notice(from.id, body);
+    case MessageType::kNoticeReceipt:
+      return switchboard_.on_receipt(from.id, body);
   }
   body.fail();
 }
@@ -70,6 +75,7 @@ void Media::on_upload(MemberId from, Reader& body, bool onward) {
     if (body.ok()) relay_.on_entry(entry, Stage::kHeld, onward);
   }
   pictures_.advance();
+  switchboard_.follow_news();
   intake_.report_upload(from);
   review_if_due();
 }
@@ -88,14 +94,13 @@ void Media::on_feed(const Contact& parent, Reader& body, Time arrived) {
   if (parent.id != intake_.parent()) set_parent(parent.id);
   const Time arrival = intake_.on_feed(header, arrived);
   call_rate_.adopt(header.status & ~media::kVideoPaused);
-  video_paused_ = (header.status & media::kVideoPaused) != 0;
   if (body.remaining() > 0) {
     const media::Entry entry = media::read_entry(body, arrival);
     if (body.ok()) relay_.on_entry(entry, Stage::kReleased);
     if (body.ok() && entry.stream.kind == MediaKind::kAudio) note_audio_age(entry, arrived);
-    if (body.ok() && entry.stream.kind == MediaKind::kVideo) withheld_.on_video();
   }
   pictures_.advance();
+  switchboard_.follow_news();
   intake_.report_feed();
   review_if_due();
 }
@@ -128,6 +133,7 @@ void Media::on_log_changed() { relay_.update_silenced(); }
 
 void Media::on_root_changed() {
   if (root_.is_root()) set_parent(kNobody);
+  switchboard_.replan_soon();
   uploads_.retarget();
   intake_.on_root_changed();
   relay_.originate_backlog_if_any();
@@ -140,12 +146,14 @@ void Media::on_timer() {
   keyframes_.on_timer();
   trains_.answer_finished();
   review_if_due();
+  switchboard_.on_timer();
   if (context_.now >= outlet_.deadline()) outlet_.flush();
 }
 
 Time Media::deadline() const {
   return std::min({next_review_ + kReviewGrace, outlet_.deadline(), intake_.deadline(),
-                   keyframes_.deadline(), trains_.deadline(), relay_.deadline()});
+                   keyframes_.deadline(), trains_.deadline(), relay_.deadline(),
+                   switchboard_.deadline()});
 }
 
 void Media::review_if_due() {
@@ -156,12 +164,13 @@ void Media::review_if_due() {
   const media::UplinkEvidence evidence = outlet_.review();
   if (outlet_.uplink().review(now, evidence)) probe_.on_uplink_lowered();
   feeds_.review(evidence);
-  withheld_.tell_children(video_paused_);
+  switchboard_.review();
   pictures_.review(root_.is_root());
   if (intake_.parent() != kNobody || root_.is_root() || outlet_.uplink().may_be_faster())
     probe_.send_if_due();
   advertise_uplink();
 
+  if (root_.is_root()) price_view();
   call_rate_.review(now, root_.is_root());
   if (choice_.review(now)) relay_.originate_backlog();
   uploads_.review();
@@ -176,27 +185,44 @@ void Media::advertise_uplink() {
   if (std::exchange(advertised_kbps_, kbps) != kbps) transport_.advertise_uplink(kbps);
 }
 
-void Media::publish(const MediaPacket& packet) {
-  media::Stream* stream = packet.payload.size() <= kMaxPayloadBytes
-                              ? relay_.open_stream(uploads_.own_name(packet.kind), Stage::kHeld)
-                              : nullptr;
-  if (stream == nullptr) {
-    if (packet.kind == MediaKind::kVideo) keyframes_.on_withheld();
-    return;
-  }
-  if (const auto* slot = uploads_.publish(*stream, packet)) relay_.on_held(*stream, *slot);
-  pictures_.advance();
+void Media::price_view() {
+  const std::span<const media::Source> sources = switchboard_.sources();
+  const uint32_t least = switchboard_.audio_kbps() + media::least_view_kbps(sources);
+  const uint32_t affordable =
+      media::affordable_kbps(transport_.self(), transport_.contacts(), least);
+  call_rate_.set_view(media::layered_view_kbps(sources), sources.empty() ? UINT32_MAX : affordable);
 }
 
-bool Media::request_keyframe(MemberId speaker) {
-  bool asked = false;
-  for (media::Stream* stream : streams_.live()) {
-    if (stream->is_video() && stream->name().speaker == speaker) {
-      keyframes_.ask(*stream, stream->end());
-      asked = true;
-    }
+void Media::publish(const MediaPacket& packet) {
+  const bool video = packet.kind == MediaKind::kVideo;
+  const bool switched_on =
+      video ? devices_.camera || packet.track == VideoTrack::kScreen : devices_.microphone;
+  const media::StreamName name = media::Studio::name_of(transport_.self(), packet);
+  media::Stream* stream = switched_on && packet.payload.size() <= kMaxPayloadBytes
+                              ? relay_.open_stream(name, Stage::kHeld)
+                              : nullptr;
+  if (stream == nullptr) {
+    if (video) keyframes_.on_withheld(packet.track);
+    return;
   }
-  return asked;
+  if (const auto* slot = uploads_.publish(*stream, studio_.label(packet))) {
+    relay_.on_held(*stream, *slot);
+  }
+  pictures_.advance();
+  switchboard_.follow_news();
+}
+
+bool Media::request_keyframe(MemberId speaker) { return switchboard_.ask_keyframes(speaker); }
+
+void Media::watch(Watching watching) {
+  viewer_.watch(std::move(watching));
+  switchboard_.replan_soon();
+}
+
+void Media::set_devices(Devices devices) {
+  if (!devices.camera) studio_.stop(VideoTrack::kCamera);
+  devices_ = devices;
+  switchboard_.replan_soon();
 }
 
 void Media::write_cursors(Writer& out) const {
@@ -207,11 +233,8 @@ void Media::set_parent(MemberId parent) {
   intake_.set_parent(parent);
   keyframes_.set_parent(parent);
   uploads_.set_parent(parent);
-  if (parent == kNobody) {
-    video_paused_ = false;
-  } else {
-    relay_.ease_playout({});
-  }
+  switchboard_.set_parent(parent);
+  if (parent != kNobody) relay_.ease_playout({});
 }
 
 void Media::open_feed(MemberId child, ByteView cursors) {
@@ -229,7 +252,7 @@ Room Media::room() const {
   const auto room_in = [this](uint32_t kbps) {
     return media::room_for(kbps, call_rate_.kbps(), context_.config.max_children);
   };
-  const uint32_t kbps = outlet_.uplink().kbps();
+  const auto kbps = static_cast<uint32_t>(std::lround(outlet_.media_kbps() / kUsableUplinkShare));
   // More than the whole call's rate is a burst, such as the input that a pause has held.
   const uint32_t upload_kbps = root_.is_root() ? 0 : std::min(uploads_.kbps(), call_rate_.kbps());
   Room room = room_in(kbps - std::min(kbps, upload_kbps));
@@ -246,10 +269,6 @@ void Media::outline(Footprint& footprint, const link::Directory& directory) cons
     hop->sender.outline(footprint);
     directory.outline(footprint, hop->sender.to(), true);
   }
-}
-
-bool Media::receives_video() const {
-  return root_.is_root() || !(video_paused_ || withheld_.from_this_peer());
 }
 
 }  // namespace lanternhall

@@ -13,7 +13,6 @@
 #include "core/media/uplink/room.h"
 #include "core/media/uplink/uplink_probe.h"
 #include "core/media/uploads.h"
-#include "core/media/withheld_video.h"
 
 namespace lanternhall {
 
@@ -37,8 +36,9 @@ class Media {
 
   void publish(const MediaPacket& packet);
   bool request_keyframe(MemberId speaker);
-  void watch(Watching watch) { watch_ = std::move(watch); }
-  void set_devices(Devices devices) { devices_ = devices; }
+  void watch(Watching watching);
+  void set_devices(Devices devices);
+  Devices devices() const { return devices_; }
 
   // Where this peer is in each stream, for a candidate to replay from.
   void write_cursors(Writer& out) const;
@@ -63,10 +63,15 @@ class Media {
   void ease_playout(Duration lag) { relay_.ease_playout(lag); }
 
   Room room() const;
-  // False while its own downlink, or an uplink above it, has no room for video.
-  bool receives_video() const;
-  // The first of those. Its parent learns that from feedback.
-  bool video_paused() const { return video_paused_; }
+  // What one feed is priced at in room(): a usual view, or what the members' uplinks can afford.
+  uint32_t feed_kbps() const { return call_rate_.kbps(); }
+  // What this peer's subtree takes, or a child's, beside audio_kbps() for each edge.
+  media::Appetite appetite() const { return switchboard_.appetite(); }
+  media::Appetite appetite(MemberId child) const { return switchboard_.appetite(child); }
+  uint32_t audio_kbps() const { return switchboard_.audio_kbps(); }
+  // This peer's own downlink, or its cap on the rate, would limit anyone below it.
+  bool video_paused() const { return switchboard_.narrow(); }
+  bool receives_video() const { return viewer_.receives_video(); }
   void outline(Footprint& footprint, const link::Directory& directory) const;
   // The figure behind room(): the claim, or what has been measured instead.
   uint32_t uplink_kbps() const { return outlet_.uplink().kbps(); }
@@ -76,6 +81,7 @@ class Media {
   void on_train_result(MemberId from, Reader& body);
   void note_audio_age(const media::Entry& entry, Time arrived);
   void review_if_due();
+  void price_view();
   void advertise_uplink();
 
   Context& context_;
@@ -89,17 +95,17 @@ class Media {
   media::KeyframeRequests keyframes_;
   media::SpeakerChoice choice_;
   media::Intake intake_;
+  media::Studio studio_;
   media::Uploads uploads_;
-  media::Relay relay_;
   media::Pictures pictures_;
+  media::Viewer viewer_;
+  media::Switchboard switchboard_;
+  media::Relay relay_;
   media::Feeds feeds_;
-  media::WithheldVideo withheld_;
   media::AudioAge audio_age_;
-  Watching watch_;
   Devices devices_;
   Time next_review_;
   uint32_t advertised_kbps_;
-  bool video_paused_ = false;
 };
 
 }  // namespace lanternhall

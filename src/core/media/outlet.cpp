@@ -89,18 +89,39 @@ bool Outlet::take_slow_backlog() {
          scaled(stall, 1. * call_rate_.kbps() / uplink_.kbps()) > kOverloadAfter;
 }
 
+// What this peer passes up for a child has been through the child's own gate.
+bool Outlet::carries(const Hop& hop, const Stream& stream, Number number) const {
+  if (!stream.is_video()) return true;
+  if (!hop.carries_video()) return false;
+  if (hop.direction == Direction::kFeed) return hop.gate.passes(stream, number);
+  return stream.name().speaker != transport_.self().id || upload_gate_.passes(stream, number);
+}
+
+void Outlet::offer_overtakers(Hop& hop, Stream& stream, Number keyframe) {
+  for (Number number = keyframe + 1; number < stream.released_end(); ++number) {
+    if (const auto* slot = stream.find(number, Stage::kReleased)) offer(hop, stream, *slot);
+  }
+}
+
 void Outlet::offer(Hop& hop, Stream& stream, const Stream::Slot& slot) {
-  if (stream.is_video() && !hop.carries_video()) return;
+  if (!carries(hop, stream, slot.number)) return;
   hop.sender.offer(stream, slot, stream.whole_group_size(slot, stage_carried(hop.direction)),
                    scarcity());
 }
 
 void Outlet::send_to_all(Direction direction, Stream& stream, const Stream::Slot& slot) {
+  const bool feed = direction == Direction::kFeed;
+  if (!feed && stream.is_video() && stream.name().speaker == transport_.self().id) {
+    upload_gate_.opens(context_.now, stream, slot);
+  }
   if (hops_.empty()) return;
   const uint8_t group_size = stream.whole_group_size(slot, stage_carried(direction));
   for (const auto& hop : hops_) {
-    if (hop->direction != direction || !hop->takes_live(stream, slot.number)) continue;
+    if (hop->direction != direction) continue;
+    const bool opens = feed && stream.is_video() && hop->gate.opens(context_.now, stream, slot);
+    if (!carries(*hop, stream, slot.number) || hop->catches_up(stream, slot.number)) continue;
     hop->sender.offer(stream, slot, group_size, scarcity());
+    if (opens) offer_overtakers(*hop, stream, slot.number);
     send_audio(*hop);
     if (backlog_since_ == kNever && !link_stalled()) send_group(*hop, Priority::kVideo);
   }
@@ -139,6 +160,7 @@ bool Outlet::send(Hop& hop, std::optional<Priority> waiting) {
   transport_.send(hop.sender.to(), message);
   const size_t wire_bytes = message.size() + kLinkOverheadBytes;
   uplink_.charge(context_.now, wire_bytes);
+  hop_bytes_ += wire_bytes;
   hop.sender.note_wire_bytes(wire_bytes);
   return true;
 }
@@ -226,7 +248,21 @@ Audience Outlet::audience(Direction direction) const {
   return {static_cast<uint8_t>(std::min<uint32_t>(listeners, kMaxMembers)), reach};
 }
 
+// The lesser of two samples passes over a train.
+uint32_t Outlet::media_kbps() const {
+  const double left = 1. * uplink_.kbps() - std::ranges::min(other_kbps_);
+  return static_cast<uint32_t>(
+      std::clamp(left, uplink_.kbps() / 2., uplink_.kbps() * kUsableUplinkShare));
+}
+
 UplinkEvidence Outlet::review() {
+  constexpr uint64_t kIpAndUdpBytes = 28;
+  const Counters& sent = context_.counters;
+  const uint64_t all_bytes = sent.bytes_sent + kIpAndUdpBytes * sent.datagrams_sent;
+  const uint64_t other = std::max(all_bytes - std::min(all_bytes, hop_bytes_), other_bytes_);
+  const auto bits = static_cast<double>(8 * (other - std::exchange(other_bytes_, other)));
+  other_kbps_ = {static_cast<uint32_t>(bits / to_ms(context_.now - last_review_)), other_kbps_[0]};
+
   UplinkEvidence evidence{.saturated = backlog_since_ <= last_review_};
   for (const auto& hop : hops_) {
     const Contact* contact = transport_.find(hop->sender.to());

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "core/media/feed_gate.h"
+#include "core/media/gallery/gate.h"
 #include "core/media/hop/hop_sender.h"
 #include "core/media/uplink/room.h"
 #include "core/media/uplink/uplink.h"
@@ -39,14 +40,14 @@ struct Hop {
   Duration train_interval{};
   uint8_t strained_reviews = 0;
 
+  Gate gate;  // of a feed
   std::vector<CatchUp> catch_ups;
 
   bool carries_video() const { return video_allowed && !video_paused; }
-  bool takes_live(const Stream& stream, Number number) const {
-    if (!stream.is_video()) return true;
-    return carries_video() && std::ranges::none_of(catch_ups, [&](const CatchUp& catch_up) {
-             return catch_up.stream == &stream && number >= catch_up.next;
-           });
+  bool catches_up(const Stream& stream, Number number) const {
+    return std::ranges::any_of(catch_ups, [&](const CatchUp& catch_up) {
+      return catch_up.stream == &stream && number >= catch_up.next;
+    });
   }
 };
 
@@ -62,6 +63,12 @@ class Outlet {
   Hop* find(MemberId to, Direction direction) const;
   // Those with the most listeners come first.
   std::span<const std::unique_ptr<Hop>> hops() const { return hops_; }
+
+  // One for all uploads, so that a new root gets what the last one did.
+  Gate& upload_gate() { return upload_gate_; }
+  bool carries(const Hop& hop, const Stream& stream, Number number) const;
+  // What first transmissions of media may take of the uplink.
+  uint32_t media_kbps() const;
 
   // Queues a packet, and any redundancy that it calls for.
   void offer(Hop& hop, Stream& stream, const Stream::Slot& slot);
@@ -83,6 +90,7 @@ class Outlet {
 
  private:
   Scarcity scarcity() const;
+  void offer_overtakers(Hop& hop, Stream& stream, Number keyframe);
   bool link_stalled();
   bool send(Hop& hop, std::optional<Priority> waiting);
   void send_audio(Hop& hop);
@@ -98,6 +106,10 @@ class Outlet {
   const CallRate& call_rate_;
   Uplink uplink_;
   std::vector<std::unique_ptr<Hop>> hops_;
+  Gate upload_gate_;
+  uint64_t hop_bytes_ = 0;
+  uint64_t other_bytes_ = 0;  // all else that this peer had sent at the last review
+  std::array<uint32_t, 2> other_kbps_{};
   uint8_t next_session_;
   Time backlog_since_ = kNever;
   Time last_heard_ = kLongAgo;  // from anyone; brought up to date only when it looks old

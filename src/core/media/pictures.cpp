@@ -22,11 +22,13 @@ const Stream::Slot* Pictures::stored_keyframe(const Stream& stream) const {
 
 void Pictures::start(Hop& hop, Stream& stream) {
   if (stream.name().speaker == hop.sender.to()) return;
+  std::erase_if(hop.catch_ups, [&](const CatchUp& old) { return old.stream == &stream; });
   const Stream::Slot* keyframe = stored_keyframe(stream);
   const bool fresh = keyframe != nullptr && context_.now - keyframe->born <= kFreshKeyframe;
   if (!fresh) keyframes_.ask(stream, stream.end());
   if (keyframe == nullptr || (!fresh && outlet_.uplink().nearly_full())) return;
   const Duration wait = fresh ? 0ms : kAnswerTime + 2 * stream.quickest_trip();
+  if (stream.is_layered()) hop.gate.open(context_.now, stream.name(), keyframe->number);
   hop.catch_ups.push_back(
       {&stream, keyframe->number, stream.released_end(), context_.now + wait, keyframe->born});
   advance_all();
@@ -69,6 +71,7 @@ bool Pictures::advance(Hop& hop, CatchUp& catch_up) {
     const Stream::Slot* slot = stream.find(catch_up.next, Stage::kReleased);
     if (slot == nullptr) continue;
     if (slot->born > reached) return false;
+    if (!hop.gate.passes(stream, slot->number)) return true;
     Stream::Slot renewed = *slot;
     renewed.born =
         std::max(slot->born, now - kLongestHop);  // or it would count as too late to send
@@ -83,13 +86,13 @@ void Pictures::review(bool hosting) {
   if (hosting || outlet_.audience().listeners > 0) {
     for (const Stream* stream : streams_.live()) {
       // A speaker's own packets wait for their echo, which on a long path takes seconds.
-      if (stream->released_end() < stream->end()) {
+      if (stream->released_end() < stream->end() && !stream->is_layered()) {
         const auto* waiting = stream->find(stream->released_end(), Stage::kHeld);
         const Time born = waiting != nullptr ? waiting->born : kLongAgo;
         oldest = std::min(oldest, std::max(born, context_.now - kOldestKeyframe));
       }
-      if (const auto* keyframe = stored_keyframe(*stream))
-        oldest = std::min(oldest, keyframe->born);
+      const auto* keyframe = stream->name().lane == 0 ? stored_keyframe(*stream) : nullptr;
+      if (keyframe != nullptr) oldest = std::min(oldest, keyframe->born);
     }
   }
   streams_.store().keep_from(oldest);

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/media/keyframes.h"
+#include "core/media/gallery/keyframes.h"
 #include "core/media/outlet.h"
 
 namespace lanternhall::media {

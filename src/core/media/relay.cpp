@@ -9,7 +9,8 @@ constexpr Duration kSpeakingFor = 1s;
 
 Relay::Relay(Context& context, const Transport& transport, const ControlLog& log,
              const RootView& root, Streams& streams, Outlet& outlet, Uploads& uploads,
-             KeyframeRequests& keyframes, SpeakerChoice& choice, CallRate& call_rate)
+             KeyframeRequests& keyframes, SpeakerChoice& choice, Switchboard& switchboard,
+             Viewer& viewer, CallRate& call_rate)
     : context_(context),
       transport_(transport),
       log_(log),
@@ -19,9 +20,13 @@ Relay::Relay(Context& context, const Transport& transport, const ControlLog& log
       uploads_(uploads),
       keyframes_(keyframes),
       choice_(choice),
+      switchboard_(switchboard),
+      viewer_(viewer),
       call_rate_(call_rate),
       feed_parity_(streams.store(), Stage::kReleased, *this),
-      upload_parity_(streams.store(), Stage::kHeld, *this) {}
+      upload_parity_(streams.store(), Stage::kHeld, *this) {
+  viewer.set_output([this](Stream& stream, const Stream::Slot& slot) { play(stream, slot); });
+}
 
 // The host keeps a silenced speaker out of the tree. A relay passes on whatever it is fed, because
 // its own log may be behind, and only its application goes without.
@@ -77,7 +82,10 @@ bool Relay::take(Stream& stream, const Packet& packet, Stage stage) {
   } else if (stage == Stage::kReleased) {
     release(stream, *slot);
   } else {
-    if (stream.passed_up) uploads_.send(stream, *slot);
+    if (stream.passed_up) {
+      switchboard_.count_guest(packet.payload.size());
+      uploads_.send(stream, *slot);
+    }
     on_held(stream, *slot);
   }
   return true;
@@ -101,8 +109,9 @@ void Relay::release_returned(Stream& stream, const Stream::Slot& slot) {
 }
 
 void Relay::on_held(Stream& stream, const Stream::Slot& slot) {
-  const std::optional<Packet> packet = stream.packet(slot.number);
-  const bool seated = packet && choice_.hear(context_.now, stream.name(), *packet);
+  const MemberId speaker = stream.name().speaker;
+  const bool seated = !stream.is_video() && choice_.hear(context_.now, speaker, slot.audio_level);
+  if (!stream.is_video()) switchboard_.hear(speaker, slot.audio_level);
   if (backlog_ || seated || !root_.may_originate()) {
     backlog_ = true;
     originate_backlog();
@@ -145,11 +154,17 @@ void Relay::release(Stream& stream, const Stream::Slot& slot) {
   if (!packet) return;
   stream.release(context_.now, slot);
   if (audible(slot.audio_level)) stream.last_audible = context_.now;
-  call_rate_.count(packet->payload.size());
+  if (!stream.is_video()) switchboard_.count_audio(packet->payload.size());
+  if (!stream.is_layered()) call_rate_.count(packet->payload.size());
   outlet_.send_to_all(Direction::kFeed, stream, slot);
   if (stream.name().speaker == transport_.self().id) return;
-  if (stream.is_video()) keyframes_.on_released(stream, slot);
-  if (!playout_.active()) return deliver(stream, slot, packet->payload);
+  if (!stream.is_video()) return play(stream, slot);
+  keyframes_.on_released(stream, slot);
+  viewer_.on_released(stream, slot);
+}
+
+void Relay::play(Stream& stream, const Stream::Slot& slot) {
+  if (!playout_.active()) return deliver(stream, slot);
   playout_.hold(context_.now, {&stream, slot.number});
   play_due();
 }
@@ -162,34 +177,32 @@ void Relay::ease_playout(Duration lag) {
 void Relay::play_due() {
   while (const auto held = playout_.take_due(context_.now)) {
     const auto [stream, number] = held->item;
-    if (const std::optional<Packet> packet = stream->packet(number)) {
-      deliver(*stream, *stream->find(number, Stage::kHeld), packet->payload);
-    }
+    if (const Stream::Slot* slot = stream->find(number, Stage::kHeld)) deliver(*stream, *slot);
   }
 }
 
-void Relay::deliver(Stream& stream, const Stream::Slot& slot, ByteView payload) {
-  if (stream.silenced) {
-    stream.picture.withheld = true;
-    return;
-  }
+void Relay::deliver(Stream& stream, const Stream::Slot& slot) {
+  const std::optional<Packet> packet = stream.packet(slot.number);
+  if (stream.silenced || !packet) return;
   const StreamName& name = stream.name();
   ++context_.counters.packets_delivered;
   context_.driver.deliver(name.speaker, {.kind = name.kind,
                                          .keyframe = slot.mark.keyframe(),
                                          .ends_frame = slot.mark.ends_frame(),
                                          .audio_level = slot.audio_level,
-                                         .payload = payload});
-  if (stream.is_video() && std::exchange(stream.picture.withheld, false)) {
-    keyframes_.ask(stream, slot.number);
-  }
+                                         .payload = packet->payload,
+                                         .track = name.track,
+                                         .layered = slot.mark.layered(),
+                                         .layer = static_cast<uint8_t>(size_of(name.lane)),
+                                         .droppable = is_droppable(name.lane),
+                                         .sync = slot.mark.sync()});
 }
 
 // Video stands for speech only where its sender has no audio to judge by.
 bool Relay::shows_speech(const Stream& stream) const {
   if (stream.silenced || context_.now - stream.last_audible >= kSpeakingFor) return false;
   const StreamName audio{stream.name().speaker, stream.name().run, MediaKind::kAudio};
-  return !stream.is_video() || streams_.find_live(audio) == nullptr;
+  return !stream.is_video() || (!stream.is_layered() && streams_.find_live(audio) == nullptr);
 }
 
 void Relay::announce_speakers() {

@@ -2,10 +2,11 @@
 
 #include "core/base/easing.h"
 #include "core/log/control_log.h"
-#include "core/media/keyframes.h"
+#include "core/media/gallery/keyframes.h"
 #include "core/media/outlet.h"
 #include "core/media/speaker_choice.h"
 #include "core/media/store/parity.h"
+#include "core/media/switchboard.h"
 #include "core/media/uploads.h"
 
 namespace lanternhall::media {
@@ -16,7 +17,7 @@ class Relay final : private PacketSink {
  public:
   Relay(Context& context, const Transport& transport, const ControlLog& log, const RootView& root,
         Streams& streams, Outlet& outlet, Uploads& uploads, KeyframeRequests& keyframes,
-        SpeakerChoice& choice, CallRate& call_rate);
+        SpeakerChoice& choice, Switchboard& switchboard, Viewer& viewer, CallRate& call_rate);
 
   // Null if the stream's packets are to be dropped.
   Stream* open_stream(const StreamName& name, Stage stage);
@@ -47,7 +48,8 @@ class Relay final : private PacketSink {
   void originate(Stream& stream, const Stream::Slot& slot);
   void originate_backlog(Stream& stream);
   void release(Stream& stream, const Stream::Slot& slot);
-  void deliver(Stream& stream, const Stream::Slot& slot, ByteView payload);
+  void play(Stream& stream, const Stream::Slot& slot);
+  void deliver(Stream& stream, const Stream::Slot& slot);
   bool shows_speech(const Stream& stream) const;
 
   Context& context_;
@@ -59,6 +61,8 @@ class Relay final : private PacketSink {
   Uploads& uploads_;
   KeyframeRequests& keyframes_;
   SpeakerChoice& choice_;
+  Switchboard& switchboard_;
+  Viewer& viewer_;
   CallRate& call_rate_;
   ParityDecoder feed_parity_;
   ParityDecoder upload_parity_;

@@ -6,33 +6,14 @@ namespace lanternhall::media {
 namespace {
 
 constexpr Duration kParentSuspect = 200ms;
-constexpr Duration kPause = 100ms;
 constexpr double kRateWeight = 0.25;
 // The figure sets the room for children, so it follows only changes of this much.
 constexpr double kRateMargin = 0.2;
 
 }  // namespace
 
-StreamName Uploads::own_name(MediaKind kind) const {
-  const Contact& self = transport_.self();
-  return {self.id, static_cast<uint32_t>(self.boot), kind};
-}
-
-const Stream::Slot* Uploads::publish(Stream& stream, const MediaPacket& packet) {
-  const Time now = context_.now;
-  Numbering& numbering = numbering_[static_cast<size_t>(packet.kind)];
-  // An encoder that restarts leaves its last frame open, and H.264 may lead a keyframe with units
-  // that do not say so.
-  const bool starts_frame = numbering.last.ends_frame() ||
-                            packet.keyframe != numbering.last.keyframe() ||
-                            now - numbering.published > kPause;
-  const bool continues = stream.is_video() && !numbering.last.ends_group();
-  const Mark mark(continues ? numbering.last.index() + 1 : 0, packet.keyframe, starts_frame,
-                  packet.ends_frame);
-  numbering.last = mark;
-  numbering.published = now;
-  const Stream::Slot* slot =
-      stream.store(now, {numbering.next++, now, mark, packet.audio_level, packet.payload});
+const Stream::Slot* Uploads::publish(Stream& stream, const Packet& packet) {
+  const Stream::Slot* slot = stream.store(context_.now, packet);
   if (slot == nullptr) return nullptr;
   if (stream.is_video()) keyframes_.on_published(stream, *slot);
   stream.passed_up = true;
@@ -45,7 +26,8 @@ void Uploads::send(Stream& stream, const Stream::Slot& slot) {
   last_published_ = context_.now;
   retarget();
   const Hop* hop = outlet_.find(targets_[0], Direction::kUpload);
-  if (hop != nullptr && hop->takes_live(stream, slot.number) && !slot.mark.keyframe()) {
+  if (hop != nullptr && outlet_.carries(*hop, stream, slot.number) &&
+      size_of(stream.name().lane) == 0 && !slot.mark.keyframe()) {
     bytes_ += stream.symbol(slot).size() + kPacketOverheadBytes;
   }
   outlet_.send_to_all(Direction::kUpload, stream, slot);
@@ -112,7 +94,8 @@ void Uploads::on_report(MemberId root, Streams& streams, Reader& body) {
     // A backup that takes over has had the picture through the tree until a moment ago.
     const bool joins = resumes && stream->is_video();
     if (first || joins) replay(*hop, *stream, cursors, joins ? kNever : hop->opened);
-    if (joins && stream->first() > find_cursor(cursors, stream->name()).value_or(Cursor{}).end) {
+    if (joins && outlet_.carries(*hop, *stream, stream->end()) &&
+        stream->first() > find_cursor(cursors, stream->name()).value_or(Cursor{}).end) {
       keyframes_.ask(*stream, stream->end());
     }
   }

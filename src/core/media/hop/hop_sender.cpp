@@ -8,7 +8,7 @@ namespace {
 constexpr uint32_t kMaxBlocks = 2048;
 constexpr uint32_t kMaxUnreported = 8192;
 constexpr uint32_t kMaxWaiting = 8192;
-constexpr uint32_t kBlocksSearched = 64;
+constexpr uint32_t kBlocksSearched = 256;
 constexpr float kLossThatRepeatsAudio = 0.03F;
 constexpr int kRoundsThatSpareAudio = 3;
 // A backlog this old lets a keyframe pass, since that restores the picture sooner.
@@ -16,6 +16,8 @@ constexpr Duration kOvertakenAfter = 200ms;
 constexpr Duration kSecondTryAfter = 45ms;
 constexpr uint8_t kListenersWorthACopy = 3;
 constexpr float kScarcityThatForbidsCopies = 3;
+// One echo serves a whole frame, as long as frames are seen to end.
+constexpr Duration kLongestFrame = 100ms;
 constexpr size_t kMaxRepeatedAudioBytes = 400;
 
 uint32_t bit(uint8_t index) { return uint32_t{1} << index; }
@@ -41,7 +43,8 @@ std::optional<HopSender::BlockId> HopSender::find_block(const Stream& stream, Nu
 void HopSender::offer(Stream& stream, const Stream::Slot& slot, uint8_t group_size,
                       Scarcity scarcity) {
   const bool echo = stream.name().speaker == to_;
-  if (echo && stream.is_video() && !slot.mark.ends_group()) return;
+  const bool framed = context_.now - stream.last_frame_end() < kLongestFrame;
+  if (echo && stream.is_video() && framed && !slot.mark.ends_group()) return;
   const bool alone = echo || !stream.is_video();
   const uint8_t index = alone ? 0 : slot.mark.index();
   const Number base = slot.number - index;

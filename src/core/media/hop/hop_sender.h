@@ -90,7 +90,9 @@ class HopSender {
     Priority repair_priority() const {
       return echo || !stream->is_video() ? Priority::kAudio : Priority::kRepair;
     }
-    bool superseded() const { return stream->picture.keyframe > base; }
+    bool superseded() const {
+      return stream->picture.keyframe > base || is_droppable(stream->name().lane);
+    }
   };
   struct Job {
     BlockId block = 0;

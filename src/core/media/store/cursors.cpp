@@ -1,18 +1,26 @@
 #include "core/media/store/cursors.h"
 
-#include "core/media/wire/messages.h"
+#include "core/base/codec.h"
 
 namespace lanternhall::media {
 namespace {
 
 constexpr size_t kMaxFixedBytes = 24;  // a name, a number and a length
+constexpr size_t kUsualFixedBytes = 12;
 constexpr size_t kMaxHoleBytes = 96;
+// In a tag: the speaker and run are those of the cursor before.
+constexpr uint8_t kSameRun = 0x80;
+// A lane that stopped this long before the rest of the video was switched off, not cut off.
+constexpr Duration kSwitchedOff = 200ms;
 
 // Marks holes, newest first, back to where nobody would fill them. Returns the bytes used.
 size_t mark_holes(const Stream& stream, Stage stage, Number end, Time now,
                   std::span<uint8_t> bits) {
+  const Number needed_from = std::min(stream.picture.keyframe.value_or(0), end);
+  const bool layered = stream.is_layered();
+  const Number span = is_droppable(stream.name().lane) ? 0 : end - (layered ? needed_from : 0);
   size_t used = 0;
-  for (Number back = 0; back < std::min<Number>(end, bits.size() * 8); ++back) {
+  for (Number back = 0; back < std::min<Number>(span, bits.size() * 8); ++back) {
     const Stream::Slot* slot = stream.find(end - 1 - back, stage);
     if (slot != nullptr && now - slot->born > kDecodable) break;
     if (slot != nullptr) continue;
@@ -22,38 +30,81 @@ size_t mark_holes(const Stream& stream, Stage stage, Number end, Time now,
   return used;
 }
 
+// Each speaker's together, and those who talk first, in case not all fit.
+std::vector<const Stream*> list(const Streams& streams, Stage stage, MemberId speaker, Time now) {
+  const auto last = [stage](const Stream* stream) {
+    return stage == Stage::kReleased ? stream->last_released() : stream->last_stored();
+  };
+  Time last_video = kLongAgo;
+  std::vector<MemberId> talkers;
+  for (const Stream* stream : streams.live()) {
+    if (stream->is_video()) last_video = std::max(last_video, last(stream));
+    if (!stream->is_video() && now - stream->last_audible < 2 * kKept) {
+      talkers.push_back(stream->name().speaker);
+    }
+  }
+  std::vector<const Stream*> listed;
+  for (const Stream* stream : streams.live()) {
+    if (now - last(stream) >= 2 * kKept) continue;
+    if (speaker == kNobody ? stream->is_layered() && last_video - last(stream) > kSwitchedOff
+                           : stream->name().speaker != speaker) {
+      continue;
+    }
+    listed.push_back(stream);
+  }
+  std::ranges::sort(listed, {}, [&](const Stream* stream) {
+    const StreamName& name = stream->name();
+    return std::tuple(std::ranges::count(talkers, name.speaker) == 0, name.speaker, name.run,
+                      stream_tag(name));
+  });
+  return listed;
+}
+
 }  // namespace
 
 void write_cursors(Writer& out, size_t limit, const Streams& streams, Stage stage, MemberId speaker,
                    Time now) {
-  const bool released = stage == Stage::kReleased;
-  const auto listed = [&](const Stream* stream) {
-    const Time last = released ? stream->last_released() : stream->last_stored();
-    return now - last < 2 * kKept && (speaker == kNobody || stream->name().speaker == speaker);
-  };
-  auto left = static_cast<size_t>(std::ranges::count_if(streams.live(), listed));
+  const std::vector<const Stream*> listed = list(streams, stage, speaker, now);
+  size_t left = listed.size();
   const size_t stop = out.size() + std::min(limit, out.room());
-  for (const Stream* stream : streams.live()) {
-    if (!listed(stream)) continue;
+  StreamName before;
+  for (const Stream* stream : listed) {
     if (stop - out.size() < kMaxFixedBytes) return;
-    const size_t even = (stop - out.size()) / std::max<size_t>(left--, 1);
-    const size_t share = std::max(even, kMaxFixedBytes) - kMaxFixedBytes;
-    const Number end = released ? stream->released_end() : stream->end();
+    const size_t even = (stop - out.size() - kMaxFixedBytes) / left--;
+    const size_t share = std::max(even, kUsualFixedBytes + 1) - kUsualFixedBytes;
+    const size_t hole_bytes = std::min({share, kMaxHoleBytes, stop - out.size() - kMaxFixedBytes});
+    const Number end = stage == Stage::kReleased ? stream->released_end() : stream->end();
     std::array<uint8_t, kMaxHoleBytes> bits{};
-    const size_t used =
-        mark_holes(*stream, stage, end, now, std::span(bits).first(std::min(share, bits.size())));
-    write_stream_name(out, stream->name());
-    out.varint(end);
-    out.blob(std::span(bits).first(used));
+    const size_t used = mark_holes(*stream, stage, end, now, std::span(bits).first(hole_bytes));
+
+    const StreamName& name = stream->name();
+    const bool same_run = name.speaker == before.speaker && name.run == before.run;
+    before = name;
+    Encoder encode(out);
+    encode(static_cast<uint8_t>(stream_tag(name) | (same_run ? kSameRun : 0)));
+    if (!same_run) encode.fixed(name.speaker, name.run);
+    encode(end, ByteView(bits).first(used));
   }
 }
 
-std::optional<Cursor> find_cursor(ByteView cursors, const StreamName& stream) {
+std::vector<std::pair<StreamName, Cursor>> read_cursors(ByteView cursors) {
+  std::vector<std::pair<StreamName, Cursor>> all;
   Reader in(cursors);
-  while (in.remaining() > 0) {
-    const StreamName name = read_stream_name(in);
-    const Cursor cursor{.end = read_number(in), .holes = in.blob()};
-    if (in.ok() && name == stream) return cursor;
+  Decoder decode(in);
+  for (StreamName name; in.remaining() > 0;) {
+    const auto tag = in.fixed<uint8_t>();
+    decode.require(apply_stream_tag(tag, name));
+    if ((tag & kSameRun) == 0) decode.fixed(name.speaker, name.run);
+    Cursor cursor;
+    decode(cursor.end, cursor.holes);
+    if (in.ok()) all.emplace_back(name, cursor);
+  }
+  return all;
+}
+
+std::optional<Cursor> find_cursor(ByteView cursors, const StreamName& stream) {
+  for (const auto& [name, cursor] : read_cursors(cursors)) {
+    if (name == stream) return cursor;
   }
   return std::nullopt;
 }

@@ -23,6 +23,7 @@ struct Cursor {
   }
 };
 
+std::vector<std::pair<StreamName, Cursor>> read_cursors(ByteView cursors);
 std::optional<Cursor> find_cursor(ByteView cursors, const StreamName& stream);
 
 }  // namespace lanternhall::media

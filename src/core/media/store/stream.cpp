@@ -7,7 +7,7 @@ namespace {
 
 constexpr size_t kFirstSlots = 64;
 constexpr size_t kMaxSlots = 4096;
-constexpr size_t kMaxLiveStreams = 2 * kMaxMembers;
+constexpr size_t kMaxLiveStreams = 4 * kMaxMembers;
 constexpr size_t kMaxStreams = 2 * kMaxLiveStreams;
 constexpr Duration kRetireAfter = 3s;
 constexpr int kTripCreep = 4;  // a longer path is believed four times slower than the clock runs
@@ -51,6 +51,7 @@ const Stream::Slot* Stream::store(Time now, const Packet& packet) {
 
   quickest_trip_ = std::min(quickest_trip_ + (now - last_stored_) / kTripCreep, now - packet.born);
   last_stored_ = now;
+  layered_ = packet.mark.layered();
   Time born = packet.born + forgiven();
   if (packet.number >= end_) born = std::max(born, now - kOldestNews);
   end_ = std::max(end_, packet.number + 1);
@@ -87,6 +88,7 @@ void Stream::release(Time now, const Slot& slot) {
   slots_[slot.number & (slots_.size() - 1)].stage = Stage::kReleased;
   released_end_ = std::max(released_end_, slot.number + 1);
   last_released_ = now;
+  if (slot.mark.ends_frame()) last_frame_end_ = now;
 }
 
 void Stream::forget_all() {
@@ -104,8 +106,12 @@ void Stream::outline(Footprint& footprint) const {
 }
 
 void Streams::outline(Footprint& footprint) const {
+  constexpr size_t kFewStreams = 6;  // among more, which is next is anyone's guess
   footprint.add_items(live_);
-  for (const Stream* stream : live_) stream->outline(footprint);
+  footprint.add_items(live_keys_);
+  if (live_.size() <= kFewStreams) {
+    for (const Stream* stream : live_) stream->outline(footprint);
+  }
   store_.outline(footprint);
 }
 
@@ -120,6 +126,7 @@ Stream* Streams::open(const StreamName& name) {
     });
     **known = Stream(name, store_);
   }
+  live_keys_.push_back(key_of(name));
   return live_.emplace_back(known->get());
 }
 
@@ -129,6 +136,8 @@ void Streams::retire_quiet(Time now) {
     stream->forget_all();
     return true;
   });
+  live_keys_.clear();
+  for (const Stream* stream : live_) live_keys_.push_back(key_of(stream->name()));
 }
 
 }  // namespace lanternhall::media

@@ -28,6 +28,7 @@ class Stream {
   struct Picture {
     std::optional<Number> next;  // the first packet that it still lacks
     std::optional<Number> keyframe;
+    Time keyframe_came = kLongAgo;
     Time decodable_born = kLongAgo;
     Time next_ask = kNever;
     Time passed_on = kLongAgo;
@@ -39,6 +40,7 @@ class Stream {
 
   const StreamName& name() const { return name_; }
   bool is_video() const { return name_.kind == MediaKind::kVideo; }
+  bool is_layered() const { return layered_; }
   // Every packet that may still be here has a number from first() up to, but not including, end().
   Number first() const;
   Number end() const { return end_; }
@@ -54,6 +56,7 @@ class Stream {
     return forgiven() + 1ms * (slot != nullptr ? slot->renewed_ms : 0);
   }
   Time last_released() const { return last_released_; }
+  Time last_frame_end() const { return last_frame_end_; }
 
   const Slot* find(Number number, Stage at_least) const {
     if (slots_.empty()) return nullptr;
@@ -86,12 +89,14 @@ class Stream {
   StreamName name_;
   PayloadStore* store_;
   std::vector<Slot> slots_;
+  bool layered_ = false;
   Number forgotten_end_ = 0;
   Number end_ = 0;
   Number released_end_ = 0;
   Duration quickest_trip_{};
   Time last_stored_ = kLongAgo;
   Time last_released_ = kLongAgo;
+  Time last_frame_end_ = kLongAgo;
 };
 
 // Every stream that this peer has seen. A Stream's address stays valid for good.
@@ -102,8 +107,9 @@ class Streams {
   std::span<Stream* const> live() const { return live_; }
 
   Stream* find_live(const StreamName& name) const {
-    for (Stream* stream : live_) {
-      if (stream->name() == name) return stream;
+    const uint32_t key = key_of(name);
+    for (size_t index = 0; index < live_keys_.size(); ++index) {
+      if (live_keys_[index] == key && live_[index]->name() == name) return live_[index];
     }
     return nullptr;
   }
@@ -113,9 +119,12 @@ class Streams {
   void outline(Footprint& footprint) const;
 
  private:
+  static uint32_t key_of(const StreamName& name) { return name.run ^ stream_tag(name); }
+
   PayloadStore store_;
   std::vector<std::unique_ptr<Stream>> all_;
   std::vector<Stream*> live_;
+  std::vector<uint32_t> live_keys_;  // so that a search need not visit each stream
 };
 
 }  // namespace lanternhall::media

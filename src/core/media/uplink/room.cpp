@@ -62,8 +62,9 @@ void CallRate::review(Time now, bool hosting) {
   if (length < kSampleLength) return;
   if (!hosting) sample_count_ = 0;
   // Silence says nothing about what the next speaker will need.
-  if (hosting && bytes_ > 0 && length < 4 * kSampleLength) {
-    add_sample(now, static_cast<double>(bytes_) * 8 / to_ms(length));
+  if (hosting && bytes_ + layered_kbps_ > 0 && length < 4 * kSampleLength) {
+    const double kbps = static_cast<double>(bytes_) * 8 / to_ms(length) + layered_kbps_;
+    add_sample(now, std::min<double>(kbps, affordable_kbps_));
   }
   bytes_ = 0;
   counting_since_ = now;

@@ -34,6 +34,12 @@ class CallRate {
   void adopt(uint8_t step);
 
   void count(size_t payload_bytes) { bytes_ += payload_bytes + kPacketOverheadBytes; }
+  // Layered video is priced by what a listener would see of it, and not counted. The figure stays
+  // under what the members' uplinks can afford, since each edge can carry less.
+  void set_view(uint32_t layered_kbps, uint32_t affordable_kbps) {
+    layered_kbps_ = layered_kbps;
+    affordable_kbps_ = affordable_kbps;
+  }
   // Call a few times a second. Only a host's count moves the figure.
   void review(Time now, bool hosting);
 
@@ -47,6 +53,8 @@ class CallRate {
   bool measured_ = false;
   bool provisional_ = false;
   size_t bytes_ = 0;
+  uint32_t layered_kbps_ = 0;
+  uint32_t affordable_kbps_ = UINT32_MAX;
   Time counting_since_ = kLongAgo;
   std::array<float, kSamples> samples_{};
   size_t sample_count_ = 0;

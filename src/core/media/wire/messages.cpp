@@ -16,31 +16,38 @@ void write_short(Writer& out, Duration duration) {
 
 Duration read_short(Reader& in) { return in.fixed<uint8_t>() * kShortUnit; }
 
-// The kind shares a byte with what the name introduces.
+// The kind, track and lane share a byte with what the name introduces.
 void write_tagged_name(Writer& out, EntryType type, const StreamName& stream) {
-  out.fixed(static_cast<uint8_t>(static_cast<int>(type) << 1 | static_cast<int>(stream.kind)));
+  out.fixed(static_cast<uint8_t>(static_cast<int>(type) << kStreamTagBits | stream_tag(stream)));
   out.fixed(stream.speaker);
   out.fixed(stream.run);
 }
 
 EntryType read_tagged_name(Reader& in, StreamName& stream) {
   const auto tag = in.fixed<uint8_t>();
-  stream.kind = static_cast<MediaKind>(tag & 1);
+  if (!apply_stream_tag(tag, stream)) in.fail();
   stream.speaker = in.fixed<MemberId>();
   stream.run = in.fixed<uint32_t>();
-  return static_cast<EntryType>(tag >> 1);
+  return static_cast<EntryType>(tag >> kStreamTagBits);
 }
 
 void write_details(Writer& out, MediaKind kind, const Packet& packet, Time arrival) {
   write_short(out, arrival - packet.born);
-  out.fixed(packet.mark);
-  if (kind == MediaKind::kAudio) out.fixed(packet.audio_level);
+  if (kind == MediaKind::kAudio) {
+    out.fixed(packet.audio_level);
+  } else {
+    out.fixed(packet.mark);
+  }
 }
 
 Packet read_details(Reader& in, MediaKind kind, Number number, Time arrival) {
-  Packet packet{.number = number, .born = arrival - read_short(in), .mark = in.fixed<Mark>()};
-  if (kind == MediaKind::kAudio) packet.audio_level = in.fixed<uint8_t>();
-  if (packet.mark.index() > (kind == MediaKind::kAudio ? 0 : number)) in.fail();
+  Packet packet{.number = number, .born = arrival - read_short(in), .mark = kAudioMark};
+  if (kind == MediaKind::kAudio) {
+    packet.audio_level = in.fixed<uint8_t>();
+  } else {
+    packet.mark = in.fixed<Mark>();
+  }
+  if (packet.mark.index() > number) in.fail();
   return packet;
 }
 

@@ -17,8 +17,9 @@ enum class MessageType : uint8_t {
   kKeyframeAsk,   // a stream, and the number from which a keyframe would do
   kProbe,         // one datagram of a train that measures a path
   kProbeResult,
-  kUploadOnward,   // as kUpload, but to the sender's parent, which is to pass it on to the host
-  kVideoWithheld,  // from a parent, while the child's feed has no room for video
+  kUploadOnward,  // as kUpload, but to the sender's parent, which is to pass it on to the host
+  kNotice,        // a lineup or a wish
+  kNoticeReceipt,
 };
 
 // A clock reading that wraps every 16 s. Only differences mean anything.

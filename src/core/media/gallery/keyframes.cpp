@@ -1,4 +1,4 @@
-#include "core/media/keyframes.h"
+#include "core/media/gallery/keyframes.h"
 
 namespace lanternhall::media {
 namespace {
@@ -16,6 +16,7 @@ constexpr Duration kLongestSpacing = 1200ms;
 constexpr Number kYoungStream = kMaxGroupSize;
 constexpr float kLossThatRepeatsAsks = 0.02F;
 constexpr int kCopiesUnderLoss = 3;
+constexpr Number kAnyFrom = Number{1} << 56;
 
 }  // namespace
 
@@ -23,10 +24,12 @@ void KeyframeRequests::note_keyframe(Stream& stream, Number start) {
   Stream::Picture& picture = stream.picture;
   if (picture.keyframe >= start) return;
   picture.keyframe = start;
+  picture.keyframe_came = context_.now;
   picture.passed_on = kLongAgo;
 }
 
 void KeyframeRequests::on_released(Stream& stream, const Stream::Slot& slot) {
+  if (is_droppable(stream.name().lane)) return;
   Stream::Picture& picture = stream.picture;
   const Time now = context_.now;
   if (!picture.next && slot.number < kYoungStream) picture.next = 0;
@@ -56,61 +59,95 @@ void KeyframeRequests::on_released(Stream& stream, const Stream::Slot& slot) {
 }
 
 void KeyframeRequests::on_published(Stream& stream, const Stream::Slot& slot) {
+  Encoding& own = encoder(stream.name().track, size_of(stream.name().lane));
+  own.last_frame = context_.now;
   if (slot.mark.starts_keyframe()) {
     note_keyframe(stream, slot.number);
-    last_published_ = context_.now;
-    wanted_ = false;
-  } else if (withheld_) {
-    ask(stream, slot.number);
+    own.last_keyframe = context_.now;
+    own.wanted = false;
+  } else if (own.withheld) {
+    want(stream.name().track, size_of(stream.name().lane));
   }
-  withheld_ = false;
+  own.withheld = false;
+}
+
+void KeyframeRequests::on_withheld(VideoTrack track) {
+  for (size_t size = 0; size < kMaxLayers; ++size) encoder(track, size).withheld = true;
 }
 
 void KeyframeRequests::on_outage_over() {
-  if (context_.now - last_published_ < kShortestWait) return;
-  wanted_ = true;
-  last_wanted_ = kLongAgo;
+  const Time now = context_.now;
+  for (Encoding& own : encoders_) {
+    if (now - own.last_keyframe < kShortestWait || now - own.last_frame > kKept) continue;
+    own.wanted = true;
+    own.last_wanted = kLongAgo;
+  }
+  deadline_ = now;
   on_timer();
 }
 
 void KeyframeRequests::on_ask(Reader& body) {
   const StreamName name = read_stream_name(body);
   const Number from = read_number(body);
-  Stream* stream = streams_.find_live(name);
-  if (body.ok() && stream != nullptr && stream->is_video()) ask(*stream, from);
+  if (!body.ok() || name.kind != MediaKind::kVideo || is_droppable(name.lane)) return;
+  if (Stream* stream = streams_.find_live(name)) {
+    ask(*stream, from);
+  } else if (name.speaker == transport_.self().id) {
+    want(name.track, size_of(name.lane));
+  }
 }
 
 void KeyframeRequests::ask(Stream& stream, Number from) {
   Stream::Picture& picture = stream.picture;
-  if (picture.keyframe >= from) return;
-  const MemberId speaker = stream.name().speaker;
-  if (speaker == transport_.self().id) {
-    wanted_ = true;
-    return on_timer();
-  }
+  const StreamName& name = stream.name();
+  if (picture.keyframe >= from || is_droppable(name.lane)) return;
+  if (name.speaker == transport_.self().id) return want(name.track, size_of(name.lane));
   if (context_.now - picture.passed_on < kMergeWindow) return;
-  const Contact* next = transport_.find(parent_ == kNobody ? speaker : parent_);
+  const Contact* next = transport_.find(parent_ == kNobody ? name.speaker : parent_);
   if (next == nullptr) return;
   picture.passed_on = context_.now;
-  ++context_.counters.keyframe_requests_sent;
+  send(*next, name, from);
+}
 
+void KeyframeRequests::ask_sender(const SourceId& source, size_t size) {
+  if (source.member == transport_.self().id) return want(source.track, size);
+  if (const Contact* sender = transport_.find(source.member)) {
+    send(*sender, {source.member, 0, MediaKind::kVideo, source.track, base_lane(size)}, kAnyFrom);
+  }
+}
+
+void KeyframeRequests::send(const Contact& to, const StreamName& stream, Number from) {
+  ++context_.counters.keyframe_requests_sent;
   Message message(Channel::kMedia);
   message.fixed(MessageType::kKeyframeAsk);
-  write_stream_name(message, stream.name());
+  write_stream_name(message, stream);
   message.varint(from);
-  const int copies = next->loss >= kLossThatRepeatsAsks ? kCopiesUnderLoss : 1;
-  for (int copy = 0; copy < copies; ++copy) transport_.send(next->id, message);
+  const int copies = to.loss >= kLossThatRepeatsAsks ? kCopiesUnderLoss : 1;
+  for (int copy = 0; copy < copies; ++copy) transport_.send(to.id, message);
+}
+
+void KeyframeRequests::want(VideoTrack track, size_t size) {
+  encoder(track, size).wanted = true;
+  deadline_ = context_.now;
+  on_timer();
 }
 
 void KeyframeRequests::on_timer() {
-  if (context_.now < deadline()) return;
-  wanted_ = false;
-  const bool in_a_run = context_.now - last_wanted_ < 2 * spacing_;
-  spacing_ = in_a_run ? std::min(spacing_ * 3 / 2, kLongestSpacing) : kShortestSpacing;
-  last_wanted_ = context_.now;
-  context_.driver.notify(KeyframeWanted{});
+  const Time now = context_.now;
+  if (now < deadline_) return;
+  deadline_ = kNever;
+  for (size_t index = 0; index < encoders_.size(); ++index) {
+    Encoding& own = encoders_[index];
+    if (own.wanted && now >= own.last_wanted + own.spacing) {
+      const bool in_a_run = now - own.last_wanted < 2 * own.spacing;
+      own.spacing = in_a_run ? std::min(own.spacing * 3 / 2, kLongestSpacing) : kShortestSpacing;
+      own.wanted = false;
+      own.last_wanted = now;
+      context_.driver.notify(KeyframeWanted{static_cast<VideoTrack>(index / kMaxLayers),
+                                            static_cast<uint8_t>(index % kMaxLayers)});
+    }
+    if (own.wanted) deadline_ = std::min(deadline_, own.last_wanted + own.spacing);
+  }
 }
-
-Time KeyframeRequests::deadline() const { return wanted_ ? last_wanted_ + spacing_ : kNever; }
 
 }  // namespace lanternhall::media

@@ -2,6 +2,7 @@
 
 #include "core/boundary/context.h"
 #include "core/link/transport.h"
+#include "core/media/gallery/lineup.h"
 #include "core/media/store/stream.h"
 #include "core/media/wire/messages.h"
 
@@ -20,28 +21,42 @@ class KeyframeRequests {
   void on_released(Stream& stream, const Stream::Slot& slot);
   void on_published(Stream& stream, const Stream::Slot& slot);
   // Some of this peer's own video got no number, under a mute say, so no listener can miss it.
-  void on_withheld() { withheld_ = true; }
+  void on_withheld(VideoTrack track);
   // The whole call has lost this peer's picture, which is worth a keyframe out of turn.
   void on_outage_over();
   void on_ask(Reader& body);
   // Any keyframe that starts at or after `from` will do.
   void ask(Stream& stream, Number from);
+  // Goes straight to the sender, so it serves for a stream that is still, or not carried here.
+  void ask_sender(const SourceId& source, size_t size);
 
   void on_timer();
-  Time deadline() const;
+  Time deadline() const { return deadline_; }
 
  private:
+  // One of this peer's own.
+  struct Encoding {
+    bool wanted = false;
+    bool withheld = false;
+    Time last_wanted = kLongAgo;
+    Time last_frame = kLongAgo;
+    Time last_keyframe = kLongAgo;
+    Duration spacing{};
+  };
+
+  Encoding& encoder(VideoTrack track, size_t size) {
+    return encoders_[static_cast<size_t>(track) * kMaxLayers + size];
+  }
+  void want(VideoTrack track, size_t size);
+  void send(const Contact& to, const StreamName& stream, Number from);
   void note_keyframe(Stream& stream, Number start);
 
   Context& context_;
   Transport& transport_;
   Streams& streams_;
   MemberId parent_ = kNobody;
-  bool wanted_ = false;  // of this peer's own encoder
-  bool withheld_ = false;
-  Time last_wanted_ = kLongAgo;
-  Time last_published_ = kLongAgo;  // of its keyframes
-  Duration spacing_{};
+  std::array<Encoding, 2 * kMaxLayers> encoders_;
+  Time deadline_ = kNever;
 };
 
 }  // namespace lanternhall::media

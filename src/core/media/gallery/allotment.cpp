@@ -1,0 +1,131 @@
+#include "core/media/gallery/allotment.h"
+
+#include <utility>
+
+namespace lanternhall::media {
+namespace {
+
+constexpr double kKeepShare = 0.95;
+constexpr double kGrowShare = 0.87;
+constexpr Duration kLowWaterSpan = 1500ms;
+// Everyone gets a talker this good before anyone gets it better.
+constexpr Level kFair = 3;
+
+enum class Rank : uint8_t { kEssential, kPin, kTile };
+
+class Filling {
+ public:
+  Filling(std::span<const Source> sources, Allowance shared) : sources_(sources), shared_(shared) {
+    const auto moving = std::ranges::find_if(sources, [](const Source& source) {
+      return !source.is_screen() && !source.is(Source::kStill);
+    });
+    first_camera_ = static_cast<size_t>(moving - sources.begin());
+  }
+
+  // Raises the sources of that rank, each for all of the claims before the next.
+  void raise(Rank rank, Level level, std::span<Claim* const> claims) {
+    for (size_t index = 0; index < sources_.size(); ++index) {
+      for (Claim* claim : claims) {
+        Share& share = claim->shares[index];
+        if (share.want.lanes == 0 || rank_of(index, share) != rank) continue;
+        while (share.cap < level && step_up(sources_[index], *claim, share, rank)) ++share.cap;
+      }
+    }
+  }
+
+  // Those who pass a picture on get their best first, and the rest share alike.
+  void upgrade(Rank rank, std::span<Claim* const> claims) {
+    for (Claim* const& claim : claims) {
+      if (claim->serves_others) raise(rank, kBest, {&claim, 1});
+    }
+    for (Level level = kSmallest; level <= kBest; ++level) raise(rank, level, claims);
+  }
+
+  uint32_t essential_kbps() const { return essential_kbps_; }
+
+ private:
+  Rank rank_of(size_t index, const Share& share) const {
+    const Source& source = sources_[index];
+    if (source.is_screen() || source.is(Source::kTalking) || index == first_camera_) {
+      return Rank::kEssential;
+    }
+    return share.want.pinned ? Rank::kPin : Rank::kTile;
+  }
+
+  bool step_up(const Source& source, Claim& claim, const Share& share, Rank rank) {
+    if (source.id.member == claim.to) return true;
+    const Lanes had = fit(share.want.lanes, share.cap, source.offered);
+    const uint32_t old_kbps = source.kbps(had);
+    const uint32_t kbps = source.kbps(fit(share.want.lanes, share.cap + 1, source.offered));
+    if (kbps > old_kbps) {
+      const bool essential = rank == Rank::kEssential && had == 0;
+      const auto limit = [&](const Allowance& allowance) {
+        if (essential) return allowance.essential;
+        return share.cap < share.before ? allowance.keep : allowance.grow;
+      };
+      if (claim.kbps + kbps - old_kbps > limit(claim.own)) {
+        claim.narrow = true;
+        return false;
+      }
+      if (essential) essential_kbps_ += kbps;
+      if (used_kbps_ + kbps - old_kbps > limit(shared_)) return false;
+    }
+    claim.kbps += kbps - old_kbps;
+    used_kbps_ += kbps - old_kbps;
+    return true;
+  }
+
+  std::span<const Source> sources_;
+  Allowance shared_;
+  size_t first_camera_;  // stands in for a talker where nobody's audio tells
+  uint32_t used_kbps_ = 0;
+  uint32_t essential_kbps_ = 0;
+};
+
+}  // namespace
+
+Allowance Allowance::capped(uint32_t max_kbps, uint32_t audio_kbps) {
+  return max_kbps == 0 ? Allowance{} : Headroom().update({}, max_kbps, audio_kbps);
+}
+
+Allowance Headroom::update(Time now, uint32_t link_kbps, uint32_t audio_kbps) {
+  if (now >= span_ends_) {
+    lowest_ = {link_kbps, lowest_[0]};
+    span_ends_ = now + kLowWaterSpan;
+  }
+  lowest_[0] = std::min(lowest_[0], link_kbps);
+  const auto for_video = [audio_kbps](double kbps) {
+    return static_cast<uint32_t>(std::max(kbps - audio_kbps, 0.));
+  };
+  return {.essential = for_video(link_kbps),
+          .keep = for_video(link_kbps * kKeepShare),
+          .grow = for_video(std::ranges::min(lowest_) * kGrowShare)};
+}
+
+uint32_t allot(std::span<const Source> sources, std::span<Claim* const> claims, Allowance shared) {
+  for (Claim* claim : claims) {
+    claim->kbps = claim->wanted_kbps = 0;
+    claim->narrow = false;
+    for (size_t index = 0; index < sources.size(); ++index) {
+      const Source& source = sources[index];
+      Share& share = claim->shares[index];
+      share.before = std::exchange(share.cap, 0);
+      if (source.id.member == claim->to) continue;
+      claim->wanted_kbps += source.kbps(fit(share.want.lanes, kBest, source.offered));
+    }
+  }
+  Filling filling(sources, shared);
+  filling.raise(Rank::kEssential, kLowest, claims);
+  const uint32_t essential_kbps = filling.essential_kbps();
+  filling.raise(Rank::kPin, kLowest, claims);
+  filling.raise(Rank::kTile, kLowest, claims);
+  filling.raise(Rank::kEssential, kFair, claims);
+  filling.upgrade(Rank::kEssential, claims);
+  filling.raise(Rank::kPin, kSmallest, claims);
+  filling.raise(Rank::kTile, kSmallest, claims);
+  filling.upgrade(Rank::kPin, claims);
+  filling.raise(Rank::kTile, kBest, claims);  // a talker's past, until the wishes have caught up
+  return essential_kbps;
+}
+
+}  // namespace lanternhall::media

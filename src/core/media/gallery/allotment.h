@@ -1,0 +1,62 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "core/media/gallery/lineup.h"
+
+namespace lanternhall::media {
+
+// What a link may carry of video, in wire kbit/s. What is being carried only has to fit the link as
+// it is, while anything more must fit the worst that it has lately been. So layers do not flap.
+struct Allowance {
+  uint32_t essential = UINT32_MAX;  // for screens and talkers at their lowest
+  uint32_t keep = UINT32_MAX;
+  uint32_t grow = UINT32_MAX;
+
+  // Under a listener's own cap, if it is not 0.
+  static Allowance capped(uint32_t max_kbps, uint32_t audio_kbps);
+  Allowance within(const Allowance& other) const {
+    return {std::min(essential, other.essential), std::min(keep, other.keep),
+            std::min(grow, other.grow)};
+  }
+};
+
+// Follows one link's rate.
+class Headroom {
+ public:
+  Allowance update(Time now, uint32_t link_kbps, uint32_t audio_kbps);
+
+ private:
+  std::array<uint32_t, 2> lowest_{UINT32_MAX, UINT32_MAX};  // in this span of time and the last
+  Time span_ends_ = kLongAgo;
+};
+
+// What one edge asks for and gets of one source.
+struct Share {
+  Want want;
+  Level before = 0;  // its cap the last time
+  Level cap = 0;
+
+  bool satisfied(const Source& source) const {
+    return fit(want.lanes, cap, source.offered) == fit(want.lanes, kBest, source.offered);
+  }
+};
+
+// An edge's claim on an uplink.
+struct Claim {
+  MemberId to = kNobody;  // needs no payload of its own sources
+  bool serves_others = false;
+  Allowance own;              // its path's, apart from the uplink
+  std::vector<Share> shares;  // one for each source of the lineup, in its order
+  uint32_t kbps = 0;
+  uint32_t wanted_kbps = 0;
+  bool narrow = false;  // its own allowance refused something
+};
+
+// Sets every cap, so that the claims fit their own allowances and the one that they share: first
+// screens and talkers at their lowest, then other tiles at their lowest, then upgrades. Earlier
+// claims and earlier sources go first. Returns what the first of those steps would need in all.
+uint32_t allot(std::span<const Source> sources, std::span<Claim* const> claims, Allowance shared);
+
+}  // namespace lanternhall::media

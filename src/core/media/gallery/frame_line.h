@@ -1,0 +1,46 @@
+#pragma once
+
+#include <functional>
+
+#include "core/media/gallery/lineup.h"
+#include "core/media/store/stream.h"
+
+namespace lanternhall::media {
+
+// Weaves the lanes of one layered source into one line of whole frames, each of which decodes.
+class FrameLine {
+ public:
+  using Play = std::function<void(Stream&, const Stream::Slot&)>;
+
+  void note(Stream& stream);
+  // Null for a lane that has not come.
+  Stream* stream(Lane lane) const;
+  // Plays what it can, and moves towards `wanted` at a keyframe. True if it played any.
+  bool advance(Time now, Level wanted, const Play& play);
+  // The next frame will be a keyframe.
+  void interrupt() { size_.reset(); }
+  std::optional<size_t> size() const { return size_; }
+
+ private:
+  struct Jump {
+    size_t size = 0;
+    const Stream::Slot* keyframe = nullptr;
+  };
+
+  std::optional<Jump> find_jump(Time now, Level wanted) const;
+  bool play_next(Time now, Level wanted, Time before, const Play& play);
+  bool play_droppable(Time before, const Play& play);
+  Number play_frame(Stream& stream, Number first, Number end, const Play& play);
+
+  std::array<Stream*, kLanes> streams_{};
+  StreamName name_;
+  std::array<Number, kMaxLayers> played_end_{};  // of each size's base lane
+  std::optional<size_t> size_;
+  Number next_droppable_ = 0;  // only its low bits, as a Mark has them
+  bool in_sync_ = false;       // the last droppable frame was played
+  Time last_born_ = kLongAgo;
+  Time last_played_ = kLongAgo;
+  Time waiting_since_ = kNever;  // for a droppable frame
+};
+
+}  // namespace lanternhall::media

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <vector>
+
+#include "core/media/gallery/lineup.h"
+#include "core/media/store/stream.h"
+
+namespace lanternhall::media {
+
+// Which video goes out on a hop. A planned size begins at its next keyframe, and the size that it
+// replaces flows until then. Droppable frames and plain streams begin and end at once.
+class Gate {
+ public:
+  struct Plan {
+    Lanes lanes = 0;
+    Lanes kept = 0;         // may go on if they are flowing
+    bool squeezed = false;  // there is no room to wait long for a keyframe
+  };
+
+  // A plain stream that no plan has named yet passes, so that its first packets are not lost.
+  void welcome_strangers(bool welcome) { welcoming_ = welcome; }
+  void plan(Time now, const SourceId& source, Plan plan);
+  // Forgets the sources that no plan has named for a while.
+  void sweep(Time now);
+
+  // Call with each new packet of video. True if it is the keyframe that its lane has waited for,
+  // so that any packets that overtook it are to follow.
+  bool opens(Time now, const Stream& stream, const Stream::Slot& slot);
+  bool passes(const Stream& stream, Number number) const;
+  void open(Time now, const StreamName& stream, Number from);
+
+  Lanes planned(const SourceId& source) const;
+  Lanes flowing(const SourceId& source) const;
+  // The planned sizes that wait for a keyframe, if it is time to ask for one (again).
+  Lanes take_waiting(Time now, const SourceId& source);
+
+ private:
+  struct Passage {
+    uint32_t run = 0;
+    Number from = 0;
+    Number end = 0;  // past the newest that was sent. Repairs still pass once the lane has closed
+  };
+  struct Entry {
+    SourceId id;
+    Plan plan;
+    Lanes flowing = 0;
+    Time planned_at;
+    Time standing_in_since = kNever;
+    Time next_ask = kLongAgo;
+    std::array<Passage, kLanes> passages{};
+  };
+
+  Entry& entry(Time now, const SourceId& source);
+  static void close_replaced(Time now, Entry& entry);
+
+  std::vector<Entry> entries_;
+  bool welcoming_ = true;
+};
+
+}  // namespace lanternhall::media

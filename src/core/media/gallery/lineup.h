@@ -1,0 +1,116 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <vector>
+
+#include "core/base/codec.h"
+#include "core/media/gallery/quality.h"
+
+// What peers tell each other about pictures. A lineup flows the way that media does, from a sender
+// to the root and down the tree, and says what there is. Wishes flow back, and say what is wanted.
+
+namespace lanternhall::media {
+
+// As many as fit one message.
+inline constexpr size_t kMaxSources = 88;
+
+template <class List>
+void code_list(List& list, auto& codec) {
+  auto count = static_cast<uint32_t>(list.size());
+  codec(count);
+  codec.require(count <= kMaxSources);
+  if constexpr (!std::is_const_v<List>) list.resize(std::min<size_t>(count, kMaxSources));
+  for (auto& item : list) codec(item);
+}
+
+// A member's camera or screen.
+struct SourceId {
+  MemberId member = kNobody;
+  VideoTrack track = VideoTrack::kCamera;
+
+  friend bool operator==(const SourceId&, const SourceId&) = default;
+  static void fields(auto& self, auto& codec) {
+    codec(self.member, self.track);
+    codec.require(self.track <= VideoTrack::kScreen);
+  }
+};
+
+constexpr SourceId source_of(const StreamName& stream) { return {stream.speaker, stream.track}; }
+
+// A wire bitrate on a logarithmic scale. 0 has yet to be measured, and counts as nothing.
+using RateStep = uint8_t;
+RateStep step_of_rate(double kbps);
+uint32_t rate_of_step(RateStep step);
+
+struct Source {
+  enum Trait : uint8_t {
+    kLayered = 1,
+    kTalking = 2,
+    kStill = 4,  // its encoder has sent nothing lately
+  };
+
+  SourceId id;
+  uint8_t traits = 0;
+  Lanes offered = 0;  // those that its sender makes, and could upload
+  Level cap = kBest;  // the most that the links on the way here allow
+  std::array<RateStep, kLanes> rates{};
+
+  bool is(Trait trait) const { return (traits & trait) != 0; }
+  void set(Trait trait, bool holds) { traits = holds ? traits | trait : traits & ~trait; }
+  bool is_screen() const { return id.track == VideoTrack::kScreen; }
+  uint32_t kbps(Lanes lanes) const;
+
+  friend bool operator==(const Source&, const Source&) = default;
+  static void fields(auto& self, auto& codec) {
+    codec(self.id, self.traits, self.offered, self.cap, self.rates);
+    codec.require(self.offered <= kAllLanes && self.cap <= kBest);
+  }
+};
+
+template <class List>
+auto* find_source(List& list, const SourceId& id) {
+  const auto found = std::ranges::find_if(list, [&](const auto& item) { return item.id == id; });
+  return found == list.end() ? nullptr : &*found;
+}
+
+struct Lineup {
+  bool narrow = false;          // the receiver's own downlink is what limits it
+  std::vector<Source> sources;  // those who talk, then the latest to have talked
+
+  static void fields(auto& self, auto& codec) {
+    codec(self.narrow);
+    code_list(self.sources, codec);
+  }
+};
+
+// What a subtree wants of one source.
+struct Want {
+  SourceId id;
+  Lanes lanes = 0;
+  Lanes kept = 0;  // no longer wanted, but shown until the keyframe of one that is
+  bool pinned = false;
+  bool as_talker = false;  // it was known to be talking
+
+  static void fields(auto& self, auto& codec) {
+    codec(self.id, self.lanes, self.kept, self.pinned, self.as_talker);
+    codec.require(self.lanes <= kAllLanes && self.kept <= kAllLanes);
+  }
+};
+
+struct Wish {
+  bool open = true;       // to those who begin to talk, or to send a plain stream
+  uint32_t max_kbps = 0;  // 0 is no cap
+  std::vector<Want> wants;
+
+  // The wish as its maker will have it once it knows what this peer does. So a new talker need not
+  // wait for the lineup to go down the tree and the wishes to come back.
+  Want of(const Source& source) const;
+
+  static void fields(auto& self, auto& codec) {
+    codec(self.open, self.max_kbps);
+    code_list(self.wants, codec);
+  }
+};
+
+}  // namespace lanternhall::media

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "core/link/transport.h"
+#include "core/media/gallery/lineup.h"
+
+// What video costs, for those who decide where members sit.
+
+namespace lanternhall::media {
+
+// What a subtree would take of an edge, in wire kbit/s of video.
+struct Appetite {
+  uint32_t least_kbps = 0;  // for screens and talkers at their lowest
+  uint32_t tiles_kbps = 0;  // with the other tiles at their lowest too
+  uint32_t wanted_kbps = 0;
+};
+
+Appetite appetite_of(std::span<const Source> sources, const Wish& wish, MemberId receiver);
+
+// The layered video in a view of the usual number of tiles.
+uint32_t layered_view_kbps(std::span<const Source> sources);
+// The first picture of the lineup at its lowest, and any screens.
+uint32_t least_view_kbps(std::span<const Source> sources);
+// The highest rate for one feed, down to `least_kbps`, at which these members' uplinks still make a
+// shallow tree with a place for each.
+uint32_t affordable_kbps(const Contact& root, std::span<const Contact> others, uint32_t least_kbps);
+
+}  // namespace lanternhall::media

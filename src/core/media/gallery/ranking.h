@@ -1,0 +1,36 @@
+#pragma once
+
+#include <functional>
+
+#include "core/media/gallery/lineup.h"
+#include "core/media/gallery/speech.h"
+
+namespace lanternhall::media {
+
+// The root's making of the lineup from what senders offer. Whoever begins to talk moves to the
+// front and nothing else moves, so all listeners pick the same tiles, and a turn changes one.
+class Ranking {
+ public:
+  // A new root goes on from the lineup that it was fed, until the offers reach it.
+  void inherit(Time now, const Lineup& lineup);
+  void on_offer(Time now, MemberId sender, std::span<const Source> sources);
+  // True if the member has begun to talk.
+  bool hear(Time now, MemberId speaker, uint8_t level);
+  void write(Time now, const std::function<bool(MemberId)>& may_be_seen, Lineup& lineup);
+
+ private:
+  struct Sender {
+    MemberId id = kNobody;
+    Speech speech;
+    std::vector<Source> sources;
+    Time offer_ends = kLongAgo;
+    Time talker_until = kLongAgo;  // by the last root's account
+    Time heard = kLongAgo;
+  };
+
+  Sender* sender(MemberId id);
+
+  std::vector<Sender> senders_;
+};
+
+}  // namespace lanternhall::media

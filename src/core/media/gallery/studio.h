@@ -1,0 +1,83 @@
+#pragma once
+
+#include <utility>
+
+#include "core/boundary/context.h"
+#include "core/link/transport.h"
+#include "core/media/gallery/lineup.h"
+#include "core/media/gallery/speech.h"
+
+namespace lanternhall::media {
+
+// This peer's own camera and screen: numbers their packets, measures their lanes, says what it can
+// offer of them, and advises their encoders.
+class Studio {
+ public:
+  explicit Studio(Context& context) : context_(context) {}
+
+  static StreamName name_of(const Contact& self, const MediaPacket& packet);
+  // The packet as it is to be stored.
+  Packet label(const MediaPacket& packet);
+  // True once after something that the root should hear of now.
+  bool take_news() { return std::exchange(news_, false); }
+  void stop(VideoTrack track);
+
+  // Call a few times a second.
+  void measure();
+  // Appends what there is, less the sizes that an upload of `upload_kbps` could never carry.
+  void offer(MemberId self, uint32_t upload_kbps, std::vector<Source>& sources);
+  // A last offer, of nothing, is still to be made for a while.
+  bool has_offered_lately() const { return context_.now - offered_at_ < 2s; }
+  // The lanes whose packets come, and have for long enough to be past their first keyframe.
+  Lanes running(VideoTrack track);
+  // `used`: the lanes that are wanted and carried.
+  void advise(VideoTrack track, Lanes used);
+
+ private:
+  struct Encoding {
+    Number next = 0;
+    Mark last = Mark(0, false, false, true);
+    Time published = kLongAgo;
+    // Wire bytes since the last measurement. Keyframes are spread over a longer time.
+    size_t bytes = 0;
+    size_t keyframe_bytes = 0;
+    double kbps = 0;
+    double keyframe_kbps = 0;
+    double payload_share = 1;
+    size_t payload_bytes = 0;
+    Duration measured_for{};
+    RateStep rate = 0;
+  };
+  struct Size {
+    Time used = kLongAgo;
+    Time resumed = kLongAgo;
+    bool stopped = false;  // on this peer's advice
+    uint32_t peak_kbps = 0;
+    uint32_t room_kbps = UINT32_MAX;
+    bool fits = true;
+  };
+  struct Track {
+    std::array<Encoding, kLanes> lanes;
+    std::array<Size, kMaxLayers> sizes;
+    size_t size_count = 0;
+    bool layered = false;
+    Time published = kLongAgo;
+    std::vector<uint32_t> advice;
+  };
+
+  Track& track(VideoTrack which) { return tracks_[static_cast<size_t>(which)]; }
+  void measure(Encoding& lane, Duration span) const;
+  Lanes made(const Track& track) const;
+  uint32_t ceiling(const Track& track, size_t size) const;
+
+  Context& context_;
+  std::array<Track, 2> tracks_;
+  Number next_audio_ = 0;
+  Speech speech_;
+  Time last_audio_ = kLongAgo;
+  Time measured_at_ = kLongAgo;
+  Time offered_at_ = kLongAgo;
+  bool news_ = false;
+};
+
+}  // namespace lanternhall::media

@@ -1,0 +1,183 @@
+#include "core/media/gallery/viewer.h"
+
+namespace lanternhall::media {
+namespace {
+
+constexpr Duration kShownFor = 1500ms;
+// Long enough to see a source through a change of root.
+constexpr Duration kForgetAfter = 3s;
+constexpr Duration kFirstRetry = 600ms;
+constexpr uint8_t kMostDoublings = 4;  // an encoder may never answer
+constexpr Duration kArriving = 300ms;
+
+}  // namespace
+
+Viewer::Tile& Viewer::tile(const SourceId& source) {
+  Tile* known = find_source(tiles_, source);
+  return known != nullptr ? *known
+                          : tiles_.emplace_back(Tile{.id = source, .listed = context_.now});
+}
+
+void Viewer::pick(MemberId self, const Roster& roster, std::span<const Source> sources) {
+  claim_.shares.resize(sources.size());
+  for (size_t index = 0; index < sources.size(); ++index) {
+    const Source& source = sources[index];
+    claim_.shares[index] = {.want = {.id = source.id, .as_talker = source.is(Source::kTalking)},
+                            .cap = tile(source.id).wanted};
+  }
+  for (const std::string& name : watching_.pins) {
+    const Member* member = roster.find(name);
+    const Source* source = member != nullptr ? find_source(sources, {member->id}) : nullptr;
+    if (source != nullptr) claim_.shares[source - sources.data()].want.pinned = true;
+  }
+  if (watching_.tiles == 0) return;
+
+  uint32_t left = watching_.tiles;
+  const auto take = [&](Level level, auto chosen) {
+    for (size_t index = 0; index < sources.size(); ++index) {
+      const Source& source = sources[index];
+      Want& want = claim_.shares[index].want;
+      const bool can_be_had = source.offered != 0 && source.id.member != self;
+      if (want.lanes != 0 || !can_be_had || !chosen(source, want)) continue;
+      if (!source.is_screen() && left == 0) continue;
+      left -= source.is_screen() ? 0 : 1;
+      want.lanes = lanes_at(level);
+    }
+  };
+  take(kBest, [](const Source& one, const Want& want) { return one.is_screen() || want.pinned; });
+  take(kBest, [](const Source& one, const Want&) { return one.is(Source::kTalking); });
+  take(kSmallest, [](const Source& one, const Want&) { return !one.is(Source::kStill); });
+  take(kSmallest, [](const Source&, const Want&) { return true; });
+}
+
+const Claim& Viewer::choose(MemberId self, const Roster& roster, std::span<const Source> sources,
+                            uint32_t audio_kbps) {
+  const Time now = context_.now;
+  pick(self, roster, sources);
+  claim_.own = Allowance::capped(watching_.max_kbps, audio_kbps);
+  Claim* const claim = &claim_;
+  allot(sources, {&claim, 1}, {});
+
+  for (size_t index = 0; index < sources.size(); ++index) {
+    const Source& source = sources[index];
+    Share& share = claim_.shares[index];
+    Tile& shown = tile(source.id);
+    const bool chosen = fit(share.want.lanes, share.cap, source.offered) != 0;
+    const Level supplied =
+        level_of(fit(share.want.lanes, std::min(share.cap, source.cap), source.offered));
+    const Level before = std::exchange(shown.wanted, chosen ? std::max(supplied, kLowest) : 0);
+    shown.listed = now;
+    shown.still = source.is(Source::kStill);
+    if (!chosen) {
+      shown.line.interrupt();
+      shown.has_picture = false;
+      continue;
+    }
+    if (shown.wanted != before) {
+      shown.asks = 0;
+      shown.next_ask = kLongAgo;
+    }
+    advance(shown);
+    ask_if_waiting(shown);
+    const std::optional<size_t> size = shown.line.size();
+    if (size && *size != size_of(shown.wanted - 1)) share.want.kept = lanes_of_size(*size);
+  }
+  std::erase_if(tiles_, [now](const Tile& old) {
+    return now - std::max(old.listed, old.shown) > kForgetAfter;
+  });
+  return claim_;
+}
+
+// A size that is on its way begins with a keyframe. One that is here already needs a new one.
+void Viewer::ask_if_waiting(Tile& tile) {
+  const Time now = context_.now;
+  if (now < tile.next_ask) return;
+  const size_t size = size_of(tile.wanted - 1);
+  Stream* stream = tile.line.stream(base_lane(size));
+  if (tile.still && !tile.has_picture) {
+    keyframes_.ask_sender(tile.id, 0);
+  } else if (stream != nullptr && tile.line.size() != size &&
+             now - stream->last_released() < kArriving &&
+             now - stream->picture.keyframe_came > kArriving) {
+    keyframes_.ask(*stream, stream->end());
+  } else {
+    return;
+  }
+  tile.next_ask = now + kFirstRetry * (1 << tile.asks);
+  tile.asks = std::min<uint8_t>(tile.asks + 1, kMostDoublings);
+}
+
+void Viewer::ask_keyframe(const Source& source) {
+  const Tile& shown = tile(source.id);
+  const size_t size = shown.line.size().value_or(size_of(std::max(shown.wanted, kLowest) - 1));
+  keyframes_.ask_sender(source.id, source.is(Source::kLayered) ? size : 0);
+}
+
+bool Viewer::has_room_for(const SourceId& stranger) const {
+  if (stranger.track == VideoTrack::kScreen) return watching_.tiles > 0;
+  return std::ranges::count_if(tiles_, [this](const Tile& other) {
+           return other.wanted > 0 && other.id.track == VideoTrack::kCamera &&
+                  context_.now - other.shown < kShownFor;
+         }) < watching_.tiles;
+}
+
+void Viewer::on_released(Stream& stream, const Stream::Slot& slot) {
+  const SourceId source = source_of(stream.name());
+  Tile* shown = find_source(tiles_, source);
+  if (shown == nullptr) {
+    const bool welcome = !slot.mark.layered() && has_room_for(source);
+    shown = &tile(source);
+    shown->wanted = welcome ? kLowest : 0;
+  }
+  if (slot.mark.layered()) shown->line.note(stream);
+  if (stream.silenced || shown->wanted == 0) {
+    shown->line.interrupt();
+    stream.picture.withheld = !slot.mark.layered();
+  } else if (slot.mark.layered()) {
+    advance(*shown);
+  } else {
+    shown->line.interrupt();
+    shown->shown = context_.now;
+    shown->has_picture = shown->has_picture || slot.mark.keyframe();
+    play_(stream, slot);
+    if (std::exchange(stream.picture.withheld, false)) keyframes_.ask(stream, slot.number);
+  }
+}
+
+void Viewer::advance(Tile& tile) {
+  const std::optional<size_t> before = tile.line.size();
+  if (!tile.line.advance(context_.now, tile.wanted, play_)) return;
+  tile.shown = context_.now;
+  tile.has_picture = true;
+  news_ = news_ || tile.line.size() != before;
+}
+
+bool Viewer::receives_video() const {
+  return std::ranges::any_of(
+      tiles_, [this](const Tile& tile) { return context_.now - tile.shown < kShownFor; });
+}
+
+void Viewer::announce(const Roster& roster) {
+  std::vector<std::pair<SourceId, uint8_t>> now_shown;
+  for (const Tile& tile : tiles_) {
+    const bool slide = tile.still && tile.has_picture && tile.id.track == VideoTrack::kScreen &&
+                       tile.listed == context_.now;
+    if (tile.wanted == 0 || !(slide || context_.now - tile.shown < kShownFor)) continue;
+    now_shown.emplace_back(tile.id, static_cast<uint8_t>(tile.line.size().value_or(0)));
+  }
+  if (now_shown == announced_) return;
+  std::erase_if(now_shown,
+                [&](const auto& shown) { return roster.find(shown.first.member) == nullptr; });
+  if (now_shown == announced_) return;
+  announced_ = std::move(now_shown);
+
+  Showing event;
+  for (const auto& [source, size] : announced_) {
+    event.tiles.push_back({roster.find(source.member)->name, source.track, size});
+  }
+  std::ranges::sort(event.tiles, {},
+                    [](const Showing::Tile& tile) { return std::tie(tile.name, tile.track); });
+  context_.driver.notify(std::move(event));
+}
+
+}  // namespace lanternhall::media

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <utility>
+
+#include "core/log/roster.h"
+#include "core/media/gallery/allotment.h"
+#include "core/media/gallery/frame_line.h"
+#include "core/media/gallery/keyframes.h"
+
+namespace lanternhall::media {
+
+// This peer as a listener: picks its tiles from the lineup, and passes on to the application what
+// belongs to them. A relay carries more than that, for its children.
+class Viewer {
+ public:
+  Viewer(Context& context, KeyframeRequests& keyframes)
+      : context_(context), keyframes_(keyframes) {}
+
+  void set_output(FrameLine::Play play) { play_ = std::move(play); }
+  void watch(Watching watching) { watching_ = std::move(watching); }
+  const Watching& watching() const { return watching_; }
+
+  // The claim that it returns has a share for each source.
+  const Claim& choose(MemberId self, const Roster& roster, std::span<const Source> sources,
+                      uint32_t audio_kbps);
+  void on_released(Stream& stream, const Stream::Slot& slot);
+  // True once after a tile has changed its size, which frees the old one.
+  bool take_news() { return std::exchange(news_, false); }
+  // Notifies a change in what is shown.
+  void announce(const Roster& roster);
+  bool receives_video() const;
+  // Asks for the size that is shown, or about to be.
+  void ask_keyframe(const Source& source);
+
+ private:
+  struct Tile {
+    SourceId id;
+    Level wanted = 0;
+    FrameLine line;
+    bool still = false;
+    bool has_picture = false;  // a keyframe has been played
+    uint8_t asks = 0;
+    Time listed;
+    Time shown = kLongAgo;
+    Time next_ask = kLongAgo;
+  };
+
+  void pick(MemberId self, const Roster& roster, std::span<const Source> sources);
+  Tile& tile(const SourceId& source);
+  bool has_room_for(const SourceId& stranger) const;
+  void advance(Tile& tile);
+  void ask_if_waiting(Tile& tile);
+
+  Context& context_;
+  KeyframeRequests& keyframes_;
+  FrameLine::Play play_;
+  Watching watching_;
+  Claim claim_;
+  std::vector<Tile> tiles_;
+  std::vector<std::pair<SourceId, uint8_t>> announced_;
+  bool news_ = false;
+};
+
+}  // namespace lanternhall::media

@@ -1,0 +1,378 @@
+#include "core/media/switchboard.h"
+
+#include "core/media/store/cursors.h"
+
+namespace lanternhall::media {
+namespace {
+
+constexpr Duration kReplanSpacing = 15ms;
+constexpr Duration kOldOrderLasts = 1500ms;
+// Time for a child that the uplink cannot carry to move, before it loses the talker.
+constexpr Duration kSurplusGrace = 800ms;
+constexpr Duration kArriving = 300ms;
+constexpr Duration kMeterSpan = 1s;
+
+bool is_squeezed(const Claim& claim) { return claim.kbps < claim.wanted_kbps; }
+
+Level cap_to_tell(const Source& source, const Share& share) {
+  return share.satisfied(source) ? source.cap : std::min(source.cap, share.cap);
+}
+
+}  // namespace
+
+Switchboard::Switchboard(Context& context, Transport& transport, const ControlLog& log,
+                         const RootView& root, Streams& streams, Outlet& outlet, Pictures& pictures,
+                         KeyframeRequests& keyframes, Studio& studio, Viewer& viewer)
+    : context_(context),
+      transport_(transport),
+      log_(log),
+      root_(root),
+      streams_(streams),
+      outlet_(outlet),
+      pictures_(pictures),
+      keyframes_(keyframes),
+      studio_(studio),
+      viewer_(viewer),
+      notices_(context, transport) {}
+
+void Switchboard::Meter::follow(Duration span) {
+  const double sample = static_cast<double>(std::exchange(bytes, 0)) * 8 / to_ms(span);
+  const double weight = std::min(to_ms(span) / to_ms(kMeterSpan), 1.);
+  kbps = static_cast<uint32_t>(kbps + (sample - kbps) * weight);
+}
+
+Switchboard::Edge* Switchboard::find_edge(MemberId child) {
+  const auto edge = std::ranges::find(edges_, child, &Edge::child);
+  return edge != edges_.end() ? &*edge : nullptr;
+}
+
+void Switchboard::set_parent(MemberId parent) {
+  parent_ = parent;
+  notices_.forget(parent, Topic::kWish);
+  replan_soon();
+}
+
+void Switchboard::on_feed_opened(Hop& hop, ByteView cursors) {
+  const MemberId child = hop.sender.to();
+  notices_.forget(child, Topic::kLineup);
+  const bool known = find_edge(child) != nullptr;
+  Edge& edge = known ? *find_edge(child) : edges_.emplace_back(Edge{child});
+  for (const auto& [stream, cursor] : read_cursors(cursors)) {
+    if (stream.kind != MediaKind::kVideo) continue;
+    hop.gate.open(context_.now, stream, 0);
+    if (known) continue;
+    Want* want = find_source(edge.wish.wants, source_of(stream));
+    if (want == nullptr) {
+      want = &edge.wish.wants.emplace_back(Want{.id = source_of(stream), .as_talker = true});
+      edge.claim.shares.push_back({.want = *want, .cap = kBest});
+    }
+    want->lanes |= bit_of(stream.lane);
+  }
+  replan();
+}
+
+void Switchboard::on_notice(MemberId from, Reader& body) {
+  const auto header = read_as<Notices::Header>(body);
+  if (header.topic == Topic::kLineup || header.topic == Topic::kOffer) {
+    auto lineup = read_as<Lineup>(body);
+    const bool offer = header.topic == Topic::kOffer;
+    if (!body.ok() || !(offer ? root_.is_root() : from == parent_)) return;
+    if (!notices_.accept(from, header)) return;
+    follow_root();
+    if (offer) {
+      ranking_.on_offer(context_.now, from, lineup.sources);
+    } else {
+      lineup_ = std::move(lineup);
+    }
+  } else {
+    auto wish = read_as<Wish>(body);
+    Edge* edge = header.topic == Topic::kWish ? find_edge(from) : nullptr;
+    const bool order = header.topic == Topic::kOrder && from == root_.root();
+    if (!body.ok() || (edge == nullptr && !order) || !notices_.accept(from, header)) return;
+    if (order) {
+      take_order(from, std::move(wish));
+    } else {
+      edge->wish = std::move(wish);
+    }
+  }
+  replan_soon();
+}
+
+void Switchboard::take_order(MemberId from, Wish order) {
+  if (std::exchange(ordered_by_, from) != from) {
+    old_order_ = order_;
+    old_order_ends_ = context_.now + kOldOrderLasts;
+  }
+  order_ = std::move(order);
+  if (context_.now >= old_order_ends_) return;
+  for (Want& want : order_.wants) {
+    if (const Want* old = find_source(old_order_.wants, want.id)) want.kept |= old->lanes;
+  }
+}
+
+void Switchboard::hear(MemberId speaker, uint8_t level) {
+  follow_root();
+  if (is_root_ && ranking_.hear(context_.now, speaker, level)) replan_soon();
+}
+
+bool Switchboard::ask_keyframes(MemberId speaker) {
+  bool asked = false;
+  for (const Source& source : sources_) {
+    if (source.id.member != speaker) continue;
+    viewer_.ask_keyframe(source);
+    asked = true;
+  }
+  return asked;
+}
+
+void Switchboard::replan_soon() {
+  replan_due_ = std::min(replan_due_, std::max(context_.now, planned_ + kReplanSpacing));
+}
+
+void Switchboard::review() {
+  const Duration span = context_.now - std::exchange(reviewed_, context_.now);
+  audio_.follow(span);
+  guests_.follow(span);
+  studio_.measure();
+  if (old_order_ends_ != kLongAgo && context_.now >= old_order_ends_) {
+    old_order_ends_ = kLongAgo;
+    for (Want& want : order_.wants) want.kept = 0;
+  }
+  replan();
+}
+
+void Switchboard::on_timer() {
+  if (context_.now >= replan_due_) replan();
+  notices_.on_timer();
+}
+
+void Switchboard::follow_root() {
+  if (std::exchange(is_root_, root_.is_root()) == is_root_ || !is_root_) return;
+  ranking_.inherit(context_.now, lineup_);
+}
+
+void Switchboard::replan() {
+  planned_ = context_.now;
+  replan_due_ = kNever;
+  follow_root();
+  std::erase_if(edges_, [this](const Edge& edge) {
+    return outlet_.find(edge.child, Direction::kFeed) == nullptr;
+  });
+  const auto copies_of_audio = static_cast<uint32_t>(outlet_.hops().size());
+  const Allowance uplink = uplink_headroom_.update(context_.now, outlet_.media_kbps(),
+                                                   copies_of_audio * audio_.kbps + guests_.kbps);
+  upload_.own = is_root_ ? Allowance{} : path_allowance(upload_headroom_, root_.root());
+  const uint32_t alone = outlet_.media_kbps() - std::min(outlet_.media_kbps(), audio_.kbps);
+  gather_sources(std::min(alone, upload_.own.essential));
+  share_uplink(uplink);
+
+  demand_ = {.open = viewer_.watching().tiles > 0,
+             .max_kbps = edges_.empty() ? viewer_.watching().max_kbps : 0};
+  for (const Source& source : sources_) {
+    demand_.wants.push_back({.id = source.id, .as_talker = source.is(Source::kTalking)});
+  }
+  add_to_demand(viewer_.choose(self(), log_.roster(), sources_, audio_.kbps));
+  viewer_.announce(log_.roster());
+  for (Edge& edge : edges_) {
+    serve(edge, *outlet_.find(edge.child, Direction::kFeed));
+    add_to_demand(edge.claim);
+    demand_.open = demand_.open || edge.wish.open;
+  }
+  // Its own plain stream is echoed in any case, so that it has it ready for a child that comes.
+  for (size_t index = 0; index < sources_.size() && !is_root_; ++index) {
+    if (sources_[index].id.member == self() && !sources_[index].is(Source::kLayered)) {
+      demand_.wants[index].kept = lanes_at(kLowest);
+    }
+  }
+  if (is_root_) {
+    order_from_senders();
+  } else if (parent_ != kNobody) {
+    notices_.post(parent_, Topic::kWish, demand_);
+  }
+  serve_root();
+  notices_.sweep();
+}
+
+void Switchboard::gather_sources(uint32_t upload_kbps) {
+  own_.clear();
+  studio_.offer(self(), upload_kbps, own_);
+  if (is_root_) {
+    ranking_.on_offer(context_.now, self(), own_);
+    ranking_.write(
+        context_.now, [this](MemberId id) { return !log_.silences(id); }, lineup_);
+  }
+  sources_ = lineup_.sources;
+  for (const Source& own : own_) {
+    Source* listed = find_source(sources_, own.id);
+    if (listed == nullptr && sources_.size() == kMaxSources) sources_.pop_back();
+    if (listed == nullptr) listed = &sources_.emplace_back(own);
+    const bool talking = listed->is(Source::kTalking) || own.is(Source::kTalking);
+    *listed = {own.id, own.traits, own.offered, listed->cap, own.rates};
+    listed->set(Source::kTalking, talking);
+  }
+}
+
+Allowance Switchboard::path_allowance(Headroom& headroom, MemberId to) const {
+  const Contact* contact = transport_.find(to);
+  return headroom.update(context_.now, contact != nullptr ? contact->limit_kbps : kNoLimit,
+                         audio_.kbps);
+}
+
+// Keeps each source's last cap, wherever the source has moved in the lineup.
+void Switchboard::restate(Claim& claim, const Wish* wish, bool own_only) const {
+  std::vector<Share> shares;
+  shares.reserve(sources_.size());
+  for (const Source& source : sources_) {
+    const auto old = std::ranges::find(claim.shares, source.id,
+                                       [](const Share& share) { return share.want.id; });
+    Share& share = shares.emplace_back(
+        Share{.want = {source.id}, .cap = old != claim.shares.end() ? old->cap : Level{0}});
+    if (wish != nullptr && (!own_only || source.id.member == self())) share.want = wish->of(source);
+    // The smallest size is cheap, and whoever next wants it then need not wait for the encoder.
+    if (own_only && share.want.lanes != 0) share.want.lanes |= lanes_at(kSmallest);
+  }
+  claim.shares = std::move(shares);
+}
+
+void Switchboard::share_uplink(Allowance uplink) {
+  const Time now = context_.now;
+  std::vector<std::pair<const Hop*, Claim*>> feeds;
+  for (Edge& edge : edges_) {
+    const Hop& hop = *outlet_.find(edge.child, Direction::kFeed);
+    restate(edge.claim, hop.carries_video() ? &edge.wish : nullptr, false);
+    edge.claim.to = edge.child;
+    edge.claim.serves_others = hop.sender.path().audience().listeners > 0;
+    edge.claim.own = path_allowance(edge.headroom, edge.child)
+                         .within(Allowance::capped(edge.wish.max_kbps, audio_.kbps));
+    feeds.emplace_back(&hop, &edge.claim);
+  }
+  std::ranges::sort(feeds, {}, [now](const auto& feed) {
+    const HopSender& sender = feed.first->sender;
+    return std::tuple(sender.path().silent(now), -int{sender.path().audience().listeners},
+                      feed.first->opened, sender.to());
+  });
+  std::vector<Claim*> claims;
+  if (!is_root_) {
+    restate(upload_, &order_, true);
+    upload_.serves_others = true;
+    claims.push_back(&upload_);
+  }
+  for (const auto& feed : feeds) claims.push_back(feed.second);
+
+  const uint32_t essential = uplink.essential;
+  if (short_since_ == kNever || now - short_since_ < kSurplusGrace) {
+    uplink.essential += uplink.essential / 2;
+  }
+  const bool is_short = allot(sources_, claims, uplink) > essential;
+  short_since_ = is_short ? std::min(short_since_, now) : kNever;
+}
+
+void Switchboard::serve(Edge& edge, Hop& hop) {
+  const bool squeezed = is_squeezed(edge.claim);
+  Lineup lineup{.narrow = edge.claim.narrow || hop.video_paused, .sources = sources_};
+  for (size_t index = 0; index < sources_.size(); ++index) {
+    const Source& source = sources_[index];
+    Share& share = edge.claim.shares[index];
+    lineup.sources[index].cap = hop.carries_video() ? cap_to_tell(source, share) : 0;
+    // A plain stream has nothing to fall back on, so whatever of it comes may as well go on.
+    const Level cap = source.is(Source::kLayered) ? std::min(share.cap, source.cap) : share.cap;
+    Lanes lanes = fit(share.want.lanes, cap, source.offered);
+    if (source.id.member == edge.child && !source.is(Source::kLayered)) lanes |= share.want.kept;
+    hop.gate.plan(context_.now, source.id,
+                  {lanes, share.want.kept, squeezed || edge.wish.max_kbps != 0});
+    start_waiting(hop, source, squeezed);
+    share.want.kept = hop.gate.flowing(source.id) & ~lanes;
+  }
+  hop.gate.welcome_strangers(edge.wish.open && sources_.size() < kMaxSources);
+  hop.gate.sweep(context_.now);
+  notices_.post(edge.child, Topic::kLineup, lineup);
+}
+
+// A lane that has yet to arrive here will begin with a keyframe.
+void Switchboard::start_waiting(Hop& hop, const Source& source, bool squeezed) {
+  const Lanes waiting = hop.gate.take_waiting(context_.now, source.id);
+  if (waiting == 0) return;
+  for (Stream* stream : streams_.live()) {
+    const StreamName& name = stream->name();
+    if (!stream->is_video() || source_of(name) != source.id || (waiting & bit_of(name.lane)) == 0 ||
+        stream->silenced) {
+      continue;
+    }
+    const bool layered = source.is(Source::kLayered);
+    if (context_.now - stream->last_released() > (layered ? kArriving : kDecodable)) continue;
+    if (!layered) hop.gate.open(context_.now, name, 0);
+    if (hop.gate.flowing(source.id) != 0 && layered) {
+      keyframes_.ask(*stream, stream->end());
+    } else if (squeezed || name.lane > 0) {
+      pictures_.restart(hop, *stream);
+    } else {
+      pictures_.start(hop, *stream);
+    }
+  }
+}
+
+// What the links above allow is left out of it, so that more comes as soon as they allow more.
+void Switchboard::add_to_demand(const Claim& claim) {
+  for (size_t index = 0; index < sources_.size(); ++index) {
+    const Share& share = claim.shares[index];
+    Want& want = demand_.wants[index];
+    want.lanes |= fit(share.want.lanes, share.cap, sources_[index].offered);
+    want.kept |= share.want.kept;
+    want.pinned = want.pinned || share.want.pinned;
+  }
+}
+
+void Switchboard::order_from_senders() {
+  for (auto want = demand_.wants.begin(); want != demand_.wants.end();) {
+    const MemberId sender = want->id.member;
+    Wish order{.open = demand_.open};
+    for (; want != demand_.wants.end() && want->id.member == sender; ++want) {
+      order.wants.push_back(*want);
+    }
+    if (sender == self()) {
+      take_order(sender, std::move(order));
+    } else {
+      notices_.post(sender, Topic::kOrder, order);
+    }
+  }
+}
+
+// A root keeps its own upload planned too, so that it is right as soon as the role moves.
+void Switchboard::serve_root() {
+  Gate& gate = outlet_.upload_gate();
+  if (is_root_) restate(upload_, &order_, true);
+  Lineup offer{.sources = own_};
+  for (Source& own : offer.sources) {
+    const Source& source = *find_source(sources_, own.id);
+    Share& share = upload_.shares[&source - sources_.data()];
+    if (is_root_) share.cap = kBest;
+    own.cap = cap_to_tell(own, share);
+    own.set(Source::kTalking, false);
+    const Lanes lanes = fit(share.want.lanes, share.cap, own.offered);
+    gate.plan(context_.now, own.id, {lanes, share.want.kept, !is_root_ && is_squeezed(upload_)});
+    const Lanes waiting = is_root_ ? 0 : gate.take_waiting(context_.now, own.id);
+    for (size_t size = 0; size < kMaxLayers; ++size) {
+      if ((waiting & studio_.running(own.id.track) & lanes_of_size(size)) != 0) {
+        keyframes_.ask_sender(own.id, size);
+      }
+    }
+    studio_.advise(own.id.track, lanes | gate.flowing(own.id));
+  }
+  gate.sweep(context_.now);
+  if (!is_root_ && root_.root() != kNobody && studio_.has_offered_lately()) {
+    notices_.post(root_.root(), Topic::kOffer, offer);
+  }
+}
+
+bool Switchboard::narrow() const {
+  return !is_root_ && (lineup_.narrow || viewer_.watching().max_kbps != 0);
+}
+
+Appetite Switchboard::appetite() const { return appetite_of(sources_, demand_, self()); }
+
+Appetite Switchboard::appetite(MemberId child) const {
+  const auto edge = std::ranges::find(edges_, child, &Edge::child);
+  return edge != edges_.end() ? appetite_of(sources_, edge->wish, child) : Appetite{};
+}
+
+}  // namespace lanternhall::media

@@ -1,0 +1,120 @@
+#pragma once
+
+#include "core/log/control_log.h"
+#include "core/media/gallery/notices.h"
+#include "core/media/gallery/price.h"
+#include "core/media/gallery/ranking.h"
+#include "core/media/gallery/studio.h"
+#include "core/media/gallery/viewer.h"
+#include "core/media/pictures.h"
+#include "core/media/root_view.h"
+
+namespace lanternhall::media {
+
+// Decides which video each of this peer's hops carries. It shares the uplink among its children's
+// wishes and its own upload, passes the lineup down, and passes up what its subtree then needs.
+class Switchboard {
+ public:
+  Switchboard(Context& context, Transport& transport, const ControlLog& log, const RootView& root,
+              Streams& streams, Outlet& outlet, Pictures& pictures, KeyframeRequests& keyframes,
+              Studio& studio, Viewer& viewer);
+
+  void set_parent(MemberId parent);
+  // Until its own wish comes, a child wants what its cursors say that it has been getting.
+  void on_feed_opened(Hop& hop, ByteView cursors);
+  void on_notice(MemberId from, Reader& body);
+  void on_receipt(MemberId from, Reader& body) { notices_.on_receipt(from, body); }
+  // Audio that a sender has uploaded to this peer.
+  void hear(MemberId speaker, uint8_t level);
+  // What goes to every child whatever it wants, and what is passed up for others.
+  void count_audio(size_t payload_bytes) { audio_.add(payload_bytes); }
+  void count_guest(size_t payload_bytes) { guests_.add(payload_bytes); }
+  // False if that member offers no video.
+  bool ask_keyframes(MemberId speaker);
+
+  // Something has changed that the plan rests on.
+  void replan_soon();
+  // Call after packets were published or released.
+  void follow_news() {
+    if (studio_.take_news() || viewer_.take_news()) replan_soon();
+  }
+  // Call a few times a second.
+  void review();
+  void on_timer();
+  Time deadline() const { return std::min(replan_due_, notices_.deadline()); }
+
+  std::span<const Source> sources() const { return sources_; }
+  uint32_t audio_kbps() const { return audio_.kbps; }
+  // This peer's own downlink, or its cap on the rate, would limit anyone below it.
+  bool narrow() const;
+  Appetite appetite() const;
+  Appetite appetite(MemberId child) const;
+
+ private:
+  struct Edge {
+    MemberId child = kNobody;
+    Wish wish;
+    Claim claim;
+    Headroom headroom;
+  };
+  struct Meter {
+    size_t bytes = 0;
+    uint32_t kbps = 0;
+
+    void add(size_t payload_bytes) { bytes += payload_bytes + kPacketOverheadBytes; }
+    void follow(Duration span);
+  };
+
+  MemberId self() const { return transport_.self().id; }
+  Edge* find_edge(MemberId child);
+  void take_order(MemberId from, Wish order);
+  void replan();
+  void follow_root();
+  void gather_sources(uint32_t upload_kbps);
+  Allowance path_allowance(Headroom& headroom, MemberId to) const;
+  void restate(Claim& claim, const Wish* wish, bool own_only) const;
+  void share_uplink(Allowance uplink);
+  void serve(Edge& edge, Hop& hop);
+  void start_waiting(Hop& hop, const Source& source, bool squeezed);
+  void add_to_demand(const Claim& claim);
+  void serve_root();
+  void order_from_senders();
+
+  Context& context_;
+  Transport& transport_;
+  const ControlLog& log_;
+  const RootView& root_;
+  Streams& streams_;
+  Outlet& outlet_;
+  Pictures& pictures_;
+  KeyframeRequests& keyframes_;
+  Studio& studio_;
+  Viewer& viewer_;
+  Notices notices_;
+  Ranking ranking_;
+
+  MemberId parent_ = kNobody;
+  bool is_root_ = false;
+  Lineup lineup_;                // as it was fed, or as the root made it
+  std::vector<Source> own_;      // what this peer offers
+  std::vector<Source> sources_;  // the lineup, with this peer's own brought up to date
+  std::vector<Edge> edges_;
+  Wish demand_;  // of this peer and all below it, one want for each of sources_
+
+  Wish order_;
+  MemberId ordered_by_ = kNobody;
+  Wish old_order_;  // the last root's, which holds while the new one gathers its wishes
+  Time old_order_ends_ = kLongAgo;
+  Claim upload_;
+  Headroom upload_headroom_;
+  Headroom uplink_headroom_;
+  Time short_since_ = kNever;  // of room for screens and talkers
+
+  Meter audio_;
+  Meter guests_;
+  Time reviewed_ = kLongAgo;
+  Time planned_ = kLongAgo;
+  Time replan_due_ = kNever;
+};
+
+}  // namespace lanternhall::media
