@@ -11,7 +11,7 @@ C_FAMILY := -name '*.cpp' -o -name '*.h' -o -name '*.c'
 # packages/build-x86_64.txt and its like add to a list on that kind of machine.
 need = @tools/install-packages \
 	$(foreach list,$(1),packages/$(list).txt $(wildcard packages/$(list)-$(shell uname -m).txt))
-sources = $(shell find $(wildcard src include examples tests tools bench models) $(1))
+sources = $(shell find $(wildcard src include meet examples tests tools bench models) $(1))
 release = cmake -B build -G Ninja -DCMAKE_BUILD_TYPE=Release \
 	-DCMAKE_INTERPROCEDURAL_OPTIMIZATION=ON --log-level=WARNING
 benchmark = PYTHONPATH=tools $(PYTHON) -m bench.$(1) $(ARGS)
@@ -21,10 +21,10 @@ ctest --test-dir $(1) --parallel $(JOBS) --output-on-failure --no-tests=error
 LANTERNHALL_BUILD=$(1) $(PYTHON) -m pytest --numprocesses $(CALLS)
 endef
 
-.PHONY: all everything demo test sanitize lint lint-format lint-python lint-cpp format dist deb clean
+.PHONY: all meet everything demo test sanitize lint lint-format lint-python lint-cpp format dist deb clean
 .PHONY: bench bench-sim bench-agreement bench-etcd bench-relays bench-janus bench-leaf
 .PHONY: bench-rendezvous bench-swarm bench-swarm-scenarios bench-sweep fuzz
-.PHONY: outside
+.PHONY: bench-meet outside
 .NOTPARALLEL:
 
 all:
@@ -32,9 +32,14 @@ all:
 	$(release) -DLANTERNHALL_TESTS=OFF
 	cmake --build build --parallel $(JOBS)
 
+meet:
+	$(call need,build meet)
+	$(release) -DLANTERNHALL_TESTS=OFF -DLANTERNHALL_MEET=ON
+	cmake --build build --parallel $(JOBS)
+
 everything:
-	$(call need,build test)
-	$(release) -DLANTERNHALL_TESTS=ON
+	$(call need,build meet test)
+	$(release) -DLANTERNHALL_TESTS=ON -DLANTERNHALL_MEET=ON
 	cmake --build build --parallel $(JOBS)
 
 demo: all
@@ -76,8 +81,8 @@ lint-python:
 
 # clang-tidy gets its own configuration because clang does not know GCC's link-time options.
 lint-cpp:
-	$(call need,build test lint)
-	cmake -B build-lint -G Ninja --log-level=WARNING
+	$(call need,build meet test lint)
+	cmake -B build-lint -G Ninja -DLANTERNHALL_MEET=ON --log-level=WARNING
 	@echo clang-tidy
 	@ls -S $(call sources,-name '*.cpp') | xargs -P $(JOBS) -n 1 clang-tidy -p build-lint --quiet
 
@@ -95,6 +100,9 @@ deb: all
 
 bench: everything
 	$(call benchmark,gaps)
+
+bench-meet: everything
+	$(call benchmark,meeting_gaps)
 
 bench-sim: all
 	$(call benchmark,sim_speed)

@@ -50,8 +50,8 @@ struct CallEvent {
     kInvite,          // text: the new invite
     kSpeakers,        // names: who is audible
     kKeyframeWanted,  // index: the camera's size that should make a keyframe; packet: as RTCP
-    kAudio,           // name, packet
-    kVideo,           // name, packet
+    kAudio,           // name, packet; text: the codec as SDP names it, once it is recognised
+    kVideo,           // the same
     kWarning,         // text
     kEnded,           // the last event. text says why, unless the member left as asked
 
@@ -60,7 +60,7 @@ struct CallEvent {
     kMembers,  // members() has changed
     kShowing,  // showing() has changed
     kSend,     // layers_kbps() has changed; text: "camera" or "screen"
-    kScreen,   // name, packet
+    kScreen,   // as kVideo
     kScreenKeyframeWanted,  // packet: the request as RTCP
     kSenderReport,          // name; packet: RTCP that aligns one of its streams with the others
   };
@@ -117,6 +117,8 @@ class Call {
   // Leaves in good order, which takes up to 3 s.
   ~Call();
 
+  // As the others see it, which may come from the state folder or the login.
+  std::string name() const;
   std::string invite() const;
   CallStats stats() const;
   std::vector<CallMember> members() const;

@@ -7,6 +7,7 @@
 #include <future>
 #include <semaphore>
 
+#include "api/codecs.h"
 #include "api/event_queue.h"
 #include "api/mirrors.h"
 #include "api/translation.h"
@@ -131,7 +132,9 @@ class Call::Engine final : CallSession::Listener {
   }
   void note_members() {
     std::vector<CallMember> members = translated(session_.peer().stats().members);
-    if (std::exchange(members_, members) != members) push({Type::kMembers});
+    if (std::exchange(members_, members) == members) return;
+    codecs_.keep_only(members_);
+    push({Type::kMembers});
   }
   void push(CallEvent event) {
     if (events_.push(std::move(event)) || !why_ended_.empty()) return;
@@ -139,7 +142,9 @@ class Call::Engine final : CallSession::Listener {
     session_.leave();
   }
   void on_media(std::string_view speaker, const rtp::Delivery& delivery) override {
-    events_.push(packet_event(speaker, delivery.media));
+    CallEvent event = packet_event(speaker, delivery.media);
+    event.text = codecs_.name(loop_.now(), speaker, delivery.media);
+    events_.push(std::move(event));
     if (auto report = report_event(speaker, delivery)) events_.push(std::move(*report));
   }
   void on_warning(const std::string& text) override {
@@ -163,6 +168,7 @@ class Call::Engine final : CallSession::Listener {
   std::atomic<uint32_t> camera_layers_ = 1;
   std::vector<CallMember> members_;
   std::vector<ShownTrack> showing_;
+  Codecs codecs_;
   RequestId last_request_ = 0;
   std::optional<std::promise<void>> sleep_ready_;
   std::shared_future<void> sleep_future_;
@@ -178,6 +184,10 @@ Call::Call(const CallOptions& options) {
 }
 
 Call::~Call() = default;
+
+std::string Call::name() const {
+  return engine_->ask([this] { return engine_->session().name(); });
+}
 
 std::string Call::invite() const {
   return engine_->ask([this] { return engine_->session().invite(); });

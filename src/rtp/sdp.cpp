@@ -57,4 +57,9 @@ std::optional<std::string> describe(std::string_view speaker, Origin origin, std
                      family, ip, session_name(speaker), media, origin.session, origin.version);
 }
 
+std::string_view name_of(Codec codec) {
+  const auto* format = std::ranges::find(kFormats, codec, &Format::codec);
+  return format != kFormats.end() ? format->encoding.substr(0, format->encoding.find('/')) : "";
+}
+
 }  // namespace lanternhall::rtp

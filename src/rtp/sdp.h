@@ -25,4 +25,7 @@ struct Origin {
 std::optional<std::string> describe(std::string_view speaker, Origin origin, std::string_view ip,
                                     std::span<const Track> tracks);
 
+// As in an rtpmap, such as "opus". Empty for one that no player is told of.
+std::string_view name_of(Codec codec);
+
 }  // namespace lanternhall::rtp

@@ -60,6 +60,11 @@ class Network:
     def __exit__(self, *_: object) -> None:
         self._cleanup.close()
 
+    @property
+    def isolated(self) -> bool:
+        """Whether its processes run in namespaces of their own."""
+        return bool(self._entry)
+
     def add_host(self) -> Host:
         (host,) = self.next_hosts(1)
         self._hosts += 1

@@ -1,0 +1,114 @@
+#include "meet/media/gateway.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace meet {
+namespace {
+
+using lanternhall::CallEvent;
+using lanternhall::Track;
+
+constexpr size_t kCameraSizes = 3;
+constexpr size_t kScreenLine = 1 + kCameraSizes;
+constexpr size_t kLinesPerPlace = 3;
+constexpr size_t kMaxPacketBytes = 1500;
+
+std::vector<Line> expect_lines(const Description& offer, size_t count, bool page_sends) {
+  std::vector<Line> lines = lines_of(offer);
+  if (lines.size() != count || std::ranges::count(lines, !page_sends, &Line::page_sends) > 0) {
+    throw std::invalid_argument("the offer does not have the lines of this link");
+  }
+  return lines;
+}
+
+}  // namespace
+
+Gateway::Gateway(lanternhall::Call& call) : call_(call) { call_.set_camera_layers(kCameraSizes); }
+
+std::string Gateway::connect_sender(const std::string& offer) {
+  const Description parsed = parse_offer(offer);
+  auto link = std::make_unique<PageLink>(
+      parsed, expect_lines(parsed, kScreenLine + 1, true),
+      PageLink::Handlers{.on_rtp = [this](size_t line, auto packet) { on_rtp(line, packet); }});
+  const std::lock_guard lock(links_mutex_);
+  sender_.swap(link);
+  return sender_->answer();
+}
+
+std::string Gateway::connect_bank(size_t bank, const std::string& offer) {
+  if (bank >= kMaxBanks) throw std::invalid_argument("there is no such bank");
+  const Description parsed = parse_offer(offer);
+  std::vector<Line> lines = expect_lines(parsed, kPlacesPerBank * kLinesPerPlace, false);
+  for (size_t index = 0; index < lines.size(); ++index) {
+    lines[index].ssrc = index + 2;  // a browser that only receives reports as 1
+    const bool screen = index % kLinesPerPlace == kLinesPerPlace - 1;
+    lines[index].stream = (screen ? "screen" : "place") + std::to_string(index / kLinesPerPlace);
+  }
+  const auto ask_for_keyframe = [this, bank](size_t line) {
+    const size_t place = bank * kPlacesPerBank + line / kLinesPerPlace;
+    const std::lock_guard lock(places_mutex_);
+    if (place < places_.size()) call_.request_keyframe(places_[place]);
+  };
+  Bank made{.splices = std::vector<Splice>(lines.size())};
+  made.link = std::make_unique<PageLink>(
+      parsed, std::move(lines), PageLink::Handlers{.on_keyframe_wanted = ask_for_keyframe});
+  const std::lock_guard lock(links_mutex_);
+  std::swap(banks_[bank], made);
+  return banks_[bank].link->answer();
+}
+
+std::vector<std::string> Gateway::place(const std::vector<std::string>& others) {
+  const std::lock_guard lock(places_mutex_);
+  for (std::string& holder : places_) {
+    if (std::ranges::count(others, holder) == 0) holder.clear();
+  }
+  for (const std::string& name : others) {
+    if (std::ranges::count(places_, name) > 0) continue;
+    const auto free = std::ranges::find(places_, "");
+    (free != places_.end() ? *free : places_.emplace_back()) = name;
+  }
+  return places_;
+}
+
+void Gateway::on_rtp(size_t line, std::span<const uint8_t> packet) {
+  if (packet.size() > kMaxPacketBytes) return;
+  if (line == 0 || line == kScreenLine) {
+    call_.send_rtp(line == 0 ? Track::kAudio : Track::kScreen, packet);
+  } else {
+    call_.send_camera_rtp(line - 1, packet);
+  }
+}
+
+void Gateway::on_event(CallEvent& event) {
+  using Type = CallEvent::Type;
+  const std::lock_guard lock(links_mutex_);
+  if (event.type == Type::kAudio) play(event, 0);
+  if (event.type == Type::kVideo) play(event, 1);
+  if (event.type == Type::kScreen) play(event, 2);
+  if (!sender_) return;
+  if (event.type == Type::kKeyframeWanted) sender_->request_keyframe(1 + event.index);
+  if (event.type == Type::kScreenKeyframeWanted) sender_->request_keyframe(kScreenLine);
+}
+
+void Gateway::play(CallEvent& event, size_t track) {
+  const std::lock_guard lock(places_mutex_);
+  const size_t place = std::ranges::find(places_, event.name) - places_.begin();
+  if (place == places_.size()) return;
+  Bank& bank = banks_.at(place / kPlacesPerBank);
+  if (!bank.link) return;
+  const size_t index = place % kPlacesPerBank * kLinesPerPlace + track;
+  const Line& line = bank.link->line(index);
+  // Until the library has recognised the codec, it is taken to be a browser's.
+  const std::string_view usual = line.video ? "VP8" : "opus";
+  const std::string_view codec = event.text.empty() ? usual : event.text;
+  const auto type = line.payload_types.find(codec);
+  const uint32_t clock_hz = line.video ? 90'000 : codec == "opus" ? 48'000 : 8'000;
+  if (type != line.payload_types.end() &&
+      bank.splices[index].rewrite(event.packet, line.ssrc, type->second, clock_hz,
+                                  std::chrono::steady_clock::now())) {
+    bank.link->send(index, event.packet);
+  }
+}
+
+}  // namespace meet

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <functional>
+#include <span>
+
+#include "meet/media/description.h"
+
+namespace meet {
+
+// The other end of one of the page's RTCPeerConnections, on loopback. It passes RTP untouched.
+class PageLink {
+ public:
+  // Called from GStreamer's threads.
+  struct Handlers {
+    std::function<void(size_t line, std::span<const uint8_t> packet)> on_rtp;
+    std::function<void(size_t line)> on_keyframe_wanted;
+  };
+
+  // Blocks until it can answer. Throws std::runtime_error, naming the cause.
+  PageLink(const Description& offer, std::vector<Line> lines, Handlers handlers);
+  PageLink(const PageLink&) = delete;
+
+  const std::string& answer() const { return answer_; }
+  const Line& line(size_t index) const { return lines_.at(index); }
+
+  // On a line that the page receives. Dropped while the page is not connected.
+  void send(size_t line, std::span<const uint8_t> packet);
+  // On a line that the page sends.
+  void request_keyframe(size_t line);
+
+ private:
+  struct End {
+    PageLink* link;
+    size_t line;
+    GstElement* element;  // the pipeline's own
+  };
+
+  static void stop(GstElement* pipeline);
+  void keep_to_loopback();
+  void add_source(End& end, const Description& offer);
+  void add_sink(End& end);
+  void on_pad(GstPad* pad);
+  void negotiate(const Description& offer);
+
+  std::vector<Line> lines_;
+  Handlers handlers_;
+  std::vector<End> ends_;
+  std::string answer_;
+  GstElement* webrtc_;
+  Owned<GstElement, stop> pipeline_;  // last, so that its threads end before what they use
+};
+
+}  // namespace meet

@@ -1,0 +1,125 @@
+#include "meet/server/page_server.h"
+
+#include <sodium.h>
+
+#include <array>
+
+#include "meet/server/page_files.h"
+
+namespace meet {
+namespace {
+
+using httplib::Request;
+using httplib::Response;
+
+constexpr size_t kMaxBodyBytes = 256 << 10;
+constexpr int kBadRequest = 400;
+constexpr int kForbidden = 403;
+constexpr int kNotFound = 404;
+constexpr int kConflict = 409;
+
+std::string secret_path() {
+  if (sodium_init() < 0) throw std::runtime_error("there is no source of randomness");
+  std::array<uint8_t, 16> secret{};
+  randombytes_buf(secret.data(), secret.size());
+  std::array<char, 2 * secret.size() + 1> text{};
+  return std::string("/") + sodium_bin2hex(text.data(), text.size(), secret.data(), secret.size()) +
+         "/";
+}
+
+const char* type_of(std::string_view name) {
+  if (name.ends_with(".js")) return "text/javascript; charset=utf-8";
+  return name.ends_with(".css") ? "text/css" : "text/html; charset=utf-8";
+}
+
+uint64_t number(const Request& request, const char* name) {
+  return std::stoull(request.get_param_value(name));
+}
+
+// For the page that was opened last. What `answer` throws goes back as the cause.
+httplib::Server::Handler driving(Room& room, std::function<std::string(const Request&)> answer) {
+  return [&room, answer = std::move(answer)](const Request& request, Response& response) {
+    try {
+      if (!room.is_current(number(request, "page"))) {
+        response.status = kConflict;
+        return;
+      }
+      response.set_content(answer(request), "text/plain; charset=utf-8");
+    } catch (const std::exception& error) {
+      response.status = kBadRequest;
+      response.set_content(error.what(), "text/plain; charset=utf-8");
+    }
+  };
+}
+
+}  // namespace
+
+PageServer::PageServer(uint16_t port, Room& room, Gateway& gateway)
+    : base_(secret_path()), port_(port) {
+  server_.set_keep_alive_max_count(1).set_keep_alive_timeout(1);
+  server_.set_payload_max_length(kMaxBodyBytes);
+  // The library's default, SO_REUSEPORT, would let another process share the port.
+  server_.set_socket_options([](int fd) {
+    const int on = 1;
+    setsockopt(fd, SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
+  });
+  server_.set_default_headers(
+      {{"Content-Security-Policy", "default-src 'self'; img-src data:; frame-ancestors 'none'"},
+       {"X-Content-Type-Options", "nosniff"},
+       {"Referrer-Policy", "same-origin"},
+       {"Cache-Control", "no-store"}});
+  server_.set_pre_routing_handler([this](const Request& request, Response& response) {
+    if (admits(request)) return httplib::Server::HandlerResponse::Unhandled;
+    response.status = kForbidden;
+    return httplib::Server::HandlerResponse::Handled;
+  });
+  add_routes(room, gateway);
+
+  if (port == 0) port_ = server_.bind_to_any_port("127.0.0.1");
+  if (port_ < 0 || (port != 0 && !server_.bind_to_port("127.0.0.1", port))) {
+    throw std::system_error(errno, std::generic_category(), "cannot serve the page");
+  }
+  thread_ = std::jthread([this] { server_.listen_after_bind(); });
+  // A server that is not yet running ignores stop().
+  while (!server_.is_running()) std::this_thread::yield();
+}
+
+bool PageServer::admits(const Request& request) const {
+  const std::string host = request.get_header_value("Host");
+  const std::string port = ":" + std::to_string(port_);
+  const bool only_reads = request.method == "GET" && !request.has_header("Origin");
+  return request.path.size() >= base_.size() &&
+         sodium_memcmp(request.path.data(), base_.data(), base_.size()) == 0 &&
+         (host == "127.0.0.1" + port || host == "localhost" + port) &&
+         (only_reads || request.get_header_value("Origin") == "http://" + host);
+}
+
+void PageServer::add_routes(Room& room, Gateway& gateway) {
+  server_.Post(base_ + "open", [&room](const Request&, Response& response) {
+    response.set_content(std::to_string(room.open_page()), "text/plain");
+  });
+  server_.Get(base_ + "view", driving(room, [&room](const Request& request) {
+                return room.view(number(request, "version"), number(request, "line"));
+              }));
+  server_.Post(base_ + "do", driving(room, [&room](const Request& request) {
+                 room.act(nlohmann::json::parse(request.body));
+                 return std::string();
+               }));
+  server_.Post(base_ + "send", driving(room, [&gateway](const Request& request) {
+                 return gateway.connect_sender(request.body);
+               }));
+  server_.Post(base_ + "receive", driving(room, [&gateway](const Request& request) {
+                 return gateway.connect_bank(number(request, "bank"), request.body);
+               }));
+  server_.Get(base_ + "(.*)", [](const Request& request, Response& response) {
+    const std::string name = request.matches[1];
+    const auto file = kPageFiles.find(name.empty() ? "index.html" : name);
+    if (file == kPageFiles.end()) {
+      response.status = kNotFound;
+    } else {
+      response.set_content(file->second.data(), file->second.size(), type_of(file->first));
+    }
+  });
+}
+
+}  // namespace meet

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <lanternhall/call.h>
+
+#include <condition_variable>
+#include <deque>
+#include <nlohmann/json.hpp>
+
+#include "meet/media/gateway.h"
+
+namespace meet {
+
+// What the page shows and may ask for. It lives here, so a page that is reloaded loses nothing.
+class Room {
+ public:
+  Room(lanternhall::Call& call, Gateway& gateway);
+
+  void on_event(const lanternhall::CallEvent& event);
+
+  // Only the page that was opened last may drive the call. Returns its number.
+  uint64_t open_page();
+  bool is_current(uint64_t page) const;
+  // Waits a while for anything to change after `version`. Has the log's lines from `line` on.
+  std::string view(uint64_t version, uint64_t line);
+  // Throws std::exception, naming what is wrong with the request.
+  void act(const nlohmann::json& request);
+
+ private:
+  nlohmann::json changes_by(const lanternhall::CallEvent& event);
+  void publish(const nlohmann::json& changes);
+  void add_line(const char* kind, const lanternhall::CallEvent& event);
+
+  lanternhall::Call& call_;
+  Gateway& gateway_;
+  mutable std::mutex mutex_;
+  std::condition_variable changed_;
+  nlohmann::json view_;
+  std::deque<nlohmann::json> lines_;
+  uint64_t lines_dropped_ = 0;
+  uint64_t version_ = 1;
+  uint64_t page_ = 0;
+};
+
+const char* word_for(lanternhall::CallState state);
+
+}  // namespace meet

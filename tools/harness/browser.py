@@ -1,0 +1,75 @@
+"""Headless Chromium on any test network, driven over its DevTools pipe."""
+
+import base64
+import itertools
+import json
+import os
+import shutil
+import subprocess
+from pathlib import Path
+from typing import Any
+
+from .network import Network
+
+_FLAGS = """headless disable-gpu disable-quic no-first-run disable-background-networking
+    disable-component-update disable-sync disable-dev-shm-usage hide-scrollbars mute-audio
+    remote-debugging-pipe use-fake-ui-for-media-stream use-fake-device-for-media-stream""".split()
+
+
+class Browser:
+    def __init__(self, network: Network, folder: Path, *flags: str) -> None:
+        # In a user namespace of its own the browser is root, and refuses its sandbox there.
+        sandbox = ["no-sandbox"] * (network.isolated or os.geteuid() == 0)
+        words = [f"--{flag}" for flag in (*_FLAGS, *sandbox, *flags, f"user-data-dir={folder}")]
+        command = ["sh", "-c", 'exec "$@" 3<&0 4>&1 <&- >&2', "sh", shutil.which("chromium")]
+        self._process = network.spawn([*command, *words], subprocess.PIPE, subprocess.PIPE)
+        self._ids = itertools.count(1)
+        self._unread = b""
+        self._session: dict[str, str] = {}
+        target = self.command("Target.createTarget", url="about:blank")
+        self._session = self.command("Target.attachToTarget", flatten=True, **target)
+        self.resize(1280, 760)
+
+    def command(self, method: str, **parameters: object) -> Any:
+        assert self._process.stdin and self._process.stdout
+        number = next(self._ids)
+        request = {"id": number, "method": method, "params": parameters, **self._session}
+        self._process.stdin.write(json.dumps(request).encode() + b"\0")
+        while True:
+            while b"\0" not in self._unread:
+                more = self._process.stdout.read(1 << 20)
+                assert more, "the browser has ended"
+                self._unread += more
+            text, self._unread = self._unread.split(b"\0", 1)
+            if (answer := json.loads(text)).get("id") == number:
+                assert "error" not in answer, answer
+                return answer["result"]
+
+    def open(self, url: str) -> None:
+        self.command("Page.navigate", url=url)
+
+    def resize(self, width: int, height: int) -> None:
+        self.command("Emulation.setDeviceMetricsOverride", width=width, height=height,
+                     deviceScaleFactor=1, mobile=False)
+
+    def evaluate(self, expression: str) -> Any:
+        answer = self.command("Runtime.evaluate", expression=expression, awaitPromise=True,
+                              returnByValue=True, userGesture=True)
+        assert "exceptionDetails" not in answer, answer
+        return answer["result"].get("value")
+
+    def texts(self, selector: str) -> list[str]:
+        found = f"[...document.querySelectorAll({json.dumps(selector)})]"
+        return list(self.evaluate(f"{found}.map((each) => each.textContent)"))
+
+    def press(self, selector: str, typing: str = "") -> None:
+        """By keyboard: focuses the element, types, and presses Enter."""
+        self.evaluate(f"document.querySelector({json.dumps(selector)}).focus()")
+        if typing:
+            self.command("Input.insertText", text=typing)
+        for kind in "keyDown", "keyUp":
+            self.command("Input.dispatchKeyEvent", type=kind, key="Enter", text="\r",
+                         windowsVirtualKeyCode=13)
+
+    def photograph(self, path: Path) -> None:
+        path.write_bytes(base64.b64decode(self.command("Page.captureScreenshot")["data"]))
