@@ -60,6 +60,16 @@ class CallObserver::Parts {
     member.disconnected = disconnected;
   }
 
+  void on_history(Seat seat, HistoryId history) {
+    Member& member = call.members[seat];
+    if (member.history == history) return;
+    log.on_history(seat, history);
+    member.history = history;
+    if (!member.lost_disk) return;
+    tree.forget_generations(seat);
+    slots.forget_generations(seat);
+  }
+
   void on_applied(Seat seat, const Applied& applied) {
     log.on_applied(seat, applied);
     if (applied.kind == EventKind::kJoin && applied.from == call.members[seat].name) {
@@ -125,6 +135,7 @@ void CallObserver::started(Time now, Seat seat, Disk disk) {
   Member& member = parts.call.members[seat];
   member.may_vote = ++member.run == 1;
   member.departed = member.kicked;
+  member.lost_disk |= disk != Disk::kIntact;
   parts.call.network.on_started(seat);
   parts.log.on_started(seat, disk);
   parts.media.on_started(seat);
@@ -197,6 +208,7 @@ void CallObserver::requested(Time now, Seat seat, const Request& request) {
 
 void CallObserver::on_trace(Time now, Seat seat, const Trace& step) {
   Parts& parts = parts_->at(now);
+  if (step.kind == TraceKind::kHistoryBegan) parts.on_history(seat, step.detail);
   parts.sources.on_trace(seat, step);
   if (parts.tree.on_trace(seat, step)) parts.strikes.on_parent_changed();
   parts.slots.on_trace(seat, step);
@@ -223,6 +235,7 @@ void CallObserver::on_event(Time now, Seat seat, const Event& event) {
   if (const auto* host = std::get_if<HostChanged>(&event)) {
     parts.call.members[seat].named_host = parts.call.seat_named(host->name);
   }
+  if (const auto* began = std::get_if<HistoryBegan>(&event)) parts.on_history(seat, began->id);
   if (const auto* applied = std::get_if<Applied>(&event)) parts.on_applied(seat, *applied);
   if (const auto* acked = std::get_if<Acked>(&event)) parts.log.on_acked(seat, *acked);
   if (const auto* refused = std::get_if<Refused>(&event)) parts.log.on_refused(seat, *refused);
@@ -321,6 +334,7 @@ Seat CallObserver::root() const { return parts_->call.root(); }
 Seat CallObserver::parent_of(Seat seat) const { return parts_->call.parent_of(seat); }
 Seat CallObserver::seat_of(MemberId member) const { return parts_->call.seat_of(member); }
 bool CallObserver::is_voter(Seat seat) const { return parts_->call.is_voter(seat); }
+size_t CallObserver::council_without_disk() const { return parts_->call.council_without_disk(); }
 bool CallObserver::is_cut_off(Seat seat) const { return parts_->call.is_cut_off(seat); }
 bool CallObserver::is_apart(Seat seat) const { return parts_->call.is_apart(seat); }
 

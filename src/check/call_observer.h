@@ -84,6 +84,8 @@ class CallObserver {
   bool has_children(Seat seat) const;
   bool is_voter(Seat seat) const;
   Seat seat_of(MemberId member) const;
+  // The size of a council of one or two whose last leader has lost its disk, or else 0.
+  size_t council_without_disk() const;
   bool is_cut_off(Seat seat) const;
   bool is_apart(Seat seat) const;  // from the largest part of the call, where the floors belong
 

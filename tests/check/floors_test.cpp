@@ -26,6 +26,18 @@ TEST_F(TwoFloors, HearingOneIsNoExcuseForMissingTheOther) {
   EXPECT_EQ(violations(), (Counts{{"orphaned", 1}}));
 }
 
+TEST_F(TwoFloors, AnOrderThatIsNotYetAppliedBindsOnlyWhileThereIsNoHost) {
+  observer.requested(now, 1, {1, RequestKind::kMute, name(2)});
+  for (Seat seat = 0; seat < kSeats; ++seat) say(seat, PeerState::kDisconnected);
+  trace_term(0, TraceKind::kHostEnded, 1);
+  speak_to({0, 1, 3}, 5s);
+  begin_hosting(0, 2);
+  speak_to({0, 1, 3}, 5s);
+  EXPECT_EQ(violations(), Counts{});
+  speak_to({0, 1, 3}, 2s);
+  EXPECT_EQ(violations(), (Counts{{"orphaned", 1}}));
+}
+
 TEST_F(TwoFloors, OneWhoseHolderIsOutOfReachIsNotOwed) {
   isolate(2);
   say(2, PeerState::kDisconnected);

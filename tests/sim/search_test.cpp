@@ -64,7 +64,7 @@ events = [{{at_s = 1, {}}}]
   return play_call(plan, Telling::kSilent,
                    [&](SimulatedCall& call) {
                      call.run_out();
-                     return demand_convergence(call, plan, endings);
+                     return demand_convergence(call, endings);
                    })
       .faults;
 }

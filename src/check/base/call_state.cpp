@@ -36,7 +36,9 @@ std::string_view CallState::name_of(Seat seat) const {
 }
 
 Seat CallState::host() const {
-  const auto newest = std::ranges::max_element(members, {}, &Member::hosting);
+  const auto newest = std::ranges::max_element(members, {}, [](const Member& member) {
+    return std::tuple{member.hosting != 0, member.history, member.hosting};
+  });
   if (newest == members.end() || newest->hosting == 0) return kNoSeat;
   return static_cast<Seat>(newest - members.begin());
 }
@@ -63,7 +65,14 @@ bool CallState::descends_from(Seat seat, Seat ancestor) const {
   return false;
 }
 
+const Council& CallState::council_of(Seat seat) const {
+  static const Council kNone;
+  const auto found = councils.find(members[seat].history);
+  return found == councils.end() ? kNone : found->second;
+}
+
 bool CallState::is_voter(Seat seat) const {
+  const std::vector<MemberId>& voters = council_of(seat).voters;
   return std::ranges::find(voters, members[seat].id) != voters.end();
 }
 
@@ -97,6 +106,15 @@ bool CallState::fits_one_tree(Seat seat) const {
   return spare >= 0;
 }
 
+size_t CallState::council_without_disk() const {
+  if (councils.empty()) return 0;
+  const Council& council = councils.rbegin()->second;
+  if (council.last_elected == kNoSeat || !members[council.last_elected].lost_disk) return 0;
+  size_t size = council.voters.size();
+  for (const std::vector<MemberId>& voters : council.proposed) size = std::min(size, voters.size());
+  return size <= 2 ? std::max<size_t>(size, 1) : 0;
+}
+
 bool CallState::can_acknowledge(Seat host) const {
   if (host == kNoSeat || members[host].hosting == 0 || !members[host].awake()) return false;
   const auto backs = [&](const std::vector<MemberId>& council) {
@@ -105,7 +123,7 @@ bool CallState::can_acknowledge(Seat host) const {
       return voter != kNoSeat && has_path(host, voter);
     });
   };
-  return backs(voters) || std::ranges::any_of(proposed_voters, backs);
+  return backs(council_of(host).voters) || std::ranges::any_of(council_of(host).proposed, backs);
 }
 
 bool CallState::has_host(Seat seat) const {
@@ -114,13 +132,17 @@ bool CallState::has_host(Seat seat) const {
 }
 
 bool CallState::could_have_host(Seat seat, Paths paths) const {
-  const auto elects = [&](const std::vector<MemberId>& council) {
-    return has_majority(council, [&](MemberId id) {
-      const Seat voter = seat_of(id);
-      return voter != kNoSeat && members[voter].may_vote && has_path(seat, voter, paths);
-    });
+  const auto can_go_on = [&](const std::pair<const HistoryId, Council>& history) {
+    const auto elects = [&](const std::vector<MemberId>& council) {
+      return has_majority(council, [&](MemberId id) {
+        const Seat voter = seat_of(id);
+        return voter != kNoSeat && members[voter].may_vote &&
+               members[voter].history == history.first && has_path(seat, voter, paths);
+      });
+    };
+    return elects(history.second.voters) && std::ranges::all_of(history.second.proposed, elects);
   };
-  return elects(voters) && std::ranges::all_of(proposed_voters, elects);
+  return councils.empty() || std::ranges::any_of(councils, can_go_on);
 }
 
 // Only a peer that has yet to join needs a host.

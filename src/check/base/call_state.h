@@ -18,6 +18,16 @@ inline constexpr Duration kOnTime = 400ms;
 // The promised bound on a recovery, and the length of a gap's window.
 inline constexpr Duration kRecoveryLimit = 6s;
 
+// Terms, epochs, incarnations and indexes can be compared only within one.
+using HistoryId = uint64_t;
+
+struct Council {
+  std::vector<MemberId> voters;
+  // While changes are under way, nobody can know which of these or `voters` rules.
+  std::vector<std::vector<MemberId>> proposed;
+  Seat last_elected = kNoSeat;
+};
+
 struct Member : MemberTruth {
   MemberId id = kNobody;
   uint32_t run = 0;  // counts its starts
@@ -25,13 +35,15 @@ struct Member : MemberTruth {
   bool paused = false;
   bool departed = false;  // told to leave, or kicked
   bool kicked = false;
-  bool lost = false;  // with its machine
+  bool lost = false;       // with its machine
+  bool lost_disk = false;  // it has ever started from an old or empty one
   bool may_vote = false;
   bool joined = false;        // it has had a place in the tree, in this run
   bool disconnected = false;  // by its own report
 
   Seat parent = kNoSeat;
   uint32_t parent_run = 0;  // an edge dies with the parent's run
+  HistoryId history = 0;    // the last that it named, in any run
   Term hosting = 0;
   Seat named_host = kNoSeat;   // by its own report
   std::optional<Epoch> reign;  // while it is a root
@@ -53,9 +65,7 @@ class CallState {
   Time now;
   std::vector<Member> members;
   std::vector<Seat> holders;  // of each floor
-  std::vector<MemberId> voters;
-  // While changes are under way, nobody can know which of these or `voters` rules.
-  std::vector<std::vector<MemberId>> proposed_voters;
+  std::map<HistoryId, Council> councils;
   Topology network;
   bool excuses_lost_addresses = false;
   std::function<void(Violation, std::string_view)> listener;
@@ -71,6 +81,7 @@ class CallState {
   // kNoSeat also if the parent's run has ended.
   Seat parent_of(Seat seat) const;
   bool descends_from(Seat seat, Seat ancestor) const;
+  const Council& council_of(Seat seat) const;
   bool is_voter(Seat seat) const;
   bool holds_floor(Seat seat) const;
   bool is_cut_off(Seat seat, Paths paths = Paths::kTrue) const;
@@ -87,6 +98,8 @@ class CallState {
   // Whether all whom the peer reaches have room for each other's audio.
   bool fits_one_tree(Seat seat) const;
 
+  // The size of a council of one or two whose last leader has lost its disk, or else 0.
+  size_t council_without_disk() const;
   bool can_acknowledge(Seat host) const;
   // It names a host that it reaches, and that can acknowledge.
   bool has_host(Seat seat) const;

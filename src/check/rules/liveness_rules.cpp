@@ -29,11 +29,13 @@ bool LivenessRules::fed_by_root(Seat seat) const {
 }
 
 // A peer must not deliver a holder whose mute it has applied, though it may lack only the unmute.
+// With no host to settle it, an order that anyone holds may bind as well.
 bool LivenessRules::is_owed(Seat seat, uint32_t floor, Paths paths) const {
   const Seat holder = call_.holders[floor];
   return holder != seat && holder != kNoSeat && call_.now - spoke_at_[floor] <= kRecently &&
          call_.has_path(seat, holder, paths) && !log_.has_silenced(seat, holder) &&
-         !call_.is_cut_off(holder, paths);
+         !call_.is_cut_off(holder, paths) &&
+         (call_.has_host(seat) || !log_.may_be_silenced(holder));
 }
 
 bool LivenessRules::media_is_due(Seat seat, Paths paths) const {

@@ -33,6 +33,7 @@ std::optional<EventKind> event_kind_of(RequestKind kind) {
 void LogRules::on_started(Seat seat, Disk disk) {
   SeatState& state = seats_[seat];
   if (disk == Disk::kEmpty) state.highest_index.reset();
+  if (disk != Disk::kIntact) state.kept_index = 0;
   if (disk != Disk::kIntact && state.stopped_as_voter) state.lost_disk_at = call_.now;
 }
 
@@ -42,6 +43,34 @@ void LogRules::on_stopped(Seat seat) {
   state.last_index.reset();
   state.silenced.clear();
   state.pending.clear();
+}
+
+// A new history must hold what its members had applied, and while no disk was lost, all of the old.
+void LogRules::on_history(Seat seat, HistoryId next) {
+  const bool all_intact = std::ranges::none_of(call_.members, &Member::lost_disk);
+  const bool is_new = !histories_.contains(next);
+  inherit(seat, history_of(seat), histories_[next],
+          all_intact && is_new ? UINT64_MAX : seats_[seat].kept_index);
+}
+
+void LogRules::inherit(Seat seat, const History& from, History& into, uint64_t through) {
+  for (const auto& [index, entry] : from.log) {
+    if (index > through) break;
+    const Entry& there = into.log.try_emplace(index, entry).first->second;
+    if (there == entry) continue;
+    call_.violated(Violation::kOrder, seat,
+                   "applied {} at index {}, and now follows a history that has {}", describe(entry),
+                   index, describe(there));
+  }
+  into.acked.insert(from.acked.begin(), from.acked.upper_bound(through));
+}
+
+bool LogRules::is_behind(Seat seat) const {
+  const auto history = histories_.find(call_.members[seat].history);
+  if (history == histories_.end() || history->second.log.empty()) return false;
+  const SeatState& state = seats_[seat];
+  return state.last_index.value_or(state.highest_index.value_or(0)) <
+         history->second.log.rbegin()->first;
 }
 
 void LogRules::on_request(Seat seat, const Request& request) {
@@ -56,16 +85,17 @@ void LogRules::on_request(Seat seat, const Request& request) {
 void LogRules::on_applied(Seat seat, const Applied& applied) {
   const Entry entry{applied.kind, applied.from, applied.target, applied.text};
   check_sequence(seat, applied.index);
-  const auto [first, is_first] = log_.try_emplace(applied.index, entry);
+  History& history = history_of(seat);
+  const auto [first, is_first] = history.log.try_emplace(applied.index, entry);
   if (is_first) {
     record_first(seat, applied.index, entry);
   } else if (first->second != entry) {
     call_.violated(Violation::kOrder, seat, "applied {} at index {}, where another applied {}",
                    describe(entry), applied.index, describe(first->second));
   }
-  const auto acked = acked_.find(applied.index);
-  if (acked != acked_.end() && acked->second.entry != entry) {
-    report_lost(seat, applied.index, describe(entry));
+  const auto acked = history.acked.find(applied.index);
+  if (acked != history.acked.end() && acked->second.entry != entry) {
+    report_lost(seat, history, applied.index, describe(entry));
   }
   obey(seat, entry);
 }
@@ -82,6 +112,7 @@ void LogRules::check_sequence(Seat seat, uint64_t index) {
     call_.violated(Violation::kGap, seat, "began at index {}, past its own join", index);
   }
   state.last_index = index;
+  state.kept_index = std::max(state.kept_index, index);
   state.highest_index = std::max(index, state.highest_index.value_or(0));
 }
 
@@ -90,9 +121,16 @@ void LogRules::record_first(Seat seat, uint64_t index, const Entry& entry) {
   if (entry.kind == EventKind::kJoin && author != kNoSeat) seats_[author].join_index = index;
   if (entry.kind == EventKind::kJoin || entry.kind == EventKind::kLeave) {
     // Nobody is answered for these, so being applied anywhere is their acknowledgement.
-    acked_.try_emplace(index, Pending{entry, call_.now});
+    history_of(seat).acked.try_emplace(
+        index, Acknowledged{entry, call_.now, call_.council_of(seat).voters});
     return;
   }
+  const auto applied_too = [&](const std::pair<const HistoryId, History>& other) {
+    const auto there = other.second.log.find(index);
+    return other.first != call_.members[seat].history && there != other.second.log.end() &&
+           there->second == entry;
+  };
+  if (std::ranges::any_of(histories_, applied_too)) return;
   // A machine that was lost may never have told of its peers' last requests.
   if (author != kNoSeat && call_.members[author].lost) return;
   Balance& balance = balances_[entry];
@@ -112,6 +150,17 @@ void LogRules::obey(Seat seat, const Entry& entry) {
   if (entry.kind == EventKind::kKick) silenced |= kKicked;
 }
 
+bool LogRules::may_be_silenced(Seat speaker) const {
+  for (Seat seat = 0; seat < call_.seats(); ++seat) {
+    if (has_silenced(seat, speaker)) return true;
+  }
+  return std::ranges::any_of(balances_, [&](const std::pair<const Entry, Balance>& request) {
+    const auto& [entry, balance] = request;
+    return (entry.kind == EventKind::kMute || entry.kind == EventKind::kKick) &&
+           balance.requested > balance.applied && entry.target == call_.members[speaker].name;
+  });
+}
+
 bool LogRules::has_kicked(Seat seat, Seat target) const {
   return has_silenced(seat, target) && (seats_[seat].silenced[target] & kKicked) != 0;
 }
@@ -125,11 +174,13 @@ void LogRules::on_acked(Seat seat, const Acked& acked) {
     call_.results.ack_us.add((call_.now - request.mapped().at).count());
   }
   const uint64_t index = *acked.index;
-  if (acked_.contains(index)) report_lost(seat, index, "another acknowledged request");
-  acked_[index] = {entry, call_.now};
-  const auto applied = log_.find(index);
-  if (applied != log_.end() && applied->second != entry) {
-    report_lost(seat, index, describe(applied->second));
+  History& history = history_of(seat);
+  if (history.acked.contains(index))
+    report_lost(seat, history, index, "another acknowledged request");
+  history.acked[index] = {entry, call_.now, call_.council_of(seat).voters};
+  const auto applied = history.log.find(index);
+  if (applied != history.log.end() && applied->second != entry) {
+    report_lost(seat, history, index, describe(applied->second));
   }
 }
 
@@ -149,17 +200,54 @@ void LogRules::finish() {
   if (!call_.can_acknowledge(host)) return;
   const SeatState& state = seats_[host];
   const uint64_t end = state.last_index.value_or(state.highest_index.value_or(0));
-  for (auto next = acked_.upper_bound(end); next != acked_.end();) {
+  History& history = history_of(host);
+  for (auto next = history.acked.upper_bound(end); next != history.acked.end();) {
     const auto& [index, acked] = *next++;
-    if (call_.now - acked.at > kApplyAllowance) report_lost(host, index, "nothing");
+    if (call_.now - acked.at > kApplyAllowance) report_lost(host, history, index, "nothing");
+  }
+  for (const auto& [id, other] : histories_) {
+    if (id != call_.members[host].history) judge_abandoned(host, other);
   }
 }
 
-void LogRules::report_lost(Seat seat, uint64_t index, std::string_view instead) {
-  const Pending acked = acked_.extract(index).mapped();
-  const auto disks_lost = std::ranges::count_if(
-      seats_, [&](const SeatState& state) { return state.lost_disk_at >= acked.at; });
-  if (disks_lost > 1) return;
+// Some voter's intact disk held the event, unless there was no second voter. If all of those have
+// come over to the history that goes on, it has been overwritten.
+void LogRules::judge_abandoned(Seat host, const History& abandoned) {
+  const History& kept = history_of(host);
+  const SeatState& state = seats_[host];
+  for (const auto& [index, acked] : abandoned.acked) {
+    const auto there = kept.log.find(index);
+    // What nobody has applied anew in this history came with it.
+    const bool is_kept = there != kept.log.end() ? there->second == acked.entry
+                                                 : index <= state.highest_index.value_or(0);
+    if (is_kept || has_lost_two_disks(acked)) continue;
+    bool held = false;
+    bool overwritten = true;
+    for (const MemberId id : acked.voters) {
+      const Seat voter = call_.seat_of(id);
+      if (voter == kNoSeat || call_.members[voter].lost_disk) continue;
+      held = true;
+      overwritten &= call_.members[voter].history == call_.members[host].history;
+    }
+    if (held && overwritten) {
+      call_.violated(Violation::kAckedLost, host,
+                     "goes on in a history without {}, which was acknowledged at index {}",
+                     describe(acked.entry), index);
+    } else if (call_.members[host].local) {
+      ++call_.results
+            .paths[held ? "history.event_kept_apart" : "history.event_lost_with_only_disk"];
+    }
+  }
+}
+
+bool LogRules::has_lost_two_disks(const Acknowledged& acked) const {
+  return std::ranges::count_if(
+             seats_, [&](const SeatState& state) { return state.lost_disk_at >= acked.at; }) > 1;
+}
+
+void LogRules::report_lost(Seat seat, History& history, uint64_t index, std::string_view instead) {
+  const Acknowledged acked = history.acked.extract(index).mapped();
+  if (has_lost_two_disks(acked)) return;
   call_.violated(Violation::kAckedLost, seat, "has {} at index {}, where {} was acknowledged",
                  instead, index, describe(acked.entry));
 }

@@ -9,7 +9,7 @@
 namespace lanternhall::check {
 
 // Compares what peers apply with each other and with what was requested and acknowledged, for
-// order, gap, acked_lost and duplicate requests.
+// order, gap, acked_lost and duplicate requests. An index names one event within one history.
 class LogRules {
  public:
   explicit LogRules(CallState& call) : call_(call) {}
@@ -18,6 +18,8 @@ class LogRules {
   void on_started(Seat seat, Disk disk);
   void on_stopped(Seat seat);
   void on_lost(Seat seat) { seats_[seat].highest_index.reset(); }
+  // Call before the peer's history changes.
+  void on_history(Seat seat, HistoryId next);
   void on_request(Seat seat, const Request& request);
   void on_applied(Seat seat, const Applied& applied);
   void on_acked(Seat seat, const Acked& acked);
@@ -25,11 +27,9 @@ class LogRules {
   void finish();
 
   // Whether another peer has applied an event that this one has yet to.
-  bool is_behind(Seat seat) const {
-    const SeatState& state = seats_[seat];
-    return !log_.empty() &&
-           state.last_index.value_or(state.highest_index.value_or(0)) < log_.rbegin()->first;
-  }
+  bool is_behind(Seat seat) const;
+  // Whether anyone may hold a mute or a kick of the speaker, committed or not.
+  bool may_be_silenced(Seat speaker) const;
   bool has_kicked(Seat seat, Seat target) const;
   // Whether `seat` has applied a mute or a kick of `speaker` that still stands.
   bool has_silenced(Seat seat, Seat speaker) const {
@@ -49,6 +49,15 @@ class LogRules {
     Entry entry;
     Time at;
   };
+  struct Acknowledged {
+    Entry entry;
+    Time at;
+    std::vector<MemberId> voters;
+  };
+  struct History {
+    std::map<uint64_t, Entry> log;  // as first applied anywhere
+    std::map<uint64_t, Acknowledged> acked;
+  };
   struct Balance {
     uint32_t requested = 0;  // and not refused
     uint32_t applied = 0;
@@ -56,6 +65,7 @@ class LogRules {
   struct SeatState {
     std::optional<uint64_t> last_index;     // in this run
     std::optional<uint64_t> highest_index;  // since its disk was last emptied
+    uint64_t kept_index = 0;                // the highest since its disk was last old or empty
     std::optional<uint64_t> join_index;
     bool stopped_as_voter = false;
     Time lost_disk_at = kLongAgo;  // as a voter
@@ -63,16 +73,19 @@ class LogRules {
     std::map<RequestId, Pending> pending;
   };
 
+  History& history_of(Seat seat) { return histories_[call_.members[seat].history]; }
+  void inherit(Seat seat, const History& from, History& into, uint64_t through);
+  void judge_abandoned(Seat host, const History& abandoned);
+  bool has_lost_two_disks(const Acknowledged& acked) const;
   void check_sequence(Seat seat, uint64_t index);
   void record_first(Seat seat, uint64_t index, const Entry& entry);
   void obey(Seat seat, const Entry& entry);
-  void report_lost(Seat seat, uint64_t index, std::string_view instead);
+  void report_lost(Seat seat, History& history, uint64_t index, std::string_view instead);
   static std::string describe(const Entry& entry);
 
   CallState& call_;
   std::vector<SeatState> seats_;
-  std::map<uint64_t, Entry> log_;  // as first applied anywhere
-  std::map<uint64_t, Pending> acked_;
+  std::map<HistoryId, History> histories_;
   std::map<Entry, Balance> balances_;
 };
 

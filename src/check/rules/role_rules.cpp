@@ -31,6 +31,9 @@ void RoleRules::on_trace(Seat seat, const Trace& step) {
     case TraceKind::kRootEnded:
       member.reign.reset();
       break;
+    case TraceKind::kElected:
+      call_.councils[member.history].last_elected = seat;
+      break;
     case TraceKind::kHostBegan:
       begin_hosting(seat, step.term);
       break;
@@ -39,7 +42,7 @@ void RoleRules::on_trace(Seat seat, const Trace& step) {
       break;
     case TraceKind::kVotersProposed:
     case TraceKind::kVotersChanged:
-      change_voters(step);
+      change_voters(seat, step);
       break;
     case TraceKind::kMayVote:
       member.may_vote = true;
@@ -50,7 +53,7 @@ void RoleRules::on_trace(Seat seat, const Trace& step) {
 }
 
 void RoleRules::begin_hosting(Seat seat, Term term) {
-  const Seat host = hosts_.try_emplace(term, seat).first->second;
+  const Seat host = history_of(seat).hosts.try_emplace(term, seat).first->second;
   if (host != seat) {
     call_.violated(Violation::kTwoHosts, seat, "hosts term {}, and so does {}", term,
                    call_.name_of(host));
@@ -64,7 +67,8 @@ void RoleRules::begin_hosting(Seat seat, Term term) {
 
 // A root that raises its own epoch changes nothing, unless it takes the tree back that way.
 void RoleRules::begin_as_root(Seat seat, const Epoch& epoch) {
-  const bool newest = roots_.empty() || epoch > roots_.rbegin()->first;
+  const auto& roots = history_of(seat).roots;
+  const bool newest = roots.empty() || epoch > roots.rbegin()->first;
   claim(seat, epoch);
   const bool was_root = std::exchange(call_.members[seat].reign, epoch).has_value();
   if (was_root && !newest) return;
@@ -74,24 +78,27 @@ void RoleRules::begin_as_root(Seat seat, const Epoch& epoch) {
 
 void RoleRules::claim(Seat seat, const Epoch& epoch) {
   const std::pair claimant{seat, call_.members[seat].run};
-  const auto& first = roots_.try_emplace(epoch, claimant).first->second;
+  const auto& first = history_of(seat).roots.try_emplace(epoch, claimant).first->second;
   if (first == claimant) return;
   call_.violated(Violation::kTwoHosts, seat, "is the root of epoch {}, as {} was in its run {}",
                  text_of(epoch), call_.name_of(first.first), first.second);
 }
 
 // Some disk may hold any proposal that no later commit has settled.
-void RoleRules::change_voters(const Trace& step) {
+void RoleRules::change_voters(Seat seat, const Trace& step) {
   const Position position{step.term, step.detail};
-  if (position < voters_position_) return;
-  proposals_[position].assign(step.voters.begin(), step.voters.end());
+  History& history = history_of(seat);
+  if (position < history.voters_position) return;
+  Council& council = call_.councils[call_.members[seat].history];
+  auto& proposals = history.proposals;
+  proposals[position].assign(step.voters.begin(), step.voters.end());
   if (step.kind == TraceKind::kVotersChanged) {
-    voters_position_ = position;
-    call_.voters = proposals_[position];
-    proposals_.erase(proposals_.begin(), proposals_.upper_bound(position));
+    history.voters_position = position;
+    council.voters = proposals[position];
+    proposals.erase(proposals.begin(), proposals.upper_bound(position));
   }
-  call_.proposed_voters.clear();
-  for (const auto& [where, voters] : proposals_) call_.proposed_voters.push_back(voters);
+  council.proposed.clear();
+  for (const auto& [where, voters] : proposals) council.proposed.push_back(voters);
 }
 
 void RoleRules::tick() {

@@ -20,6 +20,12 @@ class RoleRules {
 
  private:
   using Position = std::pair<Term, uint64_t>;
+  struct History {
+    std::map<Term, Seat> hosts;
+    std::map<Epoch, std::pair<Seat, uint32_t>> roots;  // with the run
+    std::map<Position, std::vector<MemberId>> proposals;
+    Position voters_position;
+  };
   // Two roots that could be one.
   struct Duel {
     Time since;
@@ -27,18 +33,16 @@ class RoleRules {
     bool counted = false;
   };
 
+  History& history_of(Seat seat) { return histories_[call_.members[seat].history]; }
   void begin_hosting(Seat seat, Term term);
   void begin_as_root(Seat seat, const Epoch& epoch);
   void claim(Seat seat, const Epoch& epoch);
-  void change_voters(const Trace& step);
+  void change_voters(Seat seat, const Trace& step);
   void judge(Seat first, Seat second, Duel& duel);
 
   CallState& call_;
-  std::map<Term, Seat> hosts_;
-  std::map<Epoch, std::pair<Seat, uint32_t>> roots_;  // with the run
+  std::map<HistoryId, History> histories_;
   std::map<std::pair<Seat, Seat>, Duel> duels_;
-  std::map<Position, std::vector<MemberId>> proposals_;
-  Position voters_position_;
   Seat last_host_ = kNoSeat;
   Seat last_root_ = kNoSeat;
   uint64_t host_changes_ = 0;

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "sim/search/lost_disk.h"
 #include "sim/transcript/names.h"
 
 namespace lanternhall::sim {
@@ -45,6 +44,16 @@ class Healer {
       }) != kNoSeat;
     };
     return anyone_behind(check::Nat::kSymmetric) && !anyone_behind(check::Nat::kNone);
+  }
+
+  // No other disk is sure to have all that was acknowledged, and everybody says so.
+  bool waits_for_lost_disk() const {
+    const Seat unaware = cast_.pick_one(0, [&](Seat seat) {
+      const Peer* peer = call_.machine(seat).peer();
+      return !cast_[seat].kicked && (!peer || peer->state() != PeerState::kDisconnected);
+    });
+    return call_.observer().host() == kNoSeat && call_.observer().council_without_disk() != 0 &&
+           unaware == kNoSeat;
   }
 
  private:
@@ -122,25 +131,9 @@ Flaw heal(SimulatedCall& call, Healer& healer) {
   return flaw;
 }
 
-// The witness is slow and few calls need it, so it watches a second playing, which goes the same
-// way.
-bool waits_for_lost_disk(const scenario::CallPlan& plan) {
-  check::Results ignored;
-  ignored.groups.resize(plan.scenario().groups.size());
-  ignored.events.resize(plan.scenario().incidents.size());
-  SimulatedCall call(plan, ignored);
-  LostDiskWitness witness(call);
-  call.set_tap(&witness);
-  call.director().follow_scenario();
-  call.run_out();
-  Healer healer(call);
-  return heal(call, healer) && witness.call_waits_for_lost_disk();
-}
-
 }  // namespace
 
-Flaw demand_convergence(SimulatedCall& call, const scenario::CallPlan& plan,
-                        check::Results& endings) {
+Flaw demand_convergence(SimulatedCall& call, check::Results& endings) {
   Healer healer(call);
   Flaw flaw = heal(call, healer);
   if (!flaw) {
@@ -149,8 +142,10 @@ Flaw demand_convergence(SimulatedCall& call, const scenario::CallPlan& plan,
   } else if (healer.is_split_by_nats()) {
     ++endings.excused["no convergence, with no path between its NATs"];
     return std::nullopt;
-  } else if (call.observer().host() == kNoSeat && waits_for_lost_disk(plan)) {
-    ++endings.excused["no convergence, as the host of two lost its disk"];
+  } else if (healer.waits_for_lost_disk()) {
+    ++endings.excused[call.observer().council_without_disk() == 1
+                          ? "no convergence, as the only voter lost its disk"
+                          : "no convergence, as the host of two lost its disk"];
     return std::nullopt;
   }
   return flaw;

@@ -12,7 +12,6 @@ inline constexpr Duration kTimeToConverge = 30s;
 // connected under it and hearing media, every request answered, and a new chat applied by all.
 // Returns what is still wrong after kTimeToConverge, as "kind: detail", or nothing.
 // `endings` counts how it went, with any reason why less was demanded.
-std::optional<std::string> demand_convergence(SimulatedCall& call, const scenario::CallPlan& plan,
-                                              check::Results& endings);
+std::optional<std::string> demand_convergence(SimulatedCall& call, check::Results& endings);
 
 }  // namespace lanternhall::sim

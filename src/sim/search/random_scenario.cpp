@@ -170,12 +170,10 @@ class Author {
   }
 
   double write_kill(bool of_one) {
-    // One bad disk is the most that the promises cover, and nothing can survive the only copy's
-    // loss.
+    // One bad disk is the most that the promises cover.
     if (of_one && !has_bad_disk_ && random_.chance(0.4)) {
       has_bad_disk_ = true;
       text("disk", one_of({"old", "empty"}));
-      key("spare_lone_voter", true);
     }
     return random_.chance(0.7) ? write_length("restart_after_s") : 0;
   }

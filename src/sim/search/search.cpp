@@ -23,7 +23,7 @@ CallOutcome play_drawn_call(uint64_t seed, uint64_t number, Telling telling) {
   CallOutcome outcome = play_call(plan, telling, [&](SimulatedCall& call) {
     call.observer().excuse_lost_addresses();
     call.run_out();
-    return demand_convergence(call, plan, extra);
+    return demand_convergence(call, extra);
   });
   outcome.results.merge(extra);
 

@@ -32,6 +32,8 @@ void fields(T& value, auto& code) {
     code(value.state);
   } else if constexpr (std::is_same_v<Type, HostChanged>) {
     code(value.name, value.term);
+  } else if constexpr (std::is_same_v<Type, HistoryBegan>) {
+    code(value.id);
   } else if constexpr (std::is_same_v<Type, Applied>) {
     code(value.index, value.kind, value.from, value.target, value.text);
   } else if constexpr (std::is_same_v<Type, Acked>) {

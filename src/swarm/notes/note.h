@@ -58,9 +58,9 @@ struct Lost {};
 
 using Fact =
     std::variant<Seated, Started, Leaving, Stopped, Paused, check::Access, Struck, Request, Step,
-                 StateChanged, HostChanged, Applied, Acked, Refused, JoinRefused, InviteReplaced,
-                 TookFloor, RendezvousUp, check::Stamp, check::Delivery, GotControl, Tick, Unheard,
-                 Lost, check::LinkEnd, check::Opened, check::Sealed>;
+                 StateChanged, HostChanged, HistoryBegan, Applied, Acked, Refused, JoinRefused,
+                 InviteReplaced, TookFloor, RendezvousUp, check::Stamp, check::Delivery, GotControl,
+                 Tick, Unheard, Lost, check::LinkEnd, check::Opened, check::Sealed>;
 
 struct Note {
   Time time;

@@ -1,0 +1,79 @@
+#include "check/scripted_call.h"
+
+namespace lanternhall::check {
+namespace {
+
+// p0, p1 and p2 vote. A chat is acknowledged at index 1, and only p0 and p1 have applied it.
+class Histories : public ScriptedCall {
+ protected:
+  Histories() {
+    request_chat(3, 1, "kept");
+    request_chat(4, 1, "other");
+    for (const Seat seat : {0, 1}) apply_chat(seat, 1, 3, "kept");
+    observer.on_event(now, 3, Acked{1, 1});
+  }
+
+  void return_as_host(Disk disk) {
+    restart(0, disk);
+    observer.on_trace(now, 0, {.kind = TraceKind::kHistoryBegan, .detail = 9});
+    trace_term(0, TraceKind::kHostBegan, 1);
+  }
+  void follow(Seat seat) { observer.on_event(now, seat, HistoryBegan{9}); }
+};
+
+TEST_F(Histories, AnOldDiskMayUseAnIndexAndATermAgainInANewOne) {
+  return_as_host(Disk::kOld);
+  trace_term(0, TraceKind::kRootBegan, 1);
+  apply_chat(0, 1, 4, "other");
+  observer.finish(now);
+  EXPECT_EQ(violations(), Counts{});
+  EXPECT_EQ(results.paths["history.event_kept_apart"], 1);
+}
+
+TEST_F(Histories, AnOldDiskMayNotDoSoInTheSameOne) {
+  restart(0, Disk::kOld);
+  apply_chat(0, 1, 4, "other");
+  EXPECT_EQ(violations(), (Counts{{"order", 1}, {"acked_lost", 1}}));
+}
+
+TEST_F(Histories, ANewOneFromIntactDisksKeepsEveryEvent) {
+  return_as_host(Disk::kIntact);
+  apply_chat(0, 1, 3, "kept");
+  EXPECT_EQ(violations(), Counts{});
+  follow(2);
+  apply_chat(2, 1, 4, "other");
+  EXPECT_EQ(violations(), (Counts{{"order", 1}, {"acked_lost", 1}}));
+}
+
+TEST_F(Histories, NobodyMayFollowOneThatLacksWhatItHasApplied) {
+  return_as_host(Disk::kOld);
+  apply_chat(0, 1, 4, "other");
+  follow(2);
+  EXPECT_EQ(violations(), Counts{});
+  follow(1);
+  EXPECT_EQ(violations(), (Counts{{"order", 1}}));
+}
+
+TEST_F(Histories, AnEventIsLostOnceEveryIntactVoterFollowsOneWithoutIt) {
+  request_chat(3, 2, "unseen");
+  observer.on_event(now, 3, Acked{2, 2});
+  return_as_host(Disk::kOld);
+  apply_chat(0, 1, 3, "kept");
+  for (const Seat voter : {1, 2}) follow(voter);
+  apply_chat(0, 2, 4, "other");
+  observer.finish(now);
+  EXPECT_EQ(violations(), (Counts{{"acked_lost", 1}}));
+}
+
+TEST_F(Histories, OnlyALostDiskMayRepeatAGenerationInANewOne) {
+  restart(3, Disk::kEmpty);
+  restart(4, Disk::kIntact);
+  for (const Seat seat : {3, 4}) {
+    follow(seat);
+    attach(seat, 0, 1);
+  }
+  EXPECT_EQ(violations(), (Counts{{"revived", 2}}));
+}
+
+}  // namespace
+}  // namespace lanternhall::check
