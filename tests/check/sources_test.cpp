@@ -137,6 +137,20 @@ TEST_F(Sources, AParentHasThreeSecondsToShedWhatItsTrueUplinkCannotCarry) {
   EXPECT_EQ(violations(), (Counts{{"overbooked", 1}}));
 }
 
+TEST_F(Sources, AChildThatIsFedNoPictureStillTakesOneUnlessItsVideoIsWithheld) {
+  const auto feed_both = [&](Duration length) {
+    for (const Time end = now + length; now < end; feed({3}, 100ms)) trace(2, kFeedSent, 4, 2);
+  };
+  observer.set_access(now, 2, {.up_kbps = 1500});
+  for (const Seat child : {3, 4}) trace(2, kSlotGranted, child, 2, 3);
+  trace(2, kVideoWithheld, 4, 2);
+  feed_both(5s);
+  EXPECT_EQ(violations(), Counts{});
+  trace(2, kVideoRestored, 4, 2);
+  feed_both(3500ms);
+  EXPECT_EQ(violations(), (Counts{{"overbooked", 1}}));
+}
+
 TEST_F(Sources, SlotsWithoutVideoMustFitTheTrueUplinkToo) {
   observer.set_access(now, 2, {.up_kbps = 100});
   for (const Seat child : {3, 4}) trace(2, kSlotGranted, child, 2, 3);

@@ -45,7 +45,13 @@ void SlotRules::on_trace(Seat seat, const Trace& step) {
   SeatState& state = seats_[seat];
   switch (step.kind) {
     case TraceKind::kFeedSent:
-      use(seat, state.slots, edge, "fed the slot of");
+      if (Slot* slot = use(seat, state.slots, edge, "fed the slot of")) slot->fed_at = call_.now;
+      break;
+    case TraceKind::kVideoWithheld:
+    case TraceKind::kVideoRestored:
+      for (Slot& slot : state.slots) {
+        if (slot.edge.other == step.other) slot.video = step.kind == TraceKind::kVideoRestored;
+      }
       break;
     case TraceKind::kStandbySent:
       use(seat, state.grants, edge, "sent under the standby grant of");
@@ -126,6 +132,15 @@ void SlotRules::free_standby(Seat seat, const Edge& edge) {
   state.claimable_until = std::min(call_.now, grant->expires);
   state.ended.insert(edge);
   std::erase_if(state.grants, [&](const Grant& other) { return other.edge == edge; });
+}
+
+std::vector<Seat> SlotRules::video_children(Seat seat, Time since) const {
+  std::vector<Seat> children;
+  for (const Slot& slot : seats_[seat].slots) {
+    if (slot.video && slot.fed_at >= since) children.push_back(call_.seat_of(slot.edge.other));
+  }
+  std::erase(children, kNoSeat);
+  return children;
 }
 
 size_t SlotRules::booked_beyond_lan(Seat seat) const {

@@ -22,6 +22,8 @@ class SlotRules {
       return slot.edge.other == call_.members[child].id;
     });
   }
+  // The children that it has fed since then, and has not told to do without video.
+  std::vector<Seat> video_children(Seat seat, Time since) const;
   // Its slots, and the standby grants that cover any one parent.
   size_t booked(Seat seat) const { return seats_[seat].slots.size() + most_standing_by(seat); }
   size_t booked_beyond_lan(Seat seat) const;
@@ -30,6 +32,8 @@ class SlotRules {
   struct Slot {
     Edge edge;
     Time expires;
+    Time fed_at = kLongAgo;
+    bool video = true;
   };
   struct Grant {
     Edge edge;

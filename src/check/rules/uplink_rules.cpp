@@ -26,9 +26,20 @@ void UplinkRules::on_forwarded(Seat seat, Seat child, const Sighting& packet) {
 }
 
 double UplinkRules::own_kbps(Seat seat, Time sent_since) const {
-  const auto pictures = std::ranges::count_if(seats_[seat].pictures, [&](const Picture& picture) {
+  const auto is_sent = [&](const Picture& picture) {
     return picture.sent_at >= sent_since && slots_.holds_slot(seat, picture.child);
-  });
+  };
+  const std::vector<Picture>& all = seats_[seat].pictures;
+  auto pictures = std::ranges::count_if(all, is_sent);
+  // A slot for video is booked for one picture at least, even if its child gets none.
+  if (pictures > 0) {
+    for (const Seat child : slots_.video_children(seat, sent_since)) {
+      const auto gets = [&](const Picture& picture) {
+        return picture.child == child && is_sent(picture);
+      };
+      if (!call_.shares_lan(seat, child) && std::ranges::none_of(all, gets)) ++pictures;
+    }
+  }
   return slots_.booked_beyond_lan(seat) * call_.audio_feed_kbps() +
          pictures * call_.truth.video_kbps * (call_.truth.layered ? kLeastOfALayer : 1);
 }
@@ -53,7 +64,7 @@ void UplinkRules::tick() {
                   [&](const Picture& picture) { return now - picture.sent_at > kStillSent; });
     // Somebody has to take the first child, whatever its uplink.
     const bool over = member.local && member.awake() && slots_.booked(seat) > 1 &&
-                      shared_kbps(seat, kLongAgo) > member.access.up_kbps;
+                      shared_kbps(seat, now - kStillSent) > member.access.up_kbps;
     state.over_since = over ? std::min(state.over_since, now) : kNever;
     state.counted &= over;
     if (!over || now - state.over_since <= kLongestExcess || state.counted) continue;

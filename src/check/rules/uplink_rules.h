@@ -6,7 +6,7 @@
 namespace lanternhall::check {
 
 // Weighs what each parent keeps against its true uplink, for overbooked. Every slot and standby
-// grant takes each floor's audio, and a child takes whichever video it is really being sent.
+// grant takes each floor's audio, and a child takes the video that it is booked for or is sent.
 class UplinkRules {
  public:
   UplinkRules(CallState& call, const SlotRules& slots) : call_(call), slots_(slots) {}
