@@ -14,6 +14,7 @@ from .swarm_run import play
 from .trials import CORES, print_table
 
 SCENARIOS = {path.stem: path for path in sorted((ROOT / "scenarios").glob("*.toml"))}
+NEEDS_TRACES = "cellular"
 
 
 def full_size(scenario: Path) -> float:
@@ -38,7 +39,8 @@ def main() -> None:
     )
     parser.add_argument("--peers", type=int, default=40, help="for each thread")
     parser.add_argument("--threads", type=int, default=CORES, help="that play peers")
-    parser.add_argument("--scenarios", nargs="+", choices=SCENARIOS, default=list(SCENARIOS),
+    parser.add_argument("--scenarios", nargs="+", choices=SCENARIOS,
+                        default=[name for name in SCENARIOS if name != NEEDS_TRACES],
                         help="which to play")
     options = parser.parse_args()
 

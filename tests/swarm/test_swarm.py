@@ -122,6 +122,29 @@ def assert_host_loss_as_simulated(report: Any, fleet: Fleet) -> None:
     assert report["media_delay_ms"]["p50"] > 16  # the two access links' delay
 
 
+def test_housemates_downloads_and_cameras_across_machines_are_as_simulated(fleet: Fleet) -> None:
+    homes = SCENARIO.replace("loss = 0.01", "household = [1, 3]\nburst_kb = 64\nmtu = 1400")
+    fleet.scenario.write_text(homes + """cameras = 4
+pins = 1
+
+[[events]]
+label = "upload"
+at_s = 1
+do = "bulk"
+who = "all"
+direction = "up"
+for_s = 5
+""")
+    fleet.launch_all()
+    report = fleet.merge()
+    simulated = report_of(fleet.folder, "sim", fleet.scenario)
+    for key in "talker_kbps", "tiles_seen":
+        assert report[key] == pytest.approx(simulated[key], rel=0.2)
+    share = report["events"]["upload"]["bulk_share"]
+    assert share == pytest.approx(simulated["events"]["upload"]["bulk_share"], rel=0.2)
+    assert 0.5 < share <= 1
+
+
 def test_shards_on_one_machine_merge_into_the_whole_run(fleet: Fleet) -> None:
     fleet.scenario.write_text(SCENARIO + HOST_RESTARTS)
     for shard in range(2):

@@ -65,8 +65,9 @@ class Shaper {
       chance_ = chance_from(offered);
       spent_ = 0;
     }
-    for (spent_ += bytes; spent_ > DeliveryTrace::kBytes; spent_ -= DeliveryTrace::kBytes)
-      ++chance_;
+    const double used_up = std::ceil((spent_ + bytes) / DeliveryTrace::kBytes) - 1;
+    chance_ += static_cast<uint64_t>(used_up);
+    spent_ += bytes - used_up * DeliveryTrace::kBytes;
     return us_of(chance_);
   }
 
