@@ -9,7 +9,7 @@
 namespace lanternhall::sim {
 namespace {
 
-TEST(Search, DrawsHomesInSomeCallsButNotAll) {
+TEST(Search, DrawsHomesAndGalleriesInSomeCallsButNotAll) {
   constexpr int kCalls = 1000;
   std::map<std::string, int> calls;
   for (uint64_t seed = 0; seed < kCalls; ++seed) {
@@ -24,6 +24,10 @@ TEST(Search, DrawsHomesInSomeCallsButNotAll) {
     calls["trace_down"] += link.trace_down != nullptr;
     calls["packet_bytes"] += group.packet_bytes == 1500;
     calls["keyframe_ratio"] += group.keyframe_ratio > 5;
+    calls["cameras"] += group.cameras.high > 0;
+    calls["layers_kbps"] += !group.layers_kbps.empty();
+    calls["tiles"] += group.tiles != 9;
+    calls["pins"] += group.pins > 0;
   }
   for (const auto& [key, count] : calls) {
     EXPECT_THAT(count, testing::AllOf(testing::Gt(kCalls / 50), testing::Lt(kCalls / 2))) << key;

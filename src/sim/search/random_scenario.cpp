@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <span>
 #include <utility>
 #include <vector>
 
@@ -89,7 +90,7 @@ class Author {
     key("home_share", one_of({0.3, 0.7, 1.0}));
     key("speakers", speakers);
     key("speaker_change_s", one_of({0, 2, 10}));
-    write_video(video_kbps);
+    write_video(video_kbps, most);
     key("max_children", most > 13 ? one_of({4, 8}) : one_of({2, 2, 3, 4, 8}));
     key("chat_per_min", most > 13 ? one_of({6, 60, 240, 1200}) : one_of({6, 60, 240}));
     key("orders_per_min", one_of({0, 0, 6, 30}));
@@ -98,12 +99,24 @@ class Author {
     }
   }
 
-  void write_video(int kbps) {
-    key("video_kbps", kbps);
+  void write_video(int kbps, int most_members) {
+    const bool layered = kbps > 0 && random_.chance(0.5);
+    if (layered) {
+      const std::vector<int> all{kbps / 8, kbps / 3, kbps};
+      const std::span layers = std::span(all).last(one_of({1, 2, 3, 3}));
+      key("layers_kbps", fmt::format("[{}]", fmt::join(layers, ", ")));
+    } else {
+      key("video_kbps", kbps);
+    }
     if (kbps == 0) return;
     key("fps", one_of({10, 15, 30}));
     key("packet_bytes", one_of({200, 1100, 1100, 1200, 1472, 1500}));
     key("keyframe_ratio", one_of({1, 5, 5, 20}));
+    const int tiles = one_of({0, 1, 4, 9, 9, 9, 49});
+    key("tiles", tiles);
+    if (!random_.chance(layered ? 0.7 : 0.3)) return;
+    range("cameras", 1, std::min(most_members, 12));
+    key("pins", std::min(tiles, one_of({0, 0, 1, 2})));
   }
 
   // The same number of chances in each ms but for one gap, so that the mean rate is `kbps`. The
