@@ -80,18 +80,21 @@ TEST(Paths, TheLargestMessagePassesARelayAndTheBudgetFitsTheSmallestIpv6Packet) 
   EXPECT_EQ(b.heard.size(), 2);
 }
 
-TEST(Paths, ARelayCarriesNoMoreThanItsShareOfItsUplink) {
+TEST(Paths, ARelayCarriesNoMoreThanItsUplinkAndItsOwnMessagesGoFirst) {
   Mesh mesh;
-  mesh.join({.uplink_kbps = 1000});
+  Node& relay = mesh.join({.uplink_kbps = 1000});
   Node& a = mesh.join(kSymmetric);
   Node& b = mesh.join(kSymmetric);
-  for (int ms = 0; ms < 10'000; ++ms) {
+  for (int ms = 0; ms < 2000; ++ms) {
     a.say(b, std::string(1000, 'x'));
+    if (ms % 20 == 0) relay.say(a, "its own");
     mesh.run_for(1ms);
   }
-  const size_t kbps = b.heard.size() * 8 / 10;
-  EXPECT_GT(kbps, 300);
-  EXPECT_LT(kbps, 450);
+  mesh.run_for(100ms);
+  const size_t kbps = b.heard.size() * 8 / 2;
+  EXPECT_GT(kbps, 700);
+  EXPECT_LT(kbps, 1000);
+  EXPECT_EQ(a.heard.size(), 100);
 }
 
 TEST(Paths, ADeadRelayIsReplaced) {
@@ -288,11 +291,12 @@ TEST(Paths, ASilentMemberLosesItsPathAndKeepsItsLastHeard) {
 
 TEST(Paths, ANewUplinkFigureReachesEveryone) {
   Mesh mesh;
-  Node& a = mesh.join();
+  Node& a = mesh.join({.uplink_kbps = 0});
   Node& b = mesh.join();
-  a.links().advertise_uplink(777);
-  mesh.run_for(200ms);
-  EXPECT_EQ(b.contact(a)->profile.uplink_kbps, 777);
+  a.links().measure_up_to(20'000);
+  mesh.run_for(1s);
+  EXPECT_GE(a.links().budget().kbps, 20'000);
+  EXPECT_EQ(b.contact(a)->profile.uplink_kbps, a.links().budget().kbps);
 }
 
 TEST(Trouble, NamesTheCause) {

@@ -84,7 +84,8 @@ class Node final : private Driver, private Transport {
   std::span<const Contact> contacts() const override { return contacts_; }
   Time clear_at(MemberId, Priority) const override { return kLongAgo; }
   void sample_round_trip(MemberId, Duration) override {}
-  void advertise_uplink(uint32_t) override {}
+  const Budget& budget() const override { return budget_; }
+  void measure_up_to(uint32_t) override {}
   std::optional<std::vector<MemberId>> listed_members() override;
   void forget(MemberId) override {}
   void ban(MemberId member) override { told.banned.push_back(member); }
@@ -102,6 +103,7 @@ class Node final : private Driver, private Transport {
   Time timer_ = kNever;
   Time paused_until_ = kLongAgo;
   RequestId last_request_ = 0;
+  Budget budget_;
 };
 
 }  // namespace lanternhall::log_test

@@ -49,7 +49,7 @@ class Recorder final : public Driver, public Transport {
     sent.push_back({to, {message.written().begin(), message.written().end()}});
     return true;
   }
-  Time clear_at(MemberId, lanternhall::Priority) const override { return context.now; }
+  Time clear_at(MemberId, Priority) const override { return kLongAgo; }
   const Contact& self() const override { return own; }
   const Contact* find(MemberId member) const override {
     const auto found = std::ranges::find(others, member, &Contact::id);
@@ -57,7 +57,8 @@ class Recorder final : public Driver, public Transport {
   }
   std::span<const Contact> contacts() const override { return others; }
   void sample_round_trip(MemberId, Duration) override {}
-  void advertise_uplink(uint32_t) override {}
+  const Budget& budget() const override { return uplink; }
+  void measure_up_to(uint32_t) override {}
   std::optional<std::vector<MemberId>> listed_members() override { return std::nullopt; }
   void forget(MemberId) override {}
   void ban(MemberId) override {}
@@ -67,6 +68,7 @@ class Recorder final : public Driver, public Transport {
 
   Context context{.driver = *this, .now = kStart, .random = Random(1)};
   Contact own;
+  Budget uplink{10'000};
   std::vector<Contact> others;
   std::vector<Sent> sent;
   std::vector<Event> events;

@@ -15,7 +15,10 @@ class OneHop : public testing::Test, private FeedGate, private PacketSink {
  protected:
   static constexpr Number kPacketsPerFrame = 4;
 
+  OneHop() { parent.others.push_back({.id = kBo}); }
+
   void run(Duration length) {
+    parent.others[0].round_trip = 2 * one_way + jitter;
     for (const Time end = now + length; now < end; now += 1ms) {
       if (speaking && (now - kStart) % 33ms == 0ms) send_frame();
       if (now >= outlet.deadline()) outlet.flush();
@@ -176,26 +179,21 @@ TEST_F(OneHop, NothingOlderThanItsWorthIsResentAfterAnOutage) {
   EXPECT_GT(parent.context.counters.packets_resent, worth / 2);
 }
 
-TEST_F(OneHop, RedundancyStopsWhileMostDatagramsAreLost) {
+TEST_F(OneHop, ACongestedPathGetsNoRedundancy) {
   one_way = 150ms;
-  loss = 0.6;
-  const auto run_with_reviews = [&](int reviews) {
-    for (; reviews > 0; --reviews) {
-      run(250ms);
-      outlet.review();
-    }
-  };
-  run_with_reviews(12);
+  loss = 0.3;
+  parent.others[0].congested = true;
+  run(3s);
   const size_t before = rebuilt;
-  run_with_reviews(12);
+  run(3s);
   EXPECT_EQ(rebuilt, before);
 
-  loss = 0.3;
-  run_with_reviews(12);
+  parent.others[0].congested = false;
+  run(3s);
   EXPECT_GT(rebuilt, before);
 }
 
-TEST_F(OneHop, AudioGetsNoSpareCopiesWhileTheUplinkIsOverdrawn) {
+TEST_F(OneHop, AudioGetsNoSpareCopiesWhileTheUplinkIsCongested) {
   one_way = 150ms;
   loss = 0.3;
   run(3s);
@@ -209,20 +207,8 @@ TEST_F(OneHop, AudioGetsNoSpareCopiesWhileTheUplinkIsOverdrawn) {
   };
 
   EXPECT_GT(datagrams_for(0), 1U);
-  outlet.uplink().charge(now, 10'000'000);
+  parent.uplink.congested = true;
   EXPECT_EQ(datagrams_for(1), 1U);
-}
-
-TEST(HopPath, DelayThatShowsBothWaysIsAQueueOnlyThroughARelay) {
-  for (const Path way : {Path::kDirect, Path::kRelayed}) {
-    const Contact contact{.path = way};
-    HopPath path(kStart, &contact, kFeedReports);
-    for (Time now = kStart; now < kStart + 2s; now += 50ms) {
-      const Duration delay = now < kStart + 1s ? 0ms : 100ms;
-      path.on_report(now, {.sent = stamp_of(now - delay), .standing_queue = delay});
-    }
-    EXPECT_EQ(path.queue() >= kStandingQueue, way == Path::kRelayed);
-  }
 }
 
 TEST_F(OneHop, AnIdleFeedKeepsBeating) {

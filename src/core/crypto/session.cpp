@@ -27,18 +27,19 @@ TrafficKey Session::key_for(const Secret& root, uint64_t number) const {
   return {suite_.hash(root, std::bit_cast<std::array<uint8_t, 8>>(number / kNumbersPerKey)), {}};
 }
 
-void Session::seal(uint8_t channel, ByteView body, Writer& out) {
+void Session::seal(uint8_t channel, ByteView body, Writer& out, ByteView trailer) {
   const uint64_t number = next_number_++;
   LANTERNHALL_REQUIRE(number < kNumberLimit);
-  const std::span<uint8_t> datagram = out.extend(kOverheadBytes + body.size());
+  const std::span<uint8_t> datagram = out.extend(kOverheadBytes + body.size() + trailer.size());
   Writer fields(datagram);
   fields.fixed(DatagramKind::kSealed);
   fields.fixed(number << kRunTagBits | own_tag_);
   fields.fixed(channel);
   fields.raw(body);
+  fields.raw(trailer);
   const std::span<uint8_t> sealed = datagram.subspan(kHeaderBytes);
-  suite_.seal(sending_, number, datagram.first(kHeaderBytes), sealed.first(1 + body.size()),
-              sealed);
+  suite_.seal(sending_, number, datagram.first(kHeaderBytes),
+              sealed.first(sealed.size() - kTagBytes), sealed);
   if (next_number_ % kNumbersPerKey == 0) [[unlikely]] {
     sending_ = key_for(sending_root_, next_number_);
   }

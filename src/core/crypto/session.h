@@ -37,7 +37,7 @@ class Session {
   // `datagram` is at least kOverheadBytes long.
   static RunTag sender_of(ByteView datagram);
 
-  void seal(uint8_t channel, ByteView body, Writer& out);
+  void seal(uint8_t channel, ByteView body, Writer& out, ByteView trailer = {});
   // Decrypts in place. `datagram` is at least kOverheadBytes long.
   Opened open(std::span<uint8_t> datagram);
 

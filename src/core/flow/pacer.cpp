@@ -5,6 +5,7 @@ namespace {
 
 constexpr Duration kControlQueue = 400ms;
 constexpr Duration kAudioQueue = 150ms;
+constexpr Duration kForwardedQueue = 80ms;
 constexpr Duration kVideoQueue = 20ms;
 // Video that had to wait goes on at this length, and so in batches. Bulk never makes it longer.
 constexpr Duration kShortQueue = 8ms;
@@ -25,6 +26,8 @@ Time Pacer::clear_at(Time now, Priority priority) const {
       return busy_until_ - kControlQueue;
     case Priority::kAudio:
       return busy_until_ - kAudioQueue;
+    case Priority::kForwarded:
+      return busy_until_ - kForwardedQueue;
     case Priority::kBulk:
       return std::min(std::max(held_until_, busy_until_ - kShortQueue),
                       std::max(bulk_owed_at_, busy_until_ - kAudioQueue));
@@ -34,7 +37,7 @@ Time Pacer::clear_at(Time now, Priority priority) const {
 }
 
 void Pacer::charge(Time now, size_t wire_bytes, Priority priority) {
-  if (kbps_ == kNoLimit) return;
+  if (kbps_ == kNoLimit || priority == Priority::kTrain) return;
   const Duration length{wire_bytes * 8000 / kbps_};
   busy_until_ = std::max(busy_until_, now) + length;
   if (priority == Priority::kBulk) bulk_owed_at_ = now + kBulkShare * length;

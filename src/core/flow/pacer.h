@@ -7,7 +7,16 @@
 namespace lanternhall {
 
 // The order in which a full link serves datagrams.
-enum class Priority : uint8_t { kControl, kAudio, kRepair, kVideo, kLate, kBulk };
+enum class Priority : uint8_t {
+  kControl,
+  kAudio,
+  kRepair,
+  kVideo,
+  kLate,
+  kForwarded,  // another member's video, which cannot wait, and so may join a longer queue
+  kBulk,
+  kTrain,  // measures the link, and so is not paced
+};
 
 inline constexpr uint32_t kNoLimit = UINT32_MAX;
 

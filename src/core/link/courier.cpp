@@ -1,37 +1,59 @@
 #include "core/link/courier.h"
 
 #include "core/link/messages.h"
+#include "core/link/pieces.h"
 
 namespace lanternhall::link {
 namespace {
 
-constexpr size_t kForwardHeaderBytes = sizeof(Kind) + sizeof(MemberId) + sizeof(Cargo);
-constexpr size_t kMostForwardedBytes = kMaxMessageBytes + Session::kOverheadBytes;
-static_assert(kMostForwardedBytes + kForwardHeaderBytes + Session::kOverheadBytes <=
-              kMaxDatagramBytes);
-static_assert(kMessageBudget + kForwardHeaderBytes + 2 * Session::kOverheadBytes +
-                  kIpv6AndUdpBytes <=
-              1280);
+constexpr size_t kForwardBytes =
+    sizeof(Kind) + sizeof(MemberId) + sizeof(Priority) + Courier::kSealBytes;
+constexpr size_t kHelloBytes = 3 + Identity::kMaxNoteBytes;
+// Nobody knows the second leg of a relayed route, so it gets the least of the worst case.
+constexpr size_t kRelayedBytes = flow::kIpv6AndUdpBytes + kForwardBytes;
+constexpr size_t kMostForwardedBytes = flow::kLeastMtu - kRelayedBytes;
+static_assert(kMaxMessageBytes / 2 + sizeof(Kind) + Piece::kMostHeaderBytes + Courier::kSealBytes <=
+              kMostForwardedBytes);
 
 // More uplink than this makes no better a relay, so the work is spread.
 constexpr uint32_t kAmpleUplinkKbps = 20'000;
 
+// Others' control and audio never take the last of the uplink.
+constexpr Duration kOwnAudioFirst = 30ms;
+
 constexpr Duration kBanNoticeCost = 50ms;
 constexpr Duration kBanNoticeBurst = 200ms;
 
-constexpr auto kLinkChannel = static_cast<uint8_t>(Channel::kLink);
+// What goes around a message's body on this route.
+size_t overhead_of(const Route& route, Courier::Wrapping wrapping) {
+  return (route.direct() ? ip_and_udp_bytes(route.address) : kRelayedBytes) + Courier::kSealBytes +
+         (wrapping == Courier::Wrapping::kHello ? kHelloBytes : 0);
+}
 
 }  // namespace
 
-void Courier::send_raw(const Address& to, ByteView datagram, Priority priority, uint8_t hops) {
+void Courier::send_raw(const Address& to, ByteView datagram, Priority priority) {
+  uplink_.throttle.charge(context_.now, datagram.size() + ip_and_udp_bytes(to), priority);
+  emit(to, datagram, priority, Puncher::kAllTheWay);
+}
+
+void Courier::emit(const Address& to, ByteView datagram, Priority priority, uint8_t hops) {
   ++context_.counters.datagrams_sent;
   context_.counters.bytes_sent += datagram.size();
-  forwarding_.on_sent(context_.now, datagram.size());
-  if (pacer_.clear_at(context_.now, Priority::kAudio) <= context_.now) {
-    pacer_.charge(context_.now, datagram.size() + kIpv6AndUdpBytes, priority);
-  }
   if (hops != Puncher::kAllTheWay) return context_.driver.send_near(to, datagram, hops);
   context_.driver.send(to, datagram, cargo_of(priority));
+}
+
+bool Courier::passes_uplink(const Link& link) const {
+  return link.stage != Stage::kCurrent || !directory_.contact(link).housemate;
+}
+
+Time Courier::clear_at(const Link* link, Priority priority) const {
+  const Time now = context_.now;
+  const bool shared = link == nullptr || passes_uplink(*link);
+  const Time uplink = shared ? uplink_.throttle.clear_at(now, priority) : kLongAgo;
+  if (link == nullptr || !link->bottleneck) return uplink;
+  return std::max(uplink, link->bottleneck->throttle.clear_at(now, priority));
 }
 
 Link* Courier::direct_link(MemberId member) const {
@@ -41,32 +63,97 @@ Link* Courier::direct_link(MemberId member) const {
 
 bool Courier::send(Link& link, const Route& route, const Message& message, Wrapping wrapping,
                    uint8_t hops) {
-  Link* relay = route.direct() ? nullptr : direct_link(route.relay);
-  if (relay == nullptr && !is_known(route.address)) return false;
+  if (route.direct() ? !is_known(route.address) : direct_link(route.relay) == nullptr) return false;
+  if (clear_at(&link, Priority::kControl) > context_.now) return true;
+  const bool proven = route.direct() && route == link.route;
+  const size_t limit = proven ? link.size_limit.bytes() : flow::kLeastMtu;
+  const size_t size = message.size() + overhead_of(route, wrapping);
+  if (size <= limit) [[likely]] {
+    send_whole(link, route, message, {wrapping, hops, limit - size});
+    return true;
+  }
+  split(link, route, message, wrapping);
+  if (proven) probe_size(link, size);
+  return true;
+}
+
+void Courier::split(Link& link, const Route& route, const Message& message, Wrapping wrapping) {
+  const ByteView whole = message.written();
+  const size_t half = (whole.size() + 1) / 2;
+  ++link.messages_split;
+  for (const bool second : {false, true}) {
+    LinkMessage piece(Kind::kPiece, message.priority());
+    Encoder{piece}(Piece{link.messages_split, message.channel(), second,
+                         second ? whole.subspan(half) : whole.first(half)});
+    send_whole(link, route, piece, {wrapping});
+  }
+}
+
+void Courier::probe_size(Link& link, size_t wanted) {
+  const std::optional<size_t> size = link.size_limit.probe_for(context_.now, wanted);
+  if (!size) return;
+  LinkMessage probe(Kind::kReceiptAsk);
+  std::ranges::fill(probe.extend(*size - overhead_of(link.route, Wrapping::kPlain) - probe.size()),
+                    0);
+  send_whole(link, link.route, probe, {});
+}
+
+void Courier::send_whole(Link& link, const Route& route, const Message& message,
+                         const Manner& manner) {
+  const Priority priority = message.priority();
   std::array<uint8_t, kMaxDatagramBytes> buffer;
   Writer out(buffer);
-  if (relay != nullptr) {
-    out.fixed(Kind::kForward);
-    out.fixed(link.id);
-    out.fixed(cargo_of(message.priority()));
-  }
-  if (wrapping == Wrapping::kHello) {
+  if (!route.direct()) Encoder{out}(Kind::kForward, link.id, priority);
+  if (manner.wrapping == Wrapping::kHello) {
     std::array<uint8_t, Identity::kMaxNoteBytes> storage;
     Writer note(storage);
     identity_.write_note(note);
     out.fixed(DatagramKind::kHello);
     out.blob(note.written());
   }
-  link.session.seal(static_cast<uint8_t>(message.channel()), message.written(), out);
-  if (relay == nullptr) {
-    send_raw(route.address, out.written(), message.priority(), hops);
-    return true;
-  }
+  // The cars of a train must all be of one size, and a keepalive times the path itself.
+  const bool keepalive =
+      message.channel() == Channel::kLink && Kind{message.written()[0]} == Kind::kProbe;
+  const bool has_room =
+      manner.spare_bytes >= sizeof(flow::Receipt) && priority != Priority::kTrain && !keepalive;
+  seal(link, message.channel(), message.written(), has_room && route == link.route, out);
+  charge_path(link, out.size() + ip_and_udp_bytes(route.address), priority);
+  if (route.direct()) return put_on_wire(link, route.address, out.written(), priority, manner.hops);
+
+  Link& relay = *direct_link(route.relay);
   std::array<uint8_t, kMaxDatagramBytes> outer_buffer;
   Writer outer(outer_buffer);
-  relay->session.seal(kLinkChannel, out.written(), outer);
-  send_raw(relay->route.address, outer.written(), message.priority());
-  return true;
+  seal(relay, Channel::kLink, out.written(), manner.spare_bytes >= 2 * sizeof(flow::Receipt),
+       outer);
+  put_on_wire(relay, relay.route.address, outer.written(), priority, Puncher::kAllTheWay);
+}
+
+void Courier::seal(Link& link, Channel channel, ByteView body, bool with_receipt, Writer& out) {
+  flow::Trailer trailer{.sent = flow::stamp_of(context_.now)};
+  if (with_receipt && link.inflow.has_news(context_.now)) {
+    trailer.receipt = link.inflow.write_receipt(context_.now, downlink_);
+  }
+  std::array<uint8_t, flow::Trailer::kMostBytes> storage;
+  Writer end(storage);
+  trailer.write(end);
+  link.session.seal(static_cast<uint8_t>(channel), body, out, end.written());
+}
+
+void Courier::charge_path(Link& link, size_t wire_bytes, Priority priority) {
+  if (!link.bottleneck) {
+    if (priority == Priority::kControl || priority == Priority::kTrain) return;
+    link.bottleneck = std::make_unique<flow::Bottleneck>(flow::make_path());
+  }
+  link.bottleneck->throttle.charge(context_.now, wire_bytes, priority);
+}
+
+void Courier::put_on_wire(Link& link, const Address& to, ByteView datagram, Priority priority,
+                          uint8_t hops) {
+  const size_t wire_bytes = datagram.size() + ip_and_udp_bytes(to);
+  link.size_limit.on_sent(context_.now, wire_bytes);
+  if (passes_uplink(link)) uplink_.throttle.charge(context_.now, wire_bytes, priority);
+  if (priority == Priority::kControl) other_bytes_ += wire_bytes;
+  emit(to, datagram, priority, hops);
 }
 
 void Courier::tell_banned(Link& link, const Route& route) {
@@ -76,24 +163,19 @@ void Courier::tell_banned(Link& link, const Route& route) {
 
 void Courier::on_forward(Reader& body) {
   Link* target = direct_link(body.fixed<MemberId>());
-  const Cargo cargo = body.flag() ? Cargo::kMedia : Cargo::kControl;
+  const auto asked = body.fixed<Priority>();
   const ByteView datagram = body.rest();
-  if (datagram.size() > kMostForwardedBytes) body.fail();
+  if (datagram.size() > kMostForwardedBytes || asked > Priority::kTrain) body.fail();
   if (!body.ok() || target == nullptr) return;
+  const Time clear = asked <= Priority::kAudio ? clear_at(target, Priority::kAudio) + kOwnAudioFirst
+                                               : clear_at(target, Priority::kForwarded);
+  if (clear > context_.now) return;
 
-  const uint32_t claimed =
-      std::max(context_.config.uplink_kbps, identity_.details().profile.uplink_kbps);
-  if (!forwarding_.admit(context_.now, datagram.size(), cargo, claimed)) return;
-
-  std::array<uint8_t, kMaxDatagramBytes> text_buffer;
-  Writer text(text_buffer);
-  text.fixed(Kind::kForwarded);
-  text.raw(datagram);
-  std::array<uint8_t, kMaxDatagramBytes> buffer;
-  Writer out(buffer);
-  target->session.seal(kLinkChannel, text.written(), out);
-  send_raw(target->route.address, out.written(),
-           cargo == Cargo::kMedia ? Priority::kVideo : Priority::kControl);
+  LinkMessage message(Kind::kForwarded, asked == Priority::kTrain ? Priority::kBulk : asked);
+  message.raw(datagram);
+  target->last_used = context_.now;
+  if (cargo_of(asked) == Cargo::kMedia) other_bytes_ += datagram.size() + kRelayedBytes;
+  send(*target, target->route, message);
 }
 
 MemberId Courier::pick_relay(const Link& target) {

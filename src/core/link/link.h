@@ -1,8 +1,12 @@
 #pragma once
 
+#include <memory>
+
 #include "core/crypto/session.h"
+#include "core/flow/bottleneck.h"
+#include "core/flow/inflow.h"
+#include "core/flow/size_limit.h"
 #include "core/link/card.h"
-#include "core/link/loss_meter.h"
 #include "core/link/puncher.h"
 
 namespace lanternhall::link {
@@ -16,6 +20,10 @@ struct Route {
   bool known() const { return !direct() || is_known(address); }
   friend bool operator==(const Route&, const Route&) = default;
 };
+
+constexpr size_t ip_and_udp_bytes(const Address& address) {
+  return is_ipv4(address) ? flow::kIpv4AndUdpBytes : flow::kIpv6AndUdpBytes;
+}
 
 enum class Stage : uint8_t {
   kStranger,  // known by its card, and not yet accepted as the member's current run
@@ -41,10 +49,14 @@ struct Link {
   Route route;
   Time route_heard = kLongAgo;
   Time last_used = kLongAgo;  // by the parts above
-  Time streaming_since = kLongAgo;
   Time probe_due = kNever;
   Time doubt_due = kNever;  // an earlier probe, unless it is heard first
-  LossMeter loss;
+  Route heard_by;           // the route that `inflow` has timed
+  flow::Inflow inflow;
+  flow::Outflow outflow;
+  flow::SizeLimit size_limit;
+  uint16_t messages_split = 0;
+  std::unique_ptr<flow::Bottleneck> bottleneck;  // while more than control goes there
   Session session;
 
   Time since;  // when it entered its stage
@@ -52,8 +64,7 @@ struct Link {
   Time answered_at = kLongAgo;  // on its route
   Time sampled_at = kLongAgo;   // the round trip
   Duration last_sample{};
-  Time last_timed = kLongAgo;  // by a probe that does nothing else
-  uint32_t told_version = 0;   // of this peer's details
+  uint32_t told_version = 0;  // of this peer's details
   MemberId introducer = kNobody;
   Address hint;     // where else it was last seen
   Address sees_us;  // this peer's address, as it last reported

@@ -18,8 +18,6 @@ constexpr Duration kTroubleAfter = 2500ms;
 constexpr Duration kSoundOutEvery = 200ms;
 constexpr Duration kSettledAfter = 1s;
 constexpr Duration kKeepIdleKeysFor = 5min;
-// A gap in the numbers after this silence is an outage, not loss.
-constexpr Duration kOutage = 500ms;
 // A smaller change waits for the next keepalive.
 constexpr double kUplinkChangeWorthTelling = 1.25;
 
@@ -35,6 +33,8 @@ Links::Links(Context& context, LinkListener& listener)
       paths_(context, identity_, directory_, courier_, listener),
       gossip_(context, directory_, courier_, paths_),
       finder_(context, identity_, directory_, courier_, paths_),
+      traffic_(context, identity_, directory_, courier_),
+      trains_(context, identity_, directory_, courier_),
       uplink_kbps_(context.config.uplink_kbps),
       spread_uplink_kbps_(uplink_kbps_),
       review_due_(context.now) {
@@ -108,17 +108,60 @@ bool Links::open(Link& link, const Route& route, std::span<uint8_t> datagram) {
     ++context_.counters.replayed_dropped;
   } else if (link.stage == Stage::kBanned) {
     ++context_.counters.foreign_dropped;
-    const bool is_notice = opened.text.size() == 2 && Kind{opened.text[1]} == Kind::kBanned;
+    const bool is_notice = opened.text.size() > 1 && Channel{opened.text[0]} == Channel::kLink &&
+                           Kind{opened.text[1]} == Kind::kBanned;
     if (!is_notice) courier_.tell_banned(link, route);
   } else if (link.stage != Stage::kGone) {
-    on_opened(link, route, opened);
+    on_opened(link, route, opened, datagram.size());
   }
   return true;
 }
 
-void Links::on_opened(Link& link, const Route& route, const Session::Opened& opened) {
+void Links::on_opened(Link& link, const Route& route, Session::Opened opened, size_t bytes) {
+  const std::optional<flow::Trailer> trailer = flow::Trailer::take_from(opened.text);
   Reader body(opened.text);
   const auto channel = body.fixed<Channel>();
+  if (!trailer || !body.ok()) {
+    ++context_.counters.malformed_dropped;
+    return;
+  }
+  const bool is_probe = channel == Channel::kLink && Reader(body).fixed<Kind>() == Kind::kProbe;
+  // Probes try other routes too, and go to addresses that lead nowhere.
+  if (link.stage == Stage::kCurrent && (!is_probe || route == link.route)) {
+    measure(link, route, *trailer,
+            {.sent = trailer->sent,
+             .wire_bytes = bytes + link::ip_and_udp_bytes(route.address),
+             .advance = opened.advance,
+             .gaps_are_loss = !is_probe && !link.after_probe});
+  }
+  on_message(link, route, opened, channel, body);
+  if (!body.ok()) ++context_.counters.malformed_dropped;
+  if (traffic_.review_if_due()) advertise();
+  if (link.stage == Stage::kCurrent && link.inflow.owes_receipt(context_.now)) {
+    courier_.send(link, link.route, link::LinkMessage(Kind::kReceipt));
+  }
+}
+
+void Links::measure(Link& link, const Route& route, const flow::Trailer& trailer,
+                    flow::Inflow::Arrival arrival) {
+  const Time now = context_.now;
+  Contact& contact = directory_.contact(link);
+  if (std::exchange(link.heard_by, route) != route) link.inflow.forget_delay();
+  link.inflow.on_datagram(now, arrival, courier_.downlink());
+  contact.loss = link.inflow.loss(courier_.downlink());
+  if (!trailer.receipt || arrival.advance == 0) return;
+  const Duration round_trip = link.outflow.on_receipt(now, *trailer.receipt, trailer.sent);
+  link.size_limit.on_receipt(now, trailer.receipt->largest * flow::Receipt::kSizeUnit,
+                             contact.round_trip);
+  if (link.measured && route.direct() == link.route.direct()) {
+    // Stamps are too coarse to show a smaller change.
+    const bool same = abs(round_trip - contact.round_trip) <= 2 * flow::kStampUnit;
+    paths_.sample_round_trip(link, same ? contact.round_trip : round_trip);
+  }
+}
+
+void Links::on_message(Link& link, const Route& route, const Session::Opened& opened,
+                       Channel channel, Reader& body) {
   if (channel == Channel::kLink) {
     on_link_message(link, route, opened, body);
   } else if (channel > Channel::kMedia) {
@@ -127,7 +170,22 @@ void Links::on_opened(Link& link, const Route& route, const Session::Opened& ope
     note_heard(link, route, opened.advance, false);
     listener_.on_message(directory_.contact(link), channel, body);
   }
-  if (!body.ok()) ++context_.counters.malformed_dropped;
+}
+
+void Links::on_piece(Link& link, Reader& body) {
+  const auto piece = read_as<link::Piece>(body);
+  if (!body.ok() || piece.channel > Channel::kMedia) return body.fail();
+  const std::optional<Bytes> whole = reassembly_.add(context_.now, link.boot(), piece);
+  if (!whole) return;
+  Reader message(*whole);
+  if (piece.channel != Channel::kLink) {
+    listener_.on_message(directory_.contact(link), piece.channel, message);
+  } else if (message.fixed<Kind>() == Kind::kCards) {
+    gossip_.on_cards(link, message);
+  } else {
+    message.fail();
+  }
+  if (!message.ok()) body.fail();
 }
 
 void Links::on_link_message(Link& link, const Route& route, const Session::Opened& opened,
@@ -145,11 +203,20 @@ void Links::on_link_message(Link& link, const Route& route, const Session::Opene
     gossip_.on_ask(link, body);
   } else if (kind == Kind::kCards) {
     gossip_.on_cards(link, body);
+  } else if (kind == Kind::kPiece) {
+    on_piece(link, body);
+  } else if (kind == Kind::kReceiptAsk) {
+    link.inflow.hurry_receipt();
+    courier_.send(link, link.route, link::LinkMessage(Kind::kReceipt));
+  } else if (kind == Kind::kCar) {
+    trains_.on_car(link, body);
+  } else if (kind == Kind::kTrainResult) {
+    trains_.on_result(link, body);
   } else if (kind == Kind::kForward && route.direct()) {
     courier_.on_forward(body);
   } else if (kind == Kind::kForwarded && route.direct()) {
     on_member_datagram({.relay = link.id}, opened.text.last(body.remaining()));
-  } else {
+  } else if (kind != Kind::kReceipt) {
     body.fail();
   }
 }
@@ -195,12 +262,6 @@ bool Links::accept(Link& link, std::optional<Time> alive_since) {
 void Links::note_heard(Link& link, const Route& route, uint64_t advance, bool is_probe) {
   const Time now = context_.now;
   Contact& contact = directory_.contact(link);
-  // Probes go to addresses that lead nowhere too, so the gaps around them are not loss.
-  if (!is_probe && !link.after_probe && now - contact.last_heard < kOutage) {
-    link.loss.record(advance);
-    loss_.record(advance);
-  }
-  contact.loss = link.loss.share(loss_.share(0));
   contact.last_heard = now;
   if (advance > 0 || contact.path == Path::kNone) {
     link.after_probe = is_probe;
@@ -228,7 +289,7 @@ void Links::on_moved() {
 }
 
 void Links::revise_details() {
-  if (identity_.revise(whereabouts_.describe(uplink_kbps_))) paths_.spread_details();
+  if (identity_.revise(whereabouts_.describe(uplink_kbps_, lag_ms_))) paths_.spread_details();
 }
 
 void Links::on_timer() {
@@ -238,6 +299,7 @@ void Links::on_timer() {
   if (finder_.deadline() <= now) finder_.on_timer();
   if (gossip_.deadline() <= now) gossip_.on_timer();
   if (paths_.deadline() <= now) paths_.on_timer();
+  if (trains_.deadline() <= now) trains_.on_timer();
 }
 
 void Links::review() {
@@ -258,7 +320,8 @@ void Links::review() {
 }
 
 Time Links::deadline() const {
-  return std::min({review_due_, finder_.deadline(), gossip_.deadline(), paths_.deadline()});
+  return std::min(
+      {review_due_, finder_.deadline(), gossip_.deadline(), paths_.deadline(), trains_.deadline()});
 }
 
 void Links::on_refused(const Address& address) { paths_.on_refused(address); }
@@ -295,8 +358,8 @@ bool Links::send(MemberId to, const Message& message) {
   return false;
 }
 
-Time Links::clear_at(MemberId /*to*/, Priority priority) const {
-  return courier_.pacer().clear_at(context_.now, priority);
+Time Links::clear_at(MemberId to, Priority priority) const {
+  return courier_.clear_at(to == kNobody ? nullptr : directory_.current(to), priority);
 }
 
 const Contact& Links::self() const { return identity_.contact(); }
@@ -312,12 +375,14 @@ void Links::sample_round_trip(MemberId member, Duration round_trip) {
   if (Link* link = directory_.current(member)) paths_.sample_round_trip(*link, round_trip);
 }
 
-void Links::advertise_uplink(uint32_t kbps) {
-  uplink_kbps_ = kbps;
-  courier_.pacer().set_rate(context_.now, kbps);
-  identity_.revise(whereabouts_.describe(kbps));
+void Links::advertise() {
+  const uint32_t kbps = traffic_.budget().kbps;
+  const auto lag_ms = static_cast<uint16_t>(traffic_.lag() / 1ms);
+  const bool lag_changed = std::exchange(lag_ms_, lag_ms) != lag_ms;
+  if (std::exchange(uplink_kbps_, kbps) == kbps && !lag_changed) return;
+  identity_.revise(whereabouts_.describe(kbps, lag_ms));
   const auto [low, high] = std::minmax(kbps, spread_uplink_kbps_);
-  if (high <= low * kUplinkChangeWorthTelling) return;
+  if (high <= low * kUplinkChangeWorthTelling && !lag_changed) return;
   spread_uplink_kbps_ = kbps;
   paths_.spread_details();
 }

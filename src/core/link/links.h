@@ -4,6 +4,9 @@
 
 #include "core/link/finder.h"
 #include "core/link/gossip.h"
+#include "core/link/pieces.h"
+#include "core/link/traffic.h"
+#include "core/link/trains.h"
 
 namespace lanternhall {
 
@@ -32,7 +35,8 @@ class Links final : public Transport {
   const Contact* find(MemberId member) const override;
   std::span<const Contact> contacts() const override;
   void sample_round_trip(MemberId member, Duration round_trip) override;
-  void advertise_uplink(uint32_t kbps) override;
+  const Budget& budget() const override { return traffic_.budget(); }
+  void measure_up_to(uint32_t kbps) override { trains_.send_if_due(kbps); }
   std::optional<std::vector<MemberId>> listed_members() override {
     return finder_.listed_members();
   }
@@ -52,7 +56,12 @@ class Links final : public Transport {
   bool on_sealed(const Route& route, std::span<uint8_t> datagram);
   // False if the datagram is not under the link's keys.
   bool open(Link& link, const Route& route, std::span<uint8_t> datagram);
-  void on_opened(Link& link, const Route& route, const Session::Opened& opened);
+  void on_opened(Link& link, const Route& route, Session::Opened opened, size_t bytes);
+  void measure(Link& link, const Route& route, const flow::Trailer& trailer,
+               flow::Inflow::Arrival arrival);
+  void on_message(Link& link, const Route& route, const Session::Opened& opened, Channel channel,
+                  Reader& body);
+  void on_piece(Link& link, Reader& body);
   void on_link_message(Link& link, const Route& route, const Session::Opened& opened, Reader& body);
   void on_probe(Link& link, const Route& route, const Session::Opened& opened, Reader& body);
   // Whether the link is its member's current run, or becomes it by this datagram.
@@ -63,6 +72,7 @@ class Links final : public Transport {
   void on_moved();
   void revise_details();
   void review();
+  void advertise();
 
   Context& context_;
   LinkListener& listener_;
@@ -73,9 +83,12 @@ class Links final : public Transport {
   link::Paths paths_;
   link::Gossip gossip_;
   link::Finder finder_;
-  link::LossMeter loss_;  // over all links
+  link::Traffic traffic_;
+  link::Trains trains_;
+  link::Reassembly reassembly_;
   uint32_t uplink_kbps_;
   uint32_t spread_uplink_kbps_;
+  uint16_t lag_ms_ = 0;
   Time last_heard_ = kLongAgo;  // from anyone
   Time in_touch_since_ = kNever;
   Time review_due_;

@@ -6,16 +6,19 @@
 
 namespace lanternhall::link {
 
-inline constexpr size_t kIpv6AndUdpBytes = 48;
-
 // The first byte of a message on Channel::kLink.
 enum class Kind : uint8_t {
   kProbe,
   kAsk,      // the member most wanted, then the tags of the runs that the sender knows
   kCards,    // cards that the asker lacks
-  kForward,  // a member, a cargo, then a datagram to pass on to that member
+  kForward,  // a member, a priority, then a datagram to pass on to that member
   kForwarded,
   kBanned,
+  kPiece,
+  kReceipt,  // nothing but the trailer, and padding if it probes the path's largest size
+  kReceiptAsk,
+  kCar,  // one datagram of a train
+  kTrainResult,
   kReplaced,  // a newer run of the receiver's member has taken its place
 };
 
@@ -35,7 +38,10 @@ struct Probe {
 
 class LinkMessage : public Message {
  public:
-  explicit LinkMessage(Kind kind) : Message(Channel::kLink) { fixed(kind); }
+  explicit LinkMessage(Kind kind, Priority priority = Priority::kControl)
+      : Message(Channel::kLink, priority) {
+    fixed(kind);
+  }
 };
 
 }  // namespace lanternhall::link

@@ -6,7 +6,7 @@ namespace lanternhall::link {
 namespace {
 
 // One exchange serves both ends. With its retries it fits twice into a NAT's usual 30 s.
-constexpr Duration kKeepalive = 11s;
+constexpr Duration kKeepalive = 11500ms;
 // A member that is sent to but not heard is probed after this. A relay is one more thing to fail.
 constexpr Duration kDoubtDirectAfter = 1500ms;
 constexpr Duration kDoubtStreamAfter = 500ms;
@@ -25,13 +25,8 @@ constexpr Duration kDroppedAfterSilence = 5min;
 constexpr Duration kUnmeasuredAnswerTime = 120ms;
 constexpr Duration kShortestAnswerTime = 50ms;
 constexpr Duration kLongestRoundTrip = 3s;
-// The round trip of a link in use is measured again when it is this old.
-constexpr Duration kRoundTripStaleAfter = 2s;
-// An exchange on an ordinary path is over by then, so a crowd of them costs no probes.
-constexpr Duration kTimedAfter = 150ms;
-constexpr Duration kTimingInterval = 100ms;
-// Two samples that agree on a change this large are believed. Answers that a stall has held come
-// closer together than the second figure.
+// Two samples that agree on a change this large are believed. Two that one stall has held begin
+// or end closer together than the second figure.
 constexpr Duration kRoundTripLeap = 100ms;
 constexpr Duration kSamplesApart = 20ms;
 // Retries slow down with the silence, between these.
@@ -211,26 +206,12 @@ void Paths::on_used(Link& link) {
       can_meet(identity_.details().profile, link.profile())) {
     hasten(link, now);
   }
-  if (!streaming) link.streaming_since = now;
-  time_round_trip(link);
   Duration patience = streaming ? kDoubtStreamAfter : kDoubtDirectAfter;
   if (!link.route.direct()) patience = kDoubtRelayedAfter;
   if (now - std::max(link.route_heard, link.last_probed) < patience) return;
   // Most messages are answered, which makes the probe needless.
   link.doubt_due = std::min(link.doubt_due, now + answer_time(link));
   alarm_.no_later_than(link.doubt_due);
-}
-
-// Elections and rescues begin on quiet links, and are timed by their round trips. These probes do
-// not count as unanswered, since the answer may take far longer than it last did.
-void Paths::time_round_trip(Link& link) {
-  const Time now = context_.now;
-  if (now - link.streaming_since < kTimedAfter || now - link.sampled_at < kRoundTripStaleAfter ||
-      now - link.last_timed < kTimingInterval || link.unanswered > 0) {
-    return;
-  }
-  link.last_timed = now;
-  send_probe(link, link.route, {.stamp = stamp()});
 }
 
 // A newcomer can do nothing until it meets the host, so a few lost greetings must not slow it.
@@ -286,6 +267,7 @@ void Paths::adopt(Link& link, const Route& route) {
     link.punches_left = route.direct() ? 0 : kPunches;
   }
   contact.path = path;
+  contact.least_round_trip = {};
   link.route = route;
   link.route_heard = link.answered_at = context_.now;
   link.unanswered = 0;
@@ -346,11 +328,18 @@ void Paths::on_answer(Link& link, const Route& route, Time asked) {
 void Paths::sample_round_trip(Link& link, Duration round_trip) {
   if (round_trip < Duration{} || round_trip > kLongestRoundTrip) return;
   Contact& contact = directory_.contact(link);
+  if (link.route.direct() &&
+      (contact.least_round_trip == Duration{} || round_trip < contact.least_round_trip)) {
+    contact.least_round_trip = std::max<Duration>(round_trip, 1us);
+  }
   const Duration error = round_trip - contact.round_trip;
   const Duration step = round_trip - std::exchange(link.last_sample, round_trip);
   const Time last_sampled = std::exchange(link.sampled_at, context_.now);
   const bool apart = context_.now - last_sampled >= kSamplesApart;
-  const bool leap = link.measured && apart && abs(error) > std::max(kRoundTripLeap, 4 * abs(step));
+  const bool began_apart =
+      context_.now - last_sampled - step >= std::max(kSamplesApart, 2 * abs(step));
+  const bool leap =
+      link.measured && apart && began_apart && abs(error) > std::max(kRoundTripLeap, 4 * abs(step));
   // A pause holds many answers for seconds, and a quiet link would get no samples to undo them.
   const Duration most = std::max(kRoundTripLeap, contact.round_trip);
   const Duration believed = leap || last_sampled == kLongAgo ? error : std::min(error, most);

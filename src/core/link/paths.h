@@ -64,7 +64,6 @@ class Paths {
   void send_probe(Link& link, const Route& route, Probe probe);
   void answer(Link& link, const Route& route, const Probe& probe);
   void on_answer(Link& link, const Route& route, Time asked);
-  void time_round_trip(Link& link);
   void follow_live_relay(Link& link);
   void adopt(Link& link, const Route& route);
   Duration answer_time(const Link& link);

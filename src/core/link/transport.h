@@ -16,7 +16,7 @@ namespace lanternhall {
 // Which part of the receiver a message is for.
 enum class Channel : uint8_t { kLink, kLog, kTree, kFeed, kMedia };
 
-// A message of this size stays within 1,280 bytes on the wire, relayed or not.
+// Most paths carry a message of this size in one datagram. Any that does not fit is split.
 inline constexpr size_t kMessageBudget = 1160;
 inline constexpr size_t kMaxMessageBytes = 1660;
 // How much of its uplink a peer may plan to fill.
@@ -40,7 +40,7 @@ class Message : public Writer {
 };
 
 constexpr Cargo cargo_of(Priority priority) {
-  const bool control = priority == Priority::kControl || priority == Priority::kBulk;
+  const bool control = priority == Priority::kControl || priority >= Priority::kBulk;
   return control ? Cargo::kControl : Cargo::kMedia;
 }
 
@@ -80,14 +80,24 @@ struct Contact {
   Path path = Path::kNone;
   Duration round_trip = 100ms;  // smoothed
   Duration round_trip_spread = 25ms;
-  float loss = 0;  // recent share of its datagrams that never arrived
+  Duration least_round_trip{};  // on the present direct path; 0 until measured
+  float loss = 0;               // recent share of its datagrams that never arrived
   Time last_heard = kLongAgo;
   Duration outage{};  // mean length of the bursts and stalls that keep coming; 0 if none do
   uint32_t limit_kbps = kNoLimit;  // what the path there may carry, beyond this peer's uplink
+  bool congested = false;          // on that path, so redundancy would do harm
   bool housemate = false;          // on this peer's own network, and behind the same uplink
 
   // How long a member that sends every `pulse` may be silent before the path no longer explains it.
   Duration silence_limit(Duration pulse) const;
+};
+
+// What this peer's uplink may carry now.
+struct Budget {
+  uint32_t kbps = 0;  // that gets through for long, or a fair share beside housemates and uploads
+  uint32_t other_kbps = 0;  // of that, what control and forwarding have lately taken
+  bool nearly_full = false;
+  bool congested = false;  // so redundancy would do harm
 };
 
 // Unreliable, encrypted messages to any member of the call. None is delivered twice, and none from
@@ -100,6 +110,7 @@ class Transport {
   // Under lasting overload a message may be dropped here, as the network would.
   virtual bool send(MemberId to, const Message& message) = 0;
   // When the pacer will take a message of this priority. Senders of bulk and media wait for that.
+  // For kNobody, only the uplink counts.
   virtual Time clear_at(MemberId to, Priority priority) const = 0;
 
   virtual const Contact& self() const = 0;
@@ -109,7 +120,9 @@ class Transport {
 
   // For parts whose own traffic measures the path more often than keepalives do.
   virtual void sample_round_trip(MemberId member, Duration round_trip) = 0;
-  virtual void advertise_uplink(uint32_t kbps) = 0;
+  virtual const Budget& budget() const = 0;
+  // Call a few times a second. Trains measure the uplink, unless it is known to carry this much.
+  virtual void measure_up_to(uint32_t kbps) = 0;
 
   // The other members whom the rendezvous lists, or nothing while it does not answer. The list is
   // kept fresh only while this is called often.

@@ -8,10 +8,6 @@ namespace {
 constexpr Duration kNewcomerAudio = 40ms;
 // Any older, and the replay would run out of time on its way.
 constexpr Duration kLongestReplay = 600ms;
-constexpr uint8_t kReviewsToPause = 4;
-constexpr Duration kFirstPause = 3s;
-constexpr Duration kLongestPause = 24s;
-constexpr double kResumeMargin = 1.15;
 
 }  // namespace
 
@@ -97,43 +93,9 @@ void Feeds::on_report(MemberId child, Reader& body) {
   outlet_.flush();
 }
 
-void Feeds::review(const UplinkEvidence& evidence) {
+void Feeds::review() {
   for (const auto& hop : outlet_.hops()) {
-    if (hop->direction != Direction::kFeed) continue;
-    echo_open_frames(*hop);
-    const bool alone = hop->sender.strained() && !evidence.congested() && !evidence.saturated;
-    if (alone && hop->carries_video()) {
-      ++hop->strained_reviews;
-    } else if (hop->strained_reviews > 0) {
-      --hop->strained_reviews;
-    }
-
-    // Its resends alone can fill the pacer, so a backlog does not excuse it.
-    const bool overrun = hop->sender.overrun() && evidence.clear_hops > 0 && hop->carries_video();
-    if (hop->strained_reviews >= kReviewsToPause || overrun) {
-      pause_video(*hop);
-    } else if (hop->video_paused && context_.now >= hop->next_train) {
-      hop->next_train = context_.now + context_.random.jittered(hop->train_interval);
-      trains_.send(hop->sender.to(), 2 * call_rate_.kbps());
-    }
-  }
-}
-
-void Feeds::pause_video(Hop& hop) {
-  const bool relapse = context_.now - hop.video_resumed < kLongestPause;
-  hop.train_interval = relapse ? std::min(2 * hop.train_interval, kLongestPause) : kFirstPause;
-  hop.next_train = context_.now + context_.random.jittered(hop.train_interval);
-  hop.strained_reviews = 0;
-  hop.video_paused = true;
-  on_video_switched(hop);
-}
-
-void Feeds::on_train_result(MemberId child, const TrainResult& result) {
-  Hop* hop = outlet_.find(child, Direction::kFeed);
-  if (hop != nullptr && hop->video_paused && result.kbps > kResumeMargin * call_rate_.kbps()) {
-    hop->video_paused = false;
-    hop->video_resumed = context_.now;
-    on_video_switched(*hop);
+    if (hop->direction == Direction::kFeed) echo_open_frames(*hop);
   }
 }
 

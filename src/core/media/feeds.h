@@ -1,7 +1,6 @@
 #pragma once
 
 #include "core/media/switchboard.h"
-#include "core/media/uplink/trains.h"
 
 namespace lanternhall::media {
 
@@ -9,28 +8,25 @@ namespace lanternhall::media {
 class Feeds {
  public:
   Feeds(Context& context, Streams& streams, Outlet& outlet, Pictures& pictures,
-        Switchboard& switchboard, Trains& trains, const CallRate& call_rate)
+        Switchboard& switchboard, const CallRate& call_rate)
       : context_(context),
         streams_(streams),
         outlet_(outlet),
         pictures_(pictures),
         switchboard_(switchboard),
-        trains_(trains),
         call_rate_(call_rate) {}
 
   void open(MemberId child, ByteView cursors);
   void allow_video(MemberId child, bool video);
   void on_report(MemberId child, Reader& body);
-  // Pauses video to a child whose own downlink is the bottleneck, until a train finds room.
-  void review(const UplinkEvidence& evidence);
-  void on_train_result(MemberId child, const TrainResult& result);
+  // Pauses video to a child whose own downlink is the bottleneck.
+  void review();
 
  private:
   void replay_audio(Hop& hop, Stream& stream, ByteView cursors);
   bool can_replay(const Stream& stream, Number from) const;
   void replay_video(Hop& hop, Stream& stream, ByteView cursors);
   void echo_open_frames(Hop& hop);
-  void pause_video(Hop& hop);
   void on_video_switched(Hop& hop);
 
   Context& context_;
@@ -38,7 +34,6 @@ class Feeds {
   Outlet& outlet_;
   Pictures& pictures_;
   Switchboard& switchboard_;
-  Trains& trains_;
   const CallRate& call_rate_;
 };
 

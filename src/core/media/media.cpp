@@ -15,6 +15,9 @@ namespace {
 constexpr Duration kReviewInterval = 250ms;
 // Arrivals usually bring a review about, so its own timer seldom has to fire.
 constexpr Duration kReviewGrace = 50ms;
+// More uplink than both of these would not make a peer a better parent or root.
+constexpr uint32_t kAmpleUplinkKbps = 50'000;
+constexpr uint32_t kAmpleFeeds = 14;
 
 }  // namespace
 
@@ -24,8 +27,6 @@ Media::Media(Context& context, Transport& transport, const ControlLog& log, cons
       transport_(transport),
       root_(root),
       outlet_(context, transport, gate, call_rate_),
-      trains_(context, transport, outlet_.uplink()),
-      probe_(context, transport, trains_, outlet_.uplink()),
       keyframes_(context, transport, streams_),
       intake_(context, transport, streams_, outlet_, root),
       studio_(context),
@@ -36,9 +37,8 @@ Media::Media(Context& context, Transport& transport, const ControlLog& log, cons
                    viewer_),
       relay_(context, transport, log, root, streams_, outlet_, uploads_, keyframes_, choice_,
              switchboard_, viewer_, call_rate_),
-      feeds_(context, streams_, outlet_, pictures_, switchboard_, trains_, call_rate_),
-      next_review_(context.now),
-      advertised_kbps_(context.config.uplink_kbps) {}
+      feeds_(context, streams_, outlet_, pictures_, switchboard_, call_rate_),
+      next_review_(context.now) {}
 
 void Media::on_message(const Contact& from, Reader& body) {
   switch (body.fixed<MessageType>()) {
@@ -53,10 +53,6 @@ void Media::on_message(const Contact& from, Reader& body) {
       return uploads_.on_report(from.id, streams_, body);
     case MessageType::kKeyframeAsk:
       return keyframes_.on_ask(body);
-    case MessageType::kProbe:
-      return trains_.on_datagram(from.id, body);
-    case MessageType::kProbeResult:
-      return on_train_result(from.id, body);
     case MessageType::kNotice:
       return switchboard_.on_notice(from.id, body);
     case MessageType::kNoticeReceipt:
@@ -80,20 +76,12 @@ void Media::on_upload(MemberId from, Reader& body, bool onward) {
   review_if_due();
 }
 
-void Media::on_train_result(MemberId from, Reader& body) {
-  const media::TrainResult result = media::Trains::read_result(body);
-  if (!body.ok()) return;
-  probe_.on_result(result);
-  feeds_.on_train_result(from, result);
-  advertise_uplink();
-}
-
 void Media::on_feed(const Contact& parent, Reader& body, Time arrived) {
   const auto header = body.fixed<media::HopHeader>();
   if (!body.ok()) return;
   if (parent.id != intake_.parent()) set_parent(parent.id);
   const Time arrival = intake_.on_feed(header, arrived);
-  call_rate_.adopt(header.status & ~media::kVideoPaused);
+  call_rate_.adopt(header.status);
   if (body.remaining() > 0) {
     const media::Entry entry = media::read_entry(body, arrival);
     if (body.ok()) relay_.on_entry(entry, Stage::kReleased);
@@ -144,7 +132,6 @@ void Media::on_timer() {
   relay_.play_due();
   intake_.on_timer();
   keyframes_.on_timer();
-  trains_.answer_finished();
   review_if_due();
   switchboard_.on_timer();
   if (context_.now >= outlet_.deadline()) outlet_.flush();
@@ -152,8 +139,7 @@ void Media::on_timer() {
 
 Time Media::deadline() const {
   return std::min({next_review_ + kReviewGrace, outlet_.deadline(), intake_.deadline(),
-                   keyframes_.deadline(), trains_.deadline(), relay_.deadline(),
-                   switchboard_.deadline()});
+                   keyframes_.deadline(), relay_.deadline(), switchboard_.deadline()});
 }
 
 void Media::review_if_due() {
@@ -161,14 +147,13 @@ void Media::review_if_due() {
   if (now < next_review_) return;
   next_review_ = now + kReviewInterval;
 
-  const media::UplinkEvidence evidence = outlet_.review();
-  if (outlet_.uplink().review(now, evidence)) probe_.on_uplink_lowered();
-  feeds_.review(evidence);
+  outlet_.review();
+  feeds_.review();
   switchboard_.review();
   pictures_.review(root_.is_root());
-  if (intake_.parent() != kNobody || root_.is_root() || outlet_.uplink().may_be_faster())
-    probe_.send_if_due();
-  advertise_uplink();
+  if (intake_.parent() != kNobody || root_.is_root()) {
+    transport_.measure_up_to(std::max(kAmpleUplinkKbps, kAmpleFeeds * call_rate_.kbps()));
+  }
 
   if (root_.is_root()) price_view();
   call_rate_.review(now, root_.is_root());
@@ -178,11 +163,6 @@ void Media::review_if_due() {
   relay_.update_silenced();
   relay_.announce_speakers();
   streams_.retire_quiet(now);
-}
-
-void Media::advertise_uplink() {
-  const uint32_t kbps = outlet_.uplink().kbps();
-  if (std::exchange(advertised_kbps_, kbps) != kbps) transport_.advertise_uplink(kbps);
 }
 
 void Media::price_view() {
@@ -257,6 +237,7 @@ Room Media::room() const {
   const uint32_t upload_kbps = root_.is_root() ? 0 : std::min(uploads_.kbps(), call_rate_.kbps());
   Room room = room_in(kbps - std::min(kbps, upload_kbps));
   room.comfortable = std::min(room_in(kbps).comfortable, room.most);
+  if (transport_.self().profile.lag_ms > 0) room.comfortable = 0;
   return room;
 }
 

@@ -11,7 +11,6 @@
 #include "core/media/relay.h"
 #include "core/media/root_view.h"
 #include "core/media/uplink/room.h"
-#include "core/media/uplink/uplink_probe.h"
 #include "core/media/uploads.h"
 
 namespace lanternhall {
@@ -74,15 +73,13 @@ class Media {
   bool receives_video() const { return viewer_.receives_video(); }
   void outline(Footprint& footprint, const link::Directory& directory) const;
   // The figure behind room(): the claim, or what has been measured instead.
-  uint32_t uplink_kbps() const { return outlet_.uplink().kbps(); }
+  uint32_t uplink_kbps() const { return transport_.budget().kbps; }
 
  private:
   void on_upload(MemberId from, Reader& body, bool onward);
-  void on_train_result(MemberId from, Reader& body);
   void note_audio_age(const media::Entry& entry, Time arrived);
   void review_if_due();
   void price_view();
-  void advertise_uplink();
 
   Context& context_;
   Transport& transport_;
@@ -90,8 +87,6 @@ class Media {
   media::Streams streams_;
   media::CallRate call_rate_;
   media::Outlet outlet_;
-  media::Trains trains_;
-  media::UplinkProbe probe_;
   media::KeyframeRequests keyframes_;
   media::SpeakerChoice choice_;
   media::Intake intake_;
@@ -105,7 +100,6 @@ class Media {
   media::AudioAge audio_age_;
   Devices devices_;
   Time next_review_;
-  uint32_t advertised_kbps_;
 };
 
 }  // namespace lanternhall

@@ -15,6 +15,11 @@ constexpr Duration kOverloadAfter = 120ms;
 constexpr Duration kStalledAfter = 80ms;
 constexpr Duration kLongestStall = 700ms;
 constexpr Duration kStallWorthAKeyframe = 300ms;
+// As the uplink fills, the wait behind redundancy costs more time than it saves.
+constexpr float kScarcityRise = 2;
+constexpr float kScarcityFall = 0.7F;
+constexpr float kMostScarcity = 2048;
+constexpr Duration kAudioHeadroom = 50ms;
 constexpr std::array kPacedPriorities{Priority::kRepair, Priority::kVideo, Priority::kLate};
 
 Stage stage_carried(Direction direction) {
@@ -33,7 +38,6 @@ Outlet::Outlet(Context& context, Transport& transport, FeedGate& gate, const Cal
       transport_(transport),
       gate_(gate),
       call_rate_(call_rate),
-      uplink_(context.config.uplink_kbps),
       next_session_(static_cast<uint8_t>(context.random.next())) {}
 
 Hop& Outlet::open(MemberId to, Direction direction) {
@@ -66,8 +70,11 @@ Scarcity Outlet::scarcity() const {
   constexpr float kProhibitive = std::numeric_limits<float>::infinity();
   const bool overloaded =
       backlog_since_ != kNever && context_.now - backlog_since_ > kOverloadAfter;
-  return {.audio = uplink_.overdrawn(context_.now) ? kProhibitive : 1,
-          .video = overloaded ? kProhibitive : uplink_.scarcity()};
+  if (budget().congested) return {kProhibitive, kProhibitive};
+  const bool overdrawn =
+      transport_.clear_at(kNobody, Priority::kAudio) + kAudioHeadroom > context_.now;
+  return {.audio = overdrawn ? kProhibitive : 1,
+          .video = overloaded ? kProhibitive : video_scarcity_};
 }
 
 // Video sent into a stall piles up in the modem, and audio would then wait behind all of it.
@@ -86,7 +93,7 @@ bool Outlet::link_stalled() {
 bool Outlet::take_slow_backlog() {
   const Duration stall = std::exchange(ended_stall_, {});
   return stall > kStallWorthAKeyframe &&
-         scaled(stall, 1. * call_rate_.kbps() / uplink_.kbps()) > kOverloadAfter;
+         scaled(stall, 1. * call_rate_.kbps() / budget().kbps) > kOverloadAfter;
 }
 
 // What this peer passes up for a child has been through the child's own gate.
@@ -130,16 +137,15 @@ void Outlet::send_to_all(Direction direction, Stream& stream, const Stream::Slot
 
 bool Outlet::on_report(Hop& hop, const Report& report) {
   if (report.session != hop.sender.session()) return false;
-  const Duration round_trip = hop.sender.on_report(report, scarcity());
-  if (hop.confirmed) transport_.sample_round_trip(hop.sender.to(), round_trip);
+  if (const Contact* contact = transport_.find(hop.sender.to())) hop.sender.follow(*contact);
+  hop.sender.on_report(report, scarcity());
   hop.quick_heartbeats = 0;
   return true;
 }
 
 bool Outlet::send(Hop& hop, std::optional<Priority> waiting) {
   const bool feed = hop.direction == Direction::kFeed;
-  Message message(feed ? Channel::kFeed : Channel::kMedia,
-                  waiting ? lanternhall::Priority::kVideo : lanternhall::Priority::kControl);
+  Message message(feed ? Channel::kFeed : Channel::kMedia, waiting.value_or(Priority::kControl));
   const bool quick = hop.quick_heartbeats > 0;
   const bool flawless_video = waiting == Priority::kVideo && hop.sender.path().loss() == 0;
   const Duration pause = flawless_video ? kPauseBetweenFrames : kHeartbeatInterval;
@@ -151,22 +157,22 @@ bool Outlet::send(Hop& hop, std::optional<Priority> waiting) {
     message.fixed(hop.onward ? MessageType::kUploadOnward : MessageType::kUpload);
   }
   if (quick) --hop.quick_heartbeats;
-  const uint8_t status = call_rate_.step() | (hop.video_paused ? kVideoPaused : 0);
+  const uint8_t status = call_rate_.step();
   if (waiting) {
     hop.sender.write_first(*waiting, status, message);
   } else {
     hop.sender.write_heartbeat(status, message);
   }
   transport_.send(hop.sender.to(), message);
-  const size_t wire_bytes = message.size() + kLinkOverheadBytes;
-  uplink_.charge(context_.now, wire_bytes);
-  hop_bytes_ += wire_bytes;
-  hop.sender.note_wire_bytes(wire_bytes);
   return true;
 }
 
+bool Outlet::is_clear(const Hop& hop, Priority priority) const {
+  return !hop.fenced && transport_.clear_at(hop.sender.to(), priority) <= context_.now;
+}
+
 void Outlet::send_audio(Hop& hop) {
-  while (!hop.fenced && hop.sender.has_waiting(Priority::kAudio)) {
+  while (hop.sender.has_waiting(Priority::kAudio) && is_clear(hop, Priority::kAudio)) {
     if (hop.sender.vet_first(Priority::kAudio)) send(hop, Priority::kAudio);
   }
 }
@@ -175,8 +181,8 @@ void Outlet::send_group(Hop& hop, Priority priority) {
   HopSender& sender = hop.sender;
   if (!sender.has_waiting(priority)) return;
   const Time due = sender.first_due(priority);
-  while (!hop.fenced && uplink_.open(context_.now) && sender.has_waiting(priority) &&
-         sender.first_due(priority) == due) {
+  while (sender.has_waiting(priority) && sender.first_due(priority) == due &&
+         is_clear(hop, priority)) {
     if (sender.vet_first(priority)) send(hop, priority);
   }
 }
@@ -185,9 +191,9 @@ Hop* Outlet::most_urgent(Priority priority) const {
   Hop* urgent = nullptr;
   Time earliest = kNever;
   for (const auto& hop : hops_) {
-    if (hop->fenced || !hop->sender.has_waiting(priority)) continue;
+    if (!hop->sender.has_waiting(priority)) continue;
     const Time due = hop->sender.first_due(priority);
-    if (due < earliest) {
+    if (due < earliest && is_clear(*hop, priority)) {
       earliest = due;
       urgent = hop.get();
     }
@@ -197,15 +203,12 @@ Hop* Outlet::most_urgent(Priority priority) const {
 
 void Outlet::send_backlog() {
   for (const Priority priority : kPacedPriorities) {
-    while (Hop* hop = most_urgent(priority)) {
-      if (!uplink_.open(context_.now)) {
-        backlog_since_ = std::min(backlog_since_, context_.now);
-        return;
-      }
-      send_group(*hop, priority);
-    }
+    while (Hop* hop = most_urgent(priority)) send_group(*hop, priority);
   }
-  backlog_since_ = kNever;
+  const bool full =
+      transport_.clear_at(kNobody, Priority::kVideo) > context_.now &&
+      std::ranges::any_of(hops_, [](const auto& hop) { return hop->sender.has_waiting(); });
+  backlog_since_ = full ? std::min(backlog_since_, context_.now) : kNever;
 }
 
 void Outlet::beat(Hop& hop) {
@@ -230,9 +233,14 @@ void Outlet::flush() {
 }
 
 void Outlet::update_deadline() {
-  deadline_ = backlog_since_ == kNever ? kNever : uplink_.reopens();
+  deadline_ = kNever;
   for (const auto& hop : hops_) {
     if (beats(*hop)) deadline_ = std::min(deadline_, hop->next_heartbeat);
+    if (!hop->sender.has_waiting()) continue;
+    const bool audio = hop->sender.has_waiting(Priority::kAudio);
+    const Time clear =
+        transport_.clear_at(hop->sender.to(), audio ? Priority::kAudio : Priority::kVideo);
+    if (clear > context_.now) deadline_ = std::min(deadline_, clear);
   }
 }
 
@@ -248,34 +256,20 @@ Audience Outlet::audience(Direction direction) const {
   return {static_cast<uint8_t>(std::min<uint32_t>(listeners, kMaxMembers)), reach};
 }
 
-// The lesser of two samples passes over a train.
 uint32_t Outlet::media_kbps() const {
-  const double left = 1. * uplink_.kbps() - std::ranges::min(other_kbps_);
+  const double kbps = budget().kbps;
   return static_cast<uint32_t>(
-      std::clamp(left, uplink_.kbps() / 2., uplink_.kbps() * kUsableUplinkShare));
+      std::clamp(kbps - budget().other_kbps, kbps / 2, kbps * kUsableUplinkShare));
 }
 
-UplinkEvidence Outlet::review() {
-  constexpr uint64_t kIpAndUdpBytes = 28;
-  const Counters& sent = context_.counters;
-  const uint64_t all_bytes = sent.bytes_sent + kIpAndUdpBytes * sent.datagrams_sent;
-  const uint64_t other = std::max(all_bytes - std::min(all_bytes, hop_bytes_), other_bytes_);
-  const auto bits = static_cast<double>(8 * (other - std::exchange(other_bytes_, other)));
-  other_kbps_ = {static_cast<uint32_t>(bits / to_ms(context_.now - last_review_)), other_kbps_[0]};
-
-  UplinkEvidence evidence{.saturated = backlog_since_ <= last_review_};
-  for (const auto& hop : hops_) {
-    const Contact* contact = transport_.find(hop->sender.to());
-    const float return_loss = contact != nullptr ? contact->loss : 0;
-    hop->sender.review(uplink_, return_loss, evidence);
-    evidence.return_loss += return_loss / static_cast<float>(hops_.size());
-  }
-  last_review_ = context_.now;
+void Outlet::review() {
+  const float change = budget().nearly_full || budget().congested ? kScarcityRise : kScarcityFall;
+  video_scarcity_ = std::clamp(video_scarcity_ * change, 1.F, kMostScarcity);
+  for (const auto& hop : hops_) hop->sender.drop_finished();
   std::ranges::sort(hops_, {}, [](const auto& hop) {
     return std::tuple(hop->direction != Direction::kUpload,
                       -int{hop->sender.path().audience().listeners}, hop->sender.to());
   });
-  return evidence;
 }
 
 }  // namespace lanternhall::media

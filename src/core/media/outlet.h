@@ -7,7 +7,6 @@
 #include "core/media/gallery/gate.h"
 #include "core/media/hop/hop_sender.h"
 #include "core/media/uplink/room.h"
-#include "core/media/uplink/uplink.h"
 
 namespace lanternhall::media {
 
@@ -34,16 +33,12 @@ struct Hop {
   bool fenced = false;     // the gate refused, so nothing goes before the next heartbeat
 
   bool video_allowed = true;  // by the tree on a feed, and by the host on an upload
-  bool video_paused = false;  // for the sake of the receiver's downlink
-  Time video_resumed = kLongAgo;
-  Time next_train;
-  Duration train_interval{};
-  uint8_t strained_reviews = 0;
-
+  bool video_paused = false;
   Gate gate;  // of a feed
+
   std::vector<CatchUp> catch_ups;
 
-  bool carries_video() const { return video_allowed && !video_paused; }
+  bool carries_video() const { return video_allowed; }
   bool catches_up(const Stream& stream, Number number) const {
     return std::ranges::any_of(catch_ups, [&](const CatchUp& catch_up) {
       return catch_up.stream == &stream && number >= catch_up.next;
@@ -83,10 +78,9 @@ class Outlet {
   // True once after a stall whose backlog this uplink would be slow to clear.
   bool take_slow_backlog();
   Audience audience(Direction direction = Direction::kFeed) const;
-  Uplink& uplink() { return uplink_; }
-  const Uplink& uplink() const { return uplink_; }
+  const Budget& budget() const { return transport_.budget(); }
   // Call a few times a second.
-  UplinkEvidence review();
+  void review();
 
  private:
   Scarcity scarcity() const;
@@ -95,6 +89,7 @@ class Outlet {
   bool send(Hop& hop, std::optional<Priority> waiting);
   void send_audio(Hop& hop);
   void send_group(Hop& hop, Priority priority);
+  bool is_clear(const Hop& hop, Priority priority) const;
   Hop* most_urgent(Priority priority) const;
   void send_backlog();
   void beat(Hop& hop);
@@ -104,19 +99,15 @@ class Outlet {
   Transport& transport_;
   FeedGate& gate_;
   const CallRate& call_rate_;
-  Uplink uplink_;
   std::vector<std::unique_ptr<Hop>> hops_;
   Gate upload_gate_;
-  uint64_t hop_bytes_ = 0;
-  uint64_t other_bytes_ = 0;  // all else that this peer had sent at the last review
-  std::array<uint32_t, 2> other_kbps_{};
   uint8_t next_session_;
   Time backlog_since_ = kNever;
   Time last_heard_ = kLongAgo;  // from anyone; brought up to date only when it looks old
   Duration expected_reach_{};
   bool stalled_ = false;
   Duration ended_stall_{};
-  Time last_review_ = kLongAgo;
+  float video_scarcity_ = 1;
   Time deadline_ = kNever;
 };
 

@@ -26,7 +26,7 @@ void Pictures::start(Hop& hop, Stream& stream) {
   const Stream::Slot* keyframe = stored_keyframe(stream);
   const bool fresh = keyframe != nullptr && context_.now - keyframe->born <= kFreshKeyframe;
   if (!fresh) keyframes_.ask(stream, stream.end());
-  if (keyframe == nullptr || (!fresh && outlet_.uplink().nearly_full())) return;
+  if (keyframe == nullptr || (!fresh && outlet_.budget().nearly_full)) return;
   const Duration wait = fresh ? 0ms : kAnswerTime + 2 * stream.quickest_trip();
   if (stream.is_layered()) hop.gate.open(context_.now, stream.name(), keyframe->number);
   hop.catch_ups.push_back(

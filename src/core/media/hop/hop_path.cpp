@@ -3,8 +3,6 @@
 namespace lanternhall::media {
 namespace {
 
-constexpr int kRoundTripWeight = 8;
-constexpr Duration kMaxRoundTripStep = 40ms;  // a stall is not a longer path
 constexpr uint32_t kFirstLossWeight = 12;
 constexpr uint32_t kLossWeight = 192;
 // A quicker average lifts the slow one when loss sets in, once it is beyond its own noise.
@@ -25,23 +23,21 @@ constexpr Duration kSilence = 220ms;  // beyond the usual wait for a report
 HopPath::HopPath(Time now, const Contact* contact, const ReportPace& pace)
     : silence_(pace.calm + kSilence) {
   if (contact != nullptr) {
-    round_trip_ = contact->round_trip;
+    follow(*contact);
     loss_ = contact->loss;
-    relayed_ = contact->path == Path::kRelayed;
   }
   last_report_ = now + round_trip_;
 }
 
-Duration HopPath::on_report(Time now, const Report& report) {
-  const Duration sample = std::clamp(stamp_difference(stamp_of(now), report.echo), Duration{},
-                                     round_trip_ + std::max(round_trip_, kMaxRoundTripStep));
-  round_trip_ += (sample - round_trip_) / kRoundTripWeight;
-  way_back_.add(now, report.sent);
-  queue_ = report.standing_queue - (relayed_ ? Duration{} : way_back_.standing_queue());
+void HopPath::follow(const Contact& contact) {
+  round_trip_ = contact.round_trip;
+  congested_ = contact.congested;
+}
+
+void HopPath::on_report(Time now, const Report& report) {
   reordering_ = report.reordering;
   audience_ = report.audience;
   last_report_ = now;
-  return sample;
 }
 
 void HopPath::on_outcome(bool lost) {

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "core/link/transport.h"
-#include "core/media/hop/delay_meter.h"
 #include "core/media/hop/repair_plan.h"
+#include "core/media/wire/messages.h"
 
 namespace lanternhall::media {
 
@@ -11,8 +11,8 @@ class HopPath {
  public:
   HopPath(Time now, const Contact* contact, const ReportPace& pace);
 
-  // Returns the round trip that the report took.
-  Duration on_report(Time now, const Report& report);
+  void follow(const Contact& contact);
+  void on_report(Time now, const Report& report);
   void on_outcome(bool lost);
 
   Duration round_trip() const { return round_trip_; }
@@ -24,9 +24,7 @@ class HopPath {
   Time last_report() const { return last_report_; }
   // Reports have stopped for longer than loss explains.
   bool silent(Time now) const { return now - last_report_ > silence_; }
-  // The queue that stands on the way there. Delay that shows both ways is a longer route instead,
-  // unless the path is relayed: both ways then share the relay's uplink.
-  Duration queue() const { return queue_; }
+  bool congested() const { return congested_; }
 
   // Whether a packet sent now would still be played by the receiver, or be of any use to it.
   bool in_time(Time now, Time born) const { return age_on_arrival(now, born) <= kPlayable; }
@@ -39,7 +37,7 @@ class HopPath {
   }
 
   Duration silence_;
-  bool relayed_ = false;
+  bool congested_ = false;
   Duration round_trip_ = 100ms;
   Duration reordering_ = 12ms;
   float loss_ = 0;
@@ -48,8 +46,6 @@ class HopPath {
   uint32_t outcomes_ = 0;
   uint32_t lost_in_a_row_ = 0;
   Audience audience_;
-  DelayMeter way_back_;
-  Duration queue_{};
   Time last_report_;
 };
 

@@ -13,10 +13,6 @@ constexpr Duration kLeastReportSpacing = 5ms;
 constexpr std::array<Duration, 3> kRepeatWaits{35ms, 20ms, 8ms};
 // A session first heard of later than this was not lost from its start: this end forgot it.
 constexpr Sequence kMostLostAtStart = 256;
-// A queue builds up step by step. Delay that jumps is a stall, and the backlog that follows says
-// nothing about the link's rate.
-constexpr Duration kStall = 75ms;
-constexpr Duration kStallAftermath = 500ms;
 
 }  // namespace
 
@@ -24,11 +20,8 @@ Duration HopReceiver::on_datagram(Time now, const HopHeader& header) {
   if (header.session != session_) {
     if (header.session == replaced_session_ && now - began_ < kKept) return {};
     begin_session(now, header);
-  } else if (now - last_arrival_ - stamp_difference(header.sent, last_sent_) > kStall) {
-    stall_ended_ = now;
   }
   note_arrival(now, nearest_sequence(header.sequence, end_));
-  last_sent_ = header.sent;
   last_arrival_ = now;
   return delay_.add(now, header.sent);
 }
@@ -95,8 +88,7 @@ bool HopReceiver::report_due(Time now) {
   const Duration since = now - last_report_;
   if (unreported_loss_) return since >= kLeastReportSpacing;
   if (repeats_owed_ > 0) return since >= kRepeatWaits[repeats_owed_ - 1];
-  const bool troubled = !losses_.empty() || delay_.standing_queue() >= kStandingQueue;
-  return since >= (troubled ? pace_.troubled : pace_.calm) && last_arrival_ > last_report_;
+  return since >= (losses_.empty() ? pace_.calm : pace_.troubled) && last_arrival_ > last_report_;
 }
 
 void HopReceiver::write_report(Time now, Writer& out, const Audience& audience, bool wants_video) {
@@ -107,17 +99,12 @@ void HopReceiver::write_report(Time now, Writer& out, const Audience& audience, 
   for (uint32_t back = 0; back < span; ++back) {
     bits[back / 8] |= static_cast<int>(!arrived_[(settled_ - 1 - back) % kWindow]) << (back % 8);
   }
-  const bool stalled = now - stall_ended_ < kStallAftermath;
-  media::write_report(out,
-                      {.session = session_.value_or(0),
-                       .wants_video = wants_video,
-                       .settled = static_cast<uint16_t>(settled_),
-                       .sent = stamp_of(now),
-                       .echo = static_cast<Stamp>(last_sent_ + (now - last_arrival_) / kStampUnit),
-                       .standing_queue = stalled ? Duration{} : delay_.standing_queue(),
-                       .reordering = reordering_,
-                       .audience = audience,
-                       .losses = std::span(bits).first((span + 7) / 8)});
+  media::write_report(out, {.session = session_.value_or(0),
+                            .wants_video = wants_video,
+                            .settled = static_cast<uint16_t>(settled_),
+                            .reordering = reordering_,
+                            .audience = audience,
+                            .losses = std::span(bits).first((span + 7) / 8)});
   if (unreported_loss_) {
     repeats_owed_ = kRepeatWaits.size();
   } else if (repeats_owed_ > 0) {

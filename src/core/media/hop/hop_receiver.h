@@ -2,7 +2,7 @@
 
 #include <bitset>
 
-#include "core/media/hop/delay_meter.h"
+#include "core/flow/delay_meter.h"
 #include "core/media/store/ring.h"
 #include "core/media/wire/messages.h"
 
@@ -53,10 +53,8 @@ class HopReceiver {
   Ring<Gap> losses_;  // `end` is the first datagram lost; kept while they are worth reporting
   Duration reordering_ = 12ms;
 
-  DelayMeter delay_;
-  Stamp last_sent_ = 0;
+  flow::DelayMeter delay_;
   Time last_arrival_ = kLongAgo;
-  Time stall_ended_ = kLongAgo;
   Time last_report_ = kLongAgo;
   bool unreported_loss_ = false;
   uint8_t repeats_owed_ = 0;

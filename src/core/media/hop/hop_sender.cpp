@@ -26,7 +26,7 @@ uint8_t lowest(uint32_t bits) { return static_cast<uint8_t>(std::countr_zero(bit
 }  // namespace
 
 HopSender::HopSender(Context& context, MemberId to, const HopPath& path, uint8_t session)
-    : context_(context), to_(to), session_(session), path_(path), strain_(context.now) {}
+    : context_(context), to_(to), session_(session), path_(path) {}
 
 HopSender::Block* HopSender::block_of(const Job& job) {
   return job.part != kNoPart && blocks_.contains(job.block) ? &blocks_[job.block] : nullptr;
@@ -87,7 +87,7 @@ void HopSender::enqueue_spare(BlockId id, uint32_t count, uint32_t choices, Prio
 
 uint32_t HopSender::spare_for(const Block& block, uint32_t needed, Scarcity scarcity) const {
   const Time now = context_.now;
-  if (path_.loss() == 0 || !affords_redundancy()) return 0;
+  if (path_.loss() == 0 || path_.congested()) return 0;
   const bool in_time = path_.in_time(now, block.born);
   if (!in_time && (!block.damaged || block.superseded() || !block.stream->is_video())) return 0;
   Odds odds = path_.odds(now, block.born + (in_time ? kPlayable : kDecodable));
@@ -95,23 +95,20 @@ uint32_t HopSender::spare_for(const Block& block, uint32_t needed, Scarcity scar
   return block.size > 1 ? spare_datagrams(needed, odds) : needed * spare_datagrams(1, odds);
 }
 
-Duration HopSender::on_report(const Report& report, Scarcity scarcity) {
-  const Duration round_trip = path_.on_report(context_.now, report);
+void HopSender::on_report(const Report& report, Scarcity scarcity) {
+  path_.on_report(context_.now, report);
   const Sequence settled = nearest_sequence(report.settled, sent_.first());
-  if (!sent_.contains(settled - 1)) return round_trip;
+  if (!sent_.contains(settled - 1)) return;
 
   damaged_.clear();
   for (; sent_.first() != settled; sent_.pop()) {
     const bool lost = report.lost(settled - 1 - sent_.first());
     path_.on_outcome(lost);
-    ++(lost ? strain_.outcomes().lost : strain_.outcomes().arrived);
-    if (!lost) strain_.outcomes().bytes_arrived += sent_.front().wire_bytes;
     resolve(sent_.front().job, lost);
     resolve(sent_.front().repeated, lost);
   }
   for (const BlockId id : damaged_) repair(id, scarcity);
   drop_finished();
-  return round_trip;
 }
 
 void HopSender::resolve(const Job& job, bool lost) {
@@ -170,7 +167,7 @@ void HopSender::repair(BlockId id, Scarcity scarcity) {
 }
 
 bool HopSender::plan_second_try(BlockId id, Scarcity scarcity) {
-  if (!path_.bursty() || scarcity.video > kScarcityThatForbidsCopies || !affords_redundancy())
+  if (!path_.bursty() || scarcity.video > kScarcityThatForbidsCopies || path_.congested())
     return false;
   const Time due = context_.now + kSecondTryAfter;
   if (!path_.in_time(due, blocks_[id].born) || second_tries_.size() == kMaxBlocks) return false;
@@ -191,9 +188,6 @@ void HopSender::drop_finished() {
     const Block& block = blocks_.front();
     const bool done = block.size > 0 && block.needed() <= 0;
     if (!done && context_.now - block.born <= kDecodable) return;
-    if (!block.stream->is_video() || block.echo) continue;
-    ++strain_.outcomes().groups;
-    if (block.needed() > 0 && block.damaged) ++strain_.outcomes().groups_failed;
   }
 }
 
@@ -269,7 +263,7 @@ void HopSender::write_first(Priority priority, uint8_t status, Writer& out) {
 
 // Audio is small beside a datagram's headers, so its redundancy rides with the next packet.
 HopSender::Job HopSender::pick_previous_audio(const Block& block) {
-  if (path_.loss() < kLossThatRepeatsAudio || block.underway > 1) return {};
+  if (path_.loss() < kLossThatRepeatsAudio || path_.congested() || block.underway > 1) return {};
   const std::optional<BlockId> id = find_block(*block.stream, block.base - 1);
   if (!id || blocks_[*id].needed() <= 0 || blocks_[*id].underway != 1) return {};
   if (path_.odds(context_.now, blocks_[*id].born + kPlayable).later_rounds >= kRoundsThatSpareAudio)
@@ -287,7 +281,8 @@ void HopSender::write_heartbeat(uint8_t status, Writer& out) { write_header({}, 
 void HopSender::write_header(const Sent& sent, uint8_t status, Writer& out) {
   if (sent_.size() == kMaxUnreported) sent_.pop();
   const Sequence sequence = sent_.push(sent);
-  out.fixed(HopHeader{session_, status, static_cast<uint16_t>(sequence), stamp_of(context_.now)});
+  out.fixed(
+      HopHeader{session_, status, static_cast<uint16_t>(sequence), flow::stamp_of(context_.now)});
 }
 
 }  // namespace lanternhall::media

@@ -4,14 +4,10 @@
 #include <utility>
 
 #include "core/boundary/context.h"
-#include "core/media/hop/strain.h"
+#include "core/media/hop/hop_path.h"
 #include "core/media/store/stream.h"
 
 namespace lanternhall::media {
-
-// The order in which the uplink serves waiting datagrams.
-enum class Priority : uint8_t { kAudio, kRepair, kVideo, kLate };
-inline constexpr size_t kPriorities = 4;
 
 // The sending end of a hop. It remembers what each datagram held, learns from reports what each
 // group still lacks, and queues whatever makes that up in time: resends, parity, or both.
@@ -22,11 +18,11 @@ class HopSender {
   MemberId to() const { return to_; }
   uint8_t session() const { return session_; }
   const HopPath& path() const { return path_; }
+  void follow(const Contact& contact) { path_.follow(contact); }
 
   // `group_size` is 0 unless the packet completes its group. `scarcity` prices redundancy.
   void offer(Stream& stream, const Stream::Slot& slot, uint8_t group_size, Scarcity scarcity);
-  // Returns the round trip that the report took.
-  Duration on_report(const Report& report, Scarcity scarcity);
+  void on_report(const Report& report, Scarcity scarcity);
   void drop_video();
   // Arrivals and heartbeats are frequent enough to drive this.
   void enqueue_second_tries();
@@ -44,18 +40,10 @@ class HopSender {
   // Appends the first waiting datagram, or a heartbeat, and counts it as sent.
   void write_first(Priority priority, uint8_t status, Writer& out);
   void write_heartbeat(uint8_t status, Writer& out);
-  void note_wire_bytes(size_t bytes) { sent_.back().wire_bytes = static_cast<uint16_t>(bytes); }
 
   // Whether some packet has been neither acknowledged nor given up.
   bool has_unfinished() const { return !blocks_.empty(); }
   void drop_finished();
-  // Call a few times a second.
-  void review(const Uplink& uplink, float return_loss, UplinkEvidence& evidence) {
-    drop_finished();
-    strain_.review(context_.now, path_, uplink, return_loss, evidence);
-  }
-  bool overrun() const { return strain_.overrun(); }
-  bool strained() const { return strain_.strained(); }
 
   void outline(Footprint& footprint) const {
     blocks_.outline(footprint);
@@ -106,16 +94,17 @@ class HopSender {
   struct Sent {
     Job job;
     Job repeated;  // the audio packet that rode along
-    uint16_t wire_bytes = 0;
   };
 
-  Ring<Job>& queue(Priority priority) { return queues_[static_cast<size_t>(priority)]; }
-  const Ring<Job>& queue(Priority priority) const { return queues_[static_cast<size_t>(priority)]; }
+  static size_t place_of(Priority priority) {
+    return static_cast<size_t>(priority) - static_cast<size_t>(Priority::kAudio);
+  }
+  Ring<Job>& queue(Priority priority) { return queues_[place_of(priority)]; }
+  const Ring<Job>& queue(Priority priority) const { return queues_[place_of(priority)]; }
   Block* block_of(const Job& job);
   std::optional<BlockId> find_block(const Stream& stream, Number base) const;
   void enqueue(BlockId id, uint8_t part, Priority priority);
   void enqueue_spare(BlockId id, uint32_t count, uint32_t choices, Priority priority);
-  bool affords_redundancy() const { return !strained() && !strain_.flooded(); }
   uint32_t spare_for(const Block& block, uint32_t needed, Scarcity scarcity) const;
   bool is_of_use(const Block& block) const;
   bool is_urgent(const Block& block, Priority priority) const;
@@ -130,11 +119,10 @@ class HopSender {
   uint8_t session_;
   HopPath path_;
   Ring<Block> blocks_;
-  Ring<Sent> sent_;  // a datagram's position is its Sequence
-  std::array<Ring<Job>, kPriorities> queues_;
+  Ring<Sent> sent_;                  // a datagram's position is its Sequence
+  std::array<Ring<Job>, 4> queues_;  // from kAudio to kLate
   std::vector<BlockId> damaged_;
   Ring<SecondTry> second_tries_;
-  StrainGauge strain_;
 };
 
 }  // namespace lanternhall::media

@@ -136,9 +136,6 @@ void write_report(Writer& out, const Report& report) {
   out.fixed(report.session);
   out.flag(report.wants_video);
   out.fixed(report.settled);
-  out.fixed(report.sent);
-  out.fixed(report.echo);
-  write_short(out, report.standing_queue);
   write_short(out, report.reordering);
   out.fixed(report.audience.listeners);
   write_short(out, report.audience.reach);
@@ -149,9 +146,6 @@ Report read_report(Reader& in) {
   return {.session = in.fixed<uint8_t>(),
           .wants_video = in.flag(),
           .settled = in.fixed<uint16_t>(),
-          .sent = in.fixed<Stamp>(),
-          .echo = in.fixed<Stamp>(),
-          .standing_queue = read_short(in),
           .reordering = read_short(in),
           .audience = {.listeners = in.fixed<uint8_t>(), .reach = read_short(in)},
           .losses = in.blob()};

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "core/flow/stamp.h"
 #include "core/media/wire/packet.h"
 
 // What media puts on the wire. A hop is one direction between two peers: down an edge of the tree,
@@ -15,22 +16,10 @@ enum class MessageType : uint8_t {
   kFeedReport,    // Report: from a child
   kUploadReport,  // Report, then cursors while the hop is new: to a speaker
   kKeyframeAsk,   // a stream, and the number from which a keyframe would do
-  kProbe,         // one datagram of a train that measures a path
-  kProbeResult,
   kUploadOnward,  // as kUpload, but to the sender's parent, which is to pass it on to the host
   kNotice,        // a lineup or a wish
   kNoticeReceipt,
 };
-
-// A clock reading that wraps every 16 s. Only differences mean anything.
-using Stamp = uint16_t;
-inline constexpr Duration kStampUnit = 250us;
-constexpr Stamp stamp_of(Time time) {
-  return static_cast<Stamp>(time.time_since_epoch() / kStampUnit);
-}
-constexpr Duration stamp_difference(Stamp later, Stamp earlier) {
-  return static_cast<int16_t>(later - earlier) * kStampUnit;
-}
 
 // Counts a hop's datagrams. Only the low 16 bits travel.
 using Sequence = uint32_t;
@@ -40,11 +29,10 @@ constexpr Sequence nearest_sequence(uint16_t low_bits, Sequence near) {
 
 struct HopHeader {
   uint8_t session = 0;  // new each time the sender opens the hop
-  uint8_t status = 0;   // on a feed: the CallRate's step, and kVideoPaused
+  uint8_t status = 0;   // on a feed: the CallRate's step
   uint16_t sequence = 0;
-  Stamp sent = 0;
+  flow::Stamp sent = 0;
 };
-inline constexpr uint8_t kVideoPaused = 0x80;
 
 enum class EntryType : uint8_t {
   kPacket,
@@ -91,21 +79,17 @@ struct Audience {
 // How often a receiver reports when it has no loss to name.
 struct ReportPace {
   Duration calm;
-  Duration troubled;  // after recent loss, or while a queue stands
+  Duration troubled;  // after recent loss
 };
 inline constexpr ReportPace kFeedReports{200ms, 100ms};
 // Quicker, because a speaker takes the lack of them for the host's death.
 inline constexpr ReportPace kUploadReports{40ms, 40ms};
-inline constexpr Duration kStandingQueue = 36ms;
 
 // A receiver's account of a hop. It repeats recent losses, so a lost report costs only time.
 struct Report {
   uint8_t session = 0;
   bool wants_video = true;
   uint16_t settled = 0;  // every datagram before this has arrived or is lost
-  Stamp sent = 0;
-  Stamp echo = 0;  // the newest HopHeader::sent, plus the time since it came
-  Duration standing_queue{};
   Duration reordering{};
   Audience audience;
   ByteView losses;  // bit i is set if datagram settled - 1 - i is lost

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cstdint>
 
-namespace lanternhall::link {
+namespace lanternhall::flow {
 
 // The share of recent datagrams that never arrived, from the gaps in their numbers.
 class LossMeter {
@@ -31,4 +31,4 @@ class LossMeter {
   float expected_ = 0;
 };
 
-}  // namespace lanternhall::link
+}  // namespace lanternhall::flow

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "core/flow/ascent.h"
+
+namespace lanternhall::flow {
+
+// A place where datagrams may queue. Its rate falls by the throttle, and rises by trains.
+struct Bottleneck {
+  Throttle throttle;
+  Ascent ascent;
+
+  void review(Time now, const Evidence& evidence, Random& random) {
+    if (throttle.review(now, evidence)) ascent.on_cut(now, throttle, random);
+  }
+};
+
+// This peer's own link. `claimed_kbps` is 0 if nobody has said.
+Bottleneck make_uplink(uint32_t claimed_kbps);
+// All that lies beyond it on the way to one contact, which has no limit until it shows one.
+Bottleneck make_path();
+
+}  // namespace lanternhall::flow

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <optional>
+
+#include "core/flow/stamp.h"
+
+namespace lanternhall::flow {
+
+// Less than this is within what jitter and a frame's burst explain.
+inline constexpr Duration kStandingQueue = 36ms;
+
+// Follows the one-way delay of a path from its sender's stamps. The two clocks differ by an unknown
+// amount, so it knows only how the delay compares with its own past.
+class DelayMeter {
+ public:
+  // Returns how much longer than usual this datagram took.
+  Duration add(Time now, Stamp sent);
+  // The delay, above the path's least, that no recent datagram escaped. Bursts and jitter leave it
+  // at zero, because some datagram always finds the queue empty.
+  Duration standing_queue() const { return std::min(period_least_, earlier_least_); }
+
+ private:
+  void end_period(Time now);
+  void end_era(Time now);
+
+  std::optional<Stamp> least_transit_;
+  Duration usual_{};
+  Duration period_least_{};
+  Duration earlier_least_{};
+  Time period_ends_;
+
+  Time era_began_;
+  Duration era_lowest_ = Duration::max();
+  Duration era_highest_{};
+  uint32_t era_periods_ = 0;
+};
+
+}  // namespace lanternhall::flow

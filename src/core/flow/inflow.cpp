@@ -1,0 +1,100 @@
+#include "core/flow/inflow.h"
+
+#include <utility>
+
+namespace lanternhall::flow {
+namespace {
+
+// A queue builds up step by step. Delay that jumps between two close datagrams is a stall.
+constexpr Duration kStall = 75ms;
+constexpr Duration kCloseTogether = 300ms;
+constexpr Duration kStallAftermath = 500ms;
+// A gap in the numbers after this silence is an outage, not loss.
+constexpr Duration kOutage = 500ms;
+constexpr Duration kStreamSpacing = 40ms;
+constexpr Duration kStreamedEnough = 5s;
+
+constexpr Duration kReceiptSpacing = 90ms;
+constexpr Duration kLongestWithoutReceipt = 260ms;
+constexpr uint32_t kBytesWorthAReceipt = 1200;
+constexpr Duration kOldestEcho = 2s;
+constexpr Duration kSizePeriod = 400ms;
+
+}  // namespace
+
+Duration Inflow::on_datagram(Time now, const Arrival& arrival, Downlink& downlink) {
+  ++arrived_;
+  bytes_ += arrival.wire_bytes;
+  if (now >= size_period_ends_) {
+    earlier_largest_ = now - size_period_ends_ < kSizePeriod ? largest_ : 0;
+    largest_ = 0;
+    size_period_ends_ = now + kSizePeriod;
+  }
+  largest_ = std::max(largest_, static_cast<uint16_t>(arrival.wire_bytes));
+  if (arrival.gaps_are_loss && now - last_arrival_ < kOutage) {
+    lost_ += static_cast<uint16_t>(arrival.advance - 1);
+    loss_.record(arrival.advance);
+    downlink.loss.record(arrival.advance);
+  }
+  if (arrival.advance > 0) note_pause(now, arrival, downlink);
+  last_sent_ = arrival.sent;
+  last_arrival_ = now;
+  return delay_.add(now, arrival.sent);
+}
+
+// A pause counts only if the sender did not make it: its datagrams were lost, or held up.
+void Inflow::note_pause(Time now, const Arrival& arrival, Downlink& downlink) {
+  const Duration pause = now - last_arrival_;
+  if (pause <= OutageMeter::kNotable) {
+    streamed_ += pause;
+    return;
+  }
+  if (pause > kOldestEcho * 2) return;
+  const Duration spacing = stamp_difference(arrival.sent, last_sent_);
+  if (pause - spacing > kStall && spacing < kCloseTogether) {
+    // A link that stalls again before its backlog has gone is a slow one.
+    stall_ended_ = delay_.standing_queue() < 2 * kStandingQueue ? now : kLongAgo;
+  }
+  if (spacing / static_cast<int64_t>(arrival.advance) > kStreamSpacing) return;
+  outages_.record(now, pause);
+  downlink.outages.record(now, pause);
+}
+
+Duration Inflow::outage(Time now, const Downlink& downlink) const {
+  return (streamed_ >= kStreamedEnough ? outages_ : downlink.outages).mean(now);
+}
+
+std::optional<Duration> Inflow::queue(Time now) const {
+  const Duration standing = delay_.standing_queue();
+  if (standing >= kStandingQueue / 2 && now - stall_ended_ < kStallAftermath) return std::nullopt;
+  return standing;
+}
+
+bool Inflow::has_news(Time now) const {
+  return now - last_receipt_ >= kReceiptSpacing && bytes_ != bytes_at_receipt_ &&
+         now - last_arrival_ < kOldestEcho;
+}
+
+bool Inflow::owes_receipt(Time now) const {
+  if (bytes_ - bytes_at_receipt_ < kBytesWorthAReceipt || !has_news(now)) return false;
+  return told_of_queue_ || queue(now) >= kStandingQueue ||
+         now - std::max(last_receipt_, now - streamed_) >= kLongestWithoutReceipt;
+}
+
+Receipt Inflow::write_receipt(Time now, const Downlink& downlink) {
+  const std::optional<Duration> standing = queue(now);
+  last_receipt_ = now;
+  bytes_at_receipt_ = bytes_;
+  told_of_queue_ = standing >= kStandingQueue;
+  return {
+      .echo = static_cast<Stamp>(last_sent_ + (now - last_arrival_) / kStampUnit),
+      .arrived = arrived_,
+      .lost = lost_,
+      .bytes = static_cast<uint16_t>(bytes_ / Receipt::kBytesUnit),
+      .queue = standing ? Receipt::units(*standing) : Receipt::kUnknown,
+      .downlink = Receipt::units(downlink.queue),
+      .largest = static_cast<uint8_t>(std::max(largest_, earlier_largest_) / Receipt::kSizeUnit),
+      .outage = Receipt::units(outage(now, downlink))};
+}
+
+}  // namespace lanternhall::flow

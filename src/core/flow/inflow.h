@@ -1,0 +1,66 @@
+#pragma once
+
+#include "core/flow/delay_meter.h"
+#include "core/flow/loss_meter.h"
+#include "core/flow/outage_meter.h"
+#include "core/flow/receipt.h"
+
+namespace lanternhall::flow {
+
+// What all of a peer's inflows share. It stands in for a contact that has sent too little to tell.
+struct Downlink {
+  LossMeter loss;
+  OutageMeter outages;
+  Duration queue{};
+};
+
+// The estimator of the way here from one contact, fed by every datagram, and the receipts that tell
+// the contact what it found.
+class Inflow {
+ public:
+  struct Arrival {
+    Stamp sent = 0;
+    size_t wire_bytes = 0;
+    uint64_t advance = 0;       // of the newest number; 0 for a straggler
+    bool gaps_are_loss = true;  // not so around probes, which also go to dead addresses
+  };
+
+  // Returns how much longer than usual the datagram took.
+  Duration on_datagram(Time now, const Arrival& arrival, Downlink& downlink);
+
+  // The route has changed.
+  void forget_delay() { delay_ = {}; }
+
+  float loss(const Downlink& downlink) const { return loss_.share(downlink.loss.share(0)); }
+  Duration outage(Time now, const Downlink& downlink) const;
+  // Unknown after a stall, whose backlog says nothing about the link's rate.
+  std::optional<Duration> queue(Time now) const;
+
+  // Whether a receipt is worth its bytes in a datagram that goes anyway, and a datagram of its own.
+  bool has_news(Time now) const;
+  bool owes_receipt(Time now) const;
+  void hurry_receipt() { last_receipt_ = kLongAgo; }
+  Receipt write_receipt(Time now, const Downlink& downlink);
+
+ private:
+  void note_pause(Time now, const Arrival& arrival, Downlink& downlink);
+
+  DelayMeter delay_;
+  LossMeter loss_;
+  Time last_arrival_ = kLongAgo;
+  Time stall_ended_ = kLongAgo;
+  Time last_receipt_ = kLongAgo;
+  Time size_period_ends_ = kLongAgo;
+  Duration streamed_{};
+  Stamp last_sent_ = 0;
+  uint16_t arrived_ = 0;
+  uint16_t lost_ = 0;
+  uint16_t largest_ = 0;
+  uint16_t earlier_largest_ = 0;
+  bool told_of_queue_ = false;
+  uint32_t bytes_ = 0;
+  uint32_t bytes_at_receipt_ = 0;
+  OutageMeter outages_;
+};
+
+}  // namespace lanternhall::flow

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "core/base/time.h"
+
+namespace lanternhall::flow {
+
+// The queue on this peer's own link that is worth telling the call about: one that outlasts every
+// sender's backing off. Its figure is coarse and slow to fall, since roles move by it.
+class LagMeter {
+ public:
+  Duration lag() const { return lag_; }
+
+  void review(Time now, Duration queue) {
+    queued_since_ = queue >= kWorthTelling ? std::min(queued_since_, now) : kNever;
+    if (queued_since_ <= now - kOutlasts) {
+      if (queue > 2 * lag_) lag_ = queue;
+      seen_at_ = now;
+    } else if (now - seen_at_ > kRemembered) {
+      lag_ = {};
+    }
+  }
+
+ private:
+  static constexpr Duration kWorthTelling = 52ms;
+  static constexpr Duration kOutlasts = 700ms;
+  static constexpr Duration kRemembered = 8s;
+
+  Duration lag_{};
+  Time queued_since_ = kNever;
+  Time seen_at_ = kLongAgo;
+};
+
+}  // namespace lanternhall::flow

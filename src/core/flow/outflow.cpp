@@ -1,0 +1,38 @@
+#include "core/flow/outflow.h"
+
+namespace lanternhall::flow {
+namespace {
+
+constexpr Duration kShortestWindow = 170ms;
+constexpr Duration kLongestSpacing = 700ms;  // any longer, and the flow or the path had stopped
+
+}  // namespace
+
+Duration Outflow::on_receipt(Time now, const Receipt& receipt, Stamp written) {
+  const Mark mark{written, receipt.bytes};
+  if (now - last_receipt_ > kLongestSpacing) {
+    older_ = newer_ = mark;
+    delivered_kbps_ = 0;
+    outcomes_ = {};
+  } else {
+    outcomes_.arrived += static_cast<uint16_t>(receipt.arrived - newest_.arrived);
+    outcomes_.lost += static_cast<int16_t>(receipt.lost - newest_.lost);
+    if (stamp_difference(written, newer_.written) >= kShortestWindow) {
+      older_ = std::exchange(newer_, mark);
+    }
+    const Duration window =
+        std::max(stamp_difference(written, older_.written), kShortestWindow / 2);
+    const size_t bytes = static_cast<uint16_t>(mark.bytes - older_.bytes) * Receipt::kBytesUnit;
+    delivered_kbps_ = static_cast<float>(static_cast<double>(bytes) * 8 / to_ms(window));
+  }
+  newest_ = receipt;
+  last_receipt_ = now;
+  return stamp_difference(stamp_of(now), receipt.echo);
+}
+
+std::optional<Duration> Outflow::queue() const {
+  if (newest_.queue == Receipt::kUnknown) return std::nullopt;
+  return newest_.queue * Receipt::kQueueUnit;
+}
+
+}  // namespace lanternhall::flow

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <utility>
+
+#include "core/flow/receipt.h"
+
+namespace lanternhall::flow {
+
+struct Outcomes {
+  int32_t arrived = 0;
+  int32_t lost = 0;  // can be negative for a moment, when stragglers come
+};
+
+// What a contact's receipts say of the way there.
+class Outflow {
+ public:
+  // `written` is the receiver's own stamp. Returns the round trip that the receipt took.
+  Duration on_receipt(Time now, const Receipt& receipt, Stamp written);
+
+  Time last_receipt() const { return last_receipt_; }
+  std::optional<Duration> queue() const;
+  // The part of that which stands on the receiver's own link.
+  Duration queue_at_receiver() const { return newest_.downlink * Receipt::kQueueUnit; }
+  Duration outage() const { return newest_.outage * Receipt::kQueueUnit; }
+  // Over the last quarter of a second or so.
+  double delivered_kbps() const { return delivered_kbps_; }
+  Outcomes take_outcomes() { return std::exchange(outcomes_, {}); }
+
+ private:
+  struct Mark {
+    Stamp written = 0;
+    uint16_t bytes = 0;
+  };
+
+  Receipt newest_;
+  Mark older_;
+  Mark newer_;
+  float delivered_kbps_ = 0;
+  Outcomes outcomes_;
+  Time last_receipt_ = kLongAgo;
+};
+
+}  // namespace lanternhall::flow

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "core/base/wire.h"
+#include "core/flow/stamp.h"
+
+namespace lanternhall::flow {
+
+// A receiver's account of all that a contact has sent it. Counts are totals that wrap, so a lost
+// receipt costs only time.
+struct Receipt {
+  static constexpr size_t kBytesUnit = 64;
+  static constexpr size_t kSizeUnit = 8;
+  static constexpr Duration kQueueUnit = 4ms;
+  static constexpr uint8_t kUnknown = UINT8_MAX;
+
+  Stamp echo = 0;  // the newest stamp, plus the time since it came
+  uint16_t arrived = 0;
+  uint16_t lost = 0;  // falls again when a straggler comes
+  uint16_t bytes = 0;
+  uint8_t queue = kUnknown;  // standing on the way here
+  uint8_t downlink = 0;      // how much of that the receiver sees from every sender
+  uint8_t largest = 0;       // IP packet of the last half second
+  uint8_t outage = 0;        // mean length of recurring bursts on the way here
+
+  static uint8_t units(Duration queue) {
+    return static_cast<uint8_t>(std::clamp<int64_t>(queue / kQueueUnit, 0, kUnknown - 1));
+  }
+};
+
+// The end of every sealed datagram. The stamp's lowest bit says whether a receipt precedes it.
+struct Trailer {
+  static constexpr size_t kLeastBytes = sizeof(Stamp);
+  static constexpr size_t kMostBytes = kLeastBytes + sizeof(Receipt);
+
+  std::optional<Receipt> receipt;
+  Stamp sent = 0;
+
+  void write(Writer& out) const {
+    if (receipt) out.fixed(*receipt);
+    out.fixed(static_cast<Stamp>((sent & ~1U) | (receipt ? 1U : 0U)));
+  }
+
+  // Shortens `text` by the trailer. Nothing if it is too short to have one.
+  static std::optional<Trailer> take_from(std::span<uint8_t>& text) {
+    if (text.size() < kLeastBytes) return std::nullopt;
+    Trailer trailer{.sent = Reader(text.last(kLeastBytes)).fixed<Stamp>()};
+    const size_t size = (trailer.sent & 1U) != 0 ? kMostBytes : kLeastBytes;
+    if (text.size() < size) return std::nullopt;
+    if (size == kMostBytes) trailer.receipt = Reader(text.last(size)).fixed<Receipt>();
+    text = text.first(text.size() - size);
+    return trailer;
+  }
+};
+
+}  // namespace lanternhall::flow

@@ -1,0 +1,41 @@
+#include "core/flow/size_limit.h"
+
+#include <array>
+
+#include "core/flow/receipt.h"
+
+namespace lanternhall::flow {
+namespace {
+
+// IPv6's least, the usual tunnels, PPPoE and Ethernet.
+constexpr std::array<size_t, 6> kUsualMtus{1280, 1360, 1400, 1420, 1492, 1500};
+constexpr Duration kFirstPause = 500ms;
+constexpr uint8_t kMostDoublings = 6;
+constexpr Duration kReceiptTime = 500ms;
+
+}  // namespace
+
+std::optional<size_t> SizeLimit::probe_for(Time now, size_t wanted) {
+  if (now < next_probe_ || wanted > kUsualMtus.back()) return std::nullopt;
+  probed_ = static_cast<uint16_t>(*std::ranges::lower_bound(kUsualMtus, wanted));
+  next_probe_ = now + kFirstPause * (1 << failed_probes_);
+  failed_probes_ = std::min<uint8_t>(failed_probes_ + 1, kMostDoublings);
+  return probed_;
+}
+
+void SizeLimit::on_receipt(Time now, size_t largest, Duration round_trip) {
+  const auto vouches_for = [&](size_t size) { return largest + Receipt::kSizeUnit > size; };
+  if (probed_ > proven_ && vouches_for(probed_)) {
+    proven_ = probed_;
+    failed_probes_ = 0;
+  }
+  if (!vouches_for(awaited_)) {
+    if (now - awaited_since_ < round_trip + kReceiptTime) return;
+    proven_ = static_cast<uint16_t>(std::max(largest, kLeastMtu));
+    probed_ = 0;
+  }
+  awaited_ = 0;
+  awaited_since_ = kNever;
+}
+
+}  // namespace lanternhall::flow

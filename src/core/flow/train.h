@@ -1,0 +1,46 @@
+#pragma once
+
+#include <vector>
+
+#include "core/base/time.h"
+
+// A train of datagrams leaves back to back, the narrowest link spaces them out, and the far end
+// times them. They are numbered, so loss does not bias the result.
+namespace lanternhall::flow {
+
+inline constexpr size_t kTrainWireBytes = 1160;
+inline constexpr size_t kLongestTrain = UINT8_MAX;
+
+// A shaper lets its bucket pass at any speed, so a train vouches for no higher rate than that at
+// which it would have lasted this long.
+inline constexpr Duration kTrainTime = 50ms;
+
+size_t train_length_for(uint32_t kbps);
+double rate_vouched_by(size_t length);
+
+struct TrainResult {
+  uint32_t kbps = 0;
+  uint8_t reached = 0;  // how long it was, as far as the receiver saw
+
+  static void fields(auto& self, auto& codec) { codec(self.kbps, self.reached); }
+};
+
+class TrainTimer {
+ public:
+  void add(Time now, uint8_t place);
+  Time last_arrival() const { return cars_.back().arrived; }
+  bool has_result() const;
+  TrainResult result() const;
+
+ private:
+  struct Car {
+    Time arrived;
+    uint8_t place = 0;
+  };
+
+  double kbps_from(size_t place) const;
+
+  std::vector<Car> cars_;
+};
+
+}  // namespace lanternhall::flow

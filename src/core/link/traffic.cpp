@@ -1,0 +1,210 @@
+#include "core/link/traffic.h"
+
+#include "core/link/messages.h"
+
+namespace lanternhall::link {
+namespace {
+
+constexpr Duration kFreshFor = 450ms;
+constexpr Duration kOtherTrafficMemory = 1500ms;
+constexpr Duration kHousematesEvery = 1s;
+// Homes behind one carrier's NAT share an address too, but are further apart.
+constexpr Duration kLanRoundTrip = 8ms;
+constexpr Duration kWorthASecondWitness = 20ms;
+constexpr Duration kWitnessCalledEvery = 200ms;
+constexpr Duration kPathForgottenAfter = 20s;
+// An overflow of the uplink falls hardest on the child that is served last.
+constexpr float kUnevenLoss = 0.2F;
+constexpr Duration kOverflowDelay = 16ms;
+
+// What at least two thirds of the witnesses see. The least alone would trust one whose first
+// datagrams came through the queue.
+Duration common_to(std::vector<Duration>& queues) {
+  const auto third = queues.begin() + static_cast<ptrdiff_t>(queues.size() / 3);
+  std::ranges::nth_element(queues, third);
+  return std::max(*third, Duration{});
+}
+
+}  // namespace
+
+Traffic::Traffic(Context& context, const Identity& identity, Directory& directory, Courier& courier)
+    : context_(context),
+      identity_(identity),
+      directory_(directory),
+      courier_(courier),
+      review_due_(context.now),
+      housemates_due_(context.now) {
+  revise_budget();
+}
+
+void Traffic::review() {
+  const Time now = context_.now;
+  const double span_ms = to_ms(now - review_due_ + flow::Throttle::kReviewInterval);
+  const double kbps = static_cast<double>(courier_.take_other_bytes()) * 8 / span_ms;
+  other_kbps_ += (kbps - other_kbps_) * std::min(span_ms / to_ms(kOtherTrafficMemory), 1.);
+  review_due_ = now + flow::Throttle::kReviewInterval;
+  if (now >= housemates_due_) find_housemates();
+  gather_witnesses();
+  const OwnQueues own = locate_queues();
+  courier_.downlink().queue = own.down;
+  lag_.review(now, std::max(own.up.value_or(Duration{}), own.down));
+  review_bottlenecks(own);
+  revise_budget();
+}
+
+void Traffic::find_housemates() {
+  housemates_due_ = context_.now + kHousematesEvery;
+  const Details& ours = identity_.details();
+  uint32_t housemates = 0;
+  bool outsiders = false;
+  for (const auto& link : directory_.links()) {
+    if (!directory_.in_touch(*link)) continue;
+    Contact& contact = directory_.contact(*link);
+    contact.housemate =
+        link->route.direct() && shares_address(ours, link->card.details) &&
+        (link->route.address.ip != ours.outside.ip || contact.round_trip < kLanRoundTrip);
+    housemates += contact.housemate ? 1 : 0;
+    outsiders = outsiders || !contact.housemate;
+    if (link->bottleneck && context_.now - link->last_used > kPathForgottenAfter) {
+      link->bottleneck.reset();
+      contact.limit_kbps = kNoLimit;
+      contact.congested = false;
+    }
+  }
+  sharers_ = outsiders ? 1 + housemates : 1;
+}
+
+void Traffic::gather_witnesses() {
+  const Time now = context_.now;
+  witnesses_.clear();
+  for (const Contact& contact : directory_.contacts()) {
+    if (now - contact.last_heard > kFreshFor) continue;
+    Link* link = directory_.current(contact.id);
+    if (link == nullptr) continue;
+    directory_.contact(*link).outage = link->inflow.outage(now, courier_.downlink());
+    if (now - link->outflow.last_receipt() > kFreshFor) continue;
+    witnesses_.push_back({.link = link,
+                          .beyond_uplink = link->route.direct() && !contact.housemate,
+                          .there = link->outflow.queue(),
+                          .back = link->inflow.queue(now).value_or(Duration{}),
+                          .outcomes = link->outflow.take_outcomes()});
+  }
+}
+
+// Delay that shows both ways is a longer route, unless it comes with loss.
+Traffic::OwnQueues Traffic::locate_queues() {
+  size_t count = 0;
+  bool unexplained = false;
+  const auto common = [&](auto queue_of) {
+    scratch_.clear();
+    for (const Witness& witness : witnesses_) {
+      if (witness.beyond_uplink && witness.there) scratch_.push_back(queue_of(witness));
+    }
+    return common_to(scratch_);
+  };
+  for (const Witness& witness : witnesses_) {
+    if (!witness.beyond_uplink || !witness.there) continue;
+    ++count;
+    unexplained = unexplained || std::max(*witness.there, witness.back) >= kWorthASecondWitness;
+  }
+  if (count == 0) return {};
+  const bool called = context_.now - second_witness_called_ < kFreshFor;
+  if (unexplained && (count == 1 || (count == 2 && called))) call_second_witness();
+  if (count == 1 && directory_.contacts().size() > 1) return {.up = Duration{}};
+
+  const auto short_of_receiver = [](const Witness& witness) {
+    return *witness.there - witness.link->outflow.queue_at_receiver();
+  };
+  OwnQueues own{.up = common([&](const Witness& one) { return short_of_receiver(one) - one.back; }),
+                .up_delay = common(short_of_receiver)};
+  if (count > 1) own.down = common([](const Witness& one) { return one.back - *one.there; });
+  return own;
+}
+
+// One path alone cannot show at which end its queue stands.
+void Traffic::call_second_witness() {
+  const Time now = context_.now;
+  if (now - second_witness_called_ < kWitnessCalledEvery) return;
+  const Contact* best = nullptr;
+  std::tuple<bool, bool, bool, uint64_t> best_rank;
+  for (const Contact& contact : directory_.contacts()) {
+    if (contact.path != Path::kDirect || contact.housemate) continue;
+    const bool heard = now - contact.last_heard <= kFreshFor;
+    const bool answering = contact.id == second_witness_ && heard;
+    const std::tuple rank(answering, !heard, contact.profile.lag_ms == 0, context_.random.next());
+    if (best != nullptr && rank < best_rank) continue;
+    best = &contact;
+    best_rank = rank;
+  }
+  Link* link = best != nullptr ? directory_.current(best->id) : nullptr;
+  if (link == nullptr) return;
+  second_witness_ = link->id;
+  second_witness_called_ = now;
+  courier_.send(*link, link->route, LinkMessage(Kind::kReceiptAsk));
+}
+
+flow::Evidence Traffic::path_evidence(const Witness& witness, const OwnQueues& own) {
+  const Link& link = *witness.link;
+  const Contact& contact = directory_.contact(link);
+  flow::Evidence evidence{.round_trip = contact.round_trip,
+                          .delivered_kbps = link.outflow.delivered_kbps(),
+                          .outcomes = witness.outcomes,
+                          .return_loss = contact.loss};
+  if (!witness.there) return evidence;
+  // Both ways of a relayed path share the relay's uplink.
+  const Duration back = link.route.direct() ? witness.back : Duration{};
+  const bool passes_uplink = !contact.housemate;
+  evidence.queue = *witness.there - back - (passes_uplink ? own.up.value_or(Duration{}) : 0us);
+  evidence.delay = *witness.there - (passes_uplink ? own.up_delay : 0us);
+  return evidence;
+}
+
+void Traffic::review_bottlenecks(const OwnQueues& own) {
+  const Time now = context_.now;
+  flow::Bottleneck& uplink = courier_.uplink();
+  flow::Evidence all{.queue = own.up, .delay = own.up_delay};
+  float streams = 0;
+  float least_loss = 1;
+  for (const Witness& witness : witnesses_) {
+    if (!witness.beyond_uplink) continue;
+    const flow::Evidence path = path_evidence(witness, own);
+    const auto& bottleneck = witness.link->bottleneck;
+    all.delivered_kbps += path.delivered_kbps;
+    all.round_trip = std::max(all.round_trip, path.round_trip);
+    if (bottleneck && (path.delay >= kOverflowDelay || bottleneck->throttle.on_trial())) continue;
+    all.outcomes.arrived += path.outcomes.arrived;
+    all.outcomes.lost += path.outcomes.lost;
+    if (!bottleneck || path.outcomes.arrived == 0) continue;
+    all.return_loss += (path.return_loss - all.return_loss) / ++streams;
+    least_loss = std::min(least_loss, bottleneck->throttle.recent_loss());
+  }
+  if (streams == 0) all.excused_loss = 1;
+  uplink.review(now, all, context_.random);
+
+  for (const Witness& witness : witnesses_) {
+    const auto& bottleneck = witness.link->bottleneck;
+    if (!bottleneck) continue;
+    flow::Evidence path = path_evidence(witness, own);
+    if (witness.beyond_uplink && path.delay < kOverflowDelay) {
+      path.excused_loss = least_loss + kUnevenLoss;
+    }
+    Contact& contact = directory_.contact(*witness.link);
+    if (uplink.throttle.on_trial() && !contact.housemate) {
+      bottleneck->throttle.rest(now);
+    } else {
+      bottleneck->review(now, path, context_.random);
+    }
+    contact.limit_kbps = bottleneck->throttle.kbps();
+    contact.congested = bottleneck->throttle.congested();
+  }
+}
+
+void Traffic::revise_budget() {
+  const flow::Throttle& uplink = courier_.uplink().throttle;
+  budget_ = {.kbps = uplink.kbps() / sharers_,
+             .other_kbps = static_cast<uint32_t>(other_kbps_),
+             .nearly_full = uplink.nearly_full(),
+             .congested = uplink.congested()};
+}
+
+}  // namespace lanternhall::link

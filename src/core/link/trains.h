@@ -1,0 +1,62 @@
+#pragma once
+
+#include "core/link/courier.h"
+
+namespace lanternhall::link {
+
+// Sends the trains that measure this peer's uplink and its limited paths, and times other peers'.
+class Trains {
+ public:
+  Trains(Context& context, const Identity& identity, Directory& directory, Courier& courier)
+      : context_(context), identity_(identity), directory_(directory), courier_(courier) {}
+
+  // A bottleneck that is known to carry this much is not measured further.
+  void send_if_due(uint32_t enough_kbps);
+  void on_car(const Link& from, Reader& body);
+  void on_result(Link& from, Reader& body);
+  void on_timer();
+  Time deadline() const;
+
+ private:
+  struct Timed {
+    MemberId from = kNobody;
+    uint8_t id = 0;
+    flow::TrainTimer timer;
+  };
+  struct Awaited {
+    MemberId from = kNobody;
+    uint8_t id = 0;
+    bool for_uplink = false;
+  };
+  // One train can confirm a claim. It takes two to refute one.
+  struct ClaimCheck {
+    Time next = kLongAgo;
+    double timed_up_to_kbps = 0;  // above this, the timekeeper's own link may have set the rate
+    uint32_t fastest_kbps = 0;
+    uint8_t refutations = 0;
+    uint8_t trains = 0;
+    bool awaited = false;
+    bool done = false;
+  };
+
+  bool is_outside(const Link& link) const;
+  Link* timekeeper(uint32_t kbps);
+  void measure_uplink();
+  void measure_path(Link& link);
+  void send(Link& to, size_t length, bool for_uplink);
+  bool checking_claim() const;
+  void check_claim(uint32_t kbps);
+
+  Context& context_;
+  const Identity& identity_;
+  Directory& directory_;
+  Courier& courier_;
+  uint32_t enough_kbps_ = 0;
+  uint8_t last_id_ = 0;
+  bool timed_on_lan_ = false;
+  ClaimCheck claim_;
+  std::vector<Awaited> awaited_;
+  std::vector<Timed> timed_;
+};
+
+}  // namespace lanternhall::link
