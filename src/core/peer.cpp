@@ -34,7 +34,9 @@ class Peer::Parts final : private LinkListener, private FeedGate, private RootVi
         log(context, links, stored),
         media(context, links, log, *this, *this),
         tree(context, links, log, media),
-        started_(now) {}
+        started_(now) {
+    log.set_tree([this] { return tree.parent(); }, [this] { return tree.children(); });
+  }
 
   // Runs one input, then lets the parts catch up with each other.
   template <class Input>
@@ -44,6 +46,7 @@ class Peer::Parts final : private LinkListener, private FeedGate, private RootVi
     if (!announced_) announce(PeerState::kJoining);
     input();
     follow_log();
+    if (tree.parent() != seen_parent_) log.compare_with(seen_parent_ = tree.parent());
     if (state != PeerState::kConnected || leaving()) update_state();
   }
 
@@ -182,6 +185,7 @@ class Peer::Parts final : private LinkListener, private FeedGate, private RootVi
   Time started_;
   Time leaving_since_ = kNever;
   uint64_t seen_revision_ = UINT64_MAX;
+  MemberId seen_parent_ = kNobody;
   bool announced_ = false;
   bool left_log_ = false;
   bool stopped_ = false;

@@ -107,8 +107,8 @@ bool Call::converged() const {
   return leader && std::ranges::all_of(nodes_, [&](const auto& node) {
            return !node->running() ||
                   (node->told.may_vote && node->log().term() == leader->log().term() &&
-                   leader->log().roster().find(node->id()) &&
-                   node->told.events.size() == witness.events() &&
+                   leader->log().roster().find(node->id()) && !node->told.events.empty() &&
+                   node->told.events.back().index == witness.events() &&
                    node->told.answers.size() == node->told.requests.size());
          });
 }

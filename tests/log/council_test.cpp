@@ -408,8 +408,10 @@ TEST(Messages, EveryTruncatedOneIsCountedAndChangesNothing) {
     Encoder{message}(body.kType, body, control::HistoryId{0});
     samples[message.written()[0]] = {message.written().begin(), message.written().end()};
   };
+  add_sample(control::Errand{});
+  add_sample(control::News{});
   add_sample(control::Fetch{});
-  add_sample(control::Fetched{});
+  add_sample(control::SnapshotPart{});
   add_sample(control::Ancestry{});
   add_sample(control::Distances{});
   ASSERT_THAT(samples, SizeIs(static_cast<size_t>(MessageType::kDistances) + 1));

@@ -39,6 +39,7 @@ void Node::start(bool creates_call) {
   kill();
   told = {};
   contacts_.clear();
+  had_log_ = disk.holds_log() && newest_index_ > 0;
   self_.boot = BootId{call_.next_boot()};
   PeerConfig config{.suite = &cheap_suite(),
                     .invite_code = invite_code,
@@ -51,6 +52,14 @@ void Node::start(bool creates_call) {
   context_ = std::make_unique<Context>(
       Context{std::move(config), *this, local_time(), Random(call_.random.next())});
   log_ = std::make_unique<ControlLog>(*context_, static_cast<Transport&>(*this), disk);
+  log_->set_tree([this] { return parent ? parent->id() : kNobody; },
+                 [this] {
+                   std::vector<MemberId> children;
+                   for (const auto& node : call_.nodes()) {
+                     if (node->parent == this) children.push_back(node->id());
+                   }
+                   return children;
+                 });
   for (const auto& other : call_.nodes()) {
     if (other.get() == this) continue;
     meet(*other);
@@ -194,14 +203,16 @@ void Node::write(DiskWrite write) {
   });
 }
 
+void Node::read(const DiskRead& read) {
+  call_.at(call_.now() + 1ms, [this, records = disk.read(read), boot = self_.boot] {
+    if (boot == self_.boot) input([records](ControlLog& log) { log.on_read_done(records); });
+  });
+}
+
 void Node::finish_write(const DiskWrite& write) {
   ASSERT_LE(write.keep, disk.records.size());
   const bool durable = !disk_full;
-  if (durable) {
-    if (write.header) disk.header = *write.header;
-    disk.records.resize(write.keep);
-    disk.records.insert(disk.records.end(), write.append.begin(), write.append.end());
-  }
+  if (durable) disk.apply(write);
   input([id = write.id, durable](ControlLog& log) { log.on_write_done(id, durable); });
 }
 
@@ -226,7 +237,9 @@ void Node::notify(const Event& event) {
   if (const auto* applied = std::get_if<Applied>(&event)) {
     EXPECT_TRUE(told.history);
     told.events.push_back(*applied);
-    EXPECT_EQ(applied->index, told.events.size());
+    EXPECT_EQ(applied->index, told.events[0].index + told.events.size() - 1);
+    EXPECT_TRUE(!had_log_ || told.events[0].index <= newest_index_ + 1) << "an index was skipped";
+    newest_index_ = std::max(newest_index_, applied->index);
     witness().applied(*applied);
   } else if (const auto* acked = std::get_if<Acked>(&event)) {
     EXPECT_TRUE(told.answers.emplace(acked->request, *acked).second) << "answered twice";

@@ -32,6 +32,7 @@ class Node final : private Driver, private Transport {
 
   bool running() const { return log_ && log_->standing() <= Standing::kMember; }
   bool paused() const;
+  bool knows_of_a_host_within(Duration age) const { return local_time() - log_->hosted_at() < age; }
   bool may_originate();
   Duration hostless_for() const { return local_time() - log_->hosted_at(); }
   const ControlLog& log() const { return *log_; }
@@ -46,6 +47,7 @@ class Node final : private Driver, private Transport {
 
   StoredState disk;
   std::optional<Secret> invite_code;
+  const Node* parent = nullptr;  // in the tree
   bool disk_full = false;
   bool listed = true;  // at the rendezvous, while it runs
   bool signs_wrongly = false;
@@ -74,6 +76,7 @@ class Node final : private Driver, private Transport {
 
   void send(const Address&, ByteView, Cargo) override {}
   void write(DiskWrite write) override;
+  void read(const DiskRead& read) override;
   void deliver(MemberId, const MediaPacket&) override {}
   void notify(const Event& event) override;
   void trace(const Trace& step) override;
@@ -102,6 +105,8 @@ class Node final : private Driver, private Transport {
   std::unique_ptr<ControlLog> log_;
   Time timer_ = kNever;
   Time paused_until_ = kLongAgo;
+  uint64_t newest_index_ = 0;  // of any run
+  bool had_log_ = false;
   RequestId last_request_ = 0;
   Budget budget_;
 };

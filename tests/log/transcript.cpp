@@ -2,6 +2,7 @@
 
 #include <sstream>
 
+#include "core/log/delivery_messages.h"
 #include "core/log/election_messages.h"
 
 namespace lanternhall::log_test {
@@ -26,6 +27,11 @@ struct Printer {
     (*this)(holder.run.member, holder.others_term, holder.others_left);
   }
   void put(const std::optional<Secret>& pass) { out << (pass ? "pass" : "-"); }
+  void put(const InAnswer& answer) { out << '#' << answer.question << (answer.last ? "." : ""); }
+  void put(const Stretches& wanted) {
+    for (const Stretch& stretch : wanted) out << stretch.after << '-' << stretch.through << ',';
+  }
+  void require(bool /*holds*/) {}
   void put(auto value) { out << static_cast<uint64_t>(value); }
 
   std::ostringstream out;
@@ -70,8 +76,12 @@ std::string spell(ByteView message) {
       return spell_as<Submit>("submit", in);
     case MessageType::kFetch:
       return spell_as<Fetch>("fetch", in);
-    case MessageType::kFetched:
-      return spell_as<Fetched>("fetched", in);
+    case MessageType::kNews:
+      return spell_as<News>("news", in);
+    case MessageType::kSnapshotPart:
+      return spell_as<SnapshotPart>("snapshot", in);
+    case MessageType::kErrand:
+      return "errand";
   }
   return "malformed";
 }

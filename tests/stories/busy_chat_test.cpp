@@ -36,16 +36,10 @@ class BusyChat : public testing::Test {
     return names;
   }
 
-  // A member other than the host that answers fetches.
-  std::string deputy() {
-    std::map<std::string, const Rule*> answers;
+  // A member other than the host that passes events on.
+  std::string relay() const {
     for (const std::string& name : everyone) {
-      answers[name] = &call.watch(MessageType::kFetched).from(name);
-    }
-    answers.erase(call.host());
-    chat_for(500ms);
-    for (const auto& [name, rule] : answers) {
-      if (rule->hits() > 0) return name;
+      if (!call.parent(name).empty() && !call.stats(name).children.empty()) return name;
     }
     return {};
   }
@@ -77,10 +71,10 @@ TEST_F(BusyChat, AFloodFromEveryoneTakesUnderAFifthOfTheHostsUplink) {
   for (const std::string& name : everyone) EXPECT_EQ(call.missed(name), 0U) << name;
 }
 
-TEST_F(BusyChat, GoesOnWhenADeputyDies) {
+TEST_F(BusyChat, GoesOnWhenARelayDies) {
   gather(40);
   chat_for(3s);
-  const std::string victim = deputy();
+  const std::string victim = relay();
   ASSERT_NE(victim, "");
   call.kill(victim);
   std::erase(everyone, victim);
@@ -90,23 +84,25 @@ TEST_F(BusyChat, GoesOnWhenADeputyDies) {
   for (const std::string& name : everyone) EXPECT_GT(call.chats(name).size(), before + 5) << name;
 }
 
-TEST_F(BusyChat, GoesOnWhenADeputyLosesTheHost) {
+TEST_F(BusyChat, GoesOnWhenARelayLosesTheHost) {
   gather(40);
   chat_for(3s);
-  const std::string cut_off = deputy();
+  const std::string cut_off = relay();
   ASSERT_NE(cut_off, "");
-  call.lose(Channel::kLog).from(call.host()).to(cut_off);
+  for (const Channel channel : {Channel::kLog, Channel::kTree, Channel::kFeed}) {
+    call.lose(channel).from(call.host()).to(cut_off);
+  }
   chat_for(500ms);
   call.run_for(1s);
 
-  EXPECT_THAT(lacking_lines(), testing::ElementsAre(cut_off));
+  EXPECT_THAT(lacking_lines(), testing::IsEmpty());
 }
 
 TEST_F(BusyChat, MembersWhoAllTurnToTheHostDoNotFloodItsUplink) {
   gather(60);
   chat_for(3s);
   for (const std::string& name : everyone) {
-    if (name != call.host()) call.lose(MessageType::kFetch).to(name);
+    if (name != call.host()) call.lose(MessageType::kNews).from(name);
   }
   chat_for(5s, 25ms);
 
@@ -123,15 +119,16 @@ TEST_F(BusyChat, SurvivesTheHostsDeath) {
   call.kill("m0");
   chat_for(3s);
 
-  EXPECT_NE(deputy(), "");
   call.run_for(1s);
   EXPECT_THAT(lacking_lines(), testing::IsEmpty());
 }
 
-TEST_F(BusyChat, AnOrderDoesNotWaitForTheDeputies) {
+TEST_F(BusyChat, AnOrderDoesNotWaitForTheTree) {
   gather(40);
   chat_for(5s);
-  call.lose(MessageType::kFetch);
+  for (const std::string& name : everyone) {
+    if (name != call.host()) call.lose(MessageType::kNews).from(name);
+  }
   chat_for(500ms);
   ASSERT_EQ(call.await(call.order("m0", RequestKind::kMute, "m1")), Answer::kAcked);
   call.run_for(300ms);
@@ -150,25 +147,25 @@ TEST_F(BusyChat, AMemberThatLeavesHasAllItsAnswers) {
   EXPECT_EQ(call.diary("m39").all<Applied>().back().kind, EventKind::kLeave);
 }
 
-TEST_F(BusyChat, FetchingEndsWithIt) {
+TEST_F(BusyChat, NothingIsFetchedWhileNothingIsLost) {
   gather(40);
   const Rule& fetches = call.watch(MessageType::kFetch);
+  const Rule& news = call.watch(MessageType::kNews);
   chat_for(3s);
-  call.run_for(15s);
-  const uint64_t so_far = fetches.hits();
-  chat_for(50ms);
-  call.run_for(100ms);
+  call.run_for(1s);
+  const uint64_t so_far = news.hits();
+  call.run_for(5s);
 
-  EXPECT_GT(so_far, 0U);
-  EXPECT_EQ(fetches.hits(), so_far);
+  EXPECT_EQ(fetches.hits(), 0U);
+  EXPECT_EQ(news.hits(), so_far);
   EXPECT_THAT(lacking_lines(), testing::IsEmpty());
 }
 
-TEST_F(BusyChat, WhatAMemberCouldNotFetchIsSentAfterwards) {
+TEST_F(BusyChat, AMemberThatIsToldNothingFetchesIt) {
   gather(40);
-  call.lose(MessageType::kFetch).from("m39");
-  chat_for(3s);
-  call.run_for(15s);
+  call.lose(MessageType::kNews).from(call.parent("m39")).to("m39");
+  chat_for(5s);
+  call.run_for(1s);
 
   EXPECT_THAT(lacking_lines(), testing::IsEmpty());
 }

@@ -91,7 +91,7 @@ void gather_leaving_di_unseated(Story& call) {
 TEST(Orders, ReachAMemberWhoseRepliesAreLost) {
   Story call;
   ASSERT_NO_FATAL_FAILURE(gather_leaving_di_unseated(call));
-  call.lose(control::MessageType::kAppendReply).from("di");
+  call.lose(Channel::kLog).from("di");
   call.run_for(5s);
   ASSERT_EQ(call.await(call.order("ada", RequestKind::kMute, "bo")), Answer::kAcked);
   call.run_for(50ms);
@@ -102,10 +102,10 @@ TEST(Orders, ReachAMemberWhoseRepliesAreLost) {
 TEST(Orders, AreRepeatedToAMemberThatHasLeftMoreThanADatagramUnconfirmed) {
   Story call;
   ASSERT_NO_FATAL_FAILURE(gather_leaving_di_unseated(call));
-  call.lose(control::MessageType::kAppendReply).from("di");
+  call.lose(Channel::kLog).from("di");
   for (int line = 0; line < 8; ++line) call.await(call.chat("ada", std::string(200, 'x')));
   call.run_for(1500ms);
-  call.lose(control::MessageType::kAppend).to("di").times(3);
+  call.lose(control::MessageType::kNews).to("di").times(3);
   ASSERT_EQ(call.await(call.order("ada", RequestKind::kMute, "bo")), Answer::kAcked);
   call.run_for(150ms);
 
@@ -116,7 +116,7 @@ TEST(Orders, DoNotWaitATimeoutBehindALongLineThatIsLost) {
   Story call({.rtt_same_region_ms = 80});
   ASSERT_NO_FATAL_FAILURE(gather_leaving_di_unseated(call));
   const Rule& lost =
-      call.lose(control::MessageType::kAppend).to("di").times(4).only_if([](Reader body) {
+      call.lose(control::MessageType::kNews).to("di").times(4).only_if([](Reader body) {
         return body.remaining() > 800;
       });
   for (const size_t length : {800, 500}) call.chat("ada", std::string(length, 'x'));

@@ -15,6 +15,9 @@ TEST(UnsettledCouncil, AChangeThatNobodyHeardOfDoesNotBlockTheCommittedMajority)
   call.run_for(100ms);
   call.chat("ada", "bo misses this");
   call.lose(control::MessageType::kAppend).from("cy").to("bo");
+  call.lose(control::MessageType::kNews).to("bo").only_if([&](Reader /*body*/) {
+    return call.count("", TraceKind::kElected) < 2;
+  });
   call.when("ada", TraceKind::kVotersProposed, [&] {
     call.partition({"ada"}, 2s);
     call.kill("di");

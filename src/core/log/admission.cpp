@@ -5,15 +5,15 @@
 namespace lanternhall::control {
 namespace {
 
+constexpr double kShareOfUplink = 0.2;
+constexpr double kMostRate = 128'000;
+// What any edge of the tree carries beside its media, and the copies that the host then sends.
+constexpr double kTreeRate = 6'000;
+constexpr double kTreeCopies = 24;
 constexpr double kLeastSharers = 2;
 constexpr Duration kBurst = 250ms;
 
 }  // namespace
-
-void Admission::poll(Alarm& alarm) {
-  door_.poll(alarm);
-  deputies_.poll(alarm);
-}
 
 uint64_t Admission::next_request(const Account& author) const {
   const Seat run{author.member.id, author.boot};
@@ -50,7 +50,6 @@ bool Admission::on_submit(const Contact& from, const Submit& submit) {
     } else {
       replication_.append(body);
     }
-    if (request->kind == EntryKind::kChat) deputies_.on_chat(body.size());
     ++next;
   }
   return true;
@@ -84,10 +83,17 @@ bool Admission::clear_the_way(const Entry& request) {
   return false;
 }
 
+// The log grows no faster than the host could send it to everyone, or else than the tree can.
+double Admission::bytes_per_second() const {
+  const double share = replica_.uplink_bytes_per_second() * kShareOfUplink;
+  const auto copies = static_cast<double>(1 + replication_.members().size());
+  return std::clamp(share / copies, std::min(share / kTreeCopies, kTreeRate), kMostRate);
+}
+
 // Senders pay off what they have put in the log at one pace, so a light one never waits for a
 // flood.
 bool Admission::charge(MemberId author, size_t bytes) {
-  const double each = deputies_.bytes_per_second() / std::max<double>(debts_.size(), kLeastSharers);
+  const double each = bytes_per_second() / std::max<double>(debts_.size(), kLeastSharers);
   const double paid = each * to_seconds(replica_.now() - std::exchange(paid_at_, replica_.now()));
   for (auto& [sender, debt] : debts_) debt -= paid;
   std::erase_if(debts_, [](const auto& sender) { return sender.second <= 0; });

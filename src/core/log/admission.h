@@ -2,7 +2,6 @@
 
 #include <map>
 
-#include "core/log/deputies.h"
 #include "core/log/door.h"
 #include "core/log/seating.h"
 
@@ -16,13 +15,12 @@ class Admission {
       : replica_(replica),
         replication_(replication),
         seating_(seating),
-        door_(replica, replication),
-        deputies_(replica, replication) {}
+        door_(replica, replication) {}
 
   void on_knock(const Contact& from, const Knock& knock) { door_.on_knock(from, knock); }
   // False if the message is malformed.
   bool on_submit(const Contact& from, const Submit& submit);
-  void poll(Alarm& alarm);
+  void poll(Alarm& alarm) { door_.poll(alarm); }
 
   // A moderator's kick waits for this host to hand over.
   bool host_is_unwanted() const { return replica_.now() < host_unwanted_until_; }
@@ -30,13 +28,13 @@ class Admission {
  private:
   uint64_t next_request(const Account& author) const;
   bool clear_the_way(const Entry& request);
+  double bytes_per_second() const;
   bool charge(MemberId author, size_t bytes);
 
   Replica& replica_;
   Replication& replication_;
   Seating& seating_;
   Door door_;
-  Deputies deputies_;
   std::map<MemberId, double> debts_;  // bytes of each sender that its share has yet to cover
   Time paid_at_ = kLongAgo;
   Time host_unwanted_until_ = kLongAgo;

@@ -1,5 +1,6 @@
 #include "core/log/control_log.h"
 
+#include <stdexcept>
 #include <utility>
 
 namespace lanternhall {
@@ -15,11 +16,14 @@ constexpr Duration kOverslept = 5s;
 
 ControlLog::ControlLog(Context& context, Transport& transport, const StoredState& stored)
     : replica_(context, transport, stored),
-      follower_(replica_),
+      follower_(replica_, fetcher_),
       histories_(replica_),
       election_(replica_, histories_),
       joiner_(replica_),
       outbox_(replica_) {
+  if (stored.snapshot.covers > 0 && !restore(stored.snapshot)) {
+    throw std::runtime_error("the state folder is damaged: its snapshot cannot be read");
+  }
   alarm_.no_later_than(context.now);
 }
 
@@ -63,8 +67,12 @@ void ControlLog::on_message(const Contact& from, Reader& body) {
       return receive<Submit>(from, body);
     case MessageType::kFetch:
       return receive<Fetch>(from, body);
-    case MessageType::kFetched:
-      return receive<Fetched>(from, body);
+    case MessageType::kNews:
+      return receive<News>(from, body);
+    case MessageType::kSnapshotPart:
+      return receive<SnapshotPart>(from, body);
+    case MessageType::kErrand:
+      return receive<Errand>(from, body);
   }
   body.fail();
 }
@@ -81,7 +89,7 @@ void ControlLog::receive(const Contact& from, Reader& in) {
 }
 
 bool ControlLog::handle(const Contact& from, const Append& append) {
-  if (!well_formed(append)) return false;
+  if (!well_formed(append.entries, append.previous.term, append.term)) return false;
   adopt_term(append.term);
   if (append.term < replica_.store.term()) {
     follower_.rebuff(from.id);
@@ -101,6 +109,7 @@ bool ControlLog::handle(const Contact& from, const Append& append) {
 bool ControlLog::handle(const Contact& from, const AppendReply& reply) {
   replica_.sample_round_trip(from.id, reply.stamp);
   adopt_term(reply.term);
+  herald_.note_commit(from.id, reply.commit);
   if (leader_ && reply.term == leader_->term()) leader_->on_reply(from, reply);
   return true;
 }
@@ -114,7 +123,9 @@ bool ControlLog::handle(const Contact& from, const Knock& knock) {
   return true;
 }
 
-bool ControlLog::handle(const Contact& /*from*/, const Directions& directions) {
+bool ControlLog::handle(const Contact& from, const Directions& directions) {
+  const bool hosted = directions.leader != kNobody;
+  if (hosted && replica_.incarnation == 0 && joiner_.takes_detour()) compare_with(from.id);
   election_.note_log(directions.log);
   joiner_.on_directions(directions);
   return true;
@@ -129,21 +140,6 @@ bool ControlLog::handle(const Contact& from, const TurnedAway& refusal) {
                             : refusal.why == Verdict::kLeft ? Standing::kLeft
                                                             : Standing::kRefused;
   stop(standing, explain(refusal.why), false);
-  return true;
-}
-
-bool ControlLog::handle(const Contact& from, const Submit& submit) {
-  return !leader_ || leader_->on_submit(from, submit);
-}
-
-bool ControlLog::handle(const Contact& from, const Fetch& fetch) {
-  follower_.fetcher().on_fetch(from, fetch);
-  return true;
-}
-
-bool ControlLog::handle(const Contact& from, const Fetched& fetched) {
-  if (!well_formed(fetched)) return false;
-  follower_.on_fetched(from.id, fetched);
   return true;
 }
 
@@ -195,33 +191,6 @@ void ControlLog::note_term(Term term) {
   alarm_.no_later_than(replica_.now());
 }
 
-bool ControlLog::shuts_out(MemberId member) const {
-  return caught_up_ && replica_.ledger.invite_code() && !replica_.ledger.account(member);
-}
-
-bool ControlLog::silences(MemberId member) const {
-  return roster().silenced(member) || replica_.second_copy.keeps_muted(member) ||
-         std::ranges::count(held_silent_, member) > 0;
-}
-
-void ControlLog::note_held_orders() {
-  const Ledger& ledger = replica_.ledger;
-  const std::pair held(ledger.applied(), replica_.store.end());
-  if (!caught_up_ || std::exchange(held_in_, held) == held) return;
-  std::vector<MemberId> silent;
-  bool promoted = false;
-  for (Position at = ledger.applied() + 1; at <= replica_.store.last(); ++at) {
-    const Entry entry = replica_.store.entry_at(at);
-    const Account* author = ledger.present(entry.author);
-    const bool binds = promoted || (author && author->member.moderator);
-    promoted |=
-        entry.kind == EntryKind::kSuccession || (entry.kind == EntryKind::kPromote && binds);
-    if (!binds || (entry.kind != EntryKind::kMute && entry.kind != EntryKind::kKick)) continue;
-    if (const Member* target = ledger.roster().find(entry.name)) silent.push_back(target->id);
-  }
-  if (std::exchange(held_silent_, silent) != silent) ++replica_.revision;
-}
-
 void ControlLog::stop(Standing standing, std::string_view why, bool saw_departure) {
   if (stopped()) return;
   standing_ = standing;
@@ -242,6 +211,8 @@ void ControlLog::settle() {
   apply_committed();
   if (stopped()) return;
   poll_roles();
+  deliver();
+  if (stopped()) return;
   replica_.store.poll(alarm_);
   note_held_orders();
   report_changes();
@@ -256,7 +227,6 @@ void ControlLog::poll_roles() {
     } else {
       joiner_.poll(alarm_);
       distances_.poll(alarm_);
-      follower_.fetcher().poll(alarm_);
     }
   }
   offer_requests();
@@ -278,85 +248,6 @@ void ControlLog::poll_roles() {
     }
   }
   if (tenure.term == 0) transferring_ = false;
-}
-
-void ControlLog::offer_requests() {
-  std::array<uint8_t, kEntriesBudget> buffer;
-  const Submit submit{outbox_.poll(buffer, alarm_)};
-  if (submit.requests.empty()) return;
-  if (leader_) {
-    leader_->on_submit(replica_.transport.self(), submit);
-  } else {
-    replica_.send_urgently(replica_.leader, submit);
-  }
-}
-
-void ControlLog::apply_committed() {
-  // A newcomer takes in all history in one step, so that no old mute ever acts on live media.
-  const bool has_own_join = replica_.incarnation != 0 && replica_.commit >= replica_.incarnation;
-  if (!caught_up_ && !has_own_join && !leader_) return;
-  Ledger& ledger = replica_.ledger;
-  if (ledger.applied() < replica_.commit) histories_.announce();
-  while (ledger.applied() < replica_.commit && !stopped()) {
-    const Entry entry = replica_.store.entry_at(ledger.applied() + 1);
-    if (entry.kind == EntryKind::kUnmute && replica_.second_copy.holds_back(ledger.applied() + 1)) {
-      const Member* target = roster().find(entry.name);
-      if (target != nullptr && target->muted) replica_.second_copy.keep_muted(target->id);
-    }
-    const Outcome outcome = ledger.apply(entry);
-    if (entry.kind != EntryKind::kChat) ++replica_.revision;
-    if (outcome.event) replica_.second_copy.notify(ledger.applied(), *outcome.event);
-    if (leader_) leader_->on_applied(entry, outcome);
-    if (outcome.verdict == Verdict::kAccepted) carry_out(entry, outcome);
-    outbox_.on_applied(entry, outcome);
-  }
-}
-
-// An entry's effects beyond the ledger. A newcomer replays history, and must not act that out.
-void ControlLog::carry_out(const Entry& entry, const Outcome& outcome) {
-  const bool about_self = outcome.subject == replica_.id();
-  const bool this_run = entry.author == replica_.seat();
-  if (entry.kind == EntryKind::kKick) {
-    if (about_self) return stop(Standing::kKicked, explain(Verdict::kKicked), true);
-    replica_.transport.ban(outcome.subject);
-  } else if (entry.kind == EntryKind::kJoin && this_run) {
-    caught_up_ = true;
-    replica_.set_incarnation(replica_.ledger.applied());
-  } else if (entry.kind == EntryKind::kJoin && about_self && caught_up_) {
-    return stop(Standing::kRefused, explain(Verdict::kStaleIncarnation), true);
-  } else if (entry.kind == EntryKind::kLeave && this_run) {
-    return stop(Standing::kLeft, explain(Verdict::kLeft), true);
-  } else if (entry.kind == EntryKind::kLeave || entry.kind == EntryKind::kExpire) {
-    // The member may be back already, in a run that the log has yet to tell of.
-    const Contact* contact = replica_.transport.find(outcome.subject);
-    const bool same_run = contact && contact->boot == entry.author.boot;
-    const bool heard_lately = contact && replica_.now() - contact->last_heard < kLongestLease;
-    if (same_run && !about_self && (entry.kind == EntryKind::kLeave || !heard_lately)) {
-      replica_.transport.forget(outcome.subject);
-    }
-  }
-}
-
-void ControlLog::report_invite() {
-  const Ledger& ledger = replica_.ledger;
-  PeerConfig& config = replica_.context.config;
-  const Secret secret = ledger.secret().value_or(config.call_secret);
-  const std::optional<Secret>& code =
-      ledger.invite_code() == kDoorShut ? config.invite_code : ledger.invite_code();
-  if (secret == config.call_secret && code == config.invite_code) return;
-  if (secret != config.call_secret) replica_.transport.replace_secret(secret);
-  config.call_secret = secret;
-  config.invite_code = code;
-  replica_.context.driver.notify(InviteReplaced{secret, code});
-}
-
-void ControlLog::report_moderators() {
-  std::vector<std::string> names;
-  for (const Member& member : roster().members()) {
-    if (member.moderator) names.push_back(member.name);
-  }
-  if (std::exchange(moderators_, names) == names) return;
-  replica_.context.driver.notify(ModeratorsChanged{std::move(names)});
 }
 
 void ControlLog::report_changes() {

@@ -4,6 +4,7 @@
 
 #include "core/boundary/context.h"
 #include "core/link/transport.h"
+#include "core/log/archive.h"
 #include "core/log/election.h"
 #include "core/log/follower.h"
 #include "core/log/joiner.h"
@@ -30,9 +31,14 @@ class ControlLog {
     return joiner_.knock_ahead(stranger, is_listed, message);
   }
   void on_write_done(WriteId write, bool durable);
-  void on_read_done(const Records& /*records*/) {}
+  void on_read_done(Records records);
   void on_timer();
   Time deadline() const { return alarm_.due(); }
+
+  // Events flow down the tree too, and requests up it when the host is not reached.
+  void set_tree(std::function<MemberId()> parent, std::function<std::vector<MemberId>()> children);
+  // Whichever of the two has applied less catches up from the other. It needs no host.
+  void compare_with(MemberId neighbour);
 
   // Chat and moderators' orders.
   void submit(const Request& request);
@@ -52,7 +58,7 @@ class ControlLog {
   // Log position of this run's committed join; 0 before that. It rises if the run is dropped for a
   // long silence and comes back. The roster may still be catching up when it is first set.
   uint64_t incarnation() const { return replica_.incarnation; }
-  const Roster& roster() const { return replica_.ledger.roster(); }
+  const Roster& roster() const;
   bool is_voter() const;
   // Someone has been kicked, and this may be that person again: no join of it has been applied.
   bool shuts_out(MemberId member) const;
@@ -113,7 +119,9 @@ class ControlLog {
   bool handle(const Contact& from, const control::TurnedAway& refusal);
   bool handle(const Contact& from, const control::Submit& submit);
   bool handle(const Contact& from, const control::Fetch& fetch);
-  bool handle(const Contact& from, const control::Fetched& fetched);
+  bool handle(const Contact& from, const control::News& news);
+  bool handle(const Contact& from, const control::SnapshotPart& part);
+  bool handle(const Contact& from, const control::Errand& errand);
 
   bool stopped() const { return standing_ > Standing::kMember; }
   void start();
@@ -127,6 +135,8 @@ class ControlLog {
   void settle();
   void poll_roles();
   void offer_requests();
+  void deliver();
+  bool restore(const StoredSnapshot& snapshot);
   void apply_committed();
   void carry_out(const control::Entry& entry, const control::Outcome& outcome);
   void note_held_orders();
@@ -135,6 +145,9 @@ class ControlLog {
   void report_changes();
 
   control::Replica replica_;
+  control::Herald herald_{replica_};
+  control::Fetcher fetcher_{replica_, herald_};
+  control::Archive archive_{replica_};
   control::Follower follower_;
   control::Histories histories_;
   control::Election election_;
@@ -151,10 +164,12 @@ class ControlLog {
   Standing standing_ = Standing::kJoining;
   bool started_ = false;
   bool caught_up_ = false;  // has applied its own join, so what it applies is news
+  bool has_led_ = false;
   bool may_vote_ = false;
   bool transferring_ = false;  // has committed a transfer of the tenure that it still holds
   bool was_prepared_ = false;
   Term reported_term_ = 0;
+  Time asked_parent_ = kLongAgo;
   Time leave_by_ = kNever;
 };
 

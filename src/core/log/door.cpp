@@ -23,7 +23,8 @@ bool Door::any_uncommitted(EntryKind kind) const {
 }
 
 void Door::on_knock(const Contact& from, const Knock& knock) {
-  if (Progress* member = replication_.find_run(from)) member->due = replica_.now();
+  if (Progress* member = replication_.find_run(from))
+    member->due = member->knocked_at = replica_.now();
   const Entry join{.kind = EntryKind::kJoin,
                    .author = {from.id, from.boot},
                    .number = knock.replaces,
@@ -120,7 +121,7 @@ void Door::poll(Alarm& alarm) {
   if (now >= next_sweep_) {
     next_sweep_ = now + kSweepInterval;
     for (const Progress& member : replication_.members()) {
-      const bool gone = member.silent_since < now - kExpireAfter;
+      const bool gone = std::max(member.silent_since, member.knocked_at) < now - kExpireAfter;
       if (gone && now < replication_.lease_until() && has_room()) expire(member);
     }
   }

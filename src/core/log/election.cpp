@@ -58,7 +58,8 @@ LogEnd stored_by_last_leader(const Store& store, Position commit) {
   if (store.third() == kNobody && commit >= store.council_position()) return end_at(commit);
   // It stored earlier terms with its vote, and one small council before it proposed the next.
   Position position = store.last();
-  for (bool next_is_small = false; store.term_at(position) == store.end().term; --position) {
+  for (bool next_is_small = false;
+       position > store.base() && store.term_at(position) == store.end().term; --position) {
     const Entry entry = store.entry_at(position);
     if (entry.kind != EntryKind::kCouncil) continue;
     const bool small = entry.council.size() <= 2;

@@ -36,6 +36,22 @@ using MemberList = ShortList<MemberId, kMaxSeats>;
 inline size_t majority(const Council& council) { return council.size() / 2 + 1; }
 const Seat* seat_of(const Council& council, MemberId member);
 
+// What a snapshot begins with: all that Raft needs of the entries which it stands for.
+struct Summary {
+  LogEnd end;
+  Position council_position = 0;
+  Council council;
+  MemberId third = kNobody;
+
+  static void fields(auto& self, auto& codec) {
+    codec(self.end, self.council_position, self.council, self.third);
+  }
+  static Summary of(ByteView snapshot) {
+    Reader in(snapshot);
+    return read_as<Summary>(in);
+  }
+};
+
 enum class EntryKind : uint8_t {
   // Made by the host.
   kCouncil,

@@ -5,80 +5,213 @@
 namespace lanternhall::control {
 namespace {
 
-constexpr Duration kInterval = 100ms;
-constexpr Duration kFastestRetry = 40ms;
-constexpr Duration kSlowestRetry = 1s;
-constexpr int kTriesOfASource = 4;
-constexpr int kMostDatagramsInAnAnswer = 8;
-// More than admission plans for, since members also catch up and ask again.
-constexpr double kShareOfUplink = 0.25;
-constexpr double kLeastUplinkKbps = 500;
+constexpr Duration kFastestRetry = 25ms;
+constexpr Duration kReordering = 5ms;
+constexpr Duration kSlowestRetry = 2s;
+constexpr size_t kTriesOfASource = 3;
+// An answer that takes longer than this to arrive has met a narrow link, and fills its queue.
+constexpr Duration kAnswerLength = 50ms;
+constexpr uint64_t kLeastWindow = 2;
+constexpr Position kBackfillStep = 64;
+// A member that the tree leaves out of a busy chat keeps up by asking.
+constexpr Duration kKeepAskingFor = 500ms;
+constexpr Duration kAskingInterval = 100ms;
+constexpr Duration kHopelessAfter = 30s;
 
 }  // namespace
 
-void Fetcher::set_source(MemberId source) {
-  if (std::exchange(source_, source) == source) return;
-  unanswered_ = 0;
-  // Members are told together, and should not ask together.
-  due_ = replica_.now() + scaled(kInterval, replica_.context.random.unit());
+bool Pieces::keep(Position after, Piece piece) {
+  Piece& kept = by_start[after];
+  const bool longer = piece.through > kept.through;
+  if (longer) kept = std::move(piece);
+  if (by_start.size() > kMostSnapshotParts) by_start.erase(std::prev(by_start.end()));
+  return longer;
 }
 
-// A deputy that has lost the leader falls silent, so that its members turn to the leader.
-void Fetcher::on_fetch(const Contact& from, const Fetch& fetch) {
-  const Store& store = replica_.store;
+Stretches Pieces::holes(Stretch stretch) const {
+  Stretches holes;
+  for (const auto& [after, piece] : by_start) {
+    if (after >= stretch.through || holes.size() + 1 == kMostStretches) break;
+    if (after > stretch.after) holes.push_back({stretch.after, after});
+    stretch.after = std::max(stretch.after, piece.through);
+  }
+  if (stretch.after < stretch.through) holes.push_back(stretch);
+  return holes;
+}
+
+void Fetcher::note_ahead(MemberId member, Position commit, Duration patience) {
+  if (commit <= replica_.commit) return;
+  if (goal_ <= replica_.commit) {
+    due_ = replica_.now() + patience;
+    source_ = kNobody;
+    failures_ = 0;
+  }
+  if (commit >= goal_) ahead_ = member;
+  goal_ = std::max(goal_, commit);
+}
+
+void Fetcher::on_news(MemberId from, const News& news) {
+  Store& store = replica_.store;
+  const Position before = replica_.commit;
+  const Position after = news.previous.position;
+  Position through = after;
+  for (Reader in(news.entries); in.remaining() > 0; ++through) {
+    in.varint();
+    in.blob();
+  }
+  const auto piece = [&] {
+    return Pieces::Piece{through, news.previous.term, {news.entries.begin(), news.entries.end()}};
+  };
+  bool of_use = false;
   const bool leading = replica_.leader == replica_.id();
-  const bool up_to_date =
-      leading || (fetching() && source_ == replica_.leader && unanswered_ <= kTriesOfASource);
-  if (!up_to_date || fetch.term != store.term() || !replica_.ledger.present({from.id, from.boot})) {
+  if (through > std::max(after, before) && !leading) {
+    left_out_at_ = news.answer.question != 0 ? replica_.now() : kLongAgo;
+    of_use = early_.keep(after, piece());
+    take_pieces();
+  } else if (through > after && after < store.oldest()) {
+    of_use = older_.keep(after, piece());
+    take_older_pieces();
+  }
+  if (!leading && store.holds(news.commit))
+    replica_.commit = std::max(replica_.commit, news.commit.position);
+  if (replica_.commit > before) {
+    doubts_tail_ = false;
+    refused_since_ = kNever;
+  }
+  if (news.answer.question == 0) {
+    note_ahead(from, news.commit.position);
+    // An order may be waiting behind what is missing. Asking is then the reply.
+    if (news.wants_reply && news.commit.position > replica_.commit) {
+      source_ = from;
+      prompted_ = true;
+      failures_ = 0;
+      due_ = replica_.now();
+    }
     return;
   }
-  // No more than is applied, so that a kick has taken effect before anything after it goes out.
-  const Position through = std::min(replica_.ledger.applied(), replica_.shared_commit());
-  Position after = std::min(fetch.after, through);
-  for (int left = kMostDatagramsInAnAnswer; left > 0; --left) {
-    std::array<uint8_t, kEntriesBudget> buffer;
-    Writer entries(buffer);
-    const LogEnd previous{store.term_at(after), after};
-    after = store.pack(after, through, entries);
-    const bool affordable = afford(entries.size(), fetch.fallback);
-    replica_.send(from.id, Fetched{fetch.term, fetch.stamp, previous,
-                                   affordable ? entries.written() : ByteView{}});
-    if (after == through || !affordable) break;
+  if (!leading) goal_ = std::max(goal_, news.commit.position);
+  on_answer(from, news.answer, of_use);
+}
+
+void Fetcher::take_pieces() {
+  const Store& store = replica_.store;
+  for (auto& pieces = early_.by_start; !pieces.empty(); pieces.erase(pieces.begin())) {
+    const auto& [after, piece] = *pieces.begin();
+    if (after > store.last()) return;
+    const bool unchecked = piece.previous_term == 0 && after <= replica_.commit;
+    if (!unchecked && !store.holds({piece.previous_term, after})) {
+      doubts_tail_ = true;
+    } else if (const std::optional<Position> reached = replica_.take(after, piece.bytes)) {
+      replica_.commit = std::max(replica_.commit, *reached);
+    }
   }
 }
 
-// The deputies' own fetches come first, since all the others wait on those.
-bool Fetcher::afford(size_t bytes, bool fallback) {
-  if (fallback && answers_.ready_at() > replica_.now() - kInterval / 2) return false;
-  const double kbps =
-      std::max<double>(replica_.transport.self().profile.uplink_kbps, kLeastUplinkKbps);
-  const Duration cost = scaled(1ms, static_cast<double>(bytes) * 8 / (kbps * kShareOfUplink));
-  return answers_.take(replica_.now(), cost, kInterval);
+void Fetcher::take_older_pieces() {
+  Store& store = replica_.store;
+  for (auto& pieces = older_.by_start; !pieces.empty(); pieces.erase(std::prev(pieces.end()))) {
+    const auto& [after, piece] = *pieces.rbegin();
+    if (piece.through < store.oldest()) return;
+    store.add_older(after, piece.bytes);
+  }
 }
 
-void Fetcher::on_answer(MemberId from, Duration stamp) {
-  replica_.sample_round_trip(from, stamp);
-  if (from != source_) return;
-  unanswered_ = 0;
-  // The rest of the answer may be just behind.
-  due_ = std::max(asked_at_ + kInterval, replica_.now() + kFastestRetry / 2);
+std::optional<StoredSnapshot> Fetcher::on_part(MemberId from, const SnapshotPart& part) {
+  if (replica_.store.last() > 0) return std::nullopt;
+  if (std::exchange(parts_cover_, part.covers) != part.covers) parts_ = {};
+  on_answer(from, part.answer,
+            parts_.keep(part.number, {part.number + 1, 0, {part.bytes.begin(), part.bytes.end()}}));
+  if (!parts_.holes({0, part.parts}).empty()) return std::nullopt;
+  StoredSnapshot snapshot{part.covers};
+  for (const auto& [number, piece] : std::exchange(parts_, {}).by_start) {
+    snapshot.bytes.insert(snapshot.bytes.end(), piece.bytes.begin(), piece.bytes.end());
+  }
+  refused_since_ = kNever;
+  return snapshot;
+}
+
+void Fetcher::on_answer(MemberId from, const InAnswer& answer, bool of_use) {
+  const Time now = replica_.now();
+  if (of_use) failures_ = 0;
+  if (from != source_ || answer.question != question_ || answered_) return;
+  answered_ = answer.last;
+  answer_began_ = std::min(answer_began_, now);
+  if (!answer.last) {
+    due_ = now + std::max(kFastestRetry, 2 * (now - answer_began_) / static_cast<int>(window_));
+  } else if (goal_ <= replica_.commit && now - left_out_at_ < kKeepAskingFor) {
+    failures_ = 0;
+    due_ = now + kAskingInterval;
+  } else if (failures_ == 0) {
+    const double fit = to_ms(kAnswerLength) / std::max(to_ms(now - answer_began_), 1.);
+    window_ = std::clamp(static_cast<uint64_t>(static_cast<double>(window_) * std::min(fit, 2.)),
+                         kLeastWindow, kMostDatagramsInAnAnswer);
+    due_ = now + kReordering;
+  } else {
+    source_ = kNobody;
+    if (goal_ > replica_.commit && from == replica_.leader) {
+      refused_since_ = std::min(refused_since_, now);
+      hopeless_ = now - refused_since_ > kHopelessAfter &&
+                  failures_ > 2 * replica_.transport.contacts().size();
+    }
+  }
+}
+
+std::optional<Fetch> Fetcher::next_question() const {
+  const Store& store = replica_.store;
+  if (goal_ > replica_.commit && store.last() == 0) {
+    return Fetch{.purpose = Fetch::Purpose::kStart,
+                 .wanted = parts_.holes({0, kMostSnapshotParts + 1})};
+  }
+  if (goal_ > replica_.commit) {
+    // An answer that fits the log's end shows that all before it is committed too.
+    const bool long_tail = store.bytes_between(replica_.commit, store.last()) > kEntriesBudget;
+    const Position after =
+        long_tail && !doubts_tail_ ? std::min(store.last(), goal_ - 1) : replica_.commit;
+    return Fetch{.purpose = prompted_ ? Fetch::Purpose::kOrder : Fetch::Purpose::kCatchUp,
+                 .wanted = early_.holes({after, goal_ + kBackfillStep})};
+  }
+  if (replica_.now() - left_out_at_ < kKeepAskingFor && replica_.leader != replica_.id()) {
+    return Fetch{.wanted = early_.holes({replica_.commit, replica_.commit + kBackfillStep})};
+  }
+  if (!store.takes_older() || !replica_.has_seat(replica_.id())) return std::nullopt;
+  return Fetch{.purpose = Fetch::Purpose::kBackfill,
+               .wanted = older_.holes(
+                   {store.oldest() - std::min(store.oldest(), kBackfillStep), store.oldest()})};
+}
+
+// The parent comes first, since that spares the host. Then everyone is tried in turn.
+MemberId Fetcher::choose_source() {
+  const MemberId parent = replica_.parent();
+  if (failures_ == 0 && goal_ > replica_.commit) {
+    return herald_.commit_of(parent) > replica_.commit ? parent : ahead_;
+  }
+  const std::span<const Contact> contacts = replica_.transport.contacts();
+  for (const MemberId first : {replica_.leader, parent}) {
+    const bool other = first != kNobody && first != source_ && first != replica_.id();
+    if (other && (failures_ % 2 == 1 || failures_ == 0)) return first;
+  }
+  return contacts.empty() ? kNobody : contacts[failures_ / 2 % contacts.size()].id;
 }
 
 void Fetcher::poll(Alarm& alarm) {
   const Time now = replica_.now();
-  if (replica_.leader == kNobody || now >= replica_.suspect_at) source_ = kNobody;
-  if (!fetching()) return;
+  const HistoryId history = replica_.store.lineage().id();
+  if (std::exchange(history_, history) != history || replica_.leader == replica_.id()) {
+    goal_ = 0;
+    early_ = {};
+  }
+  take_pieces();
+  std::optional<Fetch> fetch = next_question();
+  if (!fetch || fetch->wanted.empty()) return;
   if (now >= due_) {
-    Fetch fetch{replica_.store.term(), replica_.stamp(), replica_.commit};
-    replica_.send(source_, fetch);
-    Duration wait = replica_.timeout(source_);
-    if (++unanswered_ > kTriesOfASource) {
-      fetch.fallback = true;
-      if (source_ != replica_.leader) replica_.send(replica_.leader, fetch);
-      wait = std::max(kInterval, replica_.timeout(replica_.leader));
-    }
-    asked_at_ = now;
-    due_ = now + std::clamp(wait, kFastestRetry, kSlowestRetry);
+    if (source_ == kNobody || failures_ >= kTriesOfASource) source_ = choose_source();
+    fetch->question = ++question_;
+    fetch->datagrams = window_;
+    replica_.send(source_, *fetch, failures_ < kTriesOfASource ? replica_.copies_for(source_) : 1);
+    answer_began_ = kNever;
+    answered_ = prompted_ = false;
+    const Duration wait = std::max(replica_.timeout(source_), kFastestRetry);
+    due_ = now + std::min(wait * static_cast<int>(1 + failures_++ / 4), kSlowestRetry);
   }
   alarm.no_later_than(due_);
 }

@@ -1,35 +1,75 @@
 #pragma once
 
-#include "core/base/rate_limit.h"
-#include "core/log/replica.h"
+#include <map>
+
+#include "core/log/herald.h"
 
 namespace lanternhall::control {
 
-// In a busy call, asks the member that the leader has named for new entries, and answers those who
-// ask this peer. See Deputies.
+// Datagrams that came before others which they must follow.
+class Pieces {
+ public:
+  struct Piece {
+    Position through = 0;
+    Term previous_term = 0;
+    Bytes bytes;
+  };
+
+  // False if it is known, or there is no room.
+  bool keep(Position after, Piece piece);
+  // What they leave open of the stretch.
+  Stretches holes(Stretch stretch) const;
+
+  std::map<Position, Piece> by_start;
+};
+
+// Takes in committed entries from any member, and asks for those that are missing: first a snapshot
+// if the log is empty, then whatever others are known to have. A voter goes on to fetch what came
+// before its snapshot, so that the call can still serve a member who returns from long ago.
 class Fetcher {
  public:
-  explicit Fetcher(Replica& replica) : replica_(replica) {}
+  Fetcher(Replica& replica, const Herald& herald) : replica_(replica), herald_(herald) {}
 
-  // kNobody ends the fetching.
-  void set_source(MemberId source);
-  bool fetching() const { return source_ != kNobody; }
-  // An entry is known to be missing.
-  void hurry() { due_ = replica_.now(); }
-
-  void on_fetch(const Contact& from, const Fetch& fetch);
-  void on_answer(MemberId from, Duration stamp);
+  // The member has committed so much. It is asked for it unless that comes by `patience` from now.
+  void note_ahead(MemberId member, Position commit, Duration patience = {});
+  // Its entries must be well formed.
+  void on_news(MemberId from, const News& news);
+  // The snapshot, once it is whole.
+  std::optional<StoredSnapshot> on_part(MemberId from, const SnapshotPart& part);
   void poll(Alarm& alarm);
 
+  // For a long while, those who answer have not had what this peer needs next.
+  bool hopeless() const { return hopeless_; }
+
  private:
-  bool afford(size_t bytes, bool fallback);
+  std::optional<Fetch> next_question() const;
+  MemberId choose_source();
+  void take_pieces();
+  void take_older_pieces();
+  void on_answer(MemberId from, const InAnswer& answer, bool of_use);
 
   Replica& replica_;
+  const Herald& herald_;
+  Position goal_ = 0;
+  MemberId ahead_ = kNobody;  // who last showed that
+  Pieces early_;
+  Pieces older_;
+  Pieces parts_;
+  Position parts_cover_ = 0;
+  bool doubts_tail_ = false;  // what the log holds beyond its commit does not fit
+
   MemberId source_ = kNobody;
-  int unanswered_ = 0;
-  Time asked_at_ = kLongAgo;
+  uint64_t question_ = 0;
+  uint64_t window_ = 8;  // datagrams
+  size_t failures_ = 0;  // questions in a row that brought nothing
+  Time answer_began_ = kNever;
+  Time refused_since_ = kNever;
+  bool prompted_ = false;
+  bool answered_ = false;
+  bool hopeless_ = false;
+  Time left_out_at_ = kLongAgo;  // when it last had to ask for entries that nobody told it of
+  HistoryId history_ = 0;
   Time due_ = kLongAgo;
-  RateLimit answers_;
 };
 
 }  // namespace lanternhall::control

@@ -3,6 +3,12 @@
 #include <utility>
 
 namespace lanternhall::control {
+namespace {
+
+constexpr size_t kMostEarlyMessages = 16;
+constexpr Duration kWayDownTheTree = 200ms;
+
+}  // namespace
 
 void Follower::on_append(const Seat& leader, const Append& append) {
   const MemberId from = leader.member;
@@ -30,12 +36,13 @@ void Follower::on_append(const Seat& leader, const Append& append) {
     replica_.set_succession(append.succession);
   }
   replica_.set_incarnation(append.incarnation);
-  fetcher_.set_source(append.source);
+  if (append.unheard) replica_.unheard_at = replica_.now();
 
   const bool fits = take_or_keep(append.previous, append.entries);
-  if (!fits) fetcher_.hurry();
   announced_ = std::max(announced_, append.commit);
   replica_.commit = std::max(replica_.commit, std::min(announced_, matched_));
+  const bool on_its_way = replica_.parent() != kNobody && !asked_to_vote_;
+  if (!fits) fetcher_.note_ahead(from, append.commit, on_its_way ? kWayDownTheTree : Duration{});
   const bool advanced = replica_.commit > std::exchange(commit_at_last_append_, replica_.commit);
   if (advanced || replica_.commit >= append.commit) {
     replica_.note_host(replica_.now() - append.majority_age);
@@ -43,7 +50,6 @@ void Follower::on_append(const Seat& leader, const Append& append) {
   // Another host announces only what is safe.
   if (replica_.second_copy.holds_back(append.commit)) replica_.second_copy.on_stored();
   if (asked_to_vote_) replica_.store.hurry();
-  if (fits && append.stamp == Duration{}) return;
 
   AppendReply reply = progress();
   reply.stamp = append.stamp;
@@ -54,20 +60,6 @@ void Follower::on_append(const Seat& leader, const Append& append) {
   }
   // The successor's first packet waits for the release.
   replica_.send(from, reply, releasing ? 1 + replica_.copies_for(from) : 1);
-}
-
-// What is committed by this term is in its leader's log, so it counts as if that had sent it.
-void Follower::on_fetched(MemberId from, const Fetched& fetched) {
-  if (!fetcher_.fetching() || fetched.term != term_ || term_ != replica_.store.term()) return;
-  take_or_keep(fetched.previous, fetched.entries);
-  Position last = fetched.previous.position;
-  for (Reader in(fetched.entries); in.remaining() > 0; ++last) {
-    in.varint();
-    in.blob();
-  }
-  announced_ = std::max(announced_, last);
-  replica_.commit = std::max(replica_.commit, std::min(announced_, matched_));
-  fetcher_.on_answer(from, fetched.stamp);
 }
 
 void Follower::on_write_done() {
@@ -82,56 +74,36 @@ void Follower::rebuff(MemberId stale_leader) {
   replica_.send(stale_leader, AppendReply{.term = replica_.store.term()});
 }
 
-bool Follower::holds(const LogEnd& previous) const {
-  const Store& store = replica_.store;
-  return previous.position <= store.last() && store.term_at(previous.position) == previous.term;
-}
-
 // Skips a whole term at a time, so that a long conflict costs few round trips.
 Position Follower::last_before_conflict(Position rejected) const {
   const Store& store = replica_.store;
   if (rejected > store.last()) return store.last();
   Position position = rejected;
-  while (position > 0 && store.term_at(position) == store.term_at(rejected)) --position;
+  while (position > replica_.commit && store.term_at(position) == store.term_at(rejected))
+    --position;
   return position;
 }
 
 // False if they do not fit the log yet.
 bool Follower::take_or_keep(const LogEnd& previous, ByteView entries) {
-  if (holds(previous)) {
-    take_entries(previous.position, entries);
-    take_early_entries();
-    return true;
-  }
-  if (!entries.empty() && early_.size() < kMostEarlyMessages) {
-    early_[previous].assign(entries.begin(), entries.end());
-  }
-  return false;
-}
-
-void Follower::take_entries(Position after, ByteView entries) {
-  Store& store = replica_.store;
-  Reader in(entries);
-  Position position = after;
-  while (in.remaining() > 0) {
-    const Term term = in.varint();
-    const ByteView body = in.blob();
-    if (holds({term, ++position})) continue;
-    if (position <= replica_.commit) {
-      diverged_ = true;
-      return;
+  const Store& store = replica_.store;
+  const auto take = [this](Position after, ByteView packed) {
+    const std::optional<Position> reached = replica_.take(after, packed);
+    diverged_ |= !reached;
+    matched_ = std::max(matched_, reached.value_or(0));
+  };
+  if (!store.holds(previous)) {
+    diverged_ |= previous.position <= replica_.commit;
+    if (!entries.empty() && early_.size() < kMostEarlyMessages) {
+      early_[previous].assign(entries.begin(), entries.end());
     }
-    store.truncate(position - 1);
-    store.append(term, body);
+    return false;
   }
-  matched_ = std::max(matched_, position);
-}
-
-void Follower::take_early_entries() {
-  while (!early_.empty() && holds(early_.begin()->first)) {
-    take_entries(early_.begin()->first.position, early_.begin()->second);
-    early_.erase(early_.begin());
+  take(previous.position, entries);
+  for (; !early_.empty() && store.holds(early_.begin()->first); early_.erase(early_.begin())) {
+    take(early_.begin()->first.position, early_.begin()->second);
   }
+  return true;
 }
 
 AppendReply Follower::progress() {
@@ -143,8 +115,7 @@ AppendReply Follower::progress() {
           .notice = notice_,
           .released = replica_.tenure.released,
           .stalled = stalled_,
-          .fitness = replica_.fitness(),
-          .fetching = fetcher_.fetching()};
+          .fitness = replica_.fitness()};
 }
 
 }  // namespace lanternhall::control

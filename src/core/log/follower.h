@@ -10,13 +10,10 @@ namespace lanternhall::control {
 // asks more of voters, and counts only them.
 class Follower {
  public:
-  explicit Follower(Replica& replica) : replica_(replica), fetcher_(replica) {}
+  Follower(Replica& replica, Fetcher& fetcher) : replica_(replica), fetcher_(fetcher) {}
 
   // The message's term must be the current one, and its entries well formed.
   void on_append(const Seat& leader, const Append& append);
-  // Its entries must be well formed.
-  void on_fetched(MemberId from, const Fetched& fetched);
-  Fetcher& fetcher() { return fetcher_; }
   void on_write_done();
   // Terms of another history say nothing of this one's.
   void forget_leader() { term_ = 0; }
@@ -27,15 +24,12 @@ class Follower {
   bool diverged() const { return diverged_; }
 
  private:
-  bool holds(const LogEnd& previous) const;
   Position last_before_conflict(Position rejected) const;
   bool take_or_keep(const LogEnd& previous, ByteView entries);
-  void take_entries(Position after, ByteView entries);
-  void take_early_entries();
   AppendReply progress();
 
   Replica& replica_;
-  Fetcher fetcher_;
+  Fetcher& fetcher_;
   Term term_ = 0;  // what follows holds for the leader of this term
   Position matched_ = 0;
   Position announced_ = 0;  // as committed
@@ -47,17 +41,5 @@ class Follower {
   std::map<LogEnd, Bytes> early_;  // entries that overtook those before them
   bool diverged_ = false;
 };
-
-// Whether the entries of an Append or a Fetched can all be stored.
-bool well_formed(const auto& message) {
-  Reader in(message.entries);
-  Term previous = message.previous.term;
-  while (in.remaining() > 0) {
-    const Term term = in.varint_up_to(message.term);
-    if (!decode(in.blob()) || term < previous) return false;
-    previous = term;
-  }
-  return true;
-}
 
 }  // namespace lanternhall::control

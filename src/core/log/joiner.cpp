@@ -15,10 +15,11 @@ constexpr Duration kElectionTime = 500ms;
 constexpr Duration kKnockAfterSleepFor = 2s;
 // On a short path, a knock that goes with a greeting saves little and outruns the map.
 constexpr Duration kKnockAheadAfter = 500ms;
+constexpr Duration kDetourAfter = 2s;
 constexpr int kContactsPerRound = 2;
 
 Position last_join_of(MemberId member, const Store& store) {
-  for (Position at = store.last(); at > 0; --at) {
+  for (Position at = store.last(); at > store.base(); --at) {
     const Entry entry = store.entry_at(at);
     if (entry.kind == EntryKind::kJoin && entry.author.member == member) return at;
   }
@@ -34,8 +35,8 @@ Knock Joiner::knock() const {
   const Account* account = replica_.ledger.account(replica_.id());
   const std::string_view name = replica_.context.config.name;
   const Position known =
-      std::max({replaces_, replica_.incarnation, account ? account->incarnation : 0});
-  Knock knock{name.substr(0, kMaxNameBytes + 1), known > 0 ? known : stored_join_};
+      std::max({replaces_, replica_.incarnation, account ? account->incarnation : 0, stored_join_});
+  Knock knock{name.substr(0, kMaxNameBytes + 1), known};
   if (const std::optional<Secret>& code = replica_.context.config.invite_code) {
     knock.pass = pass_for(*replica_.context.config.suite, *code, replica_.transport.self().key);
   }
@@ -99,6 +100,8 @@ void Joiner::note_term(Term term) {
 Time Joiner::lost_since() const {
   if (replica_.incarnation == 0) return replica_.started;
   if (replica_.now() - woken_at_ < kKnockAfterSleepFor) return woken_at_;
+  if (replica_.now() - replica_.unheard_at < kKnockAfterSleepFor)
+    return replica_.unheard_at - kDetourAfter;
   const Time missed = noted_term_ > replica_.host_term ? noted_at_ + kAnnouncementTime : kNever;
   return std::min(missed, replica_.suspect_at + kElectionTime);
 }
@@ -128,9 +131,14 @@ MemberId Joiner::likely_leader() const {
   return known ? replica_.leader : pointed_to_;
 }
 
+bool Joiner::takes_detour() const { return replica_.now() - kDetourAfter >= lost_since(); }
+
 void Joiner::knock_around() {
   const MemberId leader = likely_leader();
   if (leader != kNobody) replica_.send_urgently(leader, knock());
+  const MemberId parent = replica_.parent();
+  const bool detour = (leader != kNobody || replica_.host != kNobody) && takes_detour();
+  if (detour && parent != kNobody) replica_.send(parent, replica_.errand(knock()));
   const std::span<const Contact> contacts = replica_.transport.contacts();
   const size_t first = replica_.context.random.below(contacts.size());
   int left = leader == kNobody ? kContactsPerRound : 1;
@@ -138,6 +146,7 @@ void Joiner::knock_around() {
     const Contact& contact = contacts[(first + step) % contacts.size()];
     if (contact.id == leader || contact.path == Path::kNone) continue;
     replica_.send(contact.id, knock());
+    if (detour && parent == kNobody) replica_.send(contact.id, replica_.errand(knock()));
     --left;
   }
 }

@@ -20,6 +20,8 @@ class Joiner {
   void on_woken() { woken_at_ = replica_.now(); }
   void poll(Alarm& alarm);
 
+  // Knocks have had no answer for so long that other members are asked to pass them on.
+  bool takes_detour() const;
   Knock knock() const;
   // Writes a knock, if one should go out with a greeting to this member.
   bool knock_ahead(MemberId stranger, bool is_listed, Message& message) const;

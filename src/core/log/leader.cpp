@@ -55,9 +55,6 @@ void Leader::on_applied(const Entry& entry, const Outcome& outcome) {
   const Position position = replica_.ledger.applied();
   if (outcome.verdict != Verdict::kAccepted || entry.kind == EntryKind::kChat) return;
   if (replica_.store.term_at(position) != term()) return;
-  if (entry.kind == EntryKind::kLeave || entry.kind == EntryKind::kKick) {
-    replication_.send_farewell(outcome.subject, position);
-  }
   replication_.update_members();
   seating_.review_now();
   if (entry.kind == EntryKind::kCouncil)

@@ -1,6 +1,13 @@
 #include "core/log/ledger.h"
 
+#include "core/boundary/config.h"
+
 namespace lanternhall::control {
+namespace {
+
+constexpr size_t kMostAccounts = 1024;
+
+}  // namespace
 
 std::string_view explain(Verdict verdict) {
   switch (verdict) {
@@ -47,6 +54,11 @@ const Account* Ledger::present(const Seat& run) const {
   return in_call ? found : nullptr;
 }
 
+bool Ledger::may_read(MemberId member) const {
+  const Account* found = account(member);
+  return found && found->presence != Presence::kKicked;
+}
+
 Verdict Ledger::judge_join(const Entry& join) const {
   const Account* known = account(join.author.member);
   if (known && known->presence == Presence::kKicked) return Verdict::kKicked;
@@ -54,7 +66,7 @@ Verdict Ledger::judge_join(const Entry& join) const {
     if (known->presence == Presence::kLeft) return Verdict::kLeft;
     if (known->presence == Presence::kPresent) return Verdict::kOutOfTurn;
   }
-  if (join.number != (known ? known->incarnation : 0)) return Verdict::kStaleIncarnation;
+  if (known && join.number != known->incarnation) return Verdict::kStaleIncarnation;
   if (join.name.empty()) return Verdict::kBadName;
   if (known && known->presence == Presence::kPresent) {
     return known->member.name == join.name ? Verdict::kAccepted : Verdict::kOtherName;
@@ -69,7 +81,7 @@ Verdict Ledger::judge(const Entry& entry) const {
   if (!author) return Verdict::kOutOfTurn;
   if (!is_order(entry.kind)) return Verdict::kAccepted;
   if (!author->member.moderator) return Verdict::kNotModerator;
-  if (!transport_.verify(author->key, signed_part(entry), entry.signature)) {
+  if (!transport_->verify(author->key, signed_part(entry), entry.signature)) {
     return Verdict::kBadSignature;
   }
   if (entry.kind == EntryKind::kReplaceInvite) return Verdict::kAccepted;
@@ -82,7 +94,7 @@ Verdict Ledger::judge(const Entry& entry) const {
 Outcome Ledger::apply(const Entry& entry) {
   ++applied_;
   if (entry.kind == EntryKind::kCouncil) {
-    council_ = entry.council;
+    summary_ = {.council_position = applied_, .council = entry.council, .third = entry.third};
     return {};
   }
   if (entry.kind == EntryKind::kInviteCode) {
@@ -120,6 +132,7 @@ Outcome Ledger::apply_join(const Entry& join) {
   joined.presence = Presence::kPresent;
   publish(joined);
   if (!restarted) outcome.event = next_event(EventKind::kJoin, joined);
+  if (accounts_.size() > kMostAccounts) forget_longest_gone();
   return outcome;
 }
 
@@ -183,12 +196,64 @@ void Ledger::publish(const Account& account) {
   std::vector<Member>& members = roster_.members_;
   const auto listed = std::ranges::find(members, id, &Member::id);
   if (listed == members.end()) {
-    members.push_back(account.member);
+    if (account.presence == Presence::kPresent) members.push_back(account.member);
   } else if (account.presence == Presence::kPresent) {
     *listed = account.member;
   } else {
     members.erase(listed);
   }
+}
+
+// Never one whom an order concerns, and those who said goodbye first.
+void Ledger::forget_longest_gone() {
+  const auto claim = [](const auto& each) {
+    const Account& account = each.second;
+    const bool gone = account.presence == Presence::kLeft || account.presence == Presence::kExpired;
+    const bool needed = !gone || account.member.muted || account.member.moderator;
+    return std::tuple(needed, account.presence, account.incarnation);
+  };
+  const auto weakest = std::ranges::min_element(accounts_, {}, claim);
+  if (!std::get<0>(claim(*weakest))) accounts_.erase(weakest);
+}
+
+StoredSnapshot Ledger::snapshot(Term term) const {
+  constexpr size_t kRoomForEach = 2 * sizeof(Account) + kMaxNameBytes;
+  StoredSnapshot snapshot{applied_, Bytes((accounts_.size() + 2) * kRoomForEach)};
+  Writer out(snapshot.bytes);
+  Summary summary = summary_;
+  summary.end = {term, applied_};
+  Encoder{out}(summary, last_index_, secret_, invite_code_);
+  const auto put = [&](const Account& account) {
+    Encoder{out}(account, std::string_view(account.member.name));
+  };
+  for (const Member& member : roster_.members()) put(accounts_.at(member.id));
+  for (const auto& [id, account] : accounts_) {
+    if (account.presence != Presence::kPresent) put(account);
+  }
+  snapshot.bytes.resize(out.size());
+  snapshot.bytes.shrink_to_fit();
+  return snapshot;
+}
+
+bool Ledger::restore(const StoredSnapshot& snapshot) {
+  Ledger restored(*transport_);
+  Reader in(snapshot.bytes);
+  Decoder{in}(restored.summary_, restored.last_index_, restored.secret_, restored.invite_code_);
+  while (in.remaining() > 0) {
+    auto account = read_as<Account>(in);
+    account.member.name = in.text();
+    const bool fresh = restored.accounts_.emplace(account.member.id, account).second;
+    if (!fresh || account.member.name.size() > kMaxNameBytes) in.fail();
+    restored.publish(account);
+  }
+  restored.applied_ = snapshot.covers;
+  const Summary& summary = restored.summary_;
+  if (!in.ok() || summary.end.position != snapshot.covers || summary.council.empty() ||
+      summary.council_position == 0 || summary.council_position > snapshot.covers) {
+    return false;
+  }
+  *this = std::move(restored);
+  return true;
 }
 
 }  // namespace lanternhall::control

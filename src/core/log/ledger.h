@@ -42,6 +42,12 @@ struct Account {
   uint64_t last_request = 0;
   Presence presence = Presence::kPresent;
 
+  static void fields(auto& self, auto& codec) {
+    codec(self.member.id, self.member.moderator, self.member.muted, self.boot, self.incarnation,
+          self.last_request, self.presence);
+    if (self.presence == Presence::kPresent) codec(self.key);
+    codec.require(self.presence <= Presence::kKicked);
+  }
   // Only a guest who says goodbye gives its name up. Anyone else may be back at any moment.
   bool keeps_name() const {
     return presence == Presence::kLeft ? member.moderator : presence != Presence::kKicked;
@@ -58,15 +64,20 @@ struct Outcome {
 // host decides nothing but their order.
 class Ledger {
  public:
-  explicit Ledger(const Transport& transport) : transport_(transport) {}
+  explicit Ledger(const Transport& transport) : transport_(&transport) {}
 
   // What apply() would say of a join or a request in its turn.
   Verdict judge(const Entry& entry) const;
   Outcome apply(const Entry& entry);
 
+  // `term` is that of the last entry applied.
+  StoredSnapshot snapshot(Term term) const;
+  // For a ledger that has applied nothing. False, with no change, if the snapshot is malformed.
+  bool restore(const StoredSnapshot& snapshot);
+
   Position applied() const { return applied_; }
   const Roster& roster() const { return roster_; }
-  const Council& council() const { return council_; }
+  const Council& council() const { return summary_.council; }
   const std::optional<Secret>& secret() const { return secret_; }
   // None until the first kick.
   const std::optional<Secret>& invite_code() const { return invite_code_; }
@@ -74,6 +85,8 @@ class Ledger {
   const Account* account(MemberId member) const;
   // The account, if this very run of the member is in the call.
   const Account* present(const Seat& run) const;
+  // It has been a member, and has not been kicked.
+  bool may_read(MemberId member) const;
 
  private:
   Verdict judge_join(const Entry& join) const;
@@ -82,11 +95,12 @@ class Ledger {
   Outcome apply_request(const Entry& request);
   Applied next_event(EventKind kind, const Account& from);
   void publish(const Account& account);
+  void forget_longest_gone();
 
-  const Transport& transport_;
+  const Transport* transport_;
   std::map<MemberId, Account> accounts_;
   Roster roster_;
-  Council council_;
+  Summary summary_;  // but for its end
   std::optional<Secret> secret_;
   std::optional<Secret> invite_code_;
   Position applied_ = 0;

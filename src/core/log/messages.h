@@ -16,13 +16,15 @@ enum class MessageType : uint8_t {
   kDirections,
   kTurnedAway,
   kSubmit,
+  kErrand,
+  kNews,
   kFetch,
-  kFetched,
+  kSnapshotPart,
   kAncestry,
   kDistances,
 };
 
-// Leader to member: heartbeat, request for a lease, and entries.
+// Leader to member: heartbeat, request for a lease, and for a voter entries.
 struct Append {
   static constexpr MessageType kType = MessageType::kAppend;
   Term term = 0;
@@ -37,13 +39,13 @@ struct Append {
   uint64_t notice = 0;       // numbers `succession` within the term; 0 if that is left out
   MemberList succession;
   LogEnd previous;
-  ByteView entries;           // a term and a blob for each
-  MemberId source = kNobody;  // from whom the receiver is to fetch entries, if from anyone
+  ByteView entries;      // a term and a blob for each
+  bool unheard = false;  // the receiver has not answered for seconds
 
   static void fields(auto& self, auto& codec) {
     codec(self.term, self.stamp, self.lease, self.patience, self.majority_age, self.begun,
           self.take_over, self.commit, self.incarnation, self.notice, self.succession,
-          self.previous, self.entries, self.source);
+          self.previous, self.entries, self.unheard);
   }
 };
 
@@ -67,11 +69,10 @@ struct AppendReply {
   Term released = 0;   // the sender hosted this term, and never will again
   Duration stalled{};  // the silence for which the last election deposed the sender
   Fitness fitness = Fitness::kFit;
-  bool fetching = false;
 
   static void fields(auto& self, auto& codec) {
     codec(self.term, self.stamp, self.lease, self.matched, self.stored, self.commit, self.rejected,
-          self.try_after, self.notice, self.released, self.stalled, self.fitness, self.fetching);
+          self.try_after, self.notice, self.released, self.stalled, self.fitness);
   }
 };
 
@@ -109,40 +110,13 @@ struct TurnedAway {
 // Member to leader: its oldest unanswered requests.
 struct Submit {
   static constexpr MessageType kType = MessageType::kSubmit;
+  Position commit = 0;
   ByteView requests;  // a blob for each
 
-  static void fields(auto& self, auto& codec) { codec(self.requests); }
-};
-
-// Member to its source, in a busy call: asks for the committed entries that follow its own.
-struct Fetch {
-  static constexpr MessageType kType = MessageType::kFetch;
-  Term term = 0;
-  Duration stamp{};
-  Position after = 0;
-  bool fallback = false;  // to the leader, because the source does not answer
-
-  static void fields(auto& self, auto& codec) {
-    codec(self.term, self.stamp, self.after, self.fallback);
-  }
-};
-
-// The answer, or one datagram of it. It is sent even if there is nothing new.
-struct Fetched {
-  static constexpr MessageType kType = MessageType::kFetched;
-  Term term = 0;
-  Duration stamp{};  // echoed
-  LogEnd previous;
-  ByteView entries;
-
-  static void fields(auto& self, auto& codec) {
-    codec(self.term, self.stamp, self.previous, self.entries);
-  }
+  static void fields(auto& self, auto& codec) { codec(self.commit, self.requests); }
 };
 
 // What is left of a datagram for entries, beside the largest header.
 inline constexpr size_t kEntriesBudget = kMessageBudget - 140;
-// How many datagrams of entries a member keeps while it lacks an earlier one.
-inline constexpr size_t kMostEarlyMessages = 128;
 
 }  // namespace lanternhall::control

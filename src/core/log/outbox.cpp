@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kFastestRepeat = 40ms;
 constexpr Duration kSlowestRepeat = 500ms;
+constexpr Duration kDetourAfter = 1s;
 constexpr size_t kLengthBytes = 2;
 
 std::optional<EntryKind> entry_kind(RequestKind kind) {
@@ -96,8 +97,13 @@ void Outbox::close(std::string_view why, bool saw_departure) {
   waiting_.clear();
 }
 
+bool Outbox::wants_another_way() const {
+  return replica_.now() - unanswered_since_ >= kDetourAfter && offers_ % 2 == 1;
+}
+
 ByteView Outbox::poll(std::span<uint8_t> buffer, Alarm& alarm) {
-  if (waiting_.empty() || replica_.leader == kNobody || replica_.incarnation == 0) return {};
+  if (waiting_.empty() || replica_.incarnation == 0) return {};
+  if (replica_.leader == kNobody && replica_.parent() == kNobody) return {};
   const Time now = replica_.now();
   Writer out(buffer);
   uint64_t newest = 0;
@@ -106,11 +112,12 @@ ByteView Outbox::poll(std::span<uint8_t> buffer, Alarm& alarm) {
     out.blob(request.body);
     newest = request.number;
   }
-  const bool due =
-      now >= repeat_at_ || newest > last_offered_ || offered_in_ != replica_.store.term();
+  const bool due = now >= repeat_at_ || newest > last_offered_ ||
+                   offered_to_ != std::pair(replica_.store.term(), replica_.leader);
   if (due) {
     last_offered_ = std::max(last_offered_, newest);
-    offered_in_ = replica_.store.term();
+    offered_to_ = {replica_.store.term(), replica_.leader};
+    ++offers_;
     const Duration trip =
         replica_.leader == replica_.id() ? Duration{} : replica_.round_trip(replica_.leader) / 2;
     repeat_at_ = now + std::clamp(std::max(trip, (now - unanswered_since_) / 8), kFastestRepeat,

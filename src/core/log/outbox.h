@@ -23,6 +23,8 @@ class Outbox {
 
   // What to offer the leader now, written to `buffer`. Empty if nothing.
   ByteView poll(std::span<uint8_t> buffer, Alarm& alarm);
+  // That offer has gone unanswered for so long that every other repeat should take a detour.
+  bool wants_another_way() const;
 
  private:
   struct Waiting {
@@ -39,7 +41,8 @@ class Outbox {
   std::list<Waiting> waiting_;
   uint64_t last_number_ = 0;
   uint64_t last_offered_ = 0;
-  Term offered_in_ = 0;
+  uint64_t offers_ = 0;
+  std::pair<Term, MemberId> offered_to_;
   Time unanswered_since_ = kLongAgo;
   Time repeat_at_ = kLongAgo;
 };

@@ -7,6 +7,7 @@ constexpr Contact kStranger;
 constexpr Duration kTimerSlack = 10ms;
 // Copies and repeats can take half of this, and then cause the loss that they are sent against.
 constexpr uint32_t kThinUplinkKbps = 800;
+constexpr uint32_t kLeastUplinkKbps = 2000;
 constexpr float kLossForTwoCopies = 0.02F;
 constexpr float kLossForThreeCopies = 0.15F;
 
@@ -59,6 +60,25 @@ Fitness Replica::fitness() const {
   return resting ? Fitness::kResting : Fitness::kFit;
 }
 
+std::optional<Position> Replica::take(Position after, ByteView entries) {
+  for (Reader in(entries); in.remaining() > 0;) {
+    const Term term = in.varint();
+    const ByteView body = in.blob();
+    if (store.holds({term, ++after})) continue;
+    if (after <= commit) return std::nullopt;
+    store.truncate(after - 1);
+    store.append(term, body);
+  }
+  return after;
+}
+
+News Replica::news() const {
+  return {.commit = {store.term_at(shareable()), shareable()},
+          .host = host,
+          .host_term = host_term,
+          .host_age = now() - hosted_at};
+}
+
 Time Replica::lease_end(Duration echoed, Duration lease) const {
   return time_of(echoed) + less_drift(std::min(lease, kLongestLease));
 }
@@ -83,6 +103,10 @@ Duration Replica::lease_over(Duration round_trip) const {
 bool Replica::uplink_is_thin() const {
   const uint32_t kbps = transport.self().profile.uplink_kbps;
   return kbps > 0 && kbps < kThinUplinkKbps;
+}
+
+double Replica::uplink_bytes_per_second() const {
+  return std::max(transport.self().profile.uplink_kbps, kLeastUplinkKbps) * 1000. / 8;
 }
 
 int Replica::copies_for(MemberId member) const {

@@ -5,10 +5,12 @@
 
 #include "core/boundary/context.h"
 #include "core/link/transport.h"
+#include "core/log/delivery_messages.h"
 #include "core/log/election_messages.h"
 #include "core/log/ledger.h"
 #include "core/log/patience.h"
 #include "core/log/second_copy.h"
+#include "core/log/snapshots.h"
 #include "core/log/store.h"
 
 namespace lanternhall::control {
@@ -70,6 +72,13 @@ struct Replica {
   }
   // What members may be told is committed.
   Position shared_commit() const { return second_copy.shared(commit); }
+  // No more than is applied, so that a kick has taken effect before anything after it goes out.
+  Position shareable() const { return std::min(ledger.applied(), shared_commit()); }
+  // Stores packed entries that follow one which the log holds, and gives the last one's position.
+  // Nothing if they contradict what is committed.
+  std::optional<Position> take(Position after, ByteView entries);
+  News news() const;
+  Errand errand(const auto& body) const { return {seat(), transport.self().key, 0, body}; }
   bool any_uncommitted(const auto& matches) const {
     for (Position position = ledger.applied() + 1; position <= store.last(); ++position) {
       if (matches(store.entry_at(position))) return true;
@@ -92,8 +101,8 @@ struct Replica {
   void write(Message& message, const auto& body) const {
     Encoder{message}(body.kType, body, store.lineage().id());
   }
-  void send(MemberId to, const auto& body, int copies = 1) {
-    Message message(Channel::kLog);
+  void send(MemberId to, const auto& body, int copies = 1, Priority priority = Priority::kControl) {
+    Message message(Channel::kLog, priority);
     write(message, body);
     for (; copies > 0; --copies) transport.send(to, message);
   }
@@ -102,6 +111,7 @@ struct Replica {
   int copies_for(MemberId member) const;
   // Too thin for anything to be sent twice before it is known to be lost.
   bool uplink_is_thin() const;
+  double uplink_bytes_per_second() const;
 
   bool hears_leader() const { return leader != kNobody && now() < suspect_at; }
   // A host whose events reach this peer was able to acknowledge at that time.
@@ -120,6 +130,7 @@ struct Replica {
   Store store;
   SecondCopy second_copy;
   Ledger ledger;
+  Snapshots snapshots{store, ledger};
   Position commit = 0;
   Promises promises;
   Tenure tenure;
@@ -131,6 +142,10 @@ struct Replica {
   bool resting = false;
   bool leaving = false;
   std::function<bool(MemberId)> may_kick = [](MemberId) { return true; };
+
+  Time unheard_at = kLongAgo;  // when the leader last said that it does not hear this peer
+  std::function<MemberId()> parent = [] { return kNobody; };
+  std::function<std::vector<MemberId>()> children = [] { return std::vector<MemberId>(); };
 
   MemberId root = kNobody;  // of the tree, which the host's role follows
   Time root_since = kLongAgo;

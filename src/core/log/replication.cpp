@@ -11,14 +11,9 @@ constexpr Duration kIdleInterval = 2s;         // between messages to a member t
 constexpr Duration kIdlePatience = 4s;
 constexpr size_t kShortEntries = kEntriesBudget / 4;
 constexpr size_t kWindowBytes = 10 * kEntriesBudget;
-constexpr size_t kLongBacklog = 2 * kWindowBytes;
-// A flood of events then costs the host's uplink 500 datagrams a second, whatever the call's size.
-constexpr Duration kSpacingPerMember = 2ms;
-// Measured loss lags by seconds on a path this quiet, so events are repeated whatever it says. At
-// 20% loss, one order in 400,000 then misses a member, and one other event in 3,000.
-constexpr int kRepeatsOfAnOrder = 7;
-constexpr int kRepeatsOfAnEvent = 4;
-constexpr Duration kFastestRepeat = 25ms;
+// A voter that lacks more of what is committed fetches it, from whoever can spare it.
+constexpr size_t kMostBytesBehind = 2 * kWindowBytes;
+constexpr Duration kUnheardAfter = 5s;
 constexpr Duration kRoundTripRise = 100ms;  // with each reply
 constexpr Duration kEntriesUnwantedAfter = 1s;
 
@@ -30,8 +25,8 @@ Replication::Replication(Replica& replica, const Mandate& mandate)
   append(Entry{.kind = EntryKind::kCouncil,
                .council = mandate.council,
                .third = mandate.council.size() == 2 ? replica.store.third() : kNobody});
-  newest_event_ = first_position_ - 1;
-  for (Progress& member : members_) member.resume_after = member.sent_through = newest_event_;
+  const Position inherited = first_position_ - 1;
+  for (Progress& member : members_) member.resume_after = member.sent_through = inherited;
   for (const Backer& backer : mandate.backers) {
     if (Progress* member = find(backer.run.member)) {
       member->run = backer.run;
@@ -40,7 +35,7 @@ Replication::Replication(Replica& replica, const Mandate& mandate)
       member->answered_through = replica_.now() - backer.round_trip;
       member->round_trip = backer.round_trip;
       // A voter that is behind would otherwise cost the term's first commit a round trip.
-      member->resume_after = member->sent_through = std::min(backer.log.position, newest_event_);
+      member->resume_after = member->sent_through = std::min(backer.log.position, inherited);
     }
   }
   count_lease();
@@ -82,28 +77,14 @@ void Replication::update_members() {
     include(seat, replica_.commit);
     if (Progress* voter = find(seat.member)) set_close(*voter, true);
   }
-  // A short log is cheaper to send to a newcomer than to ask about.
-  const bool short_log = replica_.store.bytes_between(0, replica_.commit) <= kWindowBytes;
   for (const Member& member : ledger.roster().members()) {
-    const Account& account = *ledger.account(member.id);
-    const bool newcomer = account.incarnation > first_position_;
-    include({member.id, account.boot}, newcomer && short_log ? 0 : replica_.commit);
+    include({member.id, ledger.account(member.id)->boot}, replica_.commit);
   }
 }
 
 void Replication::set_close(Progress& member, bool close) {
   if (close && !member.close) member.due = replica_.now();
   member.close = close;
-  if (close) member.source = kNobody;
-}
-
-void Replication::set_source(Progress& member, MemberId source) {
-  if (source == member.source) return;
-  // It most likely holds more than it has confirmed, so it is asked before it is sent anything.
-  if (source == kNobody) member.sent_through = replica_.shared_commit();
-  member.source = source;
-  member.due = replica_.now();
-  member.next_ask = kLongAgo;
 }
 
 void Replication::prod(Progress& member) {
@@ -119,8 +100,7 @@ void Replication::announce(const MemberList& succession) {
     newest_heir_notice_ = notice_;
     for (Progress& member : members_) {
       member.due = replica_.now();
-      member.urgent |= first;
-      if (!first) member.repeats = std::max(member.repeats, kRepeatsOfAnEvent);
+      member.urgent = true;
     }
   }
   replica_.set_succession(succession);
@@ -195,12 +175,6 @@ void Replication::count_lease() {
 }
 
 void Replication::advance_commit() {
-  const Position before = replica_.shared_commit();
-  count_copies();
-  if (replica_.shared_commit() > before) spread_commit(before);
-}
-
-void Replication::count_copies() {
   const Store& store = replica_.store;
   // With that entry, its disk can no longer resume the council of two.
   const Progress* parting = parting_companion();
@@ -215,32 +189,6 @@ void Replication::count_copies() {
   }
 }
 
-void Replication::spread_commit(Position after) {
-  for (Position position = std::max(after, first_position_) + 1;
-       position <= replica_.shared_commit(); ++position) {
-    const Entry entry = replica_.store.entry_at(position);
-    if (entry.kind == EntryKind::kCouncil) continue;
-    newest_event_ = position;
-    if (is_order(entry.kind)) newest_order_ = position;
-    Progress* author = find(entry.author.member);
-    if (author && !author->fetches()) prod(*author);
-  }
-  for (Progress& member : members_) {
-    if (!behind(member)) continue;
-    if (newest_order_ > after) {
-      member.repeats = kRepeatsOfAnOrder;
-      member.next_ask = kLongAgo;
-      if (member.fetches()) member.sent_through = newest_order_;
-    } else if (member.silent_since < replica_.now() - kEntriesUnwantedAfter) {
-      continue;
-    } else if (newest_event_ > after) {
-      member.repeats = std::max(member.repeats, kRepeatsOfAnEvent);
-    }
-    member.due =
-        std::min(member.due, std::max(replica_.now(), member.last_sent + spacing_for(member)));
-  }
-}
-
 void Replication::on_reply(const Contact& from, const AppendReply& reply) {
   Progress* member = find_run(from);
   if (!member || reply.matched > replica_.store.last() || reply.stored > reply.matched) return;
@@ -248,7 +196,6 @@ void Replication::on_reply(const Contact& from, const AppendReply& reply) {
   const Duration since_last = now - std::exchange(member->last_heard, now);
   member->silent_since = kNever;
   member->fitness = reply.fitness;
-  member->fetching = reply.fetching;
   member->notice = std::max(member->notice, reply.notice);
   member->commit = std::max(member->commit, reply.commit);
   member->stored = std::max(member->stored, reply.stored);
@@ -265,22 +212,10 @@ void Replication::on_reply(const Contact& from, const AppendReply& reply) {
     count_lease();
   }
   take_progress(*member, reply);
-  if (member->backlog) member->backlog->on_reply(reply, replica_.time_of(reply.stamp), now);
-  // An order waits behind a lost entry. Filling the hole uses up a repeat, which bounds the cost.
-  // A wide one is filled only once in a round trip.
-  if (reply.rejected > member->matched && member->commit < newest_order_ && repeating(*member) &&
-      (member->answered_through >= member->resent_at ||
-       replica_.store.bytes_between(member->matched, reply.rejected) <= 2 * kEntriesBudget)) {
-    member->resend_at = member->due = now;
-  }
   if (member->close || member->urgent) return;
-  if (behind(*member)) {
-    member->due = std::min(member->due, now + timeout_for(*member));
-  } else {
-    member->due = member->last_sent + replica_.context.random.jittered(kIdleInterval);
-    member->next_ask = member->due;
-    member->repeats = 0;
-  }
+  member->due = member->notice < newest_heir_notice_
+                    ? std::min(member->due, now + timeout_for(*member))
+                    : member->last_sent + replica_.context.random.jittered(kIdleInterval);
 }
 
 void Replication::take_progress(Progress& member, const AppendReply& reply) {
@@ -291,11 +226,12 @@ void Replication::take_progress(Progress& member, const AppendReply& reply) {
     member.resend_at = kNever;
     const bool window_was_full =
         replica_.store.bytes_between(member.matched, sendable_through(member)) > kEntriesBudget;
-    if (window_was_full && member.sent_through < sendable_through(member) && !member.backlog) {
+    if (member.close && window_was_full && member.sent_through < sendable_through(member)) {
       member.due = now;
     }
     if (member.run.member == taking_over_) prod(member);
-  } else if (reply.rejected == member.resume_after && reply.rejected > member.matched) {
+  } else if (reply.rejected == member.resume_after && reply.rejected > member.matched &&
+             member.close && !far_behind(reply.try_after)) {
     member.resume_after = std::clamp(reply.try_after, member.matched, reply.rejected - 1);
     member.sent_through = member.resume_after;
     member.resend_at = kNever;
@@ -314,7 +250,7 @@ Position Replication::sendable_through(const Progress& member) const {
   const bool from_one_disk = replica_.ledger.council().size() == 1;
   if (store.council().contains(member.run)) return from_one_disk ? store.durable() : store.last();
   if (&member == parting_companion()) return std::min(replica_.commit, store.council_position());
-  return member.fetches() ? newest_order_ : replica_.shared_commit();
+  return replica_.shared_commit();
 }
 
 Duration Replication::round_trip_to(const Progress& member) const {
@@ -329,42 +265,14 @@ Duration Replication::timeout_for(const Progress& member) const {
   return std::min(smoothed, 2 * member.round_trip + kHeartbeatInterval);
 }
 
-bool Replication::behind(const Progress& member) const {
-  const Position owed = member.fetches() ? newest_order_ : newest_event_;
-  return member.commit < std::min(replica_.shared_commit(), owed) ||
-         member.notice < newest_heir_notice_ || (member.fetches() && !member.fetching);
-}
-
-// Media waits on orders, so they may take more of the uplink. So may short messages.
-Duration Replication::spacing_for(const Progress& member) const {
-  const Duration spacing = kSpacingPerMember * members_.size();
-  if (member.commit < newest_order_) return spacing / 4;
-  const size_t bytes = replica_.store.bytes_between(member.resume_after, sendable_through(member));
-  return bytes < kShortEntries ? spacing / 2 : spacing;
-}
-
-// Only what is sure to fit the member's log is worth repeating blindly, and chat only while it
-// takes half a datagram.
-bool Replication::repeating(const Progress& member) const {
-  const size_t bytes = replica_.store.bytes_between(member.resume_after, sendable_through(member));
-  const size_t most = member.commit < newest_order_ ? kWindowBytes : kEntriesBudget / 2;
-  return member.repeats > 0 && !member.close && member.matched == member.resume_after &&
-         (bytes <= most || member.fetches()) && behind(member) && !replica_.uplink_is_thin();
-}
-
-// Uses one up. kNever if there is none.
-Time Replication::next_repeat(Progress& member) const {
-  if (!repeating(member)) return kNever;
-  --member.repeats;
-  return replica_.now() + std::max(spacing_for(member), kFastestRepeat);
+bool Replication::far_behind(Position held) const {
+  return replica_.store.bytes_between(held, replica_.shared_commit()) > kMostBytesBehind;
 }
 
 void Replication::poll(Alarm& alarm) {
-  spare_.review();
   for (Progress& member : members_) {
     if (!member.close && notice_ == 0) continue;  // the others hear of a leader once it hosts
     if (member.due <= replica_.now()) serve(member);
-    if (member.backlog) send_backlog(member, alarm);
     alarm.no_later_than(member.due);
   }
 }
@@ -380,7 +288,7 @@ Append Replication::heading_for(const Progress& member) const {
                 .begun = notice_ > 0,
                 .take_over = id == taking_over_ && member.matched == replica_.store.last(),
                 .commit = replica_.shared_commit(),
-                .source = {member.source}};
+                .unheard = member.silent_since < replica_.now() - kUnheardAfter};
   if (member.notice < notice_) {
     append.notice = notice_;
     append.succession = replica_.succession;
@@ -394,8 +302,7 @@ Append Replication::heading_for(const Progress& member) const {
 }
 
 // Sends one datagram, with as many of the entries as fit, and gives the last one's position.
-Position Replication::send_entries(const Progress& member, Position after, Position through,
-                                   bool ask) {
+Position Replication::send_entries(const Progress& member, Position after, Position through) {
   const Store& store = replica_.store;
   std::array<uint8_t, kEntriesBudget> buffer;
   Writer entries(buffer);
@@ -403,31 +310,10 @@ Position Replication::send_entries(const Progress& member, Position after, Posit
   Append append = heading_for(member);
   append.previous = {store.term_at(after), after};
   append.entries = entries.written();
-  if (!ask) append.stamp = {};
   const MemberId id = member.run.member;
   const bool repeat = member.urgent && entries.size() < kShortEntries;
   replica_.send(id, append, repeat ? replica_.copies_for(id) : 1);
   return position;
-}
-
-// A member whose replies were lost most likely holds all that came before these.
-void Replication::send_newest_entries(const Progress& member, Position through) {
-  Position after = member.resume_after;
-  while (replica_.store.bytes_between(after, through) > kEntriesBudget) ++after;
-  send_entries(member, after, through);
-}
-
-// Otherwise each event in a large call would bring the host a reply from every member. What is lost
-// goes again with a repeat, the next event, or the next request for a reply.
-bool Replication::tell_without_asking(Progress& member, Position through) {
-  // A reply is asked for early enough that one datagram goes on holding all that is unconfirmed.
-  const size_t most = member.silent_since == kNever ? kEntriesBudget / 2 : kEntriesBudget;
-  const bool small = replica_.store.bytes_between(member.resume_after, through) <= most;
-  if (member.close || member.urgent || !small || replica_.now() >= member.next_ask) return false;
-  send_entries(member, member.resume_after, through, false);
-  member.last_sent = replica_.now();
-  member.due = std::min(member.next_ask, next_repeat(member));
-  return true;
 }
 
 // After a timeout, all that is unconfirmed goes again. False if there was nothing to send.
@@ -436,7 +322,6 @@ bool Replication::send_window(Progress& member, Position through) {
   if (replica_.now() >= member.resend_at) {
     member.sent_through = member.resume_after;
     member.resend_at = kNever;
-    member.resent_at = replica_.now();
   }
   // While all that is unconfirmed fits in one datagram, each carries all of it.
   const bool small = store.bytes_between(member.resume_after, through) <= kEntriesBudget;
@@ -448,28 +333,10 @@ bool Replication::send_window(Progress& member, Position through) {
     sent = true;
   }
   if (sent) {
-    const Duration timeout = timeout_for(member) / (small && member.close ? 3 : 1);
+    const Duration timeout = timeout_for(member) / (small ? 3 : 1);
     member.resend_at = std::min(member.resend_at, replica_.now() + timeout);
   }
   return sent;
-}
-
-void Replication::send_backlog(Progress& member, Alarm& alarm) {
-  const Store& store = replica_.store;
-  const Position through = sendable_through(member);
-  if (store.bytes_between(member.matched, through) <= kEntriesBudget) {
-    member.backlog.reset();
-    member.resend_at = member.due = replica_.now();
-    return;
-  }
-  const auto sharers =
-      std::ranges::count_if(members_, [](const Progress& one) { return one.backlog.has_value(); });
-  const double rate = spare_.bytes_per_second() / static_cast<double>(sharers);
-  while (const auto piece =
-             member.backlog->next(replica_, through, timeout_for(member), rate, alarm)) {
-    send_entries(member, piece->after, piece->through);
-    spare_.note_backlog(store.bytes_between(piece->after, piece->through));
-  }
 }
 
 void Replication::serve(Progress& member) {
@@ -480,49 +347,28 @@ void Replication::serve(Progress& member) {
   if (const Contact* contact = replica_.transport.find(id)) find_run(*contact);
   const Duration timeout = timeout_for(member);
   const Duration silence = now - std::min(member.silent_since, now);
-  // Under heavy loss, a silence may only mean that the replies were lost.
-  const bool listening = silence < kEntriesUnwantedAfter + timeout || repeating(member);
-  const Position through = listening ? sendable_through(member) : 0;
-  if (tell_without_asking(member, through)) return;
-  const size_t unconfirmed = store.bytes_between(member.resume_after, through);
-  if (!listening) member.backlog.reset();
-  if (!member.backlog && unconfirmed > kLongBacklog && member.matched == member.resume_after &&
-      member.has_answered() && !member.fetches()) {
-    member.backlog.emplace(member.matched);
+  const bool takes_entries = member.close || &member == parting_companion();
+  if (!takes_entries || far_behind(member.resume_after)) {
+    member.resume_after = member.sent_through = replica_.shared_commit();
   }
+  const bool listening = takes_entries && silence < kEntriesUnwantedAfter + timeout;
+  const Position through = listening ? sendable_through(member) : 0;
   // A path that drops long datagrams must not cost the lease too.
-  const bool long_resend = now >= member.resend_at && member.close && unconfirmed > kShortEntries;
-  const bool sent = !member.backlog && send_window(member, through);
-  if (repeating(member) && !(sent && unconfirmed <= kEntriesBudget)) {
-    send_newest_entries(member, through);
-  } else if (!sent || long_resend) {
+  const bool long_resend =
+      now >= member.resend_at && store.bytes_between(member.resume_after, through) > kShortEntries;
+  if (!send_window(member, through) || long_resend) {
     send_entries(member, member.resume_after, member.resume_after);
   }
   member.urgent = false;
-  member.next_ask = kLongAgo;
   member.last_sent = now;
   member.silent_since = std::min(member.silent_since, now);
   if (!member.close) {
-    const Time overdue = now + std::max(timeout, std::min(silence / 2, kIdleInterval));
-    member.due = std::min(overdue, next_repeat(member));
-    if (member.due < overdue) member.next_ask = overdue;
+    member.due = now + std::max(timeout, std::min(silence / 2, kIdleInterval));
     return;
   }
   // Heartbeats share a grid, so that they cost the host one wake-up.
   const Duration beat = replica_.copies_for(id) > 1 ? kHeartbeatInterval / 2 : kHeartbeatInterval;
   member.due = now + beat - (now - replica_.started) % beat;
-}
-
-void Replication::send_farewell(MemberId member, Position through) {
-  Progress* parting = find(member);
-  if (!parting) return;
-  parting->urgent = true;
-  through = replica_.second_copy.shared(through);
-  // One that fetches has confirmed less than it holds.
-  Position after = std::min(parting->resume_after, through);
-  do {
-    after = send_entries(*parting, after, through);
-  } while (after < through && parting->fetches());
 }
 
 }  // namespace lanternhall::control

@@ -2,7 +2,6 @@
 
 #include <vector>
 
-#include "core/log/backlog.h"
 #include "core/log/election.h"
 #include "core/log/replica.h"
 
@@ -18,34 +17,27 @@ struct Progress {
   Position sent_through = 0;
   uint64_t notice = 0;
   Time lease_until = kLongAgo;
-  Duration round_trip{};           // 0 until measured
-  std::optional<Backlog> backlog;  // while it is far behind
+  Duration round_trip{};  // 0 until measured
 
   Time due = kLongAgo;
   Time resend_at = kNever;
-  Time resent_at = kLongAgo;
-  Time next_ask = kLongAgo;  // until then, short messages to a member without a seat want no reply
-  int repeats = 0;           // of the newest event, still to be sent unless a reply comes first
   Time last_sent = kLongAgo;
   Time last_heard = kLongAgo;
   Time answered_through = kLongAgo;  // when the newest message that it has answered was sent
   Time silent_since = kNever;        // the first message that it has not answered
+  Time knocked_at = kLongAgo;        // perhaps through another member
   bool urgent = false;               // somebody waits on the next message
 
   bool close = false;  // a voter, or about to be one: gets every heartbeat and grants leases
   Fitness fitness = Fitness::kFit;
   Time unwanted_until = kLongAgo;  // its leave or kick waits for its seat to go
   Time unwanted_since = kLongAgo;  // and answering
-  MemberId source = kNobody;       // from whom it is told to fetch entries
-  bool fetching = false;
 
-  // The leader then sends it nothing but orders, and what they wait behind.
-  bool fetches() const { return source != kNobody; }
   bool has_answered() const { return last_heard != kLongAgo; }
 };
 
-// The leader's half of Raft: sends the log to every member, commits what a majority of the council
-// has stored, and keeps the lease. Voters get entries at once, the others once they are committed.
+// The leader's half of Raft: sends new entries to the voters, commits what a majority of them has
+// stored, and keeps the lease. Other members get only heartbeats from here, and events by Herald.
 class Replication {
  public:
   Replication(Replica& replica, const Mandate& mandate);
@@ -64,7 +56,7 @@ class Replication {
   void append(const Entry& entry) { append(encode(entry)); }
   void append(ByteView body);
   void on_reply(const Contact& from, const AppendReply& reply);
-  // Counts stored copies. Members are sent what this commits before the leader applies it.
+  // Counts stored copies.
   void advance_commit();
   // Follows the roster and the council.
   void update_members();
@@ -80,7 +72,6 @@ class Replication {
   const Progress* parting_companion() const;
 
   void set_close(Progress& member, bool close);
-  void set_source(Progress& member, MemberId source);
   void prod(Progress& member);
   // Tells every member that the leader hosts, and who would follow it.
   void announce(const MemberList& succession);
@@ -88,26 +79,16 @@ class Replication {
   void lengthen_lease(Duration extra) { extra_lease_ = extra; }
   // From now on, tells the member to stand for election once it has the whole log.
   void order_take_over(MemberId member);
-  // The last message to a member that an entry has just removed.
-  void send_farewell(MemberId member, Position through);
 
  private:
   void note_council(const Council& previous);
-  void count_copies();
-  void spread_commit(Position after);
   Position sendable_through(const Progress& member) const;
   Duration round_trip_to(const Progress& member) const;
   Duration timeout_for(const Progress& member) const;
-  bool behind(const Progress& member) const;
-  Duration spacing_for(const Progress& member) const;
-  bool repeating(const Progress& member) const;
-  Time next_repeat(Progress& member) const;
+  bool far_behind(Position held) const;
   Append heading_for(const Progress& member) const;
-  Position send_entries(const Progress& member, Position after, Position through, bool ask = true);
-  void send_newest_entries(const Progress& member, Position through);
-  bool tell_without_asking(Progress& member, Position through);
+  Position send_entries(const Progress& member, Position after, Position through);
   bool send_window(Progress& member, Position through);
-  void send_backlog(Progress& member, Alarm& alarm);
   void serve(Progress& member);
   void take_progress(Progress& member, const AppendReply& reply);
   void count_lease();
@@ -118,11 +99,8 @@ class Replication {
   const Term term_;
   const Position first_position_;
   std::vector<Progress> members_;
-  SpareUplink spare_{replica_};
   Time lease_until_ = kLongAgo;
   Duration extra_lease_{};
-  Position newest_event_ = 0;  // changes of council alone are no reason to hurry
-  Position newest_order_ = 0;
   uint64_t notice_ = 0;
   uint64_t newest_heir_notice_ = 0;
   MemberId taking_over_ = kNobody;

@@ -1,5 +1,6 @@
 #include "core/log/store.h"
 
+#include <ranges>
 #include <stdexcept>
 
 namespace lanternhall::control {
@@ -9,6 +10,7 @@ constexpr uint64_t kFormatVersion = 1;
 constexpr Duration kGatherFor = 2s;
 constexpr Duration kRetryAfter = 500ms;
 constexpr Duration kLongestWrite = 1s;  // more is a sleep
+constexpr size_t kMostUnwrittenOlder = 256;
 constexpr size_t kLongestVarint = 10;
 constexpr size_t kFramingBytes = kLongestVarint + 2;  // an entry's term and length
 
@@ -16,11 +18,25 @@ constexpr size_t kFramingBytes = kLongestVarint + 2;  // an entry's term and len
   throw std::runtime_error("the state folder is damaged: " + what);
 }
 
+Bytes record_of(Term term, ByteView body) {
+  Bytes record(kLongestVarint + body.size());
+  Writer out(record);
+  out.varint(term);
+  out.raw(body);
+  record.resize(out.size());
+  return record;
+}
+
 }  // namespace
 
 Store::Store(Context& context, const StoredState& stored) : context_(context) {
-  if (!stored.header.empty() || !stored.records.empty()) load_header(stored.header);
-  for (const Bytes& record : stored.records) {
+  if (!stored.header.empty() || stored.holds_log()) load_header(stored.header);
+  if (stored.snapshot.covers > 0) forget_through(Summary::of(stored.snapshot.bytes));
+  if (base() != stored.snapshot.covers || base_.end.term > term_) {
+    throw_damaged("its snapshot cannot be read");
+  }
+  oldest_ = stored.missing;
+  for (const Bytes& record : stored.records | std::views::drop(base() - stored.left_out)) {
     Reader in(record);
     const Term term = in.varint_up_to(term_);
     const ByteView body = in.rest();
@@ -82,50 +98,99 @@ void Store::set_lineage(const Lineage& lineage) {
 }
 
 Term Store::term_at(Position position) const {
-  return position == 0 ? 0 : records_[position - 1].term;
+  return position > base() ? record_at(position).term : position == base() ? base_.end.term : 0;
+}
+
+bool Store::holds(const LogEnd& entry) const {
+  if (entry.position < base()) return entry.term <= base_.end.term;
+  return entry.position <= last() && term_at(entry.position) == entry.term;
+}
+
+size_t Store::bytes_through(Position position) const {
+  return position == base() ? base_bytes_ : record_at(position).total_bytes;
 }
 
 size_t Store::bytes_between(Position after, Position through) const {
   if (through <= after) return 0;
-  return records_[through - 1].total_bytes - (after == 0 ? 0 : records_[after - 1].total_bytes);
+  return after < base() ? SIZE_MAX : bytes_through(through) - bytes_through(after);
 }
 
-Position Store::last_within(size_t bytes, Position after, Position through) const {
-  Position position = after;
-  while (position < through && bytes_between(after, position + 1) <= bytes) ++position;
-  return position;
+Position Store::first_within(size_t bytes, Position after, Position through) const {
+  Position first = through;
+  while (first > after && bytes_between(first - 1, through) <= bytes) --first;
+  return first;
 }
 
 Position Store::pack(Position after, Position through, Writer& out) const {
-  through = last_within(out.room(), after, through);
-  for (Position position = after + 1; position <= through; ++position) {
-    out.varint(term_at(position));
-    out.blob(body_at(position));
+  for (; after < through && bytes_between(after, after + 1) <= out.room(); ++after) {
+    out.varint(term_at(after + 1));
+    out.blob(body_at(after + 1));
   }
-  return through;
+  return after;
 }
 
 void Store::append(Term term, ByteView body) {
-  const size_t total = bytes_between(0, last()) + body.size() + kFramingBytes;
+  const size_t total = bytes_through(last()) + body.size() + kFramingBytes;
   records_.push_back({term, total, Bytes(body.begin(), body.end())});
   if (entry_at(last()).kind == EntryKind::kCouncil) adopt_council(last());
   note_change();
 }
 
 void Store::truncate(Position keep) {
-  records_.resize(keep);
+  records_.resize(keep - base());
   durable_ = std::min(durable_, keep);
   if (writing_) writing_->through = std::min(writing_->through, keep);
   if (council_position_ <= keep) return;
-  while (keep > 0 && entry_at(keep).kind != EntryKind::kCouncil) --keep;
+  while (keep > base() && entry_at(keep).kind != EntryKind::kCouncil) --keep;
   adopt_council(keep);
 }
 
 void Store::adopt_council(Position position) {
-  const Entry entry = position == 0 ? Entry{} : entry_at(position);
+  const bool covered = position == base();
+  const Entry entry =
+      covered ? Entry{.council = base_.council, .third = base_.third} : entry_at(position);
   council_ = entry.council;
   third_ = entry.third;
-  council_position_ = position;
+  council_position_ = covered ? base_.council_position : position;
+}
+
+void Store::forget_through(const Summary& summary) {
+  const Position through = summary.end.position;
+  if (through <= base()) return;
+  if (!records_.empty()) {
+    base_bytes_ = bytes_through(through);
+    records_.erase(records_.begin(), records_.begin() + static_cast<ptrdiff_t>(through - base()));
+  }
+  base_ = summary;
+  if (council_position_ <= through) adopt_council(through);
+}
+
+void Store::start_from(const StoredSnapshot& snapshot) {
+  oldest_ = snapshot.covers;
+  forget_through(Summary::of(snapshot.bytes));
+  compact(snapshot);
+}
+
+void Store::compact(const StoredSnapshot& snapshot) {
+  snapshot_ = snapshot;
+  // A disk that stays full is left with a gap, rather than have memory grow.
+  if (failing_) forget_through(Summary::of(snapshot.bytes));
+  hurry();
+}
+
+bool Store::takes_older() const {
+  return oldest_ > 0 && !failing_ && older_.size() < kMostUnwrittenOlder;
+}
+
+void Store::add_older(Position after, ByteView entries) {
+  std::vector<Bytes> records;
+  for (Reader in(entries); after + records.size() < oldest_;) {
+    const Term term = in.varint();
+    records.push_back(record_of(term, in.blob()));
+  }
+  oldest_ -= records.size();
+  std::ranges::move(records | std::views::reverse, std::back_inserter(older_));
+  hurry();
 }
 
 void Store::note_change() { write_due_ = std::min(write_due_, context_.now + kGatherFor); }
@@ -137,6 +202,11 @@ void Store::on_write_done(WriteId write, bool durable) {
   if (durable) {
     durable_ = writing_->through;
     durable_header_ = writing_->header;
+    older_.erase(older_.begin(), older_.begin() + static_cast<ptrdiff_t>(writing_->older));
+    if (writing_->snapshot) {
+      forget_through(*writing_->snapshot);
+      if (snapshot_->covers == writing_->snapshot->end.position) snapshot_.reset();
+    }
   } else {
     retry_at_ = context_.now + kRetryAfter;
     hurry();
@@ -146,20 +216,21 @@ void Store::on_write_done(WriteId write, bool durable) {
 
 void Store::poll(Alarm& alarm) {
   if (writing_) return;
-  if (durable_ == last() && vote_is_durable()) write_due_ = kNever;
+  if (durable_ == last() && vote_is_durable() && !snapshot_ && older_.empty()) write_due_ = kNever;
   if (const Time due = std::max(write_due_, retry_at_); context_.now < due) {
     return alarm.no_later_than(due);
   }
-  DiskWrite write{.id = ++last_write_, .keep = durable_};
+  DiskWrite write{.id = ++last_write_,
+                  .snapshot = snapshot_,
+                  .keep = durable_,
+                  .skip = base() - std::min(durable_, base()),
+                  .older = {oldest_, {older_.rbegin(), older_.rend()}}};
   if (!vote_is_durable()) write.header = encode_header();
-  for (Position position = durable_ + 1; position <= last(); ++position) {
-    Bytes& record = write.append.emplace_back(kLongestVarint + body_at(position).size());
-    Writer out(record);
-    out.varint(term_at(position));
-    out.raw(body_at(position));
-    record.resize(out.size());
+  for (Position position = durable_ + write.skip + 1; position <= last(); ++position) {
+    write.append.push_back(record_of(term_at(position), body_at(position)));
   }
-  writing_ = Write{write.id, header_, last(), context_.now};
+  writing_ = Write{write.id, header_, last(), context_.now, std::nullopt, older_.size()};
+  if (snapshot_) writing_->snapshot = Summary::of(snapshot_->bytes);
   write_due_ = kNever;
   context_.driver.write(std::move(write));
 }

@@ -7,7 +7,8 @@
 
 namespace lanternhall::control {
 
-// The log, the term and the vote: whole in memory, and written behind to disk one batch at a time.
+// The log, the term and the vote, written behind to disk one batch at a time. Memory holds only the
+// entries after the stored snapshot.
 class Store {
  public:
   // Throws std::runtime_error if `stored` is damaged.
@@ -26,15 +27,22 @@ class Store {
   const Lineage& lineage() const { return lineage_; }
   void set_lineage(const Lineage& lineage);
 
-  Position last() const { return records_.size(); }
+  // The disk holds the entries after oldest(), and memory those after base().
+  Position oldest() const { return oldest_; }
+  Position base() const { return base_.end.position; }
+  Position last() const { return base() + records_.size(); }
   LogEnd end() const { return {term_at(last()), last()}; }
+  // 0 before base().
   Term term_at(Position position) const;
-  ByteView body_at(Position position) const { return records_[position - 1].body; }
+  // Before base(), whether it may be so.
+  bool holds(const LogEnd& entry) const;
+  ByteView body_at(Position position) const { return record_at(position).body; }
   Entry entry_at(Position position) const { return decode_trusted(body_at(position)); }
-  // At most what the entries after `after`, up to `through`, take in a message.
+  // At most what the entries after `after`, up to `through`, take in a message. More than
+  // any limit if memory lacks some.
   size_t bytes_between(Position after, Position through) const;
-  // The last of those entries that is sure to fit in `bytes`, with all before it.
-  Position last_within(size_t bytes, Position after, Position through) const;
+  // Where the last of those entries that are sure to fit in `bytes` begin.
+  Position first_within(size_t bytes, Position after, Position through) const;
   // Writes as many of those entries as are sure to fit, and gives the last one's position.
   Position pack(Position after, Position through, Writer& out) const;
   Position durable() const { return durable_; }
@@ -47,6 +55,14 @@ class Store {
   // `body` must have passed decode().
   void append(Term term, ByteView body);
   void truncate(Position keep);
+  // For an empty log.
+  void start_from(const StoredSnapshot& snapshot);
+  // Stores the snapshot, and then forgets the entries that it covers.
+  void compact(const StoredSnapshot& snapshot);
+  // There are entries before oldest(), and the disk is keeping up.
+  bool takes_older() const;
+  // Packed entries that follow `after`, and reach oldest().
+  void add_older(Position after, ByteView entries);
 
   // Somebody waits for what has changed so far. Otherwise changes are gathered for a while.
   void hurry() { write_due_ = std::min(write_due_, context_.now); }
@@ -67,8 +83,13 @@ class Store {
     uint64_t header = 0;
     Position through = 0;
     Time began;
+    std::optional<Summary> snapshot;
+    size_t older = 0;
   };
 
+  const Record& record_at(Position position) const { return records_[position - base() - 1]; }
+  size_t bytes_through(Position position) const;
+  void forget_through(const Summary& summary);
   void load_header(ByteView header);
   Bytes encode_header() const;
   void adopt_council(Position position);
@@ -81,7 +102,12 @@ class Store {
   Term led_two_in_ = 0;
   Lineage lineage_;
 
+  Summary base_;
+  size_t base_bytes_ = 0;
   std::vector<Record> records_;
+  Position oldest_ = 0;
+  std::optional<StoredSnapshot> snapshot_;  // until it is written
+  std::vector<Bytes> older_;                // the same; newest first
   Council council_;
   MemberId third_ = kNobody;
   Position council_position_ = 0;

@@ -1,0 +1,134 @@
+// The part of ControlLog that applies committed entries, and acts on them.
+
+#include <utility>
+
+#include "core/log/control_log.h"
+
+namespace lanternhall {
+
+using namespace control;
+
+bool ControlLog::restore(const StoredSnapshot& snapshot) {
+  if (!replica_.ledger.restore(snapshot)) return false;
+  replica_.commit = snapshot.covers;
+  ++replica_.revision;
+  replica_.snapshots.start_from(snapshot);
+  for (const auto& [id, account] : replica_.ledger.accounts()) {
+    if (account.presence == Presence::kKicked) replica_.transport.ban(id);
+  }
+  return true;
+}
+
+// What a newcomer or a restarted peer goes through on its way is not the call as it is now.
+const Roster& ControlLog::roster() const {
+  static const Roster kNobodyYet;
+  return caught_up_ || has_led_ ? replica_.ledger.roster() : kNobodyYet;
+}
+
+void ControlLog::apply_committed() {
+  has_led_ |= leader_ != nullptr;
+  // A folder that holds nothing would pass for a newcomer's, and its next run would skip events.
+  if (Store& store = replica_.store; store.durable() == 0 && !store.failing() && !leader_) {
+    if (store.last() > 0) store.hurry();
+    return;
+  }
+  Ledger& ledger = replica_.ledger;
+  if (ledger.applied() < replica_.commit) histories_.announce();
+  while (ledger.applied() < replica_.commit && !stopped()) {
+    const Entry entry = replica_.store.entry_at(ledger.applied() + 1);
+    if (entry.kind == EntryKind::kUnmute && replica_.second_copy.holds_back(ledger.applied() + 1)) {
+      const Member* target = roster().find(entry.name);
+      if (target != nullptr && target->muted) replica_.second_copy.keep_muted(target->id);
+    }
+    const Outcome outcome = ledger.apply(entry);
+    if (entry.kind != EntryKind::kChat) ++replica_.revision;
+    if (outcome.event) replica_.second_copy.notify(ledger.applied(), *outcome.event);
+    if (leader_) leader_->on_applied(entry, outcome);
+    if (outcome.verdict == Verdict::kAccepted) carry_out(entry, outcome);
+    outbox_.on_applied(entry, outcome);
+    if (ledger.applied() <= replica_.shared_commit()) replica_.snapshots.on_applied();
+  }
+}
+
+// An entry's effects beyond the ledger. A newcomer replays history, and must not act that out.
+void ControlLog::carry_out(const Entry& entry, const Outcome& outcome) {
+  const bool about_self = outcome.subject == replica_.id();
+  const bool this_run = entry.author == replica_.seat();
+  const bool departure = entry.kind == EntryKind::kKick || entry.kind == EntryKind::kLeave;
+  if (departure && !about_self && caught_up_ &&
+      (leader_ ? replica_.store.term_at(replica_.ledger.applied()) == leader_->term()
+               : std::ranges::count(replica_.children(), outcome.subject) > 0)) {
+    herald_.send_farewell(outcome.subject);
+  }
+  if (entry.kind == EntryKind::kJoin) replica_.snapshots.on_join(entry.author, replica_.now());
+  if (entry.kind == EntryKind::kKick) {
+    if (about_self) return stop(Standing::kKicked, explain(Verdict::kKicked), true);
+    replica_.transport.ban(outcome.subject);
+  } else if (entry.kind == EntryKind::kJoin && this_run) {
+    caught_up_ = true;
+    replica_.set_incarnation(replica_.ledger.applied());
+  } else if (entry.kind == EntryKind::kJoin && about_self && caught_up_) {
+    return stop(Standing::kRefused, explain(Verdict::kStaleIncarnation), true);
+  } else if (entry.kind == EntryKind::kLeave && this_run) {
+    return stop(Standing::kLeft, explain(Verdict::kLeft), true);
+  } else if (entry.kind == EntryKind::kLeave || entry.kind == EntryKind::kExpire) {
+    // The member may be back already, in a run that the log has yet to tell of.
+    const Contact* contact = replica_.transport.find(outcome.subject);
+    const bool same_run = contact && contact->boot == entry.author.boot;
+    const bool heard_lately = contact && replica_.now() - contact->last_heard < kLongestLease;
+    if (same_run && !about_self && (entry.kind == EntryKind::kLeave || !heard_lately)) {
+      replica_.transport.forget(outcome.subject);
+    }
+  }
+}
+
+void ControlLog::report_invite() {
+  const Ledger& ledger = replica_.ledger;
+  PeerConfig& config = replica_.context.config;
+  const Secret secret = ledger.secret().value_or(config.call_secret);
+  const std::optional<Secret>& code =
+      ledger.invite_code() == kDoorShut ? config.invite_code : ledger.invite_code();
+  if (secret == config.call_secret && code == config.invite_code) return;
+  if (secret != config.call_secret) replica_.transport.replace_secret(secret);
+  config.call_secret = secret;
+  config.invite_code = code;
+  replica_.context.driver.notify(InviteReplaced{secret, code});
+}
+
+void ControlLog::report_moderators() {
+  std::vector<std::string> names;
+  for (const Member& member : roster().members()) {
+    if (member.moderator) names.push_back(member.name);
+  }
+  if (std::exchange(moderators_, names) == names) return;
+  replica_.context.driver.notify(ModeratorsChanged{std::move(names)});
+}
+
+bool ControlLog::shuts_out(MemberId member) const {
+  return caught_up_ && replica_.ledger.invite_code() && !replica_.ledger.account(member);
+}
+
+bool ControlLog::silences(MemberId member) const {
+  return replica_.ledger.roster().silenced(member) || replica_.second_copy.keeps_muted(member) ||
+         std::ranges::count(held_silent_, member) > 0;
+}
+
+void ControlLog::note_held_orders() {
+  const Ledger& ledger = replica_.ledger;
+  const std::pair held(ledger.applied(), replica_.store.end());
+  if (!caught_up_ || std::exchange(held_in_, held) == held) return;
+  std::vector<MemberId> silent;
+  bool promoted = false;
+  for (Position at = ledger.applied() + 1; at <= replica_.store.last(); ++at) {
+    const Entry entry = replica_.store.entry_at(at);
+    const Account* author = ledger.present(entry.author);
+    const bool binds = promoted || (author && author->member.moderator);
+    promoted |=
+        entry.kind == EntryKind::kSuccession || (entry.kind == EntryKind::kPromote && binds);
+    if (!binds || (entry.kind != EntryKind::kMute && entry.kind != EntryKind::kKick)) continue;
+    if (const Member* target = ledger.roster().find(entry.name)) silent.push_back(target->id);
+  }
+  if (std::exchange(held_silent_, silent) != silent) ++replica_.revision;
+}
+
+}  // namespace lanternhall

@@ -1,0 +1,135 @@
+#include "core/log/archive.h"
+
+#include <utility>
+
+namespace lanternhall::control {
+namespace {
+
+constexpr size_t kBytesInARead = 64'000;
+constexpr size_t kMostUrgentBytes = 4 * kEntriesBudget;
+
+}  // namespace
+
+void Archive::on_fetch(const Contact& from, const Fetch& fetch) {
+  const Store& store = replica_.store;
+  auto job = std::ranges::find(jobs_, from.id, &Job::asker);
+  if (job == jobs_.end()) job = jobs_.insert(jobs_.end(), Job{from.id});
+  *job = {.asker = from.id, .fetch = fetch, .reading = job->reading};
+  Stretch& first = *job->fetch.wanted.begin();
+  if (fetch.purpose == Fetch::Purpose::kStart) {
+    job->snapshot = replica_.snapshots.offer_for({from.id, from.boot});
+    if (job->snapshot) return;
+    job->fetch.wanted = {};
+    // A run that is yet to be let in will be offered a snapshot then.
+    const bool joined = replica_.ledger.present({from.id, from.boot}) != nullptr;
+    job->fetch.wanted.push_back({0, joined ? replica_.shareable() : 0});
+  }
+  if (fetch.purpose == Fetch::Purpose::kBackfill)
+    first.after = std::max(first.after, store.oldest());
+  if (fetch.purpose == Fetch::Purpose::kOrder &&
+      store.bytes_between(first.after, replica_.shareable()) <= kMostUrgentBytes) {
+    job->priority = Priority::kControl;
+  }
+  if (first.after < store.oldest() || first.after >= std::min(store.base(), first.through)) return;
+  if (std::exchange(job->reading, true)) return;
+  // The entry before the first is read for its term.
+  readers_.push_back(from.id);
+  replica_.context.driver.read(
+      {first.after - (first.after > store.oldest() ? 1 : 0), kBytesInARead});
+}
+
+void Archive::on_read_done(Records records) {
+  const auto job = std::ranges::find(jobs_, readers_.front(), &Job::asker);
+  readers_.pop_front();
+  job->from_disk = std::move(records);
+  job->reading = false;
+}
+
+void Archive::poll(Alarm& alarm) {
+  for (bool sent = true; std::exchange(sent, false);) {
+    const bool someone_waits = std::ranges::any_of(
+        jobs_, [](const Job& job) { return job.fetch.purpose != Fetch::Purpose::kBackfill; });
+    for (auto job = jobs_.begin(); job != jobs_.end() && !sent; ++job) {
+      if (job->reading || (someone_waits && job->fetch.purpose == Fetch::Purpose::kBackfill))
+        continue;
+      const Time clear = replica_.transport.clear_at(job->asker, job->priority);
+      sent = clear <= replica_.now();
+      if (!sent) {
+        alarm.no_later_than(clear);
+      } else if (send_next(*job)) {
+        jobs_.splice(jobs_.end(), jobs_, job);
+      } else {
+        jobs_.erase(job);
+        break;
+      }
+    }
+  }
+}
+
+InAnswer Archive::advance(Job& job, Position reached, Position available) {
+  Stretches& wanted = job.fetch.wanted;
+  Stretch& stretch = wanted.begin()[job.stretch];
+  const bool stuck = reached <= stretch.after;
+  stretch.after = reached;
+  if (reached >= stretch.through) ++job.stretch;
+  const bool over = job.stretch == wanted.size() || wanted[job.stretch].after >= available;
+  return {job.fetch.question, stuck || over || --job.fetch.datagrams == 0};
+}
+
+bool Archive::send_next(Job& job) {
+  const Store& store = replica_.store;
+  Stretch wanted = job.fetch.wanted[job.stretch];
+  const bool allowed = replica_.ledger.may_read(job.asker);
+  if (job.snapshot && allowed) {
+    const ByteView bytes = job.snapshot->bytes;
+    SnapshotPart part{.covers = job.snapshot->covers,
+                      .parts = (bytes.size() + kEntriesBudget - 1) / kEntriesBudget};
+    part.number = std::min(wanted.after, part.parts - 1);
+    part.bytes = bytes.subspan(part.number * kEntriesBudget);
+    part.bytes = part.bytes.first(std::min(part.bytes.size(), kEntriesBudget));
+    part.answer = advance(job, part.number + 1, part.parts);
+    replica_.send(job.asker, part, 1, Priority::kBulk);
+    return !part.answer.last;
+  }
+  std::array<uint8_t, kEntriesBudget> buffer;
+  Writer entries(buffer);
+  News news = replica_.news();
+  Position available = allowed ? news.commit.position : 0;
+  if (job.from_disk) {
+    available = std::min(available, job.from_disk->after + job.from_disk->blobs.size());
+  }
+  wanted.through = std::min(wanted.through, available);
+  Position reached = wanted.after;
+  if (job.from_disk) {
+    reached = pack_from_disk(*job.from_disk, wanted, news, entries);
+  } else if (wanted.after >= store.base() && wanted.after < wanted.through) {
+    news.previous = {store.term_at(wanted.after), wanted.after};
+    reached = store.pack(wanted.after, wanted.through, entries);
+  }
+  news.entries = entries.written();
+  news.answer = advance(job, reached, available);
+  // On a lossy path, a lone datagram is cheaper to copy than to ask for again.
+  const bool lone = !std::exchange(job.begun, true) && news.answer.last && !news.entries.empty();
+  replica_.send(job.asker, news, lone ? replica_.copies_for(job.asker) : 1, job.priority);
+  return !news.answer.last;
+}
+
+Position Archive::pack_from_disk(const Records& records, const Stretch& wanted, News& news,
+                                 Writer& out) {
+  if (wanted.after < records.after || wanted.after >= wanted.through) return wanted.after;
+  const auto record_at = [&](Position position) -> const Bytes& {
+    return records.blobs[position - records.after - 1];
+  };
+  const bool known = wanted.after > records.after;
+  news.previous = {known ? Reader(record_at(wanted.after)).varint() : 0, wanted.after};
+  Position position = wanted.after;
+  for (; position < wanted.through && record_at(position + 1).size() + 2 <= out.room();
+       ++position) {
+    Reader record(record_at(position + 1));
+    out.varint(record.varint());
+    out.blob(record.rest());
+  }
+  return position;
+}
+
+}  // namespace lanternhall::control

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <list>
+
+#include "core/log/replica.h"
+
+namespace lanternhall::control {
+
+// Answers fetches, from memory or from the disk. Askers take turns at what the pacer leaves, and
+// each has one question at a time: a new one replaces the last.
+class Archive {
+ public:
+  explicit Archive(Replica& replica) : replica_(replica) {}
+
+  void on_fetch(const Contact& from, const Fetch& fetch);
+  void on_read_done(Records records);
+  void poll(Alarm& alarm);
+
+ private:
+  struct Job {
+    MemberId asker = kNobody;
+    Fetch fetch;
+    size_t stretch = 0;  // of those wanted; `after` moves on as they are sent
+    Snapshot snapshot;
+    std::optional<Records> from_disk;
+    Priority priority = Priority::kBulk;
+    bool reading = false;
+    bool begun = false;
+  };
+
+  // False if that was the last.
+  bool send_next(Job& job);
+  // Marks the answer's next datagram, which ends at `reached`.
+  static InAnswer advance(Job& job, Position reached, Position available);
+  static Position pack_from_disk(const Records& records, const Stretch& wanted, News& news,
+                                 Writer& out);
+
+  Replica& replica_;
+  std::list<Job> jobs_;
+  std::list<MemberId> readers_;  // in the order of their reads
+};
+
+}  // namespace lanternhall::control

@@ -1,0 +1,129 @@
+// The part of ControlLog that exchanges committed entries with any member, and gets requests to the
+// host by whichever way there is.
+
+#include "core/log/control_log.h"
+
+namespace lanternhall {
+
+using namespace control;
+
+namespace {
+
+// The host's own word comes every 2 s.
+constexpr Duration kAskParentAfter = 3s;
+constexpr Duration kAskParentEvery = 500ms;
+constexpr Duration kHostIsGoneAfter = 5s;
+constexpr uint64_t kMostHops = 16;
+
+}  // namespace
+
+void ControlLog::set_tree(std::function<MemberId()> parent,
+                          std::function<std::vector<MemberId>()> children) {
+  replica_.parent = std::move(parent);
+  replica_.children = std::move(children);
+}
+
+void ControlLog::compare_with(MemberId neighbour) {
+  if (!stopped() && neighbour != kNobody) herald_.tell(neighbour, true);
+}
+
+bool ControlLog::handle(const Contact& from, const News& news) {
+  if (!well_formed(news.entries, news.previous.term, news.commit.term)) return false;
+  adopt_term(news.commit.term);
+  herald_.note_commit(from.id, news.commit.position);
+  const Position before = replica_.commit;
+  fetcher_.on_news(from.id, news);
+  // Others tell only of what is safe.
+  if (!leader_ && replica_.second_copy.holds_back(news.commit.position))
+    replica_.second_copy.on_stored();
+  const bool level = replica_.commit > before || replica_.commit >= news.commit.position;
+  if (!leader_ && level && news.host != replica_.id() && news.host_term >= replica_.host_term) {
+    replica_.set_host(news.host, news.host_term);
+    replica_.note_host(replica_.now() - news.host_age);
+  }
+  if (!news.wants_reply || replica_.commit < news.commit.position) return true;
+  apply_committed();
+  if (!stopped()) herald_.tell(from.id);
+  return true;
+}
+
+bool ControlLog::handle(const Contact& from, const Fetch& fetch) {
+  archive_.on_fetch(from, fetch);
+  return true;
+}
+
+void ControlLog::on_read_done(Records records) {
+  archive_.on_read_done(std::move(records));
+  settle();
+}
+
+bool ControlLog::handle(const Contact& from, const SnapshotPart& part) {
+  const std::optional<StoredSnapshot> snapshot = fetcher_.on_part(from.id, part);
+  if (!snapshot) return true;
+  if (!restore(*snapshot)) return false;
+  adopt_term(Summary::of(snapshot->bytes).end.term);
+  replica_.store.start_from(*snapshot);
+  return true;
+}
+
+bool ControlLog::handle(const Contact& from, const Submit& submit) {
+  if (!leader_) return true;
+  herald_.note_commit(from.id, submit.commit);
+  // It is still offering what has been applied, so the news of that was lost.
+  const Account* author = replica_.ledger.present({from.id, from.boot});
+  const std::optional<Entry> oldest = decode(Reader(submit.requests).blob());
+  if (author && oldest && oldest->number <= author->last_request) herald_.remind(from.id);
+  return leader_->on_submit(from, submit);
+}
+
+bool ControlLog::handle(const Contact& /*from*/, const Errand& errand) {
+  if (leader_) {
+    const Contact author{.id = errand.from.member, .boot = errand.from.boot, .key = errand.key};
+    return std::visit([&](const auto& body) { return handle(author, body); }, errand.body);
+  }
+  if (errand.hops >= kMostHops || replica_.now() - replica_.hosted_at > kHostIsGoneAfter)
+    return true;
+  Errand onward = errand;
+  ++onward.hops;
+  const MemberId parent = replica_.parent();
+  replica_.send_urgently(parent != kNobody ? parent : replica_.leader, onward);
+  return true;
+}
+
+void ControlLog::offer_requests() {
+  std::array<uint8_t, kEntriesBudget> buffer;
+  const Submit submit{replica_.commit, outbox_.poll(buffer, alarm_)};
+  if (submit.requests.empty()) return;
+  if (leader_) {
+    leader_->on_submit(replica_.transport.self(), submit);
+    return;
+  }
+  const MemberId parent = replica_.parent();
+  const bool detour = !replica_.hears_leader() || outbox_.wants_another_way();
+  if (detour && parent != kNobody && parent != replica_.leader) {
+    replica_.send_urgently(parent, replica_.errand(submit));
+  } else {
+    replica_.send_urgently(replica_.leader, submit);
+  }
+}
+
+void ControlLog::deliver() {
+  fetcher_.poll(alarm_);
+  if (fetcher_.hopeless()) {
+    return stop(Standing::kRefused,
+                "nobody in the call still has the events that this state folder has missed. To "
+                "join without them, delete state.db* from it and keep the identity",
+                false);
+  }
+  herald_.poll(alarm_);
+  archive_.poll(alarm_);
+  if (leader_) return;
+  const Time due = std::max(replica_.hosted_at + kAskParentAfter, asked_parent_ + kAskParentEvery);
+  if (replica_.now() >= due) {
+    asked_parent_ = replica_.now();
+    compare_with(replica_.parent());
+  }
+  alarm_.no_later_than(std::max(due, asked_parent_ + kAskParentEvery));
+}
+
+}  // namespace lanternhall

@@ -1,0 +1,201 @@
+#include "core/log/herald.h"
+
+#include <utility>
+
+namespace lanternhall::control {
+namespace {
+
+// Measured loss lags by seconds on a path without media, so repeats there do not go by it. At 20%
+// loss, one order in 400,000 then misses a member, and one other event in 3,000.
+constexpr int kRepeatsOfAnOrder = 7;
+constexpr int kRepeatsOfAnEvent = 4;
+constexpr Duration kLeastSpacing = 25ms;
+constexpr Duration kSpacingPerMember = 1ms;
+constexpr size_t kMostRepeatedBytes = kEntriesBudget / 2;
+constexpr size_t kMostUnaskedBytes = 8 * kEntriesBudget;
+
+// A call is calm while telling everything at once would take less of the uplink than this.
+constexpr double kCalmShare = 0.1;
+constexpr size_t kMostAuthorsInABusyCall = 12;  // that the host answers itself
+constexpr Duration kMemory = 2s;
+constexpr size_t kHeadersAndRepeatsBytes = 500;
+
+}  // namespace
+
+void Herald::note_commit(MemberId member, Position commit) {
+  if (commits_.size() > 2 * kMaxMembers) commits_.clear();
+  commits_[member] = commit;
+}
+
+Position Herald::commit_of(MemberId member) const {
+  const auto found = commits_.find(member);
+  return found == commits_.end() ? 0 : found->second;
+}
+
+Position Herald::send(MemberId to, Position after, News news, Priority priority, int copies) {
+  std::array<uint8_t, kEntriesBudget> buffer;
+  Writer entries(buffer);
+  news.previous = {replica_.store.term_at(after), after};
+  after = replica_.store.pack(after, news.commit.position, entries);
+  news.entries = entries.written();
+  replica_.send(to, news, copies, priority);
+  return after;
+}
+
+void Herald::tell(MemberId member, bool wants_reply) {
+  News news = replica_.news();
+  news.wants_reply = wants_reply;
+  const Position has = std::min(commit_of(member), news.commit.position);
+  const bool fits = replica_.store.bytes_between(has, news.commit.position) <= kEntriesBudget;
+  const bool carries = fits && !wants_reply && replica_.ledger.may_read(member);
+  send(member, carries ? has : news.commit.position, news, Priority::kControl);
+}
+
+void Herald::answer(MemberId author) {
+  if (!calm_ && replica_.ledger.roster().members().size() > kMostAuthorsInABusyCall) return;
+  Listener& listener = enlist(author, commit_of(author), kRepeatsOfAnEvent / 2);
+  listener.waiting = true;
+  listener.due = replica_.now();
+}
+
+void Herald::remind(MemberId author) {
+  if (!listeners_.contains(author)) answer(author);
+}
+
+void Herald::send_farewell(MemberId member) {
+  const News news = replica_.news();
+  const Position through = news.commit.position;
+  Position after = replica_.store.first_within(kMostUnaskedBytes, commit_of(member), through);
+  while (after < through) {
+    after = send(member, after, news, Priority::kControl, replica_.copies_for(member));
+  }
+}
+
+void Herald::poll(Alarm& alarm) {
+  const Time now = replica_.now();
+  if (const Position through = replica_.shareable(); through > spread_through_) {
+    spread(std::max(std::exchange(spread_through_, through), replica_.store.base()), through);
+  }
+  for (auto next = listeners_.begin(); next != listeners_.end();) {
+    auto& [member, listener] = *next;
+    if (listener.due <= now) serve(member, listener);
+    alarm.no_later_than(listener.due);
+    const bool done = listener.due == kNever && now >= listener.last_sent + spacing(listener);
+    next = done ? listeners_.erase(next) : std::next(next);
+  }
+}
+
+void Herald::spread(Position after, Position through) {
+  const Store& store = replica_.store;
+  const bool leading = replica_.leader == replica_.id();
+  const std::vector<MemberId> children = replica_.children();
+  const std::span<const Member> members = replica_.ledger.roster().members();
+  Position order = 0;
+  bool eventful = false;  // changes of council alone are no reason to tell everyone
+  for (Position position = after + 1; position <= through; ++position) {
+    const Entry entry = store.entry_at(position);
+    eventful |= entry.kind != EntryKind::kCouncil;
+    if (is_order(entry.kind)) order = position;
+    if (!leading || store.term_at(position) != store.term()) continue;
+    if (is_request(entry.kind)) answer(entry.author.member);
+    // A short log is cheaper to send to a newcomer than to be asked for.
+    if (entry.kind == EntryKind::kJoin && entry.number == 0 &&
+        store.bytes_between(0, through) <= kMostUnaskedBytes) {
+      enlist(entry.author.member, 0, 0).waiting = true;
+    }
+  }
+  const size_t bytes = store.bytes_between(after, through) + kHeadersAndRepeatsBytes;
+  if (eventful) note_cost(bytes * (leading ? members.size() : children.size()));
+  for (const MemberId child : children) {
+    Listener& listener = enlist(child, after, replica_.copies_for(child));
+    listener.order = std::max(listener.order, order);
+  }
+  if (!leading || !eventful || (order == 0 && !calm_)) return;
+  for (const Member& member : members) {
+    Listener& listener =
+        enlist(member.id, after, order ? kRepeatsOfAnOrder : kRepeatsOfAnEvent, true);
+    listener.order = std::max(listener.order, order);
+  }
+}
+
+void Herald::note_cost(size_t bytes) {
+  const Time now = replica_.now();
+  const double seconds =
+      static_cast<double>(bytes) / (replica_.uplink_bytes_per_second() * kCalmShare);
+  calm_at_ = std::min(std::max(calm_at_, now) + scaled(1s, seconds), now + 2 * kMemory);
+  calm_ = calm_at_ <= now + (calm_ ? kMemory : kMemory / 2);
+}
+
+Herald::Listener& Herald::enlist(MemberId member, Position after, int repeats, bool everyone) {
+  const auto [found, fresh] = listeners_.try_emplace(member);
+  Listener& listener = found->second;
+  if (fresh || listener.due == kNever) {
+    listener = {.sent = after, .last_sent = listener.last_sent};
+    listener.starts.fill(after);
+  }
+  listener.everyone |= everyone;
+  listener.repeats = replica_.uplink_is_thin() ? 0 : std::max(listener.repeats, repeats);
+  listener.due = std::min(listener.due, listener.last_sent + spacing(listener));
+  return listener;
+}
+
+// However many events there are, the host then sends 1,000 datagrams a second, or twice as many
+// while media waits on an order.
+Duration Herald::spacing(const Listener& listener) const {
+  if (!listener.everyone) return kLeastSpacing;
+  const Duration round = kSpacingPerMember * replica_.ledger.roster().members().size();
+  return std::max(kLeastSpacing, listener.order != 0 ? round / 2 : round);
+}
+
+void Herald::serve(MemberId member, Listener& listener) {
+  const Time now = replica_.now();
+  const Store& store = replica_.store;
+  News news = replica_.news();
+  const Position through = news.commit.position;
+  const Position has = commit_of(member);
+  if (has >= listener.order && std::exchange(listener.order, 0) != 0 && !calm_) {
+    listener.repeats = std::min(listener.repeats, replica_.copies_for(member));
+  }
+  listener.due = kNever;
+  if (has >= through || member == replica_.id() || !replica_.ledger.may_read(member)) return;
+  const bool urgent = calm_ || listener.order != 0 || listener.waiting;
+  const Priority priority = urgent ? Priority::kControl : Priority::kBulk;
+  if (const Time clear = replica_.transport.clear_at(member, priority); clear > now) {
+    if (listener.sent < through) listener.due = clear;
+    return;
+  }
+
+  // Each datagram also carries what the last few did, so that a lost one costs no round trip.
+  const auto copies = static_cast<size_t>(replica_.copies_for(member));
+  const bool repeat = listener.sent >= through;
+  const size_t depth = listener.everyone ? kRemembered : copies - (repeat ? 0 : 1);
+  Position after = store.first_within(kMostUnaskedBytes, std::max(listener.sent, has), through);
+  const Position again = std::max(depth == 0 ? after : listener.starts[depth - 1], has);
+  if (!repeat) {
+    std::shift_right(listener.starts.begin(), listener.starts.end(), 1);
+    listener.starts[0] = after;
+  }
+  after = std::min(after, store.first_within(kMostRepeatedBytes, again, through));
+  if (listener.order != 0 && listener.everyone) {
+    after = store.first_within(kEntriesBudget, calm_ ? std::min(again, after) : has, through);
+    news.wants_reply = true;
+  }
+  // The host has sent voters their entries already.
+  if (replica_.leader == replica_.id() && seat_of(store.council(), member)) {
+    after = through;
+  }
+  const bool short_answer =
+      listener.waiting && store.bytes_between(after, through) < kMostRepeatedBytes;
+  listener.sent = send(member, after, news, priority, short_answer ? static_cast<int>(copies) : 1);
+  listener.last_sent = now;
+  if (listener.sent < through) {
+    listener.due = now;
+    return;
+  }
+  listener.waiting = false;
+  if (listener.repeats-- <= 0) return;
+  const bool eager = listener.everyone || listener.order != 0;
+  listener.due = now + (eager ? spacing(listener) : 3 * kLeastSpacing / static_cast<int>(copies));
+}
+
+}  // namespace lanternhall::control

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <map>
+
+#include "core/log/replica.h"
+
+namespace lanternhall::control {
+
+// Tells others of new committed entries, unasked. Every peer tells its children in the tree. The
+// host also tells each author, and everyone else of orders and of all that happens in a calm call.
+// Nothing here is reliable: whoever finds that it lacks something fetches it.
+class Herald {
+ public:
+  explicit Herald(Replica& replica) : replica_(replica) {}
+
+  void note_commit(MemberId member, Position commit);
+  // What the member last said that it has, or 0.
+  Position commit_of(MemberId member) const;
+  // One datagram now, with what the member is known to lack if that fits.
+  void tell(MemberId member, bool wants_reply = false);
+  // The member waits for an answer that it should have had.
+  void remind(MemberId author);
+  // The last words to a member that the entry just applied has removed.
+  void send_farewell(MemberId member);
+  void poll(Alarm& alarm);
+
+ private:
+  static constexpr size_t kRemembered = 4;
+
+  struct Listener {
+    Position sent = 0;
+    std::array<Position, kRemembered> starts{};  // of what was new in its last datagrams
+    Position order = 0;                          // the newest that it is being told of
+    int repeats = 0;
+    bool everyone = false;  // it is told because everyone is
+    bool waiting = false;   // for the answer to a request
+    Time last_sent = kLongAgo;
+    Time due = kNever;
+  };
+
+  void spread(Position after, Position through);
+  Listener& enlist(MemberId member, Position after, int repeats, bool everyone = false);
+  void answer(MemberId author);
+  void note_cost(size_t bytes);
+  Duration spacing(const Listener& listener) const;
+  void serve(MemberId member, Listener& listener);
+  Position send(MemberId to, Position after, News news, Priority priority, int copies = 1);
+
+  Replica& replica_;
+  std::map<MemberId, Position> commits_;
+  std::map<MemberId, Listener> listeners_;
+  Position spread_through_ = 0;
+  Time calm_at_ = kLongAgo;  // the cost of recent events, had each gone out at once with repeats
+  bool calm_ = true;
+};
+
+}  // namespace lanternhall::control

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "core/log/ledger.h"
+#include "core/log/store.h"
+
+namespace lanternhall::control {
+
+using Snapshot = std::shared_ptr<const StoredSnapshot>;
+
+// Takes snapshots of the ledger as the log grows. One lets the store forget old entries, and
+// another is what newcomers start from. Both trail the ledger, so that recent events are seen
+// again.
+class Snapshots {
+ public:
+  Snapshots(Store& store, const Ledger& ledger) : store_(store), ledger_(ledger) {}
+
+  // The ledger has been restored from it.
+  void start_from(const StoredSnapshot& snapshot);
+  // After each entry that may be made known.
+  void on_applied();
+  // A newcomer must see its own join, however far the log moves on before it asks.
+  void on_join(const Seat& run, Time now);
+  // Null if that run has to start from the first entry.
+  Snapshot offer_for(const Seat& run) const;
+
+ private:
+  struct Pin {
+    BootId boot{};
+    Time since;
+    Snapshot snapshot;
+  };
+
+  size_t bytes_since(const Snapshot& snapshot) const;
+
+  Store& store_;
+  const Ledger& ledger_;
+  Snapshot newest_;
+  Snapshot offered_;
+  Snapshot next_stored_;
+  std::map<MemberId, Pin> pins_;
+};
+
+}  // namespace lanternhall::control

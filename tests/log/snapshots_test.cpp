@@ -1,0 +1,159 @@
+#include <gmock/gmock.h>
+
+#include "log/call.h"
+
+namespace lanternhall::log_test {
+namespace {
+
+using testing::HasSubstr;
+
+class Snapshots : public testing::Test {
+ protected:
+  void fill(size_t kilobytes) {
+    Node& author = *call.host();
+    RequestId last = 0;
+    for (size_t line = 0; line < 2 * kilobytes; ++line) {
+      last = author.chat(std::to_string(++lines) + std::string(460, '.'));
+    }
+    ASSERT_TRUE(call.run_until([&] { return author.acked(last); }, 5min));
+  }
+  void leave(Node& node) {
+    node.input([](ControlLog& log) { log.leave(); });
+    call.run_for(3s);
+  }
+  size_t bytes_to_join() {
+    size_t bytes = 0;
+    const Node& newcomer = call.add();
+    call.lose([&](const Datagram& sent) {
+      if (&sent.to == &newcomer) bytes += sent.message.size();
+      return false;
+    });
+    EXPECT_TRUE(call.run_until([&] { return newcomer.told.may_vote; }, 500ms));
+    call.heal();
+    return bytes;
+  }
+
+  Call call;
+  size_t lines = 0;
+};
+
+TEST_F(Snapshots, NeitherJoiningNorWhatARunLoadsGrowsWithTheLog) {
+  call.gather(2);
+  for (int round = 0; round < 3; ++round) {
+    fill(700);
+    EXPECT_LT(bytes_to_join(), 45'000U);
+    const control::Store stored = call[0].stored();
+    EXPECT_LT(stored.bytes_between(stored.base(), stored.last()), 300'000U);
+  }
+}
+
+TEST_F(Snapshots, CarryEveryOrderAndTheCountOfEvents) {
+  call.gather(5);
+  call[0].request(RequestKind::kMute, "m1");
+  call[0].request(RequestKind::kPromote, "m2");
+  call[0].request(RequestKind::kKick, "m3");
+  call[0].request(RequestKind::kReplaceInvite, {});
+  fill(100);
+  Node& newcomer = call.add();
+  newcomer.invite_code = call[0].told.invites.back().code;
+  newcomer.start();
+  ASSERT_TRUE(call.converges());
+
+  EXPECT_GT(newcomer.told.events.front().index, 100U);
+  EXPECT_TRUE(newcomer.log().silences(call[1].id()));
+  EXPECT_TRUE(newcomer.log().roster().find("m2")->moderator);
+  EXPECT_THAT(newcomer.told.banned, testing::ElementsAre(call[3].id()));
+  EXPECT_EQ(newcomer.told.invites.back().call_secret, call[0].told.invites.back().call_secret);
+}
+
+TEST_F(Snapshots, ANewcomerSeesItsOwnJoinHoweverLateItsSnapshotComes) {
+  call.gather(3);
+  fill(100);
+  const Node& newcomer = call.add("late");
+  call.lose([](const Datagram& sent) { return sent.as<control::SnapshotPart>().has_value(); });
+  fill(400);
+  call.heal();
+
+  ASSERT_TRUE(call.converges());
+  EXPECT_EQ(std::ranges::count(newcomer.told.events, "late", &Applied::from), 1);
+}
+
+TEST_F(Snapshots, AMemberWhoReturnsGetsAllThatItMissedFromADiskUnderLoss) {
+  call.gather(4);
+  call[3].kill();
+  fill(900);
+  ASSERT_GT(call[0].stored().base(), call[3].stored().last());
+  call.network.loss = 0.2;
+  call[3].start();
+
+  EXPECT_TRUE(call.converges());
+  EXPECT_EQ(call[3].chats().size(), lines);
+}
+
+TEST_F(Snapshots, AMemberWhoReturnsIsServedByVotersWhoCameLater) {
+  call.gather(2);
+  leave(call[1]);
+  fill(600);
+  call.gather(5);
+  call.run_for(5s);
+  leave(call[0]);
+  call[1].start();
+
+  EXPECT_TRUE(call.converges());
+  EXPECT_EQ(call[1].chats().size(), lines);
+}
+
+TEST_F(Snapshots, AMemberWhoseEventsNobodyHasIsToldSoAndSkipsNone) {
+  call.gather(2);
+  leave(call[1]);
+  fill(100);
+  call.lose([](const Datagram& sent) {
+    const auto fetch = sent.as<control::Fetch>();
+    return fetch && fetch->purpose == control::Fetch::Purpose::kBackfill;
+  });
+  call.gather(5);
+  leave(call[0]);
+  call[1].start();
+
+  EXPECT_TRUE(call.run_until([&] { return !call[1].running(); }, 1min));
+  EXPECT_THAT(call[1].told.join_refusal, HasSubstr("nobody in the call still has the events"));
+  EXPECT_TRUE(call.converges());
+}
+
+TEST_F(Snapshots, AWholeCallResumesFromThem) {
+  call.gather(3);
+  fill(400);
+  call.gather(5);
+  call.run_for(3s);
+  for (const auto& node : call.nodes()) node->start();
+  call[4].chat("after the power cut");
+
+  EXPECT_TRUE(call.converges(20s)) << call.describe();
+  EXPECT_GT(call[0].told.events.front().index, 1U);
+}
+
+TEST_F(Snapshots, ADiskThatWasFullForLongIsWholeAgainAfterwards) {
+  call.gather(7);
+  Node& member = call.non_voter();
+  member.disk_full = true;
+  fill(600);
+  member.disk_full = false;
+  call.run_for(5s);
+  ASSERT_EQ(member.stored().last(), call[0].stored().last());
+  member.start();
+
+  EXPECT_TRUE(call.converges());
+}
+
+TEST_F(Snapshots, OneThatIsDamagedIsRefused) {
+  call.gather(1);
+  fill(400);
+  call[0].kill();
+  call[0].disk.snapshot.bytes.pop_back();
+
+  EXPECT_THAT([&] { call[0].start(); },
+              testing::ThrowsMessage<std::runtime_error>(HasSubstr("snapshot cannot be read")));
+}
+
+}  // namespace
+}  // namespace lanternhall::log_test
