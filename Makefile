@@ -24,7 +24,7 @@ endef
 .PHONY: all meet everything demo test sanitize lint lint-format lint-python lint-cpp format dist deb clean
 .PHONY: bench bench-sim bench-agreement bench-etcd bench-relays bench-janus bench-leaf
 .PHONY: bench-rendezvous bench-swarm bench-swarm-scenarios bench-sweep fuzz
-.PHONY: bench-meet outside
+.PHONY: bench-meet outside planted-bugs
 .NOTPARALLEL:
 
 all:
@@ -58,6 +58,10 @@ sanitize:
 
 outside: everything
 	$(PYTHON) -m tests.outside $(ARGS)
+
+planted-bugs:
+	$(call need,build test)
+	$(PYTHON) -m tests.planted --jobs $(JOBS) $(ARGS)
 
 FUZZ_SECONDS ?= 10
 fuzz:

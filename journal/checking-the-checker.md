@@ -1,0 +1,60 @@
+# Checking the checker
+
+## The problem
+
+Three bugs that were planted by hand passed the search and `half-finished.toml`:
+
+| bug | why it passed |
+| --- | --- |
+| The old generation is admitted for 50 ms, on a path that skips the trace | The checker judged admissions, and the peer reported them itself |
+| Room ignores the uplink | The checker compared slots with the room that the peer stated |
+| Leases are enforced only by a timer | The trace had no leases |
+
+The search also dropped every `orphaned` of a call in which a roam met a rendezvous outage, which was
+10 of 12 in 25,000 calls, and did not say so.
+
+## Where a packet came from
+
+| option | verdict |
+| --- | --- |
+| Decode datagrams with the peer's own readers | Not built. It shares the peer's logic, and breaks with each change to the wire |
+| Ask whose datagram was being handled at the delivery | Not enough alone: easing, parity and a standby's audio all deliver later |
+| Look for synthetic packets in the plain text, by wrapping the cipher suite | Built. It works on real UDP too, and needs no wire format |
+
+A link is named by its key, so a relayed datagram is credited to its true sender. The simulator's cipher
+hides nothing, so a relay seemed to read what it only carries. Each packet's head therefore counts the
+seals around it.
+
+Parity is the gap in this. A rebuilt packet was never seen whole, so the checker asks only that a large
+datagram of unknown content came from the parent, and that the packet was not used in the very step in
+which a stranger brought it.
+
+## What an uplink can carry
+
+We first charged a parent only for the pictures that it really sent, to trust no trace. That missed the
+planted bug in 300 searched calls, `half-finished.toml` and a few calls of `phones.toml`. A parent that
+rations its pictures never sends more than it can carry; its surplus children just see nothing. So a slot
+whose video is not declared withheld now costs one picture. The bug then shows 19 times in `phones.toml`
+at scale 0.003, and 4 times in 1,500 searched calls. Most calls hide it, as their roots have fibre.
+
+## Excuses
+
+The checker now follows who can know whose address. A roam or a restart makes an address unknown. A
+link needs both ends to know each other's, or one to know that of a peer without a NAT, or both to reach
+the rendezvous. Members that are linked for a second learn everything from each other. An orphan is
+excused only while that cuts it off, and has 6 s from then. Each excuse is counted and printed.
+
+## Rules that were wrong at first
+
+| first rule | what the search showed |
+| --- | --- |
+| A host's events reach only those with a two-way path to it | In a one-way partition they do arrive. Three of the six failing calls that we traced |
+| The 6 s without a host run on while a peer meets a host that has just lost its majority | Nobody can tell that host from one that loses it a moment later. They now run from its loss |
+| Every floor is owed | A root without a host obeys a mute that was never committed, as it should. 4 calls in 6,000 |
+
+## Histories
+
+A new history may reuse indexes, terms and incarnations, so the checker keeps each apart. That alone
+would let any loss pass as a new history. So a member may follow one only if it holds all that the
+member has applied, and with no lost disk it must hold everything. The search no longer spares a lone
+voter's disk.
