@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kRecoveringAfter = 500ms;
 // The promise is 6 s. The rest is margin for a late timer and a slow reader.
 constexpr Duration kDisconnectedAfter = 5s;
+// Time to empty the sockets after a freeze.
+constexpr Duration kThaw = 50ms;
 constexpr Duration kHandOverWithin = 2100ms;
 // Leaving takes at most 3 s, and closing the state folder is part of that.
 constexpr Duration kLeaveWithin = 2600ms;
@@ -42,6 +44,8 @@ class Peer::Parts final : private LinkListener, private FeedGate, private RootVi
   template <class Input>
   void handle(Time now, Input input) {
     if (stopped_) return;
+    // Some timer is always due well within that.
+    if (announced_ && now - context.now > media::kPlayable) thawed_at_ = now + kThaw;
     context.now = std::max(context.now, now);
     if (!announced_) announce(PeerState::kJoining);
     input();
@@ -83,6 +87,8 @@ class Peer::Parts final : private LinkListener, private FeedGate, private RootVi
     tree.set_retiring(true);
   }
 
+  // What waited in a socket while this peer was frozen is at least as old as the freeze.
+  bool thawing() const { return context.now < thawed_at_; }
   bool leaving() const { return leaving_since_ != kNever; }
   bool stopped() const { return stopped_; }
 
@@ -97,6 +103,7 @@ class Peer::Parts final : private LinkListener, private FeedGate, private RootVi
   void on_message(const Contact& from, Channel channel, Reader& body) override {
     const bool asks_for_media = channel == Channel::kTree || channel == Channel::kMedia;
     if (asks_for_media && log.shuts_out(from.id)) return;
+    if ((asks_for_media || channel == Channel::kFeed) && thawing()) return;
     switch (channel) {
       case Channel::kFeed:
         tree.on_feed(from, body);
@@ -183,6 +190,7 @@ class Peer::Parts final : private LinkListener, private FeedGate, private RootVi
   }
 
   Time started_;
+  Time thawed_at_ = kLongAgo;
   Time leaving_since_ = kNever;
   uint64_t seen_revision_ = UINT64_MAX;
   MemberId seen_parent_ = kNobody;
@@ -234,7 +242,9 @@ void Peer::submit(Time now, const Request& request) {
 }
 
 void Peer::publish(Time now, const MediaPacket& packet) {
-  parts_->handle(now, [&] { parts_->media.publish(packet); });
+  parts_->handle(now, [&] {
+    if (!parts_->thawing()) parts_->media.publish(packet);
+  });
 }
 
 bool Peer::request_keyframe(Time now, MemberId speaker) {

@@ -83,3 +83,20 @@ def test_a_sleeping_relay_loses_its_children_and_comes_back(call: Call) -> None:
 
     sleeper.resume()
     meeting.assert_whole()
+
+
+@pytest.mark.parametrize("who", ["speaker", "host", "backup"])
+def test_nobody_hears_what_waited_in_a_frozen_peers_sockets(call: Call, who: str) -> None:
+    meeting = Meeting(call, size=5, max_children=8)
+    host = call.host()
+    backup = call.peers[meeting.speaker.stats()["standby"]]
+    sleeper = {"speaker": meeting.speaker, "host": host, "backup": backup}[who]
+    sleeper.pause()
+    time.sleep(3)
+    if sleeper is backup:
+        host.kill()
+    sleeper.resume()
+    time.sleep(3)
+
+    delays = [each.delay_s for peer in call.live() for each in peer.arrivals(meeting.floor)]
+    assert delays and max(delays) < 2

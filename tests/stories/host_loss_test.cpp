@@ -95,6 +95,7 @@ TEST_F(HostLoss, AStallOfAnyLengthLosesNothingAndEndsWithOneRoot) {
     EXPECT_LT(call.gap(listener), 166ms) << to_ms(stall);
     EXPECT_EQ(call.missed(listener), 0U) << to_ms(stall);
     EXPECT_TRUE(call.settle(1s));
+    call.run_for(2min);  // or the stalls would be learnt
   }
 }
 

@@ -154,6 +154,7 @@ TEST(SlowRepair, AnOrphanThatHasWaitedASecondKeepsMoreAsksOpen) {
   call.mark();
   call.lose(tree::Rescue{}).from("hal");
   call.lose(Channel::kFeed).to("hal");
+  call.lose(tree::Pulse{}).to("hal");
   ASSERT_TRUE(call.run_until([&] { return call.count("hal", TraceKind::kAttemptCommitting) > 0; }));
 
   const auto open = [&] {
@@ -193,6 +194,7 @@ TEST(SlowRepair, AChildWhoseParentFindsNoSeatGoesToTheNewRootWithoutAnElection) 
   call.join_all({"ada", "bo", "cy", "di", "eli", "fay", "gus"});
   call.place("gus", "fay");
   call.lose(tree::Rescue{}).from("fay");
+  call.lose(tree::Pulse{}).to("fay");
   call.lose(control::MessageType::kVote);
   call.mark();
   call.kill("ada");

@@ -91,6 +91,7 @@ TEST_F(ParentFails, AnOrphanNeverAttachesBelowItself) {
 // Jicofo never probed a failed node again, and iroh-gossip made only one attempt.
 TEST_F(ParentFails, CandidatesThatFailedAreAskedAgain) {
   call.lose(tree::Rescue{}).from("di");
+  call.lose(tree::Pulse{}).to("di");
   call.kill("bo");
   call.run_for(3s);
   EXPECT_NE(call.state("di"), PeerState::kConnected);

@@ -48,6 +48,11 @@ class Media {
   void set_feed_video(MemberId child, bool video);
   void close_feed(MemberId child);
 
+  // For a standby's pulse: each speaker's newest audio, if it has come since then.
+  void write_newest_audio(Writer& out, Time since, Duration trip) const;
+  // The same from a pulse that the tree has admitted.
+  void on_standby_audio(ByteView audio);
+
   // Those who send their media to this peer.
   std::vector<MemberId> uploaders() const { return intake_.uploaders(); }
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "core/tree/moves.h"
+#include "core/tree/seeker.h"
 
 namespace lanternhall::tree {
 namespace {

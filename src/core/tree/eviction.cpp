@@ -17,33 +17,13 @@ constexpr Duration kNewEvictionAfter = 1s;
 
 }  // namespace
 
-// The same seats as if the parent had died, so that siblings do not contend.
-MemberId Eviction::seat_without_parent(MemberId root, bool only_in_time) const {
-  const MemberId parent = upstream_.parent();
-  const TreeMap map = survey_.map();
-  const int self = map.index_of(around_.self());
-  const auto in_time = [&](int trip) {
-    const int latest = std::max(map[self].trip, map.longest_playable_trip() - map[self].reach);
-    return trip <= latest && moves_.can_afford(map, trip);
-  };
-  MemberId seat = kNobody;
-  for (const Candidate& candidate : rank_new_parents(map, around_.self(), {&parent, 1}, root)) {
-    if (!candidate.has_room || moves_.failed_lately(candidate.id)) continue;
-    if (only_in_time && !(candidate.trip && in_time(*candidate.trip))) continue;
-    if (moves_.usable(candidate.id)) return candidate.id;
-    // A path that has been down may be back, and asking is what finds that out.
-    if (seat == kNobody) seat = candidate.id;
-  }
-  return seat;
-}
-
 // Until the role has passed, media would go from the host to its successor and on from there.
 bool Eviction::can_take_detour(MemberId seat, MemberId successor) const {
   const TreeMap map = survey_.map();
   const auto below_us = [&](MemberId member) {
     return map.within(map.index_of(member), map.index_of(around_.self()));
   };
-  return !below_us(seat) && !below_us(successor) && !moves_.failed_lately(seat) &&
+  return !below_us(seat) && !below_us(successor) && !seeker_.leads().rests(seat) &&
          around_.media.slack() > scaled(around_.round_trip(seat), 1.5) + kDetourMargin;
 }
 
@@ -60,10 +40,12 @@ void Eviction::ease_towards(MemberId seat, MemberId successor) {
 }
 
 void Eviction::follow_succession(const Evict& evict) {
-  const bool as_planned = evict.seat != upstream_.parent() &&
-                          around_.path_to(evict.seat) == Path::kDirect &&
-                          !moves_.reservation_failed(evict.seat);
-  const MemberId seat = as_planned ? evict.seat : seat_without_parent(evict.successor);
+  const bool as_planned =
+      evict.seat != upstream_.parent() && around_.path_to(evict.seat) == Path::kDirect &&
+      !(seeker_.leads().rests(evict.seat) && seeker_.leads().of(evict.seat).refused_a_reservation);
+  const MemberId seat =
+      as_planned ? evict.seat
+                 : seeker_.choose(Urgency::kPressed, upstream_.parent(), evict.successor);
   if (seat == kNobody) return;
   if (can_take_detour(seat, evict.successor)) {
     handoff_.begin_move(seat);
@@ -99,13 +81,14 @@ bool Eviction::watch_leaving_parent(const Evict& evict) {
 // The seat is the leaving parent's own, which a rescue takes over in one step, or one that opens
 // when a sibling does that. It may carry no video.
 void Eviction::take_named_seat(MemberId seat) {
-  if (!moves_.usable(seat) || handoff_.attempt_at(seat) != nullptr) return;
+  if (!seeker_.usable(seat)) return;
   handoff_.begin_rescue(seat, {.lost_parent = upstream_.parent(), .desperate = true});
 }
 
 // A seat that is too late is worse than waiting for the one that the relay names.
 void Eviction::leave_relay(const Evict& evict) {
-  const MemberId target = moves_.idle() ? seat_without_parent(upstream_.root(), true) : kNobody;
+  const MemberId target =
+      seeker_.idle() ? seeker_.choose(Urgency::kOptional, upstream_.parent()) : kNobody;
   if (target != kNobody) {
     handoff_.begin_move(target);
   } else if (handoff_.planned_attempt() == nullptr) {
@@ -115,7 +98,8 @@ void Eviction::leave_relay(const Evict& evict) {
 
 // The named seat has not worked so far, so any other is reserved as well.
 void Eviction::prepare_for_break(const Evict& evict) {
-  const MemberId seat = moves_.idle() ? seat_without_parent(upstream_.root()) : kNobody;
+  const MemberId seat =
+      seeker_.idle() ? seeker_.choose(Urgency::kPressed, upstream_.parent()) : kNobody;
   take_named_seat(evict.seat);
   if (seat != kNobody && handoff_.attempt_at(seat) == nullptr) handoff_.begin_rescue(seat, {});
 }
@@ -139,10 +123,9 @@ void Eviction::on(MemberId from, const Evict& evict) {
   if (from != upstream_.parent() || evict.generation != upstream_.generation()) return;
   if (evict.closing && watch_leaving_parent(evict)) return prepare_for_break(evict);
   if (evict.closing && evict.successor == kNobody) return leave_relay(evict);
-  if (!moves_.idle()) return;
+  if (!seeker_.idle()) return;
   if (evict.closing) return follow_succession(evict);
-  const MemberId target = moves_.best_other_parent();
-  if (target != kNobody) handoff_.begin_move(target);
+  seeker_.move_on();
 }
 
 }  // namespace lanternhall::tree

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/tree/moves.h"
+#include "core/tree/seeker.h"
 
 namespace lanternhall::tree {
 
@@ -8,15 +8,14 @@ namespace lanternhall::tree {
 class Eviction {
  public:
   Eviction(Surroundings& around, const Upstream& upstream, Handoff& handoff, const Survey& survey,
-           const Moves& moves)
-      : around_(around), upstream_(upstream), handoff_(handoff), survey_(survey), moves_(moves) {}
+           Seeker& seeker)
+      : around_(around), upstream_(upstream), handoff_(handoff), survey_(survey), seeker_(seeker) {}
 
   void on(MemberId from, const Evict& evict);
   void on_swapped() { told_to_go_at_ = kLongAgo; }
   void tick();
 
  private:
-  MemberId seat_without_parent(MemberId root, bool only_in_time = false) const;
   bool can_take_detour(MemberId seat, MemberId successor) const;
   void ease_towards(MemberId seat, MemberId successor);
   void follow_succession(const Evict& evict);
@@ -30,7 +29,7 @@ class Eviction {
   const Upstream& upstream_;
   Handoff& handoff_;
   const Survey& survey_;
-  const Moves& moves_;
+  Seeker& seeker_;
   Time fall_back_at_ = kNever;
   Time told_to_go_at_ = kLongAgo;
   Time fell_back_for_ = kLongAgo;

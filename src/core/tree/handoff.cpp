@@ -102,7 +102,7 @@ void Handoff::transmit(Attempt& attempt) {
       Rescue plea = *attempt.rescue;
       plea.generation = attempt.generation;
       plea.lease = attempt.lease;
-      plea.position = upstream_.position();
+      if (attempt.generation != upstream_.generation()) plea.position = upstream_.position();
       plea.cursors = cursors.written();
       if (awaits_reserved_seat()) plea.spare = 0;
       around_.send(to, plea);
@@ -129,7 +129,7 @@ Duration Handoff::resend_interval(const Attempt& attempt) const {
   if (!attempt.rescue) return around_.round_trip(attempt.candidate) / 2 + 2 * kQuickResend;
   // A peer that is still fed keeps its cursors fresh, so that the replay is short.
   if (attempt.answered) return attempt.rescue->for_next_epoch ? kCursorRefresh : kSlowResend;
-  return std::min(kQuickResend * attempt.sends, kSlowResend);
+  return std::min(kQuickResend * (1 + attempt.sends / 4), kSlowResend);
 }
 
 void Handoff::abort(Generation generation, AbortReason reason, const Refusal* refusal) {
@@ -163,6 +163,14 @@ void Handoff::detach() {
     around_.send(upstream_.parent(), Release{upstream_.generation()});
   }
   upstream_.drop_parent();
+}
+
+void Handoff::release_unheard_parent() {
+  const Contact* parent = around_.transport.find(upstream_.parent());
+  if (parent != nullptr && around_.now() - std::max(parent->last_heard, upstream_.heard_at()) >=
+                               kSilentEdge + parent->round_trip) {
+    around_.send(parent->id, Release{upstream_.generation()});
+  }
 }
 
 void Handoff::on_member_gone(MemberId member) {
@@ -240,6 +248,7 @@ void Handoff::swap(const Attempt& winner) {
 // Answering the sender's own traffic makes a lost Release cost one round trip, not a lease.
 void Handoff::reject_stale(MemberId from, Generation generation) {
   ++around_.context.counters.stale_dropped;
+  upstream_.note_stale(from);
   if (around_.now() - stale_answered_at_ < kStaleAnswerInterval) return;
   stale_answered_at_ = around_.now();
   around_.send(from, Release{generation, from == rollback_parent()});
@@ -305,13 +314,45 @@ void Handoff::on(MemberId from, const Refusal& refusal) {
   }
 }
 
-// A standby whose release was lost would pulse until its grant ran out.
-void Handoff::on(MemberId from, const Pulse& pulse) {
-  if (standby_.is_at(from) || attempt_at(from) != nullptr || from == upstream_.parent()) return;
-  around_.send(from, Release{pulse.generation});
+bool Handoff::admit(MemberId from, const Pulse& pulse) {
+  const FeedHeader& header = pulse.header;
+  if (claiming() && from == upstream_.parent()) {
+    return header.generation == upstream_.generation() && admit(from, header);
+  }
+  const Attempt* attempt = find(from, header.generation);
+  if (attempt == nullptr) {
+    // A standby whose release was lost would pulse until its grant ran out.
+    if (!standby_.is_at(from) && from != upstream_.parent()) {
+      around_.send(from, Release{header.generation});
+    }
+    return false;
+  }
+  const bool silent = upstream_.parent() == kNobody ||
+                      around_.now() - upstream_.heard_at() >= upstream_.silence_limit();
+  if (pulse.audio.empty() || !silent || !header.position.leads(upstream_.position(), kRescueLead)) {
+    return false;
+  }
+  Attempt claim = *attempt;
+  claim.rescue->position = upstream_.position();
+  if (!admit(from, header)) return false;
+  claim_ = claim;
+  return true;
+}
+
+bool Handoff::claim_overdue() const {
+  return claiming() &&
+         around_.now() > upstream_.attached_at() + 2 * around_.answer_time(claim_->candidate);
+}
+
+void Handoff::on_claim_honoured() {
+  if (std::exchange(claim_, std::nullopt)) around_.run_soon();
 }
 
 void Handoff::tick() {
+  if (claiming() && upstream_.parent() != kNobody) {
+    if (around_.now() >= claim_->resend_at) transmit(*claim_);
+    around_.alarm.no_later_than(claim_->resend_at);
+  }
   for (size_t i = attempts_.size(); i-- > 0;) {
     Attempt& attempt = attempts_[i];
     const Duration grant_wait =

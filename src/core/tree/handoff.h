@@ -62,15 +62,22 @@ class Handoff {
   void abort_rescues(AbortReason reason);
   // Ends every attempt, and the active edge.
   void detach();
+  // It may still hear this peer, and would keep from others a slot that carries nothing.
+  void release_unheard_parent();
   void on_member_gone(MemberId member);
 
   // Whether the datagram's media may be used. May swap parents first.
   bool admit(MemberId from, const FeedHeader& header);
+  // The same for a standby's audio. The swap needs no answer to the claim, which is then repeated
+  // until the feed comes.
+  bool admit(MemberId from, const Pulse& pulse);
+  bool claiming() const { return claim_ && claim_->generation == upstream_.generation(); }
+  bool claim_overdue() const;
+  void on_claim_honoured();
 
   void on(MemberId from, const Grant& grant);
   void on(MemberId from, const Refusal& refusal);
   void on(MemberId from, const ProbeEcho& echo);
-  void on(MemberId from, const Pulse& pulse);
   void tick();
 
   std::span<const Attempt> attempts() const { return attempts_; }
@@ -100,6 +107,7 @@ class Handoff {
   FeedEasing& easing_;
   HandoffListener& listener_;
   std::vector<Attempt> attempts_;
+  std::optional<Attempt> claim_;
   MemberId draining_parent_ = kNobody;
   Time probation_end_ = kLongAgo;
   Time stale_answered_at_ = kLongAgo;

@@ -9,6 +9,8 @@
 namespace lanternhall::tree {
 
 inline constexpr Duration kBeaconInterval = 20ms;
+// Siblings of a dead root's child are a beacon ahead of it by chance, and are no rescue.
+inline constexpr uint64_t kRescueLead = 2;
 
 // Babel's feasibility distance (RFC 8966). A peer's label only ever improves, and a parent's is
 // always strictly better than its child's, so active parents cannot form a cycle.

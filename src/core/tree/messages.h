@@ -135,15 +135,22 @@ struct Reserve {
   Generation generation;
   uint32_t ask = 0;
   MemberId covers = kNobody;  // the asker's parent
-  static void fields(auto& self, auto& codec) { codec(self.generation, self.ask, self.covers); }
+  Epoch epoch;
+  bool wants_audio = false;
+  static void fields(auto& self, auto& codec) {
+    codec(self.generation, self.ask, self.covers, self.epoch, self.wants_audio);
+  }
 };
 
-// From a standby, as often as a feed's heartbeat.
+// From a standby, once for each beacon.
 struct Pulse {
-  Generation generation;
+  FeedHeader header;
   uint32_t ask = 0;  // the latest that it has granted
-  Position position;
-  static void fields(auto& self, auto& codec) { codec(self.generation, self.ask, self.position); }
+  ByteView audio;    // what has come since the last pulse
+  static void fields(auto& self, auto& codec) {
+    codec(self.header, self.ask);
+    codec.rest(self.audio);
+  }
 };
 
 // From a root to each member that does not follow it.

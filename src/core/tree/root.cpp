@@ -37,6 +37,7 @@ bool Root::anyone_heard_since(Time since) const {
 void Root::begin(Epoch overruled) {
   const Epoch seen = std::max(highest_, upstream_.epoch());
   const bool raises = upstream_.is_root();
+  upstream_.abandon_parent();
   handoff_.detach();
   upstream_.become_root(
       {std::max(seen.term, around_.log.term()), seen.count + 1, around_.log.incarnation()});
@@ -62,6 +63,7 @@ void Root::tick() {
 
 void Root::on(MemberId /*from*/, const Rescue& rescue) {
   if (rescue.lost_parent != upstream_.root() || survey_.backup() != around_.self()) return;
+  if (accused_at_ <= upstream_.fed_at()) accused_since_ = around_.now();
   accused_at_ = around_.now();
   around_.run_soon();
 }
@@ -80,8 +82,12 @@ void Root::watch_root() {
   const Duration limit = upstream_.silence_limit();
   if (around_.log.hosting() && around_.log.roster().members().size() == 1) return begin();
   if (accused_at_ > upstream_.fed_at() && upstream_.rival() == kNobody) {
-    if (now >= upstream_.fed_at() + limit && now - accused_at_ < limit) return begin();
-    if (now < upstream_.fed_at() + limit) around_.alarm.no_later_than(upstream_.fed_at() + limit);
+    // Where losses come in bursts, this peer's own may just have ended, and the root needs a
+    // moment to be heard again. A needless takeover also costs far more than a needless swap.
+    const Duration doubt = std::max(limit - 4 * kHeartbeatInterval, Duration{}) / 4;
+    const Time due = std::max(upstream_.fed_at() + limit, accused_since_) + doubt;
+    if (now >= due && now - accused_at_ < limit) return begin();
+    if (now < due) around_.alarm.no_later_than(due);
   }
   // A newcomer's first ask takes a few round trips.
   const Time joined = joined_at_ + (around_.log.hosting() ? Duration{} : kLastTurn);

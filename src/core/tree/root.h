@@ -64,7 +64,8 @@ class Root {
   Epoch highest_;  // that this peer has heard of, without following it
   // As a member.
   Time joined_at_ = kNever;
-  Time accused_at_ = kLongAgo;    // a child of the root said that it has lost it
+  Time accused_at_ = kLongAgo;  // a child of the root said that it has lost it
+  Time accused_since_ = kLongAgo;
   Time reassured_at_ = kLongAgo;  // a member said that a root feeds it
   std::optional<RollCall> roll_call_;
   // As the root.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "core/media/feed_gate.h"
 
@@ -11,6 +12,7 @@ namespace {
 // Loss alone should reach the limit about once in this long.
 constexpr Duration kFalseAlarmEvery = 15min;
 constexpr Duration kMemory = 30s;
+constexpr Duration kOnset = 2s;
 constexpr Duration kShortestLimit = 3 * kHeartbeatInterval;
 constexpr Duration kLongestLimit = 2s;
 constexpr Duration kLongestJitter = 60ms;
@@ -18,23 +20,34 @@ constexpr Duration kLongestJitter = 60ms;
 constexpr Duration kBurst = 45ms;
 // One outage says little about the next, so a pause counts for at most this many of the mean.
 constexpr double kLargestSurprise = 4;
+constexpr double kAlarmsIgnored = 1.2;
+constexpr double kMostAlarms = 8;
+constexpr Duration kLongestStall = 700ms;
 // Datagrams come in clumps, such as a frame's.
 constexpr int kClumping = 2;
 
-}  // namespace
-
-double SilenceGauge::decay(Time now) const {
-  return std::exp(-to_seconds(now - updated_) / to_seconds(kMemory));
+double decay(Duration age, Duration memory) {
+  return std::exp(-to_seconds(age) / to_seconds(memory));
 }
 
-// A stall holds datagrams back and loses none. It cannot be told from a death, so it is not learnt.
+}  // namespace
+
+void SilenceGauge::on_false_alarm(Duration silence, double weight, Time now) {
+  if (silence > kLongestStall) return;
+  const double kept = decay(now - std::exchange(alarmed_at_, now), kMemory);
+  false_alarms_ = std::min(false_alarms_ * kept + weight, kMostAlarms);
+  longest_stall_ = std::max(scaled(longest_stall_, kept), silence);
+}
+
+// A stall holds datagrams back and loses none. It is learnt only from false alarms that recur.
 void SilenceGauge::observe(Duration pause, uint32_t lost, Time now) {
   pause = std::min(pause, (lost + 1) * kHeartbeatInterval);
   spacing_ += (pause / (lost + 1) - spacing_) / 32;
   if (pause <= kBurst) return;
-  const double kept = decay(now);
+  const double kept = decay(now - updated_, kMemory);
   const double usual_ms = std::max(excess_ms_ * kept / (bursts_ * kept + 1), to_ms(kBurst) / 2);
   bursts_ = bursts_ * kept + 1;
+  recent_bursts_ = recent_bursts_ * decay(now - updated_, kOnset) + 1;
   excess_ms_ = excess_ms_ * kept + std::min(to_ms(pause - kBurst), kLargestSurprise * usual_ms);
   updated_ = now;
 }
@@ -46,11 +59,16 @@ Duration SilenceGauge::limit(const Contact& parent, Time now) const {
   const Duration independent = std::max(scaled(interval, in_a_row + 0.5), kShortestLimit) +
                                std::min(parent.round_trip_spread, kLongestJitter);
   // The lengths of bursts are taken as exponential.
-  const double bursts = bursts_ * decay(now);
-  const double expected = bursts * to_ms(kFalseAlarmEvery) / to_ms(kMemory);
-  const double mean_ms = excess_ms_ * decay(now) / (bursts + 1);
+  const double bursts = bursts_ * decay(now - updated_, kMemory);
+  const double a_second =
+      std::max(bursts / to_seconds(kMemory),
+               (recent_bursts_ * decay(now - updated_, kOnset) - 1) / to_seconds(kOnset));
+  const double expected = a_second * to_seconds(kFalseAlarmEvery);
+  const double mean_ms = excess_ms_ * decay(now - updated_, kMemory) / (bursts + 0.25);
   const Duration bursty = kBurst + scaled(1ms, mean_ms * std::log1p(expected));
-  return std::min(std::max(independent, bursty), kLongestLimit);
+  const bool stalls = false_alarms_ * decay(now - alarmed_at_, kMemory) > kAlarmsIgnored;
+  const Duration stalling = stalls ? longest_stall_ + 2 * kHeartbeatInterval : Duration{};
+  return std::min(std::max({independent, bursty, stalling}), kLongestLimit);
 }
 
 }  // namespace lanternhall::tree

@@ -15,8 +15,6 @@ constexpr Duration kReclaimAny = 1s;
 constexpr Duration kReclaimAccused = 300ms;
 constexpr Duration kDrain = 500ms;
 constexpr Duration kRefusalWait = 250ms;
-// Siblings of a dead host's child are a beacon ahead of it by chance, and are no rescue.
-constexpr uint64_t kRescueLead = 2;
 constexpr Duration kUrgentEviction = 60ms;
 constexpr Duration kPoliteEviction = 500ms;
 // Time for a surplus child to move before it loses video.

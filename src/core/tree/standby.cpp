@@ -17,10 +17,10 @@ bool Standby::is_ahead() const {
 
 void Standby::on(MemberId from, const Pulse& pulse) {
   const Time now = around_.now();
-  if (!lease_ || from != lease_->member || pulse.generation != lease_->generation) return;
+  if (!lease_ || from != lease_->member || pulse.header.generation != lease_->generation) return;
   if (now >= lease_->ends) return drop(AbortReason::kLeaseEnded);
   lease_->granted = true;
-  lease_->position = pulse.position;
+  lease_->position = pulse.header.position;
   pulsed_at_ = now;
   if (alone_at_ <= upstream_.heard_at() && now - upstream_.heard_at() > kHeartbeatInterval) {
     alone_at_ = now;
@@ -32,7 +32,7 @@ void Standby::on(MemberId from, const Pulse& pulse) {
   lease_->ends = lease_->asked_at + less_drift(kStandbyLease);
   around_.trace({.kind = TraceKind::kAttemptRenewed,
                  .other = from,
-                 .generation = pulse.generation,
+                 .generation = pulse.header.generation,
                  .lease = std::max(lease_->ends - now, Duration{})});
 }
 
@@ -71,15 +71,24 @@ MemberId Standby::choose() const {
   const MemberId parent = upstream_.parent();
   const MemberId root = parent == upstream_.root() ? survey_.backup() : upstream_.root();
   if (root == around_.self() || root == kNobody) return kNobody;
-  for (const Candidate& candidate :
-       rank_new_parents(survey_.map(), around_.self(), {&parent, 1}, root)) {
-    if (candidate.trip && around_.path_to(candidate.id) == Path::kDirect &&
-        (candidate.id == root || !slots_.feeds(candidate.id)) &&
-        std::ranges::count(shunned_, candidate.id, &Shunned::member) == 0) {
-      return candidate.id;
+  const TreeMap map = survey_.map();
+  // One that the parent feeds would have nothing to send until it had found a seat itself.
+  const auto merit = [&](const Candidate& candidate) {
+    if (!candidate.trip || !map.has_seat(map.index_of(candidate.id)) ||
+        around_.path_to(candidate.id) != Path::kDirect ||
+        (candidate.id != root && slots_.feeds(candidate.id)) ||
+        std::ranges::count(shunned_, candidate.id, &Shunned::member) > 0) {
+      return 0;
     }
-  }
-  return kNobody;
+    if (parent == upstream_.root()) return candidate.id == root ? 2 : 1;
+    return candidate.has_room && !map.within(map.index_of(candidate.id), map.index_of(parent)) ? 2
+                                                                                               : 1;
+  };
+  const std::vector<Candidate> ranked = rank_new_parents(map, around_.self(), {&parent, 1}, root);
+  const auto best = std::ranges::max_element(ranked, {}, [&](const Candidate& candidate) {
+    return std::pair(merit(candidate), is_at(candidate.id));
+  });
+  return best != ranked.end() && merit(*best) > 0 ? best->id : kNobody;
 }
 
 void Standby::open(MemberId member) {
@@ -99,8 +108,9 @@ void Standby::renew() {
     ++lease_->ask;
     lease_->asked_at = around_.now();
   }
-  lease_->next_ask = around_.now() + around_.round_trip(lease_->member) + 2 * kHeartbeatInterval;
-  around_.send(lease_->member, Reserve{lease_->generation, lease_->ask, upstream_.parent()});
+  lease_->next_ask = around_.now() + around_.answer_time(lease_->member);
+  around_.send(lease_->member, Reserve{lease_->generation, lease_->ask, upstream_.parent(),
+                                       upstream_.epoch(), true});
 }
 
 void Standby::tick(bool settled) {

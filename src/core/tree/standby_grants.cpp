@@ -29,6 +29,8 @@ void StandbyGrants::on(MemberId from, const Reserve& reserve) {
   }
   if (!renews) grant = grants_.insert(grants_.end(), {from, reserve.generation, reserve.covers});
   grant->ask = std::max(grant->ask, reserve.ask);
+  grant->epoch = reserve.epoch;
+  grant->wants_audio = reserve.wants_audio;
   grant->expires = around_.now() + kStandbyLease;
   around_.trace({.kind = TraceKind::kStandbyGranted,
                  .other = from,
@@ -67,8 +69,11 @@ void StandbyGrants::end(MemberId child, Generation generation) {
 }
 
 void StandbyGrants::pulse() {
-  if (around_.now() < deadline()) return;
-  next_pulse_ = around_.now() + kHeartbeatInterval;
+  if (upstream_.is_root()) upstream_.beat();
+  const Time since = std::exchange(pulsed_at_, around_.now());
+  // A free seat with video pays for the audio of as many children as a parent may have.
+  const bool spare = slots_.slots().size() < slots_.room().most;
+  const size_t with_audio = spare ? around_.context.config.max_children : 0;
   for (size_t i = grants_.size(); i-- > 0;) {
     const Held& grant = grants_[i];
     if (around_.now() >= grant.expires || around_.transport.find(grant.child) == nullptr) {
@@ -79,7 +84,14 @@ void StandbyGrants::pulse() {
                    .other = grant.child,
                    .generation = grant.generation,
                    .epoch = upstream_.epoch()});
-    around_.send(grant.child, Pulse{grant.generation, grant.ask, upstream_.position()});
+    std::array<uint8_t, kMessageBudget - 100> storage;
+    Writer audio(storage);
+    if (grant.wants_audio && i < with_audio) {
+      around_.media.write_newest_audio(audio, since, around_.round_trip(grant.child) / 2);
+    }
+    Pulse pulse{{grant.generation, upstream_.position()}, grant.ask, audio.written()};
+    if (grant.epoch != upstream_.epoch()) pulse.header.root = upstream_.root();
+    around_.send(grant.child, pulse, audio.size() > 0 ? Priority::kAudio : Priority::kControl);
   }
 }
 

@@ -10,7 +10,7 @@ namespace lanternhall::tree {
 // takes no slot, but all the grants that cover one parent fit beside the slots that are taken.
 class StandbyGrants {
  public:
-  StandbyGrants(Surroundings& around, const Upstream& upstream, Slots& slots)
+  StandbyGrants(Surroundings& around, Upstream& upstream, Slots& slots)
       : around_(around), upstream_(upstream), slots_(slots) {}
 
   void on(MemberId from, const Reserve& reserve);
@@ -23,7 +23,7 @@ class StandbyGrants {
   void end(MemberId child, Generation generation);
 
   void pulse();
-  Time deadline() const { return grants_.empty() ? kNever : next_pulse_; }
+  Time deadline() const { return grants_.empty() ? kNever : pulsed_at_ + kBeaconInterval; }
 
  private:
   struct Held {
@@ -31,16 +31,18 @@ class StandbyGrants {
     Generation generation;
     MemberId covers;
     uint32_t ask = 0;
+    Epoch epoch;
+    bool wants_audio = false;
     Time expires;
   };
 
   bool fits(MemberId child, MemberId covers) const;
 
   Surroundings& around_;
-  const Upstream& upstream_;
+  Upstream& upstream_;
   Slots& slots_;
   std::vector<Held> grants_;
-  Time next_pulse_ = kLongAgo;
+  Time pulsed_at_ = kLongAgo;
 };
 
 }  // namespace lanternhall::tree

@@ -20,8 +20,8 @@ struct Surroundings {
   void run_soon() { alarm.no_later_than(context.now); }
   void trace(const Trace& step) { context.driver.trace(step); }
 
-  void send(MemberId to, const TreeMessage& body) {
-    Message message(Channel::kTree);
+  void send(MemberId to, const TreeMessage& body, Priority priority = Priority::kControl) {
+    Message message(Channel::kTree, priority);
     encode(message, body);
     transport.send(to, message);
   }
@@ -40,6 +40,11 @@ struct Surroundings {
   Duration round_trip(MemberId member) const {
     const Contact* contact = transport.find(member);
     return contact != nullptr ? contact->round_trip : Contact{}.round_trip;
+  }
+
+  // For a message that is repeated to be answered, if one or two copies are lost.
+  Duration answer_time(MemberId member) const {
+    return round_trip(member) + 2 * kHeartbeatInterval;
   }
 };
 

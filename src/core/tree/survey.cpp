@@ -1,6 +1,7 @@
 #include "core/tree/survey.h"
 
 #include <algorithm>
+#include <climits>
 
 namespace lanternhall::tree {
 namespace {
@@ -98,7 +99,7 @@ void Survey::tick() {
   if (changed_ && around_.now() - published_at_ >= kPublishInterval) publish();
 }
 
-// The log's succession is spread over failure domains, and its first member is the next root.
+// After the backup come the voters, who are spread over failure domains.
 std::vector<MemberId> Survey::line() const {
   std::vector<const Contact*> members{&around_.transport.self()};
   for (const Contact& contact : around_.transport.contacts()) {
@@ -108,9 +109,8 @@ std::vector<MemberId> Survey::line() const {
   }
   const auto succession = around_.log.succession();
   std::ranges::sort(members, {}, [&](const Contact* member) {
-    return std::tuple(member->id != backup_ || upstream_.is_root(),
-                      std::ranges::find(succession, member->id), ~member->profile.uplink_kbps,
-                      member->id);
+    return std::tuple(member->id != backup_, std::ranges::find(succession, member->id),
+                      ~member->profile.uplink_kbps, member->id);
   });
   std::vector<MemberId> line;
   for (const Contact* member : members) {
@@ -119,16 +119,32 @@ std::vector<MemberId> Survey::line() const {
   return line;
 }
 
+// The backup will be everyone's first hop, with this root's children for its own.
 void Survey::name_backup() {
-  const std::vector<MemberId> members = line();
-  const auto best = std::ranges::find_if(members, [&](MemberId member) {
+  const auto fit = [&](MemberId member) {
     const Contact* contact = around_.transport.find(member);
-    const auto entry = std::ranges::find(entries_, member, &Entry::member);
-    return contact != nullptr && contact->path == Path::kDirect && entry != entries_.end() &&
-           !entry->inherited && around_.now() - contact->last_heard < kReportRefresh + kReportRetry;
-  });
-  const MemberId backup = best != members.end() ? *best : kNobody;
-  changed_ |= std::exchange(backup_, backup) != backup;
+    return contact != nullptr && contact->path == Path::kDirect && has_reported(member) &&
+           contact->profile.max_children > 0 &&
+           around_.now() - contact->last_heard < kReportRefresh + kReportRetry;
+  };
+  if (fit(backup_) && around_.now() - backup_named_at_ < kReportRefresh) return;
+  backup_named_at_ = around_.now();
+  const TreeMap tree = map();
+  const auto heirs = around_.log.succession();  // the first is unlikely to fail with the host
+  const int children = static_cast<int>(slots_.active_count()) - 1;
+  MemberId best = kNobody;
+  int least = INT_MAX;
+  for (int node = 0; node < tree.size(); ++node) {
+    const MemberId id = tree[node].id;
+    if (!fit(id)) continue;
+    const int cost = tree.relay_cost(node) + tree.remoteness(node) +
+                     kMapNoise * std::max(children - tree[node].most, 0) +
+                     (tree[node].profile.nat == Nat::kSymmetric ? 10 * kMapNoise : 0) +
+                     (!heirs.empty() && id == heirs.front() ? 0 : 2 * kMapNoise) +
+                     (id != backup_ ? kMapNoise : 0);
+    if (cost < least) std::tie(least, best) = std::tie(cost, id);
+  }
+  changed_ |= std::exchange(backup_, best) != best;
 }
 
 bool Survey::has_reported(MemberId member) const {

@@ -69,6 +69,7 @@ class Survey {
   Bytes packed_;  // the root first
   uint32_t region_gap_ms_ = 0;
   MemberId backup_ = kNobody;
+  Time backup_named_at_ = kLongAgo;
   MemberId successor_ = kNobody;
 
   uint32_t access_ms_ = 0;

@@ -22,10 +22,9 @@ Tree::Tree(Context& context, Transport& transport, ControlLog& log, Media& media
       standby_(around_, upstream_, slots_, survey_),
       handoff_(around_, upstream_, standby_, easing_, *this),
       root_(around_, upstream_, handoff_, slots_, survey_, [this] { on_became_root(); }),
-      repair_(around_, upstream_, handoff_, standby_, slots_, survey_),
-      moves_(around_, upstream_, handoff_, survey_),
-      eviction_(around_, upstream_, handoff_, survey_, moves_),
-      climb_(around_, upstream_, handoff_, survey_, moves_),
+      seeker_(around_, upstream_, handoff_, standby_, slots_, survey_),
+      move_request_(around_, upstream_, handoff_, survey_, seeker_),
+      eviction_(around_, upstream_, handoff_, survey_, seeker_),
       advisor_(around_, survey_),
       dismissal_(around_, survey_),
       departure_(around_, upstream_, slots_, survey_),
@@ -42,8 +41,7 @@ void Tree::route(MemberId from, const auto& message) {
   if constexpr (requires { root_.on(from, message); }) root_.on(from, message);
   if constexpr (requires { slots_.on(from, message); }) slots_.on(from, message);
   if constexpr (requires { survey_.on(from, message); }) survey_.on(from, message);
-  if constexpr (requires { repair_.on(from, message); }) repair_.on(from, message);
-  if constexpr (requires { moves_.on(from, message); }) moves_.on(from, message);
+  if constexpr (requires { seeker_.on(from, message); }) seeker_.on(from, message);
   if constexpr (requires { eviction_.on(from, message); }) eviction_.on(from, message);
   if constexpr (requires { dismissal_.on(from, message); }) dismissal_.on(from, message);
   if constexpr (requires { transfer_request_.on(from, message); }) {
@@ -58,11 +56,13 @@ void Tree::on_message(const Contact& from, Reader& body) {
   std::visit([&](const auto& content) { route(sender, content); }, *message);
   if (const auto* renew = std::get_if<Renew>(&*message)) {
     survey_.on_child_has(sender, renew->map);
+  } else if (const auto* pulse = std::get_if<Pulse>(&*message)) {
+    take_pulse(sender, *pulse);
   } else if (const auto* rescue = std::get_if<Rescue>(&*message)) {
     grants_.end(sender, rescue->generation);
   } else if (upstream_.rival_known_at() != rival_known_at_) {
     rival_known_at_ = upstream_.rival_known_at();
-    repair_.on_rival_known();
+    seeker_.on_rival_known();
     around_.run_soon();
   } else if (const auto* ask = std::get_if<TransferAsk>(&*message)) {
     if (const auto failure = transfer_.consider(sender, *ask)) {
@@ -85,8 +85,9 @@ void Tree::on_feed(const Contact& from, Reader& body) {
     take_feed(from, header, body, around_.now());
   }
   if (!on_active_edge() || header.position.label.epoch < upstream_.position().label.epoch) return;
+  handoff_.on_claim_honoured();
   upstream_.note_heard(header.serial);
-  repair_.on_heard();
+  seeker_.on_heard();
 }
 
 // What was held is fenced as it comes out, like anything else that the network has delayed.
@@ -109,6 +110,14 @@ void Tree::take_feed(const Contact& from, const FeedHeader& header, Reader& body
   slots_.open_committed();
 }
 
+void Tree::take_pulse(MemberId from, const Pulse& pulse) {
+  if (!handoff_.admit(from, pulse)) return;
+  // Pulses alone are no feed, so the search goes on if none follows.
+  if (!handoff_.claim_overdue()) upstream_.note_heard(pulse.header.serial);
+  around_.media.on_standby_audio(pulse.audio);
+  slots_.open_committed();
+}
+
 void Tree::on_restart(MemberId member) {
   handoff_.on_member_gone(member);
   slots_.on_member_gone(member);
@@ -128,6 +137,7 @@ void Tree::on_became_root() {
   advisor_.on_became_root();
   publish_root();
   slots_.open_committed();
+  grants_.pulse();
 }
 
 // A speaker whose feed has stopped need not wait for the newer root's packets to come down to it.
@@ -136,6 +146,8 @@ MemberId Tree::root() const { return upstream_.fed() ? upstream_.root() : upstre
 MemberId Tree::backup() const {
   if (const MemberId rival = upstream_.rival(); rival != kNobody && rival != root()) return rival;
   if (survey_.successor() != kNobody && survey_.successor() != root()) return survey_.successor();
+  // One that only stalled may still have members, until the two have met.
+  if (const MemberId former = upstream_.former_root(); former != kNobody) return former;
   return upstream_.is_root() ? kNobody : survey_.backup();
 }
 
@@ -147,7 +159,7 @@ void Tree::publish_root() {
 
 void Tree::on_timer() {
   release_eased();
-  grants_.pulse();
+  if (around_.now() >= grants_.deadline()) grants_.pulse();
   if (around_.now() < around_.alarm.due()) return;
   around_.alarm.clear();
   around_.alarm.no_later_than(around_.now() + kTickInterval);
@@ -156,10 +168,9 @@ void Tree::on_timer() {
   announce_root();
   keep_edge();
   handoff_.tick();
-  repair_.tick();
-  moves_.tick();
+  seeker_.tick();
+  move_request_.tick();
   eviction_.tick();
-  climb_.tick();
   transfer_.tick(retiring_ || dismissal_.dismissed());
   transfer_request_.tick();
   // The children stay until the host's role has gone: the transfer moves them itself.
@@ -194,7 +205,7 @@ Duration Tree::arriving_reach() const {
 
 void Tree::keep_edge() {
   const MemberId parent = upstream_.parent();
-  if (parent == kNobody) return;
+  if (parent == kNobody || handoff_.claiming()) return;
   const bool standing_by = std::ranges::any_of(handoff_.attempts(), [](const Attempt& attempt) {
     return attempt.rescue && attempt.answered;
   });
@@ -214,16 +225,16 @@ void Tree::keep_edge() {
 void Tree::on_swapped(const Attempt& attempt) {
   parent_unannounced_ = true;
   announce_parent();
-  repair_.on_swapped();
-  moves_.on_swapped(attempt);
+  seeker_.on_swapped();
+  move_request_.on_swapped(attempt);
   eviction_.on_swapped();
   renew_at_ = around_.now();
   around_.run_soon();
 }
 
 void Tree::on_aborted(const Attempt& attempt, AbortReason reason, const Refusal* refusal) {
-  repair_.on_aborted(attempt, reason, refusal);
-  moves_.on_aborted(attempt, reason, refusal);
+  seeker_.on_aborted(attempt, reason, refusal);
+  move_request_.on_aborted(attempt, reason, refusal);
 }
 
 // Media can come before the log entry that names the parent.
@@ -262,7 +273,7 @@ MemberId Tree::refer(MemberId child) {
 
 void Tree::submit(const Request& request) {
   if (request.kind == RequestKind::kMove) {
-    moves_.submit(request);
+    move_request_.submit(request);
   } else {
     transfer_request_.submit(request);
   }

@@ -2,11 +2,10 @@
 
 #include "core/base/footprint.h"
 #include "core/tree/advisor.h"
-#include "core/tree/climb.h"
 #include "core/tree/departure.h"
 #include "core/tree/dismissal.h"
 #include "core/tree/eviction.h"
-#include "core/tree/repair.h"
+#include "core/tree/move_request.h"
 #include "core/tree/root.h"
 #include "core/tree/standby_grants.h"
 #include "core/tree/transfer_request.h"
@@ -59,6 +58,7 @@ class Tree final : public RootView, private HandoffListener, private Slots::List
 
   void route(MemberId from, const auto& message);
   void take_feed(const Contact& from, const FeedHeader& header, Reader& body, Time arrived);
+  void take_pulse(MemberId from, const Pulse& pulse);
   void release_eased();
   void on_became_root();
   void publish_root();
@@ -77,10 +77,9 @@ class Tree final : public RootView, private HandoffListener, private Slots::List
   Standby standby_;
   Handoff handoff_;
   Root root_;
-  Repair repair_;
-  Moves moves_;
+  Seeker seeker_;
+  MoveRequest move_request_;
   Eviction eviction_;
-  Climb climb_;
   Advisor advisor_;
   Dismissal dismissal_;
   Departure departure_;

@@ -6,6 +6,8 @@ namespace {
 constexpr Duration kFreshFor = 6 * kHeartbeatInterval;
 constexpr Duration kCatchUpStep = 2 * kBeaconInterval;
 constexpr Duration kSteadyFor = 400ms;
+// Two living roots have become one by then.
+constexpr Duration kMeetingTime = 1s;
 constexpr Duration kPinnedFor = 60s;
 
 // The promise runs from the root's loss, and its last packets may take half a second for each hop.
@@ -30,6 +32,18 @@ MemberId Upstream::rival() const {
   return rival_.epoch > epoch() && around_.now() < rival_.expires ? rival_.member : kNobody;
 }
 
+void Upstream::set_root(MemberId root) {
+  if (root == root_) return;
+  former_root_ = std::exchange(root_, root);
+  root_changed_at_ = around_.now();
+}
+
+MemberId Upstream::former_root() const {
+  if (around_.now() - root_changed_at_ > kMeetingTime) return kNobody;
+  const Contact* former = around_.transport.find(former_root_);
+  return former != nullptr && former->last_heard > root_changed_at_ ? former_root_ : kNobody;
+}
+
 bool Upstream::note_rival(MemberId member, const Epoch& epoch) {
   if (rival() != kNobody && epoch < rival_.epoch) return false;
   const bool news = epoch != rival_.epoch;
@@ -48,6 +62,18 @@ void Upstream::note_heard(uint8_t serial) {
   heard_at_ = around_.now();
 }
 
+void Upstream::abandon_parent() {
+  abandoned_ = around_.now() - heard_at_ >= 2 * kHeartbeatInterval ? parent_ : kNobody;
+  abandoned_heard_at_ = heard_at_;
+}
+
+void Upstream::note_stale(MemberId sender) {
+  if (sender != abandoned_) return;
+  abandoned_ = kNobody;
+  // A needless takeover moves many peers.
+  gauge_.on_false_alarm(around_.now() - abandoned_heard_at_, reigns_ ? 2 : 1, around_.now());
+}
+
 void Upstream::review_silence() {
   if (const Contact* parent = around_.transport.find(parent_)) {
     silence_limit_ = gauge_.limit(*parent, around_.now());
@@ -58,6 +84,7 @@ Generation Upstream::next_generation() { return {around_.log.incarnation(), ++la
 
 void Upstream::swap_to(MemberId parent, Generation generation, bool rescued) {
   LANTERNHALL_REQUIRE(!reigns_ && generation > generation_);
+  abandon_parent();
   parent_ = parent;
   rescued_ = rescued;
   generation_ = generation;
@@ -87,7 +114,7 @@ void Upstream::follow(const FeedHeader& header, bool hold_label) {
     position_.pulse = parent.pulse;
   }
   if (new_epoch) {
-    root_ = header.root.value_or(kNobody);
+    set_root(header.root.value_or(kNobody));
     around_.run_soon();
   }
   Label offered = parent.label;
@@ -104,7 +131,7 @@ void Upstream::note_fed(Time when) {
 
 void Upstream::become_root(const Epoch& epoch) {
   LANTERNHALL_REQUIRE(parent_ == kNobody && epoch > this->epoch());
-  root_ = around_.self();
+  set_root(around_.self());
   yields_ = deaf_ = false;
   position_ = {.label = {.epoch = epoch}};
   attached_at_ = around_.now();

@@ -23,6 +23,8 @@ class Upstream {
   // A living root of a higher epoch, or kNobody.
   MemberId rival() const;
   MemberId newest_root() const { return rival() != kNobody ? rival() : root_; }
+  // The root that this peer has just left, if that has been heard since; or kNobody.
+  MemberId former_root() const;
   Time rival_known_at() const { return rival_.known_at; }
   // This root looks for a parent in its rival's tree.
   bool yielding() const { return yields_ && rival() != kNobody; }
@@ -54,6 +56,9 @@ class Upstream {
   void pin();
   void drop_parent();
   void note_heard(uint8_t serial);
+  // Call before leaving a parent, and then with the sender of each datagram from another edge.
+  void abandon_parent();
+  void note_stale(MemberId sender);
   void review_silence();
   // Takes what an admitted datagram says of its sender.
   void follow(const FeedHeader& header, bool hold_label);
@@ -75,6 +80,7 @@ class Upstream {
     Time expires = kLongAgo;
   };
 
+  void set_root(MemberId root);
   void note_fed(Time when);
 
   Surroundings& around_;
@@ -84,6 +90,10 @@ class Upstream {
   uint64_t last_counter_ = 0;
   Position position_;
   Rival rival_;
+  MemberId former_root_ = kNobody;
+  Time root_changed_at_ = kLongAgo;
+  MemberId abandoned_ = kNobody;  // for its silence, which began then
+  Time abandoned_heard_at_;
   SilenceGauge gauge_;
   Duration silence_limit_ = 4 * kHeartbeatInterval;
   Duration coming_lag_{};

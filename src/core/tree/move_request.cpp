@@ -1,0 +1,102 @@
+#include "core/tree/move_request.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace lanternhall::tree {
+namespace {
+
+constexpr Duration kObstacleWait = 1500ms;
+constexpr const char* kBelowUs = "the new parent is below this peer in the tree";
+
+const char* explain(AbortReason reason, const Refusal* refusal) {
+  if (refusal != nullptr) {
+    switch (refusal->reason) {
+      case RefusalReason::kFull:
+        return "the new parent has no room";
+      case RefusalReason::kAncestor:
+        return kBelowUs;
+      case RefusalReason::kUnfed:
+        return "the new parent is not receiving the call";
+      case RefusalReason::kStale:
+      case RefusalReason::kNoSlot:
+        return "the new parent gave up the slot";
+    }
+  }
+  switch (reason) {
+    case AbortReason::kGrantTimedOut:
+      return "the new parent did not answer";
+    case AbortReason::kProbeTimedOut:
+      return "the probe of the new parent failed";
+    case AbortReason::kLeaseEnded:
+      return "no media came from the new parent before the lease ended";
+    case AbortReason::kTooFarBehind:
+      return "the new parent's media is too far behind";
+    case AbortReason::kCandidateGone:
+      return "the new parent left or restarted";
+    default:
+      return "another change of parent came first";
+  }
+}
+
+}  // namespace
+
+void MoveRequest::submit(const Request& request) {
+  if (requested_) return around_.answer(request.id, "another move is under way");
+  name_wait_.hold(request);
+  tick();
+}
+
+void MoveRequest::tick() {
+  if (const auto named = name_wait_.take()) {
+    requested_ = {named->id, named->member, around_.now() + kObstacleWait};
+  }
+  if (requested_ && !requested_->begun) start_requested();
+}
+
+void MoveRequest::start_requested() {
+  const MemberId named = requested_->named;
+  const MemberId parent = upstream_.parent();
+  const MemberId target =
+      named != kNobody || parent == kNobody ? named : seeker_.choose(Urgency::kOptional);
+  if (upstream_.is_root()) return answer("the host has no parent");
+  if (parent == kNobody) return answer("this peer has no parent to move from");
+  if (target == kNobody) return answer("no other parent has room");
+  if (target == around_.self()) return answer("a peer cannot be its own parent");
+  if (target == parent) return answer(nullptr);
+  if (const char* obstacle = passing_obstacle_to(target)) {
+    if (around_.now() >= requested_->give_up_at) answer(obstacle);
+    return;
+  }
+  if (const Attempt* advised = handoff_.planned_attempt()) {
+    handoff_.abort(advised->generation, AbortReason::kSuperseded);
+  }
+  if (const Attempt* rescue = handoff_.attempt_at(target)) {
+    handoff_.abort(rescue->generation, AbortReason::kSuperseded);
+  }
+  requested_->begun = true;
+  handoff_.begin_move(target);
+}
+
+// The path to a newcomer may still be being punched, and the map may be a move behind.
+const char* MoveRequest::passing_obstacle_to(MemberId target) const {
+  if (around_.path_to(target) != Path::kDirect) return "there is no direct path to that member";
+  const TreeMap map = survey_.map();
+  return map.within(map.index_of(target), map.index_of(around_.self())) ? kBelowUs : nullptr;
+}
+
+void MoveRequest::answer(const char* failure) {
+  const Requested request = *std::exchange(requested_, std::nullopt);
+  if (failure == nullptr && request.named != kNobody) upstream_.pin();
+  around_.answer(request.id, failure);
+}
+
+void MoveRequest::on_swapped(const Attempt& attempt) {
+  if (!attempt.rescue && requested_ && requested_->begun) answer(nullptr);
+}
+
+void MoveRequest::on_aborted(const Attempt& attempt, AbortReason reason, const Refusal* refusal) {
+  if (!attempt.rescue && requested_ && requested_->begun) answer(explain(reason, refusal));
+}
+
+}  // namespace lanternhall::tree

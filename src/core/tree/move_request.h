@@ -1,0 +1,43 @@
+#pragma once
+
+#include <optional>
+
+#include "core/tree/name_wait.h"
+#include "core/tree/seeker.h"
+
+namespace lanternhall::tree {
+
+// The application's request for a planned move, from its start to its answer.
+class MoveRequest {
+ public:
+  MoveRequest(Surroundings& around, Upstream& upstream, Handoff& handoff, const Survey& survey,
+              const Seeker& seeker)
+      : around_(around), upstream_(upstream), handoff_(handoff), survey_(survey), seeker_(seeker) {}
+
+  void submit(const Request& request);
+  void on_swapped(const Attempt& attempt);
+  void on_aborted(const Attempt& attempt, AbortReason reason, const Refusal* refusal);
+  void tick();
+
+ private:
+  struct Requested {
+    RequestId id;
+    MemberId named;  // kNobody for the best other parent
+    Time give_up_at;
+    bool begun = false;
+  };
+
+  void start_requested();
+  const char* passing_obstacle_to(MemberId target) const;
+  void answer(const char* failure);
+
+  Surroundings& around_;
+  Upstream& upstream_;
+  Handoff& handoff_;
+  const Survey& survey_;
+  const Seeker& seeker_;
+  NameWait name_wait_{around_};
+  std::optional<Requested> requested_;
+};
+
+}  // namespace lanternhall::tree

@@ -1,0 +1,360 @@
+#include "core/tree/seeker.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace lanternhall::tree {
+namespace {
+
+// The one long timer: an orphan is desperate after this, and a member that failed it rests as long.
+constexpr Duration kLongWait = 1s;
+// On average. Jitter then already takes packets past their deadline.
+constexpr Duration kLateAge = media::kPlayable - kHeartbeatInterval;
+constexpr uint32_t kRefusalsToDespair = 3;
+constexpr size_t kMostOpenAsks = 3;
+
+Duration backoff(uint32_t failures) {
+  return std::min<Duration>(failures * kHeartbeatInterval, media::kPlayable);
+}
+
+}  // namespace
+
+void Seeker::tick() {
+  const Time now = around_.now();
+  if (upstream_.is_root() && !upstream_.yielding()) {
+    search_.reset();
+    last_parent_ = kNobody;
+    return;
+  }
+  if (around_.log.incarnation() == 0) return scout();
+  if (!search_) {
+    if (const Time due = trouble_at(); now < due) {
+      around_.alarm.no_later_than(due);
+      return improve();
+    }
+    begin_search();
+  }
+  if (search_->asks == 0 && search_->ask_first == kNobody && standby_would_help() &&
+      untried(standby_.member())) {
+    ask({.id = standby_.member()});
+  }
+  if (now >= search_->next_step) search();
+  around_.alarm.no_later_than(search_->next_step);
+}
+
+// A join this slow has met an election or a long path. The map is then stale, and a refusal dear.
+void Seeker::scout() {
+  if (around_.now() < scout_at_) return;
+  scout_at_ = around_.now() + media::kPlayable;
+  leads_.hail(upstream_.hail(), rank(), true);
+}
+
+// ---- While the peer is fed ----
+
+bool Seeker::usable(MemberId candidate) const {
+  return untried(candidate) && around_.path_to(candidate) == Path::kDirect;
+}
+
+// The map knows the added hops, but only a measurement knows how late the speakers already are.
+bool Seeker::can_afford(const TreeMap& map, int trip) const {
+  const int self = map.index_of(around_.self());
+  return !map.attached(self) ||
+         1ms * (trip - map[self].trip) <= std::max(around_.media.slack() - kSlackKept, Duration{});
+}
+
+Duration Seeker::lateness() const { return around_.media.audio_age().smoothed() - kLateAge; }
+
+MemberId Seeker::choose(Urgency urgency, MemberId gone, MemberId root) const {
+  const TreeMap map = survey_.map();
+  const TreeMap::Node& self = map[map.index_of(around_.self())];
+  const int in_time = std::max(self.trip, map.longest_playable_trip() - self.reach);
+  const int early_enough = self.trip - static_cast<int>((lateness() + kHeartbeatInterval) / 1ms);
+  // 2 for a seat that has all that is wanted, and 1 for one that will do.
+  const auto merit = [&](const Candidate& seat) -> int {
+    if (!untried(seat.id)) return 0;
+    // A path that has been down may be back, and asking is what finds that out.
+    const bool direct = around_.path_to(seat.id) == Path::kDirect;
+    if (urgency == Urgency::kPressed) return seat.has_room ? 1 + int{direct} : 0;
+    if (!seat.trip || (!direct && gone == kNobody)) return 0;
+    if (urgency == Urgency::kOptional) {
+      const bool fits = seat.has_room && *seat.trip <= in_time && can_afford(map, *seat.trip);
+      return fits ? 1 + int{direct} : 0;
+    }
+    if (*seat.trip > early_enough || !map.has_seat(map.index_of(seat.id))) return 0;
+    return *seat.trip + self.reach <= early_enough ? 2 : 1;
+  };
+  const std::vector<Candidate> ranked =
+      rank_new_parents(map, self.id, {&gone, 1}, root != kNobody ? root : upstream_.root());
+  const auto best = std::ranges::max_element(ranked, {}, merit);
+  return best != ranked.end() && merit(*best) > 0 ? best->id : kNobody;
+}
+
+void Seeker::move_on() {
+  if (!idle() || survey_.successor() != kNobody) return;
+  if (const MemberId seat = choose(Urgency::kOptional); seat != kNobody) handoff_.begin_move(seat);
+}
+
+void Seeker::on(MemberId from, const Advice& advice) {
+  const bool pinned = upstream_.pinned() && survey_.successor() != around_.self();
+  if (from != upstream_.root() || advice.id == advice_taken_ || pinned ||
+      advice.from != upstream_.parent() || !idle() || !usable(advice.to)) {
+    return;
+  }
+  const TreeMap map = survey_.map();
+  const int to = map.index_of(advice.to);
+  if (to != TreeMap::kNone && !can_afford(map, map.trip_under(to, map.index_of(around_.self())))) {
+    return;
+  }
+  advice_taken_ = advice.id;
+  handoff_.begin_move(advice.to);
+}
+
+// The map can be wrong, and an orphan takes what it can get. Audio may then come too late, or over
+// a relayed edge, which spends a third member's uplink that no slot accounts for.
+void Seeker::improve() {
+  const Time now = around_.now();
+  const bool late = lateness() > Duration{} && !upstream_.pinned();
+  if (!upstream_.fed() || !(late || around_.path_to(upstream_.parent()) == Path::kRelayed)) {
+    content_at_ = now;
+    return;
+  }
+  // The top of a late subtree goes first, and takes the rest along.
+  const Duration wait =
+      late ? 4 * (kHeartbeatInterval + std::min(lateness(), 6 * kHeartbeatInterval))
+           : 3 * kLongWait;
+  const Time settled = upstream_.attached_at() + media::kLongestTrip;
+  if (now < std::max(content_at_, settled) + wait || !idle()) return;
+  if (!late) {
+    content_at_ = now;
+    move_on();
+  } else if (around_.media.audio_age().steady(now)) {
+    const MemberId seat = choose(Urgency::kLate);
+    if (seat == kNobody) content_at_ = now;
+    if (seat != kNobody) handoff_.begin_rescue(seat, {.desperate = true});
+  }
+}
+
+// ---- Without a feed ----
+
+Time Seeker::trouble_at() const {
+  const MemberId parent = upstream_.parent();
+  if (parent == kNobody) return kLongAgo;
+  const Duration limit = upstream_.silence_limit();
+  Time silent = upstream_.heard_at() + limit;
+  if (const Time alone = standby_.heard_alone_at(); alone != kNever) {
+    // The parent has the claim's round trip in which to speak again.
+    const Duration early =
+        std::max(limit - around_.round_trip(standby_.member()), scaled(kHeartbeatInterval, 2.2));
+    silent = std::max(upstream_.heard_at() + early, alone + kHeartbeatInterval / 4);
+  }
+  // A parent that is heard but has no feed is repairing its own. Only the top of a cut subtree
+  // should move, so its children give it time, and more while no feed is known elsewhere.
+  const Time fed_at = std::max(upstream_.fed_at(), upstream_.attached_at());
+  Time starved = fed_at + limit + (standby_.is_ahead() ? limit : 2 * media::kPlayable);
+  if (upstream_.rival() != kNobody) {
+    starved = std::min(starved, std::max(fed_at, upstream_.rival_known_at()) + 2 * limit);
+  }
+  return std::min(silent, starved + 2 * around_.round_trip(parent));
+}
+
+bool Seeker::standby_would_help() const {
+  return standby_.member() != kNobody &&
+         (upstream_.parent() == kNobody || standby_.heard_alone_at() != kNever ||
+          standby_.is_ahead());
+}
+
+Urgency Seeker::urgency() const {
+  const bool long_search =
+      search_->refusals >= kRefusalsToDespair || around_.now() - search_->began >= kLongWait;
+  return long_search ? Urgency::kDesperate : Urgency::kOrphan;
+}
+
+void Seeker::begin_search() {
+  if (upstream_.epoch() != Epoch{}) leads_.clear();
+  search_ = Search{.began = around_.now(), .ask_first = handoff_.rollback_parent()};
+  // With the standby silent too, the fault is probably this peer's own, and hails cost nothing.
+  if (standby_.member() != kNobody && !standby_would_help()) {
+    search_->next_hail = around_.now();
+    search_->next_guess += turn(standby_.member());
+  }
+}
+
+void Seeker::on_heard() {
+  if (!search_ || around_.now() >= trouble_at()) return;
+  search_.reset();
+  handoff_.abort_rescues(AbortReason::kParentRecovered);
+  leads_.clear();
+}
+
+void Seeker::on_swapped() {
+  search_.reset();
+  leads_.clear();
+  last_parent_ = upstream_.parent();
+}
+
+void Seeker::on(MemberId from, const HailReply& reply) {
+  leads_.on_reply(from, reply);
+  if (!search_ || !reply.ahead) return;
+  search_->next_step = around_.now();
+  around_.run_soon();
+}
+
+void Seeker::on_aborted(const Attempt& attempt, AbortReason reason, const Refusal* refusal) {
+  const Time now = around_.now();
+  const bool reservation = attempt.rescue && attempt.rescue->for_next_epoch;
+  leads_.on_failed(attempt.candidate, search_ && refusal != nullptr ? refusal->wait : kLongWait,
+                   reservation);
+  if (!search_ || reason == AbortReason::kSuperseded) return;
+  if (refusal != nullptr) {
+    ++search_->refusals;
+    search_->ask_first = refusal->try_instead;
+  }
+  const uint32_t excess = std::max(search_->refusals, kRefusalsToDespair) - kRefusalsToDespair;
+  search_->next_guess = now + around_.context.random.between(Duration{}, backoff(excess));
+  search_->next_hail = std::min(search_->next_hail, now + kHeartbeatInterval);
+  search_->next_step = now;
+  around_.run_soon();
+}
+
+// What was learnt under the last root no longer holds.
+void Seeker::on_rival_known() {
+  if (!search_ || upstream_.epoch() == Epoch{}) return;
+  leads_.clear();
+  search_ = Search{.began = search_->began, .asks = search_->asks > 0};
+  // An open attempt needs no company: its first datagram may be on the way.
+  if (!handoff_.attempts().empty()) search_->next_step = around_.now() + turn(upstream_.rival());
+}
+
+// How long a candidate is the only one asked. On a long path, too few turns would fit the promise.
+Duration Seeker::turn(MemberId candidate) const {
+  const Duration answer = around_.answer_time(candidate);
+  return answer <= media::kLongestTrip ? answer : media::kLongestTrip / 2;
+}
+
+// The first ask is a guess from the map, which costs no round trip. If it does not bring media,
+// hails find out who can really help.
+void Seeker::search() {
+  const Time now = around_.now();
+  Search& search = *search_;
+  const std::vector<Candidate> ranked = rank();
+  // A candidate that holds a slot for us but has no feed yet is usually about to get one.
+  const bool holds_slot = std::ranges::any_of(handoff_.attempts(), [](const Attempt& attempt) {
+    return attempt.rescue && attempt.answered;
+  });
+  // One offer is tried at a time, so that an orphan does not take slots from the others.
+  std::optional<Candidate> candidate;
+  if (now >= search.next_offer) candidate = best_offer(ranked);
+  if (candidate) {
+    search.next_offer = now + turn(candidate->id);
+  } else if (now >= search.next_guess) {
+    candidate = best_guess(ranked);
+    if (holds_slot && candidate && candidate->id != upstream_.rival()) candidate.reset();
+  }
+  if (candidate && make_way()) {
+    ask(*candidate);
+  } else if (now >= search.next_guess) {
+    search.next_guess = now + around_.context.random.jittered(backoff(search.asks + 1));
+    search.next_hail = std::min(search.next_hail, now + backoff(search.hails));
+  }
+  if (now >= search.next_hail) {
+    leads_.hail(upstream_.hail(), ranked, urgency() == Urgency::kDesperate);
+    search.next_hail = now + around_.context.random.jittered(backoff(++search.hails + 1));
+    handoff_.release_unheard_parent();
+  }
+  search.next_step = std::min(search.next_guess, search.next_hail);
+}
+
+void Seeker::ask(const Candidate& candidate) {
+  const uint32_t room = slots_.room().most;
+  handoff_.begin_rescue(candidate.id,
+                        {.lost_parent = last_parent_,
+                         .desperate = !candidate.has_room || urgency() == Urgency::kDesperate,
+                         .spare = room - std::min(room, slots_.active_count())});
+  leads_.on_asked(candidate.id);
+  Search& search = *search_;
+  search.ask_first = kNobody;
+  search.next_step = search.next_guess =
+      around_.now() + turn(candidate.id) + around_.context.random.jittered(backoff(search.asks++));
+  search.next_hail = std::min(search.next_hail, search.next_guess);
+}
+
+// Ends the least promising ask if too many are open. The first that was granted is kept, and so is
+// one at a new root, which may be the only member with a feed.
+bool Seeker::make_way() {
+  const auto attempts = handoff_.attempts();
+  const bool long_search = around_.now() - search_->began >= kLongWait;
+  if (attempts.size() < (long_search ? 2 : 1) * kMostOpenAsks) return true;
+  const Attempt& victim = *std::ranges::min_element(attempts, {}, [&](const Attempt& attempt) {
+    return std::tuple(attempt.candidate == upstream_.rival(), attempt.answered || !attempt.rescue,
+                      attempt.answered && &attempt == attempts.data());
+  });
+  if (around_.now() - victim.began < 2 * around_.answer_time(victim.candidate)) return false;
+  handoff_.abort(victim.generation, AbortReason::kSuperseded);
+  return true;
+}
+
+MemberId Seeker::likely_root(std::span<const MemberId> dead) const {
+  const auto lives = [&](MemberId member) { return std::ranges::count(dead, member) == 0; };
+  const MemberId known = upstream_.newest_root();
+  const MemberId root = known != kNobody ? known : around_.log.host();
+  if (root != around_.self() && lives(root)) return root;
+  const std::vector<MemberId> line = survey_.line();
+  const auto next = std::ranges::find_if(line, lives);
+  return next != line.end() ? *next : kNobody;
+}
+
+// The presumed dead come last, since they may only have stalled.
+std::vector<Candidate> Seeker::rank() const {
+  std::vector<MemberId> dead = leads_.silent();
+  // A parent that dropped us is alive, and may be the only one there is.
+  if (upstream_.parent() != kNobody) dead.push_back(upstream_.parent());
+  const MemberId root = likely_root(dead);
+  auto ranked = rank_new_parents(survey_.map(), around_.self(), dead, root);
+  // A child that has just moved here is not on the map yet.
+  std::erase_if(ranked,
+                [&](const Candidate& other) { return other.id != root && slots_.feeds(other.id); });
+  // The map may be wrong about our subtree, too.
+  for (const Contact& contact : around_.transport.contacts()) {
+    if (std::ranges::find(ranked, contact.id, &Candidate::id) == ranked.end()) {
+      ranked.push_back({.id = contact.id, .unlikely = true});
+    }
+  }
+  std::erase_if(ranked, [&](const Candidate& other) { return other.id == upstream_.parent(); });
+  return ranked;
+}
+
+bool Seeker::untried(MemberId member) const {
+  return member != upstream_.parent() && handoff_.attempt_at(member) == nullptr &&
+         !leads_.rests(member);
+}
+
+// A full member may yet make room. Taking turns keeps the best placed from being asked for ever.
+std::optional<Candidate> Seeker::best_offer(std::span<const Candidate> ranked) const {
+  std::optional<Candidate> best;
+  std::tuple<bool, bool, Time> best_order;
+  for (const Candidate& candidate : ranked) {
+    const Leads::Lead lead = leads_.of(candidate.id);
+    const bool room = lead.reply.has_room;
+    if (!lead.reply.ahead || lead.hails == 0 || !untried(candidate.id)) continue;
+    const bool direct = around_.path_to(candidate.id) == Path::kDirect;
+    // For a member that was listening, audio now is better than a search for video.
+    const bool audio = direct && lead.reply.has_audio_room && upstream_.epoch() != Epoch{};
+    if (!room && !audio && urgency() != Urgency::kDesperate) continue;
+    const std::tuple order(!room, room ? !direct : !lead.reply.has_audio_room,
+                           room ? kLongAgo : lead.asked_at);
+    if (best && order >= best_order) continue;
+    best = Candidate{candidate.id, room};
+    best_order = order;
+  }
+  return best;
+}
+
+std::optional<Candidate> Seeker::best_guess(std::span<const Candidate> ranked) const {
+  if (usable(search_->ask_first)) return Candidate{search_->ask_first, true};
+  const auto guess = std::ranges::find_if(ranked, [&](const Candidate& candidate) {
+    return !candidate.unlikely && usable(candidate.id);
+  });
+  return guess != ranked.end() ? std::optional(*guess) : std::nullopt;
+}
+
+}  // namespace lanternhall::tree

@@ -1,0 +1,101 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "core/tree/handoff.h"
+#include "core/tree/leads.h"
+
+namespace lanternhall::tree {
+
+// So that a planned move never ends at an age from which the peer would climb back.
+inline constexpr Duration kSlackKept = 2 * kHeartbeatInterval;
+
+// How badly a peer needs another parent, and so what it settles for.
+enum class Urgency : uint8_t {
+  kOptional,   // a seat with video, where its whole subtree hears in time
+  kPressed,    // the parent is going: any seat with video
+  kLate,       // its audio cannot be played: an earlier seat, with video or without
+  kOrphan,     // it has no feed: whoever has one and room
+  kDesperate,  // and has had none for long: also a full parent, or one behind a relay
+};
+
+// Finds this peer a parent. Every urgency takes candidates from one ranking of the map. Asking
+// commits to nothing: the old parent stays active until another's media passes the fence.
+class Seeker {
+ public:
+  Seeker(Surroundings& around, const Upstream& upstream, Handoff& handoff, const Standby& standby,
+         const Slots& slots, const Survey& survey)
+      : around_(around),
+        upstream_(upstream),
+        handoff_(handoff),
+        standby_(standby),
+        slots_(slots),
+        survey_(survey) {}
+
+  void on(MemberId from, const HailReply& reply);
+  void on(MemberId from, const Advice& advice);
+  // The active parent's datagram was admitted.
+  void on_heard();
+  void on_swapped();
+  void on_aborted(const Attempt& attempt, AbortReason reason, const Refusal* refusal);
+  void on_rival_known();
+  void tick();
+
+  // For a peer that is still fed. The seat is in the tree that `root` would have without `gone`.
+  MemberId choose(Urgency urgency, MemberId gone = kNobody, MemberId root = kNobody) const;
+  // Starts an optional move, if some seat is good enough and no transfer counts on the present one.
+  void move_on();
+
+  bool idle() const { return upstream_.parent() != kNobody && handoff_.attempts().empty(); }
+  bool usable(MemberId candidate) const;
+  const Leads& leads() const { return leads_; }
+
+ private:
+  // A time without a feed.
+  struct Search {
+    Time began;
+    MemberId ask_first = kNobody;
+    Time next_step = began;
+    Time next_guess = began;
+    Time next_offer = began;
+    Time next_hail = kNever;
+    uint32_t asks = 0;
+    uint32_t hails = 0;
+    uint32_t refusals = 0;
+  };
+
+  bool can_afford(const TreeMap& map, int trip) const;
+  Duration lateness() const;
+  void improve();
+
+  void scout();
+  Time trouble_at() const;
+  bool standby_would_help() const;
+  Urgency urgency() const;
+  void begin_search();
+  void search();
+  void ask(const Candidate& candidate);
+  bool make_way();
+  Duration turn(MemberId candidate) const;
+  bool untried(MemberId member) const;
+  MemberId likely_root(std::span<const MemberId> dead) const;
+  std::vector<Candidate> rank() const;
+  std::optional<Candidate> best_offer(std::span<const Candidate> ranked) const;
+  std::optional<Candidate> best_guess(std::span<const Candidate> ranked) const;
+
+  Surroundings& around_;
+  const Upstream& upstream_;
+  Handoff& handoff_;
+  const Standby& standby_;
+  const Slots& slots_;
+  const Survey& survey_;
+  Leads leads_{around_};
+  std::optional<Search> search_;
+  MemberId last_parent_ = kNobody;
+  Time scout_at_ = around_.now() + 1s;
+  uint64_t advice_taken_ = 0;
+  Time content_at_ = kLongAgo;  // its audio was in time, and its edge direct
+};
+
+}  // namespace lanternhall::tree

@@ -1,0 +1,163 @@
+#include "support/story.h"
+
+// Media without a vote: backup roots, last resorts, splits, and standbys. ada is the first root.
+namespace lanternhall::story {
+namespace {
+
+const Names kEveryone = {"ada", "bo", "cy", "di", "eli", "fay", "gus", "hal", "ida"};
+
+class Roots : public testing::Test {
+ protected:
+  void SetUp() override {
+    call.join_all(kEveryone);
+    call.run_for(3s);
+    for (const std::string& name : kEveryone) {
+      if (name != "ada" && !call.stats(name).voter) guests.push_back(name);
+    }
+    ASSERT_GE(guests.size(), 2U);
+    call.give_floor(guests.front());
+    call.run_for(1s);
+    call.mark();
+  }
+
+  std::string root_of(const std::string& name) const {
+    return call.diary(name).all<RootChanged>().back().name.value_or("");
+  }
+  std::string backup() const { return call.stats(guests.back()).standby.value_or(""); }
+  size_t reigns() const { return call.count("", TraceKind::kRootBegan); }
+
+  Story call;
+  Names guests;  // who have no vote. The first speaks
+};
+
+TEST_F(Roots, TheBackupTakesOverWithoutAnElection) {
+  const std::string heir = backup();
+  call.lose(Channel::kLog);
+  call.kill("ada");
+  call.run_for(1s);
+
+  EXPECT_EQ(root_of(guests.back()), heir);
+  EXPECT_EQ(reigns(), 1U);
+  EXPECT_LT(call.gap(guests.back()), 150ms);
+  EXPECT_EQ(call.missed(guests.back()), 0U);
+}
+
+TEST_F(Roots, TheNextInLineTakesOverIfTheBackupDiesToo) {
+  call.kill(backup());
+  call.kill("ada");
+  call.run_for(2s);
+
+  EXPECT_EQ(reigns(), 1U);
+  EXPECT_LT(call.gap(guests.back()), 500ms);
+}
+
+TEST_F(Roots, MembersWithoutAnyVoterGoOnHearingEachOtherAndSaySo) {
+  for (const std::string& voter : call.voters()) call.kill(voter);
+  const Ticket ticket = call.chat(guests.back(), "anyone there?");
+  call.run_for(6s);
+  for (const std::string& name : guests) EXPECT_EQ(call.state(name), PeerState::kDisconnected);
+  call.run_for(40s);
+
+  EXPECT_EQ(reigns(), 1U);
+  EXPECT_LT(call.gap(guests.back()), 1s);
+  EXPECT_EQ(call.answer(ticket), Answer::kNone);
+}
+
+TEST_F(Roots, ABackupThatIsCutOffDoesNotTakeItsOwnOutageForTheRoots) {
+  call.partition({backup()}, 4s);
+  call.run_for(8s);
+
+  EXPECT_EQ(reigns(), 0U);
+}
+
+TEST_F(Roots, ABackupThatCannotHearTheRootDoesNotPullTheCallAway) {
+  call.lose(kEverything).from("ada").to(backup());
+  call.run_for(5s);
+
+  EXPECT_EQ(root_of(guests.back()), "ada");
+  EXPECT_LT(call.gap(guests.back()), 100ms);
+}
+
+TEST_F(Roots, WhenPartsMeetAgainTheLargerKeepsItsRootAndItsEdges) {
+  const Names island{backup(), guests.back()};
+  const std::string stayer = *std::ranges::find_if(kEveryone, [&](const std::string& name) {
+    return call.parent(name) == "ada" && name != guests.front() &&
+           std::ranges::count(island, name) == 0;
+  });
+  call.partition(island, 4s);
+  call.run_for(3s);
+  ASSERT_THAT(island, testing::Contains(root_of(guests.back())));
+  ASSERT_TRUE(call.settle());
+  call.run_for(3s);
+
+  for (const std::string& name : kEveryone) EXPECT_EQ(root_of(name), "ada") << name;
+  EXPECT_EQ(reigns(), 2U);
+  EXPECT_LT(call.gap(stayer), 100ms);
+}
+
+TEST_F(Roots, AMemberThatFollowedARootNowDeadIsLetBackIn) {
+  const Names island{backup(), guests.back()};
+  call.partition(island);
+  call.run_for(2s);
+  const std::string root = root_of(guests.back());
+  const std::string follower = root == island[0] ? island[1] : island[0];
+  call.kill(root);
+  call.heal();
+
+  EXPECT_TRUE(call.run_until([&] { return root_of(follower) == "ada"; }, 3s));
+}
+
+TEST_F(Roots, StallsThatKeepComingStopChangingTheRoot) {
+  const auto stall_for = [&](int seconds) {
+    for (int second = 0; second < seconds; ++second) {
+      call.pause(root_of(guests.back()), 220ms);
+      call.run_for(1s);
+    }
+  };
+  stall_for(10);
+  call.mark();
+  stall_for(10);
+
+  EXPECT_LE(reigns(), 1U);
+}
+
+TEST_F(Roots, AStandbysAudioIsNeverDeliveredWhileTheParentIsHeard) {
+  const std::string listener = guests.back();
+  const Rule& pulses = call.watch(tree::Pulse{}).to(listener);
+  call.delay(Channel::kFeed, 20ms).to(listener);
+  call.run_for(2s);
+
+  EXPECT_GT(pulses.hits(), 50U);
+  EXPECT_EQ(call.count(listener, TraceKind::kSwapped), 0U);
+}
+
+TEST(Standby, FarAwayCostsNoRoundTrip) {
+  Story call({.rtt_same_region_ms = 160});
+  call.join_all({"ada", "bo", "cy", "di"});
+  call.place("bo", "ada");
+  call.place("di", "bo");
+  call.run_for(3s);
+  call.mark();
+  call.kill("bo");
+  call.run_for(1s);
+
+  EXPECT_LT(call.gap("di"), 120ms);
+  EXPECT_EQ(call.missed("di"), 0U);
+}
+
+TEST(Standby, PromisesNoMoreSeatsThanItHas) {
+  Story call;
+  call.join("ada", {.link = kFibre, .max_children = 2});
+  call.join("relay");
+  call.join("spare", {.max_children = 2});
+  const Names leaves{"bo", "cy", "di", "eli"};
+  call.join_all(leaves, {.max_children = 0});
+  for (const std::string& leaf : leaves) call.place(leaf, "relay");
+  call.run_for(3s);
+
+  const auto covered = [&](const std::string& leaf) { return call.stats(leaf).standby == "spare"; };
+  EXPECT_EQ(std::ranges::count_if(leaves, covered) + call.stats("spare").children.size(), 2U);
+}
+
+}  // namespace
+}  // namespace lanternhall::story
