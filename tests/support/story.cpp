@@ -25,8 +25,11 @@ scenario::Scenario scenario_of(const Setting& setting) {
           .rtt_cross_region_ms = {setting.rtt_cross_region_ms, setting.rtt_cross_region_ms},
           .fsync_ms = {setting.fsync_ms, setting.fsync_ms},
           .told = {.region = setting.told_region},
-          .groups = {{.speakers = setting.floors,
+          .groups = {{.size = {1. * setting.cameras, 1. * setting.cameras},
+                      .speakers = setting.floors,
                       .video_kbps = setting.video_kbps,
+                      .cameras = {1. * setting.cameras, 1. * setting.cameras},
+                      .layers_kbps = setting.layers_kbps,
                       .max_children = kMaxMembers}}};
 }
 

@@ -32,7 +32,9 @@ struct Setting {
   uint64_t seed = 1;
   uint32_t floors = 1;
   double video_kbps = 300;
-  double rtt_same_region_ms = 10;  // of the backbone; each end's link adds its delay
+  std::vector<double> layers_kbps;  // in place of that
+  uint32_t cameras = 0;             // the first so many to arrive have one on all the time
+  double rtt_same_region_ms = 10;   // of the backbone; each end's link adds its delay
   double rtt_cross_region_ms = 40;
   double fsync_ms = 5;
   bool told_region = true;

@@ -61,19 +61,6 @@ void Feeds::replay_video(Hop& hop, Stream& stream, ByteView cursors) {
   }
 }
 
-void Feeds::allow_video(MemberId child, bool video) {
-  Hop* hop = outlet_.find(child, Direction::kFeed);
-  if (hop == nullptr || hop->video_allowed == video) return;
-  hop->video_allowed = video;
-  on_video_switched(*hop);
-}
-
-void Feeds::on_video_switched(Hop& hop) {
-  hop.catch_ups.clear();
-  if (!hop.carries_video()) hop.sender.drop_video();
-  switchboard_.replan_soon();
-}
-
 // A frame's end may never be marked, and its speaker's children wait for the echo.
 void Feeds::echo_open_frames(Hop& hop) {
   for (Stream* stream : streams_.live()) {

@@ -37,7 +37,7 @@ Media::Media(Context& context, Transport& transport, const ControlLog& log, cons
                    viewer_),
       relay_(context, transport, log, root, streams_, outlet_, uploads_, keyframes_, choice_,
              switchboard_, viewer_, call_rate_),
-      feeds_(context, streams_, outlet_, pictures_, switchboard_, call_rate_),
+      feeds_(context, streams_, outlet_, pictures_, switchboard_),
       next_review_(context.now) {}
 
 void Media::on_message(const Contact& from, Reader& body) {
@@ -132,6 +132,13 @@ void Media::on_timer() {
   relay_.play_due();
   intake_.on_timer();
   keyframes_.on_timer();
+  if (keyframes_.take_unanswered_screen()) {
+    studio_.repeat_slide(transport_.self(), [this](const auto& name, const media::Packet& packet) {
+      media::Stream* stream = relay_.open_stream(name, Stage::kHeld);
+      const auto* slot = stream != nullptr ? uploads_.publish(*stream, packet) : nullptr;
+      if (slot != nullptr) relay_.on_held(*stream, *slot);
+    });
+  }
   review_if_due();
   switchboard_.on_timer();
   if (context_.now >= outlet_.deadline()) outlet_.flush();
@@ -175,8 +182,10 @@ void Media::price_view() {
 
 void Media::publish(const MediaPacket& packet) {
   const bool video = packet.kind == MediaKind::kVideo;
-  const bool switched_on =
-      video ? devices_.camera || packet.track == VideoTrack::kScreen : devices_.microphone;
+  const bool screen = packet.track == VideoTrack::kScreen;
+  const bool switched_on = !video   ? devices_.microphone
+                           : screen ? devices_.screen
+                                    : devices_.camera;
   const media::StreamName name = media::Studio::name_of(transport_.self(), packet);
   media::Stream* stream = switched_on && packet.payload.size() <= kMaxPayloadBytes
                               ? relay_.open_stream(name, Stage::kHeld)
@@ -201,6 +210,7 @@ void Media::watch(Watching watching) {
 
 void Media::set_devices(Devices devices) {
   if (!devices.camera) studio_.stop(VideoTrack::kCamera);
+  if (!devices.screen) studio_.stop(VideoTrack::kScreen);
   devices_ = devices;
   switchboard_.replan_soon();
 }
@@ -223,14 +233,15 @@ void Media::open_feed(MemberId child, ByteView cursors) {
   feeds_.open(child, cursors);
 }
 
-void Media::set_feed_video(MemberId child, bool video) { feeds_.allow_video(child, video); }
+void Media::set_feed_video(MemberId /*child*/, bool /*video*/) {}
 
 void Media::close_feed(MemberId child) { outlet_.close(child, Direction::kFeed); }
 
 // The comfortable figure already keeps a reserve for speaking.
 Room Media::room() const {
   const auto room_in = [this](uint32_t kbps) {
-    return media::room_for(kbps, call_rate_.kbps(), context_.config.max_children);
+    return media::room_for(kbps, call_rate_.kbps(), switchboard_.modest_kbps(),
+                           context_.config.max_children);
   };
   const auto kbps = static_cast<uint32_t>(std::lround(outlet_.media_kbps() / kUsableUplinkShare));
   // More than the whole call's rate is a burst, such as the input that a pause has held.

@@ -43,6 +43,15 @@ void Pictures::restart(Hop& hop, Stream& stream) {
   }
 }
 
+void Pictures::resume(Hop& hop, Stream& stream) {
+  hop.gate.open(context_.now, stream.name(), 0);
+  for (Number number = stream.first(); number < stream.released_end(); ++number) {
+    const Stream::Slot* slot = stream.find(number, Stage::kReleased);
+    if (slot != nullptr && context_.now - slot->born < kPlayable) outlet_.offer(hop, stream, *slot);
+  }
+  outlet_.flush();
+}
+
 void Pictures::advance_all() {
   catching_up_ = false;
   for (const auto& hop : outlet_.hops()) {

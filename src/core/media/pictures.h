@@ -16,6 +16,8 @@ class Pictures {
   void start(Hop& hop, Stream& stream);
   // For a child that has missed more than can be replayed. Its player would not go back in time.
   void restart(Hop& hop, Stream& stream);
+  // For a child that has had the stream by another way until a moment ago.
+  void resume(Hop& hop, Stream& stream);
   // Call after packets were released.
   void advance() {
     if (catching_up_) advance_all();

@@ -9,8 +9,12 @@ constexpr Duration kReplanSpacing = 15ms;
 constexpr Duration kOldOrderLasts = 1500ms;
 // Time for a child that the uplink cannot carry to move, before it loses the talker.
 constexpr Duration kSurplusGrace = 800ms;
+constexpr Duration kResumingFor = 1s;
 constexpr Duration kArriving = 300ms;
+constexpr uint32_t kAmplePictureKbps = 10'000;
+constexpr RateStep kRoomSteps = 4;  // so that wishes do not change with each estimate
 constexpr Duration kMeterSpan = 1s;
+constexpr uint32_t kSlowFall = 256;  // a share for each review
 
 bool is_squeezed(const Claim& claim) { return claim.kbps < claim.wanted_kbps; }
 
@@ -139,6 +143,10 @@ void Switchboard::review() {
     for (Want& want : order_.wants) want.kept = 0;
   }
   replan();
+
+  const std::optional<uint32_t> modest = modest_view_kbps(sources_);
+  const uint32_t fallen = modest_kbps_ == UINT32_MAX ? 0 : modest_kbps_ - modest_kbps_ / kSlowFall;
+  modest_kbps_ = modest ? std::max(*modest + audio_.kbps, fallen) : UINT32_MAX;
 }
 
 void Switchboard::on_timer() {
@@ -177,6 +185,11 @@ void Switchboard::replan() {
     serve(edge, *outlet_.find(edge.child, Direction::kFeed));
     add_to_demand(edge.claim);
     demand_.open = demand_.open || edge.wish.open;
+    if (!edge.wish.open) continue;
+    const auto share = static_cast<uint32_t>(uplink.grow / edges_.size());
+    const RateStep room = step_of_rate(std::min({share, edge.claim.own.grow, kAmplePictureKbps}));
+    demand_.room = std::min<RateStep>(
+        {demand_.room, edge.wish.room, static_cast<RateStep>(room - room % kRoomSteps)});
   }
   // Its own plain stream is echoed in any case, so that it has it ready for a child that comes.
   for (size_t index = 0; index < sources_.size() && !is_root_; ++index) {
@@ -219,7 +232,7 @@ Allowance Switchboard::path_allowance(Headroom& headroom, MemberId to) const {
 }
 
 // Keeps each source's last cap, wherever the source has moved in the lineup.
-void Switchboard::restate(Claim& claim, const Wish* wish, bool own_only) const {
+void Switchboard::restate(Claim& claim, const Wish& wish, bool own_only) const {
   std::vector<Share> shares;
   shares.reserve(sources_.size());
   for (const Source& source : sources_) {
@@ -227,7 +240,7 @@ void Switchboard::restate(Claim& claim, const Wish* wish, bool own_only) const {
                                        [](const Share& share) { return share.want.id; });
     Share& share = shares.emplace_back(
         Share{.want = {source.id}, .cap = old != claim.shares.end() ? old->cap : Level{0}});
-    if (wish != nullptr && (!own_only || source.id.member == self())) share.want = wish->of(source);
+    if (!own_only || source.id.member == self()) share.want = wish.of(source);
     // The smallest size is cheap, and whoever next wants it then need not wait for the encoder.
     if (own_only && share.want.lanes != 0) share.want.lanes |= lanes_at(kSmallest);
   }
@@ -239,7 +252,7 @@ void Switchboard::share_uplink(Allowance uplink) {
   std::vector<std::pair<const Hop*, Claim*>> feeds;
   for (Edge& edge : edges_) {
     const Hop& hop = *outlet_.find(edge.child, Direction::kFeed);
-    restate(edge.claim, hop.carries_video() ? &edge.wish : nullptr, false);
+    restate(edge.claim, edge.wish, false);
     edge.claim.to = edge.child;
     edge.claim.serves_others = hop.sender.path().audience().listeners > 0;
     edge.claim.own = path_allowance(edge.headroom, edge.child)
@@ -253,7 +266,7 @@ void Switchboard::share_uplink(Allowance uplink) {
   });
   std::vector<Claim*> claims;
   if (!is_root_) {
-    restate(upload_, &order_, true);
+    restate(upload_, order_, true);
     upload_.serves_others = true;
     claims.push_back(&upload_);
   }
@@ -269,18 +282,25 @@ void Switchboard::share_uplink(Allowance uplink) {
 
 void Switchboard::serve(Edge& edge, Hop& hop) {
   const bool squeezed = is_squeezed(edge.claim);
-  Lineup lineup{.narrow = edge.claim.narrow || hop.video_paused, .sources = sources_};
+  Lineup lineup{.narrow = edge.claim.narrow, .sources = sources_};
   for (size_t index = 0; index < sources_.size(); ++index) {
     const Source& source = sources_[index];
     Share& share = edge.claim.shares[index];
-    lineup.sources[index].cap = hop.carries_video() ? cap_to_tell(source, share) : 0;
+    lineup.sources[index].cap = cap_to_tell(source, share);
     // A plain stream has nothing to fall back on, so whatever of it comes may as well go on.
     const Level cap = source.is(Source::kLayered) ? std::min(share.cap, source.cap) : share.cap;
     Lanes lanes = fit(share.want.lanes, cap, source.offered);
     if (source.id.member == edge.child && !source.is(Source::kLayered)) lanes |= share.want.kept;
-    hop.gate.plan(context_.now, source.id,
-                  {lanes, share.want.kept, squeezed || edge.wish.max_kbps != 0});
-    start_waiting(hop, source, squeezed);
+    if (context_.now - hop.opened < kResumingFor) share.want.resumed |= hop.gate.flowing(source.id);
+    share.want.resumed &= lanes;
+    const Gate::Plan plan{.lanes = lanes,
+                          .kept = share.want.kept,
+                          .squeezed = squeezed || edge.wish.max_kbps != 0,
+                          .at_once = source.id.member == edge.child ? lanes : share.want.resumed};
+    hop.gate.plan(context_.now, source.id, plan);
+    if (const Lanes waiting = hop.gate.take_waiting(context_.now, source.id)) {
+      start(hop, source, waiting, plan);
+    }
     share.want.kept = hop.gate.flowing(source.id) & ~lanes;
   }
   hop.gate.welcome_strangers(edge.wish.open && sources_.size() < kMaxSources);
@@ -289,24 +309,26 @@ void Switchboard::serve(Edge& edge, Hop& hop) {
 }
 
 // A lane that has yet to arrive here will begin with a keyframe.
-void Switchboard::start_waiting(Hop& hop, const Source& source, bool squeezed) {
-  const Lanes waiting = hop.gate.take_waiting(context_.now, source.id);
-  if (waiting == 0) return;
+void Switchboard::start(Hop& hop, const Source& source, Lanes waiting, const Gate::Plan& plan) {
+  const Time now = context_.now;
+  const bool layered = source.is(Source::kLayered);
+  const auto resumed = static_cast<Lanes>((waiting * 0b11) & plan.at_once);
   for (Stream* stream : streams_.live()) {
     const StreamName& name = stream->name();
-    if (!stream->is_video() || source_of(name) != source.id || (waiting & bit_of(name.lane)) == 0 ||
-        stream->silenced) {
+    if (!stream->is_video() || source_of(name) != source.id || stream->silenced ||
+        now - stream->last_released() > (layered ? kArriving : kDecodable)) {
       continue;
     }
-    const bool layered = source.is(Source::kLayered);
-    if (context_.now - stream->last_released() > (layered ? kArriving : kDecodable)) continue;
-    if (!layered) hop.gate.open(context_.now, name, 0);
-    if (hop.gate.flowing(source.id) != 0 && layered) {
+    if ((resumed & bit_of(name.lane)) != 0) {
+      pictures_.resume(hop, *stream);
+    } else if ((waiting & bit_of(name.lane)) == 0) {
+      continue;
+    } else if (layered && hop.gate.flowing(source.id) != 0) {
       keyframes_.ask(*stream, stream->end());
-    } else if (squeezed || name.lane > 0) {
-      pictures_.restart(hop, *stream);
     } else {
-      pictures_.start(hop, *stream);
+      if (!layered) hop.gate.open(now, name, 0);
+      plan.squeezed || name.lane > 0 ? pictures_.restart(hop, *stream)
+                                     : pictures_.start(hop, *stream);
     }
   }
 }
@@ -318,6 +340,7 @@ void Switchboard::add_to_demand(const Claim& claim) {
     Want& want = demand_.wants[index];
     want.lanes |= fit(share.want.lanes, share.cap, sources_[index].offered);
     want.kept |= share.want.kept;
+    want.resumed |= share.want.resumed;
     want.pinned = want.pinned || share.want.pinned;
   }
 }
@@ -325,7 +348,7 @@ void Switchboard::add_to_demand(const Claim& claim) {
 void Switchboard::order_from_senders() {
   for (auto want = demand_.wants.begin(); want != demand_.wants.end();) {
     const MemberId sender = want->id.member;
-    Wish order{.open = demand_.open};
+    Wish order{.open = demand_.open, .room = demand_.room};
     for (; want != demand_.wants.end() && want->id.member == sender; ++want) {
       order.wants.push_back(*want);
     }
@@ -340,7 +363,7 @@ void Switchboard::order_from_senders() {
 // A root keeps its own upload planned too, so that it is right as soon as the role moves.
 void Switchboard::serve_root() {
   Gate& gate = outlet_.upload_gate();
-  if (is_root_) restate(upload_, &order_, true);
+  if (is_root_) restate(upload_, order_, true);
   Lineup offer{.sources = own_};
   for (Source& own : offer.sources) {
     const Source& source = *find_source(sources_, own.id);
@@ -356,7 +379,8 @@ void Switchboard::serve_root() {
         keyframes_.ask_sender(own.id, size);
       }
     }
-    studio_.advise(own.id.track, lanes | gate.flowing(own.id));
+    studio_.advise(own.id.track, lanes | gate.flowing(own.id),
+                   std::min(rate_of_step(order_.room), kAmplePictureKbps));
   }
   gate.sweep(context_.now);
   if (!is_root_ && root_.root() != kNobody && studio_.has_offered_lately()) {

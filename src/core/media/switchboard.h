@@ -47,6 +47,8 @@ class Switchboard {
   uint32_t audio_kbps() const { return audio_.kbps; }
   // This peer's own downlink, or its cap on the rate, would limit anyone below it.
   bool narrow() const;
+  // A feed with every tile, but poorly. It follows a rise at once, and a fall slowly.
+  uint32_t modest_kbps() const { return modest_kbps_; }
   Appetite appetite() const;
   Appetite appetite(MemberId child) const;
 
@@ -72,10 +74,10 @@ class Switchboard {
   void follow_root();
   void gather_sources(uint32_t upload_kbps);
   Allowance path_allowance(Headroom& headroom, MemberId to) const;
-  void restate(Claim& claim, const Wish* wish, bool own_only) const;
+  void restate(Claim& claim, const Wish& wish, bool own_only) const;
   void share_uplink(Allowance uplink);
   void serve(Edge& edge, Hop& hop);
-  void start_waiting(Hop& hop, const Source& source, bool squeezed);
+  void start(Hop& hop, const Source& source, Lanes waiting, const Gate::Plan& plan);
   void add_to_demand(const Claim& claim);
   void serve_root();
   void order_from_senders();
@@ -110,6 +112,7 @@ class Switchboard {
   Headroom uplink_headroom_;
   Time short_since_ = kNever;  // of room for screens and talkers
 
+  uint32_t modest_kbps_ = UINT32_MAX;
   Meter audio_;
   Meter guests_;
   Time reviewed_ = kLongAgo;

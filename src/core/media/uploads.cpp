@@ -71,7 +71,9 @@ void Uploads::retarget() {
   for (const MemberId target : wanted) {
     if (target == kNobody) continue;
     Hop* hop = outlet_.find(target, Direction::kUpload);
-    if (hop == nullptr) {
+    // A backup that has been sent no audio sends no reports, so it would never ask for the video.
+    if (hop == nullptr || (target == wanted[0] && !hop->video_allowed &&
+                           context_.now - hop->sender.path().last_report() > kParentSuspect)) {
       hop = &outlet_.open(target, Direction::kUpload);
       hop->video_allowed = target == wanted[0];
     }

@@ -8,10 +8,8 @@ namespace {
 constexpr double kKeepShare = 0.95;
 constexpr double kGrowShare = 0.87;
 constexpr Duration kLowWaterSpan = 1500ms;
-// Everyone gets a talker this good before anyone gets it better.
-constexpr Level kFair = 3;
 
-enum class Rank : uint8_t { kEssential, kPin, kTile };
+enum class Rank : uint8_t { kScreen, kTalker, kPin, kTile };
 
 class Filling {
  public:
@@ -46,9 +44,8 @@ class Filling {
  private:
   Rank rank_of(size_t index, const Share& share) const {
     const Source& source = sources_[index];
-    if (source.is_screen() || source.is(Source::kTalking) || index == first_camera_) {
-      return Rank::kEssential;
-    }
+    if (source.is_screen()) return Rank::kScreen;
+    if (source.is(Source::kTalking) || index == first_camera_) return Rank::kTalker;
     return share.want.pinned ? Rank::kPin : Rank::kTile;
   }
 
@@ -58,7 +55,7 @@ class Filling {
     const uint32_t old_kbps = source.kbps(had);
     const uint32_t kbps = source.kbps(fit(share.want.lanes, share.cap + 1, source.offered));
     if (kbps > old_kbps) {
-      const bool essential = rank == Rank::kEssential && had == 0;
+      const bool essential = rank <= Rank::kTalker && had == 0;
       const auto limit = [&](const Allowance& allowance) {
         if (essential) return allowance.essential;
         return share.cap < share.before ? allowance.keep : allowance.grow;
@@ -115,12 +112,14 @@ uint32_t allot(std::span<const Source> sources, std::span<Claim* const> claims, 
     }
   }
   Filling filling(sources, shared);
-  filling.raise(Rank::kEssential, kLowest, claims);
+  filling.raise(Rank::kScreen, kLowest, claims);
+  filling.raise(Rank::kTalker, kLowest, claims);
   const uint32_t essential_kbps = filling.essential_kbps();
   filling.raise(Rank::kPin, kLowest, claims);
   filling.raise(Rank::kTile, kLowest, claims);
-  filling.raise(Rank::kEssential, kFair, claims);
-  filling.upgrade(Rank::kEssential, claims);
+  filling.upgrade(Rank::kScreen, claims);
+  filling.raise(Rank::kTalker, kFair, claims);
+  filling.upgrade(Rank::kTalker, claims);
   filling.raise(Rank::kPin, kSmallest, claims);
   filling.raise(Rank::kTile, kSmallest, claims);
   filling.upgrade(Rank::kPin, claims);

@@ -48,7 +48,7 @@ std::optional<FrameLine::Jump> FrameLine::find_jump(Time now, Level wanted) cons
   std::optional<Jump> best;
   for (size_t size = 0; size < kMaxLayers; ++size) {
     const Stream* base = stream(base_lane(size));
-    if (base == nullptr || base->picture.keyframe < played_end_[size]) continue;
+    if (base == nullptr || base->picture.keyframe < base->played_end) continue;
     const Stream::Slot* keyframe = base->find(*base->picture.keyframe, Stage::kReleased);
     if (keyframe == nullptr || keyframe->born + kSameInstant < last_born_) continue;
     if (size != size_ && !stalled && distance(size) >= distance(*size_)) continue;
@@ -60,18 +60,18 @@ std::optional<FrameLine::Jump> FrameLine::find_jump(Time now, Level wanted) cons
 bool FrameLine::advance(Time now, Level wanted, const Play& play) {
   bool played = false;
   const std::optional<Jump> jump = find_jump(now, wanted);
-  const bool whole = jump && frame_end(*stream(base_lane(jump->size)), jump->keyframe->number);
+  Stream* next = jump ? stream(base_lane(jump->size)) : nullptr;
+  const bool whole = jump && frame_end(*next, jump->keyframe->number);
   const bool resizes =
-      jump && jump->size != size_ &&
-      (whole || now - stream(base_lane(jump->size))->picture.keyframe_came < kKeyframeWait);
+      jump && jump->size != size_ && (whole || now - next->picture.keyframe_came < kKeyframeWait);
   while (play_next(now, wanted, resizes ? jump->keyframe->born : kNever, play)) played = true;
   if (played) last_played_ = now;
-  if (!whole || jump->keyframe->number < played_end_[jump->size]) return played;
+  if (!whole || jump->keyframe->number < next->played_end) return played;
   // A hole before a keyframe of the same size may still be repaired in time.
   if (jump->size == size_ && now - jump->keyframe->born < kOldestToWait) return played;
 
   size_ = jump->size;
-  played_end_[jump->size] = jump->keyframe->number;
+  next->played_end = jump->keyframe->number;
   next_droppable_ = jump->keyframe->mark.woven();
   while (play_next(now, wanted, kNever, play)) last_played_ = now;
   return true;
@@ -81,9 +81,9 @@ bool FrameLine::play_next(Time now, Level wanted, Time before, const Play& play)
   Stream* base = size_ ? stream(base_lane(*size_)) : nullptr;
   if (base == nullptr) return false;
   const bool full_rate = wanted != base_lane(*size_) + 1;
-  if (full_rate && play_droppable(before, play)) return true;
+  if (full_rate && play_droppable(*base, before, play)) return true;
 
-  Number& next = played_end_[*size_];
+  Number& next = base->played_end;
   const std::optional<Number> end = frame_end(*base, next);
   const Stream::Slot* first = base->find(next, Stage::kReleased);
   if (!end || first->born >= before) return false;
@@ -102,12 +102,12 @@ bool FrameLine::play_next(Time now, Level wanted, Time before, const Play& play)
   return true;
 }
 
-bool FrameLine::play_droppable(Time before, const Play& play) {
+bool FrameLine::play_droppable(const Stream& base, Time before, const Play& play) {
   Stream* lane = stream(base_lane(*size_) + 1);
   if (lane == nullptr) return false;
   const Number next = Mark::unweave(next_droppable_, lane->end());
   const Stream::Slot* first = lane->find(next, Stage::kReleased);
-  if (first == nullptr || first->mark.woven() != Mark::low_bits(played_end_[*size_]) ||
+  if (first == nullptr || first->mark.woven() != Mark::low_bits(base.played_end) ||
       first->born >= before || !(in_sync_ || first->mark.sync())) {
     return false;
   }

@@ -29,12 +29,11 @@ class FrameLine {
 
   std::optional<Jump> find_jump(Time now, Level wanted) const;
   bool play_next(Time now, Level wanted, Time before, const Play& play);
-  bool play_droppable(Time before, const Play& play);
+  bool play_droppable(const Stream& base, Time before, const Play& play);
   Number play_frame(Stream& stream, Number first, Number end, const Play& play);
 
   std::array<Stream*, kLanes> streams_{};
   StreamName name_;
-  std::array<Number, kMaxLayers> played_end_{};  // of each size's base lane
   std::optional<size_t> size_;
   Number next_droppable_ = 0;  // only its low bits, as a Mark has them
   bool in_sync_ = false;       // the last droppable frame was played

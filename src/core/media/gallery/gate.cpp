@@ -59,7 +59,8 @@ bool Gate::opens(Time now, const Stream& stream, const Stream::Slot& slot) {
     return false;
   }
   if ((known->plan.lanes & lane) == 0) return false;
-  const bool needs_keyframe = slot.mark.layered() && !is_droppable(name.lane);
+  const bool needs_keyframe =
+      slot.mark.layered() && !is_droppable(name.lane) && (known->plan.at_once & lane) == 0;
   if (needs_keyframe ? !slot.mark.starts_keyframe()
                      : is_droppable(name.lane) && (known->flowing & lane >> 1) == 0) {
     return false;

@@ -15,6 +15,7 @@ class Gate {
     Lanes lanes = 0;
     Lanes kept = 0;         // may go on if they are flowing
     bool squeezed = false;  // there is no room to wait long for a keyframe
+    Lanes at_once = 0;      // need no keyframe
   };
 
   // A plain stream that no plan has named yet passes, so that its first packets are not lost.

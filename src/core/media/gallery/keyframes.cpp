@@ -8,6 +8,7 @@ constexpr Duration kShortestWait = 200ms;    // since the hole showed
 constexpr Duration kNewcomerWait = 50ms;
 constexpr Duration kFirstRetry = 600ms;
 constexpr uint8_t kMostDoublings = 4;  // an encoder may never answer
+constexpr Duration kAnswerTime = 150ms;
 constexpr Duration kMergeWindow = 300ms;
 // Keyframes are large, so a run of them would deepen the overload that most often causes it.
 constexpr Duration kShortestSpacing = 500ms;
@@ -65,6 +66,7 @@ void KeyframeRequests::on_published(Stream& stream, const Stream::Slot& slot) {
     note_keyframe(stream, slot.number);
     own.last_keyframe = context_.now;
     own.wanted = false;
+    if (stream.name().track == VideoTrack::kScreen) screen_answer_due_ = kNever;
   } else if (own.withheld) {
     want(stream.name().track, size_of(stream.name().lane));
   }
@@ -132,6 +134,12 @@ void KeyframeRequests::want(VideoTrack track, size_t size) {
   on_timer();
 }
 
+bool KeyframeRequests::take_unanswered_screen() {
+  if (context_.now < screen_answer_due_) return false;
+  screen_answer_due_ = kNever;
+  return true;
+}
+
 void KeyframeRequests::on_timer() {
   const Time now = context_.now;
   if (now < deadline_) return;
@@ -143,8 +151,9 @@ void KeyframeRequests::on_timer() {
       own.spacing = in_a_run ? std::min(own.spacing * 3 / 2, kLongestSpacing) : kShortestSpacing;
       own.wanted = false;
       own.last_wanted = now;
-      context_.driver.notify(KeyframeWanted{static_cast<VideoTrack>(index / kMaxLayers),
-                                            static_cast<uint8_t>(index % kMaxLayers)});
+      const auto track = static_cast<VideoTrack>(index / kMaxLayers);
+      if (track == VideoTrack::kScreen) screen_answer_due_ = now + kAnswerTime;
+      context_.driver.notify(KeyframeWanted{track, static_cast<uint8_t>(index % kMaxLayers)});
     }
     if (own.wanted) deadline_ = std::min(deadline_, own.last_wanted + own.spacing);
   }

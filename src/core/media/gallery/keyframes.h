@@ -29,9 +29,11 @@ class KeyframeRequests {
   void ask(Stream& stream, Number from);
   // Goes straight to the sender, so it serves for a stream that is still, or not carried here.
   void ask_sender(const SourceId& source, size_t size);
+  // True once when the screen's encoder has had its time to answer, and has not.
+  bool take_unanswered_screen();
 
   void on_timer();
-  Time deadline() const { return deadline_; }
+  Time deadline() const { return std::min(deadline_, screen_answer_due_); }
 
  private:
   // One of this peer's own.
@@ -57,6 +59,7 @@ class KeyframeRequests {
   MemberId parent_ = kNobody;
   std::array<Encoding, 2 * kMaxLayers> encoders_;
   Time deadline_ = kNever;
+  Time screen_answer_due_ = kNever;
 };
 
 }  // namespace lanternhall::media

@@ -88,19 +88,21 @@ struct Lineup {
 struct Want {
   SourceId id;
   Lanes lanes = 0;
-  Lanes kept = 0;  // no longer wanted, but shown until the keyframe of one that is
+  Lanes kept = 0;     // no longer wanted, but shown until the keyframe of one that is
+  Lanes resumed = 0;  // someone has been getting these by another way, and needs no keyframe
   bool pinned = false;
   bool as_talker = false;  // it was known to be talking
 
   static void fields(auto& self, auto& codec) {
-    codec(self.id, self.lanes, self.kept, self.pinned, self.as_talker);
-    codec.require(self.lanes <= kAllLanes && self.kept <= kAllLanes);
+    codec(self.id, self.lanes, self.kept, self.resumed, self.pinned, self.as_talker);
+    codec.require((self.lanes | self.kept | self.resumed) <= kAllLanes);
   }
 };
 
 struct Wish {
-  bool open = true;       // to those who begin to talk, or to send a plain stream
-  uint32_t max_kbps = 0;  // 0 is no cap
+  bool open = true;           // to those who begin to talk, or to send a plain stream
+  uint32_t max_kbps = 0;      // 0 is no cap
+  RateStep room = UINT8_MAX;  // for one picture on the narrowest edge below, roughly
   std::vector<Want> wants;
 
   // The wish as its maker will have it once it knows what this peer does. So a new talker need not
@@ -108,7 +110,7 @@ struct Wish {
   Want of(const Source& source) const;
 
   static void fields(auto& self, auto& codec) {
-    codec(self.open, self.max_kbps);
+    codec(self.open, self.max_kbps, self.room);
     code_list(self.wants, codec);
   }
 };

@@ -45,15 +45,25 @@ Appetite appetite_of(std::span<const Source> sources, const Wish& wish, MemberId
   return appetite;
 }
 
-uint32_t layered_view_kbps(std::span<const Source> sources) {
+uint32_t layered_view_kbps(std::span<const Source> sources, Level stage, Level tile) {
   uint32_t kbps = 0;
   uint32_t tiles = Watching{}.tiles;
   for (const Source& source : sources) {
     if (source.is(Source::kStill) || (!source.is_screen() && tiles == 0)) continue;
     tiles -= source.is_screen() ? 0 : 1;
-    const Level level = source.is_screen() || source.is(Source::kTalking) ? kBest : kSmallest;
+    const Level level = source.is_screen() || source.is(Source::kTalking) ? stage : tile;
     if (source.is(Source::kLayered))
       kbps += source.kbps(fit(lanes_at(level), kBest, source.offered));
+  }
+  return kbps;
+}
+
+std::optional<uint32_t> modest_view_kbps(std::span<const Source> sources) {
+  uint32_t kbps = layered_view_kbps(sources, kFair, kLowest);
+  if (kbps == 0) return std::nullopt;
+  for (const Source& source : sources) {
+    const bool on_stage = source.is_screen() || source.is(Source::kTalking);
+    if (on_stage && !source.is(Source::kLayered)) kbps += source.kbps(source.offered);
   }
   return kbps;
 }

@@ -16,8 +16,12 @@ struct Appetite {
 
 Appetite appetite_of(std::span<const Source> sources, const Wish& wish, MemberId receiver);
 
-// The layered video in a view of the usual number of tiles.
-uint32_t layered_view_kbps(std::span<const Source> sources);
+// The layered video in a view of the usual number of tiles, with talkers and screens at one level
+// and the rest at another.
+uint32_t layered_view_kbps(std::span<const Source> sources, Level stage = kBest,
+                           Level tile = kSmallest);
+// The least that a seat in the tree should come with, or nothing if no video is layered.
+std::optional<uint32_t> modest_view_kbps(std::span<const Source> sources);
 // The first picture of the lineup at its lowest, and any screens.
 uint32_t least_view_kbps(std::span<const Source> sources);
 // The highest rate for one feed, down to `least_kbps`, at which these members' uplinks still make a

@@ -8,6 +8,7 @@ namespace lanternhall::media {
 namespace {
 
 constexpr Duration kPause = 100ms;
+constexpr Duration kLongestGroup = 30ms;
 constexpr Duration kStillAfter = 1500ms;
 // A slide may stand for long, but nothing says when its encoder has gone.
 constexpr Duration kScreenLasts = 10min;
@@ -20,7 +21,8 @@ constexpr int kStepsWorthTelling = 3;
 constexpr double kRefitMargin = 1.1;
 // Restarting costs an encoder time and a keyframe.
 constexpr Duration kStopAfter = 2s;
-constexpr double kAdviceHeadroom = 1.2;
+constexpr double kAdviceHeadroom = 1.3;  // encoders undershoot
+constexpr uint32_t kSizeRatio = 3;
 constexpr double kAdviceShareOfRoom = 0.8;
 constexpr double kAdviceWorthTelling = 0.12;
 constexpr uint32_t kLeastAdviceKbps = 30;
@@ -52,26 +54,47 @@ Packet Studio::label(const MediaPacket& packet) {
   own.layered = packet.layered;
   own.published = now;
   own.size_count = std::max(own.size_count, size_of(index) + 1);
-
-  // An encoder that restarts leaves its last frame open, and H.264 may lead a keyframe with units
-  // that do not say so.
-  const bool starts_frame = lane.last.ends_frame() || packet.keyframe != lane.last.keyframe() ||
-                            now - lane.published > kPause;
-  Mark mark(lane.last.ends_group() ? 0 : lane.last.index() + 1, packet.keyframe, starts_frame,
-            packet.ends_frame);
-  if (packet.layered) mark.weave(own.lanes[index ^ 1].next, packet.sync);
-  lane.last = mark;
-  lane.published = now;
+  if (packet.track == VideoTrack::kScreen) slide_.keep(now, packet);
   (packet.keyframe ? lane.keyframe_bytes : lane.bytes) +=
       packet.payload.size() + kPacketOverheadBytes;
   lane.payload_bytes += packet.payload.size();
+  const Packet numbered = number(packet);
+  lane.published = now;
+  return numbered;
+}
+
+Packet Studio::number(const MediaPacket& packet) {
+  const Time now = context_.now;
+  Track& own = track(packet.track);
+  Encoding& lane = own.lanes[lane_of(packet)];
+  // An encoder that restarts leaves its last frame open, and H.264 may lead a keyframe with units
+  // that do not say so.
+  const bool starts_frame = lane.last.ends_frame() || packet.keyframe != lane.last.keyframe() ||
+                            now - lane.group_began > kPause;
+  // A group is repaired and given up as one, so it must not wait for an end that is never marked.
+  const bool starts_group = lane.last.ends_group() || now - lane.group_began > kLongestGroup;
+  if (starts_group) lane.group_began = now;
+  Mark mark(starts_group ? 0 : lane.last.index() + 1, packet.keyframe, starts_frame,
+            packet.ends_frame);
+  if (packet.layered) mark.weave(own.lanes[lane_of(packet) ^ 1].next, packet.sync);
+  lane.last = mark;
   return {lane.next++, now, mark, kSilentLevel, packet.payload};
+}
+
+void Studio::repeat_slide(const Contact& self,
+                          const std::function<void(const StreamName&, const Packet&)>& publish) {
+  slide_.repeat(context_.now, [&](const MediaPacket& packet) {
+    Packet again = number(packet);
+    again.mark.mark_repeat();
+    publish(name_of(self, packet), again);
+  });
 }
 
 void Studio::stop(VideoTrack which) {
   Track& own = track(which);
   own.published = kLongAgo;
   own.sizes = {};
+  if (which == VideoTrack::kScreen) slide_.clear();
   for (Encoding& lane : own.lanes) lane = {lane.next};
 }
 
@@ -107,7 +130,7 @@ void Studio::measure() {
       Encoding& lane = own.lanes[index];
       const Size& size = own.sizes[size_of(index)];
       if ((lanes & bit_of(index)) == 0) {
-        lane = {lane.next, lane.last, lane.published};
+        lane = {lane.next, lane.last, lane.published, lane.group_began};
       } else if (size.stopped ? context_.now - lane.published < kPause
                               : context_.now - size.resumed > kStillAfter / 2) {
         measure(lane, span);
@@ -146,8 +169,10 @@ void Studio::offer(MemberId self, uint32_t upload_kbps, std::vector<Source>& sou
     source.set(Source::kLayered, own.layered);
     source.set(Source::kTalking, !source.is_screen() && speech_.active(now));
     if (source.offered == 0) {
-      const Time alive = std::max(own.published, last_audio_);
-      if (now - alive > (source.is_screen() ? kScreenLasts : kCameraLasts)) continue;
+      const bool gone = source.is_screen()
+                            ? now - own.published > kScreenLasts
+                            : now - std::max(own.published, last_audio_) > kCameraLasts;
+      if (gone) continue;
       source.set(Source::kStill, true);
       source.offered = lanes_at(kLowest);
     }
@@ -163,7 +188,9 @@ void Studio::offer(MemberId self, uint32_t upload_kbps, std::vector<Source>& sou
       const uint32_t kbps = source.kbps(lanes & kBaseLanes);
       size.room_kbps = upload_kbps - std::min(upload_kbps, larger ? smallest_kbps : 0);
       size.peak_kbps = std::max(size.peak_kbps, source.kbps(lanes));
-      size.fits = kbps * (size.fits ? 1 : kRefitMargin) <= size.room_kbps;
+      // At less than half its rate, a size looks no better than the one below.
+      size.viable = !larger || 2 * kAdviceShareOfRoom * size.room_kbps >= size.peak_kbps;
+      size.fits = size.viable && kbps * (size.fits ? 1 : kRefitMargin) <= size.room_kbps;
       if (!size.fits || (larger && kbps == 0)) source.offered &= ~lanes;
     }
     upload_kbps -= std::min(upload_kbps, source.kbps(source.offered & smallest));
@@ -172,16 +199,21 @@ void Studio::offer(MemberId self, uint32_t upload_kbps, std::vector<Source>& sou
   }
 }
 
-// In bits of payload.
-uint32_t Studio::ceiling(const Track& own, size_t index) const {
+// In bits of payload. The largest size is told what fits on the way to every listener. Where the
+// thinnest of them would spoil it for all, that one takes a smaller size, or else goes without.
+uint32_t Studio::ceiling(const Track& own, size_t index, uint32_t listeners_kbps) const {
   const Size& size = own.sizes[index];
-  const double kbps =
-      std::min<double>(size.peak_kbps * kAdviceHeadroom, size.room_kbps * kAdviceShareOfRoom);
+  const bool largest = index + 1 == own.size_count;
+  const double least = size.peak_kbps * (own.size_count == 1 ? 0.5 : kAdviceHeadroom);
+  const double most = largest
+                          ? listeners_kbps
+                          : std::min(listeners_kbps, own.sizes[index + 1].peak_kbps / kSizeRatio);
+  const double kbps = std::min(std::max(least, most), size.room_kbps * kAdviceShareOfRoom);
   const double share = own.lanes[base_lane(index)].payload_share;
   return std::max(static_cast<uint32_t>(kbps * share), kLeastAdviceKbps);
 }
 
-void Studio::advise(VideoTrack which, Lanes used) {
+void Studio::advise(VideoTrack which, Lanes used, uint32_t listeners_kbps) {
   const Time now = context_.now;
   Track& own = track(which);
   const Lanes lanes = made(own) & kBaseLanes;
@@ -195,14 +227,12 @@ void Studio::advise(VideoTrack which, Lanes used) {
   bool news = own.advice.size() != advice.size();
   for (size_t index = 0; index < own.size_count; ++index) {
     Size& size = own.sizes[index];
-    // A size that is too large is asked to shrink, if half would do or there is no smaller one.
-    const bool shrinks =
-        !size.fits && (index == 0 || 2 * kAdviceShareOfRoom * size.room_kbps >= size.peak_kbps);
+    const bool shrinks = size.viable && !size.fits;
     if ((used & lanes_of_size(index)) != 0 || shrinks || size.used == kLongAgo) size.used = now;
-    const bool stopped = now - size.used >= kStopAfter;
+    const bool stopped = now - size.used >= kStopAfter || (!size.viable && size.used < now);
     if (size.stopped && !stopped) size.resumed = now;
     size.stopped = stopped;
-    advice[index] = stopped ? 0 : ceiling(own, index);
+    advice[index] = stopped ? 0 : ceiling(own, index, listeners_kbps);
     news = news || std::abs(1. * advice[index] - own.advice[index]) >
                        kAdviceWorthTelling * own.advice[index];
   }

@@ -1,10 +1,12 @@
 #pragma once
 
+#include <functional>
 #include <utility>
 
 #include "core/boundary/context.h"
 #include "core/link/transport.h"
 #include "core/media/gallery/lineup.h"
+#include "core/media/gallery/slide.h"
 #include "core/media/gallery/speech.h"
 
 namespace lanternhall::media {
@@ -18,6 +20,9 @@ class Studio {
   static StreamName name_of(const Contact& self, const MediaPacket& packet);
   // The packet as it is to be stored.
   Packet label(const MediaPacket& packet);
+  // Publishes a screen that stands still again, for those who have no picture of it.
+  void repeat_slide(const Contact& self,
+                    const std::function<void(const StreamName&, const Packet&)>& publish);
   // True once after something that the root should hear of now.
   bool take_news() { return std::exchange(news_, false); }
   void stop(VideoTrack track);
@@ -31,13 +36,14 @@ class Studio {
   // The lanes whose packets come, and have for long enough to be past their first keyframe.
   Lanes running(VideoTrack track);
   // `used`: the lanes that are wanted and carried.
-  void advise(VideoTrack track, Lanes used);
+  void advise(VideoTrack track, Lanes used, uint32_t listeners_kbps);
 
  private:
   struct Encoding {
     Number next = 0;
     Mark last = Mark(0, false, false, true);
     Time published = kLongAgo;
+    Time group_began = kLongAgo;
     // Wire bytes since the last measurement. Keyframes are spread over a longer time.
     size_t bytes = 0;
     size_t keyframe_bytes = 0;
@@ -54,6 +60,7 @@ class Studio {
     bool stopped = false;  // on this peer's advice
     uint32_t peak_kbps = 0;
     uint32_t room_kbps = UINT32_MAX;
+    bool viable = true;
     bool fits = true;
   };
   struct Track {
@@ -66,13 +73,15 @@ class Studio {
   };
 
   Track& track(VideoTrack which) { return tracks_[static_cast<size_t>(which)]; }
+  Packet number(const MediaPacket& packet);
   void measure(Encoding& lane, Duration span) const;
   Lanes made(const Track& track) const;
-  uint32_t ceiling(const Track& track, size_t size) const;
+  uint32_t ceiling(const Track& track, size_t size, uint32_t listeners_kbps) const;
 
   Context& context_;
   std::array<Track, 2> tracks_;
   Number next_audio_ = 0;
+  Slide slide_;
   Speech speech_;
   Time last_audio_ = kLongAgo;
   Time measured_at_ = kLongAgo;

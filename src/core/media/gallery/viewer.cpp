@@ -94,7 +94,7 @@ void Viewer::ask_if_waiting(Tile& tile) {
   if (now < tile.next_ask) return;
   const size_t size = size_of(tile.wanted - 1);
   Stream* stream = tile.line.stream(base_lane(size));
-  if (tile.still && !tile.has_picture) {
+  if (tile.still && !tile.has_picture && tile.asks < kMostDoublings) {
     keyframes_.ask_sender(tile.id, 0);
   } else if (stream != nullptr && tile.line.size() != size &&
              now - stream->last_released() < kArriving &&
@@ -137,6 +137,8 @@ void Viewer::on_released(Stream& stream, const Stream::Slot& slot) {
     advance(*shown);
   } else {
     shown->line.interrupt();
+    if (slot.mark.repeat() && !shown->has_picture) shown->repeat_born = slot.born;
+    if (slot.mark.repeat() && std::chrono::abs(slot.born - shown->repeat_born) > kArriving) return;
     shown->shown = context_.now;
     shown->has_picture = shown->has_picture || slot.mark.keyframe();
     play_(stream, slot);

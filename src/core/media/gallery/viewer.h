@@ -43,6 +43,7 @@ class Viewer {
     Time listed;
     Time shown = kLongAgo;
     Time next_ask = kLongAgo;
+    Time repeat_born = kLongAgo;  // of the one that gave it its picture
   };
 
   void pick(MemberId self, const Roster& roster, std::span<const Source> sources);

@@ -32,7 +32,7 @@ uint8_t Stream::whole_group_size(const Slot& slot, Stage at_least) const {
   const Slot* last = &slot;
   while (last != nullptr && !last->mark.ends_group()) last = find(last->number + 1, at_least);
   const Number base = slot.number - slot.mark.index();
-  if (last == nullptr || last->number - base >= kMaxGroupSize) return 0;
+  if (last == nullptr || last->number - base != last->mark.index()) return 0;
   for (Number number = base; number < slot.number; ++number) {
     if (find(number, at_least) == nullptr) return 0;
   }

@@ -44,6 +44,15 @@ Room room_for(uint32_t uplink_kbps, uint32_t call_kbps, uint32_t max_children) {
           .audio_only = children(std::max(most + left / audio_kbps, 1.))};
 }
 
+Room room_for(uint32_t uplink_kbps, uint32_t call_kbps, uint32_t modest_kbps,
+              uint32_t max_children) {
+  const Room full = room_for(uplink_kbps, call_kbps, max_children);
+  if (modest_kbps >= call_kbps) return full;
+  Room room = room_for(uplink_kbps, modest_kbps, max_children);
+  room.comfortable = std::min(room.comfortable, full.most);
+  return room;
+}
+
 CallRate::CallRate() {
   adopt(step_of(kAssumedKbps));
   measured_ = false;

@@ -21,6 +21,9 @@ inline constexpr size_t kLinkOverheadBytes = 58;
 inline constexpr size_t kPacketOverheadBytes = kLinkOverheadBytes + 34;
 
 Room room_for(uint32_t uplink_kbps, uint32_t call_kbps, uint32_t max_children);
+// Where video can be thinned, a child that gets only `modest_kbps` of it still has a seat.
+Room room_for(uint32_t uplink_kbps, uint32_t call_kbps, uint32_t modest_kbps,
+              uint32_t max_children);
 
 // The wire bitrate of one feed before repair. The host measures it and every feed passes it down,
 // so a newcomer knows it at once. It is a step on a logarithmic scale, and moves only on a change

@@ -83,6 +83,9 @@ class Mark {
     const Number bits = low_bits(others) | kLayered | (sync ? kSync : 0);
     weave_ = {static_cast<uint8_t>(bits), static_cast<uint8_t>(bits >> 8)};
   }
+  // Its payload has been sent before, under another number, and is only for those who missed that.
+  void mark_repeat() { weave_[1] |= kRepeat >> 8; }
+  bool repeat() const { return (weave_bits() & kRepeat) != 0; }
   bool layered() const { return (weave_bits() & kLayered) != 0; }
   bool sync() const { return (weave_bits() & kSync) != 0; }
   Number woven() const { return low_bits(weave_bits()); }
@@ -94,6 +97,7 @@ class Mark {
 
  private:
   static constexpr Number kWeaveRange = 0x2000;
+  static constexpr Number kRepeat = 0x2000;
   static constexpr Number kSync = 0x4000;
   static constexpr Number kLayered = 0x8000;
   static constexpr uint8_t kKeyframe = 0x20;
