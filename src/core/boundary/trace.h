@@ -30,9 +30,9 @@ enum class TraceKind : uint8_t {
   kTransferPhase,   // other; detail: TransferPhase
   kVotersChanged,   // voters, term; detail: log position. Traced by the host once committed
   kMayVote,         // this run's join is committed, so it counts where it is a voter
-  kSuspectedHost,   // term; detail: the patience that has run out, in ms
+  kSuspectedHost,   // term
   kStood,           // term
-  kElected,         // term. It begins to host once earlier leases are over
+  kElected,         // term. It begins to host once it has committed an entry
   kVotersProposed,  // as kVotersChanged, but once appended: elections may need this set too
   // The root's role.
   kRootBegan,  // epoch. A root that raises its own epoch traces this again, and no end between
@@ -41,10 +41,11 @@ enum class TraceKind : uint8_t {
   kAttemptRenewed,  // other, generation, lease: the child may swap for this much longer
   kSlotRenewed,     // other, generation, lease: the parent may feed for this much longer
   // A standby's side. Its child traces an attempt of AttemptKind::kStandby.
-  kStandbyGranted,  // other, generation, lease, covers; detail: the room for audio. Also a renewal
-  kStandbyFreed,    // other, generation. If the child has claimed it, kSlotGranted comes next
-  kStandbySent,     // other, generation, epoch: a pulse or audio, under a grant and not a slot
-  kHistoryBegan,    // term; detail: its id. Traced by its first host, before kElected
+  kStandbyGranted,   // other, generation, lease, covers; detail: the room for audio. Also a renewal
+  kStandbyFreed,     // other, generation. If the child has claimed it, kSlotGranted comes next
+  kStandbySent,      // other, generation, epoch: a pulse or audio, under a grant and not a slot
+  kHistoryBegan,     // term; detail: its id. Traced by its first host, before kElected
+  kHistoryFollowed,  // detail: its id. At each start, and on taking up another's
 };
 
 enum class AttemptKind : uint8_t { kPlanned, kRepair, kStandby };

@@ -43,7 +43,8 @@ std::string_view name_of(TraceKind kind) {
                       "stands by for",
                       "stops standing by for",
                       "pulses",
-                      "BEGINS A HISTORY"});
+                      "BEGINS A HISTORY",
+                      "is in history"});
 }
 
 std::string_view name_of(AbortReason reason) {
