@@ -335,6 +335,8 @@ Seat CallObserver::parent_of(Seat seat) const { return parts_->call.parent_of(se
 Seat CallObserver::seat_of(MemberId member) const { return parts_->call.seat_of(member); }
 bool CallObserver::is_voter(Seat seat) const { return parts_->call.is_voter(seat); }
 size_t CallObserver::council_without_disk() const { return parts_->call.council_without_disk(); }
+bool CallObserver::has_path(Seat from, Seat to) const { return parts_->call.has_path(from, to); }
+bool CallObserver::can_acknowledge(Seat host) const { return parts_->call.can_acknowledge(host); }
 bool CallObserver::is_cut_off(Seat seat) const { return parts_->call.is_cut_off(seat); }
 bool CallObserver::is_apart(Seat seat) const { return parts_->call.is_apart(seat); }
 

@@ -62,6 +62,17 @@ TEST(Merge, GivesTheSameReportInAnyOrder) {
   EXPECT_THAT(report_table(merge_runs(first)), HasSubstr("OVERLOAD"));
 }
 
+TEST(Merge, FailsForACallThatFailedInAnyShareAndNamesItBesideTheExcuses) {
+  std::array<check::Run, 2> runs{};
+  runs[1].shares = {1};
+  runs[0].results.excused["for a reason"] = runs[1].results.excused["for a reason"] = 2;
+  EXPECT_FALSE(merge_runs(runs).results.has_failed());
+  runs[1].results.failures["failed: no host"] = {1, {{.call = 17}}};
+  EXPECT_TRUE(merge_runs(runs).results.has_failed());
+  EXPECT_THAT(report_table(merge_runs(runs)), HasSubstr("Excused 4: for a reason\n"));
+  EXPECT_THAT(report_table(merge_runs(runs)), HasSubstr("1 failed: no host (call 17)\n"));
+}
+
 TEST(Merge, RefusesAShareTwiceAndAnotherRun) {
   std::array runs = {busy_share(0), busy_share(0)};
   const auto merge = [&] { merge_runs(runs); };

@@ -111,6 +111,7 @@ void Results::merge(const Results& other) {
   ack_us.merge(other.ack_us);
   join_us.merge(other.join_us);
   rendezvous_requests.merge(other.rendezvous_requests);
+  for (const auto& [kind, tally] : other.failures) failures[kind].merge(tally);
   for (const auto& [reason, count] : other.excused) excused[reason] += count;
   for (const auto& [path, count] : other.paths) paths[path] += count;
   machines.insert(machines.end(), other.machines.begin(), other.machines.end());

@@ -155,6 +155,8 @@ struct Results {
   uint64_t peers = 0;
   std::array<ViolationTally, kViolationNames.size()> violations;
   std::map<std::string, uint64_t> excused;  // how often less was demanded, by reason
+  // Calls that failed in a way that is no violation, by their kind in `paths`.
+  std::map<std::string, ViolationTally> failures;
 
   uint64_t media_packets = 0;
   uint64_t events_requested = 0;
@@ -182,6 +184,7 @@ struct Results {
 
   void merge(const Results& other);
   uint64_t violation_count() const;
+  bool has_failed() const { return violation_count() > 0 || !failures.empty(); }
 };
 
 }  // namespace lanternhall::check

@@ -62,7 +62,7 @@ int publish(const Run& run, const ReportFiles& files) {
   if (!files.partial.empty()) write_partial(run, files.partial);
   if (!files.report.empty()) write_text(files.report, report_json(run));
   if (!files.html.empty()) write_text(files.html, report_html(run));
-  return run.results.violation_count() == 0 ? 0 : 1;
+  return run.results.has_failed() ? 1 : 0;
 }
 
 }  // namespace lanternhall::check

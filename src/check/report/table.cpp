@@ -142,6 +142,18 @@ std::string excuses(const Run& run) {
   return lines;
 }
 
+// A merge has no other word of these.
+std::string failures(const Run& run) {
+  std::string lines;
+  for (const auto& [kind, tally] : run.results.failures) {
+    std::vector<uint64_t> calls;
+    for (const Example& example : tally.examples) calls.push_back(example.call);
+    lines += fmt::format("{} {} (call {}{})\n", tally.count, kind, fmt::join(calls, ", "),
+                         tally.count > calls.size() ? ", ..." : "");
+  }
+  return lines;
+}
+
 std::string verdict(const Run& run) {
   const Results& results = run.results;
   if (results.violation_count() == 0) {
@@ -169,7 +181,7 @@ std::string verdict(const Run& run) {
 
 std::string report_table(const Run& run) {
   return inert(summary(run) + group_rows(run) + event_rows(run) + aftermath_rows(run) + "\n" +
-               warnings(run) + excuses(run) + verdict(run));
+               warnings(run) + excuses(run) + verdict(run) + failures(run));
 }
 
 }  // namespace lanternhall::check

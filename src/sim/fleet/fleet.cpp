@@ -18,7 +18,9 @@ void list_failures(FleetOutcome& fleet, uint64_t call, const CallOutcome& outcom
   for (const std::string& fault : outcome.faults) {
     const size_t colon = fault.find(": ");
     const std::string kind = "failed: " + fault.substr(0, colon);
-    if (failures.emplace(kind, fault.substr(colon + 2)).second) ++fleet.run.results.paths[kind];
+    if (!failures.emplace(kind, fault.substr(colon + 2)).second) continue;
+    ++fleet.run.results.paths[kind];
+    fleet.run.results.failures[kind].merge({1, {{.call = call, .reason = failures[kind]}}});
   }
   for (size_t kind = 0; kind < check::kViolationNames.size(); ++kind) {
     for (const check::Example& first : outcome.results.violations[kind].examples) {

@@ -34,16 +34,18 @@ class Healer {
     return requests;
   }
 
-  bool excused_someone() const { return excused_someone_; }
+  std::string_view excuse() const { return excuse_; }
 
-  // A symmetric NAT can be reached only from outside any NAT.
-  bool is_split_by_nats() const {
-    const auto anyone_behind = [&](check::Nat nat) {
-      return cast_.pick_one(0, [&](Seat seat) {
-        return !cast_[seat].kicked && cast_[seat].access.nat == nat;
-      }) != kNoSeat;
+  // Nobody can acknowledge, and some members have no path to each other, as behind a symmetric NAT
+  // in a call with no public address.
+  bool is_split() const {
+    const check::CallObserver& observer = call_.observer();
+    const auto is_there = [&](Seat seat) { return cast_[seat].is_active() && !cast_[seat].kicked; };
+    const Seat first = cast_.pick_one(0, is_there);
+    const auto is_beyond = [&](Seat seat) {
+      return is_there(seat) && !observer.has_path(first, seat);
     };
-    return anyone_behind(check::Nat::kSymmetric) && !anyone_behind(check::Nat::kNone);
+    return !observer.can_acknowledge(observer.host()) && cast_.pick_one(0, is_beyond) != kNoSeat;
   }
 
   // No other disk is sure to have all that was acknowledged, and everybody says so.
@@ -65,8 +67,27 @@ class Healer {
   bool should_hear(Seat seat) {
     return cast_.pick_one(0, [&](Seat other) {
       return other != seat && call_.director().floors().is_speaker(other) &&
-             !call_.observer().is_cut_off(other);
+             call_.observer().has_path(seat, other) && !call_.observer().is_cut_off(other);
     }) != kNoSeat;
+  }
+
+  Seat root_above(Seat seat) const {
+    for (Seat hops = 0; hops < cast_.size() && call_.observer().parent_of(seat) != kNoSeat;
+         ++hops) {
+      seat = call_.observer().parent_of(seat);
+    }
+    return seat;
+  }
+
+  // With a host in place, only its NAT or a lack of room can keep a peer out, and it must say so.
+  std::string_view excuse_for(Seat seat, Seat host) const {
+    const check::CallObserver& observer = call_.observer();
+    if (!cast_[seat].is_active() || !observer.can_acknowledge(host) ||
+        call_.machine(seat).peer()->state() != PeerState::kDisconnected) {
+      return {};
+    }
+    if (!observer.has_path(seat, host)) return "converged but for peers with no path to the host";
+    return observer.is_cut_off(seat) ? "converged but for peers that are cut off" : "";
   }
 
   Flaw flaw_of(Seat seat, Seat host) {
@@ -79,7 +100,7 @@ class Healer {
         state != PeerState::kConnected) {
       return flawed(fmt::format("stays {}", name_of(state)));
     }
-    if (!call_.is_under(seat, host)) return flawed("not under the host");
+    if (root_above(seat) != root_above(host)) return flawed("not in the host's tree");
     if (should_hear(seat) && delivered(seat) == delivered_before_[seat]) return flawed("no media");
     if (cast_[seat].unanswered > 0) return flawed("request unanswered");
     if (cast_[seat].last_applied != cast_[host].last_applied) return flawed("log behind");
@@ -89,17 +110,17 @@ class Healer {
   Flaw flaw() {
     const Seat host = call_.observer().host();
     if (host == kNoSeat) return fmt::format("no host: among {}", cast_.size());
-    excused_someone_ = false;
+    excuse_ = {};
     Seat last = host;
     for (Seat seat = 0; seat < cast_.size(); ++seat) {
       if (cast_[seat].kicked) continue;
       Flaw found = flaw_of(seat, host);
-      // With a host in place, all that can cut a peer off is its NAT or a lack of room.
-      const bool excused = found && seat != host && cast_[seat].is_active() &&
-                           !call_.observer().is_cut_off(host) && call_.observer().is_cut_off(seat);
-      if (found && !excused) return found;
-      excused_someone_ |= excused;
-      if (!excused) last = seat;
+      if (!found) {
+        last = seat;
+        continue;
+      }
+      excuse_ = excuse_for(seat, host);
+      if (excuse_.empty()) return found;
     }
     if (!before_chat_) {
       before_chat_ = cast_[host].last_applied;
@@ -114,7 +135,7 @@ class Healer {
   scenario::Cast& cast_;
   std::vector<uint64_t> delivered_before_;
   std::optional<uint64_t> before_chat_;
-  bool excused_someone_ = false;
+  std::string_view excuse_;
 };
 
 Flaw heal(SimulatedCall& call, Healer& healer) {
@@ -138,9 +159,9 @@ Flaw demand_convergence(SimulatedCall& call, check::Results& endings) {
   Flaw flaw = heal(call, healer);
   if (!flaw) {
     ++endings.paths["search.converged"];
-    if (healer.excused_someone()) ++endings.excused["converged but for peers that are cut off"];
-  } else if (healer.is_split_by_nats()) {
-    ++endings.excused["no convergence, with no path between its NATs"];
+    if (!healer.excuse().empty()) ++endings.excused[std::string(healer.excuse())];
+  } else if (healer.is_split()) {
+    ++endings.excused["no convergence, with no path between its members"];
     return std::nullopt;
   } else if (healer.waits_for_lost_disk()) {
     ++endings.excused[call.observer().council_without_disk() == 1
