@@ -34,7 +34,7 @@ class Sources : public ScriptedCall {
   void send(Seat from, Seat to) { observer.overhear(now, from, Sealed{link(from, to), packet}); }
 
   // p2 sends video to these for so long.
-  void feed(std::vector<Seat> children, Duration length) {
+  void feed(const std::vector<Seat>& children, Duration length) {
     for (const Time end = now + length; now < end; play(100ms)) {
       capture();
       bring(0, 2);

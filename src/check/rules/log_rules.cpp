@@ -84,8 +84,14 @@ void LogRules::on_request(Seat seat, const Request& request) {
 
 void LogRules::on_applied(Seat seat, const Applied& applied) {
   const Entry entry{applied.kind, applied.from, applied.target, applied.text};
-  check_sequence(seat, applied.index);
   History& history = history_of(seat);
+  // A run that begins from a snapshot is bound by the orders that it stands for.
+  if (!seats_[seat].last_index) {
+    for (const auto& [index, earlier] : history.log) {
+      if (index < applied.index) obey(seat, earlier);
+    }
+  }
+  check_sequence(seat, applied.index);
   const auto [first, is_first] = history.log.try_emplace(applied.index, entry);
   if (is_first) {
     record_first(seat, applied.index, entry);
