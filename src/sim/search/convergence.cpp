@@ -36,16 +36,19 @@ class Healer {
 
   std::string_view excuse() const { return excuse_; }
 
-  // Nobody can acknowledge, and some members have no path to each other, as behind a symmetric NAT
-  // in a call with no public address.
+  // Some members have no path to each other, as behind a symmetric NAT in a call with no public
+  // address, and so no host has a majority, or anyone to keep a second copy.
   bool is_split() const {
     const check::CallObserver& observer = call_.observer();
+    const Seat host = observer.host();
     const auto is_there = [&](Seat seat) { return cast_[seat].is_active() && !cast_[seat].kicked; };
-    const Seat first = cast_.pick_one(0, is_there);
-    const auto is_beyond = [&](Seat seat) {
-      return is_there(seat) && !observer.has_path(first, seat);
+    const Seat centre = host != kNoSeat ? host : cast_.pick_one(0, is_there);
+    const auto anyone = [&](bool within_reach) {
+      return cast_.pick_one(0, [&](Seat seat) {
+        return seat != centre && is_there(seat) && observer.has_path(centre, seat) == within_reach;
+      }) != kNoSeat;
     };
-    return !observer.can_acknowledge(observer.host()) && cast_.pick_one(0, is_beyond) != kNoSeat;
+    return anyone(false) && (!observer.can_acknowledge(host) || !anyone(true));
   }
 
   // No other disk is sure to have all that was acknowledged, and everybody says so.
