@@ -208,7 +208,9 @@ void CallObserver::requested(Time now, Seat seat, const Request& request) {
 
 void CallObserver::on_trace(Time now, Seat seat, const Trace& step) {
   Parts& parts = parts_->at(now);
-  if (step.kind == TraceKind::kHistoryBegan) parts.on_history(seat, step.detail);
+  if (step.kind == TraceKind::kHistoryBegan || step.kind == TraceKind::kHistoryFollowed) {
+    parts.on_history(seat, step.detail);
+  }
   parts.sources.on_trace(seat, step);
   if (parts.tree.on_trace(seat, step)) parts.strikes.on_parent_changed();
   parts.slots.on_trace(seat, step);
