@@ -33,7 +33,8 @@ and a player that read it at once had no sound. The file now waits for audio tha
 ## The level
 Ranking by packet size needs no decoder, and tells ffmpeg's digital silence (3 bytes) from speech. It
 was not built: at a constant bitrate, in G.711, or with a real room's noise, the sizes say nothing.
-The speaker's own peer decodes its one stream at 8 kHz instead. Nobody else decodes. G.722 has no
+The speaker's own peer decodes its one stream at 8 kHz instead. That takes about 25 µs a packet at
+32 kbit/s (15,000 packets of a tone in noise), or 0.13% of a core. Nobody else decodes. G.722 has no
 decoder among our dependencies and stays unknown.
 
 ## Restarts and mutes

@@ -152,6 +152,8 @@ class Call {
   // While one is off its packets go nowhere, and the others see that in members().
   void set_microphone(bool on);
   void set_camera(bool on);
+  // Switch it off when sharing ends, or newcomers are shown its last picture as a still one.
+  void set_screen(bool on);
 
   // Hands this peer's children and the host's job to others. False if the time ran out first.
   bool about_to_sleep(std::chrono::milliseconds timeout);

@@ -147,6 +147,7 @@ int lh_watch(lh_call* call, uint32_t tiles, const char* const* pins, size_t pin_
              uint32_t max_kbps);
 int lh_set_microphone(lh_call* call, int on);
 int lh_set_camera(lh_call* call, int on);
+int lh_set_screen(lh_call* call, int on);
 
 /* 1 once this peer's duties are with others, or 0 if the time ran out first. */
 int lh_about_to_sleep(lh_call* call, int timeout_ms);

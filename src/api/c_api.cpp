@@ -220,6 +220,10 @@ int lh_set_camera(lh_call* call, int on) {
   return guarded([&] { required(call).call.set_camera(on != 0); });
 }
 
+int lh_set_screen(lh_call* call, int on) {
+  return guarded([&] { required(call).call.set_screen(on != 0); });
+}
+
 int lh_request_keyframe(lh_call* call, const char* speaker) {
   return guarded([&] { required(call).call.request_keyframe(text(speaker)); });
 }

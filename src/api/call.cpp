@@ -278,6 +278,8 @@ void Call::set_microphone(bool on) { engine_->switch_device(&Devices::microphone
 
 void Call::set_camera(bool on) { engine_->switch_device(&Devices::camera, on); }
 
+void Call::set_screen(bool on) { engine_->switch_device(&Devices::screen, on); }
+
 bool Call::about_to_sleep(std::chrono::milliseconds timeout) {
   const auto ready = engine_->ask([this] { return engine_->prepare_to_sleep(); });
   return ready.wait_for(std::min(timeout, kLongestWait)) == std::future_status::ready;

@@ -19,7 +19,7 @@ constexpr std::array kHelp{
     "/replace_invite         stop the old invite from working (moderators)",
     "/move [NAME]            take the call from another parent",
     "/transfer_host [NAME]   hand over the host's job",
-    "/mic, /camera on|off    stop or restart your own",
+    "/mic, /camera on|off    stop or restart your own, and likewise /screen",
     "/tiles N                see up to N cameras; 0 for no video",
     "/pin, /unpin NAME       always see someone, at their best",
     "/max_kbps N             cap the video that you take; 0 for no cap",
@@ -65,7 +65,7 @@ void ChatView::on_command(std::string_view name, std::string_view argument) {
   if (name == "who") return show_roster();
   if (name == "stats") return show_stats();
   if (name == "invite") return notice("invite: " + session_.invite());
-  if (name == "mic" || name == "camera") return switch_device(name, argument);
+  if (name == "mic" || name == "camera" || name == "screen") return switch_device(name, argument);
   if (name == "tiles" || name == "max_kbps" || name == "pin" || name == "unpin") {
     return change_watching(name, argument);
   }
@@ -80,7 +80,8 @@ void ChatView::switch_device(std::string_view name, std::string_view argument) {
   if (argument != "on" && argument != "off")
     return notice(fmt::format("/{} takes on or off", name));
   Devices devices = session_.devices();
-  (name == "mic" ? devices.microphone : devices.camera) = argument == "on";
+  bool& video = name == "screen" ? devices.screen : devices.camera;
+  (name == "mic" ? devices.microphone : video) = argument == "on";
   session_.set_devices(devices);
   notice(fmt::format("your {} is {}", name == "mic" ? "microphone" : name, argument));
 }

@@ -107,11 +107,12 @@ Watching watching_of(const Line& line, Watching watching) {
 }
 
 Devices devices_of(const Line& line, Devices devices) {
-  if (!line.contains("microphone") && !line.contains("camera")) {
-    throw std::invalid_argument("'devices' takes 'microphone', 'camera' or both");
+  if (!line.contains("microphone") && !line.contains("camera") && !line.contains("screen")) {
+    throw std::invalid_argument("'devices' takes 'microphone', 'camera' or 'screen'");
   }
   update(line, "microphone", devices, &Devices::microphone, flag_in);
   update(line, "camera", devices, &Devices::camera, flag_in);
+  update(line, "screen", devices, &Devices::screen, flag_in);
   return devices;
 }
 
@@ -182,7 +183,7 @@ void JsonView::carry_out(const Line& line, RequestId number) {
     session_.set_devices(devices_of(line, session_.devices()));
   } else if (name == "keyframe") {
     if (!session_.request_keyframe(trimmed(text_field(line, "target")))) {
-      throw std::invalid_argument("no video has come from anyone of that name");
+      throw std::invalid_argument("nobody of that name sends video");
     }
   } else {
     throw std::invalid_argument(

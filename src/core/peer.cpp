@@ -1,5 +1,6 @@
 #include "core/peer.h"
 
+#include "core/device_board.h"
 #include "core/link/links.h"
 #include "core/log/control_log.h"
 #include "core/media/media.h"
@@ -51,6 +52,7 @@ class Peer::Parts final : private LinkListener, private FeedGate, private RootVi
     input();
     follow_log();
     if (tree.parent() != seen_parent_) log.compare_with(seen_parent_ = tree.parent());
+    if (links.directory().devices_revision() != seen_devices_) review_devices();
     if (state != PeerState::kConnected || leaving()) update_state();
   }
 
@@ -77,9 +79,15 @@ class Peer::Parts final : private LinkListener, private FeedGate, private RootVi
   void follow_log() {
     if (stopped_ || std::exchange(seen_revision_, log.revision()) == log.revision()) return;
     links.set_host(log.host());
+    review_devices();
     media.on_log_changed();
     tree.follow_log();
     if (log.standing() > Standing::kMember) update_state();
+  }
+
+  void review_devices() {
+    seen_devices_ = links.directory().devices_revision();
+    if (!stopped_) devices.review(links.directory(), log.roster(), context.driver);
   }
 
   void begin_leaving() {
@@ -97,6 +105,7 @@ class Peer::Parts final : private LinkListener, private FeedGate, private RootVi
   ControlLog log;
   Media media;
   tree::Tree tree;
+  DeviceBoard devices;
   PeerState state = PeerState::kJoining;
 
  private:
@@ -194,6 +203,7 @@ class Peer::Parts final : private LinkListener, private FeedGate, private RootVi
   Time leaving_since_ = kNever;
   uint64_t seen_revision_ = UINT64_MAX;
   MemberId seen_parent_ = kNobody;
+  uint32_t seen_devices_ = 0;
   bool announced_ = false;
   bool left_log_ = false;
   bool stopped_ = false;
@@ -258,7 +268,11 @@ void Peer::watch(Time now, Watching watch) {
 }
 
 void Peer::set_devices(Time now, Devices devices) {
-  parts_->handle(now, [&] { parts_->media.set_devices(devices); });
+  parts_->handle(now, [&] {
+    parts_->context.devices = devices;
+    parts_->links.revise_details();
+    parts_->media.set_devices(devices);
+  });
 }
 
 void Peer::leave(Time now) {
@@ -299,6 +313,11 @@ std::string_view Peer::name_of(MemberId member) const {
   return known != nullptr ? std::string_view(known->name) : std::string_view();
 }
 
+MemberId Peer::id_of(std::string_view name) const {
+  const Member* known = parts_->log.roster().find_by_sight(name);
+  return known != nullptr ? known->id : kNobody;
+}
+
 void Peer::outline(Footprint& footprint) const {
   footprint.add(*parts_);
   parts_->links.directory().outline(footprint);
@@ -314,7 +333,9 @@ PeerStats Peer::stats() const {
                   .uplink_kbps = parts_->links.self().profile.uplink_kbps,
                   .counters = parts_->context.counters};
   for (const Member& member : log.roster().members()) {
-    stats.members.push_back({member.name, member.moderator, member.muted});
+    const Devices devices =
+        member.id == id() ? parts_->context.devices : parts_->devices.of(member.id);
+    stats.members.push_back({member.name, member.moderator, member.muted, devices});
     if (member.id == log.host()) stats.host = member.name;
   }
   parts_->tree.add_stats(stats);

@@ -48,6 +48,8 @@ class Peer {
   PeerState state() const;
   // Empty until the member's join has been applied here.
   std::string_view name_of(MemberId member) const;
+  // kNobody if no member has that name.
+  MemberId id_of(std::string_view name) const;
   PeerStats stats() const;
   // What the next media packet will touch, for a driver that runs more peers than its cache holds.
   void outline(Footprint& footprint) const;

@@ -14,6 +14,7 @@ constexpr uint8_t kQuietestKnown = 126;
 constexpr uint8_t kComfortNoise = 13;
 constexpr Duration kNoteInterval = 1s;
 constexpr Duration kClockJump = 10ms;
+constexpr Duration kKeyframeWait = 2s;
 constexpr Duration kIdle = 2s;
 constexpr Duration kLongestFrame = 100ms;
 constexpr size_t kLongestPreamble = 8;
@@ -48,12 +49,15 @@ void Publisher::on_rtp(Time now, Input input, ByteView datagram) {
   const bool video = input.kind == MediaKind::kVideo;
   MediaPacket media{.kind = input.kind, .payload = datagram, .track = input.track};
   media.layer = input.layer;
-  media.layered = video && input.track == VideoTrack::kCamera &&
-                  (camera_sizes_ > 1 || lane.labels_temporal_layers);
 
   const std::optional<Packet> packet = parse(datagram);
   const auto found = packet ? lane.inspector.inspect(now, *packet) : Inspector::Finding{};
   const Codec codec = found.stream.codec;
+  if (video && input.track == VideoTrack::kCamera) {
+    if (packet && found.main) study_camera(now, lane, *packet, found);
+    media.layered = camera_sizes_ > 1 ? sizes_can_change(now) : lane.labels_temporal_layers;
+    if (!media.layered && input.layer > 0) return;
+  }
   if (!packet || !found.main) {
     if (packet && !video && packet->audio_level) label_audio(media, *packet, found);
     return sink_(bystander(now, lane, media));
@@ -112,18 +116,33 @@ void Publisher::label_audio(MediaPacket& media, const Packet& packet,
   if (level) media.audio_level = std::min(*level, kQuietestKnown);
 }
 
-void Publisher::label_video(Lane& lane, MediaPacket& media, const Packet& packet,
-                            Codec codec) const {
-  if (media.track != VideoTrack::kCamera) return;
+void Publisher::study_camera(Time now, Lane& lane, const Packet& packet,
+                             const Inspector::Finding& found) {
+  const Codec codec = found.stream.codec;
+  if (packet.payload.empty() || (codec == Codec::kUnknown && packet.ssrc == lane.note.ssrc &&
+                                 packet.payload_type != lane.picture_type)) {
+    return;  // padding or parity
+  }
+  lane.picture_type = packet.payload_type;
+  const bool readable = codec != Codec::kUnknown || found.keyframe;
+  unreadable_since_ = readable ? kNever : std::min(unreadable_since_, now);
+  if (readable && !found.keyframe) return;
   const auto vp8 = codec == Codec::kVp8 ? parse_vp8(packet.payload) : std::nullopt;
-  const std::optional<uint8_t> temporal = vp8 ? vp8->temporal_layer : std::nullopt;
-  if (media.keyframe || codec == Codec::kUnknown)
-    lane.labels_temporal_layers = temporal.has_value();
-  media.layered = camera_sizes_ > 1 || lane.labels_temporal_layers;
-  if (!vp8 || !temporal || !media.layered) return;
+  lane.labels_temporal_layers = vp8 && vp8->temporal_layer;
+}
+
+// Layered video begins at a keyframe. If none can be recognised, the smallest size goes out plain.
+bool Publisher::sizes_can_change(Time now) const {
+  return unreadable_since_ == kNever || now - unreadable_since_ < kKeyframeWait;
+}
+
+void Publisher::label_video(Lane& lane, MediaPacket& media, const Packet& packet, Codec codec) {
+  const auto vp8 = media.layered && codec == Codec::kVp8 ? parse_vp8(packet.payload) : std::nullopt;
+  if (!vp8 || !vp8->temporal_layer) return;
+  const uint8_t temporal = *vp8->temporal_layer;
   if (packet.ssrc != lane.note.ssrc) lane.top_temporal_layer = 0;
-  lane.top_temporal_layer = std::max(lane.top_temporal_layer, *temporal);
-  media.droppable = *temporal > 0 && *temporal == lane.top_temporal_layer && !media.keyframe;
+  lane.top_temporal_layer = std::max(lane.top_temporal_layer, temporal);
+  media.droppable = temporal > 0 && temporal == lane.top_temporal_layer && !media.keyframe;
   media.sync = media.droppable && vp8->depends_on_base_only;
 }
 

@@ -50,6 +50,7 @@ class Publisher {
     Time noted = kLongAgo;
     TimingNote note;     // of the main stream's latest packet
     MediaPacket latest;  // its labels
+    uint8_t picture_type = 0;
     bool labels_temporal_layers = false;
     uint8_t top_temporal_layer = 0;
     std::vector<Bytes> preamble;
@@ -57,12 +58,15 @@ class Publisher {
 
   static MediaPacket bystander(Time now, const Lane& lane, MediaPacket labels);
   void label_audio(MediaPacket& media, const Packet& packet, const Inspector::Finding& found);
-  void label_video(Lane& lane, MediaPacket& media, const Packet& packet, Codec codec) const;
+  void study_camera(Time now, Lane& lane, const Packet& packet, const Inspector::Finding& found);
+  bool sizes_can_change(Time now) const;
+  static void label_video(Lane& lane, MediaPacket& media, const Packet& packet, Codec codec);
   WallTime captured(Time now, Lane& lane, const Packet& packet, uint32_t hz);
   void publish(Time now, Lane& lane, const MediaPacket& media, const TimingNote& note);
   void emit(MediaPacket labels, bool ends_frame, ByteView payload) const;
 
   size_t camera_sizes_ = 1;
+  Time unreadable_since_ = kNever;  // no size has been of a known codec since
   WallTime clock_zero_;
   bool use_reports_ = false;
   Sink sink_;

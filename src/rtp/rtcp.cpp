@@ -13,6 +13,7 @@ constexpr uint8_t kLastType = 223;
 constexpr uint8_t kSenderReport = 200;
 constexpr uint8_t kReceiverReport = 201;
 constexpr uint8_t kSourceDescription = 202;
+constexpr uint8_t kGoodbye = 203;
 constexpr uint8_t kApplication = 204;
 constexpr uint8_t kPayloadFeedback = 206;
 
@@ -101,6 +102,16 @@ std::vector<uint32_t> keyframe_requests(ByteView datagram) {
   });
   if (!valid) wanted.clear();
   return wanted;
+}
+
+bool says_goodbye(ByteView datagram, uint32_t ssrc) {
+  bool named = false;
+  const bool valid = for_each_packet(datagram, [&](uint8_t type, uint8_t count, ByteView body) {
+    for (Reader in(body); type == kGoodbye && count > 0 && in.remaining() > 0; --count) {
+      named = read_big_endian<uint32_t>(in) == ssrc || named;
+    }
+  });
+  return valid && named;
 }
 
 Bytes build_keyframe_request(std::span<const uint32_t> media_ssrcs, uint8_t number) {

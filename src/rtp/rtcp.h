@@ -15,6 +15,9 @@ bool is_rtcp(ByteView datagram);
 // The SSRCs of which the datagram asks a keyframe, by PLI (RFC 4585) or FIR (RFC 5104).
 std::vector<uint32_t> keyframe_requests(ByteView datagram);
 
+// Whether it holds a BYE for that stream.
+bool says_goodbye(ByteView datagram, uint32_t ssrc);
+
 // A compound packet that asks by both PLI and FIR, since an encoder may heed only one. `number`
 // must differ from that of the previous request, or the encoder takes the FIR for a repeat.
 Bytes build_keyframe_request(std::span<const uint32_t> media_ssrcs, uint8_t number);

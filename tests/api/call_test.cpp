@@ -6,6 +6,8 @@
 
 #include "core/rendezvous/server.h"
 #include "lanternhall/lanternhall.h"
+#include "rtp/packet.h"
+#include "rtp/rtcp.h"
 #include "runtime/fixtures.h"
 #include "runtime/net/udp_socket.h"
 #include "runtime/os/entropy.h"
@@ -96,6 +98,82 @@ TEST_F(Library, CarriesChatAndMediaAndAnswersEachRequest) {
   EXPECT_THROW(bo->send_rtp(Track::kVideo, Bytes(1501)), std::length_error);
 }
 
+TEST_F(Library, TheMemberListShowsModeratorsMutesAndDevices) {
+  const auto ada = enter("ada");
+  const auto bo = enter("bo");
+  const auto becomes = [&](const CallMember& wanted) {
+    await(*ada, [&](const CallEvent& event) {
+      return event.type == Type::kMembers && std::ranges::count(ada->members(), wanted) == 1;
+    });
+  };
+  ada->request(Action::kMute, "bo");
+  becomes({.name = "bo", .muted = true});
+  bo->set_camera(false);
+  becomes({.name = "bo", .muted = true, .camera = false});
+  ada->request(Action::kPromote, "bo");
+  becomes({.name = "bo", .moderator = true, .muted = true, .camera = false});
+}
+
+// A VP8 keyframe of one packet, whose last byte tells which input it went to.
+Bytes picture(uint8_t input, uint16_t number) {
+  const Bytes payload{0x10, 0x50, 0x42, 0x00, 0x9d, 0x01, 0x2a, input};
+  return rtp::serialise({true, 96, number, number * 3000U, 100U + input, {}, payload});
+}
+
+TEST_F(Library, AListenerChoosesAmongACamerasSizesAndGetsTheScreenBeside) {
+  constexpr uint8_t kScreen = 9;
+  const auto ada = enter("ada");
+  const auto bo = enter("bo");
+  EXPECT_THROW(bo->send_camera_rtp(1, picture(1, 0)), std::invalid_argument);
+  EXPECT_THROW(ada->watch({.tiles = 50}), std::invalid_argument);
+  bo->set_camera_layers(2);
+  const std::jthread camera([&](const std::stop_token& stop) {
+    for (uint16_t number = 0; !stop.stop_requested(); ++number) {
+      for (const uint8_t layer : {0, 1}) bo->send_camera_rtp(layer, picture(layer, number));
+      bo->send_rtp(Track::kScreen, picture(kScreen, number));
+      std::this_thread::sleep_for(33ms);
+    }
+  });
+
+  std::vector<rtp::Packet> headers;
+  const auto await_size = [&](uint8_t layer) {
+    await(*ada, [&](const CallEvent& event) {
+      if (event.type != Type::kVideo) return false;
+      headers.push_back(rtp::parse(event.packet).value_or(rtp::Packet{}));
+      return event.packet.back() == layer;
+    });
+  };
+  await_size(0);
+  ada->watch({.pins = {"bo"}});
+  await_size(1);
+  for (uint16_t sequence = headers.front().sequence; const rtp::Packet& header : headers) {
+    EXPECT_EQ(std::pair(header.ssrc, header.sequence), std::pair(headers.front().ssrc, sequence++));
+  }
+  EXPECT_EQ(await(*ada, Type::kScreen).packet.back(), kScreen);
+  EXPECT_EQ(rtp::sender_reports(await(*ada, Type::kSenderReport).packet).size(), 1);
+  await(*ada, [&](const CallEvent& /*event*/) {
+    const std::vector<ShownTrack> shown = ada->showing();
+    return shown.size() == 2 && shown[0].layer == 1 && shown[1].track == Track::kScreen;
+  });
+  await(*bo, [&](const CallEvent& event) {
+    const std::vector<uint32_t> kbps = bo->layers_kbps(Track::kVideo);
+    return event.type == Type::kSend && kbps.size() == 2 && kbps[1] > 0;
+  });
+}
+
+// Programs that were built against the first release's headers rely on these.
+TEST(LibraryLayout, TheFirstReleasesStructsAndNumbersStand) {
+  EXPECT_EQ(LH_EVENT_ENDED, 17);
+  EXPECT_EQ(LH_EVENT_STATE, 6);
+  EXPECT_EQ(LH_TRANSFER_HOST, 7);
+  EXPECT_EQ(LH_VIDEO, 1);
+  if (sizeof(void*) != 8) return;
+  EXPECT_EQ(sizeof(lh_options), 64);
+  EXPECT_EQ(sizeof(lh_event), 96);
+  EXPECT_EQ(sizeof(CallOptions), 7 * sizeof(std::string) + 8);
+  EXPECT_EQ(sizeof(CallEvent), 3 * sizeof(std::string) + 2 * sizeof(Bytes) + 32);
+}
+
 TEST_F(Library, AHostThatIsAboutToSleepHasHandedOverWhenTheCallReturns) {
   const auto ada = enter("ada");
   const auto bo = enter("bo");
@@ -150,6 +228,20 @@ TEST_F(Library, TheCInterfaceJoinsAndNamesEachFailure) {
   lh_event event{};
   while (event.type != LH_EVENT_ACKED) ASSERT_EQ(lh_next_event(bo.get(), &event, 30'000), 1);
   EXPECT_EQ(event.request, chat);
+
+  std::array<lh_member, 2> members{};
+  EXPECT_EQ(lh_set_microphone(bo.get(), 0), 0);
+  EXPECT_EQ(lh_members(bo.get(), nullptr, 0), 2);
+  ASSERT_EQ(lh_members(bo.get(), members.data(), members.size()), 2);
+  std::ranges::sort(members, {}, [](const lh_member& one) { return std::string(one.name); });
+  EXPECT_TRUE(members[0].name == std::string("ada") && members[0].moderator);
+  EXPECT_TRUE(members[1].camera && !members[1].microphone);
+  const std::array pins{"ada"};
+  EXPECT_EQ(lh_watch(bo.get(), 4, pins.data(), pins.size(), 0), 0);
+  EXPECT_EQ(lh_watch(bo.get(), 4, nullptr, 1, 0), -1);
+  EXPECT_EQ(lh_set_camera_layers(bo.get(), 4), -1);
+  EXPECT_THAT(lh_error(), HasSubstr("1 to 3"));
+  EXPECT_EQ(lh_showing(bo.get(), nullptr, 0), 0);
 
   double value = 0;
   EXPECT_EQ(lh_stat(bo.get(), "bytesSent", &value), 0);

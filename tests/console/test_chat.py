@@ -66,6 +66,10 @@ def test_commands_answer_in_words(terminal: Terminal) -> None:
         ("/kick", "/kick needs a"),
         ("/dance", "unknown command /dance"),
         ("/stats", "Hops from the host"),
+        ("/mic off", "your microphone is off"),
+        ("/camera", "/camera takes on or off"),
+        ("/tiles 50", "tiles refused: at most 49"),
+        ("/pin ada", "pin: done"),
         ("//etc", "<bo> /etc"),
     ]:
         terminal.type(keys + "\r")

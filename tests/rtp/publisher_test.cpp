@@ -122,6 +122,22 @@ TEST_F(Publishing, ALayeredFrameWithoutAMarkerIsEndedByTheNext) {
   EXPECT_EQ(heard.size(), 2);
 }
 
+TEST_F(Publishing, SizesOfAnUnknownCodecGoOutAsTheSmallestAlone) {
+  publisher.set_camera_sizes(2);
+  carried = [](const MediaPacket& packet) { return !packet.layered; };
+  const Bytes vp9{0x0c, 0x86, 0x00, 0x40};
+  std::vector<Bytes> small;
+  for (uint16_t frame = 0; frame < 100; ++frame, now += 40ms) {
+    small.push_back(send(kSmall, {true, 96, frame, frame * 3600U, 1, {}, vp9}));
+    send(kLarge, {true, 96, frame, frame * 3600U, 2, {}, vp9});
+  }
+  ASSERT_EQ(heard.size(), 50);
+  for (size_t i = 0; i < 50; ++i) EXPECT_EQ(heard[i].datagram, small[50 + i]);
+
+  send(kLarge, {true, 96, 0, 0, 3, {}, kVp8Keyframe});
+  EXPECT_TRUE(labels.back().layered && labels.back().keyframe);
+}
+
 TEST_F(Publishing, SenderReportsRevealAnEncodersDelay) {
   const Bytes sound(160, 0xff);
   const Time began = now;

@@ -14,6 +14,7 @@ struct Context {
   Time now;
   Random random;
   Counters counters;
+  Devices devices;
 };
 
 }  // namespace lanternhall

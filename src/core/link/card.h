@@ -24,10 +24,11 @@ struct Details {
   Profile profile;
   Address outside;  // as the world sees it
   std::array<Address, kMaxLocals> locals;
+  Devices devices;  // its microphone and camera
 
   static void fields(auto& self, auto& codec) {
     codec.fixed(self.pass);
-    codec(self.version, self.profile, self.outside);
+    codec(self.version, self.profile, self.outside, self.devices.microphone, self.devices.camera);
     for (auto& local : self.locals) codec(local);
   }
 };

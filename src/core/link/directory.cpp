@@ -39,6 +39,7 @@ void Directory::make_room() {
 
 void Directory::update(Link& link, const Details& details) {
   if (details.version <= link.card.details.version) return;
+  if (details.devices != link.card.details.devices) ++devices_revision_;
   link.card.details = details;
   if (link.stage == Stage::kCurrent) contact(link).profile = details.profile;
 }
@@ -51,6 +52,7 @@ Link* Directory::incumbent(MemberId member) const {
 }
 
 bool Directory::make_current(Link& link) {
+  ++devices_revision_;
   Link* old = incumbent(link.id);
   const bool replaces = old != nullptr && old != &link;
   const bool takes_place = replaces && old->stage == Stage::kCurrent;

@@ -48,6 +48,8 @@ class Directory {
   // In the order of links().
   std::span<const RunTag> tags() const { return tags_; }
   bool knows_open_member() const;
+  // Rises when the devices on a member's current card may have changed.
+  uint32_t devices_revision() const { return devices_revision_; }
   // The same for two peers that are in touch with the same runs.
   uint16_t company() const;
 
@@ -68,6 +70,7 @@ class Directory {
 
   Context& context_;
   const Identity& identity_;
+  uint32_t devices_revision_ = 0;
   std::vector<std::unique_ptr<Link>> links_;
   std::vector<RunTag> tags_;
   std::vector<Contact> contacts_;

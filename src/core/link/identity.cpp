@@ -31,7 +31,8 @@ bool Identity::revise(Details details) {
   const Details& old = card_.details;
   details.pass = invite_.pass_for(signing_.key);
   if (details.pass == old.pass && details.profile == old.profile &&
-      details.outside == old.outside && details.locals == old.locals) {
+      details.outside == old.outside && details.locals == old.locals &&
+      details.devices == old.devices) {
     return false;
   }
   details.version = old.version + 1;

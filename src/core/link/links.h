@@ -23,6 +23,8 @@ class Links final : public Transport {
   // That address answered a datagram with "port unreachable".
   void on_refused(const Address& address);
   void move_rendezvous(size_t server, const Address& address);
+  // Tells the others if anything on this peer's card has changed.
+  void revise_details();
   void set_host(MemberId host) { finder_.set_host(host); }
 
   // Why no member can be reached, in words for a user. Empty if some member can.
@@ -70,7 +72,6 @@ class Links final : public Transport {
 
   void on_sighting(const link::Whereabouts::Sighting& sighting);
   void on_moved();
-  void revise_details();
   void review();
   void advertise();
 

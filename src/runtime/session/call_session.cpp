@@ -81,12 +81,22 @@ bool CallSession::send_rtp(rtp::Input input, ByteView datagram) {
     ++oversized_dropped_;
     return false;
   }
+  if (input.track == VideoTrack::kScreen && std::exchange(screen_said_goodbye_, false)) {
+    peer_->set_devices(boot_time(), devices_);
+  }
   publisher_.on_rtp(loop_.now(), input, datagram);
   return true;
 }
 
 void CallSession::send_rtcp(rtp::Input input, ByteView datagram) {
   publisher_.on_rtcp(loop_.now(), input, datagram);
+  // Silence may be a still slide, which newcomers would go on being shown.
+  const std::vector<uint32_t> ssrcs = publisher_.ssrcs(input);
+  if (input.track == VideoTrack::kScreen && !ssrcs.empty() &&
+      rtp::says_goodbye(datagram, ssrcs.front())) {
+    screen_said_goodbye_ = true;
+    peer_->set_devices(boot_time(), {devices_.microphone, devices_.camera, false});
+  }
 }
 
 void CallSession::set_devices(Devices devices) {
@@ -100,10 +110,7 @@ void CallSession::watch(Watching watching) {
 }
 
 bool CallSession::request_keyframe(std::string_view speaker) {
-  return std::ranges::any_of(receivers_, [&](const auto& entry) {
-    return peer_->name_of(entry.first) == speaker &&
-           peer_->request_keyframe(boot_time(), entry.first);
-  });
+  return peer_->request_keyframe(boot_time(), peer_->id_of(speaker));
 }
 
 void CallSession::request_keyframe(uint32_t ssrc) {

@@ -108,6 +108,7 @@ class CallSession final : private Driver {
   std::array<uint8_t, rtp::Input::kCount> keyframe_requests_{};
   uint64_t undelivered_ = 0;  // what the core delivered, but was not for the application
   Devices devices_;
+  bool screen_said_goodbye_ = false;
   Watching watching_;
 
   std::deque<Event> events_;
