@@ -15,12 +15,12 @@ NEVER = 100_000  # a keyframe interval, in frames, that no test reaches
 
 _FIRST_RTCP_PORT = 5005
 _SAMPLE_RATE = 8000
-_FFMPEG = "ffmpeg -nostdin -loglevel warning"
-_FFMPEG_CODECS = {
+FFMPEG = "ffmpeg -nostdin -loglevel warning"
+FFMPEG_CODECS = {
     "h264": "libx264 -preset ultrafast -tune zerolatency",
     "vp8": "libvpx -deadline realtime -cpu-used 8",
 }
-_GSTREAMER_CODECS = {
+GSTREAMER_CODECS = {
     "h264": (
         "x264enc speed-preset=ultrafast tune=zerolatency bitrate=900 key-int-max={}",
         "rtph264pay config-interval=-1",
@@ -48,7 +48,7 @@ def _rtcp_port(call: Call, name: str) -> tuple[str, int]:
     return call.rendezvous.machine.local_ip, _FIRST_RTCP_PORT + [*call.peers, name].index(name)
 
 
-def _checksums(report: str) -> list[str]:
+def checksums(report: str) -> list[str]:
     return re.findall(r" ([0-9a-f]{32})\n", report)
 
 
@@ -61,8 +61,15 @@ class Tool:
         with (self.folder / "out").open("wb") as out, (self.folder / "log").open("wb") as log:
             self._process = self._call.network.spawn(shlex.split(command), stdout=out, stderr=log)
 
-    def output(self) -> str:
-        return (self.folder / "out").read_text()
+    def frames(self) -> list[str]:
+        """The checksum of each frame decoded so far."""
+        return checksums((self.folder / "out").read_text())
+
+    def watch(self, count: int) -> list[str]:
+        """Waits for that many more frames, and returns all so far."""
+        goal = len(self.frames()) + count
+        wait_until(lambda: len(self.frames()) >= goal, f"{count} frames in {self.folder}")
+        return self.frames()
 
     def stop(self) -> None:
         self._process.kill()
@@ -76,7 +83,7 @@ def run(call: Call, command: str) -> Tool:
 
 
 def ffmpeg(call: Call, arguments: str) -> Tool:
-    return run(call, f"{_FFMPEG} {arguments}")
+    return run(call, f"{FFMPEG} {arguments}")
 
 
 def rtp_url(peer: Peer, kind: Kind) -> str:
@@ -107,17 +114,17 @@ class Encoder(Tool):
 
     def frames(self) -> list[str]:
         """The checksum of each frame sent so far, as a decoder that missed nothing shows it."""
-        decode = f"{_FFMPEG} -i {self._recording} -fps_mode passthrough -f framemd5 -"
-        return _checksums(_output_of(decode))
+        decode = f"{FFMPEG} -i {self._recording} -fps_mode passthrough -f framemd5 -"
+        return checksums(output_of(decode))
 
     def keyframes(self) -> int:
         probe = f"ffprobe -show_entries packet=flags -of csv=p=0 {self._recording}"
-        return _output_of(probe).count("K")
+        return output_of(probe).count("K")
 
     def _ffmpeg(self, codec: str, keyframe_every: int, rtp_options: str) -> str:
         audio, video = (rtp_url(self._peer, kind) for kind in Kind)
-        return f"""{_FFMPEG} -re -f lavfi -i testsrc2=640x360:{FPS} -re -f lavfi -i sine={TONE_HZ}
-            -map 0 -c:v {_FFMPEG_CODECS[codec]} -threads 1 -b:v 900k -g {keyframe_every}
+        return f"""{FFMPEG} -re -f lavfi -i testsrc2=640x360:{FPS} -re -f lavfi -i sine={TONE_HZ}
+            -map 0 -c:v {FFMPEG_CODECS[codec]} -threads 1 -b:v 900k -g {keyframe_every}
             -f tee [f=rtp{rtp_options}]{video}|[f=nut:flush_packets=1]{self._recording}
             -map 1 -c:a libopus -b:a 32k -f rtp {audio}"""
 
@@ -130,7 +137,7 @@ class Encoder(Tool):
             ! {_AUDIO_LEVEL} ! {self._udpsink(Kind.AUDIO)}"""
 
     def _gstreamer_video(self, codec: str, keyframe_every: int) -> str:
-        encoder, packetiser = _GSTREAMER_CODECS[codec]
+        encoder, packetiser = GSTREAMER_CODECS[codec]
         rtcp_ip, rtcp_port = _rtcp_port(self._call, self._peer.name)
         return f"""videotestsrc is-live=true horizontal-speed=3
             ! video/x-raw,format=I420,width=640,height=360,framerate={FPS}/1
@@ -150,7 +157,7 @@ class Player(Tool):
         sdp = wait_for_sdp(peer, speaker, "m=audio", "m=video")
         self._sound = self.folder / "sound"
         if tool == "ffmpeg":
-            self.launch(f"""{_FFMPEG} -protocol_whitelist file,udp,rtp -max_delay 400000
+            self.launch(f"""{FFMPEG} -protocol_whitelist file,udp,rtp -max_delay 400000
                 -analyzeduration 100000 -localaddr 127.0.0.1 -threads 1 -i {sdp}
                 -map 0:v -fps_mode passthrough -flush_packets 1 -f framemd5 -
                 -map 0:a -ac 1 -ar {_SAMPLE_RATE} -flush_packets 1 -f s16le {self._sound}""")
@@ -161,16 +168,6 @@ class Player(Tool):
                 call. ! application/x-rtp,media=audio ! decodebin ! audioconvert ! audioresample
                 ! audio/x-raw,format=S16LE,channels=1,rate={_SAMPLE_RATE}
                 ! filesink location={self._sound} buffer-mode=unbuffered async=false""")
-
-    def frames(self) -> list[str]:
-        """The checksum of each frame decoded so far."""
-        return _checksums(self.output())
-
-    def watch(self, count: int) -> list[str]:
-        """Waits for that many more frames, and returns all so far."""
-        goal = len(self.frames()) + count
-        wait_until(lambda: len(self.frames()) >= goal, f"{count} frames in {self.folder}")
-        return self.frames()
 
     def seconds_of_sound(self) -> float:
         return self._sound.stat().st_size / 2 / _SAMPLE_RATE
@@ -200,6 +197,6 @@ def assert_unbroken(shown: list[str], encoder: Encoder) -> None:
     ]
 
 
-def _output_of(command: str) -> str:
+def output_of(command: str) -> str:
     """A recording that is still being written ends in mid-frame, so a complaint is expected."""
     return subprocess.run(shlex.split(command), capture_output=True, text=True, check=False).stdout
