@@ -53,8 +53,9 @@ fails. So a 28-byte note travels in each stream, once a second and ahead of each
 while the member sends two streams or more. The core does not know of it, and a stored keyframe brings
 its note along.
 
-An encoder's report is read as "this timestamp is now". Its NTP time is ignored, so two encoders need
-not share a clock.
+An encoder's report is read as "this timestamp is now". Its NTP time is compared only with the same
+stream's last report, so two encoders need not share a clock. At first it was ignored altogether, and
+one run on an overloaded machine jumped by 0.08 s, as a report that is read late would cause.
 
 ffmpeg sends reports to the port after the RTP port, which the user never gave us. Taking it at the
 start would break peers on consecutive ports, so it is taken once two streams flow. The price is

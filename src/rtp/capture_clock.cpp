@@ -11,14 +11,24 @@ constexpr Duration kWindow = 1s;
 // Past these a timestamp is of another run of the encoder.
 constexpr Duration kLongestEncoding = 10s;
 constexpr Duration kFurthestAhead = 1s;
+constexpr double kMostDrift = 1.0005;
+constexpr Duration kLongestWait =
+    500ms;  // past it, the encoder's clock has been set or stands still
 constexpr size_t kMostReports = 8;
 
 }  // namespace
 
-void CaptureClock::on_report(Time now, uint32_t ssrc, uint32_t timestamp) {
-  std::erase_if(reports_, [ssrc](const Anchor& report) { return report.ssrc == ssrc; });
+// A report may have waited to be read, which the encoder's clock shows beside its last report.
+void CaptureClock::on_report(Time now, const SenderReport& report) {
+  Time sent = now;
+  if (const auto last = std::ranges::find(reports_, report.ssrc, &Anchor::ssrc);
+      last != reports_.end()) {
+    const Time latest = last->time + scaled(report.time - last->encoder_time, kMostDrift);
+    if (now - latest < kLongestWait) sent = std::min(now, latest);
+    reports_.erase(last);
+  }
   if (reports_.size() == kMostReports) reports_.erase(reports_.begin());
-  reports_.push_back({ssrc, timestamp, now});
+  reports_.push_back({report.ssrc, report.timestamp, sent, report.time});
 }
 
 CaptureClock::Reading CaptureClock::read(Time now, const Packet& packet, uint32_t clock_hz,

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "rtp/packet.h"
+#include "rtp/rtcp.h"
 
 namespace lanternhall::rtp {
 
@@ -17,7 +18,7 @@ class CaptureClock {
     Duration correction{};  // how much later this is than earlier readings foretold
   };
 
-  void on_report(Time now, uint32_t ssrc, uint32_t timestamp);
+  void on_report(Time now, const SenderReport& report);
   Reading read(Time now, const Packet& packet, uint32_t clock_hz, bool use_report);
   // Whether a report applied to the last packet.
   bool has_report() const { return has_report_; }
@@ -27,6 +28,7 @@ class CaptureClock {
     uint32_t ssrc = 0;
     uint32_t timestamp = 0;
     Time time;
+    WallTime encoder_time;  // a report's own
   };
 
   std::vector<Anchor> reports_;  // the latest of each SSRC

@@ -40,7 +40,7 @@ Publisher::Publisher(WallTime clock_zero, Sink sink)
 
 void Publisher::on_rtcp(Time now, Input input, ByteView datagram) {
   for (const SenderReport& report : sender_reports(datagram)) {
-    lanes_[input.index()].clock.on_report(now, report.ssrc, report.timestamp);
+    lanes_[input.index()].clock.on_report(now, report);
   }
 }
 

@@ -151,6 +151,16 @@ TEST_F(Publishing, SenderReportsRevealAnEncodersDelay) {
   EXPECT_EQ(heard.back().captured, WallTime{began.time_since_epoch() + 1520ms});
 }
 
+TEST(CaptureClock, AReportThatWasReadLateMovesNothing) {
+  CaptureClock clock;
+  const Time began{1h};
+  clock.on_report(began, {7, WallTime{100s}, 0});
+  clock.on_report(began + 5s + 90ms, {7, WallTime{105s}, 450'000});
+  const Time captured =
+      clock.read(began + 6s, {.timestamp = 450'000, .ssrc = 7}, 90'000, true).captured;
+  EXPECT_LT(std::chrono::abs(captured - (began + 5s)), 5ms);
+}
+
 TEST_F(Publishing, WithoutReportsTheQuickestPacketsGiveTheTime) {
   const Bytes sound(160, 0xff);
   const Time began = now;
