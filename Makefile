@@ -23,6 +23,7 @@ endef
 
 .PHONY: all meet everything demo test sanitize lint lint-format lint-python lint-cpp format dist deb clean
 .PHONY: bench bench-sim bench-agreement bench-etcd bench-relays bench-janus bench-leaf
+.PHONY: bench-gallery
 .PHONY: bench-rendezvous bench-swarm bench-swarm-scenarios bench-sweep fuzz
 .PHONY: bench-meet outside planted-bugs
 .NOTPARALLEL:
@@ -134,6 +135,10 @@ bench-relays: everything
 bench-janus: everything build/rivals/usr/bin/janus
 	$(call need,bench)
 	$(call benchmark,versus_janus)
+
+bench-gallery: everything build/rivals/usr/bin/janus
+	$(call need,bench)
+	$(call benchmark,gallery)
 
 bench-rendezvous: everything
 	$(call benchmark,rendezvous)

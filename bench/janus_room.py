@@ -1,10 +1,10 @@
-"""Janus as a forwarder: one VideoRoom remote publisher, and an SRTP key for each child."""
+"""Janus as a forwarder: VideoRoom remote publishers, and an SRTP key for each child."""
 
 import base64
 import json
 import os
 import socket
-from collections.abc import Iterable
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
@@ -13,12 +13,13 @@ from harness.media import Address
 
 _UNPACKED = ROOT / "build/rivals/usr"
 _ROOM = 1
-_PUBLISHER = 7
 _IP = "127.0.0.1"
 
 
 class JanusRoom:
-    def __init__(self, folder: Path, network: Network, children: Iterable[Address]) -> None:
+    def __init__(
+        self, folder: Path, network: Network, children: Sequence[Address], publishers: int = 1
+    ) -> None:
         control = _configure(folder)
         with (folder / "janus.log").open("wb") as log:
             command = [_UNPACKED / "bin/janus", "--configs-folder", folder]
@@ -29,25 +30,26 @@ class JanusRoom:
             self._handle = {"session_id": self._ask(janus="create")["data"]["id"]}
             attached = self._ask(janus="attach", plugin="janus.plugin.videoroom", **self._handle)
             self._handle["handle_id"] = attached["data"]["id"]
-            self._tell_room("create", videocodec="vp8")
-            stream = {"type": "video", "mindex": 0, "mid": "0", "codec": "vp8"}
-            added = self._tell_room(
-                "add_remote_publisher", id=_PUBLISHER, iface=_IP, streams=[stream]
-            )
-            self.input: Address = (_IP, added["port"])
-            wait_until(self._has_publisher, "the publisher")
-            for child_ip, port in children:
-                self._tell_room(
-                    "rtp_forward",
-                    publisher_id=_PUBLISHER,
-                    host=child_ip,
-                    streams=[{"mid": "0", "port": port}],
-                    srtp_suite=80,
-                    srtp_crypto=base64.b64encode(os.urandom(30)).decode(),
-                )
+            self._tell_room("create", videocodec="vp8", publishers=publishers)
+            self.inputs = [self._add_publisher(1 + one, children) for one in range(publishers)]
 
-    def _has_publisher(self) -> bool:
-        return bool(self._tell_room("listparticipants")["participants"])
+    def _add_publisher(self, number: int, children: Sequence[Address]) -> Address:
+        stream = {"type": "video", "mindex": 0, "mid": "0", "codec": "vp8"}
+        added = self._tell_room("add_remote_publisher", id=number, iface=_IP, streams=[stream])
+        wait_until(
+            lambda: len(self._tell_room("listparticipants")["participants"]) == number,
+            "the publisher",
+        )
+        for child_ip, port in children:
+            self._tell_room(
+                "rtp_forward",
+                publisher_id=number,
+                host=child_ip,
+                streams=[{"mid": "0", "port": port}],
+                srtp_suite=80,
+                srtp_crypto=base64.b64encode(os.urandom(30)).decode(),
+            )
+        return _IP, added["port"]
 
     def _ask(self, **request: object) -> Any:
         self._control.send(json.dumps({"transaction": "t", **request}).encode())

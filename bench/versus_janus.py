@@ -59,7 +59,7 @@ def trial(contestant: str, load: Profile, seconds: float) -> float:
         sinks = [stack.enter_context(Sink(network.add_host().ip)) for _ in range(CHILDREN)]
         if contestant == JANUS:
             janus = JanusRoom(folder, network, [sink.address for sink in sinks])
-            with Source(load, janus.input) as source:
+            with Source(load, janus.inputs[0]) as source:
                 return measure(janus.process.pid, source, sinks, seconds)
         call = stack.enter_context(Call(folder, network))
         centre, video_in = build_tree(call, contestant, sinks)

@@ -26,18 +26,22 @@ Source plain(uint64_t member, bool talking, VideoTrack track = VideoTrack::kCame
 class Allotment : public testing::Test {
  protected:
   // What each of that many children gets of each source. All want talkers at their best.
-  std::vector<std::vector<int>> levels(uint32_t uplink_kbps, size_t children = 1) {
+  std::vector<std::vector<int>> levels(uint32_t kbps, size_t children = 1) {
+    return levels({kbps, kbps, kbps}, children);
+  }
+  std::vector<std::vector<int>> levels(Allowance shared, size_t children = 1) {
     claims.resize(children);
     std::vector<Claim*> order;
     for (Claim& claim : claims) {
       claim.shares.resize(sources.size());
       for (size_t index = 0; index < sources.size(); ++index) {
         const bool talking = sources[index].is(Source::kTalking);
-        claim.shares[index].want.lanes = lanes_at(talking ? kBest : kSmallest);
+        Want& want = claim.shares[index].want;
+        want.lanes = lanes_at(talking || want.pinned ? kBest : kSmallest);
       }
       order.push_back(&claim);
     }
-    allot(sources, order, headroom.update(now, uplink_kbps, 0));
+    allot(now, sources, order, shared);
     std::vector<std::vector<int>> all;
     for (const Claim& claim : claims) {
       std::vector<int>& own = all.emplace_back();
@@ -51,15 +55,14 @@ class Allotment : public testing::Test {
 
   std::vector<Source> sources{camera(1, true), camera(2, false), camera(3, false)};
   std::vector<Claim> claims;
-  Headroom headroom;
   Time now = kStart;
 };
 
 TEST_F(Allotment, TakesFromQualityFirstAndFromTheTalkersPictureLast) {
   EXPECT_THAT(levels(3000)[0], ElementsAre(6, 2, 2));
-  EXPECT_THAT(levels(720)[0], ElementsAre(4, 1, 1));
-  EXPECT_THAT(levels(260)[0], ElementsAre(1, 1, 1));
-  EXPECT_THAT(levels(170)[0], ElementsAre(1, 1, 0));
+  EXPECT_THAT(levels(680)[0], ElementsAre(4, 1, 1));
+  EXPECT_THAT(levels(290)[0], ElementsAre(2, 1, 1));
+  EXPECT_THAT(levels(220)[0], ElementsAre(2, 1, 0));
   EXPECT_THAT(levels(80)[0], ElementsAre(1, 0, 0));
   EXPECT_THAT(levels(50)[0], ElementsAre(0, 0, 0));
 }
@@ -77,19 +80,36 @@ TEST_F(Allotment, AScreenOutranksEveryCamera) {
 }
 
 TEST_F(Allotment, ARateThatWaversChangesNothing) {
-  const auto settled = levels(1100);
-  for (int review = 0; review < 100; ++review, now += 250ms) {
-    ASSERT_EQ(levels(review % 3 == 0 ? 1100 : 1400), settled) << review;
+  Headroom headroom;
+  const auto on_link = [&](uint32_t kbps) {
+    return levels(headroom.update(now += 250ms, kbps, 0));
+  };
+  const auto settled = on_link(2000);
+  for (int review = 0; review < 100; ++review) {
+    ASSERT_EQ(on_link(review % 3 == 0 ? 2000 : 2800), settled) << review;
   }
-  for (int review = 0; review < 13; ++review, now += 250ms) levels(1400);
-  EXPECT_GT(levels(1400), settled);
+  for (int review = 0; review < 13; ++review) on_link(2800);
+  EXPECT_GT(on_link(2800), settled);
+}
+
+TEST_F(Allotment, APinThatGaveWayToATalkerIsSlowToGrowAgain) {
+  levels(3300);
+  claims[0].shares[2].want.pinned = true;
+  EXPECT_THAT(levels(3300)[0], ElementsAre(6, 2, 6));
+  sources[1].set(Source::kTalking, true);
+  EXPECT_THAT(levels(3200)[0], ElementsAre(6, 6, 2));
+  sources[0].set(Source::kTalking, false);
+  now += 2s;
+  EXPECT_THAT(levels(3300)[0], ElementsAre(2, 6, 2));
+  now += 20s;
+  EXPECT_THAT(levels(3300)[0], ElementsAre(2, 6, 6));
 }
 
 TEST_F(Allotment, AChildsOwnLimitLeavesTheRestToItsSiblings) {
   levels(3000, 2);
-  claims[0].own = Allowance::capped(260, 0);
+  claims[0].own = Allowance::capped(300, 0);
   const auto both = levels(3000, 2);
-  EXPECT_THAT(both[0], ElementsAre(1, 1, 1));
+  EXPECT_THAT(both[0], ElementsAre(2, 1, 1));
   EXPECT_THAT(both[1], ElementsAre(6, 2, 2));
   EXPECT_TRUE(claims[0].narrow);
   EXPECT_FALSE(claims[1].narrow);

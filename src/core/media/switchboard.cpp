@@ -9,6 +9,7 @@ constexpr Duration kReplanSpacing = 15ms;
 constexpr Duration kOldOrderLasts = 1500ms;
 // Time for a child that the uplink cannot carry to move, before it loses the talker.
 constexpr Duration kSurplusGrace = 800ms;
+constexpr Duration kSettling = 1500ms;
 constexpr Duration kResumingFor = 1s;
 constexpr Duration kArriving = 300ms;
 constexpr uint32_t kAmplePictureKbps = 10'000;
@@ -61,6 +62,7 @@ void Switchboard::on_feed_opened(Hop& hop, ByteView cursors) {
   notices_.forget(child, Topic::kLineup);
   const bool known = find_edge(child) != nullptr;
   Edge& edge = known ? *find_edge(child) : edges_.emplace_back(Edge{child});
+  edge.withheld = false;
   for (const auto& [stream, cursor] : read_cursors(cursors)) {
     if (stream.kind != MediaKind::kVideo) continue;
     hop.gate.open(context_.now, stream, 0);
@@ -68,9 +70,14 @@ void Switchboard::on_feed_opened(Hop& hop, ByteView cursors) {
     Want* want = find_source(edge.wish.wants, source_of(stream));
     if (want == nullptr) {
       want = &edge.wish.wants.emplace_back(Want{.id = source_of(stream), .as_talker = true});
-      edge.claim.shares.push_back({.want = *want, .cap = kBest});
     }
     want->lanes |= bit_of(stream.lane);
+  }
+  if (!known && !edge.wish.wants.empty()) {
+    settled_ = context_.now + kSettling;
+    for (const Want& want : edge.wish.wants) {
+      edge.claim.shares.push_back({.want = want, .cap = level_of(want.lanes)});
+    }
   }
   replan();
 }
@@ -238,8 +245,8 @@ void Switchboard::restate(Claim& claim, const Wish& wish, bool own_only) const {
   for (const Source& source : sources_) {
     const auto old = std::ranges::find(claim.shares, source.id,
                                        [](const Share& share) { return share.want.id; });
-    Share& share = shares.emplace_back(
-        Share{.want = {source.id}, .cap = old != claim.shares.end() ? old->cap : Level{0}});
+    Share& share = shares.emplace_back(old != claim.shares.end() ? *old : Share{});
+    share.want = {source.id};
     if (!own_only || source.id.member == self()) share.want = wish.of(source);
     // The smallest size is cheap, and whoever next wants it then need not wait for the encoder.
     if (own_only && share.want.lanes != 0) share.want.lanes |= lanes_at(kSmallest);
@@ -272,11 +279,11 @@ void Switchboard::share_uplink(Allowance uplink) {
   }
   for (const auto& feed : feeds) claims.push_back(feed.second);
 
-  const uint32_t essential = uplink.essential;
   if (short_since_ == kNever || now - short_since_ < kSurplusGrace) {
-    uplink.essential += uplink.essential / 2;
+    uplink.overdraft = uplink.essential / 2;
   }
-  const bool is_short = allot(sources_, claims, uplink) > essential;
+  uplink.settling = now < settled_;
+  const bool is_short = allot(now, sources_, claims, uplink) > uplink.essential;
   short_since_ = is_short ? std::min(short_since_, now) : kNever;
 }
 
@@ -302,6 +309,11 @@ void Switchboard::serve(Edge& edge, Hop& hop) {
       start(hop, source, waiting, plan);
     }
     share.want.kept = hop.gate.flowing(source.id) & ~lanes;
+  }
+  const bool withheld = edge.claim.kbps == 0 && edge.claim.wanted_kbps > 0;
+  if (std::exchange(edge.withheld, withheld) != withheld) {
+    context_.driver.trace({.kind = withheld ? TraceKind::kVideoWithheld : TraceKind::kVideoRestored,
+                           .other = edge.child});
   }
   hop.gate.welcome_strangers(edge.wish.open && sources_.size() < kMaxSources);
   hop.gate.sweep(context_.now);

@@ -58,6 +58,7 @@ class Switchboard {
     Wish wish;
     Claim claim;
     Headroom headroom;
+    bool withheld = false;  // it wants video, and there is room for none
   };
   struct Meter {
     size_t bytes = 0;
@@ -110,6 +111,7 @@ class Switchboard {
   Claim upload_;
   Headroom upload_headroom_;
   Headroom uplink_headroom_;
+  Time settled_ = kLongAgo;    // after a child came from another parent
   Time short_since_ = kNever;  // of room for screens and talkers
 
   uint32_t modest_kbps_ = UINT32_MAX;

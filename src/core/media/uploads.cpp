@@ -72,8 +72,9 @@ void Uploads::retarget() {
     if (target == kNobody) continue;
     Hop* hop = outlet_.find(target, Direction::kUpload);
     // A backup that has been sent no audio sends no reports, so it would never ask for the video.
-    if (hop == nullptr || (target == wanted[0] && !hop->video_allowed &&
-                           context_.now - hop->sender.path().last_report() > kParentSuspect)) {
+    if (hop == nullptr ||
+        (target == wanted[0] && !hop->video_allowed &&
+         (!hop->confirmed || context_.now - hop->sender.path().last_report() > kParentSuspect))) {
       hop = &outlet_.open(target, Direction::kUpload);
       hop->video_allowed = target == wanted[0];
     }

@@ -17,8 +17,6 @@ constexpr Duration kDrain = 500ms;
 constexpr Duration kRefusalWait = 250ms;
 constexpr Duration kUrgentEviction = 60ms;
 constexpr Duration kPoliteEviction = 500ms;
-// Time for a surplus child to move before it loses video.
-constexpr Duration kSurplusGrace = 800ms;
 constexpr Duration kSettling = 2s;
 constexpr int kPartingCopies = 2;
 
@@ -128,7 +126,6 @@ Slot* Slots::grant(MemberId child, Generation generation, Duration lease, const 
                     .expires = around_.now() + lease,
                     .nonce = around_.context.random.next(),
                     .rescue = rescue != nullptr,
-                    .video = video,
                     .surplus_since = video ? kNever : kLongAgo});
   around_.trace({.kind = TraceKind::kSlotGranted,
                  .other = child,
@@ -221,7 +218,8 @@ void Slots::on(MemberId from, const Rescue& rescue) {
   if (slot->state == State::kReserved) slot->room = rescue.spare;
   Position to_pass = rescue.position;
   if (rescue.for_next_epoch) to_pass.label.beacon = UINT64_MAX;
-  if (rescue.for_next_epoch && !slot->video) slot->yields_until = around_.now() + kSettling;
+  if (rescue.for_next_epoch && slot->surplus_since != kNever)
+    slot->yields_until = around_.now() + kSettling;
   commit(*slot, to_pass, rescue.cursors);
   if (slot->state == State::kCommitted) around_.send(from, Grant{slot->generation, slot->nonce});
 }
@@ -262,7 +260,6 @@ void Slots::open_committed() {
     // Never before the grant's lease ends, since the child may swap until then.
     renew_lease(slot, std::max(slot.expires - around_.now(), kEdgeLease));
     around_.media.open_feed(slot.child, slot.cursors);
-    if (!slot.video) switch_video(slot, false);
   }
 }
 
@@ -364,7 +361,7 @@ void Slots::tick() {
     }
   }
   open_committed();
-  if (!retiring_) share_video();
+  if (!retiring_) find_surplus();
   for (Slot& slot : slots_) {
     if (slot.state == State::kActive && (must_leave(slot) || slot.surplus_since != kNever)) {
       evict(slot);
@@ -372,36 +369,26 @@ void Slots::tick() {
   }
 }
 
-// Who keeps video when not all can: those who pass it on to the most, then those who could.
-int Slots::claim_to_video(const Slot& slot) const {
+// Who stays when not all can: those who pass it on to the most, then those who could.
+int Slots::claim_to_stay(const Slot& slot) const {
   if (silence_of(slot.child) > kReclaimAccused || around_.now() < slot.yields_until) return -1;
   return 2 * static_cast<int>(slot.descendants) + (slot.room > 0 ? 1 : 0);
 }
 
-// Keeps video within the uplink when the room shrinks, and gives it back when it grows.
-void Slots::share_video() {
+// Those beyond the room are asked to move. Meanwhile they get what video is left.
+void Slots::find_surplus() {
   const uint32_t most = room().most;
   for (Slot& slot : slots_) {
     if (slot.state != State::kActive) continue;
     const auto ahead = [&](const Slot& other) {
       return other.state == State::kActive &&
-             std::pair(claim_to_video(other), &std::as_const(slot)) >
-                 std::pair(claim_to_video(slot), &other);
+             std::pair(claim_to_stay(other), &std::as_const(slot)) >
+                 std::pair(claim_to_stay(slot), &other);
     };
     const bool surplus =
         slots_.size() > most && std::count_if(slots_.begin(), slots_.end(), ahead) >= most;
     slot.surplus_since = surplus ? std::min(slot.surplus_since, around_.now()) : kNever;
-    const bool video = !surplus || around_.now() - slot.surplus_since < kSurplusGrace;
-    if (video != slot.video) switch_video(slot, video);
   }
-}
-
-void Slots::switch_video(Slot& slot, bool video) {
-  slot.video = video;
-  around_.media.set_feed_video(slot.child, video);
-  around_.trace({.kind = video ? TraceKind::kVideoRestored : TraceKind::kVideoWithheld,
-                 .other = slot.child,
-                 .detail = room().most});
 }
 
 void Slots::evict(Slot& slot) {

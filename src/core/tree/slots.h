@@ -21,7 +21,6 @@ struct Slot {
   uint64_t nonce = 0;
   uint8_t serial = 0;
   bool rescue = false;
-  bool video = true;
   // What the child last said of itself.
   bool renewed = false;
   Position position;
@@ -110,9 +109,8 @@ class Slots {
   void send_away(const Slot& slot, MemberId seat);
   void free(const Slot& slot);
   Duration silence_of(MemberId child) const;
-  int claim_to_video(const Slot& slot) const;
-  void share_video();
-  void switch_video(Slot& slot, bool video);
+  int claim_to_stay(const Slot& slot) const;
+  void find_surplus();
   void evict(Slot& slot);
   MemberId planned_seat(const Slot& slot) const;
   bool must_leave(const Slot& slot) const;

@@ -5,15 +5,30 @@
 namespace lanternhall::media {
 namespace {
 
-constexpr double kKeepShare = 0.95;
-constexpr double kGrowShare = 0.87;
+// The rest is for repair.
+constexpr double kKeepShare = 0.85;
+constexpr double kGrowShare = 0.77;
+// A slow link must also stand partly idle, or each keyframe leaves a queue that outlasts a frame's
+// time to spare. This clears one in a few tenths of a second.
+constexpr double kBurstKbps = 800;
+constexpr double kMostBurstShare = 0.3;
+// A cap on the rate is an average, and has no queue behind it.
+constexpr double kCapKeepShare = 0.95;
+constexpr double kCapGrowShare = 0.87;
+// A pin that has lost its size to a talker would only lose it to the next.
+constexpr Duration kRegrowAfter = 15s;
 constexpr Duration kLowWaterSpan = 1500ms;
+
+uint32_t less(double kbps, double taken) {
+  return static_cast<uint32_t>(std::max(kbps - taken, 0.));
+}
 
 enum class Rank : uint8_t { kScreen, kTalker, kPin, kTile };
 
 class Filling {
  public:
-  Filling(std::span<const Source> sources, Allowance shared) : sources_(sources), shared_(shared) {
+  Filling(Time now, std::span<const Source> sources, Allowance shared)
+      : now_(now), sources_(sources), shared_(shared) {
     const auto moving = std::ranges::find_if(sources, [](const Source& source) {
       return !source.is_screen() && !source.is(Source::kStill);
     });
@@ -26,7 +41,13 @@ class Filling {
       for (Claim* claim : claims) {
         Share& share = claim->shares[index];
         if (share.want.lanes == 0 || rank_of(index, share) != rank) continue;
-        while (share.cap < level && step_up(sources_[index], *claim, share, rank)) ++share.cap;
+        while (share.cap < level) {
+          // A talker's face is better small and smooth than medium and jerky.
+          const Level next =
+              rank == Rank::kTalker && share.cap == kSmallest ? kFair : share.cap + 1;
+          if (next > level || !step_up(sources_[index], *claim, share, next, rank)) break;
+          share.cap = next;
+        }
       }
     }
   }
@@ -49,16 +70,19 @@ class Filling {
     return share.want.pinned ? Rank::kPin : Rank::kTile;
   }
 
-  bool step_up(const Source& source, Claim& claim, const Share& share, Rank rank) {
+  bool step_up(const Source& source, Claim& claim, const Share& share, Level next, Rank rank) {
     if (source.id.member == claim.to) return true;
     const Lanes had = fit(share.want.lanes, share.cap, source.offered);
     const uint32_t old_kbps = source.kbps(had);
-    const uint32_t kbps = source.kbps(fit(share.want.lanes, share.cap + 1, source.offered));
+    const uint32_t kbps = source.kbps(fit(share.want.lanes, next, source.offered));
     if (kbps > old_kbps) {
+      const bool resizes = size_of(next - 1) > size_of(std::max(share.before, kLowest) - 1);
+      const bool held = shared_.settling || (rank == Rank::kPin && now_ - share.cut < kRegrowAfter);
+      if (resizes && held && had != 0) return false;
       const bool essential = rank <= Rank::kTalker && had == 0;
       const auto limit = [&](const Allowance& allowance) {
-        if (essential) return allowance.essential;
-        return share.cap < share.before ? allowance.keep : allowance.grow;
+        if (essential) return allowance.essential + (share.before > 0 ? allowance.overdraft : 0);
+        return next <= share.before ? allowance.keep : allowance.grow;
       };
       if (claim.kbps + kbps - old_kbps > limit(claim.own)) {
         claim.narrow = true;
@@ -72,6 +96,7 @@ class Filling {
     return true;
   }
 
+  Time now_;
   std::span<const Source> sources_;
   Allowance shared_;
   size_t first_camera_;  // stands in for a talker where nobody's audio tells
@@ -82,7 +107,10 @@ class Filling {
 }  // namespace
 
 Allowance Allowance::capped(uint32_t max_kbps, uint32_t audio_kbps) {
-  return max_kbps == 0 ? Allowance{} : Headroom().update({}, max_kbps, audio_kbps);
+  if (max_kbps == 0) return {};
+  return {.essential = less(max_kbps, audio_kbps),
+          .keep = less(max_kbps * kCapKeepShare, audio_kbps),
+          .grow = less(max_kbps * kCapGrowShare, audio_kbps)};
 }
 
 Allowance Headroom::update(Time now, uint32_t link_kbps, uint32_t audio_kbps) {
@@ -91,15 +119,16 @@ Allowance Headroom::update(Time now, uint32_t link_kbps, uint32_t audio_kbps) {
     span_ends_ = now + kLowWaterSpan;
   }
   lowest_[0] = std::min(lowest_[0], link_kbps);
-  const auto for_video = [audio_kbps](double kbps) {
-    return static_cast<uint32_t>(std::max(kbps - audio_kbps, 0.));
+  const auto for_video = [audio_kbps](double kbps, double share) {
+    return less(kbps * share, audio_kbps + std::min(kBurstKbps, kbps * kMostBurstShare));
   };
-  return {.essential = for_video(link_kbps),
-          .keep = for_video(link_kbps * kKeepShare),
-          .grow = for_video(std::ranges::min(lowest_) * kGrowShare)};
+  return {.essential = less(link_kbps, audio_kbps),
+          .keep = for_video(link_kbps, kKeepShare),
+          .grow = for_video(std::ranges::min(lowest_), kGrowShare)};
 }
 
-uint32_t allot(std::span<const Source> sources, std::span<Claim* const> claims, Allowance shared) {
+uint32_t allot(Time now, std::span<const Source> sources, std::span<Claim* const> claims,
+               Allowance shared) {
   for (Claim* claim : claims) {
     claim->kbps = claim->wanted_kbps = 0;
     claim->narrow = false;
@@ -111,10 +140,11 @@ uint32_t allot(std::span<const Source> sources, std::span<Claim* const> claims, 
       claim->wanted_kbps += source.kbps(fit(share.want.lanes, kBest, source.offered));
     }
   }
-  Filling filling(sources, shared);
+  Filling filling(now, sources, shared);
   filling.raise(Rank::kScreen, kLowest, claims);
   filling.raise(Rank::kTalker, kLowest, claims);
   const uint32_t essential_kbps = filling.essential_kbps();
+  filling.raise(Rank::kTalker, kSmallest, claims);
   filling.raise(Rank::kPin, kLowest, claims);
   filling.raise(Rank::kTile, kLowest, claims);
   filling.upgrade(Rank::kScreen, claims);
@@ -124,6 +154,12 @@ uint32_t allot(std::span<const Source> sources, std::span<Claim* const> claims, 
   filling.raise(Rank::kTile, kSmallest, claims);
   filling.upgrade(Rank::kPin, claims);
   filling.raise(Rank::kTile, kBest, claims);  // a talker's past, until the wishes have caught up
+  for (Claim* claim : claims) {
+    for (Share& share : claim->shares) {
+      const bool cut = share.cap < std::min(share.before, level_of(share.want.lanes));
+      if (cut) share.cut = now;
+    }
+  }
   return essential_kbps;
 }
 

@@ -13,6 +13,8 @@ struct Allowance {
   uint32_t essential = UINT32_MAX;  // for screens and talkers at their lowest
   uint32_t keep = UINT32_MAX;
   uint32_t grow = UINT32_MAX;
+  uint32_t overdraft = 0;  // beyond `essential`, for what is being carried
+  bool settling = false;   // more children may be on their way, so no size is to grow
 
   // Under a listener's own cap, if it is not 0.
   static Allowance capped(uint32_t max_kbps, uint32_t audio_kbps);
@@ -37,6 +39,7 @@ struct Share {
   Want want;
   Level before = 0;  // its cap the last time
   Level cap = 0;
+  Time cut = kLongAgo;  // when it last got less than before
 
   bool satisfied(const Source& source) const {
     return fit(want.lanes, cap, source.offered) == fit(want.lanes, kBest, source.offered);
@@ -57,6 +60,7 @@ struct Claim {
 // Sets every cap, so that the claims fit their own allowances and the one that they share: first
 // screens and talkers at their lowest, then other tiles at their lowest, then upgrades. Earlier
 // claims and earlier sources go first. Returns what the first of those steps would need in all.
-uint32_t allot(std::span<const Source> sources, std::span<Claim* const> claims, Allowance shared);
+uint32_t allot(Time now, std::span<const Source> sources, std::span<Claim* const> claims,
+               Allowance shared);
 
 }  // namespace lanternhall::media

@@ -7,6 +7,7 @@ constexpr Duration kRepairHopeless = 500ms;  // since the last decodable packet'
 constexpr Duration kShortestWait = 200ms;    // since the hole showed
 constexpr Duration kNewcomerWait = 50ms;
 constexpr Duration kFirstRetry = 600ms;
+constexpr uint8_t kQuickAsks = 2;
 constexpr uint8_t kMostDoublings = 4;  // an encoder may never answer
 constexpr Duration kAnswerTime = 150ms;
 constexpr Duration kMergeWindow = 300ms;
@@ -54,8 +55,8 @@ void KeyframeRequests::on_released(Stream& stream, const Stream::Slot& slot) {
                                 now + (repairable ? kShortestWait : kNewcomerWait));
   }
   if (now < picture.next_ask) return;
-  picture.next_ask = now + kFirstRetry * (1 << picture.asks);
-  picture.asks = std::min<uint8_t>(picture.asks + 1, kMostDoublings);
+  picture.next_ask = now + kFirstRetry * (1 << std::max(picture.asks - kQuickAsks, 0));
+  picture.asks = std::min<uint8_t>(picture.asks + 1, kQuickAsks + kMostDoublings);
   ask(stream, stream.released_end());
 }
 

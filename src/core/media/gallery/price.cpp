@@ -59,7 +59,7 @@ uint32_t layered_view_kbps(std::span<const Source> sources, Level stage, Level t
 }
 
 std::optional<uint32_t> modest_view_kbps(std::span<const Source> sources) {
-  uint32_t kbps = layered_view_kbps(sources, kFair, kLowest);
+  uint32_t kbps = layered_view_kbps(sources, kSmallest, kLowest);
   if (kbps == 0) return std::nullopt;
   for (const Source& source : sources) {
     const bool on_stage = source.is_screen() || source.is(Source::kTalking);

@@ -12,7 +12,7 @@ using Level = uint8_t;
 inline constexpr Level kLowest = 1;
 inline constexpr Level kSmallest = 2;  // at its full frame rate
 // Everyone gets a talker this good before anyone gets it better.
-inline constexpr Level kFair = 3;
+inline constexpr Level kFair = 4;
 inline constexpr Level kBest = kLanes;
 
 // A set of one track's lanes, a bit for each.

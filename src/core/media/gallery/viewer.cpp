@@ -56,7 +56,7 @@ const Claim& Viewer::choose(MemberId self, const Roster& roster, std::span<const
   pick(self, roster, sources);
   claim_.own = Allowance::capped(watching_.max_kbps, audio_kbps);
   Claim* const claim = &claim_;
-  allot(sources, {&claim, 1}, {});
+  allot(now, sources, {&claim, 1}, {});
 
   for (size_t index = 0; index < sources.size(); ++index) {
     const Source& source = sources[index];
