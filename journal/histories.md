@@ -49,3 +49,10 @@ so the id starts with the wall clock's seconds. A wrong clock can only choose th
 `models/host_change.pml` now asserts that no peer overwrites an entry that any history committed, and
 has a scene in which a founder's disk is set back. It fails without the new history, and if a member
 follows one that lacks part of its log. It no longer has to spare a voter that went on alone.
+
+## A disk that is seen to be old
+Where another member's log shows that the disk has lost entries, the call could go on from that log,
+as a new history too. The search would then end with a host in 0.7% more of its calls, and some 60
+lines would go. I built it. With one empty disk, a story then went on without an acknowledged chat
+that an absent newcomer held, and in another a kicked companion resumed the call. Both are right
+today, so such a call still waits for the true folder, and says so.

@@ -40,10 +40,6 @@ void Witness::began(Term term, Time now) {
   last_began_ = now;
 }
 
-void Witness::originates(Term term) const {
-  EXPECT_EQ(term, *terms_.rbegin()) << "an old host may send after its successor began";
-}
-
 Node& Call::add(std::string name, std::optional<Profile> profile) {
   const auto number = static_cast<uint32_t>(nodes_.size());
   if (name.empty()) name.append("m").append(std::to_string(number));
@@ -83,10 +79,12 @@ bool Call::run_until(const std::function<bool()>& condition, Duration limit) {
 }
 
 Node* Call::host() const {
+  Node* newest = nullptr;
   for (const auto& node : nodes_) {
-    if (node->may_originate()) return node.get();
+    if (node->hosts() && (!newest || node->log().term() > newest->log().term()))
+      newest = node.get();
   }
-  return nullptr;
+  return newest;
 }
 
 std::vector<Node*> Call::voters() const {

@@ -16,7 +16,6 @@ class Witness {
   void acked(const Request& request, const Acked& answer);
   void refused(const Request& request);
   void began(Term term, Time now);
-  void originates(Term term) const;
 
   size_t events() const { return history_.size(); }
   size_t hosts() const { return terms_.size(); }
@@ -69,7 +68,7 @@ class Call {
   std::span<const std::unique_ptr<Node>> nodes() const { return nodes_; }
   Node& node(MemberId id) const { return *nodes_.at(static_cast<size_t>(id) - 1); }
   Node& operator[](size_t index) const { return *nodes_.at(index); }
-  // The one that may send media now, if any.
+  // The running host of the newest term, if any.
   Node* host() const;
   std::vector<Node*> voters() const;
   Node& non_voter() const;

@@ -40,6 +40,27 @@ TEST(Council, ThreeSeatsAreTakenWhereOnlyThreeCanBeSpread) {
   EXPECT_EQ(voters_in(call, 1), 1U);
 }
 
+TEST(Council, TheBackupRootBecomesTheHeirUnlessThatCostsTheSpread) {
+  Call call;
+  for (const uint32_t region : {1, 1, 1, 2, 2, 2, 3, 3, 3}) call.add({}, in_region(region));
+  call.gather(0);
+  const auto expect = [](Call& in, const Node& backup) {
+    in.host()->input([&](ControlLog& log) { log.expect_root(backup.id()); });
+    in.run_for(2s);
+  };
+  const Node& backup = **std::ranges::find_if(call.nodes(), [](const auto& node) {
+    return node->profile().region != 1 && !node->log().is_voter();
+  });
+  expect(call, backup);
+  EXPECT_EQ(&call.heir(), &backup);
+
+  Call tight;
+  for (const uint32_t region : {1, 1, 1, 1, 2, 3}) tight.add({}, in_region(region));
+  tight.gather(0);
+  expect(tight, tight[1]);
+  EXPECT_EQ(voters_in(tight, 1), 1U);
+}
+
 TEST(Council, AMemberThatCannotMeetTheOthersGetsNoSeat) {
   Call call;
   for (uint32_t region = 0; region < 5; ++region) call.add({}, in_region(1 + region % 3));
@@ -56,7 +77,7 @@ TEST(Council, EveryMemberKnowsTheHeirAndTheHeirTakesOver) {
   for (const auto& node : call.nodes()) EXPECT_EQ(node->log().succession()[0], heir.id());
   call.host()->kill();
 
-  EXPECT_TRUE(call.run_until([&] { return call.host() == &heir; }, 500ms));
+  EXPECT_TRUE(call.run_until([&] { return call.host() == &heir; }, control::kPatience + 350ms));
 }
 
 TEST(Council, ALostVoterIsReplacedWithinTwoSeconds) {
@@ -143,7 +164,7 @@ TEST(Council, TheHostsRoleFollowsARootThatLasts) {
   EXPECT_EQ(call.witness.hosts(), 1U);
 
   follow(root);
-  EXPECT_TRUE(call.run_until([&] { return call.host() == &root; }, 3s));
+  EXPECT_TRUE(call.run_until([&] { return call.host() == &root; }, 4s));
 }
 
 TEST(Council, AHostThatCannotAcknowledgeCountsAsNone) {
@@ -236,7 +257,7 @@ TEST_P(PowerCut, LosesNoAcknowledgedEventWhicheverOneDiskIsOldOrEmpty) {
     for (const auto& node : call.nodes()) node->start();
     if (needed) {
       EXPECT_FALSE(call.run_until([&] { return call.witness.hosts() > 1; }, 1min));
-      for (const auto& node : call.nodes()) EXPECT_TRUE(node->log().stopped_by_lost_disk());
+      for (const auto& node : call.nodes()) EXPECT_TRUE(node->names_lost_disk());
       forgetful.kill();
       forgetful.disk = intact;
       forgetful.start();
@@ -275,9 +296,7 @@ TEST(Council, TwoStaleDisksGiveWayToTheHostThatHoldsANewerLog) {
     call.run_for(2s);
     call.gather(3);
     // The bad disk must be the companion's, or the newer council would rightly wait for it.
-    call[0].input([&](ControlLog& log) { log.prepare_transfer(call[2].id()); });
-    ASSERT_TRUE(call.run_until([&] { return call[0].log().transfer_prepared(); }, 1s));
-    call[0].input([](ControlLog& log) { log.commit_transfer(); });
+    call[0].hand_over_to(call[2]);
     call.run_for(1s);
     ASSERT_EQ(call.host(), &call[2]);
     call[1].listed = false;
@@ -302,7 +321,7 @@ TEST(Council, ACompanionThatSawACommitRefusesAHostWhoseDiskLacksIt) {
   call[0].start();
 
   EXPECT_FALSE(call.run_until([&] { return call.witness.hosts() > 1; }, 1min));
-  for (const auto& node : call.nodes()) EXPECT_TRUE(node->log().stopped_by_lost_disk());
+  for (const auto& node : call.nodes()) EXPECT_TRUE(node->names_lost_disk());
 }
 
 TEST(Council, AHostOfTwoLearnsWhyItWaitsThoughItsOldDiskNamesThreeVoters) {
@@ -317,7 +336,7 @@ TEST(Council, AHostOfTwoLearnsWhyItWaitsThoughItsOldDiskNamesThreeVoters) {
   call[0].start();
 
   EXPECT_FALSE(call.run_until([&] { return call.witness.hosts() > 1; }, 1min));
-  EXPECT_TRUE(call[0].log().stopped_by_lost_disk());
+  EXPECT_TRUE(call[0].names_lost_disk());
 }
 
 TEST(Council, SlowDisksDelayATransferButDoNotUndoIt) {
@@ -327,10 +346,7 @@ TEST(Council, SlowDisksDelayATransferButDoNotUndoIt) {
   call[0].chat("measures the disks");
   call.run_for(2s);
   Node& heir = call.heir();
-  call[0].input([&](ControlLog& log) {
-    log.prepare_transfer(heir.id());
-    log.commit_transfer();
-  });
+  call[0].hand_over_to(heir);
   call.run_for(5s);
 
   EXPECT_EQ(call.host(), &heir);
@@ -361,7 +377,7 @@ TEST(Council, TwoDisksOfThreeDoNotResumeEvenIfEveryOtherMemberAgreesWithThem) {
   const auto stays = [&](const Node& node) { return &node == &first || &node == &witness; };
   call.lose([&](const Datagram& sent) { return stays(sent.from) != stays(sent.to); });
   const RequestId id = lost.chat("acknowledged");
-  ASSERT_TRUE(call.run_until([&] { return lost.acked(id); }, 1s));
+  ASSERT_TRUE(call.run_until([&] { return lost.acked(id); }, control::kPatience + 850ms));
   lost.kill();
   forgetful.kill();
   forgetful.disk = earlier;

@@ -19,41 +19,34 @@ class KnownBugs : public testing::Test {
  protected:
   KnownBugs() { call.gather(7); }
 
-  void commit_transfer(Node& from, const Node& to) {
-    from.input([&](ControlLog& log) { log.prepare_transfer(to.id()); });
-    ASSERT_TRUE(call.run_until([&] { return from.log().transfer_prepared(); }, 1s));
-    from.input([](ControlLog& log) { log.commit_transfer(); });
-  }
-
   Call call;
 };
 
 // tikv/raft-rs#234
-TEST_F(KnownBugs, AnOrderToTakeOverIsVoidOnceTheTransferIsAborted) {
+TEST_F(KnownBugs, AnOrderToTakeOverThatComesLateLosesNothing) {
   Node& host = *call.host();
   Node& heir = call.heir();
-  const Term term = host.log().term();
   call.hold = [](const Datagram& sent) {
     const auto append = sent.as<Append>();
     return append && append->take_over ? 2s : 0s;
   };
-  commit_transfer(host, heir);
-  host.input([](ControlLog& log) { log.abort_transfer(); });
+  host.hand_over_to(heir);
+  const RequestId meanwhile = host.chat("while the order is on its way");
+  EXPECT_TRUE(call.run_until([&] { return host.acked(meanwhile); }, 1500ms));
   call.run_for(4s);
 
-  EXPECT_EQ(call.host(), &host);
-  EXPECT_EQ(host.log().term(), term + 2);
-  EXPECT_EQ(call.witness.hosts(), 2U);
+  EXPECT_TRUE(call.converged());
+  EXPECT_THAT(heir.chats(), ElementsAre("while the order is on its way"));
 }
 
 // etcd-io/etcd#15247 and WireGuard/wireguard-go#29
-TEST_F(KnownBugs, AWokenHostHasNoLeaseAndExpelsNobody) {
+TEST_F(KnownBugs, AWokenHostKnowsThatItIsNoneAndExpelsNobody) {
   Node& sleeper = *call.host();
   const size_t events = call.witness.events();
   sleeper.pause_for(25s);
   call.run_for(25s - 1ms);
   EXPECT_TRUE(sleeper.log().hosting());
-  EXPECT_FALSE(sleeper.may_originate());
+  EXPECT_GT(sleeper.hostless_for(), 24s);
   call.run_for(40s);
 
   EXPECT_TRUE(call.converged());
@@ -86,13 +79,17 @@ TEST_F(KnownBugs, CopiesOfAnEarlierTermsEntryCommitNothing) {
   const control::Position position = host.stored().last() + 1;
   host.chat(std::string(900, 'b'));
   call.run_for(300ms);
-  // A rollback gives the host a new term. Only the datagram with the first message gets through.
+  // Only the host has the log to win the next term. Then only the datagram with the first message
+  // gets through.
   call.lose([&](const Datagram& sent) {
     return carries_entries(sent) &&
            (sent.as<Append>()->term == term || sent.as<Append>()->previous.position >= position);
   });
-  commit_transfer(host, call.heir());
-  host.input([](ControlLog& log) { log.abort_transfer(); });
+  Message rebuff(Channel::kLog);
+  Encoder{rebuff}(control::MessageType::kAppendReply, AppendReply{.term = term + 1},
+                  control::HistoryId{0});
+  host.receive(call.heir().run(), host.run().boot,
+               {rebuff.written().begin(), rebuff.written().end()});
   call.run_for(2s);
 
   for (const Node* voter : call.voters()) EXPECT_GE(voter->stored().last(), position);
@@ -113,7 +110,7 @@ TEST_F(KnownBugs, ANewHostChangesNoSeatBeforeItHasCommittedAnEntry) {
   });
   dead.kill();
   call.run_for(5s);
-  EXPECT_EQ(call.host(), &heir);
+  EXPECT_FALSE(heir.terms_led.empty());
   EXPECT_TRUE(seat_of(heir.stored().council(), dead.id()));
 
   call.heal();
@@ -130,10 +127,7 @@ TEST(KnownBugsOfThree, AVoterThatMissedATermStillHelpsToElect) {
   Node& second = call.heir();
   Node& laggard = call.node(first.log().succession()[1]);
   call.isolate(laggard);
-  first.input([&](ControlLog& log) {
-    log.prepare_transfer(second.id());
-    log.commit_transfer();
-  });
+  first.hand_over_to(second);
   ASSERT_TRUE(call.run_until([&] { return call.host() == &second; }, 1s));
   second.kill();
   call.heal();

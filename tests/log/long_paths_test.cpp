@@ -75,99 +75,70 @@ class LongPaths : public testing::Test {
   Call call{1, {.round_trip = kRoundTrip}};
 };
 
-TEST_F(LongPaths, AnHeirGivesWayToARivalWithANewerLog) {
-  Node& heir = call.heir();
+TEST_F(LongPaths, AnHeirWithAnOlderLogLeavesTheTermToItsRival) {
   Node& other = second();
-  const Term term = heir.log().term();
-  leave_behind(heir);
-  call.lose([&](const Datagram& sent) { return &sent.from == &heir && sent.as<Ballot>(); });
-  mislead(heir, other);
-  call.run_for(50ms);
-  deliver(other, heir, Ballot{term + 1, other.stored().end(), 1ms, 1s, 2});
+  leave_behind(call.heir());
 
-  EXPECT_TRUE(call.run_until([&] { return heir.stored().voted_for() == other.id(); }, 50ms));
+  EXPECT_TRUE(new_host_within(control::kPatience + 4 * kRoundTrip));
+  EXPECT_EQ(call.host(), &other);
+  EXPECT_EQ(other.log().term(), 2U);
 }
 
-TEST_F(LongPaths, ACandidateThatEveryoneRefusedDoesNotWaitOutItsRound) {
+TEST_F(LongPaths, ARefusedCandidateHoldsUpNoElection) {
   Node& heir = call.heir();
   Node& other = second();
   leave_behind(heir);
-  call.lose([&](const Datagram& sent) { return &sent.from == &heir && sent.as<Suspicion>(); });
   mislead(heir, other);
-  const Time stood = await<Ballot>(heir);
+  await<Ballot>(heir);
 
-  EXPECT_LT(await<Suspicion>(heir) - stood, kRoundTrip + 200ms);
-}
-
-TEST_F(LongPaths, AVoterStopsWaitingForACandidateThatHasGivenUp) {
-  Node& heir = call.heir();
-  Node& other = second();
-  const Term term = heir.log().term();
-  lose_host_and(heir, other);
-  deliver(heir, other, Ballot{term + 1, heir.stored().end(), 1ms, 2s, 1});
-  const Time given_up = call.now();
-  deliver(heir, other, Suspicion{.term = term + 1, .log = heir.stored().end()});
-
-  EXPECT_LT(await<Suspicion>(other) - given_up, 100ms);
+  EXPECT_TRUE(new_host_within(control::kPatience + 8 * kRoundTrip));
+  EXPECT_EQ(call.host(), &other);
 }
 
 TEST_F(LongPaths, AVoterWaitsOneRoundTripForACandidateThatHasDied) {
   Node& heir = call.heir();
   Node& other = second();
   lose_host_and(heir, other);
-  const Duration lease = control::kLeastPatience + 2 * kRoundTrip;
-  deliver(heir, other, Ballot{heir.log().term() + 1, heir.stored().end(), 1ms, lease, 1});
+  deliver(heir, other, Ballot{heir.log().term() + 1, heir.stored().end()});
   const Time voted = call.now();
 
-  EXPECT_LT(await<Suspicion>(other) - voted, kRoundTrip + 300ms);
+  EXPECT_LT(await<Suspicion>(other) - voted, kRoundTrip + control::kPatience);
 }
 
-TEST_F(LongPaths, AWinnerDoesNotWaitOutTheLeaseOfARivalThatBacksIt) {
-  Node& heir = call.heir();
-  Node& other = second();
-  call.host()->kill();
-  deliver(other, heir, Ballot{heir.log().term() + 1, heir.stored().end(), 1ms, 4s, 2});
-
-  EXPECT_TRUE(new_host_within(3s));
-}
-
-TEST_F(LongPaths, AWinnerStillWaitsOutTheLeaseOfOneThatIsSilent) {
-  Node& host = *call.host();
-  Node& heir = call.heir();
-  Node& other = second();
-  const Term term = heir.log().term();
-  host.kill();
-  deliver(host, other, Ballot{term + 1, heir.stored().end(), 1ms, 3500ms, 0});
-  deliver(heir, other, Ballot{term + 2, heir.stored().end(), 1ms, 4s, 1});
-
-  EXPECT_FALSE(new_host_within(3400ms));
-  EXPECT_FALSE(heir.terms_led.empty());
-  EXPECT_TRUE(new_host_within(1s));
-}
-
-TEST(LongPathsAndAFailedRound, TheNextFollowsWithoutALongWait) {
-  for (uint64_t seed = 1; seed <= 10; ++seed) {
-    Call call(seed, {.round_trip = kRoundTrip});
+TEST(Elections, EndSoonThoughEveryVoterTakesItselfForTheRoot) {
+  for (uint64_t seed = 1; seed <= 50; ++seed) {
+    Call call(seed, {.round_trip = seed % 2 == 0 ? kRoundTrip : 40ms});
     call.gather(3);
-    Node& heir = call.heir();
-    const Term term = heir.log().term();
     call.host()->kill();
-    // Every ballot of the first two terms is lost.
-    Time last_lost;
-    Duration longest_pause{};
-    call.lose([&](const Datagram& sent) {
-      const auto ballot = sent.as<Ballot>();
-      if (!ballot || &sent.from != &heir) return ballot.has_value();
-      if (ballot->term == term + 3 && longest_pause == Duration{}) {
-        longest_pause = call.now() - last_lost;
-      }
-      last_lost = call.now();
-      return true;
-    });
-    ASSERT_TRUE(call.run_until([&] { return longest_pause > Duration{}; }, 30s));
+    for (const auto& node : call.nodes()) {
+      node->input([&](ControlLog& log) { log.follow_root(node->id()); });
+    }
 
-    EXPECT_LT(longest_pause, kRoundTrip + 400ms) << "seed " << seed;
+    EXPECT_TRUE(call.run_until([&] { return call.host(); }, 3s + 25 * call.network.round_trip))
+        << "seed " << seed;
   }
+}
+
+TEST(Elections, GoToTheActingRoot) {
+  Call call;
+  call.gather(5);
+  Node& root = call.node(call.host()->log().succession()[3]);
+  call.host()->kill();
+  for (const auto& node : call.nodes()) {
+    node->input([&](ControlLog& log) { log.follow_root(root.id()); });
+  }
+
+  EXPECT_TRUE(call.run_until([&] { return call.host() == &root; }, 1200ms));
+}
+
+TEST(Elections, TakeOneTermHoweverSlowTheDisks) {
+  Call call;
+  call.gather(5);
+  call.quickest_write = call.slowest_write = 3s;
+  call.host()->kill();
+
+  ASSERT_TRUE(call.run_until([&] { return call.host(); }, 8s));
+  EXPECT_EQ(call.host()->log().term(), 2U);
 }
 
 TEST_F(LongPaths, ASuspicionOfTheLastHostDoesNotCountAgainstTheNext) {
@@ -197,10 +168,10 @@ TEST_F(LongPaths, AVoterThatMissedATermRepeatsItInItsSuspicion) {
                    [&](const Suspicion& said, const Node&) { return said.term == term + 1; });
 }
 
-TEST_F(LongPaths, ANewHostCommitsInOneRoundTripThoughItsVoterIsBehind) {
+TEST_F(LongPaths, AWinnerCommitsInOneRoundTripThoughItsVoterIsBehind) {
   Node& heir = call.heir();
   leave_behind(second());
-  ASSERT_TRUE(new_host_within(5s));
+  ASSERT_TRUE(call.run_until([&] { return !heir.terms_led.empty(); }, 5s));
 
   EXPECT_TRUE(call.run_until([&] { return !heir.chats().empty(); }, kRoundTrip + 100ms));
 }
@@ -242,12 +213,16 @@ TEST_F(LongPaths, AVoterSendsANewcomerToItsCandidate) {
   deliver(newcomer, other, Knock{newcomer.name()});
   std::map<const Node*, int> knocks;
   call.lose([&](const Datagram& sent) {
-    if (&sent.from == &newcomer) ++knocks[&sent.to];
+    if (&sent.from == &newcomer && sent.as<Knock>()) ++knocks[&sent.to];
     return &sent.from == &newcomer;
   });
   call.run_for(5s);
 
-  EXPECT_GT(knocks[&heir], 2 * knocks[&other]);
+  // Each round has a knock for the likely leader and one for anyone else. By chance alone, the
+  // heir would get a third as many as the rest.
+  int elsewhere = 0;
+  for (const auto& [node, count] : knocks) elsewhere += node == &heir ? 0 : count;
+  EXPECT_GT(knocks[&heir], elsewhere * 2 / 3);
 }
 
 TEST(LongWait, AVoterKnocksAsSoonAsItHearsOfALeader) {

@@ -25,6 +25,7 @@ Node::Node(Call& call, MemberId id, std::string name, const Profile& profile)
       name_(std::move(name)),
       self_{.id = id, .profile = profile},
       clock_rate_(1 + kMostDrift * (2 * call.random.unit() - 1)) {
+  budget_.kbps = profile.uplink_kbps;
   self_.key[0] = static_cast<uint8_t>(id);
 }
 
@@ -92,7 +93,6 @@ void Node::input(const std::function<void(ControlLog&)>& action) {
   }
   context_->now = local_time();
   action(*log_);
-  if (log_->may_originate()) witness().originates(log_->term());
   arm_timer();
 }
 
@@ -115,10 +115,19 @@ void Node::pause_for(Duration duration) {
 
 bool Node::paused() const { return call_.now() < paused_until_; }
 
-bool Node::may_originate() {
-  if (!log_) return false;
-  context_->now = local_time();
-  return log_->may_originate();
+bool Node::names_lost_disk() const {
+  return log_->why_no_host().find("state folder is empty or old") != std::string_view::npos;
+}
+
+void Node::hand_over_to(const Node& successor, Duration within) {
+  const auto steer = [this](MemberId root) {
+    input([root](ControlLog& log) {
+      log.follow_root(root);
+      log.prepare_transfer(root);
+    });
+  };
+  steer(successor.id());
+  call_.at(call_.now() + within, [steer] { steer(kNobody); });
 }
 
 std::vector<std::string> Node::chats() const {
@@ -259,12 +268,7 @@ void Node::notify(const Event& event) {
 void Node::trace(const Trace& step) {
   if (step.kind == TraceKind::kMayVote) told.may_vote = true;
   if (step.kind == TraceKind::kElected) terms_led.insert(step.term);
-  if (step.kind != TraceKind::kHostBegan) return;
-  witness().began(step.term, call_.now());
-  for (const auto& other : call_.nodes()) {
-    if (other.get() != this && other->may_originate() && &other->witness() == &witness())
-      witness().originates(other->log().term());
-  }
+  if (step.kind == TraceKind::kHostBegan) witness().began(step.term, call_.now());
 }
 
 Signature Node::sign(ByteView bytes) const {

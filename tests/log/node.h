@@ -24,6 +24,8 @@ class Node final : private Driver, private Transport {
   void pause_for(Duration duration);
   void receive(const control::Seat& from, BootId addressee, const Bytes& message);
 
+  // What the tree does when it moves the root from this host, which is forgotten after `within`.
+  void hand_over_to(const Node& successor, Duration within = 1s);
   RequestId request(RequestKind kind, std::string target, std::string text = {});
   RequestId chat(std::string text) { return request(RequestKind::kChat, {}, std::move(text)); }
   bool acked(RequestId id) const;
@@ -33,7 +35,9 @@ class Node final : private Driver, private Transport {
   bool running() const { return log_ && log_->standing() <= Standing::kMember; }
   bool paused() const;
   bool knows_of_a_host_within(Duration age) const { return local_time() - log_->hosted_at() < age; }
-  bool may_originate();
+  // By its own account. A deposed host may not know yet.
+  bool hosts() const { return running() && !paused() && log_->hosting(); }
+  bool names_lost_disk() const;
   Duration hostless_for() const { return local_time() - log_->hosted_at(); }
   const ControlLog& log() const { return *log_; }
   MemberId id() const { return self_.id; }

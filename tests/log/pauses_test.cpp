@@ -20,7 +20,8 @@ TEST_P(FrozenHost, DoesNotSlowTheFailoverAfterItWakes) {
 
   const size_t hosts = call.witness.hosts();
   call.host()->kill();
-  EXPECT_TRUE(call.run_until([&] { return call.witness.hosts() > hosts; }, 600ms));
+  EXPECT_TRUE(
+      call.run_until([&] { return call.witness.hosts() > hosts; }, control::kPatience + 450ms));
 }
 
 INSTANTIATE_TEST_SUITE_P(Members, FrozenHost, testing::Values(3, 5, 6));

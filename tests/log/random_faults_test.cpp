@@ -46,7 +46,7 @@ class Storm {
     if (call_.converges(120s)) return true;
     // A council of two may wait for the disk that its host lost, and must go on once it is back.
     if (call_.host() || !host_of_two_lost_its_disk()) return false;
-    EXPECT_TRUE(forgetful_->log().stopped_by_lost_disk());
+    EXPECT_TRUE(forgetful_->names_lost_disk());
     forgetful_->kill();
     forgetful_->disk = lost_disk_;
     forgetful_->start();
@@ -155,14 +155,7 @@ class Storm {
   }
 
   void transfer(Node& host, const Node& to) {
-    host.input([id = to.id()](ControlLog& log) { log.prepare_transfer(id); });
-    call_.run_until([&] { return !host.running() || host.log().transfer_prepared(); }, 1s);
-    host.input([](ControlLog& log) {
-      if (log.transfer_prepared()) log.commit_transfer();
-    });
-    if (call_.random.chance(0.5)) return;
-    call_.run_for(call_.random.between(0ms, 3 * call_.network.round_trip));
-    host.input([](ControlLog& log) { log.abort_transfer(); });
+    host.hand_over_to(to, call_.random.between(0ms, 6 * call_.network.round_trip));
   }
 
   Call call_;

@@ -23,8 +23,8 @@ struct Printer {
     out << " ]";
   }
   void put(MemberId member) { out << 'm' << static_cast<int64_t>(member) - 1; }
-  void put(const LastHolder& holder) {
-    (*this)(holder.run.member, holder.others_term, holder.others_left);
+  void put(const std::optional<LogEnd>& value) {
+    if (value) put(*value);
   }
   void put(const std::optional<Secret>& pass) { out << (pass ? "pass" : "-"); }
   void put(const InAnswer& answer) { out << '#' << answer.question << (answer.last ? "." : ""); }

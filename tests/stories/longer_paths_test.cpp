@@ -204,19 +204,21 @@ TEST(SlowRepair, AChildWhoseParentFindsNoSeatGoesToTheNewRootWithoutAnElection) 
 }
 
 // No ask is answered, so each orphan goes down its list.
-TEST(SlowRepair, AnOrphanDoesNotGiveUpItsAskAtANewHostForAnotherGuess) {
+TEST(SlowRepair, AnOrphanDoesNotGiveUpItsAskAtANewRootForAnotherGuess) {
   Story call({.video_kbps = 0});
   call.join_all({"ada", "bo", "cy", "di", "eli", "fay", "gus"});
   call.run_for(3s);
   call.lose(tree::Rescue{});
+  call.mark();
   call.kill("ada");
-  ASSERT_TRUE(call.run_until([&] { return !call.host().empty(); }));
+  ASSERT_TRUE(call.run_until([&] { return call.count("", TraceKind::kRootBegan) > 0; }));
+  const std::string root = call.steps("", TraceKind::kRootBegan)[0].who;
   call.run_for(100ms);
   call.mark();
   call.run_for(1s);
 
   for (const Step& aborted : call.steps("", AbortReason::kSuperseded)) {
-    EXPECT_NE(aborted.other, call.host()) << aborted.who;
+    EXPECT_NE(aborted.other, root) << aborted.who;
   }
   EXPECT_GT(call.count("", AbortReason::kSuperseded), 0U);
 }

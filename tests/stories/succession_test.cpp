@@ -1,3 +1,4 @@
+#include "core/log/replica.h"
 #include "support/story.h"
 
 // Who takes the host's role in a planned transfer, and how the tree makes way.
@@ -110,14 +111,14 @@ TEST(FarSuccessor, ChildrenThatCannotAffordTheDetourSwapOnTheNewEpoch) {
   EXPECT_LT(call.gap("cy"), 300ms);
 }
 
-TEST(FarSuccessor, BeginsAsSoonAsTheReleaseHasCrossed) {
+TEST(FarSuccessor, IsElectedAsSoonAsTheVotesHaveCrossed) {
   Story call({.rtt_same_region_ms = 220});
   call.join_all({"ada", "bo", "cy", "di", "eli"});
   ASSERT_TRUE(call.run_until([&] { return call.voters().size() == 5; }));
 
   Time released;
   call.when("ada", TraceKind::kHostEnded, [&] { released = call.now(); });
-  call.when("bo", TraceKind::kHostBegan, [&] { EXPECT_LT(call.now() - released, 130ms); });
+  call.when("bo", TraceKind::kElected, [&] { EXPECT_LT(call.now() - released, 130ms); });
   EXPECT_EQ(call.await(call.transfer_host("ada", "bo")), Answer::kAcked);
 }
 
@@ -136,7 +137,8 @@ TEST(FarVoter, DoesNotDelayTheElectionAfterAHostDiesDuringATransfer) {
   call.run_for(200ms);
   call.kill("ada");
   call.mark();
-  EXPECT_TRUE(call.run_until([&] { return call.count("", TraceKind::kHostBegan) > 0; }, 350ms));
+  EXPECT_TRUE(call.run_until([&] { return call.count("", TraceKind::kHostBegan) > 0; },
+                             control::kPatience + 200ms));
 }
 
 TEST(Successor, LivesWhereMostMembersDoIfRegionsAreFarApart) {

@@ -79,7 +79,7 @@ bool Admission::clear_the_way(const Entry& request) {
     const bool unseated = seating_.vacate(target);
     return replica_.may_kick(target) && unseated;
   }
-  host_unwanted_until_ = replica_.now() + kLongestLease;
+  host_unwanted_until_ = replica_.now() + kIdlePatience;
   return false;
 }
 

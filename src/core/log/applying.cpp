@@ -75,7 +75,7 @@ void ControlLog::carry_out(const Entry& entry, const Outcome& outcome) {
     // The member may be back already, in a run that the log has yet to tell of.
     const Contact* contact = replica_.transport.find(outcome.subject);
     const bool same_run = contact && contact->boot == entry.author.boot;
-    const bool heard_lately = contact && replica_.now() - contact->last_heard < kLongestLease;
+    const bool heard_lately = contact && replica_.now() - contact->last_heard < kIdlePatience;
     if (same_run && !about_self && (entry.kind == EntryKind::kLeave || !heard_lately)) {
       replica_.transport.forget(outcome.subject);
     }

@@ -29,13 +29,14 @@ ControlLog::ControlLog(Context& context, Transport& transport, const StoredState
 
 void ControlLog::start() {
   started_ = true;
+  histories_.trace_following();
   Store& store = replica_.store;
 
   if (replica_.context.config.creates_call && store.last() == 0) {
     store.set_vote(store.term() + 1, replica_.id());
     Mandate mandate;
     mandate.council.push_back(replica_.seat());
-    lead(std::move(mandate));
+    lead(mandate);
   }
 }
 
@@ -101,13 +102,12 @@ bool ControlLog::handle(const Contact& from, const Append& append) {
   if (follower_.diverged()) {
     stop(Standing::kRefused, "the call went on from state folders that had lost events", false);
   } else if (append.take_over && !replica_.store.failing()) {
-    election_.take_over(append.term + 1);
+    election_.stand(append.term + 1);
   }
   return true;
 }
 
 bool ControlLog::handle(const Contact& from, const AppendReply& reply) {
-  replica_.sample_round_trip(from.id, reply.stamp);
   adopt_term(reply.term);
   herald_.note_commit(from.id, reply.commit);
   if (leader_ && reply.term == leader_->term()) leader_->on_reply(from, reply);
@@ -126,7 +126,6 @@ bool ControlLog::handle(const Contact& from, const Knock& knock) {
 bool ControlLog::handle(const Contact& from, const Directions& directions) {
   const bool hosted = directions.leader != kNobody;
   if (hosted && replica_.incarnation == 0 && joiner_.takes_detour()) compare_with(from.id);
-  election_.note_log(directions.log);
   joiner_.on_directions(directions);
   return true;
 }
@@ -145,8 +144,7 @@ bool ControlLog::handle(const Contact& from, const TurnedAway& refusal) {
 
 void ControlLog::on_restart(MemberId member) {
   if (leader_) leader_->on_restart(member);
-  // Its leases still bind, but there is no doubt that the leader is gone.
-  if (member == replica_.leader) replica_.suspect_leader_at(replica_.now());
+  if (member == replica_.leader) replica_.suspect_at = replica_.now();
   alarm_.no_later_than(replica_.now());
 }
 
@@ -195,7 +193,7 @@ void ControlLog::stop(Standing standing, std::string_view why, bool saw_departur
   if (stopped()) return;
   standing_ = standing;
   ++replica_.revision;
-  replica_.end_tenure();
+  replica_.end_hosting();
   leader_.reset();
   outbox_.close(why, saw_departure);
   if (standing == Standing::kRefused) replica_.context.driver.notify(JoinRefused{std::string(why)});
@@ -223,7 +221,7 @@ void ControlLog::poll_roles() {
   histories_.poll(leader_ != nullptr, election_.would_begin_history(), alarm_);
   if (!leader_) {
     if (std::optional<Mandate> mandate = election_.poll(alarm_)) {
-      lead(std::move(*mandate));
+      lead(*mandate);
     } else {
       joiner_.poll(alarm_);
       distances_.poll(alarm_);
@@ -233,21 +231,11 @@ void ControlLog::poll_roles() {
   if (leader_) {
     if (replica_.incarnation == 0) leader_->on_knock(replica_.transport.self(), joiner_.knock());
     if (leave_by_ != kNever) leader_->hand_over_now();
-    const Leader::Wish wish = leader_->poll(alarm_);
-    transferring_ = leader_->transfer_committed();
-    if (wish == Leader::Wish::kStepDown) step_down();
-    if (wish == Leader::Wish::kRollBack) roll_back();
-    if (!leader_) alarm_.no_later_than(replica_.now());
-  }
-  const Tenure& tenure = replica_.tenure;
-  if (tenure.term != 0 && !(leader_ && leader_->term() == tenure.term)) {
-    if (replica_.now() >= tenure.lease_until) {
-      replica_.end_tenure();
-    } else {
-      alarm_.no_later_than(tenure.lease_until);
+    if (!leader_->poll(alarm_)) {
+      step_down();
+      alarm_.no_later_than(replica_.now());
     }
   }
-  if (tenure.term == 0) transferring_ = false;
 }
 
 void ControlLog::report_changes() {

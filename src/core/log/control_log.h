@@ -51,7 +51,7 @@ class ControlLog {
   // A resting member gives up its seat, and a resting host hands over.
   void set_resting(bool resting);
 
-  // Rises when anything below changes, may_originate() aside.
+  // Rises when anything below changes.
   uint64_t revision() const { return replica_.revision; }
 
   Standing standing() const { return standing_; }
@@ -71,8 +71,6 @@ class ControlLog {
   Term term() const { return replica_.host_term; }
   // The voters that would follow the host, best first. Every member knows it.
   std::span<const MemberId> succession() const { return replica_.succession; }
-  // There is no host, because a voter's disk has lost what it had stored.
-  bool stopped_by_lost_disk() const { return election_.stopped_by_lost_disk(); }
   // When this peer last knew of a host that can acknowledge, and whose events reach it. A member
   // without a seat learns that every 2 s.
   Time hosted_at() const { return replica_.hosted_at; }
@@ -80,14 +78,15 @@ class ControlLog {
   std::string_view why_no_host() const;
   // The root that this peer's media comes from. Elections prefer it, and a host hands over to it.
   void follow_root(MemberId root);
+  // Who would be the root next. A host seats it unless that costs the council its spread.
+  void expect_root(MemberId backup) { replica_.backup_root = backup; }
+  // Only a host knows failure domains, and a new one takes seconds to learn them.
+  std::optional<control::Domain> domain_of(const Contact& member) const;
   // A feed showed a term newer than term().
   void note_term(Term term);
 
-  // This peer is the root for term(): elected, with every earlier host's lease over or released.
-  // A host that is handing over stays the root, under its old term, until it releases.
-  bool hosting() const { return replica_.tenure.term != 0; }
-  // Hosting, with a lease that holds now. Check at each use.
-  bool may_originate() const { return hosting() && replica_.now() < replica_.tenure.lease_until; }
+  // This peer leads, and has committed an entry of its term.
+  bool hosting() const { return replica_.hosting; }
 
   // For the host: the best member to take over, and whether the gain alone is worth a transfer.
   MemberId best_successor(const control::Preference& preference) const;
@@ -96,13 +95,10 @@ class ControlLog {
   // second later, the log makes one by itself.
   bool must_hand_over() const;
 
-  // A planned transfer. Preparing makes the member a voter and catches it up, while the host
-  // carries on. Committing has it elected; hosting() turns false when the host releases.
+  // Ahead of a planned move of the root: makes the member a voter and catches it up, so that the
+  // host's role follows at once. kNobody calls that off.
   void prepare_transfer(MemberId to);
   bool transfer_prepared() const;
-  void commit_transfer();
-  // Before the commit this is free. After it, the host rolls back under a newer term.
-  void abort_transfer();
 
  private:
   template <class Body>
@@ -125,10 +121,9 @@ class ControlLog {
 
   bool stopped() const { return standing_ > Standing::kMember; }
   void start();
-  void lead(control::Mandate mandate);
+  void lead(const control::Mandate& mandate);
   void adopt_term(Term term);
   void step_down();
-  void roll_back();
   void stop(Standing standing, std::string_view why, bool saw_departure);
 
   // Runs every role after an input, and works out the next deadline.
@@ -166,7 +161,6 @@ class ControlLog {
   bool caught_up_ = false;  // has applied its own join, so what it applies is news
   bool has_led_ = false;
   bool may_vote_ = false;
-  bool transferring_ = false;  // has committed a transfer of the tenure that it still holds
   bool was_prepared_ = false;
   Term reported_term_ = 0;
   Time asked_parent_ = kLongAgo;

@@ -122,7 +122,7 @@ void Door::poll(Alarm& alarm) {
     next_sweep_ = now + kSweepInterval;
     for (const Progress& member : replication_.members()) {
       const bool gone = std::max(member.silent_since, member.knocked_at) < now - kExpireAfter;
-      if (gone && now < replication_.lease_until() && has_room()) expire(member);
+      if (gone && now - replication_.confirmed_at() < kPatience && has_room()) expire(member);
     }
   }
   alarm.no_later_than(next_sweep_);

@@ -8,23 +8,19 @@ namespace lanternhall::control {
 
 struct Backer {
   Seat run;
-  Time lease_until = kLongAgo;  // the first lease, which came with its vote
-  Owed owed;                    // on the winner's clock
-  Duration round_trip{};
-  LogEnd log;  // a guess
+  LogEnd log;
 };
 
 // What a won election hands to the new leader.
 struct Mandate {
   Council council;              // restarted voters that took part hold their seats anew
   std::vector<Backer> backers;  // the winner is one
-  bool planned = false;         // the last host asked it to take over
   bool begins_history = false;
 };
 
-// Raft's election, arranged so that little of it is left to do when the old lease ends. Voters that
-// miss the host tell each other unasked, which is the pre-vote. The best-ranked one that a majority
-// would accept then stands. Votes do not wait for the old lease: they say how long it still runs.
+// Raft's election. Voters that miss the host tell each other unasked, which is the pre-vote, and
+// those whom a majority would accept stand in turn, the root first. A candidacy has no deadline:
+// it lasts until a majority has tired of it and a later term begins.
 class Election {
  public:
   Election(Replica& replica, const Histories& histories)
@@ -35,18 +31,14 @@ class Election {
   void on_ballot(const Contact& from, const Ballot& ballot);
   void on_vote(const Contact& from, const Vote& vote);
   void on_leader_heard();
-  // Some member's log ends here.
-  void note_log(const LogEnd& log);
+  // Skips the pre-vote, as the successor in a planned transfer may.
+  void stand(Term term);
+  std::optional<Mandate> poll(Alarm& alarm);
+
   // No host is elected because this peer's disk, or a fellow's, has lost what it had stored.
   bool stopped_by_lost_disk() const;
   // This peer has no leader, and its council's disks cannot prove that they are the newest.
   bool would_begin_history() const;
-
-  // These two skip the pre-vote: for a planned transfer, and for its rollback.
-  void take_over(Term term);
-  void stand(Term term);
-
-  std::optional<Mandate> poll(Alarm& alarm);
 
  private:
   struct Suspecter {
@@ -56,63 +48,35 @@ class Election {
   };
   struct Candidacy {
     Term term = 0;
-    Time began;
-    Duration allowance{};  // beyond two round trips
-    Time next_ballot;
-    uint64_t rank = 0;
-    std::vector<Seat> restarted;  // backed the pre-vote, so their votes count in a recovery
+    std::vector<Seat> stand_ins;  // backed the pre-vote, so their votes count in a recovery
     std::vector<Backer> backers;
-    std::vector<Suspecter> awaited;  // backed the pre-vote, so they are alive
-    MemberList answered;
-    Time answered_at = kLongAgo;
-    bool contested = false;  // by a worse-ranked voter
-    bool planned = false;
-  };
-  struct OwedVote {
-    MemberId to = kNobody;
-    Ballot ballot;
   };
 
-  void start_afresh();
-  void begin_round();
-  // The others whose word counts in an election.
-  MemberList fellows() const;
   bool takes_part() const;
   bool suspecting() const;
-  LogEnd best_heard() const;
-  Term newest_term() const;
   Suspicion own_suspicion() const;
-  void heed_other_traffic();
-  void spread_suspicion(Alarm& alarm);
-  void consider_standing(Alarm& alarm);
+  void repeat_to_electors(Alarm& alarm);
+  bool doubts_disk_of(const Suspecter& fellow) const;
   bool electable(const LogEnd& log) const;
-  bool proves_newest(const auto& still_runs) const;
-  bool may_have_lost_events(const Suspecter& fellow) const;
-  bool doubts_disk_of(MemberId member) const;
-  size_t rank(MemberId member) const;
-  Duration deference() const;
-  Time better_voters_heard_at() const;
+  size_t rank(const Seat& run) const;
   Duration slowest_round_trip() const;
-  Time end_of(const Candidacy& candidacy) const;
-  Time defeat_at(const Candidacy& candidacy) const;
-  void send_owed_vote();
-  std::optional<Mandate> campaign(Candidacy& candidacy, Alarm& alarm);
+  Duration deference() const;
+  void consider_standing(Alarm& alarm);
+  void vote_for(Term term, MemberId candidate);
+  void see_to_vote();
+  std::optional<Mandate> count_votes() const;
 
   Replica& replica_;
   const Histories& histories_;
   std::vector<Suspecter> suspecters_;
-  Term term_ = 0;
-  Time term_began_ = kLongAgo;
-  Time next_suspicion_ = kLongAgo;
+  Time next_repeat_ = kLongAgo;
   Time electable_since_ = kNever;
   int rounds_ = 0;  // votes cast since the last leader
   Duration backoff_{};
-  LogEnd best_heard_;
-  Time best_heard_at_ = kLongAgo;
-  Time found_behind_at_ = kLongAgo;  // by a voter that counts on this peer's disk
-  Time doubted_at_ = kLongAgo;       // by one that refuses to count on it
+  Time disk_doubted_at_ = kLongAgo;  // this peer's own, by a fellow
   std::optional<Candidacy> candidacy_;
-  std::optional<OwedVote> owed_vote_;  // goes out once it is on disk
+  bool writing_vote_ = false;
+  bool suspected_ = false;  // at the last poll
 };
 
 }  // namespace lanternhall::control

@@ -13,23 +13,13 @@ constexpr Duration kWayDownTheTree = 200ms;
 void Follower::on_append(const Seat& leader, const Append& append) {
   const MemberId from = leader.member;
   if (term_ != append.term) {
-    stalled_ = replica_.patience.take_stall(replica_.now());
     term_ = append.term;
     matched_ = announced_ = reported_stored_ = notice_ = 0;
     early_.clear();
-    replica_.patience.begin_following();
   }
-  const bool releasing = replica_.tenure.term != 0;
-  replica_.end_tenure();
   replica_.leader = from;
-  replica_.suspect_leader_at(replica_.now() + append.patience);
-  asked_to_vote_ = append.lease > Duration{};
-  if (asked_to_vote_) {
-    replica_.suspect_by += 2 * append.patience;
-    replica_.promises.grant(term_, leader, replica_.now(),
-                            replica_.now() + std::min(append.lease, kLongestLease));
-    replica_.patience.on_heartbeat(append.patience, replica_.now());
-  }
+  asked_to_vote_ = append.close;
+  replica_.suspect_at = replica_.now() + (append.close ? kPatience : kIdlePatience);
   if (append.begun) replica_.set_host(from, term_);
   if (append.notice > notice_) {
     notice_ = append.notice;
@@ -53,13 +43,11 @@ void Follower::on_append(const Seat& leader, const Append& append) {
 
   AppendReply reply = progress();
   reply.stamp = append.stamp;
-  reply.lease = append.lease;
   if (!fits) {
     reply.rejected = append.previous.position;
     reply.try_after = last_before_conflict(reply.rejected);
   }
-  // The successor's first packet waits for the release.
-  replica_.send(from, reply, releasing ? 1 + replica_.copies_for(from) : 1);
+  replica_.send(from, reply);
 }
 
 void Follower::on_write_done() {
@@ -113,8 +101,6 @@ AppendReply Follower::progress() {
           .stored = reported_stored_,
           .commit = replica_.commit,
           .notice = notice_,
-          .released = replica_.tenure.released,
-          .stalled = stalled_,
           .fitness = replica_.fitness()};
 }
 

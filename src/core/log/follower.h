@@ -6,7 +6,7 @@
 
 namespace lanternhall::control {
 
-// Copies the leader's log and grants its leases. Voters and other members do the same; the leader
+// Copies the leader's log. Voters and other members do the same; the leader
 // asks more of voters, and counts only them.
 class Follower {
  public:
@@ -36,7 +36,6 @@ class Follower {
   Position reported_stored_ = 0;
   Position commit_at_last_append_ = 0;
   uint64_t notice_ = 0;
-  Duration stalled_{};
   bool asked_to_vote_ = false;
   std::map<LogEnd, Bytes> early_;  // entries that overtook those before them
   bool diverged_ = false;

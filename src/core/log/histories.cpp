@@ -13,6 +13,11 @@ constexpr int kRandomBitsInId = 20;
 
 }  // namespace
 
+void Histories::trace_following() const {
+  replica_.context.driver.trace(
+      {.kind = TraceKind::kHistoryFollowed, .detail = replica_.store.lineage().id()});
+}
+
 Ancestry Histories::own_ancestry() const {
   return {.lineage = replica_.store.lineage(), .log = replica_.store.end()};
 }
@@ -48,12 +53,12 @@ Histories::Outcome Histories::on_ancestry(MemberId from, const Ancestry& theirs)
   } else if (fits && (!they_fit || own.id() < theirs.lineage.id()) && !theirs.stops &&
              !replica_.hears_leader()) {
     store.set_lineage(theirs.lineage);
+    answers_.clear();
+    trace_following();
     outcome = Outcome::kFollowed;
   }
-  if (calling_roll_ && theirs.lineage.id() == own.id() && theirs.log <= store.end()) {
-    answered_.insert(from);
-  } else {
-    answered_.erase(from);
+  if (calling_roll_ && theirs.lineage.id() == own.id()) {
+    answers_[from] = {theirs.log, replica_.now()};
   }
   if (theirs.wants_reply) replica_.send(from, own_ancestry());
   return outcome;
@@ -62,10 +67,10 @@ Histories::Outcome Histories::on_ancestry(MemberId from, const Ancestry& theirs)
 void Histories::poll(bool leading, bool would_begin, Alarm& alarm) {
   const Time now = replica_.now();
   if (std::exchange(calling_roll_, would_begin) != would_begin) {
-    answered_.clear();
+    answers_.clear();
     next_round_ = now;
     listed_since_ = kNever;
-    may_begin_ = false;
+    roll_complete_ = false;
     why_waiting_ = {};
   }
   if (!leading && !would_begin) return;
@@ -83,19 +88,31 @@ void Histories::poll(bool leading, bool would_begin, Alarm& alarm) {
 void Histories::call_roll() {
   const Time now = replica_.now();
   const std::optional<std::vector<MemberId>> listed = replica_.transport.listed_members();
+  // A newer log may have been in the memory of a run that has since died.
+  std::erase_if(answers_, [&](const auto& answer) {
+    return answer.second.log > replica_.store.end() &&
+           now - answer.second.heard > kListCompleteAfter;
+  });
   listed_since_ = listed ? std::min(listed_since_, now) : kNever;
   if (!listed) {
     why_waiting_ =
         "no state folder here is sure to be the newest, and the rendezvous, which "
         "would know of other members, does not answer";
-  } else if (!std::ranges::all_of(*listed, [&](MemberId one) { return answered_.contains(one); })) {
+  } else if (!std::ranges::all_of(*listed, [&](MemberId one) { return answers_.contains(one); })) {
     why_waiting_ =
         "no state folder here is sure to be the newest, and the rendezvous lists a "
         "member who may have a newer one";
   } else {
     why_waiting_ = {};
   }
-  may_begin_ = why_waiting_.empty() && now - listed_since_ >= kListCompleteAfter;
+  roll_complete_ = why_waiting_.empty() && now - listed_since_ >= kListCompleteAfter;
+}
+
+std::optional<LogEnd> Histories::newest_log() const {
+  if (calling_roll_ && !roll_complete_) return std::nullopt;
+  LogEnd newest;
+  for (const auto& [member, answer] : answers_) newest = std::max(newest, answer.log);
+  return newest;
 }
 
 // The wall clock only decides which of two histories from the same disk is the later.

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "core/log/replica.h"
 
@@ -22,15 +21,22 @@ class Histories {
   // and for a peer that would have to begin a history, among all that the rendezvous lists.
   void poll(bool leading, bool would_begin, Alarm& alarm);
 
-  // The rendezvous answers, and everyone whom it lists has shown a log no newer than this peer's.
-  bool may_begin() const { return may_begin_; }
+  // The newest log that the roll call has found: nothing until the rendezvous has answered and all
+  // whom it lists have too, and an empty log if this peer needs no roll call.
+  std::optional<LogEnd> newest_log() const;
   // What a peer that would begin a history waits for, in words. Empty if it does not wait.
   std::string_view why_waiting() const { return why_waiting_; }
   void begin();
+  void trace_following() const;
   // Tells the application which history the next events belong to, if it does not know.
   void announce();
 
  private:
+  struct Answer {
+    LogEnd log;
+    Time heard;
+  };
+
   Ancestry own_ancestry() const;
   void ask(MemberId member);
   void call_roll();
@@ -38,11 +44,11 @@ class Histories {
   Replica& replica_;
   std::optional<HistoryId> announced_;
   std::map<MemberId, Time> asked_at_;
-  std::set<MemberId> answered_;  // in the roll call
+  std::map<MemberId, Answer> answers_;  // in the roll call
   Time next_round_ = kLongAgo;
   Time listed_since_ = kNever;  // the rendezvous has answered from then on
   bool calling_roll_ = false;
-  bool may_begin_ = false;
+  bool roll_complete_ = false;
   std::string_view why_waiting_;
 };
 

@@ -18,23 +18,21 @@ bool ControlLog::handle(const Contact& from, const Ancestry& ancestry) {
     replica_.host_term = reported_term_ = 0;
     follower_.forget_leader();
     election_.on_leader_heard();
-  } else if (ancestry.lineage.id() == replica_.store.lineage().id()) {
-    election_.note_log(ancestry.log);
   }
   return true;
 }
 
-void ControlLog::lead(Mandate mandate) {
+void ControlLog::lead(const Mandate& mandate) {
   if (mandate.begins_history) histories_.begin();
   histories_.announce();
-  leader_ = std::make_unique<Leader>(replica_, std::move(mandate));
+  leader_ = std::make_unique<Leader>(replica_, mandate);
 }
 
 std::string_view ControlLog::why_no_host() const {
   if (leader_ && replica_.second_copy.awaited()) {
     return "the only other voter is gone, and events wait until a second member has stored them";
   }
-  if (stopped_by_lost_disk()) {
+  if (election_.stopped_by_lost_disk()) {
     return "a voter's state folder is empty or old, and acknowledged events may be missing";
   }
   if (!histories_.why_waiting().empty()) return histories_.why_waiting();
@@ -50,6 +48,11 @@ void ControlLog::follow_root(MemberId root) {
   replica_.root = root;
   replica_.root_since = replica_.now();
   alarm_.no_later_than(replica_.now());
+}
+
+std::optional<Domain> ControlLog::domain_of(const Contact& member) const {
+  if (!leader_ || !leader_->seating().domains().known()) return std::nullopt;
+  return leader_->seating().domains().of(member);
 }
 
 bool ControlLog::handle(const Contact& from, const Distances& distances) {
@@ -69,7 +72,6 @@ bool ControlLog::handle(const Contact& from, const Ballot& ballot) {
 }
 
 bool ControlLog::handle(const Contact& from, const Vote& vote) {
-  replica_.sample_round_trip(from.id, vote.stamp);
   adopt_term(vote.term);
   election_.on_vote(from, vote);
   return true;
@@ -92,20 +94,6 @@ void ControlLog::prepare_transfer(MemberId to) {
 
 bool ControlLog::transfer_prepared() const { return leader_ && leader_->transfer_prepared(); }
 
-void ControlLog::commit_transfer() {
-  if (leader_) leader_->commit_transfer();
-  settle();
-}
-
-void ControlLog::abort_transfer() {
-  if (transferring_) {
-    roll_back();
-  } else if (leader_) {
-    leader_->prepare_transfer(kNobody);
-  }
-  settle();
-}
-
 void ControlLog::adopt_term(Term term) {
   if (term <= replica_.store.term()) return;
   if (leader_) step_down();
@@ -113,26 +101,13 @@ void ControlLog::adopt_term(Term term) {
   replica_.leader = kNobody;
 }
 
-// Media may go on under what is left of the lease, which now binds this peer like any it granted.
+// The wait leaves a rival, or a successor, time to win.
 void ControlLog::step_down() {
-  const Time now = replica_.now();
-  Tenure& tenure = replica_.tenure;
-  tenure.lease_until = std::min(tenure.lease_until, now + kMostPatience);
-  if (tenure.term != 0) replica_.promises.grant(tenure.term, {}, now, tenure.lease_until);
-  if (!transferring_) replica_.patience.on_deposed(now);
   leader_->on_stepping_down();
   leader_.reset();
+  replica_.end_hosting();
   replica_.leader = kNobody;
-  replica_.suspect_leader_at(std::max(now, tenure.lease_until));
-  ++replica_.revision;
-}
-
-// The successor may yet stand in the next term, so the rollback takes the one after.
-void ControlLog::roll_back() {
-  const Term term = std::max(replica_.store.term() + 1, replica_.tenure.term + 2);
-  if (leader_) step_down();
-  transferring_ = false;
-  election_.stand(term);
+  replica_.suspect_at = replica_.now() + kPatience / 2;
 }
 
 }  // namespace lanternhall

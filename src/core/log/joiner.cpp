@@ -53,12 +53,10 @@ bool Joiner::knock_ahead(MemberId stranger, bool is_listed, Message& message) co
 }
 
 void Joiner::direct(const Contact& from, const Knock& knock) {
-  Directions directions{.term = replica_.store.term(), .log = replica_.store.end()};
+  Directions directions{.term = replica_.store.term()};
   if (replica_.now() < replica_.suspect_at) {
     directions.leader = replica_.leader;
-    // An earlier run's vote says nothing of who is standing now.
-    const bool voted = replica_.promises.newest_term() == directions.term;
-    if (replica_.leader == kNobody && voted) {
+    if (replica_.leader == kNobody) {
       directions.candidate = replica_.store.voted_for();
     }
   }

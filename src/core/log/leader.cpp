@@ -5,45 +5,37 @@
 namespace lanternhall::control {
 namespace {
 
-constexpr Duration kAbsence = 1500ms;  // no timer of a leader is this long
-constexpr Duration kOutOfTouchAfter = 1s;
-constexpr Duration kTransferTime = 500ms;
-// A host that dies during a transfer is replaced this much later.
-constexpr Duration kLongestExtraLease = 400ms;
-// Lets the tree be moved under the successor first, where that can be done quickly.
+// Longer than any timer of a leader, and than the voters' patience on a path that has just grown.
+constexpr Duration kOutOfTouchAfter = 2 * kPatience;
+// A root that only stood in for a stalled one may soon give the role back.
+constexpr Duration kFollowRootAfter = 3s;
+// A host that must go first gives the tree this long to move its root.
 constexpr Duration kHandOverUnaskedAfter = 1s;
 
 }  // namespace
 
-Leader::Leader(Replica& replica, Mandate mandate)
+Leader::Leader(Replica& replica, const Mandate& mandate)
     : replica_(replica),
       replication_(replica, mandate),
       seating_(replica, replication_),
       admission_(replica, replication_, seating_),
-      backers_(std::move(mandate.backers)),
-      released_(std::max(replica.tenure.term, replica.tenure.released)),
       last_poll_(replica.now()),
       in_touch_at_(replica.now()) {
   replica_.leader = replica_.id();
-  replica_.patience.on_false_alarm(replica_.patience.take_stall(replica_.now()), replica_.now());
-  replica_.suspect_leader_at(kNever);
+  replica_.suspect_at = kNever;
   replica_.context.driver.trace({.kind = TraceKind::kElected, .term = term()});
 }
 
 void Leader::on_reply(const Contact& from, const AppendReply& reply) {
-  released_ = std::max(released_, reply.released);
-  if (reply.stalled > Duration{} && !std::exchange(heard_of_stall_, true)) {
-    replica_.patience.on_false_alarm(reply.stalled, replica_.now());
-  }
   replication_.on_reply(from, reply);
 }
 
 void Leader::on_knock(const Contact& from, const Knock& knock) {
-  if (!transfer_committed()) admission_.on_knock(from, knock);
+  if (!handing_over()) admission_.on_knock(from, knock);
 }
 
 bool Leader::on_submit(const Contact& from, const Submit& submit) {
-  return transfer_committed() || admission_.on_submit(from, submit);
+  return handing_over() || admission_.on_submit(from, submit);
 }
 
 void Leader::on_restart(MemberId member) {
@@ -61,72 +53,41 @@ void Leader::on_applied(const Entry& entry, const Outcome& outcome) {
     replica_.trace_council(TraceKind::kVotersChanged, entry.council, position);
 }
 
-// A backer's vote tells of what is left of its own tenure, and a follower has ended its own.
-bool Leader::has_given_way(const Seat& run) const {
-  const Progress* member = replication_.find(run.member);
-  return std::ranges::find(backers_, run, &Backer::run) != backers_.end() ||
-         (member && member->run == run && member->answered_through != kLongAgo);
-}
-
-// Any majority that renewed an earlier lease includes one of the backers.
-Time Leader::earlier_leases_end() const {
-  Time end = kLongAgo;
-  for (const Backer& backer : backers_) {
-    const Owed& owed = backer.owed;
-    const Promise& binding = has_given_way(owed.holder) ? owed.to_others : owed.in_all;
-    if (binding.term > released_) end = std::max(end, binding.until);
-  }
-  return end;
-}
-
 // After a sleep, everyone seems silent. That says nothing about them.
 void Leader::forgive_own_absence() {
   const Time now = replica_.now();
-  if (now - last_poll_ > kAbsence) {
+  if (now - last_poll_ > kOutOfTouchAfter) {
     in_touch_at_ = now;
     for (Progress& member : replication_.members()) member.silent_since = kNever;
   }
   last_poll_ = now;
 }
 
-Leader::Wish Leader::poll(Alarm& alarm) {
+bool Leader::poll(Alarm& alarm) {
   const Time now = replica_.now();
   forgive_own_absence();
-  if (!hosting() && replica_.incarnation != 0) {
-    if (now >= earlier_leases_end()) {
-      replica_.begin_tenure();
-      replication_.announce(seating_.succession());
-    } else {
-      alarm.no_later_than(earlier_leases_end());
-    }
+  if (!replica_.hosting && replica_.incarnation != 0 && replication_.established()) {
+    replica_.begin_hosting();
+    replication_.announce(seating_.succession());
   }
-  if (hosting()) see_to_hand_over(alarm);
-  // The council stays as it is until earlier leases are over: later hosts learn of them from it.
-  if (hosting() && !transfer_committed()) {
+  if (replica_.hosting) see_to_hand_over(alarm);
+  if (replica_.hosting && !handing_over()) {
     seating_.poll(alarm);
     admission_.poll(alarm);
   }
-  if (hosting() && !replica_.second_copy.awaited()) replica_.note_host(replication_.confirmed_at());
+  if (replica_.hosting && !replica_.second_copy.awaited())
+    replica_.note_host(replication_.confirmed_at());
   replication_.poll(alarm);
-  if (hosting()) replica_.tenure.lease_until = replication_.lease_until();
-
-  if (now >= roll_back_at_) return Wish::kRollBack;
-  alarm.no_later_than(roll_back_at_);
-  in_touch_at_ = std::max(in_touch_at_, std::min(replication_.in_touch_until(), now));
+  in_touch_at_ = std::max(in_touch_at_, std::min(replication_.majority_heard_at(), now));
   // From a committed council of two, the host can go on alone.
   const bool may_shrink =
-      hosting() && replica_.store.council().size() == 2 && seating_.may_change();
-  return out_of_touch() && !may_shrink ? Wish::kStepDown : Wish::kCarryOn;
+      replica_.hosting && replica_.store.council().size() == 2 && seating_.may_change();
+  return may_shrink || now - in_touch_at_ <= kOutOfTouchAfter;
 }
 
 // A successor's log must stay as good as this one.
 void Leader::on_stepping_down() {
-  if (!transfer_committed()) seating_.withdraw_change();
-}
-
-// After a long silence, the leader may be heard but deaf.
-bool Leader::out_of_touch() const {
-  return replica_.now() - in_touch_at_ > std::max(2 * replica_.patience.value(), kOutOfTouchAfter);
+  if (!handing_over()) seating_.withdraw_change();
 }
 
 bool Leader::must_hand_over() const {
@@ -135,69 +96,52 @@ bool Leader::must_hand_over() const {
 }
 
 // Events and media are best served from one peer, so the host's role follows the root.
-void Leader::follow_root(Alarm& alarm) {
-  const Progress* root = replication_.find(replica_.root);
-  const bool planned = successor_ == replica_.root || must_hand_over();
-  const Time due = replica_.root_since + (planned ? Duration{} : kHandOverUnaskedAfter);
-  if (root && replica_.now() < due) alarm.no_later_than(due);
-  const bool follows = root && replica_.now() >= due && seating_.may_host(*root);
-  if (std::exchange(following_root_, follows) || follows) {
-    prepare_transfer(follows ? replica_.root : kNobody);
+MemberId Leader::due_successor(Alarm& alarm) {
+  const Time now = replica_.now();
+  const auto may_host = [&](MemberId id) {
+    const Progress* member = replication_.find(id);
+    return member && seating_.may_host(*member);
+  };
+  const bool must = must_hand_over();
+  hand_over_at_ = must ? std::min(hand_over_at_, now + kHandOverUnaskedAfter) : kNever;
+  if (may_host(replica_.root)) {
+    const bool planned =
+        must || (replica_.root == prepared_for_ && failed_at_ < replica_.root_since);
+    if (planned || now >= std::max(replica_.root_since, failed_at_) + kFollowRootAfter) {
+      return replica_.root;
+    }
   }
-  if (follows && transfer_prepared()) commit_transfer();
+  if (now >= hand_over_at_) return may_host(successor_) ? successor_ : seating_.best_successor();
+  alarm.no_later_than(hand_over_at_);
+  return kNobody;
 }
 
+// An order to take over that arrives late only costs an election, so one that fails is not undone.
 void Leader::see_to_hand_over(Alarm& alarm) {
-  follow_root(alarm);
-  if (!must_hand_over() || following_root_) {
-    hand_over_at_ = kNever;
-    return;
+  const Time now = replica_.now();
+  if (now >= resume_at_) {
+    resume_at_ = kNever;
+    failed_at_ = now;
+    replication_.order_take_over(kNobody);
   }
-  hand_over_at_ = std::min(hand_over_at_, replica_.now() + kHandOverUnaskedAfter);
-  if (replica_.now() < hand_over_at_) return alarm.no_later_than(hand_over_at_);
-  const Progress* successor = replication_.find(successor_);
-  if (!successor || !seating_.may_host(*successor)) {
-    const Progress* root = replication_.find(replica_.root);
-    prepare_transfer(root && seating_.may_host(*root) ? replica_.root : seating_.best_successor());
+  if (!handing_over()) {
+    const MemberId due = due_successor(alarm);
+    const MemberId successor = due != kNobody ? due : prepared_for_;
+    if (std::exchange(successor_, successor) != successor) seating_.require(successor);
+    if (due != kNobody && is_ready(due)) {
+      resume_at_ = now + kPatience + 2 * replica_.round_trip(due);
+      replication_.order_take_over(due);
+    }
   }
-  if (transfer_prepared()) commit_transfer();
+  alarm.no_later_than(resume_at_);
 }
 
-void Leader::prepare_transfer(MemberId to) {
-  if (transfer_committed() || to == successor_) return;
-  successor_ = to;
-  seating_.require(to);
-  // The successor's ballot ends the renewals, and media must go on until it has won.
-  replication_.lengthen_lease(to == kNobody ? Duration{} : election_time());
-}
-
-// The way from the successor to the nearest majority is no longer than the way through this peer.
-Duration Leader::election_time() const {
-  const Council& council = replica_.store.council();
-  std::vector<Duration> round_trips;
-  for (const Seat& seat : council) {
-    const bool own = seat.member == replica_.id();
-    round_trips.push_back(own ? Duration{} : replica_.round_trip(seat.member));
-  }
-  std::ranges::sort(round_trips);
-  return std::min(round_trips[majority(council) - 1] + replica_.round_trip(successor_),
-                  kLongestExtraLease);
-}
-
-bool Leader::transfer_prepared() const {
-  const Progress* successor = replication_.find(successor_);
-  return hosting() && successor && seating_.may_host(*successor) &&
-         replica_.store.council().contains(successor->run) &&
-         replica_.ledger.council().contains(successor->run) &&
-         replica_.ledger.present(successor->run) && successor->lease_until > replica_.now() &&
-         replica_.store.bytes_between(successor->matched, replica_.commit) <= kEntriesBudget;
-}
-
-void Leader::commit_transfer() {
-  if (transfer_committed() || successor_ == kNobody) return;
-  roll_back_at_ = replica_.now() + kTransferTime + 3 * replica_.round_trip(successor_) +
-                  2 * replica_.store.write_time();
-  replication_.order_take_over(successor_);
+bool Leader::is_ready(MemberId id) const {
+  const Progress* member = replication_.find(id);
+  return replica_.hosting && member && seating_.may_host(*member) && seating_.prompt(*member) &&
+         replica_.store.council().contains(member->run) &&
+         replica_.ledger.council().contains(member->run) && replica_.ledger.present(member->run) &&
+         replica_.store.bytes_between(member->matched, replica_.commit) <= kEntriesBudget;
 }
 
 }  // namespace lanternhall::control

@@ -6,12 +6,10 @@
 
 namespace lanternhall::control {
 
-// One term of leadership: waits out earlier hosts, hosts, and hands over or gives up.
+// One term of leadership: commits a first entry, hosts, and hands over or gives up.
 class Leader {
  public:
-  enum class Wish : uint8_t { kCarryOn, kStepDown, kRollBack };
-
-  Leader(Replica& replica, Mandate mandate);
+  Leader(Replica& replica, const Mandate& mandate);
 
   Term term() const { return replication_.term(); }
   Replication& replication() { return replication_; }
@@ -23,39 +21,35 @@ class Leader {
   bool on_submit(const Contact& from, const Submit& submit);
   void on_restart(MemberId member);
   void on_applied(const Entry& entry, const Outcome& outcome);
-  Wish poll(Alarm& alarm);
+  // False once it has lost touch with its council, and should step down.
+  bool poll(Alarm& alarm);
   void on_stepping_down();
 
-  void prepare_transfer(MemberId to);
-  bool transfer_prepared() const;
-  void commit_transfer();
-  bool transfer_committed() const { return roll_back_at_ != kNever; }
+  void prepare_transfer(MemberId to) { prepared_for_ = to; }
+  bool transfer_prepared() const { return is_ready(prepared_for_); }
   // The host is leaving, about to sleep, being kicked, unable to write, or allowed no children.
   bool must_hand_over() const;
   void hand_over_now() { hand_over_at_ = std::min(hand_over_at_, replica_.now()); }
 
  private:
-  bool hosting() const { return replica_.tenure.term == term(); }
-  bool out_of_touch() const;
-  bool has_given_way(const Seat& run) const;
-  Time earlier_leases_end() const;
-  Duration election_time() const;
+  // It has told a successor to stand, and lets nothing into the log that would put that behind.
+  bool handing_over() const { return resume_at_ != kNever; }
   void forgive_own_absence();
-  void follow_root(Alarm& alarm);
+  MemberId due_successor(Alarm& alarm);
+  // Has a seat and nearly the whole log.
+  bool is_ready(MemberId id) const;
   void see_to_hand_over(Alarm& alarm);
 
   Replica& replica_;
   Replication replication_;
   Seating seating_;
   Admission admission_;
-  std::vector<Backer> backers_;
-  Term released_;  // this term and all before it have no host any more
   Time last_poll_;
-  Time in_touch_at_;  // when it last had reason to think that it has a majority
-  bool heard_of_stall_ = false;
-  bool following_root_ = false;
+  Time in_touch_at_;                 // when it last had reason to think that it has a majority
+  MemberId prepared_for_ = kNobody;  // at the tree's wish
   MemberId successor_ = kNobody;
-  Time roll_back_at_ = kNever;
+  Time resume_at_ = kNever;
+  Time failed_at_ = kLongAgo;  // the last hand-over
   Time hand_over_at_ = kNever;
 };
 

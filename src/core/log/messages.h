@@ -24,13 +24,12 @@ enum class MessageType : uint8_t {
   kDistances,
 };
 
-// Leader to member: heartbeat, request for a lease, and for a voter entries.
+// Leader to member: heartbeat, and for a voter entries.
 struct Append {
   static constexpr MessageType kType = MessageType::kAppend;
   Term term = 0;
   Duration stamp{};         // the leader's clock; 0 if it wants no reply
-  Duration lease{};         // asked of voters only
-  Duration patience{};      // the silence after which to suspect the leader
+  bool close = false;       // the receiver has a seat or is about to, and gets every heartbeat
   Duration majority_age{};  // since the leader was last known to be able to acknowledge
   bool begun = false;       // the leader is hosting
   bool take_over = false;   // a planned transfer: stand now
@@ -43,9 +42,9 @@ struct Append {
   bool unheard = false;  // the receiver has not answered for seconds
 
   static void fields(auto& self, auto& codec) {
-    codec(self.term, self.stamp, self.lease, self.patience, self.majority_age, self.begun,
-          self.take_over, self.commit, self.incarnation, self.notice, self.succession,
-          self.previous, self.entries, self.unheard);
+    codec(self.term, self.stamp, self.close, self.majority_age, self.begun, self.take_over,
+          self.commit, self.incarnation, self.notice, self.succession, self.previous, self.entries,
+          self.unheard);
   }
 };
 
@@ -58,21 +57,18 @@ enum class Fitness : uint8_t {
 struct AppendReply {
   static constexpr MessageType kType = MessageType::kAppendReply;
   Term term = 0;
-  Duration stamp{};  // echoed with the lease that was granted; 0 in a reply to a finished write
-  Duration lease{};
+  Duration stamp{};  // echoed; 0 in a reply to a finished write
   Position matched = 0;
   Position stored = 0;
   Position commit = 0;
   Position rejected = 0;  // a `previous` that is not in this log, or 0
   Position try_after = 0;
   uint64_t notice = 0;
-  Term released = 0;   // the sender hosted this term, and never will again
-  Duration stalled{};  // the silence for which the last election deposed the sender
   Fitness fitness = Fitness::kFit;
 
   static void fields(auto& self, auto& codec) {
-    codec(self.term, self.stamp, self.lease, self.matched, self.stored, self.commit, self.rejected,
-          self.try_after, self.notice, self.released, self.stalled, self.fitness);
+    codec(self.term, self.stamp, self.matched, self.stored, self.commit, self.rejected,
+          self.try_after, self.notice, self.fitness);
   }
 };
 
@@ -91,12 +87,9 @@ struct Directions {
   static constexpr MessageType kType = MessageType::kDirections;
   Term term = 0;
   MemberId leader = kNobody;
-  LogEnd log;
   MemberId candidate = kNobody;  // whom the sender voted for, while it expects that one to win
 
-  static void fields(auto& self, auto& codec) {
-    codec(self.term, self.leader, self.log, self.candidate);
-  }
+  static void fields(auto& self, auto& codec) { codec(self.term, self.leader, self.candidate); }
 };
 
 struct TurnedAway {

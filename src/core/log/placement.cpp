@@ -13,7 +13,10 @@ constexpr uint32_t kAssumedUplinkKbps = 2'000;
 constexpr uint32_t kAmpleUplinkKbps = 50'000;  // more makes no better host
 constexpr int kAmpleChildren = 8;
 constexpr double kHardToReach = 0.1;
+constexpr double kLagging = 0.1;
 constexpr double kSeatedBonus = 2.5;
+// With a seat, it is elected as it takes over, which saves a hand-over.
+constexpr double kBackupRootBonus = 50;
 constexpr double kOtherDomainBonus = 1.5;
 constexpr double kBonusPerRankHeld = 1.25;
 constexpr Duration kRoundTripThatHalvesMerit = 300ms;
@@ -25,6 +28,11 @@ constexpr double kWorthOfMerit = 0.07;
 constexpr double kWorthTwoSeats = 0.06;
 
 using Choice = ShortList<const Applicant*, kMaxSeats>;
+
+double merit_as_heir(const Applicant& applicant) {
+  return hosting_merit(applicant) * nearness(applicant) *
+         (applicant.backup_root ? kBackupRootBonus : 1);
+}
 
 // A relayed path may run through the very host whose death the voters must agree on.
 bool meets_all(const Choice& choice, const Applicant& applicant) {
@@ -73,8 +81,7 @@ Domain largest_domain(std::span<const Applicant> applicants) {
 Choice choose(size_t seats, std::span<const Applicant> applicants, const Domain* home) {
   std::vector<double> worth;
   for (const Applicant& applicant : applicants) {
-    const double merit =
-        hosting_merit(applicant) * nearness(applicant) * (applicant.seated ? kSeatedBonus : 1);
+    const double merit = merit_as_heir(applicant) * (applicant.seated ? kSeatedBonus : 1);
     worth.push_back(kWorthOfMerit * std::log(merit));
   }
   Choice choice;
@@ -119,7 +126,8 @@ double hosting_merit(const Applicant& applicant) {
   const uint32_t uplink = profile.uplink_kbps == 0 ? kAssumedUplinkKbps : profile.uplink_kbps;
   const double fan_out = std::min<int>(profile.max_children, kAmpleChildren) + 0.1;
   const bool reachable = applicant.direct && profile.nat != Nat::kSymmetric;
-  return std::min(uplink, kAmpleUplinkKbps) * fan_out * (reachable ? 1 : kHardToReach);
+  return std::min(uplink, kAmpleUplinkKbps) * fan_out * (reachable ? 1 : kHardToReach) *
+         (profile.lag_ms > 0 ? kLagging : 1);
 }
 
 double nearness(const Applicant& applicant) {
@@ -157,7 +165,7 @@ MemberList rank_succession(std::span<const Applicant> voters, const Domain& host
                            const MemberList& previous) {
   std::vector<Applicant> ranked(voters.begin(), voters.end());
   std::ranges::stable_sort(ranked, std::greater{}, [&](const Applicant& voter) {
-    double merit = hosting_merit(voter) * nearness(voter);
+    double merit = merit_as_heir(voter);
     merit *= std::lerp(kOtherDomainBonus, 1, together(voter.domain, hosts));
     for (const MemberId* held = std::ranges::find(previous, voter.id); held != previous.end();
          ++held) {

@@ -18,7 +18,8 @@ struct Applicant {
   Duration round_trip{};
   bool seated = false;
   bool required = false;  // the host, or the target of its transfer
-  bool absent = false;    // silent or restarting, for what may be a short while
+  bool backup_root = false;
+  bool absent = false;  // silent or restarting, for what may be a short while
 };
 
 // How well the member would host. Only ratios mean anything.

@@ -8,55 +8,18 @@
 #include "core/log/delivery_messages.h"
 #include "core/log/election_messages.h"
 #include "core/log/ledger.h"
-#include "core/log/patience.h"
 #include "core/log/second_copy.h"
 #include "core/log/snapshots.h"
 #include "core/log/store.h"
 
 namespace lanternhall::control {
 
-// No lease or candidacy lasts longer, so after this long a restarted peer owes nothing.
-inline constexpr Duration kLongestLease = 4s;
-
-// All leases granted in terms up to `term` are over at `until`.
-struct Promise {
-  Term term = 0;
-  Time until = kLongAgo;
-};
-
-// What a voter has granted to earlier hosts and candidates.
-struct Owed {
-  Promise in_all;
-  Seat holder;  // of the lease that ends last
-  Promise to_others;
-};
-
-// The leases that this peer has granted.
-class Promises {
- public:
-  // What is left of this peer's own tenure has no holder, since nothing else speaks for it.
-  void grant(Term term, const Seat& holder, Time now, Time until);
-  Term newest_term() const { return newest_term_; }
-  Owed before(Term term) const;
-
- private:
-  struct Lease {
-    Term term;
-    Seat holder;
-    Time until;
-  };
-
-  std::vector<Lease> leases_;
-  Term newest_term_ = 0;
-};
-
-// This peer's time as host. It outlasts its leadership while the lease does, so that media flows
-// until the successor is ready.
-struct Tenure {
-  Term term = 0;  // 0 when not hosting
-  Time lease_until = kLongAgo;
-  Term released = 0;
-};
+inline constexpr Duration kHeartbeatInterval = 100ms;  // from the leader to each voter
+// The silence that voters bear. No media waits for an election, so it outlasts ordinary stalls and
+// bursts of loss, and no promise rests on it.
+inline constexpr Duration kPatience = 800ms;
+// The same for a member without a seat.
+inline constexpr Duration kIdlePatience = 4s;
 
 // What the roles of one peer share: following, electing, leading and asking.
 struct Replica {
@@ -89,14 +52,10 @@ struct Replica {
   // Readings of this peer's clock for others to echo. Never 0.
   Duration stamp() const { return now() - started + 1us; }
   Time time_of(Duration echoed) const { return std::min(started + echoed - 1us, now()); }
-  Time lease_end(Duration echoed, Duration lease) const;
 
-  void sample_round_trip(MemberId member, Duration echoed);
   Duration round_trip(MemberId member) const;
   // When an answer from the member is overdue.
   Duration timeout(MemberId member) const;
-  // The lease to ask of a voter: it must bridge a silence that does not yet raise suspicion.
-  Duration lease_over(Duration round_trip) const;
 
   void write(Message& message, const auto& body) const {
     Encoder{message}(body.kType, body, store.lineage().id());
@@ -116,13 +75,12 @@ struct Replica {
   bool hears_leader() const { return leader != kNobody && now() < suspect_at; }
   // A host whose events reach this peer was able to acknowledge at that time.
   void note_host(Time able_at) { hosted_at = std::max(hosted_at, able_at); }
-  void suspect_leader_at(Time time) { suspect_at = suspect_by = time; }
   void set_host(MemberId member, Term term);
   void set_succession(const MemberList& voters);
   void set_incarnation(Position position);
   void trace_council(TraceKind kind, const Council& council, Position position);
-  void begin_tenure();
-  void end_tenure();
+  void begin_hosting();
+  void end_hosting();
 
   Context& context;
   Transport& transport;
@@ -132,13 +90,10 @@ struct Replica {
   Ledger ledger;
   Snapshots snapshots{store, ledger};
   Position commit = 0;
-  Promises promises;
-  Tenure tenure;
-  Patience patience;
 
-  MemberId leader = kNobody;   // of the store's term, if known
-  Time suspect_at;             // unless a leader is heard before
-  Time suspect_by = kLongAgo;  // until then, any datagram of the leader's puts suspicion off
+  MemberId leader = kNobody;  // of the store's term, if known
+  Time suspect_at;            // unless a leader is heard before
+  bool hosting = false;
   bool resting = false;
   bool leaving = false;
   std::function<bool(MemberId)> may_kick = [](MemberId) { return true; };
@@ -149,6 +104,7 @@ struct Replica {
 
   MemberId root = kNobody;  // of the tree, which the host's role follows
   Time root_since = kLongAgo;
+  MemberId backup_root = kNobody;
 
   Time hosted_at = kLongAgo;
   MemberId host = kNobody;

@@ -6,22 +6,18 @@
 namespace lanternhall::control {
 namespace {
 
-constexpr Duration kHeartbeatInterval = 50ms;  // and half that on a lossy path
-constexpr Duration kIdleInterval = 2s;         // between messages to a member that does not vote
-constexpr Duration kIdlePatience = 4s;
+constexpr Duration kIdleInterval = 2s;  // between messages to a member that does not vote
 constexpr size_t kShortEntries = kEntriesBudget / 4;
 constexpr size_t kWindowBytes = 10 * kEntriesBudget;
 // A voter that lacks more of what is committed fetches it, from whoever can spare it.
 constexpr size_t kMostBytesBehind = 2 * kWindowBytes;
 constexpr Duration kUnheardAfter = 5s;
-constexpr Duration kRoundTripRise = 100ms;  // with each reply
 constexpr Duration kEntriesUnwantedAfter = 1s;
 
 }  // namespace
 
 Replication::Replication(Replica& replica, const Mandate& mandate)
     : replica_(replica), term_(replica.store.term()), first_position_(replica.store.last() + 1) {
-  replica_.patience.begin_leading(replica_.now(), mandate.planned);
   append(Entry{.kind = EntryKind::kCouncil,
                .council = mandate.council,
                .third = mandate.council.size() == 2 ? replica.store.third() : kNobody});
@@ -30,15 +26,12 @@ Replication::Replication(Replica& replica, const Mandate& mandate)
   for (const Backer& backer : mandate.backers) {
     if (Progress* member = find(backer.run.member)) {
       member->run = backer.run;
-      member->lease_until = backer.lease_until;
       member->last_heard = replica_.now();
-      member->answered_through = replica_.now() - backer.round_trip;
-      member->round_trip = backer.round_trip;
+      member->answered_through = replica_.now() - replica_.round_trip(backer.run.member);
       // A voter that is behind would otherwise cost the term's first commit a round trip.
       member->resume_after = member->sent_through = std::min(backer.log.position, inherited);
     }
   }
-  count_lease();
 }
 
 const Progress* Replication::find(MemberId member) const {
@@ -135,7 +128,6 @@ void Replication::note_council(const Council& previous) {
   }
   replica_.trace_council(TraceKind::kVotersProposed, store.council(), store.last());
   update_members();
-  count_lease();
 }
 
 const Progress* Replication::parting_companion() const {
@@ -159,19 +151,12 @@ T Replication::reached_by_majority(T own, const auto& field, T nothing) const {
   return values[majority(council) - 1];
 }
 
-Time Replication::in_touch_until() const {
-  const auto next_reply = [](const Progress& voter) { return voter.last_heard + voter.round_trip; };
-  return reached_by_majority(kNever, next_reply, kLongAgo);
+Time Replication::majority_heard_at() const {
+  return reached_by_majority(kNever, &Progress::last_heard, kLongAgo);
 }
 
 Time Replication::confirmed_at() const {
   return reached_by_majority(replica_.now(), &Progress::answered_through, kLongAgo);
-}
-
-void Replication::count_lease() {
-  const Time until = reached_by_majority(kNever, &Progress::lease_until, kLongAgo);
-  if (until > lease_until_) replica_.patience.on_renewal(replica_.now());
-  lease_until_ = until;
 }
 
 void Replication::advance_commit() {
@@ -193,28 +178,19 @@ void Replication::on_reply(const Contact& from, const AppendReply& reply) {
   Progress* member = find_run(from);
   if (!member || reply.matched > replica_.store.last() || reply.stored > reply.matched) return;
   const Time now = replica_.now();
-  const Duration since_last = now - std::exchange(member->last_heard, now);
+  member->last_heard = now;
   member->silent_since = kNever;
   member->fitness = reply.fitness;
   member->notice = std::max(member->notice, reply.notice);
   member->commit = std::max(member->commit, reply.commit);
   member->stored = std::max(member->stored, reply.stored);
   if (reply.stamp > Duration{}) {
-    const Time asked = replica_.time_of(reply.stamp);
-    member->answered_through = std::max(member->answered_through, asked);
-    // Replies that a stall has held come all at once, and so raise it little.
-    const Duration ceiling = round_trip_to(*member) + std::min(2 * since_last, kRoundTripRise);
-    member->round_trip = std::min(now - asked, ceiling);
-  }
-  if (reply.lease > Duration{}) {
-    member->lease_until =
-        std::max(member->lease_until, replica_.lease_end(reply.stamp, reply.lease));
-    count_lease();
+    member->answered_through = std::max(member->answered_through, replica_.time_of(reply.stamp));
   }
   take_progress(*member, reply);
   if (member->close || member->urgent) return;
   member->due = member->notice < newest_heir_notice_
-                    ? std::min(member->due, now + timeout_for(*member))
+                    ? std::min(member->due, now + replica_.timeout(from.id))
                     : member->last_sent + replica_.context.random.jittered(kIdleInterval);
 }
 
@@ -238,7 +214,7 @@ void Replication::take_progress(Progress& member, const AppendReply& reply) {
     member.due = now;
   }
   if (member.sent_through > member.resume_after && member.resend_at == kNever) {
-    member.resend_at = now + timeout_for(member);
+    member.resend_at = now + replica_.timeout(member.run.member);
   }
 }
 
@@ -251,18 +227,6 @@ Position Replication::sendable_through(const Progress& member) const {
   if (store.council().contains(member.run)) return from_one_disk ? store.durable() : store.last();
   if (&member == parting_companion()) return std::min(replica_.commit, store.council_position());
   return replica_.shared_commit();
-}
-
-Duration Replication::round_trip_to(const Progress& member) const {
-  return member.round_trip > Duration{} ? member.round_trip
-                                        : replica_.round_trip(member.run.member);
-}
-
-// The links' smoothed figure is slow to fall.
-Duration Replication::timeout_for(const Progress& member) const {
-  const Duration smoothed = replica_.timeout(member.run.member);
-  if (member.round_trip == Duration{}) return smoothed;
-  return std::min(smoothed, 2 * member.round_trip + kHeartbeatInterval);
 }
 
 bool Replication::far_behind(Position held) const {
@@ -279,11 +243,9 @@ void Replication::poll(Alarm& alarm) {
 
 Append Replication::heading_for(const Progress& member) const {
   const MemberId id = member.run.member;
-  const Duration round_trip = round_trip_to(member);
   Append append{.term = term_,
                 .stamp = replica_.stamp(),
-                .lease = member.close ? replica_.lease_over(round_trip + extra_lease_) : Duration{},
-                .patience = member.close ? replica_.patience.value() : kIdlePatience,
+                .close = member.close,
                 .majority_age = replica_.now() - replica_.hosted_at,
                 .begun = notice_ > 0,
                 .take_over = id == taking_over_ && member.matched == replica_.store.last(),
@@ -333,7 +295,7 @@ bool Replication::send_window(Progress& member, Position through) {
     sent = true;
   }
   if (sent) {
-    const Duration timeout = timeout_for(member) / (small ? 3 : 1);
+    const Duration timeout = replica_.timeout(member.run.member) / (small ? 3 : 1);
     member.resend_at = std::min(member.resend_at, replica_.now() + timeout);
   }
   return sent;
@@ -345,7 +307,7 @@ void Replication::serve(Progress& member) {
   const MemberId id = member.run.member;
   // A join's position must never reach a later run of the member.
   if (const Contact* contact = replica_.transport.find(id)) find_run(*contact);
-  const Duration timeout = timeout_for(member);
+  const Duration timeout = replica_.timeout(member.run.member);
   const Duration silence = now - std::min(member.silent_since, now);
   const bool takes_entries = member.close || &member == parting_companion();
   if (!takes_entries || far_behind(member.resume_after)) {
@@ -353,7 +315,7 @@ void Replication::serve(Progress& member) {
   }
   const bool listening = takes_entries && silence < kEntriesUnwantedAfter + timeout;
   const Position through = listening ? sendable_through(member) : 0;
-  // A path that drops long datagrams must not cost the lease too.
+  // A path that drops long datagrams must not cost the heartbeats too.
   const bool long_resend =
       now >= member.resend_at && store.bytes_between(member.resume_after, through) > kShortEntries;
   if (!send_window(member, through) || long_resend) {
@@ -367,8 +329,8 @@ void Replication::serve(Progress& member) {
     return;
   }
   // Heartbeats share a grid, so that they cost the host one wake-up.
-  const Duration beat = replica_.copies_for(id) > 1 ? kHeartbeatInterval / 2 : kHeartbeatInterval;
-  member.due = now + beat - (now - replica_.started) % beat;
+  const Time beat = now + kHeartbeatInterval - (now - replica_.started) % kHeartbeatInterval;
+  member.due = std::min(beat, std::max(member.resend_at, now + kHeartbeatInterval / 4));
 }
 
 }  // namespace lanternhall::control

@@ -16,8 +16,6 @@ struct Progress {
   Position commit = 0;
   Position sent_through = 0;
   uint64_t notice = 0;
-  Time lease_until = kLongAgo;
-  Duration round_trip{};  // 0 until measured
 
   Time due = kLongAgo;
   Time resend_at = kNever;
@@ -28,7 +26,7 @@ struct Progress {
   Time knocked_at = kLongAgo;        // perhaps through another member
   bool urgent = false;               // somebody waits on the next message
 
-  bool close = false;  // a voter, or about to be one: gets every heartbeat and grants leases
+  bool close = false;  // a voter, or about to be one: gets every heartbeat
   Fitness fitness = Fitness::kFit;
   Time unwanted_until = kLongAgo;  // its leave or kick waits for its seat to go
   Time unwanted_since = kLongAgo;  // and answering
@@ -37,7 +35,7 @@ struct Progress {
 };
 
 // The leader's half of Raft: sends new entries to the voters, commits what a majority of them has
-// stored, and keeps the lease. Other members get only heartbeats from here, and events by Herald.
+// stored. Other members get only heartbeats from here, and events by Herald.
 class Replication {
  public:
   Replication(Replica& replica, const Mandate& mandate);
@@ -45,11 +43,7 @@ class Replication {
   Term term() const { return term_; }
   // Has committed an entry of its own term, and so knows of everything committed before.
   bool established() const { return replica_.ledger.applied() >= first_position_; }
-  // When a majority's leases end, counted against the newest council.
-  Time lease_until() const { return lease_until_; }
-  // After this, a majority's replies are overdue.
-  Time in_touch_until() const;
-
+  Time majority_heard_at() const;
   // When the newest message that a majority has answered was sent.
   Time confirmed_at() const;
 
@@ -75,23 +69,18 @@ class Replication {
   void prod(Progress& member);
   // Tells every member that the leader hosts, and who would follow it.
   void announce(const MemberList& succession);
-  // Asks for leases that are longer by this much.
-  void lengthen_lease(Duration extra) { extra_lease_ = extra; }
   // From now on, tells the member to stand for election once it has the whole log.
   void order_take_over(MemberId member);
 
  private:
   void note_council(const Council& previous);
   Position sendable_through(const Progress& member) const;
-  Duration round_trip_to(const Progress& member) const;
-  Duration timeout_for(const Progress& member) const;
   bool far_behind(Position held) const;
   Append heading_for(const Progress& member) const;
   Position send_entries(const Progress& member, Position after, Position through);
   bool send_window(Progress& member, Position through);
   void serve(Progress& member);
   void take_progress(Progress& member, const AppendReply& reply);
-  void count_lease();
   template <class T>
   T reached_by_majority(T own, const auto& field, T nothing) const;
 
@@ -99,8 +88,6 @@ class Replication {
   const Term term_;
   const Position first_position_;
   std::vector<Progress> members_;
-  Time lease_until_ = kLongAgo;
-  Duration extra_lease_{};
   uint64_t notice_ = 0;
   uint64_t newest_heir_notice_ = 0;
   MemberId taking_over_ = kNobody;

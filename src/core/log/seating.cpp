@@ -5,8 +5,6 @@ namespace {
 
 constexpr Duration kReviewInterval = 250ms;
 constexpr Duration kReviewIntervalInChange = 25ms;
-constexpr Duration kLostAfter = 500ms;  // beyond the patience shown to a host
-constexpr Duration kLateAfter = 100ms;  // beyond a round trip
 constexpr Duration kSeeOffFor = 1s;
 constexpr double kMeritWorthATransfer = 2.25;
 constexpr size_t kCaughtUpWithinBytes = 4 * kEntriesBudget;
@@ -19,9 +17,12 @@ void Seating::require(MemberId member) {
 }
 
 bool Seating::answering(const Progress& member) const {
-  const Time overdue = replica_.now() - kLostAfter - replica_.patience.value();
-  return member.silent_since > overdue ||
-         member.silent_since + replica_.round_trip(member.run.member) > overdue;
+  return member.silent_since > replica_.now() - kPatience - replica_.round_trip(member.run.member);
+}
+
+bool Seating::prompt(const Progress& member) const {
+  const Time overdue = replica_.now() - replica_.timeout(member.run.member) - kHeartbeatInterval;
+  return member.close && member.has_answered() && member.silent_since > overdue;
 }
 
 bool Seating::fit(const Progress& member) const {
@@ -45,7 +46,7 @@ bool Seating::may_host(const Progress& member) const {
 }
 
 bool Seating::ready_to_vote(const Progress& member) const {
-  return member.lease_until > replica_.now() && member.stored > 0 &&
+  return prompt(member) && member.stored > 0 &&
          replica_.store.bytes_between(member.stored, replica_.shared_commit()) <=
              kCaughtUpWithinBytes;
 }
@@ -64,6 +65,7 @@ Applicant Seating::application(const Progress& member) const {
                       .direct = false,
                       .seated = replica_.store.council().contains(member.run),
                       .required = id == required_,
+                      .backup_root = id == replica_.backup_root,
                       .absent = !fit(member)};
   if (const Contact* contact = replica_.transport.find(id)) {
     applicant.profile = contact->profile;
@@ -107,7 +109,7 @@ MemberId Seating::best_successor(const Preference& preference) const {
 
 bool Seating::outclassed_by(MemberId member) const {
   const Progress* rival = replication_.find(member);
-  if (!rival || !may_host(*rival) || replica_.patience.troubled()) return false;
+  if (!rival || !may_host(*rival)) return false;
   return hosting_merit(application(*rival)) >
          kMeritWorthATransfer * hosting_merit(own_application());
 }
@@ -194,10 +196,7 @@ bool Seating::fill_vacancy(const MemberList& plan) {
 bool Seating::responsive(const Council& council) const {
   const auto heard = std::ranges::count_if(council, [&](const Seat& seat) {
     const Progress* voter = replication_.find(seat.member);
-    return seat == replica_.seat() ||
-           (voter && voter->run == seat &&
-            voter->silent_since > replica_.now() - replica_.timeout(seat.member) - kLateAfter &&
-            voter->has_answered());
+    return seat == replica_.seat() || (voter && voter->run == seat && prompt(*voter));
   });
   return static_cast<size_t>(heard) >= majority(council);
 }
@@ -224,7 +223,7 @@ bool Seating::vacate(MemberId member) {
     if (parting->unwanted_until <= replica_.now() || !answering(*parting)) {
       parting->unwanted_since = replica_.now();
     }
-    parting->unwanted_until = replica_.now() + kLongestLease;
+    parting->unwanted_until = replica_.now() + kIdlePatience;
   }
   if (replica_.has_seat(member)) review_now();
   return !replica_.has_seat(member) && member != seeing_off();

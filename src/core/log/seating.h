@@ -38,6 +38,8 @@ class Seating {
   // Answers, stores, and is this run of a member that is staying.
   bool fit(const Progress& member) const;
   bool may_host(const Progress& member) const;
+  // Gets every heartbeat, and no answer is overdue.
+  bool prompt(const Progress& member) const;
 
  private:
   bool answering(const Progress& member) const;

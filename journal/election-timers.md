@@ -1,0 +1,36 @@
+# Long or short election timers
+
+## The problem
+Media used to flow only under a majority's lease, so the voters' patience was most of a host's gap.
+It was 150 ms, and learned more from stalls ([host-lease.md](host-lease.md)). Around it grew first
+leases sent with votes, releases, run-offs, rollbacks and a wait after restarts. Once the root was
+apart from the host, an election delayed nothing but events.
+
+## What was tried
+Simulator, with nothing told. Deaths: host-loss-wired.toml without video, 800 calls, seed 9101.
+Bursts: bursts.toml, 60 calls, seed 9102. Both sides have the same tree.
+
+| timers | commit | no host after a death, p50 / p99, ms | bursts: hosts a call-hour | bursts: roots a call-hour | bursts: ack p50 / p99, ms | `wire_ratio`, audio only |
+| --- | --- | --- | --- | --- | --- | --- |
+| 150 ms, raised on evidence; heartbeats at 25 to 50 ms | f468030 | 315 / 434 | 29.8 | 66 | 154 / 508 | 3.65 |
+| 800 ms, fixed; heartbeats at 100 ms | the next in `src/core/log/election.cpp` | 1,032 / 1,245 | 15.4 | 62 | 160 / 520 | 3.53 |
+
+The first row stops its clock at the election, and the second at the first commit, a round trip later.
+
+## The choice
+Long and fixed. A request made as the host dies waits 0.7 s more, which nobody sees in a chat. 800 ms
+is beyond a phone's stalls of 600 ms and a heartbeat, and leaves three round trips within 1.5 s.
+
+The changes of host that remain under bursts are hand-overs to a new root. Most roots that stand in
+for a stalled one give the role back, so the host now waits 3 s before it follows.
+
+## What went with the lease
+| was | is |
+| --- | --- |
+| A candidacy ran out, after a time that grew with rounds, round trips and writes | It has no end. Voters wait from the moment that their vote is on disk, and a majority that tires of it begins the next term. So disks of 3 s take one term |
+| A rival gave way, and the other ran again at once | Voters stand a round trip and 400 ms apart, so there is rarely a rival. At 100 ms apart, two stood whenever the path had just grown |
+| A transfer that stalled was rolled back two terms on | The host takes requests again. A late order to take over costs an election, and no longer any media |
+| Restarted voters waited 4 s for their leases | They do not wait. A vote that a bad disk has forgotten is covered, as its log is, by the extra disk of a recovery |
+
+No promise of the log now rests on a clock. The tree's leases still do, and their holders give up a
+sixth: chrony may slew a clock by a twelfth, and two clocks may be slewed apart.
