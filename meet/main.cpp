@@ -80,6 +80,7 @@ void meet(const Options& options) {
     room.on_event(*event);
     report(options, *event);
     if (event->type != Type::kEnded) continue;
+    room.wait_until_seen();
     if (!event->text.empty()) throw std::runtime_error(event->text);
     return;
   }

@@ -58,15 +58,14 @@ function togglePin(name) {
 async function setDevice(device, on) {
   if (switching.has(device)) return;
   switching.add(device);
-  try {
-    const track = on ? (await CAPTURE[device]()).getTracks()[0] : null;
-    track?.addEventListener("ended", () => setDevice(device, false));
-    await sender.set(device, track);
-  } catch (error) {
+  const track = on && await CAPTURE[device]().then((stream) => stream.getTracks()[0], (error) => {
     addLine({ kind: "notice", text: `The ${device} could not be started: ${error.message}` });
-  }
+  }) || null;
+  track?.addEventListener("ended", () => setDevice(device, false));
+  // First, or the call would drop the opening keyframe.
+  await request({ do: device, on: Boolean(track) });
+  await sender.set(device, track).catch(complain);
   switching.delete(device);
-  if (device !== "screen") request({ do: device, on: Boolean(sender.tracks[device]) });
   draw();
 }
 

@@ -14,6 +14,7 @@ using Type = CallEvent::Type;
 
 constexpr size_t kMaxLines = 1000;
 constexpr auto kLongestWait = 1s;
+constexpr auto kLastLookWithin = 500ms;
 constexpr std::array kLogKinds{"join", "leave", "mute", "unmute", "kick", "chat"};
 
 const std::map<std::string, Action, std::less<>> kOrders{{"mute", Action::kMute},
@@ -103,6 +104,7 @@ void Room::add_line(const char* kind, const CallEvent& event) {
 }
 
 uint64_t Room::open_page() {
+  call_.set_screen(false);  // a page shares only after its user has chosen what
   const std::lock_guard lock(mutex_);
   return ++page_;
 }
@@ -117,11 +119,17 @@ std::string Room::view(uint64_t version, uint64_t line) {
   changed_.wait_for(lock, kLongestWait, [&] { return version_ > version; });
   const uint64_t end = lines_dropped_ + lines_.size();
   json result = view_;
-  result["version"] = version_;
+  result["version"] = version_seen_ = version_;
+  changed_.notify_all();
   result["next_line"] = end;
   result["lines"] = std::vector<json>(
       lines_.begin() + std::clamp(line, lines_dropped_, end) - lines_dropped_, lines_.end());
   return result.dump(-1, ' ', false, json::error_handler_t::replace);
+}
+
+void Room::wait_until_seen() {
+  std::unique_lock lock(mutex_);
+  changed_.wait_for(lock, kLastLookWithin, [&] { return page_ == 0 || version_seen_ == version_; });
 }
 
 void Room::act(const json& request) {
@@ -137,6 +145,8 @@ void Room::act(const json& request) {
     const bool on = request.at("on");
     verb == "camera" ? call_.set_camera(on) : call_.set_microphone(on);
     publish({{verb, on}});
+  } else if (verb == "screen") {
+    call_.set_screen(request.at("on"));
   } else if (verb == "leave") {
     call_.leave();
   } else {

@@ -22,6 +22,8 @@ class Room {
   bool is_current(uint64_t page) const;
   // Waits a while for anything to change after `version`. Has the log's lines from `line` on.
   std::string view(uint64_t version, uint64_t line);
+  // Gives the page a moment to learn how the call ended.
+  void wait_until_seen();
   // Throws std::exception, naming what is wrong with the request.
   void act(const nlohmann::json& request);
 
@@ -38,6 +40,7 @@ class Room {
   std::deque<nlohmann::json> lines_;
   uint64_t lines_dropped_ = 0;
   uint64_t version_ = 1;
+  uint64_t version_seen_ = 0;
   uint64_t page_ = 0;
 };
 

@@ -9,6 +9,7 @@ import subprocess
 from pathlib import Path
 from typing import Any
 
+from .clock import wait_until
 from .network import Network
 
 _FLAGS = """headless disable-gpu disable-quic no-first-run disable-background-networking
@@ -64,6 +65,7 @@ class Browser:
 
     def press(self, selector: str, typing: str = "") -> None:
         """By keyboard: focuses the element, types, and presses Enter."""
+        wait_until(lambda: self.texts(selector), selector)
         self.evaluate(f"document.querySelector({json.dumps(selector)}).focus()")
         if typing:
             self.command("Input.insertText", text=typing)

@@ -106,9 +106,9 @@ def host_of(attendees: list[Attendee]) -> Attendee:
     return found
 
 
-def small_camera(folder: Path) -> str:
+def small_camera(folder: Path, picture: str = "testsrc2=640x360:30") -> str:
     """The flag for a moving 640x360 picture, which costs a quarter of the default's CPU."""
-    path = folder / "camera.y4m"
-    subprocess.run(["ffmpeg", "-v", "error", "-y", "-f", "lavfi", "-i", "testsrc2=640x360:30", "-t",
-                    "2", "-pix_fmt", "yuv420p", path], check=True)
+    path = folder / f"{picture.partition('=')[0]}.y4m"
+    subprocess.run(["ffmpeg", "-v", "error", "-y", "-f", "lavfi", "-i", picture, "-t", "2",
+                    "-pix_fmt", "yuv420p", path], check=True)
     return f"use-file-for-fake-video-capture={path}"

@@ -1,0 +1,146 @@
+"""Real browsers with fake cameras in one call, judged by Chromium's own statistics."""
+
+import signal
+import socket
+import subprocess
+from urllib.parse import urlsplit
+
+import pytest
+
+from harness import BUILD, Call, ImpairedNetwork, wait_until
+from harness.meet import PATIENCE_S, Attendee, host_of, small_camera, wait_until_all_meet
+
+pytestmark = [
+    pytest.mark.usefixtures("network"),
+    pytest.mark.skipif(BUILD.name == "build-sanitize", reason="built without the meeting client"),
+]
+SAMPLES_A_SECOND = 48_000
+RECOVERY_S = 6
+
+
+def gather(call: Call, *names: str) -> list[Attendee]:
+    camera = small_camera(call.folder)
+    attendees = [Attendee(call, name, camera) for name in names]
+    wait_until_all_meet(attendees)
+    return attendees
+
+
+@pytest.mark.parametrize("fate", [signal.SIGKILL, signal.SIGSTOP, signal.SIGTERM])
+def test_the_others_go_on_seeing_and_hearing_when_the_host_goes(
+    call: Call, fate: signal.Signals
+) -> None:
+    everyone = gather(call, "ada", "bo", "cy")
+    host = host_of(everyone)
+    viewer, sender = others = [each for each in everyone if each is not host]
+    before = [viewer.statistics(track, sender.name) for track in ("camera", "audio")]
+
+    host.signal(fate)
+    host_of(others)
+    wait_until_all_meet(others)
+
+    frozen = (viewer.statistics("camera", sender.name) - before[0])["totalFreezesDuration"]
+    assert frozen < RECOVERY_S
+    concealed = (viewer.statistics("audio", sender.name) - before[1])["concealedSamples"]
+    assert concealed < RECOVERY_S * SAMPLES_A_SECOND
+    sender.browser.press("#text", "still here")
+    viewer.wait_for("#log .chat .text", "still here")
+
+
+def test_a_moderator_runs_a_meeting_from_the_keyboard(call: Call) -> None:
+    markup = "<img src=x onerror=document.title=1>"
+    ada, guest = gather(call, "ada", "<b>bo")
+    guest.browser.press("#text", markup)
+    ada.wait_for("#log .chat .text", markup)
+    assert ada.browser.texts("#log img, b") == []
+    assert guest.browser.texts("#roster .kick:not([hidden])") == []
+
+    guest.browser.press("#camera")
+    ada.wait_for("#roster .note", "camera off")
+    guest.browser.press("#camera")
+    ada.wait_to_get(guest.name)
+    guest.browser.press("#screen")
+    ada.wait_to_get(guest.name, "screen", 3)
+    ada.wait_for(".tile.large .note", "screen")
+    guest.browser.press("#screen")
+    wait_until(lambda: "screen" not in ada.browser.texts(".tile .note"), "the screen to go")
+
+    ada.browser.press("[aria-label='Mute <b>bo']")
+    guest.wait_for("#roster .note", "you, muted")
+    ada.browser.press("[aria-label='Unmute <b>bo']")
+    ada.wait_to_get(guest.name, "audio")
+    ada.browser.evaluate("window.confirm = () => true")
+    ada.browser.press("[aria-label='Remove <b>bo']")
+    guest.wait_for("#state", "A moderator removed you")
+    assert guest.process.wait(PATIENCE_S) == 1
+
+
+def test_a_reload_stays_in_the_call_and_keeps_its_chat_and_switches(call: Call) -> None:
+    ada, bo = everyone = gather(call, "ada", "bo")
+    bo.browser.press("#text", "before")
+    bo.wait_for("#log .chat .text", "before")
+    bo.open()
+    bo.wait_for("#log .chat .text", "before")
+    wait_until_all_meet(everyone)
+
+    bo.browser.press("#microphone")
+    ada.wait_for("#roster .note", "microphone off")
+    bo.open()
+    ada.wait_to_get("bo")
+    assert bo.browser.texts("#microphone[aria-pressed=false]")
+    assert bo.statistics("audio")["packetsSent"] == 0
+    assert ada.browser.texts("#log .leave") == []
+
+
+def test_encoders_send_only_what_the_tiles_on_screen_want(call: Call) -> None:
+    ada, bo = gather(call, "ada", "bo")
+
+    def sizes_sent() -> set[str]:
+        return {size for size in ("small", "medium", "large") if bo.statistics(size)["active"]}
+
+    ada.browser.resize(360, 640)
+    ada.browser.press("#roster [aria-label='Pin bo']")
+    wait_until(lambda: "large" in sizes_sent(), "the pinned camera at its best", PATIENCE_S)
+    assert ada.browser.evaluate("document.documentElement.scrollWidth") <= 360
+    ada.browser.evaluate("""Object.defineProperty(document, "hidden", { value: true });
+                            document.dispatchEvent(new Event("visibilitychange"))""")
+    wait_until(lambda: not sizes_sent(), "an unwatched camera to stop", PATIENCE_S)
+
+
+def test_a_member_that_sends_h264_from_ffmpeg_is_seen_and_heard(call: Call) -> None:
+    ada = Attendee(call, "ada")
+    peer = call.add("robot", audio_in="127.2.0.99:5002", video_in="127.2.0.99:5004")
+    peer.wait_for("state", state="connected")
+    call.network.spawn("""ffmpeg -nostdin -re -f lavfi -i testsrc2=320x180:15 -re -f lavfi -i sine
+        -map 0 -c:v libx264 -pix_fmt yuv420p -tune zerolatency -g 15 -f rtp rtp://127.2.0.99:5004
+        -map 1 -c:a libopus -f rtp rtp://127.2.0.99:5002""".split())
+    ada.wait_to_get("robot")
+    ada.wait_to_get("robot", "audio")
+    wait_until(lambda: ada.statistics("audio", "robot")["totalAudioEnergy"], "sound")
+
+
+def test_only_the_page_itself_is_served(call: Call, network: ImpairedNetwork) -> None:
+    url = urlsplit(Attendee(call, "ada").url)
+    assert url.hostname == "127.0.0.1"
+
+    def status(request: str, host: str = url.netloc, origin: str = "") -> int:
+        with network.open_socket(socket.SOCK_STREAM) as connection:
+            connection.connect((url.hostname, url.port))
+            headers = f"Host: {host}\r\nContent-Length: 0\r\n"
+            headers += origin and f"Origin: {origin}\r\n"
+            connection.sendall(f"{request} HTTP/1.1\r\n{headers}\r\n".encode())
+            return int(connection.recv(100).split()[1])
+
+    assert status(f"GET {url.path}") == 200
+    assert status("GET /") == status(f"GET /{'0' * 32}/") == 403
+    assert status(f"GET {url.path}", host=f"rebound.test:{url.port}") == 403
+    assert status(f"POST {url.path}open") == 403
+    assert status(f"POST {url.path}open", origin="http://other.test") == 403
+    assert status(f"POST {url.path}open", origin=f"http://{url.netloc}") == 200
+    assert status(f"GET {url.path}view?page=1&version=0&line=0") == 409
+
+
+def test_a_bad_invite_is_refused_by_name() -> None:
+    ended = subprocess.run([BUILD / "lanternhall-meet", "join", "lh2-cut", "short"], text=True,
+                           capture_output=True)
+    assert (ended.returncode, ended.stdout) == (1, "")
+    assert "the invite is damaged" in ended.stderr
