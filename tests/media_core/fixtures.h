@@ -68,7 +68,7 @@ class Recorder final : public Driver, public Transport {
 
   Context context{.driver = *this, .now = kStart, .random = Random(1)};
   Contact own;
-  Budget uplink{10'000};
+  Budget uplink{10'000, 10'000};
   std::vector<Contact> others;
   std::vector<Sent> sent;
   std::vector<Event> events;

@@ -15,7 +15,7 @@ class OneHop : public testing::Test, private FeedGate, private PacketSink {
  protected:
   static constexpr Number kPacketsPerFrame = 4;
 
-  OneHop() { parent.others.push_back({.id = kBo}); }
+  OneHop() { parent.others.push_back({.id = kBo, .message_bytes = 1444}); }
 
   void run(Duration length) {
     parent.others[0].round_trip = 2 * one_way + jitter;
@@ -76,7 +76,7 @@ class OneHop : public testing::Test, private FeedGate, private PacketSink {
   void receive(ByteView bytes) {
     Reader in(bytes);
     receiver.on_datagram(now, in.fixed<HopHeader>());
-    if (in.remaining() > 0) {
+    while (in.remaining() > 0) {
       const Entry entry = read_entry(in, now);
       if (entry.type == EntryType::kParity) {
         decoder.on_parity(now, copy, entry.parity);

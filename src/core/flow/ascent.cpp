@@ -68,8 +68,10 @@ void Ascent::on_result(Time now, const TrainResult& result, Throttle& throttle, 
     return;
   }
   if (step_ && gained) *step_ *= 2;
+  if (found_kbps < most_kbps && throttle.kbps() * kSameLimitWithin > cut_from_kbps_) step_.reset();
   // A second series, with another timekeeper, confirms the first. A cut may be undone at any time.
-  const Duration since_cut = now - cut_at_;
+  if (throttle.kbps() * kSameLimitWithin > cut_from_kbps_ && !step_) cut_from_kbps_ = 0;
+  const Duration since_cut = cut_from_kbps_ != 0 ? now - cut_at_ : now - kLongAgo;
   Duration pause = std::max(since_cut / 4, kShortestPause);
   if (since_cut < kTroubleRemembered) pause = std::min(pause, kPauseAfterTrouble);
   const Duration settled = kSettledPausePerCar * static_cast<int>(length);
@@ -78,11 +80,13 @@ void Ascent::on_result(Time now, const TrainResult& result, Throttle& throttle, 
 }
 
 // The first train comes at once, since the queue may have been a passing one of someone else's.
-void Ascent::on_cut(Time now, const Throttle& throttle, Random& random) {
+void Ascent::on_cut(Time now, uint32_t before_kbps, const Throttle& throttle, Random& random) {
   const auto [low, high] = std::minmax({throttle.kbps(), cut_to_kbps_});
-  const bool relapse = now - cut_at_ < kRelapseWithin && high < low * kSameLimitWithin;
+  const bool relapse =
+      throttle.crowded() || (now - cut_at_ < kRelapseWithin && high < low * kSameLimitWithin);
   step_ = relapse ? std::optional(kFirstStep) : std::nullopt;
   cut_at_ = now;
+  cut_from_kbps_ = std::max(cut_from_kbps_, before_kbps);
   cut_to_kbps_ = throttle.kbps();
   measured_ = true;
   length_ = aim_kbps_ = 0;

@@ -18,7 +18,7 @@ class Ascent {
   size_t train_due(Time now, const Throttle& throttle, uint32_t enough_kbps) const;
   void on_train_sent(Time now, size_t length, Duration round_trip, Random& random);
   void on_result(Time now, const TrainResult& result, Throttle& throttle, Random& random);
-  void on_cut(Time now, const Throttle& throttle, Random& random);
+  void on_cut(Time now, uint32_t before_kbps, const Throttle& throttle, Random& random);
   // Trains have shown that there is no more to find for now.
   void settle(Time now, Random& random);
 
@@ -33,6 +33,7 @@ class Ascent {
 
   Time cut_at_ = kLongAgo;
   uint32_t cut_to_kbps_ = 0;
+  uint32_t cut_from_kbps_ = 0;  // the most that has been lost, until it is regained
   // Trains overrate a policer, or a link that many share. After that has shown, they raise the rate
   // in steps.
   std::optional<double> step_;

@@ -10,7 +10,8 @@ struct Bottleneck {
   Ascent ascent;
 
   void review(Time now, const Evidence& evidence, Random& random) {
-    if (throttle.review(now, evidence)) ascent.on_cut(now, throttle, random);
+    const uint32_t before_kbps = throttle.kbps();
+    if (throttle.review(now, evidence)) ascent.on_cut(now, before_kbps, throttle, random);
   }
 };
 

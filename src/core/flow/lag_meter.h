@@ -5,7 +5,8 @@
 namespace lanternhall::flow {
 
 // The queue on this peer's own link that is worth telling the call about: one that outlasts every
-// sender's backing off. Its figure is coarse and slow to fall, since roles move by it.
+// sender's backing off. Its figure is coarse and slow to fall, since roles move by it,
+// and the slower the more often it has come back.
 class LagMeter {
  public:
   Duration lag() const { return lag_; }
@@ -13,9 +14,13 @@ class LagMeter {
   void review(Time now, Duration queue) {
     queued_since_ = queue >= kWorthTelling ? std::min(queued_since_, now) : kNever;
     if (queued_since_ <= now - kOutlasts) {
+      if (lag_ == Duration{}) {
+        const bool again = now - seen_at_ < kLongestMemory + memory_;
+        memory_ = again ? std::min(kMemoryGrowth * memory_, kLongestMemory) : kFirstMemory;
+      }
       if (queue > 2 * lag_) lag_ = queue;
       seen_at_ = now;
-    } else if (now - seen_at_ > kRemembered) {
+    } else if (now - seen_at_ > memory_) {
       lag_ = {};
     }
   }
@@ -23,9 +28,12 @@ class LagMeter {
  private:
   static constexpr Duration kWorthTelling = 52ms;
   static constexpr Duration kOutlasts = 700ms;
-  static constexpr Duration kRemembered = 8s;
+  static constexpr Duration kFirstMemory = 8s;
+  static constexpr Duration kLongestMemory = 120s;
+  static constexpr int kMemoryGrowth = 4;
 
   Duration lag_{};
+  Duration memory_ = kFirstMemory;
   Time queued_since_ = kNever;
   Time seen_at_ = kLongAgo;
 };

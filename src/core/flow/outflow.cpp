@@ -17,6 +17,7 @@ Duration Outflow::on_receipt(Time now, const Receipt& receipt, Stamp written) {
   } else {
     outcomes_.arrived += static_cast<uint16_t>(receipt.arrived - newest_.arrived);
     outcomes_.lost += static_cast<int16_t>(receipt.lost - newest_.lost);
+    outcomes_.bytes += static_cast<uint16_t>(receipt.bytes - newest_.bytes) * Receipt::kBytesUnit;
     if (stamp_difference(written, newer_.written) >= kShortestWindow) {
       older_ = std::exchange(newer_, mark);
     }

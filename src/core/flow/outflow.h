@@ -9,6 +9,7 @@ namespace lanternhall::flow {
 struct Outcomes {
   int32_t arrived = 0;
   int32_t lost = 0;  // can be negative for a moment, when stragglers come
+  uint32_t bytes = 0;
 };
 
 // What a contact's receipts say of the way there.

@@ -8,16 +8,16 @@ namespace lanternhall::flow {
 namespace {
 
 // IPv6's least, the usual tunnels, PPPoE and Ethernet.
-constexpr std::array<size_t, 6> kUsualMtus{1280, 1360, 1400, 1420, 1492, 1500};
+constexpr std::array<size_t, 5> kUsualMtus{1280, 1400, 1420, 1492, 1500};
 constexpr Duration kFirstPause = 500ms;
 constexpr uint8_t kMostDoublings = 6;
 constexpr Duration kReceiptTime = 500ms;
 
 }  // namespace
 
-std::optional<size_t> SizeLimit::probe_for(Time now, size_t wanted) {
-  if (now < next_probe_ || wanted > kUsualMtus.back()) return std::nullopt;
-  probed_ = static_cast<uint16_t>(*std::ranges::lower_bound(kUsualMtus, wanted));
+std::optional<size_t> SizeLimit::take_probe(Time now) {
+  if (now < next_probe_ || proven_ >= kUsualMtus.back()) return std::nullopt;
+  probed_ = static_cast<uint16_t>(*std::ranges::upper_bound(kUsualMtus, proven_));
   next_probe_ = now + kFirstPause * (1 << failed_probes_);
   failed_probes_ = std::min<uint8_t>(failed_probes_ + 1, kMostDoublings);
   return probed_;
@@ -28,6 +28,7 @@ void SizeLimit::on_receipt(Time now, size_t largest, Duration round_trip) {
   if (probed_ > proven_ && vouches_for(probed_)) {
     proven_ = probed_;
     failed_probes_ = 0;
+    next_probe_ = now;
   }
   if (!vouches_for(awaited_)) {
     if (now - awaited_since_ < round_trip + kReceiptTime) return;

@@ -17,8 +17,8 @@ class SizeLimit {
  public:
   size_t bytes() const { return proven_; }
 
-  // A packet of this size had to be split. Gives the size of a probe to send, if one is due.
-  std::optional<size_t> probe_for(Time now, size_t wanted);
+  // The size of a probe to send, if one is due.
+  std::optional<size_t> take_probe(Time now);
   void on_sent(Time now, size_t size) {
     if (size <= kLeastMtu || size > proven_) return;
     awaited_ = std::max(awaited_, static_cast<uint16_t>(size));

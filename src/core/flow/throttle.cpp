@@ -13,20 +13,27 @@ constexpr double kCut = 0.92;
 constexpr double kFullUse = 0.8;
 constexpr double kSaturatedUse = 0.93;
 
-constexpr Duration kQueueGrowth = 4ms;
+constexpr Duration kQueueGrowth = 5ms;
 constexpr Duration kHarmRemembered = 400ms;
+// A change of route may show in two steps, as the receipts come in.
+constexpr uint32_t kRisesOfAQueue = 3;
 constexpr Duration kLongQueue = 100ms;
 constexpr Duration kLongestDrain = 1s;
 constexpr Duration kReceiptLag = 300ms;  // beyond the round trip, until receipts show a change
 // A queue is someone else's only if this peer did send this much less, and it still stood.
 constexpr double kRealBackOff = 0.6;
+constexpr double kCrowdCut = 0.8;
+constexpr Duration kCrowdSettles = 700ms;
 constexpr double kFairShare = 0.5;
 constexpr Duration kSharedQueueGoneAfter = 2s;
 constexpr double kGrowthThatNeedsATrial = 1.5;
 constexpr Duration kOneEpisode = 5s;
+constexpr Duration kCrowdRemembered = 20s;
 
 constexpr float kRecentLossKept = 0.6F;
 constexpr float kSuspectLoss = 0.12F;
+// Repair soon drives an overflow that adds no delay well past this, while random loss stays put.
+constexpr float kUsualLoss = 0.16F;
 // Loss in bursts swings far above its mean, so the way back explains this many times its own.
 constexpr float kReturnLossMargin = 2;
 // With this much delay, loss is likely an overflow even if both show both ways.
@@ -45,6 +52,7 @@ constexpr Duration kBacklogBorneFor = 1s;
 constexpr double kShareOfDistance = 1. / 6;
 constexpr double kLeastPaceRise = 0.005;
 constexpr double kMostPaceRise = 0.05;
+constexpr double kEssentialRise = 1.1;
 
 uint32_t bounded(double kbps) {
   return static_cast<uint32_t>(std::clamp<double>(kbps, kLeastKbps, kMostKbps));
@@ -59,8 +67,10 @@ void Throttle::Tally::add(const Outcomes& more, float kept) {
 
 bool Throttle::nearly_full() const { return sent_kbps_ > kFullUse * pacer_.kbps(); }
 
+bool Throttle::queue_is_certain() const { return rises_ >= kRisesOfAQueue; }
+
 bool Throttle::congested() const {
-  return on_trial() || reviewed_ - harmed_at_ < kHarmRemembered || sharing() ||
+  return on_trial() || reviewed_ - harmed_at_ < kHarmRemembered || in_a_crowd() || sharing() ||
          reviewed_ - kLossBorneFor >= flooded_since_;
 }
 
@@ -68,6 +78,9 @@ void Throttle::measure_use(Time now) {
   const Duration span = now - std::exchange(reviewed_, now);
   const double kbps = static_cast<double>(std::exchange(bytes_, 0)) * 8 / to_ms(span);
   sent_kbps_ += (kbps - sent_kbps_) / 2;
+  const double essential_kbps =
+      static_cast<double>(std::exchange(essential_bytes_, 0)) * 8 / to_ms(span);
+  essential_kbps_ += (essential_kbps - essential_kbps_) / 4;
   trial_.least_sent_kbps = std::min(trial_.least_sent_kbps, kbps);
   const bool saturated = sent_kbps_ > kSaturatedUse * pacer_.kbps() && !on_trial();
   saturated_since_ = saturated ? std::min(saturated_since_, now) : kNever;
@@ -83,6 +96,7 @@ void Throttle::rest(Time now) {
 bool Throttle::review(Time now, const Evidence& evidence) {
   measure_use(now);
   recent_.add(evidence.outcomes, kRecentLossKept);
+  if (now - yielded_at_ > kCrowdRemembered) uncrowded_kbps_ = 0;
   flooded_since_ = recent_.share() > kFloodLoss ? std::min(flooded_since_, now) : kNever;
   bool overloaded = false;
   if (phase_ == Phase::kDraining) {
@@ -90,37 +104,53 @@ bool Throttle::review(Time now, const Evidence& evidence) {
   } else if (phase_ == Phase::kSlowing) {
     overloaded = judge_loss(now, evidence);
   } else if (!watch_queue(now, evidence) && !watch_loss(now, evidence)) {
+    overloaded = watch_crowd(now, evidence);
     watch_backlog(now, evidence);
   }
-  queue_ = evidence.queue.value_or(kLongestDrain);
+  delay_ = evidence.queue ? evidence.delay : kLongestDrain;
   return overloaded;
 }
 
-// Steady extra delay on a link with room to spare is a longer route, and a queue that is getting
-// shorter needs no help.
-bool Throttle::queue_does_harm(const Evidence& evidence) const {
-  const Duration queue = evidence.queue.value_or(Duration{});
-  if (queue < kStandingQueue || queue < queue_ - kQueueGrowth) return false;
-  const bool growing = queue >= queue_ + kQueueGrowth;
-  if (sharing()) return growing && sent_kbps_ > kGrowthThatNeedsATrial * sent_when_shared_kbps_;
-  return growing || queue >= kLongQueue || nearly_full() ||
-         recent_.share() >= random_loss_ + kSuspectLoss;
+// Delay that keeps growing is a queue. So is steady delay that shows one way only and hurts, unless
+// it is getting shorter by itself. Any other is a longer route.
+int Throttle::harm_of_queue(const Evidence& evidence) const {
+  if (!evidence.queue || evidence.delay < kStandingQueue) return 0;
+  const bool growing = evidence.delay >= longest_delay_ + kQueueGrowth;
+  if (sharing())
+    return growing && sent_kbps_ > kGrowthThatNeedsATrial * sent_when_shared_kbps_ ? 1 : 0;
+  const Duration queue = *evidence.queue;
+  if (queue < kStandingQueue || evidence.delay < delay_ - kQueueGrowth) return growing ? 1 : 0;
+  if (queue >= kLongQueue) return 2;
+  return growing || nearly_full() || recent_.share() >= random_loss_ + kSuspectLoss ? 1 : 0;
 }
 
 bool Throttle::watch_queue(Time now, const Evidence& evidence) {
-  if (evidence.queue >= kStandingQueue / 2) queued_at_ = now;
+  const int harm = harm_of_queue(evidence);
+  const bool queued = evidence.delay >= kStandingQueue / 2;
+  if (harm > 0 && evidence.delay >= longest_delay_ + kQueueGrowth) ++rises_;
+  if (!queued) rises_ = 0;
+  if (queued && evidence.queue) crowded_ = evidence.queue < evidence.delay / 2;
+  longest_delay_ = queued ? std::max(longest_delay_, evidence.delay) : Duration{};
+  if (queued) queued_at_ = now;
   if (sharing() && now - queued_at_ > kSharedQueueGoneAfter) {
     share_kbps_ = kNoLimit;
     apply_pace(now);
   }
-  // A peer that sends next to nothing can neither cause a queue nor learn from a trial.
-  if (!queue_does_harm(evidence) || sent_kbps_ < kLeastKbps || evidence.delivered_kbps == 0) {
-    return false;
-  }
+  if (harm == 0) return false;
   if (now - std::exchange(harmed_at_, now) > kHarmRemembered) harmful_reviews_ = 0;
-  harmful_reviews_ += evidence.queue >= kLongQueue ? 2 : 1;
-  if (harmful_reviews_ < patience_) return false;
+  // A peer that sends next to nothing can neither cause a queue nor learn from a trial.
+  if (sent_kbps_ < kLeastKbps || evidence.delivered_kbps == 0) return false;
+  harmful_reviews_ += harm;
+  if (harmful_reviews_ < patience_ || crowded_) return false;
   begin_trial(now, Phase::kDraining, evidence, random_loss_);
+  return true;
+}
+
+bool Throttle::watch_crowd(Time now, const Evidence& evidence) {
+  const bool hurts = harmed_at_ == now || recent_.share() >= random_loss_ + kSuspectLoss / 2;
+  const bool sends_video = sent_kbps_ - essential_kbps_ >= kLeastKbps;
+  if (!in_a_crowd() || !hurts || !sends_video || now - yielded_at_ < kCrowdSettles) return false;
+  yield_to_crowd(now, evidence);
   return true;
 }
 
@@ -134,7 +164,8 @@ bool Throttle::watch_loss(Time now, const Evidence& evidence) {
   acquitted_loss_ -= std::max(acquitted_loss_ - loss, 0.F) * kForgetting;
   const float expected = std::max(acquitted_loss_, delayed ? random_loss_ : evidence.return_loss);
   const float swing = kReturnLossMargin * (delayed ? random_loss_ : evidence.return_loss);
-  if (loss < std::max({expected, swing, evidence.excused_loss}) + kSuspectLoss) {
+  const float usual = delayed ? 0 : kUsualLoss;
+  if (loss < std::max({expected, swing, usual, evidence.excused_loss}) + kSuspectLoss) {
     suspect_since_ = kNever;
     return false;
   }
@@ -145,7 +176,7 @@ bool Throttle::watch_loss(Time now, const Evidence& evidence) {
   suspect_.add(evidence.outcomes);
   const Duration borne = delayed ? kLossBorneFor / 2 : kLossBorneFor;
   if (now - suspect_since_ < borne || suspect_.lost < kFewestLosses) return false;
-  if (evidence.delivered_kbps == 0) return false;
+  if (evidence.delivered_kbps == 0 || (in_a_crowd() && loss < kFloodLoss)) return false;
   begin_trial(now, Phase::kSlowing, evidence, std::min(expected, kFloodLoss));
   return true;
 }
@@ -158,9 +189,15 @@ void Throttle::watch_backlog(Time now, const Evidence& evidence) {
   }
   // A review misses what went to children that have just left, so the best one counts.
   saturated_kbps_ = std::max(saturated_kbps_, evidence.delivered_kbps);
+  const bool clear = evidence.queue < kStandingQueue / 2 && suspect_since_ == kNever;
+  const bool was_cut = pace_kbps_ < former_pace_kbps_;
+  if (clear && was_cut && essential_kbps_ > kFullUse * pacer_.kbps()) {
+    // Audio and control cannot wait for trains to show that a cut was too deep.
+    pace_kbps_ = bounded(pacer_.kbps() * kEssentialRise);
+    return apply_pace(now);
+  }
   if (now - saturated_since_ < kBacklogBorneFor) return;
   if (saturated_kbps_ > pacer_.kbps() / 2.) kbps_ = std::min(kbps_, bounded(saturated_kbps_));
-  const bool clear = evidence.queue < kStandingQueue / 2 && suspect_since_ == kNever;
   if (!clear || sharing() || now - saturated_since_ < 2 * kBacklogBorneFor) return;
   const double distance = std::abs(1 - 1. * full_at_kbps_ / pace_kbps_);
   const double rise = std::clamp(distance * kShareOfDistance, kLeastPaceRise, kMostPaceRise);
@@ -170,7 +207,7 @@ void Throttle::watch_backlog(Time now, const Evidence& evidence) {
 
 // A slower pace alone would take seconds to empty a deep queue, so video also waits for its length.
 void Throttle::begin_trial(Time now, Phase phase, const Evidence& evidence, float expected_loss) {
-  const Duration queue = phase == Phase::kDraining ? *evidence.queue : evidence.delay;
+  const Duration queue = std::max(evidence.delay, Duration{});
   const Duration drain = std::min(queue, kLongestDrain);
   const Time counts_from = now + drain + evidence.round_trip + kReceiptLag;
   phase_ = phase;
@@ -181,23 +218,23 @@ void Throttle::begin_trial(Time now, Phase phase, const Evidence& evidence, floa
             .delivered_kbps = evidence.delivered_kbps,
             .least_sent_kbps = sent_kbps_,
             .expected_loss = expected_loss};
-  if (!sharing()) pacer_.hold_until(now + drain);
-  if (sharing()) pacer_.hold_until(now + drain / 2);
+  crowded_ = crowded_ && evidence.delay >= kOverflowDelay;
+  pacer_.hold_until(now + drain);
   apply_pace(now);
 }
 
 bool Throttle::judge_queue(Time now, const Evidence& evidence) {
-  if (evidence.queue >= trial_.queue &&
+  if (evidence.queue && evidence.delay >= trial_.queue &&
       now - trial_.began < evidence.round_trip + kReviewInterval) {
     // These receipts are still of the time before, and show more of the queue and of the rate.
-    trial_.queue = *evidence.queue;
+    trial_.queue = evidence.delay;
     trial_.delivered_kbps = evidence.delivered_kbps;
     const Time drained = trial_.began + std::min(trial_.queue, kLongestDrain);
     pacer_.hold_until(drained);
     trial_.ends = drained + evidence.round_trip + kReceiptLag;
     apply_pace(now);
   }
-  const bool shortened = evidence.queue && *evidence.queue < trial_.queue / 2;
+  const bool shortened = evidence.queue && evidence.delay < trial_.queue / 2;
   if (!shortened && now < trial_.ends) return false;
   const bool backed_off = trial_.least_sent_kbps < kRealBackOff * trial_.delivered_kbps;
   const bool overflowing = recent_.share() >= random_loss_ + kSuspectLoss;
@@ -228,12 +265,22 @@ bool Throttle::judge_loss(Time now, const Evidence& evidence) {
   return false;
 }
 
+// Where many send through one queue, a trial proves nothing, since the others may keep it full. So
+// video gives way at once, and nothing else does.
+void Throttle::yield_to_crowd(Time now, const Evidence& evidence) {
+  uncrowded_kbps_ = std::max(kbps_, uncrowded_kbps_);
+  kbps_ = std::min(kbps_, bounded(std::max(evidence.delivered_kbps * kCrowdCut, essential_kbps_)));
+  pacer_.hold_until(now + std::min(evidence.delay, kLongestDrain));
+  yielded_at_ = now;
+}
+
 // While a queue stands the link is never idle, so what it carried is its rate.
 void Throttle::convict(Time now) {
   if (now - std::exchange(convicted_at_, now) > kOneEpisode) {
     former_kbps_ = kbps_;
     former_pace_kbps_ = pace_kbps_;
   }
+  uncrowded_kbps_ = 0;
   full_at_kbps_ = std::min(bounded(trial_.delivered_kbps / (1 - trial_.expected_loss)), pace_kbps_);
   pace_kbps_ = bounded(full_at_kbps_ * kCut);
   kbps_ = std::min({kbps_, pace_kbps_, bounded(trial_.delivered_kbps)});

@@ -38,17 +38,25 @@ class Throttle {
   void charge(Time now, size_t wire_bytes, Priority priority) {
     pacer_.charge(now, wire_bytes, priority);
     if (priority != Priority::kTrain) bytes_ += wire_bytes;
+    if (priority <= Priority::kAudio) essential_bytes_ += wire_bytes;
   }
   const Pacer& pacer() const { return pacer_; }
 
   // The rate to plan by: what gets through, or a fair share of that.
   uint32_t kbps() const { return std::min(kbps_, share_kbps_); }
+  // The same, without what a queue that the contacts share has taken away. Moving children to one
+  // of them would only bring that queue more.
+  uint32_t own_kbps() const { return std::min(std::max(kbps_, uncrowded_kbps_), share_kbps_); }
   double sent_kbps() const { return sent_kbps_; }
   float random_loss() const { return random_loss_; }
   float recent_loss() const { return recent_.share(); }
   bool nearly_full() const;
   bool on_trial() const { return phase_ == Phase::kDraining || phase_ == Phase::kSlowing; }
   bool sharing() const { return share_kbps_ != kNoLimit; }
+  // The last queue showed both ways, so the contacts send through it too.
+  bool crowded() const { return crowded_; }
+  // The delay has grown step by step, as no change of route does.
+  bool queue_is_certain() const;
   // Redundancy would add to a queue, or may be what is causing the loss.
   bool congested() const;
 
@@ -83,13 +91,16 @@ class Throttle {
   };
 
   void measure_use(Time now);
-  bool queue_does_harm(const Evidence& evidence) const;
+  int harm_of_queue(const Evidence& evidence) const;
   bool watch_queue(Time now, const Evidence& evidence);
+  bool in_a_crowd() const { return crowded_ && queue_is_certain(); }
+  bool watch_crowd(Time now, const Evidence& evidence);
   bool watch_loss(Time now, const Evidence& evidence);
   void watch_backlog(Time now, const Evidence& evidence);
   void begin_trial(Time now, Phase phase, const Evidence& evidence, float expected_loss);
   bool judge_queue(Time now, const Evidence& evidence);
   bool judge_loss(Time now, const Evidence& evidence);
+  void yield_to_crowd(Time now, const Evidence& evidence);
   void convict(Time now);
   void share(Time now);
   void end_trial(Time now);
@@ -97,9 +108,11 @@ class Throttle {
 
   Pacer pacer_;
   size_t bytes_ = 0;
+  size_t essential_bytes_ = 0;  // of control and audio
   uint32_t kbps_;
   uint32_t pace_kbps_;
   uint32_t share_kbps_ = kNoLimit;
+  uint32_t uncrowded_kbps_ = 0;
   uint32_t full_at_kbps_ = 0;  // what it carried at the last conviction
   uint8_t patience_;
   Phase phase_ = Phase::kWatching;
@@ -107,10 +120,15 @@ class Throttle {
 
   Time reviewed_ = kLongAgo;
   double sent_kbps_ = 0;
+  double essential_kbps_ = 0;
   Time saturated_since_ = kNever;
   double saturated_kbps_ = 0;  // the most that was delivered meanwhile
 
-  Duration queue_{};
+  Duration delay_{};
+  Duration longest_delay_{};  // since there last was none
+  uint32_t rises_ = 0;        // of that
+  bool crowded_ = false;
+  Time yielded_at_ = kLongAgo;
   Time harmed_at_ = kLongAgo;
   uint8_t harmful_reviews_ = 0;
   Time queued_at_ = kLongAgo;

@@ -70,11 +70,16 @@ bool Courier::send(Link& link, const Route& route, const Message& message, Wrapp
   const size_t size = message.size() + overhead_of(route, wrapping);
   if (size <= limit) [[likely]] {
     send_whole(link, route, message, {wrapping, hops, limit - size});
-    return true;
+  } else {
+    split(link, route, message, wrapping);
   }
-  split(link, route, message, wrapping);
-  if (proven) probe_size(link, size);
+  if (proven && (message.priority() == Priority::kVideo || size > limit)) probe_size(link);
   return true;
+}
+
+uint16_t Courier::largest_whole_message(const Link& link) {
+  const size_t limit = link.route.direct() ? link.size_limit.bytes() : flow::kLeastMtu;
+  return static_cast<uint16_t>(limit - overhead_of(link.route, Wrapping::kPlain));
 }
 
 void Courier::split(Link& link, const Route& route, const Message& message, Wrapping wrapping) {
@@ -89,8 +94,8 @@ void Courier::split(Link& link, const Route& route, const Message& message, Wrap
   }
 }
 
-void Courier::probe_size(Link& link, size_t wanted) {
-  const std::optional<size_t> size = link.size_limit.probe_for(context_.now, wanted);
+void Courier::probe_size(Link& link) {
+  const std::optional<size_t> size = link.size_limit.take_probe(context_.now);
   if (!size) return;
   LinkMessage probe(Kind::kReceiptAsk);
   std::ranges::fill(probe.extend(*size - overhead_of(link.route, Wrapping::kPlain) - probe.size()),

@@ -27,6 +27,7 @@ class Courier {
   void tell_banned(Link& link, const Route& route);
   void on_forward(Reader& body);
 
+  static uint16_t largest_whole_message(const Link& link);
   // `link` is null if only the uplink is of interest.
   Time clear_at(const Link* link, Priority priority) const;
   flow::Bottleneck& uplink() { return uplink_; }
@@ -47,7 +48,7 @@ class Courier {
   Link* direct_link(MemberId member) const;
   bool passes_uplink(const Link& link) const;
   void split(Link& link, const Route& route, const Message& message, Wrapping wrapping);
-  void probe_size(Link& link, size_t wanted);
+  void probe_size(Link& link);
   void send_whole(Link& link, const Route& route, const Message& message, const Manner& manner);
   void seal(Link& link, Channel channel, ByteView body, bool with_receipt, Writer& out);
   void charge_path(Link& link, size_t wire_bytes, Priority priority);

@@ -147,12 +147,13 @@ void Links::measure(Link& link, const Route& route, const flow::Trailer& trailer
   const Time now = context_.now;
   Contact& contact = directory_.contact(link);
   if (std::exchange(link.heard_by, route) != route) link.inflow.forget_delay();
-  link.inflow.on_datagram(now, arrival, courier_.downlink());
+  contact.lateness = link.inflow.on_datagram(now, arrival, courier_.downlink());
   contact.loss = link.inflow.loss(courier_.downlink());
   if (!trailer.receipt || arrival.advance == 0) return;
   const Duration round_trip = link.outflow.on_receipt(now, *trailer.receipt, trailer.sent);
   link.size_limit.on_receipt(now, trailer.receipt->largest * flow::Receipt::kSizeUnit,
                              contact.round_trip);
+  contact.message_bytes = link::Courier::largest_whole_message(link);
   if (link.measured && route.direct() == link.route.direct()) {
     // Stamps are too coarse to show a smaller change.
     const bool same = abs(round_trip - contact.round_trip) <= 2 * flow::kStampUnit;
@@ -376,7 +377,7 @@ void Links::sample_round_trip(MemberId member, Duration round_trip) {
 }
 
 void Links::advertise() {
-  const uint32_t kbps = traffic_.budget().kbps;
+  const uint32_t kbps = traffic_.budget().room_kbps;
   const auto lag_ms = static_cast<uint16_t>(traffic_.lag() / 1ms);
   const bool lag_changed = std::exchange(lag_ms_, lag_ms) != lag_ms;
   if (std::exchange(uplink_kbps_, kbps) == kbps && !lag_changed) return;

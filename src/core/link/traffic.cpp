@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kFreshFor = 450ms;
 constexpr Duration kOtherTrafficMemory = 1500ms;
+constexpr double kStreamKbps = 100;
 constexpr Duration kHousematesEvery = 1s;
 // Homes behind one carrier's NAT share an address too, but are further apart.
 constexpr Duration kLanRoundTrip = 8ms;
@@ -47,7 +48,8 @@ void Traffic::review() {
   gather_witnesses();
   const OwnQueues own = locate_queues();
   courier_.downlink().queue = own.down;
-  lag_.review(now, std::max(own.up.value_or(Duration{}), own.down));
+  const bool certain = courier_.uplink().throttle.queue_is_certain();
+  lag_.review(now, std::max(certain ? own.up_delay : own.up.value_or(Duration{}), own.down));
   review_bottlenecks(own);
   revise_budget();
 }
@@ -83,33 +85,45 @@ void Traffic::gather_witnesses() {
     if (link == nullptr) continue;
     directory_.contact(*link).outage = link->inflow.outage(now, courier_.downlink());
     if (now - link->outflow.last_receipt() > kFreshFor) continue;
-    witnesses_.push_back({.link = link,
-                          .beyond_uplink = link->route.direct() && !contact.housemate,
-                          .there = link->outflow.queue(),
-                          .back = link->inflow.queue(now).value_or(Duration{}),
-                          .outcomes = link->outflow.take_outcomes()});
+    witnesses_.push_back(
+        {.link = link,
+         .beyond_uplink = link->route.direct() && !contact.housemate,
+         .streams = link->bottleneck && link->bottleneck->throttle.sent_kbps() >= kStreamKbps,
+         .there = link->outflow.queue(),
+         .back = link->inflow.queue(now).value_or(Duration{}),
+         .outcomes = link->outflow.take_outcomes()});
   }
 }
 
 // Delay that shows both ways is a longer route, unless it comes with loss.
 Traffic::OwnQueues Traffic::locate_queues() {
+  // A stream's receipts are fresher and its least delay is better known, so two of them outrank any
+  // number of contacts that get a datagram now and then.
+  const auto qualifies = [](const Witness& one) { return one.beyond_uplink && one.there; };
+  const bool streams_suffice = std::ranges::count_if(witnesses_, [&](const Witness& one) {
+                                 return qualifies(one) && one.streams;
+                               }) >= 2;
+  const auto testifies = [&](const Witness& one) {
+    return qualifies(one) && (one.streams || !streams_suffice);
+  };
   size_t count = 0;
   bool unexplained = false;
   const auto common = [&](auto queue_of) {
     scratch_.clear();
     for (const Witness& witness : witnesses_) {
-      if (witness.beyond_uplink && witness.there) scratch_.push_back(queue_of(witness));
+      if (testifies(witness)) scratch_.push_back(queue_of(witness));
     }
     return common_to(scratch_);
   };
   for (const Witness& witness : witnesses_) {
-    if (!witness.beyond_uplink || !witness.there) continue;
+    if (!testifies(witness)) continue;
     ++count;
     unexplained = unexplained || std::max(*witness.there, witness.back) >= kWorthASecondWitness;
   }
   if (count == 0) return {};
   const bool called = context_.now - second_witness_called_ < kFreshFor;
-  if (unexplained && (count == 1 || (count == 2 && called))) call_second_witness();
+  if (unexplained && (count == 1 || (count == 2 && called && !streams_suffice)))
+    call_second_witness();
   if (count == 1 && directory_.contacts().size() > 1) return {.up = Duration{}};
 
   const auto short_of_receiver = [](const Witness& witness) {
@@ -165,11 +179,16 @@ void Traffic::review_bottlenecks(const OwnQueues& own) {
   flow::Evidence all{.queue = own.up, .delay = own.up_delay};
   float streams = 0;
   float least_loss = 1;
+  double trickled_kbps = 0;
   for (const Witness& witness : witnesses_) {
     if (!witness.beyond_uplink) continue;
     const flow::Evidence path = path_evidence(witness, own);
     const auto& bottleneck = witness.link->bottleneck;
-    all.delivered_kbps += path.delivered_kbps;
+    if (witness.streams) {
+      all.delivered_kbps += path.delivered_kbps;
+    } else {
+      trickled_kbps += path.outcomes.bytes * 8 / to_ms(flow::Throttle::kReviewInterval);
+    }
     all.round_trip = std::max(all.round_trip, path.round_trip);
     if (bottleneck && (path.delay >= kOverflowDelay || bottleneck->throttle.on_trial())) continue;
     all.outcomes.arrived += path.outcomes.arrived;
@@ -178,6 +197,8 @@ void Traffic::review_bottlenecks(const OwnQueues& own) {
     all.return_loss += (path.return_loss - all.return_loss) / ++streams;
     least_loss = std::min(least_loss, bottleneck->throttle.recent_loss());
   }
+  trickled_kbps_ += (trickled_kbps - trickled_kbps_) / 3;
+  all.delivered_kbps += trickled_kbps_;
   if (streams == 0) all.excused_loss = 1;
   uplink.review(now, all, context_.random);
 
@@ -202,6 +223,7 @@ void Traffic::review_bottlenecks(const OwnQueues& own) {
 void Traffic::revise_budget() {
   const flow::Throttle& uplink = courier_.uplink().throttle;
   budget_ = {.kbps = uplink.kbps() / sharers_,
+             .room_kbps = uplink.own_kbps() / sharers_,
              .other_kbps = static_cast<uint32_t>(other_kbps_),
              .nearly_full = uplink.nearly_full(),
              .congested = uplink.congested()};

@@ -26,6 +26,7 @@ class Traffic {
   struct Witness {
     Link* link = nullptr;
     bool beyond_uplink = false;  // and reached directly, so that no relay's queue is mixed in
+    bool streams = false;
     std::optional<Duration> there;
     Duration back{};
     flow::Outcomes outcomes;
@@ -54,7 +55,8 @@ class Traffic {
   flow::LagMeter lag_;
   Budget budget_;
   double other_kbps_ = 0;
-  uint32_t sharers_ = 1;  // of the uplink, this peer included
+  double trickled_kbps_ = 0;  // delivered to contacts that get too little to have a rate
+  uint32_t sharers_ = 1;      // of the uplink, this peer included
   MemberId second_witness_ = kNobody;
   Time second_witness_called_ = kLongAgo;
   Time review_due_;

@@ -83,6 +83,8 @@ struct Contact {
   Duration least_round_trip{};  // on the present direct path; 0 until measured
   float loss = 0;               // recent share of its datagrams that never arrived
   Time last_heard = kLongAgo;
+  Duration lateness{};         // how much longer than usual its newest datagram took
+  uint16_t message_bytes = 0;  // the largest message that is known to get there in one piece
   Duration outage{};  // mean length of the bursts and stalls that keep coming; 0 if none do
   uint32_t limit_kbps = kNoLimit;  // what the path there may carry, beyond this peer's uplink
   bool congested = false;          // on that path, so redundancy would do harm
@@ -95,9 +97,16 @@ struct Contact {
 // What this peer's uplink may carry now.
 struct Budget {
   uint32_t kbps = 0;  // that gets through for long, or a fair share beside housemates and uploads
+  uint32_t room_kbps = 0;   // to plan children by: more, while other parents would do no better
   uint32_t other_kbps = 0;  // of that, what control and forwarding have lately taken
   bool nearly_full = false;
   bool congested = false;  // so redundancy would do harm
+
+  // What first transmissions of media may take of one of those rates.
+  uint32_t for_media(double whole_kbps) const {
+    return static_cast<uint32_t>(
+        std::clamp(whole_kbps - other_kbps, whole_kbps / 2, whole_kbps * kUsableUplinkShare));
+  }
 };
 
 // Unreliable, encrypted messages to any member of the call. None is delivered twice, and none from

@@ -33,18 +33,16 @@ std::vector<MemberId> Intake::uploaders() const {
   return senders;
 }
 
-Time Intake::on_feed(const HopHeader& header, Time arrived) {
-  return arrived - feed_.on_datagram(arrived, header);
-}
+void Intake::on_feed(const HopHeader& header, Time arrived) { feed_.on_datagram(arrived, header); }
 
-Time Intake::on_upload(MemberId sender, const HopHeader& header, bool onward) {
+void Intake::on_upload(MemberId sender, const HopHeader& header, bool onward) {
   auto upload = std::ranges::find(uploads_, sender, &Upload::sender);
   if (upload == uploads_.end()) {
-    if (uploads_.size() == kMaxMembers) return context_.now;
+    if (uploads_.size() == kMaxMembers) return;
     upload = uploads_.insert(upload, {sender, HopReceiver(kUploadReports)});
   }
   upload->onward = onward;
-  return context_.now - upload->receiver.on_datagram(context_.now, header);
+  upload->receiver.on_datagram(context_.now, header);
 }
 
 void Intake::note_guest(MemberId sender) {

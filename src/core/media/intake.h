@@ -20,9 +20,8 @@ class Intake {
 
   std::vector<MemberId> uploaders() const;
 
-  // Each returns when the datagram would have arrived, had nothing held it up.
-  Time on_feed(const HopHeader& header, Time arrived);
-  Time on_upload(MemberId sender, const HopHeader& header, bool onward);
+  void on_feed(const HopHeader& header, Time arrived);
+  void on_upload(MemberId sender, const HopHeader& header, bool onward);
   // The upload carries another member's packets too.
   void note_guest(MemberId sender);
 

@@ -43,9 +43,9 @@ Media::Media(Context& context, Transport& transport, const ControlLog& log, cons
 void Media::on_message(const Contact& from, Reader& body) {
   switch (body.fixed<MessageType>()) {
     case MessageType::kUpload:
-      return on_upload(from.id, body, false);
+      return on_upload(from, body, false);
     case MessageType::kUploadOnward:
-      return on_upload(from.id, body, true);
+      return on_upload(from, body, true);
     case MessageType::kFeedReport:
       feeds_.on_report(from.id, body);
       return intake_.on_audience_changed();
@@ -61,11 +61,13 @@ void Media::on_message(const Contact& from, Reader& body) {
   body.fail();
 }
 
-void Media::on_upload(MemberId from, Reader& body, bool onward) {
+void Media::on_upload(const Contact& sender, Reader& body, bool onward) {
+  const MemberId from = sender.id;
   const auto header = body.fixed<media::HopHeader>();
   if (!body.ok()) return;
-  const Time arrival = intake_.on_upload(from, header, onward);
-  if (body.remaining() > 0) {
+  intake_.on_upload(from, header, onward);
+  const Time arrival = context_.now - sender.lateness;
+  while (body.remaining() > 0) {
     const media::Entry entry = media::read_entry(body, arrival);
     if (body.ok() && entry.stream.speaker != from) intake_.note_guest(from);
     if (body.ok()) relay_.on_entry(entry, Stage::kHeld, onward);
@@ -80,9 +82,10 @@ void Media::on_feed(const Contact& parent, Reader& body, Time arrived) {
   const auto header = body.fixed<media::HopHeader>();
   if (!body.ok()) return;
   if (parent.id != intake_.parent()) set_parent(parent.id);
-  const Time arrival = intake_.on_feed(header, arrived);
+  intake_.on_feed(header, arrived);
+  const Time arrival = arrived - parent.lateness;
   call_rate_.adopt(header.status);
-  if (body.remaining() > 0) {
+  while (body.remaining() > 0) {
     const media::Entry entry = media::read_entry(body, arrival);
     if (body.ok()) relay_.on_entry(entry, Stage::kReleased);
     if (body.ok() && entry.stream.kind == MediaKind::kAudio) note_audio_age(entry, arrived);
@@ -243,7 +246,9 @@ Room Media::room() const {
     return media::room_for(kbps, call_rate_.kbps(), switchboard_.modest_kbps(),
                            context_.config.max_children);
   };
-  const auto kbps = static_cast<uint32_t>(std::lround(outlet_.media_kbps() / kUsableUplinkShare));
+  const Budget& budget = transport_.budget();
+  const auto kbps =
+      static_cast<uint32_t>(std::lround(budget.for_media(budget.room_kbps) / kUsableUplinkShare));
   // More than the whole call's rate is a burst, such as the input that a pause has held.
   const uint32_t upload_kbps = root_.is_root() ? 0 : std::min(uploads_.kbps(), call_rate_.kbps());
   Room room = room_in(kbps - std::min(kbps, upload_kbps));

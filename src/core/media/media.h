@@ -81,7 +81,7 @@ class Media {
   uint32_t uplink_kbps() const { return transport_.budget().kbps; }
 
  private:
-  void on_upload(MemberId from, Reader& body, bool onward);
+  void on_upload(const Contact& sender, Reader& body, bool onward);
   void note_audio_age(const media::Entry& entry, Time arrived);
   void review_if_due();
   void price_view();

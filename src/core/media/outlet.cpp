@@ -157,18 +157,23 @@ bool Outlet::send(Hop& hop, std::optional<Priority> waiting) {
     message.fixed(hop.onward ? MessageType::kUploadOnward : MessageType::kUpload);
   }
   if (quick) --hop.quick_heartbeats;
-  const uint8_t status = call_rate_.step();
-  if (waiting) {
-    hop.sender.write_first(*waiting, status, message);
-  } else {
-    hop.sender.write_heartbeat(status, message);
+  hop.sender.write_header(call_rate_.step(), message);
+  if (waiting) hop.sender.write_first(*waiting, message);
+  if (waiting == Priority::kAudio && hop.sender.lingers_until() > context_.now &&
+      backlog_since_ == kNever) {
+    hop.sender.write_more(Priority::kVideo, message);
   }
   transport_.send(hop.sender.to(), message);
   return true;
 }
 
 bool Outlet::is_clear(const Hop& hop, Priority priority) const {
-  return !hop.fenced && transport_.clear_at(hop.sender.to(), priority) <= context_.now;
+  return !hop.fenced && clear_at(hop, priority) <= context_.now;
+}
+
+Time Outlet::clear_at(const Hop& hop, Priority priority) const {
+  const Time paced = transport_.clear_at(hop.sender.to(), priority);
+  return priority == Priority::kVideo ? std::max(paced, hop.sender.lingers_until()) : paced;
 }
 
 void Outlet::send_audio(Hop& hop) {
@@ -237,10 +242,11 @@ void Outlet::update_deadline() {
   for (const auto& hop : hops_) {
     if (beats(*hop)) deadline_ = std::min(deadline_, hop->next_heartbeat);
     if (!hop->sender.has_waiting()) continue;
-    const bool audio = hop->sender.has_waiting(Priority::kAudio);
-    const Time clear =
-        transport_.clear_at(hop->sender.to(), audio ? Priority::kAudio : Priority::kVideo);
-    if (clear > context_.now) deadline_ = std::min(deadline_, clear);
+    for (const Priority priority :
+         {Priority::kAudio, Priority::kRepair, Priority::kVideo, Priority::kLate}) {
+      const Time clear = hop->sender.has_waiting(priority) ? clear_at(*hop, priority) : kNever;
+      if (clear > context_.now) deadline_ = std::min(deadline_, clear);
+    }
   }
 }
 
@@ -256,11 +262,7 @@ Audience Outlet::audience(Direction direction) const {
   return {static_cast<uint8_t>(std::min<uint32_t>(listeners, kMaxMembers)), reach};
 }
 
-uint32_t Outlet::media_kbps() const {
-  const double kbps = budget().kbps;
-  return static_cast<uint32_t>(
-      std::clamp(kbps - budget().other_kbps, kbps / 2, kbps * kUsableUplinkShare));
-}
+uint32_t Outlet::media_kbps() const { return budget().for_media(budget().kbps); }
 
 void Outlet::review() {
   const float change = budget().nearly_full || budget().congested ? kScarcityRise : kScarcityFall;

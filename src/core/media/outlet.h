@@ -33,8 +33,7 @@ struct Hop {
   bool fenced = false;     // the gate refused, so nothing goes before the next heartbeat
 
   bool video_allowed = true;  // by the tree on a feed, and by the host on an upload
-  bool video_paused = false;
-  Gate gate;  // of a feed
+  Gate gate;                  // of a feed
 
   std::vector<CatchUp> catch_ups;
 
@@ -89,6 +88,7 @@ class Outlet {
   bool send(Hop& hop, std::optional<Priority> waiting);
   void send_audio(Hop& hop);
   void send_group(Hop& hop, Priority priority);
+  Time clear_at(const Hop& hop, Priority priority) const;
   bool is_clear(const Hop& hop, Priority priority) const;
   Hop* most_urgent(Priority priority) const;
   void send_backlog();

@@ -92,7 +92,7 @@ bool Pictures::advance(Hop& hop, CatchUp& catch_up) {
 // A newcomer seldom attaches to a leaf, so leaves save the memory.
 void Pictures::review(bool hosting) {
   Time oldest = kNever;
-  if (hosting || outlet_.audience().listeners > 0) {
+  if (hosting || !outlet_.hops().empty()) {
     for (const Stream* stream : streams_.live()) {
       // A speaker's own packets wait for their echo, which on a long path takes seconds.
       if (stream->released_end() < stream->end() && !stream->is_layered()) {

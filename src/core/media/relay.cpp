@@ -51,8 +51,8 @@ void Relay::on_entry(const Entry& entry, Stage stage, bool onward) {
   if (stage == Stage::kHeld) stream->passed_up = onward;
   ParityDecoder& parity = stage == Stage::kReleased ? feed_parity_ : upload_parity_;
   switch (entry.type) {
-    case EntryType::kPacketWithPrevious:
-      if (take(*stream, entry.previous, stage)) ++context_.counters.packets_rebuilt;
+    case EntryType::kPacketWithEarlier:
+      for (const Packet& earlier : entry.earlier) on_rebuilt(*stream, earlier, stage);
       [[fallthrough]];
     case EntryType::kPacket:
       take(*stream, entry.packet, stage);

@@ -37,7 +37,7 @@ void Uploads::review() {
   const Duration span = context_.now - std::exchange(counting_since_, context_.now);
   const double sample = static_cast<double>(std::exchange(bytes_, 0)) * 8 / to_ms(span);
   // A speaker's start and stop count at once.
-  const bool leap = sample == 0 || sample > 2 * mean_kbps_;
+  const bool leap = sample == 0 || sample > 1.4 * mean_kbps_;
   mean_kbps_ += (sample - mean_kbps_) * (leap ? 1 : kRateWeight);
   if (std::abs(mean_kbps_ - kbps_) > kRateMargin * kbps_) kbps_ = static_cast<uint32_t>(mean_kbps_);
   retarget();

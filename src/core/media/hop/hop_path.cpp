@@ -32,6 +32,7 @@ HopPath::HopPath(Time now, const Contact* contact, const ReportPace& pace)
 void HopPath::follow(const Contact& contact) {
   round_trip_ = contact.round_trip;
   congested_ = contact.congested;
+  message_bytes_ = contact.message_bytes;
 }
 
 void HopPath::on_report(Time now, const Report& report) {

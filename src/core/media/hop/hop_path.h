@@ -24,6 +24,9 @@ class HopPath {
   Time last_report() const { return last_report_; }
   // Reports have stopped for longer than loss explains.
   bool silent(Time now) const { return now - last_report_ > silence_; }
+  size_t message_bytes() const { return message_bytes_; }
+  // What was sent before this would have shown in a report that comes now.
+  Time answerable(Time now) const { return now - round_trip_ - reordering_; }
   bool congested() const { return congested_; }
 
   // Whether a packet sent now would still be played by the receiver, or be of any use to it.
@@ -38,6 +41,7 @@ class HopPath {
 
   Duration silence_;
   bool congested_ = false;
+  uint16_t message_bytes_ = 0;
   Duration round_trip_ = 100ms;
   Duration reordering_ = 12ms;
   float loss_ = 0;

@@ -13,17 +13,20 @@ constexpr Duration kLeastReportSpacing = 5ms;
 constexpr std::array<Duration, 3> kRepeatWaits{35ms, 20ms, 8ms};
 // A session first heard of later than this was not lost from its start: this end forgot it.
 constexpr Sequence kMostLostAtStart = 256;
+constexpr Sequence kBurstLength = 4;
+constexpr Duration kStarvedAfter = 40ms;
+constexpr Duration kStarvationReportSpacing = 20ms;
+constexpr Duration kBurstsRemembered = 3s;
 
 }  // namespace
 
-Duration HopReceiver::on_datagram(Time now, const HopHeader& header) {
+void HopReceiver::on_datagram(Time now, const HopHeader& header) {
   if (header.session != session_) {
-    if (header.session == replaced_session_ && now - began_ < kKept) return {};
+    if (header.session == replaced_session_ && now - began_ < kKept) return;
     begin_session(now, header);
   }
   note_arrival(now, nearest_sequence(header.sequence, end_));
   last_arrival_ = now;
-  return delay_.add(now, header.sent);
 }
 
 void HopReceiver::begin_session(Time now, const HopHeader& header) {
@@ -44,6 +47,7 @@ void HopReceiver::note_arrival(Time now, Sequence sequence) {
     note_straggler(now, sequence);
     return;
   }
+  if (sequence - end_ >= kBurstLength && now - last_arrival_ >= kStarvedAfter) burst_at_ = now;
   if (sequence != end_) gaps_.push({sequence, now});
   for (; end_ != sequence; ++end_) arrived_[end_ % kWindow] = false;
   arrived_[end_++ % kWindow] = true;
@@ -79,14 +83,23 @@ void HopReceiver::settle(Time now) {
 Time HopReceiver::deadline() const {
   const Time soonest = last_report_ + kLeastReportSpacing;
   if (unreported_loss_) return soonest;
-  if (losses_.empty() || gaps_.empty()) return kNever;
+  if (losses_.empty() || gaps_.empty()) return starvation_report_due();
   return std::max(gaps_.front().noticed + reordering_, soonest);
+}
+
+// A burst shows as loss only once it is over. Where bursts keep coming, silence is reported at
+// once, so that the resends are already on their way by then.
+Time HopReceiver::starvation_report_due() const {
+  const bool expected = last_arrival_ - burst_at_ < kBurstsRemembered && settled_ == end_;
+  if (!expected || last_report_ - last_arrival_ > kPlayable) return kNever;
+  return std::max(last_arrival_ + kStarvedAfter, last_report_ + kStarvationReportSpacing);
 }
 
 bool HopReceiver::report_due(Time now) {
   settle(now);
   const Duration since = now - last_report_;
   if (unreported_loss_) return since >= kLeastReportSpacing;
+  if (now >= starvation_report_due()) return true;
   if (repeats_owed_ > 0) return since >= kRepeatWaits[repeats_owed_ - 1];
   return since >= (losses_.empty() ? pace_.calm : pace_.troubled) && last_arrival_ > last_report_;
 }
@@ -102,6 +115,7 @@ void HopReceiver::write_report(Time now, Writer& out, const Audience& audience, 
   media::write_report(out, {.session = session_.value_or(0),
                             .wants_video = wants_video,
                             .settled = static_cast<uint16_t>(settled_),
+                            .starved = now >= starvation_report_due(),
                             .reordering = reordering_,
                             .audience = audience,
                             .losses = std::span(bits).first((span + 7) / 8)});

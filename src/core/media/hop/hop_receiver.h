@@ -2,7 +2,6 @@
 
 #include <bitset>
 
-#include "core/flow/delay_meter.h"
 #include "core/media/store/ring.h"
 #include "core/media/wire/messages.h"
 
@@ -14,8 +13,7 @@ class HopReceiver {
  public:
   explicit HopReceiver(const ReportPace& pace) : pace_(pace) {}
 
-  // Returns how much longer than usual the datagram took.
-  Duration on_datagram(Time now, const HopHeader& header);
+  void on_datagram(Time now, const HopHeader& header);
   // Arrivals are frequent enough to drive reports, except where loss makes every ms count.
   Time deadline() const;
   bool report_due(Time now);
@@ -40,6 +38,7 @@ class HopReceiver {
   void note_arrival(Time now, Sequence sequence);
   void note_straggler(Time now, Sequence sequence);
   void settle(Time now);
+  Time starvation_report_due() const;
 
   ReportPace pace_;
   std::optional<uint8_t> session_;
@@ -53,7 +52,7 @@ class HopReceiver {
   Ring<Gap> losses_;  // `end` is the first datagram lost; kept while they are worth reporting
   Duration reordering_ = 12ms;
 
-  flow::DelayMeter delay_;
+  Time burst_at_ = kLongAgo;  // the last long run of loss
   Time last_arrival_ = kLongAgo;
   Time last_report_ = kLongAgo;
   bool unreported_loss_ = false;

@@ -18,7 +18,14 @@ constexpr uint8_t kListenersWorthACopy = 3;
 constexpr float kScarcityThatForbidsCopies = 3;
 // One echo serves a whole frame, as long as frames are seen to end.
 constexpr Duration kLongestFrame = 100ms;
+constexpr Duration kKeyframeLifetime = 4s;
+constexpr Duration kLinger = 6ms;
+constexpr int kSpacingWeight = 32;
+constexpr size_t kHeadersBytes = 32;  // the tree's and the hop's, as a rule
 constexpr size_t kMaxRepeatedAudioBytes = 400;
+// Under bursts each audio packet rides again with those this many places later.
+constexpr bool kCarriesAudio = true;
+constexpr std::array<Number, kMostEarlier> kCarriedBy{1, 2, 4, 7, 10};
 
 uint32_t bit(uint8_t index) { return uint32_t{1} << index; }
 uint8_t lowest(uint32_t bits) { return static_cast<uint8_t>(std::countr_zero(bits)); }
@@ -52,14 +59,23 @@ void HopSender::offer(Stream& stream, const Stream::Slot& slot, uint8_t group_si
   std::optional<BlockId> id = alone ? std::nullopt : find_block(stream, base);
   if (!id) {
     if (blocks_.size() == kMaxBlocks) blocks_.pop();
-    id = blocks_.push({.stream = &stream, .base = base, .born = slot.born, .echo = echo});
+    id = blocks_.push({.stream = &stream,
+                       .base = base,
+                       .born = slot.born,
+                       .opened = context_.now,
+                       .echo = echo,
+                       .keyframe = !alone && slot.mark.keyframe()});
+    if (!alone) {
+      const Duration spacing = context_.now - std::exchange(last_frame_, context_.now);
+      frame_spacing_ += (std::min(spacing, kLongestFrame) - frame_spacing_) / kSpacingWeight;
+    }
   }
   Block& block = blocks_[*id];
   if ((block.offered & bit(index)) != 0) return;
   block.offered |= bit(index);
   block.missing |= bit(index);
   const Priority priority = alone ? Priority::kAudio : Priority::kVideo;
-  enqueue(*id, index, priority);
+  enqueue(*id, index, priority, alone ? 0 : slot.symbol.size + kMostEntryBytes);
 
   if (alone) group_size = 1;
   if (std::popcount(block.offered) == group_size) block.size = group_size;
@@ -69,10 +85,18 @@ void HopSender::offer(Stream& stream, const Stream::Slot& slot, uint8_t group_si
   enqueue_spare(*id, spare, block.missing, priority);
 }
 
-void HopSender::enqueue(BlockId id, uint8_t part, Priority priority) {
+void HopSender::enqueue(BlockId id, uint8_t part, Priority priority, uint16_t bytes) {
   if (queue(priority).size() == kMaxWaiting) discard_first(priority);
-  queue(priority).push({id, part});
+  queue(priority).push({id, part, bytes});
+  fresh_bytes_waiting_ += bytes;
   ++blocks_[id].underway;
+}
+
+HopSender::Job HopSender::take_first(Priority priority) {
+  const Job job = queue(priority).front();
+  queue(priority).pop();
+  fresh_bytes_waiting_ -= job.bytes;
+  return job;
 }
 
 // Parity stands in for any packet. Without it, the best to be had is copies of the likely losses.
@@ -98,17 +122,21 @@ uint32_t HopSender::spare_for(const Block& block, uint32_t needed, Scarcity scar
 void HopSender::on_report(const Report& report, Scarcity scarcity) {
   path_.on_report(context_.now, report);
   const Sequence settled = nearest_sequence(report.settled, sent_.first());
-  if (!sent_.contains(settled - 1)) return;
-
   damaged_.clear();
-  for (; sent_.first() != settled; sent_.pop()) {
-    const bool lost = report.lost(settled - 1 - sent_.first());
-    path_.on_outcome(lost);
-    resolve(sent_.front().job, lost);
-    resolve(sent_.front().repeated, lost);
+  while (sent_.contains(settled - 1)) settle_first(report.lost(settled - 1 - sent_.first()));
+  while (report.starved && !sent_.empty() && sent_.front().at < path_.answerable(context_.now)) {
+    settle_first(true);
   }
   for (const BlockId id : damaged_) repair(id, scarcity);
   drop_finished();
+}
+
+void HopSender::settle_first(bool lost) {
+  path_.on_outcome(lost);
+  for (uint16_t left = sent_.front().jobs; left > 0; --left, carried_.pop()) {
+    resolve(carried_.front(), lost);
+  }
+  sent_.pop();
 }
 
 void HopSender::resolve(const Job& job, bool lost) {
@@ -187,7 +215,7 @@ void HopSender::drop_finished() {
   for (; !blocks_.empty(); blocks_.pop()) {
     const Block& block = blocks_.front();
     const bool done = block.size > 0 && block.needed() <= 0;
-    if (!done && context_.now - block.born <= kDecodable) return;
+    if (!done && context_.now - block.born <= lifetime(block)) return;
   }
 }
 
@@ -216,7 +244,13 @@ bool HopSender::is_urgent(const Block& block, Priority priority) const {
 // Late video is sent only to spare a keyframe, so not once there has been one.
 bool HopSender::is_of_use(const Block& block) const {
   const Time now = context_.now;
-  return block.superseded() ? path_.in_time(now, block.born) : path_.of_use(now, block.born);
+  if (block.superseded()) return path_.in_time(now, block.born);
+  return path_.of_use(now, block.born + lifetime(block) - kDecodable);
+}
+
+// A slow link would do no better with the next keyframe, so the newest goes on to its end.
+Duration HopSender::lifetime(const Block& block) const {
+  return block.keyframe && !block.superseded() ? kKeyframeLifetime : kDecodable;
 }
 
 bool HopSender::vet_first(Priority priority) {
@@ -235,18 +269,59 @@ bool HopSender::vet_first(Priority priority) {
 }
 
 void HopSender::discard_first(Priority priority) {
-  if (Block* block = block_of(queue(priority).front())) --block->underway;
-  queue(priority).pop();
+  if (Block* block = block_of(take_first(priority))) --block->underway;
 }
 
-void HopSender::write_first(Priority priority, uint8_t status, Writer& out) {
-  const Job job = queue(priority).front();
-  queue(priority).pop();
+Time HopSender::lingers_until() const {
+  const bool company_likely = frame_spacing_ < kLinger && has_waiting(Priority::kVideo) &&
+                              fresh_bytes_waiting_ + kHeadersBytes < path_.message_bytes();
+  if (!company_likely) return kLongAgo;
+  const BlockId id = queue(Priority::kVideo).front().block;
+  return blocks_.contains(id) ? blocks_[id].opened + kLinger : kLongAgo;
+}
+
+void HopSender::write_header(uint8_t status, Writer& out) {
+  if (sent_.size() == kMaxUnreported) {
+    for (uint16_t left = sent_.front().jobs; left > 0; --left) carried_.pop();
+    sent_.pop();
+  }
+  const Sequence sequence = sent_.push({context_.now});
+  out.fixed(HopHeader{session_, status, static_cast<uint16_t>(sequence)});
+}
+
+void HopSender::write_first(Priority priority, Writer& out) {
+  write_job(take_first(priority), out);
+  write_more(priority, out);
+}
+
+void HopSender::write_more(Priority priority, Writer& out) {
+  while (has_waiting(priority) && fits(queue(priority).front(), out)) {
+    if (vet_first(priority)) write_job(take_first(priority), out);
+  }
+}
+
+// Two of one group would be lost together, which its redundancy does not allow for.
+bool HopSender::fits(const Job& job, const Writer& out) {
+  const Block* block = block_of(job);
+  if (block == nullptr || job.part == kParityPart) return false;
+  for (uint32_t back = 1; back <= sent_.back().jobs; ++back) {
+    const Job& aboard = carried_[carried_.end() - back];
+    if (aboard.block == job.block || aboard.part == kParityPart) return false;
+  }
+  const Stream::Slot* slot = block->stream->find(block->base + job.part, Stage::kHeld);
+  const size_t payload = block->echo || slot == nullptr ? 0 : slot->symbol.size;
+  return out.size() + kMostEntryBytes + payload <= path_.message_bytes();
+}
+
+void HopSender::note_carried(const Job& job) {
+  carried_.push(job);
+  ++sent_.back().jobs;
+}
+
+void HopSender::write_job(const Job& job, Writer& out) {
+  note_carried(job);
   Block& block = blocks_[job.block];
   const Stream& stream = *block.stream;
-  const Job repeated = block.echo || stream.is_video() ? Job{} : pick_previous_audio(block);
-  write_header({job, repeated}, status, out);
-
   // Ages travel whole, so that everyone below knows how late its media really is.
   const Time arrival = context_.now + path_.one_way() + stream.forgiven(block.base);
   if (block.echo) {
@@ -256,33 +331,35 @@ void HopSender::write_first(Priority priority, uint8_t status, Writer& out) {
                         static_cast<uint8_t>(block.rows_sent++ % kParityRows)};
     append_parity(out, stream, parity, arrival);
   } else if (const std::optional<Packet> packet = stream.packet(block.base + job.part)) {
-    const auto previous = repeated.part == kNoPart ? std::nullopt : stream.packet(block.base - 1);
-    write_packet(out, stream.name(), *packet, previous, arrival);
+    const size_t used = out.size() + kMostEntryBytes + packet->payload.size();
+    const size_t room = path_.message_bytes() - std::min(path_.message_bytes(), used);
+    write_packet(out, stream.name(), *packet,
+                 stream.is_video() ? EarlierPackets{} : pick_earlier_audio(block, room), arrival);
   }
 }
 
-// Audio is small beside a datagram's headers, so its redundancy rides with the next packet.
-HopSender::Job HopSender::pick_previous_audio(const Block& block) {
-  if (path_.loss() < kLossThatRepeatsAudio || path_.congested() || block.underway > 1) return {};
-  const std::optional<BlockId> id = find_block(*block.stream, block.base - 1);
-  if (!id || blocks_[*id].needed() <= 0 || blocks_[*id].underway != 1) return {};
-  if (path_.odds(context_.now, blocks_[*id].born + kPlayable).later_rounds >= kRoundsThatSpareAudio)
-    return {};
-  for (const Number number : {block.base - 1, block.base}) {
-    const std::optional<Packet> packet = block.stream->packet(number);
-    if (!packet || packet->payload.size() > kMaxRepeatedAudioBytes) return {};
+// Audio is small beside a datagram's headers, so its redundancy rides with later packets.
+EarlierPackets HopSender::pick_earlier_audio(const Block& block, size_t room) {
+  EarlierPackets earlier;
+  const bool carries = kCarriesAudio && path_.bursty();
+  if (path_.congested() || block.underway > 1 || block.damaged) return earlier;
+  if (!carries && path_.loss() < kLossThatRepeatsAudio) return earlier;
+  for (const Number back : std::span(kCarriedBy).first(carries ? kMostEarlier : 1)) {
+    const std::optional<BlockId> id = find_block(*block.stream, block.base - back);
+    if (!id || blocks_[*id].needed() <= 0) continue;
+    Block& old = blocks_[*id];
+    const int rounds = path_.odds(context_.now, old.born + kPlayable).later_rounds;
+    if (!carries && (old.underway != 1 || rounds >= kRoundsThatSpareAudio)) continue;
+    const std::optional<Packet> packet = block.stream->packet(old.base);
+    if (!packet || !path_.in_time(context_.now, old.born)) continue;
+    const size_t bytes = packet->payload.size() + kMostEarlierBytes;
+    if (bytes > std::min(room, kMaxRepeatedAudioBytes)) continue;
+    room -= bytes;
+    ++old.underway;
+    note_carried({*id, 0});
+    earlier.push_back(*packet);
   }
-  ++blocks_[*id].underway;
-  return {*id, 0};
-}
-
-void HopSender::write_heartbeat(uint8_t status, Writer& out) { write_header({}, status, out); }
-
-void HopSender::write_header(const Sent& sent, uint8_t status, Writer& out) {
-  if (sent_.size() == kMaxUnreported) sent_.pop();
-  const Sequence sequence = sent_.push(sent);
-  out.fixed(
-      HopHeader{session_, status, static_cast<uint16_t>(sequence), flow::stamp_of(context_.now)});
+  return earlier;
 }
 
 }  // namespace lanternhall::media

@@ -37,9 +37,14 @@ class HopSender {
   // Drops or demotes the first waiting datagram if it is no longer worth its place.
   bool vet_first(Priority priority);
   void discard_first(Priority priority);
-  // Appends the first waiting datagram, or a heartbeat, and counts it as sent.
-  void write_first(Priority priority, uint8_t status, Writer& out);
-  void write_heartbeat(uint8_t status, Writer& out);
+  // Where frames are small and many, video waits a moment for company to share a datagram with.
+  Time lingers_until() const;
+
+  // Starts a datagram, which counts as sent. With nothing added it is a heartbeat.
+  void write_header(uint8_t status, Writer& out);
+  // Adds the first waiting entry, which has been vetted, and then any others that fit.
+  void write_first(Priority priority, Writer& out);
+  void write_more(Priority priority, Writer& out);
 
   // Whether some packet has been neither acknowledged nor given up.
   bool has_unfinished() const { return !blocks_.empty(); }
@@ -48,6 +53,7 @@ class HopSender {
   void outline(Footprint& footprint) const {
     blocks_.outline(footprint);
     sent_.outline(footprint);
+    carried_.outline(footprint);
     queue(Priority::kAudio).outline(footprint);
     queue(Priority::kVideo).outline(footprint);
   }
@@ -63,6 +69,7 @@ class HopSender {
     Stream* stream = nullptr;
     Number base = 0;
     Time born;
+    Time opened;
     Time repaired = kLongAgo;
     uint32_t offered = 0;  // a bit for each packet
     uint32_t missing = 0;  // offered, and not known to have arrived
@@ -73,6 +80,7 @@ class HopSender {
     uint8_t rows_arrived = 0;
     bool echo = false;
     bool damaged = false;
+    bool keyframe = false;
 
     int needed() const { return std::popcount(missing) - rows_arrived; }
     Priority repair_priority() const {
@@ -85,6 +93,7 @@ class HopSender {
   struct Job {
     BlockId block = 0;
     uint8_t part = kNoPart;
+    uint16_t bytes = 0;  // roughly; 0 unless it is a first transmission
   };
   // Redundancy that waits, so that one outage does not take it too.
   struct SecondTry {
@@ -92,8 +101,8 @@ class HopSender {
     BlockId block = 0;
   };
   struct Sent {
-    Job job;
-    Job repeated;  // the audio packet that rode along
+    Time at;
+    uint16_t jobs = 0;  // its share of carried_
   };
 
   static size_t place_of(Priority priority) {
@@ -103,7 +112,8 @@ class HopSender {
   const Ring<Job>& queue(Priority priority) const { return queues_[place_of(priority)]; }
   Block* block_of(const Job& job);
   std::optional<BlockId> find_block(const Stream& stream, Number base) const;
-  void enqueue(BlockId id, uint8_t part, Priority priority);
+  void enqueue(BlockId id, uint8_t part, Priority priority, uint16_t bytes = 0);
+  Job take_first(Priority priority);
   void enqueue_spare(BlockId id, uint32_t count, uint32_t choices, Priority priority);
   uint32_t spare_for(const Block& block, uint32_t needed, Scarcity scarcity) const;
   bool is_of_use(const Block& block) const;
@@ -111,15 +121,23 @@ class HopSender {
   bool plan_second_try(BlockId id, Scarcity scarcity);
   void resolve(const Job& job, bool lost);
   void repair(BlockId id, Scarcity scarcity);
-  void write_header(const Sent& sent, uint8_t status, Writer& out);
-  Job pick_previous_audio(const Block& block);
+  void settle_first(bool lost);
+  bool fits(const Job& job, const Writer& out);
+  void write_job(const Job& job, Writer& out);
+  void note_carried(const Job& job);
+  EarlierPackets pick_earlier_audio(const Block& block, size_t room);
+  Duration lifetime(const Block& block) const;
 
   Context& context_;
   MemberId to_;
   uint8_t session_;
   HopPath path_;
   Ring<Block> blocks_;
-  Ring<Sent> sent_;                  // a datagram's position is its Sequence
+  Ring<Sent> sent_;  // a datagram's position is its Sequence
+  Ring<Job> carried_;
+  uint32_t fresh_bytes_waiting_ = 0;
+  Time last_frame_ = kLongAgo;
+  Duration frame_spacing_ = 33ms;
   std::array<Ring<Job>, 4> queues_;  // from kAudio to kLate
   std::vector<BlockId> damaged_;
   Ring<SecondTry> second_tries_;

@@ -51,6 +51,16 @@ Packet read_details(Reader& in, MediaKind kind, Number number, Time arrival) {
   return packet;
 }
 
+void read_earlier(Reader& in, Entry& entry, Number number, Time arrival) {
+  for (uint64_t left = in.varint_up_to(kMostEarlier); left > 0; --left) {
+    const auto back = in.fixed<uint8_t>();
+    Packet packet = read_details(in, entry.stream.kind, number - back, arrival);
+    packet.payload = in.blob();
+    if (back > number || packet.payload.size() > kMaxPayloadBytes) in.fail();
+    entry.earlier.push_back(packet);
+  }
+}
+
 Parity read_parity(Reader& in, Number base, Time arrival) {
   const Parity parity{.base = base,
                       .born = arrival - read_short(in),
@@ -79,15 +89,18 @@ StreamName read_stream_name(Reader& in) {
 Number read_number(Reader& in) { return in.varint_up_to(kMaxNumber); }
 
 void write_packet(Writer& out, const StreamName& stream, const Packet& packet,
-                  const std::optional<Packet>& previous, Time arrival) {
-  write_tagged_name(out, previous ? EntryType::kPacketWithPrevious : EntryType::kPacket, stream);
+                  const EarlierPackets& earlier, Time arrival) {
+  write_tagged_name(out, earlier.empty() ? EntryType::kPacket : EntryType::kPacketWithEarlier,
+                    stream);
   out.varint(packet.number);
-  if (previous) {
-    write_details(out, stream.kind, *previous, arrival);
-    out.blob(previous->payload);
+  if (!earlier.empty()) out.varint(earlier.size());
+  for (const Packet& repeated : earlier) {
+    out.fixed(static_cast<uint8_t>(packet.number - repeated.number));
+    write_details(out, stream.kind, repeated, arrival);
+    out.blob(repeated.payload);
   }
   write_details(out, stream.kind, packet, arrival);
-  out.raw(packet.payload);
+  out.blob(packet.payload);
 }
 
 void write_parity_header(Writer& out, const StreamName& stream, const Parity& parity,
@@ -109,14 +122,12 @@ Entry read_entry(Reader& in, Time arrival) {
   entry.type = read_tagged_name(in, entry.stream);
   const Number number = read_number(in);
   switch (entry.type) {
-    case EntryType::kPacketWithPrevious:
-      entry.previous = read_details(in, entry.stream.kind, number - 1, arrival);
-      entry.previous.payload = in.blob();
-      if (number == 0 || entry.previous.payload.size() > kMaxPayloadBytes) in.fail();
+    case EntryType::kPacketWithEarlier:
+      read_earlier(in, entry, number, arrival);
       [[fallthrough]];
     case EntryType::kPacket:
       entry.packet = read_details(in, entry.stream.kind, number, arrival);
-      entry.packet.payload = in.rest();
+      entry.packet.payload = in.blob();
       if (entry.packet.payload.size() > kMaxPayloadBytes) in.fail();
       break;
     case EntryType::kParity:
@@ -136,6 +147,7 @@ void write_report(Writer& out, const Report& report) {
   out.fixed(report.session);
   out.flag(report.wants_video);
   out.fixed(report.settled);
+  out.flag(report.starved);
   write_short(out, report.reordering);
   out.fixed(report.audience.listeners);
   write_short(out, report.audience.reach);
@@ -146,6 +158,7 @@ Report read_report(Reader& in) {
   return {.session = in.fixed<uint8_t>(),
           .wants_video = in.flag(),
           .settled = in.fixed<uint16_t>(),
+          .starved = in.flag(),
           .reordering = read_short(in),
           .audience = {.listeners = in.fixed<uint8_t>(), .reach = read_short(in)},
           .losses = in.blob()};

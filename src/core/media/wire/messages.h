@@ -2,11 +2,11 @@
 
 #include <optional>
 
-#include "core/flow/stamp.h"
+#include "core/base/short_list.h"
 #include "core/media/wire/packet.h"
 
 // What media puts on the wire. A hop is one direction between two peers: down an edge of the tree,
-// or from a speaker to a host. Its datagrams are a HopHeader and at most one Entry.
+// or from a speaker to a host. Its datagrams are a HopHeader and any number of Entries.
 
 namespace lanternhall::media {
 
@@ -31,13 +31,12 @@ struct HopHeader {
   uint8_t session = 0;  // new each time the sender opens the hop
   uint8_t status = 0;   // on a feed: the CallRate's step
   uint16_t sequence = 0;
-  flow::Stamp sent = 0;
 };
 
 enum class EntryType : uint8_t {
   kPacket,
-  kPacketWithPrevious,  // audio that repeats the packet before it
-  kParity,
+  kPacketWithEarlier,  // audio that repeats some packets before it
+  kParity,             // always last
   kEcho,  // to a packet's own speaker, in its place: all up to this number are in the tree
 };
 
@@ -50,17 +49,23 @@ struct Parity {
   ByteView symbol;
 };
 
+inline constexpr size_t kMostEarlier = 5;
+using EarlierPackets = ShortList<Packet, kMostEarlier>;
+// The most that an entry adds to a payload, and that each earlier packet does.
+inline constexpr size_t kMostEntryBytes = 28;
+inline constexpr size_t kMostEarlierBytes = 5;
+
 struct Entry {
   EntryType type = EntryType::kPacket;
   StreamName stream;
   Packet packet;  // of an echo, only the number
-  Packet previous;
+  EarlierPackets earlier;
   Parity parity;
 };
 
 // Ages travel in place of times: writers give the expected arrival, and readers the actual one.
 void write_packet(Writer& out, const StreamName& stream, const Packet& packet,
-                  const std::optional<Packet>& previous, Time arrival);
+                  const EarlierPackets& earlier, Time arrival);
 // The caller appends the symbol.
 void write_parity_header(Writer& out, const StreamName& stream, const Parity& parity, Time arrival);
 void write_echo(Writer& out, const StreamName& stream, Number number);
@@ -90,6 +95,7 @@ struct Report {
   uint8_t session = 0;
   bool wants_video = true;
   uint16_t settled = 0;  // every datagram before this has arrived or is lost
+  bool starved = false;  // nothing has come for longer than heartbeats allow
   Duration reordering{};
   Audience audience;
   ByteView losses;  // bit i is set if datagram settled - 1 - i is lost
