@@ -28,7 +28,10 @@ hence the rule about its frame. ffmpeg's MPEG-4, H.265, VP9, MJPEG, AAC, L16 and
 whole and left out of the file.
 
 **A mistake.** Proof of Opus takes 100 ms, so with GStreamer the file first appeared with video alone,
-and a player that read it at once had no sound. The file now waits for audio that is still undecided.
+and a player that read it at once had no sound. The file now waits for audio that is still undecided,
+and 100 ms for audio that has yet to come. That in turn let a quick player open its port before any
+packet had been refused there, so it was not noticed and got no keyframe (2 starts in 15). A port now
+counts as unwatched until shown otherwise.
 
 ## The level
 Ranking by packet size needs no decoder, and tells ffmpeg's digital silence (3 bytes) from speech. It

@@ -4,6 +4,7 @@ namespace lanternhall::rtp {
 namespace {
 
 constexpr size_t kMostWaiting = 512;
+constexpr size_t kMostKept = 256;  // about what a player's socket takes at once
 constexpr Duration kLongestPacket = 200ms;
 
 }  // namespace
@@ -32,7 +33,15 @@ void PlayedTrack::take(Time now, const Delivery& delivery,
     report_.time = *delivery.captured;
     timed_ = true;
   }
+  if (delivery.media.track == VideoTrack::kScreen) keep(*played, spliced, delivery.media.keyframe);
   play(spliced);
+}
+
+void PlayedTrack::keep(const Packet& packet, ByteView datagram, bool keyframe) {
+  const bool begins = keyframe && packet.timestamp != keyframe_timestamp_;
+  if (begins) keyframe_timestamp_ = packet.timestamp;
+  if (begins || picture_.size() == kMostKept) picture_.clear();
+  if (begins || !picture_.empty()) picture_.emplace_back(datagram.begin(), datagram.end());
 }
 
 void PlayedTrack::play_waiting(const Stream& stream, const std::function<void(ByteView)>& play) {

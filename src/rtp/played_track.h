@@ -21,6 +21,8 @@ class PlayedTrack {
   std::optional<Stream> stream() const { return splicer_.stream(); }
   // Its first packets have just come, and a few more will tell the codec.
   bool undecided(Time now) const { return now < undecided_until_; }
+  // What was played of a screen since its last keyframe. Empty if that is too much to keep.
+  const std::vector<Bytes>& still_picture() const { return picture_; }
   // RTCP for the player. Empty until there is something to play.
   Bytes report(std::string_view canonical_name) const;
 
@@ -31,11 +33,14 @@ class PlayedTrack {
   };
 
   void play_waiting(const Stream& stream, const std::function<void(ByteView)>& play);
+  void keep(const Packet& packet, ByteView datagram, bool keyframe);
 
   Inspector inspector_;
   Splicer splicer_;
   // Other SSRCs since the main one was last heard. One may prove to be its encoder's next run.
   std::deque<Waiting> waiting_;
+  std::vector<Bytes> picture_;
+  std::optional<uint32_t> keyframe_timestamp_;
   SenderReport report_;
   Time undecided_until_ = kLongAgo;
   bool timed_ = false;

@@ -1,5 +1,7 @@
 """A camera in several sizes reaches a player as one stream, judged by the frames it decodes."""
 
+import time
+
 import pytest
 
 from harness import Call, ImpairedNetwork, Kind, Peer, wait_until
@@ -7,7 +9,7 @@ from tests.media.layered_camera import (
     LARGE, SCREEN_PORT, SMALL, LayeredCamera, Viewer, add_camera_member, assert_continuous,
     wait_for_size,
 )
-from tests.media.media_tools import FPS, add_member, ffmpeg, gather
+from tests.media.media_tools import FPS, add_member, ffmpeg, gather, run
 
 # Players' ports are the same in every call, so each test needs a loopback of its own.
 pytestmark = pytest.mark.usefixtures("network")
@@ -149,3 +151,16 @@ def test_a_screen_comes_beside_the_camera(call: Call) -> None:
     assert int.from_bytes(camera_ssrc) != 77
     tracks = [(one["name"], one["track"]) for one in peer.run.latest["showing"]["tracks"]]
     assert tracks == [(speaker.name, "camera"), (speaker.name, "screen")]
+
+
+def test_a_player_that_opens_later_is_shown_a_still_screen(call: Call) -> None:
+    (peer,) = gather(call, 1)
+    speaker = add_camera_member(call, "speaker")
+    call.settle()
+    ffmpeg(call, f"""-f lavfi -i testsrc=320x240 -frames 1 -pix_fmt yuv420p -c:v libvpx
+        -f rtp rtp://{call.rendezvous.machine.local_ip}:{SCREEN_PORT}""")
+    sdp = peer.wait_for("screen_sdp", name=speaker.name)["path"]
+    time.sleep(3)
+    player = run(call, f"""gst-launch-1.0 -q filesrc location={sdp} ! sdpdemux latency=400
+        ! decodebin ! checksumsink hash=md5 sync=false""")
+    player.watch(1)

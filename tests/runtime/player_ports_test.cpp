@@ -17,5 +17,18 @@ TEST(PlayerPorts, PassOverAPortThatIsTakenAtAnotherAddress) {
   EXPECT_NE(ports->port(MediaKind::kVideo), taken);
 }
 
+TEST(PlayerPorts, NoticeAPlayerThatWasThereBeforeTheFirstPacket) {
+  EventLoop loop;
+  UdpBuffers buffers(loop);
+  const auto ignore = [](const Address&, ByteView) {};
+  PlayerPorts ports(buffers, ignore);
+  const UdpSocket player(buffers, {parse_address("127.0.0.1:0").ip, ports.port(MediaKind::kVideo)},
+                         ignore);
+
+  int noticed = 0;
+  for (int packet = 0; packet < 5; ++packet) noticed += ports.send(MediaKind::kVideo, Bytes(12));
+  EXPECT_EQ(noticed, 1);
+}
+
 }  // namespace
 }  // namespace lanternhall

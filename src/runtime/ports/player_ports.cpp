@@ -35,8 +35,9 @@ PlayerPorts::PlayerPorts(UdpBuffers& buffers, const UdpSocket::Handler& on_feedb
 }
 
 bool PlayerPorts::claim(const UdpSocket::Handler& on_feedback) {
-  video_ = new_socket();
-  if (!attach_to(video_, loopback(first_ + kVideoSource), bind)) return false;
+  video_.fd = new_socket();
+  video_rtcp_.fd = new_socket();
+  if (!attach_to(video_.fd, loopback(first_ + kVideoSource), bind)) return false;
   for (int offset = 0; offset < kBlockSize; ++offset) {
     // Players listen at every address, so a port must be free at all of them.
     const Address anywhere = Address::v4(INADDR_ANY, first_ + offset);
@@ -44,31 +45,35 @@ bool PlayerPorts::claim(const UdpSocket::Handler& on_feedback) {
   }
   audio_and_feedback_ =
       std::make_unique<UdpSocket>(buffers_, loopback(first_ + kFeedback), on_feedback);
-  return attach_to(video_, loopback(port(MediaKind::kVideo)), connect);
+  return attach_to(video_.fd, loopback(first_ + kVideo), connect) &&
+         attach_to(video_rtcp_.fd, loopback(first_ + kVideo + 1), connect);
 }
 
 uint16_t PlayerPorts::port(MediaKind kind) const {
   return first_ + (kind == MediaKind::kAudio ? kAudio : kVideo);
 }
 
-void PlayerPorts::send_rtcp(MediaKind kind, ByteView datagram) {
+bool PlayerPorts::send_rtcp(MediaKind kind, ByteView datagram) {
+  if (kind == MediaKind::kVideo) return video_rtcp_.send(datagram);
   audio_and_feedback_->send(loopback(port(kind) + 1), datagram);
   buffers_.flush();  // ahead of the video, which is not queued
+  return false;
 }
 
 bool PlayerPorts::send(MediaKind kind, ByteView datagram) {
-  if (kind == MediaKind::kAudio) {
-    audio_and_feedback_->send(loopback(port(kind)), datagram);
-    return false;
-  }
-  // A send reports that the one before it found no listener, and then sends nothing itself.
-  const auto transmit = [&] {
-    return ::send(video_.get(), datagram.data(), datagram.size(), 0) >= 0;
-  };
-  const bool was_watched = watched_;
-  watched_ = transmit() || errno != ECONNREFUSED;
-  if (!watched_) transmit();
-  return watched_ && !was_watched;
+  if (kind == MediaKind::kVideo) return video_.send(datagram);
+  audio_and_feedback_->send(loopback(port(kind)), datagram);
+  return false;
+}
+
+// A send reports that the one before it found no listener, and then sends nothing itself.
+bool PlayerPorts::Line::send(ByteView datagram) {
+  const auto transmit = [&] { return ::send(fd.get(), datagram.data(), datagram.size(), 0) >= 0; };
+  const bool refused = !transmit() && errno == ECONNREFUSED;
+  if (refused) transmit();
+  const bool was_heard = heard;
+  heard = std::exchange(used, true) && !refused;
+  return heard && !was_heard;
 }
 
 }  // namespace lanternhall

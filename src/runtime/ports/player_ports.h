@@ -16,19 +16,28 @@ class PlayerPorts {
   PlayerPorts(UdpBuffers& buffers, const UdpSocket::Handler& on_feedback);
 
   uint16_t port(MediaKind kind) const;
-  // True when this finds that a player has just opened the video port.
+  // Each is true when it finds that a player has just opened the video's port.
   bool send(MediaKind kind, ByteView datagram);
-  void send_rtcp(MediaKind kind, ByteView datagram);
-  bool watched() const { return watched_; }
+  bool send_rtcp(MediaKind kind, ByteView datagram);
+  bool watched() const { return video_.heard; }
 
  private:
+  // A connected socket, which is told when nobody listens.
+  struct Line {
+    Descriptor fd;
+    bool used = false;
+    bool heard = false;
+
+    bool send(ByteView datagram);
+  };
+
   bool claim(const UdpSocket::Handler& on_feedback);
 
   UdpBuffers& buffers_;
   uint16_t first_ = 0;
-  Descriptor video_;  // connected, so that it is told when nobody listens
+  Line video_;
+  Line video_rtcp_;
   std::unique_ptr<UdpSocket> audio_and_feedback_;
-  bool watched_ = true;
 };
 
 }  // namespace lanternhall

@@ -16,6 +16,7 @@ constexpr Duration kReportInterval = 1s;
 // A player that starts without a report aligns the tracks by their first packets, and has to jump.
 constexpr Duration kReportIntervalUntilPlayed = 20ms;
 
+constexpr Duration kStillAfter = 200ms;
 constexpr Duration kOtherTrackWait = 100ms;
 
 constexpr std::array kKinds{MediaKind::kAudio, MediaKind::kVideo};
@@ -42,24 +43,33 @@ void SdpPlayers::play(std::string_view speaker, const rtp::Delivery& delivery) {
   const MediaKind kind = delivery.media.kind;
   auto& [key, player] = *players_.try_emplace({std::string(speaker), delivery.media.track}).first;
   player.began = std::min(player.began, loop_.now());
+  if (kind == MediaKind::kVideo) player.filmed = loop_.now();
   rtp::PlayedTrack& track = player.tracks[index_of(kind)];
   const std::optional<rtp::Stream> before = track.stream();
-  track.take(loop_.now(), delivery, [&, &name = key.first, &to = player](ByteView datagram) {
+  track.take(loop_.now(), delivery, [&, &whose = key, &to = player](ByteView datagram) {
     if (!to.ports) return;
     const bool awaited = kind == MediaKind::kVideo && !to.ports->watched();
-    if (awaited && loop_.now() - to.reported >= kReportIntervalUntilPlayed) report(to);
-    if (to.ports->send(kind, datagram)) loop_.post([this, name] { ask_keyframe_(name); });
+    if (awaited && loop_.now() - to.reported >= kReportIntervalUntilPlayed) report(whose, to);
+    if (to.ports->send(kind, datagram))
+      loop_.post([this, name = whose.first] { ask_keyframe_(name); });
   });
   player.outdated = player.outdated || track.stream() != before;
   describe(key, player);
 }
 
-void SdpPlayers::report(Player& player) {
+void SdpPlayers::report(const Key& key, Player& player) {
   player.reported = loop_.now();
   const std::string name = fmt::format("lanternhall-{}", player.ports->port(MediaKind::kAudio));
   for (const MediaKind kind : kKinds) {
     const Bytes rtcp = player.tracks[index_of(kind)].report(name);
-    if (!rtcp.empty()) player.ports->send_rtcp(kind, rtcp);
+    const bool opened = !rtcp.empty() && player.ports->send_rtcp(kind, rtcp);
+    // A picture that stands still sends nothing else by which to notice a new player.
+    if (opened && loop_.now() - player.filmed > kStillAfter) {
+      for (const Bytes& kept : player.tracks[index_of(kind)].still_picture()) {
+        player.ports->send(kind, kept);
+      }
+      loop_.post([this, name = key.first] { ask_keyframe_(name); });
+    }
   }
 }
 
@@ -67,7 +77,7 @@ void SdpPlayers::report_to_all() {
   report_timer_.set(loop_.now() + kReportInterval);
   for (auto& [key, player] : players_) {
     describe(key, player);
-    if (player.ports) report(player);
+    if (player.ports) report(key, player);
   }
 }
 

@@ -42,12 +42,13 @@ class SdpPlayers {
     std::string description;  // the latest
     bool outdated = false;
     Time began = kNever;
+    Time filmed = kLongAgo;
     Time reported = kLongAgo;
   };
 
   void describe(const Key& key, Player& player);
   void withdraw(const Key& key, Player& player);
-  void report(Player& player);
+  void report(const Key& key, Player& player);
   void report_to_all();
   std::filesystem::path file_of(const Key& key) const;
 
