@@ -13,8 +13,9 @@ Bursts: bursts.toml, 60 calls, seed 9102. Both sides have the same tree.
 | timers | commit | no host after a death, p50 / p99, ms | bursts: hosts a call-hour | bursts: roots a call-hour | bursts: ack p50 / p99, ms | `wire_ratio`, audio only |
 | --- | --- | --- | --- | --- | --- | --- |
 | 150 ms, raised on evidence; heartbeats at 25 to 50 ms | f468030 | 315 / 434 | 29.8 | 66 | 154 / 508 | 3.65 |
-| 800 ms, fixed; heartbeats at 100 ms | the next in `src/core/log/election.cpp` | 1,032 / 1,245 | 15.4 | 62 | 160 / 520 | 3.53 |
+| 800 ms, fixed; heartbeats at 100 ms | 8090847 | 1,032 / 1,245 | 15.4 | 62 | 160 / 520 | 3.53 |
 
+The second row was measured on the first's tree, a few commits before it landed.
 The first row stops its clock at the election, and the second at the first commit, a round trip later.
 
 ## The choice
@@ -22,7 +23,8 @@ Long and fixed. A request made as the host dies waits 0.7 s more, which nobody s
 is beyond a phone's stalls of 600 ms and a heartbeat, and leaves three round trips within 1.5 s.
 
 The changes of host that remain under bursts are hand-overs to a new root. Most roots that stand in
-for a stalled one give the role back, so the host now waits 3 s before it follows.
+for a stalled one give the role back, so the host now waits 3 s before it follows. With the steadier
+roots of fce3845 that gave 8.8 hosts a call-hour for 31 roots (seed 9402), and 1,024 / 1,229 ms (seed 9401).
 
 ## What went with the lease
 | was | is |

@@ -1,5 +1,7 @@
 # Elections when every path grows longer
 
+This is from when media needed the host's lease. [election-timers.md](election-timers.md) has what replaced it.
+
 ## The problem
 Half of the calls in which the random search found an orphan had 300 ms added to each trip. That
 looks like a dead host, so an election follows, with round trips that are known as 30 ms and are 650.

@@ -40,3 +40,8 @@ scenarios' ranges, and nothing here has been tried on real networks.
 
 A larger council gains nothing. Most members are at home, so more seats only need more right
 guesses, and the calls that are stranded even when told have one member elsewhere or none.
+
+## In the simulator
+The product fills seats greedily, by who shares the least with those chosen, in place of the model's
+search. In outage-untold.toml without video (2,400 calls, seed 9301, 8090847), 3.8% of the 1,403
+affected survivors had no host after 6 s.

@@ -1,5 +1,7 @@
 # A short or a long host lease
 
+This is from when media needed the host's lease. [election-timers.md](election-timers.md) has what replaced it.
+
 ## The problem
 The silence that voters bear, the patience, is the largest part of a failover, and the lease follows
 it. Wi-Fi stalls last 80 to 600 ms and look exactly like death until they end.

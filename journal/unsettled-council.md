@@ -59,3 +59,8 @@ change that commits after its undoing is forgotten. The checker stays as it was.
 
 The review also saw what the product could do better. The undoing is appended as the leader steps down, and so is never
 sent. In calls 63572 and 65706 its author stayed up for 2 s and 0.2 s, apparently within reach of a voter.
+
+## Since seats are kept
+Most of these changes removed a voter that had just fallen silent, which is when the host is likeliest to be
+lost too. [Such a seat is now kept](absent-voters.md) until another is added. The checker owes a host only to peers that
+reach a majority of every council that may be in force.

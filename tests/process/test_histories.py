@@ -1,0 +1,70 @@
+"""A founder comes back on a copy of its folder from when it was alone."""
+
+import shutil
+import time
+from pathlib import Path
+
+from harness import Call
+from harness.clock import now, wait_until
+from harness.peer import Peer
+
+
+def history_of(peer: Peer) -> object:
+    return peer.events("history")[-1]["id"]
+
+
+def set_back(call: Call, tmp_path: Path, after_s: float = 0) -> tuple[Peer, Peer]:
+    """Gives the dead founder, and a frozen member who holds a line that its folder lacks."""
+    (founder,) = call.gather(1)
+    founder.chat().acked()
+    founder.pause()
+    backup = shutil.copytree(founder.state_dir, tmp_path / "backup")
+    founder.resume()
+    (keeper,) = call.gather(1)
+    call.wait_for_voters(2)
+    keeper.chat().acked()
+    time.sleep(after_s)
+    keeper.pause()
+    founder.kill()
+    shutil.rmtree(founder.state_dir)
+    shutil.copytree(backup, founder.state_dir)
+    return founder, keeper
+
+
+def test_it_waits_for_a_member_whom_the_rendezvous_lists(call: Call, tmp_path: Path) -> None:
+    founder, _ = set_back(call, tmp_path, after_s=3)  # a member is listed once it has settled
+    restarted_at = now()
+    call.restart(founder)
+
+    founder.wait_for("state", restarted_at, state="disconnected")
+    assert founder.events("host", restarted_at) == []
+
+
+def test_its_new_history_stops_on_meeting_the_first(call: Call, tmp_path: Path) -> None:
+    founder, keeper = set_back(call, tmp_path)
+    first = history_of(keeper)
+    applied = keeper.events("applied")
+    call.rendezvous.kill()
+    call.rendezvous.launch()
+    call.restart(founder)
+    founder.chat().acked()
+    assert history_of(founder) != first
+
+    keeper.resume()
+    wait_until(lambda: not founder.alive, "the later history to stop")
+    assert "forked" in str(founder.events("error")[-1]["why"])
+    assert keeper.alive and history_of(keeper) == first
+    assert keeper.events("applied") == applied
+
+
+def test_a_pair_goes_on_from_its_own_folders_and_loses_nothing(call: Call) -> None:
+    host, guest = call.gather(2)
+    call.wait_for_voters(2)
+    index = guest.chat().acked()["index"]
+    first = history_of(guest)
+    host.kill()
+    call.restart(host)
+
+    assert guest.chat().acked()["index"] == index + 1
+    host.wait_for("applied", index=index + 1)
+    assert history_of(host) == history_of(guest) != first
