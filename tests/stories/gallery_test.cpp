@@ -207,5 +207,54 @@ TEST_F(Gallery, EveryFrameDecodesUnderHeavyLoss) {
   }
 }
 
+TEST_F(Gallery, AListenerThatSleptIsGivenNoFrameAgain) {
+  gather();
+  call.pause("fay", 5500ms);
+  call.run_for(10s);  // a second delivery is a violation
+  EXPECT_EQ(showing("fay").size(), 5U);
+}
+
+// The share of that talker's frames, captured in that span, that reached this member within 400 ms.
+double on_time(const Story& call, const std::string& name, size_t talker, Time from, Time until) {
+  std::map<uint32_t, size_t> parts;
+  size_t whole = 0;
+  for (const auto& [time, stamp] : call.diary(name).arrivals) {
+    if (stamp.kind == MediaKind::kVideo && stamp.speaker == talker && stamp.captured >= from &&
+        stamp.captured < until && time - stamp.captured <= 400ms) {
+      whole += ++parts[stamp.number] == stamp.parts ? 1 : 0;
+    }
+  }
+  return static_cast<double>(whole) / (30 * to_seconds(until - from));
+}
+
+TEST(PlainCameras, WhereNotAllFitEveryoneGetsTheTalkers) {
+  Story call({.video_kbps = 900, .cameras = 9});
+  Names everyone;
+  for (const double kbps : {12e3, 3e3, 6e3, 3e3, 18e3, 3e3, 4e3, 3e3, 8e3}) {
+    call.join(everyone.emplace_back("m" + std::to_string(everyone.size())),
+              {.link = {.name = "home", .up_kbps = kbps, .down_kbps = 5e4, .delay_ms = 8}});
+  }
+  call.run_for(10s);
+  for (size_t talker = 0; talker < everyone.size(); ++talker) {
+    call.give_floor(everyone[talker]);
+    const Time from = call.now() + 1s;
+    call.run_for(4400ms);
+    for (const std::string& name : everyone) {
+      if (name == everyone[talker]) continue;
+      EXPECT_GT(on_time(call, name, talker, from, from + 3s), 0.9) << name << " of " << talker;
+    }
+  }
+}
+
+TEST(PlainCameras, AThinDownlinkGetsTheTalkers) {
+  Story call({.video_kbps = 900, .cameras = 5});
+  call.join_all({"ada", "bo", "cy", "di", "eve"}, {.link = kFibre});
+  call.give_floor("cy");
+  call.join("fay", {.link = {.name = "thin", .up_kbps = 1000, .down_kbps = 2500, .delay_ms = 10}});
+  const Time from = call.now() + 10s;
+  call.run_for(41s);
+  EXPECT_GT(on_time(call, "fay", 2, from, from + 30s), 0.95);
+}
+
 }  // namespace
 }  // namespace lanternhall::story

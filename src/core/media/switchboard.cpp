@@ -224,7 +224,12 @@ void Switchboard::gather_sources(uint32_t upload_kbps) {
   sources_ = lineup_.sources;
   for (const Source& own : own_) {
     Source* listed = find_source(sources_, own.id);
-    if (listed == nullptr && sources_.size() == kMaxSources) sources_.pop_back();
+    if (listed == nullptr && sources_.size() == kMaxSources) {
+      const auto last = std::find_if(sources_.rbegin(), sources_.rend(), [&](const Source& other) {
+        return other.id.member != self();
+      });
+      sources_.erase(last != sources_.rend() ? std::prev(last.base()) : sources_.begin());
+    }
     if (listed == nullptr) listed = &sources_.emplace_back(own);
     const bool talking = listed->is(Source::kTalking) || own.is(Source::kTalking);
     *listed = {own.id, own.traits, own.offered, listed->cap, own.rates};
@@ -284,11 +289,15 @@ void Switchboard::share_uplink(Allowance uplink) {
   }
   uplink.settling = now < settled_;
   const bool is_short = allot(now, sources_, claims, uplink) > uplink.essential;
+  spare_kbps_ = uplink.essential;
+  for (const Claim* claim : claims) spare_kbps_ -= std::min(spare_kbps_, claim->kbps);
   short_since_ = is_short ? std::min(short_since_, now) : kNever;
 }
 
 void Switchboard::serve(Edge& edge, Hop& hop) {
   const bool squeezed = is_squeezed(edge.claim);
+  uint32_t own_spare_kbps =
+      edge.claim.own.essential - std::min(edge.claim.own.essential, edge.claim.kbps);
   Lineup lineup{.narrow = edge.claim.narrow, .sources = sources_};
   for (size_t index = 0; index < sources_.size(); ++index) {
     const Source& source = sources_[index];
@@ -300,9 +309,19 @@ void Switchboard::serve(Edge& edge, Hop& hop) {
     if (source.id.member == edge.child && !source.is(Source::kLayered)) lanes |= share.want.kept;
     if (context_.now - hop.opened < kResumingFor) share.want.resumed |= hop.gate.flowing(source.id);
     share.want.resumed &= lanes;
+    const uint32_t old_kbps =
+        source.id.member == edge.child
+            ? 0
+            : source.kbps(hop.gate.flowing(source.id) & lanes_above(lanes) & kBaseLanes);
+    const bool overfull = old_kbps > std::min(spare_kbps_, own_spare_kbps);
+    if (!overfull) {
+      spare_kbps_ -= old_kbps;
+      own_spare_kbps -= old_kbps;
+    }
     const Gate::Plan plan{.lanes = lanes,
                           .kept = share.want.kept,
                           .squeezed = squeezed || edge.wish.max_kbps != 0,
+                          .overfull = overfull,
                           .at_once = source.id.member == edge.child ? lanes : share.want.resumed};
     hop.gate.plan(context_.now, source.id, plan);
     if (const Lanes waiting = hop.gate.take_waiting(context_.now, source.id)) {

@@ -111,6 +111,7 @@ class Switchboard {
   Claim upload_;
   Headroom upload_headroom_;
   Headroom uplink_headroom_;
+  uint32_t spare_kbps_ = 0;    // of the uplink, for sizes that are being replaced
   Time settled_ = kLongAgo;    // after a child came from another parent
   Time short_since_ = kNever;  // of room for screens and talkers
 

@@ -32,10 +32,11 @@ void Gate::close_replaced(Time now, Entry& entry) {
     const bool needed = waiting != 0 || (plan.kept & base) != 0;
     if (needed && (entry.flowing & ~plan.lanes & base) != 0) stand_ins |= lanes_of_size(size);
   }
-  const Lanes dearer = stand_ins >> level_of(plan.lanes) << level_of(plan.lanes);
+  const Lanes dearer = stand_ins & lanes_above(plan.lanes);
   entry.standing_in_since = dearer != 0 ? std::min(entry.standing_in_since, now) : kNever;
   if (dearer != 0 && plan.squeezed) {
-    stand_ins &= now - entry.standing_in_since < kLongestSqueeze ? kBaseLanes : ~dearer;
+    const bool waits = !plan.overfull && now - entry.standing_in_since < kLongestSqueeze;
+    stand_ins &= waits ? kBaseLanes : ~dearer;
   }
   entry.flowing &= plan.lanes | stand_ins;
 }

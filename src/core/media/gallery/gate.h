@@ -15,6 +15,7 @@ class Gate {
     Lanes lanes = 0;
     Lanes kept = 0;         // may go on if they are flowing
     bool squeezed = false;  // there is no room to wait long for a keyframe
+    bool overfull = false;  // nor to wait at all
     Lanes at_once = 0;      // need no keyframe
   };
 

@@ -28,6 +28,8 @@ constexpr Lanes lanes_at(Level level) {
 }
 constexpr Level level_of(Lanes lanes) { return static_cast<Level>(std::bit_width(lanes)); }
 
+constexpr Lanes lanes_above(Lanes lanes) { return kAllLanes >> level_of(lanes) << level_of(lanes); }
+
 // The lanes that serve those who want `wanted`, if none may exceed `cap`. Each gets the best that
 // is offered up to its wish, or else the least above it.
 constexpr Lanes fit(Lanes wanted, Level cap, Lanes offered) {
