@@ -17,16 +17,16 @@ constexpr uint8_t kPathPatience = 4;
 
 Bottleneck make_uplink(uint32_t claimed_kbps) {
   if (claimed_kbps == 0) {
-    return {{kUnknownKbps, kUnknownPaceKbps, kUplinkPatience}, {false, kUnknownCeilingKbps}};
+    return {{{kUnknownKbps, kUnknownPaceKbps}, kUplinkPatience}, {false, kUnknownCeilingKbps}};
   }
   const uint32_t kbps = std::min(claimed_kbps, kMostClaimKbps);
   const auto pace_kbps =
       std::max(static_cast<uint32_t>(kbps * kPaceShare), Throttle::kLeastPaceKbps);
-  return {{kbps, pace_kbps, kUplinkPatience}, {true, kbps}};
+  return {{{kbps, pace_kbps}, kUplinkPatience}, {true, kbps}};
 }
 
 Bottleneck make_path() {
-  return {{kNoLimit, kNoLimit, kPathPatience}, {true, kUnknownCeilingKbps}};
+  return {{{kNoLimit, kNoLimit}, kPathPatience}, {true, kUnknownCeilingKbps}};
 }
 
 }  // namespace lanternhall::flow

@@ -11,8 +11,6 @@ constexpr Duration kCloseTogether = 300ms;
 constexpr Duration kStallAftermath = 500ms;
 // A gap in the numbers after this silence is an outage, not loss.
 constexpr Duration kOutage = 500ms;
-constexpr Duration kStreamSpacing = 40ms;
-constexpr Duration kStreamedEnough = 5s;
 
 constexpr Duration kReceiptSpacing = 90ms;
 constexpr Duration kLongestWithoutReceipt = 260ms;
@@ -36,32 +34,17 @@ Duration Inflow::on_datagram(Time now, const Arrival& arrival, Downlink& downlin
     loss_.record(arrival.advance);
     downlink.loss.record(arrival.advance);
   }
-  if (arrival.advance > 0) note_pause(now, arrival, downlink);
+  if (arrival.advance > 0) note_stall(now, arrival.sent);
   last_sent_ = arrival.sent;
   last_arrival_ = now;
   return delay_.add(now, arrival.sent);
 }
 
-// A pause counts only if the sender did not make it: its datagrams were lost, or held up.
-void Inflow::note_pause(Time now, const Arrival& arrival, Downlink& downlink) {
-  const Duration pause = now - last_arrival_;
-  if (pause <= OutageMeter::kNotable) {
-    streamed_ += pause;
-    return;
-  }
-  if (pause > kOldestEcho * 2) return;
-  const Duration spacing = stamp_difference(arrival.sent, last_sent_);
-  if (pause - spacing > kStall && spacing < kCloseTogether) {
-    // A link that stalls again before its backlog has gone is a slow one.
-    stall_ended_ = delay_.standing_queue() < 2 * kStandingQueue ? now : kLongAgo;
-  }
-  if (spacing / static_cast<int64_t>(arrival.advance) > kStreamSpacing) return;
-  outages_.record(now, pause);
-  downlink.outages.record(now, pause);
-}
-
-Duration Inflow::outage(Time now, const Downlink& downlink) const {
-  return (streamed_ >= kStreamedEnough ? outages_ : downlink.outages).mean(now);
+// A link that stalls again before its backlog has gone is a slow one.
+void Inflow::note_stall(Time now, Stamp sent) {
+  const Duration spacing = stamp_difference(sent, last_sent_);
+  if (now - last_arrival_ - spacing <= kStall || abs(spacing) >= kCloseTogether) return;
+  stall_ended_ = delay_.standing_queue() < 2 * kStandingQueue ? now : kLongAgo;
 }
 
 std::optional<Duration> Inflow::queue(Time now) const {
@@ -78,7 +61,7 @@ bool Inflow::has_news(Time now) const {
 bool Inflow::owes_receipt(Time now) const {
   if (bytes_ - bytes_at_receipt_ < kBytesWorthAReceipt || !has_news(now)) return false;
   return told_of_queue_ || queue(now) >= kStandingQueue ||
-         now - std::max(last_receipt_, now - streamed_) >= kLongestWithoutReceipt;
+         now - last_receipt_ >= kLongestWithoutReceipt;
 }
 
 Receipt Inflow::write_receipt(Time now, const Downlink& downlink) {
@@ -86,15 +69,13 @@ Receipt Inflow::write_receipt(Time now, const Downlink& downlink) {
   last_receipt_ = now;
   bytes_at_receipt_ = bytes_;
   told_of_queue_ = standing >= kStandingQueue;
-  return {
-      .echo = static_cast<Stamp>(last_sent_ + (now - last_arrival_) / kStampUnit),
-      .arrived = arrived_,
-      .lost = lost_,
-      .bytes = static_cast<uint16_t>(bytes_ / Receipt::kBytesUnit),
-      .queue = standing ? Receipt::units(*standing) : Receipt::kUnknown,
-      .downlink = Receipt::units(downlink.queue),
-      .largest = static_cast<uint8_t>(std::max(largest_, earlier_largest_) / Receipt::kSizeUnit),
-      .outage = Receipt::units(outage(now, downlink))};
+  return {.echo = static_cast<Stamp>(last_sent_ + (now - last_arrival_) / kStampUnit),
+          .arrived = arrived_,
+          .lost = lost_,
+          .bytes = static_cast<uint16_t>(bytes_ / Receipt::kBytesUnit),
+          .queue = standing ? Receipt::units(*standing) : Receipt::kUnknown,
+          .downlink = Receipt::units(downlink.queue),
+          .largest = std::max(largest_, earlier_largest_)};
 }
 
 }  // namespace lanternhall::flow

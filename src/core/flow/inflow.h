@@ -2,7 +2,6 @@
 
 #include "core/flow/delay_meter.h"
 #include "core/flow/loss_meter.h"
-#include "core/flow/outage_meter.h"
 #include "core/flow/receipt.h"
 
 namespace lanternhall::flow {
@@ -10,7 +9,6 @@ namespace lanternhall::flow {
 // What all of a peer's inflows share. It stands in for a contact that has sent too little to tell.
 struct Downlink {
   LossMeter loss;
-  OutageMeter outages;
   Duration queue{};
 };
 
@@ -32,7 +30,6 @@ class Inflow {
   void forget_delay() { delay_ = {}; }
 
   float loss(const Downlink& downlink) const { return loss_.share(downlink.loss.share(0)); }
-  Duration outage(Time now, const Downlink& downlink) const;
   // Unknown after a stall, whose backlog says nothing about the link's rate.
   std::optional<Duration> queue(Time now) const;
 
@@ -43,7 +40,7 @@ class Inflow {
   Receipt write_receipt(Time now, const Downlink& downlink);
 
  private:
-  void note_pause(Time now, const Arrival& arrival, Downlink& downlink);
+  void note_stall(Time now, Stamp sent);
 
   DelayMeter delay_;
   LossMeter loss_;
@@ -51,7 +48,6 @@ class Inflow {
   Time stall_ended_ = kLongAgo;
   Time last_receipt_ = kLongAgo;
   Time size_period_ends_ = kLongAgo;
-  Duration streamed_{};
   Stamp last_sent_ = 0;
   uint16_t arrived_ = 0;
   uint16_t lost_ = 0;
@@ -60,7 +56,6 @@ class Inflow {
   bool told_of_queue_ = false;
   uint32_t bytes_ = 0;
   uint32_t bytes_at_receipt_ = 0;
-  OutageMeter outages_;
 };
 
 }  // namespace lanternhall::flow

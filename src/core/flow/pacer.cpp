@@ -37,7 +37,7 @@ Time Pacer::clear_at(Time now, Priority priority) const {
 }
 
 void Pacer::charge(Time now, size_t wire_bytes, Priority priority) {
-  if (kbps_ == kNoLimit || priority == Priority::kTrain) return;
+  if (kbps_ == kNoLimit) return;
   const Duration length{wire_bytes * 8000 / kbps_};
   busy_until_ = std::max(busy_until_, now) + length;
   if (priority == Priority::kBulk) bulk_owed_at_ = now + kBulkShare * length;

@@ -12,7 +12,6 @@ namespace lanternhall::flow {
 // receipt costs only time.
 struct Receipt {
   static constexpr size_t kBytesUnit = 64;
-  static constexpr size_t kSizeUnit = 8;
   static constexpr Duration kQueueUnit = 4ms;
   static constexpr uint8_t kUnknown = UINT8_MAX;
 
@@ -22,8 +21,7 @@ struct Receipt {
   uint16_t bytes = 0;
   uint8_t queue = kUnknown;  // standing on the way here
   uint8_t downlink = 0;      // how much of that the receiver sees from every sender
-  uint8_t largest = 0;       // IP packet of the last half second
-  uint8_t outage = 0;        // mean length of recurring bursts on the way here
+  uint16_t largest = 0;      // IP packet of the last half second
 
   static uint8_t units(Duration queue) {
     return static_cast<uint8_t>(std::clamp<int64_t>(queue / kQueueUnit, 0, kUnknown - 1));

@@ -2,8 +2,6 @@
 
 #include <array>
 
-#include "core/flow/receipt.h"
-
 namespace lanternhall::flow {
 namespace {
 
@@ -24,13 +22,12 @@ std::optional<size_t> SizeLimit::take_probe(Time now) {
 }
 
 void SizeLimit::on_receipt(Time now, size_t largest, Duration round_trip) {
-  const auto vouches_for = [&](size_t size) { return largest + Receipt::kSizeUnit > size; };
-  if (probed_ > proven_ && vouches_for(probed_)) {
+  if (probed_ > proven_ && largest >= probed_) {
     proven_ = probed_;
     failed_probes_ = 0;
     next_probe_ = now;
   }
-  if (!vouches_for(awaited_)) {
+  if (largest < awaited_) {
     if (now - awaited_since_ < round_trip + kReceiptTime) return;
     proven_ = static_cast<uint16_t>(std::max(largest, kLeastMtu));
     probed_ = 0;

@@ -24,7 +24,6 @@ class SizeLimit {
     awaited_ = std::max(awaited_, static_cast<uint16_t>(size));
     awaited_since_ = std::min(awaited_since_, now);
   }
-  // `largest` may have been rounded down by a few bytes.
   void on_receipt(Time now, size_t largest, Duration round_trip);
 
  private:

@@ -137,7 +137,7 @@ void Links::on_opened(Link& link, const Route& route, Session::Opened opened, si
   on_message(link, route, opened, channel, body);
   if (!body.ok()) ++context_.counters.malformed_dropped;
   if (traffic_.review_if_due()) advertise();
-  if (link.stage == Stage::kCurrent && link.inflow.owes_receipt(context_.now)) {
+  if (link.stage == Stage::kCurrent && !is_probe && link.inflow.owes_receipt(context_.now)) {
     courier_.send(link, link.route, link::LinkMessage(Kind::kReceipt));
   }
 }
@@ -151,8 +151,7 @@ void Links::measure(Link& link, const Route& route, const flow::Trailer& trailer
   contact.loss = link.inflow.loss(courier_.downlink());
   if (!trailer.receipt || arrival.advance == 0) return;
   const Duration round_trip = link.outflow.on_receipt(now, *trailer.receipt, trailer.sent);
-  link.size_limit.on_receipt(now, trailer.receipt->largest * flow::Receipt::kSizeUnit,
-                             contact.round_trip);
+  link.size_limit.on_receipt(now, trailer.receipt->largest, contact.round_trip);
   contact.message_bytes = link::Courier::largest_whole_message(link);
   if (link.measured && route.direct() == link.route.direct()) {
     // Stamps are too coarse to show a smaller change.

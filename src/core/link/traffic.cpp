@@ -16,7 +16,6 @@ constexpr Duration kWitnessCalledEvery = 200ms;
 constexpr Duration kPathForgottenAfter = 20s;
 // An overflow of the uplink falls hardest on the child that is served last.
 constexpr float kUnevenLoss = 0.2F;
-constexpr Duration kOverflowDelay = 16ms;
 
 // What at least two thirds of the witnesses see. The least alone would trust one whose first
 // datagrams came through the queue.
@@ -48,7 +47,7 @@ void Traffic::review() {
   gather_witnesses();
   const OwnQueues own = locate_queues();
   courier_.downlink().queue = own.down;
-  const bool certain = courier_.uplink().throttle.queue_is_certain();
+  const bool certain = courier_.uplink().throttle.queue().certain();
   lag_.review(now, std::max(certain ? own.up_delay : own.up.value_or(Duration{}), own.down));
   review_bottlenecks(own);
   revise_budget();
@@ -83,7 +82,6 @@ void Traffic::gather_witnesses() {
     if (now - contact.last_heard > kFreshFor) continue;
     Link* link = directory_.current(contact.id);
     if (link == nullptr) continue;
-    directory_.contact(*link).outage = link->inflow.outage(now, courier_.downlink());
     if (now - link->outflow.last_receipt() > kFreshFor) continue;
     witnesses_.push_back(
         {.link = link,
@@ -131,6 +129,19 @@ Traffic::OwnQueues Traffic::locate_queues() {
   };
   OwnQueues own{.up = common([&](const Witness& one) { return short_of_receiver(one) - one.back; }),
                 .up_delay = common(short_of_receiver)};
+  // One datagram that a stall has held looks like a queue, so only a stream can show that one
+  // stands.
+  std::optional<Duration> longest;
+  bool streaming = false;
+  for (const Witness& witness : witnesses_) {
+    if (!witness.beyond_uplink || !witness.streams) continue;
+    streaming = true;
+    longest = std::max(longest, witness.there);
+  }
+  if (streaming) {
+    own.up = std::min(own.up, longest);
+    own.up_delay = std::min(own.up_delay, longest.value_or(Duration{}));
+  }
   if (count > 1) own.down = common([](const Witness& one) { return one.back - *one.there; });
   return own;
 }
@@ -190,12 +201,13 @@ void Traffic::review_bottlenecks(const OwnQueues& own) {
       trickled_kbps += path.outcomes.bytes * 8 / to_ms(flow::Throttle::kReviewInterval);
     }
     all.round_trip = std::max(all.round_trip, path.round_trip);
-    if (bottleneck && (path.delay >= kOverflowDelay || bottleneck->throttle.on_trial())) continue;
+    if (bottleneck && (path.delay >= flow::kOverflowDelay || bottleneck->throttle.on_trial()))
+      continue;
     all.outcomes.arrived += path.outcomes.arrived;
     all.outcomes.lost += path.outcomes.lost;
     if (!bottleneck || path.outcomes.arrived == 0) continue;
     all.return_loss += (path.return_loss - all.return_loss) / ++streams;
-    least_loss = std::min(least_loss, bottleneck->throttle.recent_loss());
+    least_loss = std::min(least_loss, bottleneck->throttle.loss().recent());
   }
   trickled_kbps_ += (trickled_kbps - trickled_kbps_) / 3;
   all.delivered_kbps += trickled_kbps_;
@@ -206,7 +218,7 @@ void Traffic::review_bottlenecks(const OwnQueues& own) {
     const auto& bottleneck = witness.link->bottleneck;
     if (!bottleneck) continue;
     flow::Evidence path = path_evidence(witness, own);
-    if (witness.beyond_uplink && path.delay < kOverflowDelay) {
+    if (witness.beyond_uplink && path.delay < flow::kOverflowDelay) {
       path.excused_loss = least_loss + kUnevenLoss;
     }
     Contact& contact = directory_.contact(*witness.link);

@@ -9,7 +9,7 @@ constexpr Duration kTrainEndsAfter = 60ms;
 constexpr size_t kMostTimed = 32;
 constexpr int kResultCopies = 2;
 constexpr Duration kRecentlyHeard = 2s;
-// A path that carries this many times what the uplink or the call asks of it has no limit.
+// A path that carries this, or all that the uplink does, has no limit worth keeping.
 constexpr uint32_t kAmplePathKbps = 12'000;
 
 constexpr size_t kLongestCheck = 40;
@@ -109,7 +109,7 @@ void Trains::measure_path(Link& link) {
   const double ample_kbps = std::max<double>(kAmplePathKbps, 3 * throttle.sent_kbps());
   if (!throttle.congested() &&
       throttle.kbps() >= std::min<double>(ample_kbps, courier_.uplink().throttle.kbps() * 0.85)) {
-    return throttle.set_rate(context_.now, kNoLimit, kNoLimit);
+    return throttle.set_rate(context_.now, {kNoLimit, kNoLimit});
   }
   const size_t length = ascent.train_due(context_.now, throttle, kNoLimit);
   if (length == 0) return;
@@ -153,8 +153,8 @@ void Trains::check_claim(uint32_t kbps) {
   auto& [throttle, ascent] = courier_.uplink();
   const auto found_kbps = static_cast<uint32_t>(
       std::max(claim_.fastest_kbps * kRefutedShare, claimed_kbps * kDeepestRefutation));
-  throttle.set_rate(context_.now, std::min(throttle.kbps(), found_kbps),
-                    std::min(throttle.pace_kbps(), found_kbps));
+  throttle.set_rate(context_.now, {std::min(throttle.rate().kbps, found_kbps),
+                                   std::min(throttle.rate().pace_kbps, found_kbps)});
   ascent.settle(context_.now, context_.random);
 }
 

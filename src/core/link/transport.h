@@ -83,15 +83,11 @@ struct Contact {
   Duration least_round_trip{};  // on the present direct path; 0 until measured
   float loss = 0;               // recent share of its datagrams that never arrived
   Time last_heard = kLongAgo;
-  Duration lateness{};         // how much longer than usual its newest datagram took
-  uint16_t message_bytes = 0;  // the largest message that is known to get there in one piece
-  Duration outage{};  // mean length of the bursts and stalls that keep coming; 0 if none do
+  Duration lateness{};             // how much longer than usual its newest datagram took
+  uint16_t message_bytes = 0;      // the largest message that is known to get there in one piece
   uint32_t limit_kbps = kNoLimit;  // what the path there may carry, beyond this peer's uplink
   bool congested = false;          // on that path, so redundancy would do harm
   bool housemate = false;          // on this peer's own network, and behind the same uplink
-
-  // How long a member that sends every `pulse` may be silent before the path no longer explains it.
-  Duration silence_limit(Duration pulse) const;
 };
 
 // What this peer's uplink may carry now.

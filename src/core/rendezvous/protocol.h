@@ -9,7 +9,7 @@ namespace lanternhall::rendezvous {
 
 // A member's description of itself, sealed under the invite. The server cannot read it.
 inline constexpr size_t kMaxNoteBytes = 288;
-inline constexpr size_t kMaxBytes = 1200;
+inline constexpr size_t kMaxBytes = 1152;  // fits an MTU of 1,200 over IPv6
 
 // A call's entries: anchors are members that keep it findable, seekers are looking for it.
 inline constexpr size_t kAnchorsPerCall = 3;

@@ -136,7 +136,7 @@ class Author {
     constexpr double kFastestTraceKbps = 8000;  // the file lists each packet's time
     const double queue_ms = one_of({30, 100, 100, 250, 500});
     key("queue_ms", queue_ms);
-    if (random_.chance(0.25)) key("mtu", one_of({1280, 1400, 1492}));
+    if (random_.chance(0.25)) key("mtu", one_of({1200, 1280, 1400, 1492}));
     if (random_.chance(0.2)) range("household", 1, one_of({2, 4}));
     if (random_.chance(0.25)) {
       key("burst_kb", one_of({16, 64, 256}));

@@ -24,7 +24,6 @@ constexpr int kSpacingWeight = 32;
 constexpr size_t kHeadersBytes = 32;  // the tree's and the hop's, as a rule
 constexpr size_t kMaxRepeatedAudioBytes = 400;
 // Under bursts each audio packet rides again with those this many places later.
-constexpr bool kCarriesAudio = true;
 constexpr std::array<Number, kMostEarlier> kCarriedBy{1, 2, 4, 7, 10};
 
 uint32_t bit(uint8_t index) { return uint32_t{1} << index; }
@@ -195,6 +194,7 @@ void HopSender::repair(BlockId id, Scarcity scarcity) {
 }
 
 bool HopSender::plan_second_try(BlockId id, Scarcity scarcity) {
+  if (!blocks_[id].stream->is_video()) return false;
   if (!path_.bursty() || scarcity.video > kScarcityThatForbidsCopies || path_.congested())
     return false;
   const Time due = context_.now + kSecondTryAfter;
@@ -341,7 +341,7 @@ void HopSender::write_job(const Job& job, Writer& out) {
 // Audio is small beside a datagram's headers, so its redundancy rides with later packets.
 EarlierPackets HopSender::pick_earlier_audio(const Block& block, size_t room) {
   EarlierPackets earlier;
-  const bool carries = kCarriesAudio && path_.bursty();
+  const bool carries = path_.bursty();
   if (path_.congested() || block.underway > 1 || block.damaged) return earlier;
   if (!carries && path_.loss() < kLossThatRepeatsAudio) return earlier;
   for (const Number back : std::span(kCarriedBy).first(carries ? kMostEarlier : 1)) {

@@ -1,0 +1,80 @@
+#include "core/flow/loss_watch.h"
+
+namespace lanternhall::flow {
+namespace {
+
+constexpr float kRecentKept = 0.6F;
+// Repair soon drives an overflow that adds no delay well past this, while random loss stays put.
+constexpr float kUsualLoss = 0.1F;
+// Loss in bursts swings far above its mean, so a known share explains this many times itself.
+constexpr float kSwing = 2;
+constexpr Duration kBorneFor = 1s;
+constexpr float kFewestLosses = 24;  // for their end to be more than luck
+constexpr uint32_t kReviewsAveraged = 4;
+constexpr float kEndedShare = 0.33F;
+constexpr float kForgetting = 0.005F;
+constexpr float kRandomWeight = 0.07F;
+constexpr float kMostRandom = 0.35F;
+constexpr float kFlood = 0.5F;
+
+}  // namespace
+
+void LossWatch::Tally::add(const Outcomes& more, float kept) {
+  outcomes = outcomes * kept + static_cast<float>(more.arrived + more.lost);
+  lost = lost * kept + static_cast<float>(more.lost);
+}
+
+void LossWatch::count(Time now, const Outcomes& outcomes) {
+  recent_.add(outcomes, kRecentKept);
+  flooded_since_ = recent() > kFlood ? std::min(flooded_since_, now) : kNever;
+}
+
+bool LossWatch::flooded(Time now) const { return now - kBorneFor >= flooded_since_; }
+
+// Behind a queue the way back explains nothing, since it may pass through the same one.
+std::optional<float> LossWatch::suspect(Time now, const Evidence& evidence) {
+  const float loss = recent();
+  const bool delayed = evidence.delay >= kOverflowDelay;
+  if (!delayed) {
+    random_ =
+        std::min(random_ + std::min(loss - random_, kSuspectLoss) * kRandomWeight, kMostRandom);
+  }
+  acquitted_ -= std::max(acquitted_ - loss, 0.F) * kForgetting;
+  const float known = delayed ? random_ : evidence.return_loss;
+  const float explained =
+      std::max({acquitted_, kSwing * known, delayed ? 0 : kUsualLoss, evidence.excused_loss});
+  if (loss < explained + kSuspectLoss) {
+    suspect_since_ = kNever;
+    return std::nullopt;
+  }
+  if (!under_suspicion()) {
+    suspect_since_ = now;
+    suspected_ = on_trial_ = {};
+    reviews_ = 0;
+  }
+  suspected_.add(evidence.outcomes);
+  delivered_kbps_ +=
+      (evidence.delivered_kbps - delivered_kbps_) / std::min(++reviews_, kReviewsAveraged);
+  const bool lasted = now - suspect_since_ >= (delayed ? kBorneFor / 2 : kBorneFor);
+  if (!lasted || suspected_.lost < kFewestLosses) return std::nullopt;
+  return std::min(std::max(acquitted_, known), kFlood);
+}
+
+bool LossWatch::ended_by_trial(float expected) {
+  const float remaining = on_trial_.share();
+  const bool ended = on_trial_.outcomes > 0 &&
+                     remaining - expected < (suspected_.share() - expected) * kEndedShare;
+  if (ended) {
+    random_ = std::min({random_, remaining, expected});
+  } else {
+    acquitted_ = std::min(remaining, suspected_.share());
+  }
+  return ended;
+}
+
+void LossWatch::start_afresh() {
+  suspect_since_ = kNever;
+  recent_ = {};
+}
+
+}  // namespace lanternhall::flow

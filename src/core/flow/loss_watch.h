@@ -1,0 +1,49 @@
+#pragma once
+
+#include "core/flow/evidence.h"
+
+namespace lanternhall::flow {
+
+// Learns how much loss is random, and finds when there is more than that. A queue that is shallow
+// overflows with no other sign.
+class LossWatch {
+ public:
+  void count(Time now, const Outcomes& outcomes);
+  // If loss has been unexplained for long enough to try, the share that should go on regardless.
+  std::optional<float> suspect(Time now, const Evidence& evidence);
+  // The outcomes of datagrams sent at a trial's pace.
+  void count_on_trial(const Outcomes& outcomes) { on_trial_.add(outcomes); }
+  // Whether that pace ended the loss. If not, that much is not tried again.
+  bool ended_by_trial(float expected);
+  void start_afresh();
+
+  float recent() const { return recent_.share(); }
+  float random() const { return random_; }
+  bool unusual() const { return recent() >= random_ + kSuspectLoss; }
+  bool under_suspicion() const { return suspect_since_ != kNever; }
+  // While it has been. One review's figure is off by a tenth.
+  double delivered_kbps() const { return delivered_kbps_; }
+  // Most datagrams have been lost for a second.
+  bool flooded(Time now) const;
+
+ private:
+  struct Tally {
+    float outcomes = 0;
+    float lost = 0;
+
+    void add(const Outcomes& more, float kept = 1);
+    float share() const { return outcomes > 0 ? std::max(lost, 0.F) / outcomes : 0; }
+  };
+
+  Tally recent_;
+  Tally suspected_;
+  Tally on_trial_;
+  Time suspect_since_ = kNever;
+  Time flooded_since_ = kNever;
+  double delivered_kbps_ = 0;
+  uint32_t reviews_ = 0;
+  float random_ = 0;
+  float acquitted_ = 0;  // what went on through the last trial
+};
+
+}  // namespace lanternhall::flow

@@ -1,0 +1,50 @@
+#include "core/flow/queue_watch.h"
+
+#include <utility>
+
+#include "core/flow/delay_meter.h"
+
+namespace lanternhall::flow {
+namespace {
+
+constexpr Duration kGrowth = 5ms;
+constexpr Duration kLongQueue = 100ms;
+constexpr Duration kHarmRemembered = 400ms;
+// A change of route may show in two steps, as the receipts come in.
+constexpr uint32_t kRisesOfAQueue = 3;
+
+}  // namespace
+
+bool QueueWatch::review(Time now, const Evidence& evidence, bool strained) {
+  growing_ = false;
+  if (!evidence.queue) {
+    last_delay_ = Duration::max();
+    return false;
+  }
+  const Duration delay = evidence.delay;
+  const bool shrinking = delay + kGrowth < std::exchange(last_delay_, delay);
+  if (delay < kOverflowDelay) {
+    longest_delay_ = {};
+    rises_ = 0;
+    both_ways_ = false;
+    return false;
+  }
+  seen_at_ = now;
+  both_ways_ = *evidence.queue < delay / 2;
+  growing_ = delay >= std::max(kStandingQueue, longest_delay_ + kGrowth);
+  longest_delay_ = std::max(longest_delay_, delay);
+  rises_ += growing_ ? 1 : 0;
+
+  const bool stands = *evidence.queue >= kStandingQueue && !shrinking;
+  const bool is_long = stands && *evidence.queue >= kLongQueue;
+  if (!growing_ && !is_long && !(stands && strained)) return false;
+  harm_ = harm(now) + (is_long ? 2 : 1);
+  harmed_at_ = now;
+  return true;
+}
+
+uint32_t QueueWatch::harm(Time now) const { return now - harmed_at_ > kHarmRemembered ? 0 : harm_; }
+
+bool QueueWatch::certain() const { return rises_ >= kRisesOfAQueue; }
+
+}  // namespace lanternhall::flow

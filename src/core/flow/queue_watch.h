@@ -1,0 +1,35 @@
+#pragma once
+
+#include "core/flow/evidence.h"
+
+namespace lanternhall::flow {
+
+// Tells a queue from a longer route. Delay that grows step by step is a queue. So is steady delay
+// that shows one way only and hurts, unless it is getting shorter by itself.
+class QueueWatch {
+ public:
+  // `strained` if the pacer is nearly full or loss is unusual. Returns whether the queue does harm.
+  bool review(Time now, const Evidence& evidence, bool strained);
+  void forgive() { harmed_at_ = kLongAgo; }
+
+  bool growing() const { return growing_; }
+  // Reviews in the present run of harm. A long queue counts twice.
+  uint32_t harm(Time now) const;
+  Time last_seen() const { return seen_at_; }
+  // It has grown as no change of route does.
+  bool certain() const;
+  // It shows both ways, so the contacts send through it too.
+  bool both_ways() const { return both_ways_; }
+
+ private:
+  Duration last_delay_{};
+  Duration longest_delay_{};  // since there last was none
+  uint32_t rises_ = 0;        // of that
+  uint32_t harm_ = 0;
+  bool growing_ = false;
+  bool both_ways_ = false;
+  Time harmed_at_ = kLongAgo;
+  Time seen_at_ = kLongAgo;
+};
+
+}  // namespace lanternhall::flow
