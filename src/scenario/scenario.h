@@ -113,7 +113,7 @@ enum class Action : uint8_t {
 enum class Direction : uint8_t { kUp, kDown };
 enum class Who : uint8_t { kHost, kRelay, kLeaf, kSpeaker, kVoter, kAny, kAll };
 using DiskFate = check::Disk;
-inline constexpr Duration kOldDiskAge = 10s;
+using check::kOldDiskAge;
 enum class MoveTarget : uint8_t { kAny, kNewest };
 enum class Phase : uint8_t { kPrepare, kProbe, kCommit, kDrain, kAny };
 enum class Blow : uint8_t { kKillCandidate, kKillOldParent, kKillBoth, kDropAcks, kAny };

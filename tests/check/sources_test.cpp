@@ -151,6 +151,15 @@ TEST_F(Sources, AChildThatIsFedNoPictureStillTakesOneUnlessItsVideoIsWithheld) {
   EXPECT_EQ(violations(), (Counts{{"overbooked", 1}}));
 }
 
+TEST_F(Sources, TheThreeSecondsBeginOnceATokenBucketIsSpent) {
+  for (const Seat child : {3, 4}) trace(2, kSlotGranted, child, 2, 3);
+  observer.set_access(now, 2, {.up_kbps = 1086, .burst_kb = 200});
+  feed({3, 4}, 4900ms);
+  EXPECT_EQ(violations(), Counts{});
+  feed({3, 4}, 500ms);
+  EXPECT_EQ(violations(), (Counts{{"overbooked", 1}}));
+}
+
 TEST_F(Sources, SlotsWithoutVideoMustFitTheTrueUplinkToo) {
   observer.set_access(now, 2, {.up_kbps = 100});
   for (const Seat child : {3, 4}) trace(2, kSlotGranted, child, 2, 3);

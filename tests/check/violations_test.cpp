@@ -370,6 +370,20 @@ TEST_F(Violations, GapWithinARunAndAcrossARestartWithTheDisk) {
   EXPECT_EQ(violations(), (Counts{{"gap", 2}}));
 }
 
+TEST_F(Violations, GapAfterAnOldDiskUnlessThatIsFromBeforeThePeerWasInTheCall) {
+  for (const char* text : {"1", "5"}) request_chat(1, std::stoi(text), text);
+  for (Seat seat = 0; seat < kSeats; ++seat) apply_chat(seat, 1, 1, "1");
+  play(kOldDiskAge + 1s);
+  restart(4, Disk::kOld);
+  apply_chat(4, 5, 1, "5");
+  EXPECT_EQ(violations(), (Counts{{"gap", 1}}));
+  restart(4, Disk::kEmpty);
+  apply_chat(4, 1, 1, "1");
+  restart(4, Disk::kOld);
+  apply_chat(4, 5, 1, "5");
+  EXPECT_EQ(violations(), (Counts{{"gap", 1}}));
+}
+
 TEST_F(Violations, GapWhenANewcomerStartsPastItsOwnJoin) {
   observer.on_event(now, 0, Applied{1, EventKind::kJoin, name(4)});
   request_chat(1, 1, "a");

@@ -40,6 +40,14 @@ TEST(TokenBucket, PassesABurstAtOnceAndThenHoldsTheRate) {
       << "the bucket and the queue";
 }
 
+TEST(TokenBucket, ThatWasEmptiedUnderACapRefillsAtTheFullRateOnceThatEnds) {
+  Bench bench("burst_kb = 64");
+  bench.network.impair(kSubject, 1, {.up_kbps = 100}, bench.now);
+  bench.stream(kSubject, kWitness, 0us, 64);
+  bench.network.end_trouble(kSubject, 1, bench.now);
+  EXPECT_EQ(bench.stream(kSubject, kWitness, 10ms, 100).loss, 0);
+}
+
 TEST(Mtu, ALargerPacketIsDroppedEitherWay) {
   Bench bench("mtu = 1280");
   for (const size_t payload : {1252, 1253, 1600}) {

@@ -41,6 +41,7 @@ struct Access {
   uint32_t household = 0;  // equal and nonzero for peers on one LAN and one uplink
   uint32_t address = 0;    // changes when the peer's does
   Duration delay{};        // its share of the longest one-way trip to anyone, queues aside
+  uint32_t burst_kb = 0;   // what a token bucket lets the uplink carry beyond its rate
 };
 
 struct MemberTruth {
@@ -54,6 +55,8 @@ struct MemberTruth {
 };
 
 enum class Disk : uint8_t { kIntact, kOld, kEmpty };
+
+inline constexpr Duration kOldDiskAge = 10s;
 
 // What a scenario's event does to one victim, as far as it decides who is affected.
 enum class Blow : uint8_t {

@@ -32,13 +32,19 @@ std::optional<EventKind> event_kind_of(RequestKind kind) {
 
 void LogRules::on_started(Seat seat, Disk disk) {
   SeatState& state = seats_[seat];
-  if (disk == Disk::kEmpty) state.highest_index.reset();
+  // An old disk from before the peer was in the call is as good as empty.
+  if (disk == Disk::kEmpty ||
+      (disk == Disk::kOld && state.first_applied_at > state.stopped_at - kOldDiskAge)) {
+    state.highest_index.reset();
+    state.first_applied_at = kNever;
+  }
   if (disk != Disk::kIntact) state.kept_index = 0;
   if (disk != Disk::kIntact && state.stopped_as_voter) state.lost_disk_at = call_.now;
 }
 
 void LogRules::on_stopped(Seat seat) {
   SeatState& state = seats_[seat];
+  state.stopped_at = call_.now;
   state.stopped_as_voter = call_.is_voter(seat);
   state.last_index.reset();
   state.silenced.clear();
@@ -118,6 +124,7 @@ void LogRules::check_sequence(Seat seat, uint64_t index) {
     call_.violated(Violation::kGap, seat, "began at index {}, past its own join", index);
   }
   state.last_index = index;
+  state.first_applied_at = std::min(state.first_applied_at, call_.now);
   state.kept_index = std::max(state.kept_index, index);
   state.highest_index = std::max(index, state.highest_index.value_or(0));
 }

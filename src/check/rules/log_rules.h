@@ -67,6 +67,8 @@ class LogRules {
     std::optional<uint64_t> highest_index;  // since its disk was last emptied
     uint64_t kept_index = 0;                // the highest since its disk was last old or empty
     std::optional<uint64_t> join_index;
+    Time first_applied_at = kNever;  // since its disk was last emptied
+    Time stopped_at;
     bool stopped_as_voter = false;
     Time lost_disk_at = kLongAgo;  // as a voter
     std::vector<uint8_t> silenced;

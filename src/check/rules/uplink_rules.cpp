@@ -14,15 +14,14 @@ constexpr double kLeastOfALayer = 0.3;
 }  // namespace
 
 void UplinkRules::on_forwarded(Seat seat, Seat child, const Sighting& packet) {
-  if (packet.kind != MediaKind::kVideo || call_.shares_lan(seat, child)) return;
-  const bool own = packet.speaker < call_.seats() && call_.members[packet.speaker].camera;
-  const int source = own ? kNoFloor + packet.speaker : packet.floor;
+  if (packet.kind != MediaKind::kVideo || packet.floor == kNoFloor || call_.shares_lan(seat, child))
+    return;
   for (Picture& picture : seats_[seat].pictures) {
-    if (picture.child != child || picture.source != source) continue;
+    if (picture.child != child || picture.floor != packet.floor) continue;
     picture.sent_at = call_.now;
     return;
   }
-  seats_[seat].pictures.push_back({child, source, call_.now});
+  seats_[seat].pictures.push_back({child, packet.floor, call_.now});
 }
 
 double UplinkRules::own_kbps(Seat seat, Time sent_since) const {
@@ -57,14 +56,19 @@ double UplinkRules::shared_kbps(Seat seat, Time sent_since) const {
 
 void UplinkRules::tick() {
   const Time now = call_.now;
+  const double elapsed_s = to_seconds(now - std::exchange(weighed_at_, now));
   for (Seat seat = 0; seat < call_.seats(); ++seat) {
     const Member& member = call_.members[seat];
     SeatState& state = seats_[seat];
     std::erase_if(state.pictures,
                   [&](const Picture& picture) { return now - picture.sent_at > kStillSent; });
+    if (!member.local) continue;
+    const double excess_kbps = shared_kbps(seat, now - kStillSent) - member.access.up_kbps;
+    const double bucket_kb = member.access.burst_kb;
+    state.spent_kb = std::clamp(state.spent_kb + excess_kbps / 8 * elapsed_s, 0.0, bucket_kb);
     // Somebody has to take the first child, whatever its uplink.
-    const bool over = member.local && member.awake() && slots_.booked(seat) > 1 &&
-                      shared_kbps(seat, now - kStillSent) > member.access.up_kbps;
+    const bool over =
+        member.awake() && slots_.booked(seat) > 1 && excess_kbps > 0 && state.spent_kb >= bucket_kb;
     state.over_since = over ? std::min(state.over_since, now) : kNever;
     state.counted &= over;
     if (!over || now - state.over_since <= kLongestExcess || state.counted) continue;

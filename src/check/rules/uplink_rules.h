@@ -6,7 +6,8 @@
 namespace lanternhall::check {
 
 // Weighs what each parent keeps against its true uplink, for overbooked. Every slot and standby
-// grant takes each floor's audio, and a child takes the video that it is booked for or is sent.
+// grant takes each floor's audio, and a child takes the floors' video that it is booked for or is
+// sent. Other tiles are extras that no slot promises.
 class UplinkRules {
  public:
   UplinkRules(CallState& call, const SlotRules& slots) : call_(call), slots_(slots) {}
@@ -18,11 +19,12 @@ class UplinkRules {
  private:
   struct Picture {
     Seat child;
-    int source;  // a floor, or past those a member's own camera
+    uint8_t floor;
     Time sent_at;
   };
   struct SeatState {
     std::vector<Picture> pictures;
+    double spent_kb = 0;  // of its token bucket
     Time over_since = kNever;
     bool counted = false;
   };
@@ -33,6 +35,7 @@ class UplinkRules {
   CallState& call_;
   const SlotRules& slots_;
   std::vector<SeatState> seats_;
+  Time weighed_at_;
 };
 
 }  // namespace lanternhall::check

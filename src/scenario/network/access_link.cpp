@@ -83,7 +83,8 @@ std::optional<Time> AccessLink::carry_packet(Lane& lane, size_t ip_bytes, Time n
 
 void AccessLink::limit_uplink(double kbps, Time now) {
   count_capacity(now);
-  lane(Direction::kUp).shaper.set_rate(kind_.trace_up ? kbps : std::min(kbps, kind_.up_kbps));
+  lane(Direction::kUp)
+      .shaper.set_rate(kind_.trace_up ? kbps : std::min(kbps, kind_.up_kbps), micros(now));
 }
 
 size_t AccessLink::segment_bytes() const { return std::min(mtu_, kInterfaceMtu); }

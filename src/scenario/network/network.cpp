@@ -130,7 +130,8 @@ check::Access Network::access(Seat seat) const {
                        .up_kbps = static_cast<uint32_t>(std::min(own_kbps, uplink_limit(home))),
                        .household = home.rooms.size() > 1 ? home.rooms.front() + 1U : 0,
                        .address = site.roams,
-                       .delay = from_ms(kind.delay_ms + kind.jitter_ms + longest_rtt_ms / 4)};
+                       .delay = from_ms(kind.delay_ms + kind.jitter_ms + longest_rtt_ms / 4),
+                       .burst_kb = static_cast<uint32_t>(kind.burst_kb)};
   for (const Impaired& impaired : site.impairments) {
     access.offline |= impaired.how.loss.share >= 1;
     access.delay += impaired.delay;

@@ -22,8 +22,13 @@ class Shaper {
   // `start_ms` is the place in the trace at time 0.
   Shaper(const DeliveryTrace& trace, uint64_t start_ms) : trace_(&trace), start_ms_(start_ms) {}
 
-  // A trace is held to this as well.
-  void set_rate(double kbps) { us_per_byte_ = 8e3 / kbps; }
+  // A trace is held to this as well. The bucket keeps its tokens, and refills at the new rate.
+  void set_rate(double kbps, double now) {
+    const double free = std::max(now, through_);
+    const double spent_bytes = paid_ > free ? (paid_ - free) / us_per_byte_ : 0;
+    us_per_byte_ = 8e3 / kbps;
+    if (spent_bytes > 0) paid_ = free + us_to_send(spent_bytes);
+  }
   double us_to_send(double bytes) const { return bytes * us_per_byte_; }
 
   // When a packet that is offered then would begin to leave.

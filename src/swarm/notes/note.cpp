@@ -18,7 +18,7 @@ void fields(T& value, auto& code) {
     code(value.paused);
   } else if constexpr (std::is_same_v<Type, check::Access>) {
     code(value.nat, value.offline, value.up_kbps, value.side, value.household, value.address,
-         value.delay);
+         value.delay, value.burst_kb);
   } else if constexpr (std::is_same_v<Type, Struck>) {
     code(value.event, value.round, value.blow);
   } else if constexpr (std::is_same_v<Type, Request>) {
