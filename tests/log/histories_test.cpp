@@ -140,6 +140,35 @@ TEST(Histories, AMemberThatMissedSeveralFollowsThemIfNothingWasLost) {
   EXPECT_EQ(call[1].told.history, call[0].told.history);
 }
 
+TEST(Histories, AnIntactDiskThatIsMerelyBehindIsNotBlamed) {
+  Call call;
+  call.gather(2);
+  call.isolate(call[1]);
+  call[0].chat("on the host's disk alone");
+  call.run_for(100ms);
+  call.rendezvous_is_up = false;
+  for (const auto& node : call.nodes()) node->start();
+  call.heal();
+  call.run_for(6s);
+
+  for (const auto& node : call.nodes()) EXPECT_FALSE(node->names_lost_disk());
+}
+
+TEST(Histories, ASoleVoterSaysThatAMemberHoldsWhatItsDiskLacks) {
+  Call call;
+  call.gather(1);
+  const StoredState copy = call[0].disk;
+  call.gather(2);
+  call[1].input([](ControlLog& log) { log.leave(); });
+  call.run_for(3s);
+  call[0].kill();
+  call[0].disk = copy;
+  for (const auto& node : call.nodes()) node->start();
+
+  EXPECT_FALSE(says(call, call[0], "too late", 1min));
+  EXPECT_THAT(call[0].log().why_no_host(), HasSubstr("this state folder is old"));
+}
+
 TEST(Histories, GoOnWhereAnyMemoryOrAThirdDiskVouches) {
   Call three;
   three.gather(3);

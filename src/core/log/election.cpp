@@ -38,10 +38,7 @@ Suspicion Election::own_suspicion() const {
 
 void Election::on_suspicion(const Contact& from, const Suspicion& suspicion) {
   const Store& store = replica_.store;
-  const bool found_behind = !suspicion.is_reply && suspicion.log > store.end() &&
-                            store.council().size() <= 2 &&
-                            !store.council().contains(replica_.seat());
-  if (found_behind || suspicion.doubts_disk) disk_doubted_at_ = replica_.now();
+  if (suspicion.doubts_disk) disk_doubted_at_ = replica_.now();
   if (takes_part() && electors(store).contains(from.id)) {
     std::erase_if(suspecters_, [&](const Suspecter& old) { return old.run.member == from.id; });
     // One from an earlier term may have been answered by this one. Its sender is told the term.

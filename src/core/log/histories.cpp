@@ -106,6 +106,10 @@ void Histories::call_roll() {
     why_waiting_ = {};
   }
   roll_complete_ = why_waiting_.empty() && now - listed_since_ >= kListCompleteAfter;
+  // Among two voters, the one with the newer log stands.
+  if (replica_.store.council().size() == 1 && newest_log() > replica_.store.end()) {
+    why_waiting_ = "this state folder is old: another member holds events that it lacks";
+  }
 }
 
 std::optional<LogEnd> Histories::newest_log() const {
