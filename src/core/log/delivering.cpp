@@ -39,7 +39,10 @@ bool ControlLog::handle(const Contact& from, const News& news) {
   const bool level = replica_.commit > before || replica_.commit >= news.commit.position;
   if (!leader_ && level && news.host != replica_.id() && news.host_term >= replica_.host_term) {
     replica_.set_host(news.host, news.host_term);
-    replica_.note_host(replica_.now() - news.host_age);
+    // Word that went round in circles would keep a dead host alive.
+    if (from.id == news.host || from.id == replica_.parent() || replica_.incarnation == 0) {
+      replica_.note_host(replica_.now() - news.host_age - from.round_trip);
+    }
   }
   if (!news.wants_reply || replica_.commit < news.commit.position) return true;
   apply_committed();
@@ -115,8 +118,8 @@ void ControlLog::deliver() {
                 "join without them, delete state.db* from it and keep the identity",
                 false);
   }
-  herald_.poll(alarm_);
   archive_.poll(alarm_);
+  herald_.poll(alarm_);
   if (leader_) return;
   const Time due = std::max(replica_.hosted_at + kAskParentAfter, asked_parent_ + kAskParentEvery);
   if (replica_.now() >= due) {

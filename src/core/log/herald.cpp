@@ -10,6 +10,7 @@ namespace {
 constexpr int kRepeatsOfAnOrder = 7;
 constexpr int kRepeatsOfAnEvent = 4;
 constexpr Duration kLeastSpacing = 25ms;
+constexpr Duration kTreeRepeat = 60ms;
 constexpr Duration kSpacingPerMember = 1ms;
 constexpr size_t kMostRepeatedBytes = kEntriesBudget / 2;
 constexpr size_t kMostUnaskedBytes = 8 * kEntriesBudget;
@@ -76,13 +77,17 @@ void Herald::poll(Alarm& alarm) {
   if (const Position through = replica_.shareable(); through > spread_through_) {
     spread(std::max(std::exchange(spread_through_, through), replica_.store.base()), through);
   }
-  for (auto next = listeners_.begin(); next != listeners_.end();) {
-    auto& [member, listener] = *next;
-    if (listener.due <= now) serve(member, listener);
-    alarm.no_later_than(listener.due);
-    const bool done = listener.due == kNever && now >= listener.last_sent + spacing(listener);
-    next = done ? listeners_.erase(next) : std::next(next);
+  std::erase_if(listeners_, [&](const auto& each) {
+    return each.second.due == kNever && now >= each.second.last_sent + spacing(each.second);
+  });
+  // When the pacer has room for only some, those who have waited longest come first.
+  std::vector<std::pair<Time, MemberId>> due;
+  for (const auto& [member, listener] : listeners_) {
+    if (listener.due <= now) due.emplace_back(listener.last_sent, member);
   }
+  std::ranges::sort(due);
+  for (const auto& [last_sent, member] : due) serve(member, listeners_[member]);
+  for (const auto& [member, listener] : listeners_) alarm.no_later_than(listener.due);
 }
 
 void Herald::spread(Position after, Position through) {
@@ -96,7 +101,8 @@ void Herald::spread(Position after, Position through) {
     const Entry entry = store.entry_at(position);
     eventful |= entry.kind != EntryKind::kCouncil;
     if (is_order(entry.kind)) order = position;
-    if (!leading || store.term_at(position) != store.term()) continue;
+    if (!leading || store.term_at(position) != store.term() || entry.author == replica_.seat())
+      continue;
     if (is_request(entry.kind)) answer(entry.author.member);
     // A short log is cheaper to send to a newcomer than to be asked for.
     if (entry.kind == EntryKind::kJoin && entry.number == 0 &&
@@ -112,6 +118,7 @@ void Herald::spread(Position after, Position through) {
   }
   if (!leading || !eventful || (order == 0 && !calm_)) return;
   for (const Member& member : members) {
+    if (member.id == replica_.id()) continue;
     Listener& listener =
         enlist(member.id, after, order ? kRepeatsOfAnOrder : kRepeatsOfAnEvent, true);
     listener.order = std::max(listener.order, order);
@@ -147,46 +154,49 @@ Duration Herald::spacing(const Listener& listener) const {
   return std::max(kLeastSpacing, listener.order != 0 ? round / 2 : round);
 }
 
+// Each datagram also carries what the last few did, so that a lost one costs no round trip.
+Position Herald::start_for(MemberId member, Listener& listener, Position through) const {
+  const Store& store = replica_.store;
+  // The host has sent voters their entries already.
+  if (replica_.leader == replica_.id() && seat_of(store.council(), member)) return through;
+  const Position has = commit_of(member);
+  const Position fresh =
+      store.first_within(kMostUnaskedBytes, std::max(listener.sent, has), through);
+  if (fresh < through) {
+    std::shift_right(listener.starts.begin(), listener.starts.end(), 1);
+    listener.starts[0] = fresh;
+  }
+  const size_t depth = listener.everyone ? listener.starts.size() : replica_.copies_for(member);
+  const Position recent = std::max(listener.starts[depth - 1], has);
+  if (listener.wants_reply())
+    return store.first_within(kEntriesBudget, calm_ ? recent : has, through);
+  return std::min(fresh, store.first_within(kMostRepeatedBytes, recent, through));
+}
+
 void Herald::serve(MemberId member, Listener& listener) {
   const Time now = replica_.now();
-  const Store& store = replica_.store;
   News news = replica_.news();
   const Position through = news.commit.position;
-  const Position has = commit_of(member);
-  if (has >= listener.order && std::exchange(listener.order, 0) != 0 && !calm_) {
-    listener.repeats = std::min(listener.repeats, replica_.copies_for(member));
+  const int copies = replica_.copies_for(member);
+  if (listener.order != 0 && commit_of(member) >= listener.order) {
+    listener.order = 0;
+    listener.everyone &= calm_;
+    listener.repeats = std::min(listener.repeats, calm_ ? kRepeatsOfAnEvent : copies);
   }
   listener.due = kNever;
-  if (has >= through || member == replica_.id() || !replica_.ledger.may_read(member)) return;
+  if (commit_of(member) >= through || !replica_.ledger.may_read(member)) return;
   const bool urgent = calm_ || listener.order != 0 || listener.waiting;
   const Priority priority = urgent ? Priority::kControl : Priority::kBulk;
   if (const Time clear = replica_.transport.clear_at(member, priority); clear > now) {
+    // A repeat is not worth waiting for.
     if (listener.sent < through) listener.due = clear;
     return;
   }
-
-  // Each datagram also carries what the last few did, so that a lost one costs no round trip.
-  const auto copies = static_cast<size_t>(replica_.copies_for(member));
-  const bool repeat = listener.sent >= through;
-  const size_t depth = listener.everyone ? kRemembered : copies - (repeat ? 0 : 1);
-  Position after = store.first_within(kMostUnaskedBytes, std::max(listener.sent, has), through);
-  const Position again = std::max(depth == 0 ? after : listener.starts[depth - 1], has);
-  if (!repeat) {
-    std::shift_right(listener.starts.begin(), listener.starts.end(), 1);
-    listener.starts[0] = after;
-  }
-  after = std::min(after, store.first_within(kMostRepeatedBytes, again, through));
-  if (listener.order != 0 && listener.everyone) {
-    after = store.first_within(kEntriesBudget, calm_ ? std::min(again, after) : has, through);
-    news.wants_reply = true;
-  }
-  // The host has sent voters their entries already.
-  if (replica_.leader == replica_.id() && seat_of(store.council(), member)) {
-    after = through;
-  }
-  const bool short_answer =
-      listener.waiting && store.bytes_between(after, through) < kMostRepeatedBytes;
-  listener.sent = send(member, after, news, priority, short_answer ? static_cast<int>(copies) : 1);
+  const Position after = start_for(member, listener, through);
+  const bool copied =
+      listener.waiting && replica_.store.bytes_between(after, through) < kMostRepeatedBytes;
+  news.wants_reply = listener.wants_reply();
+  listener.sent = send(member, after, news, priority, copied ? copies : 1);
   listener.last_sent = now;
   if (listener.sent < through) {
     listener.due = now;
@@ -194,8 +204,7 @@ void Herald::serve(MemberId member, Listener& listener) {
   }
   listener.waiting = false;
   if (listener.repeats-- <= 0) return;
-  const bool eager = listener.everyone || listener.order != 0;
-  listener.due = now + (eager ? spacing(listener) : 3 * kLeastSpacing / static_cast<int>(copies));
+  listener.due = now + (listener.everyone || listener.order != 0 ? spacing(listener) : kTreeRepeat);
 }
 
 }  // namespace lanternhall::control

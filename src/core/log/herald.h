@@ -25,17 +25,18 @@ class Herald {
   void poll(Alarm& alarm);
 
  private:
-  static constexpr size_t kRemembered = 4;
-
   struct Listener {
     Position sent = 0;
-    std::array<Position, kRemembered> starts{};  // of what was new in its last datagrams
-    Position order = 0;                          // the newest that it is being told of
+    std::array<Position, 5> starts{};  // of what was new in its last datagrams
+    Position order = 0;                // the newest that it is being told of
     int repeats = 0;
     bool everyone = false;  // it is told because everyone is
     bool waiting = false;   // for the answer to a request
     Time last_sent = kLongAgo;
     Time due = kNever;
+
+    // A reply ends the repeats of an order.
+    bool wants_reply() const { return everyone && order != 0; }
   };
 
   void spread(Position after, Position through);
@@ -43,6 +44,7 @@ class Herald {
   void answer(MemberId author);
   void note_cost(size_t bytes);
   Duration spacing(const Listener& listener) const;
+  Position start_for(MemberId member, Listener& listener, Position through) const;
   void serve(MemberId member, Listener& listener);
   Position send(MemberId to, Position after, News news, Priority priority, int copies = 1);
 
