@@ -64,6 +64,21 @@ TEST_F(Neighbours, SuchAMemberFollowsAChangeOfHost) {
   EXPECT_TRUE(call.converges(2s));
 }
 
+TEST_F(Neighbours, WhatIsPassedOnDoesNotMultiplyOnALossyPath) {
+  call.network.loss = 0.2;
+  for (Node* node : {&relay(), &middle(), &leaf()}) node->start();
+  ASSERT_TRUE(call.converges());
+  confine();
+  std::map<const Node*, int> errands;
+  call.hold = [&, confined = call.hold](const Datagram& sent) {
+    if (sent.as<control::Errand>()) ++errands[&sent.to];
+    return confined(sent);
+  };
+
+  EXPECT_TRUE(acked_within(5s, leaf(), "through two others"));
+  EXPECT_LE(errands[&call[0]], errands[&middle()]);
+}
+
 TEST_F(Neighbours, SuchAMemberCanRestart) {
   confine();
   leaf().start();

@@ -78,6 +78,7 @@ InAnswer Archive::advance(Job& job, Position reached, Position available) {
 
 bool Archive::send_next(Job& job) {
   const Store& store = replica_.store;
+  last_sent_ = replica_.now();
   Stretch wanted = job.fetch.wanted[job.stretch];
   const bool allowed = replica_.ledger.may_read(job.asker);
   if (job.snapshot && allowed) {

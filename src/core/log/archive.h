@@ -15,6 +15,7 @@ class Archive {
   void on_fetch(const Contact& from, const Fetch& fetch);
   void on_read_done(Records records);
   void poll(Alarm& alarm);
+  Time last_sent() const { return last_sent_; }
 
  private:
   struct Job {
@@ -36,6 +37,7 @@ class Archive {
                                  Writer& out);
 
   Replica& replica_;
+  Time last_sent_ = kLongAgo;
   std::list<Job> jobs_;
   std::list<MemberId> readers_;  // in the order of their reads
 };

@@ -89,7 +89,8 @@ bool ControlLog::handle(const Contact& /*from*/, const Errand& errand) {
   Errand onward = errand;
   ++onward.hops;
   const MemberId parent = replica_.parent();
-  replica_.send_urgently(parent != kNobody ? parent : replica_.leader, onward);
+  // Once, since the copies of each hop would multiply.
+  replica_.send(parent != kNobody ? parent : replica_.leader, onward);
   return true;
 }
 
@@ -118,8 +119,10 @@ void ControlLog::deliver() {
                 "join without them, delete state.db* from it and keep the identity",
                 false);
   }
-  archive_.poll(alarm_);
+  // They take turns at what the pacer has room for.
+  if (archive_.last_sent() < herald_.last_sent()) archive_.poll(alarm_);
   herald_.poll(alarm_);
+  archive_.poll(alarm_);
   if (leader_) return;
   const Time due = std::max(replica_.hosted_at + kAskParentAfter, asked_parent_ + kAskParentEvery);
   if (replica_.now() >= due) {

@@ -65,7 +65,7 @@ void Fetcher::on_news(MemberId from, const News& news) {
   bool of_use = false;
   const bool leading = replica_.leader == replica_.id();
   if (through > std::max(after, before) && !leading) {
-    left_out_at_ = news.answer.question != 0 ? replica_.now() : kLongAgo;
+    if (news.answer.question != 0) fetched_at_ = replica_.now();
     of_use = early_.keep(after, piece());
     take_pieces();
   } else if (through > after && after < store.oldest()) {
@@ -79,6 +79,7 @@ void Fetcher::on_news(MemberId from, const News& news) {
     refused_since_ = kNever;
   }
   if (news.answer.question == 0) {
+    told_at_ = replica_.now();
     note_ahead(from, news.commit.position);
     // An order may be waiting behind what is missing. Asking is then the reply.
     if (news.wants_reply && news.commit.position > replica_.commit) {
@@ -138,7 +139,7 @@ void Fetcher::on_answer(MemberId from, const InAnswer& answer, bool of_use) {
   answer_began_ = std::min(answer_began_, now);
   if (!answer.last) {
     due_ = now + std::max(kFastestRetry, 2 * (now - answer_began_) / static_cast<int>(window_));
-  } else if (goal_ <= replica_.commit && now - left_out_at_ < kKeepAskingFor) {
+  } else if (goal_ <= replica_.commit && left_out()) {
     failures_ = 0;
     due_ = now + kAskingInterval;
   } else if (failures_ == 0) {
@@ -156,6 +157,11 @@ void Fetcher::on_answer(MemberId from, const InAnswer& answer, bool of_use) {
   }
 }
 
+bool Fetcher::left_out() const {
+  const Time lately = replica_.now() - kKeepAskingFor;
+  return fetched_at_ > lately && told_at_ < lately;
+}
+
 std::optional<Fetch> Fetcher::next_question() const {
   const Store& store = replica_.store;
   if (goal_ > replica_.commit && store.last() == 0) {
@@ -170,7 +176,7 @@ std::optional<Fetch> Fetcher::next_question() const {
     return Fetch{.purpose = prompted_ ? Fetch::Purpose::kOrder : Fetch::Purpose::kCatchUp,
                  .wanted = early_.holes({after, goal_ + kBackfillStep})};
   }
-  if (replica_.now() - left_out_at_ < kKeepAskingFor && replica_.leader != replica_.id()) {
+  if (left_out() && replica_.leader != replica_.id()) {
     return Fetch{.wanted = early_.holes({replica_.commit, replica_.commit + kBackfillStep})};
   }
   if (!store.takes_older() || !replica_.has_seat(replica_.id())) return std::nullopt;

@@ -43,6 +43,8 @@ class Fetcher {
 
  private:
   std::optional<Fetch> next_question() const;
+  // Entries keep coming, and nobody tells this peer of them.
+  bool left_out() const;
   MemberId choose_source();
   void take_pieces();
   void take_older_pieces();
@@ -67,7 +69,8 @@ class Fetcher {
   bool prompted_ = false;
   bool answered_ = false;
   bool hopeless_ = false;
-  Time left_out_at_ = kLongAgo;  // when it last had to ask for entries that nobody told it of
+  Time fetched_at_ = kLongAgo;  // when an answer last brought new entries
+  Time told_at_ = kLongAgo;
   HistoryId history_ = 0;
   Time due_ = kLongAgo;
 };

@@ -197,7 +197,7 @@ void Herald::serve(MemberId member, Listener& listener) {
       listener.waiting && replica_.store.bytes_between(after, through) < kMostRepeatedBytes;
   news.wants_reply = listener.wants_reply();
   listener.sent = send(member, after, news, priority, copied ? copies : 1);
-  listener.last_sent = now;
+  listener.last_sent = last_sent_ = now;
   if (listener.sent < through) {
     listener.due = now;
     return;

@@ -23,6 +23,7 @@ class Herald {
   // The last words to a member that the entry just applied has removed.
   void send_farewell(MemberId member);
   void poll(Alarm& alarm);
+  Time last_sent() const { return last_sent_; }
 
  private:
   struct Listener {
@@ -51,6 +52,7 @@ class Herald {
   Replica& replica_;
   std::map<MemberId, Position> commits_;
   std::map<MemberId, Listener> listeners_;
+  Time last_sent_ = kLongAgo;
   Position spread_through_ = 0;
   Time calm_at_ = kLongAgo;  // the cost of recent events, had each gone out at once with repeats
   bool calm_ = true;

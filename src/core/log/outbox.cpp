@@ -8,6 +8,7 @@ namespace {
 constexpr Duration kFastestRepeat = 40ms;
 constexpr Duration kSlowestRepeat = 500ms;
 constexpr Duration kDetourAfter = 1s;
+constexpr Duration kUnheardFor = 3s;
 constexpr size_t kLengthBytes = 2;
 
 std::optional<EntryKind> entry_kind(RequestKind kind) {
@@ -76,6 +77,7 @@ Secret Outbox::fresh_secret() const {
 }
 
 void Outbox::on_applied(const Entry& entry, const Outcome& outcome) {
+  log_moved_at_ = replica_.now();
   if (waiting_.empty() || !is_request(entry.kind) || entry.author != replica_.seat() ||
       entry.number != waiting_.front().number || outcome.verdict == Verdict::kOutOfTurn) {
     return;
@@ -98,7 +100,10 @@ void Outbox::close(std::string_view why, bool saw_departure) {
 }
 
 bool Outbox::wants_another_way() const {
-  return replica_.now() - unanswered_since_ >= kDetourAfter && offers_ % 2 == 1;
+  const Time now = replica_.now();
+  // While the log moves on, a request most likely only waits for its share.
+  const bool stuck = now - std::max(unanswered_since_, log_moved_at_) >= kDetourAfter;
+  return (stuck || now - replica_.unheard_at < kUnheardFor) && offers_ % 2 == 1;
 }
 
 ByteView Outbox::poll(std::span<uint8_t> buffer, Alarm& alarm) {

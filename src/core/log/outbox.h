@@ -23,7 +23,7 @@ class Outbox {
 
   // What to offer the leader now, written to `buffer`. Empty if nothing.
   ByteView poll(std::span<uint8_t> buffer, Alarm& alarm);
-  // That offer has gone unanswered for so long that every other repeat should take a detour.
+  // The leader may not hear this peer, so every other offer should take a detour.
   bool wants_another_way() const;
 
  private:
@@ -44,6 +44,7 @@ class Outbox {
   uint64_t offers_ = 0;
   std::pair<Term, MemberId> offered_to_;
   Time unanswered_since_ = kLongAgo;
+  Time log_moved_at_ = kLongAgo;
   Time repeat_at_ = kLongAgo;
 };
 
