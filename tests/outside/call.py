@@ -36,6 +36,7 @@ class Call:
         self.draw = random.Random(plan.seed)
         self.record = record
         self.invite = ""
+        self.door = asyncio.Lock()  # Held while the invite changes.
         self.seats: dict[int, Member] = {}
         self.processes: list[Process] = []  # Those that have ended too.
         self.struck: int | None = None  # The seat of the last fault's victim.
@@ -77,6 +78,9 @@ class Call:
         }[role]]
         return self.draw.choice(fitting or free) if free else None
 
+    def printed_invites(self) -> set[str]:
+        return {each.last("invite", "invite") for each in self.processes} - {None}
+
     def moderators(self) -> tuple[Member, ...]:
         return tuple(member for member in self.seats.values() if member.moderator)
 
@@ -86,7 +90,8 @@ class Call:
         slots = 0 if seat in self._leaf_seats else slots
         member = Member(f"p{next(self._people)}", seat, 8 if fibre else slots,
                         FIBRE_KBPS if fibre else self.draw.choice(self._uplinks_kbps))
-        await self.start(member, "new")
+        async with self.door:
+            await self.start(member, "new")
         self.seats[seat] = member
         return member
 

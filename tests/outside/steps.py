@@ -203,6 +203,18 @@ class Steps:
                 return bool(answer["event"] == "acked")
         return False
 
+    async def _order_with_new_invite(self, do: str, **fields: str) -> bool:
+        """Nobody is on the way in meanwhile, since the old invite would rightly be refused."""
+        call = self._call
+        async with call.door:
+            await until(lambda: all(each.process.last("applied", "index")
+                                    for each in call.running()), 3)
+            known = call.printed_invites()
+            acked = await self._order(do, **fields)
+            if await until(lambda: call.printed_invites() - known, PATIENCE_S if acked else 1):
+                call.invite = (call.printed_invites() - known).pop()
+        return acked
+
     async def _mute(self, member: Member, step: Step) -> None:
         await self._order("mute", target=member.name)
         await asyncio.sleep(step.seconds)
@@ -210,7 +222,7 @@ class Steps:
 
     async def _kick(self, member: Member, _: Step) -> None:
         with self._fault("kick", member):
-            kicked = await self._order("kick", target=member.name)
+            kicked = await self._order_with_new_invite("kick", target=member.name)
             # While a cut lasts, those who know of the kick may be unable to tell it.
             await until(lambda: not (member.process.running and self._network.cuts), 2 * PATIENCE_S)
             if await until(lambda: not member.process.running, PATIENCE_S if kicked else 1):
@@ -224,7 +236,5 @@ class Steps:
         if commoner:
             await commoner.process.ask(self._call.draw.choice(("mute", "kick")), target=member.name)
 
-    async def _replace_invite(self, member: Member, _: Step) -> None:
-        if await self._order("replace_invite"):
-            await until(lambda: member.process.last("invite", "invite"))
-            self._call.invite = member.process.last("invite", "invite")
+    async def _replace_invite(self, _member: Member, _step: Step) -> None:
+        await self._order_with_new_invite("replace_invite")

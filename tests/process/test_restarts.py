@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import Call
+from harness import Call, broken_promises
 from harness.meeting import Meeting
 
 
@@ -64,3 +64,25 @@ def test_a_whole_call_comes_back_from_a_power_cut(call: Call) -> None:
     for peer in meeting.peers:
         assert peer.events("applied", index=last_acked, kind="chat")
         assert not peer.arrivals(silenced)
+
+
+def test_a_newcomer_starts_from_a_snapshot_and_a_member_who_returns_skips_nothing(
+    call: Call,
+) -> None:
+    ada, bo = call.gather(2, uplink_kbps=100_000)
+    bo.stop()
+    bo.run.process.wait()
+    lines = [ada.request("chat", text=f"{number}".ljust(850, ".")) for number in range(400)]
+    newest = lines[-1].acked(timeout_s=60)["index"]
+
+    cy = call.add()
+    assert cy.wait_for("applied")["index"] > newest - 50
+    call.restart(bo)
+    index = bo.chat().acked()["index"]
+    assert {event["index"] for event in bo.events("applied")} >= set(range(1, index + 1))
+
+    cy.wait_for("applied", index=index)
+    cy.kill()
+    call.restart(cy)
+    cy.chat().acked()
+    assert broken_promises(call) == []

@@ -14,7 +14,12 @@ def _has_stored(stage: Stage, peer: Peer, invite: str) -> bool:
 
 
 def _new_invite(stage: Stage, members: list[Peer]) -> str:
-    invites = {str(member.expect("invite")["invite"]) for member in members}
+    """A kick replaces it too, so this is the one that all have once the orders are through."""
+    members[0].do("chat", text="after the orders")
+    for member in members:
+        member.expect("applied", text="after the orders")
+        member.stats()
+    invites = {str(member.last("invite")["invite"]) for member in members}
     assert len(invites) == 1 and stage.invite not in invites, f"the new invites are {invites}"
     return invites.pop()
 
