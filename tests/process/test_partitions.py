@@ -1,5 +1,7 @@
 """Whoever is cut off says so within 6 s, acknowledges nothing, and comes back by itself."""
 
+import time
+
 import pytest
 
 from harness import Call, ImpairedNetwork, Peer, now
@@ -45,6 +47,27 @@ def test_a_minority_misses_no_event_once_it_is_back(call: Call, network: Impaire
     for peer in first, second:
         peer.wait_for("applied", index=missed)
     meeting.assert_whole()
+
+
+def test_a_member_that_reaches_only_its_parent_takes_full_part(
+    call: Call, network: ImpairedNetwork
+) -> None:
+    host, *_ = call.gather(7, max_children=2)
+    call.wait_for_voters(5)
+    voters = call.voters()
+    leaf = next(peer for peer in call.live() if peer not in voters and not call.children(peer)
+                and peer.parent_name != host.name)
+    network.confine(leaf, to=call.peers[leaf.parent_name or ""])
+    cut_at = now()
+
+    while now() < cut_at + 8:
+        leaf.wait_for("applied", timeout_s=2, index=host.chat().acked()["index"])
+        leaf.chat().acked(timeout_s=RECOVERY_LIMIT_S)
+        time.sleep(0.5)
+    assert not leaf.events("state", cut_at, state="disconnected")
+
+    host.request("kick", target=leaf.name).acked()
+    leaf.wait_for("state", timeout_s=2, state="kicked")
 
 
 def test_everyone_is_cut_off_from_everyone(call: Call, network: ImpairedNetwork) -> None:

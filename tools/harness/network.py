@@ -204,6 +204,12 @@ class ImpairedNetwork(Network):
         unheard, deaf = Rule(inside, outside, loss=1), Rule(outside, inside, loss=1)
         return self._apply([unheard] if one_way else [unheard, deaf])
 
+    def confine(self, peer: OnHost, to: OnHost) -> list[Rule]:
+        """Leaves it a path to that one alone."""
+        inside = _numbers([peer])
+        others = [number for number in _EVERY_HOST if number not in _numbers([peer, to])]
+        return self._apply([Rule(inside, others, loss=1), Rule(others, inside, loss=1)])
+
     def heal(self, rules: list[Rule]) -> None:
         """Undoes what one of the methods above returned."""
         self._rules = [rule for rule in self._rules if rule not in rules]
