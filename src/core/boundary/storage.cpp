@@ -12,7 +12,9 @@ bool StoredState::apply(DiskWrite write) {
   records.resize(write.keep);
   records.resize(write.keep + write.skip);
   std::ranges::move(write.append, std::back_inserter(records));
-  std::ranges::move(write.older.blobs, records.begin() + static_cast<ptrdiff_t>(write.older.after));
+  for (Bytes& blob : write.older.blobs) {
+    if (write.older.after < records.size()) records[write.older.after++] = std::move(blob);
+  }
   missing = std::ranges::find_if_not(records, &Bytes::empty) - records.begin();
   return true;
 }

@@ -15,6 +15,7 @@ void Archive::on_fetch(const Contact& from, const Fetch& fetch) {
   auto job = std::ranges::find(jobs_, from.id, &Job::asker);
   if (job == jobs_.end()) job = jobs_.insert(jobs_.end(), Job{from.id});
   *job = {.asker = from.id, .fetch = fetch, .reading = job->reading};
+  if (!replica_.ledger.may_read(from.id)) return;
   Stretch& first = *job->fetch.wanted.begin();
   if (fetch.purpose == Fetch::Purpose::kStart) {
     job->snapshot = replica_.snapshots.offer_for({from.id, from.boot});
