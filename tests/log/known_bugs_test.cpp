@@ -219,12 +219,12 @@ TEST_F(KnownBugs, ALongConflictIsMendedInAFewRoundTrips) {
   int rejections = 0;
   call.lose([&](const Datagram& sent) {
     const auto reply = sent.as<AppendReply>();
-    rejections += reply && reply->rejected > 0;
+    rejections += &sent.from == &deposed && reply && reply->rejected > 0;
     return false;
   });
 
   EXPECT_TRUE(call.converges(5s));
-  EXPECT_LE(rejections, 10);
+  EXPECT_LE(rejections, 5);
 }
 
 // eBay/NuRaft#185

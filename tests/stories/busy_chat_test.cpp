@@ -71,6 +71,28 @@ TEST_F(BusyChat, AFloodFromEveryoneTakesUnderAFifthOfTheHostsUplink) {
   for (const std::string& name : everyone) EXPECT_EQ(call.missed(name), 0U) << name;
 }
 
+TEST_F(BusyChat, LastingOverloadLowersWhatTheLogSendsAndStopsNoEvent) {
+  gather(30);
+  double bytes = 0;
+  call.watch(Channel::kLog).only_if([&](Reader body) {
+    bytes += static_cast<double>(body.remaining());
+    return false;
+  });
+  const auto sent_in_a_flood = [&] {
+    chat_for(4s, 10ms);
+    bytes = 0;
+    chat_for(6s, 10ms);
+    return bytes;
+  };
+  const double unhindered = sent_in_a_flood();
+  call.impair(everyone, {.shared_kbps = 15'000}, 10s);
+  const size_t before = call.chats("m29").size();
+
+  const double hindered = sent_in_a_flood();
+  EXPECT_LT(hindered, 0.75 * unhindered);
+  EXPECT_GT(call.chats("m29").size(), before + 30);
+}
+
 TEST_F(BusyChat, GoesOnWhenARelayDies) {
   gather(40);
   chat_for(3s);

@@ -6,6 +6,7 @@ namespace lanternhall::control {
 namespace {
 
 constexpr double kShareOfUplink = 0.2;
+constexpr double kShareInOverload = 0.5;
 constexpr double kMostRate = 128'000;
 // What any edge of the tree carries beside its media, and the copies that the host then sends.
 constexpr double kTreeRate = 6'000;
@@ -87,7 +88,9 @@ bool Admission::clear_the_way(const Entry& request) {
 double Admission::bytes_per_second() const {
   const double share = replica_.uplink_bytes_per_second() * kShareOfUplink;
   const auto copies = static_cast<double>(1 + replication_.members().size());
-  return std::clamp(share / copies, std::min(share / kTreeCopies, kTreeRate), kMostRate);
+  const double rate =
+      std::clamp(share / copies, std::min(share / kTreeCopies, kTreeRate), kMostRate);
+  return replica_.overloaded() ? rate * kShareInOverload : rate;
 }
 
 // Senders pay off what they have put in the log at one pace, so a light one never waits for a

@@ -245,8 +245,8 @@ void ControlLog::report_changes() {
     may_vote_ = !seat || *seat == replica_.seat();
     if (may_vote_) replica_.context.driver.trace({.kind = TraceKind::kMayVote});
   }
-  if (reported_term_ != replica_.host_term && caught_up_) {
-    if (const Member* host = roster().find(replica_.host)) {
+  if (reported_term_ != replica_.host_term && replica_.incarnation != 0) {
+    if (const Member* host = replica_.ledger.roster().find(replica_.host)) {
       reported_term_ = replica_.host_term;
       replica_.context.driver.notify(HostChanged{host->name, reported_term_});
     }

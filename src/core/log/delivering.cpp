@@ -51,6 +51,7 @@ bool ControlLog::handle(const Contact& from, const News& news) {
 }
 
 bool ControlLog::handle(const Contact& from, const Fetch& fetch) {
+  if (fetch.purpose == Fetch::Purpose::kCatchUp) herald_.leave_to_archive(from.id);
   archive_.on_fetch(from, fetch);
   return true;
 }

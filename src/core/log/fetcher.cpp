@@ -80,7 +80,10 @@ void Fetcher::on_news(MemberId from, const News& news) {
   }
   if (news.answer.question == 0) {
     told_at_ = replica_.now();
-    note_ahead(from, news.commit.position);
+    note_ahead(from, news.commit.position, kReordering);
+    // What fitted came from a sender that is short of room, and the rest is to follow.
+    if (replica_.commit > before && replica_.commit == through && failures_ == 0)
+      due_ = replica_.now() + kAskingInterval;
     // An order may be waiting behind what is missing. Asking is then the reply.
     if (news.wants_reply && news.commit.position > replica_.commit) {
       source_ = from;
@@ -169,10 +172,10 @@ std::optional<Fetch> Fetcher::next_question() const {
                  .wanted = parts_.holes({0, kMostSnapshotParts + 1})};
   }
   if (goal_ > replica_.commit) {
-    // An answer that fits the log's end shows that all before it is committed too.
-    const bool long_tail = store.bytes_between(replica_.commit, store.last()) > kEntriesBudget;
+    // After a restart, an answer that fits the log's end shows that all before it is committed.
+    const bool restarted = !replica_.ledger.present(replica_.seat());
     const Position after =
-        long_tail && !doubts_tail_ ? std::min(store.last(), goal_ - 1) : replica_.commit;
+        restarted && !doubts_tail_ ? std::min(store.last(), goal_ - 1) : replica_.commit;
     return Fetch{.purpose = prompted_ ? Fetch::Purpose::kOrder : Fetch::Purpose::kCatchUp,
                  .wanted = early_.holes({after, goal_ + kBackfillStep})};
   }
@@ -211,6 +214,7 @@ void Fetcher::poll(Alarm& alarm) {
   if (!fetch || fetch->wanted.empty()) return;
   if (now >= due_) {
     if (source_ == kNobody || failures_ >= kTriesOfASource) source_ = choose_source();
+    if (failures_ >= kTriesOfASource) window_ = std::max(window_ / 2, kLeastWindow);
     fetch->question = ++question_;
     fetch->datagrams = window_;
     replica_.send(source_, *fetch, failures_ < kTriesOfASource ? replica_.copies_for(source_) : 1);

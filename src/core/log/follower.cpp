@@ -30,7 +30,8 @@ void Follower::on_append(const Seat& leader, const Append& append) {
 
   const bool fits = take_or_keep(append.previous, append.entries);
   announced_ = std::max(announced_, append.commit);
-  replica_.commit = std::max(replica_.commit, std::min(announced_, matched_));
+  replica_.commit =
+      std::max(replica_.commit, std::min({announced_, matched_, replica_.store.last()}));
   const bool on_its_way = replica_.parent() != kNobody && !asked_to_vote_;
   if (!fits) fetcher_.note_ahead(from, append.commit, on_its_way ? kWayDownTheTree : Duration{});
   const bool advanced = replica_.commit > std::exchange(commit_at_last_append_, replica_.commit);

@@ -63,6 +63,11 @@ void Herald::remind(MemberId author) {
   if (!listeners_.contains(author)) answer(author);
 }
 
+void Herald::leave_to_archive(MemberId member) {
+  const auto listener = listeners_.find(member);
+  if (listener != listeners_.end()) listener->second.sent = replica_.shareable();
+}
+
 void Herald::send_farewell(MemberId member) {
   const News news = replica_.news();
   const Position through = news.commit.position;

@@ -20,6 +20,8 @@ class Herald {
   void tell(MemberId member, bool wants_reply = false);
   // The member waits for an answer that it should have had.
   void remind(MemberId author);
+  // What is committed so far is on its way to the member in an answer.
+  void leave_to_archive(MemberId member);
   // The last words to a member that the entry just applied has removed.
   void send_farewell(MemberId member);
   void poll(Alarm& alarm);

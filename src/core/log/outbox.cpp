@@ -117,14 +117,22 @@ ByteView Outbox::poll(std::span<uint8_t> buffer, Alarm& alarm) {
     out.blob(request.body);
     newest = request.number;
   }
-  const bool due = now >= repeat_at_ || newest > last_offered_ ||
-                   offered_to_ != std::pair(replica_.store.term(), replica_.leader);
+  const bool fresh = offered_to_ != std::pair(replica_.store.term(), replica_.leader) ||
+                     (held_back_ ? waiting_.front().number > held_back_ : newest > last_offered_);
+  const bool due = fresh || now >= repeat_at_;
   if (due) {
     last_offered_ = std::max(last_offered_, newest);
     offered_to_ = {replica_.store.term(), replica_.leader};
     ++offers_;
-    const Duration trip =
-        replica_.leader == replica_.id() ? Duration{} : replica_.round_trip(replica_.leader) / 2;
+    // Others are being served and this peer is not, so the leader would take one request at most.
+    held_back_ = !fresh && log_moved_at_ > unanswered_since_ ? waiting_.front().number : 0;
+    if (held_back_) {
+      out = Writer(buffer);
+      out.blob(waiting_.front().body);
+    }
+    const Duration trip = replica_.leader == replica_.id() ? Duration{}
+                          : replica_.uplink_is_thin()      ? kSlowestRepeat
+                                                      : replica_.round_trip(replica_.leader) / 2;
     repeat_at_ = now + std::clamp(std::max(trip, (now - unanswered_since_) / 8), kFastestRepeat,
                                   kSlowestRepeat);
   }

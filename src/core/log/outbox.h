@@ -41,6 +41,7 @@ class Outbox {
   std::list<Waiting> waiting_;
   uint64_t last_number_ = 0;
   uint64_t last_offered_ = 0;
+  uint64_t held_back_ = 0;  // the request that is being offered alone
   uint64_t offers_ = 0;
   std::pair<Term, MemberId> offered_to_;
   Time unanswered_since_ = kLongAgo;

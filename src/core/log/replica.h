@@ -68,6 +68,8 @@ struct Replica {
   // On a lossy path, copies cost less than waiting to learn that one was lost.
   void send_urgently(MemberId to, const auto& body) { send(to, body, copies_for(to)); }
   int copies_for(MemberId member) const;
+  // The uplink is congested, or held back by a queue that it shares.
+  bool overloaded() const;
   // Too thin for anything to be sent twice before it is known to be lost.
   bool uplink_is_thin() const;
   double uplink_bytes_per_second() const;
