@@ -13,6 +13,7 @@ namespace {
 constexpr Duration kAskParentAfter = 3s;
 constexpr Duration kAskParentEvery = 500ms;
 constexpr Duration kHostIsGoneAfter = 5s;
+constexpr Duration kOverloadLasts = 5s;
 constexpr uint64_t kMostHops = 16;
 
 }  // namespace
@@ -113,6 +114,11 @@ void ControlLog::offer_requests() {
 }
 
 void ControlLog::deliver() {
+  // Congestion shows only now and then while the controller keeps it down.
+  if (const Budget& budget = replica_.transport.budget();
+      budget.congested || budget.kbps < budget.room_kbps) {
+    replica_.overloaded_until = replica_.now() + kOverloadLasts;
+  }
   fetcher_.poll(alarm_);
   if (fetcher_.hopeless()) {
     return stop(Standing::kRefused,

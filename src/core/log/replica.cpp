@@ -62,11 +62,6 @@ Duration Replica::timeout(MemberId member) const {
   return contact.round_trip + 2 * contact.round_trip_spread + kTimerSlack;
 }
 
-bool Replica::overloaded() const {
-  const Budget& budget = transport.budget();
-  return budget.congested || budget.kbps < budget.room_kbps;
-}
-
 bool Replica::uplink_is_thin() const {
   const uint32_t kbps = transport.budget().kbps;
   return overloaded() || (kbps > 0 && kbps < kThinUplinkKbps);

@@ -68,8 +68,7 @@ struct Replica {
   // On a lossy path, copies cost less than waiting to learn that one was lost.
   void send_urgently(MemberId to, const auto& body) { send(to, body, copies_for(to)); }
   int copies_for(MemberId member) const;
-  // The uplink is congested, or held back by a queue that it shares.
-  bool overloaded() const;
+  bool overloaded() const { return now() < overloaded_until; }
   // Too thin for anything to be sent twice before it is known to be lost.
   bool uplink_is_thin() const;
   double uplink_bytes_per_second() const;
@@ -100,6 +99,7 @@ struct Replica {
   bool leaving = false;
   std::function<bool(MemberId)> may_kick = [](MemberId) { return true; };
 
+  Time overloaded_until = kLongAgo;
   Time unheard_at = kLongAgo;  // when the leader last said that it does not hear this peer
   std::function<MemberId()> parent = [] { return kNobody; };
   std::function<std::vector<MemberId>()> children = [] { return std::vector<MemberId>(); };
