@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/log/ledger.h"
 #include "scenario/file/words.h"
 
 namespace lanternhall::scenario {
@@ -68,7 +69,7 @@ void Cast::start(Seat seat) {
   }
   PeerConfig config = plan_.config(seat, actor.plan, actor.runs++);
   config.wall_clock = agenda_.now().time_since_epoch();
-  config.invite_code = actor.invite_code = invite_code_;
+  config.invite_code = invite_code_;
   config.rendezvous = Network::rendezvous_addresses();
   config.local_addresses = {network_.socket_address(seat)};
   actor.presence = Presence::kRunning;
@@ -215,6 +216,7 @@ void Cast::report_access(Seat seat) {
 void Cast::on_event(Time now, Seat seat, const Event& event) {
   if (const auto* applied = std::get_if<Applied>(&event)) {
     actors_[seat].last_applied = applied->index;
+    actors_[seat].was_member = true;
     on_applied(*applied);
   }
   if (std::holds_alternative<Acked>(event) || std::holds_alternative<Refused>(event)) {
@@ -225,7 +227,8 @@ void Cast::on_event(Time now, Seat seat, const Event& event) {
     invite_index_ = actors_[seat].last_applied;
     invite_code_ = invite->code;
   }
-  if (std::holds_alternative<JoinRefused>(event)) on_turned_away(seat, now);
+  if (const auto* refused = std::get_if<JoinRefused>(&event))
+    on_turned_away(seat, now, refused->why);
   if (const auto* changed = std::get_if<StateChanged>(&event)) {
     ++revision_;
     actors_[seat].has_connected |= changed->state == PeerState::kConnected;
@@ -237,10 +240,10 @@ void Cast::on_event(Time now, Seat seat, const Event& event) {
 }
 
 // A newcomer whose invite a kick has just replaced asks for the new one, as it is told to.
-void Cast::on_turned_away(Seat seat, Time now) {
+void Cast::on_turned_away(Seat seat, Time now, std::string_view why) {
   constexpr Duration kAskingTime = 1s;
   Actor& actor = actors_[seat];
-  if (actor.last_applied == 0 && actor.invite_code != invite_code_) {
+  if (!actor.was_member && why == control::explain(control::Verdict::kOldInvite)) {
     return in_this_run(seat, now, [=, this] { kill(seat, DiskFate::kIntact, kAskingTime); });
   }
   actor.turned_away = true;

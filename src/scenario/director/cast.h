@@ -18,13 +18,13 @@ struct Actor {
   Presence presence = Presence::kRestarting;
   uint32_t runs = 0;
   DiskFate disk = DiskFate::kIntact;
+  bool was_member = false;
   bool muted = false;
   bool kicked = false;
   bool unwanted = false;  // it has been told to leave, or someone has asked to kick it
   RequestId last_request = 0;
   check::Access access;
   // Of its present run.
-  std::optional<Secret> invite_code;
   bool has_connected = false;
   bool turned_away = false;
   bool moved_asleep = false;  // it is told of its new network when it wakes
@@ -80,7 +80,7 @@ class Cast {
   void trouble_began(Seat seat, TroubleId id, std::string_view what, Duration length);
   // Also of its housemates, whose uplink is the same.
   void report_access(Seat seat);
-  void on_turned_away(Seat seat, Time now);
+  void on_turned_away(Seat seat, Time now, std::string_view why);
   void on_applied(const Applied& applied);
   // The task is dropped if the member restarts first.
   void in_this_run(Seat seat, Time when, std::function<void()> task);
