@@ -131,8 +131,9 @@ ByteView Outbox::poll(std::span<uint8_t> buffer, Alarm& alarm) {
       out.blob(waiting_.front().body);
     }
     const Duration trip = replica_.leader == replica_.id() ? Duration{}
-                          : replica_.uplink_is_thin()      ? kSlowestRepeat
-                                                      : replica_.round_trip(replica_.leader) / 2;
+                          : held_back_ && replica_.uplink_is_thin()
+                              ? kSlowestRepeat
+                              : replica_.round_trip(replica_.leader) / 2;
     repeat_at_ = now + std::clamp(std::max(trip, (now - unanswered_since_) / 8), kFastestRepeat,
                                   kSlowestRepeat);
   }
