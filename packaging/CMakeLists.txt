@@ -9,7 +9,7 @@ install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs ${PROJECT_SOURCE_DIR}/examples TYPE
 set(cmake_folder ${CMAKE_INSTALL_LIBDIR}/cmake/lanternhall)
 install(EXPORT lanternhall NAMESPACE lanternhall:: FILE lanternhallConfig.cmake
         DESTINATION ${cmake_folder})
-write_basic_package_version_file(lanternhallConfigVersion.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(lanternhallConfigVersion.cmake COMPATIBILITY SameMajorVersion)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/lanternhallConfigVersion.cmake DESTINATION ${cmake_folder})
 
 # Relative to the file itself, so that it holds under any prefix.
