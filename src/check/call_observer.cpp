@@ -4,6 +4,7 @@
 
 #include "check/meters/paths.h"
 #include "check/meters/strike_meter.h"
+#include "check/rules/hostless_rules.h"
 #include "check/rules/liveness_rules.h"
 #include "check/rules/log_rules.h"
 #include "check/rules/role_rules.h"
@@ -41,7 +42,10 @@ class CallObserver::Parts {
     review_hosts();
   }
 
-  void review_hosts() { strikes.review_host(); }
+  void review_hosts() {
+    hostless.review();
+    strikes.review_host();
+  }
 
   void on_state(Seat seat, PeerState state) {
     Member& member = call.members[seat];
@@ -58,6 +62,7 @@ class CallObserver::Parts {
     }
     if (member.disconnected && !disconnected) liveness.on_reconnecting(seat);
     member.disconnected = disconnected;
+    hostless.review(seat);
   }
 
   void on_history(Seat seat, HistoryId history) {
@@ -72,6 +77,7 @@ class CallObserver::Parts {
 
   void on_applied(Seat seat, const Applied& applied) {
     log.on_applied(seat, applied);
+    hostless.on_applied(seat);
     if (applied.kind == EventKind::kJoin && applied.from == call.members[seat].name) {
       media.on_joined(seat);
     }
@@ -97,6 +103,7 @@ class CallObserver::Parts {
   RoleRules roles{call};
   LogRules log{call};
   LivenessRules liveness{call, log};
+  HostlessRules hostless{call, log};
   MediaMeter media{call};
   StrikeMeter strikes{call, media};
 };
@@ -121,6 +128,7 @@ void CallObserver::add_member(Seat seat, const MemberTruth& member) {
     parts.slots.add_seat();
     parts.uplinks.add_seat();
     parts.sources.add_seat();
+    parts.hostless.add_seat();
     parts.log.add_seat();
     parts.liveness.add_seat();
     parts.media.add_seat();
@@ -236,6 +244,7 @@ void CallObserver::on_event(Time now, Seat seat, const Event& event) {
   if (const auto* changed = std::get_if<StateChanged>(&event)) parts.on_state(seat, changed->state);
   if (const auto* host = std::get_if<HostChanged>(&event)) {
     parts.call.members[seat].named_host = parts.call.seat_named(host->name);
+    parts.hostless.review(seat);
   }
   if (const auto* began = std::get_if<HistoryBegan>(&event)) parts.on_history(seat, began->id);
   if (const auto* applied = std::get_if<Applied>(&event)) parts.on_applied(seat, *applied);

@@ -111,6 +111,95 @@ TEST_F(Roles, ANewHostWithinSixSecondsIsOnlyMeasured) {
   EXPECT_EQ(event().without_media, 0);
 }
 
+TEST_F(Roles, OrphanedWithoutAHostThoughAMajorityIsThere) {
+  lose_host();
+  all_say(PeerState::kDisconnected);
+  play_fed(21s);
+  finish();
+  EXPECT_EQ(violations(), (Counts{{"orphaned", 4}}));
+  EXPECT_EQ(event().hostless, 4);
+  EXPECT_EQ(event().hostless_us.count(), 0);
+}
+
+TEST_F(Roles, NotOrphanedWhileAnyUnsettledCouncilLacksAMajority) {
+  const std::array unheard = {id(0), id(1)};
+  const std::array undone = {id(0), id(1), id(2)};
+  observer.on_trace(now, 0, {.kind = kVotersProposed, .term = 1, .detail = 5, .voters = unheard});
+  observer.on_trace(now, 0, {.kind = kVotersProposed, .term = 1, .detail = 6, .voters = undone});
+  lose_host();
+  all_say(PeerState::kDisconnected);
+  play_fed(10s);
+  EXPECT_EQ(violations(), Counts{});
+}
+
+TEST_F(Roles, NotOrphanedUntilARestartedVoterMayVote) {
+  lose_host();
+  restart(2, Disk::kIntact);
+  attach(2, 1, 3);
+  all_say(PeerState::kDisconnected);
+  play_fed(10s);
+  EXPECT_EQ(violations(), Counts{});
+  observer.on_trace(now, 2, {.kind = kMayVote});
+  play_fed(6200ms);
+  EXPECT_EQ(violations(), (Counts{{"orphaned", 4}}));
+}
+
+TEST_F(Roles, SilentFailureUnderAHostThatHasLostItsMajority) {
+  for (const Seat seat : {3, 4}) attach(seat, 0, 2);
+  kill(1);
+  kill(2);
+  play(5s);
+  say(3, PeerState::kDisconnected);
+  EXPECT_EQ(violations(), Counts{});
+  play(2s);
+  EXPECT_EQ(violations(), (Counts{{"silent_failure", 2}}));
+}
+
+TEST_F(Roles, SilentFailureBehindAWallButNotWhileTheHostIsOverheard) {
+  observer.set_access(now, 3, {.up_kbps = 10'000, .side = 1});
+  play(10s);
+  EXPECT_EQ(violations(), Counts{});
+  isolate(3);
+  play(6200ms);
+  EXPECT_EQ(violations(), (Counts{{"silent_failure", 1}}));
+}
+
+TEST_F(Roles, APeerThatFindsItsHostAgainCountsFromWhenThatHostLostItsMajority) {
+  for (const Seat seat : {3, 4}) attach(seat, 0, 2);
+  for (const Seat seat : {0, 4}) say(seat, PeerState::kDisconnected);
+  isolate(3);
+  play(3s);
+  kill(1);
+  kill(2);
+  observer.set_access(now, 3, {.up_kbps = 10'000});
+  play(5900ms);
+  EXPECT_EQ(violations(), Counts{});
+  play(300ms);
+  EXPECT_EQ(violations(), (Counts{{"silent_failure", 1}}));
+}
+
+TEST_F(Roles, AHostThatBeginsOnADeadVotersWordWasAbleForThatMoment) {
+  lose_host();
+  play_fed(3s);
+  kill(2);
+  begin_hosting(1, 2);
+  play_fed(5900ms);
+  EXPECT_EQ(violations(), Counts{});
+  play_fed(300ms);
+  EXPECT_EQ(violations(), (Counts{{"silent_failure", 3}}));
+}
+
+TEST_F(Roles, SilentFailureWhereTheHostsEventsDoNotArrive) {
+  request_chat(1, 1, "a");
+  for (const Seat seat : {0, 1}) apply_chat(seat, 1, 1, "a");
+  play(5s);
+  apply_chat(2, 1, 1, "a");
+  say(3, PeerState::kDisconnected);
+  EXPECT_EQ(violations(), Counts{});
+  play(2s);
+  EXPECT_EQ(violations(), (Counts{{"silent_failure", 1}}));
+}
+
 TEST_F(Roles, PeersLeftWithoutMediaAreCountedSixSecondsOn) {
   kill(1);
   attach(4, 0, 2);

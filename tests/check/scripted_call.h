@@ -40,7 +40,9 @@ class ScriptedCall : public testing::Test {
   void begin_hosting(Seat host, Term term);
   void admit(Seat seat, Seat from, uint64_t counter, Term term = 1);
   void attach(Seat seat, Seat parent, uint64_t counter, bool rollback = false);
-  void isolate(Seat seat) { observer.set_access(now, seat, {.up_kbps = 10'000, .side = 1}); }
+  void isolate(Seat seat) {
+    observer.set_access(now, seat, {.up_kbps = 10'000, .side = 1, .walls = 1});
+  }
   void say(Seat seat, PeerState state) { observer.on_event(now, seat, StateChanged{state}); }
   void request_chat(Seat seat, RequestId request, const std::string& text);
   void apply_chat(Seat seat, uint64_t index, Seat from, const std::string& text);

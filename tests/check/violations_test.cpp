@@ -336,7 +336,7 @@ TEST_F(AckedChat, IsLostIfAnotherEventTakesItsIndex) {
 }
 
 TEST_F(AckedChat, IsLostIfTheLogEndsBeforeIt) {
-  apply_chat(0, 4, 4, "other");
+  for (Seat seat = 0; seat < kSeats; ++seat) apply_chat(seat, 4, 4, "other");
   finish();
   EXPECT_EQ(violations(), (Counts{{"acked_lost", 1}}));
 }

@@ -38,6 +38,7 @@ struct Access {
   // Peers have a two-way path only if their sides are equal: the XOR of a nonzero tag for each
   // partition, one-way or not, that holds the peer.
   uint64_t side = 0;
+  uint64_t walls = 0;      // the same, without the partitions in which the peer still hears others
   uint32_t household = 0;  // equal and nonzero for peers on one LAN and one uplink
   uint32_t address = 0;    // changes when the peer's does
   Duration delay{};        // its share of the longest one-way trip to anyone, queues aside

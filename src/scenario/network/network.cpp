@@ -141,6 +141,7 @@ check::Access Network::access(Seat seat) const {
       access.offline = true;
     } else if (barrier.reach != Reach::kBlocked) {
       access.side ^= Random(barrier.id).next();
+      if (barrier.reach == Reach::kPartitioned) access.walls ^= Random(barrier.id).next();
     }
   }
   return access;

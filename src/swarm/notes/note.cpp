@@ -17,8 +17,8 @@ void fields(T& value, auto& code) {
   } else if constexpr (std::is_same_v<Type, Paused>) {
     code(value.paused);
   } else if constexpr (std::is_same_v<Type, check::Access>) {
-    code(value.nat, value.offline, value.up_kbps, value.side, value.household, value.address,
-         value.delay, value.burst_kb);
+    code(value.nat, value.offline, value.up_kbps, value.side, value.walls, value.household,
+         value.address, value.delay, value.burst_kb);
   } else if constexpr (std::is_same_v<Type, Struck>) {
     code(value.event, value.round, value.blow);
   } else if constexpr (std::is_same_v<Type, Request>) {
