@@ -150,6 +150,7 @@ class Peer::Parts final : private LinkListener, private FeedGate, private RootVi
   Epoch epoch() const override { return tree.epoch(); }
   bool is_root() const override { return tree.is_root(); }
   bool is_successor() const override { return tree.is_successor(); }
+  bool in_transfer() const override { return tree.in_transfer(); }
   bool may_originate() const override { return tree.may_originate(); }
 
   void update_state() {

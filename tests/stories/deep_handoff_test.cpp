@@ -112,8 +112,7 @@ TEST_F(DeepHandoff, ALeavingHostDoesNotCountOnAnAdvisedMove) {
   call.mark();
 
   call.leave("ada");
-  call.run_for(3s);
-  EXPECT_EQ(call.host(), "bo");
+  expect_no_break({"bo", "a2", "a3", "a4"});  // a1 speaks
 }
 
 }  // namespace

@@ -80,10 +80,11 @@ TEST(OldHost, DoesNotSeatItselfBelowAChildThatCouldNotMove) {
   call.join("eli", kNoSeat);
   call.place("eli", "cy");
   call.run_for(2s);
-  call.lose(tree::Evict{}).to("cy");
+  call.lose(tree::Advice{}).to("cy");
   call.mark();
 
   EXPECT_EQ(call.await(call.transfer_host("ada", "bo")), Answer::kAcked);
+  ASSERT_TRUE(call.run_until([&] { return call.count("ada", TraceKind::kSwapped) > 0; }, 3s));
   call.run_for(1s);
   EXPECT_EQ(call.steps("ada", TraceKind::kAttemptBegan).front().other,
             call.steps("ada", TraceKind::kSwapped).front().other);
@@ -115,7 +116,7 @@ TEST(OldHost, NamesAnotherSeatIfThePlannedOneIsTaken) {
   call.join_all({"cy", "di"}, {.link = kPhone, .max_children = 1});
   call.place("di", "cy");
   call.run_for(2s);
-  Rule& stall = call.lose(tree::Evict{});
+  Rule& stall = call.lose(tree::Advice{});
   call.leave("ada");
   call.run_for(20ms);
   call.move("di", "bo");
@@ -126,7 +127,7 @@ TEST(OldHost, NamesAnotherSeatIfThePlannedOneIsTaken) {
 
   call.run_for(1s);
   EXPECT_EQ(call.parent("cy"), "di");
-  EXPECT_EQ(call.count("cy", AbortReason::kRefused), 0U) << call.tree();
+  EXPECT_LT(call.gap("cy"), kPlannedGap) << call.tree();
 }
 
 TEST(SurplusChild, StaysWhereItIsUntilTheHostHasChanged) {
@@ -137,16 +138,16 @@ TEST(SurplusChild, StaysWhereItIsUntilTheHostHasChanged) {
   call.place("relay", "ada");
   call.place("cy", "relay");
   call.run_for(3s);
-  call.lose(tree::Evict{}).from("ada");
-  const Rule& evictions = call.watch(tree::Evict{}).from("relay");
+  Rule& stall = call.lose(tree::Crown{});
+  const Rule& evictions = call.watch(tree::Advice{}).from("relay");
   call.mark();
 
   const Ticket ticket = call.transfer_host("ada", "bo");
   call.give_floor("relay");
-  call.when("ada", TransferPhase::kCommit, [&] {
-    EXPECT_GT(evictions.hits(), 0U);
-    EXPECT_EQ(call.count("cy", TraceKind::kAttemptBegan), 0U);
-  });
+  call.run_for(1200ms);
+  EXPECT_GT(evictions.hits(), 0U);
+  EXPECT_EQ(call.count("cy", kPlannedAttempt), 0U);
+  stall.end();
   EXPECT_EQ(call.await(ticket), Answer::kAcked);
   EXPECT_TRUE(call.run_until([&] { return call.parent("cy") != "relay"; }, 2s));
 }
@@ -187,11 +188,12 @@ TEST(NewSpeaker, IsToldOfTheSuccessorLateInATransfer) {
   call.place("di", "cy");
   call.run_for(2s);
   call.lose(tree::MapUpdate{}).from("cy");
-  Rule& stall = call.lose(tree::Evict{});
+  Rule& stall = call.lose(tree::Crown{});
   const Ticket ticket = call.transfer_host("ada", "bo");
   call.run_for(400ms);
   const Rule& notices = call.watch(tree::MapUpdate{}).from("ada").to("di");
   call.give_floor("di");
+  call.run_for(200ms);
   stall.end();
 
   EXPECT_EQ(call.await(ticket), Answer::kAcked);

@@ -122,8 +122,7 @@ TEST(FullSuccessor, FeedsAnOldHostWhoseReservedSeatBringsNothing) {
   });
 
   EXPECT_EQ(call.await(call.transfer_host("ada", "bo")), Answer::kAcked);
-  call.run_for(300ms);
-  EXPECT_EQ(call.parent("ada"), "bo");
+  EXPECT_TRUE(call.run_until([&] { return call.parent("ada") == "bo"; }, 3s));
   EXPECT_LT(call.gap("ada"), kPlannedGap);
 }
 
@@ -182,12 +181,14 @@ TEST_P(LeavingHost, HandsOverOnceThoughItsSuccessorIsSlowToSeatAndAChildCannotMo
   call.arrive("fay", {.link = kFibre});
   ASSERT_TRUE(call.run_until([&] { return call.count("fay", TraceKind::kMayVote) > 0; }));
   call.run_for(100ms);
-  call.lose(tree::Evict{});
+  call.lose(tree::Advice{});
   const Term term = call.stats("ada").term;
+  call.mark();
   call.leave("ada");
   call.run_for(4s);
 
-  EXPECT_EQ(call.host(), "fay");
+  EXPECT_EQ(call.count("", TraceKind::kRootBegan), 1U);
+  EXPECT_EQ(call.count(call.host(), TraceKind::kRootBegan), 1U);
   EXPECT_EQ(call.stats("fay").term, term + 1);
 }
 
@@ -255,8 +256,8 @@ struct Message {
 };
 
 const Message kMessages[] = {{"Ask", tree::TransferAsk{}, "fay", "ada"},
-                             {"OrderToMove", tree::Evict{}, "ada", "gus"},
-                             {"OldHostsRescue", tree::Rescue{}, "ada", "bo"},
+                             {"OrderToMove", tree::Advice{}, "ada", "gus"},
+                             {"OldHostsMove", tree::Prepare{}, "ada", "bo"},
                              {"TakeOver", MessageType::kAppend, "ada", "bo",
                               [](Reader in) { return body_of<control::Append>(in).take_over; }},
                              {"Ballot", MessageType::kBallot, "bo", ""},

@@ -53,6 +53,7 @@ TEST(NoRoom, ARelayThatHasYetToRenewIsNotTakenForALeaf) {
   call.run_for(500ms);
   call.join_all({"leaf", "below"}, {.max_children = 0});
   ASSERT_EQ(call.parent("below"), "relay");
+  call.run_for(500ms);  // until the map shows that
 
   call.join("di");
   EXPECT_EQ(call.parent("di"), "ada");

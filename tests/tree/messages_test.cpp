@@ -17,9 +17,8 @@ TEST(Label, OrdersByEpochThenBeaconThenFewestHops) {
 TEST(TreeMessages, ARescueSurvivesTheWireButNoTruncationDoes) {
   const std::array<uint8_t, 3> cursors{1, 2, 3};
   Message message(Channel::kTree);
-  encode(
-      message,
-      Rescue{{7, 300}, 1500ms, {{{3, 1, 7}, 990, 2}, 1000}, MemberId{42}, true, 5, true, cursors});
+  encode(message,
+         Rescue{{7, 300}, 1500ms, {{{3, 1, 7}, 990, 2}, 1000}, MemberId{42}, true, 5, cursors});
 
   Reader whole(message.written());
   const Rescue rescue = std::get<Rescue>(decode_message(whole).value());

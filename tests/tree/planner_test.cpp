@@ -1,4 +1,4 @@
-#include "core/tree/planner.h"
+#include "core/tree/planning/planner.h"
 
 #include <gmock/gmock.h>
 

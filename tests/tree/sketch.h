@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/tree/tree_map.h"
+#include "core/tree/planning/tree_map.h"
 
 namespace lanternhall::tree {
 

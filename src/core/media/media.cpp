@@ -71,6 +71,9 @@ void Media::on_upload(const Contact& sender, Reader& body, bool onward) {
     const media::Entry entry = media::read_entry(body, arrival);
     if (body.ok() && entry.stream.speaker != from) intake_.note_guest(from);
     if (body.ok()) relay_.on_entry(entry, Stage::kHeld, onward);
+    if (body.ok() && root_.is_root() && entry.stream.kind == MediaKind::kAudio) {
+      note_audio_age(entry, context_.now);
+    }
   }
   pictures_.advance();
   switchboard_.follow_news();
@@ -132,7 +135,7 @@ void Media::on_root_changed() {
 
 void Media::on_timer() {
   relay_.originate_backlog_if_any();
-  relay_.play_due();
+  relay_.originate_due();
   intake_.on_timer();
   keyframes_.on_timer();
   if (keyframes_.take_unanswered_screen()) {
@@ -227,7 +230,6 @@ void Media::set_parent(MemberId parent) {
   keyframes_.set_parent(parent);
   uploads_.set_parent(parent);
   switchboard_.set_parent(parent);
-  if (parent != kNobody) relay_.ease_playout({});
 }
 
 void Media::open_feed(MemberId child, ByteView cursors) {
@@ -235,8 +237,6 @@ void Media::open_feed(MemberId child, ByteView cursors) {
   if (outlet_.audience().listeners == 0) intake_.hurry_feed_report();
   feeds_.open(child, cursors);
 }
-
-void Media::set_feed_video(MemberId /*child*/, bool /*video*/) {}
 
 void Media::close_feed(MemberId child) { outlet_.close(child, Direction::kFeed); }
 

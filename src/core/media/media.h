@@ -45,7 +45,6 @@ class Media {
   void set_parent(MemberId parent);
   // Sends a first datagram at once, then replays. Replaces any feed that the child had.
   void open_feed(MemberId child, ByteView cursors);
-  void set_feed_video(MemberId child, bool video);
   void close_feed(MemberId child);
 
   // For a standby's pulse: each speaker's newest audio, if it has come since then.
@@ -62,9 +61,9 @@ class Media {
   // How much later the feed could come, and still be in time for everyone below this peer.
   Duration slack() const;
 
-  // For a host, whose media will come this much later once it has handed over. Lasts until it has
-  // a parent, or is told zero.
-  void ease_playout(Duration lag) { relay_.ease_playout(lag); }
+  // For a root that is moving below another, whose media comes this much later. Zero ends it.
+  void ease_origination(Duration lag) { relay_.ease_origination(lag); }
+  Duration origination_lag() const { return relay_.origination_lag(); }
 
   Room room() const;
   // What one feed is priced at in room(): a usual view, or what the members' uplinks can afford.

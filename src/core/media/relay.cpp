@@ -25,7 +25,7 @@ Relay::Relay(Context& context, const Transport& transport, const ControlLog& log
       call_rate_(call_rate),
       feed_parity_(streams.store(), Stage::kReleased, *this),
       upload_parity_(streams.store(), Stage::kHeld, *this) {
-  viewer.set_output([this](Stream& stream, const Stream::Slot& slot) { play(stream, slot); });
+  viewer.set_output([this](Stream& stream, const Stream::Slot& slot) { deliver(stream, slot); });
 }
 
 // The host keeps a silenced speaker out of the tree. A relay passes on whatever it is fed, because
@@ -144,6 +144,30 @@ void Relay::originate_backlog(Stream& stream) {
 }
 
 void Relay::originate(Stream& stream, const Stream::Slot& slot) {
+  if (!eased_.active()) return originate_now(stream, slot);
+  eased_.hold(context_.now, {stream.name(), slot.number});
+  originate_due();
+}
+
+void Relay::ease_origination(Duration lag) {
+  if (lag == Duration{}) return eased_.flush();
+  eased_.aim_for(lag);
+}
+
+// What is still held when this peer stops being the root comes from its parent instead.
+void Relay::originate_due() {
+  while (const auto held = eased_.take_due(context_.now)) {
+    Stream* stream = streams_.find_live(held->item.first);
+    const Stream::Slot* slot =
+        stream != nullptr ? stream->find(held->item.second, Stage::kHeld) : nullptr;
+    if (slot != nullptr && slot->stage == Stage::kHeld && !stream->silenced &&
+        root_.may_originate()) {
+      originate_now(*stream, *slot);
+    }
+  }
+}
+
+void Relay::originate_now(Stream& stream, const Stream::Slot& slot) {
   context_.driver.trace(
       {.kind = TraceKind::kOriginated, .term = root_.epoch().term, .epoch = root_.epoch()});
   release(stream, slot);
@@ -158,27 +182,9 @@ void Relay::release(Stream& stream, const Stream::Slot& slot) {
   if (!stream.is_layered()) call_rate_.count(packet->payload.size());
   outlet_.send_to_all(Direction::kFeed, stream, slot);
   if (stream.name().speaker == transport_.self().id) return;
-  if (!stream.is_video()) return play(stream, slot);
+  if (!stream.is_video()) return deliver(stream, slot);
   keyframes_.on_released(stream, slot);
   viewer_.on_released(stream, slot);
-}
-
-void Relay::play(Stream& stream, const Stream::Slot& slot) {
-  if (!playout_.active()) return deliver(stream, slot);
-  playout_.hold(context_.now, {&stream, slot.number});
-  play_due();
-}
-
-void Relay::ease_playout(Duration lag) {
-  playout_.aim_for(lag);
-  play_due();
-}
-
-void Relay::play_due() {
-  while (const auto held = playout_.take_due(context_.now)) {
-    const auto [stream, number] = held->item;
-    if (const Stream::Slot* slot = stream->find(number, Stage::kHeld)) deliver(*stream, *slot);
-  }
 }
 
 void Relay::deliver(Stream& stream, const Stream::Slot& slot) {

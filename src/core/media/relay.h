@@ -32,10 +32,10 @@ class Relay final : private PacketSink {
   void originate_backlog_if_any() {
     if (backlog_) originate_backlog();
   }
-  // Delays only what this peer's own application gets. Zero ends that at once.
-  void ease_playout(Duration lag);
-  void play_due();
-  Time deadline() const { return playout_.deadline(); }
+  void ease_origination(Duration lag);
+  Duration origination_lag() const { return eased_.applied(); }
+  void originate_due();
+  Time deadline() const { return eased_.deadline(); }
   void update_silenced();
   void announce_speakers();
 
@@ -46,9 +46,9 @@ class Relay final : private PacketSink {
   void release_returned(Stream& stream, const Stream::Slot& slot);
   void on_echo(Stream& stream, Number number);
   void originate(Stream& stream, const Stream::Slot& slot);
+  void originate_now(Stream& stream, const Stream::Slot& slot);
   void originate_backlog(Stream& stream);
   void release(Stream& stream, const Stream::Slot& slot);
-  void play(Stream& stream, const Stream::Slot& slot);
   void deliver(Stream& stream, const Stream::Slot& slot);
   bool shows_speech(const Stream& stream) const;
 
@@ -66,7 +66,7 @@ class Relay final : private PacketSink {
   CallRate& call_rate_;
   ParityDecoder feed_parity_;
   ParityDecoder upload_parity_;
-  Easing<std::pair<Stream*, Number>> playout_;
+  Easing<std::pair<StreamName, Number>> eased_;
   bool backlog_ = false;
   std::vector<MemberId> announced_;
   std::vector<MemberId> speaking_;

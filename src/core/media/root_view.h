@@ -17,6 +17,8 @@ class RootView {
   virtual bool is_root() const = 0;
   // The root is handing over to this peer.
   virtual bool is_successor() const = 0;
+  // The role is passing, so backup() is a root too, or is about to be.
+  virtual bool in_transfer() const = 0;
   // This peer may put a packet into the tree now. Check at each use.
   virtual bool may_originate() const = 0;
 };

@@ -402,6 +402,10 @@ void Switchboard::serve_root() {
     if (is_root_) share.cap = kBest;
     own.cap = cap_to_tell(own, share);
     own.set(Source::kTalking, false);
+    // An order speaks for one root's tree, and the other wants no less than before.
+    if (root_.in_transfer() || ordered_by_ != root_.root()) {
+      share.want.lanes |= gate.flowing(own.id) | lanes_at(kLowest);
+    }
     const Lanes lanes = fit(share.want.lanes, share.cap, own.offered);
     gate.plan(context_.now, own.id, {lanes, share.want.kept, !is_root_ && is_squeezed(upload_)});
     const Lanes waiting = is_root_ ? 0 : gate.take_waiting(context_.now, own.id);

@@ -76,7 +76,7 @@ void Uploads::retarget() {
         (target == wanted[0] && !hop->video_allowed &&
          (!hop->confirmed || context_.now - hop->sender.path().last_report() > kParentSuspect))) {
       hop = &outlet_.open(target, Direction::kUpload);
-      hop->video_allowed = target == wanted[0];
+      hop->video_allowed = target == wanted[0] || root_.in_transfer();
     }
     hop->onward = onward;
   }

@@ -6,18 +6,16 @@
 namespace lanternhall::tree {
 namespace {
 
-constexpr Duration kFollowUpInterval = 200ms;
 // Long enough for the slots given up in one round to drain before the next.
-constexpr Duration kRoundPause = 600ms;
-// Long enough for the orphans of the last host to settle.
-constexpr Duration kNewHostPause = 1500ms;
-constexpr Duration kReplanInterval = 4s;
-constexpr Duration kAdviceLifetime = 1500ms;
-// For the advice, the handoff with its easing, and the report.
-constexpr Duration kMoveTime = 300ms;
-constexpr int kMoveRoundTrips = 4;
-constexpr Duration kShunFor = 11s;
-constexpr Duration kRecentlyHeard = 1500ms;
+constexpr Duration kRoundPause = kDrain + 4 * kHeartbeatInterval;
+// A return any sooner would be a flap.
+constexpr Duration kShunFor = 11 * kReportInterval;
+// A member that is alive has reported by then, and an orphan has settled.
+constexpr Duration kReportDue = 3 * kReportInterval / 2;
+// Once nobody has come or gone for a while, what still changes on the map is mostly noise. A move
+// must then cure a cramped parent or late audio, or help a whole subtree.
+constexpr Duration kSettlingTime = 8 * kReportInterval;
+constexpr int kSettledMoveCost = 4 * kMoveCost;
 // Each member brings this many moves to the ration, which is also the most saved for each.
 constexpr double kMovesPerMember = 2;
 constexpr double kMovesPerMemberHour = 6;
@@ -29,13 +27,13 @@ void Advisor::on_became_root() {
   edges_.clear();
   ration_ = 0;
   planned_at_ = around_.now();
-  run_at_ = around_.now() + kNewHostPause;
+  run_at_ = around_.now() + kReportDue;
 }
 
 void Advisor::tick() {
   if (around_.now() < run_at_) return;
   if (pending_.empty() && survey_.version() == planned_for_ &&
-      around_.now() - planned_at_ < kReplanInterval) {
+      around_.now() - planned_at_ < 4 * kReportInterval) {
     return;
   }
   const TreeMap map = survey_.map();
@@ -43,25 +41,29 @@ void Advisor::tick() {
   const bool in_round = !pending_.empty();
   if (!in_round && !newly_emptying(map)) plan(map);
   follow_up(map);
-  run_at_ = around_.now() + (pending_.empty() ? kRoundPause : kFollowUpInterval);
+  run_at_ = around_.now() + (pending_.empty() ? kRoundPause : kRoundPause / 3);
 }
 
 void Advisor::note_changes(const TreeMap& map) {
   std::erase_if(shunned_, [&](const Shunned& entry) { return around_.now() >= entry.until; });
-  std::erase_if(edges_,
-                [&](const Edge& edge) { return map.index_of(edge.child) == TreeMap::kNone; });
+  const auto gone = [&](const Edge& edge) { return map.index_of(edge.child) == TreeMap::kNone; };
+  if (std::erase_if(edges_, gone) > 0) settled_at_ = around_.now() + kSettlingTime;
   for (int node = 0; node < map.size(); ++node) {
     if (map[node].parent == TreeMap::kNone) continue;
-    const Edge now{map[node].id, map[map[node].parent].id};
+    const Edge now{map[node].id, map[map[node].parent].id, survey_.pinned(map[node].id)};
     const auto known = std::find_if(edges_.begin(), edges_.end(),
                                     [&](const Edge& edge) { return edge.child == now.child; });
-    if (known == edges_.end()) {
+    const bool arrived = known == edges_.end();
+    if (arrived || (known->pinned && !now.pinned)) settled_at_ = around_.now() + kSettlingTime;
+    if (arrived) {
       edges_.push_back(now);
       ration_ += kMovesPerMember;
-    } else if (known->parent != now.parent) {
-      shunned_.push_back({now.child, known->parent, around_.now() + kShunFor});
-      *known = now;
+      continue;
     }
+    if (known->parent != now.parent) {
+      shunned_.push_back({now.child, known->parent, around_.now() + kShunFor});
+    }
+    *known = now;
   }
 }
 
@@ -86,11 +88,11 @@ void Advisor::plan(const TreeMap& map) {
   const MoveFilter filter = [this](MemberId child, MemberId parent) {
     return allowed(child, parent);
   };
-  for (const PlannedMove& move : plan_improvements(map, filter)) {
+  const int move_cost = around_.now() < settled_at_ ? kMoveCost : kSettledMoveCost;
+  for (const PlannedMove& move : plan_improvements(map, filter, move_cost)) {
     if (ration_ < 1) break;
     ration_ -= 1;
-    pending_.push_back({move, around_.context.random.next(),
-                        around_.now() + kAdviceLifetime + 6 * around_.round_trip(move.child)});
+    pending_.push_back({move, around_.now()});
   }
 }
 
@@ -99,32 +101,29 @@ void Advisor::follow_up(const TreeMap& map) {
     const auto& [child, from, to] = pending.move;
     const int node = map.index_of(child);
     if (node == TreeMap::kNone || map[node].parent != map.index_of(from)) return true;
-    if (around_.now() < pending.give_up_at) return false;
+    if (around_.now() < pending.advised_at + kReportDue + 6 * around_.round_trip(child))
+      return false;
     shunned_.push_back({child, to, around_.now() + kShunFor});
     return true;
   });
-  for (const auto& [move, id, give_up_at] : pending_) {
-    around_.send(move.child, Advice{id, move.from, move.to});
-    advised_at_ = around_.now();
+  for (const auto& [move, advised_at] : pending_) {
+    around_.send(move.child, Advice{move.from, move.to});
   }
 }
 
-std::vector<PlannedMove> Advisor::moves_under_way() const {
-  std::vector<PlannedMove> moves;
-  for (const auto& [move, id, give_up_at] : pending_) {
-    if (survey_.parent_of(move.child) == move.from &&
-        around_.now() - advised_at_ <
-            kMoveTime + kMoveRoundTrips * around_.round_trip(move.child)) {
-      moves.push_back(move);
-    }
-  }
-  return moves;
+// A move takes the advice, three round trips, its easing and a report.
+bool Advisor::moves_under_way() const {
+  return std::ranges::any_of(pending_, [&](const Pending& pending) {
+    const auto& [child, from, to] = pending.move;
+    return survey_.parent_of(child) == from &&
+           around_.now() < pending.advised_at + media::kPlayable + 4 * around_.round_trip(child);
+  });
 }
 
 bool Advisor::allowed(MemberId child, MemberId parent) const {
   if (survey_.pinned(child)) return false;
   const Contact* contact = around_.transport.find(parent);
-  if (contact != nullptr && around_.now() - contact->last_heard > kRecentlyHeard) return false;
+  if (contact != nullptr && around_.now() - contact->last_heard > kReportDue) return false;
   return std::none_of(shunned_.begin(), shunned_.end(), [&](const Shunned& entry) {
     return entry.child == child && entry.parent == parent;
   });

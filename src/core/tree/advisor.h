@@ -2,28 +2,27 @@
 
 #include <vector>
 
-#include "core/tree/planner.h"
+#include "core/tree/planning/planner.h"
 #include "core/tree/survey.h"
 
 namespace lanternhall::tree {
 
-// The host's advice on optional moves: one round at a time, out of a ration for the whole call.
+// The root's advice on optional moves: one round at a time, out of a ration for the whole call.
 // A child is free to ignore it, and still does the whole handshake itself.
 class Advisor {
  public:
   Advisor(Surroundings& around, const Survey& survey) : around_(around), survey_(survey) {}
 
   void on_became_root();
-  // Only while this peer is the host, and is not handing over.
+  // Only while this peer is the root, and is not handing over.
   void tick();
   // Advice that may still be acted on, and that the map does not show yet.
-  std::vector<PlannedMove> moves_under_way() const;
+  bool moves_under_way() const;
 
  private:
   struct Pending {
     PlannedMove move;
-    uint64_t id = 0;
-    Time give_up_at;
+    Time advised_at;
   };
   // A parent that the child has just left, or failed to reach.
   struct Shunned {
@@ -34,6 +33,7 @@ class Advisor {
   struct Edge {
     MemberId child;
     MemberId parent;
+    bool pinned;
   };
 
   void note_changes(const TreeMap& map);
@@ -50,8 +50,8 @@ class Advisor {
   std::vector<MemberId> emptying_;
   double ration_ = 0;
   MapVersion planned_for_;
-  Time advised_at_ = kLongAgo;
   Time planned_at_ = kLongAgo;
+  Time settled_at_ = kNever;
   Time run_at_ = kLongAgo;
 };
 

@@ -1,44 +1,46 @@
 #pragma once
 
-#include <span>
-#include <vector>
+#include <optional>
 
+#include "core/tree/handoff.h"
+#include "core/tree/planning/planner.h"
 #include "core/tree/survey.h"
 
 namespace lanternhall::tree {
 
-// Where a leaving relay's children can go if no ordinary move would keep their audio in time.
-struct Bequest {
-  MemberId heir = kNobody;         // takes over the relay's own slot, if any child can reach it
-  std::vector<PlannedMove> seats;  // for the others, in the tree that this leaves
-};
-
-// `spare` is how much later the relay's farthest descendant can afford to hear, by measurement.
-Bequest plan_bequest(TreeMap map, MemberId relay, MemberId parent,
-                     std::span<const MemberId> children, Duration spare);
-
-// The side of a relay that is giving all its children away. It names a seat for each to reserve,
-// and once they have, lets the heir take its slot. That ends their feed, and opens those seats.
+// Gives up this peer's place: that of a relay that is going, or of a root whose successor has
+// begun. It plans the tree without it and sends each child there, while the feed goes on.
 class Departure {
  public:
-  Departure(Surroundings& around, const Upstream& upstream, Slots& slots, const Survey& survey)
-      : around_(around), upstream_(upstream), slots_(slots), survey_(survey) {}
+  Departure(Surroundings& around, Upstream& upstream, Handoff& handoff, Slots& slots,
+            const Survey& survey)
+      : around_(around), upstream_(upstream), handoff_(handoff), slots_(slots), survey_(survey) {}
 
-  void tick(bool leaving);
+  // `retiring`: this peer is leaving, or about to sleep or to be kicked.
+  void tick(bool retiring);
+
+  // The survey's map, with what this peer knows better: its own edges, and who has left.
+  TreeMap present_map() const;
 
  private:
-  bool others_stand_by() const;
+  void replan();
+  bool planned_for_all() const;
+  bool is_ready(const TreeMap& now, const PlannedMove& move) const;
+  void advise(bool overdue);
+  void leave_root(bool overdue);
+  void close_all();
 
   Surroundings& around_;
-  const Upstream& upstream_;
+  Upstream& upstream_;
+  Handoff& handoff_;
   Slots& slots_;
   const Survey& survey_;
-  Time stuck_at_ = kNever;
-  // When the plan was made.
-  MemberId parent_ = kNobody;
-  std::vector<MemberId> children_;
-  Bequest plan_;
-  bool slot_offered_ = false;
+  std::optional<Plan> plan_;
+  std::vector<PlannedMove> made_;  // by children, which the map may not show yet
+  MemberId planned_under_ = kNobody;
+  Time overdue_at_ = kNever;
+  Time advise_at_ = kLongAgo;
+  bool moving_ = false;  // the old root's own move has begun
 };
 
 }  // namespace lanternhall::tree

@@ -31,7 +31,7 @@ class Dismissal {
   bool dismissed() const { return around_.now() < dismissed_until_; }
 
  private:
-  static constexpr Duration kLongestWait = 1s;
+  static constexpr Duration kLongestWait = kReportInterval;
 
   Surroundings& around_;
   const Survey& survey_;

@@ -10,10 +10,8 @@ constexpr Duration kMoveLease = 1200ms;
 constexpr Duration kRescueLease = 1500ms;
 constexpr int kLeaseRoundTrips = 8;
 constexpr Duration kProbation = 500ms;
-constexpr Duration kReservedSeatWait = 300ms;
 constexpr Duration kQuickResend = 15ms;
 constexpr Duration kSlowResend = 200ms;
-constexpr Duration kCursorRefresh = 40ms;
 constexpr Duration kStaleAnswerInterval = 20ms;
 // A difference this small is within the beacon's own grain.
 constexpr Duration kUnnoticedLag = 2 * kBeaconInterval;
@@ -60,7 +58,11 @@ Attempt& Handoff::open(MemberId candidate, Duration lease, bool rescue) {
   return attempts_.back();
 }
 
-void Handoff::begin_move(MemberId candidate) { transmit(open(candidate, kMoveLease, false)); }
+void Handoff::begin_move(MemberId candidate, bool pressed) {
+  Attempt& attempt = open(candidate, kMoveLease, false);
+  attempt.pressed = pressed;
+  transmit(attempt);
+}
 
 void Handoff::begin_rescue(MemberId candidate, const Rescue& plea) {
   Attempt& attempt = open(candidate, kRescueLease, true);
@@ -68,12 +70,15 @@ void Handoff::begin_rescue(MemberId candidate, const Rescue& plea) {
   enter(attempt, Attempt::Phase::kCommitting);
 }
 
+// A root has no feed to hold back, so it holds back what it originates.
 void Handoff::ease(Duration lag) {
-  easing_.aim_for(std::min(lag, around_.media.slack() - 2 * kSpareSlack));
+  if (upstream_.is_root()) return around_.media.ease_origination(lag);
+  easing_.aim_for(lag);
 }
 
 void Handoff::stop_easing() {
   easing_.flush();
+  around_.media.ease_origination({});
   upstream_.expect_lag({});
 }
 
@@ -90,7 +95,7 @@ void Handoff::enter(Attempt& attempt, Attempt::Phase phase) {
 void Handoff::transmit(Attempt& attempt) {
   const MemberId to = attempt.candidate;
   if (attempt.phase == Attempt::Phase::kPreparing) {
-    around_.send(to, Prepare{attempt.generation, attempt.lease});
+    around_.send(to, Prepare{attempt.generation, attempt.lease, attempt.pressed});
   } else if (attempt.phase == Attempt::Phase::kProbing) {
     around_.send(to, Probe{attempt.generation, attempt.their_nonce, attempt.our_nonce,
                            attempt.most_lag ? ByteView{} : probe_padding()});
@@ -104,7 +109,6 @@ void Handoff::transmit(Attempt& attempt) {
       plea.lease = attempt.lease;
       if (attempt.generation != upstream_.generation()) plea.position = upstream_.position();
       plea.cursors = cursors.written();
-      if (awaits_reserved_seat()) plea.spare = 0;
       around_.send(to, plea);
     } else {
       around_.send(to, Commit{attempt.generation, upstream_.position(), cursors.written()});
@@ -115,20 +119,11 @@ void Handoff::transmit(Attempt& attempt) {
   around_.alarm.no_later_than(attempt.resend_at);
 }
 
-// Such a peer has no need yet to trade places with a leaf, which costs the leaf a gap.
-bool Handoff::awaits_reserved_seat() const {
-  return around_.now() < upstream_.fed_at() + kReservedSeatWait &&
-         std::ranges::any_of(attempts_, [](const Attempt& attempt) {
-           return attempt.rescue && attempt.rescue->for_next_epoch && attempt.answered;
-         });
-}
-
 // A rescue is repeated well within a round trip: a lost ask would otherwise add one to the gap.
 Duration Handoff::resend_interval(const Attempt& attempt) const {
   if (attempt.phase == Attempt::Phase::kProbing && attempt.most_lag) return kUnnoticedLag;
   if (!attempt.rescue) return around_.round_trip(attempt.candidate) / 2 + 2 * kQuickResend;
-  // A peer that is still fed keeps its cursors fresh, so that the replay is short.
-  if (attempt.answered) return attempt.rescue->for_next_epoch ? kCursorRefresh : kSlowResend;
+  if (attempt.answered) return kSlowResend;
   return std::min(kQuickResend * (1 + attempt.sends / 4), kSlowResend);
 }
 
@@ -139,7 +134,7 @@ void Handoff::abort(Generation generation, AbortReason reason, const Refusal* re
   if (found == attempts_.end()) return;
   const Attempt attempt = *found;
   attempts_.erase(found);
-  if (!attempt.rescue || attempt.rescue->for_next_epoch) {
+  if (!attempt.rescue) {
     stop_easing();
     around_.run_soon();
   }
@@ -281,20 +276,25 @@ void Handoff::on(MemberId from, const ProbeEcho& echo) {
       echo.echo != attempt->our_nonce) {
     return;
   }
-  const Duration behind = echo.position.behind(upstream_.position());
+  upstream_.beat();
+  const Duration held = around_.media.origination_lag();
+  const Duration behind = echo.position.behind(upstream_.position().later_by(held));
   const bool first = !attempt->most_lag;
   // Others may be moving in below this peer meanwhile, and use up the slack.
   attempt->most_lag = std::clamp(around_.media.slack() - kSpareSlack, Duration{},
                                  attempt->most_lag.value_or(behind + kLagOvershoot));
   // Easing goes on during the commit's round trip, at half speed.
   const Duration near_enough = kUnnoticedLag + around_.round_trip(from) / 2;
-  const Duration lag = easing_.applied() + behind;
-  if (behind > kUnnoticedLag && lag > *attempt->most_lag + kBeaconInterval) {
+  const Duration eased = easing_.applied() + held;
+  const Duration lag = eased + behind;
+  // Between two roots the lag is only a bound, so the peer eases what it can afford, and goes.
+  const bool crosses = echo.position.label.epoch > upstream_.epoch();
+  if (!crosses && behind > kUnnoticedLag && lag > *attempt->most_lag + kBeaconInterval) {
     return abort(attempt->generation, AbortReason::kTooFarBehind);
   }
   upstream_.expect_lag(behind);
-  if (behind >= kUnnoticedLag) easing_.aim_for(std::min(lag, *attempt->most_lag));
-  if (behind <= near_enough) {
+  if (behind >= kUnnoticedLag) ease(std::min(lag, *attempt->most_lag));
+  if (behind <= near_enough || (crosses && eased + near_enough >= *attempt->most_lag)) {
     enter(*attempt, Attempt::Phase::kCommitting);
   } else if (first) {
     transmit(*attempt);

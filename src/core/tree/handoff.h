@@ -16,6 +16,7 @@ struct Attempt {
   Generation generation;
   Phase phase = Phase::kPreparing;
   std::optional<Rescue> rescue;  // set if it is not a planned move
+  bool pressed = false;          // as in Prepare
   bool answered = false;
   std::optional<Duration> most_lag;  // set by the first echo
   Time began;
@@ -54,10 +55,8 @@ class Handoff {
         easing_(easing),
         listener_(listener) {}
 
-  void begin_move(MemberId candidate);
+  void begin_move(MemberId candidate, bool pressed = false);
   void begin_rescue(MemberId candidate, const Rescue& plea);
-  // For a rescue that waits for the next epoch, whose media will come this much later.
-  void ease(Duration lag);
   void abort(Generation generation, AbortReason reason, const Refusal* refusal = nullptr);
   void abort_rescues(AbortReason reason);
   // Ends every attempt, and the active edge.
@@ -89,6 +88,7 @@ class Handoff {
  private:
   Attempt& open(MemberId candidate, Duration lease, bool rescue);
   Attempt* find(MemberId candidate, Generation generation);
+  void ease(Duration lag);
   void stop_easing();
   void enter(Attempt& attempt, Attempt::Phase phase);
   void transmit(Attempt& attempt);
@@ -97,7 +97,6 @@ class Handoff {
   void swap(const Attempt& winner);
   void reject_stale(MemberId from, Generation generation);
   bool holding_label() const;
-  bool awaits_reserved_seat() const;
   template <class Predicate>
   void abort_where(Predicate doomed, AbortReason reason);
 

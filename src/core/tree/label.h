@@ -40,9 +40,10 @@ struct Position {
     later.label.beacon = std::min(label.beacon, later.pulse);
     return later;
   }
-  // How much later the same epoch's media gets here.
+  // How much later media gets here. A root goes on with the count that it last heard, so across a
+  // transfer this is the most that any speaker's can be later.
   Duration behind(const Position& other) const {
-    if (label.epoch != other.label.epoch || pulse >= other.pulse) return {};
+    if (pulse >= other.pulse) return {};
     return kBeaconInterval * std::min<uint64_t>(other.pulse - pulse, UINT16_MAX);
   }
 

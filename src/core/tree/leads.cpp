@@ -68,10 +68,9 @@ void Leads::on_asked(MemberId member) {
   lead.reply.ahead = false;
 }
 
-void Leads::on_failed(MemberId member, Duration rest, bool reservation) {
+void Leads::on_failed(MemberId member, Duration rest) {
   Lead& lead = entry(member);
   lead.rests_until = around_.now() + rest;
-  lead.refused_a_reservation = reservation;
 }
 
 }  // namespace lanternhall::tree

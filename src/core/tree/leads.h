@@ -4,7 +4,7 @@
 #include <span>
 #include <vector>
 
-#include "core/tree/planner.h"
+#include "core/tree/planning/planner.h"
 #include "core/tree/surroundings.h"
 
 namespace lanternhall::tree {
@@ -20,7 +20,6 @@ class Leads {
     Time asked_at = kLongAgo;
     Time rests_until = kLongAgo;
     uint32_t hails = 0;
-    bool refused_a_reservation = false;
     HailReply reply;  // its last, until that has been acted on
   };
 
@@ -36,7 +35,7 @@ class Leads {
   void hail(const Hail& hail, std::span<const Candidate> ranked, bool widely);
   void on_reply(MemberId member, const HailReply& reply) { entry(member).reply = reply; }
   void on_asked(MemberId member);
-  void on_failed(MemberId member, Duration rest, bool reservation);
+  void on_failed(MemberId member, Duration rest);
   void clear() { leads_.clear(); }
 
  private:

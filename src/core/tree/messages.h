@@ -27,8 +27,9 @@ struct FeedHeader {
 struct Prepare {
   Generation generation;
   Duration lease{};
+  bool pressed = false;  // the asker's parent is going, so a slot without video will do
   static void fields(auto& self, auto& codec) {
-    codec(self.generation, self.lease);
+    codec(self.generation, self.lease, self.pressed);
     codec.require(self.lease <= kLongestLease);
   }
 };
@@ -96,13 +97,12 @@ struct Rescue {
   Duration lease{};
   Position position;
   MemberId lost_parent = kNobody;
-  bool desperate = false;       // a slot without video will do
-  uint32_t spare = 0;           // children that the asker could still take
-  bool for_next_epoch = false;  // the asker is still fed, and wants nothing until the root changes
+  bool desperate = false;  // a slot without video will do
+  uint32_t spare = 0;      // children that the asker could still take
   ByteView cursors;
   static void fields(auto& self, auto& codec) {
     codec(self.generation, self.lease, self.position, self.lost_parent, self.desperate, self.spare,
-          self.for_next_epoch, self.cursors);
+          self.cursors);
     codec.require(self.lease <= kLongestLease && self.spare <= kLargestCount);
   }
 };
@@ -186,24 +186,11 @@ struct Renew {
   uint32_t descendants = 0;
   uint32_t room = 0;
   bool retiring = false;
-  bool standing_by = false;  // holds a slot elsewhere, which opens when the root changes
+  bool standing_by = false;  // holds a slot elsewhere, which opens when this feed ends
   static void fields(auto& self, auto& codec) {
     codec(self.generation, self.epoch, self.map.epoch, self.map.number, self.descendants, self.room,
           self.retiring, self.standing_by);
     codec.require(std::max({self.descendants, self.room}) <= kLargestCount);
-  }
-};
-
-// Asks a child to move. The parent keeps feeding it meanwhile.
-struct Evict {
-  Generation generation;
-  bool closing = false;          // all children must go, and soon
-  MemberId successor = kNobody;  // the root is handing over to this member
-  // Where the sender's plan puts the child. For one child of a leaving relay that is the relay's
-  // own parent, whose slot it may take over.
-  MemberId seat = kNobody;
-  static void fields(auto& self, auto& codec) {
-    codec(self.generation, self.closing, self.successor, self.seat);
   }
 };
 
@@ -225,24 +212,32 @@ struct Report {
 // The root's picture of the tree, passed down each edge.
 struct MapUpdate {
   MapVersion version;
-  uint32_t region_gap_ms = 0;
+  uint32_t domain_gap_ms = 0;
   MemberId backup = kNobody;
+  // The two roots of a transfer. Speakers send to both.
   MemberId successor = kNobody;
+  MemberId predecessor = kNobody;
   ByteView entries;
   static void fields(auto& self, auto& codec) {
-    codec(self.version.epoch, self.version.number, self.region_gap_ms, self.backup, self.successor,
-          self.entries);
-    codec.require(self.region_gap_ms <= kLargestCount);
+    codec(self.version.epoch, self.version.number, self.domain_gap_ms, self.backup, self.successor,
+          self.predecessor, self.entries);
+    codec.require(self.domain_gap_ms <= kLargestCount);
   }
 };
 
+// A plan's word to one member, from the root or from a peer above it. Its feed goes on meanwhile.
 struct Advice {
-  uint64_t id = 0;
+  enum Kind : uint8_t {
+    kOptional,
+    kPressed,  // `from` is going
+    kReserve,  // and `to` can feed the member only once it has gone
+  };
   MemberId from = kNobody;
-  MemberId to = kNobody;
+  MemberId to = kNobody;  // kNobody leaves the choice to the member
+  Kind kind = kOptional;
   static void fields(auto& self, auto& codec) {
-    codec.fixed(self.id);
-    codec(self.from, self.to);
+    codec(self.from, self.to, self.kind);
+    codec.require(self.kind <= kReserve);
   }
 };
 
@@ -287,9 +282,9 @@ struct TransferRefusal {
 
 // A message's position here is its first byte on Channel::kTree.
 using TreeMessage =
-    std::variant<Prepare, Grant, Refusal, Probe, ProbeEcho, Commit, Rescue, Release, Renew, Evict,
-                 Report, MapUpdate, Advice, TransferAsk, TransferRefusal, Hail, HailReply, Dismiss,
-                 Reserve, Pulse, Proclaim, Crown, Stranded>;
+    std::variant<Prepare, Grant, Refusal, Probe, ProbeEcho, Commit, Rescue, Release, Renew, Report,
+                 MapUpdate, Advice, TransferAsk, TransferRefusal, Hail, HailReply, Dismiss, Reserve,
+                 Pulse, Proclaim, Crown, Stranded>;
 
 ByteView probe_padding();
 

@@ -192,7 +192,8 @@ void Root::face_rival() {
     if (highest_ > upstream_.epoch()) begin();
     return;
   }
-  if (upstream_.yielding()) return;
+  // Departure takes a root to its own successor.
+  if (upstream_.yielding() || rival == survey_.successor()) return;
   if (challenge_.overrules == upstream_.epoch() || challenge_.members >= members()) {
     upstream_.yield();
   } else if (around_.now() - challenged_since_ >= kCountSettles + 2 * around_.round_trip(rival)) {

@@ -74,13 +74,14 @@ MemberId Seeker::choose(Urgency urgency, MemberId gone, MemberId root) const {
     if (!untried(seat.id)) return 0;
     // A path that has been down may be back, and asking is what finds that out.
     const bool direct = around_.path_to(seat.id) == Path::kDirect;
-    if (urgency == Urgency::kPressed) return seat.has_room ? 1 + int{direct} : 0;
+    if (urgency == Urgency::kPressed)
+      return map.has_slot(map.index_of(seat.id)) ? 1 + int{direct} : 0;
     if (!seat.trip || (!direct && gone == kNobody)) return 0;
     if (urgency == Urgency::kOptional) {
       const bool fits = seat.has_room && *seat.trip <= in_time && can_afford(map, *seat.trip);
       return fits ? 1 + int{direct} : 0;
     }
-    if (*seat.trip > early_enough || !map.has_seat(map.index_of(seat.id))) return 0;
+    if (*seat.trip > early_enough || !map.has_slot(map.index_of(seat.id))) return 0;
     return *seat.trip + self.reach <= early_enough ? 2 : 1;
   };
   const std::vector<Candidate> ranked =
@@ -90,23 +91,40 @@ MemberId Seeker::choose(Urgency urgency, MemberId gone, MemberId root) const {
 }
 
 void Seeker::move_on() {
-  if (!idle() || survey_.successor() != kNobody) return;
+  if (!idle() || survey_.in_transfer()) return;
   if (const MemberId seat = choose(Urgency::kOptional); seat != kNobody) handoff_.begin_move(seat);
 }
 
 void Seeker::on(MemberId from, const Advice& advice) {
-  const bool pinned = upstream_.pinned() && survey_.successor() != around_.self();
-  if (from != upstream_.root() || advice.id == advice_taken_ || pinned ||
-      advice.from != upstream_.parent() || !idle() || !usable(advice.to)) {
-    return;
-  }
   const TreeMap map = survey_.map();
-  const int to = map.index_of(advice.to);
-  if (to != TreeMap::kNone && !can_afford(map, map.trip_under(to, map.index_of(around_.self())))) {
+  const int self = map.index_of(around_.self());
+  if (advice.kind != Advice::kOptional) {
+    const bool above = from == upstream_.parent() || map.within(self, map.index_of(from));
+    // The map may be behind a move that this peer has made since.
+    const bool heir =
+        advice.kind == Advice::kReserve && map[self].parent == map.index_of(upstream_.parent());
+    if (from == advice.from && (from == upstream_.parent() || (above && heir))) follow_plan(advice);
     return;
   }
-  advice_taken_ = advice.id;
-  handoff_.begin_move(advice.to);
+  if (advice.from != upstream_.parent()) return;
+  if (from == advice.from && advice.to == kNobody) return move_on();
+  const int to = map.index_of(advice.to);
+  if (from == upstream_.root() && !upstream_.pinned() && idle() && usable(advice.to) &&
+      (to == TreeMap::kNone || can_afford(map, map.trip_under(to, self)))) {
+    handoff_.begin_move(advice.to);
+  }
+}
+
+// The plan may rest on a map that is a move behind. If its parent fails, this peer's own will do.
+void Seeker::follow_plan(const Advice& advice) {
+  const bool reserves = advice.kind == Advice::kReserve;
+  if (!idle() && !(reserves && upstream_.parent() != kNobody && usable(advice.to))) return;
+  const MemberId to = usable(advice.to)
+                          ? advice.to
+                          : choose(Urgency::kPressed, advice.from, upstream_.newest_root());
+  if (to == kNobody) return;
+  if (reserves) return handoff_.begin_rescue(to, {.lost_parent = advice.from, .desperate = true});
+  handoff_.begin_move(to, true);
 }
 
 // The map can be wrong, and an orphan takes what it can get. Audio may then come too late, or over
@@ -201,9 +219,11 @@ void Seeker::on(MemberId from, const HailReply& reply) {
 
 void Seeker::on_aborted(const Attempt& attempt, AbortReason reason, const Refusal* refusal) {
   const Time now = around_.now();
-  const bool reservation = attempt.rescue && attempt.rescue->for_next_epoch;
-  leads_.on_failed(attempt.candidate, search_ && refusal != nullptr ? refusal->wait : kLongWait,
-                   reservation);
+  leads_.on_failed(attempt.candidate, search_ && refusal != nullptr ? refusal->wait : kLongWait);
+  // A new root's map is better than the old one's, to which fewer and fewer report.
+  if (!search_ && attempt.pressed && refusal != nullptr && idle() && usable(refusal->try_instead)) {
+    handoff_.begin_move(refusal->try_instead, true);
+  }
   if (!search_ || reason == AbortReason::kSuperseded) return;
   if (refusal != nullptr) {
     ++search_->refusals;

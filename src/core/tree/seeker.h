@@ -14,7 +14,7 @@ inline constexpr Duration kSlackKept = 2 * kHeartbeatInterval;
 // How badly a peer needs another parent, and so what it settles for.
 enum class Urgency : uint8_t {
   kOptional,   // a seat with video, where its whole subtree hears in time
-  kPressed,    // the parent is going: any seat with video
+  kPressed,    // the parent is going: any slot
   kLate,       // its audio cannot be played: an earlier seat, with video or without
   kOrphan,     // it has no feed: whoever has one and room
   kDesperate,  // and has had none for long: also a full parent, or one behind a relay
@@ -68,6 +68,7 @@ class Seeker {
   bool can_afford(const TreeMap& map, int trip) const;
   Duration lateness() const;
   void improve();
+  void follow_plan(const Advice& advice);
 
   void scout();
   Time trouble_at() const;
@@ -94,7 +95,6 @@ class Seeker {
   std::optional<Search> search_;
   MemberId last_parent_ = kNobody;
   Time scout_at_ = around_.now() + 1s;
-  uint64_t advice_taken_ = 0;
   Time content_at_ = kLongAgo;  // its audio was in time, and its edge direct
 };
 

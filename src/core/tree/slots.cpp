@@ -13,15 +13,13 @@ constexpr Duration kEdgeLease = 5s;
 // When an orphan needs the slot. The shorter wait is for the parent that the orphan says it lost.
 constexpr Duration kReclaimAny = 1s;
 constexpr Duration kReclaimAccused = 300ms;
-constexpr Duration kDrain = 500ms;
 constexpr Duration kRefusalWait = 250ms;
-constexpr Duration kUrgentEviction = 60ms;
 constexpr Duration kPoliteEviction = 500ms;
-constexpr Duration kSettling = 2s;
 constexpr int kPartingCopies = 2;
 
 bool yields_to_orphans(const Slot& slot) {
-  return slot.state == State::kDraining || (slot.state < State::kActive && !slot.rescue);
+  return slot.state == State::kDraining ||
+         (slot.state < State::kActive && !slot.rescue && !slot.pressed);
 }
 
 }  // namespace
@@ -101,7 +99,8 @@ bool Slots::holds(MemberId child, Generation generation) const {
   return slot != slots_.end() && slot->generation == generation;
 }
 
-Slot* Slots::grant(MemberId child, Generation generation, Duration lease, const Rescue* rescue) {
+Slot* Slots::grant(MemberId child, Generation generation, Duration lease, const Rescue* rescue,
+                   bool pressed) {
   if (Slot* repeated = find(child, generation)) return repeated;
   const auto refused = [&](RefusalReason reason) {
     refuse(child, generation, reason);
@@ -113,10 +112,11 @@ Slot* Slots::grant(MemberId child, Generation generation, Duration lease, const 
   if (rescue == nullptr && child == upstream_.parent()) return refused(RefusalReason::kAncestor);
   if (rescue == nullptr && !upstream_.fed()) return refused(RefusalReason::kUnfed);
   if (rescue != nullptr && !retiring_) make_room_for(child, *rescue);
+  if (pressed && !retiring_) make_room_for(child, {});
 
   const Room now = room();
   const bool video = slots_.size() < now.most;
-  const bool desperate = rescue != nullptr && rescue->desperate;
+  const bool desperate = pressed || (rescue != nullptr && rescue->desperate);
   if (!video && !(desperate && slots_.size() < now.audio_only)) {
     return refused(RefusalReason::kFull);
   }
@@ -126,6 +126,7 @@ Slot* Slots::grant(MemberId child, Generation generation, Duration lease, const 
                     .expires = around_.now() + lease,
                     .nonce = around_.context.random.next(),
                     .rescue = rescue != nullptr,
+                    .pressed = pressed,
                     .surplus_since = video ? kNever : kLongAgo});
   around_.trace({.kind = TraceKind::kSlotGranted,
                  .other = child,
@@ -182,14 +183,14 @@ void Slots::trade_a_leaf_for(MemberId orphan) {
 }
 
 // Nothing is left to repeat it from, and without it the child waits out a silence and then guesses.
-void Slots::send_away(const Slot& slot, MemberId seat) {
-  const Refusal refusal{slot.generation, RefusalReason::kNoSlot, kRefusalWait, seat};
+void Slots::send_away(const Slot& slot, MemberId next_parent) {
+  const Refusal refusal{slot.generation, RefusalReason::kNoSlot, kRefusalWait, next_parent};
   for (int copy = 0; copy < kPartingCopies; ++copy) around_.send(slot.child, refusal);
   free(slot);
 }
 
 void Slots::on(MemberId from, const Prepare& prepare) {
-  if (const Slot* slot = grant(from, prepare.generation, prepare.lease, nullptr)) {
+  if (const Slot* slot = grant(from, prepare.generation, prepare.lease, nullptr, prepare.pressed)) {
     around_.send(from, Grant{slot->generation, slot->nonce});
     around_.run_soon();
   }
@@ -216,11 +217,7 @@ void Slots::on(MemberId from, const Rescue& rescue) {
   Slot* slot = grant(from, rescue.generation, rescue.lease, &rescue);
   if (slot == nullptr) return;
   if (slot->state == State::kReserved) slot->room = rescue.spare;
-  Position to_pass = rescue.position;
-  if (rescue.for_next_epoch) to_pass.label.beacon = UINT64_MAX;
-  if (rescue.for_next_epoch && slot->surplus_since != kNever)
-    slot->yields_until = around_.now() + kSettling;
-  commit(*slot, to_pass, rescue.cursors);
+  commit(*slot, rescue.position, rescue.cursors);
   if (slot->state == State::kCommitted) around_.send(from, Grant{slot->generation, slot->nonce});
 }
 
@@ -274,7 +271,6 @@ void Slots::on(MemberId from, const Release& release) {
     slot->expires = around_.now() + kDrain;
     around_.media.close_feed(from);
   }
-  if (retiring_ || evacuation_.successor != kNobody) around_.run_soon();
 }
 
 void Slots::on(MemberId from, const Renew& renew) {
@@ -335,15 +331,8 @@ void Slots::free(const Slot& slot) {
   slots_.erase(slots_.begin() + (&slot - slots_.data()));
 }
 
-bool Slots::free_one_slot() {
-  if (slots_.size() < room().most) return true;
-  const auto draining = std::ranges::find(slots_, State::kDraining, &Slot::state);
-  if (draining != slots_.end()) revoke(*draining);
-  return slots_.size() < room().most;
-}
-
-void Slots::close_all() {
-  while (!slots_.empty()) send_away(slots_.back(), planned_seat(slots_.back()));
+void Slots::close_all(const std::function<MemberId(MemberId child)>& next_parent) {
+  while (!slots_.empty()) send_away(slots_.back(), next_parent(slots_.back().child));
 }
 
 Duration Slots::silence_of(MemberId child) const {
@@ -361,9 +350,10 @@ void Slots::tick() {
     }
   }
   open_committed();
-  if (!retiring_) find_surplus();
+  if (retiring_) return;
+  find_surplus();
   for (Slot& slot : slots_) {
-    if (slot.state == State::kActive && (must_leave(slot) || slot.surplus_since != kNever)) {
+    if (slot.state == State::kActive && slot.surplus_since != kNever) {
       evict(slot);
     }
   }
@@ -371,7 +361,7 @@ void Slots::tick() {
 
 // Who stays when not all can: those who pass it on to the most, then those who could.
 int Slots::claim_to_stay(const Slot& slot) const {
-  if (silence_of(slot.child) > kReclaimAccused || around_.now() < slot.yields_until) return -1;
+  if (silence_of(slot.child) > kReclaimAccused) return -1;
   return 2 * static_cast<int>(slot.descendants) + (slot.room > 0 ? 1 : 0);
 }
 
@@ -392,34 +382,9 @@ void Slots::find_surplus() {
 }
 
 void Slots::evict(Slot& slot) {
-  const bool closing = must_leave(slot);
-  const Duration interval = closing ? kUrgentEviction : kPoliteEviction;
-  if (around_.now() - slot.evicted_at >= interval) {
-    slot.evicted_at = around_.now();
-    around_.send(slot.child,
-                 Evict{slot.generation, closing, evacuation_.successor, planned_seat(slot)});
-  }
-  around_.alarm.no_later_than(slot.evicted_at + interval);
-}
-
-MemberId Slots::planned_seat(const Slot& slot) const {
-  const auto move = std::ranges::find(evacuation_.moves, slot.child, &PlannedMove::child);
-  return move != evacuation_.moves.end() ? move->to : kNobody;
-}
-
-bool Slots::must_leave(const Slot& slot) const {
-  return retiring_ || planned_seat(slot) != kNobody;
-}
-
-bool Slots::evacuated() const {
-  return std::none_of(slots_.begin(), slots_.end(), [&](const Slot& slot) {
-    return slot.state == State::kActive && must_leave(slot) && !slot.standing_by;
-  });
-}
-
-void Slots::set_retiring(bool retiring) {
-  retiring_ = retiring;
-  around_.run_soon();
+  if (around_.now() - slot.evicted_at < kPoliteEviction) return;
+  slot.evicted_at = around_.now();
+  around_.send(slot.child, Advice{around_.self()});
 }
 
 }  // namespace lanternhall::tree

@@ -1,15 +1,17 @@
 #pragma once
 
+#include <functional>
 #include <span>
 #include <vector>
 
-#include "core/tree/succession.h"
 #include "core/tree/upstream.h"
 
 namespace lanternhall::tree {
 
 // Either end gives up an edge when it has heard nothing from the other for this long.
 inline constexpr Duration kSilentEdge = 2500ms;
+// A slot is kept this long after a planned move, in case of a rollback.
+inline constexpr Duration kDrain = 500ms;
 
 struct Slot {
   enum class State : uint8_t { kReserved, kProbed, kCommitted, kActive, kDraining };
@@ -21,6 +23,7 @@ struct Slot {
   uint64_t nonce = 0;
   uint8_t serial = 0;
   bool rescue = false;
+  bool pressed = false;
   // What the child last said of itself.
   bool renewed = false;
   Position position;
@@ -31,8 +34,6 @@ struct Slot {
   bool standing_by = false;
   // Set while the uplink cannot carry this child's video.
   Time surplus_since = kNever;
-  // A latecomer to a change of host takes nobody's video before the tree has settled.
-  Time yields_until = kLongAgo;
   Time evicted_at = kLongAgo;
 };
 
@@ -71,13 +72,10 @@ class Slots {
   void open_committed();
   bool stamp(MemberId child, Message& message);
 
-  // A retiring peer takes no children, and asks those that it has to move.
-  void set_retiring(bool retiring);
-  // Asks those children to move that the plan names, and tells them where.
-  void evacuate(Succession plan) { evacuation_ = std::move(plan); }
-  // True if a slot is free now, if need be by ending a drain.
-  bool free_one_slot();
-  void close_all();
+  // A retiring peer takes no children.
+  void set_retiring(bool retiring) { retiring_ = retiring; }
+  // Tells each child where to go instead.
+  void close_all(const std::function<MemberId(MemberId child)>& next_parent);
   bool retiring() const { return retiring_; }
 
   Room room() const;
@@ -86,8 +84,6 @@ class Slots {
   uint32_t active_count() const;
   // With the children that only wait for their feed to open.
   uint32_t descendants() const;
-  // No child that was asked to move still has nowhere to go.
-  bool evacuated() const;
 
  private:
   struct Newest {
@@ -99,21 +95,20 @@ class Slots {
   Slot* find(MemberId child);
   Slot* find(MemberId child, Generation generation);
   Slot* find_or_refuse(MemberId child, Generation generation);
-  Slot* grant(MemberId child, Generation generation, Duration lease, const Rescue* rescue);
+  Slot* grant(MemberId child, Generation generation, Duration lease, const Rescue* rescue,
+              bool pressed = false);
   void make_room_for(MemberId orphan, const Rescue& rescue);
   void trade_a_leaf_for(MemberId orphan);
   void commit(Slot& slot, const Position& position, ByteView cursors);
   void renew_lease(Slot& slot, Duration lease);
   void refuse(MemberId child, Generation generation, RefusalReason reason);
   void revoke(const Slot& slot, RefusalReason reason = RefusalReason::kNoSlot);
-  void send_away(const Slot& slot, MemberId seat);
+  void send_away(const Slot& slot, MemberId next_parent);
   void free(const Slot& slot);
   Duration silence_of(MemberId child) const;
   int claim_to_stay(const Slot& slot) const;
   void find_surplus();
   void evict(Slot& slot);
-  MemberId planned_seat(const Slot& slot) const;
-  bool must_leave(const Slot& slot) const;
 
   Surroundings& around_;
   Upstream& upstream_;
@@ -122,7 +117,6 @@ class Slots {
   std::vector<Newest> newest_;
   bool any_committed_ = false;
   bool retiring_ = false;
-  Succession evacuation_;
 };
 
 }  // namespace lanternhall::tree

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "core/tree/planner.h"
+#include "core/tree/planning/planner.h"
 
 namespace lanternhall::tree {
 
@@ -74,7 +74,7 @@ MemberId Standby::choose() const {
   const TreeMap map = survey_.map();
   // One that the parent feeds would have nothing to send until it had found a seat itself.
   const auto merit = [&](const Candidate& candidate) {
-    if (!candidate.trip || !map.has_seat(map.index_of(candidate.id)) ||
+    if (!candidate.trip || !map.has_slot(map.index_of(candidate.id)) ||
         around_.path_to(candidate.id) != Path::kDirect ||
         (candidate.id != root && slots_.feeds(candidate.id)) ||
         std::ranges::count(shunned_, candidate.id, &Shunned::member) > 0) {

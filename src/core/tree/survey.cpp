@@ -6,17 +6,12 @@
 namespace lanternhall::tree {
 namespace {
 
-constexpr Duration kReportRefresh = 1s;
-constexpr Duration kReportRetry = 400ms;
-constexpr Duration kReportLifetime = 4s;
-constexpr Duration kReportOverdue = 2 * kReportRefresh + kReportRetry;
-constexpr Duration kPublishInterval = 200ms;
-constexpr Duration kMapAskStep = 50ms;
-constexpr Duration kAccessInterval = 1s;
+constexpr Duration kPublishInterval = kReportInterval / 5;
+// A report that the map does not show by then was lost.
+constexpr Duration kReportRetry = 2 * kPublishInterval;
 constexpr uint32_t kUnknownAccessMs = 25;
-constexpr uint32_t kAccessHysteresisMs = 6;
 
-// Three bytes of the id keep the largest call in one datagram. A clash only spoils a hint.
+// Three bytes of the id keep a call of 128 in one datagram. A clash only spoils a hint.
 using Tag = std::array<uint8_t, 3>;
 struct PackedEntry {
   Tag tag;
@@ -24,9 +19,11 @@ struct PackedEntry {
   uint8_t comfortable;
   uint8_t most;
   uint8_t access_ms;
+  uint8_t domain;
 };
 constexpr uint8_t kNoParent = UINT8_MAX;
-static_assert(kMaxMembers < kNoParent && kMaxMembers * sizeof(PackedEntry) + 32 <= kMessageBudget);
+static_assert(kMaxMembers < kNoParent &&
+              kMaxMembers * sizeof(PackedEntry) + 80 <= kMaxMessageBytes);
 
 Tag tag_of(MemberId member) {
   const auto bits = static_cast<uint64_t>(member);
@@ -35,6 +32,12 @@ Tag tag_of(MemberId member) {
 }
 
 uint8_t clamp_byte(uint64_t value) { return std::min<uint64_t>(value, UINT8_MAX); }
+
+// A figure on the map follows only a clear change, so that plans do not change with each sample.
+bool has_moved(uint32_t shown_ms, uint32_t measured_ms) {
+  return std::max(shown_ms, measured_ms) - std::min(shown_ms, measured_ms) >
+         kMapNoise / 3 + shown_ms / 4;
+}
 
 PackedEntry entry_at(ByteView packed, size_t position) {
   Reader in(packed.subspan(std::min(position * sizeof(PackedEntry), packed.size())));
@@ -45,41 +48,62 @@ PackedEntry entry_at(ByteView packed, size_t position) {
 
 Report Survey::own_report() {
   // Half the shortest round trip to anyone is mostly this peer's own access link.
-  if (around_.now() - access_measured_at_ >= kAccessInterval) {
+  if (around_.now() - access_measured_at_ >= kReportInterval) {
     access_measured_at_ = around_.now();
     Duration shortest = Duration::max();
     for (const Contact& contact : around_.transport.contacts()) {
-      if (contact.path == Path::kDirect) shortest = std::min(shortest, contact.round_trip);
+      if (contact.path != Path::kDirect || contact.housemate) continue;
+      shortest = std::min(shortest, contact.round_trip);
     }
     const uint32_t measured =
         shortest == Duration::max() ? kUnknownAccessMs : clamp_byte(shortest / 2ms);
-    const uint32_t change = std::max(measured, access_ms_) - std::min(measured, access_ms_);
-    if (change > kAccessHysteresisMs + access_ms_ / 4) access_ms_ = measured;
+    if (has_moved(access_ms_, measured)) access_ms_ = measured;
   }
   const Room room = slots_.room();
   return {upstream_.parent(), clamp_byte(room.comfortable), clamp_byte(room.most),
           access_ms_,         upstream_.rescued(),          upstream_.pinned()};
 }
 
-// The one-way cost of leaving the root's region, from the shortest round trip inside it and the
+// Each domain is labelled by its first member. A root that has yet to learn them keeps the labels
+// that it has inherited.
+void Survey::label_domains() {
+  std::vector<control::Domain> known;
+  std::vector<uint8_t> labels;
+  for (const Entry& entry : entries_) {
+    const Contact* contact = entry.member == around_.self() ? &around_.transport.self()
+                                                            : around_.transport.find(entry.member);
+    const auto domain = contact != nullptr ? around_.log.domain_of(*contact) : std::nullopt;
+    if (!domain) return;
+    const auto same = std::ranges::find_if(known, [&](const control::Domain& other) {
+      return 2 * control::together(*domain, other) > 1;
+    });
+    labels.push_back(clamp_byte(same - known.begin()));
+    if (same == known.end()) known.push_back(*domain);
+  }
+  for (size_t i = 0; i < labels.size(); ++i) {
+    changed_ |= std::exchange(entries_[i].domain, labels[i]) != labels[i];
+  }
+}
+
+// The one-way cost of leaving the root's domain, from the shortest round trip inside it and the
 // mean one out of it.
-uint32_t Survey::measure_region_gap() const {
+uint32_t Survey::measure_domain_gap() const {
   Duration inside = Duration::max();
   Duration outside{};
   int outsiders = 0;
-  for (const Contact& contact : around_.transport.contacts()) {
-    if (contact.path != Path::kDirect) continue;
-    if (contact.profile.region == around_.transport.self().profile.region) {
-      inside = std::min(inside, contact.round_trip);
+  for (const Entry& entry : entries_) {
+    const Contact* contact = around_.transport.find(entry.member);
+    if (contact == nullptr || contact->path != Path::kDirect || contact->housemate) continue;
+    if (entry.domain == entries_.front().domain) {
+      inside = std::min(inside, contact->round_trip);
     } else {
-      outside += contact.round_trip;
+      outside += contact->round_trip;
       ++outsiders;
     }
   }
   if (outsiders == 0) return 0;
   outside /= outsiders;
-  constexpr int64_t kLargestGapMs = 2000;
-  return std::clamp<int64_t>((outside - std::min(inside, outside / 2)) / 3ms, 0, kLargestGapMs);
+  return std::min<int64_t>((outside - std::min(inside, outside / 2)) / 3ms, kLargestCount);
 }
 
 void Survey::tick() {
@@ -91,11 +115,17 @@ void Survey::tick() {
   record(around_.self(), own_report());
   changed_ |=
       std::erase_if(entries_, [&](const Entry& entry) {
-        return around_.now() - entry.heard_at > kReportLifetime ||
+        // Under heavy loss several reports in a row go missing, from a member that is heard.
+        const Contact* contact = around_.transport.find(entry.member);
+        const bool heard =
+            contact != nullptr && around_.now() - contact->last_heard < 2 * kReportInterval;
+        return around_.now() - entry.heard_at >
+                   (heard && !entry.inherited ? 8 : 4) * kReportInterval ||
                (entry.member != around_.self() && around_.path_to(entry.member) == Path::kNone);
       }) > 0;
   name_backup();
   changed_ |= version_.epoch != upstream_.epoch();
+  if (predecessor_ != predecessor()) forget_predecessor();
   if (changed_ && around_.now() - published_at_ >= kPublishInterval) publish();
 }
 
@@ -123,34 +153,41 @@ std::vector<MemberId> Survey::line() const {
 void Survey::name_backup() {
   const auto fit = [&](MemberId member) {
     const Contact* contact = around_.transport.find(member);
-    return contact != nullptr && contact->path == Path::kDirect && has_reported(member) &&
+    return contact != nullptr && contact->path == Path::kDirect &&
+           (has_reported(member) || (member == backup_ && parent_of(member) != kNobody)) &&
            contact->profile.max_children > 0 &&
-           around_.now() - contact->last_heard < kReportRefresh + kReportRetry;
+           around_.now() - contact->last_heard < kReportInterval + kReportRetry;
   };
-  if (fit(backup_) && around_.now() - backup_named_at_ < kReportRefresh) return;
+  if (fit(backup_) && around_.now() - backup_named_at_ < kReportInterval) return;
   backup_named_at_ = around_.now();
+  label_domains();
   const TreeMap tree = map();
-  const auto heirs = around_.log.succession();  // the first is unlikely to fail with the host
+  const auto voters = around_.log.succession();  // need not be seated first
   const int children = static_cast<int>(slots_.active_count()) - 1;
   MemberId best = kNobody;
   int least = INT_MAX;
   for (int node = 0; node < tree.size(); ++node) {
     const MemberId id = tree[node].id;
     if (!fit(id)) continue;
-    const int cost = tree.relay_cost(node) + tree.remoteness(node) +
-                     kMapNoise * std::max(children - tree[node].most, 0) +
-                     (tree[node].profile.nat == Nat::kSymmetric ? 10 * kMapNoise : 0) +
-                     (!heirs.empty() && id == heirs.front() ? 0 : 2 * kMapNoise) +
-                     (id != backup_ ? kMapNoise : 0);
+    const int cost =
+        tree.relay_cost(node) + tree.remoteness(node) +
+        kMapNoise *
+            std::max(children - tree[node].most + (id != backup_ ? tree[node].load / 2 : 0), 0) +
+        (tree[node].profile.nat == Nat::kSymmetric ? 10 * kMapNoise : 0) +
+        (tree[node].domain == entries_.front().domain ? 2 * kMapNoise : 0) +
+        (std::ranges::count(voters, id) > 0 ? 0 : kMapNoise / 2) +
+        (id != backup_ ? 3 * kMapNoise : 0);
     if (cost < least) std::tie(least, best) = std::tie(cost, id);
   }
   changed_ |= std::exchange(backup_, best) != best;
+  around_.log.expect_root(backup_);
 }
 
 bool Survey::has_reported(MemberId member) const {
   const auto entry = std::ranges::find(entries_, member, &Entry::member);
   return entry != entries_.end() && !entry->inherited &&
-         entry->heard_at >= std::max(around_.now() - kReportOverdue, upstream_.attached_at());
+         entry->heard_at >=
+             std::max(around_.now() - 2 * kReportInterval - kReportRetry, upstream_.attached_at());
 }
 
 // While its join is being committed, so that a newcomer's first ask goes to a parent with room.
@@ -159,7 +196,7 @@ void Survey::ask_for_first_map() {
   if (upstream_.epoch() != Epoch{} || contacts.empty() || around_.now() < next_map_ask_) {
     return;
   }
-  next_map_ask_ = around_.now() + std::min(kMapAskStep * ++map_asks_, kReportRefresh);
+  next_map_ask_ = around_.now() + std::min(2 * kHeartbeatInterval * ++map_asks_, kReportInterval);
   around_.send(contacts[around_.context.random.below(contacts.size())].id, Hail{});
 }
 
@@ -172,7 +209,7 @@ void Survey::report_to_root() {
   if (root == kNobody || upstream_.parent() == kNobody) return;
   const Report report = own_report();
   const Duration since = around_.now() - reported_at_;
-  if (report == reported_ && upstream_.epoch() == reported_in_ && since < kReportRefresh &&
+  if (report == reported_ && upstream_.epoch() == reported_in_ && since < kReportInterval &&
       (since < kReportRetry || map_shows(report))) {
     return;
   }
@@ -195,7 +232,14 @@ bool Survey::map_shows(const Report& report) const {
 }
 
 void Survey::on(MemberId from, const Report& report) {
-  if (upstream_.is_root()) record(from, report);
+  if (!upstream_.is_root()) return;
+  record(from, report);
+  if (from == predecessor_) forget_predecessor();
+}
+
+void Survey::forget_predecessor() {
+  predecessor_ = kNobody;
+  changed_ = true;
 }
 
 void Survey::record(MemberId member, const Report& report) {
@@ -203,7 +247,7 @@ void Survey::record(MemberId member, const Report& report) {
     if (entry.member != member) continue;
     changed_ |= entry.report != report;
     if (report.rescued && report.parent != entry.report.parent) doubt(entry.report.parent);
-    entry = {member, report, around_.now()};
+    entry = {member, report, around_.now(), false, entry.domain};
     return;
   }
   if (entries_.size() == kMaxMembers) return;
@@ -217,9 +261,9 @@ void Survey::doubt(MemberId member) {
   if (entry != entries_.end()) entry->report.comfortable = entry->report.most = 0;
 }
 
-bool Survey::pinned(MemberId member) const {
+Report Survey::report_of(MemberId member) const {
   const auto entry = std::ranges::find(entries_, member, &Entry::member);
-  return entry != entries_.end() && entry->report.pinned;
+  return entry != entries_.end() ? entry->report : Report{};
 }
 
 bool Survey::has_children(MemberId member) const {
@@ -227,19 +271,21 @@ bool Survey::has_children(MemberId member) const {
                              [&](const Entry& entry) { return entry.report.parent == member; });
 }
 
-MemberId Survey::parent_of(MemberId member) const {
-  const auto entry = std::ranges::find(entries_, member, &Entry::member);
-  return entry != entries_.end() ? entry->report.parent : kNobody;
+MemberId Survey::predecessor() const {
+  return around_.now() < predecessor_until_ ? predecessor_ : kNobody;
 }
 
 void Survey::on_became_root() {
   entries_ = unpack();
+  const auto own = std::ranges::find(entries_, around_.self(), &Entry::member);
+  const uint8_t domain = own != entries_.end() ? own->domain : 0;
+  if (successor_ != around_.self()) predecessor_ = kNobody;
   // The old root is probably dead. If not, it reports as soon as it has a parent.
   if (!entries_.empty()) entries_.erase(entries_.begin());
   std::erase_if(entries_, [&](const Entry& entry) {
     return entry.member == around_.self() || entry.member == kNobody;
   });
-  entries_.insert(entries_.begin(), {around_.self(), own_report(), around_.now()});
+  entries_.insert(entries_.begin(), {around_.self(), own_report(), around_.now(), false, domain});
   successor_ = backup_ = kNobody;
   changed_ = true;
   // Until the orphans report, the old map is the better guide for them.
@@ -263,10 +309,11 @@ void Survey::publish() {
         tag_of(entry.member),
         parent == entries_.end() ? kNoParent : static_cast<uint8_t>(parent - entries_.begin()),
         clamp_byte(entry.report.comfortable), clamp_byte(entry.report.most),
-        clamp_byte(entry.report.access_ms)});
+        clamp_byte(entry.report.access_ms), entry.domain});
   }
   version_ = {upstream_.position().label.epoch, version_.number + 1};
-  region_gap_ms_ = measure_region_gap();
+  if (const uint32_t gap = measure_domain_gap(); has_moved(domain_gap_ms_, gap))
+    domain_gap_ms_ = gap;
   changed_ = false;
   published_at_ = around_.now();
   send_map_to_children();
@@ -280,10 +327,14 @@ void Survey::on(MemberId /*from*/, const MapUpdate& update) {
     return;
   }
   version_ = update.version;
-  region_gap_ms_ = update.region_gap_ms;
-  if (successor_ != update.successor || backup_ != update.backup) around_.run_soon();
+  domain_gap_ms_ = update.domain_gap_ms;
+  if (successor_ != update.successor || predecessor_ != update.predecessor ||
+      backup_ != update.backup)
+    around_.run_soon();
   backup_ = update.backup;
   successor_ = update.successor;
+  predecessor_ = update.predecessor;
+  predecessor_until_ = around_.now() + 3 * kReportInterval;
   packed_.assign(update.entries.begin(), update.entries.end());
   send_map_to_children();
 }
@@ -293,7 +344,9 @@ void Survey::on_child_has(MemberId child, MapVersion version) {
 }
 
 void Survey::send_map(MemberId to) {
-  around_.send(to, MapUpdate{version_, region_gap_ms_, backup_, successor_, packed_});
+  const bool hands_over = upstream_.is_root() && successor_ != kNobody;
+  around_.send(to, MapUpdate{version_, domain_gap_ms_, backup_, successor_,
+                             hands_over ? around_.self() : predecessor(), packed_});
 }
 
 void Survey::send_map_to_children() {
@@ -319,6 +372,7 @@ std::vector<Survey::Entry> Survey::unpack() const {
     entries[i].report = {parent, packed.comfortable, packed.most, packed.access_ms};
     entries[i].heard_at = around_.now();
     entries[i].inherited = true;
+    entries[i].domain = packed.domain;
   }
   return entries;
 }
@@ -336,6 +390,7 @@ TreeMap Survey::map() const {
                      .comfortable = static_cast<int>(report.comfortable),
                      .most = static_cast<int>(report.most),
                      .access_ms = static_cast<int>(report.access_ms),
+                     .domain = placed ? entry->domain : 0,
                      .orphaned = placed && entry != entries.begin() && report.parent == kNobody});
     parents.push_back(report.parent);
   };
@@ -353,7 +408,7 @@ TreeMap Survey::map() const {
     if (parent != nodes.end()) nodes[child].parent = static_cast<int>(parent - nodes.begin());
   }
   return {std::move(nodes), entries.empty() ? upstream_.newest_root() : entries.front().member,
-          backup_, static_cast<int>(region_gap_ms_)};
+          backup_, static_cast<int>(domain_gap_ms_)};
 }
 
 }  // namespace lanternhall::tree

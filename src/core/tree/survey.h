@@ -2,10 +2,13 @@
 
 #include <vector>
 
+#include "core/tree/planning/tree_map.h"
 #include "core/tree/slots.h"
-#include "core/tree/tree_map.h"
 
 namespace lanternhall::tree {
+
+// Each member reports at least this often, so it is the pulse of all planning.
+inline constexpr Duration kReportInterval = 1s;
 
 // Keeps a map of the tree at every member. Members report to the root, and the root's map flows
 // down the edges, so a peer that loses its parent or its root already knows where to go.
@@ -25,6 +28,9 @@ class Survey {
   void announce_successor(MemberId successor);
   void send_map(MemberId to);
   MemberId successor() const { return successor_; }
+  // The root that has handed over to this peer's, while it may still feed some members.
+  MemberId predecessor() const;
+  bool in_transfer() const { return successor_ != kNobody || predecessor() != kNobody; }
 
   // The member that the root has named to take over from it.
   MemberId backup() const { return backup_; }
@@ -33,9 +39,10 @@ class Survey {
 
   // For the root.
   bool has_reported(MemberId member) const;
-  bool pinned(MemberId member) const;
+  bool pinned(MemberId member) const { return report_of(member).pinned; }
   bool has_children(MemberId member) const;
-  MemberId parent_of(MemberId member) const;
+  MemberId parent_of(MemberId member) const { return report_of(member).parent; }
+  uint32_t room_of(MemberId member) const { return report_of(member).most; }
 
   MapVersion version() const { return version_; }
   // Every member that this peer has a path to. Those that the root has not placed are detached.
@@ -47,14 +54,18 @@ class Survey {
     Report report;
     Time heard_at;
     bool inherited = false;  // from the last root's map
+    uint8_t domain = 0;
   };
 
   Report own_report();
-  uint32_t measure_region_gap() const;
+  Report report_of(MemberId member) const;
+  void label_domains();
+  uint32_t measure_domain_gap() const;
   void ask_for_first_map();
   void report_to_root();
   void record(MemberId member, const Report& report);
   void doubt(MemberId member);
+  void forget_predecessor();
   void name_backup();
   void publish();
   void send_map_to_children();
@@ -67,10 +78,12 @@ class Survey {
 
   MapVersion version_;
   Bytes packed_;  // the root first
-  uint32_t region_gap_ms_ = 0;
+  uint32_t domain_gap_ms_ = 0;
   MemberId backup_ = kNobody;
   Time backup_named_at_ = kLongAgo;
   MemberId successor_ = kNobody;
+  MemberId predecessor_ = kNobody;
+  Time predecessor_until_ = kLongAgo;
 
   uint32_t access_ms_ = 0;
   Time access_measured_at_ = kLongAgo;

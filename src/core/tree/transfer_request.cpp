@@ -3,7 +3,6 @@
 namespace lanternhall::tree {
 namespace {
 
-constexpr Duration kResendInterval = 100ms;
 // Numbers start from the incarnation, so that they keep rising across a restart.
 constexpr int kIncarnationShift = 24;
 
@@ -60,7 +59,7 @@ void TransferRequest::tick() {
     if (!done && ask.to == upstream_.newest_root()) return;
     answer(id, done ? nullptr : "the transfer was overtaken by an election");
   } else if (around_.now() >= resend_at) {
-    pending_->resend_at = around_.now() + kResendInterval;
+    pending_->resend_at = around_.now() + around_.answer_time(old_host);
     if (old_host != around_.self()) {
       around_.send(old_host, ask);
     } else if (const auto failure = local_.consider(old_host, ask)) {

@@ -2,15 +2,15 @@
 
 #include <optional>
 
-#include "core/tree/host_transfer.h"
 #include "core/tree/name_wait.h"
+#include "core/tree/transfer.h"
 
 namespace lanternhall::tree {
 
 // The application's request for a change of host, carried to the host until its fate is known.
 class TransferRequest {
  public:
-  TransferRequest(Surroundings& around, const Upstream& upstream, HostTransfer& local)
+  TransferRequest(Surroundings& around, const Upstream& upstream, Transfer& local)
       : around_(around), upstream_(upstream), local_(local) {}
 
   void submit(const Request& request);
@@ -30,7 +30,7 @@ class TransferRequest {
 
   Surroundings& around_;
   const Upstream& upstream_;
-  HostTransfer& local_;
+  Transfer& local_;
   NameWait name_wait_{around_};
   std::optional<Pending> pending_;
   uint64_t asked_ = 0;

@@ -24,11 +24,10 @@ Tree::Tree(Context& context, Transport& transport, ControlLog& log, Media& media
       root_(around_, upstream_, handoff_, slots_, survey_, [this] { on_became_root(); }),
       seeker_(around_, upstream_, handoff_, standby_, slots_, survey_),
       move_request_(around_, upstream_, handoff_, survey_, seeker_),
-      eviction_(around_, upstream_, handoff_, survey_, seeker_),
       advisor_(around_, survey_),
       dismissal_(around_, survey_),
-      departure_(around_, upstream_, slots_, survey_),
-      transfer_(around_, upstream_, handoff_, slots_, survey_, root_, advisor_),
+      departure_(around_, upstream_, handoff_, slots_, survey_),
+      transfer_(around_, upstream_, survey_, root_, advisor_, departure_),
       transfer_request_(around_, upstream_, transfer_) {
   log.gate_kicks([this](MemberId target) { return dismissal_.may_kick(target); });
   around_.run_soon();
@@ -42,7 +41,6 @@ void Tree::route(MemberId from, const auto& message) {
   if constexpr (requires { slots_.on(from, message); }) slots_.on(from, message);
   if constexpr (requires { survey_.on(from, message); }) survey_.on(from, message);
   if constexpr (requires { seeker_.on(from, message); }) seeker_.on(from, message);
-  if constexpr (requires { eviction_.on(from, message); }) eviction_.on(from, message);
   if constexpr (requires { dismissal_.on(from, message); }) dismissal_.on(from, message);
   if constexpr (requires { transfer_request_.on(from, message); }) {
     transfer_request_.on(from, message);
@@ -146,6 +144,8 @@ MemberId Tree::root() const { return upstream_.fed() ? upstream_.root() : upstre
 MemberId Tree::backup() const {
   if (const MemberId rival = upstream_.rival(); rival != kNobody && rival != root()) return rival;
   if (survey_.successor() != kNobody && survey_.successor() != root()) return survey_.successor();
+  if (survey_.predecessor() != kNobody && survey_.predecessor() != root())
+    return survey_.predecessor();
   // One that only stalled may still have members, until the two have met.
   if (const MemberId former = upstream_.former_root(); former != kNobody) return former;
   return upstream_.is_root() ? kNobody : survey_.backup();
@@ -154,7 +154,9 @@ MemberId Tree::backup() const {
 void Tree::publish_root() {
   const std::tuple now(root(), backup(), may_originate());
   if (std::exchange(published_, now) != now) around_.media.on_root_changed();
-  around_.log.follow_root(upstream_.root());
+  // The host's role need not wait until the old root has emptied its tree.
+  const bool succeeded = upstream_.rival() != kNobody && upstream_.rival() == survey_.successor();
+  around_.log.follow_root(succeeded ? upstream_.rival() : upstream_.root());
 }
 
 void Tree::on_timer() {
@@ -170,18 +172,18 @@ void Tree::on_timer() {
   handoff_.tick();
   seeker_.tick();
   move_request_.tick();
-  eviction_.tick();
-  transfer_.tick(retiring_ || dismissal_.dismissed());
+  const bool retiring = retiring_ || dismissal_.dismissed();
+  transfer_.tick(retiring);
   transfer_request_.tick();
-  // The children stay until the host's role has gone: the transfer moves them itself.
-  const bool shedding = (retiring_ || dismissal_.dismissed()) && !upstream_.is_root();
-  // The parent lets a child take over this peer's slot only once it knows.
-  if (slots_.retiring() != shedding) renew_at_ = around_.now();
-  departure_.tick(shedding);
+  const bool was_retiring = slots_.retiring();
+  departure_.tick(retiring);
+  // The parent lets an heir take over this peer's slot only once it knows.
+  if (slots_.retiring() != was_retiring) renew_at_ = around_.now();
   slots_.tick();
   around_.media.expect_reach(arriving_reach());
   survey_.tick();
-  if (upstream_.is_root() && !transfer_.under_way()) advisor_.tick();
+  if (upstream_.is_root() && !transfer_.under_way() && survey_.predecessor() == kNobody)
+    advisor_.tick();
 
   standby_.tick(handoff_.attempts().empty());
   publish_root();
@@ -227,7 +229,6 @@ void Tree::on_swapped(const Attempt& attempt) {
   announce_parent();
   seeker_.on_swapped();
   move_request_.on_swapped(attempt);
-  eviction_.on_swapped();
   renew_at_ = around_.now();
   around_.run_soon();
 }
@@ -258,17 +259,18 @@ void Tree::announce_root() {
   }
 }
 
-// One of the better free parents, at random, so that those refused together do not meet again.
+// The second best now and then, so that those refused together do not meet again.
 MemberId Tree::refer(MemberId child) {
   const TreeMap map = survey_.map();
   const int node = map.index_of(child);
   if (node == TreeMap::kNone) return kNobody;
-  const int self = map.index_of(around_.self());
-  const int best = map.best_parent(node, [&](int parent) { return parent != self; });
-  const int next =
-      map.best_parent(node, [&](int parent) { return parent != self && parent != best; });
-  const int chosen = next != TreeMap::kNone && around_.context.random.chance(0.3) ? next : best;
-  return chosen == TreeMap::kNone ? kNobody : map[chosen].id;
+  std::vector<Candidate> ranked = rank_new_parents(map, child, {}, upstream_.root());
+  std::erase_if(ranked, [&](const Candidate& other) {
+    return !other.has_room || !other.trip || other.id == around_.self() ||
+           map.index_of(other.id) == map[node].parent;
+  });
+  if (ranked.empty()) return kNobody;
+  return ranked[ranked.size() > 1 && around_.context.random.chance(0.3) ? 1 : 0].id;
 }
 
 void Tree::submit(const Request& request) {
@@ -299,7 +301,7 @@ bool Tree::retired() const {
 void Tree::shut_down() {
   handoff_.detach();
   upstream_.leave_root();
-  slots_.close_all();
+  slots_.close_all([](MemberId) { return kNobody; });
 }
 
 std::optional<std::string> Tree::name_of(MemberId member) const {

@@ -4,7 +4,6 @@
 #include "core/tree/advisor.h"
 #include "core/tree/departure.h"
 #include "core/tree/dismissal.h"
-#include "core/tree/eviction.h"
 #include "core/tree/move_request.h"
 #include "core/tree/root.h"
 #include "core/tree/standby_grants.h"
@@ -33,6 +32,7 @@ class Tree final : public RootView, private HandoffListener, private Slots::List
   Epoch epoch() const override { return upstream_.epoch(); }
   bool is_root() const override { return upstream_.is_root(); }
   bool is_successor() const override { return survey_.successor() == around_.self(); }
+  bool in_transfer() const override { return survey_.in_transfer(); }
   bool may_originate() const override { return upstream_.may_originate(); }
 
   // A move or a transfer of the host's role.
@@ -79,11 +79,10 @@ class Tree final : public RootView, private HandoffListener, private Slots::List
   Root root_;
   Seeker seeker_;
   MoveRequest move_request_;
-  Eviction eviction_;
   Advisor advisor_;
   Dismissal dismissal_;
   Departure departure_;
-  HostTransfer transfer_;
+  Transfer transfer_;
   TransferRequest transfer_request_;
 
   std::optional<Epoch> announced_epoch_;

@@ -133,6 +133,7 @@ void Upstream::become_root(const Epoch& epoch) {
   LANTERNHALL_REQUIRE(parent_ == kNobody && epoch > this->epoch());
   set_root(around_.self());
   yields_ = deaf_ = false;
+  first_beacon_ = std::max<uint64_t>(position_.pulse, 1);
   position_ = {.label = {.epoch = epoch}};
   attached_at_ = around_.now();
   around_.trace({.kind = TraceKind::kRootBegan, .epoch = epoch});
@@ -152,7 +153,8 @@ void Upstream::leave_root() {
 bool Upstream::beat() {
   if (!may_originate()) return false;
   note_fed(around_.now());
-  const auto beacon = static_cast<uint64_t>((fed_at_ - attached_at_) / kBeaconInterval) + 1;
+  const auto beacon =
+      static_cast<uint64_t>((fed_at_ - attached_at_) / kBeaconInterval) + first_beacon_;
   if (beacon > position_.pulse) {
     position_.pulse = position_.label.beacon = beacon;
     around_.trace({.kind = TraceKind::kOriginated, .epoch = epoch()});

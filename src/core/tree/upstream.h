@@ -88,6 +88,7 @@ class Upstream {
   MemberId root_ = kNobody;
   Generation generation_;
   uint64_t last_counter_ = 0;
+  uint64_t first_beacon_ = 0;  // of this peer as the root
   Position position_;
   Rival rival_;
   MemberId former_root_ = kNobody;

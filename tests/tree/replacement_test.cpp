@@ -1,23 +1,12 @@
-#include "core/tree/succession.h"
-
 #include <gmock/gmock.h>
 
+#include "core/tree/planning/planner.h"
 #include "tree/sketch.h"
 
 namespace lanternhall::tree {
 namespace {
 
-TreeMap carried_out(TreeMap map, const Succession& plan) {
-  const int old_host = map.root();
-  map.make_root(map.index_of(plan.successor));
-  for (const PlannedMove& move : plan.moves) {
-    map.move(map.index_of(move.child), map.index_of(move.to));
-  }
-  map.move(old_host, map.index_of(plan.old_hosts_parent));
-  return map;
-}
-
-TEST(Succession, ALeafTakesTheLeavingHostsPlaceAndNobodySinks) {
+TEST(Replacement, ALeafTakesTheLeavingRootsPlaceAndNobodySinks) {
   Sketch sketch;
   sketch.add(kPhoneAmongPhones);
   int leaf = 0;
@@ -26,29 +15,28 @@ TEST(Succession, ALeafTakesTheLeavingHostsPlaceAndNobodySinks) {
     for (int i = 0; i < 2; ++i) leaf = sketch.add(kPhoneAmongPhones, top);
   }
   const TreeMap before = sketch.map();
-  const TreeMap after = carried_out(before, plan_succession(before, id_of(leaf), false));
+  const TreeMap after = plan_replacement(before, 0, leaf, false).map;
   for (int node = 1; node < after.size(); ++node) {
     EXPECT_LE(depth_of(after, node), depth_of(before, node)) << node;
   }
 }
 
-TEST(Succession, AStrongHostKeepsTheChildrenThatAWeakSuccessorCannotTake) {
+TEST(Replacement, AStrongRootKeepsTheChildrenThatAWeakSuccessorCannotTake) {
   Sketch sketch;
   sketch.add(kCable);
   const int successor = sketch.add(kPhone, 0);
   for (int i = 0; i < 6; ++i) sketch.add(kPhone, 0);
-  const Succession plan = plan_succession(sketch.map(), id_of(successor), true);
-  EXPECT_EQ(plan.old_hosts_parent, id_of(successor));
-  EXPECT_THAT(plan.moves, testing::IsEmpty());
+  const TreeMap after = plan_replacement(sketch.map(), 0, successor, true).map;
+  EXPECT_EQ(after[0].parent, successor);
+  EXPECT_EQ(after[0].load, 6);
 }
 
-TEST(Succession, AHostThatLeavesKeepsNoChild) {
+TEST(Replacement, ARootThatLeavesKeepsNoChild) {
   Sketch sketch;
   sketch.add(kCable);
   const int successor = sketch.add(kDsl, 0);
   for (int i = 0; i < 4; ++i) sketch.add(kDsl, 0);
-  const TreeMap after =
-      carried_out(sketch.map(), plan_succession(sketch.map(), id_of(successor), false));
+  const TreeMap after = plan_replacement(sketch.map(), 0, successor, false).map;
   EXPECT_EQ(after[0].load, 0);
   for (int node = 0; node < after.size(); ++node) {
     EXPECT_TRUE(after.attached(node)) << node;
@@ -57,7 +45,7 @@ TEST(Succession, AHostThatLeavesKeepsNoChild) {
 }
 
 // The map may be wrong about a subtree that it puts past the deadline, so that must get no later.
-TEST(Succession, ASubtreeThatLooksLateAlreadyGivesUpVideoRatherThanSink) {
+TEST(Replacement, ASubtreeThatLooksLateAlreadyGivesUpVideoRatherThanSink) {
   Sketch sketch;
   sketch.add(kPhoneAmongPhones);
   const int successor = sketch.add({3'000, 0, 65, Nat::kOpen, 1}, 0);
@@ -65,13 +53,13 @@ TEST(Succession, ASubtreeThatLooksLateAlreadyGivesUpVideoRatherThanSink) {
   int last = 0;
   for (int i = 0; i < 5; ++i) last = sketch.add(kPhoneAmongPhones, last);
   const TreeMap before = sketch.map();
-  ASSERT_GT(before.late_count(), 0);
-  const TreeMap after = carried_out(before, plan_succession(before, id_of(successor), true));
+  ASSERT_GT(before[last].trip, before.longest_playable_trip());
+  const TreeMap after = plan_replacement(before, 0, successor, true).map;
   EXPECT_EQ(depth_of(after, last), depth_of(before, last));
 }
 
 // The successor, node 1, is full, and so are its children.
-Succession plan_for_a_full(const Kind& kind) {
+int old_roots_parent_with_a_full(const Kind& kind) {
   Sketch sketch;
   sketch.add(kPhoneAmongPhones);
   const int successor = sketch.add(kind, 0);
@@ -79,19 +67,36 @@ Succession plan_for_a_full(const Kind& kind) {
     const int relay = sketch.add(kPhoneAmongPhones, successor);
     for (int j = 0; j < 2; ++j) sketch.add(kPhoneAmongPhones, relay);
   }
-  return plan_succession(sketch.map(), id_of(successor), true);
+  return plan_replacement(sketch.map(), 0, successor, true).map[0].parent;
 }
 
-TEST(Succession, TheOldHostTakesAudioFromAFullSuccessorRatherThanWaitOutALongPath) {
-  EXPECT_EQ(plan_for_a_full(kPhoneAmongPhones).old_hosts_parent, id_of(1));
-}
-
-TEST(Succession, ASuccessorAtItsCapIsNotCountedOn) {
+TEST(Replacement, ASuccessorAtItsCapIsNotCountedOn) {
   Kind capped = kPhoneAmongPhones;
   capped.max_children = 2;
-  const Succession plan = plan_for_a_full(capped);
-  EXPECT_NE(plan.old_hosts_parent, id_of(1));
-  EXPECT_GT(plan.old_hosts_wait, 300ms);
+  EXPECT_GT(old_roots_parent_with_a_full(capped), 1);
+}
+
+TEST(Departure, InAFullTreeALeafTakesTheRelaysSlotAndNobodySinks) {
+  const Kind two{15'000, 2, 60, Nat::kOpen, 0, 2};
+  Sketch sketch;
+  sketch.add(two);
+  for (int node = 1; node < 31; ++node) sketch.add(two, (node - 1) / 2);
+  const TreeMap before = sketch.map();
+  const Plan plan = plan_departure(before, 1);
+  EXPECT_EQ(before[before.index_of(plan.heir)].load, 0);
+  for (int node = 2; node < before.size(); ++node) {
+    EXPECT_LE(depth_of(plan.map, node), depth_of(before, node)) << node;
+  }
+}
+
+TEST(Departure, NeedsNoHeirWhereThereIsRoom) {
+  Sketch sketch;
+  sketch.add(kFibre);
+  const int relay = sketch.add(kCable, 0);
+  for (int i = 0; i < 3; ++i) sketch.add(kPhone, relay);
+  const Plan plan = plan_departure(sketch.map(), relay);
+  EXPECT_EQ(plan.heir, kNobody);
+  EXPECT_EQ(plan.map[0].load, 3);
 }
 
 }  // namespace

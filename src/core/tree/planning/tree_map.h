@@ -1,0 +1,97 @@
+#pragma once
+
+#include <vector>
+
+#include "core/link/transport.h"
+
+namespace lanternhall::tree {
+
+// Two of the map's trips that differ by less, in ms, may be the same.
+inline constexpr int kMapNoise = 20;
+
+// A picture of the whole tree on which moves can be tried out. It may be stale or even cyclic: it
+// only ranks candidates, and no promise rests on it. Costs are rough milliseconds of delay.
+class TreeMap {
+ public:
+  static constexpr int kNone = -1;
+
+  struct Node {
+    MemberId id = kNobody;
+    Profile profile;
+    int parent = kNone;
+    int comfortable = 0;  // room, as in Room
+    int most = 0;
+    int access_ms = 0;
+    int domain = 0;         // members of one domain are near each other
+    bool orphaned = false;  // its parent has left the call
+    // Derived from the parents.
+    int load = 0;
+    int weight = 1;     // members in its subtree
+    int delay = kNone;  // from the root; kNone if it does not hang from the root
+    int trip = 0;       // the time that audio takes from the root to here
+    int reach = 0;      // and from here to the farthest member below
+  };
+
+  TreeMap(std::vector<Node> nodes, MemberId root, MemberId backup, int domain_gap_ms);
+
+  int size() const { return static_cast<int>(nodes_.size()); }
+  const Node& operator[](int index) const { return nodes_[index]; }
+  int index_of(MemberId member) const;
+  int root() const { return root_; }
+  int backup() const { return backup_; }
+  std::vector<int> children(int node) const;
+
+  bool attached(int node) const { return nodes_[node].delay != kNone; }
+  bool has_room(int node) const { return nodes_[node].load < nodes_[node].most; }
+  // Below its cap, so it can probably take another child, if only for audio.
+  bool has_slot(int node) const { return nodes_[node].load < nodes_[node].profile.max_children; }
+  bool within(int node, int ancestor) const;
+  // Reachable, and not in the child's own subtree. Room is a separate question.
+  bool may_adopt(int parent, int child) const;
+
+  // From the root to the child, if it were under this attached parent. Unlike a cost, a trip is an
+  // estimate of real time.
+  int trip_under(int parent, int child) const {
+    return nodes_[parent].trip + audio_trip(parent, child);
+  }
+  // Beyond this trip from the root, some speaker's audio would be too old to play.
+  int longest_playable_trip() const { return longest_trip_; }
+  // A measurement knows better than the map how late the speakers are.
+  void set_longest_playable_trip(int trip) { longest_trip_ = trip; }
+  // Under this attached parent, the child's whole subtree would hear any speaker with a margin for
+  // error, or at least no later than now.
+  bool keeps_time(int parent, int child) const;
+
+  // What a hop from this member costs any child: lower makes a better relay.
+  int relay_cost(int node) const;
+  // What the distance between domains adds, on average, to this member's trip to another.
+  int remoteness(int node) const;
+  // The one cost of a place: the child's delay under this attached parent, and what the parent's
+  // load and the subtree's lateness come to.
+  int cost(int parent, int child) const;
+  // The same over all members.
+  int total_cost() const;
+
+  void move(int child, int parent);
+  // The member adopts nobody from now on, and its children are left without a parent.
+  void remove(int node);
+  void make_root(int node);
+
+ private:
+  int crossing(int from, int to) const;
+  int audio_trip(int from, int to) const;
+  int hop(int parent, int child) const;
+  int slot_cost(int parent, int slot) const;
+  int lateness_cost(int trip) const;
+  void derive();
+
+  std::vector<Node> nodes_;
+  int root_;
+  int backup_;
+  int domain_gap_ms_;
+  int least_access_ms_ = 0;
+  int longest_upload_ = 0;
+  int longest_trip_ = 0;
+};
+
+}  // namespace lanternhall::tree
