@@ -4,7 +4,7 @@ import time
 
 import pytest
 
-from harness import Call, ImpairedNetwork, Request, now
+from harness import Call, ImpairedNetwork, Request, now, wait_until
 from harness.media import RECOVERY_LIMIT_S
 from harness.meeting import Meeting
 from harness.strikes import Strike, kill, some_relay
@@ -89,7 +89,8 @@ def test_a_sleeping_relay_loses_its_children_and_comes_back(call: Call) -> None:
 def test_nobody_hears_what_waited_in_a_frozen_peers_sockets(call: Call, who: str) -> None:
     meeting = Meeting(call, size=5, max_children=8)
     host = call.host()
-    backup = call.peers[meeting.speaker.stats()["standby"]]
+    standby = wait_until(lambda: str(meeting.speaker.stats()["standby"] or ""), "a standby")
+    backup = call.peers[standby]
     sleeper = {"speaker": meeting.speaker, "host": host, "backup": backup}[who]
     sleeper.pause()
     time.sleep(3)

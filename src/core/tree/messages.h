@@ -153,6 +153,12 @@ struct Pulse {
   }
 };
 
+// From a child of the root to the backup: the root of this epoch has fallen silent.
+struct Accuse {
+  Epoch epoch;
+  static void fields(auto& self, auto& codec) { codec(self.epoch); }
+};
+
 // From a root to each member that does not follow it.
 struct Proclaim {
   Epoch epoch;
@@ -284,7 +290,7 @@ struct TransferRefusal {
 using TreeMessage =
     std::variant<Prepare, Grant, Refusal, Probe, ProbeEcho, Commit, Rescue, Release, Renew, Report,
                  MapUpdate, Advice, TransferAsk, TransferRefusal, Hail, HailReply, Dismiss, Reserve,
-                 Pulse, Proclaim, Crown, Stranded>;
+                 Pulse, Proclaim, Crown, Stranded, Accuse>;
 
 ByteView probe_padding();
 

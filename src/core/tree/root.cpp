@@ -57,12 +57,28 @@ void Root::revoke_crown() {
 
 void Root::tick() {
   if (around_.log.incarnation() != 0) joined_at_ = std::min(joined_at_, around_.now());
+  accuse_root();
   if (!upstream_.is_root() && eligible()) watch_root();
   if (upstream_.is_root()) reign();
 }
 
-void Root::on(MemberId /*from*/, const Rescue& rescue) {
-  if (rescue.lost_parent != upstream_.root() || survey_.backup() != around_.self()) return;
+// Early, and often in case of loss, since the backup still waits for the limit itself.
+void Root::accuse_root() {
+  const Time now = around_.now();
+  const MemberId backup = survey_.backup();
+  if (upstream_.parent() != upstream_.root() || backup == kNobody || backup == around_.self() ||
+      upstream_.rival() != kNobody || now > upstream_.heard_at() + 3 * upstream_.silence_limit()) {
+    return;
+  }
+  if (now >= std::max(next_accusation_, upstream_.time_to_call(backup))) {
+    next_accusation_ = now + upstream_.silence_limit() / 8;
+    around_.send(backup, Accuse{upstream_.epoch()});
+  }
+  around_.alarm.no_later_than(std::max(next_accusation_, upstream_.time_to_call(backup)));
+}
+
+void Root::on(MemberId /*from*/, const Accuse& accusation) {
+  if (accusation.epoch != upstream_.epoch() || survey_.backup() != around_.self()) return;
   if (accused_at_ <= upstream_.fed_at()) accused_since_ = around_.now();
   accused_at_ = around_.now();
   around_.run_soon();
@@ -84,7 +100,7 @@ void Root::watch_root() {
   if (accused_at_ > upstream_.fed_at() && upstream_.rival() == kNobody) {
     // Where losses come in bursts, this peer's own may just have ended, and the root needs a
     // moment to be heard again. A needless takeover also costs far more than a needless swap.
-    const Duration doubt = std::max(limit - 4 * kHeartbeatInterval, Duration{}) / 4;
+    const Duration doubt = std::max(limit - 4 * kHeartbeatInterval, Duration{}) / 8;
     const Time due = std::max(upstream_.fed_at() + limit, accused_since_) + doubt;
     if (now >= due && now - accused_at_ < limit) return begin();
     if (now < due) around_.alarm.no_later_than(due);

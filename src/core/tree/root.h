@@ -23,7 +23,7 @@ class Root {
         survey_(survey),
         on_began_(std::move(on_began)) {}
 
-  void on(MemberId from, const Rescue& rescue);
+  void on(MemberId from, const Accuse& accusation);
   void on(MemberId from, const Hail& hail);
   void on(MemberId from, const HailReply& reply);
   void on(MemberId from, const Proclaim& proclaim);
@@ -45,6 +45,7 @@ class Root {
 
   bool eligible() const;
   void begin(Epoch overruled = {});
+  void accuse_root();
   void watch_root();
   void call_roll(Time starved_at);
   void reign();
@@ -65,6 +66,7 @@ class Root {
   // As a member.
   Time joined_at_ = kNever;
   Time accused_at_ = kLongAgo;  // a child of the root said that it has lost it
+  Time next_accusation_ = kLongAgo;
   Time accused_since_ = kLongAgo;
   Time reassured_at_ = kLongAgo;  // a member said that a root feeds it
   std::optional<RollCall> roll_call_;

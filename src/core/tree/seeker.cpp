@@ -161,9 +161,7 @@ Time Seeker::trouble_at() const {
   Time silent = upstream_.heard_at() + limit;
   if (const Time alone = standby_.heard_alone_at(); alone != kNever) {
     // The parent has the claim's round trip in which to speak again.
-    const Duration early =
-        std::max(limit - around_.round_trip(standby_.member()), scaled(kHeartbeatInterval, 2.2));
-    silent = std::max(upstream_.heard_at() + early, alone + kHeartbeatInterval / 4);
+    silent = std::max(upstream_.time_to_call(standby_.member()), alone + kHeartbeatInterval / 4);
   }
   // A parent that is heard but has no feed is repairing its own. Only the top of a cut subtree
   // should move, so its children give it time, and more while no feed is known elsewhere.

@@ -12,7 +12,10 @@ namespace {
 // Loss alone should reach the limit about once in this long.
 constexpr Duration kFalseAlarmEvery = 15min;
 constexpr Duration kMemory = 30s;
+// When bursts begin, the first few may be short by chance. They count as if a long one were among
+// them.
 constexpr Duration kOnset = 2s;
+constexpr Duration kCaution = 100ms;
 constexpr Duration kShortestLimit = 3 * kHeartbeatInterval;
 constexpr Duration kLongestLimit = 2s;
 constexpr Duration kLongestJitter = 60ms;
@@ -40,15 +43,19 @@ void SilenceGauge::on_false_alarm(Duration silence, double weight, Time now) {
 }
 
 // A stall holds datagrams back and loses none. It is learnt only from false alarms that recur.
-void SilenceGauge::observe(Duration pause, uint32_t lost, Time now) {
+void SilenceGauge::observe(Duration pause, uint32_t lost, Time now, bool own) {
   pause = std::min(pause, (lost + 1) * kHeartbeatInterval);
   spacing_ += (pause / (lost + 1) - spacing_) / 32;
-  if (pause <= kBurst) return;
+  // The standby already explains this peer's own bursts, so only long ones are taken as a sign of
+  // the times. Lengths are exponential, so the excess over any threshold has the same mean.
+  const Duration excess = pause - (own ? 2 : 1) * kBurst;
+  if (excess <= Duration{}) return;
   const double kept = decay(now - updated_, kMemory);
   const double usual_ms = std::max(excess_ms_ * kept / (bursts_ * kept + 1), to_ms(kBurst) / 2);
   bursts_ = bursts_ * kept + 1;
-  recent_bursts_ = recent_bursts_ * decay(now - updated_, kOnset) + 1;
-  excess_ms_ = excess_ms_ * kept + std::min(to_ms(pause - kBurst), kLargestSurprise * usual_ms);
+  recent_bursts_ = recent_bursts_ * decay(now - updated_, kOnset) +
+                   std::min(to_ms(pause) / to_ms(kBurst) - 1, 2.);
+  excess_ms_ = excess_ms_ * kept + std::min(to_ms(excess), kLargestSurprise * usual_ms);
   updated_ = now;
 }
 
@@ -60,11 +67,12 @@ Duration SilenceGauge::limit(const Contact& parent, Time now) const {
                                std::min(parent.round_trip_spread, kLongestJitter);
   // The lengths of bursts are taken as exponential.
   const double bursts = bursts_ * decay(now - updated_, kMemory);
-  const double a_second =
-      std::max(bursts / to_seconds(kMemory),
-               (recent_bursts_ * decay(now - updated_, kOnset) - 1) / to_seconds(kOnset));
+  const double run = std::max(recent_bursts_ * decay(now - updated_, kOnset) - 1, 0.);
+  const double a_second = std::max(bursts / to_seconds(kMemory), run / to_seconds(kOnset));
   const double expected = a_second * to_seconds(kFalseAlarmEvery);
-  const double mean_ms = excess_ms_ * decay(now - updated_, kMemory) / (bursts + 0.25);
+  const double caution_ms = std::min(2 * run, 1.) * to_ms(kCaution);
+  const double mean_ms =
+      (excess_ms_ * decay(now - updated_, kMemory) + caution_ms) / (bursts + 0.25);
   const Duration bursty = kBurst + scaled(1ms, mean_ms * std::log1p(expected));
   const bool stalls = false_alarms_ * decay(now - alarmed_at_, kMemory) > kAlarmsIgnored;
   const Duration stalling = stalls ? longest_stall_ + 2 * kHeartbeatInterval : Duration{};

@@ -8,7 +8,8 @@ namespace lanternhall::tree {
 class SilenceGauge {
  public:
   // Call for each of the parent's datagrams, with the pause before it and how many were lost in it.
-  void observe(Duration pause, uint32_t lost, Time now);
+  // The pause is `own` if the standby was silent too.
+  void observe(Duration pause, uint32_t lost, Time now, bool own = false);
   // A parent that was given up has spoken again, after this silence. `weight` is 1 for a swap.
   void on_false_alarm(Duration silence, double weight, Time now);
   Duration limit(const Contact& parent, Time now) const;

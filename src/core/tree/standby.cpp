@@ -5,6 +5,11 @@
 #include "core/tree/planning/planner.h"
 
 namespace lanternhall::tree {
+namespace {
+
+constexpr float kLossThatDelaysClaims = 0.03F;
+
+}  // namespace
 
 Time Standby::heard_alone_at() const {
   return member() != kNobody && alone_at_ > upstream_.heard_at() ? alone_at_ : kNever;
@@ -22,6 +27,7 @@ void Standby::on(MemberId from, const Pulse& pulse) {
   lease_->granted = true;
   lease_->position = pulse.header.position;
   pulsed_at_ = now;
+  upstream_.note_pulse();
   if (alone_at_ <= upstream_.heard_at() && now - upstream_.heard_at() > kHeartbeatInterval) {
     alone_at_ = now;
     if (now - upstream_.heard_at() > 2 * kHeartbeatInterval) around_.run_soon();
@@ -108,9 +114,14 @@ void Standby::renew() {
     ++lease_->ask;
     lease_->asked_at = around_.now();
   }
+  // Audio costs a twentieth of the feed. On a short, clean path the claim is answered about as
+  // soon.
+  const Contact* standby = around_.transport.find(lease_->member);
+  const bool wants_audio = standby != nullptr && (standby->loss > kLossThatDelaysClaims ||
+                                                  standby->round_trip > upstream_.silence_limit());
   lease_->next_ask = around_.now() + around_.answer_time(lease_->member);
   around_.send(lease_->member, Reserve{lease_->generation, lease_->ask, upstream_.parent(),
-                                       upstream_.epoch(), true});
+                                       upstream_.epoch(), wants_audio});
 }
 
 void Standby::tick(bool settled) {

@@ -5,6 +5,12 @@
 #include "core/tree/standby.h"
 
 namespace lanternhall::tree {
+namespace {
+
+// A free seat with video pays for the audio of so many grants.
+constexpr size_t kAudiosInASeat = 8;
+
+}  // namespace
 
 bool StandbyGrants::fits(MemberId child, MemberId covers) const {
   const auto others = std::ranges::count_if(
@@ -71,9 +77,8 @@ void StandbyGrants::end(MemberId child, Generation generation) {
 void StandbyGrants::pulse() {
   if (upstream_.is_root()) upstream_.beat();
   const Time since = std::exchange(pulsed_at_, around_.now());
-  // A free seat with video pays for the audio of as many children as a parent may have.
-  const bool spare = slots_.slots().size() < slots_.room().most;
-  const size_t with_audio = spare ? around_.context.config.max_children : 0;
+  const size_t most = slots_.room().most;
+  const size_t with_audio = kAudiosInASeat * (most - std::min(most, slots_.slots().size()));
   for (size_t i = grants_.size(); i-- > 0;) {
     const Held& grant = grants_[i];
     if (around_.now() >= grant.expires || around_.transport.find(grant.child) == nullptr) {

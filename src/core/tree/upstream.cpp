@@ -57,9 +57,15 @@ void Upstream::note_heard(uint8_t serial) {
   constexpr uint8_t kLongestStep = UINT8_MAX - 32;  // any longer, and it is a straggler
   if (heard_at_ < attached_at_ || step <= kLongestStep) serial_ = serial;
   if (heard_at_ >= attached_at_ && step > 0 && step <= kLongestStep) {
-    gauge_.observe(around_.now() - heard_at_, step - 1, around_.now());
+    const bool own = std::chrono::abs(pulsed_at_ - heard_at_) < 2 * kHeartbeatInterval;
+    gauge_.observe(around_.now() - heard_at_, step - 1, around_.now(), own);
   }
   heard_at_ = around_.now();
+}
+
+Time Upstream::time_to_call(MemberId member) const {
+  return heard_at_ +
+         std::max(silence_limit_ - around_.round_trip(member), scaled(kHeartbeatInterval, 2.2));
 }
 
 void Upstream::abandon_parent() {
@@ -71,7 +77,8 @@ void Upstream::note_stale(MemberId sender) {
   if (sender != abandoned_) return;
   abandoned_ = kNobody;
   // A needless takeover moves many peers.
-  gauge_.on_false_alarm(around_.now() - abandoned_heard_at_, reigns_ ? 2 : 1, around_.now());
+  const int weight = reigns_ ? 2 : 1;
+  gauge_.on_false_alarm(around_.now() - abandoned_heard_at_, weight, around_.now());
 }
 
 void Upstream::review_silence() {

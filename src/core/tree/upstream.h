@@ -37,6 +37,8 @@ class Upstream {
   Time heard_at() const { return heard_at_; }  // the parent's last datagram
   // How long the parent may be silent before loss and jitter no longer explain it.
   Duration silence_limit() const { return silence_limit_; }
+  // When to call on this member, if the parent stays silent, for it to answer at that limit.
+  Time time_to_call(MemberId member) const;
   Time fed_at() const { return fed_at_; }  // the last sign of life from the root
   // The same, but not counting a moment's packets between two silences, and dated earlier deep in
   // the tree.
@@ -56,6 +58,7 @@ class Upstream {
   void pin();
   void drop_parent();
   void note_heard(uint8_t serial);
+  void note_pulse() { pulsed_at_ = around_.now(); }
   // Call before leaving a parent, and then with the sender of each datagram from another edge.
   void abandon_parent();
   void note_stale(MemberId sender);
@@ -105,6 +108,7 @@ class Upstream {
   bool rescued_ = false;
   Time attached_at_ = kLongAgo;
   Time pinned_until_ = kLongAgo;
+  Time pulsed_at_ = kLongAgo;  // by the standby
   Time heard_at_ = kLongAgo;
   Time fed_at_ = kLongAgo;
   Time fed_since_ = kLongAgo;
