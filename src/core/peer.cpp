@@ -147,6 +147,7 @@ class Peer::Parts final : private LinkListener, private FeedGate, private RootVi
 
   MemberId root() const override { return tree.root(); }
   MemberId backup() const override { return tree.backup(); }
+  MemberId standby() const override { return tree.standby(); }
   Epoch epoch() const override { return tree.epoch(); }
   bool is_root() const override { return tree.is_root(); }
   bool is_successor() const override { return tree.is_successor(); }

@@ -131,6 +131,21 @@ TEST_F(Roots, AStandbysAudioIsNeverDeliveredWhileTheParentIsHeard) {
   EXPECT_EQ(call.count(listener, TraceKind::kSwapped), 0U);
 }
 
+TEST(Backup, HearsASpeakerThatHasNoDirectPathToIt) {
+  Story call;
+  call.join("ada", {.link = kFibre});
+  call.join_all({"bo", "cy", "di"}, {.nat = NatKind::kCone});
+  call.join("open", {.link = kPhone});
+  call.join("hidden", {.nat = NatKind::kSymmetric});
+  call.give_floor("hidden");
+  call.run_for(5s);
+  call.mark();
+  call.kill("ada");
+  call.run_for(2s);
+
+  for (const char* name : {"bo", "cy", "di"}) EXPECT_LT(call.gap(name), 250ms) << name;
+}
+
 TEST(Standby, FarAwayCostsNoRoundTrip) {
   Story call({.rtt_same_region_ms = 160});
   call.join_all({"ada", "bo", "cy", "di"});

@@ -83,7 +83,7 @@ void Intake::report(Upload& upload) {
   upload.receiver.write_report(
       now, message, outlet_.audience(upload.onward ? Direction::kUpload : Direction::kFeed),
       takes_video);
-  if (now - upload.receiver.began() < kDecodable ||
+  if (upload.onward || now - upload.receiver.began() < kDecodable ||
       (takes_video && now - upload.filming_since < kDecodable)) {
     write_cursors(message, kUploadCursorBytes, streams_, Stage::kHeld,
                   upload.has_guests ? kNobody : upload.sender, now);

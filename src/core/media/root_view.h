@@ -13,6 +13,8 @@ class RootView {
   virtual MemberId root() const = 0;
   // Who may be the root next, and gets the speakers' audio meanwhile; or kNobody.
   virtual MemberId backup() const = 0;
+  // The member that would feed this peer if its parent died, or kNobody. The path to it is direct.
+  virtual MemberId standby() const = 0;
   virtual Epoch epoch() const = 0;
   virtual bool is_root() const = 0;
   // The root is handing over to this peer.

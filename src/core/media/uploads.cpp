@@ -61,6 +61,11 @@ void Uploads::retarget() {
   } else if (speaking) {
     wanted = {root_.is_root() ? kNobody : root_.root(), root_.backup()};
   }
+  // A relayed path to the backup may run through the very root whose death it is for.
+  const Contact* backup = transport_.find(wanted[1]);
+  const bool by_standby = backup != nullptr && backup->path != Path::kDirect &&
+                          root_.standby() != kNobody && root_.standby() != wanted[0];
+  if (by_standby) wanted[1] = root_.standby();
   std::ranges::replace(wanted, transport_.self().id, kNobody);
   if (wanted == targets_) return;
 
@@ -78,7 +83,7 @@ void Uploads::retarget() {
       hop = &outlet_.open(target, Direction::kUpload);
       hop->video_allowed = target == wanted[0] || root_.in_transfer();
     }
-    hop->onward = onward;
+    hop->onward = target == wanted[0] ? onward : by_standby;
   }
   targets_ = wanted;
 }
@@ -89,18 +94,15 @@ void Uploads::on_report(MemberId root, Streams& streams, Reader& body) {
   Hop* hop = outlet_.find(root, Direction::kUpload);
   if (!body.ok() || hop == nullptr || !outlet_.on_report(*hop, report)) return;
 
+  const bool video = report.wants_video && (root == targets_[0] || !hop->onward);
   const bool first = !std::exchange(hop->confirmed, true);
-  const bool resumes = !std::exchange(hop->video_allowed, report.wants_video) && report.wants_video;
-  if (!report.wants_video) hop->sender.drop_video();
+  const bool resumes = !std::exchange(hop->video_allowed, video) && video;
+  if (!video) hop->sender.drop_video();
   for (Stream* stream : streams.live()) {
     if (!stream->passed_up) continue;
     // A backup that takes over has had the picture through the tree until a moment ago.
     const bool joins = resumes && stream->is_video();
     if (first || joins) replay(*hop, *stream, cursors, joins ? kNever : hop->opened);
-    if (joins && outlet_.carries(*hop, *stream, stream->end()) &&
-        stream->first() > find_cursor(cursors, stream->name()).value_or(Cursor{}).end) {
-      keyframes_.ask(*stream, stream->end());
-    }
   }
   outlet_.flush();
 }

@@ -317,7 +317,9 @@ void Handoff::on(MemberId from, const Refusal& refusal) {
 bool Handoff::admit(MemberId from, const Pulse& pulse) {
   const FeedHeader& header = pulse.header;
   if (claiming() && from == upstream_.parent()) {
-    return header.generation == upstream_.generation() && admit(from, header);
+    // Pulses alone are no feed. If none follows they stop counting, and the search goes on.
+    const bool overdue = around_.now() > upstream_.attached_at() + 2 * around_.answer_time(from);
+    return !overdue && header.generation == upstream_.generation() && admit(from, header);
   }
   const Attempt* attempt = find(from, header.generation);
   if (attempt == nullptr) {
@@ -337,11 +339,6 @@ bool Handoff::admit(MemberId from, const Pulse& pulse) {
   if (!admit(from, header)) return false;
   claim_ = claim;
   return true;
-}
-
-bool Handoff::claim_overdue() const {
-  return claiming() &&
-         around_.now() > upstream_.attached_at() + 2 * around_.answer_time(claim_->candidate);
 }
 
 void Handoff::on_claim_honoured() {

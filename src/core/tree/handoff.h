@@ -71,7 +71,6 @@ class Handoff {
   // until the feed comes.
   bool admit(MemberId from, const Pulse& pulse);
   bool claiming() const { return claim_ && claim_->generation == upstream_.generation(); }
-  bool claim_overdue() const;
   void on_claim_honoured();
 
   void on(MemberId from, const Grant& grant);

@@ -106,7 +106,8 @@ void Root::watch_root() {
     if (now < due) around_.alarm.no_later_than(due);
   }
   // A newcomer's first ask takes a few round trips.
-  const Time joined = joined_at_ + (around_.log.hosting() ? Duration{} : kLastTurn);
+  const bool newcomer = upstream_.epoch() == Epoch{} && !around_.log.hosting();
+  const Time joined = joined_at_ + (newcomer ? kLastTurn : Duration{});
   const Time starved_at = std::max({upstream_.fed_at(), reassured_at_, joined});
   if (now < starved_at + limit + 2 * kHeartbeatInterval) {
     roll_call_.reset();

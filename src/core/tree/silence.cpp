@@ -42,8 +42,14 @@ void SilenceGauge::on_false_alarm(Duration silence, double weight, Time now) {
   longest_stall_ = std::max(scaled(longest_stall_, kept), silence);
 }
 
+bool SilenceGauge::stalls(Time now) const {
+  return false_alarms_ * decay(now - alarmed_at_, kMemory) > kAlarmsIgnored;
+}
+
 // A stall holds datagrams back and loses none. It is learnt only from false alarms that recur.
 void SilenceGauge::observe(Duration pause, uint32_t lost, Time now, bool own) {
+  // Once the limit covers the stalls they cause no alarms, but they have not stopped.
+  if (lost == 0 && pause > kShortestLimit && stalls(now)) on_false_alarm(pause, 1, now);
   pause = std::min(pause, (lost + 1) * kHeartbeatInterval);
   spacing_ += (pause / (lost + 1) - spacing_) / 32;
   // The standby already explains this peer's own bursts, so only long ones are taken as a sign of
@@ -74,8 +80,7 @@ Duration SilenceGauge::limit(const Contact& parent, Time now) const {
   const double mean_ms =
       (excess_ms_ * decay(now - updated_, kMemory) + caution_ms) / (bursts + 0.25);
   const Duration bursty = kBurst + scaled(1ms, mean_ms * std::log1p(expected));
-  const bool stalls = false_alarms_ * decay(now - alarmed_at_, kMemory) > kAlarmsIgnored;
-  const Duration stalling = stalls ? longest_stall_ + 2 * kHeartbeatInterval : Duration{};
+  const Duration stalling = stalls(now) ? longest_stall_ + 2 * kHeartbeatInterval : Duration{};
   return std::min(std::max({independent, bursty, stalling}), kLongestLimit);
 }
 

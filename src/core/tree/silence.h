@@ -15,6 +15,8 @@ class SilenceGauge {
   Duration limit(const Contact& parent, Time now) const;
 
  private:
+  bool stalls(Time now) const;
+
   Duration spacing_ = 25ms;  // the mean between datagrams, lost ones included
   // Decaying sums over the pauses that bursts of loss have made.
   double bursts_ = 0;

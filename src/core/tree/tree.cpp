@@ -110,8 +110,7 @@ void Tree::take_feed(const Contact& from, const FeedHeader& header, Reader& body
 
 void Tree::take_pulse(MemberId from, const Pulse& pulse) {
   if (!handoff_.admit(from, pulse)) return;
-  // Pulses alone are no feed, so the search goes on if none follows.
-  if (!handoff_.claim_overdue()) upstream_.note_heard(pulse.header.serial);
+  upstream_.note_heard(pulse.header.serial);
   around_.media.on_standby_audio(pulse.audio);
   slots_.open_committed();
 }
@@ -154,6 +153,7 @@ MemberId Tree::backup() const {
 void Tree::publish_root() {
   const std::tuple now(root(), backup(), may_originate());
   if (std::exchange(published_, now) != now) around_.media.on_root_changed();
+  if (upstream_.is_root()) around_.log.expect_root(survey_.backup());
   // The host's role need not wait until the old root has emptied its tree.
   const bool succeeded = upstream_.rival() != kNobody && upstream_.rival() == survey_.successor();
   around_.log.follow_root(succeeded ? upstream_.rival() : upstream_.root());

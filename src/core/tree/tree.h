@@ -29,6 +29,7 @@ class Tree final : public RootView, private HandoffListener, private Slots::List
 
   MemberId root() const override;
   MemberId backup() const override;
+  MemberId standby() const override { return standby_.member(); }
   Epoch epoch() const override { return upstream_.epoch(); }
   bool is_root() const override { return upstream_.is_root(); }
   bool is_successor() const override { return survey_.successor() == around_.self(); }
