@@ -60,7 +60,7 @@ TEST_F(HostLoss, FourHostsMayDieOneAfterAnother) {
   }
 
   EXPECT_EQ(elections(), 4U);
-  expect_the_call_goes_on("ida");
+  expect_the_call_goes_on(call.host());
 }
 
 TEST_F(HostLoss, AWokenHostFeedsNobodyAndComesBackAsAChild) {

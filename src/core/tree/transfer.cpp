@@ -99,12 +99,14 @@ void Transfer::watch_for_better_root() {
   }
   if (now < next_look_) return;
   next_look_ = now + kReportInterval / 2;
-  // The host follows the root. If it has not, this peer cannot host, and the root goes back.
+  // A host that only stalled gets the root back before it would follow it. Any other host follows
+  // the root, unless this peer cannot host.
   const Contact* host = around_.transport.find(around_.log.host());
   const bool apart =
       host != nullptr && survey_.has_reported(host->id) && host->profile.max_children > 0;
   hostless_root_since_ = apart ? std::min(hostless_root_since_, now) : kNever;
-  if (hostless_root_since_ <= now - kRestAfterFailure) {
+  const bool stalled = passed_over_.empty() && around_.log.term() == upstream_.epoch().term;
+  if (hostless_root_since_ <= now - (stalled ? kReportInterval : kRestAfterFailure)) {
     return enter(host->id, TransferPhase::kPrepare);
   }
   // A member that outclasses the root is soon full for that very reason, so no plan is asked.

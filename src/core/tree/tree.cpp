@@ -153,7 +153,6 @@ MemberId Tree::backup() const {
 void Tree::publish_root() {
   const std::tuple now(root(), backup(), may_originate());
   if (std::exchange(published_, now) != now) around_.media.on_root_changed();
-  if (upstream_.is_root()) around_.log.expect_root(survey_.backup());
   // The host's role need not wait until the old root has emptied its tree.
   const bool succeeded = upstream_.rival() != kNobody && upstream_.rival() == survey_.successor();
   around_.log.follow_root(succeeded ? upstream_.rival() : upstream_.root());
