@@ -209,6 +209,11 @@ void Root::face_rival() {
     if (highest_ > upstream_.epoch()) begin();
     return;
   }
+  // What it still sends may be what keeps its asks from getting through.
+  if (upstream_.yielding() && around_.now() - challenged_since_ > kCountSettles + kLastTurn &&
+      rival != survey_.successor()) {
+    return upstream_.leave_root();
+  }
   // Departure takes a root to its own successor.
   if (upstream_.yielding() || rival == survey_.successor()) return;
   if (challenge_.overrules == upstream_.epoch() || challenge_.members >= members()) {
@@ -221,6 +226,7 @@ void Root::face_rival() {
 void Root::reign() {
   const Time now = around_.now();
   face_rival();
+  if (!upstream_.is_root()) return;
   upstream_.set_deaf(slots_.active_count() > 0 && !anyone_heard_since(now - kDeafAfter));
   if (upstream_.beat() && now >= proclaim_at_) {
     proclaim_at_ = now + std::clamp<Duration>((now - began_at_) / 2, kHeartbeatInterval,
