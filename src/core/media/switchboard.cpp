@@ -259,6 +259,16 @@ void Switchboard::restate(Claim& claim, const Wish& wish, bool own_only) const {
   claim.shares = std::move(shares);
 }
 
+// An order speaks for one root's tree. While there is another, that wants no less than before.
+void Switchboard::restate_upload() {
+  restate(upload_, order_, true);
+  if (!root_.in_transfer() && ordered_by_ == root_.root()) return;
+  for (Share& share : upload_.shares) {
+    if (share.want.id.member != self()) continue;
+    share.want.lanes |= outlet_.upload_gate().flowing(share.want.id) | lanes_at(kLowest);
+  }
+}
+
 void Switchboard::share_uplink(Allowance uplink) {
   const Time now = context_.now;
   std::vector<std::pair<const Hop*, Claim*>> feeds;
@@ -278,7 +288,7 @@ void Switchboard::share_uplink(Allowance uplink) {
   });
   std::vector<Claim*> claims;
   if (!is_root_) {
-    restate(upload_, order_, true);
+    restate_upload();
     upload_.serves_others = true;
     claims.push_back(&upload_);
   }
@@ -394,7 +404,7 @@ void Switchboard::order_from_senders() {
 // A root keeps its own upload planned too, so that it is right as soon as the role moves.
 void Switchboard::serve_root() {
   Gate& gate = outlet_.upload_gate();
-  if (is_root_) restate(upload_, order_, true);
+  if (is_root_) restate_upload();
   Lineup offer{.sources = own_};
   for (Source& own : offer.sources) {
     const Source& source = *find_source(sources_, own.id);
@@ -402,10 +412,6 @@ void Switchboard::serve_root() {
     if (is_root_) share.cap = kBest;
     own.cap = cap_to_tell(own, share);
     own.set(Source::kTalking, false);
-    // An order speaks for one root's tree, and the other wants no less than before.
-    if (root_.in_transfer() || ordered_by_ != root_.root()) {
-      share.want.lanes |= gate.flowing(own.id) | lanes_at(kLowest);
-    }
     const Lanes lanes = fit(share.want.lanes, share.cap, own.offered);
     gate.plan(context_.now, own.id, {lanes, share.want.kept, !is_root_ && is_squeezed(upload_)});
     const Lanes waiting = is_root_ ? 0 : gate.take_waiting(context_.now, own.id);

@@ -76,6 +76,7 @@ class Switchboard {
   void gather_sources(uint32_t upload_kbps);
   Allowance path_allowance(Headroom& headroom, MemberId to) const;
   void restate(Claim& claim, const Wish& wish, bool own_only) const;
+  void restate_upload();
   void share_uplink(Allowance uplink);
   void serve(Edge& edge, Hop& hop);
   void start(Hop& hop, const Source& source, Lanes waiting, const Gate::Plan& plan);
