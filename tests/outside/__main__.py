@@ -10,7 +10,8 @@ from typing import NamedTuple
 
 from tests.outside.history import History
 from tests.outside.judge import findings, judge
-from tests.outside.plan import Plan, aftermath_plan, disk_plan, full_plan, thin_plan, tiny_plan
+from tests.outside.plan import (Plan, aftermath_plan, disk_plan, full_plan, gallery_plan,
+                                majority_plan, shaped_plan, thin_plan, tiny_plan)
 from tests.outside.record import read_record
 from tests.outside.recorder import record_call
 from tests.outside.summary import Summary
@@ -30,7 +31,11 @@ KINDS = {"large": Kind(full_plan, 60, 2), "small": Kind(full_plan, 6, 6),
          "pair-disks": Kind(disk_plan, 2, 2), "trio-disks": Kind(disk_plan, 3, 2),
          "huge": Kind(full_plan, 128, 0),
          "aftermath": Kind(aftermath_plan, 6, 2), "trio-aftermath": Kind(aftermath_plan, 3, 2),
-         "large-aftermath": Kind(aftermath_plan, 20, 2)}
+         "large-aftermath": Kind(aftermath_plan, 20, 2),
+         "majority": Kind(majority_plan, 6, 2), "trio-majority": Kind(majority_plan, 3, 2),
+         "large-majority": Kind(majority_plan, 20, 2),
+         "shaped": Kind(shaped_plan, 6, 2), "large-shaped": Kind(shaped_plan, 20, 2),
+         "gallery": Kind(gallery_plan, 6, 2), "large-gallery": Kind(gallery_plan, 20, 1)}
 
 
 def judge_file(path: Path) -> Summary:

@@ -8,11 +8,11 @@ import signal
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from tests.outside import media
+from tests.outside import camera, media
 from tests.outside.network import RENDEZVOUS, address
 from tests.outside.plan import SPEAKERS, TINY, Plan
-from tests.outside.process import DIES_WITH_US, Process
-from tests.outside.record import RecordWriter
+from tests.outside.process import DIES_WITH_US, Process, until
+from tests.outside.record import Json, RecordWriter
 
 MODERATORS = 3  # One more than two faults can stop.
 FIBRE_KBPS = 200_000
@@ -24,6 +24,7 @@ class Member:
     seat: int
     max_children: int
     uplink_kbps: int
+    invite: str  # The one that it came with. Only `replace_invite` hands it another.
     moderator: bool = False
     busy: bool = False  # A step is about to stop, cut off or remove it.
     process: Process = field(init=False)
@@ -40,6 +41,9 @@ class Call:
         self.seats: dict[int, Member] = {}
         self.processes: list[Process] = []  # Those that have ended too.
         self.struck: int | None = None  # The seat of the last fault's victim.
+        self.cameras = plan.cameras
+        self.shaped_kbps = [self.draw.choice(plan.shaped_kbps)
+                            for _ in range(plan.size if plan.shaped_kbps else 0)]
         self._leaf_seats = plan.leaf_seats
         self._uplinks_kbps = plan.uplinks_kbps
         self._program = program
@@ -88,9 +92,12 @@ class Call:
         # Few slots force a deep tree, and leave room for everyone after two faults.
         slots = self.draw.choice((2, 2, 3) if self.size < 10 or seat < 8 else (0, 2, 3, 4, 8))
         slots = 0 if seat in self._leaf_seats else slots
-        member = Member(f"p{next(self._people)}", seat, 8 if fibre else slots,
-                        FIBRE_KBPS if fibre else self.draw.choice(self._uplinks_kbps))
+        kbps = FIBRE_KBPS if fibre else self.draw.choice(self._uplinks_kbps)
+        if self.shaped_kbps:  # One in three claims twice what it has.
+            kbps = self.shaped_kbps[seat] * self.draw.choice((1, 1, 2))
         async with self.door:
+            member = Member(f"p{next(self._people)}", seat, 8 if fibre else slots, kbps,
+                            self.invite)
             await self.start(member, "new")
         self.seats[seat] = member
         return member
@@ -98,15 +105,16 @@ class Call:
     async def start(self, member: Member, state: str) -> None:
         """Starts a run with a `new`, `intact`, `old` or `empty` state folder.
 
-        A `found` one is the folder that the last old or empty one replaced.
+        A `founding` one is the creator's from when it was alone. A `found` one is the folder that
+        the last bad one replaced.
         """
         folder = self._folder / member.name
         lost = folder.with_suffix(".lost")
-        if state in ("old", "empty"):
+        if state in ("old", "founding", "empty"):
             shutil.rmtree(lost, ignore_errors=True)
             folder.rename(lost)
-        if state == "old":
-            shutil.copytree(folder.with_suffix(".old"), folder)
+        if state in ("old", "founding"):
+            shutil.copytree(folder.with_suffix(f".{state}"), folder)
         if state == "found":
             shutil.rmtree(folder)
             lost.rename(folder)
@@ -119,7 +127,12 @@ class Call:
         for track, direction in itertools.product(media.TRACKS, ("in", "out")):
             port = media.port(member.seat, track, direction)
             options[f"{track}-{direction}"] = f"127.0.0.1:{port}"
-        command = ["join", self.invite] if self.invite else ["start", "--rendezvous", RENDEZVOUS]
+        invite = member.invite or self.invite
+        command = ["join", invite] if invite else ["start", "--rendezvous", RENDEZVOUS]
+        if member.seat < self.cameras:
+            del options["video-in"]
+            command += [f"--video-in=127.0.0.1:{camera.port(member.seat, size)}"
+                        for size in range(len(camera.SIZES_KBPS))]
         command += [f"--{option}={value}" for option, value in options.items()]
         run = next(self._runs)
         self.record.write("started", run=run, name=member.name, seat=member.seat, state=state,
@@ -133,11 +146,18 @@ class Call:
         member.process = Process(self.record, run, child, stderr)
         self.processes.append(member.process)
 
-    async def back_up(self, member: Member) -> None:
-        """Keeps the copy that a later restart with `old` state will use."""
+    async def stats(self, members: list[Member]) -> dict[str, Json]:
+        for member in members:
+            member.process.latest.pop("stats", None)
+            member.process.write({"do": "stats"})
+        await until(lambda: all("stats" in each.process.latest for each in members), 5)
+        return {each.name: each.process.latest.get("stats", {}) for each in members}
+
+    async def back_up(self, member: Member, state: str = "old") -> None:
+        """Keeps the copy that a later restart with that state will use."""
         folder = self._folder / member.name
         member.process.signal(signal.SIGSTOP)
         await asyncio.sleep(0.01)
-        shutil.rmtree(folder.with_suffix(".old"), ignore_errors=True)
-        shutil.copytree(folder, folder.with_suffix(".old"))
+        shutil.rmtree(folder.with_suffix(f".{state}"), ignore_errors=True)
+        shutil.copytree(folder, folder.with_suffix(f".{state}"))
         member.process.signal(signal.SIGCONT)

@@ -25,18 +25,14 @@ def _left_behind(history: History, signal: str) -> Iterator[tuple[Run, Run, Span
             yield gone, rest[0], (gone.end, min(rest[0].stop, _next_start(history, gone.end)))
 
 
-def _had_seat(run: Run, t: float) -> bool:
-    return any(stats.get("voter") for stats in run.printed("stats", t)[-1:])
-
-
 def _without_second_disk(history: History) -> Iterator[tuple[Run, Span]]:
     for gone, survivor, span in _left_behind(history, "KILL"):
-        if _had_seat(gone, gone.end):
+        if gone.had_seat(gone.end):
             yield survivor, span
     for fault in history.entries["fault"]:
         pair = history.running(fault["t"])
         if (fault["kind"] in ("pause", "cut_both") and len(pair) == 2
-                and all(_had_seat(run, fault["t"]) for run in pair)):
+                and all(run.had_seat(fault["t"]) for run in pair)):
             end = min(fault["until"], _next_start(history, fault["t"]))
             yield from ((run, (fault["t"] + SIGNAL_S, end)) for run in pair)
 

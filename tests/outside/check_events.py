@@ -32,6 +32,15 @@ def one_order(history: History, tally: Tally) -> None:
                          f"{run} and another differ at index {event['index']}")
 
 
+def _rejoined_by(history: History, run: Run) -> int:
+    """An empty folder starts as a newcomer does. A quick return has no `join` to show where."""
+    first = run.printed("applied")[0]["t"]
+    joins: list[int] = [each["index"] for each in history.logged("join")
+                        if each["from"] == run.name and run.start <= each["t"] < run.stop]
+    known = max((index for index, each in history.log.items() if each["t"] < first), default=0)
+    return min([*joins, known + 1])
+
+
 def no_gaps(history: History, tally: Tally) -> None:
     """Indexes rise by 1, from a newcomer's join or from where its state folder had got to."""
     for run in history.runs:
@@ -44,7 +53,9 @@ def no_gaps(history: History, tally: Tally) -> None:
         earlier = [event["index"] + 1 for life in history.lives(run.name)
                    if life.number < run.number for event in life.printed("applied")]
         joins = [event["index"] for event in history.logged("join") if event["from"] == run.name]
-        due = max(earlier + joins[-1 if run.state == "empty" else 0:][:1], default=0)
+        due = max(earlier + joins[:1], default=0)
+        if run.state == "empty":
+            due = _rejoined_by(history, run)
         tally.expect(applied[0]["index"] <= due, applied[0]["t"],
                      f"{run}, with {run.state} state, began at {applied[0]['index']}, after {due}")
 
@@ -175,7 +186,7 @@ def _had_cause_to_leave(history: History, leave: Json) -> bool:
     lives = history.lives(name)
     chose = any(run.signal == "TERM" and run.stop <= t < run.end + 2 * EXPIRY_S for run in lives)
     splits = [(fault["t"], fault["until"]) for fault in history.entries["fault"]
-              if fault["kind"] == "split"]  # Either side may be the one that carries on.
+              if fault["kind"] in ("split", "divide")]  # Either side may carry on.
     silent = any(start + EXPIRY_S - 1 <= t and end > start + EXPIRY_S - RETURN_S
                  and (t < end + RETURN_S or _was_held(history, leave, (start, end)))
                  for start, end in history.faults(name) + splits)

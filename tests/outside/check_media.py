@@ -61,13 +61,30 @@ def nothing_lost(history: History, tally: Tally) -> None:
 
 
 def planned_gap(history: History, tally: Tally) -> None:
-    """While nothing fails, no handoff interrupts anyone's audio for 300 ms."""
+    """While nothing fails, no handoff interrupts anyone's audio for 300 ms.
+
+    That is not promised on links that stall, as they do in a burst of loss.
+    """
     for episode in history.episodes:
-        if episode["kind"] in ("planned", "aborted"):
+        if episode["kind"] in ("planned", "aborted") and not episode.get("burst_ms"):
             for stream in streams(history):
                 if stream.listener.start < episode["t"] < stream.listener.stop:
                     tally.expect_shorter(stream.longest((episode["t"], episode["until"])),
                                          PLANNED_LIMIT_S, str(stream))
+
+
+def audio_in_time(history: History, tally: Tally) -> None:
+    """While nothing fails and no link loses, no queue makes over 1% of anyone's audio late."""
+    for run in history.runs:
+        ages = [(packet.t, t) for t, digest, track in run.heard
+                if track == "audio" and (packet := history.sent.get(digest))]
+        for episode in history.episodes[1:]:
+            if episode["kind"] == "planned" and not episode["loss"]:
+                trips = sorted((trip for trip in ages if episode["t"] < trip[0] < episode["until"]),
+                               key=lambda trip: trip[0] - trip[1])
+                if trips and run.start < episode["t"]:
+                    tally.expect_shorter(trips[len(trips) // 100], REPAIR_S,
+                                         f"at {run}, 1% of the audio took at least")
 
 
 def recovers_or_says_so(history: History, tally: Tally) -> None:

@@ -8,6 +8,7 @@ from math import inf
 from operator import itemgetter
 from typing import NamedTuple
 
+from tests.outside.camera import Numbers, Slice
 from tests.outside.record import Json
 from tests.outside.spans import Span
 
@@ -16,6 +17,8 @@ class Packet(NamedTuple):
     t: float
     seat: int
     track: str
+    length: int = 0
+    piece: Slice | None = None  # Of a camera in several sizes.
 
 
 @dataclass
@@ -29,7 +32,7 @@ class Request:
         return str(self.answers[0]["event"]) if self.answers else None
 
 
-@dataclass
+@dataclass(eq=False)
 class Run:
     number: int
     name: str
@@ -46,6 +49,7 @@ class Run:
     garbage: list[Json] = field(default_factory=list)
     metrics: list[Json] = field(default_factory=list)
     heard: list[tuple[float, str, str]] = field(default_factory=list)  # Time, digest, track.
+    pictured: list[tuple[float, str, Numbers]] = field(default_factory=list)  # Its `camera` track.
 
     def __str__(self) -> str:
         return f"{self.name} (run {self.number})"
@@ -67,6 +71,9 @@ class Run:
     def asked(self, *kinds: str) -> list[Request]:
         return [each for each in self.requests.values() if each.line["do"] in kinds]
 
+    def had_seat(self, t: float) -> bool:
+        return any(stats.get("voter") for stats in self.printed("stats", t)[-1:])
+
     def in_state(self, *states: str) -> list[Span]:
         changes = [{"t": self.start, "state": "joining"}, *self.printed("state")]
         ends = [change["t"] for change in changes[1:]] + [self.end]
@@ -86,8 +93,9 @@ class History:
             elif "run" in entry:
                 _add_to_run(runs[entry["run"]], entry)
             elif entry["type"] == "sent":
-                self.sent.update((digest, Packet(t, entry["seat"], entry["track"]))
-                                 for t, digest in entry["packets"])
+                for t, digest, length, *piece in entry["packets"]:
+                    self.sent[digest] = Packet(t, entry["seat"], entry["track"], length,
+                                               Slice(*piece) if piece else None)
             else:
                 self.entries[entry["type"]].append(entry)
         self.runs = list(runs.values())
@@ -98,8 +106,11 @@ class History:
         for run in self.runs:
             self.seats[run.seat].append(run)
         for entry in self.entries.pop("heard", ()):
-            for t, digest in entry["packets"]:
-                self.occupant(entry["seat"], t).heard.append((t, digest, entry["track"]))
+            for t, digest, *numbers in entry["packets"]:
+                run = self.occupant(entry["seat"], t)
+                run.heard.append((t, digest, entry["track"]))
+                if numbers:
+                    run.pictured.append((t, digest, Numbers(*numbers)))
 
     def occupant(self, seat: int, t: float) -> Run:
         runs = self.seats[seat]

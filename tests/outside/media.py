@@ -1,4 +1,4 @@
-"""The encoders, `media speak RECORD SEED`, and the players, `media listen RECORD SIZE`.
+"""The encoders, `media speak RECORD SEED CAMERAS`, and the players, `media listen RECORD SIZE`.
 
 Each is a process of its own, which runs until its stdin ends.
 """
@@ -12,10 +12,12 @@ import struct
 import sys
 import time
 from collections import defaultdict
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
+from tests.outside import camera
 from tests.outside.plan import SPEAKERS
 from tests.outside.record import RecordWriter, now
 from tests.outside.stalls import note_lateness
@@ -25,6 +27,7 @@ FLUSH_S = 0.5
 READ_EVERY_S = 0.05
 SO_TIMESTAMPNS = 35
 SO_RXQ_OVFL = 40
+PLI, FIR = 1, 4
 
 
 def port(seat: int, track: str, direction: str) -> int:
@@ -68,13 +71,14 @@ class PacketNotes:
     def __init__(self, record: RecordWriter, type_: str) -> None:
         self._record = record
         self._type = type_
-        self._pending: dict[tuple[int, str], list[tuple[float, str]]] = defaultdict(list)
+        self._pending: dict[tuple[int, str], list[tuple[object, ...]]] = defaultdict(list)
         self._flushed = now()
         self.writer = ThreadPoolExecutor(1)
 
-    def add(self, seat: int, track: str, when: float, packet: bytes) -> None:
-        digest = hashlib.blake2b(packet, digest_size=8).hexdigest()
-        self._pending[seat, track].append((when, digest))
+    def add(self, seat: int, track: str, when: float, packet: bytes, *details: object) -> None:
+        unchanging = packet[camera.HEADER_BYTES:] if track == "camera" else packet
+        digest = hashlib.blake2b(unchanging, digest_size=8).hexdigest()
+        self._pending[seat, track].append((when, digest, *details))
         if when > self._flushed + FLUSH_S:
             self.flush()
 
@@ -86,20 +90,61 @@ class PacketNotes:
         self._flushed = now()
 
 
-def speak(record: RecordWriter, seed: int) -> None:
+class Camera:
+    """Sends each size from a socket of its own, and makes a keyframe when asked there."""
+
+    def __init__(self, seat: int, seed: int) -> None:
+        self.due = now()
+        self._seat = seat
+        self._sizes = [(camera.SizeEncoder(seat, size, seed), socket.socket(type=socket.SOCK_DGRAM))
+                       for size in range(len(camera.SIZES_KBPS))]
+
+    def send(self, notes: PacketNotes) -> None:
+        self.due += 1 / camera.FRAMES_A_SECOND
+        for encoder, sender in self._sizes:
+            with suppress(BlockingIOError):
+                while True:
+                    asked = feedback(sender.recv(2048, socket.MSG_DONTWAIT))
+                    encoder.keyframe_wanted |= PLI in asked
+            for packet, piece in encoder.next_frame():
+                notes.add(self._seat, "camera", now(), packet, len(packet), *piece)
+                sender.sendto(packet, ("127.0.0.1", camera.port(self._seat, piece.size)))
+
+
+class PlainSource(Encoder):
+    def __init__(self, seat: int, track: str, seed: int) -> None:
+        super().__init__(seat, track, seed)
+        self._sender = socket.socket(type=socket.SOCK_DGRAM)
+
+    def send(self, notes: PacketNotes) -> None:
+        for packet in self.next_frame():
+            notes.add(self.seat, self.track, now(), packet, len(packet))
+            self._sender.sendto(packet, ("127.0.0.1", port(self.seat, self.track, "in")))
+
+
+def feedback(packet: bytes) -> set[int]:
+    """The kinds of payload-specific feedback in a compound RTCP packet."""
+    kinds = set()
+    while packet:
+        first, type_, words = struct.unpack("!BBH", packet[:4])
+        if type_ == 206:
+            kinds.add(first & 0x1F)
+        packet = packet[4 * (words + 1):]
+    return kinds
+
+
+def speak(record: RecordWriter, seed: int, cameras: int) -> None:
     notes = PacketNotes(record, "sent")
-    encoders = [Encoder(seat, "audio", seed) for seat in range(SPEAKERS)]
-    encoders.append(Encoder(0, "video", seed))
-    sender = socket.socket(type=socket.SOCK_DGRAM)
+    encoders: list[PlainSource | Camera] = [
+        PlainSource(seat, "audio", seed) for seat in range(SPEAKERS)]
+    encoders += [Camera(seat, seed) for seat in range(cameras)] or [PlainSource(0, "video", seed)]
     while True:
         encoder = min(encoders, key=lambda each: each.due)
         if select.select([sys.stdin], [], [], max(encoder.due - now(), 0))[0]:
             return notes.flush()
         notes.writer.submit(note_lateness, record, encoder.due, now())
         encoder.due = max(encoder.due, now() - 0.1)  # A stalled camera drops frames.
-        for packet in encoder.next_frame():
-            notes.add(encoder.seat, encoder.track, now(), packet)
-            sender.sendto(packet, ("127.0.0.1", port(encoder.seat, encoder.track, "in")))
+        encoder.send(notes)
 
 
 def listen(record: RecordWriter, size: int) -> None:
@@ -122,12 +167,16 @@ def listen(record: RecordWriter, size: int) -> None:
                 while True:
                     packet, (stamp, *dropped), _, _ = player.recvmsg(2048, 128)
                     seconds, nanoseconds = struct.unpack("ll", stamp[2])
-                    notes.add(seat, track, round(seconds + nanoseconds / 1e9 + offset, 5), packet)
+                    when = round(seconds + nanoseconds / 1e9 + offset, 5)
+                    if packet[1] & 0x7F == camera.PAYLOAD_TYPE and track == "video":
+                        notes.add(seat, "camera", when, packet, *camera.Numbers.of(packet))
+                    else:
+                        notes.add(seat, track, when, packet)
                     if dropped:
                         record.write("overflow", seat=seat)
     notes.flush()
 
 
 if __name__ == "__main__":
-    job = speak if sys.argv[1] == "speak" else listen
-    job(RecordWriter(Path(sys.argv[2])), int(sys.argv[3]))
+    jobs: dict[str, Callable[..., None]] = {"speak": speak, "listen": listen}
+    jobs[sys.argv[1]](RecordWriter(Path(sys.argv[2])), *map(int, sys.argv[3:]))

@@ -7,6 +7,8 @@ from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
+from tests.outside.record import Json
+
 RENDEZVOUS_SEAT = 199
 RENDEZVOUS = f"127.1.0.{RENDEZVOUS_SEAT + 1}:7100"
 PEERS = "127.1.0.0/24"
@@ -31,6 +33,8 @@ class Network:
 
     def __init__(self) -> None:
         self._loss = 0
+        self._impairs: list[subprocess.Popen[str]] = []
+        self._links: dict[tuple[int, str], Json] = {}  # By seat and direction.
         self.cuts: list[set[Pair]] = []
         # With one segment a packet, a batch of datagrams is not lost as a whole.
         subprocess.run(["ip", "link", "set", "lo", "up", "gso_max_segs", "1"], check=True)
@@ -46,18 +50,24 @@ class Network:
         self._impairs = [subprocess.Popen([impair, str(queue)], stdin=subprocess.PIPE,
                                           stdout=subprocess.PIPE, text=True, start_new_session=True)
                          for queue in range(queues)]
-        for process in self._impairs:
-            assert process.stdin and process.stdout
-            print(json.dumps({"do": "rules", "rules": rules}), file=process.stdin, flush=True)
-            process.stdout.readline()
+        self._tell_impair({"do": "rules", "rules": rules})
         # The kernel picks a queue by the pair of addresses.
         balance = ["--queue-balance", f"0:{queues - 1}"] if queues > 1 else []
         subprocess.run(["iptables", "-A", "INPUT", "-d", PEERS, "-j", "NFQUEUE", *balance],
                        check=True)
         return [process.pid for process in self._impairs]
 
-    def set_loss(self, percent: int) -> None:
-        self._loss = percent
+    def shape(self, seat: int, up: Json, down: Json) -> None:
+        """Gives the seat an access link, from the next `set_loss`. It needs `add_delay` first."""
+        self._links.update({(seat, "up"): up, (seat, "down"): down})
+
+    def set_loss(self, percent: int, burst_ms: int = 0) -> None:
+        """Bursts are lost on the access links, half of the loss at each end of a path."""
+        self._loss = 0 if burst_ms else percent
+        bursts = {"loss": 1 - (1 - percent / 100) ** 0.5, "burst_ms": burst_ms} if burst_ms else {}
+        for (seat, direction), link in self._links.items():
+            self._tell_impair({"do": "link", "hosts": [seat + 1], "direction": direction,
+                               **link, **bursts})
         self._apply()
 
     @contextmanager
@@ -69,6 +79,13 @@ class Network:
         yield
         self.cuts.remove(cut)
         self._apply()
+
+    def _tell_impair(self, request: Json) -> None:
+        for process in self._impairs:
+            assert process.stdin and process.stdout
+            print(json.dumps(request), file=process.stdin, flush=True)
+            answer = process.stdout.readline()
+            assert answer and "error" not in answer, f"{request} got {answer!r}"
 
     def _apply(self) -> None:
         pairs = sorted({pair for cut in self.cuts for pair in cut})

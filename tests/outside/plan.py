@@ -43,6 +43,7 @@ class Episode:
     kind: str
     loss: int
     steps: tuple[Step, ...]
+    burst_ms: int = 0  # The loss comes in outages of this mean length. Needs `shaped_kbps`.
 
     def label(self) -> str:
         return " + ".join(f"{step.action}({step.role})" for step in self.steps)
@@ -56,6 +57,8 @@ class Plan:
     episodes: tuple[Episode, ...]
     leaf_seats: tuple[int, ...] = ()  # These take no children, however few the others are.
     uplinks_kbps: tuple[int, ...] = (10_000, 20_000, 30_000)  # Each member claims one of these.
+    shaped_kbps: tuple[int, ...] = ()  # Each seat's uplink really has one of these rates.
+    cameras: int = 0  # So many seats send a camera in three sizes, in place of the plain video.
 
 
 def _fault(draw: random.Random, action: str, at: float) -> Step:
@@ -130,8 +133,8 @@ def tiny_plan(seed: int, size: int) -> Plan:
     faults.append([Step("restart_intact", "host", 0.5, 7)])
     # The host is left alone with requests coming in, and then dies too.
     alone = 2 * size
-    # Whether a restarted companion can tell that a disk is old depends on what went before.
-    returns = ("restart_intact", "mislay_empty")
+    # Absent voters keep their seats, so three resume from their disks although one is empty.
+    returns = ("restart_intact", "mislay_empty" if size == 2 else "restart_empty")
     faults += [[*companions("restart_intact", alone + 1), Step(action, "host", alone)]
                for action in returns]
     faults.append([*companions("leave", alone + 1), Step("restart_intact", "host", alone)])
@@ -198,8 +201,61 @@ def aftermath_plan(seed: int, size: int) -> Plan:
     return Plan(seed, size, HOME_LINKS if seed % 4 else None, tuple(episodes))
 
 
+def majority_plan(seed: int, size: int) -> Plan:
+    """The call is divided, or loses most of its voters, for longer than anyone may stay silent.
+
+    First the founder comes back on the folder that it had while it was alone.
+    """
+    draw = random.Random(f"{seed}/{size}")
+    steps = [Step(action, role, 0.5, draw.uniform(7, 11))
+             for action in ("divide", "kill_majority", "freeze_majority")[size < 4:]
+             for role in ("host", "host", "voter")]
+    steps += [Step("divide", "host", 0.5, EXPIRY_S + 4)] * (size >= 4)
+    steps += [Step("cut_both", role, 0.5, 4) for role in ("relay", "voter")]
+    draw.shuffle(steps)
+    episodes = [Episode("faults", draw.choice(LOSSES), (step,))
+                for step in (Step("founding_disk", seconds=draw.choice((0.1, 3))), *steps)]
+    return Plan(seed, size, HOME_LINKS if seed % 4 else None, tuple(episodes))
+
+
+def shaped_plan(seed: int, size: int) -> Plan:
+    """Links with real rates, queues and small packets, which lose nothing, or lose in bursts."""
+    draw = random.Random(f"{seed}/{size}")
+    changes = (Step("move"), Step("transfer", "leaf"), Step("leave", "host"),
+               Step("leave", "relay"), Step("idle", seconds=4))
+    faults = (Step("restart_intact", "host", seconds=3), Step("restart_empty", "relay", seconds=3),
+              Step("pause", "host", seconds=1.2), Step("cut_out", "relay", seconds=3),
+              Step("divide", "host", seconds=8))
+    episodes = [Episode("planned", 0, (step,)) for step in changes]
+    episodes += [Episode(kind, draw.choice((10, 15)), (step,), draw.choice((30, 60, 100)))
+                 for kind, steps in (("planned", (*changes, Step("mute"), Step("kick"))),
+                                     ("faults", faults)) for step in steps]
+    draw.shuffle(episodes)
+    learning = Episode("faults", 0, (Step("idle", seconds=5),))  # Some claims are false.
+    return Plan(seed, size, HOME_LINKS, (learning, *episodes),
+                shaped_kbps=(5000, 8000, 12_000, 20_000))
+
+
+def gallery_plan(seed: int, size: int) -> Plan:
+    """Cameras in three sizes on ample links. After each fault or change, listeners choose anew."""
+    draw = random.Random(f"{seed}/{size}")
+    events = [("planned", Step(action, role)) for action, role in (
+        ("move", "relay"), ("transfer", "leaf"), ("leave", "host"), ("mute", "speaker"),
+        ("kick", "speaker"))]
+    events += [("faults", Step(action, role, 0.5, draw.choice((0.4, 1.2, 3)))) for action, role in (
+        ("restart_intact", "host"), ("restart_empty", "relay"), ("pause", "host"),
+        ("cut_both", "speaker"), ("split", "host"))]
+    draw.shuffle(events)
+    episodes: list[Episode] = []
+    for kind, step in events:
+        episodes += [Episode(kind, draw.choice(LOSSES), (step,)),
+                     Episode("planned", 0, (Step("watch", seconds=6),))]
+    return Plan(seed, size, HOME_LINKS if seed % 4 else None, tuple(episodes),
+                uplinks_kbps=(100_000,), cameras=min(size, 6))
+
+
 def short_plan(seed: int) -> Plan:
-    """With `short_pair_plan`, the fewest episodes that put every check to the test."""
+    """With the two below, the fewest episodes that put every check to the test."""
     return Plan(seed, 6, HOME_LINKS, (
         Episode("planned", 0, (Step("move"), Step("mute", at=0.3), Step("transfer", at=0.6))),
         Episode("aborted", 0, (Step("doomed_move"),)),
@@ -208,6 +264,14 @@ def short_plan(seed: int) -> Plan:
         Episode("faults", 20, (Step("cut_in", "host", 0.5, 6.5), Step("pause", "relay", 0.8))),
         Episode("planned", 10, (Step("kick"), Step("leave", "host", 1.0))),
     ))
+
+
+def short_gallery_plan(seed: int) -> Plan:
+    return Plan(seed, 4, HOME_LINKS, (
+        Episode("faults", 10, (Step("divide", "host", seconds=7),), burst_ms=30),
+        Episode("faults", 0, (Step("cut_both", "leaf", seconds=2),)),
+        Episode("planned", 0, (Step("watch", seconds=5),)),
+    ), shaped_kbps=(100_000,), cameras=3)
 
 
 def short_pair_plan(seed: int) -> Plan:

@@ -46,14 +46,14 @@ class Process:
             self._record.write("request", run=self.run, line=line)
             self._child.stdin.write(json.dumps(line, ensure_ascii=False).encode() + b"\n")
 
-    def request(self, do: str, **fields: str) -> Json:
+    def request(self, do: str, **fields: object) -> Json:
         self._requests += 1
-        line = {"do": do, "request": f"r{self._requests}", **fields}
+        line: Json = {"do": do, "request": f"r{self._requests}", **fields}
         self.unanswered.add(line["request"])
         self.write(line)
         return line
 
-    async def ask(self, do: str, **fields: str) -> Json:
+    async def ask(self, do: str, **fields: object) -> Json:
         """Returns the answer, which is empty if the process ends or stays silent."""
         request = self.request(do, **fields)["request"]
         await until(lambda: request in self._answers or not self.running, 3 * PATIENCE_S)

@@ -3,8 +3,9 @@
 Each line has a `type` and a time `t` on the monotonic clock. A run is one life of one process. A
 seat is an address and its media ports, which a newcomer takes over from a member who has gone.
 
-    call      seed, size, uplink_kbps: the least that a member claims, episodes: in its plan
-    started   run, name, seat, max_children, state: new, intact, old or empty
+    call      seed, size, uplink_kbps: the least that a member claims, episodes: in its plan,
+              cameras: how many seats send one in several sizes
+    started   run, name, seat, max_children, state: new, intact, old, founding, empty or found
     request   run, line          what was written to its stdin
     event     run, line          what it printed
     garbage   run, text          a printed line that is not an ASCII JSON object
@@ -12,9 +13,10 @@ seat is an address and its media ports, which a newcomer takes over from a membe
     signal    run, signal        KILL or TERM
     exited    run, code, stderr
     fault     kind, names, until
-    episode   kind, label, loss, healed, until, whole: false if the recorder gave up waiting
-    sent      seat, track, packets: [[t, digest], ...]
-    heard     seat, track, packets
+    episode   kind, label, loss, burst_ms, healed, until, whole: false if the recorder gave up
+    view                         every listener has kept its wish for some seconds
+    sent      seat, track, packets: [[t, digest, length], ...], and its Slice for a `camera`
+    heard     seat, track, packets: [[t, digest], ...], and its Numbers for a `camera`
     stall     who, until         the recorder, the network or a run was waiting for a processor
     overflow  seat               the recorder's own socket dropped packets
 """

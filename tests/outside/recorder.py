@@ -15,7 +15,7 @@ from tests.outside.call import MODERATORS, Call, Member
 from tests.outside.network import NAMESPACE, RENDEZVOUS, Network
 from tests.outside.plan import Episode, Plan
 from tests.outside.process import DIES_WITH_US, PATIENCE_S, until
-from tests.outside.record import Json, RecordWriter, now
+from tests.outside.record import RecordWriter, now
 from tests.outside.stalls import RunQueueWatch, note_lateness
 from tests.outside.steps import Steps
 from tests.outside.tree import tree_defect
@@ -39,18 +39,24 @@ class Recorder:
             pids = self._network.add_delay(program.with_name("impair"), plan.size, plan.delay_ms,
                                            self._call.draw)
             self._plumbing += [RunQueueWatch(self._record, "network", pid) for pid in pids]
+        for seat, kbps in enumerate(self._call.shaped_kbps):
+            draw = self._call.draw
+            link = {"queue_ms": draw.choice((50, 100, 500)),
+                    "mtu": draw.choice((1280, 1400, 1500))}
+            self._network.shape(seat, {**link, "kbps": kbps, "burst_kb": draw.choice((0, 0, 100))},
+                                {**link, "kbps": 4 * kbps})
 
     async def run(self) -> None:
         plan = self._plan
-        self._record.write("call", seed=plan.seed, size=plan.size,
+        self._record.write("call", seed=plan.seed, size=plan.size, cameras=plan.cameras,
                            uplink_kbps=min(plan.uplinks_kbps), episodes=len(plan.episodes))
         rendezvous = await asyncio.create_subprocess_exec(
             *DIES_WITH_US, self._program, "rendezvous", "--listen", RENDEZVOUS,
             stdout=asyncio.subprocess.DEVNULL)
         applications = [await asyncio.create_subprocess_exec(
-            sys.executable, "-m", "tests.outside.media", job, self._path, str(argument),
+            sys.executable, "-m", "tests.outside.media", job, self._path, *map(str, arguments),
             stdin=asyncio.subprocess.PIPE, start_new_session=True)
-            for job, argument in (("listen", plan.size), ("speak", plan.seed))]
+            for job, arguments in (("listen", [plan.size]), ("speak", [plan.seed, plan.cameras]))]
         async with asyncio.TaskGroup() as group:
             background = [group.create_task(self._watch()), group.create_task(self._chat())]
             await self._gather()
@@ -70,7 +76,9 @@ class Recorder:
         call = self._call
         creator = await call.admit(0)
         await until(lambda: creator.process.last("ready", "invite"))
-        call.invite = creator.process.last("ready", "invite")
+        call.invite = creator.invite = creator.process.last("ready", "invite")
+        await until(lambda: creator.process.last("applied", "index"))
+        await call.back_up(creator, "founding")
         for seat in range(1, call.size):
             await call.admit(seat)
         await until(lambda: all(each.process.last("state", "state") == "connected"
@@ -88,8 +96,8 @@ class Recorder:
     async def _play(self, episode: Episode) -> bool:
         start = now()
         if self._call.tiny:  # Who has a seat decides what a survivor may acknowledge.
-            await self._stats(self._call.running())
-        self._network.set_loss(episode.loss)
+            await self._call.stats(self._call.running())
+        self._network.set_loss(episode.loss, episode.burst_ms)
         await asyncio.gather(*map(Steps(self._call, self._network).take, episode.steps))
         healed = now()
         whole = await self._settle()
@@ -100,7 +108,8 @@ class Recorder:
             for member in self._call.running()[:3]:
                 await member.process.scrape()
         self._record.write("episode", t=start, healed=healed, until=now(), kind=episode.kind,
-                           loss=episode.loss, label=episode.label(), whole=whole)
+                           loss=episode.loss, burst_ms=episode.burst_ms, label=episode.label(),
+                           whole=whole)
         await self._back_up_newcomers()
         return whole
 
@@ -115,19 +124,12 @@ class Recorder:
         await until(lambda: all((each.last("applied", "index") or 0) >= newest
                                 for each in processes), deadline - now())
         while True:
-            stats = await self._stats(members)
+            stats = await self._call.stats(members)
             if now() > deadline:
                 return False
             if tree_defect(stats) is None and not await self._unmute_leftovers():
                 return True
             await asyncio.sleep(0.25)
-
-    async def _stats(self, members: list[Member]) -> dict[str, Json]:
-        for member in members:
-            member.process.latest.pop("stats", None)
-            member.process.write({"do": "stats"})
-        await until(lambda: all("stats" in each.process.latest for each in members), 5)
-        return {each.name: each.process.latest.get("stats", {}) for each in members}
 
     async def _unmute_leftovers(self) -> bool:
         """A mute whose moderator died unanswered may have landed after its unmute."""

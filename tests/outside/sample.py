@@ -1,5 +1,6 @@
 """Small made-up records in which every promise holds, to plant faults in."""
 
+from itertools import product
 from typing import Any
 
 from tests.outside.record import Json
@@ -38,7 +39,10 @@ def _life(run: int) -> list[Json]:
     record = [
         entry("started", start, run=run, name=NAMES[SEATS[run]], seat=SEATS[run], max_children=3,
               state="intact" if start else "new"),
-        event(start, run, "ready"), event(start, run, "host", name="ada", term=1),
+        event(start, run, "ready", invite="first"), event(start, run, "history", id="a"),
+        event(start, run, "host", name="ada", term=1),
+        event(start, run, "root", name=None, epoch=[0, 0, 0]),
+        event(start, run, "root", name="ada", epoch=[1, 1, 1]),
         event(start, run, "parent", name="ada" if run else None, generation=[run + 1, 1]),
         event(start, run, "state", state="connected")]
     for t in (4.9, 9.9, 19.9, END - 0.1):
@@ -59,6 +63,7 @@ def _events() -> list[Json]:
     record = _request(3, BO, {"do": "move", "to": "ada"}, "acked")
     record += _request(4, DI, {"do": "kick", "target": "bo"}, "refused", why="not a moderator")
     record += _request(6, BO, {"do": "move", "to": "cy"}, "refused", why="no answer")
+    record += [event(KICKED + 0.1, run, "invite", invite="second") for run in (ADA, BO, CY)]
     for index, (t, asker, kind, argument) in enumerate(LOG, 1):
         detail = {"text" if kind == "chat" else "target": argument} if argument else {}
         record += [event(t, run, "applied", index=index, kind=kind, **detail,
@@ -75,7 +80,8 @@ def _audio() -> list[Json]:
         present = [SEATS[run] for run, (start, end) in LIVES.items() if start <= t <= end]
         for speaker in range(3):
             packets = [[t, f"{speaker} at {t:.3f}"]]
-            record.append(entry("sent", t, seat=speaker, track="audio", packets=packets))
+            record.append(entry("sent", t, seat=speaker, track="audio",
+                                packets=[[*packets[0], 92]]))
             if speaker in present and not (speaker == BO and MUTED[0] < t < MUTED[1]):
                 record += [entry("heard", t, seat=seat, track="audio", packets=packets)
                            for seat in present if seat != speaker]
@@ -125,6 +131,53 @@ def pair_record() -> list[Json]:
         record += [entry("request", sent, run=ADA, line=line),
                    event(acked, ADA, "acked", request=line["request"], index=index)]
     return sorted(record, key=lambda each: float(each["t"]))
+
+
+def _settled(run: int, seat: int) -> list[Json]:
+    return [entry("started", 0, run=run, name=NAMES[seat], seat=seat, max_children=3, state="new"),
+            event(0, run, "root", name="ada", epoch=[1, 1, 1]),
+            event(0, run, "state", state="connected"),
+            event(0, run, "stats", voter=run != ADA)]
+
+
+def divided_record() -> list[Json]:
+    """From 2 to 12 s, ada and di have one of three seats. Later cy is cut off from all."""
+    record = [entry("call", 0, seed=0, size=4),
+              entry("episode", 0, healed=12, until=20, kind="faults", label="", loss=0),
+              entry("fault", 2, until=12, kind="divide", names=["ada", "di"]),
+              entry("fault", 21, until=24, kind="cut_both", names=["cy"]),
+              entry("request", 4, run=DI, line={"do": "chat", "request": "r", "text": "held"}),
+              event(13, DI, "acked", request="r", index=1)]
+    for run in (ADA, BO, CY, DI):
+        record += _settled(run, run)
+    for run in (ADA, DI):
+        record += [event(7, run, "state", state="disconnected"),
+                   event(13, run, "state", state="connected")]
+    record += [event(2.2, run, "root", name="bo", epoch=[1, 2, 2]) for run in (BO, CY)]
+    for t, speaker in product(range(1, 20), range(3)):
+        packet = [t + 0.5, f"{speaker} at {t}"]
+        record.append(entry("sent", t, seat=speaker, track="audio", packets=[[*packet, 92]]))
+        record += [entry("heard", t, seat=seat, track="audio", packets=[packet])
+                   for seat in range(4) if seat != speaker
+                   and (not 2 <= t < 12 or (seat in (ADA, DI)) == (speaker == ADA))]
+    return record
+
+
+def gallery_record() -> list[Json]:
+    """Ada's camera makes a frame of two packets each second. Bo pins it, and cy wants no video."""
+    record = [entry("call", 0, seed=0, size=3, cameras=1), entry("view", 9),
+              entry("episode", 0, healed=9, until=10, kind="planned", label="", loss=0),
+              *_settled(ADA, ADA), *_settled(BO, BO), *_settled(CY, CY),
+              *_request(1, BO, {"do": "watch", "pin": ["ada"]}, "acked"),
+              *_request(1, CY, {"do": "watch", "tiles": 0}, "acked"),
+              event(4, BO, "showing", tracks=[{"name": "ada", "track": "camera", "layer": 2}])]
+    for frame, part in product(range(1, 10), range(2)):
+        t, digest = frame + part / 4, f"{frame}.{part}"
+        piece = [2 * (frame >= 4), frame, part, 2, None if frame in (1, 4) else frame - 1]
+        record += [entry("sent", t, seat=ADA, track="camera", packets=[[t, digest, 1000, *piece]]),
+                   entry("heard", t, seat=BO, track="camera",
+                         packets=[[t, digest, 7, 2 * frame + part, 3000 * frame, frame]])]
+    return record
 
 
 def held_leave_record() -> list[Json]:

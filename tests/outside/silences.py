@@ -14,7 +14,8 @@ from tests.outside.spans import Span, without
 NO_GAP_S = 0.04  # Audio is sent every 20 ms.
 AWAY = ("joining", "disconnected", "left", "kicked")
 # A speaker that loses one link can still reach the host through another member.
-SILENCING = (*(kind for kind in FAULTS if "link" not in kind), "leave", "kick", "power_cut")
+SILENCING = (*(kind for kind in FAULTS if "link" not in kind), "leave", "kick", "power_cut",
+             "divide", "lose_majority", "restart_founding")
 
 
 @dataclass(frozen=True)
@@ -83,7 +84,9 @@ def streams(history: History) -> list[Stream]:
     return [stream for run in history.runs for stream in _streams_at(history, run, silent)]
 
 
-def _streams_at(history: History, run: Run, silent: list[list[Span]]) -> Iterator[Stream]:
+@lru_cache(maxsize=1)
+def _arrivals(history: History, run: Run) -> dict[int, list[float]]:
+    """When each speaker's audio advanced."""
     newest: dict[int, float] = defaultdict(float)
     arrivals = defaultdict(list)
     for t, digest, track in run.heard:
@@ -91,9 +94,19 @@ def _streams_at(history: History, run: Run, silent: list[list[Span]]) -> Iterato
         if packet and track == "audio" and packet.t > newest[packet.seat]:
             newest[packet.seat] = packet.t
             arrivals[packet.seat].append(t)
+    return arrivals
+
+
+def waits(history: History, run: Run, seat: int, span: Span) -> list[Span]:
+    """Every wait for that seat's audio within the span, whatever excuse it has."""
+    inside = (t for t in _arrivals(history, run)[seat] if span[0] < t < span[1])
+    return list(pairwise([span[0], *inside, span[1]]))
+
+
+def _streams_at(history: History, run: Run, silent: list[list[Span]]) -> Iterator[Stream]:
     absent = not_listening(history, run)
     for seat in set(range(SPEAKERS)) - {run.seat}:
-        waits = pairwise([run.start, *arrivals[seat], run.end])
         excused = absent + silent[seat] + missed_unmute(history, run, seat)
-        yield Stream(run, seat, [piece for wait in waits if wait[1] - wait[0] > NO_GAP_S
+        yield Stream(run, seat, [piece for wait in waits(history, run, seat, (run.start, run.end))
+                                 if wait[1] - wait[0] > NO_GAP_S
                                  for piece in without(wait, excused)])

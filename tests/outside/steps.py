@@ -7,9 +7,9 @@ from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 
 from tests.outside.call import Call, Member
 from tests.outside.network import RENDEZVOUS_SEAT, Network, Pair
-from tests.outside.plan import FAULTS, Step
+from tests.outside.plan import FAULTS, SPEAKERS, Step
 from tests.outside.process import PATIENCE_S, until
-from tests.outside.record import now
+from tests.outside.record import Json, now
 
 CROWD = 30
 MISLAID_S = 9.0  # Twice as long as a call takes to resume from its disks.
@@ -54,8 +54,7 @@ class Steps:
     async def _restart(self, member: Member, step: Step) -> None:
         with self._fault(step.action, member):
             await member.process.end(SIGKILL)
-            # In a tiny call it may be the only voter, and such a copy is a stated exception.
-            if step.action == "restart_intact" and not self._call.tiny:
+            if step.action == "restart_intact":
                 await self._call.back_up(member)
             await asyncio.sleep(step.seconds)
             await self._call.start(member, step.action.removeprefix("restart_"))
@@ -68,6 +67,77 @@ class Steps:
             await asyncio.sleep(step.seconds)
             await self._call.start(member, disk)
             await self._find_folder(member, must_stop=how == "mislay")
+
+    async def _founding_disk(self, _: Member, step: Step) -> None:
+        """The creator is its call's only voter on this disk, and must not act on that."""
+        founder = self._call.seats[0]
+        with self._fault("restart_founding", founder):
+            await founder.process.end(SIGKILL)
+            await asyncio.sleep(step.seconds)
+            await self._call.start(founder, "founding")
+            await until(lambda: founder.process.last("state", "state") == "connected", MISLAID_S)
+
+    async def _majority_with(self, member: Member) -> list[Member]:
+        """The fewest voters whose loss leaves the rest no majority. Speakers go last."""
+        everyone = self._call.running()
+        stats = await self._call.stats(everyone)
+        voters = [each for each in self._call.draw.sample(everyone, len(everyone))
+                  if stats[each.name].get("voter")]
+        voters.sort(key=lambda each: (each is not member, each.seat < SPEAKERS))
+        return voters[:(len(voters) + 1) // 2]
+
+    async def _kill_majority(self, member: Member, step: Step) -> None:
+        lost = await self._majority_with(member)
+        with self._fault("lose_majority", *lost):
+            await asyncio.gather(*(each.process.end(SIGKILL) for each in lost))
+            await asyncio.sleep(step.seconds)
+        for each in lost:
+            await self._call.start(each, "intact")
+
+    async def _freeze_majority(self, member: Member, step: Step) -> None:
+        lost = await self._majority_with(member)
+        with self._fault("lose_majority", *lost), self._fault("pause", *lost):
+            for each in lost:
+                each.process.signal(SIGSTOP)
+            await asyncio.sleep(step.seconds)
+        for each in lost:
+            each.process.signal(SIGCONT)
+
+    async def _divide(self, member: Member, step: Step) -> None:
+        """Two parts, each with a speaker. The member's has a minority of the voters, if it can."""
+        call = self._call
+        others = [each for each in call.running() if each is not member]
+        stats = await call.stats(call.running())
+        call.draw.shuffle(others)
+        speakers = [each for each in others if each.seat < SPEAKERS]
+        rest = [each for each in others if each.seat >= SPEAKERS]
+        guests = [each for each in rest if not stats[each.name].get("voter")]
+        partner = speakers[0] if member.seat >= SPEAKERS else (rest or speakers)[0]
+        inside = list(dict.fromkeys([member, partner, *guests[:len(guests) // 2]]))
+        pairs = [(one.seat, other.seat) for one in inside for other in others
+                 if other not in inside]
+        with self._network.cut(pairs + [(b, a) for a, b in pairs]):
+            with self._fault("divide", *inside):
+                await asyncio.sleep(step.seconds)
+
+    async def _idle(self, _: Member, step: Step) -> None:
+        await asyncio.sleep(step.seconds)
+
+    async def _watch(self, _: Member, step: Step) -> None:
+        """Four listeners each wish for something else. The others keep the defaults."""
+        call = self._call
+        listeners = call.draw.sample(call.running(), min(call.size, 4))
+        seen = [each.name for each in call.running()
+                if each.seat < call.cameras and each is not listeners[0]]
+        wishes: list[Json] = [{"tiles": 2, "pin": [seen[-1]]}, {"tiles": 1},
+                              {"max_kbps": call.draw.choice((600, 1500))}, {"tiles": 0}]
+        await asyncio.gather(*(each.process.ask("watch", **wish)
+                               for each, wish in zip(listeners, wishes)))
+        await asyncio.sleep(step.seconds)
+        call.record.write("view")
+        await asyncio.sleep(0.1)
+        await asyncio.gather(*(each.process.ask("watch", tiles=None, pin=None, max_kbps=None)
+                               for each in listeners))
 
     async def _blackout(self, host: Member, step: Step) -> None:
         """A power cut that spoils the disk of the host of two. An old one may go unnoticed."""
@@ -238,3 +308,5 @@ class Steps:
 
     async def _replace_invite(self, _member: Member, _step: Step) -> None:
         await self._order_with_new_invite("replace_invite")
+        for member in self._call.seats.values():
+            member.invite = self._call.invite

@@ -30,6 +30,8 @@ class Summary:
             kind = episode["kind"]
             if episode["label"] == "restart_intact(host)":
                 kind = "host killed"
+            if episode.get("burst_ms"):
+                kind += ", bursts"
             for stream in streams(history):
                 if stream.listener.start < window[0] and window[1] < stream.listener.stop:
                     start, end = stream.longest(window)

@@ -5,12 +5,12 @@ from typing import Any
 
 import pytest
 
-from tests.outside import check_alone, check_events
+from tests.outside import check_events
 from tests.outside.history import History
 from tests.outside.judge import CHECKS, judge
 from tests.outside.record import Json
-from tests.outside.sample import (ADA, BO, CY, CY_AGAIN, DI, entry, event, held_leave_record,
-                                  pair_record, sample_record)
+from tests.outside.sample import (ADA, BO, CY, CY_AGAIN, DI, divided_record, entry, event,
+                                  gallery_record, held_leave_record, pair_record, sample_record)
 from tests.outside.tally import Tally
 
 Plant = Callable[[list[Json]], list[Json]]
@@ -55,9 +55,9 @@ def verdicts(*plants: Plant) -> dict[str, Tally]:
     return judge(_history(sample_record(), *plants))
 
 
-def pair_verdict(check: str, *plants: Plant) -> Tally:
+def verdict(record: list[Json], name: str, *plants: Plant) -> Tally:
     tally = Tally([])
-    getattr(check_alone, check)(_history(pair_record(), *plants), tally)
+    next(check for check in CHECKS if check.__name__ == name)(_history(record, *plants), tally)
     return tally
 
 
@@ -69,6 +69,24 @@ def held_leave_findings(*plants: Plant) -> list[str]:
 
 def retime(t: float, /, **where: Any) -> Plant:
     return lambda record: [{**each, "t": t} if _matches(each, where) else each for each in record]
+
+
+def repack(position: int, value: object, /, **where: Any) -> Plant:
+    """Changes one field of the packet in each matching entry."""
+    return lambda record: [
+        {**each, "packets": [[*packet[:position], value, *packet[position + 1:]]
+                             for packet in each["packets"]]} if _matches(each, where) else each
+        for each in record]
+
+
+def both(first: Plant, second: Plant) -> Plant:
+    return lambda record: second(first(record))
+
+
+def delay_audio(seconds: float) -> Plant:
+    return lambda record: [
+        {**each, "packets": [[t + seconds, digest] for t, digest in each["packets"]]}
+        if _matches(each, {"type": "heard", "seat": BO}) else each for each in record]
 
 
 PLANTED: dict[str, dict[str, Plant]] = {
@@ -89,11 +107,39 @@ PLANTED: dict[str, dict[str, Plant]] = {
         "two in a term": change({"name": "bo"}, event="host", run=BO),
         "term falls": add(event(3, BO, "host", name="cy", term=0)),
     },
+    "one_root_an_epoch": {
+        "two names": change({"name": "bo"}, event="root", run=DI),
+        "two runs": add(*(event(t, run, "root", name="cy", epoch=[1, 2, 3])
+                          for t, run in ((3, CY), (17, CY_AGAIN)))),
+    },
+    "epochs_rise": {"falls": add(event(3, BO, "root", name="cy", epoch=[1, 0, 9]))},
+    "one_root_in_the_end": {
+        "two": add(event(21, BO, "root", name="bo", epoch=[1, 2, 2])),
+        "none": change({"name": None}, event="root"),
+        "one that has gone": change({"name": "di"}, event="root"),
+    },
+    "connected_has_a_root": {"none": add(event(21, BO, "root", name=None, epoch=[1, 1, 1]))},
+    "one_history": {
+        "unannounced": retime(0.5, event="history", run=BO),
+        "two at once": add(event(17, BO, "history", id="b")),
+        "there and back": add(event(17, BO, "history", id="b"), event(18, BO, "history", id="a")),
+    },
+    "history_has_cause": {"no restart": add(event(22, BO, "history", id="b"))},
+    "kick_changes_invite": {
+        "one is not told": drop(event="invite", run=BO),
+        "the same again": change({"invite": "first"}, event="invite"),
+        "two": change({"invite": "third"}, event="invite", run=BO),
+        "the kicked has it": add(event(14, DI, "invite", invite="second")),
+    },
+    "audio_in_time": {"a queue": delay_audio(0.41)},
     "never_overbooked": {"one too many": change({"reserved": 1}, event="stats", run=ADA)},
     "one_order": {"fork": change({"text": "other"}, event="applied", run=DI, index=5)},
     "no_gaps": {
         "skip": drop(event="applied", run=DI, index=5),
         "skip over a restart": drop(event="applied", run=CY_AGAIN, index=11),
+        "an empty folder starts after its join": both(
+            change({"state": "empty"}, type="started", run=CY_AGAIN),
+            drop(event="applied", run=CY_AGAIN, index=11)),
         "start after own join": lambda record: [
             each for each in record
             if not (each.get("run") == BO and each.get("line", {}).get("index", 9) <= 2)],
@@ -140,7 +186,7 @@ PLANTED: dict[str, dict[str, Plant]] = {
     "planned_gap": {"300 ms": deafen(3, 0.3)},
     "nothing_lost": {
         "audio": deafen(3, 0.05),
-        "video": add(entry("sent", 3, seat=ADA, track="video", packets=[[3, "a frame"]])),
+        "video": add(entry("sent", 3, seat=ADA, track="video", packets=[[3, "a frame", 1000]])),
     },
     "recovers_or_says_so": {"6 s": deafen(21, 6), "for ever": deafen(21, 99)},
     "no_crash": {
@@ -180,6 +226,57 @@ PLANTED_IN_A_PAIR: dict[str, dict[str, Plant]] = {
     },
 }
 
+PLANTED_IN_A_DIVIDED_CALL: dict[str, dict[str, Plant]] = {
+    "no_root_alone": {"crowned": add(event(23, CY, "root", name="cy", epoch=[1, 3, 3]))},
+    "each_part_has_media": {
+        "silent, though it says so": lambda record: [
+            each for each in record if not (_matches(each, {"type": "heard", "seat": DI})
+                                            and 2 <= each["t"] < 9)],
+        "two roots": change({"name": "cy"}, event="root", run=CY),
+        "a root in the other part": drop(event="root", name="bo"),
+    },
+    "parts_meet_again": {"7 s later": deafen(11.9, 7)},
+    "minority_says_so": {
+        "late": retime(8.1, state="disconnected", run=DI),
+        "takes it back": add(event(10, DI, "state", state="connected")),
+    },
+    "minority_settles_nothing": {
+        "acked": retime(9, event="acked"),
+        "applied": add(event(9, ADA, "applied", index=1, kind="chat", text="held")),
+        "elected": add(event(9, DI, "host", name="di", term=2)),
+    },
+}
+
+PLANTED_IN_A_GALLERY: dict[str, dict[str, Plant]] = {
+    "pictures_decode": {
+        "half a frame": drop(type="heard", t=2.25),
+        "a frame is missing": both(drop(type="heard", t=5), drop(type="heard", t=5.25)),
+        "a new size with no keyframe": repack(7, 3, type="sent", t=4),
+    },
+    "pictures_run_on": {
+        "another SSRC": repack(2, 8, type="heard", t=4),
+        "a hole": repack(3, 99, type="heard", t=9.25),
+        "time goes back": repack(4, 0, type="heard", t=4),
+        "picture ids jump": repack(5, 99, type="heard", t=4),
+    },
+    "watch_is_obeyed": {
+        "a tile too many": change({"tiles": 0}, do="watch"),
+        "a tile too few": change({"tiles": 1}, do="watch"),
+        "a small pin": repack(3, 1, type="sent"),
+        "over the cap": change({"max_kbps": 5}, do="watch", pin=["ada"]),
+    },
+    "showing_is_true": {
+        "unsaid": drop(event="showing"),
+        "unseen": drop(type="heard"),
+        "another size": repack(3, 1, type="sent"),
+    },
+}
+
+SAMPLES = {check: (make, faults) for make, planted in (
+    (sample_record, PLANTED), (pair_record, PLANTED_IN_A_PAIR),
+    (divided_record, PLANTED_IN_A_DIVIDED_CALL), (gallery_record, PLANTED_IN_A_GALLERY))
+    for check, faults in planted.items()}
+
 PLANTED_IN_A_HELD_LEAVE: dict[str, Plant] = {
     "a short silence": retime(13, type="fault"),
     "no silence": drop(type="fault"),
@@ -194,32 +291,19 @@ PLANTED_IN_A_HELD_LEAVE: dict[str, Plant] = {
 }
 
 
-def test_a_sound_record_passes_every_check() -> None:
-    for name, tally in verdicts().items():
-        assert not tally.broken and not tally.unjudged, name
-        assert tally.cases or name in PLANTED_IN_A_PAIR, name
+@pytest.mark.parametrize("check", CHECKS)
+def test_a_sound_record_passes(check: Callable[..., None]) -> None:
+    make, faults = SAMPLES[check.__name__]
+    tally = verdict(make(), check.__name__)
+    assert tally.cases and not tally.broken and not tally.unjudged
+    assert faults, "it has no planted fault"
 
 
-@pytest.mark.parametrize("check", PLANTED_IN_A_PAIR)
-def test_a_sound_pair_passes(check: str) -> None:
-    tally = pair_verdict(check)
-    assert tally.cases and not tally.broken
-
-
-def test_every_check_has_a_planted_fault() -> None:
-    assert {*PLANTED, *PLANTED_IN_A_PAIR} == {check.__name__ for check in CHECKS}
-
-
-@pytest.mark.parametrize("check, fault", [(check, fault) for check in PLANTED
-                                          for fault in PLANTED[check]])
+@pytest.mark.parametrize("check, fault", [(check, fault) for check, (_, faults) in SAMPLES.items()
+                                          for fault in faults])
 def test_a_planted_fault_is_caught(check: str, fault: str) -> None:
-    assert verdicts(PLANTED[check][fault])[check].broken
-
-
-@pytest.mark.parametrize("check, fault", [(check, fault) for check in PLANTED_IN_A_PAIR
-                                          for fault in PLANTED_IN_A_PAIR[check]])
-def test_a_fault_planted_in_a_pair_is_caught(check: str, fault: str) -> None:
-    assert pair_verdict(check, PLANTED_IN_A_PAIR[check][fault]).broken
+    make, faults = SAMPLES[check]
+    assert verdict(make(), check, faults[fault]).broken
 
 
 def test_thin_uplinks_excuse_video_and_not_audio() -> None:

@@ -1,4 +1,4 @@
-"""A real call of six and one of two through a few faults, against every check."""
+"""Real calls of six, four and two through a few faults, against every check."""
 
 import os
 import warnings
@@ -10,7 +10,7 @@ import pytest
 from tests.outside.history import History
 from tests.outside.judge import CHECKS, findings, judge
 from tests.outside.network import namespaces_allowed
-from tests.outside.plan import short_pair_plan, short_plan
+from tests.outside.plan import short_gallery_plan, short_pair_plan, short_plan
 from tests.outside.record import read_record
 from tests.outside.recorder import record_call
 
@@ -21,6 +21,7 @@ SEED = 1
 def test_every_promise_holds(tmp_path: Path) -> None:
     program = Path(os.environ.get("LANTERNHALL_BUILD", "build")) / "lanternhall"
     plans = {tmp_path / "six.jsonl": short_plan(SEED),
+             tmp_path / "four.jsonl": short_gallery_plan(SEED),
              tmp_path / "two.jsonl": short_pair_plan(SEED)}
     with ThreadPoolExecutor() as pool:
         list(pool.map(lambda record: record_call(program, plans[record], record), plans))

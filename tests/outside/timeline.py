@@ -6,7 +6,8 @@ from pathlib import Path
 
 from tests.outside.record import Json, read_record
 
-NOISE = {"sent", "heard", "metrics", "stats", "chat", "speakers", "keyframe_wanted"}
+NOISE = {"sent", "heard", "metrics", "stats", "chat", "speakers", "keyframe_wanted", "send",
+         "moderators"}
 
 
 def timeline(record: list[Json], start: float, end: float) -> Iterator[str]:

@@ -3,8 +3,8 @@
 from collections.abc import Callable
 from typing import NamedTuple
 
-from tests.outside.trials import (duties, figures, inputs, invites, limits, lives, outages, paths,
-                                  senders, wire)
+from tests.outside.trials import (duties, figures, histories, inputs, invites, kicks, limits,
+                                  lives, outages, paths, senders, wire)
 from tests.outside.trials.fault import (Fault, clear_text, hasty_sleep, lax_invite, leaked_invite,
                                         option, printed, read_as, without_field)
 from tests.outside.trials.stage import Stage
@@ -22,6 +22,13 @@ TRIALS = {trial.play.__name__: trial for trial in (
     Trial(invites.invite_after_kicking_host, leaked_invite("learnt the new", "di"), False),
     Trial(invites.invite_after_host_dies, lax_invite("stranger got in", "stranger"), False),
     Trial(invites.pasted_invites, option("before wrapped prints", "wrapped", "lh2-", "lh2-")),
+    Trial(kicks.kick_keeps_out, lax_invite("masked got in", "masked")),
+    Trial(kicks.host_dies_after_kicks, printed("waited in vain", "ada", 0, event="acked"), False),
+    Trial(kicks.kept_names, option("got in", "\u0430da", "--name", "--name=eve")),
+    Trial(histories.right_disk, without_field("the history is the old one", "id"), False),
+    Trial(histories.old_disk_in_company, Fault("the old disk went on", word=lambda _, word: (
+        word.replace("/old", "/ada"))), False),
+    Trial(histories.forked_call, without_field("kept the old history's id", "id"), False),
     Trial(limits.held_requests, read_as("once and in order", b'"#7"', b'"#6"')),
     Trial(limits.slow_reader, printed("skipped index", "ada", 0, text="behind the flood")),
     Trial(limits.absent_reader, printed("skipped index", "ada", 0, text="behind the flood"), False),

@@ -4,25 +4,13 @@ import select
 import struct
 import time
 
-from tests.outside.media import Encoder
+from tests.outside.media import FIR, PLI, Encoder, feedback
 from tests.outside.network import RENDEZVOUS
 from tests.outside.trials.peer import Peer, drain, endpoint, udp_socket, wait
 from tests.outside.trials.stage import Stage, assert_whole, audio_packet
 
-PLI, FIR = 1, 4
 QUIET_S = 2.0  # Longer than the 1.2 s by which keyframe requests may be put off.
 CARRIED = 8
-
-
-def _feedback(packet: bytes) -> set[int]:
-    """The kinds of payload-specific feedback in a compound RTCP packet."""
-    kinds = set()
-    while packet:
-        first, type_, words = struct.unpack("!BBH", packet[:4])
-        if type_ == 206:
-            kinds.add(first & 0x1F)
-        packet = packet[4 * (words + 1):]
-    return kinds
 
 
 def keyframe_request(stage: Stage) -> None:
@@ -34,15 +22,16 @@ def keyframe_request(stage: Stage) -> None:
     assert_whole([ada, bo])
     video_in = endpoint(ada.expect("ready")["video_in"])
     asked = [time.monotonic()]
-    feedback: set[int] = set()
+    kinds: set[int] = set()
 
     def film() -> set[int]:
         for packet in encoder.next_frame():
             camera.sendto(packet, video_in)
         for packet in drain(camera):
-            asked.append(time.monotonic())
-            feedback.update(_feedback(packet))
-        return feedback
+            if requests := feedback(packet) & {PLI, FIR}:  # Advice on the rate comes each second.
+                asked.append(time.monotonic())
+                kinds.update(requests)
+        return kinds
 
     def picture() -> bool:
         film()
@@ -51,7 +40,7 @@ def keyframe_request(stage: Stage) -> None:
     wait("bo gets video", picture)
     asked.append(time.monotonic())
     wait("nobody else asks", lambda: picture() and time.monotonic() > asked[-1] + QUIET_S)
-    feedback.clear()
+    kinds.clear()
     packet, source = screen.recvfrom(2048)
     wanted = len(ada.printed("keyframe_wanted"))
     screen.sendto(struct.pack("!BBHI", 0x80 | PLI, 206, 2, 7) + packet[8:12], source)

@@ -1,0 +1,95 @@
+"""A founder comes back on a disk that cannot prove that it is the newest."""
+
+import shutil
+import signal
+import time
+
+from tests.outside.trials.peer import Peer, wait
+from tests.outside.trials.stage import Stage, assert_whole
+
+LISTED_S = 4.0  # Only members that the rendezvous lists are waited for.
+TEMPTED_S = 8.0  # Twice as long as a lone disk waits for the rendezvous.
+
+
+def _chat_of(peer: Peer) -> dict[int, str]:
+    return {each["index"]: each["text"] for each in peer.printed("applied", kind="chat")}
+
+
+def _history(peers: list[Peer]) -> str:
+    ids = {str(peer.last("history").get("id")) for peer in peers}
+    assert len(ids) == 1, f"the members are in the histories {ids}"
+    return ids.pop()
+
+
+def _call_with_old_copy(stage: Stage, *names: str) -> list[Peer]:
+    """The folder `old` is the founder's from when it was alone."""
+    stage.rendezvous()
+    ada = stage.start("ada")
+    ada.do("chat", text="alone")
+    ada.process.send_signal(signal.SIGSTOP)
+    time.sleep(0.1)
+    shutil.copytree(stage.folder / "ada", stage.folder / "old")
+    ada.process.send_signal(signal.SIGCONT)
+    peers = [ada, *(stage.join(name) for name in names)]
+    assert_whole(peers)
+    wait("all vote", lambda: all(each.stats()["voter"] for each in peers))
+    ada.do("chat", text="in company")
+    for peer in peers:
+        peer.expect("applied", text="in company")
+    return peers
+
+
+def right_disk(stage: Stage) -> None:
+    """The host of two restarts on its own folder: a new history, with every event at its index."""
+    ada, bo = _call_with_old_copy(stage, "bo")
+    first, chat = _history([ada, bo]), _chat_of(ada)
+    ada.kill()
+    ada = stage.join("ada")
+    assert_whole([ada, bo])
+    assert _history([ada, bo]) != first, "the history is the old one"
+    assert chat.items() <= _chat_of(ada).items(), "an event was lost"
+
+
+def old_disk_in_company(stage: Stage) -> None:
+    """While a frozen member may hold more, an old disk starts nothing. Nor once that wakes."""
+    ada, bo = _call_with_old_copy(stage, "bo")
+    chat = _chat_of(ada)
+    time.sleep(LISTED_S)
+    bo.process.send_signal(signal.SIGSTOP)
+    ada.kill()
+    stale = stage.join("ada", state_dir=stage.folder / "old")
+    request = stale.request("chat", text="on the old disk")
+    time.sleep(TEMPTED_S)
+    bo.process.send_signal(signal.SIGCONT)
+    time.sleep(TEMPTED_S)
+    assert not stale.answers(request) and not stale.printed("host"), "the old disk went on"
+    for peer in (stale, bo):
+        assert "folder" in peer.last("state").get("why", ""), f"{peer.name} names no cause"
+    stale.kill()
+    ada = stage.join("ada")
+    assert_whole([ada, bo])
+    assert chat.items() <= _chat_of(ada).items(), "an event was lost"
+
+
+def forked_call(stage: Stage) -> None:
+    """An old disk goes on once all are gone. When they return, it stops, and they lose nothing."""
+    ada, bo, cy = _call_with_old_copy(stage, "bo", "cy")
+    first, chat = _history([ada, bo, cy]), _chat_of(ada)
+    for peer in (ada, bo, cy):
+        peer.kill()
+    stale = stage.join("ada", state_dir=stage.folder / "old")
+    stale.do("chat", text="on the old disk")
+    newcomer = stage.join("di")
+    assert_whole([stale, newcomer])
+    assert _history([stale, newcomer]) != first, "the fork kept the old history's id"
+    bo, cy = stage.join("bo"), stage.join("cy")
+    for peer in (stale, newcomer):
+        assert peer.exit_code() == 1 and "fork" in peer.stderr, f"{peer.name}: {peer.stderr!r}"
+    assert (stage.folder / "old/state.db").exists(), "the fork's folder is gone"
+    peers = [stage.join("ada"), bo, cy]
+    assert_whole(peers)
+    peers.append(stage.join("di", state_dir=stage.folder / "anew"))
+    assert_whole(peers)
+    for peer in peers:
+        assert chat.items() <= _chat_of(peer).items(), f"{peer.name} lost an event"
+        assert "on the old disk" not in _chat_of(peer).values(), f"{peer.name} mixed the two"
