@@ -136,7 +136,7 @@ class Call:
         command += [f"--{option}={value}" for option, value in options.items()]
         run = next(self._runs)
         self.record.write("started", run=run, name=member.name, seat=member.seat, state=state,
-                          max_children=member.max_children)
+                          max_children=member.max_children, uplink_kbps=member.uplink_kbps)
         stderr = self._folder / f"{run}.stderr"
         with stderr.open("wb") as log:
             # A paused peer in our process group would get SIGHUP if our shell ended.

@@ -1,7 +1,7 @@
 """Draws what happens to a call from a seed. Roles are filled only when a step is due."""
 
 import random
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from itertools import cycle
 
 LOSSES = (0, 10, 20)
@@ -252,6 +252,12 @@ def gallery_plan(seed: int, size: int) -> Plan:
                      Episode("planned", 0, (Step("watch", seconds=6),))]
     return Plan(seed, size, HOME_LINKS if seed % 4 else None, tuple(episodes),
                 uplinks_kbps=(100_000,), cameras=min(size, 6))
+
+
+def thin_gallery_plan(seed: int, size: int) -> Plan:
+    """The same on uplinks that carry the talkers, but not at their best."""
+    return replace(gallery_plan(seed, size), delay_ms=HOME_LINKS,
+                   shaped_kbps=(THIN_KBPS, 4000, 6000))
 
 
 def short_plan(seed: int) -> Plan:

@@ -3,9 +3,11 @@
 Each line has a `type` and a time `t` on the monotonic clock. A run is one life of one process. A
 seat is an address and its media ports, which a newcomer takes over from a member who has gone.
 
-    call      seed, size, uplink_kbps: the least that a member claims, episodes: in its plan,
-              cameras: how many seats send one in several sizes
-    started   run, name, seat, max_children, state: new, intact, old, founding, empty or found
+    call      seed, size, uplink_kbps: the least that a member has, episodes: in its plan,
+              cameras: how many seats send one in several sizes, far: its round trips are long
+    uplink    seat, kbps, queue_ms, burst_kb, mtu          if links are shaped
+    started   run, name, seat, max_children, uplink_kbps: its claim,
+              state: new, intact, old, founding, empty or found
     request   run, line          what was written to its stdin
     event     run, line          what it printed
     garbage   run, text          a printed line that is not an ASCII JSON object

@@ -13,7 +13,7 @@ from pathlib import Path
 
 from tests.outside.call import MODERATORS, Call, Member
 from tests.outside.network import NAMESPACE, RENDEZVOUS, Network
-from tests.outside.plan import Episode, Plan
+from tests.outside.plan import FAR_LINKS, Episode, Plan
 from tests.outside.process import DIES_WITH_US, PATIENCE_S, until
 from tests.outside.record import RecordWriter, now
 from tests.outside.stalls import RunQueueWatch, note_lateness
@@ -43,13 +43,15 @@ class Recorder:
             draw = self._call.draw
             link = {"queue_ms": draw.choice((50, 100, 500)),
                     "mtu": draw.choice((1280, 1400, 1500))}
-            self._network.shape(seat, {**link, "kbps": kbps, "burst_kb": draw.choice((0, 0, 100))},
-                                {**link, "kbps": 4 * kbps})
+            up = {**link, "kbps": kbps, "burst_kb": draw.choice((0, 0, 100))}
+            self._network.shape(seat, up, {**link, "kbps": 4 * kbps})
+            self._record.write("uplink", seat=seat, **up)
 
     async def run(self) -> None:
         plan = self._plan
         self._record.write("call", seed=plan.seed, size=plan.size, cameras=plan.cameras,
-                           uplink_kbps=min(plan.uplinks_kbps), episodes=len(plan.episodes))
+                           uplink_kbps=min(plan.shaped_kbps or plan.uplinks_kbps),
+                           far=plan.delay_ms == FAR_LINKS, episodes=len(plan.episodes))
         rendezvous = await asyncio.create_subprocess_exec(
             *DIES_WITH_US, self._program, "rendezvous", "--listen", RENDEZVOUS,
             stdout=asyncio.subprocess.DEVNULL)

@@ -165,7 +165,7 @@ def divided_record() -> list[Json]:
 
 def gallery_record() -> list[Json]:
     """Ada's camera makes a frame of two packets each second. Bo pins it, and cy wants no video."""
-    record = [entry("call", 0, seed=0, size=3, cameras=1), entry("view", 9),
+    record = [entry("call", 0, seed=0, size=3, cameras=1, uplink_kbps=10_000), entry("view", 9),
               entry("episode", 0, healed=9, until=10, kind="planned", label="", loss=0),
               *_settled(ADA, ADA), *_settled(BO, BO), *_settled(CY, CY),
               *_request(1, BO, {"do": "watch", "pin": ["ada"]}, "acked"),

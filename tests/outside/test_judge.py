@@ -5,7 +5,7 @@ from typing import Any
 
 import pytest
 
-from tests.outside import check_events
+from tests.outside.checks.events import membership
 from tests.outside.history import History
 from tests.outside.judge import CHECKS, judge
 from tests.outside.record import Json
@@ -63,7 +63,7 @@ def verdict(record: list[Json], name: str, *plants: Plant) -> Tally:
 
 def held_leave_findings(*plants: Plant) -> list[str]:
     tally = Tally([])
-    check_events.membership(_history(held_leave_record(), *plants), tally)
+    membership(_history(held_leave_record(), *plants), tally)
     return [text for _, text in tally.broken]
 
 
@@ -262,6 +262,8 @@ PLANTED_IN_A_GALLERY: dict[str, dict[str, Plant]] = {
     "watch_is_obeyed": {
         "a tile too many": change({"tiles": 0}, do="watch"),
         "a tile too few": change({"tiles": 1}, do="watch"),
+        "no talker on a thin link": both(change({"uplink_kbps": 3000}, type="call"),
+                                         drop(type="heard")),
         "a small pin": repack(3, 1, type="sent"),
         "over the cap": change({"max_kbps": 5}, do="watch", pin=["ada"]),
     },

@@ -3,8 +3,8 @@
 from collections.abc import Iterator
 from math import inf
 
-from tests.outside.check_events import ORDERED
-from tests.outside.check_media import RECOVERY_LIMIT_S
+from tests.outside.checks.events import ORDERED
+from tests.outside.checks.media import RECOVERY_LIMIT_S
 from tests.outside.history import History, Run
 from tests.outside.spans import Span, without
 from tests.outside.tally import Tally

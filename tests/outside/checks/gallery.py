@@ -3,15 +3,18 @@
 from collections import defaultdict
 from collections.abc import Iterator
 from itertools import pairwise
+from statistics import median
 from typing import NamedTuple
 
 from tests.outside.camera import SIZES_KBPS, Numbers, Slice
 from tests.outside.history import History, Run
+from tests.outside.plan import SPEAKERS, THIN_KBPS
 from tests.outside.record import Json
 from tests.outside.spans import Span
 from tests.outside.tally import Tally
 
 USUAL_TILES = 9
+MOMENT_S = 0.2
 VIEWED_S = 2.0  # The end of a `watch` step, by which the pictures have settled.
 # A stall looks like a full uplink, and a pin that has lost quality waits 15 s.
 STALL_HURTS_S = 15.0
@@ -91,22 +94,40 @@ def _views(history: History) -> Iterator[tuple[Run, Span, dict[str, set[int]]]]:
                 yield run, (start, end), sizes
 
 
+def _tiles_at_once(history: History, run: Run, span: Span) -> float:
+    """A tile may pass from one talker to another, so this is the median over short moments."""
+    moments = defaultdict(set)
+    for t, digest, _ in run.pictured:
+        if span[0] < t < span[1] and digest in history.sent:
+            moments[int(t / MOMENT_S)].add(history.sent[digest].seat)
+    return median([len(seats) for seats in moments.values()] or [0])
+
+
 def watch_is_obeyed(history: History, tally: Tally) -> None:
-    """A listener gets no more than its tiles and its cap, and on ample links all that it asked."""
+    """A listener gets no more than its tiles and its cap.
+
+    On ample links it gets them all, with its pins large. On thin ones it gets the talkers.
+    """
     for run, (start, end), sizes in _views(history):
         wish = _wish(run, start)
-        cameras = sum(each.seat < history.call["cameras"] and each is not run
-                      for each in history.running(end))
-        tiles = min(wish.get("tiles", USUAL_TILES), cameras)
-        tally.expect(len(sizes) <= tiles, end, f"{run} asked for {wish}, and got {sizes}")
+        cameras = [each for each in history.running(end)
+                   if each.seat < history.call["cameras"] and each is not run]
+        tiles = min(wish.get("tiles", USUAL_TILES), len(cameras))
+        found = f"{run} asked for {wish}, and got {sizes}"
+        tally.expect(_tiles_at_once(history, run, (start, end)) <= tiles, end, found)
         if cap := wish.get("max_kbps"):
             kbps = sum(history.sent[digest].length for t, digest, _ in run.heard
                        if start < t < end and digest in history.sent) / 125 / VIEWED_S
-            tally.expect(kbps <= cap and sizes, end, f"{run} asked for {wish}, and got {kbps:.0f}")
+            tally.expect(kbps <= cap, end, f"{found} at {kbps:.0f} kbit/s")
+            enough = bool(sizes)
+        elif history.call["uplink_kbps"] > THIN_KBPS:
+            enough = len(sizes) >= tiles and all(len(SIZES_KBPS) - 1 in sizes.get(name, ())
+                                                 for name in wish.get("pin", ()))
+        elif tiles == len(cameras):
+            enough = all(each.name in sizes for each in cameras if each.seat < SPEAKERS)
         else:
-            best = all(len(SIZES_KBPS) - 1 in sizes.get(name, ()) for name in wish.get("pin", ()))
-            tally.expect_unless_stalled(len(sizes) >= tiles and best, (start - STALL_HURTS_S, end),
-                                        f"{run} asked for {wish}, and got {sizes}")
+            enough = bool(sizes) or not tiles
+        tally.expect_unless_stalled(enough, (start - STALL_HURTS_S, end), found)
 
 
 def showing_is_true(history: History, tally: Tally) -> None:

@@ -74,10 +74,17 @@ def planned_gap(history: History, tally: Tally) -> None:
 
 
 def audio_in_time(history: History, tally: Tally) -> None:
-    """While nothing fails and no link loses, no queue makes over 1% of anyone's audio late."""
-    for run in history.runs:
-        ages = [(packet.t, t) for t, digest, track in run.heard
-                if track == "audio" and (packet := history.sent.get(digest))]
+    """While nothing fails and no link loses, no queue makes over 1% of anyone's audio late.
+
+    Far links can do that without a queue, and so can a speaker's wait to get in.
+    """
+    silent = [off_air(history, seat) for seat in range(SPEAKERS)]
+    audio = {digest: packet.t for digest, packet in history.sent.items()
+             if packet.track == "audio" and not within(packet.t, silent[packet.seat])}
+    for run in history.runs if not history.call.get("far") else ():
+        absent = [(start - REPAIR_S, end) for start, end in not_listening(history, run)]
+        ages = [(audio[digest], t) for t, digest, _ in run.heard
+                if digest in audio and not within(audio[digest], absent)]
         for episode in history.episodes[1:]:
             if episode["kind"] == "planned" and not episode["loss"]:
                 trips = sorted((trip for trip in ages if episode["t"] < trip[0] < episode["until"]),

@@ -4,9 +4,9 @@ from collections.abc import Iterator
 from itertools import pairwise, product
 from typing import NamedTuple
 
-from tests.outside.check_alone import SIGNAL_S
-from tests.outside.check_events import ORDERED
-from tests.outside.check_media import RECOVERY_LIMIT_S
+from tests.outside.checks.alone import SIGNAL_S
+from tests.outside.checks.events import ORDERED
+from tests.outside.checks.media import RECOVERY_LIMIT_S
 from tests.outside.history import History, Run
 from tests.outside.plan import SPEAKERS
 from tests.outside.silences import waits
