@@ -100,6 +100,21 @@ TEST_F(DeepHandoff, AMemberWhoseLastSeatIsAboutToGoOnAdviceIsPassedOverAsSuccess
   expect_no_break({"a1", "a2", "a3", "a4", "bo"});
 }
 
+TEST_F(DeepHandoff, ALeafTakesALeavingRelaysSlotWhereBothSubtreesAreFull) {
+  call.join("ada", {.max_children = 1});
+  chain("ada", {"relay"}, kRoomForTwo);
+  chain("relay", {"a1", "a2"}, {.max_children = 1});
+  chain("relay", {"b1", "b2"}, {.max_children = 1});
+  chain("a2", {"leaf"}, kRoomForTwo);
+  call.run_for(2s);
+  call.mark();
+
+  call.leave("relay");
+  expect_no_break({"a1", "a2", "b1", "b2", "leaf"});
+  EXPECT_EQ(call.parent("leaf"), "ada") << call.tree();
+  EXPECT_EQ(call.count("", TraceKind::kRootBegan), 0U);
+}
+
 TEST_F(DeepHandoff, ALeavingHostDoesNotCountOnAnAdvisedMove) {
   call.join("ada", kRoomForTwo);
   chain("ada", {"a1"}, {.max_children = 1});

@@ -163,6 +163,35 @@ TEST(Successor, HasAFreeSeatIfAnEqualOneDoes) {
   }
 }
 
+TEST(BetterPeer, IsAnEqualOnceTheRootsLinkHasAQueueThatStays) {
+  Story call({.video_kbps = 900});
+  call.join_all({"ada", "bo", "cy", "di"});
+  EXPECT_EQ(call.await(call.transfer_host("ada", "bo")), Answer::kAcked);
+  call.give_floor("di");
+  call.run_for(5s);
+
+  call.delay(kEverything, 120ms).to("bo");
+  EXPECT_TRUE(call.run_until([&] { return call.host() != "bo"; }, 8s));
+  call.run_for(5s);
+  EXPECT_TRUE(call.stats("bo").children.empty()) << call.tree();
+}
+
+TEST(SpeakingRoot, LosesNoFrameWhicheverOfTheTwoSpeaks) {
+  for (const char* speaker : {"ada", "bo"}) {
+    Story call({.video_kbps = 900, .rtt_same_region_ms = 60});
+    call.join_all({"ada", "bo", "cy", "di"});
+    call.give_floor(speaker);
+    call.run_for(3s);
+    call.mark();
+
+    EXPECT_EQ(call.await(call.transfer_host("ada", "bo")), Answer::kAcked);
+    call.run_for(4s);
+    for (const char* name : {"ada", "bo", "cy", "di"}) {
+      EXPECT_EQ(call.missed(name), 0U) << name << " of " << speaker;
+    }
+  }
+}
+
 TEST(BetterPeer, DoesNotUndoARequestedTransfer) {
   Story call;
   call.join("ada", {.link = kFibre});
