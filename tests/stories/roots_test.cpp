@@ -146,6 +146,21 @@ TEST(Backup, HearsASpeakerThatHasNoDirectPathToIt) {
   for (const char* name : {"bo", "cy", "di"}) EXPECT_LT(call.gap(name), 250ms) << name;
 }
 
+TEST(Overload, AParentThatCannotCarryEvenAudioSendsChildrenAway) {
+  Story call({.floors = 2, .video_kbps = 0});
+  call.join("ada", {.link = kFibre});
+  call.join("relay");
+  const Names leaves{"bo", "cy", "di", "eli", "fay", "gus"};
+  call.join_all(leaves, {.max_children = 0});
+  for (const std::string& leaf : leaves) call.place(leaf, "relay");
+  call.lose(tree::Advice{});
+  call.impair({"relay"}, {.up_kbps = 400});
+  call.run_for(5s);
+
+  EXPECT_LE(call.stats("relay").children.size(), 3U);
+  EXPECT_TRUE(call.settle(1s));
+}
+
 TEST(Standby, FarAwayCostsNoRoundTrip) {
   Story call({.rtt_same_region_ms = 160});
   call.join_all({"ada", "bo", "cy", "di"});

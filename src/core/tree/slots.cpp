@@ -352,6 +352,7 @@ void Slots::tick() {
   open_committed();
   if (retiring_) return;
   find_surplus();
+  shed_overload();
   for (Slot& slot : slots_) {
     if (slot.state == State::kActive && slot.surplus_since != kNever) {
       evict(slot);
@@ -378,6 +379,18 @@ void Slots::find_surplus() {
     const bool surplus =
         slots_.size() > most && std::count_if(slots_.begin(), slots_.end(), ahead) >= most;
     slot.surplus_since = surplus ? std::min(slot.surplus_since, around_.now()) : kNever;
+  }
+}
+
+// Where not even audio fits, everyone below suffers, so those who have not moved are sent away.
+void Slots::shed_overload() {
+  const uint32_t seats = room().audio_only;
+  overloaded_since_ = slots_.size() > seats ? std::min(overloaded_since_, around_.now()) : kNever;
+  if (overloaded_since_ > around_.now() - 2 * kPoliteEviction) return;
+  while (slots_.size() > seats) {
+    revoke(*std::ranges::min_element(slots_, {}, [&](const Slot& slot) {
+      return std::pair(slot.state == State::kActive, claim_to_stay(slot));
+    }));
   }
 }
 

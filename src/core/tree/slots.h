@@ -108,6 +108,7 @@ class Slots {
   Duration silence_of(MemberId child) const;
   int claim_to_stay(const Slot& slot) const;
   void find_surplus();
+  void shed_overload();
   void evict(Slot& slot);
 
   Surroundings& around_;
@@ -115,6 +116,7 @@ class Slots {
   Listener& listener_;
   std::vector<Slot> slots_;
   std::vector<Newest> newest_;
+  Time overloaded_since_ = kNever;
   bool any_committed_ = false;
   bool retiring_ = false;
 };
