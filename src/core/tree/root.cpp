@@ -109,9 +109,9 @@ void Root::watch_root() {
   const bool newcomer = upstream_.epoch() == Epoch{} && !around_.log.hosting();
   const Time joined = joined_at_ + (newcomer ? kLastTurn : Duration{});
   const Time starved_at = std::max({upstream_.fed_at(), reassured_at_, joined});
-  if (now < starved_at + limit + 2 * kHeartbeatInterval) {
+  if (now < starved_at + limit + kHeartbeatInterval) {
     roll_call_.reset();
-    return;
+    return around_.alarm.no_later_than(starved_at + limit + kHeartbeatInterval);
   }
   call_roll(starved_at);
 }
@@ -122,7 +122,7 @@ void Root::call_roll(Time starved_at) {
   std::vector<MemberId> line = survey_.line();
   const auto self = std::ranges::find(line, around_.self());
   const auto rank = self - line.begin();
-  const Time turn = starved_at + limit + (2 + rank) * kHeartbeatInterval;
+  const Time turn = starved_at + limit + (2 + rank) * kHeartbeatInterval / 2;
   if (now < turn) return around_.alarm.no_later_than(turn);
   const auto one_ahead_lives = [&] {
     return std::any_of(line.begin(), self,
@@ -141,10 +141,12 @@ void Root::call_roll(Time starved_at) {
       if (around_.path_to(*member) == Path::kNone) continue;
       round_trip = std::max(round_trip, around_.round_trip(*member));
     }
-    roll_call_ = RollCall{now, now + round_trip + limit + (now - turn) / 8, now};
+    roll_call_ = RollCall{now, now + round_trip + limit * 3 / 4 + (now - turn) / 8, now};
   }
   if (now >= roll_call_->next_hail) {
-    roll_call_->next_hail = now + (roll_call_->ends - roll_call_->began) / kHailsInARollCall;
+    // A later hail could not be answered before the round ends.
+    const bool more = now - roll_call_->began < limit / 2;
+    roll_call_->next_hail = more ? now + limit / (2 * (kHailsInARollCall - 1)) : kNever;
     std::vector<MemberId> called{upstream_.newest_root()};
     if (!one_ahead_lives()) called.insert(called.end(), line.begin(), self);
     const auto contacts = around_.transport.contacts();
