@@ -107,6 +107,18 @@ TEST_F(Roots, AMemberThatFollowedARootNowDeadIsLetBackIn) {
   EXPECT_TRUE(call.run_until([&] { return root_of(follower) == "ada"; }, 3s));
 }
 
+TEST_F(Roots, OneThatHearsButIsNotHeardSaysDisconnectedWithinSixSeconds) {
+  call.partition({"ada"}, kForever, true);
+  for (int chats = 0; chats < 11; ++chats) {
+    call.chat(guests.back(), "on it goes");
+    call.run_for(500ms);
+  }
+  call.run_for(400ms);
+
+  EXPECT_EQ(call.state("ada"), PeerState::kDisconnected);
+  EXPECT_LT(call.gap(guests.back()), 166ms);
+}
+
 TEST_F(Roots, StallsThatKeepComingStopChangingTheRoot) {
   const auto stall_for = [&](int seconds) {
     for (int second = 0; second < seconds; ++second) {

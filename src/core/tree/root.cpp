@@ -45,7 +45,9 @@ void Root::begin(Epoch overruled) {
   began_at_ = proclaim_at_ = around_.now();
   challenged_since_ = kNever;
   roll_call_.reset();
-  if (!raises) on_began_();
+  if (raises) return around_.run_soon();
+  lonely_since_ = kNever;
+  on_began_();
   around_.run_soon();
 }
 
@@ -229,6 +231,8 @@ void Root::reign() {
   const Time now = around_.now();
   face_rival();
   if (!upstream_.is_root()) return;
+  const bool lonely = slots_.active_count() == 0 && (!around_.log.hosting() || upstream_.rival() != kNobody);
+  lonely_since_ = lonely ? std::min(lonely_since_, now) : kNever;
   upstream_.set_deaf(slots_.active_count() > 0 && !anyone_heard_since(now - kDeafAfter));
   if (upstream_.beat() && now >= proclaim_at_) {
     proclaim_at_ = now + std::clamp<Duration>((now - began_at_) / 2, kHeartbeatInterval,

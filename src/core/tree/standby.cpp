@@ -86,7 +86,11 @@ MemberId Standby::choose() const {
         std::ranges::count(shunned_, candidate.id, &Shunned::member) > 0) {
       return 0;
     }
-    if (parent == upstream_.root()) return candidate.id == root ? 2 : 1;
+    // The backup has audio first, but a relay does not give up its subtree's video for that.
+    if (parent == upstream_.root()) {
+      if (candidate.id == root) return candidate.has_room || slots_.active_count() == 0 ? 4 : 2;
+      return candidate.has_room ? 3 : 1;
+    }
     return candidate.has_room && !map.within(map.index_of(candidate.id), map.index_of(parent)) ? 2
                                                                                                : 1;
   };
