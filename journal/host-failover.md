@@ -1,5 +1,7 @@
 # Shortening the gap when a host dies
 
+This is how far the gap fell while media still waited for the election. [roots.md](roots.md) goes on from there.
+
 ## The problem
 The first complete version had a p50 of 483 ms and a p99 of 934 on host-loss.toml (200 calls), with
 single calls above 2 s. To see why, the trace marks when a voter suspects, stands and is elected, and

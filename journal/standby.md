@@ -1,4 +1,4 @@
-# The standby: warm, or with a slot reserved
+# The standby: a slot, a pulse, or flowing audio
 
 ## The question
 An orphan's first ask may be refused, which costs a round trip. A slot reserved ahead would rule
@@ -24,14 +24,35 @@ repair. Every peer then needs two slots, and the good ones go to reservations. R
 because newcomers and planned moves now met full parents. The trial's map did not show reservations,
 so some of those refusals could have been avoided; the lost room could not.
 
-## What we do instead
-The standby holds nothing. All members have the host's map, and each orphan first seats its siblings
-on it in one fixed order, so siblings spread out with no message.
+## A grant for audio
+At first the standby then held nothing, and an orphan's first ask was a guess from the map. That left a round
+trip in every gap, and a refusal in some. Audio is twenty times cheaper than a slot, and one standby can promise
+the same seats against different parents, since they do not die together. So a grant takes no slot.
 
-When the first ask fails, guessing again costs a round trip for each dead or full candidate. In a
-regional outage a trace showed a peer asking four dead members in a row. So the orphan now hails six
-at once, which takes no slot, and asks the best one that answers. That changed the p99 of a large
-outage very little (983 to 975 ms, 400 calls), since elections dominate it. We kept it because it
-also finds a parent when the map is wrong, which guessing cannot. Its first version began hailing
-only after a first ask, so a peer whose only reachable member had been its own child never asked
-anyone; one call in 1,000 showed that.
+Both kinds were built. `host-loss-wired.toml` (200 calls) and `evening.toml` (80 calls), seed 501.
+
+| the standby sends | `relay` gap p50 / p99 | `evening` wire ratio | `evening` parent changes a peer-hour |
+| --- | --- | --- | --- |
+| nothing, and holds no grant (724afe6) | 193 / 299 ms | 1.115 | 11.7 |
+| a pulse (f468030) | 143 / 307 ms | 1.135 | 11.6 |
+| audio, always (30c71b8) | 109 / 207 ms | 1.184 | 13.1 |
+| audio where the path loses 3%, or its round trip exceeds the silence limit | 105 / 215 ms | 1.167, with 0.013 from other changes | 12.8 |
+
+We had reasoned that a pulse would do, because the claim can go out a round trip before the silence limit. That
+holds for the median. But no claim can go before two heartbeats are missed, and the tail was phones with round
+trips of 150 ms, and claims lost three times running. On a short, clean path the reasoning does hold, so there the
+standby only pulses. The audio has no repair and no buffer at the child: it only bridges a round trip, and the
+claimed feed replays the rest.
+
+A claim that was never answered once left a child on its standby's audio for 3 s, with no video and no reason to
+look further. Pulses now stop counting after two answer times.
+
+## When the standby fails too
+Guessing again costs a round trip for each dead or full candidate. In a regional outage a trace showed a peer
+asking four dead members in a row. So the orphan hails six at once, which takes no slot, and asks the best one that
+answers. That also finds a parent when the map is wrong, which guessing cannot.
+
+Repair, hailing, climbing, moves and evictions each had a picker and a memory of failures of their own. They are now
+one seeker, with one ranking and a level of urgency. Two simplifications failed in the stories, and were taken back.
+Letting a newcomer settle for an audio seat at its first hail made shallow trees without video. Dropping the hails
+during a slow join cost a refusal's round trip, on just the paths where that is a second.

@@ -33,6 +33,14 @@ calls with 50 ms bursts, 72 of 86 repairs came in the first 6 s. The first long 
 has been clean looks exactly like a death, and only waiting longer for every death could tell them
 apart. Most later changes were planned moves.
 
+## The gauge today
+The estimate that we kept could not tell a burst, which loses datagrams, from a stall, which holds them. Feeds now
+number their datagrams. Bursts are learnt as an exponential, and the limit is where loss alone would reach it once
+in 15 minutes. That same rule for independent loss uses the feed's real spacing, so a feed with video keeps the
+shortest limit at 10% loss. A pause in which the standby was silent too is the peer's own, and counts only if it is
+long; before that, phones' own 15 ms bursts gave some of them limits of 250 ms. Stalls are learnt only from false
+alarms that recur ([roots.md](roots.md)).
+
 ## Two ways for an orphan to wait for ever
 - **A parent that hears but is not heard** kept its slots for children that renewed them and got
   nothing. A child now releases a parent that it has not heard for 2.5 s. The parent could have judged
