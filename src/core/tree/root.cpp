@@ -231,7 +231,8 @@ void Root::reign() {
   const Time now = around_.now();
   face_rival();
   if (!upstream_.is_root()) return;
-  const bool lonely = slots_.active_count() == 0 && (!around_.log.hosting() || upstream_.rival() != kNobody);
+  const bool lonely =
+      slots_.active_count() == 0 && (!around_.log.hosting() || upstream_.rival() != kNobody);
   lonely_since_ = lonely ? std::min(lonely_since_, now) : kNever;
   upstream_.set_deaf(slots_.active_count() > 0 && !anyone_heard_since(now - kDeafAfter));
   if (upstream_.beat() && now >= proclaim_at_) {

@@ -384,10 +384,10 @@ void Slots::find_surplus() {
 
 // Where not even audio fits, everyone below suffers, so those who have not moved are sent away.
 void Slots::shed_overload() {
-  const uint32_t seats = room().audio_only;
-  overloaded_since_ = slots_.size() > seats ? std::min(overloaded_since_, around_.now()) : kNever;
+  const uint32_t fit = room().audio_only;
+  overloaded_since_ = slots_.size() > fit ? std::min(overloaded_since_, around_.now()) : kNever;
   if (overloaded_since_ > around_.now() - 2 * kPoliteEviction) return;
-  while (slots_.size() > seats) {
+  while (slots_.size() > fit) {
     revoke(*std::ranges::min_element(slots_, {}, [&](const Slot& slot) {
       return std::pair(slot.state == State::kActive, claim_to_stay(slot));
     }));
@@ -395,7 +395,7 @@ void Slots::shed_overload() {
 }
 
 void Slots::evict(Slot& slot) {
-  if (around_.now() - slot.evicted_at < kPoliteEviction) return;
+  if (around_.now() - slot.evicted_at < kPoliteEviction / (slot.descendants > 0 ? 4 : 1)) return;
   slot.evicted_at = around_.now();
   around_.send(slot.child, Advice{around_.self()});
 }

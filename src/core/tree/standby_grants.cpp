@@ -7,8 +7,8 @@
 namespace lanternhall::tree {
 namespace {
 
-// A free seat with video pays for the audio of so many grants.
-constexpr size_t kAudiosInASeat = 8;
+// A free slot with video pays for the audio of so many grants.
+constexpr size_t kAudiosInASlot = 8;
 
 }  // namespace
 
@@ -78,7 +78,7 @@ void StandbyGrants::pulse() {
   if (upstream_.is_root()) upstream_.beat();
   const Time since = std::exchange(pulsed_at_, around_.now());
   const size_t most = slots_.room().most;
-  const size_t with_audio = kAudiosInASeat * (most - std::min(most, slots_.slots().size()));
+  const size_t with_audio = kAudiosInASlot * (most - std::min(most, slots_.slots().size()));
   for (size_t i = grants_.size(); i-- > 0;) {
     const Held& grant = grants_[i];
     if (around_.now() >= grant.expires || around_.transport.find(grant.child) == nullptr) {

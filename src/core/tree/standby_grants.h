@@ -6,7 +6,7 @@
 
 namespace lanternhall::tree {
 
-// The standby's side. A grant promises a seat with audio if the child's present parent dies. It
+// The standby's side. A grant promises a slot with audio if the child's present parent dies. It
 // takes no slot, but all the grants that cover one parent fit beside the slots that are taken.
 class StandbyGrants {
  public:
