@@ -45,9 +45,7 @@ void Root::begin(Epoch overruled) {
   began_at_ = proclaim_at_ = around_.now();
   challenged_since_ = kNever;
   roll_call_.reset();
-  if (raises) return around_.run_soon();
-  lonely_since_ = kNever;
-  on_began_();
+  if (!raises) on_began_();
   around_.run_soon();
 }
 
@@ -233,7 +231,7 @@ void Root::reign() {
   if (!upstream_.is_root()) return;
   const bool lonely =
       slots_.active_count() == 0 && (!around_.log.hosting() || upstream_.rival() != kNobody);
-  lonely_since_ = lonely ? std::min(lonely_since_, now) : kNever;
+  upstream_.set_lonely(lonely);
   upstream_.set_deaf(slots_.active_count() > 0 && !anyone_heard_since(now - kDeafAfter));
   if (upstream_.beat() && now >= proclaim_at_) {
     proclaim_at_ = now + std::clamp<Duration>((now - began_at_) / 2, kHeartbeatInterval,

@@ -31,9 +31,6 @@ class Root {
   void on(MemberId from, const Stranded& stranded);
   void tick();
 
-  // Since when this root has had neither members nor the host's role, or kNever. It is cut off.
-  Time lonely_since() const { return upstream_.is_root() ? lonely_since_ : kNever; }
-
   // Puts this root's epoch above any that a successor whom it has crowned may take.
   void revoke_crown();
 
@@ -76,7 +73,6 @@ class Root {
   // As the root.
   Epoch overruled_;
   Time began_at_;
-  Time lonely_since_ = kNever;
   Time proclaim_at_ = kLongAgo;
   Proclaim challenge_;
   Time challenged_since_ = kNever;

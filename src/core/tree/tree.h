@@ -43,10 +43,8 @@ class Tree final : public RootView, private HandoffListener, private Slots::List
   bool retired() const;
   void shut_down();
 
-  Time fed_at() const { return std::min(upstream_.fed_at(), root_.lonely_since()); }
-  Time steadily_fed_at() const {
-    return std::min(upstream_.steadily_fed_at(), root_.lonely_since());
-  }
+  Time fed_at() const { return upstream_.fed_at(); }
+  Time steadily_fed_at() const { return upstream_.steadily_fed_at(); }
   bool has_parent() const { return upstream_.parent() != kNobody; }
   MemberId parent() const { return upstream_.parent(); }
   std::vector<MemberId> children() const;

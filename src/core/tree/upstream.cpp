@@ -159,9 +159,9 @@ void Upstream::leave_root() {
 
 bool Upstream::beat() {
   if (!may_originate()) return false;
-  note_fed(around_.now());
+  if (!lonely_) note_fed(around_.now());
   const auto beacon =
-      static_cast<uint64_t>((fed_at_ - attached_at_) / kBeaconInterval) + first_beacon_;
+      static_cast<uint64_t>((around_.now() - attached_at_) / kBeaconInterval) + first_beacon_;
   if (beacon > position_.pulse) {
     position_.pulse = position_.label.beacon = beacon;
     around_.trace({.kind = TraceKind::kOriginated, .epoch = epoch()});

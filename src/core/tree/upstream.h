@@ -71,6 +71,8 @@ class Upstream {
   void become_root(const Epoch& epoch);
   void yield() { yields_ = true; }
   void set_deaf(bool deaf) { deaf_ = deaf; }
+  // It has no members and is not the host, so its own beacons are no sign of the call.
+  void set_lonely(bool lonely) { lonely_ = lonely; }
   void leave_root();
   // Brings a root's beacon up to date. False if it may not originate.
   bool beat();
@@ -105,6 +107,7 @@ class Upstream {
   bool reigns_ = false;
   bool yields_ = false;
   bool deaf_ = false;
+  bool lonely_ = false;
   bool rescued_ = false;
   Time attached_at_ = kLongAgo;
   Time pinned_until_ = kLongAgo;
