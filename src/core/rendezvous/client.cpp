@@ -66,7 +66,9 @@ void RendezvousClient::plan() {
     // One that fails does not hold up the rest, so places change as servers go and return.
     const size_t place = server.failing() || working <= role_.rank ? i : holders;
     holders += !server.failing();
-    const bool quick = wants_address_ || (place == role_.rank && role_.rank < kHolders);
+    // While a server fails its own anchor may be dead, or its one request lost, so both try it.
+    const bool own = server.failing() ? place < kHolders : place == role_.rank;
+    const bool quick = wants_address_ || (own && role_.rank < kHolders);
     const Time due =
         std::max(std::min(server.due, quick ? server.quick_due : kNever), context_->now);
     if (due < deadline_) {
