@@ -196,7 +196,7 @@ TEST_F(Gallery, TheRootsDeathCostsOnlyItsOwnTile) {
 
 TEST_F(Gallery, EveryFrameDecodesUnderHeavyLoss) {
   gather();
-  call.impair(kEveryone, {.loss = 0.2});
+  call.impair(kEveryone, {.loss = {0.2}});
   const Time since = call.now();
   for (const std::string& talker : kEveryone) {
     call.give_floor(talker);
@@ -204,6 +204,17 @@ TEST_F(Gallery, EveryFrameDecodesUnderHeavyLoss) {
   }
   for (const char* camera : {"ada", "cy", "eve"}) {
     EXPECT_GT(frames("fay", camera, since).size(), 12U * 25) << camera;
+  }
+}
+
+TEST_F(Gallery, ACameraThatWasSwitchedOffResumesAtAKeyframe) {
+  gather();
+  for (const Duration off : {1000ms, 1033ms, 70ms}) {
+    call.tell("cy", [](Peer& peer, Time now) { peer.set_devices(now, {.camera = false}); });
+    call.run_for(off);
+    call.tell("cy", [](Peer& peer, Time now) { peer.set_devices(now, {}); });
+    call.run_for(1500ms);
+    EXPECT_GT(frames("fay", "cy", call.now() - 500ms).size(), 10U);
   }
 }
 

@@ -186,19 +186,22 @@ void Media::price_view() {
   call_rate_.set_view(media::layered_view_kbps(sources), sources.empty() ? UINT32_MAX : affordable);
 }
 
-void Media::publish(const MediaPacket& packet) {
+void Media::publish(const MediaPacket& packet, bool stale) {
   const bool video = packet.kind == MediaKind::kVideo;
   const bool screen = packet.track == VideoTrack::kScreen;
   const bool switched_on = !video   ? devices_.microphone
                            : screen ? devices_.screen
                                     : devices_.camera;
   const media::StreamName name = media::Studio::name_of(transport_.self(), packet);
-  media::Stream* stream = switched_on && packet.payload.size() <= kMaxPayloadBytes
+  media::Stream* stream = switched_on && !stale && packet.payload.size() <= kMaxPayloadBytes
                               ? relay_.open_stream(name, Stage::kHeld)
                               : nullptr;
   if (stream == nullptr) {
     if (video) keyframes_.on_withheld(packet.track);
-    return;
+    return studio_.discard(packet);
+  }
+  if (!studio_.decodes(packet)) {
+    return keyframes_.ask_sender(media::source_of(name), media::size_of(name.lane));
   }
   if (const auto* slot = uploads_.publish(*stream, studio_.label(packet))) {
     relay_.on_held(*stream, *slot);

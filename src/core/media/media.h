@@ -33,7 +33,7 @@ class Media {
   void on_timer();
   Time deadline() const;
 
-  void publish(const MediaPacket& packet);
+  void publish(const MediaPacket& packet, bool stale = false);
   bool request_keyframe(MemberId speaker);
   void watch(Watching watching);
   void set_devices(Devices devices);

@@ -50,7 +50,9 @@ std::optional<FrameLine::Jump> FrameLine::find_jump(Time now, Level wanted) cons
     const Stream* base = stream(base_lane(size));
     if (base == nullptr || base->picture.keyframe < base->played_end) continue;
     const Stream::Slot* keyframe = base->find(*base->picture.keyframe, Stage::kReleased);
-    if (keyframe == nullptr || keyframe->born + kSameInstant < last_born_) continue;
+    if (keyframe == nullptr ||
+        (size != size_ && base->picture.keyframe_captured + kSameInstant < last_captured_))
+      continue;
     if (size != size_ && !stalled && distance(size) >= distance(*size_)) continue;
     if (!best || distance(size) < distance(best->size)) best = {size, keyframe};
   }
@@ -121,7 +123,7 @@ bool FrameLine::play_droppable(const Stream& base, Time before, const Play& play
 Number FrameLine::play_frame(Stream& stream, Number first, Number end, const Play& play) {
   for (Number number = first; number < end; ++number) {
     const Stream::Slot& slot = *stream.find(number, Stage::kReleased);
-    last_born_ = slot.born;
+    last_captured_ = slot.born - stream.forgiven(number);
     play(stream, slot);
   }
   return end;

@@ -37,7 +37,7 @@ class FrameLine {
   std::optional<size_t> size_;
   Number next_droppable_ = 0;  // only its low bits, as a Mark has them
   bool in_sync_ = false;       // the last droppable frame was played
-  Time last_born_ = kLongAgo;
+  Time last_captured_ = kLongAgo;
   Time last_played_ = kLongAgo;
   Time waiting_since_ = kNever;  // for a droppable frame
 };

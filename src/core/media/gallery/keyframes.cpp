@@ -27,6 +27,7 @@ void KeyframeRequests::note_keyframe(Stream& stream, Number start) {
   if (picture.keyframe >= start) return;
   picture.keyframe = start;
   picture.keyframe_came = context_.now;
+  picture.keyframe_captured = stream.find(start, Stage::kHeld)->born - stream.forgiven(start);
   picture.passed_on = kLongAgo;
 }
 

@@ -40,6 +40,21 @@ StreamName Studio::name_of(const Contact& self, const MediaPacket& packet) {
   return {self.id, static_cast<uint32_t>(self.boot), packet.kind, track, lane_of(packet)};
 }
 
+void Studio::discard(const MediaPacket& packet) {
+  if (packet.kind != MediaKind::kVideo) return;
+  if (packet.track == VideoTrack::kScreen) slide_.clear();
+  track(packet.track).chains[size_of(lane_of(packet))] = {
+      .broken = true, .in_keyframe = packet.keyframe && !packet.ends_frame};
+}
+
+bool Studio::decodes(const MediaPacket& packet) {
+  if (packet.kind != MediaKind::kVideo || !packet.layered) return true;
+  Chain& chain = track(packet.track).chains[size_of(lane_of(packet))];
+  if (packet.keyframe && !chain.in_keyframe) chain.broken = false;
+  chain.in_keyframe = packet.keyframe && !packet.ends_frame;
+  return !chain.broken;
+}
+
 Packet Studio::label(const MediaPacket& packet) {
   const Time now = context_.now;
   if (packet.kind == MediaKind::kAudio) {

@@ -18,6 +18,11 @@ class Studio {
   explicit Studio(Context& context) : context_(context) {}
 
   static StreamName name_of(const Contact& self, const MediaPacket& packet);
+  // For a packet that is dropped before it has a number, so that nobody can tell that it is
+  // missing.
+  void discard(const MediaPacket& packet);
+  // False for layered video that may need what was discarded.
+  bool decodes(const MediaPacket& packet);
   // The packet as it is to be stored.
   Packet label(const MediaPacket& packet);
   // Publishes a screen that stands still again, for those who have no picture of it.
@@ -63,9 +68,14 @@ class Studio {
     bool viable = true;
     bool fits = true;
   };
+  struct Chain {
+    bool broken = false;
+    bool in_keyframe = false;
+  };
   struct Track {
     std::array<Encoding, kLanes> lanes;
     std::array<Size, kMaxLayers> sizes;
+    std::array<Chain, kMaxLayers> chains;
     size_t size_count = 0;
     bool layered = false;
     Time published = kLongAgo;

@@ -29,6 +29,7 @@ class Stream {
     std::optional<Number> next;  // the first packet that it still lacks
     std::optional<Number> keyframe;
     Time keyframe_came = kLongAgo;
+    Time keyframe_captured = kLongAgo;  // with nothing forgiven
     Time decodable_born = kLongAgo;
     Time next_ask = kNever;
     Time passed_on = kLongAgo;
