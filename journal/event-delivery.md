@@ -132,3 +132,44 @@ ones need to go again, with no new field. Seconds for 790 kB, the median of six 
 Thin uplinks without loss are slower than they were. At 1.5 Mbit/s the old bursts delayed 7% of another member's media past
 200 ms, and now none. Pacing alone sent a 1 Mbit/s downlink the log 2.5 to 3.7 times over, so a window that shrinks
 when the round trip rises stays: 12 s and 1.02 times, against 19 s and 1.6 times before.
+
+## Two ways in place of five
+By now the host had a window, blind repeats, messages that asked nothing, backlogs and deputies, three of them with a share of the uplink
+of their own. All began at the host, so a member that reached only its parent applied nothing, and a parent that could not
+hear the host went on feeding a member who had been kicked.
+
+We had turned down the tree because the log would depend on it, and relays would need repair state. Neither holds once telling may
+fail and a fetch from anyone mends it. So Raft's window is left to the voters, and committed entries are told and fetched.
+
+| option for members without a seat | verdict |
+| --- | --- |
+| Fetch only, from the parent | A polling interval at each of four or five levels |
+| Tell down the tree only | Orders would wait on each hop's losses, and on a tree under repair |
+| Tell down the tree, and from the host too while that is cheap | Kept |
+
+Both at seed 9202, with the pacer in place: dbdda38, and 5ef7378 with the first three mends below. Times are p50 / p99 in ms.
+
+| | before | after |
+| --- | --- | --- |
+| 60 members, 20% loss: an order | 15 / 75 | 15 / 55 |
+| the same among 20 chats a second | 20 / 70 | 25 / 65 |
+| chat | 15 / 130 | 15 / 90 |
+| chat among 20 a second | 55 / 240 | 40 / 125 |
+| 128 members, 20 lines a second | 220 / 305 | 155 / 200 |
+| the same at 20% loss | 285 / 720 | 195 / 455 |
+| there, log traffic of the host and of the mean member, kbit/s | 1,217 and 55 | 897 and 82 |
+| loss-20.toml at scale 0.003: `ack_ms`; `wire_ratio` | 124 / 233; 1.540 | 126 / 238; 1.541 |
+| evening.toml at 0.002 | 125 / 225; 1.148 | 126 / 221; 1.148 |
+
+The code did not get shorter. What it lost in repeats and deputies, it gained in snapshots, reads from disk and errands.
+
+What went wrong on the way:
+- At 20% loss the p99 in the call of 128 was 1,300 ms. We blamed lost fetches, and copying them changed nothing. A relay short of room was
+  serving its children in order of id, so the last waited seconds. Longest waiting first gave 425.
+- Each hop sent an errand in three copies, each of which was passed on, and authors who only waited for their share took that detour.
+  Under a flood at 20% loss the mean member sent 1 Mbit/s, and four fifths of the media was lost.
+- A member that had once fetched from the host was then always ahead of its parent, so it never stopped. It now stops as soon as anyone tells it anything.
+- Word of the host's age went to and fro between peers, growing younger by each trip, and kept them `connected` with no host. It is now believed only from upstream.
+- Behind a shared bottleneck the log sent up to 1.34 times as much as before it. Lagging children were told entries and fetched them too, and the
+  controller's sign of congestion comes and goes. With one source at a time and the sign held for 5 s, a flood in a call of 30 sends 0.19 to 0.90 times
+  as much (five seeds at each of 10, 15 and 20 Mbit/s).

@@ -34,4 +34,17 @@ would break the promise in silence.
   host is reported.
 
 ## Results
-RESULTS
+Seconds until a peer has the roster, with 790 kB of log, uplinks of 10 Mbit/s and a round trip of 42 ms, at 0 / 20% loss. One
+seed for each cell, and three for the last.
+
+| | newcomer | returning member |
+| --- | --- | --- |
+| The host pushes a paced backlog (dbdda38) | 1.3 / 2.0 | 1.3 / 1.9 |
+| Snapshot; answers of 50 ms and up to 48 datagrams | 0.3 / 0.6 | 2.0 / 3.3 |
+| Answers of 80 ms and up to 96 (chosen) | the same | 1.6 / 2.7 |
+
+Behind a downlink of 1 Mbit/s, half of it taken by media, a returning member needs 15 to 21 s whatever the length of an answer, from
+50 ms to 2 s. The window must follow what arrived: while it waited for each answer's last datagram, which a full queue drops, it never shrank.
+
+A returning member is slower than it was, since the link is idle for a round trip between answers. In return any member can serve
+it, with no state beyond one question. All 15 newcomers of the first paragraph now go on under a new host.

@@ -7,6 +7,8 @@ namespace {
 using control::MessageType;
 
 const LinkKind kHome{.name = "home", .up_kbps = 10e3, .down_kbps = 1e5, .delay_ms = 8};
+// Media takes half of its downlink.
+const LinkKind kNarrow{.name = "narrow", .up_kbps = 10e3, .down_kbps = 1e3, .delay_ms = 8};
 
 // One line in seven is long. Twenty a second are 3 kB.
 std::string line(size_t number) {
@@ -194,9 +196,12 @@ TEST_F(BusyChat, AMemberThatIsToldNothingFetchesIt) {
 
 class LongLog : public testing::Test {
  protected:
-  // 750 kB.
-  void SetUp() override {
-    call.join_all({"ada", "bo"}, {.link = kHome});
+  // cy misses 750 kB.
+  void write_while_cy_is_away(const LinkKind& link) {
+    call.join_all({"ada", "bo", "di"}, {.link = kHome});
+    call.join("cy", {.link = link});
+    call.run_for(3s);
+    call.kill("cy");
     for (size_t number = 1; number <= 5000; ++number) {
       const Ticket ticket = call.chat(number % 2 == 0 ? "ada" : "bo", line(number));
       if (number % 100 == 0) call.await(ticket);
@@ -216,8 +221,9 @@ class LongLog : public testing::Test {
   size_t bytes_sent = 0;
 };
 
-TEST_F(LongLog, ReachesANewcomerInSecondsAtTwentyPercentLoss) {
-  call.arrive("cy", {.link = kHome});
+TEST_F(LongLog, ReachesAMemberWhoReturnsInSecondsAtTwentyPercentLoss) {
+  write_while_cy_is_away(kHome);
+  call.restart("cy");
   call.impair({"cy"}, {.loss = {.share = 0.2}});
 
   EXPECT_TRUE(caught_up_within(4s));
@@ -225,12 +231,24 @@ TEST_F(LongLog, ReachesANewcomerInSecondsAtTwentyPercentLoss) {
 }
 
 TEST_F(LongLog, DoesNotFloodANarrowDownlink) {
-  LinkKind narrow = kHome;
-  narrow.down_kbps = 1000;
-  call.arrive("cy", {.link = narrow});
+  write_while_cy_is_away(kNarrow);
+  call.restart("cy");
 
-  EXPECT_TRUE(caught_up_within(15s));
-  EXPECT_LT(bytes_sent, 900'000U);
+  EXPECT_TRUE(caught_up_within(25s));
+  EXPECT_LT(bytes_sent, 1'200'000U);
+}
+
+TEST_F(LongLog, CostsANewcomerNextToNothing) {
+  write_while_cy_is_away(kHome);
+  size_t bytes = 0;
+  call.arrive("eli", {.link = kNarrow});
+  call.watch(Channel::kLog).to("eli").only_if([&](Reader body) {
+    bytes += body.remaining();
+    return false;
+  });
+
+  EXPECT_TRUE(call.run_until([&] { return !call.stats("eli").members.empty(); }, 2s));
+  EXPECT_LT(bytes, 90'000U);
 }
 
 }  // namespace

@@ -5,7 +5,7 @@
 namespace lanternhall::control {
 namespace {
 
-constexpr size_t kBytesInARead = 64'000;
+constexpr size_t kBytesInARead = 128'000;
 constexpr size_t kMostUrgentBytes = 4 * kEntriesBudget;
 
 }  // namespace

@@ -51,7 +51,7 @@ struct Stretch {
 
 inline constexpr size_t kMostStretches = 12;
 using Stretches = ShortList<Stretch, kMostStretches>;
-inline constexpr uint64_t kMostDatagramsInAnAnswer = 48;
+inline constexpr uint64_t kMostDatagramsInAnAnswer = 96;
 inline constexpr uint64_t kMostSnapshotParts = 1024;
 
 struct Fetch {

@@ -10,7 +10,7 @@ constexpr Duration kReordering = 5ms;
 constexpr Duration kSlowestRetry = 2s;
 constexpr size_t kTriesOfASource = 3;
 // An answer that takes longer than this to arrive has met a narrow link, and fills its queue.
-constexpr Duration kAnswerLength = 50ms;
+constexpr Duration kAnswerLength = 80ms;
 constexpr uint64_t kLeastWindow = 2;
 constexpr Position kBackfillStep = 64;
 // A member that the tree leaves out of a busy chat keeps up by asking.
@@ -139,16 +139,14 @@ void Fetcher::on_answer(MemberId from, const InAnswer& answer, bool of_use) {
   if (of_use) failures_ = 0;
   if (from != source_ || answer.question != question_ || answered_) return;
   answered_ = answer.last;
-  answer_began_ = std::min(answer_began_, now);
+  if (arrived_++ == 0) answer_began_ = now;
+  answer_length_ = now - answer_began_;
   if (!answer.last) {
-    due_ = now + std::max(kFastestRetry, 2 * (now - answer_began_) / static_cast<int>(window_));
+    due_ = now + std::max(kFastestRetry, replica_.timeout(source_) / 2);
   } else if (goal_ <= replica_.commit && left_out()) {
     failures_ = 0;
     due_ = now + kAskingInterval;
   } else if (failures_ == 0) {
-    const double fit = to_ms(kAnswerLength) / std::max(to_ms(now - answer_began_), 1.);
-    window_ = std::clamp(static_cast<uint64_t>(static_cast<double>(window_) * std::min(fit, 2.)),
-                         kLeastWindow, kMostDatagramsInAnAnswer);
     due_ = now + kReordering;
   } else {
     source_ = kNobody;
@@ -202,6 +200,18 @@ MemberId Fetcher::choose_source() {
   return contacts.empty() ? kNobody : contacts[failures_ / 2 % contacts.size()].id;
 }
 
+// By how fast the last answer came, whether or not its end did.
+void Fetcher::resize_window() {
+  const uint64_t arrived = std::exchange(arrived_, 0);
+  if (arrived >= kLeastWindow) {
+    const double fit = std::min(to_ms(kAnswerLength) / std::max(to_ms(answer_length_), 1.), 2.);
+    window_ = std::max(static_cast<uint64_t>(static_cast<double>(arrived) * fit), window_ / 2);
+  } else if (failures_ >= kTriesOfASource) {
+    window_ /= 2;
+  }
+  window_ = std::clamp(window_, kLeastWindow, kMostDatagramsInAnAnswer);
+}
+
 void Fetcher::poll(Alarm& alarm) {
   const Time now = replica_.now();
   const HistoryId history = replica_.store.lineage().id();
@@ -214,11 +224,10 @@ void Fetcher::poll(Alarm& alarm) {
   if (!fetch || fetch->wanted.empty()) return;
   if (now >= due_) {
     if (source_ == kNobody || failures_ >= kTriesOfASource) source_ = choose_source();
-    if (failures_ >= kTriesOfASource) window_ = std::max(window_ / 2, kLeastWindow);
+    resize_window();
     fetch->question = ++question_;
     fetch->datagrams = window_;
     replica_.send(source_, *fetch, failures_ < kTriesOfASource ? replica_.copies_for(source_) : 1);
-    answer_began_ = kNever;
     answered_ = prompted_ = false;
     const Duration wait = std::max(replica_.timeout(source_), kFastestRetry);
     due_ = now + std::min(wait * static_cast<int>(1 + failures_++ / 4), kSlowestRetry);

@@ -46,6 +46,7 @@ class Fetcher {
   // Entries keep coming, and nobody tells this peer of them.
   bool left_out() const;
   MemberId choose_source();
+  void resize_window();
   void take_pieces();
   void take_older_pieces();
   void on_answer(MemberId from, const InAnswer& answer, bool of_use);
@@ -62,9 +63,11 @@ class Fetcher {
 
   MemberId source_ = kNobody;
   uint64_t question_ = 0;
-  uint64_t window_ = 8;  // datagrams
-  size_t failures_ = 0;  // questions in a row that brought nothing
-  Time answer_began_ = kNever;
+  uint64_t window_ = 8;   // datagrams
+  size_t failures_ = 0;   // questions in a row that brought nothing
+  uint64_t arrived_ = 0;  // of the latest answer
+  Time answer_began_;
+  Duration answer_length_{};
   Time refused_since_ = kNever;
   bool prompted_ = false;
   bool answered_ = false;

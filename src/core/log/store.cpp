@@ -1,6 +1,5 @@
 #include "core/log/store.h"
 
-#include <ranges>
 #include <stdexcept>
 
 namespace lanternhall::control {
@@ -36,7 +35,8 @@ Store::Store(Context& context, const StoredState& stored) : context_(context) {
     throw_damaged("its snapshot cannot be read");
   }
   oldest_ = stored.missing;
-  for (const Bytes& record : stored.records | std::views::drop(base() - stored.left_out)) {
+  const size_t covered = std::min(base() - stored.left_out, stored.records.size());
+  for (const Bytes& record : std::span(stored.records).subspan(covered)) {
     Reader in(record);
     const Term term = in.varint_up_to(term_);
     const ByteView body = in.rest();
@@ -189,7 +189,7 @@ void Store::add_older(Position after, ByteView entries) {
     records.push_back(record_of(term, in.blob()));
   }
   oldest_ -= records.size();
-  std::ranges::move(records | std::views::reverse, std::back_inserter(older_));
+  std::move(records.rbegin(), records.rend(), std::back_inserter(older_));
   hurry();
 }
 
