@@ -173,3 +173,4 @@ What went wrong on the way:
 - Behind a shared bottleneck the log sent up to 1.34 times as much as before it. Lagging children were told entries and fetched them too, and the
   controller's sign of congestion comes and goes. With one source at a time and the sign held for 5 s, a flood in a call of 30 sends 0.19 to 0.90 times
   as much (five seeds at each of 10, 15 and 20 Mbit/s).
+- Fetches are copied on a lossy path, and each copy was answered in full. A newcomer behind a narrow link was sent its 32 kB over three times.

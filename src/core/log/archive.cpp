@@ -12,6 +12,10 @@ constexpr size_t kMostUrgentBytes = 4 * kEntriesBudget;
 
 void Archive::on_fetch(const Contact& from, const Fetch& fetch) {
   const Store& store = replica_.store;
+  // A question comes in copies on a lossy path, and each would bring the whole answer.
+  if (questions_.size() > 2 * kMaxMembers) questions_.clear();
+  const std::pair question(from.boot, fetch.question);
+  if (std::exchange(questions_[from.id], question) == question) return;
   auto job = std::ranges::find(jobs_, from.id, &Job::asker);
   if (job == jobs_.end()) job = jobs_.insert(jobs_.end(), Job{from.id});
   *job = {.asker = from.id, .fetch = fetch, .reading = job->reading};

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <list>
+#include <map>
 
 #include "core/log/replica.h"
 
@@ -38,6 +39,7 @@ class Archive {
 
   Replica& replica_;
   Time last_sent_ = kLongAgo;
+  std::map<MemberId, std::pair<BootId, uint64_t>> questions_;  // the last of each asker
   std::list<Job> jobs_;
   std::list<MemberId> readers_;  // in the order of their reads
 };
