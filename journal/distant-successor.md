@@ -1,5 +1,8 @@
 # Handing over to a distant member
 
+The transfer measured here, which moved the children before the role, has since been replaced
+([one-planner.md](one-planner.md)).
+
 ## The problem
 `handoff.toml` has round trips of at most 80 ms between regions. With 120 to 220 ms, and 10 to 40
 inside a region, the p99 gap of a planned change of host was 299 ms. The old host, and a child that

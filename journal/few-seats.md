@@ -1,5 +1,8 @@
 # Planned handoffs where seats are few
 
+The transfer measured here, which moved the children before the role, has since been replaced
+([one-planner.md](one-planner.md)).
+
 ## The problem
 In 1,000 [drawn scenarios](scenario-sweep.md) (seed 30000, cut off after the planned strikes), 69 calls had a
 gap over 300 ms at a transfer and 54 at a relay's leave. We ran each again with a quiet event in place of

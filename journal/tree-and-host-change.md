@@ -1,5 +1,8 @@
 # What the tree does while the host changes
 
+The transfer measured here, which moved the children before the role, has since been replaced
+([one-planner.md](one-planner.md)).
+
 ## A host dies
 Done in order, recovery is detection, election, news of the winner, and then a round trip to attach.
 The starting design removes the last two with standing grants from the heir, renewed all the time.
