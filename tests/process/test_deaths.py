@@ -89,8 +89,11 @@ def test_a_sleeping_relay_loses_its_children_and_comes_back(call: Call) -> None:
 def test_nobody_hears_what_waited_in_a_frozen_peers_sockets(call: Call, who: str) -> None:
     meeting = Meeting(call, size=5, max_children=8)
     host = call.host()
-    standby = wait_until(lambda: str(meeting.speaker.stats()["standby"] or ""), "a standby")
-    backup = call.peers[standby]
+
+    def standbys() -> list[str]:
+        return [name for peer in call.children(host) if (name := peer.stats()["standby"])]
+
+    backup = call.peers[wait_until(standbys, "a standby")[0]]
     sleeper = {"speaker": meeting.speaker, "host": host, "backup": backup}[who]
     sleeper.pause()
     time.sleep(3)
