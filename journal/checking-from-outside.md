@@ -6,7 +6,49 @@ The simulator's checker and the process tests were written by the code's authors
 share its blind spots. `tests/outside` was written from the documents alone. Over 400 calls went
 through it, of up to 36 episodes each. [promises.md](../docs/promises.md) has the current results.
 
-## What it found
+## After the root left the host
+
+The root, histories, snapshots, kicks, the pacer and galleries were all redesigned at once. The judge got
+17 checks for them, again from the documents alone, and the recorder got divided calls, lost majorities,
+shaped links and layered cameras.
+
+`recovers_or_says_so` takes `disconnected` as an excuse, which was right while media needed a host. Now a
+part without a majority must say `disconnected` and go on hearing its speakers, so that check would pass a
+call that had gone silent. `each_part_has_media` and `parts_meet_again` take no such excuse. They need
+to know who can reach whom, so their faults strike alone.
+
+Layered video is renumbered on delivery, so it cannot be compared byte for byte. The recorder digests only
+what follows the VP8 descriptor, and notes which frame each frame is predicted from. The judge can then say
+what a decoder could show without running one, and sees faults that a decoder would conceal.
+
+| seed or trial, commit | fault | outcome |
+| --- | --- | --- |
+| 300001, dc730b3; 300202 and 300204, d3cd7de | A host that nobody could hear stayed a root with no members, and said `connected` for 6.8 s with no media | changed in 04daa4c, and seen once more at 2f5a474 (seed 300314, unjudged) |
+| `host_dies_after_kicks`, 13c2875 | A member died, a voter was kicked and the host restarted. With every disk back and intact, half of the calls never had a host again | open |
+| 300206, d3cd7de; 300306 to 300308 and 300313, 2f5a474 | A call of three replaced a dead member, and one restart in the next seconds left it without a host for good | open |
+| 300108, dc730b3 | After an unmute, or a freeze of the sender, listeners got a frame whose reference they never had | ef92c2b |
+| 300217, d3cd7de; 300322, 2f5a474 | A change of size took the picture back by up to 700 ms | ef92c2b; 50 ms is a stated limit |
+| 300214 and 300216, d3cd7de | On shaped links with no loss, audio took 450 to 620 ms for seconds after a relay or root gained children | open |
+| 300314, 2f5a474 | A member 3,000 events behind said `connected` 1.7 s before it had a parent | open |
+| `old_disk_in_company`, dc730b3 | `disconnected` kept its first reason, a NAT, when the cause had become the state folder | open |
+| the same | An old disk did not wait for a voter that had joined under a second before, and was not listed yet. The fork was detected | open; the trial waits 4 s |
+
+Three expectations had been outdated by the documents, and were replaced:
+
+| it expected | but now | it expects |
+| --- | --- | --- |
+| No RTCP at an encoder until a player asks for a keyframe | Advice on the rate comes each second | No PLI or FIR until then |
+| An empty folder to start no later than its last run had got to | It starts from a snapshot | No later than its join or, after a quick return, the first index that nobody had applied |
+| A call of three to stop on its last member's empty disk | Absent voters keep their seats, so three disks resume | The call becomes whole, with every event |
+
+Two new checks were wrong at first, and were corrected on the records that they had failed:
+
+- `audio_in_time` blamed a queue for audio that had waited for its speaker to join, for its listener to wake,
+  or on five hops of 78 ms. It leaves those out.
+- `watch_is_obeyed` counted a tile twice when it passed from one talker to another. On uplinks of 3 Mbit/s it
+  also wanted every tile, where the stated shares leave room for little but the talkers.
+
+## What it found before
 
 No run broke the order or survival of events, or a generation. The faults were in media and in
 liveness. Plans have grown since the early seeds, so those now draw somewhat different calls.
@@ -90,7 +132,7 @@ and with dd6188a, whose votes and replies to hails have a new field. Its peers a
 and both with 4add188. In mixed calls of 24, a third of them of 0.1.0, the delay of deputies showed in only two of
 the steps under a new host, so a call of 40 with a sixth was added. It showed there in every such step.
 
-Four fixes in the changelog were [tried once](../docs/promises.md#checked-once) at dd6188a, with 0.1.0 as a
+Four fixes in the changelog were [tried once](#checked-once) at dd6188a, with 0.1.0 as a
 control. All four held. The control failed only for the wrapped invite and the woken successor, so the
 tries of the stranded crowd and of the seat without video say nothing about their fixes. The last showed
 the wrong `receivesVideo`, because it counted video packets as well as reading `stats`. At 86f1421 the
@@ -107,7 +149,7 @@ After the second of these, 05354b2 made the host repeat an order to a member tha
 unconfirmed. The failing seeds then passed, but that says little: their plans hold only one planned mute at
 20% loss in a large call. So calls of nothing but mutes [compared the two commits](#how-soon-a-mute-arrived).
 The p99 of an order's delivery fell from 210 to 155 ms, and was lower on each of three seeds. The worst
-stayed near 600 ms, where the [simulated worst](../docs/control-log.md#requests) with short chat is 170 ms. Nine broken
+stayed near 600 ms, where the simulated worst with short chat is 170 ms. Nine broken
 gaps against five are too few to measure a gain.
 
 What remained was mostly an order behind long chat: 14 of the 18 slowest were applied together with a line
@@ -217,7 +259,7 @@ The change was reviewed separately, for whether it made the test easier:
   added about 0.1% of the time at most to the others'.
 
 These calls no longer meet a shared bottleneck, so they say nothing about getting out of one. That stays a
-[limit](../docs/promises.md#calls-of-128). The judge still does not notice a queue that overflows.
+[limit](#calls-of-128). The judge still does not notice a queue that overflows.
 
 ## Bad disks in calls of two and three
 
@@ -255,3 +297,78 @@ with the bad disk, and 50 stopped until the folder was back.
   false alarm is closed. Since 71a3b8f the judge dates a held `leave` by its place in the log. That alone
   passed one that came 17 s after the log had resumed, so since 938fbba one that follows `connected` must
   do so within 5 s, and within 1 s of the first event released. Both limits are the judge's own.
+
+## The last run before the root left the host
+
+At 4add188, 52 calls of 2 to 60 members from seed 200001 played 1,588 episodes. All 30 checks and 29 trials
+held, and no case was unjudged. The worst planned gap was 228 ms, in a thin call's transfer at 10% loss.
+
+A gap is one listener's longest wait for one speaker in one episode, while neither is `disconnected` or
+paused; 20 ms is no gap at all. Audio counts however late it arrives.
+
+| ms | samples | p50 | p99 | worst |
+| --- | --- | --- | --- | --- |
+| Gap, planned episodes | 20,589 | 58 | 144 | 228 |
+| Gap, aborted move | 888 | 20 | 60 | 85 |
+| Gap, the host alone is killed | 1,771 | 229 | 331 | 684 |
+| Gap, other faults, the cut-off listeners included | 16,117 | 85 | 4,759 | 5,403 |
+| From an episode's last step to its end: the call is whole, plus 1 s | 1,588 | 1,597 | 7,958 | 10,219 |
+| A planned mute or unmute, from the host's `applied` to each member's: 32 orders in calls of 6 and 60 | 592 | 37 | 347 | 400 |
+| Stalls of the recorder, over 30 ms | 15,001 | 48 | 321 | 2,778 |
+| Stalls of the test network | 9,265 | 43 | 219 | 1,294 |
+| Stalls of a peer | 79,322 | 48 | 249 | 910 |
+
+The times include the machine's stalls. Two of 78 kills of a host left a gap of over 500 ms, both in one call of 3
+whose host had just been cut off.
+A peer enforces a mute until the `unmute` reaches it, so `planned_gap` counts a late one as a gap. It is
+stricter there than the words of promise 4.
+
+### Calls of 128
+
+Each is `make outside ARGS="--seed SEED --huge 1"`, with the product of 4add188. Those with delay ran once each, two
+at a time, on the test network of 976fd69, which spreads a call of over 64 members over four processes. All played
+their 25 episodes. Every check held, and no case was unjudged.
+
+| seed | round trips | plan | worst planned gap, ms | worst gap when the host alone is killed, ms |
+| --- | --- | --- | --- | --- |
+| 200104 | none | fresh | 103 | 175 |
+| 200201 | 10 to 70 ms | fresh | 187 | 303 |
+| 130041 | the same | failed behind one process | 136 | 335 |
+| 200101 | the same | failed behind one process | 170 | 282 |
+| 200106 | the same | failed behind one process; `nothing_lost` has no case | 197 | 316 |
+
+The calls with delay sent a median of 42,000 to 47,000 packets a second, and up to 67,000 over 2 s. No queue overflowed.
+
+**Limit: peers behind one shared bottleneck raise their packet rate, and can keep it overloaded.** With a single
+process for the delay, which passes about 60,000 packets a second here, all four runs of those three plans stopped,
+at episodes 1 to 12. In the two that were probed, that process held every packet about 150 ms too long and dropped up
+to a quarter. The peers then sent about 70,000 a second, which kept it overloaded, at times for over 30 s. Audio came a
+second late, and parents kept changing. Release 0.1.0 fails in the same way, and this is not fixed.
+
+`plan_finished` and `one_tree` broke in all four of those runs, `one_answer` and `planned_gap` in two, and `nothing_lost`
+and `acked_survives` in one. The worst planned gap was 2,083 ms. No acknowledged event was lost or reordered:
+`acked_survives` broke because two members that needed the log said `connected`, yet had applied nothing after 30 s.
+
+### Checked once
+
+Outside the suite, on loopback. Release 0.1.0 is b2e7099. All held, but for what is in bold.
+
+| promise | what was run | at |
+| --- | --- | --- |
+| Peers of 0.1.0 share a call with these, and ignore the new fields | Six mixed calls of 4 to 7, three founded by each version: with 8 children each, with 1, and with 2 at 10% loss and round trips of 30 to 50 ms. With each version as host: a transfer to it, a join by each version, a relay of each version leaving, and its death and return. Chat and audio reached everyone after each step, and the logs agreed. Nobody said `disconnected`, and no member at the end had counted a malformed datagram | 4add188 |
+| Busy chat works in a mixed call | Such steps, and five members killed at once, under 20 lines a second at up to 10% loss. Four calls had 24 members, a third of them of 0.1.0, and one had 40, with a sixth. Every live member's line was applied once. Under a host of this version, the 40 were about 0.14 s behind it at the median, as through deputies, and those of 0.1.0 under 0.05 s. Answers took up to 1.2 s. **In the two calls of 24 that claimed 3 Mbit/s each they took up to 30 s**, with chat at about the host's whole share, and one peer of 0.1.0 counted 3 malformed datagrams | 4add188 |
+| State folders of 0.1.0 open unchanged | Calls of 1, 2, 3 and 5 were killed and restarted with this version, and calls of 2 with one member of each. Every member printed the whole chat at its old indexes, and the call took new chat and a newcomer | 4add188 |
+| A speaker that becomes host just after a pause keeps its video | 30 transfers in ten calls of 6, each just after a pause of 3.1 s. No packet was lost, and the worst gap was 63 ms | 4add188 |
+| A stray word or a malformed option exits with 2 | `--name Ada Lovelace` before and after the invite, `--name --json`, and a malformed `--rendezvous`. Each message named the word or option | 4add188 |
+| A request's id has 64 bits at most | 2^64 - 1 came back exactly. 2^64 and 10^30 got an `error` | 4add188 |
+| A peer removes its SDP files when it leaves | One with a speaker's file got SIGTERM | 4add188 |
+| The webcam call works as written | The README's commands with a test source, played by ffplay and decoded by ffmpeg | 1d69932 |
+| The demo ends with all four promises held | `lanternhall demo`, which took 22 s | 1d69932 |
+| The chat works | Typing, line editing, `/who`, `/stats`, `/help` and `/leave`, on a terminal | 1d69932 |
+| The library's examples work | The C++ and C greeters against an installed library, by CMake and by pkg-config | 1d69932 |
+| An invite may be wrapped just before a dash | At each of an invite's four dashes, as one argument and as two, before and after the options. All 16 got in. 0.1.0 refuses the two arguments | dd6188a |
+| A crowd is not stranded if the host and the rendezvous fail just then | 20, 40 and 55 joined a call of 5, and both were killed once half, or all, were `connected`. In all six calls those members had a new host within 0.4 s, and the rest got in. 0.1.0 passed with 40 and 55 too, so this does not reach the fault that was fixed | dd6188a |
+| A member that has just woken can be made host | A host slept, woke after 400 ms, and was at once given the role back, 5 times of 5. 0.1.0 refused all 5 | dd6188a |
+| A newcomer gets audio where nobody has room for video | A host that claimed 1,500 kbit/s sent video to 7 newcomers that claimed 300, and one with 2,500 to 12 with 600. Each heard audio within 0.4 s, and 16 of the 19 got no video. 0.1.0 took up to 0.7 s, so this does not reach the fault that was fixed | 86f1421 |
+| `receivesVideo` is false where there is room only for audio | In those two calls, 6 and 12 s after the last join, it was false at the 16 that got no video packet in 2 s, and true at the 3 that got video. It was true at everyone in an ordinary call of 6, and in calls of 6 and of 8, the latter thin, in which nobody sent video | 86f1421 |
+| A child of 0.1.0 counts notices of withheld video as malformed, and is otherwise unaffected | A thin call of 8 had three such children. Each counted about 4 a second, and kept its parent, audio and chat. They say that `receivesVideo` is true, and pass no notice on. **So it was also wrongly true at a member of this version below one of them** | 86f1421 |

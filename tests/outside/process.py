@@ -56,7 +56,7 @@ class Process:
     async def ask(self, do: str, **fields: object) -> Json:
         """Returns the answer, which is empty if the process ends or stays silent."""
         request = self.request(do, **fields)["request"]
-        await until(lambda: request in self._answers or not self.running, 3 * PATIENCE_S)
+        await until(lambda: request in self._answers or not self.running, 2 * PATIENCE_S)
         return self._answers.get(request, {})
 
     def signal(self, number: Signals) -> None:

@@ -266,11 +266,14 @@ class Steps:
         await member.process.ask("network_changed")
 
     async def _order(self, do: str, **fields: str) -> bool:
-        """Has moderators give the order until one of them learns its fate."""
+        """Has moderators give the order until one of them lives to learn its fate."""
         for _ in range(3):
             moderator = self._call.pick("moderator")
-            if moderator and (answer := await moderator.process.ask(do, **fields)):
-                return bool(answer["event"] == "acked")
+            if moderator:
+                process = moderator.process
+                answer = await process.ask(do, **fields)
+                if answer or process.running:  # One that stays silent has no call to ask.
+                    return bool(answer.get("event") == "acked")
         return False
 
     async def _order_with_new_invite(self, do: str, **fields: str) -> bool:

@@ -251,6 +251,8 @@ PLANTED_IN_A_GALLERY: dict[str, dict[str, Plant]] = {
     "pictures_decode": {
         "half a frame": drop(type="heard", t=2.25),
         "a frame is missing": both(drop(type="heard", t=5), drop(type="heard", t=5.25)),
+        "a keyframe from the past": lambda record: [
+            each for each in repack(4, 1, type="sent", t=4)(record) if each["t"] <= 4],
         "a new size with no keyframe": repack(7, 3, type="sent", t=4),
     },
     "pictures_run_on": {

@@ -14,6 +14,7 @@ from tests.outside.spans import Span
 from tests.outside.tally import Tally
 
 USUAL_TILES = 9
+STEP_BACK = 1  # Frames. A change of size may repeat up to 50 ms.
 MOMENT_S = 0.2
 VIEWED_S = 2.0  # The end of a `watch` step, by which the pictures have settled.
 # A stall looks like a full uplink, and a pin that has lost quality waits 15 s.
@@ -52,7 +53,7 @@ def pictures_decode(history: History, tally: Tally) -> None:
             if last and last.part < last.parts - 1:
                 fits = piece == last._replace(part=last.part + 1)
             elif piece.needs is None:
-                fits = piece.part == 0 and (not last or piece.frame >= last.frame)
+                fits = piece.part == 0 and (not last or last.frame - piece.frame <= STEP_BACK)
                 decoded.clear()
             else:
                 fits = bool(last and piece.part == 0 and piece.size == last.size

@@ -6,7 +6,7 @@ from typing import NamedTuple
 from tests.outside.trials import (duties, figures, histories, inputs, invites, kicks, limits,
                                   lives, outages, paths, senders, wire)
 from tests.outside.trials.fault import (Fault, clear_text, hasty_sleep, lax_invite, leaked_invite,
-                                        option, printed, read_as, without_field)
+                                        lost_identity, option, printed, read_as, without_field)
 from tests.outside.trials.stage import Stage
 
 
@@ -23,7 +23,7 @@ TRIALS = {trial.play.__name__: trial for trial in (
     Trial(invites.invite_after_host_dies, lax_invite("stranger got in", "stranger"), False),
     Trial(invites.pasted_invites, option("before wrapped prints", "wrapped", "lh2-", "lh2-")),
     Trial(kicks.kick_keeps_out, lax_invite("masked got in", "masked")),
-    Trial(kicks.host_dies_after_kicks, printed("waited in vain", "ada", 0, event="acked"), False),
+    Trial(kicks.host_dies_after_kicks, lost_identity("ada prints state", "ada"), False),
     Trial(kicks.kept_names, option("got in", "\u0430da", "--name", "--name=eve")),
     Trial(histories.right_disk, without_field("the history is the old one", "id"), False),
     Trial(histories.old_disk_in_company, Fault("the old disk went on", word=lambda _, word: (
@@ -44,6 +44,7 @@ TRIALS = {trial.play.__name__: trial for trial in (
     Trial(duties.sleeping_host, hasty_sleep("others depend on it")),
     Trial(duties.outclassed_host,
           option("prints host", "fibre", "--uplink", "--uplink-kbps=3000"), False),
+    Trial(duties.replaced_voter, lost_identity("ada prints state", "ada"), False),
     Trial(duties.lost_region, Fault("no region has a majority", word=lambda _, word: (
         "--region=north" if word.startswith("--region") else word)), False),
     Trial(inputs.bad_options, option("not stopped", "'--colour=red'", "--colour", "--name=red")),

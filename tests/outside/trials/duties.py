@@ -1,9 +1,10 @@
 """Who hosts, feeds and votes."""
 
+import time
 from collections import Counter
 
 from tests.outside.network import RENDEZVOUS
-from tests.outside.trials.peer import wait
+from tests.outside.trials.peer import WATCH_S, wait
 from tests.outside.trials.stage import Stage, assert_heard, assert_whole
 
 
@@ -26,6 +27,19 @@ def outclassed_host(stage: Stage) -> None:
     for peer in peers:
         peer.expect("host", name="fibre")
     assert_whole(peers)
+
+
+def replaced_voter(stage: Stage) -> None:
+    """Once a newcomer has a dead voter's seat, a call of three outlives a restart again."""
+    ada, bo, cy = stage.call("ada", "bo", "cy")
+    wait("all vote", lambda: all(each.stats()["voter"] for each in (ada, bo, cy)))
+    cy.kill()
+    di = stage.join("di")
+    wait("di votes", lambda: di.stats()["voter"])
+    time.sleep(WATCH_S)  # Over twice the silence after which a voter is replaced.
+    assert_whole([ada, bo, di])
+    ada.kill()
+    assert_whole([stage.join("ada"), bo, di])
 
 
 def lost_region(stage: Stage) -> None:

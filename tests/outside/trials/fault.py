@@ -1,5 +1,6 @@
 """Makes a sound program look faulty, to show that a trial can fail."""
 
+import itertools
 import socket
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -63,6 +64,13 @@ def lax_invite(caught_by: str, who: str) -> Fault:
 
     return Fault(caught_by, event=note, word=lambda name, word: (
         invites[-1] if name == who and word.startswith("lh2-") else word))
+
+
+def lost_identity(caught_by: str, who: str) -> Fault:
+    """That process comes back as a stranger, with a new folder each time."""
+    runs = itertools.count()
+    return Fault(caught_by, word=lambda name, word: (
+        f"{word}{next(runs)}" if name == who and word.startswith("--state-dir") else word))
 
 
 def hasty_sleep(caught_by: str) -> Fault:
