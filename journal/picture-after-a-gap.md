@@ -55,3 +55,18 @@ unanswered.
 The first version skipped ahead when a new keyframe came. An outside recorder then found a fibre
 newcomer that had taken eight children within 300 ms, all of whom lost the skipped packets. Now only
 what is older than the newcomer is ever skipped.
+
+## With a root that needs no election
+Audio came back in a third of the time, but the video tail grew. In 24 of the 30 worst calls a speaker
+was on a phone or DSL, often with a child too, and its upload and that child's feed took turns at a full
+pacer. Host-loss cut to the host's death, video gap p99 in ms:
+
+| | 320 calls, seed 31 | 480 calls, seed 32 | kept |
+| --- | --- | --- | --- |
+| before | 1,425 | 1,147 | |
+| the upload goes before any feed's video or repair | 1,278 | 1,163 | yes |
+| and a keyframe if the replay to a new root takes over 40 ms of the uplink | 1,229 | 1,130 | yes |
+| and a keyframe after any replay | | 1,311 | no |
+
+The gains are near the difference between seeds. What is left is a 3 Mbit/s uplink that carries one
+stream twice at 10% loss, and relays that claim a standby with room only for their audio.

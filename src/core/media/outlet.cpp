@@ -14,6 +14,8 @@ constexpr Duration kOverloadAfter = 120ms;
 // bound, and a peer that is only deaf must go on sending.
 constexpr Duration kStalledAfter = 80ms;
 constexpr Duration kLongestStall = 700ms;
+// Of the whole uplink's time, which the live stream and its repair want too.
+constexpr Duration kReplayWorthAKeyframe = 40ms;
 constexpr Duration kStallWorthAKeyframe = 300ms;
 // As the uplink fills, the wait behind redundancy costs more time than it saves.
 constexpr float kScarcityRise = 2;
@@ -91,6 +93,8 @@ bool Outlet::link_stalled() {
 }
 
 bool Outlet::take_slow_backlog() {
+  const auto replayed_bits = static_cast<double>(8 * std::exchange(replayed_bytes_, 0));
+  if (replayed_bits / budget().kbps > to_ms(kReplayWorthAKeyframe)) return true;
   const Duration stall = std::exchange(ended_stall_, {});
   return stall > kStallWorthAKeyframe &&
          scaled(stall, 1. * call_rate_.kbps() / budget().kbps) > kOverloadAfter;
@@ -112,6 +116,8 @@ void Outlet::offer_overtakers(Hop& hop, Stream& stream, Number keyframe) {
 
 void Outlet::offer(Hop& hop, Stream& stream, const Stream::Slot& slot) {
   if (!carries(hop, stream, slot.number)) return;
+  if (hop.direction == Direction::kUpload && stream.is_video())
+    replayed_bytes_ += stream.symbol(slot).size();
   hop.sender.offer(stream, slot, stream.whole_group_size(slot, stage_carried(hop.direction)),
                    scarcity());
 }
@@ -207,6 +213,14 @@ Hop* Outlet::most_urgent(Priority priority) const {
 }
 
 void Outlet::send_backlog() {
+  // The whole call waits for an upload, this peer's own children among them.
+  for (const auto& hop : hops_) {
+    if (hop->direction != Direction::kUpload) continue;
+    for (const Priority priority : {Priority::kRepair, Priority::kVideo}) {
+      while (hop->sender.has_waiting(priority) && is_clear(*hop, priority))
+        send_group(*hop, priority);
+    }
+  }
   for (const Priority priority : kPacedPriorities) {
     while (Hop* hop = most_urgent(priority)) send_group(*hop, priority);
   }

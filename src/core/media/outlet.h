@@ -74,7 +74,7 @@ class Outlet {
   Time deadline() const { return deadline_; }
 
   void expect_reach(Duration reach) { expected_reach_ = reach; }
-  // True once after a stall whose backlog this uplink would be slow to clear.
+  // True once after a stall, or a change of root, whose backlog this uplink would be slow to clear.
   bool take_slow_backlog();
   Audience audience(Direction direction = Direction::kFeed) const;
   const Budget& budget() const { return transport_.budget(); }
@@ -107,6 +107,7 @@ class Outlet {
   Duration expected_reach_{};
   bool stalled_ = false;
   Duration ended_stall_{};
+  size_t replayed_bytes_ = 0;  // of video, to a new root
   float video_scarcity_ = 1;
   Time deadline_ = kNever;
 };
