@@ -106,7 +106,7 @@ void Transfer::watch_for_better_root() {
       host != nullptr && survey_.has_reported(host->id) && host->profile.max_children > 0;
   hostless_root_since_ = apart ? std::min(hostless_root_since_, now) : kNever;
   const bool stalled = passed_over_.empty() && around_.log.term() == upstream_.epoch().term;
-  if (hostless_root_since_ <= now - (stalled ? kReportInterval : kRestAfterFailure)) {
+  if (apart && hostless_root_since_ <= now - (stalled ? kReportInterval : kRestAfterFailure)) {
     return enter(host->id, TransferPhase::kPrepare);
   }
   // A member that outclasses the root is soon full for that very reason, so no plan is asked.
