@@ -27,3 +27,11 @@ going on alone. And where a voter must leave and the rest would be no majority, 
 Deaths within 30 s of each other now add up where nobody can take the seats: three of five members,
 or in a call of three one death and one restart. The call then has media, but no host until one of
 the dead returns.
+
+## A kicked third
+Two voters name the third that they have just lost, and need its disk to resume. A kick waited for the seat to go,
+but not for that name. While the vacancy waited for a recruit who had died, the name stayed, and a restart of
+the host then ended the call: the third was banned. An outside run found it. A departure now waits for both.
+
+The same run found a council of four with one dead seat, which tolerates nothing: two absent members had made the call
+look large enough for five. Only those who are present or seated now count toward five.

@@ -112,7 +112,7 @@ class Peer::Parts final : private LinkListener, private FeedGate, private RootVi
   void on_message(const Contact& from, Channel channel, Reader& body) override {
     const bool asks_for_media = channel == Channel::kTree || channel == Channel::kMedia;
     if (asks_for_media && log.shuts_out(from.id)) return;
-    if ((asks_for_media || channel == Channel::kFeed) && thawing()) return;
+    if (thawing()) return;
     switch (channel) {
       case Channel::kFeed:
         tree.on_feed(from, body);
@@ -254,9 +254,7 @@ void Peer::submit(Time now, const Request& request) {
 }
 
 void Peer::publish(Time now, const MediaPacket& packet) {
-  parts_->handle(now, [&] {
-    if (!parts_->thawing()) parts_->media.publish(packet);
-  });
+  parts_->handle(now, [&] { parts_->media.publish(packet, parts_->thawing()); });
 }
 
 bool Peer::request_keyframe(Time now, MemberId speaker) {

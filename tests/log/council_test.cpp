@@ -147,6 +147,32 @@ TEST(Council, MembersCanLeaveWhileAVoterIsAbsent) {
   }
 }
 
+TEST(Council, TwoResumeWithoutTheThirdWhomTheyKicked) {
+  Call call;
+  call.gather(4);
+  Node& kicked = call.heir();
+  call.non_voter().kill();
+  const RequestId kick = call[0].request(RequestKind::kKick, kicked.name());
+  ASSERT_TRUE(call.run_until([&] { return call[0].acked(kick); }, 1s));
+  kicked.kill();
+  call[0].start();
+
+  EXPECT_TRUE(call.converges()) << call.describe();
+}
+
+TEST(Council, AbsentMembersDoNotLeaveItAtFourSeats) {
+  Call call;
+  call.gather(4);
+  call.non_voter().kill();
+  call.heir().kill();
+  call.run_for(4s);
+  call.add();
+  call.run_for(2s);
+  call[0].kill();
+
+  EXPECT_TRUE(call.converges(3s)) << call.describe();
+}
+
 TEST(Council, TheHostsRoleFollowsARootThatLasts) {
   Call call;
   call.gather(8);

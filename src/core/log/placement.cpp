@@ -80,7 +80,8 @@ Domain largest_domain(std::span<const Applicant> applicants) {
 // first gives that domain a majority.
 Choice choose(size_t seats, std::span<const Applicant> applicants, const Domain* home) {
   std::vector<double> worth;
-  for (const Applicant& applicant : applicants) {
+  for (Applicant applicant : applicants) {
+    applicant.profile.lag_ms = 0;  // it comes and goes too quickly to move seats for
     const double merit = merit_as_heir(applicant) * (applicant.seated ? kSeatedBonus : 1);
     worth.push_back(kWorthOfMerit * std::log(merit));
   }
@@ -119,6 +120,23 @@ Choice choose(size_t seats, std::span<const Applicant> applicants) {
   return stranded(gathered, applicants) <= cost ? gathered : spread;
 }
 
+MemberList ids_of(const Choice& choice) {
+  MemberList ids;
+  for (const Applicant* chosen : choice) ids.push_back(chosen->id);
+  return ids;
+}
+
+// Those who are present come first, and the absent keep the seats that are left.
+MemberList with_stand_ins(size_t seats, std::span<const Applicant> applicants) {
+  std::vector<Applicant> present(applicants.begin(), applicants.end());
+  std::erase_if(present, [](const Applicant& applicant) { return applicant.absent; });
+  MemberList plan = ids_of(choose(seats, present));
+  for (const Applicant& applicant : applicants) {
+    if (plan.size() < seats && applicant.absent && applicant.seated) plan.push_back(applicant.id);
+  }
+  return plan;
+}
+
 }  // namespace
 
 double hosting_merit(const Applicant& applicant) {
@@ -141,24 +159,11 @@ MemberList plan_council(std::span<const Applicant> applicants, bool domains_know
   const double saved = stranded(large, applicants) - stranded(small, applicants);
   const bool stays_small = domains_known ? saved > kWorthTwoSeats / (is_small ? 2 : 1) : is_small;
   const bool take_large = large.size() == kLargeCouncil && !stays_small;
-  Choice choice = take_large ? large : small;
-  const size_t seats = choice.size();
-
-  std::vector<Applicant> present(applicants.begin(), applicants.end());
-  if (std::ranges::any_of(choice, &Applicant::absent)) {
-    std::erase_if(present, [](const Applicant& applicant) { return applicant.absent; });
-    choice = choose(take_large ? kLargeCouncil : kSmallCouncil, present);
-  }
-  MemberList plan;
-  for (const Applicant* chosen : choice) plan.push_back(chosen->id);
-  for (const bool seated : {true, false}) {
-    for (const Applicant& applicant : applicants) {
-      if (plan.size() < seats && applicant.absent && applicant.seated == seated) {
-        plan.push_back(applicant.id);
-      }
-    }
-  }
-  return plan;
+  const Choice& choice = take_large ? large : small;
+  if (std::ranges::none_of(choice, &Applicant::absent)) return ids_of(choice);
+  // Four seats tolerate no more than three.
+  const MemberList five = take_large ? with_stand_ins(kLargeCouncil, applicants) : MemberList{};
+  return five.size() == kLargeCouncil ? five : with_stand_ins(kSmallCouncil, applicants);
 }
 
 MemberList rank_succession(std::span<const Applicant> voters, const Domain& hosts,

@@ -31,7 +31,7 @@ double nearness(const Applicant& applicant);
 
 // The council to aim for: the one that strands the fewest members when any one domain fails, with
 // five seats unless three do better. Among equals it prefers good hosts, and those already seated.
-// An absence never makes it smaller: the absent are named where nobody can take their place.
+// An absence never makes it smaller: absent voters are named where nobody can replace them.
 // Until the domains are known, its size is kept.
 MemberList plan_council(std::span<const Applicant> applicants, bool domains_known);
 

@@ -76,7 +76,7 @@ void Replication::update_members() {
 }
 
 void Replication::set_close(Progress& member, bool close) {
-  if (close && !member.close) member.due = replica_.now();
+  if (close && !member.close) member.due = member.close_since = replica_.now();
   member.close = close;
 }
 

@@ -27,6 +27,7 @@ struct Progress {
   bool urgent = false;               // somebody waits on the next message
 
   bool close = false;  // a voter, or about to be one: gets every heartbeat
+  Time close_since = kLongAgo;
   Fitness fitness = Fitness::kFit;
   Time unwanted_until = kLongAgo;  // its leave or kick waits for its seat to go
   Time unwanted_since = kLongAgo;  // and answering

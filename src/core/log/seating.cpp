@@ -46,7 +46,7 @@ bool Seating::may_host(const Progress& member) const {
 }
 
 bool Seating::ready_to_vote(const Progress& member) const {
-  return prompt(member) && member.stored > 0 &&
+  return prompt(member) && member.answered_through >= member.close_since && member.stored > 0 &&
          replica_.store.bytes_between(member.stored, replica_.shared_commit()) <=
              kCaughtUpWithinBytes;
 }
@@ -168,28 +168,20 @@ bool Seating::step_toward(const MemberList& plan) {
     if (remove(surplus)) return true;
     stuck = true;
   }
-  if (fill_vacancy(plan)) return true;
-  // The rest would be no majority without the voter that must go, so a silent one goes first.
-  if (stuck && silent != kNobody) remove(silent);
-  if (stuck || replica_.store.third() == kNobody) return stuck;
-  change_to(council);
-  return true;
-}
-
-// False if there is none that a member who answers could fill.
-bool Seating::fill_vacancy(const MemberList& plan) {
-  const Council council = replica_.store.council();
   bool vacancy = false;
   for (const MemberId id : plan) {
     const Progress* recruit = replication_.find(id);
     if (seat_of(council, id) || !fit(*recruit) || council.size() == kMaxSeats) continue;
     vacancy = true;
-    if (ready_to_vote(*recruit)) {
-      add(recruit->run);
-      break;
-    }
+    if (!ready_to_vote(*recruit)) continue;
+    add(recruit->run);
+    return true;
   }
-  return vacancy;
+  // The rest would be no majority without the voter that must go, so a silent one goes first.
+  if (stuck && !vacancy && silent != kNobody) remove(silent);
+  if (stuck || replica_.store.third() == kNobody) return stuck || vacancy;
+  change_to(council);
+  return true;
 }
 
 // Whether a majority of the council has answered so lately that it could commit an entry now.
@@ -225,8 +217,10 @@ bool Seating::vacate(MemberId member) {
     }
     parting->unwanted_until = replica_.now() + kIdlePatience;
   }
-  if (replica_.has_seat(member)) review_now();
-  return !replica_.has_seat(member) && member != seeing_off();
+  // Two voters could not resume from their disks without the third whom they name.
+  const bool needed = replica_.has_seat(member) || replica_.store.third() == member;
+  if (needed) review_now();
+  return !needed && member != seeing_off();
 }
 
 // A member that is leaving reports itself unfit too, so only time shows that it cannot write.

@@ -50,7 +50,6 @@ class Seating {
   bool ready_to_vote(const Progress& member) const;
   void review();
   bool step_toward(const MemberList& plan);
-  bool fill_vacancy(const MemberList& plan);
   bool responsive(const Council& council) const;
   void undo();
   void add(const Seat& recruit);
