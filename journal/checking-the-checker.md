@@ -52,6 +52,7 @@ excused only while that cuts it off, and has 6 s from then. Each excuse is count
 | The 6 s without a host run on while a peer meets a host that has just lost its majority | Nobody can tell that host from one that loses it a moment later. They now run from its loss |
 | Every floor is owed | A root without a host obeys a mute that was never committed, as it should. 4 calls in 6,000 |
 | A parent is charged for every tile that it sends | Tiles take turns and no slot promises them, so two children seemed to take 26 Mbit/s. Only the floors' pictures count |
+| Uploads come up only from children | They also go through a standby, to a root that holds a slot there. 4 calls in 10,000 |
 | An uplink carries only its rate | A token bucket carries more for seconds, and nobody can tell until it is spent |
 | A peer with an old disk goes on from its last index | A disk from before its first write is an empty one. 1 call in 100,000 |
 

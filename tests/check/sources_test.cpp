@@ -107,6 +107,17 @@ TEST_F(Sources, AnUploadIsPassedOnAtOnceButPlayedOnlyOnTheParentsWord) {
   EXPECT_EQ(violations(), (Counts{{"two_parents", 1}}));
 }
 
+TEST_F(Sources, AnUploadMayGoThroughAStandbyToABackupThatIsItsChild) {
+  trace(1, kSlotGranted, 3, 1, 3);
+  trace(1, kStandbyGranted, 2, 2, 3);
+  capture(4);
+  bring(2, 1);
+  send(1, 3);
+  EXPECT_EQ(violations(), Counts{});
+  hand_over(1, 2);
+  EXPECT_EQ(violations(), (Counts{{"two_parents", 1}}));
+}
+
 TEST_F(Sources, AForwardedPacketMustHaveComeFromTheParentToo) {
   trace(1, kSlotGranted, 3, 1, 3);
   capture();

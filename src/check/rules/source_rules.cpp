@@ -23,7 +23,7 @@ void SourceRules::on_trace(Seat seat, const Trace& step) {
   if (step.kind == TraceKind::kSwapped || step.kind == TraceKind::kParentDropped ||
       step.kind == TraceKind::kRootEnded) {
     end_tenure(seat);
-  } else if (step.kind == TraceKind::kSlotGranted) {
+  } else if (step.kind == TraceKind::kSlotGranted || step.kind == TraceKind::kStandbyGranted) {
     const Seat child = call_.seat_of(step.other);
     if (child != kNoSeat) source(seat, child).was_child = true;
   }

@@ -34,7 +34,7 @@ class SourceRules {
   struct Source {
     Time parent_until = kLongAgo;  // unless it is the parent now
     Time opaque_at = kLongAgo;
-    bool was_child = false;
+    bool was_child = false;  // or stood by for, so that uploads may come from it
   };
   struct SeatState {
     std::vector<Source> sources;
