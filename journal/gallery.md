@@ -66,3 +66,13 @@ A stream without marker bits lost most of its packets below its own sender, whos
 end of a frame. Mending the echo still left 55 of 60 at the root. The second cause was the group, the
 unit of repair: it ran on for 32 packets, and the hop gave it up as too old while packets still joined
 it. A group now ends after 30 ms.
+
+## What a sender drops
+An outside recorder found frames delivered after an unmute that did not decode. Packets dropped at
+their source get no number, so no listener sees a hole. The sender now drops the rest too, until a
+keyframe. The simulator missed it because its encoder stops when muted.
+
+## The wire ratio
+`medium`, 13 calls, seed 78: 1.40 as it is, 1.31 without the extra loss, 1.23 without pins, and 1.16
+with neither. A pin is one listener's wish, yet it is uploaded and crosses each edge above that listener.
+Sending it straight from its camera would break the rule of one parent, so the miss stands.
