@@ -14,6 +14,7 @@ constexpr Duration kRecoveringAfter = 500ms;
 constexpr Duration kDisconnectedAfter = 5s;
 // Time to empty the sockets after a freeze.
 constexpr Duration kThaw = 50ms;
+constexpr Duration kExplainEvery = 2s;
 constexpr Duration kHandOverWithin = 2100ms;
 // Leaving takes at most 3 s, and closing the state folder is part of that.
 constexpr Duration kLeaveWithin = 2600ms;
@@ -166,7 +167,7 @@ class Peer::Parts final : private LinkListener, private FeedGate, private RootVi
     } else if (log.standing() > Standing::kMember ||
                (leaving() && now - leaving_since_ >= kLeaveWithin)) {
       stop(PeerState::kLeft);
-    } else if (now - tree.fed_at() < kRecoveringAfter && hosted()) {
+    } else if (now - tree.fed_at() < kRecoveringAfter && hosted() && caught_up()) {
       announce(PeerState::kConnected);
     } else if (now - started_ >= kDisconnectedAfter &&
                (!hosted() || now - tree.steadily_fed_at() >= kDisconnectedAfter)) {
@@ -178,18 +179,24 @@ class Peer::Parts final : private LinkListener, private FeedGate, private RootVi
 
   bool hosted() const { return context.now - log.hosted_at() < kDisconnectedAfter; }
 
+  // Until then it can name nobody, so the application has neither a root nor media.
+  bool caught_up() const { return !log.roster().members().empty(); }
+
   void stop(PeerState last_state) {
     stopped_ = true;
     tree.shut_down();
     announce(last_state);
   }
 
+  // `disconnected` is said again when its cause has changed.
   void announce(PeerState next) {
-    if (announced_ && next == state) return;
-    announced_ = true;
+    const bool repeated = std::exchange(announced_, true) && next == state;
+    if (repeated && (next != PeerState::kDisconnected || context.now < explain_at_)) return;
+    explain_at_ = context.now + kExplainEvery;
+    std::string why = next == PeerState::kDisconnected ? why_disconnected() : "";
+    if (std::exchange(why_, why) == why && repeated) return;
     state = next;
-    context.driver.notify(
-        StateChanged{next, next == PeerState::kDisconnected ? why_disconnected() : ""});
+    context.driver.notify(StateChanged{next, std::move(why)});
   }
 
   std::string why_disconnected() const {
@@ -201,6 +208,8 @@ class Peer::Parts final : private LinkListener, private FeedGate, private RootVi
   }
 
   Time started_;
+  Time explain_at_ = kLongAgo;
+  std::string why_;
   Time thawed_at_ = kLongAgo;
   Time leaving_since_ = kNever;
   uint64_t seen_revision_ = UINT64_MAX;
