@@ -49,7 +49,7 @@ excused only while that cuts it off, and has 6 s from then. Each excuse is count
 | first rule | what the search showed |
 | --- | --- |
 | A host's events reach only those with a two-way path to it | In a one-way partition they do arrive. Three of the six failing calls that we traced |
-| The 6 s without a host run on while a peer meets a host that has just lost its majority | Nobody can tell that host from one that loses it a moment later. They now run from its loss |
+| The 6 s without a host run on while a peer meets a host that has just lost its majority | Nobody can tell that host from one that loses it a moment later, and the same goes for word of a dead host from those who outlived it. They now run from its loss |
 | Every floor is owed | A root without a host obeys a mute that was never committed, as it should. 4 calls in 6,000 |
 | A parent is charged for every tile that it sends | Tiles take turns and no slot promises them, so two children seemed to take 26 Mbit/s. Only the floors' pictures count |
 | Uploads come up only from children | They also go through a standby, to a root that holds a slot there. 4 calls in 10,000 |

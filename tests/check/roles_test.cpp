@@ -189,6 +189,24 @@ TEST_F(Roles, AHostThatBeginsOnADeadVotersWordWasAbleForThatMoment) {
   EXPECT_EQ(violations(), (Counts{{"silent_failure", 3}}));
 }
 
+TEST_F(Roles, APeerThatReturnsAfterItsHostHasDiedCountsFromThatDeath) {
+  isolate(3);
+  play(3s);
+  lose_host();
+  kill(2);
+  observer.set_access(now, 3, {.up_kbps = 10'000});
+  play_fed(5900ms);
+  EXPECT_EQ(violations(), Counts{});
+  play_fed(300ms);
+  EXPECT_EQ(violations(), (Counts{{"silent_failure", 3}}));
+}
+
+TEST_F(Roles, APeerThatNamesNoAbleHostGainsNothingFromOthersThatDo) {
+  observer.on_event(now, 3, HostChanged{name(2), 1});
+  play(6200ms);
+  EXPECT_EQ(violations(), (Counts{{"orphaned", 1}, {"silent_failure", 1}}));
+}
+
 TEST_F(Roles, SilentFailureWhereTheHostsEventsDoNotArrive) {
   request_chat(1, 1, "a");
   for (const Seat seat : {0, 1}) apply_chat(seat, 1, 1, "a");

@@ -19,16 +19,48 @@ bool HostlessRules::overhears_host(Seat seat) const {
          access.walls == call_.members[host].access.walls;
 }
 
+bool HostlessRules::is_deaf(Seat seat) const {
+  return call_.members[seat].live() && !call_.has_host(seat) && !overhears_host(seat);
+}
+
+// Events come through any peer, so one that returns after its host has gone has had all that the
+// others had. It cannot be asked to know more than they do.
+void HostlessRules::share_last_word(Seat seat) {
+  SeatState& state = seats_[seat];
+  for (Seat other = 0; other < call_.seats(); ++other) {
+    if (seats_[other].deaf && call_.has_path(seat, other)) {
+      state.word_at = std::max(state.word_at, seats_[other].word_at);
+    }
+  }
+  state.unreported.begins_no_sooner_than(state.word_at);
+}
+
+void HostlessRules::note_host(Seat seat) {
+  const Member& member = call_.members[seat];
+  SeatState& state = seats_[seat];
+  const bool had_host = state.hosted;
+  state.deaf = is_deaf(seat);
+  state.hosted = member.live() && !state.deaf;
+  // A host begins with a commit, though a voter that it counted may have died since.
+  const bool began = std::exchange(state.hosting, member.hosting) < member.hosting;
+  if (began || had_host || state.hosted) state.word_at = call_.now;
+}
+
 void HostlessRules::review() {
-  for (Seat seat = 0; seat < call_.seats(); ++seat) review(seat);
+  for (Seat seat = 0; seat < call_.seats(); ++seat) note_host(seat);
+  for (Seat seat = 0; seat < call_.seats(); ++seat) judge(seat);
 }
 
 void HostlessRules::review(Seat seat) {
+  note_host(seat);
+  judge(seat);
+}
+
+void HostlessRules::judge(Seat seat) {
   const Member& member = call_.members[seat];
   SeatState& state = seats_[seat];
-  // A host begins with a commit, though a voter that it counted may have died since.
-  const bool began = std::exchange(state.hosting, member.hosting) < member.hosting;
-  if (began || call_.can_acknowledge(seat)) state.able_at = call_.now;
+  const bool deaf = state.deaf;
+  if (deaf) share_last_word(seat);
   if (!member.local) return;
   const bool hostless = member.live() && !call_.has_host(seat);
 
@@ -43,14 +75,6 @@ void HostlessRules::review(Seat seat) {
     call_.violated(Violation::kOrphaned, seat,
                    "can reach a majority, yet has had no host for 6 s (it names {}, and {} hosts)",
                    call_.name_of(member.named_host), call_.name_of(call_.host()));
-  }
-  const bool deaf = hostless && !overhears_host(seat);
-  // Nobody can tell a host that has just lost its majority from one that is about to.
-  const Seat host = member.named_host;
-  const bool is_news = std::exchange(state.named_host, host) != host;
-  if (deaf && host != kNoSeat &&
-      (is_news || (call_.members[host].hosting != 0 && call_.has_path(seat, host)))) {
-    state.unreported.begins_no_sooner_than(seats_[host].able_at);
   }
   if (state.unreported.passes_limit(call_.now, deaf && !member.disconnected)) {
     call_.violated(Violation::kSilentFailure, seat,

@@ -33,12 +33,17 @@ class HostlessRules {
     Stretch excusable;  // the same, going by the true paths alone
     Stretch unreported;
     Stretch behind;
-    Time able_at = kLongAgo;  // to acknowledge, as a host
+    Time word_at = kLongAgo;  // the last moment at which it can know a host to have been able
     Term hosting = 0;
-    Seat named_host = kNoSeat;
+    bool hosted = false;
+    bool deaf = false;
   };
 
   bool overhears_host(Seat seat) const;
+  bool is_deaf(Seat seat) const;
+  void note_host(Seat seat);
+  void share_last_word(Seat seat);
+  void judge(Seat seat);
 
   CallState& call_;
   const LogRules& log_;
