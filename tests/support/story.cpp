@@ -28,6 +28,9 @@ scenario::Scenario scenario_of(const Setting& setting) {
           .groups = {{.size = {1. * setting.cameras, 1. * setting.cameras},
                       .speakers = setting.floors,
                       .video_kbps = setting.video_kbps,
+                      .fps = setting.fps,
+                      .packet_bytes = setting.packet_bytes,
+                      .keyframe_ratio = setting.keyframe_ratio,
                       .cameras = {1. * setting.cameras, 1. * setting.cameras},
                       .layers_kbps = setting.layers_kbps,
                       .max_children = kMaxMembers}}};

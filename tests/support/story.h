@@ -32,6 +32,9 @@ struct Setting {
   uint64_t seed = 1;
   uint32_t floors = 1;
   double video_kbps = 300;
+  double fps = 30;
+  double keyframe_ratio = 5;
+  uint32_t packet_bytes = 1100;
   std::vector<double> layers_kbps;  // in place of that
   uint32_t cameras = 0;             // the first so many to arrive have one on all the time
   double rtt_same_region_ms = 10;   // of the backbone; each end's link adds its delay

@@ -12,6 +12,7 @@ constexpr double kAimGrowth = 2.5;
 // A burst may go this much faster than what is vouched for, if trains did.
 constexpr double kPaceBeyondVouched = 3;
 constexpr double kFirstStep = 0.25;
+constexpr double kOnePictureKbps = 1000;  // a smaller step would try nothing in a crowd
 constexpr double kSameLimitWithin = 1.3;
 
 constexpr Duration kAnswerTime = 1s;
@@ -29,9 +30,11 @@ size_t Ascent::train_due(Time now, const Throttle& throttle, uint32_t enough_kbp
   if (now < next_ || throttle.congested()) return 0;
   const double most_kbps = std::min<double>(enough_kbps, ceiling_kbps_ * kTrust);
   if (measured_ && throttle.kbps() >= most_kbps) return 0;
-  const double aim_kbps =
-      aim_kbps_ != 0 ? aim_kbps_ : throttle.kbps() * std::max(kFirstAim, 1 + step_.value_or(0));
-  return train_length_for(static_cast<uint32_t>(std::min<double>(aim_kbps, ceiling_kbps_)));
+  const double aim_kbps = aim_kbps_ != 0 ? aim_kbps_
+                                         : std::max(throttle.kbps() * kFirstAim,
+                                                    throttle.kbps() + step_kbps_.value_or(0));
+  return train_length_for(static_cast<uint32_t>(
+      std::min<double>({aim_kbps, 1. * ceiling_kbps_, enough_kbps * kNoise})));
 }
 
 void Ascent::on_train_sent(Time now, size_t length, Duration round_trip, Random& random) {
@@ -52,10 +55,10 @@ void Ascent::on_result(Time now, const TrainResult& result, Throttle& throttle, 
   const double carried_kbps =
       outlasts_any_bucket ? read_kbps : std::min(read_kbps, rate_vouched_by(reached));
   const double most_kbps =
-      std::min<double>(ceiling_kbps_, step_ ? floor_.kbps * (1 + *step_) : kNoLimit);
+      std::min<double>(ceiling_kbps_, step_kbps_ ? floor_.kbps + *step_kbps_ : kNoLimit);
   const double found_kbps = std::min(carried_kbps * (1 - throttle.loss().random()), most_kbps);
-  const double pace_kbps =
-      std::min<double>(result.kbps, step_ ? most_kbps / kTrust : carried_kbps * kPaceBeyondVouched);
+  const double pace_kbps = std::min<double>(
+      result.kbps, step_kbps_ ? most_kbps / kTrust : carried_kbps * kPaceBeyondVouched);
   const bool gained = found_kbps > floor_.kbps * kNoise;
   const Throttle::Rate found{static_cast<uint32_t>(found_kbps),
                              std::max(static_cast<uint32_t>(pace_kbps), floor_.pace_kbps)};
@@ -67,9 +70,9 @@ void Ascent::on_result(Time now, const TrainResult& result, Throttle& throttle, 
     next_ = now;
     return;
   }
-  if (step_ && gained) *step_ *= 2;
+  if (step_kbps_ && gained) *step_kbps_ *= 2;
   if (throttle.kbps() * kSameLimitWithin > cut_from_kbps_ && found_kbps < most_kbps) {
-    step_.reset();
+    step_kbps_.reset();
     cut_from_kbps_ = 0;
   }
   next_ = now + random.jittered(pause_after_series(now, length, gained));
@@ -81,7 +84,7 @@ Duration Ascent::pause_after_series(Time now, size_t length, bool gained) const 
       gained ? kConfirmedAfter : kSettledPausePerCar * static_cast<int>(length);
   if (cut_from_kbps_ == 0) return longest;
   const Duration since_cut = now - cut_at_;
-  const Duration pause = std::max(since_cut / 4, step_ ? kConfirmedAfter : kShortestPause);
+  const Duration pause = std::max(since_cut / 4, step_kbps_ ? kConfirmedAfter : kShortestPause);
   return std::min({pause, longest, since_cut < kTroubleRemembered ? kPauseAfterTrouble : pause});
 }
 
@@ -89,13 +92,15 @@ Duration Ascent::pause_after_series(Time now, size_t length, bool gained) const 
 void Ascent::on_cut(Time now, uint32_t before_kbps, const Throttle& throttle, Random& random) {
   const auto [low, high] = std::minmax({throttle.kbps(), cut_to_kbps_});
   const bool relapse = now - cut_at_ < kRelapseWithin && high < low * kSameLimitWithin;
-  step_ = relapse || throttle.in_a_crowd() ? std::optional(kFirstStep) : std::nullopt;
+  step_kbps_.reset();
+  if (relapse) step_kbps_ = throttle.kbps() * kFirstStep;
+  if (throttle.in_a_crowd()) step_kbps_ = std::max(throttle.kbps() * kFirstStep, kOnePictureKbps);
   cut_at_ = now;
   cut_from_kbps_ = std::max(cut_from_kbps_, before_kbps);
   cut_to_kbps_ = throttle.kbps();
   measured_ = true;
   length_ = aim_kbps_ = 0;
-  next_ = now + (step_ ? random.jittered(kPauseAfterTrouble) : Duration{});
+  next_ = now + (step_kbps_ ? random.jittered(kPauseAfterTrouble) : Duration{});
 }
 
 void Ascent::settle(Time now, Random& random) { next_ = now + random.jittered(kSettledPause); }

@@ -13,6 +13,7 @@ class Ascent {
   // `measured` is false while the throttle's rate is only a guess, which a train may lower too.
   Ascent(bool measured, uint32_t ceiling_kbps) : ceiling_kbps_(ceiling_kbps), measured_(measured) {}
 
+  Time last_cut() const { return cut_at_; }
   // The length of the train to send now, or 0. None is while the rate is `enough_kbps` or more.
   size_t train_due(Time now, const Throttle& throttle, uint32_t enough_kbps) const;
   void on_train_sent(Time now, size_t length, Duration round_trip, Random& random);
@@ -35,8 +36,8 @@ class Ascent {
   uint32_t cut_to_kbps_ = 0;
   uint32_t cut_from_kbps_ = 0;  // 0 once that has been regained
   // Trains overrate a policer, or a link that many share. After that has shown, a series raises the
-  // rate by at most this share.
-  std::optional<double> step_;
+  // rate by at most this much.
+  std::optional<double> step_kbps_;
 };
 
 }  // namespace lanternhall::flow

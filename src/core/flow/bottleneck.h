@@ -10,7 +10,7 @@ struct Bottleneck {
   Ascent ascent;
 
   void review(Time now, const Evidence& evidence, Random& random) {
-    const uint32_t before_kbps = throttle.kbps();
+    const uint32_t before_kbps = throttle.rate().kbps;
     if (throttle.review(now, evidence)) ascent.on_cut(now, before_kbps, throttle, random);
   }
 };

@@ -10,6 +10,12 @@ struct Outcomes {
   int32_t arrived = 0;
   int32_t lost = 0;  // can be negative for a moment, when stragglers come
   uint32_t bytes = 0;
+
+  void operator+=(const Outcomes& more) {
+    arrived += more.arrived;
+    lost += more.lost;
+    bytes += more.bytes;
+  }
 };
 
 // What a contact's receipts say of the way there.

@@ -9,7 +9,9 @@ constexpr Duration kForwardedQueue = 80ms;
 constexpr Duration kVideoQueue = 20ms;
 // Video that had to wait goes on at this length, and so in batches. Bulk never makes it longer.
 constexpr Duration kShortQueue = 8ms;
-// However much media waits, one part in this many is bulk's.
+// However much else waits, one part in so many is audio's, and bulk's.
+constexpr int kAudioShare = 2;
+constexpr Duration kAudioBurst = 40ms;
 constexpr int kBulkShare = 10;
 
 }  // namespace
@@ -25,7 +27,8 @@ Time Pacer::clear_at(Time now, Priority priority) const {
     case Priority::kControl:
       return busy_until_ - kControlQueue;
     case Priority::kAudio:
-      return busy_until_ - kAudioQueue;
+      return std::min(busy_until_ - kAudioQueue,
+                      std::max(audio_owed_at_, busy_until_ - 2 * kControlQueue));
     case Priority::kForwarded:
       return busy_until_ - kForwardedQueue;
     case Priority::kBulk:
@@ -40,6 +43,10 @@ void Pacer::charge(Time now, size_t wire_bytes, Priority priority) {
   if (kbps_ == kNoLimit) return;
   const Duration length{wire_bytes * 8000 / kbps_};
   busy_until_ = std::max(busy_until_, now) + length;
+  if (priority == Priority::kAudio) {
+    audio_owed_at_ =
+        std::clamp(audio_owed_at_, now - kAudioBurst, now + kAudioQueue) + kAudioShare * length;
+  }
   if (priority == Priority::kBulk) bulk_owed_at_ = now + kBulkShare * length;
 }
 

@@ -42,6 +42,7 @@ class Pacer {
   uint32_t kbps_;
   Time busy_until_ = kLongAgo;
   Time held_until_ = kLongAgo;
+  Time audio_owed_at_ = kLongAgo;
   Time bulk_owed_at_ = kLongAgo;
 };
 

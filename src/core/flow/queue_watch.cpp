@@ -12,6 +12,8 @@ constexpr Duration kLongQueue = 100ms;
 constexpr Duration kHarmRemembered = 400ms;
 // A change of route may show in two steps, as the receipts come in.
 constexpr uint32_t kRisesOfAQueue = 3;
+// One that has filled slowly may fill again in a single step.
+constexpr Duration kQueueRemembered = 10s;
 
 }  // namespace
 
@@ -34,6 +36,8 @@ bool QueueWatch::review(Time now, const Evidence& evidence, bool strained) {
   growing_ = delay >= std::max(kStandingQueue, longest_delay_ + kGrowth);
   longest_delay_ = std::max(longest_delay_, delay);
   rises_ += growing_ ? 1 : 0;
+  if (growing_ && now - certain_at_ < kQueueRemembered) rises_ = kRisesOfAQueue;
+  if (growing_ && certain()) certain_at_ = now;
 
   const bool stands = *evidence.queue >= kStandingQueue && !shrinking;
   const bool is_long = stands && *evidence.queue >= kLongQueue;

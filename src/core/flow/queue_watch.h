@@ -29,6 +29,7 @@ class QueueWatch {
   bool growing_ = false;
   bool both_ways_ = false;
   Time harmed_at_ = kLongAgo;
+  Time certain_at_ = kLongAgo;
   Time seen_at_ = kLongAgo;
 };
 

@@ -17,6 +17,7 @@ constexpr Duration kLongestDrain = 1s;
 constexpr Duration kReceiptLag = 300ms;  // beyond the round trip, until receipts show a change
 constexpr Duration kLossCountedFor = 400ms;
 constexpr Duration kOneEpisode = 5s;
+constexpr double kGrossOverload = 2;
 
 // A queue that overflows is someone else's only if this peer did send this much less.
 constexpr double kRealBackOff = 0.6;
@@ -54,6 +55,12 @@ bool Throttle::nearly_full() const { return sent_kbps_ > kFullUse * pacer_.kbps(
 bool Throttle::congested() const {
   return on_trial() || sharing() || in_a_crowd() || queue_.harm(reviewed_) > 0 ||
          loss_.flooded(reviewed_);
+}
+
+// Shedding takes time, so gross overload does not wait for the verdict.
+uint32_t Throttle::cap_kbps() const {
+  const bool gross = trial_ && trial_->sent_kbps > kGrossOverload * trial_->carried_kbps();
+  return std::min(share_kbps_, gross ? bounded(trial_->carried_kbps()) : kNoLimit);
 }
 
 void Throttle::measure_use(Time now) {
@@ -94,7 +101,7 @@ bool Throttle::watch(Time now, const Evidence& evidence) {
   if (sent_kbps_ < kLeastKbps || evidence.delivered_kbps == 0) return false;
   if (in_a_crowd() && !loss_.flooded(now)) return yield_to_crowd(now, evidence, harmed);
 
-  if (harmed && queue_needs_trial(now)) {
+  if (harmed && queue_needs_trial(now, evidence)) {
     begin_trial(now, Symptom::kQueue, evidence, loss_.random());
   } else if (random_loss) {
     Evidence steadier = evidence;
@@ -106,16 +113,18 @@ bool Throttle::watch(Time now, const Evidence& evidence) {
   return false;
 }
 
-bool Throttle::queue_needs_trial(Time now) const {
+bool Throttle::queue_needs_trial(Time now, const Evidence& evidence) const {
   if (queue_.both_ways() || queue_.harm(now) < patience_) return false;
-  return !sharing() ||
-         (queue_.growing() && sent_kbps_ > kGrowthThatNeedsATrial * sent_when_shared_kbps_);
+  return !sharing() || (queue_.growing() &&
+                        sent_kbps_ > kGrowthThatNeedsATrial *
+                                         std::min(sent_when_shared_kbps_, evidence.delivered_kbps));
 }
 
 // Where many send through one queue, a trial proves nothing, since the others may keep it full. So
 // video gives way at once, and nothing else does.
 bool Throttle::yield_to_crowd(Time now, const Evidence& evidence, bool harmed) {
-  const bool hurts = harmed || loss_.recent() >= loss_.random() + kSuspectLoss / 2;
+  const bool hurts = harmed || evidence.delay >= 2 * kStandingQueue ||
+                     loss_.recent() >= loss_.random() + kSuspectLoss / 2;
   const bool sends_video = sent_kbps_ - essential_kbps_ >= kLeastKbps;
   if (!hurts || !sends_video || now - yielded_at_ < kCrowdSettles) return false;
   uncrowded_kbps_ = std::max(rate_.kbps, uncrowded_kbps_);
@@ -123,6 +132,7 @@ bool Throttle::yield_to_crowd(Time now, const Evidence& evidence, bool harmed) {
       std::min(rate_.kbps, bounded(std::max(evidence.delivered_kbps * kCrowdCut, essential_kbps_)));
   pacer_.hold_until(now + std::min(evidence.delay, kLongestDrain));
   yielded_at_ = now;
+  sent_at_cut_kbps_ = sent_kbps_;
   return true;
 }
 
@@ -156,6 +166,7 @@ void Throttle::begin_trial(Time now, Symptom symptom, const Evidence& evidence, 
                                             .queue = std::max(evidence.delay, Duration{}),
                                             .round_trip = evidence.round_trip,
                                             .delivered_kbps = evidence.delivered_kbps,
+                                            .sent_kbps = sent_kbps_,
                                             .least_sent_kbps = sent_kbps_,
                                             .random_loss = random_loss});
   pacer_.hold_until(trial.drained());
@@ -189,7 +200,11 @@ bool Throttle::judge_loss(Time now, Trial& trial, const Evidence& evidence) {
   if (now >= trial.shows()) loss_.count_on_trial(evidence.outcomes);
   if (now < trial.shows() + kLossCountedFor) return false;
   const bool could_not_slow = trial.carried_kbps() < kLeastPaceKbps && loss_.flooded(now);
-  const bool guilty = could_not_slow || loss_.ended_by_trial(trial.random_loss);
+  // Under random loss, what is delivered falls with what is sent.
+  const bool as_much_delivered = evidence.delivered_kbps * trial.sent_kbps >
+                                 kGrossOverload * trial.delivered_kbps * sent_kbps_;
+  const bool guilty =
+      could_not_slow || as_much_delivered || loss_.ended_by_trial(trial.random_loss);
   trial.random_loss = std::min(trial.random_loss, loss_.random());
   if (guilty) convict(now, trial);
   end_trial(now);
@@ -202,6 +217,7 @@ void Throttle::convict(Time now, const Trial& trial) {
   full_at_kbps_ = std::min(bounded(trial.carried_kbps()), rate_.pace_kbps);
   rate_.pace_kbps = bounded(full_at_kbps_ * kCut);
   rate_.kbps = std::min({rate_.kbps, rate_.pace_kbps, bounded(trial.delivered_kbps)});
+  sent_at_cut_kbps_ = trial.sent_kbps;
   share_kbps_ = kNoLimit;
   uncrowded_kbps_ = 0;
 }

@@ -38,11 +38,12 @@ class Throttle {
   const Rate& rate() const { return rate_; }
   uint32_t pace_kbps() const { return pacer_.kbps(); }
   // What may be carried now: the rate, or a fair share of it.
-  uint32_t kbps() const { return std::min(rate_.kbps, share_kbps_); }
+  uint32_t kbps() const { return std::min(rate_.kbps, cap_kbps()); }
   // The same, without what a crowd has taken away. Moving children to others in that crowd would
   // only bring its queue more.
-  uint32_t own_kbps() const { return std::min(std::max(rate_.kbps, uncrowded_kbps_), share_kbps_); }
+  uint32_t own_kbps() const { return std::min(std::max(rate_.kbps, uncrowded_kbps_), cap_kbps()); }
   double sent_kbps() const { return sent_kbps_; }
+  double sent_at_cut_kbps() const { return sent_at_cut_kbps_; }
   const LossWatch& loss() const { return loss_; }
   const QueueWatch& queue() const { return queue_; }
   bool nearly_full() const;
@@ -69,6 +70,7 @@ class Throttle {
     Duration queue{};
     Duration round_trip{};
     double delivered_kbps = 0;
+    double sent_kbps = 0;  // before it began
     double least_sent_kbps = 0;
     float random_loss = 0;
 
@@ -77,9 +79,10 @@ class Throttle {
     double carried_kbps() const { return delivered_kbps / (1 - random_loss); }
   };
 
+  uint32_t cap_kbps() const;
   void measure_use(Time now);
   bool watch(Time now, const Evidence& evidence);
-  bool queue_needs_trial(Time now) const;
+  bool queue_needs_trial(Time now, const Evidence& evidence) const;
   bool yield_to_crowd(Time now, const Evidence& evidence, bool harmed);
   void watch_backlog(Time now, const Evidence& evidence);
   void begin_trial(Time now, Symptom symptom, const Evidence& evidence, float random_loss);
@@ -109,6 +112,7 @@ class Throttle {
   Time convicted_at_ = kLongAgo;
   uint32_t full_at_kbps_ = 0;  // what it carried then
   Rate former_;                // before a run of convictions, which a download may have started
+  double sent_at_cut_kbps_ = 0;
   uint32_t share_kbps_ = kNoLimit;
   double sent_when_shared_kbps_ = 0;
   Time yielded_at_ = kLongAgo;

@@ -18,8 +18,8 @@ static_assert(kMaxMessageBytes / 2 + sizeof(Kind) + Piece::kMostHeaderBytes + Co
 // More uplink than this makes no better a relay, so the work is spread.
 constexpr uint32_t kAmpleUplinkKbps = 20'000;
 
-// Others' control and audio never take the last of the uplink.
-constexpr Duration kOwnAudioFirst = 30ms;
+// Others' control and audio may join a queue this much shorter than this peer's own control may.
+constexpr Duration kOwnFirst = 280ms;
 
 constexpr Duration kBanNoticeCost = 50ms;
 constexpr Duration kBanNoticeBurst = 200ms;
@@ -172,7 +172,7 @@ void Courier::on_forward(Reader& body) {
   const ByteView datagram = body.rest();
   if (datagram.size() > kMostForwardedBytes || asked > Priority::kTrain) body.fail();
   if (!body.ok() || target == nullptr) return;
-  const Time clear = asked <= Priority::kAudio ? clear_at(target, Priority::kAudio) + kOwnAudioFirst
+  const Time clear = asked <= Priority::kAudio ? clear_at(target, Priority::kControl) + kOwnFirst
                                                : clear_at(target, Priority::kForwarded);
   if (clear > context_.now) return;
 

@@ -8,6 +8,7 @@ namespace {
 constexpr Duration kFreshFor = 450ms;
 constexpr Duration kOtherTrafficMemory = 1500ms;
 constexpr double kStreamKbps = 100;
+constexpr double kMostOfTheTraffic = 0.6;
 constexpr Duration kHousematesEvery = 1s;
 // Homes behind one carrier's NAT share an address too, but are further apart.
 constexpr Duration kLanRoundTrip = 8ms;
@@ -184,34 +185,47 @@ flow::Evidence Traffic::path_evidence(const Witness& witness, const OwnQueues& o
   return evidence;
 }
 
-void Traffic::review_bottlenecks(const OwnQueues& own) {
-  const Time now = context_.now;
-  flow::Bottleneck& uplink = courier_.uplink();
+// Loss on a path that has a queue of its own is that path's, unless most of the traffic's have.
+flow::Evidence Traffic::uplink_evidence(const OwnQueues& own) {
   flow::Evidence all{.queue = own.up, .delay = own.up_delay};
-  float streams = 0;
-  float least_loss = 1;
+  flow::Outcomes elsewhere;
+  double elsewhere_kbps = 0;
+  double streamed_kbps = 0;
   double trickled_kbps = 0;
+  float streams = 0;
   for (const Witness& witness : witnesses_) {
     if (!witness.beyond_uplink) continue;
     const flow::Evidence path = path_evidence(witness, own);
-    const auto& bottleneck = witness.link->bottleneck;
-    if (witness.streams) {
-      all.delivered_kbps += path.delivered_kbps;
-    } else {
-      trickled_kbps += path.outcomes.bytes * 8 / to_ms(flow::Throttle::kReviewInterval);
-    }
     all.round_trip = std::max(all.round_trip, path.round_trip);
-    if (bottleneck && (path.delay >= flow::kOverflowDelay || bottleneck->throttle.on_trial()))
+    if (!witness.streams) {
+      trickled_kbps += path.outcomes.bytes * 8 / to_ms(flow::Throttle::kReviewInterval);
+      all.outcomes += path.outcomes;
       continue;
-    all.outcomes.arrived += path.outcomes.arrived;
-    all.outcomes.lost += path.outcomes.lost;
-    if (!bottleneck || path.outcomes.arrived == 0) continue;
+    }
+    const flow::Throttle& throttle = witness.link->bottleneck->throttle;
+    const bool its_own = path.delay >= flow::kOverflowDelay || throttle.on_trial();
+    (its_own ? elsewhere : all.outcomes) += path.outcomes;
+    elsewhere_kbps += its_own ? throttle.sent_kbps() : 0;
+    streamed_kbps += throttle.sent_kbps();
+    all.delivered_kbps += path.delivered_kbps;
     all.return_loss += (path.return_loss - all.return_loss) / ++streams;
-    least_loss = std::min(least_loss, bottleneck->throttle.loss().recent());
   }
+  if (streams > 2 && elsewhere_kbps > streamed_kbps * kMostOfTheTraffic) all.outcomes += elsewhere;
+  if (streams == 0) all.excused_loss = 1;
   trickled_kbps_ += (trickled_kbps - trickled_kbps_) / 3;
   all.delivered_kbps += trickled_kbps_;
-  if (streams == 0) all.excused_loss = 1;
+  return all;
+}
+
+void Traffic::review_bottlenecks(const OwnQueues& own) {
+  const Time now = context_.now;
+  flow::Bottleneck& uplink = courier_.uplink();
+  float least_loss = 1;
+  for (const Witness& witness : witnesses_) {
+    if (!witness.beyond_uplink || !witness.streams) continue;
+    least_loss = std::min(least_loss, witness.link->bottleneck->throttle.loss().recent());
+  }
+  const flow::Evidence all = uplink_evidence(own);
   uplink.review(now, all, context_.random);
 
   for (const Witness& witness : witnesses_) {

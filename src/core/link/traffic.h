@@ -43,6 +43,7 @@ class Traffic {
   OwnQueues locate_queues();
   void call_second_witness();
   flow::Evidence path_evidence(const Witness& witness, const OwnQueues& own);
+  flow::Evidence uplink_evidence(const OwnQueues& own);
   void review_bottlenecks(const OwnQueues& own);
   void revise_budget();
 

@@ -9,8 +9,10 @@ constexpr Duration kTrainEndsAfter = 60ms;
 constexpr size_t kMostTimed = 32;
 constexpr int kResultCopies = 2;
 constexpr Duration kRecentlyHeard = 2s;
-// A path that carries this, or all that the uplink does, has no limit worth keeping.
-constexpr uint32_t kAmplePathKbps = 12'000;
+constexpr double kLeastNeedKbps = 1000;
+constexpr Duration kTroubledFor = 10s;
+constexpr double kHeadroom = 2;
+constexpr double kWholeUplink = 0.85;
 
 constexpr size_t kLongestCheck = 40;
 constexpr Duration kCheckPause = 500ms;
@@ -35,6 +37,13 @@ struct Car {
 constexpr std::array<uint8_t, flow::kTrainWireBytes - flow::kIpv4AndUdpBytes - Courier::kSealBytes -
                                   sizeof(Kind) - 2>
     kPadding{};
+
+// A train queues like anything else, so a link that has given trouble is measured no further than
+// its own traffic needs.
+uint32_t needed_kbps(const flow::Throttle& throttle) {
+  return static_cast<uint32_t>(
+      kHeadroom * std::max({kLeastNeedKbps, throttle.sent_kbps(), throttle.sent_at_cut_kbps()}));
+}
 
 }  // namespace
 
@@ -85,7 +94,10 @@ void Trains::measure_uplink() {
     claim_ = {};
     timed_on_lan_ = false;
   }
-  size_t length = uplink.ascent.train_due(now, uplink.throttle, enough_kbps_);
+  const bool lags =
+      identity_.details().profile.lag_ms > 0 && now - uplink.ascent.last_cut() < kTroubledFor;
+  size_t length = uplink.ascent.train_due(now, uplink.throttle,
+                                          lags ? needed_kbps(uplink.throttle) : enough_kbps_);
   const bool checks = length == 0 && checking_claim() && now >= claim_.next;
   if (checks) length = std::min(flow::train_length_for(uplink.throttle.kbps()), kLongestCheck);
   if (length == 0) return;
@@ -106,12 +118,12 @@ void Trains::measure_uplink() {
 void Trains::measure_path(Link& link) {
   if (!link.bottleneck || courier_.uplink().throttle.on_trial()) return;
   auto& [throttle, ascent] = *link.bottleneck;
-  const double ample_kbps = std::max<double>(kAmplePathKbps, 3 * throttle.sent_kbps());
-  if (!throttle.congested() &&
-      throttle.kbps() >= std::min<double>(ample_kbps, courier_.uplink().throttle.kbps() * 0.85)) {
+  const double ample_kbps =
+      std::min<double>(needed_kbps(throttle), courier_.uplink().throttle.kbps() * kWholeUplink);
+  if (!throttle.congested() && throttle.kbps() >= ample_kbps) {
     return throttle.set_rate(context_.now, {kNoLimit, kNoLimit});
   }
-  const size_t length = ascent.train_due(context_.now, throttle, kNoLimit);
+  const size_t length = ascent.train_due(context_.now, throttle, needed_kbps(throttle));
   if (length == 0) return;
   send(link, length, false);
   ascent.on_train_sent(context_.now, length, directory_.contact(link).round_trip, context_.random);

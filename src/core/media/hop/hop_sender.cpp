@@ -229,6 +229,8 @@ void HopSender::drop_video() {
 }
 
 Time HopSender::first_due(Priority priority) const {
+  // Hops take turns with late video. A child that saw no progress would ask for a new keyframe.
+  if (priority == Priority::kLate) return late_sent_at_;
   const BlockId id = queue(priority).front().block;
   if (!blocks_.contains(id)) return kLongAgo;
   return blocks_[id].born + kPlayable - path_.one_way() - path_.audience().reach;
@@ -290,6 +292,7 @@ void HopSender::write_header(uint8_t status, Writer& out) {
 }
 
 void HopSender::write_first(Priority priority, Writer& out) {
+  if (priority == Priority::kLate) late_sent_at_ = context_.now;
   write_job(take_first(priority), out);
   write_more(priority, out);
 }

@@ -136,6 +136,7 @@ class HopSender {
   Ring<Sent> sent_;  // a datagram's position is its Sequence
   Ring<Job> carried_;
   uint32_t fresh_bytes_waiting_ = 0;
+  Time late_sent_at_ = kLongAgo;
   Time last_frame_ = kLongAgo;
   Duration frame_spacing_ = 33ms;
   std::array<Ring<Job>, 4> queues_;  // from kAudio to kLate

@@ -1,0 +1,1 @@
+lanternhall_test(flow_tests lanternhall_core)

@@ -1,0 +1,61 @@
+#include "core/flow/pacer.h"
+
+#include <gtest/gtest.h>
+
+#include <map>
+
+namespace lanternhall::flow {
+namespace {
+
+constexpr uint32_t kKbps = 2000;
+
+// Each sender offers a datagram whenever it may. Gives the share of the pace that each one got.
+std::map<Priority, double> shares_among(std::initializer_list<Priority> senders) {
+  constexpr size_t kBytes = 200;
+  constexpr Duration kLength = 60s;
+  Pacer pacer(kKbps);
+  std::map<Priority, double> shares;
+  for (Time now{}; now < Time{kLength}; now += 200us) {
+    for (const Priority priority : senders) {
+      if (pacer.clear_at(now, priority) > now) continue;
+      pacer.charge(now, kBytes, priority);
+      shares[priority] += kBytes * 8 / to_ms(kLength) / kKbps;
+    }
+  }
+  return shares;
+}
+
+TEST(Pacer, NoPriorityGetsMoreThanThePace) {
+  for (const Priority priority : {Priority::kControl, Priority::kAudio, Priority::kVideo,
+                                  Priority::kForwarded, Priority::kBulk}) {
+    EXPECT_NEAR(shares_among({priority})[priority], 1, 0.02);
+  }
+}
+
+TEST(Pacer, VideoGivesWayToAudio) {
+  EXPECT_LT(shares_among({Priority::kVideo, Priority::kAudio})[Priority::kVideo], 0.01);
+}
+
+TEST(Pacer, VideoLeavesBulkATenth) {
+  EXPECT_NEAR(shares_among({Priority::kVideo, Priority::kBulk})[Priority::kBulk], 0.1, 0.02);
+}
+
+TEST(Pacer, AFloodOfControlLeavesAudioHalf) {
+  auto shares = shares_among({Priority::kControl, Priority::kAudio});
+
+  EXPECT_NEAR(shares[Priority::kAudio], 0.5, 0.02);
+  EXPECT_NEAR(shares[Priority::kControl], 0.5, 0.02);
+}
+
+TEST(Pacer, AHoldStopsOnlyVideo) {
+  const Time now{1h};
+  Pacer pacer(kKbps);
+  pacer.hold_until(now + 300ms);
+
+  EXPECT_EQ(pacer.clear_at(now, Priority::kVideo), now + 300ms);
+  EXPECT_LE(pacer.clear_at(now, Priority::kAudio), now);
+  EXPECT_LE(pacer.clear_at(now, Priority::kControl), now);
+}
+
+}  // namespace
+}  // namespace lanternhall::flow

@@ -1,0 +1,73 @@
+#include <gmock/gmock.h>
+
+#include "scenario/file/parser.h"
+#include "sim/fleet/scenario_run.h"
+
+// Homes whose links carry more than the call: housemates, downloads and uploads.
+namespace lanternhall::sim {
+namespace {
+
+check::Results run(const std::string& tables) {
+  const scenario::Scenario scenario = scenario::parse(
+      "name = 'homes'\nseed = 3\nduration_s = 30\ntold = []\n" + tables, "homes.toml");
+  check::Results results = run_fleet(scenario_fleet(scenario, 1, ""), 2, 1).run.results;
+  for (const check::ViolationTally& violation : results.violations) EXPECT_EQ(violation.count, 0U);
+  return results;
+}
+
+double share(uint64_t part, uint64_t whole) {
+  return static_cast<double>(part) / static_cast<double>(whole);
+}
+
+double frames_on_time(const check::Results& results) {
+  return share(results.groups.at(0).frames_on_time, results.groups.at(0).frames_due);
+}
+
+double bulk_share(const check::Results& results) {
+  return share(results.events.at(0).bulk_bytes, results.events.at(0).bulk_capacity_bytes);
+}
+
+TEST(Homes, HousematesShareOneUplinkAndDoNotMeasureTheirLan) {
+  const check::Results results = run(R"(
+links = [{name = "house", weight = 1, up_kbps = 8000, down_kbps = 50000, household = 3, nat = "cone"},
+         {name = "flat", weight = 2, up_kbps = 4000, down_kbps = 50000}]
+calls = [{name = "a", count = 6, size = 14, speaker_change_s = 10}]
+)");
+
+  EXPECT_GT(frames_on_time(results), 0.98);
+}
+
+TEST(Homes, ASpeakerKeepsItsPictureBesideAnUploadAndLeavesItHalf) {
+  const check::Results results = run(R"(
+links = [{name = "l", weight = 1, up_kbps = 3000, down_kbps = 20000}]
+calls = [{name = "a", count = 6, size = 2}]
+events = [{at_s = 1, do = "bulk", who = "speaker", direction = "up", for_s = 28}]
+)");
+
+  EXPECT_GT(frames_on_time(results), 0.95);
+  EXPECT_GT(bulk_share(results), 0.5);
+}
+
+TEST(Homes, ARelayThatFillsItsUplinkMakesRoomForAnUpload) {
+  const check::Results results = run(R"(
+links = [{name = "l", weight = 1, up_kbps = 8000, down_kbps = 50000, queue_ms = 300}]
+calls = [{name = "a", count = 6, size = 14}]
+events = [{at_s = 1, do = "bulk", who = "relay", direction = "up", for_s = 28}]
+)");
+
+  EXPECT_GT(frames_on_time(results), 0.97);
+  EXPECT_GT(bulk_share(results), 0.5);
+}
+
+TEST(Homes, TheRolesLeaveAHostWhoseDownlinkADownloadFills) {
+  const check::Results results = run(R"(
+links = [{name = "l", weight = 1, up_kbps = 12000, down_kbps = 20000, queue_ms = 500}]
+calls = [{name = "a", count = 6, size = 10, speaker_change_s = 3}]
+events = [{at_s = 3, do = "bulk", who = "host", direction = "down", for_s = 26}]
+)");
+
+  EXPECT_GT(frames_on_time(results), 0.8) << "the downloader itself gets little in time";
+}
+
+}  // namespace
+}  // namespace lanternhall::sim
