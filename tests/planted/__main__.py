@@ -17,16 +17,21 @@ BUILD = WORK / "build"
 PARTS = ("cmake", "include", "packaging", "src", "CMakeLists.txt")
 
 
+def files_in(root: Path) -> set[Path]:
+    paths = [path for part in PARTS for path in (root / part, *(root / part).rglob("*"))]
+    return {path.relative_to(root) for path in paths if path.is_file()}
+
+
 def copy_source() -> None:
-    """Keeps the files' times, so that a second run builds only what has changed."""
-    touched = {name for bug in all_bugs() for name in bug.files()}
-    shutil.rmtree(COPY, ignore_errors=True)
-    COPY.mkdir(parents=True)
-    subprocess.run(["cp", "--archive", *PARTS, COPY], cwd=ROOT, check=True)
-    # An interrupted run may have left a bug in the objects.
-    for name in touched:
-        if (COPY / name).exists():
-            (COPY / name).touch()
+    """Goes by content, so that exactly what differs from the last run is built again."""
+    wanted = files_in(ROOT)
+    for name in files_in(COPY) - wanted:
+        (COPY / name).unlink()
+    for name in wanted:
+        copy = COPY / name
+        if not copy.exists() or copy.read_bytes() != (ROOT / name).read_bytes():
+            copy.parent.mkdir(parents=True, exist_ok=True)
+            shutil.copy(ROOT / name, copy)
 
 
 def build(name: str, jobs: int) -> Path:

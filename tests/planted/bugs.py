@@ -24,9 +24,6 @@ class Bug:
     def command(self) -> tuple[str, ...]:
         return tuple(self._lines("Command: lanternhall ")[0].split())
 
-    def files(self) -> list[str]:
-        return self._lines("+++ b/")
-
     def apply(self, source: Path, *options: str) -> bool:
         """Changes nothing unless the whole patch fits."""
         command = ["patch", "--strip=1", "--force", "--no-backup-if-mismatch",
