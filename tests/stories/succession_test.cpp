@@ -192,6 +192,45 @@ TEST(SpeakingRoot, LosesNoFrameWhicheverOfTheTwoSpeaks) {
   }
 }
 
+TEST(Successor, KeepsTheRoleThoughNoMapNamedIt) {
+  Story call;
+  call.join_all({"ada", "bo", "cy"});
+  call.run_for(2s);
+  call.lose(tree::MapUpdate{}).from("ada");
+  call.when("ada", TransferPhase::kCommit,
+            [&] { call.delay(Channel::kLog, 700ms).from("bo").times(20); });
+
+  EXPECT_EQ(call.await(call.transfer_host("ada", "bo")), Answer::kAcked);
+  call.run_for(5s);
+  EXPECT_EQ(call.count("ada", TraceKind::kRootBegan), 1U);
+}
+
+TEST(Successor, ThatDiesBeforeItHostsLeavesNoRequestUnanswered) {
+  Story call;
+  call.join_all({"ada", "bo", "cy"});
+  call.run_for(2s);
+  call.when("ada", TransferPhase::kCommit, [&] { call.lose(Channel::kLog).from("bo"); });
+  call.when("ada", TransferPhase::kDrain, [&] { call.kill("bo"); });
+
+  EXPECT_EQ(call.await(call.transfer_host("ada", "bo")), Answer::kRefused);
+}
+
+TEST(Successor, ThatIsBeingKickedIsNotCrowned) {
+  Story call({.rtt_same_region_ms = 100});
+  call.join_all({"ada", "cy", "di"});
+  call.join("bo", {.link = kCable});
+  call.run_for(3s);
+  call.mark();
+
+  const Ticket transfer = call.transfer_host("ada", "bo");
+  call.run_for(100ms);
+  call.order("ada", RequestKind::kKick, "bo");
+  EXPECT_EQ(call.await(transfer), Answer::kRefused);
+  call.run_for(2s);
+  EXPECT_EQ(call.count("", TraceKind::kRootBegan), 0U);
+  for (const char* name : {"cy", "di"}) EXPECT_LT(call.gap(name), 100ms) << name;
+}
+
 TEST(BetterPeer, DoesNotUndoARequestedTransfer) {
   Story call;
   call.join("ada", {.link = kFibre});

@@ -162,6 +162,7 @@ void Root::on(MemberId from, const Crown& crown) {
   if (!upstream_.is_root() && crown.epoch >= std::max(highest_, upstream_.epoch()) &&
       around_.log.incarnation() != 0) {
     highest_ = crown.epoch;
+    survey_.on_crowned(from);
     begin(crown.epoch);
   } else if (upstream_.is_root()) {
     proclaim_to(from);

@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kPublishInterval = kReportInterval / 5;
 // A report that the map does not show by then was lost.
 constexpr Duration kReportRetry = 2 * kPublishInterval;
+// Of the two roots of a transfer.
+constexpr Duration kLongestOverlap = 3 * kReportInterval;
 constexpr uint32_t kUnknownAccessMs = 25;
 
 // Three bytes of the id keep a call of 128 in one datagram. A clash only spoils a hint.
@@ -275,6 +277,12 @@ MemberId Survey::predecessor() const {
   return around_.now() < predecessor_until_ ? predecessor_ : kNobody;
 }
 
+void Survey::on_crowned(MemberId by) {
+  successor_ = around_.self();
+  predecessor_ = by;
+  predecessor_until_ = around_.now() + kLongestOverlap;
+}
+
 void Survey::on_became_root() {
   entries_ = unpack();
   const auto own = std::ranges::find(entries_, around_.self(), &Entry::member);
@@ -334,7 +342,7 @@ void Survey::on(MemberId /*from*/, const MapUpdate& update) {
   backup_ = update.backup;
   successor_ = update.successor;
   predecessor_ = update.predecessor;
-  predecessor_until_ = around_.now() + 3 * kReportInterval;
+  predecessor_until_ = around_.now() + kLongestOverlap;
   packed_.assign(update.entries.begin(), update.entries.end());
   send_map_to_children();
 }

@@ -22,6 +22,8 @@ class Survey {
   void on(MemberId from, const Hail& hail);
   void on_child_has(MemberId child, MapVersion version);
   void on_became_root();
+  // Says what the map does, which may have been lost.
+  void on_crowned(MemberId by);
   void tick();
 
   // For the root: tells every member whom it is handing over to, or kNobody.

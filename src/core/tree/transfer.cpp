@@ -45,8 +45,21 @@ std::optional<TransferFailure> Transfer::start_for(MemberId from, MemberId to) {
   return std::nullopt;
 }
 
+void Transfer::rule_out(MemberId member) {
+  ruled_out_ = member;
+  ruled_out_until_ = around_.now() + kOutclassedFor;
+  around_.run_soon();
+}
+
+void Transfer::fail_asks() {
+  for (Verdict& verdict : verdicts_) {
+    if (!verdict.failure) verdict.failure = TransferFailure::kTimedOut;
+  }
+}
+
 void Transfer::on_became_root() {
   if (under_way()) end(TransferPhase::kAborted);
+  fail_asks();  // the root has come back before the host's role could follow it
   outclassed_since_ = kNever;
   passed_over_.clear();
   if (survey_.successor() != around_.self()) return;
@@ -61,6 +74,7 @@ MemberId Transfer::choose_successor() const {
   const int present = map.total_cost();
   return around_.log.best_successor([&](MemberId member) {
     constexpr double kMostHalvings = 500;
+    if (member == ruled_out_) return 0.;
     const int node = map.index_of(member);
     if (node == TreeMap::kNone || map.root() == TreeMap::kNone) return std::exp2(-kMostHalvings);
     const int added = plan_replacement(map, map.root(), node, !hurried()).cost - present;
@@ -83,6 +97,7 @@ bool Transfer::is_better(MemberId member) const {
 
 void Transfer::tick(bool retiring) {
   retiring_ = retiring;
+  if (around_.now() >= ruled_out_until_) ruled_out_ = kNobody;
   if (under_way()) {
     advance();
   } else if (upstream_.is_root() && !upstream_.yielding() && survey_.predecessor() == kNobody) {
@@ -113,7 +128,7 @@ void Transfer::watch_for_better_root() {
   const TreeMap map = survey_.map();
   const MemberId best = around_.log.best_successor([&](MemberId member) {
     const int node = map.index_of(member);
-    if (node == TreeMap::kNone || !is_better(member)) return 0.;
+    if (node == TreeMap::kNone || member == ruled_out_ || !is_better(member)) return 0.;
     return std::exp2(-map.remoteness(node) / kCostThatHalvesMerit);
   });
   outclassed_since_ = best != kNobody ? std::min(outclassed_since_, now) : kNever;
@@ -146,7 +161,7 @@ void Transfer::advance() {
   const Time now = around_.now();
   const bool late = now >= phase_ends_;
   const bool crowned = phase_ == TransferPhase::kCommit;
-  if (!upstream_.is_root() || (upstream_.yielding() && !crowned)) {
+  if (!upstream_.is_root() || (!crowned && (upstream_.yielding() || to_ == ruled_out_))) {
     return end(crowned ? TransferPhase::kDrain : TransferPhase::kAborted);
   }
   if (phase_ == TransferPhase::kPrepare) {
@@ -177,9 +192,7 @@ void Transfer::end(TransferPhase outcome) {
                  .detail = static_cast<uint64_t>(outcome)});
   outclassed_since_ = kNever;
   if (outcome == TransferPhase::kDrain) return;
-  for (Verdict& verdict : verdicts_) {
-    if (!verdict.failure) verdict.failure = TransferFailure::kTimedOut;
-  }
+  fail_asks();
   around_.log.prepare_transfer(kNobody);
   survey_.announce_successor(kNobody);
   next_look_ = around_.now() + kRestAfterFailure;

@@ -25,6 +25,8 @@ class Transfer {
   // Starts the transfer, or says why it will not happen. Asking again changes nothing.
   std::optional<TransferFailure> consider(MemberId from, const TransferAsk& ask);
   void on_became_root();
+  // The member is about to be kicked, so it must not be crowned.
+  void rule_out(MemberId member);
   // `retiring`: this peer is leaving, or about to sleep or to be kicked.
   void tick(bool retiring);
 
@@ -42,6 +44,7 @@ class Transfer {
   MemberId choose_successor() const;
   bool is_better(MemberId member) const;
   bool hurried() const { return retiring_ || around_.log.must_hand_over(); }
+  void fail_asks();
   void watch_for_better_root();
   void enter(MemberId to, TransferPhase phase);
   void advance();
@@ -55,6 +58,8 @@ class Transfer {
   const Departure& departure_;
 
   MemberId to_ = kNobody;
+  MemberId ruled_out_ = kNobody;
+  Time ruled_out_until_ = kLongAgo;
   TransferPhase phase_ = TransferPhase::kPrepare;
   Time phase_ends_;
   Time repeat_at_;

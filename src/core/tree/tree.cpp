@@ -29,7 +29,10 @@ Tree::Tree(Context& context, Transport& transport, ControlLog& log, Media& media
       departure_(around_, upstream_, handoff_, slots_, survey_),
       transfer_(around_, upstream_, survey_, root_, advisor_, departure_),
       transfer_request_(around_, upstream_, transfer_) {
-  log.gate_kicks([this](MemberId target) { return dismissal_.may_kick(target); });
+  log.gate_kicks([this](MemberId target) {
+    transfer_.rule_out(target);
+    return dismissal_.may_kick(target);
+  });
   around_.run_soon();
 }
 
