@@ -60,6 +60,10 @@ neither, so the handoffs caused them. The tree was nine deep, with audio close t
 transfer put a quarter of it one hop lower, and members then climbed one at a time for over 5 s. The same scenario now has 212 and
 239 ms. Its tree is as deep, so quicker repair of audio has a share in that, which we did not separate.
 
+Of the sweep's first 200 scenarios, 8 still have a gap of over 300 ms at the transfer, and 3 at the leave. With a
+quiet event in place of both strikes, all but three of those scenarios have such a gap too. Nearly all have several speakers on thin or overclaimed
+uplinks. The three (41174, 41182 and 41185: 315, 549 and 305 ms) are not explained.
+
 ## Needless moves
 With a backup root on the map, `loss-20` had about 10 parent changes a peer-hour, nearly all advised. We
 suspected the room, under the new controller. Printing each advice with its figures showed two other causes.
@@ -70,6 +74,11 @@ The backup now stays while it is heard, the map's figures follow only a clear ch
 as much once nobody has come or gone for 8 s. `loss-20` then had 0.1 (40 calls, untold, seed 7101).
 
 ## What is left
+- **`far-regions` can still pass 300 ms, by seconds.** Of 12,000 calls (46bb5b0, untold, seed 60202) we traced six of
+  the worst. One was a mute. Two were a successor kicked as it was crowned, which is mended. In three, a move or
+  a transfer left a subtree at 280 to 350 ms, a farther speaker or a further move took it past the deadline, and
+  the last member took up to 3.9 s to climb (`large:546`, `large:472`, `medium:749`). The map puts the farthest
+  speaker at most 130 ms from the root, and a crossing at two thirds of what was measured.
 - Every child is priced at one feed, though a subtree of thin links takes less.
 - The map does not know who shares a LAN. Housemates only report their share of the uplink.
 - The map knows nothing of loss, so at 20% it takes a deep tree for a comfortable one.
