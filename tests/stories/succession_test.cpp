@@ -231,6 +231,21 @@ TEST(Successor, ThatIsBeingKickedIsNotCrowned) {
   for (const char* name : {"cy", "di"}) EXPECT_LT(call.gap(name), 100ms) << name;
 }
 
+TEST(Successor, HandsOnOnlyOnceTheLastRootHasGone) {
+  Story call({.rtt_same_region_ms = 100});
+  call.join_all({"ada", "bo", "cy", "di"});
+  call.run_for(3s);
+  call.mark();
+  call.lose(tree::Prepare{}).from("ada").times(4);
+
+  ASSERT_EQ(call.await(call.transfer_host("ada", "bo")), Answer::kAcked);
+  ASSERT_EQ(call.count("ada", TraceKind::kRootEnded), 0U);
+  call.when("bo", TransferPhase::kProbe,
+            [&] { EXPECT_EQ(call.count("ada", TraceKind::kRootEnded), 1U); });
+  EXPECT_EQ(call.await(call.transfer_host("bo", "cy")), Answer::kAcked);
+  EXPECT_LT(call.gap("di"), 300ms);
+}
+
 TEST(BetterPeer, DoesNotUndoARequestedTransfer) {
   Story call;
   call.join("ada", {.link = kFibre});

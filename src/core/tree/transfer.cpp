@@ -165,6 +165,11 @@ void Transfer::advance() {
     return end(crowned ? TransferPhase::kDrain : TransferPhase::kAborted);
   }
   if (phase_ == TransferPhase::kPrepare) {
+    // The last root must have gone first, or transfers in a row would keep two roots for good.
+    if (survey_.predecessor() != kNobody) {
+      phase_ends_ = std::max(phase_ends_, now + kReportInterval);
+      return;
+    }
     // The plan is made on the map, which does not show a move until it is over.
     const bool prepared = !around_.log.hosting() || around_.log.transfer_prepared();
     if (hurried() || (prepared && (late || !advisor_.moves_under_way()))) {
