@@ -61,8 +61,8 @@ TEST(BarrenHost, HandsOverToTheFirstMemberThatCanFeedOthers) {
   call.join("ada", {.max_children = 0});
   call.arrive("bo", {.link = kPhone});
 
-  EXPECT_TRUE(call.run_until([&] { return call.host() == "bo"; }, 1500ms));
-  EXPECT_TRUE(call.run_until([&] { return call.parent("ada") == "bo"; }, 1s));
+  EXPECT_TRUE(
+      call.run_until([&] { return call.host() == "bo" && call.parent("ada") == "bo"; }, 1500ms));
 }
 
 TEST(DeepSuccessor, TakesOverFromAFullHostWithoutAGap) {
@@ -104,8 +104,9 @@ TEST(FarSuccessor, FeedsNoChildOfTheOldRootByADetour) {
   const Rule& new_feed = call.watch(Channel::kFeed).from("bo").to("cy");
   call.when("ada", TransferPhase::kCommit, [&] { EXPECT_EQ(new_feed.hits(), 0U); });
   EXPECT_EQ(call.await(call.transfer_host("ada", "bo")), Answer::kAcked);
-  call.run_for(2s);
+  call.run_for(1s);
   EXPECT_EQ(call.parent("cy"), "bo");
+  call.run_for(1s);
   EXPECT_LT(call.gap("cy"), 300ms);
 }
 
