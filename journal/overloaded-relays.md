@@ -1,5 +1,7 @@
 # A relay that redundancy floods
 
+[One controller](one-uplink.md) has since replaced the strain gauge and the budgets named here.
+
 ## The problem
 Two calls in a million never converged. Each had one member without a NAT, on under 2 Mbit/s, and many
 behind symmetric NATs whose feeds and log all passed through it. In one it sent each child 440

@@ -1,5 +1,7 @@
 # Finding out what an uplink carries
 
+[One controller](one-uplink.md) has since replaced the strain gauge and the budgets named here.
+
 ## The problem
 A peer's claim may be wrong by any factor, and a link may slow down mid-call. Loss cannot be the
 signal, since 20% of it may be random. The sender also has to tell its own uplink from a child's

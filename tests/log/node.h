@@ -90,7 +90,6 @@ class Node final : private Driver, private Transport {
   const Contact* find(MemberId member) const override;
   std::span<const Contact> contacts() const override { return contacts_; }
   Time clear_at(MemberId, Priority) const override { return kLongAgo; }
-  void sample_round_trip(MemberId, Duration) override {}
   const Budget& budget() const override { return budget_; }
   void measure_up_to(uint32_t) override {}
   std::optional<std::vector<MemberId>> listed_members() override;

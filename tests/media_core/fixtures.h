@@ -56,7 +56,6 @@ class Recorder final : public Driver, public Transport {
     return found == others.end() ? nullptr : &*found;
   }
   std::span<const Contact> contacts() const override { return others; }
-  void sample_round_trip(MemberId, Duration) override {}
   const Budget& budget() const override { return uplink; }
   void measure_up_to(uint32_t) override {}
   std::optional<std::vector<MemberId>> listed_members() override { return std::nullopt; }

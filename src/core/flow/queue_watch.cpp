@@ -32,7 +32,7 @@ bool QueueWatch::review(Time now, const Evidence& evidence, bool strained) {
     return false;
   }
   seen_at_ = now;
-  both_ways_ = *evidence.queue < delay / 2;
+  both_ways_ = *evidence.queue < std::min(delay / 2, kLongQueue);
   growing_ = delay >= std::max(kStandingQueue, longest_delay_ + kGrowth);
   longest_delay_ = std::max(longest_delay_, delay);
   rises_ += growing_ ? 1 : 0;

@@ -50,6 +50,8 @@ Time Throttle::Trial::drained() const { return began + std::min(queue, kLongestD
 
 Time Throttle::Trial::shows() const { return drained() + round_trip + kReceiptLag; }
 
+bool Throttle::Trial::gross() const { return sent_kbps > kGrossOverload * carried_kbps(); }
+
 bool Throttle::nearly_full() const { return sent_kbps_ > kFullUse * pacer_.kbps(); }
 
 bool Throttle::congested() const {
@@ -59,7 +61,7 @@ bool Throttle::congested() const {
 
 // Shedding takes time, so gross overload does not wait for the verdict.
 uint32_t Throttle::cap_kbps() const {
-  const bool gross = trial_ && trial_->sent_kbps > kGrossOverload * trial_->carried_kbps();
+  const bool gross = trial_ && trial_->gross();
   return std::min(share_kbps_, gross ? bounded(trial_->carried_kbps()) : kNoLimit);
 }
 
@@ -161,9 +163,10 @@ void Throttle::watch_backlog(Time now, const Evidence& evidence) {
 
 // A slower pace alone would take seconds to empty a deep queue, so video also waits for its length.
 void Throttle::begin_trial(Time now, Symptom symptom, const Evidence& evidence, float random_loss) {
+  const Duration queue = symptom == Symptom::kQueue ? evidence.queue.value_or(0us) : evidence.delay;
   const Trial& trial = trial_.emplace(Trial{.symptom = symptom,
                                             .began = now,
-                                            .queue = std::max(evidence.delay, Duration{}),
+                                            .queue = std::max(queue, Duration{}),
                                             .round_trip = evidence.round_trip,
                                             .delivered_kbps = evidence.delivered_kbps,
                                             .sent_kbps = sent_kbps_,
@@ -176,17 +179,17 @@ void Throttle::begin_trial(Time now, Symptom symptom, const Evidence& evidence, 
 bool Throttle::judge_queue(Time now, Trial& trial, const Evidence& evidence) {
   if (evidence.queue && now - trial.began < trial.round_trip + kReviewInterval) {
     // These receipts are still of the time before, and show more of the queue and of the rate.
-    if (evidence.delay >= trial.queue || evidence.delivered_kbps > trial.delivered_kbps) {
+    if (evidence.queue >= trial.queue || evidence.delivered_kbps > trial.delivered_kbps) {
       trial.delivered_kbps = evidence.delivered_kbps;
     }
-    trial.queue = std::max(trial.queue, evidence.delay);
+    trial.queue = std::max(trial.queue, *evidence.queue);
     pacer_.hold_until(trial.drained());
     apply_pace(now);
   }
-  const bool shortened = evidence.queue && evidence.delay < trial.queue / 2;
+  const bool shortened = evidence.queue && *evidence.queue < trial.queue / 2;
   if (!shortened && now < trial.shows()) return false;
   const bool backed_off = trial.least_sent_kbps < kRealBackOff * trial.delivered_kbps;
-  const bool guilty = shortened || (!backed_off && loss_.unusual());
+  const bool guilty = shortened || (!backed_off && (loss_.unusual() || trial.gross()));
   if (guilty) {
     convict(now, trial);
   } else if (evidence.queue) {

@@ -76,6 +76,7 @@ class Throttle {
 
     Time drained() const;
     Time shows() const;  // in receipts
+    bool gross() const;  // far more was sent than got through
     double carried_kbps() const { return delivered_kbps / (1 - random_loss); }
   };
 

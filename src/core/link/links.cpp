@@ -371,10 +371,6 @@ const Contact* Links::find(MemberId member) const {
 
 std::span<const Contact> Links::contacts() const { return directory_.contacts(); }
 
-void Links::sample_round_trip(MemberId member, Duration round_trip) {
-  if (Link* link = directory_.current(member)) paths_.sample_round_trip(*link, round_trip);
-}
-
 void Links::advertise() {
   const uint32_t kbps = traffic_.budget().room_kbps;
   const auto lag_ms = static_cast<uint16_t>(traffic_.lag() / 1ms);

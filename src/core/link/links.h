@@ -36,7 +36,6 @@ class Links final : public Transport {
   const Contact& self() const override;
   const Contact* find(MemberId member) const override;
   std::span<const Contact> contacts() const override;
-  void sample_round_trip(MemberId member, Duration round_trip) override;
   const Budget& budget() const override { return traffic_.budget(); }
   void measure_up_to(uint32_t kbps) override { trains_.send_if_due(kbps); }
   std::optional<std::vector<MemberId>> listed_members() override {

@@ -123,8 +123,6 @@ class Transport {
   virtual const Contact* find(MemberId member) const = 0;
   virtual std::span<const Contact> contacts() const = 0;
 
-  // For parts whose own traffic measures the path more often than keepalives do.
-  virtual void sample_round_trip(MemberId member, Duration round_trip) = 0;
   virtual const Budget& budget() const = 0;
   // Call a few times a second. Trains measure the uplink, unless it is known to carry this much.
   virtual void measure_up_to(uint32_t kbps) = 0;

@@ -257,6 +257,9 @@ Room Media::room() const {
   Room room = room_in(kbps - std::min(kbps, upload_kbps));
   room.comfortable = std::min(room_in(kbps).comfortable, room.most);
   if (transport_.self().profile.lag_ms > 0) room.comfortable = 0;
+  // Several speakers' audio can cost more than room_for() allows a child without video.
+  const uint32_t heard = budget.for_media(budget.room_kbps) / std::max(audio_kbps(), 1U);
+  room.audio_only = std::min(room.audio_only, std::max({heard, room.most, 1U}));
   return room;
 }
 
