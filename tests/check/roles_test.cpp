@@ -50,6 +50,19 @@ TEST_F(Roles, TwoRootsHaveThreeSecondsAndTenRoundTrips) {
   EXPECT_EQ(violations(), (Counts{{"two_hosts", 1}}));
 }
 
+TEST_F(Roles, ARootThatJoinsTheOtherTreeEndsTheDuelHoweverBriefly) {
+  take_over(2, 2);
+  play(2s);
+  trace_term(2, kRootEnded, 2);
+  roots.erase(2);
+  attach(2, 0, 2);
+  take_over(2, 3);
+  play(2s);
+  EXPECT_EQ(violations(), Counts{});
+  play(2s);
+  EXPECT_EQ(violations(), (Counts{{"two_hosts", 1}}));
+}
+
 TEST_F(Roles, TwoRootsMayLastWhileTheyHaveNoPath) {
   isolate(2);
   say(2, PeerState::kDisconnected);

@@ -31,6 +31,12 @@ void RoleRules::on_trace(Seat seat, const Trace& step) {
     case TraceKind::kRootEnded:
       member.reign.reset();
       break;
+    case TraceKind::kSwapped:
+      // It has joined a tree. If it is a root again by the next tick, that is another duel.
+      std::erase_if(duels_, [&](const auto& duel) {
+        return duel.first.first == seat || duel.first.second == seat;
+      });
+      break;
     case TraceKind::kElected:
       call_.councils[member.history].last_elected = seat;
       break;
