@@ -84,3 +84,23 @@ Changes of root for each call in the first 12 s (151 calls, seed 501); 1.25 woul
 
 A death's gap is the number that matters most, so the needless changes stay. Each costs its call about one gap
 of the burst's own length, since the loser feeds its members until they have another parent.
+
+## What a search of 150,000 calls found
+Seed 60201 had 18 calls in which two roots outlived their 3 s, and a few in which an attached member had no media.
+
+| cause | calls | what was done |
+| --- | --- | --- |
+| An old root was exempt from the loser's deadline while its rival was its own successor. Its children's time for moves, its own move's lease and then a search added up to over 4 s | 11732, 23747, 70241, and the second half of 22996 | One clock from the news of the successor: it yields at 2.1 s and stops at 2.7 s |
+| A transfer went straight back. The old root took a parent and, 1 to 35 ms later, the crown. The checker looks every 100 ms, and took two meetings for one | 9076, 14575, 22996, 28108, 89214 and others | The checker ends a duel when either root takes a parent. Merely stopping does not end it |
+| A standby's audio was rationed as eight grants for each free slot, which assumes that a slot is video. Without video, one peer pulsed 26 grantees, and its own child had only heartbeats for 13 s | 31311 | Pulses are priced in bytes, against half of the spare uplink |
+
+Not mended:
+- **Two roots with no working path yet.** In 20184 and 101430 one side had changed its address without being told,
+  and in 80890, 95226 and 100269 one root was behind a symmetric NAT. The traces suggest that the seconds go into
+  finding a path. Only a root's own `Proclaim` starts a meeting, so a member that hears both cannot introduce them.
+- **Every uplink falls to about 400 kbit/s at once** (40306, 110532, 126148). Hails, proclamations and heartbeats
+  then fill the link: a root sent 620 kbit/s of them and no audio. Only 40306 still failed once the pacer kept
+  control from starving audio, and it passes with the cheaper pulses, but any change reshuffles such a call.
+- **Slots kept on an uplink that has collapsed** (seed 60101, call 330). We first blamed the shedding. It never gets its
+  cue: 2.4 s after the fall to 540 kbit/s, under 12% loss, the room is still eight.
+- **Audio a second old** (131312), already at the root's own child. It is a queue, and not the tree's shape.

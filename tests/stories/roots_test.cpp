@@ -51,6 +51,26 @@ TEST_F(Roots, TheNextInLineTakesOverIfTheBackupDiesToo) {
   EXPECT_LT(call.gap(guests.back()), 500ms);
 }
 
+TEST_F(Roots, AnOldRootWhoseOwnMoveHangsJoinsItsSuccessorInTime) {
+  // The children use up the time for moves, and the root's own move would last for its whole lease.
+  call.lose(tree::ProbeEcho{});
+  call.transfer_host("ada", backup());
+  ASSERT_TRUE(call.run_until([&] { return reigns() == 1; }));
+
+  EXPECT_TRUE(call.run_until([&] { return !call.parent("ada").empty(); }, 2400ms));
+}
+
+TEST_F(Roots, AnOldRootThatFindsNoParentStopsInTime) {
+  call.lose(tree::Prepare{}).from("ada");
+  call.lose(tree::Rescue{}).from("ada");
+  call.transfer_host("ada", backup());
+  ASSERT_TRUE(call.run_until([&] { return reigns() == 1; }));
+  call.run_for(3s);
+
+  EXPECT_EQ(call.count("ada", TraceKind::kRootEnded), 1U);
+  EXPECT_EQ(reigns(), 1U);
+}
+
 TEST_F(Roots, MembersWithoutAnyVoterGoOnHearingEachOtherAndSaySo) {
   for (const std::string& voter : call.voters()) call.kill(voter);
   const Ticket ticket = call.chat(guests.back(), "anyone there?");
@@ -185,6 +205,37 @@ TEST(Standby, FarAwayCostsNoRoundTrip) {
 
   EXPECT_LT(call.gap("di"), 120ms);
   EXPECT_EQ(call.missed("di"), 0U);
+}
+
+TEST(Standby, SendsNoMoreAudioThanItsUplinkHasToSpare) {
+  Story call({.floors = 3, .video_kbps = 0, .rtt_same_region_ms = 100});
+  call.join("ada", {.link = kFibre, .max_children = 5});
+  LinkKind thin = kCable;
+  thin.up_kbps = 1100;
+  call.join("spare", {.link = thin});
+  call.join("own", {.max_children = 0});
+  call.give_floor("own", 1);
+  call.give_floor("spare", 2);
+  call.run_for(4s);
+  call.place("own", "spare");
+  // Full relays, so that all their children have the one standby.
+  for (const std::string relay : {"r", "s", "t", "u"}) {
+    call.join(relay, {.link = kFibre, .max_children = 3});
+    call.place(relay, "ada");
+    for (const std::string& leaf : {relay + "1", relay + "2", relay + "3"}) {
+      call.join(leaf, {.max_children = 0});
+      call.place(leaf, relay);
+    }
+  }
+  call.give_floor("r", 1);
+  call.give_floor("s", 2);
+  call.run_for(4s);
+  call.mark();
+  call.run_for(4s);
+
+  EXPECT_EQ(call.parent("own"), "spare");
+  EXPECT_EQ(call.missed("own"), 0U);
+  EXPECT_LT(call.gap("own"), 60ms);
 }
 
 TEST(Standby, PromisesNoMoreSeatsThanItHas) {

@@ -10,6 +10,10 @@ namespace {
 constexpr int kNone = TreeMap::kNone;
 // For moves with their easing. A peer that is leaving is gone two seconds after it says so.
 constexpr Duration kTimeForMoves = 3 * media::kPlayable;
+// From when an old root learns that its successor reigns. Two roots must be one within 3 s, and the
+// steps of a planned exit have timeouts that add up to far more.
+constexpr Duration kYieldsAfter = 2100ms;
+constexpr Duration kStopsAfter = 2700ms;
 
 }  // namespace
 
@@ -18,6 +22,7 @@ void Departure::tick(bool retiring) {
                          upstream_.rival() == survey_.successor();
   const bool going = retiring && (succeeded || !upstream_.is_root());
   slots_.set_retiring(going);
+  succeeded_at_ = succeeded ? std::min(succeeded_at_, around_.now()) : kNever;
   if (!going && !succeeded) {
     plan_.reset();
     made_.clear();
@@ -26,6 +31,11 @@ void Departure::tick(bool retiring) {
     return;
   }
   const Time now = around_.now();
+  if (succeeded && now - succeeded_at_ >= kStopsAfter) {
+    around_.run_soon();
+    return upstream_.leave_root();
+  }
+  if (succeeded && now - succeeded_at_ >= kYieldsAfter) upstream_.yield();
   const Duration extra = retiring ? Duration{} : 4 * around_.round_trip(survey_.successor());
   overdue_at_ = std::min(overdue_at_, now + kTimeForMoves + extra);
   if (!succeeded && slots_.active_count() == 0) return;

@@ -38,6 +38,7 @@ class Departure {
   std::optional<Plan> plan_;
   std::vector<PlannedMove> made_;  // by children, which the map may not show yet
   MemberId planned_under_ = kNobody;
+  Time succeeded_at_ = kNever;
   Time overdue_at_ = kNever;
   Time advise_at_ = kLongAgo;
   bool moving_ = false;  // the old root's own move has begun

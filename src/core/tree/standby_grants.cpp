@@ -12,6 +12,14 @@ constexpr size_t kAudiosInASlot = 8;
 
 }  // namespace
 
+// Grants that cover different parents share their seats, but each has pulses of its own. They get
+// half of what the children leave, since a peer's audio would otherwise wait behind them.
+size_t StandbyGrants::bytes_for_a_pulse() const {
+  const double feeds = static_cast<double>(slots_.slots().size()) * around_.media.feed_kbps();
+  const double spare_kbps = std::max(around_.media.uplink_kbps() * kUsableUplinkShare - feeds, 0.);
+  return static_cast<size_t>(spare_kbps / 2 * 1000 / 8 * to_seconds(kBeaconInterval));
+}
+
 bool StandbyGrants::fits(MemberId child, MemberId covers) const {
   const auto others = std::ranges::count_if(
       grants_, [&](const Held& grant) { return grant.covers == covers && grant.child != child; });
@@ -79,6 +87,8 @@ void StandbyGrants::pulse() {
   const Time since = std::exchange(pulsed_at_, around_.now());
   const size_t most = slots_.room().most;
   const size_t with_audio = kAudiosInASlot * (most - std::min(most, slots_.slots().size()));
+  size_t bytes = bytes_for_a_pulse();
+  bytes -= std::min(bytes, grants_.size() * media::kLinkOverheadBytes);
   for (size_t i = grants_.size(); i-- > 0;) {
     const Held& grant = grants_[i];
     if (around_.now() >= grant.expires || around_.transport.find(grant.child) == nullptr) {
@@ -91,8 +101,9 @@ void StandbyGrants::pulse() {
                    .epoch = upstream_.epoch()});
     std::array<uint8_t, kMessageBudget - 100> storage;
     Writer audio(storage);
-    if (grant.wants_audio && i < with_audio) {
+    if (grant.wants_audio && i < with_audio && bytes > 0) {
       around_.media.write_newest_audio(audio, since, around_.round_trip(grant.child) / 2);
+      bytes -= std::min(bytes, audio.size());
     }
     Pulse pulse{{grant.generation, upstream_.position()}, grant.ask, audio.written()};
     if (grant.epoch != upstream_.epoch()) pulse.header.root = upstream_.root();

@@ -36,6 +36,7 @@ class StandbyGrants {
     Time expires;
   };
 
+  size_t bytes_for_a_pulse() const;
   bool fits(MemberId child, MemberId covers) const;
 
   Surroundings& around_;
