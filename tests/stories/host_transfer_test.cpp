@@ -241,6 +241,16 @@ TEST_F(Transfer, ThatNoVoterHearsOfCostsNoMediaAndIsAnswered) {
   EXPECT_LT(call.gap("gus"), kPlannedGap);
 }
 
+TEST_F(Transfer, ToARootThatCannotBeElectedStopsNoEvent) {
+  call.lose(MessageType::kBallot).from("bo");
+  hand_over();
+
+  for (int line = 0; line < 30; ++line) {
+    ASSERT_EQ(call.await(call.chat("gus", std::to_string(line)), 2s), Answer::kAcked) << line;
+    call.run_for(500ms);
+  }
+}
+
 template <class Body>
 Body body_of(Reader in) {
   in.fixed<MessageType>();

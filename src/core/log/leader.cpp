@@ -20,7 +20,8 @@ Leader::Leader(Replica& replica, const Mandate& mandate)
       seating_(replica, replication_),
       admission_(replica, replication_, seating_),
       last_poll_(replica.now()),
-      in_touch_at_(replica.now()) {
+      in_touch_at_(replica.now()),
+      failed_at_(replica.now()) {
   replica_.leader = replica_.id();
   replica_.suspect_at = kNever;
   replica_.context.driver.trace({.kind = TraceKind::kElected, .term = term()});

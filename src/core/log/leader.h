@@ -49,7 +49,7 @@ class Leader {
   MemberId prepared_for_ = kNobody;  // at the tree's wish
   MemberId successor_ = kNobody;
   Time resume_at_ = kNever;
-  Time failed_at_ = kLongAgo;  // the last hand-over
+  Time failed_at_;  // the last hand-over, or the election, which may follow one that failed
   Time hand_over_at_ = kNever;
 };
 
