@@ -144,6 +144,7 @@ void CallObserver::started(Time now, Seat seat, Disk disk) {
   member.may_vote = ++member.run == 1;
   member.departed = member.kicked;
   member.lost_disk |= disk != Disk::kIntact;
+  member.lost_disk_since_elected |= disk != Disk::kIntact;
   parts.call.network.on_started(seat);
   parts.log.on_started(seat, disk);
   parts.media.on_started(seat);
@@ -219,6 +220,7 @@ void CallObserver::on_trace(Time now, Seat seat, const Trace& step) {
   if (step.kind == TraceKind::kHistoryBegan || step.kind == TraceKind::kHistoryFollowed) {
     parts.on_history(seat, step.detail);
   }
+  if (step.kind == TraceKind::kElected) parts.call.members[seat].lost_disk_since_elected = false;
   parts.sources.on_trace(seat, step);
   if (parts.tree.on_trace(seat, step)) parts.strikes.on_parent_changed();
   parts.slots.on_trace(seat, step);

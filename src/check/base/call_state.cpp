@@ -109,7 +109,8 @@ bool CallState::fits_one_tree(Seat seat) const {
 size_t CallState::council_without_disk() const {
   if (councils.empty()) return 0;
   const Council& council = councils.rbegin()->second;
-  if (council.last_elected == kNoSeat || !members[council.last_elected].lost_disk) return 0;
+  const Seat leader = council.last_elected;
+  if (leader == kNoSeat || !members[leader].lost_disk_since_elected) return 0;
   size_t size = council.voters.size();
   for (const std::vector<MemberId>& voters : council.proposed) size = std::min(size, voters.size());
   return size <= 2 ? std::max<size_t>(size, 1) : 0;

@@ -37,6 +37,7 @@ struct Member : MemberTruth {
   bool kicked = false;
   bool lost = false;       // with its machine
   bool lost_disk = false;  // it has ever started from an old or empty one
+  bool lost_disk_since_elected = false;
   bool may_vote = false;
   bool joined = false;        // it has had a place in the tree, in this run
   bool disconnected = false;  // by its own report
@@ -98,7 +99,7 @@ class CallState {
   // Whether all whom the peer reaches have room for each other's audio.
   bool fits_one_tree(Seat seat) const;
 
-  // The size of a council of one or two whose last leader has lost its disk, or else 0.
+  // The size of a council of one or two whose last leader has since lost its disk, or else 0.
   size_t council_without_disk() const;
   bool can_acknowledge(Seat host) const;
   // It names a host that it reaches, and that can acknowledge.

@@ -161,8 +161,8 @@ Flaw demand_convergence(SimulatedCall& call, check::Results& endings) {
   Healer healer(call);
   Flaw flaw = heal(call, healer);
   if (!flaw) {
-    ++endings.paths["search.converged"];
-    if (!healer.excuse().empty()) ++endings.excused[std::string(healer.excuse())];
+    ++(healer.excuse().empty() ? endings.paths["search.converged"]
+                               : endings.excused[std::string(healer.excuse())]);
   } else if (healer.is_split()) {
     ++endings.excused["no convergence, with no path between its members"];
     return std::nullopt;
