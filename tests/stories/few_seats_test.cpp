@@ -193,7 +193,6 @@ TEST(NewSpeaker, IsToldOfTheSuccessorLateInATransfer) {
   call.run_for(400ms);
   const Rule& notices = call.watch(tree::MapUpdate{}).from("ada").to("di");
   call.give_floor("di");
-  call.run_for(200ms);
   stall.end();
 
   EXPECT_EQ(call.await(ticket), Answer::kAcked);

@@ -54,13 +54,17 @@ TEST_F(HostLoss, TheHeirMayDieAsItStands) {
 
 TEST_F(HostLoss, FourHostsMayDieOneAfterAnother) {
   call.join_all({"hal", "ida"});
-  for (int deaths = 0; deaths < 4; ++deaths) {
-    call.kill(call.host());
+  Names dead;
+  while (dead.size() < 4) {
+    call.kill(dead.emplace_back(call.host()));
     call.run_for(2s);
   }
 
   EXPECT_EQ(elections(), 4U);
-  expect_the_call_goes_on(call.host());
+  const auto listens = [&](const std::string& name) {
+    return name != call.host() && std::ranges::count(dead, name) == 0;
+  };
+  expect_the_call_goes_on(*std::ranges::find_if(kEveryone, listens));
 }
 
 TEST_F(HostLoss, AWokenHostFeedsNobodyAndComesBackAsAChild) {

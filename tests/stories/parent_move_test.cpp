@@ -110,7 +110,7 @@ class NeededMessage : public EachMessage {
     call.heal();
     EXPECT_EQ(call.await(call.move("di", "cy")), Answer::kAcked);
     EXPECT_GT(call.generation("di"), before);
-    EXPECT_NE(call.generation("di"), call.steps("di", kPlannedAttempt).at(0).generation);
+    EXPECT_GT(call.generation("di"), call.steps("di", kPlannedAttempt).at(0).generation);
   }
 };
 
