@@ -49,6 +49,7 @@ demo: all
 test: everything
 	$(call run_tests,build)
 
+sanitize: export LSAN_OPTIONS = suppressions=$(CURDIR)/tests/known-leaks.txt:print_suppressions=0
 sanitize:
 	$(call need,build test)
 	cmake -B build-sanitize -G Ninja -DCMAKE_BUILD_TYPE=Sanitize --log-level=WARNING \

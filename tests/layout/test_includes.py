@@ -26,6 +26,11 @@ def test_each_part_includes_only_parts_above_it() -> None:
     assert [(file, header) for file, header in INCLUDES if rank(header) > rank(file)] == []
 
 
+def test_the_meeting_client_uses_only_the_public_library() -> None:
+    texts = [file.read_text() for kind in ("h", "cpp") for file in ROOT.glob(f"meet/**/*.{kind}")]
+    assert set(re.findall(r'^#include "(.*?)/', "".join(texts), re.MULTILINE)) == {"meet"}
+
+
 def test_no_folders_include_each_other_in_a_cycle() -> None:
     needs: dict[Path, set[Path]] = defaultdict(set)
     for file, header in INCLUDES:
