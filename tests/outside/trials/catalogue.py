@@ -5,8 +5,9 @@ from typing import NamedTuple
 
 from tests.outside.trials import (duties, figures, histories, inputs, invites, kicks, limits,
                                   lives, outages, paths, senders, wire)
-from tests.outside.trials.fault import (Fault, clear_text, hasty_sleep, lax_invite, leaked_invite,
-                                        lost_identity, option, printed, read_as, without_field)
+from tests.outside.trials.fault import (Fault, clear_text, forgotten, hasty_sleep, lax_invite,
+                                        leaked_invite, lost_identity, option, printed, read_as,
+                                        without_field)
 from tests.outside.trials.stage import Stage
 
 
@@ -26,6 +27,7 @@ TRIALS = {trial.play.__name__: trial for trial in (
     Trial(kicks.host_dies_after_kicks, lost_identity("ada prints state", "ada"), False),
     Trial(kicks.kept_names, option("got in", "\u0430da", "--name", "--name=eve")),
     Trial(histories.right_disk, without_field("the history is the old one", "id"), False),
+    Trial(histories.empty_companion, forgotten("an event was lost", "the last word"), False),
     Trial(histories.old_disk_in_company, Fault("the old disk went on", word=lambda _, word: (
         word.replace("/old", "/ada"))), False),
     Trial(histories.forked_call, without_field("kept the old history's id", "id"), False),

@@ -73,6 +73,20 @@ def lost_identity(caught_by: str, who: str) -> Fault:
         f"{word}{next(runs)}" if name == who and word.startswith("--state-dir") else word))
 
 
+def forgotten(caught_by: str, text: str) -> Fault:
+    """That line of chat has other words once its member has printed it before."""
+    printed_by: set[str] = set()
+
+    def garble(name: str, event: Json) -> list[Json]:
+        if event.get("text") != text:
+            return [event]
+        again = name in printed_by
+        printed_by.add(name)
+        return [{**event, "text": "?"} if again else event]
+
+    return Fault(caught_by, event=garble)
+
+
 def hasty_sleep(caught_by: str) -> Fault:
     """A peer says that it is ready to sleep, and has done nothing."""
     return Fault(caught_by, stdin=lambda text: text.replace(b'"sleep"', b'"wrong"'),

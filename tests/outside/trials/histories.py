@@ -7,6 +7,7 @@ import time
 from tests.outside.trials.peer import Peer, wait
 from tests.outside.trials.stage import Stage, assert_whole
 
+LONG_LOG = 400  # Lines: more than a peer keeps in memory.
 LISTED_S = 4.0  # Only members that the rendezvous lists are waited for.
 TEMPTED_S = 8.0  # Twice as long as a lone disk waits for the rendezvous.
 
@@ -48,6 +49,27 @@ def right_disk(stage: Stage) -> None:
     assert_whole([ada, bo])
     assert _history([ada, bo]) != first, "the history is the old one"
     assert chat.items() <= _chat_of(ada).items(), "an event was lost"
+
+
+def empty_companion(stage: Stage) -> None:
+    """Two resume after each of two power cuts, although the second empties the companion's disk."""
+    ada, bo = _call_with_old_copy(stage, "bo")
+    for _ in range(LONG_LOG):
+        ada.request("chat", text="x" * 900)
+    ada.do("chat", text="the last word")
+    for emptied in (False, True):
+        wait("both vote", lambda: ada.stats()["voter"] and bo.stats()["voter"])
+        companion = "bo" if ada.stats()["host"] == "ada" else "ada"
+        for peer in (ada, bo):
+            peer.process.kill()
+        for peer in (ada, bo):
+            peer.exit_code()
+        for file in (stage.folder / companion).glob("state.db*") if emptied else ():
+            file.unlink()
+        ada, bo = stage.join("ada"), stage.join("bo")
+        assert_whole([ada, bo])
+    host = bo if companion == "ada" else ada
+    assert "the last word" in _chat_of(host).values(), "an event was lost"
 
 
 def old_disk_in_company(stage: Stage) -> None:
