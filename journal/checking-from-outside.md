@@ -33,13 +33,14 @@ what a decoder could show without running one, and sees faults that a decoder wo
 | `old_disk_in_company`, dc730b3 | `disconnected` kept its first reason, a NAT, when the cause had become the state folder | open |
 | the same | An old disk did not wait for a voter that had joined under a second before, and was not listed yet. The fork was detected | open; the trial waits 4 s |
 
-Three expectations had been outdated by the documents, and were replaced:
+Four expectations had been outdated by the documents, and were replaced:
 
 | it expected | but now | it expects |
 | --- | --- | --- |
 | No RTCP at an encoder until a player asks for a keyframe | Advice on the rate comes each second | No PLI or FIR until then |
 | An empty folder to start no later than its last run had got to | It starts from a snapshot | No later than its join or, after a quick return, the first index that nobody had applied |
 | A call of three to stop on its last member's empty disk | Absent voters keep their seats, so three disks resume | The call becomes whole, with every event |
+| Silence everywhere once a mute is applied anywhere | A backup that is cut off from the host may take over without the order. On seed 300606 two listeners got 22 ms of such audio | Silence once it has reached the speaker, the listener or its root |
 
 Two new checks were wrong at first, and were corrected on the records that they had failed:
 

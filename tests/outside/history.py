@@ -71,6 +71,9 @@ class Run:
     def asked(self, *kinds: str) -> list[Request]:
         return [each for each in self.requests.values() if each.line["do"] in kinds]
 
+    def root(self, t: float) -> str | None:
+        return next((each["name"] for each in self.printed("root", t)[-1:]), None)
+
     def had_seat(self, t: float) -> bool:
         return any(stats.get("voter") for stats in self.printed("stats", t)[-1:])
 

@@ -83,6 +83,14 @@ def both(first: Plant, second: Plant) -> Plant:
     return lambda record: second(first(record))
 
 
+def unheeded_mute(*late: int) -> Plant:
+    """Cy hears bo, who is muted, before the order has reached those runs."""
+    plant = hear(12.6, CY, "1 at 12.505")
+    for run in late:
+        plant = both(plant, retime(12.7, event="applied", kind="mute", run=run))
+    return plant
+
+
 def delay_audio(seconds: float) -> Plant:
     return lambda record: [
         {**each, "packets": [[t + seconds, digest] for t, digest in each["packets"]]}
@@ -168,7 +176,12 @@ PLANTED: dict[str, dict[str, Plant]] = {
         "rights lost": change({"event": "refused", "why": "not a moderator"}, event="acked",
                               index=7),
     },
-    "mute_holds": {"leak": hear(12.6, ADA, "1 at 12.505")},
+    "mute_holds": {
+        "leak": hear(12.6, ADA, "1 at 12.505"),
+        "only the speaker knew": unheeded_mute(ADA, CY),
+        "only the root knew": unheeded_mute(BO, CY),
+        "only the listener knew": unheeded_mute(ADA, BO),
+    },
     "kick_holds": {
         "media": hear(14.2, DI, "0 at 14.005"),
         "event": add(event(14, DI, "applied", index=10, kind="leave", **{"from": "cy"})),
@@ -314,6 +327,10 @@ def test_thin_uplinks_excuse_video_and_not_audio() -> None:
     thin = change({"uplink_kbps": 3000}, type="call")
     assert not verdicts(thin, PLANTED["nothing_lost"]["video"])["nothing_lost"].broken
     assert verdicts(thin, PLANTED["nothing_lost"]["audio"])["nothing_lost"].broken
+
+
+def test_a_mute_binds_only_those_whom_it_has_reached() -> None:
+    assert not verdict(sample_record(), "mute_holds", unheeded_mute(ADA, BO, CY)).broken
 
 
 def test_a_held_leave_may_be_applied_after_the_member_is_connected() -> None:

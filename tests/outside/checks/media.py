@@ -2,8 +2,9 @@
 
 from math import inf
 
-from tests.outside.history import History
+from tests.outside.history import History, Run
 from tests.outside.plan import SPEAKERS, THIN_KBPS
+from tests.outside.record import Json
 from tests.outside.silences import not_listening, off_air, streams
 from tests.outside.spans import within
 from tests.outside.tally import Tally
@@ -101,8 +102,17 @@ def recovers_or_says_so(history: History, tally: Tally) -> None:
             tally.expect_shorter(gap, RECOVERY_LIMIT_S, str(stream))
 
 
+def _beyond_reach(history: History, mute: Json, listener: Run, sent: float, heard: float) -> bool:
+    """The order had reached neither the speaker, nor this listener, nor this listener's root."""
+    root = listener.root(heard)
+    return root is not None and not any(
+        event["index"] == mute["index"]
+        for name, t in ((mute["target"], sent), (listener.name, heard), (root, sent))
+        for run in history.lives(name) for event in run.printed("applied", t))
+
+
 def mute_holds(history: History, tally: Tally) -> None:
-    """Nothing that is sent after a mute is heard before a request to unmute."""
+    """Nothing that is sent after a mute is heard before a request to unmute, where it is known."""
     unmutes = [request for run in history.runs for request in run.asked("unmute")]
     for mute in history.logged("mute"):
         lifted = min((each.sent[0] for each in unmutes if each.line["target"] == mute["target"]
@@ -112,7 +122,8 @@ def mute_holds(history: History, tally: Tally) -> None:
         hushed = {digest for digest, packet in history.sent.items()
                   if packet.seat == lives[0].seat and mute["t"] < packet.t < end}
         for run in history.runs if hushed else ():
-            leaked = [t for t, digest, _ in run.heard if t < lifted and digest in hushed]
+            leaked = [t for t, digest, _ in run.heard if t < lifted and digest in hushed
+                      and not _beyond_reach(history, mute, run, history.sent[digest].t, t)]
             tally.expect(not leaked, min(leaked, default=0),
                          f"{run} got {len(leaked)} packets of {mute['target']}, who was muted")
 

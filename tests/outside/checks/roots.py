@@ -40,12 +40,8 @@ def _parts(history: History) -> Iterator[Part]:
                            2 * sum(run.name in voters for run in runs) > len(voters))
 
 
-def _root(run: Run, t: float) -> str | None:
-    return next((each["name"] for each in run.printed("root", t)[-1:]), None)
-
-
 def _expect_one_root(runs: list[Run], t: float, tally: Tally) -> None:
-    roots = {run.name: _root(run, t) for run in runs}
+    roots = {run.name: run.root(t) for run in runs}
     named = set(roots.values())
     tally.expect(len(named) == 1 and named <= roots.keys(), t, f"the roots are {roots}")
 
@@ -91,7 +87,7 @@ def one_root_in_the_end(history: History, tally: Tally) -> None:
         moments = [episode["healed"], *(
             each["t"] for run in runs for each in run.printed("root", episode["until"])
             if each["t"] > episode["healed"])]
-        agreed = [t for t in moments if len({_root(run, t) for run in runs}) == 1]
+        agreed = [t for t in moments if len({run.root(t) for run in runs}) == 1]
         _expect_one_root(runs, max(agreed, default=episode["until"]), tally)
 
 
@@ -110,7 +106,7 @@ def no_root_alone(history: History, tally: Tally) -> None:
     """A peer that is only cut off does not make itself the root."""
     for run in history.runs:
         for start, end in history.faults(run.name, "cut_both", "cut_in"):
-            if run.start < start < run.stop and _root(run, start + IN_FLIGHT_S) != run.name:
+            if run.start < start < run.stop and run.root(start + IN_FLIGHT_S) != run.name:
                 crowned = [each for each in run.printed("root", end)
                            if each["name"] == run.name and each["t"] > start + IN_FLIGHT_S]
                 tally.expect(not crowned, start, f"{run} heard nobody, and printed {crowned[:1]}")
