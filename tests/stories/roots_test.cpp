@@ -193,6 +193,23 @@ TEST(Overload, AParentThatCannotCarryEvenAudioSendsChildrenAway) {
   EXPECT_TRUE(call.settle(1s));
 }
 
+// Those who move find each other through the rendezvous. Some pairs that stay are not listed there.
+TEST(Islands, ThatHaveLostEachOthersAddressesMeetThroughTheRendezvous) {
+  for (size_t first = 1; first + 1 < kEveryone.size(); ++first) {
+    Story call({.seed = first, .rtt_same_region_ms = 60});
+    call.join_all(kEveryone, {.nat = NatKind::kCone});
+    call.run_for(6s);
+    for (size_t i = 0; i < kEveryone.size(); ++i) {
+      if (i != first && i != first + 1) call.roam(kEveryone[i], 130ms);
+    }
+    call.run_for(1s);
+
+    const auto is_loose = [&](const std::string& name) { return call.parent(name).empty(); };
+    const auto one_tree = [&] { return std::ranges::count_if(kEveryone, is_loose) == 1; };
+    EXPECT_TRUE(call.run_until(one_tree, 2500ms)) << call.tree();
+  }
+}
+
 TEST(Standby, FarAwayCostsNoRoundTrip) {
   Story call({.rtt_same_region_ms = 160});
   call.join_all({"ada", "bo", "cy", "di"});

@@ -43,7 +43,7 @@ void Root::begin(Epoch overruled) {
       {std::max(seen.term, around_.log.term()), seen.count + 1, around_.log.incarnation()});
   overruled_ = overruled;
   began_at_ = proclaim_at_ = around_.now();
-  challenged_since_ = kNever;
+  challenged_since_ = few_since_ = kNever;
   roll_call_.reset();
   if (!raises) on_began_();
   around_.run_soon();
@@ -226,10 +226,25 @@ void Root::face_rival() {
   }
 }
 
+// Two groups whose addresses have changed cannot reach each other, and nobody in either is alone,
+// so nobody would ask the rendezvous. The root of the smaller one does.
+void Root::look_for_the_rest() {
+  const Time now = around_.now();
+  size_t here = 1;
+  for (const Slot& slot : slots_.slots()) {
+    if (heard_since(slot.child, now - kDeafAfter)) here += 1 + slot.descendants;
+  }
+  const bool few =
+      upstream_.rival() == kNobody && 2 * here <= around_.log.roster().members().size();
+  few_since_ = few ? std::min(few_since_, now) : kNever;
+  if (few_since_ <= now - kCountSettles) around_.transport.listed_members();
+}
+
 void Root::reign() {
   const Time now = around_.now();
   face_rival();
   if (!upstream_.is_root()) return;
+  look_for_the_rest();
   const bool lonely =
       slots_.active_count() == 0 && (!around_.log.hosting() || upstream_.rival() != kNobody);
   upstream_.set_lonely(lonely);

@@ -50,6 +50,7 @@ class Root {
   void call_roll(Time starved_at);
   void reign();
   void face_rival();
+  void look_for_the_rest();
   void proclaim_to(MemberId member);
   uint32_t members() const;
   bool heard_since(MemberId member, Time since) const;
@@ -76,6 +77,7 @@ class Root {
   Time proclaim_at_ = kLongAgo;
   Proclaim challenge_;
   Time challenged_since_ = kNever;
+  Time few_since_ = kNever;  // its tree holds half of the members at most
 };
 
 }  // namespace lanternhall::tree
