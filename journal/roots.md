@@ -90,7 +90,7 @@ Seed 60201 had 18 calls in which two roots outlived their 3 s, and a few in whic
 
 | cause | calls | what was done |
 | --- | --- | --- |
-| An old root was exempt from the loser's deadline while its rival was its own successor. Its children's time for moves, its own move's lease and then a search added up to over 4 s | 11732, 23747, 70241, and the second half of 22996 | One clock from the news of the successor: it yields at 2.1 s and stops at 2.7 s |
+| An old root was exempt from the loser's deadline while its rival was its own successor. Its children's time for moves, its own move's lease and then a search added up to over 4 s | 11732, 23747, 70241, and the second half of 22996 | One clock from the news of the successor: it yields at 2.1 s, and stops at 2.7 s. It gives up a move that has had no echo; giving up one that was easing cost a gap of 310 ms overseas |
 | A transfer went straight back. The old root took a parent and, 1 to 35 ms later, the crown. The checker looks every 100 ms, and took two meetings for one | 9076, 14575, 22996, 28108, 89214 and others | The checker ends a duel when either root takes a parent. Merely stopping does not end it |
 | Some members changed their addresses, and found each other again. Nobody in either group was alone, so nobody asked the rendezvous | 20184, probably 101430 | A root with half of the members or fewer asks. In 20184 the roots are one after 1.2 s instead of 4.5. It costs one seeker for each such group, for as long as it stays a minority |
 | A standby's audio was rationed as eight grants for each free slot, which assumes that a slot is video. Without video, one peer pulsed 26 grantees, and its own child had only heartbeats for 13 s | 31311 | Pulses are priced in bytes, against half of the spare uplink |

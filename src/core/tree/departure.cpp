@@ -35,7 +35,14 @@ void Departure::tick(bool retiring) {
     around_.run_soon();
     return upstream_.leave_root();
   }
-  if (succeeded && now - succeeded_at_ >= kYieldsAfter) upstream_.yield();
+  if (succeeded && now - succeeded_at_ >= kYieldsAfter) {
+    upstream_.yield();
+    // A move with no echo yet only keeps the search from asking its candidate. Any other is easing.
+    const Attempt* move = handoff_.planned_attempt();
+    if (move != nullptr && !move->most_lag) {
+      handoff_.abort(move->generation, AbortReason::kSuperseded);
+    }
+  }
   const Duration extra = retiring ? Duration{} : 4 * around_.round_trip(survey_.successor());
   overdue_at_ = std::min(overdue_at_, now + kTimeForMoves + extra);
   if (!succeeded && slots_.active_count() == 0) return;
