@@ -40,10 +40,24 @@ Two histories from one copy have no ancestry to order them. Both began on the sa
 so the id starts with the wall clock's seconds. A wrong clock can only choose the other side to stop.
 
 ## What it costs
-- The rendezvous lists a member for up to 25 s after it has died or left, and such a disk waits that out.
+- The rendezvous lists a member for up to 25 s after it has died, and such a disk waits that out.
 - One returning member with a longer log stops a later history of any size. The alternative is to
   choose whose acknowledged events are lost, and that is for people.
 - A lineage remembers 40 histories. A member older than that stops, in place of the call.
+
+## A guest who has left
+At first that wait also followed an orderly leave: a lone host that restarted just after its guest had
+gone took about 22 s, where it had taken under 5.
+
+| option | verdict |
+| --- | --- |
+| Skip members whose leave is in the host's log | No proof: one may have rejoined after that disk was copied |
+| The leaver's last request is a seeker's | Shortens the entry to 5 s, in which newcomers still try to reach it |
+| A request that deletes | Released servers would not know it |
+| The leaver overwrites its entry with a note that opens for nobody | Kept. Peers already skip such notes, so it acts at once |
+
+It goes twice, unanswered, and only to servers that may list the leaver: at any other it would take a
+seeker's slot. If both are lost, the host waits as for a crash.
 
 ## The model
 `models/host_change.pml` now asserts that no peer overwrites an entry that any history committed, and

@@ -185,6 +185,7 @@ class Peer::Parts final : private LinkListener, private FeedGate, private RootVi
   void stop(PeerState last_state) {
     stopped_ = true;
     tree.shut_down();
+    if (leaving()) links.on_left();
     announce(last_state);
   }
 

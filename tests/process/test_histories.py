@@ -68,3 +68,18 @@ def test_a_pair_goes_on_from_its_own_folders_and_loses_nothing(call: Call) -> No
     assert guest.chat().acked()["index"] == index + 1
     host.wait_for("applied", index=index + 1)
     assert history_of(host) == history_of(guest) != first
+
+
+def test_a_host_that_restarts_does_not_wait_for_a_guest_who_left(call: Call) -> None:
+    host, guest = call.gather(2)
+    call.wait_for_voters(2)
+    time.sleep(3)  # a member is listed once it has settled
+    guest.stop()
+    guest.wait_for("state", state="left")
+    host.chat().acked()
+    host.kill()
+    restarted_at = now()
+    call.restart(host)
+
+    host.chat().acked()
+    assert now() - restarted_at < 12  # the guest's entry would last at least that long

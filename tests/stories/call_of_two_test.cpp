@@ -291,6 +291,17 @@ TEST(Parting, ACompanionWithAFullDiskCanStillBeKicked) {
   EXPECT_EQ(call.await(kick, 2s), Answer::kAcked);
 }
 
+TEST(Parting, AHostThatRestartsAtOnceDoesNotWaitForAGuestWhoLeft) {
+  Story call;
+  call.join_all({"ada", "bo"});
+  call.run_for(3s);
+  call.leave("bo");
+  call.run_for(500ms);
+  call.kill("ada");
+  call.restart("ada");
+  EXPECT_EQ(call.await(call.chat("ada", "alone"), 5s), Answer::kAcked);
+}
+
 // The parameter says whether the companion is kicked, or leaves.
 class LeftAlone : public testing::TestWithParam<bool> {
  protected:
@@ -312,7 +323,6 @@ class LeftAlone : public testing::TestWithParam<bool> {
 
 TEST_P(LeftAlone, TheHostAnswersByItselfEvenAfterARestart) {
   call.kill("ada");
-  if (!GetParam()) call.run_for(rendezvous::kAnchorLifetime);  // one who left is still listed
   call.restart("ada");
   EXPECT_EQ(call.await(call.chat("ada", "still alone"), 5s), Answer::kAcked);
 }

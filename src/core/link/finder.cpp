@@ -12,6 +12,8 @@ constexpr Duration kListWantedFor = 1s;
 // An introduced member gets this long to open its NAT, counted from when this peer asked.
 constexpr Duration kHeadStart = 25ms;
 constexpr size_t kAnchorsAndUnderstudies = 2 * rendezvous::kAnchorsPerCall;
+// Its sender does not stay for an answer.
+constexpr int kCopiesOfAWithdrawal = 2;
 
 // The host is the member that a newcomer needs, and the one whose death is noticed at once. Anyone
 // can reach a member without a NAT, and few can reach one behind a symmetric NAT.
@@ -42,11 +44,21 @@ void Finder::on_timer() {
     Writer note(storage);
     identity_.write_note(note);
     errand->request.note = note.written();
-    std::array<uint8_t, rendezvous::kMaxBytes> buffer;
-    Writer out(buffer);
-    write(out, errand->request);
-    courier_.send_raw(errand->server, out.written(), Priority::kControl);
+    send(*errand);
   }
+}
+
+void Finder::withdraw() {
+  for (const RendezvousClient::Errand& errand : client_.withdrawals()) {
+    for (int copy = 0; copy < kCopiesOfAWithdrawal; ++copy) send(errand);
+  }
+}
+
+void Finder::send(const RendezvousClient::Errand& errand) {
+  std::array<uint8_t, rendezvous::kMaxBytes> buffer;
+  Writer out(buffer);
+  write(out, errand.request);
+  courier_.send_raw(errand.server, out.written(), Priority::kControl);
 }
 
 bool Finder::is_better_anchor(const Contact& contact) const {

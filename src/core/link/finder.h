@@ -22,6 +22,8 @@ class Finder {
   void on_moved() { client_.hurry(); }
   void on_server_moved(size_t server);
   void on_secret_replaced();
+  // Takes this peer off the servers' lists, so that nobody looks or waits for it.
+  void withdraw();
 
   std::optional<Whereabouts::Sighting> on_reply(ByteView datagram);
   void on_introduction(ByteView datagram);
@@ -31,6 +33,7 @@ class Finder {
   std::string_view why_alone() const;
 
  private:
+  void send(const RendezvousClient::Errand& errand);
   bool is_better_anchor(const Contact& contact) const;
   void check_on_open_anchors();
   // kNobody if the entry is not of another member who may be in the call.

@@ -99,11 +99,26 @@ std::optional<RendezvousClient::Errand> RendezvousClient::poll() {
                       {call_, server.token, ++server.asked, server.cookie, role_.anchor, seeking}};
   ++server.retries;
   server.asked_at = context_->now;
+  const Duration kept = role_.anchor ? rendezvous::kAnchorLifetime : rendezvous::kSeekerLifetime;
+  server.listed_until = std::max(server.listed_until, context_->now + kept);
   await_refresh(server);
   // Anchors are a whole fleet, and must not fall on a server as it comes back.
   if (role_.seeking || !server.failing()) server.due = context_->now + retry_wait(server);
   plan();
   return errand;
+}
+
+// A server cannot be told to delete, so the entry is overwritten with a note that opens for nobody.
+std::vector<RendezvousClient::Errand> RendezvousClient::withdrawals() {
+  static constexpr std::array<uint8_t, InviteKey::kOverheadBytes> kBlank{};
+  std::vector<Errand> errands;
+  for (size_t position = 0; position < servers_.size(); ++position) {
+    Server& server = servers_[position];
+    if (server.answered == 0 || server.listed_until <= context_->now) continue;
+    errands.push_back({context_->config.rendezvous[position],
+                       {call_, server.token, ++server.asked, server.cookie, false, false, kBlank}});
+  }
+  return errands;
 }
 
 std::optional<size_t> RendezvousClient::server_of(uint64_t token) const {

@@ -31,6 +31,8 @@ class RendezvousClient {
   // The next request that is due, taken as sent.
   std::optional<Errand> poll();
   Time deadline() const { return deadline_; }
+  // A last request, complete with its note, for each server that may still list this peer.
+  std::vector<Errand> withdrawals();
 
   // The server that was given this token, as its position in PeerConfig::rendezvous.
   std::optional<size_t> server_of(uint64_t token) const;
@@ -50,6 +52,7 @@ class RendezvousClient {
     Time due = kLongAgo;
     Time quick_due = kNever;  // if this peer is its quick anchor by then, or wants its address
     Time asked_at = kLongAgo;
+    Time listed_until = kLongAgo;
 
     bool failing() const;
     bool answers() const { return answered > 0 && !failing(); }
