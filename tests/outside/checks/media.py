@@ -11,6 +11,7 @@ from tests.outside.tally import Tally
 
 PLANNED_LIMIT_S = 0.3
 RECOVERY_LIMIT_S = 6.0
+READ_S = 0.02  # An event is timed when it is read, and a packet when it arrives.
 REPAIR_S = 0.4  # The longest that a packet may be on its way.
 # A stall looks like a full uplink, and a peer rightly sheds video for a while after one.
 STALL_HURTS_S = {"audio": REPAIR_S, "video": 10.0}
@@ -104,7 +105,7 @@ def recovers_or_says_so(history: History, tally: Tally) -> None:
 
 def _beyond_reach(history: History, mute: Json, listener: Run, sent: float, heard: float) -> bool:
     """The order had reached neither the speaker, nor this listener, nor this listener's root."""
-    root = listener.root(heard)
+    root = listener.root(heard + READ_S)
     return root is not None and not any(
         event["index"] == mute["index"]
         for name, t in ((mute["target"], sent), (listener.name, heard), (root, sent))
