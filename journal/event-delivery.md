@@ -174,3 +174,26 @@ What went wrong on the way:
   controller's sign of congestion comes and goes. With one source at a time and the sign held for 5 s, a flood in a call of 30 sends 0.19 to 0.90 times
   as much (five seeds at each of 10, 15 and 20 Mbit/s).
 - Fetches are copied on a lossy path, and each copy was answered in full. A newcomer behind a narrow link was sent its 32 kB over three times.
+
+## Whom to ask
+In the search, single members had no host for over 6 s while the rest did (seed 60201, calls 100269, 122334, 51770
+and 76083). We expected lost announcements. In fact each was a newcomer whose join had committed, and who could not get the
+log. Its questions showed why. It asked the host three times, at timeouts of 500 to 800 ms. The questions were lost on a path through a busy
+relay, or the answers were, or those waited behind the host's full uplink. Its parent came fourth, if it had one by then, and after
+that the host took turns with contacts in no useful order, most of them relayed too. A direct neighbour often answered within 200 ms.
+
+Now only a source whose word has got through is asked again. The parent and the host take turns with the other contacts, of which the
+direct and near come first. Below are the `orphaned` violations in 100 calls of three of those scenarios, at two fresh seeds (88123, 99417).
+The fourth scenario had none, at the first seed.
+
+| scenario of call | before | after | also shunning relayed sources, at the second seed |
+| --- | --- | --- | --- |
+| 100269 | 2, 9 | 0, 1 | 4 |
+| 122334 | 86, 125 | 76, 32 | 44 |
+| 76083 | 9, 16 | 0, 10 | 10 |
+
+The last variant was no better, and was dropped. A search of 3,000 calls (seed 77311) had no such violation either way.
+
+This mends a part. Those that we looked at of the rest are again newcomers, in the first seconds of a call of up to 60 who all arrive at once on thin
+uplinks. Answers go as bulk, which gets nothing while a pacer is over 150 ms behind, and one was seen to wait 2 s. A higher priority for a newcomer's first
+answer is the next thing to try.

@@ -1,3 +1,4 @@
+#include "core/log/delivery_messages.h"
 #include "support/story.h"
 
 // How soon a committed event reaches the members who have no seat, and so get no heartbeats.
@@ -125,6 +126,22 @@ TEST(Orders, DoNotWaitATimeoutBehindALongLineThatIsLost) {
 
   EXPECT_EQ(lost.hits(), 4U);
   EXPECT_EQ(call.diary("di").all<Applied>().back().kind, EventKind::kMute);
+}
+
+TEST(CatchingUp, ANewcomerDoesNotKeepAskingAHostWhoseAnswersAreLost) {
+  Story call({.rtt_cross_region_ms = 400});
+  call.join("ada", {.region = "far"});
+  call.join_all({"bo", "cy", "di", "ed"});
+  call.run_for(3s);
+  call.lose(control::MessageType::kNews).from("ada").to("flo");
+  call.lose(control::MessageType::kNews).to("flo").only_if([](Reader body) {
+    body.fixed<control::MessageType>();
+    return read_as<control::News>(body).answer.question == 0;
+  });
+  const Rule& questions = call.watch(control::MessageType::kFetch).from("flo").to("ada");
+  call.join("flo");
+
+  EXPECT_EQ(questions.hits(), 1U);
 }
 
 }  // namespace

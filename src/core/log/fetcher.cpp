@@ -86,7 +86,7 @@ void Fetcher::on_news(MemberId from, const News& news) {
       due_ = replica_.now() + kAskingInterval;
     // An order may be waiting behind what is missing. Asking is then the reply.
     if (news.wants_reply && news.commit.position > replica_.commit) {
-      source_ = from;
+      source_ = proven_ = from;
       prompted_ = true;
       failures_ = 0;
       due_ = replica_.now();
@@ -136,7 +136,10 @@ std::optional<StoredSnapshot> Fetcher::on_part(MemberId from, const SnapshotPart
 
 void Fetcher::on_answer(MemberId from, const InAnswer& answer, bool of_use) {
   const Time now = replica_.now();
-  if (of_use) failures_ = 0;
+  if (of_use) {
+    failures_ = 0;
+    proven_ = from;
+  }
   if (from != source_ || answer.question != question_ || answered_) return;
   answered_ = answer.last;
   if (arrived_++ == 0) answer_began_ = now;
@@ -186,18 +189,29 @@ std::optional<Fetch> Fetcher::next_question() const {
                    {store.oldest() - std::min(store.oldest(), kBackfillStep), store.oldest()})};
 }
 
-// The parent comes first, since that spares the host. Then everyone is tried in turn.
-MemberId Fetcher::choose_source() {
+// The parent comes first, since that spares the host. Then those two take turns with everyone else.
+MemberId Fetcher::choose_source() const {
   const MemberId parent = replica_.parent();
   if (failures_ == 0 && goal_ > replica_.commit) {
     return herald_.commit_of(parent) > replica_.commit ? parent : ahead_;
   }
-  const std::span<const Contact> contacts = replica_.transport.contacts();
-  for (const MemberId first : {replica_.leader, parent}) {
+  std::array upstream{replica_.leader, parent};
+  if (failures_ % 4 == 1) std::ranges::reverse(upstream);
+  for (const MemberId first : upstream) {
     const bool other = first != kNobody && first != source_ && first != replica_.id();
     if (other && (failures_ % 2 == 1 || failures_ == 0)) return first;
   }
-  return contacts.empty() ? kNobody : contacts[failures_ / 2 % contacts.size()].id;
+  return nearest(failures_ == 0 ? 0 : (failures_ - 1) / 2);
+}
+
+// Direct paths come first, because answers are the first thing that a busy relay drops.
+MemberId Fetcher::nearest(size_t rank) const {
+  std::vector<std::tuple<bool, Duration, MemberId>> order;
+  for (const Contact& contact : replica_.transport.contacts()) {
+    order.emplace_back(contact.path != Path::kDirect, contact.round_trip, contact.id);
+  }
+  std::ranges::sort(order);
+  return order.empty() ? kNobody : std::get<MemberId>(order[rank % order.size()]);
 }
 
 // By how fast the last answer came, whether or not its end did.
@@ -223,7 +237,8 @@ void Fetcher::poll(Alarm& alarm) {
   std::optional<Fetch> fetch = next_question();
   if (!fetch || fetch->wanted.empty()) return;
   if (now >= due_) {
-    if (source_ == kNobody || failures_ >= kTriesOfASource) source_ = choose_source();
+    const size_t tries = source_ == proven_ ? kTriesOfASource : 1;
+    if (source_ == kNobody || failures_ >= tries) source_ = choose_source();
     resize_window();
     fetch->question = ++question_;
     fetch->datagrams = window_;

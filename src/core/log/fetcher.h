@@ -45,7 +45,8 @@ class Fetcher {
   std::optional<Fetch> next_question() const;
   // Entries keep coming, and nobody tells this peer of them.
   bool left_out() const;
-  MemberId choose_source();
+  MemberId choose_source() const;
+  MemberId nearest(size_t rank) const;
   void resize_window();
   void take_pieces();
   void take_older_pieces();
@@ -62,6 +63,7 @@ class Fetcher {
   bool doubts_tail_ = false;  // what the log holds beyond its commit does not fit
 
   MemberId source_ = kNobody;
+  MemberId proven_ = kNobody;  // whose word last got through, and so is worth asking again
   uint64_t question_ = 0;
   uint64_t window_ = 8;   // datagrams
   size_t failures_ = 0;   // questions in a row that brought nothing
