@@ -195,5 +195,5 @@ The fourth scenario had none, at the first seed.
 The last variant was no better, and was dropped. A search of 3,000 calls (seed 77311) had no such violation either way.
 
 This mends a part. Those that we looked at of the rest are again newcomers, in the first seconds of a call of up to 60 who all arrive at once on thin
-uplinks. Answers go as bulk, which gets nothing while a pacer is over 150 ms behind, and one was seen to wait 2 s. A higher priority for a newcomer's first
-answer is the next thing to try.
+uplinks. Answers go as bulk, which gets nothing while a pacer is over 150 ms behind, and one was seen to wait 2 s. Sending a newcomer's short answers as
+control did not help overall: at the second seed it gave 3, 45 and 1, and 1, 29 and 10 when the host was left out of it. Both were dropped.
