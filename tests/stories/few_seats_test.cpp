@@ -155,12 +155,13 @@ TEST(SurplusChild, StaysWhereItIsUntilTheHostHasChanged) {
 TEST(Successor, IsNotOneWhoseTreeWouldBeTooDeep) {
   Story call({.rtt_same_region_ms = 120});
   call.join_all({"ada", "bo"}, {.link = kFibre, .max_children = 2});
-  call.join_all({"cy", "di", "eli", "fay", "gus"}, {.max_children = 2, .claimed_kbps = 5000});
-  call.run_for(5s);
-  call.place("cy", "ada");
-  for (const char* name : {"di", "eli"}) call.place(name, "bo");
-  call.place("fay", "cy");
-  call.place("gus", "fay");
+  // One at a time, since two members cannot trade places in a full tree.
+  for (const auto& [name, parent] :
+       {std::pair("cy", "ada"), {"di", "bo"}, {"eli", "bo"}, {"fay", "cy"}, {"gus", "fay"}}) {
+    call.join(name, {.max_children = 2, .claimed_kbps = 5000});
+    call.run_for(1s);
+    call.place(name, parent);
+  }
   call.run_for(2s);
 
   EXPECT_EQ(call.await(call.transfer_host("ada")), Answer::kAcked);

@@ -25,6 +25,29 @@ TEST(LateAudio, MakesAMemberMoveUpUntilItCanHaveVideoInTime) {
   EXPECT_EQ(call.missed("di"), 0U) << call.tree();
 }
 
+// Below bo, di would be three crossings from the root, which leaves no time for a fourth.
+TEST(LateAudio, AMoveBetweenContinentsLeavesTimeForAFarSpeaker) {
+  Story call({.rtt_cross_region_ms = 200});
+  call.join("ada");
+  call.join("bo", {.region = "east"});
+  call.join("cy", {.region = "west"});
+  call.join("di", {.region = "south", .max_children = 0});
+  call.join("sam", {.region = "north", .max_children = 0});
+  for (const std::string region : {"home", "east", "west", "south", "north"}) {
+    call.join(region, {.region = region, .max_children = 0});
+  }
+  call.place("bo", "ada");
+  call.place("cy", "ada");
+  call.place("di", "cy");
+  call.run_for(3s);
+  call.mark();
+
+  ASSERT_NE(call.await(call.move("cy")), Answer::kNone);
+  call.give_floor("sam");
+  call.run_for(3s);
+  EXPECT_LT(call.gap("di"), 300ms) << call.tree();
+}
+
 TEST(LateAudio, DoesNotUndoARequestedMove) {
   Story call({.video_kbps = 900, .rtt_same_region_ms = 160});
   call.join_all({"ada", "bo", "cy", "di"});

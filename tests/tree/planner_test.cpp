@@ -30,6 +30,21 @@ int settle(TreeMap& map) {
   return 0;
 }
 
+TEST(Trips, AMeasuredPathOverrulesAWrongDomainUntilTheMemberMoves) {
+  std::vector<TreeMap::Node> nodes(3);
+  for (int node = 0; node < 3; ++node) {
+    nodes[node] = {.id = id_of(node), .parent = node - 1, .access_ms = 10};
+  }
+  const TreeMap guessed(nodes, id_of(0), kNobody, 0);
+  nodes[2].measured[0] = {id_of(1), 110};
+  TreeMap measured(nodes, id_of(0), kNobody, 0);
+  EXPECT_EQ(measured[2].trip, guessed[2].trip + 100);
+  EXPECT_EQ(measured[1].reach, guessed[1].reach + 100);
+
+  measured.move(2, 0);
+  EXPECT_EQ(measured[2].trip, guessed.trip_under(0, 2));
+}
+
 TEST(Standbys, SiblingsSpreadWithoutOverbookingAnyone) {
   Sketch sketch;
   sketch.add({100'000, 5, 6});

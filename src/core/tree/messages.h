@@ -208,9 +208,12 @@ struct Report {
   uint32_t access_ms = 0;
   bool rescued = false;  // its last parent fell silent
   bool pinned = false;   // wants no advice
+  uint32_t edge_ms = 0;  // half the round trip to its parent, or 0
   static void fields(auto& self, auto& codec) {
-    codec(self.parent, self.comfortable, self.most, self.access_ms, self.rescued, self.pinned);
-    codec.require(std::max({self.comfortable, self.most, self.access_ms}) <= kLargestCount);
+    codec(self.parent, self.comfortable, self.most, self.access_ms, self.rescued, self.pinned,
+          self.edge_ms);
+    codec.require(std::max({self.comfortable, self.most, self.access_ms, self.edge_ms}) <=
+                  kLargestCount);
   }
   friend bool operator==(const Report&, const Report&) = default;
 };

@@ -22,6 +22,7 @@ struct PackedEntry {
   uint8_t most;
   uint8_t access_ms;
   uint8_t domain;
+  uint8_t edge_ms;
 };
 constexpr uint8_t kNoParent = UINT8_MAX;
 static_assert(kMaxMembers < kNoParent &&
@@ -39,6 +40,12 @@ uint8_t clamp_byte(uint64_t value) { return std::min<uint64_t>(value, UINT8_MAX)
 bool has_moved(uint32_t shown_ms, uint32_t measured_ms) {
   return std::max(shown_ms, measured_ms) - std::min(shown_ms, measured_ms) >
          kMapNoise / 3 + shown_ms / 4;
+}
+
+// 0 if it is not known.
+uint32_t one_way_ms(const Contact* contact) {
+  const bool measured = contact != nullptr && contact->least_round_trip != Duration{};
+  return measured && contact->path == Path::kDirect ? clamp_byte(contact->round_trip / 2ms) : 0;
 }
 
 PackedEntry entry_at(ByteView packed, size_t position) {
@@ -62,8 +69,15 @@ Report Survey::own_report() {
     if (has_moved(access_ms_, measured)) access_ms_ = measured;
   }
   const Room room = slots_.room();
-  return {upstream_.parent(), clamp_byte(room.comfortable), clamp_byte(room.most),
-          access_ms_,         upstream_.rescued(),          upstream_.pinned()};
+  return {upstream_.parent(),  clamp_byte(room.comfortable), clamp_byte(room.most), access_ms_,
+          upstream_.rescued(), upstream_.pinned(),           measure_edge()};
+}
+
+uint32_t Survey::measure_edge() const {
+  const uint32_t measured = one_way_ms(around_.transport.find(upstream_.parent()));
+  const bool holds =
+      upstream_.parent() == reported_.parent && !has_moved(reported_.edge_ms, measured);
+  return holds ? reported_.edge_ms : measured;
 }
 
 // Each domain is labelled by its first member. A root that has yet to learn them keeps the labels
@@ -87,7 +101,7 @@ void Survey::label_domains() {
   }
 }
 
-// The one-way cost of leaving the root's domain, from the shortest round trip inside it and the
+// The one-way delay of leaving the root's domain, from the shortest round trip inside it and the
 // mean one out of it.
 uint32_t Survey::measure_domain_gap() const {
   Duration inside = Duration::max();
@@ -105,7 +119,7 @@ uint32_t Survey::measure_domain_gap() const {
   }
   if (outsiders == 0) return 0;
   outside /= outsiders;
-  return std::min<int64_t>((outside - std::min(inside, outside / 2)) / 3ms, kLargestCount);
+  return std::min<int64_t>((outside - std::min(inside, outside / 2)) / 2ms, kLargestCount);
 }
 
 void Survey::tick() {
@@ -317,7 +331,7 @@ void Survey::publish() {
         tag_of(entry.member),
         parent == entries_.end() ? kNoParent : static_cast<uint8_t>(parent - entries_.begin()),
         clamp_byte(entry.report.comfortable), clamp_byte(entry.report.most),
-        clamp_byte(entry.report.access_ms), entry.domain});
+        clamp_byte(entry.report.access_ms), entry.domain, clamp_byte(entry.report.edge_ms)});
   }
   version_ = {upstream_.position().label.epoch, version_.number + 1};
   if (const uint32_t gap = measure_domain_gap(); has_moved(domain_gap_ms_, gap))
@@ -378,6 +392,7 @@ std::vector<Survey::Entry> Survey::unpack() const {
     const MemberId parent =
         packed.parent < entries.size() ? entries[packed.parent].member : kNobody;
     entries[i].report = {parent, packed.comfortable, packed.most, packed.access_ms};
+    entries[i].report.edge_ms = packed.edge_ms;
     entries[i].heard_at = around_.now();
     entries[i].inherited = true;
     entries[i].domain = packed.domain;
@@ -399,7 +414,9 @@ TreeMap Survey::map() const {
                      .most = static_cast<int>(report.most),
                      .access_ms = static_cast<int>(report.access_ms),
                      .domain = placed ? entry->domain : 0,
-                     .orphaned = placed && entry != entries.begin() && report.parent == kNobody});
+                     .orphaned = placed && entry != entries.begin() && report.parent == kNobody,
+                     .measured = {{{report.parent, static_cast<int>(report.edge_ms)},
+                                   {around_.self(), static_cast<int>(one_way_ms(&contact))}}}});
     parents.push_back(report.parent);
   };
   // In order of id, so that every member breaks ties the same way.

@@ -60,6 +60,7 @@ class Survey {
   };
 
   Report own_report();
+  uint32_t measure_edge() const;
   Report report_of(MemberId member) const;
   void label_domains();
   uint32_t measure_domain_gap() const;

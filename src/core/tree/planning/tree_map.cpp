@@ -79,22 +79,36 @@ int TreeMap::crossing(int from, int to) const {
   return nodes_[from].domain != nodes_[to].domain ? domain_gap_ms_ : 0;
 }
 
+// A price may be discounted for a domain that is only a guess. A trip, which meets a deadline, may
+// not.
+int TreeMap::crossing_cost(int from, int to) const { return 2 * crossing(from, to) / 3; }
+
 int TreeMap::remoteness(int node) const {
   int total = 0;
-  for (int other = 0; other < size(); ++other) total += crossing(node, other);
+  for (int other = 0; other < size(); ++other) total += crossing_cost(node, other);
   return total / std::max(size() - 1, 1);
 }
 
 int TreeMap::hop(int parent, int child) const {
-  return kHopCost + relay_cost(parent) + nodes_[child].access_ms + crossing(parent, child);
+  return kHopCost + relay_cost(parent) + nodes_[child].access_ms + crossing_cost(parent, child);
 }
 
-// Each access_ms also holds the link of that member's nearest neighbour, which is not on this hop.
+// Domains are guesses, and one wrong guess hides a whole crossing. So a measurement comes first.
+int TreeMap::path_ms(int from, int to) const {
+  for (const auto& [end, other] : {std::pair(to, from), std::pair(from, to)}) {
+    for (const Measured& path : nodes_[end].measured) {
+      if (path.to == nodes_[other].id && path.one_way_ms > 0) return path.one_way_ms;
+    }
+  }
+  // Each access_ms also holds the link of that member's nearest neighbour, which is not on this
+  // path.
+  return nodes_[from].access_ms + nodes_[to].access_ms - least_access_ms_ + crossing(from, to);
+}
+
 // Audio waits for one frame at most, since it goes first.
 int TreeMap::audio_trip(int from, int to) const {
   const Profile& sender = nodes_[from].profile;
-  return nodes_[from].access_ms + nodes_[to].access_ms - least_access_ms_ + crossing(from, to) +
-         sender.lag_ms + std::min(uplink_ms(kFrameBits, sender), kMapNoise);
+  return path_ms(from, to) + sender.lag_ms + std::min(uplink_ms(kFrameBits, sender), kMapNoise);
 }
 
 bool TreeMap::keeps_time(int parent, int child) const {

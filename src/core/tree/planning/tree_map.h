@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <vector>
 
 #include "core/link/transport.h"
@@ -15,6 +16,11 @@ class TreeMap {
  public:
   static constexpr int kNone = -1;
 
+  struct Measured {
+    MemberId to = kNobody;
+    int one_way_ms = 0;  // 0 if it is not known
+  };
+
   struct Node {
     MemberId id = kNobody;
     Profile profile;
@@ -24,6 +30,8 @@ class TreeMap {
     int access_ms = 0;
     int domain = 0;         // members of one domain are near each other
     bool orphaned = false;  // its parent has left the call
+    // Its paths to the parent that it reported, and to the member whose map this is.
+    std::array<Measured, 2> measured{};
     // Derived from the parents.
     int load = 0;
     int weight = 1;     // members in its subtree
@@ -79,6 +87,8 @@ class TreeMap {
 
  private:
   int crossing(int from, int to) const;
+  int crossing_cost(int from, int to) const;
+  int path_ms(int from, int to) const;
   int audio_trip(int from, int to) const;
   int hop(int parent, int child) const;
   int slot_cost(int parent, int slot) const;
