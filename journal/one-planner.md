@@ -73,12 +73,51 @@ between domains was measured afresh for each map, which paid for moves of single
 The backup now stays while it is heard, the map's figures follow only a clear change, and a move costs four times
 as much once nobody has come or gone for 8 s. `loss-20` then had 0.1 (40 calls, untold, seed 7101).
 
+## Far regions: the map guessed what members knew
+Of 12,000 calls of `far-regions` (46bb5b0, untold, seed 60202) we traced six of the worst. One was a mute, and two a
+successor kicked as it was crowned. In three, a move or a transfer left a subtree at 280 to 350 ms, a farther speaker
+or a further move took it past the deadline, and the last member took up to 3.9 s to climb.
+
+We printed the map's hop beside half the measured round trip, for every pair in those three calls and three others.
+Errors in ms, as the range of the calls' medians:
+
+| pair | error | cause |
+| --- | --- | --- |
+| near, in one domain | +3 to +10 | |
+| far, in two domains | -11 to -29 in the three, -2 to -5 in the others | the discounted price of a crossing served as its time |
+| far, but put in one domain (about a tenth of far pairs) | -42 to -51 in five calls, and about -80 at the 5th percentile | the guess at domains is wrong |
+| one of them far from everyone | +26 to +47 | its access delay holds a crossing already |
+
+So the suspicion of inferred regions was half right, and no factor can mend errors of both signs. Each member now
+reports the delay to its parent, for one more byte on the map, and puts its own round trips on its copy. For a member
+that weighs a move, the path to the new parent, the hop and its own subtree are then all measured. Any other path
+counts a whole crossing. The price of a hop is as it was, so siblings' copies differ only where lateness is at stake.
+
+Largest gaps in ms, untold. The replays are of seed 60202, and take another course with any change: on b92a8cd
+only `large:546` still failed. The rest is 800 calls of seed 77101.
+
+| | `large:546`, its move | move | transfer | leave | delay p99 | parent changes a peer-hour |
+| --- | --- | --- | --- | --- | --- | --- |
+| before (b92a8cd) | 4,318 | 325 | 288 | 317 | 270 | 162 |
+| measured paths alone | 537 | | | | | |
+| and whole crossings (kept) | 148 | 287 | 318 | 298 | 254 | 150 |
+| and uploads of up to 160 ms, not 130 | 146 | 287 | 299 | 298 | 260 | 149 |
+
+The last row is within noise of the one above, and would be a constant fitted to one scenario. The transfer's p99.9
+rose from 244 to 283 ms. Gaps of seconds are too rare for 800 calls to show, before or after, so the evidence for
+the cure is the replay and a story of such a move, which had a gap of 2.7 s.
+
+`handoff` (320 calls, seed 77202) has the same p99 gaps within 8 ms, and 176 against 184 ms when the host dies.
+In `thin-far` (150 calls) no gap passes 104 ms, but delay p99 rose from 252 to 266 ms, and flaps from 149 to 209.
+
 ## What is left
-- **`far-regions` can still pass 300 ms, by seconds.** Of 12,000 calls (46bb5b0, untold, seed 60202) we traced six of
-  the worst. One was a mute. Two were a successor kicked as it was crowned, which is mended. In three, a move or
-  a transfer left a subtree at 280 to 350 ms, a farther speaker or a further move took it past the deadline, and
-  the last member took up to 3.9 s to climb (`large:546`, `large:472`, `medium:749`). The map puts the farthest
-  speaker at most 130 ms from the root, and a crossing at two thirds of what was measured.
+- **`far-regions` can still pass 300 ms**: 318 ms at one transfer of those 800 (`medium:89`), not traced. The 12,000
+  calls have not been run again. The map still puts the farthest speaker at most 130 ms from the root, a plan for
+  others still guesses their new hops, and an advised child checks only against the present speakers.
+- Climbing is as slow as it was. In `large:546` the late leaves all asked the root, which had one slot, and
+  the next try came over a second later.
+- A successor that is kicked 0.2 s after its crown, with children already crossing, cost 846 ms, and 770 before this
+  change (`handoff`, untold, seed 77202, `small:144`). The leaving root refuses those who come back.
 - Every child is priced at one feed, though a subtree of thin links takes less.
 - The map does not know who shares a LAN. Housemates only report their share of the uplink.
 - The map knows nothing of loss, so at 20% it takes a deep tree for a comfortable one.
