@@ -43,6 +43,37 @@ Placing a queue by comparing contacts went wrong three times.
 At 12 points above twice the loss on the way back, as before, 15% of one-way random loss started trials
 that cost packets. At 28%, a policer took 3 s to find. We chose 22%.
 
+## A sudden cap
+The search found `overbooked` in about one call of 4,000, mostly after an uplink was capped. We printed the
+controller's every review in eleven such calls, and found no single cause.
+
+For more samples, a scratch build made each call's first event an impairment, and each impairment a cap of
+6 s. Rows marked * also counted an excess from 2 s. The figures are failing calls, and each is small.
+
+| attempt | evidence | verdict |
+| --- | --- | --- |
+| Drop the backlog and repairs of a picture that loses its room. They went on for 0.9 s, or 4 s for a keyframe | 7 to 5 of 2,000; 11 to 8 of 1,200*; 27 to 27 of 2,500* | Kept |
+| Let a trial's round trip grow with the queue. One that began at 132 ms of an eventual 444 was acquitted, and the peer took its "half" of the old 14 Mbit/s | Mends that call; 27 to 22 of 2,500*; no change in two smaller runs | Kept |
+| Let twice the known loss explain no more than half. 40% on the way back had excused 90% | Mends that call; no change in two runs | Kept |
+| No overdraft for surplus children while congested | 5 to 5 of 2,000 | Dropped |
+| Try a loss of over half after 0.5 s, even with no queue | 8 to 9 of 1,200*, and more parent changes in `bursts` | Dropped |
+| With three streams, ignore receivers that blame their own downlinks | 22 to 22 of 2,500* | Dropped |
+
+On a fresh seed (814, 5,000 capped calls, the real rule) the three together gave 22 to 15, which is suggestive
+and no proof. With seeds 41 and 42, frames and audio on time moved by 0.0002 at most in `homes`, `loss-20` and
+`bursts`. In `homes`, parent changes rose by 1 to 4%, and one seed's gap p99 during an upload from 532 to 631 ms.
+
+What remains, as traced:
+
+- **The cap comes with a longer route.** The jump counts as a stall, and then as delay both ways, so only loss
+  starts a trial, 1.3 to 1.6 s in. With a round trip of 600 ms, that leaves too little time.
+- **Everyone is capped at once.** A child then sees a queue from all its contacts and blames its downlink, which
+  acquits the parent.
+- **Audio alone overloads.** It goes on above a trial's pace for a while, some loss stays, and the trial acquits.
+- **A train undoes a right cut.** One took the rate from 2 to 200 Mbit/s in half a second, probably through a large bucket.
+- **The load is light or uneven.** The rule prices a picture at its mean rate, but little was being sent between
+  keyframes, so the peer had no symptom for most of the 3 s.
+
 ## A bottleneck that all share
 `variants/bottleneck.toml`: 60 members send 63 Mbit/s into 47. Four calls, seed 901.
 

@@ -128,6 +128,25 @@ TEST_F(OneHop, ReorderingIsNotTakenForLoss) {
   EXPECT_LT(parent.context.counters.packets_resent, next / 100);
 }
 
+TEST_F(OneHop, ADroppedPictureIsRepairedNoFurtherButAnotherIs) {
+  const auto repaired_after_dropping = [&](MemberId speaker) {
+    speaking = true;
+    loss = 0;
+    run(1s);
+    loss = 1;
+    run(100ms);
+    loss = 0;
+    const size_t before = arrived;
+    const size_t on_their_way = down.size();
+    hop.sender.drop_video(speaker, kVideo.track);
+    fall_silent();
+    return arrived > before + on_their_way;
+  };
+
+  EXPECT_TRUE(repaired_after_dropping(kCy));
+  EXPECT_FALSE(repaired_after_dropping(kAda));
+}
+
 TEST_F(OneHop, AShortPathIsRepairedByResendsAlone) {
   loss = 0.2;
   run(30s);

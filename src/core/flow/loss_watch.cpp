@@ -41,8 +41,10 @@ std::optional<float> LossWatch::suspect(Time now, const Evidence& evidence) {
   }
   acquitted_ -= std::max(acquitted_ - loss, 0.F) * kForgetting;
   const float known = delayed ? random_ : evidence.return_loss;
+  // Twice a heavy loss would explain the loss of nearly everything.
+  const float swing = std::min(kSwing * known, std::max(known, kFlood));
   const float explained =
-      std::max({acquitted_, kSwing * known, delayed ? 0 : kUsualLoss, evidence.excused_loss});
+      std::max({acquitted_, swing, delayed ? 0 : kUsualLoss, evidence.excused_loss});
   if (loss < explained + kSuspectLoss) {
     suspect_since_ = kNever;
     return std::nullopt;

@@ -177,12 +177,15 @@ void Throttle::begin_trial(Time now, Symptom symptom, const Evidence& evidence, 
 }
 
 bool Throttle::judge_queue(Time now, Trial& trial, const Evidence& evidence) {
-  if (evidence.queue && now - trial.began < trial.round_trip + kReviewInterval) {
+  // The round trip at the start had yet to show the whole of a queue that was growing.
+  const Duration round_trip = std::max(trial.round_trip, evidence.round_trip);
+  if (evidence.queue && now - trial.began < round_trip + kReviewInterval) {
     // These receipts are still of the time before, and show more of the queue and of the rate.
     if (evidence.queue >= trial.queue || evidence.delivered_kbps > trial.delivered_kbps) {
       trial.delivered_kbps = evidence.delivered_kbps;
     }
     trial.queue = std::max(trial.queue, *evidence.queue);
+    trial.round_trip = round_trip;
     pacer_.hold_until(trial.drained());
     apply_pace(now);
   }

@@ -333,7 +333,12 @@ void Switchboard::serve(Edge& edge, Hop& hop) {
                           .squeezed = squeezed || edge.wish.max_kbps != 0,
                           .overfull = overfull,
                           .at_once = source.id.member == edge.child ? lanes : share.want.resumed};
+    const bool flowed = hop.gate.flowing(source.id) != 0;
     hop.gate.plan(context_.now, source.id, plan);
+    // The backlog and repairs of a picture that has lost its room would take that of the others.
+    if (flowed && lanes == 0 && share.cap == 0 && share.want.lanes != 0) {
+      hop.sender.drop_video(source.id.member, source.id.track);
+    }
     if (const Lanes waiting = hop.gate.take_waiting(context_.now, source.id)) {
       start(hop, source, waiting, plan);
     }

@@ -228,6 +228,16 @@ void HopSender::drop_video() {
   }
 }
 
+// Its jobs are discarded as they come up.
+void HopSender::drop_video(MemberId speaker, VideoTrack track) {
+  for (BlockId id = blocks_.first(); id != blocks_.end(); ++id) {
+    const Stream& stream = *blocks_[id].stream;
+    if (stream.is_video() && stream.name().speaker == speaker && stream.name().track == track) {
+      blocks_[id].missing = 0;
+    }
+  }
+}
+
 Time HopSender::first_due(Priority priority) const {
   // Hops take turns with late video. A child that saw no progress would ask for a new keyframe.
   if (priority == Priority::kLate) return late_sent_at_;

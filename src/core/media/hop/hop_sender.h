@@ -24,6 +24,7 @@ class HopSender {
   void offer(Stream& stream, const Stream::Slot& slot, uint8_t group_size, Scarcity scarcity);
   void on_report(const Report& report, Scarcity scarcity);
   void drop_video();
+  void drop_video(MemberId speaker, VideoTrack track);
   // Arrivals and heartbeats are frequent enough to drive this.
   void enqueue_second_tries();
 
