@@ -65,3 +65,34 @@ A new history may reuse indexes, terms and incarnations, so the checker keeps ea
 would let any loss pass as a new history. So a member may follow one only if it holds all that the
 member has applied, and with no lost disk it must hold everything. The search no longer spares a lone
 voter's disk.
+
+## Three blind spots that a review found
+
+**Audio from a stranger.** Parity under 256 bytes cannot be told from a heartbeat, so every small packet
+passed as "perhaps rebuilt". Audio has no parity, and now must have been seen. Nor does a peer that once
+held a slot pass for an uploader, if it had the packet from above before it sent it. The planted
+`standby-audio-played-late` passed 300 searched calls before, and now fails 199 of them.
+
+We had assumed that audio is always seen whole, and 4 calls in 2,000 were wrongly convicted. A split
+message can be cut through a packet's head. Excusing audio after any large datagram would have
+reopened the hole. But one piece always holds either the head's check or all that it is computed from,
+so the wiretap names the packet from that.
+
+**Hosts that give up at once.** Each restarted the 6 s. A second pair of clocks now runs until a host
+lasts 1 s or an event is applied. It counts from the second brief host, as a host that is elected may
+rightly hand over to the root. We did not time unanswered requests instead: a quiet call has none, and
+heavy loss delays them rightly. With fbd13e6 undone, its story shows `orphaned` and `silent_failure`
+after four such hosts. That is no planted bug, as no scenario can lose only ballots.
+
+**A second floor.** It was excused by unknown addresses without a count, and in every run, where a first
+floor is excused only in the search or while joining. Both now follow one rule, and are counted.
+
+None of these rules fired, and no floor was excused, in 2,000 calls of seed 77123 and 8,000 of seed 90417.
+
+| still open | why |
+| --- | --- |
+| A stranger's video that is used later, while the parent sends parity | Only the wire's format tells what a row of parity covers |
+| Video under 256 bytes, in a call with none of 512 | Its parity is as small as control messages |
+| An upload that is played later without an echo, or a speaker's own packets sent as a standby | An echo holds no packet, so the wiretap cannot see it |
+| In a swarm, a former child on another machine passes for an uploader | What a peer opens is known only on its own machine |
+| Hosts that each last over 1 s and acknowledge nothing | The checker goes by who could acknowledge, and does not time requests |

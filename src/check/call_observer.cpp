@@ -213,6 +213,7 @@ void CallObserver::struck(Time now, uint32_t event, Seat victim, Blow blow, uint
 
 void CallObserver::requested(Time now, Seat seat, const Request& request) {
   parts_->at(now).log.on_request(seat, request);
+  if (request.kind == RequestKind::kTransferHost) parts_->hostless.on_transfer_ordered();
 }
 
 void CallObserver::on_trace(Time now, Seat seat, const Trace& step) {
@@ -273,10 +274,10 @@ void CallObserver::on_deliver(Time now, Seat seat, const Delivery& delivery) {
                   call.name_of(stamp->speaker));
   }
   if (stamp->speaker == seat) return;
-  parts.sources.on_used(
-      seat,
-      {delivery.packet, stamp->captured, static_cast<uint16_t>(delivery.bytes), stamp->speaker},
-      delivery.during, false);
+  parts.sources.on_used(seat,
+                        {delivery.packet, stamp->captured, static_cast<uint16_t>(delivery.bytes),
+                         stamp->speaker, stamp->floor, stamp->kind},
+                        delivery.during, false);
   if (stamp->floor != kNoFloor) parts.liveness.on_media(seat, stamp->floor);
   if (const auto silence = parts.media.on_deliver(seat, *stamp, delivery.bytes)) {
     parts.strikes.on_silence_ended(seat, *silence);
@@ -300,6 +301,7 @@ void CallObserver::overhear(Time now, Seat seat, const Sealed& fact) {
                         "sent {}'s media to {} after applying its kick",
                         parts.call.name_of(fact.packet.speaker), parts.call.name_of(receiver));
   }
+  parts.sources.on_sealed(seat, receiver, fact.packet);
   if (!parts.slots.holds_slot(seat, receiver)) return;
   parts.sources.on_used(seat, fact.packet, fact.during, true);
   parts.uplinks.on_forwarded(seat, receiver, fact.packet);

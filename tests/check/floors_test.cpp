@@ -16,6 +16,14 @@ class TwoFloors : public ScriptedCall {
       for (const Seat seat : listeners) deliver(seat, stamp);
     }
   }
+
+  // p2 roams, and nobody can learn where to.
+  void lose_second_holder() {
+    observer.set_rendezvous_up(now, false);
+    for (Seat seat = 0; seat < kSeats; ++seat) {
+      observer.set_access(now, seat, {.nat = Nat::kCone, .up_kbps = 10'000, .address = seat == 2});
+    }
+  }
 };
 
 TEST_F(TwoFloors, HearingOneIsNoExcuseForMissingTheOther) {
@@ -23,6 +31,28 @@ TEST_F(TwoFloors, HearingOneIsNoExcuseForMissingTheOther) {
   speak_to({0, 1, 3, 4}, 2s);
   EXPECT_EQ(violations(), Counts{});
   speak_to({0, 1, 3}, 15s);
+  EXPECT_EQ(violations(), (Counts{{"orphaned", 1}}));
+}
+
+TEST_F(TwoFloors, OneThatIsMissedForWantOfAnAddressIsCountedAsExcused) {
+  observer.excuse_lost_addresses();
+  lose_second_holder();
+  speak_to({0, 1}, 5s);
+  EXPECT_THAT(results.excused, testing::IsEmpty());
+  speak_to({0, 1}, 10s);
+  EXPECT_THAT(results.excused,
+              testing::ElementsAre(testing::Pair(testing::HasSubstr("one floor"), 2)));
+  observer.set_rendezvous_up(now, true);
+  speak_to({0, 1, 3}, 5s);
+  EXPECT_EQ(violations(), Counts{});
+  speak_to({0, 1, 3}, 2s);
+  EXPECT_EQ(violations(), (Counts{{"orphaned", 1}}));
+}
+
+TEST_F(TwoFloors, AnUnknownAddressExcusesNoFloorUnlessTheRunAllowsIt) {
+  lose_second_holder();
+  speak_to({0, 1, 3}, 7s);
+  EXPECT_THAT(results.excused, testing::IsEmpty());
   EXPECT_EQ(violations(), (Counts{{"orphaned", 1}}));
 }
 

@@ -29,6 +29,17 @@ class Roles : public ScriptedCall {
   void play_fed(Duration length) {
     for (const Time end = now + length; now < end; play(100ms)) admit(4, 1, 1, 2);
   }
+  // p1 and p2 take turns, and each gives up after `each`.
+  void pass_around(Duration each, Duration length) {
+    for (const Time end = now + length; now < end; play(20ms)) {
+      const auto host = static_cast<Seat>(1 + ++last_term % 2);
+      trace_term(0, kHostEnded, 1);
+      begin_hosting(host, last_term);
+      play(each);
+      trace_term(host, kHostEnded, last_term);
+    }
+  }
+  Term last_term = 1;
   const EventResults& event() const { return results.events.at(0); }
 };
 
@@ -132,6 +143,43 @@ TEST_F(Roles, OrphanedWithoutAHostThoughAMajorityIsThere) {
   EXPECT_EQ(violations(), (Counts{{"orphaned", 4}}));
   EXPECT_EQ(event().hostless, 4);
   EXPECT_EQ(event().hostless_us.count(), 0);
+}
+
+TEST_F(Roles, HostsThatGiveUpAtOnceAreNoHosts) {
+  pass_around(40ms, 5900ms);
+  EXPECT_EQ(violations(), Counts{});
+  say(3, PeerState::kDisconnected);
+  pass_around(40ms, 7s);
+  play(7s);
+  EXPECT_EQ(violations(), (Counts{{"orphaned", 5}, {"silent_failure", 4}}));
+}
+
+TEST_F(Roles, AHostHasServedOnceItLastsASecondOrAnEventIsApplied) {
+  pass_around(1s, 8s);
+  pass_around(40ms, 5s);
+  request_chat(1, 1, "a");
+  for (Seat seat = 0; seat < kSeats; ++seat) apply_chat(seat, 1, 1, "a");
+  pass_around(40ms, 5s);
+  begin_hosting(0, ++last_term);
+  play(5s);
+  EXPECT_EQ(violations(), Counts{});
+}
+
+TEST_F(Roles, HostsMayChangeAsOftenAsTheyAreToldTo) {
+  for (RequestId order = 1; order < 20; ++order) {
+    observer.requested(now, 1, {order, RequestKind::kTransferHost});
+    pass_around(480ms, 500ms);
+  }
+  EXPECT_EQ(violations(), Counts{});
+}
+
+TEST_F(Roles, AHostThatIsStruckAtOnceStartsTheSixSecondsAnew) {
+  pass_around(40ms, 5s);
+  begin_hosting(2, ++last_term);
+  play(40ms);
+  kill(2);
+  play(5s);
+  EXPECT_EQ(violations(), Counts{});
 }
 
 TEST_F(Roles, NotOrphanedWhileAnyUnsettledCouncilLacksAMajority) {

@@ -19,11 +19,15 @@ class Sources : public ScriptedCall {
 
   static LinkId link(Seat from, Seat to) { return 1 + from * kSeats + to; }
 
-  // A large video packet that nobody has had yet.
-  void capture(Seat by = 0) {
+  // A video packet that nobody has had yet.
+  void capture(Seat by = 0, uint16_t bytes = 1000) {
     delivery = delivery_of(
-        {.captured = now, .number = ++frames, .speaker = by, .kind = MediaKind::kVideo}, 1000);
-    packet = {delivery.packet, now, 1000, by, 0, MediaKind::kVideo};
+        {.captured = now, .number = ++frames, .speaker = by, .kind = MediaKind::kVideo}, bytes);
+    packet = {delivery.packet, now, bytes, by, 0, MediaKind::kVideo};
+  }
+  void capture_audio() {
+    delivery = delivery_of({.captured = now, .number = ++frames}, 80);
+    packet = {delivery.packet, now, 80, 0, 0, MediaKind::kAudio};
   }
   void bring(Seat from, Seat to) { observer.overhear(now, to, Opened{link(from, to), packet}); }
   void bring_parity(Seat from, Seat to) { observer.overhear(now, to, Opened{link(from, to)}); }
@@ -80,6 +84,75 @@ TEST_F(Sources, WhatAStandbySentCountsOnlyAfterTheSwap) {
   EXPECT_EQ(violations(), (Counts{{"two_parents", 1}}));
 }
 
+TEST_F(Sources, AStandbysAudioCountsOnlyAfterTheSwapHoweverLongItIsHeld) {
+  capture_audio();
+  for (const Seat child : {3, 4}) bring(2, child);
+  play(20ms);
+  attach(3, 2, 2);
+  hand_over(3, 2);
+  EXPECT_EQ(violations(), Counts{});
+  bring_parity(1, 4);
+  hand_over(4, 1);
+  EXPECT_EQ(violations(), (Counts{{"two_parents", 1}}));
+}
+
+TEST_F(Sources, AudioIsNotForwardedUnlessADatagramBroughtIt) {
+  trace(1, kSlotGranted, 3, 1, 3);
+  capture_audio();
+  bring(0, 1);
+  send(1, 3);
+  EXPECT_EQ(violations(), Counts{});
+  capture_audio();
+  send(1, 3);
+  EXPECT_EQ(violations(), (Counts{{"two_parents", 1}}));
+}
+
+TEST_F(Sources, APacketThatIsSplitAnywhereInItsHeadIsStillTraced) {
+  constexpr size_t kHeadAt = 300;
+  const auto bring_in_two = [&](Seat from, Seat to, size_t cut) {
+    Bytes message(2 * kHeadAt);
+    write_synthetic({.captured = now, .number = frames}, std::span(message).subspan(kHeadAt, 80));
+    std::vector<uint32_t> checks;
+    for (const ByteView half :
+         {ByteView(message).first(kHeadAt + cut), ByteView(message).subspan(kHeadAt + cut)}) {
+      Bytes wrapped(6 + half.size() + 3);
+      std::ranges::copy(half, wrapped.begin() + 6);
+      find_cut_heads(wrapped, checks);
+    }
+    for (const uint32_t check : checks) {
+      observer.overhear(now, to, Opened{link(from, to), std::nullopt, check});
+    }
+  };
+  for (size_t cut = 1; cut < kStampBytes; ++cut) {
+    play(20ms);
+    capture_audio();
+    bring_in_two(1, 3, cut);
+    hand_over(3, 1);
+  }
+  EXPECT_EQ(violations(), Counts{});
+  bring_in_two(2, 4, 10);
+  hand_over(4, 1);
+  EXPECT_EQ(violations(), (Counts{{"two_parents", 1}}));
+}
+
+TEST_F(Sources, WhatAFormerChildHadFromAboveIsNoUpload) {
+  trace(3, kSlotGranted, 2, 2, 3);
+  capture_audio();
+  send(2, 3);
+  bring(0, 2);
+  bring(2, 3);
+  play(20ms);
+  hand_over(3, 1);
+  EXPECT_EQ(violations(), Counts{});
+  capture_audio();
+  bring(0, 2);
+  send(2, 3);
+  bring(2, 3);
+  play(20ms);
+  hand_over(3, 1);
+  EXPECT_EQ(violations(), (Counts{{"two_parents", 1}}));
+}
+
 TEST_F(Sources, ARebuiltPacketNeedsTheParentsParity) {
   capture();
   bring_parity(1, 3);
@@ -87,6 +160,21 @@ TEST_F(Sources, ARebuiltPacketNeedsTheParentsParity) {
   EXPECT_EQ(violations(), Counts{});
   bring_parity(2, 4);
   hand_over(4, 2);
+  EXPECT_EQ(violations(), (Counts{{"two_parents", 1}}));
+}
+
+TEST_F(Sources, SoDoesASmallOneUnlessAllAreTooSmallForParityToShow) {
+  capture(0, 200);
+  hand_over(3, 1);
+  capture();
+  bring(0, 1);
+  capture(0, 200);
+  bring_parity(1, 3);
+  hand_over(3, 1);
+  EXPECT_EQ(violations(), Counts{});
+  bring(2, 4);
+  play(20ms);
+  hand_over(4, 1);
   EXPECT_EQ(violations(), (Counts{{"two_parents", 1}}));
 }
 

@@ -210,6 +210,10 @@ void CallState::excuse_orphan(Seat seat) {
                                       : "orphaned, while joining with no way to learn an address"];
 }
 
+void CallState::excuse_missed_floor() {
+  ++results.excused["orphaned of one floor, with no way to learn its holder's address"];
+}
+
 void CallState::count_violations_of_lost_peers() {
   for (const auto& [key, tally] : of_remote_peers_) {
     if (members[key.first].lost) results.violations[static_cast<size_t>(key.second)].merge(tally);

@@ -116,6 +116,7 @@ class CallState {
   // has yet to join knows only the rendezvous, and always is.
   bool needs_addresses(Seat seat) const { return excuses_lost_addresses || !members[seat].joined; }
   void excuse_orphan(Seat seat);
+  void excuse_missed_floor();
   void count_violations_of_lost_peers();
 
  private:

@@ -1,5 +1,6 @@
 #include "check/base/synthetic.h"
 
+#include <algorithm>
 #include <array>
 #include <cstring>
 #include <tuple>
@@ -132,6 +133,30 @@ size_t find_packets(std::span<uint8_t> text, int seals, std::vector<Sighting>& f
     at += head.length;
   }
   return text.size() - explained;
+}
+
+// The fields before the mark give the check, and the check follows the mark. One piece has either,
+// within a few bytes of its end or its start. A wrong guess names no packet.
+void find_cut_heads(ByteView text, std::vector<uint32_t>& checks) {
+  constexpr size_t kMarkAt = offsetof(Head, mark);
+  constexpr size_t kMostWrapping = 12;
+  if (text.size() < 3 * kStampBytes) return;
+  const auto head_around = [&](size_t mark) {
+    Head head{};
+    const ByteView bytes = text.subspan(mark - kMarkAt);
+    std::memcpy(&head, bytes.data(), std::min(bytes.size(), kStampBytes));
+    return head;
+  };
+  for (size_t at = 0; at < kMarkAt + kMostWrapping; ++at) {
+    if (text[at] != kMark[0] || text[at + 1] != kMark[1] || text[at + 2] != kMark[2]) continue;
+    if (at >= kMarkAt && is_whole(head_around(at))) continue;
+    checks.push_back(Reader(text.subspan(at + offsetof(Head, check) - kMarkAt)).fixed<uint32_t>());
+  }
+  for (size_t at = text.size() - (kStampBytes - kMarkAt) - kMostWrapping; at < text.size(); ++at) {
+    if (text[at] != kMark[0]) continue;
+    const Head head = head_around(at);
+    if (!is_whole(head)) checks.push_back(static_cast<uint32_t>(digest_of(head)));
+  }
 }
 
 Delivery read_delivery(MemberId speaker, const MediaPacket& packet, uint64_t during) {

@@ -64,6 +64,9 @@ struct Sighting {
 // a cipher that hides nothing, a peer still does not seem to read what it only relays. Returns how
 // many of the bytes belong to no packet.
 size_t find_packets(std::span<uint8_t> text, int seals, std::vector<Sighting>& found);
+// A message that is split may be cut through a packet's head. Appends the low 32 bits of the
+// `packet` of each that may have been, at either end of this piece.
+void find_cut_heads(ByteView text, std::vector<uint32_t>& checks);
 
 // All that the checker needs of a delivered packet, for a driver that cannot keep the packet.
 struct Delivery {

@@ -29,11 +29,16 @@ bool Wiretap::open(TrafficKey& key, uint64_t number, ByteView header,
                    std::span<uint8_t> sealed) const {
   if (!suite_.open(key, number, header, sealed)) return false;
   found_.clear();
-  const size_t opaque = find_packets(sealed.first(sealed.size() - kTagBytes), -1, found_);
+  const std::span<uint8_t> text = sealed.first(sealed.size() - kTagBytes);
+  const size_t opaque = find_packets(text, -1, found_);
   if (opaque < kOpaqueBytes && found_.empty()) return true;
   handling_ = link_of(key, false);
   if (opaque >= kOpaqueBytes) listener_.overhear(Opened{handling_, std::nullopt});
   for (const Sighting& packet : found_) listener_.overhear(Opened{handling_, packet});
+  cut_heads_.clear();
+  find_cut_heads(text, cut_heads_);
+  for (const uint32_t check : cut_heads_)
+    listener_.overhear(Opened{handling_, std::nullopt, check});
   return true;
 }
 

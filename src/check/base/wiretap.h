@@ -15,10 +15,12 @@ struct LinkEnd {
   LinkId link = 0;
   bool sends = false;
 };
-// A datagram that came over the link held this packet, or else kOpaqueBytes that are no packet's.
+// A datagram that came over the link held this packet, or else kOpaqueBytes that are no packet's,
+// or else part of a packet's head.
 struct Opened {
   LinkId link = 0;
   std::optional<Sighting> packet;
+  std::optional<uint32_t> cut_head;  // as from find_cut_heads()
 };
 struct Sealed {
   LinkId link = 0;
@@ -73,6 +75,7 @@ class Wiretap final : public CipherSuite {
   Listener& listener_;
   mutable absl::flat_hash_set<LinkId> told_;
   mutable std::vector<Sighting> found_;
+  mutable std::vector<uint32_t> cut_heads_;
   mutable LinkId handling_ = 0;
 };
 

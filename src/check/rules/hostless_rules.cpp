@@ -3,9 +3,15 @@
 #include <utility>
 
 namespace lanternhall::check {
+namespace {
 
-bool HostlessRules::Stretch::passes_limit(Time now, bool goes_on) {
-  const bool passes = since_ != kNever && now - since_ > kRecoveryLimit && !counted_;
+// A host that lasts this long has served, though nothing was asked of it.
+constexpr Duration kTimeToServe = 1s;
+
+}  // namespace
+
+bool HostlessRules::Stretch::passes_limit(Time now, bool goes_on, bool may_count) {
+  const bool passes = may_count && since_ != kNever && now - since_ > kRecoveryLimit && !counted_;
   since_ = goes_on ? std::min(since_, now) : kNever;
   counted_ = goes_on && (counted_ || passes);
   return passes;
@@ -44,6 +50,48 @@ void HostlessRules::note_host(Seat seat) {
   // A host begins with a commit, though a voter that it counted may have died since.
   const bool began = std::exchange(state.hosting, member.hosting) < member.hosting;
   if (began || had_host || state.hosted) state.word_at = call_.now;
+  note_tenure(seat);
+}
+
+// A host that a fault took away might have served, so the time begins anew.
+void HostlessRules::note_tenure(Seat seat) {
+  SeatState& state = seats_[seat];
+  const Seat host = state.hosted ? call_.members[seat].named_host : kNoSeat;
+  const Term term = state.hosted ? call_.members[host].hosting : 0;
+  const Tenure last = state.tenure;
+  const bool changed = host != last.host || term != last.term;
+  if (changed) state.tenure = {host, term, call_.now};
+  if (last.host == kNoSeat) return;
+  if (call_.now - last.since >= kTimeToServe) {
+    state.unserved = {};
+  } else if (changed) {
+    const Member& old = call_.members[last.host];
+    const bool able = call_.can_acknowledge(last.host) && call_.has_path(seat, last.host);
+    ++state.unserved.fleeting_hosts;
+    if (!old.live() || (old.hosting == last.term && !able)) state.unserved = {};
+  }
+}
+
+// One such host is no fault: a host that is elected may hand over to the root at once.
+void HostlessRules::judge_fleeting_hosts(Seat seat, Paths paths) {
+  const Member& member = call_.members[seat];
+  SeatState& state = seats_[seat];
+  Unserved& unserved = state.unserved;
+  if (!member.live()) unserved = {};
+  if (!member.live() || (state.hosted && call_.now - state.tenure.since >= kTimeToServe)) return;
+  // The host that it has now may yet last.
+  const bool may_count =
+      unserved.fleeting_hosts > 1 && (!state.hosted || state.tenure.since == call_.now);
+  if (unserved.needless.passes_limit(call_.now, call_.could_have_host(seat, paths), may_count)) {
+    call_.violated(Violation::kOrphaned, seat,
+                   "can reach a majority, yet in 6 s has had only {} hosts that gave up at once",
+                   unserved.fleeting_hosts);
+  }
+  if (unserved.unreported.passes_limit(call_.now, !member.disconnected, may_count)) {
+    call_.violated(Violation::kSilentFailure, seat,
+                   "in 6 s has had only {} hosts that gave up at once, and does not say so",
+                   unserved.fleeting_hosts);
+  }
 }
 
 void HostlessRules::review() {
@@ -71,16 +119,18 @@ void HostlessRules::judge(Seat seat) {
       !orphaned) {
     call_.excuse_orphan(seat);
   }
-  if (orphaned) {
+  if (orphaned && state.unserved.needless.count_once()) {
     call_.violated(Violation::kOrphaned, seat,
                    "can reach a majority, yet has had no host for 6 s (it names {}, and {} hosts)",
                    call_.name_of(member.named_host), call_.name_of(call_.host()));
   }
-  if (state.unreported.passes_limit(call_.now, deaf && !member.disconnected)) {
+  if (state.unreported.passes_limit(call_.now, deaf && !member.disconnected) &&
+      state.unserved.unreported.count_once()) {
     call_.violated(Violation::kSilentFailure, seat,
                    "has had no host for 6 s, and does not say so (it names {}, and {} hosts)",
                    call_.name_of(member.named_host), call_.name_of(call_.host()));
   }
+  judge_fleeting_hosts(seat, paths);
   // An event that has reached somebody else shows whether the host's events reach this peer.
   const bool behind = member.live() && !deaf && !member.disconnected && log_.is_behind(seat);
   if (state.behind.passes_limit(call_.now, behind)) {
@@ -90,6 +140,13 @@ void HostlessRules::judge(Seat seat) {
   }
 }
 
-void HostlessRules::on_applied(Seat seat) { seats_[seat].behind = {}; }
+void HostlessRules::on_applied(Seat seat) {
+  seats_[seat].behind = {};
+  seats_[seat].unserved = {};
+}
+
+void HostlessRules::on_transfer_ordered() {
+  for (SeatState& state : seats_) state.unserved.fleeting_hosts = 0;
+}
 
 }  // namespace lanternhall::check

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <utility>
+
 #include "check/rules/log_rules.h"
 
 namespace lanternhall::check {
@@ -15,20 +17,37 @@ class HostlessRules {
   void review();
   void review(Seat seat);
   void on_applied(Seat seat);
+  void on_transfer_ordered();
 
  private:
   // For how long something has been so, without a break.
   class Stretch {
    public:
-    // Returns true once, when it has passed the limit.
-    bool passes_limit(Time now, bool goes_on);
+    // Returns true once, when it has passed the limit and `may_count`.
+    bool passes_limit(Time now, bool goes_on, bool may_count = true);
+    // Counts it now. Returns false if it has been counted.
+    bool count_once() { return !std::exchange(counted_, true); }
     void begins_no_sooner_than(Time time) { since_ = std::max(since_, time); }
 
    private:
     Time since_ = kNever;
     bool counted_ = false;
   };
+  // One host, as one peer has it.
+  struct Tenure {
+    Seat host = kNoSeat;
+    Term term = 0;
+    Time since;
+  };
+  // The time since a host last served the peer. Hosts that give up at once do not end it.
+  struct Unserved {
+    Stretch needless;
+    Stretch unreported;
+    uint32_t fleeting_hosts = 0;
+  };
   struct SeatState {
+    Tenure tenure;
+    Unserved unserved;
     Stretch needless;
     Stretch excusable;  // the same, going by the true paths alone
     Stretch unreported;
@@ -42,6 +61,8 @@ class HostlessRules {
   bool overhears_host(Seat seat) const;
   bool is_deaf(Seat seat) const;
   void note_host(Seat seat);
+  void note_tenure(Seat seat);
+  void judge_fleeting_hosts(Seat seat, Paths paths);
   void share_last_word(Seat seat);
   void judge(Seat seat);
 

@@ -13,7 +13,7 @@ constexpr Duration kRecently = 250ms;
 void LivenessRules::on_live(Seat seat) {
   const Time now = call_.now;
   seats_[seat] = {now, now, now, now};
-  seats_[seat].floors_at.assign(spoke_at_.size(), now);
+  seats_[seat].floors.assign(spoke_at_.size(), {now});
 }
 
 // A peer that hears no media, as the only speaker does, still gets the root's packets if each edge
@@ -110,11 +110,19 @@ void LivenessRules::judge_floors(Seat seat) {
   SeatState& state = seats_[seat];
   const Time now = call_.now;
   for (uint32_t floor = 0; floor < spoke_at_.size(); ++floor) {
-    Time& heard_at = state.floors_at[floor];
+    auto& [heard_at, lost_at, let_off_at] = state.floors[floor];
     if (now - heard_at <= kRecently) continue;
-    if (now - state.media_at > kRecently || !is_owed(seat, floor, Paths::kKnown)) {
+    if (now - state.media_at > kRecently || !is_owed(seat, floor, Paths::kTrue)) {
       heard_at = now;
-    } else if (now - heard_at > kRecoveryLimit) {
+      continue;
+    }
+    const bool excusable =
+        call_.needs_addresses(seat) || call_.needs_addresses(call_.holders[floor]);
+    if (excusable && !is_owed(seat, floor, Paths::kKnown)) lost_at = now;
+    if (now - heard_at <= kRecoveryLimit) continue;
+    if (now - lost_at <= kRecoveryLimit) {
+      if (std::exchange(let_off_at, now) <= heard_at) call_.excuse_missed_floor();
+    } else {
       heard_at = kNever;
       call_.violated(Violation::kOrphaned, seat, "hears others, but has not heard {} for 6 s",
                      call_.name_of(call_.holders[floor]));

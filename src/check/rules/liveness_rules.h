@@ -21,7 +21,7 @@ class LivenessRules {
     SeatState& state = seats_[seat];
     if (call_.now - state.media_at > kRecoveryLimit) [[unlikely]]
       judge(seat);
-    state.media_at = state.root_heard_at = grown(state.floors_at, floor) = call_.now;
+    state.media_at = state.root_heard_at = grown(state.floors, floor).heard_at = call_.now;
   }
   // A feed may come and go between two ticks.
   void on_feed(Seat seat, Generation generation);
@@ -33,6 +33,11 @@ class LivenessRules {
   void tick();
 
  private:
+  struct Floor {
+    Time heard_at;            // or not owed
+    Time lost_at = kLongAgo;  // an address was lacking between the peer and the holder
+    Time let_off_at = kLongAgo;
+  };
   struct SeatState {
     Time media_at;
     Time parent_at;
@@ -44,7 +49,7 @@ class LivenessRules {
     Time silent_at = kLongAgo;
     Time orphaned_at = kLongAgo;
     Time let_off_at = kLongAgo;
-    std::vector<Time> floors_at;  // when each was last heard, or not owed
+    std::vector<Floor> floors;
   };
 
   // A parent's `newest_sent_at`, as of its last datagram to one child.

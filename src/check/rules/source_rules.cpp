@@ -43,33 +43,64 @@ SourceRules::Passage& SourceRules::passage(Seat seat, const Sighting& packet) {
 
 void SourceRules::on_opened(Seat seat, const Opened& opened) {
   const Seat from = ends_of(opened.link).sender;
+  if (opened.cut_head) {
+    return cut_heads_.push_back({{seat, from, call_.now, false}, *opened.cut_head});
+  }
   if (!opened.packet) {
     if (from != kNoSeat) source(seat, from).opaque_at = call_.now;
     return;
   }
+  has_large_packets_ |=
+      opened.packet->kind == MediaKind::kVideo && opened.packet->bytes >= 2 * kOpaqueBytes;
   Passage& here = passage(seat, *opened.packet);
   // A machine that was lost may never have told of its link.
   if (from == call_.members[seat].parent || from == kNoSeat || call_.members[seat].reign) {
     here.traced |= bit_of(seat);
   } else if ((here.traced & bit_of(seat)) == 0) {
-    here.from_others.push_back({seat, from, call_.now});
+    const Arrival arrival{seat, from, call_.now, is_descending(from, *opened.packet)};
+    passage(seat, *opened.packet).from_others.push_back(arrival);  // `here` may have moved
   }
 }
 
+void SourceRules::on_sealed(Seat seat, Seat receiver, const Sighting& packet) {
+  if (call_.members[receiver].parent == seat) [[likely]]
+    return;
+  Passage& here = passage(seat, packet);
+  here.sent_up |= bit_of(seat) & ~here.traced;
+}
+
+bool SourceRules::is_descending(Seat from, const Sighting& packet) {
+  const Passage& there = passage(from, packet);
+  return from != packet.speaker && (there.traced & ~there.sent_up & bit_of(from)) != 0;
+}
+
 // What a standby or a candidate sent may be used once the swap has made it the parent.
-SourceRules::Origin SourceRules::origin_of(Seat seat, Seat from, Time arrived,
-                                           const Sighting& packet) {
+SourceRules::Origin SourceRules::origin_of(const Arrival& arrival, const Sighting& packet) {
+  const auto [seat, from, arrived, descending] = arrival;
   const Source& sender = source(seat, from);
   if (from == call_.members[seat].parent || sender.parent_until > arrived) return Origin::kParent;
+  if (descending) return Origin::kStranger;
   return from == packet.speaker || sender.was_child ? Origin::kBelow : Origin::kStranger;
 }
 
-// Parity cannot be checked without the wire's format, but it must at least have come.
+SourceRules::Origin SourceRules::origin_of_cut(Seat seat, const Sighting& packet) {
+  Origin best = Origin::kStranger;
+  for (const auto& [arrival, check] : cut_heads_) {
+    if (arrival.seat != seat || check != static_cast<uint32_t>(packet.packet)) continue;
+    best = std::min(best, arrival.from == kNoSeat ? Origin::kParent : origin_of(arrival, packet));
+  }
+  return best;
+}
+
+// Parity cannot be checked without the wire's format, but it must at least have come. Audio has
+// none.
 SourceRules::Origin SourceRules::origin_of_rebuilt(Seat seat, const Sighting& packet) {
   Origin best = Origin::kStranger;
+  if (packet.kind == MediaKind::kAudio) return best;
+  const bool parity_shows = has_large_packets_ || packet.bytes >= kOpaqueBytes;
   for (Seat from = 0; from < call_.seats(); ++from) {
-    if (packet.bytes >= kOpaqueBytes && source(seat, from).opaque_at < packet.captured) continue;
-    best = std::min(best, origin_of(seat, from, packet.captured, packet));
+    if (parity_shows && source(seat, from).opaque_at < packet.captured) continue;
+    best = std::min(best, origin_of({seat, from, packet.captured, false}, packet));
   }
   return best;
 }
@@ -87,14 +118,15 @@ void SourceRules::on_used(Seat seat, const Sighting& packet, LinkId during, bool
   bool at_once = false;
   for (const Arrival& arrival : here.from_others) {
     if (arrival.seat != seat) continue;
-    whole = std::min(whole, origin_of(seat, arrival.from, arrival.at, packet));
+    whole = std::min(whole, origin_of(arrival, packet));
     culprit = arrival.from;
     at_once |= arrival.at == call_.now && arrival.from == ends_of(during).sender;
   }
   // A packet on its way up is passed on at once, and played once the parent has echoed it.
   if (whole == Origin::kBelow && forwarded) return;
   if (whole != Origin::kParent &&
-      (at_once || std::min(whole, origin_of_rebuilt(seat, packet)) == Origin::kStranger)) {
+      (at_once || std::min(whole, origin_of_rebuilt(seat, packet)) == Origin::kStranger) &&
+      origin_of_cut(seat, packet) == Origin::kStranger) {
     call_.violated(Violation::kTwoParents, seat,
                    "{} {}'s packet that came from {}, while its parent was {}",
                    forwarded ? "forwarded" : "delivered", call_.name_of(packet.speaker),
@@ -106,6 +138,8 @@ void SourceRules::on_used(Seat seat, const Sighting& packet, LinkId during, bool
 void SourceRules::tick() {
   if (call_.now - swept_at_ < kSweepInterval) return;
   swept_at_ = call_.now;
+  std::erase_if(cut_heads_,
+                [&](const CutHead& cut) { return call_.now - cut.arrival.at > kRemembered; });
   absl::erase_if(passages_, [&](const auto& entry) {
     return call_.now - entry.second.captured > kRemembered;
   });

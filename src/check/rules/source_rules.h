@@ -22,6 +22,7 @@ class SourceRules {
   void on_trace(Seat seat, const Trace& step);
   void end_tenure(Seat seat);
   void on_opened(Seat seat, const Opened& opened);
+  void on_sealed(Seat seat, Seat receiver, const Sighting& packet);
   void on_used(Seat seat, const Sighting& packet, LinkId during, bool forwarded);
   void tick();
 
@@ -44,11 +45,17 @@ class SourceRules {
     Seat seat;
     Seat from;
     Time at;
+    bool descending;  // its sender had it from above, and carried no upload of it
+  };
+  struct CutHead {
+    Arrival arrival;
+    uint32_t check;
   };
   // One packet, at 64 seats.
   struct Passage {
     Time captured;
     uint64_t traced = 0;
+    uint64_t sent_up = 0;  // before it had come from above
     std::vector<Arrival> from_others;
   };
   enum class Origin : uint8_t { kParent, kBelow, kStranger };
@@ -57,14 +64,19 @@ class SourceRules {
   Ends ends_of(LinkId link) const;
   Passage& passage(Seat seat, const Sighting& packet);
   Source& source(Seat seat, Seat from) { return grown(seats_[seat].sources, from); }
-  Origin origin_of(Seat seat, Seat from, Time arrived, const Sighting& packet);
+  bool is_descending(Seat from, const Sighting& packet);
+  Origin origin_of(const Arrival& arrival, const Sighting& packet);
+  Origin origin_of_cut(Seat seat, const Sighting& packet);
   Origin origin_of_rebuilt(Seat seat, const Sighting& packet);
 
   CallState& call_;
   std::vector<SeatState> seats_;
   absl::flat_hash_map<LinkId, Ends> links_;
   absl::flat_hash_map<uint64_t, Passage> passages_;
+  std::vector<CutHead> cut_heads_;
   Time swept_at_;
+  // Then any frame that is cut up has parts, and so parity, of at least kOpaqueBytes.
+  bool has_large_packets_ = false;
 };
 
 }  // namespace lanternhall::check

@@ -54,7 +54,7 @@ void fields(T& value, auto& code) {
   } else if constexpr (std::is_same_v<Type, check::LinkEnd>) {
     code(value.link, value.sends);
   } else if constexpr (std::is_same_v<Type, check::Opened>) {
-    code(value.link, value.packet);
+    code(value.link, value.packet, value.cut_head);
   } else if constexpr (std::is_same_v<Type, check::Sealed>) {
     code(value.link, value.packet, value.during);
   } else if constexpr (std::is_same_v<Type, check::Sighting>) {
