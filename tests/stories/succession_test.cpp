@@ -232,6 +232,25 @@ TEST(Successor, ThatIsBeingKickedIsNotCrowned) {
   for (const char* name : {"cy", "di"}) EXPECT_LT(call.gap(name), 100ms) << name;
 }
 
+TEST(Successor, OfAKickedRootCanLeaveAtOnce) {
+  Story call;
+  call.join_all({"ada", "bo", "cy", "di", "ed"});
+  call.run_for(3s);
+  ASSERT_EQ(call.await(call.transfer_host("ada", "bo")), Answer::kAcked);
+  call.run_for(3s);
+  call.mark();
+
+  ASSERT_EQ(call.await(call.order("ada", RequestKind::kKick, "bo")), Answer::kAcked);
+  ASSERT_EQ(call.count("", TraceKind::kRootBegan), 1U);
+  for (const char* name : {"ada", "cy", "di", "ed"}) {
+    if (call.count(name, TraceKind::kRootBegan) == 0) continue;
+    call.leave(name);
+    break;
+  }
+  call.run_for(500ms);
+  EXPECT_EQ(call.count("", TraceKind::kRootBegan), 2U);
+}
+
 TEST(Successor, HandsOnOnlyOnceTheLastRootHasGone) {
   Story call({.rtt_same_region_ms = 100});
   call.join_all({"ada", "bo", "cy", "di"});

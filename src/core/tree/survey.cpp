@@ -288,7 +288,10 @@ bool Survey::has_children(MemberId member) const {
 }
 
 MemberId Survey::predecessor() const {
-  return around_.now() < predecessor_until_ ? predecessor_ : kNobody;
+  if (predecessor_ == kNobody || around_.now() >= predecessor_until_) return kNobody;
+  // One that has left or was kicked will never report.
+  const bool in_call = predecessor_ == around_.self() || around_.transport.find(predecessor_);
+  return in_call ? predecessor_ : kNobody;
 }
 
 void Survey::on_crowned(MemberId by) {

@@ -3,6 +3,7 @@
 namespace lanternhall::tree {
 namespace {
 
+constexpr Duration kMostUncovered = 2s;
 constexpr Duration kFreshFor = 6 * kHeartbeatInterval;
 constexpr Duration kCatchUpStep = 2 * kBeaconInterval;
 constexpr Duration kSteadyFor = 400ms;
@@ -13,7 +14,7 @@ constexpr Duration kPinnedFor = 60s;
 // The promise runs from the root's loss, and its last packets may take half a second for each hop.
 // This is the part of that which the promise's own margin does not cover.
 Duration uncovered_trip(uint32_t hops) {
-  return std::clamp<Duration>(int64_t{hops} * 500ms - 750ms, {}, 2s);
+  return std::clamp<Duration>(int64_t{hops} * 500ms - 750ms, {}, kMostUncovered);
 }
 
 }  // namespace
@@ -133,7 +134,9 @@ void Upstream::note_fed(Time when) {
   if (when - fed_at_ > kSteadyFor) fed_since_ = when;
   fed_at_ = when;
   if (when - fed_since_ < kSteadyFor) return;
-  steadily_fed_at_ = std::max(steadily_fed_at_, when - uncovered_trip(position_.label.hops));
+  // A root that nobody hears learns of that only when it has been replaced.
+  const Duration doubt = reigns_ ? kMostUncovered : uncovered_trip(position_.label.hops);
+  steadily_fed_at_ = std::max(steadily_fed_at_, when - doubt);
 }
 
 void Upstream::become_root(const Epoch& epoch) {
