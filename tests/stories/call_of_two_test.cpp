@@ -209,6 +209,20 @@ TEST_P(PowerCutOfTwo, TheCompanionMayComeBackEmpty) {
   expect_resumption(call, {"before", "back"});
 }
 
+TEST_P(PowerCutOfTwo, TheCompanionMayComeBackEmptyToALongLog) {
+  for (int line = 0; line < 400; ++line) call.chat("ada", std::string(900, 'x'));
+  ASSERT_EQ(call.await(call.chat("ada", "last"), 60s), Answer::kAcked);
+  call.run_for(1s);
+  cut(DiskFate::kIntact, DiskFate::kEmpty);
+  call.restart("ada");
+  call.restart("bo");
+  EXPECT_EQ(call.await(call.chat("bo", "back"), 10s), Answer::kAcked);
+  EXPECT_TRUE(call.settle());
+  for (const char* name : {"ada", "bo"}) {
+    EXPECT_THAT(call.chats(name), testing::IsSupersetOf({"last", "back"})) << name;
+  }
+}
+
 TEST_P(PowerCutOfTwo, TheHostMayNot) {
   cut(DiskFate::kEmpty, DiskFate::kIntact);
   expect_no_resumption(call);

@@ -23,11 +23,14 @@ void Archive::on_fetch(const Contact& from, const Fetch& fetch) {
   Stretch& first = *job->fetch.wanted.begin();
   if (fetch.purpose == Fetch::Purpose::kStart) {
     job->snapshot = replica_.snapshots.offer_for({from.id, from.boot});
+    // A run that is yet to be let in will be offered a snapshot then, unless it has a seat: the
+    // leader may need its disk to let anyone in.
+    const bool joined = replica_.ledger.present({from.id, from.boot}) != nullptr;
+    const bool needed = !joined && replica_.leader == replica_.id() && replica_.has_seat(from.id);
+    if (needed) job->snapshot = replica_.snapshots.offered();
     if (job->snapshot) return;
     job->fetch.wanted = {};
-    // A run that is yet to be let in will be offered a snapshot then.
-    const bool joined = replica_.ledger.present({from.id, from.boot}) != nullptr;
-    job->fetch.wanted.push_back({0, joined ? replica_.shareable() : 0});
+    job->fetch.wanted.push_back({0, joined || needed ? replica_.shareable() : 0});
   }
   if (fetch.purpose == Fetch::Purpose::kBackfill)
     first.after = std::max(first.after, store.oldest());

@@ -25,6 +25,7 @@ class Snapshots {
   void on_join(const Seat& run, Time now);
   // Null if that run has to start from the first entry.
   Snapshot offer_for(const Seat& run) const;
+  Snapshot offered() const { return offered_; }
 
  private:
   struct Pin {
