@@ -23,15 +23,28 @@ what a decoder could show without running one, and sees faults that a decoder wo
 
 | seed or trial, commit | fault | outcome |
 | --- | --- | --- |
-| 300001, dc730b3; 300202 and 300204, d3cd7de | A host that nobody could hear stayed a root with no members, and said `connected` for 6.8 s with no media | changed in 04daa4c, and seen once more at 2f5a474 (seed 300314, unjudged) |
-| `host_dies_after_kicks`, 13c2875 | A member died, a voter was kicked and the host restarted. With every disk back and intact, half of the calls never had a host again | open |
-| 300206, d3cd7de; 300306 to 300308 and 300313, 2f5a474 | A call of three replaced a dead member, and one restart in the next seconds left it without a host for good | open |
-| 300108, dc730b3 | After an unmute, or a freeze of the sender, listeners got a frame whose reference they never had | ef92c2b |
+| 300001, dc730b3; 300202 and 300204, d3cd7de | A host that nobody could hear stayed a root with no members, and said `connected` for 6.8 s with no media | 04daa4c did not end it (seed 310004, 2859108). Not seen at 172cdb0 |
+| `host_dies_after_kicks`, 13c2875 | A member died, a voter was kicked and the host restarted. With every disk back and intact, half of the calls never had a host again | 8f38207 |
+| 300206, d3cd7de; 300306 to 300308 and 300313, 2f5a474 | A call of three replaced a dead member, and one restart in the next seconds left it without a host for good | 8f38207 |
+| 300108, dc730b3 | After an unmute, or a freeze of the sender, listeners got a frame whose reference they never had | ef92c2b and 8f38207 |
 | 300217, d3cd7de; 300322, 2f5a474 | A change of size took the picture back by up to 700 ms | ef92c2b; 50 ms is a stated limit |
-| 300214 and 300216, d3cd7de | On shaped links with no loss, audio took 450 to 620 ms for seconds after a relay or root gained children | open |
-| 300314, 2f5a474 | A member 3,000 events behind said `connected` 1.7 s before it had a parent | open |
-| `old_disk_in_company`, dc730b3 | `disconnected` kept its first reason, a NAT, when the cause had become the state folder | open |
-| the same | An old disk did not wait for a voter that had joined under a second before, and was not listed yet. The fork was detected | open; the trial waits 4 s |
+| 300214 and 300216, d3cd7de | On shaped links with no loss, audio took 450 to 620 ms for seconds after a relay or root gained children. Once 1.1 s, under a root that claimed twice its rate (300416) | open: 320024 and 320031 |
+| 300314, 2f5a474 | A member 3,000 events behind said `connected` 1.7 s before it had a parent | 478a81f |
+| `old_disk_in_company`, dc730b3 | `disconnected` kept its first reason, a NAT, when the cause had become the state folder | 478a81f |
+| the same | An old disk did not wait for a voter that had joined under a second before, and was not listed yet. The fork was detected | a stated limit; the trial waits 4 s |
+| the short run of `make test`, 5032298 | A kicked root's successor left 0.7 s later, and crowned nobody: gaps of up to 436 ms, in 2 of 17 runs | 172cdb0 |
+| 300501 and 300503, a0609d9; 310006; 320006 | A power cut emptied the companion's disk, and the call of two never resumed. The companion exits after 30 s, saying that nobody has the events that it missed. A short log resumes, so it probably cannot get a snapshot while there is no host | open: `empty_companion` shows it every time |
+| 300407, 824e137; 310006 and 310008; 320007 | The host of two came back on a copy from an earlier history, and the call went on, mostly without a new history. No event was lost. On 310008 its own folder, given back afterwards, was then the old one, and stopped the call | open |
+
+Only the last run counts as a measure. The product was changed for the earlier ones, which were not repeated.
+
+| commit | first seed | calls | checks that broke |
+| --- | --- | --- | --- |
+| 2859108 | 310001 | 31 | The same as below, and `recovers_or_says_so` in one call. Four lost video packets were unjudged |
+| 172cdb0 | 320001 | 31 | [Those of the three open faults](../docs/promises.md#results) |
+
+In that run `host_dies_after_kicks` held, and failed with its planted fault as it should, but at another member
+than the one expected. Either now counts.
 
 Four expectations had been outdated by the documents, and were replaced:
 

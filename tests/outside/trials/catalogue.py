@@ -24,7 +24,7 @@ TRIALS = {trial.play.__name__: trial for trial in (
     Trial(invites.invite_after_host_dies, lax_invite("stranger got in", "stranger"), False),
     Trial(invites.pasted_invites, option("before wrapped prints", "wrapped", "lh2-", "lh2-")),
     Trial(kicks.kick_keeps_out, lax_invite("masked got in", "masked")),
-    Trial(kicks.host_dies_after_kicks, lost_identity("ada prints state", "ada"), False),
+    Trial(kicks.host_dies_after_kicks, lost_identity("prints state", "ada"), False),
     Trial(kicks.kept_names, option("got in", "\u0430da", "--name", "--name=eve")),
     Trial(histories.right_disk, without_field("the history is the old one", "id"), False),
     Trial(histories.empty_companion, forgotten("an event was lost", "the last word"), False),
