@@ -33,7 +33,7 @@ what a decoder could show without running one, and sees faults that a decoder wo
 | `old_disk_in_company`, dc730b3 | `disconnected` kept its first reason, a NAT, when the cause had become the state folder | 478a81f |
 | the same | An old disk did not wait for a voter that had joined under a second before, and was not listed yet. The fork was detected | a stated limit; the trial waits 4 s |
 | the short run of `make test`, 5032298 | A kicked root's successor left 0.7 s later, and crowned nobody: gaps of up to 436 ms, in 2 of 17 runs | 172cdb0 |
-| 300501 and 300503, a0609d9; 310006; 320006 | A power cut emptied the companion's disk, and the call of two never resumed. The companion exits after 30 s, saying that nobody has the events that it missed. A short log resumes, so it probably cannot get a snapshot while there is no host | open: `empty_companion` shows it every time |
+| 300501 and 300503, a0609d9; 310006; 320006 | A power cut emptied the companion's disk, and the call of two never resumed. The companion exits after 30 s, saying that nobody has the events that it missed. A short log resumed: it was offered no snapshot until it had joined | b0d7a3e. `empty_companion` failed every time before it, and held three times after |
 | 300407, 824e137; 310006 and 310008; 320007 | The host of two came back on a copy from an earlier history, and the call went on, mostly without a new history. No event was lost. On 310008 its own folder, given back afterwards, was then the old one, and stopped the call | open |
 
 Only the last run counts as a measure. The product was changed for the earlier ones, which were not repeated.
@@ -41,7 +41,7 @@ Only the last run counts as a measure. The product was changed for the earlier o
 | commit | first seed | calls | checks that broke |
 | --- | --- | --- | --- |
 | 2859108 | 310001 | 31 | The same as below, and `recovers_or_says_so` in one call. Four lost video packets were unjudged |
-| 172cdb0 | 320001 | 31 | [Those of the three open faults](../docs/promises.md#results) |
+| 172cdb0 | 320001 | 31 | [Those of three faults](../docs/promises.md#results) |
 
 In that run `host_dies_after_kicks` held, and failed with its planted fault as it should, but at another member
 than the one expected. Either now counts.
