@@ -171,8 +171,8 @@ TEST_F(State, AfterACrashTheLossOfEitherFileIsFound) {
 
 TEST_F(State, ANewerFormatIsRefusedByNumber) {
   write_sample();
-  Database(file).execute("PRAGMA user_version = 4");
-  EXPECT_THAT([&] { load(); }, fails_with("version 4, and this program reads version 3"));
+  Database(file).execute("PRAGMA user_version = 5");
+  EXPECT_THAT([&] { load(); }, fails_with("version 5, and this program reads version 4"));
 }
 
 TEST_F(State, AFullDiskFailsOnlyTheWritesThatDoNotFit) {
