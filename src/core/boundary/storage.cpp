@@ -15,7 +15,7 @@ bool StoredState::apply(DiskWrite write) {
   for (Bytes& blob : write.older.blobs) {
     if (write.older.after < records.size()) records[write.older.after++] = std::move(blob);
   }
-  missing = std::ranges::find_if_not(records, &Bytes::empty) - records.begin();
+  missing = records.rend() - std::ranges::find_if(records.rbegin(), records.rend(), &Bytes::empty);
   return true;
 }
 

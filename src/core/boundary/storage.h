@@ -46,7 +46,7 @@ struct DiskRead {
 struct StoredState {
   Bytes header;
   StoredSnapshot snapshot;
-  size_t missing = 0;   // places before the first record that is stored
+  size_t missing = 0;   // places up to the last one that was left empty
   size_t left_out = 0;  // places before `records`; at most as many as the snapshot covers
   std::vector<Bytes> records;
 

@@ -8,6 +8,13 @@ namespace lanternhall {
 
 using namespace control;
 
+namespace {
+
+// Until then the whole log gathers in memory.
+constexpr Duration kFirstWriteWithin = 30s;
+
+}  // namespace
+
 bool ControlLog::restore(const StoredSnapshot& snapshot) {
   if (!replica_.restore(snapshot)) return false;
   for (const auto& [id, account] : replica_.ledger().accounts()) {
@@ -25,8 +32,12 @@ const Roster& ControlLog::roster() const {
 void ControlLog::apply_committed() {
   has_led_ |= leader_ != nullptr;
   // A folder that holds nothing would pass for a newcomer's, and its next run would skip events.
-  if (Store& store = replica_.store; store.durable() == 0 && !store.failing() && !leader_) {
-    if (store.last() > 0) store.hurry();
+  if (Store& store = replica_.store; store.durable() == 0 && !leader_) {
+    if (store.last() == 0) return;
+    store.hurry();
+    if (store.failing() && replica_.now() - replica_.started > kFirstWriteWithin) {
+      stop(Standing::kRefused, "the disk of the state folder is full or hung", false);
+    }
     return;
   }
   const Ledger& ledger = replica_.ledger();

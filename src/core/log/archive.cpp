@@ -44,17 +44,20 @@ void Archive::on_fetch(const Contact& from, const Fetch& fetch) {
       store.bytes_between(first.after, replica_.shareable()) <= kMostUrgentBytes) {
     job->priority = Priority::kControl;
   }
-  if (first.after < store.oldest() || first.after >= std::min(store.base(), first.through)) return;
+  const Position trusted = std::min(store.durable(), replica_.commit());
+  if (first.after >= std::min({store.base(), trusted, first.through})) return;
   if (std::exchange(job->reading, true)) return;
+  reads_.push_back({from.id, trusted});
   // The entry before the first is read for its term.
-  readers_.push_back(from.id);
-  replica_.context.driver.read(
-      {first.after - (first.after > store.oldest() ? 1 : 0), kBytesInARead});
+  const bool has_previous = first.after != 0 && first.after != store.oldest();
+  replica_.context.driver.read({first.after - (has_previous ? 1 : 0), kBytesInARead});
 }
 
 void Archive::on_read_done(Records records) {
-  const auto job = std::ranges::find(jobs_, readers_.front(), &Job::asker);
-  readers_.pop_front();
+  const Read read = reads_.front();
+  reads_.pop_front();
+  records.blobs.resize(std::min(records.blobs.size(), read.trusted_through - records.after));
+  const auto job = std::ranges::find(jobs_, read.asker, &Job::asker);
   job->from_disk = std::move(records);
   job->reading = false;
 }

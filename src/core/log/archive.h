@@ -30,6 +30,11 @@ class Archive {
     bool reading = false;
     bool begun = false;
   };
+  struct Read {
+    MemberId asker = kNobody;
+    // What the disk holds after this may never have been committed.
+    Position trusted_through = 0;
+  };
 
   // False if that was the last.
   bool send_next(Job& job);
@@ -42,7 +47,7 @@ class Archive {
   Time last_sent_ = kLongAgo;
   std::map<MemberId, std::pair<BootId, uint64_t>> questions_;  // the last of each asker
   std::list<Job> jobs_;
-  std::list<MemberId> readers_;  // in the order of their reads
+  std::list<Read> reads_;  // under way, in order
 };
 
 }  // namespace lanternhall::control

@@ -214,8 +214,18 @@ void Store::start_from(const StoredSnapshot& snapshot) {
 void Store::compact(const StoredSnapshot& snapshot) {
   snapshot_ = snapshot;
   // A disk that stays full is left with a gap, rather than have memory grow.
-  if (failing()) forget_through(Summary::of(snapshot.bytes));
+  if (failing()) {
+    forget_through(Summary::of(snapshot.bytes));
+    if (durable_ < base()) note_gap();
+  }
   hurry();
+}
+
+// A voter fetches what comes before oldest(), and so closes the gap once there is room.
+void Store::note_gap() {
+  oldest_ = base();
+  older_.clear();
+  if (writing_) writing_->older = 0;
 }
 
 bool Store::takes_older() const {

@@ -38,7 +38,8 @@ class Store {
   void raise_join_offset(uint64_t offset);
   bool has_set_a_log_aside() const { return has_set_aside_; }
 
-  // The disk holds the entries after oldest(), and memory those after base().
+  // The disk holds the entries after oldest() as far as durable(), and perhaps some earlier ones.
+  // Memory holds those after base().
   Position oldest() const { return oldest_; }
   Position base() const { return base_.end.position; }
   Position last() const { return base() + records_.size(); }
@@ -56,6 +57,7 @@ class Store {
   Position first_within(size_t bytes, Position after, Position through) const;
   // Writes as many of those entries as are sure to fit, and gives the last one's position.
   Position pack(Position after, Position through, Writer& out) const;
+  // Past this the disk may still hold entries that others have replaced.
   Position durable() const { return durable_; }
   // Hurries the entries through `wanted` to disk, and gives how far they may be acted on: as far as
   // they are durable, or all the way if the disk is too slow to wait for.
@@ -108,6 +110,7 @@ class Store {
   const Record& record_at(Position position) const { return records_[position - base() - 1]; }
   size_t bytes_through(Position position) const;
   void forget_through(const Summary& summary);
+  void note_gap();
   void load_header(ByteView header);
   Bytes encode_header() const;
   void adopt_council(Position position);

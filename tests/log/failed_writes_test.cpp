@@ -1,0 +1,101 @@
+#include <gmock/gmock.h>
+
+#include "log/call.h"
+
+// What a disk holds after writes have failed or come late is not what memory holds.
+namespace lanternhall::log_test {
+namespace {
+
+using control::Fetch;
+using testing::Contains;
+using testing::HasSubstr;
+using testing::Not;
+
+class FailedWrites : public testing::TestWithParam<bool Node::*> {
+ protected:
+  void spoil(Node& node, bool spoilt = true) { node.*GetParam() = spoilt; }
+  void talk(Node& author, size_t kilobytes) {
+    RequestId last = 0;
+    for (size_t line = 0; line < 2 * kilobytes; ++line) {
+      last = author.chat(std::to_string(++lines) + std::string(460, '.'));
+    }
+    ASSERT_TRUE(call.run_until([&] { return author.acked(last); }, 5min));
+  }
+  void leave(Node& node) {
+    node.input([](ControlLog& log) { log.leave(); });
+    call.run_for(3s);
+  }
+  void answer_fetches_only_from(const Node& source) {
+    call.lose([&source](const Datagram& sent) { return sent.as<Fetch>() && &sent.to != &source; });
+  }
+
+  Call call;
+  size_t lines = 0;
+};
+
+INSTANTIATE_TEST_SUITE_P(, FailedWrites, testing::Values(&Node::disk_full, &Node::disk_hangs),
+                         [](const auto& test) { return test.index == 0 ? "Full" : "Hung"; });
+
+TEST_P(FailedWrites, EntriesThatWereNeverCommittedAreNotServedFromTheDisk) {
+  call.gather(7);
+  Node& sleeper = call.non_voter();
+  Node& deposed = *call.host();
+  sleeper.kill();
+  call.isolate(deposed);
+  deposed.chat("typed while cut off");
+  call.run_for(100ms);
+  spoil(deposed);
+  call.run_for(4s);
+  call.heal();
+  talk(*call.host(), 400);
+
+  answer_fetches_only_from(deposed);
+  sleeper.start();
+  call.run_for(10s);
+  call.heal();
+  // The witness fails the test if the sleeper has another event at any index.
+  EXPECT_TRUE(call.converges()) << call.describe();
+}
+
+TEST_P(FailedWrites, AVoterFetchesAgainWhatItsDiskMissed) {
+  call.gather(4);
+  Node& absent = call[3];
+  Node& unlucky = call[2];
+  leave(absent);
+  spoil(unlucky);
+  talk(call[0], 600);
+  spoil(unlucky, false);
+  call.gather(6);
+  call.run_for(20s);
+  ASSERT_THAT(call.voters(), Contains(&unlucky));
+
+  answer_fetches_only_from(unlucky);
+  absent.start();
+  EXPECT_TRUE(call.converges(1min)) << call.describe();
+  EXPECT_EQ(absent.chats().size(), lines);
+}
+
+TEST_P(FailedWrites, ANewcomerAppliesNothingUntilItsFolderHoldsALog) {
+  call.gather(3);
+  Node& newcomer = call.add();
+  spoil(newcomer);
+  call[0].chat("before it can write");
+  call.run_for(10s);
+  EXPECT_THAT(newcomer.chats(), Not(Contains("before it can write")));
+
+  spoil(newcomer, false);
+  EXPECT_TRUE(call.converges()) << call.describe();
+  EXPECT_THAT(newcomer.chats(), Contains("before it can write"));
+}
+
+TEST_P(FailedWrites, ANewcomerThatCanStoreNothingGivesUpAndSaysWhy) {
+  call.gather(3);
+  Node& newcomer = call.add();
+  spoil(newcomer);
+
+  EXPECT_TRUE(call.run_until([&] { return !newcomer.running(); }, 35s));
+  EXPECT_THAT(newcomer.told.join_refusal, HasSubstr("full or hung"));
+}
+
+}  // namespace
+}  // namespace lanternhall::log_test
