@@ -35,7 +35,7 @@ void Status::note_arrivals() {
   }
   // A host that is between two roots is in nobody else's tree either.
   if (log_.host_root() == kNobody || log_.host_root() == context_.place.source) {
-    hosted_at_ = log_.hosted_at();
+    hosted_at_ = std::min(log_.current_at(), upstream_.heard_above_at());
   }
 }
 
@@ -55,10 +55,16 @@ std::string_view Status::why_disconnected() const {
   const Time now = context_.now;
   if (const std::string_view trouble = links_.trouble(); !trouble.empty()) return trouble;
   if (now - log_.hosted_at() >= kDisconnectedAfter) return log_.why_no_host();
+  if (now - log_.current_at() >= kDisconnectedAfter) {
+    return "this peer is seconds behind on the call's events, and is catching up";
+  }
   if (now - upstream_.fed_at() >= kRecoveringAfter) {
     return "no parent took this peer: they are full, have no media, or do not hear it";
   }
   if (upstream_.age() > kFreshWithin) return "media arrives over a second late";
+  if (now - upstream_.heard_above_at() >= kDisconnectedAfter) {
+    return "this peer hears the call, but is not heard";
+  }
   return "the call is split, and the host is in another part, which this peer cannot join";
 }
 

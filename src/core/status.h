@@ -9,8 +9,9 @@
 namespace lanternhall {
 
 // The state that the application is told, derived here alone, from what really reaches this peer.
-// It is `connected` while a root's packets arrive fresh, and a host that can acknowledge is known
-// to be in the same tree. Any part of a split call has a root, so the first alone proves little.
+// It is `connected` while a root's packets arrive fresh, that tree hears this peer, and it has the
+// events of a host in the same tree that can acknowledge. Any part of a split call has a root, so
+// the first alone proves little.
 class Status {
  public:
   Status(Context& context, const Links& links, const ControlLog& log,
@@ -42,7 +43,7 @@ class Status {
   Time fresh_at_ = kLongAgo;     // the last fresh packet came
   Time fresh_since_ = kLongAgo;  // without a break
   Time fed_at_ = kLongAgo;       // the root sent the last packet of a steady flow
-  Time hosted_at_ = kLongAgo;    // a host in this peer's tree was able to acknowledge
+  Time hosted_at_ = kLongAgo;    // it was heard by a tree with an able host, and had its events
 
   bool begun_ = false;
   PeerState state_ = PeerState::kJoining;

@@ -26,6 +26,7 @@ Duration DelayMeter::add(Time now, Stamp sent) {
   if (delay < Duration{}) {
     least_transit_ = transit;
     usual_ -= delay;
+    rise_ = std::max(rise_ + delay, Duration{});
     delay = era_lowest_ = {};
   }
   latest_ = delay;
@@ -54,6 +55,7 @@ void DelayMeter::end_era(Time now) {
   const Duration rise =
       std::min(steady ? era_lowest_ : std::min(era_lowest_, drift), period_least_);
   least_transit_ = static_cast<Stamp>(least_transit_.value_or(0) + rise / kStampUnit);
+  if (rise > drift) rise_ += rise;
   usual_ -= rise;
   period_least_ -= rise;
   era_began_ = now;

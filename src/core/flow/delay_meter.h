@@ -20,6 +20,10 @@ class DelayMeter {
   Duration standing_queue() const { return std::min(period_least_, earlier_least_); }
   // Of the last datagram, above the path's least.
   Duration latest() const { return latest_; }
+  // How far the path's least has been raised for a new route. A buffer that stays full looks the
+  // same, and either way the datagrams are that much older.
+  Duration rise() const { return rise_; }
+  void limit_rise(Duration most) { rise_ = std::min(rise_, most); }
 
  private:
   void end_period(Time now);
@@ -27,6 +31,7 @@ class DelayMeter {
 
   std::optional<Stamp> least_transit_;
   Duration latest_{};
+  Duration rise_{};
   Duration usual_{};
   Duration period_least_{};
   Duration earlier_least_{};

@@ -54,7 +54,9 @@ Duration Inflow::on_datagram(Time now, const Arrival& arrival, Downlink& downlin
 // No leg takes longer than the whole trip, so the least that it is compared with is wrong. Stamps
 // wrap, and a datagram that has waited for over 8 s, as in a stopped peer's socket, can look early.
 void Inflow::on_round_trip(Duration round_trip) {
-  if (round_trip >= Duration{} && delay_.latest() > round_trip + kStandingQueue) forget_delay();
+  if (round_trip < Duration{}) return;
+  if (delay_.latest() > round_trip + kStandingQueue) forget_delay();
+  delay_.limit_rise(round_trip);
 }
 
 // A link that stalls again before its backlog has gone is a slow one.

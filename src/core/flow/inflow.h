@@ -44,6 +44,7 @@ class Inflow {
   uint16_t lost() const { return lost_; }
   // Unknown after a stall, whose backlog says nothing about the link's rate.
   std::optional<Duration> queue(Time now) const;
+  Duration rise() const { return delay_.rise(); }
 
   // Whether a receipt is worth its bytes in a datagram that goes anyway, and a datagram of its own.
   bool has_news(Time now, const Downlink& downlink) const;

@@ -171,6 +171,7 @@ void Links::measure(Link& link, const Route& route, const flow::Trailer& trailer
   if (std::exchange(link.heard_by, route) != route) link.inflow.forget_delay();
   contact.lateness = link.inflow.on_datagram(now, arrival, courier_.downlink());
   contact.queue = link.inflow.queue(now).value_or(Duration{});
+  contact.rise = link.inflow.rise();
   contact.loss = link.inflow.loss(courier_.downlink());
   contact.missed = link.inflow.lost();
   if (!trailer.receipt || arrival.advance == 0) return;

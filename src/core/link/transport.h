@@ -98,6 +98,7 @@ struct Contact {
   Time last_heard = kLongAgo;
   Duration lateness{};             // how much longer than usual its newest datagram took
   Duration queue{};                // that stands on the way from it
+  Duration rise{};                 // in that way's delay, which has lasted too long for a queue
   bool queued_there = false;       // one stands on the way to it
   uint16_t message_bytes = 0;      // the largest message that is known to get there in one piece
   uint32_t limit_kbps = kNoLimit;  // the rate that it states, or less if the way there is slower

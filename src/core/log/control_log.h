@@ -77,6 +77,8 @@ class ControlLog {
   // When this peer last knew of a host that can acknowledge, and whose events reach it. A member
   // without a seat learns that every 2 s.
   Time hosted_at() const { return replica_.host.able_at(); }
+  // The same, but only as far as this peer has applied that host's events.
+  Time current_at() const { return replica_.host.current_at(); }
   // The root that fed that host then, or kNobody.
   MemberId host_root() const { return replica_.host.root(); }
   // Why that is long ago, in words for a user.

@@ -36,7 +36,7 @@ void Follower::on_append(const Seat& leader, const Append& append) {
   const bool advanced =
       replica_.commit() > std::exchange(commit_at_last_append_, replica_.commit());
   if (advanced || replica_.commit() >= append.commit) {
-    replica_.host.on_able(replica_.now() - append.majority_age, append.host_root);
+    replica_.host.on_able(replica_.now() - append.majority_age, append.host_root, append.commit);
   }
   // Another host announces only what is safe.
   if (replica_.second_copy.holds_back(append.commit)) replica_.second_copy.on_stored();

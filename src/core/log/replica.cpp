@@ -29,7 +29,7 @@ News Replica::news() const {
   return {.commit = {store.term_at(shareable()), shareable()},
           .host = host.id(),
           .host_term = host.term(),
-          .host_age = host.age(),
+          .host_age = now() - host.current_at(),
           .host_root = host.root()};
 }
 

@@ -74,7 +74,7 @@ class Replica {
   Snapshots snapshots{store, ledger_};
   Attendance attendance{store, revision};
   KnownLeader leader{context, id()};
-  KnownHost host{context, revision};
+  KnownHost host{context, revision, ledger_};
   KnownTree tree{context};
   Post post{context, transport, store};
 

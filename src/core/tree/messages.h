@@ -14,6 +14,7 @@ inline constexpr Duration kLongestLease = 15s;
 inline constexpr uint32_t kLargestCount = UINT16_MAX;
 
 inline constexpr Duration kAgeUnit = 10ms;
+inline constexpr Duration kUnheardUnit = 50ms;
 
 // What silence a child should expect of its parent.
 struct Rhythm {
@@ -30,8 +31,11 @@ struct FeedHeader {
   uint8_t age = 0;               // of the root's packets at the sender, in kAgeUnit
   std::optional<MemberId> root;  // until the child has said that it follows this epoch
   Rhythm rhythm;
+  // The longest that any parent between the child and the root has not heard its child, in
+  // kUnheardUnit.
+  uint8_t unheard = 0;
   static void fields(auto& self, auto& codec) {
-    codec(self.generation, self.position, self.serial, self.age, self.root);
+    codec(self.generation, self.position, self.serial, self.age, self.root, self.unheard);
     codec.fixed(self.rhythm);
   }
 };

@@ -306,7 +306,7 @@ bool Slots::stamp(MemberId child, bool brisk, Message& message) {
       (upstream_.is_root() && !upstream_.beat())) {
     return false;
   }
-  FeedHeader header = upstream_.header_for(slot->generation, slot->position.label.epoch);
+  FeedHeader header = upstream_.header_for(child, slot->generation, slot->position.label.epoch);
   header.serial = ++slot->serial;
   header.rhythm.brisk = brisk;
   encode(message, header);

@@ -97,7 +97,7 @@ void StandbyGrants::pulse() {
       around_.media.write_newest_audio(audio, since, around_.round_trip(grant.child) / 2);
       bytes -= std::min(bytes, audio.size());
     }
-    const Pulse pulse{upstream_.header_for(grant.generation, grant.epoch), grant.ask,
+    const Pulse pulse{upstream_.header_for(grant.child, grant.generation, grant.epoch), grant.ask,
                       audio.written()};
     around_.send(grant.child, pulse, audio.size() > 0 ? Priority::kAudio : Priority::kRoutine);
   }

@@ -170,16 +170,23 @@ void Upstream::note_age(const FeedHeader& header, const Contact& parent, Duratio
   const Duration queue = std::max(parent.lateness, std::min(parent.queue, parent.round_trip));
   Duration trip = parent.least_round_trip / 2 + queue;
   if (!parent.queued_there) trip = std::max(trip, parent.round_trip / 2);
+  trip = std::max(trip, std::min(parent.rise + parent.queue, parent.round_trip));
   age_ = header.age * kAgeUnit + trip + held;
+  heard_above_at_ = around_.now() - header.unheard * kUnheardUnit;
 }
 
-FeedHeader Upstream::header_for(Generation generation, const Epoch& childs) const {
+FeedHeader Upstream::header_for(MemberId child, Generation generation, const Epoch& childs) const {
+  const Contact* contact = around_.transport.find(child);
+  const Time heard =
+      std::min(heard_above_at(), contact != nullptr ? contact->last_heard : kLongAgo);
+  const auto unheard = std::min<int64_t>((around_.now() - heard) / kUnheardUnit, UINT8_MAX);
   const auto age = std::min<int64_t>((age_ + kAgeUnit / 2) / kAgeUnit, UINT8_MAX);
   return {.generation = generation,
           .position = position_,
           .age = static_cast<uint8_t>(age),
           .root = childs != epoch() ? std::optional(root_) : std::nullopt,
-          .rhythm = {.patience = patience_}};
+          .rhythm = {.patience = patience_},
+          .unheard = static_cast<uint8_t>(unheard)};
 }
 
 void Upstream::reign(const Epoch& epoch) {
@@ -200,6 +207,7 @@ void Upstream::reign(const Epoch& epoch) {
 
 void Upstream::end_reign() {
   if (!std::exchange(reigns_, false)) return;
+  heard_above_at_ = around_.now();
   around_.trace({.kind = TraceKind::kRootEnded, .epoch = epoch()});
 }
 

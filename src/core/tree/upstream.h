@@ -55,12 +55,14 @@ class Upstream {
   Time fed_at() const { return fed_at_; }  // the last sign of life from the root
   // How long the root's packets take to get here.
   Duration age() const { return age_; }
+  // When each parent up to the root had last heard its child, and so could have heard this peer.
+  Time heard_above_at() const { return reigns_ ? around_.now() : heard_above_at_; }
   // The root's packets are arriving here now.
   bool fed() const;
   // When that ends, unless more come.
   Time fed_until() const;
   // What starts a datagram to a child.
-  FeedHeader header_for(Generation generation, const Epoch& childs) const;
+  FeedHeader header_for(MemberId child, Generation generation, const Epoch& childs) const;
   Hail hail() const;
 
   // How much later a move that is under way will make this peer's media.
@@ -140,6 +142,7 @@ class Upstream {
   Time pulsed_at_ = kLongAgo;  // by the standby
   Time heard_at_ = kLongAgo;
   Time fed_at_ = kLongAgo;
+  Time heard_above_at_ = kLongAgo;
   Duration age_{};
 };
 

@@ -144,17 +144,10 @@ def parts_meet_again(history: History, tally: Tally) -> None:
 
 
 def minority_says_so(history: History, tally: Tally) -> None:
-    """Without a majority, a peer says `disconnected` within 6 s and until that ends.
-
-    One that overhears the rest goes on being fed by their root for a while, and counts from then.
-    """
+    """Without a majority, a peer says `disconnected` within 6 s and until that ends."""
     for part in _parts(history):
         for run in part.runs if not part.has_majority else ():
             start, end = part.span
-            own = {None, *(each.name for each in part.runs)}
-            for before, event in pairwise(run.printed("root", end)) if part.overhears else ():
-                if before["name"] not in own and event["name"] in own:
-                    start = max(start, event["t"])
             claims = without((start, end - SIGNAL_S), run.in_state("disconnected"))
             tally.expect_shorter((start, claims[-1][1] if claims else start), RECOVERY_LIMIT_S,
                                  f"{run} had no majority, and did not say so for")
