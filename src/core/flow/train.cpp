@@ -14,6 +14,8 @@ constexpr Duration kTimingError = 2ms;
 constexpr size_t kShortestTail = 12;
 constexpr size_t kUsualCars = 3 * kShortestTail;
 constexpr double kTailNoise = 1.1;
+constexpr Duration kShortestPause = 5ms;  // jitter explains less
+constexpr int kBunchedWithin = 4;         // times closer together than the average
 
 }  // namespace
 
@@ -29,44 +31,82 @@ void TrainTimer::add(Time now, uint8_t place) {
   if (cars_.size() < kLongestTrain) cars_.push_back({now, place});
 }
 
-bool TrainTimer::has_result() const { return cars_.size() >= kFewestArrivals; }
+size_t TrainTimer::reached() const {
+  return std::ranges::max(cars_, {}, &Car::place).place + size_t{1};
+}
+
+// Only the tail shows the rate behind a shaper's bucket.
+TrainTimer::Cars TrainTimer::tail() const {
+  const size_t length = reached();
+  Cars tail = cars_;
+  if (length / 3 >= kShortestTail) {
+    std::erase_if(tail, [&](const Car& car) { return car.place < length - length / 3; });
+  }
+  return tail;
+}
+
+// A line spaces out every car. Where most of the time lies between two of them, the sender or the
+// timekeeper has paused, and the train would pass for slowed at a rate that nothing carries.
+bool TrainTimer::met_a_pause(const Cars& cars) {
+  const Duration whole = cars.back().arrived - cars.front().arrived;
+  const int places = std::max(cars.back().place - cars.front().place, 1);
+  return std::ranges::adjacent_find(cars, [&](const Car& one, const Car& next) {
+           const Duration lost = whole * std::max(next.place - one.place - 1, 0) / places;
+           return next.arrived - one.arrived - lost > std::max(whole / 2, kShortestPause);
+         }) != cars.end();
+}
+
+bool TrainTimer::has_result() const {
+  return cars_.size() >= kFewestArrivals && !met_a_pause(cars_) && !met_a_pause(tail());
+}
+
+// Cars come in a bunch out of a bucket, or after a pause. Only the last of them came when the line
+// would have brought it.
+TrainTimer::Cars TrainTimer::ends_of_bunches(const Cars& cars) {
+  const Duration spacing = (cars.back().arrived - cars.front().arrived) / std::ssize(cars);
+  Cars ends;
+  for (size_t at = 0; at + 1 < cars.size(); ++at) {
+    if (cars[at + 1].arrived - cars[at].arrived > spacing / kBunchedWithin)
+      ends.push_back(cars[at]);
+  }
+  ends.push_back(cars.back());
+  return ends;
+}
 
 // A least-squares line of arrival time against place. Jitter can tilt it towards any speed, so the
 // time that those datagrams took bounds it.
-double TrainTimer::kbps_from(size_t place) const {
-  double count = 0;
+double TrainTimer::fitted_kbps(const Cars& cars) const {
+  if (cars.size() < kFewestArrivals) return std::numeric_limits<double>::infinity();
+  const auto count = static_cast<double>(cars.size());
   double places = 0;
   double squares = 0;
   double times = 0;
   double products = 0;
   double time = 0;
-  Time first = kNever;
-  for (const Car& car : cars_) {
-    if (car.place < place) continue;
-    first = std::min(first, car.arrived);
-    time = to_ms(car.arrived - first);
-    count += 1;
+  for (const Car& car : cars) {
+    time = to_ms(car.arrived - cars.front().arrived);
     places += car.place;
     squares += car.place * car.place;
     times += time;
     products += car.place * time;
   }
-  if (count < kFewestArrivals) return std::numeric_limits<double>::infinity();
   const double slope =
       (count * products - places * times) / std::max(count * squares - places * places, 1.);
-  const double spacing_ms = std::max(slope, time / count / 2);
+  const auto [first, last] = std::ranges::minmax(cars, {}, &Car::place);
+  const double spacing_ms = std::max(slope, time / (last.place - first.place + 1) / 2);
   return static_cast<double>(car_bytes_) * 8 /
          (spacing_ms + to_ms(kTimingError) / static_cast<double>(cars_.size()));
 }
 
-// Only the tail shows the rate behind a shaper's bucket.
+double TrainTimer::kbps_among(const Cars& cars) const {
+  const Cars timely = ends_of_bunches(cars);
+  const bool long_enough = timely.back().arrived - timely.front().arrived >= kShortestPause;
+  return std::min(fitted_kbps(cars), fitted_kbps(long_enough ? timely : cars));
+}
+
 TrainResult TrainTimer::result() const {
-  const size_t reached = std::ranges::max(cars_, {}, &Car::place).place + size_t{1};
-  double kbps = kbps_from(0);
-  if (reached / 3 >= kShortestTail) {
-    kbps = std::min(kbps, kbps_from(reached - reached / 3) * kTailNoise);
-  }
-  return {static_cast<uint32_t>(kbps), static_cast<uint8_t>(std::min(reached, kLongestTrain))};
+  const double kbps = std::min(kbps_among(cars_), kbps_among(tail()) * kTailNoise);
+  return {static_cast<uint32_t>(kbps), static_cast<uint8_t>(std::min(reached(), kLongestTrain))};
 }
 
 }  // namespace lanternhall::flow

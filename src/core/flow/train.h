@@ -38,6 +38,7 @@ class TrainTimer {
 
   void add(Time now, uint8_t place);
   size_t arrivals() const { return cars_.size(); }
+  // False if too few arrived, or a pause spoiled the timing.
   bool has_result() const;
   TrainResult result() const;
 
@@ -47,10 +48,17 @@ class TrainTimer {
     uint8_t place = 0;
   };
 
-  double kbps_from(size_t place) const;
+  using Cars = std::vector<Car>;  // in order of arrival
+
+  static bool met_a_pause(const Cars& cars);
+  static Cars ends_of_bunches(const Cars& cars);
+  size_t reached() const;
+  Cars tail() const;
+  double fitted_kbps(const Cars& cars) const;
+  double kbps_among(const Cars& cars) const;
 
   size_t car_bytes_;
-  std::vector<Car> cars_;
+  Cars cars_;
 };
 
 }  // namespace lanternhall::flow
