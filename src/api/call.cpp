@@ -5,12 +5,12 @@
 #include <atomic>
 #include <csignal>
 #include <future>
-#include <semaphore>
 
 #include "api/codecs.h"
 #include "api/event_queue.h"
 #include "api/mirrors.h"
 #include "api/translation.h"
+#include "api/waiting_room.h"
 #include "runtime/session/call_session.h"
 #include "runtime/session/figures.h"
 
@@ -22,7 +22,7 @@ using Type = CallEvent::Type;
 static_assert(mirrors(Action::kTransferHost, RequestKind::kTransferHost));
 
 // A caller that is this far ahead of the peer's thread waits for it.
-constexpr ptrdiff_t kMaxWaitingTasks = 1024;
+constexpr size_t kMaxWaitingTasks = 1024;
 
 // Threads made while this lives never take a signal that the application is waiting for.
 class SignalsBlocked {
@@ -57,7 +57,8 @@ rtp::Input input_of(Track track, uint32_t layer = 0) {
 class Call::Engine final : CallSession::Listener {
  public:
   explicit Engine(const CallOptions& options) : session_(loop_, options, *this) {
-    thread_ = std::jthread([this] { run(); });
+    loop_.on_failure([this](const std::exception& error) { on_failure(error); });
+    thread_ = std::jthread([this] { loop_.run(); });
   }
   ~Engine() override {
     tell([this] {
@@ -67,9 +68,9 @@ class Call::Engine final : CallSession::Listener {
   }
 
   void tell(std::function<void()> task) {
-    room_.acquire();
+    room_.enter();
     loop_.post([this, task = std::move(task)] {
-      room_.release();
+      room_.leave();
       task();
     });
   }
@@ -117,14 +118,13 @@ class Call::Engine final : CallSession::Listener {
   }
 
  private:
-  void run() {
-    while (true) {
-      try {
-        return loop_.run();
-      } catch (const std::system_error& error) {  // it must not end the application's process
-        on_warning(error.what());
-      }
-    }
+  // Nothing may end the application's process. A failed system call costs only what needed it,
+  // but anything else may have left the peer half changed.
+  void on_failure(const std::exception& error) {
+    on_warning(error.what());
+    if (dynamic_cast<const std::system_error*>(&error) != nullptr || !why_ended_.empty()) return;
+    why_ended_ = error.what();
+    loop_.post([this] { session_.leave(); });
   }
 
   void on_event(const Event& event) override {
@@ -169,7 +169,7 @@ class Call::Engine final : CallSession::Listener {
 
   EventLoop loop_;
   EventQueue events_;
-  std::counting_semaphore<> room_{kMaxWaitingTasks};
+  WaitingRoom room_{kMaxWaitingTasks};
   CallSession session_;
   std::atomic<uint32_t> camera_layers_ = 1;
   std::vector<CallMember> members_;

@@ -10,6 +10,7 @@ namespace {
 
 constexpr uint64_t kMaxUplinkKbps = 100'000'000;
 constexpr size_t kLongestOption = 20;
+constexpr const char* kInviteVariable = "LANTERNHALL_INVITE";
 
 bool has_value(std::string_view option) { return option.find('=') != std::string_view::npos; }
 
@@ -20,23 +21,33 @@ bool is_dashed_piece(std::string_view word) {
          std::ranges::any_of(word, [](char c) { return c >= 'A' && c <= 'Z'; });
 }
 
+CLI::ValidationError stray(std::string_view word) {
+  return CLI::ValidationError(fmt::format(
+      "'{}' is no part of the invite. A name follows --name, in quotes if it has a space",
+      printable(word)));
+}
+
 // An invite that was wrapped and pasted without quotes arrives in pieces. A word that is no piece
 // of it is most often the rest of a name with a space in it.
 std::string invite_among(std::vector<std::string> words) {
   std::erase_if(words, [](const std::string& word) { return trimmed(word).empty(); });
-  for (auto first = words.begin(); first != words.end(); ++first) {
-    if (first->find("lh") == std::string::npos) continue;
+  // From the last word back, since words before an invite would be passed over with it.
+  for (auto first = words.end(); first != words.begin();) {
+    if (strcasestr((--first)->c_str(), "lh") == nullptr) continue;
     std::string invite;
     for (auto piece = first; piece != words.end(); ++piece) {
       if (!fault_in<parse_invite>(invite += *piece).empty()) continue;
       words.erase(first, piece + 1);
       if (words.empty()) return invite;
-      throw CLI::ValidationError(fmt::format(
-          "'{}' is no part of the invite. A name follows --name, in quotes if it has a space",
-          printable(words.front())));
+      throw stray(words.front());
     }
   }
-  return fmt::to_string(fmt::join(words, " "));
+  std::string all = fmt::to_string(fmt::join(words, " "));
+  const char* preset = std::getenv(kInviteVariable);
+  if (preset != nullptr && has_invite_prefix(preset) && !words.empty() && !has_invite_prefix(all)) {
+    throw stray(words.front());
+  }
+  return all;
 }
 
 CLI::Option* add_text(CLI::App& command, const std::string& name, const std::string& type,
@@ -134,7 +145,7 @@ void add_join_command(CLI::App& app, int& exit_code) {
   const auto words = std::make_shared<std::vector<std::string>>();
   command.add_option("invite", *words, "As printed by start")
       ->type_name("INVITE")
-      ->envname("LANTERNHALL_INVITE")  // other users can read a command line
+      ->envname(kInviteVariable)  // other users can read a command line
       ->required();
   add_peer_options(command, *options);
   command.callback([options, words, &exit_code] {

@@ -15,6 +15,7 @@ class ChatView final : public View {
   void on_sdp(const std::string& speaker, VideoTrack track,
               const std::filesystem::path& file) override;
   void on_warning(const std::string& text) override { notice(text); }
+  bool shows_failure(std::string_view line) override { return screen_.print_for_stderr(line); }
   void on_ready_to_sleep() override { notice("ready to sleep; /wake takes up duties again"); }
   void on_input(std::string_view chunk) override { screen_.on_input(chunk); }
   void on_continued() override { screen_.on_continued(); }

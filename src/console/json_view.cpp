@@ -14,31 +14,56 @@ using Line = nlohmann::json;  // sorts its keys, so their order does not make a 
 constexpr size_t kMaxIdBytes = 256;
 constexpr int kMaxDepth = 16;
 
-Line parse(std::string_view text) {
-  const auto bound_depth = [](int depth, Line::parse_event_t, const Line&) {
-    if (depth > kMaxDepth) throw std::invalid_argument("the line is nested too deeply");
-    return true;
+// JSON's grammar allows half of a surrogate pair, but that is no character.
+std::string without_half_pairs(std::string_view text) {
+  constexpr size_t kEscapeBytes = 6;
+  const auto half_at = [&](size_t at, std::string_view second_digits) {
+    return at + kEscapeBytes <= text.size() && text.substr(at, 2) == "\\u" &&
+           std::tolower(static_cast<unsigned char>(text[at + 2])) == 'd' &&
+           second_digits.find(text[at + 3]) != std::string_view::npos;
   };
-  if (!is_utf8(text)) throw std::invalid_argument("the line is not valid JSON: it is not UTF-8");
-  if (text.find('\0') != std::string_view::npos) {  // the parser would take it for the end
+  std::string whole(text);
+  for (size_t at = text.find('\\'); at != std::string_view::npos; at = text.find('\\', at + 2)) {
+    if (half_at(at, "89abAB") && half_at(at + kEscapeBytes, "cdefCDEF")) {
+      at += kEscapeBytes;
+    } else if (half_at(at, "89abcdefABCDEF")) {
+      whole.replace(at + 2, 4, "fffd");
+    }
+  }
+  return whole;
+}
+
+// A line with a fault is read as far as it can be, so that its refusal carries its id.
+std::pair<Line, std::string_view> line_and_fault(std::string_view given) {
+  if (given.find('\0') != std::string_view::npos) {  // the parser would take it for the end
     throw std::invalid_argument("the line is not valid JSON: it holds a NUL byte");
   }
+  std::string_view fault;
+  const std::string text = without_half_pairs(as_utf8(given));
+  if (text != given) {
+    fault = is_utf8(given) ? "the line holds half of a surrogate pair, such as a cut emoji"
+                           : "the line is not valid JSON: it is not UTF-8";
+  }
+  const auto bound_depth = [&](int depth, Line::parse_event_t, const Line&) {
+    if (depth > kMaxDepth) fault = "the line is nested too deeply";
+    return depth <= kMaxDepth;
+  };
+  std::string why = "the line is not a JSON object";
   try {
     Line line = Line::parse(text, bound_depth);
-    if (!line.is_object()) throw std::invalid_argument("the line is not a JSON object");
-    return line;
+    if (line.is_object()) return {std::move(line), fault};
   } catch (const Line::exception& error) {
     std::string_view cause = error.what();
     cause.remove_prefix(cause.find("] ") + 2);  // the library's own code for the error
-    throw std::invalid_argument(
-        fmt::format("the line is not valid JSON: {}", cause.substr(0, cause.find("; last read"))));
+    why = fmt::format("the line is not valid JSON: {}", cause.substr(0, cause.find("; last read")));
   }
+  throw std::invalid_argument(fault.empty() ? why : std::string(fault));
 }
 
 bool comes_back_whole(const Line& id) {
   if (id.is_string()) return id.get_ref<const std::string&>().size() <= kMaxIdBytes;
-  // The parser rounds an integer that does not fit in 64 bits.
-  return id.is_number_float() ? std::abs(id.get<double>()) < 0x1p63 : id.is_number();
+  // The parser rounds what it cannot read as an integer of 64 bits.
+  return id.is_number_float() ? std::abs(id.get<double>()) < 0x1p53 : id.is_number();
 }
 
 // As JSON text, which keeps 1 apart from "1".
@@ -106,13 +131,18 @@ Watching watching_of(const Line& line, Watching watching) {
   return watching;
 }
 
+// Many serialisers write null for a field that was not set, so that switches nothing.
 Devices devices_of(const Line& line, Devices devices) {
-  if (!line.contains("microphone") && !line.contains("camera") && !line.contains("screen")) {
-    throw std::invalid_argument("'devices' takes 'microphone', 'camera' or 'screen'");
+  bool any = false;
+  for (const auto& [name, device] :
+       {std::pair("microphone", &Devices::microphone), std::pair("camera", &Devices::camera),
+        std::pair("screen", &Devices::screen)}) {
+    const Line value = line.value(name, Line());
+    if (value.is_null()) continue;
+    devices.*device = flag_in(value, name);
+    any = true;
   }
-  update(line, "microphone", devices, &Devices::microphone, flag_in);
-  update(line, "camera", devices, &Devices::camera, flag_in);
-  update(line, "screen", devices, &Devices::screen, flag_in);
+  if (!any) throw std::invalid_argument("'devices' takes 'microphone', 'camera' or 'screen'");
   return devices;
 }
 
@@ -130,12 +160,18 @@ JsonView::JsonView(CallSession& session, Output& out, Output& log)
 void JsonView::on_line(std::string_view text) {
   if (text.empty()) return;
   Line line;
+  std::string_view fault;
   std::optional<std::string> id;
   try {
-    line = parse(text);
+    std::tie(line, fault) = line_and_fault(text);
     id = id_of(line);
   } catch (const std::invalid_argument& error) {
     return reject(error.what());
+  }
+  if (!fault.empty()) {
+    const std::string why(fault);
+    const bool id_is_whole = id && id->find("\ufffd") == std::string::npos;
+    return id_is_whole ? print(json_of(Refused{0, why}, id_value(id))) : reject(why);
   }
 
   // These three are answered by their events, and asking twice does no harm.

@@ -169,7 +169,7 @@ std::vector<std::string> LineEditor::Session::take_keys() {
     } else if (std::ranges::count(kBindings, key_, &Binding::key) > 0) {
       int count = 0;
       el_wgets(editor_.get(), &count);
-    } else if (key_.front() >= ' ' &&
+    } else if ((key_.front() >= ' ' || key_.front() == '\t') &&
                std::cmp_less_equal(line().lastchar - line().buffer, LineSplitter::kMaxLineBytes)) {
       el_winsertstr(editor_.get(), key_.c_str());
     }

@@ -71,6 +71,10 @@ PeerProgram::PeerProgram(const PeerProgramOptions& options)
   } else {
     view_ = std::make_unique<ChatView>(session_, out_);
   }
+  loop_.on_failure([this](const std::exception& error) {
+    if (dynamic_cast<const std::system_error*>(&error) == nullptr) throw;
+    on_warning(error.what());  // a failed system call costs only what needed it
+  });
   view_->on_ready(addresses());
   input_.emplace(loop_, STDIN_FILENO, [this](std::string_view chunk) {
     view_->on_input(chunk);
@@ -96,7 +100,7 @@ void PeerProgram::leave_if_unread() {
 }
 
 void PeerProgram::fail(std::string_view why) {
-  log_.write(log_line(why));
+  if (!view_->shows_failure(log_line(why))) log_.write(log_line(why));
   exit_.set_code(kFailed);
 }
 

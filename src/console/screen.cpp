@@ -61,6 +61,12 @@ void Screen::take_keys() {
 
 void Screen::print(std::string_view line) { redraw(printable(line) + '\n'); }
 
+bool Screen::print_for_stderr(std::string_view line) {
+  if (!editor_ || isatty(STDERR_FILENO) == 0) return false;
+  print(trimmed(line));
+  return true;
+}
+
 void Screen::set_status(std::string_view status) {
   if (!original_mode_ || status_ == printable(status)) return;
   status_ = printable(status);

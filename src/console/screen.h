@@ -19,6 +19,8 @@ class Screen {
   ~Screen();
 
   void print(std::string_view line);
+  // False if stderr is not this terminal. There the line would be erased along with the footer.
+  bool print_for_stderr(std::string_view line);
   void set_status(std::string_view status);
   void on_input(std::string_view chunk);
   void on_continued();

@@ -50,6 +50,8 @@ class View {
   virtual void on_sdp(const std::string& speaker, VideoTrack track,
                       const std::filesystem::path& file) = 0;
   virtual void on_warning(const std::string& text) = 0;
+  // The cause of an exit with an error. True if the view has shown it where stderr goes.
+  virtual bool shows_failure(std::string_view /*line*/) { return false; }
   virtual void on_ready_to_sleep() = 0;
   // Empty at the end of input.
   virtual void on_input(std::string_view chunk) = 0;

@@ -277,6 +277,10 @@ void Peer::set_local_addresses(std::vector<Address> addresses) {
   parts_->context.config.local_addresses = std::move(addresses);
 }
 
+void Peer::look_for_paths(Time now) {
+  parts_->handle(now, [&] { parts_->links.on_network_changed(); });
+}
+
 void Peer::network_changed(Time now) {
   parts_->handle(now, [&] {
     parts_->links.on_network_changed();

@@ -41,6 +41,8 @@ class Peer {
   void prepare_to_sleep(Time now);
   bool ready_to_sleep() const;
   void set_local_addresses(std::vector<Address> addresses);
+  // Unlike network_changed(), it ends no sleep: addresses also go as a machine suspends.
+  void look_for_paths(Time now);
   void network_changed(Time now);
   // That address answered a datagram with "port unreachable".
   void handle_refusal(Time now, const Address& address);

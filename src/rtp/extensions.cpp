@@ -6,6 +6,7 @@
 #include <charconv>
 #include <stdexcept>
 
+#include "core/base/lasting.h"
 #include "core/boundary/media_packet.h"
 #include "rtp/network_order.h"
 
@@ -89,9 +90,9 @@ ExtensionIds::ExtensionIds(Extmap uris) : uris_(std::move(uris)) {
 }
 
 const ExtensionIds& ExtensionIds::usual() {
-  static const ExtensionIds ids(
+  static const Lasting<ExtensionIds> ids(
       Extmap{{1, std::string(kAudioLevelUri)}, {3, std::string(kRotationUri)}});
-  return ids;
+  return ids.value;
 }
 
 ByteView ExtensionIds::named(ByteView datagram, Bytes& scratch) const {

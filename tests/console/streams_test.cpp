@@ -43,9 +43,9 @@ TEST(LineEditor, TheUpArrowBringsBackEarlierLines) {
   EXPECT_EQ(typed("a naïve\x17"), "a ");
 }
 
-TEST(LineEditor, NoControlKeyLeavesAMark) {
+TEST(LineEditor, NoControlKeyButTabLeavesAMark) {
   for (char key = 0; key < ' '; ++key) {
-    EXPECT_EQ(typed(std::string{key, 'x'}), "x") << int{key};
+    EXPECT_EQ(typed(std::string{key, 'x'}), key == '\t' ? "\tx" : "x") << int{key};
   }
 }
 

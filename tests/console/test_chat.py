@@ -89,3 +89,15 @@ def test_ctrl_c_leaves_and_gives_the_terminal_back(call: Call, terminal: Termina
     call.peers["ada"].wait_for("applied", kind="leave")
     local_modes = termios.tcgetattr(terminal.keyboard)[3]
     assert local_modes & termios.ECHO and local_modes & termios.ICANON
+
+
+def test_the_cause_of_a_refused_join_stays_on_the_screen(call: Call) -> None:
+    call.gather(1)
+    terminal = Terminal(call, "ada")
+    assert terminal.process.wait(PATIENCE_S) == 1
+    terminal.expect("taken")
+    os.close(terminal.keyboard)
+    os.close(terminal.device)
+    # A line lasts if it takes the footer's place. One that follows the footer is erased with it.
+    footer_erased = b"\r\x1b[A\x1b[J"
+    assert not terminal.shown.split(b"cannot join")[0].split(footer_erased)[-1].count(b"\x1b[?7l")

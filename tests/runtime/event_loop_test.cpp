@@ -61,5 +61,24 @@ TEST(EventLoop, AWatchThatAnotherHandlerDestroyedIsNotCalled) {
   EXPECT_EQ(calls, 1);
 }
 
+TEST(EventLoop, AHandlerThatThrowsCostsNoOtherWork) {
+  EventLoop loop;
+  int failures = 0;
+  int done = 0;
+  loop.on_failure([&](const std::exception&) { ++failures; });
+  const auto fail = [] { throw std::runtime_error("no descriptor"); };
+  const Descriptor ready(eventfd(1, 0));
+  const Watch watch(loop, ready.get(), fail);
+  const BeforeWaiting hook(loop, fail);
+  Timer timer(loop, fail);
+  timer.set(kLongAgo);
+  for (int task = 0; task < 3; ++task) {
+    loop.post(fail);
+    loop.post([&] { ++done; });
+  }
+  EXPECT_TRUE(run_until(loop, [&] { return done == 3; }));
+  EXPECT_GE(failures, 6);
+}
+
 }  // namespace
 }  // namespace lanternhall

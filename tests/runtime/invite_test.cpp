@@ -1,5 +1,9 @@
 #include "runtime/session/invite.h"
 
+#include <fmt/format.h>
+
+#include <regex>
+
 #include "runtime/fixtures.h"
 
 namespace lanternhall {
@@ -42,6 +46,30 @@ TEST(Invite, OneOfVersion1KeepsItsText) {
   const std::string text = "lh1" + to_string(sample()).substr(3);
   EXPECT_EQ(parse_invite(text).secret, sample().secret);
   EXPECT_EQ(to_string(parse_invite(text)), text);
+}
+
+TEST(Invite, IsFoundInWhatPeoplePasteAroundIt) {
+  Invite invite = sample();
+  std::ranges::copy(std::to_array<uint8_t>({0xfb, 0xef, 0xbe}), invite.secret.begin() + 1);
+  const std::string text = to_string(invite);
+  ASSERT_THAT(text, testing::HasSubstr("--"));
+  const auto with = [&](const char* plain, const char* typeset) {
+    return std::regex_replace(text, std::regex(plain), typeset);
+  };
+  for (const std::string& form :
+       {text + ".", text + ",", "(" + text + ")", "[" + text + "]!", "L" + text.substr(1),
+        with("-", "\u2011"), with("--", "\u2014"), with("-", "\u2013"),
+        "> " + text.substr(0, 50) + "\n> " + text.substr(50), "lanternhall-meet join " + text,
+        fmt::format("Join us at {0} (from 8 on). Again: {0}", text)}) {
+    EXPECT_EQ(parse_invite(form), invite) << form;
+  }
+}
+
+TEST(Invite, OneOfTwoIsNotGuessed) {
+  Invite newer = sample();
+  newer.secret[0] ^= 1;
+  const std::string mail = to_string(newer) + "\n> " + to_string(sample());
+  EXPECT_THAT([&] { parse_invite(mail); }, fails_with("more than one invite"));
 }
 
 }  // namespace

@@ -33,5 +33,10 @@ TEST(Text, ANameCannotLeaveItsFolderOrPassForAnother) {
   EXPECT_EQ(file_name_for("Zoë"), "Zoë");
 }
 
+TEST(Text, WhatIsTrimmedHasNothingMoreToTrim) {
+  EXPECT_EQ(trimmed(" \xef\xbb\xbf"), "");
+  EXPECT_EQ(trimmed("\xef\xbb\xbf \xef\xbb\xbf bo \xef\xbb\xbf\n"), "bo");
+}
+
 }  // namespace
 }  // namespace lanternhall

@@ -1,3 +1,4 @@
+#include "core/base/lasting.h"
 #include "core/base/random.h"
 #include "core/crypto/cipher_suite.h"
 
@@ -69,8 +70,8 @@ class CheapSuite final : public CipherSuite {
 }  // namespace
 
 const CipherSuite& cheap_suite() {
-  static const CheapSuite suite;
-  return suite;
+  static const Lasting<CheapSuite> suite;
+  return suite.value;
 }
 
 }  // namespace lanternhall

@@ -16,7 +16,7 @@ class Gcm : public TrafficKey::Schedule {
 };
 
 std::unique_ptr<Gcm> openssl_gcm(const Secret& key);
-// Null unless the build has Intel's ipsec-mb and the processor has AES instructions.
+// Null unless the build has Intel's ipsec-mb and the processor runs its AVX2 code.
 std::unique_ptr<Gcm> ipsec_mb_gcm(const Secret& key);
 
 }  // namespace lanternhall

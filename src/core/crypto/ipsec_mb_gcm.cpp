@@ -2,6 +2,7 @@
 
 #ifdef LANTERNHALL_HAS_IPSEC_MB
 
+#include <cpuid.h>
 #include <intel-ipsec-mb.h>
 #include <sodium.h>
 
@@ -15,10 +16,22 @@ struct Routines {
   aes_gcm_enc_dec_t decrypt = nullptr;
 };
 
+// The library goes by what the processor has, even where the system has switched that off, and
+// takes some instructions for granted. The compiler's own check asks the system too.
+bool runs_its_avx2_code() {
+  unsigned unused = 0;
+  unsigned features = 0;
+  __get_cpuid(1, &unused, &unused, &features, &unused);
+  __builtin_cpu_init();
+  return __builtin_cpu_supports("avx2") && (features & bit_MOVBE) != 0;
+}
+
 Routines choose_routines() {
+  if (!runs_its_avx2_code()) return {};
   const std::unique_ptr<IMB_MGR, decltype(&free_mb_mgr)> manager{alloc_mb_mgr(0), free_mb_mgr};
-  if (!manager || (manager->features & IMB_CPUFLAGS_SSE) != IMB_CPUFLAGS_SSE) return {};
-  init_mb_mgr_auto(manager.get(), nullptr);
+  if (!manager || (manager->features & IMB_CPUFLAGS_AVX2) != IMB_CPUFLAGS_AVX2) return {};
+  __builtin_cpu_supports("avx512f") ? init_mb_mgr_auto(manager.get(), nullptr)
+                                    : init_mb_mgr_avx2(manager.get());
   if (imb_get_errno(manager.get()) != 0) return {};
   return {manager->gcm256_pre, manager->gcm256_enc, manager->gcm256_dec};
 }

@@ -5,10 +5,13 @@
 namespace lanternhall {
 namespace {
 
+// Neither it nor OpenSSL is cleaned up at exit, when a Call in a static may still run.
 const EVP_CIPHER* cipher() {
-  static const std::unique_ptr<EVP_CIPHER, decltype(&EVP_CIPHER_free)> fetched{
-      EVP_CIPHER_fetch(nullptr, "AES-256-GCM", nullptr), EVP_CIPHER_free};
-  return fetched.get();
+  static const EVP_CIPHER* const fetched = [] {
+    OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
+    return EVP_CIPHER_fetch(nullptr, "AES-256-GCM", nullptr);
+  }();
+  return fetched;
 }
 
 class OpensslGcm final : public Gcm {

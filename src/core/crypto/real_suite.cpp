@@ -1,5 +1,6 @@
 #include <sodium.h>
 
+#include "core/base/lasting.h"
 #include "core/crypto/gcm.h"
 
 namespace lanternhall {
@@ -77,8 +78,8 @@ class RealSuite final : public CipherSuite {
 }  // namespace
 
 const CipherSuite& real_suite() {
-  static const RealSuite suite;
-  return suite;
+  static const Lasting<RealSuite> suite;
+  return suite.value;
 }
 
 }  // namespace lanternhall

@@ -119,11 +119,14 @@ bool is_loopback(const Address& address) {
   return std::memcmp(address.ip.data(), &in6addr_loopback, address.ip.size()) == 0;
 }
 
-bool has_route(const Address& address) {
+Address source_toward(const Address& address) {
   const int family = is_v4(address) ? AF_INET : AF_INET6;
   const Descriptor fd(socket(family, SOCK_DGRAM | SOCK_CLOEXEC, 0));
   SocketAddress name{};
-  return connect(fd.get(), &name.any, to_socket_address(address, family, name)) == 0;
+  socklen_t size = sizeof name;
+  const bool found = connect(fd.get(), &name.any, to_socket_address(address, family, name)) == 0 &&
+                     getsockname(fd.get(), &name.any, &size) == 0;
+  return found ? Address{from_socket_address(name.any).ip, address.port} : Address{};
 }
 
 std::vector<Address> local_addresses(const Address& bound) {

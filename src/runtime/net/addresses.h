@@ -33,8 +33,9 @@ std::string ip_to_string(const Address& address);
 bool is_v4(const Address& address);
 bool is_wildcard(const Address& address);
 bool is_loopback(const Address& address);
-// Whether the kernel knows a way there. Sends nothing.
-bool has_route(const Address& address);
+// The address from which the kernel would send there. Unknown if it has no way. Sends nothing.
+Address source_toward(const Address& address);
+inline bool has_route(const Address& address) { return is_known(source_toward(address)); }
 // Where a socket bound to `bound` can be reached from this machine's own networks.
 std::vector<Address> local_addresses(const Address& bound);
 

@@ -11,6 +11,10 @@ namespace {
 // One change of network comes as several notices: link, address, route.
 constexpr Duration kSettlingTime = 20ms;
 constexpr Duration kShortestSleep = 100ms;
+constexpr Duration kLookAgainAfter = 500ms;
+// Set aside for documentation, so that only a default route leads there. Nothing is sent to them.
+constexpr Address kFarV4 = Address::v4(0xcb0071fe, 9);
+constexpr Address kFarV6{{0x20, 0x01, 0x0d, 0xb8, 0xff, 0xff, 0xff, 0xff}, 9};
 
 // steady_clock stands still during sleep, and the boot clock does not.
 Duration total_sleep() {
@@ -26,37 +30,53 @@ void await_clock_jump(const Descriptor& timer) {
 
 }  // namespace
 
-NetworkWatcher::NetworkWatcher(EventLoop& loop, std::function<void()> handler)
-    : handler_(std::move(handler)),
+NetworkWatcher::Surroundings NetworkWatcher::Surroundings::present() {
+  return {local_addresses({}), {source_toward(kFarV4), source_toward(kFarV6)}};
+}
+
+NetworkWatcher::NetworkWatcher(EventLoop& loop, const Address& bound, std::function<void()> on_woke,
+                               OnMoved on_moved)
+    : bound_(bound),
+      on_woke_(std::move(on_woke)),
+      on_moved_(std::move(on_moved)),
       slept_(total_sleep()),
       wall_clock_(checked(timerfd_create(CLOCK_REALTIME, TFD_CLOEXEC), "cannot create a timer")),
       netlink_(checked(socket(AF_NETLINK, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, NETLINK_ROUTE),
                        "cannot watch for changes of address")),
       wall_clock_watch_(loop, wall_clock_.get(), [this] { on_clock_set(); }),
       netlink_watch_(loop, netlink_.get(), [this] { on_kernel_notice(); }),
-      settling_(loop, [this] { on_settled(); }) {
+      next_look_(loop, [this] { look(); }) {
   await_clock_jump(wall_clock_);
   // Some sandboxes refuse this. Links then notice a new address by themselves, a little later.
   const sockaddr_nl groups{.nl_family = AF_NETLINK,
-                           .nl_groups = RTMGRP_LINK | RTMGRP_IPV4_IFADDR | RTMGRP_IPV6_IFADDR};
+                           .nl_groups = RTMGRP_LINK | RTMGRP_IPV4_IFADDR | RTMGRP_IPV6_IFADDR |
+                                        RTMGRP_IPV4_ROUTE | RTMGRP_IPV6_ROUTE | RTMGRP_IPV4_RULE |
+                                        1U << (RTNLGRP_IPV6_RULE - 1)};
   std::ignore = bind(netlink_.get(), reinterpret_cast<const sockaddr*>(&groups), sizeof groups);
-  addresses_ = local_addresses({});
+  known_ = Surroundings::present();
 }
 
 void NetworkWatcher::on_clock_set() {
   await_clock_jump(wall_clock_);
   const Duration before = std::exchange(slept_, total_sleep());
-  if (slept_ - before >= kShortestSleep) handler_();
+  if (slept_ - before >= kShortestSleep) on_woke_();
 }
 
 void NetworkWatcher::on_kernel_notice() {
   recv(netlink_.get(), nullptr, 0, 0);
-  if (settling_.due() == kNever) settling_.set(boot_time() + kSettlingTime);
+  next_look_.set(std::min(next_look_.due(), boot_time() + kSettlingTime));
 }
 
-void NetworkWatcher::on_settled() {
-  const std::vector<Address> before = std::exchange(addresses_, local_addresses({}));
-  if (before != addresses_) handler_();
+void NetworkWatcher::look() {
+  Surroundings present;
+  std::vector<Address> local;
+  try {
+    present = Surroundings::present();
+    local = local_addresses(bound_);
+  } catch (const std::system_error&) {  // no descriptor is free, say
+    return next_look_.set(boot_time() + kLookAgainAfter);
+  }
+  if (std::exchange(known_, present) != present) on_moved_(std::move(local));
 }
 
 }  // namespace lanternhall

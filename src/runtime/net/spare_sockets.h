@@ -13,7 +13,7 @@ class SpareSockets {
   SpareSockets(UdpBuffers& buffers, const Address& main, UdpSocket::Handler handler)
       : buffers_(buffers), local_{main.ip}, handler_(std::move(handler)) {}
 
-  // From the socket that `to` names. The datagram is lost if the system has no more to give.
+  // From the socket that `to` names. The datagram is lost if descriptors are running short.
   void send(const Address& to, ByteView datagram, uint8_t hops = 0);
   // May come from inside the socket's own handler, so it takes effect at the next tidy().
   void close(uint16_t socket) { closed_.push_back(socket); }

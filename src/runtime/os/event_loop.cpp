@@ -36,12 +36,21 @@ EventLoop::EventLoop()
 
 void EventLoop::run() {
   while (true) {
-    for (const BeforeWaiting* hook : before_waiting_) hook->task_();
+    for (const BeforeWaiting* hook : before_waiting_) call(hook->task_);
     if (std::exchange(stopped_, false)) return;
     arm_clock();
     wait_and_dispatch();
     // After input, so that a peer that was held up hears its parent before it calls it silent.
     run_due_timers();
+  }
+}
+
+void EventLoop::call(const std::function<void()>& handler) const {
+  try {
+    handler();
+  } catch (const std::exception& error) {
+    if (!on_failure_) throw;
+    on_failure_(error);
   }
 }
 
@@ -61,7 +70,7 @@ void EventLoop::wait_and_dispatch() {
       run_posted();
     } else if (event.data.ptr != nullptr) {
       now_ = boot_time();
-      static_cast<Watch*>(event.data.ptr)->handler_();
+      call(static_cast<Watch*>(event.data.ptr)->handler_);
     }
   }
   ready_count_ = 0;
@@ -75,7 +84,7 @@ void EventLoop::run_posted() {
   }
   for (const auto& task : tasks) {
     now_ = boot_time();
-    task();
+    call(task);
   }
 }
 
@@ -86,7 +95,7 @@ void EventLoop::run_due_timers() {
     if (timers_.empty() || timers_.front()->due_ > began) return;
     Timer& timer = *timers_.front();
     timer.set(kNever);
-    timer.handler_();
+    call(timer.handler_);
     now_ = boot_time();
   }
 }

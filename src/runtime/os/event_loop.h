@@ -28,6 +28,11 @@ class EventLoop {
   void run();
   void stop() { stopped_ = true; }
   void post(std::function<void()> task);
+  // A handler that throws then costs only its own work. Otherwise run() passes the exception on,
+  // and the loop is not fit to run again.
+  void on_failure(std::function<void(const std::exception&)> told) {
+    on_failure_ = std::move(told);
+  }
 
   // Read before each handler. Never goes back.
   Time now() const { return now_; }
@@ -37,12 +42,14 @@ class EventLoop {
   friend class Timer;
   friend class Watch;
 
+  void call(const std::function<void()>& handler) const;
   void wait_and_dispatch();
   void run_posted();
   void run_due_timers();
   void arm_clock();
   void reorder(size_t position);
 
+  std::function<void(const std::exception&)> on_failure_;
   Descriptor epoll_;
   Descriptor clock_;
   Descriptor doorbell_;

@@ -55,7 +55,12 @@ CallSession::CallSession(EventLoop& loop, const CallOptions& options, Listener& 
       socket_(buffers_, listen_address(options),
               [this](const Address& from, std::span<uint8_t> bytes) { on_datagram(from, bytes); }),
       deadline_(loop, [this] { peer_->handle_timeout(boot_time()); }),
-      network_watcher_(loop, [this] { network_changed(); }),
+      network_watcher_(
+          loop, address(), [this] { network_changed(); },
+          [this](std::vector<Address> local) {
+            peer_->set_local_addresses(std::move(local));
+            peer_->look_for_paths(boot_time());
+          }),
       settler_(loop, [this] { settle(); }),
       publisher_(wall_time_at_boot(), [this](const MediaPacket& packet) { publish(packet); }),
       rendezvous_(loop, address(),
@@ -235,7 +240,7 @@ void CallSession::prepare_to_sleep() {
 
 void CallSession::network_changed() {
   going_to_sleep_ = false;
-  peer_->set_local_addresses(local_addresses(address()));
+  network_watcher_.look();
   peer_->network_changed(boot_time());
 }
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <isa-l/crc.h>
 #include <sodium.h>
+#include <strings.h>
 
 #include <charconv>
 
@@ -14,34 +15,95 @@ namespace {
 constexpr std::string_view kPrefix = "lh";
 constexpr int kAlphabet = sodium_base64_VARIANT_URLSAFE_NO_PADDING;
 constexpr size_t kMaxBytes = 4096;
-constexpr std::string_view kWrappers = "\"'`<>";
+constexpr size_t kMaxPastedBytes = 16'384;
+constexpr size_t kMostBeginnings = 16;
+// What editors and phones make of hyphens.
+constexpr auto kDashes =
+    std::to_array<std::pair<std::string_view, std::string_view>>({{"\u2010", "-"},
+                                                                  {"\u2011", "-"},
+                                                                  {"\u2012", "-"},
+                                                                  {"\u2013", "-"},
+                                                                  {"\u2212", "-"},
+                                                                  {"\u2014", "--"}});
 
 uint32_t checksum(ByteView bytes) { return crc32_gzip_refl(0, bytes.data(), bytes.size()); }
 
-// An invite is ASCII, so this also removes the no-break and zero-width spaces that chat apps add.
-std::string without_padding(std::string_view text) {
-  std::string result(text);
-  std::erase_if(result, [](unsigned char c) { return c <= ' ' || c >= 0x7f; });
-  result.erase(0, result.find_first_not_of(kWrappers));
-  result.erase(result.find_last_not_of(kWrappers) + 1);
-  return result;
+// Pasted text with only the characters that an invite can hold.
+struct Letters {
+  std::string text;
+  std::vector<size_t> ends;  // of its words
+
+  explicit Letters(std::string_view pasted) {
+    while (!pasted.empty()) {
+      const auto* dash = std::ranges::find_if(
+          kDashes, [&](const auto& one) { return pasted.starts_with(one.first); });
+      const auto letter = static_cast<unsigned char>(pasted.front());
+      if (dash != kDashes.end()) {
+        text += dash->second;
+      } else if ((letter < 0x80 && std::isalnum(letter) != 0) || letter == '-' || letter == '_') {
+        text += pasted.front();
+      } else if (ends.empty() || ends.back() != text.size()) {
+        ends.push_back(text.size());
+      }
+      pasted.remove_prefix(dash != kDashes.end() ? dash->first.size() : 1);
+    }
+    ends.push_back(text.size());
+  }
+};
+
+struct Beginning {
+  unsigned version = 0;
+  size_t encoded_at = 0;
+};
+
+// Wherever the prefix, a number and a dash stand.
+std::vector<Beginning> beginnings_in(std::string_view text) {
+  std::vector<Beginning> found;
+  for (size_t at = 0; at + kPrefix.size() < text.size() && found.size() < kMostBeginnings; ++at) {
+    if (strncasecmp(&text[at], kPrefix.data(), kPrefix.size()) != 0) continue;
+    unsigned version = 0;
+    const auto [dash, error] = std::from_chars(&text[at + kPrefix.size()], text.end(), version);
+    if (error == std::errc{} && dash != text.end() && *dash == '-') {
+      found.push_back({version, static_cast<size_t>(dash - text.data()) + 1});
+    }
+  }
+  return found;
 }
 
-std::pair<unsigned, std::string_view> split_version(std::string_view text) {
-  if (text.empty()) throw std::runtime_error("the invite is empty");
-  unsigned version = 0;
-  const size_t dash = text.find('-');
-  if (!text.starts_with(kPrefix) || dash == std::string_view::npos ||
-      std::from_chars(&text[kPrefix.size()], &text[dash], version).ptr != &text[dash]) {
-    throw std::runtime_error(fmt::format("this is not an invite: an invite starts with '{}{}-'",
-                                         kPrefix, kInviteVersion));
+bool is_readable(unsigned version) { return version > 0 && version <= kInviteVersion; }
+
+std::optional<Invite> decode(unsigned version, std::string_view encoded) {
+  std::array<uint8_t, kMaxBytes> bytes{};
+  size_t size = 0;
+  if (sodium_base642bin(bytes.data(), bytes.size(), encoded.data(), encoded.size(), nullptr, &size,
+                        nullptr, kAlphabet) != 0 ||
+      size < sizeof(uint32_t)) {
+    return std::nullopt;
   }
-  if (version == 0 || version > kInviteVersion) {
-    throw std::runtime_error(fmt::format(
-        "the invite is of version {}, and this program reads up to version {}: upgrade Lanternhall",
-        version, kInviteVersion));
+  Reader whole(ByteView(bytes).first(size));
+  const ByteView fields = whole.raw(size - sizeof(uint32_t));
+  if (whole.fixed<uint32_t>() != checksum(fields)) return std::nullopt;
+
+  Reader reader(fields);
+  Invite invite{reader.fixed<uint64_t>(), reader.fixed<Secret>(), {}, version};
+  for (size_t count = reader.varint_up_to(kMaxRendezvous); count > 0; --count) {
+    const std::string_view server = reader.text();
+    if (reader.ok()) invite.rendezvous.push_back(parse_host_port(server));
   }
-  return {version, text.substr(dash + 1)};
+  if (reader.remaining() > 0) invite.code = reader.fixed<Secret>();
+  if (!reader.ok() || reader.remaining() > 0 || invite.rendezvous.empty()) return std::nullopt;
+  return invite;
+}
+
+// Other words may follow it. The checksum shows where it ends.
+std::optional<Invite> invite_at(const Letters& letters, Beginning beginning) {
+  const auto [version, from] = beginning;
+  for (const size_t end : letters.ends) {
+    if (end <= from || !is_readable(version)) continue;
+    if (auto invite = decode(version, std::string_view(letters.text).substr(from, end - from)))
+      return invite;
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -61,32 +123,32 @@ std::string to_string(const Invite& invite) {
   return fmt::format("{}{}-{}", kPrefix, invite.version, text.data());
 }
 
-Invite parse_invite(std::string_view text) {
-  const auto damaged = [] {
-    return std::runtime_error("the invite is damaged: it was cut short or mistyped");
-  };
-  const std::string cleaned = without_padding(text);
-  const auto [version, encoded] = split_version(cleaned);
-  std::array<uint8_t, kMaxBytes> bytes{};
-  size_t size = 0;
-  if (sodium_base642bin(bytes.data(), bytes.size(), encoded.data(), encoded.size(), nullptr, &size,
-                        nullptr, kAlphabet) != 0 ||
-      size < sizeof(uint32_t)) {
-    throw damaged();
-  }
-  Reader whole(ByteView(bytes).first(size));
-  const ByteView fields = whole.raw(size - sizeof(uint32_t));
-  if (whole.fixed<uint32_t>() != checksum(fields)) throw damaged();
+bool has_invite_prefix(std::string_view text) { return !beginnings_in(Letters(text).text).empty(); }
 
-  Reader reader(fields);
-  Invite invite{reader.fixed<uint64_t>(), reader.fixed<Secret>(), {}, version};
-  for (size_t count = reader.varint_up_to(kMaxRendezvous); count > 0; --count) {
-    const std::string_view server = reader.text();
-    if (reader.ok()) invite.rendezvous.push_back(parse_host_port(server));
+Invite parse_invite(std::string_view text) {
+  if (text.size() > kMaxPastedBytes) throw std::runtime_error("this is too long for an invite");
+  const Letters letters(text);
+  if (letters.text.empty()) throw std::runtime_error("the invite is empty");
+  const std::vector<Beginning> beginnings = beginnings_in(letters.text);
+  if (beginnings.empty()) {
+    throw std::runtime_error(fmt::format("this is not an invite: an invite starts with '{}{}-'",
+                                         kPrefix, kInviteVersion));
   }
-  if (reader.remaining() > 0) invite.code = reader.fixed<Secret>();
-  if (!reader.ok() || reader.remaining() > 0 || invite.rendezvous.empty()) throw damaged();
-  return invite;
+  std::optional<Invite> found;
+  for (const Beginning& beginning : beginnings) {
+    const std::optional<Invite> invite = invite_at(letters, beginning);
+    if (invite && found && invite != found) {
+      throw std::runtime_error("this holds more than one invite: give only the newest");
+    }
+    if (invite) found = invite;
+  }
+  if (found) return *found;
+  if (is_readable(beginnings.front().version)) {
+    throw std::runtime_error("the invite is damaged: it was cut short or mistyped");
+  }
+  throw std::runtime_error(fmt::format(
+      "the invite is of version {}, and this program reads up to version {}: upgrade Lanternhall",
+      beginnings.front().version, kInviteVersion));
 }
 
 }  // namespace lanternhall

@@ -31,5 +31,7 @@ std::string to_string(const Invite& invite);
 // Ignores white space anywhere, and quotes or brackets around the whole. Throws std::runtime_error,
 // naming the cause without repeating the text, which is a secret.
 Invite parse_invite(std::string_view text);
+// Whether an invite, or its first piece, may be in it.
+bool has_invite_prefix(std::string_view text);
 
 }  // namespace lanternhall

@@ -5,6 +5,7 @@
 
 #include <cctype>
 #include <cstdint>
+#include <utility>
 
 namespace lanternhall {
 namespace {
@@ -32,9 +33,13 @@ bool steers_terminal(UChar32 code) {
 }  // namespace
 
 std::string_view trimmed(std::string_view text) {
-  if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
-  text.remove_prefix(std::min(text.find_first_not_of(kSpaces), text.size()));
-  return text.substr(0, text.find_last_not_of(kSpaces) + 1);
+  for (size_t before = 0; std::exchange(before, text.size()) != text.size();) {
+    if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
+    if (text.ends_with(kByteOrderMark)) text.remove_suffix(kByteOrderMark.size());
+    text.remove_prefix(std::min(text.find_first_not_of(kSpaces), text.size()));
+    text = text.substr(0, text.find_last_not_of(kSpaces) + 1);
+  }
+  return text;
 }
 
 bool is_utf8(std::string_view text) {
@@ -42,6 +47,15 @@ bool is_utf8(std::string_view text) {
     if (take_character(text) < 0) return false;
   }
   return true;
+}
+
+std::string as_utf8(std::string_view text) {
+  std::string result;
+  while (!text.empty()) {
+    const std::string_view rest = text;
+    result += take_character(text) < 0 ? kReplacement : rest.substr(0, rest.size() - text.size());
+  }
+  return result;
 }
 
 std::string printable(std::string_view text) {

@@ -9,6 +9,8 @@ namespace lanternhall {
 std::string_view trimmed(std::string_view text);
 
 bool is_utf8(std::string_view text);
+// With U+FFFD for whatever is not.
+std::string as_utf8(std::string_view text);
 
 // Safe to show on one line of a terminal or log. Each control character, change of writing
 // direction and byte that is not UTF-8 becomes U+FFFD; tabs and line ends become spaces.

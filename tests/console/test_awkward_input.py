@@ -1,0 +1,50 @@
+"""Requests and words as real clients and people produce them."""
+
+import os
+import subprocess
+
+from harness import PROGRAM, Call, now
+from harness.clock import PATIENCE_S
+
+
+def test_a_null_switches_no_device_on(call: Call) -> None:
+    ada, bo = call.gather(2)
+    bo.request("devices", microphone=False).acked()
+    bo.request("devices", microphone=None, camera=False, screen=None).acked()
+    assert ada.wait_for("devices", name="bo", camera=False)["microphone"] is False
+    assert bo.request("devices", microphone=None).answer()["event"] == "refused"
+
+
+def test_a_request_that_cannot_be_read_whole_is_refused_under_its_id(call: Call) -> None:
+    (ada,) = call.gather(1)
+    for number, text in enumerate(
+        [rb'"half \ud83d"', rb'"\ude00 half"', rb'"\ud83d\ud83d\ude00"', b'"caf\xe9"']
+        + [b"[" * 99 + b"]" * 99]
+    ):
+        ada.write(b'{"do":"chat","text":%s,"request":%d}\n' % (text, number))
+        ada.wait_for("refused", request=number)
+    ada.write(rb'{"do":"chat","text":"\\ud83d \ud83d\ude00","request":"whole"}' + b"\n")
+    ada.wait_for("acked", request="whole")
+    assert [event["text"] for event in ada.events("applied", kind="chat")] == ["\\ud83d 😀"]
+
+
+def test_no_id_comes_back_altered(call: Call) -> None:
+    (ada,) = call.gather(1)
+    for identifier in rb'"\ud83d"', b"9007199254740993.0":
+        since = now()
+        ada.write(b'{"do":"chat","text":"hi","request":%s}\n' % identifier)
+        ada.wait_for("error", since)
+    assert not ada.events("refused") and not ada.events("acked")
+
+
+def test_a_stray_word_is_named_when_the_invite_is_in_the_environment(call: Call) -> None:
+    call.gather(1)
+    done = subprocess.run(
+        [PROGRAM, "join", "--state-dir", call.folder / "guest", "--name", "Wil", "Wilhelm"],
+        env=os.environ | {"LANTERNHALL_INVITE": call.invite},
+        stdin=subprocess.DEVNULL,
+        capture_output=True,
+        text=True,
+        timeout=PATIENCE_S,
+    )
+    assert (done.returncode, "'Wilhelm'" in done.stderr) == (2, True), done.stderr

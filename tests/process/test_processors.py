@@ -1,0 +1,23 @@
+"""The program on processors that claim more than they can run, under qemu."""
+
+import platform
+from pathlib import Path
+
+import pytest
+
+from harness import BUILD, PROGRAM, Call
+
+pytestmark = pytest.mark.skipif(
+    platform.machine() != "x86_64"
+    or "CMAKE_BUILD_TYPE:STRING=Sanitize" in (BUILD / "CMakeCache.txt").read_text(),
+    reason="needs x86-64, and qemu cannot map a sanitizer's memory",
+)
+
+
+@pytest.mark.parametrize("processor", ["Haswell,-xsave", "Haswell,-movbe", "qemu64", "Haswell"])
+def test_a_guest_joins_and_chats(call: Call, tmp_path: Path, processor: str) -> None:
+    call.gather(1)
+    call.program = tmp_path / "emulated"
+    call.program.write_text(f'#!/bin/sh\nexec qemu-x86_64 -cpu {processor} "{PROGRAM}" "$@"\n')
+    call.program.chmod(0o755)
+    call.add().chat().acked()
