@@ -143,6 +143,17 @@ class Peer::Parts final : private LinkListener, private FeedGate {
     tree.on_restart(member);
   }
 
+  void on_other_run(const Contact& from, Channel channel, Reader& body) override {
+    if (context.thawing()) return;
+    if (channel == Channel::kLog) log.on_other_run(from, body);
+    if (channel == Channel::kTree) log.tell_if_replaced(from);
+    follow_log();
+  }
+
+  RunStanding standing_of(MemberId member, BootId boot) const override {
+    return log.standing_of({member, boot});
+  }
+
   void on_banned() override { log.on_banned(); }
   Trust trust_in(MemberId member) const override { return log.trust_in(member); }
 

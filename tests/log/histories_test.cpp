@@ -496,6 +496,7 @@ TEST(Siblings, TheLargerGoesOnWithTheKicksOfBothAndNoFolderIsOverwritten) {
     EXPECT_TRUE(says(call, call[loser], call[loser].name() + " is back"));
     EXPECT_EQ(call[loser].told.history, larger);
   }
+  EXPECT_TRUE(call.run_until([&] { return call[0].chats().size() >= 3; }, 100ms));
   EXPECT_THAT(call[0].chats(), ElementsAre("among three", "m0 is back", "m5 is back"));
 }
 

@@ -193,6 +193,11 @@ bool Node::send(MemberId to, const Message& message) {
   return true;
 }
 
+void Node::send_to_run(MemberId member, BootId boot, const Message& message) {
+  const Contact* contact = find(member);
+  if (contact && contact->boot == boot) send(member, message);
+}
+
 const Contact* Node::find(MemberId member) const {
   const auto found = std::ranges::find(contacts_, member, &Contact::id);
   return found == contacts_.end() ? nullptr : &*found;

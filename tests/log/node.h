@@ -91,6 +91,7 @@ class Node final : private Driver, private Transport {
   void trace(const Trace& step) override;
 
   bool send(MemberId to, const Message& message) override;
+  void send_to_run(MemberId member, BootId boot, const Message& message) override;
   const Contact& self() const override { return self_; }
   const Contact* find(MemberId member) const override;
   std::span<const Contact> contacts() const override { return contacts_; }

@@ -49,6 +49,7 @@ class Recorder final : public Driver, public Transport {
     sent.push_back({to, {message.written().begin(), message.written().end()}});
     return true;
   }
+  void send_to_run(MemberId, BootId, const Message&) override {}
   Time clear_at(MemberId, Priority) const override { return kLongAgo; }
   const Contact& self() const override { return own; }
   const Contact* find(MemberId member) const override {

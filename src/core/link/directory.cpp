@@ -10,11 +10,7 @@ Link* Directory::enter(const Card& card) {
   }
   if (!identity_.is_invited(card)) return nullptr;
   const MemberId id = context_.config.suite->member_id(credentials.key);
-  const auto epitaph = std::ranges::find(epitaphs_, credentials.boot, &Epitaph::boot);
-  const bool known_before = epitaph != epitaphs_.end();
-  if (id == identity_.contact().id || id == kNobody || (known_before && epitaph->replaced)) {
-    return nullptr;
-  }
+  if (id == identity_.contact().id || id == kNobody) return nullptr;
   if (links_.size() >= kMaxLinks) {
     make_room();
     return nullptr;
@@ -25,7 +21,8 @@ Link* Directory::enter(const Card& card) {
       *links_.emplace_back(std::make_unique<Link>(id, card, std::move(*session), context_.now));
   tags_.push_back(tag_of(credentials.boot));
   // The record of which datagrams an earlier link took went with it.
-  link.needs_proof = known_before || epitaphs_.size() == kMaxEpitaphs;
+  link.needs_proof =
+      std::ranges::count(epitaphs_, credentials.boot) > 0 || epitaphs_.size() == kMaxEpitaphs;
   if (std::ranges::count(bans_, id, &Ban::member) > 0) link.stage = Stage::kBanned;
   return &link;
 }
@@ -53,15 +50,12 @@ Link* Directory::incumbent(MemberId member) const {
   return found == links_.end() ? nullptr : found->get();
 }
 
-bool Directory::make_current(Link& link) {
+void Directory::make_current(Link& link) {
   ++devices_revision_;
   Link* old = incumbent(link.id);
   const bool replaces = old != nullptr && old != &link;
   const bool takes_place = replaces && old->stage == Stage::kCurrent;
-  if (replaces) {
-    drop(*old);
-    bury(old->boot(), true);
-  }
+  if (replaces) set_stage(*old, Stage::kDisplaced);
   set_stage(link, Stage::kCurrent);
   link.contact = takes_place ? old->contact : contacts_.size();
   if (!takes_place) {
@@ -73,7 +67,6 @@ bool Directory::make_current(Link& link) {
   contact(link) = {link.id, link.boot(), link.card.credentials.key, link.profile()};
   current_ids_[link.contact] = link.id;
   current_links_[link.contact] = &link;
-  return replaces;
 }
 
 void Directory::forget(MemberId member) {
@@ -108,14 +101,10 @@ void Directory::set_stage(Link& link, Stage stage) {
   link.since = context_.now;
 }
 
-void Directory::bury(BootId boot, bool replaced) {
-  const auto known = std::ranges::find(epitaphs_, boot, &Epitaph::boot);
-  if (known != epitaphs_.end()) {
-    known->replaced |= replaced;
-    return;
-  }
+void Directory::bury(BootId boot) {
+  if (std::ranges::count(epitaphs_, boot) > 0) return;
   if (epitaphs_.size() == kMaxEpitaphs) epitaphs_.erase(epitaphs_.begin());
-  epitaphs_.push_back({boot, replaced});
+  epitaphs_.push_back(boot);
 }
 
 void Directory::tidy() {
@@ -140,7 +129,7 @@ void Directory::tidy() {
       continue;
     }
     unused_number_ = std::max(unused_number_, link->session.next_number());
-    if (link->session.has_received()) bury(link->boot(), false);
+    if (link->session.has_received()) bury(link->boot());
     link.reset();
   }
   std::erase(links_, nullptr);

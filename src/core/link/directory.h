@@ -23,13 +23,13 @@ class Directory {
 
   Directory(Context& context, const Identity& identity) : context_(context), identity_(identity) {}
 
-  // The card's link, made if need be. Null for a forged or uninvited card, a replaced run, this
-  // peer's own member, or a full directory.
+  // The card's link, made if need be. Null for a forged or uninvited card, this peer's
+  // own member, or a full directory.
   Link* enter(const Card& card);
   void update(Link& link, const Details& details);
 
-  // Gives the link a contact. True if that replaced another run of its member.
-  bool make_current(Link& link);
+  // Gives the link a contact, and displaces any other run of its member.
+  void make_current(Link& link);
   void forget(MemberId member);
   void ban(MemberId member, Time since);
   // In the order in which they were learned.
@@ -65,13 +65,8 @@ class Directory {
   void outline(Footprint& footprint, MemberId member, bool sending) const;
 
  private:
-  struct Epitaph {
-    BootId boot{};
-    bool replaced = false;
-  };
-
   void set_stage(Link& link, Stage stage);
-  void bury(BootId boot, bool replaced);
+  void bury(BootId boot);
   void make_room();
   void tidy();
 
@@ -84,8 +79,8 @@ class Directory {
   std::vector<MemberId> current_ids_;  // these two in the order of contacts_
   std::vector<Link*> current_links_;
   std::vector<Ban> bans_;
-  std::vector<Epitaph> epitaphs_;  // oldest first
-  uint64_t unused_number_ = 0;     // above all that any freed session has sent
+  std::vector<BootId> epitaphs_;  // runs whose links were freed, oldest first
+  uint64_t unused_number_ = 0;    // above all that any freed session has sent
   bool untidy_ = false;
 };
 

@@ -163,6 +163,8 @@ MemberId Finder::meet(const rendezvous::Entry& entry, bool it_is_looking, Durati
     courier_.tell_banned(*link, {entry.address});
     return kNobody;
   }
+  // A run that crashed stays listed for a while.
+  if (link->stage == Stage::kDisplaced && !it_is_looking && !role_.seeking) return kNobody;
   found_member_at_ = link->hunt.listed_at = context_.now;
   found_symmetric_ = card.details.profile.nat == Nat::kSymmetric;
   found_neighbour_ = entry.address.ip == identity_.details().outside.ip;

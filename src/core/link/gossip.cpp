@@ -64,7 +64,7 @@ void Gossip::ask(Link& link) {
   for (const auto& known : directory_.links()) {
     // A member that seems lost may have a newer card.
     const bool content = known->stage == Stage::kStranger || known->stage == Stage::kBanned ||
-                         directory_.in_touch(*known);
+                         known->stage == Stage::kDisplaced || directory_.in_touch(*known);
     if (content && count++ < kMaxTags) message.fixed(tag_of(known->boot()));
   }
   courier_.send(link, link.route, message);

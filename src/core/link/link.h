@@ -28,9 +28,10 @@ constexpr size_t ip_and_udp_bytes(const Address& address) {
 }
 
 enum class Stage : uint8_t {
-  kStranger,  // known by its card, and not yet accepted as the member's current run
-  kCurrent,   // has a Contact
-  kDormant,   // the member has left; the keys are kept for a while in case it comes back
+  kStranger,   // known by its card, and not yet accepted as the member's current run
+  kCurrent,    // has a Contact
+  kDormant,    // the member has left; the keys are kept for a while in case it comes back
+  kDisplaced,  // by another run of its member; it may be running still, and come back
   kBanned,
   kGone,  // to be swept away
 };
@@ -63,7 +64,8 @@ struct Link {
   std::unique_ptr<flow::PathLimit> bottleneck;  // while more than control goes there
   Session session;
 
-  Time since;  // when it entered its stage
+  Time since;                // when it entered its stage
+  Time alive_at = kLongAgo;  // as its answers prove, while it is not current
   Time forgotten_at = kLongAgo;
   Time last_probed = kLongAgo;
   Time bans_told_at = kLongAgo;

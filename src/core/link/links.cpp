@@ -18,6 +18,11 @@ constexpr Duration kTroubleAfter = 2500ms;
 constexpr Duration kSoundOutEvery = 200ms;
 constexpr Duration kSettledAfter = 1s;
 constexpr Duration kKeepIdleKeysFor = 5min;
+constexpr Duration kProofOfLifeHolds = 2s;
+// A run that has been heard so lately may be running still. The second is for a rival that has lost
+// to it before, and outlasts the probing of a quiet link.
+constexpr Duration kIncumbentHoldsFor = 250ms;
+constexpr Duration kWinnerHoldsFor = 3s;
 // A smaller change waits for the next keepalive.
 constexpr double kRateChangeWorthTelling = 1.25;
 
@@ -198,6 +203,8 @@ void Links::on_message(Link& link, const Route& route, const Session::Opened& op
   } else if (accept(link, std::nullopt)) {
     note_heard(link, route, opened.advance, false);
     listener_.on_message(directory_.contact(link), channel, body);
+  } else if (link.alive_at > context_.now - kProofOfLifeHolds) {
+    listener_.on_other_run({link.id, link.boot(), link.card.credentials.key}, channel, body);
   }
 }
 
@@ -222,10 +229,6 @@ void Links::on_link_message(Link& link, const Route& route, const Session::Opene
   const auto kind = body.fixed<Kind>();
   if (kind == Kind::kProbe) return on_probe(link, route, opened, body);
   if (kind == Kind::kBanned) return listener_.on_banned();
-  if (kind == Kind::kReplaced) {
-    replaced_ = true;
-    return;
-  }
   if (!accept(link, std::nullopt)) return;
   note_heard(link, route, opened.advance, false);
   if (kind == Kind::kAsk) {
@@ -274,27 +277,42 @@ void Links::on_probe(Link& link, const Route& route, const Session::Opened& open
   if (!whereabouts_.is_local(probe.seen_at)) on_sighting({route.address, probe.seen_at, before});
 }
 
-// A member's runs do not overlap. So one that was alive after another had been accepted is the
-// newer, whatever their clocks and disks say.
 bool Links::accept(Link& link, std::optional<Time> alive_since) {
   if (link.stage == Stage::kCurrent) [[likely]] {
     return true;
   }
+  if (alive_since && *alive_since >= link.since) {
+    link.alive_at = std::max(link.alive_at, *alive_since);
+    if (std::exchange(link.needs_proof, false)) link.session.refuse_earlier_datagrams();
+  }
   Link* rival = directory_.incumbent(link.id);
   if (rival == &link) rival = nullptr;
-  if (link.needs_proof || rival != nullptr) {
-    if (!alive_since || *alive_since < (rival != nullptr ? rival->since : link.since) ||
-        *alive_since < link.since) {
-      paths_.watch(link);
-      return false;
-    }
-    if (std::exchange(link.needs_proof, false)) link.session.refuse_earlier_datagrams();
+  if (link.needs_proof || listener_.standing_of(link.id, link.boot()) == RunStanding::kReplaced ||
+      (rival != nullptr && !displaces(link, *rival))) {
+    paths_.watch(link);
+    return false;
   }
   const bool first_relay = link.profile().nat == Nat::kOpen && !directory_.knows_open_member();
   if (first_relay) paths_.retry_unanswered();
-  if (rival != nullptr) courier_.send(*rival, rival->route, link::LinkMessage(Kind::kReplaced));
-  if (directory_.make_current(link)) listener_.on_restart(link.id);
+  const bool rival_may_run = rival != nullptr && rival->stage == Stage::kCurrent;
+  directory_.make_current(link);
+  if (rival_may_run) paths_.ask_after(*rival);
+  if (rival != nullptr) listener_.on_restart(link.id);
   return true;
+}
+
+// A restart cannot wait for the log, so a live run takes the place of a silent one. Where both are
+// alive, as on two devices, the log decides.
+bool Links::displaces(const Link& link, Link& incumbent) {
+  if (listener_.standing_of(incumbent.id, incumbent.boot()) == RunStanding::kReplaced) return true;
+  if (link.alive_at < std::max(link.since, incumbent.since)) return false;
+  if (incumbent.stage != Stage::kCurrent ||
+      listener_.standing_of(link.id, link.boot()) == RunStanding::kNewest) {
+    return true;
+  }
+  paths_.check_on(incumbent);
+  const Duration silence = context_.now - directory_.contact(incumbent).last_heard;
+  return silence >= (link.stage == Stage::kDisplaced ? kWinnerHoldsFor : kIncumbentHoldsFor);
 }
 
 void Links::note_heard(Link& link, const Route& route, uint64_t advance, bool is_probe) {
@@ -393,8 +411,6 @@ void Links::on_network_changed() {
 }
 
 std::string_view Links::trouble() const {
-  if (replaced_)
-    return "another process has joined the call with this identity, and took its place";
   return context_.now - last_heard_ < kTroubleAfter ? std::string_view()
                                                     : finder_.why_alone(last_heard_ > moved_at_);
 }
@@ -416,6 +432,14 @@ bool Links::send(MemberId to, const Message& message) {
   }
   if (!known) gossip_.look_for(to);
   return false;
+}
+
+void Links::send_to_run(MemberId member, BootId boot, const Message& message) {
+  for (const auto& link : directory_.links()) {
+    if (link->id == member && link->boot() == boot && link->stage < Stage::kBanned) {
+      courier_.send(*link, link->route, message);
+    }
+  }
 }
 
 Time Links::clear_at(MemberId to, Priority priority) const {

@@ -37,6 +37,7 @@ class Links final : public Transport {
   const link::Directory& directory() const { return directory_; }
 
   bool send(MemberId to, const Message& message) override;
+  void send_to_run(MemberId member, BootId boot, const Message& message) override;
   Time clear_at(MemberId to, Priority priority) const override;
   const Contact& self() const override;
   const Contact* find(MemberId member) const override;
@@ -73,6 +74,7 @@ class Links final : public Transport {
   void on_probe(Link& link, const Route& route, const Session::Opened& opened, Reader& body);
   // Whether the link is its member's current run, or becomes it by this datagram.
   bool accept(Link& link, std::optional<Time> alive_since);
+  bool displaces(const Link& link, Link& incumbent);
   void note_heard(Link& link, const Route& route, uint64_t advance, bool is_probe);
 
   void on_sighting(const link::Whereabouts::Sighting& sighting);
@@ -106,7 +108,6 @@ class Links final : public Transport {
   Time review_due_;
   Time moved_at_ = kLongAgo;
   bool alone_ = true;
-  bool replaced_ = false;
 };
 
 }  // namespace lanternhall

@@ -10,13 +10,21 @@ enum class Trust : uint8_t {
   kStranger,  // gets no media either, and its word bans nobody
 };
 
+// What the log says of one run of a member.
+enum class RunStanding : uint8_t { kUnknown, kNewest, kReplaced };
+
 class LinkListener {
  public:
   virtual ~LinkListener() = default;
   // A body left failed is counted as malformed.
   virtual void on_message(const Contact& from, Channel channel, Reader& body) = 0;
-  // A new run of the member has replaced the one that was known.
+  // Another run of the member is the current one from now on.
   virtual void on_restart(MemberId member) = 0;
+  // From a run that is alive, but not its member's current one.
+  virtual void on_other_run(const Contact& /*from*/, Channel /*channel*/, Reader& /*body*/) {}
+  virtual RunStanding standing_of(MemberId /*member*/, BootId /*boot*/) const {
+    return RunStanding::kUnknown;
+  }
   // A member says that this peer was kicked.
   virtual void on_banned() = 0;
   virtual Trust trust_in(MemberId /*member*/) const { return Trust::kFull; }

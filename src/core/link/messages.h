@@ -19,7 +19,6 @@ enum class Kind : uint8_t {
   kReceiptAsk,
   kCar,  // one datagram of a train
   kTrainResult,
-  kReplaced,  // a newer run of the receiver's member has taken its place
   kBans,
   kBansConfirmed,
   kSoundingAsk,

@@ -39,6 +39,8 @@ class Paths {
   void watch(Link& link);
   // One probe along a route that is not proven, so that a replay cannot be amplified.
   void greet(Link& link, const Route& route);
+  // One probe, in case a run that seemed to be over is not.
+  void ask_after(Link& link) { send_probe(link, link.route, {.stamp = stamp()}); }
   // Tries every way to the link, starting now or after `wait`.
   void search(Link& link, Duration wait = {});
   void on_refused(const Address& address);

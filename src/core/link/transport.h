@@ -123,8 +123,8 @@ struct Budget {
   }
 };
 
-// Unreliable, encrypted messages to any member of the call. None is delivered twice, and none from
-// a run of a member that a newer run has replaced.
+// Unreliable, encrypted messages to any member of the call. None is delivered twice, and each
+// member has one current run.
 class Transport {
  public:
   virtual ~Transport() = default;
@@ -132,6 +132,8 @@ class Transport {
   // Sends at once, through another member if there is no direct path. False if there is no path.
   // Under lasting overload a message may be dropped here, as the network would.
   virtual bool send(MemberId to, const Message& message) = 0;
+  // To that very run, current or not, and only if it has been heard.
+  virtual void send_to_run(MemberId member, BootId boot, const Message& message) = 0;
   // When the pacer will take a message of this priority. Senders of bulk and media wait for that.
   // For kNobody, only the uplink counts.
   virtual Time clear_at(MemberId to, Priority priority) const = 0;

@@ -103,6 +103,11 @@ bool Admission::clear_for_kick(MemberId target) {
   return false;
 }
 
+// For a run that is about to give way to another of its member.
+bool Admission::relieve(MemberId member) {
+  return member == replica_.id() ? clear_for_kick(member) : seating_.vacate(member);
+}
+
 // The log grows no faster than the host could send it to everyone, or else than the tree can.
 double Admission::bytes_per_second() const {
   const double share = replica_.post.uplink_bytes_per_second() * kShareOfUplink;

@@ -20,9 +20,11 @@ class Admission {
         replication_(replication),
         seating_(seating),
         may_kick_(may_kick),
-        door_(replica, replication) {}
+        door_(replica, replication, [this](MemberId member) { return relieve(member); }) {}
 
-  void on_knock(const Contact& from, const Knock& knock) { door_.on_knock(from, knock); }
+  std::optional<TurnedAway> on_knock(const Contact& from, const Knock& knock) {
+    return door_.on_knock(from, knock);
+  }
   // False if the message is malformed.
   bool on_submit(const Contact& from, const Submit& submit);
   // The target was kicked in another history, which went on with that invite code.
@@ -36,6 +38,7 @@ class Admission {
   uint64_t next_request(const Account& author) const;
   bool clear_the_way(const Entry& request);
   bool clear_for_kick(MemberId target);
+  bool relieve(MemberId member);
   double bytes_per_second() const;
   bool charge(MemberId author, size_t bytes, double credit);
 

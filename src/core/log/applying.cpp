@@ -75,11 +75,8 @@ void ControlLog::carry_out(const Entry& entry, const Outcome& outcome) {
   if (entry.kind == EntryKind::kKick || entry.kind == EntryKind::kCarriedKick) {
     if (about_self) return stop(Standing::kKicked, explain(Verdict::kKicked), true);
     replica_.transport.ban(outcome.subject);
-  } else if (entry.kind == EntryKind::kJoin && this_run) {
-    caught_up_ = true;
-    replica_.attendance.on_joined(replica_.ledger().applied());
-  } else if (entry.kind == EntryKind::kJoin && about_self && caught_up_) {
-    return stop(Standing::kRefused, explain(Verdict::kStaleIncarnation), true);
+  } else if (entry.kind == EntryKind::kJoin) {
+    on_join_applied(entry.author);
   } else if (entry.kind == EntryKind::kLeave && this_run) {
     return stop(Standing::kLeft, explain(Verdict::kLeft), true);
   } else if (entry.kind == EntryKind::kLeave || entry.kind == EntryKind::kExpire) {

@@ -82,7 +82,8 @@ template <class Body>
 void ControlLog::receive(const Contact& from, Reader& in) {
   const auto body = read_as<Body>(in);
   const HistoryId history = in.varint();
-  constexpr bool kPassesBetween = std::is_same_v<Body, Ancestry> || std::is_same_v<Body, Kicks>;
+  constexpr bool kPassesBetween = std::is_same_v<Body, TurnedAway> ||
+                                  std::is_same_v<Body, Ancestry> || std::is_same_v<Body, Kicks>;
   if (in.ok() && history != replica_.store.lineage().id() && !kPassesBetween) {
     return histories_.on_stranger(from.id);
   }
@@ -112,43 +113,6 @@ bool ControlLog::handle(const Contact& from, const AppendReply& reply) {
   adopt_term(reply.term);
   herald_.note_commit(from.id, reply.commit);
   if (leader_ && reply.term == leader_->term()) leader_->on_reply(from, reply);
-  return true;
-}
-
-bool ControlLog::handle(const Contact& from, const Knock& knock) {
-  guests_.on_knock(from, knock);
-  if (leader_) {
-    leader_->on_knock(from, knock);
-  } else {
-    joiner_.direct(from, knock);
-    if (trust_in(from.id) == Trust::kStranger) check_on(from.id);
-  }
-  return true;
-}
-
-bool ControlLog::handle(const Contact& from, const Directions& directions) {
-  const bool hosted = directions.leader != kNobody;
-  if (hosted && !replica_.attendance.has_joined() && joiner_.takes_detour()) compare_with(from.id);
-  joiner_.on_directions(directions);
-  return true;
-}
-
-bool ControlLog::handle(const Contact& from, const TurnedAway& refusal) {
-  if (refusal.for_run) {
-    const Contact* knocker = replica_.transport.find(refusal.for_run->member);
-    if (knocker && knocker->boot == refusal.for_run->boot) {
-      replica_.post.send(knocker->id, TurnedAway{refusal.why, refusal.incarnation});
-    }
-    return true;
-  }
-  if (refusal.why == Verdict::kStaleIncarnation) {
-    joiner_.on_stale_incarnation(from.id, refusal.incarnation);
-    return true;
-  }
-  const Standing standing = refusal.why == Verdict::kKicked ? Standing::kKicked
-                            : refusal.why == Verdict::kLeft ? Standing::kLeft
-                                                            : Standing::kRefused;
-  stop(standing, explain(refusal.why), false);
   return true;
 }
 
@@ -221,7 +185,7 @@ void ControlLog::settle() {
   apply_committed();
   if (stopped()) return;
   poll_roles();
-  deliver();
+  if (!stopped()) deliver();
   if (stopped()) return;
   replica_.poll_store(alarm_);
   note_held_orders();
@@ -240,9 +204,8 @@ void ControlLog::poll_roles() {
     }
   }
   offer_requests();
+  if (leader_) knock_at_own_door();
   if (leader_) {
-    if (!replica_.attendance.has_joined())
-      leader_->on_knock(replica_.transport.self(), joiner_.knock());
     if (leave_by_ != kNever) leader_->hand_over_now();
     if (!leader_->poll(alarm_)) {
       step_down();

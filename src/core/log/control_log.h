@@ -27,6 +27,10 @@ class ControlLog {
 
   void on_message(const Contact& from, Reader& body);
   void on_restart(MemberId member);
+  // From a run that is not its member's current one, and can do nothing but knock.
+  void on_other_run(const Contact& from, Reader& body);
+  void tell_if_replaced(const Contact& run);
+  RunStanding standing_of(const control::Seat& run) const;
   // A member says that this peer was kicked.
   void on_banned();
   bool knock_ahead(MemberId stranger, bool is_listed, Message& message) const {
@@ -127,6 +131,11 @@ class ControlLog {
   bool handle(const Contact& from, const control::News& news);
   bool handle(const Contact& from, const control::SnapshotPart& part);
   bool handle(const Contact& from, const control::Errand& errand);
+
+  void knock_at_own_door();
+  void answer_knock(const Contact& from, const control::Knock& knock);
+  void on_join_applied(const control::Seat& run);
+  void on_newer_run(MemberId teller, const control::TurnedAway& news);
 
   bool stopped() const { return standing_ > Standing::kMember; }
   void start();

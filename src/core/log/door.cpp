@@ -16,42 +16,77 @@ Secret pass_for(const CipherSuite& suite, const Secret& invite_code, const Publi
   return suite.hash(invite_code, key);
 }
 
+std::optional<TurnedAway> newest_run_for(const Ledger& ledger, const Seat& run) {
+  const Account* account = ledger.account(run.member);
+  if (!account || account->boot == run.boot) return std::nullopt;
+  TurnedAway news{Verdict::kStaleIncarnation, account->incarnation};
+  if (const ReplacedRun* replaced = ledger.replaced(run))
+    news.last_request = replaced->last_request;
+  return news;
+}
+
 bool Door::has_room() const { return replica_.store.last() - replica_.commit() < kMostUncommitted; }
 
 bool Door::any_uncommitted(EntryKind kind) const {
   return replica_.any_uncommitted([kind](const Entry& entry) { return entry.kind == kind; });
 }
 
-void Door::on_knock(const Contact& from, const Knock& knock) {
-  if (Progress* member = replication_.find_run(from))
+std::optional<TurnedAway> Door::on_knock(const Contact& from, const Knock& knock) {
+  const Seat run{from.id, from.boot};
+  if (Progress* member = replication_.find(from.id); member && member->run == run)
     member->due = member->knocked_at = replica_.now();
+  const Account* account = replica_.ledger().account(from.id);
+  // A run that was dropped may have missed its own last join.
+  const bool same_run = account && account->boot == from.boot;
   Entry join{.kind = EntryKind::kJoin,
-             .author = {from.id, from.boot},
-             .number = knock.replaces,
+             .author = run,
+             .number = same_run ? account->incarnation : knock.replaces,
              .name = knock.name.size() <= kMaxNameBytes ? knock.name : std::string_view{},
              .key = from.key};
-  const Account* account = replica_.ledger().account(from.id);
+  if (must_wait(join)) return std::nullopt;
+  Verdict verdict = judge(join, knock);
+  // A join is judged again where it is applied, so it need not wait for the ledger to catch up.
+  if (verdict == Verdict::kAccepted) {
+    join.follows_name = name_is_muted(join);
+    if (has_room() && (!takes_place_of_live_run(join) || relieve_(from.id)))
+      replication_.append(join);
+    return std::nullopt;
+  }
+  // Nor does a hint wait, but a refusal is final.
+  if (verdict == Verdict::kStaleIncarnation) return newest_run_for(replica_.ledger(), run);
+  if (verdict == Verdict::kOutOfTurn || !has_room() || !replication_.established())
+    return std::nullopt;
+  // Nobody else may be able to lead, and so to drop the leader's earlier run.
+  if (account && verdict == Verdict::kOtherName && run == replica_.seat()) {
+    verdict = judge_name(join);
+    if (verdict == Verdict::kAccepted) {
+      append_expiry(*account);
+      return std::nullopt;
+    }
+  }
+  return TurnedAway{verdict};
+}
+
+// An entry that is on its way may change the verdict.
+bool Door::must_wait(const Entry& join) const {
+  const Account* account = replica_.ledger().account(join.author.member);
   const auto bears_on_it = [&](const Entry& entry) {
     if (entry.kind == EntryKind::kInviteCode) return account == nullptr;
     if (is_order(entry.kind)) return look_alike(entry.name, join.name);
-    return (!is_request(entry.kind) && entry.author.member == from.id) ||
+    return (!is_request(entry.kind) && entry.author.member == join.author.member) ||
            (entry.kind == EntryKind::kJoin && !(account && account->member.name == join.name) &&
             look_alike(entry.name, join.name));
   };
-  if (replica_.any_uncommitted(bears_on_it)) return;
-  if (!account && replica_.ledger().invite_code() == kDoorShut) return;
-  const Verdict verdict = judge(join, knock);
-  join.follows_name = verdict == Verdict::kAccepted && name_is_muted(join);
-  // A join is judged again where it is applied, so it need not wait for the ledger to catch up.
-  if (verdict == Verdict::kAccepted && has_room()) return replication_.append(join);
-  // Nor does a hint wait, but a refusal is final.
-  if (verdict != Verdict::kStaleIncarnation && !(has_room() && replication_.established())) return;
-  if (verdict == Verdict::kOutOfTurn || from.id == replica_.id()) return;
-  TurnedAway refusal{verdict, account ? account->incarnation : 0};
-  replica_.post.send_urgently(from.id, refusal);
-  if (!knock.via) return;
-  refusal.for_run = join.author;
-  replica_.post.send(*knock.via, refusal);
+  return replica_.any_uncommitted(bears_on_it) ||
+         (!account && replica_.ledger().invite_code() == kDoorShut);
+}
+
+// That run stops when the join is committed, which must not cost the call a voter or its host.
+bool Door::takes_place_of_live_run(const Entry& join) const {
+  if (join.author.member == replica_.id()) return join.author != replica_.seat();
+  const Contact* current = replica_.transport.find(join.author.member);
+  return current && current->boot != join.author.boot &&
+         current->last_heard > replica_.now() - kPatience;
 }
 
 // Whoever has been a member needs no code, so a kick locks out nobody who was away.
@@ -107,8 +142,13 @@ void Door::expire(const Progress& member) {
   const Account* account = replica_.ledger().account(id);
   const auto is_theirs = [&](const Entry& entry) { return entry.author.member == id; };
   if (!account || replica_.has_seat(id) || replica_.any_uncommitted(is_theirs)) return;
-  replication_.append(Entry{
-      .kind = EntryKind::kExpire, .author = {id, account->boot}, .number = account->incarnation});
+  append_expiry(*account);
+}
+
+void Door::append_expiry(const Account& account) {
+  replication_.append(Entry{.kind = EntryKind::kExpire,
+                            .author = {account.member.id, account.boot},
+                            .number = account.incarnation});
 }
 
 void Door::poll(Alarm& alarm) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "core/log/chair.h"
 
 namespace lanternhall::control {
@@ -7,31 +9,45 @@ namespace lanternhall::control {
 // Shows that the holder of `key` knows the invite's code, and is of no use to anyone else.
 Secret pass_for(const CipherSuite& suite, const Secret& invite_code, const PublicKey& key);
 
+// Says where another run of the member has joined, if one has. Any member may tell a run that.
+std::optional<TurnedAway> newest_run_for(const Ledger& ledger, const Seat& run);
+
 // The leader's care of the roster: who may join and under which name, and who has been silent for
 // too long. These rules decide only what enters the
 // log, so they can change without changing the verdicts on a stored one.
 class Door {
  public:
-  Door(Replica& replica, Replication& replication)
-      : replica_(replica), replication_(replication), chair_(replica, replication) {}
+  // Has a member give up its seat and the host's role, and says whether it has.
+  using Relieve = std::function<bool(MemberId)>;
+
+  Door(Replica& replica, Replication& replication, Relieve relieve)
+      : replica_(replica),
+        replication_(replication),
+        relieve_(std::move(relieve)),
+        chair_(replica, replication) {}
 
   // The log may grow.
   bool has_room() const;
-  void on_knock(const Contact& from, const Knock& knock);
+  // From any run of any member, the leader's own included. Gives the answer, if there is one.
+  std::optional<TurnedAway> on_knock(const Contact& from, const Knock& knock);
   // Also changes the invite's code, so that the target cannot come back as a stranger.
   void append_kick(ByteView kick);
   void poll(Alarm& alarm);
 
  private:
+  bool must_wait(const Entry& join) const;
+  bool takes_place_of_live_run(const Entry& join) const;
   Verdict judge(const Entry& join, const Knock& knock) const;
   Verdict judge_name(const Entry& join) const;
   bool name_is_muted(const Entry& join) const;
   bool any_uncommitted(EntryKind kind) const;
   void append_new_code();
   void expire(const Progress& member);
+  void append_expiry(const Account& account);
 
   Replica& replica_;
   Replication& replication_;
+  Relieve relieve_;
   Chair chair_;
   Time next_sweep_ = kLongAgo;
 };

@@ -31,12 +31,12 @@ Position last_join_of(MemberId member, const Store& store) {
 Joiner::Joiner(Replica& replica)
     : replica_(replica), stored_join_(last_join_of(replica.id(), replica.store)) {}
 
+Position Joiner::claim() const { return std::max(replaces_, replica_.attendance.join_position()); }
+
 Knock Joiner::knock() const {
-  const Account* account = replica_.ledger().account(replica_.id());
   const std::string_view name = replica_.context.config.name;
-  const Position known = std::max({replaces_, replica_.attendance.join_position(),
-                                   account ? account->incarnation : 0, stored_join_});
-  Knock knock{name.substr(0, kMaxNameBytes + 1), known};
+  const Position guess = replica_.attendance.has_joined() ? 0 : stored_join_;
+  Knock knock{name.substr(0, kMaxNameBytes + 1), std::max(claim(), guess)};
   if (const std::optional<Secret>& code = replica_.context.config.invite_code) {
     knock.pass = pass_for(*replica_.context.config.suite, *code, replica_.transport.self().key);
   }
@@ -52,7 +52,7 @@ bool Joiner::knock_ahead(MemberId stranger, bool is_listed, Message& message) co
   return true;
 }
 
-void Joiner::direct(const Contact& from, const Knock& knock) {
+void Joiner::direct(const Contact& from) {
   Directions directions{.term = replica_.store.term()};
   if (replica_.now() < replica_.leader.suspect_at()) {
     directions.leader = replica_.leader.id();
@@ -61,11 +61,6 @@ void Joiner::direct(const Contact& from, const Knock& knock) {
     }
   }
   replica_.post.send(from.id, directions);
-  // So that a restarted member's first knock at the next host is already right.
-  const Account* account = replica_.ledger().account(from.id);
-  if (account && account->boot != from.boot && account->incarnation > knock.replaces) {
-    replica_.post.send(from.id, TurnedAway{Verdict::kStaleIncarnation, account->incarnation});
-  }
 }
 
 // A candidate has usually won by the time that a knock reaches it.
@@ -83,6 +78,7 @@ void Joiner::on_directions(const Directions& directions) {
 }
 
 void Joiner::on_stale_incarnation(MemberId from, Position current) {
+  if (replica_.attendance.has_joined()) return;
   if (std::exchange(stored_join_, 0) == 0 && current <= replaces_) return;
   replaces_ = current;
   replica_.post.send_urgently(from, knock());
@@ -116,6 +112,9 @@ Time Joiner::lost_since() const {
 
 void Joiner::poll(Alarm& alarm) {
   const Time now = replica_.now();
+  const Account* account = replica_.ledger().account(replica_.id());
+  if (account && !replica_.attendance.has_joined())
+    replaces_ = std::max(replaces_, account->incarnation);
   const Time lost = lost_since();
   if (now < lost) return alarm.no_later_than(lost);
   // Knocks slow down in a long wait, and its end should not have to wait for the next one.

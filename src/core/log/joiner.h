@@ -11,7 +11,7 @@ class Joiner {
   explicit Joiner(Replica& replica);
 
   // Answers another's knock, as a member that does not lead.
-  void direct(const Contact& from, const Knock& knock);
+  void direct(const Contact& from);
   void on_directions(const Directions& directions);
   void on_stale_incarnation(MemberId from, Position current);
   // Some other part has seen a host of this term.
@@ -24,6 +24,9 @@ class Joiner {
 
   // Knocks have had no answer for so long that other members are asked to pass them on.
   bool takes_detour() const;
+  // The newest join of its member that this run has made, or has asked to take the place of. Once
+  // it has joined it asks for no other's place, so any later join by another run ends it for good.
+  Position claim() const;
   Knock knock() const;
   // Writes a knock, if one should go out with a greeting to this member.
   bool knock_ahead(MemberId stranger, bool is_listed, Message& message) const;

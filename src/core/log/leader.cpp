@@ -30,8 +30,8 @@ void Leader::on_reply(const Contact& from, const AppendReply& reply) {
   replication_.on_reply(from, reply);
 }
 
-void Leader::on_knock(const Contact& from, const Knock& knock) {
-  if (!handing_over()) admission_.on_knock(from, knock);
+std::optional<TurnedAway> Leader::on_knock(const Contact& from, const Knock& knock) {
+  return handing_over() ? std::nullopt : admission_.on_knock(from, knock);
 }
 
 bool Leader::on_submit(const Contact& from, const Submit& submit) {
@@ -70,7 +70,8 @@ void Leader::forgive_own_absence() {
 bool Leader::poll(Alarm& alarm) {
   const Time now = replica_.now();
   forgive_own_absence();
-  if (!replica_.host.is_self() && replica_.attendance.has_joined() && replication_.established()) {
+  if (!replica_.host.is_self() && replica_.ledger().present(replica_.seat()) &&
+      replication_.established()) {
     replica_.host.begin_hosting(replica_.id(), replica_.store.term());
     replication_.announce(seating_.succession());
   }

@@ -17,7 +17,7 @@ class Leader {
   const Seating& seating() const { return seating_; }
 
   void on_reply(const Contact& from, const AppendReply& reply);
-  void on_knock(const Contact& from, const Knock& knock);
+  std::optional<TurnedAway> on_knock(const Contact& from, const Knock& knock);
   bool on_submit(const Contact& from, const Submit& submit);
   void on_kick_elsewhere(MemberId target, const std::optional<Secret>& invite_code);
   void on_restart(MemberId member);

@@ -6,6 +6,7 @@ namespace lanternhall::control {
 namespace {
 
 constexpr size_t kMostAccounts = 1024;
+constexpr size_t kMostReplacedRuns = 256;
 
 }  // namespace
 
@@ -39,7 +40,7 @@ std::string_view explain(Verdict verdict) {
     case Verdict::kLeft:
       return "left the call";
     case Verdict::kStaleIncarnation:
-      return "this identity has joined from another process";
+      return "another process has joined the call with this identity, and took its place";
     default:
       return "refused by the host";
   }
@@ -54,6 +55,11 @@ const Account* Ledger::present(const Seat& run) const {
   const Account* found = account(run.member);
   const bool in_call = found && found->presence == Presence::kPresent && found->boot == run.boot;
   return in_call ? found : nullptr;
+}
+
+const ReplacedRun* Ledger::replaced(const Seat& run) const {
+  const auto found = std::ranges::find(replaced_, run, &ReplacedRun::run);
+  return found == replaced_.end() ? nullptr : &*found;
 }
 
 const Account* Ledger::target_of(const Entry& order) const {
@@ -141,8 +147,7 @@ Outcome Ledger::apply_join(const Entry& join) {
   joined.member.moderator |= creator;
   joined.member.muted |= join.follows_name;
   if (joined.member.appointed()) end_stand_in();
-  if (joined.boot != join.author.boot) joined.last_request = 0;
-  joined.boot = join.author.boot;
+  if (joined.boot != join.author.boot) begin_run(joined, join.author.boot);
   joined.key = join.key;
   joined.incarnation = applied_;
   joined.presence = Presence::kPresent;
@@ -150,6 +155,17 @@ Outcome Ledger::apply_join(const Entry& join) {
   if (!restarted) outcome.event = next_event(EventKind::kJoin, joined);
   if (accounts_.size() > kMostAccounts) forget_longest_gone();
   return outcome;
+}
+
+void Ledger::begin_run(Account& account, BootId boot) {
+  const Seat run{account.member.id, boot};
+  std::erase_if(replaced_, [&](const ReplacedRun& each) { return each.run == run; });
+  if (account.incarnation != 0) {
+    if (replaced_.size() == kMostReplacedRuns) replaced_.erase(replaced_.begin());
+    replaced_.push_back({{run.member, account.boot}, account.last_request});
+  }
+  account.boot = boot;
+  account.last_request = 0;
 }
 
 Outcome Ledger::apply_succession(const Entry& succession) {

@@ -55,6 +55,12 @@ struct Account {
   }
 };
 
+// A run whose place a later join of its member has taken.
+struct ReplacedRun {
+  Seat run;
+  uint64_t last_request = 0;
+};
+
 struct Outcome {
   Verdict verdict = Verdict::kAccepted;
   MemberId subject = kNobody;  // whom it is about
@@ -86,6 +92,8 @@ class Ledger {
   const Account* account(MemberId member) const;
   // The account, if this very run of the member is in the call.
   const Account* present(const Seat& run) const;
+  // Knows only of the latest, and of none from before a snapshot. So no verdict rests on it.
+  const ReplacedRun* replaced(const Seat& run) const;
   // On whom the order falls. Null if on nobody.
   const Account* target_of(const Entry& order) const;
   // Of those whose name `matches`, the one who joined last.
@@ -108,6 +116,7 @@ class Ledger {
   Outcome apply_carried_kick(MemberId member);
   Outcome apply_request(const Entry& request);
   Applied next_event(EventKind kind, const Account& from);
+  void begin_run(Account& account, BootId boot);
   void end_stand_in();
   void remove(Account& account, Presence why);
   void publish(const Account& account);
@@ -115,6 +124,7 @@ class Ledger {
 
   const Transport* transport_;
   std::map<MemberId, Account> accounts_;
+  std::vector<ReplacedRun> replaced_;  // oldest first
   Roster roster_;
   Summary summary_;  // but for its end
   std::optional<Secret> secret_;

@@ -115,8 +115,12 @@ struct TurnedAway {
   Verdict why = Verdict::kAccepted;
   Position incarnation = 0;     // the current one
   std::optional<Seat> for_run;  // to be passed on to that one
+  // Of the receiver's run, if the sender has seen another take its place.
+  std::optional<uint64_t> last_request;
 
-  static void fields(auto& self, auto& codec) { codec(self.why, self.incarnation, self.for_run); }
+  static void fields(auto& self, auto& codec) {
+    codec(self.why, self.incarnation, self.for_run, self.last_request);
+  }
 };
 
 // Member to leader: its oldest unanswered requests.

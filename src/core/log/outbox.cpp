@@ -129,6 +129,13 @@ void Outbox::on_applied(const Entry& entry, const Outcome& outcome) {
   replica_.second_copy.notify(replica_.ledger().applied(), acked);
 }
 
+void Outbox::refuse_after(uint64_t last_request, std::string_view why) {
+  for (Waiting& request : waiting_) {
+    if (request.id && request.number > last_request) refuse(*request.id, why);
+  }
+  waiting_.remove_if([&](const Waiting& request) { return request.number > last_request; });
+}
+
 void Outbox::close(std::string_view why, bool saw_departure) {
   for (const Waiting& request : waiting_) {
     if (request.id && (saw_departure || request.number > last_offered_)) refuse(*request.id, why);
@@ -170,6 +177,8 @@ ByteView Outbox::rest_of_offer(std::span<uint8_t> buffer) {
 
 ByteView Outbox::poll(std::span<uint8_t> buffer, Alarm& alarm) {
   if (waiting_.empty() || !replica_.attendance.has_joined()) return {};
+  // The snapshot that an empty log starts from could cover a request, and hide its answer.
+  if (replica_.store.last() == 0 && waiting_.front().id) return {};
   if (replica_.leader.id() == kNobody && replica_.tree.parent() == kNobody) return {};
   const Time now = replica_.now();
   Writer out(buffer);

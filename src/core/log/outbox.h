@@ -18,6 +18,8 @@ class Outbox {
   // Goes last, once every request has its answer.
   void submit_leave();
   void on_applied(const Entry& entry, const Outcome& outcome);
+  // The log has ended this run's requests at that number.
+  void refuse_after(uint64_t last_request, std::string_view why);
   // Refuses the requests that are sure never to take effect. Unless this peer has applied its own
   // departure, those are only the ones that it never sent.
   void close(std::string_view why, bool saw_departure);

@@ -19,6 +19,13 @@ class Post {
     write(message, body);
     for (; copies > 0; --copies) transport_.send(to, message);
   }
+  // To that very run of a member, which need not be its current one.
+  void send_to_run(const Seat& run, const auto& body) {
+    Message message(Channel::kLog);
+    write(message, body);
+    for (int copies = copies_for(run.member); copies > 0; --copies)
+      transport_.send_to_run(run.member, run.boot, message);
+  }
   // On a lossy path, copies cost less than waiting to learn that one was lost.
   void send_urgently(MemberId to, const auto& body) { send(to, body, copies_for(to)); }
   int copies_for(MemberId member) const;

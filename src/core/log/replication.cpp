@@ -55,7 +55,7 @@ Absences Replication::absences() const {
   for (const Progress& member : members_) {
     const Duration absence = std::min(member.absence(replica_.now()), kExpireAfter);
     if (absence < 1s || absences.full()) continue;
-    if (const Account* account = replica_.ledger().present(member.run)) {
+    if (const Account* account = replica_.ledger().account(member.run.member)) {
       absences.push_back({account->incarnation, static_cast<uint8_t>(absence / 1s)});
     }
   }
@@ -74,13 +74,19 @@ Progress* Replication::find(MemberId member) {
 
 Progress* Replication::find_run(const Contact& contact) {
   Progress* member = find(contact.id);
-  if (member && member->run.boot != contact.boot) {
-    *member = {.run = {contact.id, contact.boot},
-               .resume_after = replica_.shared_commit(),
-               .sent_through = replica_.shared_commit(),
-               .close = member->close};
-  }
+  if (member && member->run.boot != contact.boot) turn_to_run(*member, contact.boot);
   return member;
+}
+
+void Replication::turn_to_run(Progress& member, BootId boot) {
+  const Seat run{member.run.member, boot};
+  const Time now = replica_.now();
+  member = {.run = run,
+            .resume_after = replica_.shared_commit(),
+            .sent_through = replica_.shared_commit(),
+            .admitted_run_missed_since =
+                replica_.ledger().present(run) ? kNever : now - member.absence(now),
+            .close = member.close};
 }
 
 void Replication::update_members() {
@@ -89,6 +95,11 @@ void Replication::update_members() {
   std::erase_if(members_, [&](const Progress& member) {
     return !ledger.roster().find(member.run.member) && !seat_of(council, member.run.member);
   });
+  for (Progress& member : members_) {
+    const Account* account = ledger.account(member.run.member);
+    if (account && ledger.replaced(member.run)) turn_to_run(member, account->boot);
+    if (ledger.present(member.run)) member.admitted_run_missed_since = kNever;
+  }
   const auto include = [&](const Seat& run, Position resume_after) {
     if (run.member == replica_.id() || find(run.member)) return;
     members_.push_back(

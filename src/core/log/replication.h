@@ -27,8 +27,10 @@ struct Progress {
   Time answered_through = kLongAgo;  // when the newest message that it has answered was sent
   Time silent_since = kNever;        // the first message that it has not answered
   Time knocked_at = kLongAgo;        // perhaps through another member
-  Duration missed_before{};          // by earlier hosts, until it answers this one
-  bool urgent = false;               // somebody waits on the next message
+  // While the log has yet to admit this run: since the one that it did admit has been missed.
+  Time admitted_run_missed_since = kNever;
+  Duration missed_before{};  // by earlier hosts, until it answers this one
+  bool urgent = false;       // somebody waits on the next message
 
   bool close = false;  // a voter, or about to be one: gets every heartbeat
   Time close_since = kLongAgo;
@@ -38,8 +40,11 @@ struct Progress {
 
   bool has_answered() const { return last_heard != kLongAgo; }
   Duration silence(Time now) const { return now - std::min(silent_since, now) + missed_before; }
-  // Since anything was heard of it, also through others.
-  Duration absence(Time now) const { return std::min(silence(now), now - knocked_at); }
+  // Since anything was heard of the run that is in the call, also through others.
+  Duration absence(Time now) const {
+    if (admitted_run_missed_since != kNever) return now - admitted_run_missed_since;
+    return std::min(silence(now), now - knocked_at);
+  }
 };
 
 // The leader's half of Raft: sends new entries to the voters, commits what a majority of them has
@@ -86,6 +91,7 @@ class Replication {
  private:
   void note_council(const Council& previous);
   void inherit_absences();
+  void turn_to_run(Progress& member, BootId boot);
   Position sendable_through(const Progress& member) const;
   bool far_behind(Position held) const;
   Append heading_for(const Progress& member) const;

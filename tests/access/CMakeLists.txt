@@ -1,0 +1,1 @@
+lanternhall_test(access_test lanternhall_core)
