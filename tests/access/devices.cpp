@@ -45,6 +45,8 @@ void Device::leave() {
   world_.run_for(100ms);
 }
 
+void Device::set_away() { peer_->set_away(world_.now(), true); }
+
 void Device::roam() {
   address_ = world_.fresh_address();
   sent_to_.clear();

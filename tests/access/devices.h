@@ -30,6 +30,7 @@ class Device final : private Driver {
   void start();
   void kill() { peer_.reset(); }
   void leave();
+  void set_away();
   // Takes a new public address, and is told so.
   void roam();
   RequestId request(RequestKind kind, const std::string& target = {}, const std::string& text = {});

@@ -82,7 +82,7 @@ struct HistoryBegan {
   uint64_t id = 0;
 };
 
-// Somebody has become a moderator, or is one no longer.
+// Somebody has become a moderator or is one no longer, or a stand-in has been promoted.
 struct ModeratorsChanged {
   std::vector<std::string> names;
 };

@@ -108,7 +108,9 @@ void ControlLog::report_moderators() {
   for (const Member& member : roster().members()) {
     if (member.moderator) names.push_back(member.name);
   }
-  if (std::exchange(moderators_, names) == names) return;
+  const bool stand_in = roster().stand_in() != nullptr;
+  const bool same_rights = std::exchange(has_stand_in_, stand_in) == stand_in;
+  if (std::exchange(moderators_, names) == names && same_rights) return;
   replica_.context.driver.notify(ModeratorsChanged{std::move(names)});
 }
 

@@ -179,6 +179,7 @@ class ControlLog {
   std::unique_ptr<control::Leader> leader_;
 
   std::vector<std::string> moderators_;
+  bool has_stand_in_ = false;
   uint64_t reported_revision_ = 0;
   std::vector<MemberId> held_silent_;  // by orders that are yet to be applied
   std::pair<control::Position, control::LogEnd> held_in_;

@@ -43,6 +43,7 @@ std::optional<TurnedAway> Door::on_knock(const Contact& from, const Knock& knock
              .number = same_run ? account->incarnation : knock.replaces,
              .name = knock.name.size() <= kMaxNameBytes ? knock.name : std::string_view{},
              .key = from.key};
+  join.beyond_limit = account && account->member.appointed();
   if (must_wait(join)) return std::nullopt;
   Verdict verdict = judge(join, knock);
   // A join is judged again where it is applied, so it need not wait for the ledger to catch up.
@@ -72,7 +73,8 @@ bool Door::must_wait(const Entry& join) const {
   const Account* account = replica_.ledger().account(join.author.member);
   const auto bears_on_it = [&](const Entry& entry) {
     if (entry.kind == EntryKind::kInviteCode) return account == nullptr;
-    if (is_order(entry.kind)) return look_alike(entry.name, join.name);
+    if (is_order(entry.kind))
+      return entry.targets.contains(join.author.member) || look_alike(entry.name, join.name);
     return (!is_request(entry.kind) && entry.author.member == join.author.member) ||
            (entry.kind == EntryKind::kJoin && !(account && account->member.name == join.name) &&
             look_alike(entry.name, join.name));
@@ -105,18 +107,20 @@ Verdict Door::judge_name(const Entry& join) const {
   const Account* own = replica_.ledger().account(join.author.member);
   if (own && own->keeps_name() && own->member.name == join.name) return Verdict::kAccepted;
   if (look_alike(join.name, "")) return Verdict::kBadName;
-  for (const auto& [id, holder] : replica_.ledger().accounts()) {
-    if (&holder != own && holder.keeps_name() && look_alike(holder.member.name, join.name)) {
-      return holder.presence == Presence::kPresent ? Verdict::kNameTaken : Verdict::kNameKept;
-    }
+  const auto is_alike = [&](std::string_view name) { return look_alike(name, join.name); };
+  for (const Member& member : replica_.ledger().roster().members()) {
+    if (member.id != join.author.member && is_alike(member.name)) return Verdict::kNameTaken;
   }
-  return Verdict::kAccepted;
+  // In a stored log, a name may have passed on from a member that was only away.
+  const Account* last = replica_.ledger().last_holder(is_alike);
+  const bool kept = last && last != own && last->keeps_name() && is_alike(last->member.name);
+  return kept ? Verdict::kNameKept : Verdict::kAccepted;
 }
 
 // Or a guest could shed a mute by leaving, and coming back as itself with a new identity.
 bool Door::name_is_muted(const Entry& join) const {
   if (replica_.ledger().roster().find(join.author.member)) return false;
-  const Account* last = replica_.ledger().last_named(
+  const Account* last = replica_.ledger().last_holder(
       [&](std::string_view name) { return look_alike(name, join.name); });
   return last && last->member.muted && last->presence != Presence::kKicked;
 }

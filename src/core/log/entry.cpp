@@ -7,11 +7,30 @@
 namespace lanternhall::control {
 namespace {
 
+constexpr uint8_t kFollowsName = 1;
+constexpr uint8_t kBeyondLimit = 2;
+constexpr uint8_t kHasTargets = 4;
+constexpr uint8_t kHasFirstSecret = 8;
+
 Entry read_entry(Reader& in) {
   auto entry = read_as<Entry>(in);
   const bool named = entry.kind == EntryKind::kJoin || is_order(entry.kind);
-  if (named && in.remaining() > 0) entry.follows_name = in.flag();
+  if (!named || in.remaining() == 0) return entry;
+  const auto flags = in.fixed<uint8_t>();
+  entry.follows_name = (flags & kFollowsName) != 0;
+  entry.beyond_limit = (flags & kBeyondLimit) != 0;
+  if ((flags & kHasTargets) != 0) entry.targets = read_as<Targets>(in);
+  if ((flags & kHasFirstSecret) != 0) entry.first_secret = in.fixed<Secret>();
   return entry;
+}
+
+void write_additions(Writer& out, const Entry& entry) {
+  const uint8_t flags =
+      (entry.follows_name ? kFollowsName : 0) | (entry.beyond_limit ? kBeyondLimit : 0) |
+      (entry.targets.empty() ? 0 : kHasTargets) | (entry.first_secret ? kHasFirstSecret : 0);
+  if (flags != 0) out.fixed(flags);
+  if (!entry.targets.empty()) Encoder{out}(entry.targets);
+  if (entry.first_secret) out.fixed(*entry.first_secret);
 }
 
 }  // namespace
@@ -31,7 +50,7 @@ Bytes encode(const Entry& entry) {
   std::array<uint8_t, kMessageBudget> buffer;
   Writer out(buffer);
   Encoder{out}(entry);
-  if (entry.follows_name) out.flag(true);
+  write_additions(out, entry);
   return {out.written().begin(), out.written().end()};
 }
 

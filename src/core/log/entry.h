@@ -80,6 +80,8 @@ constexpr bool is_order(EntryKind kind) { return is_request(kind) && kind >= Ent
 
 inline constexpr Secret kDoorShut{};
 
+using Targets = ShortList<MemberId, 8>;
+
 // One log entry without its term. Its views point into the bytes that it was decoded from.
 struct Entry {
   EntryKind kind = EntryKind::kCouncil;
@@ -94,10 +96,18 @@ struct Entry {
   PublicKey key{};
   Secret secret{};
   Signature signature{};
-  // The entry also concerns whoever last had its name and has gone: an order falls on that member
-  // if nobody present has the name, and a join inherits its mute. A last byte says so, which older
-  // entries lack, so their verdicts stand.
+
+  // What follows was added later. It comes last, after a byte of flags, and only if there is any.
+  // So older entries stay as they are, and their verdicts stand.
+
+  // The entry also concerns whoever last had its name and has gone: a join inherits its mute, and a
+  // stored order falls on that member if nobody present has the name.
   bool follows_name = false;
+  bool beyond_limit = false;  // a moderator's join, which a full call does not refuse
+  // On whom an order falls, whatever its name. An unmute also lists those who left under that name
+  // and share the mute. If there is nobody, it falls on whoever has exactly that name.
+  Targets targets;
+  std::optional<Secret> first_secret;  // the one that the call's first kReplaceInvite replaces
 
   static void fields(auto& self, auto& codec) {
     codec(self.kind);

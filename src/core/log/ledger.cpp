@@ -6,6 +6,7 @@ namespace lanternhall::control {
 namespace {
 
 constexpr size_t kMostAccounts = 1024;
+constexpr size_t kMostFormerNames = 1024;
 constexpr size_t kMostReplacedRuns = 256;
 
 }  // namespace
@@ -63,6 +64,12 @@ const ReplacedRun* Ledger::replaced(const Seat& run) const {
 }
 
 const Account* Ledger::target_of(const Entry& order) const {
+  if (!order.targets.empty()) {
+    const Account* meant = account(order.targets[0]);
+    if (!meant || meant->presence == Presence::kKicked) return nullptr;
+    return order.kind != EntryKind::kPromote || meant->presence == Presence::kPresent ? meant
+                                                                                      : nullptr;
+  }
   if (const Member* member = roster_.find(order.name)) return account(member->id);
   if (!order.follows_name || order.kind == EntryKind::kPromote) return nullptr;
   const Account* gone = last_named([&](std::string_view name) { return name == order.name; });
@@ -87,7 +94,8 @@ Verdict Ledger::judge_join(const Entry& join) const {
     return known->member.name == join.name ? Verdict::kAccepted : Verdict::kOtherName;
   }
   if (roster_.find(join.name)) return Verdict::kNameTaken;
-  return roster_.members().size() < kMemberLimit ? Verdict::kAccepted : Verdict::kCallFull;
+  const size_t limit = kMemberLimit + (join.beyond_limit ? kPlacesForModerators : 0);
+  return roster_.members().size() < limit ? Verdict::kAccepted : Verdict::kCallFull;
 }
 
 Verdict Ledger::judge(const Entry& entry) const {
@@ -143,7 +151,7 @@ Outcome Ledger::apply_join(const Entry& join) {
   const bool restarted = roster_.find(join.author.member) != nullptr;
   Account& joined = accounts_[join.author.member];
   joined.member.id = join.author.member;
-  joined.member.name = join.name;
+  if (joined.member.name != join.name) rename(joined, join.name);
   joined.member.moderator |= creator;
   joined.member.muted |= join.follows_name;
   if (joined.member.appointed()) end_stand_in();
@@ -155,6 +163,18 @@ Outcome Ledger::apply_join(const Entry& join) {
   if (!restarted) outcome.event = next_event(EventKind::kJoin, joined);
   if (accounts_.size() > kMostAccounts) forget_longest_gone();
   return outcome;
+}
+
+void Ledger::rename(Account& account, std::string_view name) {
+  Member& member = account.member;
+  std::erase_if(former_names_, [&](const FormerName& former) {
+    return former.member == member.id && former.name == name;
+  });
+  if (!member.name.empty()) {
+    if (former_names_.size() == kMostFormerNames) former_names_.erase(former_names_.begin());
+    former_names_.push_back({member.id, account.incarnation, member.name});
+  }
+  member.name = name;
 }
 
 void Ledger::begin_run(Account& account, BootId boot) {
@@ -216,7 +236,7 @@ Outcome Ledger::apply_request(const Entry& request) {
   Outcome outcome{judge(request)};
   if (outcome.verdict != Verdict::kAccepted) return outcome;
   if (request.kind == EntryKind::kReplaceInvite) {
-    secret_ = request.secret;
+    replace_secret(request);
     return outcome;
   }
   Account& subject = is_order(request.kind) ? accounts_[target_of(request)->member.id] : author;
@@ -239,15 +259,37 @@ Outcome Ledger::apply_request(const Entry& request) {
       break;
     default:
       subject.member.muted = request.kind == EntryKind::kMute;
+      if (!subject.member.muted) unmute_namesakes(request, author);
       outcome.event =
           next_event(subject.member.muted ? EventKind::kMute : EventKind::kUnmute, author);
   }
   if (outcome.event) {
-    outcome.event->target = request.name;
+    if (is_order(request.kind)) outcome.event->target = subject.member.name;
     outcome.event->text = request.text;
   }
   publish(subject);
   return outcome;
+}
+
+void Ledger::replace_secret(const Entry& order) {
+  if (const std::optional<Secret> retired = secret_ ? secret_ : order.first_secret) {
+    RetiredSecrets kept;
+    for (size_t at = retired_secrets_.full() ? 1 : 0; at < retired_secrets_.size(); ++at)
+      kept.push_back(retired_secrets_[at]);
+    kept.push_back(*retired);
+    retired_secrets_ = kept;
+  }
+  secret_ = order.secret;
+}
+
+void Ledger::unmute_namesakes(const Entry& order, const Account& author) {
+  for (const MemberId id : order.targets) {
+    const auto found = accounts_.find(id);
+    if (found == accounts_.end() || found->second.presence == Presence::kPresent) continue;
+    if (author.member.stand_in && found->second.member.appointed()) continue;
+    found->second.member.muted = false;
+    publish(found->second);
+  }
 }
 
 Applied Ledger::next_event(EventKind kind, const Account& from) {
@@ -285,7 +327,8 @@ void Ledger::forget_longest_gone() {
 
 StoredSnapshot Ledger::snapshot(Term term) const {
   constexpr size_t kRoomForEach = 2 * sizeof(Account) + kMaxNameBytes;
-  StoredSnapshot snapshot{applied_, Bytes((accounts_.size() + 2) * kRoomForEach)};
+  StoredSnapshot snapshot{applied_,
+                          Bytes((accounts_.size() + former_names_.size() + 3) * kRoomForEach)};
   Writer out(snapshot.bytes);
   Summary summary = summary_;
   summary.end = {term, applied_};
@@ -297,11 +340,39 @@ StoredSnapshot Ledger::snapshot(Term term) const {
   for (const auto& [id, account] : accounts_) {
     if (account.presence != Presence::kPresent) put(account);
   }
-  // What no account can begin with marks the end of them. Older snapshots stop here.
-  if (const Member* sitting = roster_.stand_in()) Encoder{out}(kNobody, sitting->id);
+  write_additions(out);
   snapshot.bytes.resize(out.size());
   snapshot.bytes.shrink_to_fit();
   return snapshot;
+}
+
+// What no account can begin with marks the end of them. Older snapshots stop there, or after the
+// stand-in.
+void Ledger::write_additions(Writer& out) const {
+  const Member* sitting = roster_.stand_in();
+  Encoder{out}(kNobody, sitting ? sitting->id : kNobody, retired_secrets_,
+               uint64_t{former_names_.size()});
+  for (const FormerName& former : former_names_) {
+    Encoder{out}(former.member, former.joined, std::string_view(former.name));
+  }
+}
+
+void Ledger::read_additions(Reader& in) {
+  in.fixed<MemberId>();
+  if (const auto id = in.fixed<MemberId>(); id != kNobody) {
+    const Member* sitting = roster_.find(id);
+    if (!sitting || !sitting->moderator) return in.fail();
+    accounts_[id].member.stand_in = true;
+    publish(accounts_[id]);
+  }
+  if (in.remaining() == 0) return;
+  retired_secrets_ = read_as<RetiredSecrets>(in);
+  former_names_.resize(in.varint_up_to(kMostFormerNames));
+  for (FormerName& former : former_names_) {
+    Decoder{in}(former.member, former.joined);
+    former.name = in.text();
+    if (former.name.size() > kMaxNameBytes) in.fail();
+  }
 }
 
 bool Ledger::restore(const StoredSnapshot& snapshot) {
@@ -315,18 +386,12 @@ bool Ledger::restore(const StoredSnapshot& snapshot) {
     if (!fresh || account.member.name.size() > kMaxNameBytes) in.fail();
     restored.publish(account);
   }
-  if (in.remaining() > 0) {
-    in.fixed<MemberId>();
-    const Member* sitting = restored.roster_.find(in.fixed<MemberId>());
-    if (!sitting || !sitting->moderator || in.remaining() > 0) return false;
-    Account& guest = restored.accounts_[sitting->id];
-    guest.member.stand_in = true;
-    restored.publish(guest);
-  }
+  if (in.remaining() > 0) restored.read_additions(in);
   restored.applied_ = snapshot.covers;
   const Summary& summary = restored.summary_;
-  if (!in.ok() || summary.end.position != snapshot.covers || summary.council.empty() ||
-      summary.council_position == 0 || summary.council_position > snapshot.covers) {
+  if (!in.ok() || in.remaining() > 0 || summary.end.position != snapshot.covers ||
+      summary.council.empty() || summary.council_position == 0 ||
+      summary.council_position > snapshot.covers) {
     return false;
   }
   *this = std::move(restored);

@@ -10,6 +10,9 @@ namespace lanternhall::control {
 
 // Leaves the links room for newcomers who must be told that the call is full.
 inline constexpr size_t kMemberLimit = kMaxMembers - 10;
+inline constexpr size_t kPlacesForModerators = 5;  // beyond that
+
+using RetiredSecrets = ShortList<Secret, 4>;
 
 enum class Verdict : uint8_t {
   kAccepted,
@@ -55,6 +58,13 @@ struct Account {
   }
 };
 
+// A name that a member had before it came back under another.
+struct FormerName {
+  MemberId member = kNobody;
+  Position joined = 0;  // last, under that name
+  std::string name;
+};
+
 // A run whose place a later join of its member has taken.
 struct ReplacedRun {
   Seat run;
@@ -86,6 +96,8 @@ class Ledger {
   const Roster& roster() const { return roster_; }
   const Council& council() const { return summary_.council; }
   const std::optional<Secret>& secret() const { return secret_; }
+  // The latest of those that were replaced, oldest first.
+  const RetiredSecrets& retired_secrets() const { return retired_secrets_; }
   // None until the first kick.
   const std::optional<Secret>& invite_code() const { return invite_code_; }
   const std::map<MemberId, Account>& accounts() const { return accounts_; }
@@ -96,7 +108,22 @@ class Ledger {
   const ReplacedRun* replaced(const Seat& run) const;
   // On whom the order falls. Null if on nobody.
   const Account* target_of(const Entry& order) const;
-  // Of those whose name `matches`, the one who joined last.
+  // Of those who have had a name that `matches`, the one who joined under it last.
+  const Account* last_holder(const auto& matches) const {
+    const Account* last = last_named(matches);
+    Position joined = last ? last->incarnation : 0;
+    for (const FormerName& former : former_names_) {
+      if (former.joined < joined || !matches(former.name)) continue;
+      last = account(former.member);
+      joined = former.joined;
+    }
+    return last;
+  }
+  // It has been a member, and has not been kicked.
+  bool may_read(MemberId member) const;
+
+ private:
+  // The same, going only by each member's latest name, as stored orders do.
   const Account* last_named(const auto& matches) const {
     const Account* last = nullptr;
     for (const auto& [id, account] : accounts_) {
@@ -105,10 +132,6 @@ class Ledger {
     }
     return last;
   }
-  // It has been a member, and has not been kicked.
-  bool may_read(MemberId member) const;
-
- private:
   Verdict judge_join(const Entry& join) const;
   Outcome apply_join(const Entry& join);
   Outcome apply_succession(const Entry& succession);
@@ -117,17 +140,24 @@ class Ledger {
   Outcome apply_request(const Entry& request);
   Applied next_event(EventKind kind, const Account& from);
   void begin_run(Account& account, BootId boot);
+  void rename(Account& account, std::string_view name);
+  void replace_secret(const Entry& order);
+  void unmute_namesakes(const Entry& order, const Account& author);
   void end_stand_in();
   void remove(Account& account, Presence why);
   void publish(const Account& account);
   void forget_longest_gone();
+  void write_additions(Writer& out) const;
+  void read_additions(Reader& in);
 
   const Transport* transport_;
   std::map<MemberId, Account> accounts_;
-  std::vector<ReplacedRun> replaced_;  // oldest first
+  std::vector<ReplacedRun> replaced_;     // oldest first
+  std::vector<FormerName> former_names_;  // likewise
   Roster roster_;
   Summary summary_;  // but for its end
   std::optional<Secret> secret_;
+  RetiredSecrets retired_secrets_;
   std::optional<Secret> invite_code_;
   Position applied_ = 0;
   uint64_t last_index_ = 0;

@@ -7,6 +7,7 @@ namespace lanternhall::control {
 // Whether people would take the two for one name. They may differ in characters that are not drawn,
 // in spacing, in how letters are composed, or by letters of other scripts that look the same.
 // The answer depends on the Unicode release, so no verdict on a log entry may rest on it.
+// Text that is far too long for a name looks like nothing.
 bool look_alike(std::string_view one, std::string_view other);
 
 }  // namespace lanternhall::control

@@ -3,7 +3,7 @@
 #include <utility>
 
 #include "core/crypto/cipher_suite.h"
-#include "core/log/names.h"
+#include "core/log/targets.h"
 
 namespace lanternhall::control {
 namespace {
@@ -42,7 +42,7 @@ void Outbox::refuse(RequestId id, std::string_view why) {
 void Outbox::submit(const Request& request) {
   if (!entry_kind(request.kind)) return refuse(request.id, "not a request for the log");
   const bool chat = request.kind == RequestKind::kChat;
-  std::list<Request>& queue = chat ? chats_ : orders_;
+  std::list<Unnumbered>& queue = chat ? chats_ : orders_;
   if (waiting_.size() + queue.size() >= kMostWaitingRequests) {
     return refuse(request.id, "too many requests are waiting for an answer");
   }
@@ -50,48 +50,73 @@ void Outbox::submit(const Request& request) {
     return refuse(request.id,
                   "the chat message is longer than " + std::to_string(kMaxChatBytes) + " bytes");
   }
-  queue.push_back(request);
+  const bool aimed = !chat && request.kind != RequestKind::kReplaceInvite && has_caught_up();
+  queue.push_back({request, aimed ? targets_of(request, replica_.ledger()) : Targets{}});
   number_more();
 }
 
-void Outbox::number_more() {
-  for (std::list<Request>* queue : {&orders_, &chats_}) {
-    const auto has_room = [&] {
-      size_t bytes = 0;
-      for (const Waiting& request : waiting_) {
-        if (request.order || queue == &chats_) bytes += request.body.size() + kLengthBytes;
-      }
-      return bytes < kEntriesBudget;
-    };
-    for (; !queue->empty() && has_room(); queue->pop_front()) number(queue->front());
+// Until then the ledger tells of people who may be long gone.
+bool Outbox::has_caught_up() const {
+  const Account* own = replica_.ledger().account(replica_.id());
+  return own && own->boot == replica_.seat().boot;
+}
+
+bool Outbox::may_number(const std::list<Unnumbered>& queue) const {
+  if (queue.empty() || (&queue == &orders_ && (by_name_ || !has_caught_up()))) return false;
+  size_t bytes = 0;
+  for (const Waiting& request : waiting_) {
+    if (request.order || &queue == &chats_) bytes += request.body.size() + kLengthBytes;
   }
-  if (orders_.empty() && chats_.empty() && std::exchange(leave_waits_, false)) {
+  return bytes < kEntriesBudget;
+}
+
+void Outbox::number_more() {
+  for (std::list<Unnumbered>* queue : {&orders_, &chats_}) {
+    for (; may_number(*queue); queue->pop_front()) number(queue->front());
+  }
+  if (orders_.empty() && chats_.empty() && !by_name_ && std::exchange(leave_waits_, false)) {
     enqueue(std::nullopt, {.kind = EntryKind::kLeave});
   }
 }
 
-void Outbox::number(const Request& request) {
+void Outbox::number(const Unnumbered& next) {
+  const Request& request = next.request;
   Entry entry{.kind = entry_kind(request.kind).value_or(EntryKind::kChat)};
   if (entry.kind == EntryKind::kChat) {
     entry.text = request.text;
   } else if (entry.kind == EntryKind::kReplaceInvite) {
     entry.secret = fresh_secret();
-  } else {
-    entry.name = name_meant_by(request.target);
-    entry.follows_name = true;
-    if (entry.name.size() > kMaxNameBytes) {
-      return refuse(request.id, explain(Verdict::kNoSuchMember));
-    }
+    if (!replica_.ledger().secret()) entry.first_secret = replica_.context.config.call_secret;
+  } else if (!aim(entry, next)) {
+    return refuse(request.id, explain(Verdict::kNoSuchMember));
   }
   enqueue(request.id, entry);
 }
 
-std::string_view Outbox::name_meant_by(std::string_view typed) const {
+// A name that this peer does not know may be a newcomer's. The order then goes by name, and its
+// verdict brings the ledger up to date. Later orders wait for that.
+bool Outbox::aim(Entry& order, const Unnumbered& given) {
   const Ledger& ledger = replica_.ledger();
-  if (const Member* present = ledger.roster().find_by_sight(typed)) return present->name;
-  const Account* gone =
-      ledger.last_named([&](std::string_view name) { return look_alike(name, typed); });
-  return gone ? gone->member.name : typed;
+  order.targets = given.targets.empty() ? targets_of(given.request, ledger) : given.targets;
+  if (!order.targets.empty()) {
+    if (const Account* target = ledger.account(order.targets[0])) order.name = target->member.name;
+    return true;
+  }
+  if (given.request.target.size() > kMaxNameBytes) return false;
+  order.name = given.request.target;
+  if (given.is_informed) return true;
+  by_name_ = given.request;
+  for (Unnumbered& later : orders_) later.is_informed = true;
+  return true;
+}
+
+bool Outbox::asks_again(RequestId id, Verdict verdict) {
+  if (!by_name_ || by_name_->id != id) return false;
+  const Request order = *std::exchange(by_name_, std::nullopt);
+  const Targets targets =
+      verdict == Verdict::kNoSuchMember ? targets_of(order, replica_.ledger()) : Targets{};
+  if (!targets.empty()) orders_.push_front({order, targets});
+  return !targets.empty();
 }
 
 void Outbox::submit_leave() {
@@ -114,6 +139,7 @@ Secret Outbox::fresh_secret() const {
 
 void Outbox::on_applied(const Entry& entry, const Outcome& outcome) {
   log_moved_at_ = replica_.now();
+  if (entry.kind == EntryKind::kJoin && entry.author == replica_.seat()) return number_more();
   if (waiting_.empty() || !is_request(entry.kind) || entry.author != replica_.seat() ||
       entry.number != waiting_.front().number || outcome.verdict == Verdict::kOutOfTurn) {
     return;
@@ -121,8 +147,9 @@ void Outbox::on_applied(const Entry& entry, const Outcome& outcome) {
   const std::optional<RequestId> id = waiting_.front().id;
   waiting_.pop_front();
   unanswered_since_ = replica_.now();
+  const bool again = id && asks_again(*id, outcome.verdict);
   number_more();
-  if (!id) return;
+  if (!id || again) return;
   if (outcome.verdict != Verdict::kAccepted) return refuse(*id, explain(outcome.verdict));
   Acked acked{.request = *id};
   if (outcome.event) acked.index = outcome.event->index;
@@ -141,8 +168,9 @@ void Outbox::close(std::string_view why, bool saw_departure) {
     if (request.id && (saw_departure || request.number > last_offered_)) refuse(*request.id, why);
   }
   waiting_.clear();
-  for (std::list<Request>* queue : {&orders_, &chats_}) {
-    for (const Request& request : std::exchange(*queue, {})) refuse(request.id, why);
+  by_name_.reset();
+  for (std::list<Unnumbered>* queue : {&orders_, &chats_}) {
+    for (const Unnumbered& each : std::exchange(*queue, {})) refuse(each.request.id, why);
   }
 }
 

@@ -40,20 +40,31 @@ class Outbox {
     bool order = false;
   };
 
+  struct Unnumbered {
+    Request request;
+    Targets targets;  // of an order, as this peer knew the call when it was given
+    // The ledger will have all that was committed when it was given, by the time it is numbered.
+    bool is_informed = false;
+  };
+
   uint64_t last_order() const;
   // Gives the number of the last that fitted.
   uint64_t pack(uint64_t after, Writer& out) const;
   void number_more();
-  void number(const Request& request);
+  bool has_caught_up() const;
+  bool may_number(const std::list<Unnumbered>& queue) const;
+  void number(const Unnumbered& next);
+  bool aim(Entry& order, const Unnumbered& given);
+  bool asks_again(RequestId id, Verdict verdict);
   void enqueue(std::optional<RequestId> id, Entry entry);
-  std::string_view name_meant_by(std::string_view typed) const;
   Secret fresh_secret() const;
   void refuse(RequestId id, std::string_view why);
 
   Replica& replica_;
   std::list<Waiting> waiting_;  // numbered
-  std::list<Request> orders_;
-  std::list<Request> chats_;
+  std::list<Unnumbered> orders_;
+  std::list<Unnumbered> chats_;
+  std::optional<Request> by_name_;  // a numbered order whose target this peer has not seen
   bool leave_waits_ = false;
   uint64_t last_number_ = 0;
   uint64_t last_offered_ = 0;

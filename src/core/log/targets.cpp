@@ -1,0 +1,28 @@
+#include "core/log/targets.h"
+
+#include "core/log/names.h"
+
+namespace lanternhall::control {
+
+Targets targets_of(const Request& order, const Ledger& ledger) {
+  const auto is_meant = [&](std::string_view name) { return look_alike(name, order.target); };
+  const Member* meant = ledger.roster().find_by_sight(order.target);
+  if (!meant && order.kind != RequestKind::kPromote) {
+    if (const Account* last = ledger.last_holder(is_meant)) meant = &last->member;
+  }
+  Targets targets;
+  if (!meant) return targets;
+  targets.push_back(meant->id);
+  if (order.kind != RequestKind::kUnmute) return targets;
+  // A mute passes to whoever next has the name, so it has to end for all who had it.
+  for (const auto& [id, account] : ledger.accounts()) {
+    const bool away = account.presence == Presence::kLeft || account.presence == Presence::kExpired;
+    if (away && account.member.muted && id != meant->id && !targets.full() &&
+        is_meant(account.member.name)) {
+      targets.push_back(id);
+    }
+  }
+  return targets;
+}
+
+}  // namespace lanternhall::control
