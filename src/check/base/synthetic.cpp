@@ -21,7 +21,8 @@ struct Head {
   uint8_t floor;
   MediaKind kind : 1;
   bool layered : 1;
-  uint8_t layer : 6;
+  uint8_t layer : 5;
+  VideoTrack track : 1;
   std::array<uint8_t, 3> mark;
   uint8_t seals;  // 0 outside a datagram
   uint32_t check;
@@ -69,6 +70,7 @@ void write_synthetic(const Stamp& stamp, std::span<uint8_t> payload) {
             .kind = stamp.kind,
             .layered = stamp.layered,
             .layer = stamp.layer,
+            .track = stamp.track,
             .mark = kMark};
   head.check = static_cast<uint32_t>(digest_of(head));
   std::memcpy(payload.data(), &head, kStampBytes);
@@ -86,6 +88,7 @@ MediaPacket packet_of(const Stamp& stamp, ByteView payload) {
           .keyframe = stamp.since_keyframe == 0,
           .ends_frame = stamp.part + 1 == stamp.parts,
           .payload = payload,
+          .track = stamp.track,
           .layered = stamp.layered,
           .layer = stamp.layer,
           .droppable = stamp.is_droppable(),
@@ -109,7 +112,8 @@ std::optional<Stamp> read_synthetic(ByteView payload) {
                .floor = head.floor,
                .kind = head.kind,
                .layered = head.layered,
-               .layer = head.layer};
+               .layer = head.layer,
+               .track = head.track};
 }
 
 size_t find_packets(std::span<uint8_t> text, int seals, std::vector<Sighting>& found,

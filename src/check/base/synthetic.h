@@ -31,6 +31,7 @@ struct Stamp {
   // Layered video has every other frame droppable, and the rest need only each other.
   bool layered = false;
   uint8_t layer = 0;
+  VideoTrack track = VideoTrack::kCamera;
 
   bool is_droppable() const { return layered && since_keyframe % 2 == 1; }
 };

@@ -9,6 +9,9 @@ namespace lanternhall {
 inline constexpr size_t kMaxPayloadBytes = 1500;
 // The sizes in which a camera may be sent. A screen has one.
 inline constexpr size_t kMaxLayers = 3;
+// The most of a screen, from its last keyframe on, that is kept for those who lack its picture.
+inline constexpr size_t kMaxSlideBytes = size_t{512} * 1024;
+inline constexpr size_t kMaxSlidePackets = 4096;
 
 enum class MediaKind : uint8_t { kAudio, kVideo };
 enum class VideoTrack : uint8_t { kCamera, kScreen };
@@ -35,6 +38,9 @@ struct MediaPacket {
   // Publishing only, and with no payload: frames of this size are being lost before they reach the
   // peer, so its encoder should make a keyframe.
   bool damaged = false;
+  // Delivery only: part of a still screen that is sent again for a listener that lacks some of it.
+  // This is the one kind of packet that may have been delivered before.
+  bool repeat = false;
 };
 
 }  // namespace lanternhall

@@ -190,12 +190,11 @@ void Media::publish(const MediaPacket& packet, bool stale) {
                            : screen ? devices_.screen
                                     : devices_.camera;
   const media::StreamName name = media::Studio::name_of(transport_.self(), packet);
-  media::Stream* stream = switched_on && !stale && packet.payload.size() <= kMaxPayloadBytes
-                              ? relay_.open_stream(name, Stage::kHeld)
-                              : nullptr;
+  const bool meant = switched_on && packet.payload.size() <= kMaxPayloadBytes;
+  media::Stream* stream = meant && !stale ? relay_.open_stream(name, Stage::kHeld) : nullptr;
   if (stream == nullptr) {
     if (video) keyframes_.on_withheld(packet.track);
-    return studio_.discard(packet);
+    return meant ? studio_.hold_back(packet) : studio_.discard(packet);
   }
   if (!studio_.decodes(packet)) {
     return keyframes_.ask_sender(media::source_of(name), media::size_of(name.lane));
@@ -219,6 +218,10 @@ void Media::watch(Watching watching) {
 void Media::set_devices(Devices devices) {
   if (!devices.camera) studio_.stop(VideoTrack::kCamera);
   if (!devices.screen) studio_.stop(VideoTrack::kScreen);
+  // Its encoder may have nothing new to send.
+  if (devices.screen && !devices_.screen && studio_.has_had_screen()) {
+    keyframes_.ask_sender({transport_.self().id, VideoTrack::kScreen}, 0);
+  }
   devices_ = devices;
   switchboard_.replan_soon();
 }

@@ -203,7 +203,8 @@ void Relay::deliver(Stream& stream, const Stream::Slot& slot) {
                                          .layered = slot.mark.layered(),
                                          .layer = static_cast<uint8_t>(size_of(name.lane)),
                                          .droppable = is_droppable(name.lane),
-                                         .sync = slot.mark.sync()});
+                                         .sync = slot.mark.sync(),
+                                         .repeat = slot.mark.repeat()});
 }
 
 void Relay::list_speakers(const Turn& (Speech::*turn)() const) {

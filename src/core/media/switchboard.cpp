@@ -217,7 +217,7 @@ void Switchboard::replan() {
 
 void Switchboard::gather_sources(const Allowance& upload) {
   own_.clear();
-  studio_.offer(self(), upload.essential, own_);
+  if (!log_.silences(self())) studio_.offer(transport_.self(), upload.essential, own_);
   const bool path_is_short = upload.essential == upload_.own.essential;
   for (Source& own : own_) {
     if (own.offered == 0) own.set(path_is_short ? Stop::kRootsDownlink : Stop::kSendersUplink);
@@ -239,7 +239,7 @@ void Switchboard::gather_sources(const Allowance& upload) {
     if (listed == nullptr) listed = &sources_.emplace_back(own);
     const bool talking = listed->is(Source::kTalking) || own.is(Source::kTalking);
     const Stop stop = own.stop() != Stop::kNowhere ? own.stop() : listed->stop();
-    *listed = {own.id, own.traits, own.offered, listed->cap, own.rates};
+    *listed = {own.id, own.traits, own.offered, listed->cap, own.rates, own.edition};
     listed->set(stop);
     listed->set(Source::kTalking, talking);
   }

@@ -194,7 +194,7 @@ std::optional<std::vector<uint32_t>> Encoder::advise(Time now, const Use& use) {
     const Lane base = base_lane(index);
     if ((lanes & bit_of(base)) != 0 && lanes_[base].rate == 0) return std::nullopt;
   }
-  if (lanes == 0) return std::nullopt;
+  if (lanes == 0) return restart_stopped_sizes();
 
   // The last picture is told to shrink, and never to stop, while anyone wants it.
   const Lanes used = use.carried | (use.wanted != 0 ? lanes_at(kLowest) : 0);
@@ -217,12 +217,21 @@ std::optional<std::vector<uint32_t>> Encoder::advise(Time now, const Use& use) {
       if (on_trial && (running(now) & own) == 0) measure_afresh(index);
     }
     size.stopped = stopped;
-    advice[index] = stopped ? 0 : ceiling(index, use);
+    if (!stopped) advice[index] = running_advice_[index] = ceiling(index, use);
     news = news ||
            std::abs(1. * advice[index] - advice_[index]) > kAdviceWorthTelling * advice_[index];
   }
   if (!news) return std::nullopt;
   return advice_ = std::move(advice);
+}
+
+std::optional<std::vector<uint32_t>> Encoder::restart_stopped_sizes() {
+  if (std::ranges::count(advice_, 0U) == 0) return std::nullopt;
+  for (size_t index = 0; index < advice_.size(); ++index) {
+    advice_[index] = std::max(running_advice_[index], kLeastAdviceKbps);
+    sizes_[index] = {};
+  }
+  return advice_;
 }
 
 }  // namespace lanternhall::media

@@ -34,6 +34,9 @@ class Encoder {
   void offer(Time now, uint32_t upload_kbps, Source& source);
   // A ceiling for each size, in bits of payload, if they differ enough from the last.
   std::optional<std::vector<uint32_t>> advise(Time now, const Use& use);
+  // For an encoder of which nothing is on offer. Nobody can want it until it sends, so no size may
+  // stay stopped. Returns the new ceilings, if one was.
+  std::optional<std::vector<uint32_t>> restart_stopped_sizes();
 
  private:
   struct Encoding {
@@ -77,6 +80,7 @@ class Encoder {
   size_t size_count_ = 0;
   SteadyRoom steady_;  // of the smallest size
   std::vector<uint32_t> advice_;
+  std::array<uint32_t, kMaxLayers> running_advice_{};  // each size's last that was not 0
 };
 
 }  // namespace lanternhall::media

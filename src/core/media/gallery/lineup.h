@@ -53,6 +53,12 @@ enum class Stop : uint8_t {
   kOwnDownlink,
 };
 
+// Names how far one run of a screen has come: one more than its last packet that is no repeat.
+constexpr uint32_t edition_of(uint32_t run, Number end) {
+  constexpr uint32_t kScatter = 0x9e37'79b1;  // so that successive runs lie far apart
+  return run * kScatter + static_cast<uint32_t>(end);
+}
+
 struct Source {
   enum Trait : uint8_t {
     kLayered = 1,
@@ -66,6 +72,7 @@ struct Source {
   Lanes offered = 0;  // those that its sender makes, and could upload
   Level cap = kBest;  // the most that the links on the way here allow
   std::array<RateStep, kLanes> rates{};
+  uint32_t edition = 0;  // of a slide, which has no rates
 
   bool is(Trait trait) const { return (traits & trait) != 0; }
   void set(Trait trait, bool holds) { traits = holds ? traits | trait : traits & ~trait; }
@@ -74,12 +81,14 @@ struct Source {
     traits = static_cast<uint8_t>(traits % kStopUnit + static_cast<int>(stop) * kStopUnit);
   }
   bool is_screen() const { return id.track == VideoTrack::kScreen; }
+  bool is_slide() const { return is_screen() && is(kStill); }
   bool is_on_stage() const { return is_screen() || is(kTalking); }
   uint32_t kbps(Lanes lanes) const;
 
   friend bool operator==(const Source&, const Source&) = default;
   static void fields(auto& self, auto& codec) {
-    codec(self.id, self.traits, self.offered, self.cap, self.rates);
+    codec(self.id, self.traits, self.offered, self.cap);
+    self.is_slide() ? codec(self.edition) : codec(self.rates);
     codec.require(self.offered <= kAllLanes && self.cap <= kBest &&
                   self.stop() <= Stop::kOwnDownlink);
   }

@@ -12,12 +12,13 @@ namespace lanternhall::media {
 class Slide {
  public:
   void keep(Time now, const MediaPacket& packet) {
-    if (packet.keyframe && !in_keyframe_) clear();
+    const bool opens = packet.keyframe && (!in_keyframe_ || now - last_ >= kStandsAfter);
+    if (opens) clear();
     in_keyframe_ = packet.keyframe && !packet.ends_frame;
     last_ = now;
-    if (packet.layered || (packets_.empty() && !packet.keyframe)) return;
-    bytes_ += packet.payload.size() + sizeof(Kept);
-    if (bytes_ > kMaxBytes) return packets_.clear();
+    if (packet.layered || (packets_.empty() && !opens)) return;
+    bytes_ += packet.payload.size();
+    if (bytes_ > kMaxSlideBytes || packets_.size() == kMaxSlidePackets) return clear();
     packets_.push_back(
         {{packet.payload.begin(), packet.payload.end()}, packet.keyframe, packet.ends_frame});
   }
@@ -25,6 +26,7 @@ class Slide {
     packets_.clear();
     bytes_ = 0;
   }
+  // Calls `publish` with each packet, its place, and whether it is the last.
   // Does nothing while the screen moves, since the repeat would be long and soon out of date.
   void repeat(Time now, auto publish) const {
     if (now - last_ < kStandsAfter) return;
@@ -33,12 +35,12 @@ class Slide {
                           .keyframe = kept.keyframe,
                           .ends_frame = kept.ends_frame,
                           .payload = kept.payload,
-                          .track = VideoTrack::kScreen});
+                          .track = VideoTrack::kScreen},
+              &kept - packets_.data(), &kept == &packets_.back());
     }
   }
 
  private:
-  static constexpr size_t kMaxBytes = size_t{512} * 1024;
   static constexpr Duration kStandsAfter = 150ms;
 
   struct Kept {

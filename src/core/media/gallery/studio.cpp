@@ -28,6 +28,26 @@ StreamName Studio::name_of(const Contact& self, const MediaPacket& packet) {
 void Studio::discard(const MediaPacket& packet) {
   if (packet.kind != MediaKind::kVideo) return;
   if (packet.track == VideoTrack::kScreen) slide_.clear();
+  break_chain(packet);
+}
+
+void Studio::hold_back(const MediaPacket& packet) {
+  if (packet.kind != MediaKind::kVideo) return;
+  if (packet.track == VideoTrack::kScreen) {
+    slide_.keep(context_.now, packet);
+    track(packet.track).published = context_.now;
+  }
+  break_chain(packet);
+}
+
+// So that nobody takes the picture that they had for the present one.
+void Studio::leave_gap_in_screen() {
+  Numbering& lane = track(VideoTrack::kScreen).lanes[0];
+  lane = {screen_end_ = lane.next + 1};
+}
+
+void Studio::break_chain(const MediaPacket& packet) {
+  if (packet.track == VideoTrack::kScreen) leave_gap_in_screen();
   track(packet.track).chains[size_of(lane_of(packet))] = {
       .broken = true, .in_keyframe = packet.keyframe && !packet.ends_frame};
 }
@@ -55,8 +75,12 @@ Packet Studio::label(const MediaPacket& packet) {
   own.layered = packet.layered;
   own.published = now;
   own.encoder.count(now, index, packet);
-  if (packet.track == VideoTrack::kScreen) slide_.keep(now, packet);
-  return number(packet);
+  const Packet numbered = number(packet);
+  if (packet.track == VideoTrack::kScreen) {
+    slide_.keep(now, packet);
+    screen_end_ = numbered.number + 1;
+  }
+  return numbered;
 }
 
 Packet Studio::number(const MediaPacket& packet) {
@@ -79,9 +103,9 @@ Packet Studio::number(const MediaPacket& packet) {
 
 void Studio::repeat_slide(const Contact& self,
                           const std::function<void(const StreamName&, const Packet&)>& publish) {
-  slide_.repeat(context_.now, [&](const MediaPacket& packet) {
+  slide_.repeat(context_.now, [&](const MediaPacket& packet, Number place, bool last) {
     Packet again = number(packet);
-    again.mark.mark_repeat();
+    again.mark.mark_repeat(place, last);
     publish(name_of(self, packet), again);
   });
 }
@@ -90,6 +114,7 @@ void Studio::stop(VideoTrack which) {
   Track& own = track(which);
   own.published = kLongAgo;
   own.encoder.stop();
+  tell_encoder(which, own.encoder.restart_stopped_sizes());
   if (which == VideoTrack::kScreen) slide_.clear();
   for (Numbering& lane : own.lanes) lane = {lane.next};
 }
@@ -101,12 +126,12 @@ void Studio::measure() {
   for (Track& own : tracks_) own.encoder.measure(context_.now, span);
 }
 
-void Studio::offer(MemberId self, uint32_t upload_kbps, std::vector<Source>& sources) {
+void Studio::offer(const Contact& self, uint32_t upload_kbps, std::vector<Source>& sources) {
   const Time now = context_.now;
   for (const VideoTrack which : {VideoTrack::kScreen, VideoTrack::kCamera}) {
     Track& own = track(which);
     if (own.published == kLongAgo) continue;
-    Source source{.id = {self, which}, .offered = own.encoder.made(now)};
+    Source source{.id = {self.id, which}, .offered = own.encoder.made(now)};
     source.set(Source::kLayered, own.layered);
     source.set(Source::kTalking, !source.is_screen() && speech_.active(now));
     if (source.offered == 0) {
@@ -118,6 +143,10 @@ void Studio::offer(MemberId self, uint32_t upload_kbps, std::vector<Source>& sou
       source.offered = lanes_at(kLowest);
     }
     own.encoder.offer(now, upload_kbps, source);
+    if (source.is_slide()) {
+      source.rates = {};
+      source.edition = edition_of(static_cast<uint32_t>(self.boot), screen_end_);
+    }
     // The screen goes before the camera.
     upload_kbps -=
         std::min(upload_kbps, source.kbps(fit(lanes_at(kSmallest), kBest, source.offered)));
@@ -127,9 +156,11 @@ void Studio::offer(MemberId self, uint32_t upload_kbps, std::vector<Source>& sou
 }
 
 void Studio::advise(VideoTrack which, const Encoder::Use& use) {
-  if (auto ceilings = track(which).encoder.advise(context_.now, use)) {
-    context_.driver.notify(SendAdvice{which, std::move(*ceilings)});
-  }
+  tell_encoder(which, track(which).encoder.advise(context_.now, use));
+}
+
+void Studio::tell_encoder(VideoTrack which, std::optional<std::vector<uint32_t>> ceilings) {
+  if (ceilings) context_.driver.notify(SendAdvice{which, std::move(*ceilings)});
 }
 
 }  // namespace lanternhall::media

@@ -22,6 +22,8 @@ class Studio {
   // For a packet that is dropped before it has a number, so that nobody can tell that it is
   // missing.
   void discard(const MediaPacket& packet);
+  // The same for one that only a mute or a pause keeps back. A screen's is part of its picture.
+  void hold_back(const MediaPacket& packet);
   // False for layered video that is damaged, or may need what was discarded.
   bool decodes(const MediaPacket& packet);
   // The packet as it is to be stored.
@@ -32,11 +34,12 @@ class Studio {
   // True once after something that the root should hear of now.
   bool take_news() { return std::exchange(news_, false); }
   void stop(VideoTrack track);
+  bool has_had_screen() const { return screen_end_ > 0; }
 
   // Call a few times a second.
   void measure();
   // Appends what there is, less the sizes that an upload of `upload_kbps` could never carry.
-  void offer(MemberId self, uint32_t upload_kbps, std::vector<Source>& sources);
+  void offer(const Contact& self, uint32_t upload_kbps, std::vector<Source>& sources);
   // A last offer, of nothing, is still to be made for a while.
   bool has_offered_lately() const { return context_.now - offered_at_ < 2s; }
   Lanes running(VideoTrack which) { return track(which).encoder.running(context_.now); }
@@ -64,6 +67,9 @@ class Studio {
 
   Track& track(VideoTrack which) { return tracks_[static_cast<size_t>(which)]; }
   Packet number(const MediaPacket& packet);
+  void break_chain(const MediaPacket& packet);
+  void leave_gap_in_screen();
+  void tell_encoder(VideoTrack which, std::optional<std::vector<uint32_t>> ceilings);
 
   Context& context_;
   std::array<Track, 2> tracks_;
@@ -71,6 +77,7 @@ class Studio {
   flow::RateMeter audio_;
   uint32_t audio_kbps_ = 0;
   Slide slide_;
+  Number screen_end_ = 0;  // past its last number that is no repeat
   Speech speech_;
   Time last_audio_ = kLongAgo;
   Time measured_at_ = kLongAgo;

@@ -4,6 +4,8 @@ namespace lanternhall::media {
 namespace {
 
 constexpr Duration kShownFor = 1500ms;
+// A lineup says a little late that a screen stands still, and a little early that it moves again.
+constexpr Duration kSlideShownFor = 2 * kShownFor;
 // Long enough to see a source through a change of root.
 constexpr Duration kForgetAfter = 3s;
 constexpr Duration kFirstRetry = 600ms;
@@ -11,6 +13,11 @@ constexpr uint8_t kMostDoublings = 4;  // an encoder may never answer
 constexpr Duration kArriving = 300ms;
 
 }  // namespace
+
+void Viewer::Tile::forget_picture() {
+  has_picture = false;
+  slide.forget();
+}
 
 Viewer::Tile& Viewer::tile(const SourceId& source) {
   Tile* known = find_source(tiles_, source);
@@ -68,15 +75,18 @@ const Claim& Viewer::choose(MemberId self, const Roster& roster, std::span<const
     const Level before = std::exchange(shown.wanted, chosen ? std::max(supplied, kLowest) : 0);
     shown.listed = now;
     shown.still = source.is(Source::kStill);
+    if (source.is_slide()) shown.stood = now;
+    const std::optional<uint32_t> edition = shown.slide.wanted_edition();
+    if (!source.is(Source::kLayered)) shown.slide.follow(source);
     if (!chosen) {
       shown.line.interrupt();
-      shown.has_picture = false;
+      shown.forget_picture();
       if (before > 0 && source.offered != 0 && !source.is_screen()) {
         context_.driver.put_away(source.id.member);
       }
       continue;
     }
-    if (shown.wanted != before) {
+    if (shown.wanted != before || shown.slide.wanted_edition() != edition) {
       shown.asks = 0;
       shown.next_ask = kLongAgo;
     }
@@ -85,10 +95,22 @@ const Claim& Viewer::choose(MemberId self, const Roster& roster, std::span<const
     const std::optional<size_t> size = shown.line.size();
     if (size && *size != size_of(shown.wanted - 1)) share.want.kept = lanes_of_size(*size);
   }
+  put_away_withdrawn_screens(sources);
   std::erase_if(tiles_, [now](const Tile& old) {
     return now - std::max(old.listed, old.shown) > kForgetAfter;
   });
   return claim_;
+}
+
+void Viewer::put_away_withdrawn_screens(std::span<const Source> sources) {
+  for (Tile& old : tiles_) {
+    if (old.id.track != VideoTrack::kScreen) continue;
+    const bool was_listed = std::exchange(old.in_lineup, find_source(sources, old.id) != nullptr);
+    if (!was_listed || old.in_lineup) continue;
+    old.has_picture = false;
+    old.slide = {};
+    old.shown = kLongAgo;
+  }
 }
 
 // A size that is on its way begins with a keyframe. One that is here already needs a new one, and
@@ -98,7 +120,9 @@ void Viewer::ask_if_waiting(Tile& tile) {
   if (now < tile.next_ask) return;
   const size_t size = size_of(tile.wanted - 1);
   Stream* stream = tile.line.stream(base_lane(size));
-  if (tile.still && !tile.has_picture && tile.asks < kMostDoublings) {
+  // A slide is asked for until it is here, since nothing else would ever bring it.
+  if (tile.lacks_slide() ? now - tile.shown > kArriving
+                         : tile.still && !tile.has_picture && tile.asks < kMostDoublings) {
     keyframes_.ask_sender(tile.id, 0);
   } else if (stream != nullptr && (tile.line.size() != size || tile.line.lacks_sync(now)) &&
              now - stream->last_released() < kArriving &&
@@ -139,13 +163,13 @@ void Viewer::on_released(Stream& stream, const Stream::Slot& slot) {
   if (slot.mark.starts_keyframe()) shown->player_asked = kLongAgo;
   if (stream.silenced || shown->wanted == 0) {
     shown->line.interrupt();
+    shown->slide.miss(stream, slot);
     stream.picture.withheld = !slot.mark.layered();
   } else if (slot.mark.layered()) {
     advance(*shown);
   } else {
     shown->line.interrupt();
-    if (slot.mark.repeat() && !shown->has_picture) shown->repeat_born = slot.born;
-    if (slot.mark.repeat() && std::chrono::abs(slot.born - shown->repeat_born) > kArriving) return;
+    if (source.track == VideoTrack::kScreen && !shown->slide.takes(stream, slot)) return;
     shown->shown = context_.now;
     shown->has_picture = shown->has_picture || slot.mark.keyframe();
     play_(stream, slot);
@@ -166,13 +190,24 @@ bool Viewer::receives_video() const {
       tiles_, [this](const Tile& tile) { return context_.now - tile.shown < kShownFor; });
 }
 
+// A slide that is out of date stays for as long as the present one may be on its way.
+bool Viewer::is_shown(const Tile& tile) const {
+  const Time now = context_.now;
+  if (tile.wanted == 0) return false;
+  if (now - tile.shown < kShownFor) return true;
+  return tile.id.track == VideoTrack::kScreen && tile.has_picture && tile.in_lineup &&
+         now - std::max(tile.shown, tile.stood) < kSlideShownFor &&
+         !(tile.lacks_slide() && tile.asks == kMostDoublings);
+}
+
 void Viewer::announce(const Roster& roster) {
   std::vector<std::pair<SourceId, uint8_t>> now_shown;
-  for (const Tile& tile : tiles_) {
-    const bool slide = tile.still && tile.has_picture && tile.id.track == VideoTrack::kScreen &&
-                       tile.listed == context_.now;
-    if (tile.wanted == 0 || !(slide || context_.now - tile.shown < kShownFor)) continue;
-    now_shown.emplace_back(tile.id, static_cast<uint8_t>(tile.line.size().value_or(0)));
+  for (Tile& tile : tiles_) {
+    if (is_shown(tile)) {
+      now_shown.emplace_back(tile.id, static_cast<uint8_t>(tile.line.size().value_or(0)));
+    } else if (tile.id.track == VideoTrack::kScreen && tile.has_picture) {
+      tile.forget_picture();
+    }
   }
   if (now_shown == announced_) return;
   std::erase_if(now_shown,

@@ -6,6 +6,7 @@
 #include "core/media/gallery/allotment.h"
 #include "core/media/gallery/frame_line.h"
 #include "core/media/gallery/keyframes.h"
+#include "core/media/gallery/slide_copy.h"
 
 namespace lanternhall::media {
 
@@ -37,6 +38,8 @@ class Viewer {
     SourceId id;
     Level wanted = 0;
     FrameLine line;
+    SlideCopy slide;
+    bool in_lineup = false;
     bool still = false;
     bool has_picture = false;  // a keyframe has been played
     uint8_t asks = 0;
@@ -44,12 +47,17 @@ class Viewer {
     Time shown = kLongAgo;
     Time next_ask = kLongAgo;
     Time player_asked = kLongAgo;  // for a keyframe that has yet to come
-    Time repeat_born = kLongAgo;   // of the one that gave it its picture
+    Time stood = kLongAgo;         // last listed as a slide
+
+    void forget_picture();
+    bool lacks_slide() const { return slide.wanted_edition() && !slide.is_present(); }
   };
 
   void pick(MemberId self, const Roster& roster, std::span<const Source> sources);
   Tile& tile(const SourceId& source);
   bool has_room_for(const SourceId& stranger) const;
+  void put_away_withdrawn_screens(std::span<const Source> sources);
+  bool is_shown(const Tile& tile) const;
   void advance(Tile& tile);
   void ask_if_waiting(Tile& tile);
 

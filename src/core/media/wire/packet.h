@@ -80,14 +80,18 @@ class Mark {
 
   // Makes it layered. `others` is the number of the next packet in its size's other lane.
   void weave(Number others, bool sync) {
-    const Number bits = low_bits(others) | kLayered | (sync ? kSync : 0);
-    weave_ = {static_cast<uint8_t>(bits), static_cast<uint8_t>(bits >> 8)};
+    set_weave(low_bits(others) | kLayered | (sync ? kSync : 0));
   }
   // Its payload has been sent before, under another number, and is only for those who missed that.
-  void mark_repeat() { weave_[1] |= kRepeat >> 8; }
+  // It has this many packets of the same repeat before it.
+  void mark_repeat(Number place, bool last) {
+    set_weave(low_bits(place) | kRepeat | (last ? kEndsRepeat : 0));
+  }
   bool repeat() const { return (weave_bits() & kRepeat) != 0; }
+  Number place_in_repeat() const { return low_bits(weave_bits()); }
+  bool ends_repeat() const { return repeat() && (weave_bits() & kEndsRepeat) != 0; }
   bool layered() const { return (weave_bits() & kLayered) != 0; }
-  bool sync() const { return (weave_bits() & kSync) != 0; }
+  bool sync() const { return layered() && (weave_bits() & kSync) != 0; }
   Number woven() const { return low_bits(weave_bits()); }
   static Number low_bits(Number number) { return number % kWeaveRange; }
   // The number with these low bits that is nearest to `near`.
@@ -99,11 +103,15 @@ class Mark {
   static constexpr Number kWeaveRange = 0x2000;
   static constexpr Number kRepeat = 0x2000;
   static constexpr Number kSync = 0x4000;
+  static constexpr Number kEndsRepeat = kSync;  // a repeat is never layered
   static constexpr Number kLayered = 0x8000;
   static constexpr uint8_t kKeyframe = 0x20;
   static constexpr uint8_t kStartsFrame = 0x40;
   static constexpr uint8_t kEndsFrame = 0x80;
 
+  void set_weave(Number bits) {
+    weave_ = {static_cast<uint8_t>(bits), static_cast<uint8_t>(bits >> 8)};
+  }
   Number weave_bits() const { return weave_[0] | Number{weave_[1]} << 8; }
 
   uint8_t bits_ = 0;

@@ -1,0 +1,23 @@
+# A slide that was turned during a short outage was never seen
+
+**Found by** independent testing of screens with GStreamer, with an encoder that sends nothing while the screen stands still.
+
+**How it showed.** The viewer, or the presenter, lost its network for 3 s while the slide was turned. The viewer then
+showed the old slide for good, under `connected`.
+
+**Cause.** A loss is noticed by the packet after it, and a still screen has none. The viewer knew only that it had once
+played a keyframe, and so neither asked nor took a repeat.
+
+**Fix.** A still screen is a state. Its entry in the lineup names its **edition**: the sender's run and the number of its
+last packet. `SlideCopy` follows how far the application's picture is whole, and the viewer asks until the two agree. A
+packet that the sender keeps back leaves a gap in the numbers, so it changes the edition too.
+
+A repeat's packets say their place in it. A viewer decides once for each repeat whether it needs it, where it used to
+go by their age, which gave a newcomer the slide twice or only a part of it. `KeptScreen` then drops the packets that the
+application has had, so `--screen-out` gets each once.
+
+**Tests.** `StillScreen.ASlideThat*ComesAfterItsOutage` and `NewcomersGetItOnce`, and
+`test_after_an_outage_only_what_was_missed_comes` on real processes.
+
+**Cost.** The lineup and a repeat's mark have changed on the wire. A viewer that cannot get a slide asks every 10 s, where it
+gave up after four tries, and each repeat goes to all who watch.

@@ -1,0 +1,125 @@
+#include "support/story.h"
+
+// Slides, from an encoder that ignores requests and sends nothing while the screen stands still.
+namespace lanternhall::story {
+namespace {
+
+class StillScreen : public testing::Test {
+ protected:
+  StillScreen() {
+    call.join_all({"ada", "bo", "cy", "di"}, {.link = kFibre});
+    call.run_for(2s);
+  }
+  // Bo shows the next one.
+  void turn(uint16_t packets = 4) {
+    slide = {.captured = call.now(),
+             .number = check::frame_number_at(call.now(), 30),
+             .parts = packets,
+             .speaker = 1,
+             .floor = check::kNoFloor,
+             .kind = MediaKind::kVideo,
+             .track = VideoTrack::kScreen};
+    Bytes payload(1000);
+    for (check::Stamp stamp = slide; stamp.part < packets; ++stamp.part) {
+      check::write_synthetic(stamp, payload);
+      const MediaPacket packet = check::packet_of(stamp, payload);
+      call.tell("bo", [&](Peer& peer, Time now) { peer.publish(now, packet); });
+    }
+  }
+  size_t packets_at(const std::string& viewer) const {
+    return std::ranges::count_if(call.diary(viewer).arrivals, [this](const Arrival& one) {
+      return one.stamp.speaker == slide.speaker && one.stamp.number == slide.number;
+    });
+  }
+  bool shows(const std::string& viewer) const {
+    const std::vector<Showing> shown = call.diary(viewer).all<Showing>();
+    return !shown.empty() && !shown.back().tiles.empty();
+  }
+  void expect_slide_once_at(const Names& viewers) {
+    call.run_for(12s);
+    for (const std::string& viewer : viewers) {
+      EXPECT_EQ(packets_at(viewer), slide.parts) << viewer;
+      EXPECT_TRUE(shows(viewer)) << viewer;
+    }
+  }
+  void turn_while_cut_off(const std::string& member, Duration outage) {
+    turn();
+    call.run_for(4s);
+    call.partition({member}, outage);
+    call.run_for(100ms);
+    turn();
+    call.run_for(outage);
+    expect_slide_once_at({"ada", "cy", "di"});
+  }
+  void share(bool on) {
+    call.tell("bo", [&](Peer& peer, Time now) { peer.set_devices(now, {.screen = on}); });
+  }
+
+  Story call{{.video_kbps = 0}};
+  check::Stamp slide;
+};
+
+TEST_F(StillScreen, ASlideThatAViewerMissedComesAfterItsOutage) {
+  for (const Duration outage : {1500ms, 3000ms, 20'000ms}) turn_while_cut_off("di", outage);
+}
+
+TEST_F(StillScreen, ASlideThatThePresenterCouldNotSendComesAfterItsOutage) {
+  for (const Duration outage : {1500ms, 3000ms, 20'000ms}) turn_while_cut_off("bo", outage);
+}
+
+TEST_F(StillScreen, ItStaysInShowingBetweenSlides) {
+  for (int count = 0; count < 12; ++count) {
+    turn();
+    call.run_for(3070ms);
+  }
+  for (const char* viewer : {"ada", "cy", "di"}) {
+    EXPECT_EQ(call.diary(viewer).all<Showing>().size(), 1U) << viewer;
+  }
+}
+
+TEST_F(StillScreen, NewcomersGetItOnce) {
+  turn(100);
+  call.run_for(8s);
+  for (const char* name : {"ed", "flo", "gus"}) {
+    call.arrive(name, {.link = kCable});
+    call.run_for(400ms);
+  }
+  expect_slide_once_at({"ada", "cy", "di", "ed", "flo", "gus"});
+}
+
+TEST_F(StillScreen, OneThatIsSharedDuringAMuteComesWithTheUnmute) {
+  ASSERT_EQ(call.await(call.order("ada", RequestKind::kMute, "bo")), Answer::kAcked);
+  call.run_for(1s);
+  turn();
+  call.run_for(3s);
+  EXPECT_EQ(packets_at("cy"), 0U);
+  call.order("ada", RequestKind::kUnmute, "bo");
+  expect_slide_once_at({"ada", "cy", "di"});
+}
+
+TEST_F(StillScreen, AMutedHostsIsWithdrawn) {
+  ASSERT_EQ(call.await(call.transfer_host("ada", "bo")), Answer::kAcked);
+  call.run_for(2s);
+  turn();
+  expect_slide_once_at({"ada", "cy", "di"});
+  call.order("ada", RequestKind::kMute, "bo");
+  call.run_for(1s);
+  for (const char* viewer : {"ada", "cy", "di"}) EXPECT_FALSE(shows(viewer)) << viewer;
+}
+
+TEST_F(StillScreen, OneThatIsSwitchedOnAgainIsAskedOfItsEncoderAndNotRepeated) {
+  turn();
+  call.run_for(500ms);
+  share(false);
+  call.run_for(500ms);
+  EXPECT_FALSE(shows("cy"));
+  turn();
+  const size_t asks = call.diary("bo").all<KeyframeWanted>().size();
+  share(true);
+  call.run_for(5s);
+  EXPECT_GT(call.diary("bo").all<KeyframeWanted>().size(), asks);
+  EXPECT_EQ(packets_at("cy"), 0U);
+}
+
+}  // namespace
+}  // namespace lanternhall::story
