@@ -170,6 +170,9 @@ class Call {
   // rotation 3, and a sender that has declared none keeps its own.
   void accept_extensions(const HeaderExtensions& extensions);
   void request_keyframe(std::string_view speaker);
+  // For a decoder that lacks the picture of a screen in showing(). Once that stands still, its
+  // packets since the last keyframe come again as kScreen, stamped with the present.
+  void replay_screen(std::string_view speaker);
 
   // Throws std::invalid_argument past 49 tiles or pins.
   void watch(const WatchOptions& options);

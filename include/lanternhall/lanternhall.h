@@ -164,6 +164,7 @@ int lh_declare_extensions(lh_call* call, lh_track track, const lh_extension* ext
                           size_t count);
 int lh_accept_extensions(lh_call* call, const lh_extension* extensions, size_t count);
 int lh_request_keyframe(lh_call* call, const char* speaker);
+int lh_replay_screen(lh_call* call, const char* speaker);
 
 int lh_watch(lh_call* call, uint32_t tiles, const char* const* pins, size_t pin_count,
              uint32_t max_kbps);

@@ -15,6 +15,10 @@ constexpr size_t kScreenLine = 1 + kCameraSizes;
 constexpr std::array kTracksOfPlace{Track::kAudio, Track::kVideo, Track::kScreen};
 constexpr size_t kLinesPerPlace = kTracksOfPlace.size();
 constexpr size_t kMaxPacketBytes = 1500;
+// The longest that a browser keeps a frame before it shows it.
+constexpr std::chrono::seconds kPlayedOutAfter{10};
+
+bool is_screen(size_t line) { return kTracksOfPlace[line % kLinesPerPlace] == Track::kScreen; }
 
 std::vector<Line> expect_lines(const Description& offer, size_t count, bool page_sends) {
   std::vector<Line> lines = lines_of(offer);
@@ -47,13 +51,15 @@ std::string Gateway::connect_bank(size_t bank, const std::string& offer) {
   call_.accept_extensions(lines[1].extensions);  // one browser gives all its video the same ids
   for (size_t index = 0; index < lines.size(); ++index) {
     lines[index].ssrc = index + 2;  // a browser that only receives reports as 1
-    const bool screen = index % kLinesPerPlace == kLinesPerPlace - 1;
-    lines[index].stream = (screen ? "screen" : "place") + std::to_string(index / kLinesPerPlace);
+    lines[index].stream =
+        (is_screen(index) ? "screen" : "place") + std::to_string(index / kLinesPerPlace);
   }
   const auto ask_for_keyframe = [this, bank](size_t line) {
-    const size_t place = bank * kPlacesPerBank + line / kLinesPerPlace;
-    const std::lock_guard lock(places_mutex_);
-    if (place < places_.size()) call_.request_keyframe(places_[place]);
+    call_.request_keyframe(holder_of(bank, line));
+  };
+  const auto start_picture = [this, bank, ask_for_keyframe](size_t line) {
+    ask_for_keyframe(line);
+    if (is_screen(line)) call_.replay_screen(holder_of(bank, line));
   };
   Bank made;
   for (size_t index = 0; index < lines.size(); ++index) {
@@ -61,10 +67,17 @@ std::string Gateway::connect_bank(size_t bank, const std::string& offer) {
                                lines[index].payload_types);
   }
   made.link = std::make_unique<PageLink>(
-      parsed, std::move(lines), PageLink::Handlers{.on_keyframe_wanted = ask_for_keyframe});
+      parsed, std::move(lines),
+      PageLink::Handlers{.on_keyframe_wanted = ask_for_keyframe, .on_line_opened = start_picture});
   const std::lock_guard lock(links_mutex_);
   std::swap(banks_[bank], made);
   return banks_[bank].link->answer();
+}
+
+std::string Gateway::holder_of(size_t bank, size_t line) {
+  const size_t place = bank * kPlacesPerBank + line / kLinesPerPlace;
+  const std::lock_guard lock(places_mutex_);
+  return place < places_.size() ? places_[place] : "";
 }
 
 std::vector<std::string> Gateway::broken_links() {
@@ -79,15 +92,31 @@ std::vector<std::string> Gateway::broken_links() {
 
 std::vector<std::string> Gateway::place(const std::vector<std::string>& others) {
   const std::lock_guard lock(places_mutex_);
-  for (std::string& holder : places_) {
-    if (std::ranges::count(others, holder) == 0) holder.clear();
+  const Clock::time_point now = Clock::now();
+  for (size_t place = 0; place < places_.size(); ++place) {
+    if (places_[place].empty() || std::ranges::count(others, places_[place]) > 0) continue;
+    places_[place].clear();
+    freed_at_[place] = now;
   }
   for (const std::string& name : others) {
     if (std::ranges::count(places_, name) > 0) continue;
-    const auto free = std::ranges::find(places_, "");
-    (free != places_.end() ? *free : places_.emplace_back()) = name;
+    const size_t place = free_place(now);
+    places_[place] = name;
+    freed_at_[place] = Clock::time_point::max();
   }
   return places_;
+}
+
+// A leaver's place rests until the page has played it out, or that would go under another name.
+size_t Gateway::free_place(Clock::time_point now) {
+  const auto longest_free = std::ranges::min_element(freed_at_);
+  const bool last_resort = places_.size() + 1 == kMaxBanks * kPlacesPerBank;
+  if (longest_free != freed_at_.end() && (last_resort || *longest_free < now - kPlayedOutAfter)) {
+    return longest_free - freed_at_.begin();
+  }
+  places_.emplace_back();
+  freed_at_.emplace_back();
+  return places_.size() - 1;
 }
 
 void Gateway::on_rtp(size_t line, std::span<const uint8_t> packet) {

@@ -31,17 +31,22 @@ class Gateway {
   void on_event(lanternhall::CallEvent& event);
 
  private:
+  using Clock = std::chrono::steady_clock;
   struct Bank {
     std::unique_ptr<PageLink> link;
     std::vector<lanternhall::Splicer> splicers;
   };
 
+  // Empty if it is free.
+  std::string holder_of(size_t bank, size_t line);
+  size_t free_place(Clock::time_point now);
   void on_rtp(size_t line, std::span<const uint8_t> packet);
   void play(lanternhall::CallEvent& event, size_t track);
 
   lanternhall::Call& call_;
   std::mutex places_mutex_;  // GStreamer's threads take this one, and never the other
   std::vector<std::string> places_;
+  std::vector<Clock::time_point> freed_at_;  // of each place; the end of time while it is held
   std::mutex links_mutex_;
   std::unique_ptr<PageLink> sender_;
   std::vector<Bank> banks_{kMaxBanks};

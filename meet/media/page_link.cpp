@@ -194,7 +194,7 @@ void PageLink::on_pad(GstPad* pad) {
 void PageLink::on_state() {
   if (state() != GST_WEBRTC_PEER_CONNECTION_STATE_CONNECTED) return;
   for (size_t index = 0; index < lines_.size(); ++index) {
-    if (line(index).video && !line(index).page_sends) handlers_.on_keyframe_wanted(index);
+    if (line(index).video && !line(index).page_sends) handlers_.on_line_opened(index);
   }
 }
 

@@ -17,6 +17,7 @@ class PageLink {
   struct Handlers {
     std::function<void(size_t line, std::span<const uint8_t> packet)> on_rtp;
     std::function<void(size_t line)> on_keyframe_wanted;
+    std::function<void(size_t line)> on_line_opened;  // of video that the page receives
   };
 
   // Blocks until it can answer. Throws std::runtime_error, naming the cause.

@@ -1,6 +1,7 @@
 // Lays out the tiles.
 
 import { byId, reconcile, setButton } from "./elements.js";
+import { act } from "./program.js";
 import { chooseTiles } from "./tiles.js";
 
 const GAP = 8;
@@ -9,6 +10,9 @@ const SMALL_WIDTH = 170;
 const SMALL_SHARE = 0.3;
 const SMALL_SHARE_BY_SCREEN = 0.2;
 const MOST_TILES = 49;
+// A picture that is on its way has been shown by then. The second is time for the largest slide.
+const BLANK_FOR_MS = 500;
+const REPLAY_MS = 2000;
 
 const element = byId("gallery");
 
@@ -44,10 +48,23 @@ function size(tiles, smallHeight) {
   for (const [name, pixels] of Object.entries(sizes)) element.style.setProperty(`--${name}`, `${pixels}px`);
 }
 
+// A video element shows only frames that come while it is there, and a screen that stands still sends none.
+async function fillWhileBlank(video, name) {
+  const { srcObject } = video;
+  for (let wait = BLANK_FOR_MS; ; wait = REPLAY_MS) {
+    await new Promise((resolve) => setTimeout(resolve, wait));
+    if (!video.isConnected || video.srcObject !== srcObject || video.videoWidth > 0) return;
+    await act({ do: "replay_screen", of: name }).catch(() => {});
+  }
+}
+
 function drawTile(figure, tile, view, togglePin) {
   const video = figure.querySelector("video");
   const track = tile.track ?? tile.stream?.getTracks()[0];
-  if (track && video.srcObject?.getTracks()[0] !== track) video.srcObject = tile.stream ?? new MediaStream([track]);
+  if (track && video.srcObject?.getTracks()[0] !== track) {
+    video.srcObject = tile.stream ?? new MediaStream([track]);
+    if (tile.screen && tile.stream) fillWhileBlank(video, tile.name);
+  }
   figure.classList.toggle("dark", !track);
   figure.classList.toggle("large", Boolean(tile.large));
   figure.classList.toggle("warns", Boolean(tile.warns));

@@ -66,6 +66,7 @@ export class Sender {
     for (const [device, track] of Object.entries(this.tracks)) {
       await Promise.all(senders[device].map((sender) => sender.track !== track && sender.replaceTrack(track)));
     }
+    await tuneMicrophone(senders.microphone[0]);
     const { width = 0, height = 0 } = this.tracks.camera?.getSettings() ?? {};
     for (const [layer, size] of SIZES.entries()) {
       const scale = Math.max(Math.min(width, height) / size.height, 1);
@@ -73,6 +74,14 @@ export class Sender {
     }
     await tuneOne(senders.screen[0], SCREEN_KBPS, this.#advice.screen?.[0], 1);
   }
+}
+
+// A line that merely has no track stops its RTP clock, and listeners then hold the picture back to match.
+// One that is made inactive accounts for the pause.
+function tuneMicrophone(sender) {
+  const parameters = sender.getParameters();
+  parameters.encodings[0].active = Boolean(sender.track);
+  return sender.setParameters(parameters);
 }
 
 function tuneOne(sender, fullKbps, advisedKbps = fullKbps, scale = 1) {

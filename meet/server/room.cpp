@@ -165,6 +165,8 @@ json Room::perform(const json& request) {
     return {{verb, on}};
   } else if (verb == "screen") {
     call_.set_screen(request.at("on"));
+  } else if (verb == "replay_screen") {
+    call_.replay_screen(request.at("of").get<std::string>());
   } else if (verb == "leave") {
     call_.leave();
   } else {

@@ -281,6 +281,10 @@ int lh_set_away(lh_call* call, int away) {
   return guarded([&] { required(call).call.set_away(away != 0); });
 }
 
+int lh_replay_screen(lh_call* call, const char* speaker) {
+  return guarded([&] { required(call).call.replay_screen(text(speaker)); });
+}
+
 int lh_request_keyframe(lh_call* call, const char* speaker) {
   return guarded([&] { required(call).call.request_keyframe(text(speaker)); });
 }

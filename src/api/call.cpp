@@ -291,6 +291,12 @@ void Call::request_keyframe(std::string_view speaker) {
   });
 }
 
+void Call::replay_screen(std::string_view speaker) {
+  engine_->tell([&session = engine_->session(), name = std::string(speaker)] {
+    session.replay_screen(name);
+  });
+}
+
 void Call::watch(const WatchOptions& options) {
   engine_->tell([&session = engine_->session(),
                  watching = checked(Watching{options.tiles, options.pins, options.max_kbps})] {

@@ -4,7 +4,6 @@ namespace lanternhall::rtp {
 namespace {
 
 constexpr size_t kMostWaiting = 512;
-constexpr size_t kMostKept = 256;  // about what a player's socket takes at once
 constexpr Duration kLongestPacket = 200ms;
 // Two of the intervals at which players get reports (RFC 3550, section 6.4).
 constexpr Duration kSenderFor = 2s;
@@ -37,7 +36,6 @@ void PlayedTrack::take(Time now, const Delivery& delivery,
     timed_ = now;
   }
   if (delivery.extensions != nullptr) note_extensions(*played, *delivery.extensions);
-  if (delivery.media.track == VideoTrack::kScreen) keep(*played, spliced, delivery.media.keyframe);
   play(spliced);
 }
 
@@ -47,13 +45,6 @@ void PlayedTrack::note_extensions(const Packet& packet, const ExtensionIds& ids)
       extensions_.insert(*known);
     }
   });
-}
-
-void PlayedTrack::keep(const Packet& packet, ByteView datagram, bool keyframe) {
-  const bool begins = keyframe && packet.timestamp != keyframe_timestamp_;
-  if (begins) keyframe_timestamp_ = packet.timestamp;
-  if (begins || picture_.size() == kMostKept) picture_.clear();
-  if (begins || !picture_.empty()) picture_.emplace_back(datagram.begin(), datagram.end());
 }
 
 void PlayedTrack::play_waiting(const Stream& stream, const std::function<void(ByteView)>& play) {

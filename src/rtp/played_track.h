@@ -21,8 +21,6 @@ class PlayedTrack {
   std::optional<Stream> stream() const { return splicer_.stream(); }
   // Its first packets have just come, and a few more will tell the codec.
   bool undecided(Time now) const { return now < undecided_until_; }
-  // What was played of a screen since its last keyframe. Empty if that is too much to keep.
-  const std::vector<Bytes>& still_picture() const { return picture_; }
   // RTCP for the player. Empty until there is something to play.
   Bytes report(Time now, std::string_view canonical_name) const;
   // Those that it has had under the listener's own ids.
@@ -36,15 +34,12 @@ class PlayedTrack {
 
   void play_waiting(const Stream& stream, const std::function<void(ByteView)>& play);
   void note_extensions(const Packet& packet, const ExtensionIds& ids);
-  void keep(const Packet& packet, ByteView datagram, bool keyframe);
 
   MediaKind kind_;
   Inspector inspector_;
   Splicer splicer_;
   // Other SSRCs since the main one was last heard. One may prove to be its encoder's next run.
   std::deque<Waiting> waiting_;
-  std::vector<Bytes> picture_;
-  std::optional<uint32_t> keyframe_timestamp_;
   SenderReport report_;
   uint32_t clock_hz_ = 0;
   Time timed_ = kLongAgo;  // when the report was true

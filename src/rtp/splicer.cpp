@@ -13,6 +13,8 @@ constexpr Duration kLatestRepair = 2s;
 constexpr Duration kFurthestReordered = 250ms;
 // A newcomer's stored frames may give way to a live keyframe.
 constexpr Duration kLongestSkip = 10s;
+// Sound is never delivered this late, and nothing comes this much sooner than what went before.
+constexpr Duration kLongestSlip = 1s;
 // Two sizes of one picture have one capture time, and a player drops a frame that is not later.
 constexpr Duration kShortestStep = 1ms;
 // Less than any frame lasts, so that B-frames stay in their order.
@@ -70,7 +72,17 @@ void Splicer::begin_stream(const Packet& first) {
 bool Splicer::continues_run(Time now, const Packet& packet) const {
   const int lead = lead_of(packet);
   if (!keeps_time(now, packet) || lead > kLongestDropout || lead < -kLongestMisorder) return false;
-  return lead > 0 || (time_ahead(packet) < kFurthestReordered && now - newest_at_ < kLatestRepair);
+  if (lead > 0) return !clock_slipped(now, packet);
+  return time_ahead(packet) < kFurthestReordered && now - newest_at_ < kLatestRepair;
+}
+
+// Timestamps should run on through a pause (RFC 3550, section 5.1). Some encoders count only the
+// samples that they are given, and a player that believes them holds the picture back to match.
+bool Splicer::clock_slipped(Time now, const Packet& packet) const {
+  const Duration early = time_ahead(packet) - (now - newest_at_);
+  if (kind_ == MediaKind::kAudio) return std::chrono::abs(early) > kLongestSlip;
+  // A slide may have come long after it was made, and a player would hold the next back as long.
+  return lead_of(packet) == 1 && early > kLongestSlip;
 }
 
 bool Splicer::keeps_time(Time now, const Packet& packet) const {

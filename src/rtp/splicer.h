@@ -42,6 +42,7 @@ class Splicer {
 
   void begin_stream(const Packet& first);
   bool continues_run(Time now, const Packet& packet) const;
+  bool clock_slipped(Time now, const Packet& packet) const;
   bool keeps_time(Time now, const Packet& packet) const;
   void begin_run(Time now, const Packet& first, std::optional<WallTime> captured);
   void continue_vp8(const Vp8Descriptor& first, int step);

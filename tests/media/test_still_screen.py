@@ -1,11 +1,15 @@
 """A shared screen that does not change, from an encoder that ignores requests."""
 
+import re
+import socket
 import struct
 import time
+from pathlib import Path
 
 import pytest
 
-from harness import Call, wait_until
+from harness import Call, ImpairedNetwork, Peer, wait_until
+from harness.clock import PATIENCE_S
 
 pytestmark = pytest.mark.usefixtures("network")
 
@@ -40,3 +44,85 @@ def test_a_newcomer_gets_it_and_nobody_gets_it_twice(call: Call) -> None:
         player.settimeout(1)
         with pytest.raises(TimeoutError):
             player.recv(1500)
+
+
+def shows_screen(viewer: Peer) -> bool:
+    return bool(viewer.run.latest.get("showing", {}).get("tracks"))
+
+
+class Lecture:
+    """Bo presents, and Ada watches by an SDP file and on one port."""
+
+    def __init__(self, call: Call) -> None:
+        self._call = call
+        self._ip = call.rendezvous.machine.local_ip
+        self._encoder = call.network.open_socket()
+        self.port = self._listen(self._ip, SCREEN_OUT)
+        self.ada = call.add("ada", sdp_dir=call.folder / "sdp",
+                            screen_out=f"{self._ip}:{SCREEN_OUT}")
+        self.bo = call.add("bo", screen_in=f"{self._ip}:{SCREEN_IN}")
+        call.settle()
+
+    def _listen(self, ip: str, port: int) -> socket.socket:
+        player = self._call.network.open_socket()
+        player.bind((ip, port))
+        player.settimeout(PATIENCE_S)
+        return player
+
+    def send(self, packet: bytes, port: int = SCREEN_IN) -> None:
+        self._encoder.sendto(packet, (self._ip, port))
+
+    def present(self, frames: int) -> list[bytes]:
+        slide = [frame(n, VP8_DELTA if n else VP8_KEYFRAME) for n in range(frames)]
+        for packet in slide:
+            self.send(packet)
+            assert self.port.recv(1500) == packet
+        wait_until(lambda: shows_screen(self.ada), "the screen to show")
+        return slide
+
+    def open_player(self) -> socket.socket:
+        text = Path(self.ada.wait_for("screen_sdp")["path"]).read_text()
+        return self._listen("127.0.0.1", int(re.findall(r"m=video (\d+)", text)[0]))
+
+
+def assert_silent(player: socket.socket, seconds: float) -> None:
+    player.settimeout(seconds)
+    with pytest.raises(TimeoutError):
+        player.recv(1500)
+
+
+def test_each_player_that_opens_gets_it_once_however_soon_after_the_last(call: Call) -> None:
+    lecture = Lecture(call)
+    slide = lecture.present(300)
+    for _ in range(2):
+        with lecture.open_player() as player:
+            player.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 20)
+            assert [player.recv(1500)[12:] for _ in slide] == [packet[12:] for packet in slide]
+            assert_silent(player, 1.5)
+    assert_silent(lecture.port, 0.1)
+
+
+@pytest.mark.parametrize("by", ["devices", "mute", "bye"])
+def test_no_player_gets_it_after_it_was_withdrawn(call: Call, by: str) -> None:
+    lecture = Lecture(call)
+    lecture.present(2)
+    if by == "devices":
+        lecture.bo.request("devices", screen=False).acked()
+    elif by == "mute":
+        lecture.ada.request("mute", target="bo").acked()
+    else:
+        lecture.send(struct.pack("!BBHIBBHI", 0x80, 201, 1, 77, 0x81, 203, 1, 77), SCREEN_IN + 1)
+    wait_until(lambda: not shows_screen(lecture.ada), "the screen to go")
+    assert_silent(lecture.open_player(), 3)
+
+
+def test_after_an_outage_only_what_was_missed_comes(call: Call, network: ImpairedNetwork) -> None:
+    lecture = Lecture(call)
+    lecture.present(2)
+    cut = network.partition([lecture.bo])
+    missed = frame(2, VP8_DELTA)
+    lecture.send(missed)
+    time.sleep(2)
+    network.heal(cut)
+    assert lecture.port.recv(1500) == missed
+    assert_silent(lecture.port, 1)

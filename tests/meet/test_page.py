@@ -1,7 +1,9 @@
 """The page, tried as a new user would. One member has a browser, and the rest are plain peers."""
 
+import select
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -17,6 +19,8 @@ pytestmark = [
 CAPTURING = """import("./page.js").then(({ sender }) =>
   Object.keys(sender.tracks).filter((name) => sender.tracks[name]?.readyState === "live"))"""
 PHONE = 360, 640
+AUDIO_HZ = 48_000
+OFF_S = 4
 
 
 def sit_down(call: Call) -> tuple[Attendee, User]:
@@ -92,6 +96,29 @@ def test_only_a_press_that_is_meant_switches_a_device_on(call: Call) -> None:
     wait_for_entry(bo, "ada", away=False, microphone=False, camera=False)
     assert ada.browser.texts("nav [aria-pressed=true]") == []
     assert ada.browser.evaluate(CAPTURING) == []
+
+
+def test_the_microphones_clock_runs_on_while_it_is_off(call: Call) -> None:
+    ada, user = sit_down(call)
+    player = call.network.open_socket()
+    player.bind((call.rendezvous.machine.local_ip, 6002))
+    player.settimeout(PATIENCE_S)
+    guest(call, "bo", audio_out="%s:%d" % player.getsockname())
+
+    def newest_stamp_s() -> float:
+        packet = player.recv(1500)
+        while select.select([player], [], [], 0)[0]:
+            packet = player.recv(1500)
+        return int.from_bytes(packet[4:8]) / AUDIO_HZ
+
+    before = newest_stamp_s()
+    user.click("#microphone")
+    wait_to_capture(ada, "camera")
+    time.sleep(OFF_S)
+    while select.select([player], [], [], 0)[0]:
+        before = newest_stamp_s()
+    user.click("#microphone")
+    assert (newest_stamp_s() - before) % (2**32 / AUDIO_HZ) > OFF_S / 2
 
 
 def test_closing_the_browser_ends_the_share_and_shows_as_away(call: Call) -> None:

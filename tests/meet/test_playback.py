@@ -10,6 +10,7 @@ import pytest
 
 from harness import BUILD, Call, ImpairedNetwork, now, sleep_until, wait_until
 from harness.meet import PATIENCE_S, Attendee
+from harness.user import User
 
 pytestmark = [
     pytest.mark.usefixtures("network"),
@@ -17,6 +18,7 @@ pytestmark = [
 ]
 FPS = 15
 NO_DEVICES = "use-fake-ui-for-media-stream=deny"
+PLACE_RESTS_S = 10
 _IVF_HEADER_BYTES = 32
 
 
@@ -65,6 +67,11 @@ class Camera:
                 self._socket.sendto(packet, self._port)
 
 
+def places(viewer: Attendee) -> list[str]:
+    return list(viewer.browser.evaluate(
+        'import("./page.js").then((page) => page.currentView().places)'))
+
+
 def decoded(viewer: Attendee, camera: Camera) -> int:
     return viewer.statistics(camera.track, camera.peer.name)["framesDecoded"]
 
@@ -105,22 +112,32 @@ def test_each_newcomer_in_a_leavers_place_plays_from_its_first_frame(call: Call)
     viewer = Attendee(call, "ada", NO_DEVICES)
     call.add("stays").wait_for("state", state="connected")
 
-    def places() -> list[str]:
-        return list(viewer.browser.evaluate(
-            'import("./page.js").then((page) => page.currentView().places)'))
-
     camera = Camera(call, "first", 10_000, 100)
     show(viewer, camera, clip[:FPS])
-    place = places().index("first")
+    place = places(viewer).index("first")
     # Both labels lie behind the leaver's, then each alone.
     for name, labels in ("bo", (5000, 40)), ("cy", (9000, 10)), ("di", (2000, 120)):
         camera.peer.stop()
-        wait_until(lambda: not places()[place], "the place to be free")
+        wait_until(lambda: not places(viewer)[place], "the place to be free")
+        time.sleep(PLACE_RESTS_S)
         camera = Camera(call, name, *labels)
-        wait_until(lambda: places()[place] == name, "the place to be taken")
+        wait_until(lambda: places(viewer)[place] == name, "the place to be taken")
         before = decoded(viewer, camera)
         camera.play(clip)  # it has one keyframe, so a bad start is never made good
         wait_for_frames(viewer, camera, before + 0.9 * len(clip))
+
+
+def test_a_place_that_may_still_be_playing_its_leaver_goes_to_nobody_else(call: Call) -> None:
+    viewer = Attendee(call, "ada", NO_DEVICES)
+    call.add("stays").wait_for("state", state="connected")
+    leaver = call.add("bo")
+    wait_until(lambda: "bo" in places(viewer), "bo's place", PATIENCE_S)
+    place, left_at = places(viewer).index("bo"), now()
+    leaver.stop()
+    wait_until(lambda: "bo" not in places(viewer), "the place to be free", PATIENCE_S)
+    call.add("cy")
+    wait_until(lambda: "cy" in places(viewer), "cy's place", PATIENCE_S)
+    assert places(viewer).index("cy") != place or now() - left_at > PLACE_RESTS_S
 
 
 def test_a_new_link_asks_for_a_screen_that_stands_still(call: Call) -> None:
@@ -133,3 +150,13 @@ def test_a_new_link_asks_for_a_screen_that_stands_still(call: Call) -> None:
     broken_at = now()
     viewer.break_links()
     screen.peer.wait_for("keyframe_wanted", broken_at, track="screen")
+
+
+def test_a_still_screen_is_shown_to_a_page_that_opens_or_reloads(call: Call) -> None:
+    viewer = Attendee(call, "ada", NO_DEVICES)
+    viewer.browser.open("about:blank")
+    Camera(call, "bo", track="screen").play(encode(call.folder, "testsrc2=160x90", 1, ""))
+    for _ in range(2):
+        viewer.open()
+        User(viewer.browser).wait_until("document.querySelector('.large video')?.videoWidth")
+        time.sleep(2)

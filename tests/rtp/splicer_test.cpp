@@ -70,6 +70,23 @@ TEST_F(Splicing, NumbersMayGoRightRoundDuringAMute) {
   EXPECT_EQ(play(1310s, packet(7, 464, later), Codec::kOpus), packet(7, 501, later));
 }
 
+TEST_F(Splicing, SoundRunsOnWithTheClockThoughItsTimestampsStoodStill) {
+  play(0s, packet(7, 10, 0), Codec::kOpus);
+  EXPECT_EQ(play(15s, packet(7, 11, 960), Codec::kOpus), packet(7, 11, 15 * 48'000));
+  EXPECT_EQ(play(15'020ms, packet(7, 12, 1920), Codec::kOpus), packet(7, 12, 15 * 48'000 + 960));
+}
+
+TEST_F(Splicing, SoundThatWasOnlyHeldUpDoesNotRunAheadOfTheClock) {
+  play(0s, packet(7, 10, 0), Codec::kOpus);
+  play(3s, packet(7, 11, 960), Codec::kOpus);
+  EXPECT_EQ(play(3020ms, packet(7, 161, 3020 * 48), Codec::kOpus), packet(7, 12, 3020 * 48));
+}
+
+TEST_F(Splicing, TheSlideAfterOneThatCameLateIsNotStampedWithTheFuture) {
+  play(7s, packet(7, 10, 0));
+  EXPECT_EQ(play(8s, packet(7, 11, 8 * 90'000)), packet(7, 11, 90'000));
+}
+
 TEST_F(Splicing, APacketFromBeforeTheSeamTakesNoPlayedNumber) {
   play(0s, packet(7, 10, 0));
   play(1s, packet(8, 500, 0));

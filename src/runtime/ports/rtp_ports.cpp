@@ -59,8 +59,10 @@ RtpPorts::RtpPorts(EventLoop& loop, const RtpOptions& options, Listener& listene
   }
   for (const std::string& text : options.rtcp_out) rtcp_outputs_.push_back(open_destination(text));
   if (!options.sdp_dir.empty()) {
-    players_.emplace(loop, buffers_, options.sdp_dir, listener,
-                     [this](const std::string& speaker) { session_->request_keyframe(speaker); });
+    players_.emplace(
+        loop, buffers_, options.sdp_dir, listener,
+        [this](const std::string& speaker) { session_->request_keyframe(speaker); },
+        [this](const std::string& speaker) { session_->replay_screen(speaker); });
   }
 }
 
@@ -116,7 +118,8 @@ void RtpPorts::on_input(rtp::Input input, const Address& from, ByteView datagram
   InputPort& port = inputs_[input.index()];
   if (rtp::is_rtcp(datagram)) return on_rtcp(input, *port.socket, from, datagram);
   port.encoder = from;
-  if (port.may_have_rtcp_port && session_->has_streams_to_align()) open_rtcp_port(input);
+  const bool needs_rtcp = input.track == VideoTrack::kScreen || session_->has_streams_to_align();
+  if (port.may_have_rtcp_port && needs_rtcp) open_rtcp_port(input);
   if (session_->send_rtp(input, datagram)) return;
   if (loop_.now() - oversized_reported_ < kWarningInterval) return;
   oversized_reported_ = loop_.now();
@@ -135,7 +138,8 @@ void RtpPorts::on_rtcp(rtp::Input input, UdpSocket& socket, const Address& from,
 }
 
 // RTCP goes to the port after an even one (RFC 3550, section 11). The user has not given us that
-// port, so it is taken only once the reports are of use, and only if it is free.
+// port, so it is taken only if it is free, and once it is of use: to align streams, or for a
+// screen's BYE.
 void RtpPorts::open_rtcp_port(rtp::Input input) {
   InputPort& port = inputs_[input.index()];
   port.may_have_rtcp_port = false;

@@ -16,6 +16,7 @@ constexpr Duration kReportInterval = 1s;
 // A player that starts without a report aligns the tracks by their first packets, and has to jump.
 constexpr Duration kReportIntervalUntilPlayed = 20ms;
 
+constexpr Duration kLookInterval = 250ms;
 constexpr Duration kStillAfter = 200ms;
 constexpr Duration kOtherTrackWait = 100ms;
 
@@ -25,14 +26,16 @@ constexpr size_t index_of(MediaKind kind) { return static_cast<size_t>(kind); }
 }  // namespace
 
 SdpPlayers::SdpPlayers(EventLoop& loop, UdpBuffers& buffers, std::filesystem::path folder,
-                       Listener& listener, AskKeyframe ask_keyframe)
+                       Listener& listener, Ask ask_keyframe, Ask replay_screen)
     : loop_(loop),
       buffers_(buffers),
       folder_(std::move(folder)),
       listener_(listener),
-      ask_keyframe_(std::move(ask_keyframe)) {
+      ask_keyframe_(std::move(ask_keyframe)),
+      replay_screen_(std::move(replay_screen)) {
   make_private_folder(folder_);
   report_to_all();
+  look_for_players();
 }
 
 SdpPlayers::~SdpPlayers() {
@@ -67,9 +70,6 @@ void SdpPlayers::report(const Key& key, Player& player) {
     const bool opened = !rtcp.empty() && player.ports->send_rtcp(kind, rtcp);
     // A picture that stands still sends nothing else by which to notice a new player.
     if (opened && loop_.now() - player.filmed > kStillAfter) {
-      for (const Bytes& kept : player.tracks[index_of(kind)].still_picture()) {
-        player.ports->send(kind, kept);
-      }
       loop_.post([this, name = key.first] { ask_keyframe_(name); });
     }
   }
@@ -80,6 +80,30 @@ void SdpPlayers::report_to_all() {
   for (auto& [key, player] : players_) {
     describe(key, player);
     if (player.ports) report(key, player);
+  }
+}
+
+// A player that is started again may be back before any packet has found its port closed.
+void SdpPlayers::look_for_players() {
+  const auto is_screen = [](const auto& one) { return one.first.second == VideoTrack::kScreen; };
+  if (std::ranges::none_of(players_, is_screen)) return serve_new_players({});
+  look_thread_.add([this] {
+    loop_.post([this, sockets = read_bound_sockets()] { serve_new_players(sockets); });
+  });
+}
+
+// A socket is served when it is seen again, since a player opens it before it is ready to read.
+void SdpPlayers::serve_new_players(const BoundSockets& sockets) {
+  look_timer_.set(loop_.now() + kLookInterval);
+  for (auto& [key, player] : players_) {
+    if (key.second != VideoTrack::kScreen || !player.ports) continue;
+    const auto bound = sockets.find(player.ports->port(MediaKind::kVideo));
+    if (bound == sockets.end()) continue;
+    const uint64_t socket = bound->second;
+    if (std::exchange(player.socket_seen, socket) == socket &&
+        std::exchange(player.socket_served, socket) != socket) {
+      replay_screen_(key.first);
+    }
   }
 }
 

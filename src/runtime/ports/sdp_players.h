@@ -5,6 +5,7 @@
 
 #include "rtp/played_track.h"
 #include "runtime/os/workers.h"
+#include "runtime/ports/bound_sockets.h"
 #include "runtime/ports/player_ports.h"
 
 namespace lanternhall {
@@ -20,11 +21,11 @@ class SdpPlayers {
                         const std::filesystem::path& file) = 0;
     virtual void on_warning(const std::string& text) = 0;
   };
-  using AskKeyframe = std::function<void(const std::string& speaker)>;
+  using Ask = std::function<void(const std::string& speaker)>;
 
   // Throws std::runtime_error, naming the cause.
   SdpPlayers(EventLoop& loop, UdpBuffers& buffers, std::filesystem::path folder, Listener& listener,
-             AskKeyframe ask_keyframe);
+             Ask ask_keyframe, Ask replay_screen);
   // Removes the files, whose ports a later run may give to other speakers.
   ~SdpPlayers();
 
@@ -44,21 +45,29 @@ class SdpPlayers {
     Time began = kNever;
     Time filmed = kLongAgo;
     Time reported = kLongAgo;
+    // The inode of a screen's player's socket, as last seen and as last sent the picture.
+    uint64_t socket_seen = 0;
+    uint64_t socket_served = 0;
   };
 
   void describe(const Key& key, Player& player);
   void withdraw(const Key& key, Player& player);
   void report(const Key& key, Player& player);
   void report_to_all();
+  void look_for_players();
+  void serve_new_players(const BoundSockets& sockets);
   std::filesystem::path file_of(const Key& key) const;
 
   EventLoop& loop_;
   UdpBuffers& buffers_;
   std::filesystem::path folder_;
   Listener& listener_;
-  AskKeyframe ask_keyframe_;
+  Ask ask_keyframe_;
+  Ask replay_screen_;
   std::map<Key, Player> players_;
   Timer report_timer_{loop_, [this] { report_to_all(); }};
+  Timer look_timer_{loop_, [this] { look_for_players(); }};
+  Workers look_thread_{1};
   Workers file_thread_{1};
 };
 

@@ -11,6 +11,7 @@
 #include "runtime/net/recently_sent.h"
 #include "runtime/net/spare_sockets.h"
 #include "runtime/session/figures.h"
+#include "runtime/session/kept_screens.h"
 #include "runtime/session/membership.h"
 #include "runtime/session/nameless_media.h"
 #include "runtime/session/rendezvous_watch.h"
@@ -62,6 +63,8 @@ class CallSession final : private Driver {
   // False if nobody of that name sends video.
   bool request_keyframe(std::string_view speaker);
   void request_keyframe(uint32_t ssrc);
+  // Gives that member's screen to on_media() again, if it is being shown and stands still.
+  void replay_screen(std::string_view speaker) { screens_.replay(peer_->id_of(speaker)); }
   void expect_voice() { peer_->expect_voice(); }
   void leave();
   void prepare_to_sleep();
@@ -100,8 +103,10 @@ class CallSession final : private Driver {
   void notify(const Event& event) override;
   void warn(std::string_view text) override { warnings_.emplace_back(text); }
 
+  bool is_new_share(ByteView datagram) const;
   bool passes_as_audio(ByteView datagram);
   void publish(const MediaPacket& packet);
+  void pass_on_by_name(MemberId speaker, const rtp::Delivery& delivery);
   void number_extensions(rtp::Delivery& delivery);
   void on_datagram(const Address& from, std::span<uint8_t> datagram);
   void on_write_done(WriteId write, const std::string& failure);
@@ -137,6 +142,7 @@ class CallSession final : private Driver {
   Timer publisher_deadline_{loop_, [this] { publisher_.on_timer(loop_.now()); }};
   std::map<MemberId, rtp::Receiver> receivers_;
   NamelessMedia nameless_;
+  KeptScreens screens_{loop_, std::bind_front(&CallSession::pass_on_by_name, this)};
   std::array<std::vector<uint32_t>, 2> advice_;
   std::array<rtp::Feedback, rtp::Input::kCount> feedback_;
   std::array<rtp::ExtensionIds, rtp::Input::kCount> declared_extensions_;
@@ -145,7 +151,8 @@ class CallSession final : private Driver {
   Bytes incoming_;
   uint64_t undelivered_ = 0;  // what the core delivered, but was not for the application
   Devices devices_;
-  bool screen_said_goodbye_ = false;
+  Time screen_said_goodbye_ = kNever;
+  uint32_t departed_screen_ = 0;  // its SSRC
   bool away_ = false;
   Watching watching_;
 

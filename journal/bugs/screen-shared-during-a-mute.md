@@ -1,0 +1,20 @@
+# A screen that was shared during a mute never appeared, and a BYE did not end a lone one
+
+**Found by** independent testing of screens, with a scripted encoder and with ffmpeg.
+
+**How it showed.** A muted member began to share a slide, and after the unmute nobody got it. And ffmpeg's closing BYE
+ended a share only if the member's microphone was running too.
+
+**Cause.** Both waited for a packet that the peer had itself shut out. A muted screen's packets were dropped before the
+peer knew that it had a screen, and the keyframe was to be asked for at the next packet. The RTCP port, to which ffmpeg sends its BYE,
+was opened only once there were two streams to align.
+
+**Fix.** Under a mute the sender keeps its screen's picture, and offers it as still after the unmute. A screen that is switched
+off keeps nothing, since that may be what its user wants hidden, so its encoder is asked for a keyframe when it is switched on.
+A screen's RTCP port opens at its first packet. Packets of the same stream within 200 ms of its BYE do not begin a new share:
+RFC 3550, section 6.2.1, warns of such stragglers, and here they come by another socket.
+
+**Tests.** `StillScreen.OneThatIsSharedDuringAMuteComesWithTheUnmute`, `OneThatIsSwitchedOnAgainIsAskedOfItsEncoderAndNotRepeated`,
+and `test_no_player_gets_it_after_it_was_withdrawn[bye]`.
+
+**Cost.** The port after an even `--screen-in` is taken, if it is free, even when the screen is the only stream.
