@@ -10,7 +10,9 @@ struct Picture {
   uint8_t sizes = 1;
   VideoTrack track = VideoTrack::kCamera;
 
-  friend void PrintTo(const Picture& picture, std::ostream* out) { *out << picture.name; }
+  friend std::ostream& operator<<(std::ostream& out, const Picture& picture) {
+    return out << picture.name;
+  }
 };
 
 class SwitchedVideo : public testing::TestWithParam<Picture> {
