@@ -39,7 +39,6 @@ class CallObserver::Parts {
     call.network.set_awake(seat, member.awake());
     if (is_live && !was_live) liveness.on_live(seat);
     media.update(seat);
-    log.on_paths_changed();
     review_hosts();
   }
 
@@ -64,13 +63,6 @@ class CallObserver::Parts {
     if (member.disconnected && !disconnected) liveness.on_reconnecting(seat);
     member.disconnected = disconnected;
     hostless.review(seat);
-  }
-
-  void on_history(Seat seat, HistoryId history) {
-    Member& member = call.members[seat];
-    if (member.history == history) return;
-    log.on_history(seat, history);
-    member.history = history;
   }
 
   void on_applied(Seat seat, const Applied& applied) {
@@ -185,7 +177,6 @@ void CallObserver::set_access(Time now, Seat seat, const Access& access) {
   Parts& parts = parts_->at(now);
   parts.call.members[seat].access = access;
   parts.call.network.set_access(seat, access);
-  parts.log.on_paths_changed();
   parts.review_hosts();
 }
 
@@ -219,9 +210,8 @@ void CallObserver::requested(Time now, Seat seat, const Request& request) {
 
 void CallObserver::on_trace(Time now, Seat seat, const Trace& step) {
   Parts& parts = parts_->at(now);
-  if (step.kind == TraceKind::kLogSetAside) parts.log.on_log_set_aside(seat);
   if (step.kind == TraceKind::kHistoryBegan || step.kind == TraceKind::kHistoryFollowed) {
-    parts.on_history(seat, step.detail);
+    parts.call.members[seat].history = step.detail;
   }
   if (step.kind == TraceKind::kElected) parts.call.members[seat].lost_disk_since_elected = false;
   parts.sources.on_trace(seat, step);
@@ -252,7 +242,8 @@ void CallObserver::on_event(Time now, Seat seat, const Event& event) {
     parts.call.members[seat].named_host = parts.call.seat_named(host->name);
     parts.hostless.on_host_named(seat);
   }
-  if (const auto* began = std::get_if<HistoryBegan>(&event)) parts.on_history(seat, began->id);
+  if (const auto* began = std::get_if<HistoryBegan>(&event))
+    parts.call.members[seat].history = began->id;
   if (const auto* applied = std::get_if<Applied>(&event)) parts.on_applied(seat, *applied);
   if (const auto* acked = std::get_if<Acked>(&event)) parts.log.on_acked(seat, *acked);
   if (const auto* refused = std::get_if<Refused>(&event)) parts.log.on_refused(seat, *refused);
@@ -329,7 +320,6 @@ void CallObserver::on_control_received(Time now, Seat seat, Seat from) {
 void CallObserver::tick(Time now) {
   Parts& parts = parts_->at(now);
   parts.call.network.tick(now);
-  parts.log.on_paths_changed();
   parts.roles.tick();
   parts.uplinks.tick();
   parts.sources.tick();

@@ -51,9 +51,12 @@ PeerState Status::derive() const {
   return state_ == PeerState::kConnected ? PeerState::kRecovering : state_;
 }
 
-std::string_view Status::why_disconnected() const {
+std::string Status::why_disconnected() const {
   const Time now = context_.now;
-  if (const std::string_view trouble = links_.trouble(); !trouble.empty()) return trouble;
+  if (const std::string trouble(links_.trouble()); !trouble.empty()) {
+    const std::string awaited = log_.awaited();
+    return awaited.empty() ? trouble : trouble + ". Meanwhile " + awaited;
+  }
   if (now - log_.hosted_at() >= kDisconnectedAfter) return log_.why_no_host();
   if (now - log_.current_at() >= kDisconnectedAfter) {
     return "this peer is seconds behind on the call's events, and is catching up";

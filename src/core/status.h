@@ -31,7 +31,7 @@ class Status {
  private:
   void note_arrivals();
   PeerState derive() const;
-  std::string_view why_disconnected() const;
+  std::string why_disconnected() const;
   void announce(PeerState next);
 
   Context& context_;

@@ -13,27 +13,25 @@ class Histories : public ScriptedCall {
     observer.on_event(now, 3, Acked{1, 1});
   }
 
-  // The other holder of the chat is out of reach, unless a test says otherwise.
-  void return_as_host(Disk disk, bool reaches_holder = false) {
-    if (!reaches_holder) observer.set_paused(now, 1, true);
+  // The other holder of the chat is out of reach.
+  void return_as_host(Disk disk) {
+    observer.set_paused(now, 1, true);
     restart(0, disk);
-    if (reaches_holder) now += 3s;
     observer.on_trace(now, 0, {.kind = TraceKind::kHistoryBegan, .detail = 9});
     trace_term(0, TraceKind::kHostBegan, 1);
   }
   void follow(Seat seat) { observer.on_event(now, seat, HistoryBegan{9}); }
 };
 
-TEST_F(Histories, AnOldDiskMayUseAnIndexAndATermAgainInANewOne) {
+TEST_F(Histories, AnOldDiskMayUseATermAgainInANewOneButNoIndex) {
   return_as_host(Disk::kOld);
   trace_term(0, TraceKind::kRootBegan, 1);
-  apply_chat(0, 1, 4, "other");
-  observer.finish(now);
   EXPECT_EQ(violations(), Counts{});
-  EXPECT_EQ(results.paths["history.event_kept_apart"], 1);
+  apply_chat(0, 1, 4, "other");
+  EXPECT_EQ(violations(), (Counts{{"order", 1}, {"acked_lost", 1}}));
 }
 
-TEST_F(Histories, AnOldDiskMayNotDoSoInTheSameOne) {
+TEST_F(Histories, NorInTheSameOne) {
   restart(0, Disk::kOld);
   apply_chat(0, 1, 4, "other");
   EXPECT_EQ(violations(), (Counts{{"order", 1}, {"acked_lost", 1}}));
@@ -48,54 +46,12 @@ TEST_F(Histories, ANewOneFromIntactDisksKeepsEveryEvent) {
   EXPECT_EQ(violations(), (Counts{{"order", 1}, {"acked_lost", 1}}));
 }
 
-TEST_F(Histories, NobodyMayFollowOneThatLacksWhatItHasApplied) {
-  return_as_host(Disk::kOld);
-  apply_chat(0, 1, 4, "other");
-  follow(2);
-  EXPECT_EQ(violations(), Counts{});
-  follow(1);
-  EXPECT_EQ(violations(), (Counts{{"order", 1}}));
-}
-
-TEST_F(Histories, UnlessItHasSetItsLogAside) {
-  return_as_host(Disk::kOld);
-  apply_chat(0, 1, 4, "other");
-  for (const Seat voter : {1, 2}) {
-    restart(voter, Disk::kIntact);
-    observer.on_trace(now, voter, {.kind = TraceKind::kLogSetAside});
-    follow(voter);
-  }
-  observer.finish(now);
-  EXPECT_EQ(violations(), Counts{});
-  EXPECT_EQ(results.paths["history.event_kept_apart"], 1);
-}
-
-TEST_F(Histories, OneThatBeginsWithoutWhatAMemberWithinReachHasAppliedLosesIt) {
-  return_as_host(Disk::kOld, true);
-  apply_chat(0, 1, 4, "other");
-  observer.on_trace(now, 1, {.kind = TraceKind::kLogSetAside});
-  follow(1);
-  EXPECT_EQ(violations(), (Counts{{"order", 1}, {"acked_lost", 1}}));
-}
-
-TEST_F(Histories, AMemberThatHasOnlyJustComeWithinReachMayBeMissed) {
-  observer.set_paused(now, 1, true);
-  restart(0, Disk::kOld);
-  now += 2s;
-  observer.set_paused(now, 1, false);
-  now += 2s;
-  observer.on_trace(now, 0, {.kind = TraceKind::kHistoryBegan, .detail = 9});
-  apply_chat(0, 1, 4, "other");
-  EXPECT_EQ(violations(), Counts{});
-}
-
-TEST_F(Histories, AnEventIsLostOnceEveryIntactVoterFollowsOneWithoutIt) {
+TEST_F(Histories, AnEventIsLostThoughAnAbsentMemberStillHoldsIt) {
   request_chat(3, 2, "unseen");
   observer.on_event(now, 3, Acked{2, 2});
   return_as_host(Disk::kOld);
   apply_chat(0, 1, 3, "kept");
-  for (const Seat voter : {1, 2}) follow(voter);
-  apply_chat(0, 2, 4, "other");
+  now += 3s;
   observer.finish(now);
   EXPECT_EQ(violations(), (Counts{{"acked_lost", 1}}));
 }

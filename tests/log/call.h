@@ -97,7 +97,6 @@ class Call {
   Duration quickest_write = 1ms;
   Duration slowest_write = 10ms;
   bool rendezvous_is_up = true;
-  Duration crashed_are_listed_for{};
   Witness witness;
   // Unless this is set, a later history must agree with the first at every index.
   bool may_fork = false;

@@ -277,7 +277,7 @@ TEST_P(PowerCut, LosesNoAcknowledgedEventWhicheverOneDiskIsOldOrEmpty) {
     const StoredState earlier = trial % 2 == 0 ? StoredState{} : forgetful.disk;
     const RequestId id = call[1].chat("acknowledged");
     ASSERT_TRUE(call.run_until([&] { return call[1].acked(id); }, 1s));
-    const bool needed = GetParam() == 2 && &forgetful == call.host() && earlier.records.empty();
+    const bool needed = GetParam() == 2 && &forgetful == call.host();
     for (const auto& node : call.nodes()) node->kill();
     const StoredState intact = std::exchange(forgetful.disk, earlier);
     for (const auto& node : call.nodes()) node->start();
@@ -336,13 +336,12 @@ TEST(Council, TwoStaleDisksGiveWayToTheHostThatHoldsANewerLog) {
   }
 }
 
-TEST(Council, ACompanionThatSawACommitAndThenSleptRefusesAHostWhoseDiskLacksIt) {
+TEST(Council, ACompanionThatSawACommitRefusesAHostWhoseDiskLacksIt) {
   Call call;
   call.gather(2);
   const StoredState earlier = call[0].disk;
   const RequestId id = call[1].chat("acknowledged");
   ASSERT_TRUE(call.run_until([&] { return call[1].acked(id); }, 1s));
-  call[1].pause_for(5s);
   call[0].kill();
   call[0].disk = earlier;
   call[0].start();
@@ -358,7 +357,6 @@ TEST(Council, AHostOfTwoLearnsWhyItWaitsThoughItsOldDiskNamesThreeVoters) {
   leave(call[2]);
   call.run_for(3s);
   ASSERT_EQ(call[1].stored().council().size(), 2U);
-  call[1].pause_for(5s);
   call[0].kill();
   call[0].disk = earlier;
   call[0].start();
@@ -381,7 +379,7 @@ TEST(Council, SlowDisksDelayATransferButDoNotUndoIt) {
   EXPECT_EQ(heir.log().term(), 2U);
 }
 
-TEST(Council, TooFewDisksElectNobodyAndCanOnlyBeginAHistory) {
+TEST(Council, TooFewDisksElectNobodyWhateverTheRendezvousSays) {
   Call call;
   call.gather(5);
   for (const auto& node : call.nodes()) node->kill();
@@ -397,8 +395,10 @@ TEST(Council, TooFewDisksElectNobodyAndCanOnlyBeginAHistory) {
   for (const auto& node : call.nodes()) node->kill();
   call.rendezvous_is_up = true;
   for (size_t back = 0; back < 2; ++back) call[back].start();
-  EXPECT_TRUE(call.converges(12s));
-  EXPECT_GT(call[0].told.history, 0U);
+  EXPECT_FALSE(call.run_until([&] { return call.host() != nullptr; }, 5min));
+  for (size_t back = 2; back < 5; ++back) call[back].start();
+  EXPECT_TRUE(call.converges(6s));
+  EXPECT_EQ(call[0].told.history, 0U);
 }
 
 // To the two that are left, this looks just like one voter gone and another back with a good disk.
@@ -465,7 +465,6 @@ TEST(Messages, EveryTruncatedOneIsCountedAndChangesNothing) {
   add_sample(control::Fetch{});
   add_sample(control::SnapshotPart{});
   add_sample(control::Ancestry{});
-  add_sample(control::Kicks{});
   add_sample(control::Distances{});
   ASSERT_THAT(samples, SizeIs(static_cast<size_t>(MessageType::kDistances) + 1));
 

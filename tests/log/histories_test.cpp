@@ -1,18 +1,28 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "log/call.h"
 
-// What becomes of disks that cannot prove that they are the newest.
+// How a call goes on from its members' disks, and when it waits.
 namespace lanternhall::log_test {
 namespace {
 
 using testing::ElementsAre;
 using testing::HasSubstr;
-using testing::SizeIs;
 
 bool says(Call& call, Node& node, const std::string& text, Duration within = 10s) {
   const RequestId id = node.chat(text);
   return call.run_until([&] { return node.acked(id); }, within);
+}
+
+void leave(Call& call, Node& node) {
+  node.input([](ControlLog& log) { log.leave(); });
+  call.run_for(3s);
+}
+
+auto waits_for(const std::string& names) {
+  return testing::AllOf(HasSubstr("waits for " + names + ", or whoever stayed"),
+                        HasSubstr("`start`"));
 }
 
 // The parameter is how many were in the call when the founder's disk was copied. The founder then
@@ -28,10 +38,11 @@ class OldDisk : public testing::TestWithParam<size_t> {
     call.run_for(3s);
     ASSERT_TRUE(says(call, *keeper, "first history"));
     call.run_for(1s);
-    call.may_fork = true;
   }
 
+  // The whole machine, so that nothing on it tells that the folder is old.
   void restore() {
+    call.may_fork = true;
     call[0].kill();
     call[0].disk = copy;
     call[0].start();
@@ -71,62 +82,63 @@ TEST_P(OldDisk, WaitsWhileTheRendezvousListsSomeoneWhoIsNotHeard) {
   EXPECT_THAT(call[0].log().why_no_host(), HasSubstr("lists a member"));
 }
 
-TEST_P(OldDisk, AMemberThatReturnsKeepsItsLogIsToldAndCanJoin) {
-  fork();
-  call.run_for(3s);
-  const StoredState first = keeper->disk;
-  const size_t hosts = call.forks[*call[0].told.history].hosts();
-  call.heal();
-  call.run_for(8s);
+TEST_P(OldDisk, AFolderAloneIsSeenToBeOldAndTheTrueOneGoesOn) {
+  keeper->kill();
+  call[0].kill();
+  const StoredState intact = call[0].disk;
+  call[0].restore_folder(copy);
+  call[0].start();
+  if (GetParam() == 2) call[1].start();
+  EXPECT_FALSE(says(call, call[0], "on the copy", 5min));
+  EXPECT_TRUE(call[0].names_lost_disk());
 
-  EXPECT_THAT(keeper->told.join_refusal, HasSubstr("forked"));
-  ASSERT_THAT(keeper->set_aside, SizeIs(1));
-  EXPECT_EQ(keeper->set_aside[0].records, first.records);
+  call[0].restore_folder(intact);
+  call[0].start();
   keeper->start();
   EXPECT_TRUE(says(call, *keeper, "back"));
-  EXPECT_THAT(keeper->chats(), ElementsAre("second history", "back"));
-  EXPECT_EQ(call.forks[*call[0].told.history].hosts(), hosts);
+  EXPECT_THAT(keeper->chats(), ElementsAre("first history", "back"));
 }
 
-TEST_P(OldDisk, OneMemberOfTheFirstHistoryStopsNobodyElse) {
+TEST_P(OldDisk, TheBranchThatKeptLessStopsAndNoFolderChanges) {
   fork();
   for (int count = 0; count < 4; ++count) call.add();
   call.run_for(3s);
-  const Node& door = *call.nodes().back();
-  call.lose([&](const Datagram& sent) {
-    return (&sent.from == keeper && &sent.to != &door) ||
-           (&sent.to == keeper && &sent.from != &door);
-  });
+  const StoredState first = keeper->disk;
+  const StoredState second = call[0].disk;
+  call.heal();
   call.run_for(30s);
 
-  for (const auto& node : call.nodes()) EXPECT_EQ(node->running(), node.get() != keeper);
-  EXPECT_TRUE(says(call, call[0], "still here"));
+  for (const auto& node : call.nodes()) {
+    EXPECT_EQ(node->running(), node.get() == keeper) << node->name();
+    if (node.get() != keeper) {
+      EXPECT_THAT(node->told.join_refusal, HasSubstr("forked"));
+    }
+  }
+  EXPECT_EQ(keeper->disk.records, first.records);
+  EXPECT_THAT(call[0].disk.records, testing::IsSupersetOf(second.records));
 }
 
-TEST_P(OldDisk, AKickInTheFirstHistoryHoldsInTheSecond) {
-  Node& pest = call.add();
-  call.run_for(2s);
-  const RequestId kick = call[0].request(RequestKind::kKick, pest.name());
-  ASSERT_TRUE(call.run_until([&] { return call[0].acked(kick); }, 5s));
-  call.run_for(3s);
-  keeper->kill();
-  pest.kill();
+TEST_P(OldDisk, AlsoWhenEachBranchHasHadMoreHistoriesThanADatagramHolds) {
+  const auto rerun = [this](size_t times) {
+    for (; times > 0; --times) {
+      call[0].start();
+      call.run_for(6s);
+    }
+  };
+  leave(call, *keeper);
+  rerun(control::Excerpt::kMost + 10);
+  call[0].kill();
+  keeper->start();
+  call[0].start();
+  ASSERT_TRUE(says(call, *keeper, "still the first branch"));
   fork();
-  pest.disk = {};
-  pest.start();
-  ASSERT_TRUE(says(call, pest, "in again"));
+  if (GetParam() == 2) leave(call, call[1]);
+  rerun(control::Excerpt::kMost + 10);
   call.heal();
-  keeper->invite_code = keeper->told.invites.back().code;
-  keeper->start();
-  call.run_for(8s);
+  call.run_for(10s);
 
-  EXPECT_FALSE(pest.running() && call[0].log().roster().find(pest.id()));
-  EXPECT_THAT(call[0].told.banned, testing::Contains(pest.id()));
-  keeper->start();
-  EXPECT_TRUE(says(call, *keeper, "back"));
-  Node& disguised = call.add();
-  call.run_for(3s);
-  EXPECT_EQ(call[0].log().roster().find(disguised.id()), nullptr);
+  EXPECT_TRUE(keeper->running());
+  EXPECT_THAT(call[0].told.join_refusal, HasSubstr("forked"));
 }
 
 TEST_P(OldDisk, IncarnationsRiseAlthoughPositionsRepeat) {
@@ -147,6 +159,20 @@ TEST_P(OldDisk, IncarnationsRiseAlthoughPositionsRepeat) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Members, OldDisk, testing::Values(1, 2));
+
+// Nothing that a restored machine holds or can reach differs from what it would after a mere crash.
+TEST(KnownIssue, ARestoredMachineOfTheOnlyVoterUsesNoIndexAgain) {
+  Call call;
+  call.may_fork = true;
+  call.gather(1);
+  const StoredState machine = call[0].disk;
+  ASSERT_TRUE(says(call, call[0], "after the copy"));
+  call[0].kill();
+  call[0].disk = machine;
+  call[0].start();
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(says(call, call[0], "at the same index", 1min)), "");
+}
 
 TEST(Histories, AMemberThatMissedSeveralFollowsThemIfNothingWasLost) {
   Call call;
@@ -183,8 +209,7 @@ TEST(Histories, ASoleVoterSaysThatAMemberHoldsWhatItsDiskLacks) {
   call.gather(1);
   const StoredState copy = call[0].disk;
   call.gather(2);
-  call[1].input([](ControlLog& log) { log.leave(); });
-  call.run_for(3s);
+  leave(call, call[1]);
   call[0].kill();
   call[0].disk = copy;
   for (const auto& node : call.nodes()) node->start();
@@ -229,7 +254,6 @@ TEST(Histories, AnOldDiskThatCatchesUpFromItsCompanionIsStillOld) {
   call.run_for(2s);
   ASSERT_EQ(call.host(), &call[1]);
   ASSERT_TRUE(says(call, call[0], "after the copy"));
-  call[0].pause_for(5s);
   call[1].kill();
   call[1].disk = copy;
   call[1].parent = &call[0];
@@ -247,7 +271,6 @@ TEST(Histories, AFolderFromAnEarlierHistoryIsSeenToBeOldAndTheTrueOneGoesOn) {
   call[0].start();
   ASSERT_TRUE(says(call, call[1], "second history"));
   ASSERT_EQ(call.host(), &call[0]);
-  call[1].pause_for(5s);
   call[0].kill();
   const StoredState intact = std::exchange(call[0].disk, copy);
   call[0].start();
@@ -275,49 +298,49 @@ class ForgetfulHost : public testing::TestWithParam<bool> {
   void come_back_after(Duration away) {
     host().kill();
     call.run_for(away);
-    host().disk = copy;
+    intact = std::exchange(host().disk, copy);
     host().start();
+  }
+  void expect_a_wait_for_the_hosts_folder() {
+    EXPECT_FALSE(says(call, companion(), "waits", 5min));
+    EXPECT_THAT(companion().log().why_no_host(), HasSubstr("its last host, m0"));
+    host().kill();
+    host().disk = intact;
+    for (const auto& node : call.nodes()) {
+      if (!node->running()) node->start();
+    }
+    EXPECT_TRUE(call.converges(15s)) << call.describe();
+    EXPECT_THAT(host().chats(), testing::IsSupersetOf({"after the copy", "waits"}));
   }
 
   Call call;
   StoredState copy;
+  StoredState intact;
 };
 
-TEST_P(ForgetfulHost, ACompanionThatKeptWatchGoesOnFromItsOwnLog) {
+TEST_P(ForgetfulHost, ACompanionThatStayedUpWaitsForTheRightFolder) {
   come_back_after(10min);
-
-  EXPECT_TRUE(says(call, host(), "back", 6s));
-  EXPECT_GT(host().told.history, 0U);
-  EXPECT_THAT(host().chats(), ElementsAre("after the copy", "back"));
+  expect_a_wait_for_the_hosts_folder();
 }
 
 TEST_P(ForgetfulHost, AlsoIfTheHostHasCaughtUpFromIt) {
   host().parent = &companion();
   come_back_after(0s);
-
-  EXPECT_TRUE(says(call, host(), "back", 6s));
-  EXPECT_THAT(host().chats(), ElementsAre("after the copy", "back"));
+  expect_a_wait_for_the_hosts_folder();
 }
 
-TEST_P(ForgetfulHost, ItWaitsForANewcomerThatItSaw) {
+TEST_P(ForgetfulHost, TheLineOfAVisitorWhomTheCompanionNeverSawIsKept) {
   call.isolate(companion());
   call.run_for(2s);
-  Node& newcomer = call.add();
-  ASSERT_TRUE(says(call, newcomer, "on two disks"));
-  newcomer.kill();
+  Node& visitor = call.add();
+  visitor.listed = false;
+  ASSERT_TRUE(says(call, visitor, "on two disks"));
+  leave(call, visitor);
   come_back_after(0s);
   call.heal();
-  EXPECT_FALSE(says(call, companion(), "waits", 5min));
-  EXPECT_TRUE(companion().names_lost_disk());
-}
 
-TEST_P(ForgetfulHost, ItCannotVouchForATimeWithoutTheRendezvous) {
-  call.rendezvous_is_up = false;
-  come_back_after(10s);
-  call.rendezvous_is_up = true;
-
-  EXPECT_FALSE(says(call, companion(), "waits", 5min));
-  EXPECT_TRUE(companion().names_lost_disk());
+  expect_a_wait_for_the_hosts_folder();
+  EXPECT_THAT(companion().chats(), testing::Contains("on two disks"));
 }
 
 INSTANTIATE_TEST_SUITE_P(Empty, ForgetfulHost, testing::Bool());
@@ -331,9 +354,13 @@ TEST(Histories, MembersWithoutASeatKeepWhatTheyAppliedJustBeforeAPowerCut) {
   for (const auto& node : call.nodes()) node->kill();
   member.start();
   call.add();
+  EXPECT_FALSE(says(call, member, "too soon", 1min));
 
+  for (const auto& node : call.nodes()) {
+    if (!node->running()) node->start();
+  }
   ASSERT_TRUE(says(call, member, "again", 15s));
-  EXPECT_THAT(member.chats(), ElementsAre("last words", "again"));
+  EXPECT_THAT(member.chats(), ElementsAre("last words", "too soon", "again"));
 }
 
 TEST(Histories, ADiskThatHangsHoldsNoEventBackForLong) {
@@ -353,7 +380,7 @@ TEST(Histories, ALogThatFitsTwoWithoutAHostSettlesInOne) {
   call.gather(2);
   call[1].kill();
   call[0].kill();
-  call[0].disk = copy;
+  const StoredState intact = std::exchange(call[0].disk, copy);
   call.may_fork = true;
   call[0].start();
   ASSERT_TRUE(says(call, call[0], "second history"));
@@ -364,6 +391,9 @@ TEST(Histories, ALogThatFitsTwoWithoutAHostSettlesInOne) {
 
   EXPECT_FALSE(call.run_until([&] { return call.datagrams > before + 5'000; }, 10s));
   call.rendezvous_is_up = true;
+  call[0].kill();
+  call[0].disk = intact;
+  call[0].start();
   EXPECT_TRUE(says(call, call[3], "at last"));
 }
 
@@ -380,124 +410,208 @@ TEST(Histories, ASplitForksNothingEvenIfTheRendezvousSeesOnlyTheSmallerPart) {
   EXPECT_TRUE(call.converges()) << call.describe();
 }
 
-TEST(Histories, AMemberThatWasLeftRunningHoldsUpNoLaterMeeting) {
+TEST(Histories, AMemberThatWasLeftRunningWaitsForTheVotersHoweverLong) {
   Call call;
   call.gather(5);
   for (size_t gone = 0; gone < 4; ++gone) call[gone].kill();
   call.run_for(2h);
   call[3].start();
+  EXPECT_FALSE(says(call, call[4], "next meeting", 1min));
+  EXPECT_THAT(call[4].log().why_no_host(), waits_for("m0, m1 and m2"));
 
-  EXPECT_TRUE(says(call, call[4], "next meeting", 15s));
+  for (const size_t back : {0, 1}) call[back].start();
+  EXPECT_TRUE(call.converges()) << call.describe();
 }
 
-TEST(Histories, NorDoTwoThatSleptThroughTheEndOfTheLastOne) {
+TEST(Histories, SoDoTwoThatSleptThroughTheEndOfTheLastMeeting) {
   Call call;
   call.gather(5);
   for (size_t gone = 0; gone < 3; ++gone) call[gone].kill();
   for (const size_t asleep : {3, 4}) call[asleep].pause_for(2h);
   call.run_for(2h);
+  EXPECT_FALSE(says(call, call[4], "next meeting", 1min));
 
-  EXPECT_TRUE(says(call, call[4], "next meeting", 15s));
-}
-
-TEST(Histories, AloneAfterACrashAMemberWaitsForCompany) {
-  Call call;
-  call.gather(5);
-  for (const auto& node : call.nodes()) node->kill();
-  call[3].start();
-  EXPECT_FALSE(says(call, call[3], "alone", 1min));
-
-  call.add();
+  for (const size_t back : {0, 1}) call[back].start();
   EXPECT_TRUE(call.converges()) << call.describe();
 }
 
-TEST(Histories, AFolderThatMissedMoreThanALineageRemembersCanJoin) {
+TEST(Histories, ANewcomerIsNoVoterAndLearnsWhomTheCallWaitsFor) {
   Call call;
-  call.may_fork = true;
-  call.gather(2);
-  call[1].input([](ControlLog& log) { log.leave(); });
-  call.run_for(3s);
-  for (int restart = 0; restart < 45; ++restart) {
-    call[0].start();
-    call.run_for(5s);
-  }
-  call[1].start();
+  call.gather(3);
+  for (const auto& node : call.nodes()) node->kill();
+  call[2].start();
+  const Node& newcomer = call.add();
+  EXPECT_FALSE(says(call, call[2], "in company", 1min));
+  EXPECT_THAT(newcomer.log().why_no_host(), waits_for("m0 and m1"));
 
-  EXPECT_TRUE(says(call, call[1], "back"));
-  EXPECT_THAT(call[1].set_aside, SizeIs(1));
+  for (const size_t back : {0, 1}) call[back].start();
+  EXPECT_TRUE(call.converges()) << call.describe();
 }
 
-// The parameter is the size of the other history, which went on apart from a call of three.
-class TwoLiveCalls : public testing::TestWithParam<size_t> {};
+TEST(Histories, AnEarlyLeaverNamesTheVotersOfTheNewestLogThatItHearsOf) {
+  Call call;
+  call.gather(5);
+  for (const size_t gone : {4, 3, 2, 1, 0}) leave(call, call[gone]);
+  for (const size_t back : {4, 1}) call[back].start();
+  call.run_for(5s);
 
-TEST_P(TwoLiveCalls, TheSmallerGivesWay) {
+  EXPECT_THAT(call[4].log().why_no_host(), waits_for("m0"));
+}
+
+TEST(Histories, AFolderThatMissedMoreThanADatagramHoldsGetsEveryEventAndCanPassThemOn) {
+  Call call;
+  call.gather(3);
+  for (const size_t gone : {1, 2}) leave(call, call[gone]);
+  for (size_t restart = 0; restart < 3 * control::Excerpt::kMost; ++restart) {
+    call[0].start();
+    ASSERT_TRUE(says(call, call[0], std::to_string(restart)));
+  }
+  call[1].start();
+  ASSERT_TRUE(says(call, call[1], "back"));
+  EXPECT_EQ(call[1].chats().size(), 3 * control::Excerpt::kMost + 1);
+
+  leave(call, call[0]);
+  call[2].start();
+  ASSERT_TRUE(says(call, call[2], "back too"));
+  EXPECT_EQ(call[2].chats().size(), 3 * control::Excerpt::kMost + 2);
+}
+
+TEST(Histories, TwoEmptyDisksCountAsOne) {
+  Call call;
+  call.gather(3);
+  const StoredState old = call[2].disk;
+  call.isolate(call[2]);
+  call[0].chat("on two disks");
+  call.run_for(200ms);
+  for (const auto& node : call.nodes()) node->kill();
+  call.heal();
+  const StoredState intact = std::exchange(call[1].disk, {});
+  call[0].disk = {};
+  call[2].disk = old;
+  for (const auto& node : call.nodes()) node->start();
+  EXPECT_FALSE(says(call, call[2], "waits", 1min));
+  EXPECT_TRUE(call[2].names_lost_disk());
+
+  call[1].restore_folder(intact);
+  call[1].start();
+  EXPECT_TRUE(call.converges()) << call.describe();
+}
+
+TEST(Histories, AFormerHostThatIsKnownToBeOldStillCountsAsTheOneBadDisk) {
   Call call;
   call.gather(1);
   const StoredState copy = call[0].disk;
-  call.gather(4);
-  call.may_fork = true;
-  call[0].kill();
-  call.run_for(5s);
-  ASSERT_TRUE(says(call, call[1], "first history"));
-  const auto in_first = [](const Node& node) {
-    return node.id() >= MemberId{2} && node.id() <= MemberId{4};
-  };
-  for (const auto& node : call.nodes()) node->listed = false;
-  call.lose([&](const Datagram& sent) { return in_first(sent.from) != in_first(sent.to); });
-  call[0].disk = copy;
-  call[0].start();
-  for (size_t count = 1; count < GetParam(); ++count) call.add();
-  ASSERT_TRUE(says(call, call[0], "second history"));
-  call.run_for(3s);
-  call.heal();
-  call.run_for(30s);
+  call.gather(3);
+  for (const auto& node : call.nodes()) node->kill();
+  call[0].restore_folder(copy);
+  for (const auto& node : call.nodes()) node->start();
 
-  for (const auto& node : call.nodes()) {
-    const bool stays = in_first(*node) == (GetParam() < 3);
-    EXPECT_EQ(node->running(), stays) << call.describe();
-    EXPECT_THAT(node->set_aside, SizeIs(stays ? 0 : 1));
-  }
+  EXPECT_TRUE(says(call, call[0], "again"));
 }
 
-INSTANTIATE_TEST_SUITE_P(Members, TwoLiveCalls, testing::Values(1, 2, 5));
-
-// Two parts of a call, of two members and of three, each begin a history from the same log.
-TEST(Siblings, TheLargerGoesOnWithTheKicksOfBothAndNoFolderIsOverwritten) {
+TEST(Histories, AResumedPairAcknowledgesNothingFromOneDisk) {
   Call call;
-  call.gather(7);
-  call.may_fork = true;
-  Node& pest = call[6];
-  for (const auto& node : call.nodes()) {
-    node->kill();
-    node->listed = false;
-  }
-  const auto in_pair = [&](const Node& node) { return &node == &call[0] || &node == &call[5]; };
-  call.lose([&](const Datagram& sent) { return in_pair(sent.from) != in_pair(sent.to); });
-  for (const size_t back : {0, 5, 1, 2, 4}) call[back].start();
-  ASSERT_TRUE(says(call, call[1], "among three", 15s));
-  ASSERT_TRUE(says(call, call[0], "among two", 15s));
-  const RequestId kick = call[0].request(RequestKind::kKick, pest.name());
-  ASSERT_TRUE(call.run_until([&] { return call[0].acked(kick); }, 5s));
-  const std::optional<control::HistoryId> larger = call[1].told.history;
-  ASSERT_GT(larger, 0U);
-  ASSERT_GT(call[0].told.history, 0U);
-  ASSERT_NE(call[0].told.history, larger);
-  call.run_for(3s);
-  const StoredState smaller = call[0].disk;
-  call.heal();
-  call.run_for(30s);
+  call.gather(2);
+  call.lose([](const Datagram& sent) { return sent.as<control::Append>().has_value(); });
+  for (const auto& node : call.nodes()) node->start();
+  EXPECT_FALSE(says(call, call[0], "on one disk", 20s));
+  EXPECT_EQ(call[0].stored().council().size(), 2U);
 
-  EXPECT_THAT(call[1].told.banned, testing::Contains(pest.id()));
-  for (const size_t loser : {0, 5}) {
-    EXPECT_THAT(call[loser].told.join_refusal, HasSubstr("forked"));
-    ASSERT_THAT(call[loser].set_aside, SizeIs(1));
-    EXPECT_GE(call[loser].set_aside[0].records.size(), smaller.records.size());
-    call[loser].start();
-    EXPECT_TRUE(says(call, call[loser], call[loser].name() + " is back"));
-    EXPECT_EQ(call[loser].told.history, larger);
+  call.heal();
+  EXPECT_TRUE(call.converges()) << call.describe();
+}
+
+TEST(Histories, AHostOfTwoSendsNothingThatItsDiskLacks) {
+  Call call;
+  call.gather(2);
+  call[0].disk_hangs = true;
+  call[0].chat("unwritten");
+  call.run_for(500ms);
+
+  EXPECT_EQ(call[1].stored().end(), call[0].stored().end());
+}
+
+// Its log could end in the unseating, and be the newest without letting it stand.
+TEST(Histories, NorDoesAnyHostToAVoterWhoseUnseatingItHasUndone) {
+  Call call;
+  call.gather(5);
+  Node& host = call[0];
+  Node& leaver = call[4];
+  bool cut = false;
+  call.lose([&](const Datagram& sent) {
+    const auto append = sent.as<control::Append>();
+    cut |= append && !append->entries.empty();
+    return cut && (&sent.to == &call[1] || &sent.to == &call[2]);
+  });
+  host.disk_hangs = true;
+  const control::LogEnd written = host.stored().end();
+  leaver.input([](ControlLog& log) { log.leave(); });
+  call.run_for(1500ms);
+
+  ASSERT_GE(call[3].stored().last(), written.position + 2);
+  EXPECT_EQ(leaver.stored().end(), written);
+}
+
+TEST(Histories, ASecondSeatThatWentToAFullDiskIsTakenBack) {
+  Call call;
+  call.gather(2);
+  leave(call, call[1]);
+  // Its disk fills once it has caught up, so the seat is the first thing that it cannot store.
+  call.lose([&](const Datagram&) {
+    call[1].disk_full |= call[0].stored().council().size() == 2;
+    return false;
+  });
+  call[1].start();
+  call.run_for(3s);
+  ASSERT_TRUE(call[1].disk_full);
+
+  EXPECT_TRUE(says(call, call.add(), "a healthy member"));
+}
+
+TEST(Histories, ALoneHostKeepsOnlySoManyEventsWaiting) {
+  Call call;
+  call.gather(2);
+  call[1].kill();
+  call.run_for(3s);
+  RequestId last = 0;
+  for (size_t line = 0; line <= control::kMostWaitingRequests; ++line) {
+    last = call[0].chat(std::to_string(line));
+    call.run_for(20ms);
   }
-  EXPECT_TRUE(call.run_until([&] { return call[0].chats().size() >= 3; }, 100ms));
-  EXPECT_THAT(call[0].chats(), ElementsAre("among three", "m0 is back", "m5 is back"));
+  EXPECT_THAT(call[0].refusal(last), HasSubstr("too many"));
+  EXPECT_THAT(call[0].log().why_no_host(), HasSubstr("`start`"));
+
+  call[1].start();
+  EXPECT_TRUE(call.converges(30s)) << call.describe();
+  EXPECT_EQ(call[1].chats().size(), control::kMostWaitingRequests);
+}
+
+// Two restored machines go on from one log.
+TEST(Siblings, TheLaterStops) {
+  Call call;
+  call.gather(1);
+  call.may_fork = true;
+  const StoredState copy = call[0].disk;
+  const auto go_on_with_a_guest = [&]() -> Node& {
+    call[0].kill();
+    call[0].disk = copy;
+    call[0].start();
+    Node& guest = call.add();
+    EXPECT_TRUE(says(call, guest, guest.name()));
+    call.run_for(1s);
+    return guest;
+  };
+  Node& earlier = go_on_with_a_guest();
+  earlier.kill();
+  const Node& later = go_on_with_a_guest();
+  const StoredState kept = earlier.disk;
+  earlier.start();
+  call.run_for(10s);
+
+  EXPECT_TRUE(earlier.running());
+  EXPECT_EQ(earlier.disk.records, kept.records);
+  EXPECT_THAT(later.told.join_refusal, HasSubstr("forked"));
+  EXPECT_THAT(call[0].told.join_refusal, HasSubstr("forked"));
 }
 
 }  // namespace

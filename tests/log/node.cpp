@@ -37,7 +37,6 @@ Witness& Node::witness() const {
 Time Node::local_time() const { return Time(scaled(call_.now().time_since_epoch(), clock_rate_)); }
 
 void Node::start(bool creates_call) {
-  const bool had_left = log_ && log_->standing() == Standing::kLeft;
   kill();
   told = {};
   contacts_.clear();
@@ -46,7 +45,6 @@ void Node::start(bool creates_call) {
   PeerConfig config{.suite = &cheap_suite(),
                     .invite_code = invite_code,
                     .creates_call = creates_call,
-                    .had_left = had_left,
                     .name = name_,
                     .max_children = self_.profile.max_children,
                     .wall_clock = call_.now().time_since_epoch()};
@@ -64,10 +62,15 @@ void Node::start(bool creates_call) {
 }
 
 void Node::kill() {
-  if (running() && context_->holds_log) listed_until_ = call_.now() + call_.crashed_are_listed_for;
   log_.reset();
   timer_ = kNever;
   paused_until_ = written_by_ = kLongAgo;
+}
+
+void Node::restore_folder(StoredState copy) {
+  kill();
+  copy.mark = disk.mark;
+  disk = std::move(copy);
 }
 
 void Node::meet(const Node& other) {
@@ -207,8 +210,7 @@ std::optional<std::vector<MemberId>> Node::listed_members() {
   if (!call_.rendezvous_is_up) return std::nullopt;
   std::vector<MemberId> members;
   for (const auto& other : call_.nodes()) {
-    const bool shown = other->running() ? other->listed && other->context_->holds_log
-                                        : call_.now() < other->listed_until_;
+    const bool shown = other->running() && other->listed && other->context_->holds_log;
     if (other.get() != this && shown) members.push_back(other->id());
   }
   return members;
@@ -242,7 +244,6 @@ void Node::finish_write(const DiskWrite& write) {
   }
   ASSERT_LE(write.keep, disk.records.size());
   const bool durable = !disk_full;
-  if (durable && !write.sets_aside.empty()) set_aside.push_back(disk);
   if (durable) disk.apply(write);
   input([id = write.id, durable](ControlLog& log) { log.on_write_done(id, durable); });
 }
@@ -289,10 +290,6 @@ void Node::notify(const Event& event) {
 
 void Node::trace(const Trace& step) {
   if (step.kind == TraceKind::kMayVote) told.may_vote = true;
-  if (step.kind == TraceKind::kLogSetAside) {
-    newest_index_ = 0;
-    had_log_ = false;
-  }
   if (step.kind == TraceKind::kElected) terms_led.insert(step.term);
   if (step.kind == TraceKind::kHostBegan) witness().began(step.term, call_.now());
 }

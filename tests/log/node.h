@@ -19,6 +19,8 @@ class Node final : private Driver, private Transport {
 
   void start(bool creates_call = false);
   void kill();
+  // Ends the run, and puts back a copy of its folder. The mark outside that stays.
+  void restore_folder(StoredState copy);
   // Runs one input with the clock set, and arms the next timer. A paused node takes it on waking.
   void input(const std::function<void(ControlLog&)>& action);
   void set_away(bool away);
@@ -48,11 +50,11 @@ class Node final : private Driver, private Transport {
   const std::string& name() const { return name_; }
   // The chat messages that this run has applied.
   std::vector<std::string> chats() const;
-  control::Store stored() const { return {*context_, disk}; }
+  control::Store stored() const { return stored(disk); }
+  control::Store stored(const StoredState& state) const { return {*context_, state}; }
   std::string describe() const;
 
   StoredState disk;
-  std::vector<StoredState> set_aside;
   std::optional<Secret> invite_code;
   const Node* parent = nullptr;  // in the tree
   Voice voice = Voice::kUnused;
@@ -114,7 +116,6 @@ class Node final : private Driver, private Transport {
   std::unique_ptr<Context> context_;
   std::unique_ptr<ControlLog> log_;
   Time timer_ = kNever;
-  Time listed_until_ = kLongAgo;  // after a crash
   Time paused_until_ = kLongAgo;
   Time written_by_ = kLongAgo;
   uint64_t newest_index_ = 0;  // of any run

@@ -2,16 +2,18 @@
 
 #include <cstdlib>
 
-#include "core/rendezvous/protocol.h"
 #include "log/call.h"
 
 namespace lanternhall::log_test {
 namespace {
 
+// What is put back to an old copy: the mark outside the folder survives only the second.
+enum class Restored : bool { kMachine, kFolder };
+
 // Strikes one call with every kind of fault at once. The witness watches throughout.
 class Storm {
  public:
-  explicit Storm(uint64_t seed) : call_(seed) {
+  Storm(uint64_t seed, Restored restored) : call_(seed), restored_(restored) {
     Random& random = call_.random;
     call_.network.round_trip = random.chance(0.1) ? 1000ms : random.between(2ms, 200ms);
     call_.network.jitter = random.between(0ms, 60ms);
@@ -19,7 +21,6 @@ class Storm {
     for (uint64_t left = 2 + random.below(8); left > 0; --left) add();
     call_.gather(0);
     call_.network.loss = random.chance(0.3) ? 0 : 0.3 * random.unit();
-    call_.crashed_are_listed_for = rendezvous::kAnchorLifetime;
     // The promise covers one old or empty disk.
     forgetful_ = &anyone();
     forgetful_->was_lone_voter = false;
@@ -46,8 +47,9 @@ class Storm {
     }
     call_.run_for(10s);
     if (call_.converges(120s)) return true;
-    // A council of two may wait for the disk that its host lost, and must go on once it is back.
-    if (call_.host() || !host_of_two_lost_its_disk()) return false;
+    // A council of one or two may wait for the disk that its host lost, and must go on once it is
+    // back.
+    if (call_.host() || !last_writer_lost_its_disk()) return false;
     EXPECT_TRUE(forgetful_->names_lost_disk());
     forgetful_->kill();
     forgetful_->disk = lost_disk_;
@@ -61,11 +63,13 @@ class Storm {
   Node& anyone() { return call_[call_.random.below(call_.nodes().size())]; }
   Node& host_or(Node& other) { return call_.host() ? *call_.host() : other; }
 
-  // The newest log ends in a council of two, whose leader has lost entries and not got them back.
-  bool host_of_two_lost_its_disk() const {
+  // The newest log ends in a small council, whose leader has lost entries and not got them back.
+  bool last_writer_lost_its_disk() const {
     const auto end_of = [](const auto& node) { return node->stored().end(); };
-    const control::Store newest = (*std::ranges::max_element(call_.nodes(), {}, end_of))->stored();
-    return newest.council().size() == 2 && forgetful_->terms_led.contains(newest.end().term) &&
+    const Node* holder = std::ranges::max_element(call_.nodes(), {}, end_of)->get();
+    const control::Store newest =
+        holder->stored(lost_log_ > end_of(holder) ? lost_disk_ : holder->disk);
+    return is_small(newest.council()) && forgetful_->terms_led.contains(newest.end().term) &&
            end_of(forgetful_) < std::min(newest.end(), lost_log_);
   }
 
@@ -132,14 +136,15 @@ class Storm {
   }
 
   void restart(Node& node) {
-    // A lone voter holds the only copy, and no promise covers its disk.
-    if (&node == forgetful_ && !node.was_lone_voter && call_.random.chance(0.5)) {
+    // Nothing can tell that the machine of a lone voter was restored.
+    const bool covered = restored_ == Restored::kFolder || !node.was_lone_voter;
+    if (&node == forgetful_ && covered && call_.random.chance(0.5)) {
       if (const control::LogEnd end = node.stored().end(); end >= lost_log_) {
         lost_log_ = end;
         lost_disk_ = node.disk;
       }
-      node.kill();
-      node.disk = old_disk_;
+      node.restore_folder(old_disk_);
+      if (restored_ == Restored::kMachine) node.disk.mark = old_disk_.mark;
     }
     node.start();
   }
@@ -161,6 +166,7 @@ class Storm {
   }
 
   Call call_;
+  const Restored restored_;
   Node* forgetful_ = nullptr;
   StoredState old_disk_;
   StoredState lost_disk_;  // the newest of those that it replaced
@@ -173,15 +179,21 @@ uint64_t from_environment(const char* name, uint64_t otherwise) {
   return value ? std::strtoull(value, nullptr, 10) : otherwise;
 }
 
-TEST(RandomFaults, BreakNoPromiseAndEndInOneHistory) {
+void brave_storms(Restored restored) {
   const uint64_t first = from_environment("FIRST_SEED", 1);
   const uint64_t end = first + from_environment("SEEDS", 500);
-  for (uint64_t seed = first; seed < end && !HasFailure(); ++seed) {
+  for (uint64_t seed = first; seed < end && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE("FIRST_SEED=" + std::to_string(seed) + " SEEDS=1");
-    Storm storm(seed);
+    Storm storm(seed, restored);
     storm.rage();
     EXPECT_TRUE(storm.recovers()) << storm.describe();
   }
+}
+
+TEST(RandomFaults, BreakNoPromiseAndEndInOneHistory) { brave_storms(Restored::kMachine); }
+
+TEST(RandomFaults, NorDoTheyWhereEvenALoneVotersFolderIsPutBack) {
+  brave_storms(Restored::kFolder);
 }
 
 }  // namespace

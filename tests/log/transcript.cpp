@@ -69,8 +69,6 @@ std::string spell(ByteView message) {
       return spell_as<Vote>("vote", in);
     case MessageType::kAncestry:
       return "Ancestry";
-    case MessageType::kKicks:
-      return "Kicks";
     case MessageType::kDistances:
       return "Distances";
     case MessageType::kKnock:

@@ -1,4 +1,4 @@
-"""Calls that go on from state folders which cannot prove that they are the newest."""
+"""Calls that go on from their state folders, or wait for the right one."""
 
 import shutil
 import time
@@ -40,7 +40,7 @@ def test_it_waits_for_a_member_whom_the_rendezvous_lists(call: Call, tmp_path: P
     assert founder.events("host", restarted_at) == []
 
 
-def test_a_member_of_the_first_history_keeps_its_log_and_joins_the_new_one(
+def test_a_branch_from_a_restored_machine_stops_when_it_meets_the_first(
     call: Call, tmp_path: Path
 ) -> None:
     founder, keeper = set_back(call, tmp_path)
@@ -49,42 +49,51 @@ def test_a_member_of_the_first_history_keeps_its_log_and_joins_the_new_one(
     call.rendezvous.kill()
     call.rendezvous.launch()
     call.restart(founder)
-    founder.chat().acked()
+    founder.wait_for("state", now(), state="connected")
     assert history_of(founder) != first
 
     keeper.resume()
-    wait_until(lambda: not keeper.alive, "the returning member to stop")
-    assert "forked" in str(keeper.events("error")[-1]["why"])
+    wait_until(lambda: not founder.alive, "the restored founder to stop")
+    assert "forked" in str(founder.events("error")[-1]["why"])
+    assert keeper.alive
     assert keeper.events("applied") == applied
-    (kept,) = keeper.state_dir.glob("set-aside-*/state.db")
-    assert str(applied[-1]["text"]).encode() in kept.read_bytes()
-
-    second = history_of(founder)
-    call.restart(keeper)
-    keeper.chat().acked()
-    assert history_of(keeper) == history_of(founder) == second
 
 
-def test_a_meeting_goes_on_without_whoever_left_last_who_then_joins(call: Call) -> None:
+def leave(peer: Peer) -> None:
+    peer.stop()
+    peer.run.process.wait()
+
+
+def wait_until_it_names(peer: Peer, awaited: Peer, since: float) -> None:
+    def names() -> bool:
+        whys = [str(state["why"]) for state in peer.events("state", since, state="disconnected")]
+        return any(f"waits for {awaited.name}," in why and "`start`" in why for why in whys)
+
+    wait_until(names, f"{peer.name} to name {awaited.name}")
+
+
+def test_a_meeting_waits_for_whoever_left_last_and_then_has_every_line(call: Call) -> None:
     ada, bo, cy = call.gather(3)
     for peer in (ada, bo, cy):
         peer.chat().acked()
-        peer.stop()
-        peer.run.process.wait()
+        leave(peer)
     again = now()
     call.restart(ada)
     call.restart(bo)
-    ada.chat().acked()
-    assert [line["from"] for line in ada.events("applied", again, kind="chat")] == [
-        "ada", "bo", "ada"]
+    line = ada.chat()
+    for peer in (ada, bo):
+        wait_until_it_names(peer, cy, again)
+    time.sleep(10)  # neither time nor the rendezvous's word stands in for a vote
+    assert ada.events("applied", again) == []
 
     call.restart(cy)
-    cy.chat().acked()
+    line.acked()
+    assert [line["from"] for line in ada.events("applied", again, kind="chat")] == [
+        "ada", "bo", "cy", "ada"]
     assert history_of(cy) == history_of(ada)
-    assert len(list(cy.state_dir.glob("set-aside-*"))) == 1
 
 
-def test_a_kick_that_a_meeting_missed_replaces_its_invite_and_the_new_one_works(call: Call) -> None:
+def test_a_kick_after_the_organiser_left_holds_at_the_next_meeting(call: Call) -> None:
     def kick_a_newcomer(moderator: Peer) -> None:
         pest = call.add()
         pest.chat().acked()
@@ -92,35 +101,27 @@ def test_a_kick_that_a_meeting_missed_replaces_its_invite_and_the_new_one_works(
         moderator.request("kick", target=pest.name).acked()
         call.invite = wait_until(lambda: moderator.events("invite", asked), "a code")[-1]["invite"]
 
-    def leave(peer: Peer) -> None:
-        peer.stop()
-        peer.run.process.wait()
-
     ada, bo = call.gather(2)
     ada.request("promote", target=bo.name).acked()
     kick_a_newcomer(ada)
     known_to_the_second_pest = call.invite
     leave(ada)
-    witness = call.add("witness")
-    witness.chat().acked()
     kick_a_newcomer(bo)
+    newest_invite = call.invite
     leave(bo)
-    leave(witness)
 
-    call.restart(ada)
-    ada.chat().acked()
-    met = now()
-    call.restart(witness)
-    new_invite = wait_until(lambda: ada.events("invite", met), "a new code")[-1]["invite"]
+    again = now()
     call.invite = known_to_the_second_pest
+    call.restart(ada)
     disguised = call.add("disguised")
-    for refused in (witness, disguised):
-        refused.run.process.wait(timeout=30)
-        assert "invite was replaced" in refused.log.read_text()
+    wait_until_it_names(ada, bo, again)
+    call.restart(bo)
+    ada.chat().acked()
+    disguised.run.process.wait(timeout=30)
+    assert "invite was replaced" in disguised.log.read_text()
 
-    call.invite = new_invite
-    call.restart(witness)
-    witness.chat().acked()
+    call.invite = newest_invite
+    call.add("guest").chat().acked()
 
 
 def test_a_pair_goes_on_from_its_own_folders_and_loses_nothing(call: Call) -> None:

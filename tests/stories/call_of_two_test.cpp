@@ -75,11 +75,11 @@ TEST_P(CallOfTwo, NorWhileANewcomerHasNoCopyYet) {
   expect_no_resumption(call);
 }
 
-TEST_P(CallOfTwo, SettingTheHostsDiskBackUnseenLosesNothingThatWasAcknowledged) {
+TEST_P(CallOfTwo, NorFromAnOldFolderThatOnlyTheMarkOutsideItGivesAway) {
   lose_a_newcomer_before_it_has_a_copy();
   call.kill("ada", DiskFate::kOld);
-  call.run_for(rendezvous::kAnchorLifetime);  // they would wait for cy, who is still listed
-  expect_resumption(call, {"back"});
+  call.run_for(rendezvous::kAnchorLifetime);
+  expect_no_resumption(call);
 }
 
 TEST_P(CallOfTwo, ARestartedHostStillKnowsThatItHoldsTheOnlyCopy) {
@@ -183,17 +183,17 @@ class ForgetfulHost : public testing::TestWithParam<DiskFate> {
   Story call;
 };
 
-TEST_P(ForgetfulHost, TheCallGoesOnFromTheCompanionsLog) {
+TEST_P(ForgetfulHost, TheCompanionWaitsForTheRightFolder) {
   call.kill("ada", GetParam());
   call.run_for(1min);
   call.restart("ada");
 
-  EXPECT_EQ(call.await(call.chat("ada", "back"), 8s), Answer::kAcked);
-  EXPECT_TRUE(call.settle());
-  EXPECT_THAT(call.chats("ada"), ElementsAre("before", "back"));
+  EXPECT_EQ(call.await(call.chat("bo", "back"), 1min), Answer::kNone);
+  EXPECT_THAT(call.diary("bo").all<StateChanged>().back().why,
+              testing::HasSubstr("waits for its last host, ada"));
 }
 
-TEST_P(ForgetfulHost, ButNotWithoutANewcomerWhoMayHoldMore) {
+TEST_P(ForgetfulHost, SinceANewcomerMayHoldMore) {
   Rule& appends = call.lose(control::MessageType::kAppend).to("bo");
   Rule& replies = call.lose(control::MessageType::kAppendReply).from("bo");
   Rule& news = call.lose(control::MessageType::kNews).to("bo");
@@ -235,13 +235,13 @@ TEST_P(PowerCutOfTwo, IntactDisksResume) {
   expect_resumption(call, {"before", "back"});
 }
 
-TEST_P(PowerCutOfTwo, SoDoesAHostThatHadSentMoreThanItHadWritten) {
+TEST_P(PowerCutOfTwo, SoDoesAHostThatCouldNotWriteItsLastLine) {
   call.set_disk_full(GetParam(), true);
   call.chat(GetParam(), "unwritten");
   call.run_for(100ms);
   cut(DiskFate::kIntact, DiskFate::kIntact);
   call.set_disk_full(GetParam(), false);
-  expect_resumption(call, {"before", "unwritten", "back"});
+  expect_resumption(call, {"before", "back"});
 }
 
 TEST_P(PowerCutOfTwo, TheCompanionMayComeBackEmpty) {

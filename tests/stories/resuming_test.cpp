@@ -5,7 +5,9 @@
 namespace lanternhall::story {
 namespace {
 
+using testing::AllOf;
 using testing::ElementsAre;
+using testing::HasSubstr;
 using testing::IsSupersetOf;
 
 const Names kAll = {"ada", "bo", "cy", "di", "ed"};
@@ -34,56 +36,76 @@ class WeeklyMeeting : public testing::Test {
     ASSERT_TRUE(call.settle(20s));
   }
 
+  // They come, and for a minute nothing is acknowledged and each says whom it waits for.
+  void wait(const Names& names, const std::string& awaited) {
+    for (const std::string& name : names) call.restart(name);
+    EXPECT_EQ(call.await(call.chat(names[0], "waited " + std::to_string(++waits)), 1min),
+              Answer::kNone);
+    for (const std::string& name : names) {
+      const StateChanged said = call.diary(name).all<StateChanged>().back();
+      EXPECT_EQ(said.state, PeerState::kDisconnected) << name;
+      EXPECT_THAT(said.why, AllOf(HasSubstr(awaited + ", or whoever"), HasSubstr("`start`")))
+          << name;
+    }
+  }
+
   Story call;
+  int waits = 0;
   int week = 1;
 };
 
-TEST_F(WeeklyMeeting, GoesOnFromTheLongestLogOfThoseWhoCome) {
+TEST_F(WeeklyMeeting, WaitsForWhoeverLeftLastAndThenHasEveryLine) {
   end(kAll);
-  meet({"ada", "bo", "cy", "di"});
-
-  EXPECT_THAT(call.chats("ada"),
-              ElementsAre("ada says bye 1", "bo says bye 1", "cy says bye 1", "di says bye 1"));
-  EXPECT_EQ(call.await(call.order("ada", RequestKind::kMute, "bo")), Answer::kAcked);
-}
-
-TEST_F(WeeklyMeeting, WhoeverComesLateWithMoreJoinsAndDisturbsNobody) {
-  end(kAll);
-  meet({"ada"});
-  EXPECT_EQ(call.await(call.chat("ada", "early")), Answer::kAcked);
-  call.mark();
-  meet({"bo", "ed"});
-
-  EXPECT_EQ(call.count("ed", TraceKind::kLogSetAside), 1);
-  EXPECT_EQ(call.count("ada", TraceKind::kHistoryFollowed), 0);
-  EXPECT_EQ(call.await(call.chat("ed", "late")), Answer::kAcked);
-}
-
-// The first to come begins alone after 10 s, unless it has met someone by then.
-TEST_F(WeeklyMeeting, WhoeverIsMetAtTheLastMomentIsHeardFirst) {
-  end(kAll);
-  call.restart("ada");
-  call.run_for(9850ms);
+  wait({"ada", "bo", "cy", "di"}, "ed");
   meet({"ed"});
 
-  EXPECT_EQ(call.count("ed", TraceKind::kLogSetAside), 0);
-  EXPECT_THAT(call.chats("ada"), testing::Contains("ed says bye 1"));
+  EXPECT_EQ(call.await(call.order("ada", RequestKind::kMute, "bo")), Answer::kAcked);
+  EXPECT_THAT(call.chats("ada"), ElementsAre("ada says bye 1", "bo says bye 1", "cy says bye 1",
+                                             "di says bye 1", "ed says bye 1", "waited 1"));
 }
 
-TEST_F(WeeklyMeeting, TheLastMeetingCountsForMoreThanTheEndOfTheOneBefore) {
+TEST_F(WeeklyMeeting, NeedsNobodyElse) {
   end(kAll);
-  meet({"ada", "bo"});
-  end({"ada", "bo"});
-  meet({"ada", "ed"});
+  meet({"ed"});
+  EXPECT_EQ(call.await(call.chat("ed", "early")), Answer::kAcked);
+  meet({"ada"});
 
-  EXPECT_THAT(call.chats("ada"), IsSupersetOf({"bo says bye 1", "ada says bye 2"}));
-  EXPECT_EQ(call.stats("ed").host, call.stats("ada").host);
+  EXPECT_THAT(call.chats("ada"), IsSupersetOf({"ed says bye 1", "early"}));
+}
+
+TEST_F(WeeklyMeeting, WhoeverComesFirstAndAloneSaysWhomItWaitsFor) {
+  end(kAll);
+  wait({"di"}, "ed");
+  meet({"ed"});
+
+  EXPECT_THAT(call.chats("di"), testing::Contains("ed says bye 1"));
+}
+
+TEST_F(WeeklyMeeting, LeavingWhileItWaitsChangesNothing) {
+  end(kAll);
+  wait({"di"}, "ed");
+  call.leave("di");
+  call.run_for(5s);
+  wait({"di"}, "ed");
+  meet({"ed"});
+
+  EXPECT_THAT(call.chats("di"), testing::Contains("ed says bye 1"));
+}
+
+TEST_F(WeeklyMeeting, TheLastMeetingCountsAndNotTheEndOfTheOneBefore) {
+  end(kAll);
+  meet({"ed", "ada", "bo"});
+  end({"ed", "ada", "bo"});
+  wait({"ada", "ed"}, "bo");
+  meet({"bo", "cy"});
+
+  EXPECT_THAT(call.chats("cy"), IsSupersetOf({"ed says bye 1", "bo says bye 2"}));
 }
 
 TEST_F(WeeklyMeeting, ALogThatFitsTwoEndedHistoriesDoesNotSwingBetweenThem) {
   end(kAll);
-  meet({"bo"});
-  end({"bo"});
+  meet({"ed", "bo"});
+  end({"ed", "bo"});
   call.mark();
   meet({"ada", "bo", "ed"});
 
@@ -91,75 +113,65 @@ TEST_F(WeeklyMeeting, ALogThatFitsTwoEndedHistoriesDoesNotSwingBetweenThem) {
   EXPECT_LE(call.count("ada", TraceKind::kHistoryFollowed), 3);
 }
 
-TEST_F(WeeklyMeeting, AlsoWhenTheLastOneEndedWithLidsShut) {
+TEST_F(WeeklyMeeting, OneThatEndedWithLidsShutWaitsForAllVotersButOne) {
   ASSERT_EQ(call.await(call.chat("ada", "minutes")), Answer::kAcked);
   call.run_for(3s);
   for (const std::string& name : kAll) call.kill(name);
   call.run_for(rendezvous::kAnchorLifetime);
-  meet({"cy", "ed"});
+  wait({"cy", "di", "ed"}, "bo");
+  meet({"bo"});
 
-  EXPECT_THAT(call.chats("ed"), ElementsAre("minutes"));
-  meet({"ada", "bo"});
-  EXPECT_EQ(call.await(call.chat("ada", "hello")), Answer::kAcked);
+  EXPECT_EQ(call.await(call.chat("bo", "hello")), Answer::kAcked);
+  EXPECT_THAT(call.chats("bo"), ElementsAre("minutes", "waited 1", "hello"));
 }
 
-TEST_F(WeeklyMeeting, AKickAfterTheOrganiserLeftHoldsOnceAWitnessComes) {
+TEST_F(WeeklyMeeting, AKickAfterTheOrganiserLeftHolds) {
   ASSERT_EQ(call.await(call.order("ada", RequestKind::kPromote, "bo")), Answer::kAcked);
   call.leave("ada");
   call.run_for(3s);
   call.kill("ed");
   ASSERT_EQ(call.await(call.order("bo", RequestKind::kKick, "ed")), Answer::kAcked);
   end({"bo", "cy", "di"});
-  meet({"ada"});
-  meet({"cy"});
-
   call.restart("ed");
-  EXPECT_TRUE(call.run_until([&] {
-    const auto states = call.diary("ed").all<StateChanged>();
-    return states.back().state == PeerState::kKicked;
-  }));
+  call.restart("ada");
+  EXPECT_EQ(call.await(call.chat("ed", "still here"), 1min), Answer::kNone);
+  call.restart("di");
+
+  EXPECT_TRUE(call.run_until(
+      [&] { return call.diary("ed").all<StateChanged>().back().state == PeerState::kKicked; }));
+  EXPECT_EQ(call.await(call.chat("ada", "hello"), 10s), Answer::kAcked);
 }
 
-TEST_F(WeeklyMeeting, AKickedMemberWithTheLongestLogHoldsNobodyUpAndStaysKicked) {
+TEST_F(WeeklyMeeting, AKickedMemberThatComesFirstHoldsNobodyUpAndStaysKicked) {
   ASSERT_EQ(call.await(call.order("ada", RequestKind::kPromote, "bo")), Answer::kAcked);
   call.leave("ada");
   call.run_for(3s);
   ASSERT_EQ(call.await(call.order("bo", RequestKind::kKick, "ed")), Answer::kAcked);
   end({"bo", "cy", "di"});
   call.restart("ed");
-  meet({"ada"});
+  meet({"di", "ada"});
 
   EXPECT_EQ(call.await(call.chat("ada", "hello")), Answer::kAcked);
   EXPECT_EQ(call.diary("ed").all<StateChanged>().back().state, PeerState::kKicked);
 }
 
-// The second meeting is begun by a guest who came late to the first, and never had its beginning.
-class BegunByALatecomer : public WeeklyMeeting {
- protected:
-  void SetUp() override {
-    WeeklyMeeting::SetUp();
-    call.join("early");
-    end({"early"});
-    for (int line = 0; line < 60; ++line) {
-      call.chat("ada", std::to_string(line) + std::string(800, '.'));
-    }
-    ASSERT_EQ(call.await(call.chat("ada", "so far")), Answer::kAcked);
-    call.join("late", {.link = kPhone});
-    end({"late"});
-    end(kAll);
-    meet({"late"});
+// The first to come is a guest who came late to the last meeting, and never had its beginning.
+TEST_F(WeeklyMeeting, WhoeverLeftBeforeALatecomerCameSkipsNothing) {
+  call.join("early");
+  end({"early"});
+  for (int line = 0; line < 60; ++line) {
+    call.chat("ada", std::to_string(line) + std::string(800, '.'));
   }
-};
+  ASSERT_EQ(call.await(call.chat("ada", "so far")), Answer::kAcked);
+  call.join("late", {.link = kPhone});
+  end({"late"});
+  end(kAll);
+  call.restart("late");
+  call.run_for(20s);
+  meet({"early", "ed"});
 
-TEST_F(BegunByALatecomer, WhoeverStayedLongerJoins) {
-  meet({"ada", "ed"});
-  EXPECT_EQ(call.await(call.order("ada", RequestKind::kMute, "ed")), Answer::kAcked);
-}
-
-TEST_F(BegunByALatecomer, WhoeverLeftBeforeItCameJoinsAndKeepsItsLog) {
-  meet({"early"});
   EXPECT_EQ(call.await(call.chat("early", "hello")), Answer::kAcked);
-  EXPECT_EQ(call.count("early", TraceKind::kLogSetAside), 1);
+  EXPECT_EQ(call.chats("early").size(), 60 + 9U);
 }
 
 TEST(Restart, DoesNotWaitForANewcomerThatItCannotReach) {

@@ -18,7 +18,7 @@ inline constexpr Duration kOnTime = 400ms;
 // The promised bound on a recovery, and the length of a gap's window.
 inline constexpr Duration kRecoveryLimit = 6s;
 
-// Terms, epochs, incarnations and indexes can be compared only within one.
+// Terms and epochs can be compared only within one.
 using HistoryId = uint64_t;
 
 struct Council {

@@ -12,8 +12,6 @@ constexpr uint8_t kKicked = 2;
 
 // A host that has gone this long since an acknowledgement has had time to apply it.
 constexpr Duration kApplyAllowance = 2s;
-// A member that has been within reach for this long has had time to say what it holds.
-constexpr Duration kGatherAllowance = 3s;
 
 std::optional<EventKind> event_kind_of(RequestKind kind) {
   switch (kind) {
@@ -40,7 +38,6 @@ void LogRules::on_started(Seat seat, Disk disk) {
     state.highest_index.reset();
     state.first_applied_at = kNever;
   }
-  if (disk != Disk::kIntact) state.kept_index = 0;
   if (disk != Disk::kIntact && state.stopped_as_voter) state.lost_disk_at = call_.now;
 }
 
@@ -53,76 +50,10 @@ void LogRules::on_stopped(Seat seat) {
   state.pending.clear();
 }
 
-void LogRules::on_log_set_aside(Seat seat) {
-  SeatState& state = seats_[seat];
-  state.highest_index.reset();
-  state.first_applied_at = kNever;
-  state.kept_index = 0;
-  state.join_index.reset();
-  state.keeps_a_log_apart = true;
-}
-
-void LogRules::on_paths_changed() {
-  Split split{call_.now, {}};
-  for (Seat seat = 0; seat < call_.seats(); ++seat) {
-    split.parts.push_back(call_.members[seat].live() ? call_.network.part_of(seat) : kNoSeat);
-  }
-  if (splits_.empty() || splits_.back().parts != split.parts) splits_.push_back(std::move(split));
-  while (splits_.size() > 1 && splits_[1].since <= call_.now - kGatherAllowance) {
-    splits_.pop_front();
-  }
-}
-
-bool LogRules::has_long_reached(Seat seat, Seat other) const {
-  if (!call_.has_path(seat, other, Paths::kKnown)) return false;
-  for (auto split = splits_.rbegin(); split != splits_.rend(); ++split) {
-    const auto& [since, parts] = *split;
-    const bool both_there = std::max(seat, other) < parts.size() && parts[other] != kNoSeat;
-    if (!both_there || parts[seat] != parts[other]) return false;
-    if (since <= call_.now - kGatherAllowance) return true;
-  }
-  return false;
-}
-
-// A new history must hold what its members had applied, and what anyone within its beginner's reach
-// had, unless that was in an earlier history than the beginner's. While no disk was lost and no
-// voter has gone, it must hold all of the old.
-void LogRules::on_history(Seat seat, HistoryId next) {
-  const auto has_gone = [&](MemberId id) {
-    const Seat voter = call_.seat_of(id);
-    return voter == kNoSeat || !call_.members[voter].live();
-  };
-  const bool all_intact = std::ranges::none_of(call_.members, &Member::lost_disk) &&
-                          std::ranges::none_of(call_.council_of(seat).voters, has_gone);
-  const bool is_new = !histories_.contains(next);
-  inherit(seat, history_of(seat), histories_[next],
-          all_intact && is_new ? UINT64_MAX : seats_[seat].kept_index);
-  for (Seat other = 0; is_new && other < call_.seats(); ++other) {
-    const SeatState& theirs = seats_[other];
-    if (theirs.applied_in >= seats_[seat].applied_in && has_long_reached(seat, other)) {
-      inherit(seat, histories_[theirs.applied_in], histories_[next], theirs.kept_index);
-    }
-  }
-}
-
-void LogRules::inherit(Seat seat, const History& from, History& into, uint64_t through) {
-  for (const auto& [index, entry] : from.log) {
-    if (index > through) break;
-    const Entry& there = into.log.try_emplace(index, entry).first->second;
-    if (there == entry) continue;
-    call_.violated(Violation::kOrder, seat,
-                   "applied {} at index {}, and now follows a history that has {}", describe(entry),
-                   index, describe(there));
-  }
-  into.acked.insert(from.acked.begin(), from.acked.upper_bound(through));
-}
-
 bool LogRules::is_behind(Seat seat) const {
-  const auto history = histories_.find(call_.members[seat].history);
-  if (history == histories_.end() || history->second.log.empty()) return false;
   const SeatState& state = seats_[seat];
-  return state.last_index.value_or(state.highest_index.value_or(0)) <
-         history->second.log.rbegin()->first;
+  return !log_.empty() &&
+         state.last_index.value_or(state.highest_index.value_or(0)) < log_.rbegin()->first;
 }
 
 void LogRules::on_request(Seat seat, const Request& request) {
@@ -136,24 +67,23 @@ void LogRules::on_request(Seat seat, const Request& request) {
 
 void LogRules::on_applied(Seat seat, const Applied& applied) {
   const Entry entry{applied.kind, applied.from, applied.target, applied.text};
-  History& history = history_of(seat);
   // A run that begins from a snapshot is bound by the orders that it stands for.
   if (!seats_[seat].last_index) {
-    for (const auto& [index, earlier] : history.log) {
+    for (const auto& [index, earlier] : log_) {
       if (index < applied.index) obey(seat, earlier);
     }
   }
   check_sequence(seat, applied.index);
-  const auto [first, is_first] = history.log.try_emplace(applied.index, entry);
+  const auto [first, is_first] = log_.try_emplace(applied.index, entry);
   if (is_first) {
     record_first(seat, applied.index, entry);
   } else if (first->second != entry) {
     call_.violated(Violation::kOrder, seat, "applied {} at index {}, where another applied {}",
                    describe(entry), applied.index, describe(first->second));
   }
-  const auto acked = history.acked.find(applied.index);
-  if (acked != history.acked.end() && acked->second.entry != entry) {
-    report_lost(seat, history, applied.index, describe(entry));
+  const auto acked = acked_.find(applied.index);
+  if (acked != acked_.end() && acked->second.entry != entry) {
+    report_lost(seat, applied.index, describe(entry));
   }
   obey(seat, entry);
 }
@@ -171,8 +101,6 @@ void LogRules::check_sequence(Seat seat, uint64_t index) {
   }
   state.last_index = index;
   state.first_applied_at = std::min(state.first_applied_at, call_.now);
-  state.kept_index = std::max(state.kept_index, index);
-  state.applied_in = call_.members[seat].history;
   state.highest_index = std::max(index, state.highest_index.value_or(0));
 }
 
@@ -181,16 +109,9 @@ void LogRules::record_first(Seat seat, uint64_t index, const Entry& entry) {
   if (entry.kind == EventKind::kJoin && author != kNoSeat) seats_[author].join_index = index;
   if (entry.kind == EventKind::kJoin || entry.kind == EventKind::kLeave) {
     // Nobody is answered for these, so being applied anywhere is their acknowledgement.
-    history_of(seat).acked.try_emplace(
-        index, Acknowledged{entry, call_.now, call_.council_of(seat).voters});
+    acked_.try_emplace(index, Acknowledged{entry, call_.now});
     return;
   }
-  const auto applied_too = [&](const std::pair<const HistoryId, History>& other) {
-    const auto there = other.second.log.find(index);
-    return other.first != call_.members[seat].history && there != other.second.log.end() &&
-           there->second == entry;
-  };
-  if (std::ranges::any_of(histories_, applied_too)) return;
   // A machine that was lost may never have told of its peers' last requests.
   if (author != kNoSeat && call_.members[author].lost) return;
   Balance& balance = balances_[entry];
@@ -234,13 +155,11 @@ void LogRules::on_acked(Seat seat, const Acked& acked) {
     call_.results.ack_us.add((call_.now - request.mapped().at).count());
   }
   const uint64_t index = *acked.index;
-  History& history = history_of(seat);
-  if (history.acked.contains(index))
-    report_lost(seat, history, index, "another acknowledged request");
-  history.acked[index] = {entry, call_.now, call_.council_of(seat).voters};
-  const auto applied = history.log.find(index);
-  if (applied != history.log.end() && applied->second != entry) {
-    report_lost(seat, history, index, describe(applied->second));
+  if (acked_.contains(index)) report_lost(seat, index, "another acknowledged request");
+  acked_[index] = {entry, call_.now};
+  const auto applied = log_.find(index);
+  if (applied != log_.end() && applied->second != entry) {
+    report_lost(seat, index, describe(applied->second));
   }
 }
 
@@ -260,44 +179,9 @@ void LogRules::finish() {
   if (!call_.can_acknowledge(host)) return;
   const SeatState& state = seats_[host];
   const uint64_t end = state.last_index.value_or(state.highest_index.value_or(0));
-  History& history = history_of(host);
-  for (auto next = history.acked.upper_bound(end); next != history.acked.end();) {
+  for (auto next = acked_.upper_bound(end); next != acked_.end();) {
     const auto& [index, acked] = *next++;
-    if (call_.now - acked.at > kApplyAllowance) report_lost(host, history, index, "nothing");
-  }
-  for (const auto& [id, other] : histories_) {
-    if (id != call_.members[host].history) judge_abandoned(host, other);
-  }
-}
-
-// Some voter's intact disk held the event, unless there was no second voter. If all of those have
-// come over to the history that goes on, it has been overwritten.
-void LogRules::judge_abandoned(Seat host, const History& abandoned) {
-  const History& kept = history_of(host);
-  const SeatState& state = seats_[host];
-  for (const auto& [index, acked] : abandoned.acked) {
-    const auto there = kept.log.find(index);
-    // What nobody has applied anew in this history came with it.
-    const bool is_kept = there != kept.log.end() ? there->second == acked.entry
-                                                 : index <= state.highest_index.value_or(0);
-    if (is_kept || has_lost_two_disks(acked)) continue;
-    bool held = false;
-    bool overwritten = true;
-    for (const MemberId id : acked.voters) {
-      const Seat voter = call_.seat_of(id);
-      if (voter == kNoSeat || call_.members[voter].lost_disk) continue;
-      held = true;
-      overwritten &= call_.members[voter].history == call_.members[host].history &&
-                     !seats_[voter].keeps_a_log_apart;
-    }
-    if (held && overwritten) {
-      call_.violated(Violation::kAckedLost, host,
-                     "goes on in a history without {}, which was acknowledged at index {}",
-                     describe(acked.entry), index);
-    } else if (call_.members[host].local) {
-      ++call_.results
-            .paths[held ? "history.event_kept_apart" : "history.event_lost_with_only_disk"];
-    }
+    if (call_.now - acked.at > kApplyAllowance) report_lost(host, index, "nothing");
   }
 }
 
@@ -306,8 +190,8 @@ bool LogRules::has_lost_two_disks(const Acknowledged& acked) const {
              seats_, [&](const SeatState& state) { return state.lost_disk_at >= acked.at; }) > 1;
 }
 
-void LogRules::report_lost(Seat seat, History& history, uint64_t index, std::string_view instead) {
-  const Acknowledged acked = history.acked.extract(index).mapped();
+void LogRules::report_lost(Seat seat, uint64_t index, std::string_view instead) {
+  const Acknowledged acked = acked_.extract(index).mapped();
   if (has_lost_two_disks(acked)) return;
   call_.violated(Violation::kAckedLost, seat, "has {} at index {}, where {} was acknowledged",
                  instead, index, describe(acked.entry));

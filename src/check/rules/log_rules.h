@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <map>
 #include <optional>
 
@@ -10,7 +9,7 @@
 namespace lanternhall::check {
 
 // Compares what peers apply with each other and with what was requested and acknowledged, for
-// order, gap, acked_lost and duplicate requests. An index names one event within one history.
+// order, gap, acked_lost and duplicate requests. An index names one event, in every history.
 class LogRules {
  public:
   explicit LogRules(CallState& call) : call_(call) {}
@@ -19,10 +18,6 @@ class LogRules {
   void on_started(Seat seat, Disk disk);
   void on_stopped(Seat seat);
   void on_lost(Seat seat) { seats_[seat].highest_index.reset(); }
-  void on_paths_changed();
-  // Call these before the peer's history changes.
-  void on_log_set_aside(Seat seat);
-  void on_history(Seat seat, HistoryId next);
   void on_request(Seat seat, const Request& request);
   void on_applied(Seat seat, const Applied& applied);
   void on_acked(Seat seat, const Acked& acked);
@@ -55,11 +50,6 @@ class LogRules {
   struct Acknowledged {
     Entry entry;
     Time at;
-    std::vector<MemberId> voters;
-  };
-  struct History {
-    std::map<uint64_t, Entry> log;  // as first applied anywhere
-    std::map<uint64_t, Acknowledged> acked;
   };
   struct Balance {
     uint32_t requested = 0;  // and not refused
@@ -68,9 +58,6 @@ class LogRules {
   struct SeatState {
     std::optional<uint64_t> last_index;     // in this run
     std::optional<uint64_t> highest_index;  // since its disk was last emptied
-    bool keeps_a_log_apart = false;
-    uint64_t kept_index = 0;  // the highest since its disk was last old or empty
-    HistoryId applied_in = 0;
     std::optional<uint64_t> join_index;
     Time first_applied_at = kNever;  // since its disk was last emptied
     Time stopped_at;
@@ -79,27 +66,19 @@ class LogRules {
     std::vector<uint8_t> silenced;
     std::map<RequestId, Pending> pending;
   };
-  struct Split {
-    Time since;
-    std::vector<Seat> parts;  // of each seat; kNoSeat unless it is live
-  };
 
-  History& history_of(Seat seat) { return histories_[call_.members[seat].history]; }
-  void inherit(Seat seat, const History& from, History& into, uint64_t through);
-  bool has_long_reached(Seat seat, Seat other) const;
-  void judge_abandoned(Seat host, const History& abandoned);
   bool has_lost_two_disks(const Acknowledged& acked) const;
   void check_sequence(Seat seat, uint64_t index);
   void record_first(Seat seat, uint64_t index, const Entry& entry);
   void obey(Seat seat, const Entry& entry);
-  void report_lost(Seat seat, History& history, uint64_t index, std::string_view instead);
+  void report_lost(Seat seat, uint64_t index, std::string_view instead);
   static std::string describe(const Entry& entry);
 
   CallState& call_;
   std::vector<SeatState> seats_;
-  std::map<HistoryId, History> histories_;
+  std::map<uint64_t, Entry> log_;  // as first applied anywhere
+  std::map<uint64_t, Acknowledged> acked_;
   std::map<Entry, Balance> balances_;
-  std::deque<Split> splits_;  // the recent ones, oldest first
 };
 
 }  // namespace lanternhall::check

@@ -23,12 +23,11 @@ struct PeerConfig {
   std::vector<Address> rendezvous;
   std::vector<Address> local_addresses;  // where its socket can be reached without crossing a NAT
   bool creates_call = false;             // ignored if the stored state already holds a log
-  bool had_left = false;                 // the stored state's last run ended by leaving
   std::string name;
   std::string region;        // empty: derived from the public address
   uint32_t uplink_kbps = 0;  // only a claim; 0: unknown
   uint32_t max_children = 8;
-  Duration wall_clock{};  // Unix time at the start. It only orders histories that have forked
+  Duration wall_clock{};  // Unix time at the start. It only names histories
 };
 
 }  // namespace lanternhall

@@ -34,6 +34,9 @@ struct DiskWrite {
   size_t skip = 0;  // places left empty before `append`, which the snapshot covers
   std::vector<Bytes> append;
   Records older;  // fill places that were left empty
+  // Replaces the stored one once all the rest is durable. It is kept apart from that, where putting
+  // back an old copy of the state does not reach it.
+  std::optional<Bytes> mark;
 };
 
 // Asks for the records that follow the first `after`, until they come to `bytes`.
@@ -49,6 +52,7 @@ struct StoredState {
   size_t missing = 0;   // places up to the last one that was left empty
   size_t left_out = 0;  // places before `records`; at most as many as the snapshot covers
   std::vector<Bytes> records;
+  Bytes mark;  // empty if there is none
 
   bool holds_log() const { return snapshot.covers > 0 || !records.empty(); }
   // False if the write fails.

@@ -47,7 +47,6 @@ enum class TraceKind : uint8_t {
   kHistoryBegan,     // term; detail: its id. Traced by its first host, before kElected
   kHistoryFollowed,  // detail: its id. At each start, and on taking up another's
   kUploadSent,       // other: the next datagram takes media toward a root, and is no feed
-  kLogSetAside,      // before kHistoryFollowed: it goes on with an empty log
 };
 
 enum class AttemptKind : uint8_t { kPlanned, kRepair, kStandby };

@@ -184,8 +184,7 @@ std::optional<std::vector<MemberId>> Finder::listed_members() {
   list_wanted_at_ = context_.now;
   role_.seeking = true;
   client_.set_role(role_);
-  const bool unreadable = context_.now - found_other_version_at_ <= kFindingHoldsFor;
-  if (!client_.any_server_answers() || unreadable) return std::nullopt;
+  if (!client_.any_server_answers()) return std::nullopt;
   std::vector<MemberId> members;
   for (size_t server = 0; server < listed_.size(); ++server) {
     if (!client_.answers(server)) continue;

@@ -75,23 +75,6 @@ bool Admission::clear_the_way(const Entry& request) {
   return clear_for_kick(replica_.ledger().target_of(request)->member.id);
 }
 
-// Those who come from the other history hold its code, so a call that has none takes that one.
-void Admission::on_kick_elsewhere(MemberId target, const std::optional<Secret>& invite_code) {
-  const Ledger& ledger = replica_.ledger();
-  if (target == kNobody || !replication_.established() || !door_.has_room() ||
-      replica_.any_uncommitted([](const Entry& entry) { return entry.kind != EntryKind::kChat; }) ||
-      (ledger.roster().find(target) && !clear_for_kick(target))) {
-    return;
-  }
-  const Entry kick{.kind = EntryKind::kCarriedKick, .author = {target}};
-  const bool may_know_code = ledger.roster().find(target) || invite_code != ledger.invite_code();
-  if (ledger.invite_code() && may_know_code) return door_.append_kick(encode(kick));
-  replication_.append(kick);
-  if (invite_code && !ledger.invite_code()) {
-    replication_.append(Entry{.kind = EntryKind::kInviteCode, .secret = *invite_code});
-  }
-}
-
 bool Admission::clear_for_kick(MemberId target) {
   if (target != replica_.id()) {
     // The target may be the only one who could take the second copy.

@@ -27,8 +27,6 @@ class Admission {
   }
   // False if the message is malformed.
   bool on_submit(const Contact& from, const Submit& submit);
-  // The target was kicked in another history, which went on with that invite code.
-  void on_kick_elsewhere(MemberId target, const std::optional<Secret>& invite_code);
   void poll(Alarm& alarm) { door_.poll(alarm); }
 
   // A moderator's kick waits for this host to hand over.

@@ -22,18 +22,12 @@ void Archive::on_fetch(const Contact& from, const Fetch& fetch) {
       .asker = from.id, .history = store.lineage().id(), .fetch = fetch, .reading = job->reading};
   if (!replica_.ledger().may_read(from.id)) return;
   Stretch& first = *job->fetch.wanted.begin();
-  const bool anew = fetch.purpose == Fetch::Purpose::kStartAnew;
-  if (fetch.purpose == Fetch::Purpose::kStart || anew) {
+  if (fetch.purpose == Fetch::Purpose::kStart) {
     // A run that is yet to be let in will be offered a snapshot then, unless it has a seat: the
     // leader may need its disk to let anyone in.
     const bool joined = replica_.ledger().present({from.id, from.boot}) != nullptr;
     const bool needed = !joined && replica_.leader.is_self() && replica_.has_seat(from.id);
     if (joined || needed) job->snapshot = replica_.snapshots.offer_for(from.id);
-    // A history may go on from a log that lacks its beginning, and still lists those who were
-    // there.
-    if (!job->snapshot && joined && anew && store.oldest() > 0) {
-      job->snapshot = replica_.snapshots.before_latest_run_of(from.id);
-    }
     if (job->snapshot) return;
     job->fetch.wanted = {};
     job->fetch.wanted.push_back({0, joined || needed ? replica_.shareable() : 0});

@@ -17,7 +17,6 @@ constexpr Duration kOverslept = 5s;
 ControlLog::ControlLog(Context& context, Transport& transport, const StoredState& stored)
     : replica_(context, transport, stored),
       follower_(replica_, fetcher_),
-      histories_(replica_, [this] { return heads(); }),
       election_(replica_),
       joiner_(replica_),
       outbox_(replica_) {
@@ -46,8 +45,6 @@ void ControlLog::on_message(const Contact& from, Reader& body) {
       return receive<Distances>(from, body);
     case MessageType::kAncestry:
       return receive<Ancestry>(from, body);
-    case MessageType::kKicks:
-      return receive<Kicks>(from, body);
     case MessageType::kAppend:
       return receive<Append>(from, body);
     case MessageType::kAppendReply:
@@ -82,8 +79,8 @@ template <class Body>
 void ControlLog::receive(const Contact& from, Reader& in) {
   const auto body = read_as<Body>(in);
   const HistoryId history = in.varint();
-  constexpr bool kPassesBetween = std::is_same_v<Body, TurnedAway> ||
-                                  std::is_same_v<Body, Ancestry> || std::is_same_v<Body, Kicks>;
+  constexpr bool kPassesBetween =
+      std::is_same_v<Body, TurnedAway> || std::is_same_v<Body, Ancestry>;
   if (in.ok() && history != replica_.store.lineage().id() && !kPassesBetween) {
     return histories_.on_stranger(from.id);
   }
@@ -194,10 +191,11 @@ void ControlLog::settle() {
 }
 
 void ControlLog::poll_roles() {
-  if (histories_.poll(alarm_)) begin_history();
+  histories_.poll(alarm_);
   if (!leader_) {
-    if (std::optional<Mandate> mandate = election_.poll(alarm_)) {
-      lead(*mandate);
+    const bool may_resume = histories_.roll_call().lets_resume();
+    if (std::optional<Mandate> mandate = election_.poll(alarm_, may_resume)) {
+      take_office(*mandate);
     } else {
       joiner_.poll(alarm_);
       distances_.poll(alarm_);

@@ -86,7 +86,9 @@ class ControlLog {
   // The root that fed that host then, or kNobody.
   MemberId host_root() const { return replica_.host.root(); }
   // Why that is long ago, in words for a user.
-  std::string_view why_no_host() const;
+  std::string why_no_host() const;
+  // The same, but empty unless this peer can tell whom or what the call waits for.
+  std::string awaited() const;
   // The root that this peer's media comes from. Elections prefer it, and a host hands over to it.
   // `silence_limit` is how long the last one could be quiet before loss no longer explained it.
   void follow_root(MemberId root, Duration silence_limit = control::kPatience);
@@ -121,7 +123,6 @@ class ControlLog {
   bool handle(const Contact& from, const control::Ballot& ballot);
   bool handle(const Contact& from, const control::Vote& vote);
   bool handle(const Contact& from, const control::Ancestry& ancestry);
-  bool handle(const Contact& from, const control::Kicks& kicks);
   bool handle(const Contact& from, const control::Distances& distances);
   bool handle(const Contact& from, const control::Knock& knock);
   bool handle(const Contact& from, const control::Directions& directions);
@@ -141,11 +142,8 @@ class ControlLog {
   void start();
   void lead(const control::Mandate& mandate);
   void lead_alone();
-  void begin_history();
+  void take_office(const control::Mandate& mandate);
   void forget_hosts();
-  void forget_log(const std::string& why);
-  void skip_ahead_if_stranded();
-  size_t heads() const;
   void adopt_term(Term term);
   void step_down();
   void stop(Standing standing, std::string_view why, bool saw_departure);
@@ -169,7 +167,7 @@ class ControlLog {
   control::Fetcher fetcher_{replica_, herald_};
   control::Archive archive_{replica_};
   control::Follower follower_;
-  control::Histories histories_;
+  control::Histories histories_{replica_};
   control::Election election_;
   control::DistanceReporter distances_{replica_};
   control::Joiner joiner_;

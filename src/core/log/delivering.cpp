@@ -123,7 +123,6 @@ void ControlLog::offer(const Submit& submit) {
 
 void ControlLog::deliver() {
   replica_.post.review_uplink();
-  skip_ahead_if_stranded();
   fetcher_.poll(alarm_);
   if (fetcher_.hopeless()) {
     return stop(Standing::kRefused,

@@ -61,11 +61,10 @@ inline constexpr uint64_t kMostSnapshotParts = 1024;
 struct Fetch {
   static constexpr MessageType kType = MessageType::kFetch;
   enum class Purpose : uint8_t {
-    kStart,      // parts of a snapshot, or else the first entries
-    kCatchUp,    // entries that the asker waits to apply
-    kOrder,      // the same, and an order may be among them
-    kBackfill,   // entries from before its snapshot
-    kStartAnew,  // as kStart, by a member that has set its log aside and is owed no earlier events
+    kStart,     // parts of a snapshot, or else the first entries
+    kCatchUp,   // entries that the asker waits to apply
+    kOrder,     // the same, and an order may be among them
+    kBackfill,  // entries from before its snapshot
   };
   uint64_t question = 0;
   Purpose purpose = Purpose::kCatchUp;

@@ -25,7 +25,7 @@ bool Election::suspecting() const {
 }
 
 Suspicion Election::own_suspicion() const {
-  Suspicion own{replica_.store.term(), replica_.store.end()};
+  Suspicion own{replica_.store.term(), replica_.store.end(), replica_.store.is_forgetful()};
   for (const Suspecter& suspecter : suspecters_) own.term = std::max(own.term, suspecter.said.term);
   return own;
 }
@@ -108,15 +108,16 @@ void Election::on_vote(const Contact& from, const Vote& vote) {
 }
 
 void Election::stand(Term term) {
-  candidacy_ = {term, {replica_.seat()}, {{replica_.seat(), replica_.store.end()}}};
-  for (const Suspecter& suspecter : suspecters_) candidacy_->stand_ins.push_back(suspecter.run);
+  candidacy_ = {term, suspecters_, {{replica_.seat(), replica_.store.end()}}};
+  candidacy_->stand_ins.push_back({replica_.seat(), own_suspicion(), replica_.now()});
   replica_.leader.forget();
   replica_.context.driver.trace({.kind = TraceKind::kStood, .term = term});
   vote_for(term, replica_.id());
   next_repeat_ = replica_.now();
 }
 
-std::optional<Mandate> Election::poll(Alarm& alarm) {
+std::optional<Mandate> Election::poll(Alarm& alarm, bool may_resume) {
+  may_resume_ = may_resume;
   see_to_vote();
   if (candidacy_ && candidacy_->term != replica_.store.term()) candidacy_.reset();
   if (std::optional<Mandate> mandate = count_votes()) {
@@ -152,19 +153,21 @@ void Election::repeat_to_electors(Alarm& alarm) {
   alarm.no_later_than(next_repeat_);
 }
 
-// The leader of two may go on with no other disk knowing of it, so only its memory vouches for
-// them. Any other restart of so few voters is the roll call's business.
+// Only the last writer of a small council can have gone on unseen, so only it knows that it has
+// not.
 bool Election::counts_disks() const {
   const Store& store = replica_.store;
-  return store.council().size() > 2 ||
-         (store.council().contains(replica_.seat()) && store.led_two_in() == store.end().term);
+  if (!is_small(store.council())) return !store.is_forgetful();
+  return is_last_writer(store, replica_.id()) &&
+         (may_resume_ || store.council().contains(replica_.seat()));
 }
 
 bool Election::electable(const LogEnd& log) const {
-  Tally tally(replica_.store);
-  if (replica_.store.end() <= log) tally.add(replica_.seat(), counts_disks());
-  for (const Suspecter& suspecter : suspecters_) {
-    if (suspecter.said.log <= log) tally.add(suspecter.run, counts_disks());
+  const Store& store = replica_.store;
+  Tally tally(store);
+  if (store.end() <= log) tally.add(replica_.seat(), counts_disks(), store.is_forgetful());
+  for (const auto& [run, said, heard] : suspecters_) {
+    if (said.log <= log) tally.add(run, counts_disks(), said.forgetful);
   }
   return tally.elects();
 }
@@ -224,11 +227,16 @@ void Election::consider_standing(Alarm& alarm) {
 std::optional<Mandate> Election::count_votes() const {
   const Store& store = replica_.store;
   if (!candidacy_ || !store.vote_is_durable()) return std::nullopt;
+  const std::vector<Suspecter>& stand_ins = candidacy_->stand_ins;
   const auto stands_in = [&](const Seat& run) {
-    return counts_disks() && std::ranges::count(candidacy_->stand_ins, run) > 0;
+    return counts_disks() && std::ranges::count(stand_ins, run, &Suspecter::run) > 0;
   };
   Tally tally(store);
-  for (const Backer& backer : candidacy_->backers) tally.add(backer.run, stands_in(backer.run));
+  for (const Backer& backer : candidacy_->backers) {
+    const auto stand_in = std::ranges::find(stand_ins, backer.run, &Suspecter::run);
+    tally.add(backer.run, stands_in(backer.run),
+              stand_in != stand_ins.end() && stand_in->said.forgetful);
+  }
   if (!tally.elects()) return std::nullopt;
   Mandate mandate{store.council(), candidacy_->backers};
   std::erase_if(mandate.backers, [&](const Backer& backer) {

@@ -34,7 +34,8 @@ class Election {
   void on_host_lost_root(Duration silence_limit);
   // Skips the pre-vote, as the successor in a planned transfer may.
   void stand(Term term);
-  std::optional<Mandate> poll(Alarm& alarm);
+  // `may_resume`: the roll call has nothing against a restarted host of one or two voters.
+  std::optional<Mandate> poll(Alarm& alarm, bool may_resume);
 
  private:
   struct Suspecter {
@@ -44,7 +45,7 @@ class Election {
   };
   struct Candidacy {
     Term term = 0;
-    std::vector<Seat> stand_ins;  // backed the pre-vote, so their votes count in a recovery
+    std::vector<Suspecter> stand_ins;  // backed the pre-vote, so their votes count in a recovery
     std::vector<Backer> backers;
   };
 
@@ -70,6 +71,7 @@ class Election {
   int rounds_ = 0;  // votes cast since the last leader
   Duration backoff_{};
   std::optional<Candidacy> candidacy_;
+  bool may_resume_ = false;
   bool writing_vote_ = false;
   bool suspected_ = false;  // at the last poll
 };

@@ -34,6 +34,8 @@ using Council = ShortList<Seat, kMaxSeats>;
 using MemberList = ShortList<MemberId, kMaxSeats>;
 
 inline size_t majority(const Council& council) { return council.size() / 2 + 1; }
+// The host of so few voters can go on with no other disk knowing of it.
+inline bool is_small(const Council& council) { return council.size() <= 2; }
 const Seat* seat_of(const Council& council, MemberId member);
 
 // What a snapshot begins with: all that Raft needs of the entries which it stands for.
@@ -70,7 +72,7 @@ enum class EntryKind : uint8_t {
   kInviteCode,  // what strangers must know from now on, or kDoorShut
   kSuccession,  // only in stored logs: makes its subject a moderator for good, if the call has none
   kStandIn,     // its subject, or nobody, is the stand-in from now on
-  kCarriedKick,  // its subject was kicked in another history
+  kCarriedKick,  // only in stored logs: its subject was kicked in another history
 };
 
 constexpr bool is_request(EntryKind kind) {

@@ -157,12 +157,6 @@ void Fetcher::on_answer(MemberId from, const InAnswer& answer, bool of_use) {
   }
 }
 
-void Fetcher::forget_log() {
-  refused_since_ = kNever;
-  failures_ = 0;
-  due_ = replica_.now();
-}
-
 Duration Fetcher::fastest_retry() const {
   const bool thin = replica_.transport.self().profile.downlink_kbps != 0;
   return thin && fetched_at_ > replica_.now() - kKeepAskingFor ? kPauseBehindVideo : kFastestRetry;
@@ -176,8 +170,7 @@ bool Fetcher::left_out() const {
 std::optional<Fetch> Fetcher::next_question() const {
   const Store& store = replica_.store;
   if (goal_ > replica_.commit() && store.last() == 0) {
-    const bool set_aside = store.has_set_a_log_aside();
-    return Fetch{.purpose = set_aside ? Fetch::Purpose::kStartAnew : Fetch::Purpose::kStart,
+    return Fetch{.purpose = Fetch::Purpose::kStart,
                  .wanted = parts_.holes({0, kMostSnapshotParts + 1})};
   }
   if (goal_ > replica_.commit()) {

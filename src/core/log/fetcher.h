@@ -40,9 +40,6 @@ class Fetcher {
 
   // For a long while, those who answer have not had what this peer needs next.
   bool hopeless() const { return hopeless_; }
-  // From then on the host has not had it. Otherwise kNever.
-  Time refused_since() const { return refused_since_; }
-  void forget_log();
 
  private:
   std::optional<Fetch> next_question() const;

@@ -121,13 +121,6 @@ void Herald::repeat_orders(Alarm& alarm) {
   }
 }
 
-void Herald::forget_log() {
-  commits_.clear();
-  listeners_.clear();
-  spread_through_ = 0;
-  newest_order_ = 0;
-}
-
 void Herald::poll(Alarm& alarm) {
   const Time now = replica_.now();
   if (const Position through = replica_.shareable(); through > spread_through_) {

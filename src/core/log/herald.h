@@ -29,8 +29,6 @@ class Herald {
   // The host's word of who is muted, which holds until the log has been applied that far.
   void on_muted(Position as_of, ByteView members);
   bool says_muted(MemberId member) const;
-  // The log has been emptied.
-  void forget_log();
   void poll(Alarm& alarm);
   Time last_sent() const { return last_sent_; }
 

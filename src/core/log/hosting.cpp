@@ -11,14 +11,19 @@ void ControlLog::lead(const Mandate& mandate) {
   leader_ = std::make_unique<Leader>(replica_, mandate, may_kick_);
 }
 
-std::string_view ControlLog::why_no_host() const {
+std::string ControlLog::awaited() const {
+  if (!leader_ || !replica_.second_copy.awaited()) return histories_.roll_call().why_waiting();
+  return "the only other voter is gone, and events wait until it returns, or anyone else joins, "
+         "and "
+         "has stored them. " +
+         std::string(kOrStartAnew);
+}
+
+std::string ControlLog::why_no_host() const {
   if (leader_ && leader_->replication().lacks_disks()) {
     return "events wait, because too many of the members who store them have a full or hung disk";
   }
-  if (leader_ && replica_.second_copy.awaited()) {
-    return "the only other voter is gone, and events wait until a second member has stored them";
-  }
-  if (!histories_.why_waiting().empty()) return histories_.why_waiting();
+  if (std::string why = awaited(); !why.empty()) return why;
   if (!leader_ && replica_.leader.is_heard()) {
     return "the host is heard, but it cannot acknowledge events or they do not get here";
   }

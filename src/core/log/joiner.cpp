@@ -95,7 +95,6 @@ void Joiner::forget_history() {
   pointed_to_ = kNobody;
   pointed_term_ = noted_term_ = 0;
   pointed_to_elected_ = false;
-  replaces_ = 0;
   stored_join_ = last_join_of(replica_.id(), replica_.store);
   news_at_ = replica_.now();
   next_knock_ = std::min(next_knock_, news_at_ + kFastestRepeat);

@@ -81,6 +81,9 @@ bool ControlLog::handle(const Contact& from, const TurnedAway& refusal) {
   } else if (refusal.why == Verdict::kStaleIncarnation) {
     on_newer_run(from.id, refusal);
   } else {
+    // Its own leave may be among the events that only wait for its disk.
+    if (refusal.why == Verdict::kLeft && replica_.ledger().applied() < replica_.commit())
+      return true;
     const Standing standing = refusal.why == Verdict::kKicked ? Standing::kKicked
                               : refusal.why == Verdict::kLeft ? Standing::kLeft
                                                               : Standing::kRefused;

@@ -38,10 +38,6 @@ bool Leader::on_submit(const Contact& from, const Submit& submit) {
   return handing_over() || admission_.on_submit(from, submit);
 }
 
-void Leader::on_kick_elsewhere(MemberId target, const std::optional<Secret>& invite_code) {
-  if (!handing_over()) admission_.on_kick_elsewhere(target, invite_code);
-}
-
 void Leader::on_restart(MemberId member) {
   if (const Contact* contact = replica_.transport.find(member)) replication_.find_run(*contact);
   seating_.review_now();

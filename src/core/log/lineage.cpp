@@ -1,38 +1,15 @@
 #include "core/log/lineage.h"
 
-#include <span>
-
 namespace lanternhall::control {
+namespace {
 
-Lineage Lineage::forked(HistoryId id, const LogEnd& log) const {
-  Lineage next;
-  next.id_ = id;
-  for (const Past& past : std::span(past_).subspan(past_.size() == kMostRemembered ? 1 : 0)) {
-    next.past_.push_back({past.id, std::min(past.kept, log)});
-  }
-  next.past_.push_back({id_, log});
-  return next;
-}
+// An excerpt also shows where a branch that the asker is on may have parted.
+constexpr size_t kExcerptLooksBack = 4;
+constexpr size_t kLongestNumber = 10;
 
-std::optional<LogEnd> Lineage::kept_of(HistoryId history) const {
-  if (history == id_) return LogEnd{UINT64_MAX, UINT64_MAX};
-  const Past* past = std::ranges::find(past_, history, &Past::id);
-  return past == past_.end() ? std::nullopt : std::optional(past->kept);
-}
+}  // namespace
 
-std::optional<LogEnd> Lineage::shared_with(const Lineage& other) const {
-  std::optional<LogEnd> shared;
-  for (const Past& past : past_) {
-    if (const auto kept = other.kept_of(past.id)) shared = std::min(past.kept, *kept);
-  }
-  const std::optional<LogEnd> kept_of_this = other.kept_of(id_);
-  return kept_of_this ? kept_of_this : shared;
-}
-
-// Within one history, the more up-to-date of two logs holds all that is committed in the other.
-bool Lineage::fits(const Lineage& other, const LogEnd& log) const {
-  return log <= shared_with(other).value_or(LogEnd{});
-}
+bool Lineage::knows(HistoryId history) const { return branch_from(history).has_value(); }
 
 HistoryId Lineage::written_in(const LogEnd& log) const {
   HistoryId history = id_;
@@ -40,6 +17,70 @@ HistoryId Lineage::written_in(const LogEnd& log) const {
     history = past_[back - 1].id;
   }
   return history;
+}
+
+Lineage Lineage::forked(HistoryId id, const LogEnd& log) const {
+  Lineage next = *this;
+  for (PastHistory& past : next.past_) past.kept = std::min(past.kept, log);
+  next.past_.push_back({id_, log});
+  next.id_ = id;
+  return next;
+}
+
+Excerpt Lineage::excerpt(HistoryId around) const {
+  const size_t after =
+      std::ranges::upper_bound(past_, around, {}, &PastHistory::id) - past_.begin();
+  const size_t first = std::min(after - std::min(after, kExcerptLooksBack),
+                                past_.size() - std::min(past_.size(), Excerpt::kMost));
+  Excerpt excerpt{.id = id_, .from_start = first == 0};
+  size_t at = first;
+  for (; at < past_.size() && !excerpt.past.full(); ++at) excerpt.past.push_back(past_[at]);
+  excerpt.next = at < past_.size() ? past_[at].id : id_;
+  return excerpt;
+}
+
+std::optional<Parting::Branch> Lineage::branch_from(HistoryId history) const {
+  if (history == id_) return Parting::Branch{};
+  const auto past = std::ranges::lower_bound(past_, history, {}, &PastHistory::id);
+  if (past == past_.end() || past->id != history) return std::nullopt;
+  return Parting::Branch{past->kept, past + 1 == past_.end() ? id_ : (past + 1)->id};
+}
+
+std::optional<Parting> Lineage::parting_from(const Excerpt& other) const {
+  if (const auto own = branch_from(other.id)) return Parting{*own, {}};
+  HistoryId following = other.next;
+  for (size_t back = other.past.size(); back > 0; --back) {
+    const PastHistory& past = other.past[back - 1];
+    if (const auto own = branch_from(past.id)) return Parting{*own, {past.kept, following}};
+    following = past.id;
+  }
+  return std::nullopt;
+}
+
+Lineage Lineage::followed(const Excerpt& other) const {
+  Lineage next;
+  next.id_ = other.next;
+  for (const PastHistory& past : past_) {
+    if (other.from_start || past.id >= other.past[0].id) break;
+    next.past_.push_back({past.id, std::min(past.kept, other.past[0].kept)});
+  }
+  next.past_.insert(next.past_.end(), other.past.begin(), other.past.end());
+  return next;
+}
+
+size_t Lineage::most_bytes() const { return (2 + 3 * past_.size()) * kLongestNumber; }
+
+void Lineage::write(Writer& out) const {
+  Encoder{out}(id_, uint64_t{past_.size()});
+  for (const PastHistory& past : past_) Encoder{out}(past);
+}
+
+Lineage Lineage::read(Reader& in) {
+  Lineage lineage;
+  Decoder{in}(lineage.id_);
+  lineage.past_.resize(in.varint_up_to(in.remaining()));
+  for (PastHistory& past : lineage.past_) Decoder{in}(past);
+  return lineage;
 }
 
 }  // namespace lanternhall::control

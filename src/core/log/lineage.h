@@ -1,43 +1,95 @@
 #pragma once
 
+#include <vector>
+
 #include "core/log/entry.h"
 
 namespace lanternhall::control {
 
-// A history is one line of a call's log. Disks that cannot prove that they are the newest go on
-// under a new one, so that what they write is never mixed with what others may have written.
-// The first is 0, and one that began later has a greater id.
+// A restarted host of one or two voters goes on under a new history, so that even if its folder is
+// an old copy, what it writes is never mixed with what it wrote before. The first is 0, and one
+// that began later has a greater id.
 using HistoryId = uint64_t;
 
-// A history, and those that it goes on from.
+// How far a log reaches, in any history. The greater one is the newer.
+struct Reach {
+  HistoryId written_in = 0;  // the history that made its last entry
+  LogEnd end;
+
+  friend auto operator<=>(const Reach&, const Reach&) = default;
+  static void fields(auto& self, auto& codec) { codec(self.written_in, self.end); }
+};
+
+struct PastHistory {
+  HistoryId id = 0;
+  LogEnd kept;  // what of it the later ones go on from
+
+  static void fields(auto& self, auto& codec) { codec(self.id, self.kept); }
+};
+
+// As much of a lineage as fits in a datagram.
+struct Excerpt {
+  static constexpr size_t kMost = 32;
+  HistoryId id = 0;
+  ShortList<PastHistory, kMost> past;  // consecutive, oldest first
+  HistoryId next = 0;                  // the one after those
+  bool from_start = true;              // its sender knows of none before them
+
+  bool to_end() const { return next == id; }
+  static void fields(auto& self, auto& codec) {
+    codec(self.id, self.past, self.next, self.from_start);
+    const auto out_of_order =
+        std::ranges::adjacent_find(self.past, std::greater_equal{}, &PastHistory::id);
+    codec.require(out_of_order == self.past.end() && self.next <= self.id);
+    codec.require(self.past.empty() ? self.to_end() && self.from_start
+                                    : self.past[self.past.size() - 1].id < self.next);
+  }
+};
+
+// Where two lineages part: what each made of the newest history that both know.
+struct Parting {
+  struct Branch {
+    LogEnd kept{UINT64_MAX, UINT64_MAX};  // all, while it is still in that history
+    HistoryId first = 0;                  // that it began after it
+  };
+  Branch own;
+  Branch other;
+
+  // Whether a log of either branch can go on in the other, and lose nothing that may be committed.
+  bool fits(const LogEnd& log) const { return log <= std::min(own.kept, other.kept); }
+  // Every member of both branches comes to the same verdict.
+  bool own_gives_way() const {
+    return own.kept != other.kept ? own.kept < other.kept : own.first > other.first;
+  }
+};
+
+// A history, and all that it goes on from.
 class Lineage {
  public:
   HistoryId id() const { return id_; }
-
-  // A new history, of a greater id, that goes on from a log of this one.
-  Lineage forked(HistoryId id, const LogEnd& log) const;
-  // Whether a log of this history can go on in the other, and lose nothing that may be committed.
-  bool fits(const Lineage& other, const LogEnd& log) const;
+  bool knows(HistoryId history) const;
   // The history that made the last entry of a log of this one.
   HistoryId written_in(const LogEnd& log) const;
 
-  static void fields(auto& self, auto& codec) { codec(self.id_, self.past_); }
+  // A new history, of a greater id, that goes on from a log of this one.
+  Lineage forked(HistoryId id, const LogEnd& log) const;
+
+  // It begins no later than the newest history whose id is at most `around`.
+  Excerpt excerpt(HistoryId around) const;
+  // Nothing if the excerpt names no history that this lineage knows.
+  std::optional<Parting> parting_from(const Excerpt& other) const;
+  // The other's lineage, up to the excerpt's `next`.
+  Lineage followed(const Excerpt& other) const;
+
+  size_t most_bytes() const;
+  void write(Writer& out) const;
+  static Lineage read(Reader& in);
 
  private:
-  struct Past {
-    HistoryId id = 0;
-    LogEnd kept;  // what of it this history goes on from
-
-    static void fields(auto& self, auto& codec) { codec(self.id, self.kept); }
-  };
-  static constexpr size_t kMostRemembered = 40;  // as many as are sure to fit in a datagram
-
-  std::optional<LogEnd> kept_of(HistoryId history) const;
-  // Of the newest history that both know, what both have kept.
-  std::optional<LogEnd> shared_with(const Lineage& other) const;
+  std::optional<Parting::Branch> branch_from(HistoryId history) const;
 
   HistoryId id_ = 0;
-  ShortList<Past, kMostRemembered> past_;  // oldest first
+  std::vector<PastHistory> past_;  // oldest first
 };
 
 }  // namespace lanternhall::control

@@ -22,7 +22,6 @@ enum class MessageType : uint8_t {
   kFetch,
   kSnapshotPart,
   kAncestry,
-  kKicks,
   kDistances,
 };
 

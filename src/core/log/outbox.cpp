@@ -43,7 +43,8 @@ void Outbox::submit(const Request& request) {
   if (!entry_kind(request.kind)) return refuse(request.id, "not a request for the log");
   const bool chat = request.kind == RequestKind::kChat;
   std::list<Unnumbered>& queue = chat ? chats_ : orders_;
-  if (waiting_.size() + queue.size() >= kMostWaitingRequests) {
+  if (waiting_.size() + queue.size() + replica_.second_copy.held_answers() >=
+      kMostWaitingRequests) {
     return refuse(request.id, "too many requests are waiting for an answer");
   }
   if (chat && request.text.size() > kMaxChatBytes) {

@@ -1,12 +1,14 @@
 #include "core/log/quorum.h"
 
+#include <utility>
+
 namespace lanternhall::control {
 
-void Tally::add(const Seat& run, bool may_stand_in) {
+void Tally::add(const Seat& run, bool may_stand_in, bool forgetful) {
   if (council_.contains(run)) {
     ++seated_;
   } else if (may_stand_in && (seat_of(council_, run.member) || run.member == third_)) {
-    ++restarted_;
+    if (!forgetful || !std::exchange(has_forgetful_, true)) ++restarted_;
   }
 }
 
@@ -20,6 +22,11 @@ MemberList electors(const Store& store) {
   for (const Seat& seat : store.council()) members.push_back(seat.member);
   if (store.third() != kNobody) members.push_back(store.third());
   return members;
+}
+
+bool is_last_writer(const Store& store, MemberId member) {
+  return is_small(store.council()) && seat_of(store.council(), member) && store.wrote_last() &&
+         !store.is_forgetful();
 }
 
 }  // namespace lanternhall::control

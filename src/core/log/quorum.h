@@ -11,7 +11,8 @@ class Tally {
  public:
   explicit Tally(const Store& store) : council_(store.council()), third_(store.third()) {}
 
-  void add(const Seat& run, bool may_stand_in);
+  // `forgetful`: its disk is known to lack what it once held. At most one such counts.
+  void add(const Seat& run, bool may_stand_in, bool forgetful);
   bool seated_majority() const { return seated_ >= majority(council_); }
   bool elects() const;
 
@@ -20,9 +21,14 @@ class Tally {
   MemberId third_;
   size_t seated_ = 0;
   size_t restarted_ = 0;
+  bool has_forgetful_ = false;
 };
 
 // The voters, and the third of a council of two.
 MemberList electors(const Store& store);
+
+// The member wrote the last entry of a small council, as far as its folder and its machine can
+// tell. Nobody else may count disks there.
+bool is_last_writer(const Store& store, MemberId member);
 
 }  // namespace lanternhall::control

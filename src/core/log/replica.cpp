@@ -64,19 +64,9 @@ bool Replica::restore(const StoredSnapshot& snapshot) {
   return true;
 }
 
-void Replica::forget_log() {
-  ledger_ = Ledger(transport);
-  whole_ledger_.reset();
-  snapshots.forget();
-  commit_ = 0;
-  revision.raise();
-}
-
 void Replica::poll_store(Alarm& alarm) {
   context.holds_log = store.last() > 0;
   if (leader.is_heard()) whole_ledger_.reset();
-  // Only by this could a restarted companion see that its host has come back with an old disk.
-  if (store.council().size() == 2 && !leader.is_self()) store.note_commit(commit_);
   if (attendance.is_leaving()) store.hurry();
   store.poll(alarm);
 }

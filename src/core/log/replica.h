@@ -57,8 +57,6 @@ class Replica {
   Outcome apply(const Entry& entry);
   // For a ledger that has applied nothing. False, with no change, if the snapshot is malformed.
   bool restore(const StoredSnapshot& snapshot);
-  // The store has been emptied.
-  void forget_log();
   void poll_store(Alarm& alarm);
 
   // Readings of this peer's clock for others to echo. Never 0.

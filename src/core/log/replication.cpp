@@ -146,10 +146,11 @@ void Replication::order_take_over(MemberId member) {
 void Replication::append(ByteView body) {
   Store& store = replica_.store;
   const Council previous = store.council();
-  store.append(term_, body);
+  store.append(term_, body, Store::Origin::kOwn);
   store.hurry();
   awaiting_commit_since_ = std::min(awaiting_commit_since_, replica_.now());
   if (store.council_position() == store.last()) note_council(previous);
+  note_what_waits_for_the_disk();
   for (const Seat& seat : store.council()) {
     if (Progress* voter = find(seat.member)) prod(*voter);
   }
@@ -158,7 +159,6 @@ void Replication::append(ByteView body) {
 void Replication::note_council(const Council& previous) {
   const Store& store = replica_.store;
   last_companion_ = kNobody;
-  if (store.council().size() == 2) replica_.store.set_led_two_in(term_);
   if (store.council().size() == 1 && previous.size() > 1) {
     // A second companion's word would say nothing for the disk of the first.
     if (!replica_.second_copy.awaited()) {
@@ -168,6 +168,18 @@ void Replication::note_council(const Council& previous) {
   }
   replica_.trace_council(TraceKind::kVotersProposed, store.council(), store.last());
   update_members();
+}
+
+// After a power cut, a log that is ahead of this disk blocks the election, unless its holder can
+// stand itself. It cannot if the log ends in a small council, or in one that has no seat for it.
+void Replication::note_what_waits_for_the_disk() {
+  const Store& store = replica_.store;
+  if (is_small(store.council())) small_through_ = store.last();
+  if (store.council_position() <= replica_.ledger().applied()) return;
+  for (const Seat& seat : replica_.ledger().council()) {
+    Progress* voter = find(seat.member);
+    if (voter && !seat_of(store.council(), seat.member)) voter->unseated_through = store.last();
+  }
 }
 
 const Progress* Replication::parting_companion() const {
@@ -271,9 +283,10 @@ void Replication::take_progress(Progress& member, const AppendReply& reply) {
 // every candidate without being able to stand itself.
 Position Replication::sendable_through(const Progress& member) const {
   const Store& store = replica_.store;
-  // A sole voter that restarts goes on from its disk, which no other log may then be ahead of.
-  const bool from_one_disk = replica_.ledger().council().size() == 1;
-  if (store.council().contains(member.run)) return from_one_disk ? store.durable() : store.last();
+  if (store.council().contains(member.run)) {
+    const Position safe = std::max(store.durable(), replica_.commit());
+    return safe < std::max(small_through_, member.unseated_through) ? safe : store.last();
+  }
   if (&member == parting_companion()) return std::min(replica_.commit(), store.council_position());
   return replica_.shared_commit();
 }
@@ -283,7 +296,13 @@ bool Replication::far_behind(Position held) const {
 }
 
 void Replication::poll(Alarm& alarm) {
+  const Position was_durable = std::exchange(durable_at_last_poll_, replica_.store.durable());
   for (Progress& member : members_) {
+    const bool waited = was_durable < std::max(small_through_, member.unseated_through);
+    if (waited && was_durable < durable_at_last_poll_ && member.close &&
+        member.sent_through < sendable_through(member)) {
+      prod(member);
+    }
     if (!member.close && notice_ == 0) continue;  // the others hear of a leader once it hosts
     if (member.due <= replica_.now()) serve(member);
     alarm.no_later_than(member.due);

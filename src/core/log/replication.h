@@ -18,6 +18,7 @@ struct Progress {
   Position stored = 0;
   Position commit = 0;
   Position sent_through = 0;
+  Position unseated_through = 0;  // the last entry made while its unseating was yet to commit
   uint64_t notice = 0;
 
   Time due = kLongAgo;
@@ -90,6 +91,7 @@ class Replication {
 
  private:
   void note_council(const Council& previous);
+  void note_what_waits_for_the_disk();
   void inherit_absences();
   void turn_to_run(Progress& member, BootId boot);
   Position sendable_through(const Progress& member) const;
@@ -107,6 +109,8 @@ class Replication {
   const Position first_position_;
   std::vector<Progress> members_;
   Time awaiting_commit_since_ = kNever;
+  Position small_through_ = 0;  // the last entry made under a small council
+  Position durable_at_last_poll_ = 0;
   uint64_t notice_ = 0;
   uint64_t newest_heir_notice_ = 0;
   MemberId taking_over_ = kNobody;

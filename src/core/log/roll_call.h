@@ -3,62 +3,64 @@
 #include <functional>
 #include <map>
 
-#include "core/log/lookout.h"
+#include "core/log/replica.h"
 
 namespace lanternhall::control {
 
-// The one rule for resuming a log when nobody present can prove that it has the newest. Those who
-// reach each other compare logs, and the holder of the newest begins a new history from it. That
-// happens unasked only if there is no sign that the call goes on, or went on, somewhere else.
+inline constexpr std::string_view kOrStartAnew =
+    "To meet without waiting, `start` a new call in a new state folder";
+
+// While a call has no host, its members tell each other what their folders hold. That elects
+// nobody. It lets each say whom the call waits for, and it holds back a restarted host of one or
+// two voters while there is any sign that its folder is not the newest.
 class RollCall {
  public:
-  RollCall(Replica& replica, std::function<void(MemberId)> ask);
+  RollCall(Replica& replica, std::function<void(MemberId)> ask)
+      : replica_(replica), ask_(std::move(ask)) {}
 
+  // Its names hold until the log changes.
   RollAnswer own_answer() const;
-  void on_answer(const Contact& from, const Lineage& lineage, const RollAnswer& answer);
-  // True if this peer is to begin a history now.
-  bool poll(Alarm& alarm);
+  void on_answer(const Contact& from, HistoryId history, const RollAnswer& answer);
+  void poll(Alarm& alarm);
   // What was heard in another history, or before a host, says nothing any more.
   void start_over();
 
-  // Of all who have answered.
-  Term newest_term() const;
-  // What the resumption waits for, in words. Empty if there is nothing to tell.
-  std::string_view why_waiting() const;
+  // This peer is such a host, and nothing speaks against its standing for election.
+  bool lets_resume() const { return lets_resume_; }
+  // What the call waits for, in words. Empty if this peer cannot tell.
+  std::string why_waiting() const;
 
  private:
+  struct NamedVoter {
+    Seat seat;
+    std::string name;
+  };
   struct Heard {
-    Seat run;
+    BootId boot{};
     HistoryId history = 0;
-    bool fits = true;  // its log could go on in this peer's history
-    RollAnswer said;
+    RollAnswer said;  // without its electors
+    std::vector<NamedVoter> electors;
     Time at;
   };
 
-  bool is_due() const;
-  Claim own_claim() const;
-  // Who has answered lately, and whoever of them leaves this peer nothing to do.
-  std::vector<Heard> gathered() const;
-  std::optional<Heard> superior() const;
-  void ask_around(const std::optional<Heard>& superior);
-  bool awaits_a_latecomer();
-  Hindrance find_hindrance(const std::vector<Heard>& present);
-  Hindrance consult_rendezvous();
-  bool is_accounted_for(MemberId member) const;
-  bool vouches() const;
+  Heard as_heard(const Contact& from, HistoryId history, const RollAnswer& answer) const;
+  Heard own_word() const;
+  Heard newest_log() const;
+  bool is_fresh(const Heard& one) const;
+  bool is_resuming() const;
+  void ask_around();
+  void consult_rendezvous();
+  bool shows_a_newer_log(const Heard& one) const;
+  std::string why_voters_cannot_elect() const;
 
   Replica& replica_;
   std::function<void(MemberId)> ask_;
-  Lookout lookout_{replica_};
-  const LogEnd log_at_start_;
   std::map<MemberId, Heard> heard_;
-  std::map<MemberId, Time> unanswered_since_;
-  bool calling_ = false;
-  Hindrance hindrance_ = Hindrance::kNone;
   Time next_round_ = kLongAgo;
-  Time asking_all_since_ = kNever;
-  Time listing_since_ = kNever;      // the rendezvous has answered from then on
-  Time nobody_else_since_ = kNever;  // and has listed only those who answer
+  size_t rounds_ = 0;
+  Time listing_since_ = kNever;  // the rendezvous has answered from then on
+  bool lists_a_silent_member_ = false;
+  bool lets_resume_ = false;
 };
 
 }  // namespace lanternhall::control

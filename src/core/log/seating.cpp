@@ -187,11 +187,13 @@ bool Seating::step_toward(const MemberList& plan) {
   return true;
 }
 
-// Whether a majority of the council has answered so lately that it could commit an entry now.
+// Whether a majority of the council can write, and has answered so lately that it could commit an
+// entry now.
 bool Seating::responsive(const Council& council) const {
   const auto heard = std::ranges::count_if(council, [&](const Seat& seat) {
     const Progress* voter = replication_.find(seat.member);
-    return seat == replica_.seat() || (voter && voter->run == seat && prompt(*voter));
+    return seat == replica_.seat() || (voter && voter->run == seat && prompt(*voter) &&
+                                       voter->fitness != Fitness::kCannotWrite);
   });
   return static_cast<size_t>(heard) >= majority(council);
 }

@@ -24,6 +24,9 @@ class SecondCopy {
     return holds_back(commit) ? store_.unshared_from() - 1 : commit;
   }
 
+  // Requests that wait here count against the limit on those that wait for an answer.
+  size_t held_answers() const { return held_answers_; }
+
   void await(Position from);
   void on_stored();
   // Tells the application of what the entry at `position` did, now or once that is safe.
@@ -39,6 +42,7 @@ class SecondCopy {
   Store& store_;
   Driver& driver_;
   std::vector<Event> held_;
+  size_t held_answers_ = 0;
   std::map<MemberId, bool> known_muted_;  // as things stood when events began to wait
 };
 

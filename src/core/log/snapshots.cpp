@@ -28,26 +28,14 @@ void Snapshots::on_applied() {
   next_stored_ = newest_;
 }
 
-void Snapshots::forget() {
-  newest_ = offered_ = next_stored_ = nullptr;
-  from_before_.clear();
-}
-
 void Snapshots::on_join(MemberId member, bool arrives) {
   std::erase_if(from_before_, [&](const auto& kept) { return !ledger_.roster().find(kept.first); });
-  if (!offered_) return;
-  from_before_[member].latest_run = offered_;
-  if (arrives) from_before_[member].arrival = offered_;
+  if (offered_ && arrives) from_before_[member] = offered_;
 }
 
 Snapshot Snapshots::offer_for(MemberId member) const {
   const auto kept = from_before_.find(member);
-  return kept == from_before_.end() ? nullptr : kept->second.arrival;
-}
-
-Snapshot Snapshots::before_latest_run_of(MemberId member) const {
-  const auto kept = from_before_.find(member);
-  return kept == from_before_.end() ? nullptr : kept->second.latest_run;
+  return kept == from_before_.end() ? nullptr : kept->second;
 }
 
 }  // namespace lanternhall::control

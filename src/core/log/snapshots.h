@@ -21,21 +21,13 @@ class Snapshots {
   void start_from(const StoredSnapshot& snapshot);
   // After each entry that may be made known.
   void on_applied();
-  // The log has been emptied.
-  void forget();
   // A member that `arrives` has entered the roster. It is owed every event from there on, in
   // however many runs and however far the log moves on before it asks.
   void on_join(MemberId member, bool arrives);
   // Null if that member has to start from the first entry.
   Snapshot offer_for(MemberId member) const;
-  Snapshot before_latest_run_of(MemberId member) const;
 
  private:
-  struct Before {
-    Snapshot arrival;
-    Snapshot latest_run;
-  };
-
   size_t bytes_since(const Snapshot& snapshot) const;
 
   Store& store_;
@@ -43,7 +35,7 @@ class Snapshots {
   Snapshot newest_;
   Snapshot offered_;
   Snapshot next_stored_;
-  std::map<MemberId, Before> from_before_;
+  std::map<MemberId, Snapshot> from_before_;  // each member arrived
 };
 
 }  // namespace lanternhall::control

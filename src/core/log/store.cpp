@@ -1,13 +1,13 @@
 #include "core/log/store.h"
 
 #include <stdexcept>
+#include <utility>
 
 namespace lanternhall::control {
 namespace {
 
-constexpr uint64_t kFormatVersion = 1;
+constexpr uint64_t kFormatVersion = 2;
 constexpr Duration kGatherFor = 2s;
-constexpr Duration kGatherCommitsFor = 100ms;
 constexpr Duration kWorthWaitingFor = 100ms;
 constexpr Duration kRetryAfter = 500ms;
 constexpr Duration kLongestWrite = 1s;  // more is a sleep
@@ -29,10 +29,20 @@ Bytes record_of(Term term, ByteView body) {
   return record;
 }
 
+Bytes mark_of(const Reach& reach) {
+  Bytes mark(3 * kLongestVarint);
+  Writer out(mark);
+  Encoder{out}(reach);
+  mark.resize(out.size());
+  return mark;
+}
+
 }  // namespace
 
 Store::Store(Context& context, const StoredState& stored) : context_(context) {
-  if (!stored.header.empty() || stored.holds_log()) load_header(stored.header);
+  const bool is_new = stored.header.empty() && !stored.holds_log();
+  const std::optional<FirstFormat> first_format =
+      is_new ? std::nullopt : load_header(stored.header);
   if (stored.snapshot.covers > 0) forget_through(Summary::of(stored.snapshot.bytes));
   if (base() != stored.snapshot.covers || base_.end.term > term_) {
     throw_damaged("its snapshot cannot be read");
@@ -46,34 +56,48 @@ Store::Store(Context& context, const StoredState& stored) : context_(context) {
     if (!in.ok() || term < term_at(last()) || !decode(body)) {
       throw_damaged("log entry " + std::to_string(last() + 1) + " cannot be read");
     }
-    append(term, body);
+    add_record(term, body);
   }
+  if (first_format) {
+    // The earliest headers do not say who led, and let either of a pair resume with the other.
+    set_wrote_last(council_.size() == 1 ||
+                   first_format->led_two_in.value_or(end().term) == end().term);
+    ++header_;
+  }
+  Reader mark(stored.mark);
+  if (const auto reach = read_as<Reach>(mark); mark.ok()) mark_ = reach;
   durable_ = last();
   write_due_ = kNever;
 }
 
-void Store::load_header(ByteView header) {
+std::optional<Store::FirstFormat> Store::load_header(ByteView header) {
   Reader in(header);
   const uint64_t version = in.varint();
-  if (in.ok() && version != kFormatVersion) {
+  if (in.ok() && (version < 1 || version > kFormatVersion)) {
     throw std::runtime_error("the state folder has format " + std::to_string(version) +
                              ", and this program reads format " + std::to_string(kFormatVersion));
   }
   Decoder{in}(term_, voted_for_);
   if (in.remaining() > 0) Decoder{in}(unshared_from_);
-  if (in.remaining() > 0) Decoder{in}(led_two_in_);
-  if (in.remaining() > 0) Decoder{in}(lineage_);
-  if (in.remaining() > 0) Decoder{in}(known_commit_, join_offset_);
-  if (in.remaining() > 0) Decoder{in}(has_set_aside_);
-  durable_commit_ = known_commit_;
+  std::optional<FirstFormat> first_format;
+  if (version == 1) {
+    first_format.emplace();
+    if (in.remaining() > 0) first_format->led_two_in = in.varint();
+    if (in.remaining() > 0) lineage_ = Lineage::read(in);
+    if (Position unused = 0; in.remaining() > 0) Decoder{in}(unused, join_offset_);
+  } else {
+    Decoder{in}(join_offset_, wrote_last_);
+    lineage_ = Lineage::read(in);
+  }
   if (!in.ok()) throw_damaged("its header cannot be read");
+  return first_format;
 }
 
 Bytes Store::encode_header() const {
-  Bytes header(8 * kLongestVarint + sizeof(Lineage) * 2);
+  Bytes header(6 * kLongestVarint + lineage_.most_bytes());
   Writer out(header);
-  Encoder{out}(kFormatVersion, term_, voted_for_, unshared_from_, led_two_in_, lineage_,
-               known_commit_, join_offset_, has_set_aside_);
+  Encoder{out}(kFormatVersion, term_, voted_for_, unshared_from_, join_offset_, wrote_last_);
+  lineage_.write(out);
   header.resize(out.size());
   return header;
 }
@@ -91,23 +115,15 @@ void Store::set_unshared_from(Position position) {
   note_change();
 }
 
-void Store::set_led_two_in(Term term) {
-  if (term == led_two_in_) return;
-  led_two_in_ = term;
-  ++header_;
-  note_change();
+// The write that stores the entry stores the header too.
+void Store::set_wrote_last(bool wrote_last) {
+  if (std::exchange(wrote_last_, wrote_last) != wrote_last) ++header_;
 }
 
 void Store::set_lineage(const Lineage& lineage) {
   lineage_ = lineage;
   ++header_;
   note_change();
-}
-
-void Store::note_commit(Position commit) {
-  if (commit <= known_commit_) return;
-  known_commit_ = commit;
-  write_due_ = std::min(write_due_, context_.now + kGatherCommitsFor);
 }
 
 void Store::raise_join_offset(uint64_t offset) {
@@ -117,24 +133,9 @@ void Store::raise_join_offset(uint64_t offset) {
   note_change();
 }
 
-void Store::set_aside_for(const Lineage& lineage) {
-  flush();
-  if (sets_aside_.empty()) {
-    sets_aside_ = "set-aside-" + std::to_string(lineage_.id()) + "-" + std::to_string(end().term) +
-                  "-" + std::to_string(last());
-  }
-  join_offset_ += last();
-  has_set_aside_ = true;
-  lineage_ = lineage;
-  set_vote(0, kNobody);
-  unshared_from_ = led_two_in_ = known_commit_ = 0;
-  records_.clear();
-  older_.clear();
-  base_ = {};
-  base_bytes_ = oldest_ = durable_ = 0;
-  snapshot_.reset();
-  adopt_council(0);
-  write_changes();
+Reach Store::reach_at(Position position) const {
+  const LogEnd end{term_at(position), position};
+  return {lineage_.written_in(end), end};
 }
 
 Term Store::term_at(Position position) const {
@@ -169,7 +170,12 @@ Position Store::pack(Position after, Position through, Writer& out) const {
   return after;
 }
 
-void Store::append(Term term, ByteView body) {
+void Store::append(Term term, ByteView body, Origin origin) {
+  set_wrote_last(origin == Origin::kOwn);
+  add_record(term, body);
+}
+
+void Store::add_record(Term term, ByteView body) {
   const size_t total = bytes_through(last()) + body.size() + kFramingBytes;
   records_.push_back({term, total, Bytes(body.begin(), body.end())});
   if (entry_at(last()).kind == EntryKind::kCouncil) adopt_council(last());
@@ -177,6 +183,7 @@ void Store::append(Term term, ByteView body) {
 }
 
 void Store::truncate(Position keep) {
+  if (keep < last()) set_wrote_last(false);
   records_.resize(keep - base());
   durable_ = std::min(durable_, keep);
   if (writing_) writing_->through = std::min(writing_->through, keep);
@@ -265,8 +272,6 @@ void Store::on_write_done(WriteId write, bool durable) {
   if (durable) {
     durable_ = writing_->through;
     durable_header_ = writing_->header;
-    durable_commit_ = writing_->commit;
-    sets_aside_.clear();
     older_.erase(older_.begin(), older_.begin() + static_cast<ptrdiff_t>(writing_->older));
     if (writing_->snapshot) {
       forget_through(*writing_->snapshot);
@@ -280,8 +285,7 @@ void Store::on_write_done(WriteId write, bool durable) {
 }
 
 bool Store::is_written() const {
-  return durable_ == last() && vote_is_durable() && durable_commit_ == known_commit_ &&
-         !snapshot_ && older_.empty();
+  return durable_ == last() && vote_is_durable() && !snapshot_ && older_.empty();
 }
 
 void Store::flush() {
@@ -299,18 +303,18 @@ void Store::poll(Alarm& alarm) {
 
 void Store::write_changes() {
   DiskWrite write{.id = ++last_write_,
-                  .sets_aside = sets_aside_,
                   .snapshot = snapshot_,
                   .keep = durable_,
                   .skip = base() - std::min(durable_, base()),
                   .older = {oldest_, {older_.rbegin(), older_.rend()}}};
-  if (!sets_aside_.empty() && !snapshot_) write.snapshot.emplace();
-  if (!vote_is_durable() || durable_commit_ != known_commit_) write.header = encode_header();
+  if (!vote_is_durable()) write.header = encode_header();
+  // Only the last writer of a small council could resume from an old copy with nobody to refuse it.
+  if (wrote_last_ && is_small(council_) && durable_ < last())
+    write.mark = mark_of(reach_at(last()));
   for (Position position = durable_ + write.skip + 1; position <= last(); ++position) {
     write.append.push_back(record_of(term_at(position), body_at(position)));
   }
-  writing_ =
-      Write{write.id, header_, known_commit_, last(), context_.now, std::nullopt, older_.size()};
+  writing_ = Write{write.id, header_, last(), context_.now, std::nullopt, older_.size()};
   if (snapshot_) writing_->snapshot = Summary::of(snapshot_->bytes);
   write_due_ = kNever;
   context_.driver.write(std::move(write));

@@ -21,22 +21,18 @@ class Store {
   // The first entry that waits for a second disk, or 0. See SecondCopy.
   Position unshared_from() const { return unshared_from_; }
   void set_unshared_from(Position position);
-  // The newest term in which this peer led a council of two, or 0.
-  Term led_two_in() const { return led_two_in_; }
-  void set_led_two_in(Term term);
+  // This member made the log's last entry, as leader.
+  bool wrote_last() const { return wrote_last_; }
+  // The log is empty, or ends before the mark that this member left outside the folder.
+  bool is_forgetful() const { return last() == 0 || reach_at(last()) < mark_; }
+  Reach durable_reach() const { return reach_at(durable_); }
   const Lineage& lineage() const { return lineage_; }
   void set_lineage(const Lineage& lineage);
   // The log's last entry was made in the history that it is in.
   bool holds_own_history() const { return lineage_.written_in(end()) == lineage_.id(); }
-  // Keeps all that is stored apart, and goes on empty in that history. The writes begin at once.
-  void set_aside_for(const Lineage& lineage);
-  // At least so much was committed. It is kept only where note_commit() is called.
-  Position known_commit() const { return std::min(known_commit_, last()); }
-  void note_commit(Position commit);
-  // Added to the position of a join. It never falls, and no log that was set aside reached it.
+  // Added to the position of a join. It never falls.
   uint64_t join_offset() const { return join_offset_; }
   void raise_join_offset(uint64_t offset);
-  bool has_set_a_log_aside() const { return has_set_aside_; }
 
   // The disk holds the entries after oldest() as far as durable(), and perhaps some earlier ones.
   // Memory holds those after base().
@@ -68,8 +64,9 @@ class Store {
   MemberId third() const { return third_; }
   Position council_position() const { return council_position_; }
 
+  enum class Origin : uint8_t { kReceived, kOwn };
   // `body` must have passed decode().
-  void append(Term term, ByteView body);
+  void append(Term term, ByteView body, Origin origin = Origin::kReceived);
   void truncate(Position keep);
   // For an empty log.
   void start_from(const StoredSnapshot& snapshot);
@@ -100,7 +97,6 @@ class Store {
   struct Write {
     WriteId id = 0;
     uint64_t header = 0;
-    Position commit = 0;
     Position through = 0;
     Time began;
     std::optional<Summary> snapshot;
@@ -111,7 +107,14 @@ class Store {
   size_t bytes_through(Position position) const;
   void forget_through(const Summary& summary);
   void note_gap();
-  void load_header(ByteView header);
+  Reach reach_at(Position position) const;
+  void add_record(Term term, ByteView body);
+  void set_wrote_last(bool wrote_last);
+  // A header of the first format leaves wrote_last() to be derived from the log, and from this.
+  struct FirstFormat {
+    std::optional<Term> led_two_in;
+  };
+  std::optional<FirstFormat> load_header(ByteView header);
   Bytes encode_header() const;
   void adopt_council(Position position);
   void note_change();
@@ -122,12 +125,10 @@ class Store {
   Term term_ = 0;
   MemberId voted_for_ = kNobody;
   Position unshared_from_ = 0;
-  Term led_two_in_ = 0;
   Lineage lineage_;
-  Position known_commit_ = 0;
   uint64_t join_offset_ = 0;
-  bool has_set_aside_ = false;
-  std::string sets_aside_;  // until that is written
+  bool wrote_last_ = false;
+  Reach mark_;  // as it was at the start
 
   Summary base_;
   size_t base_bytes_ = 0;
@@ -141,7 +142,6 @@ class Store {
 
   uint64_t header_ = 0;  // counts changes to the header
   uint64_t durable_header_ = 0;
-  Position durable_commit_ = 0;
   Position durable_ = 0;
   std::optional<Write> writing_;
   WriteId last_write_ = 0;

@@ -137,7 +137,6 @@ Membership open_membership(const CallOptions& options, const Address& bound) {
   }
   // A run that stored nothing was never in a call, and binds the folder to nothing.
   const bool returning = !stored.header.empty() || stored.holds_log();
-  const Ending ending = returning ? decode_profile(folder.profile()).ending : Ending::kNone;
   profile = returning ? returning_profile(folder, invite, joins, stored.holds_log())
                       : new_profile(earlier_profile, given_name.empty() ? login_name() : given_name,
                                     invite);
@@ -157,7 +156,6 @@ Membership open_membership(const CallOptions& options, const Address& bound) {
             .rendezvous = servers.addresses,
             .local_addresses = local_addresses(bound),
             .creates_call = !joins && !returning,
-            .had_left = ending == Ending::kLeft || ending == Ending::kLeftLast,
             .name = profile.name,
             .region = region,
             .uplink_kbps = options.uplink_kbps,

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "core/log/histories.h"
+#include "core/log/ledger.h"
 #include "scenario/file/words.h"
 
 namespace lanternhall::scenario {
@@ -75,7 +75,6 @@ void Cast::start(Seat seat) {
   PeerConfig config = plan_.config(seat, actor.plan, actor.runs++);
   config.wall_clock = agenda_.now().time_since_epoch();
   config.invite_code = invite_code_;
-  config.had_left = std::exchange(actor.had_left, false);
   config.rendezvous = Network::rendezvous_addresses();
   config.local_addresses = {network_.socket_address(seat)};
   actor.presence = Presence::kRunning;
@@ -279,21 +278,17 @@ void Cast::on_event(Time now, Seat seat, const Event& event) {
     ++revision_;
     actors_[seat].has_connected |= changed->state == PeerState::kConnected;
     actors_[seat].kicked |= changed->state == PeerState::kKicked;
-    actors_[seat].had_left =
-        changed->state == PeerState::kLeft && actors_[seat].presence == Presence::kLeaving;
     if (changed->state == PeerState::kLeft || changed->state == PeerState::kKicked) {
       stop_later(seat, now);
     }
   }
 }
 
-// A newcomer whose invite a kick has just replaced asks for the new one, and a member whose
-// history has given way starts again, as they are told to.
+// A newcomer whose invite a kick has just replaced asks for the new one, as it is told to.
 void Cast::on_turned_away(Seat seat, Time now, std::string_view why) {
   constexpr Duration kAskingTime = 1s;
   Actor& actor = actors_[seat];
-  if (why == control::kForked ||
-      (!actor.was_member && why == control::explain(control::Verdict::kOldInvite))) {
+  if (!actor.was_member && why == control::explain(control::Verdict::kOldInvite)) {
     return in_this_run(seat, now, [=, this] { kill(seat, DiskFate::kIntact, kAskingTime); });
   }
   actor.turned_away = true;

@@ -21,7 +21,6 @@ struct Actor {
   bool was_member = false;
   bool muted = false;
   bool kicked = false;
-  bool had_left = false;  // in good order, at the end of its last run
   bool unwanted = false;  // it has been told to leave, or someone has asked to kick it
   RequestId last_request = 0;
   check::Access access;

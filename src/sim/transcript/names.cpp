@@ -45,8 +45,7 @@ std::string_view name_of(TraceKind kind) {
                       "pulses",
                       "BEGINS A HISTORY",
                       "is in history",
-                      "uploads to",
-                      "sets its log aside"});
+                      "uploads to"});
 }
 
 std::string_view name_of(AbortReason reason) {
