@@ -4,6 +4,7 @@
 
 #include <charconv>
 
+#include "core/log/names.h"
 #include "runtime/session/words.h"
 #include "runtime/text/text.h"
 
@@ -94,7 +95,8 @@ void ChatView::change_watching(std::string_view name, std::string_view argument)
   Watching watching = session_.watching();
   if (name.ends_with("pin")) {
     if (argument.empty()) return notice(fmt::format("/{} needs a name; try /help", name));
-    std::erase(watching.pins, argument);
+    std::erase_if(watching.pins,
+                  [&](const std::string& pin) { return control::look_alike(pin, argument); });
     if (name == "pin") watching.pins.emplace_back(argument);
   } else {
     uint32_t& number = name == "tiles" ? watching.tiles : watching.max_kbps;

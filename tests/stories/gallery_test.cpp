@@ -97,6 +97,13 @@ TEST_F(Gallery, OneTileFollowsTheTalkerAndAPinOutranksIt) {
   EXPECT_THAT(showing("fay"), ElementsAre(Pair("bo", 2)));
 }
 
+TEST_F(Gallery, APinFindsANameHoweverItIsSpelt) {
+  gather();
+  watch("fay", {.tiles = 1, .pins = {"b\u043e"}});
+  call.run_for(1s);
+  EXPECT_THAT(showing("fay"), ElementsAre(Pair("bo", 2)));
+}
+
 TEST_F(Gallery, ARelayCarriesWhatItsChildWantsWithoutShowingIt) {
   gather();
   call.place("fay", "eve");

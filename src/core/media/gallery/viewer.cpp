@@ -25,6 +25,27 @@ Viewer::Tile& Viewer::tile(const SourceId& source) {
                           : tiles_.emplace_back(Tile{.id = source, .listed = context_.now});
 }
 
+void Viewer::watch(Watching watching) {
+  watching_ = std::move(watching);
+  pinned_.clear();
+  pinned_among_.clear();
+}
+
+// Comparing names by sight is too slow to do at every plan.
+void Viewer::find_pinned(const Roster& roster) {
+  const auto is_same = [](const auto& known, const Member& member) {
+    return known.first == member.id && known.second == member.name;
+  };
+  if (watching_.pins.empty() || std::ranges::equal(pinned_among_, roster.members(), is_same))
+    return;
+  pinned_among_.clear();
+  for (const Member& member : roster.members()) pinned_among_.emplace_back(member.id, member.name);
+  pinned_.clear();
+  for (const std::string& name : watching_.pins) {
+    if (const Member* member = roster.find_by_sight(name)) pinned_.push_back(member->id);
+  }
+}
+
 void Viewer::pick(MemberId self, const Roster& roster, std::span<const Source> sources) {
   claim_.shares.resize(sources.size());
   for (size_t index = 0; index < sources.size(); ++index) {
@@ -32,9 +53,9 @@ void Viewer::pick(MemberId self, const Roster& roster, std::span<const Source> s
     claim_.shares[index] = {.want = {.id = source.id, .as_talker = source.is(Source::kTalking)},
                             .cap = tile(source.id).wanted};
   }
-  for (const std::string& name : watching_.pins) {
-    const Member* member = roster.find(name);
-    const Source* source = member != nullptr ? find_source(sources, {member->id}) : nullptr;
+  find_pinned(roster);
+  for (const MemberId member : pinned_) {
+    const Source* source = find_source(sources, {member});
     if (source != nullptr) claim_.shares[source - sources.data()].want.pinned = true;
   }
   if (watching_.tiles == 0) return;

@@ -18,7 +18,7 @@ class Viewer {
       : context_(context), keyframes_(keyframes) {}
 
   void set_output(FrameLine::Play play) { play_ = std::move(play); }
-  void watch(Watching watching) { watching_ = std::move(watching); }
+  void watch(Watching watching);
   const Watching& watching() const { return watching_; }
 
   // The claim that it returns has a share for each source.
@@ -53,6 +53,7 @@ class Viewer {
     bool lacks_slide() const { return slide.wanted_edition() && !slide.is_present(); }
   };
 
+  void find_pinned(const Roster& roster);
   void pick(MemberId self, const Roster& roster, std::span<const Source> sources);
   Tile& tile(const SourceId& source);
   bool has_room_for(const SourceId& stranger) const;
@@ -65,6 +66,8 @@ class Viewer {
   KeyframeRequests& keyframes_;
   FrameLine::Play play_;
   Watching watching_;
+  std::vector<MemberId> pinned_;
+  std::vector<std::pair<MemberId, std::string>> pinned_among_;  // the members when they were found
   Claim claim_;
   std::vector<Tile> tiles_;
   std::vector<std::pair<SourceId, uint8_t>> announced_;
