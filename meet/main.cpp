@@ -7,6 +7,7 @@
 #include <charconv>
 #include <csignal>
 
+#include "meet/output/printer.h"
 #include "meet/server/page_server.h"
 #include "meet/server/reporter.h"
 
@@ -37,11 +38,13 @@ void on_signal(int /*number*/) {
   setitimer(ITIMER_REAL, &once, nullptr);
 }
 
+// Also takes off leading zeros, by which CLI11 would read the number as octal.
 CLI::Validator whole_number(uint32_t most) {
-  const auto fault_in = [most](const std::string& text) {
+  const auto fault_in = [most](std::string& text) {
     uint32_t value = 0;
     const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
     const bool good = error == std::errc() && end == text.data() + text.size() && value <= most;
+    if (good) text = std::to_string(value);
     return good ? "" : fmt::format("it must be a whole number from 0 to {}", most);
   };
   return {fault_in, ""};
@@ -55,20 +58,21 @@ void add_options(CLI::App& command, Options& options) {
   command.add_option("--identity", call.identity, "Its key, created if missing");
   command.add_option("--region", call.region, "Its failure domain");
   command.add_option("--uplink-kbps", call.uplink_kbps, "A claim about its uplink")
-      ->check(whole_number(kMaxUplinkKbps));
+      ->transform(whole_number(kMaxUplinkKbps));
   command.add_option("--max-children", call.max_children, "A cap on the peers that it feeds")
-      ->check(whole_number(kMaxChildren));
+      ->transform(whole_number(kMaxChildren));
   command.add_option("--port", options.port, "The page's port on loopback (default: a free one)")
-      ->check(whole_number(UINT16_MAX));
+      ->transform(whole_number(UINT16_MAX));
   command.add_flag("--json", options.json, "Print JSON lines in place of text");
 }
 
 void meet(const Options& options) {
   gst_init(nullptr, nullptr);
+  PagePort port(options.port);
   lanternhall::Call call(options.call);
   Gateway gateway(call);
   Room room(call, gateway);
-  const PageServer server(options.port, room, gateway);
+  const PageServer server(port, room, gateway);
   Reporter reporter(call, server.url(), options.json);
   for (bool leaving = false;;) {
     if (told_to_leave && !std::exchange(leaving, true)) call.leave();
@@ -115,13 +119,16 @@ int run(int argc, char** argv) {
 
 int main(int argc, char** argv) {
   std::signal(SIGPIPE, SIG_IGN);
-  for (const int signal : {SIGINT, SIGTERM, SIGHUP}) {
-    std::signal(signal, meet::on_signal);
-  }
+  std::signal(SIGXFSZ, SIG_IGN);
+  for (const int signal : {SIGINT, SIGTERM}) std::signal(signal, meet::on_signal);
+  // nohup asks for that one to be ignored.
+  if (std::signal(SIGHUP, SIG_IGN) != SIG_IGN) std::signal(SIGHUP, meet::on_signal);
+  int exit_code = 1;
   try {
-    return meet::run(argc, argv);
+    exit_code = meet::run(argc, argv);
   } catch (const std::exception& error) {
-    std::fprintf(stderr, "lanternhall-meet: %s\n", error.what());
-    return 1;
+    meet::print_error(error.what());
   }
+  meet::flush_printed();
+  return exit_code;
 }

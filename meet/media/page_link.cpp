@@ -8,6 +8,8 @@
 #include <thread>
 #include <utility>
 
+#include "meet/output/printer.h"
+
 namespace meet {
 namespace {
 
@@ -75,7 +77,7 @@ std::string session_of(const Description& offer) {
 }
 
 void report(std::string_view error) {
-  fmt::print(stderr, "lanternhall-meet: a link to the page failed: {}\n", error);
+  print_error(fmt::format("a link to the page failed: {}", error));
 }
 
 }  // namespace

@@ -42,11 +42,15 @@ function lineOf(kind, ...pieces) {
 
 function append(kind, ...pieces) {
   const log = byId("log");
-  log.append(lineOf(kind, ...pieces));
+  const line = log.appendChild(lineOf(kind, ...pieces));
   if (log.childElementCount > MOST_LINES) log.firstElementChild.remove();
-  if (["notice", "refused", "unsent", "invite"].includes(kind)) following = true;
+  if (["notice", "refused", "unsent", "invite"].includes(kind)) {
+    following = true;
+    line.classList.toggle("below-waiting", byId("waiting").hasChildNodes());
+  }
   byId("newer").hidden = following;
   settle();
+  return line;
 }
 
 // Once for a batch of lines, since each costs a layout.
@@ -60,9 +64,13 @@ function settle() {
   });
 }
 
-export function addLine({ kind, from = "", target = "", text = "" }) {
+export function addLine({ kind, from = "", target = "", text = "", about = "" }) {
   if (kind === "invite_changed") for (const dead of pane.querySelectorAll(".invite")) dead.remove();
-  append(kind, isolated("from", from), WORDS[kind] ?? "", isolated("text", target || text));
+  append(kind, isolated("from", from), WORDS[kind] ?? "", isolated("text", target || text)).dataset.about = about;
+}
+
+export function retract(about) {
+  for (const line of pane.querySelectorAll(`[data-about="${about}"]`)) line.remove();
 }
 
 export function addUnsent(text, why, onEdit) {
@@ -73,6 +81,10 @@ export function addUnsent(text, why, onEdit) {
 let waitingShown = "[]";
 export function showWaiting(texts) {
   if (waitingShown === (waitingShown = JSON.stringify(texts))) return;
+  // An answer to the user stays last, and so in view, until they write more or nothing waits.
+  if (texts.length === 0 || texts.length > byId("waiting").childElementCount) {
+    for (const line of pane.querySelectorAll(".below-waiting")) line.classList.remove("below-waiting");
+  }
   byId("waiting").replaceChildren(
     ...texts.map((text) => lineOf("waiting", isolated("text", text), isolated("note", "Waiting to be sent…"))));
   settle();

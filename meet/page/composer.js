@@ -32,6 +32,10 @@ function send(event) {
     return addLine({ kind: "notice", text: `That is too long: a message holds up to ${MOST_BYTES} bytes.` });
   }
   box.value = "";
+  post(text);
+}
+
+export function post(text) {
   const request = act({ do: "chat", text });
   const message = { number: request.number, text };
   untaken.push(message);
@@ -51,9 +55,11 @@ export function followComposer(view) {
   draw();
 }
 
+export const giveBackDoubtful = (text) => giveBack(text, "May not have been sent");
+
 // What is in the box can still be copied.
 export function closeComposer() {
-  for (const text of [...taken, ...untaken.map((message) => message.text)]) giveBack(text, "May not have been sent");
+  for (const text of [...taken, ...untaken.map((message) => message.text)]) giveBackDoubtful(text);
   taken = untaken = [];
   draw();
   Object.assign(box, { readOnly: true, placeholder: "" });

@@ -58,6 +58,11 @@ async function fillWhileBlank(video, name) {
   }
 }
 
+// Of the whole tile, since a video that fills the screen gets the browser's own controls, and a click pauses it.
+function toggleFullScreen(figure) {
+  return document.fullscreenElement ? document.exitFullscreen() : figure.requestFullscreen();
+}
+
 function drawTile(figure, tile, view, togglePin) {
   const video = figure.querySelector("video");
   const track = tile.track ?? tile.stream?.getTracks()[0];
@@ -76,7 +81,8 @@ function drawTile(figure, tile, view, togglePin) {
   setButton(figure.querySelector(".pin"), { shown: Boolean(tile.pinnable), label: `Pin ${tile.name}`,
     pressed: view.pins.includes(tile.name), onPress: () => togglePin(tile.name) });
   setButton(figure.querySelector(".enlarge"), { shown: Boolean(tile.screen && tile.large),
-    label: `Enlarge ${tile.name}'s screen`, onPress: () => video.requestFullscreen() });
+    label: `Enlarge ${tile.name}'s screen`, onPress: () => toggleFullScreen(figure) });
+  video.onpause = () => video.isConnected && video.play().catch(() => {}); // as by a media key
 }
 
 // Returns what to ask of the call: how many cameras, and whose are large.

@@ -2,11 +2,13 @@
 
 import { byId } from "./elements.js";
 
+const OTHER_SCRIPT = /^(?!\p{Script=Latin})[\p{Letter}\p{Mark}]$/u;
+
 function onKey(event) {
   if (event.ctrlKey || event.metaKey) return;
   if (event.altKey) {
     // A layout without Latin letters has its shortcuts where a US keyboard has them.
-    const letter = /^[a-z]$/i.test(event.key) ? event.key.toUpperCase() : event.code.replace("Key", "");
+    const letter = OTHER_SCRIPT.test(event.key) ? event.code.replace("Key", "") : event.key.toUpperCase();
     const button = document.querySelector(`[aria-keyshortcuts="Alt+${CSS.escape(letter)}"]`);
     if (button) event.preventDefault();
     if (!event.repeat) button?.click();

@@ -34,7 +34,7 @@ function showState(state, text) {
 function mutedNotice(blocked) {
   if (blocked.length === 0) return "";
   const what = new Intl.ListFormat("en").format(blocked);
-  return `A moderator has muted you. Nobody gets your ${what} until a moderator unmutes you.`;
+  return `A moderator has muted you. You can switch your ${what} on once a moderator unmutes you.`;
 }
 
 function shortLink({ name, link, of }, self) {
@@ -54,7 +54,8 @@ export function noRoomNotice({ stopped, name: self }) {
 }
 
 export function drawStatus(view, { answering, mediaDown, sharing }) {
-  const state = !answering ? "unanswered" : view.state === "connected" && mediaDown ? "recovering" : view.state;
+  const cutOff = mediaDown || ownOf(view)?.away; // the program sends nothing for a page that it has lost
+  const state = !answering ? "unanswered" : view.state === "connected" && cutOff ? "recovering" : view.state;
   if (!(state in STATES)) return; // the ending follows
   const blocked = blockedOf(ownOf(view));
   showState(state, STATES[state]);

@@ -45,7 +45,8 @@ export function chooseTiles(view, sender, receiver, room) {
   const cameras = others.sort((a, b) => rank(a) - rank(b)).slice(0, Math.max(room, 1)).map((member, at) => ({
     key: `camera ${member.name}`, name: member.name, note: noteOn(member), pinnable: true, warns: member.silent,
     stream: shown(member, false) && member.camera && !blockedOf(member).includes("camera") ? place(member).camera : null,
-    large: screens.length === 0 && !absenceOf(member) && (at === 0 || view.pins.includes(member.name)),
+    large: screens.length === 0 && !absenceOf(member) &&
+      (at === 0 || member.name === talker || view.pins.includes(member.name)),
   }));
   return {
     tiles: [...screens, ...cameras, ...ownTiles(view, sender, present.length === 0)],

@@ -13,12 +13,19 @@ constexpr size_t kMaxLines = 1000;
 constexpr size_t kMaxWaiting = 100;
 constexpr std::array kLogKinds{"join", "leave", "mute", "unmute", "kick", "chat"};
 
+// The page's buttons say how the switches stand. A line would go on saying how they once stood.
+bool tells_of_a_switch(const CallEvent& warning) {
+  return warning.text.starts_with("your microphone is") ||
+         warning.text.starts_with("your camera is");
+}
+
 }  // namespace
 
 bool ChatBook::is_full() const { return waiting_.size() >= kMaxWaiting; }
 
 bool ChatBook::on_event(const CallEvent& event) {
   if (event.type == Type::kAcked) return waiting_.erase(event.request) > 0;
+  if (event.type == Type::kWarning && tells_of_a_switch(event)) return false;
   if (event.type <= Type::kChat) {
     add(kLogKinds.at(static_cast<size_t>(event.type)), event);
   } else if (event.type == Type::kRefused && waiting_.contains(event.request)) {

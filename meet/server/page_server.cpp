@@ -86,15 +86,22 @@ void attend(Room& room, uint64_t page, Response& response) {
 
 }  // namespace
 
-PageServer::PageServer(uint16_t port, Room& room, Gateway& gateway)
-    : base_(secret_path()), port_(port) {
-  server_.set_keep_alive_max_count(1).set_keep_alive_timeout(1);
-  server_.set_payload_max_length(kMaxBodyBytes);
+PagePort::PagePort(uint16_t number) : number_(number) {
   // The library's default, SO_REUSEPORT, would let another process share the port.
   server_.set_socket_options([](int fd) {
     const int on = 1;
     setsockopt(fd, SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
   });
+  if (number == 0) number_ = server_.bind_to_any_port("127.0.0.1");
+  if (number_ < 0 || (number != 0 && !server_.bind_to_port("127.0.0.1", number))) {
+    throw std::system_error(errno, std::generic_category(), "cannot serve the page");
+  }
+}
+
+PageServer::PageServer(PagePort& port, Room& room, Gateway& gateway)
+    : base_(secret_path()), port_(port.number()), server_(port.server()) {
+  server_.set_keep_alive_max_count(1).set_keep_alive_timeout(1);
+  server_.set_payload_max_length(kMaxBodyBytes);
   server_.set_default_headers(
       {{"Content-Security-Policy", "default-src 'self'; img-src data:; frame-ancestors 'none'"},
        {"X-Content-Type-Options", "nosniff"},
@@ -106,11 +113,6 @@ PageServer::PageServer(uint16_t port, Room& room, Gateway& gateway)
     return httplib::Server::HandlerResponse::Handled;
   });
   add_routes(room, gateway);
-
-  if (port == 0) port_ = server_.bind_to_any_port("127.0.0.1");
-  if (port_ < 0 || (port != 0 && !server_.bind_to_port("127.0.0.1", port))) {
-    throw std::system_error(errno, std::generic_category(), "cannot serve the page");
-  }
   thread_ = std::jthread([this] { server_.listen_after_bind(); });
   // A server that is not yet running ignores stop().
   while (!server_.is_running()) std::this_thread::yield();

@@ -8,11 +8,25 @@
 
 namespace meet {
 
+// The page's port on loopback. It is taken before the call begins, so that a start which fails for
+// want of it leaves the call as it was.
+class PagePort {
+ public:
+  // Port 0 takes any free one. Throws std::runtime_error, naming the cause.
+  explicit PagePort(uint16_t number);
+
+  int number() const { return number_; }
+  httplib::Server& server() { return server_; }
+
+ private:
+  httplib::Server server_;
+  int number_;
+};
+
 // Serves the page on loopback, to whoever knows its secret address and to no other site.
 class PageServer {
  public:
-  // Port 0 takes any free one. Throws std::runtime_error, naming the cause.
-  PageServer(uint16_t port, Room& room, Gateway& gateway);
+  PageServer(PagePort& port, Room& room, Gateway& gateway);
   PageServer(const PageServer&) = delete;
   ~PageServer() { server_.stop(); }
 
@@ -24,7 +38,7 @@ class PageServer {
 
   std::string base_;
   int port_;
-  httplib::Server server_;
+  httplib::Server& server_;
   std::jthread thread_;
 };
 

@@ -1,7 +1,6 @@
 #include "meet/server/reporter.h"
 
-#include <fmt/format.h>
-
+#include "meet/output/printer.h"
 #include "meet/server/room.h"
 
 namespace meet {
@@ -12,12 +11,9 @@ using lanternhall::CallState;
 using nlohmann::json;
 using Type = CallEvent::Type;
 
-void say(const std::string& line) {
-  fmt::print("{}\n", line);
-  std::fflush(stdout);
+void emit(const json& event) {
+  print_line(event.dump(-1, ' ', true, json::error_handler_t::replace));
 }
-
-void emit(const json& event) { say(event.dump(-1, ' ', true, json::error_handler_t::replace)); }
 
 void emit_for(const CallEvent& event) {
   if (event.type == Type::kState) {
@@ -39,13 +35,13 @@ Reporter::Reporter(const lanternhall::Call& call, std::string url, bool json)
 
 void Reporter::on_event(const CallEvent& event) {
   if (event.type == Type::kWarning) {
-    fmt::print(stderr, "lanternhall-meet: {}\n", event.text);
+    print_error(event.text);
   } else if (json_) {
     emit_for(event);
   } else if (event.type == Type::kState) {
     tell_state(event);
   } else if (event.type == Type::kInvite && invite_told_) {
-    say("The invite is now " + event.text);
+    print_line("The invite is now " + event.text);
   }
 }
 
@@ -55,10 +51,10 @@ void Reporter::tell_state(const CallEvent& event) {
   const std::string state = word_for(event.state);
   const bool connected = event.state == CallState::kConnected;
   const bool waits = !event.text.empty() && event.state < CallState::kLeft;
-  say(event.text.empty() ? state : state + ": " + event.text);
-  if ((connected || waits) && !std::exchange(url_told_, true)) say("Open " + url_);
+  print_line(event.text.empty() ? state : state + ": " + event.text);
+  if ((connected || waits) && !std::exchange(url_told_, true)) print_line("Open " + url_);
   if (connected && !std::exchange(invite_told_, true)) {
-    say("Others come in with: lanternhall-meet join " + call_.invite());
+    print_line("Others come in with: lanternhall-meet join " + call_.invite());
   }
 }
 

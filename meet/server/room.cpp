@@ -1,6 +1,7 @@
 #include "meet/server/room.h"
 
 #include <array>
+#include <utility>
 
 namespace meet {
 namespace {
@@ -14,6 +15,7 @@ using Type = CallEvent::Type;
 
 constexpr auto kLongestWait = 1s;
 constexpr auto kLastLookWithin = 500ms;
+constexpr size_t kPagesRemembered = 16;
 
 const std::map<std::string, Action, std::less<>> kOrders{{"mute", Action::kMute},
                                                          {"unmute", Action::kUnmute},
@@ -50,10 +52,15 @@ const char* word_for(lanternhall::CallState state) {
 
 Room::Room(lanternhall::Call& call, Gateway& gateway)
     : call_(call), gateway_(gateway), attendance_(call) {
-  view_ = {{"name", call.name()},       {"invite", call.invite()},
-           {"state", "joining"},        {"why", ""},
-           {"send", json::object()},    {"microphone", call.microphone_on()},
-           {"camera", call.camera_on()}};
+  view_ = {{"name", call.name()},
+           {"invite", call.invite()},
+           {"state", "joining"},
+           {"why", ""},
+           {"send", json::object()},
+           {"microphone", call.microphone_on()},
+           {"camera", call.camera_on()},
+           {"mutes", 0},
+           {"taken", 0}};
   for (const char* list : {"members", "places", "speakers", "showing", "pins"})
     view_[list] = json::array();
 }
@@ -64,6 +71,20 @@ void Room::on_event(const CallEvent& event) {
   const std::lock_guard lock(mutex_);
   if (event.type == Type::kInvite && event.text != view_["invite"]) chat_.add("invite_changed", {});
   if (chat_.on_event(event) || !changes.is_null()) publish(changes);
+  if (event.type == Type::kMembers) follow_mute();
+}
+
+// The user takes a mute to mean silence. So it switches everything off, whatever the page is doing,
+// and only they can switch it on after the unmute.
+void Room::follow_mute() {
+  const bool muted = std::ranges::any_of(view_["members"], [this](const json& member) {
+    return member["name"] == view_["name"] && member["muted"] == true;
+  });
+  if (std::exchange(muted_, muted) || !muted) return;
+  call_.set_microphone(false);
+  call_.set_camera(false);
+  call_.set_screen(false);
+  publish({{"microphone", false}, {"camera", false}, {"mutes", view_["mutes"].get<int>() + 1}});
 }
 
 json Room::changes_by(const CallEvent& event) {
@@ -111,7 +132,10 @@ void Room::publish(const json& changes) {
 uint64_t Room::open_page() {
   const std::lock_guard lock(mutex_);
   call_.set_screen(false);  // a page shares only after its user has chosen what
-  view_["taken"] = 0;
+  taken_before_[page_] = std::exchange(view_["taken"], 0);
+  if (taken_before_.size() > kPagesRemembered) taken_before_.erase(taken_before_.begin());
+  json& before = view_["taken_before"] = json::object();
+  for (const auto& [page, taken] : taken_before_) before[std::to_string(page)] = taken;
   return ++page_;
 }
 
@@ -160,11 +184,11 @@ json Room::perform(const json& request) {
     attendance_.watch({.tiles = request.at("tiles"), .pins = request.at("best")});
     return {{"pins", request.at("pins")}};
   } else if (verb == "microphone" || verb == "camera") {
-    const bool on = request.at("on");
+    const bool on = request.at("on").get<bool>() && !muted_;
     verb == "camera" ? call_.set_camera(on) : call_.set_microphone(on);
     return {{verb, on}};
   } else if (verb == "screen") {
-    call_.set_screen(request.at("on"));
+    call_.set_screen(request.at("on").get<bool>() && !muted_);
   } else if (verb == "replay_screen") {
     call_.replay_screen(request.at("of").get<std::string>());
   } else if (verb == "leave") {

@@ -35,6 +35,7 @@ class Room {
   nlohmann::json changes_by(const lanternhall::CallEvent& event);
   nlohmann::json perform(const nlohmann::json& request);
   // With the mutex held.
+  void follow_mute();
   void publish(const nlohmann::json& changes);
 
   lanternhall::Call& call_;
@@ -47,6 +48,8 @@ class Room {
   uint64_t version_ = 1;
   uint64_t version_seen_ = 0;
   uint64_t page_ = 0;
+  std::map<uint64_t, uint64_t> taken_before_;  // the last request of each of the latest pages
+  bool muted_ = false;
 };
 
 const char* word_for(lanternhall::CallState state);

@@ -68,6 +68,8 @@ def test_a_moderator_runs_a_meeting_from_the_keyboard(call: Call) -> None:
     ada.browser.press("[aria-label='Mute <b>bo']")
     guest.wait_for("#roster .note", "you, muted")
     ada.browser.press("[aria-label='Unmute <b>bo']")
+    guest.wait_for("#microphone", "Mic off")
+    guest.browser.press("#microphone")
     ada.wait_to_get(guest.name, "audio")
     ada.browser.evaluate("window.confirm = () => true")
     ada.browser.press("[aria-label='Remove <b>bo']")

@@ -2,62 +2,23 @@
 
 import select
 import signal
-import subprocess
 import time
-from pathlib import Path
 
 import pytest
 
-from harness import BUILD, Call, Peer, Profile, wait_until
-from harness.meet import PATIENCE_S, Attendee, small_camera
-from harness.user import User
+from harness import BUILD, Call, Profile, wait_until
+from harness.meet import PATIENCE_S, Attendee
+from harness.sitting import (
+    CAPTURING, entry, guest, send, send_picture, sit_down, wait_for_entry, wait_to_capture,
+)
 
 pytestmark = [
     pytest.mark.usefixtures("network"),
     pytest.mark.skipif(BUILD.name == "build-sanitize", reason="built without the meeting client"),
 ]
-CAPTURING = """import("./page.js").then(({ sender }) =>
-  Object.keys(sender.tracks).filter((name) => sender.tracks[name]?.readyState === "live"))"""
 PHONE = 360, 640
 AUDIO_HZ = 48_000
 OFF_S = 4
-
-
-def sit_down(call: Call) -> tuple[Attendee, User]:
-    """Ada starts the call, and so moderates it."""
-    ada = Attendee(call, "ada", small_camera(call.folder))
-    wait_to_capture(ada, "microphone", "camera")
-    return ada, User(ada.browser)
-
-
-def guest(call: Call, name: str, **options: object) -> Peer:
-    """It asks for no video, which spares the browser its encoders."""
-    peer = call.add(name, True, **options)
-    peer.wait_for("state", state="connected")
-    peer.request("watch", tiles=0).acked()
-    return peer
-
-
-def wait_to_capture(attendee: Attendee, *devices: str) -> None:
-    wait_until(lambda: tuple(attendee.browser.evaluate(CAPTURING)) == devices,
-               f"only {devices} to be live", PATIENCE_S)
-
-
-def entry(at: Peer, name: str) -> dict[str, object]:
-    return next((dict(each) for each in at.stats()["members"] if each["name"] == name), {})
-
-
-def wait_for_entry(at: Peer, name: str, **fields: object) -> None:
-    wait_until(lambda: fields.items() <= entry(at, name).items(), f"{name} to be {fields}")
-
-
-def send(call: Call, source: str, coding: str, port: int) -> None:
-    call.network.spawn(["ffmpeg", "-nostdin", "-v", "error", "-re", "-f", "lavfi", "-i", source,
-                        *coding.split(), "-f", "rtp", f"rtp://127.2.0.99:{port}"])
-
-
-def send_picture(call: Call, port: int, size: str = "160x90") -> None:
-    send(call, f"testsrc2={size}:10", "-c:v libvpx -deadline realtime -g 10 -b:v 100k", port)
 
 
 def test_only_a_press_that_is_meant_switches_a_device_on(call: Call) -> None:
@@ -224,7 +185,7 @@ def test_orders_are_plain_to_those_whom_they_concern(call: Call) -> None:
     wait_for_entry(bo, "bo", moderator=True)
     bo.request("mute", target="ada").acked()
     user.wait_to_see("#muted", "A moderator has muted you")
-    assert ada.browser.texts("nav .blocked") == ["Mic muted", "Camera muted"]
+    assert ada.browser.texts("nav .blocked") == ["Mic muted", "Camera muted", "Share screen"]
     assert ada.browser.texts(".tile.mirrored.dark .note") == ["you, muted by a moderator"]
 
 
@@ -266,32 +227,6 @@ def test_large_tiles_are_sharp_and_a_screen_keeps_its_room(call: Call) -> None:
     assert len(ada.browser.texts(".tile .pin:not([hidden])")) == 3
 
 
-def run_meet(call: Call, folder: Path, *words: object) -> subprocess.Popen[bytes]:
-    command = ["env", f"XDG_STATE_HOME={folder}", BUILD / "lanternhall-meet", *words]
-    return call.network.spawn(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
-
-
-def invite_printed(process: subprocess.Popen[bytes]) -> str:
-    assert process.stdout
-    return next(line for line in process.stdout if b" join " in line).split()[-1].decode()
-
-
-def test_the_documented_start_returns_to_its_call_and_a_refusal_offers_nothing(call: Call) -> None:
-    start = "start", "--rendezvous", call.rendezvous.address, "--name", "ada"
-    first = run_meet(call, call.folder, *start)
-    call.invite = invite_printed(first)
-    bo = guest(call, "bo")
-    first.send_signal(signal.SIGINT)
-    assert first.wait(PATIENCE_S) == 0
-    assert invite_printed(run_meet(call, call.folder, *start)) == call.invite
-    wait_for_entry(bo, "ada", moderator=True)
-
-    twin = run_meet(call, call.folder / "twin", "join", call.invite, "--name", "bo")
-    printed, complaint = twin.communicate(timeout=PATIENCE_S)
-    assert (twin.returncode, b"name" in complaint) == (1, True)
-    assert b"http" not in printed and call.invite.encode() not in printed
-
-
 def test_a_picture_that_has_no_room_is_explained(call: Call) -> None:
     ada, _ = sit_down(call)
     call.speak(guest(call, "bo", uplink_kbps=400), Profile(video_kbps=900))
@@ -301,3 +236,51 @@ def test_a_picture_that_has_no_room_is_explained(call: Call) -> None:
       .then(([{ currentView }, { noRoomNotice }]) =>
         noRoomNotice({ ...currentView(), name: "bo" }))""")
     assert as_bo.startswith("Others may not see your camera: your upload is too slow")
+
+
+def test_the_talker_stays_large_beside_a_pin(call: Call) -> None:
+    ada, user = sit_down(call)
+    guest(call, "bo")
+    guest(call, "talker", audio_in="127.2.0.99:5004")
+    send(call, "aevalsrc='0.2*sin(2*PI*220*t)*lt(mod(t,1),0.8)':s=48000", "-c:a libopus", 5004)
+    ada.wait_for(".tile.large.talking .name", "talker")
+    user.click("#roster [aria-label='Pin bo']")
+    ada.wait_for(".tile.large .name", "bo")
+    assert sorted(ada.browser.texts(".tile.large .name")) == ["bo", "talker"]
+
+
+def test_a_refusal_is_in_view_though_lines_are_waiting(call: Call) -> None:
+    ada, user = sit_down(call)
+    ada.browser.resize(*PHONE)
+    ada.signal(signal.SIGSTOP)
+    user.type("".join(f"{number}\n" for number in range(10)))
+    ada.browser.press("#text", "long " * 200)
+    user.wait_to_see("#log .notice", "too long")
+    ada.browser.evaluate("document.getElementById('text').value = ''")
+    user.type("short\n")
+    user.wait_to_see("#waiting p", "short")
+
+
+def test_a_share_plays_on_after_a_click_in_full_screen(call: Call) -> None:
+    ada, user = sit_down(call)
+    guest(call, "bo", screen_in="127.2.0.99:5006")
+    send_picture(call, 5006)
+    user.wait_until("document.querySelector('.tile.large video')?.videoWidth")
+    user.click(".tile.large .enlarge")
+    user.wait_until("Boolean(document.fullscreenElement)")
+    user.click(".tile.large video")
+    time.sleep(1)  # the browser waits for a second click
+    video = "document.querySelector('.tile.large video')"
+    assert not ada.browser.evaluate(f"{video}.paused")
+    ada.browser.evaluate(f"{video}.pause()")  # as a media key does
+    user.wait_until(f"!{video}.paused")
+
+
+def test_the_user_is_heard_again_after_the_browsers_stop(call: Call) -> None:
+    ada, _ = sit_down(call)
+    bo = guest(call, "bo")
+    wait_for_entry(bo, "ada", away=False)
+    ada.browser.command("Page.stopLoading")
+    ada.browser.evaluate("window.stop()")
+    time.sleep(3)  # the program gives up on a page sooner
+    wait_for_entry(bo, "ada", away=False, microphone=True)

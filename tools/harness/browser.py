@@ -14,14 +14,17 @@ from .network import Network
 
 _FLAGS = """headless disable-gpu disable-quic no-first-run disable-background-networking
     disable-component-update disable-sync disable-dev-shm-usage hide-scrollbars mute-audio
-    remote-debugging-pipe use-fake-ui-for-media-stream use-fake-device-for-media-stream""".split()
+    remote-debugging-pipe use-fake-device-for-media-stream""".split()
+# With this flag it refuses the devices, and a share is of a real tab with that title.
+SHARES_SLIDE = "auto-select-tab-capture-source-by-title=Slide"
 
 
 class Browser:
     def __init__(self, network: Network, folder: Path, *flags: str) -> None:
         # In a user namespace of its own the browser is root, and refuses its sandbox there.
         sandbox = ["no-sandbox"] * (network.isolated or os.geteuid() == 0)
-        words = [f"--{flag}" for flag in (*_FLAGS, *sandbox, *flags, f"user-data-dir={folder}")]
+        usual = _FLAGS + ["use-fake-ui-for-media-stream"] * (SHARES_SLIDE not in flags)
+        words = [f"--{flag}" for flag in (*usual, *sandbox, *flags, f"user-data-dir={folder}")]
         command = ["sh", "-c", 'exec "$@" 3<&0 4>&1 <&- >&2', "sh", shutil.which("chromium")]
         self._process = network.spawn([*command, *words], subprocess.PIPE, subprocess.PIPE)
         self.pid = self._process.pid

@@ -50,21 +50,28 @@ class Attendee:
     """Needs a call on an ImpairedNetwork."""
 
     def __init__(self, call: Call, name: str, *browser_flags: str) -> None:
-        if not call.invite:
+        if call.network.spawn(["grep", "-q", " lan:", "/proc/net/dev"]).wait() != 0:
             assert call.network.spawn(["sh", "-ec", _PLUG_IN]).wait() == 0
         self.name = name
         self.machine = call.network.add_host()
         verb = ["join", call.invite] if call.invite else [
             "start", "--rendezvous", call.rendezvous.address]
+        self._call = call
         self._output = call.folder / f"{name}.out"
-        with self._output.open("wb") as out, (call.folder / f"{name}.log").open("wb") as log:
-            self.process: subprocess.Popen[bytes] = call.network.spawn(
-                [BUILD / "lanternhall-meet", *verb, "--json", "--name", name, "--state-dir",
-                 call.folder / name, "--listen", f"{self.machine.ip}:7000"], stdout=out, stderr=log)
-        self.url = wait_until(lambda: self.latest("ready", "url"), f"{name}'s page")
+        self._command = [BUILD / "lanternhall-meet", *verb, "--json", "--name", name, "--state-dir",
+                         call.folder / name, "--listen", f"{self.machine.ip}:7000"]
+        self.launch()
         call.invite = call.invite or self.latest("ready", "invite")
         self.browser = Browser(call.network, call.folder / f"{name}.browser", *browser_flags)
         self.open()
+
+    def launch(self) -> None:
+        """Runs the program, which gives its page a new address. The browser stays as it is."""
+        log_path = self._call.folder / f"{self.name}.log"
+        with self._output.open("wb") as out, log_path.open("ab") as log:
+            self.process: subprocess.Popen[bytes] = self._call.network.spawn(
+                self._command, stdout=out, stderr=log)
+        self.url = wait_until(lambda: self.latest("ready", "url"), f"{self.name}'s page")
 
     def open(self) -> None:
         self.browser.open(self.url)

@@ -1,0 +1,108 @@
+"""lanternhall-meet as a command: its port, its output and its signals."""
+
+import os
+import signal
+import socket
+import subprocess
+import time
+from contextlib import suppress
+from pathlib import Path
+
+import pytest
+
+from harness import BUILD, Call
+from harness.meet import PATIENCE_S
+from harness.sitting import guest, wait_for_entry
+
+pytestmark = [
+    pytest.mark.usefixtures("network"),
+    pytest.mark.skipif(BUILD.name == "build-sanitize", reason="built without the meeting client"),
+]
+
+
+def run_meet(call: Call, folder: Path, *words: object) -> subprocess.Popen[bytes]:
+    command = ["env", f"XDG_STATE_HOME={folder}", BUILD / "lanternhall-meet", *words]
+    return call.network.spawn(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+
+
+def invite_printed(process: subprocess.Popen[bytes]) -> str:
+    assert process.stdout
+    return next(line for line in process.stdout if b" join " in line).split()[-1].decode()
+
+
+def test_the_documented_start_returns_to_its_call_and_a_refusal_offers_nothing(call: Call) -> None:
+    start = "start", "--rendezvous", call.rendezvous.address, "--name", "ada"
+    first = run_meet(call, call.folder, *start)
+    call.invite = invite_printed(first)
+    bo = guest(call, "bo")
+    first.send_signal(signal.SIGINT)
+    assert first.wait(PATIENCE_S) == 0
+    assert invite_printed(run_meet(call, call.folder, *start)) == call.invite
+    wait_for_entry(bo, "ada", moderator=True)
+
+    twin = run_meet(call, call.folder / "twin", "join", call.invite, "--name", "bo")
+    printed, complaint = twin.communicate(timeout=PATIENCE_S)
+    assert (twin.returncode, b"name" in complaint) == (1, True)
+    assert b"http" not in printed and call.invite.encode() not in printed
+
+
+def join_command(call: Call) -> list[object]:
+    return [BUILD / "lanternhall-meet", "join", call.invite, "--name", "bo",
+            "--state-dir", call.folder / "bo"]
+
+
+def test_a_start_that_fails_on_its_port_leaves_the_call_to_come_back_to(call: Call) -> None:
+    start = ("start", "--rendezvous", call.rendezvous.address, "--state-dir", call.folder / "ada",
+             "--port", 8000)
+    first = run_meet(call, call.folder, *start)
+    invite = invite_printed(first)
+    first.kill()
+    first.wait()
+    before = {path: path.read_bytes() for path in (call.folder / "ada").iterdir()}
+    with call.network.open_socket(socket.SOCK_STREAM) as squatter:
+        squatter.bind(("127.0.0.1", 8000))
+        squatter.listen()
+        assert run_meet(call, call.folder, *start).wait(PATIENCE_S) == 1
+    assert {path: path.read_bytes() for path in before} == before
+    assert invite_printed(run_meet(call, call.folder, *start)) == invite
+
+
+def test_a_port_with_a_leading_zero_is_decimal(call: Call) -> None:
+    process = run_meet(call, call.folder, "start", "--rendezvous", call.rendezvous.address,
+                       "--json", "--port", "017777")
+    assert process.stdout and b"127.0.0.1:17777/" in process.stdout.readline()
+
+
+def test_it_stays_under_nohup(call: Call) -> None:
+    ada = guest(call, "ada")
+    process = call.network.spawn(["nohup", *join_command(call)], stdout=subprocess.PIPE)
+    invite_printed(process)
+    process.send_signal(signal.SIGHUP)
+    time.sleep(3)  # a leave would be over by then
+    assert process.poll() is None and not ada.events("applied", kind="leave")
+
+
+def test_it_follows_the_call_while_its_output_is_held(call: Call) -> None:
+    ada = guest(call, "ada")
+    reader, writer = os.pipe()
+    os.set_blocking(writer, False)
+    with suppress(BlockingIOError):
+        while os.write(writer, b"x" * 4096):
+            pass
+    os.set_blocking(writer, True)
+    with open(reader, "rb"), open(writer, "wb") as held:
+        process = call.network.spawn(join_command(call), stdout=held, stderr=held)
+        wait_for_entry(ada, "bo", moderator=False)
+        ada.request("kick", target="bo").acked()
+        assert process.wait(PATIENCE_S) == 1
+
+
+def test_a_warning_to_a_full_disk_does_not_end_it(call: Call) -> None:
+    guest(call, "ada")
+    bo = guest(call, "bo", identity=None)
+    bo.request("devices", microphone=False).acked()  # of which its next run warns
+    bo.stop()
+    bo.run.process.wait(PATIENCE_S)
+    with open("/dev/full", "wb") as full:
+        process = call.network.spawn(join_command(call), stdout=subprocess.PIPE, stderr=full)
+    assert invite_printed(process) == call.invite
