@@ -157,6 +157,10 @@ class Peer::Parts final : private LinkListener, private FeedGate {
   void on_banned() override { log.on_banned(); }
   Trust trust_in(MemberId member) const override { return log.trust_in(member); }
 
+  bool may_be_back(MemberId member) const override { return log.may_be_back(member); }
+  OtherSecrets other_secrets() override { return log.other_secrets(); }
+  Time kicks_known_at() const override { return log.complete_at(); }
+
   bool write_errand(MemberId stranger, bool is_listed, Message& message) override {
     return log.knock_ahead(stranger, is_listed, message);
   }

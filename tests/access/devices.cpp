@@ -34,6 +34,7 @@ void Device::start() {
                     .region = name,
                     .uplink_kbps = 10'000,
                     .max_children = max_children};
+  config.other_secrets = other_secrets;
   if (!behind_nat) config.local_addresses = {address_};
   peer_ =
       std::make_unique<Peer>(std::move(config), disk, static_cast<Driver&>(*this), world_.now());
@@ -193,6 +194,7 @@ void World::carry(Datagram datagram) {
 }
 
 void World::witness(const Applied& event) {
+  if (may_fork) return;
   const std::tuple content(event.kind, event.from, event.target, event.text);
   const auto [known, first] = log_.emplace(event.index, content);
   EXPECT_EQ(known->second, content) << "index " << event.index;

@@ -118,6 +118,7 @@ class World final : private RendezvousServer::Output {
   // Sees each datagram as it is sent, and drops it by returning false.
   std::function<bool(const Datagram&)> tap;
   Invite newest_invite;
+  bool may_fork = false;
 
  private:
   friend class Device;

@@ -43,6 +43,7 @@ void Node::start(bool creates_call) {
   had_log_ = disk.holds_log() && newest_index_ > 0;
   self_.boot = BootId{call_.next_boot()};
   PeerConfig config{.suite = &cheap_suite(),
+                    .call_secret = call_secret,
                     .invite_code = invite_code,
                     .creates_call = creates_call,
                     .name = name_,

@@ -55,6 +55,7 @@ class Node final : private Driver, private Transport {
   std::string describe() const;
 
   StoredState disk;
+  Secret call_secret{};
   std::optional<Secret> invite_code;
   const Node* parent = nullptr;  // in the tree
   Voice voice = Voice::kUnused;

@@ -56,6 +56,13 @@ TEST_F(Snapshots, CarryEveryOrderAndTheCountOfEvents) {
   fill(100);
   Node& newcomer = call.add();
   newcomer.invite_code = call[0].told.invites.back().code;
+  newcomer.call_secret = call[0].told.invites.back().call_secret;
+  newcomer.start();
+  ASSERT_TRUE(call.converges());
+  // Now that it is a member, it needs no invite, and can learn the secret from the snapshot.
+  newcomer.kill();
+  newcomer.disk = {};
+  newcomer.call_secret = {};
   newcomer.start();
   ASSERT_TRUE(call.converges());
 

@@ -29,6 +29,7 @@ struct Printer {
     if (value) put(*value);
   }
   void put(const std::optional<Secret>& pass) { out << (pass ? "pass" : "-"); }
+  void put(const Secret& /*pass*/) { out << "pass"; }
   void put(const InAnswer& answer) { out << '#' << answer.question << (answer.last ? "." : ""); }
   void put(const Stretches& wanted) {
     for (const Stretch& stretch : wanted) out << stretch.after << '-' << stretch.through << ',';

@@ -17,6 +17,7 @@ inline constexpr size_t kMaxNameBytes = 64;
 struct PeerConfig {
   const CipherSuite* suite = nullptr;
   Secret call_secret{};               // from the invite
+  std::vector<Secret> other_secrets;  // that the call may have instead, until the log tells
   std::optional<Secret> invite_code;  // from the invite too, once anyone has been kicked
   Secret identity{};                  // seed of the member's signing key
   Secret entropy{};                   // fresh for each run, never stored

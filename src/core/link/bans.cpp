@@ -5,6 +5,8 @@ namespace {
 
 // So that a kick costs no media on a path that works.
 constexpr Duration kConfirmWithin = 1s;
+// For the host's word, whose age is only estimated.
+constexpr Duration kClockMargin = 1s;
 constexpr Duration kRepeatEvery = 50ms;
 constexpr size_t kMostInAMessage = 60;
 constexpr size_t kMostOnHearsay = 4096;
@@ -26,11 +28,24 @@ struct Page {
 
 }  // namespace
 
-void Bans::add(MemberId member, Time since) {
-  if (Link* link = directory_.current(member); link != nullptr && link->route.direct()) {
-    courier_.tell_banned(*link, link->route);
+void Bans::add(MemberId member) {
+  std::vector<Link*> in_touch;
+  for (const auto& link : directory_.links()) {
+    const bool linked = link->stage == Stage::kCurrent || link->stage == Stage::kBanned;
+    if (link->id == member && linked && link->route.direct()) in_touch.push_back(link.get());
   }
-  directory_.ban(member, since);
+  directory_.ban(member, context_.now, Ban::Ground::kLog);
+  for (Link* link : in_touch) courier_.tell_banned(*link, link->route);
+}
+
+bool Bans::any() const {
+  return std::ranges::any_of(directory_.bans(),
+                             [](const Ban& ban) { return ban.ground != Ban::Ground::kNone; });
+}
+
+void Bans::review() {
+  if (!directory_.bans().empty())
+    directory_.lift_hearsay(listener_.kicks_known_at() - kClockMargin);
 }
 
 bool Bans::may_have_media(const Link& link) const {
@@ -38,7 +53,7 @@ bool Bans::may_have_media(const Link& link) const {
     return true;
   }
   const auto overdue = [this](const Ban& ban) {
-    return context_.now - ban.since >= kConfirmWithin;
+    return ban.ground != Ban::Ground::kNone && context_.now - ban.since >= kConfirmWithin;
   };
   return std::ranges::none_of(directory_.bans().subspan(link.bans_confirmed), overdue) &&
          listener_.trust_in(link.id) != Trust::kStranger;
@@ -52,7 +67,8 @@ void Bans::tell(Link& link) {
   const std::span<const Ban> bans = directory_.bans();
   Page page{.through = link.bans_confirmed};
   for (; page.through < bans.size() && page.notices.size() < kMostInAMessage; ++page.through) {
-    page.notices.push_back({bans[page.through].member, now - bans[page.through].since});
+    const Ban& ban = bans[page.through];
+    if (ban.ground != Ban::Ground::kNone) page.notices.push_back({ban.member, now - ban.since});
   }
   LinkMessage message(Kind::kBans);
   Encoder{message}(page);
@@ -64,7 +80,8 @@ void Bans::on_bans(Link& link, Reader& body) {
   if (!body.ok() || listener_.trust_in(link.id) == Trust::kStranger) return;
   for (const Notice& notice : page.notices) {
     if (notice.member != link.id && directory_.bans().size() < kMostOnHearsay) {
-      add(notice.member, context_.now - std::min(notice.age, kConfirmWithin));
+      directory_.ban(notice.member, context_.now - std::min(notice.age, kConfirmWithin),
+                     Ban::Ground::kHearsay);
     }
   }
   const std::span<const Ban> bans = directory_.bans();

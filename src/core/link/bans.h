@@ -5,13 +5,17 @@
 namespace lanternhall::link {
 
 // Passes bans from link to link, ahead of the log. A member whose log is behind may be feeding
-// someone who was kicked, so it gets no media from here until it has confirmed them.
+// someone who was kicked, so it gets no media from here until it has confirmed them. A ban
+// that was only heard of holds until the log is past it, and is never told to its target.
 class Bans {
  public:
   Bans(Context& context, Directory& directory, Courier& courier, LinkListener& listener)
       : context_(context), directory_(directory), courier_(courier), listener_(listener) {}
 
-  void add(MemberId member, Time since);
+  // The log has kicked the member.
+  void add(MemberId member);
+  bool any() const;
+  void review();
   // Tells the link of those that it has yet to confirm. Call whenever it is heard or sent to.
   void spread_to(Link& link) {
     if (link.bans_confirmed < directory_.bans().size()) [[unlikely]] {

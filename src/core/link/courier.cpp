@@ -169,6 +169,9 @@ void Courier::put_on_wire(Link& link, const Address& to, ByteView datagram, Prio
 }
 
 void Courier::tell_banned(Link& link, const Route& route) {
+  // The notice ends its program, so it needs the log's word.
+  const Ban* ban = directory_.ban_of(link.id);
+  if (ban == nullptr || ban->ground != Ban::Ground::kLog) return;
   if (!ban_notices_.take(context_.now, kBanNoticeCost, kBanNoticeBurst)) return;
   send(link, route, LinkMessage(Kind::kBanned));
 }

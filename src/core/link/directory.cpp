@@ -8,9 +8,9 @@ Link* Directory::enter(const Card& card) {
     if (link->boot() != credentials.boot || link->card.credentials.key != credentials.key) continue;
     return link->stage == Stage::kGone ? nullptr : link.get();
   }
-  if (!identity_.is_invited(card)) return nullptr;
   const MemberId id = context_.config.suite->member_id(credentials.key);
   if (id == identity_.contact().id || id == kNobody) return nullptr;
+  if (!identity_.is_invited(card) && !listener_.may_be_back(id)) return nullptr;
   if (links_.size() >= kMaxLinks) {
     make_room();
     return nullptr;
@@ -23,7 +23,7 @@ Link* Directory::enter(const Card& card) {
   // The record of which datagrams an earlier link took went with it.
   link.needs_proof =
       std::ranges::count(epitaphs_, credentials.boot) > 0 || epitaphs_.size() == kMaxEpitaphs;
-  if (std::ranges::count(bans_, id, &Ban::member) > 0) link.stage = Stage::kBanned;
+  if (ban_of(id) != nullptr) link.stage = Stage::kBanned;
   return &link;
 }
 
@@ -76,15 +76,38 @@ void Directory::forget(MemberId member) {
   link->forgotten_at = context_.now;
 }
 
-void Directory::ban(MemberId member, Time since) {
+const Ban* Directory::ban_of(MemberId member) const {
+  const auto found = std::ranges::find_if(bans_, [&](const Ban& ban) {
+    return ban.member == member && ban.ground != Ban::Ground::kNone;
+  });
+  return found == bans_.end() ? nullptr : &*found;
+}
+
+void Directory::ban(MemberId member, Time since, Ban::Ground ground) {
   if (member == identity_.contact().id) return;
-  if (const auto known = std::ranges::find(bans_, member, &Ban::member); known != bans_.end()) {
-    known->since = std::min(known->since, since);
+  if (const Ban* in_force = ban_of(member)) {
+    Ban& known = bans_[in_force - bans_.data()];
+    known.since = std::min(known.since, since);
+    if (ground == Ban::Ground::kLog) known.ground = ground;
     return;
   }
-  bans_.push_back({member, since});
+  // Or a false rumour would go round for ever.
+  if (ground == Ban::Ground::kHearsay && std::ranges::count(bans_, member, &Ban::member) > 0)
+    return;
+  bans_.push_back({member, since, ground, context_.now});
   for (const auto& link : links_) {
     if (link->id == member && link->stage != Stage::kGone) set_stage(*link, Stage::kBanned);
+  }
+}
+
+void Directory::lift_hearsay(Time heard_before) {
+  for (Ban& ban : bans_) {
+    if (ban.ground != Ban::Ground::kHearsay || ban.heard_at >= heard_before) continue;
+    ban.ground = Ban::Ground::kNone;
+    for (const auto& link : links_) {
+      if (link->id == ban.member && link->stage == Stage::kBanned)
+        set_stage(*link, Stage::kStranger);
+    }
   }
 }
 

@@ -6,12 +6,17 @@
 #include "core/boundary/context.h"
 #include "core/link/identity.h"
 #include "core/link/link.h"
+#include "core/link/listener.h"
 
 namespace lanternhall::link {
 
 struct Ban {
+  enum class Ground : uint8_t { kHearsay, kLog, kNone };  // the last: the log did not bear it out
+
   MemberId member = kNobody;
   Time since;
+  Ground ground = Ground::kLog;
+  Time heard_at;
 };
 
 // Every run that this peer knows, and which one is current for each member. Nothing is freed or
@@ -21,18 +26,23 @@ class Directory {
   static constexpr size_t kMaxLinks = 2 * kMaxMembers;
   static constexpr size_t kMaxEpitaphs = 512;
 
-  Directory(Context& context, const Identity& identity) : context_(context), identity_(identity) {}
+  Directory(Context& context, const Identity& identity, const LinkListener& listener)
+      : context_(context), identity_(identity), listener_(listener) {}
 
-  // The card's link, made if need be. Null for a forged or uninvited card, this peer's
-  // own member, or a full directory.
+  // The card's link, made if need be. Null for a forged card, a stranger's without the invite, this
+  // peer's own member, or a full directory.
   Link* enter(const Card& card);
   void update(Link& link, const Details& details);
 
   // Gives the link a contact, and displaces any other run of its member.
   void make_current(Link& link);
   void forget(MemberId member);
-  void ban(MemberId member, Time since);
-  // In the order in which they were learned.
+  void ban(MemberId member, Time since, Ban::Ground ground);
+  // Ends the bans that were heard of before then, and that the log has not confirmed.
+  void lift_hearsay(Time heard_before);
+  // The one in force, or null.
+  const Ban* ban_of(MemberId member) const;
+  // In the order in which they were learned. Lifted ones keep their places.
   std::span<const Ban> bans() const { return bans_; }
   void drop(Link& link) { set_stage(link, Stage::kGone); }
   void sweep() {
@@ -72,6 +82,7 @@ class Directory {
 
   Context& context_;
   const Identity& identity_;
+  const LinkListener& listener_;
   uint32_t devices_revision_ = 0;
   std::vector<std::unique_ptr<Link>> links_;
   std::vector<RunTag> tags_;

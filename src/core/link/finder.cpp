@@ -99,6 +99,7 @@ void Finder::on_server_moved(size_t server) {
 }
 
 void Finder::on_secret_replaced() {
+  withdraw();
   client_ = RendezvousClient(context_, identity_.call());
   client_.set_role(role_);
 }

@@ -20,6 +20,8 @@ class Finder {
   void review_role(bool alone, bool settled);
   void set_host(MemberId host) { host_ = host; }
   MemberId host() const { return host_; }
+  // It is one of the first two anchors, or hears nobody who could be.
+  bool speaks_for_the_call() const { return role_.seeking || (role_.anchor && role_.rank < 2); }
   // What the servers hold of this peer is out of date.
   void on_moved() { client_.hurry(); }
   void on_server_moved(size_t server);

@@ -41,17 +41,41 @@ bool Identity::revise(Details details) {
   return true;
 }
 
-void Identity::write_note(Writer& out, bool lacks_log) {
+void Identity::also_accept(const std::optional<Secret>& call_secret) {
+  also_accepted_.reset();
+  if (call_secret) also_accepted_.emplace(suite_, *call_secret);
+}
+
+bool Identity::is_invited(const Card& card) const {
+  const PublicKey& key = card.credentials.key;
+  return card.details.pass == invite_.pass_for(key) ||
+         (also_accepted_ && card.details.pass == also_accepted_->pass_for(key));
+}
+
+void Identity::write_note(Writer& out, bool lacks_log) { seal(out, invite_, card_, lacks_log); }
+
+void Identity::write_note(Writer& out, const InviteKey& invite) {
+  Card card = card_;
+  card.details.pass = invite.pass_for(signing_.key);
+  seal(out, invite, card, false);
+}
+
+void Identity::seal(Writer& out, const InviteKey& invite, const Card& card, bool lacks_log) {
   std::array<uint8_t, kMaxNoteBytes> buffer;
   Writer text(buffer);
-  Encoder{text}(kVersionFollows, kWireVersion, card_);
+  Encoder{text}(kVersionFollows, kWireVersion, card);
   if (lacks_log) text.flag(true);
-  invite_.seal({contact_.boot, notes_written_++}, text.written(), out);
+  invite.seal({contact_.boot, notes_written_++}, text.written(), out);
 }
 
 std::optional<Identity::Note> Identity::read_note(ByteView note) const {
+  const std::optional<Note> read = read_note(note, invite_);
+  return read || !also_accepted_ ? read : read_note(note, *also_accepted_);
+}
+
+std::optional<Identity::Note> Identity::read_note(ByteView note, const InviteKey& invite) {
   std::array<uint8_t, rendezvous::kMaxNoteBytes> scratch;
-  const std::optional<ByteView> text = invite_.open(note, scratch);
+  const std::optional<ByteView> text = invite.open(note, scratch);
   if (!text) return std::nullopt;
   Reader in(*text);
   if (in.fixed<std::array<uint8_t, 3>>() != kVersionFollows) return Note{1};

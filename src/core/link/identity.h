@@ -28,23 +28,29 @@ class Identity {
 
   const CallId& call() const { return invite_.call(); }
   void replace_secret(const Secret& call_secret) { invite_ = InviteKey(suite_, call_secret); }
-  bool is_invited(const Card& card) const {
-    return card.details.pass == invite_.pass_for(card.credentials.key);
-  }
+  // Cards and notes under that secret count as well.
+  void also_accept(const std::optional<Secret>& call_secret);
+  bool is_invited(const Card& card) const;
   // A note is a card that only holders of the invite can write or read. The rendezvous's has one
   // more byte while this peer lacks a log, so that no restart waits for it.
   void write_note(Writer& out, bool lacks_log = false);
   std::optional<Note> read_note(ByteView note) const;
+  // The same, as if this peer held that invite.
+  void write_note(Writer& out, const InviteKey& invite);
+  static std::optional<Note> read_note(ByteView note, const InviteKey& invite);
 
   // Nothing if the credentials are forged or their key is weak.
   std::optional<Session> session_with(const Credentials& other, uint64_t first_number) const;
   Signature sign(ByteView bytes) const { return suite_.sign(signing_, bytes); }
 
  private:
+  void seal(Writer& out, const InviteKey& invite, const Card& card, bool lacks_log);
+
   const CipherSuite& suite_;
   SigningKey signing_;
   Secret exchange_secret_;
   InviteKey invite_;
+  std::optional<InviteKey> also_accepted_;
   uint64_t notes_written_ = 0;
   Card card_;
   Contact contact_;

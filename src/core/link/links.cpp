@@ -33,12 +33,13 @@ Links::Links(Context& context, LinkListener& listener)
       listener_(listener),
       identity_(context.config),
       whereabouts_(context),
-      directory_(context, identity_),
+      directory_(context, identity_, listener),
       courier_(context, identity_, directory_),
       paths_(context, identity_, directory_, courier_, listener),
       gossip_(context, directory_, courier_, paths_, listener),
       bans_(context, directory_, courier_, listener),
       finder_(context, identity_, directory_, courier_, paths_),
+      other_invites_(context, identity_, directory_, courier_, paths_, listener),
       hunt_(context, identity_, directory_, courier_, paths_),
       traffic_(context, identity_, directory_, courier_),
       trains_(context, identity_, directory_, courier_),
@@ -57,6 +58,7 @@ void Links::on_datagram(const Address& from, std::span<uint8_t> datagram) {
       !hunt_.is_open(from.socket)) {
     ++context_.counters.malformed_dropped;
   } else if (rendezvous::is_reply(datagram)) {
+    if (other_invites_.on_reply(datagram)) return;
     if (const auto sighting = finder_.on_reply(datagram)) on_sighting(*sighting);
     review_hunts();
   } else if (DatagramKind{datagram[0]} == DatagramKind::kIntroduction) {
@@ -375,6 +377,8 @@ void Links::review() {
   if (silence >= kSoundOutAfter) paths_.sound_out();
   review_hunts();
   finder_.review_role(alone_, !alone_ && now - in_touch_since_ >= kSettledAfter);
+  other_invites_.review(finder_.speaks_for_the_call());
+  bans_.review();
   for (const auto& link : directory_.links()) {
     const bool idle = link->stage != Stage::kCurrent && link->probe_due == kNever;
     if (idle && now - link->since >= kKeepIdleKeysFor) directory_.drop(*link);

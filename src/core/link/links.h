@@ -5,6 +5,7 @@
 #include "core/link/bans.h"
 #include "core/link/finder.h"
 #include "core/link/gossip.h"
+#include "core/link/other_invites.h"
 #include "core/link/pieces.h"
 #include "core/link/port_hunt.h"
 #include "core/link/soundings.h"
@@ -48,8 +49,8 @@ class Links final : public Transport {
     return finder_.listed_members();
   }
   void forget(MemberId member) override;
-  void ban(MemberId member) override { bans_.add(member, context_.now); }
-  bool has_bans() const override { return !directory_.bans().empty(); }
+  void ban(MemberId member) override { bans_.add(member); }
+  bool has_bans() const override { return bans_.any(); }
   void replace_secret(const Secret& call_secret) override;
   Signature sign(ByteView bytes) const override;
   bool verify(const PublicKey& key, ByteView bytes, const Signature& signature) const override;
@@ -94,6 +95,7 @@ class Links final : public Transport {
   link::Gossip gossip_;
   link::Bans bans_;
   link::Finder finder_;
+  link::OtherInvites other_invites_;
   link::PortHunt hunt_;
   link::Traffic traffic_;
   link::Trains trains_;

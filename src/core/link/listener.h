@@ -13,6 +13,13 @@ enum class Trust : uint8_t {
 // What the log says of one run of a member.
 enum class RunStanding : uint8_t { kUnknown, kNewest, kReplaced };
 
+// Beside the one that this peer holds.
+struct OtherSecrets {
+  std::optional<Secret> likely;  // may be the call's, until the log tells
+  std::vector<Secret> retired;   // members who are away may still hold them
+  friend bool operator==(const OtherSecrets&, const OtherSecrets&) = default;
+};
+
 class LinkListener {
  public:
   virtual ~LinkListener() = default;
@@ -28,6 +35,11 @@ class LinkListener {
   // A member says that this peer was kicked.
   virtual void on_banned() = 0;
   virtual Trust trust_in(MemberId /*member*/) const { return Trust::kFull; }
+  // It gets a link by its identity, whichever invite it holds.
+  virtual bool may_be_back(MemberId /*member*/) const { return false; }
+  virtual OtherSecrets other_secrets() { return {}; }
+  // Every kick that was committed by then has been passed to Transport::ban.
+  virtual Time kicks_known_at() const { return kLongAgo; }
   // A message on the log's channel may go with a greeting, and so not wait for its answer.
   // `is_listed` if the stranger is known from the rendezvous or its own call, not from a member.
   virtual bool write_errand(MemberId /*stranger*/, bool /*is_listed*/, Message& /*message*/) {

@@ -64,11 +64,16 @@ class ControlLog {
   uint64_t incarnation() const { return replica_.attendance.incarnation(); }
   const Roster& roster() const;
   bool is_voter() const;
-  // Someone has been kicked, and this may be that person again: no join of it has been applied.
+  // The invite has changed, and this may be whom that was to keep out: no join of it has been
+  // applied.
   bool shuts_out(MemberId member) const { return caught_up_ && guests_.is_unknown(member); }
   // A member that is shut out has called. It may be one whose join this peer has missed.
   void check_on(MemberId stranger);
   Trust trust_in(MemberId member) const { return guests_.trust_in(member, caught_up_); }
+  // GuestList explains these three.
+  bool may_be_back(MemberId member) const { return guests_.may_be_back(member, caught_up_); }
+  OtherSecrets other_secrets() { return guests_.other_secrets(caught_up_); }
+  Time complete_at() const { return guests_.complete_at(); }
   // Muted or kicked by an order that this peer holds. One that it does not know to be committed
   // may have been acknowledged all the same.
   bool silences(MemberId member) const;

@@ -12,8 +12,8 @@ constexpr Duration kSweepInterval = 1s;
 
 }  // namespace
 
-Secret pass_for(const CipherSuite& suite, const Secret& invite_code, const PublicKey& key) {
-  return suite.hash(invite_code, key);
+Secret pass_for(const CipherSuite& suite, const Secret& secret_or_code, const PublicKey& key) {
+  return suite.hash(secret_or_code, key);
 }
 
 std::optional<TurnedAway> newest_run_for(const Ledger& ledger, const Seat& run) {
@@ -72,7 +72,8 @@ std::optional<TurnedAway> Door::on_knock(const Contact& from, const Knock& knock
 bool Door::must_wait(const Entry& join) const {
   const Account* account = replica_.ledger().account(join.author.member);
   const auto bears_on_it = [&](const Entry& entry) {
-    if (entry.kind == EntryKind::kInviteCode) return account == nullptr;
+    if (entry.kind == EntryKind::kInviteCode || entry.kind == EntryKind::kReplaceInvite)
+      return account == nullptr;
     if (is_order(entry.kind))
       return entry.targets.contains(join.author.member) || look_alike(entry.name, join.name);
     return (!is_request(entry.kind) && entry.author.member == join.author.member) ||
@@ -91,14 +92,16 @@ bool Door::takes_place_of_live_run(const Entry& join) const {
          current->last_heard > replica_.now() - kPatience;
 }
 
-// Whoever has been a member needs no code, so a kick locks out nobody who was away.
+// A link proves nothing about the invite, since the member who made it may have slept through a
+// change. Whoever has been a member needs none, so a change locks out nobody who was away.
 Verdict Door::judge(const Entry& join, const Knock& knock) const {
   const Ledger& ledger = replica_.ledger();
-  const std::optional<Secret>& code = ledger.invite_code();
-  if (code && !ledger.account(join.author.member) &&
-      knock.pass != pass_for(*replica_.context.config.suite, *code, join.key)) {
-    return Verdict::kOldInvite;
-  }
+  const auto lacks = [&](const std::optional<Secret>& part, const std::optional<Secret>& pass) {
+    return part && !ledger.account(join.author.member) &&
+           pass != pass_for(*replica_.context.config.suite, *part, join.key);
+  };
+  if (lacks(ledger.secret(), knock.secret_pass)) return Verdict::kReplacedInvite;
+  if (lacks(ledger.invite_code(), knock.pass)) return Verdict::kOldInvite;
   const Verdict verdict = ledger.judge(join);
   return verdict == Verdict::kAccepted ? judge_name(join) : verdict;
 }

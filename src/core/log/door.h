@@ -6,8 +6,8 @@
 
 namespace lanternhall::control {
 
-// Shows that the holder of `key` knows the invite's code, and is of no use to anyone else.
-Secret pass_for(const CipherSuite& suite, const Secret& invite_code, const PublicKey& key);
+// Shows that the holder of `key` knows that part of the invite, and is of no use to anyone else.
+Secret pass_for(const CipherSuite& suite, const Secret& secret_or_code, const PublicKey& key);
 
 // Says where another run of the member has joined, if one has. Any member may tell a run that.
 std::optional<TurnedAway> newest_run_for(const Ledger& ledger, const Seat& run);

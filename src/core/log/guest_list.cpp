@@ -5,7 +5,7 @@
 namespace lanternhall::control {
 
 // A restarted peer applies nothing until there is a host, whose voters may need it as their relay.
-GuestList::GuestList(const Replica& replica) : replica_(replica) {
+GuestList::GuestList(Replica& replica) : replica_(replica) {
   for (Position at = replica.store.base() + 1; at <= replica.store.last(); ++at) {
     const Entry entry = replica.store.entry_at(at);
     if (entry.kind == EntryKind::kJoin) joined_in_stored_log_.insert(entry.author.member);
@@ -14,28 +14,86 @@ GuestList::GuestList(const Replica& replica) : replica_(replica) {
 
 void GuestList::on_knock(const Contact& from, const Knock& knock) {
   const PeerConfig& config = replica_.context.config;
-  if (!config.invite_code || replica_.ledger().account(from.id) ||
-      knock.pass != pass_for(*config.suite, *config.invite_code, from.key)) {
+  if (replica_.ledger().account(from.id)) return;
+  // Its log may end before those voters joined. Only a member has a join to name.
+  if (knock.replaces > 0) {
+    if (claim_to_be_members_.size() >= kMaxMembers) claim_to_be_members_.clear();
+    claim_to_be_members_.insert(from.id);
+  }
+  if (knock.secret_pass != pass_for(*config.suite, config.call_secret, from.key) ||
+      (config.invite_code &&
+       knock.pass != pass_for(*config.suite, *config.invite_code, from.key))) {
     return;
   }
-  if (codes_shown_.size() >= kMaxMembers) codes_shown_.clear();
-  codes_shown_[from.id] = *config.invite_code;
+  if (invites_shown_.size() >= kMaxMembers) invites_shown_.clear();
+  invites_shown_[from.id] = {config.call_secret, config.invite_code};
 }
 
 bool GuestList::is_unknown(MemberId member) const {
   const Ledger& ledger = replica_.ledger();
-  return (ledger.invite_code() || replica_.transport.has_bans()) && !ledger.account(member);
+  return (ledger.invite_code() || ledger.secret() || replica_.transport.has_bans()) &&
+         !ledger.account(member);
 }
 
 Trust GuestList::trust_in(MemberId member, bool caught_up) const {
-  if (!is_unknown(member) || (!caught_up && joined_in_stored_log_.contains(member))) {
+  if (!is_unknown(member)) return Trust::kFull;
+  if (!caught_up &&
+      (joined_in_stored_log_.contains(member) || claim_to_be_members_.contains(member))) {
     return Trust::kFull;
   }
-  const auto shown = codes_shown_.find(member);
-  if (shown != codes_shown_.end() && shown->second == replica_.context.config.invite_code) {
+  const PeerConfig& config = replica_.context.config;
+  const bool lacks_code =
+      !config.invite_code && (replica_.ledger().invite_code() || replica_.transport.has_bans());
+  const auto shown = invites_shown_.find(member);
+  if (!lacks_code && shown != invites_shown_.end() &&
+      shown->second == std::pair(config.call_secret, config.invite_code)) {
     return Trust::kFull;
   }
   return caught_up ? Trust::kStranger : Trust::kUnsure;
+}
+
+bool GuestList::may_be_back(MemberId member, bool caught_up) const {
+  const Account* account = replica_.ledger().account(member);
+  return (account && account->keeps_name()) ||
+         (!caught_up && joined_in_stored_log_.contains(member));
+}
+
+std::vector<Secret> GuestList::retired_in(const Ledger& ledger) const {
+  const PeerConfig& config = replica_.context.config;
+  std::vector<Secret> retired = config.other_secrets;
+  for (const Secret& secret : ledger.retired_secrets()) {
+    if (std::ranges::count(retired, secret) == 0) retired.push_back(secret);
+  }
+  std::erase(retired, config.call_secret);
+  return retired;
+}
+
+OtherSecrets GuestList::other_secrets(bool caught_up) {
+  const PeerConfig& config = replica_.context.config;
+  if (caught_up) return {.retired = retired_in(replica_.ledger())};
+  if (stored_secrets_) return *stored_secrets_;
+  const bool replaced_lately = replica_.any_uncommitted(
+      [](const Entry& entry) { return entry.kind == EntryKind::kReplaceInvite; });
+  const Ledger& ledger = replaced_lately ? replica_.whole_ledger() : replica_.ledger();
+  OtherSecrets stored{.retired = retired_in(ledger)};
+  // The invite that was given may be older than the folder's.
+  const Secret newest = ledger.secret().value_or(
+      config.other_secrets.empty() ? config.call_secret : config.other_secrets.front());
+  if (newest != config.call_secret) stored.likely = newest;
+  std::erase(stored.retired, newest);
+  return stored_secrets_.emplace(stored);
+}
+
+void GuestList::on_host_word(Position commit, Time as_of) {
+  if (replica_.ledger().applied() < awaited_.commit) return;
+  complete_at_ = complete_at();
+  awaited_ = {commit, as_of};
+}
+
+Time GuestList::complete_at() const {
+  if (replica_.host.is_self()) return replica_.host.able_at();
+  const bool reached = replica_.ledger().applied() >= awaited_.commit;
+  return std::max(complete_at_, reached ? awaited_.as_of : kLongAgo);
 }
 
 }  // namespace lanternhall::control

@@ -8,22 +8,42 @@
 
 namespace lanternhall::control {
 
-// Whom any member serves. Once someone has been kicked, a stranger may be that person with a new
-// identity, and can do nothing but knock until it has shown the new invite or been let in.
+// Whom any member serves. Once someone has been kicked or the invite replaced, a stranger may be
+// the very person who was to be kept out. It can do nothing but knock until it has shown the new
+// invite or been let in. Members are known by their identity, whatever invite they hold.
 class GuestList {
  public:
-  explicit GuestList(const Replica& replica);
+  explicit GuestList(Replica& replica);
 
   void on_knock(const Contact& from, const Knock& knock);
   // Unless this peer has `caught_up`, its ledger lacks most members.
   Trust trust_in(MemberId member, bool caught_up) const;
-  // Someone has been kicked, and no join of this one has been applied.
+  // Strangers are in doubt, and no join of this one has been applied.
   bool is_unknown(MemberId member) const;
+  // It is in the call, was dropped from it, or moderates it.
+  bool may_be_back(MemberId member, bool caught_up) const;
+  OtherSecrets other_secrets(bool caught_up);
+
+  // The host had committed no more than this at that time.
+  void on_host_word(Position commit, Time as_of);
+  // This peer has applied all that was committed by then.
+  Time complete_at() const;
 
  private:
-  const Replica& replica_;
-  std::map<MemberId, Secret> codes_shown_;
+  struct HostWord {
+    Position commit = 0;
+    Time as_of = kLongAgo;
+  };
+
+  std::vector<Secret> retired_in(const Ledger& ledger) const;
+
+  Replica& replica_;
+  std::map<MemberId, std::pair<Secret, std::optional<Secret>>> invites_shown_;
   std::set<MemberId> joined_in_stored_log_;
+  std::set<MemberId> claim_to_be_members_;
+  std::optional<OtherSecrets> stored_secrets_;
+  HostWord awaited_;
+  Time complete_at_ = kLongAgo;
 };
 
 }  // namespace lanternhall::control

@@ -37,9 +37,10 @@ Knock Joiner::knock() const {
   const std::string_view name = replica_.context.config.name;
   const Position guess = replica_.attendance.has_joined() ? 0 : stored_join_;
   Knock knock{name.substr(0, kMaxNameBytes + 1), std::max(claim(), guess)};
-  if (const std::optional<Secret>& code = replica_.context.config.invite_code) {
-    knock.pass = pass_for(*replica_.context.config.suite, *code, replica_.transport.self().key);
-  }
+  const PeerConfig& config = replica_.context.config;
+  const PublicKey& key = replica_.transport.self().key;
+  knock.secret_pass = pass_for(*config.suite, config.call_secret, key);
+  if (config.invite_code) knock.pass = pass_for(*config.suite, *config.invite_code, key);
   return knock;
 }
 

@@ -32,6 +32,8 @@ std::string_view explain(Verdict verdict) {
              "state folder";
     case Verdict::kOldInvite:
       return "the invite was replaced when someone was kicked. Ask a member for the new one";
+    case Verdict::kReplacedInvite:
+      return "the invite was replaced. Ask a member for the new one";
     case Verdict::kOtherName:
       return "this identity is still in the call under another name";
     case Verdict::kCallFull:

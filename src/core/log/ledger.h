@@ -31,6 +31,7 @@ enum class Verdict : uint8_t {
   kNameKept,
   kOldInvite,
   kBeyondStandIn,
+  kReplacedInvite,
 };
 
 std::string_view explain(Verdict verdict);

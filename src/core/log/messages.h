@@ -91,11 +91,12 @@ struct Knock {
   static constexpr MessageType kType = MessageType::kKnock;
   std::string_view name;
   Position replaces = 0;
-  std::optional<Secret> pass;   // see pass_for()
+  Secret secret_pass{};         // see pass_for()
+  std::optional<Secret> pass;   // the same for the invite's code
   std::optional<MemberId> via;  // who first passed it on, and will pass a refusal back
 
   static void fields(auto& self, auto& codec) {
-    codec(self.name, self.replaces, self.pass, self.via);
+    codec(self.name, self.replaces, self.secret_pass, self.pass, self.via);
   }
 };
 

@@ -1,0 +1,51 @@
+#pragma once
+
+#include "core/link/paths.h"
+#include "core/rendezvous/protocol.h"
+
+namespace lanternhall::link {
+
+// Looks at the rendezvous under the call's other secrets, for members who hold one of those. This
+// peer is never listed there, so a replaced invite shows nobody, until a member is calling with it.
+class OtherInvites {
+ public:
+  OtherInvites(Context& context, Identity& identity, Directory& directory, Courier& courier,
+               Paths& paths, LinkListener& listener)
+      : context_(context),
+        identity_(identity),
+        directory_(directory),
+        courier_(courier),
+        paths_(paths),
+        listener_(listener) {}
+
+  // Call a few times a second. Two members `look` for the call, and so does one who hears nobody.
+  void review(bool look);
+  // False if it answers no question from here.
+  bool on_reply(ByteView datagram);
+
+ private:
+  struct Lookup {
+    InviteKey invite;
+    uint64_t token = 0;
+    bool members_only = true;
+  };
+
+  void take(OtherSecrets secrets);
+  void ask(const Lookup& lookup, size_t server, bool introduce);
+  bool meet(const Lookup& lookup, const rendezvous::Entry& entry);
+
+  Context& context_;
+  Identity& identity_;
+  Directory& directory_;
+  Courier& courier_;
+  Paths& paths_;
+  LinkListener& listener_;
+  OtherSecrets secrets_;
+  std::vector<Lookup> lookups_;
+  uint32_t round_ = 0;
+  std::vector<std::pair<uint64_t, size_t>> introduced_;  // in this round: a token and a server
+  Time since_;
+  Time due_ = kLongAgo;
+};
+
+}  // namespace lanternhall::link

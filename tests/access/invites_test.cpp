@@ -1,0 +1,206 @@
+#include <gtest/gtest-spi.h>
+
+#include "access/devices.h"
+#include "core/rendezvous/protocol.h"
+
+namespace lanternhall::access {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class ReplacedInvite : public testing::Test {
+ protected:
+  void gather(size_t size, bool behind_nats = false) {
+    while (size-- > 0) join("m" + std::to_string(joined++), behind_nats);
+    call.run_for(3s);
+  }
+
+  Device& join(const std::string& name, bool behind_nat) {
+    Device& device = call.add(name);
+    device.behind_nat = behind_nat;
+    device.start();
+    EXPECT_TRUE(device.connects()) << name;
+    return device;
+  }
+
+  void replace() {
+    ASSERT_TRUE(call[0].is_acked(call[0].request(RequestKind::kReplaceInvite)));
+    call.run_for(500ms);
+    current = call[0].invite;
+  }
+
+  Device& stranger_with(const Invite& invite) {
+    Device& stranger = call.add("stranger");
+    stranger.invite = invite;
+    stranger.start();
+    return stranger;
+  }
+
+  void expect_back(Device& member) {
+    EXPECT_TRUE(member.is_acked(member.chat(member.name + " is back"), 30s));
+    EXPECT_TRUE(member.connects());
+    EXPECT_EQ(member.invite, current);
+  }
+
+  // Counts what gives the device a member's address: a datagram from one, or the rendezvous's word.
+  void count_leaks_to(const Device& device) {
+    call.tap = [this, &device](const World::Datagram& sent) {
+      if (sent.to != device.address()) return true;
+      const auto reply = rendezvous::read_reply(sent.bytes);
+      leaks += sent.from != World::rendezvous() || !reply ? 1 : reply->count;
+      return true;
+    };
+  }
+
+  World call;
+  const Invite first{};
+  Invite current;
+  size_t joined = 0;
+  size_t leaks = 0;
+};
+
+TEST_F(ReplacedInvite, AdmitsNoStrangerThroughAMemberThatSlept) {
+  gather(3);
+  call[2].asleep = true;
+  replace();
+  Device& stranger = stranger_with(first);
+  call.run_for(3s);
+  // It meets the stranger before it learns of the replacement.
+  call.tap = [&](const World::Datagram& sent) {
+    return sent.to != call[2].address() || sent.from == stranger.address() ||
+           sent.from == World::rendezvous();
+  };
+  call[2].asleep = false;
+  call.run_for(2s);
+  call.tap = nullptr;
+
+  EXPECT_TRUE(stranger.stops());
+  EXPECT_THAT(stranger.turned_away, HasSubstr("the invite was replaced"));
+  EXPECT_THAT(stranger.applied(EventKind::kJoin), IsEmpty());
+  EXPECT_EQ(stranger.invite, first);
+  expect_back(call[2]);
+  call.join("invited");
+}
+
+TEST_F(ReplacedInvite, LocksOutNoMemberWhoseAddressChangedMeanwhile) {
+  gather(3, true);
+  call[2].offline = true;
+  replace();
+  call.run_for(3s);
+  call[2].offline = false;
+  call[2].roam();
+  expect_back(call[2]);
+}
+
+TEST_F(ReplacedInvite, LocksOutNoMemberWhoKnowsNobodyWhoIsLeft) {
+  gather(3, true);
+  call[2].offline = true;
+  for (int times = 0; times < 3; ++times) replace();
+  gather(2, true);
+  call[1].leave();
+  call[0].leave();
+  call.run_for(10min);
+  call[2].offline = false;
+  expect_back(call[2]);
+}
+
+TEST_F(ReplacedInvite, LocksOutNoMemberWhoWasRestarting) {
+  gather(4, true);
+  call[3].kill();
+  replace();
+  call.run_for(40s);
+  call[3].start();
+  expect_back(call[3]);
+}
+
+TEST_F(ReplacedInvite, DoesNotKeepAPairApartThatLosesItsPowerBeforeBothHaveApplied) {
+  gather(2);
+  replace();
+  for (const size_t member : {0, 1}) call[member].kill();
+  call.run_for(1min);
+  call[1].invite = first;
+  for (const size_t member : {0, 1}) call[member].start();
+  for (const size_t member : {0, 1}) expect_back(call[member]);
+}
+
+TEST_F(ReplacedInvite, ThatIsGivenToAFolderWithANewerOneDoesNoHarm) {
+  gather(3, true);
+  for (int times = 0; times < 6; ++times) replace();
+  call[2].leave();
+  gather(2, true);
+  call[1].leave();
+  call[0].leave();
+  call[2].invite = first;
+  call[2].start();
+  expect_back(call[2]);
+}
+
+TEST_F(ReplacedInvite, GivesAKickedPersonNoAddressThoughAMemberIsAway) {
+  gather(5);
+  Device& pest = call[4];
+  call[3].kill();
+  ASSERT_TRUE(call[0].is_acked(call[0].request(RequestKind::kKick, pest.name)));
+  replace();
+  call.run_for(rendezvous::kAnchorLifetime);
+  pest.start();
+  count_leaks_to(pest);
+  call.run_for(1min);
+  EXPECT_EQ(leaks, 0);
+}
+
+using KnownIssue = ReplacedInvite;
+
+TEST_F(KnownIssue, AKickAloneGivesItsTargetNoAddress) {
+  gather(3);
+  ASSERT_TRUE(call[0].is_acked(call[0].request(RequestKind::kKick, "m2")));
+  call.run_for(rendezvous::kAnchorLifetime);
+  count_leaks_to(stranger_with(first));
+  call.run_for(5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(leaks, 0), "leaks");
+}
+
+TEST_F(ReplacedInvite, IsNeededByAGuestWhoHadSaidGoodbye) {
+  gather(4);
+  call[3].kill();
+  call[2].leave();
+  replace();
+  call.run_for(rendezvous::kAnchorLifetime);
+  call[2].start();
+  EXPECT_FALSE(call[2].connects(30s));
+  call[2].invite = current;
+  call[2].other_secrets = {first.secret};
+  call[2].start();
+  expect_back(call[2]);
+}
+
+// Two voters can reach each other only through a member whose log ends before they joined.
+class OnlyRelay : public testing::TestWithParam<bool> {};
+
+TEST_P(OnlyRelay, ThatReturnsAfterAKickLetsTheVotersElect) {
+  World call;
+  call.gather(3);
+  Device& relay = call[1];
+  relay.leave();
+  if (GetParam()) relay.disk = {};
+  Device& one = call.join("one");
+  Device& other = call.join("other");
+  ASSERT_TRUE(call[0].is_acked(call[0].request(RequestKind::kKick, "m2")));
+  call.run_for(4s);
+  ASSERT_TRUE(one.stats().voter && other.stats().voter);
+  call.tap = [&](const World::Datagram& sent) {
+    const auto is_voter = [&](const Address& end) {
+      return end == one.address() || end == other.address();
+    };
+    return !is_voter(sent.from) || !is_voter(sent.to);
+  };
+  call[0].kill();
+  call.run_for(2s);
+  relay.start();
+  EXPECT_TRUE(one.is_acked(one.chat("after"), 30s));
+}
+
+INSTANTIATE_TEST_SUITE_P(WithAnEmptyFolder, OnlyRelay, testing::Bool());
+
+}  // namespace
+}  // namespace lanternhall::access
