@@ -4,6 +4,8 @@ import re
 import socket
 import struct
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
@@ -67,6 +69,7 @@ class Lecture:
         player = self._call.network.open_socket()
         player.bind((ip, port))
         player.settimeout(PATIENCE_S)
+        player.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 20)
         return player
 
     def send(self, packet: bytes, port: int = SCREEN_IN) -> None:
@@ -80,9 +83,12 @@ class Lecture:
         wait_until(lambda: shows_screen(self.ada), "the screen to show")
         return slide
 
-    def open_player(self) -> socket.socket:
+    @contextmanager
+    def open_player(self) -> Iterator[socket.socket]:
         text = Path(self.ada.wait_for("screen_sdp")["path"]).read_text()
-        return self._listen("127.0.0.1", int(re.findall(r"m=video (\d+)", text)[0]))
+        port = int(re.findall(r"m=video (\d+)", text)[0])
+        with self._listen("127.0.0.1", port) as rtp, self._listen("127.0.0.1", port + 1):
+            yield rtp
 
 
 def assert_silent(player: socket.socket, seconds: float) -> None:
@@ -96,7 +102,6 @@ def test_each_player_that_opens_gets_it_once_however_soon_after_the_last(call: C
     slide = lecture.present(300)
     for _ in range(2):
         with lecture.open_player() as player:
-            player.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 20)
             assert [player.recv(1500)[12:] for _ in slide] == [packet[12:] for packet in slide]
             assert_silent(player, 1.5)
     assert_silent(lecture.port, 0.1)
@@ -113,7 +118,8 @@ def test_no_player_gets_it_after_it_was_withdrawn(call: Call, by: str) -> None:
     else:
         lecture.send(struct.pack("!BBHIBBHI", 0x80, 201, 1, 77, 0x81, 203, 1, 77), SCREEN_IN + 1)
     wait_until(lambda: not shows_screen(lecture.ada), "the screen to go")
-    assert_silent(lecture.open_player(), 3)
+    with lecture.open_player() as player:
+        assert_silent(player, 3)
 
 
 def test_after_an_outage_only_what_was_missed_comes(call: Call, network: ImpairedNetwork) -> None:
