@@ -46,3 +46,4 @@ At first the folder's call always won, so that a supervisor that reran `start` a
 not strand the others. But someone who ran the same command the next day got yesterday's invite and
 `disconnected` for ever, because the last voter had left after them. The folder now records whether
 its run left in good order: `start` resumes after a crash, and makes a new call after a leave.
+That guess was later [given up](bugs/start-made-a-second-call.md), and more [damage is noticed](bugs/damage-passed-for-a-new-folder.md).

@@ -136,6 +136,7 @@ class Call::Engine final : CallSession::Listener {
     if (outer.type != Type::kMembers) push(std::move(outer));
     if (changes_members) note_members();
   }
+  uint64_t taken_through() const override { return events_.taken_through(); }
   void note_members() {
     std::vector<CallMember> members = translated(session_.peer().stats().members);
     if (std::exchange(members_, members) == members) return;

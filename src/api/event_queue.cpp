@@ -36,8 +36,14 @@ std::optional<CallEvent> EventQueue::pop(std::chrono::milliseconds timeout) {
   std::deque<Numbered>& source = packet_first ? packets_ : others_;
   CallEvent event = std::move(source.front().event);
   source.pop_front();
+  if (event.type <= CallEvent::Type::kChat) taken_through_ = event.index;
   if (eventfd_t count = 0; empty()) eventfd_read(fd(), &count);
   return event;
+}
+
+uint64_t EventQueue::taken_through() const {
+  const std::lock_guard lock(mutex_);
+  return taken_through_;
 }
 
 uint64_t EventQueue::packets_dropped() const {

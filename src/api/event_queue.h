@@ -27,6 +27,8 @@ class EventQueue {
 
   int fd() const { return readable_.get(); }
   uint64_t packets_dropped() const;
+  // The index of the last event of the log that has been popped.
+  uint64_t taken_through() const;
 
  private:
   struct Numbered {
@@ -43,6 +45,7 @@ class EventQueue {
   std::deque<Numbered> others_;
   uint64_t next_number_ = 0;
   uint64_t packets_dropped_ = 0;
+  uint64_t taken_through_ = 0;
   bool overflowed_ = false;
   bool ended_ = false;
 };

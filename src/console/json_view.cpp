@@ -209,6 +209,7 @@ void JsonView::carry_out(const Line& line, RequestId number) {
         verb->argument.empty() ? "" : text_field(line, verb->argument, verb->argument_optional);
     return session_.submit(request_for(*verb, number, argument));
   }
+  const bool has_id = !line.value("request", Line()).is_null();
   if (name == "network_changed") {
     session_.network_changed();
   } else if (name == "impair") {
@@ -216,7 +217,8 @@ void JsonView::carry_out(const Line& line, RequestId number) {
   } else if (name == "watch") {
     session_.watch(watching_of(line, session_.watching()));
   } else if (name == "devices") {
-    session_.set_devices(devices_of(line, session_.devices()));
+    return session_.set_devices(devices_of(line, session_.devices()),
+                                has_id ? std::optional(number) : std::nullopt);
   } else if (name == "keyframe") {
     if (!session_.request_keyframe(trimmed(text_field(line, "target")))) {
       throw std::invalid_argument("nobody of that name sends video");
@@ -225,7 +227,7 @@ void JsonView::carry_out(const Line& line, RequestId number) {
     throw std::invalid_argument(
         fmt::format("unknown request '{}' in 'do'", name.substr(0, kMaxNameBytes)));
   }
-  if (!line.value("request", Line()).is_null()) show(Acked{number});
+  if (has_id) show(Acked{number});
 }
 
 void JsonView::reject(const std::string& why) {

@@ -8,15 +8,16 @@
 #include <deque>
 #include <mutex>
 #include <thread>
-
-#include "core/base/time.h"
+#include <utility>
 
 namespace lanternhall {
 namespace {
 
 constexpr Duration kPatienceAtExit = 1s;
+constexpr Duration kRetryAfter = 100ms;
 
-bool write_all(int fd, std::string_view text) {
+// 0, or the errno that stopped it. `text` is left with what was not written.
+int write_all(int fd, std::string_view& text) {
   while (!text.empty()) {
     if (const ssize_t written = write(fd, text.data(), text.size()); written >= 0) {
       text.remove_prefix(written);
@@ -24,64 +25,109 @@ bool write_all(int fd, std::string_view text) {
       pollfd writable{fd, POLLOUT};
       poll(&writable, 1, -1);
     } else if (errno != EINTR) {
-      return false;
+      return errno;
     }
   }
-  return true;
+  return 0;
 }
 
 }  // namespace
 
 struct Output::Backlog {
+  struct Chunk {
+    std::string text;
+    uint64_t mark = 0;
+  };
+
+  OnFailure on_failure;
   std::mutex mutex;
   std::condition_variable changed;
-  std::deque<std::string> chunks;
+  std::deque<Chunk> chunks;
   size_t bytes = 0;  // the chunk being written included
+  uint64_t mark_passed = 0;
+  int failure = 0;
   bool closing = false;
 
+  // 0, or the errno of a failure for good.
+  int write_when_there_is_room(int fd, std::string_view text) {
+    for (bool reported = false;; std::this_thread::sleep_for(kRetryAfter)) {
+      const int cause = write_all(fd, text);
+      if (cause == 0) return 0;
+      const bool for_good = cause != ENOSPC && cause != EDQUOT;
+      if (on_failure && (for_good || !std::exchange(reported, true))) on_failure(cause, for_good);
+      if (for_good) return cause;
+    }
+  }
+
   void drain_to(int fd) {
-    bool reader_present = true;
     std::unique_lock lock(mutex);
-    while (true) {
+    while (failure == 0) {
       changed.wait(lock, [this] { return closing || !chunks.empty(); });
       if (chunks.empty()) return;
-      const std::string chunk = std::move(chunks.front());
+      const Chunk chunk = std::move(chunks.front());
       chunks.pop_front();
       lock.unlock();
-      reader_present = reader_present && write_all(fd, chunk);
+      const int cause = write_when_there_is_room(fd, chunk.text);
       lock.lock();
-      bytes -= chunk.size();
+      failure = cause;
+      bytes -= chunk.text.size();
+      if (failure == 0) mark_passed = std::max(mark_passed, chunk.mark);
       changed.notify_all();
     }
   }
 };
 
 // The thread is detached because a write to a stuck pipe cannot be called off.
-Output::Output(int fd, size_t max_backlog_bytes)
-    : backlog_(std::make_shared<Backlog>()), max_backlog_bytes_(max_backlog_bytes) {
+Output::Output(int fd, size_t max_backlog_bytes, OnFailure on_failure)
+    : backlog_(new Backlog{std::move(on_failure)}), max_backlog_bytes_(max_backlog_bytes) {
   std::thread([backlog = backlog_, fd] { backlog->drain_to(fd); }).detach();
 }
 
 Output::~Output() {
-  std::unique_lock lock(backlog_->mutex);
+  drain(kPatienceAtExit);
+  const std::lock_guard lock(backlog_->mutex);
   backlog_->closing = true;
   backlog_->changed.notify_all();
-  for (size_t left = backlog_->bytes; left > 0; left = backlog_->bytes) {
+}
+
+bool Output::drain(Duration patience) {
+  std::unique_lock lock(backlog_->mutex);
+  for (size_t left = backlog_->bytes; left > 0 && backlog_->failure == 0; left = backlog_->bytes) {
     const auto progressed = [&] { return backlog_->bytes < left; };
-    if (!backlog_->changed.wait_for(lock, kPatienceAtExit, progressed)) return;
+    if (!backlog_->changed.wait_for(lock, patience, progressed)) return false;
   }
+  return true;
 }
 
 void Output::write(std::string_view text) {
   const std::lock_guard lock(backlog_->mutex);
+  if (backlog_->failure != 0) return;
   overflowed_ = overflowed_ || backlog_->bytes + text.size() > max_backlog_bytes_;
   if (overflowed_) return;
   // A pipe takes up to PIPE_BUF bytes whole or not at all, so no reader is left with half a line.
-  std::deque<std::string>& chunks = backlog_->chunks;
-  if (chunks.empty() || chunks.back().size() + text.size() > PIPE_BUF) chunks.emplace_back();
-  chunks.back() += text;
+  std::deque<Backlog::Chunk>& chunks = backlog_->chunks;
+  if (chunks.empty() || chunks.back().text.size() + text.size() > PIPE_BUF) chunks.emplace_back();
+  chunks.back().text += text;
   backlog_->bytes += text.size();
   backlog_->changed.notify_all();
+}
+
+int Output::failure() const {
+  const std::lock_guard lock(backlog_->mutex);
+  return backlog_->failure;
+}
+
+void Output::mark(uint64_t name) {
+  const std::lock_guard lock(backlog_->mutex);
+  if (overflowed_ || backlog_->failure != 0) return;
+  if (backlog_->chunks.empty()) backlog_->chunks.emplace_back();
+  backlog_->chunks.back().mark = name;
+  backlog_->changed.notify_all();
+}
+
+uint64_t Output::mark_passed() const {
+  const std::lock_guard lock(backlog_->mutex);
+  return backlog_->mark_passed;
 }
 
 }  // namespace lanternhall

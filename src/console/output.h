@@ -1,7 +1,11 @@
 #pragma once
 
+#include <cstdint>
+#include <functional>
 #include <memory>
 #include <string_view>
+
+#include "core/base/time.h"
 
 namespace lanternhall {
 
@@ -9,14 +13,28 @@ namespace lanternhall {
 // What the reader gets is always a prefix of what was written.
 class Output {
  public:
-  Output(int fd, size_t max_backlog_bytes);
+  // Called on that thread when a write fails with that errno. A full disk is tried until it has
+  // room, and reported once for each spell. Any other failure is `for_good`.
+  using OnFailure = std::function<void(int cause, bool for_good)>;
+
+  Output(int fd, size_t max_backlog_bytes, OnFailure on_failure = nullptr);
   Output(const Output&) = delete;
   // Waits for the backlog only while the reader keeps taking it.
   ~Output();
 
-  // Once the reader has gone, or has fallen behind by the whole backlog, text is discarded.
+  // After a failure for good, or once the reader has fallen behind by the whole backlog, text is
+  // discarded.
   void write(std::string_view text);
   bool overflowed() const { return overflowed_; }
+  // Waits for the backlog. False if the reader takes nothing for that long.
+  bool drain(Duration patience);
+  // The errno of a failure for good, or 0.
+  int failure() const;
+
+  // Names the place that the text has reached.
+  void mark(uint64_t name);
+  // The last mark up to which all has been handed to the system, or 0.
+  uint64_t mark_passed() const;
 
  private:
   struct Backlog;

@@ -8,6 +8,7 @@
 #include "console/json_view.h"
 #include "console/metrics.h"
 #include "console/signals.h"
+#include "runtime/os/loop_handle.h"
 #include "runtime/text/text.h"
 
 namespace lanternhall {
@@ -15,20 +16,26 @@ namespace {
 
 constexpr size_t kMaxStdoutBacklogBytes = 64 << 20;
 constexpr size_t kMaxStderrBacklogBytes = 1 << 20;
+// After a leave, TimelyExit comes first.
+constexpr Duration kPatienceWithReader = 3s;
 
 enum ExitCode : int { kLeft = 0, kFailed = 1, kKicked = 3 };
+
+std::string cannot_print(int cause) {
+  return "cannot write to stdout: " + std::generic_category().message(cause);
+}
 
 class PeerProgram final : CallSession::Listener, RtpPorts::Listener {
  public:
   explicit PeerProgram(const PeerProgramOptions& options);
 
-  int run() {
-    loop_.run();
-    return exit_.code();
-  }
+  ~PeerProgram() override { from_output_.close(); }
+
+  int run();
 
  private:
   void on_event(const Event& event) override;
+  uint64_t taken_through() const override { return out_.mark_passed(); }
   void on_packet(const rtp::Delivery& delivery) override { ports_.on_packet(delivery); }
   void on_media(std::string_view speaker, const rtp::Delivery& delivery) override {
     ports_.on_media(speaker, delivery);
@@ -39,26 +46,36 @@ class PeerProgram final : CallSession::Listener, RtpPorts::Listener {
   }
   void on_warning(const std::string& text) override { view_->on_warning(text); }
   void on_ready_to_sleep() override { view_->on_ready_to_sleep(); }
-  void on_leaving() override { exit_.count_down(); }
+  void on_leaving() override {
+    leaving_ = true;
+    exit_.count_down();
+  }
   void on_ended() override { loop_.stop(); }
 
   std::unique_ptr<MetricsServer> serve_metrics(const std::string& address);
   std::string metrics() const;
   View::Addresses addresses() const;
   void leave_if_unread();
+  void on_output_failed(int cause, bool for_good);
   void fail(std::string_view why);
 
   EventLoop loop_;
   Signals continued_{loop_, {SIGCONT}, [this] { view_->on_continued(); }};
   TimelyExit exit_{loop_, [this] { session_.leave(); }};
   Output log_{STDERR_FILENO, kMaxStderrBacklogBytes};
-  Output out_{STDOUT_FILENO, kMaxStdoutBacklogBytes};
+  LoopHandle from_output_{loop_};
+  Output out_{STDOUT_FILENO, kMaxStdoutBacklogBytes,
+              [this, loop = from_output_](int cause, bool for_good) {
+                loop.post([=, this] { on_output_failed(cause, for_good); });
+              }};
   // Every port opens before the session, so that a bad option leaves nothing on disk.
   std::unique_ptr<MetricsServer> metrics_;
   RtpPorts ports_;
   CallSession session_;
   std::unique_ptr<View> view_;
   std::optional<Input> input_;
+  bool leaving_ = false;
+  bool output_failed_ = false;
 };
 
 PeerProgram::PeerProgram(const PeerProgramOptions& options)
@@ -82,9 +99,22 @@ PeerProgram::PeerProgram(const PeerProgramOptions& options)
   });
 }
 
+int PeerProgram::run() {
+  loop_.run();
+  if (!session_.close()) log_.write(log_line("ending without waiting any longer for a slow disk"));
+  if (!out_.drain(kPatienceWithReader)) {
+    log_.write(log_line("ending without waiting any longer for the reader of stdout"));
+  }
+  if (const int cause = out_.failure(); cause != 0 && !output_failed_) {
+    log_.write(log_line(cannot_print(cause)));
+  }
+  return exit_.code();
+}
+
 void PeerProgram::on_event(const Event& event) {
   ports_.on_event(event);
   view_->on_event(event);
+  if (const auto* applied = std::get_if<Applied>(&event)) out_.mark(applied->index);
   leave_if_unread();
   if (const auto* refusal = std::get_if<JoinRefused>(&event)) fail("cannot join: " + refusal->why);
   const auto* change = std::get_if<StateChanged>(&event);
@@ -96,6 +126,15 @@ void PeerProgram::leave_if_unread() {
   if (!out_.overflowed() || exit_.code() != kLeft) return;
   fail(fmt::format("leaving the call: the reader of stdout is {} MiB behind",
                    kMaxStdoutBacklogBytes >> 20));
+  session_.leave();
+}
+
+void PeerProgram::on_output_failed(int cause, bool for_good) {
+  if (!for_good) return log_.write(log_line(cannot_print(cause) + ". Events wait for room"));
+  // Ctrl-C ends a whole pipeline at once, and that is still an orderly leave.
+  if (leaving_ || exit_.code() != kLeft) return;
+  output_failed_ = true;
+  fail("leaving the call: " + cannot_print(cause));
   session_.leave();
 }
 

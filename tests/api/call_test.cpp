@@ -57,6 +57,19 @@ class Library : public testing::Test {
   std::string invite;
 };
 
+TEST_F(Library, EventsThatWereNeverTakenComeAgainInTheNextRun) {
+  auto ada = enter("ada");
+  const auto bo = enter("bo");
+  constexpr int kLines = 340;  // a stored snapshot would cover the first 128 kB
+  for (int line = 0; line < kLines; ++line) ada->request(Action::kChat, std::string(890, '.'));
+  for (int line = 0; line < kLines; ++line) await(*bo, Type::kChat);
+  ada.reset();
+
+  Call again({.invite = invite, .listen = "127.0.0.1:0", .state_dir = scratch / "ada"});
+  EXPECT_EQ(await(again, [](const CallEvent& event) { return event.type <= Type::kChat; }).index,
+            1);
+}
+
 TEST_F(Library, CarriesChatAndMediaAndAnswersEachRequest) {
   const auto ada = enter("ada");
   const auto bo = enter("bo");
@@ -136,7 +149,7 @@ TEST_F(Library, ARestartSwitchesNothingOn) {
   await_member(*ada, {.name = "bo", .microphone = false});
 }
 
-TEST_F(Library, StartingAgainReturnsToTheCallOnlyWhileItGoesOn) {
+TEST_F(Library, StartingAgainReturnsToTheCallEvenOnceItHasEnded) {
   auto ada = enter("ada");
   auto bo = enter("bo");
   const std::string first = invite;
@@ -152,13 +165,8 @@ TEST_F(Library, StartingAgainReturnsToTheCallOnlyWhileItGoesOn) {
 
   bo.reset();
   start_again();
-  EXPECT_NE(invite, first);
+  EXPECT_EQ(invite, first);
   EXPECT_FALSE(ada->camera_on());
-
-  ada.reset();
-  invite = first;
-  ada = enter("ada");
-  EXPECT_EQ(ada->invite(), first);
 }
 
 // A VP8 keyframe of one packet, whose last byte tells which input it went to.

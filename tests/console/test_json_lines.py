@@ -109,7 +109,7 @@ def test_only_a_signal_or_a_request_leaves(call: Call, how: signal.Signals | Non
     bo.wait_for_member("leave", ada)
 
 
-def test_start_resumes_a_call_after_a_crash_and_makes_a_new_one_after_a_leave(call: Call) -> None:
+def test_start_resumes_a_call_after_a_crash_and_after_a_leave(call: Call) -> None:
     (ada,) = call.gather(1)
     index = ada.chat().acked()["index"]
     start: list[object] = [call.program, "start", "--rendezvous", call.rendezvous.address, "--json"]
@@ -123,8 +123,8 @@ def test_start_resumes_a_call_after_a_crash_and_makes_a_new_one_after_a_leave(ca
     ada.stop()
     ada.run.process.wait()
     ada.launch(start)
-    assert ada.chat().acked()["index"] == index
-    assert ada.run.latest["ready"]["invite"] != call.invite
+    assert ada.chat().acked()["index"] == index + 4  # after its leave and its join
+    assert ada.run.latest["ready"]["invite"] == call.invite
 
 
 def test_a_full_disk_acknowledges_nothing_until_there_is_room(call: Call) -> None:

@@ -1,23 +1,13 @@
 """A peer that is told to leave ends within 3 s, whatever it is waiting for."""
 
 import os
-import subprocess
 import threading
 import time
 
 import pytest
 
 from harness import Call, Peer, now
-
-HANGING_SYNC = """
-#include <stdlib.h>
-#include <unistd.h>
-int fsync(int fd) {
-  while (access(getenv("HANG_WHILE"), F_OK) == 0) usleep(10000);
-  return fd < 0;
-}
-int fdatasync(int fd) { return fsync(fd); }
-"""
+from harness.preload import HANGING_SYNC, preload
 
 
 def assert_ends_in_time(peer: Peer, by_signal: bool) -> None:
@@ -33,12 +23,8 @@ def assert_ends_in_time(peer: Peer, by_signal: bool) -> None:
 @pytest.mark.parametrize("by_signal", [True, False])
 def test_a_hung_disk(call: Call, monkeypatch: pytest.MonkeyPatch, by_signal: bool) -> None:
     ada, *_ = call.gather(3)
-    shim, hang = call.folder / "shim.so", call.folder / "hang"
-    compile_shim = ["cc", "-shared", "-fPIC", "-xc", "-", "-o", str(shim)]
-    subprocess.run(compile_shim, input=HANGING_SYNC, text=True, check=True)
-    monkeypatch.setenv("LD_PRELOAD", str(shim))
-    monkeypatch.setenv("HANG_WHILE", str(hang))
-    monkeypatch.setenv("ASAN_OPTIONS", "verify_asan_link_order=0")
+    hang = call.folder / "hang"
+    preload(monkeypatch, call.folder, HANGING_SYNC, HANG_WHILE=hang)
     slow = call.add("slow")
     slow.wait_for("state", state="connected")
     hang.touch()

@@ -4,6 +4,7 @@
 
 #include <array>
 
+#include "core/rendezvous/protocol.h"
 #include "runtime/local_rendezvous.h"
 
 namespace lanternhall {
@@ -17,6 +18,12 @@ Listing listing_at(const LocalRendezvous& server) {
 TEST(CallLookup, AFullRendezvousDoesNotShowThatACallIsOver) {
   EXPECT_EQ(listing_at(LocalRendezvous(1)), Listing::kNobodyElse);
   EXPECT_EQ(listing_at(LocalRendezvous(0)), Listing::kNoAnswer);
+}
+
+TEST(CallLookup, ARendezvousThatHasJustRestartedIsGivenTimeToHearOfTheCall) {
+  const Time began = boot_time();
+  EXPECT_EQ(listing_at(LocalRendezvous()), Listing::kNobodyElse);
+  EXPECT_GT(boot_time() - began, rendezvous::kQuickRefresh * 5 / 4);
 }
 
 }  // namespace

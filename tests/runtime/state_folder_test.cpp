@@ -2,7 +2,6 @@
 
 #include <csignal>
 #include <fstream>
-#include <set>
 
 #include "runtime/fixtures.h"
 #include "runtime/state/identity.h"
@@ -68,21 +67,6 @@ TEST_F(State, AWriteThatWouldLeaveAHoleChangesNothing) {
   EXPECT_EQ(folder.load().records.size(), 2);
 }
 
-TEST_F(State, WhatIsSetAsideOpensAsAFolderOfItsOwnEvenIfTheWriteIsRepeated) {
-  write_sample();
-  const std::array<DiskWrite, 2> writes{
-      {{.keep = 2, .append = {bytes("three")}}, {.sets_aside = "old", .header = bytes("new")}}};
-  StateFolder(path).apply(writes);
-  StateFolder(path).apply({&writes[1], 1});
-
-  EXPECT_EQ(StateFolder(path).load().header, bytes("new"));
-  EXPECT_FALSE(StateFolder(path).load().holds_log());
-  EXPECT_TRUE(is_private(path / "old/state.db"));
-  const StoredState kept = StateFolder(path / "old").load();
-  EXPECT_EQ(kept.header, bytes("vote"));
-  EXPECT_THAT(kept.records, ElementsAre(bytes("one"), bytes("two"), bytes("three")));
-}
-
 TEST_F(State, LoadsOnlyWhatFollowsItsSnapshotAndReadsTheRestOnDemand) {
   StateFolder folder(path);
   StoredState in_memory;
@@ -102,21 +86,6 @@ TEST_F(State, LoadsOnlyWhatFollowsItsSnapshotAndReadsTheRestOnDemand) {
   EXPECT_THAT(folder.read({2, 6}).blobs, ElementsAre(bytes("three"), bytes("four")));
   for (size_t after = 0; after < 8; ++after) {
     EXPECT_EQ(folder.read({after, 10}).blobs, in_memory.read({after, 10}).blobs) << after;
-  }
-}
-
-TEST_F(State, WhatIsSetAsideIsAStateFolderOfItsOwn) {
-  std::set<fs::path> kept;
-  for (int call = 0; call < 2; ++call) {
-    write_sample();
-    kept.insert(StateFolder(path).set_aside("earlier"));
-  }
-
-  EXPECT_FALSE(StateFolder(path).load().holds_log());
-  EXPECT_THAT(kept, ElementsAre(path / "earlier", path / "earlier-2"));
-  for (const fs::path& folder : kept) {
-    EXPECT_TRUE(is_private(folder / "state.db"));
-    EXPECT_THAT(StateFolder(folder).load().records, ElementsAre(bytes("one"), bytes("two")));
   }
 }
 

@@ -106,17 +106,13 @@ def test_start_resumes_a_call_that_crashed(
 
 
 @each_release
-def test_start_keeps_a_call_that_was_left_in_a_folder_of_its_own(
+def test_start_returns_to_a_call_that_was_left(
     call: Call, network: ImpairedNetwork, release: str
 ) -> None:
     notes = unpack(release, "alone_and_left", call)
     call.invite = ""
     ada = call.add("ada")
-    assert ada.chat().acked()["index"] == 2
-    assert call.invite != notes["first_invite"]
+    ada.chat().acked()
 
-    call.invite = notes["first_invite"]
-    (earlier,) = ada.state_dir.glob("call-*")
-    again = call.add("again", state_dir=earlier, identity=ada.identity)
-    again.wait_for("applied", index=len(notes["events"]))
-    assert applied(again)[:len(notes["events"])] == notes["events"]
+    assert call.invite == notes["first_invite"]
+    assert applied(ada)[:len(notes["events"])] == notes["events"]

@@ -34,6 +34,11 @@ class Driver {
   // That member's camera has lost its tile here, so the gap that follows is no fault.
   virtual void put_away(MemberId /*camera*/) {}
   virtual void notify(const Event& event) = 0;
+  // The index of the last Applied event that the application has really taken in this run.
+  virtual uint64_t taken_through() const { return UINT64_MAX; }
+  // The log holds this run's join. So its name is right, and so is its invite, but for what an
+  // InviteReplaced says. It may be repeated.
+  virtual void confirm_entry() {}
   // Trouble that the user should hear of, though the call goes on.
   virtual void warn(std::string_view /*text*/) {}
   virtual void trace(const Trace& /*step*/) {}

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <optional>
-#include <string>
 #include <vector>
 
 #include "core/base/wire.h"
@@ -27,7 +26,6 @@ using WriteId = uint64_t;
 // One atomic, durable change. Writes finish in order, and a failed one changes nothing.
 struct DiskWrite {
   WriteId id = 0;
-  std::string sets_aside;       // if not empty, all that was stored is first copied under this name
   std::optional<Bytes> header;  // replaces the stored one
   std::optional<StoredSnapshot> snapshot;
   size_t keep = 0;  // records after the first `keep` go; fails if fewer are stored or covered

@@ -57,6 +57,7 @@ void ControlLog::apply_committed() {
     outbox_.on_applied(entry, outcome);
     if (ledger.applied() <= replica_.shared_commit()) replica_.snapshots.on_applied();
   }
+  replica_.snapshots.store_those_due(replica_.context.driver);
 }
 
 // An entry's effects beyond the ledger. A newcomer replays history, and must not act that out.
@@ -96,6 +97,7 @@ void ControlLog::report_invite() {
   const Secret secret = ledger.secret().value_or(config.call_secret);
   const std::optional<Secret>& code =
       ledger.invite_code() == kDoorShut ? config.invite_code : ledger.invite_code();
+  replica_.context.driver.confirm_entry();
   if (secret == config.call_secret && code == config.invite_code) return;
   if (secret != config.call_secret) replica_.transport.replace_secret(secret);
   config.call_secret = secret;

@@ -94,6 +94,7 @@ class Ledger {
   bool restore(const StoredSnapshot& snapshot);
 
   Position applied() const { return applied_; }
+  uint64_t last_index() const { return last_index_; }
   const Roster& roster() const { return roster_; }
   const Council& council() const { return summary_.council; }
   const std::optional<Secret>& secret() const { return secret_; }

@@ -24,8 +24,14 @@ void Snapshots::on_applied() {
   offered_ = std::exchange(newest_, std::make_shared<StoredSnapshot>(
                                         ledger_.snapshot(store_.term_at(ledger_.applied()))));
   if (bytes_since(next_stored_) < kStoredEveryBytes) return;
-  if (next_stored_) store_.compact(*next_stored_);
+  if (next_stored_) due_.push_back({next_stored_, ledger_.last_index()});
   next_stored_ = newest_;
+}
+
+void Snapshots::store_those_due(const Driver& driver) {
+  for (; !due_.empty() && due_.front().after_index <= driver.taken_through(); due_.pop_front()) {
+    store_.compact(*due_.front().snapshot);
+  }
 }
 
 void Snapshots::on_join(MemberId member, bool arrives) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <memory>
 
@@ -21,6 +22,8 @@ class Snapshots {
   void start_from(const StoredSnapshot& snapshot);
   // After each entry that may be made known.
   void on_applied();
+  // The next run starts from the stored snapshot, so that trails what the application has taken.
+  void store_those_due(const Driver& driver);
   // A member that `arrives` has entered the roster. It is owed every event from there on, in
   // however many runs and however far the log moves on before it asks.
   void on_join(MemberId member, bool arrives);
@@ -28,6 +31,11 @@ class Snapshots {
   Snapshot offer_for(MemberId member) const;
 
  private:
+  struct Due {
+    Snapshot snapshot;
+    uint64_t after_index = 0;
+  };
+
   size_t bytes_since(const Snapshot& snapshot) const;
 
   Store& store_;
@@ -35,6 +43,7 @@ class Snapshots {
   Snapshot newest_;
   Snapshot offered_;
   Snapshot next_stored_;
+  std::deque<Due> due_;
   std::map<MemberId, Snapshot> from_before_;  // each member arrived
 };
 

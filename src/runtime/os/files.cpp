@@ -3,11 +3,24 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <cstdio>
 #include <cstdlib>
 
 #include "runtime/os/descriptor.h"
 
 namespace lanternhall {
+namespace {
+
+// FAT has no hard links, and NFS no renaming that spares its target.
+int name_unless_taken(const char* draft, const char* file) {
+  int result = link(draft, file);
+  if (result < 0 && errno == EPERM) {
+    result = renameat2(AT_FDCWD, draft, AT_FDCWD, file, RENAME_NOREPLACE);
+  }
+  return result < 0 && errno == EEXIST ? 0 : result;
+}
+
+}  // namespace
 
 void make_private_folder(const std::filesystem::path& folder) {
   std::filesystem::path path;
@@ -25,7 +38,8 @@ void make_private_folder(const std::filesystem::path& folder) {
   }
 }
 
-void write_private_file(const std::filesystem::path& file, std::string_view text, IfPresent rule) {
+void write_private_file(const std::filesystem::path& file, std::string_view text, IfPresent rule,
+                        Lasting lasting) {
   const std::string failure = "cannot write " + file.native();
   std::string draft = file.native() + ".XXXXXX";
   const Descriptor fd(checked(mkostemp(draft.data(), O_CLOEXEC), failure));
@@ -33,17 +47,16 @@ void write_private_file(const std::filesystem::path& file, std::string_view text
     while (!text.empty()) {
       text.remove_prefix(checked(write(fd.get(), text.data(), text.size()), failure));
     }
-    if (rule == IfPresent::kReplace) {
-      checked(rename(draft.c_str(), file.c_str()), failure);
-      return;
-    }
-    checked(fsync(fd.get()), failure);
-    if (link(draft.c_str(), file.c_str()) < 0 && errno != EEXIST) checked(-1, failure);
+    if (lasting == Lasting::kYes) checked(fsync(fd.get()), failure);
+    checked(rule == IfPresent::kReplace ? rename(draft.c_str(), file.c_str())
+                                        : name_unless_taken(draft.c_str(), file.c_str()),
+            failure);
   } catch (const std::system_error&) {
     unlink(draft.c_str());
     throw;
   }
-  unlink(draft.c_str());
+  if (rule == IfPresent::kKeep) unlink(draft.c_str());
+  if (lasting == Lasting::kYes) sync_to_disk(std::filesystem::absolute(file).parent_path());
 }
 
 void sync_to_disk(const std::filesystem::path& path) {

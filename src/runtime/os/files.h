@@ -12,9 +12,12 @@ namespace lanternhall {
 void make_private_folder(const std::filesystem::path& folder);
 
 enum class IfPresent : bool { kKeep, kReplace };
+// Whether a file must outlast a power cut.
+enum class Lasting : bool { kNo, kYes };
 
 // The file appears whole or not at all, readable by its owner alone.
-void write_private_file(const std::filesystem::path& file, std::string_view text, IfPresent rule);
+void write_private_file(const std::filesystem::path& file, std::string_view text, IfPresent rule,
+                        Lasting lasting = Lasting::kNo);
 
 // Waits until the file's bytes, or the folder's names, are on disk.
 void sync_to_disk(const std::filesystem::path& path);

@@ -1,30 +1,45 @@
 #include "runtime/os/workers.h"
 
+#include <utility>
+
 namespace lanternhall {
 
 Workers::Workers(size_t threads) {
   while (threads_.size() < threads) {
-    threads_.emplace_back([this](const std::stop_token& stop) { work(stop); });
+    threads_.emplace_back([queue = queue_](const std::stop_token& stop) { queue->work(stop); });
   }
 }
 
 void Workers::add(std::function<void()> job) {
   {
-    const std::lock_guard lock(mutex_);
-    jobs_.push_back(std::move(job));
+    const std::lock_guard lock(queue_->mutex);
+    queue_->jobs.push_back(std::move(job));
+    ++queue_->unfinished;
   }
-  wake_.notify_one();
+  queue_->wake.notify_one();
 }
 
-void Workers::work(const std::stop_token& stop) {
-  std::unique_lock lock(mutex_);
-  while (wake_.wait(lock, stop, [this] { return !jobs_.empty(); })) {
-    std::function<void()> job = std::move(jobs_.front());
-    jobs_.pop_front();
+bool Workers::finish_within(std::chrono::nanoseconds patience) {
+  std::unique_lock lock(queue_->mutex);
+  const bool done = queue_->idle.wait_for(lock, patience, [&] { return queue_->unfinished == 0; });
+  lock.unlock();
+  for (std::jthread& thread : std::exchange(threads_, {})) {
+    thread.request_stop();
+    if (!done) thread.detach();
+  }
+  return done;
+}
+
+void Workers::Queue::work(const std::stop_token& stop) {
+  std::unique_lock lock(mutex);
+  while (wake.wait(lock, stop, [this] { return !jobs.empty(); })) {
+    std::function<void()> job = std::move(jobs.front());
+    jobs.pop_front();
     lock.unlock();
     job();
     job = nullptr;
     lock.lock();
+    if (--unfinished == 0) idle.notify_all();
   }
 }
 

@@ -3,6 +3,7 @@
 #include <condition_variable>
 #include <deque>
 #include <functional>
+#include <memory>
 #include <mutex>
 #include <thread>
 #include <vector>
@@ -16,13 +17,22 @@ class Workers {
   explicit Workers(size_t threads);
 
   void add(std::function<void()> job);
+  // Takes no more jobs. False if some are left after `patience`, and the threads then finish them
+  // with nobody waiting, not even the destructor.
+  bool finish_within(std::chrono::nanoseconds patience);
 
  private:
-  void work(const std::stop_token& stop);
+  struct Queue {
+    std::mutex mutex;
+    std::condition_variable_any wake;
+    std::condition_variable idle;
+    std::deque<std::function<void()>> jobs;
+    size_t unfinished = 0;
 
-  std::mutex mutex_;
-  std::condition_variable_any wake_;
-  std::deque<std::function<void()>> jobs_;
+    void work(const std::stop_token& stop);
+  };
+
+  std::shared_ptr<Queue> queue_ = std::make_shared<Queue>();
   std::vector<std::jthread> threads_;
 };
 

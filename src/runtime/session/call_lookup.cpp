@@ -1,5 +1,7 @@
 #include "runtime/session/call_lookup.h"
 
+#include <map>
+
 #include "core/link/identity.h"
 #include "core/rendezvous/protocol.h"
 #include "runtime/net/udp_socket.h"
@@ -9,7 +11,9 @@ namespace lanternhall {
 namespace {
 
 constexpr Duration kAskEvery = 200ms;
-constexpr int kMostAsks = 10;
+// A server that has just restarted is empty until an anchor's next refresh, which is jittered.
+constexpr Duration kListedWithin = rendezvous::kQuickRefresh * 5 / 4 + 500ms;
+constexpr Duration kAnswerWithin = 2s;
 
 // A seeker gets the whole list at once, and without a cookie nothing is stored for it.
 Bytes question(const CallId& call, uint64_t token) {
@@ -35,20 +39,24 @@ Listing look_up_call(const StoredProfile& profile, std::span<const Address> serv
   Listing listing = Listing::kNoAnswer;
 
   EventLoop loop;
+  Timer patience(loop, [&] { loop.stop(); });
+  patience.set(loop.now() + kAnswerWithin);
+  std::map<Address, Time> empty_since;
   UdpBuffers buffers(loop);
   bound.port = 0;
-  UdpSocket socket(buffers, bound, [&](const Address& /*from*/, ByteView datagram) {
+  UdpSocket socket(buffers, bound, [&](const Address& from, ByteView datagram) {
     const std::optional<rendezvous::Reply> reply = rendezvous::read_reply(datagram);
     // A full server would not list the call even if it went on.
     if (!reply || reply->token != token || reply->full) return;
-    const bool others =
-        std::ranges::any_of(std::span(reply->entries).first(reply->count), is_another);
-    listing = std::max(listing, others ? Listing::kOthers : Listing::kNobodyElse);
-    if (others) loop.stop();
+    if (std::ranges::any_of(std::span(reply->entries).first(reply->count), is_another)) {
+      listing = Listing::kOthers;
+    } else if (loop.now() - empty_since.try_emplace(from, loop.now()).first->second >=
+               kListedWithin) {
+      listing = std::max(listing, Listing::kNobodyElse);
+    }
+    patience.set(listing == Listing::kNoAnswer ? loop.now() + kAnswerWithin : loop.now());
   });
-  int asks = 0;
   Timer asker(loop, [&] {
-    if (asks++ == kMostAsks) return loop.stop();
     for (const Address& server : servers) {
       if (is_known(server)) socket.send(server, question(reader.call(), token));
     }

@@ -9,6 +9,7 @@ namespace {
 
 // The peer has left by then, and a slow disk is not waited for.
 constexpr Duration kEndWithin = 2700ms;
+constexpr Duration kCloseWithin = 100ms;
 
 Address listen_address(const CallOptions& options) {
   return options.listen.empty() ? Address{} : parse_address(options.listen);
@@ -18,13 +19,6 @@ bool ends_session(const Event& event) {
   const auto* change = std::get_if<StateChanged>(&event);
   if (change == nullptr) return std::holds_alternative<JoinRefused>(event);
   return change->state == PeerState::kLeft || change->state == PeerState::kKicked;
-}
-
-Ending ending_by(const Event& last, bool alone) {
-  const auto* change = std::get_if<StateChanged>(&last);
-  if (change == nullptr) return Ending::kNone;
-  if (change->state == PeerState::kKicked) return Ending::kKicked;
-  return alone ? Ending::kLeftLast : Ending::kLeft;
 }
 
 rtp::WallTime wall_time_at_boot() {
@@ -69,26 +63,37 @@ CallSession::CallSession(EventLoop& loop, const CallOptions& options, Listener& 
                   }),
       loss_draws_(boot_time().time_since_epoch().count()) {
   Membership membership = open_membership(options, address());
-  profile_ = std::move(membership.profile);
+  name_ = membership.config.name;
+  invite_ = std::move(membership.invite);
   warnings_ = std::move(membership.warnings);
   for (size_t server = 0; server < membership.config.rendezvous.size(); ++server) {
-    rendezvous_.watch(profile_.invite.rendezvous[server], membership.config.rendezvous[server]);
+    rendezvous_.watch(invite_.rendezvous[server], membership.config.rendezvous[server]);
   }
   socket_.forbid_fragments();
   socket_.report_errors([this](const Address& to, ByteView quoted) {
     if (control_sent_.vouches_for(loop_.now(), to, quoted)) peer_->handle_refusal(boot_time(), to);
   });
-  state_dir_ = membership.folder.path();
-  store_ = std::make_unique<Store>(
-      loop, disk_thread_, std::move(membership.folder),
-      [this](WriteId write, const std::string& failure) { on_write_done(write, failure); });
+  devices_ = {membership.profile.switches.microphone, membership.profile.switches.camera};
+  folder_ = std::make_unique<FolderKeeper>(
+      loop, std::move(membership.folder), std::move(membership.switch_file),
+      std::move(membership.profile),
+      FolderKeeper::Callbacks{
+          [this](WriteId id, bool durable) { peer_->handle_write_done(boot_time(), id, durable); },
+          [this](const std::string& failure) { warnings_.push_back(failure); }});
   Driver& driver = *this;
   peer_ =
       std::make_unique<Peer>(std::move(membership.config), membership.stored, driver, boot_time());
-  devices_ = {profile_.microphone, profile_.camera};
   if (devices_ != Devices{}) apply_devices();
   if (!devices_.microphone) warnings_.emplace_back("your microphone is still switched off");
   if (!devices_.camera) warnings_.emplace_back("your camera is still switched off");
+}
+
+// For a caller that has been waiting for the end, the 3 s began earlier.
+bool CallSession::close() {
+  const Time now = boot_time();
+  const bool just_ended = now - kCloseWithin < ended_at_;
+  return !folder_ || std::exchange(folder_, nullptr)
+                         ->close_by(just_ended ? end_by_ + kCloseWithin : now + kEndWithin);
 }
 
 void CallSession::submit(Request request) {
@@ -172,13 +177,11 @@ void CallSession::send_rtcp(rtp::Input input, ByteView datagram) {
   }
 }
 
-void CallSession::set_devices(Devices devices) {
+void CallSession::set_devices(Devices devices, std::optional<RequestId> request) {
   devices_ = devices;
   apply_devices();
-  if (profile_.microphone == devices.microphone && profile_.camera == devices.camera) return;
-  profile_.microphone = devices.microphone;
-  profile_.camera = devices.camera;
-  save_profile();
+  folder_->set_switches({devices.microphone, devices.camera});
+  if (request) folder_->after_switches([this, request] { notify(Acked{*request}); });
 }
 
 void CallSession::set_away(bool away) {
@@ -193,10 +196,11 @@ void CallSession::apply_devices() {
   peer_->set_devices(boot_time(), live);
 }
 
-void CallSession::save_profile() {
-  store_->set_profile(encode(profile_), [this](const std::string& failure) {
-    if (!failure.empty()) warnings_.push_back(failure);
-  });
+void CallSession::store_confirmed() {
+  StoredProfile profile = folder_->profile();
+  profile.name = name_;
+  profile.confirm(invite_);
+  folder_->set_profile(std::move(profile));
 }
 
 void CallSession::watch(Watching watching) {
@@ -215,7 +219,7 @@ void CallSession::request_keyframe(uint32_t ssrc) {
 }
 
 std::string CallSession::id_of(const HistoryBegan& history) const {
-  return fmt::format("{:016x}", history.id ^ profile_.invite.call);
+  return fmt::format("{:016x}", history.id ^ invite_.call);
 }
 
 const std::vector<uint32_t>& CallSession::advice(VideoTrack track) const {
@@ -238,8 +242,6 @@ Bytes CallSession::rate_advice_for(rtp::Input input) {
 void CallSession::leave() {
   listener_.on_leaving();
   end_by_ = std::min(end_by_, boot_time() + kEndWithin);
-  const std::vector<MemberSummary> members = peer_->stats().members;
-  leaves_last_ = members.size() == 1 && members.front().name == name();
   peer_->leave(boot_time());
 }
 
@@ -257,8 +259,8 @@ void CallSession::network_changed() {
 std::vector<Figure> CallSession::figures() const {
   PeerStats stats = peer_->stats();
   stats.counters.packets_delivered -= undelivered_;
-  return figures_of(
-      stats, {freezes_.totals(), buffers_.send_failures(), oversized_dropped_, disk_failures_});
+  return figures_of(stats, {freezes_.totals(), buffers_.send_failures(), oversized_dropped_,
+                            folder_->failures()});
 }
 
 void CallSession::send(const Address& to, ByteView datagram, Cargo cargo) {
@@ -277,10 +279,10 @@ void CallSession::send_near(const Address& to, ByteView datagram, uint8_t hops) 
   socket_.send(to, datagram, hops);
 }
 
-void CallSession::write(DiskWrite write) { store_->write(std::move(write)); }
+void CallSession::write(DiskWrite write) { folder_->write(std::move(write)); }
 
 void CallSession::read(const DiskRead& read) {
-  store_->read(
+  folder_->read(
       read, [this](Records records) { peer_->handle_read_done(boot_time(), std::move(records)); });
 }
 
@@ -328,17 +330,11 @@ void CallSession::on_datagram(const Address& from, std::span<uint8_t> datagram) 
   peer_->handle_datagram(boot_time(), from, datagram);
 }
 
-void CallSession::on_write_done(WriteId write, const std::string& failure) {
-  if (!failure.empty() && failure != disk_failure_) warnings_.push_back(failure);
-  disk_failure_ = failure;
-  disk_failures_ += failure.empty() ? 0 : 1;
-  peer_->handle_write_done(boot_time(), write, failure.empty());
-}
-
 // Once for each batch of input, rather than for each datagram.
 void CallSession::settle() {
   for (const std::string& text : std::exchange(warnings_, {})) listener_.on_warning(text);
   for (; !events_.empty(); events_.pop_front()) announce(events_.front());
+  if (std::exchange(confirmed_, false)) store_confirmed();
   release_named_media();
   if (going_to_sleep_ && peer_->ready_to_sleep()) {
     going_to_sleep_ = false;
@@ -373,19 +369,25 @@ void CallSession::announce(const Event& event) {
   }
   if (receivers_.size() > kMaxMembers) forget_those_who_left();
   if (const auto* replaced = std::get_if<InviteReplaced>(&event)) {
-    profile_.replace_secret(replaced->call_secret);
-    profile_.invite.code = replaced->code;
-    profile_.invite.version = kInviteVersion;
-    save_profile();
+    invite_.secret = replaced->call_secret;
+    invite_.code = replaced->code;
+    invite_.version = kInviteVersion;
   }
-  if (ends_session(event) && !std::exchange(ended_, true)) {
-    profile_.ending = ending_by(event, leaves_last_);
-    ending_.set(std::min(end_by_, loop_.now() + kEndWithin));
-    store_->set_profile(encode(profile_), [this](const std::string&) {
-      if (ending_.due() != kNever) ending_.set(loop_.now());
-    });
-  }
+  if (ends_session(event) && !std::exchange(ended_, true)) end(event);
   listener_.on_event(event);
+}
+
+void CallSession::end(const Event& last) {
+  if (std::exchange(confirmed_, false)) store_confirmed();
+  StoredProfile profile = folder_->profile();
+  const auto* change = std::get_if<StateChanged>(&last);
+  profile.kicked = change != nullptr && change->state == PeerState::kKicked;
+  folder_->set_profile(std::move(profile));
+  end_by_ = std::min(end_by_, loop_.now() + kEndWithin);
+  ending_.set(end_by_);
+  folder_->finish([this] {
+    if (ending_.due() != kNever) ending_.set(loop_.now());
+  });
 }
 
 }  // namespace lanternhall

@@ -11,11 +11,11 @@
 #include "runtime/net/recently_sent.h"
 #include "runtime/net/spare_sockets.h"
 #include "runtime/session/figures.h"
+#include "runtime/session/folder_keeper.h"
 #include "runtime/session/kept_screens.h"
 #include "runtime/session/membership.h"
 #include "runtime/session/nameless_media.h"
 #include "runtime/session/rendezvous_watch.h"
-#include "runtime/state/store.h"
 
 namespace lanternhall {
 
@@ -31,6 +31,8 @@ class CallSession final : private Driver {
    public:
     virtual ~Listener() = default;
     virtual void on_event(const Event& event) = 0;
+    // As Driver::taken_through(), and called from inside the peer.
+    virtual uint64_t taken_through() const = 0;
     // These two come from inside the peer, so they may call only the session's const methods.
     // Each packet comes to the first at once, and to the second when its speaker's name is known.
     virtual void on_packet(const rtp::Delivery& /*delivery*/) {}
@@ -46,6 +48,11 @@ class CallSession final : private Driver {
 
   // Throws std::runtime_error, naming the cause.
   CallSession(EventLoop& loop, const CallOptions& options, Listener& listener);
+  ~CallSession() override { close(); }
+
+  // For when the loop has stopped. Lets the state folder go, within 3 s of the end or of this call.
+  // False if the disk was not waited for.
+  bool close();
 
   void submit(Request request);
   // False if the datagram is over kMaxPayloadBytes.
@@ -56,7 +63,8 @@ class CallSession final : private Driver {
   // listener wants the others'. Empty: not declared.
   void declare_extensions(rtp::Input input, rtp::ExtensionIds ids);
   void accept_extensions(rtp::ExtensionIds ids) { accepted_extensions_ = std::move(ids); }
-  void set_devices(Devices devices);
+  // They act at once. The request is acknowledged once they are stored too.
+  void set_devices(Devices devices, std::optional<RequestId> request = std::nullopt);
   void set_away(bool away);
   // Throws as checked() does.
   void watch(Watching watching);
@@ -73,12 +81,12 @@ class CallSession final : private Driver {
   // For demonstrations: drops this share of the datagrams that arrive.
   void impair(double loss) { loss_ = loss; }
 
-  const std::string& name() const { return profile_.name; }
-  std::string invite() const { return to_string(profile_.invite); }
+  const std::string& name() const { return name_; }
+  std::string invite() const { return to_string(invite_); }
   // Differs from call to call.
   std::string id_of(const HistoryBegan& history) const;
   const Address& address() const { return socket_.address(); }
-  const std::filesystem::path& state_dir() const { return state_dir_; }
+  const std::filesystem::path& state_dir() const { return folder_->path(); }
   const Devices& devices() const { return devices_; }
   const Watching& watching() const { return watching_; }
   bool has_streams_to_align() const { return publisher_.has_streams_to_align(loop_.now()); }
@@ -101,6 +109,8 @@ class CallSession final : private Driver {
   void deliver(MemberId speaker, const MediaPacket& packet) override;
   void put_away(MemberId camera) override { freezes_.on_stopped(camera); }
   void notify(const Event& event) override;
+  uint64_t taken_through() const override { return listener_.taken_through(); }
+  void confirm_entry() override { confirmed_ = true; }
   void warn(std::string_view text) override { warnings_.emplace_back(text); }
 
   bool is_new_share(ByteView datagram) const;
@@ -109,9 +119,9 @@ class CallSession final : private Driver {
   void pass_on_by_name(MemberId speaker, const rtp::Delivery& delivery);
   void number_extensions(rtp::Delivery& delivery);
   void on_datagram(const Address& from, std::span<uint8_t> datagram);
-  void on_write_done(WriteId write, const std::string& failure);
   void apply_devices();
-  void save_profile();
+  void store_confirmed();
+  void end(const Event& last);
   void settle();
   void release_named_media();
   void forget_those_who_left();
@@ -126,13 +136,16 @@ class CallSession final : private Driver {
       buffers_, socket_.address(),
       [this](const Address& from, std::span<uint8_t> bytes) { on_datagram(from, bytes); }};
   RecentlySent control_sent_;
-  StoredProfile profile_;
-  std::filesystem::path state_dir_;
-  Workers disk_thread_{1};
-  std::unique_ptr<Store> store_;
+  std::string name_;
+  Invite invite_;
+  bool confirmed_ = false;  // these two, by the call, and that is yet to be stored
+  std::unique_ptr<FolderKeeper> folder_;
   std::unique_ptr<Peer> peer_;
   Timer deadline_;
-  Timer ending_{loop_, [this] { listener_.on_ended(); }};
+  Timer ending_{loop_, [this] {
+                  ended_at_ = loop_.now();
+                  listener_.on_ended();
+                }};
   NetworkWatcher network_watcher_;
   BeforeWaiting settler_;
 
@@ -158,14 +171,12 @@ class CallSession final : private Driver {
 
   std::deque<Event> events_;
   std::vector<std::string> warnings_;
-  std::string disk_failure_;
   RendezvousWatch rendezvous_;
   FreezeMeter freezes_;
   uint64_t oversized_dropped_ = 0;
-  uint64_t disk_failures_ = 0;
   bool going_to_sleep_ = false;
   Time end_by_ = kNever;
-  bool leaves_last_ = false;
+  Time ended_at_ = kLongAgo;
   bool ended_ = false;
   double loss_ = 0;
   Random loss_draws_;

@@ -2,15 +2,19 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <fstream>
 
 #include "runtime/os/files.h"
+#include "runtime/state/store.h"
 #include "runtime/text/text.h"
 
 namespace lanternhall {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr const char* kIdentityFile = "identity";
 
 fs::path home_of_folders() {
   const char* state_home = std::getenv("XDG_STATE_HOME");
@@ -20,56 +24,138 @@ fs::path home_of_folders() {
   throw std::runtime_error("neither XDG_STATE_HOME nor HOME is set, so give a state folder");
 }
 
-std::string name_aside(uint64_t call) { return fmt::format("call-{:016x}", call); }
+fs::path default_path(uint64_t call, const std::string& name) {
+  return home_of_folders() / fmt::format("{:016x}-{}", call, file_name_for(name));
+}
 
-std::optional<StateFolder> folder_of_live_call(const fs::path& path, const LookUp& look_up) {
-  if (!fs::exists(path)) return std::nullopt;
-  try {
-    StateFolder folder(path);
-    const StoredProfile profile = decode_profile(folder.profile());
-    const bool may_go_on = profile.ending == Ending::kNone || profile.ending == Ending::kLeft;
-    if (may_go_on && look_up(profile) == Listing::kOthers) return folder;
-  } catch (const std::runtime_error&) {
-    return std::nullopt;  // it is in use or damaged, and the user did not ask for it
+fs::path note_of_last_start(const std::string& name) {
+  return home_of_folders() / ("last-start-" + file_name_for(name));
+}
+
+// Empty if there has been none, or its folder has been deleted.
+fs::path path_of_last_start(const std::string& name) {
+  const fs::path note = note_of_last_start(name);
+  if (!fs::exists(note)) return {};
+  uint64_t call = 0;
+  if (!(std::ifstream(note) >> std::hex >> call)) {
+    throw std::runtime_error(
+        printable(fmt::format("cannot read {}, which names the last call that you started. Delete "
+                              "it to start a new one",
+                              note.native())));
   }
-  return std::nullopt;
+  const fs::path path = default_path(call, name);
+  return fs::exists(path) ? path : fs::path();
+}
+
+Switches switches_in_profile(StateFolder& folder) {
+  const Bytes profile = folder.profile();
+  return profile.empty() ? Switches{} : decode_profile(profile).switches;
+}
+
+ChosenFolder open_folder(const fs::path& path) {
+  StateFolder folder(path);
+  const std::optional<Switches> switches = SwitchFile::read(path);
+  const Switches in_force = switches ? *switches : switches_in_profile(folder);
+  return {std::move(folder), path / kIdentityFile, path, in_force};
+}
+
+// Nothing if it holds none.
+std::optional<uint64_t> call_in(StateFolder& folder) {
+  if (!folder.load().holds_log()) return std::nullopt;
+  return decode_profile(folder.profile()).invite.call;
+}
+
+size_t length_of_log(StateFolder& folder, uint64_t call) {
+  if (call_in(folder) != call) return 0;
+  const StoredState stored = folder.load();
+  return stored.left_out + stored.records.size();
+}
+
+// `start` of release 0.3 moved a call that had ended to call-ID, and then to call-ID-2 and so on.
+std::vector<fs::path> moved_copies(const fs::path& given, uint64_t call) {
+  std::vector<fs::path> copies;
+  std::error_code unreadable;  // which opening the folder will report
+  for (const fs::directory_entry& entry : fs::directory_iterator(given, unreadable)) {
+    if (entry.path().filename().native().starts_with(fmt::format("call-{:016x}", call)) &&
+        entry.is_directory(unreadable)) {
+      copies.push_back(entry.path());
+    }
+  }
+  std::ranges::sort(copies);
+  return copies;
+}
+
+// That with the longest log. `outer` is missing if it is in use or damaged.
+ChosenFolder newest_copy(const fs::path& given, std::optional<ChosenFolder> outer, uint64_t call) {
+  size_t longest = outer ? length_of_log(outer->folder, call) : 0;
+  // Release 0.3 kept switches in each copy, and nothing tells which are the newest.
+  Switches on_in_all = outer ? outer->switches : Switches{false, false};
+  std::optional<ChosenFolder> newest = std::move(outer);
+  for (const fs::path& path : moved_copies(given, call)) {
+    ChosenFolder copy = open_folder(path);
+    on_in_all.microphone &= copy.switches.microphone;
+    on_in_all.camera &= copy.switches.camera;
+    const size_t length = length_of_log(copy.folder, call);
+    if (newest && length <= longest) continue;
+    longest = length;
+    // A full disk could leave it without its copy of the identity.
+    if (!fs::exists(copy.identity)) copy.identity = given / kIdentityFile;
+    newest = std::move(copy);
+  }
+  newest->home = given;
+  newest->switches = SwitchFile::read(given).value_or(on_in_all);
+  return std::move(*newest);
+}
+
+bool is_over(StateFolder& folder, const LookUp& look_up) {
+  if (!call_in(folder)) return true;
+  const StoredProfile profile = decode_profile(folder.profile());
+  return profile.kicked || look_up(profile) == Listing::kNobodyElse;
 }
 
 }  // namespace
 
-fs::path default_folder(uint64_t call, const std::string& name) {
-  return home_of_folders() / fmt::format("{:016x}-{}", call, file_name_for(name));
+ChosenFolder given_folder_to_join(const fs::path& given, uint64_t call) {
+  if (moved_copies(given, call).empty()) return open_folder(given);
+  std::optional<ChosenFolder> outer;
+  // Its own call may be going on in another process.
+  failure_of([&] { outer = open_folder(given); });
+  return newest_copy(given, std::move(outer), call);
 }
 
-StateFolder default_folder_to_start(uint64_t new_call, const std::string& name,
-                                    const LookUp& look_up) {
-  const fs::path note = home_of_folders() / ("last-start-" + file_name_for(name));
-  if (uint64_t last_call = 0; std::ifstream(note) >> std::hex >> last_call) {
-    auto last = folder_of_live_call(default_folder(last_call, name), look_up);
-    if (last) return std::move(*last);
-  }
-  StateFolder folder(default_folder(new_call, name));
-  write_private_file(note, fmt::format("{:016x}\n", new_call), IfPresent::kReplace);
-  return folder;
+ChosenFolder given_folder_to_start(const fs::path& given) {
+  ChosenFolder chosen = open_folder(given);
+  const std::optional<uint64_t> call = call_in(chosen.folder);
+  if (!call || moved_copies(given, *call).empty()) return chosen;
+  return newest_copy(given, std::move(chosen), *call);
 }
 
-std::optional<fs::path> set_aside_if_over(StateFolder& folder, const LookUp& look_up) {
-  const StoredProfile earlier = decode_profile(folder.profile());
-  if (earlier.ending == Ending::kNone ||
-      (earlier.ending == Ending::kLeft && look_up(earlier) != Listing::kNobodyElse)) {
-    return std::nullopt;
-  }
-  const fs::path aside = folder.set_aside(name_aside(earlier.invite.call));
-  if (const fs::path identity = folder.path() / kIdentityFile; fs::exists(identity)) {
-    fs::copy_file(identity, aside / kIdentityFile);
-  }
-  return aside;
+ChosenFolder default_folder(uint64_t call, const std::string& name) {
+  return open_folder(default_path(call, name));
 }
 
-StateFolder folder_to_join(const fs::path& given, uint64_t call) {
-  const fs::path aside = given / name_aside(call);
-  std::error_code unreadable;  // which opening the folder will report
-  return StateFolder(fs::is_directory(aside, unreadable) ? aside : given);
+ChosenFolder default_folder_to_start(uint64_t new_call, const std::string& name,
+                                     const LookUp& look_up) {
+  Switches switches;
+  if (const fs::path path = path_of_last_start(name); !path.empty()) {
+    try {
+      ChosenFolder last = open_folder(path);
+      if (!is_over(last.folder, look_up)) return last;
+      switches = last.switches;
+    } catch (const std::runtime_error& error) {
+      throw std::runtime_error(fmt::format(
+          "{}. It holds the call that you last started. For another one, give a --state-dir",
+          error.what()));
+    }
+  }
+  ChosenFolder chosen = default_folder(new_call, name);
+  chosen.switches = switches;
+  return chosen;
+}
+
+void note_start(uint64_t call, const std::string& name) {
+  write_private_file(note_of_last_start(name), fmt::format("{:016x}\n", call), IfPresent::kReplace,
+                     Lasting::kYes);
 }
 
 }  // namespace lanternhall

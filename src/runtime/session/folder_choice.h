@@ -8,23 +8,27 @@
 // Which state folder a command means, and so which call. All throw std::runtime_error.
 namespace lanternhall {
 
-inline constexpr const char* kIdentityFile = "identity";
-
 using LookUp = std::function<Listing(const StoredProfile&)>;
 
-std::filesystem::path default_folder(uint64_t call, const std::string& name);
+struct ChosenFolder {
+  StateFolder folder;
+  std::filesystem::path identity;  // unless the user names another file
+  // Where the member's switches are kept, and what they are.
+  std::filesystem::path home;
+  Switches switches;
+};
 
-// For `start` with no folder: that of the last such command under this name, if nobody is using it
-// and its call goes on. Otherwise a new one for `new_call`.
-StateFolder default_folder_to_start(uint64_t new_call, const std::string& name,
-                                    const LookUp& look_up);
+// The given folder, unless one that release 0.3 made inside it holds more of that call's log.
+ChosenFolder given_folder_to_join(const std::filesystem::path& given, uint64_t call);
+ChosenFolder given_folder_to_start(const std::filesystem::path& given);
 
-// For `start` with a folder. Running it again must not strand the others, so the folder keeps its
-// call after a crash, and after a leave for as long as others may be in it. Otherwise that call
-// moves to a folder of its own, whose path is returned.
-std::optional<std::filesystem::path> set_aside_if_over(StateFolder& folder, const LookUp& look_up);
+ChosenFolder default_folder(uint64_t call, const std::string& name);
 
-// For `join`: the folder itself, or the one inside it to which that call was moved.
-StateFolder folder_to_join(const std::filesystem::path& given, uint64_t call);
+// For `start` with no folder: that of the last such command under this name, unless its call is
+// known to be over. Then a new one for `new_call`, with the same switches.
+ChosenFolder default_folder_to_start(uint64_t new_call, const std::string& name,
+                                     const LookUp& look_up);
+// Makes that call's default folder the one that the next such command considers.
+void note_start(uint64_t call, const std::string& name);
 
 }  // namespace lanternhall

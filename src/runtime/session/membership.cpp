@@ -74,40 +74,52 @@ Resolved resolve_rendezvous(const Invite& invite, const Address& bound) {
   return resolved;
 }
 
-StateFolder open_folder(const CallOptions& options, uint64_t call, const std::string& name,
-                        const LookUp& look_up) {
+ChosenFolder choose_folder(const CallOptions& options, uint64_t call, const std::string& name,
+                           const LookUp& look_up) {
   const bool joins = options.rendezvous.empty();
   if (!options.state_dir.empty()) {
-    return joins ? folder_to_join(options.state_dir, call) : StateFolder(options.state_dir);
+    return joins ? given_folder_to_join(options.state_dir, call)
+                 : given_folder_to_start(options.state_dir);
   }
   const std::string owner = name.empty() ? login_name() : name;
-  return joins ? StateFolder(default_folder(call, owner))
-               : default_folder_to_start(call, owner, look_up);
+  return joins ? default_folder(call, owner) : default_folder_to_start(call, owner, look_up);
 }
 
-// A new call in a used folder switches on nothing that was off.
-StoredProfile new_profile(ByteView earlier, std::string name, const Invite& invite) {
-  const StoredProfile switches = earlier.empty() ? StoredProfile{} : decode_profile(earlier);
-  return {.name = std::move(name),
-          .invite = invite,
-          .microphone = switches.microphone,
-          .camera = switches.camera};
+// Release 0.3 left such a folder with no log of its own until it had joined again.
+bool has_log_set_aside(const StateFolder& folder) {
+  return std::ranges::any_of(fs::directory_iterator(folder.path()), [](const auto& entry) {
+    return entry.path().filename().native().starts_with("set-aside-");
+  });
 }
 
-// The call's rendezvous may have moved.
-StoredProfile returning_profile(StateFolder& folder, const Invite& invite, bool joins,
-                                bool holds_log) {
-  StoredProfile profile = decode_profile(folder.profile());
-  if (joins && invite.call != profile.invite.call) {
-    fail("the state folder {} belongs to another call; give this call a folder of its own",
-         folder.path().native());
+// `owner` is null if the folder is bound to nobody.
+Secret identity_for(const StateFolder& folder, const fs::path& file, const StoredProfile* owner) {
+  if (owner != nullptr && !fs::exists(file)) {
+    fail("the state folder {} needs the identity that made it, and {} is missing",
+         folder.path().native(), file.native());
   }
-  if (joins && !profile.is_retired(invite.secret)) profile.replace_secret(invite.secret);
-  profile.invite.rendezvous = invite.rendezvous;
-  // The code of a log that was set aside may not be that of the call that is going on.
-  if (invite.code && (!profile.invite.code || !holds_log)) profile.invite.code = invite.code;
-  profile.ending = Ending::kNone;
-  return profile;
+  const Secret identity = load_identity(file);
+  if (owner != nullptr && real_suite().member_id_of_identity(identity) != owner->member) {
+    fail("the state folder {} was made with another identity than {}", folder.path().native(),
+         file.native());
+  }
+  return identity;
+}
+
+// The given invite may be outdated. And after a power cut in the middle of a replacement, other
+// members may have only the one before the last.
+std::vector<Secret> secrets_beside(const Invite& tried, const StoredProfile& profile) {
+  std::vector<Secret> secrets{profile.invite.secret};
+  if (!profile.retired.empty()) secrets.push_back(profile.retired.back());
+  std::erase(secrets, tried.secret);
+  return secrets;
+}
+
+std::string damage_in(const StateFolder& folder) {
+  return printable(fmt::format(
+      "the state folder {} is damaged: {} of its older entries cannot be read, so members who "
+      "missed them must get them from someone else",
+      folder.path().native(), folder.damaged_records()));
 }
 
 }  // namespace
@@ -115,62 +127,69 @@ StoredProfile returning_profile(StateFolder& folder, const Invite& invite, bool 
 Membership open_membership(const CallOptions& options, const Address& bound) {
   const bool joins = options.rendezvous.empty();
   if (!joins && !options.invite.empty()) fail("give a rendezvous or an invite, not both");
-  const Invite invite = joins ? parse_invite(options.invite) : new_invite(options.rendezvous);
-  const std::string given_name = checked_label("name", options.name);
+  Invite invite = joins ? parse_invite(options.invite) : new_invite(options.rendezvous);
+  std::string name = checked_label("name", options.name);
   const std::string region = checked_label("region", options.region);
   const Resolved servers = resolve_rendezvous(invite, bound);
-  const LookUp look_up = [&](const StoredProfile& of) {
-    return look_up_call(of, servers.addresses, bound);
-  };
+  std::vector<std::string> warnings = servers.failures;
+  auto [folder, own_identity, home, switches] = choose_folder(
+      options, invite.call, name,
+      [&](const StoredProfile& of) { return look_up_call(of, servers.addresses, bound); });
+  StoredState stored = folder.load();
+  if (folder.damaged_records() > 0) warnings.push_back(damage_in(folder));
 
-  Membership membership{open_folder(options, invite.call, given_name, look_up)};
-  auto& [folder, stored, profile, config, warnings] = membership;
-  warnings = servers.failures;
-  stored = folder.load();
-  const Bytes earlier_profile = folder.profile();
-  if (!joins && stored.holds_log()) {
-    const std::optional<fs::path> aside = set_aside_if_over(folder, look_up);
-    if (aside) stored = {};
-    warnings.push_back(
-        aside ? printable("this is a new call. The earlier one is kept in " + aside->native())
-              : "this is the call that you started earlier. For a new one, give a new --state-dir");
+  // Only a run that was let in gets a log. Any other binds the folder to nothing.
+  const bool used = stored.holds_log() || (!stored.header.empty() && has_log_set_aside(folder));
+  StoredProfile profile;
+  if (used || !stored.header.empty()) profile = decode_profile(folder.profile());
+  if (used && !joins) {
+    // The rendezvous may have moved.
+    invite.rendezvous = std::exchange(invite, profile.invite).rendezvous;
+    warnings.emplace_back(
+        "this is the call that you started earlier. For a new one, give a new --state-dir");
+  } else if (used && invite.call != profile.invite.call) {
+    fail("the state folder {} belongs to another call; give this call a folder of its own",
+         folder.path().native());
   }
-  // A run that stored nothing was never in a call, and binds the folder to nothing.
-  const bool returning = !stored.header.empty() || stored.holds_log();
-  profile = returning ? returning_profile(folder, invite, joins, stored.holds_log())
-                      : new_profile(earlier_profile, given_name.empty() ? login_name() : given_name,
-                                    invite);
-  if (!given_name.empty()) profile.name = given_name;
+  if (name.empty()) name = used ? profile.name : login_name();
+  const Secret identity =
+      identity_for(folder, options.identity.empty() ? own_identity : fs::path(options.identity),
+                   used ? &profile : nullptr);
+  const MemberId member = real_suite().member_id_of_identity(identity);
+  // Even with no log, the header may hold a vote.
+  const bool returning = invite.call == profile.invite.call && member == profile.member;
+  if (!returning) {
+    profile = {.member = member};
+    stored = {};
+  }
+  invite = profile.brought_up_to_date(invite);
+  if (!used) {
+    profile.name = name;
+    profile.invite = invite;
+  }
+  profile.kicked = false;
+  profile.switches = switches;
 
-  const fs::path identity_file =
-      options.identity.empty() ? folder.path() / kIdentityFile : fs::path(options.identity);
-  if (returning && !fs::exists(identity_file)) {
-    fail("the state folder {} needs the identity that made it, and {} is missing",
-         folder.path().native(), identity_file.native());
-  }
-  config = {.suite = &real_suite(),
-            .call_secret = profile.invite.secret,
-            .invite_code = profile.invite.code,
-            .identity = load_identity(identity_file),
-            .entropy = random_secret(),
-            .rendezvous = servers.addresses,
-            .local_addresses = local_addresses(bound),
-            .creates_call = !joins && !returning,
-            .name = profile.name,
-            .region = region,
-            .uplink_kbps = options.uplink_kbps,
-            .max_children = options.max_children,
-            .wall_clock = std::chrono::duration_cast<Duration>(
-                std::chrono::system_clock::now().time_since_epoch())};
-  const MemberId member = real_suite().member_id_of_identity(config.identity);
-  if (returning && member != profile.member) {
-    fail("the state folder {} was made with another identity than {}", folder.path().native(),
-         identity_file.native());
-  }
-  profile.member = member;
-
-  folder.set_profile(encode(profile));
-  return membership;
+  SwitchFile switch_file(home, switches);
+  returning ? folder.set_profile(encode(profile)) : folder.start_over(encode(profile));
+  if (!joins && options.state_dir.empty()) note_start(invite.call, name);
+  PeerConfig config{.suite = &real_suite(),
+                    .call_secret = invite.secret,
+                    .other_secrets = secrets_beside(invite, profile),
+                    .invite_code = invite.code,
+                    .identity = identity,
+                    .entropy = random_secret(),
+                    .rendezvous = servers.addresses,
+                    .local_addresses = local_addresses(bound),
+                    .creates_call = !joins && !used,
+                    .name = name,
+                    .region = region,
+                    .uplink_kbps = options.uplink_kbps,
+                    .max_children = options.max_children,
+                    .wall_clock = std::chrono::duration_cast<Duration>(
+                        std::chrono::system_clock::now().time_since_epoch())};
+  return {std::move(folder), std::move(stored), std::move(switch_file), std::move(profile),
+          std::move(invite), std::move(config), std::move(warnings)};
 }
 
 }  // namespace lanternhall

@@ -11,7 +11,10 @@ namespace lanternhall {
 struct Membership {
   StateFolder folder;
   StoredState stored;
+  SwitchFile switch_file;
   StoredProfile profile;
+  // This and the name in `config` are what this run tries. The call has yet to confirm them.
+  Invite invite;
   PeerConfig config;
   std::vector<std::string> warnings;
 };

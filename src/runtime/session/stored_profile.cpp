@@ -6,35 +6,61 @@
 namespace lanternhall {
 namespace {
 
-constexpr size_t kMaxRetired = 64;
-constexpr size_t kMaxBytes = 8192;
+constexpr size_t kMaxBytesWithoutSecrets = 8192;
+// Earlier releases noted other endings of a run with lower numbers.
+constexpr uint64_t kKicked = 3;
+
+bool holds(const std::vector<Secret>& secrets, const Secret& secret) {
+  return std::ranges::find(secrets, secret) != secrets.end();
+}
+
+void retire(std::vector<Secret>& retired, const std::optional<Secret>& last,
+            const std::optional<Secret>& current) {
+  if (last == current) return;
+  if (current) std::erase(retired, *current);
+  if (last) retired.push_back(*last);
+}
+
+void write_secrets(Writer& writer, const std::vector<Secret>& secrets) {
+  writer.varint(secrets.size());
+  for (const Secret& secret : secrets) writer.fixed(secret);
+}
+
+std::vector<Secret> read_secrets(Reader& reader) {
+  std::vector<Secret> secrets(reader.varint_up_to(reader.remaining() / sizeof(Secret)));
+  for (Secret& secret : secrets) secret = reader.fixed<Secret>();
+  return secrets;
+}
 
 }  // namespace
 
-void StoredProfile::replace_secret(const Secret& secret) {
-  if (secret == invite.secret) return;
-  std::erase(retired, secret);
-  if (retired.size() == kMaxRetired) retired.erase(retired.begin());
-  retired.push_back(invite.secret);
-  invite.secret = secret;
-  invite.version = kInviteVersion;
+void StoredProfile::confirm(const Invite& current) {
+  retire(retired, invite.secret, current.secret);
+  retire(retired_codes, invite.code, current.code);
+  invite = current;
 }
 
-bool StoredProfile::is_retired(const Secret& secret) const {
-  return std::ranges::find(retired, secret) != retired.end();
+Invite StoredProfile::brought_up_to_date(Invite given) const {
+  const bool replaced = holds(retired, given.secret);
+  if (replaced) given.secret = invite.secret;
+  if (replaced || !given.code || holds(retired_codes, *given.code)) given.code = invite.code;
+  if (given.secret == invite.secret) given.version = std::max(given.version, invite.version);
+  if (given.code) given.version = kInviteVersion;
+  return given;
 }
 
 Bytes encode(const StoredProfile& profile) {
-  Bytes bytes(kMaxBytes);
+  const size_t secrets = profile.retired.size() + profile.retired_codes.size();
+  Bytes bytes(kMaxBytesWithoutSecrets + secrets * sizeof(Secret));
   Writer writer(bytes);
   writer.text(profile.name);
   writer.fixed(profile.member);
   writer.text(to_string(profile.invite));
-  writer.varint(profile.retired.size());
-  for (const Secret& secret : profile.retired) writer.fixed(secret);
-  writer.varint(static_cast<uint8_t>(profile.ending));
-  writer.flag(profile.microphone);
-  writer.flag(profile.camera);
+  write_secrets(writer, profile.retired);
+  writer.varint(profile.kicked ? kKicked : 0);
+  writer.flag(profile.switches.microphone);
+  writer.flag(profile.switches.camera);
+  write_secrets(writer, profile.retired_codes);
   bytes.resize(writer.size());
   return bytes;
 }
@@ -43,13 +69,11 @@ StoredProfile decode_profile(ByteView bytes) {
   Reader reader(bytes);
   StoredProfile profile{std::string(reader.text()), reader.fixed<MemberId>()};
   const std::string_view invite = reader.text();
-  profile.retired.resize(reader.varint_up_to(kMaxRetired));
-  for (Secret& secret : profile.retired) secret = reader.fixed<Secret>();
-  profile.ending = static_cast<Ending>(reader.varint_up_to(static_cast<uint8_t>(Ending::kKicked)));
-  if (reader.remaining() > 0) {  // releases up to 0.2 kept no switches
-    profile.microphone = reader.flag();
-    profile.camera = reader.flag();
-  }
+  profile.retired = read_secrets(reader);
+  profile.kicked = reader.varint_up_to(kKicked) == kKicked;
+  // Releases up to 0.2 end here, and 0.3 after the switches.
+  if (reader.remaining() > 0) profile.switches = {reader.flag(), reader.flag()};
+  if (reader.remaining() > 0) profile.retired_codes = read_secrets(reader);
   if (!reader.ok()) throw std::runtime_error("the state folder is damaged: it names no call");
   profile.invite = parse_invite(invite);
   return profile;

@@ -2,24 +2,26 @@
 
 #include "core/base/wire.h"
 #include "runtime/session/invite.h"
+#include "runtime/state/switch_file.h"
 
 namespace lanternhall {
 
-// How a run ended. After a crash, nothing has been noted.
-enum class Ending : uint8_t { kNone, kLeft, kLeftLast, kKicked };
-
-// Whose a state folder is, and of which call.
+// Whose a state folder is, and of which call. Once the folder holds a log, the name and the invite
+// are those that the call has confirmed, and not those that a user last typed.
 struct StoredProfile {
   std::string name;
   MemberId member = kNobody;
   Invite invite;
-  std::vector<Secret> retired;    // of invites since replaced, oldest first
-  Ending ending = Ending::kNone;  // of its last run
-  bool microphone = true;         // this and the next are the member's own switches
-  bool camera = true;
+  std::vector<Secret> retired;  // of invites since replaced, oldest first
+  bool kicked = false;          // in its last run
+  Switches switches;            // for a folder that has no SwitchFile
+  std::vector<Secret> retired_codes;
 
-  void replace_secret(const Secret& secret);
-  bool is_retired(const Secret& secret) const;
+  // The call has this invite now, so the stored one is of the past.
+  void confirm(const Invite& current);
+  // The given invite, but for the parts that are known to have been replaced.
+  Invite brought_up_to_date(Invite given) const;
+  friend bool operator==(const StoredProfile&, const StoredProfile&) = default;
 };
 
 Bytes encode(const StoredProfile& profile);

@@ -45,6 +45,8 @@ class Database {
   Statement prepare(const char* sql);
   // The first column of the first row.
   int64_t integer(const char* sql);
+  // The bytes of a file that holds all this.
+  std::string as_file();
   // Undoes the open transaction, if SQLite has not done so itself.
   void roll_back() noexcept;
 

@@ -16,11 +16,9 @@ constexpr std::string_view kLabel = "lanternhall-identity-1 ";
 constexpr size_t kMaxFileBytes = 1024;
 
 void create(const std::filesystem::path& file) {
-  const std::filesystem::path folder = std::filesystem::absolute(file).parent_path();
-  make_private_folder(folder);
+  make_private_folder(std::filesystem::absolute(file).parent_path());
   const std::string line = fmt::format("{}{:02x}\n", kLabel, fmt::join(random_secret(), ""));
-  write_private_file(file, line, IfPresent::kKeep);
-  sync_to_disk(folder);
+  write_private_file(file, line, IfPresent::kKeep, Lasting::kYes);
 }
 
 std::string read_private(const std::filesystem::path& file) {

@@ -1,14 +1,12 @@
 #include "runtime/state/state_folder.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
 #include <isa-l/crc.h>
 #include <sys/stat.h>
 
-#include <fstream>
-
 #include "runtime/os/descriptor.h"
 #include "runtime/os/files.h"
+#include "runtime/state/journal_check.h"
 #include "runtime/text/text.h"
 
 namespace lanternhall {
@@ -32,7 +30,6 @@ constexpr int64_t kCoveredPosition = -4;
 // FULL syncs the WAL at each commit; NORMAL could lose acknowledged events in a power cut.
 constexpr const char* kSettings = R"(
   PRAGMA locking_mode = EXCLUSIVE;
-  PRAGMA page_size = 1024;
   PRAGMA cache_size = 16;
   PRAGMA synchronous = FULL;
   PRAGMA journal_mode = WAL;
@@ -41,43 +38,42 @@ constexpr const char* kSettings = R"(
 constexpr const char* kRecordsFrom =
     "SELECT bytes, checksum, position FROM entries WHERE position >= ? ORDER BY position";
 
+// Without it, SQLite would read the table as one with no rows at any position.
+constexpr const char* kHasItsKey =
+    "SELECT count(*) FROM pragma_table_info('entries') WHERE name = 'position' AND pk = 1 AND "
+    "type = 'INTEGER' AND cid = 0";
+
 // SQLite checks its own structure but not what a row holds.
 int64_t checksum(int64_t position, ByteView bytes) {
   return crc32_gzip_refl(static_cast<uint32_t>(position), bytes.data(), bytes.size());
 }
 
+bool is_intact(int64_t position, const Database::Statement& row) {
+  return row.integer(1) == checksum(position, row.blob(0));
+}
+
 Bytes verified(int64_t position, const Database::Statement& row) {
-  const ByteView bytes = row.blob(0);
-  if (row.integer(1) != checksum(position, bytes)) {
+  if (!is_intact(position, row)) {
     throw DatabaseError(fmt::format("it is damaged (entry {} fails its checksum)", position));
   }
+  const ByteView bytes = row.blob(0);
   return {bytes.begin(), bytes.end()};
 }
 
 size_t as_count(const Bytes& bytes) { return Reader(bytes).fixed<uint64_t>(); }
 
-// SQLite gives its other files this one's permissions. The file is never opened here once it
-// exists, because closing it would release the locks that this process holds on it.
-void make_private_file(const std::filesystem::path& file) {
-  const Descriptor created(open(file.c_str(), O_CREAT | O_EXCL | O_CLOEXEC, kOwnerOnly));
-  if (errno != EEXIST) checked(created.get(), kFileName);
-  if (!std::filesystem::is_regular_file(file)) throw DatabaseError("state.db is not a file");
-  checked(chmod(file.c_str(), kOwnerOnly), kFileName);
-}
-
-// After a crash the newest writes are in the journal, and SQLite would silently start without one
-// that is unreadable or has lost its database. It syncs both headers before it writes any page.
-void vet_journal(const std::filesystem::path& file) {
-  constexpr size_t kHeaderBytes = 32;
-  constexpr std::string_view kMagic = "\x37\x7f\x06";
-  const std::string journal = file.native() + "-wal";
-  if (!std::filesystem::is_regular_file(journal)) return;
-  checked(chmod(journal.c_str(), kOwnerOnly), journal);
-  if (std::filesystem::file_size(journal) <= kHeaderBytes) return;
-  std::string start(kMagic.size(), '\0');
-  std::ifstream(journal).read(start.data(), std::ssize(start));
-  if (start != kMagic) throw DatabaseError("it is damaged (state.db-wal is not a journal)");
-  if (std::filesystem::is_empty(file)) throw DatabaseError("it is damaged (state.db is lost)");
+// It appears with its table, so a file that lacks one is damaged and never passes for new.
+void create_database(const std::filesystem::path& file) {
+  Database draft(":memory:");
+  draft.execute(fmt::format(R"(
+      PRAGMA page_size = 1024;
+      PRAGMA application_id = {};
+      PRAGMA user_version = {};
+      CREATE TABLE entries (
+        position INTEGER PRIMARY KEY, bytes BLOB NOT NULL, checksum INTEGER NOT NULL))",
+                            kApplicationId, kFormatVersion)
+                    .c_str());
+  write_private_file(file, draft.as_file(), IfPresent::kKeep, Lasting::kYes);
 }
 
 }  // namespace
@@ -93,34 +89,48 @@ auto StateFolder::guarded(std::string_view doing, Work work) {
   }
 }
 
-StateFolder::StateFolder(std::filesystem::path folder) : folder_(std::move(folder)) {
-  guarded("open", [&] {
-    make_private_folder(folder_);
-    make_private_file(folder_ / kFileName);
-    vet_journal(folder_ / kFileName);
-    database_.emplace(folder_ / kFileName);
-    database_->execute(kSettings);
-    prepare_tables();
+template <class Work>
+void StateFolder::change(Work work) {
+  guarded("write to", [&] {
+    database_->execute("BEGIN");
+    if (version_ != kFormatVersion) {
+      database_->execute(fmt::format("PRAGMA user_version = {}", kFormatVersion).c_str());
+    }
+    work();
+    database_->execute("COMMIT");
+    version_ = kFormatVersion;
   });
 }
 
-void StateFolder::prepare_tables() {
+StateFolder::StateFolder(std::filesystem::path folder) : folder_(std::move(folder)) {
+  guarded("open", [&] {
+    make_private_folder(folder_);
+    const std::filesystem::path file = folder_ / kFileName;
+    check_journal(file);
+    if (!std::filesystem::exists(file)) create_database(file);
+    if (!std::filesystem::is_regular_file(file)) throw DatabaseError("state.db is not a file");
+    if (std::filesystem::is_empty(file)) throw DatabaseError("it is damaged (state.db is empty)");
+    // SQLite gives its other files this one's permissions. It is never opened here, because
+    // closing it would release the locks that this process holds on it.
+    checked(chmod(file.c_str(), kOwnerOnly), kFileName);
+    database_.emplace(file);
+    database_->execute(kSettings);
+    check_tables();
+  });
+}
+
+void StateFolder::check_tables() {
   database_->execute("BEGIN EXCLUSIVE");
   version_ = database_->integer("PRAGMA user_version");
-  if (database_->integer("SELECT count(*) FROM sqlite_schema") == 0) {
-    database_->execute(fmt::format(R"(
-      PRAGMA application_id = {};
-      PRAGMA user_version = {};
-      CREATE TABLE entries (
-        position INTEGER PRIMARY KEY, bytes BLOB NOT NULL, checksum INTEGER NOT NULL))",
-                                   kApplicationId, kFormatVersion)
-                           .c_str());
-  } else if (database_->integer("PRAGMA application_id") != kApplicationId) {
-    throw DatabaseError("state.db was not written by Lanternhall");
-  } else if (version_ < 1 || version_ > kFormatVersion) {
+  if (database_->integer("PRAGMA application_id") != kApplicationId) {
+    throw DatabaseError("it is damaged, or state.db was not written by Lanternhall");
+  }
+  if (version_ < 1 || version_ > kFormatVersion) {
     throw DatabaseError(fmt::format("its format is version {}, and this program reads version {}",
                                     version_, kFormatVersion));
-  } else if (database_->integer("SELECT quick_check = 'ok' FROM pragma_quick_check") == 0) {
+  }
+  if (database_->integer(kHasItsKey) == 0 ||
+      database_->integer("SELECT quick_check = 'ok' FROM pragma_quick_check") == 0) {
     throw DatabaseError("it is damaged (it fails SQLite's integrity check)");
   }
   database_->execute("COMMIT");
@@ -131,16 +141,30 @@ StoredState StateFolder::load() {
     const size_t covers = as_count(get(kCoveredPosition));
     StoredState state{.header = get(kHeaderPosition),
                       .snapshot = {covers, get(kSnapshotPosition)},
-                      .missing = covers,
+                      .missing = last_gap_within(covers),
                       .left_out = covers};
-    auto first = database_->prepare(
-        "SELECT position FROM entries WHERE position >= 0 ORDER BY position LIMIT 1");
-    if (first.step()) state.missing = std::min<size_t>(covers, first.integer(0));
     auto position = static_cast<int64_t>(covers);
     auto rows = database_->prepare(kRecordsFrom);
     for (rows.bind(position); rows.step();) state.records.push_back(verified(position++, rows));
     return state;
   });
+}
+
+// A damaged record that the snapshot covers counts as never stored, so that it is fetched again.
+size_t StateFolder::last_gap_within(size_t records) {
+  damaged_records_ = 0;
+  size_t gap = 0;
+  size_t intact_through = 0;
+  auto rows = database_->prepare(kRecordsFrom);
+  for (rows.bind(0); rows.step() && std::cmp_less(rows.integer(2), records);) {
+    const auto position = static_cast<size_t>(rows.integer(2));
+    if (!is_intact(rows.integer(2), rows)) {
+      ++damaged_records_;
+    } else if (std::exchange(intact_through, position + 1) != position) {
+      gap = position;
+    }
+  }
+  return intact_through == records ? gap : records;
 }
 
 Records StateFolder::read(const DiskRead& read) {
@@ -150,6 +174,8 @@ Records StateFolder::read(const DiskRead& read) {
     auto rows = database_->prepare(kRecordsFrom);
     rows.bind(position);
     for (size_t bytes = 0; bytes < read.bytes && rows.step() && rows.integer(2) == position;) {
+      // Readers overlap by one record, so the next read is the one that fails.
+      if (found.blobs.size() > 1 && !is_intact(position, rows)) break;
       bytes += found.blobs.emplace_back(verified(position++, rows)).size();
     }
     return found;
@@ -157,22 +183,8 @@ Records StateFolder::read(const DiskRead& read) {
 }
 
 void StateFolder::apply(std::span<const DiskWrite> writes) {
-  guarded("write to", [&] {
-    database_->execute("BEGIN");
-    if (version_ != kFormatVersion) {
-      database_->execute(fmt::format("PRAGMA user_version = {}", kFormatVersion).c_str());
-    }
-    for (const DiskWrite& write : writes) {
-      // A copy that exists is from an earlier try of the same write.
-      if (!write.sets_aside.empty() && !std::filesystem::exists(folder_ / write.sets_aside)) {
-        database_->execute("COMMIT");
-        copy_to(folder_ / write.sets_aside);
-        database_->execute("BEGIN");
-      }
-      stage(write);
-    }
-    database_->execute("COMMIT");
-    version_ = kFormatVersion;
+  change([&] {
+    for (const DiskWrite& write : writes) stage(write);
   });
 }
 
@@ -201,39 +213,19 @@ void StateFolder::stage(const DiskWrite& write) {
   for (const Bytes& record : write.older.blobs) put(position++, record);
 }
 
-// The copy is whole once it has its name.
-void StateFolder::copy_to(const std::filesystem::path& aside) {
-  const std::filesystem::path partial = folder_ / "partial-copy";
-  std::filesystem::remove_all(partial);
-  make_private_folder(partial);
-  const std::string file = partial / kFileName;
-  make_private_file(file);
-  const Bytes target(file.begin(), file.end());
-  database_->prepare("VACUUM INTO CAST(? AS TEXT)").bind(target).step();
-  sync_to_disk(file);
-  sync_to_disk(partial);
-  std::filesystem::rename(partial, aside);
-  sync_to_disk(folder_);
-}
-
-std::filesystem::path StateFolder::set_aside(std::string_view name) {
-  std::filesystem::path aside = folder_ / name;
-  guarded("keep the earlier call of", [&] {
-    for (int copy = 2; std::filesystem::exists(aside); ++copy) {
-      aside = folder_ / fmt::format("{}-{}", name, copy);
-    }
-    copy_to(aside);
-    database_->execute("DELETE FROM entries");
-  });
-  return aside;
-}
-
 Bytes StateFolder::profile() {
   return guarded("read", [&] { return get(kProfilePosition); });
 }
 
 void StateFolder::set_profile(ByteView profile) {
-  guarded("write to", [&] { put(kProfilePosition, profile); });
+  change([&] { put(kProfilePosition, profile); });
+}
+
+void StateFolder::start_over(ByteView profile) {
+  change([&] {
+    database_->execute("DELETE FROM entries");
+    put(kProfilePosition, profile);
+  });
 }
 
 Bytes StateFolder::get(int64_t position) {

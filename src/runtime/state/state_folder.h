@@ -19,31 +19,36 @@ class StateFolder {
 
   // Leaves out the records that the snapshot covers.
   StoredState load();
+  // How many of those load() found to be damaged.
+  size_t damaged_records() const { return damaged_records_; }
   Records read(const DiskRead& read);
-  // All or none, and on disk when it returns. Those before one that sets aside may stay.
+  // All or none, and on disk when it returns.
   void apply(std::span<const DiskWrite> writes);
-  // Moves all that is stored to a new state folder inside this one, and gives its path.
-  std::filesystem::path set_aside(std::string_view name);
 
   // The driver's own note of who this is and in which call. Empty in a new folder.
   Bytes profile();
   void set_profile(ByteView profile);
+  // Leaves nothing but this profile.
+  void start_over(ByteView profile);
 
   const std::filesystem::path& path() const { return folder_; }
 
  private:
   template <class Work>
   auto guarded(std::string_view doing, Work work);
-  void prepare_tables();
+  template <class Work>
+  void change(Work work);
+  void check_tables();
+  size_t last_gap_within(size_t records);
   Bytes get(int64_t position);
   void put(int64_t position, ByteView bytes);
   size_t stored_or_covered();
-  void copy_to(const std::filesystem::path& aside);
   void stage(const DiskWrite& write);
 
   std::filesystem::path folder_;
   std::optional<Database> database_;
   int64_t version_ = 0;
+  size_t damaged_records_ = 0;
 };
 
 }  // namespace lanternhall

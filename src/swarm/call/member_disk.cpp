@@ -31,9 +31,10 @@ void MemberDisk::write(DiskWrite write) {
 }
 
 void MemberDisk::read(const DiskRead& read, std::function<void(Records)> done) {
-  store_->read(read, [this, run = runs_ended_, done = std::move(done)](Records records) {
-    if (run == runs_ended_) done(std::move(records));
-  });
+  store_->read(
+      read, [this, run = runs_ended_, done = std::move(done)](Records records, const std::string&) {
+        if (run == runs_ended_) done(std::move(records));
+      });
 }
 
 void MemberDisk::note_wait(Time since) {

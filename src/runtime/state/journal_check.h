@@ -1,0 +1,12 @@
+#pragma once
+
+#include <filesystem>
+
+namespace lanternhall {
+
+// After a crash the newest writes are in SQLite's journal, and SQLite silently drops all from the
+// first place that it cannot read. This throws DatabaseError if that would lose a write which was
+// synced. Damage within the very last write looks like a power cut, and passes.
+void check_journal(const std::filesystem::path& database);
+
+}  // namespace lanternhall

@@ -1,0 +1,58 @@
+#include "runtime/state/switch_file.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+
+#include <array>
+#include <tuple>
+
+#include "runtime/os/files.h"
+
+namespace lanternhall {
+namespace {
+
+constexpr const char* kFileName = "switches";
+
+std::string text_of(Switches switches) {
+  return fmt::format("microphone {:3}\ncamera {:3}\n", switches.microphone ? "on" : "off",
+                     switches.camera ? "on" : "off");
+}
+
+}  // namespace
+
+std::optional<Switches> SwitchFile::read(const std::filesystem::path& folder) {
+  const std::string file = folder / kFileName;
+  const std::string failure = "cannot read " + file;
+  const Descriptor fd(open(file.c_str(), O_RDONLY | O_CLOEXEC));
+  if (fd.get() < 0 && errno == ENOENT) return std::nullopt;
+  checked(fd.get(), failure);
+  std::array<char, 64> bytes{};
+  const std::string text(bytes.data(),
+                         checked(::read(fd.get(), bytes.data(), bytes.size()), failure));
+  return Switches{text.starts_with("microphone on"), text.find("\ncamera on") != std::string::npos};
+}
+
+SwitchFile::SwitchFile(const std::filesystem::path& folder, Switches switches) {
+  const std::string file = folder / kFileName;
+  failure_ = "cannot write " + file;
+  if (read(folder) != switches || std::filesystem::file_size(file) != text_of(switches).size()) {
+    write_private_file(file, text_of(switches), IfPresent::kReplace, Lasting::kYes);
+  }
+  checked(chmod(file.c_str(), S_IRUSR | S_IWUSR), failure_);
+  fd_ = Descriptor(checked(open(file.c_str(), O_WRONLY | O_CLOEXEC), failure_));
+}
+
+void SwitchFile::write(Switches switches) const {
+  const std::string text = text_of(switches);
+  const ssize_t written = pwrite(fd_.get(), text.data(), text.size(), 0);
+  if (written == std::ssize(text)) return;
+  const int cause = written < 0 ? errno : ENOSPC;
+  // A disk that copies on write needs room even for that. An empty file says that all is off.
+  if (switches != Switches{}) std::ignore = ftruncate(fd_.get(), 0);
+  throw std::system_error(cause, std::generic_category(), failure_);
+}
+
+void SwitchFile::sync() const { checked(fdatasync(fd_.get()), failure_); }
+
+}  // namespace lanternhall

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "runtime/os/descriptor.h"
+
+namespace lanternhall {
+
+// A member's own switches.
+struct Switches {
+  bool microphone = true;
+  bool camera = true;
+  friend bool operator==(const Switches&, const Switches&) = default;
+};
+
+// Holds them in a file of constant size that is overwritten in place. So a change needs no room on
+// the disk, and does not queue behind the log. All throw std::system_error.
+class SwitchFile {
+ public:
+  // Nothing if the folder has no such file. Whatever a file does not clearly call on is off.
+  static std::optional<Switches> read(const std::filesystem::path& folder);
+
+  // Stores `switches` durably.
+  SwitchFile(const std::filesystem::path& folder, Switches switches);
+
+  // From then on they outlast this process.
+  void write(Switches switches) const;
+  // From then on they outlast a power cut.
+  void sync() const;
+
+ private:
+  std::string failure_;
+  Descriptor fd_;
+};
+
+}  // namespace lanternhall

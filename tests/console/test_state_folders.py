@@ -1,0 +1,281 @@
+"""A state folder keeps its call, what the call has confirmed, and what its user switched off."""
+
+import base64
+import resource
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from harness import Call, Event, Peer, wait_until
+from harness.clock import PATIENCE_S
+from harness.preload import HANGING_SYNC, preload
+
+NO_HARD_LINKS = """
+#include <errno.h>
+int link(const char* from, const char* to) {
+  errno = EPERM;
+  return -1;
+}
+"""
+STILL_OFF = "your microphone is still switched off"
+
+
+def leave(peer: Peer) -> None:
+    peer.stop()
+    assert peer.run.process.wait(PATIENCE_S) == 0
+
+
+def launch(call: Call, peer: Peer, *words: object) -> None:
+    peer.launch([call.program, *words, "--json", "--listen", f"{peer.machine.ip}:0"])
+
+
+def run(call: Call, peer: Peer, *words: object) -> Event:
+    """With the peer's folder and identity, and no name unless given. Gives `ready`."""
+    launch(call, peer, *words, "--state-dir", peer.state_dir, "--identity", peer.identity)
+    return of_this_run(peer, "ready")
+
+
+def of_this_run(peer: Peer, event: str, **fields: object) -> Event:
+    return peer.wait_for(event, peer.run.started_at, PATIENCE_S, **fields)
+
+
+def refusal(call: Call, *words: object) -> str:
+    command = [call.program, *words, "--listen", "127.0.0.1:0"]
+    process = call.network.spawn(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+    _, complaint = process.communicate(timeout=PATIENCE_S)
+    assert process.returncode == 1
+    return complaint.decode()
+
+
+def start_words(call: Call) -> list[object]:
+    return ["start", "--rendezvous", call.rendezvous.address]
+
+
+def fill_disk(peer: Peer) -> tuple[int, int]:
+    """No write to any file succeeds from now on. Gives the limits that make room again."""
+    full = 0, resource.RLIM_INFINITY
+    return resource.prlimit(peer.run.process.pid, resource.RLIMIT_FSIZE, full)
+
+
+def replace_invite(moderator: Peer) -> str:
+    known = len(moderator.events("invite"))
+    moderator.request("replace_invite").acked()
+    wait_until(lambda: len(moderator.events("invite")) > known, "a new invite")
+    return str(moderator.events("invite")[-1]["invite"])
+
+
+def test_a_mistaken_invite_does_not_displace_the_right_one(call: Call) -> None:
+    ada, _ = call.gather(2)
+    outdated, call.invite = call.invite, replace_invite(ada)
+    cy = call.add()
+    cy.chat().acked()
+    leave(cy)
+    run(call, cy, "join", outdated)
+    cy.kill()
+
+    assert run(call, cy, "join", call.invite)["invite"] == call.invite
+    ada.wait_for("applied", index=cy.chat().acked()["index"])
+
+
+def test_the_first_invite_outlasts_any_number_of_replacements(call: Call) -> None:
+    ada, _, cy = call.gather(3)
+    for _ in range(70):
+        newest = replace_invite(ada)
+        cy.wait_for("invite", invite=newest)
+    leave(cy)
+
+    assert run(call, cy, "join", call.invite)["invite"] == newest
+
+
+def test_a_newer_code_is_tried_and_an_older_one_is_not(call: Call) -> None:
+    ada, bo, cy, di, _ = call.gather(5)
+    ada.request("kick", target=cy.name).acked()
+    older = bo.wait_for("invite")["invite"]
+    leave(bo)
+    kicked_at = ada.request("kick", target=di.name)
+    newer = ada.wait_for("invite", kicked_at.sent_at)["invite"]
+
+    assert run(call, bo, "join", newer)["invite"] == newer
+    of_this_run(bo, "state", state="connected")
+    leave(bo)
+    assert run(call, bo, "join", older)["invite"] == newer
+
+
+def test_a_refused_name_does_not_stick_and_an_accepted_one_does(call: Call) -> None:
+    ada, _, cy = call.gather(3)
+    leave(cy)
+    run(call, cy, "join", call.invite, "--name", ada.name)
+    assert cy.run.process.wait(PATIENCE_S) == 1
+    assert run(call, cy, "join", call.invite)["name"] == cy.name
+    cy.chat().acked()
+    leave(cy)
+
+    run(call, cy, "join", call.invite, "--name", "cyril")
+    cy.chat().acked()
+    leave(cy)
+    assert run(call, cy, "join", call.invite)["name"] == "cyril"
+
+
+def test_the_folder_of_a_refused_join_is_free_for_a_call_of_its_own(call: Call) -> None:
+    (ada,) = call.gather(1)
+    ada.kill()
+    call.restart(ada)  # a later history, which a visitor notes in its header
+    ada.chat().acked()
+    folder = call.folder / "visitor"
+    assert "name" in refusal(call, "join", call.invite, "--name", ada.name, "--state-dir", folder)
+
+    theirs, call.invite = call.invite, ""
+    assert call.add("own", state_dir=folder, identity=None).chat().acked()["index"] == 2
+    assert call.invite != theirs
+
+
+class TestStartWithNoFolder:
+    @pytest.fixture
+    def ada(self, call: Call, monkeypatch: pytest.MonkeyPatch, tmp_path: Path) -> Peer:
+        monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
+        (ada,) = call.gather(1, state_dir=None, identity=None)
+        ada.chat().acked()
+        return ada
+
+    @staticmethod
+    def start(call: Call, ada: Peer) -> str:
+        launch(call, ada, *start_words(call), "--name", ada.name)
+        return str(of_this_run(ada, "ready")["invite"])
+
+    def test_makes_no_second_call_beside_a_running_one(self, call: Call, ada: Peer) -> None:
+        call.gather(2)
+        assert "in use" in refusal(call, *start_words(call), "--name", ada.name)
+        leave(ada)
+        assert self.start(call, ada) == call.invite
+
+    def test_keeps_its_call_if_it_cannot_ask(self, call: Call, ada: Peer) -> None:
+        leave(ada)
+        call.rendezvous.kill()
+        assert self.start(call, ada) == call.invite
+
+    def test_makes_a_new_call_once_the_last_is_over_and_switches_nothing_on(
+        self, call: Call, ada: Peer
+    ) -> None:
+        ada.request("devices", microphone=False).acked()
+        leave(ada)
+        assert self.start(call, ada) != call.invite
+        of_this_run(ada, "warning", why=STILL_OFF)
+
+
+def test_a_switch_outlasts_a_crash_while_the_disk_is_full(call: Call) -> None:
+    (ada,) = call.gather(1)
+    fill_disk(ada)
+    ada.request("devices", microphone=False).acked()
+    ada.kill()
+
+    call.restart(ada)
+    of_this_run(ada, "warning", why=STILL_OFF)
+
+
+def test_a_switch_outlasts_a_crash_while_the_disk_hangs(
+    call: Call, monkeypatch: pytest.MonkeyPatch, tmp_path: Path
+) -> None:
+    hang = tmp_path / "hang"
+    preload(monkeypatch, tmp_path, HANGING_SYNC, HANG_WHILE=hang)
+    (ada,) = call.gather(1)
+    hang.touch()
+    ada.chat()
+    ada.request("devices", microphone=False).acked()
+    ada.kill()
+    hang.unlink()
+
+    call.restart(ada)
+    of_this_run(ada, "warning", why=STILL_OFF)
+
+
+def test_what_a_full_disk_refused_is_stored_once_there_is_room(call: Call) -> None:
+    ada, _, cy = call.gather(3)
+    call.wait_for_voters(3)
+    room = fill_disk(cy)
+    cy.request("devices", microphone=False).acked()
+    newest = replace_invite(ada)
+    cy.wait_for("invite")
+    failures = int(cy.stats()["diskFailures"])
+    wait_until(lambda: int(cy.stats()["diskFailures"]) > failures + 2, "more tries")
+    resource.prlimit(cy.run.process.pid, resource.RLIMIT_FSIZE, room)
+
+    def holds_both() -> bool:
+        stored = b"".join(file.read_bytes() for file in cy.state_dir.iterdir())
+        return newest.encode() in stored and b"microphone off\ncamera on" in stored
+
+    wait_until(holds_both, "the invite and the switch on disk")
+
+
+def test_a_start_that_fails_switches_nothing_on(call: Call, tmp_path: Path) -> None:
+    (ada,) = call.gather(1)
+    ada.request("devices", microphone=False).acked()
+    leave(ada)
+    launch(call, ada, *start_words(call), "--state-dir", ada.state_dir, "--identity", tmp_path)
+    assert ada.run.process.wait(PATIENCE_S) == 1
+
+    run(call, ada, *start_words(call))
+    of_this_run(ada, "warning", why=STILL_OFF)
+
+
+def test_a_copy_of_the_database_alone_has_the_switches(call: Call) -> None:
+    (ada,) = call.gather(1)
+    ada.request("devices", microphone=False).acked()
+    leave(ada)
+    database = (ada.state_dir / "state.db").read_bytes()
+    shutil.rmtree(ada.state_dir)
+    ada.state_dir.mkdir()
+    (ada.state_dir / "state.db").write_bytes(database)
+
+    call.restart(ada)
+    of_this_run(ada, "warning", why=STILL_OFF)
+
+
+def copy_as_release_3_did(call: Call, peer: Peer, suffix: str = "") -> Path:
+    number = int.from_bytes(base64.urlsafe_b64decode(call.invite[4:16])[:8], "little")
+    inner = peer.state_dir / f"call-{number:016x}{suffix}"
+    inner.mkdir()
+    shutil.copy(peer.state_dir / "state.db", inner)
+    return inner
+
+
+def test_of_the_copies_that_an_earlier_release_made_the_longest_goes_on(call: Call) -> None:
+    (ada,) = call.gather(1)
+    leave(ada)
+    copy_as_release_3_did(call, ada)
+    call.restart(ada)
+    index = ada.chat().acked()["index"]
+    ada.request("devices", microphone=False).acked()
+    leave(ada)
+    newest = copy_as_release_3_did(call, ada, "-2")
+    for name in "state.db", "switches":
+        (ada.state_dir / name).unlink()
+
+    assert run(call, ada, "join", call.invite)["state_dir"] == str(newest)
+    of_this_run(ada, "applied", index=index, kind="chat")
+    of_this_run(ada, "warning", why=STILL_OFF)
+
+
+def test_a_disk_without_hard_links(
+    call: Call, monkeypatch: pytest.MonkeyPatch, tmp_path: Path
+) -> None:
+    preload(monkeypatch, tmp_path, NO_HARD_LINKS)
+    (ada,) = call.gather(1)
+    ada.chat().acked()
+    assert [file.name for file in tmp_path.glob("ada.key*")] == ["ada.key"]
+
+
+def test_a_kicked_peer_does_not_wait_for_a_hung_disk(
+    call: Call, monkeypatch: pytest.MonkeyPatch, tmp_path: Path
+) -> None:
+    ada, *_ = call.gather(3)
+    hang = tmp_path / "hang"
+    preload(monkeypatch, tmp_path, HANGING_SYNC, HANG_WHILE=hang)
+    slow = call.add("slow")
+    call.settle()
+    hang.touch()
+    ada.request("kick", target=slow.name).acked()
+
+    assert slow.run.process.wait(PATIENCE_S) == 3
+    assert "slow disk" in slow.log.read_text()

@@ -1,0 +1,155 @@
+#include <fstream>
+
+#include "runtime/fixtures.h"
+#include "runtime/state/state_folder.h"
+#include "runtime/state/switch_file.h"
+
+namespace lanternhall {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr size_t kJournalHeaderBytes = 32;
+constexpr size_t kFrameBytes = 24 + 1024;
+
+std::string content_of(const fs::path& file) {
+  return (std::ostringstream() << std::ifstream(file).rdbuf()).str();
+}
+
+void flip_bit(const fs::path& file, size_t offset) {
+  std::string content = content_of(file);
+  content.at(offset) ^= 1;
+  std::ofstream(file) << content;
+}
+
+Bytes record(size_t number) {
+  const std::string text = "record " + std::to_string(number) + " ends here";
+  return {text.begin(), text.end()};
+}
+
+class Damage : public testing::Test {
+ protected:
+  void write_records(size_t count) {
+    for (const size_t end = written + count; written < end; ++written) {
+      running->apply({{{.keep = written, .append = {record(written)}}}});
+    }
+  }
+  // What a crash would leave.
+  void copy_files() const {
+    fs::remove_all(path);
+    fs::copy(running->path(), path);
+  }
+  size_t records_loaded() const { return StateFolder(path).load().records.size(); }
+
+  ScratchFolder scratch;
+  std::optional<StateFolder> running{scratch / "running"};
+  size_t written = 0;
+  fs::path path = scratch / "copy";
+  fs::path journal = path / "state.db-wal";
+};
+
+TEST_F(Damage, AnywhereInTheJournalsHeaderIsFound) {
+  write_records(3);
+  for (size_t offset = 0; offset < kJournalHeaderBytes; ++offset) {
+    copy_files();
+    flip_bit(journal, offset);
+    EXPECT_THAT([&] { records_loaded(); }, fails_with("damaged")) << offset;
+  }
+}
+
+TEST_F(Damage, InAnyWriteButTheLastIsFound) {
+  write_records(4);
+  const size_t synced = fs::file_size(running->path() / "state.db-wal");
+  write_records(2);
+  for (size_t frame = kJournalHeaderBytes; frame < synced; frame += kFrameBytes) {
+    for (const size_t offset : {3, 7, 11, 19, 500}) {
+      copy_files();
+      flip_bit(journal, frame + offset);
+      EXPECT_THAT([&] { records_loaded(); }, fails_with("damaged")) << frame + offset;
+    }
+  }
+}
+
+TEST_F(Damage, ThatAPowerCutLeavesInTheLastWriteIsNone) {
+  write_records(4);
+  const size_t synced = fs::file_size(running->path() / "state.db-wal");
+  running->apply({{{.keep = written, .append = {Bytes(5000, 1)}}}});
+  const size_t end = fs::file_size(running->path() / "state.db-wal");
+  for (size_t offset = synced + 100; offset < end; offset += kFrameBytes) {
+    copy_files();
+    flip_bit(journal, offset);
+    EXPECT_EQ(records_loaded(), written);
+  }
+}
+
+TEST_F(Damage, IsNotSeenInAJournalThatIsUsedAgainOrHoldsWritesThatWereUndone) {
+  for (int round = 0; round < 40; ++round) {
+    const std::array<DiskWrite, 2> undone{
+        {{.keep = written, .append = {Bytes(30'000, 1)}}, {.keep = written + 5}}};
+    EXPECT_THAT([&] { running->apply(undone); }, fails_with("an earlier write failed"));
+    write_records(7);
+    copy_files();
+    EXPECT_EQ(records_loaded(), written);
+  }
+}
+
+TEST_F(Damage, ToTheDatabaseNeverMakesAUsedFolderPassForANewOne) {
+  write_records(1);
+  running.reset();
+  const fs::path file = scratch / "running/state.db";
+  const std::string intact = content_of(file);
+  const auto expect_found = [&] {
+    EXPECT_THAT([&] { StateFolder(file.parent_path()).load(); }, fails_with("damaged"));
+    std::ofstream(file) << intact;
+  };
+  constexpr size_t kCountOfTables = 104;
+  for (const size_t offset : {kCountOfTables, intact.find("PRIMARY") + 1, intact.find("INTEGER")}) {
+    flip_bit(file, offset);
+    expect_found();
+  }
+  fs::resize_file(file, 0);
+  expect_found();
+}
+
+TEST_F(Damage, UnderTheSnapshotIsCountedAndLeavesAGapToFetchAgain) {
+  write_records(10);
+  running->apply({{{.snapshot = StoredSnapshot{8, record(99)}, .keep = written}}});
+  running.reset();
+  const fs::path file = scratch / "running/state.db";
+  flip_bit(file, content_of(file).find("record 4 ends"));
+
+  StateFolder folder(scratch / "running");
+  EXPECT_EQ(folder.load().missing, 5);
+  EXPECT_EQ(folder.damaged_records(), 1);
+  EXPECT_EQ(folder.read({0, 1000}).blobs.size(), 4);
+  EXPECT_THAT([&] { folder.read({3, 1000}); }, fails_with("damaged"));
+
+  folder.apply({{{.keep = written, .older = {4, {record(4)}}}}});
+  EXPECT_EQ(folder.load().missing, 0);
+}
+
+TEST_F(Damage, AGapThatAFullDiskLeftIsKnownToTheNextRun) {
+  write_records(3);
+  running->apply({{{.snapshot = StoredSnapshot{8, record(99)},
+                    .keep = written,
+                    .skip = 3,
+                    .append = {record(6), record(7), record(8)}}}});
+  EXPECT_EQ(running->load().missing, 6);
+}
+
+TEST_F(Damage, SwitchesNothingOn) {
+  const fs::path file = running->path() / "switches";
+  const Switches off{false, false};
+  SwitchFile(running->path(), {}).write(off);
+  const std::string intact = content_of(file);
+  for (size_t offset = 0; offset < intact.size(); ++offset) {
+    flip_bit(file, offset);
+    EXPECT_EQ(SwitchFile::read(running->path()), off);
+    std::ofstream(file) << intact.substr(0, offset);
+    EXPECT_EQ(SwitchFile::read(running->path()), off);
+    std::ofstream(file) << intact;
+  }
+}
+
+}  // namespace
+}  // namespace lanternhall
