@@ -28,6 +28,7 @@ int play(SwarmOptions& options) {
   swarm::Options& swarm = options.swarm;
   const scenario::Scenario scenario = options.source.load();
   swarm.scale = options.source.scale;
+  swarm.release = LANTERNHALL_VERSION;
   if (!options.machines.empty()) {
     swarm.machines = swarm::read_machine_list(options.machines);
     if (options.describe) {
@@ -45,7 +46,11 @@ int play(SwarmOptions& options) {
   if (options.start) swarm.start.emplace(scenario::from_seconds(*options.start));
   if (swarm.state_dir.empty()) swarm.state_dir = std::filesystem::temp_directory_path();
   static std::atomic<bool> interrupted = false;
-  for (const int signal : {SIGINT, SIGTERM}) std::signal(signal, [](int) { interrupted = true; });
+  for (const int signal : {SIGINT, SIGTERM, SIGHUP}) {
+    // Under nohup the last is ignored, and stays so.
+    if (std::signal(signal, [](int) { interrupted = true; }) == SIG_IGN && signal == SIGHUP)
+      std::signal(signal, SIG_IGN);
+  }
   return check::publish(swarm::run_swarm(scenario, swarm, interrupted), options.files);
 }
 

@@ -37,8 +37,10 @@ class RendezvousProgram final : RendezvousServer::Output {
                 }) {
     socket_.answer_as_called();
     if (options.metrics.empty()) return;
-    metrics_.emplace(loop_, parse_address(options.metrics),
-                     [this] { return metrics_of(server_.counters()); });
+    metrics_.emplace(loop_, parse_address(options.metrics), [this] {
+      server_.forget_ended_calls(loop_.now());
+      return metrics_of(server_.counters());
+    });
   }
 
   void announce(bool json) const {

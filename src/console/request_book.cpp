@@ -16,13 +16,11 @@ RequestId RequestBook::open(const std::optional<std::string>& id, size_t content
 std::optional<std::string> RequestBook::close(RequestId number, Answer answer) {
   const auto request = open_.extract(number);
   if (request.empty()) return std::nullopt;
-  if (closed_.size() == kAnswersKept) {
-    entries_.erase(closed_.front());
-    closed_.pop_front();
-  }
-  closed_.push_back(request.mapped());
   request.mapped()->second = std::move(answer);
-  return request.mapped()->first.first;
+  std::string id = request.mapped()->first.first;
+  closed_.emplace(number, request.mapped());
+  if (closed_.size() > kAnswersKept) entries_.erase(closed_.extract(closed_.begin()).mapped());
+  return id;
 }
 
 }  // namespace lanternhall

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <map>
 #include <optional>
 #include <variant>
@@ -31,7 +30,7 @@ class RequestBook {
   RequestId last_number_ = 0;
   Entries entries_;
   std::map<RequestId, Entries::iterator> open_;
-  std::deque<Entries::iterator> closed_;
+  std::map<RequestId, Entries::iterator> closed_;  // as they were read, not as they were answered
 };
 
 }  // namespace lanternhall

@@ -15,6 +15,7 @@ class DeliveryTrace {
   // Sorted. The last is above 0, and is the period.
   explicit DeliveryTrace(std::vector<uint32_t> times_ms) : times_ms_(std::move(times_ms)) {}
 
+  const std::vector<uint32_t>& times_ms() const { return times_ms_; }
   double period_ms() const { return times_ms_.back(); }
   double mean_kbps() const {
     return static_cast<double>(times_ms_.size()) * kBytes * 8 / period_ms();

@@ -15,6 +15,14 @@ inline uint64_t derive(uint64_t seed, std::initializer_list<uint64_t> path) {
   return seed;
 }
 
+template <class Integers>
+uint64_t digest_with(uint64_t digest, const Integers& values) {
+  for (const auto value : values) {
+    digest = derive(digest, {static_cast<std::make_unsigned_t<decltype(value)>>(value)});
+  }
+  return digest;
+}
+
 // The wait for the next moment of a Poisson process.
 inline Duration exponential(Random& random, Duration mean) {
   return scaled(mean, -std::log1p(-random.unit()));

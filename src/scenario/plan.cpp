@@ -39,7 +39,8 @@ check::RunPlan run_plan(const Scenario& scenario, std::string mode, double scale
                       .scenario = scenario.name,
                       .seed = scenario.seed,
                       .scale = scale,
-                      .duration_s = scenario.duration_s};
+                      .duration_s = scenario.duration_s,
+                      .inputs = scenario.digest};
   for (const CallGroup& group : scenario.groups) plan.groups.push_back(group.name);
   for (const Incident& incident : scenario.incidents) plan.events.push_back(incident.label);
   return plan;

@@ -167,6 +167,7 @@ struct Told {
 struct Scenario {
   std::string name;
   uint64_t seed = 0;
+  uint64_t digest = 0;  // of what its file and traces say
   double warm_up_s = 20;
   double duration_s = 0;
   Range rtt_same_region_ms{4, 16};

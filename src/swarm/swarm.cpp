@@ -62,12 +62,10 @@ uint64_t fingerprint_of(const check::RunPlan& plan, const scenario::Scenario& sc
                         const Options& options) {
   uint64_t print = scenario::derive(
       plan.seed, {plan.shares, options.threads, std::bit_cast<uint64_t>(plan.duration_s),
-                  plan.events.size(), options.start ? micros_of(*options.start) : getpid()});
+                  plan.inputs, options.start ? micros_of(*options.start) : getpid()});
   for (const scenario::CallGroup& group : scenario.groups)
     print = scenario::derive(print, {group.count});
-  for (const char letter : plan.scenario)
-    print = scenario::derive(print, {static_cast<uint8_t>(letter)});
-  return print;
+  return scenario::digest_with(print, plan.scenario + plan.release);
 }
 
 // The peers' state lasts as long as the run. Only a crash leaves it, for the restart to find.
@@ -125,6 +123,7 @@ check::Run run_swarm(const scenario::Scenario& scenario, const Options& options,
   // One of the two is 0, since a list of machines is not cut into shards.
   const uint32_t share = options.index + options.shard.index;
   check::Run run{.plan = scenario::run_plan(scenario, "swarm", options.scale), .shares = {share}};
+  run.plan.release = options.release;
   run.plan.shares = machine.addresses.size() * options.shard.count;
   if (machine.addresses.size() > 1) run.plan.events.emplace_back(kOutsideLabel);
 

@@ -15,6 +15,7 @@ inline constexpr std::string_view kOutsideLabel = "outside";
 // All machines of a run are given the same, but for `index` and `state_dir`.
 struct Options {
   double scale = 1;  // already applied to the scenario
+  std::string release;
   unsigned threads = 1;
   std::vector<Address> machines;  // empty: this one alone, over loopback
   MachineIndex index = 0;

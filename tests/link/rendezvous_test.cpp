@@ -91,6 +91,14 @@ TEST_F(Rendezvous, SeekersNeverPushOutAnchorsAndNewAnchorsAlwaysGetIn) {
   }
 }
 
+TEST_F(Rendezvous, CountsARefusedCallOnceAndAnEndedOneNoLonger) {
+  for (uint8_t call = 0; call < kMaxCalls; ++call) enrol(1, {.call = {call}, .anchor = true});
+  for (int again = 0; again < 5; ++again) enrol(2, {.call = {kMaxCalls}, .anchor = true});
+  EXPECT_EQ(server.counters().refused_full, 1);
+  server.forget_ended_calls(now + kAnchorLifetime);
+  EXPECT_EQ(server.counters().calls, 0);
+}
+
 TEST_F(Rendezvous, AFullServerRefusesNewCallsAndKeepsThoseItHas) {
   for (uint8_t call = 0; call < 2 * kMaxCalls; ++call) enrol(1, {.call = {call}, .anchor = true});
   EXPECT_EQ(server.counters().calls, kMaxCalls);

@@ -119,7 +119,7 @@ TEST_F(Neighbours, ALongSilenceStopsHoldingTheCheckerBack) {
   loss = 1;
   play(Neighbour::kLostAfter + 1s);
   EXPECT_EQ(b.neighbour->complete_until(), kNever);
-  EXPECT_FALSE(b.neighbour->is_whole());
+  EXPECT_FALSE(b.neighbour->is_present());
   EXPECT_THAT(b.silences, ElementsAre(testing::Pair(testing::Le(Time{1s}), kNever)));
 }
 

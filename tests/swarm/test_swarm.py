@@ -1,6 +1,7 @@
 """`lanternhall swarm` on one machine, and on several that are each a process on loopback."""
 
 import json
+import resource
 import signal
 import subprocess
 import time
@@ -208,6 +209,29 @@ def test_a_restarted_machines_peers_rejoin_from_their_disks(fleet: Fleet) -> Non
     assert report_of(fleet.folder, "merge", fleet.folder / "1.part")["join_ms"]["n"] > 0
 
 
+def test_a_machine_that_was_down_at_the_start_still_founds_its_calls(fleet: Fleet) -> None:
+    fleet.launch_all()
+    fleet.wait_until(-WARM_UP_S - 1)
+    for index in range(MACHINES):
+        fleet.kill(index)
+    fleet.wait_until(-WARM_UP_S + 0.5)
+    fleet.launch_all()
+    report = fleet.merge()
+    assert (report["calls"], report["peers"]) == (3, 21)
+    assert report["checked"]["events_acked"] > 20
+
+
+def test_a_disk_that_fills_is_named_and_gives_no_verdict(fleet: Fleet) -> None:
+    command = [PROGRAM, "swarm", fleet.scenario, "--threads", 1, "--state-dir", fleet.folder]
+    process = fleet.processes[0] = subprocess.Popen(
+        list(map(str, command)), stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True,
+        restore_signals=False)  # so SIGXFSZ stays ignored, as in Python
+    time.sleep(WARM_UP_S + 2)
+    resource.prlimit(process.pid, resource.RLIMIT_FSIZE, (0, 0))
+    said, complaint = process.communicate(timeout=90)
+    assert (process.returncode, said) == (1, "") and "--state-dir" in complaint
+
+
 def test_a_machine_that_stands_still_says_that_it_fell_behind(fleet: Fleet) -> None:
     fleet.launch_all()
     fleet.wait_until(1)
@@ -227,6 +251,16 @@ def test_machines_that_were_given_different_runs_say_so(fleet: Fleet) -> None:
     fleet.launch(1, "--scale", 5)
     for process in fleet.processes.values():
         assert "was given another scenario, --scale" in process.communicate(timeout=30)[1]
+
+
+def test_machines_with_an_edited_scenario_say_so(fleet: Fleet) -> None:
+    fleet.start += 60
+    fleet.launch(0)
+    fleet.scenario = fleet.folder / "edited.toml"
+    fleet.scenario.write_text(SCENARIO.replace("loss = 0.01", "loss = 0.1"))
+    fleet.launch(1)
+    for process in fleet.processes.values():
+        assert "was given another scenario" in process.communicate(timeout=30)[1]
 
 
 def test_a_machine_that_misses_the_start_says_so_at_once(fleet: Fleet) -> None:

@@ -116,9 +116,9 @@ std::string report_json(const Run& run) {
   report["ack_ms"] = spread(results.ack_us);
   report["join_ms"] = spread(results.join_us);
   report["wire_ratio"] = json_of(wire_ratio(results));
-  report["parent_changes_per_peer_hour"] = parent_changes_per_peer_hour(results).value_or(0);
-  report["host_changes_per_call_hour"] = per_call_hour(results.host_changes, run).value_or(0);
-  report["root_changes_per_call_hour"] = per_call_hour(results.root_changes, run).value_or(0);
+  report["parent_changes_per_peer_hour"] = json_of(parent_changes_per_peer_hour(results));
+  report["host_changes_per_call_hour"] = json_of(per_call_hour(results.host_changes, run));
+  report["root_changes_per_call_hour"] = json_of(per_call_hour(results.root_changes, run));
   report["flaps"] = results.flaps;
   report["disconnected"] = results.disconnected;
   report["cut_off"] = results.cut_off;

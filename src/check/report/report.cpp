@@ -18,8 +18,9 @@ void write_text(const std::filesystem::path& file, const std::string& text) {
 }
 
 std::string describe(const RunPlan& plan) {
-  return fmt::format("{} {} with seed {}, scale {} and {} shares", plan.mode, plan.scenario,
-                     plan.seed, plan.scale, plan.shares);
+  return fmt::format("{} {} with seed {}, scale {}, {} shares and inputs {:016x}, by {}", plan.mode,
+                     plan.scenario, plan.seed, plan.scale, plan.shares, plan.inputs,
+                     plan.release.empty() ? "0.3.0 or earlier" : plan.release);
 }
 
 }  // namespace

@@ -18,6 +18,8 @@ struct RunPlan {
   std::vector<std::string> events;  // labels
   std::string replay;               // a command that replays the call whose number follows it
   uint32_t shares = 1;              // shards or machines
+  std::string release;              // missing from the partial results of 0.3.0, like the next
+  uint64_t inputs = 0;              // a digest of the scenario, its traces and the calls chosen
   friend bool operator==(const RunPlan&, const RunPlan&) = default;
 };
 

@@ -2,6 +2,7 @@
 
 #include <list>
 #include <map>
+#include <set>
 
 #include "core/base/rate_limit.h"
 #include "core/rendezvous/protocol.h"
@@ -18,7 +19,8 @@ constexpr Duration kCookiePeriod = 10min;
 constexpr Duration kIntroductionSpacing = 10ms;
 constexpr Duration kIntroductionBurst = 2s;
 // More than one, so that forgetting outruns the arrival of new calls.
-constexpr int kExpiriesPerRequest = 4;
+constexpr size_t kExpiriesPerRequest = 4;
+constexpr size_t kRefusalsRemembered = 16'384;
 
 struct Slot {
   Time expires = kLongAgo;
@@ -67,13 +69,18 @@ class RendezvousServer::Desk {
   void handle(Time now, const Address& from, ByteView datagram) {
     ++counters_.requests;
     counters_.bytes_received += datagram.size();
-    expire(now);
+    expire(now, kExpiriesPerRequest);
     if (const auto request = read_request(datagram); request && is_known(from)) {
       ++(request->seeking ? counters_.lookups : counters_.refreshes);
       answer(now, from, *request, datagram.size());
     } else {
       ++counters_.malformed_dropped;
     }
+    counters_.calls = calls_.size();
+  }
+
+  void forget_ended_calls(Time now) {
+    expire(now, calls_.size());
     counters_.calls = calls_.size();
   }
 
@@ -94,7 +101,7 @@ class RendezvousServer::Desk {
     send(from, reply, reply.proven ? kMaxBytes : std::min(request_bytes, kMaxBytes));
     if (!reply.proven) return;
     if (reply.full) {
-      ++counters_.refused_full;
+      note_refusal(request.call);
     } else {
       store(call, now, from, request);
     }
@@ -124,6 +131,7 @@ class RendezvousServer::Desk {
     if (call == calls_.end()) {
       call = calls_.insert(calls_.end(), Call{request.call});
       index_.emplace(request.call, call);
+      refused_.erase(request.call);
     }
     calls_.splice(calls_.end(), calls_, call);
     call->stored_at = now;
@@ -135,8 +143,14 @@ class RendezvousServer::Desk {
     slot.note.assign(request.note.begin(), request.note.end());
   }
 
-  void expire(Time now) {
-    for (int i = 0; i < kExpiriesPerRequest && !calls_.empty(); ++i) {
+  // Its members keep asking, and it counts once.
+  void note_refusal(const CallId& call) {
+    if (refused_.size() == kRefusalsRemembered) refused_.clear();
+    counters_.refused_full += refused_.insert(call).second ? 1 : 0;
+  }
+
+  void expire(Time now, size_t most) {
+    for (size_t i = 0; i < most && !calls_.empty(); ++i) {
       if (calls_.front().stored_at + kAnchorLifetime > now) return;
       index_.erase(calls_.front().id);
       calls_.pop_front();
@@ -167,6 +181,7 @@ class RendezvousServer::Desk {
   Calls calls_;  // least recently stored first
   // A tree, because strangers choose the keys and could make those of a hash table collide.
   std::map<CallId, Calls::iterator> index_;
+  std::set<CallId> refused_;
   RendezvousCounters counters_;
 };
 
@@ -179,6 +194,8 @@ RendezvousServer::~RendezvousServer() = default;
 void RendezvousServer::handle_datagram(Time now, const Address& from, ByteView datagram) {
   desk_->handle(now, from, datagram);
 }
+
+void RendezvousServer::forget_ended_calls(Time now) { desk_->forget_ended_calls(now); }
 
 const RendezvousCounters& RendezvousServer::counters() const { return desk_->counters(); }
 

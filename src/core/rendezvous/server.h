@@ -40,6 +40,8 @@ class RendezvousServer {
   ~RendezvousServer();
 
   void handle_datagram(Time now, const Address& from, ByteView datagram);
+  // Before an idle server's counters are read.
+  void forget_ended_calls(Time now);
   const RendezvousCounters& counters() const;
 
  private:

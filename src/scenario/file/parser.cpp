@@ -14,6 +14,7 @@
 
 #include "core/base/ids.h"
 #include "core/boundary/gallery.h"
+#include "scenario/draws.h"
 #include "scenario/file/mahimahi.h"
 #include "scenario/file/table.h"
 #include "scenario/file/words.h"
@@ -326,6 +327,19 @@ Scenario read_scenario(Table& top) {
   return scenario;
 }
 
+// Printed afresh, so that remarks and layout do not count.
+uint64_t digest_of(const toml::table& document, const Scenario& scenario) {
+  std::ostringstream text;
+  text << document;
+  uint64_t digest = digest_with(0, text.str());
+  for (const LinkKind& link : scenario.links) {
+    for (const auto& trace : {link.trace_up, link.trace_down}) {
+      if (trace) digest = digest_with(digest, trace->times_ms());
+    }
+  }
+  return digest;
+}
+
 // What looks like a comment may be the last line of a long string, with keys after it.
 bool holds_no_key(absl::string_view line) {
   return absl::StartsWith(absl::StripLeadingAsciiWhitespace(line), "#") &&
@@ -357,7 +371,9 @@ Scenario parse(std::string_view toml, const std::string& file_name) {
   try {
     const toml::table document = toml::parse(toml);
     Table top(document, file_name, "the top level");
-    return read_scenario(top);
+    Scenario scenario = read_scenario(top);
+    scenario.digest = digest_of(document, scenario);
+    return scenario;
   } catch (const toml::parse_error& error) {
     std::istringstream lines{std::string(toml)};
     std::string line;

@@ -51,7 +51,6 @@ void HostedCall::begin() {
     for (Seat seat = 0; seat < director_.cast().size(); ++seat) {
       std::optional<PeerConfig> config = std::exchange(places_[seat].held_back, std::nullopt);
       if (!config) continue;
-      config->creates_call = false;
       start(seat, std::move(*config), DiskFate::kIntact);
     }
   }
@@ -150,12 +149,15 @@ void HostedCall::on_stall(Time from) {
   mark_all(false);
 }
 
-// The first machine that saw it all counts what belongs to the call and not to one peer.
+// The first machine that saw it all, or else the first that is left, counts what belongs to the
+// call and not to one peer.
 void HostedCall::finish() {
+  const std::pair own(facilities_.machine.began_late, facilities_.machine.index);
   const bool outranked = std::ranges::any_of(neighbours_, [&](const Neighbour* neighbour) {
-    return neighbour->is_whole() && neighbour->machine() < facilities_.machine.index;
+    return neighbour->is_present() &&
+           std::pair(neighbour->began_late(), neighbour->machine()) < own;
   });
-  witness_.finish(ended_at_, !outranked && !facilities_.machine.began_late);
+  witness_.finish(ended_at_, !outranked);
 }
 
 void HostedCall::add_member(Seat seat, const scenario::MemberPlan& member,

@@ -40,6 +40,7 @@ void Member::start(PeerConfig config, double drift_ppm) {
   config_ = std::move(config);
   clock_ = {kUptime * (1 + seat_), drift_ppm};
   disk_.open([this](const StoredState& stored) {
+    config_->creates_call &= stored.header.empty();  // as after its machine's restart
     stored_ = stored;
     wake_by(facilities_.now);
   });

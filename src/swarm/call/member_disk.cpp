@@ -41,11 +41,11 @@ void MemberDisk::note_wait(Time since) {
   facilities_.longest_disk_wait = std::max(facilities_.longest_disk_wait, facilities_.now - since);
 }
 
-void MemberDisk::on_written(WriteId write, bool durable) {
+void MemberDisk::on_written(WriteId write) {
   note_wait(unanswered_.front());
   unanswered_.erase(unanswered_.begin());
   if (closing_) return proceed();
-  written_(write, durable);
+  written_(write, true);
 }
 
 void MemberDisk::close(scenario::DiskFate fate) {
@@ -81,7 +81,13 @@ void MemberDisk::proceed() {
     const std::unique_ptr<Loaded> loaded = std::move(loaded_);
     store_ = std::make_unique<Store>(
         facilities_.loop, *facilities_.machine.disk_workers, std::move(loaded->folder),
-        [this](WriteId write, const std::string& failure) { on_written(write, failure.empty()); });
+        [this](WriteId write, const std::string& failure) {
+          if (!failure.empty()) {
+            throw std::runtime_error(
+                "a write to the disk of --state-dir failed, so there is no result: " + failure);
+          }
+          on_written(write);
+        });
     note_wait(asked_to_open_);
     std::exchange(opened_, nullptr)(loaded->stored);
   }

@@ -34,7 +34,7 @@ class MemberDisk {
   void in_background(std::function<void()> work);
   void load();
   void note_wait(Time since);
-  void on_written(WriteId write, bool durable);
+  void on_written(WriteId write);
 
   Facilities& facilities_;
   std::filesystem::path folder_;

@@ -96,7 +96,8 @@ void Neighbour::receive(Time now, const Heartbeat& head, ByteView notes) {
 
 void Neighbour::meet(const Heartbeat& head) {
   if (process_ != 0) report_silence(kNever);
-  whole_ = head.began_late == 0;
+  present_ = true;
+  began_late_ = head.began_late != 0;
   process_ = head.process;
   received_ = sent_ = acked_ = newest_serial_ = 0;
   unread_.clear();
@@ -145,7 +146,7 @@ void Neighbour::suspect(bool suspected) {
 void Neighbour::give_up() {
   if (complete_until_ == kNever) return;
   given_up_ = true;
-  whole_ = false;
+  present_ = false;
   complete_until_ = kNever;
   outgoing_ = {};
   sent_ = acked_ = 0;

@@ -61,8 +61,9 @@ class Neighbour {
   Duration silence(Time now) const { return now - heard_at_; }
   bool is_suspected() const { return suspected_; }
   bool has_all_notes() const { return acked_ == outgoing_.size(); }
-  // It ran from the start, and is not lost.
-  bool is_whole() const { return whole_; }
+  // It has been heard, and is not lost.
+  bool is_present() const { return present_; }
+  bool began_late() const { return began_late_; }
   // The shortest trip seen, by the two clocks: a bound on how far its clock is behind.
   Duration clock_error() const { return clock_error_; }
   uint64_t beats_heard() const { return beats_heard_; }
@@ -97,7 +98,8 @@ class Neighbour {
   Time heard_at_;
   Time last_word_ = kLongAgo;  // by its own clock, and with no note missing before it
   bool suspected_ = false;
-  bool whole_ = false;
+  bool present_ = false;
+  bool began_late_ = false;
   bool given_up_ = false;
   Duration clock_error_ = Duration::max();
   uint64_t newest_serial_ = 0;
