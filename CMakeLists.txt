@@ -27,6 +27,8 @@ if(NOT PROJECT_IS_TOP_LEVEL)
   foreach(part core rtp runtime api)
     add_subdirectory(src/${part})
   endforeach()
+  include(GNUInstallDirs)
+  install(TARGETS lanternhall_api LIBRARY NAMELINK_SKIP)
   return()
 endif()
 

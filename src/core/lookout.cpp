@@ -15,7 +15,7 @@ constexpr int kHails = 9;
 // A root whose own link is failing finds everyone overdue, and must not add to its load.
 constexpr size_t kHailsPerRound = 4;
 constexpr Duration kTellEvery = 250ms;
-// A list that the parent does not repeat is out of date.
+// A list that the parent does not repeat is out of date, and is checked.
 constexpr Duration kBelievedFor = 8 * kTellEvery;
 
 enum class Kind : uint8_t { kHail, kHere, kSilent };
@@ -36,10 +36,11 @@ void Lookout::run(const Roster& roster) {
   const Place& place = context_.place;
   const Time heard = last_heard();
   const bool alone = now - heard >= kOverdueAfter;
-  // The fault may have been this peer's own, so it starts afresh.
+  if (alone && !alone_) silent_before_alone_ = silent_;
+  // The fault may have been this peer's own, so it drops what it concluded meanwhile.
   if (std::exchange(alone_, alone) && !alone) {
     watching_since_ = kNever;
-    believe({});
+    believe(still_unheard(std::exchange(silent_before_alone_, {})));
   }
   if (place.is_root || alone) {
     watching_since_ = std::min(watching_since_, place.is_root ? now : heard);
@@ -48,7 +49,7 @@ void Lookout::run(const Roster& roster) {
     watching_since_ = kNever;
     overdue_.clear();
     if (place.root != kNobody) former_root_ = place.root;
-    if (now - confirmed_at_ > kBelievedFor) believe({});
+    if (now - confirmed_at_ > kBelievedFor) believe(still_unheard(silent_));
   }
   const bool news = !silent_.empty() || now - changed_at_ < kBelievedFor;
   if (news && now - told_at_ >= kTellEvery) tell_children();
@@ -88,6 +89,16 @@ void Lookout::judge(const Roster& roster) {
   }
   overdue_ = std::move(overdue);
   believe(std::move(silent));
+}
+
+// Only a word from it shows that a member is back, so each is asked for one.
+std::vector<MemberId> Lookout::still_unheard(std::vector<MemberId> silent) {
+  std::erase_if(silent, [&](MemberId member) {
+    const Contact* contact = transport_.find(member);
+    return contact != nullptr && context_.now - contact->last_heard <= kBelievedFor + kRound;
+  });
+  for (const MemberId member : silent) send(transport_, member, Kind::kHail);
+  return silent;
 }
 
 void Lookout::hail(Overdue& overdue, bool silent) {

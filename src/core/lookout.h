@@ -36,6 +36,7 @@ class Lookout {
   Time last_heard() const;
   void judge(const Roster& roster);
   void hail(Overdue& overdue, bool silent);
+  std::vector<MemberId> still_unheard(std::vector<MemberId> silent);
   void believe(std::vector<MemberId> silent);
   void tell_children();
 
@@ -45,6 +46,7 @@ class Lookout {
 
   Time watching_since_ = kNever;
   bool alone_ = false;
+  std::vector<MemberId> silent_before_alone_;
   MemberId former_root_ = kNobody;
   std::vector<Overdue> overdue_;
   size_t hails_left_ = 0;  // in this round

@@ -91,6 +91,9 @@ def test_a_git_url_serves_fetch_content(call: Call, tmp_path: Path) -> None:
     built = build_example(tmp_path, f"LANTERNHALL_GIT={origin.as_uri()}")
     assert_both_greeters_work(call, built)
 
+    run("cmake", "--install", built, "--prefix", tmp_path / "prefix")
+    assert list(tmp_path.glob("prefix/lib*/**/liblanternhall.so.*"))
+
     commands = run("ninja", "-C", built, "-t", "commands").splitlines()
     compiled = [command for command in commands if " -c " in command]
     assert all((" -O3 " in command) == ("lanternhall-src/src" in command) for command in compiled)

@@ -37,3 +37,9 @@ def test_no_folders_include_each_other_in_a_cycle() -> None:
         if header.parent != file.parent:
             needs[file.parent].add(header.parent)
     TopologicalSorter(needs).prepare()  # raises an error that names the cycle
+
+
+def test_nothing_waits_on_the_semaphore_that_loses_wake_ups() -> None:
+    """That of libstdc++ 12. The race takes minutes of CPU to show: api/waiting_room.h avoids it."""
+    sources = [file for part in ("src", "meet") for file in ROOT.glob(f"{part}/**/*.[ch]*")]
+    assert [file for file in sources if "#include <semaphore>" in file.read_text()] == []

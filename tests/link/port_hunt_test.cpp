@@ -55,6 +55,20 @@ TEST(PortHunt, WorksWhereOneServerCannotTellEitherItsKindOfNat) {
   EXPECT_LT(meet(kCone, kSymmetric, 1).times[95], 6s);
 }
 
+TEST(PortHunt, PhonesThatWaitForOneHomeSpendNothingOnEachOther) {
+  for (uint64_t seed = 0; seed < 5; ++seed) {
+    Mesh mesh(seed, cheap_suite());
+    for (size_t server = 1; server < Mesh::kServers; ++server) mesh.set_server(server, false);
+    Node& founder = mesh.add(kCone);
+    for (int phone = 0; phone < 11; ++phone) {
+      mesh.run_for(500ms);
+      mesh.add(kSymmetric);
+    }
+    // The home's budget allows about six hunts in 30 s.
+    EXPECT_TRUE(mesh.run_until([&] { return direct_links(mesh, founder) == 11; }, 75s)) << seed;
+  }
+}
+
 TEST(PortHunt, FindsPortsThatAreHandedOutInSequenceAtOnce) {
   const Meeting meeting =
       meet(kCone, {.nat = NatKind::kSymmetric, .ports = NatPorts::kSequential}, 3);

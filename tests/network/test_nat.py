@@ -1,50 +1,11 @@
 """Real processes in separate network namespaces, behind the kernel's own NAT."""
 
-from collections.abc import Iterator
-from pathlib import Path
-
 import pytest
 
-from harness import Call, Floor, Peer, now
-from harness.internet import Internet, Machine, Nat
+from harness import Call, now
+from harness.homes import add, add_speaker, home
+from harness.internet import Internet, Nat
 from harness.meeting import assert_whole
-from harness.network import Host, namespace_refusal
-
-
-@pytest.fixture
-def internet(tmp_path: Path) -> Iterator[Internet]:
-    if refusal := namespace_refusal():
-        pytest.skip(f"needs a user namespace: {refusal}")
-    with Internet(tmp_path) as made:
-        yield made
-
-
-@pytest.fixture
-def call(internet: Internet, tmp_path: Path) -> Iterator[Call]:
-    """Its invite gives the rendezvous by a host name, which has an IPv4 and an IPv6 address."""
-    with Call(tmp_path, internet) as made:
-        named = made.rendezvous.machine
-        made.rendezvous.kill()
-        made.rendezvous.machine = Host(0, "[::]", "")
-        made.rendezvous.launch()
-        made.rendezvous.machine = named
-        yield made
-        print(made.transcript())
-
-
-def add(call: Call, machine: Machine) -> Peer:
-    """With no word of its address or region, as a user would start it."""
-    call.network = machine
-    return call.add(listen=None, region=None)
-
-
-def add_speaker(call: Call, machine: Machine) -> tuple[Peer, Floor]:
-    peer = add(call, machine)
-    return peer, call.speak(peer)
-
-
-def home(internet: Internet, nat: Nat = Nat.CONE) -> Machine:
-    return internet.machine_behind(internet.router(nat))
 
 
 def test_peers_behind_separate_nats_form_a_call_that_outlives_its_host(

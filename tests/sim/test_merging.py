@@ -14,8 +14,14 @@ name = "two"
 seed = 1
 warm_up_s = 4
 duration_s = 2
-links = [{name = "line", weight = 1, up_kbps = 9000, delay_ms = 5, trace_down = "trace"}]
 calls = [{name = "calls", count = 2, size = 3, video_kbps = 100}]
+[[links]]
+name = "line"
+weight = 1
+up_kbps = 9000
+down_kbps = 9000
+delay_ms = 5
+trace_down = "trace"
 """
 
 

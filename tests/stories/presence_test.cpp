@@ -26,7 +26,8 @@ TEST_P(Silence, IsKnownToAllWithinTwoSecondsAndEndsWithARestart) {
   call.kill(GetParam());
   call.run_for(2s);
   for (const std::string& name : kEveryone) {
-    if (name != GetParam()) EXPECT_THAT(silent_at(call, name), ElementsAre(GetParam())) << name;
+    if (name == GetParam()) continue;
+    EXPECT_THAT(silent_at(call, name), ElementsAre(GetParam())) << name;
   }
   call.restart(GetParam());
   ASSERT_TRUE(call.settle());
@@ -44,6 +45,22 @@ TEST(Presence, EitherOfTwoNoticesTheOthersDeath) {
     call.kill(dead);
     call.run_for(2s);
     EXPECT_THAT(silent_at(call, alive), ElementsAre(dead));
+  }
+}
+
+TEST(Presence, ADeadMemberIsNotBackBecauseAnotherWasAway) {
+  for (const char* name : {"ada", "bo", "fay"}) {
+    Story call;
+    call.join_all(kEveryone, {.max_children = 2});
+    call.run_for(3s);
+    call.kill("gus");
+    call.run_for(3s);
+    call.pause(name, 3s);
+    call.run_for(3s);
+    EXPECT_FALSE(
+        call.run_until([&] { return std::ranges::count(silent_at(call, name), "gus") == 0; }, 5s))
+        << name;
+    EXPECT_THAT(silent_at(call, name), ElementsAre("gus")) << name;
   }
 }
 

@@ -255,10 +255,10 @@ def test_machines_that_were_given_different_runs_say_so(fleet: Fleet) -> None:
 
 def test_machines_with_an_edited_scenario_say_so(fleet: Fleet) -> None:
     fleet.start += 60
-    fleet.launch(0)
+    fleet.launch(0, "--scale", 4)  # enough for these two to share a call
     fleet.scenario = fleet.folder / "edited.toml"
     fleet.scenario.write_text(SCENARIO.replace("loss = 0.01", "loss = 0.1"))
-    fleet.launch(1)
+    fleet.launch(1, "--scale", 4)
     for process in fleet.processes.values():
         assert "was given another scenario" in process.communicate(timeout=30)[1]
 

@@ -84,8 +84,8 @@ class Call:
         peer = Peer(name, self.folder, self.network, self._pump, self._ledger)
         self.peers[name] = peer
         defaults = {"region": f"region{number % REGIONS}", "uplink_kbps": UPLINK_KBPS}
+        start = ["start", "--rendezvous", str(options.pop("servers", self.rendezvous.address))]
         self._options[peer] = _arguments(peer.own_options() | defaults | options)
-        start = ["start", "--rendezvous", self.rendezvous.address]
         verb = ["join", self.invite] if self.invite else start
         peer.launch([self.program, *verb, *self._options[peer]], read_output)
         if not self.invite:

@@ -90,6 +90,16 @@ class Internet(Machine):
             machine.run(f"ip address add dev wan {PUBLIC_V6}:{number}/64 nodad")
         return machine
 
+    def give_ipv6(self, machine: Machine) -> None:
+        """A second interface, with a public address."""
+        self._plugs += 1
+        self.run(
+            f"ip link add name port{self._plugs} type veth peer name six netns {machine.pid}\n"
+            f"ip link set port{self._plugs} master switch up"
+        )
+        address = f"{PUBLIC_V6}:{self._plugs}/64"
+        machine.run(f"ip link set six up; ip address add dev six {address} nodad")
+
     def router(self, nat: Nat, firewall: bool = True) -> Machine:
         """Every home uses the same private addresses, as real ones do.
 

@@ -1,5 +1,7 @@
 #include "core/link/card.h"
 
+#include "core/link/scope.h"
+
 namespace lanternhall::link {
 namespace {
 
@@ -18,13 +20,12 @@ auto signed_part(BootId boot, const PublicKey& exchange) {
 }  // namespace
 
 bool shares_address(const Details& a, const Details& b) {
-  constexpr uint8_t kV4Loopback = 127;
   constexpr size_t kV6SubnetBytes = 8;
   if (!is_known(a.outside) || !is_known(b.outside)) return false;
   const auto& ip = a.outside.ip;
-  if (is_ipv4(a.outside)) return ip == b.outside.ip && ip[kV4PrefixBytes] != kV4Loopback;
-  const bool global = (ip[0] & 0xe0) == 0x20;  // 2000::/3
-  return global && std::equal(ip.begin(), ip.begin() + kV6SubnetBytes, b.outside.ip.begin());
+  if (is_ipv4(a.outside)) return ip == b.outside.ip && !is_own_machines(a.outside);
+  return is_public(a.outside) &&
+         std::equal(ip.begin(), ip.begin() + kV6SubnetBytes, b.outside.ip.begin());
 }
 
 Credentials make_credentials(const CipherSuite& suite, const SigningKey& key, BootId boot,

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "core/link/scope.h"
+
 namespace lanternhall::link {
 namespace {
 
@@ -20,6 +22,19 @@ constexpr int kCopiesOfAWithdrawal = 2;
 auto anchor_rank(const Contact& contact, MemberId host) {
   const Nat nat = contact.profile.nat;
   return std::tuple(nat == Nat::kSymmetric, contact.id != host, nat != Nat::kOpen, contact.id);
+}
+
+// The rendezvous sees a member on its own machine at an address that is of no use elsewhere.
+rendezvous::Entry as_seen_from_here(rendezvous::Entry entry, const Address& server) {
+  if (is_own_machines(entry.address) && !is_own_machines(server)) entry.address.ip = server.ip;
+  return entry;
+}
+
+bool has_family(const Details& details, bool ipv4) {
+  const auto fits = [ipv4](const Address& address) {
+    return is_public(address) && is_ipv4(address) == ipv4;
+  };
+  return fits(details.outside) || std::ranges::any_of(details.locals, fits);
 }
 
 }  // namespace
@@ -66,6 +81,27 @@ bool Finder::is_better_anchor(const Contact& contact) const {
          anchor_rank(contact, host_) < anchor_rank(identity_.contact(), host_);
 }
 
+// A newcomer may have only one address family. So if the best anchors all lack one, the best member
+// that has it takes the last place.
+size_t Finder::anchor_place() const {
+  using Candidate = std::pair<decltype(anchor_rank(identity_.contact(), host_)), const Details*>;
+  const Details* const own = &identity_.details();
+  std::vector<Candidate> line{{anchor_rank(identity_.contact(), host_), own}};
+  for (const Contact& contact : directory_.contacts()) {
+    const Link* link = contact.path != Path::kNone ? directory_.current(contact.id) : nullptr;
+    if (link != nullptr) line.emplace_back(anchor_rank(contact, host_), &link->card.details);
+  }
+  std::ranges::sort(line, {}, &Candidate::first);
+  for (const bool ipv4 : {true, false}) {
+    const auto best = std::ranges::find_if(
+        line, [&](const Candidate& one) { return has_family(*one.second, ipv4); });
+    if (best == line.end() || std::cmp_less(best - line.begin(), rendezvous::kAnchorsPerCall))
+      continue;
+    std::rotate(line.begin() + rendezvous::kAnchorsPerCall - 1, best, best + 1);
+  }
+  return std::ranges::find(line, own, &Candidate::second) - line.begin();
+}
+
 // Members behind symmetric NATs depend on an anchor without one, and a quiet link would take a
 // keepalive to show that it has died.
 void Finder::check_on_open_anchors() {
@@ -83,8 +119,7 @@ void Finder::review_role(bool alone, bool settled) {
   const bool only_door =
       identity_.details().profile.nat == Nat::kOpen && !directory_.knows_open_member();
   if (!alone && (settled || only_door)) {
-    role_.rank = std::ranges::count_if(
-        directory_.contacts(), [&](const Contact& contact) { return is_better_anchor(contact); });
+    role_.rank = anchor_place();
     role_.anchor = role_.rank < rendezvous::kAnchorsPerCall;
     check_on_open_anchors();
   }
@@ -118,7 +153,9 @@ std::optional<Whereabouts::Sighting> Finder::on_reply(ByteView datagram) {
   const Duration round_trip = context_.now - client_.asked_at(*server);
   listed_[*server].clear();
   for (const auto& entry : std::span(reply->entries).first(reply->count)) {
-    if (const MemberId member = meet(entry, false, round_trip); member != kNobody) {
+    if (const MemberId member =
+            meet(as_seen_from_here(entry, context_.config.rendezvous[*server]), false, round_trip);
+        member != kNobody) {
       listed_[*server].push_back(member);
     }
   }

@@ -40,6 +40,7 @@ class Finder {
  private:
   void send(const RendezvousClient::Errand& errand);
   bool is_better_anchor(const Contact& contact) const;
+  size_t anchor_place() const;
   void check_on_open_anchors();
   // kNobody if the entry is not of another member who may be in the call, and holds its log.
   MemberId meet(const rendezvous::Entry& entry, bool it_is_looking, Duration round_trip = {});

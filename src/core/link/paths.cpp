@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "core/link/scope.h"
+
 namespace lanternhall::link {
 namespace {
 
@@ -144,7 +146,8 @@ void Paths::punch(Link& link, const Address& except) {
   }
   try_at(link.hunt.found);
   for (const Address& local : theirs.locals) {
-    if (local != link.hint && (!is_ipv4(local) || may_share_network(ours, theirs))) try_at(local);
+    const bool in_reach = !is_ipv4(local) || is_public(local) || may_share_network(ours, theirs);
+    if (local != link.hint && in_reach) try_at(local);
   }
 }
 

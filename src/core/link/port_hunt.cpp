@@ -57,9 +57,23 @@ bool PortHunt::is_huntable(const Link& link) const {
   // A refusal explains the failure better than a NAT that nobody has seen, and tries would make a
   // plain Linux router change its port.
   if (identity_.details().profile.nat == Nat::kUnknown && link.puncher.taking_turns()) return false;
+  // Two that may both be symmetric would spend the mappings that a sure hunt needs.
+  const bool gamble =
+      identity_.details().profile.nat == Nat::kUnknown && may_be_symmetric(link.profile().nat);
+  if (gamble && !is_direct(link) && knows_a_cone()) return false;
   return (link.stage == Stage::kStranger || link.stage == Stage::kCurrent) &&
          (opens_for(link) || tries_for(link)) && is_known(link.card.details.outside) &&
          is_known(identity_.details().outside);
+}
+
+bool PortHunt::knows_a_cone() const {
+  return std::ranges::any_of(directory_.links(), [&](const auto& link) {
+    return link->profile().nat == Nat::kCone && link->stage != Stage::kBanned && is_alive(*link);
+  });
+}
+
+bool PortHunt::is_alive(const Link& link) const {
+  return answers(link) || context_.now - link.hunt.listed_at < kListedFor;
 }
 
 bool PortHunt::answers(const Link& link) const {
@@ -168,8 +182,7 @@ Link* PortHunt::next_to_ask(std::span<const MemberId> needed) const {
       direct += hunt.phase == Phase::kHunting || now - hunt.since < kAnswerWithin;
       promised += hunt.phase == Phase::kAsked ? kSockets : kSockets - hunt.opened;
     } else if (hunt.phase == Phase::kIdle && is_huntable(*link) && opens_for(*link) &&
-               (answers(*link) || now - hunt.listed_at < kListedFor) &&
-               now - hunt.since >= kFirstPause * (1 << hunt.failures) &&
+               is_alive(*link) && now - hunt.since >= kFirstPause * (1 << hunt.failures) &&
                (nat == Nat::kSymmetric || now - link->since >= kPunchFirstFor) &&
                (best == nullptr || rank(*link) > rank(*best))) {
       best = link.get();

@@ -42,6 +42,8 @@ class PortHunt {
 
  private:
   bool is_huntable(const Link& link) const;
+  bool knows_a_cone() const;
+  bool is_alive(const Link& link) const;
   bool answers(const Link& link) const;
   bool is_direct(const Link& link) const { return answers(link) && link.route.direct(); }
   bool names_us(const Link& link) const;

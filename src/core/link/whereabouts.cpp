@@ -1,5 +1,7 @@
 #include "core/link/whereabouts.h"
 
+#include "core/link/scope.h"
+
 namespace lanternhall::link {
 namespace {
 
@@ -21,7 +23,9 @@ bool Whereabouts::record(const Sighting& sighting) {
   const bool changed =
       is_known(before) && before != seen && (before == outside_ || !is_local(before));
   // IPv4 is where the NATs are, and IPv6 addresses are on the card anyway.
-  const bool first = !is_known(outside_) || (is_ipv4(seen) && !is_ipv4(outside_));
+  // A witness on this machine, such as a rendezvous, knows less than any other.
+  const bool first = !is_known(outside_) || (is_ipv4(seen) && !is_ipv4(outside_)) ||
+                     (is_own_machines(outside_) && !is_own_machines(seen));
   const bool same_ip = seen.ip == outside_.ip;
   if (!first && !same_ip && (!changed || is_ipv4(seen) != is_ipv4(outside_))) return false;
 
@@ -29,7 +33,10 @@ bool Whereabouts::record(const Sighting& sighting) {
   const bool moved = !first && changed && (!same_ip || new_port);
   const bool comparable = !first && !moved && sighting.witness != last_.witness &&
                           context_.now - last_at_ < kComparableFor;
-  if (moved) differed_at_ = kLongAgo;
+  if (moved) {
+    nat_ = Nat::kUnknown;
+    differed_at_ = kLongAgo;
+  }
   if (is_local(seen)) {
     nat_ = Nat::kOpen;
   } else if (comparable) {
@@ -72,7 +79,11 @@ Details Whereabouts::describe(uint32_t uplink_kbps, uint16_t lag_ms, uint32_t do
       details.locals[count++] = address;
     }
   };
-  const std::vector<Address>& locals = context_.config.local_addresses;
+  std::vector<Address> locals = context_.config.local_addresses;
+  // A private IPv6 address is of use only where the public one is too.
+  std::stable_partition(locals.begin(), locals.end(), [](const Address& address) {
+    return is_ipv4(address) || is_public(address);
+  });
   if (const auto v4 = std::ranges::find_if(locals, is_ipv4); v4 != locals.end()) offer(*v4);
   if (const auto v6 = std::ranges::find_if_not(locals, is_ipv4); v6 != locals.end()) offer(*v6);
   std::ranges::for_each(locals, offer);

@@ -60,9 +60,14 @@ void RendezvousClient::plan() {
   const size_t first = Reader(call_).fixed<uint32_t>();
   const size_t working = servers_.size() - std::ranges::count_if(servers_, &Server::failing);
   size_t holders = 0;
-  for (size_t i = 0; i < servers_.size() && (widely || holders < kHolders); ++i) {
+  std::array<bool, 2> family_held{};  // a newcomer may have only one
+  for (size_t i = 0; i < servers_.size(); ++i) {
     const size_t position = (first + i) % servers_.size();
     Server& server = servers_[position];
+    bool& held = family_held[is_ipv4(context_->config.rendezvous[position]) ? 0 : 1];
+    // Members' lists differ once servers have been added, and every invite names the first.
+    if (!widely && holders >= kHolders && held && position != 0) continue;
+    held |= !server.failing();
     // One that fails does not hold up the rest, so places change as servers go and return.
     const size_t place = server.failing() || working <= role_.rank ? i : holders;
     holders += !server.failing();

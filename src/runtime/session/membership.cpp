@@ -53,21 +53,8 @@ Invite new_invite(std::string_view rendezvous) {
   return invite;
 }
 
-struct Resolved {
-  std::vector<Address> addresses;
-  std::vector<std::string> failures;
-};
-
-Resolved resolve_rendezvous(const Invite& invite, const Address& bound) {
-  Resolved resolved;
-  for (const HostPort& server : invite.rendezvous) {
-    try {
-      resolved.addresses.push_back(locate_rendezvous(server, bound));
-    } catch (const std::runtime_error& error) {
-      resolved.addresses.emplace_back();
-      resolved.failures.emplace_back(error.what());
-    }
-  }
+Located resolve_rendezvous(const Invite& invite, const Address& bound) {
+  Located resolved = locate_rendezvous(invite.rendezvous, bound);
   if (resolved.failures.size() == invite.rendezvous.size()) {
     fail("{}", fmt::join(resolved.failures, "; "));
   }
@@ -130,7 +117,7 @@ Membership open_membership(const CallOptions& options, const Address& bound) {
   Invite invite = joins ? parse_invite(options.invite) : new_invite(options.rendezvous);
   std::string name = checked_label("name", options.name);
   const std::string region = checked_label("region", options.region);
-  const Resolved servers = resolve_rendezvous(invite, bound);
+  const Located servers = resolve_rendezvous(invite, bound);
   std::vector<std::string> warnings = servers.failures;
   auto [folder, own_identity, home, switches] = choose_folder(
       options, invite.call, name,

@@ -14,15 +14,16 @@ constexpr uint64_t kTooManyUnanswered = 7;
 constexpr Duration kNameHoldsFor = 20s;
 constexpr Duration kSilentNameHoldsFor = 2s;
 constexpr Duration kCollectEvery = 50ms;
+constexpr uint64_t kNextAddressAfter = 3;  // requests with no answer
+constexpr Duration kOtherNamesAwaitedFor = 250ms;
 
 bool is_name(const HostPort& server) {
   return server.host.find(':') == std::string::npos &&
          server.host.find_first_not_of("0123456789.") != std::string::npos;
 }
 
-}  // namespace
-
-Address locate_rendezvous(const HostPort& server, const Address& bound) {
+// Best first.
+std::vector<Address> addresses_of(const HostPort& server, const Address& bound) {
   std::vector<Address> addresses = resolve(server);
   if (std::ranges::any_of(addresses, is_wildcard)) {
     throw std::runtime_error(fmt::format(
@@ -37,9 +38,48 @@ Address locate_rendezvous(const HostPort& server, const Address& bound) {
         fmt::format("the rendezvous {} cannot be reached from {}: one is IPv4 and the other IPv6",
                     to_string(server), ip_to_string(bound)));
   }
-  return std::ranges::min(addresses, {}, [](const Address& each) {
-    return std::tuple(!has_route(each), !is_v4(each), each);
-  });
+  if (std::ranges::any_of(addresses, has_route)) std::erase_if(addresses, std::not_fn(has_route));
+  std::ranges::sort(addresses, {},
+                    [](const Address& each) { return std::pair(!is_v4(each), each); });
+  return addresses;
+}
+
+// The thread is not joined: a name service that hangs must hold up nothing.
+RendezvousWatch::Lookup begin_lookup(const HostPort& server, const Address& bound) {
+  std::packaged_task<std::vector<Address>()> task([=] { return addresses_of(server, bound); });
+  RendezvousWatch::Lookup lookup = task.get_future();
+  if (is_name(server)) {
+    std::thread(std::move(task)).detach();
+  } else {
+    task();
+  }
+  return lookup;
+}
+
+bool is_over(const RendezvousWatch::Lookup& lookup) {
+  return lookup.wait_for(0s) == std::future_status::ready;
+}
+
+}  // namespace
+
+Located locate_rendezvous(std::span<const HostPort> servers, const Address& bound) {
+  std::vector<RendezvousWatch::Lookup> lookups;
+  for (const HostPort& server : servers) lookups.push_back(begin_lookup(server, bound));
+  Located located{std::vector<Address>(servers.size())};
+  size_t awaited = lookups.size();
+  for (Time until = kNever; awaited > 0 && boot_time() < until;) {
+    for (size_t at = 0; at < lookups.size(); ++at) {
+      if (!lookups[at].valid() || lookups[at].wait_for(1ms) != std::future_status::ready) continue;
+      --awaited;
+      try {
+        located.addresses[at] = lookups[at].get().front();
+        until = std::min(until, boot_time() + kOtherNamesAwaitedFor);
+      } catch (const std::runtime_error& error) {
+        located.failures.emplace_back(error.what());
+      }
+    }
+  }
+  return located;
 }
 
 RendezvousWatch::RendezvousWatch(EventLoop& loop, const Address& bound, OnMoved on_moved)
@@ -66,36 +106,47 @@ bool RendezvousWatch::on_sent(const Address& to) {
 
 void RendezvousWatch::on_received(const Address& from) {
   for (Server& server : servers_) {
-    if (server.address.port == from.port && server.address == from) server.unanswered = 0;
+    if (server.address.port == from.port && server.address == from)
+      server.unanswered = server.moved_at_count = 0;
   }
 }
 
-// The thread is not joined: a name service that hangs must not hold up leaving.
 void RendezvousWatch::look_up(Server& server) {
   if (server.lookup.valid() || !is_name(server.name)) return;
   server.looked_up = loop_.now();
-  std::packaged_task<Address()> task([name = server.name, bound = bound_, last = server.address] {
-    try {
-      return locate_rendezvous(name, bound);
-    } catch (const std::runtime_error&) {
-      return last;
-    }
-  });
-  server.lookup = task.get_future();
-  std::thread(std::move(task)).detach();
+  try {
+    server.lookup = begin_lookup(server.name, bound_);
+  } catch (const std::system_error&) {  // no thread is to be had, so the next request tries again
+    return;
+  }
   collector_.set(loop_.now() + kCollectEvery);
+}
+
+// It keeps an address that answers, and otherwise tries each in turn.
+Address RendezvousWatch::choice_for(Server& server) {
+  std::vector<Address> found;
+  try {
+    found = server.lookup.get();
+  } catch (const std::runtime_error&) {
+    return server.address;
+  }
+  auto choice = std::ranges::find(found, server.address);
+  if (choice != found.end() && server.unanswered - server.moved_at_count >= kNextAddressAfter)
+    ++choice;
+  return choice == found.end() ? found.front() : *choice;
 }
 
 void RendezvousWatch::collect() {
   for (size_t index = 0; index < servers_.size(); ++index) {
     Server& server = servers_[index];
     if (!server.lookup.valid()) continue;
-    if (server.lookup.wait_for(0s) != std::future_status::ready) {
+    if (!is_over(server.lookup)) {
       collector_.set(loop_.now() + kCollectEvery);
-    } else if (const Address found = server.lookup.get(); found != server.address) {
-      server.address = found;
-      server.unanswered = 0;
-      on_moved_(index, found);
+    } else if (const Address chosen = choice_for(server); chosen != server.address) {
+      if (!is_known(server.address)) server.unanswered = 0;
+      server.address = chosen;
+      server.moved_at_count = server.unanswered;
+      on_moved_(index, chosen);
     }
   }
 }

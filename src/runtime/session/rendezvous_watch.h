@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <future>
+#include <span>
 #include <vector>
 
 #include "runtime/net/addresses.h"
@@ -9,14 +10,20 @@
 
 namespace lanternhall {
 
-// Where a socket bound to `bound` reaches that rendezvous. May wait for the name service.
-// Throws std::runtime_error, naming the cause.
-Address locate_rendezvous(const HostPort& server, const Address& bound);
+struct Located {
+  std::vector<Address> addresses;  // for each server; unknown if its name has not resolved
+  std::vector<std::string> failures;
+};
+
+// Where a socket bound to `bound` reaches each rendezvous. It waits for the name service only until
+// one is known, and a moment more.
+Located locate_rendezvous(std::span<const HostPort> servers, const Address& bound);
 
 // Follows each rendezvous's name as it moves, and notices one that does not answer. The call goes
 // on without it, so nothing else would tell whoever mistyped its address that nobody can join.
 class RendezvousWatch {
  public:
+  using Lookup = std::future<std::vector<Address>>;
   using OnMoved = std::function<void(size_t server, const Address& address)>;
 
   RendezvousWatch(EventLoop& loop, const Address& bound, OnMoved on_moved);
@@ -33,9 +40,11 @@ class RendezvousWatch {
     Address address;
     uint64_t unanswered = 0;
     Time looked_up;
-    std::future<Address> lookup;
+    Lookup lookup;
+    uint64_t moved_at_count = 0;  // how many of the unanswered went to its other addresses
   };
 
+  static Address choice_for(Server& server);
   void look_up(Server& server);
   void collect();
 

@@ -1,0 +1,20 @@
+# An invite was refused as people paste it
+
+**Found by** the project's own list of limits, and then independent testing of the commands.
+
+**How it showed.** With a full stop after it, in brackets, from a quoted mail, with a capital or with typeset hyphens, it
+was "damaged" or "not an invite".
+
+**Cause.** Only spaces and a few kinds of quote were taken off.
+
+**Fix.** The text is reduced to the characters that an invite can hold, with typeset dashes turned back. From each prefix,
+the checksum shows at which word the invite ends. Two different invites in one text are refused, since a quoted mail may
+hold a replaced one.
+
+**What failed, or was rejected.** Once words before an invite were passed over, `--name Kaiser Wilhelm INVITE` joined as
+"Kaiser": "Wilhelm" contains the prefix, and was taken for the first piece. An existing test caught it. The command now
+tries the last possible beginning first.
+
+**Test.** `Invite.IsFoundInWhatPeoplePasteAroundIt` and `Invite.OneOfTwoIsNotGuessed`.
+
+**Cost.** None.

@@ -1,0 +1,25 @@
+#pragma once
+
+#include "core/base/address.h"
+
+// How far an address is of use.
+namespace lanternhall::link {
+
+// Only on its own machine.
+constexpr bool is_own_machines(const Address& address) {
+  constexpr Address kV6{{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1}};
+  return is_ipv4(address) ? address.ip[kV4PrefixBytes] == 127 : address.ip == kV6.ip;
+}
+
+// From anywhere: not in the private, shared, link-local or unique local ranges.
+constexpr bool is_public(const Address& address) {
+  if (!is_known(address) || is_own_machines(address)) return false;
+  if (!is_ipv4(address)) return (address.ip[0] & 0xe0) == 0x20;
+  const uint8_t first = address.ip[kV4PrefixBytes];
+  const uint8_t second = address.ip[kV4PrefixBytes + 1];
+  return first != 10 && (first != 172 || (second & 0xf0) != 16) &&
+         (first != 192 || second != 168) && (first != 100 || (second & 0xc0) != 64) &&
+         (first != 169 || second != 254);
+}
+
+}  // namespace lanternhall::link
