@@ -17,6 +17,9 @@ a longer absence still locks a member out. A request without the server's cookie
 **Wrong guess.** To spare the rendezvous, the anchors first looked only while some member was out of touch. `DevicesAtRandom.*` failed in half its seeds: a laptop that had slept through both a
 change of device and a new invite belongs to a member who is in touch, so it was never found, and never told.
 
+My first version also let a restarted peer link with anyone who had joined in its stored log, the kicked included. It now goes by where that log ends
+(`.GivesAKickedPersonNoAddressWhileTheNextMeetingWaitsForItsHost`).
+
 **Tests.** `ReplacedInvite.LocksOut*`, `.DoesNotKeepAPairApart*` and `.ThatIsGivenToAFolder*`. `.GivesAKickedPersonNoAddress*` and `.IsNeededByAGuest*` passed before too, and guard against opening too much.
 
 **Cost.** After a replacement, two members each send each server a request of 1,152 bytes for each replaced secret: twice a second at first, and every 10 s

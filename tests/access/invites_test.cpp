@@ -149,6 +149,22 @@ TEST_F(ReplacedInvite, GivesAKickedPersonNoAddressThoughAMemberIsAway) {
   EXPECT_EQ(leaks, 0);
 }
 
+TEST_F(ReplacedInvite, GivesAKickedPersonNoAddressWhileTheNextMeetingWaitsForItsHost) {
+  gather(3);
+  Device& pest = call[2];
+  ASSERT_TRUE(call[0].is_acked(call[0].request(RequestKind::kKick, pest.name)));
+  replace();
+  call[1].leave();
+  call[0].leave();
+  call.run_for(rendezvous::kAnchorLifetime);
+  pest.disk = {};
+  pest.start();
+  call[1].start();
+  count_leaks_to(pest);
+  call.run_for(20s);
+  EXPECT_EQ(leaks, 0);
+}
+
 using KnownIssue = ReplacedInvite;
 
 TEST_F(KnownIssue, AKickAloneGivesItsTargetNoAddress) {

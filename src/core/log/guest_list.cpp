@@ -53,9 +53,9 @@ Trust GuestList::trust_in(MemberId member, bool caught_up) const {
 }
 
 bool GuestList::may_be_back(MemberId member, bool caught_up) const {
-  const Account* account = replica_.ledger().account(member);
-  return (account && account->keeps_name()) ||
-         (!caught_up && joined_in_stored_log_.contains(member));
+  const Account* account =
+      (caught_up ? replica_.ledger() : replica_.whole_ledger()).account(member);
+  return account && account->keeps_name();
 }
 
 std::vector<Secret> GuestList::retired_in(const Ledger& ledger) const {
