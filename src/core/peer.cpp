@@ -96,7 +96,7 @@ class Peer::Parts final : private LinkListener, private FeedGate {
 
   void begin_leaving() {
     leaving_since_ = std::min(leaving_since_, context.now);
-    tree.set_retiring(true);
+    log.begin_leaving();
   }
 
   bool leaving() const { return leaving_since_ != kNever; }
@@ -172,7 +172,7 @@ class Peer::Parts final : private LinkListener, private FeedGate {
   void update_state() {
     if (stopped_) return;
     const Time now = context.now;
-    if (leaving() && !left_log_ && (tree.retired() || now - leaving_since_ >= kHandOverWithin)) {
+    if (leaving() && !left_log_ && (tree.may_leave() || now - leaving_since_ >= kHandOverWithin)) {
       left_log_ = true;
       log.leave();
     }
@@ -283,10 +283,12 @@ void Peer::leave(Time now) {
 }
 
 void Peer::prepare_to_sleep(Time now) {
-  parts_->handle(now, [&] { parts_->tree.set_retiring(true); });
+  parts_->handle(now, [&] { parts_->log.set_resting(true); });
 }
 
-bool Peer::ready_to_sleep() const { return parts_->stopped() || parts_->tree.retired(); }
+bool Peer::ready_to_sleep() const {
+  return parts_->stopped() || (parts_->tree.may_sleep() && parts_->log.released());
+}
 
 void Peer::set_local_addresses(std::vector<Address> addresses) {
   parts_->context.config.local_addresses = std::move(addresses);
@@ -299,7 +301,7 @@ void Peer::look_for_paths(Time now) {
 void Peer::network_changed(Time now) {
   parts_->handle(now, [&] {
     parts_->links.on_network_changed();
-    parts_->tree.set_retiring(parts_->leaving());
+    parts_->log.set_resting(false);
   });
 }
 

@@ -37,7 +37,8 @@ class Peer {
   void set_away(Time now, bool away);
   // Hands over, then ends in PeerState::kLeft within 3 s.
   void leave(Time now);
-  // Gives away children and the host role. Any later network_changed() takes duties again.
+  // Gives away children, the host role and its seat. Any later network_changed() takes duties
+  // again.
   void prepare_to_sleep(Time now);
   bool ready_to_sleep() const;
   void set_local_addresses(std::vector<Address> addresses);

@@ -282,6 +282,24 @@ Body body_of(Reader in) {
   return read_as<Body>(in);
 }
 
+TEST_F(Transfer, DoesNotSendTheRootBackWhileTheHostsRoleIsOnItsWay) {
+  Rule& no_order = call.lose(MessageType::kAppend).to("bo").only_if([](Reader in) {
+    return body_of<control::Append>(in).take_over;
+  });
+  call.lose(MessageType::kSuspicion);
+  hand_over();
+  call.run_for(5500ms);
+  no_order.end();
+  call.when("bo", TraceKind::kStood, [&] { call.delay(MessageType::kVote, 350ms); });
+  call.when("bo", TraceKind::kElected, [&] { call.delay(MessageType::kAppendReply, 700ms); });
+  call.run_for(3s);
+  call.heal();
+  call.run_for(3s);
+
+  EXPECT_EQ(call.host(), "bo");
+  EXPECT_EQ(call.count("ada", TraceKind::kRootBegan), 0U);
+}
+
 struct Message {
   const char* name;
   Kind kind;

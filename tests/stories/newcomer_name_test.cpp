@@ -24,6 +24,32 @@ TEST_F(NewcomersName, AMoveWaitsForTheJoin) {
   EXPECT_EQ(call.parent("ada"), "eli");
 }
 
+TEST(SlowNews, AMoveWaitsLongerForTheNameOfANewcomerThatItHears) {
+  Story call;
+  call.join_all({"ada", "bo", "cy", "di", "eli", "fay"});
+  call.run_for(3s);
+  Rule& news = call.lose(Channel::kLog).to("fay");
+  call.join("gus");
+  const Ticket move = call.move("fay", "gus");
+  call.run_for(1s);
+  news.end();
+
+  EXPECT_EQ(call.await(move), Answer::kAcked);
+}
+
+TEST(CrossedMove, DoesNotTakeTheNamedParentBelowTheOneWhoWaitsForIt) {
+  Story call;
+  call.join_all({"ada", "bo", "cy", "di"});
+  for (const char* name : {"bo", "cy"}) call.place(name, "ada");
+  call.place("di", "cy");
+  call.run_for(1s);
+  call.lose(tree::Grant{}).from("di").times(5);
+  const Ticket asked = call.move("bo", "di");
+  call.move("cy", "bo");
+
+  EXPECT_EQ(call.await(asked), Answer::kAcked);
+}
+
 TEST_F(NewcomersName, ATransferWaitsForTheJoin) {
   EXPECT_EQ(call.await(call.transfer_host("ada", "eli")), Answer::kAcked);
   EXPECT_EQ(call.host(), "eli");

@@ -1,3 +1,4 @@
+#include "core/link/messages.h"
 #include "support/story.h"
 
 // Media without a vote: backup roots, last resorts, splits, and standbys. ada is the first root.
@@ -214,6 +215,31 @@ TEST_F(Roots, ThatHaveNoPathToEachOtherAreIntroducedByAMember) {
 
   const auto one_tree = [&] { return root_of(root) == "ada" && root_of(follower) == "ada"; };
   EXPECT_TRUE(call.run_until(one_tree, 4s));
+}
+
+TEST_F(Roots, TheSmallerIsInvitedByAMemberOfTheLargerTreeThatAloneHearsIt) {
+  ASSERT_GE(guests.size(), 4U);
+  const Names island{guests[1], guests[2]};
+  const std::string bridge = guests[3];
+  call.partition(island, 3s);
+  call.run_for(2900ms);
+  const std::string root = root_of(island[0]);
+  const auto cut = [&](const std::string& one, const std::string& other) {
+    call.lose(kEverything).from(one).to(other);
+    call.lose(kEverything).from(other).to(one);
+  };
+  for (const std::string& other : kEveryone) {
+    if (std::ranges::count(island, other) > 0) continue;
+    for (const std::string& name : island) {
+      if (name != root || other != bridge) cut(name, other);
+    }
+  }
+  call.lose(Channel::kLink).from(bridge).only_if([](Reader body) {
+    return body.fixed<link::Kind>() == link::Kind::kForwarded;
+  });
+
+  const auto one_tree = [&] { return root_of(island[0]) == "ada" && root_of(island[1]) == "ada"; };
+  EXPECT_TRUE(call.run_until(one_tree, 3s));
 }
 
 TEST_F(Roots, AMemberThatFollowedARootNowDeadIsLetBackIn) {

@@ -43,7 +43,12 @@ def move_someone(call: Call, floor: Floor) -> Strike:
     )
     mover, target = random.choice(moves)
     strike = Strike(now(), call.subtree(mover))
-    mover.request("move", to=target.name).acked()
+    request = mover.request("move", to=target.name)
+    if "below this peer" in str(request.answer().get("why")):
+        # An advised move may have ended just before the request was read, and made that true.
+        assert target in call.subtree(mover), f"{request.line} got {request.answer()}"
+        return move_someone(call, floor)
+    request.acked()
     mover.wait_for("parent", since=strike.at, name=target.name)
     return strike
 

@@ -13,7 +13,8 @@ constexpr double kTreeRate = 6'000;
 constexpr double kTreeCopies = 24;
 constexpr double kLeastSharers = 2;
 constexpr Duration kBurst = 250ms;
-// An order takes along up to two datagrams of its author's chat, which were numbered before it.
+// An order or a leave takes along up to two datagrams of its author's chat, which were numbered
+// before it.
 constexpr double kCreditForOrders = 32 * kEntriesBudget;
 
 }  // namespace
@@ -40,7 +41,11 @@ bool Admission::on_submit(const Contact& from, const Submit& submit) {
     return true;
   }
   uint64_t next = next_request(*author);
-  const double credit = submit.order_waits && author->member.moderator ? kCreditForOrders : 0;
+  const Progress* progress = replication_.find(from.id);
+  const bool leaving =
+      progress ? progress->fitness == Fitness::kLeaving : replica_.attendance.is_leaving();
+  const bool pressed = submit.order_waits && (author->member.moderator || leaving);
+  const double credit = pressed ? kCreditForOrders : 0;
   Reader in(submit.requests);
   while (in.remaining() > 0) {
     const ByteView body = in.blob();
@@ -82,7 +87,7 @@ bool Admission::clear_for_kick(MemberId target) {
     const bool unseated = seating_.vacate(target);
     return may_kick_(target) && unseated;
   }
-  host_unwanted_until_ = replica_.now() + kIdlePatience;
+  replica_.attendance.dismiss_for(kIdlePatience);
   return false;
 }
 

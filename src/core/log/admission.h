@@ -29,9 +29,6 @@ class Admission {
   bool on_submit(const Contact& from, const Submit& submit);
   void poll(Alarm& alarm) { door_.poll(alarm); }
 
-  // A moderator's kick waits for this host to hand over.
-  bool host_is_unwanted() const { return replica_.now() < host_unwanted_until_; }
-
  private:
   uint64_t next_request(const Account& author) const;
   bool clear_the_way(const Entry& request);
@@ -47,7 +44,6 @@ class Admission {
   Door door_;
   std::map<MemberId, double> debts_;  // bytes of each sender that its share has yet to cover
   Time paid_at_ = kLongAgo;
-  Time host_unwanted_until_ = kLongAgo;
 };
 
 }  // namespace lanternhall::control

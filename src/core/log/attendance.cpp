@@ -2,10 +2,24 @@
 
 namespace lanternhall::control {
 
+Intent Attendance::intent() const {
+  if (is_leaving() || context_.now < dismissed_until_) return Intent::kGoing;
+  return resting_since_ != kNever ? Intent::kResting : Intent::kStaying;
+}
+
 Fitness Attendance::fitness() const {
   if (store_.failing()) return Fitness::kCannotWrite;
-  if (leaving_) return Fitness::kLeaving;
-  return resting_ ? Fitness::kResting : Fitness::kFit;
+  if (intent() == Intent::kGoing) return Fitness::kLeaving;
+  return intent() == Intent::kResting ? Fitness::kResting : Fitness::kFit;
+}
+
+uint64_t Attendance::unreleased_rest() const {
+  return resting_since_ != kNever && released_ != rests_ ? rests_ : 0;
+}
+
+void Attendance::set_resting(bool resting) {
+  if (resting && resting_since_ == kNever) ++rests_;
+  resting_since_ = resting ? std::min(resting_since_, context_.now) : kNever;
 }
 
 void Attendance::on_joined(Position position) {

@@ -9,7 +9,6 @@ using namespace control;
 
 namespace {
 
-constexpr Duration kLeaveWithin = 2500ms;
 constexpr Duration kOverslept = 5s;
 
 }  // namespace
@@ -132,27 +131,11 @@ void ControlLog::on_write_done(WriteId write, bool durable) {
 void ControlLog::on_timer() { settle(); }
 
 void ControlLog::submit(const Request& request) {
-  if (stopped() || leave_by_ != kNever) {
+  if (stopped() || replica_.attendance.is_leaving()) {
     return replica_.context.driver.notify(Refused{request.id, "no longer in the call"});
   }
   outbox_.submit(request);
   settle();
-}
-
-void ControlLog::leave() {
-  if (stopped() || leave_by_ != kNever) return;
-  if (!replica_.attendance.has_joined() && replica_.store.last() == 0) {
-    return stop(Standing::kLeft, explain(Verdict::kLeft), false);
-  }
-  leave_by_ = replica_.now() + kLeaveWithin;
-  replica_.attendance.begin_leaving();
-  outbox_.submit_leave();
-  settle();
-}
-
-void ControlLog::set_resting(bool resting) {
-  replica_.attendance.set_resting(resting);
-  alarm_.no_later_than(replica_.now());
 }
 
 bool ControlLog::is_voter() const { return replica_.store.council().contains(replica_.seat()); }
@@ -179,7 +162,7 @@ void ControlLog::settle() {
   if (!started_) start();
   if (alarm_.due() < replica_.now() - kOverslept) joiner_.on_woken();
   alarm_.clear();
-  if (replica_.now() >= leave_by_) stop(Standing::kLeft, explain(Verdict::kLeft), false);
+  poll_departure();
   if (leader_) leader_->replication().advance_commit();
   apply_committed();
   if (stopped()) return;
@@ -189,7 +172,6 @@ void ControlLog::settle() {
   replica_.poll_store(alarm_);
   note_held_orders();
   report_changes();
-  alarm_.no_later_than(leave_by_);
 }
 
 void ControlLog::poll_roles() {
@@ -200,6 +182,7 @@ void ControlLog::poll_roles() {
       take_office(*mandate);
     } else {
       joiner_.poll(alarm_);
+      follower_.poll(alarm_);
       distances_.poll(alarm_);
     }
   }

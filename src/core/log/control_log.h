@@ -13,6 +13,7 @@
 #include "core/log/leader.h"
 #include "core/log/outbox.h"
 #include "core/log/roster.h"
+#include "core/log/transfer_record.h"
 
 namespace lanternhall {
 
@@ -48,10 +49,17 @@ class ControlLog {
   void submit(const Request& request);
   // The host asks this before it lets a kick in, and again with each repeat of the request.
   void gate_kicks(control::KickGate may_kick) { may_kick_ = std::move(may_kick); }
-  // Ends in Standing::kLeft. A host hands over first.
-  void leave();
-  // A resting member gives up its seat, and a resting host hands over.
+
+  // The one state of departure, by which the tree goes too. A member that is not staying gives up
+  // its seat, and a host hands over.
+  control::Intent intent() const { return replica_.attendance.intent(); }
   void set_resting(bool resting);
+  void dismiss_for(Duration time);
+  void begin_leaving();
+  // The last step of leaving. Ends in Standing::kLeft.
+  void leave();
+  // This peer rests, and no other member's events depend on it.
+  bool released() const;
 
   // Rises when anything below changes.
   uint64_t revision() const { return replica_.revision.number(); }
@@ -81,6 +89,8 @@ class ControlLog {
   // The newest host that this peer knows to have begun, and its term.
   MemberId host() const { return replica_.host.id(); }
   Term term() const { return replica_.host.term(); }
+  // A later term has begun, whose host has not.
+  bool host_is_changing() const { return replica_.store.term() > term(); }
   // The voters that would follow the host, best first. Every member knows it.
   std::span<const MemberId> succession() const { return replica_.host.succession(); }
   // When this peer last knew of a host that can acknowledge, and whose events reach it. A member
@@ -118,6 +128,11 @@ class ControlLog {
   // host's role follows at once. kNobody calls that off.
   void prepare_transfer(MemberId to);
   bool transfer_prepared() const;
+  // This peer hosts for that request, or will if it stays the root.
+  void record_transfer(const control::TransferTicket& ticket);
+  const control::TransferRecord& transfers() const { return transfers_; }
+  control::Position last_position() const { return replica_.store.last(); }
+  control::Position applied_position() const { return replica_.ledger().applied(); }
 
  private:
   template <class Body>
@@ -156,6 +171,7 @@ class ControlLog {
   // Runs every role after an input, and works out the next deadline.
   void settle();
   void poll_roles();
+  void poll_departure();
   void offer_requests();
   void offer(const control::Submit& submit);
   void deliver();
@@ -178,6 +194,7 @@ class ControlLog {
   control::Joiner joiner_;
   control::Outbox outbox_;
   control::GuestList guests_{replica_};
+  control::TransferRecord transfers_{replica_};
   control::KickGate may_kick_ = [](MemberId) { return true; };
   std::unique_ptr<control::Leader> leader_;
 
@@ -188,6 +205,7 @@ class ControlLog {
   std::pair<control::Position, control::LogEnd> held_in_;
   Alarm alarm_;
   Standing standing_ = Standing::kJoining;
+  control::Intent seen_intent_ = control::Intent::kStaying;
   bool started_ = false;
   bool caught_up_ = false;  // has applied its own join, so what it applies is news
   bool has_led_ = false;

@@ -73,6 +73,7 @@ enum class EntryKind : uint8_t {
   kSuccession,  // only in stored logs: makes its subject a moderator for good, if the call has none
   kStandIn,     // its subject, or nobody, is the stand-in from now on
   kCarriedKick,  // only in stored logs: its subject was kicked in another history
+  kTransferred,  // the host has its role as its subject's request of this number asked
 };
 
 constexpr bool is_request(EntryKind kind) {

@@ -25,6 +25,7 @@ void Follower::on_append(const Seat& leader, const Append& append) {
     replica_.host.on_succession(append.succession);
   }
   replica_.attendance.on_joined(append.incarnation);
+  replica_.attendance.on_released(append.released);
   if (append.absences) replica_.host.keep_absences(*append.absences);
   if (append.unheard) replica_.leader.on_unheard();
 
@@ -51,9 +52,25 @@ void Follower::on_append(const Seat& leader, const Append& append) {
   replica_.post.send(from, reply);
 }
 
+bool Follower::following() const {
+  return term_ == replica_.store.term() && replica_.leader.id() != kNobody;
+}
+
+void Follower::poll(Alarm& alarm) {
+  if (!following()) return;
+  const MemberId leader = replica_.leader.id();
+  const auto ask_at = [&] {
+    const bool asks = replica_.attendance.unreleased_rest() != 0 && replica_.leader.is_heard();
+    return asks ? reported_at_ + replica_.post.timeout(leader) : kNever;
+  };
+  if (reported_fitness_ != replica_.attendance.fitness() || replica_.now() >= ask_at()) {
+    replica_.post.send_urgently(leader, progress());
+  }
+  alarm.no_later_than(ask_at());
+}
+
 void Follower::on_write_done() {
-  const bool following = term_ == replica_.store.term() && replica_.leader.id() != kNobody;
-  if (following && asked_to_vote_ &&
+  if (following() && asked_to_vote_ &&
       std::min(matched_, replica_.store.durable()) > reported_stored_) {
     replica_.post.send_urgently(replica_.leader.id(), progress());
   }
@@ -97,13 +114,16 @@ bool Follower::take_or_keep(const LogEnd& previous, ByteView entries) {
 
 AppendReply Follower::progress() {
   reported_stored_ = std::min(matched_, replica_.store.durable());
+  reported_fitness_ = replica_.attendance.fitness();
+  reported_at_ = replica_.now();
   return {.term = term_,
           .matched = matched_,
           .stored = reported_stored_,
           .commit = replica_.commit(),
           .notice = notice_,
-          .fitness = replica_.attendance.fitness(),
-          .voice = replica_.context.voice};
+          .fitness = reported_fitness_,
+          .voice = replica_.context.voice,
+          .rest = replica_.attendance.unreleased_rest()};
 }
 
 }  // namespace lanternhall::control

@@ -15,6 +15,8 @@ class Follower {
   // The message's term must be the current one, and its entries well formed.
   void on_append(const Seat& leader, const Append& append);
   void on_write_done();
+  // Tells the leader at once if this member's fitness changes, and asks until a rest is released.
+  void poll(Alarm& alarm);
   // Terms of another history say nothing of this one's.
   void forget_leader() { term_ = 0; }
   // Tells the leader of an older term that it is over.
@@ -26,6 +28,7 @@ class Follower {
  private:
   Position last_before_conflict(Position rejected) const;
   bool take_or_keep(const LogEnd& previous, ByteView entries);
+  bool following() const;
   AppendReply progress();
 
   Replica& replica_;
@@ -36,6 +39,8 @@ class Follower {
   Position reported_stored_ = 0;
   Position commit_at_last_append_ = 0;
   uint64_t notice_ = 0;
+  Fitness reported_fitness_ = Fitness::kFit;
+  Time reported_at_ = kLongAgo;
   bool asked_to_vote_ = false;
   std::map<LogEnd, Bytes> early_;  // entries that overtook those before them
   bool diverged_ = false;

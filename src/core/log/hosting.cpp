@@ -9,6 +9,7 @@ using namespace control;
 void ControlLog::lead(const Mandate& mandate) {
   histories_.announce();
   leader_ = std::make_unique<Leader>(replica_, mandate, may_kick_);
+  transfers_.write_owed(leader_->replication());
 }
 
 std::string ControlLog::awaited() const {
@@ -35,6 +36,7 @@ void ControlLog::follow_root(MemberId root, Duration silence_limit) {
   if (root == replica_.tree.root()) return;
   if (!leader_ && replica_.tree.root() == replica_.leader.id())
     election_.on_host_lost_root(silence_limit);
+  if (root != replica_.id()) transfers_.owe(std::nullopt);
   replica_.tree.on_new_root(root);
   alarm_.no_later_than(replica_.now());
 }
@@ -82,6 +84,12 @@ void ControlLog::prepare_transfer(MemberId to) {
 }
 
 bool ControlLog::transfer_prepared() const { return leader_ && leader_->transfer_prepared(); }
+
+void ControlLog::record_transfer(const TransferTicket& ticket) {
+  if (!leader_) return transfers_.owe(ticket);
+  TransferRecord::write(leader_->replication(), ticket);
+  alarm_.no_later_than(replica_.now());
+}
 
 void ControlLog::adopt_term(Term term) {
   if (term <= replica_.store.term()) return;

@@ -27,7 +27,10 @@ Leader::Leader(Replica& replica, const Mandate& mandate, const KickGate& may_kic
 }
 
 void Leader::on_reply(const Contact& from, const AppendReply& reply) {
+  const Progress* known = replication_.find(from.id);
+  if (known && known->fitness != reply.fitness) seating_.review_now();
   replication_.on_reply(from, reply);
+  if (reply.rest != 0 && replica_.host.is_self()) seating_.release(from.id, reply.rest);
 }
 
 std::optional<TurnedAway> Leader::on_knock(const Contact& from, const Knock& knock) {
@@ -94,7 +97,7 @@ void Leader::on_stepping_down() {
 }
 
 bool Leader::must_hand_over() const {
-  return replica_.attendance.fitness() != Fitness::kFit || admission_.host_is_unwanted() ||
+  return replica_.attendance.fitness() != Fitness::kFit ||
          (replica_.context.config.max_children == 0 && seating_.best_successor() != kNobody);
 }
 

@@ -52,18 +52,19 @@ struct Append {
   ByteView entries;                  // a term and a blob for each
   bool unheard = false;              // the receiver has not answered for seconds
   std::optional<Absences> absences;  // for whoever may host next, where there is room
+  uint64_t released = 0;  // the receiver's rest, in which the council no longer counts on it
 
   static void fields(auto& self, auto& codec) {
     codec(self.term, self.stamp, self.close, self.majority_age, self.host_root, self.begun,
           self.take_over, self.commit, self.incarnation, self.notice, self.succession,
-          self.previous, self.entries, self.unheard, self.absences);
+          self.previous, self.entries, self.unheard, self.absences, self.released);
   }
 };
 
 enum class Fitness : uint8_t {
   kFit,
   kResting,  // about to sleep: it serves only where nobody else can
-  kLeaving,
+  kLeaving,  // or being kicked
   kCannotWrite,
 };
 
@@ -79,10 +80,11 @@ struct AppendReply {
   uint64_t notice = 0;
   Fitness fitness = Fitness::kFit;
   Voice voice = Voice::kNone;
+  uint64_t rest = 0;  // numbers a rest that waits for Append::released
 
   static void fields(auto& self, auto& codec) {
     codec(self.term, self.stamp, self.matched, self.stored, self.commit, self.rejected,
-          self.try_after, self.notice, self.fitness, self.voice);
+          self.try_after, self.notice, self.fitness, self.voice, self.rest);
   }
 };
 

@@ -125,6 +125,13 @@ void Outbox::submit_leave() {
   number_more();
 }
 
+void Outbox::refuse_queued(std::string_view why) {
+  for (std::list<Unnumbered>* queue : {&orders_, &chats_}) {
+    for (const Unnumbered& each : std::exchange(*queue, {})) refuse(each.request.id, why);
+  }
+  number_more();
+}
+
 void Outbox::enqueue(std::optional<RequestId> id, Entry entry) {
   entry.author = replica_.seat();
   entry.number = ++last_number_;
@@ -170,9 +177,8 @@ void Outbox::close(std::string_view why, bool saw_departure) {
   }
   waiting_.clear();
   by_name_.reset();
-  for (std::list<Unnumbered>* queue : {&orders_, &chats_}) {
-    for (const Unnumbered& each : std::exchange(*queue, {})) refuse(each.request.id, why);
-  }
+  leave_waits_ = false;
+  refuse_queued(why);
 }
 
 uint64_t Outbox::last_order() const {

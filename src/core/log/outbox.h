@@ -17,6 +17,8 @@ class Outbox {
   void submit(const Request& request);
   // Goes last, once every request has its answer.
   void submit_leave();
+  // Refuses the requests that have no number yet, so that a leave need not wait for them.
+  void refuse_queued(std::string_view why);
   void on_applied(const Entry& entry, const Outcome& outcome);
   // The log has ended this run's requests at that number.
   void refuse_after(uint64_t last_request, std::string_view why);
@@ -28,7 +30,10 @@ class Outbox {
   ByteView poll(std::span<uint8_t> buffer, Alarm& alarm);
   // An offer goes on for as many datagrams as it takes to include every order. Empty at its end.
   ByteView rest_of_offer(std::span<uint8_t> buffer);
-  bool order_waits() const { return last_order() != 0; }
+  // Or the leave does, which is as pressing.
+  bool order_waits() const {
+    return last_order() != 0 || (!waiting_.empty() && !waiting_.back().id);
+  }
   // The leader may not hear this peer, so every other offer should take a detour.
   bool wants_another_way() const;
 

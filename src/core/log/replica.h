@@ -70,7 +70,7 @@ class Replica {
   Store store;
   SecondCopy second_copy{store, context.driver};
   Snapshots snapshots{store, ledger_};
-  Attendance attendance{store, revision};
+  Attendance attendance{context, store, revision};
   KnownLeader leader{context, id()};
   KnownHost host{context, revision, ledger_};
   KnownTree tree{context};

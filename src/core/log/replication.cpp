@@ -184,7 +184,7 @@ void Replication::note_what_waits_for_the_disk() {
 
 const Progress* Replication::parting_companion() const {
   const Progress* member = replica_.second_copy.awaited() ? find(last_companion_) : nullptr;
-  return member && member->unwanted_until > replica_.now() ? member : nullptr;
+  return member && member->departing(replica_.now()) ? member : nullptr;
 }
 
 template <class T>
@@ -319,7 +319,8 @@ Append Replication::heading_for(const Progress& member) const {
                 .begun = notice_ > 0,
                 .take_over = id == taking_over_ && member.matched == replica_.store.last(),
                 .commit = replica_.shared_commit(),
-                .unheard = member.silent_since < replica_.now() - kUnheardAfter};
+                .unheard = member.silent_since < replica_.now() - kUnheardAfter,
+                .released = member.released};
   if (member.notice < notice_) {
     append.notice = notice_;
     append.succession = replica_.host.succession();

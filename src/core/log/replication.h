@@ -38,7 +38,12 @@ struct Progress {
   Fitness fitness = Fitness::kFit;
   std::optional<Voice> voice;      // once it has replied
   Time unwanted_until = kLongAgo;  // its leave or kick waits for its seat to go
+  Position overdue = 0;            // an entry that it has been slow to store, until it has that
+  uint64_t released = 0;           // see Append
 
+  bool departing(Time now) const {
+    return unwanted_until > now || fitness == Fitness::kResting || fitness == Fitness::kLeaving;
+  }
   bool has_answered() const { return last_heard != kLongAgo; }
   Duration silence(Time now) const { return now - std::min(silent_since, now) + missed_before; }
   // Since anything was heard of the run that is in the call, also through others.

@@ -1,10 +1,13 @@
 #include "core/log/seating.h"
 
+#include <utility>
+
 namespace lanternhall::control {
 namespace {
 
 constexpr Duration kReviewInterval = 250ms;
 constexpr Duration kReviewIntervalInChange = 25ms;
+constexpr Duration kLongestLag = 1s;
 constexpr double kMeritWorthATransfer = 2.25;
 constexpr size_t kCaughtUpWithinBytes = 4 * kEntriesBudget;
 
@@ -20,6 +23,27 @@ bool Seating::answering(const Progress& member) const {
          replica_.now() - kPatience - replica_.post.round_trip(member.run.member);
 }
 
+bool Seating::anyone_answers() const {
+  return std::ranges::any_of(replication_.members(),
+                             [this](const Progress& member) { return answering(member); });
+}
+
+// Losing its seat does not clear a member, or it would be first in line for that seat again.
+void Seating::find_laggards() {
+  const Time now = replica_.now();
+  if (now - sampled_at_ >= kLongestLag) {
+    sampled_at_ = now;
+    overdue_ = std::exchange(sampled_, replica_.shared_commit());
+  }
+  for (Progress& member : replication_.members()) {
+    if (member.close && now - member.close_since > 2 * kLongestLag) {
+      member.overdue = member.stored < overdue_ ? overdue_ : 0;
+    } else if (member.commit >= member.overdue) {
+      member.overdue = 0;
+    }
+  }
+}
+
 bool Seating::prompt(const Progress& member) const {
   const Time overdue =
       replica_.now() - replica_.post.timeout(member.run.member) - kHeartbeatInterval;
@@ -30,24 +54,33 @@ bool Seating::fit(const Progress& member) const {
   // After a power cut, a run holds its seat before its rejoin is committed.
   const bool belongs =
       replica_.store.council().contains(member.run) || replica_.ledger().present(member.run);
-  return belongs && willing(member) && answering(member);
+  return belongs && willing(member) && answering(member) && !lags(member);
+}
+
+bool Seating::needs_the_resting() const {
+  return replica_.attendance.intent() == Intent::kGoing &&
+         std::ranges::none_of(replication_.members(), [this](const Progress& member) {
+           return member.fitness == Fitness::kFit && fit(member);
+         });
 }
 
 bool Seating::willing(const Progress& member) const {
   const bool able = member.fitness == Fitness::kFit ||
-                    (member.fitness == Fitness::kResting && replica_.attendance.is_leaving());
+                    (member.fitness == Fitness::kResting && needs_the_resting());
   return able && member.unwanted_until <= replica_.now() &&
          member.silence(replica_.now()) <= kExpireAfter;
 }
 
-// A host without children feeds nobody, but a leaving host's seat must go to someone.
+// A host without children feeds nobody, but anyone may succeed one that cannot go on.
 bool Seating::may_host(const Progress& member) const {
   return member.has_answered() && fit(member) &&
-         (replica_.attendance.is_leaving() || application(member).profile.max_children > 0);
+         (replica_.attendance.fitness() != Fitness::kFit ||
+          application(member).profile.max_children > 0);
 }
 
 bool Seating::ready_to_vote(const Progress& member) const {
   return prompt(member) && member.answered_through >= member.close_since && member.stored > 0 &&
+         member.stored >= overdue_ &&
          replica_.store.bytes_between(member.stored, replica_.shared_commit()) <=
              kCaughtUpWithinBytes;
 }
@@ -91,7 +124,6 @@ MemberList Seating::succession() const {
 
 MemberId Seating::best_successor(const Preference& preference) const {
   constexpr double kSeatedBonus = 1.2;  // it is ready sooner
-  constexpr double kLastResort = 1e-6;
   MemberId best = kNobody;
   double best_merit = 0;
   for (const Progress& member : replication_.members()) {
@@ -99,8 +131,7 @@ MemberId Seating::best_successor(const Preference& preference) const {
     const Applicant applicant = application(member);
     const double merit = hosting_merit(applicant) * nearness(applicant) *
                          (preference ? preference(applicant.id) : 1) *
-                         (applicant.seated ? kSeatedBonus : 1) *
-                         (member.fitness == Fitness::kFit ? 1 : kLastResort);
+                         (applicant.seated ? kSeatedBonus : 1);
     if (merit > best_merit) {
       best = applicant.id;
       best_merit = merit;
@@ -123,6 +154,7 @@ void Seating::poll(Alarm& alarm) {
 
 void Seating::review() {
   domains_.review();
+  find_laggards();
   std::vector<Applicant> applicants{own_application()};
   applicants.reserve(1 + replication_.members().size());
   for (const Progress& member : replication_.members()) {
@@ -130,6 +162,7 @@ void Seating::review() {
   }
   const MemberList plan = plan_council(applicants, domains_.known());
   const bool changing = step_toward(plan);
+  if (!changing) change_waits_for_.reset();
   for (Progress& member : replication_.members()) {
     const MemberId id = member.run.member;
     // A successor that rested when it last answered has to be asked again.
@@ -155,13 +188,16 @@ bool Seating::step_toward(const MemberList& plan) {
     const Progress* voter = replication_.find(seat.member);
     const bool over = !voter || voter->run != seat || voter->unwanted_until > replica_.now();
     // Two voters tolerate no loss, so the host gives up nothing by going on alone.
-    if (over ||
-        (council.size() == 2 && (!answering(*voter) || voter->fitness == Fitness::kCannotWrite))) {
+    const auto useless = [&] {
+      return !answering(*voter) || voter->fitness == Fitness::kCannotWrite ||
+             (!willing(*voter) && plan.size() == 1);
+    };
+    if (over || (council.size() == 2 && useless())) {
       if (remove(seat.member)) return true;
       stuck = true;
       continue;
     }
-    if (!answering(*voter)) silent = seat.member;
+    if (!answering(*voter) || lags(*voter)) silent = seat.member;
     if (!plan.contains(seat.member) && (surplus == kNobody || silent == seat.member)) {
       surplus = seat.member;
     }
@@ -198,6 +234,14 @@ bool Seating::responsive(const Council& council) const {
   return static_cast<size_t>(heard) >= majority(council);
 }
 
+bool Seating::has_stored(const Council& council, Position position) const {
+  const auto holders = std::ranges::count_if(council, [&](const Seat& seat) {
+    const Progress* voter = replication_.find(seat.member);
+    return seat == replica_.seat() || (voter && voter->run == seat && voter->stored >= position);
+  });
+  return static_cast<size_t>(holders) >= majority(council);
+}
+
 void Seating::add(const Seat& recruit) {
   // The entry in question may be the recruit's.
   const auto is_departure = [](const Entry& entry) {
@@ -219,10 +263,20 @@ bool Seating::vacate(MemberId member) {
   if (Progress* parting = replication_.find(member)) {
     parting->unwanted_until = replica_.now() + kIdlePatience;
   }
-  // Two voters could not resume from their disks without the third whom they name.
-  const bool needed = replica_.has_seat(member) || replica_.store.third() == member;
-  if (needed) review_now();
-  return !needed && member != seeing_off();
+  if (counts_on(member)) review_now();
+  return !counts_on(member);
+}
+
+void Seating::release(MemberId member, uint64_t rest) {
+  Progress* resting = replication_.find(member);
+  if (!resting || willing(*resting) || counts_on(member)) return;
+  resting->released = rest;
+  replication_.prod(*resting);
+}
+
+// Two voters could not resume from their disks without the third whom they name.
+bool Seating::counts_on(MemberId member) const {
+  return replica_.has_seat(member) || replica_.store.third() == member || member == seeing_off();
 }
 
 MemberId Seating::seeing_off() const {
@@ -247,7 +301,7 @@ void Seating::undo() {
   for (const Seat& seat : replica_.store.council()) {
     if (!committed.contains(seat)) dropped = seat.member;
   }
-  change_to(committed, dropped);
+  if (responsive(committed)) propose(committed, dropped);
 }
 
 // Every majority of the council that follows an odd one is also a majority of that, but not the
@@ -268,10 +322,19 @@ bool Seating::may_change() const {
 bool Seating::change_to(const Council& council, MemberId third) {
   // A host that hears too few is more likely cut off than bereaved.
   if (!responsive(council)) return false;
+  // Answers prove little: they get through a full link that no entry does. The mark stands still,
+  // so that a busy log does not put the change off for ever.
+  if (!change_waits_for_) change_waits_for_ = replica_.shared_commit();
+  if (!has_stored(council, std::max(*change_waits_for_, overdue_))) return false;
+  propose(council, third);
+  return true;
+}
+
+void Seating::propose(const Council& council, MemberId third) {
+  change_waits_for_.reset();
   replication_.append(Entry{.kind = EntryKind::kCouncil,
                             .council = council,
                             .third = council.size() == 2 ? third : kNobody});
-  return true;
 }
 
 }  // namespace lanternhall::control

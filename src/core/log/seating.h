@@ -21,6 +21,8 @@ class Seating {
   void review_now() { next_review_ = kLongAgo; }
   // Has the member's seat taken away, if it has one. True once that is committed.
   bool vacate(MemberId member);
+  // Tells a resting member that it may sleep, if the loss of its seat is committed.
+  void release(MemberId member, uint64_t rest);
   // The last companion, while it is given time to store the loss of its seat before it goes.
   MemberId seeing_off() const;
   void poll(Alarm& alarm);
@@ -37,9 +39,15 @@ class Seating {
   bool may_host(const Progress& member) const;
   // Gets every heartbeat, and no answer is overdue.
   bool prompt(const Progress& member) const;
+  bool anyone_answers() const;
 
  private:
   bool answering(const Progress& member) const;
+  static bool lags(const Progress& member) { return member.overdue != 0; }
+  void find_laggards();
+  // This host is going for good, and only resting members are left to carry on.
+  bool needs_the_resting() const;
+  bool counts_on(MemberId member) const;
   // Is staying and can write, as far as it last said, and has not been silent for long.
   bool willing(const Progress& member) const;
   Applicant own_application() const;
@@ -48,16 +56,23 @@ class Seating {
   void review();
   bool step_toward(const MemberList& plan);
   bool responsive(const Council& council) const;
+  bool has_stored(const Council& council, Position position) const;
   void undo();
   void add(const Seat& recruit);
   bool remove(MemberId member);
   bool change_to(const Council& council, MemberId third = kNobody);
+  void propose(const Council& council, MemberId third);
 
   Replica& replica_;
   Replication& replication_;
   Domains domains_;
   MemberId required_ = kNobody;
   Time next_review_ = kLongAgo;
+  // The commit at the last two samples. Every voter should have stored the earlier by now.
+  Position overdue_ = 0;
+  Position sampled_ = 0;
+  Time sampled_at_ = kLongAgo;
+  std::optional<Position> change_waits_for_;  // the commit when the next change was first wanted
 };
 
 }  // namespace lanternhall::control

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "core/tree/survey.h"
 
 namespace lanternhall::tree {
@@ -13,31 +15,35 @@ class Dismissal {
   // For the host, each time that the kick is offered to the log.
   bool may_kick(MemberId target) {
     const Time now = around_.now();
-    if (target != target_ || now - began_ > 2 * kLongestWait) {
-      target_ = target;
-      began_ = now;
-    }
-    if (!survey_.has_children(target) || now - began_ >= kLongestWait) return true;
-    around_.send(target, Dismiss{kLongestWait});
+    std::erase_if(waits_, [&](const auto& each) { return !is_target(each.first); });
+    Wait& wait = waits_.try_emplace(target, Wait{now, now}).first->second;
+    wait.offered_at = now;
+    around_.run_soon();
+    if (!survey_.has_children(target) || now - wait.began >= kLongestWait) return true;
+    around_.send(target, Dismiss{2 * kLongestWait});
     return false;
+  }
+  // For the host: a kick of the member is on its way into the log.
+  bool is_target(MemberId member) const {
+    const auto wait = waits_.find(member);
+    return wait != waits_.end() && around_.now() - wait->second.offered_at < 2 * kLongestWait;
   }
 
   void on(MemberId from, const Dismiss& dismiss) {
-    if (from != around_.log.host()) return;
-    dismissed_until_ = around_.now() + dismiss.lasts;
-    around_.run_soon();
+    if (from == around_.log.host()) around_.log.dismiss_for(dismiss.lasts);
   }
-  // This peer is about to be kicked.
-  bool dismissed() const { return around_.now() < dismissed_until_; }
 
  private:
   static constexpr Duration kLongestWait = kReportInterval;
 
+  struct Wait {
+    Time began;
+    Time offered_at;
+  };
+
   Surroundings& around_;
   const Survey& survey_;
-  MemberId target_ = kNobody;
-  Time began_ = kLongAgo;
-  Time dismissed_until_ = kLongAgo;
+  std::map<MemberId, Wait> waits_;
 };
 
 }  // namespace lanternhall::tree

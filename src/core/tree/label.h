@@ -11,6 +11,8 @@ namespace lanternhall::tree {
 inline constexpr Duration kBeaconInterval = 20ms;
 // Siblings of a dead root's child are a beacon ahead of it by chance, and are no rescue.
 inline constexpr uint64_t kRescueLead = 2;
+// Centuries, so only a count from a broken peer is cut short, and no time overflows.
+inline constexpr uint64_t kMostBeaconsApart = uint64_t{1} << 40;
 
 // Babel's feasibility distance (RFC 8966). A peer's label only ever improves, and a parent's is
 // always strictly better than its child's, so active parents cannot form a cycle.
@@ -44,7 +46,7 @@ struct Position {
   // transfer this is the most that any speaker's can be later.
   Duration behind(const Position& other) const {
     if (pulse >= other.pulse) return {};
-    return kBeaconInterval * std::min<uint64_t>(other.pulse - pulse, UINT16_MAX);
+    return kBeaconInterval * std::min(other.pulse - pulse, kMostBeaconsApart);
   }
 
   static void fields(auto& self, auto& codec) {

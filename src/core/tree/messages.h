@@ -5,9 +5,12 @@
 
 #include "core/base/codec.h"
 #include "core/link/transport.h"
+#include "core/log/transfer_record.h"
 #include "core/tree/label.h"
 
 namespace lanternhall::tree {
+
+using control::Intent;
 
 inline constexpr Duration kLongestLease = 15s;
 // Far above any real value, and low enough that sums of them cannot wrap.
@@ -224,7 +227,19 @@ struct Proclaim {
 // From the root of this epoch to its successor: take over now.
 struct Crown {
   Epoch epoch;
-  static void fields(auto& self, auto& codec) { codec(self.epoch); }
+  std::optional<control::TransferTicket> ticket;  // if the transfer was asked for
+  bool last_resort = false;                       // the root is going, and all the others rest
+  static void fields(auto& self, auto& codec) { codec(self.epoch, self.ticket, self.last_resort); }
+};
+
+// From a successor that is not staying.
+struct CrownRefusal {
+  Epoch epoch;
+  Intent intent = Intent::kGoing;
+  static void fields(auto& self, auto& codec) {
+    codec(self.epoch, self.intent);
+    codec.require(self.intent <= Intent::kGoing);
+  }
 };
 
 // To a root: a member has followed this higher epoch, and can come back only under one above it.
@@ -263,9 +278,11 @@ struct Report {
   bool rescued = false;  // its last parent fell silent
   bool pinned = false;   // wants no advice
   uint32_t edge_ms = 0;  // half the round trip to its parent, or 0
+  Intent intent = Intent::kStaying;
   static void fields(auto& self, auto& codec) {
     codec(self.parent, self.comfortable, self.most, self.access_ms, self.rescued, self.pinned,
-          self.edge_ms);
+          self.edge_ms, self.intent);
+    codec.require(self.intent <= Intent::kGoing);
     codec.require(std::max({self.comfortable, self.most, self.access_ms, self.edge_ms}) <=
                   kLargestCount);
   }
@@ -313,16 +330,12 @@ struct Dismiss {
   }
 };
 
-// Valid only in its term, so a late copy can start nothing.
+// Only the host of its tenure starts a transfer for it, so a late copy can start nothing.
 struct TransferAsk {
-  Term term = 0;
+  control::Tenure tenure;
   uint64_t number = 0;
   MemberId to = kNobody;
-  static void fields(auto& self, auto& codec) {
-    codec(self.term);
-    codec.fixed(self.number);
-    codec(self.to);
-  }
+  static void fields(auto& self, auto& codec) { codec(self.tenure, self.number, self.to); }
 };
 
 enum class TransferFailure : uint8_t {
@@ -330,15 +343,19 @@ enum class TransferFailure : uint8_t {
   kBusy,
   kNoSuccessor,
   kTakesNoChildren,
+  // From here on, a transfer may have been begun.
+  kDeparting,
+  kOvertaken,
   kTimedOut
 };
 
+// It holds unless the log, up to `as_of`, says that the request was carried out.
 struct TransferRefusal {
   uint64_t number = 0;
   TransferFailure why = TransferFailure::kBusy;
+  control::Position as_of = 0;
   static void fields(auto& self, auto& codec) {
-    codec.fixed(self.number);
-    codec(self.why);
+    codec(self.number, self.why, self.as_of);
     codec.require(self.why <= TransferFailure::kTimedOut);
   }
 };
@@ -347,7 +364,7 @@ struct TransferRefusal {
 using TreeMessage =
     std::variant<Prepare, Grant, Refusal, Probe, ProbeEcho, Commit, Rescue, Release, Renew, Report,
                  MapUpdate, Advice, TransferAsk, TransferRefusal, Hail, HailReply, Dismiss, Reserve,
-                 Pulse, Proclaim, Crown, Stranded, Accuse, Booking>;
+                 Pulse, Proclaim, Crown, Stranded, Accuse, Booking, CrownRefusal>;
 
 ByteView probe_padding();
 

@@ -6,7 +6,7 @@
 namespace lanternhall::tree {
 namespace {
 
-constexpr Duration kObstacleWait = 1500ms;
+constexpr Duration kObstacleWait = 3s;
 constexpr const char* kBelowUs = "the new parent is below this peer in the tree";
 
 const char* explain(AbortReason reason, const Refusal* refusal) {
@@ -52,6 +52,19 @@ void MoveRequest::tick() {
     requested_ = {named->id, named->member, around_.now() + kObstacleWait};
   }
   if (requested_ && !requested_->begun) start_requested();
+}
+
+void MoveRequest::shut_down() {
+  name_wait_.refuse(kNoLongerInCall);
+  if (requested_) answer(kNoLongerInCall);
+}
+
+// Of two that ask for each other, one must give way.
+bool MoveRequest::would_be_crossed_by(MemberId member) const {
+  if (!requested_ || requested_->named == kNobody) return false;
+  if (member == requested_->named) return !requested_->begun || around_.self() < member;
+  const TreeMap map = survey_.map();
+  return map.within(map.index_of(requested_->named), map.index_of(member));
 }
 
 void MoveRequest::start_requested() {

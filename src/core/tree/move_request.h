@@ -17,6 +17,9 @@ class MoveRequest {
   void on_swapped(const Attempt& attempt);
   void on_aborted(const Attempt& attempt, AbortReason reason, const Refusal* refusal);
   void tick();
+  void shut_down();
+  // The member would bring the parent that is asked for below this peer, were it to move here.
+  bool would_be_crossed_by(MemberId member) const;
 
  private:
   struct Requested {

@@ -6,6 +6,8 @@
 
 namespace lanternhall::tree {
 
+inline constexpr const char* kNoLongerInCall = "this peer is no longer in the call";
+
 // Holds a request until the roster has the member that it names. A newcomer can be connected, and
 // known to the application, before its join has reached this peer.
 class NameWait {
@@ -19,9 +21,9 @@ class NameWait {
 
   // An earlier request stops waiting, so that a mistyped name does not hold up its correction.
   void hold(const Request& request) {
-    refuse();
+    refuse(kNoSuchName);
     request_ = request;
-    give_up_at_ = around_.now() + kLongestWait;
+    held_at_ = around_.now();
   }
 
   // Gives the request once. Refuses it if its time is up.
@@ -29,7 +31,8 @@ class NameWait {
     if (!request_) return std::nullopt;
     const Member* member = around_.log.roster().find(request_->target);
     if (member == nullptr && !request_->target.empty()) {
-      if (around_.now() >= give_up_at_) refuse();
+      const Duration wait = newcomer_is_heard() ? kWaitForANewcomer : kWait;
+      if (around_.now() >= held_at_ + wait) refuse(kNoSuchName);
       return std::nullopt;
     }
     const Named named{request_->id, member != nullptr ? member->id : kNobody};
@@ -37,17 +40,26 @@ class NameWait {
     return named;
   }
 
- private:
-  static constexpr Duration kLongestWait = 500ms;
-
-  void refuse() {
-    if (request_) around_.answer(request_->id, "no member has that name");
+  void refuse(const char* why) {
+    if (request_) around_.answer(request_->id, why);
     request_.reset();
+  }
+
+ private:
+  static constexpr Duration kWait = 500ms;
+  static constexpr Duration kWaitForANewcomer = 3s;
+  static constexpr const char* kNoSuchName = "no member has that name";
+
+  bool newcomer_is_heard() const {
+    return std::ranges::any_of(around_.transport.contacts(), [this](const Contact& contact) {
+      return around_.log.roster().find(contact.id) == nullptr &&
+             around_.now() - contact.last_heard < kWaitForANewcomer;
+    });
   }
 
   Surroundings& around_;
   std::optional<Request> request_;
-  Time give_up_at_;
+  Time held_at_;
 };
 
 }  // namespace lanternhall::tree

@@ -38,7 +38,7 @@ void Role::become(State next, const Epoch& overrules) {
     if (!done) {
       around_.log.prepare_transfer(kNobody);
       survey_.announce_successor(kNobody);
-      listener_.on_transfer_failed();
+      listener_.on_transfer_failed(old_successor, crowned);
     }
   }
   if (member) {
@@ -72,7 +72,7 @@ void Role::tick() {
   vigil_.tick();
   std::visit([this](auto& state) { step(state); }, state_);
   if (upstream_.is_root()) originate();
-  departure_.tick(retiring_, reigning_successor());
+  departure_.tick(departing(), reigning_successor());
 }
 
 void Role::step_down() {
@@ -81,10 +81,12 @@ void Role::step_down() {
 
 // ---- Following, and calling the roll ----
 
+// A host needs a root even if it feeds nobody, but one that departs leaves that to its successor.
 bool Role::eligible() const {
   const ControlLog& log = around_.log;
-  return log.incarnation() != 0 &&
-         (log.hosting() || (around_.context.config.max_children > 0 && !slots_.retiring()));
+  if (log.incarnation() == 0) return false;
+  if (departing()) return log.hosting() && log.best_successor({}) == kNobody;
+  return log.hosting() || takes_children();
 }
 
 void Role::step(const Following& /*following*/) {
@@ -110,14 +112,28 @@ void Role::on(MemberId from, const HailReply& reply) {
 void Role::on(MemberId from, const Crown& crown) {
   if (upstream_.is_root()) return proclaim_to(from);
   if (crown.epoch < std::max(highest_, upstream_.epoch()) || around_.log.incarnation() == 0) return;
+  const Intent intent = around_.log.intent();
+  if (intent > (crown.last_resort ? Intent::kResting : Intent::kStaying)) {
+    return around_.send(from, CrownRefusal{crown.epoch, intent});
+  }
   highest_ = crown.epoch;
   survey_.on_crowned(from);
   become(Reigning{}, crown.epoch);
+  if (crown.ticket) around_.log.record_transfer(*crown.ticket);
+}
+
+void Role::on(MemberId from, const CrownRefusal& refusal) {
+  const auto* transfer = std::get_if<HandingOver>(&state_);
+  if (transfer && transfer->successor == from && refusal.epoch == upstream_.epoch()) {
+    become(Reigning{});
+  }
 }
 
 // ---- Reigning, and meeting another root ----
 
 void Role::step(const Reigning& /*reigning*/) {
+  // It was the root only as the host. Its calls would keep any member that can feed from starting.
+  if (!takes_children() && !around_.log.hosting()) return become(Following{});
   if (loses_meeting()) become(Yielding{kNobody, around_.now() + kYieldFor});
 }
 
@@ -163,10 +179,27 @@ void Role::introduce(MemberId other, Proclaim proclaim) {
     overheard_since_ = now;
   }
   const bool larger = 2 * size_t{proclaim.members} > around_.log.roster().members().size();
-  if (!larger || now - overheard_since_ < kMeetWithin) return;
+  if (now - overheard_since_ < kMeetWithin) return;
+  if (!larger) return invite(other, proclaim);
   if (proclaim.epoch < upstream_.epoch()) return around_.send(other, Stranded{upstream_.epoch()});
   proclaim.root = other;
   around_.send(upstream_.root(), proclaim);
+}
+
+// The same for a member whose own tree is the larger, if it could feed the other root. Of two equal
+// trees, one waits longer, so that they do not outbid each other.
+void Role::invite(MemberId other, const Proclaim& proclaim) {
+  const TreeMap map = survey_.map();
+  if (map.root() == TreeMap::kNone) return;
+  const auto own = static_cast<uint32_t>(map[map.root()].weight);
+  if (own < proclaim.members || slots_.room().audio_only == 0 || survey_.in_transfer()) return;
+  const bool defers = own == proclaim.members && upstream_.root() < other;
+  if (defers && around_.now() - overheard_since_ < 2 * kMeetWithin) return;
+  if (proclaim.epoch > upstream_.epoch()) {
+    return around_.send(upstream_.root(), Stranded{proclaim.epoch});
+  }
+  around_.send(other,
+               Proclaim{.epoch = upstream_.epoch(), .members = own, .root = upstream_.root()});
 }
 
 // A member that followed a root which then died can follow this one only under a higher epoch.
@@ -182,8 +215,9 @@ void Role::on(MemberId /*from*/, const Stranded& stranded) {
   around_.run_soon();
 }
 
+// A root that can feed nobody loses to any that can.
 uint32_t Role::members() const {
-  uint32_t count = 1;
+  uint32_t count = takes_children() ? 1 : 0;
   for (const Slot& slot : slots_.slots()) {
     if (slot.state == Slot::State::kActive && slot.renewed) count += 1 + slot.descendants;
   }
@@ -233,8 +267,10 @@ void Role::proclaim_to(MemberId member) {
 
 // ---- Handing over ----
 
-void Role::hand_over(MemberId successor, bool at_once) {
+void Role::hand_over(MemberId successor, bool at_once,
+                     const std::optional<control::TransferTicket>& ticket) {
   LANTERNHALL_REQUIRE(reigning());
+  ticket_ = ticket;
   become(phase(successor, TransferPhase::kPrepare));
   if (at_once) become(phase(successor, TransferPhase::kProbe));
 }
@@ -306,7 +342,9 @@ void Role::tell_of(HandingOver& transfer) {
   if (around_.now() < transfer.repeat_at || upstream_.rival() != kNobody) return;
   transfer.repeat_at = around_.now() + kHeartbeatInterval;
   if (transfer.phase == TransferPhase::kCommit) {
-    around_.send(transfer.successor, Crown{upstream_.epoch()});
+    const bool last_resort =
+        around_.log.intent() == Intent::kGoing && survey_.last_resort() == transfer.successor;
+    around_.send(transfer.successor, Crown{upstream_.epoch(), ticket_, last_resort});
   }
   std::vector<MemberId> concerned = around_.media.uploaders();
   concerned.insert(concerned.begin(), transfer.successor);

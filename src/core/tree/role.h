@@ -22,8 +22,8 @@ class Role {
    public:
     virtual ~Listener() = default;
     virtual void on_became_root() = 0;
-    // A transfer was called off, and its successor is not the root.
-    virtual void on_transfer_failed() = 0;
+    // A transfer was called off. A successor that was crowned may have taken over unheard.
+    virtual void on_transfer_failed(MemberId successor, bool crowned) = 0;
   };
 
   Role(Surroundings& around, Upstream& upstream, Handoff& handoff, Seeker& seeker,
@@ -44,13 +44,13 @@ class Role {
   void on(MemberId from, const HailReply& reply);
   void on(MemberId from, const Proclaim& proclaim);
   void on(MemberId from, const Crown& crown);
+  void on(MemberId from, const CrownRefusal& refusal);
   void on(MemberId from, const Stranded& stranded);
   void tick();
 
-  // This peer is leaving, or about to sleep or to be kicked.
-  void set_retiring(bool retiring) { retiring_ = retiring; }
   // Only while reigning(). `at_once` does not wait for the successor's seat or for moves.
-  void hand_over(MemberId successor, bool at_once = false);
+  void hand_over(MemberId successor, bool at_once,
+                 const std::optional<control::TransferTicket>& ticket = {});
   // Ends a transfer to this member, unless it may have been crowned.
   void call_off(MemberId successor);
   // This peer is about to swap to a parent, or to end.
@@ -60,7 +60,7 @@ class Role {
   bool reigning() const { return std::holds_alternative<Reigning>(state_); }
   bool seeks_parent() const { return !upstream_.is_root() || yielding(); }
   // A transfer cannot wait for the best moment.
-  bool hurried() const { return retiring_ || around_.log.must_hand_over(); }
+  bool hurried() const { return departing() || around_.log.must_hand_over(); }
   // Of a transfer that is under way, or kNobody.
   MemberId successor() const;
   // The same, once it is known to have taken over.
@@ -115,10 +115,13 @@ class Role {
   void tell_of(HandingOver& transfer);
   bool loses_meeting();
   void introduce(MemberId other, Proclaim proclaim);
+  void invite(MemberId other, const Proclaim& proclaim);
   bool winner_lives();
   Audience audience() const;
   void originate();
   void proclaim_to(MemberId member);
+  bool departing() const { return around_.log.intent() != Intent::kStaying; }
+  bool takes_children() const { return around_.context.config.max_children > 0; }
   bool eligible() const;
   bool yielding() const { return std::holds_alternative<Yielding>(state_); }
   bool has_lost() const { return yielding() || std::holds_alternative<Draining>(state_); }
@@ -139,7 +142,7 @@ class Role {
   Reign reign_;
   Epoch highest_;                    // that this peer has heard of, without following it
   Time overheard_since_ = kLongAgo;  // a member has heard another root than its own
-  bool retiring_ = false;
+  std::optional<control::TransferTicket> ticket_;  // of the last transfer that it began
 };
 
 }  // namespace lanternhall::tree

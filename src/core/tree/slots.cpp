@@ -45,6 +45,10 @@ uint32_t Slots::descendants() const {
   return std::min<uint32_t>(count, kMaxMembers);
 }
 
+bool Slots::is_above(MemberId member, const Plea& plea) const {
+  return member == upstream_.parent() || (!plea.desperate && listener_.will_be_above(member));
+}
+
 Slot* Slots::find(MemberId child) {
   for (Slot& slot : slots_) {
     if (slot.child == child) return &slot;
@@ -103,7 +107,7 @@ Slot* Slots::grant(MemberId child, Generation generation, Duration lease, const 
   if (!take_if_newest(child, generation)) return refused(RefusalReason::kStale);
   if (const Slot* older = find(child)) free(*older);
   // A rescue may come from our parent: it is the host that we are about to replace, say.
-  if (plea.planned() && child == upstream_.parent()) return refused(RefusalReason::kAncestor);
+  if (plea.planned() && is_above(child, plea)) return refused(RefusalReason::kAncestor);
   if (plea.planned() && !upstream_.fed()) return refused(RefusalReason::kUnfed);
   if (!retiring_ && (!plea.planned() || plea.desperate)) make_room_for(child, plea);
 
@@ -191,7 +195,7 @@ void Slots::on(MemberId from, const Prepare& prepare) {
 
 void Slots::on(MemberId from, const Probe& probe) {
   Slot* slot = find_or_refuse(from, probe.generation);
-  if (slot != nullptr && from == upstream_.parent()) return revoke(*slot, RefusalReason::kAncestor);
+  if (slot != nullptr && is_above(from, slot->plea)) return revoke(*slot, RefusalReason::kAncestor);
   // Without a live feed we do not echo, and the child's probe fails.
   if (slot == nullptr || probe.echo != slot->nonce || !upstream_.fed()) return;
   if (slot->state == State::kReserved) slot->state = State::kProbed;

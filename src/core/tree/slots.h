@@ -46,6 +46,8 @@ class Slots {
     // Names another parent for a child that is turned away.
     virtual MemberId refer(MemberId child) = 0;
     virtual void before_slot_granted(MemberId child) = 0;
+    // This peer has been asked to move to that member, or to one below it.
+    virtual bool will_be_above(MemberId member) const = 0;
   };
 
   Slots(Surroundings& around, Upstream& upstream, Listener& listener)
@@ -92,6 +94,7 @@ class Slots {
     bool honoured = false;
   };
 
+  bool is_above(MemberId member, const Plea& plea) const;
   Slot* find(MemberId child);
   Slot* find(MemberId child, Generation generation);
   Slot* find_or_refuse(MemberId child, Generation generation);

@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kPublishInterval = kReportInterval / 5;
 // A report that the map does not show by then was lost.
 constexpr Duration kReportRetry = 2 * kPublishInterval;
+// An old root calls out to its successor five times a second.
+constexpr Duration kPredecessorSilence = 700ms;
 constexpr uint32_t kUnknownAccessMs = 25;
 
 // Three bytes of the id keep a call of 128 in one datagram. A clash only spoils a hint.
@@ -67,8 +69,9 @@ Report Survey::own_report() {
     if (has_moved(access_ms_, measured)) access_ms_ = measured;
   }
   const Room room = slots_.room();
-  return {upstream_.parent(),  clamp_byte(room.comfortable), clamp_byte(room.most), access_ms_,
-          upstream_.rescued(), upstream_.pinned(),           measure_edge()};
+  return {upstream_.parent(), clamp_byte(room.comfortable), clamp_byte(room.most),
+          access_ms_,         upstream_.rescued(),          upstream_.pinned(),
+          measure_edge(),     around_.log.intent()};
 }
 
 uint32_t Survey::measure_edge() const {
@@ -169,7 +172,7 @@ void Survey::name_backup() {
     const Contact* contact = around_.transport.find(member);
     return contact != nullptr && contact->path == Path::kDirect &&
            (has_reported(member) || (member == backup_ && parent_of(member) != kNobody)) &&
-           contact->profile.max_children > 0 &&
+           contact->profile.max_children > 0 && intent_of(member) == Intent::kStaying &&
            around_.now() - contact->last_heard < kReportInterval + kReportRetry;
   };
   if (fit(backup_) && around_.now() - backup_named_at_ < kReportInterval) return;
@@ -252,6 +255,26 @@ void Survey::on(MemberId from, const Report& report) {
   if (from == predecessor_) forget_predecessor();
 }
 
+void Survey::on(MemberId from, const CrownRefusal& refusal) {
+  const auto entry = std::ranges::find(entries_, from, &Entry::member);
+  if (entry != entries_.end() && refusal.epoch == upstream_.epoch()) {
+    entry->report.intent = refusal.intent;
+  }
+}
+
+MemberId Survey::last_resort() const {
+  const Contact* best = nullptr;
+  for (const Contact& contact : around_.transport.contacts()) {
+    if (contact.profile.max_children == 0 || !has_reported(contact.id)) continue;
+    if (intent_of(contact.id) == Intent::kStaying) return kNobody;
+    if (intent_of(contact.id) == Intent::kResting &&
+        (best == nullptr || contact.profile.uplink_kbps > best->profile.uplink_kbps)) {
+      best = &contact;
+    }
+  }
+  return best != nullptr ? best->id : kNobody;
+}
+
 void Survey::forget_predecessor() {
   predecessor_ = kNobody;
   changed_ = true;
@@ -288,9 +311,18 @@ bool Survey::has_children(MemberId member) const {
 
 MemberId Survey::predecessor() const {
   if (predecessor_ == kNobody || around_.now() >= predecessor_until_) return kNobody;
-  // One that has left or was kicked will never report.
-  const bool in_call = predecessor_ == around_.self() || around_.transport.find(predecessor_);
-  return in_call ? predecessor_ : kNobody;
+  if (predecessor_ == around_.self()) return predecessor_;
+  // One that has left, was kicked or sleeps will never report.
+  const Contact* contact = around_.transport.find(predecessor_);
+  const bool gone =
+      contact == nullptr ||
+      (upstream_.is_root() && around_.now() - contact->last_heard > kPredecessorSilence);
+  return gone ? kNobody : predecessor_;
+}
+
+bool Survey::awaited_by_successor() const {
+  return around_.now() < awaited_until_ && upstream_.parent() != kNobody &&
+         (version_.epoch != upstream_.epoch() || predecessor_ == around_.self());
 }
 
 void Survey::on_crowned(MemberId by) {
@@ -319,6 +351,7 @@ void Survey::on_became_root() {
 void Survey::announce_successor(MemberId successor) {
   if (successor == successor_) return;
   successor_ = successor;
+  awaited_until_ = successor != kNobody ? around_.now() + kLongestOverlap : kLongAgo;
   if (upstream_.is_root()) publish();
 }
 

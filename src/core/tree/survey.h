@@ -22,6 +22,7 @@ class Survey {
   void on(MemberId from, const Report& report);
   void on(MemberId from, const MapUpdate& update);
   void on(MemberId from, const Hail& hail);
+  void on(MemberId from, const CrownRefusal& refusal);
   void on_child_has(MemberId child, MapVersion version);
   void on_became_root();
   // Says what the map does, which may have been lost.
@@ -34,6 +35,8 @@ class Survey {
   MemberId successor() const { return successor_; }
   // The root that has handed over to this peer's, while it may still feed some members.
   MemberId predecessor() const;
+  // This peer has handed over, and its successor has yet to show that it knows that to be over.
+  bool awaited_by_successor() const;
   bool in_transfer() const { return successor_ != kNobody || predecessor() != kNobody; }
 
   // The member that the root has named to take over from it.
@@ -46,6 +49,9 @@ class Survey {
   bool pinned(MemberId member) const { return report_of(member).pinned; }
   bool has_children(MemberId member) const;
   MemberId parent_of(MemberId member) const { return report_of(member).parent; }
+  Intent intent_of(MemberId member) const { return report_of(member).intent; }
+  // Of those who could be the root but rest, the best. kNobody while one of them is staying.
+  MemberId last_resort() const;
   uint32_t room_of(MemberId member) const { return report_of(member).most; }
 
   MapVersion version() const { return version_; }
@@ -89,6 +95,7 @@ class Survey {
   MemberId successor_ = kNobody;
   MemberId predecessor_ = kNobody;
   Time predecessor_until_ = kLongAgo;
+  Time awaited_until_ = kLongAgo;
 
   uint32_t access_ms_ = 0;
   Time access_measured_at_ = kLongAgo;

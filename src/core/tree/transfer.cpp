@@ -17,58 +17,82 @@ constexpr double kCostThatHalvesMerit = kMapNoise;
 
 }  // namespace
 
-std::optional<TransferFailure> Transfer::consider(MemberId from, const TransferAsk& ask) {
-  if (!upstream_.is_root() || !around_.log.hosting() || ask.term != around_.log.term())
-    return std::nullopt;
-  if (std::exchange(verdicts_term_, ask.term) != ask.term) verdicts_.clear();
-  auto verdict = std::find_if(verdicts_.begin(), verdicts_.end(),
-                              [&](const Verdict& other) { return other.member == from; });
-  if (verdict != verdicts_.end() && ask.number <= verdict->number) {
-    return ask.number == verdict->number ? verdict->failure : std::nullopt;
+std::optional<TransferRefusal> Transfer::consider(const control::Seat& from,
+                                                  const TransferAsk& ask) {
+  const ControlLog& log = around_.log;
+  const control::Tenure tenure = log.transfers().tenure();
+  if (!log.hosting() || ask.tenure > tenure) return std::nullopt;
+  // What an earlier host began is over only once the root and a working host are one again.
+  const bool settled = role_.reigning() && around_.now() - log.hosted_at() < control::kPatience;
+  if (ask.tenure < tenure && !settled) return std::nullopt;
+  if (std::exchange(verdicts_in_, tenure) != tenure) verdicts_.clear();
+  std::erase_if(verdicts_, [&](const Verdict& old) {
+    const MemberId member = old.ticket.asker.member;
+    return member == from.member ? old.ticket.asker != from : !log.roster().find(member);
+  });
+  auto verdict = std::ranges::find_if(
+      verdicts_, [&](const Verdict& other) { return other.ticket.asker == from; });
+  if (verdict == verdicts_.end()) verdict = verdicts_.insert(verdict, {.ticket = {.asker = from}});
+  if (ask.number < verdict->ticket.number) return std::nullopt;
+  if (ask.number > verdict->ticket.number) {
+    verdict->ticket.number = ask.number;
+    verdict->failure = start_for(verdict->ticket, ask);
   }
-  if (verdict == verdicts_.end()) verdict = verdicts_.insert(verdict, {from});
-  verdict->number = ask.number;
-  verdict->failure = start_for(from, ask.to);
-  return verdict->failure;
+  const bool begun = verdict->failure >= TransferFailure::kDeparting;
+  if (!verdict->failure || (begun && outcome_in_doubt())) return std::nullopt;
+  return TransferRefusal{ask.number, *verdict->failure, log.last_position()};
 }
 
-std::optional<TransferFailure> Transfer::start_for(MemberId from, MemberId to) {
-  const Member* asker = around_.log.roster().find(from);
-  if (from != around_.self() && (asker == nullptr || !asker->moderator)) {
+std::optional<TransferFailure> Transfer::start_for(const control::TransferTicket& ticket,
+                                                   const TransferAsk& ask) {
+  const Member* asker = around_.log.roster().find(ticket.asker.member);
+  if (ticket.asker.member != around_.self() && (asker == nullptr || !asker->moderator)) {
     return TransferFailure::kNotModerator;
   }
   if (!role_.reigning()) {
-    const MemberId successor = role_.successor();
-    const bool under_way = successor != kNobody && (to == kNobody || to == successor);
+    // The next host will find that it is the one that was asked for.
+    const MemberId next = upstream_.is_root() ? role_.successor() : upstream_.newest_root();
+    const bool under_way = ask.to != kNobody && ask.to == next;
     return under_way ? std::nullopt : std::optional(TransferFailure::kBusy);
   }
-  if (to == kNobody) to = choose_successor();
+  if (ask.to == around_.self()) {
+    around_.log.record_transfer(ticket);
+    return std::nullopt;
+  }
+  if (ask.tenure != verdicts_in_) return TransferFailure::kOvertaken;
+  const MemberId to = ask.to != kNobody ? ask.to : choose_successor();
   if (around_.path_to(to) == Path::kNone) return TransferFailure::kNoSuccessor;
   if (around_.transport.find(to)->profile.max_children == 0)
     return TransferFailure::kTakesNoChildren;
-  role_.hand_over(to);
+  role_.hand_over(to, false, ticket);
   return std::nullopt;
 }
 
-void Transfer::rule_out(MemberId member) {
-  ruled_out_ = member;
-  ruled_out_until_ = around_.now() + kOutclassedFor;
-  around_.run_soon();
+// A successor that took the crown unheard may yet win the meeting of the two roots, and then host.
+bool Transfer::outcome_in_doubt() const {
+  return crowned_in_vain_ != kNobody &&
+         (upstream_.newest_root() == crowned_in_vain_ ||
+          (around_.now() < doubt_until_ && !survey_.has_reported(crowned_in_vain_)));
 }
 
-void Transfer::fail_asks() {
+void Transfer::fail_asks(TransferFailure why) {
   for (Verdict& verdict : verdicts_) {
-    if (!verdict.failure) verdict.failure = TransferFailure::kTimedOut;
+    if (!verdict.failure) verdict.failure = why;
   }
 }
 
-void Transfer::on_failed() {
-  fail_asks();
+void Transfer::on_failed(MemberId successor, bool crowned) {
+  const bool departs =
+      survey_.intent_of(successor) != Intent::kStaying || dismissal_.is_target(successor);
+  fail_asks(departs ? TransferFailure::kDeparting : TransferFailure::kTimedOut);
+  crowned_in_vain_ = crowned ? successor : kNobody;
+  doubt_until_ = around_.now() + kLongestOverlap;
   watch_ = {around_.now() + kReportInterval * (1 << std::min(failures_++, kMostDoublings))};
 }
 
 void Transfer::on_became_root() {
-  fail_asks();  // the root has come back before the host's role could follow it
+  // The root has come back before the host's role could follow it.
+  fail_asks(TransferFailure::kOvertaken);
   watch_ = {};
   failures_ = 0;
   passed_over_.clear();
@@ -77,14 +101,25 @@ void Transfer::on_became_root() {
   uplink_when_chosen_ = around_.media.uplink_kbps();
 }
 
-// The log knows who can host, and the planner what tree each would have.
+bool Transfer::may_succeed(MemberId member) const {
+  const Contact* contact = around_.transport.find(member);
+  return contact != nullptr && contact->profile.max_children > 0 &&
+         survey_.intent_of(member) == Intent::kStaying && !dismissal_.is_target(member);
+}
+
 MemberId Transfer::choose_successor() const {
-  if (!around_.log.hosting()) return survey_.backup() != ruled_out_ ? survey_.backup() : kNobody;
+  const MemberId best = around_.log.hosting() ? best_placed() : survey_.backup();
+  if (may_succeed(best)) return best;
+  return around_.log.intent() == Intent::kGoing ? survey_.last_resort() : kNobody;
+}
+
+// The log knows who can host, and the planner what tree each would have.
+MemberId Transfer::best_placed() const {
   const TreeMap map = departure_.present_map();
   const int present = map.total_cost();
   return around_.log.best_successor([&](MemberId member) {
     constexpr double kMostHalvings = 500;
-    if (member == ruled_out_) return 0.;
+    if (!may_succeed(member)) return 0.;
     const int node = map.index_of(member);
     if (node == TreeMap::kNone || map.root() == TreeMap::kNone) return std::exp2(-kMostHalvings);
     const int added = plan_replacement(map, map.root(), node, !role_.hurried()).cost - present;
@@ -123,7 +158,7 @@ bool Transfer::would_do_better(const Contact& member) const {
 bool Transfer::can_carry_the_call(const Contact& member) const {
   const uint64_t needed =
       uint64_t{around_.media.feed_kbps()} * around_.context.place.children.size();
-  return member.profile.max_children > 0 && around_.can_take_in_the_call(member.profile) &&
+  return around_.can_take_in_the_call(member.profile) &&
          (member.profile.lag_ms == 0 || around_.transport.self().profile.lag_ms > 0) &&
          2 * uint64_t{member.profile.uplink_kbps} >=
              std::min<uint64_t>(around_.media.uplink_kbps(), needed);
@@ -131,8 +166,7 @@ bool Transfer::can_carry_the_call(const Contact& member) const {
 
 void Transfer::tick() {
   const Time now = around_.now();
-  if (now >= ruled_out_until_) ruled_out_ = kNobody;
-  role_.call_off(ruled_out_);
+  if (dismissal_.is_target(role_.successor())) role_.call_off(role_.successor());
   if (!role_.reigning() || survey_.predecessor() != kNobody) return;
   MemberId to = kNobody;
   if (role_.hurried()) {
@@ -150,18 +184,21 @@ void Transfer::tick() {
 bool Transfer::host_is_due() {
   const Time now = around_.now();
   const Contact* host = around_.transport.find(around_.log.host());
-  const bool apart = host != nullptr && survey_.has_reported(host->id) && can_carry_the_call(*host);
+  const bool apart = host != nullptr && survey_.has_reported(host->id) && may_succeed(host->id) &&
+                     can_carry_the_call(*host);
   watch_.hostless_since = apart ? std::min(watch_.hostless_since, now) : kNever;
   const bool stalled = passed_over_.empty() && around_.log.term() == upstream_.epoch().term;
   const uint64_t own_kbps = around_.transport.self().profile.uplink_kbps;
   const bool returns = apart && stalled && host->profile.uplink_kbps > 2 * own_kbps;
+  // On slow disks the host's role may still be on its way here, and the two would change places.
+  if (around_.log.host_is_changing()) return false;
   return watch_.hostless_since <= now - (returns ? kReportInterval : kHostFollowsWithin);
 }
 
 // Without the host's role, this root knows no successor but its backup.
 MemberId Transfer::stronger_backup() const {
   const Contact* backup = around_.transport.find(survey_.backup());
-  const bool stronger = backup != nullptr && backup->id != ruled_out_ && !backup->profile.guessed &&
+  const bool stronger = backup != nullptr && may_succeed(backup->id) && !backup->profile.guessed &&
                         would_do_better(*backup);
   return stronger ? backup->id : kNobody;
 }
@@ -173,7 +210,7 @@ MemberId Transfer::lasting_better() {
   const TreeMap map = survey_.map();
   const MemberId best = around_.log.best_successor([&](MemberId member) {
     const int node = map.index_of(member);
-    if (node == TreeMap::kNone || member == ruled_out_ || !is_better(member)) return 0.;
+    if (node == TreeMap::kNone || !may_succeed(member) || !is_better(member)) return 0.;
     return std::exp2(-map.remoteness(node) / kCostThatHalvesMerit);
   });
   watch_.outclassed_since = best != kNobody ? std::min(watch_.outclassed_since, now) : kNever;

@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "core/tree/dismissal.h"
 #include "core/tree/role.h"
 
 namespace lanternhall::tree {
@@ -11,23 +12,25 @@ namespace lanternhall::tree {
 class Transfer {
  public:
   Transfer(Surroundings& around, const Upstream& upstream, const Survey& survey, Role& role,
-           const Departure& departure)
-      : around_(around), upstream_(upstream), survey_(survey), role_(role), departure_(departure) {}
+           const Departure& departure, const Dismissal& dismissal)
+      : around_(around),
+        upstream_(upstream),
+        survey_(survey),
+        role_(role),
+        departure_(departure),
+        dismissal_(dismissal) {}
 
   // Starts the transfer, or says why it will not happen. Asking again changes nothing.
-  std::optional<TransferFailure> consider(MemberId from, const TransferAsk& ask);
+  std::optional<TransferRefusal> consider(const control::Seat& from, const TransferAsk& ask);
   void on_became_root();
-  void on_failed();
-  // The member is about to be kicked, so it must not be crowned.
-  void rule_out(MemberId member);
+  void on_failed(MemberId successor, bool crowned);
   // Before the role's own.
   void tick();
 
  private:
-  // The last ask of each member in this term.
+  // The last ask of each member in this tenure.
   struct Verdict {
-    MemberId member;
-    uint64_t number;
+    control::TransferTicket ticket;
     std::optional<TransferFailure> failure;
   };
   // What a root has seen of its betters, since it began or last tried to hand over.
@@ -37,13 +40,17 @@ class Transfer {
     Time hostless_since = kNever;  // another member hosts, in this peer's tree
   };
 
-  std::optional<TransferFailure> start_for(MemberId from, MemberId to);
+  std::optional<TransferFailure> start_for(const control::TransferTicket& ticket,
+                                           const TransferAsk& ask);
+  bool outcome_in_doubt() const;
+  bool may_succeed(MemberId member) const;
+  MemberId best_placed() const;
   MemberId choose_successor() const;
   bool is_better(MemberId member) const;
   bool falls_short() const;
   bool would_do_better(const Contact& member) const;
   bool can_carry_the_call(const Contact& member) const;
-  void fail_asks();
+  void fail_asks(TransferFailure why);
   bool host_is_due();
   MemberId stronger_backup() const;
   MemberId lasting_better();
@@ -53,11 +60,12 @@ class Transfer {
   const Survey& survey_;
   Role& role_;
   const Departure& departure_;
+  const Dismissal& dismissal_;
 
-  MemberId ruled_out_ = kNobody;
-  Time ruled_out_until_ = kLongAgo;
   std::vector<Verdict> verdicts_;
-  Term verdicts_term_ = 0;
+  control::Tenure verdicts_in_;
+  MemberId crowned_in_vain_ = kNobody;  // unless it took over unheard
+  Time doubt_until_ = kLongAgo;
   std::vector<MemberId> passed_over_;
   uint32_t uplink_when_chosen_ = 0;
   Watch watch_;

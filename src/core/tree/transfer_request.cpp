@@ -1,10 +1,9 @@
 #include "core/tree/transfer_request.h"
 
+#include <utility>
+
 namespace lanternhall::tree {
 namespace {
-
-// Numbers start from the run's join, so that they keep rising across a restart.
-constexpr int kJoinShift = 24;
 
 const char* explain(TransferFailure failure) {
   switch (failure) {
@@ -16,6 +15,10 @@ const char* explain(TransferFailure failure) {
       return "the host cannot reach a successor";
     case TransferFailure::kTakesNoChildren:
       return "that member takes no children, so it cannot host";
+    case TransferFailure::kDeparting:
+      return "that member is leaving, or about to sleep";
+    case TransferFailure::kOvertaken:
+      return "the transfer was overtaken by another change of host";
     case TransferFailure::kTimedOut:
       break;
   }
@@ -33,38 +36,43 @@ void TransferRequest::submit(const Request& request) {
 void TransferRequest::begin(RequestId request, MemberId to) {
   const ControlLog& log = around_.log;
   if (log.host() == kNobody || log.incarnation() == 0) {
-    answer(request, "this peer has not joined yet");
-  } else if (to == log.host()) {
-    answer(request, nullptr);
-  } else {
-    const uint64_t number = (log.join_position() << kJoinShift) + ++asked_;
-    pending_ = Pending{request, {log.term(), number, to}, log.host(), around_.now()};
+    return answer(request, "this peer has not joined yet");
   }
+  pending_ = Pending{request, {log.transfers().tenure(), ++asked_, to}, around_.now()};
 }
 
+// A host's first refusal is kept, since a busy log would stay ahead of each later one.
 void TransferRequest::on(MemberId from, const TransferRefusal& refusal) {
-  if (pending_ && from == pending_->host && refusal.number == pending_->ask.number) {
-    answer(pending_->id, explain(refusal.why));
+  if (!pending_ || from != around_.log.host() || refusal.number != pending_->ask.number) return;
+  if (std::exchange(pending_->refused_by, from) != from ||
+      refusal.as_of < pending_->refusal.as_of) {
+    pending_->refusal = refusal;
   }
+  around_.run_soon();
 }
 
 void TransferRequest::tick() {
   if (const auto named = name_wait_.take()) begin(named->id, named->member);
   if (!pending_) return;
-  const auto [id, ask, old_host, resend_at] = *pending_;
-  const MemberId host = around_.log.host();
-  if (around_.log.term() > ask.term) {
-    const bool done = ask.to == kNobody ? host != old_host : host == ask.to;
-    // The host follows the root, so the transfer may yet take effect.
-    if (!done && ask.to == upstream_.newest_root()) return;
-    answer(id, done ? nullptr : "the transfer was overtaken by an election");
-  } else if (around_.now() >= resend_at) {
-    pending_->resend_at = around_.now() + around_.answer_time(old_host);
-    if (old_host != around_.self()) {
-      around_.send(old_host, ask);
-    } else if (const auto failure = local_.consider(old_host, ask)) {
-      answer(id, explain(*failure));
-    }
+  const ControlLog& log = around_.log;
+  const TransferAsk ask = pending_->ask;
+  if (log.transfers().recorded(ask.number)) {
+    if (log.transfers().done(ask.number)) answer(pending_->id, nullptr);
+  } else if (pending_->refused_by != kNobody && log.applied_position() >= pending_->refusal.as_of) {
+    answer(pending_->id, explain(pending_->refusal.why));
+  } else if (around_.now() >= pending_->resend_at) {
+    const MemberId host = log.host();
+    pending_->resend_at = around_.now() + around_.answer_time(host);
+    if (host != around_.self()) return around_.send(host, ask);
+    const auto refusal = local_.consider({host, around_.transport.self().boot}, ask);
+    if (refusal) on(host, *refusal);
+  }
+}
+
+void TransferRequest::shut_down() {
+  name_wait_.refuse(kNoLongerInCall);
+  if (pending_ && around_.log.transfers().recorded(pending_->ask.number)) {
+    answer(pending_->id, nullptr);
   }
 }
 

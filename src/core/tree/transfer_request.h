@@ -7,29 +7,31 @@
 
 namespace lanternhall::tree {
 
-// The application's request for a change of host, carried to the host until its fate is known.
+// The application's request for a change of host, carried to whoever hosts until its fate is known.
+// It is acknowledged only from the log's record of it, and never by who hosts afterwards.
 class TransferRequest {
  public:
-  TransferRequest(Surroundings& around, const Upstream& upstream, Transfer& local)
-      : around_(around), upstream_(upstream), local_(local) {}
+  TransferRequest(Surroundings& around, Transfer& local) : around_(around), local_(local) {}
 
   void submit(const Request& request);
   void on(MemberId from, const TransferRefusal& refusal);
   void tick();
+  // Answers what is known by now.
+  void shut_down();
 
  private:
   struct Pending {
     RequestId id;
     TransferAsk ask;
-    MemberId host;
     Time resend_at;
+    MemberId refused_by = kNobody;
+    TransferRefusal refusal;
   };
 
   void begin(RequestId request, MemberId to);
   void answer(RequestId request, const char* failure);
 
   Surroundings& around_;
-  const Upstream& upstream_;
   Transfer& local_;
   NameWait name_wait_{around_};
   std::optional<Pending> pending_;

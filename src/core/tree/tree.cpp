@@ -27,12 +27,9 @@ Tree::Tree(Context& context, Transport& transport, ControlLog& log, Media& media
       dismissal_(around_, survey_),
       departure_(around_, upstream_, slots_, survey_),
       role_(around_, upstream_, handoff_, seeker_, slots_, survey_, advisor_, departure_, *this),
-      transfer_(around_, upstream_, survey_, role_, departure_),
-      transfer_request_(around_, upstream_, transfer_) {
-  log.gate_kicks([this](MemberId target) {
-    transfer_.rule_out(target);
-    return dismissal_.may_kick(target);
-  });
+      transfer_(around_, upstream_, survey_, role_, departure_, dismissal_),
+      transfer_request_(around_, transfer_) {
+  log.gate_kicks([this](MemberId target) { return dismissal_.may_kick(target); });
   around_.run_soon();
 }
 
@@ -40,6 +37,8 @@ void Tree::route(MemberId from, const auto& message) {
   if constexpr (requires { handoff_.on(from, message); }) handoff_.on(from, message);
   if constexpr (requires { standby_.on(from, message); }) standby_.on(from, message);
   if constexpr (requires { grants_.on(from, message); }) grants_.on(from, message);
+  // The survey comes first, so that a role that gives up a transfer knows why.
+  if constexpr (requires { survey_.on(from, message); }) survey_.on(from, message);
   if constexpr (requires { role_.on(from, message); }) role_.on(from, message);
   // These two may come under a standby's generation, whose grant then becomes a slot or ends.
   constexpr bool kMayClaim = std::is_same_v<decltype(message), const Rescue&> ||
@@ -47,7 +46,6 @@ void Tree::route(MemberId from, const auto& message) {
   if constexpr (kMayClaim) grants_.honour(from, message.generation);
   if constexpr (requires { slots_.on(from, message); }) slots_.on(from, message);
   if constexpr (kMayClaim) grants_.end(from, message.generation);
-  if constexpr (requires { survey_.on(from, message); }) survey_.on(from, message);
   if constexpr (requires { seeker_.on(from, message); }) seeker_.on(from, message);
   if constexpr (requires { dismissal_.on(from, message); }) dismissal_.on(from, message);
   if constexpr (requires { transfer_request_.on(from, message); }) {
@@ -70,8 +68,8 @@ void Tree::on_message(const Contact& from, Reader& body) {
     seeker_.on_rival_known();
     around_.run_soon();
   } else if (const auto* ask = std::get_if<TransferAsk>(&*message)) {
-    if (const auto failure = transfer_.consider(sender, *ask)) {
-      around_.send(sender, TransferRefusal{ask->number, *failure});
+    if (const auto refusal = transfer_.consider({sender, from.boot}, *ask)) {
+      around_.send(sender, *refusal);
     }
   }
 }
@@ -223,7 +221,6 @@ void Tree::on_timer() {
   around_.alarm.no_later_than(around_.now() + kTickInterval);
   upstream_.review_silence();
   const bool was_retiring = slots_.retiring();
-  role_.set_retiring(retiring_ || dismissal_.dismissed());
   transfer_request_.tick();
   transfer_.tick();
   role_.tick();
@@ -335,24 +332,29 @@ void Tree::submit(const Request& request) {
   }
 }
 
-void Tree::set_retiring(bool retiring) {
-  retiring_ = retiring;
-  around_.log.set_resting(retiring);
-  around_.run_soon();
-}
-
-bool Tree::retired() const {
-  if (!retiring_) return false;
+bool Tree::may_leave() const {
   if (!upstream_.is_root()) {
     // A release can be lost, so an old host is needed until it has heard that the new one began.
     return slots_.active_count() == 0 && around_.log.host() != around_.self();
   }
-  return std::ranges::none_of(around_.transport.contacts(), [](const Contact& contact) {
-    return contact.path != Path::kNone && contact.profile.max_children > 0;
-  });
+  return role_.successor() == kNobody &&
+         std::ranges::none_of(around_.transport.contacts(), [this](const Contact& contact) {
+           return contact.path != Path::kNone && contact.profile.max_children > 0 &&
+                  survey_.intent_of(contact.id) != Intent::kGoing;
+         });
+}
+
+bool Tree::may_sleep() const {
+  if (slots_.active_count() > 0 || survey_.awaited_by_successor()) return false;
+  return !upstream_.is_root() ||
+         std::ranges::none_of(around_.transport.contacts(), [this](const Contact& contact) {
+           return around_.now() - contact.last_heard < kSilentEdge;
+         });
 }
 
 void Tree::shut_down() {
+  move_request_.shut_down();
+  transfer_request_.shut_down();
   handoff_.detach();
   role_.step_down();
   slots_.close_all([](MemberId) { return kNobody; });

@@ -31,9 +31,10 @@ class Tree final : private HandoffListener, private Slots::Listener, private Rol
 
   // A move or a transfer of the host's role.
   void submit(const Request& request);
-  // While retiring, the peer gives away the host's role and then its children.
-  void set_retiring(bool retiring);
-  bool retired() const;
+  // A peer that is not staying gives away the root's role and then its children. It may leave once
+  // nothing more can be given away, but may sleep only once nobody's media depends on it.
+  bool may_leave() const;
+  bool may_sleep() const;
   void shut_down();
 
   const Upstream& upstream() const { return upstream_; }
@@ -54,9 +55,14 @@ class Tree final : private HandoffListener, private Slots::Listener, private Rol
   void on_aborted(const Attempt& attempt, AbortReason reason, const Refusal* refusal) override;
   void on_sent_away(MemberId parent, MemberId seat) override { seeker_.on_sent_away(parent, seat); }
   void on_became_root() override;
-  void on_transfer_failed() override { transfer_.on_failed(); }
+  void on_transfer_failed(MemberId successor, bool crowned) override {
+    transfer_.on_failed(successor, crowned);
+  }
   MemberId refer(MemberId child) override;
   void before_slot_granted(MemberId child) override { grants_.make_way(child); }
+  bool will_be_above(MemberId member) const override {
+    return move_request_.would_be_crossed_by(member);
+  }
 
   void route(MemberId from, const auto& message);
   void take_feed(const Contact& from, const FeedHeader& header, Reader& body, Time arrived);
@@ -97,7 +103,6 @@ class Tree final : private HandoffListener, private Slots::Listener, private Rol
   bool leaf_ = true;
   bool standing_by_ = false;
   std::optional<KeptPulse> kept_pulse_;
-  bool retiring_ = false;
 };
 
 }  // namespace lanternhall::tree

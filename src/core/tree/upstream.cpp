@@ -5,6 +5,8 @@ namespace {
 
 constexpr Duration kFreshFor = 6 * kHeartbeatInterval;
 constexpr Duration kCatchUpStep = 2 * kBeaconInterval;
+// No queue holds a stream back for longer, so any more is a step in one of the two clocks.
+constexpr Duration kLongestBacklog = 6s;
 constexpr Duration kPinnedFor = 60s;
 constexpr float kLossy = 0.06F;
 
@@ -152,7 +154,8 @@ void Upstream::follow(const FeedHeader& header, bool hold_label) {
   if (parent.leads(position_, 1)) {
     // One old beacon, delivered late, must not pass for a root that is alive now.
     const Time dated = fed_at_ + position_.behind(parent) + kCatchUpStep;
-    fed_at_ = new_epoch ? around_.now() : std::min(around_.now(), dated);
+    fed_at_ = new_epoch ? around_.now()
+                        : std::clamp(dated, around_.now() - kLongestBacklog, around_.now());
     position_.pulse = parent.pulse;
   }
   if (new_epoch) {

@@ -120,7 +120,8 @@ RollCall::Round Vigil::begin_round(std::span<const MemberId> ahead, Time turn) c
     if (around_.path_to(member) == Path::kNone) continue;
     round_trip = std::max(round_trip, around_.round_trip(member));
   }
-  return {now, now + round_trip + upstream_.silence_limit() * 3 / 4 + (now - turn) / 8, now};
+  const Duration patience = std::min((now - turn) / 8, kLastTurn);
+  return {now, now + round_trip + upstream_.silence_limit() * 3 / 4 + patience, now};
 }
 
 bool Vigil::wins(RollCall& roll) {

@@ -1,0 +1,73 @@
+// The part of ControlLog that sees this member off: as it leaves, is kicked or goes to sleep.
+
+#include <utility>
+
+#include "core/log/control_log.h"
+
+namespace lanternhall {
+
+using namespace control;
+
+namespace {
+
+constexpr Duration kLeaveWithin = 2500ms;
+// What is left of a leave's time after this is for the numbered requests, and the leave itself.
+constexpr Duration kQueuedRequestsWait = 1500ms;
+// A host that was seating this member as it began to rest has sent that entry by then.
+constexpr Duration kReleasedUnheardAfter = 2s;
+
+}  // namespace
+
+void ControlLog::set_resting(bool resting) {
+  replica_.attendance.set_resting(resting);
+  alarm_.no_later_than(replica_.now());
+}
+
+void ControlLog::dismiss_for(Duration time) {
+  replica_.attendance.dismiss_for(time);
+  alarm_.no_later_than(replica_.now());
+}
+
+void ControlLog::begin_leaving() {
+  replica_.attendance.begin_leaving();
+  alarm_.no_later_than(replica_.now());
+}
+
+void ControlLog::leave() {
+  if (stopped() || leave_by_ != kNever) return;
+  // If it has met anyone, its knock may have been admitted, and a leave must follow that join.
+  if (!replica_.attendance.has_joined() && replica_.store.last() == 0 &&
+      replica_.transport.contacts().empty()) {
+    return stop(Standing::kLeft, explain(Verdict::kLeft), false);
+  }
+  leave_by_ = replica_.now() + kLeaveWithin;
+  begin_leaving();
+  outbox_.submit_leave();
+  settle();
+}
+
+bool ControlLog::released() const {
+  const Attendance& attendance = replica_.attendance;
+  if (attendance.resting_since() == kNever) return false;
+  if (leader_) return !leader_->seating().anyone_answers();
+  if (attendance.unreleased_rest() == 0) return true;
+  // Only a member that answers is given a seat, and each answer now says that it rests.
+  return !replica_.has_seat(replica_.id()) &&
+         replica_.now() - attendance.resting_since() >= kReleasedUnheardAfter;
+}
+
+void ControlLog::poll_departure() {
+  const Time now = replica_.now();
+  if (now >= leave_by_) stop(Standing::kLeft, explain(Verdict::kLeft), false);
+  if (stopped()) return;
+  if (std::exchange(seen_intent_, intent()) != intent()) {
+    replica_.revision.raise();
+    if (leader_) leader_->seating().review_now();
+  }
+  if (!replica_.attendance.is_leaving()) return;
+  const Time give_up_at = replica_.attendance.leaving_since() + kQueuedRequestsWait;
+  if (now >= give_up_at) outbox_.refuse_queued(explain(Verdict::kLeft));
+  alarm_.no_later_than(now < give_up_at ? give_up_at : leave_by_);
+}
+
+}  // namespace lanternhall
