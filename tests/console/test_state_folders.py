@@ -131,6 +131,17 @@ def test_the_folder_of_a_refused_join_is_free_for_a_call_of_its_own(call: Call) 
     assert call.invite != theirs
 
 
+def test_start_keeps_the_calls_first_rendezvous_first(call: Call) -> None:
+    (ada,) = call.gather(1)
+    ada.chat().acked()
+    leave(ada)
+    first, added = call.rendezvous.address, f"{call.rendezvous.machine.ip}:7101"
+
+    invite = run(call, ada, "start", "--rendezvous", f"{added},{first}")["invite"]
+    fields = base64.urlsafe_b64decode(invite[4:] + "==")
+    assert fields.index(first.encode()) < fields.index(added.encode())
+
+
 class TestStartWithNoFolder:
     @pytest.fixture
     def ada(self, call: Call, monkeypatch: pytest.MonkeyPatch, tmp_path: Path) -> Peer:

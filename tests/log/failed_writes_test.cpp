@@ -57,6 +57,26 @@ TEST_P(FailedWrites, EntriesThatWereNeverCommittedAreNotServedFromTheDisk) {
   EXPECT_TRUE(call.converges()) << call.describe();
 }
 
+TEST_P(FailedWrites, WhatWasAppliedAndNeverWrittenComesAgainAtItsIndex) {
+  call.gather(3);
+  Node& unlucky = call[2];
+  spoil(unlucky);
+  call[0].chat("shown before the crash");
+  call.run_for(500ms);
+  ASSERT_THAT(unlucky.chats(), Contains("shown before the crash"));
+  for (const auto& node : call.nodes()) node->kill();
+  spoil(unlucky, false);
+
+  unlucky.start();
+  call.add().chat("from a newcomer");
+  call.run_for(1min);
+  EXPECT_EQ(call.host(), nullptr);
+  call[0].start();
+  call[1].start();
+  EXPECT_TRUE(call.converges(30s)) << call.describe();
+  EXPECT_THAT(unlucky.chats(), Contains("shown before the crash"));
+}
+
 TEST_P(FailedWrites, AVoterFetchesAgainWhatItsDiskMissed) {
   call.gather(4);
   Node& absent = call[3];

@@ -41,7 +41,8 @@ void ControlLog::apply_committed() {
     return;
   }
   const Ledger& ledger = replica_.ledger();
-  // The next history may go on from this folder alone, and must have all that was applied here.
+  // What is committed comes again at its index whatever this disk does, so a bad one holds up
+  // nothing. A sound one is waited for, so that this folder can show up a voter's old copy.
   const Position through = replica_.store.secure(replica_.commit(), alarm_);
   if (ledger.applied() < through) histories_.announce();
   while (ledger.applied() < through && !stopped()) {

@@ -61,6 +61,18 @@ Located resolve_rendezvous(const Invite& invite, const Address& bound) {
   return resolved;
 }
 
+// The first server always holds the call, which is how earlier invites still find it.
+void put_known_first(const std::vector<HostPort>& known, std::vector<HostPort>& servers,
+                     std::vector<Address>& addresses) {
+  ptrdiff_t placed = 0;
+  for (const HostPort& server : known) {
+    const auto found = std::find(servers.begin() + placed, servers.end(), server);
+    if (found == servers.end()) continue;
+    std::iter_swap(addresses.begin() + placed, addresses.begin() + (found - servers.begin()));
+    std::iter_swap(servers.begin() + placed++, found);
+  }
+}
+
 ChosenFolder choose_folder(const CallOptions& options, uint64_t call, const std::string& name,
                            const LookUp& look_up) {
   const bool joins = options.rendezvous.empty();
@@ -93,12 +105,11 @@ Secret identity_for(const StateFolder& folder, const fs::path& file, const Store
   return identity;
 }
 
-// The given invite may be outdated. And after a power cut in the middle of a replacement, other
-// members may have only the one before the last.
-std::vector<Secret> secrets_beside(const Invite& tried, const StoredProfile& profile) {
+// The stored secret comes first, since the given one may be outdated. After a power cut in the
+// middle of a replacement, other members may have only the one before the last.
+std::vector<Secret> known_secrets(const StoredProfile& profile) {
   std::vector<Secret> secrets{profile.invite.secret};
   if (!profile.retired.empty()) secrets.push_back(profile.retired.back());
-  std::erase(secrets, tried.secret);
   return secrets;
 }
 
@@ -117,7 +128,7 @@ Membership open_membership(const CallOptions& options, const Address& bound) {
   Invite invite = joins ? parse_invite(options.invite) : new_invite(options.rendezvous);
   std::string name = checked_label("name", options.name);
   const std::string region = checked_label("region", options.region);
-  const Located servers = resolve_rendezvous(invite, bound);
+  Located servers = resolve_rendezvous(invite, bound);
   std::vector<std::string> warnings = servers.failures;
   auto [folder, own_identity, home, switches] = choose_folder(
       options, invite.call, name,
@@ -130,8 +141,8 @@ Membership open_membership(const CallOptions& options, const Address& bound) {
   StoredProfile profile;
   if (used || !stored.header.empty()) profile = decode_profile(folder.profile());
   if (used && !joins) {
-    // The rendezvous may have moved.
-    invite.rendezvous = std::exchange(invite, profile.invite).rendezvous;
+    put_known_first(profile.invite.rendezvous, invite.rendezvous, servers.addresses);
+    invite.rendezvous = std::exchange(invite, profile.invite).rendezvous;  // they may have moved
     warnings.emplace_back(
         "this is the call that you started earlier. For a new one, give a new --state-dir");
   } else if (used && invite.call != profile.invite.call) {
@@ -162,7 +173,7 @@ Membership open_membership(const CallOptions& options, const Address& bound) {
   if (!joins && options.state_dir.empty()) note_start(invite.call, name);
   PeerConfig config{.suite = &real_suite(),
                     .call_secret = invite.secret,
-                    .other_secrets = secrets_beside(invite, profile),
+                    .other_secrets = known_secrets(profile),
                     .invite_code = invite.code,
                     .identity = identity,
                     .entropy = random_secret(),
