@@ -12,15 +12,17 @@
 namespace {
 
 std::atomic<bool> disk_stalls = false;
+std::atomic<int> syncs_stalled = 0;
 
 }  // namespace
 
 // In place of the C library's, for the whole test program.
-extern "C" int fsync(int fd) {
+extern "C" [[gnu::visibility("default")]] int fsync(int fd) {
+  if (disk_stalls) ++syncs_stalled;
   disk_stalls.wait(true);
   return static_cast<int>(syscall(SYS_fsync, fd));
 }
-extern "C" int fdatasync(int fildes) { return fsync(fildes); }
+extern "C" [[gnu::visibility("default")]] int fdatasync(int fildes) { return fsync(fildes); }
 
 namespace lanternhall {
 namespace {
@@ -38,6 +40,7 @@ TEST(StalledDisk, IsNotWaitedForAndItsFolderIsFreeOnceItAnswers) {
   disk_stalls = true;
   const auto closing = std::async(std::launch::async, [&] { call.reset(); });
   EXPECT_EQ(closing.wait_for(10s), std::future_status::ready);
+  EXPECT_GT(syncs_stalled, 0);
   disk_stalls = false;
   disk_stalls.notify_all();
 
