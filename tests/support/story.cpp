@@ -92,7 +92,10 @@ void Story::arrive(const std::string& name, const Person& person) {
   const size_t region =
       std::ranges::find(regions, person.region, &scenario::Region::name) - regions.begin();
   if (region == regions.size()) regions.push_back({person.region});
-  scenario_.links.push_back(person.link);
+  // Housemates are those who draw one kind of link.
+  const bool moves_in = person.link.household.low > 1 && !scenario_.links.empty() &&
+                        scenario_.links.back().name == person.link.name;
+  if (!moves_in) scenario_.links.push_back(person.link);
   if (person.nat != NatKind::kNone) scenario_.links.back().nat = person.nat;
   scenario_.links.back().nat_ports = person.ports;
   diaries_.emplace_back();
@@ -102,7 +105,8 @@ void Story::arrive(const std::string& name, const Person& person) {
        .link = scenario_.links.size() - 1,
        .claimed_kbps = person.claimed_kbps.value_or(static_cast<uint32_t>(person.link.up_kbps)),
        .max_children = person.max_children,
-       .drift_ppm = person.drift_ppm});
+       .drift_ppm = person.drift_ppm,
+       .household = static_cast<uint32_t>(person.link.household.low)});
   cast().start(newcomer);
 }
 

@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "core/flow/overflow_watch.h"
 #include "core/flow/statement.h"
 #include "core/flow/throttle.h"
 
@@ -24,6 +25,7 @@ class PathLimit {
   bool congested() const { return stated_.yielding() || overdrawn_ || throttle.congested(); }
 
   Throttle throttle;  // of the way there
+  OverflowWatch overflow;
 
  private:
   static constexpr Duration kSlowestAnswers = 400ms;

@@ -264,7 +264,7 @@ void Throttle::convict(Time now, const Trial& trial) {
   if (now - std::exchange(convicted_at_, now) > kOneEpisode) former_ = rate_;
   full_at_kbps_ = std::min(bounded(trial.carried_kbps()), rate_.pace_kbps);
   rate_.pace_kbps = bounded(full_at_kbps_ * kCut);
-  rate_.kbps = std::min({rate_.kbps, rate_.pace_kbps, bounded(trial.delivered_kbps)});
+  rate_.kbps = std::min({rate_.kbps, rate_.pace_kbps, bounded(trial.delivered_kbps * kCut)});
   // A share of the former rate has just been tried, and was far too much.
   if (sharing() && trial.gross()) former_ = rate_;
   sent_at_cut_kbps_ = trial.sent_kbps;

@@ -260,11 +260,23 @@ void Traffic::review_bottlenecks(const OwnQueues& own) {
       bottleneck->review(now, path);
     }
     contact.limit_kbps = witness.link->limit_kbps();
-    // What a full relay drops looks like random loss, and redundancy would fill it further.
-    const Link* relay = directory_.current(witness.link->route.relay);
-    contact.congested =
-        bottleneck->congested() || (relay != nullptr && is_thin_relay(relay->profile()));
+    contact.congested = is_congested(witness);
   }
+}
+
+bool Traffic::is_congested(const Witness& witness) {
+  const Time now = context_.now;
+  const Contact& contact = directory_.contact(*witness.link);
+  flow::PathLimit& path = *witness.link->bottleneck;
+  const bool crowd = courier_.uplink().throttle.in_a_crowd() && !contact.housemate;
+  const bool timed = contact.least_round_trip > Duration{};
+  path.overflow.review(
+      now, witness.outcomes, timed ? contact.round_trip - contact.least_round_trip : Duration{},
+      crowd || path.throttle.queue().certain() || witness.link->stated.queue > 0us);
+  // What a full relay drops looks like random loss, and redundancy would fill it further.
+  const Link* relay = directory_.current(witness.link->route.relay);
+  return crowd || path.congested() || path.overflow.overflowing(now) ||
+         (relay != nullptr && is_thin_relay(relay->profile()));
 }
 
 void Traffic::revise_budget() {

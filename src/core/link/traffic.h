@@ -46,6 +46,7 @@ class Traffic {
   flow::Evidence path_evidence(const Witness& witness, const OwnQueues& own);
   flow::Evidence uplink_evidence(const OwnQueues& own);
   void review_bottlenecks(const OwnQueues& own);
+  bool is_congested(const Witness& witness);
   void revise_budget();
 
   Context& context_;

@@ -26,8 +26,11 @@ void Feeds::open(MemberId child, ByteView cursors) {
 }
 
 void Feeds::replay_audio(Hop& hop, Stream& stream, ByteView cursors) {
-  const Cursor cursor = find_cursor(cursors, stream.name()).value_or(Cursor{});
-  const Duration oldest = cursors.empty() ? kNewcomerAudio : kPlayable;
+  const std::optional<Cursor> known = find_cursor(cursors, stream.name());
+  const Cursor cursor = known.value_or(Cursor{});
+  // Silence that the child has not been getting leaves no hole.
+  const bool missed = known || (!cursors.empty() && context_.now - stream.last_talked < kPlayable);
+  const Duration oldest = missed ? kPlayable : kNewcomerAudio;
   std::optional<Time> freshest;
   for (Number number = stream.released_end(); number > stream.first(); --number) {
     const Stream::Slot* slot = stream.find(number - 1, Stage::kReleased);

@@ -57,6 +57,7 @@ void Intake::on_audience_changed() {
 }
 
 void Intake::report_feed() {
+  feed_.set_sparing(outlet_.budget().crowded);
   if (!feed_.report_due(context_.now)) return;
   const Audience audience = outlet_.audience();
   reported_reach_ = audience.reach;
@@ -74,6 +75,7 @@ void Intake::report_upload(MemberId sender) {
 
 void Intake::report(Upload& upload) {
   const Time now = context_.now;
+  upload.receiver.set_sparing(outlet_.budget().crowded);
   if (!upload.receiver.report_due(now)) return;
   Message message(Channel::kMedia, Priority::kRoutine);
   message.fixed(MessageType::kUploadReport);

@@ -8,6 +8,7 @@ namespace lanternhall {
 
 using media::Direction;
 using media::MessageType;
+using media::Onward;
 using media::Stage;
 
 namespace {
@@ -42,9 +43,11 @@ Media::Media(Context& context, Transport& transport, const ControlLog& log, Feed
 void Media::on_message(const Contact& from, Reader& body) {
   switch (body.fixed<MessageType>()) {
     case MessageType::kUpload:
-      return on_upload(from, body, false);
+      return on_upload(from, body, Onward::kNothing);
     case MessageType::kUploadOnward:
-      return on_upload(from, body, true);
+      return on_upload(from, body, Onward::kAll);
+    case MessageType::kUploadToShare:
+      return on_upload(from, body, Onward::kVideo);
     case MessageType::kFeedReport:
       feeds_.on_report(from.id, body);
       return intake_.on_audience_changed();
@@ -60,17 +63,19 @@ void Media::on_message(const Contact& from, Reader& body) {
   body.fail();
 }
 
-void Media::on_upload(const Contact& sender, Reader& body, bool onward) {
+void Media::on_upload(const Contact& sender, Reader& body, Onward onward) {
   const MemberId from = sender.id;
   const auto header = body.fixed<media::HopHeader>();
   if (!body.ok()) return;
-  intake_.on_upload(from, header, onward);
+  intake_.on_upload(from, header, onward != Onward::kNothing);
   const Time arrival = context_.now - sender.lateness;
   while (body.remaining() > 0) {
     const media::Entry entry = media::read_entry(body, arrival);
     if (body.ok() && entry.stream.speaker != from) intake_.note_guest(from);
-    if (body.ok()) relay_.on_entry(entry, Stage::kHeld, onward);
-    if (body.ok() && context_.place.is_root && entry.stream.kind == MediaKind::kAudio) {
+    const bool video = entry.stream.kind == MediaKind::kVideo;
+    const bool passes_on = onward == Onward::kAll || (video && onward == Onward::kVideo);
+    if (body.ok()) relay_.on_entry(entry, Stage::kHeld, passes_on);
+    if (body.ok() && context_.place.is_root && !video) {
       note_audio_age(entry, context_.now);
     }
   }
@@ -157,7 +162,7 @@ void Media::review_if_due() {
   if (now < next_review_) return;
   next_review_ = now + kReviewInterval;
 
-  outlet_.review();
+  outlet_.review(switchboard_.audio_kbps());
   feeds_.review();
   switchboard_.review();
   pictures_.review(context_.place.is_root);

@@ -15,7 +15,8 @@
 
 namespace lanternhall {
 
-inline constexpr size_t kMaxCursorBytes = 600;
+// What a message has room for beside a request to a parent.
+inline constexpr size_t kMaxCursorBytes = kMaxMessageBytes - 160;
 
 // Moves packets from speakers to the root and down the edges that the tree opens.
 class Media {
@@ -78,7 +79,7 @@ class Media {
   uint32_t uplink_kbps() const { return transport_.budget().room_kbps; }
 
  private:
-  void on_upload(const Contact& sender, Reader& body, bool onward);
+  void on_upload(const Contact& sender, Reader& body, media::Onward onward);
   void note_audio_age(const media::Entry& entry, Time arrived);
   void review_if_due();
   void price_view();

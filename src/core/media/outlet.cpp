@@ -24,10 +24,21 @@ constexpr Duration kUsualReach = 80ms;  // from a root to its farthest listener
 // In feeds, with keyframes and repair.
 constexpr uint32_t kRoomForTwoUploads = 4;
 constexpr Duration kAudioHeadroom = 50ms;
+// A pause this short is part of the speech.
+constexpr Duration kPauseInSpeech = 500ms;
+constexpr Duration kAudioGathersFor = 18ms;  // so that one voice never waits
+constexpr double kMostShareOfAudio = 0.75;   // of a limited path, which carries control too
+constexpr float kLossOfAnOverflow = 0.03F;
+constexpr Duration kShortageRemembered = 10s;
 constexpr std::array kPacedPriorities{Priority::kRepair, Priority::kVideo, Priority::kLate};
 
 Stage stage_carried(Direction direction) {
   return direction == Direction::kFeed ? Stage::kReleased : Stage::kHeld;
+}
+
+MessageType upload_type(Onward onward) {
+  if (onward == Onward::kNothing) return MessageType::kUpload;
+  return onward == Onward::kVideo ? MessageType::kUploadToShare : MessageType::kUploadOnward;
 }
 
 // An upload beats only to bring the loss of its last datagrams to light.
@@ -55,6 +66,7 @@ Hop& Outlet::open(MemberId to, Direction direction) {
           .next_heartbeat = context_.now,
           .quick_heartbeats = direction == Direction::kFeed ? kQuickHeartbeats : uint8_t{0}});
   expect_the_usual(*hop);
+  weigh_room_for_audio(*hop);
   return *hops_.emplace_back(std::move(hop));
 }
 
@@ -89,12 +101,24 @@ bool Outlet::can_upload_twice() const {
   return (feeds + kRoomForTwoUploads) * call_rate_.kbps() <= media_kbps();
 }
 
+bool Outlet::audio_overdrawn() const {
+  return transport_.clear_at(kNobody, Priority::kAudio) + kAudioHeadroom > context_.now;
+}
+
+void Outlet::weigh_room_for_audio(Hop& hop) const {
+  const Contact* contact = transport_.find(hop.sender.to());
+  if (contact == nullptr || hop.direction != Direction::kFeed) return;
+  const bool overflows =
+      (contact->congested || budget().congested) && hop.sender.path().loss() >= kLossOfAnOverflow;
+  if (overflows || audio_kbps_ > contact->limit_kbps * kMostShareOfAudio) {
+    hop.short_until = context_.now + kShortageRemembered;
+  }
+}
+
 Scarcity Outlet::scarcity() const {
   constexpr float kProhibitive = std::numeric_limits<float>::infinity();
   if (budget().congested) return {kProhibitive, kProhibitive, kProhibitive};
-  const bool overdrawn =
-      transport_.clear_at(kNobody, Priority::kAudio) + kAudioHeadroom > context_.now;
-  const float audio = overdrawn ? kProhibitive : 1;
+  const float audio = audio_overdrawn() ? kProhibitive : 1;
   if (backlog_since_ != kNever && context_.now - backlog_since_ > kOverloadAfter) {
     return {audio, kProhibitive, kProhibitive};
   }
@@ -124,7 +148,12 @@ bool Outlet::take_ended_stall() {
 
 // What this peer passes up for a child has been through the child's own gate.
 bool Outlet::carries(const Hop& hop, const Stream& stream, Number number) const {
-  if (!stream.is_video()) return true;
+  if (!stream.is_video()) {
+    // A speaker gets only an echo, for which its children wait.
+    return hop.direction == Direction::kUpload || stream.name().speaker == hop.sender.to() ||
+           context_.now - stream.last_talked < kPauseInSpeech ||
+           (context_.now >= hop.short_until && !audio_overdrawn());
+  }
   if (!hop.carries_video()) return false;
   if (hop.direction == Direction::kFeed) return hop.gate.passes(stream, number);
   return stream.name().speaker != transport_.self().id || upload_gate_.passes(stream, number);
@@ -184,7 +213,7 @@ bool Outlet::send(Hop& hop, std::optional<Priority> waiting) {
     hop.fenced = !gate_.stamp(hop.sender.to(), brisk, message);
     if (hop.fenced) return false;
   } else {
-    message.fixed(hop.onward ? MessageType::kUploadOnward : MessageType::kUpload);
+    message.fixed(upload_type(hop.onward));
     context_.driver.trace({.kind = TraceKind::kUploadSent, .other = hop.sender.to()});
   }
   if (quick) --hop.quick_heartbeats;
@@ -204,12 +233,17 @@ bool Outlet::is_clear(const Hop& hop, Priority priority) const {
 
 Time Outlet::clear_at(const Hop& hop, Priority priority) const {
   const Time paced = transport_.clear_at(hop.sender.to(), priority);
+  if (priority == Priority::kAudio) return std::max(paced, hop.audio_waits_until);
   return priority == Priority::kVideo ? std::max(paced, hop.sender.lingers_until()) : paced;
 }
 
 void Outlet::send_audio(Hop& hop) {
   while (hop.sender.has_waiting(Priority::kAudio) && is_clear(hop, Priority::kAudio)) {
-    if (hop.sender.vet_first(Priority::kAudio)) send(hop, Priority::kAudio);
+    if (!hop.sender.vet_first(Priority::kAudio)) continue;
+    send(hop, Priority::kAudio);
+    if (context_.now < hop.short_until && !hop.sender.has_waiting(Priority::kAudio)) {
+      hop.audio_waits_until = context_.now + kAudioGathersFor;
+    }
   }
 }
 
@@ -323,10 +357,14 @@ Audience Outlet::audience(Direction direction) const {
 
 uint32_t Outlet::media_kbps() const { return budget().for_media(budget().kbps); }
 
-void Outlet::review() {
+void Outlet::review(uint32_t audio_kbps) {
+  audio_kbps_ = audio_kbps;
   const float change = budget().nearly_full || budget().congested ? kScarcityRise : kScarcityFall;
   video_scarcity_ = std::clamp(video_scarcity_ * change, 1.F, kMostScarcity);
-  for (const auto& hop : hops_) hop->sender.drop_finished();
+  for (const auto& hop : hops_) {
+    hop->sender.drop_finished();
+    weigh_room_for_audio(*hop);
+  }
   std::ranges::sort(hops_, {}, [](const auto& hop) {
     return std::tuple(hop->direction != Direction::kUpload,
                       -int{hop->sender.path().audience().listeners}, hop->sender.to());

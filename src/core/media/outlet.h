@@ -33,15 +33,19 @@ struct Hop {
   Time next_heartbeat;
   uint8_t quick_heartbeats = 0;
   bool confirmed = false;  // a report has come
-  bool onward = false;     // an upload that its receiver is to pass on
-  bool fenced = false;     // the gate refused, so nothing goes before the next heartbeat
+  Onward onward = Onward::kNothing;
+  bool fenced = false;  // the gate refused, so nothing goes before the next heartbeat
 
   bool video_allowed = true;  // always on a feed
   bool video_wanted = true;   // by an upload's receiver
   Gate gate;                  // of a feed
+  // A feed without room for all audio carries only those who talk, and in shared datagrams.
+  Time short_until = kLongAgo;
+  Time audio_waits_until = kLongAgo;
 
   std::vector<CatchUp> catch_ups;
 
+  bool goes_onward() const { return onward != Onward::kNothing; }
   bool carries_video() const { return video_allowed; }
   bool catches_up(const Stream& stream, Number number) const {
     return std::ranges::any_of(catch_ups, [&](const CatchUp& catch_up) {
@@ -86,10 +90,12 @@ class Outlet {
   bool take_ended_stall();
   Audience audience(Direction direction = Direction::kFeed) const;
   const Budget& budget() const { return transport_.budget(); }
-  // Call a few times a second.
-  void review();
+  // Call a few times a second. All audio together takes `audio_kbps` of a feed.
+  void review(uint32_t audio_kbps);
 
  private:
+  bool audio_overdrawn() const;
+  void weigh_room_for_audio(Hop& hop) const;
   Scarcity scarcity() const;
   void offer_overtakers(Hop& hop, Stream& stream, Number keyframe);
   bool link_stalled();
@@ -118,6 +124,7 @@ class Outlet {
   bool stalled_ = false;
   bool stall_ended_ = false;
   float video_scarcity_ = 1;
+  uint32_t audio_kbps_ = 0;
   Time deadline_ = kNever;
 };
 

@@ -4,6 +4,7 @@ namespace lanternhall::media {
 namespace {
 
 constexpr Duration kSpeakingFor = 1s;
+constexpr Number kLeadIn = 3;  // packets, in which a word may have begun softly
 
 }  // namespace
 
@@ -131,13 +132,17 @@ void Relay::originate_backlog() {
   }
 }
 
+// Seats change hands among open microphones, and nobody has missed the silence of one that had
+// none.
 void Relay::originate_backlog(Stream& stream) {
   const Duration oldest = stream.is_video() ? kDecodable : kPlayable;
+  bool wanted = stream.is_video() || context_.now - stream.last_released() < kPlayable;
   for (Number number = stream.first(); number < stream.end(); ++number) {
     const Stream::Slot* slot = stream.find(number, Stage::kHeld);
-    if (slot != nullptr && slot->stage == Stage::kHeld && context_.now - slot->born < oldest) {
-      originate(stream, *slot);
-    }
+    if (slot == nullptr || slot->stage != Stage::kHeld) continue;
+    const Duration age = context_.now - slot->born;
+    wanted = wanted || is_talk(slot->audio_level) || number + kLeadIn >= stream.end();
+    if (wanted && age < oldest) originate(stream, *slot);
   }
 }
 
@@ -178,6 +183,7 @@ void Relay::release(Stream& stream, const Stream::Slot& slot) {
   stream.release(context_.now, slot);
   if (audible(slot.audio_level)) stream.last_audible = context_.now;
   if (!stream.is_video() && is_talk(slot.audio_level)) {
+    stream.last_talked = context_.now;
     speech_[stream.name().speaker].hear(context_.now, slot.audio_level);
   }
   if (!stream.is_video()) switchboard_.count_audio(packet->payload.size());

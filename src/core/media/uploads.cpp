@@ -87,7 +87,13 @@ void Uploads::retarget() {
                           context_.place.standby != kNobody && context_.place.standby != wanted[0];
   if (by_standby) wanted[1] = context_.place.standby;
   std::ranges::replace(wanted, transport_.self().id, kNobody);
-  const std::array onwards{onward || root_shares_video(), by_standby};
+  // The other root has the audio from this peer itself, unless that goes by a relay.
+  const bool direct = backup != nullptr && backup->path == Path::kDirect;
+  const Onward shared = !root_shares_video() ? Onward::kNothing
+                        : direct             ? Onward::kVideo
+                                             : Onward::kAll;
+  const std::array onwards{onward ? Onward::kAll : shared,
+                           by_standby ? Onward::kAll : Onward::kNothing};
   // The same member may be the root at one moment, and the way to it at the next.
   if (std::exchange(onwards_, onwards) == onwards && wanted == targets_) return;
 
@@ -120,10 +126,10 @@ void Uploads::on_report(MemberId root, Streams& streams, Reader& body) {
   if (!body.ok() || hop == nullptr || !outlet_.on_report(*hop, report)) return;
 
   const bool video =
-      report.wants_video && (root == targets_[0] || !(hop->onward || root_shares_video()));
+      report.wants_video && (root == targets_[0] || !(hop->goes_onward() || root_shares_video()));
   const bool first = !std::exchange(hop->confirmed, true);
   const bool resumes = !std::exchange(hop->video_wanted, video) && video;
-  hop->video_allowed = video || (!hop->onward && hedges(targets_[0]));
+  hop->video_allowed = video || (!hop->goes_onward() && hedges(targets_[0]));
   if (!hop->video_allowed) hop->sender.drop_video();
   if (resumes) outlet_.expect_the_usual(*hop);
   const bool stalled = root == targets_[0] && outlet_.take_ended_stall();

@@ -37,7 +37,7 @@ class Uploads {
   Outlet& outlet_;
   KeyframeRequests& keyframes_;
   std::array<MemberId, 2> targets_{};
-  std::array<bool, 2> onwards_{};  // whether each is to pass the packets on
+  std::array<Onward, 2> onwards_{};
   Time last_published_ = kLongAgo;
   flow::RateMeter sent_;
   Time counting_since_ = kLongAgo;

@@ -8,6 +8,7 @@ constexpr Duration kMostReordering = 60ms;
 constexpr int kReorderingDecay = 512;  // datagrams
 constexpr Duration kLossReportedFor = 500ms;
 constexpr Duration kLeastReportSpacing = 5ms;
+constexpr Duration kSparingReportSpacing = 60ms;
 // A loss is reported again after each of these waits, last first, to outlast a burst on the way
 // back.
 constexpr std::array<Duration, 3> kRepeatWaits{35ms, 20ms, 8ms};
@@ -80,8 +81,12 @@ void HopReceiver::settle(Time now) {
   gaps_.clear();
 }
 
+Duration HopReceiver::least_spacing() const {
+  return sparing_ ? kSparingReportSpacing : kLeastReportSpacing;
+}
+
 Time HopReceiver::deadline() const {
-  const Time soonest = last_report_ + kLeastReportSpacing;
+  const Time soonest = last_report_ + least_spacing();
   if (unreported_loss_) return soonest;
   if (losses_.empty()) return starvation_report_due();
   const Time repeat =
@@ -94,14 +99,14 @@ Time HopReceiver::deadline() const {
 // once, so that the resends are already on their way by then.
 Time HopReceiver::starvation_report_due() const {
   const bool expected = last_arrival_ - burst_at_ < kBurstsRemembered && settled_ == end_;
-  if (!expected || last_report_ - last_arrival_ > kPlayable) return kNever;
+  if (!expected || sparing_ || last_report_ - last_arrival_ > kPlayable) return kNever;
   return std::max(last_arrival_ + kStarvedAfter, last_report_ + kStarvationReportSpacing);
 }
 
 bool HopReceiver::report_due(Time now) {
   settle(now);
   const Duration since = now - last_report_;
-  if (unreported_loss_) return since >= kLeastReportSpacing;
+  if (unreported_loss_) return since >= least_spacing();
   if (now >= starvation_report_due()) return true;
   if (repeats_owed_ > 0) return since >= kRepeatWaits[repeats_owed_ - 1];
   return since >= (losses_.empty() ? pace_.calm : pace_.troubled) && last_arrival_ > last_report_;
@@ -123,7 +128,7 @@ void HopReceiver::write_report(Time now, Writer& out, const Audience& audience, 
                             .audience = audience,
                             .losses = std::span(bits).first((span + 7) / 8)});
   if (unreported_loss_) {
-    repeats_owed_ = kRepeatWaits.size();
+    repeats_owed_ = sparing_ ? 0 : kRepeatWaits.size();
   } else if (repeats_owed_ > 0) {
     --repeats_owed_;
   }

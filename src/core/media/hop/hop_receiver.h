@@ -21,6 +21,8 @@ class HopReceiver {
 
   // Something in the report has changed that the sender should hear of soon.
   void hurry();
+  // While reports would pass through the queue that causes the loss, they are few and not repeated.
+  void set_sparing(bool sparing) { sparing_ = sparing; }
   bool has_unreported_loss() const { return unreported_loss_; }
   Time began() const { return began_; }
   Time last_arrival() const { return last_arrival_; }
@@ -38,6 +40,7 @@ class HopReceiver {
   void note_arrival(Time now, Sequence sequence);
   void note_straggler(Time now, Sequence sequence);
   void settle(Time now);
+  Duration least_spacing() const;
   Time starvation_report_due() const;
 
   ReportPace pace_;
@@ -55,6 +58,7 @@ class HopReceiver {
   Time burst_at_ = kLongAgo;  // the last long run of loss
   Time last_arrival_ = kLongAgo;
   Time last_report_ = kLongAgo;
+  bool sparing_ = false;
   bool unreported_loss_ = false;
   uint8_t repeats_owed_ = 0;
 };

@@ -312,10 +312,12 @@ bool HopSender::is_urgent(const Block& block, Priority priority) const {
   return priority == Priority::kRepair || age < block.stream->quickest_trip() + kOvertakenAfter;
 }
 
-// Late video is sent only to spare a keyframe, so not once there has been one.
+// Late video is sent only to spare a keyframe, so not once there has been one. Late audio is not
+// resent into a queue.
 bool HopSender::is_of_use(const Block& block) const {
   const Time now = context_.now;
-  if (block.superseded()) return path_.in_time(now, block.born);
+  const bool crowds_out = path_.congested() && block.damaged && !block.stream->is_video();
+  if (block.superseded() || crowds_out) return path_.in_time(now, block.born);
   return path_.of_use(now, block.born + lifetime(block) - kDecodable);
 }
 

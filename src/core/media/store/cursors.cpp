@@ -7,6 +7,8 @@ namespace {
 
 constexpr size_t kMaxFixedBytes = 24;  // a name, a number and a length
 constexpr size_t kUsualFixedBytes = 12;
+// Only many streams make cursors longer, since a long message is split, and lost more often.
+constexpr size_t kUsualBytes = 600;
 constexpr size_t kMaxHoleBytes = 96;
 // In a tag: the speaker and run are those of the cursor before.
 constexpr uint8_t kSameRun = 0x80;
@@ -67,10 +69,11 @@ void write_cursors(Writer& out, size_t limit, const Streams& streams, Stage stag
   const std::vector<const Stream*> listed = list(streams, stage, speaker, now);
   size_t left = listed.size();
   const size_t stop = out.size() + std::min(limit, out.room());
+  const size_t holes_stop = std::min(stop, out.size() + kUsualBytes);
   StreamName before;
   for (const Stream* stream : listed) {
     if (stop - out.size() < kMaxFixedBytes) return;
-    const size_t even = (stop - out.size() - kMaxFixedBytes) / left--;
+    const size_t even = (holes_stop - std::min(holes_stop, out.size() + kMaxFixedBytes)) / left--;
     const size_t share = std::max(even, kUsualFixedBytes + 1) - kUsualFixedBytes;
     const size_t hole_bytes = std::min({share, kMaxHoleBytes, stop - out.size() - kMaxFixedBytes});
     const Number end = stage == Stage::kReleased ? stream->released_end() : stream->end();

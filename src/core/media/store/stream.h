@@ -82,6 +82,7 @@ class Stream {
   bool silenced = false;
   bool passed_up = false;  // this peer takes it to the root: its own, or a child's
   Time last_audible = kLongAgo;
+  Time last_talked = kLongAgo;
   Number played_end = 0;  // of a layered base lane: nothing before it is delivered again
   Picture picture;
 

@@ -19,7 +19,11 @@ enum class MessageType : uint8_t {
   kUploadOnward,  // as kUpload, but to the sender's parent, which is to pass it on to the root
   kNotice,        // a lineup or a wish
   kNoticeReceipt,
+  kUploadToShare,  // as kUpload, but its video is for the other root of a transfer too
 };
+
+// What of an upload its receiver is to pass on.
+enum class Onward : uint8_t { kNothing, kVideo, kAll };
 
 // Counts a hop's datagrams. Only the low 16 bits travel.
 using Sequence = uint32_t;

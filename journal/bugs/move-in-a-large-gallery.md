@@ -1,0 +1,19 @@
+# A planned move lost video in a gallery of over 35 cameras
+
+**Found by** independent testing of the gallery.
+
+**How it showed.** A viewer of 44 cameras lost packets of the same few at every move, on a network that lost nothing,
+and their encoders were asked for keyframes.
+
+**Cause.** A child tells its new parent where it is in each stream. That list was cut off at 600 bytes, and a stream takes
+about 17. The parent took the rest for pictures that the child did not have, and waited for keyframes.
+
+**Fix.** The list may fill a message, 1,500 bytes, which holds the 49 tiles that a viewer can ask for in two lanes each.
+Only the streams' names may make it that long. The maps of holes still stop at 600 bytes, so that a lossy path does not
+split every request in two.
+
+**Left.** A relay that carries more than about 65 layered cameras for its children is still cut off.
+
+**Test.** `ALargeGallery.LosesNoFrameInAPlannedMove`.
+
+**Cost.** Above about 50 layered cameras a request goes as two datagrams, and is lost nearly twice as often.

@@ -1,0 +1,40 @@
+#include "open_microphones.h"
+
+namespace lanternhall::story {
+namespace {
+
+TEST(ALargeGallery, LosesNoFrameInAPlannedMove) {
+  constexpr uint32_t kCameras = 46;
+  const Names cameras = numbered(kCameras);
+  const auto watch = [](uint32_t tiles) {
+    return [tiles](Peer& peer, Time now) { peer.watch(now, {.tiles = tiles}); };
+  };
+  Story call({.video_kbps = 30, .fps = 10, .cameras = kCameras, .rtt_same_region_ms = 40});
+  call.join("m0", {.link = kFibre, .max_children = 60});
+  for (const std::string& name : std::span(cameras).subspan(1)) {
+    call.join(name, {.max_children = 0});
+    call.tell(name, watch(0));
+  }
+  call.join("relay", {.link = kFibre});
+  call.join("viewer", {.max_children = 0});
+  for (const char* name : {"m0", "relay", "viewer"}) call.tell(name, watch(49));
+  call.place("viewer", "relay");
+  call.run_for(5s);
+
+  const Time since = call.now();
+  call.place("viewer", "m0");
+  call.place("viewer", "relay");
+  const Time until = call.now();
+  call.run_for(1s);
+  const auto packets_at = [&](const std::string& name) {
+    return std::ranges::count_if(call.diary(name).arrivals, [&](const Arrival& arrival) {
+      const check::Stamp& stamp = arrival.stamp;
+      return stamp.kind == MediaKind::kVideo && stamp.captured >= since && stamp.captured < until;
+    });
+  };
+  EXPECT_GE(packets_at("relay"), kCameras * 10);
+  EXPECT_EQ(packets_at("viewer"), packets_at("relay"));
+}
+
+}  // namespace
+}  // namespace lanternhall::story
