@@ -45,7 +45,7 @@ Reign reign[TERMS + 1];
 byte everyone, terms, changes, restarts;
 bit may_lose_a_disk, disk_to_lose, with_partial_copies;
 bit loss_is_unseen; /* the disk is set back, and nobody can tell */
-bit went_on_alone;  /* a sole voter has acknowledged, or taken a new companion */
+bit went_on_alone;  /* a sole voter has acknowledged, taken a new companion, or been restored */
 
 hidden byte i, u, e, seats;
 
@@ -154,8 +154,8 @@ inline copy_inherited() {
 #endif
 #define may_follow (R.of_history == t && peer[p].in_history == history[t].parent && fits)
 
-/* The leader of one or two voters may have gone on with no other disk knowing of it, so only its
- * memory vouches for them. histories.pml has the rest of the roll call: here all voters answer it. */
+/* The leader of one or two voters may have gone on with no other disk knowing of it, so once it has
+ * restarted it begins a history. resuming.pml has the mark by which an old folder is told. */
 #define last_leader (peer[p].last == 0 -> entry[0].members : reign[(peer[p].last + 2) / 3].leader)
 #define unproven(set) (size(entry[peer[p].last].members) <= 2 && !is_majority(set, peer[p].last) && \
                        !(last_leader == only(p) && has(seated(peer[p].last), p)))
@@ -195,13 +195,12 @@ inline enter_history(backers) {
 #else
 #define disks_needed (majority(entry[peer[p].last].members) + 1)
 #endif
-/* The leader of two may have gone on alone, so its empty disk stands in for nothing. */
-#ifdef WITHOUT_REFUSING_THE_EMPTY_DISK_OF_A_HOST_OF_TWO
+/* The leader of two may have gone on alone, so no other may count disks. */
+#ifdef WITHOUT_ONLY_THE_LAST_WRITER_OF_A_SMALL_COUNCIL
 #define refused 0
 #else
-#define led_last_term (reign[(peer[p].last + 2) / 3].leader == only(p))
-#define refused (size(entry[peer[p].last].members) == 2 && !led_last_term && \
-                 (entry[peer[p].last].members & emptied))
+#define wrote_last (!has(emptied, p) && (peer[p].last == 0 -> p == 0 : last_leader == only(p)))
+#define refused (size(entry[peer[p].last].members) <= 2 && !wrote_last)
 #endif
 #define willing (electors & (backs(0) | backs(1) << 1 | backs(2) << 2 | backs(3) << 3))
 /* Two histories may each have a term of one number. That is left out, as no message passes between. */
@@ -225,10 +224,7 @@ inline win(backers) {
   R.leading = 1;
   R.last = first_of(t) - 1;
   e = peer[p].last;
-  if
-  :: R.of_history == t -> append(only(p), restarted, 0)
-  :: else -> append(entry[e].members | only(p), entry[e].second_runs | backers & restarted, entry[e].third)
-  fi
+  append(entry[e].members | only(p), entry[e].second_runs | backers & restarted, entry[e].third)
 }
 
 /* ---- Changes of voters ---- */
@@ -285,6 +281,15 @@ inline lose_disk() {
   peer[p].log = 1
 }
 
+/* The machine is restored to just before its last entry, which was not the first of a term. */
+#define may_set_back (disk_to_lose && loss_is_unseen && peer[p].last > 0 && peer[p].last % 3 != 1)
+inline set_back() {
+  disk_to_lose = 0;
+  peer[p].log = peer[p].log & ~only(peer[p].last);
+  peer[p].last--;
+  went_on_alone = went_on_alone || lone(peer[p].last)
+}
+
 #define pick(set) :: contains(willing, set) && has(set, p) -> chosen = set
 byte chosen;
 
@@ -307,6 +312,7 @@ proctype steps(byte t, p) {
   :: d_step { may_follow -> peer[p].in_history = t }
   :: d_step { may_restart -> restart(); skip }
   :: d_step { may_restart && disk_to_lose -> restart(); lose_disk() }
+  :: d_step { may_restart && may_set_back -> restart(); set_back() }
   od
 }
 
