@@ -27,5 +27,6 @@ function(lanternhall_test name)
   # Optimising the whole core again for each test program would take longer than the tests.
   set_target_properties(${name} PROPERTIES INTERPROCEDURAL_OPTIMIZATION OFF)
   target_link_options(${name} PRIVATE -fno-lto)
-  gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST)
+  gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST
+                       PROPERTIES ENVIRONMENT XDG_STATE_HOME=${CMAKE_BINARY_DIR}/test-home)
 endfunction()

@@ -9,6 +9,12 @@ from harness import Call, ImpairedNetwork, Loopback, Network
 from harness.network import namespace_refusal
 
 
+@pytest.fixture(autouse=True)
+def own_home(tmp_path_factory: pytest.TempPathFactory, monkeypatch: pytest.MonkeyPatch) -> None:
+    """What peers keep outside their state folders neither outlives a test nor reaches another."""
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path_factory.mktemp("home")))
+
+
 @pytest.fixture
 def network() -> Iterator[ImpairedNetwork]:
     if refusal := namespace_refusal():

@@ -1,5 +1,6 @@
 """Calls that go on from their state folders, or wait for the right one."""
 
+import os
 import shutil
 import time
 from pathlib import Path
@@ -14,7 +15,10 @@ def history_of(peer: Peer) -> object:
 
 
 def set_back(call: Call, tmp_path: Path, after_s: float = 0) -> tuple[Peer, Peer]:
-    """Gives the dead founder, and a frozen member who holds a line that its folder lacks."""
+    """Gives the dead founder, and a frozen member who holds a line that its folder lacks.
+
+    The folder that was replaced is `intact`.
+    """
     (founder,) = call.gather(1)
     founder.chat().acked()
     founder.pause()
@@ -26,13 +30,40 @@ def set_back(call: Call, tmp_path: Path, after_s: float = 0) -> tuple[Peer, Peer
     time.sleep(after_s)
     keeper.pause()
     founder.kill()
-    shutil.rmtree(founder.state_dir)
+    founder.state_dir.rename(tmp_path / "intact")
     shutil.copytree(backup, founder.state_dir)
     return founder, keeper
 
 
+def forget_marks() -> None:
+    """With a folder set back, it is as if the whole machine had been restored."""
+    shutil.rmtree(Path(os.environ["XDG_STATE_HOME"], "lanternhall-marks"))
+
+
+def test_an_old_folder_is_told_by_the_mark_outside_it(call: Call, tmp_path: Path) -> None:
+    founder, keeper = set_back(call, tmp_path)
+    keeper.kill()
+    call.rendezvous.kill()
+    call.rendezvous.launch()
+    restarted_at = now()
+    call.restart(founder)
+    said = founder.wait_for("state", restarted_at, state="disconnected")
+    assert "state folder is empty or old" in str(said["why"])
+    time.sleep(3)
+    assert founder.events("host", restarted_at) == []
+
+    founder.kill()
+    shutil.rmtree(founder.state_dir)
+    (tmp_path / "intact").rename(founder.state_dir)
+    call.restart(founder)
+    call.restart(keeper)
+    founder.chat().acked()
+    assert len(founder.events("applied", restarted_at, kind="chat")) == 3
+
+
 def test_it_waits_for_a_member_whom_the_rendezvous_lists(call: Call, tmp_path: Path) -> None:
     founder, _ = set_back(call, tmp_path, after_s=3)  # a member is listed once it has settled
+    forget_marks()
     restarted_at = now()
     call.restart(founder)
 
@@ -44,6 +75,7 @@ def test_a_branch_from_a_restored_machine_stops_when_it_meets_the_first(
     call: Call, tmp_path: Path
 ) -> None:
     founder, keeper = set_back(call, tmp_path)
+    forget_marks()
     first = history_of(keeper)
     applied = keeper.events("applied")
     call.rendezvous.kill()

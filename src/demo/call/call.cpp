@@ -56,6 +56,8 @@ Call::Call()
       }) {}
 
 void Call::open() {
+  // What its peers keep outside their state folders goes with those.
+  setenv("XDG_STATE_HOME", folder_.path.c_str(), 1);
   const auto address = std::make_shared<std::string>();
   rendezvous_.emplace(
       loop_, std::vector<std::string>{"rendezvous", "--json", "--listen", kAnyLoopbackPort},

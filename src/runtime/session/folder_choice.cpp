@@ -153,6 +153,12 @@ ChosenFolder default_folder_to_start(uint64_t new_call, const std::string& name,
   return chosen;
 }
 
+// Beside the default folders, so that putting back a copy of all of those leaves it alone.
+fs::path path_of_mark(uint64_t call, MemberId member) {
+  return home_of_folders().concat("-marks") /
+         fmt::format("{:016x}-{:016x}", call, static_cast<uint64_t>(member));
+}
+
 void note_start(uint64_t call, const std::string& name) {
   write_private_file(note_of_last_start(name), fmt::format("{:016x}\n", call), IfPresent::kReplace,
                      Lasting::kYes);

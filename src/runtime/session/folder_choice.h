@@ -31,4 +31,7 @@ ChosenFolder default_folder_to_start(uint64_t new_call, const std::string& name,
 // Makes that call's default folder the one that the next such command considers.
 void note_start(uint64_t call, const std::string& name);
 
+// Where this machine keeps the member's mark, whichever folder the member uses.
+std::filesystem::path path_of_mark(uint64_t call, MemberId member);
+
 }  // namespace lanternhall

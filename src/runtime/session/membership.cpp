@@ -10,6 +10,7 @@
 #include "runtime/session/folder_choice.h"
 #include "runtime/session/rendezvous_watch.h"
 #include "runtime/state/identity.h"
+#include "runtime/state/store.h"
 #include "runtime/text/text.h"
 
 namespace lanternhall {
@@ -168,6 +169,10 @@ Membership open_membership(const CallOptions& options, const Address& bound) {
   profile.kicked = false;
   profile.switches = switches;
 
+  const std::string unmarked =
+      failure_of([&] { stored.mark = folder.keep_marks_in(path_of_mark(invite.call, member)); });
+  if (!unmarked.empty())
+    warnings.push_back(unmarked + ". An old copy of the folder may go unnoticed");
   SwitchFile switch_file(home, switches);
   returning ? folder.set_profile(encode(profile)) : folder.start_over(encode(profile));
   if (!joins && options.state_dir.empty()) note_start(invite.call, name);

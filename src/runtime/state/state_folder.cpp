@@ -4,6 +4,8 @@
 #include <isa-l/crc.h>
 #include <sys/stat.h>
 
+#include <algorithm>
+
 #include "runtime/os/descriptor.h"
 #include "runtime/os/files.h"
 #include "runtime/state/journal_check.h"
@@ -186,6 +188,16 @@ void StateFolder::apply(std::span<const DiskWrite> writes) {
   change([&] {
     for (const DiskWrite& write : writes) stage(write);
   });
+  // Never before them, or a crash would make this folder look old. A failure here is as a crash
+  // just after them.
+  const auto marked = std::find_if(writes.rbegin(), writes.rend(),
+                                   [](const DiskWrite& write) { return write.mark.has_value(); });
+  if (!mark_file_ || marked == writes.rend()) return;
+  guarded("write the mark of", [&] { mark_file_->write(marked->mark.value_or(Bytes{})); });
+}
+
+Bytes StateFolder::keep_marks_in(const std::filesystem::path& file) {
+  return guarded("keep a mark outside", [&] { return mark_file_.emplace(file).read(); });
 }
 
 size_t StateFolder::stored_or_covered() {

@@ -6,6 +6,7 @@
 
 #include "core/boundary/storage.h"
 #include "runtime/state/database.h"
+#include "runtime/state/mark_file.h"
 
 namespace lanternhall {
 
@@ -24,6 +25,8 @@ class StateFolder {
   Records read(const DiskRead& read);
   // All or none, and on disk when it returns.
   void apply(std::span<const DiskWrite> writes);
+  // Gives the mark that the file holds. Until this is called, marks are not kept.
+  Bytes keep_marks_in(const std::filesystem::path& file);
 
   // The driver's own note of who this is and in which call. Empty in a new folder.
   Bytes profile();
@@ -47,6 +50,7 @@ class StateFolder {
 
   std::filesystem::path folder_;
   std::optional<Database> database_;
+  std::optional<MarkFile> mark_file_;
   int64_t version_ = 0;
   size_t damaged_records_ = 0;
 };

@@ -15,6 +15,7 @@ void MemberDisk::prepare() {
 void MemberDisk::load() {
   StateFolder folder(folder_);
   StoredState stored = folder.load();
+  stored.mark = folder.keep_marks_in(folder_.native() + ".mark");
   loaded_ = std::make_unique<Loaded>(Loaded{std::move(folder), std::move(stored)});
 }
 

@@ -1,0 +1,28 @@
+# A host of one or two resumed from a restored folder, and used indexes again
+
+**Found by** the project's own model, and admitted in its documents.
+
+**How it showed.** A founder's folder is copied. Others join, and lines are acknowledged. The copy is put back, and with the others away the
+founder goes on from it, giving those indexes to new events.
+
+**Cause.** The only voter needs nobody's vote, so nobody can refuse it. Everything that could have told it was in the folder.
+
+**Fix.** A host of one or two voters also writes each log end to a mark outside the folder, keyed by call and identity. The mark is written after
+the folder and before the write counts, so it is never ahead of an intact folder, and never behind an acknowledgement. A folder that ends before
+its mark does not stand, and says that it is old. Larger councils need no mark, since a good disk refuses there.
+
+The first plan was that such a member should not *count* either. That would stop a pair for ever whose companion had once been the founder and came back empty, and
+a trio likewise: nobody can catch up without a host. One bad disk is already allowed for, so a known one counts as that one.
+
+**What is left: a restored machine.** Take two runs. In one, the only voter crashes and restarts. In the other, its machine is imaged at that same moment,
+goes on to acknowledge events with guests who then go home, and is restored from the image. After the restart, every byte on the machine is the same
+in both, and so is every datagram that it receives. The clock differs, but no more than after a long power cut. So the program acts alike in both, and either
+never resumes one seat (no rerun after a crash, no next meeting), or reuses an index in the second run. Only a counter on another machine that is
+trusted, durable and up could tell, and the rendezvous is none of those. An old folder taken to a new machine is the same case.
+A new history keeps the two branches apart, and the restored one stops when it meets the first.
+
+**Tests.** `test_an_old_folder_is_told_by_the_mark_outside_it` on real processes, `OldDisk.AFolderAloneIsSeenToBeOldAndTheTrueOneGoesOn`, and 500 seeds of random
+faults that also strike a lone voter's folder. The checker catches the planted `old-folder-passes`.
+`KnownIssue.ARestoredMachineOfTheOnlyVoterUsesNoIndexAgain` is the expected failure.
+
+**Cost.** One more sync for each write of a host of one or two, and a file of 64 bytes for each call joined. A last host whose folder is lost cannot go on from a backup.

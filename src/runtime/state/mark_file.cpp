@@ -1,0 +1,50 @@
+#include "runtime/state/mark_file.h"
+
+#include <fcntl.h>
+#include <isa-l/crc.h>
+#include <sys/stat.h>
+
+#include "runtime/os/files.h"
+
+namespace lanternhall {
+namespace {
+
+// The mark as a blob, its checksum, and zeros. It lies within one sector, so it changes whole.
+using Image = std::array<uint8_t, 64>;
+
+uint32_t checksum(ByteView mark) { return crc32_gzip_refl(0, mark.data(), mark.size()); }
+
+}  // namespace
+
+MarkFile::MarkFile(std::filesystem::path file) : path_(std::move(file)) {
+  make_private_folder(path_.parent_path());
+  file_ = Descriptor(checked(open(path_.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR),
+                             path_.native()));
+  if (std::filesystem::file_size(path_) < sizeof(Image)) put({});
+}
+
+Bytes MarkFile::read() const {
+  Image image{};
+  checked(pread(file_.get(), image.data(), image.size(), 0), path_.native());
+  Reader in(image);
+  const ByteView mark = in.blob();
+  const bool whole = in.fixed<uint32_t>() == checksum(mark) && in.ok();
+  return whole ? Bytes(mark.begin(), mark.end()) : Bytes{};
+}
+
+void MarkFile::put(ByteView mark) {
+  Image image{};
+  Writer out(image);
+  out.blob(mark);
+  out.fixed(checksum(mark));
+  checked(pwrite(file_.get(), image.data(), image.size(), 0), path_.native());
+}
+
+void MarkFile::write(ByteView mark) {
+  put(mark);
+  checked(fdatasync(file_.get()), path_.native());
+  if (!name_is_durable_) sync_to_disk(path_.parent_path());
+  name_is_durable_ = true;
+}
+
+}  // namespace lanternhall

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <filesystem>
+
+#include "core/base/wire.h"
+#include "runtime/os/descriptor.h"
+
+namespace lanternhall {
+
+// Holds a member's mark (see DiskWrite::mark) outside its state folder. All throw
+// std::system_error, naming the file and the cause.
+class MarkFile {
+ public:
+  // Creates what is missing. The file has all its room from then on, so a disk that fills later
+  // refuses no mark.
+  explicit MarkFile(std::filesystem::path file);
+
+  // Empty if none was written, or what is there is not one.
+  Bytes read() const;
+  // On disk when it returns.
+  void write(ByteView mark);
+
+ private:
+  void put(ByteView mark);
+
+  std::filesystem::path path_;
+  Descriptor file_;
+  bool name_is_durable_ = false;
+};
+
+}  // namespace lanternhall
