@@ -24,6 +24,7 @@ std::string trouble_among(const Bytes& text) {
   };
   Node& node = mesh.add();
   mesh.run_for(5s);
+  EXPECT_THAT(node.links().listed_members(), testing::Optional(testing::Contains(kNobody)));
   return std::string(node.links().trouble());
 }
 

@@ -97,6 +97,7 @@ class Call {
   Duration quickest_write = 1ms;
   Duration slowest_write = 10ms;
   bool rendezvous_is_up = true;
+  bool lists_another_version = false;
   Witness witness;
   // Unless this is set, a later history must agree with the first at every index.
   bool may_fork = false;

@@ -352,6 +352,8 @@ TEST(Histories, MembersWithoutASeatKeepWhatTheyAppliedJustBeforeAPowerCut) {
   call[0].chat("last words");
   ASSERT_TRUE(call.run_until([&] { return !member.chats().empty(); }, 1s));
   for (const auto& node : call.nodes()) node->kill();
+  const control::Store kept = member.stored();
+  EXPECT_EQ(kept.entry_at(kept.last()).text, "last words");
   member.start();
   call.add();
   EXPECT_FALSE(says(call, member, "too soon", 1min));
@@ -568,6 +570,89 @@ TEST(Histories, ASecondSeatThatWentToAFullDiskIsTakenBack) {
   EXPECT_TRUE(says(call, call.add(), "a healthy member"));
 }
 
+TEST(Histories, AMemberThatIsCatchingUpOutwaitsARestartOfTheOnlyHolder) {
+  Call call;
+  call.gather(2);
+  leave(call, call[1]);
+  for (int line = 0; line < 100; ++line) {
+    ASSERT_TRUE(says(call, call[0], std::to_string(line) + std::string(800, '.')));
+  }
+  call.lose([](const Datagram& sent) { return sent.as<control::News>().has_value(); });
+  call[1].start();
+  call.run_for(1s);
+  call.rendezvous_is_up = false;
+  call[0].start();
+  call.heal();
+  call.run_for(2min);
+  ASSERT_TRUE(call[1].running()) << call[1].told.join_refusal;
+
+  call.rendezvous_is_up = true;
+  EXPECT_TRUE(says(call, call[1], "back", 15s));
+  EXPECT_EQ(call[1].chats().size(), 101U);
+}
+
+TEST(Histories, AnEarlyLeaverWaitsForEventsThatTheLastLeaverNeverHad) {
+  Call call;
+  call.gather(2);
+  Node& early = call[1];
+  leave(call, early);
+  for (int line = 0; line < 100; ++line) {
+    ASSERT_TRUE(says(call, call[0], std::to_string(line) + std::string(800, '.')));
+  }
+  call.lose([](const Datagram& sent) {
+    const auto fetch = sent.as<control::Fetch>();
+    return fetch && fetch->purpose == control::Fetch::Purpose::kBackfill;
+  });
+  Node& late = call.add();
+  call.run_for(3s);
+  leave(call, call[0]);
+  leave(call, late);
+  ASSERT_GT(late.stored().oldest(), early.stored().last());
+  late.start();
+  early.start();
+  call.run_for(20s);
+  EXPECT_THAT(early.chats(), testing::IsEmpty());
+
+  call[0].start();
+  EXPECT_TRUE(says(call, early, "back"));
+  EXPECT_EQ(early.chats().size(), 101U);
+}
+
+TEST(Histories, AKickThatNeverCommittedKeepsNobodyFromItsTargetsHistory) {
+  Call call;
+  call.gather(4);
+  Node& moderator = call[0];
+  Node& target = call[3];
+  leave(call, target);
+  call.isolate(moderator);
+  moderator.request(RequestKind::kKick, target.name());
+  call.run_for(100ms);
+  moderator.kill();
+  const control::Store kept = moderator.stored();
+  ASSERT_EQ(kept.entry_at(kept.last() - 1).kind, control::EntryKind::kKick);
+  call.heal();
+  target.start();
+  call.run_for(40s);
+  for (const size_t gone : {1, 2, 3}) leave(call, call[gone]);
+  target.start();
+  ASSERT_TRUE(says(call, target, "next meeting"));
+  moderator.start();
+
+  EXPECT_TRUE(says(call, moderator, "back"));
+}
+
+TEST(Histories, ALoneHostWaitsWhileAnotherVersionMayBeGoingOn) {
+  Call call;
+  call.gather(1);
+  call.lists_another_version = true;
+  call[0].start();
+  EXPECT_FALSE(says(call, call[0], "beside them", 1min));
+  EXPECT_THAT(call[0].log().why_no_host(), HasSubstr("another version"));
+
+  call.lists_another_version = false;
+  EXPECT_TRUE(says(call, call[0], "they have gone"));
+}
+
 TEST(Histories, ALoneHostKeepsOnlySoManyEventsWaiting) {
   Call call;
   call.gather(2);
@@ -585,6 +670,43 @@ TEST(Histories, ALoneHostKeepsOnlySoManyEventsWaiting) {
   EXPECT_TRUE(call.converges(30s)) << call.describe();
   EXPECT_EQ(call[1].chats().size(), control::kMostWaitingRequests);
 }
+
+// The parameter is the size of the restored machine's branch, beside a call of three.
+class TwoLiveCalls : public testing::TestWithParam<size_t> {};
+
+TEST_P(TwoLiveCalls, TheFirstGoesOnWhateverTheirSizes) {
+  Call call;
+  call.gather(1);
+  const StoredState copy = call[0].disk;
+  call.gather(4);
+  call.may_fork = true;
+  call[0].kill();
+  call.run_for(5s);
+  ASSERT_TRUE(says(call, call[1], "first history"));
+  const auto in_first = [](const Node& node) {
+    return node.id() >= MemberId{2} && node.id() <= MemberId{4};
+  };
+  for (const auto& node : call.nodes()) node->listed = false;
+  call.lose([&](const Datagram& sent) { return in_first(sent.from) != in_first(sent.to); });
+  call[0].disk = copy;
+  call[0].start();
+  for (size_t count = 1; count < GetParam(); ++count) call.add();
+  ASSERT_TRUE(says(call, call[0], "second history"));
+  call.run_for(3s);
+  call.heal();
+  call.run_for(30s);
+
+  for (const auto& node : call.nodes()) {
+    EXPECT_EQ(node->running(), in_first(*node)) << call.describe();
+  }
+  // As it is told to, with a new folder.
+  call[0].disk = {};
+  call[0].start();
+  EXPECT_TRUE(says(call, call[0], "back"));
+  EXPECT_THAT(call[0].chats(), ElementsAre("first history", "back"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Members, TwoLiveCalls, testing::Values(1, 2, 5));
 
 // Two restored machines go on from one log.
 TEST(Siblings, TheLaterStops) {

@@ -214,6 +214,7 @@ std::optional<std::vector<MemberId>> Node::listed_members() {
     const bool shown = other->running() && other->listed && other->context_->holds_log;
     if (other.get() != this && shown) members.push_back(other->id());
   }
+  if (call_.lists_another_version) members.push_back(kNobody);
   return members;
 }
 

@@ -69,7 +69,8 @@ class Storm {
     const Node* holder = std::ranges::max_element(call_.nodes(), {}, end_of)->get();
     const control::Store newest =
         holder->stored(lost_log_ > end_of(holder) ? lost_disk_ : holder->disk);
-    return is_small(newest.council()) && forgetful_->terms_led.contains(newest.end().term) &&
+    return is_small(holder->stored().council()) && is_small(newest.council()) &&
+           forgetful_->terms_led.contains(newest.end().term) &&
            end_of(forgetful_) < std::min(newest.end(), lost_log_);
   }
 

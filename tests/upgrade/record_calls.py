@@ -4,6 +4,7 @@
 """
 
 import json
+import resource
 import sys
 import tarfile
 import tempfile
@@ -11,7 +12,7 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-from harness import Call, ImpairedNetwork, Peer
+from harness import Call, Event, ImpairedNetwork, Peer
 
 
 def alone(call: Call) -> None:
@@ -86,9 +87,73 @@ def pair_in_a_later_history(call: Call) -> None:
     call.peers["bo"].chat().acked()
 
 
+def pair_cut_short_in_a_write(call: Call) -> None:
+    """The host has sent a line that its own disk lacks."""
+    pair(call)
+    time.sleep(1)
+    ada = call.peers["ada"]
+    resource.prlimit(ada.run.process.pid, resource.RLIMIT_FSIZE, (0, 0))
+    ada.request("chat", text="on the companion's disk alone")
+    ada.wait_for("warning")
+
+
+def meetings_without_the_last_leaver(call: Call) -> None:
+    """Two more meetings go on without cy, who alone holds the end of the first."""
+    ada, bo, cy = call.gather(3)
+    for peer in ada, bo, cy:
+        peer.chat().acked()
+        leave(peer)
+    for last in False, True:
+        call.restart(ada)
+        call.restart(bo)
+        bo.chat().acked()
+        call.wait_for_voters(2)
+        for peer in () if last else (bo, ada):
+            leave(peer)
+
+
+def three_with_a_log_set_aside(call: Call) -> None:
+    meetings_without_the_last_leaver(call)
+    call.restart(call.peers["cy"])
+    call.peers["cy"].chat().acked()
+    call.wait_for_voters(3)
+    assert list(call.peers["cy"].state_dir.glob("set-aside-*"))
+
+
+def three_with_a_carried_kick(call: Call) -> None:
+    """The second meeting learns of dee's kick from bo, and logs it with no author."""
+    ada, bo, cy = call.gather(3)
+    dee = call.add("dee")
+    call.settle()
+    ada.request("promote", target=bo.name).acked()
+    for peer in dee, cy, ada:
+        leave(peer)
+    bo.request("kick", target=dee.name).acked()
+    leave(bo)
+    call.restart(ada)
+    call.restart(cy)
+    cy.chat().acked()
+    call.restart(bo)
+    bo.chat().acked()
+    call.wait_for_voters(3)
+
+
+def second_call_in_one_folder(call: Call) -> None:
+    alone_and_left(call)
+    (call.folder / "earlier.invite").write_text(call.invite)
+    call.invite = ""
+    ada = call.add("ada")
+    ada.request("chat", text="in the second call").acked()
+    assert list(ada.state_dir.glob("call-*"))
+
+
 def leave(peer: Peer) -> None:
     peer.stop()
     peer.run.process.wait()
+
+
+def applied_in_last_run(peer: Peer) -> list[Event]:
+    return peer.events("applied", peer.events("ready")[-1]["at"])
 
 
 def record(story: Callable[[Call], None], program: Path, folder: Path) -> None:
@@ -104,7 +169,7 @@ def record(story: Callable[[Call], None], program: Path, folder: Path) -> None:
             "last_invite": witness.run.latest.get("invite", {"invite": call.invite})["invite"],
             "ends": {name: peer.state for name, peer in call.peers.items()},
             "members": witness.stats()["members"] if live else [],
-            "events": [{k: e[k] for k in e if k != "at"} for e in witness.events("applied")],
+            "events": [{k: e[k] for k in e if k != "at"} for e in applied_in_last_run(witness)],
         }
         for fault in Peer.pause, Peer.kill:
             for peer in live:
@@ -120,6 +185,10 @@ def main() -> None:
         stories.append(three_without_a_moderator)
     else:
         stories += [three_with_a_snapshot, three_with_a_successor, pair_in_a_later_history]
+    if Path(sys.argv[2]).name.startswith("91dfc48"):
+        stories += [pair_cut_short_in_a_write, meetings_without_the_last_leaver,
+                    three_with_a_log_set_aside, three_with_a_carried_kick,
+                    second_call_in_one_folder]
     with tempfile.TemporaryDirectory() as scratch, tarfile.open(sys.argv[2], "w:xz") as archive:
         for story in stories:
             record(story, Path(sys.argv[1]), Path(scratch, story.__name__))

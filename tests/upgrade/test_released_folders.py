@@ -16,6 +16,9 @@ from harness import Call, Event, ImpairedNetwork, Peer, wait_until
 RELEASES = {
     "724afe6": ["three_without_a_moderator"],
     "fedd233": ["three_with_a_snapshot", "three_with_a_successor", "pair_in_a_later_history"],
+    "91dfc48": ["three_with_a_snapshot", "three_with_a_successor", "pair_in_a_later_history",
+                "meetings_without_the_last_leaver", "three_with_a_log_set_aside",
+                "second_call_in_one_folder"],
 }
 CUT_OFF_CALLS = [
     (release, story) for release, own in RELEASES.items()
@@ -61,6 +64,57 @@ def test_a_call_goes_on_with_all_its_events_and_verdicts(
         for before, after in zip(notes["members"], peer.stats()["members"], strict=True):
             assert (after["name"], after["muted"]) == (before["name"], before["muted"])
             assert after["moderator"] == before["moderator"] or story.endswith("a_moderator")
+
+
+def test_a_pair_goes_on_although_its_host_had_sent_more_than_it_wrote(
+    call: Call, network: ImpairedNetwork
+) -> None:
+    notes = unpack("91dfc48", "pair_cut_short_in_a_write", call)
+    ada, bo = call.add("ada"), call.add("bo")
+    ada.wait_for("applied", index=bo.chat().acked()["index"])
+
+    assert applied(ada)[:len(notes["events"])] == notes["events"]
+    assert applied(ada)[len(notes["events"])]["text"] == "on the companion's disk alone"
+
+
+def test_a_last_leaver_whom_the_call_went_on_without_stops_nobody(
+    call: Call, network: ImpairedNetwork
+) -> None:
+    peers = resume(call, unpack("91dfc48", "meetings_without_the_last_leaver", call))
+    stranded = call.add("cy")
+    wait_until(lambda: not stranded.alive, "the last leaver to stop")
+    assert "forked" in stranded.events("error")[-1]["why"]
+
+    fresh = call.add("cy", state_dir=call.folder / "new")
+    index = fresh.chat().acked()["index"]
+    for peer in peers:
+        peer.wait_for("applied", index=index)
+
+
+def test_a_kick_that_was_carried_over_holds(call: Call, network: ImpairedNetwork) -> None:
+    resume(call, unpack("91dfc48", "three_with_a_carried_kick", call))
+    kicked = call.add("dee")
+
+    wait_until(lambda: not kicked.alive, "the kicked member to stop")
+    assert not kicked.events("state", state="connected")
+
+
+def test_a_log_that_was_set_aside_opens_whole(call: Call, network: ImpairedNetwork) -> None:
+    unpack("91dfc48", "three_with_a_log_set_aside", call)
+    (kept,) = (call.folder / "cy").glob("set-aside-*")
+    cy = call.add("cy", state_dir=kept)
+    cy.chat().acked()
+
+    assert [line["from"] for line in cy.events("applied", kind="chat")] == ["ada", "bo", "cy", "cy"]
+
+
+def test_an_earlier_call_inside_a_folder_goes_on(call: Call, network: ImpairedNetwork) -> None:
+    unpack("91dfc48", "second_call_in_one_folder", call)
+    call.invite = (call.folder / "earlier.invite").read_text()
+    ada = call.add("ada")
+    ada.chat().acked()
+
+    assert ada.events("applied", kind="chat")[0]["text"].startswith("a note to myself")
 
 
 def test_the_events_before_a_snapshot_are_still_there(call: Call, network: ImpairedNetwork) -> None:

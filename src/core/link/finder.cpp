@@ -228,6 +228,7 @@ std::optional<std::vector<MemberId>> Finder::listed_members() {
     if (!client_.answers(server)) continue;
     members.insert(members.end(), listed_[server].begin(), listed_[server].end());
   }
+  if (context_.now - found_other_version_at_ <= kFindingHoldsFor) members.push_back(kNobody);
   return members;
 }
 

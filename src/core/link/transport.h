@@ -148,7 +148,8 @@ class Transport {
   virtual void measure_up_to(uint32_t kbps) = 0;
 
   // The other holders of a log whom the rendezvous lists, or nothing while it does not answer. The
-  // list is kept fresh only while this is called often.
+  // list is kept fresh only while this is called often. kNobody stands for any who run another
+  // version, and may hold one too.
   virtual std::optional<std::vector<MemberId>> listed_members() = 0;
 
   // The member has left. It may come back.

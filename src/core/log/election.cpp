@@ -25,7 +25,8 @@ bool Election::suspecting() const {
 }
 
 Suspicion Election::own_suspicion() const {
-  Suspicion own{replica_.store.term(), replica_.store.end(), replica_.store.is_forgetful()};
+  const Store& store = replica_.store;
+  Suspicion own{store.term(), store.end(), store.is_forgetful(), store.writer_had().has_value()};
   for (const Suspecter& suspecter : suspecters_) own.term = std::max(own.term, suspecter.said.term);
   return own;
 }
@@ -155,19 +156,32 @@ void Election::repeat_to_electors(Alarm& alarm) {
 
 // Only the last writer of a small council can have gone on unseen, so only it knows that it has
 // not.
-bool Election::counts_disks() const {
+bool Election::counts_disks(std::span<const Suspecter> present) const {
   const Store& store = replica_.store;
   if (!is_small(store.council())) return !store.is_forgetful();
-  return is_last_writer(store, replica_.id()) &&
-         (may_resume_ || store.council().contains(replica_.seat()));
+  const bool knows = is_last_writer(store, replica_.id()) ||
+                     (may_be_ahead_of_its_writer(store, replica_.id()) &&
+                      std::ranges::any_of(present, [&](const Suspecter& other) {
+                        return is_writer_cut_short(other);
+                      }));
+  return knows && (may_resume_ || store.council().contains(replica_.seat()));
+}
+
+// The writer crashed in the middle of a write, and cannot win with what its disk has.
+bool Election::is_writer_cut_short(const Suspecter& other) const {
+  const Store& store = replica_.store;
+  const Suspicion& said = other.said;
+  return seat_of(store.council(), other.run.member) && said.inherited && !said.forgetful &&
+         said.log < store.end() && said.log.position >= store.writer_had();
 }
 
 bool Election::electable(const LogEnd& log) const {
   const Store& store = replica_.store;
+  const bool by_disks = counts_disks(suspecters_);
   Tally tally(store);
-  if (store.end() <= log) tally.add(replica_.seat(), counts_disks(), store.is_forgetful());
+  if (store.end() <= log) tally.add(replica_.seat(), by_disks, store.is_forgetful());
   for (const auto& [run, said, heard] : suspecters_) {
-    if (said.log <= log) tally.add(run, counts_disks(), said.forgetful);
+    if (said.log <= log) tally.add(run, by_disks, said.forgetful);
   }
   return tally.elects();
 }
@@ -229,7 +243,7 @@ std::optional<Mandate> Election::count_votes() const {
   if (!candidacy_ || !store.vote_is_durable()) return std::nullopt;
   const std::vector<Suspecter>& stand_ins = candidacy_->stand_ins;
   const auto stands_in = [&](const Seat& run) {
-    return counts_disks() && std::ranges::count(stand_ins, run, &Suspecter::run) > 0;
+    return counts_disks(stand_ins) && std::ranges::count(stand_ins, run, &Suspecter::run) > 0;
   };
   Tally tally(store);
   for (const Backer& backer : candidacy_->backers) {

@@ -53,7 +53,8 @@ class Election {
   bool suspecting() const;
   Suspicion own_suspicion() const;
   void repeat_to_electors(Alarm& alarm);
-  bool counts_disks() const;
+  bool counts_disks(std::span<const Suspecter> present) const;
+  bool is_writer_cut_short(const Suspecter& other) const;
   bool electable(const LogEnd& log) const;
   size_t rank(const Seat& run) const;
   Duration slowest_round_trip() const;

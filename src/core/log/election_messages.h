@@ -12,10 +12,11 @@ struct Suspicion {
   Term term = 0;  // the newest that the sender has heard of
   LogEnd log;
   bool forgetful = false;  // see Store::is_forgetful()
+  bool inherited = false;  // its log is as an earlier release left it
   bool is_reply = false;
 
   static void fields(auto& self, auto& codec) {
-    codec(self.term, self.log, self.forgetful, self.is_reply);
+    codec(self.term, self.log, self.forgetful, self.inherited, self.is_reply);
   }
 };
 

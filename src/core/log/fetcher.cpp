@@ -72,10 +72,7 @@ void Fetcher::on_news(MemberId from, const News& news) {
     take_older_pieces();
   }
   if (!leading && store.holds(news.commit)) replica_.commit_through(news.commit.position);
-  if (replica_.commit() > before) {
-    doubts_tail_ = false;
-    refused_since_ = kNever;
-  }
+  if (replica_.commit() > before) doubts_tail_ = false;
   if (news.answer.question == 0) {
     told_at_ = replica_.now();
     note_ahead(from, news.commit.position, kReordering);
@@ -128,7 +125,6 @@ std::optional<StoredSnapshot> Fetcher::on_part(MemberId from, const SnapshotPart
   for (const auto& [number, piece] : std::exchange(parts_, {}).by_start) {
     snapshot.bytes.insert(snapshot.bytes.end(), piece.bytes.begin(), piece.bytes.end());
   }
-  refused_since_ = kNever;
   return snapshot;
 }
 
@@ -225,6 +221,9 @@ void Fetcher::poll(Alarm& alarm) {
     early_ = {};
   }
   take_pieces();
+  // A peer that has restarted serves nothing until the call has a host again, whatever it holds.
+  const bool advanced = std::exchange(commit_at_last_poll_, replica_.commit()) != replica_.commit();
+  if (advanced || !replica_.leader.is_heard()) refused_since_ = kNever;
   std::optional<Fetch> fetch = next_question();
   if (!fetch || fetch->wanted.empty()) return;
   if (now >= due_) {

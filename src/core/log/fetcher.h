@@ -65,8 +65,9 @@ class Fetcher {
   MemberId source_ = kNobody;
   MemberId proven_ = kNobody;  // whose word last got through, and so is worth asking again
   uint64_t question_ = 0;
-  size_t failures_ = 0;  // questions in a row that brought nothing
-  Time refused_since_ = kNever;
+  size_t failures_ = 0;          // questions in a row that brought nothing
+  Time refused_since_ = kNever;  // by a host, without a break
+  Position commit_at_last_poll_ = 0;
   bool prompted_ = false;
   bool answered_ = false;
   bool hopeless_ = false;

@@ -70,7 +70,7 @@ Histories::Outcome Histories::judge(MemberId from, const Ancestry& theirs) {
     return Outcome::kStay;
   }
   if (parting ? parting->fits(store.end()) : store.last() == 0) {
-    return is_drawn_to(theirs) && !replica_.has_kicked(from) ? Outcome::kFollowed : Outcome::kStay;
+    return is_drawn_to(theirs) ? Outcome::kFollowed : Outcome::kStay;
   }
   // Without a common history, which only a lineage that was stored cut short can lack, the earlier
   // log cannot be shown to fit.

@@ -32,7 +32,7 @@ Excerpt Lineage::excerpt(HistoryId around) const {
       std::ranges::upper_bound(past_, around, {}, &PastHistory::id) - past_.begin();
   const size_t first = std::min(after - std::min(after, kExcerptLooksBack),
                                 past_.size() - std::min(past_.size(), Excerpt::kMost));
-  Excerpt excerpt{.id = id_, .from_start = first == 0};
+  Excerpt excerpt{.id = id_, .from_start = first == 0, .unelected = unelected_};
   size_t at = first;
   for (; at < past_.size() && !excerpt.past.full(); ++at) excerpt.past.push_back(past_[at]);
   excerpt.next = at < past_.size() ? past_[at].id : id_;
@@ -47,11 +47,17 @@ std::optional<Parting::Branch> Lineage::branch_from(HistoryId history) const {
 }
 
 std::optional<Parting> Lineage::parting_from(const Excerpt& other) const {
-  if (const auto own = branch_from(other.id)) return Parting{*own, {}};
+  const auto parting_at = [&](HistoryId common, Parting::Branch own, Parting::Branch theirs) {
+    if (unelected_ > common) own.unelected = unelected_;
+    if (other.unelected > common) theirs.unelected = other.unelected;
+    return Parting{own, theirs};
+  };
+  if (const auto own = branch_from(other.id)) return parting_at(other.id, *own, {});
   HistoryId following = other.next;
   for (size_t back = other.past.size(); back > 0; --back) {
     const PastHistory& past = other.past[back - 1];
-    if (const auto own = branch_from(past.id)) return Parting{*own, {past.kept, following}};
+    if (const auto own = branch_from(past.id))
+      return parting_at(past.id, *own, {past.kept, following});
     following = past.id;
   }
   return std::nullopt;
@@ -60,6 +66,7 @@ std::optional<Parting> Lineage::parting_from(const Excerpt& other) const {
 Lineage Lineage::followed(const Excerpt& other) const {
   Lineage next;
   next.id_ = other.next;
+  next.unelected_ = std::min(other.unelected, other.next);
   for (const PastHistory& past : past_) {
     if (other.from_start || past.id >= other.past[0].id) break;
     next.past_.push_back({past.id, std::min(past.kept, other.past[0].kept)});
@@ -68,18 +75,26 @@ Lineage Lineage::followed(const Excerpt& other) const {
   return next;
 }
 
-size_t Lineage::most_bytes() const { return (2 + 3 * past_.size()) * kLongestNumber; }
+size_t Lineage::most_bytes() const { return (3 + 3 * past_.size()) * kLongestNumber; }
 
 void Lineage::write(Writer& out) const {
   Encoder{out}(id_, uint64_t{past_.size()});
   for (const PastHistory& past : past_) Encoder{out}(past);
+  Encoder{out}(unelected_);
 }
 
 Lineage Lineage::read(Reader& in) {
+  Lineage lineage = read_unelected(in);
+  Decoder{in}(lineage.unelected_);
+  return lineage;
+}
+
+Lineage Lineage::read_unelected(Reader& in) {
   Lineage lineage;
   Decoder{in}(lineage.id_);
   lineage.past_.resize(in.varint_up_to(in.remaining()));
   for (PastHistory& past : lineage.past_) Decoder{in}(past);
+  lineage.unelected_ = lineage.id_;
   return lineage;
 }
 

@@ -34,10 +34,11 @@ struct Excerpt {
   ShortList<PastHistory, kMost> past;  // consecutive, oldest first
   HistoryId next = 0;                  // the one after those
   bool from_start = true;              // its sender knows of none before them
+  HistoryId unelected = 0;             // see Lineage
 
   bool to_end() const { return next == id; }
   static void fields(auto& self, auto& codec) {
-    codec(self.id, self.past, self.next, self.from_start);
+    codec(self.id, self.past, self.next, self.from_start, self.unelected);
     const auto out_of_order =
         std::ranges::adjacent_find(self.past, std::greater_equal{}, &PastHistory::id);
     codec.require(out_of_order == self.past.end() && self.next <= self.id);
@@ -51,14 +52,17 @@ struct Parting {
   struct Branch {
     LogEnd kept{UINT64_MAX, UINT64_MAX};  // all, while it is still in that history
     HistoryId first = 0;                  // that it began after it
+    HistoryId unelected = 0;              // the last of those that began without an election
   };
   Branch own;
   Branch other;
 
   // Whether a log of either branch can go on in the other, and lose nothing that may be committed.
   bool fits(const LogEnd& log) const { return log <= std::min(own.kept, other.kept); }
-  // Every member of both branches comes to the same verdict.
+  // Members of both branches come to the same verdict. What an earlier release went on without is
+  // lost already, and must not end the call that has been going on since.
   bool own_gives_way() const {
+    if (own.unelected != other.unelected) return own.unelected < other.unelected;
     return own.kept != other.kept ? own.kept < other.kept : own.first > other.first;
   }
 };
@@ -84,11 +88,14 @@ class Lineage {
   size_t most_bytes() const;
   void write(Writer& out) const;
   static Lineage read(Reader& in);
+  // As releases up to 0.3 stored it. They began histories without an election.
+  static Lineage read_unelected(Reader& in);
 
  private:
   std::optional<Parting::Branch> branch_from(HistoryId history) const;
 
   HistoryId id_ = 0;
+  HistoryId unelected_ = 0;        // the last history that began without an election
   std::vector<PastHistory> past_;  // oldest first
 };
 

@@ -29,4 +29,9 @@ bool is_last_writer(const Store& store, MemberId member) {
          !store.is_forgetful();
 }
 
+bool may_be_ahead_of_its_writer(const Store& store, MemberId member) {
+  return store.writer_had() && store.council().size() == 2 && seat_of(store.council(), member) &&
+         !store.is_forgetful();
+}
+
 }  // namespace lanternhall::control

@@ -30,5 +30,7 @@ MemberList electors(const Store& store);
 // The member wrote the last entry of a small council, as far as its folder and its machine can
 // tell. Nobody else may count disks there.
 bool is_last_writer(const Store& store, MemberId member);
+// The member is one of a pair whose logs an earlier release left. See Store::writer_had().
+bool may_be_ahead_of_its_writer(const Store& store, MemberId member);
 
 }  // namespace lanternhall::control

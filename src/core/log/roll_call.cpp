@@ -83,7 +83,9 @@ RollCall::Heard RollCall::newest_log() const {
 
 bool RollCall::is_resuming() const {
   const Store& store = replica_.store;
-  return is_last_writer(store, replica_.id()) && !store.council().contains(replica_.seat());
+  return (is_last_writer(store, replica_.id()) ||
+          may_be_ahead_of_its_writer(store, replica_.id())) &&
+         !store.council().contains(replica_.seat());
 }
 
 // A log that went further in this history is proof, whether or not its holder stays. Between two
@@ -137,6 +139,7 @@ void RollCall::consult_rendezvous() {
     return !is_fresh(heard->second) && heard->second.said.hears_leader;
   };
   listing_since_ = members ? std::min(listing_since_, replica_.now()) : kNever;
+  lists_another_version_ = members && std::ranges::count(*members, kNobody) > 0;
   lists_a_silent_member_ = members && std::ranges::any_of(*members, is_silent);
 }
 
@@ -151,6 +154,10 @@ std::string RollCall::why_waiting() const {
       why =
           "the call waits for the rendezvous, which would know of other members and does not "
           "answer";
+    } else if (lists_another_version_) {
+      why =
+          "someone with this invite runs another version of Lanternhall, and may be going on with "
+          "the call. It waits until all run one version, or they have left";
     } else if (lists_a_silent_member_) {
       why =
           "the rendezvous lists a member who does not answer, and may hold newer events. One "

@@ -60,6 +60,7 @@ class RollCall {
   size_t rounds_ = 0;
   Time listing_since_ = kNever;  // the rendezvous has answered from then on
   bool lists_a_silent_member_ = false;
+  bool lists_another_version_ = false;  // who is among those
   bool lets_resume_ = false;
 };
 

@@ -58,12 +58,7 @@ Store::Store(Context& context, const StoredState& stored) : context_(context) {
     }
     add_record(term, body);
   }
-  if (first_format) {
-    // The earliest headers do not say who led, and let either of a pair resume with the other.
-    set_wrote_last(council_.size() == 1 ||
-                   first_format->led_two_in.value_or(end().term) == end().term);
-    ++header_;
-  }
+  if (first_format) migrate(*first_format);
   Reader mark(stored.mark);
   if (const auto reach = read_as<Reach>(mark); mark.ok()) mark_ = reach;
   durable_ = last();
@@ -83,20 +78,30 @@ std::optional<Store::FirstFormat> Store::load_header(ByteView header) {
   if (version == 1) {
     first_format.emplace();
     if (in.remaining() > 0) first_format->led_two_in = in.varint();
-    if (in.remaining() > 0) lineage_ = Lineage::read(in);
-    if (Position unused = 0; in.remaining() > 0) Decoder{in}(unused, join_offset_);
+    if (in.remaining() > 0) lineage_ = Lineage::read_unelected(in);
+    if (in.remaining() > 0) Decoder{in}(first_format->known_commit, join_offset_);
   } else {
-    Decoder{in}(join_offset_, wrote_last_);
+    Decoder{in}(join_offset_, wrote_last_, writer_had_);
     lineage_ = Lineage::read(in);
   }
   if (!in.ok()) throw_damaged("its header cannot be read");
   return first_format;
 }
 
+void Store::migrate(const FirstFormat& header) {
+  // The earliest headers do not say who led, and let either of a pair resume with the other.
+  wrote_last_ = council_.size() == 1 || header.led_two_in.value_or(end().term) == end().term;
+  // Two voters commit nothing unless both have it.
+  const bool by_both = third_ == kNobody && header.known_commit >= council_position_;
+  writer_had_ = by_both ? std::min(header.known_commit, last()) : 0;
+  ++header_;
+}
+
 Bytes Store::encode_header() const {
-  Bytes header(6 * kLongestVarint + lineage_.most_bytes());
+  Bytes header(8 * kLongestVarint + lineage_.most_bytes());
   Writer out(header);
-  Encoder{out}(kFormatVersion, term_, voted_for_, unshared_from_, join_offset_, wrote_last_);
+  Encoder{out}(kFormatVersion, term_, voted_for_, unshared_from_, join_offset_, wrote_last_,
+               writer_had_);
   lineage_.write(out);
   header.resize(out.size());
   return header;
@@ -116,8 +121,11 @@ void Store::set_unshared_from(Position position) {
 }
 
 // The write that stores the entry stores the header too.
-void Store::set_wrote_last(bool wrote_last) {
-  if (std::exchange(wrote_last_, wrote_last) != wrote_last) ++header_;
+void Store::note_new_end(Origin origin) {
+  const bool own = origin == Origin::kOwn;
+  if (wrote_last_ != own || writer_had_) ++header_;
+  wrote_last_ = own;
+  writer_had_.reset();
 }
 
 void Store::set_lineage(const Lineage& lineage) {
@@ -171,7 +179,7 @@ Position Store::pack(Position after, Position through, Writer& out) const {
 }
 
 void Store::append(Term term, ByteView body, Origin origin) {
-  set_wrote_last(origin == Origin::kOwn);
+  note_new_end(origin);
   add_record(term, body);
 }
 
@@ -183,7 +191,7 @@ void Store::add_record(Term term, ByteView body) {
 }
 
 void Store::truncate(Position keep) {
-  if (keep < last()) set_wrote_last(false);
+  if (keep < last()) note_new_end(Origin::kReceived);
   records_.resize(keep - base());
   durable_ = std::min(durable_, keep);
   if (writing_) writing_->through = std::min(writing_->through, keep);

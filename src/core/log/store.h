@@ -23,6 +23,9 @@ class Store {
   void set_unshared_from(Position position);
   // This member made the log's last entry, as leader.
   bool wrote_last() const { return wrote_last_; }
+  // Set while the log is as a release up to 0.3 left it. Their hosts of two sent entries before
+  // writing them, so such a log may be ahead of its writer's, which had at least this many.
+  std::optional<Position> writer_had() const { return writer_had_; }
   // The log is empty, or ends before the mark that this member left outside the folder.
   bool is_forgetful() const { return last() == 0 || reach_at(last()) < mark_; }
   Reach durable_reach() const { return reach_at(durable_); }
@@ -109,12 +112,14 @@ class Store {
   void note_gap();
   Reach reach_at(Position position) const;
   void add_record(Term term, ByteView body);
-  void set_wrote_last(bool wrote_last);
-  // A header of the first format leaves wrote_last() to be derived from the log, and from this.
+  void note_new_end(Origin origin);
+  // What a header of the first format says of the log's last writer.
   struct FirstFormat {
     std::optional<Term> led_two_in;
+    Position known_commit = 0;
   };
   std::optional<FirstFormat> load_header(ByteView header);
+  void migrate(const FirstFormat& header);
   Bytes encode_header() const;
   void adopt_council(Position position);
   void note_change();
@@ -128,6 +133,7 @@ class Store {
   Lineage lineage_;
   uint64_t join_offset_ = 0;
   bool wrote_last_ = false;
+  std::optional<Position> writer_had_;
   Reach mark_;  // as it was at the start
 
   Summary base_;
