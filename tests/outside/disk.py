@@ -33,7 +33,7 @@ class Disks:
                        text=True, check=True)
 
     def environment(self, name: str) -> dict[str, str]:
-        return {**os.environ, "LD_PRELOAD": str(self._shim),
+        return {**os.environ, "LD_PRELOAD": str(self._shim), "XDG_STATE_HOME": str(self._folder),
                 "ASAN_OPTIONS": os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0",
                 "DISK_HUNG": str(self._flag(name, "hung")),
                 "DISK_FULL": str(self._flag(name, "full"))}

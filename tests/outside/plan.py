@@ -109,12 +109,14 @@ def tiny_plan(seed: int, size: int) -> Plan:
 
     So the host of two is never killed for good, one disk at most is bad at a time, and that disk
     holds nothing that its owner acknowledged alone. A bad disk of the host of two must stop the
-    call if the companion was away too, so then it is only mislaid.
+    call, so it is only mislaid.
     """
     draw = random.Random(f"{seed}/{size}")
     restarts = ("restart_intact", "restart_old", "restart_empty")
 
     def fault(action: str, role: str) -> Step:
+        if size == 2 and role == "host" and action in DISK_FAULTS:
+            action = action.replace("restart_", "mislay_")
         return Step(action, role, 0.5, draw.choice((0.1, 0.4, 1.2, 3, 7)) * draw.uniform(1, 1.3))
 
     def companions(action: str, seconds: float) -> list[Step]:

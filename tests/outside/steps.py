@@ -3,7 +3,6 @@
 import asyncio
 from collections.abc import Iterator
 from contextlib import contextmanager
-from dataclasses import replace
 from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 
 from tests.outside.call import Call, Member
@@ -38,9 +37,7 @@ class Steps:
             return
         if step.action in FAULTS:
             self._call.struck = member.seat
-        if step.action in ("restart_old", "restart_empty") and await self._unvouched(member):
-            await self._mislay(member, replace(step, action=step.action.replace("restart", "risk")))
-        elif step.action.startswith("restart_"):
+        if step.action.startswith("restart_"):
             await self._restart(member, step)
         elif step.action.startswith(("mislay_", "risk_")):
             await self._mislay(member, step)
@@ -65,12 +62,6 @@ class Steps:
             member.busy = False
         self._call.record.write("fault", t=start, until=now(), kind=kind,
                                 names=[member.name for member in members])
-
-    async def _unvouched(self, member: Member) -> bool:
-        """It is the host of two, and a third member has died and is not dropped yet."""
-        if self._call.size != 2 or member is not self._call.host():
-            return False
-        return len((await self._call.stats([member]))[member.name].get("members", ())) > 2
 
     async def _restart(self, member: Member, step: Step) -> None:
         with self._fault(step.action, member):

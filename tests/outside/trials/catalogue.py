@@ -30,11 +30,13 @@ TRIALS = {trial.play.__name__: trial for trial in (
     Trial(histories.empty_companion, forgotten("an event was lost", "the last word"), False),
     Trial(histories.old_disk_in_company, Fault("the old disk went on", word=lambda _, word: (
         word.replace("/old", "/ada"))), False),
+    Trial(histories.old_disk_alone, Fault("the old disk went on", word=lambda _, word: (
+        word.replace("/old", "/ada"))), False),
     Trial(histories.forked_call, without_field("kept the old history's id", "id"), False),
     Trial(meetings.next_meeting, forgotten("differs at index", "after ada left"), False),
-    Trial(meetings.kick_in_the_other_history,
+    Trial(meetings.kick_by_the_last_leaver,
           read_as("the kick was forgotten", b'"kick"', b'"mute"'), False),
-    Trial(meetings.lone_survivor, forgotten("an event was lost", "the last word"), False),
+    Trial(meetings.too_few_survivors, forgotten("an event was lost", "the last word"), False),
     Trial(moderators.stand_in, read_as("di was let promote", b'"promote"', b'"unmute"')),
     Trial(moderators.stand_in_for_the_dead, printed("too soon", "bo", 0, kind="leave"), False),
     Trial(moderators.leaving_escapes_nothing, read_as("troll got in", b'"kick"', b'"mute"')),

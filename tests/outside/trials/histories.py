@@ -93,24 +93,41 @@ def old_disk_in_company(stage: Stage) -> None:
     assert chat.items() <= chat_of(ada).items(), "an event was lost"
 
 
+def old_disk_alone(stage: Stage) -> None:
+    """With everyone else gone, only its machine can tell that the founder's folder is old."""
+    ada, bo = _call_with_old_copy(stage, "bo")
+    chat = chat_of(ada)
+    bo.leave()
+    ada.leave()
+    stale = stage.join("ada", state_dir=stage.folder / "old")
+    request = stale.request("chat", text="on the old disk")
+    time.sleep(TEMPTED_S)
+    assert not stale.answers(request) and not stale.printed("host"), "the old disk went on"
+    assert "folder" in stale.last("state").get("why", ""), "it names no cause"
+    stale.kill()
+    ada = stage.join("ada")
+    assert_whole([ada, stage.join("bo")])
+    assert chat.items() <= chat_of(ada).items(), "an event was lost"
+
+
 def forked_call(stage: Stage) -> None:
-    """An old disk goes on once all are gone. When they return, they keep their logs and join."""
+    """A restored machine goes on once all are gone. When they return, its branch stops."""
     ada, bo, cy = _call_with_old_copy(stage, "bo", "cy")
     first, chat = history_of([ada, bo, cy]), chat_of(ada)
     for peer in (ada, bo, cy):
         peer.kill()
+    shutil.rmtree(stage.folder / "lanternhall-marks")
     stale = stage.join("ada", state_dir=stage.folder / "old")
     stale.do("chat", text="on the old disk")
     newcomer = stage.join("di")
     assert_whole([stale, newcomer])
     assert history_of([stale, newcomer]) != first, "the fork kept the old history's id"
-    second = history_of([stale, newcomer])
-    for peer in (stage.join("bo"), stage.join("cy")):
+    peers = [stage.join("bo"), stage.join("cy")]
+    for peer in (stale, newcomer):
         assert peer.exit_code() == 1 and "fork" in peer.stderr, f"{peer.name}: {peer.stderr!r}"
-        (kept,) = (stage.folder / peer.name).glob("set-aside-*/state.db")
-        assert all(text.encode() in kept.read_bytes() for text in chat.values()), "a line is gone"
-    peers = [stale, newcomer, stage.join("bo"), stage.join("cy")]
+    peers.append(stage.join("ada"))
     assert_whole(peers)
-    assert history_of(peers) == second, "the live call did not go on"
+    assert history_of(peers) == first, "the first history did not go on"
     for peer in peers:
-        assert "in company" not in chat_of(peer).values(), f"{peer.name} mixed the two"
+        assert chat.items() <= chat_of(peer).items(), "an event was lost"
+        assert "on the old disk" not in chat_of(peer).values(), f"{peer.name} mixed the two"

@@ -1,40 +1,46 @@
-"""A meeting that has ended goes on from the newest log of those who come back."""
+"""A meeting that has ended waits for whoever may hold more, and then goes on with every event."""
 
 import time
 
 from tests.outside.trials.histories import chat_of, history_of
-from tests.outside.trials.peer import wait
+from tests.outside.trials.peer import Peer, wait
 from tests.outside.trials.stage import Stage, assert_kept_out, assert_whole
 
-UNLISTED_S = 40.0  # The rendezvous lists the crashed for 25 s, and must then show nobody for 10.
+UNLISTED_S = 40.0  # Well past the 25 s for which the rendezvous lists the crashed.
+TEMPTED_S = 15.0
+
+
+def _assert_waiting(peers: list[Peer], awaited: str, seconds: float) -> None:
+    for peer in peers:
+        assert_kept_out(peer)
+    time.sleep(seconds)
+    for peer in peers:
+        assert not peer.printed("host"), f"{peer.name} went on without {awaited}"
+        why = peer.last("state").get("why", "")
+        assert f"{awaited}, or" in why and "`start`" in why, f"{peer.name} says {why!r}"
 
 
 def next_meeting(stage: Stage) -> None:
-    """Of two who return, the later leaver's log is kept. The last one out sets its own aside."""
+    """Two who return wait for the one who left last."""
     ada, bo, cy = stage.call("ada", "bo", "cy")
     first = history_of([ada, bo, cy])
     ada.leave()
     bo.do("chat", text="after ada left")
     bo.leave()
-    chat = chat_of(bo)
     cy.do("chat", text="after bo left")
+    chat = chat_of(cy)
     cy.leave()
     peers = [stage.join("ada"), stage.join("bo")]
+    _assert_waiting(peers, "cy", TEMPTED_S)
+    peers.append(stage.join("cy"))
     assert_whole(peers)
-    second = history_of(peers)
-    assert second != first, "the history is the old one"
+    assert history_of(peers) != first, "the history is the old one"
     for peer in peers:
         assert chat.items() <= chat_of(peer).items(), "an event was lost"
-    cy = stage.join("cy").connected()
-    cy.do("chat", text="back again")
-    assert history_of([*peers, cy]) == second, "the live call did not go on"
-    assert cy.printed("warning"), "cy was not warned"
-    (kept,) = (stage.folder / "cy").glob("set-aside-*/state.db")
-    assert b"after bo left" in kept.read_bytes(), "a line is gone"
 
 
-def kick_in_the_other_history(stage: Stage) -> None:
-    """A kick that only an absent moderator holds takes effect when that moderator returns."""
+def kick_by_the_last_leaver(stage: Stage) -> None:
+    """A kick that only an absent moderator holds is not undone by those who come first."""
     ada, bo, troll = stage.call("ada", "bo", "troll")
     ada.do("promote", target="bo")
     for peer in (ada, troll):
@@ -42,7 +48,7 @@ def kick_in_the_other_history(stage: Stage) -> None:
     bo.do("kick", target="troll")
     bo.leave()
     ada, troll = stage.join("ada"), stage.join("troll")
-    assert_whole([ada, troll])
+    _assert_waiting([ada, troll], "bo", TEMPTED_S)
     bo = stage.join("bo").connected()
     ada.do("chat", text="after bo came")
     assert "troll" not in str(ada.stats()["members"]), "the kick was forgotten"
@@ -50,8 +56,8 @@ def kick_in_the_other_history(stage: Stage) -> None:
     bo.do("chat", text="without troll")
 
 
-def lone_survivor(stage: Stage) -> None:
-    """After a crash of all, one member begins nothing. With a second it goes on, losing nothing."""
+def too_few_survivors(stage: Stage) -> None:
+    """After a crash of all, two of three begin nothing. With the third they lose nothing."""
     ada, bo, cy = stage.call("ada", "bo", "cy")
     wait("all vote", lambda: all(each.stats()["voter"] for each in (ada, bo, cy)))
     ada.do("chat", text="the last word")
@@ -59,12 +65,9 @@ def lone_survivor(stage: Stage) -> None:
         peer.process.kill()
     for peer in (ada, bo, cy):
         peer.exit_code()
-    bo = stage.join("bo")
-    assert_kept_out(bo)
-    time.sleep(UNLISTED_S)
-    assert not bo.printed("host"), "it went on alone"
-    peers = [bo, stage.join("cy")]
+    peers = [stage.join("bo"), stage.join("cy")]
+    _assert_waiting(peers, "ada", UNLISTED_S)
+    peers.append(stage.join("ada"))
     assert_whole(peers)
     for peer in peers:
         assert "the last word" in chat_of(peer).values(), "an event was lost"
-    assert_whole([*peers, stage.join("ada")])
