@@ -1,5 +1,7 @@
 # One rule for resuming a log
 
+Superseded: this rule lost acknowledged events, and a call now [goes on only by election](bugs/early-leaver-drops-acknowledged-events.md).
+
 ## The problem
 [Histories](histories.md) began inside the election, by three rules: who could vouch for a council of one or two,
 whose disk was doubted, and which history stopped. Real processes and the search broke each.

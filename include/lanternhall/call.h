@@ -56,7 +56,7 @@ struct CallEvent {
     kEnded,           // the last event. text says why, unless the member left as asked
 
     kRoot,     // name: where media comes from, or empty while none does; text: its epoch, as 3,17,4
-    kHistory,  // text: an id, before the log's first event. An index holds within one history
+    kHistory,  // text: an id, before the log's first event. Indexes hold across histories
     kMembers,  // members() has changed
     kShowing,  // showing() has changed
     kSend,     // layers_kbps() has changed; text: "camera" or "screen"
