@@ -5,6 +5,8 @@ import shutil
 import time
 from pathlib import Path
 
+import pytest
+
 from harness import Call
 from harness.clock import now, wait_until
 from harness.peer import Peer
@@ -59,6 +61,16 @@ def test_an_old_folder_is_told_by_the_mark_outside_it(call: Call, tmp_path: Path
     call.restart(keeper)
     founder.chat().acked()
     assert len(founder.events("applied", restarted_at, kind="chat")) == 3
+
+
+def test_a_host_that_can_keep_no_mark_warns_and_goes_on(
+    call: Call, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("XDG_STATE_HOME", os.devnull)
+    (founder,) = call.gather(1)
+
+    founder.chat().acked()
+    assert "old copy" in str(founder.wait_for("warning")["why"])
 
 
 def test_it_waits_for_a_member_whom_the_rendezvous_lists(call: Call, tmp_path: Path) -> None:

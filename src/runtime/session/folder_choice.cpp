@@ -16,12 +16,12 @@ namespace fs = std::filesystem;
 
 constexpr const char* kIdentityFile = "identity";
 
-fs::path home_of_folders() {
+fs::path home_of_folders(std::string_view advice = ", so give a state folder") {
   const char* state_home = std::getenv("XDG_STATE_HOME");
   const char* home = std::getenv("HOME");
   if (state_home != nullptr && *state_home == '/') return fs::path(state_home) / "lanternhall";
   if (home != nullptr && *home != '\0') return fs::path(home) / ".local/state/lanternhall";
-  throw std::runtime_error("neither XDG_STATE_HOME nor HOME is set, so give a state folder");
+  throw std::runtime_error(fmt::format("neither XDG_STATE_HOME nor HOME is set{}", advice));
 }
 
 fs::path default_path(uint64_t call, const std::string& name) {
@@ -155,7 +155,7 @@ ChosenFolder default_folder_to_start(uint64_t new_call, const std::string& name,
 
 // Beside the default folders, so that putting back a copy of all of those leaves it alone.
 fs::path path_of_mark(uint64_t call, MemberId member) {
-  return home_of_folders().concat("-marks") /
+  return home_of_folders("").concat("-marks") /
          fmt::format("{:016x}-{:016x}", call, static_cast<uint64_t>(member));
 }
 

@@ -10,7 +10,6 @@
 #include "runtime/session/folder_choice.h"
 #include "runtime/session/rendezvous_watch.h"
 #include "runtime/state/identity.h"
-#include "runtime/state/store.h"
 #include "runtime/text/text.h"
 
 namespace lanternhall {
@@ -169,10 +168,12 @@ Membership open_membership(const CallOptions& options, const Address& bound) {
   profile.kicked = false;
   profile.switches = switches;
 
-  const std::string unmarked =
-      failure_of([&] { stored.mark = folder.keep_marks_in(path_of_mark(invite.call, member)); });
-  if (!unmarked.empty())
-    warnings.push_back(unmarked + ". An old copy of the folder may go unnoticed");
+  try {
+    stored.mark = folder.keep_marks_in(path_of_mark(invite.call, member));
+  } catch (const std::runtime_error& error) {
+    warnings.push_back(
+        fmt::format("an old copy of the state folder may go unnoticed: {}", error.what()));
+  }
   SwitchFile switch_file(home, switches);
   returning ? folder.set_profile(encode(profile)) : folder.start_over(encode(profile));
   if (!joins && options.state_dir.empty()) note_start(invite.call, name);
