@@ -15,6 +15,9 @@ hold a replaced one.
 "Kaiser": "Wilhelm" contains the prefix, and was taken for the first piece. An existing test caught it. The command now
 tries the last possible beginning first.
 
+The first version also found an invite in the middle of a word, and so took one that was pasted twice with nothing between. The
+outside trial `pasted_invites` counts that as damage. An invite now begins where a word does.
+
 **Test.** `Invite.IsFoundInWhatPeoplePasteAroundIt` and `Invite.OneOfTwoIsNotGuessed`.
 
 **Cost.** None.

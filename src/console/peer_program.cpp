@@ -154,9 +154,10 @@ std::string PeerProgram::metrics() const {
   std::vector<Figure> figures = session_.figures();
   figures.insert(
       figures.end(),
-      {figure("", "connected", "1 while the host's packets arrive",
+      {figure("", "connected", "1 while its state is connected",
               session_.peer().state() == PeerState::kConnected),
-       figure("", "hosting", "1 at the host", stats.host == session_.name()),
+       figure("", "hosting", "1 at the host, unless it is disconnected",
+              stats.host == session_.name() && session_.peer().state() != PeerState::kDisconnected),
        figure("", "voter", "1 at a member that stores the log and elects the host", stats.voter),
        figure("", "members", "People in the call", stats.members.size()),
        figure("", "children", "Peers that this one feeds", stats.children.size())});

@@ -42,6 +42,15 @@ def test_a_call_over(
     assert speaker.wait_for("ready")["address"].startswith(server)
 
 
+def test_a_host_that_has_lost_its_voters_does_not_count_as_hosting(call: Call) -> None:
+    ada, *others = call.gather(3, metrics=METRICS)
+    call.wait_for_voters(3)
+    for peer in others:
+        peer.kill()
+    ada.wait_for("state", state="disconnected")
+    assert scrape(ada.wait_for("ready")["metrics"])["lanternhall_hosting"] == 0
+
+
 def test_metrics_follow_the_call_and_each_is_documented(
     call: Call, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <map>
 
@@ -89,6 +90,19 @@ TEST_F(Rendezvous, SeekersNeverPushOutAnchorsAndNewAnchorsAlwaysGetIn) {
   for (size_t i = 0; i < kAnchorsPerCall; ++i) {
     EXPECT_THAT(reply.entries[i].address, testing::AnyOf(person(8), person(9), person(10)));
   }
+}
+
+using RendezvousKnownIssue = Rendezvous;
+
+// The server cannot tell a member's note from a stranger's.
+TEST_F(RendezvousKnownIssue, StrangersWhoKnowACallsIdDoNotCrowdItsMembersOut) {
+  enrol(1, {.anchor = true});
+  for (uint32_t stranger = 10; stranger < 20; ++stranger) {
+    now += 100ms;
+    enrol(stranger, {.anchor = true});
+  }
+  ask(2, {.seeking = true});
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(sent.contains(person(1))), "person(1)");
 }
 
 TEST_F(Rendezvous, CountsARefusedCallOnceAndAnEndedOneNoLonger) {

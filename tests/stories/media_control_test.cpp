@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "support/story.h"
 
 // Who gets which media: orders, newcomers, and links that are weaker than they seem.
@@ -28,6 +30,21 @@ TEST(MediaOrders, AMutedMemberThatKeepsTalkingIsNotHeard) {
   keep_talking(call, "bo", 1s);
 
   EXPECT_EQ(call.stats("ada").counters.packets_delivered, before);
+}
+
+void mute_across_a_split() {
+  Story call;
+  call.join_all({"ada", "bo", "cy", "di", "eve", "fay", "gus"});
+  call.run_for(2s);
+  call.partition({"fay", "gus"});
+  call.run_for(8s);
+  ASSERT_EQ(call.await(call.order("ada", RequestKind::kMute, "gus")), Answer::kAcked);
+  keep_talking(call, "gus", 1s);
+}
+
+// No message crosses a split. The checker objects to any of that talk that is delivered.
+TEST(KnownIssue, AMuteBindsThoseWhoAreCutOffFromIt) {
+  EXPECT_NONFATAL_FAILURE(mute_across_a_split(), "fay was given 80 bytes that gus");
 }
 
 // A member that missed an event acts on a stale roster (LiveKit client-sdk-js 561).

@@ -56,10 +56,12 @@ struct Beginning {
   size_t encoded_at = 0;
 };
 
-// Wherever the prefix, a number and a dash stand.
-std::vector<Beginning> beginnings_in(std::string_view text) {
+// Wherever a word begins with the prefix, a number and a dash.
+std::vector<Beginning> beginnings_in(const Letters& letters) {
+  const std::string_view text = letters.text;
   std::vector<Beginning> found;
   for (size_t at = 0; at + kPrefix.size() < text.size() && found.size() < kMostBeginnings; ++at) {
+    if (at > 0 && !std::ranges::binary_search(letters.ends, at)) continue;
     if (strncasecmp(&text[at], kPrefix.data(), kPrefix.size()) != 0) continue;
     unsigned version = 0;
     const auto [dash, error] = std::from_chars(&text[at + kPrefix.size()], text.end(), version);
@@ -123,13 +125,13 @@ std::string to_string(const Invite& invite) {
   return fmt::format("{}{}-{}", kPrefix, invite.version, text.data());
 }
 
-bool has_invite_prefix(std::string_view text) { return !beginnings_in(Letters(text).text).empty(); }
+bool has_invite_prefix(std::string_view text) { return !beginnings_in(Letters(text)).empty(); }
 
 Invite parse_invite(std::string_view text) {
   if (text.size() > kMaxPastedBytes) throw std::runtime_error("this is too long for an invite");
   const Letters letters(text);
   if (letters.text.empty()) throw std::runtime_error("the invite is empty");
-  const std::vector<Beginning> beginnings = beginnings_in(letters.text);
+  const std::vector<Beginning> beginnings = beginnings_in(letters);
   if (beginnings.empty()) {
     throw std::runtime_error(fmt::format("this is not an invite: an invite starts with '{}{}-'",
                                          kPrefix, kInviteVersion));
