@@ -11,8 +11,9 @@ was opened only once there were two streams to align.
 
 **Fix.** Under a mute the sender keeps its screen's picture, and offers it as still after the unmute. A screen that is switched
 off keeps nothing, since that may be what its user wants hidden, so its encoder is asked for a keyframe when it is switched on.
-A screen's RTCP port opens at its first packet. Packets of the same stream within 200 ms of its BYE do not begin a new share:
-RFC 3550, section 6.2.1, warns of such stragglers, and here they come by another socket.
+A screen's RTCP port opens at its first packet. A BYE there may be read before its stream's last packets, so those that
+follow within 100 ms do not begin a new share; RFC 3550, section 6.2.1, warns of such stragglers. I first applied that to every BYE,
+and an existing test showed it wrong: on one socket the order is the encoder's, and what follows is meant.
 
 **Tests.** `StillScreen.OneThatIsSharedDuringAMuteComesWithTheUnmute`, `OneThatIsSwitchedOnAgainIsAskedOfItsEncoderAndNotRepeated`,
 and `test_no_player_gets_it_after_it_was_withdrawn[bye]`.

@@ -12,12 +12,16 @@ played a keyframe, and so neither asked nor took a repeat.
 last packet. `SlideCopy` follows how far the application's picture is whole, and the viewer asks until the two agree. A
 packet that the sender keeps back leaves a gap in the numbers, so it changes the edition too.
 
-A repeat's packets say their place in it. A viewer decides once for each repeat whether it needs it, where it used to
-go by their age, which gave a newcomer the slide twice or only a part of it. `KeptScreen` then drops the packets that the
-application has had, so `--screen-out` gets each once.
+A viewer knows the packets that it has delivered by their digests, and delivers the rest of a repeat. It used to go by their
+age, which gave a newcomer the slide twice or only a part of it.
 
-**Tests.** `StillScreen.ASlideThat*ComesAfterItsOutage` and `NewcomersGetItOnce`, and
+My first version still sent a repeat in one burst. On an uplink of 2 Mbit/s a slide of 500 KB then grew too old in the queue
+every time, and viewers that now never gave up kept that uplink full. A repeat goes at the pace that the encoder would be advised.
+In the story that slide arrives after 5 s at 2 Mbit/s up, 11 s at 800 kbit/s up, and 23 s at 800 kbit/s down. I also dropped duplicates
+outside the core at first, and the checker rightly objected.
+
+**Tests.** `StillScreen.ASlideThat*ComesAfterItsOutage`, `ANewcomerGetsAllOfItThoughMostOfTheFirstRepeatIsLost`, `SlowScreen`, and
 `test_after_an_outage_only_what_was_missed_comes` on real processes.
 
 **Cost.** The lineup and a repeat's mark have changed on the wire. A viewer that cannot get a slide asks every 10 s, where it
-gave up after four tries, and each repeat goes to all who watch.
+gave up after four tries, and each repeat goes to all who watch. A screen that left `showing` and returns is delivered again.

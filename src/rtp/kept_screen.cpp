@@ -62,10 +62,7 @@ KeptScreen::Fate KeptScreen::keep(Time now, const Packet& packet, const Delivery
   const ByteView datagram = delivery.media.payload;
   const auto place = std::ranges::lower_bound(
       kept_, 0, {}, [&](const Kept& one) { return steps_from(packet.sequence, one.sequence); });
-  if (place != kept_.end() && place->sequence == packet.sequence) {
-    const bool known = delivery.media.repeat && std::ranges::equal(place->datagram, datagram);
-    return known ? Fate::kKnown : Fate::kPlay;
-  }
+  if (place != kept_.end() && place->sequence == packet.sequence) return Fate::kPlay;
   if (too_large_ || kept_.size() == kMaxSlidePackets || bytes_ + datagram.size() > kMostBytes) {
     too_large_ = true;
     cursor_.reset();

@@ -16,7 +16,6 @@ class KeptScreen {
   enum class Fate : uint8_t {
     kPlay,
     kQueued,  // behind a replay that is under way
-    kKnown,   // it has arrived before
   };
 
   Fate take(Time now, const Delivery& delivery);

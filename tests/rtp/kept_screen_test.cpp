@@ -96,11 +96,10 @@ TEST_F(Keeping, ALiveFrameWaitsBehindAReplayAndAKeyframeEndsIt) {
   EXPECT_EQ(screen.deadline(), kNever);
 }
 
-TEST_F(Keeping, OfARepeatOnlyWhatWasMissingIsNew) {
+TEST_F(Keeping, ALastFrameThatComesLateNeedsNoReplay) {
   take(1, 0, true);
   now += 5s;
   repeating = true;
-  EXPECT_EQ(take(1, 0, true), Fate::kKnown);
   EXPECT_EQ(take(2, 3000), Fate::kPlay);
   EXPECT_THAT(play_out(), IsEmpty());
 }

@@ -6,8 +6,11 @@ namespace {
 
 class StillScreen : public testing::Test {
  protected:
-  StillScreen() {
-    call.join_all({"ada", "bo", "cy", "di"}, {.link = kFibre});
+  explicit StillScreen(const LinkKind& presenter = kFibre, const LinkKind& viewer = kFibre) {
+    call.join("ada", {.link = kFibre});
+    call.join("bo", {.link = presenter});
+    call.join("cy", {.link = kFibre});
+    call.join("di", {.link = viewer});
     call.run_for(2s);
   }
   // Bo shows the next one.
@@ -87,6 +90,17 @@ TEST_F(StillScreen, NewcomersGetItOnce) {
   expect_slide_once_at({"ada", "cy", "di", "ed", "flo", "gus"});
 }
 
+TEST_F(StillScreen, ANewcomerGetsAllOfItThoughMostOfTheFirstRepeatIsLost) {
+  turn(100);
+  call.run_for(8s);
+  call.join("ed");
+  ASSERT_TRUE(call.run_until([this] { return packets_at("ed") > 0; }));
+  call.partition({"ed"}, 5s);
+  call.run_for(4s);
+  ASSERT_LT(packets_at("ed"), slide.parts);
+  expect_slide_once_at({"ada", "cy", "di", "ed"});
+}
+
 TEST_F(StillScreen, OneThatIsSharedDuringAMuteComesWithTheUnmute) {
   ASSERT_EQ(call.await(call.order("ada", RequestKind::kMute, "bo")), Answer::kAcked);
   call.run_for(1s);
@@ -120,6 +134,39 @@ TEST_F(StillScreen, OneThatIsSwitchedOnAgainIsAskedOfItsEncoderAndNotRepeated) {
   EXPECT_GT(call.diary("bo").all<KeyframeWanted>().size(), asks);
   EXPECT_EQ(packets_at("cy"), 0U);
 }
+
+struct SlowLink {
+  double up_kbps = 1e5;    // the presenter's
+  double down_kbps = 1e5;  // a viewer's
+  double loss = 0;
+
+  friend std::ostream& operator<<(std::ostream& out, const SlowLink& link) {
+    return out << "Up" << link.up_kbps << "Down" << link.down_kbps << "Loss" << 100 * link.loss;
+  }
+};
+
+class SlowScreen : public StillScreen, public testing::WithParamInterface<SlowLink> {
+ protected:
+  SlowScreen()
+      : StillScreen({.name = "up", .up_kbps = GetParam().up_kbps, .down_kbps = 1e5, .delay_ms = 10},
+                    {.name = "down",
+                     .up_kbps = 1e4,
+                     .down_kbps = GetParam().down_kbps,
+                     .delay_ms = 10,
+                     .loss = GetParam().loss}) {}
+};
+
+TEST_P(SlowScreen, TheLargestSlideGetsThrough) {
+  turn(500);
+  call.run_for(18s);
+  expect_slide_once_at({"ada", "cy", "di"});
+}
+
+INSTANTIATE_TEST_SUITE_P(Links, SlowScreen,
+                         testing::Values(SlowLink{.up_kbps = 2000}, SlowLink{.up_kbps = 800},
+                                         SlowLink{.down_kbps = 2000}, SlowLink{.down_kbps = 800},
+                                         SlowLink{.loss = 0.2}),
+                         testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace lanternhall::story

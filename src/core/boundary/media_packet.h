@@ -38,8 +38,7 @@ struct MediaPacket {
   // Publishing only, and with no payload: frames of this size are being lost before they reach the
   // peer, so its encoder should make a keyframe.
   bool damaged = false;
-  // Delivery only: part of a still screen that is sent again for a listener that lacks some of it.
-  // This is the one kind of packet that may have been delivered before.
+  // Delivery only: a packet of a still screen that this listener lacked, however long ago.
   bool repeat = false;
 };
 

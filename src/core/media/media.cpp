@@ -140,21 +140,25 @@ void Media::on_timer() {
   relay_.originate_due();
   intake_.on_timer();
   keyframes_.on_timer();
-  if (keyframes_.take_unanswered_screen()) {
-    studio_.repeat_slide(transport_.self(), [this](const auto& name, const media::Packet& packet) {
-      media::Stream* stream = relay_.open_stream(name, Stage::kHeld);
-      const auto* slot = stream != nullptr ? uploads_.publish(*stream, packet) : nullptr;
-      if (slot != nullptr) relay_.on_held(*stream, *slot);
-    });
-  }
+  if (keyframes_.take_unanswered_screen()) studio_.begin_repeat();
+  if (context_.now >= studio_.deadline()) repeat_slide_until(context_.now);
   review_if_due();
   switchboard_.on_timer();
   if (context_.now >= outlet_.deadline()) outlet_.flush();
 }
 
+void Media::repeat_slide_until(Time time) {
+  studio_.repeat_until(time, transport_.self(), [this](const auto& name, const auto& packet) {
+    media::Stream* stream = relay_.open_stream(name, Stage::kHeld);
+    const auto* slot = stream != nullptr ? uploads_.publish(*stream, packet) : nullptr;
+    if (slot != nullptr) relay_.on_held(*stream, *slot);
+  });
+}
+
 Time Media::deadline() const {
   return std::min({next_review_ + kReviewGrace, outlet_.deadline(), intake_.deadline(),
-                   keyframes_.deadline(), relay_.deadline(), switchboard_.deadline()});
+                   keyframes_.deadline(), relay_.deadline(), switchboard_.deadline(),
+                   studio_.deadline()});
 }
 
 void Media::review_if_due() {
@@ -204,6 +208,8 @@ void Media::publish(const MediaPacket& packet, bool stale) {
   if (!studio_.decodes(packet)) {
     return keyframes_.ask_sender(media::source_of(name), media::size_of(name.lane));
   }
+  // What builds on a slide must not overtake the rest of its repeat.
+  if (video && screen && !packet.keyframe) repeat_slide_until(kNever);
   MediaPacket judged = packet;
   if (!video) judged.audio_level = noise_floor_.judge(packet.audio_level);
   if (const auto* slot = uploads_.publish(*stream, studio_.label(judged))) {

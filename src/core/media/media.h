@@ -81,6 +81,7 @@ class Media {
  private:
   void on_upload(const Contact& sender, Reader& body, media::Onward onward);
   void note_audio_age(const media::Entry& entry, Time arrived);
+  void repeat_slide_until(Time time);
   void review_if_due();
   void price_view();
 

@@ -108,8 +108,7 @@ bool CallSession::send_rtp(rtp::Input input, ByteView datagram) {
     return false;
   }
   if (input.kind == MediaKind::kAudio && !passes_as_audio(datagram)) return true;
-  if (input.track == VideoTrack::kScreen && is_new_share(datagram)) {
-    screen_said_goodbye_ = kNever;
+  if (input.track == VideoTrack::kScreen && std::exchange(screen_said_goodbye_, false)) {
     apply_devices();
   }
   if (const std::optional<rtp::Packet> packet = rtp::parse(datagram)) {
@@ -118,14 +117,6 @@ bool CallSession::send_rtp(rtp::Input input, ByteView datagram) {
   const rtp::ExtensionIds& ids = declared_extensions_[rtp::Input{input.kind, input.track}.index()];
   publisher_.on_rtp(loop_.now(), input, ids.empty() ? datagram : ids.named(datagram, outgoing_));
   return true;
-}
-
-// A stream's last packets may come after its BYE (RFC 3550, section 6.2.1).
-bool CallSession::is_new_share(ByteView datagram) const {
-  constexpr Duration kLatestStraggler = 200ms;
-  if (screen_said_goodbye_ == kNever) return false;
-  const uint32_t ssrc = rtp::parse(datagram).value_or(rtp::Packet{}).ssrc;
-  return ssrc != departed_screen_ || loop_.now() - screen_said_goodbye_ > kLatestStraggler;
 }
 
 bool CallSession::passes_as_audio(ByteView datagram) {
@@ -171,8 +162,7 @@ void CallSession::send_rtcp(rtp::Input input, ByteView datagram) {
   const std::vector<uint32_t> ssrcs = publisher_.ssrcs(input);
   if (input.track == VideoTrack::kScreen && !ssrcs.empty() &&
       rtp::says_goodbye(datagram, ssrcs.front())) {
-    screen_said_goodbye_ = loop_.now();
-    departed_screen_ = ssrcs.front();
+    screen_said_goodbye_ = true;
     apply_devices();
   }
 }
@@ -192,7 +182,7 @@ void CallSession::set_away(bool away) {
 
 void CallSession::apply_devices() {
   Devices live = away_ ? Devices{false, false, false} : devices_;
-  live.screen &= screen_said_goodbye_ == kNever;
+  live.screen &= !screen_said_goodbye_;
   peer_->set_devices(boot_time(), live);
 }
 
@@ -297,13 +287,9 @@ void CallSession::deliver(MemberId speaker, const MediaPacket& packet) {
     freezes_.on_frame(loop_.now(), speaker);
   }
   number_extensions(*delivery);
-  const KeptScreens::Fate fate = screens_.take(speaker, *delivery);
-  if (fate == KeptScreens::Fate::kKnown) {
-    ++undelivered_;
-    return;
-  }
   listener_.on_packet(*delivery);
-  if (fate == KeptScreens::Fate::kPlay) pass_on_by_name(speaker, *delivery);
+  if (screens_.take(speaker, *delivery) == KeptScreens::Fate::kPlay)
+    pass_on_by_name(speaker, *delivery);
 }
 
 void CallSession::pass_on_by_name(MemberId speaker, const rtp::Delivery& delivery) {

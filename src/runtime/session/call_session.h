@@ -113,7 +113,6 @@ class CallSession final : private Driver {
   void confirm_entry() override { confirmed_ = true; }
   void warn(std::string_view text) override { warnings_.emplace_back(text); }
 
-  bool is_new_share(ByteView datagram) const;
   bool passes_as_audio(ByteView datagram);
   void publish(const MediaPacket& packet);
   void pass_on_by_name(MemberId speaker, const rtp::Delivery& delivery);
@@ -164,8 +163,7 @@ class CallSession final : private Driver {
   Bytes incoming_;
   uint64_t undelivered_ = 0;  // what the core delivered, but was not for the application
   Devices devices_;
-  Time screen_said_goodbye_ = kNever;
-  uint32_t departed_screen_ = 0;  // its SSRC
+  bool screen_said_goodbye_ = false;
   bool away_ = false;
   Watching watching_;
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+#include <optional>
 #include <vector>
 
 #include "core/base/time.h"
@@ -8,41 +10,25 @@
 namespace lanternhall::media {
 
 // This peer's own screen, from its last keyframe on. An encoder may send nothing while the screen
-// stands still, and may ignore requests, so a newcomer's picture has to come from here.
+// stands still, and may ignore requests, so the picture for those who lack it has to come from
+// here.
 class Slide {
  public:
-  void keep(Time now, const MediaPacket& packet) {
-    const bool opens = packet.keyframe && (!in_keyframe_ || now - last_ >= kStandsAfter);
-    if (opens) clear();
-    in_keyframe_ = packet.keyframe && !packet.ends_frame;
-    last_ = now;
-    if (packet.layered || (packets_.empty() && !opens)) return;
-    bytes_ += packet.payload.size();
-    if (bytes_ > kMaxSlideBytes || packets_.size() == kMaxSlidePackets) return clear();
-    packets_.push_back(
-        {{packet.payload.begin(), packet.payload.end()}, packet.keyframe, packet.ends_frame});
-  }
-  void clear() {
-    packets_.clear();
-    bytes_ = 0;
-  }
-  // Calls `publish` with each packet, its place, and whether it is the last.
+  using Publish = std::function<void(const MediaPacket& packet, bool first, bool last)>;
+
+  // A keyframe ends a repeat.
+  void keep(Time now, const MediaPacket& packet);
+  void clear();
+
   // Does nothing while the screen moves, since the repeat would be long and soon out of date.
-  void repeat(Time now, auto publish) const {
-    if (now - last_ < kStandsAfter) return;
-    for (const Kept& kept : packets_) {
-      publish(MediaPacket{.kind = MediaKind::kVideo,
-                          .keyframe = kept.keyframe,
-                          .ends_frame = kept.ends_frame,
-                          .payload = kept.payload,
-                          .track = VideoTrack::kScreen},
-              &kept - packets_.data(), &kept == &packets_.back());
-    }
-  }
+  void begin_repeat(Time now);
+  // Sent at once, a large slide would grow too old in the queue of a thin link, every time.
+  void set_pace(uint32_t kbps);
+  // Publishes what is due by then.
+  void repeat_until(Time time, const Publish& publish);
+  Time deadline() const { return next_ ? due_ : kNever; }
 
  private:
-  static constexpr Duration kStandsAfter = 150ms;
-
   struct Kept {
     Bytes payload;
     bool keyframe = false;
@@ -53,6 +39,9 @@ class Slide {
   size_t bytes_ = 0;
   bool in_keyframe_ = false;
   Time last_ = kLongAgo;
+  std::optional<size_t> next_;  // to be repeated
+  Time due_;
+  uint32_t kbps_ = UINT32_MAX;
 };
 
 }  // namespace lanternhall::media

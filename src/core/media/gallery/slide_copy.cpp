@@ -5,6 +5,8 @@ namespace {
 
 // Repeats take numbers too, so a whole copy may reach past its edition.
 constexpr uint32_t kMostRepeated = 1 << 22;
+// Late repairs of an earlier picture may lie among a slide's packets.
+constexpr size_t kMostRemembered = 2 * kMaxSlidePackets;
 
 }  // namespace
 
@@ -22,25 +24,25 @@ void SlideCopy::follow_run(uint32_t run) {
 
 bool SlideCopy::takes(const Stream& stream, const Stream::Slot& slot) {
   follow_run(stream.name().run);
-  bool taken = true;
-  if (slot.mark.repeat()) {
-    const Number start = slot.number - slot.mark.place_in_repeat();
-    if (start > repeat_start_) {
-      repeat_start_ = start;
-      takes_repeat_ = next_ < start && !is_present();
-    }
-    taken = takes_repeat_ && start == repeat_start_;
-  }
-  if (slot.mark.starts_keyframe() && slot.number >= missed_end_ && next_ < slot.number) {
-    next_ = slot.number;
-  }
+  advance(stream, slot);
+  const ByteView payload = stream.packet(slot.number).value_or(Packet{}).payload;
+  const size_t digest = std::hash<std::string>()({payload.begin(), payload.end()});
+  if (slot.mark.repeat() && std::ranges::find(given_, digest) != given_.end()) return false;
+  if (given_.size() == kMostRemembered) given_.pop_front();
+  given_.push_back(digest);
+  return true;
+}
+
+void SlideCopy::advance(const Stream& stream, const Stream::Slot& slot) {
+  const Mark mark = slot.mark;
+  const bool opens = mark.repeat() ? mark.starts_repeat() : mark.starts_keyframe();
+  if (opens && slot.number >= missed_end_ && next_ < slot.number) next_ = slot.number;
   while (next_) {
     const Stream::Slot* had = stream.find(*next_, Stage::kReleased);
     if (had == nullptr) break;
     ++*next_;
     if (!had->mark.repeat() || had->mark.ends_repeat()) whole_end_ = next_;
   }
-  return taken;
 }
 
 void SlideCopy::miss(const Stream& stream, const Stream::Slot& slot) {
@@ -52,8 +54,7 @@ void SlideCopy::miss(const Stream& stream, const Stream::Slot& slot) {
 void SlideCopy::forget() {
   next_.reset();
   whole_end_.reset();
-  // The rest of a repeat that is under way would not make a picture.
-  takes_repeat_ = false;
+  given_.clear();
 }
 
 bool SlideCopy::is_present() const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "core/media/gallery/lineup.h"
 #include "core/media/store/stream.h"
 
@@ -10,7 +12,7 @@ namespace lanternhall::media {
 class SlideCopy {
  public:
   void follow(const Source& source);
-  // For each packet that the application may have. False for a repeat that it has no need of.
+  // For each packet that the application may have. False for a repeat of one that it has had.
   bool takes(const Stream& stream, const Stream::Slot& slot);
   // For each packet that it may not.
   void miss(const Stream& stream, const Stream::Slot& slot);
@@ -23,14 +25,14 @@ class SlideCopy {
 
  private:
   void follow_run(uint32_t run);
+  void advance(const Stream& stream, const Stream::Slot& slot);
 
   std::optional<uint32_t> wanted_;
   uint32_t run_ = 0;
   Number missed_end_ = 0;
   std::optional<Number> next_;       // the first packet since a keyframe that it lacks
   std::optional<Number> whole_end_;  // it has the picture that the packets before this one make
-  Number repeat_start_ = 0;
-  bool takes_repeat_ = false;
+  std::deque<size_t> given_;         // digests of the latest packets, by which to know a repeat's
 };
 
 }  // namespace lanternhall::media

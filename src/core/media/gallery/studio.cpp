@@ -101,11 +101,11 @@ Packet Studio::number(const MediaPacket& packet) {
   return {lane.next++, now, mark, kSilentLevel, packet.payload};
 }
 
-void Studio::repeat_slide(const Contact& self,
+void Studio::repeat_until(Time time, const Contact& self,
                           const std::function<void(const StreamName&, const Packet&)>& publish) {
-  slide_.repeat(context_.now, [&](const MediaPacket& packet, Number place, bool last) {
+  slide_.repeat_until(time, [&](const MediaPacket& packet, bool first, bool last) {
     Packet again = number(packet);
-    again.mark.mark_repeat(place, last);
+    again.mark.mark_repeat(first, last);
     publish(name_of(self, packet), again);
   });
 }
@@ -115,7 +115,10 @@ void Studio::stop(VideoTrack which) {
   own.published = kLongAgo;
   own.encoder.stop();
   tell_encoder(which, own.encoder.restart_stopped_sizes());
-  if (which == VideoTrack::kScreen) slide_.clear();
+  if (which == VideoTrack::kScreen) {
+    if (slide_.deadline() != kNever) leave_gap_in_screen();
+    slide_.clear();
+  }
   for (Numbering& lane : own.lanes) lane = {lane.next};
 }
 
@@ -156,6 +159,7 @@ void Studio::offer(const Contact& self, uint32_t upload_kbps, std::vector<Source
 }
 
 void Studio::advise(VideoTrack which, const Encoder::Use& use) {
+  if (which == VideoTrack::kScreen) slide_.set_pace(std::min(use.listeners_kbps, use.tile_kbps));
   tell_encoder(which, track(which).encoder.advise(context_.now, use));
 }
 

@@ -28,8 +28,10 @@ class Studio {
   bool decodes(const MediaPacket& packet);
   // The packet as it is to be stored.
   Packet label(const MediaPacket& packet);
-  // Publishes a screen that stands still again, for those who have no picture of it.
-  void repeat_slide(const Contact& self,
+  // A screen that stands still is published again, for those who lack its picture.
+  void begin_repeat() { slide_.begin_repeat(context_.now); }
+  Time deadline() const { return slide_.deadline(); }
+  void repeat_until(Time time, const Contact& self,
                     const std::function<void(const StreamName&, const Packet&)>& publish);
   // True once after something that the root should hear of now.
   bool take_news() { return std::exchange(news_, false); }

@@ -142,7 +142,7 @@ void Viewer::ask_if_waiting(Tile& tile) {
   const size_t size = size_of(tile.wanted - 1);
   Stream* stream = tile.line.stream(base_lane(size));
   // A slide is asked for until it is here, since nothing else would ever bring it.
-  if (tile.lacks_slide() ? now - tile.shown > kArriving
+  if (tile.lacks_slide() ? now - tile.arrived > kArriving
                          : tile.still && !tile.has_picture && tile.asks < kMostDoublings) {
     keyframes_.ask_sender(tile.id, 0);
   } else if (stream != nullptr && (tile.line.size() != size || tile.line.lacks_sync(now)) &&
@@ -190,6 +190,7 @@ void Viewer::on_released(Stream& stream, const Stream::Slot& slot) {
     advance(*shown);
   } else {
     shown->line.interrupt();
+    shown->arrived = context_.now;
     if (source.track == VideoTrack::kScreen && !shown->slide.takes(stream, slot)) return;
     shown->shown = context_.now;
     shown->has_picture = shown->has_picture || slot.mark.keyframe();

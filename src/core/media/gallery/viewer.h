@@ -44,6 +44,7 @@ class Viewer {
     bool has_picture = false;  // a keyframe has been played
     uint8_t asks = 0;
     Time listed;
+    Time arrived = kLongAgo;  // even if it was a repeat of what has been shown
     Time shown = kLongAgo;
     Time next_ask = kLongAgo;
     Time player_asked = kLongAgo;  // for a keyframe that has yet to come

@@ -83,15 +83,14 @@ class Mark {
     set_weave(low_bits(others) | kLayered | (sync ? kSync : 0));
   }
   // Its payload has been sent before, under another number, and is only for those who missed that.
-  // It has this many packets of the same repeat before it.
-  void mark_repeat(Number place, bool last) {
-    set_weave(low_bits(place) | kRepeat | (last ? kEndsRepeat : 0));
+  void mark_repeat(bool first, bool last) {
+    set_weave(kRepeat | (first ? kStartsRepeat : 0) | (last ? kEndsRepeat : 0));
   }
   bool repeat() const { return (weave_bits() & kRepeat) != 0; }
-  Number place_in_repeat() const { return low_bits(weave_bits()); }
+  bool starts_repeat() const { return repeat() && (weave_bits() & kStartsRepeat) != 0; }
   bool ends_repeat() const { return repeat() && (weave_bits() & kEndsRepeat) != 0; }
   bool layered() const { return (weave_bits() & kLayered) != 0; }
-  bool sync() const { return layered() && (weave_bits() & kSync) != 0; }
+  bool sync() const { return (weave_bits() & kSync) != 0; }
   Number woven() const { return low_bits(weave_bits()); }
   static Number low_bits(Number number) { return number % kWeaveRange; }
   // The number with these low bits that is nearest to `near`.
@@ -103,7 +102,9 @@ class Mark {
   static constexpr Number kWeaveRange = 0x2000;
   static constexpr Number kRepeat = 0x2000;
   static constexpr Number kSync = 0x4000;
-  static constexpr Number kEndsRepeat = kSync;  // a repeat is never layered
+  // A repeat is never layered, so it has these bits to spare.
+  static constexpr Number kStartsRepeat = 1;
+  static constexpr Number kEndsRepeat = 2;
   static constexpr Number kLayered = 0x8000;
   static constexpr uint8_t kKeyframe = 0x20;
   static constexpr uint8_t kStartsFrame = 0x40;
