@@ -124,11 +124,13 @@ def test_no_player_gets_it_after_it_was_withdrawn(call: Call, by: str) -> None:
 
 def test_after_an_outage_only_what_was_missed_comes(call: Call, network: ImpairedNetwork) -> None:
     lecture = Lecture(call)
-    lecture.present(2)
+    slide = lecture.present(2)
     cut = network.partition([lecture.bo])
     missed = frame(2, VP8_DELTA)
     lecture.send(missed)
     time.sleep(2)
     network.heal(cut)
-    assert lecture.port.recv(1500) == missed
+    came = list(iter(lambda: lecture.port.recv(1500), missed))
     assert_silent(lecture.port, 1)
+    # A screen that left `showing` meanwhile has been put away, and comes whole.
+    assert came == (slide if lecture.ada.events("showing", tracks=[]) else [])
