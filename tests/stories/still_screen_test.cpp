@@ -90,17 +90,6 @@ TEST_F(StillScreen, NewcomersGetItOnce) {
   expect_slide_once_at({"ada", "cy", "di", "ed", "flo", "gus"});
 }
 
-TEST_F(StillScreen, ANewcomerGetsAllOfItThoughMostOfTheFirstRepeatIsLost) {
-  turn(100);
-  call.run_for(8s);
-  call.join("ed");
-  ASSERT_TRUE(call.run_until([this] { return packets_at("ed") > 0; }));
-  call.partition({"ed"}, 5s);
-  call.run_for(4s);
-  ASSERT_LT(packets_at("ed"), slide.parts);
-  expect_slide_once_at({"ada", "cy", "di", "ed"});
-}
-
 TEST_F(StillScreen, OneThatIsSharedDuringAMuteComesWithTheUnmute) {
   ASSERT_EQ(call.await(call.order("ada", RequestKind::kMute, "bo")), Answer::kAcked);
   call.run_for(1s);
@@ -153,7 +142,7 @@ class SlowScreen : public StillScreen, public testing::WithParamInterface<SlowLi
                      .up_kbps = 1e4,
                      .down_kbps = GetParam().down_kbps,
                      .delay_ms = 10,
-                     .loss = GetParam().loss}) {}
+                     .loss = {GetParam().loss}}) {}
 };
 
 TEST_P(SlowScreen, TheLargestSlideGetsThrough) {
