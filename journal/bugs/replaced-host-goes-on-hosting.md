@@ -19,4 +19,5 @@ also keeps a call of three going when another voter has just died.
 `SecondDevice.DoesNotCostTheMajorityWhileAnotherVoterIsGone`.
 
 **Cost.** A host's second device gets in after a change of host, and not at once. A host that is alone has nobody to hand over to, so its
-second device waits until someone else joins or the first stops.
+second device waits until someone else joins. It used to say that the call had ended, and now names the other process
+(`SecondDevice.OfAHostThatIsAloneSaysWhyItWaitsAndGetsInWithTheFirstGuest`).

@@ -66,6 +66,36 @@ TEST(SecondDevice, DoesNotCostTheMajorityWhileAnotherVoterIsGone) {
   expect_in_call(call, second);
 }
 
+TEST(SecondDevice, OfAHostAmongPhonesGetsIn) {
+  World call;
+  call.gather(1);
+  for (const char* name : {"one phone", "another"}) {
+    Device& phone = call.add(name);
+    phone.max_children = 0;
+    phone.start();
+    ASSERT_TRUE(phone.connects());
+  }
+  call.run_for(3s);
+  Device& second = move_to_second_device(call, call[0]);
+  EXPECT_TRUE(call[0].stops());
+  expect_in_call(call, second);
+  expect_in_call(call, call[1]);
+}
+
+TEST(SecondDevice, OfAHostThatIsAloneSaysWhyItWaitsAndGetsInWithTheFirstGuest) {
+  World call;
+  call.gather(1);
+  Device& second = call.second_device_of(call[0]);
+  second.start();
+  call.run_for(40s);
+  EXPECT_THAT(second.events,
+              Contains(testing::VariantWith<StateChanged>(testing::Field(
+                  &StateChanged::why, HasSubstr("another process with this identity")))));
+  call.join("guest");
+  EXPECT_TRUE(call[0].stops());
+  expect_in_call(call, second);
+}
+
 TEST(SecondDevice, OfTwoThatStartAtOnceExactlyOneStays) {
   for (Duration apart{}; apart <= 300ms; apart += 20ms) {
     World call;

@@ -24,12 +24,6 @@ auto anchor_rank(const Contact& contact, MemberId host) {
   return std::tuple(nat == Nat::kSymmetric, contact.id != host, nat != Nat::kOpen, contact.id);
 }
 
-// The rendezvous sees a member on its own machine at an address that is of no use elsewhere.
-rendezvous::Entry as_seen_from_here(rendezvous::Entry entry, const Address& server) {
-  if (is_own_machines(entry.address) && !is_own_machines(server)) entry.address.ip = server.ip;
-  return entry;
-}
-
 bool has_family(const Details& details, bool ipv4) {
   const auto fits = [ipv4](const Address& address) {
     return is_public(address) && is_ipv4(address) == ipv4;
@@ -38,6 +32,11 @@ bool has_family(const Details& details, bool ipv4) {
 }
 
 }  // namespace
+
+rendezvous::Entry as_seen_from_here(rendezvous::Entry entry, const Address& server) {
+  if (is_own_machines(entry.address) && !is_own_machines(server)) entry.address.ip = server.ip;
+  return entry;
+}
 
 Finder::Finder(Context& context, Identity& identity, Directory& directory, Courier& courier,
                Paths& paths)
@@ -194,6 +193,9 @@ MemberId Finder::meet(const rendezvous::Entry& entry, bool it_is_looking, Durati
     return kNobody;
   }
   const Card& card = note->card;
+  const Contact& self = identity_.contact();
+  if (card.credentials.key == self.key && card.credentials.boot != self.boot)
+    found_own_identity_at_ = context_.now;
   Link* link = directory_.enter(card);
   if (link == nullptr) return kNobody;
   if (link->stage == Stage::kBanned) {
@@ -247,6 +249,10 @@ std::string_view Finder::why_alone(bool had_company) const {
                         : "the call's members run a newer version of Lanternhall: upgrade to join";
   }
   if (context_.now - found_member_at_ > kFindingHoldsFor) {
+    if (!had_company && context_.now - found_own_identity_at_ <= kFindingHoldsFor) {
+      return "another process with this identity is alone in the call, or has just crashed: go on "
+             "there, or this one takes its place once someone else joins";
+    }
     return had_company
                ? "everyone else is gone, and the rendezvous knows no other member: stay, and the "
                  "call goes on when they come back, or leave and start a new one"

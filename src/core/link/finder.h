@@ -6,6 +6,9 @@
 
 namespace lanternhall::link {
 
+// The rendezvous sees a member on its own machine at an address that is of no use elsewhere.
+rendezvous::Entry as_seen_from_here(rendezvous::Entry entry, const Address& server);
+
 // A peer's dealings with the rendezvous: finding the call while it hears no member, and keeping
 // the call findable if it is one of the anchors.
 class Finder {
@@ -58,6 +61,7 @@ class Finder {
   Time list_wanted_at_ = kLongAgo;
   MemberId host_ = kNobody;
   Time found_member_at_ = kLongAgo;
+  Time found_own_identity_at_ = kLongAgo;
   Time found_other_version_at_ = kLongAgo;
   bool found_older_ = false;
   bool found_symmetric_ = false;

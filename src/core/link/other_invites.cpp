@@ -1,5 +1,7 @@
 #include "core/link/other_invites.h"
 
+#include "core/link/finder.h"
+
 namespace lanternhall::link {
 namespace {
 
@@ -74,7 +76,7 @@ bool OtherInvites::on_reply(ByteView datagram) {
     return true;
   bool found = false;
   for (const auto& entry : std::span(reply->entries).first(reply->count))
-    found |= meet(*lookup, entry);
+    found |= meet(*lookup, as_seen_from_here(entry, context_.config.rendezvous[place.second]));
   if (!found) return true;
   // It needs this peer's card, and has to open its NAT.
   introduced_.push_back(place);
