@@ -112,6 +112,16 @@ TEST_F(Orders, AMutePassesToTheNextHolderOfANameThatItsTargetHasGivenUp) {
   EXPECT_TRUE(is_muted(call.join("sam"), "sam"));
 }
 
+TEST_F(Orders, AMuteDoesNotPassToANameThatItsTargetHadBeforeIt) {
+  Device& guest = call.join("sam");
+  ASSERT_TRUE(call[0].is_acked(call[0].request(RequestKind::kMute, "sam")));
+  guest.leave();
+  come_back_as(guest, "samuel");
+  ASSERT_TRUE(call[0].is_acked(call[0].request(RequestKind::kUnmute, "samuel")));
+  ASSERT_TRUE(call[0].is_acked(call[0].request(RequestKind::kMute, "samuel")));
+  EXPECT_FALSE(is_muted(call.join("sam"), "sam"));
+}
+
 TEST_F(Orders, AnUnmuteHoldsOnEveryDeviceThatHadTheName) {
   Device& laptop = call.join(kComposed);
   ASSERT_TRUE(call[0].is_acked(call[0].request(RequestKind::kMute, kComposed)));

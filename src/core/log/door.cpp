@@ -115,7 +115,7 @@ Verdict Door::judge_name(const Entry& join) const {
     if (member.id != join.author.member && is_alike(member.name)) return Verdict::kNameTaken;
   }
   // In a stored log, a name may have passed on from a member that was only away.
-  const Account* last = replica_.ledger().last_holder(is_alike);
+  const Account* last = replica_.ledger().last_holder(is_alike).account;
   const bool kept = last && last != own && last->keeps_name() && is_alike(last->member.name);
   return kept ? Verdict::kNameKept : Verdict::kAccepted;
 }
@@ -123,9 +123,9 @@ Verdict Door::judge_name(const Entry& join) const {
 // Or a guest could shed a mute by leaving, and coming back as itself with a new identity.
 bool Door::name_is_muted(const Entry& join) const {
   if (replica_.ledger().roster().find(join.author.member)) return false;
-  const Account* last = replica_.ledger().last_holder(
+  const auto [last, muted] = replica_.ledger().last_holder(
       [&](std::string_view name) { return look_alike(name, join.name); });
-  return last && last->member.muted && last->presence != Presence::kKicked;
+  return last && muted && last->presence != Presence::kKicked;
 }
 
 // The target is sent the log up to its kick, so the new code must follow that. Should only a part

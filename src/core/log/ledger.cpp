@@ -175,7 +175,7 @@ void Ledger::rename(Account& account, std::string_view name) {
   });
   if (!member.name.empty()) {
     if (former_names_.size() == kMostFormerNames) former_names_.erase(former_names_.begin());
-    former_names_.push_back({member.id, account.incarnation, member.name});
+    former_names_.push_back({member.id, account.incarnation, member.name, member.muted});
   }
   member.name = name;
 }
@@ -301,6 +301,9 @@ Applied Ledger::next_event(EventKind kind, const Account& from) {
 
 void Ledger::publish(const Account& account) {
   const MemberId id = account.member.id;
+  for (FormerName& former : former_names_) {
+    if (former.member == id) former.muted &= account.member.muted;
+  }
   std::erase(roster_.silenced_, id);
   if (account.member.muted || account.presence == Presence::kKicked) {
     roster_.silenced_.push_back(id);
@@ -356,7 +359,7 @@ void Ledger::write_additions(Writer& out) const {
   Encoder{out}(kNobody, sitting ? sitting->id : kNobody, retired_secrets_,
                uint64_t{former_names_.size()});
   for (const FormerName& former : former_names_) {
-    Encoder{out}(former.member, former.joined, std::string_view(former.name));
+    Encoder{out}(former.member, former.joined, former.muted, std::string_view(former.name));
   }
 }
 
@@ -372,7 +375,7 @@ void Ledger::read_additions(Reader& in) {
   retired_secrets_ = read_as<RetiredSecrets>(in);
   former_names_.resize(in.varint_up_to(kMostFormerNames));
   for (FormerName& former : former_names_) {
-    Decoder{in}(former.member, former.joined);
+    Decoder{in}(former.member, former.joined, former.muted);
     former.name = in.text();
     if (former.name.size() > kMaxNameBytes) in.fail();
   }

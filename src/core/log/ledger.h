@@ -64,6 +64,12 @@ struct FormerName {
   MemberId member = kNobody;
   Position joined = 0;  // last, under that name
   std::string name;
+  bool muted = false;  // when it gave the name up, and ever since
+};
+
+struct Holder {
+  const Account* account = nullptr;
+  bool muted_under_it = false;  // the name
 };
 
 // A run whose place a later join of its member has taken.
@@ -111,12 +117,13 @@ class Ledger {
   // On whom the order falls. Null if on nobody.
   const Account* target_of(const Entry& order) const;
   // Of those who have had a name that `matches`, the one who joined under it last.
-  const Account* last_holder(const auto& matches) const {
-    const Account* last = last_named(matches);
-    Position joined = last ? last->incarnation : 0;
+  Holder last_holder(const auto& matches) const {
+    const Account* named = last_named(matches);
+    Holder last{named, named && named->member.muted};
+    Position joined = named ? named->incarnation : 0;
     for (const FormerName& former : former_names_) {
       if (former.joined < joined || !matches(former.name)) continue;
-      last = account(former.member);
+      last = {account(former.member), former.muted};
       joined = former.joined;
     }
     return last;

@@ -8,7 +8,7 @@ Targets targets_of(const Request& order, const Ledger& ledger) {
   const auto is_meant = [&](std::string_view name) { return look_alike(name, order.target); };
   const Member* meant = ledger.roster().find_by_sight(order.target);
   if (!meant && order.kind != RequestKind::kPromote) {
-    if (const Account* last = ledger.last_holder(is_meant)) meant = &last->member;
+    if (const Account* last = ledger.last_holder(is_meant).account) meant = &last->member;
   }
   Targets targets;
   if (!meant) return targets;
