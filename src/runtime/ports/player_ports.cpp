@@ -8,6 +8,7 @@ constexpr uint16_t kLowestPort = 21'000;
 constexpr uint16_t kHighestPort = 30'000;
 
 enum Offset : uint16_t { kAudio = 0, kVideo = 2, kVideoSource = 4, kFeedback = 5, kBlockSize = 6 };
+constexpr size_t kBlocks = (kHighestPort - kLowestPort) / kBlockSize;
 
 Address loopback(int port) { return Address::v4(INADDR_LOOPBACK, port); }
 
@@ -26,12 +27,23 @@ Descriptor new_socket() {
 
 }  // namespace
 
-PlayerPorts::PlayerPorts(UdpBuffers& buffers, const UdpSocket::Handler& on_feedback)
+PlayerPorts::PlayerPorts(UdpBuffers& buffers, std::string_view name,
+                         const UdpSocket::Handler& on_feedback)
     : buffers_(buffers) {
-  for (first_ = kLowestPort; first_ < kHighestPort; first_ += kBlockSize) {
+  const size_t preferred = std::hash<std::string_view>{}(name) % kBlocks;
+  for (size_t tried = 0; tried < kBlocks; ++tried) {
+    first_ = kLowestPort + (preferred + tried) % kBlocks * kBlockSize;
     if (claim(on_feedback)) return;
   }
   throw std::runtime_error("no loopback ports are free for a player");
+}
+
+bool PlayerPorts::begins_block(uint16_t port) {
+  return port >= kLowestPort && port < kHighestPort && (port - kLowestPort) % kBlockSize == 0;
+}
+
+bool PlayerPorts::is_held(uint16_t first) {
+  return !attach_to(new_socket(), loopback(first + kVideoSource), bind);
 }
 
 bool PlayerPorts::claim(const UdpSocket::Handler& on_feedback) {

@@ -12,8 +12,13 @@ class PlayerPorts {
  public:
   static constexpr std::string_view kIp = "127.0.0.1";
 
-  // Takes the first free block. Throws std::runtime_error if there is none.
-  PlayerPorts(UdpBuffers& buffers, const UdpSocket::Handler& on_feedback);
+  // Takes the first free block from one that `name` picks, so that a description which outlives
+  // its peer hardly ever leads to another speaker. Throws std::runtime_error if there is none.
+  PlayerPorts(UdpBuffers& buffers, std::string_view name, const UdpSocket::Handler& on_feedback);
+
+  static bool begins_block(uint16_t port);
+  // Whether some peer has the block that begins there.
+  static bool is_held(uint16_t first);
 
   uint16_t port(MediaKind kind) const;
   // Each is true when it finds that a player has just opened the video's port.

@@ -2,11 +2,9 @@
 
 #include <fmt/format.h>
 
-#include <fstream>
-
 #include "rtp/sdp.h"
 #include "runtime/os/files.h"
-#include "runtime/text/text.h"
+#include "runtime/ports/sdp_folder.h"
 
 namespace lanternhall {
 namespace {
@@ -19,6 +17,7 @@ constexpr Duration kReportIntervalUntilPlayed = 20ms;
 constexpr Duration kLookInterval = 250ms;
 constexpr Duration kStillAfter = 200ms;
 constexpr Duration kOtherTrackWait = 100ms;
+constexpr Duration kRetryInterval = 1s;
 
 constexpr std::array kKinds{MediaKind::kAudio, MediaKind::kVideo};
 constexpr size_t index_of(MediaKind kind) { return static_cast<size_t>(kind); }
@@ -34,12 +33,13 @@ SdpPlayers::SdpPlayers(EventLoop& loop, UdpBuffers& buffers, std::filesystem::pa
       ask_keyframe_(std::move(ask_keyframe)),
       replay_screen_(std::move(replay_screen)) {
   make_private_folder(folder_);
+  remove_sdp_files(folder_, std::not_fn(PlayerPorts::is_held));
   report_to_all();
   look_for_players();
 }
 
 SdpPlayers::~SdpPlayers() {
-  for (auto& [key, player] : players_) withdraw(key, player);
+  for (auto& [key, player] : players_) withdraw(player);
 }
 
 void SdpPlayers::play(std::string_view speaker, const rtp::Delivery& delivery) {
@@ -109,20 +109,17 @@ void SdpPlayers::serve_new_players(const BoundSockets& sockets) {
 
 // A player reads the file once, so it waits for audio that is about to come or to be recognised.
 void SdpPlayers::describe(const Key& key, Player& player) {
-  if (!player.outdated) return;
   const Time now = loop_.now();
+  if (!player.outdated || now - player.failed < kRetryInterval) return;
   if (now - player.began < kOtherTrackWait ||
       player.tracks[index_of(MediaKind::kAudio)].undecided(now)) {
     return report_timer_.set(std::min(report_timer_.due(), now + kOtherTrackWait));
   }
   player.outdated = false;
-  const auto on_feedback = [this, name = key.first](const Address&, ByteView datagram) {
-    if (!rtp::keyframe_requests(datagram).empty()) ask_keyframe_(name);
-  };
   try {
-    if (!player.ports) player.ports = std::make_unique<PlayerPorts>(buffers_, on_feedback);
+    if (!player.ports) open_ports(key, player);
   } catch (const std::runtime_error& error) {
-    return listener_.on_warning(error.what());
+    return try_again_later(key, error.what());
   }
   std::vector<rtp::Track> tracks;
   for (const MediaKind kind : kKinds) {
@@ -137,38 +134,54 @@ void SdpPlayers::describe(const Key& key, Player& player) {
   };
   if (text_of(player.descriptions) == player.description) return;
   const std::optional<std::string> text = text_of(++player.descriptions);
-  if (!text) return withdraw(key, player);
+  if (!text) return withdraw(player);
   player.description = *text;
   file_thread_.add([this, key, text = *text] {
     try {
-      write_private_file(file_of(key), text, IfPresent::kReplace);
-      loop_.post([this, key] { listener_.on_sdp(key.first, key.second, file_of(key)); });
+      const std::filesystem::path file = folder_ / sdp_file_name(key.first, key.second);
+      write_private_file(file, text, IfPresent::kReplace);
+      loop_.post([this, key, file] { listener_.on_sdp(key.first, key.second, file); });
     } catch (const std::runtime_error& error) {
-      loop_.post([this, failure = std::string(error.what())] { listener_.on_warning(failure); });
+      loop_.post(
+          [this, key, failure = std::string(error.what())] { try_again_later(key, failure); });
     }
   });
 }
 
+void SdpPlayers::open_ports(const Key& key, Player& player) {
+  player.ports =
+      std::make_unique<PlayerPorts>(buffers_, sdp_file_name(key.first, key.second),
+                                    [this, name = key.first](const Address&, ByteView datagram) {
+                                      if (!rtp::keyframe_requests(datagram).empty())
+                                        ask_keyframe_(name);
+                                    });
+  withdraw(player);  // a peer that shared the folder may have crashed with these ports
+}
+
+// One warning does for a run of failures.
+void SdpPlayers::try_again_later(const Key& key, const std::string& failure) {
+  const auto found = players_.find(key);
+  if (found == players_.end()) return;
+  Player& player = found->second;
+  player.description.clear();
+  player.outdated = true;
+  const Time before = std::exchange(player.failed, loop_.now());
+  if (loop_.now() - before > 2 * (kRetryInterval + kReportInterval)) listener_.on_warning(failure);
+}
+
 void SdpPlayers::forget(const std::string& speaker) {
   for (const VideoTrack track : {VideoTrack::kCamera, VideoTrack::kScreen}) {
-    if (auto gone = players_.extract({speaker, track})) withdraw(gone.key(), gone.mapped());
+    if (auto gone = players_.extract({speaker, track})) withdraw(gone.mapped());
   }
 }
 
-// A peer that shares the folder may have put its own description in this one's place.
-void SdpPlayers::withdraw(const Key& key, Player& player) {
-  if (player.description.empty()) return;
-  file_thread_.add([file = file_of(key), ours = std::exchange(player.description, {})] {
-    std::string found;
-    std::getline(std::ifstream(file), found, '\0');
-    if (found == ours) unlink(file.c_str());
+// By the ports, since a peer that shares the folder may have put its own file in this one's place.
+void SdpPlayers::withdraw(Player& player) {
+  if (!player.ports) return;
+  player.description.clear();
+  file_thread_.add([this, own = player.ports->port(MediaKind::kAudio)] {
+    remove_sdp_files(folder_, [own](uint16_t first_port) { return first_port == own; });
   });
-}
-
-// A dot in a name is escaped, so no speaker's file is another's screen.
-std::filesystem::path SdpPlayers::file_of(const Key& key) const {
-  return folder_ /
-         (file_name_for(key.first) + (key.second == VideoTrack::kScreen ? ".screen.sdp" : ".sdp"));
 }
 
 }  // namespace lanternhall

@@ -23,7 +23,7 @@ class SdpPlayers {
   };
   using Ask = std::function<void(const std::string& speaker)>;
 
-  // Throws std::runtime_error, naming the cause.
+  // Removes the files that a crash has left. Throws std::runtime_error, naming the cause.
   SdpPlayers(EventLoop& loop, UdpBuffers& buffers, std::filesystem::path folder, Listener& listener,
              Ask ask_keyframe, Ask replay_screen);
   // Removes the files, whose ports a later run may give to other speakers.
@@ -40,8 +40,9 @@ class SdpPlayers {
                                            rtp::PlayedTrack(MediaKind::kVideo)};
     std::unique_ptr<PlayerPorts> ports;
     uint64_t descriptions = 0;
-    std::string description;  // the latest
+    std::string description;  // the latest, unless it could not be written
     bool outdated = false;
+    Time failed = kLongAgo;  // to get ports, or to write the file
     Time began = kNever;
     Time filmed = kLongAgo;
     Time reported = kLongAgo;
@@ -51,12 +52,13 @@ class SdpPlayers {
   };
 
   void describe(const Key& key, Player& player);
-  void withdraw(const Key& key, Player& player);
+  void open_ports(const Key& key, Player& player);
+  void try_again_later(const Key& key, const std::string& failure);
+  void withdraw(Player& player);
   void report(const Key& key, Player& player);
   void report_to_all();
   void look_for_players();
   void serve_new_players(const BoundSockets& sockets);
-  std::filesystem::path file_of(const Key& key) const;
 
   EventLoop& loop_;
   UdpBuffers& buffers_;
