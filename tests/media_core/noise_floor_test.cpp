@@ -33,10 +33,10 @@ class Rooms : public testing::Test {
   // Member i + 1 picks up sounds[i].
   void play(const std::vector<Sound>& sounds, Duration length) {
     floors.resize(sounds.size());
-    for (const Time end = now + length; now < end; now += 20ms, ++packet) {
+    for (const Time end = now + length; now < end; now += packet_length, ++packet) {
       for (size_t index = 0; index < sounds.size(); ++index) {
         const MemberId member{index + 1};
-        const uint8_t level = floors[index].judge(sounds[index](packet));
+        const uint8_t level = floors[index].judge(sounds[index](packet), packet_length);
         ranking.on_offer(now, member, std::array{Source{.id = {member}}});
         ranking.hear(now, member, level);
         choice.hear(now, member, level);
@@ -63,6 +63,7 @@ class Rooms : public testing::Test {
   Lineup lineup;
   Time now = kStart;
   int packet = 0;
+  Duration packet_length = 20ms;
 };
 
 TEST_F(Rooms, NoiseNeverTakesTheStage) {
@@ -81,6 +82,28 @@ TEST_F(Rooms, AFanThatIsSwitchedOnIsNoiseAfterFiveSeconds) {
   play({steady(70), talker}, 10s);
   play({noise(45, 2), talker}, 6500ms);
   EXPECT_THAT(talkers(), ElementsAre(kSecond));
+}
+
+TEST_F(Rooms, SoItIsInPacketsOfAnyLength) {
+  for (const Duration length : {10ms, 60ms, 120ms, 400ms}) {
+    packet_length = length;
+    play({steady(70)}, 20s);
+    play({steady(45)}, 4s);
+    EXPECT_TRUE(is_voice(floors[0].judge(45, length))) << to_ms(length);
+    play({steady(45)}, 1100ms);
+    EXPECT_FALSE(is_voice(floors[0].judge(45, length))) << to_ms(length);
+  }
+}
+
+TEST_F(Rooms, ATalkerMaySendLongPackets) {
+  packet_length = 256ms;
+  play({steady(70), talk(20, steady(70))}, 10s);
+  EXPECT_THAT(talkers(), ElementsAre(kSecond));
+}
+
+TEST_F(Rooms, ClicksAreNoTurn) {
+  play({[](int number) { return number % 10 < 2 ? 20 : 70; }}, 10s);
+  EXPECT_THAT(talkers(), IsEmpty());
 }
 
 TEST_F(Rooms, SoftSpeechCountsInAQuietRoomAndLoudSpeechOverAFan) {

@@ -88,6 +88,25 @@ TEST_F(DeafEncoder, ACameraThatTurnsPlainHasNoFrameDeliveredTwice) {
   expect_everyone_to_see();
 }
 
+TEST_F(DeafEncoder, APinnedCameraGoesOnAfterAPauseWithNoKeyframe) {
+  const auto shown = [this] { return call.diary("cy").all<Showing>(); };
+  const std::vector<Showing::Tile> large{{"di", VideoTrack::kCamera, 1}};
+  for (const uint32_t kbps : {0, 5000}) {
+    call.tell("cy",
+              [&](Peer& peer, Time now) { peer.watch(now, {.pins = {"di"}, .max_kbps = kbps}); });
+    for (const Duration pause : {2s, 5s, 20s}) {
+      film(3s, {0, 1});
+      film(3s, {0, 1});
+      call.run_for(pause);
+      go_on(500ms, {0, 1});
+      ASSERT_EQ(shown().back().tiles, large) << to_seconds(pause);
+      const size_t changes = shown().size();
+      go_on(4s, {0, 1});
+      ASSERT_EQ(shown().size(), changes) << to_seconds(pause);
+    }
+  }
+}
+
 TEST_F(DeafEncoder, DamageAtTheInputAsksForAKeyframeOfThatSize) {
   film(2s, {0, 1});
   film(2s, {0, 1});

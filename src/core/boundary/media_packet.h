@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/base/ids.h"
+#include "core/base/time.h"
 #include "core/base/wire.h"
 
 namespace lanternhall {
@@ -40,6 +41,9 @@ struct MediaPacket {
   bool damaged = false;
   // Delivery only: a packet of a still screen that this listener lacked, however long ago.
   bool repeat = false;
+  // Publishing only: the time that a packet of audio stands for, with any silence left out before
+  // it.
+  Duration sound_length = 20ms;
 };
 
 }  // namespace lanternhall

@@ -211,7 +211,7 @@ void Media::publish(const MediaPacket& packet, bool stale) {
   // What builds on a slide must not overtake the rest of its repeat.
   if (video && screen && !packet.keyframe) repeat_slide_until(kNever);
   MediaPacket judged = packet;
-  if (!video) judged.audio_level = noise_floor_.judge(packet.audio_level);
+  if (!video) judged.audio_level = noise_floor_.judge(packet.audio_level, packet.sound_length);
   if (const auto* slot = uploads_.publish(*stream, studio_.label(judged))) {
     relay_.on_held(*stream, *slot);
   }

@@ -8,17 +8,18 @@ namespace {
 // A rumble varies from one packet to the next by as much as soft speech stands out.
 constexpr float kSmoothing = 0.4F;
 constexpr int kMarginDb = 9;
-// A dropout, or the silence with which an encoder starts, is shorter than this.
-constexpr size_t kPacketsAtFloor = 12;
 
 }  // namespace
 
-uint8_t NoiseFloor::judge(uint8_t level) {
+uint8_t NoiseFloor::judge(uint8_t level, Duration length) {
   if (level >= kSilentLevel) return kSilentLevel;
   const auto heard = static_cast<float>(std::min(level, kQuietest));
-  smoothed_ = heard_ == 0 ? heard : std::lerp(smoothed_, heard, kSmoothing);
+  if (heard_ == 0) smoothed_ = heard;
+  for (unsampled_ += length; unsampled_ >= kSample; unsampled_ -= kSample) {
+    smoothed_ = std::lerp(smoothed_, heard, kSmoothing);
+    remember(static_cast<uint8_t>(std::lround(smoothed_)));
+  }
   const auto smoothed = static_cast<uint8_t>(std::lround(smoothed_));
-  remember(smoothed);
   // A sender may begin in the middle of a word, so a loud start has the benefit of the doubt.
   const bool loud_start = heard_ < kRemembered && level <= kAsLoudAsSpeech;
   const bool stands_out = std::max(level, smoothed) + kMarginDb <= floor();
@@ -35,7 +36,7 @@ void NoiseFloor::remember(uint8_t level) {
 uint8_t NoiseFloor::floor() const {
   uint8_t level = kQuietest;
   size_t as_quiet = count_at_[level];
-  while (as_quiet < kPacketsAtFloor && level > 0) as_quiet += count_at_[--level];
+  while (as_quiet < kSamplesAtFloor && level > 0) as_quiet += count_at_[--level];
   return level;
 }
 

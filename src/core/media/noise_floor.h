@@ -10,12 +10,15 @@ namespace lanternhall::media {
 // sound that its microphone picks up all the time. The verdict travels in each packet's level.
 class NoiseFloor {
  public:
-  // The level, with kAtFloor set unless it stands out.
-  uint8_t judge(uint8_t level);
+  // The level of `length` of sound, with kAtFloor set unless it stands out.
+  uint8_t judge(uint8_t level, Duration length);
 
  private:
-  // 5 s in packets of 20 ms. Nobody talks for so long without a dip.
-  static constexpr size_t kRemembered = 250;
+  static constexpr Duration kSample = 20ms;
+  // Nobody talks for so long without a dip.
+  static constexpr size_t kRemembered = 5s / kSample;
+  // A dropout, or the silence with which an encoder starts, is shorter than this.
+  static constexpr size_t kSamplesAtFloor = 240ms / kSample;
   // No quieter floor can hide anything audible.
   static constexpr uint8_t kQuietest = 75;
 
@@ -25,6 +28,7 @@ class NoiseFloor {
   std::array<uint8_t, kRemembered> recent_{};  // a ring
   std::array<uint8_t, kQuietest + 1> count_at_{};
   size_t heard_ = 0;
+  Duration unsampled_ = kSample / 2;
   float smoothed_ = 0;
 };
 

@@ -350,7 +350,8 @@ void Switchboard::serve(Edge& edge, Hop& hop) {
                           .kept = share.want.kept,
                           .squeezed = squeezed || edge.wish.max_kbps != 0,
                           .overfull = overfull,
-                          .at_once = source.id.member == edge.child ? lanes : share.want.resumed};
+                          .at_once = source.id.member == edge.child ? lanes : share.want.resumed,
+                          .paused = source.is(Source::kStill)};
     const bool flowed = hop.gate.flowing(source.id) != 0;
     hop.gate.plan(context_.now, source.id, plan);
     // The backlog and repairs of a picture that has lost its room would take that of the others.
@@ -436,7 +437,11 @@ void Switchboard::serve_root(const Allowance& upload) {
     own.set(Source::kTalking, false);
     if (share.refused()) own.set(share.narrow ? Stop::kRootsDownlink : Stop::kSendersUplink);
     const Lanes lanes = fit(share.want.lanes, share.cap, own.offered);
-    gate.plan(context_.now, own.id, {lanes, share.want.kept, !is_root_ && is_squeezed(upload_)});
+    gate.plan(context_.now, own.id,
+              {.lanes = lanes,
+               .kept = share.want.kept,
+               .squeezed = !is_root_ && is_squeezed(upload_),
+               .paused = own.is(Source::kStill)});
     const Lanes waiting = is_root_ ? 0 : gate.take_waiting(context_.now, own.id);
     for (size_t size = 0; size < kMaxLayers; ++size) {
       if ((waiting & studio_.running(own.id.track) & lanes_of_size(size)) != 0) {

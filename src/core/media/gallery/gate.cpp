@@ -29,6 +29,10 @@ void Gate::plan(Time now, const SourceId& source, Plan plan) {
 
 void Gate::close_replaced(Time now, Entry& entry) {
   const Plan& plan = entry.plan;
+  if (plan.paused && plan.lanes != 0) {
+    entry.standing_in_since = kNever;
+    return;
+  }
   const Lanes waiting = plan.lanes & kBaseLanes & ~entry.flowing;
   Lanes stand_ins = 0;
   for (size_t size = 0; size < kMaxLayers && plan.lanes != 0; ++size) {

@@ -18,6 +18,7 @@ class Gate {
     bool squeezed = false;  // there is no room to wait long for a keyframe
     bool overfull = false;  // nor to wait at all
     Lanes at_once = 0;      // need no keyframe
+    bool paused = false;    // its encoder sends nothing, and will go on without a keyframe
   };
 
   // A source that no plan has named yet passes at its smallest, so that its first keyframe is not

@@ -40,9 +40,11 @@ void Ranking::on_offer(Time now, MemberId id, std::span<const Source> sources) {
 }
 
 bool Ranking::hear(Time now, MemberId speaker, uint8_t level) {
-  Sender* known = is_talk(level) ? sender(speaker) : nullptr;
+  if (!is_talk(level) && std::ranges::find(senders_, speaker, &Sender::id) == senders_.end())
+    return false;
+  Sender* known = sender(speaker);
   if (known == nullptr) return false;
-  known->heard = now;
+  if (is_talk(level)) known->heard = now;
   if (!known->speech.hear(now, level)) return false;
   // It goes ahead of everyone but those whom it interrupts.
   const auto own = senders_.begin() + (known - senders_.data());

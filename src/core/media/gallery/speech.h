@@ -1,5 +1,7 @@
 #pragma once
 
+#include <utility>
+
 #include "core/media/wire/packet.h"
 
 namespace lanternhall::media {
@@ -7,12 +9,19 @@ namespace lanternhall::media {
 // Joins one member's packets into turns. A click is too short to count.
 class Turn {
  public:
-  // True if this packet begins one.
-  bool extend(Time now) {
+  // Takes every packet, and is true if this one begins a turn. Nothing says how long a packet is,
+  // but a sound has lasted from one to the next if no quiet one came between.
+  bool hear(Time now, bool sounds) {
+    const bool unbroken = std::exchange(sounding_, sounds);
+    if (!sounds) return false;
     const bool was_active = active(now);
-    run_ = now - last_packet_ < kSyllableGap ? std::min(run_ + 1, kOnsetPackets) : 1;
-    last_packet_ = now;
-    if (run_ == kOnsetPackets) last_spoken_ = now;
+    const Duration gap = now - std::exchange(last_packet_, now);
+    if (gap >= (unbroken ? kLongestPacket : kSyllableGap)) {
+      run_ = kUsualPacket;
+    } else {
+      run_ = std::min(run_ + (unbroken ? std::max(gap, kUsualPacket) : kUsualPacket), kOnset);
+    }
+    if (run_ == kOnset) last_spoken_ = now;
     return !was_active && active(now);
   }
   bool active(Time now) const { return now - last_spoken_ < kBreath; }
@@ -22,12 +31,16 @@ class Turn {
   Time last_spoken() const { return last_spoken_; }
 
  private:
-  static constexpr int kOnsetPackets = 3;
+  static constexpr Duration kOnset = 60ms;
+  static constexpr Duration kUsualPacket = 20ms;
+  // ffmpeg sends G.711 as it reads it, up to half a second at a time.
+  static constexpr Duration kLongestPacket = 600ms;
   static constexpr Duration kSyllableGap = 130ms;
   static constexpr Duration kBreath = 300ms;
   static constexpr Duration kPause = 1200ms;
 
-  int run_ = 0;
+  Duration run_{};
+  bool sounding_ = false;
   Time last_packet_ = kLongAgo;
   Time last_spoken_ = kLongAgo;
 };
@@ -37,8 +50,8 @@ class Speech {
  public:
   // True if this packet begins a turn.
   bool hear(Time now, uint8_t level) {
-    const bool voice_begins = is_voice(level) && voice_.extend(now);
-    return (is_talk(level) && talk_.extend(now)) || voice_begins;
+    const bool voice_begins = voice_.hear(now, is_voice(level));
+    return talk_.hear(now, is_talk(level)) || voice_begins;
   }
   bool active(Time now) const { return talk_.active(now); }
   const Turn& talk() const { return talk_; }
