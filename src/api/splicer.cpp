@@ -45,11 +45,17 @@ class Splicer::Line {
       return one.header.ssrc != packet->ssrc || one.header.payload_type != packet->payload_type ||
              now - one.arrived > kOldestWaiting;
     });
+    const rtp::Codec codec = rtp::codec_named(event.text);
+    const auto awaits_beginning = [&](const Waiting& one) {
+      return now - one.arrived < rtp::Splicer::kLongestRepair &&
+             splicer_.lacks_beginning(now, rtp::parse(one.datagram).value_or(rtp::Packet{}), codec);
+    };
+    if (std::ranges::all_of(waiting_, awaits_beginning)) return;
     std::ranges::sort(waiting_, {}, [&](const Waiting& one) {
       return rtp::steps_from(packet->sequence, one.header.sequence);
     });
     for (; !waiting_.empty(); waiting_.pop_front()) {
-      pass(waiting_.front(), rtp::codec_named(event.text), type->second, play);
+      pass(waiting_.front(), codec, type->second, play);
     }
   }
 

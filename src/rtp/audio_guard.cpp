@@ -11,15 +11,15 @@ constexpr size_t kMostSenders = 8;
 constexpr size_t kLargePayloadBytes = 400;
 constexpr int kSplitsOfVideo = 8;
 constexpr Duration kSplitsForgottenAfter = 5s;
-// At the highest rate. An encoder may send what has piled up in a pause all at once.
-constexpr Duration kLongestBurst = 1s;
+constexpr Duration kLongestBurst = 1s;  // at the highest rate
 
 }  // namespace
 
 AudioGuard::Verdict AudioGuard::judge(Time now, ByteView datagram) {
   const std::optional<Packet> packet = parse(datagram);
   if (packet && splits_frames(now, *packet)) return Verdict::kVideo;
-  return is_too_fast(now, datagram.size()) ? Verdict::kTooFast : Verdict::kAudio;
+  const auto ssrc = packet ? std::optional(packet->ssrc) : std::nullopt;
+  return is_too_fast(now, datagram.size(), ssrc) ? Verdict::kTooFast : Verdict::kAudio;
 }
 
 // Only video spreads one instant over several packets. A microphone beside it is left alone.
@@ -45,9 +45,19 @@ bool AudioGuard::splits_frames(Time now, const Packet& packet) {
 }
 
 // A part of such a stream would be of no use, so none passes until the whole has slowed down.
-bool AudioGuard::is_too_fast(Time now, size_t bytes) {
+bool AudioGuard::is_too_fast(Time now, size_t bytes, std::optional<uint32_t> ssrc) {
+  // What has piled up while this program or its encoder stood still comes all at once.
+  const Duration pause = now - std::exchange(last_heard_, now);
+  const bool same_sender = std::exchange(last_ssrc_, ssrc) == ssrc && ssrc;
+  if (pause > kLongestBurst) {
+    pause_unpaid_ = same_sender && !shut_ ? pause : Duration{};
+    pause_ended_ = now;
+  }
+  Duration length{bytes * 8000 / kMostKbps};
+  if (now - pause_ended_ < kLongestBurst && length <= pause_unpaid_) {
+    pause_unpaid_ -= std::exchange(length, {});
+  }
   shut_ = shut_ && paid_until_ > now;
-  const Duration length{bytes * 8000 / kMostKbps};
   paid_until_ = std::clamp(paid_until_, now, now + kLongestBurst) + length;
   shut_ = shut_ || paid_until_ > now + kLongestBurst;
   return shut_;

@@ -29,11 +29,15 @@ class AudioGuard {
   };
 
   bool splits_frames(Time now, const Packet& packet);
-  bool is_too_fast(Time now, size_t bytes);
+  bool is_too_fast(Time now, size_t bytes, std::optional<uint32_t> ssrc);
 
   std::vector<Sender> senders_;
   Time paid_until_ = kLongAgo;
   bool shut_ = false;
+  std::optional<uint32_t> last_ssrc_;
+  Time last_heard_ = kLongAgo;
+  Duration pause_unpaid_{};  // what may still come of the last pause, at the highest rate
+  Time pause_ended_ = kLongAgo;
 };
 
 }  // namespace lanternhall::rtp

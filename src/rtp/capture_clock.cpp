@@ -42,6 +42,7 @@ CaptureClock::Reading CaptureClock::read(Time now, const Packet& packet, uint32_
   const auto report = std::ranges::find(reports_, packet.ssrc, &Anchor::ssrc);
   const std::optional<Time> reported = report == reports_.end() ? std::nullopt : by(*report);
   const std::optional<Time> before = by(anchor_);
+  if (!before && anchor_ && anchor_->ssrc == packet.ssrc) lost_track_ = now;
   Time time = before.value_or(now);
   least_delay_ = std::min(least_delay_, now - time);
   const bool window_over = now - anchored_ >= kWindow;
@@ -60,7 +61,9 @@ CaptureClock::Reading CaptureClock::read(Time now, const Packet& packet, uint32_
     anchored_ = now;
     least_delay_ = Duration::max();
   }
-  return {time, corrected && before ? error : Duration{}};
+  // After a long stop, the backlog's first packet passes for new, and the rest only put that right.
+  const bool foretold = before && now - lost_track_ >= kWindow;
+  return {time, corrected && foretold ? error : Duration{}};
 }
 
 }  // namespace lanternhall::rtp

@@ -36,6 +36,7 @@ class CaptureClock {
   std::optional<Anchor> anchor_;
   Duration least_delay_{};  // since the anchor was set
   Time anchored_;
+  Time lost_track_ = kLongAgo;  // of a stream that kept its SSRC
 };
 
 }  // namespace lanternhall::rtp

@@ -4,8 +4,8 @@
 
 #include <algorithm>
 #include <array>
+#include <utility>
 
-#include "rtp/h264.h"
 #include "rtp/vp8.h"
 
 namespace lanternhall::rtp {
@@ -21,6 +21,12 @@ constexpr size_t kMostOpusFrames = 48;
 constexpr int kOpusProof = 5;
 constexpr int kH264Proof = 8;
 constexpr int kDisproof = 3;
+// At rest (DTX), Opus sends a packet every 400 ms, and far less than any codec needs for sound.
+constexpr Duration kShortestRest = 100ms;
+constexpr Duration kRestPerByte = 2ms;
+constexpr int kWeightOfRest = 3;
+// A change of scene makes an IDR picture even in a stream that otherwise has none.
+constexpr int kIdrPicturesOfAHabit = 3;
 
 // RFC 3551, table 4.
 Codec static_audio_codec(uint8_t payload_type) {
@@ -66,7 +72,7 @@ uint32_t clock_hz(Codec codec, bool video) {
 
 // Nothing in one Opus packet identifies it. But each says how long it lasts, and the next packet's
 // timestamp must agree.
-void CodecWitness::hear(const Packet& packet) {
+void CodecWitness::hear(Time now, const Packet& packet) {
   if (!is_dynamic(packet.payload_type)) return conclude(static_audio_codec(packet.payload_type));
   if (packet.payload.empty()) return;
   ++packets_heard_;
@@ -78,23 +84,45 @@ void CodecWitness::hear(const Packet& packet) {
   if (ticks == 0) {
     doubt();
   } else if (follows_previous(packet) && previous_->opus_ticks > 0) {
-    // Encoders skip silence, and correct for their sound card's drift, so only a lasting
-    // disagreement counts.
-    const auto step = static_cast<int32_t>(packet.timestamp - previous_->timestamp);
-    const int error = step - previous_->opus_ticks;
-    if (std::abs(error) <= previous_->opus_ticks / 8) {
-      if (codec_ == Codec::kOpus || ++agreements_ >= kOpusProof) conclude(Codec::kOpus);
-    } else if (codec_ != Codec::kOpus) {
-      agreements_ = std::max(agreements_ - 2, 0);
-    }
+    weigh_step(now, packet, *previous_);
   }
-  previous_ = {packet.sequence, packet.timestamp, packet.marker, ticks};
+  previous_ = {packet.sequence, packet.timestamp, packet.marker, ticks, now};
+}
+
+// An encoder may stamp by its sound card's clock, so that single steps are off. Their sum is not,
+// as it is for AAC, whose 1,024 ticks are close to 960.
+void CodecWitness::weigh_step(Time now, const Packet& packet, const Previous& previous) {
+  const int64_t step = static_cast<int32_t>(packet.timestamp - previous.timestamp);
+  const int tolerance = previous.opus_ticks / 8;
+  const int64_t error = step - previous.opus_ticks;
+  if (codec_ == Codec::kOpus) {
+    if (std::abs(error) <= tolerance) conclude(Codec::kOpus);
+    return;
+  }
+  const Duration skipped = time_from(previous.timestamp, packet.timestamp, kOpusClockHz);
+  const bool rests = skipped >= kShortestRest &&
+                     skipped / kRestPerByte >= std::ssize(packet.payload) &&
+                     (step + tolerance) % previous.opus_ticks <= int64_t{2} * tolerance &&
+                     std::chrono::abs(now - previous.heard - skipped) < skipped / 2;
+  if (std::abs(drift_ticks_ + error) <= tolerance) {
+    drift_ticks_ += static_cast<int>(error);
+    ++agreements_;
+  } else if (rests) {
+    agreements_ += kWeightOfRest;
+  } else {
+    drift_ticks_ = 0;
+    agreements_ = std::max(agreements_ - 2, 0);
+  }
+  if (agreements_ >= kOpusProof) conclude(Codec::kOpus);
 }
 
 bool CodecWitness::see(const Packet& packet) {
   const bool after_marker = follows_previous(packet) && previous_->marker;
   const bool same_time = previous_ && previous_->timestamp == packet.timestamp;
-  if (!same_time) frame_is_not_h264_ = frame_has_slice_ = false;
+  if (!same_time) {
+    if (frame_has_undefined_ && !frame_has_slice_ && codec_ == Codec::kH264) doubt();
+    frame_is_not_h264_ = frame_has_slice_ = frame_has_undefined_ = false;
+  }
   previous_ = {packet.sequence, packet.timestamp, packet.marker};
   if (packet.payload.empty() || !is_dynamic(packet.payload_type)) return false;
 
@@ -118,12 +146,15 @@ bool CodecWitness::see(const Packet& packet) {
 
 bool CodecWitness::see_h264(const Packet& packet, bool past_marker) {
   const std::optional<H264Payload> h264 = parse_h264(packet.payload);
-  if (!h264) {
+  if (!h264 || (!h264->defined && codec_ == Codec::kVp8)) {
     if (codec_ == Codec::kH264) doubt();
     ruled_out_h264_ = codec_ != Codec::kH264;
     frame_is_not_h264_ = true;
     return false;
   }
+  frame_has_undefined_ = frame_has_undefined_ || !h264->defined;
+  if (!h264->defined) return false;
+  if (codec_ == Codec::kH264 && h264->first_slice && !frame_is_not_h264_) doubts_ = 0;
   // Bytes from the middle of another codec's frame look like a parameter set now and then.
   if (h264->profile_and_level && !frame_is_not_h264_) {
     conclude(Codec::kH264);
@@ -133,12 +164,23 @@ bool CodecWitness::see_h264(const Packet& packet, bool past_marker) {
   if (ruled_out_h264_) return false;
   frame_has_slice_ = frame_has_slice_ || h264->slice;
   if (past_marker && h264->slice) markers_end_frames_ = false;
-  if (h264->idr && recovery_points_ > 0) idr_after_recovery_ = true;
-  if (h264->recovery_point) ++recovery_points_;
+  count_entry_points(*h264);
   // An encoder may leave its parameter sets to an SDP file of its own.
   agreements_ = std::min(agreements_ + 1, kH264Proof);
   if (h264->key_unit && agreements_ == kH264Proof) conclude(Codec::kH264);
   return h264->key_unit;
+}
+
+void CodecWitness::count_entry_points(const H264Payload& h264) {
+  if (h264.recovery_point && std::exchange(had_recovery_point_, true)) {
+    refreshes_gradually_ = true;
+    idr_pictures_ = 0;
+  }
+  if (!h264.idr) return;
+  had_recovery_point_ = false;
+  if (refreshes_gradually_ && h264.first_slice && ++idr_pictures_ == kIdrPicturesOfAHabit) {
+    refreshes_gradually_ = false;
+  }
 }
 
 bool CodecWitness::frame_ended() const {
@@ -157,7 +199,8 @@ bool CodecWitness::follows_previous(const Packet& packet) const {
 void CodecWitness::conclude(Codec codec) {
   if (codec != codec_) {
     profile_and_level_.reset();
-    recovery_points_ = 0;
+    had_recovery_point_ = false;
+    refreshes_gradually_ = false;
   }
   codec_ = codec;
   doubts_ = 0;

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "rtp/h264.h"
 #include "rtp/packet.h"
 
 namespace lanternhall::rtp {
@@ -19,7 +20,7 @@ bool is_dynamic(uint8_t payload_type);
 // against.
 class CodecWitness {
  public:
-  void hear(const Packet& packet);
+  void hear(Time now, const Packet& packet);
   // True if the packet shows that its frame is a keyframe.
   bool see(const Packet& packet);
 
@@ -31,7 +32,7 @@ class CodecWitness {
   // Whether the packet that was seen last is known to end its frame.
   bool frame_ended() const;
   // H.264 that offers recovery points in place of keyframes.
-  bool refreshes_gradually() const { return recovery_points_ > 1 && !idr_after_recovery_; }
+  bool refreshes_gradually() const { return refreshes_gradually_; }
 
  private:
   struct Previous {
@@ -39,9 +40,12 @@ class CodecWitness {
     uint32_t timestamp = 0;
     bool marker = false;
     int opus_ticks = 0;
+    Time heard;
   };
 
   bool follows_previous(const Packet& packet) const;
+  void weigh_step(Time now, const Packet& packet, const Previous& previous);
+  void count_entry_points(const H264Payload& h264);
   void conclude(Codec codec);
   void doubt();
   bool see_h264(const Packet& packet, bool past_marker);
@@ -51,13 +55,16 @@ class CodecWitness {
   std::optional<Previous> previous_;
   uint64_t packets_heard_ = 0;
   int agreements_ = 0;
+  int drift_ticks_ = 0;  // by which the timestamps have left Opus's lengths while they agreed
   int doubts_ = 0;
   bool ruled_out_h264_ = false;  // until a parameter set says otherwise
   bool frame_is_not_h264_ = false;
   bool frame_has_slice_ = false;
+  bool frame_has_undefined_ = false;  // it has had a unit of a type that H.264 leaves open
   bool markers_end_frames_ = true;
-  uint64_t recovery_points_ = 0;
-  bool idr_after_recovery_ = false;
+  bool had_recovery_point_ = false;  // since the last IDR picture
+  int idr_pictures_ = 0;             // since it last refreshed gradually
+  bool refreshes_gradually_ = false;
 };
 
 }  // namespace lanternhall::rtp

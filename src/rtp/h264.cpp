@@ -18,8 +18,9 @@ constexpr uint8_t kFragment = 28;   // FU-A
 constexpr uint8_t kFirstFragment = 0x80;
 constexpr uint8_t kLastFragment = 0x40;
 
-// H.264, table 7-1 and annex A. Data partitions (2 to 4) are left out: no encoder makes them, and
-// H.265's commonest packets look like them.
+// H.264, table 7-1 and annex A. No encoder makes data partitions, and H.265's commonest packets
+// look like them. Any other type is a maker's own or reserved, and decoders pass over it.
+constexpr auto kPartitions = std::to_array<uint8_t>({2, 3, 4});
 constexpr auto kUnitTypes = std::to_array<uint8_t>({1, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 20});
 constexpr auto kProfiles = std::to_array<uint8_t>({44, 66, 77, 88, 100, 110, 122, 244});
 constexpr auto kLevels = std::to_array<uint8_t>(
@@ -48,14 +49,17 @@ bool has_recovery_point(ByteView messages) {
 
 bool add_unit(H264Payload& found, const H264Unit& unit) {
   const uint8_t type = unit.type();
-  if ((unit.header & kForbidden) || !among(kUnitTypes, type)) return false;
+  // A zero byte is how a bare start code begins, as in MPEG-4.
+  if ((unit.header & kForbidden) || unit.header == 0 || among(kPartitions, type)) return false;
+  found.ends_unit = unit.ends;
+  if (!among(kUnitTypes, type)) return true;
+  found.defined = true;
   const ByteView head = unit.begins ? unit.body : ByteView{};
   const bool slice = type <= kIdrSlice;
   found.slice |= slice;
   found.first_slice |= slice && !head.empty() && (head[0] & kFirstMacroblock) != 0;
   found.idr |= type == kIdrSlice;
   found.recovery_point |= type == kSupplement && has_recovery_point(head);
-  found.ends_unit = unit.ends;
   if (type != kIdrSlice && type != H264Unit::kSequenceParameters) return true;
   found.key_unit = true;
   if (!slice && head.size() >= 3 && among(kProfiles, head[0]) &&

@@ -27,6 +27,7 @@ bool for_each_h264_unit(ByteView payload, const std::function<void(const H264Uni
 
 // What one payload holds.
 struct H264Payload {
+  bool defined = false;  // some unit is not of a type that decoders pass over
   bool slice = false;
   bool first_slice = false;     // the beginning of the slice with a picture's first macroblock
   bool idr = false;             // a slice that needs no earlier picture

@@ -22,7 +22,7 @@ Inspector::Finding Inspector::inspect(Time now, const Packet& packet) {
   Source& source = source_of(packet);
   source.heard = now;
   if (kind_ == MediaKind::kAudio) {
-    source.witness.hear(packet);
+    source.witness.hear(now, packet);
   } else if (source.witness.see(packet)) {
     source.keyframe_timestamp = packet.timestamp;
   }

@@ -29,16 +29,21 @@ class PlayedTrack {
  private:
   struct Waiting {
     Time arrived;
+    Packet header;  // without its payload
     Bytes datagram;
   };
 
-  void play_waiting(const Stream& stream, const std::function<void(ByteView)>& play);
+  void hold(Time now, const Packet& packet, ByteView datagram);
+  bool awaits_beginning(Time now, const Packet& packet, Codec codec) const;
+  std::vector<Waiting> take_waiting(Time now, const Packet& packet);
+  void play_one(Time now, const Delivery& delivery, const Stream& stream,
+                const std::function<void(ByteView)>& play);
   void note_extensions(const Packet& packet, const ExtensionIds& ids);
 
   MediaKind kind_;
   Inspector inspector_;
   Splicer splicer_;
-  // Other SSRCs since the main one was last heard. One may prove to be its encoder's next run.
+  // What may be of the encoder's next run: other SSRCs, and packets that overtook its first.
   std::deque<Waiting> waiting_;
   SenderReport report_;
   uint32_t clock_hz_ = 0;

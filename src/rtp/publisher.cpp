@@ -14,6 +14,8 @@ constexpr Duration kClockJump = 10ms;
 constexpr Duration kKeyframeWait = 2s;
 constexpr Duration kIdle = 2s;
 constexpr Duration kLongestFrame = 100ms;
+// A longer gap in audio is a mute, and says nothing of the sound.
+constexpr Duration kLongestSound = 600ms;
 
 bool tells_nothing_new(const TimingNote& last, const TimingNote& next) {
   const auto expected = last.time + time_from(last.timestamp, next.timestamp, next.clock_hz);
@@ -45,15 +47,18 @@ void Publisher::on_rtp(Time now, Input input, ByteView datagram) {
   const Codec codec = found.stream.codec;
   if (video && input.track == VideoTrack::kCamera) {
     if (packet && found.main) study_camera(now, lane, *packet, found);
-    media.layered = camera_sizes_ > 1 ? sizes_can_change(now) : lane.labels_temporal_layers;
-    if (packet && media.layered)
-      return take_layered(now, input.layer, *packet, datagram, found.main);
+    // The framer also follows H.264 that goes out plain, to find where sizes can begin again.
+    const bool framed =
+        packet && (is_layered(now, lane) || (camera_sizes_ > 1 && codec == Codec::kH264));
+    if (framed) take_layered(now, input.layer, *packet, datagram, found.main);
+    media.layered = is_layered(now, lane);
+    if (packet && media.layered) return;
     // It may have overtaken the packet that shows the camera to be layered.
     if (packet && codec == Codec::kUnknown) lane.order.set_aside(now, *packet, datagram);
     if (!media.layered && input.layer > 0) return;
   }
   if (!packet || !found.main) {
-    if (packet && !video && meter_.read_label(*packet)) label_audio(media, *packet, found);
+    if (packet && !video && meter_.read_label(*packet)) label_audio(now, media, *packet, found);
     return sink_(bystander(now, lane, media));
   }
 
@@ -61,7 +66,7 @@ void Publisher::on_rtp(Time now, Input input, ByteView datagram) {
   media.keyframe = found.keyframe;
   media.ends_frame =
       !video || packet->payload.empty() || (found.keyframe ? found.ends_frame : packet->marker);
-  if (!video) label_audio(media, *packet, found);
+  if (!video) label_audio(now, media, *packet, found);
   if (video && packet->payload.empty()) return sink_(bystander(now, lane, media));
   // A key press or comfort noise has no clock of its own to go by.
   const bool timed = video || (codec != Codec::kUnknown && codec != Codec::kDtmf);
@@ -98,12 +103,21 @@ MediaPacket Publisher::bystander(Time now, const Lane& lane, MediaPacket labels)
   return labels;
 }
 
-void Publisher::label_audio(MediaPacket& media, const Packet& packet,
+void Publisher::label_audio(Time now, MediaPacket& media, const Packet& packet,
                             const Inspector::Finding& found) {
   std::optional<uint8_t> level = meter_.read_label(packet);
   if (!level) level = meter_.measure(found.stream.codec, packet.payload);
   if (!level && (found.undecided || packet.payload_type == kComfortNoise)) level = kQuietestKnown;
   if (level) media.audio_level = std::min(*level, kQuietestKnown);
+
+  // Packets may come in bursts, so timestamps tell the time better, where their rate is known.
+  const TimingNote& last = lanes_[Input{MediaKind::kAudio}.index()].note;
+  const Codec codec = found.stream.codec;
+  Duration length = now - std::exchange(sound_came_, now);
+  if (codec != Codec::kUnknown && codec != Codec::kDtmf && packet.ssrc == last.ssrc) {
+    length = time_from(last.timestamp, packet.timestamp, clock_hz(codec, false));
+  }
+  if (length >= Duration{} && length <= kLongestSound) media.sound_length = length;
 }
 
 void Publisher::study_camera(Time now, Lane& lane, const Packet& packet,
@@ -114,18 +128,39 @@ void Publisher::study_camera(Time now, Lane& lane, const Packet& packet,
                                  packet.payload_type != known.payload_type)) {
     return;  // padding or parity
   }
+  if (packet.ssrc != known.ssrc || codec != known.codec) {
+    lane.on_trial_since = kNever;
+    lane.proven = false;
+  }
   lane.picture = found;
-  const bool readable =
-      codec == Codec::kVp8 || (found.stream.profile_and_level && !found.refreshes_gradually);
-  unreadable_since_ = readable ? kNever : std::min(unreadable_since_, now);
-  if (readable && !found.keyframe) return;
+  judge_readable(now, lane);
+  if (codec == Codec::kVp8 && !found.keyframe) return;
   const auto vp8 = codec == Codec::kVp8 ? parse_vp8(packet.payload) : std::nullopt;
   if (vp8 && !vp8->opens_keyframe) return;
   lane.labels_temporal_layers = vp8 && vp8->temporal_layer;
 }
 
+// Parameter sets promise a keyframe, but only the framer can tell that one came: a camera may hide
+// its IDR pictures inside another unit.
+void Publisher::judge_readable(Time now, Lane& lane) {
+  const Inspector::Finding& found = lane.picture;
+  if (!found.stream.profile_and_level || found.refreshes_gradually) {
+    unreadable_since_ =
+        found.stream.codec == Codec::kVp8 ? kNever : std::min(unreadable_since_, now);
+    return;
+  }
+  lane.on_trial_since = std::min(lane.on_trial_since, now);
+  const bool failed = !lane.proven && now - lane.on_trial_since >= kKeyframeWait;
+  const bool another_will_do = std::ranges::any_of(lanes_, [now](const Lane& one) {
+    return one.proven && !one.picture.refreshes_gradually && now - one.heard < kIdle;
+  });
+  unreadable_since_ =
+      failed && !another_will_do ? std::min(unreadable_since_, now - kKeyframeWait) : kNever;
+}
+
 // Layered video begins at a keyframe. If none can be recognised, the smallest size goes out plain.
-bool Publisher::sizes_can_change(Time now) const {
+bool Publisher::is_layered(Time now, const Lane& lane) const {
+  if (camera_sizes_ <= 1) return lane.labels_temporal_layers;
   return unreadable_since_ == kNever || now - unreadable_since_ < kKeyframeWait;
 }
 
@@ -138,7 +173,7 @@ void Publisher::take_layered(Time now, uint8_t size, const Packet& packet, ByteV
     return publish_frames(now, size);
   }
   lane.order.set_aside(now, packet, datagram);
-  if (main && packet.marker) report_damage(size);
+  if (main && packet.marker && is_layered(now, lane)) report_damage(size);
 }
 
 void Publisher::publish_frames(Time now, uint8_t size) {
@@ -155,11 +190,17 @@ void Publisher::publish_frames(Time now, uint8_t size) {
     publish_all(lane.framer.take(std::move(*item), lane.picture.markers_end_frames));
   }
   if (lane.order.deadline() == kNever) publish_all(lane.framer.on_timer(now));
-  if (lane.framer.take_damage()) report_damage(size);
+  if (lane.framer.take_damage() && is_layered(now, lane)) report_damage(size);
 }
 
 void Publisher::publish_frame(Time now, uint8_t size, const Frame& frame) {
   Lane& lane = camera(size);
+  if (frame.keyframe) {
+    lane.proven = true;
+    judge_readable(now, lane);
+  }
+  lane.needs_keyframe = !is_layered(now, lane) || (lane.needs_keyframe && !frame.keyframe);
+  if (lane.needs_keyframe) return;
   const uint8_t temporal = frame.vp8.temporal_layer.value_or(0);
   lane.top_temporal_layer = std::max(lane.top_temporal_layer, temporal);
   const bool droppable = temporal > 0 && temporal == lane.top_temporal_layer && !frame.keyframe;

@@ -57,14 +57,19 @@ class Publisher {
     Inspector::Finding picture;  // the latest that was neither padding nor parity
     bool labels_temporal_layers = false;
     uint8_t top_temporal_layer = 0;
+    Time on_trial_since = kNever;  // it has seemed readable, and the framer has found no keyframe
+    bool proven = false;           // it has found one
+    bool needs_keyframe = false;   // frames were passed over while the camera went out plain
     Resequencer order;
     Framer framer;
   };
 
   static MediaPacket bystander(Time now, const Lane& lane, MediaPacket labels);
-  void label_audio(MediaPacket& media, const Packet& packet, const Inspector::Finding& found);
+  void label_audio(Time now, MediaPacket& media, const Packet& packet,
+                   const Inspector::Finding& found);
   void study_camera(Time now, Lane& lane, const Packet& packet, const Inspector::Finding& found);
-  bool sizes_can_change(Time now) const;
+  void judge_readable(Time now, Lane& lane);
+  bool is_layered(Time now, const Lane& lane) const;
   void take_layered(Time now, uint8_t size, const Packet& packet, ByteView datagram, bool main);
   void publish_frames(Time now, uint8_t size);
   void publish_frame(Time now, uint8_t size, const Frame& frame);
@@ -82,6 +87,7 @@ class Publisher {
   Sink sink_;
   std::vector<Lane> lanes_;
   LevelMeter meter_;
+  Time sound_came_ = kLongAgo;
 };
 
 }  // namespace lanternhall::rtp

@@ -37,6 +37,8 @@ std::string describe_track(const Track& track) {
                                  track.port, type, format->encoding, video ? "AVPF" : "AVP");
   if (format->codec == Codec::kH264) text += h264_parameters(track.stream);
   if (video) text += fmt::format("a=rtcp-fb:{0} nack pli\r\na=rtcp-fb:{0} ccm fir\r\n", type);
+  // Each packet has the shorter form of header extension if its values allow (RFC 8285).
+  if (!track.extensions.empty()) text += "a=extmap-allow-mixed\r\n";
   for (const auto& [id, uri] : track.extensions) text += fmt::format("a=extmap:{} {}\r\n", id, uri);
   return text;
 }

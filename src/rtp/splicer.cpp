@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "rtp/h264.h"
+
 namespace lanternhall::rtp {
 namespace {
 
@@ -20,12 +22,28 @@ constexpr Duration kShortestStep = 1ms;
 // Less than any frame lasts, so that B-frames stay in their order.
 constexpr Duration kLargestCorrection = 8ms;
 
+// With the marker, 64 to 95 look like RTCP (RFC 5761, section 4), and players drop such packets.
+uint8_t playable_type(uint8_t payload_type) {
+  constexpr uint8_t kFirstLikeRtcp = 64;
+  constexpr uint8_t kLikeRtcp = 32;
+  const bool like_rtcp =
+      payload_type >= kFirstLikeRtcp && payload_type < kFirstLikeRtcp + kLikeRtcp;
+  return like_rtcp ? payload_type + kLikeRtcp : payload_type;
+}
+
+bool starts_decoder(ByteView payload, Codec codec) {
+  if (codec == Codec::kVp8) return parse_vp8(payload).value_or(Vp8Descriptor{}).opens_keyframe;
+  return parse_h264(payload).value_or(H264Payload{}).profile_and_level.has_value();
+}
+
 }  // namespace
 
 ByteView Splicer::splice(Time now, ByteView datagram, const Stream& source) {
   const std::optional<Packet> packet = parse(datagram);
   if (!packet) return {};
-  if (source.codec == Codec::kDtmf) {
+  const bool aside = source.codec == Codec::kUnknown && codec_known_ && !cut_ &&
+                     packet->ssrc == ssrc_ && packet->payload_type != payload_type_;
+  if (aside || source.codec == Codec::kDtmf) {
     leave_out(*packet);
     return {};
   }
@@ -54,6 +72,12 @@ ByteView Splicer::append(Time now, ByteView datagram, const Stream& source, bool
   return rewrite(now, datagram, *packet, source, captured);
 }
 
+bool Splicer::lacks_beginning(Time now, const Packet& packet, Codec codec) const {
+  if (kind_ == MediaKind::kAudio || !ssrc_ || cut_ || codec == Codec::kUnknown) return false;
+  const bool follows = packet.ssrc == ssrc_ && lead_of(packet) == 1;
+  return !follows && !continues_run(now, packet) && !starts_decoder(packet.payload, codec);
+}
+
 std::optional<Stream> Splicer::stream() const {
   return codec_known_ ? std::optional(stream_) : std::nullopt;
 }
@@ -73,7 +97,20 @@ bool Splicer::continues_run(Time now, const Packet& packet) const {
   const int lead = lead_of(packet);
   if (!keeps_time(now, packet) || lead > kLongestDropout || lead < -kLongestMisorder) return false;
   if (lead > 0) return !clock_slipped(now, packet);
-  return time_ahead(packet) < kFurthestReordered && now - newest_at_ < kLatestRepair;
+  return time_ahead(packet) < kFurthestReordered && now - newest_at_ < kLatestRepair &&
+         may_be_late(packet);
+}
+
+// An old number is a repair only if it fills a hole among packets of its own time.
+bool Splicer::may_be_late(const Packet& packet) const {
+  const uint16_t sequence = renumbered(packet);
+  const auto distance = [&](const Played& one) {
+    return static_cast<uint16_t>(one.sequence - sequence);
+  };
+  const auto next = std::ranges::min_element(played_, {}, distance);
+  if (next == played_.end()) return true;
+  const Duration later = time_from(next->timestamp, packet.timestamp + shift_.timestamp, hz());
+  return distance(*next) == 0 ? later == Duration{} : later < kFurthestReordered;
 }
 
 // Timestamps should run on through a pause (RFC 3550, section 5.1). Some encoders count only the
@@ -95,6 +132,7 @@ void Splicer::begin_run(Time now, const Packet& first, std::optional<WallTime> c
   if (std::exchange(cut_, false) || first.ssrc != ssrc_) payload_type_ = first.payload_type;
   ssrc_ = first.ssrc;
   left_out_.clear();
+  played_.clear();
   seam_ = newest_.sequence;
   shift_.sequence = newest_.sequence + 1 - first.sequence;
   vp8_continued_ = false;
@@ -132,7 +170,6 @@ void Splicer::continue_vp8(const Vp8Descriptor& first, int step) {
 ByteView Splicer::rewrite(Time now, ByteView datagram, const Packet& packet, const Stream& source,
                           std::optional<WallTime> captured) {
   follow_codec(packet, source);
-  // Comfort noise and the like keep their own type, by which a player knows to skip them.
   const bool described = packet.payload_type == payload_type_ && codec_known_;
   const Packet header{.marker = packet.marker,
                       .payload_type = described ? stream_.payload_type : packet.payload_type,
@@ -153,6 +190,8 @@ ByteView Splicer::rewrite(Time now, ByteView datagram, const Packet& packet, con
   }
   if (seam_ && steps_from(*seam_, newest_.sequence) > kLongestMisorder) seam_.reset();
   if (seam_ && steps_from(*seam_, header.sequence) <= 0) return {};
+  if (played_.size() == kLongestMisorder) played_.pop_front();
+  played_.push_back({header.sequence, header.timestamp});
   if (!described && header.payload_type == stream_.payload_type) return {};
 
   rewritten_.assign(datagram.begin(), datagram.end());
@@ -186,7 +225,8 @@ void Splicer::follow_codec(const Packet& packet, const Stream& source) {
   codec_known_ = true;
   payload_type_ = packet.payload_type;
   // Another codec needs another description anyway, and may have a static payload type.
-  if (source.codec != stream_.codec) stream_ = {stream_.ssrc, payload_type_, source.codec};
+  if (source.codec != stream_.codec)
+    stream_ = {stream_.ssrc, playable_type(payload_type_), source.codec};
   stream_.profile_and_level = source.profile_and_level;
 }
 

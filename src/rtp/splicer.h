@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <vector>
 
 #include "core/base/time.h"
@@ -14,9 +15,11 @@ namespace lanternhall::rtp {
 // first passes unchanged. Later ones continue its header fields and VP8's counters.
 //
 // Each call returns the datagram to play, valid until the next. It is empty if the datagram is not
-// RTP or is DTMF, or if the player would take it for what it is not.
+// RTP, or is not what the player has been told of, such as DTMF or comfort noise.
 class Splicer {
  public:
+  static constexpr Duration kLongestRepair = 400ms;
+
   explicit Splicer(MediaKind kind) : kind_(kind) {}
 
   // For packets as they arrive: a gap in their numbers stays, for a repair to fill. `source` is
@@ -25,6 +28,10 @@ class Splicer {
   // For frames that come whole and in order, so that whatever is missing was left out on purpose.
   ByteView append(Time now, ByteView datagram, const Stream& source, bool opens_keyframe,
                   std::optional<WallTime> captured);
+  bool continues_run(Time now, const Packet& packet) const;
+  // True for video that would begin a run in the middle. The run's first packets can be played
+  // only if they are given first, so this one should wait for them, up to kLongestRepair.
+  bool lacks_beginning(Time now, const Packet& packet, Codec codec) const;
   // For a packet that is not to be played, and that the player is not to wait for.
   void leave_out(const Packet& packet);
   // The next packet begins a run, even if its header suggests otherwise.
@@ -40,8 +47,13 @@ class Splicer {
     Vp8Counts vp8;
   };
 
+  struct Played {
+    uint16_t sequence = 0;
+    uint32_t timestamp = 0;
+  };
+
   void begin_stream(const Packet& first);
-  bool continues_run(Time now, const Packet& packet) const;
+  bool may_be_late(const Packet& packet) const;
   bool clock_slipped(Time now, const Packet& packet) const;
   bool keeps_time(Time now, const Packet& packet) const;
   void begin_run(Time now, const Packet& first, std::optional<WallTime> captured);
@@ -64,6 +76,7 @@ class Splicer {
   bool cut_ = false;
   std::optional<uint16_t> seam_;  // the previous run's last number, while a late packet may take it
   std::vector<uint16_t> left_out_;  // recent sequence numbers, whose places the shift has closed
+  std::deque<Played> played_;       // of this run, as far back as a packet may be late
   Numbers shift_;
   Numbers newest_;  // after the shift
   bool played_vp8_ = false;

@@ -35,6 +35,20 @@ TEST_F(Guard, PassesTheDearestOpusAndWhatAPauseHasHeld) {
   for (int count = 0; count < 250; ++count) ASSERT_EQ(frame(1, 1, 160), Verdict::kAudio);
 }
 
+TEST_F(Guard, PassesTheBacklogOfAnyStopButNoFloodAfterIt) {
+  for (const size_t bytes : {160, 1275}) {
+    for (int count = 0; count < 100; ++count, now += 20ms) frame(1, 1, bytes);
+    now += 60s;
+    for (int count = 0; count < 3000; ++count) ASSERT_EQ(frame(1, 1, bytes), Verdict::kAudio);
+  }
+  now += 1h;
+  for (int count = 0; count < 600; ++count, now += 2ms) frame(1, 1, 1300);
+  EXPECT_EQ(frame(1, 1, 1300), Verdict::kTooFast);
+  now += 1h;
+  for (int count = 0; count < 100; ++count) frame(2, 1, 1300);
+  EXPECT_EQ(frame(2, 1, 1300), Verdict::kTooFast) << "another sender has no backlog";
+}
+
 TEST_F(Guard, PassesKeyPresses) {
   for (int count = 0; count < 50; ++count, now += 200ms) ASSERT_EQ(frame(1, 9, 4), Verdict::kAudio);
 }

@@ -88,6 +88,43 @@ TEST_F(Inspecting, OtherAudioUnderADynamicTypeIsNotOpus) {
   for (int i = 0; i < 5000; ++i) ASSERT_EQ(hear(100, noise({}, 50), 240), Codec::kUnknown);
 }
 
+TEST_F(Inspecting, AacWhoseLengthReadsAsOpusIsNotOpus) {
+  for (int i = 0; i < 5000; ++i, now += 21ms) {
+    ASSERT_EQ(hear(97, noise({0xb8}, 0xb9), 1024), Codec::kUnknown);
+  }
+}
+
+TEST_F(Inspecting, OpusIsKnownThoughItsTimestampsJitter) {
+  for (const uint32_t step : {960, 1040, 900, 930, 1010}) hear(111, noise({0x78}, 80), step);
+  EXPECT_EQ(hear(111, noise({0x78}, 80), 890), Codec::kOpus);
+}
+
+TEST_F(Inspecting, OpusAtRestIsKnownWithinASecond) {
+  const Bytes silence{0xf8, 0xff, 0xfe};
+  for (int i = 0; i < 2; ++i, now += 420ms) hear(111, silence, 21 * 960);
+  EXPECT_EQ(hear(111, silence, 21 * 960), Codec::kOpus);
+  for (int i = 0; i < 50; ++i, now += 2520ms) {
+    ASSERT_EQ(hear(97, silence, 21 * 960), Codec::kUnknown) << "a clock of 8 kHz";
+  }
+}
+
+TEST_F(Inspecting, UnitsThatDecodersPassOverDoNotCountAgainstH264) {
+  uint32_t frame = 0;
+  for (const Bytes& unit : {Bytes{0x1f, 1}, Bytes{0x7e, 1}, Bytes{0x11, 1}, Bytes{0x7c, 0x9f, 1},
+                            Bytes{0x18, 0, 2, 0x1f, 1, 0, 2, 0x09, 0x10}}) {
+    video = Inspector(MediaKind::kVideo);
+    see(++frame, unit);
+    EXPECT_EQ(see(frame, kH264Parameters).stream.codec, Codec::kH264);
+    for (int count = 0; count < 20; ++count) {
+      ++frame;
+      for (int copy = 0; copy < 4; ++copy) ASSERT_EQ(see(frame, unit).stream.codec, Codec::kH264);
+      see(frame, {0x41, 0x9a}, true);
+    }
+  }
+  for (int count = 0; count < 4; ++count) see(++frame, {0x10, 0x30}, true);
+  EXPECT_EQ(see(++frame, {0x10, 0x30}, true).stream.codec, Codec::kUnknown) << "nothing but those";
+}
+
 TEST_F(Inspecting, RecognisesKeyframesByTheirFirstPacket) {
   const std::vector<std::tuple<Bytes, bool, Codec>> cases{
       {kH264Parameters, true, Codec::kH264},

@@ -241,5 +241,32 @@ TEST_F(LayeredInput, H264ThatNoDecoderCouldChangeToGoesOutPlain) {
   }
 }
 
+TEST_F(LayeredInput, IntraRefreshStaysPlainThroughAChangeOfSceneButNotThroughRegularKeyframes) {
+  const Payloads key{kSps, kPps, kIdr};
+  const Payloads refresh{kSps, kPps, {0x06, 0x06, 1, 0xc4, 0x80}, kSlice};
+  uint32_t number = 0;
+  for (; number < 400; ++number) {
+    if (number == 120) plain_packets = 0, frames.clear();
+    send(number, number % 200 == 0 ? key : number % 15 == 0 ? refresh : Payloads{kSlice});
+  }
+  EXPECT_GE(plain_packets, 280);
+  EXPECT_THAT(frames, IsEmpty());
+  for (; number < 500; ++number) send(number, number % 20 == 0 ? key : Payloads{kSlice});
+  ASSERT_GE(frames.size(), 60);
+  EXPECT_EQ(frames[0].payloads, key);
+}
+
+TEST_F(LayeredInput, AKeyframeThatHidesInItsParameterSetGoesOutPlainUntilOneDoesNot) {
+  const Payloads glued{{0x7c, 0x87, 0x42, 0xc0, 0x1e, 0xd9, 0, 0, 1, 0x68, 0xcb, 0, 0, 1, 0x65},
+                       {0x7c, 0x47, 0x88}};
+  for (uint32_t number = 0; number < 300; ++number) {
+    send(number, number % 150 == 0 ? glued : Payloads{kSlice});
+  }
+  EXPECT_GE(plain_packets, 235);
+  send(300, {kSps, kPps, kIdr});
+  send(301, {kSlice});
+  EXPECT_THAT(numbers(), ElementsAre(300, 301));
+}
+
 }  // namespace
 }  // namespace lanternhall::rtp

@@ -81,6 +81,16 @@ TEST_F(Publishing, MeasuresTheLevelThatASenderDoesNotGive) {
   for (int i = 0; i < 50; ++i) ASSERT_EQ(level_of(111, opus_silence), 126);
 }
 
+TEST_F(Publishing, SaysHowMuchTimeEachPacketOfSoundStandsFor) {
+  const Bytes sound(160, 0xff);
+  std::vector<Duration> lengths;
+  for (const uint32_t step : {0, 1456, 592, 80'000}) {
+    send(kMicrophone, {false, 0, sequence++, ticks += step, 1, {}, sound});
+    lengths.push_back(labels.back().sound_length);
+  }
+  EXPECT_THAT(lengths, ElementsAre(20ms, 182ms, 74ms, 20ms));
+}
+
 TEST_F(Publishing, AnyDatagramArrivesWhole) {
   Random random(1);
   for (int i = 0; i < 100'000; ++i, now += 1ms) {
@@ -175,6 +185,19 @@ TEST_F(Publishing, WithoutReportsTheQuickestPacketsGiveTheTime) {
   const WallTime sound_at = heard.end()[-2].captured.value_or(WallTime{});
   EXPECT_EQ(sound_at, WallTime{began.time_since_epoch() + 300ms + 199 * 40ms}) << "it never jumps";
   EXPECT_LE(std::chrono::abs(heard.back().captured.value_or(WallTime{}) - sound_at), 20ms);
+}
+
+TEST_F(Publishing, TheBacklogOfALongStopDoesNotPutTheClockAhead) {
+  const Bytes sound(160, 0xff);
+  const Time began = now;
+  for (uint16_t frame = 0; frame < 1000; ++frame) {
+    const bool stopped = frame >= 100 && frame < 700;
+    now = began + (stopped ? 700 : frame) * 20ms;
+    send(kMicrophone, {false, 0, frame, frame * 160U, 1, {}, sound});
+    send(kSmall, {true, 96, frame, frame * 1800U, 2, {}, kVp8Keyframe});
+  }
+  const WallTime present{now.time_since_epoch()};
+  EXPECT_LE(std::chrono::abs(heard.back().captured.value_or(WallTime{}) - present), 40ms);
 }
 
 TEST_F(Publishing, OnlyTheTopTemporalLayerMayBeDroppedAndItLeavesNoGap) {

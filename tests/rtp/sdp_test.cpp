@@ -19,6 +19,12 @@ TEST(Sdp, DescribesAudioAndVideo) {
             "a=rtcp-fb:96 nack pli\r\na=rtcp-fb:96 ccm fir\r\n");
 }
 
+TEST(Sdp, SaysThatExtensionsComeInBothForms) {
+  const std::vector<Track> tracks{{{2, 96, Codec::kVp8}, 6002, {{3, "urn:x"}}}};
+  EXPECT_THAT(describe("ada", {}, "127.0.0.1", tracks),
+              Optional(HasSubstr("a=extmap-allow-mixed\r\na=extmap:3 urn:x\r\n")));
+}
+
 TEST(Sdp, WaitsForAKnownCodec) {
   const std::vector<Track> tracks{{{2, 96, Codec::kUnknown}, 6002}};
   EXPECT_EQ(describe("ada", {}, "127.0.0.1", tracks), std::nullopt);

@@ -105,11 +105,12 @@ TEST_F(Splicing, AnotherCodecBringsItsOwnPayloadType) {
   EXPECT_EQ(splicer->stream(), (Stream{7, 0, Codec::kPcmu}));
 }
 
-TEST_F(Splicing, ComfortNoiseIsNotPassedOffAsSpeech) {
+TEST_F(Splicing, ComfortNoiseIsLeftOutAndLeavesNoGap) {
   constexpr uint8_t kComfortNoise = 13;
   play(0s, packet(7, 10, 0, 0), Codec::kPcmu);
   const Bytes noise = packet(7, 11, 160, kComfortNoise);
-  EXPECT_EQ(play(20ms, noise, Codec::kUnknown), noise);
+  EXPECT_EQ(play(20ms, noise, Codec::kUnknown), Bytes{});
+  EXPECT_EQ(play(800ms, packet(7, 12, 6400, 0), Codec::kPcmu), packet(7, 11, 6400, 0));
   EXPECT_EQ(splicer->stream(), (Stream{7, 0, Codec::kPcmu}));
 }
 

@@ -116,7 +116,12 @@ std::optional<Address> RtpPorts::input_address(rtp::Input input) const {
 
 void RtpPorts::on_input(rtp::Input input, const Address& from, ByteView datagram) {
   InputPort& port = inputs_[input.index()];
-  if (rtp::is_rtcp(datagram)) return on_rtcp(input, *port.socket, from, datagram);
+  // Under a payload type of 64 to 95, a marked packet can pass for RTCP.
+  const rtp::Packet packet = rtp::parse(datagram).value_or(rtp::Packet{});
+  const std::pair stream(packet.ssrc, packet.payload_type);
+  if (stream != port.stream && rtp::is_rtcp(datagram))
+    return on_rtcp(input, *port.socket, from, datagram);
+  if (!packet.payload.empty()) port.stream = stream;
   port.encoder = from;
   const bool needs_rtcp = input.track == VideoTrack::kScreen || session_->has_streams_to_align();
   if (port.may_have_rtcp_port && needs_rtcp) open_rtcp_port(input);

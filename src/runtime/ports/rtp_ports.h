@@ -42,6 +42,7 @@ class RtpPorts {
     Address encoder;
     Address reporter;  // where its RTCP comes from
     UdpSocket* reported_to = nullptr;
+    std::optional<std::pair<uint32_t, uint8_t>> stream;  // the latest SSRC and payload type
     bool may_have_rtcp_port = false;
     std::unique_ptr<UdpSocket> rtcp;
   };
