@@ -4,6 +4,7 @@ import base64
 import resource
 import shutil
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -174,6 +175,18 @@ class TestStartWithNoFolder:
         assert self.start(call, ada) != call.invite
         of_this_run(ada, "warning", why=STILL_OFF)
 
+    @pytest.mark.xfail(strict=True, reason="journal/bugs/start-after-a-replaced-invite.md")
+    def test_finds_its_call_after_the_invite_was_replaced(self, call: Call, ada: Peer) -> None:
+        bo, _ = call.gather(2)
+        call.wait_for_voters(3)
+        ada.request("promote", target=bo.name).acked()
+        ada.kill()
+        replace_invite(bo)
+        time.sleep(30)  # until the rendezvous has dropped what was listed under the old one
+        self.start(call, ada)
+        of_this_run(ada, "state", state="connected")
+        assert bo.name in [member["name"] for member in ada.stats()["members"]]
+
 
 def test_a_switch_outlasts_a_crash_while_the_disk_is_full(call: Call) -> None:
     (ada,) = call.gather(1)
@@ -265,6 +278,20 @@ def test_of_the_copies_that_an_earlier_release_made_the_longest_goes_on(call: Ca
 
     assert run(call, ada, "join", call.invite)["state_dir"] == str(newest)
     of_this_run(ada, "applied", index=index, kind="chat")
+    of_this_run(ada, "warning", why=STILL_OFF)
+
+
+def test_a_switch_that_is_off_in_the_copy_of_another_call_stays_off(call: Call) -> None:
+    (ada,) = call.gather(1)
+    ada.request("devices", microphone=False).acked()
+    leave(ada)
+    copy_as_release_3_did(call, ada)
+    for name in "state.db", "switches":
+        (ada.state_dir / name).unlink()
+    assert run(call, ada, *start_words(call), "--name", ada.name)["invite"] != call.invite
+    leave(ada)
+
+    run(call, ada, "join", call.invite)
     of_this_run(ada, "warning", why=STILL_OFF)
 
 

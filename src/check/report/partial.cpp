@@ -36,8 +36,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Results, calls, peers, violation
                                                 media_bytes_delivered, parent_changes, host_changes,
                                                 flaps, disconnected, cut_off, rendezvous_requests,
                                                 paths, machines, root_changes, excused, failures)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunPlan, mode, scenario, seed, scale, duration_s,
-                                                groups, events, replay, shares, release, inputs)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunPlan, mode, scenario, seed, scale, duration_s, groups, events,
+                                   replay, shares, release, inputs)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunCost, wall_s, cpu_s, peak_rss_mb)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Run, plan, shares, cost, results)
 
@@ -83,10 +83,13 @@ Run read_partial(const std::filesystem::path& file) {
   gzerror(stream.get(), &status);
   if (status == Z_ERRNO) fail(file, std::strerror(errno));
   try {
-    const auto document = nlohmann::json::parse(text);
+    auto document = nlohmann::json::parse(text);
     const int version = document.at("lanternhall_partial");
     if (version > kFormatVersion) fail(file, "written by a later version of lanternhall");
     if (status != Z_OK) fail(file, "damaged");
+    // Releases up to 0.3 wrote neither.
+    document.at("run").at("plan").emplace("release", "");
+    document.at("run").at("plan").emplace("inputs", 0);
     Run run = document.at("run").get<Run>();
     // In that release the host was always the root.
     if (version == 1) run.results.root_changes = run.results.host_changes;

@@ -47,15 +47,44 @@ fs::path path_of_last_start(const std::string& name) {
   return fs::exists(path) ? path : fs::path();
 }
 
+// `start` of release 0.3 moved a call that had ended to call-ID, and then to call-ID-2 and so on.
+std::vector<fs::path> moved_copies(const fs::path& given, std::optional<uint64_t> call) {
+  const std::string prefix = call ? fmt::format("call-{:016x}", *call) : "call-";
+  std::vector<fs::path> copies;
+  std::error_code unreadable;  // which opening the folder will report
+  for (const fs::directory_entry& entry : fs::directory_iterator(given, unreadable)) {
+    if (entry.path().filename().native().starts_with(prefix) && entry.is_directory(unreadable)) {
+      copies.push_back(entry.path());
+    }
+  }
+  std::ranges::sort(copies);
+  return copies;
+}
+
 Switches switches_in_profile(StateFolder& folder) {
   const Bytes profile = folder.profile();
   return profile.empty() ? Switches{} : decode_profile(profile).switches;
 }
 
+// Release 0.3 kept switches in each copy, and nothing tells which are the newest.
+Switches on_in_every_copy(const fs::path& path, Switches switches) {
+  for (const fs::path& copy : moved_copies(path, std::nullopt)) {
+    Switches its{false, false};
+    failure_of([&] {
+      StateFolder folder(copy);
+      its = switches_in_profile(folder);
+    });
+    switches.microphone &= its.microphone;
+    switches.camera &= its.camera;
+  }
+  return switches;
+}
+
 ChosenFolder open_folder(const fs::path& path) {
   StateFolder folder(path);
   const std::optional<Switches> switches = SwitchFile::read(path);
-  const Switches in_force = switches ? *switches : switches_in_profile(folder);
+  const Switches in_force =
+      switches ? *switches : on_in_every_copy(path, switches_in_profile(folder));
   return {std::move(folder), path / kIdentityFile, path, in_force};
 }
 
@@ -71,30 +100,14 @@ size_t length_of_log(StateFolder& folder, uint64_t call) {
   return stored.left_out + stored.records.size();
 }
 
-// `start` of release 0.3 moved a call that had ended to call-ID, and then to call-ID-2 and so on.
-std::vector<fs::path> moved_copies(const fs::path& given, uint64_t call) {
-  std::vector<fs::path> copies;
-  std::error_code unreadable;  // which opening the folder will report
-  for (const fs::directory_entry& entry : fs::directory_iterator(given, unreadable)) {
-    if (entry.path().filename().native().starts_with(fmt::format("call-{:016x}", call)) &&
-        entry.is_directory(unreadable)) {
-      copies.push_back(entry.path());
-    }
-  }
-  std::ranges::sort(copies);
-  return copies;
-}
-
 // That with the longest log. `outer` is missing if it is in use or damaged.
 ChosenFolder newest_copy(const fs::path& given, std::optional<ChosenFolder> outer, uint64_t call) {
   size_t longest = outer ? length_of_log(outer->folder, call) : 0;
-  // Release 0.3 kept switches in each copy, and nothing tells which are the newest.
-  Switches on_in_all = outer ? outer->switches : Switches{false, false};
+  const Switches switches =
+      outer ? outer->switches : SwitchFile::read(given).value_or(Switches{false, false});
   std::optional<ChosenFolder> newest = std::move(outer);
   for (const fs::path& path : moved_copies(given, call)) {
     ChosenFolder copy = open_folder(path);
-    on_in_all.microphone &= copy.switches.microphone;
-    on_in_all.camera &= copy.switches.camera;
     const size_t length = length_of_log(copy.folder, call);
     if (newest && length <= longest) continue;
     longest = length;
@@ -103,7 +116,7 @@ ChosenFolder newest_copy(const fs::path& given, std::optional<ChosenFolder> oute
     newest = std::move(copy);
   }
   newest->home = given;
-  newest->switches = SwitchFile::read(given).value_or(on_in_all);
+  newest->switches = switches;
   return std::move(*newest);
 }
 
