@@ -1,6 +1,7 @@
 #include "console/output.h"
 
 #include <poll.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <climits>
@@ -31,6 +32,19 @@ int write_all(int fd, std::string_view& text) {
   return 0;
 }
 
+// The process may end before there is room for the rest of a line. Gives how many bytes it took
+// back, which is none unless they are the end of a file.
+size_t take_back_torn_line(int fd, std::string_view written) {
+  const auto torn = static_cast<off_t>(written.size() - (written.rfind('\n') + 1));
+  const off_t end = lseek(fd, 0, SEEK_CUR);
+  struct stat file {};
+  if (torn == 0 || fstat(fd, &file) != 0 || file.st_size != end || ftruncate(fd, end - torn) != 0) {
+    return 0;
+  }
+  lseek(fd, end - torn, SEEK_SET);
+  return torn;
+}
+
 }  // namespace
 
 struct Output::Backlog {
@@ -49,10 +63,13 @@ struct Output::Backlog {
   bool closing = false;
 
   // 0, or the errno of a failure for good.
-  int write_when_there_is_room(int fd, std::string_view text) {
+  int write_when_there_is_room(int fd, std::string_view whole) {
+    std::string_view text = whole;
     for (bool reported = false;; std::this_thread::sleep_for(kRetryAfter)) {
       const int cause = write_all(fd, text);
       if (cause == 0) return 0;
+      const size_t written = whole.size() - text.size();
+      text = whole.substr(written - take_back_torn_line(fd, whole.substr(0, written)));
       const bool for_good = cause != ENOSPC && cause != EDQUOT;
       if (on_failure && (for_good || !std::exchange(reported, true))) on_failure(cause, for_good);
       if (for_good) return cause;
