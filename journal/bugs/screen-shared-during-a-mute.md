@@ -16,6 +16,6 @@ follow within 100 ms do not begin a new share; RFC 3550, section 6.2.1, warns of
 and an existing test showed it wrong: on one socket the order is the encoder's, and what follows is meant.
 
 **Tests.** `StillScreen.OneThatIsSharedDuringAMuteComesWithTheUnmute`, `OneThatIsSwitchedOnAgainIsAskedOfItsEncoderAndNotRepeated`,
-and `test_no_player_gets_it_after_it_was_withdrawn[bye]`.
+`test_no_player_gets_it_after_it_was_withdrawn[bye]` and `test_packets_that_are_read_after_their_bye_begin_no_new_share`.
 
 **Cost.** The port after an even `--screen-in` is taken, if it is free, even when the screen is the only stream.

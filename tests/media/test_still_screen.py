@@ -18,6 +18,7 @@ pytestmark = pytest.mark.usefixtures("network")
 SCREEN_IN, SCREEN_OUT = 5020, 6020
 VP8_KEYFRAME = bytes.fromhex("10" "5042009d012a8002e001")
 VP8_DELTA = bytes.fromhex("10" "310200")
+BYE = struct.pack("!BBHIBBHI", 0x80, 201, 1, 77, 0x81, 203, 1, 77)
 
 
 def frame(number: int, payload: bytes) -> bytes:
@@ -116,10 +117,20 @@ def test_no_player_gets_it_after_it_was_withdrawn(call: Call, by: str) -> None:
     elif by == "mute":
         lecture.ada.request("mute", target="bo").acked()
     else:
-        lecture.send(struct.pack("!BBHIBBHI", 0x80, 201, 1, 77, 0x81, 203, 1, 77), SCREEN_IN + 1)
+        lecture.send(BYE, SCREEN_IN + 1)
     wait_until(lambda: not shows_screen(lecture.ada), "the screen to go")
     with lecture.open_player() as player:
         assert_silent(player, 3)
+
+
+def test_packets_that_are_read_after_their_bye_begin_no_new_share(call: Call) -> None:
+    lecture = Lecture(call)
+    lecture.present(2)
+    lecture.bo.pause()
+    lecture.send(BYE, SCREEN_IN + 1)
+    lecture.send(frame(2, VP8_KEYFRAME))
+    lecture.bo.resume()
+    wait_until(lambda: not shows_screen(lecture.ada), "the screen to go")
 
 
 def test_after_an_outage_only_what_was_missed_comes(call: Call, network: ImpairedNetwork) -> None:

@@ -8,7 +8,7 @@ import pytest
 from harness import BUILD, Call, Peer, wait_until
 from harness.browser import SHARES_SLIDE
 from harness.meet import PATIENCE_S, Attendee
-from harness.sitting import CAPTURING, entry, guest, sit_down, wait_for_entry, wait_to_capture
+from harness.sitting import CAPTURING, guest, sit_down, wait_for_entry, wait_to_capture
 from harness.user import User
 
 pytestmark = [
@@ -110,7 +110,7 @@ def test_tracks_that_end_as_the_tab_closes_switch_nothing_off(call: Call) -> Non
     time.sleep(1)
     ada.open()
     wait_for_labels(ada, "Mic on", "Camera on", "Share screen")
-    assert entry(bo, "ada")["microphone"]
+    wait_for_entry(bo, "ada", away=False, microphone=True)
 
 
 def test_nothing_is_said_to_be_on_while_the_browser_is_asking(call: Call) -> None:

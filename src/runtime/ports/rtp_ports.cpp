@@ -10,6 +10,7 @@ namespace {
 constexpr Duration kWarningInterval = 10s;
 // An encoder that starts later, or that lost a datagram, hears the advice all the same.
 constexpr Duration kReportInterval = 1s;
+constexpr Duration kLatestStraggler = 100ms;
 
 constexpr rtp::Input kMicrophone{MediaKind::kAudio};
 constexpr rtp::Input kCamera{MediaKind::kVideo};
@@ -116,6 +117,7 @@ std::optional<Address> RtpPorts::input_address(rtp::Input input) const {
 
 void RtpPorts::on_input(rtp::Input input, const Address& from, ByteView datagram) {
   InputPort& port = inputs_[input.index()];
+  if (input.track == VideoTrack::kScreen && follows_its_goodbye(port, datagram)) return;
   // Under a payload type of 64 to 95, a marked packet can pass for RTCP.
   const rtp::Packet packet = rtp::parse(datagram).value_or(rtp::Packet{});
   const std::pair stream(packet.ssrc, packet.payload_type);
@@ -132,6 +134,14 @@ void RtpPorts::on_input(rtp::Input input, const Address& from, ByteView datagram
       "dropped a packet of {} bytes on {}: the limit is {} bytes, so lower the encoder's packet "
       "size",
       datagram.size(), to_string(port.socket->address()), kMaxPayloadBytes));
+}
+
+// A BYE that comes by another socket may be read before its stream's last packets, which would then
+// begin a new share (RFC 3550, section 6.2.1).
+bool RtpPorts::follows_its_goodbye(const InputPort& port, ByteView datagram) const {
+  const std::optional<rtp::Packet> packet = rtp::parse(datagram);
+  return packet && loop_.now() - port.last_came < kLatestStraggler &&
+         rtp::says_goodbye(port.last_at_rtcp_port, packet->ssrc);
 }
 
 void RtpPorts::on_rtcp(rtp::Input input, UdpSocket& socket, const Address& from,
@@ -153,6 +163,8 @@ void RtpPorts::open_rtcp_port(rtp::Input input) {
   try {
     port.rtcp = std::make_unique<UdpSocket>(
         buffers_, next, [this, input, &port](const Address& from, ByteView datagram) {
+          port.last_at_rtcp_port.assign(datagram.begin(), datagram.end());
+          port.last_came = loop_.now();
           on_rtcp(input, *port.rtcp, from, datagram);
         });
   } catch (const std::system_error&) {

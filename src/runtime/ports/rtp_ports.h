@@ -45,6 +45,8 @@ class RtpPorts {
     std::optional<std::pair<uint32_t, uint8_t>> stream;  // the latest SSRC and payload type
     bool may_have_rtcp_port = false;
     std::unique_ptr<UdpSocket> rtcp;
+    Bytes last_at_rtcp_port;
+    Time last_came = kLongAgo;
   };
   struct Destination {
     std::unique_ptr<UdpSocket> socket;
@@ -55,6 +57,7 @@ class RtpPorts {
   Destination open_destination(const std::string& address);
   void on_input(rtp::Input input, const Address& from, ByteView datagram);
   void on_rtcp(rtp::Input input, UdpSocket& socket, const Address& from, ByteView datagram);
+  bool follows_its_goodbye(const InputPort& port, ByteView datagram) const;
   void open_rtcp_port(rtp::Input input);
   void on_feedback(ByteView datagram);
   void tell_encoder(rtp::Input input, ByteView rtcp);
