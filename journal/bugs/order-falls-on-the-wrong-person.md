@@ -17,6 +17,10 @@ A name that the author has never seen may be a newcomer's. Refusing at once woul
 say that a log is current. So that order goes by exact name, and if the verdict is "no such member" the author, whose ledger is now current, looks once more. Later
 orders wait, so that they keep their order.
 
+**A bug that the fix caused.** Independent testing of it found that a delayed order now fell on a guest who had left, while a newcomer had the name. Everyone applied `join bo`, `mute bo`, and Bo was
+heard: events give only names. My own test had demanded just that. Such an order is now refused, which is true whether the two are one person or not. The host notes in a join whose name it takes, since
+the verdict must not depend on look-alikes. Nor may it rest on former names, which peers that start from an older release's snapshot lack.
+
 **Stored logs.** The new fields follow the byte that older entries end in, so those keep their bytes and their verdicts. `tests/upgrade` replays them.
 
 **Tests.** `Orders.*` in `tests/access`.

@@ -20,6 +20,8 @@ change of device and a new invite belongs to a member who is in touch, so it was
 My first version also let a restarted peer link with anyone who had joined in its stored log, the kicked included. It now goes by where that log ends
 (`.GivesAKickedPersonNoAddressWhileTheNextMeetingWaitsForItsHost`).
 
+Independent testing of the fix found a guest locked out who had left just after a replacement, before it could store the new invite. The log now remembers who was present at the last one.
+
 **Tests.** `ReplacedInvite.LocksOut*`, `.DoesNotKeepAPairApart*` and `.ThatIsGivenToAFolder*`. `.GivesAKickedPersonNoAddress*` and `.IsNeededByAGuest*` passed before too, and guard against opening too much.
 
 **Cost.** After a replacement, two members each send each server a request of 1,152 bytes for each replaced secret: twice a second at first, and every 10 s

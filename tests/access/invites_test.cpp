@@ -176,6 +176,17 @@ TEST_F(KnownIssue, AKickAloneGivesItsTargetNoAddress) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(leaks, 0), "leaks");
 }
 
+TEST_F(ReplacedInvite, LocksOutNoGuestWhoLeftAfterItWithoutHavingStoredIt) {
+  gather(3);
+  replace();
+  call[2].leave();
+  call.run_for(rendezvous::kAnchorLifetime);
+  call[2].disk = {};
+  call[2].invite = first;
+  call[2].start();
+  expect_back(call[2]);
+}
+
 TEST_F(ReplacedInvite, IsNeededByAGuestWhoHadSaidGoodbye) {
   gather(4);
   call[3].kill();

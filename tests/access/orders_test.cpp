@@ -52,20 +52,47 @@ TEST_F(Orders, FollowTheLastHolderOfANameThroughARenameAndASnapshot) {
   come_back_as(first, "sam");
 }
 
-TEST_F(Orders, FallOnWhomTheModeratorSawThoughTheNameHasChangedHands) {
-  Device& pest = call.join("sam");
+// Events give only names, so an order for the one who left would be read as one for the newcomer.
+TEST_F(Orders, AreRefusedIfTheNameChangesHandsOnTheirWay) {
   ASSERT_TRUE(call[0].is_acked(call[0].request(RequestKind::kPromote, "m2")));
+  for (const auto& [name, next] :
+       {std::pair<std::string, std::string>("sam", "sam"), {kComposed, kDecomposed}}) {
+    Device& first = call.join(name);
+    call.run_for(1s);
+    call[2].offline = true;
+    const RequestId mute = call[2].request(RequestKind::kMute, name);
+    const RequestId kick = call[2].request(RequestKind::kKick, name);
+    first.leave();
+    Device& second = call.join(next);
+    call[2].offline = false;
+
+    EXPECT_THAT(call[2].refusal(mute), HasSubstr("someone else has taken the name"));
+    EXPECT_THAT(call[2].refusal(kick), HasSubstr("someone else has taken the name"));
+    EXPECT_TRUE(second.is_acked(second.chat(next + " is still here")));
+    second.leave();
+    come_back_as(first, name);
+    first.leave();
+    call.run_for(1s);
+    EXPECT_TRUE(call[2].is_acked(call[2].request(RequestKind::kMute, name)));
+  }
+}
+
+TEST_F(Orders, HaveOneVerdictForThoseWhoStartFromASnapshot) {
+  ASSERT_TRUE(call[0].is_acked(call[0].request(RequestKind::kPromote, "m2")));
+  Device& first = call.join("sam");
   call.run_for(1s);
   call[2].offline = true;
-  const RequestId kick = call[2].request(RequestKind::kKick, "sam");
-  pest.leave();
-  Device& innocent = call.join("sam");
+  const RequestId mute = call[2].request(RequestKind::kMute, "sam");
+  first.leave();
+  call.join("sam");
+  for (int line = 0; line < 60; ++line) {
+    ASSERT_TRUE(call[0].is_acked(call[0].chat(std::to_string(line) + std::string(800, '.'))));
+  }
+  Device& newcomer = call.join("newcomer");
   call[2].offline = false;
-
-  EXPECT_TRUE(call[2].is_acked(kick));
-  EXPECT_TRUE(innocent.is_acked(innocent.chat("still here")));
-  pest.start();
-  EXPECT_TRUE(pest.stops() && pest.kicked());
+  EXPECT_THAT(call[2].refusal(mute), HasSubstr("someone else has taken the name"));
+  EXPECT_TRUE(newcomer.is_acked(newcomer.chat("hello")));
+  EXPECT_THAT(newcomer.applied(EventKind::kMute), testing::IsEmpty());
 }
 
 TEST_F(Orders, ThatAreGivenRightAfterAStartWaitForThePresentRoster) {

@@ -48,7 +48,7 @@ std::optional<TurnedAway> Door::on_knock(const Contact& from, const Knock& knock
   Verdict verdict = judge(join, knock);
   // A join is judged again where it is applied, so it need not wait for the ledger to catch up.
   if (verdict == Verdict::kAccepted) {
-    join.follows_name = name_is_muted(join);
+    note_last_holder(join);
     if (has_room() && (!takes_place_of_live_run(join) || relieve_(from.id)))
       replication_.append(join);
     return std::nullopt;
@@ -120,12 +120,16 @@ Verdict Door::judge_name(const Entry& join) const {
   return kept ? Verdict::kNameKept : Verdict::kAccepted;
 }
 
-// Or a guest could shed a mute by leaving, and coming back as itself with a new identity.
-bool Door::name_is_muted(const Entry& join) const {
-  if (replica_.ledger().roster().find(join.author.member)) return false;
-  const auto [last, muted] = replica_.ledger().last_holder(
-      [&](std::string_view name) { return look_alike(name, join.name); });
-  return last && muted && last->presence != Presence::kKicked;
+// Only the host can say whose name this was, since no verdict may rest on which names look alike.
+void Door::note_last_holder(Entry& join) const {
+  if (replica_.ledger().roster().find(join.author.member)) return;
+  const auto is_alike = [&](std::string_view name) { return look_alike(name, join.name); };
+  const auto [last, muted] = replica_.ledger().last_holder(is_alike);
+  if (!last || last->presence == Presence::kKicked) return;
+  // Or a guest could shed a mute by leaving, and coming back as itself with a new identity.
+  join.follows_name = muted;
+  if (last->member.id != join.author.member && is_alike(last->member.name))
+    join.targets.push_back(last->member.id);
 }
 
 // The target is sent the log up to its kick, so the new code must follow that. Should only a part

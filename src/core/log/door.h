@@ -39,7 +39,7 @@ class Door {
   bool takes_place_of_live_run(const Entry& join) const;
   Verdict judge(const Entry& join, const Knock& knock) const;
   Verdict judge_name(const Entry& join) const;
-  bool name_is_muted(const Entry& join) const;
+  void note_last_holder(Entry& join) const;
   bool any_uncommitted(EntryKind kind) const;
   void append_new_code();
   void expire(const Progress& member);

@@ -53,9 +53,7 @@ Trust GuestList::trust_in(MemberId member, bool caught_up) const {
 }
 
 bool GuestList::may_be_back(MemberId member, bool caught_up) const {
-  const Account* account =
-      (caught_up ? replica_.ledger() : replica_.whole_ledger()).account(member);
-  return account && account->keeps_name();
+  return (caught_up ? replica_.ledger() : replica_.whole_ledger()).is_owed_invite(member);
 }
 
 std::vector<Secret> GuestList::retired_in(const Ledger& ledger) const {

@@ -20,7 +20,7 @@ class GuestList {
   Trust trust_in(MemberId member, bool caught_up) const;
   // Strangers are in doubt, and no join of this one has been applied.
   bool is_unknown(MemberId member) const;
-  // It is in the call, was dropped from it, or moderates it.
+  // Ledger::is_owed_invite, as far as this peer's log shows.
   bool may_be_back(MemberId member, bool caught_up) const;
   OtherSecrets other_secrets(bool caught_up);
 

@@ -21,6 +21,8 @@ std::string_view explain(Verdict verdict) {
       return "the order's signature is wrong";
     case Verdict::kNoSuchMember:
       return "no such member";
+    case Verdict::kNamePassedOn:
+      return "that member has left, and someone else has taken the name since";
     case Verdict::kOwnKick:
       return "moderators cannot kick themselves";
     case Verdict::kBadName:
@@ -78,6 +80,11 @@ const Account* Ledger::target_of(const Entry& order) const {
   return gone && gone->presence != Presence::kKicked ? gone : nullptr;
 }
 
+bool Ledger::is_owed_invite(MemberId member) const {
+  return may_read(member) &&
+         (account(member)->keeps_name() || present_at_replacement_.contains(member));
+}
+
 bool Ledger::may_read(MemberId member) const {
   const Account* found = account(member);
   return found && found->presence != Presence::kKicked;
@@ -115,6 +122,9 @@ Verdict Ledger::judge(const Entry& entry) const {
   if (entry.kind == EntryKind::kReplaceInvite) return Verdict::kAccepted;
   const Account* target = target_of(entry);
   if (!target) return Verdict::kNoSuchMember;
+  // Its event would be taken for one about the name's new holder.
+  if (!entry.targets.empty() && lost_their_names_.contains(target->member.id))
+    return Verdict::kNamePassedOn;
   if (author->member.stand_in && target->member.appointed()) return Verdict::kBeyondStandIn;
   const bool own_kick = entry.kind == EntryKind::kKick && target == author;
   return own_kick ? Verdict::kOwnKick : Verdict::kAccepted;
@@ -155,6 +165,10 @@ Outcome Ledger::apply_join(const Entry& join) {
   Account& joined = accounts_[join.author.member];
   joined.member.id = join.author.member;
   if (joined.member.name != join.name) rename(joined, join.name);
+  for (const MemberId id : join.targets) {
+    if (account(id) && !roster_.find(id)) lost_their_names_.insert(id);
+  }
+  lost_their_names_.erase(join.author.member);
   joined.member.moderator |= creator;
   joined.member.muted |= join.follows_name;
   if (joined.member.appointed()) end_stand_in();
@@ -283,6 +297,8 @@ void Ledger::replace_secret(const Entry& order) {
     retired_secrets_ = kept;
   }
   secret_ = order.secret;
+  present_at_replacement_.clear();
+  for (const Member& member : roster_.members()) present_at_replacement_.insert(member.id);
 }
 
 void Ledger::unmute_namesakes(const Entry& order, const Account& author) {
@@ -328,7 +344,10 @@ void Ledger::forget_longest_gone() {
     return std::tuple(needed, account.presence, account.incarnation);
   };
   const auto weakest = std::ranges::min_element(accounts_, {}, claim);
-  if (!std::get<0>(claim(*weakest))) accounts_.erase(weakest);
+  if (std::get<0>(claim(*weakest))) return;
+  lost_their_names_.erase(weakest->first);
+  present_at_replacement_.erase(weakest->first);
+  accounts_.erase(weakest);
 }
 
 StoredSnapshot Ledger::snapshot(Term term) const {
@@ -361,6 +380,10 @@ void Ledger::write_additions(Writer& out) const {
   for (const FormerName& former : former_names_) {
     Encoder{out}(former.member, former.joined, former.muted, std::string_view(former.name));
   }
+  for (const std::set<MemberId>* members : {&lost_their_names_, &present_at_replacement_}) {
+    out.varint(members->size());
+    for (const MemberId member : *members) out.fixed(member);
+  }
 }
 
 void Ledger::read_additions(Reader& in) {
@@ -378,6 +401,10 @@ void Ledger::read_additions(Reader& in) {
     Decoder{in}(former.member, former.joined, former.muted);
     former.name = in.text();
     if (former.name.size() > kMaxNameBytes) in.fail();
+  }
+  for (std::set<MemberId>* members : {&lost_their_names_, &present_at_replacement_}) {
+    for (uint64_t left = in.varint_up_to(accounts_.size()); left > 0; --left)
+      members->insert(in.fixed<MemberId>());
   }
 }
 

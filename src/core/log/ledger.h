@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "core/link/transport.h"
 #include "core/log/entry.h"
@@ -32,6 +33,7 @@ enum class Verdict : uint8_t {
   kOldInvite,
   kBeyondStandIn,
   kReplacedInvite,
+  kNamePassedOn,
 };
 
 std::string_view explain(Verdict verdict);
@@ -128,6 +130,8 @@ class Ledger {
     }
     return last;
   }
+  // It has every right to the present invite, though it may hold an earlier one.
+  bool is_owed_invite(MemberId member) const;
   // It has been a member, and has not been kicked.
   bool may_read(MemberId member) const;
 
@@ -161,8 +165,10 @@ class Ledger {
 
   const Transport* transport_;
   std::map<MemberId, Account> accounts_;
-  std::vector<ReplacedRun> replaced_;     // oldest first
-  std::vector<FormerName> former_names_;  // likewise
+  std::vector<ReplacedRun> replaced_;          // oldest first
+  std::vector<FormerName> former_names_;       // likewise
+  std::set<MemberId> lost_their_names_;        // to a later join, while they were gone
+  std::set<MemberId> present_at_replacement_;  // the last
   Roster roster_;
   Summary summary_;  // but for its end
   std::optional<Secret> secret_;
