@@ -44,7 +44,7 @@ struct CallEvent {
 
     kState,           // state; text says why, when disconnected
     kHost,            // name
-    kParent,          // name, which is empty at the host
+    kParent,          // name, which is empty at the root
     kAcked,           // request; index, or 0 if the request is not in the log
     kRefused,         // request, text: it never will take effect
     kInvite,          // text: the new invite
@@ -151,7 +151,8 @@ class Call {
   // Returns the id that one kAcked or kRefused will carry.
   uint64_t request(Action action, std::string_view argument = {});
 
-  // The others get these bytes as they are. Throws std::length_error over 1,500 bytes.
+  // The others get these bytes, but for the exceptions in docs/cli.md, "Media ports".
+  // Throws std::length_error over 1,500 bytes.
   void send_rtp(Track track, std::span<const uint8_t> packet);
   // For a camera in two or three sizes, say so before sending it. Each listener then gets one size
   // at a time, renumbered as one stream. Layer 0 is the smallest.

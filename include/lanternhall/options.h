@@ -15,7 +15,7 @@ struct CallOptions {
   std::string listen;     // the one UDP socket. Default: any free port, IPv4 and IPv6
   std::string state_dir;  // default: a folder for this call and name under ~/.local/state
   std::string identity;   // the key's file, created if missing. Default: in the state folder
-  std::string region;     // the failure domain. Default: derived from the public address
+  std::string region;     // the failure domain. Default: inferred from address and round trips
 
   uint32_t uplink_kbps = 0;  // a claim, which is checked by measuring. 0: unknown
   uint32_t max_children = 8;

@@ -70,8 +70,7 @@ void add_call_options(CLI::App& command, CallOptions& call) {
            "Its log and votes (default: under ~/.local/state/lanternhall)");
   add_text(command, "--identity", "FILE", call.identity,
            "Its key, created if missing (default: in the state folder)");
-  add_text(command, "--region", "NAME", call.region,
-           "Its failure domain (default: from its public address)");
+  add_text(command, "--region", "NAME", call.region, "Its failure domain (default: inferred)");
   command
       .add_option("--uplink-kbps", call.uplink_kbps, "A claim about its uplink (default: found)")
       ->type_name("N")
