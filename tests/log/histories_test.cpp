@@ -641,13 +641,26 @@ TEST(Histories, AKickThatNeverCommittedKeepsNobodyFromItsTargetsHistory) {
   EXPECT_TRUE(says(call, moderator, "back"));
 }
 
+TEST(Histories, AHostsCompanionSaysThatItWaitsForTheRendezvousToo) {
+  Call call;
+  call.gather(2);
+  call.rendezvous_is_up = false;
+  call[0].start();
+  call.run_for(6s);
+
+  EXPECT_THAT(call[1].log().why_no_host(), HasSubstr("m0, to make sure at the rendezvous"));
+}
+
 TEST(Histories, ALoneHostWaitsWhileAnotherVersionMayBeGoingOn) {
   Call call;
-  call.gather(1);
+  call.gather(2);
+  for (const size_t gone : {1, 0}) leave(call, call[gone]);
   call.lists_another_version = true;
-  call[0].start();
+  for (const auto& node : call.nodes()) node->start();
   EXPECT_FALSE(says(call, call[0], "beside them", 1min));
-  EXPECT_THAT(call[0].log().why_no_host(), HasSubstr("another version"));
+  for (const auto& node : call.nodes()) {
+    EXPECT_THAT(node->log().why_no_host(), HasSubstr("another version"));
+  }
 
   call.lists_another_version = false;
   EXPECT_TRUE(says(call, call[0], "they have gone"));

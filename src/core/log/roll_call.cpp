@@ -68,7 +68,7 @@ void RollCall::on_answer(const Contact& from, HistoryId history, const RollAnswe
 void RollCall::start_over() {
   heard_.clear();
   listing_since_ = kNever;
-  lets_resume_ = false;
+  lets_resume_ = lists_another_version_ = false;
 }
 
 bool RollCall::is_fresh(const Heard& one) const { return replica_.now() - one.at <= kAnswerHolds; }
@@ -149,24 +149,36 @@ std::string RollCall::why_waiting() const {
   };
   if (replica_.leader.is_heard() || std::ranges::any_of(heard_, has_a_host)) return {};
   std::string why = why_voters_cannot_elect();
-  if (why.empty() && is_resuming()) {
+  if (why.empty()) why = why_nobody_resumes();
+  return why.empty() ? why : why + ". " + std::string(kOrStartAnew);
+}
+
+std::string RollCall::why_nobody_resumes() const {
+  if (lists_another_version_) {
+    return "someone with this invite runs another version of Lanternhall, and may be going on with "
+           "the call. It waits until all run one version, or they have left";
+  }
+  if (is_resuming()) {
     if (listing_since_ == kNever) {
-      why =
-          "the call waits for the rendezvous, which would know of other members and does not "
-          "answer";
-    } else if (lists_another_version_) {
-      why =
-          "someone with this invite runs another version of Lanternhall, and may be going on with "
-          "the call. It waits until all run one version, or they have left";
-    } else if (lists_a_silent_member_) {
-      why =
-          "the rendezvous lists a member who does not answer, and may hold newer events. One "
-          "that has crashed is listed for 25 s";
-    } else {
-      return "the call is about to go on, once it is sure that nobody else is in it";
+      return "the call waits for the rendezvous, which would know of other members and does not "
+             "answer";
+    }
+    return lists_a_silent_member_
+               ? "the rendezvous lists a member who does not answer, and may hold newer events. "
+                 "One "
+                 "that has crashed is listed for 25 s"
+               : "the call is about to go on, once it is sure that nobody else is in it";
+  }
+  const Heard newest = newest_log();
+  for (const NamedVoter& voter : newest.electors) {
+    const auto heard = heard_.find(voter.seat.member);
+    if (heard != heard_.end() && heard->second.said.last_writer &&
+        heard->second.boot != voter.seat.boot) {
+      return "the call waits for its last host, " + listed({voter.name}, "") +
+             ", to make sure at the rendezvous that it is not going on elsewhere";
     }
   }
-  return why.empty() ? why : why + ". " + std::string(kOrStartAnew);
+  return {};
 }
 
 std::string RollCall::why_voters_cannot_elect() const {

@@ -52,6 +52,7 @@ class RollCall {
   void consult_rendezvous();
   bool shows_a_newer_log(const Heard& one) const;
   std::string why_voters_cannot_elect() const;
+  std::string why_nobody_resumes() const;
 
   Replica& replica_;
   std::function<void(MemberId)> ask_;
