@@ -1,6 +1,6 @@
 # Video while every member uploads
 
-This is an open regression. Nothing has been tried against it yet.
+This regression has been [fixed](bugs/video-stops-while-everyone-uploads.md).
 
 ## How it was found
 The test that compares the swarm with the simulator among housemates failed 6 of 10 runs at fffa88c. In it every member's
@@ -26,4 +26,4 @@ So it came with one of the 27 changes to `src/` between c8992b8 and 64800ff, and
 ## What changed in the tests
 The comparison keeps its 20%, its seed and its timing, and plays 24 calls where it played 3. Real runs then gave 0.40 to 0.49
 against the simulator's 0.47. It says only that the two agree, so `test_tiles_go_on_while_everyone_uploads` asks for the
-released level, and is marked as failing until that is back.
+released level.

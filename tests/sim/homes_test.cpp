@@ -47,6 +47,17 @@ calls = [{name = "a", count = 4, size = 10, cameras = 8, layers_kbps = [150, 450
   EXPECT_GT(share(results.groups.at(0).audio_on_time, results.groups.at(0).audio_due), 0.995);
 }
 
+// Together they send more than any one uplink carries, so only a trial can show whose queue it is.
+TEST(Homes, ALargeCallStopsGivingWayWhenEveryHomeUploads) {
+  const check::Results results = run(R"(
+links = [{name = "l", weight = 1, up_kbps = 8000, down_kbps = 50000}]
+calls = [{name = "a", count = 2, size = 10, video_kbps = 600}]
+events = [{at_s = 1, do = "bulk", who = "all", direction = "up", for_s = 28}]
+)");
+
+  EXPECT_GT(frames_on_time(results), 0.8);
+}
+
 TEST(Homes, HousematesWithoutANatDoTheSame) {
   const check::Results results = run(R"(
 links = [{name = "house", weight = 1, up_kbps = 8000, down_kbps = 50000, household = 3},

@@ -37,6 +37,23 @@ TEST_P(AudioFirst, AThinListenerHearsTheTalkerAmongOpenMicrophones) {
   EXPECT_GT(voice_in_time(call, "thin", since), 0.98);
 }
 
+TEST_P(AudioFirst, ATalkerOnAThrottledUplinkIsHeardThoughItsCameraIsOn) {
+  Story call({.seed = GetParam(), .video_kbps = 900, .rtt_same_region_ms = 20});
+  call.join_all(numbered(3));
+  call.join(
+      "talker",
+      {.link = {
+           .name = "deep", .up_kbps = 8000, .down_kbps = 1e5, .queue_ms = 1000, .delay_ms = 5}});
+  call.give_floor("talker");
+  call.run_for(4s);
+  call.impair({"talker"}, {.up_kbps = 256});
+  call.run_for(10s);
+
+  const Time since = call.now();
+  call.run_for(15s);
+  EXPECT_GT(voice_in_time(call, "m0", since), 0.98);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, AudioFirst, testing::Values(1, 2, 3));
 
 }  // namespace

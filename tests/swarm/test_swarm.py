@@ -150,7 +150,6 @@ def test_housemates_downloads_and_cameras_across_machines_are_as_simulated(fleet
     assert 0.5 < share <= 1
 
 
-@pytest.mark.xfail(strict=True, reason="0.47, where 0.2.0 had 0.86: journal/everyone-uploads.md")
 def test_tiles_go_on_while_everyone_uploads(tmp_path: Path) -> None:
     scenario = tmp_path / "uploads.toml"
     scenario.write_text(EVERYONE_UPLOADS)

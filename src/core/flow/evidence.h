@@ -8,6 +8,8 @@ namespace lanternhall::flow {
 
 // With this much delay, loss is likely an overflow.
 inline constexpr Duration kOverflowDelay = 16ms;
+// With the way itself, audio would be late.
+inline constexpr Duration kUnbearableQueue = 250ms;
 // Loss this far above what is expected is more than chance.
 inline constexpr float kSuspectLoss = 0.12F;
 
@@ -18,9 +20,10 @@ struct Evidence {
   Duration round_trip{};
   double delivered_kbps = 0;
   Outcomes outcomes;
-  float return_loss = 0;        // trouble on the air or along the way mostly shows both ways
-  float excused_loss = 0;       // that has another likely cause
-  bool others_crowded = false;  // a contact sees a queue both ways to all of its own
+  float return_loss = 0;            // trouble on the air or along the way mostly shows both ways
+  float excused_loss = 0;           // that has another likely cause
+  std::optional<double> call_kbps;  // roughly what all members together send
+  bool others_crowded = false;      // a contact sees a queue both ways to all of its own
 };
 
 }  // namespace lanternhall::flow

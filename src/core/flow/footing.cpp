@@ -15,7 +15,7 @@ constexpr double kBeyondSustained = 1.5;
 
 }  // namespace
 
-Footing::Footing(bool claimed) : kbps_(claimed ? kNoLimit : kModestKbps) {}
+Footing::Footing(bool claimed) : claimed_(claimed), kbps_(claimed ? kNoLimit : kModestKbps) {}
 
 void Footing::on_train(const TrainResult& result, bool slowed, uint32_t rate_kbps) {
   if (kbps_ == kNoLimit || emptied_) return;
@@ -25,7 +25,7 @@ void Footing::on_train(const TrainResult& result, bool slowed, uint32_t rate_kbp
     collapsed_at_kbps_ = std::max(collapsed_at_kbps_, kbps_);
     return;
   }
-  if (rate_kbps < kFastestBelievedKbps) return;
+  if (claimed_ || rate_kbps < kFastestBelievedKbps) return;
   outran_at_kbps_ = std::max(outran_at_kbps_, result.kbps);
   if (proved_kbps_ <= kbps_) return;
   kbps_ = proved_kbps_;
@@ -40,9 +40,14 @@ void Footing::on_delivered(Time now, size_t bytes) {
   if (!emptied_) kbps_ = std::max(kbps_, static_cast<uint32_t>(kbps));
 }
 
+void Footing::on_claim_confirmed(uint32_t kbps) {
+  kbps_ = std::max(kbps_, kbps);
+  collapsed_at_kbps_ = std::max(collapsed_at_kbps_, kbps_);
+}
+
 // A bucket that has been emptied already bounds the rate.
 void Footing::on_collapse(uint32_t kbps) {
-  if (kbps_ == kNoLimit || emptied_) return;
+  if (emptied_) return;
   // A bucket runs dry at the same rate each time.
   const auto [low, high] = std::minmax({kbps, std::exchange(last_collapse_kbps_, kbps)});
   if (high < low * kSameRateWithin) proved_kbps_ = 0;

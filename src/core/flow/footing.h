@@ -21,6 +21,8 @@ class Footing {
   // `rate_kbps` is the throttle's, with this train taken into account.
   void on_train(const TrainResult& result, bool slowed, uint32_t rate_kbps);
   void on_delivered(Time now, size_t bytes);
+  // A check has shown this rate, and no bucket that a train can empty.
+  void on_claim_confirmed(uint32_t kbps);
   void on_collapse(uint32_t kbps);
   void on_soak(Time now, const Soak::Finding& finding);
 
@@ -32,6 +34,7 @@ class Footing {
   uint32_t ceiling_kbps() const { return emptied_ ? kbps_ : UINT32_MAX; }
 
  private:
+  bool claimed_;
   uint32_t kbps_;
   uint32_t outran_at_kbps_ = 0;  // of the fastest train, once the longest has passed unslowed
   uint32_t collapsed_at_kbps_ = UINT32_MAX;

@@ -12,7 +12,8 @@ constexpr double kCut = 0.92;
 constexpr double kFullUse = 0.8;
 constexpr double kSaturatedUse = 0.93;
 
-constexpr Duration kLongestDrain = 1s;
+constexpr double kThinKbps = 2 * Throttle::kLeastPaceKbps;
+constexpr double kLeastDrainingShare = 1. / 3;
 constexpr Duration kReceiptLag = 300ms;  // beyond the round trip, until receipts show a change
 constexpr Duration kLossCountedFor = 400ms;
 constexpr Duration kOneEpisode = 5s;
@@ -21,7 +22,6 @@ constexpr double kGrossOverload = 2;
 constexpr double kDeepCut = 1. / 3;
 constexpr double kPlainExcess = 0.25;
 constexpr Duration kLongerThanAStall = 1s;
-constexpr Duration kUnbearableQueue = 250ms;  // with the way itself, audio would be late
 
 // A queue that overflows is someone else's only if this peer did make room for this much of it.
 constexpr double kRealBackOff = 0.6;
@@ -50,7 +50,9 @@ uint32_t bounded(double kbps) {
 
 }  // namespace
 
-Time Throttle::Trial::drained() const { return began + std::min(queue, kLongestDrain); }
+Time Throttle::Trial::drained() const {
+  return began + scaled(std::min(queue, kLongestDrain), slowness);
+}
 
 Time Throttle::Trial::shows() const { return drained() + round_trip + kReceiptLag; }
 
@@ -68,7 +70,8 @@ bool Throttle::congested() const {
 // Shedding takes time, so gross overload waits only for a second look, not for the verdict.
 uint32_t Throttle::cap_kbps() const {
   const bool gross = trial_ && trial_->gross() && (reviewed_ > trial_->began || loss_.unusual());
-  return std::min(share_kbps_, gross ? bounded(trial_->carried_kbps()) : kNoLimit);
+  return std::min({share_kbps_, crowd_.foreign(reviewed_) ? crowd_.kbps() : kNoLimit,
+                   gross ? bounded(trial_->carried_kbps()) : kNoLimit});
 }
 
 void Throttle::measure_use(Time now) {
@@ -146,8 +149,12 @@ bool Throttle::has_filled_queue(Time now, const Evidence& evidence) const {
 // Where others see it too, even one who sends no video gives way, or children would come to it and
 // send the queue as much.
 void Throttle::yield_to_crowd(Time now, const Evidence& evidence, bool harmed) {
-  const bool hurts = harmed || evidence.delay >= 2 * kStandingQueue ||
-                     loss_.recent() >= loss_.random() + kSuspectLoss / 2;
+  const bool loses = loss_.recent() >= loss_.random() + kSuspectLoss / 2;
+  if (loses) crowd_.on_loss(now);
+  if (crowd_.share_if_foreign(now, evidence, loss_.unusual(), bounded(rate_.kbps * kFairShare))) {
+    return apply_pace(now);
+  }
+  const bool hurts = harmed || loses || evidence.delay >= 2 * kStandingQueue;
   const bool sends_video =
       sent_.kbps() - essential_.kbps() >= kLeastKbps && evidence.delivered_kbps > 0;
   if (!hurts || !(sends_video || crowded()) || !crowd_.give_way(now, evidence, essential_.kbps()))
@@ -187,6 +194,8 @@ void Throttle::watch_backlog(Time now, const Evidence& evidence) {
 // A slower pace alone would take seconds to empty a deep queue, so video also waits for its length.
 void Throttle::begin_trial(Time now, Symptom symptom, const Evidence& evidence, float random_loss) {
   const Duration queue = symptom == Symptom::kQueue ? evidence.queue.value_or(0us) : evidence.delay;
+  const double draining = 1 - essential_.kbps() / evidence.delivered_kbps;
+  const bool thin = evidence.delivered_kbps < kThinKbps;
   const Trial& trial =
       trial_.emplace(Trial{.symptom = symptom,
                            .began = now,
@@ -196,6 +205,7 @@ void Throttle::begin_trial(Time now, Symptom symptom, const Evidence& evidence, 
                            .delivered_kbps = evidence.delivered_kbps,
                            .sent_kbps = sent_.kbps(),
                            .least_delivered_kbps = evidence.delivered_kbps * kMostCorrection,
+                           .slowness = thin ? 1 / std::max(draining, kLeastDrainingShare) : 1,
                            .random_loss = random_loss});
   pacer_.hold_until(trial.drained());
   apply_pace(now);
@@ -301,6 +311,7 @@ void Throttle::apply_pace(Time now) {
   if (sharing()) kbps = std::min(kbps, bounded(share_kbps_ * kPaceBeyondShare));
   if (trial_) kbps = std::min(kbps, bounded(trial_->carried_kbps() * kCut));
   pacer_.set_rate(now, std::max(kbps, kLeastPaceKbps));
+  thin_.set_rate(now, kbps < kLeastPaceKbps ? kbps : kNoLimit);
 }
 
 }  // namespace lanternhall::flow

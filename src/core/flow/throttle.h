@@ -30,10 +30,15 @@ class Throttle {
   Throttle(Rate rate, uint8_t patience)
       : pacer_(rate.pace_kbps), rate_(rate), patience_(patience) {}
 
-  Time clear_at(Time now, Priority priority) const { return pacer_.clear_at(now, priority); }
+  Time clear_at(Time now, Priority priority) const {
+    const Time clear = pacer_.clear_at(now, priority);
+    const bool keeps_least_pace = priority <= Priority::kAudio || priority == Priority::kBulk;
+    return keeps_least_pace ? clear : std::max(clear, thin_.clear_at(now, priority));
+  }
   void charge(Time now, size_t wire_bytes, Priority priority) {
     if (priority == Priority::kTrain) return;
     pacer_.charge(now, wire_bytes, priority);
+    if (thin_.backlog(now) < kLongestDrain) thin_.charge(now, wire_bytes, priority);
     sent_.add(wire_bytes);
     if (priority <= Priority::kAudio) essential_.add(wire_bytes);
   }
@@ -67,6 +72,8 @@ class Throttle {
   void set_rate(Time now, Rate rate);
 
  private:
+  static constexpr Duration kLongestDrain = 1s;
+
   enum class Symptom : uint8_t { kQueue, kLoss };
 
   struct Trial {
@@ -79,6 +86,7 @@ class Throttle {
     double sent_kbps = 0;  // before it began
     Duration drainable{};  // how much of a queue of its own the peer has made room for since
     double least_delivered_kbps = 0;  // that later receipts may correct it to
+    double slowness = 1;              // with which the queue drains, since audio and control go on
     float random_loss = 0;
     bool overflowed = false;  // by more than a flow that backs off on loss would cause
 
@@ -105,6 +113,7 @@ class Throttle {
   void apply_pace(Time now);
 
   Pacer pacer_;
+  Pacer thin_;  // for video, on a link that is slower than the least pace
   RateMeter sent_;
   RateMeter essential_;  // control and audio
   Rate rate_;

@@ -46,6 +46,9 @@ void Traffic::review() {
   other_.add(courier_.take_other_bytes());
   other_.sample(span, kOtherTrafficMemory);
   courier_.downlink().beside_feed.sample(span, flow::Downlink::kMemory);
+  const uint32_t arrived = courier_.downlink().gauge.bytes_arrived();
+  received_.add(arrived - std::exchange(bytes_arrived_, arrived));
+  received_.sample(span, flow::Downlink::kMemory);
   review_due_ = now + flow::Throttle::kReviewInterval;
   if (now >= housemates_due_) find_housemates();
   gather_witnesses();
@@ -205,6 +208,7 @@ flow::Evidence Traffic::uplink_evidence(const OwnQueues& own) {
   flow::Outcomes elsewhere;
   double elsewhere_kbps = 0;
   double streamed_kbps = 0;
+  double feed_kbps = received_.kbps();
   float streams = 0;
   for (const Witness& witness : witnesses_) {
     if (!witness.beyond_uplink) continue;
@@ -221,10 +225,12 @@ flow::Evidence Traffic::uplink_evidence(const OwnQueues& own) {
     (its_own ? elsewhere : all.outcomes) += path.outcomes;
     elsewhere_kbps += its_own ? throttle.sent_kbps() : 0;
     streamed_kbps += throttle.sent_kbps();
+    feed_kbps = std::max(feed_kbps, throttle.sent_kbps());
     all.delivered_kbps += path.delivered_kbps;
     all.return_loss += (path.return_loss - all.return_loss) / ++streams;
   }
   if (streams > 2 && elsewhere_kbps > streamed_kbps * kMostOfTheTraffic) all.outcomes += elsewhere;
+  all.call_kbps = feed_kbps * static_cast<double>(directory_.contacts().size());
   if (streams == 0) all.excused_loss = 1;
   trickled_.sample(flow::Throttle::kReviewInterval, 3 * flow::Throttle::kReviewInterval);
   all.delivered_kbps += trickled_.kbps();

@@ -58,6 +58,8 @@ class Traffic {
   flow::LagMeter lag_;
   Budget budget_;
   flow::RateMeter other_;
+  flow::RateMeter received_;
+  uint32_t bytes_arrived_ = 0;
   flow::RateMeter trickled_;  // delivered to contacts that get too little to have a rate
   uint32_t sharers_ = 1;      // of the uplink, this peer included
   MemberId second_witness_ = kNobody;

@@ -10,9 +10,13 @@ constexpr double kLeastNeedKbps = 1000;
 constexpr Duration kTroubledFor = 10s;
 constexpr double kHeadroom = 2;
 
-constexpr size_t kLongestCheck = 40;
+constexpr size_t kFirstCheck = 40;
+constexpr double kCheckGrowth = 2.5;
+constexpr double kOutrunsBy = 1.5;
+constexpr Duration kFirstClaimRest = 2s;
+constexpr Duration kLongestClaimRest = 128s;
 constexpr Duration kCheckPause = 500ms;
-constexpr uint8_t kMostCheckTrains = 6;
+constexpr uint8_t kMostCheckTrains = 8;
 constexpr double kRefutedBelow = 0.88;
 constexpr double kFastestTimedKbps = 25'000;  // a faster train is over too soon to time well
 constexpr double kRefutedShare = 0.96;
@@ -62,6 +66,15 @@ bool Trains::checking_claim() const {
   return context_.config.uplink_kbps != 0 && !claim_.done && claim_.trains < kMostCheckTrains;
 }
 
+// Short trains bring pictures back after a collapse, but a bucket that has refilled passes those.
+void Trains::renew_claim_check() {
+  const flow::Bottleneck& uplink = courier_.uplink();
+  if (context_.config.uplink_kbps == 0 || checking_claim() || context_.now < claim_.next) return;
+  const bool risen = uplink.footing.kbps() < uplink.throttle.rate().kbps * kRefutedBelow;
+  if (risen && !uplink.throttle.congested() && !uplink.throttle.crowded())
+    claim_ = {.first = false};
+}
+
 void Trains::measure_uplink() {
   const Time now = context_.now;
   flow::Bottleneck& uplink = courier_.uplink();
@@ -80,11 +93,14 @@ void Trains::measure_uplink() {
   const uint32_t enough_kbps = lags ? needed_kbps(uplink.throttle) : enough_kbps_;
   auto shape = uplink.ascent.train_due(now, uplink.throttle,
                                        std::min(enough_kbps, uplink.footing.ceiling_kbps()));
+  renew_claim_check();
   const bool checks = !shape && checking_claim() && now >= claim_.next;
-  if (checks) {
-    shape = flow::TrainShape::to_vouch_for(uplink.throttle.kbps());
-    shape->cars = std::min(shape->cars, kLongestCheck);
+  if (checks && claim_.trains == 0) {
+    claim_.kbps = claim_.first ? context_.config.uplink_kbps : uplink.throttle.rate().kbps;
+    claim_.shape = flow::TrainShape::to_vouch_for(uplink.throttle.kbps());
+    claim_.shape.cars = std::min(claim_.shape.cars, kFirstCheck);
   }
+  if (checks) shape = claim_.shape;
   if (!shape) return;
   Link* link =
       timekeeper(std::max(static_cast<uint32_t>(shape->vouched_kbps()), uplink.throttle.kbps()));
@@ -129,17 +145,37 @@ void Trains::on_result(Link& from, Reader& body) {
 }
 
 void Trains::check_claim(uint32_t kbps) {
-  const double claimed_kbps = context_.config.uplink_kbps;
+  const double claimed_kbps = claim_.kbps;
+  flow::Bottleneck& uplink = courier_.uplink();
+  const bool outran = kbps >= std::min(kOutrunsBy * claimed_kbps, kFastestTimedKbps);
+  if (outran && claim_.shape.cars < flow::kLongestTrain) {
+    claim_.shape = flow::TrainShape::to_vouch_for(claim_.shape.vouched_kbps() * kCheckGrowth);
+    claim_.next = context_.now;
+    return;
+  }
+  if (outran || kbps >= kRefutedBelow * claimed_kbps) {
+    claim_rest_ = {};
+    uplink.footing.on_claim_confirmed(claim_.kbps);
+    return end_claim_check();
+  }
   claim_.fastest_kbps = std::max(claim_.fastest_kbps, kbps);
-  claim_.done = kbps >= std::min(kRefutedBelow * claimed_kbps, kFastestTimedKbps);
-  if (claim_.done || kbps >= claim_.timed_up_to_kbps || ++claim_.refutations < 2) return;
-  claim_.done = true;
-  flow::Throttle& throttle = courier_.uplink().throttle;
+  // One slow train is reason enough to leave things as the collapse did.
+  if (!claim_.first) return end_claim_check();
+  if (kbps >= claim_.timed_up_to_kbps || ++claim_.refutations < 2) return;
+  end_claim_check();
+  flow::Throttle& throttle = uplink.throttle;
   const auto found_kbps = static_cast<uint32_t>(
       std::max(claim_.fastest_kbps * kRefutedShare, claimed_kbps * kDeepestRefutation));
   throttle.set_rate(context_.now, {std::min(throttle.rate().kbps, found_kbps),
                                    std::min(throttle.rate().pace_kbps, found_kbps)});
-  courier_.uplink().ascent.settle(context_.now, context_.random);
+  uplink.footing.on_collapse(found_kbps);
+  uplink.ascent.settle(context_.now, context_.random);
+}
+
+void Trains::end_claim_check() {
+  claim_.done = true;
+  claim_.next = context_.now + claim_rest_;
+  claim_rest_ = std::clamp(2 * claim_rest_, kFirstClaimRest, kLongestClaimRest);
 }
 
 // The nearest answer soonest, and so the least padding is under way when the bucket runs dry.

@@ -22,9 +22,13 @@ class Trains {
   Time deadline() const;
 
  private:
-  // One train can confirm a claim. It takes two to refute one.
+  // One train can confirm a claim. It takes two to refute one. A train that runs far ahead of the
+  // claim may have fitted a shaper's bucket, so a longer one follows.
   struct ClaimCheck {
     Time next = kLongAgo;
+    bool first = true;  // and not of a rate that has come back after a collapse
+    uint32_t kbps = 0;
+    flow::TrainShape shape;
     double timed_up_to_kbps = 0;  // above this, the timekeeper's own link may have set the rate
     uint32_t fastest_kbps = 0;
     uint8_t refutations = 0;
@@ -40,7 +44,9 @@ class Trains {
   void begin_soak();
   void go_on_soaking();
   bool checking_claim() const;
+  void renew_claim_check();
   void check_claim(uint32_t kbps);
+  void end_claim_check();
 
   Context& context_;
   const Identity& identity_;
@@ -51,6 +57,7 @@ class Trains {
   uint8_t last_id_ = 0;
   bool timed_on_lan_ = false;
   ClaimCheck claim_;
+  Duration claim_rest_{};
   MemberId awaited_from_ = kNobody;
   std::unique_ptr<flow::Soak> soak_;
 };

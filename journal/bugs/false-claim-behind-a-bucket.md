@@ -1,0 +1,21 @@
+# A false claim behind a token bucket won the root again and again
+
+**Found by** the random search, and then by independent testing on real processes.
+
+**How it showed.** A member claims 8 Mbit/s and has 2, behind a bucket of 64 kB. It was made the root, its link
+collapsed, the root moved away, and seconds later it read 8 Mbit/s and won again.
+
+**Cause.** The check of a claim was one train of at most 46 kB, which fits the bucket. So did the trains that raise the
+rate after a cut, since they stop at the claim. The footing, which guards against this on other links, ignored claims.
+
+**Fix.** A check that runs far ahead of the claim proves nothing, so a longer one follows, up to 255 datagrams. A
+refutation or a collapse now lowers a claimed link's footing. When short trains have raised the rate again, the check is
+run again, with growing pauses, and only that or a train that the line has slowed brings back the room.
+
+Only pictures follow the short trains, so they return as soon after a passing cap as they did.
+
+**Left.** A bucket that outlasts the longest train, of 296 kB, still passes a false claim. Claimed links are not padded.
+
+**Test.** `AFalseClaim.BehindABucketIsLoweredAndStaysSo`, with buckets of 64 and 160 kB.
+
+**Cost.** A member whose link is much faster than its claim, or than 25 Mbit/s, sends about 460 kB of trains once, not 46.
