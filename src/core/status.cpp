@@ -45,6 +45,8 @@ PeerState Status::derive() const {
   // Until then it can name nobody, so the application has neither a root nor media.
   const bool caught_up = !log_.roster().members().empty();
   if (now - fresh_at_ < kRecoveringAfter && hosted && caught_up) return PeerState::kConnected;
+  // As the root it was fed by its own beacons, for seconds in which it heard nothing in time.
+  if (links_.budget().deaf) return PeerState::kDisconnected;
   if (now - started_ >= kDisconnectedAfter && (!hosted || now - fed_at_ >= kDisconnectedAfter)) {
     return PeerState::kDisconnected;
   }
@@ -57,6 +59,7 @@ std::string Status::why_disconnected() const {
     const std::string awaited = log_.awaited();
     return awaited.empty() ? trouble : trouble + ". Meanwhile " + awaited;
   }
+  if (links_.budget().deaf) return "this peer's downlink loses most datagrams, or is a second late";
   if (now - log_.hosted_at() >= kDisconnectedAfter) return log_.why_no_host();
   if (now - log_.current_at() >= kDisconnectedAfter) {
     return "this peer is seconds behind on the call's events, and is catching up";

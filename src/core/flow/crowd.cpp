@@ -9,6 +9,7 @@ constexpr double kCut = 0.8;
 constexpr Duration kSettles = 500ms;
 constexpr Duration kShowsWithin = 2s;          // beyond the time that the queue takes to drain
 constexpr Duration kLongerThanABurst = 700ms;  // a keyframe overflows a queue that others keep full
+constexpr double kModestBeyondShare = 1.6;
 constexpr Duration kForeignFor = 2s;
 constexpr Duration kRemembered = 5s;
 constexpr Duration kRest = 1s;
@@ -30,7 +31,8 @@ bool Crowd::remembered(Time now) const { return now < remembered_until_; }
 
 void Crowd::on_seen(Time now) { remembered_until_ = now + kRemembered; }
 
-// A call that needs no more than its share is an unlikely cause, and is spared the trial.
+// A call that would fit this peer's link all together is an unlikely cause, and is spared the
+// trial.
 bool Crowd::share_if_foreign(Time now, const Evidence& evidence, bool overflows,
                              uint32_t share_kbps) {
   overflowing_since_ = overflows ? std::min(overflowing_since_, now) : kNever;
@@ -38,16 +40,17 @@ bool Crowd::share_if_foreign(Time now, const Evidence& evidence, bool overflows,
     foreign_until_ = spared_until_ = kLongAgo;
     return false;
   }
-  const bool modest =
-      evidence.call_kbps.value_or(kNoLimit) <= share_kbps && now - gave_way_at_ > kRemembered;
+  const bool modest = evidence.call_kbps.value_or(kNoLimit) <= share_kbps * kModestBeyondShare &&
+                      now - gave_way_at_ > kRemembered;
   if (modest) spared_until_ = now + kForeignFor;
   const bool in_vain = now >= shows_at_ && evidence.delay > first_delay_ / 2;
-  if (in_vain || foreign(now)) {
+  if (in_vain || now < foreign_until_) {
     foreign_until_ = now + kForeignFor;
   } else if (now >= spared_until_ || evidence.delay >= kUnbearableQueue) {
     return false;
   }
   shows_at_ = kNever;
+  shares_until_ = now + kForeignFor;
   kbps_ = share_kbps;
   return true;
 }
@@ -57,6 +60,7 @@ void Crowd::on_loss(Time now) { shows_at_ = std::max(shows_at_, now + kRest); }
 bool Crowd::give_way(Time now, const Evidence& evidence, double essential_kbps) {
   if (now - gave_way_at_ < kSettles) return false;
   gave_way_at_ = now;
+  shares_until_ = kLongAgo;
   if (shows_at_ == kNever) {
     shows_at_ = now + evidence.delay + kShowsWithin;
     first_delay_ = evidence.delay;

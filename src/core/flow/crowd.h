@@ -15,8 +15,8 @@ class Crowd {
   // It has shown lately, so a queue is most likely that one again.
   bool remembered(Time now) const;
 
-  // Giving way has lately not helped.
-  bool foreign(Time now) const { return now < foreign_until_; }
+  // The limit is a share beside other flows, and members who are idle have theirs to spare.
+  bool shares(Time now) const { return now < shares_until_; }
 
   void on_seen(Time now);
   // Some who send through it do not back off, as the call itself does only slowly.
@@ -37,6 +37,7 @@ class Crowd {
   Duration first_delay_{};  // of that run
   Time overflowing_since_ = kNever;
   Time spared_until_ = kLongAgo;
+  Time shares_until_ = kLongAgo;
   Time foreign_until_ = kLongAgo;
 };
 

@@ -29,6 +29,7 @@ Duration Inflow::on_datagram(Time now, const Arrival& arrival, Downlink& downlin
     size_period_ends_ = now + kSizePeriod;
   }
   largest_ = std::max(largest_, static_cast<uint16_t>(arrival.wire_bytes));
+  if (arrival.gaps_are_loss) after_gap_ = arrival.advance > 1;
   size_t lost = 0;
   if (arrival.gaps_are_loss && now - last_arrival_ < kOutage) {
     lost = std::max<uint64_t>(arrival.advance, 1) - 1;

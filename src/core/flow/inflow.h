@@ -42,6 +42,8 @@ class Inflow {
 
   float loss(const Downlink& downlink) const { return loss_.share(downlink.loss.share(0)); }
   uint16_t lost() const { return lost_; }
+  // Datagrams went missing just before the newest, even if that took a long silence.
+  bool after_gap() const { return after_gap_; }
   // Unknown after a stall, whose backlog says nothing about the link's rate.
   std::optional<Duration> queue(Time now) const;
   Duration rise() const { return delay_.rise(); }
@@ -67,6 +69,7 @@ class Inflow {
   uint16_t lost_ = 0;
   uint16_t largest_ = 0;
   uint16_t earlier_largest_ = 0;
+  bool after_gap_ = false;
   bool told_of_queue_ = false;
   bool told_to_yield_ = false;
   uint8_t told_edition_ = 0;

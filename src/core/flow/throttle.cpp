@@ -13,6 +13,7 @@ constexpr double kFullUse = 0.8;
 constexpr double kSaturatedUse = 0.93;
 
 constexpr double kThinKbps = 2 * Throttle::kLeastPaceKbps;
+constexpr double kThinUse = 0.7;  // so few datagrams tell a rate only roughly
 constexpr double kLeastDrainingShare = 1. / 3;
 constexpr Duration kReceiptLag = 300ms;  // beyond the round trip, until receipts show a change
 constexpr Duration kLossCountedFor = 400ms;
@@ -58,6 +59,11 @@ Time Throttle::Trial::shows() const { return drained() + round_trip + kReceiptLa
 
 bool Throttle::Trial::gross() const { return sent_kbps > kGrossOverload * carried_kbps(); }
 
+// Beside so much audio no trial could show more, and an acquittal would bring the video back.
+bool Throttle::Trial::drowned_audio() const {
+  return gross() && slowness > 1 && queue >= 2 * kUnbearableQueue;
+}
+
 bool Throttle::nearly_full() const { return sent_.kbps() > kFullUse * pacer_.kbps(); }
 
 bool Throttle::is_deep_cut(double kbps) const { return kbps < rate_.kbps * kDeepCut; }
@@ -70,7 +76,7 @@ bool Throttle::congested() const {
 // Shedding takes time, so gross overload waits only for a second look, not for the verdict.
 uint32_t Throttle::cap_kbps() const {
   const bool gross = trial_ && trial_->gross() && (reviewed_ > trial_->began || loss_.unusual());
-  return std::min({share_kbps_, crowd_.foreign(reviewed_) ? crowd_.kbps() : kNoLimit,
+  return std::min({share_kbps_, crowd_.shares(reviewed_) ? crowd_.kbps() : kNoLimit,
                    gross ? bounded(trial_->carried_kbps()) : kNoLimit});
 }
 
@@ -236,7 +242,7 @@ bool Throttle::judge_queue(Time now, Trial& trial, const Evidence& evidence) {
     return false;
   }
   const bool backed_off = trial.drainable >= scaled(trial.queue, kRealBackOff);
-  const bool guilty = shortened || (trial.overflowed && trial.gross()) ||
+  const bool guilty = shortened || trial.drowned_audio() || (trial.overflowed && trial.gross()) ||
                       (!backed_off && (loss_.unusual() || trial.gross()));
   if (guilty) {
     convict(now, trial);
@@ -276,7 +282,7 @@ void Throttle::convict(Time now, const Trial& trial) {
   rate_.pace_kbps = bounded(full_at_kbps_ * kCut);
   rate_.kbps = std::min({rate_.kbps, rate_.pace_kbps, bounded(trial.delivered_kbps * kCut)});
   // A share of the former rate has just been tried, and was far too much.
-  if (sharing() && trial.gross()) former_ = rate_;
+  if ((sharing() && trial.gross()) || trial.drowned_audio()) former_ = rate_;
   sent_at_cut_kbps_ = trial.sent_kbps;
   share_kbps_ = kNoLimit;
 }
@@ -311,7 +317,9 @@ void Throttle::apply_pace(Time now) {
   if (sharing()) kbps = std::min(kbps, bounded(share_kbps_ * kPaceBeyondShare));
   if (trial_) kbps = std::min(kbps, bounded(trial_->carried_kbps() * kCut));
   pacer_.set_rate(now, std::max(kbps, kLeastPaceKbps));
-  thin_.set_rate(now, kbps < kLeastPaceKbps ? kbps : kNoLimit);
+  const uint32_t lasting_kbps = std::min(kbps, rate_.kbps);
+  const bool thin = lasting_kbps < kThinKbps && essential_.kbps() > lasting_kbps / 2.;
+  thin_.set_rate(now, thin ? bounded(lasting_kbps * kThinUse) : kNoLimit);
 }
 
 }  // namespace lanternhall::flow

@@ -93,6 +93,7 @@ class Throttle {
     Time drained() const;
     Time shows() const;  // in receipts
     bool gross() const;  // far more was sent than got through
+    bool drowned_audio() const;
     double carried_kbps() const { return delivered_kbps / (1 - random_loss); }
   };
 
@@ -113,7 +114,7 @@ class Throttle {
   void apply_pace(Time now);
 
   Pacer pacer_;
-  Pacer thin_;  // for video, on a link that is slower than the least pace
+  Pacer thin_;  // for video, on a link that audio and control nearly fill
   RateMeter sent_;
   RateMeter essential_;  // control and audio
   Rate rate_;

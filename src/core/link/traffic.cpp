@@ -61,6 +61,7 @@ void Traffic::review() {
   review_bottlenecks(own);
   courier_.downlink().crowded = uplink.in_a_crowd();
   if (uplink.crowded()) courier_.downlink().gauge.on_crowd(now);
+  hearing_.review(now, directory_, courier_.downlink().loss.share(0));
   revise_budget();
 }
 
@@ -292,7 +293,8 @@ void Traffic::revise_budget() {
              .other_kbps = static_cast<uint32_t>(other_.kbps()),
              .nearly_full = uplink.nearly_full(),
              .congested = uplink.congested(),
-             .crowded = uplink.crowded()};
+             .crowded = uplink.crowded(),
+             .deaf = hearing_.deaf() && !uplink.crowded()};
 }
 
 }  // namespace lanternhall::link

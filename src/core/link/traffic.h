@@ -2,6 +2,7 @@
 
 #include "core/flow/lag_meter.h"
 #include "core/link/courier.h"
+#include "core/link/hearing.h"
 
 namespace lanternhall::link {
 
@@ -56,6 +57,7 @@ class Traffic {
   std::vector<Witness> witnesses_;
   std::vector<Duration> scratch_;
   flow::LagMeter lag_;
+  Hearing hearing_;
   Budget budget_;
   flow::RateMeter other_;
   flow::RateMeter received_;

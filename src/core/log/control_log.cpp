@@ -190,7 +190,7 @@ void ControlLog::poll_roles() {
   if (leader_) knock_at_own_door();
   if (leader_) {
     if (leave_by_ != kNever) leader_->hand_over_now();
-    if (!leader_->poll(alarm_)) {
+    if (!leader_->poll(alarm_) || replica_.transport.budget().deaf) {
       step_down();
       alarm_.no_later_than(replica_.now());
     }

@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kParentSuspect = 200ms;
 constexpr float kLossWorthAHedge = 0.05F;
+constexpr uint32_t kThinUplinkKbps = 400;
 constexpr Duration kRateMemory = 1s;
 // The figure sets the room for children, so it follows only changes of this much.
 constexpr double kRateMargin = 0.2;
@@ -81,6 +82,10 @@ void Uploads::retarget() {
   } else if (speaking) {
     wanted = {context_.place.is_root ? kNobody : context_.place.root, context_.place.backup};
   }
+  // On so thin an uplink, a queue drains twice as fast without the backup's copy.
+  const bool choked = outlet_.budget().congested && outlet_.budget().kbps < kThinUplinkKbps &&
+                      !outlet_.budget().crowded && transport_.self().profile.lag_ms > 0;
+  if (choked && !context_.place.in_transfer) wanted[1] = kNobody;
   // A relayed path to the backup may run through the very root whose death it is for.
   const Contact* backup = transport_.find(wanted[1]);
   const bool by_standby = backup != nullptr && backup->path != Path::kDirect &&

@@ -84,7 +84,7 @@ void Role::step_down() {
 // A host needs a root even if it feeds nobody, but one that departs leaves that to its successor.
 bool Role::eligible() const {
   const ControlLog& log = around_.log;
-  if (log.incarnation() == 0) return false;
+  if (log.incarnation() == 0 || around_.transport.budget().deaf) return false;
   if (departing()) return log.hosting() && log.best_successor({}) == kNobody;
   return log.hosting() || takes_children();
 }
@@ -235,7 +235,7 @@ Audience Role::audience() const {
   const bool hears = std::ranges::any_of(around_.transport.contacts(), [&](const Contact& other) {
     return other.last_heard > lately;
   });
-  return hears ? Audience::kCall : Audience::kUnheard;
+  return hears && !around_.transport.budget().deaf ? Audience::kCall : Audience::kUnheard;
 }
 
 // In every state of a root: its beacon, and its call to those who do not follow it.

@@ -12,7 +12,7 @@ inline constexpr Duration kLongestProclaimInterval = 200ms;
 enum class Audience : uint8_t {
   kCall,
   kNone,     // it has no members and is no working host, so they are no sign of the call
-  kUnheard,  // it hears nobody, so it sends none
+  kUnheard,  // it hears nobody well enough, so it sends none
 };
 
 // This peer's one source of media: an active parent, its own epoch as the root, or nothing.

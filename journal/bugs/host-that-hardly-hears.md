@@ -1,0 +1,27 @@
+# A host that hardly heard kept the call late or broken
+
+**Found by** independent testing of faults that leave a member half working.
+
+**How it showed.** The host's downlink is throttled to 256 kbit/s behind 2 s of buffer, or loses nine datagrams in ten.
+Everyone else is well off, but hears the talker 2 s late for over 11 s, or gets half of its audio, and all say `connected`.
+A downlink that died altogether was mended at once.
+
+**Cause.** The root's beacons still arrived, fresh, so nobody suspected it. The root itself gave up only if it heard
+nobody at all. A planned transfer needs answers, which came through the same downlink.
+
+**Fix.** The peer that has the evidence acts on it. `Hearing` finds that most contacts' datagrams come over a second late,
+or that 70% are lost. The peer then stops originating and hosting, so the ordinary recovery from a dead host takes over.
+It says `disconnected` at once, since its own beacons had kept it `connected` until then.
+
+**What failed.** Each contact's own figure for loss. A child that reports ten times a second is heard once a second, and
+a gap after so long a silence counts as an outage, so the figure hardly moved. Each contact now votes by whether its newest
+datagram followed a gap. The loss of all datagrams together would not do alone, since one talker's bad uplink can make most of it.
+
+**Left.** A queue of under 1 s, or loss of under 70%, is still left to a planned transfer, which can be slow. When a path's
+delay jumped by 2 s in one step, the deposed host took 8 s to say `disconnected`.
+
+**Tests.** `ADeafHost` in `tests/stories/deaf_host_test.cpp`, all six of which fail without the verdict. On real processes the
+throttled host now costs 1.5 s, and the others get all of the audio under the lossy one.
+
+**Cost.** A host with a download behind over a second of buffer is replaced with a gap, as if it had died. If everyone
+loses over 70%, the call has no root.

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "core/link/directory.h"
+
+namespace lanternhall::link {
+
+// Whether this peer's downlink brings so little, or so late, that it can serve nobody. Those whom
+// it serves cannot tell, since what it sends arrives as well as ever.
+class Hearing {
+ public:
+  // `loss` is that of all that comes to this peer.
+  void review(Time now, const Directory& directory, float loss);
+  bool deaf() const { return deaf_; }
+
+ private:
+  Time late_since_ = kNever;
+  Time lossy_since_ = kNever;
+  int lossy_votes_ = 0;
+  bool deaf_ = false;
+};
+
+}  // namespace lanternhall::link

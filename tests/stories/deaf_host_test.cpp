@@ -1,0 +1,53 @@
+#include "open_microphones.h"
+
+// The host's downlink becomes useless, while all that it sends still arrives.
+namespace lanternhall::story {
+namespace {
+
+class ADeafHost : public testing::TestWithParam<uint64_t> {
+ protected:
+  void SetUp() override {
+    call.join_all(all);
+    call.give_floor("m7");
+    call.run_for(4s);
+    call.mark();
+  }
+
+  void expect_the_others_to_hear_for(Duration length) {
+    const Time since = call.now();
+    call.run_for(length);
+    EXPECT_NE(call.host(), "m0");
+    for (size_t seat = 1; seat < 7; ++seat) {
+      EXPECT_GT(voice_in_time(call, all[seat], since), 0.97) << all[seat];
+      EXPECT_EQ(call.state(all[seat]), PeerState::kConnected) << all[seat];
+    }
+  }
+
+  const Names all = numbered(8);
+  Random random{GetParam()};
+  Story call{{.seed = GetParam(), .rtt_same_region_ms = 20}};
+};
+
+TEST_P(ADeafHost, WhoseDownlinkFillsToTwoSecondsIsReplaced) {
+  for (int step = 0; step < 50; ++step) {
+    call.delay(kEverything, 40ms).to("m0");
+    call.run_for(20ms);
+  }
+  // The checker knows of no rule, and would take m0 for an orphan after 6 s.
+  call.run_for(3500ms);
+  expect_the_others_to_hear_for(1400ms);
+  EXPECT_EQ(call.state("m0"), PeerState::kDisconnected);
+}
+
+TEST_P(ADeafHost, ThatHearsOneDatagramInTenIsReplaced) {
+  call.lose(kEverything).to("m0").only_if([&](Reader) { return random.chance(0.9); });
+  call.run_for(6s);
+  expect_the_others_to_hear_for(15s);
+  call.heal();
+  EXPECT_TRUE(call.settle());
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ADeafHost, testing::Values(1, 2, 3));
+
+}  // namespace
+}  // namespace lanternhall::story
