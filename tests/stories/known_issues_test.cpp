@@ -1,0 +1,42 @@
+#include <gtest/gtest-spi.h>
+
+#include "open_microphones.h"
+
+// Promises that are still broken. Each test fails once its promise is kept.
+namespace lanternhall::story {
+namespace {
+
+// Every edge below bo is relayed by ada, so audio reaches eve 450 ms old. A slot at 270 comes free.
+TEST(KnownIssue, ALateMemberClimbsToAFreeSlotThatIsRelayed) {
+  Story call({.video_kbps = 0, .rtt_same_region_ms = 160});
+  call.join("ada", {.max_children = 1});
+  call.join("bo", {.nat = NatKind::kSymmetric, .max_children = 2});
+  call.join("cy", {.nat = NatKind::kSymmetric, .max_children = 1});
+  call.join("di", {.nat = NatKind::kSymmetric, .max_children = 0});
+  call.join("eve", {.nat = NatKind::kSymmetric, .max_children = 0});
+  ASSERT_EQ(call.parent("eve"), "cy");
+  call.leave("di");
+  call.run_for(30s);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(call.parent("eve"), "bo"), "");
+}
+
+// Had cy stayed with ada, it would have missed nothing. But bo's heartbeats still come.
+TEST(KnownIssue, AMoveRollsBackWhenABurstOfLossStarvesTheNewParent) {
+  Story call({.video_kbps = 0, .rtt_same_region_ms = 40});
+  call.join_all({"ada", "bo", "cy", "di"}, {.link = kPhone});
+  call.place("cy", "ada");
+  call.run_for(2s);
+  Time burst_ends = kLongAgo;
+  call.lose(kEverything).to("bo").only_if([&](Reader) { return call.now() < burst_ends; });
+  call.when("cy", TraceKind::kSwapped, [&] { burst_ends = call.now() + 400ms; });
+  call.mark();
+  call.move("cy", "bo");
+  call.run_for(3s);
+
+  EXPECT_LT(call.gap("di"), 300ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(call.gap("cy"), 300ms), "");
+}
+
+}  // namespace
+}  // namespace lanternhall::story
