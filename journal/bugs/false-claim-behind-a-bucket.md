@@ -8,14 +8,17 @@ collapsed, the root moved away, and seconds later it read 8 Mbit/s and won again
 **Cause.** The check of a claim was one train of at most 46 kB, which fits the bucket. So did the trains that raise the
 rate after a cut, since they stop at the claim. The footing, which guards against this on other links, ignored claims.
 
-**Fix.** A check that runs far ahead of the claim proves nothing, so a longer one follows, up to 255 datagrams. A
+**Fix.** A check that goes at over 25 Mbit/s proves nothing about a lower claim, so a longer one follows, up to 255 datagrams. A
 refutation or a collapse now lowers a claimed link's footing. When short trains have raised the rate again, the check is
 run again, with growing pauses, and only that or a train that the line has slowed brings back the room.
 
 Only pictures follow the short trains, so they return as soon after a passing cap as they did.
 
-**Left.** A bucket that outlasts the longest train, of 296 kB, still passes a false claim. Claimed links are not padded.
+**What failed.** Longer trains after every check that beat its claim by half. They fell into the first second of
+ordinary calls, and changed the trees that two stories build.
+
+**Left.** A false claim of over 25 Mbit/s is believed until its first collapse. A bucket that outlasts the longest train, of 296 kB, still passes a false claim. Claimed links are not padded.
 
 **Test.** `AFalseClaim.BehindABucketIsLoweredAndStaysSo`, with buckets of 64 and 160 kB.
 
-**Cost.** A member whose link is much faster than its claim, or than 25 Mbit/s, sends about 460 kB of trains once, not 46.
+**Cost.** A member whose link passes over 25 Mbit/s, and that claims less, sends about 460 kB of trains once, not 46.

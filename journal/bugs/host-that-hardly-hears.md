@@ -17,6 +17,8 @@ It says `disconnected` at once, since its own beacons had kept it `connected` un
 a gap after so long a silence counts as an outage, so the figure hardly moved. Each contact now votes by whether its newest
 datagram followed a gap. The loss of all datagrams together would not do alone, since one talker's bad uplink can make most of it.
 
+Giving up the root at once was worse than falling silent: its children waited for it to find a parent.
+
 **Left.** A queue of under 1 s, or loss of under 70%, is still left to a planned transfer, which can be slow. When a path's
 delay jumped by 2 s in one step, the deposed host took 8 s to say `disconnected`.
 

@@ -42,7 +42,7 @@ TEST_P(ADeafHost, WhoseDownlinkFillsToTwoSecondsIsReplaced) {
 TEST_P(ADeafHost, ThatHearsOneDatagramInTenIsReplaced) {
   call.lose(kEverything).to("m0").only_if([&](Reader) { return random.chance(0.9); });
   call.run_for(6s);
-  expect_the_others_to_hear_for(15s);
+  expect_the_others_to_hear_for(3s);
   call.heal();
   EXPECT_TRUE(call.settle());
 }

@@ -155,16 +155,16 @@ bool Throttle::has_filled_queue(Time now, const Evidence& evidence) const {
 // Where others see it too, even one who sends no video gives way, or children would come to it and
 // send the queue as much.
 void Throttle::yield_to_crowd(Time now, const Evidence& evidence, bool harmed) {
+  const bool sends_video =
+      sent_.kbps() - essential_.kbps() >= kLeastKbps && evidence.delivered_kbps > 0;
+  if (!sends_video && !crowded()) return;
   const bool loses = loss_.recent() >= loss_.random() + kSuspectLoss / 2;
   if (loses) crowd_.on_loss(now);
   if (crowd_.share_if_foreign(now, evidence, loss_.unusual(), bounded(rate_.kbps * kFairShare))) {
     return apply_pace(now);
   }
   const bool hurts = harmed || loses || evidence.delay >= 2 * kStandingQueue;
-  const bool sends_video =
-      sent_.kbps() - essential_.kbps() >= kLeastKbps && evidence.delivered_kbps > 0;
-  if (!hurts || !(sends_video || crowded()) || !crowd_.give_way(now, evidence, essential_.kbps()))
-    return;
+  if (!hurts || !crowd_.give_way(now, evidence, essential_.kbps())) return;
   pacer_.hold_until(now + std::min(evidence.delay, kLongestDrain));
   apply_pace(now);
 }

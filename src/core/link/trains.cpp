@@ -12,7 +12,6 @@ constexpr double kHeadroom = 2;
 
 constexpr size_t kFirstCheck = 40;
 constexpr double kCheckGrowth = 2.5;
-constexpr double kOutrunsBy = 1.5;
 constexpr Duration kFirstClaimRest = 2s;
 constexpr Duration kLongestClaimRest = 128s;
 constexpr Duration kCheckPause = 500ms;
@@ -147,8 +146,10 @@ void Trains::on_result(Link& from, Reader& body) {
 void Trains::check_claim(uint32_t kbps) {
   const double claimed_kbps = claim_.kbps;
   flow::Bottleneck& uplink = courier_.uplink();
-  const bool outran = kbps >= std::min(kOutrunsBy * claimed_kbps, kFastestTimedKbps);
-  if (outran && claim_.shape.cars < flow::kLongestTrain) {
+  const bool outran = kbps >= kFastestTimedKbps;
+  // A claim of that much explains such a train, until the link has collapsed once.
+  const bool suspect = outran && (!claim_.first || claimed_kbps < kFastestTimedKbps);
+  if (suspect && claim_.shape.cars < flow::kLongestTrain) {
     claim_.shape = flow::TrainShape::to_vouch_for(claim_.shape.vouched_kbps() * kCheckGrowth);
     claim_.next = context_.now;
     return;

@@ -69,6 +69,8 @@ void Role::take_epoch(const Epoch& overrules) {
 }
 
 void Role::tick() {
+  // Not before its children have gone, who would wait for it to find a parent.
+  if (around_.transport.budget().deaf && slots_.active_count() == 0) step_down();
   vigil_.tick();
   std::visit([this](auto& state) { step(state); }, state_);
   if (upstream_.is_root()) originate();
