@@ -7,8 +7,12 @@ to it. No event was lost.
 
 **Cause.** A write to a full disk takes as many bytes as fit.
 
-**Fix.** If the torn line is still the end of the file, it is cut off, and written whole once there is room.
+**Fix.** Room in a file is reserved with `fallocate` before each write, so lines are written whole or not at all. A file system that
+cannot reserve behaves as before.
 
-**Test.** `Output.AFileOnAFullDiskEndsWithAWholeLine`.
+**What failed.** The first fix cut the torn line off again. Each retry did so anew, and `tail -f` starts over whenever a file shrinks:
+a second round of testing saw a bot read one line 41 times in 10 s. That was worse than the torn line.
 
-**Cost.** A reader that follows the file while the disk is full may see it shrink by part of a line.
+**Test.** `test_a_file_on_a_full_disk_holds_whole_lines_and_never_shrinks`, on a real full disk.
+
+**Cost.** One more system call for each batch of lines, and two if it goes to a file.

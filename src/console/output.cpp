@@ -1,5 +1,6 @@
 #include "console/output.h"
 
+#include <fcntl.h>
 #include <poll.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -17,8 +18,19 @@ namespace {
 constexpr Duration kPatienceAtExit = 1s;
 constexpr Duration kRetryAfter = 100ms;
 
+bool means_full(int cause) { return cause == ENOSPC || cause == EDQUOT; }
+
+// A file on a full disk would take part of a line, and the process may end before the rest fits.
+bool lacks_room(int fd, size_t bytes) {
+  struct stat file {};
+  return fstat(fd, &file) == 0 && S_ISREG(file.st_mode) &&
+         fallocate(fd, FALLOC_FL_KEEP_SIZE, file.st_size, static_cast<off_t>(bytes)) != 0 &&
+         means_full(errno);
+}
+
 // 0, or the errno that stopped it. `text` is left with what was not written.
 int write_all(int fd, std::string_view& text) {
+  if (lacks_room(fd, text.size())) return errno;
   while (!text.empty()) {
     if (const ssize_t written = write(fd, text.data(), text.size()); written >= 0) {
       text.remove_prefix(written);
@@ -30,19 +42,6 @@ int write_all(int fd, std::string_view& text) {
     }
   }
   return 0;
-}
-
-// The process may end before there is room for the rest of a line. Gives how many bytes it took
-// back, which is none unless they are the end of a file.
-size_t take_back_torn_line(int fd, std::string_view written) {
-  const auto torn = static_cast<off_t>(written.size() - (written.rfind('\n') + 1));
-  const off_t end = lseek(fd, 0, SEEK_CUR);
-  struct stat file {};
-  if (torn == 0 || fstat(fd, &file) != 0 || file.st_size != end || ftruncate(fd, end - torn) != 0) {
-    return 0;
-  }
-  lseek(fd, end - torn, SEEK_SET);
-  return torn;
 }
 
 }  // namespace
@@ -63,14 +62,11 @@ struct Output::Backlog {
   bool closing = false;
 
   // 0, or the errno of a failure for good.
-  int write_when_there_is_room(int fd, std::string_view whole) {
-    std::string_view text = whole;
+  int write_when_there_is_room(int fd, std::string_view text) {
     for (bool reported = false;; std::this_thread::sleep_for(kRetryAfter)) {
       const int cause = write_all(fd, text);
       if (cause == 0) return 0;
-      const size_t written = whole.size() - text.size();
-      text = whole.substr(written - take_back_torn_line(fd, whole.substr(0, written)));
-      const bool for_good = cause != ENOSPC && cause != EDQUOT;
+      const bool for_good = !means_full(cause);
       if (on_failure && (for_good || !std::exchange(reported, true))) on_failure(cause, for_good);
       if (for_good) return cause;
     }

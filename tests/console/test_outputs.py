@@ -8,6 +8,7 @@ import pytest
 
 from harness import Call, Peer, wait_until
 from harness.clock import PATIENCE_S
+from harness.network import namespace_refusal
 from harness.preload import preload
 
 FULL_OUTPUT = """
@@ -105,3 +106,27 @@ def test_a_kicked_peer_says_that_its_reader_was_not_waited_for(call: Call) -> No
 
     assert stuck.run.process.wait(PATIENCE_S) == 3
     assert "reader" in stuck.log.read_text()
+
+
+def test_a_file_on_a_full_disk_holds_whole_lines_and_never_shrinks(
+    call: Call, tmp_path: Path
+) -> None:
+    if refusal := namespace_refusal():
+        pytest.skip(f"needs a user namespace: {refusal}")
+    (ada,) = call.gather(1)
+    disk = tmp_path / "disk"
+    disk.mkdir()
+    script = f'mount -t tmpfs -o size=8k none {disk} && exec "$@" >> {disk}/events'
+    join: list[object] = [call.program, "join", call.invite, "--json", "--name", "archiver"]
+    join += ["--state-dir", tmp_path / "archiver", "--listen", "127.0.0.1:0"]
+    with (tmp_path / "archiver.log").open("wb") as log:
+        archiver = call.network.spawn(["unshare", "-Urm", "sh", "-c", script, "sh", *join],
+                                      stderr=log)
+    ada.wait_for("applied", 0, PATIENCE_S, kind="join", **{"from": "archiver"})
+    talk(ada, 12)
+    wait_until(lambda: "No space left" in (tmp_path / "archiver.log").read_text(), "a full disk")
+
+    events = Path(f"/proc/{archiver.pid}/root{disk}/events")
+    written_at = events.stat().st_mtime_ns
+    time.sleep(0.5)
+    assert indexes_in(events.read_bytes()) and events.stat().st_mtime_ns == written_at

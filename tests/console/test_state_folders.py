@@ -295,6 +295,30 @@ def test_a_switch_that_is_off_in_the_copy_of_another_call_stays_off(call: Call) 
     of_this_run(ada, "warning", why=STILL_OFF)
 
 
+def test_two_calls_of_one_folder_keep_their_own_switches(call: Call) -> None:
+    (ada,) = call.gather(1)
+    leave(ada)
+    copy_as_release_3_did(call, ada)
+    for name in "state.db", "switches":
+        (ada.state_dir / name).unlink()
+    (ada.state_dir / "call-notes").mkdir()
+    outer = call.network.spawn(
+        [call.program, *start_words(call), "--json", "--name", "ada", "--listen", "127.0.0.1:0"]
+        + ["--state-dir", ada.state_dir, "--identity", ada.identity],
+        subprocess.PIPE, subprocess.PIPE)
+    assert outer.stdin and outer.stdout and b"ready" in outer.stdout.readline()
+    run(call, ada, "join", call.invite)
+    ada.request("devices", microphone=False).acked()
+    outer.stdin.write(b'{"do":"devices","request":1,"camera":false}\n')
+    outer.stdin.flush()
+    assert any(b"acked" in line for line in outer.stdout)
+    leave(ada)
+
+    run(call, ada, "join", call.invite)
+    of_this_run(ada, "warning", why=STILL_OFF)
+    assert not list((ada.state_dir / "call-notes").iterdir())
+
+
 def test_a_disk_without_hard_links(
     call: Call, monkeypatch: pytest.MonkeyPatch, tmp_path: Path
 ) -> None:

@@ -53,7 +53,8 @@ std::vector<fs::path> moved_copies(const fs::path& given, std::optional<uint64_t
   std::vector<fs::path> copies;
   std::error_code unreadable;  // which opening the folder will report
   for (const fs::directory_entry& entry : fs::directory_iterator(given, unreadable)) {
-    if (entry.path().filename().native().starts_with(prefix) && entry.is_directory(unreadable)) {
+    if (entry.path().filename().native().starts_with(prefix) &&
+        fs::exists(entry.path() / "state.db", unreadable)) {
       copies.push_back(entry.path());
     }
   }
@@ -66,6 +67,10 @@ Switches switches_in_profile(StateFolder& folder) {
   return profile.empty() ? Switches{} : decode_profile(profile).switches;
 }
 
+Switches on_in_both(Switches one, Switches other) {
+  return {one.microphone && other.microphone, one.camera && other.camera};
+}
+
 // Release 0.3 kept switches in each copy, and nothing tells which are the newest.
 Switches on_in_every_copy(const fs::path& path, Switches switches) {
   for (const fs::path& copy : moved_copies(path, std::nullopt)) {
@@ -74,8 +79,7 @@ Switches on_in_every_copy(const fs::path& path, Switches switches) {
       StateFolder folder(copy);
       its = switches_in_profile(folder);
     });
-    switches.microphone &= its.microphone;
-    switches.camera &= its.camera;
+    switches = on_in_both(switches, its);
   }
   return switches;
 }
@@ -85,7 +89,7 @@ ChosenFolder open_folder(const fs::path& path) {
   const std::optional<Switches> switches = SwitchFile::read(path);
   const Switches in_force =
       switches ? *switches : on_in_every_copy(path, switches_in_profile(folder));
-  return {std::move(folder), path / kIdentityFile, path, in_force};
+  return {std::move(folder), path / kIdentityFile, in_force};
 }
 
 // Nothing if it holds none.
@@ -115,8 +119,7 @@ ChosenFolder newest_copy(const fs::path& given, std::optional<ChosenFolder> oute
     if (!fs::exists(copy.identity)) copy.identity = given / kIdentityFile;
     newest = std::move(copy);
   }
-  newest->home = given;
-  newest->switches = switches;
+  newest->switches = on_in_both(newest->switches, switches);
   return std::move(*newest);
 }
 

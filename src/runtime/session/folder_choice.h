@@ -13,8 +13,6 @@ using LookUp = std::function<Listing(const StoredProfile&)>;
 struct ChosenFolder {
   StateFolder folder;
   std::filesystem::path identity;  // unless the user names another file
-  // Where the member's switches are kept, and what they are.
-  std::filesystem::path home;
   Switches switches;
 };
 

@@ -130,7 +130,7 @@ Membership open_membership(const CallOptions& options, const Address& bound) {
   const std::string region = checked_label("region", options.region);
   Located servers = resolve_rendezvous(invite, bound);
   std::vector<std::string> warnings = servers.failures;
-  auto [folder, own_identity, home, switches] = choose_folder(
+  auto [folder, own_identity, switches] = choose_folder(
       options, invite.call, name,
       [&](const StoredProfile& of) { return look_up_call(of, servers.addresses, bound); });
   StoredState stored = folder.load();
@@ -174,7 +174,7 @@ Membership open_membership(const CallOptions& options, const Address& bound) {
     warnings.push_back(
         fmt::format("an old copy of the state folder may go unnoticed: {}", error.what()));
   }
-  SwitchFile switch_file(home, switches);
+  SwitchFile switch_file(folder.path(), switches);
   returning ? folder.set_profile(encode(profile)) : folder.start_over(encode(profile));
   if (!joins && options.state_dir.empty()) note_start(invite.call, name);
   PeerConfig config{.suite = &real_suite(),
