@@ -255,6 +255,7 @@ bool Peer::request_keyframe(Time now, MemberId speaker) {
 }
 
 void Peer::watch(Time now, Watching watch) {
+  parts_->context.capped = watch.max_kbps != 0;
   parts_->handle(now, [&] { parts_->media.watch(std::move(watch)); });
 }
 

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "support/story.h"
 
 // A member that leaves, is kicked or is about to sleep takes no new role, lets anyone succeed it,
@@ -93,6 +95,53 @@ TEST(Leaving, WhileItsKnockIsOnTheWayLogsALeaveAfterTheJoin) {
   call.run_for(3s);
 
   EXPECT_TRUE(saw_leave(call, "ada", "di"));
+}
+
+class FarHost : public testing::TestWithParam<std::pair<double, double>> {};
+
+TEST_P(FarHost, OfTwoLeavesItsGuestACallThatWorks) {
+  const auto [round_trip_ms, fsync_ms] = GetParam();
+  Story call({.video_kbps = 0, .rtt_same_region_ms = round_trip_ms, .fsync_ms = fsync_ms});
+  call.join_all({"ada", "bo"});
+  call.run_for(5s);
+  call.leave("ada");
+  call.run_for(3s);
+
+  EXPECT_EQ(call.await(call.chat("bo", "still here"), 2s), Answer::kAcked);
+  EXPECT_TRUE(saw_leave(call, "bo", "ada"));
+}
+
+INSTANTIATE_TEST_SUITE_P(PathAndDisk, FarHost,
+                         testing::Values(std::pair(500., 5.), std::pair(300., 100.)));
+
+// Six meet, and five leave, each time whoever hosts. Gives the answer to a line of the last.
+Answer chat_after_the_others_leave(double round_trip_ms, Duration apart) {
+  Story call({.video_kbps = 0, .rtt_same_region_ms = round_trip_ms});
+  Names present{"ada", "bo", "cy", "di", "eli", "fay"};
+  call.join_all(present);
+  call.run_for(8s);
+  while (present.size() > 1) {
+    const std::string host = call.stats(present.back()).host.value_or("");
+    const std::string leaver = std::ranges::count(present, host) > 0 ? host : present.front();
+    std::erase(present, leaver);
+    call.leave(leaver);
+    call.run_for(apart);
+  }
+  call.run_for(3s);
+  return call.await(call.chat(present[0], "still here"), 3s);
+}
+
+TEST(EmptyingCall, GoesOnThoughEveryHostLeavesASecondAfterTheLast) {
+  for (const Duration apart : {1050ms, 1100ms, 1150ms, 1200ms}) {
+    EXPECT_EQ(chat_after_the_others_leave(240, apart), Answer::kAcked) << to_ms(apart);
+  }
+}
+
+// Seats change hands one at a time, and a leave has 3 s.
+TEST(KnownIssue, VotersWhoAllLeaveAtOnceOnVeryLongPathsStrandTheLastMember) {
+  const Answer answer = chat_after_the_others_leave(700, 0ms);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answer, Answer::kAcked), "answer");
 }
 
 class Sleepers : public testing::TestWithParam<std::pair<int, int>> {};

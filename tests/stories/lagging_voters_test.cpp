@@ -54,5 +54,19 @@ TEST(LaggingMembers, LoseTheirSeatsToOthers) {
   EXPECT_TRUE(call.settle());
 }
 
+TEST(FullDisk, KeepsASeatThatNobodyElseCanTake) {
+  Story call({.video_kbps = 0});
+  call.join_all({"ada", "bo", "cy"});
+  call.run_for(2s);
+  for (const char* name : {"cy", "ada"}) {
+    call.set_disk_full(name, true);
+    call.chat("bo", "a line");
+    call.run_for(2s);
+  }
+  call.set_disk_full("cy", false);
+
+  EXPECT_EQ(call.await(call.chat("bo", "two disks have room"), 6s), Answer::kAcked);
+}
+
 }  // namespace
 }  // namespace lanternhall::story

@@ -21,6 +21,7 @@ struct Context {
   Voice voice = Voice::kNone;
   Devices devices;
   bool away = false;
+  bool capped = false;     // the application limits the rate of what it receives
   bool holds_log = false;  // any of the call's
   Place place;
   Time thawed_at = kLongAgo;

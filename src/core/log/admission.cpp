@@ -69,7 +69,7 @@ bool Admission::on_submit(const Contact& from, const Submit& submit) {
 bool Admission::clear_the_way(const Entry& request) {
   if (request.kind == EntryKind::kLeave) {
     if (request.author.member != replica_.id()) return seating_.vacate(request.author.member);
-    return seating_.best_successor() == kNobody && seating_.seeing_off() == kNobody;
+    return !seating_.anyone_stays() && seating_.seeing_off() == kNobody;
   }
   if (request.kind != EntryKind::kKick && request.kind != EntryKind::kReplaceInvite) return true;
   // The roster must be final here: the kicked must get no new secret, and keep no seat.

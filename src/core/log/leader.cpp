@@ -110,6 +110,11 @@ MemberId Leader::due_successor(Alarm& alarm) {
   };
   const bool must = must_hand_over();
   hand_over_at_ = must ? std::min(hand_over_at_, now + kHandOverUnaskedAfter) : kNever;
+  // A host of two that is going moves both roles at once, which saves a round trip. In a larger
+  // call it makes better use of that time by unseating others who leave.
+  if (replica_.attendance.intent() == Intent::kGoing && replication_.members().size() == 1 &&
+      may_host(prepared_for_))
+    return prepared_for_;
   if (may_host(replica_.tree.root())) {
     const bool planned =
         must || (replica_.tree.root() == prepared_for_ && failed_at_ < replica_.tree.root_since());
@@ -125,7 +130,9 @@ MemberId Leader::due_successor(Alarm& alarm) {
 // An order to take over that arrives late only costs an election, so one that fails is not undone.
 void Leader::see_to_hand_over(Alarm& alarm) {
   const Time now = replica_.now();
-  if (now >= resume_at_) {
+  // A successor that says in this term that it is going has not stood, and never will.
+  const Progress* ordered = handing_over() ? replication_.find(successor_) : nullptr;
+  if (now >= resume_at_ || (ordered && ordered->fitness == Fitness::kLeaving)) {
     resume_at_ = kNever;
     failed_at_ = now;
     replication_.order_take_over(kNobody);

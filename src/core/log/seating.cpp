@@ -28,6 +28,11 @@ bool Seating::anyone_answers() const {
                              [this](const Progress& member) { return answering(member); });
 }
 
+bool Seating::anyone_stays() const {
+  return std::ranges::any_of(replication_.members(),
+                             [this](const Progress& member) { return fit(member); });
+}
+
 // Losing its seat does not clear a member, or it would be first in line for that seat again.
 void Seating::find_laggards() {
   const Time now = replica_.now();
@@ -67,8 +72,11 @@ bool Seating::needs_the_resting() const {
 bool Seating::willing(const Progress& member) const {
   const bool able = member.fitness == Fitness::kFit ||
                     (member.fitness == Fitness::kResting && needs_the_resting());
-  return able && member.unwanted_until <= replica_.now() &&
-         member.silence(replica_.now()) <= kExpireAfter;
+  return able && is_wanted(member);
+}
+
+bool Seating::is_wanted(const Progress& member) const {
+  return member.unwanted_until <= replica_.now() && member.silence(replica_.now()) <= kExpireAfter;
 }
 
 // A host without children feeds nobody, but anyone may succeed one that cannot go on.
@@ -158,7 +166,10 @@ void Seating::review() {
   std::vector<Applicant> applicants{own_application()};
   applicants.reserve(1 + replication_.members().size());
   for (const Progress& member : replication_.members()) {
-    if (willing(member)) applicants.push_back(application(member));
+    // A full disk may have room again soon, so it keeps a seat that nobody else can take.
+    const bool absent = member.fitness == Fitness::kCannotWrite &&
+                        replica_.store.council().contains(member.run) && is_wanted(member);
+    if (willing(member) || absent) applicants.push_back(application(member));
   }
   const MemberList plan = plan_council(applicants, domains_.known());
   const bool changing = step_toward(plan);
@@ -269,7 +280,9 @@ bool Seating::vacate(MemberId member) {
 
 void Seating::release(MemberId member, uint64_t rest) {
   Progress* resting = replication_.find(member);
-  if (!resting || willing(*resting) || counts_on(member)) return;
+  if (!resting || willing(*resting)) return;
+  // Its fitness says only that it cannot write, and that alone would leave it its seat.
+  if (resting->fitness == Fitness::kCannotWrite ? !vacate(member) : counts_on(member)) return;
   resting->released = rest;
   replication_.prod(*resting);
 }

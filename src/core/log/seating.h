@@ -40,6 +40,8 @@ class Seating {
   // Gets every heartbeat, and no answer is overdue.
   bool prompt(const Progress& member) const;
   bool anyone_answers() const;
+  // Some member may yet succeed this host, though it has had no time to answer.
+  bool anyone_stays() const;
 
  private:
   bool answering(const Progress& member) const;
@@ -50,6 +52,7 @@ class Seating {
   bool counts_on(MemberId member) const;
   // Is staying and can write, as far as it last said, and has not been silent for long.
   bool willing(const Progress& member) const;
+  bool is_wanted(const Progress& member) const;
   Applicant own_application() const;
   Applicant application(const Progress& member) const;
   bool ready_to_vote(const Progress& member) const;

@@ -279,9 +279,10 @@ struct Report {
   bool pinned = false;   // wants no advice
   uint32_t edge_ms = 0;  // half the round trip to its parent, or 0
   Intent intent = Intent::kStaying;
+  bool capped = false;  // a root receives every camera, so it should not be one
   static void fields(auto& self, auto& codec) {
     codec(self.parent, self.comfortable, self.most, self.access_ms, self.rescued, self.pinned,
-          self.edge_ms, self.intent);
+          self.edge_ms, self.intent, self.capped);
     codec.require(self.intent <= Intent::kGoing);
     codec.require(std::max({self.comfortable, self.most, self.access_ms, self.edge_ms}) <=
                   kLargestCount);
@@ -311,13 +312,14 @@ struct Advice {
     kOptional,
     kPressed,  // `from` is going
     kBook,     // and `to` can feed the member only once it has gone
+    kMakeWay,  // `from` is to be the root, and needs the slot
   };
   MemberId from = kNobody;
   MemberId to = kNobody;  // kNobody leaves the choice to the member
   Kind kind = kOptional;
   static void fields(auto& self, auto& codec) {
     codec(self.from, self.to, self.kind);
-    codec.require(self.kind <= kBook);
+    codec.require(self.kind <= kMakeWay);
   }
 };
 

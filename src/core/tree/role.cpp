@@ -331,11 +331,24 @@ void Role::prepare(HandingOver& transfer) {
   // The plan is made on the map, which does not show a move until it is over.
   const bool late = now >= transfer.ends;
   const bool seated = !around_.log.hosting() || around_.log.transfer_prepared();
-  if (hurried() || (seated && (late || !advisor_.moves_under_way()))) {
+  if (hurried() ||
+      (seated && (late || (!advisor_.moves_under_way() && clears_the_way(transfer))))) {
     become(phase(transfer.successor, TransferPhase::kProbe));
   } else if (late) {
     become(Reigning{});
   }
+}
+
+// Once the successor reigns, its children cannot come back to the old tree to make room.
+bool Role::clears_the_way(HandingOver& transfer) {
+  if (around_.now() < transfer.repeat_at) return false;
+  transfer.repeat_at = around_.now() + 2 * kHeartbeatInterval;
+  const TreeMap map = survey_.map();
+  const int successor = map.index_of(transfer.successor);
+  if (successor == TreeMap::kNone || map.root() == TreeMap::kNone) return true;
+  const std::optional<PlannedMove> move = plan_way_for(map, successor);
+  if (move) around_.send(move->child, Advice{move->from, move->to, Advice::kMakeWay});
+  return !move;
 }
 
 // The map may come down the tree too late, so it goes to those concerned. It only smooths the

@@ -112,6 +112,7 @@ class Role {
   void step(const Yielding& yielding);
 
   void prepare(HandingOver& transfer);
+  bool clears_the_way(HandingOver& transfer);
   void tell_of(HandingOver& transfer);
   bool loses_meeting();
   void introduce(MemberId other, Proclaim proclaim);

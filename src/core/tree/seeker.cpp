@@ -100,7 +100,24 @@ MemberId Seeker::choose(Urgency urgency, MemberId gone, MemberId root) const {
   const std::vector<Candidate> ranked =
       rank_new_parents(map, self.id, {&gone, 1}, root != kNobody ? root : upstream_.root());
   const auto best = std::ranges::max_element(ranked, {}, merit);
-  return best != ranked.end() && merit(*best) > 0 ? best->id : kNobody;
+  if (best != ranked.end() && merit(*best) > 0) return best->id;
+  return urgency == Urgency::kLate ? relayed_seat(map, early_enough) : kNobody;
+}
+
+// The map knows nothing of paths through a third member, so they go by their round trip.
+MemberId Seeker::relayed_seat(const TreeMap& map, int longest_trip) const {
+  const int self = map.index_of(around_.self());
+  MemberId best = kNobody;
+  for (int node = 0; node < map.size(); ++node) {
+    const MemberId id = map[node].id;
+    if (around_.path_to(id) != Path::kRelayed || !untried(id) || !map.attached(node) ||
+        !map.has_slot(node) || map.within(node, self)) {
+      continue;
+    }
+    const int trip = map[node].trip + static_cast<int>(around_.round_trip(id) / 2ms);
+    if (trip <= longest_trip) std::tie(best, longest_trip) = std::tie(id, trip);
+  }
+  return best;
 }
 
 void Seeker::move_to(MemberId seat, Urgency urgency) {
@@ -115,6 +132,11 @@ void Seeker::move_on() {
 void Seeker::on(MemberId from, const Advice& advice) {
   const TreeMap map = survey_.map();
   const int self = map.index_of(around_.self());
+  if (advice.kind == Advice::kMakeWay) {
+    const bool current = from == upstream_.root() && advice.from == upstream_.parent();
+    if (current && idle() && usable(advice.to)) move_to(advice.to, Urgency::kPressed);
+    return;
+  }
   if (advice.kind != Advice::kOptional) {
     const bool above = from == upstream_.parent() || map.within(self, map.index_of(from));
     // The map may be behind a move that this peer has made since.

@@ -75,6 +75,7 @@ class Seeker {
   void move_on();
   bool can_afford(const TreeMap& map, int trip) const;
   Duration lateness() const;
+  MemberId relayed_seat(const TreeMap& map, int longest_trip) const;
   void improve();
   void follow_plan(const Advice& advice);
 

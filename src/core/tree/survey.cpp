@@ -18,12 +18,14 @@ using Tag = std::array<uint8_t, 3>;
 struct PackedEntry {
   Tag tag;
   uint8_t parent;  // position in the map
-  uint8_t comfortable;
+  uint8_t comfortable : 7;
+  uint8_t pinned : 1;
   uint8_t most;
   uint8_t access_ms;
   uint8_t domain;
   uint8_t edge_ms;
 };
+constexpr uint32_t kMostComfortable = 127;
 constexpr uint8_t kNoParent = UINT8_MAX;
 static_assert(kMaxMembers < kNoParent &&
               kMaxMembers * sizeof(PackedEntry) + 80 <= kMaxMessageBytes);
@@ -71,11 +73,14 @@ Report Survey::own_report() {
   const Room room = slots_.room();
   return {upstream_.parent(), clamp_byte(room.comfortable), clamp_byte(room.most),
           access_ms_,         upstream_.rescued(),          upstream_.pinned(),
-          measure_edge(),     around_.log.intent()};
+          measure_edge(),     around_.log.intent(),         around_.context.capped};
 }
 
 uint32_t Survey::measure_edge() const {
-  const uint32_t measured = one_way_ms(around_.transport.find(upstream_.parent()));
+  const Contact* parent = around_.transport.find(upstream_.parent());
+  // Its feed keeps the round trip of a relayed edge measured, which no other relayed path's is.
+  const bool relayed = parent != nullptr && parent->path == Path::kRelayed;
+  const uint32_t measured = relayed ? clamp_byte(parent->round_trip / 2ms) : one_way_ms(parent);
   const bool holds =
       upstream_.parent() == reported_.parent && !has_moved(reported_.edge_ms, measured);
   return holds ? reported_.edge_ms : measured;
@@ -192,6 +197,7 @@ void Survey::name_backup() {
             std::max(children - tree[node].most + (id != backup_ ? tree[node].load / 2 : 0), 0) +
         (tree[node].profile.nat == Nat::kSymmetric ? 10 * kMapNoise : 0) +
         (around_.can_take_in_the_call(tree[node].profile) ? 0 : 10 * kMapNoise) +
+        (capped(id) ? 100 * kMapNoise : 0) +
         (tree[node].domain == entries_.front().domain ? 2 * kMapNoise : 0) +
         (std::ranges::count(voters, id) > 0 ? 0 : kMapNoise / 2) +
         (id != backup_ ? 3 * kMapNoise : 0);
@@ -243,7 +249,7 @@ bool Survey::map_shows(const Report& report) const {
     const PackedEntry entry = entry_at(packed_, i);
     if (entry.tag == own) {
       return entry_at(packed_, entry.parent).tag == tag_of(report.parent) &&
-             entry.most == report.most;
+             entry.most == report.most && (entry.pinned != 0) == report.pinned;
     }
   }
   return false;
@@ -365,8 +371,9 @@ void Survey::publish() {
     out.fixed(PackedEntry{
         tag_of(entry.member),
         parent == entries_.end() ? kNoParent : static_cast<uint8_t>(parent - entries_.begin()),
-        clamp_byte(entry.report.comfortable), clamp_byte(entry.report.most),
-        clamp_byte(entry.report.access_ms), entry.domain, clamp_byte(entry.report.edge_ms)});
+        static_cast<uint8_t>(std::min(entry.report.comfortable, kMostComfortable)),
+        entry.report.pinned, clamp_byte(entry.report.most), clamp_byte(entry.report.access_ms),
+        entry.domain, clamp_byte(entry.report.edge_ms)});
   }
   version_ = {upstream_.position().label.epoch, version_.number + 1};
   if (const uint32_t gap = measure_domain_gap(); has_moved(domain_gap_ms_, gap))
@@ -429,6 +436,7 @@ std::vector<Survey::Entry> Survey::unpack() const {
     const MemberId parent =
         packed.parent < entries.size() ? entries[packed.parent].member : kNobody;
     entries[i].report = {parent, packed.comfortable, packed.most, packed.access_ms};
+    entries[i].report.pinned = packed.pinned != 0;
     entries[i].report.edge_ms = packed.edge_ms;
     entries[i].heard_at = around_.now();
     entries[i].inherited = true;
@@ -452,6 +460,7 @@ TreeMap Survey::map() const {
                      .access_ms = static_cast<int>(report.access_ms),
                      .domain = placed ? entry->domain : 0,
                      .orphaned = placed && entry != entries.begin() && report.parent == kNobody,
+                     .pinned = report.pinned,
                      .measured = {{{report.parent, static_cast<int>(report.edge_ms)},
                                    {around_.self(), static_cast<int>(one_way_ms(&contact))}}}});
     parents.push_back(report.parent);

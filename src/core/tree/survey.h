@@ -49,6 +49,7 @@ class Survey {
   bool pinned(MemberId member) const { return report_of(member).pinned; }
   bool has_children(MemberId member) const;
   MemberId parent_of(MemberId member) const { return report_of(member).parent; }
+  bool capped(MemberId member) const { return report_of(member).capped; }
   Intent intent_of(MemberId member) const { return report_of(member).intent; }
   // Of those who could be the root but rest, the best. kNobody while one of them is staying.
   MemberId last_resort() const;

@@ -62,8 +62,9 @@ std::optional<TransferFailure> Transfer::start_for(const control::TransferTicket
   if (ask.tenure != verdicts_in_) return TransferFailure::kOvertaken;
   const MemberId to = ask.to != kNobody ? ask.to : choose_successor();
   if (around_.path_to(to) == Path::kNone) return TransferFailure::kNoSuccessor;
-  if (around_.transport.find(to)->profile.max_children == 0)
+  if (around_.transport.find(to)->profile.max_children == 0 || survey_.capped(to)) {
     return TransferFailure::kTakesNoChildren;
+  }
   role_.hand_over(to, false, ticket);
   return std::nullopt;
 }
@@ -121,6 +122,7 @@ MemberId Transfer::best_placed() const {
     constexpr double kMostHalvings = 500;
     if (!may_succeed(member)) return 0.;
     const int node = map.index_of(member);
+    if (survey_.capped(member)) return std::exp2(-kMostHalvings - kMostHalvings / 2);
     if (node == TreeMap::kNone || map.root() == TreeMap::kNone) return std::exp2(-kMostHalvings);
     const int added = plan_replacement(map, map.root(), node, !role_.hurried()).cost - present;
     const int upload = map.remoteness(node) + map[node].profile.lag_ms;
@@ -136,7 +138,7 @@ bool Transfer::is_better(MemberId member) const {
   const bool holds = around_.transport.self().profile.lag_ms == 0 && !falls_short() &&
                      2 * around_.media.uplink_kbps() > uplink_when_chosen_;
   const Contact* contact = around_.transport.find(member);
-  if (contact == nullptr || contact->profile.guessed) return false;
+  if (contact == nullptr || contact->profile.guessed || survey_.capped(member)) return false;
   if (falls_short() && !would_do_better(*contact)) return false;
   return !(holds && std::ranges::count(passed_over_, member) > 0) &&
          around_.log.outclassed_by(member);
@@ -158,7 +160,7 @@ bool Transfer::would_do_better(const Contact& member) const {
 bool Transfer::can_carry_the_call(const Contact& member) const {
   const uint64_t needed =
       uint64_t{around_.media.feed_kbps()} * around_.context.place.children.size();
-  return around_.can_take_in_the_call(member.profile) &&
+  return !survey_.capped(member.id) && around_.can_take_in_the_call(member.profile) &&
          (member.profile.lag_ms == 0 || around_.transport.self().profile.lag_ms > 0) &&
          2 * uint64_t{member.profile.uplink_kbps} >=
              std::min<uint64_t>(around_.media.uplink_kbps(), needed);
@@ -166,7 +168,10 @@ bool Transfer::can_carry_the_call(const Contact& member) const {
 
 void Transfer::tick() {
   const Time now = around_.now();
-  if (dismissal_.is_target(role_.successor())) role_.call_off(role_.successor());
+  const MemberId successor = role_.successor();
+  if (dismissal_.is_target(successor) || survey_.intent_of(successor) == Intent::kGoing) {
+    role_.call_off(successor);
+  }
   if (!role_.reigning() || survey_.predecessor() != kNobody) return;
   MemberId to = kNobody;
   if (role_.hurried()) {
@@ -199,12 +204,16 @@ bool Transfer::host_is_due() {
 MemberId Transfer::stronger_backup() const {
   const Contact* backup = around_.transport.find(survey_.backup());
   const bool stronger = backup != nullptr && may_succeed(backup->id) && !backup->profile.guessed &&
-                        would_do_better(*backup);
+                        would_do_better(*backup) && !survey_.capped(backup->id);
   return stronger ? backup->id : kNobody;
 }
 
 // A member that outclasses the root is soon full for that very reason, so no plan is asked.
 MemberId Transfer::lasting_better() {
+  if (around_.context.capped) {
+    const Contact* next = around_.transport.find(choose_successor());
+    if (next != nullptr && can_carry_the_call(*next)) return next->id;
+  }
   if (!around_.log.hosting() && falls_short()) return stronger_backup();
   const Time now = around_.now();
   const TreeMap map = survey_.map();

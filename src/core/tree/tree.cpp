@@ -333,7 +333,7 @@ void Tree::submit(const Request& request) {
 }
 
 bool Tree::may_leave() const {
-  if (!upstream_.is_root()) {
+  if (!upstream_.is_root() || role_.reigning_successor() != kNobody) {
     // A release can be lost, so an old host is needed until it has heard that the new one began.
     return slots_.active_count() == 0 && around_.log.host() != around_.self();
   }

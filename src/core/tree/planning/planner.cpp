@@ -8,6 +8,8 @@ namespace {
 
 constexpr int kNone = TreeMap::kNone;
 constexpr int kStruckDomainCost = 150;
+// To take a member from the parent that it chose. Only another's audio is worth more.
+constexpr int kBrokenChoiceCost = 700;
 // How many of the best relays may push a weaker member out of a slot nearer the root.
 constexpr std::array kPromotionCounts{0, 1, 3, 8};
 
@@ -265,9 +267,32 @@ Plan plan_departure(const TreeMap& map, int relay) {
     Plan plan = plan_replacement(map, relay, heir, false);
     plan.heir = map[heir].id;
     plan.cost += kMoveCost * map[relay].weight;
+    if (map[heir].pinned && map[heir].parent != relay) plan.cost += kBrokenChoiceCost;
     if (plan.cost < best.cost) best = std::move(plan);
   }
   return best;
+}
+
+std::optional<PlannedMove> plan_way_for(const TreeMap& map, int successor) {
+  const auto cut_off = [&](const TreeMap& from) {
+    const TreeMap after = plan_replacement(from, from.root(), successor, true).map;
+    return std::ranges::count_if(
+        all_nodes(map), [&](int node) { return map.attached(node) && !after.attached(node); });
+  };
+  if (map.has_slot(successor) || cut_off(map) == 0) return std::nullopt;
+  std::vector<int> children = map.children(successor);
+  std::ranges::stable_sort(
+      children, {}, [&](int child) { return std::pair(map[child].pinned, map[child].weight); });
+  for (const int child : children) {
+    const int seat = best_parent(map, child, [&](int parent) {
+      return map.has_slot(parent) && !map.within(parent, successor);
+    });
+    if (seat == kNone) continue;
+    TreeMap after = map;
+    after.move(child, seat);
+    if (cut_off(after) < cut_off(map)) return {{map[child].id, map[successor].id, map[seat].id}};
+  }
+  return std::nullopt;
 }
 
 std::vector<PlannedMove> plan_improvements(const TreeMap& map, const MoveFilter& allowed,

@@ -47,6 +47,9 @@ Plan plan_replacement(const TreeMap& map, int member, int heir, bool stays);
 // The cheapest of those for a relay that goes.
 Plan plan_departure(const TreeMap& map, int relay);
 
+// A move that frees a slot at the root's successor, if the root's children could not cross without.
+std::optional<PlannedMove> plan_way_for(const TreeMap& map, int successor);
+
 using MoveFilter = std::function<bool(MemberId child, MemberId parent)>;
 
 // The moves that can start now, out of the cheapest rearrangement that is worth its moves.

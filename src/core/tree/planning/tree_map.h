@@ -30,6 +30,7 @@ class TreeMap {
     int access_ms = 0;
     int domain = 0;         // members of one domain are near each other
     bool orphaned = false;  // its parent has left the call
+    bool pinned = false;    // it has chosen its parent
     // Its paths to the parent that it reported, and to the member whose map this is.
     std::array<Measured, 2> measured{};
     // Derived from the parents.
