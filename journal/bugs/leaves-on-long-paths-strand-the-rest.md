@@ -21,7 +21,7 @@ The six were played 170 times on virtual time, 0 to 1.7 s apart:
 Moving both roles at once in every call was worse than before on a coarser sweep: the log and the tree then chose different successors, and each cost an election.
 Preparing a transfer while the last root still drained changed nothing. Neither was kept.
 
-**Not mended.** Each seat takes a round trip and each change of host three, one after the other, and a leave may take only 3 s. Enough leaves close together on long
+**Not mended.** On real processes the six still stranded the last in 2 runs of 5. Each seat takes a round trip and each change of host three, one after the other, and a leave may take only 3 s. Enough leaves close together on long
 paths still outrun that. The one who stays says `disconnected` until a voter returns. Changing several seats in one entry would help, and needs joint consensus.
 
 **Tests.** `FarHost` and `EmptyingCall` in `tests/stories/departure_test.cpp`, and the `KnownIssue` beside them.

@@ -9,7 +9,7 @@ target's parent could move under the mover, which made "the new parent is below 
 planned children that have its target below them. Of two that ask for each other, the lower id goes ahead.
 
 An advised move can still end between the test's look at the tree and the peer's reading of the request. The refusal is then true, so the test now
-checks that it is, from the members' own `parent` events, and picks another move.
+checks that it is, from the members' own `parent` events, and that it became so within 300 ms of the request. It then picks another move, once.
 
 **Tests.** `SlowNews` and `CrossedMove` in `tests/stories/newcomer_name_test.cpp`.
 

@@ -11,9 +11,12 @@ one cannot release the next. A member that holds no seat and gets no answer is r
 seated, and each of its answers says that it rests. In a call of two the guest now gives up its seat as a leaver does, and stores that first.
 A root or host is ready only when it has handed over, or hears nobody.
 
+The first version never released a voter that had lost its network, since no host could say so. Testing of the fix found that. One that has heard
+nobody for 4 s is now ready.
+
 A host whose only companion has asked to sleep, and stays awake, is not ready. That companion still gets its media and events from it.
 
-**Tests.** `Sleepers` and `SleepingHost` in `tests/stories/departure_test.cpp`.
+**Tests.** `Sleepers`, `SleepingVoter` and `SleepingHost` in `tests/stories/departure_test.cpp`.
 
 **Cost.** `ready_to_sleep` takes a round trip to the host, and a commit or more for a voter. While its only companion sleeps, a host
 acknowledges from one disk, as after a leave. Before, it acknowledged nothing once that lid was shut.

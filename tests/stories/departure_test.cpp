@@ -173,6 +173,16 @@ INSTANTIATE_TEST_SUITE_P(SoManyOfSoMany, Sleepers,
                          testing::Values(std::pair(2, 1), std::pair(3, 2), std::pair(4, 2),
                                          std::pair(5, 4), std::pair(6, 3)));
 
+TEST(SleepingVoter, ThatHearsNobodyIsReadyWithoutAHostsWord) {
+  Story call;
+  call.join_all({"ada", "bo", "cy"});
+  call.run_for(2s);
+  call.partition({"cy"});
+  ask_to_sleep(call, "cy");
+
+  EXPECT_TRUE(gets_ready(call, "cy", 5s));
+}
+
 TEST(SleepingHost, IsNotReadyWhileItFeedsLeavesThatNobodyElseCan) {
   Story call;
   call.join("ada");

@@ -8,6 +8,8 @@ from .clock import now, wait_until
 from .media import RECOVERY_LIMIT_S, Floor
 from .peer import Peer
 
+COMMIT_S = 0.3  # From a planned move's last probe to its swap.
+
 
 @dataclass
 class Strike:
@@ -36,7 +38,7 @@ def possible_moves(call: Call) -> list[tuple[Peer, Peer]]:
     ]
 
 
-def move_someone(call: Call, floor: Floor) -> Strike:
+def move_someone(call: Call, floor: Floor, earlier: Strike | None = None) -> Strike:
     """A planned move of a random listener, carried through."""
     moves = wait_until(
         lambda: [move for move in possible_moves(call) if move[0] is not floor.holder], "a move"
@@ -44,13 +46,18 @@ def move_someone(call: Call, floor: Floor) -> Strike:
     mover, target = random.choice(moves)
     strike = Strike(now(), call.subtree(mover))
     request = mover.request("move", to=target.name)
-    if "below this peer" in str(request.answer().get("why")):
-        # An advised move may have ended just before the request was read, and made that true.
-        assert target in call.subtree(mover), f"{request.line} got {request.answer()}"
-        return move_someone(call, floor)
+    if earlier is None and "below this peer" in str(request.answer().get("why")):
+        # That is right only if an advised move, already being committed, had just made it true.
+        way_down = [peer for peer in call.subtree(mover)[1:] if target in call.subtree(peer)]
+        late = [peer.events("parent", since=strike.at + COMMIT_S) for peer in way_down]
+        assert way_down and not any(late), f"{request.line} got {request.answer()}"
+        return move_someone(call, floor, strike)
     request.acked()
     mover.wait_for("parent", since=strike.at, name=target.name)
-    return strike
+    if earlier is None:
+        return strike
+    return Strike(earlier.at, [peer for peer in call.live()
+                               if peer in earlier.affected or peer in strike.affected])
 
 
 def transfer_host(call: Call) -> Strike:

@@ -51,9 +51,14 @@ bool ControlLog::released() const {
   if (attendance.resting_since() == kNever) return false;
   if (leader_) return !leader_->seating().anyone_answers();
   if (attendance.unreleased_rest() == 0) return true;
-  // Only a member that answers is given a seat, and each answer now says that it rests.
-  return !replica_.has_seat(replica_.id()) &&
-         replica_.now() - attendance.resting_since() >= kReleasedUnheardAfter;
+  const Time now = replica_.now();
+  if (now - attendance.resting_since() < kReleasedUnheardAfter) return false;
+  // Only a member that answers is given a seat, and each answer now says that it rests. A seat is
+  // of no use to anyone while its holder hears nobody.
+  return !replica_.has_seat(replica_.id()) ||
+         std::ranges::none_of(replica_.transport.contacts(), [&](const Contact& contact) {
+           return now - contact.last_heard < kIdlePatience;
+         });
 }
 
 void ControlLog::poll_departure() {
