@@ -9,4 +9,5 @@ refused. A root that sets a cap hands over to a member that can carry the call. 
 
 **Tests.** `CappedMember` in `tests/stories/choice_of_seat_test.cpp`.
 
-**Cost.** One byte in each report.
+**Cost.** None: the flag shares a byte. With a byte of its own, timings moved by 0.1 ms, and one call of `Homes.HousematesShareOneUplinkAndDoNotMeasureTheirLan` lost 17% of
+its frames in an unchanged tree: a talker on 4 Mbit/s withheld video from one of its two children for 13 s. That weakness is not this change's, and was not traced.

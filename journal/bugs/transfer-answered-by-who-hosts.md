@@ -18,6 +18,14 @@ The fourth form went with the [state of departure](departing-member-takes-the-cr
 Making the request an entry of its own was the other design. It would have waited behind its author's chat, and each later
 host would have needed the open transfers in its snapshot.
 
+Testing of the fix found two more cases. A successor that had been told to stand, and was then cut off one way, won with its first ballot after the
+cut, long after the refusal. Such a candidate now stops sending ballots when its wait for a winner is over. The first attempt had the host commit
+one more entry before it refused, to put the candidate's log behind. That failed: the candidate still heard the call, and caught up.
+
+And a successor that dies within a round trip of its election leaves its record to the next host, so the request is `acked` though nobody printed
+`host` for it. That stays. The survivors cannot tell whether it had heard the majority's answer, and so had begun to host. To write the record later would
+refuse some transfers that did happen, and `refused` must mean never.
+
 **Tests.** `tests/stories/transfer_answers_test.cpp`.
 
 **Cost.** A new kind of log entry, one for each requested transfer. A request that is cut off waits for its answer.

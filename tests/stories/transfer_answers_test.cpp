@@ -61,6 +61,22 @@ TEST_P(MissedTransfer, IsAcknowledgedThoughTheRoleHasComeBackSince) {
 
 INSTANTIATE_TEST_SUITE_P(NamedOrNot, MissedTransfer, testing::Values("bo", ""));
 
+TEST(RefusedTransfer, DoesNotHappenWhenASuccessorThatStoodUnheardIsHeardAgain) {
+  Story call({.video_kbps = 0, .rtt_same_region_ms = 100});
+  call.join_all({"ada", "bo", "cy"});
+  call.run_for(3s);
+  call.mark();
+  const Ticket ticket = call.transfer_host("ada", "bo");
+  ASSERT_TRUE(call.run_until([&] { return call.count("bo", TraceKind::kRootBegan) > 0; }));
+  call.run_for(30ms);
+  call.partition({"bo"}, 5s, true);
+  call.run_for(12s);
+
+  EXPECT_GT(call.count("bo", TraceKind::kStood), 0U);
+  EXPECT_EQ(call.answer(ticket), Answer::kRefused);
+  EXPECT_EQ(call.count("bo", TraceKind::kHostBegan), 0U);
+}
+
 TEST_F(TransferAnswer, ToASleeperIsARefusalAndChangesNothing) {
   for (const char* sleeper : {"bo", "cy", "di"}) {
     call.tell(sleeper, [](Peer& peer, Time now) { peer.prepare_to_sleep(now); });

@@ -269,6 +269,13 @@ struct Renew {
   }
 };
 
+// What speaks against making a member the root.
+struct Reluctance {
+  Intent intent : 7;
+  bool capped : 1;  // it limits what it receives, and a root receives every camera
+  friend bool operator==(const Reluctance&, const Reluctance&) = default;
+};
+
 // From each member to the root.
 struct Report {
   MemberId parent = kNobody;
@@ -278,12 +285,11 @@ struct Report {
   bool rescued = false;  // its last parent fell silent
   bool pinned = false;   // wants no advice
   uint32_t edge_ms = 0;  // half the round trip to its parent, or 0
-  Intent intent = Intent::kStaying;
-  bool capped = false;  // a root receives every camera, so it should not be one
+  Reluctance reluctance{};
   static void fields(auto& self, auto& codec) {
     codec(self.parent, self.comfortable, self.most, self.access_ms, self.rescued, self.pinned,
-          self.edge_ms, self.intent, self.capped);
-    codec.require(self.intent <= Intent::kGoing);
+          self.edge_ms, self.reluctance);
+    codec.require(self.reluctance.intent <= Intent::kGoing);
     codec.require(std::max({self.comfortable, self.most, self.access_ms, self.edge_ms}) <=
                   kLargestCount);
   }

@@ -71,9 +71,12 @@ Report Survey::own_report() {
     if (has_moved(access_ms_, measured)) access_ms_ = measured;
   }
   const Room room = slots_.room();
-  return {upstream_.parent(), clamp_byte(room.comfortable), clamp_byte(room.most),
-          access_ms_,         upstream_.rescued(),          upstream_.pinned(),
-          measure_edge(),     around_.log.intent(),         around_.context.capped};
+  Report report{upstream_.parent(), clamp_byte(room.comfortable), clamp_byte(room.most),
+                access_ms_,         upstream_.rescued(),          upstream_.pinned(),
+                measure_edge()};
+  report.reluctance.intent = around_.log.intent();
+  report.reluctance.capped = around_.context.capped;
+  return report;
 }
 
 uint32_t Survey::measure_edge() const {
@@ -264,7 +267,7 @@ void Survey::on(MemberId from, const Report& report) {
 void Survey::on(MemberId from, const CrownRefusal& refusal) {
   const auto entry = std::ranges::find(entries_, from, &Entry::member);
   if (entry != entries_.end() && refusal.epoch == upstream_.epoch()) {
-    entry->report.intent = refusal.intent;
+    entry->report.reluctance.intent = refusal.intent;
   }
 }
 

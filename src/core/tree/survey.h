@@ -49,8 +49,8 @@ class Survey {
   bool pinned(MemberId member) const { return report_of(member).pinned; }
   bool has_children(MemberId member) const;
   MemberId parent_of(MemberId member) const { return report_of(member).parent; }
-  bool capped(MemberId member) const { return report_of(member).capped; }
-  Intent intent_of(MemberId member) const { return report_of(member).intent; }
+  bool capped(MemberId member) const { return report_of(member).reluctance.capped; }
+  Intent intent_of(MemberId member) const { return report_of(member).reluctance.intent; }
   // Of those who could be the root but rest, the best. kNobody while one of them is staying.
   MemberId last_resort() const;
   uint32_t room_of(MemberId member) const { return report_of(member).most; }
