@@ -14,6 +14,11 @@ its mark does not stand, and says that it is old. Larger councils need no mark, 
 The first plan was that such a member should not *count* either. That would stop a pair for ever whose companion had once been the founder and came back empty, and
 a trio likewise: nobody can catch up without a host. One bad disk is already allowed for, so a known one counts as that one.
 
+Independent testing then found three faults in the mark itself. It was not read where it could not be written, so a read-only home let the old copy through; it is now read first.
+Its folder was synced by name at the first write, so deleting that folder failed every later write; that is now done when the file is made
+(`test_deleting_the_marks_does_not_stop_a_running_call`). And the mark of a branch that had been given up stayed ahead for ever, so its owner could never
+stand again; it is now lowered once the call has let that member in (`TwoLiveCalls`).
+
 **What is left: a restored machine.** Take two runs. In one, the only voter crashes and restarts. In the other, its machine is imaged at that same moment,
 goes on to acknowledge events with guests who then go home, and is restored from the image. After the restart, every byte on the machine is the same
 in both, and so is every datagram that it receives. The clock differs, but no more than after a long power cut. So the program acts alike in both, and either

@@ -12,6 +12,9 @@ queue that has a limit, and gathered in one that had none.
 newcomer with no log can name them too. `why` then says who is absent, whose disk is full or whose folder is old, and offers `start`. A peer that is alone says
 that after what the links have to say. The program, the library and the page all show that one text. Answers that are held back count against the limit of 2,048 requests.
 
+Seed 4182 of the log's random faults found one wrong text. A host that was restored to before a history which its companion had followed said for ever that the call was
+"about to go on". It now says that its folder is old.
+
 There is no command to carry on regardless. To those present, voters who are gone look just like voters who are carrying on out of reach.
 
 **Tests.** `WeeklyMeeting`, `Histories.ANewcomerIsNoVoterAndLearnsWhomTheCallWaitsFor`, `Histories.AnEarlyLeaverNamesTheVotersOfTheNewestLogThatItHearsOf` and

@@ -641,6 +641,23 @@ TEST(Histories, AKickThatNeverCommittedKeepsNobodyFromItsTargetsHistory) {
   EXPECT_TRUE(says(call, moderator, "back"));
 }
 
+TEST(Histories, AHostThatHasForgottenTheHistoryOfItsCompanionSaysThatItIsOld) {
+  Call call;
+  call.gather(2);
+  const StoredState machine = call[0].disk;
+  call.lose([](const Datagram& sent) { return sent.as<control::Append>().has_value(); });
+  call[0].start();
+  call.run_for(8s);
+  ASSERT_GT(call[1].stored().lineage().id(), 0U);
+  call[0].kill();
+  call[0].disk = machine;
+  call[0].start();
+  call.heal();
+
+  EXPECT_FALSE(says(call, call[0], "waits", 1min));
+  for (const auto& node : call.nodes()) EXPECT_TRUE(node->names_lost_disk());
+}
+
 TEST(Histories, AHostsCompanionSaysThatItWaitsForTheRendezvousToo) {
   Call call;
   call.gather(2);
@@ -713,10 +730,12 @@ TEST_P(TwoLiveCalls, TheFirstGoesOnWhateverTheirSizes) {
     EXPECT_EQ(node->running(), in_first(*node)) << call.describe();
   }
   // As it is told to, with a new folder.
-  call[0].disk = {};
+  call[0].restore_folder({});
   call[0].start();
   EXPECT_TRUE(says(call, call[0], "back"));
   EXPECT_THAT(call[0].chats(), ElementsAre("first history", "back"));
+  // The mark of the branch that it gave up must not keep it from standing.
+  EXPECT_FALSE(call[0].stored().is_forgetful());
 }
 
 INSTANTIATE_TEST_SUITE_P(Members, TwoLiveCalls, testing::Values(1, 2, 5));

@@ -50,7 +50,7 @@ class Storm {
     // A council of one or two may wait for the disk that its host lost, and must go on once it is
     // back.
     if (call_.host() || !last_writer_lost_its_disk()) return false;
-    EXPECT_TRUE(forgetful_->names_lost_disk());
+    EXPECT_TRUE(forgetful_->names_lost_disk()) << forgetful_->log().why_no_host() << describe();
     forgetful_->kill();
     forgetful_->disk = lost_disk_;
     forgetful_->start();
@@ -67,11 +67,13 @@ class Storm {
   bool last_writer_lost_its_disk() const {
     const auto end_of = [](const auto& node) { return node->stored().end(); };
     const Node* holder = std::ranges::max_element(call_.nodes(), {}, end_of)->get();
-    const control::Store newest =
-        holder->stored(lost_log_ > end_of(holder) ? lost_disk_ : holder->disk);
-    return is_small(holder->stored().council()) && is_small(newest.council()) &&
-           forgetful_->terms_led.contains(newest.end().term) &&
-           end_of(forgetful_) < std::min(newest.end(), lost_log_);
+    const auto wrote = [&](const control::Store& log) {
+      return is_small(log.council()) && forgetful_->terms_led.contains(log.end().term) &&
+             end_of(forgetful_) < std::min(log.end(), lost_log_);
+    };
+    // The mark also tells of a log that no other disk has.
+    return is_small(holder->stored().council()) &&
+           (wrote(holder->stored()) || wrote(holder->stored(lost_disk_)));
   }
 
   void add() {

@@ -73,6 +73,15 @@ def test_a_host_that_can_keep_no_mark_warns_and_goes_on(
     assert "old copy" in str(founder.wait_for("warning")["why"])
 
 
+def test_deleting_the_marks_does_not_stop_a_running_call(call: Call) -> None:
+    host, guest = call.gather(2)
+    call.wait_for_voters(2)
+    forget_marks()
+    leave(host)
+
+    guest.chat().acked()
+
+
 def test_it_waits_for_a_member_whom_the_rendezvous_lists(call: Call, tmp_path: Path) -> None:
     founder, _ = set_back(call, tmp_path, after_s=3)  # a member is listed once it has settled
     forget_marks()

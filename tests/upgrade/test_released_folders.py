@@ -91,6 +91,21 @@ def test_a_last_leaver_whom_the_call_went_on_without_stops_nobody(
         peer.wait_for("applied", index=index)
 
 
+def test_nor_does_a_look_in_that_began_a_later_history(
+    call: Call, network: ImpairedNetwork
+) -> None:
+    """cy's branch has no history of its own, and it is the one that holds a meeting."""
+    unpack("91dfc48", "meetings_without_the_last_leaver", call)
+    live = [call.add("cy"), call.add("di")]
+    call.settle()
+    call.wait_for_voters(2)
+    stray = call.add("bo")
+    wait_until(lambda: not stray.alive, "the member of the other branch to stop")
+
+    for peer in live:
+        peer.chat().acked()
+
+
 def test_a_kick_that_was_carried_over_holds(call: Call, network: ImpairedNetwork) -> None:
     resume(call, unpack("91dfc48", "three_with_a_carried_kick", call))
     kicked = call.add("dee")

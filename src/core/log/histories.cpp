@@ -72,12 +72,23 @@ Histories::Outcome Histories::judge(MemberId from, const Ancestry& theirs) {
   if (parting ? parting->fits(store.end()) : store.last() == 0) {
     return is_drawn_to(theirs) ? Outcome::kFollowed : Outcome::kStay;
   }
+  return gives_way(parting, theirs) && !replica_.has_kicked(from) ? Outcome::kStop : Outcome::kStay;
+}
+
+bool Histories::gives_way(const std::optional<Parting>& parting, const Ancestry& theirs) const {
+  const HistoryId own = replica_.store.lineage().id();
   // Without a common history, which only a lineage that was stored cut short can lack, the earlier
   // log cannot be shown to fit.
-  const bool gives_way = parting
-                             ? !parting->fits(theirs.answer.stored.end) && parting->own_gives_way()
-                             : own.id() < other.id;
-  return gives_way && !replica_.has_kicked(from) ? Outcome::kStop : Outcome::kStay;
+  if (!parting) return own < theirs.lineage.id;
+  if (parting->fits(theirs.answer.stored.end)) return false;
+  if (!parting->unelected) return parting->own_gives_way();
+  // Release 0.3 forked calls in plain use, so the lineages do not show which branch is the mistake.
+  // A meeting that is under way stays, and otherwise the longer log.
+  const auto weight = [](const Ancestry& peer) {
+    return std::tuple(peer.acknowledges && peer.answer.seats > 1, peer.answer.stored.end.position,
+                      peer.lineage.id);
+  };
+  return weight(own_ancestry(own)) < weight(theirs);
 }
 
 // A log may fit several histories that have no host, and must not go to and fro among them.

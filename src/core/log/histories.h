@@ -41,6 +41,8 @@ class Histories {
   void ask(MemberId member) { ask(member, replica_.store.lineage().id()); }
   void ask(MemberId member, HistoryId around);
   Outcome judge(MemberId from, const Ancestry& theirs);
+  // For a log that does not fit their history.
+  bool gives_way(const std::optional<Parting>& parting, const Ancestry& theirs) const;
   bool is_drawn_to(const Ancestry& theirs) const;
   void follow(MemberId from, const Excerpt& lineage);
   void greet(Alarm& alarm);

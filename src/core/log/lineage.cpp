@@ -48,9 +48,7 @@ std::optional<Parting::Branch> Lineage::branch_from(HistoryId history) const {
 
 std::optional<Parting> Lineage::parting_from(const Excerpt& other) const {
   const auto parting_at = [&](HistoryId common, Parting::Branch own, Parting::Branch theirs) {
-    if (unelected_ > common) own.unelected = unelected_;
-    if (other.unelected > common) theirs.unelected = other.unelected;
-    return Parting{own, theirs};
+    return Parting{own, theirs, std::max(unelected_, other.unelected) > common};
   };
   if (const auto own = branch_from(other.id)) return parting_at(other.id, *own, {});
   HistoryId following = other.next;

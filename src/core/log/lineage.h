@@ -52,17 +52,15 @@ struct Parting {
   struct Branch {
     LogEnd kept{UINT64_MAX, UINT64_MAX};  // all, while it is still in that history
     HistoryId first = 0;                  // that it began after it
-    HistoryId unelected = 0;              // the last of those that began without an election
   };
   Branch own;
   Branch other;
+  bool unelected = false;  // either branch has a history that began without an election
 
   // Whether a log of either branch can go on in the other, and lose nothing that may be committed.
   bool fits(const LogEnd& log) const { return log <= std::min(own.kept, other.kept); }
-  // Members of both branches come to the same verdict. What an earlier release went on without is
-  // lost already, and must not end the call that has been going on since.
+  // Every member of both branches comes to the same verdict.
   bool own_gives_way() const {
-    if (own.unelected != other.unelected) return own.unelected < other.unelected;
     return own.kept != other.kept ? own.kept < other.kept : own.first > other.first;
   }
 };

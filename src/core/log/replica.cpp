@@ -67,6 +67,7 @@ bool Replica::restore(const StoredSnapshot& snapshot) {
 void Replica::poll_store(Alarm& alarm) {
   context.holds_log = store.last() > 0;
   if (leader.is_heard()) whole_ledger_.reset();
+  if (store.is_forgetful() && ledger_.present(seat())) store.lower_mark();
   if (attendance.is_leaving()) store.hurry();
   store.poll(alarm);
 }

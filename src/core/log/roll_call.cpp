@@ -188,7 +188,8 @@ std::string RollCall::why_voters_cannot_elect() const {
   std::vector<std::string> full;
   std::vector<std::string> forgetful;
   std::vector<std::string> restarted;
-  bool has_last_writer = false;
+  std::optional<HistoryId> last_writer_in;
+  HistoryId latest = 0;
   for (const NamedVoter& voter : newest.electors) {
     const auto heard = heard_.find(voter.seat.member);
     const bool is_self = voter.seat.member == replica_.id();
@@ -201,8 +202,11 @@ std::string RollCall::why_voters_cannot_elect() const {
     if (one.said.cannot_write) full.push_back(voter.name);
     if (one.boot != voter.seat.boot && one.said.forgetful) forgetful.push_back(voter.name);
     if (one.boot != voter.seat.boot && !is_third) restarted.push_back(voter.name);
-    has_last_writer |= one.said.last_writer && one.said.stored >= newest.said.stored;
+    if (one.said.last_writer && one.said.stored >= newest.said.stored) last_writer_in = one.history;
+    latest = std::max(latest, one.history);
   }
+  // A voter follows only a history that its host has stored, so a host that lacks it is old.
+  const bool has_last_writer = last_writer_in == latest;
   if (!absent.empty()) {
     return "the call waits for " + listed(absent, " and ") +
            ", or whoever stayed after them, since they may hold events that nobody here has";

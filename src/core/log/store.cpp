@@ -128,6 +128,13 @@ void Store::note_new_end(Origin origin) {
   writer_had_.reset();
 }
 
+void Store::lower_mark() {
+  mark_ = {};
+  mark_is_stale_ = true;
+  ++header_;
+  hurry();
+}
+
 void Store::set_lineage(const Lineage& lineage) {
   lineage_ = lineage;
   ++header_;
@@ -280,6 +287,7 @@ void Store::on_write_done(WriteId write, bool durable) {
   if (durable) {
     durable_ = writing_->through;
     durable_header_ = writing_->header;
+    if (vote_is_durable()) mark_is_stale_ = false;
     older_.erase(older_.begin(), older_.begin() + static_cast<ptrdiff_t>(writing_->older));
     if (writing_->snapshot) {
       forget_through(*writing_->snapshot);
@@ -317,7 +325,7 @@ void Store::write_changes() {
                   .older = {oldest_, {older_.rbegin(), older_.rend()}}};
   if (!vote_is_durable()) write.header = encode_header();
   // Only the last writer of a small council could resume from an old copy with nobody to refuse it.
-  if (wrote_last_ && is_small(council_) && durable_ < last())
+  if (mark_is_stale_ || (wrote_last_ && is_small(council_) && durable_ < last()))
     write.mark = mark_of(reach_at(last()));
   for (Position position = durable_ + write.skip + 1; position <= last(); ++position) {
     write.append.push_back(record_of(term_at(position), body_at(position)));

@@ -28,6 +28,8 @@ class Store {
   std::optional<Position> writer_had() const { return writer_had_; }
   // The log is empty, or ends before the mark that this member left outside the folder.
   bool is_forgetful() const { return last() == 0 || reach_at(last()) < mark_; }
+  // The call has let this run in, so a mark that is still ahead is of a branch that was given up.
+  void lower_mark();
   Reach durable_reach() const { return reach_at(durable_); }
   const Lineage& lineage() const { return lineage_; }
   void set_lineage(const Lineage& lineage);
@@ -134,6 +136,7 @@ class Store {
   uint64_t join_offset_ = 0;
   bool wrote_last_ = false;
   std::optional<Position> writer_had_;
+  bool mark_is_stale_ = false;
   Reach mark_;  // as it was at the start
 
   Summary base_;

@@ -169,7 +169,9 @@ Membership open_membership(const CallOptions& options, const Address& bound) {
   profile.switches = switches;
 
   try {
-    stored.mark = folder.keep_marks_in(path_of_mark(invite.call, member));
+    const fs::path mark = path_of_mark(invite.call, member);
+    stored.mark = MarkFile::read(mark);
+    folder.keep_marks_in(mark);
   } catch (const std::runtime_error& error) {
     warnings.push_back(
         fmt::format("an old copy of the state folder may go unnoticed: {}", error.what()));

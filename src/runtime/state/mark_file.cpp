@@ -20,12 +20,15 @@ MarkFile::MarkFile(std::filesystem::path file) : path_(std::move(file)) {
   make_private_folder(path_.parent_path());
   file_ = Descriptor(checked(open(path_.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR),
                              path_.native()));
-  if (std::filesystem::file_size(path_) < sizeof(Image)) put({});
+  if (std::filesystem::file_size(path_) >= sizeof(Image)) return;
+  put({});
+  sync_to_disk(path_.parent_path());
 }
 
-Bytes MarkFile::read() const {
+Bytes MarkFile::read(const std::filesystem::path& file) {
   Image image{};
-  checked(pread(file_.get(), image.data(), image.size(), 0), path_.native());
+  const Descriptor opened(open(file.c_str(), O_RDONLY | O_CLOEXEC));
+  if (pread(opened.get(), image.data(), image.size(), 0) < 0) return {};
   Reader in(image);
   const ByteView mark = in.blob();
   const bool whole = in.fixed<uint32_t>() == checksum(mark) && in.ok();
@@ -43,8 +46,6 @@ void MarkFile::put(ByteView mark) {
 void MarkFile::write(ByteView mark) {
   put(mark);
   checked(fdatasync(file_.get()), path_.native());
-  if (!name_is_durable_) sync_to_disk(path_.parent_path());
-  name_is_durable_ = true;
 }
 
 }  // namespace lanternhall

@@ -15,8 +15,8 @@ class MarkFile {
   // refuses no mark.
   explicit MarkFile(std::filesystem::path file);
 
-  // Empty if none was written, or what is there is not one.
-  Bytes read() const;
+  // Empty if there is none that can be read. It needs no right to write, and does not throw.
+  static Bytes read(const std::filesystem::path& file);
   // On disk when it returns.
   void write(ByteView mark);
 
@@ -25,7 +25,6 @@ class MarkFile {
 
   std::filesystem::path path_;
   Descriptor file_;
-  bool name_is_durable_ = false;
 };
 
 }  // namespace lanternhall

@@ -196,8 +196,8 @@ void StateFolder::apply(std::span<const DiskWrite> writes) {
   guarded("write the mark of", [&] { mark_file_->write(marked->mark.value_or(Bytes{})); });
 }
 
-Bytes StateFolder::keep_marks_in(const std::filesystem::path& file) {
-  return guarded("keep a mark outside", [&] { return mark_file_.emplace(file).read(); });
+void StateFolder::keep_marks_in(const std::filesystem::path& file) {
+  guarded("keep a mark outside", [&] { mark_file_.emplace(file); });
 }
 
 size_t StateFolder::stored_or_covered() {

@@ -25,8 +25,8 @@ class StateFolder {
   Records read(const DiskRead& read);
   // All or none, and on disk when it returns.
   void apply(std::span<const DiskWrite> writes);
-  // Gives the mark that the file holds. Until this is called, marks are not kept.
-  Bytes keep_marks_in(const std::filesystem::path& file);
+  // Until this is called, marks are not kept.
+  void keep_marks_in(const std::filesystem::path& file);
 
   // The driver's own note of who this is and in which call. Empty in a new folder.
   Bytes profile();

@@ -15,7 +15,9 @@ void MemberDisk::prepare() {
 void MemberDisk::load() {
   StateFolder folder(folder_);
   StoredState stored = folder.load();
-  stored.mark = folder.keep_marks_in(folder_.native() + ".mark");
+  const std::filesystem::path mark = folder_.native() + ".mark";
+  stored.mark = MarkFile::read(mark);
+  folder.keep_marks_in(mark);
   loaded_ = std::make_unique<Loaded>(Loaded{std::move(folder), std::move(stored)});
 }
 

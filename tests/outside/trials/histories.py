@@ -79,6 +79,7 @@ def old_disk_in_company(stage: Stage) -> None:
     time.sleep(LISTED_S)
     bo.process.send_signal(signal.SIGSTOP)
     ada.kill()
+    shutil.rmtree(stage.folder / "lanternhall-marks")  # They alone would hold it back.
     stale = stage.join("ada", state_dir=stage.folder / "old")
     request = stale.request("chat", text="on the old disk")
     time.sleep(TEMPTED_S)
@@ -125,6 +126,8 @@ def forked_call(stage: Stage) -> None:
     peers = [stage.join("bo"), stage.join("cy")]
     for peer in (stale, newcomer):
         assert peer.exit_code() == 1 and "fork" in peer.stderr, f"{peer.name}: {peer.stderr!r}"
+    kept = b"".join(file.read_bytes() for file in (stage.folder / "old").glob("state.db*"))
+    assert b"on the old disk" in kept, "the stopped branch lost a line"
     peers.append(stage.join("ada"))
     assert_whole(peers)
     assert history_of(peers) == first, "the first history did not go on"
