@@ -20,3 +20,7 @@ a line is given back to its writer.
 
 **Cost.** A device that was left off is off in the next call under that name too. Other servers on 127.0.0.1 are sent the cookie,
 and so the name. Lines that a hung program never took are still lost if the tab is closed.
+
+**A bug of this fix.** Independent testing found that the page never started in a browser that is set to keep no site data, where
+`sessionStorage` throws. It now does without, and says that nothing remembers a switch that the program never took.
+`test_the_page_works_in_a_browser_that_keeps_no_site_data` shows it.

@@ -18,3 +18,7 @@ new player is known by its socket's inode, which `/proc/net/udp` gives however s
 
 **Cost.** Up to 1 MiB for each screen that is shown. With `--sdp-dir`, once a screen has been shared, a thread reads the
 kernel's list of sockets four times a second.
+
+**A bug of this fix.** Independent testing then found a page stuck on the first slide that it had got late. The new run that the
+leap of the clock began also left a gap in VP8's picture IDs, as one between keyframes must, so the browser waited for a keyframe.
+A packet that directly follows the last one now keeps its counters. `Splicing.AClockThatLeapsLeavesNoGapInVp8sCounters` shows it.

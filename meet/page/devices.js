@@ -98,7 +98,8 @@ export class Devices {
     for (const device of REMEMBERED) {
       const { on, told } = this.#latest[device];
       if (on !== false || told) continue;
-      addLine({ kind: "notice", text: `Only this browser remembers that you switched the ${device} off.` });
+      const who = isNotedOff(this.#name, device) ? "Only this browser remembers" : "Nothing remembers";
+      addLine({ kind: "notice", text: `${who} that you switched the ${device} off.` });
     }
   }
 

@@ -51,11 +51,20 @@ let requests = 0;
 // Requests that the user would miss are written down until they are answered, for a reload to take up.
 const LASTING = ["chat", "leave", "mute", "unmute", "kick"];
 const run = location.pathname;
-let unanswered = JSON.parse(sessionStorage.getItem("unanswered") ?? "[]");
+let unanswered = JSON.parse(withStorage((storage) => storage.getItem("unanswered")) ?? "[]");
+
+// A browser may be set to keep nothing, and then throws.
+function withStorage(use) {
+  try {
+    return use(sessionStorage);
+  } catch {
+    return null;
+  }
+}
 
 function writeDown(entries) {
   unanswered = entries;
-  sessionStorage.setItem("unanswered", JSON.stringify(entries));
+  withStorage((storage) => storage.setItem("unanswered", JSON.stringify(entries)));
 }
 
 // Requests take effect once each, in the order in which they are made. A view's `taken` is the

@@ -29,7 +29,7 @@ export function drawRoster(view, request, togglePin) {
     setButton(mute, { shown: moderates && (!own || muted), label: `${mute.textContent} ${name}`,
       onPress: () => request({ do: muted ? "unmute" : "mute", target: name }) });
     setButton(row.querySelector(".kick"), { shown: moderates && !own, label: `Remove ${name}`,
-      onPress: () => confirm(`Remove ${name}? The invite will change, so that they cannot come back.`) &&
+      onPress: () => confirm(`Remove ${name}? The invite will change, so that they cannot come back from this device.`) &&
         request({ do: "kick", target: name }) });
   });
 }

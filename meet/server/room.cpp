@@ -71,16 +71,19 @@ void Room::on_event(const CallEvent& event) {
   const std::lock_guard lock(mutex_);
   if (event.type == Type::kInvite && event.text != view_["invite"]) chat_.add("invite_changed", {});
   if (chat_.on_event(event) || !changes.is_null()) publish(changes);
-  if (event.type == Type::kMembers) follow_mute();
+  has_connected_ |= event.type == Type::kState && event.state == lanternhall::CallState::kConnected;
+  if (event.type == Type::kMembers || event.type == Type::kMute) follow_mute(event);
 }
 
 // The user takes a mute to mean silence. So it switches everything off, whatever the page is doing,
 // and only they can switch it on after the unmute.
-void Room::follow_mute() {
+void Room::follow_mute(const CallEvent& event) {
   const bool muted = std::ranges::any_of(view_["members"], [this](const json& member) {
     return member["name"] == view_["name"] && member["muted"] == true;
   });
-  if (std::exchange(muted_, muted) || !muted) return;
+  // After an outage, a mute may come together with its unmute. Those of earlier runs are history.
+  const bool ordered = has_connected_ && event.type == Type::kMute && event.target == view_["name"];
+  if (std::exchange(muted_, muted) || !(muted || ordered)) return;
   call_.set_microphone(false);
   call_.set_camera(false);
   call_.set_screen(false);
@@ -109,6 +112,7 @@ json Room::changes_by(const CallEvent& event) {
         list.push_back({{"name", shown.name}, {"screen", shown.track == Track::kScreen}});
       }
       return {{"showing", list}};
+    case Type::kMute:
     case Type::kMembers: {
       const std::string self = call_.name();
       std::vector<std::string> others;

@@ -35,7 +35,7 @@ class Room {
   nlohmann::json changes_by(const lanternhall::CallEvent& event);
   nlohmann::json perform(const nlohmann::json& request);
   // With the mutex held.
-  void follow_mute();
+  void follow_mute(const lanternhall::CallEvent& event);
   void publish(const nlohmann::json& changes);
 
   lanternhall::Call& call_;
@@ -50,6 +50,7 @@ class Room {
   uint64_t page_ = 0;
   std::map<uint64_t, uint64_t> taken_before_;  // the last request of each of the latest pages
   bool muted_ = false;
+  bool has_connected_ = false;
 };
 
 const char* word_for(lanternhall::CallState state);

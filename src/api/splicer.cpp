@@ -3,6 +3,7 @@
 #include <deque>
 #include <stdexcept>
 
+#include "rtp/h264.h"
 #include "rtp/sdp.h"
 #include "rtp/splicer.h"
 #include "runtime/os/event_loop.h"
@@ -46,6 +47,7 @@ class Splicer::Line {
              now - one.arrived > kOldestWaiting;
     });
     const rtp::Codec codec = rtp::codec_named(event.text);
+    if (codec == rtp::Codec::kH264 && !clears_leavers_picture(*packet)) return;
     const auto awaits_beginning = [&](const Waiting& one) {
       return now - one.arrived < rtp::Splicer::kLongestRepair &&
              splicer_.lacks_beginning(now, rtp::parse(one.datagram).value_or(rtp::Packet{}), codec);
@@ -72,10 +74,23 @@ class Splicer::Line {
 
   void change_hands(const std::string& speaker) {
     speaker_ = speaker;
+    has_leavers_picture_ = has_leavers_picture_ || last_.has_value();
     inspector_ = rtp::Inspector(kind_);
     splicer_.cut();
     waiting_.clear();
     last_.reset();
+  }
+
+  // H.264 has no counter by which to tell a decoder that the frames before a newcomer's first
+  // keyframe do not build on the picture that it has. So they are dropped.
+  bool clears_leavers_picture(const rtp::Packet& packet) {
+    if (!has_leavers_picture_) return true;
+    if (!rtp::parse_h264(packet.payload).value_or(rtp::H264Payload{}).profile_and_level)
+      return false;
+    std::erase_if(waiting_, [&](const Waiting& one) {
+      return rtp::steps_from(packet.sequence, one.header.sequence) < 0;
+    });
+    return true;
   }
 
   void pass(Waiting& one, rtp::Codec codec, uint8_t payload_type, const Play& play) {
@@ -84,6 +99,7 @@ class Splicer::Line {
     if (!header) return;
     header->ssrc = ssrc_;
     header->payload_type = payload_type;
+    has_leavers_picture_ = false;
     last_ = {one.header.ssrc, header->timestamp - one.header.timestamp};
     one.datagram.assign(spliced.begin(), spliced.end());
     rtp::rewrite_header(one.datagram, *header);
@@ -108,6 +124,7 @@ class Splicer::Line {
   rtp::Splicer splicer_{kind_};
   std::deque<Waiting> waiting_;  // until their codec is known, or their SSRC is the main one
   std::optional<Played> last_;
+  bool has_leavers_picture_ = false;
 };
 
 Splicer::Splicer(Track track, uint32_t ssrc, PayloadTypes payload_types) {

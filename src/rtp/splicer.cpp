@@ -50,7 +50,12 @@ ByteView Splicer::splice(Time now, ByteView datagram, const Stream& source) {
   if (!ssrc_) {
     begin_stream(*packet);
   } else if (!continues_run(now, *packet)) {
+    // If only the clock has leapt, no frame is missing, and VP8's counters must not say that one
+    // is.
+    const bool unbroken = !cut_ && packet->ssrc == ssrc_ && lead_of(*packet) == 1 &&
+                          vp8_continued_ && !starts_decoder(packet->payload, source.codec);
     begin_run(now, *packet, std::nullopt);
+    vp8_continued_ = unbroken;
   }
   return rewrite(now, datagram, *packet, source, std::nullopt);
 }

@@ -58,6 +58,18 @@ TEST_F(Place, ANewcomerContinuesTheLeaversStreamEvenUnderTheSameSsrc) {
   EXPECT_EQ(std::pair(report.ssrc, report.timestamp), std::pair(2U, packet.timestamp + 300));
 }
 
+TEST_F(Place, ANewcomersH264IsNotDecodedOverTheLeaversPicture) {
+  Splicer tile{Track::kVideo, 2, {{"H264", 102}}};
+  const Bytes delta{0x41, 0x9a};
+  give(tile, Type::kVideo, "ada", "H264", {true, 96, 10, 0, 7, {}, rtp::kH264Parameters});
+  give(tile, Type::kVideo, "bo", "", {true, 96, 50, 0, 8, {}, delta});
+  give(tile, Type::kVideo, "bo", "H264", {true, 96, 51, 3000, 8, {}, delta});
+  EXPECT_EQ(played.size(), 1U);
+  give(tile, Type::kVideo, "bo", "H264", {true, 96, 52, 6000, 8, {}, rtp::kH264Parameters});
+  give(tile, Type::kVideo, "bo", "H264", {true, 96, 53, 9000, 8, {}, delta});
+  EXPECT_THAT(headers(), ElementsAre(std::pair(102, 10), std::pair(102, 11), std::pair(102, 12)));
+}
+
 TEST_F(Place, AudioWaitsForItsCodecAndDtmfIsLeftOutWithoutAGap) {
   hear("", 101, 9);
   hear("", 96, 10);

@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from harness import BUILD, Call, Peer, wait_until
+from harness import BUILD, Call, ImpairedNetwork, Peer, wait_until
 from harness.browser import SHARES_SLIDE
 from harness.meet import PATIENCE_S, Attendee
 from harness.sitting import CAPTURING, guest, sit_down, wait_for_entry, wait_to_capture
@@ -97,6 +97,35 @@ def test_an_unmute_makes_nothing_live(call: Call) -> None:
     wait_for_entry(bo, "ada", microphone=False, camera=False)
     user.click("#microphone")
     wait_for_entry(bo, "ada", microphone=True, camera=False)
+
+
+def test_a_mute_that_comes_together_with_its_unmute_switches_off_too(
+    call: Call, network: ImpairedNetwork
+) -> None:
+    bo = guest(call, "bo")
+    others = [guest(call, "cy"), guest(call, "di")]
+    wait_until(lambda: all(peer.stats()["voter"] for peer in others), "three voters")
+    ada, _ = sit_down(call)
+    cut = network.partition([ada])
+    for order in "mute", "unmute":
+        bo.request(order, target="ada").acked()
+    time.sleep(2)
+    network.heal(cut)
+    wait_for_labels(ada, "Mic off", "Camera off", "Share screen")
+
+
+def test_the_page_works_in_a_browser_that_keeps_no_site_data(call: Call) -> None:
+    profile = call.folder / "ada.browser" / "Default"
+    profile.mkdir(parents=True)
+    (profile / "Preferences").write_text(
+        '{"profile": {"default_content_setting_values": {"cookies": 2}}}')
+    ada, user = sit_down(call)
+    user.type("hello\n")
+    user.wait_to_see("#log .chat", "hello")
+    ada.signal(signal.SIGSTOP)
+    user.click("#microphone")
+    ada.signal(signal.SIGKILL)
+    user.wait_to_see("#log .notice", "Nothing remembers that you switched the microphone off")
 
 
 def test_tracks_that_end_as_the_tab_closes_switch_nothing_off(call: Call) -> None:

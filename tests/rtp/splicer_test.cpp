@@ -149,6 +149,18 @@ Bytes vp8(uint32_t ssrc, uint16_t sequence, uint32_t timestamp, const Bytes& pay
   return serialise({true, 96, sequence, timestamp, ssrc, {}, payload});
 }
 
+TEST_F(Splicing, AClockThatLeapsLeavesNoGapInVp8sCounters) {
+  const auto show = [this](Duration at, const Bytes& datagram) {
+    const ByteView played = video.splice(Time{} + at, datagram, {.codec = Codec::kVp8});
+    return Bytes(played.begin(), played.end());
+  };
+  show(0s, vp8(7, 10, 0, vp8_frame(true, 100, 20, 0)));
+  EXPECT_EQ(show(1s, vp8(7, 11, 5 * 90'000, vp8_frame(false, 101, 21, 0))),
+            vp8(7, 11, 90'000, vp8_frame(false, 101, 21, 0)));
+  EXPECT_EQ(show(2s, vp8(7, 12, 60 * 90'000, vp8_frame(false, 102, 22, 0))),
+            vp8(7, 12, 180'000, vp8_frame(false, 102, 22, 0)));
+}
+
 TEST_F(Splicing, ANewRunOfVp8ContinuesItsCountersAndLatePacketsKeepTheirs) {
   const auto show = [this](Duration at, const Bytes& datagram) {
     const ByteView played = video.splice(Time{} + at, datagram, {.codec = Codec::kVp8});
