@@ -26,3 +26,7 @@ outside the core at first, and the checker rightly objected.
 **Cost.** The lineup and a repeat's mark have changed on the wire. A viewer that cannot get a slide asks every 10 s, where it
 gave up after four tries, and each repeat goes to all who watch. A screen that left `showing` and returns is delivered again from its keyframe: a story that cut a
 newcomer off for 5 s in mid-repeat showed that, and I kept it, since a player may have put the picture away.
+
+The scenarios have no screens. All but `cellular`, whose traces were not at hand, ran at `--scale 0.01` on the same seeds with and without
+the first changes to the gallery, before repeats were paced. None had a violation, and no wire ratio moved. Frames on time moved by at
+most 0.0012, audio by 0.0006, and frozen time by 6%.
