@@ -25,4 +25,4 @@ the verdict must not depend on look-alikes. Nor may it rest on former names, whi
 
 **Tests.** `Orders.*` in `tests/access`.
 
-**Cost.** Nine bytes for each order. An order for an unseen look-alike takes two round trips. An event names its target by its latest name, which after a rename is not the one typed.
+**Cost.** Nine bytes for each order. An order for an unseen look-alike takes two round trips. An event names its target by its latest name, which after a rename is not the one typed. See also [the kick that followed a former name](kick-follows-a-former-name.md).

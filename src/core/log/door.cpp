@@ -74,8 +74,11 @@ bool Door::must_wait(const Entry& join) const {
   const auto bears_on_it = [&](const Entry& entry) {
     if (entry.kind == EntryKind::kInviteCode || entry.kind == EntryKind::kReplaceInvite)
       return account == nullptr;
-    if (is_order(entry.kind))
-      return entry.targets.contains(join.author.member) || look_alike(entry.name, join.name);
+    if (is_order(entry.kind)) {
+      const Account* target = replica_.ledger().target_of(entry);
+      return entry.targets.contains(join.author.member) || look_alike(entry.name, join.name) ||
+             (target && look_alike(target->member.name, join.name));
+    }
     return (!is_request(entry.kind) && entry.author.member == join.author.member) ||
            (entry.kind == EntryKind::kJoin && !(account && account->member.name == join.name) &&
             look_alike(entry.name, join.name));

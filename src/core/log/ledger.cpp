@@ -22,7 +22,7 @@ std::string_view explain(Verdict verdict) {
     case Verdict::kNoSuchMember:
       return "no such member";
     case Verdict::kNamePassedOn:
-      return "that member has left, and someone else has taken the name since";
+      return "that member has been renamed, or has left and someone else has taken the name since";
     case Verdict::kOwnKick:
       return "moderators cannot kick themselves";
     case Verdict::kBadName:
@@ -122,9 +122,14 @@ Verdict Ledger::judge(const Entry& entry) const {
   if (entry.kind == EntryKind::kReplaceInvite) return Verdict::kAccepted;
   const Account* target = target_of(entry);
   if (!target) return Verdict::kNoSuchMember;
-  // Its event would be taken for one about the name's new holder.
-  if (!entry.targets.empty() && lost_their_names_.contains(target->member.id))
-    return Verdict::kNamePassedOn;
+  if (!entry.targets.empty()) {
+    // Its author may have meant the name's new holder, or its event be taken for one about them.
+    // Only an author who saw the rename has made sure that a former name had none.
+    const bool in_doubt = entry.name == target->member.name
+                              ? lost_their_names_.contains(target->member.id)
+                              : !entry.follows_name || roster_.find(entry.name) != nullptr;
+    if (in_doubt) return Verdict::kNamePassedOn;
+  }
   if (author->member.stand_in && target->member.appointed()) return Verdict::kBeyondStandIn;
   const bool own_kick = entry.kind == EntryKind::kKick && target == author;
   return own_kick ? Verdict::kOwnKick : Verdict::kAccepted;
@@ -277,11 +282,18 @@ Outcome Ledger::apply_request(const Entry& request) {
     default:
       subject.member.muted = request.kind == EntryKind::kMute;
       if (!subject.member.muted) unmute_namesakes(request, author);
+      for (FormerName& former : former_names_) {
+        if (former.member == subject.member.id && former.name == request.name)
+          former.muted = subject.member.muted;
+      }
       outcome.event =
           next_event(subject.member.muted ? EventKind::kMute : EventKind::kUnmute, author);
   }
   if (outcome.event) {
-    if (is_order(request.kind)) outcome.event->target = subject.member.name;
+    if (is_order(request.kind)) {
+      const bool passed_on = lost_their_names_.contains(subject.member.id);
+      outcome.event->target = passed_on ? request.name : std::string_view(subject.member.name);
+    }
     outcome.event->text = request.text;
   }
   publish(subject);
@@ -302,12 +314,14 @@ void Ledger::replace_secret(const Entry& order) {
 }
 
 void Ledger::unmute_namesakes(const Entry& order, const Account& author) {
-  for (const MemberId id : order.targets) {
-    const auto found = accounts_.find(id);
-    if (found == accounts_.end() || found->second.presence == Presence::kPresent) continue;
-    if (author.member.stand_in && found->second.member.appointed()) continue;
-    found->second.member.muted = false;
-    publish(found->second);
+  if (order.targets.empty()) return;
+  for (auto& [id, account] : accounts_) {
+    if (!account.member.muted || account.presence == Presence::kPresent) continue;
+    // The author lists the look-alikes, but may not have seen all who had the very name.
+    if (!order.targets.contains(id) && account.member.name != order.name) continue;
+    if (author.member.stand_in && account.member.appointed()) continue;
+    account.member.muted = false;
+    publish(account);
   }
 }
 

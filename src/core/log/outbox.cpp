@@ -33,6 +33,20 @@ std::optional<EntryKind> entry_kind(RequestKind kind) {
   }
 }
 
+// An order with these targets falls on nobody, and keeps a note of whom its author had in mind.
+Targets enquiry_about(MemberId member) {
+  Targets targets;
+  targets.push_back(kNobody);
+  targets.push_back(member);
+  return targets;
+}
+
+Targets subject_of_enquiry(const Entry& order) {
+  Targets subject;
+  if (order.targets.size() == 2) subject.push_back(order.targets[1]);
+  return subject;
+}
+
 }  // namespace
 
 void Outbox::refuse(RequestId id, std::string_view why) {
@@ -89,35 +103,51 @@ void Outbox::number(const Unnumbered& next) {
     entry.secret = fresh_secret();
     if (!replica_.ledger().secret()) entry.first_secret = replica_.context.config.call_secret;
   } else if (!aim(entry, next)) {
-    return refuse(request.id, explain(Verdict::kNoSuchMember));
+    return;
   }
   enqueue(request.id, entry);
 }
 
-// A name that this peer does not know may be a newcomer's. The order then goes by name, and its
-// verdict brings the ledger up to date. Later orders wait for that.
+// False if the order is refused. An unknown or former name may be a newcomer's. A first entry
+// then goes ahead, whose verdict brings the ledger up to date. Later orders wait for that.
 bool Outbox::aim(Entry& order, const Unnumbered& given) {
   const Ledger& ledger = replica_.ledger();
-  order.targets = given.targets.empty() ? targets_of(given.request, ledger) : given.targets;
-  if (!order.targets.empty()) {
-    if (const Account* target = ledger.account(order.targets[0])) order.name = target->member.name;
-    return true;
+  const Request& request = given.request;
+  const auto give_up = [&](Verdict why) {
+    refuse(request.id, explain(why));
+    return false;
+  };
+  const Targets targets = targets_of(request, ledger);
+  const Account* target = targets.empty() ? nullptr : ledger.account(targets[0]);
+  if (!given.targets.empty() && (!target || targets[0] != given.targets[0]))
+    return give_up(target ? Verdict::kNamePassedOn : Verdict::kNoSuchMember);
+  if (target) {
+    const std::string_view name = name_as_held(target->member, request.target, ledger);
+    const bool former = name != target->member.name;
+    if (!former || given.is_informed) {
+      order.targets = targets;
+      order.name = name;
+      order.follows_name = former;
+      return true;
+    }
+    order.targets = enquiry_about(targets[0]);
+  } else if (given.is_informed || request.target.size() > kMaxNameBytes) {
+    return give_up(Verdict::kNoSuchMember);
+  } else if (request.kind != RequestKind::kUnmute) {  // which must list those who share the mute
+    order.name = request.target;
   }
-  if (given.request.target.size() > kMaxNameBytes) return false;
-  order.name = given.request.target;
-  if (given.is_informed) return true;
-  by_name_ = given.request;
+  by_name_ = request;
   for (Unnumbered& later : orders_) later.is_informed = true;
   return true;
 }
 
+// Of the first request that waits.
 bool Outbox::asks_again(RequestId id, Verdict verdict) {
   if (!by_name_ || by_name_->id != id) return false;
   const Request order = *std::exchange(by_name_, std::nullopt);
-  const Targets targets =
-      verdict == Verdict::kNoSuchMember ? targets_of(order, replica_.ledger()) : Targets{};
-  if (!targets.empty()) orders_.push_front({order, targets});
-  return !targets.empty();
+  if (verdict != Verdict::kNoSuchMember) return false;
+  orders_.push_front({order, subject_of_enquiry(decode_trusted(waiting_.front().body)), true});
+  return true;
 }
 
 void Outbox::submit_leave() {
@@ -153,9 +183,9 @@ void Outbox::on_applied(const Entry& entry, const Outcome& outcome) {
     return;
   }
   const std::optional<RequestId> id = waiting_.front().id;
+  const bool again = id && asks_again(*id, outcome.verdict);
   waiting_.pop_front();
   unanswered_since_ = replica_.now();
-  const bool again = id && asks_again(*id, outcome.verdict);
   number_more();
   if (!id || again) return;
   if (outcome.verdict != Verdict::kAccepted) return refuse(*id, explain(outcome.verdict));

@@ -25,4 +25,19 @@ Targets targets_of(const Request& order, const Ledger& ledger) {
   return targets;
 }
 
+std::string_view name_as_held(const Member& member, std::string_view typed, const Ledger& ledger) {
+  if (look_alike(member.name, typed)) return member.name;
+  std::vector<std::string_view> spellings;
+  ledger.last_holder([&](std::string_view name) {
+    if (look_alike(name, typed)) spellings.push_back(name);
+    return false;
+  });
+  for (const std::string_view spelling : spellings) {
+    const Account* last =
+        ledger.last_holder([&](std::string_view name) { return name == spelling; }).account;
+    if (last && last->member.id == member.id) return spelling;
+  }
+  return member.name;
+}
+
 }  // namespace lanternhall::control

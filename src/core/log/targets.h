@@ -9,4 +9,7 @@ namespace lanternhall::control {
 // or one like it, or else whoever had it last. Empty if nobody has had it.
 Targets targets_of(const Request& order, const Ledger& ledger);
 
+// The member's own spelling of a name that it has or had. Its latest name, if it had none like it.
+std::string_view name_as_held(const Member& member, std::string_view typed, const Ledger& ledger);
+
 }  // namespace lanternhall::control
