@@ -19,6 +19,7 @@ ordinary calls, and changed the trees that two stories build.
 
 **Left.** A false claim of over 25 Mbit/s is believed until its first collapse. A bucket that outlasts the longest train, of 296 kB, still passes a false claim. Claimed links are not padded.
 
-**Test.** `AFalseClaim.BehindABucketIsLoweredAndStaysSo`, with buckets of 64 and 160 kB.
+**Test.** `AFalseClaim.BehindABucketIsLoweredAndStaysSo`, with buckets of 64 and 160 kB. With the longer trains and the
+lowered footing taken out, only the second fails. The bucket of 64 kB showed the bug on real processes.
 
 **Cost.** A member whose link passes over 25 Mbit/s, and that claims less, sends about 460 kB of trains once, not 46.
