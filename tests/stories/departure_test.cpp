@@ -173,6 +173,22 @@ INSTANTIATE_TEST_SUITE_P(SoManyOfSoMany, Sleepers,
                          testing::Values(std::pair(2, 1), std::pair(3, 2), std::pair(4, 2),
                                          std::pair(5, 4), std::pair(6, 3)));
 
+// The sleeper has given up its seat, so the other two are a pair.
+TEST(KnownIssue, ACallOfThreeWaitsForAHostThatCrashedWhileOneMemberSlept) {
+  Story call({.video_kbps = 0});
+  call.join_all({"ada", "bo", "cy"});
+  call.run_for(2s);
+  ask_to_sleep(call, "cy");
+  ASSERT_TRUE(gets_ready(call, "cy"));
+  call.pause("cy", 2s);
+  call.kill("ada");
+  call.run_for(2s);
+  call.tell("cy", [](Peer& peer, Time now) { peer.network_changed(now); });
+  const Answer answer = call.await(call.chat("bo", "two of three are here"), 6s);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answer, Answer::kAcked), "answer");
+}
+
 TEST(SleepingVoter, ThatHearsNobodyIsReadyWithoutAHostsWord) {
   Story call;
   call.join_all({"ada", "bo", "cy"});

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "support/story.h"
 
 // A request for a change of host is answered by what became of it, whoever hosts afterwards.
@@ -75,6 +77,22 @@ TEST(RefusedTransfer, DoesNotHappenWhenASuccessorThatStoodUnheardIsHeardAgain) {
   EXPECT_GT(call.count("bo", TraceKind::kStood), 0U);
   EXPECT_EQ(call.answer(ticket), Answer::kRefused);
   EXPECT_EQ(call.count("bo", TraceKind::kHostBegan), 0U);
+}
+
+// The others cannot tell whether it had heard that its first entry was committed.
+TEST(KnownIssue, ATransferIsAcknowledgedThoughItsSuccessorDiedBetweenElectionAndHosting) {
+  Story call({.video_kbps = 0, .rtt_same_region_ms = 100});
+  call.join_all({"ada", "bo", "cy"});
+  call.run_for(3s);
+  call.mark();
+  const Ticket ticket = call.transfer_host("ada", "bo");
+  ASSERT_TRUE(call.run_until([&] { return call.count("bo", TraceKind::kElected) > 0; }));
+  call.run_for(80ms);
+  call.kill("bo");
+  const Answer answer = call.await(ticket);
+  ASSERT_EQ(call.count("bo", TraceKind::kHostBegan), 0U);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answer, Answer::kRefused), "answer");
 }
 
 TEST_F(TransferAnswer, ToASleeperIsARefusalAndChangesNothing) {
