@@ -99,5 +99,20 @@ TEST(LateMember, ClimbsToASlotThatItReachesOnlyThroughAThird) {
   EXPECT_TRUE(call.run_until([&] { return call.parent("last") == "top"; }, 5s));
 }
 
+// Every edge below bo is relayed by ada, so audio reaches eve 450 ms old. A slot at 270 comes free.
+TEST(LateMember, HearsInTimeOnceARelayedSlotAboveItIsFree) {
+  Story call({.video_kbps = 0, .rtt_same_region_ms = 160});
+  call.join("ada", {.max_children = 1});
+  call.join("bo", {.nat = NatKind::kSymmetric, .max_children = 2});
+  call.join("di", {.nat = NatKind::kSymmetric, .max_children = 0});
+  call.join("cy", {.nat = NatKind::kSymmetric, .max_children = 1});
+  call.join("eve", {.nat = NatKind::kSymmetric, .max_children = 0});
+  ASSERT_EQ(call.parent("eve"), "cy");
+  call.leave("di");
+  call.run_for(30s);
+
+  EXPECT_LT(call.stats("eve").depth, 3U);
+}
+
 }  // namespace
 }  // namespace lanternhall::story

@@ -6,24 +6,6 @@
 namespace lanternhall::story {
 namespace {
 
-// Every edge below bo is relayed by ada, so audio reaches eve 450 ms old. A slot at 270 comes free.
-void free_a_relayed_slot_above_a_late_member() {
-  Story call({.video_kbps = 0, .rtt_same_region_ms = 160});
-  call.join("ada", {.max_children = 1});
-  call.join("bo", {.nat = NatKind::kSymmetric, .max_children = 2});
-  call.join("di", {.nat = NatKind::kSymmetric, .max_children = 0});
-  call.join("cy", {.nat = NatKind::kSymmetric, .max_children = 1});
-  call.join("eve", {.nat = NatKind::kSymmetric, .max_children = 0});
-  ASSERT_EQ(call.parent("eve"), "cy");
-  call.leave("di");
-  call.run_for(30s);
-}
-
-TEST(KnownIssue, ALateMemberClimbsToAFreeSlotThatIsRelayed) {
-  EXPECT_NONFATAL_FAILURE(free_a_relayed_slot_above_a_late_member(),
-                          "eve is not cut off, yet has had no timely audio");
-}
-
 // Had cy stayed with ada, it would have missed nothing. But bo's heartbeats still come.
 TEST(KnownIssue, AMoveRollsBackWhenABurstOfLossStarvesTheNewParent) {
   Story call({.video_kbps = 0, .rtt_same_region_ms = 40});
