@@ -11,6 +11,6 @@ fit, and nobody can tell from a log what was committed.
 **Fix.** With [going on only by election](early-leaver-drops-acknowledged-events.md), the others either wait for it or win an ordinary election, after which its tail is overwritten as in
 any Raft. A history begins only from a log that no intact folder is ahead of.
 
-**Tests.** `RandomFaults` in `tests/log`, where no member may stop as forked, and the promise in `models/resuming.pml` that intact disks elect.
+**Tests.** `Histories.ACutOffHostsUncommittedLineIsNoFork`, `RandomFaults` in `tests/log`, where no member may stop as forked, and the promise in `models/resuming.pml` that intact disks elect.
 
 **Cost.** None beyond that rule's.

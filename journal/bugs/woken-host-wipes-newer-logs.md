@@ -11,7 +11,8 @@ was enough to destroy the one log that could resume.
 **Fix.** No log is given up any more. With [going on only by election](early-leaver-drops-acknowledged-events.md), intact folders always fit each other's histories. Where
 they do not, the verdict is drawn from the two lineages alone, so it is the same for every member at any time, and the loser only stops.
 
-**Tests.** `TwoLiveCalls.TheFirstGoesOnWhateverTheirSizes`, `Siblings.TheLaterStops` and
+**Tests.** `Histories.AHostThatWakesAfterLaterMeetingsCostsNobodyItsLog` plays the story. The verdict is in
+`TwoLiveCalls.TheFirstGoesOnWhateverTheirSizes`, `Siblings.TheLaterStops` and
 `OldDisk.TheBranchThatKeptLessStopsAndNoFolderChanges`. Their predecessors demanded that the larger call win.
 
 **Cost.** After a machine has been restored, one member of the first branch stops a second of any size. Kicks are no longer carried between branches.

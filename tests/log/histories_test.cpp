@@ -658,6 +658,39 @@ TEST(Histories, AHostThatHasForgottenTheHistoryOfItsCompanionSaysThatItIsOld) {
   for (const auto& node : call.nodes()) EXPECT_TRUE(node->names_lost_disk());
 }
 
+TEST(Histories, ACutOffHostsUncommittedLineIsNoFork) {
+  Call call;
+  call.gather(3);
+  call.isolate(call[0]);
+  call[0].listed = false;
+  const RequestId line = call[0].chat("written in the cut");
+  for (const size_t other : {1, 2}) call[other].start();
+  EXPECT_FALSE(says(call, call[1], "without the host", 1min));
+  call.heal();
+
+  EXPECT_TRUE(call.converges()) << call.describe();
+  EXPECT_TRUE(call[0].running() && call[0].acked(line));
+}
+
+TEST(Histories, AHostThatWakesAfterLaterMeetingsCostsNobodyItsLog) {
+  Call call;
+  call.gather(3);
+  call[0].pause_for(2min);
+  call[0].listed = false;
+  const Time wakes = call.now() + 2min;
+  call.run_for(40s);
+  for (const size_t gone : {1, 2}) leave(call, call[gone]);
+  call[2].start();
+  ASSERT_TRUE(says(call, call[2], "second meeting"));
+  leave(call, call[2]);
+  call.run_for(wakes - 1s - call.now());
+  call[2].start();
+
+  EXPECT_TRUE(says(call, call[2], "third meeting", 15s));
+  EXPECT_TRUE(says(call, call[0], "awake"));
+  EXPECT_THAT(call[0].chats(), ElementsAre("second meeting", "third meeting", "awake"));
+}
+
 TEST(Histories, AHostsCompanionSaysThatItWaitsForTheRendezvousToo) {
   Call call;
   call.gather(2);
