@@ -15,6 +15,10 @@ call.
 **What failed, or was rejected.** The first test dropped the guest's incoming IPv4, and passed without the fix: its requests
 still arrived, and the host called it over IPv6. It now drops what goes out.
 
+The first fix kept whichever address answered, for good. A second round of testing showed that an outage of 4 s could leave a host on
+IPv6, where it never learnt its new IPv4 address, so guests with only IPv4 stayed out. It now tries the best address again every 20 s,
+and `test_a_rendezvous_is_asked_over_ipv4_again_once_that_works` shows that.
+
 **Test.** `test_a_rendezvous_is_tried_at_its_other_address` and `test_a_name_that_gets_no_answer_holds_up_no_join`.
 
-**Cost.** None.
+**Cost.** A peer whose IPv4 is broken spends a few seconds in each 20 asking there in vain. Its entry outlasts that.

@@ -166,3 +166,17 @@ def test_the_first_invite_still_works_after_rendezvous_are_added(
     time.sleep(30)  # until what they left at every server while they sought each other is gone
     for call.invite in invites:
         add(call, machine).chat().acked()
+
+
+def test_a_rendezvous_is_asked_over_ipv4_again_once_that_works(
+    internet: Internet, call: Call
+) -> None:
+    router = internet.router(Nat.CONE)
+    laptop = internet.machine_behind(router)
+    internet.give_ipv6(laptop)
+    router.run("echo 0 > /proc/sys/net/ipv4/ip_forward")
+    add(call, laptop).wait_for("state", state="connected")
+    add(call, internet.public_machine(ipv4=False, ipv6=True)).chat().acked()
+    call.live()[-1].stop()
+    router.run("echo 1 > /proc/sys/net/ipv4/ip_forward")
+    add(call, home(internet)).chat().acked(60)

@@ -13,6 +13,7 @@ constexpr uint64_t kTooManyUnanswered = 7;
 // A server that still answers may have been replaced all the same.
 constexpr Duration kNameHoldsFor = 20s;
 constexpr Duration kSilentNameHoldsFor = 2s;
+constexpr Duration kFallbackHoldsFor = 15s;
 constexpr Duration kCollectEvery = 50ms;
 constexpr uint64_t kNextAddressAfter = 3;  // requests with no answer
 constexpr Duration kOtherNamesAwaitedFor = 250ms;
@@ -122,8 +123,9 @@ void RendezvousWatch::look_up(Server& server) {
   collector_.set(loop_.now() + kCollectEvery);
 }
 
-// It keeps an address that answers, and otherwise tries each in turn.
-Address RendezvousWatch::choice_for(Server& server) {
+// It tries each address in turn while none answers, and goes back to the best from time to time:
+// only over IPv4 does a peer learn where its NAT has put it.
+Address RendezvousWatch::choice_for(Server& server) const {
   std::vector<Address> found;
   try {
     found = server.lookup.get();
@@ -131,8 +133,11 @@ Address RendezvousWatch::choice_for(Server& server) {
     return server.address;
   }
   auto choice = std::ranges::find(found, server.address);
-  if (choice != found.end() && server.unanswered - server.moved_at_count >= kNextAddressAfter)
+  if (choice != found.end() && server.unanswered - server.moved_at_count >= kNextAddressAfter) {
     ++choice;
+  } else if (loop_.now() - server.moved_at >= kFallbackHoldsFor) {
+    choice = found.begin();
+  }
   return choice == found.end() ? found.front() : *choice;
 }
 
@@ -146,6 +151,7 @@ void RendezvousWatch::collect() {
       if (!is_known(server.address)) server.unanswered = 0;
       server.address = chosen;
       server.moved_at_count = server.unanswered;
+      server.moved_at = loop_.now();
       on_moved_(index, chosen);
     }
   }

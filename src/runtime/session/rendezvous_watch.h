@@ -41,10 +41,11 @@ class RendezvousWatch {
     uint64_t unanswered = 0;
     Time looked_up;
     Lookup lookup;
+    Time moved_at = kLongAgo;
     uint64_t moved_at_count = 0;  // how many of the unanswered went to its other addresses
   };
 
-  static Address choice_for(Server& server);
+  Address choice_for(Server& server) const;
   void look_up(Server& server);
   void collect();
 
