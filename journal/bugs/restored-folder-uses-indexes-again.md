@@ -19,15 +19,9 @@ Its folder was synced by name at the first write, so deleting that folder failed
 (`test_deleting_the_marks_does_not_stop_a_running_call`). And the mark of a branch that had been given up stayed ahead for ever, so its owner could never
 stand again; it is now lowered once the call has let that member in (`TwoLiveCalls`).
 
-**What is left: a restored machine.** Take two runs. In one, the only voter crashes and restarts. In the other, its machine is imaged at that same moment,
-goes on to acknowledge events with guests who then go home, and is restored from the image. After the restart, every byte on the machine is the same
-in both, and so is every datagram that it receives. The clock differs, but no more than after a long power cut. So the program acts alike in both, and either
-never resumes one seat (no rerun after a crash, no next meeting), or reuses an index in the second run. Only a counter on another machine that is
-trusted, durable and up could tell, and the rendezvous is none of those. An old folder taken to a new machine is the same case.
-A new history keeps the two branches apart, and the restored one stops when it meets the first.
+**What is left:** [a restored machine](restored-machine-uses-indexes-again.md).
 
 **Tests.** `test_an_old_folder_is_told_by_the_mark_outside_it` on real processes, `OldDisk.AFolderAloneIsSeenToBeOldAndTheTrueOneGoesOn`, and 500 seeds of random
 faults that also strike a lone voter's folder. The checker catches the planted `old-folder-passes`.
-`KnownIssue.ARestoredMachineOfTheOnlyVoterUsesNoIndexAgain` is the expected failure.
 
 **Cost.** One more sync for each write of a host of one or two, and a file of 64 bytes for each call joined. A last host whose folder is lost cannot go on from a backup.

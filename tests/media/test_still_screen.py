@@ -5,7 +5,7 @@ import socket
 import struct
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import pytest
@@ -21,8 +21,9 @@ VP8_DELTA = bytes.fromhex("10" "310200")
 BYE = struct.pack("!BBHIBBHI", 0x80, 201, 1, 77, 0x81, 203, 1, 77)
 
 
-def frame(number: int, payload: bytes) -> bytes:
-    return struct.pack("!BBHII", 0x80, 0x80 | 96, number, number * 9000, 77) + payload + bytes(600)
+def frame(number: int, payload: bytes, ssrc: int = 77) -> bytes:
+    header = struct.pack("!BBHII", 0x80, 0x80 | 96, number, number * 9000, ssrc)
+    return header + payload + bytes(600)
 
 
 def test_a_newcomer_gets_it_and_nobody_gets_it_twice(call: Call) -> None:
@@ -106,6 +107,38 @@ def test_each_player_that_opens_gets_it_once_however_soon_after_the_last(call: C
             assert [player.recv(1500)[12:] for _ in slide] == [packet[12:] for packet in slide]
             assert_silent(player, 1.5)
     assert_silent(lecture.port, 0.1)
+
+
+@pytest.mark.parametrize("overlap", [
+    pytest.param(0, id="after"),
+    pytest.param(5, id="beside", marks=pytest.mark.xfail(
+        strict=True, raises=pytest.fail.Exception,
+        reason="journal/bugs/previous-screen-comes-back.md")),
+])
+def test_a_player_gets_the_screen_of_the_next_encoder(call: Call, overlap: int) -> None:
+    """The last encoder sends `overlap` more frames once the next has begun."""
+    lecture = Lecture(call)
+    last_ssrc, sent = 77, len(lecture.present(2))
+    for ssrc in 78, 79:  # twice, since a stall just before the keyframe hides the overlap
+        slide = [frame(n, (VP8_DELTA if n else VP8_KEYFRAME) + bytes([ssrc]), ssrc)
+                 for n in range(25)]
+        time.sleep(1)
+        for n, packet in enumerate(slide):
+            if n < overlap:
+                lecture.send(frame(sent + n, VP8_DELTA, last_ssrc))
+            lecture.send(packet)
+            time.sleep(0.1)
+        last_ssrc, sent = ssrc, len(slide)
+        time.sleep(1)
+        assert shows_screen(lecture.ada)
+
+        came: list[bytes] = []
+        with lecture.open_player() as player, suppress(TimeoutError):
+            player.settimeout(8)
+            while len(came) < len(slide):
+                came.append(player.recv(1500)[12:])
+        if came != [packet[12:] for packet in slide]:
+            pytest.fail(f"the player got {len(came)} packets, and not the present screen")
 
 
 @pytest.mark.parametrize("by", ["devices", "mute", "bye"])

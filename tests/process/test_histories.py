@@ -3,6 +3,7 @@
 import os
 import shutil
 import time
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -110,6 +111,28 @@ def test_a_branch_from_a_restored_machine_stops_when_it_meets_the_first(
     assert "forked" in str(founder.events("error")[-1]["why"])
     assert keeper.alive
     assert keeper.events("applied") == applied
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="journal/bugs/lone-founder-on-two-machines.md")
+def test_a_lone_founder_who_joins_from_a_second_machine_is_in_one_call(
+    call: Call, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    (first,) = call.gather(1)
+    first.chat().acked()
+    first.pause()
+    copy = shutil.copytree(first.state_dir, tmp_path / "copy")
+    first.resume()
+    call.peers["first machine"] = call.peers.pop(first.name)
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "second machine"))
+    second = call.add(first.name, state_dir=copy)
+    second.wait_for("state", state="connected")
+
+    with suppress(TimeoutError):
+        wait_until(lambda: not first.alive, "the first run to stop", 10)
+    index = second.chat().acked()["index"]
+    if first.alive:
+        pytest.fail(f"both runs acknowledge: at {first.chat().acked()['index']} and at {index}")
 
 
 def leave(peer: Peer) -> None:

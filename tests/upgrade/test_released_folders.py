@@ -106,6 +106,26 @@ def test_nor_does_a_look_in_that_began_a_later_history(
         peer.chat().acked()
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="journal/bugs/stray-branch-turns-the-call-away.md")
+def test_a_stray_branch_that_meets_first_turns_nobody_away(
+    call: Call, network: ImpairedNetwork
+) -> None:
+    """The same folders, as they were recorded: ada's branch held the later meetings."""
+    unpack("91dfc48", "meetings_without_the_last_leaver", call)
+    call.add("cy")
+    call.add("di")
+    call.settle()
+    call.wait_for_voters(2)
+    ada = call.add("ada")
+    wait_until(lambda: ada.events("error") or ada.state == "connected", "ada to stop or get in")
+
+    if errors := ada.events("error"):
+        assert "forked" in errors[-1]["why"]
+        pytest.fail(f"ada was turned away: {errors[-1]['why']}")
+    ada.chat().acked()
+
+
 def test_a_kick_that_was_carried_over_holds(call: Call, network: ImpairedNetwork) -> None:
     resume(call, unpack("91dfc48", "three_with_a_carried_kick", call))
     kicked = call.add("dee")
