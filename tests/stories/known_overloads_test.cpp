@@ -1,0 +1,76 @@
+#include <gtest/gtest-spi.h>
+
+#include "core/media/media.h"
+#include "core/media/store/cursors.h"
+#include "open_microphones.h"
+#include "scenario/file/parser.h"
+#include "sim/fleet/scenario_run.h"
+
+// Limits of rate and size that are still broken. Each test fails once its limit is kept.
+namespace lanternhall::story {
+namespace {
+
+uint64_t overbookings_under_a_cap_on_every_uplink(int seed) {
+  const std::string file = "seed = " + std::to_string(seed) + R"(
+name = "caps"
+warm_up_s = 8
+duration_s = 12
+told = []
+links = [{name = "l", weight = 1, up_kbps = 20000, down_kbps = 100000, queue_ms = 40, delay_ms = 6, jitter_ms = 3}]
+calls = [{name = "a", count = 1, size = 14}]
+events = [{at_s = 2, over_s = 3, do = "impair", who = "all", up_kbps = 1300, for_s = 8}]
+)";
+  const scenario::Scenario scenario = scenario::parse(file, "caps.toml");
+  const check::Results results =
+      sim::run_fleet(sim::scenario_fleet(scenario, 1, ""), 1, 1).run.results;
+  return results.violations[static_cast<size_t>(check::Violation::kOverbooked)].count;
+}
+
+// The caps pass for a link that all share, which moves no child. About one call in four shows it,
+// so no change of timing hides it in all of these.
+TEST(KnownIssue, ChildrenLeaveAParentWhenEveryUplinkIsCappedAtOnce) {
+  uint64_t overbookings = 0;
+  for (int seed = 1; seed <= 80 && overbookings == 0; ++seed) {
+    overbookings = overbookings_under_a_cap_on_every_uplink(seed);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(overbookings, 0U), "");
+}
+
+TEST(KnownIssue, AFalseClaimIsLoweredBehindABucketThatOutlastsEveryTrain) {
+  LinkKind shaped{.name = "shaped", .up_kbps = 2000, .down_kbps = 1e5, .delay_ms = 5};
+  shaped.burst_kb = 2000;
+  Story call({.video_kbps = 0});
+  call.join_all(numbered(3), {.link = kFibre});
+  call.join("boaster", {.link = shaped, .max_children = 0, .claimed_kbps = 8000});
+  call.run_for(20s);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(call.stats("boaster").uplink_kbps, 3500U), "");
+}
+
+// A new parent waits for a keyframe of any stream that is left out.
+TEST(KnownIssue, ARelayOfEightyLayeredCamerasTellsItsPlaceInEach) {
+  constexpr size_t kCameras = 80;
+  constexpr Time kNow{1h};
+  const std::array<uint8_t, 100> payload{};
+  media::Streams streams;
+  for (size_t camera = 1; camera <= kCameras; ++camera) {
+    for (const media::Lane lane : {media::Lane{0}, media::Lane{1}}) {
+      media::Stream* stream =
+          streams.open({MemberId{camera}, 1, MediaKind::kVideo, VideoTrack::kCamera, lane});
+      ASSERT_NE(stream, nullptr);
+      const auto* slot = stream->store(kNow, {.number = 1000, .born = kNow, .payload = payload});
+      ASSERT_NE(slot, nullptr);
+      stream->release(kNow, *slot);
+    }
+  }
+  std::array<uint8_t, kMaxCursorBytes> storage{};
+  Writer out(storage);
+  media::write_cursors(out, storage.size(), streams, media::Stage::kReleased, kNobody, kNow);
+
+  const size_t told = media::read_cursors(out.written()).size();
+  EXPECT_GT(told, 2 * 49U);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(told, 2 * kCameras), "");
+}
+
+}  // namespace
+}  // namespace lanternhall::story
