@@ -13,6 +13,10 @@ class ADeafHost : public testing::TestWithParam<uint64_t> {
     call.mark();
   }
 
+  void lose_nine_in_ten() {
+    call.lose(kEverything).to("m0").only_if([&](Reader) { return random.chance(0.9); });
+  }
+
   void expect_the_others_to_hear_for(Duration length) {
     const Time since = call.now();
     call.run_for(length);
@@ -40,9 +44,15 @@ TEST_P(ADeafHost, WhoseDownlinkFillsToTwoSecondsIsReplaced) {
 }
 
 TEST_P(ADeafHost, ThatHearsOneDatagramInTenIsReplaced) {
-  call.lose(kEverything).to("m0").only_if([&](Reader) { return random.chance(0.9); });
+  lose_nine_in_ten();
   call.run_for(6s);
   expect_the_others_to_hear_for(3s);
+}
+
+// Healed at once, since the checker would count the time under the rule against m0.
+TEST_P(ADeafHost, ComesBackAsAMemberWhenItHearsAgain) {
+  lose_nine_in_ten();
+  ASSERT_TRUE(call.run_until([&] { return call.count("", TraceKind::kHostBegan) > 0; }, 6s));
   call.heal();
   EXPECT_TRUE(call.settle());
 }

@@ -26,8 +26,8 @@ events = [{at_s = 2, over_s = 3, do = "impair", who = "all", up_kbps = 1300, for
   return results.violations[static_cast<size_t>(check::Violation::kOverbooked)].count;
 }
 
-// The caps pass for a link that all share, which moves no child. About one call in four shows it,
-// so no change of timing hides it in all of these.
+// A parent can take the cap for an upload, or for a link that all share. Enough calls show it that
+// no change of timing hides it in all of these.
 TEST(KnownIssue, ChildrenLeaveAParentWhenEveryUplinkIsCappedAtOnce) {
   uint64_t overbookings = 0;
   for (int seed = 1; seed <= 80 && overbookings == 0; ++seed) {

@@ -242,7 +242,8 @@ bool Throttle::judge_queue(Time now, Trial& trial, const Evidence& evidence) {
     return false;
   }
   const bool backed_off = trial.drainable >= scaled(trial.queue, kRealBackOff);
-  const bool guilty = shortened || trial.drowned_audio() || (trial.overflowed && trial.gross()) ||
+  const bool guilty = shortened || trial.drowned_audio() ||
+                      (trial.overflowed && (trial.gross() || loss_.unusual())) ||
                       (!backed_off && (loss_.unusual() || trial.gross()));
   if (guilty) {
     convict(now, trial);
