@@ -13,18 +13,22 @@ class ADeafHost : public testing::TestWithParam<uint64_t> {
     call.mark();
   }
 
-  void lose_nine_in_ten() {
-    call.lose(kEverything).to("m0").only_if([&](Reader) { return random.chance(0.9); });
-  }
-
-  void expect_the_others_to_hear_for(Duration length) {
+  // The checker sees no rule. m0 may go without media only while it says so, and can disturb the
+  // call throughout.
+  void expect_the_others_to_go_on() {
     const Time since = call.now();
-    call.run_for(length);
+    while (call.now() < since + 15s) {
+      call.count_as_cut_off("m0", call.state("m0") == PeerState::kDisconnected);
+      call.run_for(20ms);
+    }
     EXPECT_NE(call.host(), "m0");
     for (size_t seat = 1; seat < 7; ++seat) {
-      EXPECT_GT(voice_in_time(call, all[seat], since), 0.97) << all[seat];
+      EXPECT_GT(voice_in_time(call, all[seat], since), 0.98) << all[seat];
       EXPECT_EQ(call.state(all[seat]), PeerState::kConnected) << all[seat];
     }
+    call.heal();
+    call.count_as_cut_off("m0", false);
+    EXPECT_TRUE(call.settle());
   }
 
   const Names all = numbered(8);
@@ -37,24 +41,15 @@ TEST_P(ADeafHost, WhoseDownlinkFillsToTwoSecondsIsReplaced) {
     call.delay(kEverything, 40ms).to("m0");
     call.run_for(20ms);
   }
-  // The checker knows of no rule, and would take m0 for an orphan after 6 s.
-  call.run_for(3500ms);
-  expect_the_others_to_hear_for(1400ms);
+  call.run_for(4900ms);
   EXPECT_EQ(call.state("m0"), PeerState::kDisconnected);
+  expect_the_others_to_go_on();
 }
 
 TEST_P(ADeafHost, ThatHearsOneDatagramInTenIsReplaced) {
-  lose_nine_in_ten();
+  call.lose(kEverything).to("m0").only_if([&](Reader) { return random.chance(0.9); });
   call.run_for(6s);
-  expect_the_others_to_hear_for(3s);
-}
-
-// Healed at once, since the checker would count the time under the rule against m0.
-TEST_P(ADeafHost, ComesBackAsAMemberWhenItHearsAgain) {
-  lose_nine_in_ten();
-  ASSERT_TRUE(call.run_until([&] { return call.count("", TraceKind::kHostBegan) > 0; }, 6s));
-  call.heal();
-  EXPECT_TRUE(call.settle());
+  expect_the_others_to_go_on();
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ADeafHost, testing::Values(1, 2, 3));

@@ -205,6 +205,12 @@ void Story::heal() {
   }
 }
 
+void Story::count_as_cut_off(const std::string& name, bool cut_off) {
+  check::Access access = cast()[seat(name)].access;
+  access.offline = access.offline || cut_off;
+  call_.observer().set_access(now(), seat(name), access);
+}
+
 void Story::when(const std::string& who, Cue cue, std::function<void()> action) {
   triggers_.push_back({who, cue, std::move(action)});
 }

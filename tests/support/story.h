@@ -109,6 +109,9 @@ class Story final : private sim::Tap {
     return rules_.emplace_back(Rule::Effect::kRepeat, kind, after);
   }
   Rule& watch(Kind kind) { return rules_.emplace_back(Rule::Effect::kWatch, kind, 0us); }
+  // Tells the checker whether rules leave this peer too little of the call to be held to hearing
+  // it. The network does not change.
+  void count_as_cut_off(const std::string& name, bool cut_off);
   // Acts once, as soon as the input that took this peer (or anyone, for "") to the step is over.
   // The test fails if the step never comes.
   void when(const std::string& who, Cue cue, std::function<void()> action);
