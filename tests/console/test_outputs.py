@@ -116,17 +116,24 @@ def test_a_file_on_a_full_disk_holds_whole_lines_and_never_shrinks(
     (ada,) = call.gather(1)
     disk = tmp_path / "disk"
     disk.mkdir()
-    script = f'mount -t tmpfs -o size=8k none {disk} && exec "$@" >> {disk}/events'
+    script = f"""mount -t tmpfs -o size=72k none {disk} && head -c 65536 /dev/zero > {disk}/other &&
+        exec "$@" >> {disk}/events"""
     join: list[object] = [call.program, "join", call.invite, "--json", "--name", "archiver"]
     join += ["--state-dir", tmp_path / "archiver", "--listen", "127.0.0.1:0"]
     with (tmp_path / "archiver.log").open("wb") as log:
         archiver = call.network.spawn(["unshare", "-Urm", "sh", "-c", script, "sh", *join],
                                       stderr=log)
     ada.wait_for("applied", 0, PATIENCE_S, kind="join", **{"from": "archiver"})
-    talk(ada, 12)
+    last = talk(ada, 12)
     wait_until(lambda: "No space left" in (tmp_path / "archiver.log").read_text(), "a full disk")
 
     events = Path(f"/proc/{archiver.pid}/root{disk}/events")
     written_at = events.stat().st_mtime_ns
     time.sleep(0.5)
     assert indexes_in(events.read_bytes()) and events.stat().st_mtime_ns == written_at
+
+    events.with_name("other").unlink()
+    wait_until(lambda: b'"index":%d,' % last in events.read_bytes(), "the rest")
+    lines = map(json.loads, events.read_bytes().splitlines())
+    printed = [event["index"] for event in lines if event["event"] == "applied"]
+    assert printed == list(range(1, last + 1))
