@@ -20,12 +20,12 @@ every time, and viewers that now never gave up kept that uplink full. A repeat g
 In the story that slide arrives after 5 s at 2 Mbit/s up, 11 s at 800 kbit/s up, and 23 s at 800 kbit/s down. I also dropped duplicates
 outside the core at first, and the checker rightly objected.
 
-**Tests.** `StillScreen.ASlideThat*ComesAfterItsOutage`, `SlowScreen`, whose viewers first get only a part, and
-`test_after_an_outage_only_what_was_missed_comes` on real processes.
+**Tests.** `StillScreen.ASlideThat*ComesAfterItsOutage`, `SlowScreen`, whose viewers first get only a part,
+`StillScreen.AfterAnOutageOnlyWhatWasMissedComes`, and `test_after_an_outage_only_what_was_missed_comes` on real processes.
 
 **Cost.** The lineup and a repeat's mark have changed on the wire. A viewer that cannot get a slide asks every 10 s, where it
-gave up after four tries, and each repeat goes to all who watch. A screen that left `showing` and returns is delivered again from its keyframe: a story that cut a
-newcomer off for 5 s in mid-repeat showed that, and I kept it, since a player may have put the picture away.
+gave up after four tries, and each repeat goes to all who watch. A screen that left `showing` and returns is delivered again from its keyframe.
+I first put that down as a cost, but it is [an open bug](screen-that-returns-comes-twice.md).
 
 The scenarios have no screens. All but `cellular`, whose traces were not at hand, ran at `--scale 0.01` on the same seeds with and without
 the first changes to the gallery, before repeats were paced. None had a violation, and no wire ratio moved. Frames on time moved by at

@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 
 from harness import Call, ImpairedNetwork, Peer, wait_until
-from harness.clock import PATIENCE_S
+from harness.clock import PATIENCE_S, now
 
 pytestmark = pytest.mark.usefixtures("network")
 
@@ -169,6 +169,7 @@ def test_packets_that_are_read_after_their_bye_begin_no_new_share(call: Call) ->
 def test_after_an_outage_only_what_was_missed_comes(call: Call, network: ImpairedNetwork) -> None:
     lecture = Lecture(call)
     slide = lecture.present(2)
+    began = now()
     cut = network.partition([lecture.bo])
     missed = frame(2, VP8_DELTA)
     lecture.send(missed)
@@ -176,5 +177,6 @@ def test_after_an_outage_only_what_was_missed_comes(call: Call, network: Impaire
     network.heal(cut)
     came = list(iter(lambda: lecture.port.recv(1500), missed))
     assert_silent(lecture.port, 1)
-    # A screen that left `showing` meanwhile has been put away, and comes whole.
-    assert came == (slide if lecture.ada.events("showing", tracks=[]) else [])
+    # Real time can stretch the outage into journal/bugs/screen-that-returns-comes-twice.md.
+    # StillScreen.AfterAnOutageOnlyWhatWasMissedComes has no such excuse.
+    assert came == (slide if lecture.ada.events("showing", since=began, tracks=[]) else [])

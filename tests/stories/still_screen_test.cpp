@@ -1,12 +1,13 @@
+#include <gtest/gtest-spi.h>
+
 #include "support/story.h"
 
 // Slides, from an encoder that ignores requests and sends nothing while the screen stands still.
 namespace lanternhall::story {
 namespace {
 
-class StillScreen : public testing::Test {
- protected:
-  explicit StillScreen(const LinkKind& presenter = kFibre, const LinkKind& viewer = kFibre) {
+struct Lecture {
+  explicit Lecture(const LinkKind& presenter = kFibre, const LinkKind& viewer = kFibre) {
     call.join("ada", {.link = kFibre});
     call.join("bo", {.link = presenter});
     call.join("cy", {.link = kFibre});
@@ -14,7 +15,7 @@ class StillScreen : public testing::Test {
     call.run_for(2s);
   }
   // Bo shows the next one.
-  void turn(uint16_t packets = 4) {
+  void turn(uint16_t packets = 4, bool keyframe = true) {
     slide = {.captured = call.now(),
              .number = check::frame_number_at(call.now(), 30),
              .parts = packets,
@@ -22,6 +23,7 @@ class StillScreen : public testing::Test {
              .floor = check::kNoFloor,
              .kind = MediaKind::kVideo,
              .track = VideoTrack::kScreen};
+    slide.since_keyframe = keyframe ? 0 : 1;
     Bytes payload(1000);
     for (check::Stamp stamp = slide; stamp.part < packets; ++stamp.part) {
       check::write_synthetic(stamp, payload);
@@ -62,12 +64,60 @@ class StillScreen : public testing::Test {
   check::Stamp slide;
 };
 
+class StillScreen : public testing::Test, public Lecture {
+ protected:
+  using Lecture::Lecture;
+};
+
 TEST_F(StillScreen, ASlideThatAViewerMissedComesAfterItsOutage) {
   for (const Duration outage : {1500ms, 3000ms, 20'000ms}) turn_while_cut_off("di", outage);
 }
 
 TEST_F(StillScreen, ASlideThatThePresenterCouldNotSendComesAfterItsOutage) {
   for (const Duration outage : {1500ms, 3000ms, 20'000ms}) turn_while_cut_off("bo", outage);
+}
+
+// The change is no keyframe, so the sender's repeat holds the slide before it too.
+TEST_F(StillScreen, AfterAnOutageOnlyWhatWasMissedComes) {
+  const Names viewers{"ada", "cy", "di"};
+  turn(4);
+  expect_slide_once_at(viewers);
+  const size_t asks = call.diary("bo").all<KeyframeWanted>().size();
+
+  call.partition({"bo"});
+  turn(1, /*keyframe=*/false);
+  call.run_for(2s);
+  for (const std::string& viewer : viewers) ASSERT_EQ(packets_at(viewer), 0U) << viewer;
+  call.heal();
+
+  expect_slide_once_at(viewers);
+  EXPECT_GT(call.diary("bo").all<KeyframeWanted>().size(), asks);
+  for (const std::string& viewer : viewers) {
+    const auto is_bos = [this](const Arrival& one) { return one.stamp.speaker == slide.speaker; };
+    EXPECT_EQ(std::ranges::count_if(call.diary(viewer).arrivals, is_bos), 4 + 1) << viewer;
+  }
+}
+
+// One packet and one viewer, so that the checker has one thing to say as the story ends.
+void cut_the_presenter_off_until_the_screen_has_left_showing() {
+  Lecture lecture;
+  Story& call = lecture.call;
+  for (const char* name : {"cy", "di"}) {
+    call.tell(name, [](Peer& peer, Time now) { peer.watch(now, {.tiles = 0}); });
+  }
+  lecture.turn(1);
+  lecture.expect_slide_once_at({"ada"});
+  call.partition({"bo"});
+  ASSERT_TRUE(call.run_until([&] { return !lecture.shows("ada"); }));
+  call.heal();
+  ASSERT_TRUE(call.run_until([&] { return lecture.shows("ada"); }, 30s));
+  call.run_for(2s);
+}
+
+// journal/bugs/screen-that-returns-comes-twice.md
+TEST(KnownIssue, AStillScreenThatLeavesShowingAndReturnsIsNotDeliveredAgain) {
+  EXPECT_NONFATAL_FAILURE(cut_the_presenter_off_until_the_screen_has_left_showing(),
+                          "(part 0) twice");
 }
 
 TEST_F(StillScreen, ItStaysInShowingBetweenSlides) {
