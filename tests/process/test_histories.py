@@ -40,7 +40,8 @@ def set_back(call: Call, tmp_path: Path, after_s: float = 0) -> tuple[Peer, Peer
 
 def forget_marks() -> None:
     """With a folder set back, it is as if the whole machine had been restored."""
-    shutil.rmtree(Path(os.environ["XDG_STATE_HOME"], "lanternhall-marks"))
+    marks = Path(os.environ["XDG_STATE_HOME"], "lanternhall-marks")
+    shutil.rmtree(marks.rename(marks.with_name("deleted")))  # a running host may make it again
 
 
 def test_an_old_folder_is_told_by_the_mark_outside_it(call: Call, tmp_path: Path) -> None:
@@ -81,6 +82,25 @@ def test_deleting_the_marks_does_not_stop_a_running_call(call: Call) -> None:
     leave(host)
 
     guest.chat().acked()
+
+
+def test_a_mark_that_is_deleted_under_a_host_is_made_again(call: Call, tmp_path: Path) -> None:
+    (founder,) = call.gather(1)
+    founder.chat().acked()
+    founder.pause()
+    backup = shutil.copytree(founder.state_dir, tmp_path / "backup")
+    forget_marks()
+    founder.resume()
+    founder.chat().acked()
+    founder.kill()
+    shutil.rmtree(founder.state_dir)
+    shutil.copytree(backup, founder.state_dir)
+    restarted_at = now()
+    call.restart(founder)
+
+    said = founder.wait_for("state", restarted_at, state="disconnected")
+    assert "state folder is empty or old" in str(said["why"])
+    assert founder.events("host", restarted_at) == []
 
 
 def test_it_waits_for_a_member_whom_the_rendezvous_lists(call: Call, tmp_path: Path) -> None:

@@ -44,6 +44,13 @@ void MarkFile::put(ByteView mark) {
 }
 
 void MarkFile::write(ByteView mark) {
+  try {
+    // The next run would not find a mark that went to a deleted file.
+    std::error_code missing;
+    if (std::filesystem::file_size(path_, missing) != sizeof(Image)) *this = MarkFile(path_);
+  } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch)
+    // A call goes on without a mark, as when none can be made at the start. The next write retries.
+  }
   put(mark);
   checked(fdatasync(file_.get()), path_.native());
 }
