@@ -6,6 +6,7 @@ so these tests need a network of their own.
 
 import json
 import tarfile
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -124,6 +125,58 @@ def test_a_stray_branch_that_meets_first_turns_nobody_away(
         assert "forked" in errors[-1]["why"]
         pytest.fail(f"ada was turned away: {errors[-1]['why']}")
     ada.chat().acked()
+
+
+def chat_and_leave(peer: Peer, lines: int) -> None:
+    for _ in range(lines):
+        peer.chat().acked()
+    peer.stop()
+    peer.run.process.wait()
+
+
+def test_a_meeting_in_which_one_of_two_sleeps_outweighs_a_longer_log(
+    call: Call, network: ImpairedNetwork
+) -> None:
+    notes = unpack("91dfc48", "meetings_without_the_last_leaver", call)
+    cy = call.add("cy")
+    chat_and_leave(cy, 40)
+    del call.peers["cy"]
+    sleeper, host = resume(call, notes)
+    call.wait_for_voters(2)
+    sleeper.request("sleep")
+    sleeper.wait_for("ready_to_sleep")
+    wait_until(lambda: call.voters() == [host], "the sleeper to give up its seat")
+    host.chat().acked()
+    call.restart(cy)
+    wait_until(lambda: not (cy.alive and host.alive), "one branch to stop")
+
+    assert host.alive and sleeper.alive
+    assert "forked" in cy.events("error")[-1]["why"]
+    host.chat().acked()
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="journal/bugs/fork-stops-members-of-both-branches.md")
+def test_an_early_leaver_of_the_longer_branch_is_not_turned_away(
+    call: Call, network: ImpairedNetwork
+) -> None:
+    notes = unpack("91dfc48", "meetings_without_the_last_leaver", call)
+    ada, bo = resume(call, notes)
+    chat_and_leave(bo, 1)
+    chat_and_leave(ada, 80)
+    cy = call.add("cy")
+    for _ in range(40):
+        cy.chat().acked()
+    call.restart(bo)
+    with suppress(TimeoutError):
+        wait_until(lambda: not bo.alive, "bo to stop", 30)
+    call.restart(ada)
+    wait_until(lambda: not cy.alive, "the shorter branch to stop")
+
+    if not bo.alive:
+        assert "forked" in bo.events("error")[-1]["why"]
+        pytest.fail("bo was turned away, though its branch goes on")
+    bo.chat().acked()
 
 
 def test_a_kick_that_was_carried_over_holds(call: Call, network: ImpairedNetwork) -> None:

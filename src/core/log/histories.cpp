@@ -1,5 +1,6 @@
 #include "core/log/histories.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace lanternhall::control {
@@ -23,9 +24,19 @@ void Histories::trace_following() const {
 }
 
 Ancestry Histories::own_ancestry(HistoryId around) const {
-  return {.lineage = replica_.store.lineage().excerpt(around),
-          .acknowledges = replica_.host.age() < kHostIsGoneAfter && replica_.leader.is_heard(),
-          .answer = roll_call_.own_answer()};
+  Ancestry own{.lineage = replica_.store.lineage().excerpt(around),
+               .acknowledges = replica_.host.age() < kHostIsGoneAfter && replica_.leader.is_heard(),
+               .answer = roll_call_.own_answer()};
+  // The seats of a peer that has a host serve only to tell a meeting from a lone host, in
+  // gives_way. A member without a seat, such as a sleeper, makes it a meeting too.
+  const auto is_in_the_call = [&](const Contact& contact) {
+    return contact.path != Path::kNone && replica_.ledger().present({contact.id, contact.boot});
+  };
+  if (own.acknowledges && own.answer.seats == 1 &&
+      std::ranges::any_of(replica_.transport.contacts(), is_in_the_call)) {
+    own.answer.seats = 2;
+  }
+  return own;
 }
 
 void Histories::ask(MemberId member, HistoryId around) {
