@@ -84,12 +84,19 @@ def test_deleting_the_marks_does_not_stop_a_running_call(call: Call) -> None:
     guest.chat().acked()
 
 
-def test_a_mark_that_is_deleted_under_a_host_is_made_again(call: Call, tmp_path: Path) -> None:
+@pytest.mark.parametrize("put_back", [False, True])
+def test_a_mark_that_is_deleted_under_a_host_is_made_again(
+    call: Call, tmp_path: Path, put_back: bool
+) -> None:
     (founder,) = call.gather(1)
     founder.chat().acked()
     founder.pause()
     backup = shutil.copytree(founder.state_dir, tmp_path / "backup")
+    marks = Path(os.environ["XDG_STATE_HOME"], "lanternhall-marks")
+    copy = shutil.copytree(marks, tmp_path / "marks")
     forget_marks()
+    if put_back:
+        shutil.copytree(copy, marks)
     founder.resume()
     founder.chat().acked()
     founder.kill()

@@ -13,6 +13,17 @@ class ADeafHost : public testing::TestWithParam<uint64_t> {
     call.mark();
   }
 
+  void lose_nine_in_ten() {
+    call.lose(kEverything).to("m0").only_if([&](Reader) { return random.chance(0.9); });
+  }
+
+  void expect_the_others_to_have_heard(Time since) {
+    for (size_t seat = 1; seat < 7; ++seat) {
+      EXPECT_GT(voice_in_time(call, all[seat], since), 0.98) << all[seat];
+      EXPECT_EQ(call.state(all[seat]), PeerState::kConnected) << all[seat];
+    }
+  }
+
   // The checker sees no rule. m0 may go without media only while it says so, and can disturb the
   // call throughout.
   void expect_the_others_to_go_on() {
@@ -22,10 +33,7 @@ class ADeafHost : public testing::TestWithParam<uint64_t> {
       call.run_for(20ms);
     }
     EXPECT_NE(call.host(), "m0");
-    for (size_t seat = 1; seat < 7; ++seat) {
-      EXPECT_GT(voice_in_time(call, all[seat], since), 0.98) << all[seat];
-      EXPECT_EQ(call.state(all[seat]), PeerState::kConnected) << all[seat];
-    }
+    expect_the_others_to_have_heard(since);
     call.heal();
     call.count_as_cut_off("m0", false);
     EXPECT_TRUE(call.settle());
@@ -41,15 +49,26 @@ TEST_P(ADeafHost, WhoseDownlinkFillsToTwoSecondsIsReplaced) {
     call.delay(kEverything, 40ms).to("m0");
     call.run_for(20ms);
   }
-  call.run_for(4900ms);
+  call.run_for(3500ms);
+  const Time since = call.now();
+  call.run_for(1400ms);
+  EXPECT_NE(call.host(), "m0");
+  expect_the_others_to_have_heard(since);
   EXPECT_EQ(call.state("m0"), PeerState::kDisconnected);
   expect_the_others_to_go_on();
 }
 
 TEST_P(ADeafHost, ThatHearsOneDatagramInTenIsReplaced) {
-  call.lose(kEverything).to("m0").only_if([&](Reader) { return random.chance(0.9); });
+  lose_nine_in_ten();
   call.run_for(6s);
   expect_the_others_to_go_on();
+}
+
+TEST_P(ADeafHost, ComesBackAsAMemberWhenItHearsAgain) {
+  lose_nine_in_ten();
+  ASSERT_TRUE(call.run_until([&] { return call.count("", TraceKind::kHostBegan) > 0; }, 6s));
+  call.heal();
+  EXPECT_TRUE(call.settle());
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ADeafHost, testing::Values(1, 2, 3));

@@ -14,6 +14,13 @@ using Image = std::array<uint8_t, 64>;
 
 uint32_t checksum(ByteView mark) { return crc32_gzip_refl(0, mark.data(), mark.size()); }
 
+bool is_named(const Descriptor& file, const std::filesystem::path& path) {
+  struct stat opened {};
+  struct stat named {};
+  return fstat(file.get(), &opened) == 0 && stat(path.c_str(), &named) == 0 &&
+         opened.st_dev == named.st_dev && opened.st_ino == named.st_ino;
+}
+
 }  // namespace
 
 MarkFile::MarkFile(std::filesystem::path file) : path_(std::move(file)) {
@@ -45,9 +52,8 @@ void MarkFile::put(ByteView mark) {
 
 void MarkFile::write(ByteView mark) {
   try {
-    // The next run would not find a mark that went to a deleted file.
-    std::error_code missing;
-    if (std::filesystem::file_size(path_, missing) != sizeof(Image)) *this = MarkFile(path_);
+    // The next run would not find a mark that went to a deleted or replaced file.
+    if (!is_named(file_, path_)) *this = MarkFile(path_);
   } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch)
     // A call goes on without a mark, as when none can be made at the start. The next write retries.
   }
