@@ -112,7 +112,7 @@ void Election::on_vote(const Contact& from, const Vote& vote) {
 }
 
 void Election::stand(Term term) {
-  candidacy_ = {term, suspecters_, {{replica_.seat(), replica_.store.end()}}};
+  candidacy_ = {term, replica_.store.end(), suspecters_, {{replica_.seat(), replica_.store.end()}}};
   candidacy_->stand_ins.push_back({replica_.seat(), own_suspicion(), replica_.now()});
   replica_.leader.forget();
   replica_.context.driver.trace({.kind = TraceKind::kStood, .term = term});
@@ -123,7 +123,10 @@ void Election::stand(Term term) {
 std::optional<Mandate> Election::poll(Alarm& alarm, bool may_resume) {
   may_resume_ = may_resume;
   see_to_vote();
-  if (candidacy_ && candidacy_->term != replica_.store.term()) candidacy_.reset();
+  // Any member can bring entries of a rival who has won, and with them voters who have not voted.
+  const Store& store = replica_.store;
+  if (candidacy_ && (candidacy_->term != store.term() || candidacy_->log != store.end()))
+    candidacy_.reset();
   if (std::optional<Mandate> mandate = count_votes()) {
     on_leader_heard();
     return mandate;

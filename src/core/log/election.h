@@ -19,7 +19,7 @@ struct Mandate {
 
 // Raft's election. Voters that miss the host tell each other unasked, which is the pre-vote, and
 // those whom a majority would accept stand in turn, the root first. A candidacy has no deadline:
-// it lasts until a majority has tired of it and a later term begins.
+// it lasts until a majority has tired of it and a later term begins, or until the log changes.
 class Election {
  public:
   explicit Election(Replica& replica) : replica_(replica) {}
@@ -45,6 +45,7 @@ class Election {
   };
   struct Candidacy {
     Term term = 0;
+    LogEnd log;
     std::vector<Suspecter> stand_ins;  // backed the pre-vote, so their votes count in a recovery
     std::vector<Backer> backers;
   };
