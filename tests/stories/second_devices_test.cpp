@@ -37,6 +37,32 @@ TEST_P(TwoSecondDevices, DoNotGoOnWithAHostThatMissedTheMeeting) {
 
 INSTANTIATE_TEST_SUITE_P(Restarted, TwoSecondDevices, testing::Bool());
 
+// The parameter is how long after a voter's restart its disk hangs, until the power fails.
+class PowerCutAfterARejoin : public testing::TestWithParam<int> {};
+
+TEST_P(PowerCutAfterARejoin, TakesNoIntactFolderForAnOldOne) {
+  Story call({.video_kbps = 0});
+  call.join_all({"ada", "bo", "cy"});
+  ASSERT_EQ(call.await(call.chat("bo", "minutes")), Answer::kAcked);
+  call.run_for(3s);
+  call.kill("cy");
+  call.run_for(2s);
+  call.restart("cy");
+  call.run_for(GetParam() * 1ms);
+  call.hang_disk("cy", 2s);
+  call.run_for(1s);
+  call.kill("ada");
+  call.kill("bo", DiskFate::kEmpty);
+  call.kill("cy");
+  call.run_for(1min);
+  for (const char* name : {"ada", "bo", "cy"}) call.restart(name);
+
+  ASSERT_EQ(call.await(call.chat("cy", "hello"), 1min), Answer::kAcked);
+  EXPECT_THAT(call.chats("bo"), Contains("minutes"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Ms, PowerCutAfterARejoin, testing::Values(0, 100, 200, 400));
+
 // The parameters are how many lines the call has had before the companion joins, and after.
 class EmptyCompanion : public testing::TestWithParam<std::tuple<int, int>> {
  protected:

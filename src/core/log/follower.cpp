@@ -72,8 +72,7 @@ void Follower::poll(Alarm& alarm) {
 }
 
 void Follower::on_write_done() {
-  if (following() && asked_to_vote_ &&
-      std::min(matched_, replica_.store.durable()) > reported_stored_) {
+  if (following() && asked_to_vote_ && stored() > reported_stored_) {
     replica_.post.send_urgently(replica_.leader.id(), progress());
   }
 }
@@ -114,8 +113,15 @@ bool Follower::take_or_keep(const LogEnd& previous, ByteView entries) {
   return true;
 }
 
+// After a power cut, a folder that does not name the seated run would pass for an old one.
+Position Follower::stored() const {
+  const Store& store = replica_.store;
+  if (!store.durable_tenants().include(replica_.seat().boot)) return 0;
+  return std::min(matched_, store.durable());
+}
+
 AppendReply Follower::progress() {
-  reported_stored_ = std::min(matched_, replica_.store.durable());
+  reported_stored_ = stored();
   reported_fitness_ = replica_.attendance.fitness();
   reported_at_ = replica_.now();
   return {.term = term_,

@@ -31,6 +31,7 @@ class Follower {
   Position last_before_conflict(Position rejected) const;
   bool take_or_keep(const LogEnd& previous, ByteView entries);
   bool following() const;
+  Position stored() const;
   AppendReply progress();
 
   Replica& replica_;

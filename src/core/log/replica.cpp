@@ -86,7 +86,8 @@ void Replica::poll_store(Alarm& alarm) {
   if (ledger_.present(seat())) store.on_let_in();
   if (ledger_.council().contains(seat())) {
     store.set_tenants(Tenants::only(seat().boot));
-  } else if (leader.id() != kNobody) {
+  } else if (leader.id() != kNobody || (store.durable() == 0 && store.last() > 0)) {
+    // A new folder is named with its first write, so that a seat need not wait for another.
     take_tenancy();
   }
   if (attendance.is_leaving()) store.hurry();

@@ -65,6 +65,7 @@ Store::Store(Context& context, const StoredState& stored) : context_(context) {
   if (last() == 0 && tenants_ == Tenants::unknown()) tenants_ = {};
   load_mark(stored.mark, first_format.has_value());
   durable_ = last();
+  durable_tenants_ = tenants_;
   // Earlier releases wrote no marks, and a folder that has moved has left its own behind.
   mark_is_due_ = (first_format || stored.mark.empty()) && !is_forgetful();
   write_due_ = mark_is_due_ ? context_.now : kNever;
@@ -335,6 +336,7 @@ void Store::on_write_done(WriteId write, bool durable) {
   if (durable) {
     durable_ = writing_->through;
     durable_header_ = writing_->header;
+    durable_tenants_ = writing_->tenants;
     if (writing_->mark) mark_is_due_ = false;
     own_mark_ = writing_->mark.value_or(own_mark_);
     older_.erase(older_.begin(), older_.begin() + static_cast<ptrdiff_t>(writing_->older));
@@ -388,7 +390,8 @@ void Store::write_changes() {
   for (Position position = durable_ + write.skip + 1; position <= last(); ++position) {
     write.append.push_back(record_of(term_at(position), body_at(position)));
   }
-  writing_ = Write{write.id, header_, last(), context_.now, std::nullopt, older_.size(), mark};
+  writing_ =
+      Write{write.id, header_, last(), context_.now, std::nullopt, older_.size(), mark, tenants_};
   if (snapshot_) writing_->snapshot = Summary::of(snapshot_->bytes);
   write_due_ = kNever;
   context_.driver.write(std::move(write));

@@ -35,6 +35,7 @@ class Store {
   void on_let_in();
   const Tenants& tenants() const { return tenants_; }
   void set_tenants(const Tenants& tenants);
+  const Tenants& durable_tenants() const { return durable_tenants_; }
   Reach durable_reach() const { return reach_at(durable_); }
   const Lineage& lineage() const { return lineage_; }
   void set_lineage(const Lineage& lineage);
@@ -124,6 +125,7 @@ class Store {
     std::optional<Summary> snapshot;
     size_t older = 0;
     std::optional<Mark> mark;
+    Tenants tenants;
   };
 
   const Record& record_at(Position position) const { return records_[position - base() - 1]; }
@@ -176,6 +178,7 @@ class Store {
 
   uint64_t header_ = 0;  // counts changes to the header
   uint64_t durable_header_ = 0;
+  Tenants durable_tenants_;
   Position durable_ = 0;
   std::optional<Write> writing_;
   WriteId last_write_ = 0;
