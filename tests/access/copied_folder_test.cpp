@@ -8,14 +8,6 @@ namespace {
 
 using testing::HasSubstr;
 
-// The mark stays behind, as it is outside the folder.
-Device& copy_of(World& call, const Device& first) {
-  Device& second = call.second_device_of(first);
-  second.disk = first.disk;
-  second.disk.mark.clear();
-  return second;
-}
-
 std::string last_why(const Device& device) {
   std::string why;
   for (const Event& event : device.events) {
@@ -36,7 +28,7 @@ class CopiedFolder : public testing::Test {
 };
 
 TEST_F(CopiedFolder, TakesOverFromALoneHost) {
-  Device& second = copy_of(call, first);
+  Device& second = call.copy_of(first);
   second.start();
   EXPECT_TRUE(second.connects());
   ASSERT_FALSE(first.running());
@@ -46,7 +38,7 @@ TEST_F(CopiedFolder, TakesOverFromALoneHost) {
 }
 
 TEST_F(CopiedFolder, ThatIsBehindStopsNobodyAndNeverGoesOnByItself) {
-  Device& second = copy_of(call, first);
+  Device& second = call.copy_of(first);
   EXPECT_TRUE(first.is_acked(first.chat("after the copy")));
   second.start();
   EXPECT_FALSE(second.connects(40s));
@@ -67,7 +59,7 @@ TEST_F(CopiedFolder, ThatIsBehindStopsNobodyAndNeverGoesOnByItself) {
 }
 
 TEST_F(CopiedFolder, RemembersThatItWasShownToBeBehind) {
-  Device& second = copy_of(call, first);
+  Device& second = call.copy_of(first);
   EXPECT_TRUE(first.is_acked(first.chat("after the copy")));
   second.start();
   EXPECT_FALSE(second.connects());
@@ -79,7 +71,7 @@ TEST_F(CopiedFolder, RemembersThatItWasShownToBeBehind) {
 }
 
 TEST_F(CopiedFolder, RemembersAGuestsNewerLogToo) {
-  Device& second = copy_of(call, first);
+  Device& second = call.copy_of(first);
   Device& guest = call.join("guest");
   guest.leave();
   first.leave();
@@ -94,7 +86,7 @@ TEST_F(CopiedFolder, RemembersAGuestsNewerLogToo) {
 }
 
 TEST_F(CopiedFolder, UnderAnotherNameIsRefusedAndStopsNobody) {
-  Device& second = copy_of(call, first);
+  Device& second = call.copy_of(first);
   second.name = "someone else";
   second.start();
   EXPECT_TRUE(second.stops());
@@ -104,7 +96,7 @@ TEST_F(CopiedFolder, UnderAnotherNameIsRefusedAndStopsNobody) {
 }
 
 TEST_F(CopiedFolder, WaitsForAGuestWhoCallsItBackAndHasNoPathToIt) {
-  Device& second = copy_of(call, first);
+  Device& second = call.copy_of(first);
   call.join("guest");
   ASSERT_TRUE(first.is_acked(first.request(RequestKind::kReplaceInvite)));
   first.leave();
@@ -118,7 +110,7 @@ TEST_F(CopiedFolder, WaitsForAGuestWhoCallsItBackAndHasNoPathToIt) {
 
 // The two are then in different rooms of the rendezvous.
 TEST_F(CopiedFolder, FromBeforeAKickNeverGoesOnByItself) {
-  Device& second = copy_of(call, first);
+  Device& second = call.copy_of(first);
   call.join("pest");
   ASSERT_TRUE(first.is_acked(first.request(RequestKind::kKick, "pest")));
   call.run_for(30s);
@@ -132,7 +124,7 @@ TEST_F(CopiedFolder, FromBeforeAKickNeverGoesOnByItself) {
 
 // The first is then not listed where the copy looks, and only calls it back.
 TEST_F(CopiedFolder, FromBeforeANewInviteNeverGoesOnByItself) {
-  Device& second = copy_of(call, first);
+  Device& second = call.copy_of(first);
   ASSERT_TRUE(first.is_acked(first.request(RequestKind::kReplaceInvite)));
   EXPECT_TRUE(first.is_acked(first.chat("after the copy")));
   call.run_for(1min);
@@ -146,7 +138,7 @@ TEST_F(CopiedFolder, FromBeforeANewInviteNeverGoesOnByItself) {
 }
 
 TEST_F(CopiedFolder, ThatTookOverLeavesTheFirstUnableToGoOnAlone) {
-  Device& second = copy_of(call, first);
+  Device& second = call.copy_of(first);
   second.start();
   ASSERT_TRUE(second.connects());
   Device& guest = call.join("guest");
@@ -164,7 +156,7 @@ TEST_F(CopiedFolder, ThatTookOverLeavesTheFirstUnableToGoOnAlone) {
 }
 
 TEST_F(CopiedFolder, WaitsForAFirstRunThatIsCutOffButStillListed) {
-  Device& second = copy_of(call, first);
+  Device& second = call.copy_of(first);
   first.offline = true;
   second.start();
   EXPECT_FALSE(second.connects(15s));
@@ -174,9 +166,82 @@ TEST_F(CopiedFolder, WaitsForAFirstRunThatIsCutOffButStillListed) {
   EXPECT_TRUE(first.running());
 }
 
+TEST_F(CopiedFolder, WaitsAsLongForAFirstRunThatHadResumedTheCall) {
+  first.start();
+  ASSERT_TRUE(first.connects());
+  call.run_for(3s);
+  Device& second = call.copy_of(first);
+  first.offline = true;
+  second.start();
+  EXPECT_FALSE(second.connects(15s));
+}
+
+TEST_F(CopiedFolder, LacksTheLeaveOfAFirstRunThatEndsAsItStarts) {
+  Device& second = call.copy_of(first);
+  second.start();
+  call.run_for(30ms);
+  first.leave();
+  EXPECT_FALSE(second.connects(60s));
+  EXPECT_THAT(last_why(second), HasSubstr("old copy"));
+
+  second.kill();
+  second.disk = first.disk;
+  second.start();
+  EXPECT_TRUE(second.connects(6s));
+}
+
+TEST_F(CopiedFolder, FromBeforeAKickHearsOfSuchALeaveToo) {
+  Device& second = call.copy_of(first);
+  call.join("pest");
+  ASSERT_TRUE(first.is_acked(first.request(RequestKind::kKick, "pest")));
+  call.run_for(30s);
+  second.start();
+  first.leave();
+  EXPECT_FALSE(second.connects(60s));
+}
+
+TEST_F(CopiedFolder, IsNotSuspectedInARestartAfterALeaveThatWasNeverStored) {
+  first.disk_full = true;
+  first.leave();
+  first.disk_full = false;
+  first.start();
+  EXPECT_TRUE(first.connects(6s));
+}
+
+// The first has told the copy how long its log is, and falls silent before it can hand over.
+class CopyOfAHostThatFellSilent : public CopiedFolder {
+ protected:
+  CopyOfAHostThatFellSilent() : second(call.copy_of(first)) {
+    first.disk_full = true;
+    second.start();
+    call.run_for(2s);
+    first.offline = true;
+    first.disk_full = false;
+  }
+
+  Device& second;
+};
+
+TEST_F(CopyOfAHostThatFellSilent, WaitsForWhatItMayHaveAcknowledged) {
+  EXPECT_TRUE(first.is_acked(first.chat("its last line")));
+  first.kill();
+  EXPECT_FALSE(second.connects(2min));
+  EXPECT_THAT(last_why(second), HasSubstr("has not handed the call over"));
+
+  first.offline = false;
+  first.start();
+  EXPECT_TRUE(first.connects());
+}
+
+TEST_F(CopyOfAHostThatFellSilent, TakesOverOnceItIsBack) {
+  EXPECT_FALSE(second.connects(1min));
+  first.offline = false;
+  EXPECT_TRUE(second.connects(15s));
+}
+
 TEST_F(CopiedFolder, GoesOnOnceACrashedFirstRunIsNoLongerListed) {
   first.kill();
-  Device& second = copy_of(call, first);
+  Device& second = call.copy_of(first);
   second.start();
   EXPECT_TRUE(second.connects(30s));
 }
@@ -189,7 +254,7 @@ TEST_F(CopiedFolder, IsNotSuspectedInARestartOnAnotherPort) {
 }
 
 TEST_F(CopiedFolder, OnTheSameMachineTakesOverToo) {
-  Device& second = copy_of(call, first);
+  Device& second = call.copy_of(first);
   second.share_machine_with(first);
   second.start();
   EXPECT_TRUE(second.connects());
@@ -198,7 +263,7 @@ TEST_F(CopiedFolder, OnTheSameMachineTakesOverToo) {
 
 TEST_F(CopiedFolder, EndsAFirstRunThatSleptThroughIt) {
   first.asleep = true;
-  Device& second = copy_of(call, first);
+  Device& second = call.copy_of(first);
   second.start();
   EXPECT_TRUE(second.connects(30s));
   EXPECT_TRUE(second.is_acked(second.chat("on the second")));
@@ -209,7 +274,7 @@ TEST_F(CopiedFolder, EndsAFirstRunThatSleptThroughIt) {
 
 TEST_F(CopiedFolder, ThatWentOnWithoutSomeEventsStopsWhenTheFirstIsBack) {
   call.may_fork = true;
-  Device& second = copy_of(call, first);
+  Device& second = call.copy_of(first);
   EXPECT_TRUE(first.is_acked(first.chat("after the copy")));
   first.asleep = true;
   second.start();
@@ -224,7 +289,7 @@ TEST_F(CopiedFolder, ThatWentOnWithoutSomeEventsStopsWhenTheFirstIsBack) {
 // A later history may still lack events of an earlier one.
 class CopyThatWentOnAlone : public CopiedFolder {
  protected:
-  CopyThatWentOnAlone() : second(copy_of(call, first)) {
+  CopyThatWentOnAlone() : second(call.copy_of(first)) {
     call.may_fork = true;
     EXPECT_TRUE(first.is_acked(first.chat("after the copy")));
   }
@@ -281,7 +346,7 @@ TEST_F(CopyThatWentOnAlone, DoesNotEndTheLiveRun) {
 }
 
 TEST_F(CopiedFolder, TakesOverOnlyOnceTheFirstHasStoredThat) {
-  Device& second = copy_of(call, first);
+  Device& second = call.copy_of(first);
   first.disk_full = true;
   second.start();
   EXPECT_FALSE(second.connects(30s));
@@ -290,7 +355,7 @@ TEST_F(CopiedFolder, TakesOverOnlyOnceTheFirstHasStoredThat) {
 }
 
 TEST_F(CopiedFolder, ThatNeverGotTheCallLeavesTheFirstAbleToResume) {
-  Device& second = copy_of(call, first);
+  Device& second = call.copy_of(first);
   first.disk_full = true;
   second.start();
   EXPECT_FALSE(second.connects(5s));
@@ -324,7 +389,7 @@ class CopiedFolderOfAPair : public CopiedFolder {
 
   Device& settled_copy() {
     call.run_for(3s);
-    return copy_of(call, first);
+    return call.copy_of(first);
   }
 
   void go_on_at_the_copy() {
@@ -389,7 +454,7 @@ TEST(TwoCopies, LeaveOneHostHoweverTheyStartAndWhateverIsLost) {
     ASSERT_TRUE(first.is_acked(first.chat("before the copy")));
     call.run_for(3s);
     if (seed % 3 == 0) first.kill();
-    Device& second = copy_of(call, first);
+    Device& second = call.copy_of(first);
     call.tap = [&](const World::Datagram&) { return random.below(5) > 0; };
     if (seed % 3 == 0) first.start();
     call.run_for(random.between(0s, 6s));

@@ -6,7 +6,6 @@ namespace lanternhall::access {
 namespace {
 
 constexpr Duration kTick = 5ms;
-constexpr Duration kOneWay = 20ms;
 
 }  // namespace
 
@@ -148,6 +147,13 @@ Device& World::second_device_of(const Device& first) {
   return second;
 }
 
+Device& World::copy_of(const Device& first) {
+  Device& second = second_device_of(first);
+  second.disk = first.disk;
+  second.disk.mark.clear();
+  return second;
+}
+
 Device& World::join(const std::string& name) {
   Device& device = add(name);
   device.start();
@@ -193,7 +199,7 @@ void World::send(const Address& to, ByteView datagram) {
 }
 
 void World::carry(Datagram datagram) {
-  if (!tap || tap(datagram)) in_flight_.emplace(now_ + kOneWay, std::move(datagram));
+  if (!tap || tap(datagram)) in_flight_.emplace(now_ + one_way, std::move(datagram));
 }
 
 void World::witness(const Applied& event) {

@@ -111,6 +111,8 @@ class World final : private RendezvousServer::Output {
   Device& add(const std::string& name);
   // The same, with that member's identity and name.
   Device& second_device_of(const Device& first);
+  // The same, with a copy of its folder. The mark stays behind, as it is outside the folder.
+  Device& copy_of(const Device& first);
   // Starts one, and runs until it is connected.
   Device& join(const std::string& name);
   // That many join, and the council settles.
@@ -126,6 +128,7 @@ class World final : private RendezvousServer::Output {
   static Address rendezvous() { return Address::v4(0x01010101, 1); }
   // Sees each datagram as it is sent, and drops it by returning false.
   std::function<bool(const Datagram&)> tap;
+  Duration one_way = 20ms;
   Invite newest_invite;
   bool may_fork = false;
 

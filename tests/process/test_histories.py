@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import signal
 import time
 from pathlib import Path
 
@@ -177,6 +178,33 @@ def test_a_lone_founder_who_joins_from_a_second_machine_is_in_one_call(
 def leave(peer: Peer) -> None:
     peer.stop()
     peer.run.process.wait()
+
+
+def test_a_copy_knows_of_the_last_events_of_a_founder_who_leaves_as_it_starts(
+    call: Call, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    (first,) = call.gather(1)
+    first.chat().acked()
+    first.pause()
+    copy = shutil.copytree(first.state_dir, tmp_path / "copy")
+    first.resume()
+    call.peers["first machine"] = call.peers.pop(first.name)
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "second machine"))
+    first.chat().acked()
+    server = call.rendezvous.process
+    assert server
+    server.send_signal(signal.SIGSTOP)  # so that the two never hear each other
+    try:
+        second = call.add(first.name, state_dir=copy)
+        leave(first)
+    finally:
+        server.send_signal(signal.SIGCONT)
+
+    def is_told() -> bool:
+        return any("old copy" in str(state.get("why")) for state in second.events("state"))
+
+    wait_until(lambda: is_told() or second.state == "connected", "the copy to decide")
+    assert is_told() and second.events("history") == []
 
 
 def wait_until_it_names(peer: Peer, awaited: Peer, since: float) -> None:

@@ -16,6 +16,7 @@ constexpr Duration kHeadStart = 25ms;
 constexpr size_t kAnchorsAndUnderstudies = 2 * rendezvous::kAnchorsPerCall;
 // Its sender does not stay for an answer.
 constexpr int kCopiesOfAWithdrawal = 2;
+constexpr int kCopiesOfALastWord = 6;
 
 // The host is the member that a newcomer needs, and the one whose death is noticed at once. Anyone
 // can reach a member without a NAT, and few can reach one behind a symmetric NAT.
@@ -71,9 +72,13 @@ void Finder::on_timer() {
   }
 }
 
-void Finder::withdraw() {
-  for (const RendezvousClient::Errand& errand : client_.withdrawals()) {
-    for (int copy = 0; copy < kCopiesOfAWithdrawal; ++copy) send(errand);
+void Finder::withdraw(const Bytes& last_word) {
+  const int copies = last_word.empty() ? kCopiesOfAWithdrawal : kCopiesOfALastWord;
+  for (RendezvousClient::Errand& errand : client_.withdrawals(last_word)) {
+    const Bytes veil =
+        last_word.empty() ? Bytes{} : letters_.last_veil(errand.request.token, last_word);
+    if (auto& warrant = errand.request.warrant) warrant->veil = veil;
+    for (int copy = 0; copy < copies; ++copy) send(errand);
   }
 }
 
@@ -149,6 +154,8 @@ void Finder::review_role(bool alone, bool settled) {
   }
   // Parts of a call that have lost each other's addresses have a root each, and meet through those.
   role_.anchor |= !alone && context_.place.is_root;
+  // A lone host acknowledges events through an outage, and a copy waits only while it is listed.
+  role_.anchor |= host_ == identity_.contact().id;
   client_.set_role(role_);
 }
 
@@ -185,6 +192,7 @@ std::optional<Whereabouts::Sighting> Finder::on_reply(ByteView datagram) {
   const Address own = as_seen_from_here({reply->seen_at}, at).address;
   listed_[*server].clear();
   for (const auto& entry : std::span(reply->entries).first(reply->count)) {
+    if (twins_.read_last_word(entry.note)) continue;
     // Then this server is asked in that family too, and only there does a crashed run's address
     // tell it from a twin.
     const bool other_family = is_known(entry.address) && is_ipv4(entry.address) != is_ipv4(at);
@@ -246,7 +254,8 @@ MemberId Finder::hear(size_t server, const rendezvous::Delivery& delivery) {
 
 // Twins in different rooms do not see each other's notes, so their postscripts go by letter.
 MemberId Finder::hear_twin(const Letters::Envelope& envelope, const Word& word) {
-  if (word.boot == identity_.contact().boot) return kNobody;
+  if (word.kind == Word::Kind::kGone) twins_.read_last_word(word.postscript);
+  if (word.kind == Word::Kind::kGone || word.boot == identity_.contact().boot) return kNobody;
   found_own_identity_at_ = context_.now;
   Identity::Note note{.lacks_log = word.lacks_log, .postscript = word.postscript};
   note.card.credentials.boot = word.boot;
@@ -281,7 +290,7 @@ MemberId Finder::meet(const std::optional<Identity::Note>& note, const Meeting& 
   if (card.credentials.key == self.key && card.credentials.boot != self.boot) {
     found_own_identity_at_ = context_.now;
     if (!it_is_looking) return twins_.on_listed(*note, address, own) ? self.id : kNobody;
-    if (twins_.on_calling(*note)) client_.hurry();
+    if (twins_.on_calling(*note)) client_.on_note_changed();
   }
   Link* link = directory_.enter(card);
   if (link == nullptr) return kNobody;

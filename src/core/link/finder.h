@@ -32,7 +32,7 @@ class Finder {
   void on_server_moved(size_t server);
   void on_secret_replaced();
   // Takes this peer off the servers' lists, so that nobody looks or waits for it.
-  void withdraw();
+  void on_left() { withdraw(twins_.last_word()); }
 
   std::optional<Whereabouts::Sighting> on_reply(ByteView datagram);
   void on_introduction(ByteView datagram);
@@ -55,6 +55,7 @@ class Finder {
   };
 
   void send(const RendezvousClient::Errand& errand);
+  void withdraw(const Bytes& last_word = {});
   void follow_code();
   bool is_better_anchor(const Contact& contact) const;
   size_t anchor_place() const;

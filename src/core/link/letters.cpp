@@ -23,6 +23,11 @@ Bytes Letters::write(const InviteKey& invite, uint64_t token, Word word) {
 
 Bytes Letters::veil(const InviteKey& invite, uint64_t token) { return write(invite, token, {}); }
 
+Bytes Letters::last_veil(uint64_t token, Bytes last_word) {
+  return write(identity_.invite(), token,
+               {.kind = Word::Kind::kGone, .postscript = std::move(last_word)});
+}
+
 void Letters::send(const Envelope& envelope, Word::Kind kind, Bytes postscript) {
   Word word{.kind = kind, .to = envelope.origin.handle, .postscript = std::move(postscript)};
   if (kind == Word::Kind::kOffer || kind == Word::Kind::kAnswer)
@@ -38,9 +43,11 @@ void Letters::send(const Envelope& envelope, Word::Kind kind, Bytes postscript) 
 std::optional<Word> Letters::open(const Envelope& envelope, ByteView sealed) const {
   const CipherSuite& suite = *context_.config.suite;
   std::optional<Word> word = open_word(suite, envelope.invite, envelope.origin.handle, sealed);
-  if (word && word->kind != Word::Kind::kVeil &&
-      word->to != rendezvous::handle_of(suite, envelope.token))
-    word.reset();
+  if (!word || word->kind == Word::Kind::kVeil) return word;
+  const bool is_for_this_peer = word->kind == Word::Kind::kGone
+                                    ? word->key == identity_.contact().key
+                                    : word->to == rendezvous::handle_of(suite, envelope.token);
+  if (!is_for_this_peer) word.reset();
   return word;
 }
 

@@ -30,6 +30,7 @@ class Letters {
         listener_(listener) {}
 
   Bytes veil(const InviteKey& invite, uint64_t token);
+  Bytes last_veil(uint64_t token, Bytes last_word);
   // Nothing if it is forged, or meant for someone else.
   std::optional<Word> open(const Envelope& envelope, ByteView sealed) const;
   // Under this peer's own invite. True if the word has a card, and its sender is to be called.

@@ -24,7 +24,7 @@ class Links final : public Transport {
   Time deadline() const;
   // The peer woke, or its address may have changed.
   void on_network_changed();
-  void on_left() { finder_.withdraw(); }
+  void on_left() { finder_.on_left(); }
   // That address answered a datagram with "port unreachable".
   void on_refused(const Address& address);
   void move_rendezvous(size_t server, const Address& address);

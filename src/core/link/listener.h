@@ -41,6 +41,9 @@ class LinkListener {
   // if no restart may go on beside that one.
   virtual void write_to_twins(Writer& /*out*/) {}
   virtual bool on_twin(BootId /*boot*/, Reader& /*word*/) { return true; }
+  // What this run leaves behind for them as it ends, or nothing, and what one of them has left.
+  virtual void write_last_word(Writer& /*out*/) {}
+  virtual void on_last_word(BootId /*boot*/, Reader& /*word*/) {}
   // A member says that this peer is a stranger, with an invite from before a kick.
   virtual void on_old_invite() {}
   virtual Acquaintance acquaintance(MemberId /*member*/) const { return Acquaintance::kUnknown; }

@@ -71,9 +71,10 @@ bool Twins::on_listed(const Identity::Note& note, const Address& seen_at, const 
 }
 
 bool Twins::on_calling(const Identity::Note& note) {
+  const bool is_new = !twins_.contains(note.card.credentials.boot);
   note_alive(note.card.credentials.boot).has_log = !note.lacks_log;
   read_postscript(note);
-  if (context_.now - answered_at_ < kAnswerEvery) return false;
+  if (!is_new && context_.now - answered_at_ < kAnswerEvery) return false;
   answered_at_ = context_.now;
   return true;
 }
@@ -100,6 +101,39 @@ Bytes Twins::postscript() {
   out.fixed(seal(identity_.contact().boot, text.written()));
   out.raw(text.written());
   return sealed;
+}
+
+InviteKey Twins::last_words_key() const {
+  const CipherSuite& suite = *context_.config.suite;
+  return {suite, suite.hash(suite.hash(key_, identity_.call()), std::array{kWireVersion})};
+}
+
+Bytes Twins::last_word() const {
+  std::array<uint8_t, rendezvous::kMaxNoteBytes - InviteKey::kOverheadBytes> storage;
+  Writer text(storage);
+  const BootId boot = identity_.contact().boot;
+  text.fixed(boot);
+  listener_.write_last_word(text);
+  if (text.size() == sizeof boot) return {};
+  Bytes sealed(InviteKey::kOverheadBytes + text.size());
+  Writer out(sealed);
+  last_words_key().seal({boot}, text.written(), out);
+  return sealed;
+}
+
+bool Twins::read_last_word(ByteView sealed) {
+  std::array<uint8_t, rendezvous::kMaxNoteBytes> scratch;
+  const std::optional<ByteView> text = last_words_key().open(sealed, scratch);
+  if (!text) return false;
+  Reader in(*text);
+  const auto boot = in.fixed<BootId>();
+  // Another server may still show one of its earlier notes.
+  if (const auto twin = twins_.find(boot); twin != twins_.end()) {
+    twin->second.last_serial = UINT64_MAX;
+    twin->second.is_awaited = false;
+  }
+  listener_.on_last_word(boot, in);
+  return true;
 }
 
 }  // namespace lanternhall::link

@@ -25,6 +25,12 @@ class Twins {
   // Empty while no twin is alive.
   Bytes postscript();
 
+  // What a run that ends leaves at the rendezvous in place of its note, for a twin that it may
+  // never have heard of. It opens for nobody else. Empty if there is nothing to say.
+  Bytes last_word() const;
+  // False if that is no twin's last word.
+  bool read_last_word(ByteView sealed);
+
  private:
   struct Twin {
     Time alive_at;
@@ -35,6 +41,7 @@ class Twins {
 
   Twin& note_alive(BootId boot);
   void read_postscript(const Identity::Note& note);
+  InviteKey last_words_key() const;
   uint64_t seal(BootId writer, ByteView text) const;
 
   Context& context_;

@@ -14,6 +14,7 @@ struct Word {
     kAnswer,  // "and this is mine"
     kKicked,
     kOldInvite,
+    kGone,  // the veil of a run that has ended, with its last word for its twins
   };
 
   Kind kind = Kind::kVeil;

@@ -35,11 +35,13 @@ class ControlLog {
   void on_other_run(const Contact& from, Reader& body);
   void tell_if_replaced(const Contact& run);
   RunStanding standing_of(const control::Seat& run) const;
-  // LinkListener explains these four.
+  // LinkListener explains these six.
   Bytes log_in_waiting() const;
   bool holds_all_of(ByteView log_in_waiting) const;
   void write_to_twins(Writer& out) const;
   bool on_twin(BootId boot, Reader& in);
+  void write_last_word(Writer& out) const;
+  void on_last_word(BootId boot, Reader& in);
   // A member says that this peer was kicked.
   void on_banned();
   void on_old_invite();

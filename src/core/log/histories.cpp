@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "core/crypto/cipher_suite.h"
+#include "core/log/quorum.h"
 
 namespace lanternhall::control {
 namespace {
@@ -133,31 +134,39 @@ void Histories::follow(MemberId from, const Excerpt& lineage) {
   if (!lineage.to_end()) ask(from);
 }
 
+Reach Histories::reach_at(Position position) const {
+  const LogEnd end{replica_.store.term_at(position), position};
+  return std::max({replica_.store.lineage().written_in(end), end}, origin_.value_or(Reach{}));
+}
+
+Reach Histories::holding_of(HistoryId history) const {
+  return {history, std::min(replica_.store.lineage().kept_of(history), replica_.store.end())};
+}
+
 TwinWord Histories::own_word() const {
   const Store& store = replica_.store;
   const bool hosts = replica_.leader.is_self();
-  const auto reach_at = [&](Position position) {
-    const LogEnd end{store.term_at(position), position};
-    return std::max({store.lineage().written_in(end), end}, origin_.value_or(Reach{}));
-  };
   const Reach shared = reach_at(hosts ? std::max(replica_.shared_commit(), store.base())
                                       : store.shared_end().position);
-  const HistoryId asked = twins_history_.value_or(shared.written_in);
   const PeerConfig& config = replica_.context.config;
   const Bytes name(config.name.begin(), config.name.end());
   return {.shared = shared,
           .whole = reach_at(store.last()),
-          .holds = {asked, std::min(store.lineage().kept_of(asked), store.end())},
+          .holds = holding_of(twins_history_.value_or(shared.written_in)),
           .name = static_cast<uint32_t>(config.suite->short_hash({}, name)),
           .hosts = hosts,
           .resumes = roll_call_.is_resuming()};
 }
 
 Histories::Outcome Histories::on_twin(BootId boot, const TwinWord& twin) {
-  twins_history_ = twin.shared.written_in;
+  if (!twins_history_ || twin.shared.written_in != own_word().shared.written_in)
+    twins_history_ = twin.shared.written_in;
   const TwinWord own = own_word();
+  if (twin.hosts) roll_call_.await_last_word(boot);
   if (!twin.answers(own)) return Outcome::kStay;
-  if (!own.hosts && twin.has(own.shared) && twin.whole > own.whole) roll_call_.on_newer_twin();
+  // That is what a host which has crashed looks like when it is back.
+  if (twin.resumes && !twin.hosts && twin.shared == own.shared) roll_call_.await_no_last_words();
+  if (!own.hosts && twin.has(own.shared) && twin.whole > own.whole) roll_call_.on_newer_twin(true);
   if (own.resumes && !own.hosts && twin.hosts)
     return twin.name == own.name ? Outcome::kStay : Outcome::kOtherName;
   if (own.hosts && twin.resumes && !twin.hosts) return hand_over_to_copy(own, twin);
@@ -166,6 +175,28 @@ Histories::Outcome Histories::on_twin(BootId boot, const TwinWord& twin) {
   const bool are_rivals = own.hosts ? twin.hosts && twin.shared.written_in != own.shared.written_in
                                     : own.resumes && twin.resumes;
   return are_rivals ? settle_rivalry(own, replica_.seat().boot, twin, boot) : Outcome::kStay;
+}
+
+// It names only what is on disk, or this folder would itself lack some of it.
+std::optional<TwinWord> Histories::last_word() const {
+  const Store& store = replica_.store;
+  if (!twins_history_ && !is_last_writer(store, replica_.id())) return std::nullopt;
+  TwinWord word = own_word();
+  word.shared = reach_at(std::clamp(store.durable(), store.base(), store.shared_end().position));
+  word.whole = word.shared;
+  const HistoryId own = word.shared.written_in;
+  const HistoryId asked = twins_history_.value_or(origin_.value_or(word.shared).written_in);
+  word.holds = asked == own ? word.shared : holding_of(asked);
+  return word;
+}
+
+void Histories::on_last_word(BootId boot, const TwinWord& twin) {
+  const Reach own = reach_at(replica_.store.shared_end().position);
+  const bool has_a_part = twin.part_of(own.written_in).value_or(Reach{}).end.position > 0;
+  // One that has only a part of this log went on from an old copy, and has no say.
+  if (holding_of(twin.shared.written_in) >= twin.shared || (has_a_part && !twin.has(own)))
+    return roll_call_.on_last_word(boot);
+  roll_call_.on_newer_twin(has_a_part);
 }
 
 // An only voter hands the call to a copy that has all of it, unless it has just won it itself. Its

@@ -29,6 +29,9 @@ class Histories {
 
   TwinWord own_word() const;
   Outcome on_twin(BootId boot, const TwinWord& twin);
+  // For a run that has stopped. Nothing if no twin could go on without asking its fellow voters.
+  std::optional<TwinWord> last_word() const;
+  void on_last_word(BootId boot, const TwinWord& twin);
 
   // For the winner of an election, before its first entry.
   void begin();
@@ -46,6 +49,8 @@ class Histories {
   bool gives_way(const std::optional<Parting>& parting, const Ancestry& theirs) const;
   bool is_drawn_to(const Ancestry& theirs) const;
   void follow(MemberId from, const Excerpt& lineage);
+  Reach reach_at(Position position) const;
+  Reach holding_of(HistoryId history) const;
   Outcome hand_over_to_copy(const TwinWord& own, const TwinWord& copy);
   void review_offer(Alarm& alarm);
   void greet(Alarm& alarm);

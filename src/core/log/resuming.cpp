@@ -76,7 +76,16 @@ bool ControlLog::on_twin(BootId boot, Reader& in) {
   const auto twin = read_as<TwinWord>(in);
   if (!in.ok()) return true;
   act_on(histories_.on_twin(boot, twin));
-  return twin.hosts || !twin.answers(histories_.own_word());
+  const TwinWord own = histories_.own_word();
+  return twin.hosts || !(twin.answers(own) || own.has(twin.shared));
+}
+
+void ControlLog::write_last_word(Writer& out) const {
+  if (const std::optional<TwinWord> word = histories_.last_word()) Encoder{out}(*word);
+}
+
+void ControlLog::on_last_word(BootId boot, Reader& in) {
+  if (const auto twin = read_as<TwinWord>(in); in.ok()) histories_.on_last_word(boot, twin);
 }
 
 bool ControlLog::handle(const Contact& from, const Ancestry& ancestry) {

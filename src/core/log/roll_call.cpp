@@ -70,12 +70,19 @@ void RollCall::start_over() {
   heard_.clear();
   listing_since_ = kNever;
   silent_.clear();
+  hosting_twins_.clear();
   lets_resume_ = has_newer_twin_ = false;
 }
 
-void RollCall::on_newer_twin() {
-  if (is_resuming()) replica_.store.set_outdated(true);
+void RollCall::on_newer_twin(bool has_all) {
+  if (has_all && is_resuming()) replica_.store.set_outdated(true);
   has_newer_twin_ = true;
+  lets_resume_ = false;
+}
+
+void RollCall::await_last_word(BootId twin) {
+  if (!is_resuming() || replica_.store.council().size() > 1) return;
+  if (hosting_twins_.size() < kMaxMembers) hosting_twins_.insert(twin);
   lets_resume_ = false;
 }
 
@@ -118,9 +125,9 @@ void RollCall::poll(Alarm& alarm) {
     if (replica_.store.last() > 0 && !replica_.attendance.has_joined()) consult_rendezvous();
     if (now - replica_.started >= kAskAfter && replica_.host.age() >= kHostlessFor) ask_around();
     lets_resume_ = is_resuming() && listing_since_ <= now - kListCompleteAfter && silent_.empty() &&
-                   !has_newer_twin_ && std::ranges::none_of(heard_, [&](const auto& one) {
-                     return shows_a_newer_log(one.second);
-                   });
+                   !has_newer_twin_ && hosting_twins_.empty() &&
+                   std::ranges::none_of(
+                       heard_, [&](const auto& one) { return shows_a_newer_log(one.second); });
   }
   alarm.no_later_than(next_round_);
 }
@@ -182,6 +189,12 @@ std::string RollCall::why_nobody_resumes() const {
     if (has_newer_twin_) {
       return "this state folder is an old copy: another process with this identity has newer "
              "events. Go on there, or stop it and copy its folder again";
+    }
+    if (!hosting_twins_.empty()) {
+      return "another process with this identity was hosting, has not handed the call over, and "
+             "may "
+             "have newer events. Wake it or start it again. If it has stopped for this one, or its "
+             "folder is lost, restart this one";
     }
     if (listing_since_ == kNever) {
       return "the call waits for the rendezvous, which would know of other members and does not "

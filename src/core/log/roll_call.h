@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 
 #include "core/log/replica.h"
 
@@ -21,8 +22,14 @@ class RollCall {
   // Its names hold until the log changes.
   RollAnswer own_answer() const;
   void on_answer(const Contact& from, HistoryId history, const RollAnswer& answer);
-  // Another run of this identity has more of the log. That is proof, whether or not it stays.
-  void on_newer_twin();
+  // Another run of this identity has events that this log lacks, whether or not it stays. If it has
+  // all of this log too, that proves this folder to be old.
+  void on_newer_twin(bool has_all);
+  // Another run of this identity hosts, so it may acknowledge more than it has said so far. Nothing
+  // but its last word can tell an only voter that it has not.
+  void await_last_word(BootId twin);
+  void on_last_word(BootId twin) { hosting_twins_.erase(twin); }
+  void await_no_last_words() { hosting_twins_.clear(); }
   void poll(Alarm& alarm);
   // What was heard in another history, or before a host, says nothing any more.
   void start_over();
@@ -66,6 +73,7 @@ class RollCall {
   size_t rounds_ = 0;
   Time listing_since_ = kNever;   // the rendezvous has answered from then on
   std::vector<MemberId> silent_;  // of those whom it lists; kNobody for another version
+  std::set<BootId> hosting_twins_;
   bool has_newer_twin_ = false;
   bool lets_resume_ = false;
 };

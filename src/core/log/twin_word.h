@@ -9,15 +9,22 @@ namespace lanternhall::control {
 struct TwinWord {
   Reach shared;  // what it may have acknowledged
   Reach whole;   // its whole log
-  // How much it has of the history that the other last named, or else of its own. Nothing, if it
+  // How much it has of the other history that a twin last named, or else of its own. Nothing, if it
   // does not know that history. A later history need not have all of an earlier one.
   Reach holds;
   uint32_t name = 0;  // a hash
   bool hosts = false;
   bool resumes = false;  // it is a restarted host of one or two
 
-  bool answers(const TwinWord& other) const { return holds.written_in == other.shared.written_in; }
-  bool has(const Reach& log) const { return holds.written_in == log.written_in && holds >= log; }
+  // Nothing if the word does not say.
+  std::optional<Reach> part_of(HistoryId history) const {
+    for (const Reach& part : {holds, whole, shared}) {
+      if (part.written_in == history) return part;
+    }
+    return std::nullopt;
+  }
+  bool answers(const TwinWord& other) const { return part_of(other.shared.written_in).has_value(); }
+  bool has(const Reach& log) const { return part_of(log.written_in) >= log; }
   static void fields(auto& self, auto& codec) {
     codec(self.shared, self.whole, self.holds, self.name, self.hosts, self.resumes);
   }

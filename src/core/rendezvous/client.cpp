@@ -12,6 +12,7 @@ constexpr size_t kHolders = 2;
 constexpr uint32_t kFailingAfterRequests = 3;
 
 constexpr Duration kFirstRetry = 250ms;
+constexpr Duration kAnswerWithin = 500ms;
 constexpr Duration kSoonestRetry = 30ms;
 constexpr uint32_t kQuickRetries = 3;
 constexpr Duration kEagerSeekerRetry = 800ms;
@@ -56,6 +57,15 @@ void RendezvousClient::hurry() {
   for (Server& server : servers_) {
     server.due = context_->now;
     server.retries = 0;
+  }
+  plan();
+}
+
+void RendezvousClient::on_note_changed() {
+  wants_address_ = true;
+  for (Server& server : servers_) {
+    const bool is_asked = server.answered < server.asked;
+    server.due = std::min(server.due, is_asked ? server.asked_at + kAnswerWithin : context_->now);
   }
   plan();
 }
@@ -155,15 +165,17 @@ std::optional<RendezvousClient::Errand> RendezvousClient::poll() {
 }
 
 // An earlier release's server cannot delete, so there the note must open for nobody.
-std::vector<RendezvousClient::Errand> RendezvousClient::withdrawals() {
+std::vector<RendezvousClient::Errand> RendezvousClient::withdrawals(ByteView last_word) {
   static constexpr std::array<uint8_t, InviteKey::kOverheadBytes> kBlank{};
   std::vector<Errand> errands;
   for (size_t position = 0; position < servers_.size(); ++position) {
     Server& server = servers_[position];
     if (server.answered == 0 || server.listed_until <= context_->now) continue;
+    const rendezvous::Warrant warrant{
+        key_.key, server.signature, {}, last_word.empty() ? Wish::kWithdrawal : Wish::kPlace};
     errands.push_back({context_->config.rendezvous[position],
-                       {call_, server.token, ++server.asked, server.cookie, false, false, kBlank,
-                        rendezvous::Warrant{.key = key_.key, .wish = Wish::kWithdrawal}}});
+                       {call_, server.token, ++server.asked, server.cookie, false, false,
+                        last_word.empty() ? kBlank : last_word, warrant}});
   }
   return errands;
 }

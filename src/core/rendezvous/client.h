@@ -28,6 +28,8 @@ class RendezvousClient {
   void set_role(Role role);
   // The peer's address has changed, so what the servers hold is wrong.
   void hurry();
+  // Sends the note again soon, but never so often that a far server would pass for a silent one.
+  void on_note_changed();
   // Moves to another room of the same call. Send the withdrawals first.
   void change_key(const SigningKey& key);
   // The next requests carry it again.
@@ -36,8 +38,9 @@ class RendezvousClient {
   // The next request that is due, taken as sent.
   std::optional<Errand> poll();
   Time deadline() const { return deadline_; }
-  // A last request, complete with its note, for each server that may still list this peer.
-  std::vector<Errand> withdrawals();
+  // A last request, complete with its note, for each server that may still list this peer. It
+  // empties this peer's place, or leaves `last_word` in it for as long as a seeker is kept.
+  std::vector<Errand> withdrawals(ByteView last_word);
 
   // The server that was given this token, as its position in PeerConfig::rendezvous.
   std::optional<size_t> server_of(uint64_t token) const;

@@ -72,7 +72,8 @@ class Caller {
   // The veil of its own crashed run stays listed for a while.
   bool is_another(const rendezvous::Origin& origin, ByteView sealed) const {
     const auto word = link::open_word(real_suite(), identity_.invite(), origin.handle, sealed);
-    return word && (!is_own(word->version, word->key) || word->kind != link::Word::Kind::kVeil);
+    if (!word || word->kind == link::Word::Kind::kGone) return false;
+    return !is_own(word->version, word->key) || word->kind != link::Word::Kind::kVeil;
   }
 
   // A run of another version could not say that it is alive, so it counts as anyone else.
