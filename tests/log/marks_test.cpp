@@ -68,6 +68,7 @@ void stop_as_an_earlier_release(Call& call) {
   for (const auto& node : call.nodes()) {
     const bool hosted = node->hosts();
     node->kill();
+    const control::Excerpt lineage = node->stored().lineage().excerpt(0);
     Bytes& header = node->disk.header;
     uint64_t version = 0;
     Term term = 0;
@@ -75,8 +76,11 @@ void stop_as_an_earlier_release(Call& call) {
     uint64_t unshared_from = 0;
     Reader in(header);
     Decoder{in}(version, term, voted_for, unshared_from);
+    header.resize(1024);
     Writer out(header);
     Encoder{out}(uint64_t{1}, term, voted_for, unshared_from, hosted ? term : Term{0});
+    Encoder{out}(lineage.id, uint64_t{lineage.past.size()});
+    for (const control::PastHistory& past : lineage.past) Encoder{out}(past);
     header.resize(out.size());
     node->disk.mark.clear();
   }
@@ -119,7 +123,10 @@ TEST_P(GoingBack, TheCopiesThemselvesAreOld) {
 }
 
 TEST_P(GoingBack, FoldersThatTheEarlierReleaseHasUsedSinceGoOnOnce) {
-  ASSERT_TRUE(says(call, call[0], "after going back"));
+  call.run_for(trial.now() - call.now());
+  for (const auto& node : call.nodes()) node->kill();
+  for (const auto& node : call.nodes()) node->start();
+  ASSERT_TRUE(says(call, call[0], "after going back", 1min));
   stop_beside_the_trials_marks();
   std::vector<StoredState> copies;
   for (const auto& node : call.nodes()) copies.push_back(node->disk);
