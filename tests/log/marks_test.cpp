@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "log/call.h"
@@ -137,6 +138,54 @@ TEST_P(GoingBack, FoldersThatTheEarlierReleaseHasUsedSinceGoOnOnce) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Members, GoingBack, testing::Values(1, 2, 3));
+
+// This release first opened an early backup. `call` plays the earlier release up to a later one.
+class LaterBackup : public GoingBack {
+ protected:
+  bool goes_on() {
+    stop_beside_the_trials_marks();
+    return meets(call, "on the later backup");
+  }
+};
+
+TEST_P(LaterBackup, IsOldToo) {
+  ASSERT_TRUE(says(call, call[0], "after the early backup"));
+  if (GetParam() < 3) {
+    EXPECT_FALSE(goes_on());
+  } else {
+    // Their folders are just as if they had gone back after the trial, and met.
+    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(goes_on()), "goes_on");
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Members, LaterBackup, testing::Values(1, 2, 3));
+
+void leave_the_first_alone_and_restart_it(Call& call) {
+  for (const size_t leaver : {2, 1}) {
+    call[leaver].input([](ControlLog& log) { log.leave(); });
+    call.run_for(5s);
+  }
+  call[0].start();
+  ASSERT_TRUE(says(call, call[0], "alone", 1min));
+}
+
+TEST(LaterBackupOfThree, IsOldIfItsHistoryBeganBeforeTheTrial) {
+  Call trial;
+  Call call;
+  for (Call* branch : {&trial, &call}) branch->gather(3);
+  stop_as_an_earlier_release(trial);
+  trial.run_for(1h);
+  for (const auto& node : trial.nodes()) node->start();
+  ASSERT_TRUE(says(trial, trial[0], "in the trial", 1min));
+  for (Call* branch : {&trial, &call}) {
+    ASSERT_NO_FATAL_FAILURE(leave_the_first_alone_and_restart_it(*branch));
+  }
+  stop_as_an_earlier_release(call);
+  call[0].disk.mark = trial[0].disk.mark;
+
+  call[0].start();
+  EXPECT_FALSE(says(call, call[0], "on the later backup", 1min));
+}
 
 TEST(Mark, PassesTheLastFolderOfAHostOfTwoWhoHandedOver) {
   Call call;

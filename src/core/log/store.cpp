@@ -71,15 +71,17 @@ Store::Store(Context& context, const StoredState& stored) : context_(context) {
   write_due_ = mark_is_due_ ? context_.now : kNever;
 }
 
-// An earlier release's folder that reaches further than at the upgrade is no copy from before it.
-// Its member has gone back and met since, and so given up the branch that the mark is of.
+// A member who has gone back to an earlier release and met since has given up the branch that the
+// mark is of. One or two voters then begin a later history, and so pass the mark anyway. More go on
+// in the same one, and all that shows it is that the folder reaches further than at the upgrade.
 void Store::load_mark(ByteView mark, bool of_earlier_release) {
   Reader in(mark);
   if (const auto reach = read_as<Reach>(in); in.ok()) mark_ = reach;
   if (const auto reach = read_as<Reach>(in); in.ok()) upgraded_at_ = reach;
   if (!of_earlier_release) return;
-  if (upgraded_at_ && *upgraded_at_ < reach_at(last())) mark_ = {};
-  if (!is_forgetful()) upgraded_at_ = reach_at(last());
+  const Reach own = reach_at(last());
+  if (upgraded_at_ && upgraded_at_->written_in == own.written_in && *upgraded_at_ < own) mark_ = {};
+  if (!is_forgetful()) upgraded_at_ = is_small(council_) ? std::nullopt : std::optional(own);
 }
 
 std::optional<Store::FirstFormat> Store::load_header(ByteView header) {
