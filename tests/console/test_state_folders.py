@@ -144,8 +144,6 @@ def test_mending_a_folder_of_an_earlier_release_switches_nothing_on(call: Call) 
     of_this_run(ada, "warning", why=STILL_OFF)
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError,
-                   reason="journal/bugs/left-over-switches-after-mending.md")
 def test_a_left_over_file_of_switches_switches_nothing_on_after_mending(call: Call) -> None:
     """Release 0.3 switches a device off in the database alone."""
     ada, _, _ = call.gather(3)

@@ -1,6 +1,7 @@
 #include <gtest/gtest-spi.h>
 
 #include <fstream>
+#include <thread>
 
 #include "runtime/fixtures.h"
 #include "runtime/state/journal_check.h"
@@ -238,6 +239,50 @@ TEST_F(Damage, AGapThatAFullDiskLeftIsKnownToTheNextRun) {
                     .skip = 3,
                     .append = {record(6), record(7), record(8)}}}});
   EXPECT_EQ(running->load().missing, 6);
+}
+
+// Both devices are on in a folder that this release has closed.
+class DamageBesideSwitches : public Damage {
+ protected:
+  void SetUp() override {
+    const SwitchFile switches(StateFolder(folder).path(), {});
+    const StateFolder closed(folder);
+    std::this_thread::sleep_for(20ms);  // a file system's clock moves in ticks
+  }
+
+  void go_back() const {
+    Database database(file);
+    database.execute("PRAGMA user_version = 3");
+  }
+
+  bool stay_on_after_damage_from(size_t offset) const {
+    std::string content = content_of(file);
+    std::ofstream(file) << content.replace(offset, content.size(), content.size() - offset, 'x');
+    for (int tries = 0; tries < 2; ++tries)
+      EXPECT_THAT([&] { const StateFolder opened(folder); }, fails_with("damaged"));
+    return SwitchFile::read(folder) == Switches{};
+  }
+
+  static constexpr size_t kHeaderBytes = 100;
+  fs::path folder = path / "switched";
+  fs::path file = folder / "state.db";
+};
+
+TEST_F(DamageBesideSwitches, LeavesThemOn) { EXPECT_TRUE(stay_on_after_damage_from(0)); }
+
+TEST_F(DamageBesideSwitches, LeavesThemOnAfterACrashIfTheHeaderIsWhole) {
+  std::ofstream(folder / "mappings") << "made by a run that never closed the folder";
+  EXPECT_TRUE(stay_on_after_damage_from(kHeaderBytes));
+}
+
+TEST_F(DamageBesideSwitches, SwitchesThemOffIfTheHeaderIsAnEarlierReleases) {
+  go_back();
+  EXPECT_FALSE(stay_on_after_damage_from(kHeaderBytes));
+}
+
+TEST_F(DamageBesideSwitches, SwitchesThemOffIfAnotherProgramHasUsedTheDatabase) {
+  go_back();
+  EXPECT_FALSE(stay_on_after_damage_from(0));
 }
 
 TEST_F(Damage, SwitchesNothingOn) {

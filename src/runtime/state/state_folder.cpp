@@ -1,5 +1,7 @@
 #include "runtime/state/state_folder.h"
 
+#include <arpa/inet.h>
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <isa-l/crc.h>
 #include <sys/stat.h>
@@ -64,6 +66,17 @@ Bytes verified(int64_t position, const Database::Statement& row) {
 
 size_t as_count(const Bytes& bytes) { return Reader(bytes).fixed<uint64_t>(); }
 
+// For a file that SQLite may refuse. Nothing unless it begins as one of ours.
+std::optional<int64_t> version_in_header(const std::filesystem::path& file) {
+  constexpr size_t kVersionAt = 60;
+  constexpr size_t kApplicationIdAt = 68;
+  std::array<uint32_t, kApplicationIdAt / 4 + 1> words{};
+  const Descriptor fd(open(file.c_str(), O_RDONLY | O_CLOEXEC));
+  if (pread(fd.get(), words.data(), sizeof words, 0) < 0 || ntohl(words.back()) != kApplicationId)
+    return std::nullopt;
+  return ntohl(words[kVersionAt / 4]);
+}
+
 // It appears with its table, so a file that lacks one is damaged and never passes for new.
 void create_database(const std::filesystem::path& file) {
   Database draft(":memory:");
@@ -88,7 +101,9 @@ auto StateFolder::guarded(std::string_view doing, Work work) {
     if (database_) database_->roll_back();
     // Its user is about to delete the database, and an earlier release has kept all else in it.
     if (dynamic_cast<const Damaged*>(&error) != nullptr) {
-      failure_of([&] { SwitchFile::off_unless_present(folder_); });
+      failure_of([&] {
+        switches_outlast_damage() ? stamp_on_closing() : SwitchFile::switch_all_off(folder_);
+      });
       failure_of([&] { write_call_note(folder_, {}); });
     }
     throw std::runtime_error(fmt::format("cannot {} the state folder {}: {}", doing,
@@ -107,11 +122,26 @@ void StateFolder::change(Work work) {
     database_->execute("COMMIT");
     version_ = kFormatVersion;
   });
+  stamp_on_closing();
+}
+
+// They may be left over from before a return to release 0.3, which keeps its own in the database.
+// If too little of that remains to say who wrote it, the stamp shows whether anybody has since.
+bool StateFolder::switches_outlast_damage() const {
+  if (!SwitchFile::read(folder_)) return false;
+  if (stamp_) return true;
+  const std::optional<int64_t> version = version_in_header(folder_ / kFileName);
+  return version ? *version == kFormatVersion : was_untouched_;
+}
+
+void StateFolder::stamp_on_closing() {
+  if (!stamp_) stamp_ = {this, [folder = folder_](void* /*unused*/) { SwitchFile::stamp(folder); }};
 }
 
 StateFolder::StateFolder(std::filesystem::path folder) : folder_(std::move(folder)) {
   guarded("open", [&] {
     make_private_folder(folder_);
+    failure_of([&] { was_untouched_ = SwitchFile::has_fresh_stamp(folder_); });
     const std::filesystem::path file = folder_ / kFileName;
     if (!std::filesystem::exists(file)) {
       check_journal(file);
@@ -127,6 +157,7 @@ StateFolder::StateFolder(std::filesystem::path folder) : folder_(std::move(folde
     database_->execute(kSettings);
     check_tables();
   });
+  if (!is_of_earlier_release()) stamp_on_closing();
 }
 
 void StateFolder::check_tables() {

@@ -19,28 +19,56 @@ std::string text_of(Switches switches) {
                      switches.camera ? "on" : "off");
 }
 
-}  // namespace
+// It follows the switches.
+std::string stamp_of(const std::filesystem::path& folder) {
+  struct stat status {};
+  if (stat(folder.c_str(), &status) != 0) return {};
+  return fmt::format("closed {:020}.{:09}\n", status.st_mtim.tv_sec, status.st_mtim.tv_nsec);
+}
 
-std::optional<Switches> SwitchFile::read(const std::filesystem::path& folder) {
+std::optional<std::string> content_in(const std::filesystem::path& folder) {
   const std::string file = folder / kFileName;
   const std::string failure = "cannot read " + file;
   const Descriptor fd(open(file.c_str(), O_RDONLY | O_CLOEXEC));
   if (fd.get() < 0 && errno == ENOENT) return std::nullopt;
   checked(fd.get(), failure);
-  std::array<char, 64> bytes{};
-  const std::string text(bytes.data(),
-                         checked(::read(fd.get(), bytes.data(), bytes.size()), failure));
-  return Switches{text.starts_with("microphone on"), text.find("\ncamera on") != std::string::npos};
+  std::array<char, 128> bytes{};
+  return std::string(bytes.data(), checked(read(fd.get(), bytes.data(), bytes.size()), failure));
 }
 
-void SwitchFile::off_unless_present(const std::filesystem::path& folder) {
-  write_private_file(folder / kFileName, "", IfPresent::kKeep, Lasting::kYes);
+}  // namespace
+
+std::optional<Switches> SwitchFile::read(const std::filesystem::path& folder) {
+  const std::optional<std::string> text = content_in(folder);
+  if (!text) return std::nullopt;
+  return Switches{text->starts_with("microphone on"),
+                  text->find("\ncamera on") != std::string::npos};
+}
+
+void SwitchFile::switch_all_off(const std::filesystem::path& folder) {
+  const std::filesystem::path file = folder / kFileName;
+  if (!std::filesystem::exists(file)) write_private_file(file, "", IfPresent::kKeep, Lasting::kYes);
+  std::filesystem::resize_file(file, 0);
+  sync_to_disk(file);
+}
+
+void SwitchFile::stamp(const std::filesystem::path& folder) {
+  const Descriptor fd(open((folder / kFileName).c_str(), O_WRONLY | O_CLOEXEC));
+  const std::string text = stamp_of(folder);
+  const auto at = std::ssize(text_of({}));
+  if (lseek(fd.get(), 0, SEEK_END) >= at)
+    std::ignore = pwrite(fd.get(), text.data(), text.size(), at);
+}
+
+bool SwitchFile::has_fresh_stamp(const std::filesystem::path& folder) {
+  const std::string stamp = stamp_of(folder);
+  return !stamp.empty() && content_in(folder).value_or("").ends_with(stamp);
 }
 
 SwitchFile::SwitchFile(const std::filesystem::path& folder, Switches switches) {
   const std::string file = folder / kFileName;
   failure_ = "cannot write " + file;
-  if (read(folder) != switches || std::filesystem::file_size(file) != text_of(switches).size()) {
+  if (read(folder) != switches || std::filesystem::file_size(file) < text_of(switches).size()) {
     write_private_file(file, text_of(switches), IfPresent::kReplace, Lasting::kYes);
   }
   checked(chmod(file.c_str(), S_IRUSR | S_IWUSR), failure_);
