@@ -20,6 +20,9 @@ addresses. Moving from one to the next instead was rejected: a dead one among th
 that would tell whoever holds one when the call meets. The old folder stays, and `join` returns to it. A longer wait only moves the limit, and every new call would pay it. Never making a new call
 while the folder's log shows others would tie a founder who left early to that call for good. `test_finds_a_call_with_a_new_invite_whose_members_are_cut_off` is expected to fail.
 
+With no member awake, only a listing can answer, and it must be one that the founder's old folder finds and a kicked member's does not. No secret in the log can do that, since both hold the same log. A key for each pair of
+founder and anchor could, but only while an anchor is someone whom she knew, and for 25 s. It would take a second room for each anchor, and a question for each member that she knew. That was not built.
+
 **Tests.** `tests/network/test_two_servers.py`, `Beacon.*`, `CallLookup.NorDoesAnEmptyOneBesideOneThatIsSilent`, and in `TestStartWithNoFolder`, `test_looks_where_its_call_was_although_given_another_rendezvous` and `test_finds_its_call_after_many_replacements`.
 
 **Cost.** While any of a call's rendezvous is silent, `start` returns to that call, and a new one needs a `--state-dir`. A call whose invite has been replaced asks one more question a round.
