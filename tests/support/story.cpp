@@ -59,6 +59,7 @@ Story::Story(const Setting& setting)
 }
 
 Story::~Story() {
+  leaves_.finish(now());
   call_.finish();
   for (size_t kind = 0; kind < results_.violations.size(); ++kind) {
     for (const check::Example& example : results_.violations[kind].examples) {
@@ -157,8 +158,16 @@ void Story::tell(const std::string& name, const std::function<void(Peer&, Time)>
   call_.machine(seat(name)).feed(input);
 }
 
-void Story::leave(const std::string& name) { cast().leave(seat(name)); }
-void Story::kill(const std::string& name, DiskFate disk) { cast().kill(seat(name), disk); }
+void Story::leave(const std::string& name) {
+  if (is_active(name)) leaves_.on_told(now(), leavers_[seat(name)] = peer(name).id());
+  cast().leave(seat(name));
+}
+
+void Story::kill(const std::string& name, DiskFate disk) {
+  leaves_.on_ended(now(), leavers_[seat(name)]);
+  cast().kill(seat(name), disk);
+}
+
 void Story::restart(const std::string& name) { cast().start(seat(name)); }
 void Story::pause(const std::string& name, Duration length) { cast().pause(seat(name), length); }
 void Story::wake(const std::string& name) { cast().resume(seat(name)); }
@@ -332,6 +341,7 @@ void Story::on_capture(Time /*now*/, const check::Stamp& stamp) { captured_.push
 
 void Story::on_trace(Time now, Seat seat, const Trace& step) {
   transcript_.on_trace(now, seat, step);
+  leaves_.on_trace(now, step);
   const Step& taken =
       steps_.emplace_back(Step{now, name(seat), step.kind, name(call_.seat_of(step.other)),
                                step.generation, step.term, step.detail});
@@ -346,6 +356,9 @@ void Story::on_trace(Time now, Seat seat, const Trace& step) {
 void Story::on_event(Time now, Seat seat, const Event& event) {
   transcript_.on_event(now, seat, event);
   diaries_[seat].events.push_back(event);
+  const auto* changed = std::get_if<StateChanged>(&event);
+  if (changed && (changed->state == PeerState::kLeft || changed->state == PeerState::kKicked))
+    leaves_.on_ended(now, leavers_[seat]);
 }
 
 void Story::on_deliver(Time now, Seat seat, const MediaPacket& packet) {

@@ -9,6 +9,7 @@
 #include "sim/transcript/transcript.h"
 #include "support/diary.h"
 #include "support/interference.h"
+#include "support/leave_watch.h"
 
 // A small call of production peers on virtual time, played by hand under the checker. Any violation
 // fails the test, and a failed test prints the call's transcript. LANTERNHALL_TRACE=steps or
@@ -197,6 +198,8 @@ class Story final : private sim::Tap {
   std::deque<Diary> diaries_;
   std::vector<Step> steps_;
   std::vector<check::Stamp> captured_;
+  LeaveWatch leaves_;
+  std::map<sim::Seat, MemberId> leavers_;
 };
 
 }  // namespace lanternhall::story
