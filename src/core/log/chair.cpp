@@ -20,9 +20,16 @@ bool Chair::is_away(const Member& member) const {
   return contact && contact->profile.away;
 }
 
+bool Chair::is_behind(const Member& member) const {
+  const Progress* progress = replication_.find(member.id);
+  return progress && progress->voice &&
+         progress->commit < replica_.ledger().account(member.id)->incarnation;
+}
+
 Chair::Drawback Chair::drawback_of(const Member& guest) const {
   const Progress* progress = replication_.find(guest.id);
-  if ((progress && is_silent(*progress)) || is_away(guest)) return Drawback::kAbsent;
+  if ((progress && is_silent(*progress)) || is_away(guest) || is_behind(guest))
+    return Drawback::kAbsent;
   Voice voice = progress ? progress->voice.value_or(Voice::kNone) : replica_.context.voice;
   // Bots write too, so that alone does not make it the equal of someone who speaks.
   if (replica_.ledger().account(guest.id)->last_request > 0) {
@@ -57,7 +64,7 @@ void Chair::review() {
   bool attended = false;
   bool moderator_attends = false;
   for (const Member& member : roster.members()) {
-    if (!member.moderator || is_away(member)) continue;
+    if (!member.moderator || is_away(member) || is_behind(member)) continue;
     attended = true;
     moderator_attends |= member.appointed();
   }
@@ -67,7 +74,7 @@ void Chair::review() {
   const auto yet_to_answer = [this](const Progress& member) {
     return !member.voice && !is_silent(member);
   };
-  if (needed && std::ranges::any_of(replication_.members(), yet_to_answer)) return;
+  if ((needed || sitting) && std::ranges::any_of(replication_.members(), yet_to_answer)) return;
   const MemberId wanted = needed ? choose(missed) : kNobody;
   if (wanted == (sitting ? sitting->id : kNobody) || replica_.any_uncommitted(bears_on_orders))
     return;

@@ -20,6 +20,8 @@ class Chair {
 
   bool is_silent(const Progress& member) const;
   bool is_away(const Member& member) const;
+  // It is yet to get as far as its own join, and so can give no order.
+  bool is_behind(const Member& member) const;
   Drawback drawback_of(const Member& guest) const;
   MemberId choose(bool missed) const;
 
