@@ -1,4 +1,4 @@
-# A pair never resumes if its empty companion is owed events that the host lacks (open)
+# A pair never resumes if its empty companion is owed events that the host lacks
 
 **Found by** independent testing of [the fix for an empty companion](empty-companion-never-resumes.md).
 
@@ -9,6 +9,8 @@ They elect the host, and get no further. Both say `disconnected`, and nothing is
 
 **What failed.** Offering the guest the host's own snapshot resumed the call, but the guest then began past its own join. The checker rightly called that a gap, and we undid it.
 
-**What to try.** Let the elected host fetch the beginning from a member that is not yet let in, or have it log the guest's `leave` before it offers that snapshot, so that the guest's next `join` follows it.
+**Fix.** The host logs the guest's `leave` and a new `join`, and offers its snapshot once both are on its disk. The guest then begins before its new join, like any member that was dropped and came back.
 
-**Test.** `EmptyCompanion.KnownIssueAlsoOneThatJoinedBeforeAllThatItsHostHas`, an expected failure.
+**Test.** `EmptyCompanion.AlsoOneThatJoinedBeforeAllThatItsHostHas`, which was an expected failure.
+
+**Cost.** Everyone sees that `leave` and `join`. The guest, whose own copy was lost, is not shown the events before that snapshot again, even if a third member still has them.

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "core/log/delivery_messages.h"
 #include "support/story.h"
 
@@ -122,8 +120,8 @@ TEST_F(EmptyCompanion, AlsoOfAHostThatNeverGotTheBeginningOfTheCall) {
   EXPECT_THAT(call.chats("cy"), Contains("minutes"));
 }
 
-// The guest is owed events that its host lacks, and cannot be dropped without its own disk.
-TEST_F(EmptyCompanion, KnownIssueAlsoOneThatJoinedBeforeAllThatItsHostHas) {
+// The guest is owed events that its host lacks.
+TEST_F(EmptyCompanion, AlsoOneThatJoinedBeforeAllThatItsHostHas) {
   call.join_all({"ada", "bo"});
   chat(1000);
   call.lose(control::MessageType::kFetch).only_if([](Reader body) {
@@ -145,7 +143,7 @@ TEST_F(EmptyCompanion, KnownIssueAlsoOneThatJoinedBeforeAllThatItsHostHas) {
   call.restart("ada");
   const Answer answer = call.await(call.chat("bo", "hello"), 2min);
 
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answer, Answer::kAcked), "answer");
+  EXPECT_EQ(answer, Answer::kAcked);
 }
 
 }  // namespace

@@ -36,6 +36,9 @@ void Archive::on_fetch(const Contact& from, const Fetch& fetch) {
     const bool joined = replica_.ledger().present({from.id, from.boot}) != nullptr;
     const bool needed = !joined && replica_.leader.is_self() && replica_.has_seat(from.id);
     if (joined || needed) job->snapshot = replica_.snapshots.offer_for(from.id);
+    // A restart of this peer must not undo the leave that lets that member begin so late.
+    if (!job->snapshot && needed && store.durable() == store.last() && replica_.will_drop(from.id))
+      job->snapshot = replica_.snapshots.offer_for_newcomer();
     if (job->snapshot) return;
     job->fetch.wanted = {};
     job->fetch.wanted.push_back({0, joined || needed ? replica_.shareable() : 0});

@@ -44,7 +44,7 @@ std::optional<TurnedAway> Door::on_knock(const Contact& from, const Knock& knock
              .name = knock.name.size() <= kMaxNameBytes ? knock.name : std::string_view{},
              .key = from.key};
   join.beyond_limit = account && account->member.appointed();
-  if (must_wait(join)) return std::nullopt;
+  if (readmits(join, knock) || must_wait(join)) return std::nullopt;
   Verdict verdict = judge(join, knock);
   // A second device knocks before it can compare histories, and would end the first in vain.
   if (verdict == Verdict::kAccepted && takes_place_of_live_run(join) &&
@@ -70,6 +70,26 @@ std::optional<TurnedAway> Door::on_knock(const Contact& from, const Knock& knock
     }
   }
   return TurnedAway{verdict};
+}
+
+// A pair commits nothing until an empty companion has stored the log. If this one lacks events that
+// the companion is owed, it leaves and joins anew, and is then owed only what follows.
+bool Door::readmits(Entry join, const Knock& knock) {
+  const Store& store = replica_.store;
+  const MemberId id = join.author.member;
+  const bool holds_up = !replication_.established() && store.council().size() == 2 &&
+                        store.council().contains(join.author) && id != replica_.id();
+  if (!holds_up || knock.log.end.position != 0 || store.oldest() == 0 ||
+      replica_.snapshots.offer_for(id) || replica_.will_drop(id)) {
+    return false;
+  }
+  const Account* account = replica_.whole_ledger().account(id);
+  if (!account || account->presence != Presence::kPresent || account->member.name != join.name)
+    return false;
+  join.number = account->incarnation;
+  append_expiry(*account);
+  replication_.append(join);
+  return true;
 }
 
 // An entry that is on its way may change the verdict.

@@ -35,6 +35,7 @@ class Door {
   void poll(Alarm& alarm);
 
  private:
+  bool readmits(Entry join, const Knock& knock);
   bool must_wait(const Entry& join) const;
   bool takes_place_of_live_run(const Entry& join) const;
   Verdict judge(const Entry& join, const Knock& knock) const;

@@ -29,6 +29,7 @@ class Snapshots {
   void on_join(MemberId member, bool arrives);
   // Null if that member has to start from the first entry.
   Snapshot offer_for(MemberId member) const;
+  Snapshot offer_for_newcomer() const { return offered_; }
 
  private:
   struct Due {
