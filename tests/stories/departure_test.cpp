@@ -184,6 +184,21 @@ INSTANTIATE_TEST_SUITE_P(SoManyOfSoMany, Sleepers,
                          testing::Values(std::pair(2, 1), std::pair(3, 2), std::pair(4, 2),
                                          std::pair(5, 4), std::pair(6, 3)));
 
+// The new host takes the sleeper's seat in the very step in which it begins.
+TEST(SleepOnSlowDisks, OfTheHostOfTwoDisconnectsNobody) {
+  Story call({.video_kbps = 0, .fsync_ms = 1000});
+  call.join_all({"ada", "bo"});
+  call.run_for(10s);
+  ask_to_sleep(call, "ada");
+  ASSERT_TRUE(gets_ready(call, "ada", 6s));
+
+  for (const char* name : {"ada", "bo"}) {
+    EXPECT_THAT(
+        call.diary(name).all<StateChanged>(),
+        testing::Each(testing::Field(&StateChanged::state, testing::Ne(PeerState::kDisconnected))));
+  }
+}
+
 // The sleeper has given up its seat, so the other two are a pair.
 TEST(KnownIssue, ACallOfThreeWaitsForAHostThatCrashedWhileOneMemberSlept) {
   Story call({.video_kbps = 0});

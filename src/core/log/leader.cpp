@@ -79,14 +79,15 @@ bool Leader::poll(Alarm& alarm) {
     replica_.host.begin_hosting(replica_.id(), replica_.store.term());
     replication_.announce(seating_.succession());
   }
+  // Before a change of seats, which may make events wait again at once.
+  if (replica_.host.is_self() && !replica_.second_copy.awaited())
+    replica_.host.on_able(replication_.confirmed_at(), replica_.context.place.source,
+                          replica_.ledger().applied());
   if (replica_.host.is_self()) see_to_hand_over(alarm);
   if (replica_.host.is_self() && !handing_over()) {
     seating_.poll(alarm);
     admission_.poll(alarm);
   }
-  if (replica_.host.is_self() && !replica_.second_copy.awaited())
-    replica_.host.on_able(replication_.confirmed_at(), replica_.context.place.source,
-                          replica_.ledger().applied());
   seating_.detain_leavers();
   replication_.poll(alarm);
   in_touch_at_ = std::max(in_touch_at_, std::min(replication_.majority_heard_at(), now));
