@@ -1,4 +1,4 @@
-# The host and its only way to a third member leave together (open)
+# The host and its only way to a third member leave together
 
 **Found by** an independent check of a record under load, and then repeated 8 times in 8.
 
@@ -6,6 +6,9 @@
 
 **Cause,** from the record and by reading. The host commits the relay's leave before the guest has the call, and the relay exits. Only seats hold a leaver back (`Detention::has_duties`), and carrying others' datagrams does not.
 
-**What to try.** The host could hold back the leave of a member that is its only path to someone who stays, until it has handed over. No fix was tried.
+**Fix.** The host holds back the leave of a member through which it reaches a voter, or, while it is going itself, anyone who stays. It tells that member so, which then waits as one with a seat does.
+The next host does the same until the old one has stored the loss of its seat.
 
-**Test.** `KnownIssue.AHostAndItsOnlyWayToTheThirdLeaveThatOneACall`, an expected failure.
+**Test.** `LeavingRelay.AHostAndItsOnlyWayToTheThirdLeaveThatOneACall`, which was an expected failure.
+
+**Cost.** Such a relay's leave lasts as long as the hand-over. If the voter behind it finds no other path and keeps its seat, it takes the whole 2.6 s.

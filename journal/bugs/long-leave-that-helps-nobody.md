@@ -13,7 +13,7 @@ Members without a seat had been kept so that their leaves were logged. Now a lea
 
 **What failed.** Releasing those members without that left leaves unlogged in 75 of 300 runs. Taking "nobody stays" from a leader that did not host yet stranded the last of six, who had no seat and so had not been asked.
 
-**Tests.** `SlowLeavers`, `PromptLeave` and `LongLeave` in `tests/stories/leaving_together_test.cpp`.
+**Tests.** `SlowLeavers`, `PromptLeave` and `LongLeave` in `tests/stories/leaving_together_test.cpp`. In every story, `LeaveWatch` fails a leave of over 3 s unless the leaver had a seat and seats moved, and any of over 21 s.
 
 **Cost.** A voter still passes 3 s while its seat moves: a host of two from about 700 ms of round trip or 500 ms a sync. One datagram to each member from a leaver whose time is up.
 

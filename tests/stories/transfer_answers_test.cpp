@@ -117,6 +117,36 @@ TEST(DyingSuccessor, WasTheHostForEveryoneOrForNobodyAndTheAnswerSaysWhich) {
   EXPECT_THAT(answers, testing::ElementsAre(Answer::kAcked, Answer::kRefused));
 }
 
+enum class Mishap : uint8_t { kAsksToSleep, kLeaves, kStalls };
+
+// The successor loses the root again while its election is under way.
+class BriefSuccessor : public testing::TestWithParam<std::tuple<Mishap, Names>> {};
+
+TEST_P(BriefSuccessor, HostsOnlyIfTheAnswerSaysSo) {
+  const auto& [mishap, everyone] = GetParam();
+  for (Duration after = 0ms; after <= 600ms; after += 40ms) {
+    SCOPED_TRACE(to_ms(after));
+    Story call({.video_kbps = 0, .rtt_same_region_ms = 100, .fsync_ms = 300});
+    call.join_all(everyone);
+    call.run_for(5s);
+    const Ticket ticket = call.transfer_host("ada", "bo");
+    call.run_for(after);
+    if (mishap == Mishap::kLeaves) call.leave("bo");
+    if (mishap == Mishap::kStalls) call.pause("bo", 1500ms);
+    if (mishap == Mishap::kAsksToSleep)
+      call.tell("bo", [](Peer& peer, Time now) { peer.prepare_to_sleep(now); });
+    call.run_for(12s);
+
+    ASSERT_EQ(call.answer(ticket),
+              was_told_of_host(call, "ada", "bo") ? Answer::kAcked : Answer::kRefused);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    MishapAndCall, BriefSuccessor,
+    testing::Combine(testing::Values(Mishap::kAsksToSleep, Mishap::kLeaves, Mishap::kStalls),
+                     testing::Values(Names{"ada", "bo"}, Names{"ada", "bo", "cy"})));
+
 TEST(HostBesideTheRoot, AnswersTransfersThoughItsRoleCannotFollowTheRoot) {
   Story call({.video_kbps = 0});
   call.join("ada");

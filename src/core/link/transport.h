@@ -90,6 +90,7 @@ struct Contact {
   PublicKey key{};
   Profile profile;
   Path path = Path::kNone;
+  MemberId relay = kNobody;     // of a relayed path
   Duration round_trip = 100ms;  // smoothed
   Duration round_trip_spread = 25ms;
   Duration least_round_trip{};  // on the present direct path; 0 until measured

@@ -101,7 +101,8 @@ bool ControlLog::handle(const Contact& from, const Append& append) {
     guests_.on_host_word(append.commit, replica_.now() - append.majority_age - from.round_trip);
   if (follower_.diverged()) {
     stop(Standing::kRefused, "the call went on from state folders that had lost events", false);
-  } else if (append.take_over && replica_.attendance.fitness() < Fitness::kLeaving) {
+  } else if (append.take_over && append.previous == replica_.store.end() &&
+             replica_.attendance.fitness() < Fitness::kLeaving) {
     election_.stand(append.term + 1);
   }
   return true;

@@ -150,6 +150,9 @@ class ControlLog {
   bool transfer_prepared() const;
   // This peer hosts for that request, or will if it stays the root.
   void record_transfer(const control::TransferTicket& ticket);
+  // For the host. Once the entry at that position is committed, the successor owes no record, and
+  // no earlier order to stand can elect it. Nothing while such an order is in force.
+  std::optional<control::Position> call_off_transfer(const control::TransferTicket& ticket);
   const control::TransferRecord& transfers() const { return transfers_; }
   // For the host: another member is the root, has said that it cannot host, and was not crowned for
   // a request that it might yet carry out.

@@ -146,13 +146,10 @@ std::optional<Mandate> Election::poll(Alarm& alarm, bool may_resume) {
 void Election::repeat_to_electors(Alarm& alarm) {
   const Time now = replica_.now();
   if (now < next_repeat_) return alarm.no_later_than(next_repeat_);
-  // A successor stands with no pre-vote. If nobody hears it in time, the host gives the transfer
-  // up, and a later ballot must not carry it out after all.
-  const bool lapsed = candidacy_ && candidacy_->stand_ins.size() == 1 && suspecting();
   for (const MemberId member : electors(replica_.store)) {
     if (member == replica_.id()) continue;
     const auto is_theirs = [&](const auto& one) { return one.run.member == member; };
-    if (candidacy_ && !lapsed && std::ranges::none_of(candidacy_->backers, is_theirs)) {
+    if (candidacy_ && std::ranges::none_of(candidacy_->backers, is_theirs)) {
       replica_.post.send_urgently(member, Ballot{candidacy_->term, replica_.store.end()});
     }
     if (!suspecting()) continue;

@@ -109,7 +109,8 @@ struct Entry {
   bool beyond_limit = false;  // a moderator's join, which a full call does not refuse
   // On whom an order falls, whatever its name. An unmute also lists those who left under that name
   // and share the mute. If there is nobody, it falls on whoever has exactly that name.
-  // In a join: who has gone, and had this name or one like it last. In kTransferred: the host.
+  // In a join: who has gone, and had this name or one like it last. In kTransferred: the host,
+  // or nobody if the request was called off.
   Targets targets;
   std::optional<Secret> first_secret;  // the one that the call's first kReplaceInvite replaces
   // In an unmute: more who share the mute, whom its author had not seen. The host adds them, so the

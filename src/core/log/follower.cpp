@@ -26,7 +26,8 @@ void Follower::on_append(const Seat& leader, const Append& append) {
   }
   replica_.attendance.on_joined(append.incarnation);
   replica_.attendance.on_released(append.released);
-  const bool needed = append.regard == Regard::kNeeded;
+  const bool needed = append.regard >= Regard::kNeeded;
+  if (append.begun) replica_.attendance.set_carrying(append.regard == Regard::kCarries);
   if (needed || append.begun) replica_.attendance.on_regard(needed, replica_.post.round_trip(from));
   if (append.absences) replica_.host.keep_absences(*append.absences);
   if (append.regard == Regard::kUnheard) replica_.leader.on_unheard();
@@ -132,7 +133,7 @@ AppendReply Follower::progress() {
           .fitness = reported_fitness_,
           .voice = replica_.context.voice,
           .rest = replica_.attendance.unreleased_rest(),
-          .owes_transfer = transfers_.is_owed()};
+          .owes_transfer = transfers_.is_owed_as_root()};
 }
 
 }  // namespace lanternhall::control

@@ -40,7 +40,7 @@ void ControlLog::follow_root(MemberId root, Duration silence_limit) {
   if (root == replica_.tree.root()) return;
   if (!leader_ && replica_.tree.root() == replica_.leader.id())
     election_.on_host_lost_root(silence_limit);
-  if (root != replica_.id()) transfers_.owe(std::nullopt);
+  if (root != replica_.id()) transfers_.on_other_root();
   replica_.tree.on_new_root(root);
   alarm_.no_later_than(replica_.now());
 }
@@ -96,6 +96,13 @@ void ControlLog::record_transfer(const TransferTicket& ticket) {
     transfers_.owe(ticket);
   }
   alarm_.no_later_than(replica_.now());
+}
+
+std::optional<Position> ControlLog::call_off_transfer(const TransferTicket& ticket) {
+  if (!hosting() || leader_->handing_over()) return std::nullopt;
+  leader_->record_transfer(TransferRecord::calling_off(ticket));
+  alarm_.no_later_than(replica_.now());
+  return last_position();
 }
 
 void ControlLog::write_owed_transfer() {

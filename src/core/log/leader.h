@@ -32,10 +32,10 @@ class Leader {
   // The host is leaving, about to sleep, being kicked, unable to write, or allowed no children.
   bool must_hand_over() const;
   void hand_over_now() { hand_over_at_ = std::min(hand_over_at_, replica_.now()); }
-
- private:
   // It has told a successor to stand, and lets nothing into the log that would put that behind.
   bool handing_over() const { return resume_at_ != kNever; }
+
+ private:
   void forgive_own_absence();
   MemberId due_successor(Alarm& alarm);
   // Has a seat, nearly the whole log, and a disk that can store its vote as far as anyone knows.

@@ -27,32 +27,40 @@ struct TransferTicket {
 // Whoever hosts because of a request says so in the log, once a majority has stored the first entry
 // of its term. Nobody is told of that host before the record is committed, and whoever applies the
 // record is. So the answer and the `host` events agree, whenever the successor fails and however
-// late the asker catches up.
+// late the asker catches up. A host that refuses a request which may have been begun first commits
+// a record that names no successor.
 class TransferRecord {
  public:
   explicit TransferRecord(Replica& replica) : replica_(replica) {}
 
-  // This peer is to host for that request, or no longer for any.
-  void owe(const std::optional<TransferTicket>& ticket) {
+  // This peer is to host for that request. Only the log ends that, since an election that the
+  // request has set off may outlast the reign.
+  void owe(const TransferTicket& ticket) {
     owed_ = ticket;
     written_in_ = 0;
+    reigns_for_it_ = true;
   }
-  bool is_owed() const { return owed_.has_value(); }
+  void on_other_root() { reigns_for_it_ = false; }
+  bool is_owed_as_root() const { return owed_ && reigns_for_it_; }
   // For the leader: the record that is owed, once in each term.
   std::optional<Entry> take_owed() {
     const Term term = replica_.store.term();
     if (!owed_ || std::exchange(written_in_, term) == term) return std::nullopt;
     return record_of(*owed_);
   }
+  static Entry calling_off(const TransferTicket& ticket) {
+    return {.kind = EntryKind::kTransferred, .author = ticket.asker, .number = ticket.number};
+  }
   Entry record_of(const TransferTicket& ticket) const {
-    Entry record{.kind = EntryKind::kTransferred, .author = ticket.asker, .number = ticket.number};
+    Entry record = calling_off(ticket);
     record.targets.push_back(replica_.id());
     return record;
   }
 
   void on_applied(const Entry& record) {
     if (owed_ == TransferTicket{record.author, record.number}) owed_.reset();
-    if (record.author == replica_.seat()) done_ = std::max(done_, record.number);
+    if (record.author == replica_.seat() && !record.targets.empty())
+      done_ = std::max(done_, record.number);
   }
 
   Tenure tenure() const { return {replica_.store.lineage().id(), replica_.host.term()}; }
@@ -62,6 +70,7 @@ class TransferRecord {
  private:
   Replica& replica_;
   std::optional<TransferTicket> owed_;
+  bool reigns_for_it_ = false;
   Term written_in_ = 0;
   uint64_t done_ = 0;
 };

@@ -359,7 +359,6 @@ enum class TransferFailure : uint8_t {
   kNoSuccessor,
   kTakesNoChildren,
   kRootCannotHost,
-  // From here on, a transfer may have been begun.
   kDeparting,
   kOvertaken,
   kTimedOut

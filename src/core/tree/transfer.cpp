@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace lanternhall::tree {
 namespace {
@@ -38,12 +39,12 @@ std::optional<TransferRefusal> Transfer::consider(const control::Seat& from,
   if (verdict == verdicts_.end()) verdict = verdicts_.insert(verdict, {.ticket = {.asker = from}});
   if (ask.number < verdict->ticket.number) return std::nullopt;
   if (ask.number > verdict->ticket.number) {
-    verdict->ticket.number = ask.number;
+    *verdict = {.ticket = {from, ask.number}};
     verdict->failure = start_for(verdict->ticket, ask);
+    verdict->begun = !verdict->failure || ask.tenure < tenure;
   }
   if (log.root_declines_to_host()) fail_asks(TransferFailure::kRootCannotHost);
-  const bool begun = verdict->failure >= TransferFailure::kDeparting;
-  if (!verdict->failure || (begun && outcome_in_doubt())) return std::nullopt;
+  if (!verdict->failure || (verdict->begun && !is_called_off(*verdict))) return std::nullopt;
   return TransferRefusal{ask.number, *verdict->failure, log.last_position()};
 }
 
@@ -70,6 +71,7 @@ std::optional<TransferFailure> Transfer::start_for(const control::TransferTicket
   if (around_.transport.find(to)->profile.max_children == 0 || survey_.capped(to)) {
     return TransferFailure::kTakesNoChildren;
   }
+  asked_successor_ = to;
   role_.hand_over(to, false, ticket);
   return std::nullopt;
 }
@@ -81,6 +83,17 @@ bool Transfer::outcome_in_doubt() const {
           (around_.now() < doubt_until_ && !survey_.has_reported(crowned_in_vain_)));
 }
 
+void Transfer::doubt(MemberId crowned) {
+  crowned_in_vain_ = crowned;
+  doubt_until_ = around_.now() + kLongestOverlap;
+}
+
+bool Transfer::is_called_off(Verdict& verdict) {
+  if (!verdict.called_off && !outcome_in_doubt())
+    verdict.called_off = around_.log.call_off_transfer(verdict.ticket);
+  return verdict.called_off && around_.log.applied_position() >= *verdict.called_off;
+}
+
 void Transfer::fail_asks(TransferFailure why) {
   for (Verdict& verdict : verdicts_) {
     if (!verdict.failure) verdict.failure = why;
@@ -90,14 +103,17 @@ void Transfer::fail_asks(TransferFailure why) {
 void Transfer::on_failed(MemberId successor, bool crowned) {
   const bool departs =
       survey_.intent_of(successor) != Intent::kStaying || dismissal_.is_target(successor);
+  for (Verdict& verdict : verdicts_) {
+    if (!verdict.failure) verdict.begun = crowned;
+  }
   fail_asks(departs ? TransferFailure::kDeparting : TransferFailure::kTimedOut);
-  crowned_in_vain_ = crowned ? successor : kNobody;
-  doubt_until_ = around_.now() + kLongestOverlap;
+  doubt(crowned ? successor : kNobody);
   watch_ = {around_.now() + kReportInterval * (1 << std::min(failures_++, kMostDoublings))};
 }
 
 void Transfer::on_became_root() {
   // The root has come back before the host's role could follow it.
+  if (asked_successor_ != kNobody) doubt(std::exchange(asked_successor_, kNobody));
   fail_asks(TransferFailure::kOvertaken);
   watch_ = {};
   failures_ = 0;

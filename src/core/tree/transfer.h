@@ -32,6 +32,8 @@ class Transfer {
   struct Verdict {
     control::TransferTicket ticket;
     std::optional<TransferFailure> failure;
+    bool begun = false;                           // a successor may have been crowned for it
+    std::optional<control::Position> called_off;  // by the entry there
   };
   // What a root has seen of its betters, since it began or last tried to hand over.
   struct Watch {
@@ -44,6 +46,8 @@ class Transfer {
   std::optional<TransferFailure> start_for(const control::TransferTicket& ticket,
                                            const TransferAsk& ask);
   bool outcome_in_doubt() const;
+  void doubt(MemberId crowned);
+  bool is_called_off(Verdict& verdict);
   bool may_succeed(MemberId member) const;
   MemberId best_placed() const;
   MemberId choose_successor() const;
@@ -68,6 +72,7 @@ class Transfer {
 
   std::vector<Verdict> verdicts_;
   control::Tenure verdicts_in_;
+  MemberId asked_successor_ = kNobody;  // of the last ask that was begun
   MemberId crowned_in_vain_ = kNobody;  // unless it took over unheard
   Time doubt_until_ = kLongAgo;
   std::vector<MemberId> passed_over_;
