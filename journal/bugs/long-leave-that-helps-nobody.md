@@ -17,4 +17,6 @@ Members without a seat had been kept so that their leaves were logged. Now a lea
 
 **Cost.** A voter still passes 3 s while its seat moves: a host of two from about 700 ms of round trip or 500 ms a sync. One datagram to each member from a leaver whose time is up.
 
-**Left.** Five of six who leave at once need more than the 20 s when syncs take a second and round trips 700 ms or more. The last then waits for them.
+**Left.** Five of six who leave at once need more than the 20 s when syncs take a second and round trips 700 ms or more. The last then waits for them. In the test's story the last leaver's time is up 1.7 s before it could have stored the loss of its seat.
+The steps cannot overlap: any two councils in force must share a majority, and the one who stays may not acknowledge alone while the other's disk could still [resume their pair](../second-copy.md).
+Each step takes a sync and a round trip, so any bound on a leave is too short for some disks and paths. To save a step would only move that limit, and was not tried.

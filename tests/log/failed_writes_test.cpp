@@ -36,6 +36,21 @@ class FailedWrites : public testing::TestWithParam<bool Node::*> {
 INSTANTIATE_TEST_SUITE_P(, FailedWrites, testing::Values(&Node::disk_full, &Node::disk_hangs),
                          [](const auto& test) { return test.index == 0 ? "Full" : "Hung"; });
 
+// The host of two writes its mark too, so these are syncs of 2.2 s.
+TEST(SlowWrites, OfAPairAreNotTakenForHungOnesAgainAndAgain) {
+  Call call;
+  call.gather(2);
+  call.quickest_write = call.slowest_write = 4400ms;
+  const RequestId first = call[1].chat("first");
+  ASSERT_TRUE(call.run_until([&] { return call[1].acked(first); }, 1min));
+  call.run_for(30s);
+
+  for (int line = 0; line < 3; ++line) {
+    const RequestId next = call[1].chat(std::to_string(line));
+    ASSERT_TRUE(call.run_until([&] { return call[1].acked(next); }, 10s)) << line;
+  }
+}
+
 TEST_P(FailedWrites, EntriesThatWereNeverCommittedAreNotServedFromTheDisk) {
   call.gather(7);
   Node& sleeper = call.non_voter();

@@ -12,6 +12,9 @@ constexpr Duration kWorthWaitingFor = 100ms;
 constexpr Duration kRetryAfter = 500ms;
 constexpr Duration kLongestWrite = 1s;  // more is a sleep
 constexpr Duration kHungAfter = 4s;
+constexpr Duration kSlowDiskHungAfter = 10s;
+// A write with a mark takes two syncs, and the one before it may have taken one.
+constexpr double kSlowerIsHung = 2.5;
 constexpr size_t kMostUnwrittenOlder = 256;
 constexpr size_t kLongestVarint = 10;
 constexpr size_t kFramingBytes = kLongestVarint + 2;  // an entry's term and length
@@ -327,14 +330,18 @@ Position Store::secure(Position wanted, Alarm& alarm) {
   return durable_;
 }
 
+Duration Store::write_time() const { return std::min(write_time_, kLongestWrite); }
+
 bool Store::failing() const {
-  return failed_ || (writing_ && context_.now - writing_->began > kHungAfter);
+  if (failed_ || !writing_) return failed_;
+  return context_.now - writing_->began >
+         std::clamp(scaled(write_time_, kSlowerIsHung), kHungAfter, kSlowDiskHungAfter);
 }
 
 void Store::on_write_done(WriteId write, bool durable) {
   if (!writing_ || writing_->id != write) return;
   failed_ = !durable;
-  write_time_ = std::min(context_.now - writing_->began, kLongestWrite);
+  write_time_ = context_.now - writing_->began;
   if (durable) {
     durable_ = writing_->through;
     durable_header_ = writing_->header;

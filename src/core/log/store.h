@@ -98,11 +98,11 @@ class Store {
   void hurry() { write_due_ = std::min(write_due_, context_.now); }
   // For a peer that stops: writes what is left without waiting for the write that is under way.
   void flush();
-  // The latest write failed, or hangs.
+  // The latest write failed, or takes far longer than the last one did.
   bool failing() const;
   bool is_writing() const { return writing_.has_value() || failed_; }
   // How long the latest write took.
-  Duration write_time() const { return write_time_; }
+  Duration write_time() const;
   void on_write_done(WriteId write, bool durable);
   void poll(Alarm& alarm);
 
