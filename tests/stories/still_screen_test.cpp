@@ -1,81 +1,9 @@
 #include <gtest/gtest-spi.h>
 
-#include "support/story.h"
+#include "lecture.h"
 
-// Slides, from an encoder that ignores requests and sends nothing while the screen stands still.
 namespace lanternhall::story {
 namespace {
-
-struct Lecture {
-  explicit Lecture(const LinkKind& presenter = kFibre, const LinkKind& viewer = kFibre) {
-    call.join("ada", {.link = kFibre});
-    call.join("bo", {.link = presenter});
-    call.join("cy", {.link = kFibre});
-    call.join("di", {.link = viewer});
-    call.run_for(2s);
-  }
-  // Bo shows the next one.
-  void turn(uint16_t packets = 4, bool keyframe = true) {
-    slide = {.captured = call.now(),
-             .number = check::frame_number_at(call.now(), 30),
-             .parts = packets,
-             .speaker = 1,
-             .floor = check::kNoFloor,
-             .kind = MediaKind::kVideo,
-             .track = VideoTrack::kScreen};
-    slide.since_keyframe = keyframe ? 0 : 1;
-    Bytes payload(1000);
-    for (check::Stamp stamp = slide; stamp.part < packets; ++stamp.part) {
-      check::write_synthetic(stamp, payload);
-      const MediaPacket packet = check::packet_of(stamp, payload);
-      call.tell("bo", [&](Peer& peer, Time now) { peer.publish(now, packet); });
-    }
-  }
-  size_t packets_at(const std::string& viewer) const {
-    return std::ranges::count_if(call.diary(viewer).arrivals, [this](const Arrival& one) {
-      return one.stamp.speaker == slide.speaker && one.stamp.number == slide.number;
-    });
-  }
-  bool shows(const std::string& viewer) const {
-    const std::vector<Showing> shown = call.diary(viewer).all<Showing>();
-    return !shown.empty() && !shown.back().tiles.empty();
-  }
-  void expect_slide_once_at(const Names& viewers) {
-    call.run_for(12s);
-    for (const std::string& viewer : viewers) {
-      EXPECT_EQ(packets_at(viewer), slide.parts) << viewer;
-      EXPECT_TRUE(shows(viewer)) << viewer;
-    }
-  }
-  void turn_while_cut_off(const std::string& member, Duration outage) {
-    turn();
-    call.run_for(4s);
-    call.partition({member}, outage);
-    call.run_for(100ms);
-    turn();
-    call.run_for(outage);
-    expect_slide_once_at({"ada", "cy", "di"});
-  }
-  // Bo is muted, and changes it before the unmute.
-  void expect_slide_to_stay_private() {
-    const check::Stamp hidden = slide;
-    call.run_for(1s);
-    turn(1, /*keyframe=*/false);
-    call.run_for(1s);
-    const size_t asks = call.diary("bo").all<KeyframeWanted>().size();
-    ASSERT_EQ(call.await(call.order("ada", RequestKind::kUnmute, "bo")), Answer::kAcked);
-    call.run_for(12s);
-    slide = hidden;
-    for (const char* viewer : {"ada", "cy", "di"}) EXPECT_EQ(packets_at(viewer), 0U) << viewer;
-    EXPECT_GT(call.diary("bo").all<KeyframeWanted>().size(), asks);
-  }
-  void share(bool on) {
-    call.tell("bo", [&](Peer& peer, Time now) { peer.set_devices(now, {.screen = on}); });
-  }
-
-  Story call{{.video_kbps = 0}};
-  check::Stamp slide;
-};
 
 class StillScreen : public testing::Test, public Lecture {
  protected:
@@ -331,10 +259,10 @@ TEST_F(StillScreen, SlidesFromWhileItWasOffStayPrivateIfTheSwitchOvertakesThemAf
   call.run_for(2s);
   call.stop_for("bo", 1500ms, 1500ms);
   share(true);
-  turn();
+  turn(4, /*keyframe=*/true, /*waited=*/200ms);
   const check::Stamp hidden = slide;
   call.run_for(9ms);
-  turn(1, /*keyframe=*/false);
+  turn(1, /*keyframe=*/false, /*waited=*/100ms);
   call.run_for(12s);
   slide = hidden;
   EXPECT_EQ(packets_at("cy"), 0U);
@@ -347,10 +275,10 @@ TEST_F(StillScreen, SlidesFromWhileItWasOffStayPrivateAfterAShortStallToo) {
   call.run_for(2s);
   call.stop_for("bo", 250ms, 250ms);
   share(true);
-  turn();
+  turn(4, /*keyframe=*/true, /*waited=*/200ms);
   const check::Stamp hidden = slide;
   call.run_for(9ms);
-  turn(1, /*keyframe=*/false);
+  turn(1, /*keyframe=*/false, /*waited=*/100ms);
   call.run_for(12s);
   slide = hidden;
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(packets_at("cy"), 0U), "packets_at");

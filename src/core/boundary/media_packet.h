@@ -44,6 +44,8 @@ struct MediaPacket {
   // Publishing only: the time that a packet of audio stands for, with any silence left out before
   // it.
   Duration sound_length = 20ms;
+  // Publishing only: when it reached this machine, if it may have waited since.
+  Time taken = kNever;
 };
 
 }  // namespace lanternhall
