@@ -56,17 +56,21 @@ DeliveredScreens::Verdict DeliveredScreens::take(const Stream& stream, const Str
   Screen& screen = screen_of(stream.name());
   const ByteView payload = stream.packet(slot.number).value_or(Packet{}).payload;
   const size_t digest = std::hash<std::string>()({payload.begin(), payload.end()});
-  if (slot.mark.repeat()) {
+  const bool repeat = slot.mark.repeat();
+  if (repeat) screen.repeats_end = std::max(screen.repeats_end, slot.number + 1);
+  // A packet that is repaired or replayed may come after its own repeat.
+  if (slot.number < screen.repeats_end) {
     const auto had =
-        std::find_if(screen.packets.rbegin(), screen.packets.rend(),
-                     [digest](const Delivered& packet) { return packet.digest == digest; });
+        std::find_if(screen.packets.rbegin(), screen.packets.rend(), [&](const Delivered& packet) {
+          return packet.digest == digest && (repeat || packet.number > slot.number);
+        });
     if (had != screen.packets.rend()) {
       const bool in_picture = std::exchange(had->picture, screen.picture) == screen.picture;
       return in_picture ? Verdict::kInPicture : Verdict::kPutAway;
     }
   }
   if (screen.packets.size() == kMostRemembered) screen.packets.pop_front();
-  screen.packets.push_back({digest, screen.picture});
+  screen.packets.push_back({digest, screen.picture, slot.number});
   return Verdict::kNew;
 }
 

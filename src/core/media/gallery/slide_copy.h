@@ -52,10 +52,12 @@ class DeliveredScreens {
   struct Delivered {
     size_t digest = 0;
     uint64_t picture = 0;
+    Number number = 0;
   };
   struct Screen {
     StreamName name;
     uint64_t picture = 0;  // how often it has been put away
+    Number repeats_end = 0;
     std::deque<Delivered> packets;
   };
 
