@@ -11,3 +11,5 @@
 **Test.** That one. Ten at a time, it failed 23 of 60 runs before, and none of 80 after.
 
 **Cost.** None.
+
+**Since replaced** by [judging each packet by when it was taken in](frames-of-a-short-stall-are-sent.md). The test stays.

@@ -11,3 +11,5 @@
 **Test.** `test_a_second_share_that_begins_during_a_stall_is_seen`, which failed before.
 
 **Cost.** None.
+
+**Since replaced** by [judging each packet by when it was taken in](frames-of-a-short-stall-are-sent.md). The test stays.

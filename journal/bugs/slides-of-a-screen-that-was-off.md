@@ -13,3 +13,5 @@
 **Test.** `StillScreen.SlidesFromWhileItWasOffStayPrivateIfTheSwitchOvertakesThemAfterAStall`.
 
 **Cost.** Such a screen may wait for its next keyframe.
+
+**Since replaced** by [judging each packet by when it was taken in](frames-of-a-short-stall-are-sent.md). The test stays.

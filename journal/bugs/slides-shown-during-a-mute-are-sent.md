@@ -22,6 +22,4 @@ Independent testing then leaked slides through a stall of 2 s. So a mute also co
 **Cost.** With an encoder that ignores requests, a screen that changed twice during a mute, or in an outage before it, is not shown until its next keyframe.
 A presenter who is cut off from before a mute until after its unmute had not been told, and is treated as after any outage.
 
-**Still open.** That last case sends slides from the time of the mute. Its sender could clear them once it has caught up, but a listener's request for the repeat may come first,
-and holding every repeat back until then would keep slides from a part of the call that has no host. Neither was built.
-`StillScreen.ASlideStaysPrivateIfThePresenterWasCutOffThroughAWholeMute` is expected to fail.
+**Since replaced.** That last case sent slides from the time of the mute, and so did a shorter outage. [One rule](frames-of-a-short-stall-are-sent.md) took the place of both thresholds.

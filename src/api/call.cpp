@@ -91,21 +91,21 @@ class Call::Engine final : CallSession::Listener {
   }
   void send(rtp::Input input, std::span<const uint8_t> packet) {
     check_size(packet);
-    tell([this, input, copy = Bytes(packet.begin(), packet.end())] {
-      session_.send_rtp(input, copy);
+    tell([this, input, copy = Bytes(packet.begin(), packet.end()), taken = boot_time()] {
+      session_.send_rtp(input, copy, taken);
     });
   }
   void switch_device(bool Devices::*device, bool on) {
-    tell([this, device, on] {
+    tell([this, device, on, since = boot_time()] {
       Devices devices = session_.devices();
       devices.*device = on;
-      session_.set_devices(devices);
+      session_.set_devices(devices, std::nullopt, since);
       note_members();
     });
   }
   void set_away(bool away) {
-    tell([this, away] {
-      session_.set_away(away);
+    tell([this, away, since = boot_time()] {
+      session_.set_away(away, since);
       note_members();
     });
   }

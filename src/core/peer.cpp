@@ -274,11 +274,11 @@ void Peer::watch(Time now, Watching watch) {
   parts_->handle(now, [&] { parts_->media.watch(std::move(watch)); });
 }
 
-void Peer::set_devices(Time now, Devices devices, ScreenWas was) {
+void Peer::set_devices(Time now, Devices devices, Time since) {
   parts_->handle(now, [&] {
     parts_->context.devices = devices;
     parts_->links.revise_details();
-    parts_->media.set_devices(devices, was);
+    parts_->media.set_devices(devices, std::min(since, now));
   });
 }
 

@@ -32,7 +32,9 @@ class Peer {
   // Of that member's camera and screen. False if it sends no video.
   bool request_keyframe(Time now, MemberId speaker);
   void watch(Time now, Watching watch);
-  void set_devices(Time now, Devices devices, ScreenWas was = ScreenWas::kSwitchedOff);
+  // What goes on was off until now, or until `since` if that is earlier. Packets that were taken in
+  // before then are not sent.
+  void set_devices(Time now, Devices devices, Time since = kNever);
   // Withdraws part of what is kept of this peer's screen for those who lack it. Asks of each packet
   // in turn, and the first that stays must open a keyframe.
   void sift_screen(Time now, const std::function<bool(ByteView)>& stays);

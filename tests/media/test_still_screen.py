@@ -272,6 +272,26 @@ def test_a_second_share_that_begins_during_a_stall_is_seen(call: Call) -> None:
     assert [lecture.port.recv(1500) for _ in slide] == slide
 
 
+@pytest.mark.parametrize("stall_s", [0.1, 1])
+def test_what_waits_in_the_socket_stays_behind_the_switch(call: Call, stall_s: float) -> None:
+    lecture = Lecture(call)
+    lecture.present(2)
+    lecture.bo.request("devices", screen=False).acked()
+    lecture.bo.pause()
+    time.sleep(stall_s / 2)
+    for number in range(2, 100):  # more than is read in one turn
+        lecture.send(frame(number, VP8_DELTA if number > 2 else VP8_KEYFRAME))
+    switch = lecture.bo.request("devices", screen=True)
+    time.sleep(stall_s / 2)
+    lecture.bo.resume()
+    switch.acked()
+    assert_silent(lecture.port, 3)
+    present = frame(100, VP8_KEYFRAME)
+    lecture.send(present)
+    lecture.port.settimeout(PATIENCE_S)
+    assert lecture.port.recv(1500) == present
+
+
 def test_after_an_outage_only_what_was_missed_comes(call: Call, network: ImpairedNetwork) -> None:
     lecture = Lecture(call)
     lecture.present(2)

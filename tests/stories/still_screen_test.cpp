@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "lecture.h"
 
 namespace lanternhall::story {
@@ -37,6 +35,21 @@ TEST_F(StillScreen, AfterAnOutageOnlyWhatWasMissedComes) {
     const auto is_bos = [this](const Arrival& one) { return one.stamp.speaker == slide.speaker; };
     EXPECT_EQ(std::ranges::count_if(call.diary(viewer).arrivals, is_bos), 4 + 1) << viewer;
   }
+}
+
+TEST_F(StillScreen, ChangesThatAViewerMissedComeThoughThereIsNoHost) {
+  ASSERT_THAT(call.voters(), testing::ElementsAre("ada", "bo", "cy"));
+  call.kill("ada");
+  call.kill("cy");
+  call.run_for(8s);
+  turn();
+  call.run_for(2s);
+  call.partition({"di"}, 2s);
+  for (int change = 0; change < 2; ++change) {
+    call.run_for(100ms);
+    turn(1, /*keyframe=*/false);
+  }
+  expect_slide_once_at({"di"});
 }
 
 TEST_F(StillScreen, OneThatLeavesShowingAndReturnsIsNotDeliveredAgain) {
@@ -147,7 +160,6 @@ TEST_F(StillScreen, NorIsOneFromAShortOutageInWhichTheMuteCame) {
   EXPECT_EQ(packets_at("cy"), 0U);
 }
 
-// A known issue: so short a silence is not taken for an outage.
 TEST_F(StillScreen, NorIsOneFromAnOutageOfUnderHalfASecond) {
   call.partition({"bo"});
   ASSERT_EQ(call.await(call.order("ada", RequestKind::kMute, "bo")), Answer::kAcked);
@@ -161,7 +173,7 @@ TEST_F(StillScreen, NorIsOneFromAnOutageOfUnderHalfASecond) {
   call.order("ada", RequestKind::kUnmute, "bo");
   call.run_for(12s);
   slide = hidden;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(packets_at("cy"), 0U), "packets_at");
+  EXPECT_EQ(packets_at("cy"), 0U);
 }
 
 // Bo gives up its seat, and so hears from the host only now and then.
@@ -180,7 +192,6 @@ TEST_F(StillScreen, ChangesFromJustBeforeAMuteAreKeptThroughIt) {
   }
 }
 
-// A known issue.
 TEST_F(StillScreen, ASlideStaysPrivateIfThePresenterWasCutOffThroughAWholeMute) {
   call.partition({"bo"});
   ASSERT_EQ(call.await(call.order("ada", RequestKind::kMute, "bo")), Answer::kAcked);
@@ -193,10 +204,9 @@ TEST_F(StillScreen, ASlideStaysPrivateIfThePresenterWasCutOffThroughAWholeMute) 
   call.heal();
   call.run_for(12s);
   slide = hidden;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(packets_at("cy"), 0U), "packets_at");
+  EXPECT_EQ(packets_at("cy"), 0U);
 }
 
-// A known issue.
 TEST_F(StillScreen, WhoeverJoinsJustAfterOneOfTwoEncodersHasEndedGetsNothingOfIt) {
   turn(4);
   const check::Stamp withdrawn = slide;
@@ -215,7 +225,7 @@ TEST_F(StillScreen, WhoeverJoinsJustAfterOneOfTwoEncodersHasEndedGetsNothingOfIt
   }
   ASSERT_TRUE(call.run_until([&] { return packets_at("ed") > 0; }));
   slide = withdrawn;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(packets_at("ed"), 0U), "packets_at");
+  EXPECT_EQ(packets_at("ed"), 0U);
 }
 
 TEST_F(StillScreen, TheOneChangeOfAMuteComesWithTheUnmute) {
@@ -268,7 +278,6 @@ TEST_F(StillScreen, SlidesFromWhileItWasOffStayPrivateIfTheSwitchOvertakesThemAf
   EXPECT_EQ(packets_at("cy"), 0U);
 }
 
-// A known issue: so short a stall goes unnoticed.
 TEST_F(StillScreen, SlidesFromWhileItWasOffStayPrivateAfterAShortStallToo) {
   turn();
   share(false);
@@ -281,7 +290,7 @@ TEST_F(StillScreen, SlidesFromWhileItWasOffStayPrivateAfterAShortStallToo) {
   turn(1, /*keyframe=*/false, /*waited=*/100ms);
   call.run_for(12s);
   slide = hidden;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(packets_at("cy"), 0U), "packets_at");
+  EXPECT_EQ(packets_at("cy"), 0U);
 }
 
 struct SlowLink {

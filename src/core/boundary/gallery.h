@@ -25,9 +25,6 @@ struct Devices {
   friend bool operator==(const Devices&, const Devices&) = default;
 };
 
-// Why a screen that goes on was off. What its encoder made behind a switch is private.
-enum class ScreenWas : bool { kSwitchedOff, kEnded };
-
 // Another member has stopped or restarted one of them. All start with all on.
 struct DevicesChanged {
   std::string name;

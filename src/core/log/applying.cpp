@@ -51,7 +51,11 @@ void ControlLog::apply_committed() {
       if (const Account* target = ledger.target_of(entry))
         replica_.second_copy.before_order(target->member.id, target->member.muted);
     }
+    // One that the folder held is from before this run.
+    const bool unmutes = entry.kind == EntryKind::kUnmute && ledger.applied() >= held_at_start_;
+    const auto silenced = unmutes ? ledger.roster().all_silenced() : std::vector<MemberId>{};
     const Outcome outcome = replica_.apply(entry);
+    if (unmutes) note_unmuted(silenced);
     if (outcome.event) replica_.second_copy.notify(ledger.applied(), *outcome.event);
     if (leader_) leader_->on_applied(entry, outcome);
     if (entry.kind == EntryKind::kTransferred) on_transfer_applied(entry);
@@ -121,6 +125,19 @@ void ControlLog::report_moderators() {
 bool ControlLog::silences(MemberId member) const {
   return replica_.ledger().roster().silenced(member) || replica_.second_copy.keeps_muted(member) ||
          herald_.says_muted(member) || std::ranges::count(held_silent_, member) > 0;
+}
+
+Time ControlLog::unmuted_at(MemberId member) const {
+  const auto found = unmuted_at_.find(member);
+  return found != unmuted_at_.end() ? found->second : kLongAgo;
+}
+
+void ControlLog::note_unmuted(std::span<const MemberId> were_silenced) {
+  const Ledger& ledger = replica_.ledger();
+  std::erase_if(unmuted_at_, [&](const auto& each) { return !ledger.account(each.first); });
+  for (const MemberId member : were_silenced) {
+    if (!ledger.roster().silenced(member)) unmuted_at_[member] = replica_.now();
+  }
 }
 
 // Each held order counts as it would if all were committed, but none lifts a mute that the

@@ -97,8 +97,8 @@ bool ControlLog::handle(const Contact& from, const Append& append) {
   if (leader_) return false;
   election_.on_leader_heard();
   follower_.on_append({from.id, from.boot}, append);
-  if (append.begun)
-    guests_.on_host_word(append.commit, replica_.now() - append.majority_age - from.round_trip);
+  const Duration age = append.majority_age + from.round_trip + from.lateness;
+  if (append.begun) guests_.on_host_word(append.commit, replica_.now() - age);
   if (follower_.diverged()) {
     stop(Standing::kRefused, "the call went on from state folders that had lost events", false);
   } else if (append.take_over && append.previous == replica_.store.end() &&

@@ -103,6 +103,8 @@ class ControlLog {
   // Muted or kicked by an order that this peer holds. One that it does not know to be committed
   // may have been acknowledged all the same.
   bool silences(MemberId member) const;
+  // When this peer last applied an order that ended a mute of that member, or kLongAgo.
+  Time unmuted_at(MemberId member) const;
 
   // The newest host that this peer knows to have begun, and its term.
   MemberId host() const { return replica_.host.id(); }
@@ -209,6 +211,7 @@ class ControlLog {
   bool restore(const StoredSnapshot& snapshot);
   void apply_committed();
   void carry_out(const control::Entry& entry, const control::Outcome& outcome);
+  void note_unmuted(std::span<const MemberId> were_silenced);
   void note_held_orders();
   void report_invite();
   void report_moderators();
@@ -237,6 +240,8 @@ class ControlLog {
   uint64_t reported_revision_ = 0;
   std::vector<MemberId> held_silent_;  // by orders that are yet to be applied
   std::pair<control::Position, control::LogEnd> held_in_;
+  control::Position held_at_start_ = replica_.store.last();
+  std::map<MemberId, Time> unmuted_at_;
   Alarm alarm_;
   Standing standing_ = Standing::kJoining;
   control::Intent seen_intent_ = control::Intent::kStaying;

@@ -53,7 +53,8 @@ bool Feeds::can_replay(const Stream& stream, Number from) const {
 // A camera that has only just begun is in no lineup yet, so nothing else would send its start.
 void Feeds::start_stranger(Hop& hop, Stream& stream) {
   if (hop.gate.planned(source_of(stream.name())) != 0) return;
-  for (Number number = stream.first(); number < stream.released_end(); ++number) {
+  const Number first = std::max(stream.first(), stream.withdrawn_end);
+  for (Number number = first; number < stream.released_end(); ++number) {
     const Stream::Slot* slot = stream.find(number, Stage::kReleased);
     if (slot == nullptr) continue;
     if (context_.now - slot->born > kPlayable) return;

@@ -36,7 +36,7 @@ Media::Media(Context& context, Transport& transport, const ControlLog& log, Feed
       switchboard_(context, transport, log, streams_, outlet_, pictures_, keyframes_, studio_,
                    viewer_),
       relay_(context, transport, log, streams_, outlet_, uploads_, keyframes_, choice_,
-             switchboard_, viewer_, call_rate_),
+             switchboard_, studio_, viewer_, call_rate_),
       feeds_(context, streams_, outlet_, pictures_, switchboard_),
       next_review_(context.now) {}
 
@@ -86,7 +86,6 @@ void Media::on_upload(const Contact& sender, Reader& body, Onward onward) {
 }
 
 void Media::on_feed(const Contact& parent, Reader& body, Time arrived) {
-  studio_.hear_call();
   const auto header = body.fixed<media::HopHeader>();
   if (!body.ok()) return;
   intake_.on_feed(header, arrived);
@@ -132,8 +131,17 @@ void Media::on_log_changed() {
   follow_mute();
 }
 
+// A peer that was out of touch may apply a mute and its unmute in one step.
 void Media::follow_mute() {
-  studio_.follow_mute(log_.silences(transport_.self().id), log_.complete_at());
+  const MemberId self = transport_.self().id;
+  const bool muted = log_.silences(self);
+  const bool lifted = std::exchange(seen_unmute_, log_.unmuted_at(self)) != log_.unmuted_at(self);
+  if (!muted && !lifted && unmuted_since_ != kNever) return studio_.on_informed(log_.complete_at());
+  unmuted_since_ = muted ? kNever : context_.now;
+  // Only the host that ordered it knew of it from the start.
+  const Place& place = context_.place;
+  const bool fed_by_host = place.source == log_.host() && !log_.host_is_changing();
+  studio_.on_mute(fed_by_host ? std::optional(place.epoch) : std::nullopt);
 }
 
 void Media::on_root_changed() {
@@ -148,7 +156,7 @@ void Media::on_timer() {
   relay_.originate_due();
   intake_.on_timer();
   keyframes_.on_timer();
-  if (keyframes_.take_unanswered_screen()) studio_.begin_repeat();
+  if (keyframes_.take_unanswered_screen() && unmuted_since_ != kNever) studio_.begin_repeat();
   if (context_.now >= studio_.deadline()) repeat_slide_until(context_.now);
   review_if_due();
   switchboard_.on_timer();
@@ -188,7 +196,6 @@ void Media::review_if_due() {
   uploads_.review();
   intake_.forget_quiet_speakers();
   relay_.update_silenced();
-  if (context_.place.is_root) studio_.hear_call();
   follow_mute();
   relay_.announce_speakers();
   streams_.retire_quiet(now);
@@ -208,13 +215,18 @@ void Media::publish(const MediaPacket& packet, bool stale) {
   const bool switched_on = !video   ? devices_.microphone
                            : screen ? devices_.screen
                                     : devices_.camera;
+  if (unmuted_since_ == kNever) follow_mute();
+  const Time on_since = !video   ? microphone_on_since_
+                        : screen ? screen_on_since_
+                                 : camera_on_since_;
+  const bool hidden = std::min(packet.taken, context_.now) < std::max(on_since, unmuted_since_);
   const media::StreamName name = media::Studio::name_of(transport_.self(), packet);
   const bool meant = switched_on && packet.payload.size() <= kMaxPayloadBytes;
-  media::Stream* stream = meant && !stale ? relay_.open_stream(name, Stage::kHeld) : nullptr;
+  media::Stream* stream =
+      meant && !hidden && !stale ? relay_.open_stream(name, Stage::kHeld) : nullptr;
   if (stream == nullptr) {
     if (video) keyframes_.on_withheld(packet.track);
-    meant ? studio_.hold_back(packet) : studio_.discard(packet);
-    return follow_mute();
+    return meant ? studio_.hold_back(packet, hidden) : studio_.discard(packet);
   }
   if (!studio_.decodes(packet)) {
     return keyframes_.ask_sender(media::source_of(name), media::size_of(name.lane));
@@ -237,16 +249,22 @@ void Media::watch(Watching watching) {
   switchboard_.replan_soon();
 }
 
-void Media::set_devices(Devices devices, ScreenWas was) {
+void Media::set_devices(Devices devices, Time since) {
   if (!devices.camera) studio_.stop(VideoTrack::kCamera);
   if (!devices.screen) studio_.stop(VideoTrack::kScreen);
-  if (devices.screen && !devices_.screen && was == ScreenWas::kSwitchedOff)
-    studio_.on_screen_switched_on();
+  if (!devices_.microphone) microphone_on_since_ = since;
+  if (!devices_.camera) camera_on_since_ = since;
+  if (!devices_.screen) screen_on_since_ = since;
   // Its encoder may have nothing new to send.
   if (devices.screen && !devices_.screen && studio_.has_had_screen()) {
     keyframes_.ask_sender({transport_.self().id, VideoTrack::kScreen}, 0);
   }
   devices_ = devices;
+  switchboard_.replan_soon();
+}
+
+void Media::sift_screen(const std::function<bool(ByteView)>& stays) {
+  studio_.sift_screen(stays);
   switchboard_.replan_soon();
 }
 

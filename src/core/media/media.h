@@ -39,8 +39,8 @@ class Media {
   void publish(const MediaPacket& packet, bool stale = false);
   bool request_keyframe(MemberId speaker);
   void watch(Watching watching);
-  void set_devices(Devices devices, ScreenWas was = ScreenWas::kSwitchedOff);
-  void sift_screen(const std::function<bool(ByteView)>& stays) { studio_.sift_screen(stays); }
+  void set_devices(Devices devices, Time since);
+  void sift_screen(const std::function<bool(ByteView)>& stays);
   Devices devices() const { return devices_; }
 
   // Where this peer is in each stream, for a candidate to replay from. There is at least one page.
@@ -106,6 +106,13 @@ class Media {
   media::Feeds feeds_;
   media::AudioAge audio_age_;
   Devices devices_;
+  // What was taken in before these times is from behind a switch or a mute, however late it is
+  // read.
+  Time microphone_on_since_ = kLongAgo;
+  Time camera_on_since_ = kLongAgo;
+  Time screen_on_since_ = kLongAgo;
+  Time unmuted_since_ = kLongAgo;  // kNever while muted
+  Time seen_unmute_ = kLongAgo;
   Time next_review_;
 };
 

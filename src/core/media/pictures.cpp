@@ -15,9 +15,17 @@ constexpr int kCatchUpSpeed = 4;
 const Stream::Slot* Pictures::stored_keyframe(const Stream& stream) const {
   const std::optional<Number> keyframe = stream.picture.keyframe;
   const Stream::Slot* slot = keyframe ? stream.find(*keyframe, Stage::kHeld) : nullptr;
-  const bool usable = slot != nullptr && context_.now - slot->born < kOldestKeyframe &&
-                      !stream.symbol(*slot).empty();
+  const bool usable = slot != nullptr && slot->number >= stream.withdrawn_end &&
+                      context_.now - slot->born < kOldestKeyframe && !stream.symbol(*slot).empty();
   return usable ? slot : nullptr;
+}
+
+void Pictures::withdraw(const SourceId& source) {
+  for (Stream* stream : streams_.live()) {
+    if (stream->is_video() && source_of(stream->name()) == source) {
+      stream->withdrawn_end = stream->end();
+    }
+  }
 }
 
 void Pictures::start(Hop& hop, Stream& stream) {
@@ -65,10 +73,11 @@ bool Pictures::advance(Hop& hop, CatchUp& catch_up) {
   const Time now = context_.now;
   Stream& stream = *catch_up.stream;
   const Stream::Slot* keyframe = stored_keyframe(stream);
-  // The past is skipped for a newer keyframe, and for the child's own children, who cannot wait.
-  // Nothing since the child came is skipped, because they may need it.
+  // The past is skipped for a newer keyframe, once it is withdrawn, and for the child's own
+  // children, who cannot wait. Nothing since the child came is skipped, because they may need it.
   const bool outdated = keyframe != nullptr && keyframe->born > catch_up.keyframe_born;
-  if (outdated || hop.sender.path().audience().listeners > 0) {
+  if (outdated || catch_up.next < stream.withdrawn_end ||
+      hop.sender.path().audience().listeners > 0) {
     catch_up.next = std::max(catch_up.next, catch_up.live_from);
     catch_up.starts = catch_up.keyframe_born = now;
   }

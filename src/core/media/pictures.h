@@ -18,6 +18,8 @@ class Pictures {
   void restart(Hop& hop, Stream& stream);
   // For a child that has had the stream by another way until a moment ago.
   void resume(Hop& hop, Stream& stream);
+  // Nobody is started on what is here of that source.
+  void withdraw(const SourceId& source);
   // Call after packets were released.
   void advance() {
     if (catching_up_) advance_all();

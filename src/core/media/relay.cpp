@@ -10,7 +10,7 @@ constexpr Number kLeadIn = 3;  // packets, in which a word may have begun softly
 
 Relay::Relay(Context& context, const Transport& transport, const ControlLog& log, Streams& streams,
              Outlet& outlet, Uploads& uploads, KeyframeRequests& keyframes, SpeakerChoice& choice,
-             Switchboard& switchboard, Viewer& viewer, CallRate& call_rate)
+             Switchboard& switchboard, Studio& studio, Viewer& viewer, CallRate& call_rate)
     : context_(context),
       transport_(transport),
       log_(log),
@@ -20,6 +20,7 @@ Relay::Relay(Context& context, const Transport& transport, const ControlLog& log
       keyframes_(keyframes),
       choice_(choice),
       switchboard_(switchboard),
+      studio_(studio),
       viewer_(viewer),
       call_rate_(call_rate),
       feed_parity_(streams.store(), Stage::kReleased, *this),
@@ -33,15 +34,19 @@ Stream* Relay::open_stream(const StreamName& name, Stage stage) {
   Stream* stream = streams_.find_live(name);
   const bool silenced = stream != nullptr ? stream->silenced : log_.silences(name.speaker);
   if (silenced && stage == Stage::kHeld) return nullptr;
-  if (stream == nullptr) stream = streams_.open(name);
-  if (stream != nullptr) stream->silenced = silenced;
+  if (stream != nullptr) return stream;
+  stream = streams_.open(name);
+  if (stream != nullptr) follow_log(*stream);
   return stream;
 }
 
 void Relay::update_silenced() {
-  for (Stream* stream : streams_.live()) {
-    stream->silenced = log_.silences(stream->name().speaker);
-  }
+  for (Stream* stream : streams_.live()) follow_log(*stream);
+}
+
+void Relay::follow_log(Stream& stream) const {
+  stream.silenced = log_.silences(stream.name().speaker);
+  stream.unmuted_at = log_.unmuted_at(stream.name().speaker);
 }
 
 void Relay::on_entry(const Entry& entry, Stage stage, bool onward) {
@@ -72,6 +77,8 @@ void Relay::on_rebuilt(Stream& stream, const Packet& packet, Stage stage) {
 
 bool Relay::take(Stream& stream, const Packet& packet, Stage stage) {
   if (stream.find(packet.number, stage) != nullptr) return false;
+  // A repair or a replay may outlast a short mute.
+  if (stage == Stage::kHeld && packet.born < stream.unmuted_at) return false;
   // An heir gets uploads too, and holds them long before they come down the tree.
   const bool returns = stream.passed_up || stream.find(packet.number, Stage::kHeld) != nullptr;
   const Stream::Slot* slot = stream.store(context_.now, packet);
@@ -94,10 +101,19 @@ bool Relay::take(Stream& stream, const Packet& packet, Stage stage) {
 void Relay::on_echo(Stream& stream, Number number) {
   const Stream::Slot* echoed = stream.find(number, Stage::kHeld);
   if (echoed == nullptr) return;
-  const Time oldest = echoed->born - kDecodable;
+  note_carried(stream, number);
+  const Time oldest =
+      std::max(echoed->born - kDecodable, std::min(echoed->born, stream.unmuted_at));
   for (Number next = std::max(stream.first(), stream.released_end()); next <= number; ++next) {
     const Stream::Slot* slot = stream.find(next, Stage::kHeld);
     if (slot != nullptr && slot->born >= oldest) release_returned(stream, *slot);
+  }
+}
+
+void Relay::note_carried(const Stream& stream, Number number) {
+  const StreamName& name = stream.name();
+  if (name.track == VideoTrack::kScreen && name.speaker == transport_.self().id) {
+    studio_.on_screen_carried(number);
   }
 }
 
@@ -174,6 +190,7 @@ void Relay::originate_now(Stream& stream, const Stream::Slot& slot) {
   context_.driver.trace({.kind = TraceKind::kOriginated,
                          .term = context_.place.epoch.term,
                          .epoch = context_.place.epoch});
+  note_carried(stream, slot.number);
   release(stream, slot);
 }
 

@@ -19,7 +19,7 @@ class Relay final : private PacketSink {
  public:
   Relay(Context& context, const Transport& transport, const ControlLog& log, Streams& streams,
         Outlet& outlet, Uploads& uploads, KeyframeRequests& keyframes, SpeakerChoice& choice,
-        Switchboard& switchboard, Viewer& viewer, CallRate& call_rate);
+        Switchboard& switchboard, Studio& studio, Viewer& viewer, CallRate& call_rate);
 
   // Null if the stream's packets are to be dropped.
   Stream* open_stream(const StreamName& name, Stage stage);
@@ -43,10 +43,12 @@ class Relay final : private PacketSink {
 
  private:
   void on_rebuilt(Stream& stream, const Packet& packet, Stage stage) override;
-  // False for a duplicate.
+  void follow_log(Stream& stream) const;
+  // False for a duplicate, and for an upload from the time of a mute.
   bool take(Stream& stream, const Packet& packet, Stage stage);
   void release_returned(Stream& stream, const Stream::Slot& slot);
   void on_echo(Stream& stream, Number number);
+  void note_carried(const Stream& stream, Number number);
   void originate(Stream& stream, const Stream::Slot& slot);
   void originate_now(Stream& stream, const Stream::Slot& slot);
   void originate_backlog(Stream& stream);
@@ -63,6 +65,7 @@ class Relay final : private PacketSink {
   KeyframeRequests& keyframes_;
   SpeakerChoice& choice_;
   Switchboard& switchboard_;
+  Studio& studio_;
   Viewer& viewer_;
   CallRate& call_rate_;
   ParityDecoder feed_parity_;

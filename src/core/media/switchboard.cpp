@@ -179,6 +179,9 @@ void Switchboard::replan() {
                     : path_allowance(upload_headroom_, context_.place.root, studio_.audio_kbps());
   const Allowance upload = uplink.within(upload_.own);
   gather_sources(upload);
+  for (const Source& source : sources_) {
+    if (source.is(Source::kWithdrawn)) pictures_.withdraw(source.id);
+  }
   share_uplink(uplink);
 
   demand_ = {.open = viewer_.watching().tiles > 0,

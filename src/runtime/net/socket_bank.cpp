@@ -75,6 +75,7 @@ void SocketBank::read() {
   while (!arrivals_.empty() && arrivals_.front().stamp <= newest) {
     Arrival next = std::move(arrivals_.front());
     arrivals_.pop_front();
+    stamp_ = next.stamp;
     handler_(next.from, next.datagram);
   }
 }

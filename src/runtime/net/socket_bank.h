@@ -16,6 +16,8 @@ class SocketBank {
              const UdpSocket::Handler& handler);
 
   void read();
+  // As Inbox::stamp(), of the datagram that is being handled.
+  std::chrono::nanoseconds stamp() const { return stamp_; }
 
  private:
   struct Arrival {
@@ -34,6 +36,7 @@ class SocketBank {
   std::deque<Descriptor> owned_;
   std::deque<Watch> watches_;
   std::deque<Arrival> arrivals_;
+  std::chrono::nanoseconds stamp_{};
   Timer rest_{loop_, [this] { read(); }};
 };
 

@@ -109,6 +109,17 @@ void UdpSocket::hold_bursts(size_t bytes) {
                                        handler_);
 }
 
+void UdpSocket::note_arrivals() { prefer(fd_, SOL_SOCKET, SO_TIMESTAMPNS, 1); }
+
+// The kernel's stamps are on the wall clock, which is read last so as to err on the early side.
+Time UdpSocket::arrived() const {
+  const std::chrono::nanoseconds stamp = bank_ ? bank_->stamp() : buffers_.inbox_->stamp();
+  const Time now = boot_time();
+  if (stamp == stamp.zero()) return now;
+  const auto waited = std::chrono::system_clock::now().time_since_epoch() - stamp;
+  return now - std::max(std::chrono::ceil<Duration>(waited), Duration{});
+}
+
 void UdpSocket::answer_as_called() {
   if (!is_wildcard(address_)) return;
   is_v4(address_) ? prefer(fd_, IPPROTO_IP, IP_PKTINFO, 1)

@@ -62,6 +62,10 @@ class UdpSocket {
   // For RTP that comes in bursts, and cannot be asked for again. Makes the kernel keep that much of
   // it, as the kernel counts, even where `net.core.rmem_max` allows one socket less.
   void hold_bursts(size_t bytes);
+  // Makes the kernel note when each datagram comes, for arrived().
+  void note_arrivals();
+  // For the handler: when its datagram reached this machine, however long it has waited since.
+  Time arrived() const;
   const Address& address() const { return address_; }
 
  private:

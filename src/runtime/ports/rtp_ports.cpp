@@ -90,6 +90,7 @@ void RtpPorts::open_input(rtp::Input input, const std::string& address) {
   port.socket = std::make_unique<UdpSocket>(
       buffers_, local,
       [this, input](const Address& from, ByteView datagram) { on_input(input, from, datagram); });
+  port.socket->note_arrivals();
   if (input.kind == MediaKind::kVideo) port.socket->hold_bursts(kKeyframeBufferBytes);
   port.may_have_rtcp_port = local.port % 2 == 0;
 }
@@ -130,7 +131,7 @@ void RtpPorts::on_input(rtp::Input input, const Address& from, ByteView datagram
   port.encoder = from;
   const bool needs_rtcp = input.track == VideoTrack::kScreen || session_->has_streams_to_align();
   if (port.may_have_rtcp_port && needs_rtcp) open_rtcp_port(input);
-  if (session_->send_rtp(input, datagram)) return;
+  if (session_->send_rtp(input, datagram, port.socket->arrived())) return;
   if (loop_.now() - oversized_reported_ < kWarningInterval) return;
   oversized_reported_ = loop_.now();
   listener_.on_warning(fmt::format(

@@ -84,7 +84,7 @@ CallSession::CallSession(EventLoop& loop, const CallOptions& options, Listener& 
   Driver& driver = *this;
   peer_ =
       std::make_unique<Peer>(std::move(membership.config), membership.stored, driver, boot_time());
-  if (devices_ != Devices{}) apply_devices();
+  if (devices_ != Devices{}) apply_devices(boot_time());
   if (!devices_.microphone) warnings_.emplace_back("your microphone is still switched off");
   if (!devices_.camera) warnings_.emplace_back("your camera is still switched off");
   if (membership.stored.holds_log()) folder_->note_call();
@@ -109,15 +109,16 @@ void CallSession::submit(Request request) {
   peer_->submit(boot_time(), request);
 }
 
-bool CallSession::send_rtp(rtp::Input input, ByteView datagram) {
+bool CallSession::send_rtp(rtp::Input input, ByteView datagram, Time taken) {
   if (datagram.size() > kMaxPayloadBytes) {
     ++oversized_dropped_;
     return false;
   }
   if (input.kind == MediaKind::kAudio && !passes_as_audio(datagram)) return true;
   if (input.track == VideoTrack::kScreen && std::exchange(screen_said_goodbye_, false)) {
-    apply_devices();
+    apply_devices(screen_on_since_);
   }
+  taken_[input.index()] = taken;
   if (const std::optional<rtp::Packet> packet = rtp::parse(datagram)) {
     feedback_[input.index()].on_rtp(loop_.now(), *packet, input.kind == MediaKind::kVideo);
   }
@@ -144,7 +145,9 @@ bool CallSession::passes_as_audio(ByteView datagram) {
 void CallSession::publish(const MediaPacket& packet) {
   const rtp::Input input{packet.kind, packet.track, packet.layer};
   if (packet.keyframe) feedback_[input.index()].on_keyframe();
-  peer_->publish(boot_time(), packet);
+  MediaPacket dated = packet;
+  dated.taken = taken_[input.index()];
+  peer_->publish(boot_time(), dated);
 }
 
 void CallSession::declare_extensions(rtp::Input input, rtp::ExtensionIds ids) {
@@ -177,7 +180,7 @@ void CallSession::send_rtcp(rtp::Input input, ByteView datagram) {
       std::ranges::any_of(ssrcs, [&](uint32_t ssrc) { return rtp::says_goodbye(datagram, ssrc); });
   if (publisher_.ends_with(loop_.now(), input, datagram)) {
     screen_said_goodbye_ = true;
-    apply_devices();
+    apply_devices(screen_on_since_);
   } else if (one_ends) {
     withdraw_from_screen(datagram);
   }
@@ -194,9 +197,9 @@ void CallSession::withdraw_from_screen(ByteView goodbye) {
   });
 }
 
-void CallSession::set_devices(Devices devices, std::optional<RequestId> request) {
+void CallSession::set_devices(Devices devices, std::optional<RequestId> request, Time since) {
   const Devices before = std::exchange(devices_, devices);
-  apply_devices();
+  apply_devices(since);
   folder_->set_switches({devices.microphone, devices.camera});
   if ((devices.microphone && !before.microphone) || (devices.camera && !before.camera)) {
     StoredProfile profile = folder_->profile();
@@ -211,18 +214,17 @@ bool CallSession::is_mute_since_switched_on(const Applied& event) const {
          event.index > folder_->profile().switched_on_after;
 }
 
-void CallSession::set_away(bool away) {
+void CallSession::set_away(bool away, Time since) {
   away_ = away;
-  apply_devices();
+  apply_devices(since);
   peer_->set_away(boot_time(), away);
 }
 
-void CallSession::apply_devices() {
+void CallSession::apply_devices(Time since) {
   Devices live = away_ ? Devices{false, false, false} : devices_;
-  if (!live.screen) screen_was_ = ScreenWas::kSwitchedOff;
+  screen_on_since_ = live.screen ? std::min(screen_on_since_, since) : kNever;
   live.screen &= !screen_said_goodbye_;
-  peer_->set_devices(boot_time(), live, screen_was_);
-  if (live.screen) screen_was_ = ScreenWas::kEnded;
+  peer_->set_devices(boot_time(), live, since);
 }
 
 void CallSession::store_confirmed() {

@@ -57,8 +57,8 @@ class CallSession final : private Driver {
   bool close();
 
   void submit(Request request);
-  // False if the datagram is over kMaxPayloadBytes.
-  bool send_rtp(rtp::Input input, ByteView datagram);
+  // False if the datagram is over kMaxPayloadBytes. It reached this machine at `taken`.
+  bool send_rtp(rtp::Input input, ByteView datagram, Time taken);
   void send_rtcp(rtp::Input input, ByteView datagram);
   void set_camera_sizes(size_t sizes) { publisher_.set_camera_sizes(sizes); }
   // The ids of that input's header extensions, for all sizes of a camera, and those under which the
@@ -66,8 +66,10 @@ class CallSession final : private Driver {
   void declare_extensions(rtp::Input input, rtp::ExtensionIds ids);
   void accept_extensions(rtp::ExtensionIds ids) { accepted_extensions_ = std::move(ids); }
   // They act at once. The request is acknowledged once they are stored too.
-  void set_devices(Devices devices, std::optional<RequestId> request = std::nullopt);
-  void set_away(bool away);
+  // What was taken in before `since` stays behind the switch, though it is read later.
+  void set_devices(Devices devices, std::optional<RequestId> request = std::nullopt,
+                   Time since = boot_time());
+  void set_away(bool away, Time since = boot_time());
   // Throws as checked() does.
   void watch(Watching watching);
   // False if nobody of that name sends video.
@@ -129,7 +131,7 @@ class CallSession final : private Driver {
   void number_extensions(rtp::Delivery& delivery);
   void on_datagram(const Address& from, std::span<uint8_t> datagram);
   void withdraw_from_screen(ByteView goodbye);
-  void apply_devices();
+  void apply_devices(Time since);
   void store_confirmed();
   void end(const Event& last);
   void settle();
@@ -174,13 +176,14 @@ class CallSession final : private Driver {
   std::array<rtp::Feedback, rtp::Input::kCount> feedback_;
   std::array<rtp::ExtensionIds, rtp::Input::kCount> declared_extensions_;
   rtp::ExtensionIds accepted_extensions_;
+  std::array<Time, rtp::Input::kCount> taken_{};  // the newest packet of each
   Bytes outgoing_;
   Bytes incoming_;
   uint64_t undelivered_ = 0;  // what the core delivered, but was not for the application
   Devices devices_;
   uint64_t announced_through_ = 0;  // the log's events
   bool screen_said_goodbye_ = false;
-  ScreenWas screen_was_ = ScreenWas::kEnded;  // since it was last live
+  Time screen_on_since_ = kLongAgo;  // by its switch, whatever its encoder says. kNever if off
   bool away_ = false;
   Watching watching_;
 

@@ -63,9 +63,11 @@ struct Source {
   enum Trait : uint8_t {
     kLayered = 1,
     kTalking = 2,
-    kStill = 4,  // its encoder has sent nothing lately
+    kStill = 4,      // its encoder has sent nothing lately
+    kWithdrawn = 8,  // some of what it has sent since its last keyframe is for nobody new
   };
-  static constexpr int kStopUnit = 8;  // a Stop lies above the traits, so that 88 sources still fit
+  static constexpr int kStopUnit =
+      16;  // a Stop lies above the traits, so that 88 sources still fit
 
   SourceId id;
   uint8_t traits = 0;

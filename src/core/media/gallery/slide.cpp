@@ -15,7 +15,8 @@ constexpr uint32_t kLeastKbps = 200;
 
 }  // namespace
 
-void Slide::keep(Time now, const MediaPacket& packet) {
+void Slide::keep(const MediaPacket& packet, const Clearance::Arrival& arrival) {
+  const Time now = context_.now;
   const bool opens = packet.keyframe && (!in_keyframe_ || now - last_ >= kStandsAfter);
   if (opens) clear();
   in_keyframe_ = packet.keyframe && !packet.ends_frame;
@@ -23,12 +24,12 @@ void Slide::keep(Time now, const MediaPacket& packet) {
   if (packet.layered || (packets_.empty() && !opens)) return;
   bytes_ += packet.payload.size();
   if (bytes_ > kMaxSlideBytes || packets_.size() == kMaxSlidePackets) return clear();
-  if (packets_.empty()) {
-    frame_began_ = now;
-  } else if (packets_.back().ends_frame || packets_.back().keyframe != packet.keyframe ||
-             (!packet.keyframe && now - frame_began_ > kLongestFrame)) {
-    previous_frame_began_ = std::exchange(frame_began_, now);
-  }
+  const Time taken = std::min(packet.taken, now);
+  const bool starts_frame = packets_.empty() || packets_.back().ends_frame ||
+                            packets_.back().keyframe != packet.keyframe ||
+                            (!packet.keyframe && taken - frame_began_ > kLongestFrame);
+  if (starts_frame) frame_began_ = taken;
+  if (!clearance_.add(now, starts_frame, arrival)) return clear();
   packets_.push_back(
       {{packet.payload.begin(), packet.payload.end()}, packet.keyframe, packet.ends_frame});
 }
@@ -37,7 +38,7 @@ void Slide::clear() {
   packets_.clear();
   bytes_ = 0;
   next_.reset();
-  previous_frame_began_.reset();
+  clearance_ = {};
 }
 
 void Slide::sift(const std::function<bool(ByteView)>& stays) {
@@ -51,19 +52,24 @@ void Slide::sift(const std::function<bool(ByteView)>& stays) {
   }
 }
 
-void Slide::hide_all_but_present(Time since) {
-  if (previous_frame_began_ >= since) clear();
+void Slide::on_mute(std::optional<Epoch> informed_tree) {
+  if (!clearance_.on_mute(informed_tree)) clear();
 }
 
-void Slide::begin_repeat(Time now) {
-  if (next_ || packets_.empty() || now - last_ < kStandsAfter) return;
+void Slide::begin_repeat() {
+  if (next_ || packets_.empty() || context_.now - last_ < kStandsAfter) return;
+  clearance_.on_shown();
   next_ = 0;
-  due_ = now;
+  due_ = context_.now;
 }
 
 void Slide::set_pace(uint32_t kbps) { kbps_ = std::max(kbps, kLeastKbps); }
 
 void Slide::repeat_until(Time time, const Publish& publish) {
+  if (!next_) return;
+  if (!is_cleared()) return next_.reset();
+  // Time spent in waiting is not made up for.
+  if (*next_ == 0) due_ = context_.now;
   while (next_ && due_ <= time) {
     const size_t index = *next_;
     const Kept& kept = packets_[index];

@@ -4,8 +4,8 @@
 #include <optional>
 #include <vector>
 
-#include "core/base/time.h"
-#include "core/boundary/media_packet.h"
+#include "core/boundary/context.h"
+#include "core/media/gallery/clearance.h"
 
 namespace lanternhall::media {
 
@@ -16,22 +16,26 @@ class Slide {
  public:
   using Publish = std::function<void(const MediaPacket& packet, bool first, bool last)>;
 
+  explicit Slide(const Context& context) : context_(context) {}
+
   // A keyframe ends a repeat.
-  void keep(Time now, const MediaPacket& packet);
+  void keep(const MediaPacket& packet, const Clearance::Arrival& arrival);
   void clear();
   // Asks of each packet in turn. The first that stays must open a keyframe.
   void sift(const std::function<bool(ByteView)>& stays);
-  // What came from then on may be seen only if it is the present picture. A repeat would show each
-  // frame before that too, so if there is one, nothing is kept.
-  void hide_all_but_present(Time since);
+  // Clearance explains these three.
+  void on_carried(Number number) { clearance_.on_carried(number, context_.place.epoch); }
+  void on_informed(Time as_of) { clearance_.on_informed(as_of); }
+  void on_mute(std::optional<Epoch> informed_tree);
 
   // Does nothing while the screen moves, since the repeat would be long and soon out of date.
-  void begin_repeat(Time now);
+  void begin_repeat();
   // Sent at once, a large slide would grow too old in the queue of a thin link, every time.
   void set_pace(uint32_t kbps);
-  // Publishes what is due by then.
+  // Publishes what is due by then, or gives the repeat up if it is still waiting for clearance.
   void repeat_until(Time time, const Publish& publish);
-  Time deadline() const { return next_ ? due_ : kNever; }
+  bool is_repeating() const { return next_.has_value(); }
+  Time deadline() const { return next_ && is_cleared() ? due_ : kNever; }
 
  private:
   struct Kept {
@@ -40,12 +44,15 @@ class Slide {
     bool ends_frame = false;
   };
 
+  bool is_cleared() const { return clearance_.allows_repeat(context_.place.epoch); }
+
+  const Context& context_;
+  Clearance clearance_;
   std::vector<Kept> packets_;
   size_t bytes_ = 0;
   bool in_keyframe_ = false;
   Time last_ = kLongAgo;
   Time frame_began_ = kLongAgo;
-  std::optional<Time> previous_frame_began_;
   std::optional<size_t> next_;  // to be repeated
   Time due_;
   uint32_t kbps_ = UINT32_MAX;

@@ -11,9 +11,6 @@ constexpr Duration kLongestGroup = 30ms;
 constexpr Duration kScreenLasts = 10min;
 constexpr Duration kCameraLasts = 30s;
 constexpr Duration kAudioSpan = 1s;
-// The host tells a member that does not vote how far the log has come about every 2 s.
-constexpr Duration kOutOfTouchAfter = 5s;
-constexpr Duration kSilence = 500ms;
 
 Lane lane_of(const MediaPacket& packet) {
   if (packet.kind == MediaKind::kAudio || !packet.layered) return 0;
@@ -34,38 +31,13 @@ void Studio::discard(const MediaPacket& packet) {
   break_chain(packet);
 }
 
-void Studio::hold_back(const MediaPacket& packet) {
+void Studio::hold_back(const MediaPacket& packet, bool hidden) {
   if (packet.kind != MediaKind::kVideo) return;
   if (packet.track == VideoTrack::kScreen) {
-    slide_.keep(context_.now, packet);
-    if (context_.now <= backlog_is_private_until_) slide_.hide_all_but_present(kLongAgo);
+    slide_.keep(packet, {.hidden = hidden});
     track(packet.track).published = context_.now;
   }
   break_chain(packet);
-}
-
-void Studio::hear_call() {
-  const Time before = std::exchange(call_heard_, context_.now);
-  // The time before this peer joined was no outage.
-  if (before == kLongAgo || context_.now - before < kSilence) return;
-  silence_began_ = std::min(silence_began_, before);
-  silence_ended_ = context_.now;
-}
-
-// A mute counts from when it arrives. After an outage it may be as old as that.
-void Studio::follow_mute(bool muted, Time informed_at) {
-  if (!muted) {
-    informed_at_ = informed_at;
-    muted_since_ = kNever;
-    if (informed_at > silence_ended_) silence_began_ = kNever;
-    return;
-  }
-  if (muted_since_ == kNever) {
-    muted_since_ = context_.now - informed_at_ > kOutOfTouchAfter ? informed_at_ : context_.now;
-    hear_call();
-    muted_since_ = std::min(muted_since_, std::max(silence_began_, informed_at_));
-  }
-  slide_.hide_all_but_present(muted_since_);
 }
 
 // So that nobody takes the picture that they had for the present one.
@@ -105,7 +77,8 @@ Packet Studio::label(const MediaPacket& packet) {
   own.encoder.count(now, index, packet);
   const Packet numbered = number(packet);
   if (packet.track == VideoTrack::kScreen) {
-    slide_.keep(now, packet);
+    slide_.keep(packet, {.number = numbered.number});
+    if (numbered.mark.starts_keyframe() && std::exchange(screen_withdrawn_, false)) news_ = true;
     screen_end_ = numbered.number + 1;
   }
   return numbered;
@@ -144,15 +117,17 @@ void Studio::stop(VideoTrack which) {
   own.encoder.stop();
   tell_encoder(which, own.encoder.restart_stopped_sizes());
   if (which == VideoTrack::kScreen) {
-    if (slide_.deadline() != kNever) leave_gap_in_screen();
+    if (slide_.is_repeating()) leave_gap_in_screen();
     slide_.clear();
+    screen_withdrawn_ = true;
   }
   for (Numbering& lane : own.lanes) lane = {lane.next};
 }
 
 void Studio::sift_screen(const std::function<bool(ByteView)>& stays) {
-  if (slide_.deadline() != kNever) leave_gap_in_screen();
+  if (slide_.is_repeating()) leave_gap_in_screen();
   slide_.sift(stays);
+  screen_withdrawn_ = true;
 }
 
 void Studio::measure() {
@@ -169,6 +144,7 @@ void Studio::offer(const Contact& self, uint32_t upload_kbps, std::vector<Source
     if (own.published == kLongAgo) continue;
     Source source{.id = {self.id, which}, .offered = own.encoder.made(now)};
     source.set(Source::kLayered, own.layered);
+    source.set(Source::kWithdrawn, source.is_screen() && screen_withdrawn_);
     source.set(Source::kTalking, !source.is_screen() && speech_.active(now));
     if (source.offered == 0) {
       const bool gone = source.is_screen()

@@ -16,32 +16,31 @@ namespace lanternhall::media {
 // passes on the advice to their encoders.
 class Studio {
  public:
-  explicit Studio(Context& context) : context_(context) {}
+  explicit Studio(Context& context) : context_(context), slide_(context) {}
 
   static StreamName name_of(const Contact& self, const MediaPacket& packet);
   // For a packet that is dropped before it has a number, so that nobody can tell that it is
   // missing.
   void discard(const MediaPacket& packet);
-  // The same for one that only a mute or a pause keeps back. A screen's is part of its picture.
-  void hold_back(const MediaPacket& packet);
-  // Call whenever either may have changed, and after hold_back(). This peer knows of every order
-  // from before `informed_at`.
-  void follow_mute(bool muted, Time informed_at);
-  // Call whenever the call is heard. A mute that follows a silence may date from within it.
-  void hear_call();
+  // The same for one that is only kept back: `hidden` by a mute or a switch, or else by a pause.
+  // A screen's is part of its picture.
+  void hold_back(const MediaPacket& packet, bool hidden);
+  // Clearance explains these three.
+  void on_screen_carried(Number number) { slide_.on_carried(number); }
+  void on_informed(Time as_of) { slide_.on_informed(as_of); }
+  void on_mute(std::optional<Epoch> informed_tree) { slide_.on_mute(informed_tree); }
   // False for layered video that is damaged, or may need what was discarded.
   bool decodes(const MediaPacket& packet);
   // The packet as it is to be stored.
   Packet label(const MediaPacket& packet);
   // A screen that stands still is published again, for those who lack its picture.
-  void begin_repeat() { slide_.begin_repeat(context_.now); }
+  void begin_repeat() { slide_.begin_repeat(); }
   Time deadline() const { return slide_.deadline(); }
   void repeat_until(Time time, const Contact& self,
                     const std::function<void(const StreamName&, const Packet&)>& publish);
   // True once after something that the root should hear of now.
   bool take_news() { return std::exchange(news_, false); }
   void stop(VideoTrack track);
-  void on_screen_switched_on() { backlog_is_private_until_ = context_.thawed_at; }
   void sift_screen(const std::function<bool(ByteView)>& stays);
   bool has_had_screen() const { return screen_end_ > 0; }
 
@@ -86,14 +85,8 @@ class Studio {
   flow::RateMeter audio_;
   uint32_t audio_kbps_ = 0;
   Slide slide_;
-  Number screen_end_ = 0;        // past its last number that is no repeat
-  Time informed_at_ = kLongAgo;  // as of before any mute
-  Time muted_since_ = kNever;
-  Time call_heard_ = kLongAgo;
-  Time silence_began_ = kNever;  // the first of those whose orders may be yet to come
-  Time silence_ended_ = kLongAgo;
-  // A switch may overtake the packets that waited through a stall, from while it was off.
-  Time backlog_is_private_until_ = kLongAgo;
+  Number screen_end_ = 0;          // past its last number that is no repeat
+  bool screen_withdrawn_ = false;  // any of it, since its last keyframe
   Speech speech_;
   Time last_audio_ = kLongAgo;
   Time measured_at_ = kLongAgo;

@@ -80,7 +80,9 @@ class Stream {
   void outline(Footprint& footprint) const;
 
   bool silenced = false;
-  bool passed_up = false;  // this peer takes it to the root: its own, or a child's
+  Time unmuted_at = kLongAgo;  // what was captured before then may be from a mute
+  Number withdrawn_end = 0;    // no newcomer is started on anything before it
+  bool passed_up = false;      // this peer takes it to the root: its own, or a child's
   Time last_audible = kLongAgo;
   Time last_talked = kLongAgo;
   Number played_end = 0;  // of a layered base lane: nothing before it is delivered again
