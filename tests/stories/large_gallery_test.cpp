@@ -3,6 +3,18 @@
 namespace lanternhall::story {
 namespace {
 
+// Lets what has been captured until now arrive, and returns what counts a member's packets of it.
+auto count_video_since(Story& call, Time since) {
+  const Time until = call.now();
+  call.run_for(1s);
+  return [&call, since, until](const std::string& name) {
+    return std::ranges::count_if(call.diary(name).arrivals, [&](const Arrival& arrival) {
+      const check::Stamp& stamp = arrival.stamp;
+      return stamp.kind == MediaKind::kVideo && stamp.captured >= since && stamp.captured < until;
+    });
+  };
+}
+
 TEST(ALargeGallery, LosesNoFrameInAPlannedMove) {
   constexpr uint32_t kCameras = 46;
   const Names cameras = numbered(kCameras);
@@ -24,14 +36,7 @@ TEST(ALargeGallery, LosesNoFrameInAPlannedMove) {
   const Time since = call.now();
   call.place("viewer", "m0");
   call.place("viewer", "relay");
-  const Time until = call.now();
-  call.run_for(1s);
-  const auto packets_at = [&](const std::string& name) {
-    return std::ranges::count_if(call.diary(name).arrivals, [&](const Arrival& arrival) {
-      const check::Stamp& stamp = arrival.stamp;
-      return stamp.kind == MediaKind::kVideo && stamp.captured >= since && stamp.captured < until;
-    });
-  };
+  const auto packets_at = count_video_since(call, since);
   EXPECT_GE(packets_at("relay"), kCameras * 10);
   EXPECT_EQ(packets_at("viewer"), packets_at("relay"));
 }
@@ -63,14 +68,7 @@ TEST(ALargeGallery, LosesNoFrameWhenARelayOfManyLayeredCamerasMoves) {
 
   const Time since = call.now();
   call.place("relay", "m0");
-  const Time until = call.now();
-  call.run_for(1s);
-  const auto packets_at = [&](const std::string& name) {
-    return std::ranges::count_if(call.diary(name).arrivals, [&](const Arrival& arrival) {
-      const check::Stamp& stamp = arrival.stamp;
-      return stamp.kind == MediaKind::kVideo && stamp.captured >= since && stamp.captured < until;
-    });
-  };
+  const auto packets_at = count_video_since(call, since);
   EXPECT_GE(packets_at("other"), 44 * 5);
   EXPECT_EQ(packets_at("left"), packets_at("other"));
   EXPECT_EQ(packets_at("right"), packets_at("m0"));

@@ -6,6 +6,34 @@ namespace {
 class StillScreen : public testing::Test, public Lecture {
  protected:
   using Lecture::Lecture;
+
+  void expect_slide_of_outage_to_stay_private(Duration shown_for, Duration then_cut_off_for) {
+    call.partition({"bo"});
+    ASSERT_EQ(call.await(call.order("ada", RequestKind::kMute, "bo")), Answer::kAcked);
+    turn();
+    call.run_for(shown_for);
+    const check::Stamp hidden = slide;
+    turn(1, /*keyframe=*/false);
+    call.run_for(then_cut_off_for);
+    call.heal();
+    call.run_for(2s);
+    call.order("ada", RequestKind::kUnmute, "bo");
+    call.run_for(12s);
+    EXPECT_EQ(packets_at("cy", hidden), 0U);
+  }
+  void expect_slide_of_stall_to_stay_private(Duration stall) {
+    turn();
+    share(false);
+    call.run_for(2s);
+    call.stop_for("bo", stall, stall);
+    share(true);
+    turn(4, /*keyframe=*/true, /*waited=*/200ms);
+    const check::Stamp hidden = slide;
+    call.run_for(9ms);
+    turn(1, /*keyframe=*/false, /*waited=*/100ms);
+    call.run_for(12s);
+    EXPECT_EQ(packets_at("cy", hidden), 0U);
+  }
 };
 
 TEST_F(StillScreen, ASlideThatAViewerMissedComesAfterItsOutage) {
@@ -145,35 +173,11 @@ TEST_F(StillScreen, NorIsOneFromBeforeThePresenterHeardOfTheMute) {
 }
 
 TEST_F(StillScreen, NorIsOneFromAShortOutageInWhichTheMuteCame) {
-  call.partition({"bo"});
-  ASSERT_EQ(call.await(call.order("ada", RequestKind::kMute, "bo")), Answer::kAcked);
-  turn();
-  call.run_for(500ms);
-  const check::Stamp hidden = slide;
-  turn(1, /*keyframe=*/false);
-  call.run_for(1s);
-  call.heal();
-  call.run_for(2s);
-  call.order("ada", RequestKind::kUnmute, "bo");
-  call.run_for(12s);
-  slide = hidden;
-  EXPECT_EQ(packets_at("cy"), 0U);
+  expect_slide_of_outage_to_stay_private(500ms, 1s);
 }
 
 TEST_F(StillScreen, NorIsOneFromAnOutageOfUnderHalfASecond) {
-  call.partition({"bo"});
-  ASSERT_EQ(call.await(call.order("ada", RequestKind::kMute, "bo")), Answer::kAcked);
-  turn();
-  call.run_for(100ms);
-  const check::Stamp hidden = slide;
-  turn(1, /*keyframe=*/false);
-  call.run_for(100ms);
-  call.heal();
-  call.run_for(2s);
-  call.order("ada", RequestKind::kUnmute, "bo");
-  call.run_for(12s);
-  slide = hidden;
-  EXPECT_EQ(packets_at("cy"), 0U);
+  expect_slide_of_outage_to_stay_private(100ms, 100ms);
 }
 
 // Bo gives up its seat, and so hears from the host only now and then.
@@ -264,33 +268,11 @@ TEST_F(StillScreen, OneThatIsSwitchedOnAgainIsAskedOfItsEncoderAndNotRepeated) {
 }
 
 TEST_F(StillScreen, SlidesFromWhileItWasOffStayPrivateIfTheSwitchOvertakesThemAfterAStall) {
-  turn();
-  share(false);
-  call.run_for(2s);
-  call.stop_for("bo", 1500ms, 1500ms);
-  share(true);
-  turn(4, /*keyframe=*/true, /*waited=*/200ms);
-  const check::Stamp hidden = slide;
-  call.run_for(9ms);
-  turn(1, /*keyframe=*/false, /*waited=*/100ms);
-  call.run_for(12s);
-  slide = hidden;
-  EXPECT_EQ(packets_at("cy"), 0U);
+  expect_slide_of_stall_to_stay_private(1500ms);
 }
 
 TEST_F(StillScreen, SlidesFromWhileItWasOffStayPrivateAfterAShortStallToo) {
-  turn();
-  share(false);
-  call.run_for(2s);
-  call.stop_for("bo", 250ms, 250ms);
-  share(true);
-  turn(4, /*keyframe=*/true, /*waited=*/200ms);
-  const check::Stamp hidden = slide;
-  call.run_for(9ms);
-  turn(1, /*keyframe=*/false, /*waited=*/100ms);
-  call.run_for(12s);
-  slide = hidden;
-  EXPECT_EQ(packets_at("cy"), 0U);
+  expect_slide_of_stall_to_stay_private(250ms);
 }
 
 struct SlowLink {
