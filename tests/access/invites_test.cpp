@@ -378,6 +378,44 @@ TEST_F(BesideAModerator, AGuestWhoHadSaidGoodbyeIsRefusedAndReadsNothingNew) {
   expect_back(call[3]);
 }
 
+// With either invite she answers under the old one too, because of her folder or her command line.
+class BesideASlowModerator : public ReplacedInvite,
+                             public testing::WithParamInterface<std::pair<bool, bool>> {};
+
+TEST_P(BesideASlowModerator, AGuestAndAStrangerAreGivenNoAddressOfAMember) {
+  const auto [given_new, folder_has_new] = GetParam();
+  gather(4);
+  Device& moderator = call[2];
+  ASSERT_TRUE(call[0].is_acked(call[0].request(RequestKind::kPromote, "m2")));
+  if (!folder_has_new) moderator.leave();
+  call[3].leave();
+  replace();
+  if (folder_has_new) moderator.leave();
+  call[3].start();
+  const Device& stranger = stranger_with(first);
+  call.run_for(6s);
+
+  // Whoever is given a card calls its owner.
+  call.tap = [&](const World::Datagram& sent) {
+    const bool to_member = sent.to == call[0].address() || sent.to == call[1].address();
+    leaks += to_member && (sent.from == call[3].address() || sent.from == stranger.address());
+    return true;
+  };
+  moderator.invite = given_new ? current : first;
+  if (given_new != folder_has_new)
+    moderator.other_secrets = {folder_has_new ? current.secret : first.secret};
+  moderator.disk_full = true;
+  moderator.start();
+  call.run_for(5s);
+  moderator.disk_full = false;
+  expect_back(moderator);
+  EXPECT_EQ(leaks, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Invites, BesideASlowModerator,
+                         testing::Values(std::pair(false, false), std::pair(true, false),
+                                         std::pair(false, true)));
+
 TEST_F(ReplacedInvite, IsNotAskedOfAGuestWhoseFolderHoldsIt) {
   gather(3);
   replace();

@@ -2,15 +2,25 @@
 
 namespace lanternhall::link {
 
+Link* Directory::find(const Credentials& credentials) const {
+  const auto found = std::ranges::find_if(links_, [&](const auto& link) {
+    return link->boot() == credentials.boot && link->card.credentials.key == credentials.key;
+  });
+  return found == links_.end() ? nullptr : found->get();
+}
+
+Link* Directory::enter_passed_on(const Card& card) {
+  const bool welcome =
+      find(card.credentials) != nullptr || identity_.is_invited(card) ||
+      listener_.may_be_back(context_.config.suite->member_id(card.credentials.key));
+  return welcome ? enter(card) : nullptr;
+}
+
 Link* Directory::enter(const Card& card) {
   const Credentials& credentials = card.credentials;
-  for (const auto& link : links_) {
-    if (link->boot() != credentials.boot || link->card.credentials.key != credentials.key) continue;
-    return link->stage == Stage::kGone ? nullptr : link.get();
-  }
+  if (Link* known = find(credentials)) return known->stage == Stage::kGone ? nullptr : known;
   const MemberId id = context_.config.suite->member_id(credentials.key);
   if (id == identity_.contact().id || id == kNobody) return nullptr;
-  if (!identity_.is_invited(card) && !listener_.may_be_back(id)) return nullptr;
   if (links_.size() >= kMaxLinks) {
     make_room();
     return nullptr;

@@ -29,9 +29,11 @@ class Directory {
   Directory(Context& context, const Identity& identity, const LinkListener& listener)
       : context_(context), identity_(identity), listener_(listener) {}
 
-  // The card's link, made if need be. Null for a forged card, a stranger's without the invite, this
-  // peer's own member, or a full directory.
+  // The link of a card that came sealed under an invite, made if need be. Null for a forged card,
+  // this peer's own member, or a full directory.
   Link* enter(const Card& card);
+  // The same for one that a member passed on. Null too for a stranger's without the invite.
+  Link* enter_passed_on(const Card& card);
   void update(Link& link, const Details& details);
 
   // Gives the link a contact, and displaces any other run of its member.
@@ -75,6 +77,7 @@ class Directory {
   void outline(Footprint& footprint, MemberId member, bool sending) const;
 
  private:
+  Link* find(const Credentials& credentials) const;
   void set_stage(Link& link, Stage stage);
   void bury(BootId boot);
   void make_room();

@@ -83,7 +83,7 @@ void Gossip::on_ask(Link& link, Reader& body) {
   for (const auto& other : directory_.links()) {
     if (other.get() != &link && directory_.in_touch(*other) &&
         std::ranges::count(known, tag_of(other->boot())) == 0 &&
-        listener_.trust_in(other->id) == Trust::kFull) {
+        listener_.trust_in(other->id) == Trust::kFull && invites_.may_pass_on(other->card, link)) {
       news.push_back(other.get());
     }
   }
@@ -111,7 +111,7 @@ void Gossip::on_cards(const Link& link, Reader& body) {
   bool learned = false;
   while (body.remaining() > 0) {
     const auto card = read_as<Card>(body);
-    Link* other = body.ok() ? directory_.enter(card) : nullptr;
+    Link* other = body.ok() ? directory_.enter_passed_on(card) : nullptr;
     if (other == nullptr || directory_.in_touch(*other)) continue;
     directory_.update(*other, card.details);
     learned |= other->stage == Stage::kStranger && other->probe_due == kNever;

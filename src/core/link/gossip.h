@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/link/other_invites.h"
 #include "core/link/paths.h"
 
 namespace lanternhall::link {
@@ -9,11 +10,12 @@ namespace lanternhall::link {
 class Gossip {
  public:
   Gossip(Context& context, Directory& directory, Courier& courier, Paths& paths,
-         const LinkListener& listener)
+         const OtherInvites& invites, const LinkListener& listener)
       : context_(context),
         directory_(directory),
         courier_(courier),
         paths_(paths),
+        invites_(invites),
         listener_(listener) {}
 
   void on_timer();
@@ -36,6 +38,7 @@ class Gossip {
   Directory& directory_;
   Courier& courier_;
   Paths& paths_;
+  const OtherInvites& invites_;
   const LinkListener& listener_;
   Time ask_due_ = kNever;
   Time last_asked_ = kLongAgo;

@@ -47,9 +47,7 @@ void Identity::also_accept(const std::optional<Secret>& call_secret) {
 }
 
 bool Identity::is_invited(const Card& card) const {
-  const PublicKey& key = card.credentials.key;
-  return card.details.pass == invite_.pass_for(key) ||
-         (also_accepted_ && card.details.pass == also_accepted_->pass_for(key));
+  return is_under(invite_, card) || (also_accepted_ && is_under(*also_accepted_, card));
 }
 
 void Identity::write_note(Writer& out, bool lacks_log, ByteView postscript,
@@ -63,7 +61,8 @@ void Identity::write_note(Writer& out, const InviteKey& invite) {
 
 Card Identity::card_under(const InviteKey& invite) const {
   Card card = card_;
-  card.details.pass = invite.pass_for(signing_.key);
+  if (also_accepted_ && also_accepted_->call() == invite.call())
+    card.details.pass = invite.pass_for(signing_.key);
   return card;
 }
 

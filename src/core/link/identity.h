@@ -7,6 +7,10 @@
 
 namespace lanternhall::link {
 
+inline bool is_under(const InviteKey& invite, const Card& card) {
+  return card.details.pass == invite.pass_for(card.credentials.key);
+}
+
 // This run's keys and card, and the invite that it holds.
 class Identity {
  public:
@@ -42,6 +46,7 @@ class Identity {
   // The same, as if this peer held that invite.
   void write_note(Writer& out, const InviteKey& invite);
   static std::optional<Note> read_note(ByteView note, const InviteKey& invite);
+  // Under a retired invite it keeps its pass, which tells the reader whom not to give it to.
   Card card_under(const InviteKey& invite) const;
 
   // Whatever is sealed under an invite starts with its version.

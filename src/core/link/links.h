@@ -93,11 +93,11 @@ class Links final : public Transport {
   link::Directory directory_;
   link::Courier courier_;
   link::Paths paths_;
-  link::Gossip gossip_;
   link::Bans bans_;
   link::Letters letters_;
   link::Finder finder_;
   link::OtherInvites other_invites_;
+  link::Gossip gossip_;
   link::PortHunt hunt_;
   link::Traffic traffic_;
   link::Trains trains_;

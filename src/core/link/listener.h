@@ -20,6 +20,7 @@ enum class Acquaintance : uint8_t { kUnknown, kStranger, kMember, kKicked };
 struct OtherSecrets {
   std::optional<Secret> likely;  // may be the call's, until the log tells
   std::vector<Secret> retired;   // members who are away may still hold them
+  bool own_is_retired = false;   // and not, say, newer than its log
   friend bool operator==(const OtherSecrets&, const OtherSecrets&) = default;
 };
 

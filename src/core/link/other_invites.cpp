@@ -130,6 +130,17 @@ bool OtherInvites::on_reply(ByteView datagram) {
   return true;
 }
 
+bool OtherInvites::may_pass_on(const Card& card, const Link& to) const {
+  const InviteKey& own = identity_.invite();
+  const bool is_own = is_under(own, card);
+  if (is_own && is_under(own, to.card)) return true;
+  const auto fits = [&](const Lookup& lookup) { return is_under(lookup.invite, card); };
+  const bool is_logged =
+      is_own ? !secrets_.likely || secrets_.own_is_retired : std::ranges::any_of(lookups_, fits);
+  const InviteKey& newest_logged = secrets_.likely ? lookups_.front().invite : own;
+  return is_logged && (is_under(newest_logged, to.card) || listener_.may_be_back(to.id));
+}
+
 bool OtherInvites::is_sought(const Lookup& lookup, const PublicKey& key) const {
   return !lookup.members_only || listener_.may_be_back(context_.config.suite->member_id(key));
 }

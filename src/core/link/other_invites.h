@@ -27,6 +27,9 @@ class OtherInvites {
   // Both are false if it answers nothing from here.
   bool on_reply(ByteView datagram);
   bool on_delivery(const Address& server, const rendezvous::Delivery& delivery);
+  // A card is for holders of its owner's invite. Only a log that has that invite can tell who else
+  // is owed it, and this peer's may be from before a replacement.
+  bool may_pass_on(const Card& card, const Link& to) const;
 
  private:
   struct Lookup {

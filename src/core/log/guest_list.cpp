@@ -88,6 +88,7 @@ OtherSecrets GuestList::other_secrets(bool caught_up) {
   const Secret newest = ledger.secret().value_or(
       config.other_secrets.empty() ? config.call_secret : config.other_secrets.front());
   if (newest != config.call_secret) stored.likely = newest;
+  stored.own_is_retired = std::ranges::count(ledger.retired_secrets(), config.call_secret) > 0;
   std::erase(stored.retired, newest);
   return stored_secrets_.emplace(stored);
 }
