@@ -431,6 +431,39 @@ TEST_F(ReplacedInvite, IsNotAskedOfAGuestWhoseFolderHoldsIt) {
   expect_back(call[3]);
 }
 
+TEST(ANewcomer, ThatRacesWithAReplacementGetsInOrIsToldOfIt) {
+  for (const bool behind_nats : {false, true}) {
+    for (Duration lead = -100ms; lead <= 300ms; lead += 10ms) {
+      World call;
+      for (int member = 0; member < 3; ++member) {
+        Device& device = call.add("m" + std::to_string(member));
+        device.behind_nat = behind_nats;
+        device.start();
+        ASSERT_TRUE(device.connects());
+      }
+      call.run_for(3s);
+      Device& newcomer = call.add("newcomer");
+      newcomer.behind_nat = behind_nats;
+      if (lead > 0s) newcomer.start();
+      call.run_for(lead);
+      call[0].request(RequestKind::kReplaceInvite);
+      call.run_for(-lead);
+      if (lead <= 0s) newcomer.start();
+      call.run_for(40s);
+      if (newcomer.state() == PeerState::kConnected) continue;
+      std::vector<std::string> whys;
+      if (!newcomer.turned_away.empty()) whys.push_back(newcomer.turned_away);
+      for (const Event& event : newcomer.events) {
+        const auto* change = std::get_if<StateChanged>(&event);
+        if (change && change->state == PeerState::kDisconnected) whys.push_back(change->why);
+      }
+      EXPECT_THAT(whys,
+                  testing::AllOf(testing::Not(IsEmpty()), testing::Each(HasSubstr("replaced"))))
+          << lead / 1ms << " ms, behind NATs: " << behind_nats;
+    }
+  }
+}
+
 // Two voters can reach each other only through a member whose log ends before they joined.
 class OnlyRelay : public testing::TestWithParam<bool> {};
 

@@ -138,6 +138,17 @@ TEST(Finding, AFullServerIsPassedOverAndOtherwiseNamedAsTheCause) {
   }
 }
 
+TEST(Finding, ANewcomerBlamesNoNatOnceTheInviteIsReplaced) {
+  Mesh mesh(1, cheap_suite());
+  Node& founder = mesh.add(kCone);
+  mesh.run_for(3s);
+  Node& phone = mesh.add({.nat = NatKind::kSymmetric});
+  mesh.run_for(100ms);
+  founder.links().replace_secret({2});
+  mesh.run_for(4900ms);
+  EXPECT_THAT(std::string(phone.links().trouble()), testing::HasSubstr("invite was replaced"));
+}
+
 // Servers change places as each is found to be failing.
 TEST(Finding, AfterAnOutageAnyTwoAnchorsRefillTheServersInSeconds) {
   for (uint64_t seed = 0; seed < 300; ++seed) {

@@ -10,6 +10,8 @@ namespace {
 static_assert(Identity::kMaxNoteBytes <= rendezvous::kMaxNoteBytes);
 
 constexpr Duration kFindingHoldsFor = 10s;
+// One that is listed under another secret writes again within this.
+constexpr Duration kUnlistedHoldsFor = 3s;
 constexpr Duration kListWantedFor = 1s;
 // An introduced member gets this long to open its NAT, counted from when this peer asked.
 constexpr Duration kHeadStart = 25ms;
@@ -53,7 +55,8 @@ Finder::Finder(Context& context, Identity& identity, Directory& directory, Couri
       client_(context, identity.call(), identity.invite().listing_key(code_)),
       role_{.anchor = context.config.creates_call, .seeking = true},
       seen_at_(context.config.rendezvous.size()),
-      listed_(seen_at_.size()) {
+      listed_(seen_at_.size()),
+      shows_nobody_(seen_at_.size()) {
   client_.set_role(role_);
 }
 
@@ -191,6 +194,7 @@ std::optional<Whereabouts::Sighting> Finder::on_reply(ByteView datagram) {
   const Address at = context_.config.rendezvous[*server];
   const Address own = as_seen_from_here({reply->seen_at}, at).address;
   listed_[*server].clear();
+  shows_nobody_[*server] = reply->count == 0;
   for (const auto& entry : std::span(reply->entries).first(reply->count)) {
     if (twins_.read_last_word(entry.note)) continue;
     // Then this server is asked in that family too, and only there does a crashed run's address
@@ -333,6 +337,14 @@ std::optional<std::vector<MemberId>> Finder::listed_members() {
   return members;
 }
 
+// Members take themselves off the lists when they leave, or replace the invite.
+bool Finder::knows_of_member() const {
+  bool all_empty = true;
+  for (size_t server = 0; server < shows_nobody_.size(); ++server)
+    all_empty &= shows_nobody_[server] || !client_.answers(server);
+  return context_.now - found_member_at_ <= (all_empty ? kUnlistedHoldsFor : kFindingHoldsFor);
+}
+
 std::string_view Finder::why_alone(bool had_company) const {
   if (!client_.any_server_answers()) {
     if (client_.any_server_is_full()) {
@@ -347,7 +359,7 @@ std::string_view Finder::why_alone(bool had_company) const {
                           "upgrade before this peer can join"
                         : "the call's members run a newer version of Lanternhall: upgrade to join";
   }
-  if (context_.now - found_member_at_ > kFindingHoldsFor) {
+  if (!knows_of_member()) {
     if (!had_company && context_.now - found_own_identity_at_ <= kFindingHoldsFor) {
       return "another process with this identity is alone in the call, or has just crashed: go on "
              "there, or this one takes its place once someone else joins";

@@ -64,6 +64,7 @@ class Finder {
   MemberId meet(const std::optional<Identity::Note>& note, const Meeting& meeting);
   // The same, for one that holds another code.
   MemberId hear(size_t server, const rendezvous::Delivery& delivery);
+  bool knows_of_member() const;
   void note_version(uint8_t version, const PublicKey& key, bool lacks_log);
 
   Context& context_;
@@ -79,6 +80,7 @@ class Finder {
   RendezvousClient::Role role_;
   std::vector<Address> seen_at_;               // by each server
   std::vector<std::vector<MemberId>> listed_;  // likewise
+  std::vector<bool> shows_nobody_;             // likewise
   std::map<MemberId, Time> written_at_;        // by members who may be listed under another secret
   Time list_wanted_at_ = kLongAgo;
   MemberId host_ = kNobody;

@@ -278,6 +278,7 @@ void Links::on_probe(Link& link, const Route& route, const Session::Opened& open
   paths_.on_probe(link, route, probe);
   if (!link.profile().partners.empty()) review_hunts();
   if (!current || probe.echo == 0) return;
+  was_answered_ = true;
   gossip_.compare_company(link, probe.company);
   if (opened.advance == 0 || !route.direct() || !is_known(probe.seen_at)) return;
   const Address before = std::exchange(link.sees_us, probe.seen_at);
@@ -421,8 +422,8 @@ void Links::on_network_changed() {
 }
 
 std::string_view Links::trouble() const {
-  return context_.now - last_heard_ < kTroubleAfter ? std::string_view()
-                                                    : finder_.why_alone(last_heard_ > moved_at_);
+  if (context_.now - last_heard_ < kTroubleAfter) return {};
+  return finder_.why_alone(was_answered_ && last_heard_ > moved_at_);
 }
 
 bool Links::send(MemberId to, const Message& message) {

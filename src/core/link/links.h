@@ -112,6 +112,7 @@ class Links final : public Transport {
   Time review_due_;
   Time moved_at_ = kLongAgo;
   bool alone_ = true;
+  bool was_answered_ = false;  // a greeting alone may be from a member that then drops the link
 };
 
 }  // namespace lanternhall
