@@ -101,6 +101,9 @@ class Device final : private Driver {
 // Fails the test if an index names two events, or a refused line is applied.
 class World final : private RendezvousServer::Output {
  public:
+  explicit World(size_t max_calls = RendezvousServer::kDefaultMaxCalls)
+      : server_(cheap_suite(), {}, *this, max_calls) {}
+
   struct Datagram {
     Address from;
     Address to;
@@ -143,7 +146,7 @@ class World final : private RendezvousServer::Output {
   Time now_{1h};
   uint8_t runs_ = 0;
   uint32_t addresses_ = 0;
-  RendezvousServer server_{cheap_suite(), {}, *this};
+  RendezvousServer server_;
   std::deque<Device> devices_;
   std::multimap<Time, Datagram> in_flight_;
   std::map<uint64_t, std::tuple<EventKind, std::string, std::string, std::string>> log_;

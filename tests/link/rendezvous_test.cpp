@@ -236,6 +236,28 @@ TEST_F(Rendezvous, CountsARefusedCallOnceAndAnEndedOneNoLonger) {
   EXPECT_EQ(server.counters().calls, 0);
 }
 
+TEST_F(BusyRendezvous, LetsNoStrangerGiveACallsRoomAway) {
+  Warrant seen = holding(1);
+  for (uint8_t call = 0; call < kMaxCalls; ++call)
+    enrol(1, {.call = {call}, .anchor = true, .warrant = seen});
+  // One has a false claim in the room, one a room of its own, and one nothing.
+  const Warrant own = holding(2);
+  enrol(7, {.anchor = true, .warrant = seen});
+  enrol(8, {.anchor = true, .warrant = own});
+  for (const uint32_t who : {7, 8, 9}) {
+    const Bytes note(kMaxNoteBytes);
+    const Warrant moving{.key = who == 8 ? own.key : seen.key,
+                         .wish = Warrant::Wish::kWithdrawal,
+                         .destination = Destination{{static_cast<uint8_t>(who)}}};
+    std::array<uint8_t, kMaxBytes> buffer;
+    Writer out(buffer);
+    write(out, Request{.token = who, .note = note, .warrant = moving});
+    server.handle_datagram(now, person(who), out.written());
+  }
+  const Reply reply = enrol(2, {.seeking = true, .warrant = holding(1)});
+  EXPECT_EQ(reply.entries[0].address, person(1));
+}
+
 TEST_F(Rendezvous, AFullServerRefusesNewCallsAndKeepsThoseItHas) {
   for (uint8_t call = 0; call < 2 * kMaxCalls; ++call) enrol(1, {.call = {call}, .anchor = true});
   EXPECT_EQ(server.counters().calls, kMaxCalls);

@@ -85,6 +85,16 @@ void Finder::withdraw(const Bytes& last_word) {
   }
 }
 
+void Finder::move_room() {
+  send_withdrawals(client_.move_to(identity_.call(), identity_.invite().listing_key(code_)));
+}
+
+void Finder::send_withdrawals(std::span<const RendezvousClient::Errand> errands) {
+  for (const RendezvousClient::Errand& errand : errands) {
+    for (int copy = 0; copy < kCopiesOfAWithdrawal; ++copy) send(errand);
+  }
+}
+
 void Finder::send(const RendezvousClient::Errand& errand) {
   std::array<uint8_t, rendezvous::kMaxBytes> buffer;
   Writer out(buffer);
@@ -140,8 +150,7 @@ void Finder::check_on_open_anchors() {
 void Finder::follow_code() {
   if (code_ == context_.config.invite_code) return;
   code_ = context_.config.invite_code;
-  withdraw();
-  client_.change_key(identity_.invite().listing_key(code_));
+  move_room();
 }
 
 void Finder::review_role(bool alone, bool settled) {
@@ -167,12 +176,6 @@ void Finder::on_server_moved(size_t server) {
   client_.hurry();
 }
 
-void Finder::on_secret_replaced() {
-  withdraw();
-  client_ = RendezvousClient(context_, identity_.call(), identity_.invite().listing_key(code_));
-  client_.set_role(role_);
-}
-
 std::optional<Whereabouts::Sighting> Finder::on_reply(ByteView datagram) {
   const std::optional<rendezvous::Reply> reply = rendezvous::read_reply(datagram);
   const std::optional<size_t> server = reply ? client_.server_of(reply->token) : std::nullopt;
@@ -184,6 +187,8 @@ std::optional<Whereabouts::Sighting> Finder::on_reply(ByteView datagram) {
     ++context_.counters.replayed_dropped;
     return std::nullopt;
   }
+  // It may have missed that this room is to have the place of the last.
+  if (reply->full) send_withdrawals(client_.moves_told(*server));
   const Duration round_trip = context_.now - client_.asked_at(*server);
   // They are told of this peer by its first request with a cookie, which may only now be leaving.
   std::optional<Duration> opened_in;

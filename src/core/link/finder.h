@@ -30,7 +30,7 @@ class Finder {
   // What the servers hold of this peer is out of date.
   void on_moved() { client_.hurry(); }
   void on_server_moved(size_t server);
-  void on_secret_replaced();
+  void on_secret_replaced() { move_room(); }
   // Takes this peer off the servers' lists, so that nobody looks or waits for it.
   void on_left() { withdraw(twins_.last_word()); }
 
@@ -55,7 +55,9 @@ class Finder {
   };
 
   void send(const RendezvousClient::Errand& errand);
-  void withdraw(const Bytes& last_word = {});
+  void withdraw(const Bytes& last_word);
+  void send_withdrawals(std::span<const RendezvousClient::Errand> errands);
+  void move_room();
   void follow_code();
   bool is_better_anchor(const Contact& contact) const;
   size_t anchor_place() const;

@@ -10,6 +10,7 @@ using Wish = rendezvous::Warrant::Wish;
 // Servers that hold each call, so that losing one delays no join.
 constexpr size_t kHolders = 2;
 constexpr uint32_t kFailingAfterRequests = 3;
+constexpr size_t kMostMovesTold = 8;
 
 constexpr Duration kFirstRetry = 250ms;
 constexpr Duration kAnswerWithin = 500ms;
@@ -27,8 +28,12 @@ bool RendezvousClient::Server::silent() const { return asked - answered >= kFail
 
 RendezvousClient::RendezvousClient(Context& context, const CallId& call, const SigningKey& key)
     : context_(&context), call_(call), key_(key), servers_(context.config.rendezvous.size()) {
-  const CipherSuite& suite = *context.config.suite;
-  Secret chain = suite.hash(suite.derive(context.config.entropy, "lanternhall 1 tokens"), call);
+  make_tokens();
+}
+
+void RendezvousClient::make_tokens() {
+  const CipherSuite& suite = *context_->config.suite;
+  Secret chain = suite.hash(suite.derive(context_->config.entropy, "lanternhall 1 tokens"), call_);
   for (Server& server : servers_) {
     server.token = suite.short_hash(chain, {});
     chain = suite.derive(chain, "next");
@@ -70,11 +75,33 @@ void RendezvousClient::on_note_changed() {
   plan();
 }
 
-void RendezvousClient::change_key(const SigningKey& key) {
+std::vector<RendezvousClient::Errand> RendezvousClient::move_to(const CallId& call,
+                                                                const SigningKey& key) {
+  std::vector<std::optional<Errand>> last(servers_.size());
+  for (size_t position = 0; position < servers_.size(); ++position) {
+    last[position] = withdrawal(position, {});
+    Server& server = servers_[position];
+    if (call != call_) server = {.moves = std::move(server.moves)};
+    server.signature.reset();
+  }
+  if (call != call_) seeking_since_ = context_->now;
+  call_ = call;
   key_ = key;
-  for (Server& server : servers_) server.signature.reset();
+  moved_at_ = context_->now;
+  make_tokens();
+  std::vector<Errand> errands;
+  for (size_t position = 0; position < servers_.size(); ++position) {
+    std::optional<Errand>& errand = last[position];
+    if (!errand || !errand->request.warrant) continue;
+    Server& server = servers_[position];
+    errand->request.warrant->destination = {call_, key_.key, server.token};
+    if (server.moves.size() == kMostMovesTold) server.moves.erase(server.moves.begin());
+    server.moves.push_back(*errand);
+    errands.push_back(*errand);
+  }
   on_veil_changed();
   hurry();
+  return errands;
 }
 
 void RendezvousClient::on_veil_changed() {
@@ -165,17 +192,24 @@ std::optional<RendezvousClient::Errand> RendezvousClient::poll() {
 }
 
 // An earlier release's server cannot delete, so there the note must open for nobody.
-std::vector<RendezvousClient::Errand> RendezvousClient::withdrawals(ByteView last_word) {
+std::optional<RendezvousClient::Errand> RendezvousClient::withdrawal(size_t position,
+                                                                     ByteView last_word) {
   static constexpr std::array<uint8_t, InviteKey::kOverheadBytes> kBlank{};
+  Server& server = servers_[position];
+  const bool listed = server.answered > 0 && server.listed_until > context_->now;
+  if (!listed && server.moves.empty()) return std::nullopt;
+  const rendezvous::Warrant warrant{
+      key_.key, server.signature, {}, last_word.empty() ? Wish::kWithdrawal : Wish::kPlace};
+  return Errand{context_->config.rendezvous[position],
+                {call_, server.token, ++server.asked, server.cookie, false, false,
+                 last_word.empty() ? kBlank : last_word, warrant}};
+}
+
+std::vector<RendezvousClient::Errand> RendezvousClient::withdrawals(ByteView last_word) {
   std::vector<Errand> errands;
   for (size_t position = 0; position < servers_.size(); ++position) {
-    Server& server = servers_[position];
-    if (server.answered == 0 || server.listed_until <= context_->now) continue;
-    const rendezvous::Warrant warrant{
-        key_.key, server.signature, {}, last_word.empty() ? Wish::kWithdrawal : Wish::kPlace};
-    errands.push_back({context_->config.rendezvous[position],
-                       {call_, server.token, ++server.asked, server.cookie, false, false,
-                        last_word.empty() ? kBlank : last_word, warrant}});
+    if (const std::optional<Errand> errand = withdrawal(position, last_word))
+      errands.push_back(*errand);
   }
   return errands;
 }
@@ -197,6 +231,8 @@ bool RendezvousClient::on_reply(size_t position, const rendezvous::Reply& reply)
   const bool new_cookie = std::exchange(server.cookie, reply.cookie) != reply.cookie;
   if (new_cookie) server.signature.reset();
   const bool holds_veil = reply.proven && reply.serial > server.veil_sent_after;
+  if ((holds_veil && !reply.full) || context_->now - moved_at_ >= rendezvous::kAnchorLifetime)
+    server.moves.clear();
   const bool lost_place = std::exchange(server.holds_veil, holds_veil) && !reply.proven;
   if (holds_veil && !role_.seeking) {
     server.retries = 0;

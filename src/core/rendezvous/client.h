@@ -30,8 +30,8 @@ class RendezvousClient {
   void hurry();
   // Sends the note again soon, but never so often that a far server would pass for a silent one.
   void on_note_changed();
-  // Moves to another room of the same call. Send the withdrawals first.
-  void change_key(const SigningKey& key);
+  // Moves to another room. Gives the withdrawals from this one, which are to be sent at once.
+  std::vector<Errand> move_to(const CallId& call, const SigningKey& key);
   // The next requests carry it again.
   void on_veil_changed();
 
@@ -41,6 +41,8 @@ class RendezvousClient {
   // A last request, complete with its note, for each server that may still list this peer. It
   // empties this peer's place, or leaves `last_word` in it for as long as a seeker is kept.
   std::vector<Errand> withdrawals(ByteView last_word);
+  // Those of recent moves, oldest first, until that server has given a place in the new room.
+  std::span<const Errand> moves_told(size_t server) const { return servers_[server].moves; }
 
   // The server that was given this token, as its position in PeerConfig::rendezvous.
   std::optional<size_t> server_of(uint64_t token) const;
@@ -67,6 +69,7 @@ class RendezvousClient {
     Time passing_until = kLongAgo;  // it has been shown members, and may soon need no place
     Time listed_until = kLongAgo;
     Duration repeat_after{};  // the next request, if that is to be sooner than usual
+    std::vector<Errand> moves;
     bool holds_veil = false;
     bool full = false;
 
@@ -76,6 +79,8 @@ class RendezvousClient {
     bool answers() const { return answered > 0 && !failing(); }
   };
 
+  void make_tokens();
+  std::optional<Errand> withdrawal(size_t position, ByteView last_word);
   void plan();
   void await_refresh(Server& server);
   Duration retry_wait(const Server& server);
@@ -87,6 +92,7 @@ class RendezvousClient {
   Role role_;
   bool wants_address_ = true;  // only a server can show that a peer has no NAT
   Time seeking_since_;
+  Time moved_at_ = kLongAgo;
   size_t next_ = 0;  // the server whose turn comes at the deadline
   Time deadline_ = kNever;
 };

@@ -32,6 +32,15 @@ constexpr bool is_note(ByteView note) {
 // What a peer tells one that holds another invite to the same call. Sealed, like a note.
 inline constexpr size_t kMaxWordBytes = 768;
 
+// The room that a member is moving to, and its token there.
+struct Destination {
+  CallId call{};
+  PublicKey key{};
+  uint64_t token = 0;
+
+  static void fields(auto& self, auto& codec) { codec.fixed(self.call, self.key, self.token); }
+};
+
 // Requests under one key are listed together, in a room that only its holders can enter or see
 // into. Earlier releases show no key, and share a room that anyone can enter.
 struct Warrant {
@@ -43,9 +52,11 @@ struct Warrant {
   std::optional<Signature> signature;  // of signed_part()
   ByteView veil;                       // all that other rooms are shown
   Wish wish = Wish::kPlace;
+  std::optional<Destination> destination;  // of a withdrawal
 
   static void fields(auto& self, auto& codec) {
     codec(self.key, self.signature, self.veil, self.wish);
+    if (self.wish == Wish::kWithdrawal) codec(self.destination);
     codec.require(self.veil.empty() || is_note(self.veil));
   }
 };

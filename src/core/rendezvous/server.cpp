@@ -67,6 +67,7 @@ struct Room {
   bool is_visitors = false;
   std::list<Room*>::iterator place;  // among its call's
   Time stored_at;
+  std::optional<std::pair<Address, uint64_t>> kept_for;  // and its token, until anyone is stored
   RateLimit introductions;
   RateLimit unchecked;  // of those
   std::array<Slot, kEntriesPerCall> slots;
@@ -229,7 +230,7 @@ class RendezvousServer::Desk {
     const auto found = index_.find({request.call, key_of(request)});
     Room* const room = found == index_.end() ? nullptr : &*found->second;
     if (wish_of(request) == Warrant::Wish::kWithdrawal) {
-      if (Slot* own = own_slot(room, now, from, request)) withdraw(found->second, *own, now);
+      if (room != nullptr) withdraw(found->second, now, from, request);
       return;
     }
     Reply reply{request.token, request.serial, cookie(now, from)};
@@ -421,6 +422,7 @@ class RendezvousServer::Desk {
              const Request& request) {
     rooms_.splice(rooms_.end(), rooms_, room);
     room->stored_at = now;
+    room->kept_for.reset();
     slot.expires = now + (request.anchor ? kAnchorLifetime : kSeekerLifetime);
     slot.token = request.token;
     slot.address = from;
@@ -430,9 +432,25 @@ class RendezvousServer::Desk {
       slot.veil.assign(request.warrant->veil.begin(), request.warrant->veil.end());
   }
 
-  // A call's last room stays, so that a full server keeps its place while it changes rooms.
-  void withdraw(Rooms::iterator room, Slot& own, Time now) {
-    own = {};
+  // A call's last room stays, so that a full server keeps its place between two meetings.
+  void withdraw(Rooms::iterator room, Time now, const Address& from, const Request& request) {
+    const std::optional<Destination>& to = request.warrant->destination;
+    const bool opens = to && !room->is_visitors && !index_.contains({to->call, to->key});
+    Slot* const own = own_slot(&*room, now, from, request);
+    if (own == nullptr && room->kept_for != std::pair(from, request.token)) return;
+    const std::unique_ptr<Claim> claim = own != nullptr ? std::move(own->claim) : nullptr;
+    if (own != nullptr) *own = {};
+    room->kept_for.reset();
+    // No false claim may give a room away.
+    if (opens && (!claim || holds(*claim, request.warrant->key, request.call, request.token))) {
+      // The call was here first, so on a full server its new room takes the place of its old one.
+      const Request next{.call = to->call, .warrant = Warrant{.key = to->key}};
+      const bool gives_way = is_full_for(next);
+      const auto kept = open_room(next);
+      kept->stored_at = now;
+      kept->kept_for = {from, to->token};
+      if (gives_way) return close_room(room);
+    }
     const auto is_live = [now](const Slot& slot) { return slot.expires > now; };
     if (std::ranges::none_of(room->slots, is_live) && calls_[room->call].own_rooms > 1)
       close_room(room);

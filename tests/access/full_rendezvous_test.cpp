@@ -1,0 +1,69 @@
+#include "access/devices.h"
+#include "core/rendezvous/protocol.h"
+
+namespace lanternhall::access {
+namespace {
+
+// The rendezvous holds one call, and another is waiting for that place.
+class FullRendezvous : public testing::Test {
+ protected:
+  void SetUp() override {
+    call.gather(4);
+    Device& rival = call.add("rival");
+    rival.invite = {.secret = {99}};
+    rival.start();
+    call.run_for(3s);
+  }
+
+  void order(RequestKind kind, const std::string& target = {}) {
+    ASSERT_TRUE(call[0].is_acked(call[0].request(kind, target)));
+  }
+
+  void expect_findable() {
+    for (const Duration after : {2s, 60s}) {
+      call.run_for(after);
+      Device& newcomer = call.add("after " + std::to_string(after / 1s));
+      newcomer.start();
+      EXPECT_TRUE(newcomer.connects(3s)) << newcomer.name;
+    }
+  }
+
+  World call{1};
+};
+
+TEST_F(FullRendezvous, KeepsACallWhoseInviteIsReplaced) {
+  order(RequestKind::kReplaceInvite);
+  expect_findable();
+}
+
+TEST_F(FullRendezvous, KeepsACallThroughChangesInQuickSuccession) {
+  order(RequestKind::kKick, "m3");
+  order(RequestKind::kReplaceInvite);
+  order(RequestKind::kReplaceInvite);
+  order(RequestKind::kKick, "m2");
+  expect_findable();
+}
+
+TEST_F(FullRendezvous, KeepsACallWhoseFirstWordsOfTheChangeAreLost) {
+  call.tap = [](const World::Datagram& sent) { return sent.to != World::rendezvous(); };
+  order(RequestKind::kReplaceInvite);
+  call.run_for(500ms);
+  call.tap = nullptr;
+  expect_findable();
+}
+
+TEST_F(FullRendezvous, KeepsACallThatKicksWhileItsRoomsAreAllTaken) {
+  Device& outsider = call.add("outsider");
+  outsider.invite.code = Secret{7};
+  call.tap = [&](const World::Datagram& sent) {
+    return sent.to != outsider.address() || rendezvous::is_reply(sent.bytes);
+  };
+  outsider.start();
+  call[1].kill();
+  call.run_for(1s);
+  order(RequestKind::kKick, "m1");
+  expect_findable();
+}
+
+}  // namespace
+}  // namespace lanternhall::access
