@@ -15,7 +15,9 @@ pytestmark = pytest.mark.skipif(
 
 
 @pytest.mark.parametrize(
-    "processor", ["Haswell,-xsave", "Haswell,-movbe", "kvm64,+aes", "qemu64", "Haswell"])
+    "processor",
+    ["Haswell,-xsave", "Haswell,-movbe", "kvm64,+aes", "kvm64,+pclmulqdq", "kvm64,+aes,+pclmulqdq",
+     "kvm64,+aes,+pclmulqdq,+sse4.1", "qemu64", "Haswell"])
 def test_a_guest_joins_and_chats(call: Call, tmp_path: Path, processor: str) -> None:
     call.gather(1)
     call.program = tmp_path / "emulated"

@@ -1,5 +1,6 @@
 #include <openssl/evp.h>
 
+#include "core/base/processor.h"
 #include "core/crypto/gcm.h"
 
 namespace lanternhall {
@@ -62,6 +63,8 @@ class OpensslGcm final : public Gcm {
 
 }  // namespace
 
-std::unique_ptr<Gcm> openssl_gcm(const Secret& key) { return std::make_unique<OpensslGcm>(key); }
+std::unique_ptr<Gcm> openssl_gcm(const Secret& key) {
+  return libraries_can_choose_their_code() ? std::make_unique<OpensslGcm>(key) : nullptr;
+}
 
 }  // namespace lanternhall
