@@ -64,6 +64,26 @@ TEST(Reflection, NoRequestOfAWholeJoinDoesMoreFromAnotherAddress) {
   }
 }
 
+// Behind a symmetric NAT nobody gets through until it has called them.
+TEST(Reaching, APeerThatHearsNobodyCallsThoughWhatItSendsToTheDeadFillsItsUplink) {
+  Mesh mesh(1, cheap_suite());
+  Node& dead = mesh.join();
+  Node& phone = mesh.join({.nat = NatKind::kSymmetric, .uplink_kbps = 100});
+  mesh.run_for(3s);
+  dead.kill();
+  const auto talk = [&](Duration length) {
+    for (const Time end = mesh.now() + length; mesh.now() < end; mesh.run_for(5ms)) {
+      // Control that is never answered keeps the queue longer than a probe may join.
+      while (phone.links().clear_at(dead.id(), Priority::kControl) <= mesh.now() - 100ms)
+        phone.say(dead, std::string(100, 'a'));
+    }
+  };
+  talk(5s);
+  const Node& newcomer = mesh.add();
+  talk(3s);
+  EXPECT_EQ(phone.path_to(newcomer), Path::kDirect);
+}
+
 TEST(Reaching, ASearchOnAFullUplinkTriesTheNewAddressToo) {
   for (uint64_t seed = 0; seed < 10; ++seed) {
     Mesh mesh(seed, cheap_suite());

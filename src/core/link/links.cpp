@@ -334,6 +334,7 @@ void Links::note_heard(Link& link, const Route& route, uint64_t advance, bool is
   }
   if (now - std::exchange(last_heard_, now) >= kAloneAfter || alone_) [[unlikely]] {
     alone_ = false;
+    paths_.set_alone(false);
     in_touch_since_ = review_due_ = now;
     gossip_.catch_up(link);
     paths_.retry_unanswered();
@@ -381,6 +382,7 @@ void Links::review() {
   const Duration silence = now - last_heard_;
   const bool unheard_since_move = last_heard_ < moved_at_;
   alone_ = silence >= kAloneAfter || (unheard_since_move && now - moved_at_ >= kAloneAfterMove);
+  paths_.set_alone(alone_);
   if (silence >= kSoundOutAfter) paths_.sound_out();
   review_hunts();
   finder_.review_role(alone_, !alone_ && now - in_touch_since_ >= kSettledAfter);

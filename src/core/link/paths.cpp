@@ -81,7 +81,7 @@ Link* Paths::most_pressing() {
 
 void Paths::on_timer() {
   while (Link* link = most_pressing()) {
-    if (courier_.clear_at(nullptr, Priority::kRoutine) > context_.now) return;
+    if (courier_.clear_at(nullptr, priority_) > context_.now) return;
     if (!pace_.take(context_.now, searching(*link) ? kSearchCost : kProbeCost, kProbeBurst)) return;
     if (!give_up(*link)) probe(*link);
   }
@@ -180,7 +180,7 @@ void Paths::send_probe(Link& link, const Route& route, Probe probe) {
   }
   // A round waits for room once. Its first probe may take all of that, and go to a stale address.
   const bool routine = probe.echo == 0 && route == link.route;
-  LinkMessage message(Kind::kProbe, routine ? Priority::kRoutine : Priority::kControl);
+  LinkMessage message(Kind::kProbe, routine ? priority_ : Priority::kControl);
   Encoder{message}(probe);
   courier_.send(link, route, message,
                 may_not_know_us ? Courier::Wrapping::kHello : Courier::Wrapping::kPlain, *hops);

@@ -20,8 +20,7 @@ class Paths {
 
   void on_timer();
   Time deadline() const {
-    return std::max(
-        {alarm_.due(), pace_.ready_at(), courier_.clear_at(nullptr, Priority::kRoutine)});
+    return std::max({alarm_.due(), pace_.ready_at(), courier_.clear_at(nullptr, priority_)});
   }
 
   // A current link's newest datagram came this way.
@@ -52,6 +51,9 @@ class Paths {
   void retry_unanswered();
   // Probes one member, to tell a quiet call from a dead connection.
   void sound_out();
+  // Nothing else that a peer sends is of use while it hears nobody, so its probes then yield to
+  // none.
+  void set_alone(bool alone) { priority_ = alone ? Priority::kControl : Priority::kRoutine; }
   // Probes a quiet link well before its keepalive.
   void check_on(Link& link);
   void spread_details();
@@ -87,6 +89,7 @@ class Paths {
   Time started_;
   Alarm alarm_;
   RateLimit pace_;
+  Priority priority_ = Priority::kRoutine;  // of a round of probes
 };
 
 }  // namespace lanternhall::link
