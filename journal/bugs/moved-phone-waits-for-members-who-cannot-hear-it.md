@@ -18,9 +18,24 @@ In simulated calls of 24 homes and 6 phones, four of which move 6 s apart from 6
 
 With the first move after 35 s, none did, before or after.
 
-**Left.** The slowest take up to 24 s. In the one that we traced, the phones' joins and two unlucky hunts had spent the mappings of all three anchors, and the phone waited for
-them to expire. That is the budget at work. Anchors could keep some back, or give way to members that have more. We tried neither.
-
 **Test.** `PortHunt.KeepsItsLastMappingsForNobodyWhoDoesNotAnswer`.
 
 **Cost.** A member that agrees late may find fewer than 256 mappings open, and is then less likely to hit one.
+
+**Later.** The slowest still took up to 24 s, because hunts for second and third paths had spent the mappings of all three anchors. The random search also showed phones that had hunted for one parent after
+another, and so had none of their own left after a restart (seed 107309, calls 1925 and 5402). A hunt for a member that is already in reach now leaves 416 mappings on the symmetric side. At an anchor it leaves 1,024,
+unless that member has met nobody. Of 240 returns of such phones, with links alone on virtual time, these many took over 6 s:
+
+| homes | three servers, before | after | one server, before | after |
+| --- | --- | --- | --- | --- |
+| 24 | 41 | 12 | 42 | 17 |
+| 4 | 40 | 4 | 48 | 15 |
+| 2 | 45 | 21 | 63 | 57 |
+
+The tests are `PortHunt.AnchorsKeepMappingsForPhones*` and `.APhoneThatHasHuntedForOneHostAfterAnotherCanStillRestart`. A further direct path can come up to 30 s later. On 70 calls of
+`no-public-address.toml` (seed 9001), frames on time went from 0.9997 to 0.9996, the p99 of delay from 166 to 174 ms, and that of the audio gap at a host's death from 205 to 207 ms.
+
+**What failed.** A reserve of 416 at the anchors left 24 to 29 slow returns of 240. One of 1,280 at every home and 768 at the phone left one, but phones then lacked their three direct paths, and one gap at a host's death was 1,150 ms.
+
+**Left.** First paths alone can spend the anchors' mappings, and a phone then waits for up to 25 s: `KnownIssue.APhoneThatMovesJustAfterOthersHaveJoinedAlwaysReturnsAtOnce`. Where the call has other homes, a spent anchor
+could give way to one of them. That needs a field on the card, and has not been tried.

@@ -98,6 +98,53 @@ TEST(KnownIssue, TwoWaitingPhonesAlwaysMeetAHomeAtOnceWithOneRendezvous) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(prompt, 40), "prompt");
 }
 
+// Six phones join four homes, and four of them then move. Of 120 returns, those that take over 6 s.
+int slow_returns_after_joins() {
+  int slow = 0;
+  for (uint64_t seed = 0; seed < 30; ++seed) {
+    Mesh mesh(seed, cheap_suite());
+    for (int home = 0; home < 4; ++home) mesh.add(kCone);
+    mesh.run_for(3s);
+    for (int phone = 0; phone < 6; ++phone) {
+      mesh.add(kSymmetric);
+      mesh.run_for(300ms);
+    }
+    for (size_t phone = 4; phone < 8; ++phone) {
+      mesh.run_for(4s);
+      Node& mover = mesh.nodes()[phone];
+      mover.roam();
+      mover.links().on_network_changed();
+      slow += !mesh.reaches(mover, mesh.nodes()[0], 6s);
+      EXPECT_TRUE(mesh.reaches(mover, mesh.nodes()[0], 30s)) << seed;
+    }
+  }
+  return slow;
+}
+
+TEST(PortHunt, AnchorsKeepMappingsForPhonesThatMoveJustAfterOthersHaveJoined) {
+  EXPECT_LE(slow_returns_after_joins(), 8);
+}
+
+// The first paths alone can take all of the anchors' mappings.
+TEST(KnownIssue, APhoneThatMovesJustAfterOthersHaveJoinedAlwaysReturnsAtOnce) {
+  const int slow = slow_returns_after_joins();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(slow, 0), "slow");
+}
+
+TEST(PortHunt, APhoneThatHasHuntedForOneHostAfterAnotherCanStillRestart) {
+  Mesh mesh(1, cheap_suite());
+  for (int home = 0; home < 8; ++home) mesh.join(kCone);
+  Node& phone = mesh.add(kSymmetric);
+  for (size_t host = 0; host < 8; ++host) {
+    mesh.run_for(1s);
+    phone.links().set_host(mesh.nodes()[host].id());
+  }
+  phone.kill();
+  mesh.run_for(2s);
+  phone.start();
+  EXPECT_TRUE(mesh.reaches(phone, mesh.nodes()[0], 4s));
+}
+
 TEST(PortHunt, FindsPortsThatAreHandedOutInSequenceAtOnce) {
   const Meeting meeting =
       meet(kCone, {.nat = NatKind::kSymmetric, .ports = NatPorts::kSequential}, 3);

@@ -25,6 +25,7 @@ class Finder {
   void review_role(bool alone, bool settled);
   void set_host(MemberId host) { host_ = host; }
   MemberId host() const { return host_; }
+  bool is_anchor() const { return role_.anchor; }
   // It is one of the first two anchors, or hears nobody who could be.
   bool speaks_for_the_call() const { return role_.seeking || (role_.anchor && role_.rank < 2); }
   // What the servers hold of this peer is out of date.

@@ -400,8 +400,8 @@ void Links::review() {
 
 void Links::review_hunts() {
   const Place& place = context_.place;
-  const bool by_rendezvous =
-      hunt_.review(std::array{place.root, place.backup, place.parent, finder_.host()});
+  const bool by_rendezvous = hunt_.review(
+      std::array{place.root, place.backup, place.parent, finder_.host()}, finder_.is_anchor());
   if (hunt_.partners() != self().profile.partners) revise_details();
   if (by_rendezvous) finder_.on_moved();
 }

@@ -21,7 +21,8 @@ class Partners {
   bool empty() const { return names_.empty(); }
   bool full() const { return names_.full(); }
   bool names(BootId run) const { return lists(name_of(run)); }
-  bool has_room_for_hunt() const { return !full() || met_ != 0; }
+  bool has_met_anyone() const { return met_ != 0; }
+  bool has_room_for_hunt() const { return !full() || has_met_anyone(); }
   bool met(const Partners& other) const { return vouches(other) || other.vouches(*this); }
 
   friend bool operator==(const Partners& a, const Partners& b) {

@@ -29,6 +29,8 @@ constexpr uint16_t kTriedInAStep = 8;
 constexpr uint16_t kMostTries = 1280;  // all miss 256 random ports once in 160 hunts
 // To open every socket for one more member, while tries go on beside that.
 constexpr size_t kReserve = PortHunt::kSockets + 160;
+// For four members with no path, on average.
+constexpr size_t kAnchorsReserve = 1024;
 constexpr uint8_t kMostGreetings = 8;
 constexpr Duration kGreetAgainAfter = 150ms;
 constexpr uint8_t kPastOwnRouter = 2;
@@ -80,15 +82,25 @@ bool PortHunt::is_gamble(const Link& link) const {
   return identity_.details().profile.nat == Nat::kUnknown && may_be_symmetric(link.profile().nat);
 }
 
+// A further path must not take what a first one needs: this peer's own after a move or a restart,
+// or that of a member who can ask only the anchors.
+size_t PortHunt::kept_for_first_paths(const Link& link) const {
+  if (!answers(link)) return 0;
+  if (opens_for(link)) return kReserve;
+  return is_anchor_ && link.profile().partners.has_met_anyone() ? kAnchorsReserve : 0;
+}
+
 // Two who cannot meet must still be able to meet the next to come.
 size_t PortHunt::mappings_to_begin(const Link& link) const {
-  return kSockets + (is_gamble(link) && link.hunt.walks > 0 ? kReserve : 0);
+  return kSockets +
+         (is_gamble(link) && link.hunt.walks > 0 ? kReserve : kept_for_first_paths(link));
 }
 
 size_t PortHunt::kept_from_tries(const Link& link) const {
   const auto hunts = std::ranges::count_if(
       directory_.links(), [](const auto& each) { return each->hunt.phase == Phase::kHunting; });
-  return is_gamble(link) && (hunts == 1 || link.hunt.walks > 1) ? kReserve : 0;
+  return is_gamble(link) && (hunts == 1 || link.hunt.walks > 1) ? kReserve
+                                                                : kept_for_first_paths(link);
 }
 
 bool PortHunt::is_huntable(const Link& link) const {
@@ -122,7 +134,8 @@ bool PortHunt::names_us(const Link& link) const {
          link.profile().partners.names(identity_.contact().boot);
 }
 
-bool PortHunt::review(std::span<const MemberId> needed) {
+bool PortHunt::review(std::span<const MemberId> needed, bool is_anchor) {
+  is_anchor_ = is_anchor;
   forget_old_mappings();
   for (const auto& link : directory_.links()) {
     if (link->hunt.phase != Phase::kIdle) advance(*link);
@@ -230,7 +243,8 @@ Link* PortHunt::next_to_ask(std::span<const MemberId> needed) const {
       best = link.get();
     }
   }
-  if (best == nullptr || open >= kEnoughOpen || promised + kSockets > mappings_left()) {
+  if (best == nullptr || open >= kEnoughOpen ||
+      promised + kSockets + kept_for_first_paths(*best) > mappings_left()) {
     return nullptr;
   }
   return direct < kEnoughDirect || (nat == Nat::kSymmetric && is_needed(*best)) ? best : nullptr;

@@ -24,7 +24,7 @@ class PortHunt {
 
   // Asks, agrees and gives up. `needed` are the members that it is worth reaching directly. True if
   // a member who can learn of that only at the rendezvous was named.
-  bool review(std::span<const MemberId> needed);
+  bool review(std::span<const MemberId> needed, bool is_anchor);
   const Partners& partners() const { return partners_; }
   bool hunting() const { return due_ != kNever; }
 
@@ -39,6 +39,7 @@ class PortHunt {
   bool is_huntable(const Link& link) const;
   // Both may be behind symmetric NATs, so a hunt may be hopeless.
   bool is_gamble(const Link& link) const;
+  size_t kept_for_first_paths(const Link& link) const;
   size_t mappings_to_begin(const Link& link) const;
   size_t kept_from_tries(const Link& link) const;
   bool knows_a_cone() const;
@@ -66,6 +67,7 @@ class PortHunt {
   Courier& courier_;
   Paths& paths_;
   Partners partners_;
+  bool is_anchor_ = false;
   std::vector<uint16_t> pool_;  // the sockets that hunts now open mappings from
   std::vector<uint16_t> kept_;  // earlier ones that carry a route
   uint16_t last_socket_ = 0;
