@@ -25,3 +25,10 @@ second later. Beside the plain fit there is one to only the last car of each bun
 each moment of each of the first four trains. Before the fix it stopped at its first overreading, 9,836 kbit/s.
 
 **Cost.** A second for each spoiled train. The slower of two fits reads a jittery link slightly lower.
+
+**Left.** Independent testing once read 8,561 kbit/s on such a line, on a loaded machine. A model shows how that can be. If a router holds cars while the timekeeper wakes, even a bunch's last car is late, and the first
+of those tilts the fit. With random pauses of up to 20 ms on the way, beside the timekeeper's, 124 of 60,000 ascents ended over 8,400 kbit/s, the worst at 18,058. With pauses of the timekeeper alone, 1 of 60,000 did.
+`KnownIssue.NorDoTwoPausesInARowMakeALineReadFaster` shows one such train.
+
+A third reading in `kbps_among` mends the model: 1.05 times the median of the rates between the ends of bunches. With all pairs no ascent overread, and with pairs half a train apart 2 did. It lowers every reading behind a
+bucket by about 5%, and has not been run on the scenarios, so it is not in.
