@@ -13,9 +13,3 @@
 **Test.** `test_a_guest_joins_and_chats[kvm64,+aes]`, whose host seals in the usual way.
 
 **Cost.** Sealing is slower on a virtual machine that reports that model, even where the real processor would have run the other code. Not measured.
-
-**Later.** Independent testing found two more such models. OpenSSL's hash takes PCLMULQDQ to imply SSSE3, in its generic GCM too, and libsodium's BLAKE2b and ISA-L's CRC take SSE4.1 to imply it.
-One test, `libraries_can_choose_their_code`, now decides for all of them. The fallback does its own counting and hashing, and `BlockwiseGcm.AgreesWithTheUsualOne*` compares it with the usual cipher at every
-length. libsodium and the CRC stay on their portable code. The test has those models and `kvm64,+pclmulqdq`, and all three failed before.
-
-**Left.** `lanternhall-meet` initialises libsodium itself, so it still needs SSSE3 beside SSE4.1. With SSE4.2 and no SSSE3, the C library's own string functions die.

@@ -3,7 +3,6 @@
 #include <set>
 
 #include "core/base/random.h"
-#include "core/crypto/gcm.h"
 #include "core/link/identity.h"
 
 namespace lanternhall {
@@ -28,36 +27,6 @@ TEST(RealSuite, IsAes256Gcm) {
   EXPECT_EQ(out, (Bytes{0xce, 0xa7, 0x40, 0x3d, 0x4d, 0x60, 0x6b, 0x6e, 0x07, 0x4e, 0xc5,
                         0xd3, 0xba, 0xf3, 0x9d, 0x18, 0xd0, 0xd1, 0xc8, 0xa7, 0x99, 0x99,
                         0x6b, 0xf0, 0x26, 0x5b, 0x98, 0xb5, 0xd4, 0x8a, 0xb9, 0x19}));
-}
-
-TEST(BlockwiseGcm, AgreesWithTheUsualOneAtEveryLengthAndOpensNothingAltered) {
-  Random random(1);
-  const auto fill = [&](auto bytes) {
-    for (uint8_t& byte : bytes) byte = static_cast<uint8_t>(random.next());
-    return bytes;
-  };
-  for (size_t length = 0; length <= 1500; ++length) {
-    TrafficKey key{fill(Secret{})};
-    const uint64_t number = random.next();
-    Gcm::Nonce nonce{};
-    std::memcpy(nonce.data(), &number, sizeof number);
-    const Bytes header = fill(Bytes(length % 37));
-    const Bytes plain = fill(Bytes(length));
-    Bytes usual(length + kTagBytes);
-    real_suite().seal(key, number, header, plain, usual);
-
-    const std::unique_ptr<Gcm> gcm = blockwise_gcm(key.secret);
-    Bytes sealed(usual.size());
-    const Gcm::Tag tag = std::span(sealed).last<kTagBytes>();
-    const std::span<uint8_t> text = std::span(sealed).first(length);
-    gcm->seal(nonce, header, plain, sealed.data(), tag);
-    ASSERT_EQ(sealed, usual) << length;
-    sealed[random.below(sealed.size())] ^= 1;
-    ASSERT_FALSE(gcm->open(nonce, header, text, tag)) << length;
-    std::ranges::copy(usual, sealed.begin());
-    ASSERT_TRUE(gcm->open(nonce, header, text, tag)) << length;
-    ASSERT_TRUE(std::ranges::equal(text, plain)) << length;
-  }
 }
 
 TEST(ReplayWindow, AgreesWithASetOfAllNumbersSeen) {

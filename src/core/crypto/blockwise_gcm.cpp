@@ -1,39 +1,12 @@
-#include <openssl/evp.h>
-#include <sodium.h>
-
 #include "core/crypto/gcm.h"
+
+#ifdef __x86_64__
+
+#include <openssl/evp.h>
+#include <openssl/modes.h>
 
 namespace lanternhall {
 namespace {
-
-constexpr size_t kBlockBytes = 16;
-using Block = std::array<uint8_t, kBlockBytes>;
-using Number = unsigned __int128;
-
-// Big-endian, and padded with zeros.
-Number number_of(ByteView bytes) {
-  Number number = 0;
-  for (size_t at = 0; at < kBlockBytes; ++at)
-    number = number << 8 | (at < bytes.size() ? bytes[at] : 0);
-  return number;
-}
-
-Block block_of(Number number) {
-  Block block;
-  for (size_t at = kBlockBytes; at > 0; number >>= 8) block[--at] = static_cast<uint8_t>(number);
-  return block;
-}
-
-// NIST SP 800-38D, algorithm 1. No branch or address depends on either factor.
-Number product(Number x, Number y) {
-  constexpr Number kPolynomial = Number{0xe1} << 120;
-  Number sum = 0;
-  for (size_t bit = 0; bit < 8 * kBlockBytes; ++bit, x <<= 1) {
-    sum ^= y & -(x >> 127);
-    y = y >> 1 ^ (kPolynomial & -(y & 1));
-  }
-  return sum;
-}
 
 class BlockwiseGcm final : public Gcm {
  public:
@@ -41,60 +14,57 @@ class BlockwiseGcm final : public Gcm {
     OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);  // a Call in a static may outlive main
     LANTERNHALL_REQUIRE(aes_ && EVP_EncryptInit_ex2(aes_.get(), EVP_aes_256_ecb(), key.data(),
                                                     nullptr, nullptr) == 1);
-    hash_key_ = number_of(encrypt(0));
+    mode_.reset(CRYPTO_gcm128_new(this, encrypt_block));
+    LANTERNHALL_REQUIRE(mode_ != nullptr);
   }
-  ~BlockwiseGcm() override { sodium_memzero(&hash_key_, sizeof hash_key_); }
 
   void seal(const Nonce& nonce, ByteView header, ByteView plain, uint8_t* out, Tag tag) override {
-    apply_stream(nonce, plain, out);
-    std::ranges::copy(tag_of(nonce, header, {out, plain.size()}), tag.begin());
+    begin(nonce, header);
+    LANTERNHALL_REQUIRE(CRYPTO_gcm128_encrypt(mode_.get(), plain.data(), out, plain.size()) == 0);
+    CRYPTO_gcm128_tag(mode_.get(), tag.data(), tag.size());
   }
 
   bool open(const Nonce& nonce, ByteView header, std::span<uint8_t> text, Tag tag) override {
-    if (crypto_verify_16(tag_of(nonce, header, text).data(), tag.data()) != 0) return false;
-    apply_stream(nonce, text, text.data());
-    return true;
+    begin(nonce, header);
+    return CRYPTO_gcm128_decrypt(mode_.get(), text.data(), text.data(), text.size()) == 0 &&
+           CRYPTO_gcm128_finish(mode_.get(), tag.data(), tag.size()) == 0;
   }
 
   void outline(Footprint& footprint) const override { footprint.add(*this); }
 
  private:
-  Block encrypt(Number number) {
-    Block block = block_of(number);
+  static void encrypt_block(const uint8_t* in, uint8_t* out, const void* self) {
+    constexpr int kBlockBytes = 16;
+    EVP_CIPHER_CTX* aes = static_cast<const BlockwiseGcm*>(self)->aes_.get();
     int size = 0;
-    LANTERNHALL_REQUIRE(
-        EVP_EncryptUpdate(aes_.get(), block.data(), &size, block.data(), kBlockBytes) == 1);
-    return block;
+    LANTERNHALL_REQUIRE(EVP_EncryptUpdate(aes, out, &size, in, kBlockBytes) == 1);
   }
 
-  // The first count masks the tag.
-  void apply_stream(const Nonce& nonce, ByteView in, uint8_t* out) {
-    Block stream{};
-    for (size_t at = 0; at < in.size(); ++at) {
-      if (at % kBlockBytes == 0) stream = encrypt(number_of(nonce) + 2 + at / kBlockBytes);
-      out[at] = in[at] ^ stream[at % kBlockBytes];
-    }
-  }
-
-  Block tag_of(const Nonce& nonce, ByteView header, ByteView text) {
-    Number hash = 0;
-    for (const ByteView part : {header, text}) {
-      for (size_t at = 0; at < part.size(); at += kBlockBytes)
-        hash = product(hash ^ number_of(part.subspan(at)), hash_key_);
-    }
-    const Number bits = (Number{header.size()} << 64 | text.size()) * 8;
-    return block_of(product(hash ^ bits, hash_key_) ^ number_of(encrypt(number_of(nonce) + 1)));
+  void begin(const Nonce& nonce, ByteView header) {
+    CRYPTO_gcm128_setiv(mode_.get(), nonce.data(), nonce.size());
+    LANTERNHALL_REQUIRE(CRYPTO_gcm128_aad(mode_.get(), header.data(), header.size()) == 0);
   }
 
   std::unique_ptr<EVP_CIPHER_CTX, decltype(&EVP_CIPHER_CTX_free)> aes_{EVP_CIPHER_CTX_new(),
                                                                        EVP_CIPHER_CTX_free};
-  Number hash_key_ = 0;
+  std::unique_ptr<GCM128_CONTEXT, decltype(&CRYPTO_gcm128_release)> mode_{nullptr,
+                                                                          CRYPTO_gcm128_release};
 };
 
 }  // namespace
 
 std::unique_ptr<Gcm> blockwise_gcm(const Secret& key) {
-  return std::make_unique<BlockwiseGcm>(key);
+  __builtin_cpu_init();
+  const bool needed = __builtin_cpu_supports("aes") && !__builtin_cpu_supports("sse4.1");
+  return needed ? std::make_unique<BlockwiseGcm>(key) : nullptr;
 }
 
 }  // namespace lanternhall
+
+#else
+
+std::unique_ptr<lanternhall::Gcm> lanternhall::blockwise_gcm(const Secret& /*key*/) {
+  return nullptr;
+}
+
+#endif

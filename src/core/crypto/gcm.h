@@ -15,11 +15,11 @@ class Gcm : public TrafficKey::Schedule {
   virtual bool open(const Nonce& nonce, ByteView header, std::span<uint8_t> text, Tag tag) = 0;
 };
 
-// Null if an emulated processor lacks instructions that OpenSSL takes its others to imply.
 std::unique_ptr<Gcm> openssl_gcm(const Secret& key);
 // Null unless the build has Intel's ipsec-mb and the processor runs its AVX2 code.
 std::unique_ptr<Gcm> ipsec_mb_gcm(const Secret& key);
-// Slow, but it needs of OpenSSL only AES on single blocks, which runs anywhere.
+// Null unless an emulated processor has AES without SSE4.1, which OpenSSL's own counter mode then
+// takes for granted. This has OpenSSL encrypt one block at a time.
 std::unique_ptr<Gcm> blockwise_gcm(const Secret& key);
 
 }  // namespace lanternhall

@@ -1,6 +1,5 @@
 #include <openssl/evp.h>
 
-#include "core/base/processor.h"
 #include "core/crypto/gcm.h"
 
 namespace lanternhall {
@@ -63,8 +62,6 @@ class OpensslGcm final : public Gcm {
 
 }  // namespace
 
-std::unique_ptr<Gcm> openssl_gcm(const Secret& key) {
-  return libraries_can_choose_their_code() ? std::make_unique<OpensslGcm>(key) : nullptr;
-}
+std::unique_ptr<Gcm> openssl_gcm(const Secret& key) { return std::make_unique<OpensslGcm>(key); }
 
 }  // namespace lanternhall

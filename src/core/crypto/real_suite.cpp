@@ -1,7 +1,6 @@
 #include <sodium.h>
 
 #include "core/base/lasting.h"
-#include "core/base/processor.h"
 #include "core/crypto/gcm.h"
 
 namespace lanternhall {
@@ -15,15 +14,14 @@ Gcm::Nonce nonce_of(uint64_t number) {
 
 Gcm& gcm_of(TrafficKey& key) {
   if (!key.schedule) key.schedule = ipsec_mb_gcm(key.secret);
-  if (!key.schedule) key.schedule = openssl_gcm(key.secret);
   if (!key.schedule) key.schedule = blockwise_gcm(key.secret);
+  if (!key.schedule) key.schedule = openssl_gcm(key.secret);
   return static_cast<Gcm&>(*key.schedule);
 }
 
 class RealSuite final : public CipherSuite {
  public:
-  // Until that call it uses its portable code. Nothing here needs its random numbers.
-  RealSuite() { LANTERNHALL_REQUIRE(!libraries_can_choose_their_code() || sodium_init() >= 0); }
+  RealSuite() { LANTERNHALL_REQUIRE(sodium_init() >= 0); }
 
   SigningKey signing_key(const Secret& seed) const override {
     SigningKey pair{seed, {}};

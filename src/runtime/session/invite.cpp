@@ -1,6 +1,7 @@
 #include "runtime/session/invite.h"
 
 #include <fmt/format.h>
+#include <isa-l/crc.h>
 #include <sodium.h>
 #include <strings.h>
 
@@ -8,7 +9,6 @@
 
 #include "core/base/wire.h"
 #include "core/crypto/cipher_suite.h"
-#include "runtime/os/crc.h"
 
 namespace lanternhall {
 namespace {
@@ -26,6 +26,8 @@ constexpr auto kDashes =
                                                                   {"\u2013", "-"},
                                                                   {"\u2212", "-"},
                                                                   {"\u2014", "--"}});
+
+uint32_t checksum(ByteView bytes) { return crc32_gzip_refl(0, bytes.data(), bytes.size()); }
 
 // Pasted text with only the characters that an invite can hold.
 struct Letters {
@@ -80,7 +82,7 @@ std::optional<Invite> decode(unsigned version, std::string_view encoded) {
   }
   Reader whole(ByteView(bytes).first(size));
   const ByteView fields = whole.raw(size - sizeof(uint32_t));
-  if (whole.fixed<uint32_t>() != crc_of(fields)) return std::nullopt;
+  if (whole.fixed<uint32_t>() != checksum(fields)) return std::nullopt;
 
   Reader reader(fields);
   Invite invite{reader.fixed<uint64_t>(), reader.fixed<Secret>(), {}, version};
@@ -138,7 +140,7 @@ std::string to_string(const Invite& invite) {
   writer.varint(invite.rendezvous.size());
   for (const HostPort& server : invite.rendezvous) writer.text(to_string(server));
   if (invite.code) writer.fixed(*invite.code);
-  writer.fixed(crc_of(writer.written()));
+  writer.fixed(checksum(writer.written()));
 
   std::array<char, sodium_base64_ENCODED_LEN(kMaxBytes, kAlphabet)> text{};
   sodium_bin2base64(text.data(), text.size(), bytes.data(), writer.size(), kAlphabet);

@@ -1,9 +1,9 @@
 #include "runtime/state/mark_file.h"
 
 #include <fcntl.h>
+#include <isa-l/crc.h>
 #include <sys/stat.h>
 
-#include "runtime/os/crc.h"
 #include "runtime/os/files.h"
 
 namespace lanternhall {
@@ -11,6 +11,8 @@ namespace {
 
 // The mark as a blob, its checksum, and zeros. It lies within one sector, so it changes whole.
 using Image = std::array<uint8_t, 64>;
+
+uint32_t checksum(ByteView mark) { return crc32_gzip_refl(0, mark.data(), mark.size()); }
 
 bool is_named(const Descriptor& file, const std::filesystem::path& path) {
   struct stat opened {};
@@ -36,7 +38,7 @@ Bytes MarkFile::read(const std::filesystem::path& file) {
   if (pread(opened.get(), image.data(), image.size(), 0) < 0) return {};
   Reader in(image);
   const ByteView mark = in.blob();
-  const bool whole = in.fixed<uint32_t>() == crc_of(mark) && in.ok();
+  const bool whole = in.fixed<uint32_t>() == checksum(mark) && in.ok();
   return whole ? Bytes(mark.begin(), mark.end()) : Bytes{};
 }
 
@@ -44,7 +46,7 @@ void MarkFile::put(ByteView mark) {
   Image image{};
   Writer out(image);
   out.blob(mark);
-  out.fixed(crc_of(mark));
+  out.fixed(checksum(mark));
   checked(pwrite(file_.get(), image.data(), image.size(), 0), path_.native());
 }
 

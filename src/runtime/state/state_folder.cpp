@@ -3,11 +3,11 @@
 #include <arpa/inet.h>
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <isa-l/crc.h>
 #include <sys/stat.h>
 
 #include <algorithm>
 
-#include "runtime/os/crc.h"
 #include "runtime/os/descriptor.h"
 #include "runtime/os/files.h"
 #include "runtime/state/call_note.h"
@@ -49,7 +49,7 @@ constexpr const char* kHasItsKey =
 
 // SQLite checks its own structure but not what a row holds.
 int64_t checksum(int64_t position, ByteView bytes) {
-  return crc_of(bytes, static_cast<uint32_t>(position));
+  return crc32_gzip_refl(static_cast<uint32_t>(position), bytes.data(), bytes.size());
 }
 
 bool is_intact(int64_t position, const Database::Statement& row) {
