@@ -15,8 +15,9 @@ split every request in two.
 **A relay** carries up to 88 cameras for its children, and was still cut off at about 65 layered ones. A shorter encoding would not hold six lanes of each, so a commit now comes in up to four
 pages, and the feed opens once all are there.
 
-**Left.** A booking or a rescue is one datagram, so such a relay needs keyframes for the rest when its parent dies, or when it books a slot below an heir.
+**A booking or a rescue** still sent only the first page, so such a relay lost frames of the rest when its parent died. All three asks now share the pages, and one place gathers them.
+The first page to come takes the slot, and the grant waits for the last, so that the child goes on repeating them quickly.
 
-**Test.** `ALargeGallery.LosesNoFrameInAPlannedMove` and `LosesNoFrameWhenARelayOfManyLayeredCamerasMoves`.
+**Tests.** `ALargeGallery.LosesNoFrameInAPlannedMove` and `ARelayOfManyLayeredCameras`. Its rescue lost 11 of 887 packets without the pages.
 
-**Cost.** Above about 50 layered cameras a request goes as two datagrams, and is lost nearly twice as often.
+**Cost.** Above about 50 layered cameras a request goes as two datagrams, and is lost nearly twice as often. Every booking and rescue has two more bytes.

@@ -111,22 +111,24 @@ void Handoff::send_commit(Attempt& attempt) {
   const std::vector<Bytes> pages = around_.media.cursor_pages();
   // After a swap on a standby's audio, this peer's own position is the candidate's.
   if (attempt.generation != upstream_.generation()) attempt.position = upstream_.position();
+  const uint32_t last = std::min<uint32_t>(pages.size(), Page::kMost) - 1;
+  for (uint32_t number = 0; number <= last; ++number) {
+    send_page(attempt, pages[number], {number, last});
+  }
+}
+
+void Handoff::send_page(const Attempt& attempt, ByteView cursors, Page page) {
   const MemberId to = attempt.candidate;
   const Plea& plea = attempt.plea;
-  const uint32_t last_page = std::min<uint32_t>(pages.size(), Commit::kMostPages) - 1;
   switch (plea.approach) {
     case Approach::kMove:
-      for (uint32_t page = 0; page <= last_page; ++page) {
-        around_.send(to,
-                     Commit{attempt.generation, attempt.position, pages[page], page, last_page});
-      }
-      return;
+      return around_.send(to, Commit{attempt.generation, attempt.position, cursors, page});
     case Approach::kBooking:
       return around_.send(to, Booking{attempt.generation, attempt.lease, attempt.position,
-                                      plea.parent_gone, pages[0]});
+                                      plea.parent_gone, cursors, page});
     case Approach::kRescue:
       return around_.send(to, Rescue{attempt.generation, attempt.lease, attempt.position,
-                                     plea.parent_gone, plea.desperate, plea.spare, pages[0]});
+                                     plea.parent_gone, plea.desperate, plea.spare, cursors, page});
   }
 }
 

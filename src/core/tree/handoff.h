@@ -102,6 +102,7 @@ class Handoff {
   void enter(Attempt& attempt, Attempt::Phase phase);
   void transmit(Attempt& attempt);
   void send_commit(Attempt& attempt);
+  void send_page(const Attempt& attempt, ByteView cursors, Page page);
   Duration resend_interval(const Attempt& attempt) const;
   bool try_swap(MemberId from, const FeedHeader& header);
   void swap(const Attempt& winner);

@@ -118,22 +118,29 @@ struct ProbeEcho {
   }
 };
 
-// A relay of many cameras sends its cursors in several, and the feed opens once all have come.
-struct Commit {
-  static constexpr uint32_t kMostPages = 4;
+// A relay of many cameras sends its cursors in several asks, and the feed opens once all have come.
+struct Page {
+  static constexpr uint32_t kMost = 4;
 
-  Generation generation;
-  Position position;
-  ByteView cursors;
-  uint32_t page = 0;
-  uint32_t last_page = 0;
+  uint32_t number = 0;
+  uint32_t last = 0;
   static void fields(auto& self, auto& codec) {
-    codec(self.generation, self.position, self.cursors, self.page, self.last_page);
-    codec.require(self.page <= self.last_page && self.last_page < kMostPages);
+    codec(self.number, self.last);
+    codec.require(self.number <= self.last && self.last < kMost);
   }
 };
 
-// Prepare and commit in one datagram, from a child that has no feed.
+struct Commit {
+  Generation generation;
+  Position position;
+  ByteView cursors;
+  Page page;
+  static void fields(auto& self, auto& codec) {
+    codec(self.generation, self.position, self.cursors, self.page);
+  }
+};
+
+// Prepare and commit in one message, from a child that has no feed.
 struct Rescue {
   Generation generation;
   Duration lease{};
@@ -142,9 +149,10 @@ struct Rescue {
   bool desperate = false;  // a slot without video will do
   uint32_t spare = 0;      // children that the asker could still take
   ByteView cursors;
+  Page page;
   static void fields(auto& self, auto& codec) {
     codec(self.generation, self.lease, self.position, self.lost_parent, self.desperate, self.spare,
-          self.cursors);
+          self.cursors, self.page);
     codec.require(self.lease <= kLongestLease && self.spare <= kLargestCount);
   }
 };
@@ -157,8 +165,9 @@ struct Booking {
   Position position;
   MemberId leaving_parent = kNobody;  // whose own slot the child may take
   ByteView cursors;
+  Page page;
   static void fields(auto& self, auto& codec) {
-    codec(self.generation, self.lease, self.position, self.leaving_parent, self.cursors);
+    codec(self.generation, self.lease, self.position, self.leaving_parent, self.cursors, self.page);
     codec.require(self.lease <= kLongestLease);
   }
 };

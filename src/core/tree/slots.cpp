@@ -205,22 +205,15 @@ void Slots::on(MemberId from, const Probe& probe) {
 
 void Slots::on(MemberId from, const Commit& commit) {
   Slot* slot = find_or_refuse(from, commit.generation);
-  if (slot == nullptr || slot->state == State::kReserved || slot->state > State::kCommitted) return;
-  slot->pages.resize(commit.last_page + 1);
-  slot->pages[commit.page].emplace(commit.cursors.begin(), commit.cursors.end());
-  Bytes cursors;
-  for (const std::optional<Bytes>& page : slot->pages) {
-    if (!page) return;
-    cursors.insert(cursors.end(), page->begin(), page->end());
-  }
-  this->commit(*slot, commit.position, cursors);
+  if (slot == nullptr || slot->state == State::kReserved) return;
+  this->commit(*slot, commit.position, commit.cursors, commit.page);
 }
 
 // The feed itself is the answer, if it can start.
 void Slots::grant_at_once(MemberId child, const auto& ask, const Plea& plea) {
   Slot* slot = grant(child, ask.generation, ask.lease, plea);
   if (slot == nullptr) return;
-  commit(*slot, ask.position, ask.cursors);
+  commit(*slot, ask.position, ask.cursors, ask.page);
   if (slot->state == State::kCommitted) around_.send(child, Grant{slot->generation, slot->nonce});
 }
 
@@ -245,11 +238,18 @@ void Slots::on(MemberId from, const Hail& hail) {
                HailReply{ahead, ahead || other_root, firm < room().most, firm < room().audio_only});
 }
 
-void Slots::commit(Slot& slot, const Position& position, ByteView cursors) {
+void Slots::commit(Slot& slot, const Position& position, ByteView cursors, Page page) {
   if (slot.state > State::kCommitted) return;
+  slot.pages.resize(page.last + 1);
+  slot.pages[page.number].emplace(cursors.begin(), cursors.end());
+  Bytes joined;
+  for (const std::optional<Bytes>& part : slot.pages) {
+    if (!part) return;
+    joined.insert(joined.end(), part->begin(), part->end());
+  }
   slot.state = State::kCommitted;
   slot.position = position;
-  slot.cursors.assign(cursors.begin(), cursors.end());
+  slot.cursors = std::move(joined);
   any_committed_ = true;
   open_committed();
 }

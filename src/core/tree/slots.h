@@ -103,7 +103,7 @@ class Slots {
   void grant_at_once(MemberId child, const auto& ask, const Plea& plea);
   void make_room_for(MemberId child, const Plea& plea);
   void trade_a_leaf_for(MemberId orphan);
-  void commit(Slot& slot, const Position& position, ByteView cursors);
+  void commit(Slot& slot, const Position& position, ByteView cursors, Page page);
   void renew_lease(Slot& slot, Duration lease);
   void refuse(MemberId child, Generation generation, RefusalReason reason);
   void revoke(const Slot& slot, RefusalReason reason = RefusalReason::kNoSlot);
