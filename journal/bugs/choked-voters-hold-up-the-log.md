@@ -7,6 +7,6 @@
 **Cause.** The host needs the voters' replies, which wait or are dropped in their modems behind audio. `RightOfWay` pauses media only for a peer's own requests, and for a host of two.
 
 **What failed.** Letting every voter pause while its host cannot acknowledge. On real processes the lines took 3 to over 30 s in two runs with it, and 4 to 13 s in one without, so we undid it.
-The pauses last at most 800 ms, and these queues held 1.5 s. We did not try longer ones, or dropping audio at the sender.
+The pauses last at most 800 ms, and these queues held 1.5 s. We did not try longer ones. [Dropping audio at the sender](talker-floods-its-own-uplink.md) does not mend this story.
 
 **Test.** `KnownIssue.VotersWhoseAudioFillsTheirUplinksHoldUpNoLineOfTheHost`, an expected failure.

@@ -23,11 +23,16 @@ Giving up the root at once was worse than falling silent: its children waited fo
 win meetings with its successor, by the count of children that it no longer fed, and to depose it twice in 4 s. A deaf root now counts no members, so it yields. We first guessed that the
 verdict flickered, and gave it hysteresis, which changed nothing and was taken out.
 
-**Left.** A queue of under 1 s, or loss of under 70%, is still left to a planned transfer, which can be slow. When a path's
+**Short of deaf.** A sweep of stories found the rest. Loss moved no role, so a root that lost 60 to 85% stayed for good, and at 75% the others heard 73 to 93% of the talker.
+A deposed one could be made a parent. And behind a queue of 400 to 960 ms the transfer took 5 to 7 s, in which no audio was in time. Loss of half now counts as a lag, which the planner
+and the choice of root already avoid, and which is remembered while the verdict flickers. From 60%, or 350 ms of queue, the root hands over without the wait of 2.5 s and without seating its successor.
+Audio is whole again in about 3 s, or 5 s at loss of 60% or 90%. With the lag alone, and no hurry, the planned transfer at 90% could end after 6 s.
+
+**Left.** A root that loses just under half stays, and the others hear 96% or more. When a path's
 delay jumped by 2 s in one step, the deposed host took 8 s to say `disconnected`.
 
-**Tests.** `ADeafHost` in `tests/stories/deaf_host_test.cpp`, all six of which fail without the verdict. On real processes the
+**Tests.** `ADeafHost` in `tests/stories/deaf_host_test.cpp`. Its first two stories fail without the verdict, and the last two without the lag and the hurry. On real processes the
 throttled host now costs 1.5 s, and the others get all of the audio under the lossy one.
 
 **Cost.** A host with a download behind over a second of buffer is replaced with a gap, as if it had died. If everyone
-loses over 70%, the call has no root.
+loses over 70%, the call has no root. A hurried transfer can take over 300 ms.

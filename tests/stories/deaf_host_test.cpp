@@ -74,6 +74,29 @@ TEST_P(ADeafHost, ComesBackAsAMemberWhenItHearsAgain) {
   EXPECT_TRUE(call.settle());
 }
 
+TEST_P(ADeafHost, ThatStillHearsOneDatagramInThreeHandsOverAndFeedsNobody) {
+  call.lose(kEverything).to("m0").only_if([&](Reader) { return random.chance(0.66); });
+  call.run_for(8s);
+  const Time since = call.now();
+  call.run_for(20s);
+  EXPECT_NE(call.host(), "m0");
+  for (const std::string& name : all) EXPECT_NE(call.parent(name), "m0") << name;
+  expect_the_others_to_have_heard(since);
+}
+
+// The story ends before m0's own late audio would count, since the checker sees no rule.
+TEST_P(ADeafHost, WhoseDownlinkFillsToHalfASecondHandsOverAtOnce) {
+  for (int step = 0; step < 25; ++step) {
+    call.delay(kEverything, 20ms).to("m0");
+    call.run_for(20ms);
+  }
+  call.run_for(3500ms);
+  const Time since = call.now();
+  call.run_for(1400ms);
+  EXPECT_NE(call.host(), "m0");
+  expect_the_others_to_have_heard(since);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, ADeafHost, testing::Values(1, 2, 3));
 
 }  // namespace

@@ -11,6 +11,7 @@ constexpr Duration kCloseTogether = 300ms;
 constexpr Duration kStallAftermath = 500ms;
 // A gap in the numbers after this silence is an outage, not loss.
 constexpr Duration kOutage = 500ms;
+constexpr float kGapWeight = 1.F / 8;
 
 constexpr Duration kReceiptSpacing = 90ms;
 constexpr Duration kLongestWithoutReceipt = 260ms;
@@ -29,7 +30,10 @@ Duration Inflow::on_datagram(Time now, const Arrival& arrival, Downlink& downlin
     size_period_ends_ = now + kSizePeriod;
   }
   largest_ = std::max(largest_, static_cast<uint16_t>(arrival.wire_bytes));
-  if (arrival.gaps_are_loss) after_gap_ = arrival.advance > 1;
+  if (arrival.gaps_are_loss) {
+    after_gap_ = arrival.advance > 1;
+    gap_share_ += ((after_gap_ ? 1.F : 0.F) - gap_share_) * kGapWeight;
+  }
   size_t lost = 0;
   if (arrival.gaps_are_loss && now - last_arrival_ < kOutage) {
     lost = std::max<uint64_t>(arrival.advance, 1) - 1;

@@ -44,6 +44,8 @@ class Inflow {
   uint16_t lost() const { return lost_; }
   // Datagrams went missing just before the newest, even if that took a long silence.
   bool after_gap() const { return after_gap_; }
+  // The same for the last few datagrams, as a share.
+  float gap_share() const { return gap_share_; }
   // Unknown after a stall, whose backlog says nothing about the link's rate.
   std::optional<Duration> queue(Time now) const;
   Duration rise() const { return delay_.rise(); }
@@ -69,6 +71,7 @@ class Inflow {
   uint16_t lost_ = 0;
   uint16_t largest_ = 0;
   uint16_t earlier_largest_ = 0;
+  float gap_share_ = 0;
   bool after_gap_ = false;
   bool told_of_queue_ = false;
   bool told_to_yield_ = false;

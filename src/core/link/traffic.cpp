@@ -57,7 +57,8 @@ void Traffic::review() {
   const flow::Throttle& uplink = courier_.uplink().throttle;
   // Roles gain nothing by moving away from a queue that all share.
   const bool certain = uplink.queue().certain() && !uplink.crowded();
-  lag_.review(now, std::max(certain ? own.up_delay : own.up.value_or(Duration{}), own.down));
+  lag_.review(now, std::max({certain ? own.up_delay : own.up.value_or(Duration{}), own.down,
+                             uplink.crowded() ? Duration{} : hearing_.repair_delay()}));
   review_bottlenecks(own);
   courier_.downlink().crowded = uplink.in_a_crowd();
   if (uplink.crowded()) courier_.downlink().gauge.on_crowd(now);
@@ -300,7 +301,9 @@ void Traffic::revise_budget() {
              .congested = uplink.congested(),
              .crowded = uplink.crowded(),
              .wary = uplink.wary(),
-             .deaf = hearing_.deaf() && !uplink.crowded()};
+             .drops_audio = uplink.drops_audio(),
+             .deaf = hearing_.deaf() && !uplink.crowded(),
+             .hears_late = hearing_.late() && !uplink.crowded()};
 }
 
 }  // namespace lanternhall::link

@@ -114,10 +114,12 @@ struct Budget {
       0;  // to plan children by: only what can be relied on, but a crowd takes none
   uint32_t other_kbps = 0;  // of that, what control and forwarding have lately taken
   bool nearly_full = false;
-  bool congested = false;  // so redundancy would do harm
-  bool crowded = false;    // the call has lately overfilled a link that its members share
-  bool wary = false;       // or did so not long ago, and may be close to doing it again
+  bool congested = false;    // so redundancy would do harm
+  bool crowded = false;      // the call has lately overfilled a link that its members share
+  bool wary = false;         // or did so not long ago, and may be close to doing it again
+  bool drops_audio = false;  // audio and control are more than the uplink carries
   bool deaf = false;  // its downlink brings too little, or too late, to be the root or the host
+  bool hears_late = false;  // it brings much audio too late to be played
 
   // What first transmissions of media may take of one of those rates.
   uint32_t for_media(double whole_kbps) const {

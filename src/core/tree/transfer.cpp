@@ -172,6 +172,9 @@ bool Transfer::falls_short() const {
          !around_.can_take_in_the_call(around_.transport.self().profile);
 }
 
+// Everyone's audio is lost meanwhile, so a gap costs nothing.
+bool Transfer::must_hurry() const { return falls_short() || around_.transport.budget().hears_late; }
+
 // Than a root that falls short. The queue that the call has built would only move to an equal.
 bool Transfer::would_do_better(const Contact& member) const {
   const Profile& own = around_.transport.self().profile;
@@ -209,7 +212,7 @@ void Transfer::tick() {
     watch_.next_look = now + kReportInterval / 2;
     to = host_is_due() ? around_.log.host() : lasting_better();
   }
-  if (to != kNobody) role_.hand_over(to, falls_short());
+  if (to != kNobody) role_.hand_over(to, must_hurry());
 }
 
 // To go back moves everyone a second time, to a link that has just failed. So a host that stalled
@@ -265,7 +268,7 @@ MemberId Transfer::lasting_better() {
     return std::exp2(-map.remoteness(node) / kCostThatHalvesMerit);
   });
   watch_.outclassed_since = best != kNobody ? std::min(watch_.outclassed_since, now) : kNever;
-  return falls_short() || watch_.outclassed_since <= now - kOutclassedFor ? best : kNobody;
+  return must_hurry() || watch_.outclassed_since <= now - kOutclassedFor ? best : kNobody;
 }
 
 }  // namespace lanternhall::tree

@@ -53,6 +53,7 @@ class Transfer {
   MemberId choose_successor() const;
   bool is_better(MemberId member) const;
   bool falls_short() const;
+  bool must_hurry() const;
   bool would_do_better(const Contact& member) const;
   bool is_far(MemberId member) const;
   bool would_make_audio_late(MemberId member) const;
