@@ -6,9 +6,9 @@
 
 **Cause,** from the record and by reading. The host commits the relay's leave before the guest has the call, and the relay exits. Only seats hold a leaver back (`Detention::has_duties`), and carrying others' datagrams does not.
 
-**Fix.** The host holds back the leave of a member through which it reaches a voter, or, while it is going itself, anyone who stays. It tells that member so, which then waits as one with a seat does.
+**Fix.** The host holds back the leave of a member through which it reaches a voter that is leaving, or, while it is going itself, any voter or anyone who stays. It tells that member so, which then waits as one with a seat does.
 The next host does the same until the old one has stored the loss of its seat.
 
 **Test.** `LeavingRelay.AHostAndItsOnlyWayToTheThirdLeaveThatOneACall`, which was an expected failure.
 
-**Cost.** Such a relay's leave lasts as long as the hand-over. If the voter behind it finds no other path and keeps its seat, it takes the whole 2.6 s.
+**Cost.** Such a relay's leave lasts as long as the hand-over. The first form of the fix [held too many](relay-held-for-a-host-that-stays.md).

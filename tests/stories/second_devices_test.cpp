@@ -120,6 +120,28 @@ TEST_F(EmptyCompanion, AlsoOfAHostThatNeverGotTheBeginningOfTheCall) {
   EXPECT_THAT(call.chats("cy"), Contains("minutes"));
 }
 
+TEST_F(EmptyCompanion, IsNotOneThatOnlySleptWhileItsHostRestarted) {
+  call.join("ada");
+  chat(1000);
+  call.lose(control::MessageType::kFetch).only_if([](Reader body) {
+    body.fixed<control::MessageType>();
+    return read_as<control::Fetch>(body).purpose == control::Fetch::Purpose::kBackfill;
+  });
+  call.join("bo");
+  call.run_for(2s);
+  ASSERT_EQ(call.await(call.transfer_host("ada", "bo")), Answer::kAcked);
+  call.kill("bo");
+  call.pause("ada", 7s);
+  call.run_for(1s);
+  call.restart("bo");
+  call.run_for(6s);
+
+  ASSERT_EQ(call.await(call.chat("bo", "back"), 30s), Answer::kAcked);
+  call.run_for(3s);
+  for (const Applied& event : call.diary("ada").all<Applied>())
+    EXPECT_NE(event.kind, EventKind::kLeave);
+}
+
 // The guest is owed events that its host lacks.
 TEST_F(EmptyCompanion, AlsoOneThatJoinedBeforeAllThatItsHostHas) {
   call.join_all({"ada", "bo"});

@@ -79,8 +79,11 @@ bool Door::readmits(Entry join, const Knock& knock) {
   const MemberId id = join.author.member;
   const bool holds_up = !replication_.established() && store.council().size() == 2 &&
                         store.council().contains(join.author) && id != replica_.id();
-  if (!holds_up || knock.log.end.position != 0 || store.oldest() == 0 ||
-      replica_.snapshots.offer_for(id) || replica_.will_drop(id)) {
+  // A run that has joined says nothing of its log.
+  const bool is_empty =
+      knock.log.end.position == 0 && !replica_.whole_ledger().present(join.author);
+  if (!holds_up || !is_empty || store.oldest() == 0 || replica_.snapshots.offer_for(id) ||
+      replica_.will_drop(id)) {
     return false;
   }
   const Account* account = replica_.whole_ledger().account(id);

@@ -321,7 +321,10 @@ bool Seating::carries_seats(MemberId relay) const {
   return std::ranges::any_of(replication_.members(), [&](const Progress& member) {
     const Contact* contact = replica_.transport.find(member.run.member);
     if (!contact || contact->path != Path::kRelayed || contact->relay != relay) return false;
-    return (going && stays(member)) || (answering(member) && counts_on(member.run.member));
+    // Between two who both stay no seat moves, so the wait would only run out.
+    const bool seat_moves =
+        counts_on(member.run.member) && (going || member.fitness == Fitness::kLeaving);
+    return (going && stays(member)) || (answering(member) && seat_moves);
   });
 }
 
