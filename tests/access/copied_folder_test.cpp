@@ -443,6 +443,23 @@ TEST_F(CopiedFolderOfAPair, IsNotStoppedByAFirstRunThatCrashedWithThem) {
   EXPECT_TRUE(second.running()) << second.turned_away;
 }
 
+// Both meetings have the same events, or the world would fail the copy for its indexes.
+TEST(StaleCopy, ThatWentOnAndHasJustLeftDoesNotStopTheFolderThatMetEarlier) {
+  World call;
+  Device& first = call.join("ada");
+  first.leave();
+  Device& stale = call.copy_of(first);
+  for (Device* run : {&first, &stale}) {
+    call.run_for(1min);
+    run->start();
+    ASSERT_TRUE(run->connects(40s));
+    run->leave();
+  }
+  first.start();
+
+  EXPECT_TRUE(first.connects(40s));
+}
+
 // The world checks that no index names two events.
 TEST(TwoCopies, LeaveOneHostHoweverTheyStartAndWhateverIsLost) {
   for (uint64_t seed = 0; seed < 60; ++seed) {

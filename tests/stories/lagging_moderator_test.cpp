@@ -26,5 +26,28 @@ TEST(LaggingModerator, LeavesTheChairToAStandInUntilItHasCaughtUp) {
   EXPECT_EQ(call.await(call.order("bo", RequestKind::kMute, "di")), Answer::kRefused);
 }
 
+// The host hears from a member without a seat only every 2 s, so its last answer may be old.
+TEST(LaggingModerator, ANewcomerDoesNotPassForOneThatLagsBesideMutedGuests) {
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    SCOPED_TRACE(seed);
+    Story call({.seed = seed, .video_kbps = 0});
+    const Names guests = {"bo", "cy", "di", "ed", "flo", "gus"};
+    call.join("ada");
+    call.join_all(guests);
+    ASSERT_EQ(call.await(call.transfer_host("ada", "bo")), Answer::kAcked);
+    for (const std::string& guest : guests) {
+      ASSERT_EQ(call.await(call.chat(guest, "hello")), Answer::kAcked);
+      ASSERT_EQ(call.await(call.order("ada", RequestKind::kMute, guest)), Answer::kAcked);
+    }
+    call.run_for(3s);
+    call.join("hal", {.link = {.name = "near", .up_kbps = 2e3, .down_kbps = 1e5, .delay_ms = 0.1}});
+    ASSERT_EQ(call.await(call.chat("hal", "hello")), Answer::kAcked);
+    call.leave("ada");
+    call.run_for(5s);
+
+    EXPECT_EQ(call.await(call.order("hal", RequestKind::kUnmute, "di")), Answer::kAcked);
+  }
+}
+
 }  // namespace
 }  // namespace lanternhall::story

@@ -1,11 +1,15 @@
 #include "core/log/chair.h"
 
+#include <utility>
+
 namespace lanternhall::control {
 namespace {
 
 // Longer than it takes to open a page again.
 constexpr Duration kMissedAfter = 10s;
 constexpr Duration kSilentAfter = 1s;
+// Longer than a member without a seat goes unasked.
+constexpr Duration kTimeToCatchUp = 3s;
 
 }  // namespace
 
@@ -28,8 +32,9 @@ bool Chair::is_behind(const Member& member) const {
 
 Chair::Drawback Chair::drawback_of(const Member& guest) const {
   const Progress* progress = replication_.find(guest.id);
-  if ((progress && is_silent(*progress)) || is_away(guest) || is_behind(guest))
-    return Drawback::kAbsent;
+  const bool lags =
+      is_behind(guest) && replica_.ledger().account(guest.id)->incarnation <= overdue_;
+  if ((progress && is_silent(*progress)) || is_away(guest) || lags) return Drawback::kAbsent;
   Voice voice = progress ? progress->voice.value_or(Voice::kNone) : replica_.context.voice;
   // Bots write too, so that alone does not make it the equal of someone who speaks.
   if (replica_.ledger().account(guest.id)->last_request > 0) {
@@ -59,6 +64,10 @@ MemberId Chair::choose(bool missed) const {
 }
 
 void Chair::review() {
+  if (replica_.now() >= next_sample_) {
+    next_sample_ = replica_.now() + kTimeToCatchUp;
+    overdue_ = std::exchange(sampled_, replica_.ledger().applied());
+  }
   const Roster& roster = replica_.ledger().roster();
   const Member* sitting = roster.stand_in();
   bool attended = false;

@@ -28,6 +28,11 @@ class Chair {
   Replica& replica_;
   Replication& replication_;
   Time unattended_since_ = kNever;  // whoever may give orders has been away
+  // A newcomer's last answer may be from before its join, so only joins up to `overdue_` are
+  // judged.
+  Position overdue_ = 0;
+  Position sampled_ = 0;
+  Time next_sample_{};
 };
 
 }  // namespace lanternhall::control

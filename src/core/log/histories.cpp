@@ -187,14 +187,20 @@ std::optional<TwinWord> Histories::last_word() const {
   const HistoryId own = word.shared.written_in;
   const HistoryId asked = twins_history_.value_or(origin_.value_or(word.shared).written_in);
   word.holds = asked == own ? word.shared : holding_of(asked);
+  word.holds_origin = origin_ && word.holds == *origin_;
   return word;
 }
 
 void Histories::on_last_word(BootId boot, const TwinWord& twin) {
   const Reach own = reach_at(replica_.store.shared_end().position);
   const bool has_a_part = twin.part_of(own.written_in).value_or(Reach{}).end.position > 0;
+  const HistoryId parted_in = twin.holds.written_in;
+  const bool began_behind = twin.holds_origin && parted_in < own.written_in &&
+                            own.written_in < twin.shared.written_in &&
+                            holding_of(parted_in) >= twin.holds;
   // One that has only a part of this log went on from an old copy, and has no say.
-  if (holding_of(twin.shared.written_in) >= twin.shared || (has_a_part && !twin.has(own)))
+  const bool is_stale = began_behind || (has_a_part && !twin.has(own));
+  if (is_stale || holding_of(twin.shared.written_in) >= twin.shared)
     return roll_call_.on_last_word(boot);
   roll_call_.on_newer_twin(has_a_part);
 }

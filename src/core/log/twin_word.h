@@ -14,7 +14,8 @@ struct TwinWord {
   Reach holds;
   uint32_t name = 0;  // a hash
   bool hosts = false;
-  bool resumes = false;  // it is a restarted host of one or two
+  bool resumes = false;       // it is a restarted host of one or two
+  bool holds_origin = false;  // its own history began where `holds` ends
 
   // Nothing if the word does not say.
   std::optional<Reach> part_of(HistoryId history) const {
@@ -26,7 +27,8 @@ struct TwinWord {
   bool answers(const TwinWord& other) const { return part_of(other.shared.written_in).has_value(); }
   bool has(const Reach& log) const { return part_of(log.written_in) >= log; }
   static void fields(auto& self, auto& codec) {
-    codec(self.shared, self.whole, self.holds, self.name, self.hosts, self.resumes);
+    codec(self.shared, self.whole, self.holds, self.name, self.hosts, self.resumes,
+          self.holds_origin);
   }
 };
 
