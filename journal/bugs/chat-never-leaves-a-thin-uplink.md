@@ -15,4 +15,4 @@ to the measured rate was not tried: under 100 kbit/s the controller measures not
 
 **Cost.** Audio from such a link, which is late or partly lost already, has those gaps. No other peer pauses.
 
-**Left.** That audio still stood in the modem's queue, [until its pace followed the link](talker-floods-its-own-uplink.md).
+**Left.** That audio still stands in the modem's queue. Behind a queue of a second it is late for everyone, who do not say so.

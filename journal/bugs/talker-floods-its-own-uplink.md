@@ -1,4 +1,4 @@
-# A talker's audio stood in its own modem's queue
+# A talker's audio stood in its own modem's queue (open)
 
 **Found by** the stories of [a talker's chat on a thin uplink](chat-never-leaves-a-thin-uplink.md).
 
@@ -6,7 +6,7 @@
 
 **Cause.** Audio and control kept a pace of 300 kbit/s, whatever had been measured. A trial could drain the queue, and the pace then filled it again.
 
-**Fix.** `LeastPace` lowers that pace on strong evidence only: a second of excess behind a queue that already makes audio late, or two convictions of audio itself in 5 s. Audio that has
+**Tried, and undone.** In 8c1efdf `LeastPace` lowered that pace on strong evidence only: a second of excess behind a queue that already makes audio late, or two convictions of audio itself in 5 s. Audio that has
 waited 100 ms is then dropped, and the backup root gets none. Audio in time, once it has settled, with a second of queue:
 
 | audio, uplink in kbit/s | before | after |
@@ -20,9 +20,10 @@ waited 100 ms is then dropped, and the backup root gets none. Audio in time, onc
 **What failed.** The lower pace alone left 10 to 30% in time. The backlog moved from the modem to the sender, which dropped audio only at its deadline, so all of it went at the last moment.
 Judging by the mean excess of a second also took hold where a trial had just ended that excess, and cost the last row 4 points.
 
-**Left.** To notice two seconds of queue and drain them takes over 6 s: `KnownIssue.AudioThatFillsTwoSecondsOfQueueIsSoonInTimeAgain`. On 80 kbit/s in a call of six, receipts
-may come from only one member at a time, so that the queue is never placed. Where only the backup's copy does not fit, as in the fourth row, the queue still comes and goes.
+It did not mend two seconds of queue, which took over 6 s to notice and drain. On 80 kbit/s in a call of six, receipts may come from only one member at a time, so that the queue is never placed.
 
-**Tests.** `tests/stories/flooded_talker_test.cpp`.
+**Why it was undone.** The usual pace returned only 3 to 24 s after a cap had ended. Independent testing let a 5 Mbit/s line dip to 40 kbit/s for 3 s in every 12. Of the speech between the dips, on a whole and idle line,
+80%, 60% and then 40% arrived, where all had before. Over the whole run 49% was in time, against 81%. Each new dip passed for the peer's own relapse. Dips are far commoner than a line that is too thin for audio.
+A test of the return after a cap had failed, and was made easier: that was the warning. A fix must measure that the line is back, as with a train.
 
-**Cost.** After such a cap has ended, the usual pace returns in 3 s, or in up to 24 s after relapses. No train is sent meanwhile.
+**Test.** `KnownIssue.AudioThatFillsItsTalkersUplinkIsInTimeOrItsListenerSaysSo`, an expected failure.

@@ -30,28 +30,19 @@ TEST(KnownIssue, FiveWhoLeaveOnSlowDisksAndLongPathsLeaveTheSixthAHost) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answer, Answer::kAcked), "answer");
 }
 
-// To notice such a queue and to drain it takes over 6 s.
-void talk_into_two_seconds_of_queue(uint64_t seed) {
-  Story call({.seed = seed, .audio_kbps = 64, .video_kbps = 0});
+void talk_into_a_long_queue() {
+  Story call({.audio_kbps = 128, .video_kbps = 900});
   call.join("ada", {.link = kFibre});
-  call.join_all({"m0", "m1", "m2", "m3"});
   const LinkKind thin{
-      .name = "thin", .up_kbps = 80, .down_kbps = 20e3, .queue_ms = 2000, .delay_ms = 10};
+      .name = "thin", .up_kbps = 150, .down_kbps = 20e3, .queue_ms = 1000, .delay_ms = 10};
   call.arrive("di", {.link = thin, .claimed_kbps = 0});
   call.run_for(8s);
   call.give_floor("di");
   call.run_for(10s);
 }
 
-TEST(KnownIssue, AudioThatFillsTwoSecondsOfQueueIsSoonInTimeAgain) {
-  testing::TestPartResultArray violations;
-  {
-    const testing::ScopedFakeTestPartResultReporter reporter(&violations);
-    for (uint64_t seed = 1; seed <= 10; ++seed) talk_into_two_seconds_of_queue(seed);
-  }
-  for (int at = 0; at < violations.size(); ++at)
-    EXPECT_THAT(violations.GetTestPartResult(at).message(), testing::HasSubstr("no timely audio"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violations.size(), 0), "violations");
+TEST(KnownIssue, AudioThatFillsItsTalkersUplinkIsInTimeOrItsListenerSaysSo) {
+  EXPECT_NONFATAL_FAILURE(talk_into_a_long_queue(), "orphaned");
 }
 
 int late_lines_among_choked_voters() {

@@ -18,7 +18,6 @@ constexpr uint8_t kUplinkPatience = 2;
 void Bottleneck::review(Time now, const Evidence& evidence, Random& random) {
   if (now - padded_at < kReceiptsShowWithin) return throttle.rest(now);
   footing.on_delivered(now, evidence.outcomes.bytes);
-  throttle.review_least_pace(now, evidence);
   const uint32_t before_kbps = throttle.rate().kbps;
   if (!throttle.review(now, evidence)) return;
   ascent.on_cut(now, before_kbps, throttle, random);

@@ -74,7 +74,7 @@ bool Throttle::Trial::needs_audio_held() const {
          sent_kbps > std::max<double>(kLeastPaceKbps, carried_kbps() * kBeyondCarried);
 }
 
-bool Throttle::choked() const { return drops_audio() || (thin_.kbps() != kNoLimit && congested()); }
+bool Throttle::choked() const { return thin_.kbps() != kNoLimit && congested(); }
 
 bool Throttle::nearly_full() const { return sent_.kbps() > kFullUse * pacer_.kbps(); }
 
@@ -82,7 +82,7 @@ bool Throttle::is_deep_cut(double kbps) const { return kbps < rate_.kbps * kDeep
 
 bool Throttle::congested() const {
   return on_trial() || sharing() || in_a_crowd() || queue_.harm(reviewed_) > 0 ||
-         loss_.flooded(reviewed_) || loss_.pouring() || drops_audio();
+         loss_.flooded(reviewed_) || loss_.pouring();
 }
 
 // Shedding takes time, so gross overload waits only for a second look, not for the verdict.
@@ -99,13 +99,6 @@ void Throttle::measure_use(Time now) {
   if (trial_) trial_->drainable += scaled(span, std::max(1 - kbps / trial_->delivered_kbps, 0.));
   const bool saturated = sent_.kbps() > kSaturatedUse * pacer_.kbps() && !on_trial();
   saturated_since_ = saturated ? std::min(saturated_since_, now) : kNever;
-}
-
-void Throttle::review_least_pace(Time now, const Evidence& evidence) {
-  const std::optional<uint32_t> before = least_pace_.lowered_kbps();
-  if (const auto kbps = std::exchange(too_thin_kbps_, {})) least_pace_.on_overload(now, *kbps);
-  least_pace_.review(now, evidence, essential_.kbps(), loss_.random());
-  if (least_pace_.lowered_kbps() != before) apply_pace(now);
 }
 
 void Throttle::rest(Time now) {
@@ -231,7 +224,6 @@ void Throttle::begin_trial(Time now, Symptom symptom, const Evidence& evidence, 
                            .round_trip = evidence.round_trip,
                            .delivered_kbps = evidence.delivered_kbps,
                            .sent_kbps = sent_.kbps(),
-                           .essential_kbps = essential_.kbps(),
                            .least_delivered_kbps = evidence.delivered_kbps * kMostCorrection,
                            .slowness = thin ? 1 / std::max(draining, kLeastDrainingShare) : 1,
                            .random_loss = random_loss});
@@ -300,11 +292,7 @@ bool Throttle::judge_loss(Time now, Trial& trial, const Evidence& evidence) {
 
 // While a queue stands the link is never idle, so what it carried is its rate.
 void Throttle::convict(Time now, const Trial& trial) {
-  const bool again = now - std::exchange(convicted_at_, now) <= kOneEpisode;
-  if (!again) former_ = rate_;
-  if (again && trial.needs_audio_held() && trial.essential_kbps > trial.carried_kbps()) {
-    too_thin_kbps_ = trial.carried_kbps();
-  }
+  if (now - std::exchange(convicted_at_, now) > kOneEpisode) former_ = rate_;
   full_at_kbps_ = std::min(bounded(trial.carried_kbps()), rate_.pace_kbps);
   rate_.pace_kbps = bounded(full_at_kbps_ * kCut);
   rate_.kbps = std::min({rate_.kbps, rate_.pace_kbps, bounded(trial.delivered_kbps * kCut)});
@@ -344,9 +332,8 @@ void Throttle::apply_pace(Time now) {
   if (sharing()) kbps = std::min(kbps, bounded(share_kbps_ * kPaceBeyondShare));
   if (trial_) kbps = std::min(kbps, bounded(trial_->carried_kbps() * kCut));
   const bool drains = trial_ && trial_->needs_audio_held();
-  const uint32_t pace_kbps =
-      drains ? bounded(trial_->carried_kbps() * kShareThatDrains) : std::max(kbps, kLeastPaceKbps);
-  pacer_.set_rate(now, least_pace_.lowered_kbps().value_or(pace_kbps));
+  pacer_.set_rate(now, drains ? bounded(trial_->carried_kbps() * kShareThatDrains)
+                              : std::max(kbps, kLeastPaceKbps));
   const uint32_t lasting_kbps = std::min(kbps, rate_.kbps);
   const bool thin = lasting_kbps < kThinKbps && essential_.kbps() > lasting_kbps / 2.;
   thin_.set_rate(now, thin ? bounded(lasting_kbps * kThinUse) : kNoLimit);

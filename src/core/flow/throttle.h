@@ -1,7 +1,6 @@
 #pragma once
 
 #include "core/flow/crowd.h"
-#include "core/flow/least_pace.h"
 #include "core/flow/loss_watch.h"
 #include "core/flow/pacer.h"
 #include "core/flow/queue_watch.h"
@@ -19,7 +18,8 @@ class Throttle {
  public:
   static constexpr Duration kReviewInterval = 120ms;
   static constexpr uint32_t kLeastKbps = 100;
-  static constexpr uint32_t kLeastPaceKbps = LeastPace::kUsualKbps;
+  // Audio and control for a few members, which only a trial takes away, and briefly.
+  static constexpr uint32_t kLeastPaceKbps = 300;
 
   struct Rate {
     uint32_t kbps = 0;       // what gets through for long
@@ -70,13 +70,9 @@ class Throttle {
   bool congested() const;
   // And audio and control nearly fill it, so even audio's redundancy would.
   bool choked() const;
-  // They are more than it carries, so some audio must be left out.
-  bool drops_audio() const { return least_pace_.lowered_kbps().has_value(); }
 
   // Call about every kReviewInterval. True if it found the bottleneck overloaded.
   bool review(Time now, const Evidence& evidence);
-  // Before each review of an uplink, since audio waits for no other bottleneck.
-  void review_least_pace(Time now, const Evidence& evidence);
   // In place of a review, while the evidence is about some other bottleneck.
   void rest(Time now);
   // What trains have found.
@@ -94,9 +90,8 @@ class Throttle {
     Duration delay{};  // the longest, with what showed both ways
     Duration round_trip{};
     double delivered_kbps = 0;
-    double sent_kbps = 0;       // before it began
-    double essential_kbps = 0;  // of that
-    Duration drainable{};       // how much of a queue of its own the peer has made room for since
+    double sent_kbps = 0;  // before it began
+    Duration drainable{};  // how much of a queue of its own the peer has made room for since
     double least_delivered_kbps = 0;  // that later receipts may correct it to
     double slowness = 1;              // with which the queue drains, since audio and control go on
     float random_loss = 0;
@@ -149,8 +144,6 @@ class Throttle {
   double sent_when_shared_kbps_ = 0;
   uint32_t choked_kbps_ = kNoLimit;  // what got through a queue that audio cannot bear
   Crowd crowd_;
-  LeastPace least_pace_;
-  std::optional<double> too_thin_kbps_;  // what the last conviction has yet to tell it
 };
 
 }  // namespace lanternhall::flow

@@ -301,7 +301,6 @@ void Paths::adopt(Link& link, const Route& route) {
     link.punches_left = route.direct() ? 0 : kPunches;
   }
   contact.path = path;
-  contact.relay = route.relay;
   contact.least_round_trip = {};
   link.route = route;
   link.route_heard = link.answered_at = context_.now;

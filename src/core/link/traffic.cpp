@@ -301,7 +301,6 @@ void Traffic::revise_budget() {
              .congested = uplink.congested(),
              .crowded = uplink.crowded(),
              .wary = uplink.wary(),
-             .drops_audio = uplink.drops_audio(),
              .deaf = hearing_.deaf() && !uplink.crowded(),
              .hears_late = hearing_.late() && !uplink.crowded()};
 }

@@ -90,7 +90,6 @@ struct Contact {
   PublicKey key{};
   Profile profile;
   Path path = Path::kNone;
-  MemberId relay = kNobody;     // of a relayed path
   Duration round_trip = 100ms;  // smoothed
   Duration round_trip_spread = 25ms;
   Duration least_round_trip{};  // on the present direct path; 0 until measured
@@ -114,10 +113,9 @@ struct Budget {
       0;  // to plan children by: only what can be relied on, but a crowd takes none
   uint32_t other_kbps = 0;  // of that, what control and forwarding have lately taken
   bool nearly_full = false;
-  bool congested = false;    // so redundancy would do harm
-  bool crowded = false;      // the call has lately overfilled a link that its members share
-  bool wary = false;         // or did so not long ago, and may be close to doing it again
-  bool drops_audio = false;  // audio and control are more than the uplink carries
+  bool congested = false;  // so redundancy would do harm
+  bool crowded = false;    // the call has lately overfilled a link that its members share
+  bool wary = false;       // or did so not long ago, and may be close to doing it again
   bool deaf = false;  // its downlink brings too little, or too late, to be the root or the host
   bool hears_late = false;  // it brings much audio too late to be played
 

@@ -74,8 +74,7 @@ bool Admission::on_submit(const Contact& from, const Submit& submit) {
 // Nobody leaves the roster while they hold a seat, so that no departure costs the majority.
 bool Admission::clear_the_way(const Entry& request) {
   if (request.kind == EntryKind::kLeave) {
-    const MemberId leaver = request.author.member;
-    if (leaver != replica_.id()) return seating_.vacate(leaver) && !seating_.carries_seats(leaver);
+    if (request.author.member != replica_.id()) return seating_.vacate(request.author.member);
     return !seating_.anyone_stays() && seating_.seeing_off() == kNobody;
   }
   if (request.kind != EntryKind::kKick && request.kind != EntryKind::kReplaceInvite) return true;

@@ -30,8 +30,6 @@ class Attendance {
   Time resting_since() const { return resting_since_; }
   // Until when somebody is taken to stay in the call, going by its leaders' word.
   Time needed_until() const { return needed_until_; }
-  // The last host said that seats change hands by a path through this peer.
-  bool is_carrying() const { return carrying_; }
   // The number of the present rest until a host has released it, and otherwise 0.
   uint64_t unreleased_rest() const;
 
@@ -42,7 +40,6 @@ class Attendance {
   void on_released(uint64_t rest) { released_ = std::max(released_, rest); }
   void begin_leaving() { leaving_since_ = std::min(leaving_since_, context_.now); }
   void on_regard(bool needed, Duration round_trip);
-  void set_carrying(bool carrying) { carrying_ = carrying; }
   // A kick of this member waits. If that is not said again in time, the member stays after all.
   void dismiss_for(Duration time) {
     dismissed_until_ = std::max(dismissed_until_, context_.now + time);
@@ -60,7 +57,6 @@ class Attendance {
   Time resting_since_ = kNever;
   uint64_t rests_ = 0;
   uint64_t released_ = 0;
-  bool carrying_ = false;
 };
 
 }  // namespace lanternhall::control

@@ -29,7 +29,6 @@ void Detention::poll() {
 bool Detention::has_duties() const {
   const Store& store = replica_.store;
   return replica_.has_seat(replica_.id()) || store.third() == replica_.id() ||
-         replica_.attendance.is_carrying() ||
          (store.council().size() == 1 && store.durable() < store.council_position());
 }
 

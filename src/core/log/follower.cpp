@@ -26,8 +26,7 @@ void Follower::on_append(const Seat& leader, const Append& append) {
   }
   replica_.attendance.on_joined(append.incarnation);
   replica_.attendance.on_released(append.released);
-  const bool needed = append.regard >= Regard::kNeeded;
-  if (append.begun) replica_.attendance.set_carrying(append.regard == Regard::kCarries);
+  const bool needed = append.regard == Regard::kNeeded;
   if (needed || append.begun) replica_.attendance.on_regard(needed, replica_.post.round_trip(from));
   if (append.absences) replica_.host.keep_absences(*append.absences);
   if (append.regard == Regard::kUnheard) replica_.leader.on_unheard();

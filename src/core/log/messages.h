@@ -40,7 +40,6 @@ enum class Regard : uint8_t {
   kNone,
   kUnheard,  // it has not answered for seconds
   kNeeded,   // the call goes on, so if it leaves it should wait to be seen off
-  kCarries,  // the same, and seats change hands by a path that runs through it
 };
 
 // Leader to member: heartbeat, and for a voter entries.

@@ -320,7 +320,7 @@ Append Replication::heading_for(const Progress& member) const {
                 .begun = notice_ > 0,
                 .take_over = id == taking_over_ && member.matched == replica_.store.last(),
                 .commit = replica_.shared_commit(),
-                .regard = member.regard,
+                .regard = member.needed ? Regard::kNeeded : Regard::kNone,
                 .released = member.released};
   if (member.silent_since < replica_.now() - kUnheardAfter) append.regard = Regard::kUnheard;
   if (member.notice < notice_) {

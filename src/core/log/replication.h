@@ -41,7 +41,7 @@ struct Progress {
   Time unwanted_until = kLongAgo;  // its leave or kick waits for its seat to go
   Position overdue = 0;            // an entry that it has been slow to store, until it has that
   uint64_t released = 0;           // see Append
-  Regard regard = Regard::kNone;
+  bool needed = false;             // see Regard
 
   bool departing(Time now) const {
     return unwanted_until > now || fitness == Fitness::kResting || fitness == Fitness::kLeaving;

@@ -308,24 +308,11 @@ void Seating::detain_leavers() {
   if (detains || replica_.host.is_self())
     replica_.attendance.on_regard(detains, replica_.slowest_round_trip());
   for (Progress& member : members) {
-    member.regard = detains && answering(member) ? Regard::kNeeded : Regard::kNone;
-    if (member.regard == Regard::kNeeded && leaves(member)) {
-      if (carries_seats(member.run.member)) member.regard = Regard::kCarries;
+    member.needed = detains && answering(member);
+    if (member.needed && leaves(member)) {
       member.due = std::min(member.due, member.last_sent + kReviewInterval);
     }
   }
-}
-
-bool Seating::carries_seats(MemberId relay) const {
-  const bool going = replica_.attendance.intent() == Intent::kGoing;
-  return std::ranges::any_of(replication_.members(), [&](const Progress& member) {
-    const Contact* contact = replica_.transport.find(member.run.member);
-    if (!contact || contact->path != Path::kRelayed || contact->relay != relay) return false;
-    // Between two who both stay no seat moves, so the wait would only run out.
-    const bool seat_moves =
-        counts_on(member.run.member) && (going || member.fitness == Fitness::kLeaving);
-    return (going && stays(member)) || (answering(member) && seat_moves);
-  });
 }
 
 // Two voters could not resume from their disks without the third whom they name.

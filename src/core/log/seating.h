@@ -25,8 +25,6 @@ class Seating {
   void release(MemberId member, uint64_t rest);
   // The last companion, while it is given time to store the loss of its seat before it goes.
   MemberId seeing_off() const;
-  // The path to a voter runs through that member, or to someone who may have to succeed this host.
-  bool carries_seats(MemberId relay) const;
   // Tells those who leave, the leader among them, whether somebody stays who needs their seats.
   void detain_leavers();
   void poll(Alarm& alarm);

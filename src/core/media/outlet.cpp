@@ -238,7 +238,6 @@ Time Outlet::clear_at(const Hop& hop, Priority priority) const {
 }
 
 void Outlet::send_audio(Hop& hop) {
-  if (budget().drops_audio) hop.sender.drop_audio_backlog();
   while (hop.sender.has_waiting(Priority::kAudio) && is_clear(hop, Priority::kAudio)) {
     if (!hop.sender.vet_first(Priority::kAudio)) continue;
     send(hop, Priority::kAudio);

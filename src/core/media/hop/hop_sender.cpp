@@ -293,14 +293,6 @@ void HopSender::drop_video(MemberId speaker, VideoTrack track) {
   }
 }
 
-void HopSender::drop_audio_backlog() {
-  while (has_waiting(Priority::kAudio)) {
-    const Block* block = block_of(queue(Priority::kAudio).front());
-    if (block != nullptr && (block->echo || context_.now - block->opened <= kAudioBacklog)) return;
-    discard_first(Priority::kAudio);
-  }
-}
-
 Time HopSender::first_due(Priority priority) const {
   // Hops take turns with late video. A child that saw no progress would ask for a new keyframe.
   if (priority == Priority::kLate) return late_sent_at_;

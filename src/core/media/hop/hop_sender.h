@@ -27,8 +27,6 @@ class HopSender {
   void on_report(const Report& report, Scarcity scarcity);
   void drop_video();
   void drop_video(MemberId speaker, VideoTrack track);
-  // Where not all audio fits, the oldest would make the rest as late as itself.
-  void drop_audio_backlog();
   // Reports have stopped, so the frames that they have yet to cover cannot count on a resend.
   bool needs_insurance() const {
     return path_.overdue(context_.now) && insured_at_ < path_.last_report();
