@@ -1,0 +1,52 @@
+#include <gtest/gtest-spi.h>
+
+#include "lecture.h"
+
+// Still screens that wait for a keyframe, as their presenter cannot rule out a mute.
+namespace lanternhall::story {
+namespace {
+
+// Its encoder refines it once, so that a repeat has a frame before the last.
+check::Stamp show_slide_of_two_frames(Lecture& lecture) {
+  lecture.turn();
+  const check::Stamp keyframe = lecture.slide;
+  lecture.call.run_for(40ms);
+  lecture.turn(1, /*keyframe=*/false);
+  return keyframe;
+}
+
+TEST(KnownIssue, ASlideFromAnOutageComesInACallWithNoHost) {
+  Lecture lecture;
+  Story& call = lecture.call;
+  call.join("ed");
+  call.run_for(4s);
+  for (const char* lost : {"ada", "cy", "ed"}) call.kill(lost);
+  call.run_for(8s);
+  const check::Stamp before = show_slide_of_two_frames(lecture);
+  call.run_for(3s);
+  ASSERT_EQ(lecture.packets_at("di", before), before.parts);
+  call.partition({"bo"}, 2s);
+  call.run_for(100ms);
+  const check::Stamp slide = show_slide_of_two_frames(lecture);
+  call.run_for(20s);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lecture.packets_at("di", slide), slide.parts), "packets_at");
+}
+
+TEST(KnownIssue, AMuteThatEndedWhileItWasAwayHidesNoSlideOfAReturningPresenter) {
+  Lecture lecture;
+  Story& call = lecture.call;
+  call.leave("bo");
+  call.run_for(3s);
+  for (const RequestKind order : {RequestKind::kMute, RequestKind::kUnmute})
+    ASSERT_EQ(call.await(call.order("ada", order, "bo")), Answer::kAcked);
+  call.run_for(2s);
+  call.restart("bo");
+  const check::Stamp slide = show_slide_of_two_frames(lecture);
+  call.run_for(20s);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lecture.packets_at("di", slide), slide.parts), "packets_at");
+}
+
+}  // namespace
+}  // namespace lanternhall::story
