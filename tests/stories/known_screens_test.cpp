@@ -19,6 +19,7 @@ TEST(KnownIssue, ASlideFromAnOutageComesInACallWithNoHost) {
   Lecture lecture;
   Story& call = lecture.call;
   call.join("ed");
+  ASSERT_EQ(call.await(call.transfer_host("ada", "di")), Answer::kAcked);
   call.run_for(4s);
   for (const char* lost : {"ada", "cy", "ed"}) call.kill(lost);
   call.run_for(8s);

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <set>
 
 #include "support/story.h"
@@ -115,6 +117,48 @@ TEST(DyingSuccessor, WasTheHostForEveryoneOrForNobodyAndTheAnswerSaysWhich) {
     EXPECT_TRUE(answer == Answer::kAcked || !was_told_of_host(call, "bo", "bo"));
   }
   EXPECT_THAT(answers, testing::ElementsAre(Answer::kAcked, Answer::kRefused));
+}
+
+// Bo crashes at one moment after another, and is restarted at once.
+bool is_ever_refused_to_a_restarted_host() {
+  for (Duration after = 0ms; after <= 500ms; after += 10ms) {
+    Story call({.video_kbps = 0, .rtt_same_region_ms = 40});
+    call.join_all({"ada", "bo"});
+    call.run_for(5s);
+    const Ticket ticket = call.transfer_host("ada", "bo");
+    call.run_for(after);
+    call.kill("bo");
+    call.run_for(20ms);
+    call.restart("bo");
+    const Answer answer = call.await(ticket, 40s);
+    if (answer != Answer::kAcked && was_told_of_host(call, "ada", "bo")) return true;
+  }
+  return false;
+}
+
+TEST(RestartedSuccessor, DoesNotStandOnTheOrderThatItsLastRunWasGiven) {
+  Story call({.video_kbps = 0, .rtt_same_region_ms = 10});
+  call.join_all({"ada", "bo", "cy"});
+  call.run_for(5s);
+  bool ordered = false;
+  call.lose(control::MessageType::kAppend).to("bo").only_if([&ordered](Reader body) {
+    body.fixed<control::MessageType>();
+    return ordered |= read_as<control::Append>(body).take_over;
+  });
+  const Ticket ticket = call.transfer_host("ada", "bo");
+  ASSERT_TRUE(call.run_until([&] { return ordered; }));
+  call.kill("bo");
+  call.heal();
+  call.mark();
+  call.restart("bo");
+
+  // The new run is crowned and seated, and only then told to stand.
+  EXPECT_EQ(call.await(ticket), Answer::kAcked);
+  EXPECT_EQ(call.count("bo", TraceKind::kStood), 1U);
+}
+
+TEST(KnownIssue, ATransferIsNotRefusedIfItsSuccessorResumesThePair) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_ever_refused_to_a_restarted_host()), "is_ever_refused");
 }
 
 enum class Mishap : uint8_t { kAsksToSleep, kLeaves, kStalls };

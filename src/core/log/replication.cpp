@@ -139,8 +139,9 @@ void Replication::announce(const MemberList& succession) {
 }
 
 void Replication::order_take_over(MemberId member) {
-  taking_over_ = member;
-  if (Progress* successor = find(member)) prod(*successor);
+  Progress* successor = find(member);
+  taking_over_ = successor ? std::optional(successor->run) : std::nullopt;
+  if (successor) prod(*successor);
 }
 
 void Replication::append(ByteView body) {
@@ -267,7 +268,7 @@ void Replication::take_progress(Progress& member, const AppendReply& reply) {
     if (member.close && window_was_full && member.sent_through < sendable_through(member)) {
       member.due = now;
     }
-    if (member.run.member == taking_over_) prod(member);
+    if (member.run == taking_over_) prod(member);
   } else if (reply.rejected == member.resume_after && reply.rejected > member.matched &&
              member.close && !far_behind(reply.try_after)) {
     member.resume_after = std::clamp(reply.try_after, member.matched, reply.rejected - 1);
@@ -311,14 +312,13 @@ void Replication::poll(Alarm& alarm) {
 }
 
 Append Replication::heading_for(const Progress& member) const {
-  const MemberId id = member.run.member;
   Append append{.term = term_,
                 .stamp = replica_.stamp(),
                 .close = member.close,
                 .majority_age = replica_.host.age(),
                 .host_root = replica_.host.root(),
                 .begun = notice_ > 0,
-                .take_over = id == taking_over_ && member.matched == replica_.store.last(),
+                .take_over = member.run == taking_over_ && member.matched == replica_.store.last(),
                 .commit = replica_.shared_commit(),
                 .regard = member.needed ? Regard::kNeeded : Regard::kNone,
                 .released = member.released};

@@ -122,7 +122,7 @@ class Replication {
   Position durable_at_last_poll_ = 0;
   uint64_t notice_ = 0;
   uint64_t newest_heir_notice_ = 0;
-  MemberId taking_over_ = kNobody;
+  std::optional<Seat> taking_over_;    // a later run would not know what it stands for
   MemberId last_companion_ = kNobody;  // while the council is of one, and came from one of two
 };
 
