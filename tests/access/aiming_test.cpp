@@ -123,6 +123,30 @@ TEST_F(Aiming, AMuteOfAFormerNameHoldsForItsNextHolder) {
   EXPECT_TRUE(is_muted(call.join(kComposed)));
 }
 
+// It reaches the host while the leave of the name's new holder, who makes it void, is uncommitted.
+TEST(DelayedKick, ThatALeaveMakesValidChangesTheInvite) {
+  World call;
+  call.gather(4);
+  Device& moderator = call[3];
+  ASSERT_TRUE(call[0].is_acked(call[0].request(RequestKind::kPromote, "m3")));
+  come_back_as(call.join("sam"), "max");
+  call.run_for(1s);
+  const RequestId kick = moderator.request(RequestKind::kKick, "sam");
+  call.run_for(100ms);  // until it has made sure that the name has no new holder
+  moderator.offline = true;
+  Device& sam = call.join("sam");
+  for (const size_t member : {1, 2}) call[member].disk_full = true;
+  sam.begin_to_leave();
+  call.run_for(100ms);
+  moderator.offline = false;
+  call.run_for(1500ms);
+  for (const size_t member : {1, 2}) call[member].disk_full = false;
+
+  ASSERT_TRUE(moderator.is_acked(kick));
+  call.run_for(2s);
+  EXPECT_TRUE(call[0].invite.code);
+}
+
 TEST(DelayedUnmute, FreesADeviceThatItsAuthorHasNotSeen) {
   EXPECT_FALSE(phone_stays_muted("bo", "bo"));
 }

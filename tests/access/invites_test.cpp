@@ -74,6 +74,12 @@ class ReplacedInvite : public testing::Test {
     return word && !word->card;
   }
 
+  static bool has_stored(const Device& device, const Secret& secret) {
+    return std::ranges::any_of(device.disk.records, [&](const auto& record) {
+      return !std::ranges::search(record, secret).empty();
+    });
+  }
+
   void kick(const std::string& name) {
     ASSERT_TRUE(call[0].is_acked(call[0].request(RequestKind::kKick, name)));
     call.run_for(500ms);
@@ -312,6 +318,54 @@ TEST_F(ReplacedInvite, IsNeededByAGuestWhoHadSaidGoodbye) {
   call[2].other_secrets = {first.secret};
   call[2].start();
   expect_back(call[2]);
+}
+
+// The whole log fits in the one datagram with which members compare theirs.
+TEST_F(ReplacedInvite, IsNotToldToAGuestWhoHadSaidGoodbyeByAMemberThatSlept) {
+  gather(4);
+  Device& guest = call[3];
+  guest.leave();
+  call.run_for(2s);
+  call[1].asleep = true;
+  call.run_for(1500ms);
+  replace();
+  call.run_for(1s);
+  guest.start();
+  call.run_for(4s);
+  call[1].asleep = false;
+  call.run_for(15s);
+  EXPECT_FALSE(has_stored(guest, current.secret));
+
+  guest.start();
+  EXPECT_FALSE(guest.connects(15s));
+  EXPECT_EQ(guest.invite, first);
+}
+
+TEST_F(ReplacedInvite, IsNotAskedOfAGuestWhoCameBackSinceByAHostThatStartedFromASnapshot) {
+  gather(4);
+  Device& guest = call[3];
+  guest.kill();
+  call.run_for(1min);
+  replace();
+  guest.start();
+  expect_back(guest);
+  guest.leave();
+  for (int line = 0; line < 700; ++line)
+    ASSERT_TRUE(call[0].is_acked(call[0].chat(std::to_string(line) + std::string(400, '.'))));
+  ASSERT_TRUE(call[0].is_acked(call[0].request(RequestKind::kPromote, "m2")));
+  for (const size_t member : {0, 1, 2}) call[member].start();
+  for (const size_t member : {0, 1, 2}) expect_back(call[member]);
+  call[2].leave();
+  call.run_for(1min);
+
+  // It meets a moderator under the first invite.
+  guest.disk = {};
+  guest.invite = call[2].invite = first;
+  call[2].disk = {};
+  guest.start();
+  call.run_for(6s);
+  call[2].start();
+  EXPECT_TRUE(guest.connects(30s)) << guest.turned_away;
 }
 
 // One reply of the rendezvous has no room for all who wait.

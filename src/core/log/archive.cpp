@@ -11,11 +11,10 @@ constexpr size_t kMostUrgentBytes = 4 * kEntriesBudget;
 }  // namespace
 
 // A restarted leader has applied only its snapshot, which may be from before a voter's join. It can
-// apply no more until that voter has caught up. A guest who has lapsed would read the new secret.
+// apply no more until that voter has caught up.
 bool Archive::may_read(MemberId member) const {
   const bool votes = replica_.leader.is_self() && seat_of(replica_.store.council(), member);
-  const Ledger& ledger = replica_.ledger();
-  return votes || (ledger.may_read(member) && !ledger.has_lapsed(member));
+  return votes || replica_.ledger().may_read(member);
 }
 
 void Archive::on_fetch(const Contact& from, const Fetch& fetch) {

@@ -48,7 +48,8 @@ const Seat* seat_of(const Council& council, MemberId member) {
 bool bears_on_orders(const Entry& entry) {
   return entry.kind == EntryKind::kKick || entry.kind == EntryKind::kPromote ||
          entry.kind == EntryKind::kSuccession || entry.kind == EntryKind::kStandIn ||
-         entry.kind == EntryKind::kJoin || entry.kind == EntryKind::kCarriedKick;
+         entry.kind == EntryKind::kJoin || entry.kind == EntryKind::kCarriedKick ||
+         entry.kind == EntryKind::kLeave || entry.kind == EntryKind::kExpire;
 }
 
 Bytes encode(const Entry& entry) {

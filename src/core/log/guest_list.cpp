@@ -57,9 +57,9 @@ Acquaintance GuestList::acquaintance(MemberId member, bool caught_up) const {
   const Ledger& ledger = caught_up ? replica_.ledger() : replica_.whole_ledger();
   if (!ledger.account(member)) return caught_up ? Acquaintance::kStranger : Acquaintance::kUnknown;
   // A kick that is only held may need its target's vote to be settled.
-  return ledger.may_read(member) || (!caught_up && replica_.has_seat(member))
-             ? Acquaintance::kMember
-             : Acquaintance::kKicked;
+  const bool kicked = caught_up ? ledger.account(member)->presence == Presence::kKicked
+                                : replica_.has_kicked(member) && !replica_.has_seat(member);
+  return kicked ? Acquaintance::kKicked : Acquaintance::kMember;
 }
 
 bool GuestList::may_be_back(MemberId member, bool caught_up) const {

@@ -71,6 +71,7 @@ void Herald::leave_to_archive(MemberId member) {
 }
 
 void Herald::send_farewell(MemberId member) {
+  if (!replica_.ledger().may_read_to_its_removal(member)) return;
   const News news = replica_.news();
   const Position through = news.commit.position;
   Position after = replica_.store.first_within(kMostUnaskedBytes, commit_of(member), through);

@@ -7,7 +7,6 @@ namespace {
 
 constexpr size_t kMostAccounts = 1024;
 constexpr size_t kMostFormerNames = 1024;
-constexpr size_t kMostRetiredSecrets = 1024;
 constexpr size_t kMostReplacedRuns = 256;
 
 }  // namespace
@@ -86,18 +85,24 @@ const Account* Ledger::target_of(const Entry& order) const {
 }
 
 bool Ledger::is_owed_invite(MemberId member) const {
-  return may_read(member) &&
-         (account(member)->keeps_name() || present_at_replacement_.contains(member));
+  const Account* found = account(member);
+  return found && found->presence != Presence::kKicked &&
+         (found->keeps_name() || present_at_replacement_.contains(member));
 }
 
 bool Ledger::has_lapsed(MemberId member) const {
-  return secret_ && may_read(member) && !is_owed_invite(member) &&
-         !joined_since_replacement_.contains(member);
+  const Account* found = account(member);
+  return secret_ && found && found->presence == Presence::kLeft && !is_owed_invite(member) &&
+         !gone_since_replacement_.contains(member);
 }
 
 bool Ledger::may_read(MemberId member) const {
   const Account* found = account(member);
-  return found && found->presence != Presence::kKicked;
+  return found && found->presence != Presence::kKicked && !has_lapsed(member);
+}
+
+bool Ledger::may_read_to_its_removal(MemberId member) const {
+  return !secret_ || gone_since_replacement_.contains(member);
 }
 
 Verdict Ledger::judge_join(const Entry& join) const {
@@ -191,7 +196,6 @@ Outcome Ledger::apply_join(const Entry& join) {
   joined.key = join.key;
   joined.incarnation = applied_;
   joined.presence = Presence::kPresent;
-  if (secret_) joined_since_replacement_.insert(join.author.member);
   publish(joined);
   if (!restarted) outcome.event = next_event(EventKind::kJoin, joined);
   if (accounts_.size() > kMostAccounts) forget_longest_gone();
@@ -249,6 +253,7 @@ void Ledger::end_stand_in() {
 
 void Ledger::remove(Account& account, Presence why) {
   if (account.member.stand_in) end_stand_in();
+  if (secret_ && roster_.find(account.member.id)) gone_since_replacement_.insert(account.member.id);
   account.presence = why;
   publish(account);
 }
@@ -320,7 +325,7 @@ void Ledger::replace_secret(const Entry& order) {
   }
   secret_ = order.secret;
   present_at_replacement_.clear();
-  joined_since_replacement_.clear();
+  gone_since_replacement_.clear();
   for (const Member& member : roster_.members()) present_at_replacement_.insert(member.id);
 }
 
@@ -372,7 +377,7 @@ void Ledger::forget_longest_gone() {
   if (std::get<0>(claim(*weakest))) return;
   lost_their_names_.erase(weakest->first);
   present_at_replacement_.erase(weakest->first);
-  joined_since_replacement_.erase(weakest->first);
+  gone_since_replacement_.erase(weakest->first);
   accounts_.erase(weakest);
 }
 
@@ -398,8 +403,8 @@ StoredSnapshot Ledger::snapshot(Term term) const {
   return snapshot;
 }
 
-// What no account can begin with marks the end of them. Older snapshots stop there, or after the
-// stand-in.
+// What no account can begin with marks the end of them. Older snapshots stop there, after the
+// stand-in, or before the last list.
 void Ledger::write_additions(Writer& out) const {
   const Member* sitting = roster_.stand_in();
   Encoder{out}(kNobody, sitting ? sitting->id : kNobody, uint64_t{retired_secrets_.size()});
@@ -408,10 +413,13 @@ void Ledger::write_additions(Writer& out) const {
   for (const FormerName& former : former_names_) {
     Encoder{out}(former.member, former.joined, former.muted, std::string_view(former.name));
   }
-  for (const std::set<MemberId>* members : {&lost_their_names_, &present_at_replacement_}) {
-    out.varint(members->size());
-    for (const MemberId member : *members) out.fixed(member);
-  }
+  const auto write = [&](const std::set<MemberId>& members) {
+    out.varint(members.size());
+    for (const MemberId member : members) out.fixed(member);
+  };
+  write(lost_their_names_);
+  write(present_at_replacement_);
+  if (!gone_since_replacement_.empty()) write(gone_since_replacement_);
 }
 
 void Ledger::read_additions(Reader& in) {
@@ -431,10 +439,13 @@ void Ledger::read_additions(Reader& in) {
     former.name = in.text();
     if (former.name.size() > kMaxNameBytes) in.fail();
   }
-  for (std::set<MemberId>* members : {&lost_their_names_, &present_at_replacement_}) {
+  const auto read = [&](std::set<MemberId>& members) {
     for (uint64_t left = in.varint_up_to(accounts_.size()); left > 0; --left)
-      members->insert(in.fixed<MemberId>());
-  }
+      members.insert(in.fixed<MemberId>());
+  };
+  read(lost_their_names_);
+  read(present_at_replacement_);
+  if (in.remaining() > 0) read(gone_since_replacement_);
 }
 
 bool Ledger::restore(const StoredSnapshot& snapshot) {

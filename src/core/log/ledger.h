@@ -12,6 +12,7 @@ namespace lanternhall::control {
 // Leaves the links room for newcomers who must be told that the call is full.
 inline constexpr size_t kMemberLimit = kMaxMembers - 10;
 inline constexpr size_t kPlacesForModerators = 5;  // beyond that
+inline constexpr size_t kMostRetiredSecrets = 1024;
 
 enum class Verdict : uint8_t {
   kAccepted,
@@ -131,11 +132,12 @@ class Ledger {
   }
   // It has every right to the present invite, though it may hold an earlier one.
   bool is_owed_invite(MemberId member) const;
-  // A guest who said goodbye before the invite was replaced. After a snapshot has been restored, so
-  // seems one who came and went since.
+  // A guest who said goodbye before the invite was replaced.
   bool has_lapsed(MemberId member) const;
-  // It has been a member, and has not been kicked.
+  // It has been a member, has not been kicked, and has not lapsed: the log holds the new secret.
   bool may_read(MemberId member) const;
+  // One who has just been removed may be sent the log that far, if it was in the call.
+  bool may_read_to_its_removal(MemberId member) const;
 
  private:
   // The same, going only by each member's latest name, as stored orders do.
@@ -167,11 +169,11 @@ class Ledger {
 
   const Transport* transport_;
   std::map<MemberId, Account> accounts_;
-  std::vector<ReplacedRun> replaced_;            // oldest first
-  std::vector<FormerName> former_names_;         // likewise
-  std::set<MemberId> lost_their_names_;          // to a later join, while they were gone
-  std::set<MemberId> present_at_replacement_;    // the last
-  std::set<MemberId> joined_since_replacement_;  // in no snapshot, so no verdict rests on it
+  std::vector<ReplacedRun> replaced_;          // oldest first
+  std::vector<FormerName> former_names_;       // likewise
+  std::set<MemberId> lost_their_names_;        // to a later join, while they were gone
+  std::set<MemberId> present_at_replacement_;  // the last
+  std::set<MemberId> gone_since_replacement_;  // not in older snapshots, so no verdict rests on it
   Roster roster_;
   Summary summary_;  // but for its end
   std::optional<Secret> secret_;
