@@ -252,6 +252,27 @@ def test_an_invite_lets_in_a_newcomer_and_a_member_who_left_but_not_one_who_was_
     assert not kicked.events("state", state="connected")
 
 
+def test_a_moderator_is_found_with_a_first_invite_that_was_replaced_before_the_upgrade(
+    call: Call, network: ImpairedNetwork
+) -> None:
+    """That release did not log the first secret, so only the members' profiles hold it."""
+    ada, bo, *guests = resume(call, unpack("91dfc48", "five_with_orders", call))
+    chat_and_leave(ada, 0)
+    for file in (call.folder / "ada").glob("state.db*"):
+        file.unlink()
+    bo.request("replace_invite").acked()
+    index = bo.chat().acked()["index"]
+    for peer in bo, *guests:
+        peer.wait_for("applied", index=index)
+        chat_and_leave(peer, 0)
+    for peer in bo, *guests:
+        call.restart(peer)
+    bo.chat().acked()
+
+    call.restart(ada)
+    bo.wait_for("applied", index=ada.chat().acked()["index"])
+
+
 @each_release
 def test_start_resumes_a_call_that_crashed(
     call: Call, network: ImpairedNetwork, release: str

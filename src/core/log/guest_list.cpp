@@ -69,10 +69,15 @@ bool GuestList::may_be_back(MemberId member, bool caught_up) const {
 std::vector<Secret> GuestList::retired_in(const Ledger& ledger) const {
   const PeerConfig& config = replica_.context.config;
   std::vector<Secret> retired = ledger.retired_secrets();
+  // These are newest first. Each that the log lacks goes before its successor.
+  auto successor = retired.end();
   for (const Secret& secret : config.other_secrets) {
-    if (std::ranges::count(retired, secret) == 0) retired.push_back(secret);
+    const auto logged = std::ranges::find(retired, secret);
+    successor = logged != retired.end() ? logged : retired.insert(successor, secret);
   }
   std::erase(retired, config.call_secret);
+  if (retired.size() > kMostRetiredSecrets)
+    retired.erase(retired.begin(), retired.end() - kMostRetiredSecrets);
   return retired;
 }
 

@@ -129,11 +129,11 @@ Secret identity_for(const StateFolder& folder, const fs::path& file, const Store
   return identity;
 }
 
-// The stored secret comes first, since the given one may be outdated. After a power cut in the
-// middle of a replacement, other members may have only the one before the last.
+// Newest first, and the stored one too, since the given one may be outdated. The log may lack any
+// of them: releases up to 0.3 logged no first secret, and kept no replaced one in a snapshot.
 std::vector<Secret> known_secrets(const StoredProfile& profile) {
   std::vector<Secret> secrets{profile.invite.secret};
-  if (!profile.retired.empty()) secrets.push_back(profile.retired.back());
+  secrets.insert(secrets.end(), profile.retired.rbegin(), profile.retired.rend());
   return secrets;
 }
 
