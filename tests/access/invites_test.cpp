@@ -76,7 +76,8 @@ class ReplacedInvite : public testing::Test {
 
   static bool has_stored(const Device& device, const Secret& secret) {
     return std::ranges::any_of(device.disk.records, [&](const auto& record) {
-      return !std::ranges::search(record, secret).empty();
+      return std::search(record.begin(), record.end(), secret.begin(), secret.end()) !=
+             record.end();
     });
   }
 
@@ -367,6 +368,37 @@ TEST_F(ReplacedInvite, IsNotAskedOfAGuestWhoCameBackSinceByAHostThatStartedFromA
   call[2].start();
   EXPECT_TRUE(guest.connects(30s)) << guest.turned_away;
 }
+
+class UncommittedKick : public ReplacedInvite, public testing::WithParamInterface<RequestKind> {};
+
+TEST_P(UncommittedKick, DoesNotKeepItsAuthorFromItsTargetOnceTheInviteHasChanged) {
+  gather(4);
+  std::vector<Device*> others{&call[1], &call[2], &call[3]};
+  std::stable_partition(others.begin(), others.end(),
+                        [](const Device* one) { return !one->stats().voter; });
+  Device& target = *others[0];
+  Device& moderator = *others[1];
+  ASSERT_TRUE(call[0].is_acked(call[0].request(RequestKind::kPromote, moderator.name)));
+  call.run_for(1s);
+  call[0].offline = true;
+  call[0].request(RequestKind::kKick, target.name);
+  call.run_for(2s);
+  call[0].kill();
+  call[0].offline = false;
+  const std::string whom = GetParam() == RequestKind::kKick ? others[2]->name : "";
+  ASSERT_TRUE(moderator.is_acked(moderator.request(GetParam(), whom), 20s));
+  call.run_for(1s);
+  current = moderator.invite;
+  if (others[2]->running()) others[2]->leave();
+  moderator.leave();
+  call.run_for(1min);
+
+  call[0].start();
+  expect_back(call[0]);
+}
+
+INSTANTIATE_TEST_SUITE_P(Changes, UncommittedKick,
+                         testing::Values(RequestKind::kReplaceInvite, RequestKind::kKick));
 
 // One reply of the rendezvous has no room for all who wait.
 class CrowdedInvite : public ReplacedInvite, public testing::WithParamInterface<size_t> {};

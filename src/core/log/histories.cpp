@@ -97,7 +97,10 @@ Histories::Outcome Histories::judge(MemberId from, const Ancestry& theirs) {
   if (parting ? parting->fits(store.end()) : store.last() == 0) {
     return is_drawn_to(theirs) ? Outcome::kFollowed : Outcome::kStay;
   }
-  if (!gives_way(parting, theirs) || replica_.has_kicked(from)) return Outcome::kStay;
+  if (!gives_way(parting, theirs)) return Outcome::kStay;
+  // Stopping is for good, so even a kick that is in doubt bars its target from causing that.
+  const Account* account = replica_.whole_ledger().account(from);
+  if (account && account->presence == Presence::kKicked) return Outcome::kStay;
   // After a crash, a folder may call entries unshared that were acknowledged at the last moment.
   const bool knows_what_it_shared = replica_.leader.is_self() && !origin_;
   return knows_what_it_shared && parting && parting->fits(store.shared_end()) ? Outcome::kCede

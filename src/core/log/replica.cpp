@@ -13,18 +13,33 @@ Replica::Replica(Context& shared, Transport& links, const StoredState& stored)
 
 const Ledger& Replica::whole_ledger() {
   if (ledger_.applied() == store.last()) return ledger_;
-  if (std::exchange(whole_ledger_end_, store.end()) != store.end() || !whole_ledger_) {
-    whole_ledger_ = std::make_unique<Ledger>(ledger_);
-    while (whole_ledger_->applied() < store.last()) {
-      whole_ledger_->apply(store.entry_at(whole_ledger_->applied() + 1));
-    }
-  }
+  if (std::exchange(whole_ledger_end_, store.end()) != store.end() || !whole_ledger_)
+    build_whole_ledger();
   return *whole_ledger_;
 }
 
+// A host appends a kick or a replacement only once all earlier kicks are committed. So only the
+// last can be in doubt, and not if this peer has applied it: it would hold a newer code.
+void Replica::build_whole_ledger() {
+  const std::optional<Secret>& own_code = context.config.invite_code;
+  bool holds_earlier_code = !own_code || own_code == ledger_.invite_code();
+  whole_ledger_ = std::make_unique<Ledger>(ledger_);
+  kicked_in_doubt_ = kNobody;
+  while (whole_ledger_->applied() < store.last()) {
+    const Entry entry = store.entry_at(whole_ledger_->applied() + 1);
+    const Outcome outcome = whole_ledger_->apply(entry);
+    if (entry.kind == EntryKind::kInviteCode) holds_earlier_code |= own_code == entry.secret;
+    if (entry.kind == EntryKind::kKick || entry.kind == EntryKind::kReplaceInvite)
+      kicked_in_doubt_ = holds_earlier_code ? outcome.subject : kNobody;
+  }
+}
+
 bool Replica::has_kicked(MemberId member) {
-  const Account* account = whole_ledger().account(member);
-  return account && account->presence == Presence::kKicked;
+  const auto is_kicked_in = [member](const Ledger& ledger) {
+    const Account* account = ledger.account(member);
+    return account && account->presence == Presence::kKicked;
+  };
+  return is_kicked_in(ledger_) || (is_kicked_in(whole_ledger()) && member != kicked_in_doubt_);
 }
 
 Seat Replica::counted_run(MemberId elector) {

@@ -34,6 +34,7 @@ class Replica {
   // The ledger as it would be if the whole log were committed. After a restart, none is known to
   // be.
   const Ledger& whole_ledger();
+  // By the whole log, but for a kick that may never have been committed.
   bool has_kicked(MemberId member);
   // The run of an elector that has its seat. For the third of a council of two, its last to join.
   Seat counted_run(MemberId elector);
@@ -87,10 +88,13 @@ class Replica {
   Post post{context, transport, store};
 
  private:
+  void build_whole_ledger();
+
   Ledger ledger_{transport};
   Position commit_ = 0;
   std::unique_ptr<Ledger> whole_ledger_;
   LogEnd whole_ledger_end_;
+  MemberId kicked_in_doubt_ = kNobody;  // in `whole_ledger_`
 };
 
 }  // namespace lanternhall::control
