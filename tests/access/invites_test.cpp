@@ -369,6 +369,18 @@ TEST_F(ReplacedInvite, IsNotAskedOfAGuestWhoCameBackSinceByAHostThatStartedFromA
   EXPECT_TRUE(guest.connects(30s)) << guest.turned_away;
 }
 
+TEST_F(ReplacedInvite, DoesNotHideAVoterWithAnEmptyFolderFromTheOnlyLogThatHoldsIt) {
+  gather(3);
+  const StoredState before = call[0].disk;
+  replace();
+  for (const size_t member : {0, 1, 2}) call[member].kill();
+  call[0].disk = before;
+  call[2].disk = {};
+  call[0].invite = call[1].invite = first;
+  for (const size_t member : {0, 1, 2}) call[member].start();
+  for (const size_t member : {0, 1, 2}) expect_back(call[member]);
+}
+
 class UncommittedKick : public ReplacedInvite, public testing::WithParamInterface<RequestKind> {};
 
 TEST_P(UncommittedKick, DoesNotKeepItsAuthorFromItsTargetOnceTheInviteHasChanged) {

@@ -157,8 +157,10 @@ std::optional<Word> OtherInvites::open(const Letters::Envelope& envelope, ByteVi
 void OtherInvites::write_to(const Lookup& lookup, const Letters::Envelope& envelope,
                             ByteView veil) {
   const std::optional<Word> word = open(envelope, veil);
-  if (word && word->version == kWireVersion && is_sought(lookup, word->key) &&
-      (lookup.members_only || !word->lacks_log))
+  if (!word || word->version != kWireVersion) return;
+  // The likely secret may be a replaced one, so a newcomer there is shown no address.
+  const bool may_have_log = !lookup.members_only && !word->lacks_log;
+  if (may_have_log || listener_.may_be_back(context_.config.suite->member_id(word->key)))
     letters_.offer(envelope, *word);
 }
 
