@@ -85,6 +85,8 @@ class ControlLog {
   uint64_t join_position() const { return replica_.attendance.join_position(); }
   // The same, but offset by the history, so that it also rises where a history has lost entries.
   uint64_t incarnation() const { return replica_.attendance.incarnation(); }
+  // This run has applied its join, and so every order from before it, and any mute of its name.
+  bool caught_up() const { return caught_up_; }
   const Roster& roster() const;
   bool is_voter() const;
   // The invite has changed, and this may be whom that was to keep out: no join of it has been

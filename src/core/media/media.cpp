@@ -156,7 +156,9 @@ void Media::on_timer() {
   relay_.originate_due();
   intake_.on_timer();
   keyframes_.on_timer();
-  if (keyframes_.take_unanswered_screen() && unmuted_since_ != kNever) studio_.begin_repeat();
+  if (keyframes_.take_unanswered_screen() && unmuted_since_ != kNever && log_.caught_up()) {
+    studio_.begin_repeat();
+  }
   if (context_.now >= studio_.deadline()) repeat_slide_until(context_.now);
   review_if_due();
   switchboard_.on_timer();
@@ -222,8 +224,8 @@ void Media::publish(const MediaPacket& packet, bool stale) {
   const bool hidden = std::min(packet.taken, context_.now) < std::max(on_since, unmuted_since_);
   const media::StreamName name = media::Studio::name_of(transport_.self(), packet);
   const bool meant = switched_on && packet.payload.size() <= kMaxPayloadBytes;
-  media::Stream* stream =
-      meant && !hidden && !stale ? relay_.open_stream(name, Stage::kHeld) : nullptr;
+  const bool goes = meant && !hidden && !stale && log_.caught_up();
+  media::Stream* stream = goes ? relay_.open_stream(name, Stage::kHeld) : nullptr;
   if (stream == nullptr) {
     if (video) keyframes_.on_withheld(packet.track);
     return meant ? studio_.hold_back(packet, hidden) : studio_.discard(packet);

@@ -220,7 +220,8 @@ void Switchboard::replan() {
 
 void Switchboard::gather_sources(const Allowance& upload) {
   own_.clear();
-  if (!log_.silences(self())) studio_.offer(transport_.self(), upload.essential, own_);
+  if (log_.caught_up() && !log_.silences(self()))
+    studio_.offer(transport_.self(), upload.essential, own_);
   const bool path_is_short = upload.essential == upload_.own.essential;
   for (Source& own : own_) {
     if (own.offered == 0) own.set(path_is_short ? Stop::kRootsDownlink : Stop::kSendersUplink);

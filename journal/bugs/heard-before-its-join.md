@@ -1,0 +1,31 @@
+# A run was heard before it knew that it was muted
+
+**Found by** independent testing of restarts on real processes.
+
+**How it showed.** Both forms lasted for as long as the call had no host.
+
+- A member applied its own mute and restarted. One who had slept through the mute got all of its audio.
+- A muted guest returned under its name with a new folder. A member who had applied the mute got all of its audio.
+
+**Cause.** A run sent from its start. But it applies nothing past its snapshot until there is a host, and a name's mute comes only with the join.
+
+**Fix.** A run sends, offers and repeats nothing until it has applied its own join. That also covers a run whose name or invite will be refused.
+A screen is kept meanwhile, and repeated afterwards.
+
+**Rejected.** Obeying the orders in the stored log mends only the first form. A listener that plays only those whose join it has applied would not hear
+a true member in a split. So the rule is the sender's alone, and does not bind an altered program.
+
+**Tests.** `WhoIsHeard.NotAMutedMemberThatRestartsBesideOneWhoMissedTheMute` and `.NotARunThatNoHostHasLetIn`, which failed before.
+`.AMemberWhoseJoinTheListenerLacksIsHeardWithoutAHost` guards what must not change.
+
+**Cost.** A member that restarts while there is no host is not heard until there is one. It already heard nobody. A keyframe from before the join is not sent,
+and the encoder is asked for another. From the start of a fifth member who talks at once to its first audio at a listener, as the median of 21 simulated calls:
+
+| round trip | sync | newcomer, before | after | restarted, before | after |
+| --- | --- | --- | --- | --- | --- |
+| 10 ms | 5 ms | 230 ms | 230 ms | 230 ms | 230 ms |
+| 10 ms | 50 ms | 270 ms | 350 ms | 170 ms | 370 ms |
+| 150 ms | 5 ms | 470 ms | 730 ms | 570 ms | 890 ms |
+| 150 ms | 50 ms | 450 ms | 870 ms | 690 ms | 990 ms |
+
+One that has missed many events also waits until it has fetched them.

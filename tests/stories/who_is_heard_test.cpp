@@ -1,0 +1,78 @@
+#include "support/story.h"
+
+// A speaker whose log is behind does not know whether it may be heard.
+namespace lanternhall::story {
+namespace {
+
+class WhoIsHeard : public testing::Test {
+ protected:
+  WhoIsHeard() {
+    call.join_all({"ada", "bo", "cy", "di"});
+    call.run_for(2s);
+  }
+
+  void order(RequestKind kind) {
+    ASSERT_EQ(call.await(call.order("ada", kind, "di")), Answer::kAcked);
+  }
+
+  // How many packets the listener is given while the speaker, whatever it knows, talks for so long.
+  uint64_t heard(const std::string& listener, const std::string& speaker, Duration length) {
+    const auto seat = static_cast<uint16_t>(speaker == "di" ? 3 : 4);
+    const size_t before = call.diary(listener).arrivals.size();
+    Bytes payload(80);
+    for (const Time end = call.now() + length; call.now() < end; call.run_for(20ms)) {
+      const check::Stamp stamp{.captured = call.now(),
+                               .number = check::audio_number_at(call.now()),
+                               .speaker = seat,
+                               .floor = check::kNoFloor,
+                               .kind = MediaKind::kAudio};
+      check::write_synthetic(stamp, payload);
+      call.tell(speaker,
+                [&](Peer& peer, Time now) { peer.publish(now, check::packet_of(stamp, payload)); });
+    }
+    return std::ranges::count_if(std::span(call.diary(listener).arrivals).subspan(before),
+                                 [&](const Arrival& one) { return one.stamp.speaker == seat; });
+  }
+
+  void lose_the_host() {
+    call.kill("ada");
+    call.kill("cy");
+    call.run_for(8s);
+    ASSERT_EQ(call.state("bo"), PeerState::kDisconnected);
+  }
+
+  Story call{{.video_kbps = 0}};
+};
+
+TEST_F(WhoIsHeard, NotAMutedMemberThatRestartsBesideOneWhoMissedTheMute) {
+  call.lose(Channel::kLog).to("bo");
+  order(RequestKind::kMute);
+  call.run_for(3s);
+  call.kill("di");
+  lose_the_host();
+  call.restart("di");
+  EXPECT_EQ(heard("bo", "di", 8s), 0U);
+}
+
+// Only its join would say whether its name is muted, or taken, or its invite is good.
+TEST_F(WhoIsHeard, NotARunThatNoHostHasLetIn) {
+  lose_the_host();
+  call.arrive("eve");
+  EXPECT_EQ(heard("bo", "eve", 8s), 0U);
+
+  call.restart("ada");
+  call.restart("cy");
+  ASSERT_TRUE(call.settle(20s));
+  EXPECT_GT(heard("bo", "eve", 1s), 40U);
+}
+
+TEST_F(WhoIsHeard, AMemberWhoseJoinTheListenerLacksIsHeardWithoutAHost) {
+  call.lose(Channel::kLog).to("bo");
+  call.join("eve");
+  lose_the_host();
+  ASSERT_EQ(call.stats("bo").members.size(), 4U);
+  EXPECT_GT(heard("bo", "eve", 2s), 80U);
+}
+
+}  // namespace
+}  // namespace lanternhall::story
