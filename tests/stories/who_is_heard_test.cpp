@@ -41,6 +41,14 @@ class WhoIsHeard : public testing::Test {
     ASSERT_EQ(call.state("bo"), PeerState::kDisconnected);
   }
 
+  // Di is left with neither order.
+  void mute_and_unmute_unnoticed() {
+    call.lose(Channel::kLog).to("di");
+    order(RequestKind::kMute);
+    call.run_for(500ms);
+    order(RequestKind::kUnmute);
+  }
+
   Story call{{.video_kbps = 0}};
 };
 
@@ -72,6 +80,27 @@ TEST_F(WhoIsHeard, AMemberWhoseJoinTheListenerLacksIsHeardWithoutAHost) {
   lose_the_host();
   ASSERT_EQ(call.stats("bo").members.size(), 4U);
   EXPECT_GT(heard("bo", "eve", 2s), 80U);
+}
+
+// Its application may switch its devices off for a mute, and has yet to be told of this one.
+TEST_F(WhoIsHeard, AnUnmutedMemberOnlyOnceItHasLearnedOfTheMute) {
+  mute_and_unmute_unnoticed();
+  EXPECT_EQ(heard("bo", "di", 1s), 0U);
+
+  call.heal();
+  call.run_for(2500ms);
+  EXPECT_GT(heard("bo", "di", 1s), 40U);
+}
+
+TEST_F(WhoIsHeard, NorBeforeItHasAppliedAMuteThatWaitsForItsDisk) {
+  mute_and_unmute_unnoticed();
+  call.hang_disk("di", 900ms);
+  call.heal();
+  const auto has_applied = [&] { return call.diary("di").all<Applied>().back().target == "di"; };
+  for (int packet = 0; packet < 200 && !has_applied(); ++packet) {
+    EXPECT_EQ(heard("ada", "di", 20ms), 0U);
+  }
+  EXPECT_TRUE(has_applied());
 }
 
 }  // namespace

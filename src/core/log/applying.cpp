@@ -78,6 +78,10 @@ void ControlLog::carry_out(const Entry& entry, const Outcome& outcome) {
   }
   if (entry.kind == EntryKind::kJoin) {
     replica_.snapshots.on_join(outcome.subject, outcome.event.has_value());
+    unconfirmed_.forget_ended_runs(replica_.ledger());
+  } else if (entry.kind == EntryKind::kMute && !about_self) {
+    const Ledger& ledger = replica_.ledger();
+    unconfirmed_.on_mute(*ledger.account(outcome.subject), ledger.applied(), leader_ != nullptr);
   }
   if (entry.kind == EntryKind::kKick || entry.kind == EntryKind::kCarriedKick) {
     if (about_self) return stop(Standing::kKicked, explain(Verdict::kKicked), true);
@@ -124,7 +128,8 @@ void ControlLog::report_moderators() {
 
 bool ControlLog::silences(MemberId member) const {
   return replica_.ledger().roster().silenced(member) || replica_.second_copy.keeps_muted(member) ||
-         herald_.says_muted(member) || std::ranges::count(held_silent_, member) > 0;
+         herald_.says_muted(member) || std::ranges::count(held_silent_, member) > 0 ||
+         unconfirmed_.binds(member);
 }
 
 Time ControlLog::unmuted_at(MemberId member) const {
@@ -140,8 +145,15 @@ void ControlLog::note_unmuted(std::span<const MemberId> were_silenced) {
   }
 }
 
+void ControlLog::note_commit(MemberId member, Position commit) {
+  herald_.note_commit(member, commit);
+  if (!unconfirmed_.on_report(member, commit, leader_ != nullptr)) return;
+  if (!silences(member)) unmuted_at_[member] = replica_.now();
+  replica_.revision.raise();
+}
+
 // Each held order counts as it would if all were committed, but none lifts a mute that the
-// application has been told of.
+// application has been told of, or that is of this peer.
 void ControlLog::note_held_orders() {
   const Ledger& ledger = replica_.ledger();
   const std::pair held(ledger.applied(), replica_.store.end());
@@ -151,6 +163,11 @@ void ControlLog::note_held_orders() {
         return entry.kind == EntryKind::kMute || entry.kind == EntryKind::kKick;
       })) {
     silent = replica_.whole_ledger().roster().all_silenced();
+    const auto mutes_self = [&](const Entry& entry) {
+      return entry.kind == EntryKind::kMute && ledger.judge(entry) == Verdict::kAccepted &&
+             ledger.target_of(entry)->member.id == replica_.id();
+    };
+    if (replica_.any_uncommitted(mutes_self)) silent.push_back(replica_.id());
   }
   if (std::exchange(held_silent_, silent) != silent) replica_.revision.raise();
 }

@@ -17,6 +17,7 @@
 #include "core/log/right_of_way.h"
 #include "core/log/roster.h"
 #include "core/log/transfer_record.h"
+#include "core/log/unconfirmed_mutes.h"
 
 namespace lanternhall {
 
@@ -103,9 +104,9 @@ class ControlLog {
   OtherSecrets other_secrets() { return guests_.other_secrets(caught_up_); }
   Time complete_at() const { return guests_.complete_at(); }
   // Muted or kicked by an order that this peer holds. One that it does not know to be committed
-  // may have been acknowledged all the same.
+  // may have been acknowledged all the same. The host adds those who have yet to learn of a mute.
   bool silences(MemberId member) const;
-  // When this peer last applied an order that ended a mute of that member, or kLongAgo.
+  // When a mute of that member last ended at this peer, or kLongAgo.
   Time unmuted_at(MemberId member) const;
 
   // The newest host that this peer knows to have begun, and its term.
@@ -214,6 +215,7 @@ class ControlLog {
   void apply_committed();
   void carry_out(const control::Entry& entry, const control::Outcome& outcome);
   void note_unmuted(std::span<const MemberId> were_silenced);
+  void note_commit(MemberId member, control::Position commit);
   void note_held_orders();
   void report_invite();
   void report_moderators();
@@ -243,6 +245,7 @@ class ControlLog {
   std::vector<MemberId> held_silent_;  // by orders that are yet to be applied
   std::pair<control::Position, control::LogEnd> held_in_;
   control::Position held_at_start_ = replica_.store.last();
+  control::UnconfirmedMutes unconfirmed_;
   std::map<MemberId, Time> unmuted_at_;
   Alarm alarm_;
   Standing standing_ = Standing::kJoining;
