@@ -103,5 +103,26 @@ TEST_F(WhoIsHeard, NorBeforeItHasAppliedAMuteThatWaitsForItsDisk) {
   EXPECT_TRUE(has_applied());
 }
 
+// The echo of one packet releases those before it to the speaker's own children.
+TEST_F(WhoIsHeard, NorDoesItsChildGetWhatItSaidDuringTheMute) {
+  call.place("di", "ada");
+  call.place("bo", "di");
+  ASSERT_GT(heard("bo", "di", 1s), 40U);
+  call.lose(Channel::kLog).to("di");
+  order(RequestKind::kMute);
+  const Time muted = call.now();
+  heard("bo", "di", 200ms);
+  const Time unmuted = call.now();
+  order(RequestKind::kUnmute);
+  heard("bo", "di", 200ms);
+  call.heal();
+  EXPECT_GT(heard("bo", "di", 4s), 40U);
+
+  const auto is_private = [&](const Arrival& one) {
+    return one.stamp.speaker == 3 && one.stamp.captured >= muted && one.stamp.captured < unmuted;
+  };
+  EXPECT_EQ(std::ranges::count_if(call.diary("bo").arrivals, is_private), 0);
+}
+
 }  // namespace
 }  // namespace lanternhall::story
