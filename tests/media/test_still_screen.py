@@ -13,8 +13,7 @@ import pytest
 
 from harness import Call, ImpairedNetwork, Peer, wait_until
 from harness.clock import PATIENCE_S
-from harness.preload import STOCK_RMEM_MAX, preload
-from harness.programs import is_sanitized
+from harness.preload import PIPES_BEYOND_THE_LIMIT, STOCK_RMEM_MAX, preload
 
 pytestmark = pytest.mark.usefixtures("network")
 
@@ -234,16 +233,32 @@ def test_a_player_that_has_had_only_the_picture_is_kept_waiting(call: Call) -> N
         assert player.recv(1500) == bytes(12), "ffmpeg blocks after an empty datagram"
 
 
-@pytest.mark.skipif(is_sanitized(), reason="the sanitizers need descriptors of their own")
-def test_ports_that_could_not_be_opened_are_tried_again(call: Call) -> None:
+@contextmanager
+def directory_as_lock(path: Path) -> Iterator[None]:
+    def taken() -> bool:
+        with suppress(FileExistsError):
+            path.mkdir()
+            return True
+        return False
+
+    wait_until(taken, "the lock")
+    yield
+    path.rmdir()
+
+
+def test_ports_that_could_not_be_opened_are_tried_again(
+        call: Call, monkeypatch: pytest.MonkeyPatch, tmp_path: Path) -> None:
+    preload(monkeypatch, tmp_path, PIPES_BEYOND_THE_LIMIT, LIMIT_LOCK=tmp_path / "lock")
     lecture = Lecture(call)
     pid = lecture.ada.run.process.pid
     limits = resource.prlimit(pid, resource.RLIMIT_NOFILE)
-    resource.prlimit(pid, resource.RLIMIT_NOFILE, (3, limits[1]))
+    with directory_as_lock(tmp_path / "lock"):
+        resource.prlimit(pid, resource.RLIMIT_NOFILE, (3, limits[1]))
     slide = lecture.present(2)
     time.sleep(1)
     assert not lecture.ada.events("screen_sdp")
-    resource.prlimit(pid, resource.RLIMIT_NOFILE, limits)
+    with directory_as_lock(tmp_path / "lock"):
+        resource.prlimit(pid, resource.RLIMIT_NOFILE, limits)
     with lecture.open_player() as player:
         assert [player.recv(1500)[12:] for _ in slide] == [packet[12:] for packet in slide]
 

@@ -24,6 +24,28 @@ int setsockopt(int fd, int level, int option, const void* value, socklen_t size)
   return syscall(SYS_setsockopt, fd, level, option, value, size);
 }
 """
+# UBSan checks an object's type through a pipe, and reports a false error if it gets none. Whoever
+# changes the limit holds the directory LIMIT_LOCK, which takes no descriptor.
+PIPES_BEYOND_THE_LIMIT = """
+#include <errno.h>
+#include <stdlib.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int pipe(int ends[2]) {
+  int result = syscall(SYS_pipe2, ends, 0);
+  if (result == 0 || errno != EMFILE) return result;
+  while (mkdir(getenv("LIMIT_LOCK"), 0700) != 0) usleep(100);
+  struct rlimit limit;
+  getrlimit(RLIMIT_NOFILE, &limit);
+  setrlimit(RLIMIT_NOFILE, &(struct rlimit){limit.rlim_max, limit.rlim_max});
+  result = syscall(SYS_pipe2, ends, 0);
+  setrlimit(RLIMIT_NOFILE, &limit);
+  rmdir(getenv("LIMIT_LOCK"));
+  return result;
+}
+"""
 
 
 def preload(monkeypatch: pytest.MonkeyPatch, folder: Path, source: str, **settings: Path) -> None:
