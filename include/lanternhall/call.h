@@ -203,7 +203,8 @@ class Call {
   // say.
   void set_away(bool away);
 
-  // Hands this peer's children and the host's job to others. False if the time ran out first.
+  // Hands this peer's children and the host's job to others. False if the time ran out first,
+  // or if network_changed() or a wake took that back.
   bool about_to_sleep(std::chrono::milliseconds timeout);
   // The machine woke, did not sleep after all, or has a new address. Takes up duties again.
   void network_changed();

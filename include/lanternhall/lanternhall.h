@@ -175,7 +175,8 @@ int lh_microphone_on(const lh_call* call);
 int lh_camera_on(const lh_call* call);
 int lh_set_away(lh_call* call, int away);
 
-/* 1 once this peer's duties are with others, or 0 if the time ran out first. */
+/* 1 once this peer's duties are with others, or 0 if the time ran out first, or if
+ * lh_network_changed or a wake took that back. */
 int lh_about_to_sleep(lh_call* call, int timeout_ms);
 int lh_network_changed(lh_call* call);
 int lh_leave(lh_call* call);

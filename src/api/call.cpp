@@ -111,7 +111,7 @@ class Call::Engine final : CallSession::Listener {
   }
   std::atomic<uint32_t>& camera_layers() { return camera_layers_; }
   const std::vector<ShownTrack>& showing() const { return showing_; }
-  std::shared_future<void> prepare_to_sleep() {
+  std::shared_future<bool> prepare_to_sleep() {
     if (!sleep_ready_) sleep_future_ = sleep_ready_.emplace().get_future();
     ended_ ? on_ready_to_sleep() : session_.prepare_to_sleep();
     return sleep_future_;
@@ -161,8 +161,10 @@ class Call::Engine final : CallSession::Listener {
   void on_warning(const std::string& text) override {
     events_.push({.type = Type::kWarning, .text = text});
   }
-  void on_ready_to_sleep() override {
-    if (sleep_ready_) sleep_ready_->set_value();
+  void on_ready_to_sleep() override { answer_sleeper(true); }
+  void on_staying_awake() override { answer_sleeper(false); }
+  void answer_sleeper(bool ready) {
+    if (sleep_ready_) sleep_ready_->set_value(ready);
     sleep_ready_.reset();
   }
   void on_ended() override {
@@ -181,8 +183,8 @@ class Call::Engine final : CallSession::Listener {
   std::vector<ShownTrack> showing_;
   Codecs codecs_;
   RequestId last_request_ = 0;
-  std::optional<std::promise<void>> sleep_ready_;
-  std::shared_future<void> sleep_future_;
+  std::optional<std::promise<bool>> sleep_ready_;
+  std::shared_future<bool> sleep_future_;
   std::string why_ended_;
   bool ended_ = false;
   bool closing_ = false;
@@ -336,7 +338,8 @@ void Call::set_away(bool away) { engine_->set_away(away); }
 
 bool Call::about_to_sleep(std::chrono::milliseconds timeout) {
   const auto ready = engine_->ask([this] { return engine_->prepare_to_sleep(); });
-  return ready.wait_for(std::min(timeout, kLongestWait)) == std::future_status::ready;
+  return ready.wait_for(std::min(timeout, kLongestWait)) == std::future_status::ready &&
+         ready.get();
 }
 
 void Call::network_changed() {

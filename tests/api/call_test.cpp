@@ -2,6 +2,7 @@
 
 #include <poll.h>
 
+#include <future>
 #include <thread>
 
 #include "api/event_queue.h"
@@ -271,6 +272,18 @@ TEST_F(Library, AHostThatIsAboutToSleepHasHandedOverWhenTheCallReturns) {
   const CallEvent answer =
       await(*ada, [&](const CallEvent& event) { return event.request == transfer; });
   EXPECT_EQ(answer.type, Type::kAcked) << answer.text;
+}
+
+TEST_F(Library, AWaitToSleepEndsWhenAnotherThreadTakesItBack) {
+  const auto ada = enter("ada");
+  const auto bo = enter("bo");
+  ASSERT_TRUE(bo->about_to_sleep(kPatience));  // so nobody can take over from Ada
+
+  const Time began = boot_time();
+  auto ready = std::async(std::launch::async, [&] { return ada->about_to_sleep(kPatience); });
+  while (ready.wait_for(200ms) != std::future_status::ready) ada->network_changed();
+  EXPECT_FALSE(ready.get());
+  EXPECT_LT(boot_time() - began, kPatience);
 }
 
 TEST_F(Library, TheDestructorLeavesInGoodOrder) {

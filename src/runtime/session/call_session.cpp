@@ -285,7 +285,7 @@ void CallSession::prepare_to_sleep() {
 }
 
 void CallSession::network_changed() {
-  going_to_sleep_ = false;
+  if (std::exchange(going_to_sleep_, false)) listener_.on_staying_awake();
   network_watcher_.look();
   peer_->network_changed(boot_time());
 }

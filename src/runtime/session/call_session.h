@@ -40,6 +40,8 @@ class CallSession final : private Driver {
     // Trouble that the user should hear of, though the call goes on.
     virtual void on_warning(const std::string& text) = 0;
     virtual void on_ready_to_sleep() = 0;
+    // In its place, if network_changed() comes first.
+    virtual void on_staying_awake() {}
     virtual void on_leaving() {}
     // Again and again while Peer::detained().
     virtual void on_detained() {}
