@@ -94,7 +94,7 @@ KeptPicture::Fate KeptPicture::keep(Time now, const Packet& packet, bool awaits_
     wanted_ = true;  // players have gone on without it
   }
   const bool fills_hole = place != kept_.end();
-  Delivery labels{.media = delivery.media, .extensions = delivery.extensions};
+  Delivery labels{.media = delivery.media};
   labels.media.payload = {};
   bytes_ += datagram.size();
   kept_.insert(place, {now,

@@ -334,6 +334,38 @@ TEST_F(Library, NoPacketOvertakesAChangeOfTheListenersIds) {
   }
 }
 
+TEST_F(Library, AReplayedScreenHasTheIdsThatAreAcceptedByThen) {
+  const auto ada = enter("ada");
+  const auto bo = enter("bo");
+  const std::string rotation = "urn:3gpp:video-orientation";
+  ada->declare_extensions(Track::kScreen, {{7, rotation}});
+  Bytes slide{0x90, 0xe0, 0, 1, 0, 0, 0, 1, 0, 0, 0, 7, 0xbe, 0xde, 0, 1, 0x70, 1, 0, 0};
+  slide.insert(slide.end(), {0x10, 0x50, 0x42, 0, 0x9d, 0x01, 0x2a, 0x80, 0x02, 0xe0, 0x01});
+  slide.resize(600);
+  ada->send_rtp(Track::kScreen, slide);
+  EXPECT_EQ(await(*bo, Type::kScreen).packet.at(16) >> 4, 3);
+  if (bo->showing().empty()) await(*bo, [&](const CallEvent&) { return !bo->showing().empty(); });
+
+  bo->accept_extensions({{13, rotation}});
+  bo->replay_screen("ada");
+  EXPECT_EQ(await(*bo, Type::kScreen).packet.at(16) >> 4, 13);
+}
+
+TEST_F(Library, AnEmptyListOfExtensionsAtEitherEndLetsNoneThrough) {
+  const auto ada = enter("ada");
+  const auto bo = enter("bo");
+  const auto passed_on = [&](uint8_t number) {
+    ada->send_rtp(Track::kVideo, Bytes{0x90, 0xe0, 0,    number, 0, 0,    0, number, 0, 0, 0,
+                                       7,    0xbe, 0xde, 0,      1, 0xd0, 1, 0,      0, 42});
+    return await(*bo, Type::kVideo).packet;
+  };
+  ada->declare_extensions(Track::kVideo, {});
+  EXPECT_EQ(passed_on(1), (Bytes{0x80, 0xe0, 0, 1, 0, 0, 0, 1, 0, 0, 0, 7, 42}));
+  ada->declare_extensions(Track::kVideo, {{13, "urn:3gpp:video-orientation"}});
+  bo->accept_extensions({});
+  EXPECT_EQ(passed_on(2), (Bytes{0x80, 0xe0, 0, 2, 0, 0, 0, 2, 0, 0, 0, 7, 42}));
+}
+
 TEST_F(Library, TheCInterfaceJoinsAndNamesEachFailure) {
   const auto ada = enter("ada");
   const std::string folder = scratch / "bo";

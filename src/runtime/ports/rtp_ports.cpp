@@ -76,10 +76,12 @@ void RtpPorts::attach(CallSession& session) {
     session.expect_voice();
   }
   session.set_camera_sizes(std::max<size_t>(camera_sizes_, 1));
-  session.declare_extensions(kMicrophone, audio_ids_);
-  session.declare_extensions(kCamera, video_ids_);
-  session.declare_extensions(kScreen, video_ids_);
-  session.accept_extensions(output_ids_);
+  if (!audio_ids_.empty()) session.declare_extensions(kMicrophone, audio_ids_);
+  if (!video_ids_.empty()) {
+    session.declare_extensions(kCamera, video_ids_);
+    session.declare_extensions(kScreen, video_ids_);
+  }
+  if (!output_ids_.empty()) session.accept_extensions(output_ids_);
   report_to_encoders();
 }
 

@@ -122,8 +122,8 @@ bool CallSession::send_rtp(rtp::Input input, ByteView datagram, Time taken) {
   if (const std::optional<rtp::Packet> packet = rtp::parse(datagram)) {
     feedback_[input.index()].on_rtp(loop_.now(), *packet, input.kind == MediaKind::kVideo);
   }
-  const rtp::ExtensionIds& ids = declared_extensions_[rtp::Input{input.kind, input.track}.index()];
-  publisher_.on_rtp(loop_.now(), input, ids.empty() ? datagram : ids.named(datagram, outgoing_));
+  const auto& ids = declared_extensions_[rtp::Input{input.kind, input.track}.index()];
+  publisher_.on_rtp(loop_.now(), input, ids ? ids->named(datagram, outgoing_) : datagram);
   return true;
 }
 
@@ -154,15 +154,17 @@ void CallSession::declare_extensions(rtp::Input input, rtp::ExtensionIds ids) {
   declared_extensions_[rtp::Input{input.kind, input.track}.index()] = std::move(ids);
 }
 
-// Where neither end has declared any, the packet stays as it was sent.
-void CallSession::number_extensions(rtp::Delivery& delivery) {
+// Only as a packet goes to the listener, whose ids may change while it is kept. Where neither end
+// has declared any, it stays as it was sent.
+rtp::Delivery CallSession::numbered(rtp::Delivery delivery) {
   ByteView& datagram = delivery.media.payload;
-  if (!accepted_extensions_.empty()) {
-    delivery.extensions = &accepted_extensions_;
+  if (accepted_extensions_) {
+    delivery.extensions = &*accepted_extensions_;
   } else if (rtp::parse(datagram).value_or(rtp::Packet{}).extension_profile == rtp::kNamedProfile) {
     delivery.extensions = &rtp::ExtensionIds::usual();
   }
   if (delivery.extensions != nullptr) datagram = delivery.extensions->numbered(datagram, incoming_);
+  return delivery;
 }
 
 void CallSession::send_rtcp(rtp::Input input, ByteView datagram) {
@@ -333,8 +335,7 @@ void CallSession::deliver(MemberId speaker, const MediaPacket& packet) {
       packet.ends_frame) {
     freezes_.on_frame(loop_.now(), speaker);
   }
-  number_extensions(*delivery);
-  listener_.on_packet(*delivery);
+  listener_.on_packet(numbered(*delivery));
   if (screens_.take(speaker, *delivery) == KeptScreens::Fate::kPlay)
     pass_on_by_name(speaker, *delivery);
 }
@@ -343,30 +344,30 @@ void CallSession::recall(MemberId speaker, const MediaPacket& packet) {
   std::optional<rtp::Delivery> delivery = receivers_[speaker].receive(loop_.now(), packet);
   if (!delivery) return;
   delivery->recalled = true;
-  number_extensions(*delivery);
   if (screens_.take(speaker, *delivery) == KeptScreens::Fate::kPlay)
     pass_on_by_name(speaker, *delivery);
 }
 
 void CallSession::remind(MemberId speaker, ByteView payload) {
-  rtp::Delivery delivery{{.kind = MediaKind::kVideo,
-                          .payload = payload,
-                          .track = VideoTrack::kScreen,
-                          .repeat = true}};
-  number_extensions(delivery);
+  const rtp::Delivery delivery{{.kind = MediaKind::kVideo,
+                                .payload = payload,
+                                .track = VideoTrack::kScreen,
+                                .repeat = true}};
   screens_.mend(speaker, delivery);
 }
 
 void CallSession::pass_on_by_name(MemberId speaker, const rtp::Delivery& delivery) {
   const std::string_view name = peer_->name_of(speaker);
   if (name.empty() || nameless_.has(speaker)) return nameless_.keep(loop_.now(), speaker, delivery);
-  listener_.on_media(name, delivery);
+  listener_.on_media(name, numbered(delivery));
 }
 
 void CallSession::release_named_media() {
   nameless_.release(
       loop_.now(), [this](MemberId speaker) { return peer_->name_of(speaker); },
-      [this](std::string_view name, const rtp::Delivery& kept) { listener_.on_media(name, kept); });
+      [this](std::string_view name, const rtp::Delivery& kept) {
+        listener_.on_media(name, numbered(kept));
+      });
 }
 
 // Held until the peer has returned, so that the listener may answer an event with a request.

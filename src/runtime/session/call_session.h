@@ -64,7 +64,7 @@ class CallSession final : private Driver {
   void send_rtcp(rtp::Input input, ByteView datagram);
   void set_camera_sizes(size_t sizes) { publisher_.set_camera_sizes(sizes); }
   // The ids of that input's header extensions, for all sizes of a camera, and those under which the
-  // listener wants the others'. Empty: not declared.
+  // listener wants the others'. Any that are not listed are removed.
   void declare_extensions(rtp::Input input, rtp::ExtensionIds ids);
   void accept_extensions(rtp::ExtensionIds ids) { accepted_extensions_ = std::move(ids); }
   // They act at once. The request is acknowledged once they are stored too.
@@ -130,7 +130,7 @@ class CallSession final : private Driver {
   bool passes_as_audio(ByteView datagram);
   void publish(const MediaPacket& packet);
   void pass_on_by_name(MemberId speaker, const rtp::Delivery& delivery);
-  void number_extensions(rtp::Delivery& delivery);
+  rtp::Delivery numbered(rtp::Delivery delivery);
   void on_datagram(const Address& from, std::span<uint8_t> datagram);
   void withdraw_from_screen(ByteView goodbye);
   void apply_devices(Time since);
@@ -176,8 +176,8 @@ class CallSession final : private Driver {
   KeptScreens screens_{loop_, std::bind_front(&CallSession::pass_on_by_name, this)};
   std::array<std::vector<uint32_t>, 2> advice_;
   std::array<rtp::Feedback, rtp::Input::kCount> feedback_;
-  std::array<rtp::ExtensionIds, rtp::Input::kCount> declared_extensions_;
-  rtp::ExtensionIds accepted_extensions_;
+  std::array<std::optional<rtp::ExtensionIds>, rtp::Input::kCount> declared_extensions_;
+  std::optional<rtp::ExtensionIds> accepted_extensions_;
   std::array<Time, rtp::Input::kCount> taken_{};  // the newest packet of each
   Bytes outgoing_;
   Bytes incoming_;
