@@ -2,12 +2,46 @@
 
 #include <httplib.h>
 
+#include <future>
+
 #include "runtime/os/descriptor.h"
 
 namespace lanternhall {
+namespace {
+
+using namespace std::chrono_literals;
+
+// The library gives a connection a thread before it has said anything, so in a pool idle ones would
+// hold up the rest.
+class ThreadForEach final : public httplib::TaskQueue {
+ public:
+  void enqueue(std::function<void()> serve) override {
+    const auto has_ended = [](const std::future<void>& one) {
+      return one.wait_for(0s) == std::future_status::ready;
+    };
+    // Past the limit, connections wait in the kernel.
+    while (std::erase_if(serving_, has_ended) == 0 && serving_.size() == kMostConnections) {
+      std::this_thread::sleep_for(10ms);
+    }
+    try {
+      serving_.push_back(std::async(std::launch::async, serve));
+    } catch (const std::system_error&) {
+      serve();  // there is no thread to be had
+    }
+  }
+  void shutdown() override { serving_.clear(); }
+
+ private:
+  static constexpr size_t kMostConnections = 128;
+
+  std::vector<std::future<void>> serving_;
+};
+
+}  // namespace
 
 HttpServer::HttpServer(const Address& address, const std::function<void(httplib::Server&)>& set_up)
     : address_(address), server_(std::make_unique<httplib::Server>()) {
+  server_->new_task_queue = [] { return new ThreadForEach; };
   server_->set_keep_alive_max_count(1).set_keep_alive_timeout(1);
   // The library's default, SO_REUSEPORT, would let two processes share the port unawares.
   server_->set_socket_options([](int fd) {

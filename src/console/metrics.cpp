@@ -9,12 +9,10 @@ namespace lanternhall {
 namespace {
 
 constexpr auto kPatience = 1s;
-constexpr size_t kThreads = 2;
 constexpr int kServiceUnavailable = 503;
 
 void add_route(httplib::Server& server, EventLoop& loop,
                const std::function<std::string()>& collect) {
-  server.new_task_queue = [] { return new httplib::ThreadPool(kThreads); };
   server.set_read_timeout(kPatience).set_write_timeout(kPatience).set_payload_max_length(0);
   server.Get("/metrics", [&loop, collect](const httplib::Request&, httplib::Response& response) {
     const auto task = std::make_shared<std::packaged_task<std::string()>>(collect);

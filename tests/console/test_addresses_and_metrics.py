@@ -2,8 +2,11 @@
 
 import json
 import re
+import socket
 import subprocess
+import time
 import urllib.request
+from contextlib import ExitStack
 from typing import Any
 
 import pytest
@@ -49,6 +52,18 @@ def test_a_host_that_has_lost_its_voters_does_not_count_as_hosting(call: Call) -
         peer.kill()
     ada.wait_for("state", state="disconnected")
     assert scrape(ada.wait_for("ready")["metrics"])["lanternhall_hosting"] == 0
+
+
+def test_idle_connections_hold_up_no_scrape(call: Call) -> None:
+    address = own_rendezvous(call, "127.0.0.1:0")["metrics"]
+    ip, _, port = address.rpartition(":")
+    with ExitStack() as idle:
+        for _ in range(60):
+            idle.enter_context(socket.create_connection((ip, int(port))))
+            time.sleep(0.005)  # the kernel queues only a few
+        began = time.monotonic()
+        assert scrape(address)
+        assert time.monotonic() - began < 10, "each is given a second, so it waited behind them"
 
 
 def test_metrics_follow_the_call_and_each_is_documented(
