@@ -103,6 +103,14 @@ TEST(Partial, OfVersionOneGivesEveryFigureThatItsOwnReleaseGave) {
   for (const auto& [key, figure] : then.items()) EXPECT_EQ(figures.at(key), figure) << key;
 }
 
+TEST(Partial, OfVersionOneIsNotAddedToOneOfTheNextTwoReleases) {
+  std::array runs{read_partial(DATA "/version-1.partial"), read_partial(DATA "/version-1.partial")};
+  runs[1].shares = {runs[0].plan.shares};
+  EXPECT_NO_THROW(merge_runs(runs));
+  runs[1].plan.release = "";  // as theirs are read
+  EXPECT_THAT([&] { merge_runs(runs); }, ThrowsMessage<std::runtime_error>(HasSubstr("by 0.1.0")));
+}
+
 TEST(Report, KeepsNamesAsText) {
   const check::Run run = busy_share(0);
   EXPECT_THAT(report_html(run), Not(HasSubstr("<b>")));

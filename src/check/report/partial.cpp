@@ -87,8 +87,8 @@ Run read_partial(const std::filesystem::path& file) {
     const int version = document.at("lanternhall_partial");
     if (version > kFormatVersion) fail(file, "written by a later version of lanternhall");
     if (status != Z_OK) fail(file, "damaged");
-    // Releases up to 0.3 wrote neither.
-    document.at("run").at("plan").emplace("release", "");
+    // Releases up to 0.3 wrote neither, and nothing tells a file of 0.2 from one of 0.3.
+    document.at("run").at("plan").emplace("release", version == 1 ? "0.1.0" : "");
     document.at("run").at("plan").emplace("inputs", 0);
     Run run = document.at("run").get<Run>();
     // In that release the host was always the root.

@@ -20,7 +20,7 @@ void write_text(const std::filesystem::path& file, const std::string& text) {
 std::string describe(const RunPlan& plan) {
   return fmt::format("{} {} with seed {}, scale {}, {} shares and inputs {:016x}, by {}", plan.mode,
                      plan.scenario, plan.seed, plan.scale, plan.shares, plan.inputs,
-                     plan.release.empty() ? "0.3.0 or earlier" : plan.release);
+                     plan.release.empty() ? "0.2.0 or 0.3.0" : plan.release);
 }
 
 }  // namespace
