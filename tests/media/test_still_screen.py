@@ -287,6 +287,63 @@ def test_a_second_share_that_begins_during_a_stall_is_seen(call: Call) -> None:
     assert [lecture.port.recv(1500) for _ in slide] == slide
 
 
+def test_so_is_one_that_follows_a_bye_and_a_switch_off_and_on(call: Call) -> None:
+    lecture = Lecture(call)
+    lecture.present(2)
+    lecture.send(BYE, SCREEN_IN + 1)
+    wait_until(lambda: not shows_screen(lecture.ada), "the screen to go")
+    for on in False, True:
+        lecture.bo.request("devices", screen=on).acked()
+    time.sleep(1)
+    lecture.bo.pause()
+    slide = [frame(2, VP8_KEYFRAME), frame(3, VP8_DELTA), frame(4, VP8_DELTA)]
+    for packet in slide:
+        lecture.send(packet)
+    time.sleep(1)
+    lecture.bo.resume()
+    assert [lecture.port.recv(1500) for _ in slide] == slide
+
+
+@pytest.mark.parametrize("lines_while_away", [0, 550])
+def test_it_has_its_file_though_it_overtook_its_presenters_earlier_leave(
+        call: Call, network: ImpairedNetwork, lines_while_away: int) -> None:
+    lecture = Lecture(call)
+    camera = call.add("cy", video_in=f"{call.rendezvous.machine.local_ip}:{SCREEN_IN + 2}")
+    others = [lecture.ada, camera, *call.gather(3)]
+    viewers = [call.add(name, sdp_dir=call.folder / f"{name}-sdp") for name in ("x", "y", "z")]
+    call.settle()
+
+    def chat(lines: int) -> None:
+        for line in [others[n % 5].request("chat", text="x" * 800) for n in range(lines)]:
+            line.acked()
+
+    for viewer in viewers:
+        viewer.pause()
+    chat(550)
+    lecture.bo.stop()
+    lecture.bo.run.process.wait()
+    chat(lines_while_away)
+    call.restart(lecture.bo)
+    call.settle([*others, lecture.bo])
+    slide = lecture.present(1)
+    network.impair(delay_ms=80)
+    for viewer in viewers:
+        viewer.resume()
+
+    def applied(viewer: Peer, kind: str) -> int:
+        return len(viewer.events("applied", kind=kind, **{"from": "bo"}))
+
+    if lines_while_away:  # a camera's start has `showing` announced while Bo has no name
+        wait_until(lambda: any(applied(viewer, "leave") for viewer in viewers), "the leave")
+        lecture.send(frame(0, VP8_KEYFRAME, 90), SCREEN_IN + 2)
+    for viewer in viewers:
+        wait_until(lambda: applied(viewer, "join") == 2, "the presenter's return")
+    for viewer in viewers:
+        wait_until((call.folder / f"{viewer.name}-sdp/bo.screen.sdp").exists, "the screen's file")
+        with lecture.open_player(viewer) as player:
+            assert player.recv(1500)[12:] == slide[0][12:]
+
+
 @pytest.mark.parametrize("stall_s", [0.1, 1])
 def test_what_waits_in_the_socket_stays_behind_the_switch(call: Call, stall_s: float) -> None:
     lecture = Lecture(call)

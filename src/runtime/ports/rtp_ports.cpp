@@ -194,7 +194,9 @@ void RtpPorts::on_event(const Event& event) {
     tell_encoder(input, session_->keyframe_request_for(input));
   }
   if (std::holds_alternative<SendAdvice>(event)) report_to_encoders();
-  if (const auto* applied = std::get_if<Applied>(&event); applied != nullptr && players_) {
+  if (!players_) return;
+  if (const auto* showing = std::get_if<Showing>(&event)) players_->follow(*showing);
+  if (const auto* applied = std::get_if<Applied>(&event)) {
     if (applied->kind == EventKind::kLeave) players_->forget(applied->from);
     if (applied->kind == EventKind::kKick) players_->forget(applied->target);
   }

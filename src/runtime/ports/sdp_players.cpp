@@ -83,6 +83,17 @@ void SdpPlayers::report_to_all() {
     describe(key, player);
     if (player.ports) report(key, player);
   }
+  ask_for_missing_screens();
+}
+
+// Media may overtake the log, and be forgotten at a leave that is older, or be dropped for want of
+// a name. A screen that stands still sends nothing more by itself.
+void SdpPlayers::ask_for_missing_screens() {
+  for (const Showing::Tile& tile : showing_.tiles) {
+    if (tile.track == VideoTrack::kScreen && !players_.contains({tile.name, tile.track})) {
+      replay_screen_(tile.name);
+    }
+  }
 }
 
 // A player that is started again may be back before any packet has found its port closed.

@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <map>
 
+#include "core/boundary/gallery.h"
 #include "rtp/played_track.h"
 #include "runtime/os/workers.h"
 #include "runtime/ports/bound_sockets.h"
@@ -32,6 +33,7 @@ class SdpPlayers {
 
   void play(std::string_view speaker, const rtp::Delivery& delivery);
   void forget(const std::string& speaker);
+  void follow(const Showing& showing) { showing_ = showing; }
 
  private:
   using Key = std::pair<std::string, VideoTrack>;  // audio goes with the camera
@@ -59,6 +61,7 @@ class SdpPlayers {
   void withdraw(Player& player);
   void report(const Key& key, Player& player);
   void report_to_all();
+  void ask_for_missing_screens();
   void look_for_players();
   bool has_screen() const;
   void keep_players_waiting(const BoundSockets& sockets);
@@ -71,6 +74,7 @@ class SdpPlayers {
   Ask ask_keyframe_;
   Ask replay_screen_;
   std::map<Key, Player> players_;
+  Showing showing_;
   Time looked_ = kLongAgo;
   Timer report_timer_{loop_, [this] { report_to_all(); }};
   Timer look_timer_{loop_, [this] { look_for_players(); }};

@@ -273,6 +273,11 @@ void Viewer::announce(const Roster& roster) {
                 [&](const auto& shown) { return roster.find(shown.first.member) == nullptr; });
   if (now_shown == announced_) return;
   announced_ = std::move(now_shown);
+  // The application may put away a screen that is not listed, so it must come again if it gets a
+  // name. Its presenter may be back already, and the log has yet to say so.
+  for (Tile& tile : tiles_) {
+    if (tile.id.track == VideoTrack::kScreen && !roster.find(tile.id.member)) forget_picture(tile);
+  }
 
   Showing event;
   for (const auto& [source, size] : announced_) {
