@@ -1,6 +1,6 @@
 # A screen's packet that came after its own repeat was delivered twice
 
-**Found by** the random lectures, in 6 of 1,500.
+**Found by** the random lectures, in 6 of 1,500, and by independent testing on real processes, where a presenter that had hung and been restarted sent a slide at once.
 
 **How it showed.** A presenter who was the root stalled for 250 ms, and lost the role. Viewers got the frames of that moment twice.
 

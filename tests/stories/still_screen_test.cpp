@@ -196,6 +196,22 @@ TEST_F(StillScreen, ChangesFromJustBeforeAMuteAreKeptThroughIt) {
   }
 }
 
+TEST_F(StillScreen, SoAreThoseThatWereSeenBetweenAnOutageAndAMute) {
+  for (int round = 0; round < 3; ++round) {
+    call.partition({"bo"}, 700ms);
+    call.run_for(800ms);
+    for (int frame = 0; frame < 3; ++frame) {
+      turn(1, /*keyframe=*/frame == 0);
+      call.run_for(50ms);
+    }
+    ASSERT_TRUE(call.run_until([&] { return packets_at("ada") > 0; }));
+    ASSERT_EQ(call.await(call.order("ada", RequestKind::kMute, "bo")), Answer::kAcked);
+    call.run_for(1500ms);
+    call.order("ada", RequestKind::kUnmute, "bo");
+    expect_slide_once_at({"ada", "cy", "di"});
+  }
+}
+
 TEST_F(StillScreen, ASlideStaysPrivateIfThePresenterWasCutOffThroughAWholeMute) {
   call.partition({"bo"});
   ASSERT_EQ(call.await(call.order("ada", RequestKind::kMute, "bo")), Answer::kAcked);
