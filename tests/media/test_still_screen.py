@@ -331,7 +331,7 @@ def test_it_has_its_file_though_it_overtook_its_presenters_earlier_leave(
         viewer.resume()
 
     def applied(viewer: Peer, kind: str) -> int:
-        return len(viewer.events("applied", kind=kind, **{"from": "bo"}))
+        return sum(one["from"] == "bo" for one in viewer.events("applied", kind=kind))
 
     if lines_while_away:  # a camera's start has `showing` announced while Bo has no name
         wait_until(lambda: any(applied(viewer, "leave") for viewer in viewers), "the leave")
