@@ -45,6 +45,7 @@ std::vector<Frame> Framer::take(Resequencer::Item item, bool markers_end_frames)
   if (has_picture_ && (packet.timestamp != timestamp_ || part.vp8.starts_frame)) end_frame(done);
   if (stream_.codec == Codec::kH264) sets_.read(packet.payload);
   if (part.picture && !has_picture_) begin_picture(packet, part, item.arrived);
+  frame_.taken = std::min(frame_.taken, item.taken);
   frame_.packets.push_back(std::move(item.datagram));
 
   uses_markers_ = uses_markers_ || packet.marker;

@@ -13,6 +13,7 @@ namespace lanternhall::rtp {
 struct Frame {
   std::vector<Bytes> packets;
   Time arrived;
+  Time taken = kNever;    // its earliest packet
   bool keyframe = false;  // a decoder that has nothing can begin here
   Vp8Descriptor vp8;      // of the first packet
 };

@@ -54,11 +54,13 @@ bool Publisher::ends_with(Time now, Input input, ByteView rtcp) {
   return main && says_goodbye(rtcp, *main) && !inspector.let_successor_take_over();
 }
 
-void Publisher::on_rtp(Time now, Input input, ByteView datagram) {
+void Publisher::on_rtp(Time now, Input input, ByteView datagram, Time taken) {
   Lane& lane = lanes_[input.index()];
+  lane.taken = taken;
   const bool video = input.kind == MediaKind::kVideo;
   MediaPacket media{.kind = input.kind, .payload = datagram, .track = input.track};
   media.layer = input.layer;
+  media.taken = taken;
 
   const std::optional<Packet> packet = parse(datagram);
   const auto found = packet ? lane.inspector.inspect(now, *packet) : Inspector::Finding{};
@@ -72,7 +74,7 @@ void Publisher::on_rtp(Time now, Input input, ByteView datagram) {
     media.layered = is_layered(now, lane);
     if (packet && media.layered) return lane.held.clear();
     // It may have overtaken the packet that shows the camera to be layered.
-    if (packet && codec == Codec::kUnknown) lane.order.set_aside(now, *packet, datagram);
+    if (packet && codec == Codec::kUnknown) lane.order.set_aside(now, *packet, datagram, taken);
     if (!media.layered && input.layer > 0) return;
   }
   if (!packet || !found.main) {
@@ -139,11 +141,12 @@ MediaPacket Publisher::bystander(Time now, const Lane& lane, MediaPacket labels)
   const bool within_frame = !lane.latest.ends_frame && now - lane.heard < kLongestFrame;
   if (!within_frame) {
     labels.keyframe = false;
-    return labels;
+  } else {
+    const ByteView payload = labels.payload;
+    labels = lane.latest;
+    labels.payload = payload;
   }
-  const ByteView payload = labels.payload;
-  labels = lane.latest;
-  labels.payload = payload;
+  labels.taken = lane.taken;
   return labels;
 }
 
@@ -213,10 +216,10 @@ void Publisher::take_layered(Time now, uint8_t size, const Packet& packet, ByteV
   Lane& lane = camera(size);
   const Stream& stream = lane.picture.stream;
   if (main && packet.ssrc == stream.ssrc && stream.codec != Codec::kUnknown) {
-    lane.order.push(now, packet, datagram);
+    lane.order.push(now, packet, datagram, lane.taken);
     return publish_frames(now, size);
   }
-  lane.order.set_aside(now, packet, datagram);
+  lane.order.set_aside(now, packet, datagram, lane.taken);
   if (main && packet.marker && is_layered(now, lane)) report_damage(size);
 }
 
@@ -260,7 +263,8 @@ void Publisher::publish_frame(Time now, uint8_t size, const Frame& frame) {
              .layered = true,
              .layer = size,
              .droppable = droppable,
-             .sync = droppable && frame.vp8.depends_on_base_only},
+             .sync = droppable && frame.vp8.depends_on_base_only,
+             .taken = frame.taken},
             note);
   }
 }

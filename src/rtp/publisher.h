@@ -35,8 +35,8 @@ class Publisher {
 
   void set_camera_sizes(size_t sizes) { camera_sizes_ = sizes; }
 
-  // A datagram that is not RTP becomes a frame of its own.
-  void on_rtp(Time now, Input input, ByteView datagram);
+  // A datagram that is not RTP becomes a frame of its own. It keeps `taken` however long it waits.
+  void on_rtp(Time now, Input input, ByteView datagram, Time taken = kNever);
   void on_rtcp(Time now, Input input, ByteView datagram);
   // Whether this RTCP says that the input's main stream has ended, and no other goes on for it.
   bool ends_with(Time now, Input input, ByteView rtcp);
@@ -59,8 +59,9 @@ class Publisher {
     CaptureClock clock;
     Time heard = kLongAgo;
     Time noted = kLongAgo;
-    TimingNote note;     // of the main stream's latest packet
-    MediaPacket latest;  // its labels
+    Time taken = kNever;  // of the newest datagram
+    TimingNote note;      // of the main stream's latest packet
+    MediaPacket latest;   // its labels
     // H.264's parameter sets and what follows, until a slice tells whether they open a keyframe.
     std::vector<Held> held;
     // Of a camera.

@@ -11,27 +11,27 @@ constexpr Duration kLongestWait = 200ms;
 constexpr Duration kLatestCopy = 2s;
 constexpr size_t kMostHeld = 1024;
 
-Resequencer::Item item_of(Time now, Packet packet, ByteView datagram) {
+Resequencer::Item item_of(Time now, Packet packet, ByteView datagram, Time taken) {
   packet.payload = {};
-  return {{datagram.begin(), datagram.end()}, packet, now};
+  return {{datagram.begin(), datagram.end()}, packet, now, taken};
 }
 
 }  // namespace
 
-void Resequencer::push(Time now, const Packet& packet, ByteView datagram) {
+void Resequencer::push(Time now, const Packet& packet, ByteView datagram, Time taken) {
   if (fits(packet)) {
     aside_.clear();
-    return insert(item_of(now, packet, datagram));
+    return insert(item_of(now, packet, datagram, taken));
   }
-  set_aside(now, packet, datagram);
+  set_aside(now, packet, datagram, taken);
   aside_.back().copy = is_copy(now, packet);
   if (aside_.back().copy) return;
   if (packet.ssrc != ssrc_ || has_restarted(now, packet)) begin_run(packet);
 }
 
-void Resequencer::set_aside(Time now, const Packet& packet, ByteView datagram) {
+void Resequencer::set_aside(Time now, const Packet& packet, ByteView datagram, Time taken) {
   if (aside_.size() == kMostHeld) aside_.pop_front();
-  aside_.push_back(item_of(now, packet, datagram));
+  aside_.push_back(item_of(now, packet, datagram, taken));
 }
 
 bool Resequencer::is_copy(Time now, const Packet& packet) const {

@@ -15,14 +15,15 @@ class Resequencer {
     Bytes datagram;
     Packet header;  // without its payload
     Time arrived;
+    Time taken = kNever;  // as MediaPacket::taken
     Follows follows = Follows::kPrevious;
     bool copy = false;  // of one that has been given out, or else a new run's that looks the same
   };
 
   // Another SSRC than the last one begins a new run.
-  void push(Time now, const Packet& packet, ByteView datagram);
+  void push(Time now, const Packet& packet, ByteView datagram, Time taken = kNever);
   // For a packet that is not the stream's, unless a new run proves to have begun with it.
-  void set_aside(Time now, const Packet& packet, ByteView datagram);
+  void set_aside(Time now, const Packet& packet, ByteView datagram, Time taken = kNever);
 
   std::optional<Item> pop(Time now);
   // When the missing packet that holds up others is given up.

@@ -118,12 +118,11 @@ bool CallSession::send_rtp(rtp::Input input, ByteView datagram, Time taken) {
   if (input.track == VideoTrack::kScreen && std::exchange(screen_said_goodbye_, false)) {
     apply_devices(screen_on_since_);
   }
-  taken_[input.index()] = taken;
   if (const std::optional<rtp::Packet> packet = rtp::parse(datagram)) {
     feedback_[input.index()].on_rtp(loop_.now(), *packet, input.kind == MediaKind::kVideo);
   }
   const auto& ids = declared_extensions_[rtp::Input{input.kind, input.track}.index()];
-  publisher_.on_rtp(loop_.now(), input, ids ? ids->named(datagram, outgoing_) : datagram);
+  publisher_.on_rtp(loop_.now(), input, ids ? ids->named(datagram, outgoing_) : datagram, taken);
   return true;
 }
 
@@ -145,9 +144,7 @@ bool CallSession::passes_as_audio(ByteView datagram) {
 void CallSession::publish(const MediaPacket& packet) {
   const rtp::Input input{packet.kind, packet.track, packet.layer};
   if (packet.keyframe) feedback_[input.index()].on_keyframe();
-  MediaPacket dated = packet;
-  dated.taken = taken_[input.index()];
-  peer_->publish(boot_time(), dated);
+  peer_->publish(boot_time(), packet);
 }
 
 void CallSession::declare_extensions(rtp::Input input, rtp::ExtensionIds ids) {

@@ -178,7 +178,6 @@ class CallSession final : private Driver {
   std::array<rtp::Feedback, rtp::Input::kCount> feedback_;
   std::array<std::optional<rtp::ExtensionIds>, rtp::Input::kCount> declared_extensions_;
   std::optional<rtp::ExtensionIds> accepted_extensions_;
-  std::array<Time, rtp::Input::kCount> taken_{};  // the newest packet of each
   Bytes outgoing_;
   Bytes incoming_;
   uint64_t undelivered_ = 0;  // what the core delivered, but was not for the application
