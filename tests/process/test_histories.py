@@ -53,6 +53,7 @@ def test_an_old_folder_is_told_by_the_mark_outside_it(call: Call, tmp_path: Path
     call.restart(founder)
     said = founder.wait_for("state", restarted_at, state="disconnected")
     assert "state folder is empty or old" in str(said["why"])
+    assert "lanternhall-marks" in str(said["why"])
     time.sleep(3)
     assert founder.events("host", restarted_at) == []
 

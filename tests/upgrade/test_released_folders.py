@@ -214,6 +214,19 @@ def test_a_log_that_was_set_aside_opens_whole(call: Call, network: ImpairedNetwo
     assert [line["from"] for line in cy.events("applied", kind="chat")] == ["ada", "bo", "cy", "cy"]
 
 
+def test_reading_a_log_that_was_set_aside_does_not_make_the_real_folder_old(
+    call: Call, network: ImpairedNetwork
+) -> None:
+    ada, bo, cy = resume(call, unpack("91dfc48", "three_with_a_log_set_aside", call))
+    for peer in ada, bo, cy:
+        chat_and_leave(peer, 1)
+    (kept,) = (call.folder / "cy").glob("set-aside-*")
+    for folder in f"{kept}/", call.folder / "cy":
+        call.rendezvous.kill()  # with the last word of the run before
+        call.rendezvous.launch()
+        chat_and_leave(call.add("cy", state_dir=folder), 1)
+
+
 def test_an_earlier_call_inside_a_folder_goes_on(call: Call, network: ImpairedNetwork) -> None:
     unpack("91dfc48", "second_call_in_one_folder", call)
     call.invite = (call.folder / "earlier.invite").read_text()

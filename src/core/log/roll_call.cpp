@@ -253,14 +253,17 @@ std::string RollCall::why_voters_cannot_elect() const {
            ", or whoever stayed after them, since they may hold events that nobody here has";
   }
   if (!full.empty()) return "the call waits for room on the disk of " + listed(full, " and of ");
+  std::string advice =
+      ", whose present state folder is empty or old, to come with the one that it used last";
+  if (replica_.store.last() > 0 && replica_.store.is_forgetful()) {
+    advice += ". This folder is behind the member's mark in lanternhall-marks";
+  }
   if (newest.said.seats <= 2 && !has_last_writer && !restarted.empty()) {
     return "the call waits for its last host, " +
-           listed(forgetful.empty() ? restarted : forgetful, " or ") +
-           ", whose present state folder is empty or old, to come with the one that it used last";
+           listed(forgetful.empty() ? restarted : forgetful, " or ") + advice;
   }
   if (forgetful.size() < 2) return {};
-  return "the call waits for " + listed(forgetful, " or ") +
-         ", whose present state folder is empty or old, to come with the one that it used last";
+  return "the call waits for " + listed(forgetful, " or ") + advice;
 }
 
 }  // namespace lanternhall::control

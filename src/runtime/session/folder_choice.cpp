@@ -210,10 +210,17 @@ ChosenFolder default_folder_to_start(uint64_t new_call, const std::string& name,
   return chosen;
 }
 
+bool is_set_aside(const fs::path& folder) {
+  return folder.filename().native().starts_with("set-aside-");
+}
+
 // Beside the default folders, so that putting back a copy of all of those leaves it alone.
-fs::path path_of_mark(uint64_t call, MemberId member) {
-  return home_of_folders("").concat("-marks") /
-         fmt::format("{:016x}-{:016x}", call, static_cast<uint64_t>(member));
+fs::path path_of_mark(uint64_t call, MemberId member, const StateFolder& folder) {
+  std::string name = fmt::format("{:016x}-{:016x}", call, static_cast<uint64_t>(member));
+  if (const fs::path real = fs::canonical(folder.path()); is_set_aside(real)) {
+    name += "-" + real.filename().native();
+  }
+  return home_of_folders("").concat("-marks") / name;
 }
 
 void note_start(uint64_t call, const std::string& name) {

@@ -33,7 +33,11 @@ ChosenFolder default_folder_to_start(uint64_t new_call, const std::string& name,
 // Makes that call's default folder the one that the next such command considers.
 void note_start(uint64_t call, const std::string& name);
 
-// Where this machine keeps the member's mark, whichever folder the member uses.
-std::filesystem::path path_of_mark(uint64_t call, MemberId member);
+// Release 0.3 made such a folder for a log that the call went on without.
+bool is_set_aside(const std::filesystem::path& folder);
+
+// Where this machine keeps the member's mark, whichever folder the member uses. A log that was set
+// aside is another branch, neither older nor newer than the call's, so it has a mark of its own.
+std::filesystem::path path_of_mark(uint64_t call, MemberId member, const StateFolder& folder);
 
 }  // namespace lanternhall

@@ -110,9 +110,8 @@ ChosenFolder choose_folder(const CallOptions& options, uint64_t call, const std:
 
 // Release 0.3 left such a folder with no log of its own until it had joined again.
 bool has_log_set_aside(const StateFolder& folder) {
-  return std::ranges::any_of(fs::directory_iterator(folder.path()), [](const auto& entry) {
-    return entry.path().filename().native().starts_with("set-aside-");
-  });
+  return std::ranges::any_of(fs::directory_iterator(folder.path()),
+                             [](const auto& entry) { return is_set_aside(entry.path()); });
 }
 
 // `owner` is null if the folder is bound to nobody.
@@ -142,7 +141,7 @@ Bytes take_up_mark(StateFolder& folder, uint64_t call, MemberId member,
                    std::vector<std::string>& warnings) {
   Bytes mark;
   const std::string failure = failure_of([&] {
-    const fs::path file = path_of_mark(call, member);
+    const fs::path file = path_of_mark(call, member, folder);
     mark = MarkFile::read(file);
     folder.keep_marks_in(file);
   });
