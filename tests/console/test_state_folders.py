@@ -342,6 +342,29 @@ class TestStartWithNoFolder:
         if of_this_run(ada, "ready")["state_dir"] != ada.events("ready")[0]["state_dir"]:
             pytest.fail("it made a second call")
 
+    @pytest.mark.parametrize("guest_waits", [True, False])
+    def test_looks_for_a_guest_who_waits_with_a_replaced_invite(
+        self, call: Call, ada: Peer, guest_waits: bool
+    ) -> None:
+        bo, cy = call.gather(2)
+        call.wait_for_voters(3)
+        bo.kill()
+        ada.wait_for_member("leave", bo, 60)
+        leave(cy)
+        for _ in range(60):
+            replace_invite(ada)
+        leave(ada)
+        call.rendezvous.kill()  # with what the meeting has left there
+        call.rendezvous.launch()
+        if guest_waits:
+            call.restart(bo)
+        self.start(call, ada)
+
+        folders = [ready["state_dir"] for ready in ada.events("ready")]
+        assert (folders[0] == folders[1]) == guest_waits
+        if guest_waits:
+            bo.chat().acked()
+
     def test_finds_its_call_after_many_replacements(self, call: Call, ada: Peer) -> None:
         bo, _ = call.gather(2)
         ada.request("promote", target=bo.name).acked()

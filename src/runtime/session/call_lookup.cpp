@@ -1,5 +1,8 @@
 #include "runtime/session/call_lookup.h"
 
+#include <deque>
+#include <map>
+
 #include "core/link/word.h"
 #include "runtime/net/udp_socket.h"
 #include "runtime/os/entropy.h"
@@ -15,6 +18,10 @@ constexpr Duration kAnswerWithin = 2s;
 constexpr Duration kListedDespiteLoss = 2 * kListedWithin;
 // For a server that keeps forgetting its callers.
 constexpr Duration kGiveUpAfter = kListedDespiteLoss + kListedWithin;
+// Questions under replaced invites in one round, so that their answers fit in a socket's buffer.
+constexpr size_t kGlancesAtOnce = 48;
+// As many as the call itself asks under.
+constexpr size_t kMostReplacedInvites = 1024;
 
 // The member, as one who calls and holds no log, so that no restart waits for it. It has a room to
 // itself at the rendezvous, and pushes nobody out of the call's.
@@ -31,7 +38,8 @@ class Caller {
 
   uint64_t token() const { return token_; }
 
-  Bytes question(uint32_t serial, uint64_t cookie) {
+  // With no cookie it only looks: the server stores nothing, and tells nobody.
+  Bytes question(uint32_t serial, std::optional<uint64_t> cookie) {
     std::array<uint8_t, link::Identity::kMaxNoteBytes> storage;
     Writer note(storage);
     identity_.write_note(note, true);
@@ -41,11 +49,14 @@ class Caller {
     rendezvous::Request request{.call = identity_.call(),
                                 .token = token_,
                                 .serial = serial,
-                                .cookie = cookie,
-                                .seeking = true,
-                                .note = note.written()};
-    request.warrant = {room_.key, real_suite().sign(room_, signed_part(request)), veil,
-                       rendezvous::Warrant::Wish::kVisit};
+                                .cookie = cookie.value_or(0),
+                                .seeking = cookie.has_value(),
+                                .note = note.written(),
+                                .warrant = rendezvous::Warrant{.veil = veil}};
+    if (cookie) {
+      request.warrant = {room_.key, real_suite().sign(room_, signed_part(request)), veil,
+                         rendezvous::Warrant::Wish::kVisit};
+    }
     Bytes bytes(rendezvous::kMaxBytes);
     Writer out(bytes);
     write(out, request);
@@ -56,6 +67,12 @@ class Caller {
     if (!is_known(entry.address)) return is_another(entry.origin, entry.note);
     const auto note = identity_.read_note(entry.note);
     return note && !is_own(note->version, note->card.credentials.key);
+  }
+
+  bool is_shown_another(const rendezvous::Reply& reply) const {
+    return std::ranges::any_of(
+        std::span(reply.entries).first(reply.count),
+        [this](const rendezvous::Entry& entry) { return is_another(entry); });
   }
 
   // Whatever a member says to this caller, or another run of its own, shows that the call goes on.
@@ -119,6 +136,15 @@ class Search {
     return listing_;
   }
 
+  std::vector<Address> addresses_in_reach() const {
+    std::vector<Address> addresses;
+    for (const Enquiry& enquiry : enquiries_) {
+      if (enquiry.caller == callers_.data() && counts(enquiry))
+        addresses.push_back(enquiry.address);
+    }
+    return addresses;
+  }
+
  private:
   void ask(uint32_t serial) {
     const Enquiry& enquiry = enquiries_[serial];
@@ -134,9 +160,7 @@ class Search {
     Enquiry& enquiry = enquiries_[reply->serial];
     // A full server would not list the call even if it went on.
     if (reply->token != enquiry.caller->token() || reply->full) return;
-    for (const rendezvous::Entry& entry : std::span(reply->entries).first(reply->count)) {
-      if (enquiry.caller->is_another(entry)) return end(Listing::kOthers);
-    }
+    if (enquiry.caller->is_shown_another(*reply)) return end(Listing::kOthers);
     if (enquiry.cookie != 0 && loop_.now() - enquiry.answered_at > kAskEvery * 7 / 4)
       patience_ = kListedDespiteLoss;
     enquiry.answered_at = loop_.now();
@@ -188,11 +212,82 @@ class Search {
   Timer timer_{loop_, [this] { on_timer(); }};
 };
 
+// A member who has missed a replacement waits under the invite that it has, and watches no beacon.
+// One answer under each shows it, from servers that have been up for long enough to list it.
+class Glances {
+ public:
+  Glances(std::span<const Secret> secrets, const Secret& identity,
+          std::span<const Address> addresses, const Address& bound)
+      : socket_(buffers_, Address{bound.ip},
+                [this](const Address&, ByteView datagram) { on_datagram(datagram); }) {
+    for (const Secret& secret : secrets) {
+      Caller& caller = callers_.emplace_back(secret, identity);
+      for (const Address& address : addresses) {
+        open_.emplace(static_cast<uint32_t>(open_.size()), Glance{&caller, address});
+      }
+    }
+  }
+
+  Listing run() {
+    answered_at_ = boot_time();
+    timer_.set(answered_at_);
+    loop_.run();
+    return listing_;
+  }
+
+ private:
+  struct Glance {
+    Caller* caller = nullptr;
+    Address address;
+  };
+
+  void on_datagram(ByteView datagram) {
+    const std::optional<rendezvous::Reply> reply = rendezvous::read_reply(datagram);
+    const auto glance = reply ? open_.find(reply->serial) : open_.end();
+    if (!reply || glance == open_.end()) return;
+    const Caller& caller = *glance->second.caller;
+    if (reply->token != caller.token() || reply->full) return;
+    if (caller.is_shown_another(*reply)) return end(Listing::kOthers);
+    answered_at_ = loop_.now();
+    open_.erase(glance);
+    if (open_.empty()) end(Listing::kNobodyElse);
+  }
+
+  void on_timer() {
+    if (loop_.now() - answered_at_ >= kAnswerWithin) return end(Listing::kNoAnswer);
+    size_t asked = 0;
+    for (const auto& [serial, glance] : open_) {
+      if (++asked > kGlancesAtOnce) break;
+      socket_.send(glance.address, glance.caller->question(serial, std::nullopt));
+    }
+    timer_.set(loop_.now() + kAskEvery);
+  }
+
+  void end(Listing listing) {
+    listing_ = std::max(listing_, listing);
+    loop_.stop();
+  }
+
+  std::deque<Caller> callers_;
+  std::map<uint32_t, Glance> open_;  // by serial
+  Time answered_at_;
+  Listing listing_ = Listing::kNoAnswer;
+  EventLoop loop_;
+  UdpBuffers buffers_{loop_};
+  UdpSocket socket_;
+  Timer timer_{loop_, [this] { on_timer(); }};
+};
+
 }  // namespace
 
 Listing look_up_call(const StoredProfile& profile, const Secret& identity,
                      std::span<const std::vector<Address>> servers, const Address& bound) {
-  return Search(profile, identity, servers, bound).run();
+  Search search(profile, identity, servers, bound);
+  const Listing listing = search.run();
+  if (listing != Listing::kNobodyElse || profile.retired.empty()) return listing;
+  const std::span replaced =
+      std::span(profile.retired).last(std::min(profile.retired.size(), kMostReplacedInvites));
+  return Glances(replaced, identity, search.addresses_in_reach(), bound).run();
 }
 
 }  // namespace lanternhall
