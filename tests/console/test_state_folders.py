@@ -277,6 +277,34 @@ class TestStartWithNoFolder:
         assert self.start(call, ada) != call.invite
         of_this_run(ada, "warning", why=STILL_OFF)
 
+    @pytest.mark.parametrize("letter", ["a digit", "no digit"])
+    def test_finds_its_call_although_the_note_of_it_is_damaged(
+        self, call: Call, ada: Peer, letter: str
+    ) -> None:
+        call.gather(2)
+        leave(ada)
+        note = Path(ada.events("ready")[0]["state_dir"]).with_name("last-start-ada")
+        whole = note.read_text()
+        wrong = "p" if letter == "no digit" else "1" if whole[5] == "0" else "0"
+        note.write_text(whole[:5] + wrong + whole[6:])
+
+        assert self.start(call, ada) == call.invite
+        assert note.read_text() == whole
+
+    def test_tells_a_note_that_is_cut_short_from_a_deleted_folder(
+        self, call: Call, ada: Peer
+    ) -> None:
+        leave(ada)
+        folder = Path(ada.events("ready")[0]["state_dir"])
+        note = folder.with_name("last-start-ada")
+        whole = note.read_text()
+        note.write_text(whole[:5])
+        assert str(note) in refusal(call, *start_words(call), "--name", ada.name)
+
+        note.write_text(whole)
+        shutil.rmtree(folder)
+        assert self.start(call, ada) != call.invite
+
     def test_finds_its_call_from_a_mended_folder(self, call: Call, ada: Peer) -> None:
         call.gather(2)
         leave(ada)

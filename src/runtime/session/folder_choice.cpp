@@ -15,6 +15,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kIdentityFile = "identity";
+constexpr size_t kIdDigits = 16;
 
 fs::path home_of_folders(std::string_view advice = ", so give a state folder") {
   const char* state_home = std::getenv("XDG_STATE_HOME");
@@ -32,19 +33,32 @@ fs::path note_of_last_start(const std::string& name) {
   return home_of_folders() / ("last-start-" + file_name_for(name));
 }
 
+// Ids are random, so one that is the same in three quarters of its digits is that id, damaged.
+bool is_nearly(std::string_view noted, std::string_view id) {
+  size_t same = 0;
+  for (size_t at = 0; at < std::min(noted.size(), id.size()); ++at) same += noted[at] == id[at];
+  return same >= kIdDigits * 3 / 4;
+}
+
 // Empty if there has been none, or its folder has been deleted.
 fs::path path_of_last_start(const std::string& name) {
   const fs::path note = note_of_last_start(name);
   if (!fs::exists(note)) return {};
-  uint64_t call = 0;
-  if (!(std::ifstream(note) >> std::hex >> call)) {
-    throw std::runtime_error(
-        printable(fmt::format("cannot read {}, which names the last call that you started. Delete "
-                              "it to start a new one",
-                              note.native())));
+  std::string noted(kIdDigits, '\0');
+  std::ifstream(note).read(noted.data(), kIdDigits);
+  const std::string ending = "-" + file_name_for(name);
+  for (const fs::directory_entry& entry : fs::directory_iterator(home_of_folders())) {
+    const std::string folder = entry.path().filename();
+    if (folder.size() == kIdDigits + ending.size() && folder.ends_with(ending) &&
+        is_nearly(noted, folder) && entry.exists()) {
+      return entry.path();
+    }
   }
-  const fs::path path = default_path(call, name);
-  return fs::exists(path) ? path : fs::path();
+  if (noted.find_first_not_of("0123456789abcdef") == std::string::npos) return {};
+  throw std::runtime_error(
+      printable(fmt::format("cannot read {}, which names the last call that you started. Delete "
+                            "it to start a new one",
+                            note.native())));
 }
 
 // `start` of release 0.3 moved a call that had ended to call-ID, and then to call-ID-2 and so on.
