@@ -7,7 +7,7 @@ If the others still probe her address she gets in, the stored server is overwrit
 
 **Cause.** The given servers replaced the stored ones, in case they had moved. But each member has its own list, so the others stay where they were.
 
-**Fix.** The run uses the stored servers and then the given ones, and stores both. A server that was not given is dropped only when this member leaves as the last, since nobody is then left at it.
+**Fix.** The run uses the stored servers and then the given ones, and stores both. A server that was not given is dropped only when this member leaves as the last, [if it has not answered in that run](sleeper-after-the-rendezvous-was-changed.md).
 Dropping a silent one was rejected: it may be down for a moment, and be all that holds the call.
 
 **Tests.** `test_stays_with_its_call_however_often_it_is_given_another_rendezvous` and `test_start_with_a_folder_finds_members_at_a_rendezvous_that_it_is_not_given`, which failed before.

@@ -245,6 +245,20 @@ def test_start_with_a_folder_finds_members_at_a_rendezvous_that_it_is_not_given(
     bo.wait_for("applied", index=ada.chat().acked()["index"])
 
 
+def test_a_former_rendezvous_that_answers_is_kept_for_those_who_are_away(call: Call) -> None:
+    ada, bo = call.gather(2)
+    leave(bo)
+    other = f"{call.rendezvous.machine.ip}:7101"
+    call.network.spawn([call.program, "rendezvous", "--listen", other])
+    for _ in range(2):
+        leave(ada)
+        run(call, ada, "start", "--rendezvous", other)
+        ada.chat().acked()
+
+    call.restart(bo)
+    bo.chat().acked()
+
+
 class TestStartWithNoFolder:
     @pytest.fixture
     def ada(self, call: Call, monkeypatch: pytest.MonkeyPatch, tmp_path: Path) -> Peer:

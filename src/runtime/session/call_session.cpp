@@ -443,9 +443,9 @@ void CallSession::end(const Event& last) {
   StoredProfile profile = folder_->profile();
   const auto* change = std::get_if<StateChanged>(&last);
   profile.kicked = change != nullptr && change->state == PeerState::kKicked;
-  // Nobody is left at a server that this run was not given.
+  // Members who are away know only their own invites' servers, so one that answers is kept.
   const auto is_former = [this](const HostPort& server) {
-    return std::ranges::count(given_rendezvous_, server) == 0;
+    return std::ranges::count(given_rendezvous_, server) == 0 && rendezvous_.is_gone(server);
   };
   std::vector<HostPort> kept = profile.invite.rendezvous;
   const bool forgets = leaves_last_ && std::erase_if(kept, is_former) > 0 && !kept.empty();

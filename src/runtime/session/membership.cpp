@@ -92,8 +92,7 @@ void return_to(const Invite& earlier, const Address& bound, Invite& invite, Loca
   std::vector<std::string> names;
   for (const HostPort& server : invite.rendezvous) names.push_back(to_string(server));
   warnings.push_back(
-      fmt::format("members may still be at the call's earlier rendezvous, so it uses {} until you "
-                  "leave it last",
+      fmt::format("members may still be at the call's earlier rendezvous, so it uses {}",
                   fmt::join(names, ",")));
 }
 

@@ -134,6 +134,7 @@ bool RendezvousWatch::on_sent(const Address& to) {
     if (now - server.looked_up >= (missed ? kSilentNameHoldsFor : kNameHoldsFor)) look_up(server);
     server.choice.on_sent(now);
     server.silence.on_sent(now);
+    server.was_asked = true;
     if (is_known(to) && server.silence.has_lasted(now, kTooManyUnanswered, kTooLongUnanswered))
       silent |= !std::exchange(server.is_silent, true);
   }
@@ -145,8 +146,14 @@ void RendezvousWatch::on_received(const Address& from) {
     if (server.choice.address().port != from.port || server.choice.address() != from) continue;
     server.silence = {};
     server.is_silent = false;
+    server.has_answered = true;
     server.choice.on_answered();
   }
+}
+
+bool RendezvousWatch::is_gone(const HostPort& server) const {
+  const auto found = std::ranges::find(servers_, server, &Server::name);
+  return found != servers_.end() && found->was_asked && !found->has_answered;
 }
 
 void RendezvousWatch::look_up(Server& server) {

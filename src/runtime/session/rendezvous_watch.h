@@ -38,6 +38,8 @@ class RendezvousWatch {
   // True once for each silence, when it has grown too long for loss to explain.
   bool on_sent(const Address& to);
   void on_received(const Address& from);
+  // It has been asked in this run, and has never answered.
+  bool is_gone(const HostPort& server) const;
 
  private:
   struct Server {
@@ -47,6 +49,8 @@ class RendezvousWatch {
     size_t first_spare = 0;  // among the places
     Silence silence;         // at whichever address
     bool is_silent = false;
+    bool was_asked = false;
+    bool has_answered = false;
     Lookup lookup;
   };
 
