@@ -259,6 +259,24 @@ def test_a_former_rendezvous_that_answers_is_kept_for_those_who_are_away(call: C
     bo.chat().acked()
 
 
+def test_the_first_invite_finds_the_call_at_the_rendezvous_that_the_folder_knows(
+    call: Call,
+) -> None:
+    (ada,) = call.gather(1, servers=f"{call.rendezvous.machine.ip}:7101")
+    leave(ada)
+    moved = run(call, ada, *start_words(call))["invite"]
+    first, call.invite = call.invite, moved
+    (bo,) = call.gather(1)
+    leave(bo)
+    leave(ada)  # or she would find the next run at its address
+    run(call, ada, *start_words(call))
+    ada.chat().acked()
+
+    call.invite = first
+    call.restart(bo)
+    bo.chat().acked()
+
+
 class TestStartWithNoFolder:
     @pytest.fixture
     def ada(self, call: Call, monkeypatch: pytest.MonkeyPatch, tmp_path: Path) -> Peer:

@@ -54,12 +54,10 @@ Invite new_invite(std::string_view rendezvous) {
   return invite;
 }
 
-Located resolve_rendezvous(const Invite& invite, const Address& bound) {
-  Located resolved = locate_rendezvous(invite.rendezvous, bound);
-  if (resolved.failures.size() == invite.rendezvous.size()) {
-    fail("{}", fmt::join(resolved.failures, "; "));
+void require_one(const Located& servers) {
+  if (servers.failures.size() == servers.addresses.size()) {
+    fail("{}", fmt::join(servers.failures, "; "));
   }
-  return resolved;
 }
 
 // Members may still be at any known server. The first always holds the call, which is how earlier
@@ -85,7 +83,7 @@ void return_to(const Invite& earlier, const Address& bound, Invite& invite, Loca
                std::vector<std::string>& warnings) {
   const std::vector<HostPort> given = std::exchange(invite, earlier).rendezvous;
   invite.rendezvous = as_many_as_fit(known_and_given(earlier.rendezvous, given), given);
-  if (invite.rendezvous != given) located = resolve_rendezvous(invite, bound);
+  if (invite.rendezvous != given) located = locate_rendezvous(invite.rendezvous, bound);
   warnings.emplace_back(
       "this is the call that you started earlier. For a new one, give a new --state-dir");
   if (std::ranges::is_permutation(invite.rendezvous, given)) return;
@@ -94,6 +92,15 @@ void return_to(const Invite& earlier, const Address& bound, Invite& invite, Loca
   warnings.push_back(
       fmt::format("members may still be at the call's earlier rendezvous, so it uses {}",
                   fmt::join(names, ",")));
+}
+
+// Nothing tells whether the given invite or the stored one names the newer servers. The given ones
+// keep their places, and the last place is the folder's if it would have none.
+void add_known_servers(const Invite& stored, const Address& bound, Invite& invite,
+                       Located& located) {
+  const std::vector<HostPort> given = invite.rendezvous;
+  invite.rendezvous = as_many_as_fit(known_and_given(given, stored.rendezvous), stored.rendezvous);
+  if (invite.rendezvous != given) located = locate_rendezvous(invite.rendezvous, bound);
 }
 
 ChosenFolder choose_folder(const CallOptions& options, uint64_t call, const std::string& name,
@@ -149,6 +156,10 @@ Bytes take_up_mark(StateFolder& folder, uint64_t call, MemberId member,
   return mark;
 }
 
+Duration unix_time() {
+  return std::chrono::duration_cast<Duration>(std::chrono::system_clock::now().time_since_epoch());
+}
+
 std::string damage_in(const StateFolder& folder) {
   return printable(fmt::format(
       "the state folder {} is damaged: {} of its older entries cannot be read, so members who "
@@ -165,7 +176,8 @@ Membership open_membership(const CallOptions& options, const Address& bound) {
   std::string name = checked_label("name", options.name);
   const std::string region = checked_label("region", options.region);
   const std::vector<HostPort> given = invite.rendezvous;
-  Located servers = resolve_rendezvous(invite, bound);
+  Located servers = locate_rendezvous(given, bound);
+  if (!joins) require_one(servers);  // for `join`, the folder may know others
   std::vector<std::string> warnings = servers.failures;
   auto [folder, own_identity, switches] = choose_folder(
       options, invite.call, name, [&](const StoredProfile& of, const fs::path& in_folder) {
@@ -189,7 +201,10 @@ Membership open_membership(const CallOptions& options, const Address& bound) {
   } else if (used && invite.call != profile.invite.call) {
     fail("the state folder {} belongs to another call; give this call a folder of its own",
          folder.path().native());
+  } else if (used) {
+    add_known_servers(profile.invite, bound, invite, servers);
   }
+  require_one(servers);
   if (name.empty()) name = used ? profile.name : login_name();
   const Secret identity =
       identity_for(folder, options.identity.empty() ? own_identity : fs::path(options.identity),
@@ -229,8 +244,7 @@ Membership open_membership(const CallOptions& options, const Address& bound) {
                     .region = region,
                     .uplink_kbps = options.uplink_kbps,
                     .max_children = options.max_children,
-                    .wall_clock = std::chrono::duration_cast<Duration>(
-                        std::chrono::system_clock::now().time_since_epoch()),
+                    .wall_clock = unix_time(),
                     .earlier_mappings = read_mappings(folder.path())};
   return {std::move(folder), std::move(stored), std::move(switch_file), std::move(profile),
           std::move(invite), std::move(config), std::move(warnings),    given};

@@ -17,7 +17,7 @@ struct Membership {
   Invite invite;
   PeerConfig config;
   std::vector<std::string> warnings;
-  // `start` also keeps the call's earlier servers in the invite.
+  // The invite also names the servers that the folder knows.
   std::vector<HostPort> given_rendezvous;
 };
 
