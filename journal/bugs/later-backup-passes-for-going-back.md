@@ -7,7 +7,7 @@
 **Cause.** Any folder of 0.3.0 that reached further than the one that was upgraded counted as written since.
 
 **Fix.** Release 0.3 resumes one or two voters only under a new history, which it names by the clock. So a folder that it has really used since is beyond the mark, and needs no exception.
-The exception now holds only if the upgraded folder had three voters or more, and only within its history.
+The exception now holds [unless the folder itself shows that](going-back-leaves-a-mark-that-ends-the-call.md) its history has had at most two voters since the upgraded one.
 
 **What we got wrong.** The first test let the earlier release's call simply go on, where going back restarts it. So one or two voters seemed to need the exception too.
 
@@ -17,4 +17,4 @@ opened first, and then a second one of the same meeting.
 
 **Tests.** `LaterBackup.IsOldToo` and `LaterBackupOfThree.IsOldIfItsHistoryBeganBeforeTheTrial`, which failed before. For three members the first is an expected failure.
 
-**Cost.** A folder counts as old after a second upgrade if the clock was set back past the trial. So does one that was behind its call at the first upgrade, until 0.3.0 has begun another history. Deleting the mark frees it.
+**Cost.** A folder counts as old after a second upgrade if the clock was set back past the trial. Deleting the mark frees it.

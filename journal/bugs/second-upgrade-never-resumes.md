@@ -11,7 +11,7 @@ the trial's branch has been given up, and the mark starts afresh. The untouched 
 
 **What was rejected.** Ignoring marks for councils of three. A pair or a lone host would still be stuck, and three untouched copies would use the trial's indexes again.
 
-**What is left.** That also let [a later backup pass](later-backup-passes-for-going-back.md), so the rule now holds only for three voters or more.
+**What is left.** That also let [a later backup pass](later-backup-passes-for-going-back.md), so the rule now holds only for three voters or more, and for 0.1.0.
 A crash between the second upgrade's first write and its mark leaves that one folder counted as old. Deleting the mark frees it.
 
 **Tests.** `GoingBack.*`, for one, two and three members. `FoldersThatTheEarlierReleaseHasUsedSinceGoOnOnce` failed before.

@@ -64,7 +64,7 @@ TEST_F(BackupFromBeforeMarks, IsOldOnceTheNewerFolderHasMerelyBeenOpened) {
 }
 
 // Stops everyone, and leaves their folders as a release without marks would have.
-void stop_as_an_earlier_release(Call& call) {
+void stop_as_an_earlier_release(Call& call, bool with_histories = true) {
   call.run_for(3s);
   for (const auto& node : call.nodes()) {
     const bool hosted = node->hosts();
@@ -79,9 +79,11 @@ void stop_as_an_earlier_release(Call& call) {
     Decoder{in}(version, term, voted_for, unshared_from);
     header.resize(1024);
     Writer out(header);
-    Encoder{out}(uint64_t{1}, term, voted_for, unshared_from, hosted ? term : Term{0});
-    Encoder{out}(lineage.id, uint64_t{lineage.past.size()});
-    for (const control::PastHistory& past : lineage.past) Encoder{out}(past);
+    Encoder{out}(uint64_t{1}, term, voted_for, unshared_from);
+    if (with_histories) {
+      Encoder{out}(hosted ? term : Term{0}, lineage.id, uint64_t{lineage.past.size()});
+      for (const control::PastHistory& past : lineage.past) Encoder{out}(past);
+    }
     header.resize(out.size());
     node->disk.mark.clear();
   }
@@ -138,6 +140,30 @@ TEST_P(GoingBack, FoldersThatTheEarlierReleaseHasUsedSinceGoOnOnce) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Members, GoingBack, testing::Values(1, 2, 3));
+
+// Release 0.1 restarts even one voter in the same history.
+class GoingBackAlone : public GoingBack {};
+
+TEST_P(GoingBackAlone, AFolderOfTheFirstReleaseThatReachesFurtherGoesOn) {
+  ASSERT_TRUE(says(call, call[0], "after going back"));
+  stop_as_an_earlier_release(call, false);
+  call[0].disk.mark = trial[0].disk.mark;
+  EXPECT_TRUE(meets(call, "after the second upgrade"));
+}
+
+TEST_P(GoingBackAlone, SoDoesOneWhoseCallHasHadThreeVotersSince) {
+  call.gather(3);
+  ASSERT_TRUE(says(call, call[0], "among three"));
+  for (const size_t leaver : {2, 1}) {
+    call[leaver].input([](ControlLog& log) { log.leave(); });
+    call.run_for(5s);
+  }
+  stop_beside_the_trials_marks();
+  call[0].start();
+  EXPECT_TRUE(says(call, call[0], "after the second upgrade", 1min));
+}
+
+INSTANTIATE_TEST_SUITE_P(Members, GoingBackAlone, testing::Values(1));
 
 // This release first opened an early backup. `call` plays the earlier release up to a later one.
 class LaterBackup : public GoingBack {

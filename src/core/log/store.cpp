@@ -66,7 +66,7 @@ Store::Store(Context& context, const StoredState& stored) : context_(context) {
   }
   if (first_format) migrate(*first_format);
   if (last() == 0 && tenants_ == Tenants::unknown()) tenants_ = {};
-  load_mark(stored.mark, first_format.has_value());
+  load_mark(stored.mark, first_format);
   durable_ = last();
   durable_tenants_ = tenants_;
   // Earlier releases wrote no marks, and a folder that has moved has left its own behind.
@@ -75,16 +75,33 @@ Store::Store(Context& context, const StoredState& stored) : context_(context) {
 }
 
 // A member who has gone back to an earlier release and met since has given up the branch that the
-// mark is of. One or two voters then begin a later history, and so pass the mark anyway. More go on
-// in the same one, and all that shows it is that the folder reaches further than at the upgrade.
-void Store::load_mark(ByteView mark, bool of_earlier_release) {
+// mark is of. All that may show it is that the folder reaches further than at the upgrade. But from
+// release 0.2 on, one or two voters restart in a later history, which passes the mark anyway.
+void Store::load_mark(ByteView mark, const std::optional<FirstFormat>& first_format) {
   Reader in(mark);
   if (const auto reach = read_as<Reach>(in); in.ok()) mark_ = reach;
   if (const auto reach = read_as<Reach>(in); in.ok()) upgraded_at_ = reach;
-  if (!of_earlier_release) return;
+  if (!first_format) return;
   const Reach own = reach_at(last());
-  if (upgraded_at_ && upgraded_at_->written_in == own.written_in && *upgraded_at_ < own) mark_ = {};
-  if (!is_forgetful()) upgraded_at_ = is_small(council_) ? std::nullopt : std::optional(own);
+  if (upgraded_at_ && *upgraded_at_ < own &&
+      !(first_format->has_histories && was_small_since(upgraded_at_->end.position))) {
+    mark_ = {};
+  }
+  if (!is_forgetful()) upgraded_at_ = own;
+}
+
+bool Store::was_small_since(Position from) const {
+  const HistoryId history = reach_at(last()).written_in;
+  const auto is_before = [&](Position at) {
+    return at <= from || (at >= base() && reach_at(at).written_in != history);
+  };
+  for (Position at = last(); at > base(); --at) {
+    const Entry entry = entry_at(at);
+    if (entry.kind != EntryKind::kCouncil) continue;
+    if (!is_small(entry.council)) return false;
+    if (is_before(at)) return true;
+  }
+  return is_small(base_.council) && (is_before(base()) || is_before(base_.council_position));
 }
 
 std::optional<Store::FirstFormat> Store::load_header(ByteView header) {
@@ -100,7 +117,8 @@ std::optional<Store::FirstFormat> Store::load_header(ByteView header) {
   if (version == 1) {
     first_format.emplace();
     if (in.remaining() > 0) first_format->led_two_in = in.varint();
-    if (in.remaining() > 0) lineage_ = Lineage::read_unelected(in);
+    first_format->has_histories = in.remaining() > 0;
+    if (first_format->has_histories) lineage_ = Lineage::read_unelected(in);
     if (in.remaining() > 0) Decoder{in}(first_format->known_commit, join_offset_);
   } else {
     Decoder{in}(join_offset_, wrote_last_, writer_had_);

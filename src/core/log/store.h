@@ -139,9 +139,12 @@ class Store {
   struct FirstFormat {
     std::optional<Term> led_two_in;
     Position known_commit = 0;
+    bool has_histories = false;
   };
   std::optional<FirstFormat> load_header(ByteView header);
-  void load_mark(ByteView mark, bool of_earlier_release);
+  void load_mark(ByteView mark, const std::optional<FirstFormat>& first_format);
+  // The log shows that its last history has had at most two voters from that entry on.
+  bool was_small_since(Position from) const;
   void migrate(const FirstFormat& header);
   Bytes encode_header() const;
   void adopt_council(Position position);
