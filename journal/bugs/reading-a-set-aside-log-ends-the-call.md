@@ -17,3 +17,6 @@ If the mark was ahead instead, that log counted as old and could not be read.
 **Tests.** `test_reading_a_log_that_was_set_aside_does_not_make_the_real_folder_old`, and the message in `test_an_old_folder_is_told_by_the_mark_outside_it`. Both failed before.
 
 **Cost.** One more file of 64 bytes.
+
+**Still open.** If the real folder starts within 5 s of the reader's end, it hears the reader's [last word](stale-copys-last-word-stops-the-true-folder.md), and that run waits, calling its folder an old copy.
+`Histories::on_last_word` dismisses only a twin that began in a history which this folder knows. By reading, no folder is changed, and a restart frees it. The test restarts the rendezvous, and so does not show this.
