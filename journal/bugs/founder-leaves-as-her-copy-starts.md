@@ -19,6 +19,7 @@ that a rendezvous 250 ms away had three requests open, and passed for silent. A 
 
 **What is left.** A first run that crashes before it has answered sends the copy the same datagrams as one that crashed before the copy was made: none. The same holds for one that left over 5 s earlier, since a rendezvous
 keeps nothing for long. Both are [an old folder on another machine](restored-machine-uses-indexes-again.md). So is a waiting copy that its user restarts.
+A last word can also [miss the copy](last-word-misses-the-copy.md), or [be erased by a rerun](rerun-erases-the-last-word.md).
 
 **Rejected.** Storing the wait in the copy's folder. If the first has ceded and its last word is lost, no folder could then ever resume the call.
 

@@ -11,6 +11,9 @@
 | She replaces the invite, and leaves or shuts the lid | Her place and her last word are under the new secret, which the copy lacks. A live run finds the copy by looking under replaced secrets, but holds no place there |
 | A guest comes, and leaves just after her | A run that has heard of no twin leaves a word only if it is the last writer. Its older copy may be one though it is not |
 
+**Tried, and undone.** A word from every run that ends in a council of one or two. It mends the guest's story, and `RandomCopies` passes on 2,000 fresh seeds. But in two stories of `AfterAKick`
+a stranger with the old invite is then given an address. The likely cause, which was not traced, is that the kicked run leaves a word in the old room. It would also miss a founder who leaves a larger call.
+
 **Not tried.** Holding a place under each replaced secret, of which there may be 1,024. Each would count as a call at the server.
 
 **Tests.** `KnownIssueOfLastWords.ACopyFromBefore*`, expected failures.
