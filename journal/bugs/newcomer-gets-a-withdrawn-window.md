@@ -18,4 +18,4 @@ packets now tells them, and no application gets it.
 **A second form.** Relays hold video for 5 s from its keyframe, and gave that to whoever joined so soon. They do not read RTP, so the lineup now says that some of a screen
 has been withdrawn since its last keyframe, and they start nobody on what they hold of it. A screen that is switched off and on again says so too. Such a newcomer waits for
 a keyframe, or for the screen to stand still, as a later one does. The lineup has changed on the wire.
-`StillScreen.WhoeverJoinsJustAfterOneOfTwoEncodersHasEndedGetsNothingOfIt` shows it.
+`StillScreen.WhoeverJoinsJustAfterOneOfTwoEncodersHasEndedGetsNothingOfIt` shows it. That fix [barred too much](newcomer-misses-a-keyframe-after-a-withdrawal.md).

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "lecture.h"
 
 namespace lanternhall::story {
@@ -33,6 +35,23 @@ class StillScreen : public testing::Test, public Lecture {
     turn(1, /*keyframe=*/false, /*waited=*/100ms);
     call.run_for(12s);
     EXPECT_EQ(packets_at("cy", hidden), 0U);
+  }
+};
+
+class MovingScreen : public testing::Test, public Lecture {
+ protected:
+  void move_for(Duration span) {
+    for (const Time end = call.now() + span; call.now() < end;) {
+      call.run_for(35ms);  // so that each frame has a number of its own
+      turn(1, /*keyframe=*/false);
+      call.run_for(35ms);
+    }
+  }
+  size_t packets_at_newcomer(const std::string& name, const check::Stamp& frame) {
+    move_for(500ms);
+    call.arrive(name, {.link = kCable});
+    move_for(5s);
+    return packets_at(name, frame);
   }
 };
 
@@ -246,6 +265,55 @@ TEST_F(StillScreen, WhoeverJoinsJustAfterOneOfTwoEncodersHasEndedGetsNothingOfIt
   ASSERT_TRUE(call.run_until([&] { return packets_at("ed") > 0; }));
   slide = withdrawn;
   EXPECT_EQ(packets_at("ed"), 0U);
+}
+
+TEST_F(MovingScreen, ANewcomerGetsTheKeyframeOfAnEncoderThatFollowedOneThatEnded) {
+  turn(4);
+  move_for(1s);
+  turn(4);
+  const check::Stamp keyframe = slide;
+  move_for(500ms);
+  call.tell("bo",
+            [](Peer& peer, Time now) { peer.sift_screen(now, [](ByteView) { return true; }); });
+  EXPECT_EQ(packets_at_newcomer("ed", keyframe), keyframe.parts);
+}
+
+// Relays cannot tell the two encoders' packets apart, so they start nobody on the mixture.
+TEST_F(MovingScreen, KnownIssueANewcomerGetsTheKeyframeOfAnEncoderThatOverlappedOneThatEnded) {
+  turn(4);
+  const check::Stamp keyframe = slide;
+  move_for(50ms);
+  const check::Stamp withdrawn = slide;
+  move_for(500ms);
+  int place = 0;
+  call.tell("bo", [&](Peer& peer, Time now) {
+    peer.sift_screen(now, [&](ByteView) { return place++ != keyframe.parts; });
+  });
+  const size_t packets = packets_at_newcomer("ed", keyframe);
+  EXPECT_EQ(packets_at("ed", withdrawn), 0U);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(packets, keyframe.parts), "packets");
+}
+
+TEST_F(MovingScreen, ANewcomerGetsTheFirstKeyframeSinceItWasSwitchedOnAgain) {
+  for (int round = 0; round < 4; ++round) {
+    share(false);
+    call.run_for(1s);
+    share(true);
+    move_for(700ms);
+    // The presenter has just planned, so its next offer leaves after the keyframe.
+    call.tell("bo", [](Peer& peer, Time now) { peer.watch(now, {.tiles = 8}); });
+    call.run_for(1ms);
+    turn(4);
+    const check::Stamp keyframe = slide;
+    for (uint8_t step = 0; step < 40; ++step) {
+      call.run_for(4ms + 1ms * round);
+      for (const char* relay : {"ada", "cy", "di"}) {
+        call.tell(relay, [](Peer& peer, Time now) { peer.watch(now, {.tiles = 8}); });
+      }
+      if (step % 10 == 9) turn(1, /*keyframe=*/false);
+    }
+    EXPECT_EQ(packets_at_newcomer("guest" + std::to_string(round), keyframe), keyframe.parts);
+  }
 }
 
 TEST_F(StillScreen, TheOneChangeOfAMuteComesWithTheUnmute) {

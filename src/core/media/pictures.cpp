@@ -20,11 +20,14 @@ const Stream::Slot* Pictures::stored_keyframe(const Stream& stream) const {
   return usable ? slot : nullptr;
 }
 
-void Pictures::withdraw(const SourceId& source) {
+void Pictures::withdraw(const Source& source) {
   for (Stream* stream : streams_.live()) {
-    if (stream->is_video() && source_of(stream->name()) == source) {
-      stream->withdrawn_end = stream->end();
-    }
+    if (!stream->is_video() || source_of(stream->name()) != source.id) continue;
+    // Packets outrun the lineup, so what has come since the withdrawal may hold a keyframe.
+    const auto since = static_cast<int16_t>(stream->end() - source.withdrawn_end);
+    const Number spared = source.has_withdrawn_end() && since > 0 ? static_cast<Number>(since) : 0;
+    stream->withdrawn_end =
+        std::max(stream->withdrawn_end, stream->end() - std::min(spared, stream->end()));
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/media/gallery/keyframes.h"
+#include "core/media/gallery/lineup.h"
 #include "core/media/outlet.h"
 
 namespace lanternhall::media {
@@ -18,8 +19,8 @@ class Pictures {
   void restart(Hop& hop, Stream& stream);
   // For a child that has had the stream by another way until a moment ago.
   void resume(Hop& hop, Stream& stream);
-  // Nobody is started on what is here of that source.
-  void withdraw(const SourceId& source);
+  // Nobody is started on what its sender has withdrawn of that source.
+  void withdraw(const Source& source);
   // Call after packets were released.
   void advance() {
     if (catching_up_) advance_all();

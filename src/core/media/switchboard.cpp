@@ -180,7 +180,7 @@ void Switchboard::replan() {
   const Allowance upload = uplink.within(upload_.own);
   gather_sources(upload);
   for (const Source& source : sources_) {
-    if (source.is(Source::kWithdrawn)) pictures_.withdraw(source.id);
+    if (source.is(Source::kWithdrawn)) pictures_.withdraw(source);
   }
   share_uplink(uplink);
 
@@ -243,7 +243,9 @@ void Switchboard::gather_sources(const Allowance& upload) {
     if (listed == nullptr) listed = &sources_.emplace_back(own);
     const bool talking = listed->is(Source::kTalking) || own.is(Source::kTalking);
     const Stop stop = own.stop() != Stop::kNowhere ? own.stop() : listed->stop();
-    *listed = {own.id, own.traits, own.offered, listed->cap, own.rates, own.edition};
+    const Level cap = listed->cap;
+    *listed = own;
+    listed->cap = cap;
     listed->set(stop);
     listed->set(Source::kTalking, talking);
   }

@@ -74,7 +74,8 @@ struct Source {
   Lanes offered = 0;  // those that its sender makes, and could upload
   Level cap = kBest;  // the most that the links on the way here allow
   std::array<RateStep, kLanes> rates{};
-  uint32_t edition = 0;  // of a slide, which has no rates
+  uint32_t edition = 0;        // of a slide, which has no rates
+  uint16_t withdrawn_end = 0;  // the low bits of the first number that is not withdrawn
 
   bool is(Trait trait) const { return (traits & trait) != 0; }
   void set(Trait trait, bool holds) { traits = holds ? traits | trait : traits & ~trait; }
@@ -84,13 +85,20 @@ struct Source {
   }
   bool is_screen() const { return id.track == VideoTrack::kScreen; }
   bool is_slide() const { return is_screen() && is(kStill); }
+  // Layers are numbered apart, and a lineup has no room for a number each.
+  bool has_withdrawn_end() const { return is(kWithdrawn) && !is(kLayered); }
   bool is_on_stage() const { return is_screen() || is(kTalking); }
   uint32_t kbps(Lanes lanes) const;
 
   friend bool operator==(const Source&, const Source&) = default;
   static void fields(auto& self, auto& codec) {
     codec(self.id, self.traits, self.offered, self.cap);
-    self.is_slide() ? codec(self.edition) : codec(self.rates);
+    if (self.has_withdrawn_end()) {
+      codec(self.withdrawn_end);
+      self.is_slide() ? codec(self.edition) : codec(self.rates[0]);
+    } else {
+      self.is_slide() ? codec(self.edition) : codec(self.rates);
+    }
     codec.require(self.offered <= kAllLanes && self.cap <= kBest &&
                   self.stop() <= Stop::kOwnDownlink);
   }

@@ -18,7 +18,10 @@ constexpr uint32_t kLeastKbps = 200;
 void Slide::keep(const MediaPacket& packet, const Clearance::Arrival& arrival) {
   const Time now = context_.now;
   const bool opens = packet.keyframe && (!in_keyframe_ || now - last_ >= kStandsAfter);
-  if (opens) clear();
+  if (opens) {
+    clear();
+    sent_from_ = arrival.number;
+  }
   in_keyframe_ = packet.keyframe && !packet.ends_frame;
   last_ = now;
   if (packet.layered || (packets_.empty() && !opens)) return;
@@ -38,10 +41,12 @@ void Slide::clear() {
   packets_.clear();
   bytes_ = 0;
   next_.reset();
+  sent_from_.reset();
   clearance_ = {};
 }
 
-void Slide::sift(const std::function<bool(ByteView)>& stays) {
+std::optional<Number> Slide::sift(const std::function<bool(ByteView)>& stays) {
+  const size_t before = packets_.size();
   bytes_ = 0;
   next_.reset();
   for (Kept& kept : std::exchange(packets_, {})) {
@@ -50,6 +55,8 @@ void Slide::sift(const std::function<bool(ByteView)>& stays) {
     kept.keyframe = kept.keyframe || packets_.empty();
     packets_.push_back(std::move(kept));
   }
+  if (packets_.size() < before) sent_from_.reset();
+  return sent_from_;
 }
 
 void Slide::on_mute(std::optional<Epoch> informed_tree) {

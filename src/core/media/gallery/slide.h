@@ -21,8 +21,9 @@ class Slide {
   // A keyframe ends a repeat.
   void keep(const MediaPacket& packet, const Clearance::Arrival& arrival);
   void clear();
-  // Asks of each packet in turn. The first that stays must open a keyframe.
-  void sift(const std::function<bool(ByteView)>& stays);
+  // Asks of each packet in turn. The first that stays must open a keyframe. If all stay, gives the
+  // number that their keyframe was sent with.
+  std::optional<Number> sift(const std::function<bool(ByteView)>& stays);
   // Clearance explains these three.
   void on_carried(Number number) { clearance_.on_carried(number, context_.place.epoch); }
   void on_informed(Time as_of) { clearance_.on_informed(as_of); }
@@ -51,6 +52,7 @@ class Slide {
   std::vector<Kept> packets_;
   size_t bytes_ = 0;
   bool in_keyframe_ = false;
+  std::optional<Number> sent_from_;  // while nothing has been taken out
   Time last_ = kLongAgo;
   Time frame_began_ = kLongAgo;
   std::optional<size_t> next_;  // to be repeated

@@ -78,7 +78,8 @@ Packet Studio::label(const MediaPacket& packet) {
   const Packet numbered = number(packet);
   if (packet.track == VideoTrack::kScreen) {
     slide_.keep(packet, {.number = numbered.number});
-    if (numbered.mark.starts_keyframe() && std::exchange(screen_withdrawn_, false)) news_ = true;
+    if (numbered.mark.starts_keyframe() && std::exchange(withdrawn_end_, std::nullopt))
+      news_ = true;
     screen_end_ = numbered.number + 1;
   }
   return numbered;
@@ -119,15 +120,14 @@ void Studio::stop(VideoTrack which) {
   if (which == VideoTrack::kScreen) {
     if (slide_.is_repeating()) leave_gap_in_screen();
     slide_.clear();
-    screen_withdrawn_ = true;
+    withdrawn_end_ = own.lanes[0].next;
   }
   for (Numbering& lane : own.lanes) lane = {lane.next};
 }
 
 void Studio::sift_screen(const std::function<bool(ByteView)>& stays) {
   if (slide_.is_repeating()) leave_gap_in_screen();
-  slide_.sift(stays);
-  screen_withdrawn_ = true;
+  withdrawn_end_ = slide_.sift(stays).value_or(track(VideoTrack::kScreen).lanes[0].next);
 }
 
 void Studio::measure() {
@@ -144,7 +144,10 @@ void Studio::offer(const Contact& self, uint32_t upload_kbps, std::vector<Source
     if (own.published == kLongAgo) continue;
     Source source{.id = {self.id, which}, .offered = own.encoder.made(now)};
     source.set(Source::kLayered, own.layered);
-    source.set(Source::kWithdrawn, source.is_screen() && screen_withdrawn_);
+    source.set(Source::kWithdrawn, source.is_screen() && withdrawn_end_);
+    if (source.has_withdrawn_end()) {
+      source.withdrawn_end = static_cast<uint16_t>(withdrawn_end_.value_or(0));
+    }
     source.set(Source::kTalking, !source.is_screen() && speech_.active(now));
     if (source.offered == 0) {
       const bool gone = source.is_screen()

@@ -85,8 +85,8 @@ class Studio {
   flow::RateMeter audio_;
   uint32_t audio_kbps_ = 0;
   Slide slide_;
-  Number screen_end_ = 0;          // past its last number that is no repeat
-  bool screen_withdrawn_ = false;  // any of it, since its last keyframe
+  Number screen_end_ = 0;                // past its last number that is no repeat
+  std::optional<Number> withdrawn_end_;  // of the screen, until its next keyframe
   Speech speech_;
   Time last_audio_ = kLongAgo;
   Time measured_at_ = kLongAgo;
