@@ -1,0 +1,28 @@
+# An intact folder passes for an old one if the power fails as its member rejoins
+
+**Open.** It costs availability. No event is lost or wrong.
+
+**Found** by `RandomFaults.BreakNoPromiseAndEndInOneHistory` on fresh seeds, and then shown in a story.
+
+**How it showed.** A guest in a call of three restarts with an intact folder, and the power fails for all while it rejoins. The other guest's folder is then lost, which a call must
+survive. The call waits for either guest, "whose present state folder is empty or old", and goes on only if the lost folder comes back.
+
+**Cause.** The host takes the restarted run's seat away, names its member as the third of a council of two, and logs its rejoin. For a third, `Replica::counted_run` gives the last run
+to join. But a rejoin, [unlike a seat](seated-before-its-folder-names-it.md), does not wait until the folder names the run. So that folder passes for an old one, and only one such counts.
+
+The power was cut at each 10 ms of the first 3 s after the restart, with round trips of 40 ms. The call waited after 3 cuts of 301: exactly those at which the host's log named the third,
+and the third's folder did not yet name its run. With no folder lost it went on after all 301. The window lasts until the third has heard the host and written, so a lossy path or a slow disk widens it.
+
+**Fixes weighed.** None has been built.
+
+| way | against it |
+| --- | --- |
+| Do not ask whether a third's folder names a run | The change to two seats may be uncommitted, and the two guests may have gone on among three. [Two second devices](two-second-devices.md) could then elect a host that lacks events |
+| Log a rejoin only once the folder names the run | A member whose disk is full could not return |
+| Count on the run that last had the seat, where the third had one | The likeliest. Neither the council's entry nor a snapshot keeps that run, so both formats would change, and the rule needs checking in `models/resuming.pml` |
+
+**Test.** `KnownIssue.ThreeOutliveOneLostFolderThoughThePowerFailedAsAnotherRejoined` in `tests/log/known_waits_test.cpp`.
+
+**A wait that looks alike, and is right.** Three of the seven seeds that were traced end otherwise. The host of two resumed and began a history, another member followed it, and the host's whole
+machine was then put back to before that history. The host may have gone on alone in it, so the pair waits for its folder, and goes on once that is back. The test allows for this wait,
+but looks for the later history only in the first of the longest logs, and so fails where only another member has followed it.
