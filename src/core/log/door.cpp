@@ -106,7 +106,8 @@ bool Door::must_wait(const Entry& join) const {
       return entry.targets.contains(join.author.member) || look_alike(entry.name, join.name) ||
              (target && look_alike(target->member.name, join.name));
     }
-    return (!is_request(entry.kind) && entry.author.member == join.author.member) ||
+    const bool changes_presence = !is_request(entry.kind) || entry.kind == EntryKind::kLeave;
+    return (changes_presence && entry.author.member == join.author.member) ||
            (entry.kind == EntryKind::kJoin && !(account && account->member.name == join.name) &&
             look_alike(entry.name, join.name));
   };
