@@ -106,3 +106,31 @@ Every shipped scenario but `cellular`, as above, before and after these fixes, t
 | `sudden-caps` | 76 | 0.9601, 0.9556 | 0.521, 0.525 | 469, 471 | 1.41, 1.42 | 754, 778 | 2, 0 |
 | `thin-far` | 30 | 1.0000, 1.0000 | 0.912, 0.916 | 274, 275 | 1.36, 1.36 | 541, 541 | 0, 0 |
 | `thin-listeners` | 24 | 0.9998, 0.9999 | -, - | 1055, 1050 | 1.16, 1.16 | 133, 135 | 0, 0 |
+
+## The search of 0.3.0
+
+At fffa88c, for comparison with [the present one](../docs/performance.md#faulted-calls-at-random).
+
+`lanternhall search --seed 270108 --calls 400000` **exits with 1**: 260 calls fail. [scenarios.md](../docs/scenarios.md)
+says what it draws. Add `--trace --call N` to replay one at that commit.
+
+| violation | with no link full | with one full | calls |
+| --- | --- | --- | --- |
+| `orphaned` | 29 | 200 | 100385, 102242, 102040 |
+| `silent_failure` | 7 | 7 | 153062, 170225, 168815 |
+| `overbooked`, by the true uplink | 1 | 12 | 361354, 32160 |
+| `two_hosts`: two roots for over 3 s | 3 | 1 | 61182, 110868 |
+| `acked_lost` and `order` | 1 | 0 | 292 |
+| no host at the end | 6 | 1 | 54276, 166380 |
+| a member stays disconnected | 0 | 7 | 17155, 20305 |
+
+In 87 calls the full link is a downlink under 1 Mbit/s that housemates share. Call 292 lost an event to a rule
+for resuming that [has been replaced](bugs/early-leaver-drops-acknowledged-events.md).
+
+| excused | count |
+| --- | --- |
+| Orphans with no way to learn an address | 2,275 |
+| The network is too slow for the rule | 2,128 |
+| No path to whoever holds a floor | 14,964 |
+| Otherwise no path | 1,157 |
+| The host of two, or the only voter, lost its disk | 1,524 |

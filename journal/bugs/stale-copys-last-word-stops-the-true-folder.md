@@ -13,3 +13,6 @@
 **Test.** `StaleCopy.ThatWentOnAndHasJustLeftDoesNotStopTheFolderThatMetEarlier`.
 
 **Cost.** One byte in each word. What the stale copy wrote remains [a branch of its own](restored-machine-uses-indexes-again.md).
+
+**Still open.** A copy that is started twice names only its own history, and stops the true folder as before (4 of 4). Dismissing every unknown history would also dismiss a twin that is really newer.
+The expected failure is `KnownIssueOfLastWords.ABranchThatHasJustBeenReadDoesNotStopTheTrueFolder`.

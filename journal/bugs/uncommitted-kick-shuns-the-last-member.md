@@ -21,3 +21,6 @@ Nor does the doubt reach forks: with it, a kicked member's branch stopped a host
 **Test.** `UncommittedKick.DoesNotKeepItsAuthorFromItsTargetOnceTheInviteHasChanged`, for a replacement and for another kick.
 
 **Cost.** A member who stored a kick and crashed before it had stored the new code counts as one who has not learned of the kick, and the target can find it until it has caught up.
+
+**Still open.** Independent testing showed the case of a later invite that is outdated again, 4 times in 4. A code that is nowhere in the author's log passes for the one that followed its kick.
+The expected failure is `KnownIssueOfUncommittedKicks.ItsAuthorGetsInWithALaterInviteThatIsOutdatedAgain`.

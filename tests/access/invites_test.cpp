@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "access/devices.h"
 #include "core/link/word.h"
 
@@ -411,6 +413,34 @@ TEST_P(UncommittedKick, DoesNotKeepItsAuthorFromItsTargetOnceTheInviteHasChanged
 
 INSTANTIATE_TEST_SUITE_P(Changes, UncommittedKick,
                          testing::Values(RequestKind::kReplaceInvite, RequestKind::kKick));
+
+class KnownIssueOfUncommittedKicks : public ReplacedInvite {};
+
+// A code that is nowhere in its log passes for the one that followed its own kick.
+TEST_F(KnownIssueOfUncommittedKicks, ItsAuthorGetsInWithALaterInviteThatIsOutdatedAgain) {
+  gather(4);
+  std::vector<Device*> others{&call[1], &call[2], &call[3]};
+  std::ranges::stable_partition(others, [](const Device* one) { return !one->stats().voter; });
+  Device& moderator = *others[1];
+  ASSERT_TRUE(call[0].is_acked(call[0].request(RequestKind::kPromote, moderator.name)));
+  call.run_for(1s);
+  call[0].offline = true;
+  call[0].request(RequestKind::kKick, others[0]->name);
+  call.run_for(2s);
+  call[0].kill();
+  call[0].offline = false;
+  ASSERT_TRUE(moderator.is_acked(moderator.request(RequestKind::kKick, others[2]->name), 20s));
+  call.run_for(1s);
+  call[0].invite = moderator.invite;
+  call.join("visitor");
+  ASSERT_TRUE(moderator.is_acked(moderator.request(RequestKind::kKick, "visitor"), 20s));
+  call.run_for(1s);
+  moderator.leave();
+  call.run_for(1min);
+
+  call[0].start();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(call[0].connects(40s)), "connects");
+}
 
 // One reply of the rendezvous has no room for all who wait.
 class CrowdedInvite : public ReplacedInvite, public testing::WithParamInterface<size_t> {};

@@ -50,6 +50,20 @@ TEST_F(KnownIssueOfLastWords, ACopyGoesOnThoughTheRunThatStoppedForItIsRerunAtOn
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(copy.connects(40s)), "connects");
 }
 
+// As a log that was set aside: its last history began in one that the true folder never knew.
+TEST_F(KnownIssueOfLastWords, ABranchThatHasJustBeenReadDoesNotStopTheTrueFolder) {
+  get_ahead_of_the_copy();
+  first.leave();
+  for (int meeting = 0; meeting < 2; ++meeting) {
+    call.run_for(1min);
+    copy.start();
+    ASSERT_TRUE(copy.connects(40s));
+    copy.leave();
+  }
+  first.start();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(first.connects(40s)), "connects");
+}
+
 TEST_F(KnownIssueOfLastWords, ACopyFromBeforeANewInviteWaitsAfterALeave) {
   ASSERT_TRUE(first.is_acked(first.request(RequestKind::kReplaceInvite)));
   get_ahead_of_the_copy();
