@@ -29,3 +29,5 @@ and the encoder is asked for another. From the start of a fifth member who talks
 | 150 ms | 50 ms | 450 ms | 870 ms | 690 ms | 990 ms |
 
 One that has missed many events also waits until it has fetched them.
+
+**Open.** Independent testing counts the first cost as a bug, since media is to need no majority. The expected failure is `KnownIssueOfWhoIsHeard.AMemberThatWasNeverMutedAndRestartsWithoutAHost`.

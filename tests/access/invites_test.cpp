@@ -420,7 +420,8 @@ class KnownIssueOfUncommittedKicks : public ReplacedInvite {};
 TEST_F(KnownIssueOfUncommittedKicks, ItsAuthorGetsInWithALaterInviteThatIsOutdatedAgain) {
   gather(4);
   std::vector<Device*> others{&call[1], &call[2], &call[3]};
-  std::ranges::stable_partition(others, [](const Device* one) { return !one->stats().voter; });
+  std::stable_partition(others.begin(), others.end(),
+                        [](const Device* one) { return !one->stats().voter; });
   Device& moderator = *others[1];
   ASSERT_TRUE(call[0].is_acked(call[0].request(RequestKind::kPromote, moderator.name)));
   call.run_for(1s);

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "support/story.h"
 
 // A speaker whose log is behind does not know whether it may be heard.
@@ -122,6 +124,56 @@ TEST_F(WhoIsHeard, NorDoesItsChildGetWhatItSaidDuringTheMute) {
     return one.stamp.speaker == 3 && one.stamp.captured >= muted && one.stamp.captured < unmuted;
   };
   EXPECT_EQ(std::ranges::count_if(call.diary("bo").arrivals, is_private), 0);
+}
+
+TEST_F(WhoIsHeard, AnUnmutedMemberThatHasNoPathToTheHost) {
+  for (const auto& [one, other] : {std::pair("di", "ada"), {"di", "bo"}, {"cy", "ada"}}) {
+    call.lose({}).from(one).to(other);
+    call.lose({}).from(other).to(one);
+  }
+  call.run_for(12s);
+  ASSERT_EQ(call.host(), "ada");
+  ASSERT_GT(heard("bo", "di", 2s), 40U);
+  order(RequestKind::kMute);
+  call.run_for(2s);
+  order(RequestKind::kUnmute);
+  call.run_for(3s);
+
+  EXPECT_GT(heard("bo", "di", 1s), 40U);
+}
+
+class KnownIssueOfWhoIsHeard : public WhoIsHeard {};
+
+// The host dates the unmute by when the target's report arrives.
+TEST_F(KnownIssueOfWhoIsHeard, AnUnmutedMemberFromWhenItHasAppliedTheUnmute) {
+  mute_and_unmute_unnoticed();
+  call.heal();
+  call.delay(Channel::kLog, 100ms).from("di");
+  ASSERT_TRUE(call.run_until(
+      [&] { return call.diary("di").all<Applied>().back().kind == EventKind::kUnmute; }));
+  const uint64_t packets = heard("bo", "di", 1s);
+  call.heal();
+  call.run_for(1s);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(packets, 48U), "packets");
+}
+
+TEST_F(KnownIssueOfWhoIsHeard, NotOneThatMissedItsMuteThoughTheHostHasChanged) {
+  mute_and_unmute_unnoticed();
+  call.lose(Channel::kLog).from("di");
+  ASSERT_EQ(call.await(call.transfer_host("ada", "bo")), Answer::kAcked);
+  const uint64_t packets = heard("cy", "di", 1s);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(packets, 0U), "packets");
+}
+
+TEST_F(KnownIssueOfWhoIsHeard, AMemberThatWasNeverMutedAndRestartsWithoutAHost) {
+  call.kill("di");
+  lose_the_host();
+  call.restart("di");
+  const uint64_t packets = heard("bo", "di", 8s);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(packets, 0U), "packets");
 }
 
 }  // namespace

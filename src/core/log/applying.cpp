@@ -127,9 +127,14 @@ void ControlLog::report_moderators() {
 }
 
 bool ControlLog::silences(MemberId member) const {
+  // Without a path, a member could never say that it has learned of its mute.
+  const auto can_report = [&] {
+    const Contact* contact = replica_.transport.find(member);
+    return contact != nullptr && contact->path != Path::kNone;
+  };
   return replica_.ledger().roster().silenced(member) || replica_.second_copy.keeps_muted(member) ||
          herald_.says_muted(member) || std::ranges::count(held_silent_, member) > 0 ||
-         unconfirmed_.binds(member);
+         (unconfirmed_.binds(member) && can_report());
 }
 
 Time ControlLog::unmuted_at(MemberId member) const {
