@@ -129,6 +129,7 @@ class World final : private RendezvousServer::Output {
   void run_for(Duration length);
   [[nodiscard]] bool run_until(const std::function<bool()>& done, Duration within = 10s);
 
+  void carry(Datagram datagram);
   static Address rendezvous() { return Address::v4(0x01010101, 1); }
   // Sees each datagram as it is sent, and drops it by returning false.
   std::function<bool(const Datagram&)> tap;
@@ -140,7 +141,6 @@ class World final : private RendezvousServer::Output {
   friend class Device;
 
   void send(const Address& to, ByteView datagram) override;
-  void carry(Datagram datagram);
   Address fresh_address() { return Address::v4(0x02000000 + ++addresses_, 1); }
   void witness(const Applied& event);
 

@@ -48,8 +48,12 @@ std::optional<TurnedAway> Door::on_knock(const Contact& from, const Knock& knock
   Verdict verdict = judge(join, knock);
   // A second device knocks before it can compare histories, and would end the first in vain.
   if (verdict == Verdict::kAccepted && takes_place_of_live_run(join) &&
-      knock.log.end > replica_.store.lineage().kept_of(knock.log.written_in))
+      knock.log.end > replica_.store.lineage().kept_of(knock.log.written_in)) {
+    // A leader that has slept may itself be behind, and that run long gone.
+    const Time lately = replica_.now() - kPatience - replica_.slowest_round_trip();
+    if (replication_.confirmed_at() < lately) return std::nullopt;
     verdict = Verdict::kForked;
+  }
   // A join is judged again where it is applied, so it need not wait for the ledger to catch up.
   if (verdict == Verdict::kAccepted) {
     note_last_holder(join);
