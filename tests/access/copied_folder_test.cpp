@@ -451,7 +451,6 @@ TEST(StaleCopy, ThatWentOnAndHasJustLeftDoesNotStopTheFolderThatMetEarlier) {
   Device& stale = call.copy_of(first);
   for (Device* run : {&first, &stale}) {
     call.run_for(1min);
-    run->wall_clock = call.now().time_since_epoch();
     run->start();
     ASSERT_TRUE(run->connects(40s));
     run->leave();

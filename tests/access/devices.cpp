@@ -35,7 +35,7 @@ void Device::start() {
                     .max_children = max_children};
   config.other_secrets = other_secrets;
   config.beacon = beacon;
-  config.wall_clock = wall_clock;
+  config.wall_clock = world_.now().time_since_epoch();
   if (!behind_nat) config.local_addresses = {address_};
   peer_ =
       std::make_unique<Peer>(std::move(config), disk, static_cast<Driver&>(*this), world_.now());

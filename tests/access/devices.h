@@ -64,7 +64,6 @@ class Device final : private Driver {
   Invite invite;
   std::vector<Secret> other_secrets;
   std::optional<Secret> beacon;
-  Duration wall_clock{};
   uint32_t max_children = 8;
   StoredState disk;
 
