@@ -11,4 +11,4 @@ That holds for every processor that was made, and only a model that is put toget
 check of the processor before each CRC. `lanternhall-meet` was not covered, and with SSE4.2 and no SSSE3 the C library's own string functions
 die. A hand-written cipher mode is a worse risk than a program that does not start on such a model. Adding `+ssse3` to the model avoids it.
 
-**Test.** `test_a_guest_joins_and_chats[kvm64,+aes,+pclmulqdq]` and its `+sse4.1` form, both expected to fail.
+**Test.** `test_a_guest_joins_and_chats` on those three models, each expected to fail.

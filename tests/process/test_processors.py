@@ -18,6 +18,7 @@ LIBRARIES_ASSUME_SSSE3 = pytest.mark.xfail(
 
 @pytest.mark.parametrize("processor", [
     "Haswell,-xsave", "Haswell,-movbe", "kvm64,+aes", "qemu64", "Haswell",
+    pytest.param("kvm64,+pclmulqdq", marks=LIBRARIES_ASSUME_SSSE3),
     pytest.param("kvm64,+aes,+pclmulqdq", marks=LIBRARIES_ASSUME_SSSE3),
     pytest.param("kvm64,+aes,+pclmulqdq,+sse4.1", marks=LIBRARIES_ASSUME_SSSE3),
 ])
