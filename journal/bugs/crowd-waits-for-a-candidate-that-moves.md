@@ -1,10 +1,21 @@
-# A crowd's moves fail when their candidate moves too (open)
+# A crowd's moves failed when their candidate moved under one of them
 
-**Found by** `test_thirty_peers_ask_for_eight_slots_at_once`, once in 39 runs on a busy machine. It passed 30 of 30 at b559ea9, which is too few to say that the fault is new.
+**Found by** `test_thirty_peers_ask_for_eight_slots_at_once`, once in 39 runs on a busy machine.
 
-**How it showed.** Thirty members ask for a newcomer's eight slots. Eight were granted one, but only two moved. The other six were refused with "no media came from the new parent before the lease ended".
-Nobody was overbooked.
+**How it showed.** Thirty members asked for a newcomer's eight slots. Eight were granted one, but only two moved. The other six were refused with "no media came from the new parent before the lease ended".
+Nobody was overbooked, and no media was lost.
 
-**Cause.** Not traced. The candidate itself moved, 15 ms after its first child had swapped, under one of those who held its slots. So it may have held the other commits until their leases ended.
+**Cause.** The newcomer itself moved meanwhile, under one of the eight. That one was holding its label still for its own commit, which could now never pass. The newcomer's label follows its parent's, so it stood
+still too, and passed nobody else's until the lease had ended. The run's record does not say whether the newcomer was advised to move, or took its parent for dead. Stories show both.
 
-**Test.** None shows it reliably, so there is no expected failure. The test above is unchanged, and can fail by it.
+**Fix.**
+- A member counts whoever has a slot for a planned move, with its subtree, as below itself. It follows no advice to go there, gives up such a move that is under way, keeps no standby there, and asks there last in a repair.
+- One that has gone below a member all the same refuses that member's commit, and not only its earlier steps. The hold then ends within a round trip.
+
+Refusing the commit alone is not enough: the others have been told by then that there is no room, so a slot stays empty.
+
+**Test.** `CrowdAndAdvice.EverySlotIsTakenAtOnce` failed at 13 of its 18 timings. The two `MovingHub` stories failed too.
+
+**Cost.** An advised move can wait a second longer. A repair whose only seat is below such a member takes the round trip of a hail more.
+
+**Left.** Where a member *above* the candidate goes below the asker in that same moment, the moves to that candidate can still be refused at the end of their lease. They change nothing, and can be asked again.

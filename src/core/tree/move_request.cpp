@@ -99,11 +99,11 @@ void MoveRequest::answer(const char* failure) {
 }
 
 void MoveRequest::on_swapped(const Attempt& attempt) {
-  if (attempt.planned() && requested_ && requested_->begun) answer(nullptr);
+  if (attempt.planned() && begun()) answer(nullptr);
 }
 
 void MoveRequest::on_aborted(const Attempt& attempt, AbortReason reason, const Refusal* refusal) {
-  if (attempt.planned() && requested_ && requested_->begun) answer(explain(reason, refusal));
+  if (attempt.planned() && begun()) answer(explain(reason, refusal));
 }
 
 }  // namespace lanternhall::tree

@@ -18,6 +18,7 @@ class MoveRequest {
   void on_aborted(const Attempt& attempt, AbortReason reason, const Refusal* refusal);
   void tick();
   void shut_down();
+  bool begun() const { return requested_ && requested_->begun; }
   // The member would bring the parent that is asked for below this peer, were it to move here.
   bool would_be_crossed_by(MemberId member) const;
 

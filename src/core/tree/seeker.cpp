@@ -96,7 +96,8 @@ MemberId Seeker::choose(Urgency urgency, MemberId gone, MemberId root) const {
       return map.has_slot(map.index_of(seat.id)) ? 1 + int{direct} : 0;
     if (!seat.trip || (!direct && gone == kNobody)) return 0;
     if (urgency == Urgency::kOptional) {
-      const bool fits = seat.has_room && *seat.trip <= in_time && can_afford(map, *seat.trip);
+      const bool fits = seat.has_room && *seat.trip <= in_time && can_afford(map, *seat.trip) &&
+                        !slots_.draws_in(map, seat.id);
       return fits ? 1 + int{direct} : 0;
     }
     if (!map.has_slot(map.index_of(seat.id))) return 0;
@@ -157,6 +158,7 @@ void Seeker::on(MemberId from, const Advice& advice) {
   if (from == advice.from && advice.to == kNobody) return move_on();
   const int to = map.index_of(advice.to);
   if (from == upstream_.root() && !upstream_.pinned() && idle() && usable(advice.to) &&
+      !slots_.draws_in(map, advice.to) &&
       (to == TreeMap::kNone || can_afford(map, map.trip_under(to, self)))) {
     start(advice.to, {Approach::kMove});
   }
@@ -401,10 +403,12 @@ std::vector<Candidate> Seeker::rank() const {
   // A parent that dropped us is alive, and may be the only one there is.
   if (upstream_.parent() != kNobody) dead.push_back(upstream_.parent());
   const MemberId root = likely_root(dead);
-  auto ranked = rank_new_parents(survey_.map(), around_.self(), dead, root);
-  // A child that has just moved here is not on the map yet.
-  std::erase_if(ranked,
-                [&](const Candidate& other) { return other.id != root && slots_.feeds(other.id); });
+  const TreeMap map = survey_.map();
+  auto ranked = rank_new_parents(map, around_.self(), dead, root);
+  // A child that has just moved here, or is about to, is not on the map yet.
+  std::erase_if(ranked, [&](const Candidate& other) {
+    return other.id != root && (slots_.feeds(other.id) || slots_.draws_in(map, other.id));
+  });
   // The map may be wrong about our subtree, too.
   for (const Contact& contact : around_.transport.contacts()) {
     if (std::ranges::find(ranked, contact.id, &Candidate::id) == ranked.end()) {

@@ -36,6 +36,14 @@ bool Slots::feeds(MemberId member) const {
   return slot != slots_.end() && slot->state == State::kActive;
 }
 
+bool Slots::draws_in(const TreeMap& map, MemberId member) const {
+  const int node = map.index_of(member);
+  return std::ranges::any_of(slots_, [&](const Slot& slot) {
+    return slot.plea.planned() && slot.state != State::kDraining &&
+           map.within(node, map.index_of(slot.child));
+  });
+}
+
 uint32_t Slots::descendants() const {
   uint32_t count = 0;
   for (const Slot& slot : slots_) {
@@ -206,6 +214,10 @@ void Slots::on(MemberId from, const Probe& probe) {
 void Slots::on(MemberId from, const Commit& commit) {
   Slot* slot = find_or_refuse(from, commit.generation);
   if (slot == nullptr || slot->state == State::kReserved) return;
+  // The label that it holds is this peer's too, so no other commit here could open either.
+  if (slot->state < State::kActive && is_above(from, slot->plea)) {
+    return revoke(*slot, RefusalReason::kAncestor);
+  }
   this->commit(*slot, commit.position, commit.cursors, commit.page);
 }
 

@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "core/tree/planning/tree_map.h"
 #include "core/tree/upstream.h"
 
 namespace lanternhall::tree {
@@ -47,7 +48,7 @@ class Slots {
     // Names another parent for a child that is turned away.
     virtual MemberId refer(MemberId child) = 0;
     virtual void before_slot_granted(MemberId child) = 0;
-    // This peer has been asked to move to that member, or to one below it.
+    // This peer has just moved to that member or to one below it, or has been asked to.
     virtual bool will_be_above(MemberId member) const = 0;
   };
 
@@ -84,6 +85,8 @@ class Slots {
   Room room() const;
   std::span<const Slot> slots() const { return slots_; }
   bool feeds(MemberId member) const;
+  // A planned move to this peer takes the member along. The map shows that only later.
+  bool draws_in(const TreeMap& map, MemberId member) const;
   uint32_t active_count() const { return around_.context.place.children.size(); }
   // With the children that only wait for their feed to open.
   uint32_t descendants() const;

@@ -94,7 +94,8 @@ MemberId Standby::choose() const {
   const auto merit = [&](const Candidate& candidate) {
     if (!candidate.trip || !map.has_slot(map.index_of(candidate.id)) ||
         around_.path_to(candidate.id) != Path::kDirect ||
-        (candidate.id != root && slots_.feeds(candidate.id)) ||
+        (candidate.id != root &&
+         (slots_.feeds(candidate.id) || slots_.draws_in(map, candidate.id))) ||
         std::ranges::count(shunned_, candidate.id, &Shunned::member) > 0) {
       return 0;
     }

@@ -35,6 +35,7 @@ class Standby {
   // Gives up the lease at this member, if there is one, for an attempt to go on under.
   std::optional<Generation> claim(MemberId candidate);
   void drop(AbortReason reason);
+  void choose_again() { chosen_at_ = kLongAgo; }
 
  private:
   struct Lease {

@@ -46,11 +46,34 @@ void Tree::route(MemberId from, const auto& message) {
   if constexpr (kMayClaim) grants_.honour(from, message.generation);
   if constexpr (requires { slots_.on(from, message); }) slots_.on(from, message);
   if constexpr (kMayClaim) grants_.end(from, message.generation);
+  if constexpr (std::is_same_v<decltype(message), const Prepare&>) {
+    if (slots_.holds(from, message.generation)) give_way_to_arrivals();
+  }
   if constexpr (requires { seeker_.on(from, message); }) seeker_.on(from, message);
   if constexpr (requires { dismissal_.on(from, message); }) dismissal_.on(from, message);
   if constexpr (requires { transfer_request_.on(from, message); }) {
     transfer_request_.on(from, message);
   }
+}
+
+// A slot that has been granted counts for more than a move that nobody needs or has asked for.
+void Tree::give_way_to_arrivals() {
+  const TreeMap map = survey_.map();
+  if (slots_.draws_in(map, standby_.member())) standby_.choose_again();
+  const Attempt* move = handoff_.planned_attempt();
+  if (move != nullptr && !move->plea.desperate && !move_request_.begun() &&
+      slots_.draws_in(map, move->candidate)) {
+    handoff_.abort(move->generation, AbortReason::kSuperseded);
+  }
+}
+
+// The asker has seen on its own map what is above this peer, but not a move that no map shows yet.
+bool Tree::will_be_above(MemberId member) const {
+  if (move_request_.would_be_crossed_by(member)) return true;
+  const TreeMap map = survey_.map();
+  const int parent = map.index_of(upstream_.parent());
+  return map[map.index_of(around_.self())].parent != parent &&
+         map.within(parent, map.index_of(member));
 }
 
 void Tree::on_message(const Contact& from, Reader& body) {

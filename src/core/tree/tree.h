@@ -60,11 +60,10 @@ class Tree final : private HandoffListener, private Slots::Listener, private Rol
   }
   MemberId refer(MemberId child) override;
   void before_slot_granted(MemberId child) override { grants_.make_way(child); }
-  bool will_be_above(MemberId member) const override {
-    return move_request_.would_be_crossed_by(member);
-  }
+  bool will_be_above(MemberId member) const override;
 
   void route(MemberId from, const auto& message);
+  void give_way_to_arrivals();
   void take_feed(const Contact& from, const FeedHeader& header, Reader& body, Time arrived);
   void take_pulse(MemberId from, const Pulse& pulse);
   void keep_pulse(MemberId from, const Pulse& pulse);
