@@ -115,6 +115,32 @@ TEST(Leaving, WhileItsKnockIsOnTheWayLogsALeaveAfterTheJoin) {
   EXPECT_TRUE(saw_leave(call, "ada", "di"));
 }
 
+// The parameter is the delay of the newcomer's line in ms. On a slow one, it knocks as it greets.
+class LeavingAsItArrives : public testing::TestWithParam<double> {};
+
+TEST_P(LeavingAsItArrives, LeavesNoJoinWithoutALeave) {
+  int admitted = 0;
+  for (Duration after = 100ms; after < 1500ms; after += 100ms) {
+    SCOPED_TRACE(after / 1ms);
+    Story call({.video_kbps = 0});
+    call.join_all({"ada", "bo"});
+    Person newcomer;
+    newcomer.link.delay_ms = GetParam();
+    call.arrive("di", newcomer);
+    call.run_for(after);
+    call.leave("di");
+    call.run_for(3s);
+
+    EXPECT_EQ(last_state(call, "di"), PeerState::kLeft);
+    call.run_for(2s);
+    EXPECT_EQ(call.stats("ada").members.size(), 2U);
+    admitted += saw_leave(call, "ada", "di") ? 1 : 0;
+  }
+  EXPECT_GT(admitted, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(NearAndFar, LeavingAsItArrives, testing::Values(50., 130., 200., 300.));
+
 class FarHost : public testing::TestWithParam<std::pair<double, double>> {};
 
 TEST_P(FarHost, OfTwoLeavesItsGuestACallThatWorks) {

@@ -46,7 +46,7 @@ class ControlLog {
   // A member says that this peer was kicked.
   void on_banned();
   void on_old_invite();
-  bool knock_ahead(MemberId stranger, bool is_listed, Message& message) const {
+  bool knock_ahead(MemberId stranger, bool is_listed, Message& message) {
     return joiner_.knock_ahead(stranger, is_listed, message);
   }
   void on_write_done(WriteId write, bool durable);

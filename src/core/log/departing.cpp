@@ -35,9 +35,10 @@ void ControlLog::begin_leaving() {
 
 void ControlLog::leave() {
   if (stopped() || leave_by_ != kNever) return;
-  // If it has met anyone, its knock may have been admitted, and a leave must follow that join.
-  if (!replica_.attendance.has_joined() && replica_.store.last() == 0 &&
-      replica_.transport.contacts().empty()) {
+  // A knock that has gone out may have been admitted, and a leave must follow that join.
+  const bool may_have_knocked =
+      joiner_.has_knocked_ahead() || !replica_.transport.contacts().empty();
+  if (!replica_.attendance.has_joined() && replica_.store.last() == 0 && !may_have_knocked) {
     return stop(Standing::kLeft, explain(Verdict::kLeft), false);
   }
   leave_by_ = replica_.now() + kLeaveWithin;

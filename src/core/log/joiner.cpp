@@ -47,12 +47,13 @@ Knock Joiner::knock() const {
   return knock;
 }
 
-bool Joiner::knock_ahead(MemberId stranger, bool is_listed, Message& message) const {
+bool Joiner::knock_ahead(MemberId stranger, bool is_listed, Message& message) {
   const MemberId leader = likely_leader();
   const bool may_lead = leader == kNobody ? is_listed : stranger == leader;
   const bool slow = replica_.now() - replica_.started >= kKnockAheadAfter;
   if (replica_.attendance.has_joined() || !may_lead || !slow) return false;
   replica_.post.write(message, knock());
+  has_knocked_ahead_ = true;
   return true;
 }
 

@@ -30,7 +30,8 @@ class Joiner {
   Position claim() const;
   Knock knock() const;
   // Writes a knock, if one should go out with a greeting to this member.
-  bool knock_ahead(MemberId stranger, bool is_listed, Message& message) const;
+  bool knock_ahead(MemberId stranger, bool is_listed, Message& message);
+  bool has_knocked_ahead() const { return has_knocked_ahead_; }
 
  private:
   Time lost_since() const;
@@ -50,6 +51,7 @@ class Joiner {
   Time noted_at_ = kNever;
   Time woken_at_ = kLongAgo;
   Time next_knock_ = kLongAgo;
+  bool has_knocked_ahead_ = false;
 };
 
 }  // namespace lanternhall::control

@@ -1,0 +1,16 @@
+# A newcomer that left while it was joining stayed on the roster
+
+**Found by** independent testing of the log, following a record in which a `join` had no `leave`.
+
+**How it showed.** On paths of 130 ms or more each way, Ctrl-C about 0.6 s after `join` ended the program at once, as `left`. Everyone then printed its `join`, and no `leave` for 30 s.
+It counted as dropped, so its name stayed taken.
+
+**Cause.** A newcomer that had met nobody took it that it had not knocked. But after 500 ms a knock goes out with the first greeting, a round trip before the two have met.
+
+**Fix.** The joiner remembers that it has knocked so, and such a newcomer leaves as one does that has met someone.
+
+**Test.** `LeavingAsItArrives` leaves at 14 moments on four lines. It failed on the two slowest.
+
+**Wrong guess.** The first version of that test lengthened the path between members, and passed without the fix: the rendezvous stayed near, so the greeting went out before 500 ms. It takes a slow line at the newcomer.
+
+**Cost.** A newcomer that greets a listed member who is dead, and leaves, now takes 2.5 s to end.
