@@ -16,6 +16,12 @@ std::string last_why(const Device& device) {
   return why;
 }
 
+void kick_a_pest(World& call, Device& moderator) {
+  call.join("pest");
+  ASSERT_TRUE(moderator.is_acked(moderator.request(RequestKind::kKick, "pest")));
+  call.run_for(30s);
+}
+
 class CopiedFolder : public testing::Test {
  protected:
   CopiedFolder() : first(call.join("ada")) {
@@ -111,9 +117,7 @@ TEST_F(CopiedFolder, WaitsForAGuestWhoCallsItBackAndHasNoPathToIt) {
 // The two are then in different rooms of the rendezvous.
 TEST_F(CopiedFolder, FromBeforeAKickNeverGoesOnByItself) {
   Device& second = call.copy_of(first);
-  call.join("pest");
-  ASSERT_TRUE(first.is_acked(first.request(RequestKind::kKick, "pest")));
-  call.run_for(30s);
+  ASSERT_NO_FATAL_FAILURE(kick_a_pest(call, first));
   ASSERT_NE(second.invite, first.invite);
   second.start();
   EXPECT_FALSE(second.connects(40s));
@@ -192,9 +196,7 @@ TEST_F(CopiedFolder, LacksTheLeaveOfAFirstRunThatEndsAsItStarts) {
 
 TEST_F(CopiedFolder, FromBeforeAKickHearsOfSuchALeaveToo) {
   Device& second = call.copy_of(first);
-  call.join("pest");
-  ASSERT_TRUE(first.is_acked(first.request(RequestKind::kKick, "pest")));
-  call.run_for(30s);
+  ASSERT_NO_FATAL_FAILURE(kick_a_pest(call, first));
   second.start();
   first.leave();
   EXPECT_FALSE(second.connects(60s));

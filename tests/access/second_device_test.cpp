@@ -66,9 +66,7 @@ TEST(SecondDevice, DoesNotCostTheMajorityWhileAnotherVoterIsGone) {
   expect_in_call(call, second);
 }
 
-TEST(SecondDevice, OfAHostAmongPhonesGetsIn) {
-  World call;
-  call.gather(1);
+void add_two_phones(World& call) {
   for (const char* name : {"one phone", "another"}) {
     Device& phone = call.add(name);
     phone.max_children = 0;
@@ -76,6 +74,12 @@ TEST(SecondDevice, OfAHostAmongPhonesGetsIn) {
     ASSERT_TRUE(phone.connects());
   }
   call.run_for(3s);
+}
+
+TEST(SecondDevice, OfAHostAmongPhonesGetsIn) {
+  World call;
+  call.gather(1);
+  ASSERT_NO_FATAL_FAILURE(add_two_phones(call));
   Device& second = move_to_second_device(call, call[0]);
   EXPECT_TRUE(call[0].stops());
   expect_in_call(call, second);
@@ -241,13 +245,7 @@ TEST(Leader, ThatAsksForAKeptNameIsRefusedAndGetsInUnderItsOwn) {
 TEST(Leader, ThatWasDroppedInItsSleepJoinsAgain) {
   World call;
   Device& laptop = call.join("laptop");
-  for (const char* name : {"one phone", "another"}) {
-    Device& phone = call.add(name);
-    phone.max_children = 0;
-    phone.start();
-    ASSERT_TRUE(phone.connects());
-  }
-  call.run_for(3s);
+  ASSERT_NO_FATAL_FAILURE(add_two_phones(call));
   laptop.asleep = true;
   ASSERT_TRUE(call.run_until([&] { return call[1].members().size() == 2; }, 40s));
   call.run_for(1s);

@@ -129,12 +129,7 @@ def test_a_mended_folder_of_an_earlier_release_asks_for_the_invite(call: Call) -
     assert run(call, ada, *start_words(call))["invite"] == call.invite
 
 
-def test_mending_a_folder_of_an_earlier_release_switches_nothing_on(call: Call) -> None:
-    ada, _, _ = call.gather(3)
-    ada.request("devices", microphone=False).acked()
-    leave(ada)
-    for name in "state.call", "switches":
-        (ada.state_dir / name).unlink()
+def expect_it_off_after_damage_and_mending(call: Call, ada: Peer) -> None:
     damage(ada.state_dir)
     words = "join", call.invite, "--state-dir", ada.state_dir, "--identity", ada.identity
     assert "damaged" in refusal(call, *words)
@@ -142,6 +137,15 @@ def test_mending_a_folder_of_an_earlier_release_switches_nothing_on(call: Call) 
 
     call.restart(ada)
     of_this_run(ada, "warning", why=STILL_OFF)
+
+
+def test_mending_a_folder_of_an_earlier_release_switches_nothing_on(call: Call) -> None:
+    ada, _, _ = call.gather(3)
+    ada.request("devices", microphone=False).acked()
+    leave(ada)
+    for name in "state.call", "switches":
+        (ada.state_dir / name).unlink()
+    expect_it_off_after_damage_and_mending(call, ada)
 
 
 def test_a_left_over_file_of_switches_switches_nothing_on_after_mending(call: Call) -> None:
@@ -151,13 +155,7 @@ def test_a_left_over_file_of_switches_switches_nothing_on_after_mending(call: Ca
     ada.request("devices", microphone=False).acked()
     leave(ada)
     (ada.state_dir / "switches").write_bytes(left_over)
-    damage(ada.state_dir)
-    words = "join", call.invite, "--state-dir", ada.state_dir, "--identity", ada.identity
-    assert "damaged" in refusal(call, *words)
-    mend(ada.state_dir)
-
-    call.restart(ada)
-    of_this_run(ada, "warning", why=STILL_OFF)
+    expect_it_off_after_damage_and_mending(call, ada)
 
 
 def test_a_mistaken_invite_does_not_displace_the_right_one(call: Call) -> None:

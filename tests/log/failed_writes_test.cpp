@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "log/call.h"
+#include "log/talkative_call.h"
 
 // What a disk holds after writes have failed or come late is not what memory holds.
 namespace lanternhall::log_test {
@@ -11,26 +11,12 @@ using testing::Contains;
 using testing::HasSubstr;
 using testing::Not;
 
-class FailedWrites : public testing::TestWithParam<bool Node::*> {
+class FailedWrites : public testing::TestWithParam<bool Node::*>, public TalkativeCall {
  protected:
   void spoil(Node& node, bool spoilt = true) { node.*GetParam() = spoilt; }
-  void talk(Node& author, size_t kilobytes) {
-    RequestId last = 0;
-    for (size_t line = 0; line < 2 * kilobytes; ++line) {
-      last = author.chat(std::to_string(++lines) + std::string(460, '.'));
-    }
-    ASSERT_TRUE(call.run_until([&] { return author.acked(last); }, 5min));
-  }
-  void leave(Node& node) {
-    node.input([](ControlLog& log) { log.leave(); });
-    call.run_for(3s);
-  }
   void answer_fetches_only_from(const Node& source) {
     call.lose([&source](const Datagram& sent) { return sent.as<Fetch>() && &sent.to != &source; });
   }
-
-  Call call;
-  size_t lines = 0;
 };
 
 INSTANTIATE_TEST_SUITE_P(, FailedWrites, testing::Values(&Node::disk_full, &Node::disk_hangs),

@@ -1,26 +1,15 @@
 #include <gmock/gmock.h>
 
-#include "log/call.h"
+#include "log/talkative_call.h"
 
 namespace lanternhall::log_test {
 namespace {
 
 using testing::HasSubstr;
 
-class Snapshots : public testing::Test {
+class Snapshots : public testing::Test, public TalkativeCall {
  protected:
-  void fill(size_t kilobytes) {
-    Node& author = *call.host();
-    RequestId last = 0;
-    for (size_t line = 0; line < 2 * kilobytes; ++line) {
-      last = author.chat(std::to_string(++lines) + std::string(460, '.'));
-    }
-    ASSERT_TRUE(call.run_until([&] { return author.acked(last); }, 5min));
-  }
-  void leave(Node& node) {
-    node.input([](ControlLog& log) { log.leave(); });
-    call.run_for(3s);
-  }
+  void fill(size_t kilobytes) { talk(*call.host(), kilobytes); }
   size_t bytes_to_join() {
     size_t bytes = 0;
     const Node& newcomer = call.add();
@@ -32,9 +21,6 @@ class Snapshots : public testing::Test {
     call.heal();
     return bytes;
   }
-
-  Call call;
-  size_t lines = 0;
 };
 
 TEST_F(Snapshots, NeitherJoiningNorWhatARunLoadsGrowsWithTheLog) {

@@ -273,11 +273,7 @@ def test_packets_that_are_read_after_their_bye_begin_no_new_share(call: Call) ->
     wait_until(lambda: not shows_screen(lecture.ada), "the screen to go")
 
 
-def test_a_second_share_that_begins_during_a_stall_is_seen(call: Call) -> None:
-    lecture = Lecture(call)
-    lecture.present(2)
-    lecture.send(BYE, SCREEN_IN + 1)
-    wait_until(lambda: not shows_screen(lecture.ada), "the screen to go")
+def expect_a_slide_from_a_stall(lecture: Lecture) -> None:
     lecture.bo.pause()
     slide = [frame(2, VP8_KEYFRAME), frame(3, VP8_DELTA), frame(4, VP8_DELTA)]
     for packet in slide:
@@ -285,6 +281,14 @@ def test_a_second_share_that_begins_during_a_stall_is_seen(call: Call) -> None:
     time.sleep(1)
     lecture.bo.resume()
     assert [lecture.port.recv(1500) for _ in slide] == slide
+
+
+def test_a_second_share_that_begins_during_a_stall_is_seen(call: Call) -> None:
+    lecture = Lecture(call)
+    lecture.present(2)
+    lecture.send(BYE, SCREEN_IN + 1)
+    wait_until(lambda: not shows_screen(lecture.ada), "the screen to go")
+    expect_a_slide_from_a_stall(lecture)
 
 
 def test_so_is_one_that_follows_a_bye_and_a_switch_off_and_on(call: Call) -> None:
@@ -295,13 +299,7 @@ def test_so_is_one_that_follows_a_bye_and_a_switch_off_and_on(call: Call) -> Non
     for on in False, True:
         lecture.bo.request("devices", screen=on).acked()
     time.sleep(1)
-    lecture.bo.pause()
-    slide = [frame(2, VP8_KEYFRAME), frame(3, VP8_DELTA), frame(4, VP8_DELTA)]
-    for packet in slide:
-        lecture.send(packet)
-    time.sleep(1)
-    lecture.bo.resume()
-    assert [lecture.port.recv(1500) for _ in slide] == slide
+    expect_a_slide_from_a_stall(lecture)
 
 
 @pytest.mark.parametrize("lines_while_away", [0, 550])

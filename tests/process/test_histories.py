@@ -157,9 +157,9 @@ def test_a_branch_from_a_restored_machine_stops_when_it_meets_the_first(
     assert keeper.events("applied") == applied
 
 
-def test_a_lone_founder_who_joins_from_a_second_machine_is_in_one_call(
+def copy_a_founder_to_a_second_machine(
     call: Call, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
+) -> tuple[Peer, Path]:
     (first,) = call.gather(1)
     first.chat().acked()
     first.pause()
@@ -167,6 +167,13 @@ def test_a_lone_founder_who_joins_from_a_second_machine_is_in_one_call(
     first.resume()
     call.peers["first machine"] = call.peers.pop(first.name)
     monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "second machine"))
+    return first, copy
+
+
+def test_a_lone_founder_who_joins_from_a_second_machine_is_in_one_call(
+    call: Call, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    first, copy = copy_a_founder_to_a_second_machine(call, tmp_path, monkeypatch)
     second = call.add(first.name, state_dir=copy)
     second.wait_for("state", state="connected")
 
@@ -184,13 +191,7 @@ def leave(peer: Peer) -> None:
 def test_a_copy_knows_of_the_last_events_of_a_founder_who_leaves_as_it_starts(
     call: Call, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    (first,) = call.gather(1)
-    first.chat().acked()
-    first.pause()
-    copy = shutil.copytree(first.state_dir, tmp_path / "copy")
-    first.resume()
-    call.peers["first machine"] = call.peers.pop(first.name)
-    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "second machine"))
+    first, copy = copy_a_founder_to_a_second_machine(call, tmp_path, monkeypatch)
     first.chat().acked()
     server = call.rendezvous.process
     assert server

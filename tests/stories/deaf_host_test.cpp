@@ -24,6 +24,18 @@ class ADeafHost : public testing::TestWithParam<uint64_t> {
     }
   }
 
+  void expect_another_host_as_its_queue_grows(int steps, Duration each) {
+    for (int step = 0; step < steps; ++step) {
+      call.delay(kEverything, each).to("m0");
+      call.run_for(20ms);
+    }
+    call.run_for(3500ms);
+    const Time since = call.now();
+    call.run_for(1400ms);
+    EXPECT_NE(call.host(), "m0");
+    expect_the_others_to_have_heard(since);
+  }
+
   // The checker sees no rule. m0 may go without media only while it says so, and can disturb the
   // call throughout. The checker lets a peer that is cut off be a second root, and this does not.
   void expect_the_others_to_go_on() {
@@ -48,15 +60,7 @@ class ADeafHost : public testing::TestWithParam<uint64_t> {
 };
 
 TEST_P(ADeafHost, WhoseDownlinkFillsToTwoSecondsIsReplaced) {
-  for (int step = 0; step < 50; ++step) {
-    call.delay(kEverything, 40ms).to("m0");
-    call.run_for(20ms);
-  }
-  call.run_for(3500ms);
-  const Time since = call.now();
-  call.run_for(1400ms);
-  EXPECT_NE(call.host(), "m0");
-  expect_the_others_to_have_heard(since);
+  expect_another_host_as_its_queue_grows(50, 40ms);
   EXPECT_EQ(call.state("m0"), PeerState::kDisconnected);
   expect_the_others_to_go_on();
 }
@@ -86,15 +90,7 @@ TEST_P(ADeafHost, ThatStillHearsOneDatagramInThreeHandsOverAndFeedsNobody) {
 
 // The story ends before m0's own late audio would count, since the checker sees no rule.
 TEST_P(ADeafHost, WhoseDownlinkFillsToHalfASecondHandsOverAtOnce) {
-  for (int step = 0; step < 25; ++step) {
-    call.delay(kEverything, 20ms).to("m0");
-    call.run_for(20ms);
-  }
-  call.run_for(3500ms);
-  const Time since = call.now();
-  call.run_for(1400ms);
-  EXPECT_NE(call.host(), "m0");
-  expect_the_others_to_have_heard(since);
+  expect_another_host_as_its_queue_grows(25, 20ms);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ADeafHost, testing::Values(1, 2, 3));

@@ -1,6 +1,6 @@
 #include <gtest/gtest-spi.h>
 
-#include "support/story.h"
+#include "leavers.h"
 
 // A member that leaves, is kicked or is about to sleep takes no new role, lets anyone succeed it,
 // and is done only when nobody depends on it.
@@ -164,13 +164,7 @@ Answer chat_after_the_others_leave(double round_trip_ms, Duration apart) {
   Names present{"ada", "bo", "cy", "di", "eli", "fay"};
   call.join_all(present);
   call.run_for(8s);
-  while (present.size() > 1) {
-    const std::string host = call.stats(present.back()).host.value_or("");
-    const std::string leaver = std::ranges::count(present, host) > 0 ? host : present.front();
-    std::erase(present, leaver);
-    call.leave(leaver);
-    call.run_for(apart);
-  }
+  leave_host_by_host(call, present, apart);
   call.run_for(3s);
   return call.await(call.chat(present[0], "still here"), 3s);
 }

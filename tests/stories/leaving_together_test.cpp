@@ -1,4 +1,4 @@
-#include "support/story.h"
+#include "leavers.h"
 
 // Seats change hands one at a time, so a leave waits while those who stay depend on its vote.
 namespace lanternhall::story {
@@ -66,13 +66,7 @@ TEST_P(SlowLeavers, DoNotTakeTheHostAlong) {
     call.run_for(5s);
   }
   call.run_for(10s);
-  while (present.size() > 1) {
-    const std::string host = call.stats(present.back()).host.value_or("");
-    const std::string leaver = std::ranges::count(present, host) > 0 ? host : present.front();
-    std::erase(present, leaver);
-    call.leave(leaver);
-    call.run_for(apart);
-  }
+  leave_host_by_host(call, present, apart);
   call.run_for(20s);
 
   EXPECT_EQ(call.await(call.chat(present[0], "still here"), 3s), Answer::kAcked);

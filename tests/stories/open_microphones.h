@@ -51,6 +51,18 @@ class OpenRooms {
   int captures_ = 0;
 };
 
+// Twelve join on one shared link, and three send beside the floor. A squeeze of 3 s then begins.
+inline OpenRooms gather_and_squeeze(Story& call, uint8_t level) {
+  const Names all = numbered(12);
+  call.join_all(all, {.claimed_kbps = 8000});
+  call.give_floor("m11");
+  OpenRooms rooms(call, 0, 3, level);
+  call.impair(all, {.shared_kbps = 4600});
+  rooms.run_for(6s);
+  call.impair(all, {.shared_kbps = 2000}, 3s);
+  return rooms;
+}
+
 // The share of the first floor's audio, captured since then, that came to the member in time.
 inline double voice_in_time(const Story& call, const std::string& name, Time since) {
   const Time until = call.now() - media::kPlayable;

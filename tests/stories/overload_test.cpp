@@ -57,12 +57,7 @@ TEST_P(Overload, OfAHousesDownlinkIsNotMadeByItsStandbys) {
 void squeeze_a_shared_link(uint64_t seed, uint8_t level) {
   const Names all = numbered(12);
   Story call({.seed = seed, .video_kbps = 0, .rtt_same_region_ms = 20});
-  call.join_all(all, {.claimed_kbps = 8000});
-  call.give_floor("m11");
-  OpenRooms rooms(call, 0, 3, level);
-  call.impair(all, {.shared_kbps = 4600});
-  rooms.run_for(6s);
-  call.impair(all, {.shared_kbps = 2000}, 3s);
+  OpenRooms rooms = gather_and_squeeze(call, level);
   rooms.run_for(13s);
 
   const Time since = call.now();

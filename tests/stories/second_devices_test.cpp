@@ -68,6 +68,12 @@ class EmptyCompanion : public testing::TestWithParam<std::tuple<int, int>> {
     for (; lines > 0; --lines) call.chat("ada", std::to_string(++said) + std::string(800, '.'));
     ASSERT_EQ(call.await(call.chat("ada", "mark " + std::to_string(++said)), 1min), Answer::kAcked);
   }
+  void lose_backfills() {
+    call.lose(control::MessageType::kFetch).only_if([](Reader body) {
+      body.fixed<control::MessageType>();
+      return read_as<control::Fetch>(body).purpose == control::Fetch::Purpose::kBackfill;
+    });
+  }
 
   Story call{{.video_kbps = 0}};
   int said = 0;
@@ -97,10 +103,7 @@ INSTANTIATE_TEST_SUITE_P(Lines, EmptyCompanion,
 TEST_F(EmptyCompanion, AlsoOfAHostThatNeverGotTheBeginningOfTheCall) {
   call.join("ada");
   chat(1000);
-  call.lose(control::MessageType::kFetch).only_if([](Reader body) {
-    body.fixed<control::MessageType>();
-    return read_as<control::Fetch>(body).purpose == control::Fetch::Purpose::kBackfill;
-  });
+  lose_backfills();
   call.join("bo");
   call.leave("ada");
   call.run_for(3s);
@@ -123,10 +126,7 @@ TEST_F(EmptyCompanion, AlsoOfAHostThatNeverGotTheBeginningOfTheCall) {
 TEST_F(EmptyCompanion, IsNotOneThatOnlySleptWhileItsHostRestarted) {
   call.join("ada");
   chat(1000);
-  call.lose(control::MessageType::kFetch).only_if([](Reader body) {
-    body.fixed<control::MessageType>();
-    return read_as<control::Fetch>(body).purpose == control::Fetch::Purpose::kBackfill;
-  });
+  lose_backfills();
   call.join("bo");
   call.run_for(2s);
   ASSERT_EQ(call.await(call.transfer_host("ada", "bo")), Answer::kAcked);
@@ -146,10 +146,7 @@ TEST_F(EmptyCompanion, IsNotOneThatOnlySleptWhileItsHostRestarted) {
 TEST_F(EmptyCompanion, AlsoOneThatJoinedBeforeAllThatItsHostHas) {
   call.join_all({"ada", "bo"});
   chat(1000);
-  call.lose(control::MessageType::kFetch).only_if([](Reader body) {
-    body.fixed<control::MessageType>();
-    return read_as<control::Fetch>(body).purpose == control::Fetch::Purpose::kBackfill;
-  });
+  lose_backfills();
   call.join("cy");
   ASSERT_EQ(call.await(call.transfer_host("ada", "cy")), Answer::kAcked);
   call.leave("ada");

@@ -45,12 +45,7 @@ TEST(ASharedLink, IsNotOverfilledAgainAfterASqueeze) {
   int overfilled = 0;
   for (uint64_t seed = 1; seed <= 12; ++seed) {
     Story call({.seed = seed, .video_kbps = 0, .rtt_same_region_ms = 20});
-    call.join_all(all, {.claimed_kbps = 8000});
-    call.give_floor("m11");
-    OpenRooms rooms(call, 0, 3, kVoice);
-    call.impair(all, {.shared_kbps = 4600});
-    rooms.run_for(6s);
-    call.impair(all, {.shared_kbps = 2000}, 3s);
+    OpenRooms rooms = gather_and_squeeze(call, kVoice);
     rooms.run_for(11s);
     for (int second = 0; second < 12; ++second) {
       const uint64_t before = wire_bits(call, all);

@@ -137,9 +137,7 @@ def chat_and_leave(peer: Peer, lines: int) -> None:
     peer.run.process.wait()
 
 
-def test_a_meeting_in_which_one_of_two_sleeps_outweighs_a_longer_log(
-    call: Call, network: ImpairedNetwork
-) -> None:
+def fork_and_put_one_of_two_to_sleep(call: Call) -> tuple[Peer, Peer, Peer]:
     notes = unpack("91dfc48", "meetings_without_the_last_leaver", call)
     cy = call.add("cy")
     chat_and_leave(cy, 40)
@@ -148,6 +146,13 @@ def test_a_meeting_in_which_one_of_two_sleeps_outweighs_a_longer_log(
     call.wait_for_voters(2)
     sleeper.request("sleep")
     sleeper.wait_for("ready_to_sleep")
+    return cy, sleeper, host
+
+
+def test_a_meeting_in_which_one_of_two_sleeps_outweighs_a_longer_log(
+    call: Call, network: ImpairedNetwork
+) -> None:
+    cy, sleeper, host = fork_and_put_one_of_two_to_sleep(call)
     wait_until(lambda: call.voters() == [host], "the sleeper to give up its seat")
     host.chat().acked()
     call.restart(cy)
@@ -159,14 +164,7 @@ def test_a_meeting_in_which_one_of_two_sleeps_outweighs_a_longer_log(
 
 
 def test_so_does_one_whose_other_member_is_suspended(call: Call, network: ImpairedNetwork) -> None:
-    notes = unpack("91dfc48", "meetings_without_the_last_leaver", call)
-    cy = call.add("cy")
-    chat_and_leave(cy, 40)
-    del call.peers["cy"]
-    sleeper, host = resume(call, notes)
-    call.wait_for_voters(2)
-    sleeper.request("sleep")
-    sleeper.wait_for("ready_to_sleep")
+    cy, sleeper, host = fork_and_put_one_of_two_to_sleep(call)
     sleeper.pause()
     time.sleep(8)  # until the host has no path to it
     call.restart(cy)
