@@ -2,40 +2,23 @@
 
 #include <utility>
 
+#include "check/base/forwarding_suite.h"
 #include "core/rendezvous/protocol.h"
 #include "core/rendezvous/server.h"
 
 namespace lanternhall::rendezvous {
 namespace {
 
-class CountingSuite final : public CipherSuite {
+class CountingSuite final : public check::ForwardingSuite {
  public:
-  SigningKey signing_key(const Secret& seed) const override { return inner_.signing_key(seed); }
-  Signature sign(const SigningKey& key, ByteView bytes) const override {
-    return inner_.sign(key, bytes);
-  }
+  CountingSuite() : ForwardingSuite(cheap_suite()) {}
+
   bool verify(const PublicKey& key, ByteView bytes, const Signature& signature) const override {
     ++checks;
-    return inner_.verify(key, bytes, signature);
-  }
-  PublicKey exchange_key(const Secret& mine) const override { return inner_.exchange_key(mine); }
-  std::optional<Secret> agree(const Secret& mine, const PublicKey& theirs) const override {
-    return inner_.agree(mine, theirs);
-  }
-  Secret hash(const Secret& key, ByteView bytes) const override { return inner_.hash(key, bytes); }
-  void seal(TrafficKey& key, uint64_t number, ByteView header, ByteView plain,
-            std::span<uint8_t> out) const override {
-    inner_.seal(key, number, header, plain, out);
-  }
-  bool open(TrafficKey& key, uint64_t number, ByteView header,
-            std::span<uint8_t> sealed) const override {
-    return inner_.open(key, number, header, sealed);
+    return ForwardingSuite::verify(key, bytes, signature);
   }
 
   mutable size_t checks = 0;
-
- private:
-  const CipherSuite& inner_ = cheap_suite();
 };
 
 class Refill : public testing::Test, private RendezvousServer::Output {

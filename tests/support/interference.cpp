@@ -39,7 +39,7 @@ void Wiretap::seal(TrafficKey& key, uint64_t number, ByteView header, ByteView p
   const bool is_message =
       !header.empty() && header[0] == static_cast<uint8_t>(DatagramKind::kSealed);
   if (is_message) sealed_.emplace_back(plain.begin(), plain.end());
-  inner_.seal(key, number, header, plain, out);
+  ForwardingSuite::seal(key, number, header, plain, out);
 }
 
 Bytes Wiretap::take_plaintext(ByteView datagram) {

@@ -4,7 +4,7 @@
 #include <functional>
 #include <optional>
 
-#include "core/crypto/cipher_suite.h"
+#include "check/base/forwarding_suite.h"
 #include "core/log/messages.h"
 #include "core/media/wire/messages.h"
 #include "core/tree/messages.h"
@@ -76,33 +76,18 @@ class Rule {
 };
 
 // The cheap suite, which also notes what it seals, so that rules need not know the wire format.
-class Wiretap final : public CipherSuite {
+class Wiretap final : public check::ForwardingSuite {
  public:
+  Wiretap() : ForwardingSuite(cheap_suite()) {}
+
   // The channel and body of the innermost message in `datagram`, which is being sent now.
   // Empty if the sender sealed none of it.
   Bytes take_plaintext(ByteView datagram);
 
-  SigningKey signing_key(const Secret& seed) const override { return inner_.signing_key(seed); }
-  Signature sign(const SigningKey& key, ByteView bytes) const override {
-    return inner_.sign(key, bytes);
-  }
-  bool verify(const PublicKey& key, ByteView bytes, const Signature& signature) const override {
-    return inner_.verify(key, bytes, signature);
-  }
-  PublicKey exchange_key(const Secret& mine) const override { return inner_.exchange_key(mine); }
-  std::optional<Secret> agree(const Secret& mine, const PublicKey& theirs) const override {
-    return inner_.agree(mine, theirs);
-  }
-  Secret hash(const Secret& key, ByteView bytes) const override { return inner_.hash(key, bytes); }
   void seal(TrafficKey& key, uint64_t number, ByteView header, ByteView plain,
             std::span<uint8_t> out) const override;
-  bool open(TrafficKey& key, uint64_t number, ByteView header,
-            std::span<uint8_t> sealed) const override {
-    return inner_.open(key, number, header, sealed);
-  }
 
  private:
-  const CipherSuite& inner_ = cheap_suite();
   mutable std::vector<Bytes> sealed_;
 };
 

@@ -28,12 +28,12 @@ void Wiretap::seal(TrafficKey& key, uint64_t number, ByteView header, ByteView p
     const LinkId link = link_of(key, true);
     for (const Sighting& packet : found_) listener_.overhear(Sealed{link, packet, handling_});
   }
-  suite_.seal(key, number, header, text, out);
+  ForwardingSuite::seal(key, number, header, text, out);
 }
 
 bool Wiretap::open(TrafficKey& key, uint64_t number, ByteView header,
                    std::span<uint8_t> sealed) const {
-  if (!suite_.open(key, number, header, sealed)) return false;
+  if (!ForwardingSuite::open(key, number, header, sealed)) return false;
   found_.clear();
   const std::span<uint8_t> text = sealed.first(sealed.size() - kTagBytes);
   nested_.clear();

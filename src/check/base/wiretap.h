@@ -2,8 +2,8 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "check/base/forwarding_suite.h"
 #include "check/base/synthetic.h"
-#include "core/crypto/cipher_suite.h"
 
 namespace lanternhall::check {
 
@@ -34,7 +34,7 @@ inline constexpr size_t kOpaqueBytes = 256;
 
 // A peer's cipher suite, which shows the checker what really came and went, and over which link.
 // Nothing that the peer says about itself has a part in that.
-class Wiretap final : public CipherSuite {
+class Wiretap final : public ForwardingSuite {
  public:
   class Listener {
    public:
@@ -44,7 +44,8 @@ class Wiretap final : public CipherSuite {
     virtual void overhear(const Sealed& fact) = 0;
   };
 
-  Wiretap(const CipherSuite& suite, Listener& listener) : suite_(suite), listener_(listener) {}
+  Wiretap(const CipherSuite& suite, Listener& listener)
+      : ForwardingSuite(suite), listener_(listener) {}
 
   // The link that brought the packets which the peer is handling, or 0.
   LinkId handling() const { return handling_; }
@@ -59,23 +60,9 @@ class Wiretap final : public CipherSuite {
   bool open(TrafficKey& key, uint64_t number, ByteView header,
             std::span<uint8_t> sealed) const override;
 
-  SigningKey signing_key(const Secret& seed) const override { return suite_.signing_key(seed); }
-  Signature sign(const SigningKey& key, ByteView bytes) const override {
-    return suite_.sign(key, bytes);
-  }
-  bool verify(const PublicKey& key, ByteView bytes, const Signature& signature) const override {
-    return suite_.verify(key, bytes, signature);
-  }
-  PublicKey exchange_key(const Secret& mine) const override { return suite_.exchange_key(mine); }
-  std::optional<Secret> agree(const Secret& mine, const PublicKey& theirs) const override {
-    return suite_.agree(mine, theirs);
-  }
-  Secret hash(const Secret& key, ByteView bytes) const override { return suite_.hash(key, bytes); }
-
  private:
   LinkId link_of(const TrafficKey& key, bool sends) const;
 
-  const CipherSuite& suite_;
   Listener& listener_;
   mutable absl::flat_hash_set<LinkId> told_;
   mutable std::vector<Sighting> found_;
