@@ -102,6 +102,7 @@ bool Door::readmits(Entry join, const Knock& knock) {
 // An entry that is on its way may change the verdict.
 bool Door::must_wait(const Entry& join) const {
   const Account* account = replica_.ledger().account(join.author.member);
+  const bool has_its_name = account && account->keeps_name() && account->member.name == join.name;
   const auto bears_on_it = [&](const Entry& entry) {
     if (entry.kind == EntryKind::kInviteCode) return account == nullptr;
     if (entry.kind == EntryKind::kReplaceInvite) return !account || !account->keeps_name();
@@ -112,8 +113,7 @@ bool Door::must_wait(const Entry& join) const {
     }
     const bool changes_presence = !is_request(entry.kind) || entry.kind == EntryKind::kLeave;
     return (changes_presence && entry.author.member == join.author.member) ||
-           (entry.kind == EntryKind::kJoin && !(account && account->member.name == join.name) &&
-            look_alike(entry.name, join.name));
+           (entry.kind == EntryKind::kJoin && !has_its_name && look_alike(entry.name, join.name));
   };
   return replica_.any_uncommitted(bears_on_it) ||
          (!account && replica_.ledger().invite_code() == kDoorShut);
