@@ -1,5 +1,6 @@
 #include "core/rendezvous/client.h"
 
+#include <functional>
 #include <utility>
 
 namespace lanternhall {
@@ -121,6 +122,9 @@ void RendezvousClient::plan() {
   const size_t named = servers_.size() - context_->config.spare_rendezvous;
   const size_t working =
       named - std::ranges::count_if(std::span(servers_).first(named), &Server::failing);
+  const size_t first_working =
+      std::find_if_not(servers_.begin(), servers_.end(), std::mem_fn(&Server::failing)) -
+      servers_.begin();
   size_t holders = 0;
   std::array<bool, 2> family_held{};  // a newcomer may have only one
   for (size_t i = 0; i < servers_.size(); ++i) {
@@ -128,8 +132,8 @@ void RendezvousClient::plan() {
     if (i >= named && !(widely && is_known(context_->config.rendezvous[position]))) continue;
     Server& server = servers_[position];
     bool& held = family_held[is_ipv4(context_->config.rendezvous[position]) ? 0 : 1];
-    // Members' lists differ once servers have been added, and every invite names the first.
-    if (!widely && holders >= kHolders && held && position != 0) continue;
+    // Members' lists differ once servers have been added, and every invite has the same head.
+    if (!widely && holders >= kHolders && held && position > first_working) continue;
     held |= !server.failing();
     // One that fails does not hold up the rest, so places change as servers go and return.
     const size_t place = server.failing() || working <= role_.rank ? i : holders;
