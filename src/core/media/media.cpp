@@ -32,7 +32,7 @@ Media::Media(Context& context, Transport& transport, const ControlLog& log, Feed
       studio_(context),
       uploads_(context, transport, outlet_, keyframes_),
       pictures_(context, streams_, outlet_, keyframes_),
-      viewer_(context, keyframes_),
+      viewer_(context, streams_, keyframes_),
       switchboard_(context, transport, log, streams_, outlet_, pictures_, keyframes_, studio_,
                    viewer_),
       relay_(context, transport, log, streams_, outlet_, uploads_, keyframes_, choice_,

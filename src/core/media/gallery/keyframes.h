@@ -43,7 +43,7 @@ class KeyframeRequests {
   // One of this peer's own.
   struct Encoding {
     bool wanted = false;
-    bool withheld = false;
+    bool withheld = true;  // as is all that the encoder made before this run
     Time last_wanted = kLongAgo;
     Time last_frame = kLongAgo;
     Duration frame_interval{};

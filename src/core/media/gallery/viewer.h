@@ -14,8 +14,8 @@ namespace lanternhall::media {
 // belongs to them. A relay carries more than that, for its children.
 class Viewer {
  public:
-  Viewer(Context& context, KeyframeRequests& keyframes)
-      : context_(context), keyframes_(keyframes) {}
+  Viewer(Context& context, const Streams& streams, KeyframeRequests& keyframes)
+      : context_(context), streams_(streams), keyframes_(keyframes) {}
 
   void set_output(FrameLine::Play play) { play_ = std::move(play); }
   void watch(Watching watching);
@@ -66,6 +66,7 @@ class Viewer {
   void ask_if_waiting(Tile& tile);
 
   Context& context_;
+  const Streams& streams_;
   KeyframeRequests& keyframes_;
   FrameLine::Play play_;
   Watching watching_;

@@ -115,6 +115,14 @@ void Streams::outline(Footprint& footprint) const {
   store_.outline(footprint);
 }
 
+bool Streams::is_outlived(const StreamName& name, Time captured) const {
+  return name.track == VideoTrack::kScreen && std::ranges::any_of(live_, [&](const Stream* other) {
+           const StreamName& its = other->name();
+           return its.speaker == name.speaker && its.track == name.track && its.run != name.run &&
+                  other->picture.keyframe_captured > captured;
+         });
+}
+
 Stream* Streams::open(const StreamName& name) {
   if (live_.size() == kMaxLiveStreams) return nullptr;
   auto known = std::ranges::find(all_, name, &Stream::name);

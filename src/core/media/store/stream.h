@@ -118,6 +118,9 @@ class Streams {
     }
     return nullptr;
   }
+  // Whether another run of this screen's presenter has made a keyframe since. A screen that stands
+  // still would never mend a player that was given the two in the wrong order.
+  bool is_outlived(const StreamName& name, Time captured) const;
   // Makes the stream live. Null if too many are.
   Stream* open(const StreamName& name);
   void retire_quiet(Time now);
