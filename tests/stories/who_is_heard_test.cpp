@@ -43,6 +43,16 @@ class WhoIsHeard : public testing::Test {
     ASSERT_EQ(call.state("bo"), PeerState::kDisconnected);
   }
 
+  void cut_di_off_from_the_host() {
+    for (const auto& [one, other] : {std::pair("di", "ada"), {"di", "bo"}, {"cy", "ada"}}) {
+      call.lose({}).from(one).to(other);
+      call.lose({}).from(other).to(one);
+    }
+    call.run_for(12s);
+    ASSERT_EQ(call.host(), "ada");
+    ASSERT_GT(heard("bo", "di", 2s), 40U);
+  }
+
   // Di is left with neither order.
   void mute_and_unmute_unnoticed() {
     call.lose(Channel::kLog).to("di");
@@ -127,13 +137,7 @@ TEST_F(WhoIsHeard, NorDoesItsChildGetWhatItSaidDuringTheMute) {
 }
 
 TEST_F(WhoIsHeard, AnUnmutedMemberThatHasNoPathToTheHost) {
-  for (const auto& [one, other] : {std::pair("di", "ada"), {"di", "bo"}, {"cy", "ada"}}) {
-    call.lose({}).from(one).to(other);
-    call.lose({}).from(other).to(one);
-  }
-  call.run_for(12s);
-  ASSERT_EQ(call.host(), "ada");
-  ASSERT_GT(heard("bo", "di", 2s), 40U);
+  cut_di_off_from_the_host();
   order(RequestKind::kMute);
   call.run_for(2s);
   order(RequestKind::kUnmute);
@@ -142,10 +146,7 @@ TEST_F(WhoIsHeard, AnUnmutedMemberThatHasNoPathToTheHost) {
   EXPECT_GT(heard("bo", "di", 1s), 40U);
 }
 
-class KnownIssueOfWhoIsHeard : public WhoIsHeard {};
-
-// The host dates the unmute by when the target's report arrives.
-TEST_F(KnownIssueOfWhoIsHeard, AnUnmutedMemberFromWhenItHasAppliedTheUnmute) {
+TEST_F(WhoIsHeard, AnUnmutedMemberFromWhenItHasAppliedTheUnmute) {
   mute_and_unmute_unnoticed();
   call.heal();
   call.delay(Channel::kLog, 100ms).from("di");
@@ -155,17 +156,50 @@ TEST_F(KnownIssueOfWhoIsHeard, AnUnmutedMemberFromWhenItHasAppliedTheUnmute) {
   call.heal();
   call.run_for(1s);
 
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(packets, 48U), "packets");
+  EXPECT_GE(packets, 48U);
 }
 
-TEST_F(KnownIssueOfWhoIsHeard, NotOneThatMissedItsMuteThoughTheHostHasChanged) {
+TEST_F(WhoIsHeard, NotOneThatMissedItsMuteThoughTheHostHasChanged) {
   mute_and_unmute_unnoticed();
   call.lose(Channel::kLog).from("di");
   ASSERT_EQ(call.await(call.transfer_host("ada", "bo")), Answer::kAcked);
   const uint64_t packets = heard("cy", "di", 1s);
 
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(packets, 0U), "packets");
+  EXPECT_EQ(packets, 0U);
 }
+
+TEST_F(WhoIsHeard, NorThoughTheRootIsNoHost) {
+  mute_and_unmute_unnoticed();
+  call.run_for(500ms);
+  lose_the_host();
+  EXPECT_EQ(heard("bo", "di", 2s), 0U);
+}
+
+TEST_F(WhoIsHeard, NorThoughItHasNoPathToTheHost) {
+  cut_di_off_from_the_host();
+  mute_and_unmute_unnoticed();
+  EXPECT_EQ(heard("bo", "di", 1s), 0U);
+}
+
+TEST_F(WhoIsHeard, AMemberThatKnowsOfItsMuteMissesNothingAtAChangeOfHost) {
+  order(RequestKind::kMute);
+  order(RequestKind::kUnmute);
+  call.run_for(1s);
+  call.lose(Channel::kLog).from("di");
+  ASSERT_EQ(call.await(call.transfer_host("ada", "bo")), Answer::kAcked);
+  EXPECT_GE(heard("cy", "di", 1s), 48U);
+}
+
+TEST_F(WhoIsHeard, TheNextRunOfAMemberThatMissedItsMute) {
+  mute_and_unmute_unnoticed();
+  call.kill("di");
+  call.heal();
+  call.restart("di");
+  ASSERT_TRUE(call.settle(20s));
+  EXPECT_GT(heard("bo", "di", 1s), 40U);
+}
+
+class KnownIssueOfWhoIsHeard : public WhoIsHeard {};
 
 TEST_F(KnownIssueOfWhoIsHeard, AMemberThatWasNeverMutedAndRestartsWithoutAHost) {
   call.kill("di");

@@ -76,18 +76,15 @@ void ControlLog::carry_out(const Entry& entry, const Outcome& outcome) {
                : std::ranges::count(replica_.tree.children(), outcome.subject) > 0)) {
     herald_.send_farewell(outcome.subject);
   }
-  if (entry.kind == EntryKind::kJoin) {
+  if (entry.kind == EntryKind::kJoin)
     replica_.snapshots.on_join(outcome.subject, outcome.event.has_value());
-    unconfirmed_.forget_ended_runs(replica_.ledger());
-  } else if (entry.kind == EntryKind::kMute && !about_self) {
-    const Ledger& ledger = replica_.ledger();
-    unconfirmed_.on_mute(*ledger.account(outcome.subject), ledger.applied(), leader_ != nullptr);
-  }
+  if (entry.kind == EntryKind::kMute) note_muted(outcome.subject);
   if (entry.kind == EntryKind::kKick || entry.kind == EntryKind::kCarriedKick) {
     if (about_self) return stop(Standing::kKicked, explain(Verdict::kKicked), true);
     replica_.transport.ban(outcome.subject);
   } else if (entry.kind == EntryKind::kJoin) {
     on_join_applied(entry.author);
+    if (replica_.ledger().roster().silenced(outcome.subject)) note_muted(outcome.subject);
   } else if (entry.kind == EntryKind::kLeave && this_run) {
     return stop(Standing::kLeft, explain(Verdict::kLeft), true);
   } else if (entry.kind == EntryKind::kLeave || entry.kind == EntryKind::kExpire) {
@@ -127,34 +124,22 @@ void ControlLog::report_moderators() {
 }
 
 bool ControlLog::silences(MemberId member) const {
-  // Without a path, a member could never say that it has learned of its mute.
-  const auto can_report = [&] {
-    const Contact* contact = replica_.transport.find(member);
-    return contact != nullptr && contact->path != Path::kNone;
-  };
   return replica_.ledger().roster().silenced(member) || replica_.second_copy.keeps_muted(member) ||
-         herald_.says_muted(member) || std::ranges::count(held_silent_, member) > 0 ||
-         (unconfirmed_.binds(member) && can_report());
+         herald_.says_muted(member) || std::ranges::count(held_silent_, member) > 0;
 }
 
-Time ControlLog::unmuted_at(MemberId member) const {
-  const auto found = unmuted_at_.find(member);
-  return found != unmuted_at_.end() ? found->second : kLongAgo;
+Time ControlLog::unmuted_at() const { return mutes_.last_unmute(replica_.id()).at; }
+
+void ControlLog::note_muted(MemberId member) {
+  mutes_.on_mute(replica_.ledger(), member);
+  if (member == replica_.id() && caught_up_) mutes_obeyed_ = replica_.ledger().applied();
 }
 
 void ControlLog::note_unmuted(std::span<const MemberId> were_silenced) {
   const Ledger& ledger = replica_.ledger();
-  std::erase_if(unmuted_at_, [&](const auto& each) { return !ledger.account(each.first); });
   for (const MemberId member : were_silenced) {
-    if (!ledger.roster().silenced(member)) unmuted_at_[member] = replica_.now();
+    if (!ledger.roster().silenced(member)) mutes_.on_unmute(ledger, member, replica_.now());
   }
-}
-
-void ControlLog::note_commit(MemberId member, Position commit) {
-  herald_.note_commit(member, commit);
-  if (!unconfirmed_.on_report(member, commit, leader_ != nullptr)) return;
-  if (!silences(member)) unmuted_at_[member] = replica_.now();
-  replica_.revision.raise();
 }
 
 // Each held order counts as it would if all were committed, but none lifts a mute that the

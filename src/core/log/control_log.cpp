@@ -110,7 +110,7 @@ bool ControlLog::handle(const Contact& from, const Append& append) {
 
 bool ControlLog::handle(const Contact& from, const AppendReply& reply) {
   adopt_term(reply.term);
-  note_commit(from.id, reply.commit);
+  herald_.note_commit(from.id, reply.commit);
   if (leader_ && reply.term == leader_->term()) leader_->on_reply(from, reply);
   return true;
 }

@@ -14,10 +14,10 @@
 #include "core/log/joiner.h"
 #include "core/log/leader.h"
 #include "core/log/outbox.h"
+#include "core/log/past_mutes.h"
 #include "core/log/right_of_way.h"
 #include "core/log/roster.h"
 #include "core/log/transfer_record.h"
-#include "core/log/unconfirmed_mutes.h"
 
 namespace lanternhall {
 
@@ -104,10 +104,13 @@ class ControlLog {
   OtherSecrets other_secrets() { return guests_.other_secrets(caught_up_); }
   Time complete_at() const { return guests_.complete_at(); }
   // Muted or kicked by an order that this peer holds. One that it does not know to be committed
-  // may have been acknowledged all the same. The host adds those who have yet to learn of a mute.
+  // may have been acknowledged all the same.
   bool silences(MemberId member) const;
-  // When a mute of that member last ended at this peer, or kLongAgo.
-  Time unmuted_at(MemberId member) const;
+  control::PastMutes::Mute last_mute(MemberId member) const { return mutes_.last_mute(member); }
+  // This run has obeyed each of its mutes up to that position. 0 while its join says as much.
+  control::Position mutes_obeyed() const { return mutes_obeyed_; }
+  // When a mute of this peer last ended, or kLongAgo.
+  Time unmuted_at() const;
 
   // The newest host that this peer knows to have begun, and its term.
   MemberId host() const { return replica_.host.id(); }
@@ -215,7 +218,7 @@ class ControlLog {
   void apply_committed();
   void carry_out(const control::Entry& entry, const control::Outcome& outcome);
   void note_unmuted(std::span<const MemberId> were_silenced);
-  void note_commit(MemberId member, control::Position commit);
+  void note_muted(MemberId member);
   void note_held_orders();
   void report_invite();
   void report_moderators();
@@ -245,8 +248,8 @@ class ControlLog {
   std::vector<MemberId> held_silent_;  // by orders that are yet to be applied
   std::pair<control::Position, control::LogEnd> held_in_;
   control::Position held_at_start_ = replica_.store.last();
-  control::UnconfirmedMutes unconfirmed_;
-  std::map<MemberId, Time> unmuted_at_;
+  control::PastMutes mutes_;
+  control::Position mutes_obeyed_ = 0;
   Alarm alarm_;
   Standing standing_ = Standing::kJoining;
   control::Intent seen_intent_ = control::Intent::kStaying;

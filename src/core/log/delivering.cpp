@@ -30,7 +30,7 @@ void ControlLog::check_on(MemberId stranger) {
 bool ControlLog::handle(const Contact& from, const News& news) {
   if (!well_formed(news.entries, news.previous.term, news.commit.term)) return false;
   adopt_term(news.commit.term);
-  note_commit(from.id, news.commit.position);
+  herald_.note_commit(from.id, news.commit.position);
   if (from.id == replica_.tree.parent()) herald_.set_sparing_above(news.sparing);
   if (news.muted) herald_.on_muted(news.commit.position, *news.muted);
   const Position before = replica_.commit();
@@ -77,7 +77,7 @@ bool ControlLog::handle(const Contact& from, const SnapshotPart& part) {
 bool ControlLog::handle(const Contact& from, const Submit& submit) {
   farewells_.on_submit(from, submit);
   if (!leader_) return true;
-  note_commit(from.id, submit.commit);
+  herald_.note_commit(from.id, submit.commit);
   // It is still offering what has been applied, so the news of that was lost.
   const Account* author = replica_.ledger().present({from.id, from.boot});
   const std::optional<Entry> oldest = decode(Reader(submit.requests).blob());

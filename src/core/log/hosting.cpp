@@ -143,7 +143,6 @@ void ControlLog::adopt_term(Term term) {
 void ControlLog::step_down() {
   leader_->on_stepping_down();
   leader_.reset();
-  unconfirmed_.on_step_down();
   replica_.host.end_hosting();
   replica_.leader.forget();
   replica_.leader.suspect_after(kPatience / 2);

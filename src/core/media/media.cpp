@@ -135,7 +135,7 @@ void Media::on_log_changed() {
 void Media::follow_mute() {
   const MemberId self = transport_.self().id;
   const bool muted = log_.silences(self);
-  const bool lifted = std::exchange(seen_unmute_, log_.unmuted_at(self)) != log_.unmuted_at(self);
+  const bool lifted = std::exchange(seen_unmute_, log_.unmuted_at()) != log_.unmuted_at();
   if (!muted && !lifted && unmuted_since_ != kNever) return studio_.on_informed(log_.complete_at());
   unmuted_since_ = muted ? kNever : context_.now;
   // Only the host that ordered it knew of it from the start.
@@ -167,10 +167,15 @@ void Media::on_timer() {
 
 void Media::repeat_slide_until(Time time) {
   studio_.repeat_until(time, transport_.self(), [this](const auto& name, const auto& packet) {
-    media::Stream* stream = relay_.open_stream(name, Stage::kHeld);
-    const auto* slot = stream != nullptr ? uploads_.publish(*stream, packet) : nullptr;
-    if (slot != nullptr) relay_.on_held(*stream, *slot);
+    if (media::Stream* stream = relay_.open_stream(name, Stage::kHeld)) send_own(*stream, packet);
   });
+}
+
+void Media::send_own(media::Stream& stream, const media::Packet& packet) {
+  if (stream.pledge.mutes_obeyed != log_.mutes_obeyed()) {
+    stream.pledge = {log_.mutes_obeyed(), packet.number};
+  }
+  if (const auto* slot = uploads_.publish(stream, packet)) relay_.on_held(stream, *slot);
 }
 
 Time Media::deadline() const {
@@ -237,9 +242,7 @@ void Media::publish(const MediaPacket& packet, bool stale) {
   if (video && screen && !packet.keyframe) repeat_slide_until(kNever);
   MediaPacket judged = packet;
   if (!video) judged.audio_level = noise_floor_.judge(packet.audio_level, packet.sound_length);
-  if (const auto* slot = uploads_.publish(*stream, studio_.label(judged))) {
-    relay_.on_held(*stream, *slot);
-  }
+  send_own(*stream, studio_.label(judged));
   pictures_.advance();
   switchboard_.follow_news();
 }

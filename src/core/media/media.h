@@ -84,6 +84,7 @@ class Media {
   void note_audio_age(const media::Entry& entry, Time arrived);
   void follow_mute();
   void repeat_slide_until(Time time);
+  void send_own(media::Stream& stream, const media::Packet& packet);
   void review_if_due();
   void price_view();
 

@@ -65,6 +65,7 @@ Hop& Outlet::open(MemberId to, Direction direction) {
           .opened = context_.now,
           .next_heartbeat = context_.now,
           .quick_heartbeats = direction == Direction::kFeed ? kQuickHeartbeats : uint8_t{0}});
+  if (direction == Direction::kUpload) hop->sender.carry_pledges();
   expect_the_usual(*hop);
   weigh_room_for_audio(*hop);
   return *hops_.emplace_back(std::move(hop));

@@ -46,13 +46,21 @@ void Relay::update_silenced() {
 
 void Relay::follow_log(Stream& stream) const {
   stream.silenced = log_.silences(stream.name().speaker);
-  stream.unmuted_at = log_.unmuted_at(stream.name().speaker);
+  // Any other run has either applied its join, and so that mute, or gives a pledge.
+  const auto mute = log_.last_mute(stream.name().speaker);
+  const bool binds =
+      static_cast<uint32_t>(mute.run) == stream.name().run || stream.pledge.mutes_obeyed != 0;
+  stream.last_mute = binds ? mute.position : 0;
 }
 
 void Relay::on_entry(const Entry& entry, Stage stage, bool onward) {
   Stream* stream = open_stream(entry.stream, stage);
   if (stream == nullptr) return;
   if (stage == Stage::kHeld) stream->passed_up = onward;
+  if (entry.pledge.mutes_obeyed > stream->pledge.mutes_obeyed) {
+    stream->pledge = entry.pledge;
+    follow_log(*stream);
+  }
   ParityDecoder& parity = stage == Stage::kReleased ? feed_parity_ : upload_parity_;
   switch (entry.type) {
     case EntryType::kPacketWithEarlier:
@@ -77,8 +85,7 @@ void Relay::on_rebuilt(Stream& stream, const Packet& packet, Stage stage) {
 
 bool Relay::take(Stream& stream, const Packet& packet, Stage stage) {
   if (stream.find(packet.number, stage) != nullptr) return false;
-  // A repair or a replay may outlast a short mute.
-  if (stage == Stage::kHeld && packet.born < stream.unmuted_at) return false;
+  if (stage == Stage::kHeld && stream.may_be_from_a_mute(packet.number)) return false;
   // An heir gets uploads too, and holds them long before they come down the tree.
   const bool returns = stream.passed_up || stream.find(packet.number, Stage::kHeld) != nullptr;
   const Stream::Slot* slot = stream.store(context_.now, packet);
@@ -102,11 +109,11 @@ void Relay::on_echo(Stream& stream, Number number) {
   const Stream::Slot* echoed = stream.find(number, Stage::kHeld);
   if (echoed == nullptr) return;
   note_carried(stream, number);
-  const Time oldest =
-      std::max(echoed->born - kDecodable, std::min(echoed->born, stream.unmuted_at));
+  const Time oldest = echoed->born - kDecodable;
   for (Number next = std::max(stream.first(), stream.released_end()); next <= number; ++next) {
     const Stream::Slot* slot = stream.find(next, Stage::kHeld);
-    if (slot != nullptr && slot->born >= oldest) release_returned(stream, *slot);
+    const bool in_doubt = next < number && stream.may_be_from_a_mute(next);
+    if (slot != nullptr && slot->born >= oldest && !in_doubt) release_returned(stream, *slot);
   }
 }
 
@@ -187,6 +194,8 @@ void Relay::originate_due() {
 }
 
 void Relay::originate_now(Stream& stream, const Stream::Slot& slot) {
+  // It may have been held since before this peer knew of the mute.
+  if (stream.may_be_from_a_mute(slot.number)) return;
   context_.driver.trace({.kind = TraceKind::kOriginated,
                          .term = context_.place.epoch.term,
                          .epoch = context_.place.epoch});

@@ -19,6 +19,8 @@ class HopSender {
   uint8_t session() const { return session_; }
   const HopPath& path() const { return path_; }
   void expect(float loss, const Audience& audience) { path_.expect(context_.now, loss, audience); }
+  // For an upload, whose receiver decides what enters the tree.
+  void carry_pledges() { carries_pledges_ = true; }
   void forget_loss() { path_.forget_loss(); }
   void follow(const Contact& contact) { path_.follow(contact); }
 
@@ -138,6 +140,9 @@ class HopSender {
   void repair(BlockId id, Scarcity scarcity);
   void restore_order();
   void settle_first(bool lost);
+  bool is_pledged(const Stream& stream) const {
+    return carries_pledges_ && stream.pledge.mutes_obeyed != 0;
+  }
   bool fits(const Job& job, const Writer& out);
   void write_job(const Job& job, Writer& out);
   void note_carried(const Job& job);
@@ -147,6 +152,7 @@ class HopSender {
   Context& context_;
   MemberId to_;
   uint8_t session_;
+  bool carries_pledges_ = false;
   HopPath path_;
   Ring<Block> blocks_;
   Ring<Sent> sent_;  // a datagram's position is its Sequence

@@ -59,6 +59,10 @@ class Stream {
   Time last_released() const { return last_released_; }
   Time last_frame_end() const { return last_frame_end_; }
 
+  bool may_be_from_a_mute(Number number) const {
+    return pledge.mutes_obeyed < last_mute || number < pledge.first;
+  }
+
   const Slot* find(Number number, Stage at_least) const {
     if (slots_.empty()) return nullptr;
     const Slot& slot = slots_[number & (slots_.size() - 1)];
@@ -80,9 +84,10 @@ class Stream {
   void outline(Footprint& footprint) const;
 
   bool silenced = false;
-  Time unmuted_at = kLongAgo;  // what was captured before then may be from a mute
-  Number withdrawn_end = 0;    // no newcomer is started on anything before it
-  bool passed_up = false;      // this peer takes it to the root: its own, or a child's
+  uint64_t last_mute = 0;    // its position in the log, if the speaker may not know of it
+  Pledge pledge;             // the latest
+  Number withdrawn_end = 0;  // no newcomer is started on anything before it
+  bool passed_up = false;    // this peer takes it to the root: its own, or a child's
   Time last_audible = kLongAgo;
   Time last_talked = kLongAgo;
   Number played_end = 0;  // of a layered base lane: nothing before it is delivered again

@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kShortUnit = 4ms;
 constexpr Number kMaxNumber = Number{1} << 56;
+constexpr uint8_t kPledgeTag = 0x80;  // no name begins with it
 
 // Up to a second, in one byte.
 void write_short(Writer& out, Duration duration) {
@@ -103,6 +104,12 @@ void write_packet(Writer& out, const StreamName& stream, const Packet& packet,
   out.blob(packet.payload);
 }
 
+void write_pledge(Writer& out, const Pledge& pledge) {
+  out.fixed(kPledgeTag);
+  out.varint(pledge.mutes_obeyed);
+  out.varint(pledge.first);
+}
+
 void write_parity_header(Writer& out, const StreamName& stream, const Parity& parity,
                          Time arrival) {
   write_tagged_name(out, EntryType::kParity, stream);
@@ -119,6 +126,10 @@ void write_echo(Writer& out, const StreamName& stream, Number number) {
 
 Entry read_entry(Reader& in, Time arrival) {
   Entry entry;
+  if (Reader(in).fixed<uint8_t>() == kPledgeTag) {
+    in.fixed<uint8_t>();
+    entry.pledge = {in.varint(), read_number(in)};
+  }
   entry.type = read_tagged_name(in, entry.stream);
   const Number number = read_number(in);
   switch (entry.type) {

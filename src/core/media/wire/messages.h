@@ -58,6 +58,7 @@ using EarlierPackets = ShortList<Packet, kMostEarlier>;
 // The most that an entry adds to a payload, and that each earlier packet does.
 inline constexpr size_t kMostEntryBytes = 28;
 inline constexpr size_t kMostEarlierBytes = 5;
+inline constexpr size_t kMostPledgeBytes = 12;
 
 struct Entry {
   EntryType type = EntryType::kPacket;
@@ -65,11 +66,14 @@ struct Entry {
   Packet packet;  // of an echo, only the number
   EarlierPackets earlier;
   Parity parity;
+  Pledge pledge;
 };
 
 // Ages travel in place of times: writers give the expected arrival, and readers the actual one.
 void write_packet(Writer& out, const StreamName& stream, const Packet& packet,
                   const EarlierPackets& earlier, Time arrival);
+// It belongs to the packet that the caller writes next.
+void write_pledge(Writer& out, const Pledge& pledge);
 // The caller appends the symbol.
 void write_parity_header(Writer& out, const StreamName& stream, const Parity& parity, Time arrival);
 void write_echo(Writer& out, const StreamName& stream, Number number);

@@ -146,6 +146,13 @@ struct Packet {
   ByteView payload;
 };
 
+// A speaker's word that it has obeyed its mutes up to a position in the log, and that the packets
+// of a stream from `first` on are from after them. One that has had none gives no word.
+struct Pledge {
+  uint64_t mutes_obeyed = 0;
+  Number first = 0;
+};
+
 // How far a packet has come at this peer. Only released packets are delivered or sent down.
 enum class Stage : uint8_t {
   kAbsent,
