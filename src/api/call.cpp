@@ -23,6 +23,8 @@ static_assert(mirrors(Action::kTransferHost, RequestKind::kTransferHost));
 
 // A caller that is this far ahead of the peer's thread waits for it.
 constexpr size_t kMaxWaitingTasks = 1024;
+// An application that has not read of its mute by then is taken not to act on events.
+constexpr Duration kReadsMuteWithin = 3s;
 
 // Threads made while this lives never take a signal that the application is waiting for.
 class SignalsBlocked {
@@ -91,8 +93,12 @@ class Call::Engine final : CallSession::Listener {
   }
   void send(rtp::Input input, std::span<const uint8_t> packet) {
     check_size(packet);
-    tell([this, input, copy = Bytes(packet.begin(), packet.end()), taken = boot_time()] {
-      session_.send_rtp(input, copy, taken);
+    tell([this, input, copy = Bytes(packet.begin(), packet.end()), taken = boot_time(),
+          read = events_.taken_through()] {
+      // A mute may come together with its unmute, and the application may switch devices off for
+      // it. Until it has read on, its packets are dated back into the mute.
+      const bool unaware = read <= own_mute_ && taken < muted_at_ + kReadsMuteWithin;
+      session_.send_rtp(input, copy, unaware ? taken - 2 * kReadsMuteWithin : taken);
     });
   }
   void switch_device(bool Devices::*device, bool on) {
@@ -132,6 +138,10 @@ class Call::Engine final : CallSession::Listener {
     CallEvent outer = translated(event, session_);
     const bool changes_members =
         outer.type == Type::kMembers || outer.type < Type::kChat || outer.type == Type::kState;
+    if (outer.since_switched_on) {
+      own_mute_ = outer.index;
+      muted_at_ = boot_time();
+    }
     if (outer.state == CallState::kKicked) why_ended_ = "kicked by a moderator";
     if (outer.type != Type::kMembers) push(std::move(outer), session_.is_inherited(event));
     if (changes_members) note_members();
@@ -183,6 +193,8 @@ class Call::Engine final : CallSession::Listener {
   std::vector<ShownTrack> showing_;
   Codecs codecs_;
   RequestId last_request_ = 0;
+  uint64_t own_mute_ = 0;  // the index of the last
+  Time muted_at_ = kLongAgo;
   std::optional<std::promise<bool>> sleep_ready_;
   std::shared_future<bool> sleep_future_;
   std::string why_ended_;

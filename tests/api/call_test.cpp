@@ -156,6 +156,28 @@ TEST_F(Library, TheMemberListShowsModeratorsMutesAndDevices) {
   becomes({.name = "bo", .moderator = true, .muted = true, .camera = false});
 }
 
+TEST_F(Library, NothingIsSentUntilTheApplicationHasReadOfItsMute) {
+  const auto ada = enter("ada");
+  const auto bo = enter("bo");
+  const Time began = boot_time();
+  for (const Action order : {Action::kMute, Action::kUnmute}) {
+    ada->request(order, "bo");
+    const CallMember wanted{.name = "bo", .muted = order == Action::kMute};
+    while (std::ranges::count(bo->members(), wanted) == 0 && boot_time() < began + kPatience)
+      std::this_thread::sleep_for(1ms);
+  }
+  const auto say = [&](uint16_t number) {
+    Bytes packet = rtp::serialise({false, 0, number, number * 160U, 7, {}, Bytes(160, 0x80)});
+    bo->send_rtp(Track::kAudio, packet);
+    return packet;
+  };
+  say(1);
+  if (boot_time() > began + 3s) GTEST_SKIP() << "too late for the application to be waited for";
+  await(*bo, Type::kUnmute);
+  const Bytes knowing = say(2);
+  EXPECT_EQ(await(*ada, Type::kAudio).packet, knowing);
+}
+
 TEST_F(Library, AMemberThatIsAwaySendsNothingAndKeepsItsSwitches) {
   const auto ada = enter("ada");
   const auto bo = enter("bo");
