@@ -176,6 +176,7 @@ void ControlLog::settle() {
   if (stopped()) return;
   replica_.poll_store(alarm_);
   note_held_orders();
+  review_sending_unjoined();
   report_changes();
 }
 

@@ -87,7 +87,8 @@ class ControlLog {
   // The same, but offset by the history, so that it also rises where a history has lost entries.
   uint64_t incarnation() const { return replica_.attendance.incarnation(); }
   // This run has applied its join, and so every order from before it, and any mute of its name.
-  bool caught_up() const { return caught_up_; }
+  // Or no host can be found, and its folder shows a member that has no mute to obey.
+  bool may_send() const { return caught_up_ || sends_unjoined_; }
   const Roster& roster() const;
   bool is_voter() const;
   // The invite has changed, and this may be whom that was to keep out: no join of it has been
@@ -220,6 +221,8 @@ class ControlLog {
   void note_unmuted(std::span<const MemberId> were_silenced);
   void note_muted(MemberId member);
   void note_held_orders();
+  void review_sending_unjoined();
+  bool is_unmuted_by_stored_log();
   void report_invite();
   void report_moderators();
   void report_changes();
@@ -247,6 +250,7 @@ class ControlLog {
   uint64_t reported_revision_ = 0;
   std::vector<MemberId> held_silent_;  // by orders that are yet to be applied
   std::pair<control::Position, control::LogEnd> held_in_;
+  std::pair<control::Position, control::LogEnd> unjoined_in_;
   control::Position held_at_start_ = replica_.store.last();
   control::PastMutes mutes_;
   control::Position mutes_obeyed_ = 0;
@@ -255,6 +259,7 @@ class ControlLog {
   control::Intent seen_intent_ = control::Intent::kStaying;
   bool started_ = false;
   bool caught_up_ = false;  // has applied its own join, so what it applies is news
+  bool sends_unjoined_ = false;
   bool has_led_ = false;
   bool may_vote_ = false;
   bool was_prepared_ = false;

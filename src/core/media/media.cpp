@@ -156,7 +156,7 @@ void Media::on_timer() {
   relay_.originate_due();
   intake_.on_timer();
   keyframes_.on_timer();
-  if (keyframes_.take_unanswered_screen() && unmuted_since_ != kNever && log_.caught_up()) {
+  if (keyframes_.take_unanswered_screen() && unmuted_since_ != kNever && log_.may_send()) {
     studio_.begin_repeat();
   }
   if (context_.now >= studio_.deadline()) repeat_slide_until(context_.now);
@@ -229,7 +229,7 @@ void Media::publish(const MediaPacket& packet, bool stale) {
   const bool hidden = std::min(packet.taken, context_.now) < std::max(on_since, unmuted_since_);
   const media::StreamName name = media::Studio::name_of(transport_.self(), packet);
   const bool meant = switched_on && packet.payload.size() <= kMaxPayloadBytes;
-  const bool goes = meant && !hidden && !stale && log_.caught_up();
+  const bool goes = meant && !hidden && !stale && log_.may_send();
   media::Stream* stream = goes ? relay_.open_stream(name, Stage::kHeld) : nullptr;
   if (stream == nullptr) {
     if (video) keyframes_.on_withheld(packet.track);
