@@ -466,7 +466,8 @@ TEST(Messages, EveryTruncatedOneIsCountedAndChangesNothing) {
   add_sample(control::SnapshotPart{});
   add_sample(control::Ancestry{});
   add_sample(control::Distances{});
-  ASSERT_THAT(samples, SizeIs(static_cast<size_t>(MessageType::kDistances) + 1));
+  add_sample(control::Unmuted{});
+  ASSERT_THAT(samples, SizeIs(static_cast<size_t>(MessageType::kUnmuted) + 1));
 
   size_t sent = 0;
   for (auto& [type, message] : samples) {

@@ -2,7 +2,7 @@
 
 #include "lecture.h"
 
-// Still screens that wait for a keyframe, as their presenter cannot rule out a mute.
+// Still screens whose presenter has to rule out a mute.
 namespace lanternhall::story {
 namespace {
 
@@ -34,7 +34,7 @@ TEST(KnownIssue, ASlideFromAnOutageComesInACallWithNoHost) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lecture.packets_at("di", slide), slide.parts), "packets_at");
 }
 
-TEST(KnownIssue, AMuteThatEndedWhileItWasAwayHidesNoSlideOfAReturningPresenter) {
+TEST(PastMute, AMuteThatEndedWhileItWasAwayHidesNoSlideOfAReturningPresenter) {
   Lecture lecture;
   Story& call = lecture.call;
   call.leave("bo");
@@ -46,7 +46,44 @@ TEST(KnownIssue, AMuteThatEndedWhileItWasAwayHidesNoSlideOfAReturningPresenter) 
   const check::Stamp slide = show_slide_of_two_frames(lecture);
   call.run_for(20s);
 
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lecture.packets_at("di", slide), slide.parts), "packets_at");
+  EXPECT_EQ(lecture.packets_at("di", slide), slide.parts);
+}
+
+TEST(PastMute, OneThatEndedAfterItHadStartedStillHidesItsSlides) {
+  Lecture lecture;
+  Story& call = lecture.call;
+  call.leave("bo");
+  call.run_for(3s);
+  ASSERT_EQ(call.await(call.order("ada", RequestKind::kMute, "bo")), Answer::kAcked);
+  call.lose(Channel::kLog).from("bo");
+  call.restart("bo");
+  const check::Stamp slide = show_slide_of_two_frames(lecture);
+  call.run_for(100ms);
+  ASSERT_EQ(call.await(call.order("ada", RequestKind::kUnmute, "bo")), Answer::kAcked);
+  call.run_for(2s);
+  call.heal();
+  call.run_for(20s);
+
+  ASSERT_EQ(call.state("bo"), PeerState::kConnected);
+  EXPECT_EQ(lecture.packets_at("di", slide), 0U);
+}
+
+// The presenter and its viewer see the same as in the call with no host above.
+TEST(PastMute, ASlideFromAnOutageStaysPrivateWhileTheHostIsOnlyOutOfReach) {
+  Lecture lecture;
+  Story& call = lecture.call;
+  call.join("ed");
+  ASSERT_EQ(call.await(call.transfer_host("ada", "di")), Answer::kAcked);
+  call.run_for(4s);
+  call.partition({"bo", "di"}, kForever);
+  call.run_for(8s);
+  ASSERT_EQ(call.await(call.order("ada", RequestKind::kMute, "bo")), Answer::kAcked);
+  call.partition({"bo"}, 2s);
+  call.run_for(100ms);
+  const check::Stamp slide = show_slide_of_two_frames(lecture);
+  call.run_for(20s);
+
+  EXPECT_EQ(lecture.packets_at("di", slide), 0U);
 }
 
 }  // namespace

@@ -54,7 +54,9 @@ void ControlLog::apply_committed() {
         replica_.second_copy.before_order(target->member.id, target->member.muted);
     }
     // One that the folder held is from before this run.
-    const bool unmutes = entry.kind == EntryKind::kUnmute && ledger.applied() >= held_at_start_;
+    const bool unmutes = entry.kind == EntryKind::kUnmute &&
+                         (ledger.applied() >= held_at_start_.position ||
+                          replica_.store.term_at(ledger.applied() + 1) > held_at_start_.term);
     const auto silenced = unmutes ? ledger.roster().all_silenced() : std::vector<MemberId>{};
     const Outcome outcome = replica_.apply(entry);
     if (unmutes) note_unmuted(silenced);
@@ -131,7 +133,25 @@ bool ControlLog::silences(MemberId member) const {
          herald_.says_muted(member) || std::ranges::count(held_silent_, member) > 0;
 }
 
-Time ControlLog::unmuted_at() const { return mutes_.last_unmute(replica_.id()).at; }
+Time ControlLog::unmuted_at() const {
+  const PastMutes::Unmute own = mutes_.last_unmute(replica_.id());
+  return own.position == dated_unmute_.position ? std::min(own.at, dated_unmute_.at) : own.at;
+}
+
+void ControlLog::date_unmute_for(MemberId member) {
+  const PastMutes::Unmute last = mutes_.last_unmute(member);
+  if (last.position == 0 || replica_.second_copy.holds_back(last.position)) return;
+  if (replica_.ledger().may_read(member))
+    replica_.post.send_urgently(member, Unmuted{last.position, replica_.now() - last.at});
+}
+
+bool ControlLog::handle(const Contact& /*from*/, const Unmuted& unmuted) {
+  const Time at = replica_.now() - unmuted.age;
+  const bool says_more = unmuted.position > dated_unmute_.position ||
+                         (unmuted.position == dated_unmute_.position && at < dated_unmute_.at);
+  if (says_more && !may_send()) dated_unmute_ = {unmuted.position, at};
+  return true;
+}
 
 void ControlLog::note_muted(MemberId member) {
   mutes_.on_mute(replica_.ledger(), member);

@@ -70,6 +70,8 @@ void ControlLog::on_message(const Contact& from, Reader& body) {
       return receive<SnapshotPart>(from, body);
     case MessageType::kErrand:
       return receive<Errand>(from, body);
+    case MessageType::kUnmuted:
+      return receive<Unmuted>(from, body);
   }
   body.fail();
 }

@@ -110,7 +110,7 @@ class ControlLog {
   control::PastMutes::Mute last_mute(MemberId member) const { return mutes_.last_mute(member); }
   // This run has obeyed each of its mutes up to that position. 0 while its join says as much.
   control::Position mutes_obeyed() const { return mutes_obeyed_; }
-  // When a mute of this peer last ended, or kLongAgo.
+  // A time by which the last mute of this peer had ended, or kLongAgo.
   Time unmuted_at() const;
 
   // The newest host that this peer knows to have begun, and its term.
@@ -187,6 +187,7 @@ class ControlLog {
   bool handle(const Contact& from, const control::News& news);
   bool handle(const Contact& from, const control::SnapshotPart& part);
   bool handle(const Contact& from, const control::Errand& errand);
+  bool handle(const Contact& from, const control::Unmuted& unmuted);
 
   void knock_at_own_door();
   void answer_knock(const Contact& from, const control::Knock& knock);
@@ -220,6 +221,7 @@ class ControlLog {
   void carry_out(const control::Entry& entry, const control::Outcome& outcome);
   void note_unmuted(std::span<const MemberId> were_silenced);
   void note_muted(MemberId member);
+  void date_unmute_for(MemberId member);
   void note_held_orders();
   void review_sending_unjoined();
   bool is_unmuted_by_stored_log();
@@ -251,9 +253,10 @@ class ControlLog {
   std::vector<MemberId> held_silent_;  // by orders that are yet to be applied
   std::pair<control::Position, control::LogEnd> held_in_;
   std::pair<control::Position, control::LogEnd> unjoined_in_;
-  control::Position held_at_start_ = replica_.store.last();
+  control::LogEnd held_at_start_ = replica_.store.end();
   control::PastMutes mutes_;
   control::Position mutes_obeyed_ = 0;
+  control::PastMutes::Unmute dated_unmute_;  // of this peer, by another
   Alarm alarm_;
   Standing standing_ = Standing::kJoining;
   control::Intent seen_intent_ = control::Intent::kStaying;

@@ -46,6 +46,15 @@ struct News {
   }
 };
 
+// Entries have no time. This tells one who knocks how long ago, at least, it was last unmuted.
+struct Unmuted {
+  static constexpr MessageType kType = MessageType::kUnmuted;
+  Position position = 0;
+  Duration age{};
+
+  static void fields(auto& self, auto& codec) { codec(self.position, self.age); }
+};
+
 struct Stretch {
   Position after = 0;
   Position through = 0;

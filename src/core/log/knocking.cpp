@@ -8,6 +8,7 @@ using namespace control;
 
 bool ControlLog::handle(const Contact& from, const Knock& knock) {
   guests_.on_knock(from, knock);
+  date_unmute_for(from.id);
   if (!leader_) joiner_.direct(from);
   answer_knock(from, knock);
   if (!leader_ && trust_in(from.id) == Trust::kStranger) check_on(from.id);

@@ -24,6 +24,7 @@ enum class MessageType : uint8_t {
   kSnapshotPart,
   kAncestry,
   kDistances,
+  kUnmuted,
 };
 
 // A member that the hosts have missed. Each host goes on counting where the last one stopped.

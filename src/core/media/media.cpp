@@ -133,15 +133,17 @@ void Media::on_log_changed() {
 
 // A peer that was out of touch may apply a mute and its unmute in one step.
 void Media::follow_mute() {
-  const MemberId self = transport_.self().id;
-  const bool muted = log_.silences(self);
+  // Nothing goes out yet, and a mute on the way to the join may be from before this run.
+  if (!log_.may_send()) return;
+  const bool muted = log_.silences(transport_.self().id);
   const bool lifted = std::exchange(seen_unmute_, log_.unmuted_at()) != log_.unmuted_at();
   if (!muted && !lifted && unmuted_since_ != kNever) return studio_.on_informed(log_.complete_at());
-  unmuted_since_ = muted ? kNever : context_.now;
+  const Time ended = muted || unmuted_since_ == kNever ? kNever : seen_unmute_;
+  unmuted_since_ = muted ? kNever : std::min(ended, context_.now);
   // Only the host that ordered it knew of it from the start.
   const Place& place = context_.place;
   const bool fed_by_host = place.source == log_.host() && !log_.host_is_changing();
-  studio_.on_mute(fed_by_host ? std::optional(place.epoch) : std::nullopt);
+  studio_.on_mute(fed_by_host ? std::optional(place.epoch) : std::nullopt, ended);
 }
 
 void Media::on_root_changed() {

@@ -5,14 +5,14 @@
 
 namespace lanternhall::media {
 
-bool Clearance::add(Time now, bool starts_frame, const Arrival& arrival) {
+bool Clearance::add(Time now, Time taken, bool starts_frame, const Arrival& arrival) {
   if (starts_frame) {
     ++present_;
     // If the next is not hidden, it was the picture when the mute or the switch let go.
     if (std::exchange(present_is_hidden_, false) && arrival.hidden) return false;
   }
   present_is_hidden_ |= arrival.hidden;
-  if (doubts_.empty() || doubts_.back().frame != present_) doubts_.push_back({present_});
+  if (doubts_.empty() || doubts_.back().frame != present_) doubts_.push_back({present_, taken});
   Doubt& doubt = doubts_.back();
   doubt.came = now;
   if (arrival.number) {
@@ -32,8 +32,12 @@ void Clearance::on_informed(Time as_of) {
   while (!doubts_.empty() && doubts_.front().came <= as_of) doubts_.pop_front();
 }
 
-bool Clearance::on_mute(std::optional<Epoch> informed_tree) {
+bool Clearance::on_mute(std::optional<Epoch> informed_tree, Time ended) {
   for (const Doubt& doubt : std::exchange(doubts_, {})) {
+    if (doubt.taken > ended) {
+      doubts_.push_back(doubt);
+      continue;
+    }
     if (informed_tree && doubt.carried_by == informed_tree) continue;
     if (doubt.frame != present_) return false;
     present_is_hidden_ = true;

@@ -32,7 +32,7 @@ void Slide::keep(const MediaPacket& packet, const Clearance::Arrival& arrival) {
                             packets_.back().keyframe != packet.keyframe ||
                             (!packet.keyframe && taken - frame_began_ > kLongestFrame);
   if (starts_frame) frame_began_ = taken;
-  if (!clearance_.add(now, starts_frame, arrival)) return clear();
+  if (!clearance_.add(now, taken, starts_frame, arrival)) return clear();
   packets_.push_back(
       {{packet.payload.begin(), packet.payload.end()}, packet.keyframe, packet.ends_frame});
 }
@@ -59,8 +59,8 @@ std::optional<Number> Slide::sift(const std::function<bool(ByteView)>& stays) {
   return sent_from_;
 }
 
-void Slide::on_mute(std::optional<Epoch> informed_tree) {
-  if (!clearance_.on_mute(informed_tree)) clear();
+void Slide::on_mute(std::optional<Epoch> informed_tree, Time ended) {
+  if (!clearance_.on_mute(informed_tree, ended)) clear();
 }
 
 void Slide::begin_repeat() {

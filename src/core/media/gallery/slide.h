@@ -27,7 +27,7 @@ class Slide {
   // Clearance explains these three.
   void on_carried(Number number) { clearance_.on_carried(number, context_.place.epoch); }
   void on_informed(Time as_of) { clearance_.on_informed(as_of); }
-  void on_mute(std::optional<Epoch> informed_tree);
+  void on_mute(std::optional<Epoch> informed_tree, Time ended);
 
   // Does nothing while the screen moves, since the repeat would be long and soon out of date.
   void begin_repeat();

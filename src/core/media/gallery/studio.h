@@ -28,7 +28,7 @@ class Studio {
   // Clearance explains these three.
   void on_screen_carried(Number number) { slide_.on_carried(number); }
   void on_informed(Time as_of) { slide_.on_informed(as_of); }
-  void on_mute(std::optional<Epoch> informed_tree) { slide_.on_mute(informed_tree); }
+  void on_mute(std::optional<Epoch> tree, Time ended) { slide_.on_mute(tree, ended); }
   // False for layered video that is damaged, or may need what was discarded.
   bool decodes(const MediaPacket& packet);
   // The packet as it is to be stored.
