@@ -18,3 +18,5 @@ The target obeys a mute of its own that it holds until it has applied it, even i
 
 **Limits, by reading.** A host that took over since the mute holds the member back only from its first word, and a root that is not the host does not at all.
 The application still needs a moment between the event and its switch.
+
+**Since then** [a pledge in each upload](unmuted-member-stays-silent.md) has replaced the report to the host, and with it this cost and the first limit.

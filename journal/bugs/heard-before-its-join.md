@@ -30,4 +30,12 @@ and the encoder is asked for another. From the start of a fifth member who talks
 
 One that has missed many events also waits until it has fetched them.
 
-**Open.** Independent testing counts the first cost as a bug, since media is to need no majority. The expected failure is `KnownIssueOfWhoIsHeard.AMemberThatWasNeverMutedAndRestartsWithoutAHost`.
+**A second fix.** Independent testing counted the first cost as a bug, since media is to need no majority. A run now sends after 4 s without a host if its
+folder shows it present under the same name, not muted, and with no mute since its snapshot. Its uploads carry a [pledge](unmuted-member-stays-silent.md), so a root that knows
+of a later mute refuses them, even if that mute has ended. It falls silent again from when it hears of a host until it has applied its join.
+The test is `WhoIsHeard.AMemberThatWasNeverMutedAndRestartsWithoutAHost`, which was an expected failure, and three stories after it guard the rule.
+
+A mute that is in neither its folder nor the log of the root or the listener cannot bind it, just as it binds no others who are cut off from it.
+
+**Open.** A member whose stored log holds a mute of it still waits for a host, though that mute has ended. The log does not say whether the application was told of
+it, and a page that was not would be heard although it should have switched off. The expected failure is `KnownIssueOfWhoIsHeard.AMemberThatWasOnceMutedAndRestartsWithoutAHost`.

@@ -1,18 +1,23 @@
-# A still screen stays blank for a mute that it cannot rule out (open)
+# A still screen stays blank for a mute that it cannot rule out (open in part)
 
 **Found by** independent testing of the rule that [judges each packet by when it was taken in](slides-shown-during-a-mute-are-sent.md), which brought it in.
 
 **How it shows.** Both need an encoder that sends nothing while its screen stands still, and ignores requests for a keyframe. The next keyframe ends either.
 
-| story | repeats | cause |
-| --- | --- | --- |
-| In a call with no host, a slide of several frames is made during a stall or an outage. It comes only when there is a host again | 4 of 4 | Only the host's word or the present root's echo clears a frame, and neither comes |
-| A member was muted and unmuted while away, and shows such a slide as it starts | 14 of 15 | Entries have no time. An unmute just before its join may have come after those frames |
+| story | repeats | cause | state |
+| --- | --- | --- | --- |
+| A member was muted and unmuted while away, and showed a slide of several frames as it started | 14 of 15 | Entries have no time. An unmute just before its join may have come after those frames | Fixed |
+| In a call with no host, such a slide is made during a stall or an outage. It comes only when there is a host again | 4 of 4 | Only the host's word or the present root's echo clears a frame, and neither comes | Open |
 
-**Why the rule stays.** Without it, slides from behind a mute are sent. A blank screen is the lesser harm.
+**Fix.** Whoever gets a knock says how long ago it applied the knocker's last unmute. That can only make the unmute seem later than it was. A run judges its
+kept frames once it may send, and spares those taken in after that time. If no such word has come, they are dropped as before.
 
-**Rejected.** Ending the wait after 5 s without a host, and ignoring an unmute that precedes the run's join. Each sends the slides of a mute if the presenter was cut off through it.
+**Rejected.** Ignoring an unmute that precedes the run's join. That sends the slides of a mute that ended while the presenter was knocking.
 
-**Not tried.** A repeat could name when its oldest doubted frame was taken in. The root, which knows when it applied the unmute, could then judge it as it does any upload.
+**Tests.** `PastMute.AMuteThatEndedWhileItWasAwayHidesNoSlideOfAReturningPresenter`, which was an expected failure, and `.OneThatEndedAfterItHadStartedStillHidesItsSlides`.
 
-**Tests.** `KnownIssue.ASlideFromAnOutageComesInACallWithNoHost` and `KnownIssue.AMuteThatEndedWhileItWasAwayHidesNoSlideOfAReturningPresenter`, both expected failures.
+**Cost.** One more kind of message, sent only to a member that has been unmuted.
+
+**Why the second stays open.** The presenter and its viewers cannot tell a majority that has crashed from one that is out of reach and has muted the presenter.
+They get the same datagrams in both calls, so any rule that sends the slide in the first sends a slide from behind a mute in the second. A blank screen is the lesser harm.
+`KnownIssue.ASlideFromAnOutageComesInACallWithNoHost` is the first call, and an expected failure. `PastMute.ASlideFromAnOutageStaysPrivateWhileTheHostIsOnlyOutOfReach` is the second.

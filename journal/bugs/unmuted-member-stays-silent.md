@@ -1,17 +1,28 @@
-# An unmuted member stayed silent (open in part)
+# An unmuted member stayed silent, and a new host forgot a mute
 
-**Found by** independent testing of [the rule that a mute lasts until its target knows of it](heard-after-a-mute-it-slept-through.md), which brought in the first two.
+**Found by** independent testing of [the rule that a mute lasts until its target knows of it](heard-after-a-mute-it-slept-through.md), which brought in all but the last.
 
-| how it showed | repeats | cause | state |
-| --- | --- | --- | --- |
-| A member two relays from the host is not heard after its unmute, until it writes a line | 3 of 3 | Only its requests go up the tree, so it never reports that it has the mute | Fixed: the host holds back only a member to which it has a path |
-| After a mute that is taken back at once, or that the target slept through, its next keyframe and up to 2.3 s of speech are dropped | 20 of 20 | The host dates the unmute by when the report arrives, and asks for one only every 2 s | Open |
-| After a transfer, a member that slept through a mute is heard for up to 5 packets | 3 of 3 | The new host holds nobody back who has not said that it is behind | Open |
+| how it showed | repeats | cause |
+| --- | --- | --- |
+| A member two relays from the host, or on a path that is open only from the host, was not heard after its unmute | 3 of 3 | Its report that it has the mute never came |
+| After a mute that was taken back at once, or that the target slept through, its next keyframe and up to 2.3 s of speech were dropped | 20 of 20 | The host dated the unmute by when the report arrived, and asked for one only every 2 s |
+| After a transfer, a member that slept through a mute was heard for up to 5 packets | 3 of 3 | The new host held nobody back who had not said that it was behind |
 
-**Why the rule stays.** Without it a page is heard, for up to 9 s, after a mute that should have switched it off, and a speaker's child hears a short mute.
+**Cause.** What the speaker knew went to the host by the log's messages, while its media went to the root by another way.
 
-**Not tried.** The report could say when the target applied the unmute, and be sent at once.
+**Fix.** The word travels with the media. Each uploaded packet of a run that has been muted carries a pledge: the last mute that it has obeyed, and the first
+number since. Any root compares that with the last mute that it has applied. The host's list of unconfirmed mutes is gone, and so is the root's rule by time of capture.
 
-**Tests.** `WhoIsHeard.AnUnmutedMemberThatHasNoPathToTheHost`, which failed before, and two expected failures of `KnownIssueOfWhoIsHeard`.
+The wait for a report had also given an application time to switch its devices off. So the library now sends nothing until the application has read past its mute, for up to 3 s.
 
-**Cost.** A member with no path to the host is heard from the unmute on, whether or not it knows of the mute.
+**A first fix** held back only members to which the host had a path. It let those without one be heard too soon, and missed a path that is open one way.
+
+**Rejected.** A prompt report with the unmute's age. A root that is not the host gets no reports, and each new host would cut off everyone who was ever muted for a round trip.
+
+**Tests.** `WhoIsHeard.NotOneThatMissedItsMuteThoughTheHostHasChanged` and `.AnUnmutedMemberFromWhenItHasAppliedTheUnmute`, which were expected failures,
+the stories beside them, and `Library.NothingIsSentUntilTheApplicationHasReadOfItsMute`.
+
+**Cost.** The wire has changed. A run that has been muted uploads about 6 bytes more with each packet, which is 2.4 kbit/s for audio. Feeds are as before.
+
+**Limits, by reading.** A root that started from a snapshot later than the unmute does not know of the mute. A program that reads the command's
+JSON lines is not waited for, so what it sends between the unmute and its own reaction is heard.
