@@ -217,6 +217,32 @@ TEST_F(Roots, ThatHaveNoPathToEachOtherAreIntroducedByAMember) {
   EXPECT_TRUE(call.run_until(one_tree, 4s));
 }
 
+TEST_F(Roots, AreIntroducedThoughNeitherHasHalfOfTheCall) {
+  ASSERT_GE(guests.size(), 4U);
+  const Names island{guests[1], guests[2]};
+  for (const std::string& voter : call.voters()) {
+    if (voter != "ada") call.kill(voter);
+  }
+  call.partition(island, 3s);
+  call.run_for(2900ms);
+  const std::string root = root_of(island[0]);
+  const std::string follower = root == island[0] ? island[1] : island[0];
+  for (const std::string& other : kEveryone) {
+    for (const std::string& name : island) {
+      if (other == root || other == follower || (name == follower && other == "ada")) continue;
+      call.lose(kEverything).from(name).to(other);
+      call.lose(kEverything).from(other).to(name);
+    }
+  }
+  call.lose(Channel::kLink).from(follower).only_if([](Reader body) {
+    return body.fixed<link::Kind>() == link::Kind::kForwarded;
+  });
+  call.lose(tree::Proclaim{}).from(root);
+
+  const auto one_tree = [&] { return root_of(root) == "ada" && root_of(follower) == "ada"; };
+  EXPECT_TRUE(call.run_until(one_tree, 5s));
+}
+
 TEST_F(Roots, TheSmallerIsInvitedByAMemberOfTheLargerTreeThatAloneHearsIt) {
   ASSERT_GE(guests.size(), 4U);
   const Names island{guests[1], guests[2]};
@@ -288,6 +314,20 @@ TEST_F(Roots, AStandbysAudioIsNeverDeliveredWhileTheParentIsHeard) {
 
   EXPECT_GT(pulses.hits(), 50U);
   EXPECT_EQ(call.count(listener, TraceKind::kSwapped), 0U);
+}
+
+TEST(YieldingRoot, TakesARelayedSeatAtOnceWhereThereIsNoOther) {
+  Story call({.video_kbps = 0});
+  call.join("ada", {.nat = NatKind::kCone, .max_children = 1});
+  call.join("open", {.max_children = 1});
+  call.join("hidden", {.nat = NatKind::kSymmetric, .max_children = 1});
+  call.run_for(3s);
+  call.partition({"ada"}, 2s);
+  call.run_for(1900ms);
+  call.mark();
+  ASSERT_TRUE(call.run_until([&] { return call.count("ada", kRepairAttempt) > 0; }));
+
+  EXPECT_TRUE(call.run_until([&] { return call.parent("ada") == "hidden"; }, 300ms));
 }
 
 TEST(Backup, HearsASpeakerThatHasNoDirectPathToIt) {

@@ -180,9 +180,13 @@ void Role::introduce(MemberId other, Proclaim proclaim) {
   if (!upstream_.fed() || (other != upstream_.rival() && other != upstream_.elder())) {
     overheard_since_ = now;
   }
-  const bool larger = 2 * size_t{proclaim.members} > around_.log.roster().members().size();
   if (now - overheard_since_ < kMeetWithin) return;
-  if (!larger) return invite(other, proclaim);
+  if (2 * size_t{proclaim.members} <= around_.log.roster().members().size()) {
+    const TreeMap map = survey_.map();
+    if (map.root() == TreeMap::kNone || survey_.in_transfer()) return;
+    const auto own = static_cast<uint32_t>(map[map.root()].weight);
+    if (own >= proclaim.members) return invite(other, proclaim, own);
+  }
   if (proclaim.epoch < upstream_.epoch()) return around_.send(other, Stranded{upstream_.epoch()});
   proclaim.root = other;
   around_.send(upstream_.root(), proclaim);
@@ -190,11 +194,8 @@ void Role::introduce(MemberId other, Proclaim proclaim) {
 
 // The same for a member whose own tree is the larger, if it could feed the other root. Of two equal
 // trees, one waits longer, so that they do not outbid each other.
-void Role::invite(MemberId other, const Proclaim& proclaim) {
-  const TreeMap map = survey_.map();
-  if (map.root() == TreeMap::kNone) return;
-  const auto own = static_cast<uint32_t>(map[map.root()].weight);
-  if (own < proclaim.members || slots_.room().audio_only == 0 || survey_.in_transfer()) return;
+void Role::invite(MemberId other, const Proclaim& proclaim, uint32_t own) {
+  if (slots_.room().audio_only == 0) return;
   const bool defers = own == proclaim.members && upstream_.root() < other;
   if (defers && around_.now() - overheard_since_ < 2 * kMeetWithin) return;
   if (proclaim.epoch > upstream_.epoch()) {

@@ -116,7 +116,7 @@ class Role {
   void tell_of(HandingOver& transfer);
   bool loses_meeting();
   void introduce(MemberId other, Proclaim proclaim);
-  void invite(MemberId other, const Proclaim& proclaim);
+  void invite(MemberId other, const Proclaim& proclaim, uint32_t own);
   bool winner_lives();
   Audience audience() const;
   void originate();

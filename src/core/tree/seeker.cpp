@@ -351,7 +351,8 @@ void Seeker::ask_next() {
 }
 
 void Seeker::hail() {
-  leads_.hail(upstream_.hail(), rank(), urgency() == Urgency::kDesperate);
+  // A root that yields keeps the call split for as long as it holds out for a direct path.
+  leads_.hail(upstream_.hail(), rank(), urgency() == Urgency::kDesperate || upstream_.is_root());
   search_->next_hail =
       around_.now() + around_.context.random.jittered(backoff(++search_->hails + 1));
   around_.alarm.no_later_than(search_->next_hail);
