@@ -15,10 +15,12 @@
 **Cost.** The lineup has changed on the wire. It is no longer, as such a screen has one rate and not six.
 
 **Still open.** After two encoders have overlapped, a newcomer waits for the next keyframe, or for the screen to stand still.
-`MovingScreen.KnownIssueANewcomerGetsTheKeyframeOfAnEncoderThatOverlappedOneThatEnded` is expected to fail. Three ways were weighed, and none was built:
+`MovingScreen.KnownIssueANewcomerGetsTheKeyframeOfAnEncoderThatOverlappedOneThatEnded` is expected to fail. Three ways were weighed, and the second was tried:
 
 - Ending the withdrawal at the successor's keyframe would give newcomers the ended encoder's frames from the overlap. A wait is the lesser harm.
 - Repeating the sifted screen while it moves would send up to 5 s of video to every viewer at once, ahead of the live frames. Its last frames would also be in doubt, which holds a repeat back.
+  At 30 frames a second the newcomer got its keyframe with 2 and 20 ms of delay at the presenter, and not with 40 or 80. The checker also found `wrong_media` in
+  `StillScreen.WhoeverJoinsJustAfterOneOfTwoEncodersHasEndedGetsNothingOfIt`. So it was undone.
 - A mark on each packet that names its encoder would let relays skip the withdrawn ones, and listeners would have to take those gaps for no loss. This is the one to try.
 
 A layered screen numbers each lane apart, and a lineup has no room for six numbers. It keeps the flag, and so by reading the first two forms. No test shows that.
