@@ -160,7 +160,9 @@ def test_a_branch_from_a_restored_machine_stops_when_it_meets_the_first(
 def copy_a_founder_to_a_second_machine(
     call: Call, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> tuple[Peer, Path]:
-    (first,) = call.gather(1)
+    first, visitor = call.gather(2)  # so the rendezvous is known to list the founder
+    leave(visitor)
+    call.wait_for_voters(1)
     first.chat().acked()
     first.pause()
     copy = shutil.copytree(first.state_dir, tmp_path / "copy")
