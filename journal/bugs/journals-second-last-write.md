@@ -14,13 +14,16 @@ Where a sector ends after that word, it counts only if a checksum confirms it.
 That at first let any damage to such a frame's page pass, which had been reported before. The checksum can be run backwards, and gives the only words that would fit at each place. So the commit
 now counts too if one flipped bit explains the page, and no torn write of one sector does. Trying the bit alone is not enough: an older page number and commit word can add up to the same.
 
-**What is left.** If the whole header is gone, or the page of such a one frame in 64 has wider damage, the bytes are those of a torn write. So they are for 17 of that page's 8,192 single bits in the test.
-Calling that damage would refuse sound folders. A journal that is never reused would have no older commit words, but each write would then grow a file, and earlier releases' folders would keep them. That was not tried.
+Wider damage to that page still had the bytes of a torn write. So every write now holds the database's first page, which SQLite never puts into one write twice. If the broken write has shown that page, and
+the frames that continue the doubtful commit show it again, they are of a later write. The rule needs no version: in an earlier release's journal it only applies less often.
+
+**What is left.** If the whole header is gone, the bytes are those of a torn write. So they are for a doubtful commit in an earlier release's journal, or if the last write was cut short before its first page.
+Calling that damage would refuse sound folders. A journal that is never reused would have no older commit words, but each write would then grow a file.
 
 The folder opens without its last two writes, as an old copy. With three voters or more, one wrong disk loses no acknowledged event. A host of one or two is stopped by its
 [mark](restored-folder-uses-indexes-again.md). It takes a second wrong disk, or a lost mark, to lose an event and use its index again, as with damage to the very last write.
 
 **Tests.** `Damage.ToAnyBitOfTheSecondLastWritesFrameHeadersIsFound`, `Damage.IsNotSeenWhereAPowerCutHasSparedOneSectorOfAJournalThatIsUsedAgain` and `DamageAtASectorsEnd.ToOneBitOfThePageIsFound`, which all failed before.
-`DamageAtASectorsEnd.ToAWholeSectorOfThePageIsFound` is expected to fail.
+`DamageAtASectorsEnd.ToAWholeSectorOfThePageIsFound` was an expected failure. `Damage.IsNotSeenWhereAPowerCutHasSparedTwoSectorsOfOneFrame` fails if the first page is not asked for.
 
-**Cost.** At the start, up to 24 more checksums for each frame that does not add up.
+**Cost.** At the start, up to 24 more checksums for each frame that does not add up. Each write is one frame of 1,048 bytes longer, so a journal of small writes is full up to twice as soon. A write still takes one sync.

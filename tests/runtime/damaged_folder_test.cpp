@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include <fstream>
 #include <thread>
 
@@ -132,11 +130,38 @@ TEST_F(DamageAtASectorsEnd, ToOneBitOfThePageIsFound) {
   EXPECT_LE(missed, 8 * kPageBytes / 256);
 }
 
-// A power cut that spares this sector and the one before the last leaves the same.
+// Only the first page, which the next write holds again, tells this from a power cut.
 TEST_F(DamageAtASectorsEnd, ToAWholeSectorOfThePageIsFound) {
   const size_t sector = (page / kSectorBytes + 1) * kSectorBytes;
   const bool found = is_found(intact.replace(sector, kSectorBytes, kSectorBytes, 'x'));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(found), "found");
+  EXPECT_TRUE(found);
+}
+
+// As an older commit word, and a sector of the page that never reached the disk.
+TEST_F(Damage, IsNotSeenWhereAPowerCutHasSparedTwoSectorsOfOneFrame) {
+  const fs::path original = running->path() / "state.db-wal";
+  size_t tried = 0;
+  // Small writes begin with the first page, and large ones have it near their end.
+  while (written < 300) {
+    const size_t frames = fs::file_size(original);
+    const std::string before = content_of(original);
+    running->apply({{{.keep = written, .append = {Bytes(written % 7 * 4000 + 1, 1)}}}});
+    ++written;
+    const std::string after = content_of(original);
+    for (size_t at = kJournalHeaderBytes; at + kFrameBytes <= frames; at += kFrameBytes) {
+      const bool is_new = before.compare(at, kFrameHeaderBytes, after, at, kFrameHeaderBytes) != 0;
+      if (!is_new || (at + 8) % kSectorBytes != 0) continue;
+      std::string torn = after;
+      torn[at + 7] = 1;
+      torn.replace(at + 8 + kSectorBytes, kSectorBytes, before, at + 8 + kSectorBytes,
+                   kSectorBytes);
+      copy_files();
+      std::ofstream(journal) << torn;
+      EXPECT_NO_THROW(check_journal(path / "state.db")) << written << " at " << at;
+      ++tried;
+    }
+  }
+  EXPECT_GE(tried, 20U);
 }
 
 TEST_F(Damage, IsNotSeenWhateverOlderCommitWordsAPowerCutHasSpared) {

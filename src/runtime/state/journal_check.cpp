@@ -58,6 +58,7 @@ struct Frame {
   ByteView bytes;
   bool big_endian = false;
 
+  bool is_first_page() const { return word_at(bytes, 0) == 1; }
   bool says_commit() const { return word_at(bytes, 4) != 0; }
   Checksum stored() const { return checksum_at(bytes, 16); }
   Checksum computed(Checksum previous) const { return computed(previous, bytes.first(8)); }
@@ -99,6 +100,8 @@ struct Frame {
 
 // A write begins only once the one before it is synced. So a frame that continues a commit shows
 // that every earlier frame was once whole. What a failed write left behind continues no commit.
+// Where a commit word cannot be trusted, the first page tells two writes apart: none holds it
+// twice.
 bool has_lost_a_synced_write(ByteView journal) {
   const uint32_t magic = word_at(journal, 0);
   const bool big_endian = (magic & 1) != 0;
@@ -109,12 +112,21 @@ bool has_lost_a_synced_write(ByteView journal) {
   const size_t frame_bytes = kFrameHeaderBytes + word_at(journal, 8);
   bool broken = false;
   std::vector<Checksum> commit;  // what the last frame's checksum was, if it ended a write
+  bool has_first_page = false;   // the write in which the journal breaks, before it does
+  bool follows_doubtful_commit = false;
   for (size_t at = kHeaderBytes; at + frame_bytes <= journal.size(); at += frame_bytes) {
     const Frame frame{journal.subspan(at, frame_bytes), big_endian};
     const bool same_salts = std::ranges::equal(frame.bytes.subspan(8, 8), journal.subspan(16, 8));
     const auto continues = [&](Checksum sum) { return frame.computed(sum) == frame.stored(); };
     if (broken && same_salts && std::ranges::any_of(commit, continues)) return true;
     const bool adds_up = continues(previous);
+    follows_doubtful_commit &= same_salts && adds_up;
+    if (follows_doubtful_commit && frame.is_first_page()) return true;
+    if (!broken && same_salts && adds_up) {
+      has_first_page = !frame.says_commit() && (has_first_page || frame.is_first_page());
+    } else if (!broken) {
+      follows_doubtful_commit = has_first_page && same_salts && frame.says_commit();
+    }
     // A power cut may have left an older frame's first words before this one's checksum.
     const bool is_of_one_piece = same_salts && (at + 8) % kSectorBytes != 0;
     commit.clear();

@@ -115,9 +115,8 @@ template <class Work>
 void StateFolder::change(Work work) {
   guarded("write to", [&] {
     database_->execute("BEGIN");
-    if (version_ != kFormatVersion) {
-      database_->execute(fmt::format("PRAGMA user_version = {}", kFormatVersion).c_str());
-    }
+    // Each time, so that every write holds the first page, which check_journal() counts.
+    database_->execute(fmt::format("PRAGMA user_version = {}", kFormatVersion).c_str());
     work();
     database_->execute("COMMIT");
     version_ = kFormatVersion;
