@@ -1,7 +1,5 @@
 # A full rendezvous locked out a member that had missed a new invite
 
-**Open.** It lasts while every server of the call holds `--max-calls` calls. The member can join with the new invite.
-
 **Found by** independent testing on real processes, 4 of 4.
 
 **How it showed.** A guest crashed, the invite was replaced, and the guest restarted 2 s later. It was told that the rendezvous is full, for all of the 40 s that the test waited.
@@ -10,6 +8,11 @@
 [Keeping the call's place](full-rendezvous-loses-a-call-that-changes-its-invite.md) made it worse: the old room is now closed at once, where it used to let the guest in for 25 s.
 
 **Rejected, by reasoning.** Keeping the old room for those 25 s only puts the lockout off, and lets a call hold two places. Undoing that fix would shut out every newcomer again, and could cost the call its place for good.
-A real fix has the server learn which replaced secrets belong to a call that it holds, with a bound on the rooms that this gives.
 
-**Test.** `KnownIssue.AFullRendezvousLetsInAMemberThatMissedANewInvite`, an expected failure.
+**Fix.** A member that moves already names its next room. The server now remembers which id a call moved to, and an id counts as held while one of its next 16 is. The bound on all rooms is unchanged.
+
+**What is left.** A server that has restarted since the move, or has seen 16,384 moves, has forgotten it. If it is full too, the member needs the new invite.
+
+**Tests.** `MissedInvite.AFullRendezvousLetsInAMemberThatMissedANewInvite`, which was an expected failure, and two more of `FullRendezvous.*`.
+
+**Cost.** Up to 1.3 MB at the server, by its size. A stranger with a replaced invite can hold one of a full server's spare rooms.

@@ -65,5 +65,41 @@ TEST_F(FullRendezvous, KeepsACallThatKicksWhileItsRoomsAreAllTaken) {
   expect_findable();
 }
 
+TEST_F(FullRendezvous, LetsInAMemberThatMissedSeveralInvitesAndStaysFindable) {
+  call[3].kill();
+  for (int invite = 0; invite < 3; ++invite) {
+    order(RequestKind::kReplaceInvite);
+    call.run_for(30s);
+  }
+  call[3].start();
+  EXPECT_TRUE(call[3].connects(10s));
+  order(RequestKind::kReplaceInvite);
+  expect_findable();
+}
+
+TEST_F(FullRendezvous, KeepsACallWhileAStrangerCallsWithAReplacedInvite) {
+  Device& stranger = call.add("stranger");
+  order(RequestKind::kReplaceInvite);
+  call.run_for(2s);
+  stranger.start();
+  call.run_for(2s);
+  order(RequestKind::kKick, "m3");
+  order(RequestKind::kReplaceInvite);
+  expect_findable();
+  EXPECT_FALSE(stranger.connects(1s));
+}
+
+// Whoever calls under the replaced secret is no further call.
+TEST(MissedInvite, AFullRendezvousLetsInAMemberThatMissedANewInvite) {
+  World call{1};
+  call.gather(4);
+  call[3].kill();
+  ASSERT_TRUE(call[0].is_acked(call[0].request(RequestKind::kReplaceInvite)));
+  call.run_for(2s);
+  call[3].start();
+
+  EXPECT_TRUE(call[3].connects(40s));
+}
+
 }  // namespace
 }  // namespace lanternhall::access

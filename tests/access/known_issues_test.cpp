@@ -18,17 +18,5 @@ TEST(KnownIssue, AKickKeepsOutAnIdentityThatItsTargetUsedEarlier) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(earlier.connects(30s)), "connects");
 }
 
-// To the server, whoever calls under the replaced secret is a further call.
-TEST(KnownIssue, AFullRendezvousLetsInAMemberThatMissedANewInvite) {
-  World call{1};
-  call.gather(4);
-  call[3].kill();
-  ASSERT_TRUE(call[0].is_acked(call[0].request(RequestKind::kReplaceInvite)));
-  call.run_for(2s);
-  call[3].start();
-
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(call[3].connects(40s)), "connects");
-}
-
 }  // namespace
 }  // namespace lanternhall::access

@@ -30,6 +30,8 @@ constexpr Duration kCheckBurst = 2s;
 // More than one, so that forgetting outruns the arrival of new calls.
 constexpr size_t kExpiriesPerRequest = 4;
 constexpr size_t kRefusalsRemembered = 16'384;
+constexpr size_t kMovesRemembered = 16'384;
+constexpr size_t kMovesFollowed = 16;
 // A call has a second room just after a kick, or while someone calls with an earlier invite.
 constexpr size_t kRoomsForEachCall = 2;
 // Beyond those, so that even the smallest server can be asked whether a call goes on.
@@ -266,12 +268,27 @@ class RendezvousServer::Desk {
       slot.claim = std::make_unique<Claim>(*claim);
   }
 
+  // Under that id or a later one. A member that has missed a new invite calls under the old id.
+  bool is_held(CallId id) const {
+    for (size_t moves = 0; moves <= kMovesFollowed; ++moves) {
+      const auto call = calls_.find(id);
+      if (call != calls_.end() && call->second.own_rooms > 0) return true;
+      const auto move = moved_to_.find(id);
+      if (move == moved_to_.end()) break;
+      id = move->second;
+    }
+    return false;
+  }
+
+  void note_move(const CallId& from, const CallId& to) {
+    if (moved_to_.size() == kMovesRemembered) moved_to_.clear();
+    if (from != to) moved_to_[from] = to;
+  }
+
   bool is_full_for(const Request& request) const {
-    const auto call = calls_.find(request.call);
-    const bool is_held = call != calls_.end() && call->second.own_rooms > 0;
     const size_t spare = std::min(visitors_rooms_, kRoomsForVisitors);
     return rooms_.size() >= kRoomsForEachCall * max_calls_ + spare ||
-           (!is_held && calls_held_ >= max_calls_);
+           (calls_held_ >= max_calls_ && !is_held(request.call));
   }
 
   Standing judge(Room* room, const Slot* own, Time now, const Address& from,
@@ -449,6 +466,7 @@ class RendezvousServer::Desk {
       const auto kept = open_room(next);
       kept->stored_at = now;
       kept->kept_for = {from, to->token};
+      note_move(room->call, to->call);
       if (gives_way) return close_room(room);
     }
     const auto is_live = [now](const Slot& slot) { return slot.expires > now; };
@@ -501,6 +519,7 @@ class RendezvousServer::Desk {
   size_t calls_held_ = 0;  // those that have a room of their own
   size_t visitors_rooms_ = 0;
   std::set<CallId> refused_;
+  std::map<CallId, CallId> moved_to_;
   RendezvousCounters counters_;
 };
 
