@@ -165,6 +165,28 @@ TEST_P(GoingBackAlone, SoDoesOneWhoseCallHasHadThreeVotersSince) {
 
 INSTANTIATE_TEST_SUITE_P(Members, GoingBackAlone, testing::Values(1));
 
+// The fourth member is new in the trial, so it has no copy to go back to.
+TEST(GoingBackWithANewcomer, ItsFolderOfTheEarlierReleaseGoesOn) {
+  Call trial;
+  Call call;
+  for (Call* branch : {&trial, &call}) branch->gather(3);
+  stop_as_an_earlier_release(trial);
+  ASSERT_TRUE(meets(trial, "first trial"));
+  ASSERT_TRUE(meets(trial, "second trial"));
+  for (const auto& node : trial.nodes()) node->start();
+  ASSERT_TRUE(says(trial, trial[0], "third trial", 1min));
+  for (Call* branch : {&trial, &call}) {
+    branch->gather(4);
+    ASSERT_TRUE(says(*branch, (*branch)[3], "from the newcomer"));
+    branch->run_for(3s);
+  }
+  stop_as_an_earlier_release(call);
+  call[3].disk.mark = trial[3].disk.mark;
+
+  call[3].start();
+  EXPECT_FALSE(call[3].stored().is_forgetful());
+}
+
 // This release first opened an early backup. `call` plays the earlier release up to a later one.
 class LaterBackup : public GoingBack {
  protected:

@@ -84,6 +84,8 @@ std::optional<Position> Replica::take(Position after, ByteView entries) {
 
 Outcome Replica::apply(const Entry& entry) {
   if (entry.kind != EntryKind::kChat) revision.raise();
+  if (entry.kind == EntryKind::kJoin && entry.author == seat() && !ledger_.account(id()))
+    store.on_first_join();
   return ledger_.apply(entry);
 }
 

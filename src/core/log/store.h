@@ -33,6 +33,9 @@ class Store {
   bool is_forgetful() const { return last() == 0 || reach_at(last()) < mark_; }
   // The call has let this run in, so a mark that is still ahead is of a branch that was given up.
   void on_let_in();
+  // The call had never had this member, so an earlier release can only write its folder from now
+  // on.
+  void on_first_join() { upgraded_at_ = upgraded_at_.value_or(Reach{}); }
   const Tenants& tenants() const { return tenants_; }
   void set_tenants(const Tenants& tenants);
   const Tenants& durable_tenants() const { return durable_tenants_; }
