@@ -51,5 +51,18 @@ TEST(CallLookup, ARendezvousThatHasJustRestartedIsGivenTimeToHearOfTheCall) {
   EXPECT_GT(boot_time() - began, rendezvous::kQuickRefresh * 5 / 4);
 }
 
+// As one whose request was lost, and who is unlisted when the first look comes.
+TEST(CallLookup, FindsOneWhoIsListedUnderAReplacedInviteOnlyAtTimes) {
+  const LocalRendezvous server;
+  const Servers servers{{address_of(server)}};
+  const Address bound = parse_address("127.0.0.1:0");
+  const Secret replaced{7};
+  const std::jthread guest([&] {
+    std::this_thread::sleep_for(6s);
+    look_up_call({.invite = {.call = 1, .secret = replaced}}, Secret{1}, servers, bound);
+  });
+  EXPECT_EQ(look_up_call({.retired = {replaced}}, {}, servers, bound), Listing::kOthers);
+}
+
 }  // namespace
 }  // namespace lanternhall

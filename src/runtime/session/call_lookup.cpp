@@ -213,7 +213,8 @@ class Search {
 };
 
 // A member who has missed a replacement waits under the invite that it has, and watches no beacon.
-// One answer under each shows it, from servers that have been up for long enough to list it.
+// It is unlisted for a while whenever one of its requests is lost, so each invite is looked under
+// again and again, for as long as the call itself was.
 class Glances {
  public:
   Glances(std::span<const Secret> secrets, const Secret& identity,
@@ -222,14 +223,12 @@ class Glances {
                 [this](const Address&, ByteView datagram) { on_datagram(datagram); }) {
     for (const Secret& secret : secrets) {
       Caller& caller = callers_.emplace_back(secret, identity);
-      for (const Address& address : addresses) {
-        open_.emplace(static_cast<uint32_t>(open_.size()), Glance{&caller, address});
-      }
+      for (const Address& address : addresses) all_.push_back({&caller, address});
     }
   }
 
   Listing run() {
-    answered_at_ = boot_time();
+    began_ = answered_at_ = boot_time();
     timer_.set(answered_at_);
     loop_.run();
     return listing_;
@@ -250,11 +249,15 @@ class Glances {
     if (caller.is_shown_another(*reply)) return end(Listing::kOthers);
     answered_at_ = loop_.now();
     open_.erase(glance);
-    if (open_.empty()) end(Listing::kNobodyElse);
+    if (open_.empty() && round_began_ - began_ >= kListedWithin) end(Listing::kNobodyElse);
   }
 
   void on_timer() {
     if (loop_.now() - answered_at_ >= kAnswerWithin) return end(Listing::kNoAnswer);
+    if (open_.empty()) {
+      round_began_ = loop_.now();
+      for (const Glance& glance : all_) open_.emplace(next_serial_++, glance);
+    }
     size_t asked = 0;
     for (const auto& [serial, glance] : open_) {
       if (++asked > kGlancesAtOnce) break;
@@ -269,7 +272,11 @@ class Glances {
   }
 
   std::deque<Caller> callers_;
-  std::map<uint32_t, Glance> open_;  // by serial
+  std::vector<Glance> all_;
+  std::map<uint32_t, Glance> open_;  // in this round, by serial
+  uint32_t next_serial_ = 0;
+  Time began_;
+  Time round_began_;
   Time answered_at_;
   Listing listing_ = Listing::kNoAnswer;
   EventLoop loop_;

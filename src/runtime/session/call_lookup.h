@@ -15,7 +15,7 @@ enum class Listing : uint8_t { kNoAnswer, kNobodyElse, kOthers };
 // the call, so it blocks until somebody is listed, until every one has answered for the 4.5 s in
 // which a call that goes on is sure to show itself (twice that if answers are lost), or until one
 // has been silent for 2 s. If nobody was listed, it then looks under the invites that were
-// replaced, unlisted.
+// replaced, unlisted, for another 4.5 s.
 Listing look_up_call(const StoredProfile& profile, const Secret& identity,
                      std::span<const std::vector<Address>> servers, const Address& bound);
 
