@@ -18,6 +18,6 @@ pages, and the feed opens once all are there.
 **A booking or a rescue** still sent only the first page, so such a relay lost frames of the rest when its parent died. All three asks now share the pages, and one place gathers them.
 The first page to come takes the slot, and the grant waits for the last, so that the child goes on repeating them quickly.
 
-**Tests.** `ALargeGallery.LosesNoFrameInAPlannedMove` and `ARelayOfManyLayeredCameras`. Its rescue lost 11 of 887 packets without the pages.
+**Tests.** `ALargeGallery.LosesNoFrameInAPlannedMove` and `ARelayOfManyLayeredCameras`. Without the pages its rescue lost 11 of 887 packets, and its booking 8 of 1,364.
 
 **Cost.** Above about 50 layered cameras a request goes as two datagrams, and is lost nearly twice as often. Every booking and rescue has two more bytes.

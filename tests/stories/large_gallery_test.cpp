@@ -94,5 +94,18 @@ TEST_F(ARelayOfManyLayeredCameras, LosesNoFrameInARescue) {
   });
 }
 
+// No planned move begins, so the parent that leaves has it book a place.
+TEST_F(ARelayOfManyLayeredCameras, LosesNoFrameInABooking) {
+  call.lose(tree::Prepare{}).from("relay");
+  call.lose(tree::Rescue{}).from("relay");
+  const Time since = call.now();
+  call.leave("other");
+  call.run_for(3s);
+  EXPECT_EQ(call.parent("relay"), "m0");
+  const auto packets_at = count_video_since(call, since);
+  EXPECT_GE(packets_at("m0"), 44 * 5);
+  EXPECT_EQ(packets_at("right"), packets_at("m0"));
+}
+
 }  // namespace
 }  // namespace lanternhall::story
