@@ -15,6 +15,8 @@ The exception now holds [unless the folder itself shows that](going-back-leaves-
 entry has a time, and 0.3.0 does not touch the mark. The times of the files are those of the copying. So either L passes in both stories, or three who went back never meet again. It takes an old backup
 opened first, and then a second one of the same meeting.
 
+**Tried, and undone.** No exception at all. The later backup of three was then refused, and so were the newest folders of three who had gone back, in three stories of `GoingBack` and `GoingBackAlone`. Those calls never resume.
+
 **Tests.** `LaterBackup.IsOldToo` and `LaterBackupOfThree.IsOldIfItsHistoryBeganBeforeTheTrial`, which failed before. For three members the first is an expected failure.
 
 **Cost.** A folder counts as old after a second upgrade if the clock was set back past the trial. Deleting the mark frees it.

@@ -21,5 +21,8 @@ log would drop what it acknowledged. We keep the meeting that is under way: the 
 **What failed.** Letting the later history stay ended the real meeting in the second story. We also weighed counting only a branch on which something was said. It only
 moves the line, since many real meetings have no chat, and a look-in may ask "anyone here?".
 
+It was tried once more, by the last history that 0.3 began alone, so that no meeting since the upgrade counts. The meeting under way then stopped for the latecomer in both stories. In the first, the latecomer
+still did not get in, since its own branch waits for its companion. Both tests failed, and it was undone.
+
 **Test.** `test_a_stray_branch_that_meets_first_turns_nobody_away`, an expected failure. `test_nor_does_a_look_in_that_began_a_later_history` tells the second
 story with the same folders, and expects the latecomer to stop.
