@@ -18,5 +18,4 @@ If the mark was ahead instead, that log counted as old and could not be read.
 
 **Cost.** One more file of 64 bytes.
 
-**Still open.** If the real folder starts within 5 s of the reader's end, it hears the reader's [last word](stale-copys-last-word-stops-the-true-folder.md), and that run waits, calling its folder an old copy.
-`Histories::on_last_word` dismisses only a twin that began in a history which this folder knows. By reading, no folder is changed, and a restart frees it. The expected failure is `KnownIssueOfLastWords.ABranchThatHasJustBeenReadDoesNotStopTheTrueFolder`.
+The reader's [last word](stale-copys-last-word-stops-the-true-folder.md) could also make the real folder wait, until [such a folder was kept from meeting the call](set-aside-log-meets-a-newcomer.md).

@@ -1,6 +1,6 @@
 # A supervisor's rerun erased the last word, and the copy waited
 
-**Open.** It came with [last words](founder-leaves-as-her-copy-starts.md). Nothing is lost, and restarting the copy ends the wait.
+It came with [last words](founder-leaves-as-her-copy-starts.md). Nothing was lost, and restarting the copy ended the wait.
 
 **Found by** independent testing of that fix on real processes: 3 of 4 runs with a rendezvous of 0.3.0, and 1 of 105 moves with this release's.
 
@@ -13,4 +13,6 @@ copy's wait only if it would resume, and a folder that has ceded does not.
 must wait. To tell them apart, the folder would have to store why it is outdated, or the log would have to learn that the rerun has the first run's address.
 A change to the server would not help with one of 0.3.0.
 
-**Test.** `KnownIssueOfLastWords.ACopyGoesOnThoughTheRunThatStoppedForItIsRerunAtOnce`, an expected failure.
+**Fix.** The word is also left in [the twins' own room](last-word-misses-the-copy.md), where a rerun only looks and takes no place. A full server has no such room, so there it can still happen.
+
+**Test.** `LastWord.ACopyGoesOnThoughTheRunThatStoppedForItIsRerunAtOnce`, which was an expected failure.

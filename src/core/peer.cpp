@@ -157,7 +157,8 @@ class Peer::Parts final : private LinkListener, private FeedGate {
 
   void write_to_twins(Writer& out) override { log.write_to_twins(out); }
   bool on_twin(BootId boot, Reader& word) override { return log.on_twin(boot, word); }
-  void write_last_word(Writer& out) override { log.write_last_word(out); }
+  void write_last_word(Leaving leaving, Writer& out) override { log.write_last_word(leaving, out); }
+  bool heeds_last_words() const override { return log.is_resuming(); }
   void on_last_word(BootId boot, Reader& word) override { log.on_last_word(boot, word); }
 
   Bytes log_in_waiting() const override { return log.log_in_waiting(); }

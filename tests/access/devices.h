@@ -63,7 +63,7 @@ class Device final : private Driver {
   Secret identity;
   Invite invite;
   std::vector<Secret> other_secrets;
-  std::optional<Secret> beacon;
+  std::optional<Secret> beacon = Secret{0, 1};
   uint32_t max_children = 8;
   StoredState disk;
 

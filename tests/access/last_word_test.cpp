@@ -27,19 +27,32 @@ class LastWord : public testing::Test {
     EXPECT_FALSE(copy.connects(length));
   }
 
+  void meet_again(Device& device, int meetings) {
+    for (int meeting = 0; meeting < meetings; ++meeting) {
+      call.run_for(1min);
+      device.start();
+      ASSERT_TRUE(device.connects(40s));
+      device.leave();
+    }
+  }
+
+  void replace_the_invite() {
+    ASSERT_TRUE(first.is_acked(first.request(RequestKind::kReplaceInvite)));
+    get_ahead_of_the_copy();
+  }
+
   World call;
   Device& first;
   Device& copy;
 };
 
-class KnownIssueOfLastWords : public LastWord {
+class LastWordOfABranch : public LastWord {
  protected:
-  // Each test has one failure, and not one more for each index that is used again.
-  KnownIssueOfLastWords() { call.may_fork = true; }
+  LastWordOfABranch() { call.may_fork = true; }
 };
 
 // The rerun has the same address, and takes the word's place before the copy asks again.
-TEST_F(KnownIssueOfLastWords, ACopyGoesOnThoughTheRunThatStoppedForItIsRerunAtOnce) {
+TEST_F(LastWord, ACopyGoesOnThoughTheRunThatStoppedForItIsRerunAtOnce) {
   copy.start();
   ASSERT_TRUE(first.stops());
   copy.offline = true;
@@ -47,11 +60,11 @@ TEST_F(KnownIssueOfLastWords, ACopyGoesOnThoughTheRunThatStoppedForItIsRerunAtOn
   first.start();
   call.run_for(200ms);
   copy.offline = false;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(copy.connects(40s)), "connects");
+  EXPECT_TRUE(copy.connects(40s));
 }
 
 // As a log that was set aside: its last history began in one that the true folder never knew.
-TEST_F(KnownIssueOfLastWords, ABranchThatHasJustBeenReadDoesNotStopTheTrueFolder) {
+TEST_F(LastWordOfABranch, ABranchThatHasJustBeenReadDoesNotStopTheTrueFolder) {
   get_ahead_of_the_copy();
   first.leave();
   for (int meeting = 0; meeting < 2; ++meeting) {
@@ -61,29 +74,96 @@ TEST_F(KnownIssueOfLastWords, ABranchThatHasJustBeenReadDoesNotStopTheTrueFolder
     copy.leave();
   }
   first.start();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(first.connects(40s)), "connects");
+  EXPECT_TRUE(first.connects(40s));
 }
 
-TEST_F(KnownIssueOfLastWords, ACopyFromBeforeANewInviteWaitsAfterALeave) {
+TEST_F(LastWord, ACopyFromBeforeANewInviteWaitsAfterALeave) {
   ASSERT_TRUE(first.is_acked(first.request(RequestKind::kReplaceInvite)));
   get_ahead_of_the_copy();
   first.leave();
-  EXPECT_NONFATAL_FAILURE(expect_the_copy_to_wait(60s), "connects");
+  expect_the_copy_to_wait(60s);
 }
 
-TEST_F(KnownIssueOfLastWords, ACopyFromBeforeANewInviteWaitsForASleeperThatIsStillListed) {
+TEST_F(LastWord, ACopyFromBeforeANewInviteWaitsForASleeperThatIsStillListed) {
   ASSERT_TRUE(first.is_acked(first.request(RequestKind::kReplaceInvite)));
   get_ahead_of_the_copy();
   first.asleep = true;
-  EXPECT_NONFATAL_FAILURE(expect_the_copy_to_wait(15s), "connects");
+  expect_the_copy_to_wait(15s);
 }
 
-TEST_F(KnownIssueOfLastWords, ACopyFromBeforeAGuestWaitsThoughTheGuestLeftLast) {
+TEST_F(LastWord, ACopyFromBeforeAGuestWaitsThoughTheGuestLeftLast) {
   Device& guest = call.join("guest");
   get_ahead_of_the_copy();
   first.leave();
   guest.leave();
-  EXPECT_NONFATAL_FAILURE(expect_the_copy_to_wait(60s), "connects");
+  expect_the_copy_to_wait(60s);
+}
+
+TEST_F(LastWord, ACopyFromBeforeAGuestWaitsThoughTheFirstLeftALargerCouncil) {
+  std::vector<Device*> guests;
+  for (const char* name : {"bo", "cy", "di"}) guests.push_back(&call.join(name));
+  get_ahead_of_the_copy();
+  first.leave();
+  for (Device* guest : guests) guest->leave();
+  expect_the_copy_to_wait(60s);
+}
+
+TEST_F(LastWord, ACopyFromBeforeANewInviteGoesOnWaitingAfterACrash) {
+  replace_the_invite();
+  first.kill();
+  call.run_for(15s);
+  expect_the_copy_to_wait(2min);
+}
+
+TEST_F(LastWord, TheTrueFolderGoesOnAfterANewInviteAndACrash) {
+  replace_the_invite();
+  first.kill();
+  first.change_port();
+  first.start();
+  EXPECT_TRUE(first.connects(6s));
+}
+
+TEST_F(LastWord, AWordThatIsNotTheLastEndsNoWait) {
+  replace_the_invite();
+  call.run_for(5s);
+  Device& second = call.copy_of(first);
+  first.disk_full = true;
+  second.start();
+  call.run_for(2s);
+  first.offline = true;
+  first.disk_full = false;
+  EXPECT_TRUE(first.is_acked(first.chat("its last line")));
+  EXPECT_FALSE(second.connects(2min));
+}
+
+class LastWordOfALaterMeeting : public LastWord, public testing::WithParamInterface<int> {};
+
+TEST_P(LastWordOfALaterMeeting, StopsACopyThatHadEverythingUntilThen) {
+  first.leave();
+  copy.disk = first.disk;
+  copy.disk.mark.clear();
+  meet_again(first, GetParam());
+  expect_the_copy_to_wait(60s);
+}
+
+INSTANTIATE_TEST_SUITE_P(Meetings, LastWordOfALaterMeeting, testing::Values(1, 2, 5, 40));
+
+class BranchThatMetOften : public LastWordOfABranch {
+ protected:
+  bool lets_the_true_folder_go_on(int meetings) {
+    get_ahead_of_the_copy();
+    first.leave();
+    meet_again(copy, meetings);
+    first.start();
+    return first.connects(40s);
+  }
+};
+
+TEST_F(BranchThatMetOften, DoesNotStopTheTrueFolder) { EXPECT_TRUE(lets_the_true_folder_go_on(5)); }
+
+// Its word has no room for the history in which the two parted.
+TEST_F(BranchThatMetOften, NorDoesOneThatMetTwentyTimes) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(lets_the_true_folder_go_on(20)), "go_on");
 }
 
 }  // namespace

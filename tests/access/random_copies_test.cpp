@@ -17,6 +17,17 @@ class Story {
  public:
   explicit Story(uint64_t seed) : random_(seed), first_(call_.join("ada")) {}
 
+  // The copies are from before that, or from after it.
+  void play_with_a_new_invite() {
+    if (one_in(2)) {
+      at(1s, [this] { first_.request(RequestKind::kReplaceInvite); });
+    } else {
+      ASSERT_TRUE(first_.is_acked(first_.request(RequestKind::kReplaceInvite)));
+    }
+    earliest_copy_ = 5s;
+    play();
+  }
+
   void play() {
     live_a_past();
     call_.one_way = random_.between(5ms, 150ms);
@@ -51,7 +62,7 @@ class Story {
     for (uint64_t left = 1 + random_.below(2); left > 0; --left) {
       Device& copy = call_.copy_of(first_);
       runs_.push_back(&copy);
-      const Duration start = 3s + random_.between(0s, one_in(2) ? 500ms : 6s);
+      const Duration start = earliest_copy_ + random_.between(0s, one_in(2) ? 500ms : 6s);
       last_start_ = std::max(last_start_, start);
       at(start, [&copy] { copy.start(); });
     }
@@ -113,6 +124,7 @@ class Story {
   Device* guest_ = nullptr;
   std::vector<Device*> runs_{&first_};
   std::multimap<Duration, std::function<void()>> plan_;
+  Duration earliest_copy_ = 3s;
   Duration last_start_{};
   Duration heard_by_{};
   Duration chat_from_{};
@@ -121,6 +133,10 @@ class Story {
 
 TEST(RandomCopies, NeverGiveAnIndexToTwoEvents) {
   for_each_seed(300, [](uint64_t seed) { Story(seed).play(); });
+}
+
+TEST(RandomCopies, NorDoTheyAroundANewInvite) {
+  for_each_seed(200, [](uint64_t seed) { Story(seed).play_with_a_new_invite(); });
 }
 
 }  // namespace

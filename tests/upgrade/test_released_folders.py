@@ -225,6 +225,24 @@ def test_reading_a_log_that_was_set_aside_does_not_make_the_real_folder_old(
         chat_and_leave(call.add("cy", state_dir=folder), 1)
 
 
+def test_a_newcomer_who_waits_does_not_meet_a_log_that_was_set_aside(
+    call: Call, network: ImpairedNetwork
+) -> None:
+    ada, bo, cy = resume(call, unpack("91dfc48", "three_with_a_log_set_aside", call))
+    for peer in ada, bo, cy:
+        chat_and_leave(peer, 1)
+    early = call.add("early")
+    (kept,) = (call.folder / "cy").glob("set-aside-*")
+    reader = call.add("cy", state_dir=kept)
+    reader.chat().acked()
+    time.sleep(3)  # in which the two would have met
+    chat_and_leave(reader, 0)
+    assert not early.events("applied")
+
+    cy = call.add("cy", state_dir=call.folder / "cy")
+    early.wait_for("applied", index=cy.chat().acked()["index"])
+
+
 def test_an_earlier_call_inside_a_folder_goes_on(call: Call, network: ImpairedNetwork) -> None:
     unpack("91dfc48", "second_call_in_one_folder", call)
     call.invite = (call.folder / "earlier.invite").read_text()

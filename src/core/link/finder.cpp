@@ -52,7 +52,8 @@ Finder::Finder(Context& context, Identity& identity, Directory& directory, Couri
       twins_(context, identity, listener),
       letters_(letters),
       code_(context.config.invite_code),
-      client_(context, identity.call(), identity.invite().listing_key(code_)),
+      client_(context, listed_id(context.config, identity.call()),
+              identity.invite().listing_key(code_)),
       role_{.anchor = context.config.creates_call, .seeking = true},
       seen_at_(context.config.rendezvous.size()),
       listed_(seen_at_.size()),
@@ -72,21 +73,29 @@ void Finder::on_timer() {
     errand->request.note = note.written();
     if (auto& warrant = errand->request.warrant) warrant->veil = veil;
     send(*errand);
+    if (listener_.heeds_last_words()) twin_room_.look(*errand);
+    // A copy from before a new invite cannot see this host listed, should it fall silent.
+    if (host_ == identity_.contact().id && !listener_.other_secrets().retired.empty())
+      twin_room_.leave_word(*errand, Leaving::kNotYet);
   }
 }
 
-void Finder::withdraw(const Bytes& last_word) {
+// A word in its own place reaches most twins even on a full server.
+void Finder::on_left() {
+  const Bytes last_word = twins_.last_word(Leaving::kInItsPlace);
   const int copies = last_word.empty() ? kCopiesOfAWithdrawal : kCopiesOfALastWord;
   for (RendezvousClient::Errand& errand : client_.withdrawals(last_word)) {
     const Bytes veil =
         last_word.empty() ? Bytes{} : letters_.last_veil(errand.request.token, last_word);
     if (auto& warrant = errand.request.warrant) warrant->veil = veil;
     for (int copy = 0; copy < copies; ++copy) send(errand);
+    twin_room_.leave_word(errand, Leaving::kInOwnRoom, kCopiesOfALastWord);
   }
 }
 
 void Finder::move_room() {
-  send_withdrawals(client_.move_to(identity_.call(), identity_.invite().listing_key(code_)));
+  send_withdrawals(client_.move_to(listed_id(context_.config, identity_.call()),
+                                   identity_.invite().listing_key(code_)));
 }
 
 void Finder::send_withdrawals(std::span<const RendezvousClient::Errand> errands) {
@@ -178,6 +187,7 @@ void Finder::on_server_moved(size_t server) {
 
 std::optional<Whereabouts::Sighting> Finder::on_reply(ByteView datagram) {
   const std::optional<rendezvous::Reply> reply = rendezvous::read_reply(datagram);
+  if (reply && twin_room_.on_reply(*reply)) return std::nullopt;
   const std::optional<size_t> server = reply ? client_.server_of(reply->token) : std::nullopt;
   if (!reply || !server) {
     ++(reply ? context_.counters.foreign_dropped : context_.counters.malformed_dropped);

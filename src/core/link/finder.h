@@ -2,7 +2,7 @@
 
 #include "core/link/letters.h"
 #include "core/link/paths.h"
-#include "core/link/twins.h"
+#include "core/link/twin_room.h"
 #include "core/link/whereabouts.h"
 #include "core/rendezvous/client.h"
 
@@ -33,7 +33,7 @@ class Finder {
   void on_server_moved(size_t server);
   void on_secret_replaced() { move_room(); }
   // Takes this peer off the servers' lists, so that nobody looks or waits for it.
-  void on_left() { withdraw(twins_.last_word()); }
+  void on_left();
 
   std::optional<Whereabouts::Sighting> on_reply(ByteView datagram);
   void on_introduction(ByteView datagram);
@@ -56,7 +56,6 @@ class Finder {
   };
 
   void send(const RendezvousClient::Errand& errand);
-  void withdraw(const Bytes& last_word);
   void send_withdrawals(std::span<const RendezvousClient::Errand> errands);
   void move_room();
   void follow_code();
@@ -75,8 +74,9 @@ class Finder {
   Directory& directory_;
   Courier& courier_;
   Paths& paths_;
-  const LinkListener& listener_;
+  LinkListener& listener_;
   Twins twins_;
+  TwinRoom twin_room_{context_, courier_, twins_};
   Letters& letters_;
   std::optional<Secret> code_;  // that it is listed under
   RendezvousClient client_;

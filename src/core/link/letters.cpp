@@ -17,7 +17,7 @@ Bytes Letters::write(const InviteKey& invite, uint64_t token, Word word) {
   word.boot = identity_.contact().boot;
   word.pass = pass_for(word.key);
   word.lacks_log = !context_.holds_log;
-  word.log_in_waiting = listener_.log_in_waiting();
+  if (word.kind != Word::Kind::kGone) word.log_in_waiting = listener_.log_in_waiting();
   return seal_word(*context_.config.suite, identity_, invite, token, word);
 }
 

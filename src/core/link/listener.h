@@ -24,6 +24,13 @@ struct OtherSecrets {
   friend bool operator==(const OtherSecrets&, const OtherSecrets&) = default;
 };
 
+// When and where a run tells its twins how far its log has got.
+enum class Leaving : uint8_t {
+  kNotYet,      // in their own room, while it goes on
+  kInOwnRoom,   // there, as it ends
+  kInItsPlace,  // in the call's room, as it ends
+};
+
 class LinkListener {
  public:
   virtual ~LinkListener() = default;
@@ -42,8 +49,9 @@ class LinkListener {
   // if no restart may go on beside that one.
   virtual void write_to_twins(Writer& /*out*/) {}
   virtual bool on_twin(BootId /*boot*/, Reader& /*word*/) { return true; }
-  // What this run leaves behind for them as it ends, or nothing, and what one of them has left.
-  virtual void write_last_word(Writer& /*out*/) {}
+  // What this run leaves behind for them, or nothing, and what one of them has left.
+  virtual void write_last_word(Leaving /*leaving*/, Writer& /*out*/) {}
+  virtual bool heeds_last_words() const { return false; }
   virtual void on_last_word(BootId /*boot*/, Reader& /*word*/) {}
   // A member says that this peer is a stranger, with an invite from before a kick.
   virtual void on_old_invite() {}

@@ -91,7 +91,7 @@ void OtherInvites::ask(const Lookup& lookup, size_t server, bool introduce) {
   const Bytes veil = letters_.veil(lookup.invite, lookup.token);
   std::array<uint8_t, rendezvous::kMaxBytes> buffer{};
   Writer out(buffer);
-  write(out, rendezvous::Request{.call = lookup.invite.call(),
+  write(out, rendezvous::Request{.call = listed_id(context_.config, lookup.invite.call()),
                                  .token = lookup.token,
                                  .serial = serial_of(round_, server, servers.size()),
                                  .seeking = introduce,

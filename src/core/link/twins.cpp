@@ -8,6 +8,8 @@ namespace {
 constexpr size_t kMostAnswered = 3;
 constexpr Duration kAnswerFor = 10s;
 constexpr Duration kAnswerEvery = 500ms;
+// Sealed, it must still fit in a veil.
+constexpr size_t kMostLastWordBytes = 96;
 
 using Answered = ShortList<RunTag, kMostAnswered>;
 
@@ -105,19 +107,22 @@ Bytes Twins::postscript() {
 
 InviteKey Twins::last_words_key() const {
   const CipherSuite& suite = *context_.config.suite;
-  return {suite, suite.hash(suite.hash(key_, identity_.call()), std::array{kWireVersion})};
+  const std::optional<Secret>& beacon = context_.config.beacon;
+  const ByteView call = beacon ? ByteView(*beacon) : ByteView(identity_.call());
+  return {suite, suite.hash(suite.hash(key_, call), std::array{kWireVersion})};
 }
 
-Bytes Twins::last_word() const {
-  std::array<uint8_t, rendezvous::kMaxNoteBytes - InviteKey::kOverheadBytes> storage;
+Bytes Twins::last_word(Leaving leaving) {
+  std::array<uint8_t, kMostLastWordBytes> storage;
   Writer text(storage);
   const BootId boot = identity_.contact().boot;
-  text.fixed(boot);
-  listener_.write_last_word(text);
+  // A word that is not the last names no run, and so ends nobody's wait for one.
+  text.fixed(leaving == Leaving::kNotYet ? BootId{} : boot);
+  listener_.write_last_word(leaving, text);
   if (text.size() == sizeof boot) return {};
   Bytes sealed(InviteKey::kOverheadBytes + text.size());
   Writer out(sealed);
-  last_words_key().seal({boot}, text.written(), out);
+  last_words_key().seal({boot, ++last_words_}, text.written(), out);
   return sealed;
 }
 

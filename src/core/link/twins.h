@@ -25,9 +25,11 @@ class Twins {
   // Empty while no twin is alive.
   Bytes postscript();
 
-  // What a run that ends leaves at the rendezvous in place of its note, for a twin that it may
-  // never have heard of. It opens for nobody else. Empty if there is nothing to say.
-  Bytes last_word() const;
+  // What a run leaves at the rendezvous for a twin that it may never have heard of. It opens for
+  // nobody else. Empty if there is nothing to say.
+  Bytes last_word(Leaving leaving);
+  // No new invite changes it, if the call has a beacon.
+  InviteKey last_words_key() const;
   // False if that is no twin's last word.
   bool read_last_word(ByteView sealed);
 
@@ -41,7 +43,6 @@ class Twins {
 
   Twin& note_alive(BootId boot);
   void read_postscript(const Identity::Note& note);
-  InviteKey last_words_key() const;
   uint64_t seal(BootId writer, ByteView text) const;
 
   Context& context_;
@@ -51,6 +52,7 @@ class Twins {
   std::map<BootId, Twin> twins_;
   Time answered_at_ = kLongAgo;
   uint64_t postscripts_ = 0;
+  uint64_t last_words_ = 0;
 };
 
 }  // namespace lanternhall::link

@@ -41,7 +41,8 @@ class ControlLog {
   bool holds_all_of(ByteView log_in_waiting) const;
   void write_to_twins(Writer& out) const;
   bool on_twin(BootId boot, Reader& in);
-  void write_last_word(Writer& out) const;
+  void write_last_word(Leaving leaving, Writer& out) const;
+  bool is_resuming() const { return histories_.roll_call().is_resuming(); }
   void on_last_word(BootId boot, Reader& in);
   // A member says that this peer was kicked.
   void on_banned();

@@ -180,29 +180,44 @@ Histories::Outcome Histories::on_twin(BootId boot, const TwinWord& twin) {
   return are_rivals ? settle_rivalry(own, replica_.seat().boot, twin, boot) : Outcome::kStay;
 }
 
-// It names only what is on disk, or this folder would itself lack some of it.
-std::optional<TwinWord> Histories::last_word() const {
+// Only a last writer resumes with nobody to refuse it, but an older copy of this folder may be one.
+// A word in the call's room keeps this run's address listed, so fewer runs leave one there.
+bool Histories::owes_a_word(Leaving leaving) const {
   const Store& store = replica_.store;
-  if (!twins_history_ && !is_last_writer(store, replica_.id())) return std::nullopt;
-  TwinWord word = own_word();
-  word.shared = reach_at(std::clamp(store.durable(), store.base(), store.shared_end().position));
-  word.whole = word.shared;
+  const bool wrote_last = is_last_writer(store, replica_.id());
+  if (leaving == Leaving::kNotYet) return wrote_last && replica_.leader.is_self();
+  if (wrote_last || twins_history_) return true;
+  return leaving == Leaving::kInOwnRoom && store.last() > 0 &&
+         (has_been_last_writer_ || is_small(store.council()));
+}
+
+// It names only what is on disk, or this folder would itself lack some of it.
+LastWord Histories::last_word() const {
+  const Store& store = replica_.store;
+  LastWord word{reach_at(std::clamp(store.durable(), store.base(), store.shared_end().position))};
   const HistoryId own = word.shared.written_in;
   const HistoryId asked = twins_history_.value_or(origin_.value_or(word.shared).written_in);
   word.holds = asked == own ? word.shared : holding_of(asked);
-  word.holds_origin = origin_ && word.holds == *origin_;
+  for (const PastHistory& past : store.lineage().excerpt(own).past) {
+    if (past.id < own) word.past.insert(word.past.begin(), past);
+  }
   return word;
 }
 
-void Histories::on_last_word(BootId boot, const TwinWord& twin) {
+// That branch went on without something that this log has shared, and is the one that gives way.
+bool Histories::outranks(const Excerpt& lineage) const {
+  std::optional<Parting> parting = replica_.store.lineage().parting_from(lineage);
+  if (!parting || parting->fits(replica_.store.shared_end())) return false;
+  parting->unelected = false;  // a word does not say where people met last
+  return !parting->own_gives_way();
+}
+
+void Histories::on_last_word(BootId boot, const LastWord& word) {
+  const TwinWord twin{word.shared, word.shared, word.holds};
   const Reach own = reach_at(replica_.store.shared_end().position);
   const bool has_a_part = twin.part_of(own.written_in).value_or(Reach{}).end.position > 0;
-  const HistoryId parted_in = twin.holds.written_in;
-  const bool began_behind = twin.holds_origin && parted_in < own.written_in &&
-                            own.written_in < twin.shared.written_in &&
-                            holding_of(parted_in) >= twin.holds;
   // One that has only a part of this log went on from an old copy, and has no say.
-  const bool is_stale = began_behind || (has_a_part && !twin.has(own));
+  const bool is_stale = has_a_part ? !twin.has(own) : outranks(word.lineage());
   if (is_stale || holding_of(twin.shared.written_in) >= twin.shared)
     return roll_call_.on_last_word(boot);
   roll_call_.on_newer_twin(has_a_part);
@@ -230,6 +245,7 @@ void Histories::review_offer(Alarm& alarm) {
 }
 
 void Histories::poll(Alarm& alarm) {
+  has_been_last_writer_ = has_been_last_writer_ || is_last_writer(replica_.store, replica_.id());
   review_offer(alarm);
   if (replica_.leader.is_self()) greet(alarm);
   roll_call_.poll(alarm);

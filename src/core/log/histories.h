@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "core/link/listener.h"
 #include "core/log/roll_call.h"
 #include "core/log/twin_word.h"
 
@@ -29,9 +30,9 @@ class Histories {
 
   TwinWord own_word() const;
   Outcome on_twin(BootId boot, const TwinWord& twin);
-  // For a run that has stopped. Nothing if no twin could go on without asking its fellow voters.
-  std::optional<TwinWord> last_word() const;
-  void on_last_word(BootId boot, const TwinWord& twin);
+  bool owes_a_word(Leaving leaving) const;
+  LastWord last_word() const;
+  void on_last_word(BootId boot, const LastWord& word);
 
   // For the winner of an election, before its first entry.
   void begin();
@@ -51,6 +52,7 @@ class Histories {
   void follow(MemberId from, const Excerpt& lineage);
   Reach reach_at(Position position) const;
   Reach holding_of(HistoryId history) const;
+  bool outranks(const Excerpt& lineage) const;
   Outcome hand_over_to_copy(const TwinWord& own, const TwinWord& copy);
   void review_offer(Alarm& alarm);
   void greet(Alarm& alarm);
@@ -63,7 +65,8 @@ class Histories {
   std::optional<HistoryId> announced_;
   std::map<MemberId, Time> asked_at_;
   Time next_greeting_ = kLongAgo;
-  bool has_news_ = false;  // a history that this peer has begun, and told nobody of
+  bool has_been_last_writer_ = false;  // in this run
+  bool has_news_ = false;              // a history that this peer has begun, and told nobody of
 };
 
 }  // namespace lanternhall::control

@@ -80,12 +80,12 @@ bool ControlLog::on_twin(BootId boot, Reader& in) {
   return twin.hosts || !(twin.answers(own) || own.has(twin.shared));
 }
 
-void ControlLog::write_last_word(Writer& out) const {
-  if (const std::optional<TwinWord> word = histories_.last_word()) Encoder{out}(*word);
+void ControlLog::write_last_word(Leaving leaving, Writer& out) const {
+  if (histories_.owes_a_word(leaving)) histories_.last_word().write(out);
 }
 
 void ControlLog::on_last_word(BootId boot, Reader& in) {
-  if (const auto twin = read_as<TwinWord>(in); in.ok()) histories_.on_last_word(boot, twin);
+  if (const auto twin = LastWord::read(in); in.ok()) histories_.on_last_word(boot, twin);
 }
 
 bool ControlLog::handle(const Contact& from, const Ancestry& ancestry) {

@@ -14,8 +14,7 @@ struct TwinWord {
   Reach holds;
   uint32_t name = 0;  // a hash
   bool hosts = false;
-  bool resumes = false;       // it is a restarted host of one or two
-  bool holds_origin = false;  // its own history began where `holds` ends
+  bool resumes = false;  // it is a restarted host of one or two
 
   // Nothing if the word does not say.
   std::optional<Reach> part_of(HistoryId history) const {
@@ -27,9 +26,20 @@ struct TwinWord {
   bool answers(const TwinWord& other) const { return part_of(other.shared.written_in).has_value(); }
   bool has(const Reach& log) const { return part_of(log.written_in) >= log; }
   static void fields(auto& self, auto& codec) {
-    codec(self.shared, self.whole, self.holds, self.name, self.hosts, self.resumes,
-          self.holds_origin);
+    codec(self.shared, self.whole, self.holds, self.name, self.hosts, self.resumes);
   }
+};
+
+// What a run leaves behind for a twin that cannot ask it anything.
+struct LastWord {
+  Reach shared;  // and on its disk
+  Reach holds;   // as in a TwinWord
+  // The histories that led to that of `shared`, newest first. Only as many are written as fit.
+  std::vector<PastHistory> past;
+
+  void write(Writer& out) const;
+  static LastWord read(Reader& in);
+  Excerpt lineage() const;
 };
 
 }  // namespace lanternhall::control

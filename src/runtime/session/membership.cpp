@@ -240,6 +240,7 @@ Membership open_membership(const CallOptions& options, const Address& bound) {
                     .spare_rendezvous = places.size() - invite.rendezvous.size(),
                     .local_addresses = local_addresses(bound),
                     .creates_call = !joins && !earlier,
+                    .is_set_aside = is_set_aside(fs::canonical(folder.path())),
                     .name = name,
                     .region = region,
                     .uplink_kbps = options.uplink_kbps,
