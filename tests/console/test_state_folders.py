@@ -257,8 +257,9 @@ def test_a_former_rendezvous_that_answers_is_kept_for_those_who_are_away(call: C
     bo.chat().acked()
 
 
+@pytest.mark.parametrize("is_mended", [False, True])
 def test_the_first_invite_finds_the_call_at_the_rendezvous_that_the_folder_knows(
-    call: Call,
+    call: Call, is_mended: bool
 ) -> None:
     (ada,) = call.gather(1, servers=f"{call.rendezvous.machine.ip}:7101")
     leave(ada)
@@ -270,6 +271,8 @@ def test_the_first_invite_finds_the_call_at_the_rendezvous_that_the_folder_knows
     run(call, ada, *start_words(call))
     ada.chat().acked()
 
+    if is_mended:
+        mend(bo.state_dir)
     call.invite = first
     call.restart(bo)
     bo.chat().acked()

@@ -164,6 +164,10 @@ bool is_over(StateFolder& folder, const LookUp& look_up) {
 
 }  // namespace
 
+std::optional<Invite> noted_invite(const fs::path& folder) {
+  return invite_in(read_call_note(folder).value_or(CallNote{}));
+}
+
 std::optional<StoredProfile> former_profile(StateFolder& folder) {
   const std::optional<CallNote> note = read_call_note(folder.path());
   if (!note) return std::nullopt;
@@ -186,7 +190,7 @@ ChosenFolder given_folder_to_join(const fs::path& given, uint64_t call) {
   std::optional<ChosenFolder> outer;
   const std::string failure = failure_of([&] { outer = open_folder(given); });
   // Its own call may be going on in another process. If that is this one, the copies may be old.
-  const std::optional<Invite> its = invite_in(read_call_note(given).value_or(CallNote{}));
+  const std::optional<Invite> its = noted_invite(given);
   if (!outer && (!its || its->call == call)) {
     throw std::runtime_error(
         failure + ". It may hold newer events of this call than the call-ID folders inside it");

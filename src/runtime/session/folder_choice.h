@@ -19,6 +19,8 @@ struct ChosenFolder {
 // For a folder with no log: the name and invite that it had before its database was deleted.
 // Nothing if it has been in no call.
 std::optional<StoredProfile> former_profile(StateFolder& folder);
+// Only its invite, and nothing if that is lost.
+std::optional<Invite> noted_invite(const std::filesystem::path& folder);
 
 // The given folder, unless one that release 0.3 made inside it holds more of that call's log.
 ChosenFolder given_folder_to_join(const std::filesystem::path& given, uint64_t call);

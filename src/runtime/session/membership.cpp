@@ -203,6 +203,8 @@ Membership open_membership(const CallOptions& options, const Address& bound) {
          folder.path().native());
   } else if (used) {
     add_known_servers(profile.invite, bound, invite, servers);
+  } else if (const auto noted = noted_invite(folder.path()); noted && noted->call == invite.call) {
+    add_known_servers(*noted, bound, invite, servers);
   }
   require_one(servers);
   if (name.empty()) name = used ? profile.name : login_name();

@@ -1,0 +1,15 @@
+# A mended folder forgot where its call had moved
+
+**Found by** independent testing of [the fix for first invites](first-invite-ignores-the-folders-rendezvous.md) on real processes, 3 of 3.
+
+**How it showed.** The call moves from a dead rendezvous to another. A guest deletes its damaged database, as the manual says, and joins with its first invite. It asked only the dead server.
+
+**Cause.** The folder's servers were added only if it held a log, though `state.call` still names them.
+
+**Fix.** `join` takes them from there if that note is of the same call.
+
+**What is left.** The given names are looked up before the folder is read, so a name service that is silent about them delays such a join by its timeout, about 10 s. And an invite holds at most 8 servers, so of more some are dropped, live or not.
+
+**Test.** `test_the_first_invite_finds_the_call_at_the_rendezvous_that_the_folder_knows[True]`.
+
+**Cost.** One more small file is read by a `join` with no log.
