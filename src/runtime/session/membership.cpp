@@ -103,6 +103,16 @@ void add_known_servers(const Invite& stored, const Address& bound, Invite& invit
   if (invite.rendezvous != given) located = locate_rendezvous(invite.rendezvous, bound);
 }
 
+LookUp look_up_with(const CallOptions& options, const std::vector<HostPort>& given,
+                    const Address& bound) {
+  return [&](const StoredProfile& of, const fs::path& in_folder) {
+    const fs::path file = options.identity.empty() ? in_folder : fs::path(options.identity);
+    const std::vector<HostPort> all = known_and_given(of.invite.rendezvous, given);
+    return look_up_call(of, fs::exists(file) ? load_identity(file) : random_secret(),
+                        locate_rendezvous(all, bound).addresses, bound);
+  };
+}
+
 ChosenFolder choose_folder(const CallOptions& options, uint64_t call, const std::string& name,
                            const LookUp& look_up) {
   const bool joins = options.rendezvous.empty();
@@ -179,13 +189,8 @@ Membership open_membership(const CallOptions& options, const Address& bound) {
   Located servers = locate_rendezvous(given, bound);
   if (!joins) require_one(servers);  // for `join`, the folder may know others
   std::vector<std::string> warnings = servers.failures;
-  auto [folder, own_identity, switches] = choose_folder(
-      options, invite.call, name, [&](const StoredProfile& of, const fs::path& in_folder) {
-        const fs::path file = options.identity.empty() ? in_folder : fs::path(options.identity);
-        const std::vector<HostPort> all = known_and_given(of.invite.rendezvous, given);
-        return look_up_call(of, fs::exists(file) ? load_identity(file) : random_secret(),
-                            locate_rendezvous(all, bound).addresses, bound);
-      });
+  auto [folder, own_identity, switches] =
+      choose_folder(options, invite.call, name, look_up_with(options, given, bound));
   StoredState stored = folder.load();
   if (folder.damaged_records() > 0) warnings.push_back(damage_in(folder));
 
