@@ -1,4 +1,4 @@
-# A restarted successor hosted, and the transfer was refused (open in part)
+# A restarted successor hosted, and the transfer was refused
 
 **Found by** independent testing of [the fix for a refused transfer](refused-transfer-whose-successor-hosts.md). It is older than that fix.
 
@@ -6,17 +6,26 @@
 
 **Cause.** The order to stand named a member, so it reached the new run. What that run stood for had died with the old one, so it wrote no record.
 
-**Fix.** The order names a run.
+**First fix.** The order names a run.
 
 **What failed.** Sweeps of the crash's moment never gave the wrong answer in stories. The test therefore loses the order, and sees that the new run stands only once, when it has been asked itself.
 On real processes the sweep failed 3 times in 3 before the fix, and passed 3 in 3 after.
 
-**What is left.** In a pair, a successor that has won and crashed before its record resumes as the last writer, and so hosts while the request is refused. It would have to store what it owes with its vote. That was not tried.
+**That was not enough.** In a pair, a successor that had won and crashed before its record resumed as the last writer. Independent testing also found a window in calls of three and four:
+a crash 145 to 210 ms into a transfer on paths of 30 ms, and a restart within 0.2 s (31 of 60 swept moments). We guessed that the order still reached the new run, and had a run without a seat
+ignore it. That changed nothing, and was undone.
 
-Independent testing also found a window in calls of three and four: a crash 145 to 210 ms into a transfer on paths of 30 ms, and a restart within 0.2 s (31 of 60 swept moments, as before this fix).
-We guessed that the order still reached the new run, and had a run without a seat ignore it. That changed nothing, and was undone. The new run joins, becomes the root, and the host's role follows it. Why it owes no record then is not traced,
-and no story shows it.
+**Cause,** traced on real processes. The crowned run dies. The old root takes the new run's datagrams for signs that the winner lives, and stops reigning 2.7 s later. The new run wins the roll call,
+and the host's role follows it, as planned. It has had no crown, and so owes nothing. An asker who is a moderator is then acknowledged for naming the present host, and any other is refused.
+The stories had missed it because their asker was the founder.
 
-**Tests.** `RestartedSuccessor.DoesNotStandOnTheOrderThatItsLastRunWasGiven`, and the expected failure `KnownIssue.ATransferIsNotRefusedIfItsSuccessorResumesThePair`.
+**Second fix.** The debt is in the log. The host appends an entry as it sends the crown, and whichever run of the successor applies that owes the record, until it is written or called off.
+The successor stands only with the host's whole log, so it has the entry however it comes to host.
 
-**Cost.** None.
+A story sweep of 1,530 transfers (two to four members, either kind of asker, crashes 0 to 500 ms in, restarts after 20 ms to 3 s) had 109 wrong answers before, and none after.
+
+**What is left,** by reading. A snapshot does not keep the entry. So a run that starts from one which was taken between the crown and its record owes nothing.
+
+**Tests.** `RestartedSuccessor` in `tests/stories/transfer_answers_test.cpp`.
+
+**Cost.** One more entry for each requested transfer, of a new kind. It travels beside the crown, so it adds no round trip, but the successor's vote may wait for its write.

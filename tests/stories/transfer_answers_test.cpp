@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include <set>
 
 #include "support/story.h"
@@ -157,8 +155,35 @@ TEST(RestartedSuccessor, DoesNotStandOnTheOrderThatItsLastRunWasGiven) {
   EXPECT_EQ(call.count("bo", TraceKind::kStood), 1U);
 }
 
-TEST(KnownIssue, ATransferIsNotRefusedIfItsSuccessorResumesThePair) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_ever_refused_to_a_restarted_host()), "is_ever_refused");
+TEST(RestartedSuccessor, ATransferIsNotRefusedIfItsSuccessorResumesThePair) {
+  EXPECT_FALSE(is_ever_refused_to_a_restarted_host());
+}
+
+// Bo is no moderator, so no later host would carry out its request anew.
+TEST(RestartedSuccessor, ThatBecomesTheRootWithoutItsCrownStillAnswersForIt) {
+  int hosted = 0;
+  for (const Names& everyone : {Names{"ada", "bo"}, Names{"ada", "bo", "cy"}}) {
+    for (Duration after = 5ms; after <= 125ms; after += 20ms) {
+      SCOPED_TRACE(to_ms(after));
+      Story call({.video_kbps = 0, .rtt_same_region_ms = 40});
+      call.join_all(everyone);
+      call.run_for(5s);
+      ASSERT_EQ(call.await(call.transfer_host("ada", "bo")), Answer::kAcked);
+      call.run_for(5s);
+      call.mark();
+      const Ticket ticket = call.transfer_host("bo", "ada");
+      ASSERT_TRUE(call.run_until([&] { return call.count("ada", TraceKind::kRootBegan) > 0; }));
+      call.run_for(after);
+      call.kill("ada");
+      call.run_for(100ms);
+      call.restart("ada");
+      const Answer answer = call.await(ticket, 40s);
+      const bool has_hosted = call.count("ada", TraceKind::kHostBegan) > 0;
+      hosted += has_hosted ? 1 : 0;
+      EXPECT_EQ(answer, has_hosted ? Answer::kAcked : Answer::kRefused);
+    }
+  }
+  EXPECT_GT(hosted, 0);
 }
 
 enum class Mishap : uint8_t { kAsksToSleep, kLeaves, kStalls };

@@ -62,6 +62,7 @@ void ControlLog::apply_committed() {
     if (unmutes) note_unmuted(silenced);
     if (outcome.event) replica_.second_copy.notify(ledger.applied(), *outcome.event);
     if (leader_) leader_->on_applied(entry, outcome);
+    if (entry.kind == EntryKind::kCrowned) transfers_.on_crowned(entry);
     if (entry.kind == EntryKind::kTransferred) on_transfer_applied(entry);
     if (outcome.verdict == Verdict::kAccepted) carry_out(entry, outcome);
     outbox_.on_applied(entry, outcome);

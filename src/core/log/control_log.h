@@ -158,6 +158,8 @@ class ControlLog {
   // host's role follows at once. kNobody calls that off.
   void prepare_transfer(MemberId to);
   bool transfer_prepared() const;
+  // For the host, as it sends the crown for that request.
+  void record_crown(const control::TransferTicket& ticket, MemberId successor);
   // This peer hosts for that request, or will if it stays the root.
   void record_transfer(const control::TransferTicket& ticket);
   // For the host. Once the entry at that position is committed, the successor owes no record, and

@@ -16,7 +16,7 @@ constexpr uint8_t kHasUnseen = 16;
 Entry read_entry(Reader& in) {
   auto entry = read_as<Entry>(in);
   const bool named = entry.kind == EntryKind::kJoin || entry.kind == EntryKind::kTransferred ||
-                     is_order(entry.kind);
+                     entry.kind == EntryKind::kCrowned || is_order(entry.kind);
   if (!named || in.remaining() == 0) return entry;
   const auto flags = in.fixed<uint8_t>();
   entry.follows_name = (flags & kFollowsName) != 0;
@@ -63,7 +63,7 @@ Bytes encode(const Entry& entry) {
 std::optional<Entry> decode(ByteView bytes) {
   Reader in(bytes);
   const Entry entry = read_entry(in);
-  const bool valid = in.ok() && in.remaining() == 0 && entry.kind <= EntryKind::kTransferred &&
+  const bool valid = in.ok() && in.remaining() == 0 && entry.kind <= EntryKind::kCrowned &&
                      entry.name.size() <= kMaxNameBytes && entry.text.size() <= kMaxChatBytes &&
                      (entry.kind != EntryKind::kCouncil || !entry.council.empty()) &&
                      (entry.third == kNobody || entry.council.size() == 2);

@@ -74,6 +74,7 @@ enum class EntryKind : uint8_t {
   kStandIn,     // its subject, or nobody, is the stand-in from now on
   kCarriedKick,  // only in stored logs: its subject was kicked in another history
   kTransferred,  // the host has its role as its subject's request of this number asked
+  kCrowned,      // its target is to host for that request
 };
 
 constexpr bool is_request(EntryKind kind) {
@@ -110,7 +111,7 @@ struct Entry {
   // On whom an order falls, whatever its name. An unmute also lists those who left under that name
   // and share the mute. If there is nobody, it falls on whoever has exactly that name.
   // In a join: who has gone, and had this name or one like it last. In kTransferred: the host,
-  // or nobody if the request was called off.
+  // or nobody if the request was called off. In kCrowned: the successor.
   Targets targets;
   std::optional<Secret> first_secret;  // the one that the call's first kReplaceInvite replaces
   // In an unmute: more who share the mute, whom its author had not seen. The host adds them, so the

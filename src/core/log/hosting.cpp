@@ -89,6 +89,12 @@ void ControlLog::prepare_transfer(MemberId to) {
 
 bool ControlLog::transfer_prepared() const { return leader_ && leader_->transfer_prepared(); }
 
+void ControlLog::record_crown(const TransferTicket& ticket, MemberId successor) {
+  if (!hosting() || leader_->handing_over()) return;
+  leader_->record_transfer(TransferRecord::crowning(ticket, successor));
+  alarm_.no_later_than(replica_.now());
+}
+
 void ControlLog::record_transfer(const TransferTicket& ticket) {
   if (hosting()) {
     leader_->record_transfer(transfers_.record_of(ticket));

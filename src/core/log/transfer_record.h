@@ -28,7 +28,7 @@ struct TransferTicket {
 // of its term. Nobody is told of that host before the record is committed, and whoever applies the
 // record is. So the answer and the `host` events agree, whenever the successor fails and however
 // late the asker catches up. A host that refuses a request which may have been begun first commits
-// a record that names no successor.
+// a record that names no successor. The crown is logged too, so that the debt outlives a restart.
 class TransferRecord {
  public:
   explicit TransferRecord(Replica& replica) : replica_(replica) {}
@@ -57,6 +57,18 @@ class TransferRecord {
     return record;
   }
 
+  static Entry crowning(const TransferTicket& ticket, MemberId successor) {
+    Entry crown{.kind = EntryKind::kCrowned, .author = ticket.asker, .number = ticket.number};
+    crown.targets.push_back(successor);
+    return crown;
+  }
+
+  // A crown that this peer wears is no older than any that it applies.
+  void on_crowned(const Entry& crown) {
+    if (!crown.targets.contains(replica_.id()) || is_owed_as_root()) return;
+    owe({crown.author, crown.number});
+    reigns_for_it_ = false;
+  }
   void on_applied(const Entry& record) {
     if (owed_ == TransferTicket{record.author, record.number}) owed_.reset();
     if (record.author == replica_.seat() && !record.targets.empty())

@@ -307,6 +307,8 @@ void Role::announce(const HandingOver& transfer) {
                  .detail = static_cast<uint64_t>(transfer.phase)});
   if (transfer.phase == TransferPhase::kPrepare) around_.log.prepare_transfer(transfer.successor);
   if (transfer.phase == TransferPhase::kProbe) survey_.announce_successor(transfer.successor);
+  if (transfer.phase == TransferPhase::kCommit && ticket_)
+    around_.log.record_crown(*ticket_, transfer.successor);
 }
 
 void Role::step(HandingOver& transfer) {
