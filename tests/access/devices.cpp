@@ -34,6 +34,7 @@ void Device::start() {
                     .uplink_kbps = 10'000,
                     .max_children = max_children};
   config.other_secrets = other_secrets;
+  config.folders_code = folders_code_;
   config.beacon = beacon;
   config.wall_clock = world_.now().time_since_epoch();
   if (!behind_nat) config.local_addresses = {address_};
@@ -123,6 +124,7 @@ void Device::notify(const Event& event) {
     turned_away = ended->why;
   } else if (const auto* replaced = std::get_if<InviteReplaced>(&event)) {
     world_.newest_invite = invite = {replaced->call_secret, replaced->code};
+    confirm_entry();
   }
 }
 

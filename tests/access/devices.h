@@ -84,11 +84,13 @@ class Device final : private Driver {
   void read(const DiskRead& read) override { reads_.push_back(read); }
   void deliver(MemberId /*speaker*/, const MediaPacket& /*packet*/) override {}
   void notify(const Event& event) override;
+  void confirm_entry() override { folders_code_ = invite.code; }
   void receive(const Address& from, Bytes& datagram);
   void tick();
 
   World& world_;
   Address address_;
+  std::optional<Secret> folders_code_;
   std::set<std::pair<decltype(Address::ip), uint16_t>> sent_to_;
   std::unique_ptr<Peer> peer_;
   std::vector<DiskWrite> writes_;

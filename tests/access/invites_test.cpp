@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "access/devices.h"
 #include "core/link/word.h"
 
@@ -414,10 +412,10 @@ TEST_P(UncommittedKick, DoesNotKeepItsAuthorFromItsTargetOnceTheInviteHasChanged
 INSTANTIATE_TEST_SUITE_P(Changes, UncommittedKick,
                          testing::Values(RequestKind::kReplaceInvite, RequestKind::kKick));
 
-class KnownIssueOfUncommittedKicks : public ReplacedInvite {};
+class KickThatWasNeverCommitted : public ReplacedInvite {};
 
-// A code that is nowhere in its log passes for the one that followed its own kick.
-TEST_F(KnownIssueOfUncommittedKicks, ItsAuthorGetsInWithALaterInviteThatIsOutdatedAgain) {
+// A code that is nowhere in its log must not pass for the one that followed its own kick.
+TEST_F(KickThatWasNeverCommitted, ItsAuthorGetsInWithALaterInviteThatIsOutdatedAgain) {
   gather(4);
   std::vector<Device*> others{&call[1], &call[2], &call[3]};
   std::stable_partition(others.begin(), others.end(),
@@ -440,7 +438,7 @@ TEST_F(KnownIssueOfUncommittedKicks, ItsAuthorGetsInWithALaterInviteThatIsOutdat
   call.run_for(1min);
 
   call[0].start();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(call[0].connects(40s)), "connects");
+  EXPECT_TRUE(call[0].connects(40s));
 }
 
 // One reply of the rendezvous has no room for all who wait.

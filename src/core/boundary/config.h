@@ -41,6 +41,8 @@ struct PeerConfig {
   uint32_t max_children = 8;
   Duration wall_clock{};  // Unix time at the start. It only names histories
   EarlierMappings earlier_mappings;
+  // The code that the call had when this state folder was last in it. The invite's may be later.
+  std::optional<Secret> folders_code;
 };
 
 }  // namespace lanternhall

@@ -111,6 +111,7 @@ void ControlLog::report_invite() {
   const std::optional<Secret>& code =
       ledger.invite_code() == kDoorShut ? config.invite_code : ledger.invite_code();
   replica_.context.driver.confirm_entry();
+  config.folders_code = code;
   if (secret == config.call_secret && code == config.invite_code) return;
   if (secret != config.call_secret) replica_.transport.replace_secret(secret);
   config.call_secret = secret;

@@ -19,16 +19,21 @@ const Ledger& Replica::whole_ledger() {
 }
 
 // A host appends a kick or a replacement only once all earlier kicks are committed. So only the
-// last can be in doubt, and not if this peer has applied it: it would hold a newer code.
+// last can be in doubt, and not if this peer has applied it: its folder would hold a newer code.
+// Nor if it was given the code that follows that kick. Any other code that it was given says
+// nothing.
 void Replica::build_whole_ledger() {
-  const std::optional<Secret>& own_code = context.config.invite_code;
+  const std::optional<Secret>& own_code = context.config.folders_code;
   bool holds_earlier_code = !own_code || own_code == ledger_.invite_code();
   whole_ledger_ = std::make_unique<Ledger>(ledger_);
   kicked_in_doubt_ = kNobody;
   while (whole_ledger_->applied() < store.last()) {
     const Entry entry = store.entry_at(whole_ledger_->applied() + 1);
     const Outcome outcome = whole_ledger_->apply(entry);
-    if (entry.kind == EntryKind::kInviteCode) holds_earlier_code |= own_code == entry.secret;
+    if (entry.kind == EntryKind::kInviteCode) {
+      holds_earlier_code |= own_code == entry.secret;
+      if (context.config.invite_code == entry.secret) kicked_in_doubt_ = kNobody;
+    }
     if (entry.kind == EntryKind::kKick || entry.kind == EntryKind::kReplaceInvite)
       kicked_in_doubt_ = holds_earlier_code ? outcome.subject : kNobody;
   }

@@ -253,7 +253,8 @@ Membership open_membership(const CallOptions& options, const Address& bound) {
                     .uplink_kbps = options.uplink_kbps,
                     .max_children = options.max_children,
                     .wall_clock = unix_time(),
-                    .earlier_mappings = read_mappings(folder.path())};
+                    .earlier_mappings = read_mappings(folder.path()),
+                    .folders_code = profile.invite.code};
   return {std::move(folder), std::move(stored), std::move(switch_file), std::move(profile),
           std::move(invite), std::move(config), std::move(warnings),    given};
 }

@@ -74,7 +74,7 @@ void Cast::start(Seat seat) {
   }
   PeerConfig config = plan_.config(seat, actor.plan, actor.runs++);
   config.wall_clock = agenda_.now().time_since_epoch();
-  config.invite_code = invite_code_;
+  config.invite_code = config.folders_code = invite_code_;
   config.rendezvous = Network::rendezvous_addresses();
   config.local_addresses = {network_.socket_address(seat)};
   actor.presence = Presence::kRunning;
