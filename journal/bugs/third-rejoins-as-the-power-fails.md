@@ -1,6 +1,6 @@
 # An intact folder passes for an old one if the power fails as its member rejoins
 
-**Open.** It costs availability. No event is lost or wrong.
+It cost availability. No event was lost or wrong.
 
 **Found** by `RandomFaults.BreakNoPromiseAndEndInOneHistory` on fresh seeds, and then shown in a story.
 
@@ -13,15 +13,20 @@ to join. But a rejoin, [unlike a seat](seated-before-its-folder-names-it.md), do
 The power was cut at each 10 ms of the first 3 s after the restart, with round trips of 40 ms. The call waited after 3 cuts of 301: exactly those at which the host's log named the third,
 and the third's folder did not yet name its run. With no folder lost it went on after all 301. The window lasts until the third has heard the host and written, so a lossy path or a slow disk widens it.
 
-**Fixes weighed.** None has been built.
+**Fix.** The rejoin of a voter of three waits until the council neither seats its earlier run nor names it as the third. The host names a third again only for a recruit whose folder names its run.
+No rule of elections changes. A run that knocks only through others is unknown to the seating, so its knock has the earlier run's seat taken, or it would wait 30 s.
+
+**Cost.** Such a rejoin comes about one commit and one knock later.
+
+**Not taken.**
 
 | way | against it |
 | --- | --- |
 | Do not ask whether a third's folder names a run | The change to two seats may be uncommitted, and the two guests may have gone on among three. [Two second devices](two-second-devices.md) could then elect a host that lacks events |
 | Log a rejoin only once the folder names the run | A member whose disk is full could not return |
-| Count on the run that last had the seat, where the third had one | The likeliest. Neither the council's entry nor a snapshot keeps that run, so both formats would change, and the rule needs checking in `models/resuming.pml` |
+| Count on the run that last had the seat, where the third had one | Neither the council's entry nor a snapshot keeps that run, so both formats would change, and the rule needs checking in `models/resuming.pml` |
 
-**Test.** `KnownIssue.ThreeOutliveOneLostFolderThoughThePowerFailedAsAnotherRejoined` in `tests/log/known_waits_test.cpp`.
+**Test.** `Rejoin` in `tests/log/rejoins_test.cpp`.
 
 **A wait that looks alike, and is right.** Three of the seven seeds that were traced end otherwise. The host of two resumed and began a history, another member followed it, and the host's whole
 machine was then put back to before that history. The host may have gone on alone in it, so the pair waits for its folder, and goes on once that is back. The test allows for this wait,

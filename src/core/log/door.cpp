@@ -33,8 +33,9 @@ bool Door::any_uncommitted(EntryKind kind) const {
 
 std::optional<TurnedAway> Door::on_knock(const Contact& from, const Knock& knock) {
   const Seat run{from.id, from.boot};
-  if (Progress* member = replication_.find(from.id); member && member->run == run)
-    member->due = member->knocked_at = replica_.now();
+  Progress* member = replication_.find(from.id);
+  const bool is_known_run = member && member->run == run;
+  if (is_known_run) member->due = member->knocked_at = replica_.now();
   const Account* account = replica_.ledger().account(from.id);
   // A run that was dropped may have missed its own last join.
   const bool same_run = account && account->boot == from.boot;
@@ -57,8 +58,10 @@ std::optional<TurnedAway> Door::on_knock(const Contact& from, const Knock& knock
   // A join is judged again where it is applied, so it need not wait for the ledger to catch up.
   if (verdict == Verdict::kAccepted) {
     note_last_holder(join);
-    if (has_room() && (!takes_place_of_live_run(join) || relieve_(from.id)))
-      replication_.append(join);
+    const bool as_third = would_count_as_third(run);
+    // Seating knows nothing of a run that only knocks through others.
+    const bool relieves = takes_place_of_live_run(join) || (as_third && !is_known_run);
+    if (has_room() && (!relieves || relieve_(from.id)) && !as_third) replication_.append(join);
     return std::nullopt;
   }
   // Nor does a hint wait, but a refusal is final.
@@ -117,6 +120,14 @@ bool Door::must_wait(const Entry& join) const {
   };
   return replica_.any_uncommitted(bears_on_it) ||
          (!account && replica_.ledger().invite_code() == kDoorShut);
+}
+
+// The folder of a third must name its last run to join, and may not name this one yet. Seating soon
+// ends that, since it takes an earlier run's seat and names a third only in passing.
+bool Door::would_count_as_third(const Seat& run) const {
+  const Council& council = replica_.store.council();
+  const Seat* seat = seat_of(council, run.member);
+  return replica_.store.third() == run.member || (council.size() == 3 && seat && *seat != run);
 }
 
 // That run stops when the join is committed, which must not cost the call a voter or its host.

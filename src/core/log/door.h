@@ -37,6 +37,7 @@ class Door {
  private:
   bool readmits(Entry join, const Knock& knock);
   bool must_wait(const Entry& join) const;
+  bool would_count_as_third(const Seat& run) const;
   bool takes_place_of_live_run(const Entry& join) const;
   Verdict judge(const Entry& join, const Knock& knock) const;
   Verdict judge_name(const Entry& join) const;

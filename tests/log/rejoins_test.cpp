@@ -1,8 +1,8 @@
-#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
 
 #include "log/call.h"
 
-// Open bugs. Each test fails once its bug is mended.
+// A voter of three restarts, and the council names it as its third for a moment.
 namespace lanternhall::log_test {
 namespace {
 
@@ -13,9 +13,8 @@ bool holds_rejoin(const control::Store& log, control::Position after) {
   return false;
 }
 
-// The third's folder is intact, but does not name the run that was rejoining, and so passes for a
-// second old one.
-TEST(KnownIssue, ThreeOutliveOneLostFolderThoughThePowerFailedAsAnotherRejoined) {
+// The third's folder is intact, and must not pass for a second old one.
+TEST(Rejoin, ThreeOutliveOneLostFolderThoughThePowerFailedAsAnotherRejoined) {
   Call call;
   call.gather(3);
   Node& host = call[0];
@@ -33,11 +32,23 @@ TEST(KnownIssue, ThreeOutliveOneLostFolderThoughThePowerFailedAsAnotherRejoined)
   for (const auto& node : call.nodes()) node->start();
   const bool goes_on = call.converges(2min);
 
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(goes_on), "goes_on");
+  EXPECT_TRUE(goes_on);
   guest.kill();
   guest.disk = lost;
   guest.start();
   EXPECT_TRUE(call.converges(2min)) << call.describe();
+}
+
+TEST(Rejoin, OfAVoterThatKnocksOnlyThroughAnotherDoesNotWaitForItsSeatToLapse) {
+  Call call;
+  call.gather(3);
+  Node& host = call[0];
+  Node& third = call[2];
+  const control::Position before = host.stored().last();
+  call.lose([&](const Datagram& sent) { return &sent.from != &call[1] && &sent.to != &call[1]; });
+  third.start();
+
+  EXPECT_TRUE(call.run_until([&] { return holds_rejoin(host.stored(), before); }, 10s));
 }
 
 }  // namespace
