@@ -45,3 +45,9 @@ A scenario now ends a leaver's process after 22 s, not 5.
 
 The word first had a byte of its own in each heartbeat. That moved the timings of `sudden-caps.toml` enough for its one tested call to show the known overbooking under a cap on every uplink, which 8 of 100 seeds
 showed with the byte and 7 before. It now shares a byte, which mends nothing there.
+
+**Still open.** With writes of 1 s and round trips of 730 ms, five who leave 0.9 s apart can strand the sixth. It takes six changes of seats and two elections, of 1.7 to 4.7 s each. The last leaver's 20 s
+run out less than a second before it would have stored the loss of its seat. The expected failure is `KnownIssue.FiveWhoLeaveOnSlowDisksAndLongPathsLeaveTheSixthAHost`.
+
+We had a leaving host seat whoever stays before it unseats anyone. That story then passed, but of 180 such stories with writes of 1 s, four stranded the last member where one had. It was undone. The order does not change the number of steps,
+so a disk that is a little slower beats any order. Only a leave with no limit would do.

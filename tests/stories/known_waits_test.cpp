@@ -6,23 +6,6 @@
 namespace lanternhall::story {
 namespace {
 
-// The leaver's seat goes before the fourth has one, and a council of two needs both disks.
-TEST(KnownIssue, ACallOfFourOutlivesItsHostsHungDiskThoughAVoterLeaves) {
-  Story call({.video_kbps = 0});
-  call.join_all({"ada", "bo", "cy", "di"});
-  call.run_for(5s);
-  Names guests = call.voters();
-  std::erase(guests, "ada");
-  ASSERT_THAT(guests, testing::SizeIs(2));
-  call.hang_disk("ada");
-  call.run_for(1s);
-  call.leave(guests[0]);
-  call.run_for(3s);
-  const Answer answer = call.await(call.chat(guests[1], "anyone?"), 40s);
-
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answer, Answer::kAcked), "answer");
-}
-
 // Their seats take longer to change hands than a leave may last.
 TEST(KnownIssue, FiveWhoLeaveOnSlowDisksAndLongPathsLeaveTheSixthAHost) {
   Story call({.video_kbps = 0, .fsync_ms = 1000});

@@ -36,5 +36,22 @@ TEST(UnsettledCouncil, AChangeThatNobodyHeardOfDoesNotBlockTheCommittedMajority)
   EXPECT_THAT(call.chats("bo"), testing::ElementsAre("bo misses this"));
 }
 
+// The fourth must have a seat before the leaver's goes, since a council of two needs both disks.
+TEST(HungDisk, ACallOfFourOutlivesItsHostsHungDiskThoughAVoterLeaves) {
+  Story call({.video_kbps = 0});
+  call.join_all({"ada", "bo", "cy", "di"});
+  call.run_for(5s);
+  Names guests = call.voters();
+  std::erase(guests, "ada");
+  ASSERT_THAT(guests, testing::SizeIs(2));
+  call.hang_disk("ada");
+  call.run_for(1s);
+  call.leave(guests[0]);
+  call.run_for(3s);
+  const Answer answer = call.await(call.chat(guests[1], "anyone?"), 40s);
+
+  EXPECT_EQ(answer, Answer::kAcked);
+}
+
 }  // namespace
 }  // namespace lanternhall::story

@@ -209,6 +209,7 @@ bool Seating::step_toward(const MemberList& plan) {
       return !answering(*voter) || voter->fitness == Fitness::kCannotWrite ||
              (!willing(*voter) && plan.size() == 1);
     };
+    if (over && holds_seat_for_recruit(seat, plan)) continue;
     if (over || (council.size() == 2 && useless())) {
       if (remove(seat.member)) return true;
       stuck = true;
@@ -238,6 +239,20 @@ bool Seating::step_toward(const MemberList& plan) {
   if (stuck || replica_.store.third() == kNobody) return stuck || vacancy;
   change_to(council);
   return true;
+}
+
+// A council of two needs both disks, and one that is idle may have hung unnoticed. So one of three
+// who must go, but still serves, waits for a member who can take its place. A host that leaves has
+// no time for that.
+bool Seating::holds_seat_for_recruit(const Seat& seat, const MemberList& plan) const {
+  const Council& council = replica_.store.council();
+  const Progress* voter = replication_.find(seat.member);
+  const auto is_recruit = [&](MemberId id) {
+    return !seat_of(council, id) && fit(*replication_.find(id));
+  };
+  if (council.size() != 3 || replica_.attendance.is_leaving()) return false;
+  return voter && voter->run == seat && prompt(*voter) && voter->fitness != Fitness::kCannotWrite &&
+         std::ranges::any_of(plan, is_recruit);
 }
 
 // Whether a majority of the council can write, and has answered so lately that it could commit an

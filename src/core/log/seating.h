@@ -61,6 +61,7 @@ class Seating {
   bool ready_to_vote(const Progress& member) const;
   void review();
   bool step_toward(const MemberList& plan);
+  bool holds_seat_for_recruit(const Seat& seat, const MemberList& plan) const;
   bool responsive(const Council& council) const;
   bool has_stored(const Council& council, Position position) const;
   void undo();
