@@ -43,5 +43,25 @@ TEST_P(WokenHost, CallsNoNewerLogAForkForWhatLayInItsSocket) {
 // From the lid's opening to the start of the last leaver.
 INSTANTIATE_TEST_SUITE_P(Milliseconds, WokenHost, testing::Values(0, 100, 300));
 
+TEST_P(WokenHost, RefusesNobodyANameThatWasFreedWhileItSlept) {
+  World call;
+  call.gather(4);
+  call[0].asleep = true;
+  ASSERT_TRUE(call[1].is_acked(call[1].chat("we go on"), 1min));
+  call[3].leave();
+  call.run_for(40s);
+  call[2].leave();
+  call[1].leave();
+  Device& newcomer = call.add(call[3].name);
+  newcomer.start();
+  call.run_for(3s + GetParam() * 1ms);
+
+  call[0].asleep = false;
+  call.run_for(5s);
+  EXPECT_EQ(newcomer.turned_away, "");
+  call[1].start();
+  EXPECT_TRUE(newcomer.connects(30s));
+}
+
 }  // namespace
 }  // namespace lanternhall::access

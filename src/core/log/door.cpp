@@ -50,9 +50,6 @@ std::optional<TurnedAway> Door::on_knock(const Contact& from, const Knock& knock
   // A second device knocks before it can compare histories, and would end the first in vain.
   if (verdict == Verdict::kAccepted && takes_place_of_live_run(join) &&
       knock.log.end > replica_.store.lineage().kept_of(knock.log.written_in)) {
-    // A leader that has slept may itself be behind, and that run long gone.
-    const Time lately = replica_.now() - kPatience - replica_.slowest_round_trip();
-    if (replication_.confirmed_at() < lately) return std::nullopt;
     verdict = Verdict::kForked;
   }
   // A join is judged again where it is applied, so it need not wait for the ledger to catch up.
@@ -67,6 +64,9 @@ std::optional<TurnedAway> Door::on_knock(const Contact& from, const Knock& knock
   // Nor does a hint wait, but a refusal is final.
   if (verdict == Verdict::kStaleIncarnation) return newest_run_for(replica_.ledger(), run);
   if (verdict == Verdict::kOutOfTurn || !has_room() || !replication_.established())
+    return std::nullopt;
+  // A leader that has slept may have been replaced, and would judge by an old ledger.
+  if (replication_.confirmed_at() < replica_.now() - kPatience - replica_.slowest_round_trip())
     return std::nullopt;
   // Nobody else may be able to lead, and so to drop the leader's earlier run.
   if (account && verdict == Verdict::kOtherName && run == replica_.seat()) {
