@@ -44,6 +44,23 @@ TEST_F(TransferAnswer, ForThePresentHostNeedsTheRightToo) {
   EXPECT_EQ(call.host(), "ada");
 }
 
+TEST_F(TransferAnswer, ReachesAnAskerThatHasOnlyTheTreeToTheHost) {
+  call.place("di", "ada");
+  call.place("eli", "di");
+  call.place("mod", "eli");
+  for (const char* host : {"ada", "bo"}) {
+    call.lose(tree::TransferAsk{}).from("mod").to(host);
+    call.lose(tree::TransferRefusal{}).from(host).to("mod");
+  }
+  call.lose(tree::TransferAsk{}).from("eli").to("ada");
+  call.lose(tree::TransferRefusal{}).from("ada").to("eli");
+
+  EXPECT_EQ(call.await(call.transfer_host("eli", "bo")), Answer::kRefused);
+  EXPECT_EQ(call.host(), "ada");
+  EXPECT_EQ(call.await(call.transfer_host("mod", "bo")), Answer::kAcked);
+  EXPECT_EQ(call.host(), "bo");
+}
+
 class MissedTransfer : public TransferAnswer, public testing::WithParamInterface<const char*> {};
 
 TEST_P(MissedTransfer, IsAcknowledgedThoughTheRoleHasComeBackSince) {

@@ -354,12 +354,22 @@ struct Dismiss {
   }
 };
 
+// The way of an ask that goes up the tree, which its refusal takes back.
+struct Detour {
+  control::Seat asker;
+  ShortList<MemberId, 17> way;  // those who have had it, and so at last the host
+  static void fields(auto& self, auto& codec) { codec(self.asker, self.way); }
+};
+
 // Only the host of its tenure starts a transfer for it, so a late copy can start nothing.
 struct TransferAsk {
   control::Tenure tenure;
   uint64_t number = 0;
   MemberId to = kNobody;
-  static void fields(auto& self, auto& codec) { codec(self.tenure, self.number, self.to); }
+  std::optional<Detour> detour;
+  static void fields(auto& self, auto& codec) {
+    codec(self.tenure, self.number, self.to, self.detour);
+  }
 };
 
 enum class TransferFailure : uint8_t {
@@ -378,8 +388,9 @@ struct TransferRefusal {
   uint64_t number = 0;
   TransferFailure why = TransferFailure::kBusy;
   control::Position as_of = 0;
+  std::optional<Detour> detour;
   static void fields(auto& self, auto& codec) {
-    codec(self.number, self.why, self.as_of);
+    codec(self.number, self.why, self.as_of, self.detour);
     codec.require(self.why <= TransferFailure::kTimedOut);
   }
 };

@@ -5,6 +5,9 @@
 namespace lanternhall::tree {
 namespace {
 
+// An ask that has no answer by then may have no straight way to the host, or the answer none back.
+constexpr Duration kDetourAfter = 2s;
+
 const char* explain(TransferFailure failure) {
   switch (failure) {
     case TransferFailure::kNotModerator:
@@ -40,11 +43,43 @@ void TransferRequest::begin(RequestId request, MemberId to) {
   if (log.host() == kNobody || log.incarnation() == 0) {
     return answer(request, "this peer has not joined yet");
   }
-  pending_ = Pending{request, {log.transfers().tenure(), ++asked_, to}, around_.now()};
+  pending_ = Pending{request,
+                     {log.transfers().tenure(), ++asked_, to},
+                     around_.now(),
+                     around_.now() + kDetourAfter};
+}
+
+void TransferRequest::on_ask(control::Seat from, TransferAsk ask) {
+  if (ask.detour) {
+    auto& way = ask.detour->way;
+    if (way.full() || way.contains(around_.self())) return;
+    way.push_back(around_.self());
+    if (!around_.log.hosting()) {
+      const MemberId parent = around_.context.place.parent;
+      return around_.send(parent != kNobody ? parent : around_.log.host(), ask);
+    }
+    from = ask.detour->asker;
+  }
+  std::optional<TransferRefusal> refusal = local_.consider(from, ask);
+  if (!refusal) return;
+  refusal->detour = ask.detour;
+  if (refusal->detour) return pass_down(*refusal);
+  around_.send(from.member, *refusal);
+}
+
+void TransferRequest::pass_down(const TransferRefusal& refusal) {
+  if (!refusal.detour) return;
+  const auto& [asker, way] = *refusal.detour;
+  const MemberId* own = std::ranges::find(way, around_.self());
+  if (own != way.end()) around_.send(own == way.begin() ? asker.member : *(own - 1), refusal);
 }
 
 // A host's first refusal is kept, since a busy log would stay ahead of each later one.
 void TransferRequest::on(MemberId from, const TransferRefusal& refusal) {
+  if (const auto& detour = refusal.detour) {
+    if (detour->asker != own_run() || detour->way.empty()) return pass_down(refusal);
+    from = detour->way[detour->way.size() - 1];
+  }
   if (!pending_ || from != around_.log.host() || refusal.number != pending_->ask.number) return;
   if (std::exchange(pending_->refused_by, from) != from ||
       refusal.as_of < pending_->refusal.as_of) {
@@ -65,10 +100,20 @@ void TransferRequest::tick() {
   } else if (around_.now() >= pending_->resend_at) {
     const MemberId host = log.host();
     pending_->resend_at = around_.now() + around_.answer_time(host);
-    if (host != around_.self()) return around_.send(host, ask);
-    const auto refusal = local_.consider({host, around_.transport.self().boot}, ask);
+    if (host != around_.self()) return send_ask(ask);
+    const auto refusal = local_.consider(own_run(), ask);
     if (refusal) on(host, *refusal);
   }
+}
+
+void TransferRequest::send_ask(TransferAsk ask) {
+  const MemberId host = around_.log.host();
+  const MemberId parent = around_.context.place.parent;
+  around_.send(host, ask);
+  if (!pending_ || around_.now() < pending_->detour_at || parent == kNobody || parent == host)
+    return;
+  ask.detour = Detour{.asker = own_run()};
+  around_.send(parent, ask);
 }
 
 void TransferRequest::shut_down() {

@@ -14,6 +14,8 @@ class TransferRequest {
   TransferRequest(Surroundings& around, Transfer& local) : around_(around), local_(local) {}
 
   void submit(const Request& request);
+  // Another member's, which this peer considers or passes on toward the host.
+  void on_ask(control::Seat from, TransferAsk ask);
   void on(MemberId from, const TransferRefusal& refusal);
   void tick();
   // Answers what is known by now.
@@ -24,11 +26,15 @@ class TransferRequest {
     RequestId id;
     TransferAsk ask;
     Time resend_at;
+    Time detour_at;
     MemberId refused_by = kNobody;
     TransferRefusal refusal;
   };
 
   void begin(RequestId request, MemberId to);
+  control::Seat own_run() const { return {around_.self(), around_.transport.self().boot}; }
+  void send_ask(TransferAsk ask);
+  void pass_down(const TransferRefusal& refusal);
   void answer(RequestId request, const char* failure);
 
   Surroundings& around_;

@@ -91,9 +91,7 @@ void Tree::on_message(const Contact& from, Reader& body) {
     seeker_.on_rival_known();
     around_.run_soon();
   } else if (const auto* ask = std::get_if<TransferAsk>(&*message)) {
-    if (const auto refusal = transfer_.consider({sender, from.boot}, *ask)) {
-      around_.send(sender, *refusal);
-    }
+    transfer_request_.on_ask({sender, from.boot}, *ask);
   }
 }
 
