@@ -17,3 +17,7 @@ while the core took it to be there still, so no replay had anything to give. The
 **Test.** `test_it_has_its_file_though_it_overtook_its_presenters_earlier_leave`, in both forms, each of which failed before.
 
 **Cost.** Such a file is missing for up to about 1.5 s. A screen that has no name yet when `showing` changes is repeated once more.
+
+**A third form** was found by independent testing of that fix. If the screen was still moving at the leave, its next frame made a player that knew no codec, wrote no file and was not asked for.
+Now a shown screen is replayed while its player knows no codec, and after a second of that, a screen's or a camera's encoder is asked once for a keyframe.
+The test is `test_so_has_one_that_was_still_moving_at_that_leave`, which failed before. None shows the camera's form. An encoder with an unknown codec gets one more request from each such viewer.

@@ -1,5 +1,6 @@
 """A shared screen that does not change, from an encoder that ignores requests."""
 
+import itertools
 import re
 import resource
 import socket
@@ -340,6 +341,38 @@ def test_it_has_its_file_though_it_overtook_its_presenters_earlier_leave(
         wait_until((call.folder / f"{viewer.name}-sdp/bo.screen.sdp").exists, "the screen's file")
         with lecture.open_player(viewer) as player:
             assert player.recv(1500)[12:] == slide[0][12:]
+
+
+def test_so_has_one_that_was_still_moving_at_that_leave(
+        call: Call, network: ImpairedNetwork) -> None:
+    lecture = Lecture(call)
+    others = [lecture.ada, *call.gather(4)]
+    viewers = [call.add(name, sdp_dir=call.folder / f"{name}-sdp") for name in ("x", "y", "z")]
+    call.settle()
+    for viewer in viewers:
+        viewer.pause()
+    for line in [others[n % 5].request("chat", text="x" * 800) for n in range(550)]:
+        line.acked()
+    lecture.bo.stop()
+    lecture.bo.run.process.wait()
+    call.restart(lecture.bo)
+    call.settle([*others, lecture.bo])
+    network.impair(delay_ms=80)
+    for viewer in viewers:
+        viewer.resume()
+    numbers = itertools.count()
+
+    def move_until_the_return() -> bool:
+        back = all(sum(join["from"] == "bo" for join in one.events("applied", kind="join")) == 2
+                   for one in viewers)
+        number = next(numbers)
+        lecture.send(frame(number, VP8_DELTA if number else VP8_KEYFRAME))
+        time.sleep(0.1)
+        return back
+
+    wait_until(move_until_the_return, "the presenter's return")
+    for viewer in viewers:
+        wait_until((call.folder / f"{viewer.name}-sdp/bo.screen.sdp").exists, "the screen's file")
 
 
 @pytest.mark.parametrize("stall_s", [0.1, 1])

@@ -83,16 +83,25 @@ void SdpPlayers::report_to_all() {
     describe(key, player);
     if (player.ports) report(key, player);
   }
-  ask_for_missing_screens();
+  ask_for_missing_pictures();
 }
 
 // Media may overtake the log, and be forgotten at a leave that is older, or be dropped for want of
-// a name. A screen that stands still sends nothing more by itself.
-void SdpPlayers::ask_for_missing_screens() {
+// a name. Only a keyframe tells the codec again, and an encoder need not send one by itself.
+void SdpPlayers::ask_for_missing_pictures() {
   for (const Showing::Tile& tile : showing_.tiles) {
-    if (tile.track == VideoTrack::kScreen && !players_.contains({tile.name, tile.track})) {
-      replay_screen_(tile.name);
+    const auto found = players_.find({tile.name, tile.track});
+    if (found != players_.end()) {
+      Player& player = found->second;
+      const std::optional<rtp::Stream> video = player.tracks[index_of(MediaKind::kVideo)].stream();
+      if (video && video->codec != rtp::Codec::kUnknown) continue;
+      // Only once, since the codec may be one that no keyframe would tell.
+      player.unknown_since = std::min(player.unknown_since, loop_.now());
+      if (loop_.now() - player.unknown_since >= kReportInterval &&
+          !std::exchange(player.asked, true))
+        ask_keyframe_(tile.name);
     }
+    if (tile.track == VideoTrack::kScreen) replay_screen_(tile.name);
   }
 }
 

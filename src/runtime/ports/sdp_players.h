@@ -50,6 +50,8 @@ class SdpPlayers {
     Time began = kNever;
     Time filmed = kLongAgo;
     Time reported = kLongAgo;
+    Time unknown_since = kNever;  // shown, with no codec
+    bool asked = false;           // for a keyframe to tell it
     // The inode of a screen's player's socket, as last seen and as last sent the picture.
     uint64_t socket_seen = 0;
     uint64_t socket_served = 0;
@@ -61,7 +63,7 @@ class SdpPlayers {
   void withdraw(Player& player);
   void report(const Key& key, Player& player);
   void report_to_all();
-  void ask_for_missing_screens();
+  void ask_for_missing_pictures();
   void look_for_players();
   bool has_screen() const;
   void keep_players_waiting(const BoundSockets& sockets);
