@@ -1,0 +1,13 @@
+# Newcomers named the host by its former name
+
+**Found by** an independent check of a record of real calls, which demands one host in a term.
+
+**How it showed.** A guest returns under a new name, and later hosts. Each newcomer printed `host` with the former name, which was another member's by then, and never corrected it.
+
+**Cause.** A newcomer reported the host as soon as it had been admitted, and took the name from a ledger that was still going through the log.
+
+**Fix.** It reports the host once it has applied its own join, as it does the invite and the moderators.
+
+**Test.** `Newcomer.NamesTheHostByItsPresentName`, which failed before. Its first version passed without the fix, with 80 kB of chat after the guest's leave in place of 12 kB before it.
+
+**Cost.** A newcomer's first `host` comes after the log's earlier events.
