@@ -8,6 +8,7 @@ namespace lanternhall::control {
 namespace {
 
 constexpr Position kMostUncommitted = 1024;
+constexpr size_t kMostRefusalsKept = 256;
 constexpr Duration kSweepInterval = 1s;
 
 }  // namespace
@@ -33,6 +34,9 @@ bool Door::any_uncommitted(EntryKind kind) const {
 
 std::optional<TurnedAway> Door::on_knock(const Contact& from, const Knock& knock) {
   const Seat run{from.id, from.boot};
+  for (const auto& [refused, why] : refused_) {
+    if (refused == run) return TurnedAway{why};
+  }
   Progress* member = replication_.find(from.id);
   const bool is_known_run = member && member->run == run;
   if (is_known_run) member->due = member->knocked_at = replica_.now();
@@ -76,6 +80,8 @@ std::optional<TurnedAway> Door::on_knock(const Contact& from, const Knock& knock
       return std::nullopt;
     }
   }
+  if (refused_.size() == kMostRefusalsKept) refused_.pop_front();
+  refused_.emplace_back(run, verdict);
   return TurnedAway{verdict};
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 
 #include "core/log/chair.h"
@@ -51,6 +52,8 @@ class Door {
   Replication& replication_;
   Relieve relieve_;
   Chair chair_;
+  // A run stops at its first refusal, so a later knock of it that is on its way must not get in.
+  std::deque<std::pair<Seat, Verdict>> refused_;
   Time next_sweep_ = kLongAgo;
 };
 

@@ -1,0 +1,51 @@
+// What a newcomer is told agrees with the log, though names change hands as it comes.
+
+#include "access/devices.h"
+
+namespace lanternhall::access {
+namespace {
+
+// The parameter is how long after the namesake has started the name's holder leaves, in ms.
+class Namesake : public testing::TestWithParam<int> {};
+
+TEST_P(Namesake, ThatWasRefusedIsNotLetInByARepeatOfItsKnock) {
+  World call;
+  call.gather(5);
+  Device& holder = call.join("sam");
+  call.one_way = 100ms;
+  call.run_for(2s);
+  Device& namesake = call.add("sam");
+  namesake.start();
+  call.run_for(GetParam() * 1ms);
+  holder.leave();
+  call.run_for(5s);
+
+  EXPECT_EQ(std::ranges::count(call[0].members(), "sam"), namesake.turned_away.empty() ? 1 : 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Milliseconds, Namesake, testing::Range(0, 1000, 100));
+
+TEST(Newcomer, NamesTheHostByItsPresentName) {
+  World call;
+  call.gather(3);
+  Device& guest = call.join("bo");
+  for (int line = 0; line < 15; ++line)
+    ASSERT_TRUE(guest.is_acked(guest.chat(std::to_string(line) + std::string(800, 'x'))));
+  guest.leave();
+  guest.name = "robert";
+  guest.start();
+  ASSERT_TRUE(guest.connects());
+  call.run_for(2s);
+  ASSERT_TRUE(call[0].is_acked(call[0].request(RequestKind::kTransferHost, "robert")));
+
+  const Device& newcomer = call.join("newcomer");
+  call.run_for(5s);
+  std::vector<std::string> hosts;
+  for (const Event& event : newcomer.events) {
+    if (const auto* host = std::get_if<HostChanged>(&event)) hosts.push_back(host->name);
+  }
+  EXPECT_THAT(hosts, testing::ElementsAre("robert"));
+}
+
+}  // namespace
+}  // namespace lanternhall::access
