@@ -7,6 +7,7 @@ namespace lanternhall::tree {
 namespace {
 
 constexpr Duration kObstacleWait = 3s;
+constexpr Duration kMapCatchesUpIn = 500ms;
 constexpr const char* kBelowUs = "the new parent is below this peer in the tree";
 
 const char* explain(AbortReason reason, const Refusal* refusal) {
@@ -51,7 +52,8 @@ void MoveRequest::tick() {
   if (const auto named = name_wait_.take()) {
     requested_ = {named->id, named->member, around_.now() + kObstacleWait};
   }
-  if (requested_ && !requested_->begun) start_requested();
+  if (!requested_ || requested_->begun) return;
+  if (!requested_->gave_way || around_.now() >= requested_->give_up_at) start_requested();
 }
 
 void MoveRequest::shut_down() {
@@ -62,6 +64,7 @@ void MoveRequest::shut_down() {
 // Of two that ask for each other, one must give way.
 bool MoveRequest::would_be_crossed_by(MemberId member) const {
   if (!requested_ || requested_->named == kNobody) return false;
+  if (requested_->gave_way && !requested_->begun) return false;
   if (member == requested_->named) return !requested_->begun || around_.self() < member;
   const TreeMap map = survey_.map();
   return map.within(map.index_of(requested_->named), map.index_of(member));
@@ -103,7 +106,15 @@ void MoveRequest::on_swapped(const Attempt& attempt) {
 }
 
 void MoveRequest::on_aborted(const Attempt& attempt, AbortReason reason, const Refusal* refusal) {
-  if (attempt.planned() && begun()) answer(explain(reason, refusal));
+  if (!attempt.planned() || !begun()) return;
+  // The new parent's map may be a move behind, too. At the commit it is that parent who has moved.
+  if (refusal != nullptr && refusal->reason == RefusalReason::kAncestor &&
+      attempt.phase != Attempt::Phase::kCommitting && !std::exchange(requested_->gave_way, true)) {
+    requested_->begun = false;
+    requested_->give_up_at = around_.now() + kMapCatchesUpIn;
+    return;
+  }
+  answer(explain(reason, refusal));
 }
 
 }  // namespace lanternhall::tree

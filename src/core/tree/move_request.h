@@ -28,6 +28,7 @@ class MoveRequest {
     MemberId named;  // kNobody for the best other parent
     Time give_up_at;
     bool begun = false;
+    bool gave_way = false;  // it is tried once more, at `give_up_at`
   };
 
   void start_requested();
