@@ -8,6 +8,8 @@
 
 **Fix.** The first that answers holds it. Those before it are still tried.
 
-**Test.** `Holders.IncludeTheFirstOfTheListThatAnswers` failed with one dead server and with two.
+An independent test of that found a second hole: this server had only the slow refresh, so after its restart such a newcomer waited up to 13 s. The first anchor now refreshes it at the quick rate.
 
-**Cost.** While the first of four or more servers is down, the second takes the slow refresh of every call.
+**Test.** `Holders.IncludeTheFirstOfTheListThatAnswers` failed with one dead server and with two, and on the rate with none.
+
+**Cost.** With three servers, a third of calls send the first one a request more every 3.2 s: by reckoning, 3,300 more a second for 40,000 calls. While it is down, the second takes its part.

@@ -17,32 +17,43 @@ struct NoDriver final : Driver {
   void notify(const Event& /*event*/) override {}
 };
 
+// The longest that an anchor leaves a server unasked, once it knows that those before it are dead.
+Duration refresh_interval(uint16_t watched, const CallId& call, size_t rank) {
+  NoDriver driver;
+  Context context{{.suite = &cheap_suite()}, driver, Time(1h), Random(1)};
+  for (uint16_t port = 0; port < kServers; ++port)
+    context.config.rendezvous.push_back(Address::v4(0x01010101, port));
+  RendezvousClient client(context, call, {});
+  client.set_role({.anchor = true, .rank = rank});
+
+  Time asked_at = context.now;
+  Duration longest{};
+  for (const Time end = context.now + 3min; context.now < end; context.now += 10ms) {
+    if (context.now > end - 1min) longest = std::max(longest, context.now - asked_at);
+    while (const auto errand = client.poll()) {
+      const uint16_t server = errand->server.port;
+      if (server < watched) continue;
+      rendezvous::Reply reply;
+      reply.serial = errand->request.serial;
+      reply.proven = true;
+      client.on_reply(server, reply);
+      if (server == watched) asked_at = context.now;
+    }
+  }
+  return longest;
+}
+
 // The parameter is how many at the head of the list are dead. An earlier invite names one more.
 class Holders : public testing::TestWithParam<uint16_t> {};
 
 TEST_P(Holders, IncludeTheFirstOfTheListThatAnswers) {
-  const uint16_t dead = GetParam();
-  for (uint8_t first = 0; first < kServers; ++first) {
-    NoDriver driver;
-    Context context{{.suite = &cheap_suite()}, driver, Time(1h), Random(1)};
-    for (uint16_t port = 0; port < kServers; ++port)
-      context.config.rendezvous.push_back(Address::v4(0x01010101, port));
-    RendezvousClient client(context, CallId{first}, {});
-    client.set_role({.anchor = true});
-
-    Time held_at = kLongAgo;
-    for (const Time end = context.now + 2min; context.now < end; context.now += 10ms) {
-      while (const auto errand = client.poll()) {
-        const uint16_t server = errand->server.port;
-        if (server < dead) continue;
-        rendezvous::Reply reply;
-        reply.serial = errand->request.serial;
-        reply.proven = true;
-        client.on_reply(server, reply);
-        if (server == dead) held_at = context.now;
-      }
-    }
-    EXPECT_GT(held_at, context.now - rendezvous::kAnchorLifetime) << "call " << int{first};
+  for (uint8_t call = 0; call < kServers; ++call) {
+    SCOPED_TRACE(int{call});
+    const Duration first = refresh_interval(GetParam(), {call}, 0);
+    const Duration second = refresh_interval(GetParam(), {call}, 1);
+    EXPECT_LT(std::max(first, second), rendezvous::kAnchorLifetime);
+    // So that it refills as quickly as the others after a restart.
+    EXPECT_LE(std::min(first, second), 4s);
   }
 }
 

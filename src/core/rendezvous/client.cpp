@@ -138,14 +138,16 @@ void RendezvousClient::plan() {
     Server& server = servers_[position];
     bool& held = family_held[is_ipv4(context_->config.rendezvous[position]) ? 0 : 1];
     // Members' lists differ once servers have been added, and every invite has the same head.
-    if (!widely && holders >= kHolders && held && position > first_working) continue;
+    const bool has_holders = holders >= kHolders && held;
+    if (!widely && has_holders && position > first_working) continue;
     held |= !server.failing();
     // One that fails does not hold up the rest, so places change as servers go and return.
     const size_t place = server.failing() || working <= role_.rank ? i : holders;
     holders += !server.failing();
     // While a server fails its own anchor may be dead, or its one request lost, so both try it.
     const bool own = server.failing() ? place < kHolders : place == role_.rank;
-    const bool quick = wants_address_ || (own && role_.rank < kHolders);
+    const bool serves_earlier_invites = has_holders && position == first_working && role_.rank == 0;
+    const bool quick = wants_address_ || (own && role_.rank < kHolders) || serves_earlier_invites;
     const Time due =
         std::max(std::min(server.due, quick ? server.quick_due : kNever), context_->now);
     if (due < deadline_) {
