@@ -9,6 +9,11 @@ It counted as dropped, so its name stayed taken.
 
 **Fix.** The joiner remembers that it has knocked so, and such a newcomer leaves as one does that has met someone.
 
+**What that broke.** The newcomer went on knocking for its 2.5 s. An independent test showed that a host which came back just then admitted it, too late for the leave: 1 to 3 calls in 16.
+So a newcomer that leaves now knocks no more (`ANewcomerWhoseKnocksWereLostKnocksNoMore`, which failed before).
+
+**Left.** By reading, a former member that has a log still knocks as it leaves, since its seat may be needed, and can be admitted that late.
+
 **Test.** `LeavingAsItArrives` leaves at 14 moments on four lines. It failed on the two slowest.
 
 **Wrong guess.** The first version of that test lengthened the path between members, and passed without the fix: the rendezvous stayed near, so the greeting went out before 500 ms. It takes a slow line at the newcomer.

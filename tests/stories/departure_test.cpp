@@ -141,6 +141,25 @@ TEST_P(LeavingAsItArrives, LeavesNoJoinWithoutALeave) {
 
 INSTANTIATE_TEST_SUITE_P(NearAndFar, LeavingAsItArrives, testing::Values(50., 130., 200., 300.));
 
+TEST(Leaving, ANewcomerWhoseKnocksWereLostKnocksNoMore) {
+  for (Duration heals_after = 500ms; heals_after < 2500ms; heals_after += 100ms) {
+    SCOPED_TRACE(heals_after / 1ms);
+    Story call({.video_kbps = 0, .rtt_same_region_ms = 300});
+    call.join("ada");
+    call.run_for(2s);
+    call.arrive("bo");
+    call.partition({"ada"});
+    call.run_for(1500ms);
+    call.leave("bo");
+    call.run_for(heals_after);
+    call.heal();
+    call.run_for(5s);
+
+    EXPECT_EQ(call.stats("ada").members.size(), 1U);
+    EXPECT_FALSE(saw_leave(call, "ada", "bo"));
+  }
+}
+
 class FarHost : public testing::TestWithParam<std::pair<double, double>> {};
 
 TEST_P(FarHost, OfTwoLeavesItsGuestACallThatWorks) {

@@ -47,11 +47,18 @@ Knock Joiner::knock() const {
   return knock;
 }
 
+// A newcomer that leaves waits only for what its earlier knocks may bring. A later one could be
+// admitted with no time left for the leave.
+bool Joiner::has_turned_back() const {
+  return replica_.attendance.is_leaving() && !replica_.attendance.has_joined() &&
+         replica_.store.last() == 0;
+}
+
 bool Joiner::knock_ahead(MemberId stranger, bool is_listed, Message& message) {
   const MemberId leader = likely_leader();
   const bool may_lead = leader == kNobody ? is_listed : stranger == leader;
   const bool slow = replica_.now() - replica_.started >= kKnockAheadAfter;
-  if (replica_.attendance.has_joined() || !may_lead || !slow) return false;
+  if (replica_.attendance.has_joined() || !may_lead || !slow || has_turned_back()) return false;
   replica_.post.write(message, knock());
   has_knocked_ahead_ = true;
   return true;
@@ -83,7 +90,7 @@ void Joiner::on_directions(const Directions& directions) {
 }
 
 void Joiner::on_stale_incarnation(MemberId from, Position current) {
-  if (replica_.attendance.has_joined()) return;
+  if (replica_.attendance.has_joined() || has_turned_back()) return;
   if (std::exchange(stored_join_, 0) == 0 && current <= replaces_) return;
   replaces_ = current;
   replica_.post.send_urgently(from, knock());
@@ -115,6 +122,7 @@ Time Joiner::lost_since() const {
 }
 
 void Joiner::poll(Alarm& alarm) {
+  if (has_turned_back()) return;
   const Time now = replica_.now();
   const Account* account = replica_.ledger().account(replica_.id());
   if (account && !replica_.attendance.has_joined())

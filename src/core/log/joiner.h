@@ -34,6 +34,7 @@ class Joiner {
   bool has_knocked_ahead() const { return has_knocked_ahead_; }
 
  private:
+  bool has_turned_back() const;
   Time lost_since() const;
   MemberId likely_leader() const;
   void knock_around();
