@@ -6,8 +6,10 @@
 
 **Cause.** A newcomer reported the host as soon as it had been admitted, and took the name from a ledger that was still going through the log.
 
-**Fix.** It reports the host once it has applied its own join, as it does the invite and the moderators.
+**Fix.** It reports the host once its ledger has the join of the host's present run, or its own.
+
+**What failed.** Waiting for its own join alone. `LongLog.DoesNotFloodANarrowDownlink` then had a member that named no host for over 6 s, as it fetched 750 kB.
 
 **Test.** `Newcomer.NamesTheHostByItsPresentName`, which failed before. Its first version passed without the fix, with 80 kB of chat after the guest's leave in place of 12 kB before it.
 
-**Cost.** A newcomer's first `host` comes after the log's earlier events.
+**Cost.** Where the host has restarted, a member's first `host` comes after the events before that.

@@ -69,6 +69,8 @@ TEST_P(EarlierRunsSlide, NorAfterAPause) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Milliseconds, EarlierRunsSlide, testing::Range(50, 800, 50));
+// A packet's age goes no higher than a second.
+INSTANTIATE_TEST_SUITE_P(Seconds, EarlierRunsSlide, testing::Range(800, 2600, 200));
 
 }  // namespace
 }  // namespace lanternhall::story

@@ -215,8 +215,7 @@ void ControlLog::report_changes() {
     may_vote_ = !seat || *seat == replica_.seat();
     if (may_vote_) replica_.context.driver.trace({.kind = TraceKind::kMayVote});
   }
-  // Until then the ledger may have the host under a former name.
-  if (caught_up_ && reported_term_ != replica_.host.term())
+  if (reported_term_ != replica_.host.term() && knows_name_of(replica_.host.id()))
     report_host(replica_.host.id(), replica_.host.term());
   if (caught_up_ &&
       std::exchange(reported_revision_, replica_.revision.number()) != replica_.revision.number()) {

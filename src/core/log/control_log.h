@@ -109,6 +109,9 @@ class ControlLog {
   // may have been acknowledged all the same.
   bool silences(MemberId member) const;
   control::PastMutes::Mute last_mute(MemberId member) const { return mutes_.last_mute(member); }
+  Succession succession_of(MemberId member, uint32_t run) const {
+    return replica_.ledger().succession_of(member, run);
+  }
   // This run has obeyed each of its mutes up to that position. 0 while its join says as much.
   control::Position mutes_obeyed() const { return mutes_obeyed_; }
   // A time by which the last mute of this peer had ended, or kLongAgo.
@@ -206,6 +209,7 @@ class ControlLog {
   void act_on(control::Histories::Outcome outcome);
   void write_owed_transfer();
   void on_transfer_applied(const control::Entry& record);
+  bool knows_name_of(MemberId member) const;
   void report_host(MemberId member, Term term);
   void adopt_term(Term term);
   void step_down();

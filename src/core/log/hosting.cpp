@@ -125,6 +125,13 @@ void ControlLog::on_transfer_applied(const Entry& record) {
   report_host(record.targets[0], term);
 }
 
+// A ledger that is catching up may have a member under a former name. A run has only one.
+bool ControlLog::knows_name_of(MemberId member) const {
+  if (caught_up_) return true;
+  const Contact* run = replica_.transport.find(member);
+  return replica_.attendance.has_joined() && run && replica_.ledger().present({member, run->boot});
+}
+
 void ControlLog::report_host(MemberId member, Term term) {
   if (const Member* host = replica_.ledger().roster().find(member)) {
     reported_term_ = term;

@@ -71,6 +71,15 @@ const ReplacedRun* Ledger::replaced(const Seat& run) const {
   return found == replaced_.end() ? nullptr : &*found;
 }
 
+Succession Ledger::succession_of(MemberId member, uint32_t run) const {
+  const Account* known = account(member);
+  if (known && static_cast<uint32_t>(known->boot) == run) return Succession::kPresent;
+  const bool is_replaced = std::ranges::any_of(replaced_, [&](const ReplacedRun& each) {
+    return each.run.member == member && static_cast<uint32_t>(each.run.boot) == run;
+  });
+  return is_replaced ? Succession::kReplaced : Succession::kUnknown;
+}
+
 const Account* Ledger::target_of(const Entry& order) const {
   if (!order.targets.empty()) {
     const Account* meant = account(order.targets[0]);

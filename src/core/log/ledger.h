@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "core/base/succession.h"
 #include "core/link/transport.h"
 #include "core/log/entry.h"
 #include "core/log/roster.h"
@@ -116,6 +117,8 @@ class Ledger {
   const Account* present(const Seat& run) const;
   // Knows only of the latest, and of none from before a snapshot. So no verdict rests on it.
   const ReplacedRun* replaced(const Seat& run) const;
+  // Likewise. Media names a run by the low half of its boot id.
+  Succession succession_of(MemberId member, uint32_t run) const;
   // On whom the order falls. Null if on nobody.
   const Account* target_of(const Entry& order) const;
   // Of those who have had a name that `matches`, the one who joined under it last.

@@ -75,7 +75,7 @@ void Pictures::advance_all() {
 bool Pictures::advance(Hop& hop, CatchUp& catch_up) {
   const Time now = context_.now;
   Stream& stream = *catch_up.stream;
-  if (streams_.is_outlived(stream.name(), stream.picture.keyframe_captured)) return true;
+  if (streams_.is_outlived(stream)) return true;
   const Stream::Slot* keyframe = stored_keyframe(stream);
   // The past is skipped for a newer keyframe, once it is withdrawn, and for the child's own
   // children, who cannot wait. Nothing since the child came is skipped, because they may need it.

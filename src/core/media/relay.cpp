@@ -46,6 +46,8 @@ void Relay::update_silenced() {
 
 void Relay::follow_log(Stream& stream) const {
   stream.silenced = log_.silences(stream.name().speaker);
+  if (stream.name().track == VideoTrack::kScreen)
+    stream.succession = log_.succession_of(stream.name().speaker, stream.name().run);
   // Any other run has either applied its join, and so that mute, or gives a pledge.
   const auto mute = log_.last_mute(stream.name().speaker);
   const bool binds =

@@ -54,6 +54,10 @@ bool SlideCopy::is_present() const {
 
 DeliveredScreens::Verdict DeliveredScreens::take(const Stream& stream, const Stream::Slot& slot) {
   Screen& screen = screen_of(stream.name());
+  // A late packet of an earlier run takes the place of the present run's picture.
+  for (Screen& other : screens_) {
+    if (other.name.speaker == screen.name.speaker && &other != &screen) ++other.picture;
+  }
   const ByteView payload = stream.packet(slot.number).value_or(Packet{}).payload;
   const size_t digest = std::hash<std::string>()({payload.begin(), payload.end()});
   const bool repeat = slot.mark.repeat();

@@ -115,11 +115,12 @@ void Streams::outline(Footprint& footprint) const {
   store_.outline(footprint);
 }
 
-bool Streams::is_outlived(const StreamName& name, Time captured) const {
+bool Streams::is_outlived(const Stream& stream) const {
+  const StreamName& name = stream.name();
   return name.track == VideoTrack::kScreen && std::ranges::any_of(live_, [&](const Stream* other) {
            const StreamName& its = other->name();
-           return its.speaker == name.speaker && its.track == name.track && its.run != name.run &&
-                  other->picture.keyframe_captured > captured;
+           return its.speaker == name.speaker && its.track == name.track &&
+                  other->succession > stream.succession;
          });
 }
 

@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "core/base/succession.h"
 #include "core/media/store/payload_store.h"
 #include "core/media/wire/packet.h"
 
@@ -84,6 +85,7 @@ class Stream {
   void outline(Footprint& footprint) const;
 
   bool silenced = false;
+  Succession succession = Succession::kUnknown;
   uint64_t last_mute = 0;    // its position in the log, if the speaker may not know of it
   Pledge pledge;             // the latest
   Number withdrawn_end = 0;  // no newcomer is started on anything before it
@@ -123,9 +125,9 @@ class Streams {
     }
     return nullptr;
   }
-  // Whether another run of this screen's presenter has made a keyframe since. A screen that stands
-  // still would never mend a player that was given the two in the wrong order.
-  bool is_outlived(const StreamName& name, Time captured) const;
+  // Whether a later run of this screen's presenter has shown one. A screen that stands still would
+  // never mend a player that was given the two in the wrong order.
+  bool is_outlived(const Stream& stream) const;
   // Makes the stream live. Null if too many are.
   Stream* open(const StreamName& name);
   void retire_quiet(Time now);
