@@ -8,8 +8,10 @@
 
 **Fix.** `join` takes them from there if that note is of the same call.
 
-**What is left.** The given names are looked up before the folder is read, so a name service that is silent about them delays such a join by its timeout, about 10 s. And an invite holds at most 8 servers, so of more some are dropped, live or not.
+**Beside it.** The given names were looked up before the folder was read, so a name service that was silent about them held up such a join for 10 s. `join` now looks all up together.
 
-**Test.** `test_the_first_invite_finds_the_call_at_the_rendezvous_that_the_folder_knows[True]`.
+**What is left.** An invite holds at most 8 servers, so of more some are dropped, live or not.
+
+**Tests.** `test_the_first_invite_finds_the_call_at_the_rendezvous_that_the_folder_knows[True]` and `test_nor_does_the_invites_only_name_if_the_folder_knows_another_rendezvous`.
 
 **Cost.** One more small file is read by a `join` with no log.

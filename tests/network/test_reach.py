@@ -130,6 +130,36 @@ def test_a_name_that_gets_no_answer_holds_up_no_join(
         add(call, guest).chat().acked()
 
 
+def test_nor_does_the_invites_only_name_if_the_folder_knows_another_rendezvous(
+    internet: Internet, call: Call, tmp_path: Path
+) -> None:
+    hosts = tmp_path / "own-hosts"
+    hosts.write_text(f"{PUBLIC_V4}.1 silent.lanternhall.test\n")
+    (tmp_path / "resolv.conf").write_text("nameserver 127.0.0.53\noptions timeout:30 attempts:5\n")
+    internet.run(f"""mount --bind {hosts} /etc/hosts
+        mount --bind {tmp_path}/resolv.conf /etc/resolv.conf""")
+    first = start(call, internet.public_machine(), "silent.lanternhall.test:7100")
+    (founder,) = call.peers.values()
+    founder.chat().acked()
+    founder.kill()
+    killed_at = now()
+    founder.launch([call.program, "start", "--rendezvous", f"{PUBLIC_V4}.1:7100", "--json"]
+                   + ["--state-dir", founder.state_dir, "--identity", founder.identity])
+    call.invite = founder.wait_for("ready", killed_at)["invite"]
+    machine = internet.public_machine()
+    guest = add(call, machine)
+    guest.chat().acked()
+    guest.stop()
+    guest.run.process.wait()
+
+    hosts.write_text("")
+    call.invite = first
+    with machine.open_socket(socket.SOCK_DGRAM) as name_server:
+        name_server.bind(("127.0.0.53", 53))
+        call.restart(guest)
+        guest.chat().acked()
+
+
 def test_a_call_is_held_by_a_rendezvous_of_each_family(internet: Internet, call: Call) -> None:
     others = [f"{PUBLIC_V4}.1:{port}" for port in range(7101, 7107)] + [f"[{PUBLIC_V6}:1]:7107"]
     for address in others:

@@ -96,11 +96,9 @@ void return_to(const Invite& earlier, const Address& bound, Invite& invite, Loca
 
 // Nothing tells whether the given invite or the stored one names the newer servers. The given ones
 // keep their places, and the last place is the folder's if it would have none.
-void add_known_servers(const Invite& stored, const Address& bound, Invite& invite,
-                       Located& located) {
-  const std::vector<HostPort> given = invite.rendezvous;
-  invite.rendezvous = as_many_as_fit(known_and_given(given, stored.rendezvous), stored.rendezvous);
-  if (invite.rendezvous != given) located = locate_rendezvous(invite.rendezvous, bound);
+void add_known_servers(const Invite& stored, Invite& invite) {
+  invite.rendezvous =
+      as_many_as_fit(known_and_given(invite.rendezvous, stored.rendezvous), stored.rendezvous);
 }
 
 LookUp look_up_with(const CallOptions& options, const std::vector<HostPort>& given,
@@ -186,8 +184,9 @@ Membership open_membership(const CallOptions& options, const Address& bound) {
   std::string name = checked_label("name", options.name);
   const std::string region = checked_label("region", options.region);
   const std::vector<HostPort> given = invite.rendezvous;
-  Located servers = locate_rendezvous(given, bound);
-  if (!joins) require_one(servers);  // for `join`, the folder may know others
+  // For `join` the folder may know others, which a silent name must not hold up.
+  Located servers = joins ? Located{} : locate_rendezvous(given, bound);
+  if (!joins) require_one(servers);
   std::vector<std::string> warnings = servers.failures;
   auto [folder, own_identity, switches] =
       choose_folder(options, invite.call, name, look_up_with(options, given, bound));
@@ -207,9 +206,13 @@ Membership open_membership(const CallOptions& options, const Address& bound) {
     fail("the state folder {} belongs to another call; give this call a folder of its own",
          folder.path().native());
   } else if (used) {
-    add_known_servers(profile.invite, bound, invite, servers);
+    add_known_servers(profile.invite, invite);
   } else if (const auto noted = noted_invite(folder.path()); noted && noted->call == invite.call) {
-    add_known_servers(*noted, bound, invite, servers);
+    add_known_servers(*noted, invite);
+  }
+  if (joins) {
+    servers = locate_rendezvous(invite.rendezvous, bound);
+    warnings.insert(warnings.begin(), servers.failures.begin(), servers.failures.end());
   }
   require_one(servers);
   if (name.empty()) name = used ? profile.name : login_name();
