@@ -16,6 +16,7 @@ now counts too if one flipped bit explains the page, and no torn write of one se
 
 Wider damage to that page still had the bytes of a torn write. So every write now holds the database's first page, which SQLite never puts into one write twice. If the broken write has shown that page, and
 the frames that continue the doubtful commit show it again, they are of a later write. The rule needs no version: in an earlier release's journal it only applies less often.
+At first even a write that changed nothing got that page, so a restart on a full disk failed (`StateFolder.NeedsNoRoomToChangeNothing`).
 
 **What is left.** If the whole header is gone, the bytes are those of a torn write. So they are for a doubtful commit in an earlier release's journal, or if the last write was cut short before its first page.
 Calling that damage would refuse sound folders. A journal that is never reused would have no older commit words, but each write would then grow a file.

@@ -218,6 +218,19 @@ TEST_F(State, ANewerFormatIsRefusedByNumber) {
   EXPECT_THAT([&] { load(); }, fails_with("version 5, and this program reads version 4"));
 }
 
+// As at a restart after a crash.
+TEST(StateFolder, NeedsNoRoomToChangeNothing) {
+  const ScratchFolder scratch;
+  StateFolder folder(scratch / "state");
+  const Bytes profile{1, 2, 3};
+  folder.set_profile(profile);
+
+  const FullDisk full(0);
+  EXPECT_NO_THROW(folder.set_profile(profile));
+  EXPECT_NO_THROW(folder.apply({{DiskWrite{}}}));
+  EXPECT_THROW(folder.set_profile(Bytes{4}), std::runtime_error);
+}
+
 TEST_F(State, AFullDiskFailsOnlyTheWritesThatDoNotFit) {
   EventLoop loop;
   Workers workers(1);

@@ -115,9 +115,12 @@ template <class Work>
 void StateFolder::change(Work work) {
   guarded("write to", [&] {
     database_->execute("BEGIN");
-    // Each time, so that every write holds the first page, which check_journal() counts.
-    database_->execute(fmt::format("PRAGMA user_version = {}", kFormatVersion).c_str());
+    const int64_t changes = database_->integer("SELECT total_changes()");
     work();
+    // So every write holds the first page, which check_journal() counts. No change needs no room.
+    if (version_ != kFormatVersion || database_->integer("SELECT total_changes()") != changes) {
+      database_->execute(fmt::format("PRAGMA user_version = {}", kFormatVersion).c_str());
+    }
     database_->execute("COMMIT");
     version_ = kFormatVersion;
   });
@@ -273,7 +276,9 @@ Bytes StateFolder::profile() {
 }
 
 void StateFolder::set_profile(ByteView profile) {
-  change([&] { put(kProfilePosition, profile); });
+  change([&] {
+    if (!holds(kProfilePosition, profile)) put(kProfilePosition, profile);
+  });
 }
 
 void StateFolder::start_over(ByteView profile) {
@@ -286,6 +291,12 @@ void StateFolder::start_over(ByteView profile) {
 Bytes StateFolder::get(int64_t position) {
   auto row = database_->prepare("SELECT bytes, checksum FROM entries WHERE position = ?");
   return row.bind(position).step() ? verified(position, row) : Bytes{};
+}
+
+bool StateFolder::holds(int64_t position, ByteView bytes) {
+  auto row = database_->prepare("SELECT bytes, checksum FROM entries WHERE position = ?");
+  return row.bind(position).step() && is_intact(position, row) &&
+         std::ranges::equal(row.blob(0), bytes);
 }
 
 void StateFolder::put(int64_t position, ByteView bytes) {

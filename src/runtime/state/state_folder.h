@@ -66,6 +66,7 @@ class StateFolder {
   void stamp_on_closing();
   size_t last_gap_within(size_t records);
   Bytes get(int64_t position);
+  bool holds(int64_t position, ByteView bytes);
   void put(int64_t position, ByteView bytes);
   size_t stored_or_covered();
   void stage(const DiskWrite& write);
