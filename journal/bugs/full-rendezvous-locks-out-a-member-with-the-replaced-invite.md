@@ -12,6 +12,8 @@
 **Fix.** A member that moves already names its next room. The server now remembers which id a call moved to, and an id counts as held while one of its next 16 is. The bound on all rooms is unchanged.
 
 **What is left.** A server that has restarted since the move, or has seen 16,384 moves, has forgotten it. If it is full too, the member needs the new invite.
+It does too if every spare room is taken, as by one waiting stranger at `--max-calls 1`. A server cannot tell the two apart, and must bound its rooms. The expected failure is
+`KnownIssue.AFullRendezvousLetsInAMemberThoughAStrangerHoldsItsSpareRoom`.
 
 **Tests.** `MissedInvite.AFullRendezvousLetsInAMemberThatMissedANewInvite`, which was an expected failure, and two more of `FullRendezvous.*`.
 

@@ -12,6 +12,9 @@
 
 **What is left.** The note reaches the mark with the next entry, so a run that crashes before any has none. Nor has one that got its own join inside a snapshot. Deleting the mark frees those.
 
+**Still open.** So it does for an earlier member who came to the trial with no log. Its folder of 0.3.0 may be one that was lost before the trial, or one that was written after it, and
+[their bytes are the same](later-backup-passes-for-going-back.md). Waiting is the safe error. The expected failure is `GoingBackWithAMendedFolder.*`.
+
 **Test.** `GoingBackWithANewcomer.ItsFolderOfTheEarlierReleaseGoesOn`.
 
 **Cost.** Three bytes in the mark.

@@ -187,6 +187,21 @@ TEST(GoingBackWithANewcomer, ItsFolderOfTheEarlierReleaseGoesOn) {
   EXPECT_FALSE(call[3].stored().is_forgetful());
 }
 
+class GoingBackWithAMendedFolder : public GoingBack {};
+
+// Its mark has seen no folder of the earlier release, and must take any for an old backup.
+TEST_P(GoingBackWithAMendedFolder, ItsFolderOfTheEarlierReleaseGoesOn) {
+  trial[2].disk = {};
+  ASSERT_TRUE(meets(trial, "with a mended folder"));
+  ASSERT_TRUE(says(call, call[0], "after going back"));
+  stop_beside_the_trials_marks();
+
+  call[2].start();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(call[2].stored().is_forgetful()), "is_forgetful");
+}
+
+INSTANTIATE_TEST_SUITE_P(Members, GoingBackWithAMendedFolder, testing::Values(3));
+
 // This release first opened an early backup. `call` plays the earlier release up to a later one.
 class LaterBackup : public GoingBack {
  protected:
