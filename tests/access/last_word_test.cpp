@@ -115,6 +115,26 @@ TEST_F(LastWord, ACopyFromBeforeANewInviteGoesOnWaitingAfterACrash) {
   expect_the_copy_to_wait(2min);
 }
 
+TEST_F(LastWord, ACopyFromBeforeANewInviteWaitsForASleepingCallOfThree) {
+  std::vector<Device*> members{&first, &call.join("bo"), &call.join("cy")};
+  replace_the_invite();
+  call.run_for(1min);
+  for (Device* member : members) member->asleep = true;
+  expect_the_copy_to_wait(15s);
+}
+
+TEST_F(LastWord, ACopyFromBeforeANewInviteWaitsForASleepingPairThatTheOtherHosts) {
+  Device& guest = call.join("bo");
+  replace_the_invite();
+  first.leave();
+  first.start();
+  ASSERT_TRUE(first.connects());
+  call.run_for(1min);
+  ASSERT_EQ(&call.host(), &guest);
+  first.asleep = guest.asleep = true;
+  expect_the_copy_to_wait(15s);
+}
+
 TEST_F(LastWord, TheTrueFolderGoesOnAfterANewInviteAndACrash) {
   replace_the_invite();
   first.kill();

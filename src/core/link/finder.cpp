@@ -52,8 +52,7 @@ Finder::Finder(Context& context, Identity& identity, Directory& directory, Couri
       twins_(context, identity, listener),
       letters_(letters),
       code_(context.config.invite_code),
-      client_(context, listed_id(context.config, identity.call()),
-              identity.invite().listing_key(code_)),
+      client_(context, identity.call(), identity.invite().listing_key(code_)),
       role_{.anchor = context.config.creates_call, .seeking = true},
       seen_at_(context.config.rendezvous.size()),
       listed_(seen_at_.size()),
@@ -74,8 +73,8 @@ void Finder::on_timer() {
     if (auto& warrant = errand->request.warrant) warrant->veil = veil;
     send(*errand);
     if (listener_.heeds_last_words()) twin_room_.look(*errand);
-    // A copy from before a new invite cannot see this host listed, should it fall silent.
-    if (host_ == identity_.contact().id && !listener_.other_secrets().retired.empty())
+    // A copy from before a new invite cannot see this anchor listed, should it fall silent.
+    if (role_.anchor && !listener_.other_secrets().retired.empty())
       twin_room_.leave_word(*errand, Leaving::kNotYet);
   }
 }
@@ -94,8 +93,7 @@ void Finder::on_left() {
 }
 
 void Finder::move_room() {
-  send_withdrawals(client_.move_to(listed_id(context_.config, identity_.call()),
-                                   identity_.invite().listing_key(code_)));
+  send_withdrawals(client_.move_to(identity_.call(), identity_.invite().listing_key(code_)));
 }
 
 void Finder::send_withdrawals(std::span<const RendezvousClient::Errand> errands) {

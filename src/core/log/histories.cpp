@@ -185,10 +185,10 @@ Histories::Outcome Histories::on_twin(BootId boot, const TwinWord& twin) {
 bool Histories::owes_a_word(Leaving leaving) const {
   const Store& store = replica_.store;
   const bool wrote_last = is_last_writer(store, replica_.id());
-  if (leaving == Leaving::kNotYet) return wrote_last && replica_.leader.is_self();
-  if (wrote_last || twins_history_) return true;
-  return leaving == Leaving::kInOwnRoom && store.last() > 0 &&
-         (has_been_last_writer_ || is_small(store.council()));
+  const bool copy_may_resume =
+      store.last() > 0 && (has_been_last_writer_ || is_small(store.council()));
+  if (leaving == Leaving::kNotYet) return copy_may_resume && replica_.attendance.has_joined();
+  return wrote_last || twins_history_ || (leaving == Leaving::kInOwnRoom && copy_may_resume);
 }
 
 // It names only what is on disk, or this folder would itself lack some of it.
