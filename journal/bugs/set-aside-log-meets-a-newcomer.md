@@ -6,9 +6,11 @@
 
 **Cause.** Such a folder was opened as a full member of the call. [Its own mark](reading-a-set-aside-log-ends-the-call.md) had removed what kept it from resuming.
 
-**Fix.** At the rendezvous it goes by another id, under every invite. So it meets only other such folders, which a branch of several voters needs in order to be read.
+**Fix.** It derives keys of its own from each invite. So it meets only other such folders, which a branch of several voters needs in order to be read.
 
-**What is left.** Only the name tells such a folder. A peer that already knows the reader's address can still reach it there.
+**What we got wrong.** The first fix changed only the id at the rendezvous. A newcomer that had just met the real folder at the same port still got in.
+
+**What is left.** Only the name tells such a folder. A former member that calls the reader's address is still known by its identity, and then the two branches are compared as any fork is.
 
 **Test.** `test_a_newcomer_who_waits_does_not_meet_a_log_that_was_set_aside`.
 

@@ -225,15 +225,20 @@ def test_reading_a_log_that_was_set_aside_does_not_make_the_real_folder_old(
         chat_and_leave(call.add("cy", state_dir=folder), 1)
 
 
+@pytest.mark.parametrize("knows_its_address", [False, True])
 def test_a_newcomer_who_waits_does_not_meet_a_log_that_was_set_aside(
-    call: Call, network: ImpairedNetwork
+    call: Call, network: ImpairedNetwork, knows_its_address: bool
 ) -> None:
     ada, bo, cy = resume(call, unpack("91dfc48", "three_with_a_log_set_aside", call))
     for peer in ada, bo, cy:
         chat_and_leave(peer, 1)
     early = call.add("early")
+    if knows_its_address:
+        call.restart(cy)
+        time.sleep(2)  # too short for it to resume
+        chat_and_leave(cy, 0)
     (kept,) = (call.folder / "cy").glob("set-aside-*")
-    reader = call.add("cy", state_dir=kept)
+    reader = call.add("cy", state_dir=kept, listen=cy.events("ready")[-1]["address"])
     reader.chat().acked()
     time.sleep(3)  # in which the two would have met
     chat_and_leave(reader, 0)

@@ -15,7 +15,8 @@ Identity::Identity(const PeerConfig& config)
     : suite_(*config.suite),
       signing_(suite_.signing_key(config.identity)),
       exchange_secret_(suite_.derive(config.entropy, "lanternhall 1 exchange key")),
-      invite_(suite_, config.call_secret) {
+      is_set_aside_(config.is_set_aside),
+      invite_(key_for(config.call_secret)) {
   const auto boot = Reader(suite_.derive(config.entropy, "lanternhall 1 boot id")).fixed<BootId>();
   card_.credentials =
       make_credentials(suite_, signing_, boot, suite_.exchange_key(exchange_secret_));
@@ -25,6 +26,11 @@ Identity::Identity(const PeerConfig& config)
               .path = Path::kDirect,
               .round_trip = {},
               .round_trip_spread = {}};
+}
+
+InviteKey Identity::key_for(const Secret& call_secret) const {
+  return {suite_,
+          is_set_aside_ ? suite_.derive(call_secret, "lanternhall 1 set aside") : call_secret};
 }
 
 bool Identity::revise(Details details) {
@@ -43,7 +49,7 @@ bool Identity::revise(Details details) {
 
 void Identity::also_accept(const std::optional<Secret>& call_secret) {
   also_accepted_.reset();
-  if (call_secret) also_accepted_.emplace(suite_, *call_secret);
+  if (call_secret) also_accepted_ = key_for(*call_secret);
 }
 
 bool Identity::is_invited(const Card& card) const {

@@ -34,7 +34,9 @@ class Identity {
 
   const InviteKey& invite() const { return invite_; }
   const CallId& call() const { return invite_.call(); }
-  void replace_secret(const Secret& call_secret) { invite_ = InviteKey(suite_, call_secret); }
+  // A log that was set aside has keys of its own, so it meets only others like it.
+  InviteKey key_for(const Secret& call_secret) const;
+  void replace_secret(const Secret& call_secret) { invite_ = key_for(call_secret); }
   // Cards and notes under that secret count as well.
   void also_accept(const std::optional<Secret>& call_secret);
   bool is_invited(const Card& card) const;
@@ -74,6 +76,7 @@ class Identity {
   const CipherSuite& suite_;
   SigningKey signing_;
   Secret exchange_secret_;
+  bool is_set_aside_;
   InviteKey invite_;
   std::optional<InviteKey> also_accepted_;
   uint64_t notes_written_ = 0;

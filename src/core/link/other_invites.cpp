@@ -33,7 +33,7 @@ void OtherInvites::take(OtherSecrets secrets) {
   const CipherSuite& suite = *context_.config.suite;
   const Secret token_key = suite.derive(context_.config.entropy, "lanternhall 1 other tokens");
   const auto add = [&](const Secret& secret, bool members_only) {
-    const InviteKey invite(suite, secret);
+    const InviteKey invite = identity_.key_for(secret);
     lookups_.push_back({invite, suite.short_hash(token_key, invite.call()), members_only});
   };
   secrets_ = std::move(secrets);
@@ -91,7 +91,7 @@ void OtherInvites::ask(const Lookup& lookup, size_t server, bool introduce) {
   const Bytes veil = letters_.veil(lookup.invite, lookup.token);
   std::array<uint8_t, rendezvous::kMaxBytes> buffer{};
   Writer out(buffer);
-  write(out, rendezvous::Request{.call = listed_id(context_.config, lookup.invite.call()),
+  write(out, rendezvous::Request{.call = lookup.invite.call(),
                                  .token = lookup.token,
                                  .serial = serial_of(round_, server, servers.size()),
                                  .seeking = introduce,

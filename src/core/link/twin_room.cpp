@@ -17,7 +17,7 @@ void TwinRoom::look(const RendezvousClient::Errand& beside) {
   if (!context_.config.beacon) return;
   const InviteKey room = twins_.last_words_key();
   send(beside.server,
-       {.call = listed_id(context_.config, room.call()),
+       {.call = room.call(),
         .token = token_,
         .note = kBlank,
         .warrant = Warrant{room.listing_key({}).key}},
@@ -30,7 +30,7 @@ void TwinRoom::leave_word(const RendezvousClient::Errand& beside, Leaving leavin
   if (word.empty()) return;
   const InviteKey room = twins_.last_words_key();
   const SigningKey key = room.listing_key({});
-  rendezvous::Request request{.call = listed_id(context_.config, room.call()),
+  rendezvous::Request request{.call = room.call(),
                               .token = token_,
                               .cookie = beside.request.cookie,
                               .anchor = leaving == Leaving::kNotYet,

@@ -109,7 +109,7 @@ InviteKey Twins::last_words_key() const {
   const CipherSuite& suite = *context_.config.suite;
   const std::optional<Secret>& beacon = context_.config.beacon;
   const ByteView call = beacon ? ByteView(*beacon) : ByteView(identity_.call());
-  return {suite, suite.hash(suite.hash(key_, call), std::array{kWireVersion})};
+  return identity_.key_for(suite.hash(suite.hash(key_, call), std::array{kWireVersion}));
 }
 
 Bytes Twins::last_word(Leaving leaving) {

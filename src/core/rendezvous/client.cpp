@@ -25,11 +25,6 @@ constexpr Duration kSeekEagerlyFor = 30s;
 
 }  // namespace
 
-CallId listed_id(const PeerConfig& config, CallId call) {
-  if (config.is_set_aside) call.back() ^= 1;
-  return call;
-}
-
 bool RendezvousClient::Server::silent() const { return asked - answered >= kFailingAfterRequests; }
 
 RendezvousClient::RendezvousClient(Context& context, const CallId& call, const SigningKey& key)

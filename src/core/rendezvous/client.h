@@ -7,9 +7,6 @@
 
 namespace lanternhall {
 
-// What the servers know this peer's call by. A log that was set aside meets only others like it.
-CallId listed_id(const PeerConfig& config, CallId call);
-
 // Decides when a peer asks which of the rendezvous servers about one call id.
 class RendezvousClient {
  public:
