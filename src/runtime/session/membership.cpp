@@ -54,6 +54,13 @@ Invite new_invite(std::string_view rendezvous) {
   return invite;
 }
 
+Located locate_and_warn(const std::vector<HostPort>& names, const Address& bound,
+                        std::vector<std::string>& warnings) {
+  Located servers = locate_rendezvous(names, bound);
+  warnings.insert(warnings.end(), servers.failures.begin(), servers.failures.end());
+  return servers;
+}
+
 void require_one(const Located& servers) {
   if (servers.failures.size() == servers.addresses.size()) {
     fail("{}", fmt::join(servers.failures, "; "));
@@ -184,10 +191,10 @@ Membership open_membership(const CallOptions& options, const Address& bound) {
   std::string name = checked_label("name", options.name);
   const std::string region = checked_label("region", options.region);
   const std::vector<HostPort> given = invite.rendezvous;
+  std::vector<std::string> warnings;
   // For `join` the folder may know others, which a silent name must not hold up.
-  Located servers = joins ? Located{} : locate_rendezvous(given, bound);
+  Located servers = joins ? Located{} : locate_and_warn(given, bound, warnings);
   if (!joins) require_one(servers);
-  std::vector<std::string> warnings = servers.failures;
   auto [folder, own_identity, switches] =
       choose_folder(options, invite.call, name, look_up_with(options, given, bound));
   StoredState stored = folder.load();
@@ -210,10 +217,7 @@ Membership open_membership(const CallOptions& options, const Address& bound) {
   } else if (const auto noted = noted_invite(folder.path()); noted && noted->call == invite.call) {
     add_known_servers(*noted, invite);
   }
-  if (joins) {
-    servers = locate_rendezvous(invite.rendezvous, bound);
-    warnings.insert(warnings.begin(), servers.failures.begin(), servers.failures.end());
-  }
+  if (joins) servers = locate_and_warn(invite.rendezvous, bound, warnings);
   require_one(servers);
   if (name.empty()) name = used ? profile.name : login_name();
   const Secret identity =
