@@ -126,6 +126,7 @@ class World final : private RendezvousServer::Output {
   // As its own member sees it.
   Device& host();
 
+  const RendezvousCounters& server_counters() const { return server_.counters(); }
   Time now() const { return now_; }
   void run_for(Duration length);
   [[nodiscard]] bool run_until(const std::function<bool()>& done, Duration within = 10s);

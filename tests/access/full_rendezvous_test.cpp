@@ -89,6 +89,14 @@ TEST_F(FullRendezvous, KeepsACallWhileAStrangerCallsWithAReplacedInvite) {
   EXPECT_FALSE(stranger.connects(1s));
 }
 
+TEST(LastWordsAtAFullRendezvous, CountAsNoRefusedCall) {
+  World call{1};
+  call.gather(2);
+  call[0].leave();
+  call[1].leave();
+  EXPECT_EQ(call.server_counters().refused_full, 0U);
+}
+
 // Whoever calls under the replaced secret is no further call.
 TEST(MissedInvite, AFullRendezvousLetsInAMemberThatMissedANewInvite) {
   World call{1};

@@ -257,7 +257,7 @@ class RendezvousServer::Desk {
     reply.full = (room == nullptr || is_visit(request)) && is_full_for(request);
     send(from, reply, reply.proven ? kMaxBytes : std::min(request_bytes, kMaxBytes));
     if (!reply.proven || !wants_place(request)) return;
-    if (reply.full) return note_refusal(request.call);
+    if (reply.full) return note_refusal(request);
     const auto place = room != nullptr ? found->second : open_room(request);
     Slot& slot = own != nullptr ? *own : slot_for(*place, now, from, request);
     store(place, slot, now, from, request);
@@ -474,10 +474,11 @@ class RendezvousServer::Desk {
       close_room(room);
   }
 
-  // Its members keep asking, and it counts once.
-  void note_refusal(const CallId& call) {
+  // Its members keep asking, and it counts once. A visit is no call.
+  void note_refusal(const Request& request) {
+    if (is_visit(request)) return;
     if (refused_.size() == kRefusalsRemembered) refused_.clear();
-    counters_.refused_full += refused_.insert(call).second ? 1 : 0;
+    counters_.refused_full += refused_.insert(request.call).second ? 1 : 0;
   }
 
   void expire(Time now, size_t most) {
