@@ -12,4 +12,7 @@ An independent test of that found a second hole: this server had only the slow r
 
 **Test.** `Holders.IncludeTheFirstOfTheListThatAnswers` failed with one dead server and with two, and on the rate with none.
 
+**Left (open).** Anchors share the servers out by their own lists. Where a guest still has the shorter one, each can leave the first server to the other, and a newcomer waits 7 to 11 s after its restart.
+Having the first anchor always refresh it mends that, and was tried. It was not kept: by reckoning it doubles the quick refreshes at the server that is busiest already. `TheFirstServerRefillsQuicklyThoughAnAnchorHasAShorterList` is expected to fail.
+
 **Cost.** With three servers, a third of calls send the first one a request more every 3.2 s: by reckoning, 3,300 more a second for 40,000 calls. While it is down, the second takes its part.

@@ -1,5 +1,6 @@
 // Which servers of a long list an anchor keeps its call at.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "core/crypto/cipher_suite.h"
@@ -18,10 +19,11 @@ struct NoDriver final : Driver {
 };
 
 // The longest that an anchor leaves a server unasked, once it knows that those before it are dead.
-Duration refresh_interval(uint16_t watched, const CallId& call, size_t rank) {
+Duration refresh_interval(uint16_t watched, const CallId& call, size_t rank,
+                          uint16_t servers = kServers) {
   NoDriver driver;
   Context context{{.suite = &cheap_suite()}, driver, Time(1h), Random(1)};
-  for (uint16_t port = 0; port < kServers; ++port)
+  for (uint16_t port = 0; port < servers; ++port)
     context.config.rendezvous.push_back(Address::v4(0x01010101, port));
   RendezvousClient client(context, call, {});
   client.set_role({.anchor = true, .rank = rank});
@@ -58,6 +60,13 @@ TEST_P(Holders, IncludeTheFirstOfTheListThatAnswers) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Dead, Holders, testing::Values(0, 1, 2));
+
+// The host has added a server. Each anchor leaves the first one to the other.
+TEST(KnownIssue, TheFirstServerRefillsQuicklyThoughAnAnchorHasAShorterList) {
+  const Duration interval =
+      std::min(refresh_interval(0, {1}, 0, 2), refresh_interval(0, {1}, 1, 1));
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(interval, 4s), "interval");
+}
 
 }  // namespace
 }  // namespace lanternhall
