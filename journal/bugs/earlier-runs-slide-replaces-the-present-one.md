@@ -14,6 +14,8 @@ none of it on. Where the log cannot tell two runs apart, a packet of one puts th
 - That the late packet was a repair: 32 stories of short outages and newcomers passed without any fix. It takes a viewer that is away for long enough to be attached anew.
 - That the runs could be ordered by when their keyframes were made. That fix passed stalls of up to 1.5 s, and an independent test broke it with one of 2 s: a packet's age is one byte, and stops at 1,020 ms.
 
+**What that broke.** A run that the log never knew, or has forgotten, passes for the latest while its stream is live. The viewer then dropped the present keyframe, and asked for no other. It now asks (`AsksForAKeyframeThatItDroppedAsOutlived`, which failed before).
+
 **Test.** `EarlierRunsSlide` failed at 12 of its 30 short timings, and at 4 of the 18 long ones with the first fix. `ASlideIsRecalledAfterALatePacketOfItsPresentersEarlierRun` failed too.
 
 **Cost.** A look through the live streams for each packet of a screen.

@@ -187,7 +187,10 @@ bool Viewer::has_room_for(const SourceId& stranger) const {
 }
 
 void Viewer::on_released(Stream& stream, const Stream::Slot& slot) {
-  if (streams_.is_outlived(stream)) return;
+  if (streams_.is_outlived(stream)) {
+    stream.picture.withheld = !slot.mark.layered();
+    return;
+  }
   const SourceId source = source_of(stream.name());
   Tile* shown = find_source(tiles_, source);
   if (shown == nullptr) {
