@@ -16,7 +16,7 @@ and the third's folder did not yet name its run. With no folder lost it went on 
 **Fix.** The rejoin of a voter of three waits until the council neither seats its earlier run nor names it as the third. The host names a third again only for a recruit whose folder names its run.
 No rule of elections changes. A run that knocks only through others is unknown to the seating, so its knock has the earlier run's seat taken, or it would wait 30 s.
 
-**Cost.** Such a rejoin comes about one commit and one knock later.
+**Cost.** Such a rejoin comes about one commit and one knock later. On real processes, one run each at 100 ms one way, it took 1.5 s for 1.2, and with syncs of 500 ms 5.4 s for 3.7, which is long enough to say `disconnected`.
 
 **Not taken.**
 
