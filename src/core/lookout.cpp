@@ -18,7 +18,7 @@ constexpr Duration kTellEvery = 250ms;
 // A list that the parent does not repeat is out of date, and is checked.
 constexpr Duration kBelievedFor = 8 * kTellEvery;
 
-enum class Kind : uint8_t { kHail, kHere, kSilent };
+enum class Kind : uint8_t { kHail, kHere, kSilent, kBelow };
 
 void send(Transport& transport, MemberId to, Kind kind, std::span<const MemberId> members = {}) {
   Message message(Channel::kLookout,
@@ -50,7 +50,9 @@ void Lookout::run(const Roster& roster) {
     overdue_.clear();
     if (place.root != kNobody) former_root_ = place.root;
     if (now - confirmed_at_ > kBelievedFor) believe(still_unheard(silent_));
+    answer_from_afar();
   }
+  std::erase_if(heard_afar_, [&](const auto& word) { return now - word.second > kBelievedFor; });
   const bool news = !silent_.empty() || now - changed_at_ < kBelievedFor;
   if (news && now - told_at_ >= kTellEvery) tell_children();
 }
@@ -73,7 +75,9 @@ void Lookout::judge(const Roster& roster) {
   for (const Member& member : roster.members()) {
     if (member.id == transport_.self().id) continue;
     const Contact* contact = transport_.find(member.id);
-    const Time heard = contact != nullptr ? contact->last_heard : kLongAgo;
+    Time heard = contact != nullptr ? contact->last_heard : kLongAgo;
+    if (const auto word = heard_afar_.find(member.id); word != heard_afar_.end())
+      heard = std::max(heard, word->second);
     // The others had no reason to write to this peer before it was the root.
     const bool known = heard < watching_since_ && std::ranges::count(silent_, member.id) > 0;
     const Time expected =
@@ -112,14 +116,40 @@ void Lookout::hail(Overdue& overdue, bool silent) {
 
 void Lookout::on_message(const Contact& from, Reader& body) {
   const auto kind = body.fixed<Kind>();
-  if (!body.ok() || kind > Kind::kSilent) return body.fail();
+  if (!body.ok() || kind > Kind::kBelow) return body.fail();
   if (kind == Kind::kHail) send(transport_, from.id, Kind::kHere);
+  if (kind == Kind::kBelow) {
+    const auto member = body.fixed<MemberId>();
+    if (body.ok() && std::ranges::count(context_.place.children, from.id) > 0) pass_up(member);
+  }
   if (kind != Kind::kSilent || from.id != context_.place.parent) return;
   std::vector<MemberId> silent;
   while (body.ok() && body.remaining() > 0) silent.push_back(body.fixed<MemberId>());
   if (!body.ok() || silent.size() > kMaxMembers) return body.fail();
-  std::erase(silent, transport_.self().id);
+  if (std::erase(silent, transport_.self().id) > 0) blamed_ = true;
   believe(std::move(silent));
+}
+
+// The root hails the silent every second, so one that hears none of that has no path to it. Its own
+// hail finds out when there is one again.
+void Lookout::answer_from_afar() {
+  const MemberId root = context_.place.root;
+  const Contact* contact = transport_.find(root);
+  if (contact != nullptr && context_.now - contact->last_heard <= kBelievedFor) blamed_ = false;
+  if (!blamed_ || root == kNobody || context_.now - answered_at_ < kTellEvery) return;
+  answered_at_ = context_.now;
+  pass_up(transport_.self().id);
+  send(transport_, root, Kind::kHail);
+}
+
+void Lookout::pass_up(MemberId member) {
+  const Place& place = context_.place;
+  if (place.is_root) {
+    if (heard_afar_.contains(member) || heard_afar_.size() < kMaxMembers)
+      heard_afar_[member] = context_.now;
+  } else if (place.parent != kNobody) {
+    send(transport_, place.parent, Kind::kBelow, {&member, 1});
+  }
 }
 
 void Lookout::believe(std::vector<MemberId> silent) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "core/boundary/context.h"
@@ -10,8 +11,9 @@ namespace lanternhall {
 
 // Finds members that have stopped answering, long before the log takes them to have left. The root
 // hears from each member every second anyway, so it hails only those who are overdue, and its
-// list of the silent flows down the tree. A peer that hears nobody makes its own. The list is for
-// people to read: nothing is decided by it.
+// list of the silent flows down the tree. A peer that hears nobody makes its own. One that finds
+// itself on the list, and has no path to the root, answers up the tree. The list is for people to
+// read: nothing is decided by it.
 class Lookout {
  public:
   Lookout(Context& context, Transport& transport) : context_(context), transport_(transport) {}
@@ -39,6 +41,8 @@ class Lookout {
   std::vector<MemberId> still_unheard(std::vector<MemberId> silent);
   void believe(std::vector<MemberId> silent);
   void tell_children();
+  void answer_from_afar();
+  void pass_up(MemberId member);
 
   Context& context_;
   Transport& transport_;
@@ -49,7 +53,11 @@ class Lookout {
   std::vector<MemberId> silent_before_alone_;
   MemberId former_root_ = kNobody;
   std::vector<Overdue> overdue_;
-  size_t hails_left_ = 0;  // in this round
+  size_t hails_left_ = 0;                // in this round
+  std::map<MemberId, Time> heard_afar_;  // by way of the tree, lately
+
+  bool blamed_ = false;  // and it has not heard the root since
+  Time answered_at_ = kLongAgo;
 
   std::vector<MemberId> silent_;
   uint32_t revision_ = 0;

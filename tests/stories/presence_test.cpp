@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "support/story.h"
 
 // Everyone is soon told of a member that has stopped answering, and of nobody else.
@@ -83,6 +85,50 @@ TEST(Presence, HeavyLossMakesNobodySilent) {
   for (const std::string& name : kEveryone) {
     EXPECT_THAT(call.diary(name).all<PresenceChanged>(), IsEmpty()) << name;
   }
+}
+
+// Di reaches only cy, who does not reach the root.
+class FarMember : public testing::Test {
+ protected:
+  FarMember() {
+    call.join_all({"ada", "bo", "cy", "di"});
+    for (const auto& [child, parent] : {std::pair("bo", "ada"), {"cy", "bo"}, {"di", "cy"}})
+      call.place(child, parent);
+    for (const auto& [one, other] : {std::pair("ada", "di"), {"bo", "di"}, {"ada", "cy"}}) {
+      call.lose(kEverything).from(one).to(other);
+      call.lose(kEverything).from(other).to(one);
+    }
+    call.run_for(12s);
+  }
+
+  Story call{{.video_kbps = 0}};
+};
+
+TEST_F(FarMember, IsNotSilentWhileItAnswers) {
+  ASSERT_EQ(call.await(call.chat("di", "hello")), Answer::kAcked);
+  for (const char* name : {"ada", "bo", "cy"})
+    EXPECT_FALSE(call.run_until([&] { return !silent_at(call, name).empty(); }, 15s)) << name;
+}
+
+TEST_F(FarMember, IsSilentWithinTwoSecondsOfItsDeath) {
+  call.kill("di");
+  call.run_for(2s);
+  for (const char* name : {"ada", "bo", "cy"})
+    EXPECT_THAT(silent_at(call, name), ElementsAre("di")) << name;
+}
+
+TEST_F(FarMember, SendsNothingMoreOnceItHasAPath) {
+  call.heal();
+  call.run_for(20s);
+  const Rule& words = call.watch(Channel::kLookout);
+  call.run_for(5s);
+  EXPECT_EQ(words.hits(), 0U);
+}
+
+TEST_F(FarMember, KnownIssueIsNotCalledSilentAsItLosesItsPath) {
+  const size_t changes = call.diary("ada").all<PresenceChanged>().size();
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(changes, 0U), "changes");
 }
 
 TEST(Presence, ANewcomerLearnsWhoIsAway) {
