@@ -1,4 +1,4 @@
-# A newcomer that left while it was joining stayed on the roster
+# A newcomer that left while it was joining stayed on the roster (open in part)
 
 **Found by** independent testing of the log, following a record in which a `join` had no `leave`.
 
@@ -12,7 +12,8 @@ It counted as dropped, so its name stayed taken.
 **What that broke.** The newcomer went on knocking for its 2.5 s. An independent test showed that a host which came back just then admitted it, too late for the leave: 1 to 3 calls in 16.
 So a newcomer that leaves now knocks no more (`ANewcomerWhoseKnocksWereLostKnocksNoMore`, which failed before).
 
-**Left.** By reading, a former member that has a log still knocks as it leaves, since its seat may be needed, and can be admitted that late.
+**Left.** A former member that has a log still knocks as it leaves, since its seat may be needed, and can be admitted that late. With round trips of over 300 ms, it showed when the others
+came back in reach 1.9 to 2.2 s into the leave. The expected failure is `KnownIssue.AFormerMemberThatLeavesAsItReturnsIsNotLeftOnTheRoster`.
 
 **Test.** `LeavingAsItArrives` leaves at 14 moments on four lines. It failed on the two slowest.
 

@@ -1,4 +1,4 @@
-# `merge` added up shards of different old releases
+# `merge` added up shards of different old releases (open in part)
 
 **Found by** independent testing of the operator's tools.
 
@@ -11,6 +11,6 @@
 **No fix is possible for 0.2.0 beside 0.3.0.** Both wrote format 2 with the same keys, as a shard of one scenario from each shows. Refusing all such files would
 leave the shards of one run of 0.3.0 unmergeable. Files since 0.4.0 name their release.
 
-**Test.** `Partial.OfVersionOneIsNotAddedToOneOfTheNextTwoReleases`, which failed before.
+**Test.** `Partial.OfVersionOneIsNotAddedToOneOfTheNextTwoReleases`, which failed before. `KnownIssue.ShardsOfTwoReleasesThatNamedNoneAreNotAddedUp` is the expected failure, on a shard from each.
 
 **Cost.** None.

@@ -23,7 +23,8 @@ In 80 calls of 25 to 45 with such houses, 5 failed where 18 had, and audio on ti
 
 The last also slows small calls, which have no such trouble, and without a bound a call of 128 did not find itself within 15 s at 20% loss.
 Beginning at ten members moved the timing of `Overload.OfASharedLinkEndsThoughFourTalk`, of twelve, and one of its seeds failed. That is not this
-change's doing as far as 120 runs can tell (7 failed before, and 10 after), and it is not mended: beginning at twelve only leaves those calls as they were.
+change's doing as far as 120 runs can tell (7 failed before, and 10 after), and beginning at twelve only left those calls as they were.
+It was another bug, [mended later](crowd-returns-after-a-squeeze.md). That story now passes on each of 100 seeds, and on 40 at each size from 9 to 14, with the link's rate in proportion.
 
 **Left.** Four members on 780 to 940 kbit/s still fail in most versions of their calls. The first round of greetings is already seconds of that line.
 Members would have to greet each other only as they need to. `KnownIssue.AThinHouseHearsALargeCallAsSoonAsASmallOne` shows it: from 1 to 4 s after four

@@ -1,4 +1,4 @@
-# A newcomer that was refused was let in all the same
+# A newcomer that was refused was let in all the same (open in part)
 
 **Found by** independent testing of the door. It takes no fault.
 
@@ -12,4 +12,6 @@
 
 **Cost.** A run whose refusal was lost is refused again, though it might have got in by then.
 
-**Left.** By reading, the same can happen if the host changes within that round trip.
+**Left.** The next host knows nothing of the refusal. So the same happens if the host changes while a refusal is on its way, as when the name's holder is the host and leaves.
+It showed when the newcomer's downlink stalled for 1.5 s from 70 to 100 ms after its start, and not with a steady delay of 600 ms either way. Refusals would have to be in the log, which was not tried.
+The expected failure is `KnownIssue.ANewcomerThatOneHostRefusedIsNotLetInByTheNext`.

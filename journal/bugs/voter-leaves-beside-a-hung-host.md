@@ -1,4 +1,4 @@
-# A voter's leave makes a call of four wait for its host's hung disk
+# A voter's leave makes a call of four wait for its host's hung disk (open in part)
 
 **Found by** independent testing of slow disks, 3 times in 3.
 
@@ -10,6 +10,9 @@
 
 **Not taken.** Undoing the change once the disk counts as hung: a host sends nothing of a council of two before its own disk has it. Nor does a host that is itself leaving wait for the fourth,
 since that stranded one more last member in the sweep below. So a leaving host's hung disk can still hold up such a call.
+
+**Left.** If that host and another voter leave together, the two who stay had nothing acknowledged in 60 s. It showed with the voter 10 ms ahead to 50 ms behind, and not with it 50 ms ahead or 300 ms behind.
+The expected failure is `KnownIssue.ACallOfFourOutlivesAHostWithAHungDiskThatLeavesWithAVoter`.
 
 **Test.** `HungDisk.ACallOfFourOutlivesItsHostsHungDiskThoughAVoterLeaves`.
 

@@ -1,5 +1,7 @@
 // What a newcomer is told agrees with the log, though names change hands as it comes.
 
+#include <gtest/gtest-spi.h>
+
 #include "access/devices.h"
 
 namespace lanternhall::access {
@@ -24,6 +26,38 @@ TEST_P(Namesake, ThatWasRefusedIsNotLetInByARepeatOfItsKnock) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Milliseconds, Namesake, testing::Range(0, 1000, 100));
+
+// The name's holder is the host, and leaves while the namesake's downlink stalls for 1.5 s.
+bool is_refused_and_let_in(Duration stalls_after) {
+  std::vector<World::Datagram> held;
+  World call;
+  call.gather(5);
+  Device& holder = call.join("sam");
+  EXPECT_TRUE(call[0].is_acked(call[0].request(RequestKind::kTransferHost, "sam")));
+  call.run_for(3s);
+  Device& namesake = call.add("sam");
+  namesake.start();
+  call.run_for(stalls_after);
+  call.tap = [&](const World::Datagram& datagram) {
+    if (datagram.to == namesake.address()) held.push_back(datagram);
+    return datagram.to != namesake.address();
+  };
+  call.run_for(100ms);
+  holder.begin_to_leave();
+  call.run_for(1400ms);
+  call.tap = nullptr;
+  for (const World::Datagram& datagram : held) call.carry(datagram);
+  call.run_for(8s);
+  return !namesake.turned_away.empty() && std::ranges::count(call[0].members(), "sam") > 0;
+}
+
+TEST(KnownIssue, ANewcomerThatOneHostRefusedIsNotLetInByTheNext) {
+  bool both = false;
+  for (Duration stalls_after = 0ms; stalls_after <= 200ms && !both; stalls_after += 10ms)
+    both = is_refused_and_let_in(stalls_after);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(both), "both");
+}
 
 TEST(Newcomer, NamesTheHostByItsPresentName) {
   World call;

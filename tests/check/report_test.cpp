@@ -1,6 +1,7 @@
 #include "check/report/report.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <unistd.h>
 
 #include <fstream>
@@ -109,6 +110,14 @@ TEST(Partial, OfVersionOneIsNotAddedToOneOfTheNextTwoReleases) {
   EXPECT_NO_THROW(merge_runs(runs));
   runs[1].plan.release = "";  // as theirs are read
   EXPECT_THAT([&] { merge_runs(runs); }, ThrowsMessage<std::runtime_error>(HasSubstr("by 0.1.0")));
+}
+
+// Those releases wrote them, with `sim --shard`, from one scenario.
+TEST(KnownIssue, ShardsOfTwoReleasesThatNamedNoneAreNotAddedUp) {
+  const std::array runs{read_partial(DATA "/first-shard-by-0.2.0.partial"),
+                        read_partial(DATA "/second-shard-by-0.3.0.partial")};
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_THROW(merge_runs(runs), std::runtime_error), "throws nothing");
 }
 
 TEST(Report, KeepsNamesAsText) {

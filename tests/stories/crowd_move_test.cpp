@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "support/story.h"
 
 // Members ask for the hub's slots just as the hub itself goes under bo, who is one of them.
@@ -96,6 +98,20 @@ TEST_F(MovingHub, AMemberWithASlotAtTheHubIsItsStandbyNoLonger) {
   call.run_for(100ms);
 
   EXPECT_NE(call.stats("hub").standby, "bo");
+}
+
+// Bo's own move would now close a loop, and is rightly refused.
+TEST_F(MovingHub, KnownIssueACrowdMovesThoughTheHubsParentGoesBelowOneOfThem) {
+  gather(false);
+  call.run_for(8s);
+  const Ticket above = call.move("a5", "bo");
+  call.run_for(130ms);
+  ask({"bo", "cy", "di"});
+  ASSERT_EQ(call.await(above), Answer::kAcked);
+  const bool moved =
+      call.await(moves[1]) == Answer::kAcked && call.await(moves[2]) == Answer::kAcked;
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(moved), "moved");
 }
 
 }  // namespace

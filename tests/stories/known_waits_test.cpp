@@ -75,5 +75,54 @@ TEST(KnownIssue, VotersWhoseAudioFillsTheirUplinksHoldUpNoLineOfTheHost) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late, 0), "late");
 }
 
+Answer chat_after_a_host_with_a_hung_disk_left(bool with_a_voter) {
+  Story call({.video_kbps = 0});
+  call.join_all({"ada", "bo", "cy", "di"});
+  call.run_for(5s);
+  Names guests = call.voters();
+  std::erase(guests, "ada");
+  call.hang_disk("ada");
+  call.run_for(1s);
+  call.leave("ada");
+  call.run_for(10ms);
+  if (with_a_voter) call.leave(guests.at(0));
+  call.run_for(3s);
+  return call.await(call.chat(guests.at(1), "anyone?"), 40s);
+}
+
+TEST(KnownIssue, ACallOfFourOutlivesAHostWithAHungDiskThatLeavesWithAVoter) {
+  EXPECT_EQ(chat_after_a_host_with_a_hung_disk_left(false), Answer::kAcked);
+  const Answer answer = chat_after_a_host_with_a_hung_disk_left(true);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answer, Answer::kAcked), "answer");
+}
+
+// Bo comes back while it reaches nobody, and leaves again before it does.
+bool a_returning_leaver_stays_on_the_roster(Duration heals_after) {
+  Story call({.video_kbps = 0, .rtt_same_region_ms = 300});
+  const Names others{"ada", "cy", "di"};
+  call.join_all(others);
+  call.join("bo");
+  call.run_for(5s);
+  call.leave("bo");
+  call.run_for(10s);
+  call.restart("bo");
+  call.partition(others);
+  call.run_for(1500ms);
+  call.leave("bo");
+  call.run_for(heals_after);
+  call.heal();
+  call.run_for(22s);
+  return !call.is_up("bo") && call.stats("ada").members.size() > others.size();
+}
+
+TEST(KnownIssue, AFormerMemberThatLeavesAsItReturnsIsNotLeftOnTheRoster) {
+  bool stays = false;
+  for (Duration heals_after = 1500ms; heals_after < 2500ms && !stays; heals_after += 100ms)
+    stays = a_returning_leaver_stays_on_the_roster(heals_after);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(stays), "stays");
+}
+
 }  // namespace
 }  // namespace lanternhall::story

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <set>
 
 #include "support/story.h"
@@ -201,6 +203,40 @@ TEST(RestartedSuccessor, ThatBecomesTheRootWithoutItsCrownStillAnswersForIt) {
     }
   }
   EXPECT_GT(hosted, 0);
+}
+
+// Ada is crowned but cannot stand, and crashes once it has stored a snapshot from after the crown.
+bool is_refused_to_a_host_that_restarted_amid_chat(Duration down_for) {
+  Story call({.video_kbps = 0});
+  const Names others{"bo", "cy", "di", "eli", "fay", "gus", "hal"};
+  call.join("ada", {.link = kFibre});
+  call.join_all(others, {.link = kFibre});
+  call.run_for(5s);
+  EXPECT_EQ(call.await(call.transfer_host("ada", "bo")), Answer::kAcked);
+  call.run_for(5s);
+  call.mark();
+  const Ticket ticket = call.transfer_host("bo", "ada");
+  EXPECT_TRUE(call.run_until([&] { return call.count("ada", TraceKind::kRootBegan) > 0; }));
+  call.lose(Channel::kLog).from("ada");
+  for (const std::string& name : others) {
+    for (int line = 0; line < 350; ++line)
+      call.chat(name, name + std::to_string(line) + std::string(880, 'x'));
+  }
+  while (call.chats("ada").size() < 350 && call.answer(ticket) == Answer::kNone) call.run_for(50ms);
+  call.kill("ada");
+  call.heal();
+  call.run_for(down_for);
+  call.restart("ada");
+  return call.await(ticket, 40s) == Answer::kRefused &&
+         call.count("ada", TraceKind::kHostBegan) > 0;
+}
+
+TEST(KnownIssue, ATransferIsNotRefusedIfItsSuccessorHostsFromALaterSnapshot) {
+  bool refused = false;
+  for (Duration down_for = 20ms; down_for <= 200ms && !refused; down_for += 20ms)
+    refused = is_refused_to_a_host_that_restarted_amid_chat(down_for);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(refused), "refused");
 }
 
 enum class Mishap : uint8_t { kAsksToSleep, kLeaves, kStalls };
