@@ -1,4 +1,4 @@
-# A full rendezvous locked out a member that had missed a new invite
+# A full rendezvous locked out a member that had missed a new invite (open in part)
 
 **Found by** independent testing on real processes, 4 of 4.
 

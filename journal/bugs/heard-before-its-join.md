@@ -1,4 +1,4 @@
-# A run was heard before it knew that it was muted
+# A run was heard before it knew that it was muted (open in part)
 
 **Found by** independent testing of restarts on real processes.
 

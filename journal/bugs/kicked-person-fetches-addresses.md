@@ -1,4 +1,4 @@
-# A kicked person could fetch members' addresses
+# A kicked person could fetch members' addresses (open in part)
 
 **Found by** the project's own account of its security.
 

@@ -1,4 +1,4 @@
-# Orderly leaves on long paths strand whoever stays
+# Orderly leaves on long paths strand whoever stays (open in part)
 
 **Found** by independent testing, with no fault. A host of two left its guest without a host from 450 ms of round trip on. In a call of six at 260 ms, five
 who left a second apart, the host first each time, stranded the sixth in 3 runs of 8.

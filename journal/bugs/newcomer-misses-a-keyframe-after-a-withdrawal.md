@@ -1,4 +1,4 @@
-# A newcomer missed a moving screen's keyframe after a withdrawal (partly open)
+# A newcomer missed a moving screen's keyframe after a withdrawal (open in part)
 
 **Found by** independent testing of the fix for [a withdrawn window](newcomer-gets-a-withdrawn-window.md), which caused it. Each form needs an encoder that ignores requests.
 

@@ -1,4 +1,4 @@
-# The mark of a member who first joined in a trial ended the call
+# The mark of a member who first joined in a trial ended the call (open in part)
 
 **Found by** independent testing of upgrades on real processes, 3 of 3 with 0.3.0 and with 0.1.0.
 

@@ -1,4 +1,4 @@
-# A stale copy's last word stopped the true folder
+# A stale copy's last word stopped the true folder (open in part)
 
 **Found by** independent testing of [last words](founder-leaves-as-her-copy-starts.md), which brought it in.
 

@@ -1,4 +1,4 @@
-# `start` with no folder took a live call for ended
+# `start` with no folder took a live call for ended (open in part)
 
 **Found by** independent testing of the operator's tools, with several rendezvous, names and replaced invites.
 
