@@ -1,4 +1,4 @@
-# A burst of loss just after a move cost more than 300 ms
+# A burst of loss just after a move cost more than 300 ms (open in part)
 
 **Found by** the outside judge on real processes, with a gap of 736 ms. It was then told to skip episodes with bursts, and a review of eased tests found that.
 

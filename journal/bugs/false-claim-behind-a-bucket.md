@@ -1,4 +1,4 @@
-# A false claim behind a token bucket won the root again and again
+# A false claim behind a token bucket won the root again and again (open in part)
 
 **Found by** the random search, and then by independent testing on real processes.
 

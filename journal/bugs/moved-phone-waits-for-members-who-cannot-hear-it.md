@@ -1,4 +1,4 @@
-# A phone that moved waited for members who could not hear it
+# A phone that moved waited for members who could not hear it (open in part)
 
 **Found by** independent testing of calls of 30 with no public address, where a phone took up to 7.9 s to return from a change of address.
 

@@ -1,4 +1,4 @@
-# A call of three waits for a host that crashed while one member slept
+# A call of three waits for a host that crashed while one member slept (open)
 
 **Found** by independent testing of [`ready_to_sleep`](ready-to-sleep-with-a-seat.md). Ada hosts Bo and Cy. Cy asks to sleep and shuts the lid, Ada crashes, and Cy wakes. Bo and Cy wait for Ada.
 

@@ -1,4 +1,4 @@
-# Repeated probes kept a thin house flooded
+# Repeated probes kept a thin house flooded (open in part)
 
 **Found by** the random search, of whose failures it is the commonest: seed 701 call 5394, seed 703 call 3987, seed 713 calls 73 and 5358, and more.
 

@@ -1,4 +1,4 @@
-# A pause of the timekeeper made an uplink read too fast
+# A pause of the timekeeper made an uplink read too fast (open in part)
 
 **Found by** the project's own `test_a_call_forms_and_plays_through_shapers_with_an_mtu_of_1200`, which failed about one run
 in seven on a busy machine. Independent testing then repeated it at will, by stopping every member for 30 ms in 100.
