@@ -30,12 +30,11 @@ and the encoder is asked for another. From the start of a fifth member who talks
 
 One that has missed many events also waits until it has fetched them.
 
-**A second fix.** Independent testing counted the first cost as a bug, since media is to need no majority. A run now sends after 4 s without a host if its
-folder shows it present under the same name, not muted, and with no mute since its snapshot. Its uploads carry a [pledge](unmuted-member-stays-silent.md), so a root that knows
-of a later mute refuses them, even if that mute has ended. It falls silent again from when it hears of a host until it has applied its join.
-The test is `WhoIsHeard.AMemberThatWasNeverMutedAndRestartsWithoutAHost`, which was an expected failure, and three stories after it guard the rule.
+**Open.** Independent testing counts the first cost as a bug, since media is to need no majority. The expected failure is `KnownIssueOfWhoIsHeard.AMemberThatWasNeverMutedAndRestartsWithoutAHost`.
 
-A mute that is in neither its folder nor the log of the root or the listener cannot bind it, just as it binds no others who are cut off from it.
+**Tried and undone.** A run sent after 4 s without a host if its folder showed it present and held no mute of it, and a root that knew of a later mute refused it. That passed the
+story, though the member still heard nobody. But independent testing then had a member muted while it was down, beside a listener who slept: that listener got all of its audio, 3 of 3.
+So did one beside a member that returned with a folder from before its mute.
 
-**Open.** A member whose stored log holds a mute of it still waits for a host, though that mute has ended. The log does not say whether the application was told of
-it, and a page that was not would be heard although it should have switched off. The expected failure is `KnownIssueOfWhoIsHeard.AMemberThatWasOnceMutedAndRestartsWithoutAHost`.
+The restarted member and its listener hold the same logs and get the same datagrams whether or not there was such a mute, so no rule can let it be heard in the one call and not in the other.
+Silence is the lesser harm. `WhoIsHeard.NotOneThatWasMutedWhileItWasDownBesideOneWhoMissedThat` is the other call.

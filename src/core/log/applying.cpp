@@ -12,8 +12,6 @@ namespace {
 
 // Until then the whole log gathers in memory.
 constexpr Duration kFirstWriteWithin = 30s;
-// A host that is there has answered a knock by then.
-constexpr Duration kSendsUnjoinedAfter = 4s;
 
 }  // namespace
 
@@ -89,7 +87,6 @@ void ControlLog::carry_out(const Entry& entry, const Outcome& outcome) {
     replica_.transport.ban(outcome.subject);
   } else if (entry.kind == EntryKind::kJoin) {
     on_join_applied(entry.author);
-    if (this_run && mutes_obeyed_ != 0) mutes_obeyed_ = replica_.ledger().applied();
     if (replica_.ledger().roster().silenced(outcome.subject)) note_muted(outcome.subject);
   } else if (entry.kind == EntryKind::kLeave && this_run) {
     return stop(Standing::kLeft, explain(Verdict::kLeft), true);
@@ -151,7 +148,7 @@ bool ControlLog::handle(const Contact& /*from*/, const Unmuted& unmuted) {
   const Time at = replica_.now() - unmuted.age;
   const bool says_more = unmuted.position > dated_unmute_.position ||
                          (unmuted.position == dated_unmute_.position && at < dated_unmute_.at);
-  if (says_more && !may_send()) dated_unmute_ = {unmuted.position, at};
+  if (says_more && !caught_up_) dated_unmute_ = {unmuted.position, at};
   return true;
 }
 
@@ -185,31 +182,6 @@ void ControlLog::note_held_orders() {
     if (replica_.any_uncommitted(mutes_self)) silent.push_back(replica_.id());
   }
   if (std::exchange(held_silent_, silent) != silent) replica_.revision.raise();
-}
-
-// Media needs no majority. The pledge lets a root refuse this run if it knows of a later mute.
-void ControlLog::review_sending_unjoined() {
-  const Time host_heard = std::max(replica_.started, replica_.host.able_at());
-  if (replica_.attendance.has_joined() || replica_.now() < host_heard + kSendsUnjoinedAfter) {
-    sends_unjoined_ = false;
-    unjoined_in_ = {};
-    return;
-  }
-  const std::pair held(replica_.ledger().applied(), replica_.store.end());
-  if (std::exchange(unjoined_in_, held) == held) return;
-  sends_unjoined_ = is_unmuted_by_stored_log();
-  if (sends_unjoined_) mutes_obeyed_ = std::max(replica_.ledger().applied(), Position{1});
-}
-
-// The application may never have been told of a mute that is only stored, even if it has ended.
-bool ControlLog::is_unmuted_by_stored_log() {
-  const Ledger& whole = replica_.whole_ledger();
-  const Member* self = whole.roster().find(replica_.id());
-  if (!self || self->muted || self->name != replica_.context.config.name) return false;
-  return !replica_.any_uncommitted([&](const Entry& entry) {
-    const Account* target = entry.kind == EntryKind::kMute ? whole.target_of(entry) : nullptr;
-    return target && target->member.id == self->id;
-  });
 }
 
 }  // namespace lanternhall

@@ -178,7 +178,6 @@ void ControlLog::settle() {
   if (stopped()) return;
   replica_.poll_store(alarm_);
   note_held_orders();
-  review_sending_unjoined();
   report_changes();
 }
 

@@ -88,8 +88,7 @@ class ControlLog {
   // The same, but offset by the history, so that it also rises where a history has lost entries.
   uint64_t incarnation() const { return replica_.attendance.incarnation(); }
   // This run has applied its join, and so every order from before it, and any mute of its name.
-  // Or no host can be found, and its folder shows a member that has no mute to obey.
-  bool may_send() const { return caught_up_ || sends_unjoined_; }
+  bool caught_up() const { return caught_up_; }
   const Roster& roster() const;
   bool is_voter() const;
   // The invite has changed, and this may be whom that was to keep out: no join of it has been
@@ -230,8 +229,6 @@ class ControlLog {
   void note_muted(MemberId member);
   void date_unmute_for(MemberId member);
   void note_held_orders();
-  void review_sending_unjoined();
-  bool is_unmuted_by_stored_log();
   void report_invite();
   void report_moderators();
   void report_changes();
@@ -259,7 +256,6 @@ class ControlLog {
   uint64_t reported_revision_ = 0;
   std::vector<MemberId> held_silent_;  // by orders that are yet to be applied
   std::pair<control::Position, control::LogEnd> held_in_;
-  std::pair<control::Position, control::LogEnd> unjoined_in_;
   control::LogEnd held_at_start_ = replica_.store.end();
   control::PastMutes mutes_;
   control::Position mutes_obeyed_ = 0;
@@ -269,7 +265,6 @@ class ControlLog {
   control::Intent seen_intent_ = control::Intent::kStaying;
   bool started_ = false;
   bool caught_up_ = false;  // has applied its own join, so what it applies is news
-  bool sends_unjoined_ = false;
   bool has_led_ = false;
   bool may_vote_ = false;
   bool was_prepared_ = false;

@@ -134,7 +134,7 @@ void Media::on_log_changed() {
 // A peer that was out of touch may apply a mute and its unmute in one step.
 void Media::follow_mute() {
   // Nothing goes out yet, and a mute on the way to the join may be from before this run.
-  if (!log_.may_send()) return;
+  if (!log_.caught_up()) return;
   const bool muted = log_.silences(transport_.self().id);
   const bool lifted = std::exchange(seen_unmute_, log_.unmuted_at()) != log_.unmuted_at();
   if (!muted && !lifted && unmuted_since_ != kNever) return studio_.on_informed(log_.complete_at());
@@ -158,7 +158,7 @@ void Media::on_timer() {
   relay_.originate_due();
   intake_.on_timer();
   keyframes_.on_timer();
-  if (keyframes_.take_unanswered_screen() && unmuted_since_ != kNever && log_.may_send()) {
+  if (keyframes_.take_unanswered_screen() && unmuted_since_ != kNever && log_.caught_up()) {
     studio_.begin_repeat();
   }
   if (context_.now >= studio_.deadline()) repeat_slide_until(context_.now);
@@ -231,7 +231,7 @@ void Media::publish(const MediaPacket& packet, bool stale) {
   const bool hidden = std::min(packet.taken, context_.now) < std::max(on_since, unmuted_since_);
   const media::StreamName name = media::Studio::name_of(transport_.self(), packet);
   const bool meant = switched_on && packet.payload.size() <= kMaxPayloadBytes;
-  const bool goes = meant && !hidden && !stale && log_.may_send();
+  const bool goes = meant && !hidden && !stale && log_.caught_up();
   media::Stream* stream = goes ? relay_.open_stream(name, Stage::kHeld) : nullptr;
   if (stream == nullptr) {
     if (video) keyframes_.on_withheld(packet.track);

@@ -220,7 +220,7 @@ void Switchboard::replan() {
 
 void Switchboard::gather_sources(const Allowance& upload) {
   own_.clear();
-  if (log_.may_send() && !log_.silences(self()))
+  if (log_.caught_up() && !log_.silences(self()))
     studio_.offer(transport_.self(), upload.essential, own_);
   const bool path_is_short = upload.essential == upload_.own.essential;
   for (Source& own : own_) {
