@@ -12,6 +12,9 @@
 **Fix.** Whoever gets a knock says how long ago it applied the knocker's last unmute. That can only make the unmute seem later than it was. A run judges its
 kept frames once it may send, and spares those taken in after that time. If no such word has come, they are dropped as before.
 
+Independent testing found that members who had restarted since had no such word to give. They now date an unmute that their folder held by their own start
+(`PastMute.NorDoesOneFromBeforeTheOthersRestarted`). Nobody can date one from before its snapshot.
+
 **Rejected.** Ignoring an unmute that precedes the run's join. That sends the slides of a mute that ended while the presenter was knocking.
 
 **Tests.** `PastMute.AMuteThatEndedWhileItWasAwayHidesNoSlideOfAReturningPresenter`, which was an expected failure, and `.OneThatEndedAfterItHadStartedStillHidesItsSlides`.

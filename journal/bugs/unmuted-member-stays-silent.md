@@ -24,5 +24,12 @@ the stories beside them, and `Library.NothingIsSentUntilTheApplicationHasReadOfI
 
 **Cost.** The wire has changed. A run that has been muted uploads about 6 bytes more with each packet, which is 2.4 kbit/s for audio. Feeds are as before.
 
-**Limits, by reading.** A root that started from a snapshot later than the unmute does not know of the mute. A program that reads the command's
+**Holes in that fix**, found by independent testing and mended:
+
+- A newcomer that became the root knew of no ended mute from before its snapshot, and let 0.66 s of speech pass. Each run's last mute is now in the ledger, and snapshots end with a list
+  of them if there are any. The test is `WhoIsHeard.NorThoughTheRootHasJoinedSince`.
+- The library only dated packets back into the mute, so a still screen's last frame was repeated before the application had read of the mute. The peer itself now holds its media, repeats
+  included. The test is `Library.NorIsASlideRepeatedUntilThen`.
+
+**Limits, by reading.** A program that reads the command's
 JSON lines is not waited for, so what it sends between the unmute and its own reaction is heard.

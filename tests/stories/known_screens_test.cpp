@@ -49,6 +49,24 @@ TEST(PastMute, AMuteThatEndedWhileItWasAwayHidesNoSlideOfAReturningPresenter) {
   EXPECT_EQ(lecture.packets_at("di", slide), slide.parts);
 }
 
+TEST(PastMute, NorDoesOneFromBeforeTheOthersRestarted) {
+  Lecture lecture;
+  Story& call = lecture.call;
+  call.leave("bo");
+  call.run_for(3s);
+  for (const RequestKind order : {RequestKind::kMute, RequestKind::kUnmute})
+    ASSERT_EQ(call.await(call.order("ada", order, "bo")), Answer::kAcked);
+  call.run_for(2s);
+  for (const char* other : {"ada", "cy", "di"}) call.kill(other);
+  for (const char* other : {"ada", "cy", "di"}) call.restart(other);
+  call.run_for(10s);
+  call.restart("bo");
+  const check::Stamp slide = show_slide_of_two_frames(lecture);
+  call.run_for(20s);
+
+  EXPECT_EQ(lecture.packets_at("di", slide), slide.parts);
+}
+
 TEST(PastMute, OneThatEndedAfterItHadStartedStillHidesItsSlides) {
   Lecture lecture;
   Story& call = lecture.call;

@@ -175,6 +175,16 @@ TEST_F(WhoIsHeard, NorThoughTheRootIsNoHost) {
   EXPECT_EQ(heard("bo", "di", 2s), 0U);
 }
 
+TEST_F(WhoIsHeard, NorThoughTheRootHasJoinedSince) {
+  mute_and_unmute_unnoticed();
+  for (int line = 0; line < 60; ++line) {
+    ASSERT_EQ(call.await(call.chat("ada", std::string(800, '.'))), Answer::kAcked);
+  }
+  call.join("eve");
+  ASSERT_EQ(call.await(call.transfer_host("ada", "eve")), Answer::kAcked);
+  EXPECT_EQ(heard("cy", "di", 1s), 0U);
+}
+
 TEST_F(WhoIsHeard, NorThoughItHasNoPathToTheHost) {
   cut_di_off_from_the_host();
   mute_and_unmute_unnoticed();

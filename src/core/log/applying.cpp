@@ -51,13 +51,12 @@ void ControlLog::apply_committed() {
       if (const Account* target = ledger.target_of(entry))
         replica_.second_copy.before_order(target->member.id, target->member.muted);
     }
-    // One that the folder held is from before this run.
-    const bool unmutes = entry.kind == EntryKind::kUnmute &&
-                         (ledger.applied() >= held_at_start_.position ||
-                          replica_.store.term_at(ledger.applied() + 1) > held_at_start_.term);
+    const bool unmutes = entry.kind == EntryKind::kUnmute;
+    const bool was_held = ledger.applied() < held_at_start_.position &&
+                          replica_.store.term_at(ledger.applied() + 1) <= held_at_start_.term;
     const auto silenced = unmutes ? ledger.roster().all_silenced() : std::vector<MemberId>{};
     const Outcome outcome = replica_.apply(entry);
-    if (unmutes) note_unmuted(silenced);
+    if (unmutes) note_unmuted(silenced, was_held);
     if (outcome.event) replica_.second_copy.notify(ledger.applied(), *outcome.event);
     if (leader_) leader_->on_applied(entry, outcome);
     if (entry.kind == EntryKind::kCrowned) transfers_.on_crowned(entry);
@@ -81,13 +80,11 @@ void ControlLog::carry_out(const Entry& entry, const Outcome& outcome) {
   }
   if (entry.kind == EntryKind::kJoin)
     replica_.snapshots.on_join(outcome.subject, outcome.event.has_value());
-  if (entry.kind == EntryKind::kMute) note_muted(outcome.subject);
   if (entry.kind == EntryKind::kKick || entry.kind == EntryKind::kCarriedKick) {
     if (about_self) return stop(Standing::kKicked, explain(Verdict::kKicked), true);
     replica_.transport.ban(outcome.subject);
   } else if (entry.kind == EntryKind::kJoin) {
     on_join_applied(entry.author);
-    if (replica_.ledger().roster().silenced(outcome.subject)) note_muted(outcome.subject);
   } else if (entry.kind == EntryKind::kLeave && this_run) {
     return stop(Standing::kLeft, explain(Verdict::kLeft), true);
   } else if (entry.kind == EntryKind::kLeave || entry.kind == EntryKind::kExpire) {
@@ -132,13 +129,24 @@ bool ControlLog::silences(MemberId member) const {
          herald_.says_muted(member) || std::ranges::count(held_silent_, member) > 0;
 }
 
+Position ControlLog::last_mute(MemberId member, uint32_t run) const {
+  const Position position = replica_.ledger().last_mute(member);
+  const Account* account = position != 0 ? replica_.ledger().account(member) : nullptr;
+  return account && static_cast<uint32_t>(account->boot) == run ? position : 0;
+}
+
+ControlLog::Unmute ControlLog::last_unmute(MemberId member) const {
+  const auto found = unmutes_.find(member);
+  return found != unmutes_.end() ? found->second : Unmute{};
+}
+
 Time ControlLog::unmuted_at() const {
-  const PastMutes::Unmute own = mutes_.last_unmute(replica_.id());
+  const Unmute own = last_unmute(replica_.id());
   return own.position == dated_unmute_.position ? std::min(own.at, dated_unmute_.at) : own.at;
 }
 
 void ControlLog::date_unmute_for(MemberId member) {
-  const PastMutes::Unmute last = mutes_.last_unmute(member);
+  const Unmute last = last_unmute(member);
   if (last.position == 0 || replica_.second_copy.holds_back(last.position)) return;
   if (replica_.ledger().may_read(member))
     replica_.post.send_urgently(member, Unmuted{last.position, replica_.now() - last.at});
@@ -152,15 +160,13 @@ bool ControlLog::handle(const Contact& /*from*/, const Unmuted& unmuted) {
   return true;
 }
 
-void ControlLog::note_muted(MemberId member) {
-  mutes_.on_mute(replica_.ledger(), member);
-  if (member == replica_.id() && caught_up_) mutes_obeyed_ = replica_.ledger().applied();
-}
-
-void ControlLog::note_unmuted(std::span<const MemberId> were_silenced) {
+// One that the folder held is from before this run, and so hides nothing of it.
+void ControlLog::note_unmuted(std::span<const MemberId> were_silenced, bool was_held) {
   const Ledger& ledger = replica_.ledger();
+  std::erase_if(unmutes_, [&](const auto& each) { return !ledger.account(each.first); });
   for (const MemberId member : were_silenced) {
-    if (!ledger.roster().silenced(member)) mutes_.on_unmute(ledger, member, replica_.now());
+    if (ledger.roster().silenced(member) || (was_held && member == replica_.id())) continue;
+    unmutes_[member] = {ledger.applied(), was_held ? replica_.started : replica_.now()};
   }
 }
 

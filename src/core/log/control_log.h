@@ -14,7 +14,6 @@
 #include "core/log/joiner.h"
 #include "core/log/leader.h"
 #include "core/log/outbox.h"
-#include "core/log/past_mutes.h"
 #include "core/log/right_of_way.h"
 #include "core/log/roster.h"
 #include "core/log/transfer_record.h"
@@ -107,12 +106,12 @@ class ControlLog {
   // Muted or kicked by an order that this peer holds. One that it does not know to be committed
   // may have been acknowledged all the same.
   bool silences(MemberId member) const;
-  control::PastMutes::Mute last_mute(MemberId member) const { return mutes_.last_mute(member); }
   Succession succession_of(MemberId member, uint32_t run) const {
     return replica_.ledger().succession_of(member, run);
   }
-  // This run has obeyed each of its mutes up to that position. 0 while its join says as much.
-  control::Position mutes_obeyed() const { return mutes_obeyed_; }
+  // The position at which that run of the member was last muted, or 0. Media names a run by the low
+  // half of its boot.
+  control::Position last_mute(MemberId member, uint32_t run) const;
   // A time by which the last mute of this peer had ended, or kLongAgo.
   Time unmuted_at() const;
 
@@ -175,6 +174,12 @@ class ControlLog {
   control::Position applied_position() const { return replica_.ledger().applied(); }
 
  private:
+  struct Unmute {
+    control::Position position = 0;
+    Time at = kLongAgo;  // it had been ordered by then
+  };
+
+  Unmute last_unmute(MemberId member) const;
   template <class Body>
   void receive(const Contact& from, Reader& in);
   bool handle(const Contact& from, const control::Append& append);
@@ -225,8 +230,7 @@ class ControlLog {
   bool restore(const StoredSnapshot& snapshot);
   void apply_committed();
   void carry_out(const control::Entry& entry, const control::Outcome& outcome);
-  void note_unmuted(std::span<const MemberId> were_silenced);
-  void note_muted(MemberId member);
+  void note_unmuted(std::span<const MemberId> were_silenced, bool was_held);
   void date_unmute_for(MemberId member);
   void note_held_orders();
   void report_invite();
@@ -257,9 +261,8 @@ class ControlLog {
   std::vector<MemberId> held_silent_;  // by orders that are yet to be applied
   std::pair<control::Position, control::LogEnd> held_in_;
   control::LogEnd held_at_start_ = replica_.store.end();
-  control::PastMutes mutes_;
-  control::Position mutes_obeyed_ = 0;
-  control::PastMutes::Unmute dated_unmute_;  // of this peer, by another
+  std::map<MemberId, Unmute> unmutes_;  // each member's last
+  Unmute dated_unmute_;                 // of this peer, by another
   Alarm alarm_;
   Standing standing_ = Standing::kJoining;
   control::Intent seen_intent_ = control::Intent::kStaying;

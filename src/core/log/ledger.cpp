@@ -80,6 +80,11 @@ Succession Ledger::succession_of(MemberId member, uint32_t run) const {
   return is_replaced ? Succession::kReplaced : Succession::kUnknown;
 }
 
+Position Ledger::last_mute(MemberId member) const {
+  const auto found = last_mutes_.find(member);
+  return found == last_mutes_.end() ? 0 : found->second;
+}
+
 const Account* Ledger::target_of(const Entry& order) const {
   if (!order.targets.empty()) {
     const Account* meant = account(order.targets[0]);
@@ -202,6 +207,7 @@ Outcome Ledger::apply_join(const Entry& join) {
   joined.member.muted |= join.follows_name;
   if (joined.member.appointed()) end_stand_in();
   if (joined.boot != join.author.boot) begin_run(joined, join.author.boot);
+  if (joined.member.muted) last_mutes_[joined.member.id] = applied_;
   joined.key = join.key;
   joined.incarnation = applied_;
   joined.presence = Presence::kPresent;
@@ -230,6 +236,7 @@ void Ledger::begin_run(Account& account, BootId boot) {
     if (replaced_.size() == kMostReplacedRuns) replaced_.erase(replaced_.begin());
     replaced_.push_back({{run.member, account.boot}, account.last_request});
   }
+  last_mutes_.erase(run.member);
   account.boot = boot;
   account.last_request = 0;
 }
@@ -306,6 +313,7 @@ Outcome Ledger::apply_request(const Entry& request) {
       break;
     default:
       subject.member.muted = request.kind == EntryKind::kMute;
+      if (subject.member.muted) last_mutes_[subject.member.id] = applied_;
       if (!subject.member.muted) unmute_namesakes(request, author);
       for (FormerName& former : former_names_) {
         if (former.member == subject.member.id && former.name == request.name)
@@ -387,6 +395,7 @@ void Ledger::forget_longest_gone() {
   lost_their_names_.erase(weakest->first);
   present_at_replacement_.erase(weakest->first);
   gone_since_replacement_.erase(weakest->first);
+  last_mutes_.erase(weakest->first);
   accounts_.erase(weakest);
 }
 
@@ -413,7 +422,7 @@ StoredSnapshot Ledger::snapshot(Term term) const {
 }
 
 // What no account can begin with marks the end of them. Older snapshots stop there, after the
-// stand-in, or before the last list.
+// stand-in, or before either of the last two lists.
 void Ledger::write_additions(Writer& out) const {
   const Member* sitting = roster_.stand_in();
   Encoder{out}(kNobody, sitting ? sitting->id : kNobody, uint64_t{retired_secrets_.size()});
@@ -428,7 +437,10 @@ void Ledger::write_additions(Writer& out) const {
   };
   write(lost_their_names_);
   write(present_at_replacement_);
-  if (!gone_since_replacement_.empty()) write(gone_since_replacement_);
+  if (!gone_since_replacement_.empty() || !last_mutes_.empty()) write(gone_since_replacement_);
+  if (last_mutes_.empty()) return;
+  out.varint(last_mutes_.size());
+  for (const auto& [member, position] : last_mutes_) Encoder{out}(member, position);
 }
 
 void Ledger::read_additions(Reader& in) {
@@ -455,6 +467,11 @@ void Ledger::read_additions(Reader& in) {
   read(lost_their_names_);
   read(present_at_replacement_);
   if (in.remaining() > 0) read(gone_since_replacement_);
+  if (in.remaining() == 0) return;
+  for (uint64_t left = in.varint_up_to(accounts_.size()); left > 0; --left) {
+    const auto member = in.fixed<MemberId>();
+    Decoder{in}(last_mutes_[member]);
+  }
 }
 
 bool Ledger::restore(const StoredSnapshot& snapshot) {

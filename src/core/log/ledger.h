@@ -119,6 +119,9 @@ class Ledger {
   const ReplacedRun* replaced(const Seat& run) const;
   // Likewise. Media names a run by the low half of its boot id.
   Succession succession_of(MemberId member, uint32_t run) const;
+  // Where the member's latest run was last muted, or 0. Not in older snapshots, so no verdict rests
+  // on it.
+  Position last_mute(MemberId member) const;
   // On whom the order falls. Null if on nobody.
   const Account* target_of(const Entry& order) const;
   // Of those who have had a name that `matches`, the one who joined under it last.
@@ -177,6 +180,7 @@ class Ledger {
   std::set<MemberId> lost_their_names_;        // to a later join, while they were gone
   std::set<MemberId> present_at_replacement_;  // the last
   std::set<MemberId> gone_since_replacement_;  // not in older snapshots, so no verdict rests on it
+  std::map<MemberId, Position> last_mutes_;
   Roster roster_;
   Summary summary_;  // but for its end
   std::optional<Secret> secret_;

@@ -174,9 +174,8 @@ void Media::repeat_slide_until(Time time) {
 }
 
 void Media::send_own(media::Stream& stream, const media::Packet& packet) {
-  if (stream.pledge.mutes_obeyed != log_.mutes_obeyed()) {
-    stream.pledge = {log_.mutes_obeyed(), packet.number};
-  }
+  const uint64_t obeyed = log_.last_mute(stream.name().speaker, stream.name().run);
+  if (stream.pledge.mutes_obeyed != obeyed) stream.pledge = {obeyed, packet.number};
   if (const auto* slot = uploads_.publish(stream, packet)) relay_.on_held(stream, *slot);
 }
 

@@ -48,21 +48,14 @@ void Relay::follow_log(Stream& stream) const {
   stream.silenced = log_.silences(stream.name().speaker);
   if (stream.name().track == VideoTrack::kScreen)
     stream.succession = log_.succession_of(stream.name().speaker, stream.name().run);
-  // Any other run has either applied its join, and so that mute, or gives a pledge.
-  const auto mute = log_.last_mute(stream.name().speaker);
-  const bool binds =
-      static_cast<uint32_t>(mute.run) == stream.name().run || stream.pledge.mutes_obeyed != 0;
-  stream.last_mute = binds ? mute.position : 0;
+  stream.last_mute = log_.last_mute(stream.name().speaker, stream.name().run);
 }
 
 void Relay::on_entry(const Entry& entry, Stage stage, bool onward) {
   Stream* stream = open_stream(entry.stream, stage);
   if (stream == nullptr) return;
   if (stage == Stage::kHeld) stream->passed_up = onward;
-  if (entry.pledge.mutes_obeyed > stream->pledge.mutes_obeyed) {
-    stream->pledge = entry.pledge;
-    follow_log(*stream);
-  }
+  if (entry.pledge.mutes_obeyed > stream->pledge.mutes_obeyed) stream->pledge = entry.pledge;
   ParityDecoder& parity = stage == Stage::kReleased ? feed_parity_ : upload_parity_;
   switch (entry.type) {
     case EntryType::kPacketWithEarlier:

@@ -86,7 +86,7 @@ class Stream {
 
   bool silenced = false;
   Succession succession = Succession::kUnknown;
-  uint64_t last_mute = 0;    // its position in the log, if the speaker may not know of it
+  uint64_t last_mute = 0;    // of this run, by its position in the log
   Pledge pledge;             // the latest
   Number withdrawn_end = 0;  // no newcomer is started on anything before it
   bool passed_up = false;    // this peer takes it to the root: its own, or a child's
