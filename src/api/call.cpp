@@ -93,13 +93,19 @@ class Call::Engine final : CallSession::Listener {
   }
   void send(rtp::Input input, std::span<const uint8_t> packet) {
     check_size(packet);
-    tell([this, input, copy = Bytes(packet.begin(), packet.end()), taken = boot_time(),
-          read = events_.taken_through()] {
-      // A mute may come together with its unmute, and the application may switch devices off for
-      // it. Until it has read on, its packets are dated back into the mute.
-      const bool unaware = read <= own_mute_ && taken < muted_at_ + kReadsMuteWithin;
-      session_.send_rtp(input, copy, unaware ? taken - 2 * kReadsMuteWithin : taken);
+    tell([this, input, copy = Bytes(packet.begin(), packet.end()), taken = boot_time()] {
+      session_.send_rtp(input, copy, taken);
     });
+  }
+  std::optional<CallEvent> next_event(std::chrono::milliseconds timeout) {
+    std::optional<CallEvent> event = events_.pop(timeout);
+    if (!event || event->type > Type::kChat || !is_past_own_mute(event->index)) return event;
+    tell([this, index = event->index, read_at = boot_time()] {
+      if (!is_past_own_mute(index)) return;
+      own_mute_ = 0;
+      session_.hold_media_until(std::min(read_at, muted_at_ + kReadsMuteWithin));
+    });
+    return event;
   }
   void switch_device(bool Devices::*device, bool on) {
     tell([this, device, on, since = boot_time()] {
@@ -133,14 +139,20 @@ class Call::Engine final : CallSession::Listener {
     loop_.post([this] { session_.leave(); });
   }
 
+  bool is_past_own_mute(uint64_t index) const {
+    const uint64_t mute = own_mute_;
+    return mute != 0 && index > mute;
+  }
   void on_event(const Event& event) override {
     if (const auto* shown = std::get_if<Showing>(&event)) showing_ = translated(*shown);
     CallEvent outer = translated(event, session_);
     const bool changes_members =
         outer.type == Type::kMembers || outer.type < Type::kChat || outer.type == Type::kState;
+    // A mute may come together with its unmute, and the application may switch devices off for it.
     if (outer.since_switched_on) {
       own_mute_ = outer.index;
       muted_at_ = boot_time();
+      session_.hold_media_until(muted_at_ + kReadsMuteWithin);
     }
     if (outer.state == CallState::kKicked) why_ended_ = "kicked by a moderator";
     if (outer.type != Type::kMembers) push(std::move(outer), session_.is_inherited(event));
@@ -193,7 +205,7 @@ class Call::Engine final : CallSession::Listener {
   std::vector<ShownTrack> showing_;
   Codecs codecs_;
   RequestId last_request_ = 0;
-  uint64_t own_mute_ = 0;  // the index of the last
+  std::atomic<uint64_t> own_mute_ = 0;  // its index, until the application has read past it
   Time muted_at_ = kLongAgo;
   std::optional<std::promise<bool>> sleep_ready_;
   std::shared_future<bool> sleep_future_;
@@ -247,7 +259,7 @@ std::vector<uint32_t> Call::layers_kbps(Track track) const {
 }
 
 std::optional<CallEvent> Call::next_event(std::chrono::milliseconds timeout) {
-  return engine_->events().pop(timeout);
+  return engine_->next_event(timeout);
 }
 
 int Call::event_fd() const { return engine_->events().fd(); }

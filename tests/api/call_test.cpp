@@ -178,6 +178,35 @@ TEST_F(Library, NothingIsSentUntilTheApplicationHasReadOfItsMute) {
   EXPECT_EQ(await(*ada, Type::kAudio).packet, knowing);
 }
 
+TEST_F(Library, NorIsASlideRepeatedUntilThen) {
+  const auto ada = enter("ada");
+  const auto bo = enter("bo");
+  const auto show = [&](uint16_t number) {
+    const Bytes keyframe{0x10, 0x50, 0x42, 0, 0x9d, 0x01, 0x2a, 0x80, 0x02, 0xe0, 0x01};
+    Bytes packet = rtp::serialise({true, 96, number, number * 9000U, 7, {}, keyframe});
+    bo->send_rtp(Track::kScreen, packet);
+    return packet;
+  };
+  show(1);
+  await(*ada, Type::kScreen);
+  const Time began = boot_time();
+  for (const Action order : {Action::kMute, Action::kUnmute}) {
+    ada->request(order, "bo");
+    const CallMember wanted{.name = "bo", .muted = order == Action::kMute};
+    while (std::ranges::count(bo->members(), wanted) == 0 && boot_time() < began + kPatience)
+      std::this_thread::sleep_for(1ms);
+  }
+  show(2);
+  std::this_thread::sleep_for(2s);
+  await(*bo, Type::kMute);
+  bo->set_screen(false);
+  if (boot_time() > began + 3s) GTEST_SKIP() << "too late for the application to be waited for";
+  await(*bo, Type::kUnmute);
+  bo->set_screen(true);
+  const Bytes knowing = show(3);
+  EXPECT_EQ(await(*ada, Type::kScreen).packet, knowing);
+}
+
 TEST_F(Library, AMemberThatIsAwaySendsNothingAndKeepsItsSwitches) {
   const auto ada = enter("ada");
   const auto bo = enter("bo");

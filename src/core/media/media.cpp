@@ -158,7 +158,8 @@ void Media::on_timer() {
   relay_.originate_due();
   intake_.on_timer();
   keyframes_.on_timer();
-  if (keyframes_.take_unanswered_screen() && unmuted_since_ != kNever && log_.caught_up()) {
+  const bool may_show = unmuted_since_ != kNever && context_.now >= held_until_ && log_.caught_up();
+  if (keyframes_.take_unanswered_screen() && may_show) {
     studio_.begin_repeat();
   }
   if (context_.now >= studio_.deadline()) repeat_slide_until(context_.now);
@@ -169,6 +170,7 @@ void Media::on_timer() {
 
 void Media::repeat_slide_until(Time time) {
   studio_.repeat_until(time, transport_.self(), [this](const auto& name, const auto& packet) {
+    if (context_.now < held_until_) return;
     if (media::Stream* stream = relay_.open_stream(name, Stage::kHeld)) send_own(*stream, packet);
   });
 }
@@ -227,7 +229,8 @@ void Media::publish(const MediaPacket& packet, bool stale) {
   const Time on_since = !video   ? microphone_on_since_
                         : screen ? screen_on_since_
                                  : camera_on_since_;
-  const bool hidden = std::min(packet.taken, context_.now) < std::max(on_since, unmuted_since_);
+  const bool hidden =
+      std::min(packet.taken, context_.now) < std::max({on_since, unmuted_since_, held_until_});
   const media::StreamName name = media::Studio::name_of(transport_.self(), packet);
   const bool meant = switched_on && packet.payload.size() <= kMaxPayloadBytes;
   const bool goes = meant && !hidden && !stale && log_.caught_up();

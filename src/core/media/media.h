@@ -41,6 +41,7 @@ class Media {
   void watch(Watching watching);
   void set_devices(Devices devices, Time since);
   void sift_screen(const std::function<bool(ByteView)>& stays);
+  void hold_until(Time time) { held_until_ = time; }
   Devices devices() const { return devices_; }
 
   // Where this peer is in each stream, for a candidate to replay from. There is at least one page.
@@ -113,6 +114,7 @@ class Media {
   Time camera_on_since_ = kLongAgo;
   Time screen_on_since_ = kLongAgo;
   Time unmuted_since_ = kLongAgo;  // kNever while muted
+  Time held_until_ = kLongAgo;
   Time seen_unmute_ = kLongAgo;
   Time next_review_;
 };

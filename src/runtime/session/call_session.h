@@ -79,6 +79,7 @@ class CallSession final : private Driver {
   void request_keyframe(uint32_t ssrc);
   // Gives that member's screen to on_media() again, if it is being shown and stands still.
   void replay_screen(std::string_view speaker) { screens_.replay(peer_->id_of(speaker)); }
+  void hold_media_until(Time time) { peer_->hold_media_until(time); }
   void expect_voice() { peer_->expect_voice(); }
   void leave();
   void prepare_to_sleep();
