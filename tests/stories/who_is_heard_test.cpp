@@ -200,6 +200,22 @@ TEST_F(WhoIsHeard, AMemberThatKnowsOfItsMuteMissesNothingAtAChangeOfHost) {
   EXPECT_GE(heard("cy", "di", 1s), 48U);
 }
 
+TEST_F(WhoIsHeard, ARunWhoseMuteIsOlderThanTheSnapshotThatItRejoinsFrom) {
+  call.lose(Channel::kLog).to("eve");
+  call.arrive("eve");
+  ASSERT_TRUE(call.run_until([&] { return call.stats("ada").members.size() == 5; }));
+  call.partition({"eve"});
+  for (const RequestKind kind : {RequestKind::kMute, RequestKind::kUnmute})
+    ASSERT_EQ(call.await(call.order("ada", kind, "eve")), Answer::kAcked);
+  call.run_for(40s);
+  for (int line = 0; line < 60; ++line) {
+    ASSERT_EQ(call.await(call.chat("ada", std::string(800, '.'))), Answer::kAcked);
+  }
+  call.heal();
+  ASSERT_TRUE(call.settle(40s));
+  EXPECT_GT(heard("bo", "eve", 1s), 40U);
+}
+
 TEST_F(WhoIsHeard, TheNextRunOfAMemberThatMissedItsMute) {
   mute_and_unmute_unnoticed();
   call.kill("di");
