@@ -1,0 +1,152 @@
+# Figures of earlier commits
+
+None of these is of 0.4.0, and all but the rendezvous's are from before 0.3.0. The methods are in
+[benchmarks.md](../docs/benchmarks.md), [meet.md](../docs/meet.md#in-the-browser) and [network.md](../docs/network.md#figures).
+Unless a section says otherwise, the machine was an otherwise idle 32-core AMD EPYC virtual machine with Debian 12,
+and a range is the lowest and highest of three runs.
+
+## Beside SRT and RIST
+
+`make bench-relays`, commit 4add188, SRT 1.5.1 and libRIST 0.2.7.
+
+| | % late or lost | % lost | wire bytes / payload | delay p50, ms | delay p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| SRT | 6.8–7.2 | 6.0–6.4 | 1.32 | 384–385 | 399–400 |
+| SRT, tuned | 1.5–1.6 | 1.1–1.2 | 1.66 | 384 | 396 |
+| RIST | 20.4–20.7 | 20.4–20.7 | 1.22 | 391 | 395 |
+| RIST, tuned | 1.3–1.7 | 1.3–1.7 | 1.78–1.80 | 391–392 | 395–397 |
+| Lanternhall | 0.01 | 0.00 | 1.41–1.42 | 61 | 279–286 |
+
+The targets are half the late packets of the better tuned rival, fewer bytes than either tuned rival,
+and a third of their median delay. Every run meets all three.
+
+## Simulator against real processes
+
+`make bench-agreement ARGS="--links lossy --trials 60 --parallel 30"`, commit 35047ba, one run.
+Times are in ms. Twelve of the 13 figures agree within the target of 20%. The median delay misses it.
+
+| figure | simulator | processes | difference |
+| --- | --- | --- | --- |
+| wire ratio | 1.373 | 1.375 | 0% |
+| media delay p50, p99 | 60, 178 | 41, 176 | **-31%**, -1% |
+| move, gap p50, p99 | 82, 121 | 83, 121 | +1%, 0% |
+| relay kill | 99, 145 | 98, 143 | -1%, -2% |
+| kill of a speaking host | 95, 156 | 102, 183 | +7%, +17% |
+| host transfer | 81, 115 | 80, 117 | -1%, +2% |
+| second host kill | 120, 201 | 111, 215 | -7%, +7% |
+
+### On shaped links
+
+`make bench-agreement ARGS="--links shaped
+--trials 24"`, commit 35047ba, one run. Ten of the 11 figures agree within 20%. The delay's p99 misses it.
+The simulator is too kind there, and in frames on time: real processes miss 11% of frames, against its 2%.
+
+| figure | simulator | processes | difference |
+| --- | --- | --- | --- |
+| wire ratio | 1.158 | 1.213 | +5% |
+| media delay p50, p99 | 41, 344 | 42, 452 | +2%, **+31%** |
+| frames and audio on time | 0.976, 0.998 | 0.889, 0.997 | -9%, 0% |
+| share of the link, download and upload | 0.98, 0.84 | 0.99, 0.90 | +1%, +8% |
+| download, gap p50, p99 | 40, 100 | 41, 101 | +2%, +1% |
+| upload, gap p50, p99 | 88, 430 | 90, 399 | +2%, -7% |
+
+## The simulator's speed
+
+`make bench-sim`, commit 9d310b8, one run.
+
+| calls | peers | threads | wall s | MiB | CPU ms a peer |
+| --- | --- | --- | --- | --- | --- |
+| 40 | 588 | 1 | 8.0 | 42 | 13.6 |
+| 1,280 | 19,441 | 32 | 13.8 | 849 | 21.3 |
+| 2,560 | 38,794 | 32 | 26.3 | 885 | 21.0 |
+| 5,120 | 78,044 | 32 | 52.4 | 913 | 21.1 |
+
+## Beside Janus
+
+Microseconds for each copy, as the median and range of runs of `make
+bench-janus ARGS="--trials 1"`: three of 4 s at 29405eb built with ipsec-mb, and for the higher
+bitrates six of 6 s at 30c39d8, which sealed with OpenSSL.
+
+| video | Janus | relay | host | the dearer, over Janus |
+| --- | --- | --- | --- | --- |
+| 0.9 Mbit/s, 30 frames a second | 31.2 (29.5-35.7) | 12.2 (9.7-13.5) | 11.9 (10.6-14.9) | 0.39; 0.42 at worst |
+| 2.5 Mbit/s | 30.0 (24.6-31.7) | 7.7 (6.6-8.5) | 7.8 (7.0-9.3) | 0.26 |
+| 20 Mbit/s | 24.2 (22.1-26.8) | 3.1 (3.0-3.4) | 3.2 (3.1-3.7) | 0.13 |
+| 150 one-packet frames a second | 28.3 (28.2-33.0) | 23.8 (22.2-27.8) | 23.4 (22.0-25.1) | 0.84; 0.98 at worst |
+
+The target is 0.5. The last row misses it: packets that come alone cannot be batched without
+delaying them, and each copy wakes a child.
+
+### A gallery
+
+`make bench-gallery ARGS="--seconds 6"` at fce3845, three runs of each on a
+busy 32-core EPYC virtual machine:
+
+| | median (range) | target |
+| --- | --- | --- |
+| Janus, microseconds for each copy | 37.1 (30.0-40.3) | |
+| relay | 14.1 (14.0-15.0), 0.38 of Janus | 0.5 |
+| a leaf that watches all nine, % of a core | 1.4 (1.3-1.5) | 3 |
+| its peak resident MiB | 19.7 (19.5-19.9) | 30 |
+
+## A leaf for an hour
+
+`make bench-leaf` at commit 74ce6e9, one run of each, on a busy 32-core Xeon virtual machine.
+The leaf got every packet.
+
+| chat | % of a core | peak resident MiB | growth after minute 5 |
+| --- | --- | --- | --- |
+| a message every 2 s | 0.77 | 13.3 | 164 KiB, about 100 bytes for each event in its log |
+| none | 0.73 | 13.1 | 28 KiB, all by minute 20 |
+
+## In the browser
+
+`make bench-meet ARGS="--trials 1"`, three runs at commit 31efa15, on an otherwise idle 32-core AMD EPYC
+virtual machine with Debian 12.
+
+| the host | views | fewest frames | freezes | ms of audio concealed |
+| --- | --- | --- | --- | --- |
+| stays | 54 | 180 | 0 | 0 |
+| leaves | 18 | 180 | 0 | 0 |
+| is killed | 18 | 179 | 0 | 0 |
+| hangs (SIGSTOP) | 18 | 181 | 0 | 0 |
+
+That meets the aims: no freeze when the host leaves, and at most one, under 300 ms, when it is killed.
+Three meetings for each way of going say little about rare cases.
+
+## The rendezvous
+
+`make bench-rendezvous`, with 40,000 calls and 5,000 joins a second, between 0.3.0 and 0.4.0.
+These are the ranges of three runs with `ARGS="--seconds 6"`, at f025b16 on a 32-core AMD EPYC
+virtual machine. No join failed, and no server passed 100 MiB.
+
+| servers | requests a second | join p99, ms | busiest server, % of a core |
+| --- | --- | --- | --- |
+| all three | 57,000 | 0.7 to 0.8 | 72 to 76 |
+| one just killed | 102,000 | 0.7 to 0.8 | 72 to 76 |
+| it is back, empty | 74,000 | 0.7 | 86 to 90 |
+
+## Events
+
+These figures are simulated, at 950997e and seed 9606. The first table is from the host's applying an event to a member's, in a call of
+60 at 20% loss, over 100 rounds of the `EventDelivery` stories. Longer lines and paths are slower.
+
+| ms | p50 | p99 | worst of 6,000 |
+| --- | --- | --- | --- |
+| An order | 15 | 55 | 105 |
+| An order, among 20 short chat messages a second | 25 | 70 | 145 |
+| Chat | 15 | 90 | 255 |
+| Chat, among 20 a second | 35 | 120 | 245 |
+
+The second is 30 s of the `BusyChat` stories' call of 128, with uplinks of 10 Mbit/s and video at 900 kbit/s. One
+line in seven is of 850 bytes.
+
+| lines a second | loss | from writing to each member's applying, p50 / p99, ms | the host's log traffic, kbit/s | media missed |
+| --- | --- | --- | --- | --- |
+| 20 | none | 165 / 210 | 550 | none |
+| 20 | 20% | 200 / 480 | 850 | 0.1% |
+| 200 | none | a quarter are admitted | 890 | none |
+| 200 | 20% | a fifth are admitted | 2,330 | 0.9% |
+
+The rest was written down at da651c3. With 790 kB of log and uplinks of 10 Mbit/s, a simulated newcomer has the roster 0.4 s after it starts, also at 20% loss.
+A member that missed all of it takes 1.5 s, or 3.1 s at that loss.
