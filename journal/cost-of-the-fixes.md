@@ -4,7 +4,8 @@
 Both had the release flags and their own harness, on a 32-core AMD EPYC virtual machine that ran nothing else,
 though its host had other tenants. They took turns, three runs each, and every run is given. Times are in ms.
 
-- On real processes, the gap at a host kill, failover and write time are no worse. The audio gap's p99 at a transfer rose from 71–80 to 81–90.
+- On real processes, the gap at a host kill, median failover and write time are no worse. The worst failover rose from 314 to 361.
+  The audio gap's p99 at a transfer rose from 71–80 to 81–90.
 - At 20% loss in the simulator, late frames rose from 0.09% to 0.14%, on both seeds.
 - Also on both seeds, in `host-loss` the audio gap's p99 under loss alone rose by 5%, and the longest gap at the host's death from 0.8 and 1.7 s
   to 1.3 and 1.9. In `handoff` the video gap's p99 at a transfer rose by 16 and 22%.
