@@ -10,6 +10,8 @@
 
 **What failed.** Waiting for its own join alone. `LongLog.DoesNotFloodANarrowDownlink` then had a member that named no host for over 6 s, as it fetched 750 kB.
 
+An independent test then showed the same in a member that had slept through the rename. So having applied its own join counts only where the member has no link to a newer run of the host (`Sleeper.NamesTheHostByTheNameThatItTookMeanwhile`).
+
 **Test.** `Newcomer.NamesTheHostByItsPresentName`, which failed before. Its first version passed without the fix, with 80 kB of chat after the guest's leave in place of 12 kB before it.
 
 **Cost.** Where the host has restarted, a member's first `host` comes after the events before that.

@@ -59,6 +59,14 @@ TEST(KnownIssue, ANewcomerThatOneHostRefusedIsNotLetInByTheNext) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(both), "both");
 }
 
+std::vector<std::string> hosts_named_by(const Device& device) {
+  std::vector<std::string> hosts;
+  for (const Event& event : device.events) {
+    if (const auto* host = std::get_if<HostChanged>(&event)) hosts.push_back(host->name);
+  }
+  return hosts;
+}
+
 TEST(Newcomer, NamesTheHostByItsPresentName) {
   World call;
   call.gather(3);
@@ -74,11 +82,27 @@ TEST(Newcomer, NamesTheHostByItsPresentName) {
 
   const Device& newcomer = call.join("newcomer");
   call.run_for(5s);
-  std::vector<std::string> hosts;
-  for (const Event& event : newcomer.events) {
-    if (const auto* host = std::get_if<HostChanged>(&event)) hosts.push_back(host->name);
-  }
-  EXPECT_THAT(hosts, testing::ElementsAre("robert"));
+  EXPECT_THAT(hosts_named_by(newcomer), testing::ElementsAre("robert"));
+}
+
+TEST(Sleeper, NamesTheHostByTheNameThatItTookMeanwhile) {
+  World call;
+  call.gather(5);
+  Device& guest = call.join("bo");
+  Device& sleeper = call.join("sleeper");
+  sleeper.asleep = true;
+  for (int line = 0; line < 15; ++line)
+    ASSERT_TRUE(guest.is_acked(guest.chat(std::to_string(line) + std::string(800, 'x'))));
+  guest.leave();
+  guest.name = "robert";
+  guest.start();
+  ASSERT_TRUE(guest.connects());
+  call.run_for(2s);
+  ASSERT_TRUE(call[0].is_acked(call[0].request(RequestKind::kTransferHost, "robert")));
+
+  sleeper.asleep = false;
+  call.run_for(5s);
+  EXPECT_EQ(hosts_named_by(sleeper).back(), "robert");
 }
 
 }  // namespace

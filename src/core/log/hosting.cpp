@@ -127,9 +127,9 @@ void ControlLog::on_transfer_applied(const Entry& record) {
 
 // A ledger that is catching up may have a member under a former name. A run has only one.
 bool ControlLog::knows_name_of(MemberId member) const {
-  if (caught_up_) return true;
-  const Contact* run = replica_.transport.find(member);
-  return replica_.attendance.has_joined() && run && replica_.ledger().present({member, run->boot});
+  const Contact* contact = replica_.transport.find(member);
+  if (!contact || replica_.ledger().replaced({member, contact->boot})) return caught_up_;
+  return replica_.attendance.has_joined() && replica_.ledger().present({member, contact->boot});
 }
 
 void ControlLog::report_host(MemberId member, Term term) {
