@@ -324,6 +324,15 @@ class TestStartWithNoFolder:
         assert self.start(call, ada) == call.invite
         assert note.read_text() == whole
 
+    def test_needs_no_room_for_a_note_that_it_has_already(self, call: Call, ada: Peer) -> None:
+        call.gather(2)
+        leave(ada)
+        note = Path(ada.events("ready")[0]["state_dir"]).with_name("last-start-ada")
+        written = note.stat().st_mtime_ns
+
+        assert self.start(call, ada) == call.invite
+        assert note.stat().st_mtime_ns == written
+
     def test_tells_a_note_that_is_cut_short_from_a_deleted_folder(
         self, call: Call, ada: Peer
     ) -> None:
@@ -446,6 +455,11 @@ class TestStartWithNoFolder:
         self.start(call, ada)
         of_this_run(ada, "state", state="connected")
         assert bo.name in [member["name"] for member in ada.stats()["members"]]
+
+
+def test_a_folder_whose_name_only_sounds_set_aside_meets_the_call(call: Call) -> None:
+    call.gather(1)
+    call.add(state_dir=call.folder / "set-aside-for-choir").chat().acked(10)
 
 
 def test_a_switch_outlasts_a_crash_while_the_disk_is_full(call: Call) -> None:

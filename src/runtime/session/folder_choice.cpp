@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <fstream>
+#include <iomanip>
 
 #include "runtime/os/files.h"
 #include "runtime/state/call_note.h"
@@ -229,7 +230,9 @@ ChosenFolder default_folder_to_start(uint64_t new_call, const std::string& name,
 }
 
 bool is_set_aside(const fs::path& folder) {
-  return folder.filename().native().starts_with("set-aside-");
+  constexpr std::string_view kPrefix = "set-aside-";  // and then its history's number
+  const std::string name = folder.filename();
+  return name.starts_with(kPrefix) && name.find_first_of("0123456789") == kPrefix.size();
 }
 
 // Beside the default folders, so that putting back a copy of all of those leaves it alone.
@@ -242,8 +245,12 @@ fs::path path_of_mark(uint64_t call, MemberId member, const StateFolder& folder)
 }
 
 void note_start(uint64_t call, const std::string& name) {
-  write_private_file(note_of_last_start(name), fmt::format("{:016x}\n", call), IfPresent::kReplace,
-                     Lasting::kYes);
+  const fs::path note = note_of_last_start(name);
+  const std::string id = fmt::format("{:016x}", call);
+  std::string noted;
+  std::ifstream(note) >> std::setw(kIdDigits + 1) >> noted;
+  // A full disk must not keep its founder from a call that is going on.
+  if (noted != id) write_private_file(note, id + '\n', IfPresent::kReplace, Lasting::kYes);
 }
 
 }  // namespace lanternhall
