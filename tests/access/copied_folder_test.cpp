@@ -22,18 +22,19 @@ void kick_a_pest(World& call, Device& moderator) {
   call.run_for(30s);
 }
 
-class CopiedFolder : public testing::Test {
+// The parameter is whether the call has a beacon.
+class CopiedFolder : public testing::TestWithParam<bool> {
  protected:
   CopiedFolder() : first(call.join("ada")) {
     EXPECT_TRUE(first.is_acked(first.chat("before the copy")));
     call.run_for(3s);
   }
 
-  World call;
+  World call = World::with_beacon(GetParam());
   Device& first;
 };
 
-TEST_F(CopiedFolder, TakesOverFromALoneHost) {
+TEST_P(CopiedFolder, TakesOverFromALoneHost) {
   Device& second = call.copy_of(first);
   second.start();
   EXPECT_TRUE(second.connects());
@@ -43,7 +44,7 @@ TEST_F(CopiedFolder, TakesOverFromALoneHost) {
   EXPECT_EQ(second.applied(EventKind::kChat).size(), 2);
 }
 
-TEST_F(CopiedFolder, ThatIsBehindStopsNobodyAndNeverGoesOnByItself) {
+TEST_P(CopiedFolder, ThatIsBehindStopsNobodyAndNeverGoesOnByItself) {
   Device& second = call.copy_of(first);
   EXPECT_TRUE(first.is_acked(first.chat("after the copy")));
   second.start();
@@ -64,7 +65,7 @@ TEST_F(CopiedFolder, ThatIsBehindStopsNobodyAndNeverGoesOnByItself) {
   EXPECT_EQ(second.applied(EventKind::kChat).size(), 4);
 }
 
-TEST_F(CopiedFolder, RemembersThatItWasShownToBeBehind) {
+TEST_P(CopiedFolder, RemembersThatItWasShownToBeBehind) {
   Device& second = call.copy_of(first);
   EXPECT_TRUE(first.is_acked(first.chat("after the copy")));
   second.start();
@@ -76,7 +77,7 @@ TEST_F(CopiedFolder, RemembersThatItWasShownToBeBehind) {
   EXPECT_FALSE(second.connects(1min));
 }
 
-TEST_F(CopiedFolder, RemembersAGuestsNewerLogToo) {
+TEST_P(CopiedFolder, RemembersAGuestsNewerLogToo) {
   Device& second = call.copy_of(first);
   Device& guest = call.join("guest");
   guest.leave();
@@ -91,7 +92,7 @@ TEST_F(CopiedFolder, RemembersAGuestsNewerLogToo) {
   EXPECT_FALSE(second.connects(1min));
 }
 
-TEST_F(CopiedFolder, UnderAnotherNameIsRefusedAndStopsNobody) {
+TEST_P(CopiedFolder, UnderAnotherNameIsRefusedAndStopsNobody) {
   Device& second = call.copy_of(first);
   second.name = "someone else";
   second.start();
@@ -101,7 +102,7 @@ TEST_F(CopiedFolder, UnderAnotherNameIsRefusedAndStopsNobody) {
   EXPECT_TRUE(first.is_acked(first.chat("still on the first")));
 }
 
-TEST_F(CopiedFolder, WaitsForAGuestWhoCallsItBackAndHasNoPathToIt) {
+TEST_P(CopiedFolder, WaitsForAGuestWhoCallsItBackAndHasNoPathToIt) {
   Device& second = call.copy_of(first);
   call.join("guest");
   ASSERT_TRUE(first.is_acked(first.request(RequestKind::kReplaceInvite)));
@@ -115,7 +116,7 @@ TEST_F(CopiedFolder, WaitsForAGuestWhoCallsItBackAndHasNoPathToIt) {
 }
 
 // The two are then in different rooms of the rendezvous.
-TEST_F(CopiedFolder, FromBeforeAKickNeverGoesOnByItself) {
+TEST_P(CopiedFolder, FromBeforeAKickNeverGoesOnByItself) {
   Device& second = call.copy_of(first);
   ASSERT_NO_FATAL_FAILURE(kick_a_pest(call, first));
   ASSERT_NE(second.invite, first.invite);
@@ -127,7 +128,7 @@ TEST_F(CopiedFolder, FromBeforeAKickNeverGoesOnByItself) {
 }
 
 // The first is then not listed where the copy looks, and only calls it back.
-TEST_F(CopiedFolder, FromBeforeANewInviteNeverGoesOnByItself) {
+TEST_P(CopiedFolder, FromBeforeANewInviteNeverGoesOnByItself) {
   Device& second = call.copy_of(first);
   ASSERT_TRUE(first.is_acked(first.request(RequestKind::kReplaceInvite)));
   EXPECT_TRUE(first.is_acked(first.chat("after the copy")));
@@ -141,7 +142,7 @@ TEST_F(CopiedFolder, FromBeforeANewInviteNeverGoesOnByItself) {
   EXPECT_THAT(last_why(second), HasSubstr("old copy"));
 }
 
-TEST_F(CopiedFolder, ThatTookOverLeavesTheFirstUnableToGoOnAlone) {
+TEST_P(CopiedFolder, ThatTookOverLeavesTheFirstUnableToGoOnAlone) {
   Device& second = call.copy_of(first);
   second.start();
   ASSERT_TRUE(second.connects());
@@ -159,7 +160,7 @@ TEST_F(CopiedFolder, ThatTookOverLeavesTheFirstUnableToGoOnAlone) {
   EXPECT_TRUE(first.is_acked(line, 30s));
 }
 
-TEST_F(CopiedFolder, WaitsForAFirstRunThatIsCutOffButStillListed) {
+TEST_P(CopiedFolder, WaitsForAFirstRunThatIsCutOffButStillListed) {
   Device& second = call.copy_of(first);
   first.offline = true;
   second.start();
@@ -170,7 +171,7 @@ TEST_F(CopiedFolder, WaitsForAFirstRunThatIsCutOffButStillListed) {
   EXPECT_TRUE(first.running());
 }
 
-TEST_F(CopiedFolder, WaitsAsLongForAFirstRunThatHadResumedTheCall) {
+TEST_P(CopiedFolder, WaitsAsLongForAFirstRunThatHadResumedTheCall) {
   first.start();
   ASSERT_TRUE(first.connects());
   call.run_for(3s);
@@ -180,7 +181,7 @@ TEST_F(CopiedFolder, WaitsAsLongForAFirstRunThatHadResumedTheCall) {
   EXPECT_FALSE(second.connects(15s));
 }
 
-TEST_F(CopiedFolder, LacksTheLeaveOfAFirstRunThatEndsAsItStarts) {
+TEST_P(CopiedFolder, LacksTheLeaveOfAFirstRunThatEndsAsItStarts) {
   Device& second = call.copy_of(first);
   second.start();
   call.run_for(30ms);
@@ -194,7 +195,7 @@ TEST_F(CopiedFolder, LacksTheLeaveOfAFirstRunThatEndsAsItStarts) {
   EXPECT_TRUE(second.connects(6s));
 }
 
-TEST_F(CopiedFolder, FromBeforeAKickHearsOfSuchALeaveToo) {
+TEST_P(CopiedFolder, FromBeforeAKickHearsOfSuchALeaveToo) {
   Device& second = call.copy_of(first);
   ASSERT_NO_FATAL_FAILURE(kick_a_pest(call, first));
   second.start();
@@ -202,7 +203,7 @@ TEST_F(CopiedFolder, FromBeforeAKickHearsOfSuchALeaveToo) {
   EXPECT_FALSE(second.connects(60s));
 }
 
-TEST_F(CopiedFolder, IsNotSuspectedInARestartAfterALeaveThatWasNeverStored) {
+TEST_P(CopiedFolder, IsNotSuspectedInARestartAfterALeaveThatWasNeverStored) {
   first.disk_full = true;
   first.leave();
   first.disk_full = false;
@@ -224,7 +225,7 @@ class CopyOfAHostThatFellSilent : public CopiedFolder {
   Device& second;
 };
 
-TEST_F(CopyOfAHostThatFellSilent, WaitsForWhatItMayHaveAcknowledged) {
+TEST_P(CopyOfAHostThatFellSilent, WaitsForWhatItMayHaveAcknowledged) {
   EXPECT_TRUE(first.is_acked(first.chat("its last line")));
   first.kill();
   EXPECT_FALSE(second.connects(2min));
@@ -235,27 +236,27 @@ TEST_F(CopyOfAHostThatFellSilent, WaitsForWhatItMayHaveAcknowledged) {
   EXPECT_TRUE(first.connects());
 }
 
-TEST_F(CopyOfAHostThatFellSilent, TakesOverOnceItIsBack) {
+TEST_P(CopyOfAHostThatFellSilent, TakesOverOnceItIsBack) {
   EXPECT_FALSE(second.connects(1min));
   first.offline = false;
   EXPECT_TRUE(second.connects(15s));
 }
 
-TEST_F(CopiedFolder, GoesOnOnceACrashedFirstRunIsNoLongerListed) {
+TEST_P(CopiedFolder, GoesOnOnceACrashedFirstRunIsNoLongerListed) {
   first.kill();
   Device& second = call.copy_of(first);
   second.start();
   EXPECT_TRUE(second.connects(30s));
 }
 
-TEST_F(CopiedFolder, IsNotSuspectedInARestartOnAnotherPort) {
+TEST_P(CopiedFolder, IsNotSuspectedInARestartOnAnotherPort) {
   first.kill();
   first.change_port();
   first.start();
   EXPECT_TRUE(first.connects(6s));
 }
 
-TEST_F(CopiedFolder, OnTheSameMachineTakesOverToo) {
+TEST_P(CopiedFolder, OnTheSameMachineTakesOverToo) {
   Device& second = call.copy_of(first);
   second.share_machine_with(first);
   second.start();
@@ -263,7 +264,7 @@ TEST_F(CopiedFolder, OnTheSameMachineTakesOverToo) {
   EXPECT_FALSE(first.running());
 }
 
-TEST_F(CopiedFolder, EndsAFirstRunThatSleptThroughIt) {
+TEST_P(CopiedFolder, EndsAFirstRunThatSleptThroughIt) {
   first.asleep = true;
   Device& second = call.copy_of(first);
   second.start();
@@ -274,7 +275,7 @@ TEST_F(CopiedFolder, EndsAFirstRunThatSleptThroughIt) {
   EXPECT_TRUE(second.is_acked(second.chat("and again")));
 }
 
-TEST_F(CopiedFolder, ThatWentOnWithoutSomeEventsStopsWhenTheFirstIsBack) {
+TEST_P(CopiedFolder, ThatWentOnWithoutSomeEventsStopsWhenTheFirstIsBack) {
   call.may_fork = true;
   Device& second = call.copy_of(first);
   EXPECT_TRUE(first.is_acked(first.chat("after the copy")));
@@ -306,7 +307,7 @@ class CopyThatWentOnAlone : public CopiedFolder {
   Device& second;
 };
 
-TEST_F(CopyThatWentOnAlone, AndRestartedStillStopsForAFirstRunThatWakes) {
+TEST_P(CopyThatWentOnAlone, AndRestartedStillStopsForAFirstRunThatWakes) {
   first.asleep = true;
   open_the_copy_alone();
   second.start();
@@ -318,7 +319,7 @@ TEST_F(CopyThatWentOnAlone, AndRestartedStillStopsForAFirstRunThatWakes) {
   EXPECT_TRUE(first.is_acked(first.chat("on the first")));
 }
 
-TEST_F(CopyThatWentOnAlone, DoesNotDisableTheFolderThatWaitsForAGuest) {
+TEST_P(CopyThatWentOnAlone, DoesNotDisableTheFolderThatWaitsForAGuest) {
   Device& guest = call.join("guest");
   call.run_for(3s);
   guest.kill();
@@ -334,7 +335,7 @@ TEST_F(CopyThatWentOnAlone, DoesNotDisableTheFolderThatWaitsForAGuest) {
   EXPECT_TRUE(first.connects(40s));
 }
 
-TEST_F(CopyThatWentOnAlone, DoesNotEndTheLiveRun) {
+TEST_P(CopyThatWentOnAlone, DoesNotEndTheLiveRun) {
   first.leave();
   open_the_copy_alone();
   first.start();
@@ -347,7 +348,7 @@ TEST_F(CopyThatWentOnAlone, DoesNotEndTheLiveRun) {
   EXPECT_TRUE(first.is_acked(first.chat("on the first")));
 }
 
-TEST_F(CopiedFolder, TakesOverOnlyOnceTheFirstHasStoredThat) {
+TEST_P(CopiedFolder, TakesOverOnlyOnceTheFirstHasStoredThat) {
   Device& second = call.copy_of(first);
   first.disk_full = true;
   second.start();
@@ -356,7 +357,7 @@ TEST_F(CopiedFolder, TakesOverOnlyOnceTheFirstHasStoredThat) {
   EXPECT_TRUE(second.connects(30s));
 }
 
-TEST_F(CopiedFolder, ThatNeverGotTheCallLeavesTheFirstAbleToResume) {
+TEST_P(CopiedFolder, ThatNeverGotTheCallLeavesTheFirstAbleToResume) {
   Device& second = call.copy_of(first);
   first.disk_full = true;
   second.start();
@@ -370,7 +371,7 @@ TEST_F(CopiedFolder, ThatNeverGotTheCallLeavesTheFirstAbleToResume) {
   EXPECT_TRUE(first.connects(40s));
 }
 
-TEST_F(CopiedFolder, FromBeforeItHostedLastHoldsUpNoRestart) {
+TEST_P(CopiedFolder, FromBeforeItHostedLastHoldsUpNoRestart) {
   Device& second = call.second_device_of(first);
   Device& guest = call.join("another");
   call.run_for(3s);
@@ -411,7 +412,7 @@ class CopiedFolderOfAPair : public CopiedFolder {
   Device& second;
 };
 
-TEST_F(CopiedFolderOfAPair, ThatLacksThoseEntriesGetsInOnlyWithTheGuest) {
+TEST_P(CopiedFolderOfAPair, ThatLacksThoseEntriesGetsInOnlyWithTheGuest) {
   guest.asleep = true;
   call.run_for(3s);
   second.start();
@@ -422,7 +423,7 @@ TEST_F(CopiedFolderOfAPair, ThatLacksThoseEntriesGetsInOnlyWithTheGuest) {
   expect_the_call_to_outlast_the_first();
 }
 
-TEST_F(CopiedFolderOfAPair, TakesBackAFirstRunThatWokeBeforeItsNetwork) {
+TEST_P(CopiedFolderOfAPair, TakesBackAFirstRunThatWokeBeforeItsNetwork) {
   first.asleep = first.offline = true;
   ASSERT_NO_FATAL_FAILURE(go_on_at_the_copy());
   first.asleep = false;
@@ -434,7 +435,7 @@ TEST_F(CopiedFolderOfAPair, TakesBackAFirstRunThatWokeBeforeItsNetwork) {
   EXPECT_TRUE(first.is_acked(first.chat("back on the first"))) << first.turned_away;
 }
 
-TEST_F(CopiedFolderOfAPair, IsNotStoppedByAFirstRunThatCrashedWithThem) {
+TEST_P(CopiedFolderOfAPair, IsNotStoppedByAFirstRunThatCrashedWithThem) {
   first.offline = true;
   call.run_for(3s);
   first.kill();
@@ -446,6 +447,11 @@ TEST_F(CopiedFolderOfAPair, IsNotStoppedByAFirstRunThatCrashedWithThem) {
 }
 
 // Both meetings have the same events, or the world would fail the copy for its indexes.
+INSTANTIATE_TEST_SUITE_P(Beacon, CopiedFolder, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(Beacon, CopyOfAHostThatFellSilent, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(Beacon, CopyThatWentOnAlone, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(Beacon, CopiedFolderOfAPair, testing::Bool());
+
 TEST(StaleCopy, ThatWentOnAndHasJustLeftDoesNotStopTheFolderThatMetEarlier) {
   World call;
   Device& first = call.join("ada");

@@ -141,7 +141,10 @@ void Device::tick() {
 }
 
 Device& World::add(const std::string& name) {
-  return devices_.emplace_back(*this, static_cast<uint8_t>(devices_.size()), name, newest_invite);
+  Device& device =
+      devices_.emplace_back(*this, static_cast<uint8_t>(devices_.size()), name, newest_invite);
+  if (has_beacon_) device.beacon = Secret{0, 1};
+  return device;
 }
 
 Device& World::second_device_of(const Device& first) {

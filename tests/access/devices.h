@@ -63,7 +63,7 @@ class Device final : private Driver {
   Secret identity;
   Invite invite;
   std::vector<Secret> other_secrets;
-  std::optional<Secret> beacon = Secret{0, 1};
+  std::optional<Secret> beacon;
   uint32_t max_children = 8;
   StoredState disk;
 
@@ -103,8 +103,12 @@ class Device final : private Driver {
 // Fails the test if an index names two events, or a refused line is applied.
 class World final : private RendezvousServer::Output {
  public:
-  explicit World(size_t max_calls = RendezvousServer::kDefaultMaxCalls)
-      : server_(cheap_suite(), {}, *this, max_calls) {}
+  explicit World(size_t max_calls = RendezvousServer::kDefaultMaxCalls, bool has_beacon = true)
+      : server_(cheap_suite(), {}, *this, max_calls), has_beacon_(has_beacon) {}
+  // Without one, a last word is left only in a run's own place, as at a full server.
+  static World with_beacon(bool has_beacon) {
+    return World(RendezvousServer::kDefaultMaxCalls, has_beacon);
+  }
 
   struct Datagram {
     Address from;
@@ -150,6 +154,7 @@ class World final : private RendezvousServer::Output {
   uint8_t runs_ = 0;
   uint32_t addresses_ = 0;
   RendezvousServer server_;
+  bool has_beacon_;
   std::deque<Device> devices_;
   std::multimap<Time, Datagram> in_flight_;
   std::map<uint64_t, std::tuple<EventKind, std::string, std::string, std::string>> log_;

@@ -15,7 +15,8 @@ constexpr Duration kBriefOutage = 15s;
 
 class Story {
  public:
-  explicit Story(uint64_t seed) : random_(seed), first_(call_.join("ada")) {}
+  explicit Story(uint64_t seed, bool has_beacon = true)
+      : random_(seed), call_(World::with_beacon(has_beacon)), first_(call_.join("ada")) {}
 
   // The copies are from before that, or from after it.
   void play_with_a_new_invite() {
@@ -133,6 +134,10 @@ class Story {
 
 TEST(RandomCopies, NeverGiveAnIndexToTwoEvents) {
   for_each_seed(300, [](uint64_t seed) { Story(seed).play(); });
+}
+
+TEST(RandomCopies, NorDoTheyWithoutABeacon) {
+  for_each_seed(300, [](uint64_t seed) { Story(seed, /*has_beacon=*/false).play(); });
 }
 
 TEST(RandomCopies, NorDoTheyAroundANewInvite) {
