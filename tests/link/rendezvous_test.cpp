@@ -267,12 +267,23 @@ TEST_F(Rendezvous, AFullServerRefusesNewCallsAndKeepsThoseItHas) {
   EXPECT_TRUE(ask(2, {.call = {kMaxCalls}, .seeking = true}).full);
 }
 
-TEST_F(Rendezvous, VisitorsAreListedAndTakeNoCallsPlace) {
-  const auto visit = [&](uint8_t call, uint8_t who) {
+class VisitedRendezvous : public Rendezvous {
+ protected:
+  Reply visit(uint8_t call, uint8_t who) {
     Warrant warrant = holding(who);
     warrant.wish = Warrant::Wish::kVisit;
     return enrol(who, {.call = {call}, .seeking = true, .warrant = warrant});
-  };
+  }
+};
+
+TEST_F(VisitedRendezvous, HoldsAllItsCallsThoughVisitorsHaveTakenEveryRoomThatTheyMay) {
+  for (uint8_t who = 10; who < 200; ++who) visit(0, who);
+  ASSERT_TRUE(visit(0, 200).full);
+  for (uint8_t call = 100; call < 100 + kMaxCalls; ++call)
+    EXPECT_FALSE(enrol(1, {.call = {call}, .anchor = true}).full);
+}
+
+TEST_F(VisitedRendezvous, VisitorsAreListedAndTakeNoCallsPlace) {
   for (uint8_t call = 0; call < 3 * kMaxCalls; ++call) EXPECT_FALSE(visit(call, 10 + call).full);
   EXPECT_EQ(ask(2, {.call = {0}, .seeking = true, .warrant = holding(2)}).count, 1);
   EXPECT_EQ(server.counters().calls, 0);

@@ -286,7 +286,9 @@ class RendezvousServer::Desk {
   }
 
   bool is_full_for(const Request& request) const {
-    const size_t spare = std::min(visitors_rooms_, kRoomsForVisitors);
+    // Visitors may have the rooms that calls leave free, but a call does not count theirs.
+    const size_t spare =
+        is_visit(request) ? std::min(visitors_rooms_, kRoomsForVisitors) : visitors_rooms_;
     return rooms_.size() >= kRoomsForEachCall * max_calls_ + spare ||
            (calls_held_ >= max_calls_ && !is_held(request.call));
   }
