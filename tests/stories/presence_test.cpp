@@ -131,6 +131,17 @@ TEST_F(FarMember, KnownIssueIsNotCalledSilentAsItLosesItsPath) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(changes, 0U), "changes");
 }
 
+TEST_F(FarMember, KnownIssueIsNotSilentThoughOnlyItsOwnWayToTheRootIsCut) {
+  call.heal();
+  call.run_for(20s);
+  for (const auto& [from, to] : {std::pair("di", "ada"), {"di", "bo"}, {"cy", "ada"}})
+    call.lose(kEverything).from(from).to(to);
+  call.run_for(12s);
+  ASSERT_EQ(call.await(call.chat("di", "hello")), Answer::kAcked);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(silent_at(call, "bo"), IsEmpty()), "di");
+}
+
 TEST(Presence, ANewcomerLearnsWhoIsAway) {
   Story call;
   call.join_all({"ada", "bo"});

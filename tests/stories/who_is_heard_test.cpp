@@ -225,6 +225,24 @@ TEST_F(WhoIsHeard, TheNextRunOfAMemberThatMissedItsMute) {
   EXPECT_GT(heard("bo", "di", 1s), 40U);
 }
 
+TEST_F(WhoIsHeard, NotOneThatWasMutedWhileItWasDownThoughTheMuteHasEnded) {
+  call.kill("di");
+  order(RequestKind::kMute);
+  order(RequestKind::kUnmute);
+  call.run_for(500ms);
+  lose_the_host();
+  call.restart("di");
+  EXPECT_EQ(heard("bo", "di", 8s), 0U);
+}
+
+TEST_F(WhoIsHeard, NorOneThatHadLeft) {
+  call.leave("di");
+  call.run_for(4s);
+  lose_the_host();
+  call.restart("di");
+  EXPECT_EQ(heard("bo", "di", 8s), 0U);
+}
+
 // Di and Bo see the same as in the story after this one.
 TEST_F(WhoIsHeard, NotOneThatWasMutedWhileItWasDownBesideOneWhoMissedThat) {
   call.kill("di");
