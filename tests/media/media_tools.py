@@ -117,6 +117,12 @@ class Encoder(Tool):
         decode = f"{FFMPEG} -i {self._recording} -fps_mode passthrough -f framemd5 -"
         return checksums(output_of(decode))
 
+    def stop_between_frames(self) -> None:
+        """For ffmpeg, which sends no goodbye. A kill may tear a frame, and decoding that spoils the
+        next keyframe in both players, even with no call between them and the encoder."""
+        self._process.terminate()
+        wait_until(lambda: self._process.poll() is not None, f"the end of {self.folder}")
+
     def keyframes(self) -> int:
         probe = f"ffprobe -show_entries packet=flags -of csv=p=0 {self._recording}"
         return output_of(probe).count("K")
@@ -168,6 +174,13 @@ class Player(Tool):
                 call. ! application/x-rtp,media=audio ! decodebin ! audioconvert ! audioresample
                 ! audio/x-raw,format=S16LE,channels=1,rate={_SAMPLE_RATE}
                 ! filesink location={self._sound} buffer-mode=unbuffered async=false""")
+
+    def watch_after(self, stopped: Encoder, count: int) -> list[str]:
+        """Like `watch`, but that encoder's frames do not count: a slow player still holds some."""
+        old = {*self.frames(), *stopped.frames()}
+        wait_until(lambda: sum(frame not in old for frame in self.frames()) >= count,
+                   f"{count} new frames in {self.folder}")
+        return self.frames()
 
     def seconds_of_sound(self) -> float:
         return self._sound.stat().st_size / 2 / _SAMPLE_RATE

@@ -104,9 +104,9 @@ def test_a_restart_may_keep_its_ssrc(call: Call, tool: str, sequence: int) -> No
     first = Encoder(call, bo, "ffmpeg", "h264", ffmpeg_rtp=":ssrc=5:seq=0")
     player = Player(call, ada, bo, tool)
     player.watch(3 * FPS)
-    first.stop()
+    first.stop_between_frames()
     second = Encoder(call, bo, "ffmpeg", "h264", NEVER, ffmpeg_rtp=f":ssrc=5:seq={sequence}")
-    assert_unbroken(player.watch(3 * FPS)[-FPS:], second)
+    assert_unbroken(player.watch_after(first, 3 * FPS)[-FPS:], second)
 
 
 def test_both_players_outlast_a_long_mute(call: Call) -> None:
