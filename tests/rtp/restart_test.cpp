@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <map>
 
@@ -84,6 +85,21 @@ TEST_F(Restart, ItsFirstPacketMayBeRepairedLate) {
     }
   }
   expect_all_in_one_run();
+}
+
+// journal/bugs/torn-frame-spoils-the-next-keyframe.md
+TEST_F(Restart, KnownIssueAUnitThatItsEncoderNeverFinishedIsNotPlayed) {
+  const Payloads key{kH264Parameters, kH264PictureParameters, {0x65, 0x88}};
+  const Bytes torn{0x5c, 0x81, 0x9a};
+  film(key, kH264Delta, 10);
+  arrive({frame({torn, {0x5c, 0x41, 1}}).front()});
+  ++ssrc;
+  now += 500ms;
+  film(key, kH264Delta, 10);
+
+  ASSERT_GE(played.size(), sent.size() - 2);
+  using testing::_, testing::Contains, testing::Not, testing::Pair;
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(played, Not(Contains(Pair(_, torn)))), "played");
 }
 
 TEST_F(Restart, ARunWhoseBeginningNeverComesIsPlayedAllTheSame) {
