@@ -1,8 +1,8 @@
 # A frame that a killed encoder tore spoils the next encoder's first keyframe (open)
 
-**Found by** tracing a failure of `test_a_restart_may_keep_its_ssrc[1500-gstreamer]` on a busy machine. With ten copies on two cores it came back once in 30 runs.
+**Found by** tracing a failure of `test_a_restart_may_keep_its_ssrc[1500-gstreamer]` on a busy machine. With ten copies on two cores it came back in 4 runs of 60.
 
-**How it showed.** After the restart the player showed frames at the full rate, and none was the encoder's. That test's second encoder never sends another keyframe.
+**How it showed.** After the restart the player showed frames at the full rate, and none was the encoder's. The first wrong frame was always the old run's last, which its recording lacked. That test's second encoder never sends another keyframe.
 
 **Cause.** The kill fell between two fragments of an H.264 unit. The player gets the first fragments, and then the new run with no gap in the numbers. Once libavcodec
 has decoded a torn slice it also gets the following keyframe wrong: two thirds of the samples, by up to 80. It does so from a plain file too. Cutting the first encoder off
@@ -13,4 +13,4 @@ or an access unit delimiter mends neither. What is left is to hold every unit's 
 players, and was not tried. The picture is wrong until the second keyframe, which is a second with `-g 30`.
 
 **Tests.** `Restart.KnownIssueAUnitThatItsEncoderNeverFinishedIsNotPlayed` is expected to fail. `test_a_restart_may_keep_its_ssrc` met this only by chance, and now stops
-its first encoder between frames. It had a second fault, seen once in 30 such runs: it counted the first encoder's frames, which a starved player still held, as the second's.
+its first encoder between frames. It had a second fault, seen once in those 60: it counted the first encoder's frames, which a starved player still held, as the second's.
