@@ -94,11 +94,15 @@ class FarMember : public testing::Test {
     call.join_all({"ada", "bo", "cy", "di"});
     for (const auto& [child, parent] : {std::pair("bo", "ada"), {"cy", "bo"}, {"di", "cy"}})
       call.place(child, parent);
+    cut_paths();
+    call.run_for(12s);
+  }
+
+  void cut_paths() {
     for (const auto& [one, other] : {std::pair("ada", "di"), {"bo", "di"}, {"ada", "cy"}}) {
       call.lose(kEverything).from(one).to(other);
       call.lose(kEverything).from(other).to(one);
     }
-    call.run_for(12s);
   }
 
   Story call{{.video_kbps = 0}};
@@ -140,6 +144,18 @@ TEST_F(FarMember, KnownIssueIsNotSilentThoughOnlyItsOwnWayToTheRootIsCut) {
   ASSERT_EQ(call.await(call.chat("di", "hello")), Answer::kAcked);
 
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(silent_at(call, "bo"), IsEmpty()), "di");
+}
+
+TEST_F(FarMember, KnownIssueIsNotSilentAtARootThatHandedOverMeanwhile) {
+  call.heal();
+  call.run_for(20s);
+  cut_paths();
+  call.run_for(1200ms);  // so that it concludes just before it hands over
+  ASSERT_EQ(call.await(call.transfer_host("ada", "bo")), Answer::kAcked);
+  call.run_for(15s);
+  ASSERT_EQ(call.await(call.chat("di", "hello")), Answer::kAcked);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(silent_at(call, "ada"), IsEmpty()), "di");
 }
 
 TEST(Presence, ANewcomerLearnsWhoIsAway) {
