@@ -6,10 +6,12 @@
 
 **Cause.** Both members of such a pair keep a word, each in a visitor's room. So the pair took three rooms, and a server has two for each call.
 
-**Fix.** A call's request no longer counts visitors' rooms. Words are still refused once those have run out, which is among [the ways in which a copy can go on](../../docs/events.md#one-identity-two-processes).
+**Fix.** Calls and visitors have a count of rooms each.
 
-**Test.** `HoldsAllItsCallsThoughVisitorsHaveTakenEveryRoomThatTheyMay`, which failed before.
+**What failed.** At first visitors had only the rooms that calls left free. An independent test then showed 86 such pairs, at `--max-calls 90`, leaving no room for the enquiry of `start`, which returned to its last call for want of an answer.
+
+**Test.** `HoldsAllItsCallsThoughVisitorsHaveTakenEveryRoomThatTheyMay` and `HasRoomForAnEnquiryBesideTheWordsOfEveryPair`, which failed before.
 
 The same check found that giving every test device a beacon had left the word in a run's own place untested: with it switched off, all 190 access tests passed. The stories of copies now run both ways.
 
-**Cost.** A server can hold four rooms for each call, where it held two, if visitors come first.
+**Cost.** A server can hold five rooms for each call, where it held two.

@@ -283,6 +283,16 @@ TEST_F(VisitedRendezvous, HoldsAllItsCallsThoughVisitorsHaveTakenEveryRoomThatTh
     EXPECT_FALSE(enrol(1, {.call = {call}, .anchor = true}).full);
 }
 
+// Sixty stand for all other askers, so that the count for each call decides.
+TEST_F(VisitedRendezvous, HasRoomForAnEnquiryBesideTheWordsOfEveryPair) {
+  uint8_t who = 10;
+  for (uint8_t call = 0; call < kMaxCalls; ++call) enrol(1, {.call = {call}, .anchor = true});
+  for (int other = 0; other < 60; ++other) visit(0, who++);
+  for (uint8_t call = 0; call < kMaxCalls; ++call) {
+    for (int visitor = 0; visitor < 3; ++visitor) EXPECT_FALSE(visit(call, who++).full);
+  }
+}
+
 TEST_F(VisitedRendezvous, VisitorsAreListedAndTakeNoCallsPlace) {
   for (uint8_t call = 0; call < 3 * kMaxCalls; ++call) EXPECT_FALSE(visit(call, 10 + call).full);
   EXPECT_EQ(ask(2, {.call = {0}, .seeking = true, .warrant = holding(2)}).count, 1);

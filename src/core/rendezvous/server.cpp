@@ -34,6 +34,8 @@ constexpr size_t kMovesRemembered = 16'384;
 constexpr size_t kMovesFollowed = 16;
 // A call has a second room just after a kick, or while someone calls with an earlier invite.
 constexpr size_t kRoomsForEachCall = 2;
+// Each in a room of its own: the words of a pair, and one who asks whether the call goes on.
+constexpr size_t kVisitorsForEachCall = 3;
 // Beyond those, so that even the smallest server can be asked whether a call goes on.
 constexpr size_t kRoomsForVisitors = 64;
 // Anyone can open a room, so only the oldest hear of callers in others.
@@ -286,10 +288,11 @@ class RendezvousServer::Desk {
   }
 
   bool is_full_for(const Request& request) const {
-    // Visitors may have the rooms that calls leave free, but a call does not count theirs.
-    const size_t spare =
-        is_visit(request) ? std::min(visitors_rooms_, kRoomsForVisitors) : visitors_rooms_;
-    return rooms_.size() >= kRoomsForEachCall * max_calls_ + spare ||
+    const bool calls_have_no_room =
+        rooms_.size() - visitors_rooms_ >= kRoomsForEachCall * max_calls_;
+    const bool visitors_have_no_room =
+        visitors_rooms_ >= kVisitorsForEachCall * max_calls_ + kRoomsForVisitors;
+    return calls_have_no_room || (is_visit(request) && visitors_have_no_room) ||
            (calls_held_ >= max_calls_ && !is_held(request.call));
   }
 
