@@ -85,24 +85,37 @@ TEST(Newcomer, NamesTheHostByItsPresentName) {
   EXPECT_THAT(hosts_named_by(newcomer), testing::ElementsAre("robert"));
 }
 
-TEST(Sleeper, NamesTheHostByTheNameThatItTookMeanwhile) {
+std::string host_named_after_a_sleep_through_its_rename(bool has_path) {
   World call;
   call.gather(5);
   Device& guest = call.join("bo");
   Device& sleeper = call.join("sleeper");
   sleeper.asleep = true;
   for (int line = 0; line < 15; ++line)
-    ASSERT_TRUE(guest.is_acked(guest.chat(std::to_string(line) + std::string(800, 'x'))));
+    EXPECT_TRUE(guest.is_acked(guest.chat(std::to_string(line) + std::string(800, 'x'))));
   guest.leave();
   guest.name = "robert";
   guest.start();
-  ASSERT_TRUE(guest.connects());
+  EXPECT_TRUE(guest.connects());
   call.run_for(2s);
-  ASSERT_TRUE(call[0].is_acked(call[0].request(RequestKind::kTransferHost, "robert")));
+  EXPECT_TRUE(call[0].is_acked(call[0].request(RequestKind::kTransferHost, "robert")));
 
+  call.tap = [&](const World::Datagram& datagram) {
+    return has_path || datagram.from != guest.address() || datagram.to != sleeper.address();
+  };
   sleeper.asleep = false;
   call.run_for(5s);
-  EXPECT_EQ(hosts_named_by(sleeper).back(), "robert");
+  return hosts_named_by(sleeper).back();
+}
+
+TEST(Sleeper, NamesTheHostByTheNameThatItTookMeanwhile) {
+  EXPECT_EQ(host_named_after_a_sleep_through_its_rename(/*has_path=*/true), "robert");
+}
+
+// Its link and its ledger agree on the host's earlier run.
+TEST(KnownIssue, ASleeperNamesARenamedHostRightlyBeforeItHasALinkToIt) {
+  const std::string host = host_named_after_a_sleep_through_its_rename(/*has_path=*/false);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(host, "robert"), "\"bo\"");
 }
 
 }  // namespace

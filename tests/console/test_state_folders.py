@@ -457,9 +457,14 @@ class TestStartWithNoFolder:
         assert bo.name in [member["name"] for member in ada.stats()["members"]]
 
 
-def test_a_folder_whose_name_only_sounds_set_aside_meets_the_call(call: Call) -> None:
+@pytest.mark.parametrize("name", [
+    "set-aside-for-choir",
+    pytest.param("set-aside-2027-choir", marks=pytest.mark.xfail(
+        strict=True, reason="journal/bugs/folder-named-set-aside.md")),
+])
+def test_a_folder_whose_name_only_sounds_set_aside_meets_the_call(call: Call, name: str) -> None:
     call.gather(1)
-    call.add(state_dir=call.folder / "set-aside-for-choir").chat().acked(10)
+    call.add(state_dir=call.folder / name).chat().acked(10)
 
 
 def test_a_switch_outlasts_a_crash_while_the_disk_is_full(call: Call) -> None:
