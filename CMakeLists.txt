@@ -32,6 +32,8 @@ if(NOT PROJECT_IS_TOP_LEVEL)
   return()
 endif()
 
+include(cmake/build_speed.cmake)
+
 file(GLOB parts CONFIGURE_DEPENDS src/*/CMakeLists.txt)
 if(LANTERNHALL_TESTS)
   enable_testing()

@@ -21,7 +21,7 @@ ctest --test-dir $(1) --parallel $(JOBS) --output-on-failure --no-tests=error
 LANTERNHALL_BUILD=$(1) $(PYTHON) -m pytest --numprocesses $(CALLS)
 endef
 
-.PHONY: all meet everything demo test sanitize lint lint-format lint-python lint-cpp format dist deb clean
+.PHONY: all meet dev everything demo test sanitize lint lint-format lint-python lint-cpp format dist deb clean
 .PHONY: bench bench-sim bench-agreement bench-etcd bench-relays bench-janus bench-leaf
 .PHONY: bench-gallery bench-roofline
 .PHONY: bench-rendezvous bench-swarm bench-swarm-scenarios bench-sweep fuzz
@@ -42,6 +42,12 @@ everything:
 	$(call need,build meet test)
 	$(release) -DLANTERNHALL_TESTS=ON -DLANTERNHALL_MEET=ON
 	cmake --build build --parallel $(JOBS)
+
+# Builds TARGETS, or everything, in build-dev: the quickest build to make.
+dev:
+	$(call need,build meet test)
+	cmake -B build-dev -G Ninja -DCMAKE_BUILD_TYPE=Dev -DLANTERNHALL_MEET=ON --log-level=WARNING
+	cmake --build build-dev --parallel $(JOBS) --target $(or $(TARGETS),all)
 
 demo: all
 	build/lanternhall demo
@@ -70,6 +76,7 @@ fuzz:
 	$(call need,build test fuzz)
 	cmake -B build-fuzz -G Ninja -DCMAKE_BUILD_TYPE=Fuzz --log-level=WARNING \
 		-DCMAKE_C_COMPILER=clang -DCMAKE_CXX_COMPILER=clang++ -DFUZZ_SECONDS=$(FUZZ_SECONDS) \
+		-DCMAKE_DISABLE_PRECOMPILE_HEADERS=ON \
 		-DCMAKE_CXX_FLAGS_FUZZ="-O1 -g1 -D_GLIBCXX_ASSERTIONS $(SANITIZERS) -fsanitize=fuzzer-no-link"
 	cmake --build build-fuzz --parallel $(JOBS) --target fuzzers
 	ctest --test-dir build-fuzz/tests/fuzz --parallel $(JOBS) --output-on-failure --no-tests=error
@@ -88,7 +95,8 @@ lint-python:
 # clang-tidy gets its own configuration because clang does not know GCC's link-time options.
 lint-cpp:
 	$(call need,build meet test lint)
-	cmake -B build-lint -G Ninja -DLANTERNHALL_MEET=ON --log-level=WARNING
+	cmake -B build-lint -G Ninja -DLANTERNHALL_MEET=ON -DCMAKE_DISABLE_PRECOMPILE_HEADERS=ON \
+		--log-level=WARNING
 	@echo clang-tidy
 	@ls -S $(call sources,-name '*.cpp') | xargs -P $(JOBS) -n 1 clang-tidy -p build-lint --quiet \
 		--extra-arg=-I$(CURDIR)/include

@@ -1,0 +1,40 @@
+# What makes this project's own builds quick. An application that fetches the library gets none of it.
+# journal/ci-speed.md has the gain of each.
+
+# For the edit-and-test loop: assertions stay on, and the simulator is still quick enough.
+set(CMAKE_C_FLAGS_DEV -O1)
+set(CMAKE_CXX_FLAGS_DEV -O1)
+
+find_program(ccache ccache)
+if(ccache)
+  # Relative paths let checkouts share objects. The sloppiness is what precompiled headers need.
+  set(CMAKE_CXX_COMPILER_LAUNCHER env CCACHE_BASEDIR=${PROJECT_SOURCE_DIR} CCACHE_NOHASHDIR=1
+      CCACHE_INODECACHE=1 CCACHE_SLOPPINESS=pch_defines,time_macros ${ccache})
+endif()
+
+# Only others' headers are precompiled, so that no edit rebuilds them. They can hide a missing
+# include, which clang-tidy then finds, since it runs without them.
+set(standard_headers
+    <algorithm> <array> <chrono> <cmath> <cstdint> <cstring> <deque> <functional> <map> <memory>
+    <numeric> <optional> <set> <span> <string> <string_view> <tuple> <unordered_map> <utility>
+    <variant> <vector>)
+
+function(precompile name)
+  file(CONFIGURE OUTPUT ${name}.cpp CONTENT "")
+  add_library(${name} OBJECT EXCLUDE_FROM_ALL ${PROJECT_BINARY_DIR}/${name}.cpp)
+  target_precompile_headers(${name} PRIVATE ${ARGN})
+endfunction()
+
+precompile(library_headers ${standard_headers})
+
+if(LANTERNHALL_TESTS)
+  find_package(fmt REQUIRED)
+  find_package(GTest REQUIRED)
+  precompile(test_headers ${standard_headers} <filesystem> <fstream> <future> <thread>
+             <fmt/format.h> <gmock/gmock.h> <gtest/gtest-spi.h> <nlohmann/json.hpp>)
+  # GCC uses a precompiled header only with the options that it was compiled with.
+  target_link_libraries(test_headers PRIVATE fmt::fmt GTest::gmock)
+  target_compile_options(test_headers PRIVATE -O0 -fPIE -pthread)
+  set_target_properties(test_headers PROPERTIES
+    INTERPROCEDURAL_OPTIMIZATION OFF POSITION_INDEPENDENT_CODE OFF)
+endif()
