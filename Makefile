@@ -27,6 +27,11 @@ endef
 .PHONY: bench-rendezvous bench-swarm bench-swarm-scenarios bench-sweep fuzz
 .PHONY: bench-meet outside planted-bugs
 .NOTPARALLEL:
+.DEFAULT_GOAL := all
+
+# A part with a toolchain of its own has a file in make/. It adds what the tests of real
+# processes need to PROGRAMS, and its other targets that a change must pass to CHECKS.
+include $(wildcard make/*.mk)
 
 all:
 	$(call need,build)
@@ -52,7 +57,7 @@ dev:
 demo: all
 	build/lanternhall demo
 
-test: everything
+test: everything $(PROGRAMS) $(CHECKS)
 	$(call run_tests,build)
 
 sanitize: export LSAN_OPTIONS = suppressions=$(CURDIR)/tests/known-leaks.txt:print_suppressions=0
