@@ -4,7 +4,7 @@
 
 #include <charconv>
 
-#include "core/log/names.h"
+#include "core/membership/names.h"
 #include "runtime/session/words.h"
 #include "runtime/text/text.h"
 

@@ -5,7 +5,7 @@
 
 #include "core/boundary/context.h"
 #include "core/link/directory.h"
-#include "core/log/roster.h"
+#include "core/membership/roster.h"
 
 namespace lanternhall {
 

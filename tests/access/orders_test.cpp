@@ -1,6 +1,6 @@
 #include "access/devices.h"
-#include "core/log/ledger.h"
-#include "core/log/names.h"
+#include "core/membership/ledger.h"
+#include "core/membership/names.h"
 
 namespace lanternhall::access {
 namespace {

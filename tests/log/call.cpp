@@ -5,7 +5,7 @@
 #include <iostream>
 #include <sstream>
 
-#include "core/log/names.h"
+#include "core/membership/names.h"
 #include "log/transcript.h"
 
 namespace lanternhall::log_test {

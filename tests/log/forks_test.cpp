@@ -5,7 +5,7 @@
 #include <set>
 #include <utility>
 
-#include "core/log/lineage.h"
+#include "core/log/store/lineage.h"
 
 namespace lanternhall::control {
 namespace {

@@ -395,7 +395,7 @@ TEST(Histories, MembersWithoutASeatKeepWhatTheyAppliedJustBeforeAPowerCut) {
   call[0].chat("last words");
   ASSERT_TRUE(call.run_until([&] { return !member.chats().empty(); }, 1s));
   for (const auto& node : call.nodes()) node->kill();
-  const control::Store kept = member.stored();
+  const control::LogStore kept = member.stored();
   EXPECT_EQ(kept.entry_at(kept.last()).text, "last words");
   member.start();
   call.add();
@@ -671,7 +671,7 @@ TEST(Histories, AKickThatNeverCommittedKeepsNobodyFromItsTargetsHistory) {
   moderator.request(RequestKind::kKick, target.name());
   call.run_for(100ms);
   moderator.kill();
-  const control::Store kept = moderator.stored();
+  const control::LogStore kept = moderator.stored();
   ASSERT_EQ(kept.entry_at(kept.last() - 1).kind, control::EntryKind::kKick);
   call.heal();
   target.start();

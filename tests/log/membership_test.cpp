@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "core/log/names.h"
+#include "core/membership/names.h"
 #include "log/call.h"
 
 namespace lanternhall::log_test {

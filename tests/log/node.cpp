@@ -160,7 +160,7 @@ std::string Node::describe() const {
   } else {
     out << ": stopped " << told.join_refusal;
   }
-  const control::Store stored = this->stored();
+  const control::LogStore stored = this->stored();
   out << "; on disk term " << stored.term() << ", log " << stored.end().term << ':' << stored.last()
       << ", council";
   for (const control::Seat& seat : stored.council()) {

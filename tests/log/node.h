@@ -50,8 +50,8 @@ class Node final : private Driver, private Transport {
   const std::string& name() const { return name_; }
   // The chat messages that this run has applied.
   std::vector<std::string> chats() const;
-  control::Store stored() const { return stored(disk); }
-  control::Store stored(const StoredState& state) const { return {*context_, state}; }
+  control::LogStore stored() const { return stored(disk); }
+  control::LogStore stored(const StoredState& state) const { return {*context_, state}; }
   std::string describe() const;
 
   StoredState disk;

@@ -66,11 +66,11 @@ class Storm {
   bool last_writer_lost_its_disk() const {
     const auto end_of = [](const auto& node) { return node->stored().end(); };
     const Node* holder = std::ranges::max_element(call_.nodes(), {}, end_of)->get();
-    const auto wrote = [&](const control::Store& log) {
+    const auto wrote = [&](const control::LogStore& log) {
       return is_small(log.council()) && forgetful_->terms_led.contains(log.end().term) &&
              end_of(forgetful_) < std::min(log.end(), lost_log_);
     };
-    const control::Store newest = holder->stored();
+    const control::LogStore newest = holder->stored();
     if (!is_small(newest.council()) || !seat_of(newest.council(), forgetful_->id())) return false;
     // Of a log that no other disk has, only its mark can tell, or a history that it began.
     const bool shows = forgetful_->stored().is_forgetful() || !newest.holds_own_history();

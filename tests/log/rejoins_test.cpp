@@ -6,7 +6,7 @@
 namespace lanternhall::log_test {
 namespace {
 
-bool holds_rejoin(const control::Store& log, control::Position after) {
+bool holds_rejoin(const control::LogStore& log, control::Position after) {
   for (control::Position at = after + 1; at <= log.last(); ++at) {
     if (log.entry_at(at).kind == control::EntryKind::kJoin) return true;
   }

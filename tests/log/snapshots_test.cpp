@@ -28,7 +28,7 @@ TEST_F(Snapshots, NeitherJoiningNorWhatARunLoadsGrowsWithTheLog) {
   for (int round = 0; round < 3; ++round) {
     fill(700);
     EXPECT_LT(bytes_to_join(), 45'000U);
-    const control::Store stored = call[0].stored();
+    const control::LogStore stored = call[0].stored();
     EXPECT_LT(stored.bytes_between(stored.base(), stored.last()), 300'000U);
   }
 }

@@ -2,8 +2,8 @@
 
 #include <sstream>
 
-#include "core/log/delivery_messages.h"
-#include "core/log/election_messages.h"
+#include "core/log/raft/delivery_messages.h"
+#include "core/log/raft/election_messages.h"
 
 namespace lanternhall::log_test {
 namespace {

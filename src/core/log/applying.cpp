@@ -32,7 +32,7 @@ const Roster& ControlLog::roster() const {
 void ControlLog::apply_committed() {
   has_led_ |= leader_ != nullptr;
   // A folder that holds nothing would pass for a newcomer's, and its next run would skip events.
-  if (Store& store = replica_.store; store.durable() == 0 && !leader_) {
+  if (LogStore& store = replica_.store; store.durable() == 0 && !leader_) {
     if (store.last() == 0) return;
     store.hurry();
     if (store.failing() && replica_.now() - replica_.started > kFirstWriteWithin) {
@@ -62,7 +62,7 @@ void ControlLog::apply_committed() {
     if (entry.kind == EntryKind::kCrowned) transfers_.on_crowned(entry);
     if (entry.kind == EntryKind::kTransferred) on_transfer_applied(entry);
     if (outcome.verdict == Verdict::kAccepted) carry_out(entry, outcome);
-    outbox_.on_applied(entry, outcome);
+    requests_.on_applied(entry, outcome);
     if (ledger.applied() <= replica_.shared_commit()) replica_.snapshots.on_applied();
   }
   replica_.snapshots.store_those_due(replica_.context.driver);
@@ -76,7 +76,7 @@ void ControlLog::carry_out(const Entry& entry, const Outcome& outcome) {
   if (departure && !about_self && caught_up_ &&
       (leader_ ? replica_.store.term_at(replica_.ledger().applied()) == leader_->term()
                : std::ranges::count(replica_.tree.children(), outcome.subject) > 0)) {
-    herald_.send_farewell(outcome.subject);
+    event_push_.send_farewell(outcome.subject);
   }
   if (entry.kind == EntryKind::kJoin)
     replica_.snapshots.on_join(outcome.subject, outcome.event.has_value());
@@ -126,7 +126,7 @@ void ControlLog::report_moderators() {
 
 bool ControlLog::silences(MemberId member) const {
   return replica_.ledger().roster().silenced(member) || replica_.second_copy.keeps_muted(member) ||
-         herald_.says_muted(member) || std::ranges::count(held_silent_, member) > 0;
+         event_push_.says_muted(member) || std::ranges::count(held_silent_, member) > 0;
 }
 
 Position ControlLog::last_mute(MemberId member, uint32_t run) const {

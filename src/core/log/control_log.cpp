@@ -18,7 +18,7 @@ ControlLog::ControlLog(Context& context, Transport& transport, const StoredState
       follower_(replica_, fetcher_, transfers_),
       election_(replica_),
       joiner_(replica_, guests_),
-      outbox_(replica_) {
+      requests_(replica_) {
   if (stored.snapshot.covers > 0 && !restore(stored.snapshot)) {
     throw std::runtime_error("the state folder is damaged: its snapshot cannot be read");
   }
@@ -28,7 +28,7 @@ ControlLog::ControlLog(Context& context, Transport& transport, const StoredState
 void ControlLog::start() {
   started_ = true;
   histories_.trace_following();
-  Store& store = replica_.store;
+  LogStore& store = replica_.store;
 
   if (replica_.context.config.creates_call && store.last() == 0) {
     store.set_vote(store.term() + 1, replica_.id());
@@ -112,7 +112,7 @@ bool ControlLog::handle(const Contact& from, const Append& append) {
 
 bool ControlLog::handle(const Contact& from, const AppendReply& reply) {
   adopt_term(reply.term);
-  herald_.note_commit(from.id, reply.commit);
+  event_push_.note_commit(from.id, reply.commit);
   if (leader_ && reply.term == leader_->term()) leader_->on_reply(from, reply);
   return true;
 }
@@ -141,7 +141,7 @@ void ControlLog::submit(const Request& request) {
   if (stopped() || replica_.attendance.is_leaving()) {
     return replica_.context.driver.notify(Refused{request.id, "no longer in the call"});
   }
-  outbox_.submit(request);
+  requests_.submit(request);
   settle();
 }
 
@@ -160,7 +160,7 @@ void ControlLog::stop(Standing standing, std::string_view why, bool saw_departur
   leader_.reset();
   // The next meeting may go on from this folder, and must have all that was applied here.
   replica_.store.flush();
-  outbox_.close(why, saw_departure);
+  requests_.close(why, saw_departure);
   if (standing == Standing::kRefused) replica_.context.driver.notify(JoinRefused{std::string(why)});
   alarm_.clear();
 }

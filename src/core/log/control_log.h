@@ -4,19 +4,19 @@
 
 #include "core/boundary/context.h"
 #include "core/link/transport.h"
-#include "core/log/archive.h"
-#include "core/log/detention.h"
-#include "core/log/election.h"
+#include "core/log/council/leave_extension.h"
+#include "core/log/delivery/fetch_server.h"
+#include "core/log/delivery/request_queue.h"
+#include "core/log/delivery/right_of_way.h"
 #include "core/log/farewells.h"
 #include "core/log/follower.h"
-#include "core/log/guest_list.h"
-#include "core/log/histories.h"
-#include "core/log/joiner.h"
 #include "core/log/leader.h"
-#include "core/log/outbox.h"
-#include "core/log/right_of_way.h"
-#include "core/log/roster.h"
-#include "core/log/transfer_record.h"
+#include "core/log/raft/election.h"
+#include "core/log/raft/transfer_record.h"
+#include "core/log/recovery/histories.h"
+#include "core/membership/admission/guest_list.h"
+#include "core/membership/admission/joiner.h"
+#include "core/membership/roster.h"
 
 namespace lanternhall {
 
@@ -73,7 +73,7 @@ class ControlLog {
   // Ends a leave whose time is up. The others log it without this peer.
   void leave_now();
   // This peer leaves, and its seat is on its way to those who stay.
-  bool detained() const { return replica_.now() < detention_.until(); }
+  bool detained() const { return replica_.now() < leave_extension_.until(); }
   // This peer rests, and no other member's events depend on it.
   bool released() const;
 
@@ -128,7 +128,7 @@ class ControlLog {
   // The same, but only as far as this peer has applied that host's events.
   Time current_at() const { return replica_.host.current_at(); }
   // Since when this peer's chat has waited without a line being answered, or kNever.
-  Time chat_waits_since() const { return outbox_.chat_waits_since(); }
+  Time chat_waits_since() const { return requests_.chat_waits_since(); }
   // The root that fed that host then, or kNobody.
   MemberId host_root() const { return replica_.host.root(); }
   // Why that is long ago, in words for a user.
@@ -238,9 +238,9 @@ class ControlLog {
   void report_changes();
 
   control::Replica replica_;
-  control::Herald herald_{replica_};
-  control::Fetcher fetcher_{replica_, herald_};
-  control::Archive archive_{replica_};
+  control::EventPush event_push_{replica_};
+  control::Fetcher fetcher_{replica_, event_push_};
+  control::FetchServer fetch_server_{replica_};
   control::TransferRecord transfers_{replica_};
   control::Follower follower_;
   control::Histories histories_{replica_};
@@ -248,9 +248,9 @@ class ControlLog {
   control::DistanceReporter distances_{replica_};
   control::GuestList guests_{replica_};
   control::Joiner joiner_;
-  control::Detention detention_{replica_};
+  control::LeaveExtension leave_extension_{replica_};
   control::Farewells farewells_{replica_};
-  control::Outbox outbox_;
+  control::RequestQueue requests_;
   control::RightOfWay right_of_way_{replica_};
   control::KickGate may_kick_ = [](MemberId) { return true; };
   std::unique_ptr<control::Leader> leader_;

@@ -18,7 +18,7 @@ constexpr uint64_t kMostHops = 16;
 }  // namespace
 
 void ControlLog::compare_with(MemberId neighbour) {
-  if (!stopped() && neighbour != kNobody) herald_.tell(neighbour, true);
+  if (!stopped() && neighbour != kNobody) event_push_.tell(neighbour, true);
 }
 
 void ControlLog::check_on(MemberId stranger) {
@@ -30,9 +30,9 @@ void ControlLog::check_on(MemberId stranger) {
 bool ControlLog::handle(const Contact& from, const News& news) {
   if (!well_formed(news.entries, news.previous.term, news.commit.term)) return false;
   adopt_term(news.commit.term);
-  herald_.note_commit(from.id, news.commit.position);
-  if (from.id == replica_.tree.parent()) herald_.set_sparing_above(news.sparing);
-  if (news.muted) herald_.on_muted(news.commit.position, *news.muted);
+  event_push_.note_commit(from.id, news.commit.position);
+  if (from.id == replica_.tree.parent()) event_push_.set_sparing_above(news.sparing);
+  if (news.muted) event_push_.on_muted(news.commit.position, *news.muted);
   const Position before = replica_.commit();
   fetcher_.on_news(from.id, news);
   // Others tell only of what is safe.
@@ -50,18 +50,18 @@ bool ControlLog::handle(const Contact& from, const News& news) {
   }
   if (!news.wants_reply || replica_.commit() < news.commit.position) return true;
   apply_committed();
-  if (!stopped()) herald_.tell(from.id);
+  if (!stopped()) event_push_.tell(from.id);
   return true;
 }
 
 bool ControlLog::handle(const Contact& from, const Fetch& fetch) {
-  if (fetch.purpose == Fetch::Purpose::kCatchUp) herald_.leave_to_archive(from.id);
-  archive_.on_fetch(from, fetch);
+  if (fetch.purpose == Fetch::Purpose::kCatchUp) event_push_.leave_to_fetches(from.id);
+  fetch_server_.on_fetch(from, fetch);
   return true;
 }
 
 void ControlLog::on_read_done(Records records) {
-  archive_.on_read_done(std::move(records));
+  fetch_server_.on_read_done(std::move(records));
   settle();
 }
 
@@ -77,11 +77,11 @@ bool ControlLog::handle(const Contact& from, const SnapshotPart& part) {
 bool ControlLog::handle(const Contact& from, const Submit& submit) {
   farewells_.on_submit(from, submit);
   if (!leader_) return true;
-  herald_.note_commit(from.id, submit.commit);
+  event_push_.note_commit(from.id, submit.commit);
   // It is still offering what has been applied, so the news of that was lost.
   const Account* author = replica_.ledger().present({from.id, from.boot});
   const std::optional<Entry> oldest = decode(Reader(submit.requests).blob());
-  if (author && oldest && oldest->number <= author->last_request) herald_.remind(from.id);
+  if (author && oldest && oldest->number <= author->last_request) event_push_.remind(from.id);
   return leader_->on_submit(from, submit);
 }
 
@@ -101,12 +101,12 @@ bool ControlLog::handle(const Contact& /*from*/, const Errand& errand) {
 }
 
 void ControlLog::offer_requests() {
-  if (const auto room_at = right_of_way_.poll(outbox_.unanswered_since()))
-    outbox_.repeat_at(*room_at);
+  if (const auto room_at = right_of_way_.poll(requests_.unanswered_since()))
+    requests_.repeat_at(*room_at);
   std::array<uint8_t, kEntriesBudget> buffer;
-  for (ByteView requests = outbox_.poll(buffer, alarm_); !requests.empty();
-       requests = outbox_.rest_of_offer(buffer)) {
-    offer({replica_.commit(), requests, outbox_.order_waits()});
+  for (ByteView requests = requests_.poll(buffer, alarm_); !requests.empty();
+       requests = requests_.rest_of_offer(buffer)) {
+    offer({replica_.commit(), requests, requests_.order_waits()});
   }
 }
 
@@ -116,7 +116,7 @@ void ControlLog::offer(const Submit& submit) {
     return;
   }
   const MemberId parent = replica_.tree.parent();
-  const bool detour = !replica_.leader.is_heard() || outbox_.wants_another_way();
+  const bool detour = !replica_.leader.is_heard() || requests_.wants_another_way();
   if (detour && parent != kNobody && parent != replica_.leader.id()) {
     replica_.post.send_urgently(parent, replica_.errand(submit));
   } else {
@@ -128,9 +128,9 @@ void ControlLog::deliver() {
   replica_.post.review_uplink();
   fetcher_.poll(alarm_);
   // They take turns at what the pacer has room for.
-  if (archive_.last_sent() < herald_.last_sent()) archive_.poll(alarm_);
-  herald_.poll(alarm_);
-  archive_.poll(alarm_);
+  if (fetch_server_.last_sent() < event_push_.last_sent()) fetch_server_.poll(alarm_);
+  event_push_.poll(alarm_);
+  fetch_server_.poll(alarm_);
   if (leader_) return;
   // A word that puts the host in another tree is most often from before a change of root.
   const bool apart = replica_.host.root() != replica_.context.place.source;

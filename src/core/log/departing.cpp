@@ -43,20 +43,20 @@ void ControlLog::leave() {
   }
   leave_by_ = replica_.now() + kLeaveWithin;
   begin_leaving();
-  outbox_.submit_leave();
+  requests_.submit_leave();
   settle();
 }
 
 void ControlLog::leave_now() {
   if (stopped()) return;
-  if (const ByteView leave = outbox_.numbered_leave(); !leave.empty()) farewells_.say(leave);
+  if (const ByteView leave = requests_.numbered_leave(); !leave.empty()) farewells_.say(leave);
   stop(Standing::kLeft, explain(Verdict::kLeft), false);
 }
 
 bool ControlLog::released() const {
   const Attendance& attendance = replica_.attendance;
   if (attendance.resting_since() == kNever) return false;
-  if (leader_) return !leader_->seating().anyone_answers();
+  if (leader_) return !leader_->voter_changes().anyone_answers();
   if (attendance.unreleased_rest() == 0) return true;
   const Time now = replica_.now();
   if (now - attendance.resting_since() < kReleasedUnheardAfter) return false;
@@ -70,17 +70,18 @@ bool ControlLog::released() const {
 
 void ControlLog::poll_departure() {
   const Time now = replica_.now();
-  detention_.poll();
+  leave_extension_.poll();
   if (now >= leave_by_ && !detained()) leave_now();
   if (stopped()) return;
   if (std::exchange(seen_intent_, intent()) != intent()) {
     replica_.revision.raise();
-    if (leader_) leader_->seating().review_now();
+    if (leader_) leader_->voter_changes().review_now();
   }
   if (!replica_.attendance.is_leaving()) return;
   const Time give_up_at = replica_.attendance.leaving_since() + kQueuedRequestsWait;
-  if (now >= give_up_at) outbox_.refuse_queued(explain(Verdict::kLeft));
-  alarm_.no_later_than(now < give_up_at ? give_up_at : std::max(leave_by_, detention_.until()));
+  if (now >= give_up_at) requests_.refuse_queued(explain(Verdict::kLeft));
+  alarm_.no_later_than(now < give_up_at ? give_up_at
+                                        : std::max(leave_by_, leave_extension_.until()));
 }
 
 }  // namespace lanternhall

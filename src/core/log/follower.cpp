@@ -83,7 +83,7 @@ void Follower::rebuff(MemberId stale_leader) {
 
 // Skips a whole term at a time, so that a long conflict costs few round trips.
 Position Follower::last_before_conflict(Position rejected) const {
-  const Store& store = replica_.store;
+  const LogStore& store = replica_.store;
   if (rejected > store.last()) return store.last();
   Position position = rejected;
   while (position > replica_.commit() && store.term_at(position) == store.term_at(rejected))
@@ -93,7 +93,7 @@ Position Follower::last_before_conflict(Position rejected) const {
 
 // False if they do not fit the log yet.
 bool Follower::take_or_keep(const LogEnd& previous, ByteView entries) {
-  const Store& store = replica_.store;
+  const LogStore& store = replica_.store;
   const auto take = [this](Position after, ByteView packed) {
     const std::optional<Position> reached = replica_.take(after, packed);
     diverged_ |= !reached;
@@ -115,7 +115,7 @@ bool Follower::take_or_keep(const LogEnd& previous, ByteView entries) {
 
 // After a power cut, a folder that does not name the seated run would pass for an old one.
 Position Follower::stored() const {
-  const Store& store = replica_.store;
+  const LogStore& store = replica_.store;
   if (!store.durable_tenants().include(replica_.seat().boot)) return 0;
   return std::min(matched_, store.durable());
 }

@@ -2,8 +2,8 @@
 
 #include <map>
 
-#include "core/log/fetcher.h"
-#include "core/log/transfer_record.h"
+#include "core/log/delivery/fetcher.h"
+#include "core/log/raft/transfer_record.h"
 
 namespace lanternhall::control {
 

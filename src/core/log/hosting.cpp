@@ -46,12 +46,12 @@ void ControlLog::follow_root(MemberId root, Duration silence_limit) {
 }
 
 std::optional<Domain> ControlLog::domain_of(const Contact& member) const {
-  if (!leader_ || !leader_->seating().domains().known()) return std::nullopt;
-  return leader_->seating().domains().of(member);
+  if (!leader_ || !leader_->voter_changes().domains().known()) return std::nullopt;
+  return leader_->voter_changes().domains().of(member);
 }
 
 bool ControlLog::handle(const Contact& from, const Distances& distances) {
-  if (leader_) leader_->seating().domains().on_distances(from.id, distances);
+  if (leader_) leader_->voter_changes().domains().on_distances(from.id, distances);
   return true;
 }
 
@@ -73,11 +73,11 @@ bool ControlLog::handle(const Contact& from, const Vote& vote) {
 }
 
 MemberId ControlLog::best_successor(const Preference& preference) const {
-  return leader_ ? leader_->seating().best_successor(preference) : kNobody;
+  return leader_ ? leader_->voter_changes().best_successor(preference) : kNobody;
 }
 
 bool ControlLog::outclassed_by(MemberId member) const {
-  return leader_ && leader_->seating().outclassed_by(member);
+  return leader_ && leader_->voter_changes().outclassed_by(member);
 }
 
 bool ControlLog::must_hand_over() const { return leader_ && leader_->must_hand_over(); }

@@ -17,8 +17,8 @@ constexpr Duration kHandOverUnaskedAfter = 1s;
 Leader::Leader(Replica& replica, const Mandate& mandate, const KickGate& may_kick)
     : replica_(replica),
       replication_(replica, mandate),
-      seating_(replica, replication_),
-      admission_(replica, replication_, seating_, may_kick),
+      voter_changes_(replica, replication_),
+      admission_(replica, replication_, voter_changes_, may_kick),
       last_poll_(replica.now()),
       in_touch_at_(replica.now()),
       failed_at_(replica.now()) {
@@ -28,9 +28,9 @@ Leader::Leader(Replica& replica, const Mandate& mandate, const KickGate& may_kic
 
 void Leader::on_reply(const Contact& from, const AppendReply& reply) {
   const Progress* known = replication_.find(from.id);
-  if (known && known->fitness != reply.fitness) seating_.review_now();
+  if (known && known->fitness != reply.fitness) voter_changes_.review_now();
   replication_.on_reply(from, reply);
-  if (reply.rest != 0 && replica_.host.is_self()) seating_.release(from.id, reply.rest);
+  if (reply.rest != 0 && replica_.host.is_self()) voter_changes_.release(from.id, reply.rest);
 }
 
 std::optional<TurnedAway> Leader::on_knock(const Contact& from, const Knock& knock) {
@@ -43,7 +43,7 @@ bool Leader::on_submit(const Contact& from, const Submit& submit) {
 
 void Leader::on_restart(MemberId member) {
   if (const Contact* contact = replica_.transport.find(member)) replication_.find_run(*contact);
-  seating_.review_now();
+  voter_changes_.review_now();
 }
 
 void Leader::on_applied(const Entry& entry, const Outcome& outcome) {
@@ -51,7 +51,7 @@ void Leader::on_applied(const Entry& entry, const Outcome& outcome) {
   if (outcome.verdict != Verdict::kAccepted || entry.kind == EntryKind::kChat) return;
   if (replica_.store.term_at(position) != term()) return;
   replication_.update_members();
-  seating_.review_now();
+  voter_changes_.review_now();
   if (entry.kind == EntryKind::kCouncil)
     replica_.trace_council(TraceKind::kVotersChanged, entry.council, position);
 }
@@ -77,7 +77,7 @@ bool Leader::poll(Alarm& alarm) {
   if (!replica_.host.is_self() && replica_.ledger().present(replica_.seat()) &&
       replication_.established() && replica_.ledger().applied() >= recorded_through_) {
     replica_.host.begin_hosting(replica_.id(), replica_.store.term());
-    replication_.announce(seating_.succession());
+    replication_.announce(voter_changes_.succession());
   }
   // Before a change of seats, which may make events wait again at once.
   if (replica_.host.is_self() && !replica_.second_copy.awaited())
@@ -85,27 +85,27 @@ bool Leader::poll(Alarm& alarm) {
                           replica_.ledger().applied());
   if (replica_.host.is_self()) see_to_hand_over(alarm);
   if (replica_.host.is_self() && !handing_over()) {
-    seating_.poll(alarm);
+    voter_changes_.poll(alarm);
     admission_.poll(alarm);
   }
-  seating_.detain_leavers();
+  voter_changes_.detain_leavers();
   replication_.poll(alarm);
   in_touch_at_ = std::max(in_touch_at_, std::min(replication_.majority_heard_at(), now));
   // From a committed council of two, the host can go on alone.
-  const bool may_shrink =
-      replica_.host.is_self() && replica_.store.council().size() == 2 && seating_.may_change();
+  const bool may_shrink = replica_.host.is_self() && replica_.store.council().size() == 2 &&
+                          voter_changes_.may_change();
   return may_shrink || now - in_touch_at_ <= kOutOfTouchAfter;
 }
 
 // A successor's log must stay as good as this one.
 void Leader::on_stepping_down() {
-  if (!handing_over()) seating_.withdraw_change();
+  if (!handing_over()) voter_changes_.withdraw_change();
   replica_.host.keep_absences(replication_.absences());
 }
 
 bool Leader::must_hand_over() const {
   return replica_.attendance.fitness() != Fitness::kFit ||
-         (replica_.context.config.max_children == 0 && seating_.best_successor() != kNobody);
+         (replica_.context.config.max_children == 0 && voter_changes_.best_successor() != kNobody);
 }
 
 // Events and media are best served from one peer, so the host's role follows the root.
@@ -113,7 +113,7 @@ MemberId Leader::due_successor(Alarm& alarm) {
   const Time now = replica_.now();
   const auto may_host = [&](MemberId id) {
     const Progress* member = replication_.find(id);
-    return member && seating_.may_host(*member);
+    return member && voter_changes_.may_host(*member);
   };
   const bool must = must_hand_over();
   hand_over_at_ = must ? std::min(hand_over_at_, now + kHandOverUnaskedAfter) : kNever;
@@ -129,7 +129,8 @@ MemberId Leader::due_successor(Alarm& alarm) {
       return replica_.tree.root();
     }
   }
-  if (now >= hand_over_at_) return may_host(successor_) ? successor_ : seating_.best_successor();
+  if (now >= hand_over_at_)
+    return may_host(successor_) ? successor_ : voter_changes_.best_successor();
   alarm.no_later_than(hand_over_at_);
   return kNobody;
 }
@@ -147,7 +148,7 @@ void Leader::see_to_hand_over(Alarm& alarm) {
   if (!handing_over()) {
     const MemberId due = due_successor(alarm);
     const MemberId successor = due != kNobody ? due : prepared_for_;
-    if (std::exchange(successor_, successor) != successor) seating_.require(successor);
+    if (std::exchange(successor_, successor) != successor) voter_changes_.require(successor);
     if (due != kNobody && is_ready(due)) {
       resume_at_ = now + kPatience + 2 * replica_.post.round_trip(due);
       replication_.order_take_over(due);
@@ -158,8 +159,8 @@ void Leader::see_to_hand_over(Alarm& alarm) {
 
 bool Leader::is_ready(MemberId id) const {
   const Progress* member = replication_.find(id);
-  return replica_.host.is_self() && member && seating_.may_host(*member) &&
-         seating_.prompt(*member) && replica_.store.council().contains(member->run) &&
+  return replica_.host.is_self() && member && voter_changes_.may_host(*member) &&
+         voter_changes_.prompt(*member) && replica_.store.council().contains(member->run) &&
          replica_.ledger().council().contains(member->run) &&
          replica_.ledger().present(member->run) && replication_.has_stored_term(*member) &&
          replica_.store.bytes_between(member->matched, replica_.commit()) <= kEntriesBudget;

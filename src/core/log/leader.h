@@ -1,8 +1,8 @@
 #pragma once
 
-#include "core/log/admission.h"
-#include "core/log/replication.h"
-#include "core/log/seating.h"
+#include "core/log/council/voter_changes.h"
+#include "core/log/raft/replication.h"
+#include "core/membership/admission/admission.h"
 
 namespace lanternhall::control {
 
@@ -13,8 +13,8 @@ class Leader {
 
   Term term() const { return replication_.term(); }
   Replication& replication() { return replication_; }
-  Seating& seating() { return seating_; }
-  const Seating& seating() const { return seating_; }
+  VoterChanges& voter_changes() { return voter_changes_; }
+  const VoterChanges& voter_changes() const { return voter_changes_; }
 
   void on_reply(const Contact& from, const AppendReply& reply);
   std::optional<TurnedAway> on_knock(const Contact& from, const Knock& knock);
@@ -44,7 +44,7 @@ class Leader {
 
   Replica& replica_;
   Replication replication_;
-  Seating seating_;
+  VoterChanges voter_changes_;
   Admission admission_;
   Position recorded_through_ = 0;
   Time last_poll_;

@@ -38,7 +38,7 @@ void ControlLog::forget_hosts() {
 
 // It names the history that it has followed, which may be later than that of its last entry.
 Bytes ControlLog::log_in_waiting() const {
-  const Store& store = replica_.store;
+  const LogStore& store = replica_.store;
   if (store.last() == 0 || replica_.attendance.has_joined() || replica_.leader.is_heard())
     return {};
   std::array<uint8_t, 2 * sizeof(Reach)> storage;

@@ -5,7 +5,7 @@
 
 #include "core/base/codec.h"
 #include "core/link/transport.h"
-#include "core/log/transfer_record.h"
+#include "core/log/raft/transfer_record.h"
 #include "core/tree/label.h"
 
 namespace lanternhall::tree {

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "core/log/ledger.h"
+#include "core/membership/ledger.h"
 #include "scenario/file/words.h"
 
 namespace lanternhall::scenario {

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "core/boundary/stats.h"
-#include "core/log/roster.h"
 #include "core/media/gallery/lineup.h"
+#include "core/membership/roster.h"
 
 namespace lanternhall::media {
 

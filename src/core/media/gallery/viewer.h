@@ -2,11 +2,11 @@
 
 #include <utility>
 
-#include "core/log/roster.h"
 #include "core/media/gallery/allotment.h"
 #include "core/media/gallery/frame_line.h"
 #include "core/media/gallery/keyframes.h"
 #include "core/media/gallery/slide_copy.h"
+#include "core/membership/roster.h"
 
 namespace lanternhall::media {
 

@@ -1,0 +1,53 @@
+#include "core/log/council/leave_extension.h"
+
+#include <utility>
+
+namespace lanternhall::control {
+namespace {
+
+// Seats change hands one at a time. This is enough for all of them on round trips of a second.
+constexpr Duration kLongestDetention = 20s;
+// The vote of a disk that takes longer is of no use.
+constexpr Duration kLongestUsefulWrite = 1500ms;
+// For one step, besides this peer's round trips and writes. A leave that gets nowhere is on time.
+constexpr Duration kLongestStep = 2500ms;
+
+}  // namespace
+
+void LeaveExtension::poll() {
+  const Time now = replica_.now();
+  const LogStore& store = replica_.store;
+  const bool moved = std::exchange(durable_, store.durable()) != store.durable();
+  if (moved || !store.is_writing()) disk_moved_at_ = now;
+  const Position council = store.council_position();
+  const Stage stage{store.term(), council, store.durable() >= council,
+                    replica_.commit() >= council};
+  if (std::exchange(stage_, stage) != stage) staged_at_ = now;
+}
+
+// The last companion of a host must also have stored the loss of its seat.
+bool LeaveExtension::has_duties() const {
+  const LogStore& store = replica_.store;
+  return replica_.has_seat(replica_.id()) || store.third() == replica_.id() ||
+         (store.council().size() == 1 && store.durable() < store.council_position());
+}
+
+Time LeaveExtension::heard_until() const {
+  Time until = kLongAgo;
+  for (const Contact& contact : replica_.transport.contacts()) {
+    until = std::max(until, contact.last_heard + kPatience + contact.round_trip);
+  }
+  return until;
+}
+
+Time LeaveExtension::until() const {
+  const Attendance& attendance = replica_.attendance;
+  if (!attendance.is_leaving() || !has_duties()) return kLongAgo;
+  const Duration step =
+      kLongestStep + 2 * (replica_.slowest_round_trip() + replica_.store.write_time());
+  return std::min({attendance.needed_until(), heard_until(), staged_at_ + step,
+                   disk_moved_at_ + kLongestUsefulWrite,
+                   attendance.leaving_since() + kLongestDetention});
+}
+
+}  // namespace lanternhall::control

@@ -1,0 +1,159 @@
+#include "core/log/delivery/fetch_server.h"
+
+#include <utility>
+
+namespace lanternhall::control {
+namespace {
+
+constexpr size_t kBytesInARead = 128'000;
+constexpr size_t kMostUrgentBytes = 4 * kEntriesBudget;
+
+}  // namespace
+
+// A restarted leader has applied only its snapshot, which may be from before a voter's join. It can
+// apply no more until that voter has caught up.
+bool FetchServer::may_read(MemberId member) const {
+  const bool votes = replica_.leader.is_self() && seat_of(replica_.store.council(), member);
+  return votes || replica_.ledger().may_read(member);
+}
+
+void FetchServer::on_fetch(const Contact& from, const Fetch& fetch) {
+  const LogStore& store = replica_.store;
+  // A question comes in copies on a lossy path, and each would bring the whole answer.
+  if (questions_.size() > 2 * kMaxMembers) questions_.clear();
+  const std::pair question(from.boot, fetch.question);
+  if (std::exchange(questions_[from.id], question) == question) return;
+  auto job = std::ranges::find(jobs_, from.id, &Job::asker);
+  if (job == jobs_.end()) job = jobs_.insert(jobs_.end(), Job{from.id});
+  *job = {
+      .asker = from.id, .history = store.lineage().id(), .fetch = fetch, .reading = job->reading};
+  if (!may_read(from.id)) return;
+  Stretch& first = *job->fetch.wanted.begin();
+  if (fetch.purpose == Fetch::Purpose::kStart) {
+    // A run that is yet to be let in will be offered a snapshot then, unless it has a seat: the
+    // leader may need its disk to let anyone in.
+    const bool joined = replica_.ledger().present({from.id, from.boot}) != nullptr;
+    const bool needed = !joined && replica_.leader.is_self() && replica_.has_seat(from.id);
+    if (joined || needed) job->snapshot = replica_.snapshots.offer_for(from.id);
+    // A restart of this peer must not undo the leave that lets that member begin so late.
+    if (!job->snapshot && needed && store.durable() == store.last() && replica_.will_drop(from.id))
+      job->snapshot = replica_.snapshots.offer_for_newcomer();
+    if (job->snapshot) return;
+    job->fetch.wanted = {};
+    job->fetch.wanted.push_back({0, joined || needed ? replica_.shareable() : 0});
+  }
+  if (fetch.purpose == Fetch::Purpose::kBackfill)
+    first.after = std::max(first.after, store.oldest());
+  if (fetch.purpose == Fetch::Purpose::kOrder &&
+      store.bytes_between(first.after, replica_.shareable()) <= kMostUrgentBytes) {
+    job->priority = Priority::kControl;
+  }
+  const Position trusted = std::min(store.durable(), replica_.commit());
+  if (first.after >= std::min({store.base(), trusted, first.through})) return;
+  if (std::exchange(job->reading, true)) return;
+  reads_.push_back({from.id, trusted});
+  // The entry before the first is read for its term.
+  const bool has_previous = first.after != 0 && first.after != store.oldest();
+  replica_.context.driver.read({first.after - (has_previous ? 1 : 0), kBytesInARead});
+}
+
+void FetchServer::on_read_done(Records records) {
+  const Read read = reads_.front();
+  reads_.pop_front();
+  records.blobs.resize(
+      std::min<uint64_t>(records.blobs.size(), read.trusted_through - records.after));
+  const auto job = std::ranges::find(jobs_, read.asker, &Job::asker);
+  job->from_disk = std::move(records);
+  job->reading = false;
+}
+
+void FetchServer::poll(Alarm& alarm) {
+  for (bool sent = true; std::exchange(sent, false);) {
+    const bool someone_waits = std::ranges::any_of(
+        jobs_, [](const Job& job) { return job.fetch.purpose != Fetch::Purpose::kBackfill; });
+    for (auto job = jobs_.begin(); job != jobs_.end() && !sent; ++job) {
+      if (job->reading || (someone_waits && job->fetch.purpose == Fetch::Purpose::kBackfill))
+        continue;
+      const Time clear = replica_.transport.clear_at(job->asker, job->priority);
+      sent = clear <= replica_.now();
+      if (!sent) {
+        alarm.no_later_than(clear);
+      } else if (send_next(*job)) {
+        jobs_.splice(jobs_.end(), jobs_, job);
+      } else {
+        jobs_.erase(job);
+        break;
+      }
+    }
+  }
+}
+
+InAnswer FetchServer::advance(Job& job, Position reached, Position available) {
+  Stretches& wanted = job.fetch.wanted;
+  Stretch& stretch = wanted.begin()[job.stretch];
+  const bool stuck = reached <= stretch.after;
+  stretch.after = reached;
+  if (reached >= stretch.through) ++job.stretch;
+  const bool over = job.stretch == wanted.size() || wanted[job.stretch].after >= available;
+  return {job.fetch.question, stuck || over || --job.fetch.datagrams == 0};
+}
+
+bool FetchServer::send_next(Job& job) {
+  const LogStore& store = replica_.store;
+  if (job.history != store.lineage().id()) return false;
+  last_sent_ = replica_.now();
+  Stretch wanted = job.fetch.wanted[job.stretch];
+  const bool allowed = may_read(job.asker);
+  if (job.snapshot && allowed) {
+    const ByteView bytes = job.snapshot->bytes;
+    SnapshotPart part{.covers = job.snapshot->covers,
+                      .parts = (bytes.size() + kEntriesBudget - 1) / kEntriesBudget};
+    part.number = std::min(wanted.after, part.parts - 1);
+    part.bytes = bytes.subspan(part.number * kEntriesBudget);
+    part.bytes = part.bytes.first(std::min(part.bytes.size(), kEntriesBudget));
+    part.answer = advance(job, part.number + 1, part.parts);
+    replica_.post.send(job.asker, part, 1, Priority::kBulk);
+    return !part.answer.last;
+  }
+  std::array<uint8_t, kEntriesBudget> buffer;
+  Writer entries(buffer);
+  News news = replica_.news();
+  Position available = allowed ? news.commit.position : 0;
+  if (job.from_disk) {
+    available = std::min(available, job.from_disk->after + job.from_disk->blobs.size());
+  }
+  wanted.through = std::min(wanted.through, available);
+  Position reached = wanted.after;
+  if (job.from_disk) {
+    reached = pack_from_disk(*job.from_disk, wanted, news, entries);
+  } else if (wanted.after >= store.base() && wanted.after < wanted.through) {
+    news.previous = {store.term_at(wanted.after), wanted.after};
+    reached = store.pack(wanted.after, wanted.through, entries);
+  }
+  news.entries = entries.written();
+  news.answer = advance(job, reached, available);
+  // On a lossy path, a lone datagram is cheaper to copy than to ask for again.
+  const bool lone = !std::exchange(job.begun, true) && news.answer.last && !news.entries.empty();
+  replica_.post.send(job.asker, news, lone ? replica_.post.copies_for(job.asker) : 1, job.priority);
+  return !news.answer.last;
+}
+
+Position FetchServer::pack_from_disk(const Records& records, const Stretch& wanted, News& news,
+                                     Writer& out) {
+  if (wanted.after < records.after || wanted.after >= wanted.through) return wanted.after;
+  const auto record_at = [&](Position position) -> const Bytes& {
+    return records.blobs[position - records.after - 1];
+  };
+  const bool known = wanted.after > records.after;
+  news.previous = {known ? Reader(record_at(wanted.after)).varint() : 0, wanted.after};
+  Position position = wanted.after;
+  for (; position < wanted.through && record_at(position + 1).size() + 2 <= out.room();
+       ++position) {
+    Reader record(record_at(position + 1));
+    out.varint(record.varint());
+    out.blob(record.rest());
+  }
+  return position;
+}
+
+}  // namespace lanternhall::control

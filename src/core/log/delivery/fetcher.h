@@ -1,0 +1,81 @@
+#pragma once
+
+#include <map>
+
+#include "core/log/delivery/event_push.h"
+
+namespace lanternhall::control {
+
+// Datagrams that came before others which they must follow.
+class Pieces {
+ public:
+  struct Piece {
+    Position through = 0;
+    Term previous_term = 0;
+    Bytes bytes;
+  };
+
+  // False if it is known, or there is no room.
+  bool keep(Position after, Piece piece);
+  // What they leave open of the stretch.
+  Stretches holes(Stretch stretch) const;
+
+  std::map<Position, Piece> by_start;
+};
+
+// Takes in committed entries from any member, and asks for those that are missing: first a snapshot
+// if the log is empty, then whatever others are known to have. A voter goes on to fetch what came
+// before its snapshot, so that the call can still serve a member who returns from long ago.
+class Fetcher {
+ public:
+  Fetcher(Replica& replica, const EventPush& event_push)
+      : replica_(replica), event_push_(event_push) {}
+
+  // The member has committed so much. It is asked for it unless that comes by `patience` from now.
+  void note_ahead(MemberId member, Position commit, Duration patience = {});
+  // Its entries must be well formed.
+  void on_news(MemberId from, const News& news);
+  // The snapshot, once it is whole.
+  std::optional<StoredSnapshot> on_part(MemberId from, const SnapshotPart& part);
+  void poll(Alarm& alarm);
+
+  // For a long while, those who answer have not had what this peer needs next.
+  bool hopeless() const { return hopeless_; }
+
+ private:
+  std::optional<Fetch> next_question() const;
+  // Entries keep coming, and nobody tells this peer of them.
+  Duration fastest_retry() const;
+  bool left_out() const;
+  MemberId choose_source() const;
+  MemberId nearest(size_t rank) const;
+  void take_pieces();
+  void take_older_pieces();
+  void on_answer(MemberId from, const InAnswer& answer, bool of_use);
+
+  Replica& replica_;
+  const EventPush& event_push_;
+  Position goal_ = 0;
+  MemberId ahead_ = kNobody;  // who last showed that
+  Pieces early_;
+  Pieces older_;
+  Pieces parts_;
+  Position parts_cover_ = 0;
+  bool doubts_tail_ = false;  // what the log holds beyond its commit does not fit
+
+  MemberId source_ = kNobody;
+  MemberId proven_ = kNobody;  // whose word last got through, and so is worth asking again
+  uint64_t question_ = 0;
+  size_t failures_ = 0;          // questions in a row that brought nothing
+  Time refused_since_ = kNever;  // by a host, without a break
+  Position commit_at_last_poll_ = 0;
+  bool prompted_ = false;
+  bool answered_ = false;
+  bool hopeless_ = false;
+  Time fetched_at_ = kLongAgo;  // when an answer last brought new entries
+  Time told_at_ = kLongAgo;
+  HistoryId history_ = 0;
+  Time due_ = kLongAgo;
+};
+
+}  // namespace lanternhall::control

@@ -1,0 +1,293 @@
+#include "core/log/delivery/request_queue.h"
+
+#include <utility>
+
+#include "core/crypto/cipher_suite.h"
+#include "core/membership/targets.h"
+
+namespace lanternhall::control {
+namespace {
+
+constexpr Duration kFastestRepeat = 40ms;
+constexpr Duration kSlowestRepeat = 500ms;
+constexpr Duration kDetourAfter = 1s;
+constexpr Duration kUnheardFor = 3s;
+constexpr size_t kLengthBytes = 2;
+
+std::optional<EntryKind> entry_kind(RequestKind kind) {
+  switch (kind) {
+    case RequestKind::kChat:
+      return EntryKind::kChat;
+    case RequestKind::kMute:
+      return EntryKind::kMute;
+    case RequestKind::kUnmute:
+      return EntryKind::kUnmute;
+    case RequestKind::kKick:
+      return EntryKind::kKick;
+    case RequestKind::kPromote:
+      return EntryKind::kPromote;
+    case RequestKind::kReplaceInvite:
+      return EntryKind::kReplaceInvite;
+    default:
+      return std::nullopt;
+  }
+}
+
+// An order with these targets falls on nobody, and keeps a note of whom its author had in mind.
+Targets enquiry_about(MemberId member) {
+  Targets targets;
+  targets.push_back(kNobody);
+  targets.push_back(member);
+  return targets;
+}
+
+Targets subject_of_enquiry(const Entry& order) {
+  Targets subject;
+  if (order.targets.size() == 2) subject.push_back(order.targets[1]);
+  return subject;
+}
+
+}  // namespace
+
+void RequestQueue::refuse(RequestId id, std::string_view why) {
+  replica_.context.driver.notify(Refused{id, std::string(why)});
+}
+
+void RequestQueue::submit(const Request& request) {
+  if (!entry_kind(request.kind)) return refuse(request.id, "not a request for the log");
+  const bool chat = request.kind == RequestKind::kChat;
+  std::list<Unnumbered>& queue = chat ? chats_ : orders_;
+  if (waiting_.size() + queue.size() + replica_.second_copy.held_answers() >=
+      kMostWaitingRequests) {
+    return refuse(request.id, "too many requests are waiting for an answer");
+  }
+  if (chat && request.text.size() > kMaxChatBytes) {
+    return refuse(request.id,
+                  "the chat message is longer than " + std::to_string(kMaxChatBytes) + " bytes");
+  }
+  if (chat && !chat_waits()) chat_moved_at_ = replica_.now();
+  Targets targets;
+  if (request.meant != kNobody) {
+    targets.push_back(request.meant);
+  } else if (!chat && request.kind != RequestKind::kReplaceInvite && has_caught_up()) {
+    targets = targets_of(request, replica_.ledger());
+  }
+  queue.push_back({request, targets});
+  number_more();
+}
+
+// Until then the ledger tells of people who may be long gone.
+bool RequestQueue::has_caught_up() const {
+  const Account* own = replica_.ledger().account(replica_.id());
+  return own && own->boot == replica_.seat().boot;
+}
+
+bool RequestQueue::may_number(const std::list<Unnumbered>& queue) const {
+  if (queue.empty() || (&queue == &orders_ && (by_name_ || !has_caught_up()))) return false;
+  size_t bytes = 0;
+  for (const Waiting& request : waiting_) {
+    if (request.order || &queue == &chats_) bytes += request.body.size() + kLengthBytes;
+  }
+  return bytes < kEntriesBudget;
+}
+
+void RequestQueue::number_more() {
+  for (std::list<Unnumbered>* queue : {&orders_, &chats_}) {
+    for (; may_number(*queue); queue->pop_front()) number(queue->front());
+  }
+  if (orders_.empty() && chats_.empty() && !by_name_ && std::exchange(leave_waits_, false)) {
+    enqueue(std::nullopt, {.kind = EntryKind::kLeave});
+  }
+}
+
+void RequestQueue::number(const Unnumbered& next) {
+  const Request& request = next.request;
+  Entry entry{.kind = entry_kind(request.kind).value_or(EntryKind::kChat)};
+  if (entry.kind == EntryKind::kChat) {
+    entry.text = request.text;
+  } else if (entry.kind == EntryKind::kReplaceInvite) {
+    entry.secret = fresh_secret();
+    if (!replica_.ledger().secret()) entry.first_secret = replica_.context.config.call_secret;
+  } else if (!aim(entry, next)) {
+    return;
+  }
+  enqueue(request.id, entry);
+}
+
+// False if the order is refused. An unknown or former name may be a newcomer's. A first entry
+// then goes ahead, whose verdict brings the ledger up to date. Later orders wait for that.
+bool RequestQueue::aim(Entry& order, const Unnumbered& given) {
+  const Ledger& ledger = replica_.ledger();
+  const Request& request = given.request;
+  const auto give_up = [&](Verdict why) {
+    refuse(request.id, explain(why));
+    return false;
+  };
+  const Targets targets = targets_of(request, ledger);
+  const Account* target = targets.empty() ? nullptr : ledger.account(targets[0]);
+  if (!given.targets.empty() && (!target || targets[0] != given.targets[0]))
+    return give_up(target ? Verdict::kNamePassedOn : Verdict::kNoSuchMember);
+  if (target) {
+    const std::string_view name = name_as_held(target->member, request.target, ledger);
+    const bool former = name != target->member.name;
+    if (!former || given.is_informed) {
+      order.targets = targets;
+      order.name = name;
+      order.follows_name = former;
+      return true;
+    }
+    order.targets = enquiry_about(targets[0]);
+  } else if (given.is_informed || request.target.size() > kMaxNameBytes) {
+    return give_up(Verdict::kNoSuchMember);
+  } else if (request.kind != RequestKind::kUnmute) {  // which must list those who share the mute
+    order.name = request.target;
+  }
+  by_name_ = request;
+  for (Unnumbered& later : orders_) later.is_informed = true;
+  return true;
+}
+
+// Of the first request that waits.
+bool RequestQueue::asks_again(RequestId id, Verdict verdict) {
+  if (!by_name_ || by_name_->id != id) return false;
+  const Request order = *std::exchange(by_name_, std::nullopt);
+  if (verdict != Verdict::kNoSuchMember) return false;
+  orders_.push_front({order, subject_of_enquiry(decode_trusted(waiting_.front().body)), true});
+  return true;
+}
+
+void RequestQueue::submit_leave() {
+  leave_waits_ = true;
+  number_more();
+}
+
+void RequestQueue::refuse_queued(std::string_view why) {
+  for (std::list<Unnumbered>* queue : {&orders_, &chats_}) {
+    for (const Unnumbered& each : std::exchange(*queue, {})) refuse(each.request.id, why);
+  }
+  number_more();
+}
+
+void RequestQueue::enqueue(std::optional<RequestId> id, Entry entry) {
+  entry.author = replica_.seat();
+  entry.number = ++last_number_;
+  if (is_order(entry.kind)) entry.signature = replica_.transport.sign(signed_part(entry));
+  if (waiting_.empty()) unanswered_since_ = replica_.now();
+  waiting_.push_back({id, entry.number, encode(entry), is_order(entry.kind)});
+}
+
+Secret RequestQueue::fresh_secret() const {
+  const PeerConfig& config = replica_.context.config;
+  return config.suite->derive(config.entropy, "invite " + std::to_string(last_number_));
+}
+
+void RequestQueue::on_applied(const Entry& entry, const Outcome& outcome) {
+  log_moved_at_ = replica_.now();
+  if (entry.kind == EntryKind::kJoin && entry.author == replica_.seat()) return number_more();
+  if (waiting_.empty() || !is_request(entry.kind) || entry.author != replica_.seat() ||
+      entry.number != waiting_.front().number || outcome.verdict == Verdict::kOutOfTurn) {
+    return;
+  }
+  const std::optional<RequestId> id = waiting_.front().id;
+  const bool again = id && asks_again(*id, outcome.verdict);
+  waiting_.pop_front();
+  unanswered_since_ = replica_.now();
+  if (entry.kind == EntryKind::kChat && !replica_.second_copy.awaited())
+    chat_moved_at_ = replica_.now();
+  number_more();
+  if (!id || again) return;
+  if (outcome.verdict != Verdict::kAccepted) return refuse(*id, explain(outcome.verdict));
+  Acked acked{.request = *id};
+  if (outcome.event) acked.index = outcome.event->index;
+  replica_.second_copy.notify(replica_.ledger().applied(), acked);
+}
+
+void RequestQueue::refuse_after(uint64_t last_request, std::string_view why) {
+  for (Waiting& request : waiting_) {
+    if (request.id && request.number > last_request) refuse(*request.id, why);
+  }
+  waiting_.remove_if([&](const Waiting& request) { return request.number > last_request; });
+}
+
+void RequestQueue::close(std::string_view why, bool saw_departure) {
+  for (const Waiting& request : waiting_) {
+    if (request.id && (saw_departure || request.number > last_offered_)) refuse(*request.id, why);
+  }
+  waiting_.clear();
+  by_name_.reset();
+  leave_waits_ = false;
+  refuse_queued(why);
+}
+
+bool RequestQueue::chat_waits() const {
+  const auto is_chat = [](const Waiting& request) { return request.id && !request.order; };
+  return !chats_.empty() || std::ranges::any_of(waiting_, is_chat) ||
+         replica_.second_copy.held_answers() > 0;
+}
+
+uint64_t RequestQueue::last_order() const {
+  const auto last = std::ranges::find_if(waiting_.rbegin(), waiting_.rend(), &Waiting::order);
+  return last == waiting_.rend() ? 0 : last->number;
+}
+
+bool RequestQueue::wants_another_way() const {
+  const Time now = replica_.now();
+  // While the log moves on, a request most likely only waits for its share.
+  const bool stuck = now - std::max(unanswered_since_, log_moved_at_) >= kDetourAfter;
+  return (stuck || now - replica_.leader.unheard_at() < kUnheardFor) && offers_ % 2 == 1;
+}
+
+uint64_t RequestQueue::pack(uint64_t after, Writer& out) const {
+  for (const Waiting& request : waiting_) {
+    if (request.number <= after) continue;
+    const bool leaves_too_soon = !request.id && &request != &waiting_.front();
+    if (request.body.size() + kLengthBytes > out.room() || leaves_too_soon) break;
+    out.blob(request.body);
+    after = request.number;
+  }
+  return after;
+}
+
+ByteView RequestQueue::rest_of_offer(std::span<uint8_t> buffer) {
+  Writer out(buffer);
+  if (offered_through_ < last_order()) offered_through_ = pack(offered_through_, out);
+  return out.written();
+}
+
+ByteView RequestQueue::poll(std::span<uint8_t> buffer, Alarm& alarm) {
+  if (waiting_.empty() || !replica_.attendance.has_joined()) return {};
+  // The snapshot that an empty log starts from could cover a request, and hide its answer.
+  if (replica_.store.last() == 0 && waiting_.front().id) return {};
+  if (replica_.leader.id() == kNobody && replica_.tree.parent() == kNobody) return {};
+  const Time now = replica_.now();
+  Writer out(buffer);
+  const uint64_t packed = pack(0, out);
+  const uint64_t newest = std::max(packed, last_order());
+  if (order_waits()) held_back_ = 0;
+  const bool fresh = offered_to_ != std::pair(replica_.store.term(), replica_.leader.id()) ||
+                     (held_back_ ? waiting_.front().number > held_back_ : newest > last_offered_);
+  const bool due = fresh || now >= repeat_at_;
+  if (due) {
+    last_offered_ = std::max(last_offered_, newest);
+    offered_to_ = {replica_.store.term(), replica_.leader.id()};
+    ++offers_;
+    offered_through_ = packed;
+    // Others are being served and this peer is not, so the leader would take one request at most.
+    const bool passed_over = !fresh && log_moved_at_ > unanswered_since_ && !order_waits();
+    held_back_ = passed_over ? waiting_.front().number : 0;
+    if (held_back_) {
+      out = Writer(buffer);
+      out.blob(waiting_.front().body);
+    }
+    const Duration trip = replica_.leader.is_self() ? Duration{}
+                          : held_back_ && replica_.post.uplink_is_thin()
+                              ? kSlowestRepeat
+                              : replica_.post.round_trip(replica_.leader.id()) / 2;
+    repeat_at_ = now + std::clamp(std::max(trip, (now - unanswered_since_) / 8), kFastestRepeat,
+                                  kSlowestRepeat);
+  }
+  alarm.no_later_than(repeat_at_);
+  return due ? out.written() : ByteView{};
+}
+
+}  // namespace lanternhall::control

@@ -1,0 +1,96 @@
+#pragma once
+
+#include <list>
+
+#include "core/log/raft/replica.h"
+
+namespace lanternhall::control {
+
+inline constexpr size_t kMostWaitingRequests = 2048;
+
+// This peer's requests. Each is numbered, and offered to whoever leads until it is seen applied.
+// Only a datagram's worth of chat is numbered at a time, so that an order passes the rest.
+class RequestQueue {
+ public:
+  explicit RequestQueue(Replica& replica) : replica_(replica) {}
+
+  void submit(const Request& request);
+  // Goes last, once every request has its answer.
+  void submit_leave();
+  // Refuses the requests that have no number yet, so that a leave need not wait for them.
+  void refuse_queued(std::string_view why);
+  void on_applied(const Entry& entry, const Outcome& outcome);
+  // The log has ended this run's requests at that number.
+  void refuse_after(uint64_t last_request, std::string_view why);
+  // Refuses the requests that are sure never to take effect. Unless this peer has applied its own
+  // departure, those are only the ones that it never sent.
+  void close(std::string_view why, bool saw_departure);
+
+  // What to offer the leader now, written to `buffer`. Empty if nothing.
+  ByteView poll(std::span<uint8_t> buffer, Alarm& alarm);
+  // An offer goes on for as many datagrams as it takes to include every order. Empty at its end.
+  ByteView rest_of_offer(std::span<uint8_t> buffer);
+  // Or the leave does, which is as pressing.
+  bool order_waits() const {
+    return last_order() != 0 || (!waiting_.empty() && !waiting_.back().id);
+  }
+  // Empty if there is none.
+  ByteView numbered_leave() const {
+    return waiting_.empty() || waiting_.back().id ? ByteView{} : waiting_.back().body;
+  }
+  // Since when chat has waited without a line being answered, or kNever.
+  Time chat_waits_since() const { return chat_waits() ? chat_moved_at_ : kNever; }
+  // The same for any request that has a number.
+  Time unanswered_since() const { return waiting_.empty() ? kNever : unanswered_since_; }
+  void repeat_at(Time time) { repeat_at_ = time; }
+  // The leader may not hear this peer, so every other offer should take a detour.
+  bool wants_another_way() const;
+
+ private:
+  struct Waiting {
+    std::optional<RequestId> id;  // none for the leave
+    uint64_t number = 0;
+    Bytes body;
+    bool order = false;
+  };
+
+  struct Unnumbered {
+    Request request;
+    Targets targets;  // of an order, as this peer knew the call when it was given
+    // The ledger will have all that was committed when it was given, by the time it is numbered.
+    bool is_informed = false;
+  };
+
+  bool chat_waits() const;
+  uint64_t last_order() const;
+  // Gives the number of the last that fitted.
+  uint64_t pack(uint64_t after, Writer& out) const;
+  void number_more();
+  bool has_caught_up() const;
+  bool may_number(const std::list<Unnumbered>& queue) const;
+  void number(const Unnumbered& next);
+  bool aim(Entry& order, const Unnumbered& given);
+  bool asks_again(RequestId id, Verdict verdict);
+  void enqueue(std::optional<RequestId> id, Entry entry);
+  Secret fresh_secret() const;
+  void refuse(RequestId id, std::string_view why);
+
+  Replica& replica_;
+  std::list<Waiting> waiting_;  // numbered
+  std::list<Unnumbered> orders_;
+  std::list<Unnumbered> chats_;
+  std::optional<Request> by_name_;  // a numbered order whose target this peer has not seen
+  bool leave_waits_ = false;
+  uint64_t last_number_ = 0;
+  uint64_t last_offered_ = 0;
+  uint64_t offered_through_ = 0;  // by the present offer
+  uint64_t held_back_ = 0;        // the request that is being offered alone
+  uint64_t offers_ = 0;
+  std::pair<Term, MemberId> offered_to_;
+  Time unanswered_since_ = kLongAgo;
+  Time chat_moved_at_ = kLongAgo;
+  Time log_moved_at_ = kLongAgo;
+  Time repeat_at_ = kLongAgo;
+};
+
+}  // namespace lanternhall::control

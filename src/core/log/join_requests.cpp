@@ -1,0 +1,121 @@
+// The part of ControlLog that deals with knocks, and with which run of a member is in the call.
+
+#include "core/log/control_log.h"
+
+namespace lanternhall {
+
+using namespace control;
+
+bool ControlLog::handle(const Contact& from, const Knock& knock) {
+  guests_.on_knock(from, knock);
+  date_unmute_for(from.id);
+  if (!leader_) joiner_.direct(from);
+  answer_knock(from, knock);
+  if (!leader_ && trust_in(from.id) == Trust::kStranger) check_on(from.id);
+  return true;
+}
+
+// Any member can end a replaced run, and see that a new one's first knock at the host is right.
+void ControlLog::answer_knock(const Contact& from, const Knock& knock) {
+  const Seat run{from.id, from.boot};
+  std::optional<TurnedAway> answer =
+      leader_ ? leader_->on_knock(from, knock) : newest_run_for(replica_.ledger(), run);
+  if (!answer || (!leader_ && answer->incarnation <= knock.replaces)) return;
+  replica_.post.send_to_run(run, *answer);
+  if (!knock.via) return;
+  answer->for_run = run;
+  replica_.post.send(*knock.via, *answer);
+}
+
+// A leader may have restarted or been dropped, and gets in by the same rules as anyone.
+void ControlLog::knock_at_own_door() {
+  if (replica_.ledger().present(replica_.seat())) return;
+  const Contact& self = replica_.transport.self();
+  const Knock knock = joiner_.knock();
+  if (const std::optional<TurnedAway> answer = leader_->on_knock(self, knock))
+    handle(self, *answer);
+  if (leader_ && joiner_.knock().replaces != knock.replaces) alarm_.no_later_than(replica_.now());
+}
+
+void ControlLog::on_other_run(const Contact& from, Reader& body) {
+  if (stopped() || body.fixed<MessageType>() != MessageType::kKnock) return tell_if_replaced(from);
+  const auto knock = read_as<Knock>(body);
+  if (!body.ok()) return;
+  answer_knock(from, knock);
+  // It may have no link to the host, which is so whenever its other run hosts.
+  if (!leader_) handle(from, Errand{{from.id, from.boot}, from.key, 0, knock});
+  settle();
+}
+
+void ControlLog::tell_if_replaced(const Contact& run) {
+  const Seat seat{run.id, run.boot};
+  if (stopped() || !replica_.ledger().replaced(seat)) return;
+  if (const auto news = newest_run_for(replica_.ledger(), seat))
+    replica_.post.send_to_run(seat, *news);
+}
+
+// A join that is only held counts as the newest, since a restarted peer has applied none.
+RunStanding ControlLog::standing_of(const Seat& run) const {
+  const Account* account = replica_.ledger().account(run.member);
+  bool newest = account && account->boot == run.boot;
+  replica_.any_uncommitted([&](const Entry& entry) {
+    if (entry.kind == EntryKind::kJoin && entry.author.member == run.member)
+      newest = entry.author == run;
+    return false;
+  });
+  if (newest) return RunStanding::kNewest;
+  return replica_.ledger().replaced(run) ? RunStanding::kReplaced : RunStanding::kUnknown;
+}
+
+bool ControlLog::handle(const Contact& from, const Directions& directions) {
+  const bool hosted = directions.leader != kNobody;
+  if (hosted && !replica_.attendance.has_joined() && joiner_.takes_detour()) compare_with(from.id);
+  joiner_.on_directions(directions);
+  return true;
+}
+
+bool ControlLog::handle(const Contact& from, const TurnedAway& refusal) {
+  if (refusal.for_run) {
+    TurnedAway onward = refusal;
+    onward.for_run.reset();
+    replica_.post.send_to_run(*refusal.for_run, onward);
+  } else if (refusal.why == Verdict::kStaleIncarnation) {
+    on_newer_run(from.id, refusal);
+  } else {
+    // Its own leave may be among the events that only wait for its disk.
+    if (refusal.why == Verdict::kLeft && replica_.ledger().applied() < replica_.commit())
+      return true;
+    const Standing standing = refusal.why == Verdict::kKicked ? Standing::kKicked
+                              : refusal.why == Verdict::kLeft ? Standing::kLeft
+                                                              : Standing::kRefused;
+    stop(standing, explain(refusal.why), false);
+  }
+  return true;
+}
+
+void ControlLog::on_newer_run(MemberId teller, const TurnedAway& news) {
+  const bool has_been_in = replica_.attendance.has_joined() || news.last_request;
+  if (!has_been_in || news.incarnation <= joiner_.claim()) {
+    return joiner_.on_stale_incarnation(teller, news.incarnation);
+  }
+  const std::string_view why = explain(Verdict::kStaleIncarnation);
+  if (news.last_request) requests_.refuse_after(*news.last_request, why);
+  stop_as_replaced();
+}
+
+void ControlLog::on_join_applied(const Seat& run) {
+  const Position position = replica_.ledger().applied();
+  if (run == replica_.seat()) {
+    caught_up_ = true;
+    replica_.attendance.on_joined(position);
+  } else if (run.member == replica_.id()) {
+    if (caught_up_ && position > joiner_.claim())
+      stop(Standing::kRefused, explain(Verdict::kStaleIncarnation), true);
+  } else if (const Contact* current = replica_.transport.find(run.member);
+             current && replica_.ledger().replaced({current->id, current->boot})) {
+    tell_if_replaced(*current);
+    replica_.transport.forget(run.member);
+  }
+}
+
+}  // namespace lanternhall

@@ -1,0 +1,62 @@
+#pragma once
+
+#include "core/log/raft/messages.h"
+#include "core/log/store/log_store.h"
+#include "core/log/store/revision.h"
+
+namespace lanternhall::control {
+
+// Whether a member means to stay. One that does not takes no new role, and gives up those it has.
+enum class Intent : uint8_t {
+  kStaying,
+  kResting,  // about to sleep. It still serves a call that would otherwise end
+  kGoing,    // leaving, or being kicked
+};
+
+// This run's own part in the call: whether it has joined, and whether it means to stay.
+class Attendance {
+ public:
+  Attendance(const Context& context, LogStore& store, Revision& revision)
+      : context_(context), store_(store), revision_(revision) {}
+
+  bool has_joined() const { return join_position_ != 0; }
+  // ControlLog's functions of these names explain them.
+  Position join_position() const { return join_position_; }
+  uint64_t incarnation() const { return incarnation_; }
+  Intent intent() const;
+  Fitness fitness() const;
+  bool is_leaving() const { return leaving_since_ != kNever; }
+  Time leaving_since() const { return leaving_since_; }
+  Time resting_since() const { return resting_since_; }
+  // Until when somebody is taken to stay in the call, going by its leaders' word.
+  Time needed_until() const { return needed_until_; }
+  // The number of the present rest until a host has released it, and otherwise 0.
+  uint64_t unreleased_rest() const;
+
+  void on_joined(Position position);
+  // The log has gone over to another history, which may lack the join.
+  void on_new_history();
+  void set_resting(bool resting);
+  void on_released(uint64_t rest) { released_ = std::max(released_, rest); }
+  void begin_leaving() { leaving_since_ = std::min(leaving_since_, context_.now); }
+  void on_regard(bool needed, Duration round_trip);
+  // A kick of this member waits. If that is not said again in time, the member stays after all.
+  void dismiss_for(Duration time) {
+    dismissed_until_ = std::max(dismissed_until_, context_.now + time);
+  }
+
+ private:
+  const Context& context_;
+  LogStore& store_;
+  Revision& revision_;
+  Position join_position_ = 0;
+  uint64_t incarnation_ = 0;
+  Time leaving_since_ = kNever;
+  Time needed_until_ = kLongAgo;
+  Time dismissed_until_ = kLongAgo;
+  Time resting_since_ = kNever;
+  uint64_t rests_ = 0;
+  uint64_t released_ = 0;
+};
+
+}  // namespace lanternhall::control

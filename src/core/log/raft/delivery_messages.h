@@ -1,0 +1,115 @@
+#pragma once
+
+#include <utility>
+
+#include "core/log/raft/messages.h"
+
+// What any two members exchange of the committed log, and what they pass on to the host.
+namespace lanternhall::control {
+
+// Whether packed entries can all be stored, given the terms that they must lie between.
+inline bool well_formed(ByteView entries, Term least, Term most) {
+  for (Reader in(entries); in.remaining() > 0;) {
+    const Term term = in.varint_up_to(most);
+    if (!decode(in.blob()) || term < std::exchange(least, term)) return false;
+  }
+  return true;
+}
+
+// Marks the datagrams of an answer.
+struct InAnswer {
+  uint64_t question = 0;  // 0 if nobody asked
+  bool last = false;
+
+  static void fields(auto& self, auto& codec) { codec(self.question, self.last); }
+};
+
+// How far the sender's log is committed, and perhaps some of its entries.
+struct News {
+  static constexpr MessageType kType = MessageType::kNews;
+  LogEnd commit;
+  MemberId host = kNobody;
+  Term host_term = 0;
+  Duration host_age{};           // since that host was known to be able to acknowledge
+  MemberId host_root = kNobody;  // that fed it then
+  bool wants_reply = false;
+  InAnswer answer;
+  LogEnd previous;  // its term is 0 if the sender no longer knows it
+  ByteView entries;
+  // The ids of those who are muted as of `commit`, for a member that cannot get the log that far.
+  std::optional<ByteView> muted;
+  bool sparing = false;  // a link above is overloaded, so nothing should be sent twice
+
+  static void fields(auto& self, auto& codec) {
+    codec(self.commit, self.host, self.host_term, self.host_age, self.host_root, self.wants_reply,
+          self.answer, self.previous, self.entries, self.muted, self.sparing);
+  }
+};
+
+// Entries have no time. This tells one who knocks how long ago, at least, it was last unmuted.
+struct Unmuted {
+  static constexpr MessageType kType = MessageType::kUnmuted;
+  Position position = 0;
+  Duration age{};
+
+  static void fields(auto& self, auto& codec) { codec(self.position, self.age); }
+};
+
+struct Stretch {
+  Position after = 0;
+  Position through = 0;
+
+  static void fields(auto& self, auto& codec) { codec(self.after, self.through); }
+};
+
+inline constexpr size_t kMostStretches = 12;
+using Stretches = ShortList<Stretch, kMostStretches>;
+inline constexpr uint64_t kMostDatagramsInAnAnswer = 96;
+inline constexpr uint64_t kMostSnapshotParts = 1024;
+
+struct Fetch {
+  static constexpr MessageType kType = MessageType::kFetch;
+  enum class Purpose : uint8_t {
+    kStart,     // parts of a snapshot, or else the first entries
+    kCatchUp,   // entries that the asker waits to apply
+    kOrder,     // the same, and an order may be among them
+    kBackfill,  // entries from before its snapshot
+  };
+  uint64_t question = 0;
+  Purpose purpose = Purpose::kCatchUp;
+  uint64_t datagrams = 0;  // at most
+  Stretches wanted;
+
+  static void fields(auto& self, auto& codec) {
+    codec(self.question, self.purpose, self.datagrams, self.wanted);
+    codec.require(!self.wanted.empty() && self.datagrams > 0 &&
+                  self.datagrams <= kMostDatagramsInAnAnswer);
+  }
+};
+
+struct SnapshotPart {
+  static constexpr MessageType kType = MessageType::kSnapshotPart;
+  InAnswer answer;
+  Position covers = 0;
+  uint64_t number = 0;
+  uint64_t parts = 0;
+  ByteView bytes;
+
+  static void fields(auto& self, auto& codec) {
+    codec(self.answer, self.covers, self.number, self.parts, self.bytes);
+    codec.require(self.number < self.parts && self.parts <= kMostSnapshotParts);
+  }
+};
+
+// For the host, from a member that does not reach it.
+struct Errand {
+  static constexpr MessageType kType = MessageType::kErrand;
+  Seat from;
+  PublicKey key{};
+  uint64_t hops = 0;
+  std::variant<Knock, Submit> body;
+
+  static void fields(auto& self, auto& codec) { codec(self.from, self.key, self.hops, self.body); }
+};
+
+}  // namespace lanternhall::control

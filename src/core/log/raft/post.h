@@ -1,0 +1,54 @@
+#pragma once
+
+#include "core/link/transport.h"
+#include "core/log/store/log_store.h"
+
+namespace lanternhall::control {
+
+// The way out for the log's messages, and what the uplink and each path can bear.
+class Post {
+ public:
+  Post(const Context& context, Transport& transport, const LogStore& store)
+      : context_(context), transport_(transport), store_(store) {}
+
+  void write(Message& message, const auto& body) const {
+    Encoder{message}(body.kType, body, store_.lineage().id());
+  }
+  void send(MemberId to, const auto& body, int copies = 1, Priority priority = Priority::kControl) {
+    Message message(Channel::kLog, priority);
+    write(message, body);
+    for (; copies > 0; --copies) transport_.send(to, message);
+  }
+  // To that very run of a member, which need not be its current one.
+  void send_to_run(const Seat& run, const auto& body) {
+    Message message(Channel::kLog);
+    write(message, body);
+    for (int copies = copies_for(run.member); copies > 0; --copies)
+      transport_.send_to_run(run.member, run.boot, message);
+  }
+  // On a lossy path, copies cost less than waiting to learn that one was lost.
+  void send_urgently(MemberId to, const auto& body) { send(to, body, copies_for(to)); }
+  int copies_for(MemberId member) const;
+
+  Duration round_trip(MemberId member) const;
+  // When an answer from the member is overdue.
+  Duration timeout(MemberId member) const;
+
+  void review_uplink();
+  bool overloaded() const { return context_.now < overloaded_until_; }
+  // Too thin for anything to be sent twice before it is known to be lost.
+  bool uplink_is_thin() const;
+  // So thin that audio alone may fill it, and full on the way to that member.
+  bool uplink_is_choked(MemberId towards) const;
+  double uplink_bytes_per_second() const;
+
+ private:
+  const Contact& contact_or_stranger(MemberId member) const;
+
+  const Context& context_;
+  Transport& transport_;
+  const LogStore& store_;
+  Time overloaded_until_ = kLongAgo;
+};
+
+}  // namespace lanternhall::control

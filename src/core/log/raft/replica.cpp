@@ -1,0 +1,119 @@
+#include "core/log/raft/replica.h"
+
+#include <utility>
+
+#include "core/log/raft/quorum.h"
+
+namespace lanternhall::control {
+
+Replica::Replica(Context& shared, Transport& links, const StoredState& stored)
+    : context(shared), transport(links), started(shared.now), store(shared, stored) {
+  context.holds_log = store.last() > 0;
+}
+
+const Ledger& Replica::whole_ledger() {
+  if (ledger_.applied() == store.last()) return ledger_;
+  if (std::exchange(whole_ledger_end_, store.end()) != store.end() || !whole_ledger_)
+    build_whole_ledger();
+  return *whole_ledger_;
+}
+
+// A host appends a kick or a replacement only once all earlier kicks are committed. So only the
+// last can be in doubt, and not if this peer has applied it: its folder would hold a newer code.
+// Nor if it was given the code that follows that kick. Any other code that it was given says
+// nothing.
+void Replica::build_whole_ledger() {
+  const std::optional<Secret>& own_code = context.config.folders_code;
+  bool holds_earlier_code = !own_code || own_code == ledger_.invite_code();
+  whole_ledger_ = std::make_unique<Ledger>(ledger_);
+  kicked_in_doubt_ = kNobody;
+  while (whole_ledger_->applied() < store.last()) {
+    const Entry entry = store.entry_at(whole_ledger_->applied() + 1);
+    const Outcome outcome = whole_ledger_->apply(entry);
+    if (entry.kind == EntryKind::kInviteCode) {
+      holds_earlier_code |= own_code == entry.secret;
+      if (context.config.invite_code == entry.secret) kicked_in_doubt_ = kNobody;
+    }
+    if (entry.kind == EntryKind::kKick || entry.kind == EntryKind::kReplaceInvite)
+      kicked_in_doubt_ = holds_earlier_code ? outcome.subject : kNobody;
+  }
+}
+
+bool Replica::has_kicked(MemberId member) {
+  const auto is_kicked_in = [member](const Ledger& ledger) {
+    const Account* account = ledger.account(member);
+    return account && account->presence == Presence::kKicked;
+  };
+  return is_kicked_in(ledger_) || (is_kicked_in(whole_ledger()) && member != kicked_in_doubt_);
+}
+
+Seat Replica::counted_run(MemberId elector) {
+  if (const Seat* seat = seat_of(store.council(), elector)) return *seat;
+  const Account* account = whole_ledger().account(elector);
+  return {elector, account ? account->boot : BootId{}};
+}
+
+Duration Replica::slowest_round_trip() const {
+  Duration slowest{};
+  for (const MemberId member : electors(store)) {
+    if (member != id()) slowest = std::max(slowest, post.round_trip(member));
+  }
+  return slowest;
+}
+
+News Replica::news() const {
+  return {.commit = {store.term_at(shareable()), shareable()},
+          .host = host.id(),
+          .host_term = host.term(),
+          .host_age = now() - host.current_at(),
+          .host_root = host.root()};
+}
+
+void Replica::trace_council(TraceKind kind, const Council& council, Position position) {
+  MemberList voters;
+  for (const Seat& seat : council) voters.push_back(seat.member);
+  context.driver.trace({.kind = kind, .term = store.term(), .detail = position, .voters = voters});
+}
+
+std::optional<Position> Replica::take(Position after, ByteView entries) {
+  for (Reader in(entries); in.remaining() > 0;) {
+    const Term term = in.varint();
+    const ByteView body = in.blob();
+    if (store.holds({term, ++after})) continue;
+    if (after <= commit_) return std::nullopt;
+    store.truncate(after - 1);
+    store.append(term, body);
+  }
+  return after;
+}
+
+Outcome Replica::apply(const Entry& entry) {
+  if (entry.kind != EntryKind::kChat) revision.raise();
+  if (entry.kind == EntryKind::kJoin && entry.author == seat() && !ledger_.account(id()))
+    store.on_first_join();
+  return ledger_.apply(entry);
+}
+
+bool Replica::restore(const StoredSnapshot& snapshot) {
+  if (!ledger_.restore(snapshot)) return false;
+  commit_ = snapshot.covers;
+  revision.raise();
+  snapshots.start_from(snapshot);
+  return true;
+}
+
+void Replica::poll_store(Alarm& alarm) {
+  context.holds_log = store.last() > 0;
+  if (leader.is_heard()) whole_ledger_.reset();
+  if (ledger_.present(seat())) store.on_let_in();
+  if (ledger_.council().contains(seat())) {
+    store.set_tenants(Tenants::only(seat().boot));
+  } else if (leader.id() != kNobody || (store.durable() == 0 && store.last() > 0)) {
+    // A new folder is named with its first write, so that a seat need not wait for another.
+    take_tenancy();
+  }
+  if (attendance.is_leaving()) store.hurry();
+  store.poll(alarm);
+}
+
+}  // namespace lanternhall::control

@@ -1,0 +1,100 @@
+#pragma once
+
+#include <memory>
+
+#include "core/log/raft/attendance.h"
+#include "core/log/raft/delivery_messages.h"
+#include "core/log/raft/election_messages.h"
+#include "core/log/raft/known_host.h"
+#include "core/log/raft/known_leader.h"
+#include "core/log/raft/known_tree.h"
+#include "core/log/raft/post.h"
+#include "core/log/raft/snapshots.h"
+#include "core/log/store/second_copy.h"
+#include "core/membership/ledger.h"
+
+namespace lanternhall::control {
+
+// One peer's copy of the log: how far it is committed, and the ledger that it builds. It also holds
+// the parts that the peer's roles share, each of which alone writes its own fields.
+class Replica {
+ public:
+  Replica(Context& shared, Transport& links, const StoredState& stored);
+
+  Time now() const { return context.now; }
+  MemberId id() const { return transport.self().id; }
+  Seat seat() const { return {id(), transport.self().boot}; }
+
+  Position commit() const { return commit_; }
+  // What members may be told is committed.
+  Position shared_commit() const { return second_copy.shared(commit_); }
+  // No more than is applied, so that a kick has taken effect before anything after it goes out.
+  Position shareable() const { return std::min(ledger_.applied(), shared_commit()); }
+  const Ledger& ledger() const { return ledger_; }
+  // The ledger as it would be if the whole log were committed. After a restart, none is known to
+  // be.
+  const Ledger& whole_ledger();
+  // By the whole log, but for a kick that may never have been committed.
+  bool has_kicked(MemberId member);
+  // The run of an elector that has its seat. For the third of a council of two, its last to join.
+  Seat counted_run(MemberId elector);
+  // Until its removal is committed, a voter may still be needed in an election.
+  bool has_seat(MemberId member) const {
+    return seat_of(store.council(), member) || seat_of(ledger_.council(), member);
+  }
+  bool any_uncommitted(const auto& matches) const {
+    for (Position position = ledger_.applied() + 1; position <= store.last(); ++position) {
+      if (matches(store.entry_at(position))) return true;
+    }
+    return false;
+  }
+  bool will_drop(MemberId member) const {
+    return any_uncommitted([member](const Entry& entry) {
+      return entry.kind == EntryKind::kExpire && entry.author.member == member;
+    });
+  }
+  // To any other elector.
+  Duration slowest_round_trip() const;
+  News news() const;
+  Errand errand(const auto& body) const { return {seat(), transport.self().key, 0, body}; }
+  void trace_council(TraceKind kind, const Council& council, Position position);
+
+  // Stores packed entries that follow one which the log holds, and gives the last one's position.
+  // Nothing if they contradict what is committed.
+  std::optional<Position> take(Position after, ByteView entries);
+  void commit_through(Position position) { commit_ = std::max(commit_, position); }
+  // The entry must be the next one, and committed.
+  Outcome apply(const Entry& entry);
+  // For a ledger that has applied nothing. False, with no change, if the snapshot is malformed.
+  bool restore(const StoredSnapshot& snapshot);
+  void take_tenancy() { store.set_tenants(store.tenants().with(seat().boot)); }
+  void poll_store(Alarm& alarm);
+
+  // Readings of this peer's clock for others to echo. Never 0.
+  Duration stamp() const { return now() - started + 1us; }
+  Time time_of(Duration echoed) const { return std::min(started + echoed - 1us, now()); }
+
+  Context& context;
+  Transport& transport;
+  const Time started;
+  Revision revision;
+  LogStore store;
+  SecondCopy second_copy{store, context.driver};
+  Snapshots snapshots{store, ledger_};
+  Attendance attendance{context, store, revision};
+  KnownLeader leader{context, id()};
+  KnownHost host{context, revision, ledger_};
+  KnownTree tree{context};
+  Post post{context, transport, store};
+
+ private:
+  void build_whole_ledger();
+
+  Ledger ledger_{transport};
+  Position commit_ = 0;
+  std::unique_ptr<Ledger> whole_ledger_;
+  LogEnd whole_ledger_end_;
+  MemberId kicked_in_doubt_ = kNobody;  // in `whole_ledger_`
+};
+
+}  // namespace lanternhall::control

@@ -1,0 +1,409 @@
+#include "core/log/raft/replication.h"
+
+#include <functional>
+#include <utility>
+
+namespace lanternhall::control {
+namespace {
+
+constexpr Duration kIdleInterval = 2s;  // between messages to a member that does not vote
+constexpr size_t kShortEntries = kEntriesBudget / 4;
+constexpr size_t kWindowBytes = 10 * kEntriesBudget;
+// A voter that lacks more of what is committed fetches it, from whoever can spare it.
+constexpr size_t kMostBytesBehind = 2 * kWindowBytes;
+constexpr Duration kUnheardAfter = 5s;
+constexpr Duration kEntriesUnwantedAfter = 1s;
+// What a new host gives any member to answer, however long the last one had missed it.
+constexpr Duration kLastCall = 2s;
+
+}  // namespace
+
+Replication::Replication(Replica& replica, const Mandate& mandate)
+    : replica_(replica), term_(replica.store.term()), first_position_(replica.store.last() + 1) {
+  append(Entry{.kind = EntryKind::kCouncil,
+               .council = mandate.council,
+               .third = mandate.council.size() == 2 ? replica.store.third() : kNobody});
+  const Position inherited = first_position_ - 1;
+  for (Progress& member : members_) member.resume_after = member.sent_through = inherited;
+  inherit_absences();
+  for (const Backer& backer : mandate.backers) {
+    if (Progress* member = find(backer.run.member)) {
+      member->run = backer.run;
+      member->missed_before = {};
+      member->last_heard = replica_.now();
+      member->answered_through = replica_.now() - replica_.post.round_trip(backer.run.member);
+      // A voter that is behind would otherwise cost the term's first commit a round trip.
+      member->resume_after = member->sent_through = std::min(backer.log.position, inherited);
+    }
+  }
+}
+
+void Replication::inherit_absences() {
+  const Absences inherited = replica_.host.take_absences();
+  for (Progress& member : members_) {
+    const Account* account = replica_.ledger().present(member.run);
+    if (!account) continue;
+    const auto told = std::ranges::find(inherited, account->incarnation, &Absence::incarnation);
+    if (told == inherited.end()) continue;
+    member.missed_before =
+        std::min<Duration>(std::chrono::seconds(told->seconds), kExpireAfter - kLastCall);
+  }
+}
+
+Absences Replication::absences() const {
+  Absences absences;
+  for (const Progress& member : members_) {
+    const Duration absence = std::min(member.absence(replica_.now()), kExpireAfter);
+    if (absence < 1s || absences.full()) continue;
+    if (const Account* account = replica_.ledger().account(member.run.member)) {
+      absences.push_back({account->incarnation, static_cast<uint8_t>(absence / 1s)});
+    }
+  }
+  return absences;
+}
+
+const Progress* Replication::find(MemberId member) const {
+  const auto found = std::ranges::find_if(
+      members_, [&](const Progress& known) { return known.run.member == member; });
+  return found == members_.end() ? nullptr : &*found;
+}
+
+Progress* Replication::find(MemberId member) {
+  return const_cast<Progress*>(std::as_const(*this).find(member));
+}
+
+Progress* Replication::find_run(const Contact& contact) {
+  Progress* member = find(contact.id);
+  if (member && member->run.boot != contact.boot) turn_to_run(*member, contact.boot);
+  return member;
+}
+
+void Replication::turn_to_run(Progress& member, BootId boot) {
+  const Seat run{member.run.member, boot};
+  const Time now = replica_.now();
+  member = {.run = run,
+            .resume_after = replica_.shared_commit(),
+            .sent_through = replica_.shared_commit(),
+            .admitted_run_missed_since =
+                replica_.ledger().present(run) ? kNever : now - member.absence(now),
+            .close = member.close};
+}
+
+void Replication::update_members() {
+  const Ledger& ledger = replica_.ledger();
+  const Council& council = replica_.store.council();
+  std::erase_if(members_, [&](const Progress& member) {
+    return !ledger.roster().find(member.run.member) && !seat_of(council, member.run.member);
+  });
+  for (Progress& member : members_) {
+    const Account* account = ledger.account(member.run.member);
+    if (account && ledger.replaced(member.run)) turn_to_run(member, account->boot);
+    if (ledger.present(member.run)) member.admitted_run_missed_since = kNever;
+  }
+  const auto include = [&](const Seat& run, Position resume_after) {
+    if (run.member == replica_.id() || find(run.member)) return;
+    members_.push_back(
+        {.run = run, .resume_after = resume_after, .sent_through = resume_after, .urgent = true});
+  };
+  for (const Seat& seat : council) {
+    include(seat, replica_.commit());
+    if (Progress* voter = find(seat.member)) set_close(*voter, true);
+  }
+  for (const Member& member : ledger.roster().members()) {
+    include({member.id, ledger.account(member.id)->boot}, replica_.commit());
+  }
+}
+
+void Replication::set_close(Progress& member, bool close) {
+  if (close && !member.close) member.due = member.close_since = replica_.now();
+  member.close = close;
+}
+
+void Replication::prod(Progress& member) {
+  member.due = replica_.now();
+  member.urgent = true;
+}
+
+void Replication::announce(const MemberList& succession) {
+  if (notice_ > 0 && succession == replica_.host.succession()) return;
+  const auto heir = [](const MemberList& list) { return list.empty() ? kNobody : list[0]; };
+  const bool first = ++notice_ == 1;
+  if (first || heir(succession) != heir(replica_.host.succession())) {
+    newest_heir_notice_ = notice_;
+    for (Progress& member : members_) {
+      member.due = replica_.now();
+      member.urgent = true;
+    }
+  }
+  replica_.host.on_succession(succession);
+}
+
+void Replication::order_take_over(MemberId member) {
+  Progress* successor = find(member);
+  taking_over_ = successor ? std::optional(successor->run) : std::nullopt;
+  if (successor) prod(*successor);
+}
+
+void Replication::append(ByteView body) {
+  LogStore& store = replica_.store;
+  const Council previous = store.council();
+  store.append(term_, body, LogStore::Origin::kOwn);
+  store.hurry();
+  awaiting_commit_since_ = std::min(awaiting_commit_since_, replica_.now());
+  if (store.council_position() == store.last()) note_council(previous);
+  note_what_waits_for_the_disk();
+  for (const Seat& seat : store.council()) {
+    if (Progress* voter = find(seat.member)) prod(*voter);
+  }
+}
+
+void Replication::note_council(const Council& previous) {
+  const LogStore& store = replica_.store;
+  last_companion_ = kNobody;
+  if (store.council().size() == 1 && previous.size() > 1) {
+    // A second companion's word would say nothing for the disk of the first.
+    if (!replica_.second_copy.awaited()) {
+      last_companion_ = previous[previous[0].member == replica_.id() ? 1 : 0].member;
+    }
+    replica_.second_copy.await(replica_.commit() + 1);
+  }
+  replica_.trace_council(TraceKind::kVotersProposed, store.council(), store.last());
+  update_members();
+}
+
+// After a power cut, a log that is ahead of this disk blocks the election, unless its holder can
+// stand itself. It cannot if the log ends in a small council, or in one that has no seat for it.
+void Replication::note_what_waits_for_the_disk() {
+  const LogStore& store = replica_.store;
+  if (is_small(store.council())) small_through_ = store.last();
+  if (store.council_position() <= replica_.ledger().applied()) return;
+  for (const Seat& seat : replica_.ledger().council()) {
+    Progress* voter = find(seat.member);
+    if (voter && !seat_of(store.council(), seat.member)) voter->unseated_through = store.last();
+  }
+}
+
+const Progress* Replication::parting_companion() const {
+  const Progress* member = replica_.second_copy.awaited() ? find(last_companion_) : nullptr;
+  return member && member->departing(replica_.now()) ? member : nullptr;
+}
+
+template <class T>
+T Replication::reached_by_majority(T own, const auto& field, T nothing) const {
+  const Council& council = replica_.store.council();
+  ShortList<T, kMaxSeats> values;
+  for (const Seat& seat : council) {
+    const Progress* voter = find(seat.member);
+    if (voter && voter->run == seat) {
+      values.push_back(std::invoke(field, *voter));
+    } else {
+      values.push_back(seat == replica_.seat() ? own : nothing);
+    }
+  }
+  std::ranges::partial_sort(values, values.end(), std::greater{});
+  return values[majority(council) - 1];
+}
+
+Time Replication::majority_heard_at() const {
+  return reached_by_majority(kNever, &Progress::last_heard, kLongAgo);
+}
+
+Time Replication::confirmed_at() const {
+  return std::min(awaiting_commit_since_,
+                  reached_by_majority(replica_.now(), &Progress::answered_through, kLongAgo));
+}
+
+bool Replication::lacks_disks() const {
+  const auto writes = [](const Progress& voter) { return voter.fitness != Fitness::kCannotWrite; };
+  return !reached_by_majority(!replica_.store.failing(), writes, true);
+}
+
+void Replication::advance_commit() {
+  const LogStore& store = replica_.store;
+  // With that entry, its disk can no longer resume the council of two.
+  const Progress* parting = parting_companion();
+  if (parting && parting->stored >= store.council_position()) replica_.second_copy.on_stored();
+  if (replica_.commit() == store.last()) return;
+  const Position stored = reached_by_majority(store.durable(), &Progress::stored, Position{0});
+  // Copies of an earlier term's entry prove nothing until one of this term follows it.
+  if (stored <= replica_.commit() || stored < first_position_) return;
+  replica_.commit_through(stored);
+  awaiting_commit_since_ = stored == store.last() ? kNever : replica_.now();
+  if (store.council().size() > 1 && stored >= store.council_position()) {
+    replica_.second_copy.on_stored();
+  }
+}
+
+void Replication::on_reply(const Contact& from, const AppendReply& reply) {
+  Progress* member = find_run(from);
+  if (!member || reply.matched > replica_.store.last() || reply.stored > reply.matched) return;
+  const Time now = replica_.now();
+  member->last_heard = now;
+  member->silent_since = kNever;
+  member->missed_before = {};
+  member->fitness = reply.fitness;
+  member->owes_transfer = reply.owes_transfer;
+  member->voice = reply.voice;
+  member->notice = std::max(member->notice, reply.notice);
+  member->commit = std::max(member->commit, reply.commit);
+  member->stored = std::max(member->stored, reply.stored);
+  if (reply.stamp > Duration{}) {
+    member->answered_through = std::max(member->answered_through, replica_.time_of(reply.stamp));
+  }
+  take_progress(*member, reply);
+  if (member->close || member->urgent) return;
+  member->due = member->notice < newest_heir_notice_
+                    ? std::min(member->due, now + replica_.post.timeout(from.id))
+                    : member->last_sent + replica_.context.random.jittered(kIdleInterval);
+}
+
+void Replication::take_progress(Progress& member, const AppendReply& reply) {
+  const Time now = replica_.now();
+  if (reply.matched > member.matched) {
+    member.matched = member.resume_after = reply.matched;
+    member.sent_through = std::max(member.sent_through, member.matched);
+    member.resend_at = kNever;
+    const bool window_was_full =
+        replica_.store.bytes_between(member.matched, sendable_through(member)) > kEntriesBudget;
+    if (member.close && window_was_full && member.sent_through < sendable_through(member)) {
+      member.due = now;
+    }
+    if (member.run == taking_over_) prod(member);
+  } else if (reply.rejected == member.resume_after && reply.rejected > member.matched &&
+             member.close && !far_behind(reply.try_after)) {
+    member.resume_after = std::clamp(reply.try_after, member.matched, reply.rejected - 1);
+    member.sent_through = member.resume_after;
+    member.resend_at = kNever;
+    member.due = now;
+  }
+  if (member.sent_through > member.resume_after && member.resend_at == kNever) {
+    member.resend_at = now + replica_.post.timeout(member.run.member);
+  }
+}
+
+// A member that has lost its seat must not hold entries that the council lacks: it could block
+// every candidate without being able to stand itself.
+Position Replication::sendable_through(const Progress& member) const {
+  const LogStore& store = replica_.store;
+  if (store.council().contains(member.run)) {
+    const Position safe = std::max(store.durable(), replica_.commit());
+    return safe < std::max(small_through_, member.unseated_through) ? safe : store.last();
+  }
+  if (&member == parting_companion()) return std::min(replica_.commit(), store.council_position());
+  return replica_.shared_commit();
+}
+
+bool Replication::far_behind(Position held) const {
+  return replica_.store.bytes_between(held, replica_.shared_commit()) > kMostBytesBehind;
+}
+
+void Replication::poll(Alarm& alarm) {
+  const Position was_durable = std::exchange(durable_at_last_poll_, replica_.store.durable());
+  for (Progress& member : members_) {
+    const bool waited = was_durable < std::max(small_through_, member.unseated_through);
+    if (waited && was_durable < durable_at_last_poll_ && member.close &&
+        member.sent_through < sendable_through(member)) {
+      prod(member);
+    }
+    if (!member.close && notice_ == 0) continue;  // the others hear of a leader once it hosts
+    if (member.due <= replica_.now()) serve(member);
+    alarm.no_later_than(member.due);
+  }
+}
+
+Append Replication::heading_for(const Progress& member) const {
+  Append append{.term = term_,
+                .stamp = replica_.stamp(),
+                .close = member.close,
+                .majority_age = replica_.host.age(),
+                .host_root = replica_.host.root(),
+                .begun = notice_ > 0,
+                .take_over = member.run == taking_over_ && member.matched == replica_.store.last(),
+                .commit = replica_.shared_commit(),
+                .regard = member.needed ? Regard::kNeeded : Regard::kNone,
+                .released = member.released};
+  if (member.silent_since < replica_.now() - kUnheardAfter) append.regard = Regard::kUnheard;
+  if (member.notice < notice_) {
+    append.notice = notice_;
+    append.succession = replica_.host.succession();
+  }
+  if (member.commit < append.commit) {
+    const Account* account = replica_.ledger().present(member.run);
+    const Position joined = account ? account->incarnation : 0;
+    if (member.commit < joined && joined <= append.commit) append.incarnation = joined;
+  }
+  return append;
+}
+
+// Sends one datagram, with as many of the entries as fit, and gives the last one's position.
+Position Replication::send_entries(const Progress& member, Position after, Position through) {
+  const LogStore& store = replica_.store;
+  std::array<uint8_t, kEntriesBudget> buffer;
+  Writer entries(buffer);
+  const Position position = store.pack(after, through, entries);
+  Append append = heading_for(member);
+  append.previous = {store.term_at(after), after};
+  append.entries = entries.written();
+  const bool is_short = entries.size() < kShortEntries;
+  if (member.close && is_short) append.absences = absences();
+  const MemberId id = member.run.member;
+  replica_.post.send(id, append, member.urgent && is_short ? replica_.post.copies_for(id) : 1);
+  return position;
+}
+
+// After a timeout, all that is unconfirmed goes again. False if there was nothing to send.
+bool Replication::send_window(Progress& member, Position through) {
+  const LogStore& store = replica_.store;
+  if (replica_.now() >= member.resend_at) {
+    member.sent_through = member.resume_after;
+    member.resend_at = kNever;
+  }
+  // While all that is unconfirmed fits in one datagram, each carries all of it.
+  const bool small = store.bytes_between(member.resume_after, through) <= kEntriesBudget;
+  bool sent = false;
+  while (member.sent_through < through &&
+         store.bytes_between(member.resume_after, member.sent_through) < kWindowBytes) {
+    member.sent_through =
+        send_entries(member, small ? member.resume_after : member.sent_through, through);
+    sent = true;
+  }
+  if (sent) {
+    const Duration timeout = replica_.post.timeout(member.run.member) / (small ? 3 : 1);
+    member.resend_at = std::min(member.resend_at, replica_.now() + timeout);
+  }
+  return sent;
+}
+
+void Replication::serve(Progress& member) {
+  const LogStore& store = replica_.store;
+  const Time now = replica_.now();
+  const MemberId id = member.run.member;
+  // A join's position must never reach a later run of the member.
+  if (const Contact* contact = replica_.transport.find(id)) find_run(*contact);
+  const Duration timeout = replica_.post.timeout(member.run.member);
+  const Duration silence = now - std::min(member.silent_since, now);
+  const bool takes_entries = member.close || &member == parting_companion();
+  if (!takes_entries || far_behind(member.resume_after)) {
+    member.resume_after = member.sent_through = replica_.shared_commit();
+  }
+  const bool listening = takes_entries && silence < kEntriesUnwantedAfter + timeout;
+  const Position through = listening ? sendable_through(member) : 0;
+  // A path that drops long datagrams must not cost the heartbeats too.
+  const bool long_resend =
+      now >= member.resend_at && store.bytes_between(member.resume_after, through) > kShortEntries;
+  if (!send_window(member, through) || long_resend) {
+    send_entries(member, member.resume_after, member.resume_after);
+  }
+  member.urgent = false;
+  member.last_sent = now;
+  member.silent_since = std::min(member.silent_since, now);
+  if (!member.close) {
+    member.due = now + std::max(timeout, std::min(silence / 2, kIdleInterval));
+    return;
+  }
+  // Heartbeats share a grid, so that they cost the host one wake-up.
+  const Time beat = now + kHeartbeatInterval - (now - replica_.started) % kHeartbeatInterval;
+  member.due = std::min(beat, std::max(member.resend_at, now + kHeartbeatInterval / 4));
+}
+
+}  // namespace lanternhall::control

@@ -1,0 +1,48 @@
+#include "core/log/raft/snapshots.h"
+
+#include <utility>
+
+namespace lanternhall::control {
+namespace {
+
+// A newcomer gets one to two of these stretches of entries, and a restarted peer replays as much.
+constexpr size_t kOfferedEveryBytes = 16'000;
+constexpr size_t kStoredEveryBytes = 128'000;
+
+}  // namespace
+
+void Snapshots::start_from(const StoredSnapshot& snapshot) {
+  newest_ = offered_ = next_stored_ = std::make_shared<StoredSnapshot>(snapshot);
+}
+
+size_t Snapshots::bytes_since(const Snapshot& snapshot) const {
+  return store_.bytes_between(snapshot ? snapshot->covers : 0, ledger_.applied());
+}
+
+void Snapshots::on_applied() {
+  if (bytes_since(newest_) < kOfferedEveryBytes) return;
+  offered_ = std::exchange(newest_, std::make_shared<StoredSnapshot>(
+                                        ledger_.snapshot(store_.term_at(ledger_.applied()))));
+  if (bytes_since(next_stored_) < kStoredEveryBytes) return;
+  if (next_stored_) due_.push_back({next_stored_, ledger_.last_index()});
+  next_stored_ = newest_;
+}
+
+void Snapshots::store_those_due(const Driver& driver) {
+  for (; !due_.empty() && due_.front().after_index <= driver.taken_through(); due_.pop_front()) {
+    store_.compact(*due_.front().snapshot);
+  }
+}
+
+void Snapshots::on_join(MemberId member, bool arrives) {
+  std::erase_if(from_before_, [&](const auto& kept) { return !ledger_.roster().find(kept.first); });
+  if (offered_ && arrives) from_before_[member] = offered_;
+}
+
+Snapshot Snapshots::offer_for(MemberId member) const {
+  if (!ledger_.roster().find(member)) return offered_;  // its arrival is yet to be applied
+  const auto kept = from_before_.find(member);
+  return kept == from_before_.end() ? nullptr : kept->second;
+}
+
+}  // namespace lanternhall::control

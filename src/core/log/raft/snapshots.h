@@ -1,0 +1,51 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+
+#include "core/log/store/log_store.h"
+#include "core/membership/ledger.h"
+
+namespace lanternhall::control {
+
+using Snapshot = std::shared_ptr<const StoredSnapshot>;
+
+// Takes snapshots of the ledger as the log grows. One lets the store forget old entries, and
+// another is what newcomers start from. Both trail the ledger, so that recent events are seen
+// again.
+class Snapshots {
+ public:
+  Snapshots(LogStore& store, const Ledger& ledger) : store_(store), ledger_(ledger) {}
+
+  // The ledger has been restored from it.
+  void start_from(const StoredSnapshot& snapshot);
+  // After each entry that may be made known.
+  void on_applied();
+  // The next run starts from the stored snapshot, so that trails what the application has taken.
+  void store_those_due(const Driver& driver);
+  // A member that `arrives` has entered the roster. It is owed every event from there on, in
+  // however many runs and however far the log moves on before it asks.
+  void on_join(MemberId member, bool arrives);
+  // Null if that member has to start from the first entry.
+  Snapshot offer_for(MemberId member) const;
+  Snapshot offer_for_newcomer() const { return offered_; }
+
+ private:
+  struct Due {
+    Snapshot snapshot;
+    uint64_t after_index = 0;
+  };
+
+  size_t bytes_since(const Snapshot& snapshot) const;
+
+  LogStore& store_;
+  const Ledger& ledger_;
+  Snapshot newest_;
+  Snapshot offered_;
+  Snapshot next_stored_;
+  std::deque<Due> due_;
+  std::map<MemberId, Snapshot> from_before_;  // each member arrived
+};
+
+}  // namespace lanternhall::control

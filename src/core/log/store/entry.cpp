@@ -1,0 +1,89 @@
+#include "core/log/store/entry.h"
+
+#include "core/boundary/config.h"
+#include "core/boundary/requests.h"
+#include "core/link/transport.h"
+
+namespace lanternhall::control {
+namespace {
+
+constexpr uint8_t kFollowsName = 1;
+constexpr uint8_t kBeyondLimit = 2;
+constexpr uint8_t kHasTargets = 4;
+constexpr uint8_t kHasFirstSecret = 8;
+constexpr uint8_t kHasUnseen = 16;
+
+Entry read_entry(Reader& in) {
+  auto entry = read_as<Entry>(in);
+  const bool named = entry.kind == EntryKind::kJoin || entry.kind == EntryKind::kTransferred ||
+                     entry.kind == EntryKind::kCrowned || is_order(entry.kind);
+  if (!named || in.remaining() == 0) return entry;
+  const auto flags = in.fixed<uint8_t>();
+  entry.follows_name = (flags & kFollowsName) != 0;
+  entry.beyond_limit = (flags & kBeyondLimit) != 0;
+  if ((flags & kHasTargets) != 0) entry.targets = read_as<Targets>(in);
+  if ((flags & kHasFirstSecret) != 0) entry.first_secret = in.fixed<Secret>();
+  if ((flags & kHasUnseen) != 0) entry.unseen = read_as<Targets>(in);
+  return entry;
+}
+
+void write_additions(Writer& out, const Entry& entry) {
+  const uint8_t flags =
+      (entry.follows_name ? kFollowsName : 0) | (entry.beyond_limit ? kBeyondLimit : 0) |
+      (entry.targets.empty() ? 0 : kHasTargets) | (entry.first_secret ? kHasFirstSecret : 0) |
+      (entry.unseen.empty() ? 0 : kHasUnseen);
+  if (flags != 0) out.fixed(flags);
+  if (!entry.targets.empty()) Encoder{out}(entry.targets);
+  if (entry.first_secret) out.fixed(*entry.first_secret);
+  if (!entry.unseen.empty()) Encoder{out}(entry.unseen);
+}
+
+}  // namespace
+
+const Seat* seat_of(const Council& council, MemberId member) {
+  const Seat* seat = std::ranges::find(council, member, &Seat::member);
+  return seat == council.end() ? nullptr : seat;
+}
+
+bool bears_on_orders(const Entry& entry) {
+  return entry.kind == EntryKind::kKick || entry.kind == EntryKind::kPromote ||
+         entry.kind == EntryKind::kSuccession || entry.kind == EntryKind::kStandIn ||
+         entry.kind == EntryKind::kJoin || entry.kind == EntryKind::kCarriedKick ||
+         entry.kind == EntryKind::kLeave || entry.kind == EntryKind::kExpire;
+}
+
+Bytes encode(const Entry& entry) {
+  std::array<uint8_t, kMessageBudget> buffer;
+  Writer out(buffer);
+  Encoder{out}(entry);
+  write_additions(out, entry);
+  return {out.written().begin(), out.written().end()};
+}
+
+std::optional<Entry> decode(ByteView bytes) {
+  Reader in(bytes);
+  const Entry entry = read_entry(in);
+  const bool valid = in.ok() && in.remaining() == 0 && entry.kind <= EntryKind::kCrowned &&
+                     entry.name.size() <= kMaxNameBytes && entry.text.size() <= kMaxChatBytes &&
+                     (entry.kind != EntryKind::kCouncil || !entry.council.empty()) &&
+                     (entry.third == kNobody || entry.council.size() == 2);
+  // Padded numbers could make an entry too long to be sent on.
+  if (!valid || encode(entry).size() != bytes.size()) return std::nullopt;
+  return entry;
+}
+
+Entry decode_trusted(ByteView bytes) {
+  Reader in(bytes);
+  return read_entry(in);
+}
+
+Bytes signed_part(Entry order) {
+  constexpr std::string_view kPurpose = "lanternhall order";
+  order.signature = {};
+  order.unseen = {};
+  Bytes bytes = encode(order);
+  bytes.insert(bytes.begin(), kPurpose.begin(), kPurpose.end());
+  return bytes;
+}
+
+}  // namespace lanternhall::control

@@ -1,0 +1,197 @@
+#pragma once
+
+#include <vector>
+
+#include "core/boundary/context.h"
+#include "core/log/store/lineage.h"
+#include "core/log/store/tenants.h"
+
+namespace lanternhall::control {
+
+// The log, the term and the vote, written behind to disk one batch at a time. Memory holds only the
+// entries after the stored snapshot.
+class LogStore {
+ public:
+  // Throws std::runtime_error if `stored` is damaged.
+  LogStore(Context& context, const StoredState& stored);
+
+  Term term() const { return term_; }
+  MemberId voted_for() const { return voted_for_; }
+  void set_vote(Term term, MemberId voted_for);
+  bool vote_is_durable() const { return durable_header_ == header_; }
+  // The first entry that waits for a second disk, or 0. See SecondCopy.
+  Position unshared_from() const { return unshared_from_; }
+  void set_unshared_from(Position position);
+  // The last entry that anybody may have been told is committed.
+  LogEnd shared_end() const;
+  // This member made the log's last entry, as leader.
+  bool wrote_last() const { return wrote_last_; }
+  // Set while the log is as a release up to 0.3 left it. Their hosts of two sent entries before
+  // writing them, so such a log may be ahead of its writer's, which had at least this many.
+  std::optional<Position> writer_had() const { return writer_had_; }
+  // The log is empty, or ends before the mark that this member left outside the folder.
+  bool is_forgetful() const { return last() == 0 || reach_at(last()) < mark_; }
+  // The call has let this run in, so a mark that is still ahead is of a branch that was given up.
+  void on_let_in();
+  // The call had never had this member, so an earlier release can only write its folder from now
+  // on.
+  void on_first_join() { upgraded_at_ = upgraded_at_.value_or(Reach{}); }
+  const Tenants& tenants() const { return tenants_; }
+  void set_tenants(const Tenants& tenants);
+  const Tenants& durable_tenants() const { return durable_tenants_; }
+  Reach durable_reach() const { return reach_at(durable_); }
+  const Lineage& lineage() const { return lineage_; }
+  void set_lineage(const Lineage& lineage);
+  // The log's last entry was made in the history that it is in.
+  bool holds_own_history() const { return lineage_.written_in(end()) == lineage_.id(); }
+  // Added to the position of a join. It never falls.
+  uint64_t join_offset() const { return join_offset_; }
+  void raise_join_offset(uint64_t offset);
+
+  // The disk holds the entries after oldest() as far as durable(), and perhaps some earlier ones.
+  // Memory holds those after base().
+  Position oldest() const { return oldest_; }
+  Position base() const { return base_.end.position; }
+  Position last() const { return base() + records_.size(); }
+  LogEnd end() const { return {term_at(last()), last()}; }
+  // 0 before base().
+  Term term_at(Position position) const;
+  // Before base(), whether it may be so.
+  bool holds(const LogEnd& entry) const;
+  ByteView body_at(Position position) const { return record_at(position).body; }
+  Entry entry_at(Position position) const { return decode_trusted(body_at(position)); }
+  // At most what the entries after `after`, up to `through`, take in a message. More than
+  // any limit if memory lacks some.
+  size_t bytes_between(Position after, Position through) const;
+  // Where the last of those entries that are sure to fit in `bytes` begin.
+  Position first_within(size_t bytes, Position after, Position through) const;
+  // Writes as many of those entries as are sure to fit, and gives the last one's position.
+  Position pack(Position after, Position through, Writer& out) const;
+  // Past this the disk may still hold entries that others have replaced.
+  Position durable() const { return durable_; }
+  // Hurries the entries through `wanted` to disk, and gives how far they may be acted on: as far as
+  // they are durable, or all the way if the disk is too slow to wait for.
+  Position secure(Position wanted, Alarm& alarm);
+
+  // The newest council in the log, committed or not. Empty while the log is.
+  const Council& council() const { return council_; }
+  MemberId third() const { return third_; }
+  Position council_position() const { return council_position_; }
+
+  enum class Origin : uint8_t { kReceived, kOwn };
+  // `body` must have passed decode().
+  void append(Term term, ByteView body, Origin origin = Origin::kReceived);
+  void truncate(Position keep);
+  // Another run of this member takes the call on, from all that this log has shared. So this folder
+  // may no longer resume it, and drops what it has shown to nobody.
+  void cede();
+  // Another disk has taken this log further, or is about to, so no later run may resume from this
+  // one.
+  void set_outdated(bool outdated);
+  // For an empty log.
+  void start_from(const StoredSnapshot& snapshot);
+  // Stores the snapshot, and then forgets the entries that it covers.
+  void compact(const StoredSnapshot& snapshot);
+  // There are entries before oldest(), and the disk is keeping up.
+  bool takes_older() const;
+  // Packed entries that follow `after`, and reach oldest().
+  void add_older(Position after, ByteView entries);
+
+  // Somebody waits for what has changed so far. Otherwise changes are gathered for a while.
+  void hurry() { write_due_ = std::min(write_due_, context_.now); }
+  // For a peer that stops: writes what is left without waiting for the write that is under way.
+  void flush();
+  // The latest write failed, or takes far longer than the last one did.
+  bool failing() const;
+  bool is_writing() const { return writing_.has_value() || failed_; }
+  // How long the latest write took.
+  Duration write_time() const;
+  void on_write_done(WriteId write, bool durable);
+  void poll(Alarm& alarm);
+
+ private:
+  struct Record {
+    Term term = 0;
+    size_t total_bytes = 0;  // of the log up to and including this entry
+    Bytes body;
+  };
+  // A mark that this run has written.
+  struct Mark {
+    Reach reach;
+    bool is_final = false;  // no copy of the folder that reaches it could resume by itself
+  };
+  struct Write {
+    WriteId id = 0;
+    uint64_t header = 0;
+    Position through = 0;
+    Time began;
+    std::optional<Summary> snapshot;
+    size_t older = 0;
+    std::optional<Mark> mark;
+    Tenants tenants;
+  };
+
+  const Record& record_at(Position position) const { return records_[position - base() - 1]; }
+  size_t bytes_through(Position position) const;
+  void forget_through(const Summary& summary);
+  void note_gap();
+  Reach reach_at(Position position) const;
+  void add_record(Term term, ByteView body);
+  void note_new_end(Origin origin);
+  // What a header of the first format says of the log's last writer.
+  struct FirstFormat {
+    std::optional<Term> led_two_in;
+    Position known_commit = 0;
+    bool has_histories = false;
+  };
+  std::optional<FirstFormat> load_header(ByteView header);
+  void load_mark(ByteView mark, const std::optional<FirstFormat>& first_format);
+  // The log shows that its last history has had at most two voters from that entry on.
+  bool was_small_since(Position from) const;
+  void migrate(const FirstFormat& header);
+  Bytes encode_header() const;
+  void adopt_council(Position position);
+  void note_change();
+  bool is_written() const;
+  std::optional<Mark> next_mark() const;
+  void write_changes();
+
+  Context& context_;
+  Term term_ = 0;
+  MemberId voted_for_ = kNobody;
+  Position unshared_from_ = 0;
+  Lineage lineage_;
+  uint64_t join_offset_ = 0;
+  Tenants tenants_;
+  bool wrote_last_ = false;
+  bool outdated_ = false;
+  std::optional<Position> writer_had_;
+  bool let_in_ = false;
+  bool mark_is_due_ = false;  // even with nothing else to write
+  Reach mark_;                // as it was at the start
+  Mark own_mark_;
+  std::optional<Reach> upgraded_at_;  // the end of an earlier release's folder; kept in the mark
+
+  Summary base_;
+  size_t base_bytes_ = 0;
+  std::vector<Record> records_;
+  Position oldest_ = 0;
+  std::optional<StoredSnapshot> snapshot_;  // until it is written
+  std::vector<Bytes> older_;                // the same; newest first
+  Council council_;
+  MemberId third_ = kNobody;
+  Position council_position_ = 0;
+
+  uint64_t header_ = 0;  // counts changes to the header
+  uint64_t durable_header_ = 0;
+  Tenants durable_tenants_;
+  Position durable_ = 0;
+  std::optional<Write> writing_;
+  WriteId last_write_ = 0;
+  Time write_due_ = kNever;
+  Time retry_at_ = kLongAgo;
+  Duration write_time_{};
+  bool failed_ = false;
+};
+
+}  // namespace lanternhall::control

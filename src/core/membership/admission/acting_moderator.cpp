@@ -1,0 +1,94 @@
+#include "core/membership/admission/acting_moderator.h"
+
+#include <utility>
+
+namespace lanternhall::control {
+namespace {
+
+// Longer than it takes to open a page again.
+constexpr Duration kMissedAfter = 10s;
+constexpr Duration kSilentAfter = 1s;
+// Longer than a member without a seat goes unasked.
+constexpr Duration kTimeToCatchUp = 3s;
+
+}  // namespace
+
+bool ActingModerator::is_silent(const Progress& member) const {
+  return member.silence(replica_.now()) > kSilentAfter;
+}
+
+bool ActingModerator::is_away(const Member& member) const {
+  const Transport& transport = replica_.transport;
+  const Contact* contact =
+      member.id == replica_.id() ? &transport.self() : transport.find(member.id);
+  return contact && contact->profile.away;
+}
+
+bool ActingModerator::is_behind(const Member& member) const {
+  const Progress* progress = replication_.find(member.id);
+  return progress && progress->voice &&
+         progress->commit < replica_.ledger().account(member.id)->incarnation;
+}
+
+ActingModerator::Drawback ActingModerator::drawback_of(const Member& guest) const {
+  const Progress* progress = replication_.find(guest.id);
+  const bool lags =
+      is_behind(guest) && replica_.ledger().account(guest.id)->incarnation <= overdue_;
+  if ((progress && is_silent(*progress)) || is_away(guest) || lags) return Drawback::kAbsent;
+  Voice voice = progress ? progress->voice.value_or(Voice::kNone) : replica_.context.voice;
+  // Bots write too, so that alone does not make it the equal of someone who speaks.
+  if (replica_.ledger().account(guest.id)->last_request > 0) {
+    voice = voice == Voice::kNone ? Voice::kUnused : Voice::kUsed;
+  }
+  if (voice == Voice::kNone) return Drawback::kOnlyListens;
+  if (guest.muted) return Drawback::kMuted;
+  return voice == Voice::kUsed ? Drawback::kNone : Drawback::kHasSaidNothing;
+}
+
+// Of equals, whoever has been in the call longest. A stand-in is not replaced for a small gain, or
+// anyone could take the chair by speaking up.
+MemberId ActingModerator::choose(bool missed) const {
+  const Roster& roster = replica_.ledger().roster();
+  const auto rank = [this](const Member& guest) {
+    return std::pair(drawback_of(guest), guest.muted);
+  };
+  const Member* best = nullptr;
+  for (const Member& member : roster.members()) {
+    if (!member.appointed() && (!best || rank(member) < rank(*best))) best = &member;
+  }
+  const Member* sitting = roster.stand_in();
+  if (!sitting) return best ? best->id : kNobody;
+  const bool only_listens = drawback_of(*sitting) == Drawback::kOnlyListens;
+  const bool replaced = (only_listens || missed) && drawback_of(*best) < drawback_of(*sitting);
+  return replaced ? best->id : sitting->id;
+}
+
+void ActingModerator::review() {
+  if (replica_.now() >= next_sample_) {
+    next_sample_ = replica_.now() + kTimeToCatchUp;
+    overdue_ = std::exchange(sampled_, replica_.ledger().applied());
+  }
+  const Roster& roster = replica_.ledger().roster();
+  const Member* sitting = roster.stand_in();
+  bool attended = false;
+  bool moderator_attends = false;
+  for (const Member& member : roster.members()) {
+    if (!member.moderator || is_away(member) || is_behind(member)) continue;
+    attended = true;
+    moderator_attends |= member.appointed();
+  }
+  unattended_since_ = attended ? kNever : std::min(unattended_since_, replica_.now());
+  const bool missed = replica_.now() - kMissedAfter >= unattended_since_;
+  const bool needed = !moderator_attends && (sitting || missed || !roster.has_moderator());
+  const auto yet_to_answer = [this](const Progress& member) {
+    return !member.voice && !is_silent(member);
+  };
+  if ((needed || sitting) && std::ranges::any_of(replication_.members(), yet_to_answer)) return;
+  const MemberId wanted = needed ? choose(missed) : kNobody;
+  if (wanted == (sitting ? sitting->id : kNobody) || replica_.any_uncommitted(bears_on_orders))
+    return;
+  const BootId boot = wanted == kNobody ? BootId{} : replica_.ledger().account(wanted)->boot;
+  replication_.append(Entry{.kind = EntryKind::kStandIn, .author = {wanted, boot}});
+}
+
+}  // namespace lanternhall::control

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "core/log/raft/replication.h"
+
+namespace lanternhall::control {
+
+// The leader's care that somebody can keep order. While no appointed moderator attends, it names a
+// guest to stand in.
+class ActingModerator {
+ public:
+  ActingModerator(Replica& replica, Replication& replication)
+      : replica_(replica), replication_(replication) {}
+
+  // Call at least once a second.
+  void review();
+
+ private:
+  // What speaks against a guest, the least first.
+  enum class Drawback : uint8_t { kNone, kHasSaidNothing, kMuted, kOnlyListens, kAbsent };
+
+  bool is_silent(const Progress& member) const;
+  bool is_away(const Member& member) const;
+  // It is yet to get as far as its own join, and so can give no order.
+  bool is_behind(const Member& member) const;
+  Drawback drawback_of(const Member& guest) const;
+  MemberId choose(bool missed) const;
+
+  Replica& replica_;
+  Replication& replication_;
+  Time unattended_since_ = kNever;  // whoever may give orders has been away
+  // A newcomer's last answer may be from before its join, so only joins up to `overdue_` are
+  // judged.
+  Position overdue_ = 0;
+  Position sampled_ = 0;
+  Time next_sample_{};
+};
+
+}  // namespace lanternhall::control

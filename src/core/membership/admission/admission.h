@@ -1,0 +1,51 @@
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "core/log/council/voter_changes.h"
+#include "core/membership/admission/join_policy.h"
+
+namespace lanternhall::control {
+
+// Whether a kick of the member may go into the log yet.
+using KickGate = std::function<bool(MemberId)>;
+
+// What the leader lets into the log: each member's requests in their turn and at a fair rate, and
+// through its JoinPolicy, changes of membership. It queues nothing, since senders repeat
+// themselves.
+class Admission {
+ public:
+  Admission(Replica& replica, Replication& replication, VoterChanges& voter_changes,
+            const KickGate& may_kick)
+      : replica_(replica),
+        replication_(replication),
+        voter_changes_(voter_changes),
+        may_kick_(may_kick),
+        join_policy_(replica, replication, [this](MemberId member) { return relieve(member); }) {}
+
+  std::optional<TurnedAway> on_knock(const Contact& from, const Knock& knock) {
+    return join_policy_.on_knock(from, knock);
+  }
+  // False if the message is malformed.
+  bool on_submit(const Contact& from, const Submit& submit);
+  void poll(Alarm& alarm) { join_policy_.poll(alarm); }
+
+ private:
+  uint64_t next_request(const Account& author) const;
+  bool clear_the_way(const Entry& request);
+  bool clear_for_kick(MemberId target);
+  bool relieve(MemberId member);
+  double bytes_per_second() const;
+  bool charge(MemberId author, size_t bytes, double credit);
+
+  Replica& replica_;
+  Replication& replication_;
+  VoterChanges& voter_changes_;
+  const KickGate& may_kick_;
+  JoinPolicy join_policy_;
+  std::map<MemberId, double> debts_;  // bytes of each sender that its share has yet to cover
+  Time paid_at_ = kLongAgo;
+};
+
+}  // namespace lanternhall::control

@@ -1,0 +1,113 @@
+#include "core/membership/admission/guest_list.h"
+
+#include "core/membership/admission/join_policy.h"
+
+namespace lanternhall::control {
+
+// A restarted peer applies nothing until there is a host, whose voters may need it as their relay.
+GuestList::GuestList(Replica& replica) : replica_(replica) {
+  for (Position at = replica.store.base() + 1; at <= replica.store.last(); ++at) {
+    const Entry entry = replica.store.entry_at(at);
+    if (entry.kind == EntryKind::kJoin) joined_in_stored_log_.insert(entry.author.member);
+  }
+}
+
+void GuestList::on_knock(const Contact& from, const Knock& knock) {
+  const PeerConfig& config = replica_.context.config;
+  const bool lapsed = replica_.ledger().has_lapsed(from.id);
+  if (replica_.ledger().account(from.id) && !lapsed) return;
+  // Its log may end before those voters joined. Only a member has a join to name.
+  if (knock.replaces > 0) {
+    if (claim_to_be_members_.size() >= kMaxMembers) claim_to_be_members_.clear();
+    claim_to_be_members_.insert(from.id);
+  }
+  if (!knock.shows(pass_for(*config.suite, config.call_secret, from.key)) ||
+      (config.invite_code && !lapsed &&
+       knock.pass != pass_for(*config.suite, *config.invite_code, from.key))) {
+    return;
+  }
+  if (invites_shown_.size() >= kMaxMembers) invites_shown_.clear();
+  invites_shown_[from.id] = {config.call_secret, config.invite_code};
+}
+
+bool GuestList::is_unknown(MemberId member) const {
+  const Ledger& ledger = replica_.ledger();
+  return (ledger.invite_code() || ledger.secret() || replica_.transport.has_bans()) &&
+         (!ledger.account(member) || ledger.has_lapsed(member));
+}
+
+Trust GuestList::trust_in(MemberId member, bool caught_up) const {
+  if (!is_unknown(member)) return Trust::kFull;
+  if (!caught_up && (replica_.ledger().account(member) || joined_in_stored_log_.contains(member) ||
+                     claim_to_be_members_.contains(member))) {
+    return Trust::kFull;
+  }
+  const PeerConfig& config = replica_.context.config;
+  const bool lacks_code =
+      !config.invite_code && (replica_.ledger().invite_code() || replica_.transport.has_bans());
+  const auto shown = invites_shown_.find(member);
+  if (!lacks_code && shown != invites_shown_.end() &&
+      shown->second == std::pair(config.call_secret, config.invite_code)) {
+    return Trust::kFull;
+  }
+  return caught_up ? Trust::kStranger : Trust::kUnsure;
+}
+
+Acquaintance GuestList::acquaintance(MemberId member, bool caught_up) const {
+  const Ledger& ledger = caught_up ? replica_.ledger() : replica_.whole_ledger();
+  if (!ledger.account(member)) return caught_up ? Acquaintance::kStranger : Acquaintance::kUnknown;
+  // A kick that is only held may need its target's vote to be settled.
+  const bool kicked = caught_up ? ledger.account(member)->presence == Presence::kKicked
+                                : replica_.has_kicked(member) && !replica_.has_seat(member);
+  return kicked ? Acquaintance::kKicked : Acquaintance::kMember;
+}
+
+bool GuestList::may_be_back(MemberId member, bool caught_up) const {
+  return (caught_up ? replica_.ledger() : replica_.whole_ledger()).is_owed_invite(member);
+}
+
+std::vector<Secret> GuestList::retired_in(const Ledger& ledger) const {
+  const PeerConfig& config = replica_.context.config;
+  std::vector<Secret> retired = ledger.retired_secrets();
+  // These are newest first. Each that the log lacks goes before its successor.
+  auto successor = retired.end();
+  for (const Secret& secret : config.other_secrets) {
+    const auto logged = std::ranges::find(retired, secret);
+    successor = logged != retired.end() ? logged : retired.insert(successor, secret);
+  }
+  std::erase(retired, config.call_secret);
+  if (retired.size() > kMostRetiredSecrets)
+    retired.erase(retired.begin(), retired.end() - kMostRetiredSecrets);
+  return retired;
+}
+
+OtherSecrets GuestList::other_secrets(bool caught_up) {
+  const PeerConfig& config = replica_.context.config;
+  if (caught_up) return {.retired = retired_in(replica_.ledger())};
+  if (stored_secrets_) return *stored_secrets_;
+  const bool replaced_lately = replica_.any_uncommitted(
+      [](const Entry& entry) { return entry.kind == EntryKind::kReplaceInvite; });
+  const Ledger& ledger = replaced_lately ? replica_.whole_ledger() : replica_.ledger();
+  OtherSecrets stored{.retired = retired_in(ledger)};
+  // The invite that was given may be older than the folder's.
+  const Secret newest = ledger.secret().value_or(
+      config.other_secrets.empty() ? config.call_secret : config.other_secrets.front());
+  if (newest != config.call_secret) stored.likely = newest;
+  stored.own_is_retired = std::ranges::count(ledger.retired_secrets(), config.call_secret) > 0;
+  std::erase(stored.retired, newest);
+  return stored_secrets_.emplace(stored);
+}
+
+void GuestList::on_host_word(Position commit, Time as_of) {
+  if (replica_.ledger().applied() < awaited_.commit) return;
+  complete_at_ = complete_at();
+  awaited_ = {commit, as_of};
+}
+
+Time GuestList::complete_at() const {
+  if (replica_.host.is_self()) return replica_.host.able_at();
+  const bool reached = replica_.ledger().applied() >= awaited_.commit;
+  return std::max(complete_at_, reached ? awaited_.as_of : kLongAgo);
+}
+
+}  // namespace lanternhall::control

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "core/link/listener.h"
+#include "core/log/raft/replica.h"
+
+namespace lanternhall::control {
+
+// Whom any member serves. Once someone has been kicked or the invite replaced, a stranger may be
+// the very person who was to be kept out. It can do nothing but knock until it has shown the new
+// invite or been let in. Members are known by their identity, whatever invite they hold.
+class GuestList {
+ public:
+  explicit GuestList(Replica& replica);
+
+  void on_knock(const Contact& from, const Knock& knock);
+  // Unless this peer has `caught_up`, its ledger lacks most members.
+  Trust trust_in(MemberId member, bool caught_up) const;
+  // Strangers are in doubt, and no join of this one has been applied, or it has lapsed.
+  bool is_unknown(MemberId member) const;
+  // By all of this peer's log, applied or not, until it has caught up.
+  Acquaintance acquaintance(MemberId member, bool caught_up) const;
+  // Ledger::is_owed_invite, as far as this peer's log shows.
+  bool may_be_back(MemberId member, bool caught_up) const;
+  OtherSecrets other_secrets(bool caught_up);
+
+  // The host had committed no more than this at that time.
+  void on_host_word(Position commit, Time as_of);
+  // This peer has applied all that was committed by then.
+  Time complete_at() const;
+
+ private:
+  struct HostWord {
+    Position commit = 0;
+    Time as_of = kLongAgo;
+  };
+
+  std::vector<Secret> retired_in(const Ledger& ledger) const;
+
+  Replica& replica_;
+  std::map<MemberId, std::pair<Secret, std::optional<Secret>>> invites_shown_;
+  std::set<MemberId> joined_in_stored_log_;
+  std::set<MemberId> claim_to_be_members_;
+  std::optional<OtherSecrets> stored_secrets_;
+  HostWord awaited_;
+  Time complete_at_ = kLongAgo;
+};
+
+}  // namespace lanternhall::control

@@ -1,0 +1,241 @@
+#include "core/membership/admission/join_policy.h"
+
+#include "core/crypto/cipher_suite.h"
+#include "core/log/council/voter_changes.h"
+#include "core/membership/names.h"
+
+namespace lanternhall::control {
+namespace {
+
+constexpr Position kMostUncommitted = 1024;
+constexpr size_t kMostRefusalsKept = 256;
+constexpr Duration kSweepInterval = 1s;
+
+}  // namespace
+
+Secret pass_for(const CipherSuite& suite, const Secret& secret_or_code, const PublicKey& key) {
+  return suite.hash(secret_or_code, key);
+}
+
+std::optional<TurnedAway> newest_run_for(const Ledger& ledger, const Seat& run) {
+  const Account* account = ledger.account(run.member);
+  if (!account || account->boot == run.boot) return std::nullopt;
+  TurnedAway news{Verdict::kStaleIncarnation, account->incarnation};
+  if (const ReplacedRun* replaced = ledger.replaced(run))
+    news.last_request = replaced->last_request;
+  return news;
+}
+
+bool JoinPolicy::has_room() const {
+  return replica_.store.last() - replica_.commit() < kMostUncommitted;
+}
+
+bool JoinPolicy::any_uncommitted(EntryKind kind) const {
+  return replica_.any_uncommitted([kind](const Entry& entry) { return entry.kind == kind; });
+}
+
+std::optional<TurnedAway> JoinPolicy::on_knock(const Contact& from, const Knock& knock) {
+  const Seat run{from.id, from.boot};
+  for (const auto& [refused, why] : refused_) {
+    if (refused == run) return TurnedAway{why};
+  }
+  Progress* member = replication_.find(from.id);
+  const bool is_known_run = member && member->run == run;
+  if (is_known_run) member->due = member->knocked_at = replica_.now();
+  const Account* account = replica_.ledger().account(from.id);
+  // A run that was dropped may have missed its own last join.
+  const bool same_run = account && account->boot == from.boot;
+  Entry join{.kind = EntryKind::kJoin,
+             .author = run,
+             .number = same_run ? account->incarnation : knock.replaces,
+             .name = knock.name.size() <= kMaxNameBytes ? knock.name : std::string_view{},
+             .key = from.key};
+  join.beyond_limit = account && account->member.appointed();
+  if (readmits(join, knock) || must_wait(join)) return std::nullopt;
+  Verdict verdict = judge(join, knock);
+  // A second device knocks before it can compare histories, and would end the first in vain.
+  if (verdict == Verdict::kAccepted && takes_place_of_live_run(join) &&
+      knock.log.end > replica_.store.lineage().kept_of(knock.log.written_in)) {
+    verdict = Verdict::kForked;
+  }
+  // A join is judged again where it is applied, so it need not wait for the ledger to catch up.
+  if (verdict == Verdict::kAccepted) {
+    note_last_holder(join);
+    const bool as_third = would_count_as_third(run);
+    // VoterChanges knows nothing of a run that only knocks through others.
+    const bool relieves = takes_place_of_live_run(join) || (as_third && !is_known_run);
+    if (has_room() && (!relieves || relieve_(from.id)) && !as_third) replication_.append(join);
+    return std::nullopt;
+  }
+  // Nor does a hint wait, but a refusal is final.
+  if (verdict == Verdict::kStaleIncarnation) return newest_run_for(replica_.ledger(), run);
+  if (verdict == Verdict::kOutOfTurn || !has_room() || !replication_.established())
+    return std::nullopt;
+  // A leader that has slept may have been replaced, and would judge by an old ledger.
+  if (replication_.confirmed_at() < replica_.now() - kPatience - replica_.slowest_round_trip())
+    return std::nullopt;
+  // Nobody else may be able to lead, and so to drop the leader's earlier run.
+  if (account && verdict == Verdict::kOtherName && run == replica_.seat()) {
+    verdict = judge_name(join);
+    if (verdict == Verdict::kAccepted) {
+      append_expiry(*account);
+      return std::nullopt;
+    }
+  }
+  if (refused_.size() == kMostRefusalsKept) refused_.pop_front();
+  refused_.emplace_back(run, verdict);
+  return TurnedAway{verdict};
+}
+
+// A pair commits nothing until an empty companion has stored the log. If this one lacks events that
+// the companion is owed, it leaves and joins anew, and is then owed only what follows.
+bool JoinPolicy::readmits(Entry join, const Knock& knock) {
+  const LogStore& store = replica_.store;
+  const MemberId id = join.author.member;
+  const bool holds_up = !replication_.established() && store.council().size() == 2 &&
+                        store.council().contains(join.author) && id != replica_.id();
+  // A run that has joined says nothing of its log.
+  const bool is_empty =
+      knock.log.end.position == 0 && !replica_.whole_ledger().present(join.author);
+  if (!holds_up || !is_empty || store.oldest() == 0 || replica_.snapshots.offer_for(id) ||
+      replica_.will_drop(id)) {
+    return false;
+  }
+  const Account* account = replica_.whole_ledger().account(id);
+  if (!account || account->presence != Presence::kPresent || account->member.name != join.name)
+    return false;
+  join.number = account->incarnation;
+  append_expiry(*account);
+  replication_.append(join);
+  return true;
+}
+
+// An entry that is on its way may change the verdict.
+bool JoinPolicy::must_wait(const Entry& join) const {
+  const Account* account = replica_.ledger().account(join.author.member);
+  const bool has_its_name = account && account->keeps_name() && account->member.name == join.name;
+  const auto bears_on_it = [&](const Entry& entry) {
+    if (entry.kind == EntryKind::kInviteCode) return account == nullptr;
+    if (entry.kind == EntryKind::kReplaceInvite) return !account || !account->keeps_name();
+    if (is_order(entry.kind)) {
+      const Account* target = replica_.ledger().target_of(entry);
+      return entry.targets.contains(join.author.member) || look_alike(entry.name, join.name) ||
+             (target && look_alike(target->member.name, join.name));
+    }
+    const bool changes_presence = !is_request(entry.kind) || entry.kind == EntryKind::kLeave;
+    return (changes_presence && entry.author.member == join.author.member) ||
+           (entry.kind == EntryKind::kJoin && !has_its_name && look_alike(entry.name, join.name));
+  };
+  return replica_.any_uncommitted(bears_on_it) ||
+         (!account && replica_.ledger().invite_code() == kDoorShut);
+}
+
+// The folder of a third must name its last run to join, and may not name this one yet. VoterChanges
+// soon ends that, since it takes an earlier run's seat and names a third only in passing.
+bool JoinPolicy::would_count_as_third(const Seat& run) const {
+  const Council& council = replica_.store.council();
+  const Seat* seat = seat_of(council, run.member);
+  return replica_.store.third() == run.member || (council.size() == 3 && seat && *seat != run);
+}
+
+// That run stops when the join is committed, which must not cost the call a voter or its host.
+bool JoinPolicy::takes_place_of_live_run(const Entry& join) const {
+  if (join.author.member == replica_.id()) return join.author != replica_.seat();
+  const Contact* current = replica_.transport.find(join.author.member);
+  return current && current->boot != join.author.boot &&
+         current->last_heard > replica_.now() - kPatience;
+}
+
+// A link proves nothing about the invite, since the member who made it may have slept through a
+// change. Whoever has been a member needs no code, and needs the secret only if it had said goodbye
+// before that changed. So a change locks out nobody who was away.
+Verdict JoinPolicy::judge(const Entry& join, const Knock& knock) const {
+  const Ledger& ledger = replica_.ledger();
+  const auto pass = [&](const Secret& part) {
+    return pass_for(*replica_.context.config.suite, part, join.key);
+  };
+  const Account* account = ledger.account(join.author.member);
+  const bool needs_secret =
+      !account || (ledger.has_lapsed(join.author.member) && account->boot != join.author.boot);
+  if (const auto& secret = ledger.secret(); secret && needs_secret && !knock.shows(pass(*secret)))
+    return Verdict::kReplacedInvite;
+  if (const auto& code = ledger.invite_code(); code && !account && knock.pass != pass(*code))
+    return Verdict::kOldInvite;
+  const Verdict verdict = ledger.judge(join);
+  return verdict == Verdict::kAccepted ? judge_name(join) : verdict;
+}
+
+Verdict JoinPolicy::judge_name(const Entry& join) const {
+  const Account* own = replica_.ledger().account(join.author.member);
+  if (own && own->keeps_name() && own->member.name == join.name) return Verdict::kAccepted;
+  if (look_alike(join.name, "")) return Verdict::kBadName;
+  const auto is_alike = [&](std::string_view name) { return look_alike(name, join.name); };
+  for (const Member& member : replica_.ledger().roster().members()) {
+    if (member.id != join.author.member && is_alike(member.name)) return Verdict::kNameTaken;
+  }
+  // In a stored log, a name may have passed on from a member that was only away.
+  const Account* last = replica_.ledger().last_holder(is_alike).account;
+  const bool kept = last && last != own && last->keeps_name() && is_alike(last->member.name);
+  return kept ? Verdict::kNameKept : Verdict::kAccepted;
+}
+
+// Only the host can say whose name this was, since no verdict may rest on which names look alike.
+void JoinPolicy::note_last_holder(Entry& join) const {
+  if (replica_.ledger().roster().find(join.author.member)) return;
+  const auto is_alike = [&](std::string_view name) { return look_alike(name, join.name); };
+  const auto [last, muted] = replica_.ledger().last_holder(is_alike);
+  if (!last || last->presence == Presence::kKicked) return;
+  // Or a guest could shed a mute by leaving, and coming back as itself with a new identity.
+  join.follows_name = muted;
+  if (last->member.id != join.author.member && is_alike(last->member.name))
+    join.targets.push_back(last->member.id);
+}
+
+// The target is sent the log up to its kick, so the new code must follow that. Should only a part
+// of these three outlive this host, the first keeps the door shut until the next host makes a code.
+void JoinPolicy::append_kick(ByteView kick) {
+  replication_.append(Entry{.kind = EntryKind::kInviteCode, .secret = kDoorShut});
+  replication_.append(kick);
+  append_new_code();
+}
+
+void JoinPolicy::append_new_code() {
+  const PeerConfig& config = replica_.context.config;
+  const std::string purpose = "invite code " + std::to_string(replication_.term()) + " " +
+                              std::to_string(replica_.store.last());
+  replication_.append(Entry{.kind = EntryKind::kInviteCode,
+                            .secret = config.suite->derive(config.entropy, purpose)});
+}
+
+void JoinPolicy::expire(const Progress& member) {
+  const MemberId id = member.run.member;
+  const Account* account = replica_.ledger().account(id);
+  const auto is_theirs = [&](const Entry& entry) { return entry.author.member == id; };
+  if (!account || replica_.has_seat(id) || replica_.any_uncommitted(is_theirs)) return;
+  append_expiry(*account);
+}
+
+void JoinPolicy::append_expiry(const Account& account) {
+  replication_.append(Entry{.kind = EntryKind::kExpire,
+                            .author = {account.member.id, account.boot},
+                            .number = account.incarnation});
+}
+
+void JoinPolicy::poll(Alarm& alarm) {
+  const Time now = replica_.now();
+  const Ledger& ledger = replica_.ledger();
+  if (!replication_.established() || !has_room()) return;
+  if (ledger.invite_code() == kDoorShut && !any_uncommitted(EntryKind::kInviteCode))
+    append_new_code();
+  if (now >= next_sweep_ || !ledger.roster().has_moderator()) acting_moderator_.review();
+  if (now >= next_sweep_) {
+    next_sweep_ = now + kSweepInterval;
+    for (const Progress& member : replication_.members()) {
+      const bool gone = member.absence(now) > kExpireAfter;
+      if (gone && now - replication_.confirmed_at() < kPatience && has_room()) expire(member);
+    }
+  }
+  alarm.no_later_than(next_sweep_);
+}
+
+}  // namespace lanternhall::control

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+
+#include "core/membership/admission/acting_moderator.h"
+
+namespace lanternhall::control {
+
+// Shows that the holder of `key` knows that part of the invite, and is of no use to anyone else.
+Secret pass_for(const CipherSuite& suite, const Secret& secret_or_code, const PublicKey& key);
+
+// Says where another run of the member has joined, if one has. Any member may tell a run that.
+std::optional<TurnedAway> newest_run_for(const Ledger& ledger, const Seat& run);
+
+// The leader's care of the roster: who may join and under which name, and who has been silent for
+// too long. These rules decide only what enters the
+// log, so they can change without changing the verdicts on a stored one.
+class JoinPolicy {
+ public:
+  // Has a member give up its seat and the host's role, and says whether it has.
+  using Relieve = std::function<bool(MemberId)>;
+
+  JoinPolicy(Replica& replica, Replication& replication, Relieve relieve)
+      : replica_(replica),
+        replication_(replication),
+        relieve_(std::move(relieve)),
+        acting_moderator_(replica, replication) {}
+
+  // The log may grow.
+  bool has_room() const;
+  // From any run of any member, the leader's own included. Gives the answer, if there is one.
+  std::optional<TurnedAway> on_knock(const Contact& from, const Knock& knock);
+  // Also changes the invite's code, so that the target cannot come back as a stranger.
+  void append_kick(ByteView kick);
+  void poll(Alarm& alarm);
+
+ private:
+  bool readmits(Entry join, const Knock& knock);
+  bool must_wait(const Entry& join) const;
+  bool would_count_as_third(const Seat& run) const;
+  bool takes_place_of_live_run(const Entry& join) const;
+  Verdict judge(const Entry& join, const Knock& knock) const;
+  Verdict judge_name(const Entry& join) const;
+  void note_last_holder(Entry& join) const;
+  bool any_uncommitted(EntryKind kind) const;
+  void append_new_code();
+  void expire(const Progress& member);
+  void append_expiry(const Account& account);
+
+  Replica& replica_;
+  Replication& replication_;
+  Relieve relieve_;
+  ActingModerator acting_moderator_;
+  // A run stops at its first refusal, so a later knock of it that is on its way must not get in.
+  std::deque<std::pair<Seat, Verdict>> refused_;
+  Time next_sweep_ = kLongAgo;
+};
+
+}  // namespace lanternhall::control

@@ -1,0 +1,58 @@
+#pragma once
+
+#include "core/log/raft/replica.h"
+#include "core/membership/admission/guest_list.h"
+
+namespace lanternhall::control {
+
+// Finds the host and asks to be let in: at the start, after a restart, and whenever the host has
+// been silent for so long that this peer may have been dropped from the roster. Helps others do so.
+class Joiner {
+ public:
+  Joiner(Replica& replica, GuestList& guests);
+
+  // Answers another's knock, as a member that does not lead.
+  void direct(const Contact& from);
+  void on_directions(const Directions& directions);
+  void on_stale_incarnation(MemberId from, Position current);
+  // Some other part has seen a host of this term.
+  void note_term(Term term);
+  // This peer has gone over to another history.
+  void forget_history();
+  // Heartbeats that waited in the socket meanwhile do not show that this peer is still a member.
+  void on_woken() { woken_at_ = replica_.now(); }
+  void poll(Alarm& alarm);
+
+  // Knocks have had no answer for so long that other members are asked to pass them on.
+  bool takes_detour() const;
+  // The newest join of its member that this run has made, or has asked to take the place of. Once
+  // it has joined it asks for no other's place, so any later join by another run ends it for good.
+  Position claim() const;
+  Knock knock() const;
+  // Writes a knock, if one should go out with a greeting to this member.
+  bool knock_ahead(MemberId stranger, bool is_listed, Message& message);
+  bool has_knocked_ahead() const { return has_knocked_ahead_; }
+
+ private:
+  bool has_turned_back() const;
+  Time lost_since() const;
+  MemberId likely_leader() const;
+  void knock_around();
+
+  Replica& replica_;
+  GuestList& guests_;
+  MemberId pointed_to_ = kNobody;
+  Term pointed_term_ = 0;
+  bool pointed_to_elected_ = false;
+  MemberId last_leader_ = kNobody;
+  Time news_at_ = kLongAgo;  // of who leads
+  Position replaces_ = 0;
+  Position stored_join_;  // a guess at that, until a member tells it
+  Term noted_term_ = 0;
+  Time noted_at_ = kNever;
+  Time woken_at_ = kLongAgo;
+  Time next_knock_ = kLongAgo;
+  bool has_knocked_ahead_ = false;
+};
+
+}  // namespace lanternhall::control

@@ -1,0 +1,500 @@
+#include "core/membership/ledger.h"
+
+#include "core/boundary/config.h"
+
+namespace lanternhall::control {
+namespace {
+
+constexpr size_t kMostAccounts = 1024;
+constexpr size_t kMostFormerNames = 1024;
+constexpr size_t kMostReplacedRuns = 256;
+
+}  // namespace
+
+std::string_view explain(Verdict verdict) {
+  switch (verdict) {
+    case Verdict::kNotModerator:
+      return "not a moderator";
+    case Verdict::kBeyondStandIn:
+      return "a stand-in moderator may only mute, unmute and kick guests";
+    case Verdict::kBadSignature:
+      return "the order's signature is wrong";
+    case Verdict::kNoSuchMember:
+      return "no such member";
+    case Verdict::kNamePassedOn:
+      return "that member has been renamed, or has left and someone else has taken the name since";
+    case Verdict::kOwnKick:
+      return "moderators cannot kick themselves";
+    case Verdict::kBadName:
+      return "a name must be visible, and 1 to 64 bytes long";
+    case Verdict::kNameTaken:
+      return "the name is taken by another member";
+    case Verdict::kNameKept:
+      return "the name is kept for a member who is away. Choose another, or use that member's "
+             "state folder";
+    case Verdict::kOldInvite:
+      return "the invite was replaced when someone was kicked. Ask a member for the new one";
+    case Verdict::kReplacedInvite:
+      return "the invite was replaced. Ask a member for the new one";
+    case Verdict::kOtherName:
+      return "this identity is still in the call under another name";
+    case Verdict::kCallFull:
+      return "the call is full";
+    case Verdict::kKicked:
+      return "kicked from the call";
+    case Verdict::kLeft:
+      return "left the call";
+    case Verdict::kForked:
+      return "the call has forked: another member's events cannot be fitted to those in this state "
+             "folder. Nothing was deleted. To join that member's call, use a new state folder with "
+             "this one's identity";
+    case Verdict::kStaleIncarnation:
+      return "another process has joined the call with this identity, and took its place";
+    default:
+      return "refused by the host";
+  }
+}
+
+const Account* Ledger::account(MemberId member) const {
+  const auto found = accounts_.find(member);
+  return found == accounts_.end() ? nullptr : &found->second;
+}
+
+const Account* Ledger::present(const Seat& run) const {
+  const Account* found = account(run.member);
+  const bool in_call = found && found->presence == Presence::kPresent && found->boot == run.boot;
+  return in_call ? found : nullptr;
+}
+
+const ReplacedRun* Ledger::replaced(const Seat& run) const {
+  const auto found = std::ranges::find(replaced_, run, &ReplacedRun::run);
+  return found == replaced_.end() ? nullptr : &*found;
+}
+
+Succession Ledger::succession_of(MemberId member, uint32_t run) const {
+  const Account* known = account(member);
+  if (known && static_cast<uint32_t>(known->boot) == run) return Succession::kPresent;
+  const bool is_replaced = std::ranges::any_of(replaced_, [&](const ReplacedRun& each) {
+    return each.run.member == member && static_cast<uint32_t>(each.run.boot) == run;
+  });
+  return is_replaced ? Succession::kReplaced : Succession::kUnknown;
+}
+
+Position Ledger::last_mute(MemberId member) const {
+  const auto found = last_mutes_.find(member);
+  return found == last_mutes_.end() ? 0 : found->second;
+}
+
+const Account* Ledger::target_of(const Entry& order) const {
+  if (!order.targets.empty()) {
+    const Account* meant = account(order.targets[0]);
+    if (!meant || meant->presence == Presence::kKicked) return nullptr;
+    return order.kind != EntryKind::kPromote || meant->presence == Presence::kPresent ? meant
+                                                                                      : nullptr;
+  }
+  if (const Member* member = roster_.find(order.name)) return account(member->id);
+  if (!order.follows_name || order.kind == EntryKind::kPromote) return nullptr;
+  const Account* gone = last_named([&](std::string_view name) { return name == order.name; });
+  return gone && gone->presence != Presence::kKicked ? gone : nullptr;
+}
+
+bool Ledger::is_owed_invite(MemberId member) const {
+  const Account* found = account(member);
+  return found && found->presence != Presence::kKicked &&
+         (found->keeps_name() || present_at_replacement_.contains(member));
+}
+
+bool Ledger::has_lapsed(MemberId member) const {
+  const Account* found = account(member);
+  return secret_ && found && found->presence == Presence::kLeft && !is_owed_invite(member) &&
+         !gone_since_replacement_.contains(member);
+}
+
+bool Ledger::may_read(MemberId member) const {
+  const Account* found = account(member);
+  return found && found->presence != Presence::kKicked && !has_lapsed(member);
+}
+
+bool Ledger::may_read_to_its_removal(MemberId member) const {
+  return !secret_ || gone_since_replacement_.contains(member);
+}
+
+Verdict Ledger::judge_join(const Entry& join) const {
+  const Account* known = account(join.author.member);
+  if (known && known->presence == Presence::kKicked) return Verdict::kKicked;
+  if (known && known->boot == join.author.boot) {
+    if (known->presence == Presence::kLeft) return Verdict::kLeft;
+    if (known->presence == Presence::kPresent) return Verdict::kOutOfTurn;
+  }
+  if (known && join.number != known->incarnation) return Verdict::kStaleIncarnation;
+  if (join.name.empty()) return Verdict::kBadName;
+  if (known && known->presence == Presence::kPresent) {
+    return known->member.name == join.name ? Verdict::kAccepted : Verdict::kOtherName;
+  }
+  if (roster_.find(join.name)) return Verdict::kNameTaken;
+  const size_t limit = kMemberLimit + (join.beyond_limit ? kPlacesForModerators : 0);
+  return roster_.members().size() < limit ? Verdict::kAccepted : Verdict::kCallFull;
+}
+
+Verdict Ledger::judge(const Entry& entry) const {
+  if (entry.kind == EntryKind::kJoin) return judge_join(entry);
+  const Account* author = present(entry.author);
+  if (!author) return Verdict::kOutOfTurn;
+  if (!is_order(entry.kind)) return Verdict::kAccepted;
+  if (!author->member.moderator) return Verdict::kNotModerator;
+  if (!transport_->verify(author->key, signed_part(entry), entry.signature)) {
+    return Verdict::kBadSignature;
+  }
+  // Either of these would outlast the stand-in, and could shut a moderator out.
+  const bool lasting = entry.kind == EntryKind::kPromote || entry.kind == EntryKind::kReplaceInvite;
+  if (author->member.stand_in && lasting) return Verdict::kBeyondStandIn;
+  if (entry.kind == EntryKind::kReplaceInvite) return Verdict::kAccepted;
+  const Account* target = target_of(entry);
+  if (!target) return Verdict::kNoSuchMember;
+  if (!entry.targets.empty()) {
+    // Its author may have meant the name's new holder, or its event be taken for one about them.
+    // Only an author who saw the rename has made sure that a former name had none.
+    const bool in_doubt = entry.name == target->member.name
+                              ? lost_their_names_.contains(target->member.id)
+                              : !entry.follows_name || roster_.find(entry.name) != nullptr;
+    if (in_doubt) return Verdict::kNamePassedOn;
+  }
+  if (author->member.stand_in && target->member.appointed()) return Verdict::kBeyondStandIn;
+  const bool own_kick = entry.kind == EntryKind::kKick && target == author;
+  return own_kick ? Verdict::kOwnKick : Verdict::kAccepted;
+}
+
+Outcome Ledger::apply(const Entry& entry) {
+  ++applied_;
+  if (entry.kind == EntryKind::kCouncil) {
+    summary_ = {.council_position = applied_, .council = entry.council, .third = entry.third};
+    return {};
+  }
+  if (entry.kind == EntryKind::kInviteCode) {
+    invite_code_ = entry.secret;
+    return {};
+  }
+  if (entry.kind == EntryKind::kTransferred || entry.kind == EntryKind::kCrowned) return {};
+  if (entry.kind == EntryKind::kJoin) return apply_join(entry);
+  if (entry.kind == EntryKind::kSuccession) return apply_succession(entry);
+  if (entry.kind == EntryKind::kStandIn) return apply_stand_in(entry);
+  if (entry.kind == EntryKind::kCarriedKick) return apply_carried_kick(entry.author.member);
+  const Account* author = present(entry.author);
+  if (!author) return {Verdict::kOutOfTurn};
+  if (is_request(entry.kind)) {
+    if (entry.number != author->last_request + 1) return {Verdict::kOutOfTurn};
+    return apply_request(entry);
+  }
+  if (entry.number != author->incarnation) return {Verdict::kOutOfTurn};
+  Account& expired = accounts_[entry.author.member];
+  remove(expired, Presence::kExpired);
+  return {Verdict::kAccepted, expired.member.id, next_event(EventKind::kLeave, expired)};
+}
+
+Outcome Ledger::apply_join(const Entry& join) {
+  Outcome outcome{judge_join(join), join.author.member};
+  if (outcome.verdict != Verdict::kAccepted) return outcome;
+  const bool creator = accounts_.empty();
+  const bool restarted = roster_.find(join.author.member) != nullptr;
+  Account& joined = accounts_[join.author.member];
+  joined.member.id = join.author.member;
+  if (joined.member.name != join.name) rename(joined, join.name);
+  for (const MemberId id : join.targets) {
+    if (account(id) && !roster_.find(id)) lost_their_names_.insert(id);
+  }
+  lost_their_names_.erase(join.author.member);
+  joined.member.moderator |= creator;
+  joined.member.muted |= join.follows_name;
+  if (joined.member.appointed()) end_stand_in();
+  if (joined.boot != join.author.boot) begin_run(joined, join.author.boot);
+  if (joined.member.muted) last_mutes_[joined.member.id] = applied_;
+  joined.key = join.key;
+  joined.incarnation = applied_;
+  joined.presence = Presence::kPresent;
+  publish(joined);
+  if (!restarted) outcome.event = next_event(EventKind::kJoin, joined);
+  if (accounts_.size() > kMostAccounts) forget_longest_gone();
+  return outcome;
+}
+
+void Ledger::rename(Account& account, std::string_view name) {
+  Member& member = account.member;
+  std::erase_if(former_names_, [&](const FormerName& former) {
+    return former.member == member.id && former.name == name;
+  });
+  if (!member.name.empty()) {
+    if (former_names_.size() == kMostFormerNames) former_names_.erase(former_names_.begin());
+    former_names_.push_back({member.id, account.incarnation, member.name, member.muted});
+  }
+  member.name = name;
+}
+
+void Ledger::begin_run(Account& account, BootId boot) {
+  const Seat run{account.member.id, boot};
+  std::erase_if(replaced_, [&](const ReplacedRun& each) { return each.run == run; });
+  if (account.incarnation != 0) {
+    if (replaced_.size() == kMostReplacedRuns) replaced_.erase(replaced_.begin());
+    replaced_.push_back({{run.member, account.boot}, account.last_request});
+  }
+  last_mutes_.erase(run.member);
+  account.boot = boot;
+  account.last_request = 0;
+}
+
+Outcome Ledger::apply_succession(const Entry& succession) {
+  if (roster_.has_moderator() || !present(succession.author)) return {Verdict::kOutOfTurn};
+  Account& successor = accounts_[succession.author.member];
+  successor.member.moderator = true;
+  publish(successor);
+  return {Verdict::kAccepted, successor.member.id};
+}
+
+Outcome Ledger::apply_stand_in(const Entry& entry) {
+  end_stand_in();
+  const Account* named = present(entry.author);
+  if (!named || named->member.moderator) return {};
+  Account& guest = accounts_[entry.author.member];
+  guest.member.moderator = guest.member.stand_in = true;
+  publish(guest);
+  return {Verdict::kAccepted, guest.member.id};
+}
+
+void Ledger::end_stand_in() {
+  const Member* sitting = roster_.stand_in();
+  if (!sitting) return;
+  Account& guest = accounts_[sitting->id];
+  guest.member.moderator = guest.member.stand_in = false;
+  publish(guest);
+}
+
+void Ledger::remove(Account& account, Presence why) {
+  if (account.member.stand_in) end_stand_in();
+  if (secret_ && roster_.find(account.member.id)) gone_since_replacement_.insert(account.member.id);
+  account.presence = why;
+  publish(account);
+}
+
+// No moderator of this history gave the order, so applications see a leave.
+Outcome Ledger::apply_carried_kick(MemberId member) {
+  Outcome outcome{Verdict::kAccepted, member};
+  Account& kicked = accounts_[member];
+  kicked.member.id = member;
+  if (roster_.find(member)) outcome.event = next_event(EventKind::kLeave, kicked);
+  remove(kicked, Presence::kKicked);
+  return outcome;
+}
+
+Outcome Ledger::apply_request(const Entry& request) {
+  Account& author = accounts_[request.author.member];
+  author.last_request = request.number;
+  Outcome outcome{judge(request)};
+  if (outcome.verdict != Verdict::kAccepted) return outcome;
+  if (request.kind == EntryKind::kReplaceInvite) {
+    replace_secret(request);
+    return outcome;
+  }
+  Account& subject = is_order(request.kind) ? accounts_[target_of(request)->member.id] : author;
+  outcome.subject = subject.member.id;
+  switch (request.kind) {
+    case EntryKind::kChat:
+      outcome.event = next_event(EventKind::kChat, author);
+      break;
+    case EntryKind::kLeave:
+      remove(subject, Presence::kLeft);
+      outcome.event = next_event(EventKind::kLeave, author);
+      break;
+    case EntryKind::kKick:
+      remove(subject, Presence::kKicked);
+      outcome.event = next_event(EventKind::kKick, author);
+      break;
+    case EntryKind::kPromote:
+      subject.member.moderator = true;
+      subject.member.stand_in = false;
+      break;
+    default:
+      subject.member.muted = request.kind == EntryKind::kMute;
+      if (subject.member.muted) last_mutes_[subject.member.id] = applied_;
+      if (!subject.member.muted) unmute_namesakes(request, author);
+      for (FormerName& former : former_names_) {
+        if (former.member == subject.member.id && former.name == request.name)
+          former.muted = subject.member.muted;
+      }
+      outcome.event =
+          next_event(subject.member.muted ? EventKind::kMute : EventKind::kUnmute, author);
+  }
+  if (outcome.event) {
+    if (is_order(request.kind)) {
+      const bool passed_on = lost_their_names_.contains(subject.member.id);
+      outcome.event->target = passed_on ? request.name : std::string_view(subject.member.name);
+      outcome.event->subject = subject.member.id;
+    }
+    outcome.event->text = request.text;
+  }
+  publish(subject);
+  return outcome;
+}
+
+void Ledger::replace_secret(const Entry& order) {
+  if (const std::optional<Secret> retired = secret_ ? secret_ : order.first_secret) {
+    if (retired_secrets_.size() == kMostRetiredSecrets)
+      retired_secrets_.erase(retired_secrets_.begin());
+    retired_secrets_.push_back(*retired);
+  }
+  secret_ = order.secret;
+  present_at_replacement_.clear();
+  gone_since_replacement_.clear();
+  for (const Member& member : roster_.members()) present_at_replacement_.insert(member.id);
+}
+
+void Ledger::unmute_namesakes(const Entry& order, const Account& author) {
+  if (order.targets.empty()) return;
+  for (auto& [id, account] : accounts_) {
+    if (!account.member.muted || account.presence == Presence::kPresent) continue;
+    const bool listed = order.targets.contains(id) || order.unseen.contains(id);
+    if (!listed && account.member.name != order.name) continue;
+    if (author.member.stand_in && account.member.appointed()) continue;
+    account.member.muted = false;
+    publish(account);
+  }
+}
+
+Applied Ledger::next_event(EventKind kind, const Account& from) {
+  return {.index = ++last_index_, .kind = kind, .from = from.member.name};
+}
+
+void Ledger::publish(const Account& account) {
+  const MemberId id = account.member.id;
+  for (FormerName& former : former_names_) {
+    if (former.member == id) former.muted &= account.member.muted;
+  }
+  std::erase(roster_.silenced_, id);
+  if (account.member.muted || account.presence == Presence::kKicked) {
+    roster_.silenced_.push_back(id);
+  }
+  std::vector<Member>& members = roster_.members_;
+  const auto listed = std::ranges::find(members, id, &Member::id);
+  if (listed == members.end()) {
+    if (account.presence == Presence::kPresent) members.push_back(account.member);
+  } else if (account.presence == Presence::kPresent) {
+    *listed = account.member;
+  } else {
+    members.erase(listed);
+  }
+}
+
+// Never one whom an order concerns, and those who said goodbye first.
+void Ledger::forget_longest_gone() {
+  const auto claim = [](const auto& each) {
+    const Account& account = each.second;
+    const bool gone = account.presence == Presence::kLeft || account.presence == Presence::kExpired;
+    const bool needed = !gone || account.member.muted || account.member.moderator;
+    return std::tuple(needed, account.presence, account.incarnation);
+  };
+  const auto weakest = std::ranges::min_element(accounts_, {}, claim);
+  if (std::get<0>(claim(*weakest))) return;
+  lost_their_names_.erase(weakest->first);
+  present_at_replacement_.erase(weakest->first);
+  gone_since_replacement_.erase(weakest->first);
+  last_mutes_.erase(weakest->first);
+  accounts_.erase(weakest);
+}
+
+StoredSnapshot Ledger::snapshot(Term term) const {
+  constexpr size_t kRoomForEach = 2 * sizeof(Account) + kMaxNameBytes;
+  StoredSnapshot snapshot{applied_,
+                          Bytes((accounts_.size() + former_names_.size() + 3) * kRoomForEach +
+                                retired_secrets_.size() * sizeof(Secret))};
+  Writer out(snapshot.bytes);
+  Summary summary = summary_;
+  summary.end = {term, applied_};
+  Encoder{out}(summary, last_index_, secret_, invite_code_);
+  const auto put = [&](const Account& account) {
+    Encoder{out}(account, std::string_view(account.member.name));
+  };
+  for (const Member& member : roster_.members()) put(accounts_.at(member.id));
+  for (const auto& [id, account] : accounts_) {
+    if (account.presence != Presence::kPresent) put(account);
+  }
+  write_additions(out);
+  snapshot.bytes.resize(out.size());
+  snapshot.bytes.shrink_to_fit();
+  return snapshot;
+}
+
+// What no account can begin with marks the end of them. Older snapshots stop there, after the
+// stand-in, or before either of the last two lists.
+void Ledger::write_additions(Writer& out) const {
+  const Member* sitting = roster_.stand_in();
+  Encoder{out}(kNobody, sitting ? sitting->id : kNobody, uint64_t{retired_secrets_.size()});
+  for (const Secret& secret : retired_secrets_) Encoder{out}(secret);
+  Encoder{out}(uint64_t{former_names_.size()});
+  for (const FormerName& former : former_names_) {
+    Encoder{out}(former.member, former.joined, former.muted, std::string_view(former.name));
+  }
+  const auto write = [&](const std::set<MemberId>& members) {
+    out.varint(members.size());
+    for (const MemberId member : members) out.fixed(member);
+  };
+  write(lost_their_names_);
+  write(present_at_replacement_);
+  if (!gone_since_replacement_.empty() || !last_mutes_.empty()) write(gone_since_replacement_);
+  if (last_mutes_.empty()) return;
+  out.varint(last_mutes_.size());
+  for (const auto& [member, position] : last_mutes_) Encoder{out}(member, position);
+}
+
+void Ledger::read_additions(Reader& in) {
+  in.fixed<MemberId>();
+  if (const auto id = in.fixed<MemberId>(); id != kNobody) {
+    const Member* sitting = roster_.find(id);
+    if (!sitting || !sitting->moderator) return in.fail();
+    accounts_[id].member.stand_in = true;
+    publish(accounts_[id]);
+  }
+  if (in.remaining() == 0) return;
+  retired_secrets_.resize(in.varint_up_to(kMostRetiredSecrets));
+  for (Secret& secret : retired_secrets_) Decoder{in}(secret);
+  former_names_.resize(in.varint_up_to(kMostFormerNames));
+  for (FormerName& former : former_names_) {
+    Decoder{in}(former.member, former.joined, former.muted);
+    former.name = in.text();
+    if (former.name.size() > kMaxNameBytes) in.fail();
+  }
+  const auto read = [&](std::set<MemberId>& members) {
+    for (uint64_t left = in.varint_up_to(accounts_.size()); left > 0; --left)
+      members.insert(in.fixed<MemberId>());
+  };
+  read(lost_their_names_);
+  read(present_at_replacement_);
+  if (in.remaining() > 0) read(gone_since_replacement_);
+  if (in.remaining() == 0) return;
+  for (uint64_t left = in.varint_up_to(accounts_.size()); left > 0; --left) {
+    const auto member = in.fixed<MemberId>();
+    Decoder{in}(last_mutes_[member]);
+  }
+}
+
+bool Ledger::restore(const StoredSnapshot& snapshot) {
+  Ledger restored(*transport_);
+  Reader in(snapshot.bytes);
+  Decoder{in}(restored.summary_, restored.last_index_, restored.secret_, restored.invite_code_);
+  while (in.remaining() > 0 && Reader(in).fixed<MemberId>() != kNobody) {
+    auto account = read_as<Account>(in);
+    account.member.name = in.text();
+    const bool fresh = restored.accounts_.emplace(account.member.id, account).second;
+    if (!fresh || account.member.name.size() > kMaxNameBytes) in.fail();
+    restored.publish(account);
+  }
+  if (in.remaining() > 0) restored.read_additions(in);
+  restored.applied_ = snapshot.covers;
+  const Summary& summary = restored.summary_;
+  if (!in.ok() || in.remaining() > 0 || summary.end.position != snapshot.covers ||
+      summary.council.empty() || summary.council_position == 0 ||
+      summary.council_position > snapshot.covers) {
+    return false;
+  }
+  *this = std::move(restored);
+  return true;
+}
+
+}  // namespace lanternhall::control

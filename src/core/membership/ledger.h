@@ -1,0 +1,193 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "core/base/succession.h"
+#include "core/link/transport.h"
+#include "core/log/store/entry.h"
+#include "core/membership/roster.h"
+
+namespace lanternhall::control {
+
+// Leaves the links room for newcomers who must be told that the call is full.
+inline constexpr size_t kMemberLimit = kMaxMembers - 10;
+inline constexpr size_t kPlacesForModerators = 5;  // beyond that
+inline constexpr size_t kMostRetiredSecrets = 1024;
+
+enum class Verdict : uint8_t {
+  kAccepted,
+  kOutOfTurn,  // a repeat, or its author is not in the call: it may yet be sent again
+  kNotModerator,
+  kBadSignature,
+  kNoSuchMember,
+  kOwnKick,
+  kStaleIncarnation,
+  kBadName,
+  kNameTaken,
+  kOtherName,
+  kCallFull,
+  kKicked,
+  kLeft,
+  kNameKept,
+  kOldInvite,
+  kBeyondStandIn,
+  kReplacedInvite,
+  kNamePassedOn,
+  kForked,
+};
+
+std::string_view explain(Verdict verdict);
+
+enum class Presence : uint8_t { kPresent, kLeft, kExpired, kKicked };
+
+// Kept after a member has gone, so that its name, rights, mutes and kicks outlast an absence.
+struct Account {
+  Member member;
+  BootId boot{};
+  PublicKey key{};
+  Position incarnation = 0;
+  uint64_t last_request = 0;
+  Presence presence = Presence::kPresent;
+
+  static void fields(auto& self, auto& codec) {
+    codec(self.member.id, self.member.moderator, self.member.muted, self.boot, self.incarnation,
+          self.last_request, self.presence);
+    if (self.presence == Presence::kPresent) codec(self.key);
+    codec.require(self.presence <= Presence::kKicked);
+  }
+  // Only a guest who says goodbye gives its name up. Anyone else may be back at any moment.
+  bool keeps_name() const {
+    return presence == Presence::kLeft ? member.moderator : presence != Presence::kKicked;
+  }
+};
+
+// A name that a member had before it came back under another.
+struct FormerName {
+  MemberId member = kNobody;
+  Position joined = 0;  // last, under that name
+  std::string name;
+  bool muted = false;  // when it gave the name up, and ever since
+};
+
+struct Holder {
+  const Account* account = nullptr;
+  bool muted_under_it = false;  // the name
+};
+
+// A run whose place a later join of its member has taken.
+struct ReplacedRun {
+  Seat run;
+  uint64_t last_request = 0;
+};
+
+struct Outcome {
+  Verdict verdict = Verdict::kAccepted;
+  MemberId subject = kNobody;  // whom it is about
+  std::optional<Applied> event;
+};
+
+// The state that committed entries build. Every peer reaches the same verdict on each entry, so a
+// host decides nothing but their order.
+class Ledger {
+ public:
+  explicit Ledger(const Transport& transport) : transport_(&transport) {}
+
+  // What apply() would say of a join or a request in its turn.
+  Verdict judge(const Entry& entry) const;
+  Outcome apply(const Entry& entry);
+
+  // `term` is that of the last entry applied.
+  StoredSnapshot snapshot(Term term) const;
+  // For a ledger that has applied nothing. False, with no change, if the snapshot is malformed.
+  bool restore(const StoredSnapshot& snapshot);
+
+  Position applied() const { return applied_; }
+  uint64_t last_index() const { return last_index_; }
+  const Roster& roster() const { return roster_; }
+  const Council& council() const { return summary_.council; }
+  const std::optional<Secret>& secret() const { return secret_; }
+  // The latest of those that were replaced, oldest first.
+  const std::vector<Secret>& retired_secrets() const { return retired_secrets_; }
+  // None until the first kick.
+  const std::optional<Secret>& invite_code() const { return invite_code_; }
+  const std::map<MemberId, Account>& accounts() const { return accounts_; }
+  const Account* account(MemberId member) const;
+  // The account, if this very run of the member is in the call.
+  const Account* present(const Seat& run) const;
+  // Knows only of the latest, and of none from before a snapshot. So no verdict rests on it.
+  const ReplacedRun* replaced(const Seat& run) const;
+  // Likewise. Media names a run by the low half of its boot id.
+  Succession succession_of(MemberId member, uint32_t run) const;
+  // Where the member's latest run was last muted, or 0. Not in older snapshots, so no verdict rests
+  // on it.
+  Position last_mute(MemberId member) const;
+  // On whom the order falls. Null if on nobody.
+  const Account* target_of(const Entry& order) const;
+  // Of those who have had a name that `matches`, the one who joined under it last.
+  Holder last_holder(const auto& matches) const {
+    const Account* named = last_named(matches);
+    Holder last{named, named && named->member.muted};
+    Position joined = named ? named->incarnation : 0;
+    for (const FormerName& former : former_names_) {
+      if (former.joined < joined || !matches(former.name)) continue;
+      last = {account(former.member), former.muted};
+      joined = former.joined;
+    }
+    return last;
+  }
+  // It has every right to the present invite, though it may hold an earlier one.
+  bool is_owed_invite(MemberId member) const;
+  // A guest who said goodbye before the invite was replaced.
+  bool has_lapsed(MemberId member) const;
+  // It has been a member, has not been kicked, and has not lapsed: the log holds the new secret.
+  bool may_read(MemberId member) const;
+  // One who has just been removed may be sent the log that far, if it was in the call.
+  bool may_read_to_its_removal(MemberId member) const;
+
+ private:
+  // The same, going only by each member's latest name, as stored orders do.
+  const Account* last_named(const auto& matches) const {
+    const Account* last = nullptr;
+    for (const auto& [id, account] : accounts_) {
+      if ((!last || account.incarnation > last->incarnation) && matches(account.member.name))
+        last = &account;
+    }
+    return last;
+  }
+  Verdict judge_join(const Entry& join) const;
+  Outcome apply_join(const Entry& join);
+  Outcome apply_succession(const Entry& succession);
+  Outcome apply_stand_in(const Entry& entry);
+  Outcome apply_carried_kick(MemberId member);
+  Outcome apply_request(const Entry& request);
+  Applied next_event(EventKind kind, const Account& from);
+  void begin_run(Account& account, BootId boot);
+  void rename(Account& account, std::string_view name);
+  void replace_secret(const Entry& order);
+  void unmute_namesakes(const Entry& order, const Account& author);
+  void end_stand_in();
+  void remove(Account& account, Presence why);
+  void publish(const Account& account);
+  void forget_longest_gone();
+  void write_additions(Writer& out) const;
+  void read_additions(Reader& in);
+
+  const Transport* transport_;
+  std::map<MemberId, Account> accounts_;
+  std::vector<ReplacedRun> replaced_;          // oldest first
+  std::vector<FormerName> former_names_;       // likewise
+  std::set<MemberId> lost_their_names_;        // to a later join, while they were gone
+  std::set<MemberId> present_at_replacement_;  // the last
+  std::set<MemberId> gone_since_replacement_;  // not in older snapshots, so no verdict rests on it
+  std::map<MemberId, Position> last_mutes_;
+  Roster roster_;
+  Summary summary_;  // but for its end
+  std::optional<Secret> secret_;
+  std::vector<Secret> retired_secrets_;
+  std::optional<Secret> invite_code_;
+  Position applied_ = 0;
+  uint64_t last_index_ = 0;
+};
+
+}  // namespace lanternhall::control

@@ -1,0 +1,97 @@
+#include "core/membership/names.h"
+
+#include <unicode/normalizer2.h>
+#include <unicode/uchar.h>
+#include <unicode/uspoof.h>
+
+#include <algorithm>
+#include <array>
+
+#include "core/base/require.h"
+#include "core/boundary/config.h"
+
+namespace lanternhall::control {
+namespace {
+
+// Room for any other spelling of a name. Normalising takes quadratic time.
+constexpr size_t kMostComparedBytes = 4 * kMaxNameBytes;
+
+// Drawn as a space, though Unicode calls them symbols: blank Braille and the null notehead.
+constexpr std::array<UChar32, 2> kBlankSymbols{0x2800, 0x1d159};
+// Not drawn, though Unicode does not say so: the object replacement, and the Khitan filler.
+constexpr std::array<UChar32, 2> kUndrawnSymbols{0xfffc, 0x16fe4};
+// Hangul's fillers are drawn as a space by some fonts, and not at all by others.
+constexpr std::array<UChar32, 4> kFillers{0x115f, 0x1160, 0x3164, 0xffa0};
+
+bool is_undrawn(UChar32 character) {
+  const bool formats = (U_GET_GC_MASK(character) & (U_GC_CF_MASK | U_GC_CC_MASK)) != 0 &&
+                       !u_hasBinaryProperty(character, UCHAR_PREPENDED_CONCATENATION_MARK);
+  return formats || u_hasBinaryProperty(character, UCHAR_DEFAULT_IGNORABLE_CODE_POINT) ||
+         std::ranges::count(kUndrawnSymbols, character) > 0;
+}
+
+bool is_one_ascii_word(std::string_view name) {
+  return std::ranges::all_of(name, [](unsigned char c) { return c > ' ' && c < 0x7f; });
+}
+
+// Without what is not drawn, and with one space between words.
+icu::UnicodeString visible_part(std::string_view name, bool fillers_are_spaces) {
+  const auto text = icu::UnicodeString::fromUTF8({name.data(), static_cast<int32_t>(name.size())});
+  icu::UnicodeString visible;
+  bool after_space = false;
+  for (int32_t at = 0; at < text.length(); at = text.moveIndex32(at, 1)) {
+    const UChar32 character = text.char32At(at);
+    if (u_isUWhiteSpace(character) || std::ranges::count(kBlankSymbols, character) > 0 ||
+        (fillers_are_spaces && std::ranges::count(kFillers, character) > 0)) {
+      after_space = !visible.isEmpty();
+    } else if (!is_undrawn(character)) {
+      if (after_space) visible.append(u' ');
+      after_space = false;
+      visible.append(character);
+    }
+  }
+  return visible;
+}
+
+bool is_ascii(const icu::UnicodeString& text) {
+  return std::all_of(text.getBuffer(), text.getBuffer() + text.length(),
+                     [](char16_t unit) { return unit < 0x80; });
+}
+
+// The same for all texts that can be confused, by Unicode Technical Standard 39.
+icu::UnicodeString skeleton(const icu::UnicodeString& text) {
+  UErrorCode status = U_ZERO_ERROR;
+  const icu::LocalUSpoofCheckerPointer checker(uspoof_open(&status));
+  LANTERNHALL_REQUIRE(U_SUCCESS(status));
+  icu::UnicodeString result;
+  return uspoof_getSkeletonUnicodeString(checker.getAlias(), 0, text, result, &status);
+}
+
+// Also the same for wide, circled and other forms of a letter.
+icu::UnicodeString plain_skeleton(const icu::UnicodeString& text) {
+  UErrorCode status = U_ZERO_ERROR;
+  const icu::Normalizer2* plain_forms = icu::Normalizer2::getNFKCInstance(status);
+  LANTERNHALL_REQUIRE(U_SUCCESS(status));
+  return skeleton(plain_forms->normalize(text, status));
+}
+
+bool can_be_confused(const icu::UnicodeString& first, const icu::UnicodeString& second) {
+  // Skeletons would also make one name of "Bern" and "Bem".
+  if (is_ascii(first) && is_ascii(second)) return first == second;
+  // Each step can hide a likeness from the other: the plain form of a lunate sigma is no C.
+  return plain_skeleton(first) == plain_skeleton(second) ||
+         plain_skeleton(skeleton(first)) == plain_skeleton(skeleton(second));
+}
+
+}  // namespace
+
+bool look_alike(std::string_view one, std::string_view other) {
+  if (std::max(one.size(), other.size()) > kMostComparedBytes) return false;
+  if (is_one_ascii_word(one) && is_one_ascii_word(other)) return one == other;
+  const std::pair joined(visible_part(one, false), visible_part(other, false));
+  const std::pair spaced(visible_part(one, true), visible_part(other, true));
+  return can_be_confused(joined.first, joined.second) ||
+         (spaced != joined && can_be_confused(spaced.first, spaced.second));
+}
+
+}  // namespace lanternhall::control

@@ -1,0 +1,50 @@
+#include "core/membership/targets.h"
+
+#include "core/membership/names.h"
+
+namespace lanternhall::control {
+
+Targets targets_of(const Request& order, const Ledger& ledger) {
+  const auto is_meant = [&](std::string_view name) { return look_alike(name, order.target); };
+  const Member* meant = ledger.roster().find_by_sight(order.target);
+  if (!meant && order.kind != RequestKind::kPromote) {
+    if (const Account* last = ledger.last_holder(is_meant).account) meant = &last->member;
+  }
+  Targets targets;
+  if (!meant) return targets;
+  targets.push_back(meant->id);
+  if (order.kind != RequestKind::kUnmute) return targets;
+  for (const MemberId id : muted_namesakes(order.target, targets, ledger)) {
+    if (!targets.full()) targets.push_back(id);
+  }
+  return targets;
+}
+
+Targets muted_namesakes(std::string_view name, const Targets& besides, const Ledger& ledger) {
+  Targets namesakes;
+  for (const auto& [id, account] : ledger.accounts()) {
+    const bool away = account.presence == Presence::kLeft || account.presence == Presence::kExpired;
+    if (away && account.member.muted && !besides.contains(id) && !namesakes.full() &&
+        look_alike(account.member.name, name)) {
+      namesakes.push_back(id);
+    }
+  }
+  return namesakes;
+}
+
+std::string_view name_as_held(const Member& member, std::string_view typed, const Ledger& ledger) {
+  if (look_alike(member.name, typed)) return member.name;
+  std::vector<std::string_view> spellings;
+  ledger.last_holder([&](std::string_view name) {
+    if (look_alike(name, typed)) spellings.push_back(name);
+    return false;
+  });
+  for (const std::string_view spelling : spellings) {
+    const Account* last =
+        ledger.last_holder([&](std::string_view name) { return name == spelling; }).account;
+    if (last && last->member.id == member.id) return spelling;
+  }
+  return member.name;
+}
+
+}  // namespace lanternhall::control
