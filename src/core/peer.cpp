@@ -3,8 +3,8 @@
 #include "core/device_board.h"
 #include "core/link/links.h"
 #include "core/log/control_log.h"
-#include "core/lookout.h"
 #include "core/media/media.h"
+#include "core/silent_members.h"
 #include "core/status.h"
 #include "core/tree/tree.h"
 
@@ -36,7 +36,7 @@ class Peer::Parts final : private LinkListener, private FeedGate {
         log(context, links, stored),
         media(context, links, log, *this),
         tree(context, links, log, media),
-        lookout(context, links),
+        silent_members(context, links),
         status(context, links, log, tree.upstream()) {}
 
   // Runs one input, then lets the parts catch up with each other.
@@ -67,7 +67,7 @@ class Peer::Parts final : private LinkListener, private FeedGate {
       update_state();
     }
     if (!stopped_ && media.deadline() <= now) media.on_timer();
-    if (!stopped_ && lookout.due()) lookout.run(log.roster());
+    if (!stopped_ && silent_members.due()) silent_members.run(log.roster());
   }
 
   Time deadline() const {
@@ -85,13 +85,13 @@ class Peer::Parts final : private LinkListener, private FeedGate {
   }
 
   uint32_t devices_revision() const {
-    return links.directory().devices_revision() + lookout.revision();
+    return links.directory().devices_revision() + silent_members.revision();
   }
 
   void review_devices() {
     seen_devices_ = devices_revision();
     if (!stopped_)
-      devices.review(links.directory(), log.roster(), lookout.silent(), context.driver);
+      devices.review(links.directory(), log.roster(), silent_members.list(), context.driver);
   }
 
   void begin_leaving() {
@@ -108,7 +108,7 @@ class Peer::Parts final : private LinkListener, private FeedGate {
   ControlLog log;
   Media media;
   tree::Tree tree;
-  Lookout lookout;
+  SilentMembers silent_members;
   DeviceBoard devices;
   Status status;
 
@@ -131,8 +131,8 @@ class Peer::Parts final : private LinkListener, private FeedGate {
         log.on_message(from, body);
         follow_log();
         break;
-      case Channel::kLookout:
-        lookout.on_message(from, body);
+      case Channel::kPresence:
+        silent_members.on_message(from, body);
         break;
       case Channel::kLink:
         break;

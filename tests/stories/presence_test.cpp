@@ -124,7 +124,7 @@ TEST_F(FarMember, IsSilentWithinTwoSecondsOfItsDeath) {
 TEST_F(FarMember, SendsNothingMoreOnceItHasAPath) {
   call.heal();
   call.run_for(20s);
-  const Rule& words = call.watch(Channel::kLookout);
+  const Rule& words = call.watch(Channel::kPresence);
   call.run_for(5s);
   EXPECT_EQ(words.hits(), 0U);
 }

@@ -71,7 +71,7 @@ void Role::take_epoch(const Epoch& overrules) {
 void Role::tick() {
   // Not before its children have gone, who would wait for it to find a parent.
   if (around_.transport.budget().deaf && slots_.active_count() == 0) step_down();
-  vigil_.tick();
+  root_failure_.tick();
   std::visit([this](auto& state) { step(state); }, state_);
   if (upstream_.is_root()) originate();
   departure_.tick(departing(), reigning_successor());
@@ -93,20 +93,21 @@ bool Role::eligible() const {
 
 void Role::step(const Following& /*following*/) {
   if (!eligible()) return;
-  if (vigil_.must_take_over()) return become(Reigning{});
-  if (vigil_.starved()) become(CallingRoll{});
+  if (root_failure_.must_take_over()) return become(Reigning{});
+  if (root_failure_.starved()) become(CallingRoll{});
 }
 
 void Role::step(CallingRoll& calling) {
   if (!eligible()) return become(Following{});
-  if (vigil_.must_take_over()) return become(Reigning{});
-  if (!vigil_.starved()) return become(Following{});
-  if (vigil_.wins(calling.roll)) become(Reigning{});
+  if (root_failure_.must_take_over()) return become(Reigning{});
+  if (!root_failure_.starved()) return become(Following{});
+  if (root_failure_.wins(calling.roll)) become(Reigning{});
 }
 
 void Role::on(MemberId from, const HailReply& reply) {
-  if (reply.rooted) vigil_.reassure();
-  if (auto* calling = std::get_if<CallingRoll>(&state_)) vigil_.on_answer(calling->roll, from);
+  if (reply.rooted) root_failure_.reassure();
+  if (auto* calling = std::get_if<CallingRoll>(&state_))
+    root_failure_.on_answer(calling->roll, from);
   // Only a higher epoch is ahead of a root.
   if (has_lost() && reply.ahead) upstream_.confirm_rival(around_.now());
 }
@@ -165,7 +166,7 @@ void Role::on(MemberId sender, const Proclaim& proclaim) {
   }
   highest_ = std::max(highest_, proclaim.epoch);
   // Its members need a moment to follow it, and may then say that they are fed.
-  if (upstream_.note_rival(from, proclaim.epoch)) vigil_.reassure();
+  if (upstream_.note_rival(from, proclaim.epoch)) root_failure_.reassure();
   if (!upstream_.is_root() || from != upstream_.rival()) return;
   if (!reign_.challenge) reign_.challenged_at = reign_.proclaim_at = around_.now();
   reign_.challenge = proclaim;
@@ -407,7 +408,7 @@ bool Role::winner_lives() {
   if (const Contact* winner = around_.transport.find(upstream_.rival())) {
     upstream_.confirm_rival(winner->last_heard);
   }
-  if (upstream_.rival_is_overdue()) vigil_.hail_witnesses();
+  if (upstream_.rival_is_overdue()) root_failure_.hail_witnesses();
   return upstream_.rival() != kNobody;
 }
 

@@ -5,8 +5,8 @@
 
 #include "core/tree/advisor.h"
 #include "core/tree/departure.h"
+#include "core/tree/root_failure.h"
 #include "core/tree/seeker.h"
-#include "core/tree/vigil.h"
 
 namespace lanternhall::tree {
 
@@ -39,7 +39,7 @@ class Role {
         departure_(departure),
         listener_(listener) {}
 
-  void on(MemberId from, const Accuse& accusation) { vigil_.on(from, accusation); }
+  void on(MemberId from, const Accuse& accusation) { root_failure_.on(from, accusation); }
   void on(MemberId from, const Hail& hail);
   void on(MemberId from, const HailReply& reply);
   void on(MemberId from, const Proclaim& proclaim);
@@ -137,7 +137,7 @@ class Role {
   const Advisor& advisor_;
   Departure& departure_;
   Listener& listener_;
-  Vigil vigil_{around_, upstream_, survey_};
+  RootFailure root_failure_{around_, upstream_, survey_};
 
   State state_;
   Reign reign_;

@@ -14,16 +14,17 @@ namespace lanternhall {
 // list of the silent flows down the tree. A peer that hears nobody makes its own. One that finds
 // itself on the list, and has no path to the root, answers up the tree. The list is for people to
 // read: nothing is decided by it.
-class Lookout {
+class SilentMembers {
  public:
-  Lookout(Context& context, Transport& transport) : context_(context), transport_(transport) {}
+  SilentMembers(Context& context, Transport& transport)
+      : context_(context), transport_(transport) {}
 
   // It sets no timer of its own, and is run beside the others.
   bool due() const { return context_.now >= next_round_; }
   void run(const Roster& roster);
   void on_message(const Contact& from, Reader& body);
 
-  const std::vector<MemberId>& silent() const { return silent_; }
+  const std::vector<MemberId>& list() const { return silent_; }
   // Rises when that changes.
   uint32_t revision() const { return revision_; }
 

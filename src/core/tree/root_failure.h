@@ -21,9 +21,9 @@ struct RollCall {
 // How a member finds that the root is gone, and that it is its own turn. The backup needs one
 // child of the root to agree. Anyone else first makes sure that those ahead of it are silent too.
 // Each question sets the alarm for when its answer may change.
-class Vigil {
+class RootFailure {
  public:
-  Vigil(Surroundings& around, const Upstream& upstream, const Survey& survey)
+  RootFailure(Surroundings& around, const Upstream& upstream, const Survey& survey)
       : around_(around), upstream_(upstream), survey_(survey) {}
 
   void on(MemberId from, const Accuse& accusation);

@@ -1,4 +1,4 @@
-#include "core/tree/vigil.h"
+#include "core/tree/root_failure.h"
 
 #include <algorithm>
 
@@ -16,7 +16,7 @@ constexpr size_t kWitnesses = 3;
 }  // namespace
 
 // Early, and often in case of loss, since the backup still waits for the limit itself.
-void Vigil::tick() {
+void RootFailure::tick() {
   const Time now = around_.now();
   if (around_.log.incarnation() != 0) joined_at_ = std::min(joined_at_, now);
   const MemberId backup = survey_.backup();
@@ -34,7 +34,7 @@ void Vigil::tick() {
   around_.alarm.no_later_than(std::max(next_accusation_, upstream_.time_to_call(backup)));
 }
 
-void Vigil::on(MemberId from, const Accuse& accusation) {
+void RootFailure::on(MemberId from, const Accuse& accusation) {
   // One that has heard the root since this peer did is a witness for it.
   if (accusation.position.label.epoch != upstream_.epoch() || survey_.backup() != around_.self() ||
       accusation.position.leads(upstream_.position(), kRescueLead + 1)) {
@@ -55,14 +55,14 @@ void Vigil::on(MemberId from, const Accuse& accusation) {
 
 // This peer's own gauge may have been raised by its own link, or by the relay above it. The
 // margin keeps it from being overruled by those whose gauges merely err low.
-void Vigil::count_accusers() {
+void RootFailure::count_accusers() {
   if (accusers_.size() < 2 || agreed_limit_) return;
   const TreeMap map = survey_.map();
   if (map.root() == TreeMap::kNone || 2 * std::ssize(accusers_) < map[map.root()].load) return;
   agreed_limit_ = std::ranges::max(accusers_, {}, &Accuser::limit).limit * 3 / 2;
 }
 
-bool Vigil::must_take_over() {
+bool RootFailure::must_take_over() {
   if (around_.log.hosting() && around_.log.roster().members().size() == 1) return true;
   if (accused_at_ <= upstream_.fed_at() || upstream_.rival() != kNobody) return false;
   // Where losses come in bursts, this peer's own may just have ended, and the root needs a moment
@@ -80,7 +80,7 @@ bool Vigil::must_take_over() {
   return around_.has_come(due) && around_.now() - accused_at_ < limit;
 }
 
-Time Vigil::root_suspected_at() const {
+Time RootFailure::root_suspected_at() const {
   const Time unfed = upstream_.fed_at() + upstream_.silence_limit();
   if (upstream_.lossy()) {
     return upstream_.parent() == upstream_.root() ? std::min(unfed, upstream_.suspect_at()) : unfed;
@@ -91,7 +91,7 @@ Time Vigil::root_suspected_at() const {
   return std::max(unfed, (talk ? voice : upstream_.fed_at()) + kHeartbeatInterval + kHiccup);
 }
 
-Time Vigil::starved_at() const {
+Time RootFailure::starved_at() const {
   // A newcomer's first ask takes a few round trips.
   const bool newcomer = upstream_.epoch() == Epoch{} && !around_.log.hosting();
   const Time joined = joined_at_ + (newcomer ? kLastTurn : Duration{});
@@ -99,21 +99,21 @@ Time Vigil::starved_at() const {
          kHeartbeatInterval;
 }
 
-bool Vigil::starved() { return around_.has_come(starved_at()); }
+bool RootFailure::starved() { return around_.has_come(starved_at()); }
 
-bool Vigil::heard_since(MemberId member, Time since) const {
+bool RootFailure::heard_since(MemberId member, Time since) const {
   const Contact* contact = around_.transport.find(member);
   return contact != nullptr && contact->last_heard > since;
 }
 
-void Vigil::on_answer(RollCall& roll, MemberId from) const {
+void RootFailure::on_answer(RollCall& roll, MemberId from) const {
   if (!roll.round) return;
   if (std::ranges::count(roll.answered, from) == 0) roll.answered.push_back(from);
   if (std::exchange(roll.round->witnessed, true)) return;
   roll.round->ends = std::max(roll.round->ends, around_.now() + upstream_.silence_limit() / 2);
 }
 
-RollCall::Round Vigil::begin_round(std::span<const MemberId> ahead, Time turn) const {
+RollCall::Round RootFailure::begin_round(std::span<const MemberId> ahead, Time turn) const {
   const Time now = around_.now();
   Duration round_trip = around_.round_trip(upstream_.newest_root());
   for (const MemberId member : ahead) {
@@ -124,7 +124,7 @@ RollCall::Round Vigil::begin_round(std::span<const MemberId> ahead, Time turn) c
   return {now, now + round_trip + upstream_.silence_limit() * 3 / 4 + patience, now};
 }
 
-bool Vigil::wins(RollCall& roll) {
+bool RootFailure::wins(RollCall& roll) {
   const Time now = around_.now();
   const Duration limit = upstream_.silence_limit();
   const std::vector<MemberId> line = survey_.line();
@@ -166,7 +166,7 @@ bool Vigil::wins(RollCall& roll) {
   return false;
 }
 
-void Vigil::hail_witnesses() {
+void RootFailure::hail_witnesses() {
   const auto contacts = around_.transport.contacts();
   for (size_t i = 0; i < std::min(kWitnesses, contacts.size()); ++i) {
     around_.send(contacts[around_.context.random.below(contacts.size())].id, upstream_.hail());

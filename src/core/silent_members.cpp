@@ -1,4 +1,4 @@
-#include "core/lookout.h"
+#include "core/silent_members.h"
 
 #include <algorithm>
 #include <utility>
@@ -21,7 +21,7 @@ constexpr Duration kBelievedFor = 8 * kTellEvery;
 enum class Kind : uint8_t { kHail, kHere, kSilent, kBelow };
 
 void send(Transport& transport, MemberId to, Kind kind, std::span<const MemberId> members = {}) {
-  Message message(Channel::kLookout,
+  Message message(Channel::kPresence,
                   kind == Kind::kSilent ? Priority::kRoutine : Priority::kControl);
   message.fixed(kind);
   for (const MemberId member : members) message.fixed(member);
@@ -30,7 +30,7 @@ void send(Transport& transport, MemberId to, Kind kind, std::span<const MemberId
 
 }  // namespace
 
-void Lookout::run(const Roster& roster) {
+void SilentMembers::run(const Roster& roster) {
   const Time now = context_.now;
   next_round_ = now + kRound;
   const Place& place = context_.place;
@@ -58,7 +58,7 @@ void Lookout::run(const Roster& roster) {
 }
 
 // Exact only if it is long ago.
-Time Lookout::last_heard() const {
+Time SilentMembers::last_heard() const {
   Time heard = kLongAgo;
   for (const Contact& contact : transport_.contacts()) {
     heard = std::max(heard, contact.last_heard);
@@ -67,7 +67,7 @@ Time Lookout::last_heard() const {
   return heard;
 }
 
-void Lookout::judge(const Roster& roster) {
+void SilentMembers::judge(const Roster& roster) {
   const Time now = context_.now;
   hails_left_ = kHailsPerRound;
   std::vector<Overdue> overdue;
@@ -96,7 +96,7 @@ void Lookout::judge(const Roster& roster) {
 }
 
 // Only a word from it shows that a member is back, so each is asked for one.
-std::vector<MemberId> Lookout::still_unheard(std::vector<MemberId> silent) {
+std::vector<MemberId> SilentMembers::still_unheard(std::vector<MemberId> silent) {
   std::erase_if(silent, [&](MemberId member) {
     const Contact* contact = transport_.find(member);
     return contact != nullptr && context_.now - contact->last_heard <= kBelievedFor + kRound;
@@ -105,7 +105,7 @@ std::vector<MemberId> Lookout::still_unheard(std::vector<MemberId> silent) {
   return silent;
 }
 
-void Lookout::hail(Overdue& overdue, bool silent) {
+void SilentMembers::hail(Overdue& overdue, bool silent) {
   const bool rests = silent && context_.now - overdue.hailed_at < tree::kReportInterval;
   if (rests || hails_left_ == 0) return;
   --hails_left_;
@@ -114,7 +114,7 @@ void Lookout::hail(Overdue& overdue, bool silent) {
   send(transport_, overdue.member, Kind::kHail);
 }
 
-void Lookout::on_message(const Contact& from, Reader& body) {
+void SilentMembers::on_message(const Contact& from, Reader& body) {
   const auto kind = body.fixed<Kind>();
   if (!body.ok() || kind > Kind::kBelow) return body.fail();
   if (kind == Kind::kHail) send(transport_, from.id, Kind::kHere);
@@ -132,7 +132,7 @@ void Lookout::on_message(const Contact& from, Reader& body) {
 
 // The root hails the silent every second, so one that hears none of that has no path to it. Its own
 // hail finds out when there is one again.
-void Lookout::answer_from_afar() {
+void SilentMembers::answer_from_afar() {
   const MemberId root = context_.place.root;
   const Contact* contact = transport_.find(root);
   if (contact != nullptr && context_.now - contact->last_heard <= kBelievedFor) blamed_ = false;
@@ -142,7 +142,7 @@ void Lookout::answer_from_afar() {
   send(transport_, root, Kind::kHail);
 }
 
-void Lookout::pass_up(MemberId member) {
+void SilentMembers::pass_up(MemberId member) {
   const Place& place = context_.place;
   if (place.is_root) {
     if (heard_afar_.contains(member) || heard_afar_.size() < kMaxMembers)
@@ -152,7 +152,7 @@ void Lookout::pass_up(MemberId member) {
   }
 }
 
-void Lookout::believe(std::vector<MemberId> silent) {
+void SilentMembers::believe(std::vector<MemberId> silent) {
   confirmed_at_ = context_.now;
   if (silent == silent_) return;
   silent_ = std::move(silent);
@@ -161,7 +161,7 @@ void Lookout::believe(std::vector<MemberId> silent) {
   told_at_ = kLongAgo;
 }
 
-void Lookout::tell_children() {
+void SilentMembers::tell_children() {
   told_at_ = context_.now;
   for (const MemberId child : context_.place.children)
     send(transport_, child, Kind::kSilent, silent_);
