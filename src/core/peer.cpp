@@ -1,9 +1,9 @@
 #include "core/peer.h"
 
 #include "core/device_board.h"
-#include "core/link/links.h"
 #include "core/log/control_log.h"
 #include "core/media/media.h"
+#include "core/network/links.h"
 #include "core/silent_members.h"
 #include "core/status.h"
 #include "core/tree/tree.h"
@@ -155,11 +155,13 @@ class Peer::Parts final : private LinkListener, private FeedGate {
     return log.standing_of({member, boot});
   }
 
-  void write_to_twins(Writer& out) override { log.write_to_twins(out); }
-  bool on_twin(BootId boot, Reader& word) override { return log.on_twin(boot, word); }
-  void write_last_word(Leaving leaving, Writer& out) override { log.write_last_word(leaving, out); }
-  bool heeds_last_words() const override { return log.is_resuming(); }
-  void on_last_word(BootId boot, Reader& word) override { log.on_last_word(boot, word); }
+  void write_to_duplicates(Writer& out) override { log.write_to_twins(out); }
+  bool on_duplicate(BootId boot, Reader& word) override { return log.on_twin(boot, word); }
+  void write_final_position(Leaving leaving, Writer& out) override {
+    log.write_last_word(leaving, out);
+  }
+  bool heeds_final_positions() const override { return log.is_resuming(); }
+  void on_final_position(BootId boot, Reader& word) override { log.on_last_word(boot, word); }
 
   Bytes log_in_waiting() const override { return log.log_in_waiting(); }
   bool holds_all_of(ByteView other) const override { return log.holds_all_of(other); }
@@ -173,7 +175,7 @@ class Peer::Parts final : private LinkListener, private FeedGate {
   OtherSecrets other_secrets() override { return log.other_secrets(); }
   Time kicks_known_at() const override { return log.complete_at(); }
 
-  bool write_errand(MemberId stranger, bool is_listed, Message& message) override {
+  bool write_early_message(MemberId stranger, bool is_listed, Message& message) override {
     return log.knock_ahead(stranger, is_listed, message);
   }
 

@@ -2,8 +2,8 @@
 
 #include <string>
 
-#include "core/link/links.h"
 #include "core/log/control_log.h"
+#include "core/network/links.h"
 #include "core/tree/upstream.h"
 
 namespace lanternhall {

@@ -1,5 +1,5 @@
 #include "access/devices.h"
-#include "core/link/word.h"
+#include "core/discovery/letter_body.h"
 
 namespace lanternhall::access {
 namespace {
@@ -51,7 +51,8 @@ class ReplacedInvite : public testing::Test {
     };
   }
 
-  // A kick alone leaves the secret, so veils may be seen: those with no address and no card.
+  // A kick alone leaves the secret, so sealed identities may be seen: those with no address and no
+  // card.
   void count_addresses_given_to(const Device& device) {
     call.tap = [this, &device](const World::Datagram& sent) {
       if (sent.to != device.address()) return true;
@@ -61,7 +62,7 @@ class ReplacedInvite : public testing::Test {
       } else {
         const auto delivery = rendezvous::read_delivery(sent.bytes);
         leaks +=
-            !delivery || is_known(delivery->address) || !is_bare(delivery->origin, delivery->word);
+            !delivery || is_known(delivery->address) || !is_bare(delivery->origin, delivery->body);
       }
       leaks += sent.from != World::rendezvous();
       return true;
@@ -69,9 +70,9 @@ class ReplacedInvite : public testing::Test {
   }
 
   bool is_bare(const rendezvous::Origin& origin, ByteView sealed) const {
-    const auto word = link::open_word(cheap_suite(), InviteKey(cheap_suite(), first.secret),
-                                      origin.handle, sealed);
-    return word && !word->card;
+    const auto letter = discovery::open_letter(
+        cheap_suite(), InviteKey(cheap_suite(), first.secret), origin.handle, sealed);
+    return letter && !letter->card;
   }
 
   static bool has_stored(const Device& device, const Secret& secret) {

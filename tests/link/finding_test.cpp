@@ -287,7 +287,7 @@ TEST(Finding, EndlessRestartsLeaveRoomForTheNextRun) {
   Mesh mesh(1, cheap_suite());
   Node& ada = mesh.join();
   Node& bo = mesh.join();
-  for (size_t run = 0; run < 2 * link::Directory::kMaxEpitaphs; ++run) {
+  for (size_t run = 0; run < 2 * link::Directory::kMaxTombstones; ++run) {
     bo.start();
     ASSERT_TRUE(mesh.reaches(bo, ada, 1s)) << "run " << run;
   }

@@ -7,7 +7,7 @@
 #include <map>
 #include <set>
 
-#include "core/link/links.h"
+#include "core/network/links.h"
 #include "core/rendezvous/server.h"
 #include "scenario/network/nat.h"
 

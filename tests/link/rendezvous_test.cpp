@@ -40,8 +40,8 @@ class Rendezvous : public testing::Test, private RendezvousServer::Output {
 
   // Later requests are signed with that key.
   Warrant holding(uint8_t key) {
-    static constexpr std::array<uint8_t, InviteKey::kOverheadBytes> kVeil{0xee};
-    return {signer.emplace(real_suite().signing_key({key})).key, {}, kVeil};
+    static constexpr std::array<uint8_t, InviteKey::kOverheadBytes> kSealedIdentity{0xee};
+    return {signer.emplace(real_suite().signing_key({key})).key, {}, kSealedIdentity};
   }
 
   std::optional<SigningKey> signer;
@@ -110,7 +110,7 @@ TEST_F(Rendezvous, StrangersWhoKnowACallsIdDoNotCrowdItsMembersOut) {
     for (uint32_t stranger = 10; stranger < 2000; ++stranger) {
       now += 1ms;
       const Warrant own = holding(2 + stranger % 3);
-      const Warrant passing{seen.key, {}, seen.veil, Warrant::Wish::kIntroductionOnly};
+      const Warrant passing{seen.key, {}, seen.sealed_identity, Warrant::Wish::kIntroductionOnly};
       const std::array<std::optional<Warrant>, 4> ways{std::nullopt, own, seen, passing};
       enrol(stranger, {.anchor = true, .seeking = true, .warrant = ways[stranger / 3 % 4]});
     }
@@ -188,7 +188,7 @@ TEST_F(BusyRendezvous, IntroducesANewAnchorOnceWhenItHasTime) {
   }
 }
 
-TEST_F(Rendezvous, ShowsAnotherRoomOnlyVeilsAndPassesLettersOn) {
+TEST_F(Rendezvous, ShowsAnotherRoomOnlySealedIdentitiesAndPassesLettersOn) {
   enrol(1, {.anchor = true, .warrant = holding(1)});
   const Reply reply = enrol(2, {.seeking = true, .warrant = holding(2)});
   ASSERT_EQ(reply.count, 1);

@@ -21,7 +21,7 @@ namespace {
 using namespace rendezvous;
 
 constexpr size_t kNoteBytes = 200;  // a usual card, sealed
-constexpr size_t kVeilBytes = 160;
+constexpr size_t kSealedIdentityBytes = 160;
 constexpr size_t kNewcomerSockets = 16;
 constexpr size_t kSocketsForAnAnchor = 8;
 // Anchors start evenly over one refresh, and newcomers after that.
@@ -117,18 +117,18 @@ class Load {
 
   void poll(Member& member) {
     context_.now = loop_.now();
-    while (auto errand = member.client.poll()) {
+    while (auto outgoing = member.client.poll()) {
       std::array<uint8_t, kNoteBytes> note{};
       Writer(note).fixed(member.note);
-      errand->request.note = note;
-      if (auto& warrant = errand->request.warrant; warrant && errand->needs_veil)
-        warrant->veil = ByteView(note).first(kVeilBytes);
-      const uint64_t token = errand->request.token;
+      outgoing->request.note = note;
+      if (auto& warrant = outgoing->request.warrant; warrant && outgoing->needs_identity)
+        warrant->sealed_identity = ByteView(note).first(kSealedIdentityBytes);
+      const uint64_t token = outgoing->request.token;
       if (by_token_.emplace(token, &member).second) member.tokens.push_back(token);
       std::array<uint8_t, kMaxBytes> buffer;
       Writer out(buffer);
-      write(out, errand->request);
-      member.socket.send(errand->server, out.written());
+      write(out, outgoing->request);
+      member.socket.send(outgoing->server, out.written());
       ++requests_;
     }
     member.timer.set(member.client.deadline());

@@ -35,7 +35,7 @@ void Bans::add(MemberId member) {
     if (link->id == member && linked && link->route.direct()) in_touch.push_back(link.get());
   }
   directory_.ban(member, context_.now, Ban::Ground::kLog);
-  for (Link* link : in_touch) courier_.tell_banned(*link, link->route);
+  for (Link* link : in_touch) sender_.tell_banned(*link, link->route);
 }
 
 bool Bans::any() const {
@@ -72,7 +72,7 @@ void Bans::tell(Link& link) {
   }
   LinkMessage message(Kind::kBans);
   Encoder{message}(page);
-  courier_.send(link, link.route, message);
+  sender_.send(link, link.route, message);
 }
 
 void Bans::on_bans(Link& link, Reader& body) {
@@ -91,7 +91,7 @@ void Bans::on_bans(Link& link, Reader& body) {
   }
   LinkMessage answer(Kind::kBansConfirmed);
   answer.varint(page.through);
-  courier_.send(link, link.route, answer);
+  sender_.send(link, link.route, answer);
 }
 
 void Bans::on_confirmed(Link& link, Reader& body) {

@@ -9,8 +9,8 @@ namespace lanternhall::link {
 // that was only heard of holds until the log is past it, and is never told to its target.
 class Bans {
  public:
-  Bans(Context& context, Directory& directory, Courier& courier, LinkListener& listener)
-      : context_(context), directory_(directory), courier_(courier), listener_(listener) {}
+  Bans(Context& context, Directory& directory, Sender& sender, LinkListener& listener)
+      : context_(context), directory_(directory), sender_(sender), listener_(listener) {}
 
   // The log has kicked the member.
   void add(MemberId member);
@@ -32,7 +32,7 @@ class Bans {
 
   Context& context_;
   Directory& directory_;
-  Courier& courier_;
+  Sender& sender_;
   LinkListener& listener_;
 };
 

@@ -1,6 +1,6 @@
 #include "core/link/card.h"
 
-#include "core/link/scope.h"
+#include "core/link/address_scope.h"
 
 namespace lanternhall::link {
 namespace {

@@ -32,7 +32,7 @@ Link* Directory::enter(const Card& card) {
   tags_.push_back(tag_of(credentials.boot));
   // The record of which datagrams an earlier link took went with it.
   link.needs_proof =
-      std::ranges::count(epitaphs_, credentials.boot) > 0 || epitaphs_.size() == kMaxEpitaphs;
+      std::ranges::count(tombstones_, credentials.boot) > 0 || tombstones_.size() == kMaxTombstones;
   if (ban_of(id) != nullptr) link.stage = Stage::kBanned;
   return &link;
 }
@@ -135,9 +135,9 @@ void Directory::set_stage(Link& link, Stage stage) {
 }
 
 void Directory::bury(BootId boot) {
-  if (std::ranges::count(epitaphs_, boot) > 0) return;
-  if (epitaphs_.size() == kMaxEpitaphs) epitaphs_.erase(epitaphs_.begin());
-  epitaphs_.push_back(boot);
+  if (std::ranges::count(tombstones_, boot) > 0) return;
+  if (tombstones_.size() == kMaxTombstones) tombstones_.erase(tombstones_.begin());
+  tombstones_.push_back(boot);
 }
 
 void Directory::tidy() {
@@ -189,7 +189,7 @@ void Directory::outline(Footprint& footprint, MemberId member, bool sending) con
   (sending ? link->session.sending_key() : link->session.receiving_key()).outline(footprint);
 }
 
-uint16_t Directory::company() const {
+uint16_t Directory::contacts_digest() const {
   RunTag sum = tag_of(identity_.contact().boot);
   for (const Contact& contact : contacts_) {
     if (contact.path != Path::kNone) sum += tag_of(contact.boot);

@@ -24,7 +24,7 @@ struct Ban {
 class Directory {
  public:
   static constexpr size_t kMaxLinks = 2 * kMaxMembers;
-  static constexpr size_t kMaxEpitaphs = 512;
+  static constexpr size_t kMaxTombstones = 512;
 
   Directory(Context& context, const Identity& identity, const LinkListener& listener)
       : context_(context), identity_(identity), listener_(listener) {}
@@ -70,7 +70,7 @@ class Directory {
   // Rises when a member's current card may say otherwise of its devices, or of being away.
   uint32_t devices_revision() const { return devices_revision_; }
   // The same for two peers that are in touch with the same runs.
-  uint16_t company() const;
+  uint16_t contacts_digest() const;
 
   void outline(Footprint& footprint) const;
   // What sealing for this member, or opening what it sent, will touch.
@@ -93,8 +93,8 @@ class Directory {
   std::vector<MemberId> current_ids_;  // these two in the order of contacts_
   std::vector<Link*> current_links_;
   std::vector<Ban> bans_;
-  std::vector<BootId> epitaphs_;  // runs whose links were freed, oldest first
-  uint64_t unused_number_ = 0;    // above all that any freed session has sent
+  std::vector<BootId> tombstones_;  // runs whose links were freed, oldest first
+  uint64_t unused_number_ = 0;      // above all that any freed session has sent
   bool untidy_ = false;
 };
 

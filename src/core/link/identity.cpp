@@ -95,7 +95,7 @@ void Identity::seal_card(Writer& out, const InviteKey& invite, Card card, bool l
 }
 
 void Identity::seal(Writer& out, const InviteKey& invite, ByteView text) {
-  std::array<uint8_t, rendezvous::kMaxWordBytes> buffer;
+  std::array<uint8_t, rendezvous::kMaxLetterBytes> buffer;
   Writer whole(buffer);
   Encoder{whole}(kVersionFollows, kWireVersion);
   whole.raw(text);

@@ -22,7 +22,7 @@ class Identity {
     Card card;  // of an earlier version only the key, and of a later one nothing
     bool lacks_log = false;
     Bytes log_in_waiting;  // see LinkListener
-    Bytes postscript;      // see Twins
+    Bytes postscript;      // see DuplicateRuns
   };
 
   explicit Identity(const PeerConfig& config);

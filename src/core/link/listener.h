@@ -24,7 +24,7 @@ struct OtherSecrets {
   friend bool operator==(const OtherSecrets&, const OtherSecrets&) = default;
 };
 
-// When and where a run tells its twins how far its log has got.
+// When and where a run tells its duplicate runs how far its log has got.
 enum class Leaving : uint8_t {
   kNotYet,      // in their own room, while it goes on
   kInOwnRoom,   // there, as it ends
@@ -47,12 +47,12 @@ class LinkListener {
   virtual void on_banned() = 0;
   // What this run tells other live runs of its own identity, and what one of those has said. True
   // if no restart may go on beside that one.
-  virtual void write_to_twins(Writer& /*out*/) {}
-  virtual bool on_twin(BootId /*boot*/, Reader& /*word*/) { return true; }
+  virtual void write_to_duplicates(Writer& /*out*/) {}
+  virtual bool on_duplicate(BootId /*boot*/, Reader& /*word*/) { return true; }
   // What this run leaves behind for them, or nothing, and what one of them has left.
-  virtual void write_last_word(Leaving /*leaving*/, Writer& /*out*/) {}
-  virtual bool heeds_last_words() const { return false; }
-  virtual void on_last_word(BootId /*boot*/, Reader& /*word*/) {}
+  virtual void write_final_position(Leaving /*leaving*/, Writer& /*out*/) {}
+  virtual bool heeds_final_positions() const { return false; }
+  virtual void on_final_position(BootId /*boot*/, Reader& /*word*/) {}
   // A member says that this peer is a stranger, with an invite from before a kick.
   virtual void on_old_invite() {}
   virtual Acquaintance acquaintance(MemberId /*member*/) const { return Acquaintance::kUnknown; }
@@ -68,7 +68,8 @@ class LinkListener {
   virtual Time kicks_known_at() const { return kLongAgo; }
   // A message on the log's channel may go with a greeting, and so not wait for its answer.
   // `is_listed` if the stranger is known from the rendezvous or its own call, not from a member.
-  virtual bool write_errand(MemberId /*stranger*/, bool /*is_listed*/, Message& /*message*/) {
+  virtual bool write_early_message(MemberId /*stranger*/, bool /*is_listed*/,
+                                   Message& /*message*/) {
     return false;
   }
 };

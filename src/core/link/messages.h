@@ -21,21 +21,22 @@ enum class Kind : uint8_t {
   kTrainResult,
   kBans,
   kBansConfirmed,
-  kSoundingAsk,
-  kSounding,  // one datagram of a train that measures the receiver's downlink
+  kDownlinkTrainAsk,
+  kDownlinkCar,  // one datagram of a train that measures the receiver's downlink
 };
 
 // Keepalive, hole punch and handshake in one. It may both answer a probe and ask for an answer.
 struct Probe {
-  uint64_t stamp = 0;         // to be echoed; 0 asks for no answer
-  uint64_t echo = 0;          // the stamp that this answers
-  uint32_t your_version = 0;  // of the receiver's details, as the sender holds them
-  uint16_t company = 0;       // a digest of the runs that the sender is in touch with
-  Address seen_at;            // where the answered probe came from
+  uint64_t stamp = 0;            // to be echoed; 0 asks for no answer
+  uint64_t echo = 0;             // the stamp that this answers
+  uint32_t your_version = 0;     // of the receiver's details, as the sender holds them
+  uint16_t contacts_digest = 0;  // a digest of the runs that the sender is in touch with
+  Address seen_at;               // where the answered probe came from
   std::optional<Details> details;
 
   static void fields(auto& self, auto& codec) {
-    codec(self.stamp, self.echo, self.your_version, self.company, self.seen_at, self.details);
+    codec(self.stamp, self.echo, self.your_version, self.contacts_digest, self.seen_at,
+          self.details);
   }
 };
 

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "core/link/scope.h"
+#include "core/link/address_scope.h"
 
 namespace lanternhall::link {
 namespace {
@@ -25,7 +25,7 @@ constexpr Duration kPressStrangerFor = 6s;
 constexpr Duration kLostAfterSilence = 3s;
 constexpr Duration kDroppedAfterSilence = 5min;
 // A member that has left is heard for up to this long, and has not come back unless it goes on.
-constexpr Duration kLastWordsTake = 3s;
+constexpr Duration kLeavingTakes = 3s;
 constexpr Duration kUnmeasuredAnswerTime = 120ms;
 constexpr Duration kShortestAnswerTime = 50ms;
 constexpr Duration kLongestRoundTrip = 3s;
@@ -81,7 +81,7 @@ Link* Paths::most_pressing() {
 
 void Paths::on_timer() {
   while (Link* link = most_pressing()) {
-    if (courier_.clear_at(nullptr, priority_) > context_.now) return;
+    if (sender_.clear_at(nullptr, priority_) > context_.now) return;
     if (!pace_.take(context_.now, searching(*link) ? kSearchCost : kProbeCost, kProbeBurst)) return;
     if (!give_up(*link)) probe(*link);
   }
@@ -102,7 +102,7 @@ bool Paths::give_up(Link& link) {
   }
   Contact& contact = directory_.contact(link);
   const Duration silence = context_.now - contact.last_heard;
-  if (contact.last_heard < link.forgotten_at + kLastWordsTake && silence >= kInUseFor) {
+  if (contact.last_heard < link.forgotten_at + kLeavingTakes && silence >= kInUseFor) {
     directory_.forget(link.id);
     return true;
   }
@@ -123,7 +123,7 @@ void Paths::probe(Link& link) {
     // The introducer is sure to know the link, but must not end up carrying every relayed path.
     const bool introduced = first_try && !link.route.known() && link.introducer != kNobody &&
                             directory_.contacts().size() < kEnoughRelays;
-    const MemberId relay = introduced ? link.introducer : courier_.pick_relay(link);
+    const MemberId relay = introduced ? link.introducer : sender_.pick_relay(link);
     if (relay != kNobody) send_probe(link, {.relay = relay}, ask);
   }
   link.puncher.on_tried();
@@ -174,7 +174,7 @@ void Paths::send_probe(Link& link, const Route& route, Probe probe) {
   const bool may_not_know_us =
       probe.echo == 0 && (!link.session.has_received() || link.unanswered >= kSearchAfter);
   probe.your_version = link.card.details.version;
-  probe.company = directory_.company();
+  probe.contacts_digest = directory_.contacts_digest();
   if (link.told_version < identity_.details().version && !may_not_know_us) {
     probe.details = identity_.details();
   }
@@ -182,12 +182,12 @@ void Paths::send_probe(Link& link, const Route& route, Probe probe) {
   const bool routine = probe.echo == 0 && route == link.route;
   LinkMessage message(Kind::kProbe, routine ? priority_ : Priority::kControl);
   Encoder{message}(probe);
-  courier_.send(link, route, message,
-                may_not_know_us ? Courier::Wrapping::kHello : Courier::Wrapping::kPlain, *hops);
+  sender_.send(link, route, message,
+               may_not_know_us ? Sender::Wrapping::kHello : Sender::Wrapping::kPlain, *hops);
   if (link.stage != Stage::kStranger || probe.echo != 0 || *hops != Puncher::kAllTheWay) return;
-  Message errand(Channel::kLog);
-  if (listener_.write_errand(link.id, link.introducer == kNobody, errand)) {
-    courier_.send(link, route, errand, Courier::Wrapping::kHello);
+  Message early(Channel::kLog);
+  if (listener_.write_early_message(link.id, link.introducer == kNobody, early)) {
+    sender_.send(link, route, early, Sender::Wrapping::kHello);
   }
 }
 

@@ -1,26 +1,26 @@
 #pragma once
 
-#include "core/link/courier.h"
 #include "core/link/listener.h"
 #include "core/link/messages.h"
+#include "core/link/sender.h"
 
 namespace lanternhall::link {
 
 // Finds a route for each link and keeps it open and measured, all by probes.
 class Paths {
  public:
-  Paths(Context& context, Identity& identity, Directory& directory, Courier& courier,
+  Paths(Context& context, Identity& identity, Directory& directory, Sender& sender,
         LinkListener& listener)
       : context_(context),
         identity_(identity),
         directory_(directory),
-        courier_(courier),
+        sender_(sender),
         listener_(listener),
         started_(context.now) {}
 
   void on_timer();
   Time deadline() const {
-    return std::max({alarm_.due(), pace_.ready_at(), courier_.clear_at(nullptr, priority_)});
+    return std::max({alarm_.due(), pace_.ready_at(), sender_.clear_at(nullptr, priority_)});
   }
 
   // A current link's newest datagram came this way.
@@ -84,7 +84,7 @@ class Paths {
   Context& context_;
   Identity& identity_;
   Directory& directory_;
-  Courier& courier_;
+  Sender& sender_;
   LinkListener& listener_;
   Time started_;
   Alarm alarm_;

@@ -51,7 +51,7 @@ void RendezvousClient::set_role(Role role) {
   if (gains_duty) return hurry();
   // New anchors are coming, and each evicts the oldest entry. That should be a dead one's.
   for (Server& server : servers_) {
-    const bool fresh = server.holds_veil && server.answered == server.asked &&
+    const bool fresh = server.holds_identity && server.answered == server.asked &&
                        context_->now - server.asked_at < rendezvous::kQuickRefresh;
     if (moves_up && !fresh) server.due = context_->now;
   }
@@ -76,9 +76,9 @@ void RendezvousClient::on_note_changed() {
   plan();
 }
 
-std::vector<RendezvousClient::Errand> RendezvousClient::move_to(const CallId& call,
-                                                                const SigningKey& key) {
-  std::vector<std::optional<Errand>> last(servers_.size());
+std::vector<RendezvousClient::Outgoing> RendezvousClient::move_to(const CallId& call,
+                                                                  const SigningKey& key) {
+  std::vector<std::optional<Outgoing>> last(servers_.size());
   for (size_t position = 0; position < servers_.size(); ++position) {
     last[position] = withdrawal(position, {});
     Server& server = servers_[position];
@@ -90,25 +90,25 @@ std::vector<RendezvousClient::Errand> RendezvousClient::move_to(const CallId& ca
   key_ = key;
   moved_at_ = context_->now;
   make_tokens();
-  std::vector<Errand> errands;
+  std::vector<Outgoing> batch;
   for (size_t position = 0; position < servers_.size(); ++position) {
-    std::optional<Errand>& errand = last[position];
-    if (!errand || !errand->request.warrant) continue;
+    std::optional<Outgoing>& outgoing = last[position];
+    if (!outgoing || !outgoing->request.warrant) continue;
     Server& server = servers_[position];
-    errand->request.warrant->destination = {call_, key_.key, server.token};
+    outgoing->request.warrant->destination = {call_, key_.key, server.token};
     if (server.moves.size() == kMostMovesTold) server.moves.erase(server.moves.begin());
-    server.moves.push_back(*errand);
-    errands.push_back(*errand);
+    server.moves.push_back(*outgoing);
+    batch.push_back(*outgoing);
   }
-  on_veil_changed();
+  on_identity_changed();
   hurry();
-  return errands;
+  return batch;
 }
 
-void RendezvousClient::on_veil_changed() {
+void RendezvousClient::on_identity_changed() {
   for (Server& server : servers_) {
-    server.holds_veil = false;
-    server.veil_sent_after = server.asked;
+    server.holds_identity = false;
+    server.identity_sent_after = server.asked;
   }
 }
 
@@ -164,26 +164,27 @@ Duration RendezvousClient::retry_wait(const Server& server) {
   return context_->random.jittered(std::min(kFirstRetry * (1 << doublings), slowest));
 }
 
-std::optional<RendezvousClient::Errand> RendezvousClient::poll() {
+std::optional<RendezvousClient::Outgoing> RendezvousClient::poll() {
   if (context_->now < deadline_) return std::nullopt;
   Server& server = servers_[next_];
   // This peer may have been cut off with part of the call, so it asks to be introduced to the rest.
   const bool seeking = role_.seeking || (server.failing() && !any_server_answers());
-  Errand errand{context_->config.rendezvous[next_],
-                {call_, server.token, ++server.asked, server.cookie, role_.anchor, seeking}};
+  Outgoing outgoing{context_->config.rendezvous[next_],
+                    {call_, server.token, ++server.asked, server.cookie, role_.anchor, seeking}};
   rendezvous::Warrant warrant{key_.key};
   // A spare address may be the same server's, where a second place would push another seeker out.
   if (is_spare(next_) || (!role_.anchor && context_->now < server.passing_until)) {
     warrant.wish = Wish::kIntroductionOnly;
-    server.veil_sent_after = server.asked;
+    server.identity_sent_after = server.asked;
   }
-  errand.needs_veil = seeking || !server.holds_veil || server.listed_until <= context_->now;
-  if (errand.needs_veil && server.answered > 0) {
+  outgoing.needs_identity =
+      seeking || !server.holds_identity || server.listed_until <= context_->now;
+  if (outgoing.needs_identity && server.answered > 0) {
     if (!server.signature)
-      server.signature = context_->config.suite->sign(key_, signed_part(errand.request));
+      server.signature = context_->config.suite->sign(key_, signed_part(outgoing.request));
     warrant.signature = server.signature;
   }
-  errand.request.warrant = warrant;
+  outgoing.request.warrant = warrant;
   ++server.retries;
   server.asked_at = context_->now;
   const Duration kept = role_.anchor ? rendezvous::kAnchorLifetime : rendezvous::kSeekerLifetime;
@@ -194,30 +195,30 @@ std::optional<RendezvousClient::Errand> RendezvousClient::poll() {
   if (const Duration wait = std::exchange(server.repeat_after, {}); wait > 0s && role_.seeking)
     server.due = std::min(server.due, context_->now + wait);
   plan();
-  return errand;
+  return outgoing;
 }
 
 // An earlier release's server cannot delete, so there the note must open for nobody.
-std::optional<RendezvousClient::Errand> RendezvousClient::withdrawal(size_t position,
-                                                                     ByteView last_word) {
+std::optional<RendezvousClient::Outgoing> RendezvousClient::withdrawal(size_t position,
+                                                                       ByteView final_position) {
   static constexpr std::array<uint8_t, InviteKey::kOverheadBytes> kBlank{};
   Server& server = servers_[position];
   const bool listed = server.answered > 0 && server.listed_until > context_->now;
   if (!listed && server.moves.empty()) return std::nullopt;
   const rendezvous::Warrant warrant{
-      key_.key, server.signature, {}, last_word.empty() ? Wish::kWithdrawal : Wish::kPlace};
-  return Errand{context_->config.rendezvous[position],
-                {call_, server.token, ++server.asked, server.cookie, false, false,
-                 last_word.empty() ? kBlank : last_word, warrant}};
+      key_.key, server.signature, {}, final_position.empty() ? Wish::kWithdrawal : Wish::kPlace};
+  return Outgoing{context_->config.rendezvous[position],
+                  {call_, server.token, ++server.asked, server.cookie, false, false,
+                   final_position.empty() ? kBlank : final_position, warrant}};
 }
 
-std::vector<RendezvousClient::Errand> RendezvousClient::withdrawals(ByteView last_word) {
-  std::vector<Errand> errands;
+std::vector<RendezvousClient::Outgoing> RendezvousClient::withdrawals(ByteView final_position) {
+  std::vector<Outgoing> batch;
   for (size_t position = 0; position < servers_.size(); ++position) {
-    if (const std::optional<Errand> errand = withdrawal(position, last_word))
-      errands.push_back(*errand);
+    if (const std::optional<Outgoing> outgoing = withdrawal(position, final_position))
+      batch.push_back(*outgoing);
   }
-  return errands;
+  return batch;
 }
 
 std::optional<size_t> RendezvousClient::server_of(uint64_t token) const {
@@ -236,11 +237,11 @@ bool RendezvousClient::on_reply(size_t position, const rendezvous::Reply& reply)
   }
   const bool new_cookie = std::exchange(server.cookie, reply.cookie) != reply.cookie;
   if (new_cookie) server.signature.reset();
-  const bool holds_veil = reply.proven && reply.serial > server.veil_sent_after;
-  if ((holds_veil && !reply.full) || context_->now - moved_at_ >= rendezvous::kAnchorLifetime)
+  const bool holds_identity = reply.proven && reply.serial > server.identity_sent_after;
+  if ((holds_identity && !reply.full) || context_->now - moved_at_ >= rendezvous::kAnchorLifetime)
     server.moves.clear();
-  const bool lost_place = std::exchange(server.holds_veil, holds_veil) && !reply.proven;
-  if (holds_veil && !role_.seeking) {
+  const bool lost_place = std::exchange(server.holds_identity, holds_identity) && !reply.proven;
+  if (holds_identity && !role_.seeking) {
     server.retries = 0;
     await_refresh(server);
   } else if (!reply.proven && (new_cookie || lost_place) &&

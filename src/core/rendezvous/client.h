@@ -17,10 +17,10 @@ class RendezvousClient {
     friend bool operator==(const Role&, const Role&) = default;
   };
 
-  struct Errand {
+  struct Outgoing {
     Address server;
     rendezvous::Request request;  // lacks only the note
-    bool needs_veil = false;      // and that
+    bool needs_identity = false;  // and that
   };
 
   RendezvousClient(Context& context, const CallId& call, const SigningKey& key);
@@ -31,18 +31,18 @@ class RendezvousClient {
   // Sends the note again soon, but never so often that a far server would pass for a silent one.
   void on_note_changed();
   // Moves to another room. Gives the withdrawals from this one, which are to be sent at once.
-  std::vector<Errand> move_to(const CallId& call, const SigningKey& key);
+  std::vector<Outgoing> move_to(const CallId& call, const SigningKey& key);
   // The next requests carry it again.
-  void on_veil_changed();
+  void on_identity_changed();
 
   // The next request that is due, taken as sent.
-  std::optional<Errand> poll();
+  std::optional<Outgoing> poll();
   Time deadline() const { return deadline_; }
   // A last request, complete with its note, for each server that may still list this peer. It
-  // empties this peer's place, or leaves `last_word` in it for as long as a seeker is kept.
-  std::vector<Errand> withdrawals(ByteView last_word);
+  // empties this peer's place, or leaves `final_position` in it for as long as a seeker is kept.
+  std::vector<Outgoing> withdrawals(ByteView final_position);
   // Those of recent moves, oldest first, until that server has given a place in the new room.
-  std::span<const Errand> moves_told(size_t server) const { return servers_[server].moves; }
+  std::span<const Outgoing> moves_told(size_t server) const { return servers_[server].moves; }
 
   // The server that was given this token, as its position in PeerConfig::rendezvous.
   std::optional<size_t> server_of(uint64_t token) const;
@@ -61,16 +61,17 @@ class RendezvousClient {
     std::optional<Signature> signature;  // for that cookie
     uint32_t asked = 0;                  // serial of the last request
     uint32_t answered = 0;
-    uint32_t veil_sent_after = 0;  // an answer to an earlier request does not show that it holds it
-    uint32_t retries = 0;          // requests since the last that settled anything
+    uint32_t identity_sent_after =
+        0;                 // an answer to an earlier request does not show that it holds it
+    uint32_t retries = 0;  // requests since the last that settled anything
     Time due = kLongAgo;
     Time quick_due = kNever;  // if this peer is its quick anchor by then, or wants its address
     Time asked_at = kLongAgo;
     Time passing_until = kLongAgo;  // it has been shown members, and may soon need no place
     Time listed_until = kLongAgo;
     Duration repeat_after{};  // the next request, if that is to be sooner than usual
-    std::vector<Errand> moves;
-    bool holds_veil = false;
+    std::vector<Outgoing> moves;
+    bool holds_identity = false;
     bool full = false;
 
     bool silent() const;
@@ -80,7 +81,7 @@ class RendezvousClient {
   };
 
   void make_tokens();
-  std::optional<Errand> withdrawal(size_t position, ByteView last_word);
+  std::optional<Outgoing> withdrawal(size_t position, ByteView final_position);
   void plan();
   void await_refresh(Server& server);
   Duration retry_wait(const Server& server);

@@ -30,7 +30,7 @@ constexpr bool is_note(ByteView note) {
 }
 
 // What a peer tells one that holds another invite to the same call. Sealed, like a note.
-inline constexpr size_t kMaxWordBytes = 768;
+inline constexpr size_t kMaxLetterBytes = 768;
 
 // The room that a member is moving to, and its token there.
 struct Destination {
@@ -50,14 +50,14 @@ struct Warrant {
   PublicKey key{};
   // Only a renewal of a place does without these two.
   std::optional<Signature> signature;  // of signed_part()
-  ByteView veil;                       // all that other rooms are shown
+  ByteView sealed_identity;            // all that other rooms are shown
   Wish wish = Wish::kPlace;
   std::optional<Destination> destination;  // of a withdrawal
 
   static void fields(auto& self, auto& codec) {
-    codec(self.key, self.signature, self.veil, self.wish);
+    codec(self.key, self.signature, self.sealed_identity, self.wish);
     if (self.wish == Wish::kWithdrawal) codec(self.destination);
-    codec.require(self.veil.empty() || is_note(self.veil));
+    codec.require(self.sealed_identity.empty() || is_note(self.sealed_identity));
   }
 };
 
@@ -96,7 +96,7 @@ uint64_t handle_of(const CipherSuite& suite, uint64_t token);
 
 struct Entry {
   Address address;  // as the server saw it; unknown if it is in another room
-  ByteView note;    // and then its veil
+  ByteView note;    // and then its sealed identity
   Origin origin;    // only then
 
   static void fields(auto& self, auto& codec) {
@@ -132,32 +132,32 @@ struct Introduction {
   }
 };
 
-// Asks the server to pass a word on.
+// Asks the server to pass a sealed body on.
 struct Letter {
   uint64_t token = 0;
   uint64_t cookie = 0;
   Ticket to{};
   bool shows_address = false;
-  ByteView word;
+  ByteView body;
 
   static void fields(auto& self, auto& codec) {
     codec.fixed(self.token, self.cookie, self.to);
-    codec(self.shows_address, self.word);
-    codec.require(self.word.size() <= kMaxWordBytes);
+    codec(self.shows_address, self.body);
+    codec.require(self.body.size() <= kMaxLetterBytes);
   }
 };
 
-// A letter's word, or the veil of someone who is calling in another room.
+// A letter's body, or the sealed identity of someone who is calling in another room.
 struct Delivery {
   uint64_t token = 0;
   uint64_t cookie = 0;  // for an answer
   Address address;      // if the sender shows it
   Origin origin;
-  ByteView word;
+  ByteView body;
 
   static void fields(auto& self, auto& codec) {
     codec.fixed(self.token, self.cookie);
-    codec(self.address, self.origin, self.word);
+    codec(self.address, self.origin, self.body);
   }
 };
 

@@ -54,7 +54,7 @@ struct Slot {
   Address address;
   bool anchor = false;
   Bytes note;
-  Bytes veil;  // empty in the room of earlier releases
+  Bytes sealed_identity;  // empty in the room of earlier releases
   // With one, its room neither lists it nor tells it of anyone. Other rooms may, since anyone can
   // have that by opening a room of its own.
   std::unique_ptr<Claim> claim;
@@ -152,7 +152,7 @@ bool would_evict(const Room& room, Time now, const Address& from, const Request&
 }
 
 std::optional<Claim> claim_of(const Request& request) {
-  if (!request.warrant || !request.warrant->signature || request.warrant->veil.empty())
+  if (!request.warrant || !request.warrant->signature || request.warrant->sealed_identity.empty())
     return std::nullopt;
   return Claim{request.cookie, *request.warrant->signature};
 }
@@ -254,7 +254,8 @@ class RendezvousServer::Desk {
     if (room != nullptr)
       list(*room, now, request, (calls || overdue) && (is_member || !room->key), reply);
     const auto call = calls_.find(request.call);
-    if (call != calls_.end()) list_veiled(call->second, now, request, calls && reply.proven, reply);
+    if (call != calls_.end())
+      list_other_rooms(call->second, now, request, calls && reply.proven, reply);
     // An empty list shows a visitor nothing while the call itself would be refused.
     reply.full = (room == nullptr || is_visit(request)) && is_full_for(request);
     send(from, reply, reply.proven ? kMaxBytes : std::min(request_bytes, kMaxBytes));
@@ -351,9 +352,9 @@ class RendezvousServer::Desk {
     }
   }
 
-  // An earlier release knows no tickets, and reads only a veil's version. It is shown its own
-  // address in place of the other's.
-  void list_veiled(Call& call, Time now, const Request& request, bool calls, Reply& reply) {
+  // An earlier release knows no tickets, and reads only a sealed identity's version. It is shown
+  // its own address in place of the other's.
+  void list_other_rooms(Call& call, Time now, const Request& request, bool calls, Reply& reply) {
     const Address& from = reply.seen_at;
     std::vector<const Slot*> others = outsiders(call, now, from, request);
     // Nobody is told of one who only looks, so it must be shown everyone sooner or later.
@@ -361,20 +362,24 @@ class RendezvousServer::Desk {
     others.resize(std::min(others.size(), kOutsidersInSight));
     for (const Slot* slot : others) {
       if (reply.count == kEntriesPerCall) break;
-      const ByteView veil = slot->veil.empty() ? slot->note : slot->veil;
+      const ByteView sealed_identity =
+          slot->sealed_identity.empty() ? slot->note : slot->sealed_identity;
       reply.entries[reply.count++] =
-          request.warrant ? Entry{{}, veil, origin(now, request.call, slot->token, slot->address)}
-                          : Entry{from, veil};
+          request.warrant
+              ? Entry{{}, sealed_identity, origin(now, request.call, slot->token, slot->address)}
+              : Entry{from, sealed_identity};
     }
     if (!calls || others.empty() || !take_turn(call.crossings, now)) return;
-    const ByteView veil = request.warrant ? request.warrant->veil : request.note;
-    if (veil.empty()) return;
+    const ByteView sealed_identity =
+        request.warrant ? request.warrant->sealed_identity : request.note;
+    if (sealed_identity.empty()) return;
     const Origin caller = origin(now, request.call, request.token, from);
     for (const Slot* slot : others) {
-      if (slot->veil.empty()) {
-        send(slot->address, Introduction{slot->token, {slot->address, veil}}, kMaxBytes);
+      if (slot->sealed_identity.empty()) {
+        send(slot->address, Introduction{slot->token, {slot->address, sealed_identity}}, kMaxBytes);
       } else {
-        send(slot->address, Delivery{slot->token, cookie(now, slot->address), {}, caller, veil},
+        send(slot->address,
+             Delivery{slot->token, cookie(now, slot->address), {}, caller, sealed_identity},
              kMaxBytes);
       }
     }
@@ -408,7 +413,7 @@ class RendezvousServer::Desk {
       return;
     send(to.address,
          Delivery{to.token, cookie(now, to.address), letter.shows_address ? from : Address{},
-                  origin(now, to.call, letter.token, from), letter.word},
+                  origin(now, to.call, letter.token, from), letter.body},
          kMaxBytes);
   }
 
@@ -450,8 +455,9 @@ class RendezvousServer::Desk {
     slot.address = from;
     slot.anchor = request.anchor;
     slot.note.assign(request.note.begin(), request.note.end());
-    if (request.warrant && !request.warrant->veil.empty())
-      slot.veil.assign(request.warrant->veil.begin(), request.warrant->veil.end());
+    if (request.warrant && !request.warrant->sealed_identity.empty())
+      slot.sealed_identity.assign(request.warrant->sealed_identity.begin(),
+                                  request.warrant->sealed_identity.end());
   }
 
   // A call's last room stays, so that a full server keeps its place between two meetings.

@@ -3,7 +3,7 @@
 #include <deque>
 #include <map>
 
-#include "core/link/word.h"
+#include "core/discovery/letter_body.h"
 #include "runtime/net/udp_socket.h"
 #include "runtime/os/entropy.h"
 
@@ -44,17 +44,18 @@ class Caller {
     Writer note(storage);
     identity_.write_note(note, true);
     const Contact& self = identity_.contact();
-    const Bytes veil = link::seal_word(real_suite(), identity_, identity_.invite(), token_,
-                                       {.key = self.key, .boot = self.boot, .lacks_log = true});
+    const Bytes sealed_identity =
+        discovery::seal_letter(real_suite(), identity_, identity_.invite(), token_,
+                               {.key = self.key, .boot = self.boot, .lacks_log = true});
     rendezvous::Request request{.call = identity_.call(),
                                 .token = token_,
                                 .serial = serial,
                                 .cookie = cookie.value_or(0),
                                 .seeking = cookie.has_value(),
                                 .note = note.written(),
-                                .warrant = rendezvous::Warrant{.veil = veil}};
+                                .warrant = rendezvous::Warrant{.sealed_identity = sealed_identity}};
     if (cookie) {
-      request.warrant = {room_.key, real_suite().sign(room_, signed_part(request)), veil,
+      request.warrant = {room_.key, real_suite().sign(room_, signed_part(request)), sealed_identity,
                          rendezvous::Warrant::Wish::kVisit};
     }
     Bytes bytes(rendezvous::kMaxBytes);
@@ -78,7 +79,7 @@ class Caller {
   // Whatever a member says to this caller, or another run of its own, shows that the call goes on.
   bool is_called_by(ByteView datagram) const {
     if (const auto delivery = rendezvous::read_delivery(datagram)) {
-      return delivery->token == token_ && is_another(delivery->origin, delivery->word);
+      return delivery->token == token_ && is_another(delivery->origin, delivery->body);
     }
     // A server of an earlier release passes on no letters.
     const auto introduction = rendezvous::read_introduction(datagram);
@@ -86,11 +87,13 @@ class Caller {
   }
 
  private:
-  // The veil of its own crashed run stays listed for a while.
+  // The sealed identity of its own crashed run stays listed for a while.
   bool is_another(const rendezvous::Origin& origin, ByteView sealed) const {
-    const auto word = link::open_word(real_suite(), identity_.invite(), origin.handle, sealed);
-    if (!word || word->kind == link::Word::Kind::kGone) return false;
-    return !is_own(word->version, word->key) || word->kind != link::Word::Kind::kVeil;
+    const auto letter =
+        discovery::open_letter(real_suite(), identity_.invite(), origin.handle, sealed);
+    if (!letter || letter->kind == discovery::LetterBody::Kind::kGone) return false;
+    return !is_own(letter->version, letter->key) ||
+           letter->kind != discovery::LetterBody::Kind::kIdentity;
   }
 
   // A run of another version could not say that it is alive, so it counts as anyone else.

@@ -1,0 +1,424 @@
+#include "core/discovery/finder.h"
+
+#include <utility>
+
+#include "core/link/address_scope.h"
+
+namespace lanternhall::discovery {
+namespace {
+
+static_assert(link::Identity::kMaxNoteBytes <= rendezvous::kMaxNoteBytes);
+
+constexpr Duration kFindingHoldsFor = 10s;
+// One that is listed under another secret writes again within this.
+constexpr Duration kUnlistedHoldsFor = 3s;
+constexpr Duration kListWantedFor = 1s;
+// An introduced member gets this long to open its NAT, counted from when this peer asked.
+constexpr Duration kHeadStart = 25ms;
+constexpr size_t kAnchorsAndUnderstudies = 2 * rendezvous::kAnchorsPerCall;
+// Its sender does not stay for an answer.
+constexpr int kCopiesOfAWithdrawal = 2;
+constexpr int kCopiesOfAFinalPosition = 6;
+
+// The host is the member that a newcomer needs, and the one whose death is noticed at once. Anyone
+// can reach a member without a NAT, and few can reach one behind a symmetric NAT.
+auto anchor_rank(const Contact& contact, MemberId host) {
+  const Nat nat = contact.profile.nat;
+  return std::tuple(nat == Nat::kSymmetric, contact.id != host, nat != Nat::kOpen, contact.id);
+}
+
+bool has_family(const link::Details& details, bool ipv4) {
+  const auto fits = [ipv4](const Address& address) {
+    return link::is_public(address) && is_ipv4(address) == ipv4;
+  };
+  return fits(details.outside) || std::ranges::any_of(details.locals, fits);
+}
+
+}  // namespace
+
+rendezvous::Entry as_seen_from_here(rendezvous::Entry entry, const Address& server) {
+  if (link::is_own_machines(entry.address) && !link::is_own_machines(server))
+    entry.address.ip = server.ip;
+  return entry;
+}
+
+Finder::Finder(Context& context, link::Identity& identity, link::Directory& directory,
+               link::Sender& sender, link::Paths& paths, Letters& letters, LinkListener& listener)
+    : context_(context),
+      identity_(identity),
+      directory_(directory),
+      sender_(sender),
+      paths_(paths),
+      listener_(listener),
+      duplicates_(context, identity, listener),
+      letters_(letters),
+      code_(context.config.invite_code),
+      client_(context, identity.call(), identity.invite().listing_key(code_)),
+      role_{.anchor = context.config.creates_call, .seeking = true},
+      seen_at_(context.config.rendezvous.size()),
+      listed_(seen_at_.size()),
+      shows_nobody_(seen_at_.size()) {
+  client_.set_role(role_);
+}
+
+void Finder::on_timer() {
+  if (std::exchange(held_log_, context_.holds_log) != context_.holds_log)
+    client_.on_identity_changed();
+  while (std::optional<RendezvousClient::Outgoing> outgoing = client_.poll()) {
+    std::array<uint8_t, link::Identity::kMaxNoteBytes> storage;
+    Writer note(storage);
+    identity_.write_note(note, !context_.holds_log, duplicates_.postscript(),
+                         listener_.log_in_waiting());
+    const Bytes sealed_identity =
+        outgoing->needs_identity
+            ? letters_.sealed_identity(identity_.invite(), outgoing->request.token)
+            : Bytes{};
+    outgoing->request.note = note.written();
+    if (auto& warrant = outgoing->request.warrant) warrant->sealed_identity = sealed_identity;
+    send(*outgoing);
+    if (listener_.heeds_final_positions()) duplicate_room_.look(*outgoing);
+    // A copy from before a new invite cannot see this anchor listed, should it fall silent.
+    if (role_.anchor && !listener_.other_secrets().retired.empty())
+      duplicate_room_.leave_position(*outgoing, Leaving::kNotYet);
+  }
+}
+
+// A word in its own place reaches most duplicate runs even on a full server.
+void Finder::on_left() {
+  const Bytes final_position = duplicates_.final_position(Leaving::kInItsPlace);
+  const int copies = final_position.empty() ? kCopiesOfAWithdrawal : kCopiesOfAFinalPosition;
+  for (RendezvousClient::Outgoing& outgoing : client_.withdrawals(final_position)) {
+    const Bytes sealed_identity =
+        final_position.empty() ? Bytes{}
+                               : letters_.final_identity(outgoing.request.token, final_position);
+    if (auto& warrant = outgoing.request.warrant) warrant->sealed_identity = sealed_identity;
+    for (int copy = 0; copy < copies; ++copy) send(outgoing);
+    duplicate_room_.leave_position(outgoing, Leaving::kInOwnRoom, kCopiesOfAFinalPosition);
+  }
+}
+
+void Finder::move_room() {
+  send_withdrawals(client_.move_to(identity_.call(), identity_.invite().listing_key(code_)));
+}
+
+void Finder::send_withdrawals(std::span<const RendezvousClient::Outgoing> batch) {
+  for (const RendezvousClient::Outgoing& outgoing : batch) {
+    for (int copy = 0; copy < kCopiesOfAWithdrawal; ++copy) send(outgoing);
+  }
+}
+
+void Finder::send(const RendezvousClient::Outgoing& outgoing) {
+  std::array<uint8_t, rendezvous::kMaxBytes> buffer;
+  Writer out(buffer);
+  write(out, outgoing.request);
+  sender_.send_raw(outgoing.server, out.written(), Priority::kControl);
+}
+
+bool Finder::is_better_anchor(const Contact& contact) const {
+  return contact.path != Path::kNone &&
+         anchor_rank(contact, host_) < anchor_rank(identity_.contact(), host_);
+}
+
+// A newcomer may share the best anchors' public address, behind a NAT that does not hairpin, so the
+// best member elsewhere then comes second. It may also have only one address family. So if they all
+// lack one, the best member that has it takes the last place.
+size_t Finder::anchor_place() const {
+  using Candidate =
+      std::pair<decltype(anchor_rank(identity_.contact(), host_)), const link::Details*>;
+  const link::Details* const own = &identity_.details();
+  std::vector<Candidate> line{{anchor_rank(identity_.contact(), host_), own}};
+  for (const Contact& contact : directory_.contacts()) {
+    const link::Link* link = contact.path != Path::kNone ? directory_.current(contact.id) : nullptr;
+    if (link != nullptr) line.emplace_back(anchor_rank(contact, host_), &link->card.details);
+  }
+  std::ranges::sort(line, {}, &Candidate::first);
+  const auto elsewhere = std::find_if(line.begin() + 1, line.end(), [&](const Candidate& one) {
+    return !shares_address(*one.second, *line.front().second);
+  });
+  if (elsewhere != line.end() &&
+      std::cmp_greater_equal(elsewhere - line.begin(), rendezvous::kAnchorsPerCall))
+    std::rotate(line.begin() + 1, elsewhere, elsewhere + 1);
+  for (const bool ipv4 : {true, false}) {
+    const auto best = std::ranges::find_if(
+        line, [&](const Candidate& one) { return has_family(*one.second, ipv4); });
+    if (best == line.end() || std::cmp_less(best - line.begin(), rendezvous::kAnchorsPerCall))
+      continue;
+    std::rotate(line.begin() + rendezvous::kAnchorsPerCall - 1, best, best + 1);
+  }
+  return std::ranges::find(line, own, &Candidate::second) - line.begin();
+}
+
+// Members behind symmetric NATs depend on an anchor without one, and a quiet link would take a
+// keepalive to show that it has died.
+void Finder::check_on_open_anchors() {
+  if (identity_.details().profile.nat != Nat::kOpen || role_.rank >= kAnchorsAndUnderstudies)
+    return;
+  for (const Contact& contact : directory_.contacts()) {
+    if (contact.profile.nat != Nat::kOpen || !is_better_anchor(contact)) continue;
+    if (link::Link* link = directory_.current(contact.id)) paths_.check_on(*link);
+  }
+}
+
+// A kicked person holds the code that was before.
+void Finder::follow_code() {
+  if (code_ == context_.config.invite_code) return;
+  code_ = context_.config.invite_code;
+  move_room();
+}
+
+void Finder::review_role(bool alone, bool settled) {
+  follow_code();
+  role_.seeking = alone || context_.now - list_wanted_at_ < kListWantedFor;
+  // Members behind symmetric NATs can find nobody else, so this one does not wait to be sure.
+  const bool only_door =
+      identity_.details().profile.nat == Nat::kOpen && !directory_.knows_open_member();
+  if (!alone && (settled || only_door)) {
+    role_.rank = anchor_place();
+    role_.anchor = role_.rank < rendezvous::kAnchorsPerCall;
+    check_on_open_anchors();
+  }
+  // Parts of a call that have lost each other's addresses have a root each, and meet through those.
+  role_.anchor |= !alone && context_.place.is_root;
+  // A lone host acknowledges events through an outage, and a copy waits only while it is listed.
+  role_.anchor |= host_ == identity_.contact().id;
+  client_.set_role(role_);
+}
+
+void Finder::on_server_moved(size_t server) {
+  seen_at_[server] = {};
+  client_.hurry();
+}
+
+std::optional<link::OwnAddresses::Sighting> Finder::on_reply(ByteView datagram) {
+  const std::optional<rendezvous::Reply> reply = rendezvous::read_reply(datagram);
+  if (reply && duplicate_room_.on_reply(*reply)) return std::nullopt;
+  const std::optional<size_t> server = reply ? client_.server_of(reply->token) : std::nullopt;
+  if (!reply || !server) {
+    ++(reply ? context_.counters.foreign_dropped : context_.counters.malformed_dropped);
+    return std::nullopt;
+  }
+  if (!client_.on_reply(*server, *reply)) {
+    ++context_.counters.replayed_dropped;
+    return std::nullopt;
+  }
+  // It may have missed that this room is to have the place of the last.
+  if (reply->full) send_withdrawals(client_.moves_told(*server));
+  const Duration round_trip = context_.now - client_.asked_at(*server);
+  // They are told of this peer by its first request with a cookie, which may only now be leaving.
+  std::optional<Duration> opened_in;
+  if (role_.seeking) {
+    opened_in =
+        reply->proven ? std::max(kHeadStart - round_trip, {}) : std::max(kHeadStart, round_trip);
+  }
+  const Address at = context_.config.rendezvous[*server];
+  const Address own = as_seen_from_here({reply->seen_at}, at).address;
+  listed_[*server].clear();
+  shows_nobody_[*server] = reply->count == 0;
+  for (const auto& entry : std::span(reply->entries).first(reply->count)) {
+    if (duplicates_.read_final_position(entry.note)) continue;
+    // Then this server is asked in that family too, and only there does a crashed run's address
+    // tell it from a duplicate run.
+    const bool other_family = is_known(entry.address) && is_ipv4(entry.address) != is_ipv4(at);
+    if (other_family && client_.is_spare(*server)) continue;
+    const Address address = as_seen_from_here(entry, at).address;
+    const MemberId member =
+        is_known(address)
+            ? meet(identity_.read_note(entry.note), {address, false, opened_in, own})
+            : hear(*server, {reply->token, reply->cookie, {}, entry.origin, entry.note});
+    if (member != kNobody) listed_[*server].push_back(member);
+  }
+  return link::OwnAddresses::Sighting{at, reply->seen_at,
+                                      std::exchange(seen_at_[*server], reply->seen_at)};
+}
+
+void Finder::on_introduction(ByteView datagram) {
+  const auto introduction = rendezvous::read_introduction(datagram);
+  if (!introduction) {
+    ++context_.counters.malformed_dropped;
+  } else if (!client_.server_of(introduction->token)) {
+    ++context_.counters.foreign_dropped;
+  } else {
+    meet(identity_.read_note(introduction->entry.note), {introduction->entry.address, true});
+  }
+}
+
+void Finder::on_delivery(const rendezvous::Delivery& delivery) {
+  if (const std::optional<size_t> server = client_.server_of(delivery.token)) {
+    const MemberId writer = hear(*server, delivery);
+    std::erase_if(written_at_,
+                  [&](const auto& one) { return context_.now - one.second > kFindingHoldsFor; });
+    if (writer != kNobody && writer != identity_.contact().id && written_at_.size() < kMaxMembers)
+      written_at_[writer] = context_.now;
+  } else {
+    ++context_.counters.foreign_dropped;
+  }
+}
+
+MemberId Finder::hear(size_t server, const rendezvous::Delivery& delivery) {
+  const Letters::Envelope envelope{identity_.invite(), context_.config.rendezvous[server],
+                                   delivery.token, delivery.cookie, delivery.origin};
+  const std::optional<LetterBody> letter = letters_.open(envelope, delivery.body);
+  if (!letter) return kNobody;
+  if (letter->version != kWireVersion) {
+    note_version(letter->version, letter->key, letter->lacks_log);
+    return kNobody;
+  }
+  if (letter->key == identity_.contact().key) return hear_duplicate(envelope, *letter);
+  if (letters_.on_letter(envelope, *letter) && letter->card && is_known(delivery.address)) {
+    Meeting meeting{as_seen_from_here({delivery.address}, envelope.server).address, true};
+    if (letter->kind == LetterBody::Kind::kAnswer) meeting.opened_in = 0ms;
+    meet(link::Identity::Note{.card = *letter->card}, meeting);
+  }
+  const MemberId member = context_.config.suite->member_id(letter->key);
+  if (letter->lacks_log || directory_.ban_of(member) != nullptr) return kNobody;
+  found_other_code_at_ = context_.now;
+  return listener_.holds_all_of(letter->log_in_waiting) ? kNobody : member;
+}
+
+// Duplicate runs in different rooms do not see each other's notes, so their postscripts go by
+// letter.
+MemberId Finder::hear_duplicate(const Letters::Envelope& envelope, const LetterBody& letter) {
+  if (letter.kind == LetterBody::Kind::kGone) duplicates_.read_final_position(letter.postscript);
+  if (letter.kind == LetterBody::Kind::kGone || letter.boot == identity_.contact().boot)
+    return kNobody;
+  found_own_identity_at_ = context_.now;
+  link::Identity::Note note{.lacks_log = letter.lacks_log, .postscript = letter.postscript};
+  note.card.credentials.boot = letter.boot;
+  if (letter.kind != LetterBody::Kind::kIdentity) duplicates_.on_calling(note);
+  letters_.answer_duplicate(envelope, letter, duplicates_.postscript());
+  return duplicates_.on_listed(note, {}, envelope.server) ? identity_.contact().id : kNobody;
+}
+
+void Finder::note_version(uint8_t version, const PublicKey& key, bool lacks_log) {
+  if (letters_.is_kicked(key)) return;
+  if (!lacks_log) found_other_versions_log_at_ = context_.now;
+  const bool news = context_.now - found_other_version_at_ > kFindingHoldsFor;
+  found_other_version_at_ = context_.now;
+  found_older_ = version < kWireVersion;
+  if (!news) return;
+  context_.driver.warn(
+      found_older_
+          ? "someone with this invite runs an older version of Lanternhall, and must upgrade to "
+            "take part"
+          : "someone with this invite runs a newer version of Lanternhall: upgrade to meet them");
+}
+
+MemberId Finder::meet(const std::optional<link::Identity::Note>& note, const Meeting& meeting) {
+  const auto& [address, it_is_looking, opened_in, own] = meeting;
+  if (!note) return kNobody;
+  if (note->version != kWireVersion) {
+    note_version(note->version, note->card.credentials.key, note->lacks_log);
+    return kNobody;
+  }
+  const link::Card& card = note->card;
+  const Contact& self = identity_.contact();
+  if (card.credentials.key == self.key && card.credentials.boot != self.boot) {
+    found_own_identity_at_ = context_.now;
+    if (!it_is_looking) return duplicates_.on_listed(*note, address, own) ? self.id : kNobody;
+    if (duplicates_.on_calling(*note)) client_.on_note_changed();
+  }
+  link::Link* link = directory_.enter(card);
+  if (link == nullptr) return kNobody;
+  if (link->stage == link::Stage::kBanned) {
+    // This also opens the NAT, so that it is told again if the notice comes too early.
+    sender_.tell_banned(*link, {address});
+    return kNobody;
+  }
+  // A run that crashed stays listed for a while.
+  if (link->stage == link::Stage::kDisplaced && !it_is_looking && !role_.seeking) return kNobody;
+  found_member_at_ = link->hunt.listed_at = context_.now;
+  found_symmetric_ = card.details.profile.nat == Nat::kSymmetric;
+  found_neighbour_ = address.ip == identity_.details().outside.ip;
+  directory_.update(*link, card.details);
+  const bool may_have_moved = context_.place.is_root && address != link->route.address;
+  if (!directory_.in_touch(*link) || it_is_looking || role_.seeking || may_have_moved) {
+    link->hint = address;
+    if (opened_in) link->puncher.on_introduced();
+    const bool behind_nat = card.details.profile.nat != Nat::kOpen;
+    paths_.search(*link, opened_in && behind_nat ? *opened_in : 0ms);
+  }
+  return note->lacks_log || listener_.holds_all_of(note->log_in_waiting) ? kNobody : link->id;
+}
+
+std::optional<std::vector<MemberId>> Finder::listed_members() {
+  list_wanted_at_ = context_.now;
+  role_.seeking = true;
+  client_.set_role(role_);
+  if (!client_.any_server_answers()) return std::nullopt;
+  std::vector<MemberId> members;
+  for (size_t server = 0; server < listed_.size(); ++server) {
+    if (!client_.answers(server)) continue;
+    members.insert(members.end(), listed_[server].begin(), listed_[server].end());
+  }
+  for (const auto& [writer, at] : written_at_) {
+    if (context_.now - at <= kFindingHoldsFor) members.push_back(writer);
+  }
+  if (duplicates_.awaits_a_caller()) members.push_back(identity_.contact().id);
+  if (context_.now - found_other_versions_log_at_ <= kFindingHoldsFor) members.push_back(kNobody);
+  return members;
+}
+
+// Members take themselves off the lists when they leave, or replace the invite.
+bool Finder::knows_of_member() const {
+  bool all_empty = true;
+  for (size_t server = 0; server < shows_nobody_.size(); ++server)
+    all_empty &= shows_nobody_[server] || !client_.answers(server);
+  return context_.now - found_member_at_ <= (all_empty ? kUnlistedHoldsFor : kFindingHoldsFor);
+}
+
+std::string_view Finder::why_alone(bool had_company) const {
+  if (!client_.any_server_answers()) {
+    if (client_.any_server_is_full()) {
+      return "the rendezvous is full, so the call cannot be found until it has room: its operator "
+             "can raise --max-calls";
+    }
+    return "neither a member nor the rendezvous answers: the network is down or blocks UDP, or "
+           "the rendezvous is not running";
+  }
+  if (context_.now - found_other_version_at_ <= kFindingHoldsFor) {
+    return found_older_ ? "the call's members run an older version of Lanternhall: they must "
+                          "upgrade before this peer can join"
+                        : "the call's members run a newer version of Lanternhall: upgrade to join";
+  }
+  if (!knows_of_member()) {
+    if (!had_company && context_.now - found_own_identity_at_ <= kFindingHoldsFor) {
+      return "another process with this identity is alone in the call, or has just crashed: go on "
+             "there, or this one takes its place once someone else joins";
+    }
+    if (!had_company && context_.now - found_other_code_at_ <= kFindingHoldsFor) {
+      return "someone was kicked between this invite and the one that the call's members hold: "
+             "wait until the call has a host, or ask for its newest invite";
+    }
+    return had_company
+               ? "everyone else is gone, and the rendezvous knows no other member: stay, and the "
+                 "call goes on when they come back, or leave and start a new one"
+               : "the rendezvous knows no other member: the call has ended, or its invite was "
+                 "replaced";
+  }
+  if (had_company) {
+    return "nobody else answers, so their programs or networks have probably stopped: stay, and "
+           "the "
+           "call goes on when they come back";
+  }
+  if (found_neighbour_ && identity_.details().profile.nat != Nat::kOpen) {
+    return "no path to a member with the same public address: it has just gone, or the NAT that "
+           "the two share does not hairpin, and the call needs a member on another network";
+  }
+  if (std::ranges::any_of(directory_.links(),
+                          [](const auto& link) { return link->puncher.taking_turns(); })) {
+    return "a member's router refuses this peer: it has just gone, or the router has taken the "
+           "port, which it gives up in about 30 s";
+  }
+  if (identity_.details().profile.nat == Nat::kSymmetric) {
+    return "no path to any member: this peer is behind a symmetric NAT, so the call needs a "
+           "member who is not, such as one on a home network";
+  }
+  if (found_symmetric_) {
+    return "no path to a member behind a symmetric NAT: its ports could not be found, and this "
+           "peer keeps trying";
+  }
+  return "no path to any member: they have gone, the invite was just replaced, or a firewall or "
+         "symmetric NAT is in the way";
+}
+
+}  // namespace lanternhall::discovery

@@ -1,0 +1,101 @@
+#pragma once
+
+#include "core/discovery/duplicates/duplicate_room.h"
+#include "core/discovery/letters.h"
+#include "core/link/paths.h"
+#include "core/link/udp/own_addresses.h"
+#include "core/rendezvous/client.h"
+
+namespace lanternhall::discovery {
+
+// The rendezvous sees a member on its own machine at an address that is of no use elsewhere.
+rendezvous::Entry as_seen_from_here(rendezvous::Entry entry, const Address& server);
+
+// A peer's dealings with the rendezvous: finding the call while it hears no member, and keeping
+// the call findable if it is one of the anchors.
+class Finder {
+ public:
+  Finder(Context& context, link::Identity& identity, link::Directory& directory,
+         link::Sender& sender, link::Paths& paths, Letters& letters, LinkListener& listener);
+
+  void on_timer();
+  Time deadline() const { return client_.deadline(); }
+
+  // `alone`: no member is heard. `settled`: long enough in the call to know who else is in it.
+  void review_role(bool alone, bool settled);
+  void set_host(MemberId host) { host_ = host; }
+  MemberId host() const { return host_; }
+  bool is_anchor() const { return role_.anchor; }
+  // It is one of the first two anchors, or hears nobody who could be.
+  bool speaks_for_the_call() const { return role_.seeking || (role_.anchor && role_.rank < 2); }
+  // What the servers hold of this peer is out of date.
+  void on_moved() { client_.hurry(); }
+  void on_server_moved(size_t server);
+  void on_secret_replaced() { move_room(); }
+  // Takes this peer off the servers' lists, so that nobody looks or waits for it.
+  void on_left();
+
+  std::optional<link::OwnAddresses::Sighting> on_reply(ByteView datagram);
+  void on_introduction(ByteView datagram);
+  void on_delivery(const rendezvous::Delivery& delivery);
+  // For a letter of this peer's own identity, under any invite. kNobody if no restart waits for it.
+  MemberId hear_duplicate(const Letters::Envelope& envelope, const LetterBody& letter);
+
+  // Nothing while no server answers. Asking has the servers called often for a while.
+  std::optional<std::vector<MemberId>> listed_members();
+  // `had_company`: it has reached members from its present address, so no NAT is to blame.
+  std::string_view why_alone(bool had_company) const;
+
+ private:
+  // How this peer came by a card.
+  struct Meeting {
+    Address address;
+    bool it_is_looking = false;
+    std::optional<Duration> opened_in;  // its NAT, if it is being told of this peer
+    Address own;                        // where the same server sees this peer
+  };
+
+  void send(const RendezvousClient::Outgoing& outgoing);
+  void send_withdrawals(std::span<const RendezvousClient::Outgoing> batch);
+  void move_room();
+  void follow_code();
+  bool is_better_anchor(const Contact& contact) const;
+  size_t anchor_place() const;
+  void check_on_open_anchors();
+  // kNobody if the entry is not of another run that may be in the call, and hold more of its log.
+  MemberId meet(const std::optional<link::Identity::Note>& note, const Meeting& meeting);
+  // The same, for one that holds another code.
+  MemberId hear(size_t server, const rendezvous::Delivery& delivery);
+  bool knows_of_member() const;
+  void note_version(uint8_t version, const PublicKey& key, bool lacks_log);
+
+  Context& context_;
+  link::Identity& identity_;
+  link::Directory& directory_;
+  link::Sender& sender_;
+  link::Paths& paths_;
+  LinkListener& listener_;
+  DuplicateRuns duplicates_;
+  DuplicateRoom duplicate_room_{context_, sender_, duplicates_};
+  Letters& letters_;
+  std::optional<Secret> code_;  // that it is listed under
+  RendezvousClient client_;
+  RendezvousClient::Role role_;
+  std::vector<Address> seen_at_;               // by each server
+  std::vector<std::vector<MemberId>> listed_;  // likewise
+  std::vector<bool> shows_nobody_;             // likewise
+  std::map<MemberId, Time> written_at_;        // by members who may be listed under another secret
+  Time list_wanted_at_ = kLongAgo;
+  MemberId host_ = kNobody;
+  Time found_member_at_ = kLongAgo;
+  Time found_own_identity_at_ = kLongAgo;
+  Time found_other_code_at_ = kLongAgo;
+  Time found_other_version_at_ = kLongAgo;
+  bool held_log_ = false;  // as its sealed identity says
+  Time found_other_versions_log_at_ = kLongAgo;
+  bool found_older_ = false;
+  bool found_symmetric_ = false;
+  bool found_neighbour_ = false;  // behind this peer's own public address
+};
+
+}  // namespace lanternhall::discovery

@@ -1,0 +1,130 @@
+#include "core/discovery/gossip.h"
+
+#include <utility>
+
+namespace lanternhall::discovery {
+namespace {
+
+constexpr int kTries = 8;
+constexpr Duration kRetryMargin = 40ms;
+constexpr Duration kCompareEvery = 500ms;
+constexpr Duration kSameSearchEvery = 250ms;
+constexpr Duration kSearchCost = 500ms;
+constexpr Duration kSearchBurst = 2s;
+constexpr int kDatagramsPerAnswer = 2;
+// At most about 400 kbit/s of cards.
+constexpr Duration kAnswerCost = 50ms;
+constexpr Duration kAnswerBurst = 200ms;
+// Whatever it costs, so that no newcomer depends on one member. The others then tell it the rest.
+constexpr size_t kFewestKnown = 3;
+constexpr size_t kMaxTags =
+    (kMessageBudget - sizeof(link::Kind) - sizeof(MemberId)) / sizeof(RunTag);
+
+}  // namespace
+
+void Gossip::catch_up(link::Link& link) {
+  tries_left_ = kTries;
+  ask(link);
+}
+
+void Gossip::look_for(MemberId member) {
+  const Time now = context_.now;
+  if (member == wanted_ && now - wanted_at_ < kSameSearchEvery) return;
+  if (!searches_.take(now, kSearchCost, kSearchBurst)) return;
+  wanted_ = member;
+  wanted_at_ = ask_due_ = now;
+  tries_left_ = std::max(tries_left_, 2);
+}
+
+void Gossip::compare_contacts(const link::Link& link, uint16_t theirs) {
+  if (theirs == directory_.contacts_digest()) return;
+  differing_ = link.id;
+  ask_due_ = std::min(ask_due_, std::max(context_.now, last_asked_ + kCompareEvery));
+}
+
+void Gossip::on_timer() {
+  ask_due_ = kNever;
+  if (link::Link* informant = pick_informant()) ask(*informant);
+}
+
+link::Link* Gossip::pick_informant() {
+  link::Link* chosen = directory_.current(std::exchange(differing_, kNobody));
+  if (chosen != nullptr && tries_left_ == 0) return chosen;
+  uint64_t seen = 0;
+  for (const auto& link : directory_.links()) {
+    if (!directory_.in_touch(*link) || !link->route.direct() || link->unanswered > 1) continue;
+    if (context_.random.below(++seen) == 0) chosen = link.get();
+  }
+  return chosen;
+}
+
+void Gossip::ask(link::Link& link) {
+  link::LinkMessage message(link::Kind::kAsk);
+  message.fixed(wanted_);
+  size_t count = 0;
+  for (const auto& known : directory_.links()) {
+    // A member that seems lost may have a newer card.
+    const bool content = known->stage == link::Stage::kStranger ||
+                         known->stage == link::Stage::kBanned ||
+                         known->stage == link::Stage::kDisplaced || directory_.in_touch(*known);
+    if (content && count++ < kMaxTags) message.fixed(tag_of(known->boot()));
+  }
+  sender_.send(link, link.route, message);
+  last_asked_ = context_.now;
+  tries_left_ = std::max(tries_left_ - 1, 0);
+  const Duration wait = scaled(directory_.contact(link).round_trip, 1.25) + kRetryMargin;
+  ask_due_ = tries_left_ > 0 ? context_.now + wait : kNever;
+}
+
+void Gossip::on_ask(link::Link& link, Reader& body) {
+  const auto wanted = body.fixed<MemberId>();
+  std::vector<RunTag> known;
+  while (body.remaining() > 0) known.push_back(body.fixed<RunTag>());
+  if (!body.ok() || listener_.trust_in(link.id) != Trust::kFull) return;
+  std::vector<const link::Link*> news;
+  for (const auto& other : directory_.links()) {
+    if (other.get() != &link && directory_.in_touch(*other) &&
+        std::ranges::count(known, tag_of(other->boot())) == 0 &&
+        listener_.trust_in(other->id) == Trust::kFull && invites_.may_pass_on(other->card, link)) {
+      news.push_back(other.get());
+    }
+  }
+  size_t affordable = news.size();
+  if (!news.empty() && !answers_.take(context_.now, kAnswerCost, kAnswerBurst)) {
+    if (known.size() >= kFewestKnown) return;
+    affordable = std::min(affordable, kFewestKnown - known.size());
+  }
+  // The members that this peer talks to are the host and the relays, which a newcomer needs first.
+  std::ranges::stable_sort(news, std::greater(), [&](const link::Link* other) {
+    return std::pair(other->id == wanted, other->last_used);
+  });
+  news.resize(affordable);
+  auto next = news.begin();
+  for (int sent = 0; sent < kDatagramsPerAnswer && (sent == 0 || next != news.end()); ++sent) {
+    link::LinkMessage message(link::Kind::kCards);
+    for (; next != news.end() && message.size() + link::kMaxCardBytes <= kMessageBudget; ++next) {
+      Encoder{message}((*next)->card);
+    }
+    sender_.send(link, link.route, message);
+  }
+}
+
+void Gossip::on_cards(const link::Link& link, Reader& body) {
+  bool learned = false;
+  while (body.remaining() > 0) {
+    const auto card = read_as<link::Card>(body);
+    link::Link* other = body.ok() ? directory_.enter_passed_on(card) : nullptr;
+    if (other == nullptr || directory_.in_touch(*other)) continue;
+    directory_.update(*other, card.details);
+    learned |= other->stage == link::Stage::kStranger && other->probe_due == kNever;
+    other->introducer = link.id;
+    if (other->id == wanted_) other->last_used = context_.now;
+    paths_.search(*other);
+  }
+  // Only an answer with no news shows that nothing was left out or lost.
+  tries_left_ = learned ? kTries : 0;
+  ask_due_ = differing_ != kNobody ? last_asked_ + kCompareEvery : kNever;
+  if (learned) ask_due_ = context_.now + kRetryMargin / 4;
+}
+
+}  // namespace lanternhall::discovery

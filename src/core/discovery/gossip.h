@@ -1,0 +1,53 @@
+#pragma once
+
+#include "core/discovery/other_invites.h"
+#include "core/link/paths.h"
+
+namespace lanternhall::discovery {
+
+// Learns the other members' cards from those already reached. It only pulls, so each card crosses
+// the network about once for each member that needs it.
+class Gossip {
+ public:
+  Gossip(Context& context, link::Directory& directory, link::Sender& sender, link::Paths& paths,
+         const OtherInvites& invites, const LinkListener& listener)
+      : context_(context),
+        directory_(directory),
+        sender_(sender),
+        paths_(paths),
+        invites_(invites),
+        listener_(listener) {}
+
+  void on_timer();
+  Time deadline() const { return ask_due_; }
+
+  // This peer was out of touch, and has now heard `link`.
+  void catch_up(link::Link& link);
+  // A part above has a message for a member that is not known here.
+  void look_for(MemberId member);
+  void compare_contacts(const link::Link& link, uint16_t theirs);
+
+  void on_ask(link::Link& link, Reader& body);
+  void on_cards(const link::Link& link, Reader& body);
+
+ private:
+  void ask(link::Link& link);
+  link::Link* pick_informant();
+
+  Context& context_;
+  link::Directory& directory_;
+  link::Sender& sender_;
+  link::Paths& paths_;
+  const OtherInvites& invites_;
+  const LinkListener& listener_;
+  Time ask_due_ = kNever;
+  Time last_asked_ = kLongAgo;
+  int tries_left_ = 0;
+  MemberId differing_ = kNobody;  // is in touch with other runs than this peer is
+  MemberId wanted_ = kNobody;
+  Time wanted_at_ = kLongAgo;
+  RateLimit searches_;
+  RateLimit answers_;
+};
+
+}  // namespace lanternhall::discovery

@@ -1,0 +1,46 @@
+#pragma once
+
+#include "core/link/identity.h"
+#include "core/rendezvous/protocol.h"
+
+namespace lanternhall::discovery {
+
+// What a peer says, through the rendezvous, to one that holds the same secret and another code. A
+// kicked person can read it, so only an offer or an answer tells where its sender is.
+struct LetterBody {
+  enum class Kind : uint8_t {
+    kIdentity,  // "I am here"
+    kOffer,     // "you have been a member, so this is my card"
+    kAnswer,    // "and this is mine"
+    kKicked,
+    kOldInvite,
+    kGone,  // the sealed identity of a run that has ended, with its final log position for its
+            // duplicate runs
+  };
+
+  Kind kind = Kind::kIdentity;
+  PublicKey key{};
+  BootId boot{};
+  uint64_t pass = 0;  // shows which code it holds to those who hold the same
+  bool lacks_log = false;
+  uint64_t to = 0;  // a handle, unless it is a sealed identity
+  std::optional<link::Card> card;
+  Bytes log_in_waiting;            // see LinkListener
+  Bytes postscript;                // between duplicate runs
+  uint8_t version = kWireVersion;  // of another, no more is known than of its note
+
+  static void fields(auto& self, auto& codec) {
+    codec.fixed(self.kind, self.key, self.boot, self.pass, self.to);
+    codec(self.lacks_log, self.card);
+    codec.require(!self.card || self.card->credentials.key == self.key);
+  }
+};
+
+// Signed together with the handle of `token`, so that nobody can show it as their own.
+Bytes seal_letter(const CipherSuite& suite, link::Identity& identity, const InviteKey& invite,
+                  uint64_t token, const LetterBody& letter);
+// Nothing unless the owner of its key sent it, under that handle.
+std::optional<LetterBody> open_letter(const CipherSuite& suite, const InviteKey& invite,
+                                      uint64_t handle, ByteView sealed);
+
+}  // namespace lanternhall::discovery

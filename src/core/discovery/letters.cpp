@@ -1,0 +1,115 @@
+#include "core/discovery/letters.h"
+
+namespace lanternhall::discovery {
+namespace {
+
+constexpr Duration kUpToDateFor = 5s;
+
+}  // namespace
+
+uint64_t Letters::pass_for(const PublicKey& key) const {
+  const SigningKey listing = identity_.invite().listing_key(context_.config.invite_code);
+  return context_.config.suite->short_hash(listing.key, key);
+}
+
+Bytes Letters::write(const InviteKey& invite, uint64_t token, LetterBody letter) {
+  letter.key = identity_.contact().key;
+  letter.boot = identity_.contact().boot;
+  letter.pass = pass_for(letter.key);
+  letter.lacks_log = !context_.holds_log;
+  if (letter.kind != LetterBody::Kind::kGone) letter.log_in_waiting = listener_.log_in_waiting();
+  return seal_letter(*context_.config.suite, identity_, invite, token, letter);
+}
+
+Bytes Letters::sealed_identity(const InviteKey& invite, uint64_t token) {
+  return write(invite, token, {});
+}
+
+Bytes Letters::final_identity(uint64_t token, Bytes final_position) {
+  return write(identity_.invite(), token,
+               {.kind = LetterBody::Kind::kGone, .postscript = std::move(final_position)});
+}
+
+void Letters::send(const Envelope& envelope, LetterBody::Kind kind, Bytes postscript) {
+  LetterBody letter{
+      .kind = kind, .to = envelope.origin.handle, .postscript = std::move(postscript)};
+  if (kind == LetterBody::Kind::kOffer || kind == LetterBody::Kind::kAnswer)
+    letter.card = identity_.card_under(envelope.invite);
+  const Bytes sealed = write(envelope.invite, envelope.token, letter);
+  std::array<uint8_t, rendezvous::kMaxBytes> buffer;
+  Writer out(buffer);
+  rendezvous::write(out, rendezvous::Letter{envelope.token, envelope.cookie, envelope.origin.ticket,
+                                            letter.card.has_value(), sealed});
+  sender_.send_raw(envelope.server, out.written(), Priority::kControl);
+}
+
+std::optional<LetterBody> Letters::open(const Envelope& envelope, ByteView sealed) const {
+  const CipherSuite& suite = *context_.config.suite;
+  std::optional<LetterBody> letter =
+      open_letter(suite, envelope.invite, envelope.origin.handle, sealed);
+  if (!letter || letter->kind == LetterBody::Kind::kIdentity) return letter;
+  const bool is_for_this_peer = letter->kind == LetterBody::Kind::kGone
+                                    ? letter->key == identity_.contact().key
+                                    : letter->to == rendezvous::handle_of(suite, envelope.token);
+  if (!is_for_this_peer) letter.reset();
+  return letter;
+}
+
+bool Letters::is_up_to_date() const {
+  return listener_.kicks_known_at() > context_.now - kUpToDateFor;
+}
+
+bool Letters::is_kicked(const PublicKey& key) const {
+  const MemberId member = context_.config.suite->member_id(key);
+  return directory_.ban_of(member) != nullptr ||
+         listener_.acquaintance(member) == Acquaintance::kKicked;
+}
+
+// As at the host's door: it has been a member, or holds the code, or the call has none.
+bool Letters::is_welcome(const LetterBody& letter) const {
+  const Acquaintance known = listener_.acquaintance(sender_of(letter));
+  return known == Acquaintance::kMember || letter.pass == pass_for(letter.key) ||
+         (known == Acquaintance::kStranger && !context_.config.invite_code && is_up_to_date());
+}
+
+void Letters::offer(const Envelope& envelope, const LetterBody& sealed_identity) {
+  if (!is_kicked(sealed_identity.key)) send(envelope, LetterBody::Kind::kOffer);
+}
+
+void Letters::answer_duplicate(const Envelope& envelope, const LetterBody& letter,
+                               Bytes postscript) {
+  if (letter.kind == LetterBody::Kind::kIdentity)
+    send(envelope, LetterBody::Kind::kOffer, std::move(postscript));
+  else if (letter.kind == LetterBody::Kind::kOffer)
+    send(envelope, LetterBody::Kind::kAnswer, std::move(postscript));
+}
+
+void Letters::on_identity(const Envelope& envelope, const LetterBody& sealed_identity) {
+  if (const link::Ban* ban = directory_.ban_of(sender_of(sealed_identity))) {
+    if (ban->ground == link::Ban::Ground::kLog) send(envelope, LetterBody::Kind::kKicked);
+  } else if (is_welcome(sealed_identity)) {
+    offer(envelope, sealed_identity);
+  } else if (listener_.acquaintance(sender_of(sealed_identity)) == Acquaintance::kStranger) {
+    // A refusal is final, and the code that it holds may be one that this peer has yet to learn.
+    if (calling_since_.size() >= kMaxMembers) calling_since_.clear();
+    const Time since = calling_since_.emplace(envelope.origin.handle, context_.now).first->second;
+    if (context_.config.invite_code && listener_.kicks_known_at() >= since)
+      send(envelope, LetterBody::Kind::kOldInvite);
+  }
+}
+
+bool Letters::on_letter(const Envelope& envelope, const LetterBody& letter) {
+  if (letter.kind == LetterBody::Kind::kIdentity) {
+    on_identity(envelope, letter);
+    return false;
+  }
+  // One that is behind must trust those who have joined since.
+  if (is_kicked(letter.key) || (is_up_to_date() && !is_welcome(letter))) return false;
+  if (letter.kind == LetterBody::Kind::kKicked) listener_.on_banned();
+  if (letter.kind == LetterBody::Kind::kOldInvite) listener_.on_old_invite();
+  if (letter.kind == LetterBody::Kind::kOffer && letter.card)
+    send(envelope, LetterBody::Kind::kAnswer);
+  return letter.card.has_value();
+}
+
+}  // namespace lanternhall::discovery

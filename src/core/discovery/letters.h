@@ -1,0 +1,62 @@
+#pragma once
+
+#include <map>
+
+#include "core/discovery/letter_body.h"
+#include "core/link/listener.h"
+#include "core/link/sender.h"
+
+namespace lanternhall::discovery {
+
+// Decides what a peer that holds another invite to the call is told. The rendezvous shows neither
+// the other's address, so a stranger can be refused without learning any.
+class Letters {
+ public:
+  // How a letter came, and so how to answer it.
+  struct Envelope {
+    const InviteKey& invite;
+    Address server;
+    uint64_t token = 0;
+    uint64_t cookie = 0;
+    rendezvous::Origin origin;
+  };
+
+  Letters(Context& context, link::Identity& identity, const link::Directory& directory,
+          link::Sender& sender, LinkListener& listener)
+      : context_(context),
+        identity_(identity),
+        directory_(directory),
+        sender_(sender),
+        listener_(listener) {}
+
+  Bytes sealed_identity(const InviteKey& invite, uint64_t token);
+  Bytes final_identity(uint64_t token, Bytes final_position);
+  // Nothing if it is forged, or meant for someone else.
+  std::optional<LetterBody> open(const Envelope& envelope, ByteView sealed) const;
+  // Under this peer's own invite. True if the letter has a card, and its sender is to be called.
+  bool on_letter(const Envelope& envelope, const LetterBody& letter);
+  // Shows this peer's address, unless the sender of that sealed identity has been kicked.
+  void offer(const Envelope& envelope, const LetterBody& sealed_identity);
+  void answer_duplicate(const Envelope& envelope, const LetterBody& letter, Bytes postscript);
+  bool is_kicked(const PublicKey& key) const;
+
+ private:
+  MemberId sender_of(const LetterBody& letter) const {
+    return context_.config.suite->member_id(letter.key);
+  }
+  uint64_t pass_for(const PublicKey& key) const;
+  Bytes write(const InviteKey& invite, uint64_t token, LetterBody letter);
+  void send(const Envelope& envelope, LetterBody::Kind kind, Bytes postscript = {});
+  bool is_up_to_date() const;
+  bool is_welcome(const LetterBody& letter) const;
+  void on_identity(const Envelope& envelope, const LetterBody& sealed_identity);
+
+  Context& context_;
+  link::Identity& identity_;
+  const link::Directory& directory_;
+  link::Sender& sender_;
+  LinkListener& listener_;
+  std::map<uint64_t, Time> calling_since_;  // strangers, by their handles
+};
+
+}  // namespace lanternhall::discovery

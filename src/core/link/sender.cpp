@@ -1,0 +1,219 @@
+#include "core/link/sender.h"
+
+#include "core/link/messages.h"
+#include "core/link/pieces.h"
+
+namespace lanternhall::link {
+namespace {
+
+constexpr size_t kForwardBytes =
+    sizeof(Kind) + sizeof(MemberId) + sizeof(Priority) + Sender::kSealBytes;
+constexpr size_t kHelloBytes = 3 + Identity::kMaxNoteBytes;
+// Nobody knows the second leg of a relayed route, so it gets the least of the worst case.
+constexpr size_t kRelayedBytes = flow::kIpv6AndUdpBytes + kForwardBytes;
+constexpr size_t kMostForwardedBytes = flow::kLeastMtu - kRelayedBytes;
+static_assert(kMaxMessageBytes / 2 + sizeof(Kind) + Piece::kMostHeaderBytes + Sender::kSealBytes <=
+              kMostForwardedBytes);
+
+// More uplink than this makes no better a relay, so the work is spread.
+constexpr uint32_t kAmpleUplinkKbps = 20'000;
+
+// Others' control and audio may join a queue this much shorter than this peer's own control may.
+constexpr Duration kOwnFirst = 280ms;
+
+constexpr Duration kBanNoticeCost = 50ms;
+constexpr Duration kBanNoticeBurst = 200ms;
+
+// What goes around a message's body on this route.
+size_t overhead_of(const Route& route, Sender::Wrapping wrapping) {
+  return (route.direct() ? ip_and_udp_bytes(route.address) : kRelayedBytes) + Sender::kSealBytes +
+         (wrapping == Sender::Wrapping::kHello ? kHelloBytes : 0);
+}
+
+}  // namespace
+
+void Sender::send_raw(const Address& to, ByteView datagram, Priority priority, uint8_t hops) {
+  uplink_.throttle.charge(context_.now, datagram.size() + ip_and_udp_bytes(to), priority);
+  emit(to, datagram, priority, hops);
+}
+
+void Sender::emit(const Address& to, ByteView datagram, Priority priority, uint8_t hops) {
+  ++context_.counters.datagrams_sent;
+  context_.counters.bytes_sent += datagram.size();
+  if (hops != Puncher::kAllTheWay) return context_.driver.send_near(to, datagram, hops);
+  context_.driver.send(to, datagram, cargo_of(priority));
+}
+
+bool Sender::passes_uplink(const Link& link) const {
+  return link.stage != Stage::kCurrent || !directory_.contact(link).housemate;
+}
+
+Time Sender::clear_at(const Link* link, Priority priority) const {
+  const Time now = context_.now;
+  const bool shared = link == nullptr || passes_uplink(*link);
+  const Time turn = priority == Priority::kControl ? kLongAgo : way_made_until_;
+  const Time uplink = shared ? std::max(uplink_.throttle.clear_at(now, priority), turn) : kLongAgo;
+  if (link == nullptr) return uplink;
+  const auto path = [&](const Link* to) {
+    return to != nullptr && to->bottleneck ? to->bottleneck->clear_at(now, priority) : kLongAgo;
+  };
+  const Link* relay = link->route.direct() ? nullptr : direct_link(link->route.relay);
+  return std::max({uplink, path(link), path(relay)});
+}
+
+Link* Sender::direct_link(MemberId member) const {
+  Link* link = directory_.current(member);
+  return link != nullptr && link->route.direct() ? link : nullptr;
+}
+
+bool Sender::send(Link& link, const Route& route, const Message& message, Wrapping wrapping,
+                  uint8_t hops) {
+  if (route.direct() ? !is_known(route.address) : direct_link(route.relay) == nullptr) return false;
+  // Senders of media and bulk wait for their turn, so for them this is only a last bound.
+  const Priority gate = is_control(message.priority()) ? message.priority() : Priority::kControl;
+  if (clear_at(&link, gate) > context_.now) return true;
+  const bool proven = route.direct() && route == link.route;
+  const size_t limit = proven ? link.size_limit.bytes() : flow::kLeastMtu;
+  const size_t size = message.size() + overhead_of(route, wrapping);
+  if (size <= limit) [[likely]] {
+    send_whole(link, route, message, {wrapping, hops, limit - size});
+  } else {
+    split(link, route, message, wrapping);
+  }
+  if (proven && (message.priority() == Priority::kVideo || size > limit)) probe_size(link);
+  return true;
+}
+
+uint16_t Sender::largest_whole_message(const Link& link) {
+  const size_t limit = link.route.direct() ? link.size_limit.bytes() : flow::kLeastMtu;
+  return static_cast<uint16_t>(limit - overhead_of(link.route, Wrapping::kPlain));
+}
+
+void Sender::split(Link& link, const Route& route, const Message& message, Wrapping wrapping) {
+  const ByteView whole = message.written();
+  const size_t half = (whole.size() + 1) / 2;
+  ++link.messages_split;
+  for (const bool second : {false, true}) {
+    LinkMessage piece(Kind::kPiece, message.priority());
+    Encoder{piece}(Piece{link.messages_split, message.channel(), second,
+                         second ? whole.subspan(half) : whole.first(half)});
+    send_whole(link, route, piece, {wrapping});
+  }
+}
+
+void Sender::probe_size(Link& link) {
+  const std::optional<size_t> size = link.size_limit.take_probe(context_.now);
+  if (!size) return;
+  LinkMessage probe(Kind::kReceiptAsk);
+  std::ranges::fill(probe.extend(*size - overhead_of(link.route, Wrapping::kPlain) - probe.size()),
+                    0);
+  send_whole(link, link.route, probe, {});
+}
+
+void Sender::send_whole(Link& link, const Route& route, const Message& message,
+                        const Manner& manner) {
+  const Priority priority = message.priority();
+  std::array<uint8_t, kMaxDatagramBytes> buffer;
+  Writer out(buffer);
+  if (!route.direct()) Encoder{out}(Kind::kForward, link.id, priority);
+  if (manner.wrapping == Wrapping::kHello) {
+    std::array<uint8_t, Identity::kMaxNoteBytes> storage;
+    Writer note(storage);
+    identity_.write_note(note);
+    out.fixed(DatagramKind::kHello);
+    out.blob(note.written());
+  }
+  // The cars of a train must all be of one size, and a keepalive times the path itself.
+  const bool keepalive =
+      message.channel() == Channel::kLink && Kind{message.written()[0]} == Kind::kProbe;
+  const bool has_room =
+      manner.spare_bytes >= sizeof(flow::Receipt) && priority != Priority::kTrain && !keepalive;
+  seal(link, message.channel(), message.written(), has_room && route == link.route, out);
+  charge_path(link, out.size() + ip_and_udp_bytes(route.address), priority);
+  if (route.direct()) return put_on_wire(link, route.address, out.written(), priority, manner.hops);
+
+  Link& relay = *direct_link(route.relay);
+  std::array<uint8_t, kMaxDatagramBytes> outer_buffer;
+  Writer outer(outer_buffer);
+  seal(relay, Channel::kLink, out.written(), manner.spare_bytes >= 2 * sizeof(flow::Receipt),
+       outer);
+  charge_path(relay, outer.size() + ip_and_udp_bytes(relay.route.address), priority);
+  put_on_wire(relay, relay.route.address, outer.written(), priority, Puncher::kAllTheWay);
+}
+
+void Sender::seal(Link& link, Channel channel, ByteView body, bool with_receipt, Writer& out) {
+  flow::Trailer trailer{.sent = flow::stamp_of(context_.now)};
+  if (with_receipt && link.inflow.has_news(context_.now, downlink_)) {
+    trailer.receipt = link.inflow.write_receipt(context_.now, downlink_);
+  }
+  std::array<uint8_t, flow::Trailer::kMostBytes> storage;
+  Writer end(storage);
+  trailer.write(end);
+  link.session.seal(static_cast<uint8_t>(channel), body, out, end.written());
+}
+
+void Sender::charge_path(Link& link, size_t wire_bytes, Priority priority) {
+  if (!link.bottleneck) {
+    if (is_control(priority) || priority == Priority::kTrain) return;
+    link.bottleneck = std::make_unique<flow::PathLimit>(context_.now, link.stated);
+  }
+  link.bottleneck->charge(context_.now, wire_bytes, priority);
+}
+
+void Sender::put_on_wire(Link& link, const Address& to, ByteView datagram, Priority priority,
+                         uint8_t hops) {
+  const size_t wire_bytes = datagram.size() + ip_and_udp_bytes(to);
+  link.size_limit.on_sent(context_.now, wire_bytes);
+  if (passes_uplink(link)) uplink_.throttle.charge(context_.now, wire_bytes, priority);
+  if (is_control(priority)) other_bytes_ += wire_bytes;
+  emit(to, datagram, priority, hops);
+}
+
+void Sender::tell_banned(Link& link, const Route& route) {
+  // The notice ends its program, so it needs the log's word.
+  const Ban* ban = directory_.ban_of(link.id);
+  if (ban == nullptr || ban->ground != Ban::Ground::kLog) return;
+  if (!ban_notices_.take(context_.now, kBanNoticeCost, kBanNoticeBurst)) return;
+  send(link, route, LinkMessage(Kind::kBanned));
+}
+
+void Sender::on_forward(Reader& body) {
+  Link* target = direct_link(body.fixed<MemberId>());
+  const auto asked = body.fixed<Priority>();
+  const ByteView datagram = body.rest();
+  if (datagram.size() > kMostForwardedBytes || asked > Priority::kTrain) body.fail();
+  if (!body.ok() || target == nullptr || context_.thawing()) return;
+  const Time clear = asked <= Priority::kAudio ? clear_at(target, Priority::kControl) + kOwnFirst
+                                               : clear_at(target, Priority::kForwarded);
+  if (clear > context_.now) return;
+
+  LinkMessage message(Kind::kForwarded, asked == Priority::kTrain ? Priority::kBulk : asked);
+  message.raw(datagram);
+  target->last_used = context_.now;
+  if (cargo_of(asked) == Cargo::kMedia) other_bytes_ += datagram.size() + kRelayedBytes;
+  send(*target, target->route, message);
+}
+
+MemberId Sender::pick_relay(const Link& target) {
+  MemberId best = kNobody;
+  double best_score = 0;
+  for (const auto& link : directory_.links()) {
+    if (!directory_.in_touch(*link) || !link->route.direct()) continue;
+    if (link->id == target.id || link->id == target.route.relay) continue;
+    const Profile& profile = link->profile();
+    const Contact& contact = directory_.contact(*link);
+    double weight = 1 + 15.0 * std::min(profile.uplink_kbps, kAmpleUplinkKbps) / kAmpleUplinkKbps;
+    if (profile.downlink_kbps != 0) weight *= 1. * profile.downlink_kbps / kAmpleUplinkKbps;
+    if (profile.nat == Nat::kOpen) weight *= 2;
+    if (!can_meet(profile, target.profile())) weight /= 100;
+    weight /= (1 + link->unanswered * link->unanswered) * (50 + to_ms(contact.round_trip));
+    const double score = weight * context_.random.unit();
+    if (score > best_score) {
+      best_score = score;
+      best = link->id;
+    }
+  }
+  return best;
+}
+
+}  // namespace lanternhall::link

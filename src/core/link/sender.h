@@ -1,0 +1,72 @@
+#pragma once
+
+#include "core/base/rate_limit.h"
+#include "core/link/directory.h"
+
+namespace lanternhall::link {
+
+// The one way out: it splits messages that are too large for their path, seals them, and charges
+// each datagram to the pacers that it must pass. It also carries datagrams between other members.
+class Sender {
+ public:
+  // A hello brings this peer's note along, for a receiver that may not have its card.
+  enum class Wrapping : uint8_t { kPlain, kHello };
+
+  static constexpr size_t kSealBytes = Session::kOverheadBytes + flow::Trailer::kLeastBytes;
+
+  Sender(Context& context, Identity& identity, Directory& directory)
+      : context_(context),
+        identity_(identity),
+        directory_(directory),
+        uplink_(flow::make_uplink(context.config.uplink_kbps)) {}
+
+  // False if the route leads nowhere.
+  bool send(Link& link, const Route& route, const Message& message,
+            Wrapping wrapping = Wrapping::kPlain, uint8_t hops = Puncher::kAllTheWay);
+  void send_raw(const Address& to, ByteView datagram, Priority priority,
+                uint8_t hops = Puncher::kAllTheWay);
+  void tell_banned(Link& link, const Route& route);
+  void on_forward(Reader& body);
+
+  static uint16_t largest_whole_message(const Link& link);
+  // `link` is null if only the uplink is of interest.
+  Time clear_at(const Link* link, Priority priority) const;
+  void make_way_until(Time time) { way_made_until_ = time; }
+  flow::Bottleneck& uplink() { return uplink_; }
+  const flow::Bottleneck& uplink() const { return uplink_; }
+  // Of control and of others' datagrams, since the last call.
+  size_t take_other_bytes() { return std::exchange(other_bytes_, 0); }
+  flow::Downlink& downlink() { return downlink_; }
+
+  // A member likely to reach `target`, other than the one in use. A new draw each time.
+  MemberId pick_relay(const Link& target);
+
+ private:
+  struct Manner {
+    Wrapping wrapping = Wrapping::kPlain;
+    uint8_t hops = Puncher::kAllTheWay;
+    size_t spare_bytes = 0;  // that the path would carry beyond the message
+  };
+
+  Link* direct_link(MemberId member) const;
+  bool passes_uplink(const Link& link) const;
+  void split(Link& link, const Route& route, const Message& message, Wrapping wrapping);
+  void probe_size(Link& link);
+  void send_whole(Link& link, const Route& route, const Message& message, const Manner& manner);
+  void seal(Link& link, Channel channel, ByteView body, bool with_receipt, Writer& out);
+  void charge_path(Link& link, size_t wire_bytes, Priority priority);
+  void put_on_wire(Link& link, const Address& to, ByteView datagram, Priority priority,
+                   uint8_t hops);
+  void emit(const Address& to, ByteView datagram, Priority priority, uint8_t hops);
+
+  Context& context_;
+  Identity& identity_;
+  Directory& directory_;
+  flow::Bottleneck uplink_;
+  flow::Downlink downlink_;
+  size_t other_bytes_ = 0;
+  Time way_made_until_ = kLongAgo;
+  RateLimit ban_notices_;
+};
+
+}  // namespace lanternhall::link

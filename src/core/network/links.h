@@ -1,0 +1,118 @@
+#pragma once
+
+#include <string_view>
+
+#include "core/discovery/finder.h"
+#include "core/discovery/gossip.h"
+#include "core/discovery/other_invites.h"
+#include "core/link/bans.h"
+#include "core/link/congestion.h"
+#include "core/link/downlink_trains.h"
+#include "core/link/pieces.h"
+#include "core/link/udp/port_hunt.h"
+#include "core/link/uplink_trains.h"
+
+namespace lanternhall {
+
+// Finds the call's members and keeps a keyed, punched path to every one of them.
+class Links final : public Transport {
+ public:
+  Links(Context& context, LinkListener& listener);
+
+  void on_datagram(const Address& from, std::span<uint8_t> datagram);
+  void on_timer();
+  Time deadline() const;
+  // The peer woke, or its address may have changed.
+  void on_network_changed();
+  void on_left() { finder_.on_left(); }
+  // That address answered a datagram with "port unreachable".
+  void on_refused(const Address& address);
+  void move_rendezvous(size_t server, const Address& address);
+  // Tells the others if anything on this peer's card has changed.
+  link::Details details() const;
+  void revise_details();
+  void set_host(MemberId host) { finder_.set_host(host); }
+
+  // Why no member can be reached, in words for a user. Empty if some member can.
+  std::string_view trouble() const;
+  const link::Directory& directory() const { return directory_; }
+
+  bool send(MemberId to, const Message& message) override;
+  void send_to_run(MemberId member, BootId boot, const Message& message) override;
+  Time clear_at(MemberId to, Priority priority) const override;
+  const Contact& self() const override;
+  const Contact* find(MemberId member) const override;
+  std::span<const Contact> contacts() const override;
+  void make_way_until(Time time) override { sender_.make_way_until(time); }
+  const Budget& budget() const override { return congestion_.budget(); }
+  void measure_up_to(uint32_t kbps) override { uplink_trains_.send_if_due(kbps); }
+  std::optional<std::vector<MemberId>> listed_members() override {
+    return finder_.listed_members();
+  }
+  void forget(MemberId member) override;
+  void ban(MemberId member) override;
+  bool has_bans() const override { return bans_.any(); }
+  void replace_secret(const Secret& call_secret) override;
+  Signature sign(ByteView bytes) const override;
+  bool verify(const PublicKey& key, ByteView bytes, const Signature& signature) const override;
+
+ private:
+  using Link = link::Link;
+  using Route = link::Route;
+
+  void on_member_datagram(const Route& route, std::span<uint8_t> datagram);
+  void on_hello(const Route& route, std::span<uint8_t> datagram);
+  // False if the datagram is under no link's keys.
+  bool on_sealed(const Route& route, std::span<uint8_t> datagram);
+  // False if the datagram is not under the link's keys.
+  bool open(Link& link, const Route& route, std::span<uint8_t> datagram);
+  void on_opened(Link& link, const Route& route, Session::Opened opened, size_t bytes);
+  void measure(Link& link, const Route& route, const flow::Trailer& trailer,
+               flow::Inflow::Arrival arrival);
+  void on_message(Link& link, const Route& route, const Session::Opened& opened, Channel channel,
+                  Reader& body);
+  void on_piece(Link& link, Reader& body);
+  void on_link_message(Link& link, const Route& route, const Session::Opened& opened, Reader& body);
+  void on_probe(Link& link, const Route& route, const Session::Opened& opened, Reader& body);
+  // Whether the link is its member's current run, or becomes it by this datagram.
+  bool accept(Link& link, std::optional<Time> alive_since);
+  bool displaces(const Link& link, Link& incumbent);
+  void note_heard(Link& link, const Route& route, uint64_t advance, bool is_probe);
+
+  void on_sighting(const link::OwnAddresses::Sighting& sighting);
+  void on_moved();
+  void review();
+  void review_hunts();
+  void advertise();
+  void advertise_downlink();
+
+  Context& context_;
+  LinkListener& listener_;
+  link::Identity identity_;
+  link::OwnAddresses own_addresses_;
+  link::Directory directory_;
+  link::Sender sender_;
+  link::Paths paths_;
+  link::Bans bans_;
+  discovery::Letters letters_;
+  discovery::Finder finder_;
+  discovery::OtherInvites other_invites_;
+  discovery::Gossip gossip_;
+  link::PortHunt hunt_;
+  link::Congestion congestion_;
+  link::UplinkTrains uplink_trains_;
+  link::DownlinkTrains downlink_trains_;
+  link::Reassembly reassembly_;
+  uint32_t uplink_kbps_;
+  uint32_t spread_uplink_kbps_;
+  uint16_t lag_ms_ = 0;
+  uint32_t downlink_kbps_ = 0;
+  Time last_heard_ = kLongAgo;  // from anyone
+  Time in_touch_since_ = kNever;
+  Time review_due_;
+  Time moved_at_ = kLongAgo;
+  bool alone_ = true;
+  bool was_answered_ = false;  // a greeting alone may be from a member that then drops the link
+};
+
+}  // namespace lanternhall
