@@ -5,8 +5,12 @@
 #include "console/json_events.h"
 #include "console/metrics.h"
 #include "console/signals.h"
+#include "core/gateway/protocol.h"
+#include "core/gateway/stun.h"
 #include "runtime/net/udp_socket.h"
 #include "runtime/os/entropy.h"
+#include "web/server.h"
+#include "web/site.h"
 
 namespace lanternhall {
 namespace {
@@ -27,19 +31,39 @@ std::string metrics_of(const RendezvousCounters& total) {
   return exposition("lanternhall_rendezvous_", figures);
 }
 
+std::string metrics_of(const web::ServerCounters& total) {
+  const std::array figures{
+      figure("", "pages", "Pages connected by WebSocket", total.pages),
+      figure("", "http_requests_total", "HTTP requests", total.requests),
+      figure("", "http_refused_total", "Connections refused for want of room", total.refused_full),
+      figure("", "foreign_origins_total", "WebSockets refused to pages of other sites",
+             total.refused_origin),
+      figure("", "signals_total", "Messages passed from page to page", total.signals),
+      figure("", "page_messages_dropped_total", "Messages dropped at a full queue", total.dropped),
+      figure("", "malformed_page_messages_total", "Messages that did not parse", total.malformed),
+  };
+  return exposition("lanternhall_rendezvous_", figures);
+}
+
 class RendezvousProgram final : RendezvousServer::Output {
  public:
   explicit RendezvousProgram(const RendezvousOptions& options)
       : server_(real_suite(), random_secret(), *this, options.max_calls),
         socket_(buffers_, parse_address(options.listen),
-                [this](const Address& from, ByteView datagram) {
-                  server_.handle_datagram(loop_.now(), from, datagram);
-                }) {
+                std::bind_front(&RendezvousProgram::on_udp, this)) {
     socket_.answer_as_called();
+    if (!options.http.empty()) {
+      web_.emplace(loop_,
+                   web::ServerOptions{parse_address(options.http),
+                                      options.page_dir.empty() ? web::default_page_folder().string()
+                                                               : options.page_dir,
+                                      socket_.address().port, options.max_connections},
+                   std::bind_front(&RendezvousProgram::handle, this));
+    }
     if (options.metrics.empty()) return;
     metrics_.emplace(loop_, parse_address(options.metrics), [this] {
       server_.forget_ended_calls(loop_.now());
-      return metrics_of(server_.counters());
+      return metrics_of(server_.counters()) + (web_ ? metrics_of(web_->counters()) : "");
     });
   }
 
@@ -50,6 +74,10 @@ class RendezvousProgram final : RendezvousServer::Output {
       line["metrics"] = to_string(metrics_->address());
       words += fmt::format(", with metrics at http://{}/metrics", to_string(metrics_->address()));
     }
+    if (web_) {
+      line["http"] = to_string(web_->address());
+      words += fmt::format("\nthe page is at http://{}/", to_string(web_->address()));
+    }
     std::fputs((json ? line_of(line) : words + '\n').c_str(), stdout);
     std::fflush(stdout);
   }
@@ -57,13 +85,28 @@ class RendezvousProgram final : RendezvousServer::Output {
   void run() { loop_.run(); }
 
  private:
-  void send(const Address& to, ByteView datagram) override { socket_.send(to, datagram); }
+  void on_udp(const Address& from, std::span<uint8_t> datagram) {
+    if (gateway::is_page(from)) return;
+    if (const auto answer = gateway::answer_stun(datagram, from)) return send(from, *answer);
+    handle(from, from, datagram);
+  }
+
+  // `source` is where the sender really is, which for a page is not its address.
+  void handle(const Address& from, const Address& /*source*/, std::span<uint8_t> datagram) {
+    server_.handle_datagram(loop_.now(), from, datagram);
+  }
+
+  void send(const Address& to, ByteView datagram) override {
+    if (!gateway::is_page(to)) return socket_.send(to, datagram);
+    if (web_) web_->send(to, datagram);
+  }
 
   EventLoop loop_;
   StopSignals signals_{loop_, [this] { loop_.stop(); }};
   UdpBuffers buffers_{loop_};
   RendezvousServer server_;
   UdpSocket socket_;
+  std::optional<web::Server> web_;
   std::optional<MetricsServer> metrics_;
 };
 

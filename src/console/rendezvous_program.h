@@ -9,6 +9,9 @@ namespace lanternhall {
 struct RendezvousOptions {
   std::string listen;
   std::string metrics;
+  std::string http;
+  std::string page_dir;
+  size_t max_connections = 100'000;
   size_t max_calls = RendezvousServer::kDefaultMaxCalls;
   bool json = false;
 };

@@ -1,0 +1,98 @@
+#include "web/requests.h"
+
+#include <boost/asio/ip/address.hpp>
+#include <boost/beast/http/rfc7230.hpp>
+
+namespace lanternhall::web {
+namespace {
+
+using http::field;
+using http::status;
+
+// A link's secret is in reach of any script in the page, so none may come from elsewhere.
+constexpr std::string_view kPolicy =
+    "default-src 'none'; script-src 'self' 'wasm-unsafe-eval'; worker-src 'self'; "
+    "connect-src 'self'; style-src 'self'; img-src 'self' data: blob:; media-src 'self' blob:; "
+    "base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+
+Response response_of(status code, std::string_view type, std::string_view body) {
+  Response response(code, 11);
+  response.set(field::content_type, type);
+  response.set(field::cache_control, "no-cache");
+  response.set("Content-Security-Policy", kPolicy);
+  response.set("Cross-Origin-Opener-Policy", "same-origin");
+  response.set("Referrer-Policy", "no-referrer");
+  response.set("X-Content-Type-Options", "nosniff");
+  response.body() = {body.data(), body.size()};
+  response.prepare_payload();
+  return response;
+}
+
+bool takes_gzip(const Request& request) {
+  for (const auto& [coding, parameters] : http::ext_list(request[field::accept_encoding])) {
+    if (!boost::beast::iequals(coding, "gzip")) continue;
+    return std::none_of(parameters.begin(), parameters.end(), [](const auto& weight) {
+      return weight.second.find_first_not_of("0.") == std::string_view::npos;
+    });
+  }
+  return false;
+}
+
+Response file_response(const Request& request, const Site::File& file) {
+  const bool packs = takes_gzip(request);
+  Response response = response_of(status::ok, file.type, packs ? file.gzipped : file.plain);
+  response.set(field::etag, file.tag);
+  response.set(field::vary, "Accept-Encoding");
+  if (packs) response.set(field::content_encoding, "gzip");
+  if (request[field::if_none_match].find(file.tag) != std::string_view::npos) {
+    response.result(status::not_modified);
+    response.body() = {};
+  }
+  return response;
+}
+
+Response response_to_get(const Request& request, const Site& site) {
+  if (request.target() == "/healthz") return plain_response(status::ok, "ok\n");
+  if (const Site::File* file = site.find(request.target())) return file_response(request, *file);
+  return plain_response(status::not_found, "There is no such page here.\n");
+}
+
+}  // namespace
+
+Response plain_response(status code, std::string_view text) {
+  return response_of(code, "text/plain; charset=utf-8", text);
+}
+
+Response respond(const Request& request, const Site& site) {
+  const bool is_head = request.method() == http::verb::head;
+  if (request.method() != http::verb::get && !is_head) {
+    Response refusal = plain_response(status::method_not_allowed, "Only GET and HEAD work here.\n");
+    refusal.set(field::allow, "GET, HEAD");
+    return refusal;
+  }
+  Response response = response_to_get(request, site);
+  if (is_head) response.body() = {};
+  return response;
+}
+
+bool is_same_origin(const Request& request) {
+  if (request.count(field::origin) == 0) return true;
+  // The scheme is not compared, since a proxy ends TLS.
+  const std::string_view origin = request[field::origin];
+  const size_t scheme = origin.find("://");
+  return scheme != std::string_view::npos &&
+         boost::beast::iequals(origin.substr(scheme + 3), request[field::host]);
+}
+
+std::optional<Address> forwarded_for(const Request& request) {
+  // The proxy's own word comes last. What comes before it is the client's.
+  const auto [first, end] = request.equal_range("X-Forwarded-For");
+  if (first == end) return std::nullopt;
+  const std::string_view list = std::prev(end)->value();
+  boost::system::error_code error;
+  const auto ip = boost::asio::ip::make_address(list.substr(list.find_last_of(", ") + 1), error);
+  if (error) return std::nullopt;
+  return ip.is_v4() ? Address::v4(ip.to_v4().to_uint(), 0) : Address{ip.to_v6().to_bytes()};
+}
+
+}  // namespace lanternhall::web

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <boost/beast/http/empty_body.hpp>
+#include <boost/beast/http/message.hpp>
+#include <boost/beast/http/span_body.hpp>
+
+#include "core/base/address.h"
+#include "web/site.h"
+
+// What the server makes of one HTTP request.
+namespace lanternhall::web {
+
+namespace http = boost::beast::http;
+
+using Request = http::request<http::empty_body>;
+// Its body is in the site, or is a literal.
+using Response = http::response<http::span_body<const char>>;
+
+// For anything but a WebSocket.
+Response respond(const Request& request, const Site& site);
+Response plain_response(http::status status, std::string_view text);
+
+// False if a page of another site makes the request. Only browsers say where they come from.
+bool is_same_origin(const Request& request);
+// The client behind a reverse proxy, if the request names one.
+std::optional<Address> forwarded_for(const Request& request);
+
+}  // namespace lanternhall::web

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+
+#include "core/base/address.h"
+#include "core/base/wire.h"
+#include "runtime/os/event_loop.h"
+
+namespace lanternhall::web {
+
+struct ServerOptions {
+  Address address;
+  std::filesystem::path page_folder;
+  uint16_t udp_port = 0;  // of the rendezvous
+  size_t max_connections = 0;
+};
+
+// Totals since the server started, but for `pages`.
+struct ServerCounters {
+  uint64_t pages = 0;
+  uint64_t requests = 0;
+  uint64_t refused_full = 0;
+  uint64_t refused_origin = 0;
+  uint64_t signals = 0;
+  uint64_t dropped = 0;
+  uint64_t malformed = 0;
+};
+
+// Serves the page and its WebSocket. It has a thread of its own, so that downloads hold up no
+// datagram, but is used only from the loop's. The loop must have stopped before it is destroyed.
+class Server {
+ public:
+  // `source` is the page's real IP address.
+  using OnDatagram =
+      std::function<void(const Address& page, const Address& source, std::span<uint8_t> datagram)>;
+
+  // Throws std::runtime_error, naming the cause.
+  Server(EventLoop& loop, const ServerOptions& options, OnDatagram on_datagram);
+  ~Server();
+
+  // Dropped if that page is not connected.
+  void send(const Address& page, ByteView datagram);
+  const Address& address() const;
+  ServerCounters counters() const;
+
+ private:
+  class Listener;
+  std::unique_ptr<Listener> listener_;
+};
+
+}  // namespace lanternhall::web

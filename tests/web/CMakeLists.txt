@@ -1,0 +1,2 @@
+find_package(Boost 1.81 REQUIRED)
+lanternhall_test(web_tests lanternhall_web Boost::headers)
