@@ -20,6 +20,7 @@ enum class DatagramKind : uint8_t {
   kRendezvousFull,  // a reply that a peer which does not know it takes for no answer
   kLetter,
   kDelivery,
+  kKeeper = 0x1f,  // its second byte has a version of its own
 };
 
 }  // namespace lanternhall

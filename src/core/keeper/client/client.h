@@ -1,0 +1,154 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "core/keeper/wire/change.h"
+#include "core/keeper/wire/encoding.h"
+
+namespace lanternhall::keeper {
+
+struct ClientConfig {
+  const CipherSuite* suite = nullptr;
+  SigningKey identity;
+  BootId boot{};
+  Secret entropy{};              // fresh for each run
+  std::vector<Address> servers;  // the rendezvous. Unknown addresses and other keepers are skipped
+  RecordId record{};
+  Secret secret{};  // of the invite
+  std::optional<Secret> code;
+  // The call's keeper, once its log names one. Until then it is the first that holds the record,
+  // or that is asked to create it.
+  std::optional<PublicKey> keeper;
+  Bytes receipt;  // Client::receipt() of an earlier run, or empty
+};
+
+struct Entry {
+  Term term = 0;
+  Bytes body;                   // at most kMaxEntryBytes, and half of that with changes
+  std::vector<Change> changes;  // at most three. Readers are not given them
+};
+
+struct Snapshot {
+  LogEnd covers;
+  Bytes bytes;
+};
+
+// How a history begins. The keeper takes all of it or nothing.
+struct Opening {
+  // The whole list, built from nothing, with no need of endorsements: a kLink for each secret that
+  // members may still hold with the present one last, then the members, then any kCode.
+  std::vector<Change> access;
+  // False: `entries` follow Client::base(). True: the keeper's log is set aside, and they follow
+  // `snapshot`, or begin at position 1.
+  bool afresh = false;
+  std::optional<Snapshot> snapshot;
+  std::vector<Entry> entries;
+};
+
+// What the servers last said. All but the first four fields need `standing` >= kForgotten.
+struct View {
+  Standing standing = Standing::kUnknown;
+  std::optional<PublicKey> keeper;
+  size_t servers = 0;         // of that keeper: 1 or 3, or 0 until one answers
+  bool other_keeper = false;  // a server answers with another key
+  Reign newest;               // that any server has voted in. Stand for the term after it
+  Reign certified;            // the newest that had a host
+  Holder host;                // of that reign, if known
+  uint64_t history = 0;       // of the newest log
+  LogEnd end;                 // of that log
+  Position kept = 0;          // that log is committed at least so far
+  bool full = false;          // the host should refuse chat. Joins and orders have a reserve
+};
+
+enum class Office : uint8_t {
+  kNone,
+  kStanding,  // it asks until it is elected or refused, or resigns
+  kRefused,   // see refusal()
+  kElected,   // it has a certificate, and the listener has had every entry through base()
+  kHosting,
+  kUnseated,  // a later reign has a certificate, or standing() is no longer kAdmitted
+};
+
+// A member's side of the keeper. It hides the connections, retransmission, sealing, certificates
+// and "two servers of three". It has no socket or clock. Nothing is sent from the commands: call
+// poll() after any of them, after handle_datagram(), and at deadline().
+class Client {
+ public:
+  // Its methods must not call the client's non-const ones.
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    virtual void send(const Address& to, ByteView datagram) = 0;
+    // Comes first, if the reader has no log or the keeper's begins after it.
+    virtual void on_snapshot(const Snapshot& snapshot) = 0;
+    // In order, as from a Raft leader: it may be uncommitted, and a read that begins again may
+    // replace it. A body that cannot be unsealed is empty.
+    virtual void on_entry(Position position, Term term, ByteView body) = 0;
+    // Asked of a host that a quorum backs. `hears` is what the candidate gave to stand().
+    virtual bool objects_to(const Holder& candidate, uint32_t hears) = 0;
+  };
+
+  struct Candidacy {
+    Purpose purpose = Purpose::kElect;
+    Reign reign;         // to reopen, both parts must be above those of View::newest
+    Position after = 0;  // entries after this are read. One short of the commit shows a fork
+    uint32_t hears = 0;  // members
+  };
+
+  Client(ClientConfig config, Listener& listener);
+  ~Client();
+
+  void handle_datagram(Time now, const Address& from, ByteView datagram);
+  void poll(Time now);
+  Time deadline() const;
+
+  // Keeps connections up and view() fresh, as whoever may have to stand should. A client that
+  // stands, hosts or reads is connected anyway.
+  void stay_connected(bool wanted);
+  // Asks the servers for a new view() now.
+  void refresh();
+  void set_invite(const Secret& secret, const std::optional<Secret>& code);
+  // Nothing: whichever keeper answers, as when a call is reopened at a server with another key.
+  void set_keeper(const std::optional<PublicKey>& keeper);
+
+  const View& view() const;
+  // A quorum has left no request unanswered for long. A host's appends wait while this is false.
+  bool in_touch() const;
+  Duration round_trip() const;  // to a quorum
+  // Worth storing now and then: it exposes a server's old disk, and lets its holder reopen.
+  const Bytes& receipt() const;
+
+  // Reads to the end of the keeper's log. Standing ends a read.
+  void read(Position after);
+  bool is_reading() const;
+
+  // A host may stand again. It goes on objecting meanwhile, and its unsaved entries are dropped.
+  void stand(const Candidacy& candidacy);
+  void resign();
+  Office office() const;
+  Refusal refusal() const;
+  // From kElected on: the log that this reign must build on.
+  LogEnd base() const;
+  // Takes office after kElect or kOverrule.
+  void lead();
+  // Takes office after kCreate or kReopen.
+  void open(Opening opening);
+  // A server has voted in a later term, or cannot follow this one. The host should stand again.
+  bool is_outbid() const;
+
+  // The next entry. Its term may be an earlier one than the reign's.
+  void append(Entry entry);
+  // Of entries that were appended. It is sent behind them, and lets newcomers skip them.
+  void offer(Snapshot snapshot);
+  // Entries this far are synced at a quorum, and every later reign builds on them. It is 0 until
+  // that is so of something from this reign.
+  Position stored() const;
+  size_t unsaved_bytes() const;
+
+ private:
+  class Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace lanternhall::keeper

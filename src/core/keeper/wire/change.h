@@ -1,0 +1,81 @@
+#pragma once
+
+#include "core/crypto/cipher_suite.h"
+#include "core/keeper/wire/types.h"
+
+namespace lanternhall::keeper {
+
+// A moderator's consent to one change. It counts once.
+struct Endorsement {
+  PublicKey moderator{};
+  uint64_t nonce = 0;
+  Signature signature{};
+
+  static void fields(auto& self, auto& codec) {
+    codec.fixed(self.moderator, self.nonce, self.signature);
+  }
+};
+
+// The key that seals a record's entries, readable with one of the call's secrets.
+struct WrappedKey {
+  uint64_t tag = 0;  // names the secret
+  Secret masked{};
+
+  friend bool operator==(const WrappedKey&, const WrappedKey&) = default;
+  static void fields(auto& self, auto& codec) { codec.fixed(self.tag, self.masked); }
+};
+
+// The part of an entry that servers can read: what it does to the call's access list. A server
+// stores the entry but ignores a change that lacks the endorsement which it needs.
+struct Change {
+  enum class Kind : uint8_t {
+    kAdmit,    // a join
+    kLeave,    // a goodbye. One who is dropped for silence stays a guest
+    kBan,      // also shuts strangers out until the next kCode. Endorsed, if of a moderator
+    kPromote,  // endorsed
+    kUnban,    // endorsed
+    kDoor,     // endorsed, if it opens the door further
+    kLink,     // a new secret. Endorsed
+    kCode,     // a new code, which strangers need beside the secret
+  };
+
+  Kind kind = Kind::kAdmit;
+  MemberId member = kNobody;
+  Door door = Door::kOpen;
+  PublicKey key{};     // made from the secret or the code
+  WrappedKey wrapped;  // for kLink. The host's client fills it in, and no endorsement covers it
+  std::optional<Endorsement> endorsement;
+  Secret secret{};  // for kLink. It is never sent
+
+  static Change admit(MemberId member) { return {Kind::kAdmit, member}; }
+  static Change leave(MemberId member) { return {Kind::kLeave, member}; }
+  static Change ban(MemberId member) { return {Kind::kBan, member}; }
+  static Change promote(MemberId member) { return {Kind::kPromote, member}; }
+  static Change unban(MemberId member) { return {Kind::kUnban, member}; }
+  static Change set_door(Door door) { return {.kind = Kind::kDoor, .door = door}; }
+  static Change link(const CipherSuite& suite, const Secret& secret);
+  static Change code(const CipherSuite& suite, const Secret& code);
+
+  static void fields(auto& self, auto& codec) {
+    codec(self.kind);
+    if (self.kind <= Kind::kUnban) codec(self.member);
+    if (self.kind == Kind::kDoor) codec(self.door);
+    if (self.kind >= Kind::kLink) codec(self.key);
+    if (self.kind == Kind::kLink) codec(self.wrapped);
+    codec(self.endorsement);
+    codec.require(self.kind <= Kind::kCode && self.door <= Door::kLocked);
+  }
+};
+
+// `nonce` must differ for each order that this moderator gives.
+Endorsement endorse(const CipherSuite& suite, const SigningKey& moderator, const RecordId& record,
+                    const Change& change, uint64_t nonce);
+// Whether the signature is good. It says nothing of the signer's role.
+bool is_endorsed(const CipherSuite& suite, const RecordId& record, const Change& change);
+
+// `beacon` is any secret that all of a call's invites share.
+RecordId record_of(const CipherSuite& suite, const Secret& beacon);
+// With these a stranger proves that it holds the invite's secret, or its code.
+SigningKey pass_key(const CipherSuite& suite, const Secret& secret_or_code);
+
+}  // namespace lanternhall::keeper

@@ -1,0 +1,98 @@
+#pragma once
+
+#include "core/base/codec.h"
+
+// The words that the keeper's servers and their clients share. docs/keeper.md has the design.
+namespace lanternhall::keeper {
+
+// What a keeper knows a call by. It outlasts every change of the invite.
+using RecordId = std::array<uint8_t, 16>;
+using Digest = std::array<uint8_t, 16>;
+using Position = uint64_t;
+
+// One start of one server. Those of one disk rise.
+using Run = uint64_t;
+
+// A keeper is one server or three.
+inline constexpr size_t kMaxServers = 3;
+constexpr size_t quorum_of(size_t servers) { return servers / 2 + 1; }
+
+// The longest entry of a call's log, if it changes nobody's access.
+inline constexpr size_t kMaxEntryBytes = 980;
+inline constexpr size_t kMaxSnapshotBytes = 1 << 20;
+
+// Where a call's log ends. The greater one is the more up to date.
+struct LogEnd {
+  Term term = 0;
+  Position position = 0;
+
+  friend auto operator<=>(const LogEnd&, const LogEnd&) = default;
+  static void fields(auto& self, auto& codec) { codec(self.term, self.position); }
+};
+
+// One host's time in office. Each reopening of a call begins a greater history.
+struct Reign {
+  uint64_t history = 0;
+  Term term = 0;
+
+  friend auto operator<=>(const Reign&, const Reign&) = default;
+  static void fields(auto& self, auto& codec) { codec(self.history, self.term); }
+};
+
+// One run of one member's program.
+struct Holder {
+  MemberId member = kNobody;
+  BootId boot{};
+
+  friend bool operator==(const Holder&, const Holder&) = default;
+  static void fields(auto& self, auto& codec) { codec(self.member, self.boot); }
+};
+
+enum class Role : uint8_t {
+  kStranger,
+  kGuest,
+  kFormerGuest,  // said goodbye, so a new link takes it off the list
+  kModerator,
+  kBanned,
+};
+
+// Only an open door lets a stranger with the link read and host.
+enum class Door : uint8_t { kOpen, kLobby, kLocked };
+
+enum class Purpose : uint8_t {
+  kElect,
+  kOverrule,  // a moderator's ballot, to which the host cannot object
+  kCreate,
+  kReopen,
+};
+constexpr bool opens(Purpose purpose) { return purpose >= Purpose::kCreate; }
+
+// What a server makes of a client, going by the list at the end of its own log.
+enum class Standing : uint8_t {
+  kUnknown,  // too few servers have answered
+  kNoRecord,
+  kShutOut,  // not listed, and the link is an old one or the door is not open
+  kBanned,
+  kForgotten,  // it may read, but the keeper may have lost events, so the call must be reopened
+  kAdmitted,
+};
+
+// Why a server withholds its vote.
+enum class Refusal : uint8_t {
+  kNone,
+  kNotAdmitted,  // see Standing
+  kHostObjects,
+  kTermTaken,
+  kTermTooHigh,
+  kOtherHistory,
+  kMustReopen,
+  kMayNotReopen,  // neither a moderator, nor the host with the newest receipt
+  kExists,        // it was to be created
+  kServerFull,
+  kTooManyNewCalls,  // from this address, for now
+  kRecordFull,
+};
+
+std::string_view explain(Refusal refusal);
+
+}  // namespace lanternhall::keeper
