@@ -58,6 +58,7 @@ struct View {
   uint64_t history = 0;       // of the newest log
   LogEnd end;                 // of that log
   Position kept = 0;          // that log is committed at least so far
+  Duration host_silence{};    // since a server heard the host. A day, if none has since its start
   bool full = false;          // the host should refuse chat. Joins and orders have a reserve
 };
 
@@ -115,6 +116,8 @@ class Client {
   const View& view() const;
   // A quorum has left no request unanswered for long. A host's appends wait while this is false.
   bool in_touch() const;
+  // When the newest request was sent that a quorum answered as this host's. A host asks every 2 s.
+  Time confirmed_at() const;
   Duration round_trip() const;  // to a quorum
   // Worth storing now and then: it exposes a server's old disk, and lets its holder reopen.
   const Bytes& receipt() const;
