@@ -358,6 +358,7 @@ bool CallObserver::relays_for_others(Seat seat) const {
 }
 std::string_view CallObserver::name_of(Seat seat) const { return parts_->call.name_of(seat); }
 bool CallObserver::is_voter(Seat seat) const { return parts_->call.is_voter(seat); }
+bool CallObserver::is_kept_by_servers() const { return parts_->call.is_kept_by_servers(); }
 size_t CallObserver::council_without_disk() const { return parts_->call.council_without_disk(); }
 Quorum CallObserver::best_quorum() const { return parts_->call.best_quorum(); }
 bool CallObserver::has_path(Seat from, Seat to) const { return parts_->call.has_path(from, to); }

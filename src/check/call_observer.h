@@ -89,6 +89,7 @@ class CallObserver {
   bool relays_for_others(Seat seat) const;  // media, in the last second
   std::string_view name_of(Seat seat) const;
   bool is_voter(Seat seat) const;
+  bool is_kept_by_servers() const;
   Seat seat_of(MemberId member) const;
   // The size of a council of one or two whose last leader has lost its disk, or else 0.
   size_t council_without_disk() const;

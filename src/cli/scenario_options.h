@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cli/checks.h"
+#include "cli/council_option.h"
 #include "scenario/file/parser.h"
 
 namespace lanternhall {
@@ -11,6 +12,7 @@ struct ScenarioOptions {
   double scale = 1;
   std::optional<uint64_t> seed;
   bool untold = false;
+  CouncilOption council;
 
   void declare(CLI::App& command) {
     command.add_option("FILE", file, "The scenario")->required();
@@ -18,6 +20,7 @@ struct ScenarioOptions {
     command.add_option("--seed", seed, "Use this seed instead of the file's")
         ->transform(whole_number(0, INT64_MAX));
     command.add_flag("--untold", untold, "Tell no peer its region or uplink, as with told = []");
+    council.declare(command, "Who stores each call's events, in place of the file's `council`");
   }
 
   scenario::Scenario load() const {
@@ -25,6 +28,7 @@ struct ScenarioOptions {
     scenario::scale(scenario, scale);
     scenario.seed = seed.value_or(scenario.seed);
     if (untold) scenario::leave_untold(scenario);
+    if (council.given) scenario::set_council(scenario, *council.given);
     return scenario;
   }
 };

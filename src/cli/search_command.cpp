@@ -2,6 +2,7 @@
 
 #include "cli/checks.h"
 #include "cli/commands.h"
+#include "cli/council_option.h"
 #include "cli/fleet_options.h"
 #include "sim/search/search.h"
 
@@ -14,12 +15,14 @@ struct SearchOptions {
   uint64_t seed = 1;
   uint32_t calls = 1000;
   std::optional<uint32_t> call;
+  CouncilOption council;
   FleetOptions fleet;
 };
 
 int search(const SearchOptions& options) {
-  sim::Fleet fleet = sim::search_fleet(options.seed, options.calls, program_word() + " search",
-                                       options.fleet.telling());
+  sim::Fleet fleet = sim::search_fleet(options.seed, options.calls,
+                                       program_word() + " search" + options.council.words(),
+                                       options.fleet.telling(), options.council.or_default());
   if (options.call) fleet.calls = {*options.call};
   return options.fleet.run(std::move(fleet));
 }
@@ -38,6 +41,7 @@ void add_search_command(CLI::App& app, int& exit_code) {
       ->transform(whole_number(1, kMostCalls));
   CLI::Option* call = command->add_option("--call", options->call, "Run only this call");
   call->transform(whole_number(0, kMostCalls));
+  options->council.declare(*command, "Who stores each call's events, as for `start`");
   options->fleet.declare(*command, call);
   command->callback([options, &exit_code] { exit_code = search(*options); });
 }

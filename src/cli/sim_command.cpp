@@ -17,7 +17,8 @@ struct SimOptions {
 int simulate(const SimOptions& options) {
   const scenario::Scenario scenario = options.source.load();
   const std::string command = program_word() + " sim " + sim::shell_word(options.source.file) +
-                              (options.source.untold ? " --untold" : "");
+                              (options.source.untold ? " --untold" : "") +
+                              options.source.council.words();
   sim::Fleet fleet =
       sim::scenario_fleet(scenario, options.source.scale, command, options.fleet.telling());
   if (options.call) fleet.calls = {sim::find_call(scenario, *options.call)};

@@ -92,6 +92,7 @@ check::CallTruth CallPlan::truth() const {
       .tiles = group().tiles,
       .fps = group().fps,
       .max_children = group().max_children,
+      .council = scenario_.council,
       .measured_from = scenario_.measured_from(),
       .measured_until = scenario_.end()};
 }
@@ -127,6 +128,7 @@ PeerConfig CallPlan::config(Seat seat, const MemberPlan& member, uint32_t run) c
           .identity = draw_secret(random(Purpose::kIdentity, seat)),
           .entropy = draw_secret(random(Purpose::kEntropy, seat, run)),
           .creates_call = seat == 0 && run == 0,
+          .council = scenario_.council,
           .name = member.name,
           .region = scenario_.told.region ? scenario_.regions[member.region].name : "",
           .uplink_kbps = member.claimed_kbps,

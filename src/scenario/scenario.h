@@ -175,6 +175,7 @@ struct Scenario {
   double clock_drift_ppm = 100;
   Range fsync_ms{1, 10};
   Told told;
+  CouncilPolicy council = kDefaultCouncilPolicy;
   std::vector<Region> regions;
   std::vector<LinkKind> links;
   std::vector<CallGroup> groups;

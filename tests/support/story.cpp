@@ -25,6 +25,7 @@ scenario::Scenario scenario_of(const Setting& setting) {
           .rtt_cross_region_ms = {setting.rtt_cross_region_ms, setting.rtt_cross_region_ms},
           .fsync_ms = {setting.fsync_ms, setting.fsync_ms},
           .told = {.region = setting.told_region},
+          .council = setting.council,
           .groups = {{.size = {1. * setting.cameras, 1. * setting.cameras},
                       .speakers = setting.floors,
                       .audio_kbps = setting.audio_kbps,

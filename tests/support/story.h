@@ -44,6 +44,7 @@ struct Setting {
   double rtt_cross_region_ms = 40;
   double fsync_ms = 5;
   bool told_region = true;
+  CouncilPolicy council = kDefaultCouncilPolicy;
 };
 
 struct Person {

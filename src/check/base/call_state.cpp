@@ -107,7 +107,7 @@ bool CallState::fits_one_tree(Seat seat) const {
 }
 
 size_t CallState::council_without_disk() const {
-  if (councils.empty()) return 0;
+  if (councils.empty() || is_kept_by_servers()) return 0;
   const Council& council = councils.rbegin()->second;
   const Seat leader = council.last_elected;
   if (leader == kNoSeat || !members[leader].lost_disk_since_elected) return 0;
@@ -118,6 +118,7 @@ size_t CallState::council_without_disk() const {
 
 bool CallState::can_acknowledge(Seat host) const {
   if (host == kNoSeat || members[host].hosting == 0 || !members[host].awake()) return false;
+  if (is_kept_by_servers()) return network.reaches_keeper(host);
   const auto backs = [&](const std::vector<MemberId>& council) {
     return has_majority(council, [&](MemberId id) {
       const Seat voter = seat_of(id);
@@ -132,7 +133,23 @@ bool CallState::has_host(Seat seat) const {
   return can_acknowledge(host) && has_path(seat, host);
 }
 
+// Any member may host. But parts that all reach the servers share one host, which stays where it is
+// unless another part is larger.
+bool CallState::is_owed_host_by_keeper(Seat seat, Paths paths) const {
+  const auto size_of_part = [&](Seat within) {
+    int size = 0;
+    for (Seat other = 0; other < seats(); ++other)
+      size += members[other].live() && has_path(within, other, paths) ? 1 : 0;
+    return size;
+  };
+  if (!network.reaches_keeper(seat)) return false;
+  const Seat sitting = host();
+  return !can_acknowledge(sitting) || has_path(seat, sitting, paths) ||
+         size_of_part(seat) > size_of_part(sitting);
+}
+
 bool CallState::could_have_host(Seat seat, Paths paths) const {
+  if (is_kept_by_servers()) return is_owed_host_by_keeper(seat, paths);
   const auto can_go_on = [&](const std::pair<const HistoryId, Council>& history) {
     const auto elects = [&](const std::vector<MemberId>& council) {
       return has_majority(council, [&](MemberId id) {
@@ -199,7 +216,7 @@ bool CallState::lacks_parent(Seat seat, Paths paths) const {
     if (has_room(other, seat)) return false;
     alone = false;
   }
-  return !alone || !is_voter(seat) || !could_have_host(seat, paths);
+  return !alone || !(is_voter(seat) || is_kept_by_servers()) || !could_have_host(seat, paths);
 }
 
 bool CallState::is_cut_off(Seat seat, Paths paths) const {

@@ -78,6 +78,7 @@ class CallState {
   std::string_view name_of(Seat seat) const;
   bool measuring() const { return now >= truth.measured_from && now < truth.measured_until; }
 
+  bool is_kept_by_servers() const { return truth.council == CouncilPolicy::kServers; }
   Seat host() const;
   Seat root() const;  // of the newest epoch
   // kNoSeat also if the parent's run has ended.
@@ -108,7 +109,8 @@ class CallState {
   bool can_acknowledge(Seat host) const;
   // It names a host that it reaches, and that can acknowledge.
   bool has_host(Seat seat) const;
-  // It reaches a majority of every council that may be in force, of voters who may vote.
+  // It reaches a majority of every council that may be in force, of voters who may vote. Or the
+  // servers are the council, and its part of the call is owed the host.
   bool could_have_host(Seat seat, Paths paths = Paths::kTrue) const;
   // Restarted voters count here too.
   Quorum best_quorum() const;
@@ -128,6 +130,7 @@ class CallState {
  private:
   void count(Violation kind, Seat culprit, fmt::string_view reason, fmt::format_args args);
   Quorum quorum_at(Seat seat, HistoryId history, const std::vector<MemberId>& council) const;
+  bool is_owed_host_by_keeper(Seat seat, Paths paths) const;
   bool takes_part(Seat seat, Paths paths) const;
   bool lacks_parent(Seat seat, Paths paths) const;
   uint32_t audio_room(Seat parent) const;

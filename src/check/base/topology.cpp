@@ -68,6 +68,10 @@ bool Topology::reaches_rendezvous(Seat seat) const {
   return rendezvous_up_ && sites_[seat].access.side == 0;
 }
 
+bool Topology::reaches_keeper(Seat seat) const {
+  return sites_[seat].awake && !sites_[seat].access.offline && reaches_rendezvous(seat);
+}
+
 void Topology::on_arrival(Seat from, Seat to, Time now) {
   // What was on its way says nothing of a new run or a new address.
   if (from >= seats() ||

@@ -28,6 +28,8 @@ class Topology {
     const std::vector<Seat>& part = paths == Paths::kTrue ? parts().joined : parts().found;
     return part[from] == part[to];
   }
+  // It is awake, and has a two-way path to enough servers for the keeper to answer.
+  bool reaches_keeper(Seat seat) const;
   Seat part_of(Seat seat) const { return parts().joined[seat]; }
 
  private:

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "core/base/time.h"
+#include "core/boundary/council_policy.h"
 
 // What the driver of a run knows for a fact, and peers do not. Every Time here is on the scenario's
 // clock: true time, 0 at the first join.
@@ -24,6 +25,7 @@ struct CallTruth {
   uint32_t tiles = 9;
   double fps = 30;
   uint32_t max_children = 8;
+  CouncilPolicy council = CouncilPolicy::kMembers;
   Time measured_from;
   Time measured_until;
 };

@@ -7,6 +7,7 @@
 #include "core/base/address.h"
 #include "core/base/ids.h"
 #include "core/base/time.h"
+#include "core/boundary/council_policy.h"
 
 namespace lanternhall {
 
@@ -34,7 +35,8 @@ struct PeerConfig {
   size_t spare_rendezvous = 0;
   std::vector<Address> local_addresses;  // where its socket can be reached without crossing a NAT
   bool creates_call = false;             // ignored if the stored state already holds a log
-  bool is_set_aside = false;             // its log is one that the call went on without
+  CouncilPolicy council = kDefaultCouncilPolicy;  // of a call that this peer creates
+  bool is_set_aside = false;                      // its log is one that the call went on without
   std::string name;
   std::string region;        // empty: derived from the public address
   uint32_t uplink_kbps = 0;  // only a claim; 0: unknown

@@ -168,7 +168,9 @@ bool Incidents::plays_role(Who who, Seat seat) const {
     case Who::kSpeaker:
       return floors_.is_speaker(seat);
     case Who::kVoter:
-      return seat != stage_.host() && stage_.is_voter(seat);
+      // Where the servers hold the only seat, any member stores the log and may host next.
+      return seat != stage_.host() &&
+             (stage_.is_voter(seat) || plan_.scenario().council == CouncilPolicy::kServers);
     default:
       return true;
   }

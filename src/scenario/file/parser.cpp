@@ -309,6 +309,7 @@ Scenario read_scenario(Table& top) {
   top.read("clock_drift_ppm", scenario.clock_drift_ppm, {0, 10'000});
   top.read("fsync_ms", scenario.fsync_ms, kMilliseconds);
   scenario.told = read_told(top);
+  top.read("council", scenario.council, kCouncilPolicyWords);
   std::vector<Table> regions = top.tables("regions");
   std::vector<Table> links = top.tables("links");
   std::vector<Table> groups = top.tables("calls");
@@ -391,6 +392,11 @@ Scenario load(const std::filesystem::path& file) {
 void leave_untold(Scenario& scenario) {
   constexpr Told kNothing{.region = false, .uplink = false};
   if (std::exchange(scenario.told, kNothing) != kNothing) scenario.name += " (untold)";
+}
+
+void set_council(Scenario& scenario, CouncilPolicy council) {
+  if (std::exchange(scenario.council, council) != council)
+    scenario.name += fmt::format(" (council {})", word_for(council));
 }
 
 void scale(Scenario& scenario, double factor) {

@@ -14,6 +14,8 @@ Scenario parse(std::string_view toml, const std::string& file_name);
 
 // As `told = []`. The name says so, which keeps its reports and shares apart from the file's own.
 void leave_untold(Scenario& scenario);
+// As the `council` key, and likewise marked in the name.
+void set_council(Scenario& scenario, CouncilPolicy council);
 // Multiplies every group's count. A group that had calls keeps at least one.
 void scale(Scenario& scenario, double factor);
 

@@ -41,6 +41,7 @@ class Healer {
   // anyone to keep a second copy.
   std::string_view excuse_of_split() const {
     const check::CallObserver& observer = call_.observer();
+    if (observer.is_kept_by_servers()) return {};
     const Seat host = observer.host();
     const auto is_there = [&](Seat seat) { return cast_[seat].is_active() && !cast_[seat].kicked; };
     const Seat centre = host != kNoSeat ? host : cast_.pick_one(0, is_there);

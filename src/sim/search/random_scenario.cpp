@@ -30,7 +30,8 @@ struct Disturbance {
 // Most calls are small, short and light, because faults find bugs and media only costs time.
 class Author {
  public:
-  explicit Author(uint64_t seed) : random_(seed), lean_(scenario::derive(seed, {1})) {}
+  Author(uint64_t seed, CouncilPolicy council)
+      : random_(seed), lean_(scenario::derive(seed, {1})), council_(council) {}
 
   std::string write() {
     regions_ = one_of({1, 1, 2, 3, 3, 5});
@@ -77,6 +78,7 @@ class Author {
 
   void write_top() {
     text("name", "drawn");
+    text("council", word_for(council_));
     key("seed", random_.next() >> 1);
     key("warm_up_s", one_of({2, 4, 4, 8}));
     key("duration_s", std::ceil(healed_at_s_ + one_of({0.5, 2.0, 7.0})));
@@ -214,8 +216,9 @@ class Author {
   }
 
   double write_kill(bool of_one) {
-    // One bad disk is the most that the promises cover.
-    if (of_one && !has_bad_disk_ && random_.chance(0.4)) {
+    // One bad disk is the most that the promises cover, unless the servers keep the log.
+    const bool covered = council_ == CouncilPolicy::kServers || (of_one && !has_bad_disk_);
+    if (covered && random_.chance(0.4)) {
       has_bad_disk_ = true;
       text("disk", one_of({"old", "empty"}));
     }
@@ -303,6 +306,7 @@ class Author {
 
   Random random_;
   Random lean_;  // for thin downlinks, deep buckets and meetings
+  CouncilPolicy council_;
   std::string out_;
   int regions_ = 1;
   double audio_kbps_ = 0;
@@ -314,6 +318,8 @@ class Author {
 
 }  // namespace
 
-std::string random_scenario(uint64_t seed) { return Author(seed).write(); }
+std::string random_scenario(uint64_t seed, CouncilPolicy council) {
+  return Author(seed, council).write();
+}
 
 }  // namespace lanternhall::sim

@@ -3,10 +3,12 @@
 #include <cstdint>
 #include <string>
 
+#include "core/boundary/council_policy.h"
+
 namespace lanternhall::sim {
 
 // A scenario file of one call, all of it drawn from the seed: its size, links, NATs, clocks, disks
 // and a tangle of faults. Every fault that has an end has ended by the end of the measured time.
-std::string random_scenario(uint64_t seed);
+std::string random_scenario(uint64_t seed, CouncilPolicy council = kDefaultCouncilPolicy);
 
 }  // namespace lanternhall::sim

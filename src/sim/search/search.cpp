@@ -13,8 +13,9 @@
 namespace lanternhall::sim {
 namespace {
 
-CallOutcome play_drawn_call(uint64_t seed, uint64_t number, Telling telling) {
-  const std::string text = random_scenario(scenario::derive(seed, {number}));
+CallOutcome play_drawn_call(uint64_t seed, uint64_t number, Telling telling,
+                            CouncilPolicy council) {
+  const std::string text = random_scenario(scenario::derive(seed, {number}), council);
   if (telling != Telling::kSilent) fmt::print("{}\n", text);
   const scenario::Scenario drawn = scenario::parse(text, "the drawn scenario");
   const scenario::CallPlan plan(drawn, {.index = number});
@@ -39,7 +40,8 @@ CallOutcome play_drawn_call(uint64_t seed, uint64_t number, Telling telling) {
 
 }  // namespace
 
-Fleet search_fleet(uint64_t seed, uint64_t calls, std::string_view command, Telling telling) {
+Fleet search_fleet(uint64_t seed, uint64_t calls, std::string_view command, Telling telling,
+                   CouncilPolicy council) {
   Fleet fleet{{.mode = "sim",
                .scenario = "search",
                .seed = seed,
@@ -51,7 +53,7 @@ Fleet search_fleet(uint64_t seed, uint64_t calls, std::string_view command, Tell
   fleet.replay = [start = fleet.plan.replay](uint64_t number) {
     return fmt::format("{} {}", start, number);
   };
-  fleet.play = [=](uint64_t number) { return play_drawn_call(seed, number, telling); };
+  fleet.play = [=](uint64_t number) { return play_drawn_call(seed, number, telling, council); };
   return fleet;
 }
 

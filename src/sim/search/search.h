@@ -7,6 +7,7 @@ namespace lanternhall::sim {
 // Calls that each draw their own scenario, play it, heal, and must then converge. In the report,
 // each kind of fault is one event. `command` is how a user would start a search.
 Fleet search_fleet(uint64_t seed, uint64_t calls, std::string_view command,
-                   Telling telling = Telling::kSilent);
+                   Telling telling = Telling::kSilent,
+                   CouncilPolicy council = kDefaultCouncilPolicy);
 
 }  // namespace lanternhall::sim
