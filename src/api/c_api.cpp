@@ -2,11 +2,11 @@
 #include <functional>
 #include <stdexcept>
 
-#include "api/mirrors.h"
 #include "core/boundary/config.h"
 #include "lanternhall/call.h"
 #include "lanternhall/lanternhall.h"
 #include "lanternhall/splicer.h"
+#include "session/mirrors.h"
 
 using lanternhall::mirrors;
 

@@ -8,11 +8,12 @@
 
 #include "api/codecs.h"
 #include "api/event_queue.h"
-#include "api/mirrors.h"
-#include "api/translation.h"
 #include "api/waiting_room.h"
-#include "runtime/session/call_session.h"
-#include "runtime/session/figures.h"
+#include "runtime/os/or_throw.h"
+#include "runtime/session/native_session.h"
+#include "session/figures.h"
+#include "session/mirrors.h"
+#include "session/translation.h"
 
 namespace lanternhall {
 namespace {
@@ -58,14 +59,14 @@ rtp::Input input_of(Track track, uint32_t layer = 0) {
 // Runs a CallSession on a thread of its own. Other threads reach it through tell() and ask().
 class Call::Engine final : CallSession::Listener {
  public:
-  explicit Engine(const CallOptions& options) : session_(loop_, options, *this) {
+  explicit Engine(const CallOptions& options) : native_(loop_, options, *this) {
     loop_.on_failure([this](const std::exception& error) { on_failure(error); });
     thread_ = std::jthread([this] { loop_.run(); });
   }
   ~Engine() override {
     tell([this] {
       closing_ = true;
-      ended_ ? loop_.stop() : session_.leave();
+      ended_ ? loop_.stop() : session_.leave(boot_time());
     });
   }
 
@@ -85,16 +86,17 @@ class Call::Engine final : CallSession::Listener {
   }
   EventQueue& events() { return events_; }
 
+  NativeSession& native() { return native_; }
   CallSession& session() { return session_; }
   RequestId submit(Request request) {
     request.id = ++last_request_;
-    session_.submit(std::move(request));
+    session_.submit(boot_time(), std::move(request));
     return last_request_;
   }
   void send(rtp::Input input, std::span<const uint8_t> packet) {
     check_size(packet);
     tell([this, input, copy = Bytes(packet.begin(), packet.end()), taken = boot_time()] {
-      session_.send_rtp(input, copy, taken);
+      session_.send_rtp(boot_time(), input, copy, taken);
     });
   }
   std::optional<CallEvent> next_event(std::chrono::milliseconds timeout) {
@@ -111,13 +113,13 @@ class Call::Engine final : CallSession::Listener {
     tell([this, device, on, since = boot_time()] {
       Devices devices = session_.devices();
       devices.*device = on;
-      session_.set_devices(devices, std::nullopt, since);
+      session_.set_devices(boot_time(), devices, std::nullopt, since);
       note_members();
     });
   }
   void set_away(bool away) {
     tell([this, away, since = boot_time()] {
-      session_.set_away(away, since);
+      session_.set_away(boot_time(), away, since);
       note_members();
     });
   }
@@ -125,7 +127,7 @@ class Call::Engine final : CallSession::Listener {
   const std::vector<ShownTrack>& showing() const { return showing_; }
   std::shared_future<bool> prepare_to_sleep() {
     if (!sleep_ready_) sleep_future_ = sleep_ready_.emplace().get_future();
-    ended_ ? on_ready_to_sleep() : session_.prepare_to_sleep();
+    ended_ ? on_ready_to_sleep() : session_.prepare_to_sleep(boot_time());
     return sleep_future_;
   }
 
@@ -136,7 +138,7 @@ class Call::Engine final : CallSession::Listener {
     on_warning(error.what());
     if (dynamic_cast<const std::system_error*>(&error) != nullptr || !why_ended_.empty()) return;
     why_ended_ = error.what();
-    loop_.post([this] { session_.leave(); });
+    loop_.post([this] { session_.leave(boot_time()); });
   }
 
   bool is_past_own_mute(uint64_t index) const {
@@ -171,7 +173,7 @@ class Call::Engine final : CallSession::Listener {
   void push(CallEvent event, bool inherited = false) {
     if (events_.push(std::move(event), inherited) || !why_ended_.empty()) return;
     why_ended_ = fmt::format("the application is {} events behind", EventQueue::kMaxOtherEvents);
-    session_.leave();
+    session_.leave(boot_time());
   }
   void on_media(std::string_view speaker, const rtp::Delivery& delivery) override {
     CallEvent event = packet_event(speaker, delivery.media);
@@ -199,7 +201,8 @@ class Call::Engine final : CallSession::Listener {
   EventLoop loop_;
   EventQueue events_;
   WaitingRoom room_{kMaxWaitingTasks};
-  CallSession session_;
+  NativeSession native_;
+  CallSession& session_ = native_.session();
   std::atomic<uint32_t> camera_layers_ = 1;
   std::vector<CallMember> members_;
   std::vector<ShownTrack> showing_;
@@ -227,7 +230,7 @@ std::string Call::name() const {
 }
 
 std::string Call::invite() const {
-  return engine_->ask([this] { return engine_->session().invite(); });
+  return engine_->ask([this] { return to_string(engine_->session().invite()); });
 }
 
 CallStats Call::stats() const {
@@ -255,7 +258,7 @@ std::vector<ShownTrack> Call::showing() const {
 
 std::vector<uint32_t> Call::layers_kbps(Track track) const {
   if (track == Track::kAudio) return {};
-  return engine_->ask([&] { return engine_->session().advice(input_of(track).track); });
+  return engine_->ask([&] { return engine_->session().outgoing().advice(input_of(track).track); });
 }
 
 std::optional<CallEvent> Call::next_event(std::chrono::milliseconds timeout) {
@@ -287,7 +290,8 @@ void Call::set_camera_layers(uint32_t count) {
   if (count == 0 || count > kMaxLayers) {
     throw std::invalid_argument(fmt::format("a camera has 1 to {} layers", kMaxLayers));
   }
-  engine_->tell([&session = engine_->session(), count] { session.set_camera_sizes(count); });
+  engine_->tell(
+      [&session = engine_->session(), count] { session.outgoing().set_camera_sizes(count); });
   engine_->camera_layers() = count;
 }
 
@@ -304,18 +308,20 @@ void Call::send_rtcp(Track track, std::span<const uint8_t> packet) {
   engine_->tell([&session = engine_->session(), track, copy = Bytes(packet.begin(), packet.end())] {
     const uint32_t layers = track == Track::kVideo ? kMaxLayers : 1;
     for (uint32_t layer = 0; layer < layers; ++layer)
-      session.send_rtcp(input_of(track, layer), copy);
+      session.send_rtcp(boot_time(), input_of(track, layer), copy);
   });
 }
 
 std::vector<uint8_t> Call::receiver_report(Track track, uint32_t layer) {
   if (layer >= (track == Track::kVideo ? kMaxLayers : 1)) return {};
-  return engine_->ask([&] { return engine_->session().report_for(input_of(track, layer)); });
+  return engine_->ask([&] {
+    return engine_->session().outgoing().report_for(boot_time(), input_of(track, layer));
+  });
 }
 
 void Call::declare_extensions(Track track, const HeaderExtensions& extensions) {
   engine_->tell([&session = engine_->session(), track, ids = rtp::ExtensionIds(extensions)] {
-    session.declare_extensions(input_of(track), ids);
+    session.outgoing().declare_extensions(input_of(track), ids);
   });
 }
 
@@ -327,7 +333,7 @@ void Call::accept_extensions(const HeaderExtensions& extensions) {
 
 void Call::request_keyframe(std::string_view speaker) {
   engine_->tell([&session = engine_->session(), name = std::string(speaker)] {
-    session.request_keyframe(name);
+    session.request_keyframe(boot_time(), name);
   });
 }
 
@@ -339,8 +345,9 @@ void Call::replay_screen(std::string_view speaker) {
 
 void Call::watch(const WatchOptions& options) {
   engine_->tell([&session = engine_->session(),
-                 watching = checked(Watching{options.tiles, options.pins, options.max_kbps})] {
-    session.watch(watching);
+                 watching = or_throw<std::invalid_argument>(
+                     checked_watching({options.tiles, options.pins, options.max_kbps}))] {
+    std::ignore = session.watch(boot_time(), watching);
   });
 }
 
@@ -367,11 +374,11 @@ bool Call::about_to_sleep(std::chrono::milliseconds timeout) {
 }
 
 void Call::network_changed() {
-  engine_->tell([&session = engine_->session()] { session.network_changed(); });
+  engine_->tell([&native = engine_->native()] { native.network_changed(); });
 }
 
 void Call::leave() {
-  engine_->tell([&session = engine_->session()] { session.leave(); });
+  engine_->tell([&session = engine_->session()] { session.leave(boot_time()); });
 }
 
 }  // namespace lanternhall

@@ -4,7 +4,7 @@
 #include <charconv>
 
 #include "runtime/net/addresses.h"
-#include "runtime/text/text.h"
+#include "session/text.h"
 
 namespace lanternhall {
 

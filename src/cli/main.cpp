@@ -6,7 +6,7 @@
 #include <stdexcept>
 
 #include "cli/commands.h"
-#include "runtime/text/text.h"
+#include "session/text.h"
 
 namespace {
 

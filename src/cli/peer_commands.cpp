@@ -3,7 +3,7 @@
 #include "cli/checks.h"
 #include "cli/commands.h"
 #include "console/peer_program.h"
-#include "runtime/session/invite.h"
+#include "session/invite.h"
 
 namespace lanternhall {
 namespace {
@@ -36,7 +36,7 @@ std::string invite_among(std::vector<std::string> words) {
     if (strcasestr((--first)->c_str(), "lh") == nullptr) continue;
     std::string invite;
     for (auto piece = first; piece != words.end(); ++piece) {
-      if (!fault_in<parse_invite>(invite += *piece).empty()) continue;
+      if (!read_invite(invite += *piece)) continue;
       words.erase(first, piece + 1);
       if (words.empty()) return invite;
       throw stray(words.front());

@@ -5,8 +5,8 @@
 #include <charconv>
 
 #include "core/membership/names.h"
-#include "runtime/session/words.h"
-#include "runtime/text/text.h"
+#include "session/text.h"
+#include "session/words.h"
 
 namespace lanternhall {
 namespace {
@@ -49,8 +49,8 @@ std::string label_of(const MemberSummary& member, const PeerStats& stats, std::s
 
 }  // namespace
 
-ChatView::ChatView(CallSession& session, Output& out)
-    : session_(session), screen_(out, [this](std::optional<std::string_view> line) {
+ChatView::ChatView(NativeSession& native, Output& out)
+    : native_(native), screen_(out, [this](std::optional<std::string_view> line) {
         line ? on_line(trimmed(*line)) : notice("that line is too long to send");
       }) {
   session_.expect_voice();
@@ -69,14 +69,14 @@ void ChatView::on_command(std::string_view name, std::string_view argument) {
   if (const Verb* verb = find_verb(name)) return submit(*verb, argument);
   if (name == "who") return show_roster();
   if (name == "stats") return show_stats();
-  if (name == "invite") return notice("invite: " + session_.invite());
+  if (name == "invite") return notice("invite: " + to_string(session_.invite()));
   if (name == "mic" || name == "camera" || name == "screen") return switch_device(name, argument);
   if (name == "tiles" || name == "max_kbps" || name == "pin" || name == "unpin") {
     return change_watching(name, argument);
   }
-  if (name == "sleep") return session_.prepare_to_sleep();
-  if (name == "wake") return session_.network_changed();
-  if (name == "leave" || name == "quit") return session_.leave();
+  if (name == "sleep") return session_.prepare_to_sleep(boot_time());
+  if (name == "wake") return native_.network_changed();
+  if (name == "leave" || name == "quit") return session_.leave(boot_time());
   if (name != "help") return notice(fmt::format("unknown command /{}; try /help", name));
   for (const char* line : kHelp) notice(line);
 }
@@ -87,7 +87,7 @@ void ChatView::switch_device(std::string_view name, std::string_view argument) {
   Devices devices = session_.devices();
   bool& video = name == "screen" ? devices.screen : devices.camera;
   (name == "mic" ? devices.microphone : video) = argument == "on";
-  session_.set_devices(devices);
+  session_.set_devices(boot_time(), devices);
   notice(fmt::format("your {} is {}", name == "mic" ? "microphone" : name, argument));
 }
 
@@ -105,12 +105,8 @@ void ChatView::change_watching(std::string_view name, std::string_view argument)
       return notice(fmt::format("/{} needs a whole number; try /help", name));
     }
   }
-  try {
-    session_.watch(std::move(watching));
-    notice(fmt::format("{}: done", name));
-  } catch (const std::invalid_argument& error) {
-    notice(fmt::format("{} refused: {}", name, error.what()));
-  }
+  const std::string why = session_.watch(boot_time(), std::move(watching));
+  notice(why.empty() ? fmt::format("{}: done", name) : fmt::format("{} refused: {}", name, why));
 }
 
 void ChatView::submit(const Verb& verb, std::string_view argument) {
@@ -118,12 +114,12 @@ void ChatView::submit(const Verb& verb, std::string_view argument) {
     return notice(fmt::format("/{} needs a {}; try /help", verb.name, verb.argument));
   }
   open_requests_[++last_request_] = &verb;
-  session_.submit(request_for(verb, last_request_, argument));
+  session_.submit(boot_time(), request_for(verb, last_request_, argument));
 }
 
 void ChatView::on_ready(const Addresses& addresses) {
   notice(fmt::format("you are {}. Type to chat, or /help", session_.name()));
-  notice("invite: " + session_.invite());
+  notice("invite: " + to_string(session_.invite()));
   for (const auto& [port, each] : addresses) {
     for (const Address& address : each) notice(port + ": " + to_string(address));
   }
@@ -209,7 +205,7 @@ void ChatView::show(const Refused& event) {
 }
 
 void ChatView::show(const InviteReplaced& /*event*/) {
-  notice("the invite was replaced: " + session_.invite());
+  notice("the invite was replaced: " + to_string(session_.invite()));
 }
 
 void ChatView::show_roster() {
@@ -225,9 +221,9 @@ void ChatView::show_stats() {
     notice(fmt::format("showing {}'s {} in size {}", tile.name, word_for(tile.track), tile.layer));
   }
   for (const VideoTrack track : {VideoTrack::kCamera, VideoTrack::kScreen}) {
-    if (session_.advice(track).empty()) continue;
+    if (session_.outgoing().advice(track).empty()) continue;
     notice(fmt::format("your {} should send up to {} kbit/s", word_for(track),
-                       fmt::join(session_.advice(track), ", ")));
+                       fmt::join(session_.outgoing().advice(track), ", ")));
   }
   for (const Figure& figure : session_.figures()) {
     notice(fmt::format("{:>12}  {}", figure.value, figure.meaning));

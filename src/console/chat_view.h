@@ -8,7 +8,7 @@ namespace lanternhall {
 // A chat for people. A line is sent to the call, unless it is a command that starts with a slash.
 class ChatView final : public View {
  public:
-  ChatView(CallSession& session, Output& out);
+  ChatView(NativeSession& native, Output& out);
 
   void on_ready(const Addresses& addresses) override;
   void on_event(const Event& event) override;
@@ -48,7 +48,8 @@ class ChatView final : public View {
   template <class Other>
   void show(const Other& /*event*/) {}
 
-  CallSession& session_;
+  NativeSession& native_;
+  CallSession& session_ = native_.session();
   Screen screen_;
   RequestId last_request_ = 0;
   std::map<RequestId, const Verb*> open_requests_;

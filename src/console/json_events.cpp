@@ -1,6 +1,6 @@
 #include "console/json_events.h"
 
-#include "runtime/session/words.h"
+#include "session/words.h"
 
 namespace lanternhall {
 namespace {

@@ -4,7 +4,7 @@
 #include <span>
 
 #include "core/boundary/events.h"
-#include "runtime/session/figures.h"
+#include "session/figures.h"
 
 namespace lanternhall {
 

@@ -4,7 +4,7 @@
 
 #include <cmath>
 
-#include "runtime/text/text.h"
+#include "session/text.h"
 
 namespace lanternhall {
 namespace {
@@ -150,8 +150,8 @@ Json id_value(const std::optional<std::string>& id) { return id ? Json::parse(*i
 
 }  // namespace
 
-JsonView::JsonView(CallSession& session, Output& out, Output& log)
-    : session_(session), out_(out), log_(log), lines_([this](std::optional<std::string_view> line) {
+JsonView::JsonView(NativeSession& native, Output& out, Output& log)
+    : native_(native), out_(out), log_(log), lines_([this](std::optional<std::string_view> line) {
         if (line) return on_line(trimmed(*line));
         reject(fmt::format("the line is too long: the limit is {} bytes",
                            LineSplitter::kMaxLineBytes));
@@ -176,8 +176,8 @@ void JsonView::on_line(std::string_view text) {
 
   // These three are answered by their events, and asking twice does no harm.
   const Line verb = line.value("do", Line());
-  if (verb == "leave") return session_.leave();
-  if (verb == "sleep") return session_.prepare_to_sleep();
+  if (verb == "leave") return session_.leave(boot_time());
+  if (verb == "sleep") return session_.prepare_to_sleep(boot_time());
   if (verb == "stats") {
     Json stats = json_of(session_.peer().stats(), session_.peer().state(), session_.figures());
     if (id) stats["request"] = id_value(id);
@@ -207,20 +207,21 @@ void JsonView::carry_out(const Line& line, RequestId number) {
     }
     const std::string argument =
         verb->argument.empty() ? "" : text_field(line, verb->argument, verb->argument_optional);
-    return session_.submit(request_for(*verb, number, argument));
+    return session_.submit(boot_time(), request_for(*verb, number, argument));
   }
   const bool has_id = !line.value("request", Line()).is_null();
   if (name == "network_changed") {
-    session_.network_changed();
+    native_.network_changed();
   } else if (name == "impair") {
-    session_.impair(loss_of(line));
+    native_.impair(loss_of(line));
   } else if (name == "watch") {
-    session_.watch(watching_of(line, session_.watching()));
+    const std::string why = session_.watch(boot_time(), watching_of(line, session_.watching()));
+    if (!why.empty()) throw std::invalid_argument(why);
   } else if (name == "devices") {
-    return session_.set_devices(devices_of(line, session_.devices()),
+    return session_.set_devices(boot_time(), devices_of(line, session_.devices()),
                                 has_id ? std::optional(number) : std::nullopt);
   } else if (name == "keyframe") {
-    if (!session_.request_keyframe(trimmed(text_field(line, "target")))) {
+    if (!session_.request_keyframe(boot_time(), trimmed(text_field(line, "target")))) {
       throw std::invalid_argument("nobody of that name sends video");
     }
   } else {
@@ -238,8 +239,8 @@ void JsonView::reject(const std::string& why) {
 void JsonView::on_ready(const Addresses& addresses) {
   Json line{{"event", "ready"},
             {"name", session_.name()},
-            {"invite", session_.invite()},
-            {"state_dir", session_.state_dir().native()}};
+            {"invite", to_string(session_.invite())},
+            {"state_dir", native_.state_dir().native()}};
   for (const auto& [port, each] : addresses) {
     line[port] = to_string(each.front());
     if (each.size() == 1) continue;
@@ -261,7 +262,7 @@ void JsonView::show(const Refused& event) {
 }
 
 void JsonView::show(const InviteReplaced& /*event*/) {
-  print({{"event", "invite"}, {"invite", session_.invite()}});
+  print({{"event", "invite"}, {"invite", to_string(session_.invite())}});
 }
 
 void JsonView::show(const HistoryBegan& event) {

@@ -11,7 +11,7 @@ namespace lanternhall {
 // Requests and events as JSON lines. Every line that is wrong is told why.
 class JsonView final : public View {
  public:
-  JsonView(CallSession& session, Output& out, Output& log);
+  JsonView(NativeSession& native, Output& out, Output& log);
 
   void on_ready(const Addresses& addresses) override;
   void on_event(const Event& event) override;
@@ -37,7 +37,8 @@ class JsonView final : public View {
   }
   void print(const Json& line) { out_.write(line_of(line)); }
 
-  CallSession& session_;
+  NativeSession& native_;
+  CallSession& session_ = native_.session();
   Output& out_;
   Output& log_;
   LineSplitter lines_;

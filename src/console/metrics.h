@@ -4,7 +4,7 @@
 
 #include "console/http_server.h"
 #include "runtime/os/event_loop.h"
-#include "runtime/session/figures.h"
+#include "session/figures.h"
 
 namespace lanternhall {
 

@@ -9,7 +9,7 @@
 #include "console/metrics.h"
 #include "console/signals.h"
 #include "runtime/os/loop_handle.h"
-#include "runtime/text/text.h"
+#include "session/text.h"
 
 namespace lanternhall {
 namespace {
@@ -62,7 +62,7 @@ class PeerProgram final : CallSession::Listener, RtpPorts::Listener {
 
   EventLoop loop_;
   Signals continued_{loop_, {SIGCONT}, [this] { view_->on_continued(); }};
-  TimelyExit exit_{loop_, [this] { session_.leave(); }};
+  TimelyExit exit_{loop_, [this] { session_.leave(boot_time()); }};
   Output log_{STDERR_FILENO, kMaxStderrBacklogBytes};
   LoopHandle from_output_{loop_};
   Output out_{STDOUT_FILENO, kMaxStdoutBacklogBytes,
@@ -72,7 +72,8 @@ class PeerProgram final : CallSession::Listener, RtpPorts::Listener {
   // Every port opens before the session, so that a bad option leaves nothing on disk.
   std::unique_ptr<MetricsServer> metrics_;
   RtpPorts ports_;
-  CallSession session_;
+  NativeSession native_;
+  CallSession& session_ = native_.session();
   std::unique_ptr<View> view_;
   std::optional<Input> input_;
   bool leaving_ = false;
@@ -82,12 +83,12 @@ class PeerProgram final : CallSession::Listener, RtpPorts::Listener {
 PeerProgram::PeerProgram(const PeerProgramOptions& options)
     : metrics_(serve_metrics(options.metrics)),
       ports_(loop_, options.rtp, *this),
-      session_(loop_, options.call, *this) {
+      native_(loop_, options.call, *this) {
   ports_.attach(session_);
   if (options.json) {
-    view_ = std::make_unique<JsonView>(session_, out_, log_);
+    view_ = std::make_unique<JsonView>(native_, out_, log_);
   } else {
-    view_ = std::make_unique<ChatView>(session_, out_);
+    view_ = std::make_unique<ChatView>(native_, out_);
   }
   loop_.on_failure([this](const std::exception& error) {
     if (dynamic_cast<const std::system_error*>(&error) == nullptr) throw;
@@ -102,7 +103,7 @@ PeerProgram::PeerProgram(const PeerProgramOptions& options)
 
 int PeerProgram::run() {
   loop_.run();
-  if (!session_.close()) log_.write(log_line("ending without waiting any longer for a slow disk"));
+  if (!native_.close()) log_.write(log_line("ending without waiting any longer for a slow disk"));
   if (!out_.drain(kPatienceWithReader)) {
     log_.write(log_line("ending without waiting any longer for the reader of stdout"));
   }
@@ -129,7 +130,7 @@ void PeerProgram::leave_if_unread() {
   if (!out_.overflowed() || exit_.code() != kLeft) return;
   fail(fmt::format("leaving the call: the reader of stdout is {} MiB behind",
                    kMaxStdoutBacklogBytes >> 20));
-  session_.leave();
+  session_.leave(boot_time());
 }
 
 void PeerProgram::on_output_failed(int cause, bool for_good) {
@@ -138,7 +139,7 @@ void PeerProgram::on_output_failed(int cause, bool for_good) {
   if (leaving_ || exit_.code() != kLeft) return;
   output_failed_ = true;
   fail("leaving the call: " + cannot_print(cause));
-  session_.leave();
+  session_.leave(boot_time());
 }
 
 void PeerProgram::fail(std::string_view why) {
@@ -168,7 +169,7 @@ std::string PeerProgram::metrics() const {
 }
 
 View::Addresses PeerProgram::addresses() const {
-  View::Addresses addresses{{"address", {session_.address()}}};
+  View::Addresses addresses{{"address", {native_.address()}}};
   const auto add = [&](const char* name, rtp::Input input) {
     if (const auto address = ports_.input_address(input)) addresses[name].push_back(*address);
   };

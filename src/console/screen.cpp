@@ -5,7 +5,7 @@
 #include <unicode/utf8.h>
 
 #include "runtime/os/event_loop.h"
-#include "runtime/text/text.h"
+#include "session/text.h"
 
 namespace lanternhall {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <map>
 
-#include "runtime/session/call_session.h"
-#include "runtime/session/figures.h"
+#include "runtime/session/native_session.h"
+#include "session/figures.h"
 
 namespace lanternhall {
 

@@ -1,5 +1,4 @@
 find_package(fmt REQUIRED)
 find_package(SQLite3 REQUIRED)
 find_package(Threads REQUIRED)
-lanternhall_library(lanternhall_runtime lanternhall_rtp fmt::fmt SQLite::SQLite3 Threads::Threads)
-target_include_directories(lanternhall_runtime PUBLIC ${PROJECT_SOURCE_DIR}/include)
+lanternhall_library(lanternhall_runtime lanternhall_session fmt::fmt SQLite::SQLite3 Threads::Threads)

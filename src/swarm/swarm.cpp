@@ -7,7 +7,7 @@
 #include <future>
 
 #include "runtime/os/files.h"
-#include "runtime/text/text.h"
+#include "session/text.h"
 #include "swarm/lane.h"
 
 namespace lanternhall::swarm {

@@ -3,10 +3,8 @@
 #include <isa-l/crc.h>
 #include <sodium.h>
 
-#include <stdexcept>
-
 #include "fuzz/fuzz.h"
-#include "runtime/session/stored_profile.h"
+#include "session/stored_profile.h"
 
 namespace {
 
@@ -25,13 +23,11 @@ std::string as_invite(Bytes fields) {
 
 template <class Parse, class Print, class Text>
 void check(Parse parse, Print print, const Text& text) {
-  Text printed;
-  try {
-    printed = print(parse(text));
-  } catch (const std::runtime_error&) {
-    return;
-  }
-  LANTERNHALL_REQUIRE(print(parse(printed)) == printed);
+  const auto parsed = parse(text);
+  if (!parsed) return;
+  const Text printed = print(*parsed);
+  const auto again = parse(printed);
+  LANTERNHALL_REQUIRE(again && print(*again) == printed);
 }
 
 }  // namespace
@@ -45,6 +41,6 @@ LANTERNHALL_FUZZ(input) {
       decode_profile, [](const StoredProfile& parsed) { return encode(parsed); }, profile);
 
   const Bytes bytes = input.ConsumeRemainingBytes<uint8_t>();
-  check(parse_invite, print, std::string(bytes.begin(), bytes.end()));
-  check(parse_invite, print, as_invite(bytes));
+  check(read_invite, print, std::string(bytes.begin(), bytes.end()));
+  check(read_invite, print, as_invite(bytes));
 }

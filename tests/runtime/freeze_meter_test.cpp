@@ -1,4 +1,4 @@
-#include "runtime/session/freeze_meter.h"
+#include "session/freeze_meter.h"
 
 #include <gtest/gtest.h>
 

@@ -1,13 +1,16 @@
-#include "runtime/session/invite.h"
+#include "session/invite.h"
 
 #include <fmt/format.h>
 
 #include <regex>
 
 #include "runtime/fixtures.h"
+#include "runtime/os/or_throw.h"
 
 namespace lanternhall {
 namespace {
+
+Invite parse_invite(std::string_view text) { return or_throw(read_invite(text)); }
 
 Invite sample() { return {42, {1, 2, 3}, {{"meet.example", 7100}, {"::1", 9}}}; }
 

@@ -5,7 +5,7 @@
 #include <csignal>
 
 #include "demo/story/report.h"
-#include "runtime/text/text.h"
+#include "session/text.h"
 
 namespace lanternhall::demo {
 namespace {

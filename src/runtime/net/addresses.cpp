@@ -7,23 +7,16 @@
 #include <netdb.h>
 
 #include <algorithm>
-#include <charconv>
 #include <cstring>
 #include <memory>
-#include <sstream>
 
 #include "runtime/os/descriptor.h"
-#include "runtime/text/text.h"
+#include "runtime/os/or_throw.h"
 
 namespace lanternhall {
 namespace {
 
 constexpr size_t kV4Offset = 12;
-constexpr size_t kMaxHostBytes = 253;
-
-bool is_host_character(unsigned char c) {
-  return std::isalnum(c) != 0 || c == '.' || c == '-' || c == '_' || c == ':';
-}
 
 bool is_link_local(const Address& address) {
   return address.ip[0] == 0xfe && (address.ip[1] & 0xc0) == 0x80;
@@ -31,40 +24,10 @@ bool is_link_local(const Address& address) {
 
 }  // namespace
 
-HostPort parse_host_port(std::string_view text) {
-  text = trimmed(text);
-  const auto bad = [text](std::string_view cause) {
-    return std::runtime_error(
-        fmt::format("'{}' is not an address (ADDR:PORT): {}", printable(text), cause));
-  };
-  if (const size_t end = text.find("://"); end != std::string_view::npos) {
-    throw bad(fmt::format("leave out '{}://'", printable(text.substr(0, end))));
-  }
-  const size_t colon = text.rfind(':');
-  if (colon == std::string_view::npos || text.ends_with(']')) throw bad("it has no port");
-
-  std::string_view host = text.substr(0, colon);
-  if (host.starts_with('[') && host.ends_with(']')) {
-    host = host.substr(1, host.size() - 2);
-  } else if (host.find(':') != std::string_view::npos) {
-    throw bad("an IPv6 address goes in brackets, as in [::1]:5000");
-  }
-  if (host.empty()) throw bad("it has no host");
-  if (host.size() > kMaxHostBytes || !std::ranges::all_of(host, is_host_character)) {
-    throw bad("the host is neither a name nor an IP address");
-  }
-
-  uint16_t port = 0;
-  const auto [end, error] = std::from_chars(text.data() + colon + 1, text.end(), port);
-  if (error != std::errc{} || end != text.end()) throw bad("the port must be from 0 to 65535");
-  return {std::string(host), port};
-}
+HostPort parse_host_port(std::string_view text) { return or_throw(read_host_port(text)); }
 
 std::vector<HostPort> parse_host_ports(std::string_view list) {
-  std::vector<HostPort> all;
-  std::istringstream items{std::string(list)};
-  for (std::string item; std::getline(items, item, ',');) all.push_back(parse_host_port(item));
-  return all;
+  return or_throw(read_host_ports(list));
 }
 
 std::vector<Address> resolve(const HostPort& where) {
@@ -87,12 +50,6 @@ Address parse_address(std::string_view text) {
   const std::vector<Address> addresses = resolve(parse_host_port(text));
   const auto v4 = std::ranges::find_if(addresses, is_v4);
   return v4 == addresses.end() ? addresses.front() : *v4;
-}
-
-std::string to_string(const HostPort& where) {
-  if (where.host.find(':') == std::string::npos)
-    return fmt::format("{}:{}", where.host, where.port);
-  return fmt::format("[{}]:{}", where.host, where.port);
 }
 
 std::string to_string(const Address& address) {

@@ -7,15 +7,9 @@
 #include <vector>
 
 #include "core/base/address.h"
+#include "session/host_port.h"
 
 namespace lanternhall {
-
-// HOST:PORT as a user wrote it. The host is a name, an IPv4 address or an IPv6 address.
-struct HostPort {
-  std::string host;
-  uint16_t port = 0;
-  friend bool operator==(const HostPort&, const HostPort&) = default;
-};
 
 // These throw std::runtime_error, naming the cause. IPv6 addresses are written [::1]:5000.
 HostPort parse_host_port(std::string_view text);
@@ -26,7 +20,6 @@ std::vector<Address> resolve(const HostPort& where);
 // The host's IPv4 address if it has one, since that is where media tools listen by default.
 Address parse_address(std::string_view text);
 
-std::string to_string(const HostPort& where);
 std::string to_string(const Address& address);
 std::string ip_to_string(const Address& address);
 

@@ -25,6 +25,10 @@ Time boot_time() {
   return Time{std::chrono::seconds{now.tv_sec} + Duration{now.tv_nsec / 1000}};
 }
 
+Duration unix_time() {
+  return std::chrono::floor<Duration>(std::chrono::system_clock::now().time_since_epoch());
+}
+
 EventLoop::EventLoop()
     : epoll_(checked(epoll_create1(EPOLL_CLOEXEC), "cannot create an event loop")),
       clock_(checked(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC), "cannot create a timer")),

@@ -14,6 +14,7 @@ namespace lanternhall {
 
 // CLOCK_BOOTTIME, which keeps counting under a shut lid.
 Time boot_time();
+Duration unix_time();
 
 class BeforeWaiting;
 class Timer;

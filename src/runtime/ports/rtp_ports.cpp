@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "runtime/text/text.h"
+#include "session/text.h"
 
 namespace lanternhall {
 namespace {
@@ -64,7 +64,7 @@ RtpPorts::RtpPorts(EventLoop& loop, const RtpOptions& options, Listener& listene
   if (!options.sdp_dir.empty()) {
     players_.emplace(
         loop, buffers_, options.sdp_dir, listener,
-        [this](const std::string& speaker) { session_->request_keyframe(speaker); },
+        [this](const std::string& speaker) { session_->request_keyframe(boot_time(), speaker); },
         [this](const std::string& speaker) { session_->replay_screen(speaker); });
   }
 }
@@ -75,11 +75,11 @@ void RtpPorts::attach(CallSession& session) {
                           [](const InputPort& input) { return input.socket != nullptr; })) {
     session.expect_voice();
   }
-  session.set_camera_sizes(std::max<size_t>(camera_sizes_, 1));
-  if (!audio_ids_.empty()) session.declare_extensions(kMicrophone, audio_ids_);
+  session.outgoing().set_camera_sizes(std::max<size_t>(camera_sizes_, 1));
+  if (!audio_ids_.empty()) session.outgoing().declare_extensions(kMicrophone, audio_ids_);
   if (!video_ids_.empty()) {
-    session.declare_extensions(kCamera, video_ids_);
-    session.declare_extensions(kScreen, video_ids_);
+    session.outgoing().declare_extensions(kCamera, video_ids_);
+    session.outgoing().declare_extensions(kScreen, video_ids_);
   }
   if (!output_ids_.empty()) session.accept_extensions(output_ids_);
   report_to_encoders();
@@ -131,9 +131,10 @@ void RtpPorts::on_input(rtp::Input input, const Address& from, ByteView datagram
     return on_rtcp(input, *port.socket, from, datagram);
   if (!packet.payload.empty()) port.stream = stream;
   port.encoder = from;
-  const bool needs_rtcp = input.track == VideoTrack::kScreen || session_->has_streams_to_align();
+  const bool needs_rtcp =
+      input.track == VideoTrack::kScreen || session_->outgoing().has_streams_to_align(loop_.now());
   if (port.may_have_rtcp_port && needs_rtcp) open_rtcp_port(input);
-  if (session_->send_rtp(input, datagram, port.socket->arrived())) return;
+  if (session_->send_rtp(boot_time(), input, datagram, port.socket->arrived())) return;
   if (loop_.now() - oversized_reported_ < kWarningInterval) return;
   oversized_reported_ = loop_.now();
   listener_.on_warning(fmt::format(
@@ -155,7 +156,7 @@ void RtpPorts::on_rtcp(rtp::Input input, UdpSocket& socket, const Address& from,
   InputPort& port = inputs_[input.index()];
   port.reporter = from;
   port.reported_to = &socket;
-  session_->send_rtcp(input, datagram);
+  session_->send_rtcp(boot_time(), input, datagram);
 }
 
 // RTCP goes to the port after an even one (RFC 3550, section 11). The user has not given us that
@@ -191,7 +192,7 @@ void RtpPorts::on_media(std::string_view speaker, const rtp::Delivery& delivery)
 void RtpPorts::on_event(const Event& event) {
   if (const auto* wanted = std::get_if<KeyframeWanted>(&event)) {
     const rtp::Input input{MediaKind::kVideo, wanted->track, wanted->layer};
-    tell_encoder(input, session_->keyframe_request_for(input));
+    tell_encoder(input, session_->outgoing().keyframe_request_for(boot_time(), input));
   }
   if (std::holds_alternative<SendAdvice>(event)) report_to_encoders();
   if (!players_) return;
@@ -203,11 +204,11 @@ void RtpPorts::on_event(const Event& event) {
 }
 
 void RtpPorts::report_to_encoders() {
-  tell_encoder(kMicrophone, session_->report_for(kMicrophone));
-  tell_encoder(kScreen, session_->rate_advice_for(kScreen));
+  tell_encoder(kMicrophone, session_->outgoing().report_for(boot_time(), kMicrophone));
+  tell_encoder(kScreen, session_->outgoing().rate_advice_for(boot_time(), kScreen));
   for (uint8_t size = 0; size < camera_sizes_; ++size) {
     const rtp::Input input{MediaKind::kVideo, VideoTrack::kCamera, size};
-    tell_encoder(input, session_->rate_advice_for(input));
+    tell_encoder(input, session_->outgoing().rate_advice_for(boot_time(), input));
   }
   report_timer_.set(loop_.now() + kReportInterval);
 }
@@ -225,7 +226,8 @@ void RtpPorts::tell_encoder(rtp::Input input, ByteView rtcp) {
 }
 
 void RtpPorts::on_feedback(ByteView datagram) {
-  for (const uint32_t ssrc : rtp::keyframe_requests(datagram)) session_->request_keyframe(ssrc);
+  for (const uint32_t ssrc : rtp::keyframe_requests(datagram))
+    session_->request_keyframe(boot_time(), ssrc);
 }
 
 }  // namespace lanternhall

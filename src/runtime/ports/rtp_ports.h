@@ -1,7 +1,7 @@
 #pragma once
 
 #include "runtime/ports/sdp_players.h"
-#include "runtime/session/call_session.h"
+#include "session/call_session.h"
 
 namespace lanternhall {
 

@@ -5,7 +5,7 @@
 #include <sstream>
 
 #include "runtime/ports/player_ports.h"
-#include "runtime/text/text.h"
+#include "session/text.h"
 
 namespace lanternhall {
 namespace {

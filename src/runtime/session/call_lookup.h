@@ -3,7 +3,7 @@
 #include <span>
 
 #include "core/base/address.h"
-#include "runtime/session/stored_profile.h"
+#include "session/stored_profile.h"
 
 namespace lanternhall {
 

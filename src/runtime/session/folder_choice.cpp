@@ -7,8 +7,10 @@
 #include <iomanip>
 
 #include "runtime/os/files.h"
+#include "runtime/os/or_throw.h"
 #include "runtime/state/call_note.h"
-#include "runtime/text/text.h"
+#include "runtime/state/switch_file.h"
+#include "session/text.h"
 
 namespace lanternhall {
 namespace {
@@ -79,7 +81,7 @@ std::vector<fs::path> moved_copies(const fs::path& given, std::optional<uint64_t
 
 Switches switches_in_profile(StateFolder& folder) {
   const Bytes profile = folder.profile();
-  return profile.empty() ? Switches{} : decode_profile(profile).switches;
+  return profile.empty() ? Switches{} : or_throw(decode_profile(profile)).switches;
 }
 
 Switches on_in_both(Switches one, Switches other) {
@@ -121,7 +123,7 @@ ChosenFolder open_folder(const fs::path& path) {
 // Nothing if it holds none.
 std::optional<uint64_t> call_in(StateFolder& folder) {
   if (!folder.load().holds_log()) return std::nullopt;
-  return decode_profile(folder.profile()).invite.call;
+  return or_throw(decode_profile(folder.profile())).invite.call;
 }
 
 size_t length_of_log(StateFolder& folder, uint64_t call) {
@@ -151,14 +153,13 @@ ChosenFolder newest_copy(const fs::path& given, std::optional<ChosenFolder> oute
 
 // Nothing if it cannot be read.
 std::optional<Invite> invite_in(const CallNote& note) {
-  std::optional<Invite> invite;
-  failure_of([&] { invite = parse_invite(note.invite); });
-  return invite;
+  const Result<Invite> invite = read_invite(note.invite);
+  return invite ? std::optional(*invite) : std::nullopt;
 }
 
 bool is_over(StateFolder& folder, const LookUp& look_up) {
   const std::optional<StoredProfile> profile =
-      call_in(folder) ? decode_profile(folder.profile()) : former_profile(folder);
+      call_in(folder) ? or_throw(decode_profile(folder.profile())) : former_profile(folder);
   return !profile || profile->kicked ||
          look_up(*profile, folder.path() / kIdentityFile) == Listing::kNobodyElse;
 }
@@ -180,7 +181,8 @@ std::optional<StoredProfile> former_profile(StateFolder& folder) {
         folder.path().native(), path_of_call_note(folder.path()).native())));
   }
   const Bytes stored = folder.profile();
-  const StoredProfile last_run = stored.empty() ? StoredProfile{} : decode_profile(stored);
+  const StoredProfile last_run =
+      stored.empty() ? StoredProfile{} : or_throw(decode_profile(stored));
   return StoredProfile{.name = note->name,
                        .invite = *invite,
                        .kicked = last_run.kicked && last_run.invite.call == invite->call};

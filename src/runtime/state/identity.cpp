@@ -7,7 +7,7 @@
 
 #include "runtime/os/entropy.h"
 #include "runtime/os/files.h"
-#include "runtime/text/text.h"
+#include "session/text.h"
 
 namespace lanternhall {
 namespace {

@@ -13,7 +13,7 @@
 #include "runtime/state/call_note.h"
 #include "runtime/state/journal_check.h"
 #include "runtime/state/switch_file.h"
-#include "runtime/text/text.h"
+#include "session/text.h"
 
 namespace lanternhall {
 namespace {

@@ -4,18 +4,12 @@
 #include <optional>
 
 #include "runtime/os/descriptor.h"
+#include "session/stored_profile.h"
 
 namespace lanternhall {
 
-// A member's own switches.
-struct Switches {
-  bool microphone = true;
-  bool camera = true;
-  friend bool operator==(const Switches&, const Switches&) = default;
-};
-
-// Holds them in a file of constant size that is overwritten in place. So a change needs no room on
-// the disk, and does not queue behind the log. All throw std::system_error.
+// Holds a member's switches in a file of constant size that is overwritten in place. So a change
+// needs no room on the disk, and does not queue behind the log. All throw std::system_error.
 class SwitchFile {
  public:
   // Nothing if the folder has no such file. Whatever a file does not clearly call on is off.

@@ -7,7 +7,7 @@
 #include <fstream>
 
 #include "runtime/net/addresses.h"
-#include "runtime/text/text.h"
+#include "session/text.h"
 
 namespace lanternhall::swarm {
 namespace {

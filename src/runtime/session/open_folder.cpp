@@ -1,4 +1,4 @@
-#include "runtime/session/membership.h"
+#include "runtime/session/open_folder.h"
 
 #include <fmt/format.h>
 #include <pwd.h>
@@ -7,11 +7,12 @@
 
 #include "core/crypto/cipher_suite.h"
 #include "runtime/os/entropy.h"
+#include "runtime/os/or_throw.h"
 #include "runtime/session/folder_choice.h"
 #include "runtime/session/rendezvous_watch.h"
 #include "runtime/state/identity.h"
 #include "runtime/state/mappings_file.h"
-#include "runtime/text/text.h"
+#include "session/text.h"
 
 namespace lanternhall {
 namespace {
@@ -24,13 +25,8 @@ template <class... Values>
 }
 
 // Empty if the option was not given.
-std::string checked_label(std::string_view what, std::string_view given) {
-  const std::string_view label = trimmed(given);
-  if (label.empty() && !given.empty()) fail("the {} is blank", what);
-  if (label.size() > kMaxNameBytes) fail("the {} is longer than {} bytes", what, kMaxNameBytes);
-  if (!is_utf8(label)) fail("the {} is not valid UTF-8", what);
-  if (printable(label) != label) fail("the {} holds a control character", what);
-  return std::string(label);
+std::string label(std::string_view what, std::string_view given) {
+  return or_throw(checked_label(what, given));
 }
 
 std::string login_name() {
@@ -39,19 +35,7 @@ std::string login_name() {
   std::array<char, 4096> strings{};
   getpwuid_r(geteuid(), &entry, strings.data(), strings.size(), &found);
   if (found == nullptr) fail("this user has no login name, so give a name");
-  return checked_label("login name", found->pw_name);
-}
-
-Invite new_invite(std::string_view rendezvous) {
-  Invite invite{Reader(random_secret()).fixed<uint64_t>(), random_secret()};
-  for (const HostPort& server : parse_host_ports(rendezvous)) {
-    if (server.port == 0) fail("the rendezvous {} needs its real port, not 0", to_string(server));
-    if (std::ranges::count(invite.rendezvous, server) == 0) invite.rendezvous.push_back(server);
-  }
-  if (invite.rendezvous.size() > kMaxRendezvous) {
-    fail("a call takes at most {} rendezvous addresses", kMaxRendezvous);
-  }
-  return invite;
+  return label("login name", found->pw_name);
 }
 
 Located locate_and_warn(const std::vector<HostPort>& names, const Address& bound,
@@ -149,14 +133,6 @@ Secret identity_for(const StateFolder& folder, const fs::path& file, const Store
   return identity;
 }
 
-// Newest first, and the stored one too, since the given one may be outdated. The log may lack any
-// of them: releases up to 0.3 logged no first secret, and kept no replaced one in a snapshot.
-std::vector<Secret> known_secrets(const StoredProfile& profile) {
-  std::vector<Secret> secrets{profile.invite.secret};
-  secrets.insert(secrets.end(), profile.retired.rbegin(), profile.retired.rend());
-  return secrets;
-}
-
 // It is read first, since one that cannot be written still tells an old folder.
 Bytes take_up_mark(StateFolder& folder, uint64_t call, MemberId member,
                    std::vector<std::string>& warnings) {
@@ -171,10 +147,6 @@ Bytes take_up_mark(StateFolder& folder, uint64_t call, MemberId member,
   return mark;
 }
 
-Duration unix_time() {
-  return std::chrono::duration_cast<Duration>(std::chrono::system_clock::now().time_since_epoch());
-}
-
 std::string damage_in(const StateFolder& folder) {
   return printable(fmt::format(
       "the state folder {} is damaged: {} of its older entries cannot be read, so members who "
@@ -184,12 +156,14 @@ std::string damage_in(const StateFolder& folder) {
 
 }  // namespace
 
-Membership open_membership(const CallOptions& options, const Address& bound) {
+OpenFolder open_folder_for(const CallOptions& options, const Address& bound) {
   const bool joins = options.rendezvous.empty();
   if (!joins && !options.invite.empty()) fail("give a rendezvous or an invite, not both");
-  Invite invite = joins ? parse_invite(options.invite) : new_invite(options.rendezvous);
-  std::string name = checked_label("name", options.name);
-  const std::string region = checked_label("region", options.region);
+  Invite invite =
+      or_throw(joins ? read_invite(options.invite)
+                     : new_invite(options.rendezvous, random_secret(), random_secret()));
+  std::string name = label("name", options.name);
+  const std::string region = label("region", options.region);
   const std::vector<HostPort> given = invite.rendezvous;
   std::vector<std::string> warnings;
   // For `join` the folder may know others, which a silent name must not hold up.
@@ -203,12 +177,12 @@ Membership open_membership(const CallOptions& options, const Address& bound) {
   // Only a run that was let in gets a log. Any other binds the folder to nothing.
   const bool used = stored.holds_log() || (!stored.header.empty() && has_log_set_aside(folder));
   StoredProfile profile;
-  if (used || !stored.header.empty()) profile = decode_profile(folder.profile());
+  if (used || !stored.header.empty()) profile = or_throw(decode_profile(folder.profile()));
   std::optional<StoredProfile> earlier;
   if (!joins) earlier = used ? profile : former_profile(folder);
   if (earlier) {
     return_to(earlier->invite, bound, invite, servers, warnings);
-    if (name.empty()) name = checked_label("name", earlier->name);
+    if (name.empty()) name = label("name", earlier->name);
   } else if (used && invite.call != profile.invite.call) {
     fail("the state folder {} belongs to another call; give this call a folder of its own",
          folder.path().native());
@@ -223,47 +197,33 @@ Membership open_membership(const CallOptions& options, const Address& bound) {
   const Secret identity =
       identity_for(folder, options.identity.empty() ? own_identity : fs::path(options.identity),
                    used ? &profile : nullptr);
-  const MemberId member = real_suite().member_id_of_identity(identity);
-  // Even with no log, the header may hold a vote.
-  const bool returning = invite.call == profile.invite.call && member == profile.member;
-  if (!returning) {
-    profile = {.member = member};
-    stored = {};
-  }
-  invite = profile.brought_up_to_date(invite);
-  if (!used) {
-    profile.name = name;
-    profile.invite = invite;
-  }
-  profile.kicked = false;
   profile.switches = switches;
-
-  stored.mark = take_up_mark(folder, invite.call, member, warnings);
+  Membership membership = or_throw(membership_of({.invite = invite,
+                                                  .creates_call = !joins && !earlier,
+                                                  .name = name,
+                                                  .region = region,
+                                                  .identity = identity,
+                                                  .entropy = random_secret(),
+                                                  .stored = std::move(stored),
+                                                  .profile = std::move(profile),
+                                                  .was_let_in = used}));
+  membership.stored.mark = take_up_mark(folder, invite.call, membership.profile.member, warnings);
   SwitchFile switch_file(folder.path(), switches);
-  returning ? folder.set_profile(encode(profile)) : folder.start_over(encode(profile));
+  const Bytes encoded = encode(membership.profile);
+  membership.starts_over ? folder.start_over(encoded) : folder.set_profile(encoded);
   if (!joins && options.state_dir.empty()) note_start(invite.call, name);
-  const std::vector<Address> places = places_for(invite.rendezvous, servers);
-  PeerConfig config{.suite = &real_suite(),
-                    .call_secret = invite.secret,
-                    .other_secrets = known_secrets(profile),
-                    .invite_code = invite.code,
-                    .beacon = beacon_of(invite),
-                    .identity = identity,
-                    .entropy = random_secret(),
-                    .rendezvous = places,
-                    .spare_rendezvous = places.size() - invite.rendezvous.size(),
-                    .local_addresses = local_addresses(bound),
-                    .creates_call = !joins && !earlier,
-                    .is_set_aside = is_set_aside(fs::canonical(folder.path())),
-                    .name = name,
-                    .region = region,
-                    .uplink_kbps = options.uplink_kbps,
-                    .max_children = options.max_children,
-                    .wall_clock = unix_time(),
-                    .earlier_mappings = read_mappings(folder.path()),
-                    .folders_code = profile.invite.code};
-  return {std::move(folder), std::move(stored), std::move(switch_file), std::move(profile),
-          std::move(invite), std::move(config), std::move(warnings),    given};
+
+  PeerConfig& config = membership.config;
+  config.rendezvous = places_for(invite.rendezvous, servers);
+  config.spare_rendezvous = config.rendezvous.size() - invite.rendezvous.size();
+  config.local_addresses = local_addresses(bound);
+  config.is_set_aside = is_set_aside(fs::canonical(folder.path()));
+  config.uplink_kbps = options.uplink_kbps;
+  config.max_children = options.max_children;
+  config.earlier_mappings = read_mappings(folder.path());
+  membership.given_rendezvous = given;
+  membership.warnings = std::move(warnings);
+  return {std::move(folder), std::move(switch_file), std::move(membership)};
 }
 
 }  // namespace lanternhall

@@ -4,7 +4,6 @@
 
 #include "core/peer.h"
 #include "rtp/kept_screen.h"
-#include "runtime/os/event_loop.h"
 
 namespace lanternhall {
 
@@ -12,17 +11,19 @@ namespace lanternhall {
 class KeptScreens {
  public:
   using Fate = rtp::KeptScreen::Fate;
-  using Play = std::function<void(MemberId speaker, const rtp::Delivery& delivery)>;
+  using Play = std::function<void(Time now, MemberId speaker, const rtp::Delivery& delivery)>;
 
-  KeptScreens(EventLoop& loop, Play play) : loop_(loop), play_(std::move(play)) {}
+  explicit KeptScreens(Play play) : play_(std::move(play)) {}
 
   // For any packet.
-  Fate take(MemberId speaker, const rtp::Delivery& delivery);
+  Fate take(Time now, MemberId speaker, const rtp::Delivery& delivery);
   // As rtp::KeptScreen::mend().
-  void mend(MemberId speaker, const rtp::Delivery& delivery);
+  void mend(Time now, MemberId speaker, const rtp::Delivery& delivery);
   // Call before any later packet is taken.
   void follow(const Showing& showing, const Peer& peer);
   void replay(MemberId speaker);
+  void replay_due(Time now);
+  Time deadline() const;
 
  private:
   struct Screen {
@@ -31,13 +32,8 @@ class KeptScreens {
     bool named = false;
   };
 
-  void replay_due();
-  void set_timer();
-
-  EventLoop& loop_;
   Play play_;
   std::map<MemberId, Screen> screens_;
-  Timer timer_{loop_, [this] { replay_due(); }};
 };
 
 }  // namespace lanternhall

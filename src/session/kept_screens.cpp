@@ -1,19 +1,16 @@
-#include "runtime/session/kept_screens.h"
+#include "session/kept_screens.h"
 
 namespace lanternhall {
 
-KeptScreens::Fate KeptScreens::take(MemberId speaker, const rtp::Delivery& delivery) {
+KeptScreens::Fate KeptScreens::take(Time now, MemberId speaker, const rtp::Delivery& delivery) {
   const MediaPacket& media = delivery.media;
   if (media.kind != MediaKind::kVideo || media.track != VideoTrack::kScreen) return Fate::kPlay;
-  const Fate fate = screens_[speaker].kept.take(loop_.now(), delivery);
-  set_timer();
-  return fate;
+  return screens_[speaker].kept.take(now, delivery);
 }
 
-void KeptScreens::mend(MemberId speaker, const rtp::Delivery& delivery) {
+void KeptScreens::mend(Time now, MemberId speaker, const rtp::Delivery& delivery) {
   const auto entry = screens_.find(speaker);
-  if (entry != screens_.end()) entry->second.kept.mend(loop_.now(), delivery);
-  set_timer();
+  if (entry != screens_.end()) entry->second.kept.mend(now, delivery);
 }
 
 // A screen may come before the log has said whose it is, and is listed only then. One that returns
@@ -33,30 +30,27 @@ void KeptScreens::follow(const Showing& showing, const Peer& peer) {
     if (!listed && !awaits_name) entry->second.kept.put_away();
     entry = awaits_name || !name.empty() ? std::next(entry) : screens_.erase(entry);
   }
-  set_timer();
 }
 
 void KeptScreens::replay(MemberId speaker) {
   const auto entry = screens_.find(speaker);
   if (entry != screens_.end()) entry->second.kept.want_replay();
-  set_timer();
 }
 
-void KeptScreens::replay_due() {
+void KeptScreens::replay_due(Time now) {
   for (auto& entry : screens_) {
     if (!entry.second.shown) continue;
-    entry.second.kept.replay_due(loop_.now(),
-                                 [&](const rtp::Delivery& again) { play_(entry.first, again); });
+    entry.second.kept.replay_due(
+        now, [&](const rtp::Delivery& again) { play_(now, entry.first, again); });
   }
-  set_timer();
 }
 
-void KeptScreens::set_timer() {
+Time KeptScreens::deadline() const {
   Time due = kNever;
   for (const auto& [speaker, screen] : screens_) {
     if (screen.shown) due = std::min(due, screen.kept.deadline());
   }
-  timer_.set(due);
+  return due;
 }
 
 }  // namespace lanternhall

@@ -1,4 +1,4 @@
-#include "runtime/text/text.h"
+#include "session/text.h"
 
 #include <fmt/format.h>
 #include <unicode/utf8.h>

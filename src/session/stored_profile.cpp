@@ -1,7 +1,6 @@
-#include "runtime/session/stored_profile.h"
+#include "session/stored_profile.h"
 
 #include <algorithm>
-#include <stdexcept>
 
 namespace lanternhall {
 namespace {
@@ -66,7 +65,7 @@ Bytes encode(const StoredProfile& profile) {
   return bytes;
 }
 
-StoredProfile decode_profile(ByteView bytes) {
+Result<StoredProfile> decode_profile(ByteView bytes) {
   Reader reader(bytes);
   StoredProfile profile{std::string(reader.text()), reader.fixed<MemberId>()};
   const std::string_view invite = reader.text();
@@ -76,8 +75,10 @@ StoredProfile decode_profile(ByteView bytes) {
   if (reader.remaining() > 0) profile.switches = {reader.flag(), reader.flag()};
   if (reader.remaining() > 0) profile.retired_codes = read_secrets(reader);
   if (reader.remaining() > 0) profile.switched_on_after = reader.varint();
-  if (!reader.ok()) throw std::runtime_error("the state folder is damaged: it names no call");
-  profile.invite = parse_invite(invite);
+  const Result<Invite> read = read_invite(invite);
+  if (!reader.ok()) return Failure{"the state folder is damaged: it names no call"};
+  if (!read) return Failure{read.why()};
+  profile.invite = *read;
   return profile;
 }
 

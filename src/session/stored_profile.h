@@ -1,10 +1,16 @@
 #pragma once
 
 #include "core/base/wire.h"
-#include "runtime/session/invite.h"
-#include "runtime/state/switch_file.h"
+#include "session/invite.h"
 
 namespace lanternhall {
+
+// A member's own switches.
+struct Switches {
+  bool microphone = true;
+  bool camera = true;
+  friend bool operator==(const Switches&, const Switches&) = default;
+};
 
 // Whose a state folder is, and of which call. Once the folder holds a log, the name and the invite
 // are those that the call has confirmed, and not those that a user last typed.
@@ -26,7 +32,6 @@ struct StoredProfile {
 };
 
 Bytes encode(const StoredProfile& profile);
-// Throws std::runtime_error if the bytes are not a profile.
-StoredProfile decode_profile(ByteView bytes);
+Result<StoredProfile> decode_profile(ByteView bytes);
 
 }  // namespace lanternhall

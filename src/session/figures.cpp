@@ -1,4 +1,4 @@
-#include "runtime/session/figures.h"
+#include "session/figures.h"
 
 #include <algorithm>
 

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "core/base/ids.h"
-#include "runtime/net/addresses.h"
+#include "session/host_port.h"
 
 namespace lanternhall {
 
@@ -26,14 +26,17 @@ struct Invite {
   friend bool operator==(const Invite&, const Invite&) = default;
 };
 
+// Of a new call at those servers, which have commas between them. Both secrets are random.
+Result<Invite> new_invite(std::string_view rendezvous, const Secret& for_id, const Secret& secret);
+
 std::string to_string(const Invite& invite);
 
 // See PeerConfig::beacon.
 Secret beacon_of(const Invite& invite);
 
-// Ignores white space anywhere, and quotes or brackets around the whole. Throws std::runtime_error,
-// naming the cause without repeating the text, which is a secret.
-Invite parse_invite(std::string_view text);
+// Ignores white space anywhere, and quotes or brackets around the whole. A failure names the
+// cause without repeating the text, which is a secret.
+Result<Invite> read_invite(std::string_view text);
 // Whether an invite, or its first piece, may be in it.
 bool has_invite_prefix(std::string_view text);
 

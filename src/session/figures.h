@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "core/boundary/stats.h"
-#include "runtime/session/freeze_meter.h"
+#include "session/freeze_meter.h"
 
 namespace lanternhall {
 

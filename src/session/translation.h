@@ -1,7 +1,7 @@
 #pragma once
 
 #include "lanternhall/call.h"
-#include "runtime/session/call_session.h"
+#include "session/call_session.h"
 
 namespace lanternhall {
 

@@ -1,4 +1,4 @@
-#include "runtime/session/invite.h"
+#include "session/invite.h"
 
 #include <fmt/format.h>
 #include <isa-l/crc.h>
@@ -87,8 +87,9 @@ std::optional<Invite> decode(unsigned version, std::string_view encoded) {
   Reader reader(fields);
   Invite invite{reader.fixed<uint64_t>(), reader.fixed<Secret>(), {}, version};
   for (size_t count = reader.varint_up_to(kMaxRendezvous); count > 0; --count) {
-    const std::string_view server = reader.text();
-    if (reader.ok()) invite.rendezvous.push_back(parse_host_port(server));
+    const Result<HostPort> server = read_host_port(reader.text());
+    if (!server) return std::nullopt;
+    invite.rendezvous.push_back(*server);
   }
   if (reader.remaining() > 0) invite.code = reader.fixed<Secret>();
   if (!reader.ok() || reader.remaining() > 0 || invite.rendezvous.empty()) return std::nullopt;
@@ -111,8 +112,9 @@ std::vector<Beginning> beginnings_in(const Letters& letters) {
     if (strncasecmp(&text[at], kPrefix.data(), kPrefix.size()) != 0) continue;
     if (!std::ranges::binary_search(letters.ends, at) && !follows_mark(at)) continue;
     unsigned version = 0;
-    const auto [dash, error] = std::from_chars(&text[at + kPrefix.size()], text.end(), version);
-    if (error == std::errc{} && dash != text.end() && *dash == '-') {
+    const char* const end = text.data() + text.size();
+    const auto [dash, error] = std::from_chars(&text[at + kPrefix.size()], end, version);
+    if (error == std::errc{} && dash != end && *dash == '-') {
       found.push_back({version, static_cast<size_t>(dash - text.data()) + 1});
     }
   }
@@ -131,6 +133,24 @@ std::optional<Invite> invite_at(const Letters& letters, Beginning beginning) {
 }
 
 }  // namespace
+
+Result<Invite> new_invite(std::string_view rendezvous, const Secret& for_id, const Secret& secret) {
+  const Result<std::vector<HostPort>> servers = read_host_ports(rendezvous);
+  if (!servers) return Failure{servers.why()};
+  Invite invite{Reader(for_id).fixed<uint64_t>(), secret};
+  for (const HostPort& server : *servers) {
+    if (server.port == 0) {
+      return Failure{
+          fmt::format("the rendezvous {} needs its real port, not 0", to_string(server))};
+    }
+    if (std::ranges::count(invite.rendezvous, server) == 0) invite.rendezvous.push_back(server);
+  }
+  if (invite.rendezvous.empty()) return Failure{"a call needs a rendezvous"};
+  if (invite.rendezvous.size() > kMaxRendezvous) {
+    return Failure{fmt::format("a call takes at most {} rendezvous addresses", kMaxRendezvous)};
+  }
+  return invite;
+}
 
 std::string to_string(const Invite& invite) {
   std::array<uint8_t, kMaxBytes> bytes{};
@@ -155,30 +175,30 @@ Secret beacon_of(const Invite& invite) {
   return real_suite().derive(call, "lanternhall 1 beacon");
 }
 
-Invite parse_invite(std::string_view text) {
-  if (text.size() > kMaxPastedBytes) throw std::runtime_error("this is too long for an invite");
+Result<Invite> read_invite(std::string_view text) {
+  if (text.size() > kMaxPastedBytes) return Failure{"this is too long for an invite"};
   const Letters letters(text);
-  if (letters.text.empty()) throw std::runtime_error("the invite is empty");
+  if (letters.text.empty()) return Failure{"the invite is empty"};
   const std::vector<Beginning> beginnings = beginnings_in(letters);
   if (beginnings.empty()) {
-    throw std::runtime_error(fmt::format("this is not an invite: an invite starts with '{}{}-'",
-                                         kPrefix, kInviteVersion));
+    return Failure{fmt::format("this is not an invite: an invite starts with '{}{}-'", kPrefix,
+                               kInviteVersion)};
   }
   std::optional<Invite> found;
   for (const Beginning& beginning : beginnings) {
     const std::optional<Invite> invite = invite_at(letters, beginning);
     if (invite && found && invite != found) {
-      throw std::runtime_error("this holds more than one invite: give only the newest");
+      return Failure{"this holds more than one invite: give only the newest"};
     }
     if (invite) found = invite;
   }
   if (found) return *found;
   if (is_readable(beginnings.front().version)) {
-    throw std::runtime_error("the invite is damaged: it was cut short or mistyped");
+    return Failure{"the invite is damaged: it was cut short or mistyped"};
   }
-  throw std::runtime_error(fmt::format(
+  return Failure{fmt::format(
       "the invite is of version {}, and this program reads up to version {}: upgrade Lanternhall",
-      beginnings.front().version, kInviteVersion));
+      beginnings.front().version, kInviteVersion)};
 }
 
 }  // namespace lanternhall

@@ -1,9 +1,9 @@
-#include "api/translation.h"
+#include "session/translation.h"
 
 #include <fmt/format.h>
 
-#include "api/mirrors.h"
-#include "runtime/session/words.h"
+#include "session/mirrors.h"
+#include "session/words.h"
 
 namespace lanternhall {
 namespace {
@@ -48,13 +48,14 @@ struct Translator {
     return {.type = Type::kEnded, .text = event.why};
   }
   CallEvent operator()(const InviteReplaced& /*event*/) const {
-    return {.type = Type::kInvite, .text = session.invite()};
+    return {.type = Type::kInvite, .text = to_string(session.invite())};
   }
   CallEvent operator()(const KeyframeWanted& event) const {
     const bool screen = event.track == VideoTrack::kScreen;
     return {.type = screen ? Type::kScreenKeyframeWanted : Type::kKeyframeWanted,
             .index = event.layer,
-            .packet = session.keyframe_request_for({MediaKind::kVideo, event.track, event.layer})};
+            .packet = session.outgoing().keyframe_request_for(
+                session.now(), {MediaKind::kVideo, event.track, event.layer})};
   }
   CallEvent operator()(const SpeakersChanged& event) const {
     return {.type = Type::kSpeakers, .names = event.names};

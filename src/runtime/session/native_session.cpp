@@ -1,0 +1,106 @@
+#include "runtime/session/native_session.h"
+
+#include "runtime/session/open_folder.h"
+
+namespace lanternhall {
+namespace {
+
+Address listen_address(const CallOptions& options) {
+  return options.listen.empty() ? Address{} : parse_address(options.listen);
+}
+
+}  // namespace
+
+NativeSession::NativeSession(EventLoop& loop, const CallOptions& options,
+                             CallSession::Listener& listener)
+    : loop_(loop),
+      buffers_(loop),
+      socket_(buffers_, listen_address(options),
+              [this](const Address& from, std::span<uint8_t> bytes) { on_datagram(from, bytes); }),
+      network_watcher_(
+          loop, address(), [this] { network_changed(); },
+          [this](std::vector<Address> local) {
+            peer().set_local_addresses(std::move(local));
+            peer().look_for_paths(boot_time());
+          }),
+      rendezvous_(loop, address(),
+                  [this](size_t server, const Address& found) {
+                    peer().move_rendezvous(boot_time(), server, found);
+                  }),
+      loss_draws_(boot_time().time_since_epoch().count()) {
+  auto [folder, switch_file, membership] = open_folder_for(options, address());
+  rendezvous_.watch(membership.invite.rendezvous, membership.config.rendezvous);
+  socket_.forbid_fragments();
+  socket_.report_errors([this](const Address& to, ByteView quoted) {
+    if (control_sent_.vouches_for(loop_.now(), to, quoted)) peer().handle_refusal(boot_time(), to);
+  });
+  storage_ = std::make_unique<FolderStorage>(
+      loop, std::move(folder), std::move(switch_file),
+      [this](WriteId id, const std::string& failure) {
+        session_->handle_write_done(boot_time(), id, failure);
+      },
+      [this](const std::string& text) { session_->warn(text); });
+  const bool creates_call = membership.config.creates_call;
+  const StoredProfile profile = membership.profile;
+  membership.config.wall_clock = unix_time();
+  Platform& platform = *this;
+  session_ = std::make_unique<CallSession>(std::move(membership), platform, listener, boot_time());
+  if (const std::string why = session_->failure(); !why.empty()) throw std::runtime_error(why);
+  // Nobody gets the invite of a call that a crash could still undo.
+  if (creates_call) {
+    peer().handle_timeout(boot_time());
+    storage_->secure_new_call(profile);
+  }
+}
+
+bool NativeSession::close() {
+  return !storage_ || std::exchange(storage_, nullptr)->close_by(session_->close_by(boot_time()));
+}
+
+void NativeSession::network_changed() {
+  network_watcher_.look();
+  session_->network_changed(boot_time());
+}
+
+void NativeSession::send(const Address& to, ByteView datagram, Cargo cargo) {
+  if (cargo == Cargo::kControl) control_sent_.note(loop_.now(), to, datagram);
+  if (to.socket != 0) return spare_sockets_.send(to, datagram);
+  if (is_known(to)) socket_.send(to, datagram);
+  if (rendezvous_.on_sent(to)) {
+    session_->warn("the rendezvous " + to_string(to) +
+                   " does not answer, so nobody can join through it");
+  }
+}
+
+void NativeSession::send_near(const Address& to, ByteView datagram, uint8_t hops) {
+  control_sent_.note(loop_.now(), to, datagram);
+  if (to.socket != 0) return spare_sockets_.send(to, datagram, hops);
+  socket_.send(to, datagram, hops);
+}
+
+void NativeSession::read(const DiskRead& read) {
+  storage_->read(read, [this](Records records, const std::string& failure) {
+    session_->handle_read_done(boot_time(), std::move(records), failure);
+  });
+}
+
+void NativeSession::save(ProfilePart part, const StoredProfile& profile) {
+  storage_->save(part, profile, [this, part](const std::string& failure) {
+    session_->handle_save_done(boot_time(), part, failure);
+  });
+}
+
+void NativeSession::on_datagram(const Address& from, std::span<uint8_t> datagram) {
+  if (loss_ > 0 && loss_draws_.chance(loss_)) return;
+  rendezvous_.on_received(from);
+  session_->handle_datagram(boot_time(), from, datagram);
+}
+
+// Once for each batch of input, rather than for each datagram.
+void NativeSession::settle() {
+  session_->flush(loop_.now());
+  spare_sockets_.tidy();
+  deadline_.set(session_->next_deadline());
+}
+
+}  // namespace lanternhall

@@ -1,0 +1,2 @@
+lanternhall_library(lanternhall_session lanternhall_rtp)
+target_include_directories(lanternhall_session PUBLIC ${PROJECT_SOURCE_DIR}/include)

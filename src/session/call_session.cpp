@@ -1,0 +1,295 @@
+#include "session/call_session.h"
+
+#include <fmt/format.h>
+
+#include "session/text.h"
+
+namespace lanternhall {
+namespace {
+
+// The peer has left by then, and a slow disk is not waited for.
+constexpr Duration kEndWithin = 2700ms;
+constexpr Duration kEndAfterDetention = 500ms;
+constexpr Duration kCloseWithin = 100ms;
+
+bool ends_session(const Event& event) {
+  const auto* change = std::get_if<StateChanged>(&event);
+  if (change == nullptr) return std::holds_alternative<JoinRefused>(event);
+  return change->state == PeerState::kLeft || change->state == PeerState::kKicked;
+}
+
+}  // namespace
+
+Result<Watching> checked_watching(Watching watching) {
+  if (watching.tiles > kMaxTiles || watching.pins.size() > kMaxTiles) {
+    return Failure{fmt::format("at most {} tiles can be watched or pinned", kMaxTiles)};
+  }
+  for (std::string& name : watching.pins) {
+    name = std::string(trimmed(name));
+    if (name.empty() || name.size() > kMaxNameBytes || !is_utf8(name)) {
+      return Failure{"a pin must be a member's name"};
+    }
+  }
+  return watching;
+}
+
+CallSession::CallSession(Membership membership, Platform& platform, Listener& listener, Time now)
+    : platform_(platform),
+      listener_(listener),
+      now_(now),
+      name_(membership.config.name),
+      invite_(std::move(membership.invite)),
+      given_rendezvous_(std::move(membership.given_rendezvous)),
+      warnings_(std::move(membership.warnings)),
+      devices_{membership.profile.switches.microphone, membership.profile.switches.camera},
+      saver_(platform, std::move(membership.profile), [this](auto text) { warn(text); }),
+      outgoing_(
+          rtp::WallTime(membership.config.wall_clock - now.time_since_epoch()),
+          [this](const MediaPacket& packet) { peer_.publish(now_, packet); },
+          [this](auto text) { warn(text); }),
+      incoming_(peer_, listener),
+      peer_(std::move(membership.config), membership.stored, *this, now) {
+  if (devices_ != Devices{}) apply_devices(now);
+  if (!devices_.microphone) warn("your microphone is still switched off");
+  if (!devices_.camera) warn("your camera is still switched off");
+  if (membership.stored.holds_log()) platform_.note_call(saver_.profile());
+}
+
+void CallSession::handle_datagram(Time now, const Address& from, std::span<uint8_t> datagram) {
+  peer_.handle_datagram(advance(now), from, datagram);
+}
+
+void CallSession::handle_write_done(Time now, WriteId write, const std::string& failure) {
+  saver_.on_log_written(advance(now), failure);
+  peer_.handle_write_done(now_, write, failure.empty());
+}
+
+void CallSession::handle_read_done(Time now, Records records, const std::string& failure) {
+  advance(now);
+  // Other entries may be read well in between, and that ends nothing.
+  if (!failure.empty()) saver_.on_log_unreadable(now_, failure);
+  peer_.handle_read_done(now_, std::move(records));
+}
+
+void CallSession::handle_save_done(Time now, ProfilePart part, const std::string& failure) {
+  saver_.on_saved(advance(now), part, failure);
+  if (ending_ != kNever && saver_.has_finished()) ending_ = now_;
+}
+
+void CallSession::handle_timeout(Time now) {
+  advance(now);
+  if (peer_.next_deadline() <= now_) peer_.handle_timeout(now_);
+  if (outgoing_.deadline() <= now_) outgoing_.on_timer(now_);
+  if (incoming_.deadline() <= now_) incoming_.on_timer(now_);
+  saver_.on_timer(now_);
+  flush(now_);
+  if (ending_ > now_) return;
+  ending_ = kNever;
+  ended_at_ = now_;
+  listener_.on_ended();
+}
+
+Time CallSession::next_deadline() const {
+  if (has_news()) return now_;
+  return std::min({peer_.next_deadline(), outgoing_.deadline(), incoming_.deadline(),
+                   saver_.deadline(), ending_});
+}
+
+bool CallSession::has_news() const {
+  return !events_.empty() || !warnings_.empty() || confirmed_ ||
+         (going_to_sleep_ && peer_.ready_to_sleep());
+}
+
+void CallSession::flush(Time now) {
+  advance(now);
+  for (const std::string& text : std::exchange(warnings_, {})) listener_.on_warning(text);
+  for (; !events_.empty(); events_.pop_front()) announce(events_.front());
+  if (std::exchange(confirmed_, false)) store_confirmed();
+  incoming_.release_named(now_);
+  if (going_to_sleep_ && peer_.ready_to_sleep()) {
+    going_to_sleep_ = false;
+    listener_.on_ready_to_sleep();
+  }
+  if (peer_.detained()) {
+    end_by_ = now_ + kEndAfterDetention;
+    listener_.on_detained();
+  }
+}
+
+Peer& CallSession::peer(Time now) {
+  advance(now);
+  return peer_;
+}
+
+// For a caller that has been waiting for the end, the 3 s began earlier.
+Time CallSession::close_by(Time now) const {
+  const bool just_ended = now - kCloseWithin < ended_at_;
+  return just_ended ? end_by_ + kCloseWithin : now + kEndWithin;
+}
+
+void CallSession::submit(Time now, Request request) {
+  if (!is_utf8(request.text)) return notify(Refused{request.id, "the text is not valid UTF-8"});
+  request.target = std::string(trimmed(request.target));  // as names are
+  peer_.submit(advance(now), request);
+}
+
+bool CallSession::send_rtp(Time now, rtp::Input input, ByteView datagram, Time taken) {
+  advance(now);
+  if (!outgoing_.fits(datagram)) return false;
+  if (input.track == VideoTrack::kScreen && std::exchange(screen_said_goodbye_, false)) {
+    apply_devices(screen_on_since_);
+  }
+  outgoing_.take_rtp(now_, input, datagram, taken);
+  return true;
+}
+
+void CallSession::send_rtcp(Time now, rtp::Input input, ByteView datagram) {
+  const OutgoingMedia::Goodbye goodbye = outgoing_.take_rtcp(advance(now), input, datagram);
+  if (goodbye == OutgoingMedia::Goodbye::kOneEncoder) withdraw_from_screen(datagram);
+  if (goodbye == OutgoingMedia::Goodbye::kWholeScreen) {
+    screen_said_goodbye_ = true;
+    apply_devices(screen_on_since_);
+  }
+}
+
+// Another encoder goes on with the share.
+void CallSession::withdraw_from_screen(ByteView goodbye) {
+  rtp::Inspector inspector(MediaKind::kVideo);
+  bool begun = false;
+  peer_.sift_screen(now_, [&](ByteView datagram) {
+    const std::optional<rtp::Packet> packet = rtp::parse(datagram);
+    if (packet && rtp::says_goodbye(goodbye, packet->ssrc)) return false;
+    return begun = begun || (packet && inspector.inspect(now_, *packet).keyframe);
+  });
+}
+
+void CallSession::set_devices(Time now, Devices devices, std::optional<RequestId> request,
+                              Time since) {
+  const Devices before = std::exchange(devices_, devices);
+  apply_devices(std::min(since, advance(now)));
+  saver_.set_switches({devices.microphone, devices.camera});
+  if ((devices.microphone && !before.microphone) || (devices.camera && !before.camera)) {
+    StoredProfile profile = saver_.profile();
+    profile.switched_on_after = std::max(profile.switched_on_after, announced_through_);
+    saver_.set_profile(std::move(profile));
+  }
+  if (request) saver_.after_switches(now_, [this, request] { notify(Acked{*request}); });
+}
+
+bool CallSession::is_mute_since_switched_on(const Applied& event) const {
+  return event.kind == EventKind::kMute && event.subject == peer_.id() &&
+         event.index > saver_.profile().switched_on_after;
+}
+
+void CallSession::set_away(Time now, bool away, Time since) {
+  away_ = away;
+  apply_devices(std::min(since, advance(now)));
+  peer_.set_away(now_, away);
+}
+
+void CallSession::apply_devices(Time since) {
+  Devices live = away_ ? Devices{false, false, false} : devices_;
+  screen_on_since_ = live.screen ? std::min(screen_on_since_, since) : kNever;
+  live.screen &= !screen_said_goodbye_;
+  peer_.set_devices(now_, live, since);
+}
+
+void CallSession::store_confirmed() {
+  StoredProfile profile = saver_.profile();
+  profile.name = name_;
+  profile.confirm(invite_);
+  saver_.set_profile(std::move(profile));
+  platform_.note_call(saver_.profile());
+}
+
+std::string CallSession::watch(Time now, Watching watching) {
+  Result<Watching> checked = checked_watching(std::move(watching));
+  if (!checked) return checked.why();
+  watching_ = std::move(*checked);
+  peer_.watch(advance(now), watching_);
+  return {};
+}
+
+bool CallSession::request_keyframe(Time now, std::string_view speaker) {
+  return peer_.request_keyframe(advance(now), peer_.id_of(speaker));
+}
+
+void CallSession::request_keyframe(Time now, uint32_t ssrc) {
+  for (const MemberId speaker : incoming_.speakers_shown_as(ssrc))
+    peer_.request_keyframe(advance(now), speaker);
+}
+
+std::string CallSession::id_of(const HistoryBegan& history) const {
+  return fmt::format("{:016x}", history.id ^ invite_.call);
+}
+
+void CallSession::leave(Time now) {
+  listener_.on_leaving();
+  end_by_ = std::min(end_by_, advance(now) + kEndWithin);
+  const PeerStats stats = peer_.stats();
+  leaves_last_ |= stats.members.size() == 1 && stats.host == name_;
+  peer_.leave(now_);
+}
+
+void CallSession::prepare_to_sleep(Time now) {
+  going_to_sleep_ = true;
+  peer_.prepare_to_sleep(advance(now));
+}
+
+void CallSession::network_changed(Time now) {
+  if (std::exchange(going_to_sleep_, false)) listener_.on_staying_awake();
+  peer_.network_changed(advance(now));
+}
+
+std::vector<Figure> CallSession::figures() const {
+  PeerStats stats = peer_.stats();
+  stats.counters.packets_delivered -= incoming_.undelivered();
+  return figures_of(stats, {incoming_.freezes(), platform_.send_failures(),
+                            outgoing_.oversized_dropped_, saver_.failures()});
+}
+
+// Held until the peer has returned, so that the listener may answer an event with a request.
+void CallSession::notify(const Event& event) {
+  if (const auto* showing = std::get_if<Showing>(&event)) incoming_.follow(*showing);
+  const auto* applied = std::get_if<Applied>(&event);
+  if (applied != nullptr && !entered_) inherited_through_ = applied->index;
+  events_.push_back(event);
+}
+
+bool CallSession::is_inherited(const Event& event) const {
+  const auto* applied = std::get_if<Applied>(&event);
+  return applied != nullptr && applied->index <= inherited_through_;
+}
+
+void CallSession::announce(const Event& event) {
+  incoming_.on_event(event);
+  if (const auto* applied = std::get_if<Applied>(&event)) announced_through_ = applied->index;
+  if (const auto* advice = std::get_if<SendAdvice>(&event)) outgoing_.follow(*advice);
+  if (const auto* replaced = std::get_if<InviteReplaced>(&event)) {
+    invite_.secret = replaced->call_secret;
+    invite_.code = replaced->code;
+    invite_.version = kInviteVersion;
+  }
+  if (ends_session(event) && !std::exchange(ended_, true)) end(event);
+  listener_.on_event(event);
+}
+
+void CallSession::end(const Event& last) {
+  if (std::exchange(confirmed_, false)) store_confirmed();
+  StoredProfile profile = saver_.profile();
+  const auto* change = std::get_if<StateChanged>(&last);
+  profile.kicked = change != nullptr && change->state == PeerState::kKicked;
+  // Members who are away know only their own invites' servers, so one that answers is kept.
+  const auto is_former = [this](const HostPort& server) {
+    return std::ranges::count(given_rendezvous_, server) == 0 && platform_.is_gone(server);
+  };
+  std::vector<HostPort> kept = profile.invite.rendezvous;
+  const bool forgets = leaves_last_ && std::erase_if(kept, is_former) > 0 && !kept.empty();
+  if (forgets) profile.invite.rendezvous = std::move(kept);
+  saver_.set_profile(std::move(profile));
+  if (forgets) platform_.note_call(saver_.profile());
+  ending_ = end_by_ = std::min(end_by_, now_ + kEndWithin);
+  saver_.finish();
+}
+
+}  // namespace lanternhall

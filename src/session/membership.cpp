@@ -1,0 +1,75 @@
+#include "session/membership.h"
+
+#include <fmt/format.h>
+
+#include "core/crypto/cipher_suite.h"
+#include "session/text.h"
+
+namespace lanternhall {
+namespace {
+
+// Newest first, and the stored one too, since the given one may be outdated. The log may lack any
+// of them: releases up to 0.3 logged no first secret, and kept no replaced one in a snapshot.
+std::vector<Secret> known_secrets(const StoredProfile& profile) {
+  std::vector<Secret> secrets{profile.invite.secret};
+  secrets.insert(secrets.end(), profile.retired.rbegin(), profile.retired.rend());
+  return secrets;
+}
+
+}  // namespace
+
+Result<std::string> checked_label(std::string_view what, std::string_view given) {
+  const std::string_view label = trimmed(given);
+  const auto failure = [what](std::string_view cause) {
+    return Failure{fmt::format("the {} {}", what, cause)};
+  };
+  if (label.empty() && !given.empty()) return failure("is blank");
+  if (label.size() > kMaxNameBytes)
+    return failure(fmt::format("is longer than {} bytes", kMaxNameBytes));
+  if (!is_utf8(label)) return failure("is not valid UTF-8");
+  if (printable(label) != label) return failure("holds a control character");
+  return std::string(label);
+}
+
+Result<Membership> membership_of(Applicant applicant) {
+  const bool was_let_in = applicant.was_let_in;
+  StoredProfile& profile = applicant.profile;
+  Result<std::string> name = checked_label("name", applicant.name);
+  if (!name) return Failure{name.why()};
+  if (name->empty() && was_let_in) *name = profile.name;
+  if (name->empty()) return Failure{"a name is needed"};
+  const Result<std::string> region = checked_label("region", applicant.region);
+  if (!region) return Failure{region.why()};
+
+  const MemberId member = real_suite().member_id_of_identity(applicant.identity);
+  // Even with no log, the header may hold a vote.
+  const bool returning = applicant.invite.call == profile.invite.call && member == profile.member;
+  // Only a run that was let in gets a log. Any other binds what is stored to nothing.
+  if (!returning && was_let_in) return Failure{"what is stored belongs to another call or person"};
+  if (!returning) {
+    profile = {.member = member, .switches = profile.switches};
+    applicant.stored = {};
+  }
+  const Invite invite = profile.brought_up_to_date(applicant.invite);
+  if (!was_let_in) {
+    profile.name = *name;
+    profile.invite = invite;
+  }
+  profile.kicked = false;
+  PeerConfig config{.suite = &real_suite(),
+                    .call_secret = invite.secret,
+                    .other_secrets = known_secrets(profile),
+                    .invite_code = invite.code,
+                    .beacon = beacon_of(invite),
+                    .identity = applicant.identity,
+                    .entropy = applicant.entropy,
+                    .creates_call = applicant.creates_call,
+                    .name = *name,
+                    .region = *region,
+                    .wall_clock = applicant.wall_clock,
+                    .folders_code = profile.invite.code};
+  return Membership{!returning, std::move(profile), std::move(applicant.stored),
+                    invite,     std::move(config),  invite.rendezvous};
+}
+
+}  // namespace lanternhall
