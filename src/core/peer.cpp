@@ -34,10 +34,10 @@ class Peer::Parts final : private LinkListener, private FeedGate {
       : context{std::move(config), driver, now, Random(seed)},
         links(context, *this),
         log(context, links, stored),
-        media(context, links, log, *this),
-        tree(context, links, log, media),
+        media(context, links, log.view(), *this),
+        tree(context, links, log.view(), log, media),
         silent_members(context, links),
-        status(context, links, log, tree.upstream()) {}
+        status(context, links, log.view(), log, tree.upstream()) {}
 
   // Runs one input, then lets the parts catch up with each other.
   template <class Input>

@@ -34,17 +34,17 @@ void Status::note_arrivals() {
     }
   }
   // A host that is between two roots is in nobody else's tree either.
-  if (log_.host_root() == kNobody || log_.host_root() == context_.place.source) {
-    hosted_at_ = std::min(log_.current_at(), upstream_.heard_above_at());
+  if (call_.host_root == kNobody || call_.host_root == context_.place.source) {
+    hosted_at_ = std::min(call_.current_at, upstream_.heard_above_at());
   }
 }
 
 PeerState Status::derive() const {
   const Time now = context_.now;
   // A host that commits something now and then may still never get to this peer's lines.
-  const bool hosted = now - std::min(hosted_at_, log_.chat_waits_since()) < kDisconnectedAfter;
+  const bool hosted = now - std::min(hosted_at_, call_.chat_waits_since) < kDisconnectedAfter;
   // Until then it can name nobody, so the application has neither a root nor media.
-  const bool caught_up = !log_.roster().members().empty();
+  const bool caught_up = !call_.roster().members().empty();
   if (now - fresh_at_ < kRecoveringAfter && hosted && caught_up) return PeerState::kConnected;
   // As the root it was fed by its own beacons, for seconds in which it heard nothing in time.
   if (links_.budget().deaf) return PeerState::kDisconnected;
@@ -57,13 +57,13 @@ PeerState Status::derive() const {
 std::string Status::why_disconnected() const {
   const Time now = context_.now;
   if (const std::string trouble(links_.trouble()); !trouble.empty()) {
-    const std::string awaited = log_.awaited();
+    const std::string awaited = trouble_.awaited();
     return awaited.empty() ? trouble : trouble + ". Meanwhile " + awaited;
   }
   if (links_.budget().deaf) return "this peer's downlink loses most datagrams, or is a second late";
-  if (now - log_.hosted_at() >= kDisconnectedAfter) return log_.why_no_host();
-  if (now - log_.current_at() >= kDisconnectedAfter) {
-    if (std::string awaited = log_.awaited(); !awaited.empty()) return awaited;
+  if (now - call_.hosted_at >= kDisconnectedAfter) return trouble_.why_no_host();
+  if (now - call_.current_at >= kDisconnectedAfter) {
+    if (std::string awaited = trouble_.awaited(); !awaited.empty()) return awaited;
     return "this peer is seconds behind on the call's events, and is catching up";
   }
   if (now - upstream_.fed_at() >= kRecoveringAfter) {
@@ -73,7 +73,7 @@ std::string Status::why_disconnected() const {
   if (now - upstream_.heard_above_at() >= kDisconnectedAfter) {
     return "this peer hears the call, but is not heard";
   }
-  if (log_.chat_waits_since() <= now - kDisconnectedAfter) {
+  if (call_.chat_waits_since <= now - kDisconnectedAfter) {
     return "this peer's chat gets no answer: the call's disks or paths are slow, or it is flooded";
   }
   return "the call is split, and the host is in another part, which this peer cannot join";

@@ -2,7 +2,8 @@
 
 #include <string>
 
-#include "core/log/control_log.h"
+#include "core/log/host_role.h"
+#include "core/membership/call_view.h"
 #include "core/network/links.h"
 #include "core/tree/upstream.h"
 
@@ -14,9 +15,9 @@ namespace lanternhall {
 // part of a split call has a root, so the first alone proves little.
 class Status {
  public:
-  Status(Context& context, const Links& links, const ControlLog& log,
+  Status(Context& context, const Links& links, const CallView& call, const HostTrouble& trouble,
          const tree::Upstream& upstream)
-      : context_(context), links_(links), log_(log), upstream_(upstream) {}
+      : context_(context), links_(links), call_(call), trouble_(trouble), upstream_(upstream) {}
 
   // Call ten times a second, and after each input while the state is not `connected`.
   void review();
@@ -36,7 +37,8 @@ class Status {
 
   Context& context_;
   const Links& links_;
-  const ControlLog& log_;
+  const CallView& call_;
+  const HostTrouble& trouble_;
   const tree::Upstream& upstream_;
 
   const Time started_ = context_.now;

@@ -26,6 +26,21 @@ def test_each_part_includes_only_parts_above_it() -> None:
     assert [(file, header) for file, header in INCLUDES if rank(header) > rank(file)] == []
 
 
+def test_the_tree_media_and_status_see_the_log_only_through_its_view_and_one_interface() -> None:
+    core = ROOT / "src" / "core"
+    readers = ("tree/", "media/", "status.", "silent_members.", "device_board.")
+    seen = {
+        str(header.relative_to(core))
+        for file, header in INCLUDES
+        if file.is_relative_to(core) and str(file.relative_to(core)).startswith(readers)
+        if header.is_relative_to(core / "log") or header.is_relative_to(core / "membership")
+    }
+    allowed = {"log/host_role.h", "membership/call_view.h", "membership/roster.h"}
+    assert seen == allowed
+    behind = {header for file, header in INCLUDES if file in {core / name for name in allowed}}
+    assert [header for header in behind if header.is_relative_to(core / "log")] == []
+
+
 def test_the_meeting_client_uses_only_the_public_library() -> None:
     texts = [file.read_text() for kind in ("h", "cpp") for file in ROOT.glob(f"meet/**/*.{kind}")]
     assert set(re.findall(r'^#include "(.*?)/', "".join(texts), re.MULTILINE)) == {"meet"}

@@ -56,13 +56,13 @@ TEST(Absences, AreForgottenWhenTheMemberAnswers) {
   Call call;
   call.gather(7);
   Node& sleeper = call[6];
-  const uint64_t incarnation = sleeper.log().incarnation();
+  const uint64_t incarnation = sleeper.log().view().incarnation;
   for (int nap = 0; nap < 3; ++nap) {
     sleeper.pause_for(22s);
     rotate_hosts(call, 4s, 24s);
   }
   EXPECT_TRUE(listed(call, sleeper));
-  EXPECT_EQ(sleeper.log().incarnation(), incarnation);
+  EXPECT_EQ(sleeper.log().view().incarnation, incarnation);
 }
 
 }  // namespace

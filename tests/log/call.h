@@ -72,7 +72,7 @@ class Call {
   Node* host() const;
   std::vector<Node*> voters() const;
   Node& non_voter() const;
-  Node& heir() const { return node(host()->log().succession()[0]); }
+  Node& heir() const { return node(host()->log().view().succession[0]); }
   // One host, known to all, and every running member has all events and all its answers.
   bool converged() const;
   bool converges(Duration limit = 10s) {

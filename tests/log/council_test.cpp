@@ -74,7 +74,7 @@ TEST(Council, EveryMemberKnowsTheHeirAndTheHeirTakesOver) {
   Call call;
   call.gather(9);
   Node& heir = call.heir();
-  for (const auto& node : call.nodes()) EXPECT_EQ(node->log().succession()[0], heir.id());
+  for (const auto& node : call.nodes()) EXPECT_EQ(node->log().view().succession[0], heir.id());
   call.host()->kill();
 
   EXPECT_TRUE(call.run_until([&] { return call.host() == &heir; }, control::kPatience + 350ms));
@@ -109,7 +109,7 @@ TEST(Council, AOneWayCutTakesNoSeatAway) {
   call.gather(7);
   Node& host = *call.host();
   Node& heir = call.heir();
-  const Node& third = call.node(host.log().succession()[1]);
+  const Node& third = call.node(host.log().view().succession[1]);
   call.lose([&](const Datagram& sent) {
     return &sent.from != &host && &sent.from != &heir && &sent.from != &third;
   });
@@ -180,7 +180,7 @@ TEST(Council, TheHostsRoleFollowsARootThatLasts) {
   Node& root = call.non_voter();
   const auto follow = [&](const Node& whom) {
     for (const auto& node : call.nodes()) {
-      node->input([&](ControlLog& log) { log.follow_root(whom.id()); });
+      node->input([&](ControlLog& log) { log.follow_root(whom.id(), control::kPatience); });
     }
   };
   follow(root);
@@ -408,7 +408,7 @@ TEST(Council, TwoDisksOfThreeDoNotResumeEvenIfEveryOtherMemberAgreesWithThem) {
   Node& first = *call.host();
   Node& witness = call.non_voter();
   Node& lost = call.heir();
-  Node& forgetful = call.node(first.log().succession()[1]);
+  Node& forgetful = call.node(first.log().view().succession[1]);
   const StoredState earlier = forgetful.disk;
   const auto stays = [&](const Node& node) { return &node == &first || &node == &witness; };
   call.lose([&](const Datagram& sent) { return stays(sent.from) != stays(sent.to); });

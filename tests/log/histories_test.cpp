@@ -187,7 +187,7 @@ TEST_P(OldDisk, AlsoWhenEachBranchHasHadMoreHistoriesThanADatagramHolds) {
 TEST_P(OldDisk, IncarnationsRiseAlthoughPositionsRepeat) {
   call[0].start();
   ASSERT_TRUE(says(call, call[0], "once more"));
-  uint64_t used = std::max(call[0].log().incarnation(), keeper->log().incarnation());
+  uint64_t used = std::max(call[0].log().view().incarnation, keeper->log().view().incarnation);
   for (int time = 0; time < 2; ++time) {
     keeper->kill();
     if (GetParam() == 2) {
@@ -196,8 +196,8 @@ TEST_P(OldDisk, IncarnationsRiseAlthoughPositionsRepeat) {
     }
     restore();
     ASSERT_TRUE(says(call, call[0], "history " + std::to_string(time), 15s));
-    EXPECT_GT(call[0].log().incarnation(), used);
-    used = call[0].log().incarnation();
+    EXPECT_GT(call[0].log().view().incarnation, used);
+    used = call[0].log().view().incarnation;
   }
 }
 

@@ -45,7 +45,7 @@ TEST_F(KnownBugs, AWokenHostKnowsThatItIsNoneAndExpelsNobody) {
   const size_t events = call.witness.events();
   sleeper.pause_for(25s);
   call.run_for(25s - 1ms);
-  EXPECT_TRUE(sleeper.log().hosting());
+  EXPECT_TRUE(sleeper.log().view().hosting);
   EXPECT_GT(sleeper.hostless_for(), 24s);
   call.run_for(40s);
 
@@ -125,7 +125,7 @@ TEST(KnownBugsOfThree, AVoterThatMissedATermStillHelpsToElect) {
   call.gather(3);
   Node& first = *call.host();
   Node& second = call.heir();
-  Node& laggard = call.node(first.log().succession()[1]);
+  Node& laggard = call.node(first.log().view().succession[1]);
   call.isolate(laggard);
   first.hand_over_to(second);
   ASSERT_TRUE(call.run_until([&] { return call.host() == &second; }, 1s));
@@ -170,12 +170,12 @@ TEST_F(KnownBugs, ADeposedHostsOwnEntryGoesThroughItsSuccessor) {
 TEST_F(KnownBugs, IncarnationsRiseAcrossAWipedDisk) {
   Node& member = call.non_voter();
   for (int restarts = 0; restarts < 3; ++restarts) {
-    const uint64_t before = member.log().incarnation();
+    const uint64_t before = member.log().view().incarnation;
     member.kill();
     member.disk = {};
     member.start();
     ASSERT_TRUE(call.converges());
-    EXPECT_GT(member.log().incarnation(), before);
+    EXPECT_GT(member.log().view().incarnation, before);
   }
 }
 
@@ -233,7 +233,7 @@ TEST(KnownBugsOfThree, AVoterWithAnEmptyDiskCannotElectOneThatMissedAnEvent) {
   call.gather(3);
   Node& host = *call.host();
   Node& wiped = call.heir();
-  Node& laggard = call.node(host.log().succession()[1]);
+  Node& laggard = call.node(host.log().view().succession[1]);
   call.isolate(laggard);
   const RequestId request = host.chat("on two disks");
   ASSERT_TRUE(call.run_until([&] { return host.acked(request); }, 1s));

@@ -31,7 +31,7 @@ class LongPaths : public testing::Test {
     await<Suspicion>(other);
   }
 
-  Node& second() const { return call.node(call.host()->log().succession()[1]); }
+  Node& second() const { return call.node(call.host()->log().view().succession[1]); }
 
   // The host dies with an entry that the heir lacks.
   void leave_behind(const Node& heir) {
@@ -111,7 +111,7 @@ TEST(Elections, EndSoonThoughEveryVoterTakesItselfForTheRoot) {
     call.gather(3);
     call.host()->kill();
     for (const auto& node : call.nodes()) {
-      node->input([&](ControlLog& log) { log.follow_root(node->id()); });
+      node->input([&](ControlLog& log) { log.follow_root(node->id(), control::kPatience); });
     }
 
     EXPECT_TRUE(call.run_until([&] { return call.host(); }, 3s + 25 * call.network.round_trip))
@@ -122,10 +122,10 @@ TEST(Elections, EndSoonThoughEveryVoterTakesItselfForTheRoot) {
 TEST(Elections, GoToTheActingRoot) {
   Call call;
   call.gather(5);
-  Node& root = call.node(call.host()->log().succession()[3]);
+  Node& root = call.node(call.host()->log().view().succession[3]);
   call.host()->kill();
   for (const auto& node : call.nodes()) {
-    node->input([&](ControlLog& log) { log.follow_root(root.id()); });
+    node->input([&](ControlLog& log) { log.follow_root(root.id(), control::kPatience); });
   }
 
   EXPECT_TRUE(call.run_until([&] { return call.host() == &root; }, 1200ms));
@@ -190,7 +190,7 @@ class WaitingThroughAnElection : public LongPaths {
     ASSERT_TRUE(call.run_until([&] { return elected = heir.terms_led.size() == 1; }, 5s));
 
     EXPECT_TRUE(
-        call.run_until([&] { return knocker.log().incarnation() != 0; }, kRoundTrip * 9 / 4));
+        call.run_until([&] { return knocker.log().view().incarnation != 0; }, kRoundTrip * 9 / 4));
   }
 };
 
@@ -237,7 +237,7 @@ TEST(LongWait, AVoterKnocksAsSoonAsItHearsOfALeader) {
     call.run_for(200ms);
 
     for (size_t back = 0; back < 4; ++back) {
-      EXPECT_NE(call[back].log().incarnation(), 0U) << "seed " << seed;
+      EXPECT_NE(call[back].log().view().incarnation, 0U) << "seed " << seed;
     }
   }
 }

@@ -99,7 +99,7 @@ TEST_F(Membership, AnOrderFindsItsTargetHoweverTheNameIsTyped) {
   ASSERT_TRUE(call.converges());
 
   EXPECT_TRUE(carried_out(call[0], RequestKind::kMute, "Zo\u00eb"));
-  EXPECT_TRUE(call[3].log().silences(target.id()));
+  EXPECT_TRUE(call[3].log().view().silences(target.id()));
 }
 
 TEST_F(Membership, SomeoneWhoIsNotMutedSucceedsTheLastModeratorWhoMayReturn) {
@@ -184,8 +184,8 @@ TEST_F(Membership, AVoterObeysAModeratorsOrderBeforeItIsKnownToBeCommitted) {
   call.run_for(90ms);
 
   EXPECT_FALSE(voter.log().roster().silenced(call[6].id()));
-  EXPECT_TRUE(voter.log().silences(call[6].id()));
-  EXPECT_FALSE(voter.log().silences(call[5].id()));
+  EXPECT_TRUE(voter.log().view().silences(call[6].id()));
+  EXPECT_FALSE(voter.log().view().silences(call[5].id()));
 }
 
 }  // namespace

@@ -188,12 +188,12 @@ TEST_F(Orders, AMuteStaysWithTheNameUntilItIsLifted) {
   leave(call[6]);
   Node& fresh = join("m\u200b6");
   ASSERT_TRUE(call[3].log().roster().find(fresh.id()));
-  EXPECT_TRUE(call[3].log().silences(fresh.id()));
+  EXPECT_TRUE(call[3].log().view().silences(fresh.id()));
 
   ASSERT_EQ(order(call[0], RequestKind::kUnmute, "m6"), "acked");
   leave(fresh);
   const Node& third = join("m6");
-  EXPECT_FALSE(call[3].log().silences(third.id()));
+  EXPECT_FALSE(call[3].log().view().silences(third.id()));
 }
 
 TEST_F(Orders, PassTheirAuthorsBacklogOfChatInAFlood) {
@@ -219,12 +219,12 @@ TEST_F(Orders, AHeldUnmuteLiftsAHeldMute) {
   call.lose([](const Datagram& sent) { return sent.as<control::AppendReply>().has_value(); });
   call[0].request(RequestKind::kMute, "m6");
   call.run_for(90ms);
-  ASSERT_TRUE(voter.log().silences(call[6].id()));
+  ASSERT_TRUE(voter.log().view().silences(call[6].id()));
   call[0].request(RequestKind::kUnmute, "m6");
   call.run_for(150ms);
 
-  EXPECT_FALSE(call[0].log().silences(call[6].id()));
-  EXPECT_FALSE(voter.log().silences(call[6].id()));
+  EXPECT_FALSE(call[0].log().view().silences(call[6].id()));
+  EXPECT_FALSE(voter.log().view().silences(call[6].id()));
 }
 
 TEST_F(Orders, AMuteBindsAMemberThatOnlyReceivesWhateverItHasMissed) {
@@ -238,11 +238,11 @@ TEST_F(Orders, AMuteBindsAMemberThatOnlyReceivesWhateverItHasMissed) {
   call.heal();
   call.lose([&](const Datagram& sent) { return &sent.from == &unheard; });
   call.run_for(700ms);
-  EXPECT_TRUE(unheard.log().silences(call.heir().id()));
+  EXPECT_TRUE(unheard.log().view().silences(call.heir().id()));
 
   call[0].request(RequestKind::kUnmute, call.heir().name());
   call.run_for(1s);
-  EXPECT_FALSE(unheard.log().silences(call.heir().id()));
+  EXPECT_FALSE(unheard.log().view().silences(call.heir().id()));
 }
 
 TEST_F(Orders, AMemberThatOnlyReceivesAppliesOneThatFollowsAChangeOfCouncil) {

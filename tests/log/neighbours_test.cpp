@@ -113,14 +113,14 @@ TEST_F(Neighbours, TwoThatCompareTheirLogsWithoutAHostEndLevelWhicheverBegins) {
   for (size_t voter = 0; voter < 5; ++voter) call[voter].kill();
   call.run_for(100ms);
   call.heal();
-  ASSERT_FALSE(leaf().log().silences(call[1].id()));
+  ASSERT_FALSE(leaf().log().view().silences(call[1].id()));
 
   leaf().input([&](ControlLog& log) { log.compare_with(relay().id()); });
   relay().input([&](ControlLog& log) { log.compare_with(middle().id()); });
   call.run_for(100ms);
 
-  EXPECT_TRUE(leaf().log().silences(call[1].id()));
-  EXPECT_TRUE(middle().log().silences(call[1].id()));
+  EXPECT_TRUE(leaf().log().view().silences(call[1].id()));
+  EXPECT_TRUE(middle().log().view().silences(call[1].id()));
 }
 
 }  // namespace

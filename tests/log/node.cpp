@@ -98,6 +98,9 @@ void Node::input(const std::function<void(ControlLog&)>& action) {
     if (node->parent == this) context_->place.children.push_back(node->id());
   }
   action(*log_);
+  CallView view;
+  log_->write_view(view);
+  EXPECT_TRUE(log_->view() == view) << "an input has left the view of the call stale";
   arm_timer();
 }
 
@@ -134,7 +137,7 @@ bool Node::names_lost_disk() const {
 void Node::hand_over_to(const Node& successor, Duration within) {
   const auto steer = [this](MemberId root) {
     input([root](ControlLog& log) {
-      log.follow_root(root);
+      log.follow_root(root, control::kPatience);
       log.prepare_transfer(root);
     });
   };
@@ -154,7 +157,7 @@ std::string Node::describe() const {
   std::ostringstream out;
   out << name_ << " run " << static_cast<uint64_t>(self_.boot);
   if (running()) {
-    out << ": host term " << log_->term() << (log_->hosting() ? " (hosting), " : ", ")
+    out << ": host term " << log_->term() << (log_->view().hosting ? " (hosting), " : ", ")
         << told.events.size() << " events, " << told.answers.size() << '/' << told.requests.size()
         << " answers" << (told.may_vote ? "" : ", may not vote");
   } else {

@@ -37,11 +37,13 @@ class Node final : private Driver, private Transport {
 
   bool running() const { return log_ && log_->standing() <= Standing::kMember; }
   bool paused() const;
-  bool knows_of_a_host_within(Duration age) const { return local_time() - log_->hosted_at() < age; }
+  bool knows_of_a_host_within(Duration age) const {
+    return local_time() - log_->view().hosted_at < age;
+  }
   // By its own account. A deposed host may not know yet.
-  bool hosts() const { return running() && !paused() && log_->hosting(); }
+  bool hosts() const { return running() && !paused() && log_->view().hosting; }
   bool names_lost_disk() const;
-  Duration hostless_for() const { return local_time() - log_->hosted_at(); }
+  Duration hostless_for() const { return local_time() - log_->view().hosted_at; }
   const ControlLog& log() const { return *log_; }
   const Transport& transport() const { return *this; }
   MemberId id() const { return self_.id; }

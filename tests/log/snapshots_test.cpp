@@ -53,7 +53,7 @@ TEST_F(Snapshots, CarryEveryOrderAndTheCountOfEvents) {
   ASSERT_TRUE(call.converges());
 
   EXPECT_GT(newcomer.told.events.front().index, 100U);
-  EXPECT_TRUE(newcomer.log().silences(call[1].id()));
+  EXPECT_TRUE(newcomer.log().view().silences(call[1].id()));
   EXPECT_TRUE(newcomer.log().roster().find("m2")->moderator);
   EXPECT_THAT(newcomer.told.banned, testing::ElementsAre(call[3].id()));
   EXPECT_EQ(newcomer.told.invites.back().call_secret, call[0].told.invites.back().call_secret);

@@ -124,17 +124,6 @@ void ControlLog::report_moderators() {
   replica_.context.driver.notify(ModeratorsChanged{std::move(names)});
 }
 
-bool ControlLog::silences(MemberId member) const {
-  return replica_.ledger().roster().silenced(member) || replica_.second_copy.keeps_muted(member) ||
-         event_push_.says_muted(member) || std::ranges::count(held_silent_, member) > 0;
-}
-
-Position ControlLog::last_mute(MemberId member, uint32_t run) const {
-  const Position position = replica_.ledger().last_mute(member);
-  const Account* account = position != 0 ? replica_.ledger().account(member) : nullptr;
-  return account && static_cast<uint32_t>(account->boot) == run ? position : 0;
-}
-
 ControlLog::Unmute ControlLog::last_unmute(MemberId member) const {
   const auto found = unmutes_.find(member);
   return found != unmutes_.end() ? found->second : Unmute{};

@@ -23,6 +23,7 @@ ControlLog::ControlLog(Context& context, Transport& transport, const StoredState
     throw std::runtime_error("the state folder is damaged: its snapshot cannot be read");
   }
   alarm_.no_later_than(context.now);
+  publish();
 }
 
 void ControlLog::start() {
@@ -163,9 +164,15 @@ void ControlLog::stop(Standing standing, std::string_view why, bool saw_departur
   requests_.close(why, saw_departure);
   if (standing == Standing::kRefused) replica_.context.driver.notify(JoinRefused{std::string(why)});
   alarm_.clear();
+  publish();
 }
 
 void ControlLog::settle() {
+  run_roles();
+  publish();
+}
+
+void ControlLog::run_roles() {
   if (!started_) start();
   if (alarm_.due() < replica_.now() - kOverslept) joiner_.on_woken();
   alarm_.clear();

@@ -10,13 +10,14 @@
 #include "core/log/delivery/right_of_way.h"
 #include "core/log/farewells.h"
 #include "core/log/follower.h"
+#include "core/log/host_role.h"
 #include "core/log/leader.h"
 #include "core/log/raft/election.h"
 #include "core/log/raft/transfer_record.h"
 #include "core/log/recovery/histories.h"
 #include "core/membership/admission/guest_list.h"
 #include "core/membership/admission/joiner.h"
-#include "core/membership/roster.h"
+#include "core/membership/call_view.h"
 
 namespace lanternhall {
 
@@ -24,7 +25,7 @@ enum class Standing : uint8_t { kJoining, kMember, kLeft, kKicked, kRefused };
 
 // The call's ordered events, the council that stores them, and the host that the council elects.
 // It notifies the application of those, of the answers to requests, and of the invite.
-class ControlLog {
+class ControlLog final : public HostRole, public HostTrouble {
  public:
   // Throws std::runtime_error, naming the cause, if `stored` is damaged.
   ControlLog(Context& context, Transport& transport, const StoredState& stored);
@@ -59,14 +60,9 @@ class ControlLog {
 
   // Chat and moderators' orders.
   void submit(const Request& request);
-  // The host asks this before it lets a kick in, and again with each repeat of the request.
-  void gate_kicks(control::KickGate may_kick) { may_kick_ = std::move(may_kick); }
 
-  // The one state of departure, by which the tree goes too. A member that is not staying gives up
-  // its seat, and a host hands over.
-  control::Intent intent() const { return replica_.attendance.intent(); }
+  // A member that is not staying gives up its seat, and a host hands over.
   void set_resting(bool resting);
-  void dismiss_for(Duration time);
   void begin_leaving();
   // The last step of leaving. Ends in Standing::kLeft.
   void leave();
@@ -77,18 +73,17 @@ class ControlLog {
   // This peer rests, and no other member's events depend on it.
   bool released() const;
 
-  // Rises when anything below changes.
+  const CallView& view() const { return view_; }
+  // What view() is after each input.
+  void write_view(CallView& view) const;
+  // Rises when the standing or the view changes, but for its times and positions.
   uint64_t revision() const { return replica_.revision.number(); }
 
   Standing standing() const { return standing_; }
-  // Log position of this run's committed join; 0 before that. It rises if the run is dropped for a
-  // long silence and comes back. The roster may still be catching up when it is first set.
-  uint64_t join_position() const { return replica_.attendance.join_position(); }
-  // The same, but offset by the history, so that it also rises where a history has lost entries.
-  uint64_t incarnation() const { return replica_.attendance.incarnation(); }
-  // This run has applied its join, and so every order from before it, and any mute of its name.
-  bool caught_up() const { return caught_up_; }
+  // As in the view, but also right while the application is being notified.
   const Roster& roster() const;
+  MemberId host() const { return replica_.host.id(); }
+  Term term() const { return replica_.host.term(); }
   bool is_voter() const;
   // The invite has changed, and this may be whom that was to keep out: no join of it has been
   // applied.
@@ -103,75 +98,26 @@ class ControlLog {
   bool may_be_back(MemberId member) const { return guests_.may_be_back(member, caught_up_); }
   OtherSecrets other_secrets() { return guests_.other_secrets(caught_up_); }
   Time complete_at() const { return guests_.complete_at(); }
-  // Muted or kicked by an order that this peer holds. One that it does not know to be committed
-  // may have been acknowledged all the same.
-  bool silences(MemberId member) const;
-  Succession succession_of(MemberId member, uint32_t run) const {
-    return replica_.ledger().succession_of(member, run);
-  }
-  // The position at which that run of the member was last muted, or 0. Media names a run by the low
-  // half of its boot.
-  control::Position last_mute(MemberId member, uint32_t run) const;
-  // A time by which the last mute of this peer had ended, or kLongAgo.
-  Time unmuted_at() const;
 
-  // The newest host that this peer knows to have begun, and its term.
-  MemberId host() const { return replica_.host.id(); }
-  Term term() const { return replica_.host.term(); }
-  // A later term has begun, whose host has not.
-  bool host_is_changing() const { return replica_.store.term() > term(); }
-  // The voters that would follow the host, best first. Every member knows it.
-  std::span<const MemberId> succession() const { return replica_.host.succession(); }
-  // When this peer last knew of a host that can acknowledge, and whose events reach it. A member
-  // without a seat learns that every 2 s.
-  Time hosted_at() const { return replica_.host.able_at(); }
-  // The same, but only as far as this peer has applied that host's events.
-  Time current_at() const { return replica_.host.current_at(); }
-  // Since when this peer's chat has waited without a line being answered, or kNever.
-  Time chat_waits_since() const { return requests_.chat_waits_since(); }
-  // The root that fed that host then, or kNobody.
-  MemberId host_root() const { return replica_.host.root(); }
-  // Why that is long ago, in words for a user.
-  std::string why_no_host() const;
-  // The same, but empty unless this peer can tell whom or what the call waits for.
-  std::string awaited() const;
-  // The root that this peer's media comes from. Elections prefer it, and a host hands over to it.
-  // `silence_limit` is how long the last one could be quiet before loss no longer explained it.
-  void follow_root(MemberId root, Duration silence_limit = control::kPatience);
-  // Who would be the root next. A host seats it unless that costs the council its spread.
-  void expect_root(MemberId backup) { replica_.tree.expect_root(backup); }
-  // Only a host knows failure domains, and a new one takes seconds to learn them.
-  std::optional<control::Domain> domain_of(const Contact& member) const;
-  // A feed showed a term newer than term().
-  void note_term(Term term);
+  void follow_root(MemberId root, Duration silence_limit) override;
+  void expect_root(MemberId backup) override { replica_.tree.expect_root(backup); }
+  void note_term(Term term) override;
+  void gate_kicks(KickGate may_kick) override { may_kick_ = std::move(may_kick); }
+  void dismiss_for(Duration time) override;
+  MemberId best_successor(const Preference& preference) const override;
+  bool outclassed_by(MemberId member) const override;
+  bool must_hand_over() const override;
+  bool root_declines_to_host() const override;
+  std::vector<size_t> label_domains(std::span<const Contact* const> members) const override;
+  void prepare_transfer(MemberId to) override;
+  bool transfer_prepared() const override;
+  void record_crown(const control::TransferTicket& ticket, MemberId successor) override;
+  void record_transfer(const control::TransferTicket& ticket) override;
+  std::optional<control::Position> call_off_transfer(
+      const control::TransferTicket& ticket) override;
 
-  // This peer leads, and has committed an entry of its term.
-  bool hosting() const { return replica_.host.is_self(); }
-
-  // For the host: the best member to take over, and whether the gain alone is worth a transfer.
-  MemberId best_successor(const control::Preference& preference) const;
-  bool outclassed_by(MemberId member) const;
-  // The host is resting, being kicked or unable to write. If no transfer has been committed a
-  // second later, the log makes one by itself.
-  bool must_hand_over() const;
-
-  // Ahead of a planned move of the root: makes the member a voter and catches it up, so that the
-  // host's role follows at once. kNobody calls that off.
-  void prepare_transfer(MemberId to);
-  bool transfer_prepared() const;
-  // For the host, as it sends the crown for that request.
-  void record_crown(const control::TransferTicket& ticket, MemberId successor);
-  // This peer hosts for that request, or will if it stays the root.
-  void record_transfer(const control::TransferTicket& ticket);
-  // For the host. Once the entry at that position is committed, the successor owes no record, and
-  // no earlier order to stand can elect it. Nothing while such an order is in force.
-  std::optional<control::Position> call_off_transfer(const control::TransferTicket& ticket);
-  const control::TransferRecord& transfers() const { return transfers_; }
-  // For the host: another member is the root, has said that it cannot host, and was not crowned for
-  // a request that it might yet carry out.
-  bool root_declines_to_host() const;
-  control::Position last_position() const { return replica_.store.last(); }
-  control::Position applied_position() const { return replica_.ledger().applied(); }
+  std::string why_no_host() const override;
+  std::string awaited() const override;
 
  private:
   struct Unmute {
@@ -179,6 +125,9 @@ class ControlLog {
     Time at = kLongAgo;  // it had been ordered by then
   };
 
+  Intent intent() const { return replica_.attendance.intent(); }
+  bool hosting() const { return replica_.host.is_self(); }
+  Time unmuted_at() const;
   Unmute last_unmute(MemberId member) const;
   template <class Body>
   void receive(const Contact& from, Reader& in);
@@ -222,6 +171,9 @@ class ControlLog {
 
   // Runs every role after an input, and works out the next deadline.
   void settle();
+  void run_roles();
+  // Follows each input, and whatever else changes what the view shows.
+  void publish() { write_view(view_); }
   void poll_roles();
   void poll_departure();
   void offer_requests();
@@ -252,9 +204,10 @@ class ControlLog {
   control::Farewells farewells_{replica_};
   control::RequestQueue requests_;
   control::RightOfWay right_of_way_{replica_};
-  control::KickGate may_kick_ = [](MemberId) { return true; };
+  KickGate may_kick_ = [](MemberId) { return true; };
   std::unique_ptr<control::Leader> leader_;
 
+  CallView view_;
   std::vector<std::string> moderators_;
   bool has_stand_in_ = false;
   uint64_t reported_revision_ = 0;
@@ -265,7 +218,7 @@ class ControlLog {
   Unmute dated_unmute_;                 // of this peer, by another
   Alarm alarm_;
   Standing standing_ = Standing::kJoining;
-  control::Intent seen_intent_ = control::Intent::kStaying;
+  Intent seen_intent_ = Intent::kStaying;
   bool started_ = false;
   bool caught_up_ = false;  // has applied its own join, so what it applies is news
   bool has_led_ = false;

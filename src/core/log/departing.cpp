@@ -20,16 +20,19 @@ constexpr Duration kReleasedUnheardAfter = 2s;
 
 void ControlLog::set_resting(bool resting) {
   replica_.attendance.set_resting(resting);
+  publish();
   alarm_.no_later_than(replica_.now());
 }
 
 void ControlLog::dismiss_for(Duration time) {
   replica_.attendance.dismiss_for(time);
+  publish();
   alarm_.no_later_than(replica_.now());
 }
 
 void ControlLog::begin_leaving() {
   replica_.attendance.begin_leaving();
+  publish();
   alarm_.no_later_than(replica_.now());
 }
 

@@ -45,9 +45,8 @@ void ControlLog::follow_root(MemberId root, Duration silence_limit) {
   alarm_.no_later_than(replica_.now());
 }
 
-std::optional<Domain> ControlLog::domain_of(const Contact& member) const {
-  if (!leader_ || !leader_->voter_changes().domains().known()) return std::nullopt;
-  return leader_->voter_changes().domains().of(member);
+std::vector<size_t> ControlLog::label_domains(std::span<const Contact* const> members) const {
+  return leader_ ? leader_->voter_changes().domains().label(members) : std::vector<size_t>{};
 }
 
 bool ControlLog::handle(const Contact& from, const Distances& distances) {
@@ -92,6 +91,7 @@ bool ControlLog::transfer_prepared() const { return leader_ && leader_->transfer
 void ControlLog::record_crown(const TransferTicket& ticket, MemberId successor) {
   if (!hosting() || leader_->handing_over()) return;
   leader_->record_transfer(TransferRecord::crowning(ticket, successor));
+  publish();
   alarm_.no_later_than(replica_.now());
 }
 
@@ -101,14 +101,16 @@ void ControlLog::record_transfer(const TransferTicket& ticket) {
   } else {
     transfers_.owe(ticket);
   }
+  publish();
   alarm_.no_later_than(replica_.now());
 }
 
 std::optional<Position> ControlLog::call_off_transfer(const TransferTicket& ticket) {
   if (!hosting() || leader_->handing_over()) return std::nullopt;
   leader_->record_transfer(TransferRecord::calling_off(ticket));
+  publish();
   alarm_.no_later_than(replica_.now());
-  return last_position();
+  return replica_.store.last();
 }
 
 void ControlLog::write_owed_transfer() {

@@ -68,6 +68,7 @@ void ControlLog::act_on(Histories::Outcome outcome) {
     stop(Standing::kRefused, explain(Verdict::kOtherName), false);
   if (outcome == Histories::Outcome::kCede) stop_as_replaced();
   if (outcome == Histories::Outcome::kFollowed) forget_hosts();
+  publish();
 }
 
 void ControlLog::write_to_twins(Writer& out) const { Encoder{out}(histories_.own_word()); }

@@ -22,10 +22,10 @@ constexpr uint32_t kAmpleFeeds = 14;
 
 }  // namespace
 
-Media::Media(Context& context, Transport& transport, const ControlLog& log, FeedGate& gate)
+Media::Media(Context& context, Transport& transport, const CallView& call, FeedGate& gate)
     : context_(context),
       transport_(transport),
-      log_(log),
+      call_(call),
       outlet_(context, transport, gate, call_rate_),
       keyframes_(context, transport, streams_),
       intake_(context, transport, streams_, outlet_),
@@ -33,9 +33,9 @@ Media::Media(Context& context, Transport& transport, const ControlLog& log, Feed
       uploads_(context, transport, outlet_, keyframes_),
       pictures_(context, streams_, outlet_, keyframes_),
       viewer_(context, streams_, keyframes_),
-      switchboard_(context, transport, log, streams_, outlet_, pictures_, keyframes_, studio_,
+      switchboard_(context, transport, call, streams_, outlet_, pictures_, keyframes_, studio_,
                    viewer_),
-      relay_(context, transport, log, streams_, outlet_, uploads_, keyframes_, choice_,
+      relay_(context, transport, call, streams_, outlet_, uploads_, keyframes_, choice_,
              switchboard_, studio_, viewer_, call_rate_),
       feeds_(context, streams_, outlet_, pictures_, switchboard_),
       next_review_(context.now) {}
@@ -134,15 +134,15 @@ void Media::on_log_changed() {
 // A peer that was out of touch may apply a mute and its unmute in one step.
 void Media::follow_mute() {
   // Nothing goes out yet, and a mute on the way to the join may be from before this run.
-  if (!log_.caught_up()) return;
-  const bool muted = log_.silences(transport_.self().id);
-  const bool lifted = std::exchange(seen_unmute_, log_.unmuted_at()) != log_.unmuted_at();
-  if (!muted && !lifted && unmuted_since_ != kNever) return studio_.on_informed(log_.complete_at());
+  if (!call_.caught_up) return;
+  const bool muted = call_.silences(transport_.self().id);
+  const bool lifted = std::exchange(seen_unmute_, call_.unmuted_at) != call_.unmuted_at;
+  if (!muted && !lifted && unmuted_since_ != kNever) return studio_.on_informed(call_.complete_at);
   const Time ended = muted || unmuted_since_ == kNever ? kNever : seen_unmute_;
   unmuted_since_ = muted ? kNever : std::min(ended, context_.now);
   // Only the host that ordered it knew of it from the start.
   const Place& place = context_.place;
-  const bool fed_by_host = place.source == log_.host() && !log_.host_is_changing();
+  const bool fed_by_host = place.source == call_.host && !call_.host_is_changing;
   studio_.on_mute(fed_by_host ? std::optional(place.epoch) : std::nullopt, ended);
 }
 
@@ -158,7 +158,7 @@ void Media::on_timer() {
   relay_.originate_due();
   intake_.on_timer();
   keyframes_.on_timer();
-  const bool may_show = unmuted_since_ != kNever && context_.now >= held_until_ && log_.caught_up();
+  const bool may_show = unmuted_since_ != kNever && context_.now >= held_until_ && call_.caught_up;
   if (keyframes_.take_unanswered_screen() && may_show) {
     studio_.begin_repeat();
   }
@@ -176,7 +176,7 @@ void Media::repeat_slide_until(Time time) {
 }
 
 void Media::send_own(media::Stream& stream, const media::Packet& packet) {
-  const uint64_t obeyed = log_.last_mute(stream.name().speaker, stream.name().run);
+  const uint64_t obeyed = call_.last_mute(stream.name().speaker, stream.name().run);
   if (stream.pledge.mutes_obeyed != obeyed) stream.pledge = {obeyed, packet.number};
   if (const auto* slot = uploads_.publish(stream, packet)) relay_.on_held(stream, *slot);
 }
@@ -196,7 +196,7 @@ void Media::review_if_due() {
   feeds_.review();
   switchboard_.review();
   pictures_.review(context_.place.is_root);
-  if (context_.place.parent != kNobody || context_.place.is_root || log_.incarnation() != 0) {
+  if (context_.place.parent != kNobody || context_.place.is_root || call_.incarnation != 0) {
     transport_.measure_up_to(std::max(kAmpleUplinkKbps, kAmpleFeeds * call_rate_.kbps()));
   }
 
@@ -233,7 +233,7 @@ void Media::publish(const MediaPacket& packet, bool stale) {
       std::min(packet.taken, context_.now) < std::max({on_since, unmuted_since_, held_until_});
   const media::StreamName name = media::Studio::name_of(transport_.self(), packet);
   const bool meant = switched_on && packet.payload.size() <= kMaxPayloadBytes;
-  const bool goes = meant && !hidden && !stale && log_.caught_up();
+  const bool goes = meant && !hidden && !stale && call_.caught_up;
   media::Stream* stream = goes ? relay_.open_stream(name, Stage::kHeld) : nullptr;
   if (stream == nullptr) {
     if (video) keyframes_.on_withheld(packet.track);

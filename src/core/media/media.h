@@ -3,7 +3,6 @@
 #include "core/boundary/context.h"
 #include "core/link/directory.h"
 #include "core/link/transport.h"
-#include "core/log/control_log.h"
 #include "core/media/audio_age.h"
 #include "core/media/feed_gate.h"
 #include "core/media/feeds.h"
@@ -12,6 +11,7 @@
 #include "core/media/relay.h"
 #include "core/media/uplink/room.h"
 #include "core/media/uploads.h"
+#include "core/membership/call_view.h"
 
 namespace lanternhall {
 
@@ -21,13 +21,13 @@ inline constexpr size_t kMaxCursorBytes = kMaxMessageBytes - 160;
 // Moves packets from speakers to the root and down the edges that the tree opens.
 class Media {
  public:
-  Media(Context& context, Transport& transport, const ControlLog& log, FeedGate& gate);
+  Media(Context& context, Transport& transport, const CallView& call, FeedGate& gate);
 
   // Channel::kMedia: feedback from children, and speakers' packets on their way to the root.
   void on_message(const Contact& from, Reader& body);
   // The rest of a feed datagram that the tree has admitted, and may have held since it arrived.
   void on_feed(const Contact& parent, Reader& body, Time arrived);
-  // ControlLog::revision() rose.
+  // The view of the call has changed.
   void on_log_changed();
   // The peer's Place has another root or backup, or it may now originate or no longer.
   void on_root_changed();
@@ -91,7 +91,7 @@ class Media {
 
   Context& context_;
   Transport& transport_;
-  const ControlLog& log_;
+  const CallView& call_;
   media::Streams streams_;
   media::CallRate call_rate_;
   media::Outlet outlet_;

@@ -8,12 +8,12 @@ constexpr Number kLeadIn = 3;  // packets, in which a word may have begun softly
 
 }  // namespace
 
-Relay::Relay(Context& context, const Transport& transport, const ControlLog& log, Streams& streams,
+Relay::Relay(Context& context, const Transport& transport, const CallView& call, Streams& streams,
              Outlet& outlet, Uploads& uploads, KeyframeRequests& keyframes, SpeakerChoice& choice,
              Switchboard& switchboard, Studio& studio, Viewer& viewer, CallRate& call_rate)
     : context_(context),
       transport_(transport),
-      log_(log),
+      call_(call),
       streams_(streams),
       outlet_(outlet),
       uploads_(uploads),
@@ -32,7 +32,7 @@ Relay::Relay(Context& context, const Transport& transport, const ControlLog& log
 // its own log may be behind, and only its application goes without.
 Stream* Relay::open_stream(const StreamName& name, Stage stage) {
   Stream* stream = streams_.find_live(name);
-  const bool silenced = stream != nullptr ? stream->silenced : log_.silences(name.speaker);
+  const bool silenced = stream != nullptr ? stream->silenced : call_.silences(name.speaker);
   if (silenced && stage == Stage::kHeld) return nullptr;
   if (stream != nullptr) return stream;
   stream = streams_.open(name);
@@ -45,10 +45,10 @@ void Relay::update_silenced() {
 }
 
 void Relay::follow_log(Stream& stream) const {
-  stream.silenced = log_.silences(stream.name().speaker);
+  stream.silenced = call_.silences(stream.name().speaker);
   if (stream.name().track == VideoTrack::kScreen)
-    stream.succession = log_.succession_of(stream.name().speaker, stream.name().run);
-  stream.last_mute = log_.last_mute(stream.name().speaker, stream.name().run);
+    stream.succession = call_.succession_of(stream.name().speaker, stream.name().run);
+  stream.last_mute = call_.last_mute(stream.name().speaker, stream.name().run);
 }
 
 void Relay::on_entry(const Entry& entry, Stage stage, bool onward) {
@@ -253,12 +253,13 @@ void Relay::announce_speakers() {
   std::erase_if(speech_, [this](const auto& one) { return one.second.talk().over(context_.now); });
   std::ranges::sort(speaking_);
   if (speaking_ == announced_) return;
-  std::erase_if(speaking_, [this](MemberId id) { return log_.roster().find(id) == nullptr; });
+  std::erase_if(speaking_, [this](MemberId id) { return call_.roster().find(id) == nullptr; });
   if (speaking_ == announced_) return;
   announced_ = speaking_;
 
   SpeakersChanged event;
-  for (const MemberId speaker : speaking_) event.names.push_back(log_.roster().find(speaker)->name);
+  for (const MemberId speaker : speaking_)
+    event.names.push_back(call_.roster().find(speaker)->name);
   std::ranges::sort(event.names);
   context_.driver.notify(std::move(event));
 }

@@ -3,13 +3,13 @@
 #include <map>
 
 #include "core/base/easing.h"
-#include "core/log/control_log.h"
 #include "core/media/gallery/keyframes.h"
 #include "core/media/outlet.h"
 #include "core/media/speaker_choice.h"
 #include "core/media/store/parity.h"
 #include "core/media/switchboard.h"
 #include "core/media/uploads.h"
+#include "core/membership/call_view.h"
 
 namespace lanternhall::media {
 
@@ -17,7 +17,7 @@ namespace lanternhall::media {
 // released when it comes from the parent, or when this peer is the root and originates it.
 class Relay final : private PacketSink {
  public:
-  Relay(Context& context, const Transport& transport, const ControlLog& log, Streams& streams,
+  Relay(Context& context, const Transport& transport, const CallView& call, Streams& streams,
         Outlet& outlet, Uploads& uploads, KeyframeRequests& keyframes, SpeakerChoice& choice,
         Switchboard& switchboard, Studio& studio, Viewer& viewer, CallRate& call_rate);
 
@@ -58,7 +58,7 @@ class Relay final : private PacketSink {
 
   Context& context_;
   const Transport& transport_;
-  const ControlLog& log_;
+  const CallView& call_;
   Streams& streams_;
   Outlet& outlet_;
   Uploads& uploads_;

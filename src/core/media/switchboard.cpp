@@ -32,12 +32,12 @@ Stop stop_to_tell(const Source& source, const Share& share) {
 
 }  // namespace
 
-Switchboard::Switchboard(Context& context, Transport& transport, const ControlLog& log,
+Switchboard::Switchboard(Context& context, Transport& transport, const CallView& call,
                          Streams& streams, Outlet& outlet, Pictures& pictures,
                          KeyframeRequests& keyframes, Studio& studio, Viewer& viewer)
     : context_(context),
       transport_(transport),
-      log_(log),
+      call_(call),
       streams_(streams),
       outlet_(outlet),
       pictures_(pictures),
@@ -189,9 +189,9 @@ void Switchboard::replan() {
   for (const Source& source : sources_) {
     demand_.wants.push_back({.id = source.id, .as_talker = source.is(Source::kTalking)});
   }
-  const Claim& view = viewer_.choose(self(), log_.roster(), sources_, audio_kbps());
+  const Claim& view = viewer_.choose(self(), call_.roster(), sources_, audio_kbps());
   add_to_demand(view);
-  viewer_.announce(log_.roster());
+  viewer_.announce(call_.roster());
   for (Edge& edge : edges_) {
     serve(edge, *outlet_.find(edge.child, Direction::kFeed));
     add_to_demand(edge.claim);
@@ -220,7 +220,7 @@ void Switchboard::replan() {
 
 void Switchboard::gather_sources(const Allowance& upload) {
   own_.clear();
-  if (log_.caught_up() && !log_.silences(self()))
+  if (call_.caught_up && !call_.silences(self()))
     studio_.offer(transport_.self(), upload.essential, own_);
   const bool path_is_short = upload.essential == upload_.own.essential;
   for (Source& own : own_) {
@@ -229,7 +229,7 @@ void Switchboard::gather_sources(const Allowance& upload) {
   if (is_root_) {
     ranking_.on_offer(context_.now, self(), own_);
     ranking_.write(
-        context_.now, [this](MemberId id) { return !log_.silences(id); }, lineup_);
+        context_.now, [this](MemberId id) { return !call_.silences(id); }, lineup_);
   }
   sources_ = lineup_.sources;
   for (const Source& own : own_) {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "core/log/control_log.h"
 #include "core/media/gallery/notices.h"
 #include "core/media/gallery/price.h"
 #include "core/media/gallery/ranking.h"
@@ -8,6 +7,7 @@
 #include "core/media/gallery/studio.h"
 #include "core/media/gallery/viewer.h"
 #include "core/media/pictures.h"
+#include "core/membership/call_view.h"
 
 namespace lanternhall::media {
 
@@ -15,7 +15,7 @@ namespace lanternhall::media {
 // wishes and its own upload, passes the lineup down, and passes up what its subtree then needs.
 class Switchboard {
  public:
-  Switchboard(Context& context, Transport& transport, const ControlLog& log, Streams& streams,
+  Switchboard(Context& context, Transport& transport, const CallView& call, Streams& streams,
               Outlet& outlet, Pictures& pictures, KeyframeRequests& keyframes, Studio& studio,
               Viewer& viewer);
 
@@ -50,7 +50,7 @@ class Switchboard {
   // A feed with every tile, but poorly. It follows a rise at once, and a fall slowly.
   uint32_t modest_kbps() const { return modest_kbps_; }
   void add_stats(PeerStats& stats) const {
-    shortages_.report(context_.now, log_.roster(), self(), stats);
+    shortages_.report(context_.now, call_.roster(), self(), stats);
   }
   // The most that each child can take, by its downlink and by what it asks for.
   std::vector<uint32_t> ceilings_kbps() const;
@@ -84,7 +84,7 @@ class Switchboard {
 
   Context& context_;
   Transport& transport_;
-  const ControlLog& log_;
+  const CallView& call_;
   Streams& streams_;
   Outlet& outlet_;
   Pictures& pictures_;

@@ -67,7 +67,7 @@ TreeMap Departure::present_map() const {
     } else if (map[node].parent == self) {
       const auto move = std::ranges::find(made, map[node].id, &PlannedMove::child);
       note(node, move != made.end() ? map.index_of(move->to) : kNone);
-    } else if (node != self && around_.log.roster().find(map[node].id) == nullptr &&
+    } else if (node != self && around_.call.roster().find(map[node].id) == nullptr &&
                map[node].load == 0) {
       note(node, kNone);  // its last report stays for seconds
     }

@@ -30,7 +30,7 @@ class Dismissal {
   }
 
   void on(MemberId from, const Dismiss& dismiss) {
-    if (from == around_.log.host()) around_.log.dismiss_for(dismiss.lasts);
+    if (from == around_.call.host) around_.host_role.dismiss_for(dismiss.lasts);
   }
 
  private:

@@ -5,12 +5,10 @@
 
 #include "core/base/codec.h"
 #include "core/link/transport.h"
-#include "core/log/raft/transfer_record.h"
+#include "core/membership/call_view.h"
 #include "core/tree/label.h"
 
 namespace lanternhall::tree {
-
-using control::Intent;
 
 inline constexpr Duration kLongestLease = 15s;
 // Far above any real value, and low enough that sums of them cannot wrap.

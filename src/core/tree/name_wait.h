@@ -29,7 +29,7 @@ class NameWait {
   // Gives the request once. Refuses it if its time is up.
   std::optional<Named> take() {
     if (!request_) return std::nullopt;
-    const Member* member = around_.log.roster().find(request_->target);
+    const Member* member = around_.call.roster().find(request_->target);
     if (member == nullptr && !request_->target.empty()) {
       const Duration wait = newcomer_is_heard() ? kWaitForANewcomer : kWait;
       if (around_.now() >= held_at_ + wait) refuse(kNoSuchName);
@@ -52,7 +52,7 @@ class NameWait {
 
   bool newcomer_is_heard() const {
     return std::ranges::any_of(around_.transport.contacts(), [this](const Contact& contact) {
-      return around_.log.roster().find(contact.id) == nullptr &&
+      return around_.call.roster().find(contact.id) == nullptr &&
              around_.now() - contact.last_heard < kWaitForANewcomer;
     });
   }

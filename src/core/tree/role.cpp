@@ -36,7 +36,7 @@ void Role::become(State next, const Epoch& overrules) {
                    .other = old_successor,
                    .detail = static_cast<uint64_t>(outcome)});
     if (!done) {
-      around_.log.prepare_transfer(kNobody);
+      around_.host_role.prepare_transfer(kNobody);
       survey_.announce_successor(kNobody);
       listener_.on_transfer_failed(old_successor, crowned);
     }
@@ -63,7 +63,7 @@ void Role::take_epoch(const Epoch& overrules) {
   const Epoch seen = std::max(highest_, upstream_.epoch());
   handoff_.detach();
   upstream_.reign(
-      {std::max(seen.term, around_.log.term()), seen.count + 1, around_.log.incarnation()});
+      {std::max(seen.term, around_.call.tenure.term), seen.count + 1, around_.call.incarnation});
   reign_ = {.overrules = overrules, .began = around_.now()};
   around_.run_soon();
 }
@@ -85,10 +85,10 @@ void Role::step_down() {
 
 // A host needs a root even if it feeds nobody, but one that departs leaves that to its successor.
 bool Role::eligible() const {
-  const ControlLog& log = around_.log;
-  if (log.incarnation() == 0 || around_.transport.budget().deaf) return false;
-  if (departing()) return log.hosting() && log.best_successor({}) == kNobody;
-  return log.hosting() || takes_children();
+  const CallView& call = around_.call;
+  if (call.incarnation == 0 || around_.transport.budget().deaf) return false;
+  if (departing()) return call.hosting && around_.host_role.best_successor({}) == kNobody;
+  return call.hosting || takes_children();
 }
 
 void Role::step(const Following& /*following*/) {
@@ -114,15 +114,15 @@ void Role::on(MemberId from, const HailReply& reply) {
 
 void Role::on(MemberId from, const Crown& crown) {
   if (upstream_.is_root()) return proclaim_to(from);
-  if (crown.epoch < std::max(highest_, upstream_.epoch()) || around_.log.incarnation() == 0) return;
-  const Intent intent = around_.log.intent();
+  if (crown.epoch < std::max(highest_, upstream_.epoch()) || around_.call.incarnation == 0) return;
+  const Intent intent = around_.intent();
   if (intent > (crown.last_resort ? Intent::kResting : Intent::kStaying)) {
     return around_.send(from, CrownRefusal{crown.epoch, intent});
   }
   highest_ = crown.epoch;
   survey_.on_crowned(from);
   become(Reigning{}, crown.epoch);
-  if (crown.ticket) around_.log.record_transfer(*crown.ticket);
+  if (crown.ticket) around_.host_role.record_transfer(*crown.ticket);
 }
 
 void Role::on(MemberId from, const CrownRefusal& refusal) {
@@ -136,7 +136,7 @@ void Role::on(MemberId from, const CrownRefusal& refusal) {
 
 void Role::step(const Reigning& /*reigning*/) {
   // It was the root only as the host. Its calls would keep any member that can feed from starting.
-  if (!takes_children() && !around_.log.hosting()) return become(Following{});
+  if (!takes_children() && !around_.call.hosting) return become(Following{});
   if (loses_meeting()) become(Yielding{kNobody, around_.now() + kYieldFor});
 }
 
@@ -182,7 +182,7 @@ void Role::introduce(MemberId other, Proclaim proclaim) {
     overheard_since_ = now;
   }
   if (now - overheard_since_ < kMeetWithin) return;
-  if (2 * size_t{proclaim.members} <= around_.log.roster().members().size()) {
+  if (2 * size_t{proclaim.members} <= around_.call.roster().members().size()) {
     const TreeMap map = survey_.map();
     if (map.root() == TreeMap::kNone || survey_.in_transfer()) return;
     const auto own = static_cast<uint32_t>(map[map.root()].weight);
@@ -232,10 +232,10 @@ uint32_t Role::members() const {
 
 Audience Role::audience() const {
   const Time lately = around_.now() - kDeafAfter;
-  const ControlLog& log = around_.log;
+  const CallView& call = around_.call;
   if (slots_.active_count() == 0) {
     const bool serves =
-        log.hosting() && (log.roster().members().size() == 1 || log.hosted_at() > lately);
+        call.hosting && (call.roster().members().size() == 1 || call.hosted_at > lately);
     return serves && upstream_.rival() == kNobody ? Audience::kCall : Audience::kNone;
   }
   const bool hears = std::ranges::any_of(around_.transport.contacts(), [&](const Contact& other) {
@@ -306,10 +306,11 @@ void Role::announce(const HandingOver& transfer) {
   around_.trace({.kind = TraceKind::kTransferPhase,
                  .other = transfer.successor,
                  .detail = static_cast<uint64_t>(transfer.phase)});
-  if (transfer.phase == TransferPhase::kPrepare) around_.log.prepare_transfer(transfer.successor);
+  if (transfer.phase == TransferPhase::kPrepare)
+    around_.host_role.prepare_transfer(transfer.successor);
   if (transfer.phase == TransferPhase::kProbe) survey_.announce_successor(transfer.successor);
   if (transfer.phase == TransferPhase::kCommit && ticket_)
-    around_.log.record_crown(*ticket_, transfer.successor);
+    around_.host_role.record_crown(*ticket_, transfer.successor);
 }
 
 void Role::step(HandingOver& transfer) {
@@ -336,7 +337,7 @@ void Role::prepare(HandingOver& transfer) {
   }
   // The plan is made on the map, which does not show a move until it is over.
   const bool late = now >= transfer.ends;
-  const bool seated = !around_.log.hosting() || around_.log.transfer_prepared();
+  const bool seated = !around_.call.hosting || around_.host_role.transfer_prepared();
   if (hurried() ||
       (seated && (late || (!advisor_.moves_under_way() && clears_the_way(transfer))))) {
     become(phase(transfer.successor, TransferPhase::kProbe));
@@ -364,7 +365,7 @@ void Role::tell_of(HandingOver& transfer) {
   transfer.repeat_at = around_.now() + kHeartbeatInterval;
   if (transfer.phase == TransferPhase::kCommit) {
     const bool last_resort =
-        around_.log.intent() == Intent::kGoing && survey_.last_resort() == transfer.successor;
+        around_.intent() == Intent::kGoing && survey_.last_resort() == transfer.successor;
     around_.send(transfer.successor, Crown{upstream_.epoch(), ticket_, last_resort});
   }
   std::vector<MemberId> concerned = around_.media.uploaders();

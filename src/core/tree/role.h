@@ -60,7 +60,7 @@ class Role {
   bool reigning() const { return std::holds_alternative<Reigning>(state_); }
   bool seeks_parent() const { return !upstream_.is_root() || yielding(); }
   // A transfer cannot wait for the best moment.
-  bool hurried() const { return departing() || around_.log.must_hand_over(); }
+  bool hurried() const { return departing() || around_.host_role.must_hand_over(); }
   // Of a transfer that is under way, or kNobody.
   MemberId successor() const;
   // The same, once it is known to have taken over.
@@ -121,7 +121,7 @@ class Role {
   Audience audience() const;
   void originate();
   void proclaim_to(MemberId member);
-  bool departing() const { return around_.log.intent() != Intent::kStaying; }
+  bool departing() const { return around_.intent() != Intent::kStaying; }
   bool takes_children() const { return around_.context.config.max_children > 0; }
   bool eligible() const;
   bool yielding() const { return std::holds_alternative<Yielding>(state_); }

@@ -18,7 +18,7 @@ constexpr size_t kWitnesses = 3;
 // Early, and often in case of loss, since the backup still waits for the limit itself.
 void RootFailure::tick() {
   const Time now = around_.now();
-  if (around_.log.incarnation() != 0) joined_at_ = std::min(joined_at_, now);
+  if (around_.call.incarnation != 0) joined_at_ = std::min(joined_at_, now);
   const MemberId backup = survey_.backup();
   if (upstream_.parent() != upstream_.root() || backup == kNobody || backup == around_.self() ||
       upstream_.rival() != kNobody || now > upstream_.heard_at() + 3 * upstream_.silence_limit()) {
@@ -63,7 +63,7 @@ void RootFailure::count_accusers() {
 }
 
 bool RootFailure::must_take_over() {
-  if (around_.log.hosting() && around_.log.roster().members().size() == 1) return true;
+  if (around_.call.hosting && around_.call.roster().members().size() == 1) return true;
   if (accused_at_ <= upstream_.fed_at() || upstream_.rival() != kNobody) return false;
   // Where losses come in bursts, this peer's own may just have ended, and the root needs a moment
   // to be heard again. A needless takeover also costs far more than a needless swap.
@@ -93,7 +93,7 @@ Time RootFailure::root_suspected_at() const {
 
 Time RootFailure::starved_at() const {
   // A newcomer's first ask takes a few round trips.
-  const bool newcomer = upstream_.epoch() == Epoch{} && !around_.log.hosting();
+  const bool newcomer = upstream_.epoch() == Epoch{} && !around_.call.hosting;
   const Time joined = joined_at_ + (newcomer ? kLastTurn : Duration{});
   return std::max({upstream_.fed_at(), reassured_at_, joined}) + upstream_.silence_limit() +
          kHeartbeatInterval;
@@ -138,7 +138,7 @@ bool RootFailure::wins(RollCall& roll) {
 
   if (roll.round && now >= roll.round->ends) {
     // An elected host has been heard by a majority, which may be itself.
-    const bool witnessed = roll.round->witnessed || around_.log.hosting();
+    const bool witnessed = roll.round->witnessed || around_.call.hosting;
     // Those who are heard but do not answer cannot take this peer along.
     const auto answering = std::ranges::count_if(
         ahead, [&](MemberId id) { return std::ranges::count(roll.answered, id) > 0; });

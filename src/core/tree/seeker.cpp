@@ -57,7 +57,7 @@ void Seeker::tick(bool seeks) {
     begin_search();
   }
   // A newcomer is an orphan that has no generation to ask under yet.
-  if (around_.log.incarnation() != 0) ask_next();
+  if (around_.call.incarnation != 0) ask_next();
   if (around_.has_come(search_->next_hail)) hail();
 }
 
@@ -391,7 +391,7 @@ bool Seeker::make_way() {
 MemberId Seeker::likely_root(std::span<const MemberId> dead) const {
   const auto lives = [&](MemberId member) { return std::ranges::count(dead, member) == 0; };
   const MemberId known = upstream_.newest_root();
-  const MemberId root = known != kNobody ? known : around_.log.host();
+  const MemberId root = known != kNobody ? known : around_.call.host;
   if (root != around_.self() && lives(root)) return root;
   const std::vector<MemberId> line = survey_.line();
   const auto next = std::ranges::find_if(line, lives);

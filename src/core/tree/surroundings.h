@@ -1,8 +1,9 @@
 #pragma once
 
 #include "core/boundary/context.h"
-#include "core/log/control_log.h"
+#include "core/log/host_role.h"
 #include "core/media/media.h"
+#include "core/membership/call_view.h"
 #include "core/tree/messages.h"
 
 namespace lanternhall::tree {
@@ -11,12 +12,14 @@ namespace lanternhall::tree {
 struct Surroundings {
   Context& context;
   Transport& transport;
-  ControlLog& log;
+  const CallView& call;
+  HostRole& host_role;
   Media& media;
   Alarm alarm;
 
   Time now() const { return context.now; }
   MemberId self() const { return transport.self().id; }
+  Intent intent() const { return call.intent(context.now); }
   void run_soon() { alarm.no_later_than(context.now); }
   // If not, the alarm is set for then.
   bool has_come(Time due) {

@@ -80,7 +80,7 @@ Report Survey::own_report() {
   Report report{upstream_.parent(), clamp_byte(room.comfortable), clamp_byte(room.most),
                 access_ms_,         upstream_.rescued(),          upstream_.pinned(),
                 measure_edge()};
-  report.reluctance.intent = around_.log.intent();
+  report.reluctance.intent = around_.intent();
   report.reluctance.apart = apart_;
   report.reluctance.capped = around_.context.capped;
   return report;
@@ -99,21 +99,17 @@ uint32_t Survey::measure_edge() const {
 // Each domain is labelled by its first member. A root that has yet to learn them keeps the labels
 // that it has inherited.
 void Survey::label_domains() {
-  std::vector<control::Domain> known;
-  std::vector<uint8_t> labels;
+  std::vector<const Contact*> members;
   for (const Entry& entry : entries_) {
     const Contact* contact = entry.member == around_.self() ? &around_.transport.self()
                                                             : around_.transport.find(entry.member);
-    const auto domain = contact != nullptr ? around_.log.domain_of(*contact) : std::nullopt;
-    if (!domain) return;
-    const auto same = std::ranges::find_if(known, [&](const control::Domain& other) {
-      return 2 * control::together(*domain, other) > 1;
-    });
-    labels.push_back(clamp_byte(same - known.begin()));
-    if (same == known.end()) known.push_back(*domain);
+    if (contact == nullptr) return;
+    members.push_back(contact);
   }
+  const std::vector<size_t> labels = around_.host_role.label_domains(members);
   for (size_t i = 0; i < labels.size(); ++i) {
-    changed_ |= std::exchange(entries_[i].domain, labels[i]) != labels[i];
+    const uint8_t label = clamp_byte(labels[i]);
+    changed_ |= std::exchange(entries_[i].domain, label) != label;
   }
 }
 
@@ -165,11 +161,11 @@ void Survey::tick() {
 std::vector<MemberId> Survey::line() const {
   std::vector<const Contact*> members{&around_.transport.self()};
   for (const Contact& contact : around_.transport.contacts()) {
-    if (contact.profile.max_children > 0 && around_.log.roster().find(contact.id) != nullptr) {
+    if (contact.profile.max_children > 0 && around_.call.roster().find(contact.id) != nullptr) {
       members.push_back(&contact);
     }
   }
-  const auto succession = around_.log.succession();
+  const auto succession = around_.call.succession;
   std::ranges::sort(members, {}, [&](const Contact* member) {
     return std::tuple(member->id != backup_, std::ranges::find(succession, member->id),
                       ~member->profile.uplink_kbps, member->id);
@@ -194,7 +190,7 @@ void Survey::name_backup() {
   backup_named_at_ = around_.now();
   label_domains();
   const TreeMap tree = map();
-  const auto voters = around_.log.succession();  // need not be seated first
+  const auto voters = around_.call.succession;  // need not be seated first
   const int children = static_cast<int>(slots_.active_count()) - 1;
   MemberId best = kNobody;
   int least = INT_MAX;
@@ -214,7 +210,7 @@ void Survey::name_backup() {
     if (cost < least) std::tie(least, best) = std::tie(cost, id);
   }
   changed_ |= std::exchange(backup_, best) != best;
-  around_.log.expect_root(backup_);
+  around_.host_role.expect_root(backup_);
 }
 
 bool Survey::has_reported(MemberId member) const {

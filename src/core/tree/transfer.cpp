@@ -7,6 +7,8 @@
 namespace lanternhall::tree {
 namespace {
 
+// A host that has not heard its voters for longer may have been replaced.
+constexpr Duration kHostIsCurrentFor = 800ms;
 // Another member must be the better root in several reports running, unless this one falls short.
 constexpr Duration kOutclassedFor = 5 * kReportInterval / 2;
 // The host's role follows a root well within this, if it can.
@@ -22,17 +24,17 @@ constexpr double kCostThatHalvesMerit = kMapNoise;
 
 std::optional<TransferRefusal> Transfer::consider(const control::Seat& from,
                                                   const TransferAsk& ask) {
-  const ControlLog& log = around_.log;
-  const control::Tenure tenure = log.transfers().tenure();
-  if (!log.hosting() || ask.tenure > tenure) return std::nullopt;
+  const CallView& call = around_.call;
+  const control::Tenure tenure = call.tenure;
+  if (!call.hosting || ask.tenure > tenure) return std::nullopt;
   // What an earlier host began is over only once the role of a working host has no root to follow.
-  const bool settled = (role_.reigning() || log.root_declines_to_host()) &&
-                       around_.now() - log.hosted_at() < control::kPatience;
+  const bool settled = (role_.reigning() || around_.host_role.root_declines_to_host()) &&
+                       around_.now() - call.hosted_at < kHostIsCurrentFor;
   if (ask.tenure < tenure && !settled) return std::nullopt;
   if (std::exchange(verdicts_in_, tenure) != tenure) verdicts_.clear();
   std::erase_if(verdicts_, [&](const Verdict& old) {
     const MemberId member = old.ticket.asker.member;
-    return member == from.member ? old.ticket.asker != from : !log.roster().find(member);
+    return member == from.member ? old.ticket.asker != from : !call.roster().find(member);
   });
   auto verdict = std::ranges::find_if(
       verdicts_, [&](const Verdict& other) { return other.ticket.asker == from; });
@@ -43,25 +45,25 @@ std::optional<TransferRefusal> Transfer::consider(const control::Seat& from,
     verdict->failure = start_for(verdict->ticket, ask);
     verdict->begun = !verdict->failure || ask.tenure < tenure;
   }
-  if (log.root_declines_to_host()) fail_asks(TransferFailure::kRootCannotHost);
+  if (around_.host_role.root_declines_to_host()) fail_asks(TransferFailure::kRootCannotHost);
   if (!verdict->failure || (verdict->begun && !is_called_off(*verdict))) return std::nullopt;
-  return TransferRefusal{ask.number, *verdict->failure, log.last_position()};
+  return TransferRefusal{ask.number, *verdict->failure, call.last_position};
 }
 
 std::optional<TransferFailure> Transfer::start_for(const control::TransferTicket& ticket,
                                                    const TransferAsk& ask) {
-  const Member* asker = around_.log.roster().find(ticket.asker.member);
+  const Member* asker = around_.call.roster().find(ticket.asker.member);
   if (ticket.asker.member != around_.self() && (asker == nullptr || !asker->moderator)) {
     return TransferFailure::kNotModerator;
   }
-  if (!role_.reigning() && !around_.log.root_declines_to_host()) {
+  if (!role_.reigning() && !around_.host_role.root_declines_to_host()) {
     // The next host will find that it is the one that was asked for.
     const MemberId next = upstream_.is_root() ? role_.successor() : upstream_.newest_root();
     const bool under_way = ask.to != kNobody && ask.to == next;
     return under_way ? std::nullopt : std::optional(TransferFailure::kBusy);
   }
   if (ask.to == around_.self()) {
-    around_.log.record_transfer(ticket);
+    around_.host_role.record_transfer(ticket);
     return std::nullopt;
   }
   if (!role_.reigning()) return TransferFailure::kRootCannotHost;
@@ -90,8 +92,8 @@ void Transfer::doubt(MemberId crowned) {
 
 bool Transfer::is_called_off(Verdict& verdict) {
   if (!verdict.called_off && !outcome_in_doubt())
-    verdict.called_off = around_.log.call_off_transfer(verdict.ticket);
-  return verdict.called_off && around_.log.applied_position() >= *verdict.called_off;
+    verdict.called_off = around_.host_role.call_off_transfer(verdict.ticket);
+  return verdict.called_off && around_.call.applied_position >= *verdict.called_off;
 }
 
 void Transfer::fail_asks(TransferFailure why) {
@@ -119,7 +121,7 @@ void Transfer::on_became_root() {
   failures_ = 0;
   passed_over_.clear();
   if (survey_.successor() != around_.self()) return;
-  for (const Member& member : around_.log.roster().members()) passed_over_.push_back(member.id);
+  for (const Member& member : around_.call.roster().members()) passed_over_.push_back(member.id);
   uplink_when_chosen_ = around_.media.uplink_kbps();
 }
 
@@ -130,16 +132,16 @@ bool Transfer::may_succeed(MemberId member) const {
 }
 
 MemberId Transfer::choose_successor() const {
-  const MemberId best = around_.log.hosting() ? best_placed() : survey_.backup();
+  const MemberId best = around_.call.hosting ? best_placed() : survey_.backup();
   if (may_succeed(best)) return best;
-  return around_.log.intent() == Intent::kGoing ? survey_.last_resort() : kNobody;
+  return around_.intent() == Intent::kGoing ? survey_.last_resort() : kNobody;
 }
 
 // The log knows who can host, and the planner what tree each would have.
 MemberId Transfer::best_placed() const {
   const TreeMap map = departure_.present_map();
   const int present = map.total_cost();
-  return around_.log.best_successor([&](MemberId member) {
+  return around_.host_role.best_successor([&](MemberId member) {
     constexpr double kMostHalvings = 500;
     if (!may_succeed(member)) return 0.;
     const int node = map.index_of(member);
@@ -163,7 +165,7 @@ bool Transfer::is_better(MemberId member) const {
   if (would_make_audio_late(member)) return false;
   if (falls_short() && !would_do_better(*contact)) return false;
   return !(holds && std::ranges::count(passed_over_, member) > 0) &&
-         around_.log.outclassed_by(member);
+         around_.host_role.outclassed_by(member);
 }
 
 // It has no room for one picture, or loses what the speakers send.
@@ -210,7 +212,7 @@ void Transfer::tick() {
     to = choose_successor();
   } else if (now >= watch_.next_look) {
     watch_.next_look = now + kReportInterval / 2;
-    to = host_is_due() ? around_.log.host() : lasting_better();
+    to = host_is_due() ? around_.call.host : lasting_better();
   }
   if (to != kNobody) role_.hand_over(to, must_hurry());
 }
@@ -220,15 +222,15 @@ void Transfer::tick() {
 // root, unless this peer cannot host.
 bool Transfer::host_is_due() {
   const Time now = around_.now();
-  const Contact* host = around_.transport.find(around_.log.host());
+  const Contact* host = around_.transport.find(around_.call.host);
   const bool apart = host != nullptr && survey_.has_reported(host->id) && may_succeed(host->id) &&
                      can_carry_the_call(*host);
   watch_.hostless_since = apart ? std::min(watch_.hostless_since, now) : kNever;
-  const bool stalled = passed_over_.empty() && around_.log.term() == upstream_.epoch().term;
+  const bool stalled = passed_over_.empty() && around_.call.tenure.term == upstream_.epoch().term;
   const uint64_t own_kbps = around_.transport.self().profile.uplink_kbps;
   const bool returns = apart && stalled && host->profile.uplink_kbps > 2 * own_kbps;
   // On slow disks the host's role may still be on its way here, and the two would change places.
-  if (around_.log.host_is_changing()) return false;
+  if (around_.call.host_is_changing) return false;
   return watch_.hostless_since <= now - (returns ? kReportInterval : kHostFollowsWithin);
 }
 
@@ -257,12 +259,12 @@ MemberId Transfer::lasting_better() {
     if (next != nullptr && can_carry_the_call(*next)) return next->id;
   }
   if (const MemberId nearer = lasting_nearer(); nearer != kNobody) return nearer;
-  if (!around_.log.hosting() && falls_short()) return stronger_backup();
+  if (!around_.call.hosting && falls_short()) return stronger_backup();
   // A crowd spoils everyone's figures, and a transfer feeds two trees through its queue.
   if (around_.transport.budget().wary && !falls_short()) return kNobody;
   const Time now = around_.now();
   const TreeMap map = survey_.map();
-  const MemberId best = around_.log.best_successor([&](MemberId member) {
+  const MemberId best = around_.host_role.best_successor([&](MemberId member) {
     const int node = map.index_of(member);
     if (node == TreeMap::kNone || !may_succeed(member) || !is_better(member)) return 0.;
     return std::exp2(-map.remoteness(node) / kCostThatHalvesMerit);

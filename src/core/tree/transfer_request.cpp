@@ -39,14 +39,12 @@ void TransferRequest::submit(const Request& request) {
 }
 
 void TransferRequest::begin(RequestId request, MemberId to) {
-  const ControlLog& log = around_.log;
-  if (log.host() == kNobody || log.incarnation() == 0) {
+  const CallView& call = around_.call;
+  if (call.host == kNobody || call.incarnation == 0) {
     return answer(request, "this peer has not joined yet");
   }
-  pending_ = Pending{request,
-                     {log.transfers().tenure(), ++asked_, to},
-                     around_.now(),
-                     around_.now() + kDetourAfter};
+  pending_ =
+      Pending{request, {call.tenure, ++asked_, to}, around_.now(), around_.now() + kDetourAfter};
 }
 
 void TransferRequest::on_ask(control::Seat from, TransferAsk ask) {
@@ -54,9 +52,9 @@ void TransferRequest::on_ask(control::Seat from, TransferAsk ask) {
     auto& way = ask.detour->way;
     if (way.full() || way.contains(around_.self())) return;
     way.push_back(around_.self());
-    if (!around_.log.hosting()) {
+    if (!around_.call.hosting) {
       const MemberId parent = around_.context.place.parent;
-      return around_.send(parent != kNobody ? parent : around_.log.host(), ask);
+      return around_.send(parent != kNobody ? parent : around_.call.host, ask);
     }
     from = ask.detour->asker;
   }
@@ -80,7 +78,7 @@ void TransferRequest::on(MemberId from, const TransferRefusal& refusal) {
     if (detour->asker != own_run() || detour->way.empty()) return pass_down(refusal);
     from = detour->way[detour->way.size() - 1];
   }
-  if (!pending_ || from != around_.log.host() || refusal.number != pending_->ask.number) return;
+  if (!pending_ || from != around_.call.host || refusal.number != pending_->ask.number) return;
   if (std::exchange(pending_->refused_by, from) != from ||
       refusal.as_of < pending_->refusal.as_of) {
     pending_->refusal = refusal;
@@ -91,14 +89,14 @@ void TransferRequest::on(MemberId from, const TransferRefusal& refusal) {
 void TransferRequest::tick() {
   if (const auto named = name_wait_.take()) begin(named->id, named->member);
   if (!pending_) return;
-  const ControlLog& log = around_.log;
+  const CallView& call = around_.call;
   const TransferAsk ask = pending_->ask;
-  if (log.transfers().done(ask.number)) {
+  if (call.transfer_done == ask.number) {
     answer(pending_->id, nullptr);
-  } else if (pending_->refused_by != kNobody && log.applied_position() >= pending_->refusal.as_of) {
+  } else if (pending_->refused_by != kNobody && call.applied_position >= pending_->refusal.as_of) {
     answer(pending_->id, explain(pending_->refusal.why));
   } else if (around_.now() >= pending_->resend_at) {
-    const MemberId host = log.host();
+    const MemberId host = call.host;
     pending_->resend_at = around_.now() + around_.answer_time(host);
     if (host != around_.self()) return send_ask(ask);
     const auto refusal = local_.consider(own_run(), ask);
@@ -107,7 +105,7 @@ void TransferRequest::tick() {
 }
 
 void TransferRequest::send_ask(TransferAsk ask) {
-  const MemberId host = around_.log.host();
+  const MemberId host = around_.call.host;
   const MemberId parent = around_.context.place.parent;
   around_.send(host, ask);
   if (!pending_ || around_.now() < pending_->detour_at || parent == kNobody || parent == host)
@@ -118,7 +116,7 @@ void TransferRequest::send_ask(TransferAsk ask) {
 
 void TransferRequest::shut_down() {
   name_wait_.refuse(kNoLongerInCall);
-  if (pending_ && around_.log.transfers().done(pending_->ask.number)) {
+  if (pending_ && around_.call.transfer_done == pending_->ask.number) {
     answer(pending_->id, nullptr);
   }
 }

@@ -13,8 +13,9 @@ constexpr Duration kLeafRenewal = 500ms;
 
 }  // namespace
 
-Tree::Tree(Context& context, Transport& transport, ControlLog& log, Media& media)
-    : around_{context, transport, log, media},
+Tree::Tree(Context& context, Transport& transport, const CallView& call, HostRole& host_role,
+           Media& media)
+    : around_{context, transport, call, host_role, media},
       upstream_(around_),
       slots_(around_, upstream_, *this),
       grants_(around_, upstream_, slots_),
@@ -29,7 +30,7 @@ Tree::Tree(Context& context, Transport& transport, ControlLog& log, Media& media
       role_(around_, upstream_, handoff_, seeker_, slots_, survey_, advisor_, departure_, *this),
       transfer_(around_, upstream_, survey_, role_, departure_, dismissal_),
       transfer_request_(around_, transfer_) {
-  log.gate_kicks([this](MemberId target) { return dismissal_.may_kick(target); });
+  around_.host_role.gate_kicks([this](MemberId target) { return dismissal_.may_kick(target); });
   around_.run_soon();
 }
 
@@ -128,8 +129,8 @@ void Tree::release_eased() {
 
 void Tree::take_feed(const Contact& from, const FeedHeader& header, Reader& body, Time arrived) {
   const Epoch& epoch = header.position.label.epoch;
-  if (epoch > upstream_.epoch() && epoch.term > around_.log.term())
-    around_.log.note_term(epoch.term);
+  if (epoch > upstream_.epoch() && epoch.term > around_.call.tenure.term)
+    around_.host_role.note_term(epoch.term);
   if (!handoff_.admit(from.id, header)) return;
   upstream_.note_age(header, from, around_.now() - arrived);
   publish_new_source();
@@ -222,8 +223,8 @@ void Tree::publish_place() {
   }
   // The host's role need not wait until the old root has emptied its tree.
   const MemberId successor = role_.reigning_successor();
-  around_.log.follow_root(successor != kNobody ? successor : upstream_.root(),
-                          upstream_.silence_limit());
+  around_.host_role.follow_root(successor != kNobody ? successor : upstream_.root(),
+                                upstream_.silence_limit());
 }
 
 // Media checks these with each packet, so they cannot wait for the end of a tick.
@@ -356,7 +357,7 @@ void Tree::submit(const Request& request) {
 bool Tree::may_leave() const {
   if (!upstream_.is_root() || role_.reigning_successor() != kNobody) {
     // A release can be lost, so an old host is needed until it has heard that the new one began.
-    return slots_.active_count() == 0 && around_.log.host() != around_.self();
+    return slots_.active_count() == 0 && around_.call.host != around_.self();
   }
   return role_.successor() == kNobody &&
          std::ranges::none_of(around_.transport.contacts(), [this](const Contact& contact) {
@@ -382,7 +383,7 @@ void Tree::shut_down() {
 }
 
 std::optional<std::string> Tree::name_of(MemberId member) const {
-  const Member* known = around_.log.roster().find(member);
+  const Member* known = around_.call.roster().find(member);
   return known != nullptr ? std::optional(known->name) : std::nullopt;
 }
 

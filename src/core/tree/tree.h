@@ -14,7 +14,8 @@ namespace lanternhall::tree {
 // This peer's place in the forwarding tree. Routes each input to the mechanism that it concerns.
 class Tree final : private HandoffListener, private Slots::Listener, private Role::Listener {
  public:
-  Tree(Context& context, Transport& transport, ControlLog& log, Media& media);
+  Tree(Context& context, Transport& transport, const CallView& call, HostRole& host_role,
+       Media& media);
 
   void on_message(const Contact& from, Reader& body);
   void on_feed(const Contact& from, Reader& body);

@@ -121,7 +121,7 @@ void Upstream::review_silence() {
   brisk_limit_ = limit(kBriskInterval);
 }
 
-Generation Upstream::next_generation() { return {around_.log.incarnation(), ++last_counter_}; }
+Generation Upstream::next_generation() { return {around_.call.incarnation, ++last_counter_}; }
 
 void Upstream::swap_to(MemberId parent, Generation generation, bool rescued) {
   LANTERNHALL_REQUIRE(!reigns_ && generation > generation_);

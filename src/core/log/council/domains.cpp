@@ -105,6 +105,20 @@ void Domains::begin_guessing() {
 }
 
 // A newcomer is most likely in the largest domain.
+std::vector<size_t> Domains::label(std::span<const Contact* const> members) const {
+  if (!known()) return {};
+  std::vector<Domain> seen;
+  std::vector<size_t> labels;
+  for (const Contact* member : members) {
+    const Domain domain = of(*member);
+    const auto same = std::ranges::find_if(
+        seen, [&](const Domain& other) { return 2 * together(domain, other) > 1; });
+    labels.push_back(same - seen.begin());
+    if (same == seen.end()) seen.push_back(domain);
+  }
+  return labels;
+}
+
 Domain Domains::of(const Contact& member) const {
   Domain domain{};
   if (!infers()) domain.fill(member.profile.region);

@@ -34,6 +34,8 @@ class Domains {
   // False while a new host has yet to hear from the members.
   bool known() const { return !infers() || !guessed_.empty(); }
   Domain of(const Contact& member) const;
+  // Numbers their domains in order of appearance. Empty until those are known.
+  std::vector<size_t> label(std::span<const Contact* const> members) const;
 
  private:
   bool infers() const { return !reports_.empty() || replica_.context.config.region.empty(); }

@@ -24,8 +24,7 @@ struct Applicant {
 
 // How well the member would host. Only ratios mean anything.
 double hosting_merit(const Applicant& applicant);
-// A factor on a member's merit, for what the log cannot know.
-using Preference = std::function<double(MemberId)>;
+using Preference = std::function<double(MemberId)>;  // a factor on a member's merit
 // From 1 down to 0, as the round trip grows.
 double nearness(const Applicant& applicant);
 

@@ -91,10 +91,11 @@ void EventPush::on_muted(Position as_of, ByteView members) {
   replica_.revision.raise();
 }
 
-bool EventPush::says_muted(MemberId member) const {
-  return replica_.ledger().applied() < muted_as_of_.second &&
-         muted_as_of_.first == replica_.store.lineage().id() &&
-         std::ranges::count(muted_, member) > 0;
+void EventPush::add_muted_to(std::vector<MemberId>& silenced) const {
+  if (replica_.ledger().applied() < muted_as_of_.second &&
+      muted_as_of_.first == replica_.store.lineage().id()) {
+    silenced.insert(silenced.end(), muted_.begin(), muted_.end());
+  }
 }
 
 void EventPush::tell_muted(MemberId member) {

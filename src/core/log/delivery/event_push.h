@@ -28,7 +28,7 @@ class EventPush {
   void send_farewell(MemberId member);
   // The host's word of who is muted, which holds until the log has been applied that far.
   void on_muted(Position as_of, ByteView members);
-  bool says_muted(MemberId member) const;
+  void add_muted_to(std::vector<MemberId>& silenced) const;
   void poll(Alarm& alarm);
   Time last_sent() const { return last_sent_; }
 

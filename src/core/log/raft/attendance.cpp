@@ -9,8 +9,8 @@ constexpr int kRoundTripsToLearn = 3;
 
 }  // namespace
 
-Intent Attendance::intent() const {
-  if (is_leaving() || context_.now < dismissed_until_) return Intent::kGoing;
+Intent Attendance::own_intent() const {
+  if (is_leaving()) return Intent::kGoing;
   return resting_since_ != kNever ? Intent::kResting : Intent::kStaying;
 }
 

@@ -3,15 +3,9 @@
 #include "core/log/raft/messages.h"
 #include "core/log/store/log_store.h"
 #include "core/log/store/revision.h"
+#include "core/membership/call_view.h"
 
 namespace lanternhall::control {
-
-// Whether a member means to stay. One that does not takes no new role, and gives up those it has.
-enum class Intent : uint8_t {
-  kStaying,
-  kResting,  // about to sleep. It still serves a call that would otherwise end
-  kGoing,    // leaving, or being kicked
-};
 
 // This run's own part in the call: whether it has joined, and whether it means to stay.
 class Attendance {
@@ -20,10 +14,13 @@ class Attendance {
       : context_(context), store_(store), revision_(revision) {}
 
   bool has_joined() const { return join_position_ != 0; }
-  // ControlLog's functions of these names explain them.
+  // Of this run's committed join. It rises if the run is dropped for a long silence and comes back.
   Position join_position() const { return join_position_; }
+  // The same, but offset by the history, so that it also rises where a history has lost entries.
   uint64_t incarnation() const { return incarnation_; }
-  Intent intent() const;
+  Intent intent() const { return context_.now < dismissed_until_ ? Intent::kGoing : own_intent(); }
+  Intent own_intent() const;
+  Time dismissed_until() const { return dismissed_until_; }
   Fitness fitness() const;
   bool is_leaving() const { return leaving_since_ != kNever; }
   Time leaving_since() const { return leaving_since_; }

@@ -6,24 +6,6 @@
 
 namespace lanternhall::control {
 
-// One host's time in office. Later ones are greater.
-struct Tenure {
-  HistoryId history = 0;
-  Term term = 0;
-
-  friend auto operator<=>(const Tenure&, const Tenure&) = default;
-  static void fields(auto& self, auto& codec) { codec(self.history, self.term); }
-};
-
-// Names one request for a change of host.
-struct TransferTicket {
-  Seat asker;
-  uint64_t number = 0;
-
-  friend bool operator==(const TransferTicket&, const TransferTicket&) = default;
-  static void fields(auto& self, auto& codec) { codec(self.asker, self.number); }
-};
-
 // Whoever hosts because of a request says so in the log, once a majority has stored the first entry
 // of its term. Nobody is told of that host before the record is committed, and whoever applies the
 // record is. So the answer and the `host` events agree, whenever the successor fails and however
@@ -75,9 +57,8 @@ class TransferRecord {
       done_ = std::max(done_, record.number);
   }
 
-  Tenure tenure() const { return {replica_.store.lineage().id(), replica_.host.term()}; }
-  // This run's request of that number was carried out.
-  bool done(uint64_t number) const { return number == done_; }
+  // The number of this run's last request that was carried out.
+  uint64_t last_done() const { return done_; }
 
  private:
   Replica& replica_;

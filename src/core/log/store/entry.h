@@ -3,12 +3,9 @@
 #include <optional>
 
 #include "core/base/codec.h"
-#include "core/base/ids.h"
+#include "core/base/log_ids.h"
 
 namespace lanternhall::control {
-
-// Counts log entries from 1. Event indexes count only the entries that applications see.
-using Position = uint64_t;
 
 // Where a log ends. The greater one is the more up to date.
 struct LogEnd {
@@ -17,15 +14,6 @@ struct LogEnd {
 
   friend auto operator<=>(const LogEnd&, const LogEnd&) = default;
   static void fields(auto& self, auto& codec) { codec(self.term, self.position); }
-};
-
-// A vote belongs to one run of a member, because a later run may have lost what that one stored.
-struct Seat {
-  MemberId member = kNobody;
-  BootId boot{};
-
-  friend bool operator==(const Seat&, const Seat&) = default;
-  static void fields(auto& self, auto& codec) { codec(self.member, self.boot); }
 };
 
 // Five voters, and one more while a seat changes hands.

@@ -6,11 +6,6 @@
 
 namespace lanternhall::control {
 
-// A restarted host of one or two voters goes on under a new history, so that even if its folder is
-// an old copy, what it writes is never mixed with what it wrote before. The first is 0, and one
-// that began later has a greater id.
-using HistoryId = uint64_t;
-
 // How far a log reaches, in any history. The greater one is the newer.
 struct Reach {
   HistoryId written_in = 0;  // the history that made its last entry

@@ -33,9 +33,10 @@ class SecondCopy {
   void notify(Position position, const Event& event);
   // An unmute lets no media through while the application knows only of the mute.
   void before_order(MemberId target, bool muted) { known_muted_.try_emplace(target, muted); }
-  bool keeps_muted(MemberId member) const {
-    const auto found = known_muted_.find(member);
-    return found != known_muted_.end() && found->second;
+  void add_muted_to(std::vector<MemberId>& silenced) const {
+    for (const auto& [member, muted] : known_muted_) {
+      if (muted) silenced.push_back(member);
+    }
   }
 
  private:

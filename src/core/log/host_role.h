@@ -1,0 +1,80 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "core/base/log_ids.h"
+#include "core/link/transport.h"
+
+// All that the tree and the status may ask of the log. What they only read is in CallView.
+namespace lanternhall {
+
+// How the tree keeps the host's role beside its root.
+class HostRole {
+ public:
+  // Whether a kick of the member may go into the log yet.
+  using KickGate = std::function<bool(MemberId)>;
+  // A factor on a member's merit, for what the log cannot know.
+  using Preference = std::function<double(MemberId)>;
+
+  virtual ~HostRole() = default;
+
+  // ---- What the tree has seen.
+  // The root that this peer's media comes from. Elections prefer it, and a host hands over to it.
+  // `silence_limit` is how long the last one could be quiet before loss no longer explained it.
+  virtual void follow_root(MemberId root, Duration silence_limit) = 0;
+  // Who would be the root next. A host seats it unless that costs the council its spread.
+  virtual void expect_root(MemberId backup) = 0;
+  // A feed showed a term newer than the host's.
+  virtual void note_term(Term term) = 0;
+
+  // ---- Kicks.
+  // The host asks this before it lets a kick in, and again with each repeat of the request.
+  virtual void gate_kicks(KickGate may_kick) = 0;
+  // A kick of this member waits. If that is not said again in time, the member stays after all.
+  virtual void dismiss_for(Duration time) = 0;
+
+  // ---- For the host: who should follow it.
+  virtual MemberId best_successor(const Preference& preference) const = 0;
+  // The gain alone is worth a transfer.
+  virtual bool outclassed_by(MemberId member) const = 0;
+  // The host is resting, being kicked or unable to write. If no transfer has been committed a
+  // second later, the log makes one by itself.
+  virtual bool must_hand_over() const = 0;
+  // Another member is the root, has said that it cannot host, and was not crowned for a request
+  // that it might yet carry out.
+  virtual bool root_declines_to_host() const = 0;
+  // Numbers the members' failure domains in order of appearance. Empty unless this peer is a host
+  // that has had some seconds to learn them.
+  virtual std::vector<size_t> label_domains(std::span<const Contact* const> members) const = 0;
+
+  // ---- Transfers.
+  // Ahead of a planned move of the root: makes the member a voter and catches it up, so that the
+  // host's role follows at once. kNobody calls that off.
+  virtual void prepare_transfer(MemberId to) = 0;
+  virtual bool transfer_prepared() const = 0;
+  // For the host, as it sends the crown for that request.
+  virtual void record_crown(const control::TransferTicket& ticket, MemberId successor) = 0;
+  // This peer hosts for that request, or will if it stays the root.
+  virtual void record_transfer(const control::TransferTicket& ticket) = 0;
+  // For the host. Once the entry at that position is committed, the successor owes no record, and
+  // no earlier order to stand can elect it. Nothing while such an order is in force.
+  virtual std::optional<control::Position> call_off_transfer(
+      const control::TransferTicket& ticket) = 0;
+};
+
+// Why events do not arrive, in words for a user.
+class HostTrouble {
+ public:
+  virtual ~HostTrouble() = default;
+
+  // For when CallView::hosted_at is long ago.
+  virtual std::string why_no_host() const = 0;
+  // Empty unless this peer can tell whom or what the call waits for.
+  virtual std::string awaited() const = 0;
+};
+
+}  // namespace lanternhall

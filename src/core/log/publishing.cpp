@@ -1,0 +1,36 @@
+// The part of ControlLog that shows the call to the rest of the peer.
+
+#include "core/log/control_log.h"
+
+namespace lanternhall {
+
+void ControlLog::write_view(CallView& view) const {
+  view.incarnation = replica_.attendance.incarnation();
+  view.caught_up = caught_up_;
+  view.own_intent = replica_.attendance.own_intent();
+  view.dismissed_until = replica_.attendance.dismissed_until();
+  view.unmuted_at = unmuted_at();
+  view.chat_waits_since = requests_.chat_waits_since();
+  view.transfer_done = transfers_.last_done();
+
+  const control::KnownHost& host = replica_.host;
+  view.host = host.id();
+  view.tenure = {replica_.store.lineage().id(), host.term()};
+  view.hosting = host.is_self();
+  view.host_is_changing = replica_.store.term() > host.term();
+  view.succession.assign(host.succession().begin(), host.succession().end());
+  view.hosted_at = host.able_at();
+  view.host_root = host.root();
+  view.current_at = host.current_at();
+  view.complete_at = guests_.complete_at();
+
+  view.last_position = replica_.store.last();
+  view.applied_position = replica_.ledger().applied();
+  view.ledger = &replica_.ledger();
+  view.shows_roster = caught_up_ || has_led_;
+  view.silenced_ahead = held_silent_;
+  replica_.second_copy.add_muted_to(view.silenced_ahead);
+  event_push_.add_muted_to(view.silenced_ahead);
+}
+
+}  // namespace lanternhall

@@ -1,0 +1,28 @@
+#include "core/membership/call_view.h"
+
+#include <algorithm>
+
+#include "core/membership/ledger.h"
+
+namespace lanternhall {
+
+const Roster& CallView::roster() const {
+  static const Roster kNobodyYet;
+  return shows_roster ? ledger->roster() : kNobodyYet;
+}
+
+bool CallView::silences(MemberId member) const {
+  return ledger->roster().silenced(member) || std::ranges::count(silenced_ahead, member) > 0;
+}
+
+Succession CallView::succession_of(MemberId member, uint32_t run) const {
+  return ledger->succession_of(member, run);
+}
+
+control::Position CallView::last_mute(MemberId member, uint32_t run) const {
+  const control::Position position = ledger->last_mute(member);
+  const control::Account* account = position != 0 ? ledger->account(member) : nullptr;
+  return account && static_cast<uint32_t>(account->boot) == run ? position : 0;
+}
+
+}  // namespace lanternhall
