@@ -27,6 +27,10 @@ void merge_event(EventResults& into, const EventResults& other) {
   into.contenders.merge(other.contenders);
   into.packets_due += other.packets_due;
   into.packets_got += other.packets_got;
+  into.listeners += other.listeners;
+  into.lost_sound += other.lost_sound;
+  into.missed_sound += other.missed_sound;
+  into.froze += other.froze;
   into.disconnected += other.disconnected;
   into.cut_off += other.cut_off;
   into.alive += other.alive;

@@ -97,6 +97,11 @@ struct EventResults {
   Histogram contenders;
   uint64_t packets_due = 0;
   uint64_t packets_got = 0;
+  // Affected peers that are not excused as cut off, and how many of them noticed each fault.
+  uint64_t listeners = 0;
+  uint64_t lost_sound = 0;
+  uint64_t missed_sound = 0;
+  uint64_t froze = 0;
   uint64_t disconnected = 0;
   uint64_t cut_off = 0;
   // Affected peers that are alive 6 s after the strike, and what they then lack.

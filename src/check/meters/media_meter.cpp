@@ -99,6 +99,8 @@ MediaMeter::Track* MediaMeter::add_audio(Seat seat, const Stamp& stamp) {
   const Reception::Outcome outcome = reception_of(state, stamp).add_audio(call_.now, stamp);
   if (outcome == Reception::Outcome::kDuplicate) [[unlikely]]
     note_duplicate(seat, stamp);
+  if (stamp.floor != kNoFloor)
+    state.tracks[stamp.floor].playout.add_audio(stamp.number, call_.now - stamp.captured);
   const bool advances = outcome == Reception::Outcome::kAdvanced && stamp.floor != kNoFloor;
   return advances ? &state.tracks[stamp.floor] : nullptr;
 }
@@ -122,6 +124,7 @@ MediaMeter::Track* MediaMeter::add_video(Seat seat, const Stamp& stamp, size_t b
       continue;
     advanced = &state.tracks[picture.floor];
     advanced->newest_frame = picture.number;
+    advanced->playout.add_picture(picture.number, call_.now - picture.captured);
   }
   return advanced;
 }
@@ -214,6 +217,39 @@ bool MediaMeter::is_silent(Seat seat, Duration length) const {
   return false;
 }
 
+bool MediaMeter::is_owed(Seat seat, MediaKind kind, uint32_t number, Seat speaker,
+                         const std::vector<bool>& speakers) const {
+  const auto forbids = [&](const std::pair<Seat, Time>& order) {
+    return order.first == speaker && number >= number_at(kind, order.second - kOnTime) &&
+           number <= number_at(kind, order.second);
+  };
+  return speaker != seat && speaker < speakers.size() && speakers[speaker] &&
+         std::ranges::none_of(seats_[seat].silenced, forbids);
+}
+
+MediaMeter::Noticed MediaMeter::noticed(Seat seat, Time from, Time until,
+                                        const std::vector<bool>& speakers) const {
+  constexpr MediaKind kAudio = MediaKind::kAudio;
+  Noticed noticed;
+  for (size_t floor = 0; floor < seats_[seat].tracks.size(); ++floor) {
+    const std::vector<Sent>& sent = sent_[floor][index_of(kAudio)];
+    const size_t end = std::min<size_t>(number_at(kAudio, until), sent.size());
+    Playout::Window heard{number_at(kAudio, from)};
+    Playout::Window seen = heard;
+    for (uint32_t number = heard.first; number < end; ++number) {
+      const Seat speaker = sent[number].speaker;
+      heard.speakers.push_back(is_owed(seat, kAudio, number, speaker, speakers) ? speaker
+                                                                                : kNoSeat);
+      seen.speakers.push_back(speaker != seat ? speaker : kNoSeat);
+    }
+    const Playout& playout = seats_[seat].tracks[floor].playout;
+    noticed.lost_sound |= playout.loses_sound(heard);
+    noticed.missed_sound |= playout.misses_sound(heard);
+    noticed.froze |= has_video() && playout.freezes(seen, call_.truth.fps, freeze_threshold_);
+  }
+  return noticed;
+}
+
 MediaMeter::Loss MediaMeter::loss(Seat seat, Time from, Time until,
                                   const std::vector<bool>& speakers) const {
   Loss loss;
@@ -225,13 +261,7 @@ MediaMeter::Loss MediaMeter::loss(Seat seat, Time from, Time until,
       const size_t end = std::min<size_t>(number_at(kind, until), sent.size());
       for (uint32_t number = number_at(kind, from); number < end; ++number) {
         const auto [speaker, parts] = sent[number];
-        if (speaker == seat || speaker >= speakers.size() || !speakers[speaker]) continue;
-        const auto forbids = [&](const std::pair<Seat, Time>& order) {
-          return order.first == sent[number].speaker &&
-                 number >= number_at(kind, order.second - kOnTime) &&
-                 number <= number_at(kind, order.second);
-        };
-        if (std::ranges::any_of(state.silenced, forbids)) continue;
+        if (!is_owed(seat, kind, number, speaker, speakers)) continue;
         loss.due += parts;
         loss.got +=
             std::min<uint32_t>(parts, state.tracks[floor].reception.packets_got(kind, number));

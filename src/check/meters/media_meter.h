@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "check/meters/picture_meter.h"
+#include "check/meters/playout.h"
 
 namespace lanternhall::check {
 
@@ -25,6 +26,13 @@ class MediaMeter {
   struct Loss {
     uint64_t due = 0;
     uint64_t got = 0;
+  };
+
+  // On any floor. Playout explains each.
+  struct Noticed {
+    bool lost_sound = false;
+    bool missed_sound = false;
+    bool froze = false;
   };
 
   explicit MediaMeter(CallState& call);
@@ -53,6 +61,8 @@ class MediaMeter {
   bool is_silent(Seat seat, Duration length) const;
   // Of the packets that the chosen speakers captured in [from, until).
   Loss loss(Seat seat, Time from, Time until, const std::vector<bool>& speakers) const;
+  // Of the same packets. The picture counts whoever has the floor.
+  Noticed noticed(Seat seat, Time from, Time until, const std::vector<bool>& speakers) const;
 
  private:
   struct Span {
@@ -66,6 +76,7 @@ class MediaMeter {
     std::optional<Time> listening_since;
     std::vector<Span> listened;
     Reception reception;
+    Playout playout;
   };
   struct SeatState {
     std::vector<Track> tracks;                        // by floor
@@ -85,6 +96,8 @@ class MediaMeter {
   // Both return the track that the packet advances, if any.
   Track* add_audio(Seat seat, const Stamp& stamp);
   Track* add_video(Seat seat, const Stamp& stamp, size_t bytes);
+  bool is_owed(Seat seat, MediaKind kind, uint32_t number, Seat speaker,
+               const std::vector<bool>& speakers) const;
   void note_duplicate(Seat seat, const Stamp& stamp);
   void set_listening(Track& track, bool listening, bool live);
   void add_freeze(Time from, Time until);

@@ -298,6 +298,11 @@ void StrikeMeter::sample(Strike& strike, Seat seat, const std::vector<bool>& sur
   const MediaMeter::Loss loss = media_.loss(seat, watch.from, until, survivors);
   results.packets_due += loss.due;
   results.packets_got += loss.got;
+  const MediaMeter::Noticed noticed = media_.noticed(seat, watch.from, until, survivors);
+  ++results.listeners;
+  results.lost_sound += noticed.lost_sound ? 1 : 0;
+  results.missed_sound += noticed.missed_sound ? 1 : 0;
+  results.froze += noticed.froze ? 1 : 0;
 }
 
 void StrikeMeter::count_control(const Strike& strike, Seat seat) {

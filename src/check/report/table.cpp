@@ -75,6 +75,20 @@ std::string event_rows(const Run& run) {
   return rows;
 }
 
+std::string playout_rows(const Run& run) {
+  if (run.plan.events.empty()) return {};
+  constexpr auto kRow = "{:<14.14}{:>10}{:>14}{:>12}{:>8}\n";
+  std::string rows = "\n";
+  rows += fmt::format(kRow, "event", "listeners", "missed sound", "lost sound", "froze");
+  for (size_t i = 0; i < run.plan.events.size(); ++i) {
+    const EventResults event = event_at(run, i);
+    const auto share = [&](uint64_t count) { return text_of(ratio(count, event.listeners), 4); };
+    rows += fmt::format(kRow, run.plan.events[i], event.listeners, share(event.missed_sound),
+                        share(event.lost_sound), share(event.froze));
+  }
+  return rows;
+}
+
 // Only for events that cost some call its host, or left somebody without media.
 std::string aftermath_rows(const Run& run) {
   constexpr auto kRow = "{:<14.14}{:>12}{:>10}{:>9}{:>18}{:>7}\n";
@@ -180,8 +194,9 @@ std::string verdict(const Run& run) {
 }  // namespace
 
 std::string report_table(const Run& run) {
-  return inert(summary(run) + group_rows(run) + event_rows(run) + aftermath_rows(run) + "\n" +
-               warnings(run) + excuses(run) + verdict(run) + failures(run));
+  return inert(summary(run) + group_rows(run) + event_rows(run) + playout_rows(run) +
+               aftermath_rows(run) + "\n" + warnings(run) + excuses(run) + verdict(run) +
+               failures(run));
 }
 
 }  // namespace lanternhall::check
