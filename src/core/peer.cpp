@@ -30,9 +30,10 @@ uint64_t seed_from(const Secret& entropy) {
 // Wires the four parts together, and ends the run.
 class Peer::Parts final : private LinkListener, private FeedGate {
  public:
-  Parts(PeerConfig config, uint64_t seed, const StoredState& stored, Driver& driver, Time now)
+  Parts(PeerConfig config, uint64_t seed, const StoredState& stored, Driver& driver, Time now,
+        const link::MakeCarrier& make_carrier)
       : context{std::move(config), driver, now, Random(seed)},
-        links(context, *this),
+        links(context, *this, make_carrier),
         log(context, links, stored),
         media(context, links, log.view(), *this),
         tree(context, links, log.view(), log, media),
@@ -218,15 +219,20 @@ class Peer::Parts final : private LinkListener, private FeedGate {
   bool stopped_ = false;
 };
 
-Peer::Peer(PeerConfig config, const StoredState& stored, Driver& driver, Time now) {
+Peer::Peer(PeerConfig config, const StoredState& stored, Driver& driver, Time now,
+           const link::MakeCarrier& make_carrier) {
   const uint64_t seed = seed_from(config.entropy);
-  parts_ = std::make_unique<Parts>(std::move(config), seed, stored, driver, now);
+  parts_ = std::make_unique<Parts>(std::move(config), seed, stored, driver, now, make_carrier);
 }
 
 Peer::~Peer() = default;
 
 void Peer::handle_datagram(Time now, const Address& from, std::span<uint8_t> datagram) {
   parts_->handle(now, [&] { parts_->links.on_datagram(from, datagram); });
+}
+
+void Peer::handle_carrier(Time now, const std::function<void()>& input) {
+  parts_->handle(now, input);
 }
 
 void Peer::handle_write_done(Time now, WriteId write, bool durable) {

@@ -8,6 +8,7 @@
 #include "core/boundary/config.h"
 #include "core/boundary/driver.h"
 #include "core/boundary/stats.h"
+#include "core/link/make_carrier.h"
 
 namespace lanternhall {
 
@@ -17,11 +18,14 @@ namespace lanternhall {
 class Peer {
  public:
   // Throws std::runtime_error, naming the cause, if `stored` is damaged or from another call.
-  Peer(PeerConfig config, const StoredState& stored, Driver& driver, Time now);
+  Peer(PeerConfig config, const StoredState& stored, Driver& driver, Time now,
+       const link::MakeCarrier& make_carrier = {});
   ~Peer();
 
   // Decrypts in place.
   void handle_datagram(Time now, const Address& from, std::span<uint8_t> datagram);
+  // Runs what a carrier does when it hears from the world, such as of a connection that is up.
+  void handle_carrier(Time now, const std::function<void()>& input);
   void handle_write_done(Time now, WriteId write, bool durable);
   void handle_read_done(Time now, Records records);
   void handle_timeout(Time now);

@@ -40,7 +40,8 @@ void Node::start() {
   }
   LinkListener& listener = *this;
   run_ = std::make_unique<Run>(
-      Context{std::move(config), *this, mesh_.now(), Random(mesh_.random_.next())}, listener);
+      Context{std::move(config), *this, mesh_.now(), Random(mesh_.random_.next())}, listener,
+      options.make_carrier ? *options.make_carrier : link::MakeCarrier{});
   id_ = run_->links.self().id;
 }
 

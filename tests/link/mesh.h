@@ -32,6 +32,7 @@ struct Options {
   uint32_t uplink_kbps = 10'000;
   NatPorts ports = NatPorts::kRandom;
   std::optional<uint32_t> public_ip;  // or else one of its own
+  const link::MakeCarrier* make_carrier = nullptr;
 };
 
 class Mesh;
@@ -73,8 +74,8 @@ class Node final : private Driver, private LinkListener {
   struct Run {
     Context context;
     Links links;
-    Run(Context its_context, LinkListener& listener)
-        : context(std::move(its_context)), links(context, listener) {}
+    Run(Context its_context, LinkListener& listener, const link::MakeCarrier& make_carrier)
+        : context(std::move(its_context)), links(context, listener, make_carrier) {}
   };
 
   void send(const Address& to, ByteView datagram, Cargo cargo) override;

@@ -1,3 +1,5 @@
+#include "core/link/udp/port_hunt.h"
+
 #include <gtest/gtest-spi.h>
 
 #include "link/mesh.h"

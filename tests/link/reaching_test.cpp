@@ -1,3 +1,4 @@
+#include "core/link/udp/port_hunt.h"
 #include "link/mesh.h"
 
 namespace lanternhall::mesh {

@@ -189,7 +189,7 @@ void Finder::on_server_moved(size_t server) {
   client_.hurry();
 }
 
-std::optional<link::OwnAddresses::Sighting> Finder::on_reply(ByteView datagram) {
+std::optional<link::Sighting> Finder::on_reply(ByteView datagram) {
   const std::optional<rendezvous::Reply> reply = rendezvous::read_reply(datagram);
   if (reply && duplicate_room_.on_reply(*reply)) return std::nullopt;
   const std::optional<size_t> server = reply ? client_.server_of(reply->token) : std::nullopt;
@@ -227,8 +227,7 @@ std::optional<link::OwnAddresses::Sighting> Finder::on_reply(ByteView datagram) 
             : hear(*server, {reply->token, reply->cookie, {}, entry.origin, entry.note});
     if (member != kNobody) listed_[*server].push_back(member);
   }
-  return link::OwnAddresses::Sighting{at, reply->seen_at,
-                                      std::exchange(seen_at_[*server], reply->seen_at)};
+  return link::Sighting{at, reply->seen_at, std::exchange(seen_at_[*server], reply->seen_at)};
 }
 
 void Finder::on_introduction(ByteView datagram) {
@@ -326,14 +325,14 @@ MemberId Finder::meet(const std::optional<link::Identity::Note>& note, const Mee
   }
   // A run that crashed stays listed for a while.
   if (link->stage == link::Stage::kDisplaced && !it_is_looking && !role_.seeking) return kNobody;
-  found_member_at_ = link->hunt.listed_at = context_.now;
+  found_member_at_ = link->listed_at = context_.now;
   found_symmetric_ = card.details.profile.nat == Nat::kSymmetric;
   found_neighbour_ = address.ip == identity_.details().outside.ip;
   directory_.update(*link, card.details);
   const bool may_have_moved = context_.place.is_root && address != link->route.address;
   if (!directory_.in_touch(*link) || it_is_looking || role_.seeking || may_have_moved) {
     link->hint = address;
-    if (opened_in) link->puncher.on_introduced();
+    if (opened_in) paths_.on_introduced(*link);
     const bool behind_nat = card.details.profile.nat != Nat::kOpen;
     paths_.search(*link, opened_in && behind_nat ? *opened_in : 0ms);
   }
@@ -366,7 +365,7 @@ bool Finder::knows_of_member() const {
   return context_.now - found_member_at_ <= (all_empty ? kUnlistedHoldsFor : kFindingHoldsFor);
 }
 
-std::string_view Finder::why_alone(bool had_company) const {
+std::string_view Finder::why_alone(bool had_company, std::string_view carriers_trouble) const {
   if (!client_.any_server_answers()) {
     if (client_.any_server_is_full()) {
       return "the rendezvous is full, so the call cannot be found until it has room: its operator "
@@ -404,11 +403,7 @@ std::string_view Finder::why_alone(bool had_company) const {
     return "no path to a member with the same public address: it has just gone, or the NAT that "
            "the two share does not hairpin, and the call needs a member on another network";
   }
-  if (std::ranges::any_of(directory_.links(),
-                          [](const auto& link) { return link->puncher.taking_turns(); })) {
-    return "a member's router refuses this peer: it has just gone, or the router has taken the "
-           "port, which it gives up in about 30 s";
-  }
+  if (!carriers_trouble.empty()) return carriers_trouble;
   if (identity_.details().profile.nat == Nat::kSymmetric) {
     return "no path to any member: this peer is behind a symmetric NAT, so the call needs a "
            "member who is not, such as one on a home network";

@@ -3,7 +3,6 @@
 #include "core/discovery/duplicates/duplicate_room.h"
 #include "core/discovery/letters.h"
 #include "core/link/paths.h"
-#include "core/link/udp/own_addresses.h"
 #include "core/rendezvous/client.h"
 
 namespace lanternhall::discovery {
@@ -35,7 +34,7 @@ class Finder {
   // Takes this peer off the servers' lists, so that nobody looks or waits for it.
   void on_left();
 
-  std::optional<link::OwnAddresses::Sighting> on_reply(ByteView datagram);
+  std::optional<link::Sighting> on_reply(ByteView datagram);
   void on_introduction(ByteView datagram);
   void on_delivery(const rendezvous::Delivery& delivery);
   // For a letter of this peer's own identity, under any invite. kNobody if no restart waits for it.
@@ -44,7 +43,7 @@ class Finder {
   // Nothing while no server answers. Asking has the servers called often for a while.
   std::optional<std::vector<MemberId>> listed_members();
   // `had_company`: it has reached members from its present address, so no NAT is to blame.
-  std::string_view why_alone(bool had_company) const;
+  std::string_view why_alone(bool had_company, std::string_view carriers_trouble) const;
 
  private:
   // How this peer came by a card.

@@ -186,8 +186,8 @@ bool OtherInvites::meet(const Lookup& lookup, const link::Card& card, const Addr
     return false;
   directory_.update(*link, card.details);
   link->hint = address;
-  link->hunt.listed_at = context_.now;
-  link->puncher.on_introduced();
+  link->listed_at = context_.now;
+  paths_.on_introduced(*link);
   paths_.search(*link);
   return true;
 }

@@ -8,8 +8,6 @@
 #include "core/flow/path_limit.h"
 #include "core/flow/size_limit.h"
 #include "core/link/card.h"
-#include "core/link/hunt.h"
-#include "core/link/puncher.h"
 
 namespace lanternhall::link {
 
@@ -34,6 +32,11 @@ enum class Stage : uint8_t {
   kDisplaced,  // by another run of its member; it may be running still, and come back
   kBanned,
   kGone,  // to be swept away
+};
+
+// What a carrier keeps about one link, and for as long.
+struct CarrierState {
+  virtual ~CarrierState() = default;
 };
 
 // All that this peer keeps about one run of one other member.
@@ -67,6 +70,7 @@ struct Link {
   Time since;                // when it entered its stage
   Time alive_at = kLongAgo;  // as its answers prove, while it is not current
   Time forgotten_at = kLongAgo;
+  Time listed_at = kLongAgo;  // when the rendezvous last named it
   Time last_probed = kLongAgo;
   Time bans_told_at = kLongAgo;
   Time answered_at = kLongAgo;  // on its route
@@ -74,10 +78,9 @@ struct Link {
   Duration last_sample{};
   uint32_t told_version = 0;  // of this peer's details
   MemberId introducer = kNobody;
-  Address hint;     // where else it was last seen
-  Address sees_us;  // this peer's address, as it last reported
-  Puncher puncher;
-  Hunt hunt;
+  Address hint;                                         // where else it was last seen
+  Address sees_us;                                      // this peer's address, as it last reported
+  mutable std::unique_ptr<CarrierState> carrier_state;  // made when it is first needed
   Card card;
 
   uint32_t limit_kbps() const {

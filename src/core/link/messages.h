@@ -23,6 +23,7 @@ enum class Kind : uint8_t {
   kBansConfirmed,
   kDownlinkTrainAsk,
   kDownlinkCar,  // one datagram of a train that measures the receiver's downlink
+  kTicket,       // from one carrier to another
 };
 
 // Keepalive, hole punch and handshake in one. It may both answer a probe and ask for an answer.

@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include "core/link/address_scope.h"
-
 namespace lanternhall::link {
 namespace {
 
@@ -53,14 +51,10 @@ constexpr Duration kSpreadDetailsEach = 30ms;
 constexpr Duration kIdleRetryEach = 50ms;
 constexpr int kLinksOfASmallCall = 12;
 
-bool may_share_network(const Details& a, const Details& b) {
-  return a.outside.ip == b.outside.ip || !is_known(a.outside) || !is_known(b.outside);
-}
-
 }  // namespace
 
 void Paths::schedule(Link& link, Time due) {
-  link.probe_due = std::min(due, link.puncher.next_turn(context_.now));
+  link.probe_due = std::min(due, carrier_.probe_due(link));
   alarm_.no_later_than(link.probe_due);
 }
 
@@ -117,7 +111,7 @@ void Paths::probe(Link& link) {
   const bool search = searching(link);
   const Probe ask{.stamp = stamp()};
   if (link.route.known()) send_probe(link, link.route, ask);
-  if (search || !link.route.direct()) punch(link, link.route.address);
+  if (search || !link.route.direct()) try_directly(link, link.route.address);
   const bool first_try = link.unanswered == 0;
   if (search && !(first_try && !link.route.known() && link.profile().nat == Nat::kOpen)) {
     // The introducer is sure to know the link, but must not end up carrying every relayed path.
@@ -126,50 +120,36 @@ void Paths::probe(Link& link) {
     const MemberId relay = introduced ? link.introducer : sender_.pick_relay(link);
     if (relay != kNobody) send_probe(link, {.relay = relay}, ask);
   }
-  link.puncher.on_tried();
+  carrier_.on_progress(link, Carrier::Progress::kTried);
   if (link.unanswered < UINT8_MAX) ++link.unanswered;
   link.last_probed = context_.now;
   link.doubt_due = kNever;
   schedule(link, context_.now + retry_wait(link));
 }
 
-// Probes each address at which the link may be, which also opens this peer's NAT to it.
-void Paths::punch(Link& link, const Address& except) {
-  const Details& theirs = link.card.details;
-  const Details& ours = identity_.details();
-  const auto try_at = [&](const Address& address) {
-    if (is_known(address) && address != except) send_probe(link, {address}, {.stamp = stamp()});
-  };
-  // A card may be out of date about its NAT, so a link with no route tries regardless.
-  if (can_meet(ours.profile, theirs.profile) || !directory_.in_touch(link)) {
-    try_at(theirs.outside);
-    if (link.hint != theirs.outside) try_at(link.hint);
-  }
-  try_at(link.hunt.found);
-  for (const Address& local : theirs.locals) {
-    const bool in_reach = !is_ipv4(local) || is_public(local) || may_share_network(ours, theirs);
-    if (local != link.hint && in_reach) try_at(local);
+void Paths::try_directly(Link& link, const Address& except) {
+  for (const Address& address : carrier_.connect(link)) {
+    if (address != except) send_probe(link, {address}, {.stamp = stamp()});
   }
 }
 
-bool Paths::is_punch(const Link& link, const Route& route) const {
-  return route.direct() && link.hunt.greetings == 0 &&
-         !(directory_.in_touch(link) && link.route.direct()) && link.profile().nat != Nat::kOpen &&
-         identity_.details().profile.nat != Nat::kSymmetric &&
-         std::ranges::count(link.card.details.locals, route.address) == 0;
+void Paths::on_up(Link& link, const Address& address) {
+  greet(link, {address});
+  search(link, answer_time(link));
 }
 
-void Paths::on_refused(const Address& address) {
+void Paths::on_down(const Address& address) {
   for (const auto& link : directory_.links()) {
-    const bool its = address == link->card.details.outside || address == link->hint;
-    link->hunt.refused = link->hunt.refused || its;
-    if (its && is_punch(*link, {address})) link->puncher.on_refused(context_.now);
+    if (link->stage != Stage::kCurrent || link->route != Route{address}) continue;
+    directory_.contact(*link).path = Path::kNone;
+    hasten(*link, context_.now);
+    do_without(link->id);
   }
 }
 
 void Paths::send_probe(Link& link, const Route& route, Probe probe) {
   const std::optional<uint8_t> hops =
-      is_punch(link, route) ? link.puncher.hops(context_.now) : Puncher::kAllTheWay;
+      route.direct() ? carrier_.probe_hops(link, route.address) : kAllTheWay;
   if (!hops) return;
   const bool may_not_know_us =
       probe.echo == 0 && (!link.session.has_received() || link.unanswered >= kSearchAfter);
@@ -184,7 +164,7 @@ void Paths::send_probe(Link& link, const Route& route, Probe probe) {
   Encoder{message}(probe);
   sender_.send(link, route, message,
                may_not_know_us ? Sender::Wrapping::kHello : Sender::Wrapping::kPlain, *hops);
-  if (link.stage != Stage::kStranger || probe.echo != 0 || *hops != Puncher::kAllTheWay) return;
+  if (link.stage != Stage::kStranger || probe.echo != 0 || *hops != kAllTheWay) return;
   Message early(Channel::kLog);
   if (listener_.write_early_message(link.id, link.introducer == kNobody, early)) {
     sender_.send(link, route, early, Sender::Wrapping::kHello);
@@ -315,7 +295,8 @@ std::optional<Time> Paths::asked_at(const Probe& probe) const {
 
 void Paths::on_probe(Link& link, const Route& route, const Probe& probe) {
   link.told_version = probe.your_version;
-  route.direct() ? link.puncher.on_met() : link.puncher.on_introduced();
+  carrier_.on_progress(link,
+                       route.direct() ? Carrier::Progress::kMet : Carrier::Progress::kIntroduced);
   if (link.stage == Stage::kCurrent) {
     if (const std::optional<Time> asked = asked_at(probe)) {
       on_answer(link, route, *asked);
@@ -340,7 +321,7 @@ void Paths::answer(Link& link, const Route& route, const Probe& probe) {
               .echo = probe.stamp,
               .seen_at = route.address});
   // The other end is punching at this moment too.
-  if (!route.direct() && opens_exchange) punch(link, {});
+  if (!route.direct() && opens_exchange) try_directly(link, {});
 }
 
 void Paths::on_answer(Link& link, const Route& route, Time asked) {
@@ -394,7 +375,7 @@ void Paths::watch(Link& link) {
 }
 
 void Paths::greet(Link& link, const Route& route) {
-  if (route.direct()) link.puncher.on_met();
+  if (route.direct()) carrier_.on_progress(link, Carrier::Progress::kMet);
   send_probe(link, route, {.stamp = stamp()});
   watch(link);
 }

@@ -10,11 +10,12 @@ namespace lanternhall::link {
 class Paths {
  public:
   Paths(Context& context, Identity& identity, Directory& directory, Sender& sender,
-        LinkListener& listener)
+        Carrier& carrier, LinkListener& listener)
       : context_(context),
         identity_(identity),
         directory_(directory),
         sender_(sender),
+        carrier_(carrier),
         listener_(listener),
         started_(context.now) {}
 
@@ -42,7 +43,12 @@ class Paths {
   void ask_after(Link& link) { send_probe(link, link.route, {.stamp = stamp()}); }
   // Tries every way to the link, starting now or after `wait`.
   void search(Link& link, Duration wait = {});
-  void on_refused(const Address& address);
+  // The other end has been told of this peer.
+  void on_introduced(Link& link) { carrier_.on_progress(link, Carrier::Progress::kIntroduced); }
+  // A connection of the carrier's has come up. It becomes the route once a probe is answered there.
+  void on_up(Link& link, const Address& address);
+  // One has failed or been closed, so whatever went over it needs another route.
+  void on_down(const Address& address);
   // This peer's address is new, so other members' NATs no longer know it.
   void search_all();
   // The member is leaving, so whatever it relays needs another route.
@@ -66,8 +72,7 @@ class Paths {
   bool searching(const Link& link) const;
   void probe(Link& link);
   bool give_up(Link& link);
-  void punch(Link& link, const Address& except);
-  bool is_punch(const Link& link, const Route& route) const;
+  void try_directly(Link& link, const Address& except);
   void send_probe(Link& link, const Route& route, Probe probe);
   void answer(Link& link, const Route& route, const Probe& probe);
   void on_answer(Link& link, const Route& route, Time asked);
@@ -85,6 +90,7 @@ class Paths {
   Identity& identity_;
   Directory& directory_;
   Sender& sender_;
+  Carrier& carrier_;
   LinkListener& listener_;
   Time started_;
   Alarm alarm_;

@@ -38,10 +38,9 @@ void Sender::send_raw(const Address& to, ByteView datagram, Priority priority, u
 }
 
 void Sender::emit(const Address& to, ByteView datagram, Priority priority, uint8_t hops) {
+  if (!carrier_.send(to, datagram, cargo_of(priority), hops)) return;
   ++context_.counters.datagrams_sent;
   context_.counters.bytes_sent += datagram.size();
-  if (hops != Puncher::kAllTheWay) return context_.driver.send_near(to, datagram, hops);
-  context_.driver.send(to, datagram, cargo_of(priority));
 }
 
 bool Sender::passes_uplink(const Link& link) const {
@@ -103,7 +102,7 @@ void Sender::split(Link& link, const Route& route, const Message& message, Wrapp
 
 void Sender::probe_size(Link& link) {
   const std::optional<size_t> size = link.size_limit.take_probe(context_.now);
-  if (!size) return;
+  if (!size || *size > carrier_.largest_packet(link.route.address)) return;
   LinkMessage probe(Kind::kReceiptAsk);
   std::ranges::fill(probe.extend(*size - overhead_of(link.route, Wrapping::kPlain) - probe.size()),
                     0);
@@ -138,7 +137,7 @@ void Sender::send_whole(Link& link, const Route& route, const Message& message,
   seal(relay, Channel::kLink, out.written(), manner.spare_bytes >= 2 * sizeof(flow::Receipt),
        outer);
   charge_path(relay, outer.size() + ip_and_udp_bytes(relay.route.address), priority);
-  put_on_wire(relay, relay.route.address, outer.written(), priority, Puncher::kAllTheWay);
+  put_on_wire(relay, relay.route.address, outer.written(), priority, kAllTheWay);
 }
 
 void Sender::seal(Link& link, Channel channel, ByteView body, bool with_receipt, Writer& out) {
@@ -167,6 +166,13 @@ void Sender::put_on_wire(Link& link, const Address& to, ByteView datagram, Prior
   if (passes_uplink(link)) uplink_.throttle.charge(context_.now, wire_bytes, priority);
   if (is_control(priority)) other_bytes_ += wire_bytes;
   emit(to, datagram, priority, hops);
+}
+
+bool Sender::send_ticket(Link& link, ByteView ticket) {
+  if (sizeof(Kind) + ticket.size() > kMaxMessageBytes) return false;
+  LinkMessage message(Kind::kTicket);
+  message.raw(ticket);
+  return send(link, link.route, message);
 }
 
 void Sender::tell_banned(Link& link, const Route& route) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/base/rate_limit.h"
+#include "core/link/carrier.h"
 #include "core/link/directory.h"
 
 namespace lanternhall::link {
@@ -14,17 +15,20 @@ class Sender {
 
   static constexpr size_t kSealBytes = Session::kOverheadBytes + flow::Trailer::kLeastBytes;
 
-  Sender(Context& context, Identity& identity, Directory& directory)
+  Sender(Context& context, Identity& identity, Directory& directory, Carrier& carrier)
       : context_(context),
         identity_(identity),
         directory_(directory),
+        carrier_(carrier),
         uplink_(flow::make_uplink(context.config.uplink_kbps)) {}
 
   // False if the route leads nowhere.
   bool send(Link& link, const Route& route, const Message& message,
-            Wrapping wrapping = Wrapping::kPlain, uint8_t hops = Puncher::kAllTheWay);
-  void send_raw(const Address& to, ByteView datagram, Priority priority,
-                uint8_t hops = Puncher::kAllTheWay);
+            Wrapping wrapping = Wrapping::kPlain, uint8_t hops = kAllTheWay);
+  void send_raw(const Address& to, ByteView datagram, Priority priority, uint8_t hops = kAllTheWay);
+  // To the carrier at the other end, by the link's route, which may be through a member. It may be
+  // lost like any message. False if there is no route, or the ticket does not fit in a message.
+  bool send_ticket(Link& link, ByteView ticket);
   void tell_banned(Link& link, const Route& route);
   void on_forward(Reader& body);
 
@@ -44,7 +48,7 @@ class Sender {
  private:
   struct Manner {
     Wrapping wrapping = Wrapping::kPlain;
-    uint8_t hops = Puncher::kAllTheWay;
+    uint8_t hops = kAllTheWay;
     size_t spare_bytes = 0;  // that the path would carry beyond the message
   };
 
@@ -62,6 +66,7 @@ class Sender {
   Context& context_;
   Identity& identity_;
   Directory& directory_;
+  Carrier& carrier_;
   flow::Bottleneck uplink_;
   flow::Downlink downlink_;
   size_t other_bytes_ = 0;

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "core/link/udp/udp_carrier.h"
+
 namespace lanternhall {
 
 using link::Kind;
@@ -26,22 +28,26 @@ constexpr Duration kWinnerHoldsFor = 3s;
 // A smaller change waits for the next keepalive.
 constexpr double kRateChangeWorthTelling = 1.25;
 
+std::unique_ptr<link::Carrier> carrier_from(const link::MakeCarrier& make,
+                                            const link::CarrierParts& parts) {
+  return make ? make(parts) : std::make_unique<link::UdpCarrier>(parts);
+}
+
 }  // namespace
 
-Links::Links(Context& context, LinkListener& listener)
+Links::Links(Context& context, LinkListener& listener, const link::MakeCarrier& make_carrier)
     : context_(context),
       listener_(listener),
       identity_(context.config),
-      own_addresses_(context),
       directory_(context, identity_, listener),
-      sender_(context, identity_, directory_),
-      paths_(context, identity_, directory_, sender_, listener),
+      carrier_(carrier_from(make_carrier, {context, identity_, directory_, sender_, paths_})),
+      sender_(context, identity_, directory_, *carrier_),
+      paths_(context, identity_, directory_, sender_, *carrier_, listener),
       bans_(context, directory_, sender_, listener),
       letters_(context, identity_, directory_, sender_, listener),
       finder_(context, identity_, directory_, sender_, paths_, letters_, listener),
       other_invites_(context, identity_, directory_, sender_, paths_, letters_, finder_, listener),
       gossip_(context, directory_, sender_, paths_, other_invites_, listener),
-      hunt_(context, identity_, directory_, sender_, paths_),
       congestion_(context, identity_, directory_, sender_),
       uplink_trains_(context, identity_, directory_, sender_),
       downlink_trains_(context, identity_, directory_, sender_),
@@ -55,23 +61,22 @@ void Links::on_datagram(const Address& from, std::span<uint8_t> datagram) {
   directory_.sweep();
   ++context_.counters.datagrams_received;
   context_.counters.bytes_received += datagram.size();
-  if (datagram.empty() || datagram.size() > kMaxDatagramBytes || !is_known(from) ||
-      !hunt_.is_open(from.socket)) {
+  if (datagram.empty() || datagram.size() > kMaxDatagramBytes || !is_known(from)) {
     ++context_.counters.malformed_dropped;
+  } else if (carrier_->receive(from, datagram)) {
+    return;
   } else if (rendezvous::is_reply(datagram)) {
     if (other_invites_.on_reply(datagram)) return;
     if (const auto sighting = finder_.on_reply(datagram)) on_sighting(*sighting);
-    review_hunts();
+    review_carrier();
   } else if (DatagramKind{datagram[0]} == DatagramKind::kIntroduction) {
     finder_.on_introduction(datagram);
-    review_hunts();
+    review_carrier();
   } else if (DatagramKind{datagram[0]} == DatagramKind::kDelivery) {
     const auto delivery = rendezvous::read_delivery(datagram);
     if (!delivery) ++context_.counters.malformed_dropped;
     if (delivery && !other_invites_.on_delivery(from, *delivery)) finder_.on_delivery(*delivery);
-    review_hunts();
-  } else if (DatagramKind{datagram[0]} == DatagramKind::kPortTry) {
-    if (!hunt_.on_hit(from, datagram)) ++context_.counters.foreign_dropped;
+    review_carrier();
   } else {
     on_member_datagram({from}, datagram);
   }
@@ -146,16 +151,15 @@ void Links::on_opened(Link& link, const Route& route, Session::Opened opened, si
     ++context_.counters.malformed_dropped;
     return;
   }
-  const auto kind =
-      channel == Channel::kLink ? std::optional(Reader(body).fixed<Kind>()) : std::nullopt;
-  const bool is_probe = kind == Kind::kProbe;
+  const auto kind = Reader(body).fixed<Kind>();
+  const auto is = [&](Kind wanted) { return channel == Channel::kLink && kind == wanted; };
+  const bool is_probe = is(Kind::kProbe);
   // Probes try other routes too, and go to addresses that lead nowhere.
   if (link.stage == Stage::kCurrent && (!is_probe || route == link.route)) {
     const bool outside = !directory_.contact(link).housemate;
     const bool feeds = channel == Channel::kFeed || link.id == context_.place.parent;
     // A forwarded datagram counts for the member who sealed it, and a train is soon over.
-    const bool counts =
-        kind != Kind::kForwarded && kind != Kind::kCar && kind != Kind::kDownlinkCar;
+    const bool counts = !is(Kind::kForwarded) && !is(Kind::kCar) && !is(Kind::kDownlinkCar);
     measure(link, route, *trailer,
             {.sent = trailer->sent,
              .wire_bytes = bytes + link::ip_and_udp_bytes(route.address),
@@ -225,8 +229,10 @@ void Links::on_piece(Link& link, Reader& body) {
   Reader message(*whole);
   if (piece.channel != Channel::kLink) {
     listener_.on_message(directory_.contact(link), piece.channel, message);
-  } else if (message.fixed<Kind>() == Kind::kCards) {
+  } else if (const auto kind = message.fixed<Kind>(); kind == Kind::kCards) {
     gossip_.on_cards(link, message);
+  } else if (kind == Kind::kTicket) {
+    carrier_->on_ticket(link, message.rest());
   } else {
     message.fail();
   }
@@ -248,6 +254,8 @@ void Links::on_link_message(Link& link, const Route& route, const Session::Opene
     bans_.on_bans(link, body);
   } else if (kind == Kind::kBansConfirmed) {
     bans_.on_confirmed(link, body);
+  } else if (kind == Kind::kTicket) {
+    carrier_->on_ticket(link, body.rest());
   } else if (kind == Kind::kPiece) {
     on_piece(link, body);
   } else if (kind == Kind::kReceiptAsk) {
@@ -277,14 +285,15 @@ void Links::on_probe(Link& link, const Route& route, const Session::Opened& open
   const bool current = accept(link, paths_.asked_at(probe));
   if (current) note_heard(link, route, opened.advance, true);
   paths_.on_probe(link, route, probe);
-  if (!link.profile().partners.empty()) review_hunts();
+  if (!link.profile().partners.empty()) review_carrier();
   if (!current || probe.echo == 0) return;
   was_answered_ = true;
   gossip_.compare_contacts(link, probe.contacts_digest);
   if (opened.advance == 0 || !route.direct() || !is_known(probe.seen_at)) return;
   const Address before = std::exchange(link.sees_us, probe.seen_at);
   // A member that sees a local address may be on this peer's own network, so that shows nothing.
-  if (!own_addresses_.is_local(probe.seen_at)) on_sighting({route.address, probe.seen_at, before});
+  if (std::ranges::count(context_.config.local_addresses, probe.seen_at) == 0)
+    on_sighting({route.address, probe.seen_at, before});
 }
 
 bool Links::accept(Link& link, std::optional<Time> alive_since) {
@@ -342,8 +351,8 @@ void Links::note_heard(Link& link, const Route& route, uint64_t advance, bool is
   }
 }
 
-void Links::on_sighting(const link::OwnAddresses::Sighting& sighting) {
-  const bool moved = own_addresses_.record(sighting);
+void Links::on_sighting(const link::Sighting& sighting) {
+  const bool moved = carrier_->on_sighting(sighting);
   revise_details();
   if (moved) on_moved();
 }
@@ -356,9 +365,18 @@ void Links::on_moved() {
 }
 
 link::Details Links::details() const {
-  link::Details details =
-      own_addresses_.describe(uplink_kbps_, lag_ms_, downlink_kbps_, hunt_.partners());
-  details.profile.guessed = !sender_.uplink().ascent.measured();
+  const PeerConfig& config = context_.config;
+  link::Details details{.profile = {.uplink_kbps = uplink_kbps_,
+                                    .max_children = static_cast<uint8_t>(
+                                        std::min<uint32_t>(config.max_children, UINT8_MAX)),
+                                    .lag_ms = lag_ms_,
+                                    .away = context_.away,
+                                    .downlink_kbps = downlink_kbps_,
+                                    .guessed = !sender_.uplink().ascent.measured()},
+                        .devices = {context_.devices.microphone, context_.devices.camera}};
+  carrier_->describe(details);
+  if (!config.region.empty())
+    details.profile.region = Reader(config.suite->derive({}, config.region)).fixed<uint32_t>();
   return details;
 }
 
@@ -373,7 +391,7 @@ void Links::on_timer() {
   if (finder_.deadline() <= now) finder_.on_timer();
   if (gossip_.deadline() <= now) gossip_.on_timer();
   if (paths_.deadline() <= now) paths_.on_timer();
-  if (hunt_.deadline() <= now) hunt_.on_timer();
+  if (carrier_->deadline() <= now) carrier_->on_timer();
   if (uplink_trains_.deadline() <= now) uplink_trains_.on_timer();
   if (downlink_trains_.deadline() <= now) downlink_trains_.on_timer();
 }
@@ -385,7 +403,7 @@ void Links::review() {
   alone_ = silence >= kAloneAfter || (unheard_since_move && now - moved_at_ >= kAloneAfterMove);
   paths_.set_alone(alone_);
   if (silence >= kSoundOutAfter) paths_.sound_out();
-  review_hunts();
+  review_carrier();
   finder_.review_role(alone_, !alone_ && now - in_touch_since_ >= kSettledAfter);
   other_invites_.review(finder_.speaks_for_the_call());
   bans_.review();
@@ -399,20 +417,20 @@ void Links::review() {
     review_due_ = std::min(review_due_, moved_at_ + kAloneAfterMove);
 }
 
-void Links::review_hunts() {
+void Links::review_carrier() {
   const Place& place = context_.place;
-  const bool by_rendezvous = hunt_.review(
-      std::array{place.root, place.backup, place.parent, finder_.host()}, finder_.is_anchor());
-  if (hunt_.partners() != self().profile.partners) revise_details();
-  if (by_rendezvous) finder_.on_moved();
+  const std::array needed{place.root, place.backup, place.parent, finder_.host()};
+  const link::Carrier::News news = carrier_->review({needed, finder_.is_anchor()});
+  if (news.card_changed) revise_details();
+  if (news.for_rendezvous) finder_.on_moved();
 }
 
 Time Links::deadline() const {
   return std::min({review_due_, finder_.deadline(), gossip_.deadline(), paths_.deadline(),
-                   hunt_.deadline(), uplink_trains_.deadline(), downlink_trains_.deadline()});
+                   carrier_->deadline(), uplink_trains_.deadline(), downlink_trains_.deadline()});
 }
 
-void Links::on_refused(const Address& address) { paths_.on_refused(address); }
+void Links::on_refused(const Address& address) { carrier_->on_refused(address); }
 
 void Links::move_rendezvous(size_t server, const Address& address) {
   context_.config.rendezvous.at(server) = address;
@@ -426,7 +444,7 @@ void Links::on_network_changed() {
 
 std::string_view Links::trouble() const {
   if (context_.now - last_heard_ < kTroubleAfter) return {};
-  return finder_.why_alone(was_answered_ && last_heard_ > moved_at_);
+  return finder_.why_alone(was_answered_ && last_heard_ > moved_at_, carrier_->trouble());
 }
 
 bool Links::send(MemberId to, const Message& message) {

@@ -9,15 +9,14 @@
 #include "core/link/congestion.h"
 #include "core/link/downlink_trains.h"
 #include "core/link/pieces.h"
-#include "core/link/udp/port_hunt.h"
 #include "core/link/uplink_trains.h"
 
 namespace lanternhall {
 
-// Finds the call's members and keeps a keyed, punched path to every one of them.
+// Finds the call's members and keeps a keyed path to every one of them, direct or relayed.
 class Links final : public Transport {
  public:
-  Links(Context& context, LinkListener& listener);
+  Links(Context& context, LinkListener& listener, const link::MakeCarrier& make_carrier = {});
 
   void on_datagram(const Address& from, std::span<uint8_t> datagram);
   void on_timer();
@@ -79,18 +78,18 @@ class Links final : public Transport {
   bool displaces(const Link& link, Link& incumbent);
   void note_heard(Link& link, const Route& route, uint64_t advance, bool is_probe);
 
-  void on_sighting(const link::OwnAddresses::Sighting& sighting);
+  void on_sighting(const link::Sighting& sighting);
   void on_moved();
   void review();
-  void review_hunts();
+  void review_carrier();
   void advertise();
   void advertise_downlink();
 
   Context& context_;
   LinkListener& listener_;
   link::Identity identity_;
-  link::OwnAddresses own_addresses_;
   link::Directory directory_;
+  std::unique_ptr<link::Carrier> carrier_;
   link::Sender sender_;
   link::Paths paths_;
   link::Bans bans_;
@@ -98,7 +97,6 @@ class Links final : public Transport {
   discovery::Finder finder_;
   discovery::OtherInvites other_invites_;
   discovery::Gossip gossip_;
-  link::PortHunt hunt_;
   link::Congestion congestion_;
   link::UplinkTrains uplink_trains_;
   link::DownlinkTrains downlink_trains_;

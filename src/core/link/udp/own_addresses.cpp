@@ -54,23 +54,16 @@ bool OwnAddresses::record(const Sighting& sighting) {
 
 uint32_t OwnAddresses::region() const {
   const PeerConfig& config = context_.config;
-  if (!config.region.empty()) {
-    return Reader(config.suite->derive({}, config.region)).fixed<uint32_t>();
-  }
   const size_t prefix = is_ipv4(outside_) ? kV4RegionBytes : kV6RegionBytes;
   return static_cast<uint32_t>(config.suite->short_hash({}, ByteView(outside_.ip).first(prefix)));
 }
 
-Details OwnAddresses::describe(uint32_t uplink_kbps, uint16_t lag_ms, uint32_t downlink_kbps,
-                               const Partners& partners) const {
-  const auto max_children = std::min<uint32_t>(context_.config.max_children, UINT8_MAX);
-  Details details{.profile = {region(), uplink_kbps, static_cast<uint8_t>(max_children), nat_,
-                              lag_ms, context_.away, downlink_kbps},
-                  .outside = outside_,
-                  .devices = {context_.devices.microphone, context_.devices.camera}};
-  details.profile.partners = partners;
+void OwnAddresses::describe(Details& details) const {
+  details.profile.region = region();
+  details.profile.nat = nat_;
+  details.outside = outside_;
   // A card has room for its partners or for its last address.
-  const size_t most_locals = Details::kMaxLocals - (partners.empty() ? 0 : 1);
+  const size_t most_locals = Details::kMaxLocals - (details.profile.partners.empty() ? 0 : 1);
   // One address of each family comes first, so that many of one cannot crowd out the other.
   size_t count = 0;
   const auto offer = [&](const Address& address) {
@@ -87,7 +80,6 @@ Details OwnAddresses::describe(uint32_t uplink_kbps, uint16_t lag_ms, uint32_t d
   if (const auto v4 = std::ranges::find_if(locals, is_ipv4); v4 != locals.end()) offer(*v4);
   if (const auto v6 = std::ranges::find_if_not(locals, is_ipv4); v6 != locals.end()) offer(*v6);
   std::ranges::for_each(locals, offer);
-  return details;
 }
 
 }  // namespace lanternhall::link

@@ -53,7 +53,7 @@ bool may_be_cone(Nat nat) { return nat == Nat::kCone || nat == Nat::kUnknown; }
 // A run that was taken to be over can show otherwise only at the rendezvous, until it has a path.
 bool may_be_running(const Link& link) {
   if (link.stage == Stage::kDormant || link.stage == Stage::kDisplaced)
-    return link.hunt.listed_at > link.since;
+    return link.listed_at > link.since;
   return link.stage == Stage::kStranger || link.stage == Stage::kCurrent;
 }
 
@@ -93,20 +93,21 @@ size_t PortHunt::kept_for_first_paths(const Link& link) const {
 // Two who cannot meet must still be able to meet the next to come.
 size_t PortHunt::mappings_to_begin(const Link& link) const {
   return kSockets +
-         (is_gamble(link) && link.hunt.walks > 0 ? kReserve : kept_for_first_paths(link));
+         (is_gamble(link) && hunt_of(link).walks > 0 ? kReserve : kept_for_first_paths(link));
 }
 
 size_t PortHunt::kept_from_tries(const Link& link) const {
   const auto hunts = std::ranges::count_if(
-      directory_.links(), [](const auto& each) { return each->hunt.phase == Phase::kHunting; });
-  return is_gamble(link) && (hunts == 1 || link.hunt.walks > 1) ? kReserve
-                                                                : kept_for_first_paths(link);
+      directory_.links(), [](const auto& each) { return hunt_of(*each).phase == Phase::kHunting; });
+  return is_gamble(link) && (hunts == 1 || hunt_of(link).walks > 1) ? kReserve
+                                                                    : kept_for_first_paths(link);
 }
 
 bool PortHunt::is_huntable(const Link& link) const {
   // A refusal explains the failure better than a NAT that nobody has seen, and tries would make a
   // plain Linux router change its port.
-  if (identity_.details().profile.nat == Nat::kUnknown && link.puncher.taking_turns()) return false;
+  if (identity_.details().profile.nat == Nat::kUnknown && puncher_of(link).taking_turns())
+    return false;
   // Two that may both be symmetric would spend the mappings that a sure hunt needs.
   if (is_gamble(link) && !is_direct(link) && knows_a_cone()) return false;
   return may_be_running(link) && (opens_for(link) || tries_for(link)) &&
@@ -120,7 +121,7 @@ bool PortHunt::knows_a_cone() const {
 }
 
 bool PortHunt::is_alive(const Link& link) const {
-  return answers(link) || context_.now - link.hunt.listed_at < kListedFor;
+  return answers(link) || context_.now - link.listed_at < kListedFor;
 }
 
 bool PortHunt::answers(const Link& link) const {
@@ -130,7 +131,7 @@ bool PortHunt::answers(const Link& link) const {
 
 // A card that has been hunted on before may be a dead member's.
 bool PortHunt::names_us(const Link& link) const {
-  return link.card.details.version > link.hunt.spent_version &&
+  return link.card.details.version > hunt_of(link).spent_version &&
          link.profile().partners.names(identity_.contact().boot);
 }
 
@@ -138,8 +139,8 @@ bool PortHunt::review(std::span<const MemberId> needed, bool is_anchor) {
   is_anchor_ = is_anchor;
   forget_old_mappings();
   for (const auto& link : directory_.links()) {
-    if (link->hunt.phase != Phase::kIdle) advance(*link);
-    if (context_.now - link->hunt.found_at >= kMappingLifetime) link->hunt.found = {};
+    if (hunt_of(*link).phase != Phase::kIdle) advance(*link);
+    if (context_.now - hunt_of(*link).found_at >= kMappingLifetime) hunt_of(*link).found = {};
   }
   list_partners();
   bool by_rendezvous = false;
@@ -150,9 +151,9 @@ bool PortHunt::review(std::span<const MemberId> needed, bool is_anchor) {
     by_rendezvous = by_rendezvous || !answers(link);
   };
   for (const auto& link : directory_.links()) {
-    if (link->hunt.phase != Phase::kIdle || !is_huntable(*link)) continue;
+    if (hunt_of(*link).phase != Phase::kIdle || !is_huntable(*link)) continue;
     // A route that was given up for lost may come back.
-    if (is_direct(*link) ? link->hunt.greetings > 0 || names_us(*link)
+    if (is_direct(*link) ? hunt_of(*link).greetings > 0 || names_us(*link)
                          : names_us(*link) && partners_.has_room_for_hunt() &&
                                mappings_left() >= mappings_to_begin(*link)) {
       name(*link);
@@ -168,7 +169,7 @@ void PortHunt::list_partners() {
   partners_ = Partners{identity_.contact().boot};
   for (const bool met : {false, true}) {
     for (const auto& link : directory_.links()) {
-      const Phase phase = link->hunt.phase;
+      const Phase phase = hunt_of(*link).phase;
       if (phase == Phase::kIdle || (phase == Phase::kMet) != met || partners_.full()) continue;
       partners_.add(link->boot(), met);
     }
@@ -176,7 +177,7 @@ void PortHunt::list_partners() {
 }
 
 void PortHunt::advance(Link& link) {
-  Hunt& hunt = link.hunt;
+  Hunt& hunt = hunt_of(link);
   const Duration lasted = context_.now - hunt.since;
   if (!is_huntable(link)) return enter(link, Phase::kIdle);
   if (is_direct(link)) return enter(link, Phase::kMet);
@@ -188,7 +189,7 @@ void PortHunt::advance(Link& link) {
 }
 
 void PortHunt::enter(Link& link, Phase phase) {
-  Hunt& hunt = link.hunt;
+  Hunt& hunt = hunt_of(link);
   if (phase == Phase::kIdle) {
     hunt.spent_version = link.card.details.version;
     hunt.failures = std::min<uint8_t>(hunt.failures + 1, kMostDoublings);
@@ -216,10 +217,10 @@ Link* PortHunt::next_to_ask(std::span<const MemberId> needed) const {
   Link* best = nullptr;
   const auto is_needed = [&](const Link& link) { return std::ranges::count(needed, link.id) > 0; };
   const auto rank = [&](const Link& link) {
-    return std::tuple(is_needed(link), -link.hunt.failures, link.profile().uplink_kbps);
+    return std::tuple(is_needed(link), -hunt_of(link).failures, link.profile().uplink_kbps);
   };
   for (const auto& link : directory_.links()) {
-    const Hunt& hunt = link->hunt;
+    const Hunt& hunt = hunt_of(*link);
     const bool being_greeted =
         link->stage == Stage::kStranger && now - link->since < kPunchFirstFor;
     open += link->profile().nat == Nat::kOpen && !is_thin_relay(link->profile()) &&
@@ -270,7 +271,8 @@ void PortHunt::on_timer() {
   forget_old_mappings();
   due_ = kNever;
   for (const auto& link : directory_.links()) {
-    if (link->hunt.phase != Phase::kHunting || is_direct(*link) || !is_huntable(*link)) continue;
+    if (hunt_of(*link).phase != Phase::kHunting || is_direct(*link) || !is_huntable(*link))
+      continue;
     due_ = context_.now + kStep;
     if (sender_.clear_at(nullptr, Priority::kVideo) <= context_.now + kStep) step(*link);
   }
@@ -278,7 +280,7 @@ void PortHunt::on_timer() {
 }
 
 void PortHunt::step(Link& link) {
-  Hunt& hunt = link.hunt;
+  Hunt& hunt = hunt_of(link);
   const Address& outside = link.card.details.outside;
   if (hunt.greetings > 0 && hunt.greetings < kMostGreetings &&
       context_.now - hunt.greeted_at >= kGreetAgainAfter)
@@ -304,15 +306,15 @@ void PortHunt::send(const Link& link, const Address& to) {
   Writer out(bytes);
   Encoder{out}.fixed(DatagramKind::kPortTry, tag_of(identity_.contact().boot));
   count_mapping();
-  const bool near = to.socket != 0 && link.hunt.refused;
-  sender_.send_raw(to, bytes, Priority::kControl, near ? kPastOwnRouter : Puncher::kAllTheWay);
+  const bool near = to.socket != 0 && hunt_of(link).refused;
+  sender_.send_raw(to, bytes, Priority::kControl, near ? kPastOwnRouter : kAllTheWay);
 }
 
 bool PortHunt::on_hit(const Address& from, ByteView datagram) {
   if (datagram.size() != kTryBytes) return false;
   const auto sender = Reader(datagram.subspan(1)).fixed<RunTag>();
   for (const auto& link : directory_.links()) {
-    Hunt& hunt = link->hunt;
+    Hunt& hunt = hunt_of(*link);
     if (tag_of(link->boot()) != sender || hunt.phase != Phase::kHunting) continue;
     if (hunt.greetings == kMostGreetings || is_direct(*link)) return true;
     hunt.found = from;
@@ -324,9 +326,9 @@ bool PortHunt::on_hit(const Address& from, ByteView datagram) {
 }
 
 void PortHunt::greet(Link& link) {
-  ++link.hunt.greetings;
-  link.hunt.greeted_at = context_.now;
-  paths_.greet(link, {link.hunt.found});
+  ++hunt_of(link).greetings;
+  hunt_of(link).greeted_at = context_.now;
+  paths_.greet(link, {hunt_of(link).found});
 }
 
 bool PortHunt::is_open(uint16_t socket) const {
@@ -340,7 +342,7 @@ void PortHunt::close_idle_sockets() {
   std::erase_if(kept_, [&](uint16_t socket) {
     const bool used = std::ranges::any_of(directory_.links(), [&](const auto& link) {
       return link->route.address.socket == socket || link->hint.socket == socket ||
-             link->hunt.found.socket == socket;
+             hunt_of(*link).found.socket == socket;
     });
     if (!used) context_.driver.close_socket(socket);
     return !used;

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "core/link/paths.h"
+#include "core/link/udp/traversal.h"
 
 namespace lanternhall::link {
 

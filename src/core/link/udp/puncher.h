@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "core/base/time.h"
+#include "core/link/carrier.h"
 
 namespace lanternhall::link {
 
@@ -15,8 +15,6 @@ namespace lanternhall::link {
 // keeps its own mapping open and sends no further, until the other's router has forgotten.
 class Puncher {
  public:
-  static constexpr uint8_t kAllTheWay = 0;
-
   // The other end has been told of this peer, so its NAT is open.
   void on_introduced();
   // A round of punches went out.

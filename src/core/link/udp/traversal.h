@@ -1,9 +1,7 @@
 #pragma once
 
-#include <cstdint>
-
-#include "core/base/address.h"
-#include "core/base/time.h"
+#include "core/link/link.h"
+#include "core/link/udp/puncher.h"
 
 namespace lanternhall::link {
 
@@ -22,8 +20,20 @@ struct Hunt {
   Address found;               // worth trying for as long as a NAT keeps it
   Time found_at = kLongAgo;
   Time greeted_at = kLongAgo;
-  Time listed_at = kLongAgo;  // when the rendezvous last named it
-  Time since = kLongAgo;      // in this phase, or when it was last direct
+  Time since = kLongAgo;  // in this phase, or when it was last direct
 };
+
+// How far UDP has come in crossing the NATs to one member.
+struct Traversal final : CarrierState {
+  Puncher puncher;
+  Hunt hunt;
+};
+
+inline Traversal& traversal_of(const Link& link) {
+  if (!link.carrier_state) link.carrier_state = std::make_unique<Traversal>();
+  return static_cast<Traversal&>(*link.carrier_state);
+}
+inline Puncher& puncher_of(const Link& link) { return traversal_of(link).puncher; }
+inline Hunt& hunt_of(const Link& link) { return traversal_of(link).hunt; }
 
 }  // namespace lanternhall::link

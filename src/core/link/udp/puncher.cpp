@@ -1,4 +1,4 @@
-#include "core/link/puncher.h"
+#include "core/link/udp/puncher.h"
 
 #include <array>
 
