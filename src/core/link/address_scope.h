@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/base/address.h"
+#include "core/gateway/protocol.h"
 
 // How far an address is of use.
 namespace lanternhall::link {
@@ -11,10 +12,10 @@ constexpr bool is_own_machines(const Address& address) {
   return is_ipv4(address) ? address.ip[kV4PrefixBytes] == 127 : address.ip == kV6.ip;
 }
 
-// From anywhere: not in the private, shared, link-local or unique local ranges.
-constexpr bool is_public(const Address& address) {
+// From anywhere: not in the private, shared, link-local or unique local ranges, nor a page's.
+inline bool is_public(const Address& address) {
   if (!is_known(address) || is_own_machines(address)) return false;
-  if (!is_ipv4(address)) return (address.ip[0] & 0xe0) == 0x20;
+  if (!is_ipv4(address)) return (address.ip[0] & 0xe0) == 0x20 && !gateway::is_page(address);
   const uint8_t first = address.ip[kV4PrefixBytes];
   const uint8_t second = address.ip[kV4PrefixBytes + 1];
   return first != 10 && (first != 172 || (second & 0xf0) != 16) &&

@@ -20,6 +20,13 @@ bool OwnAddresses::is_local(const Address& address) const {
 bool OwnAddresses::record(const Sighting& sighting) {
   const Address& seen = sighting.seen_at;
   const Address& before = sighting.seen_before;
+  // A page's address is made up, so it shows no NAT and no move. Nor can a page see another's.
+  if (gateway::is_page(seen) && !is_known(outside_)) {
+    outside_ = seen;
+    nat_ = Nat::kCone;
+  }
+  if (gateway::is_page(outside_) || gateway::is_page(seen) || gateway::is_page(sighting.witness))
+    return false;
   const bool changed =
       is_known(before) && before != seen && (before == outside_ || !is_local(before));
   // IPv4 is where the NATs are, and IPv6 addresses are on the card anyway.
@@ -54,7 +61,8 @@ bool OwnAddresses::record(const Sighting& sighting) {
 
 uint32_t OwnAddresses::region() const {
   const PeerConfig& config = context_.config;
-  const size_t prefix = is_ipv4(outside_) ? kV4RegionBytes : kV6RegionBytes;
+  size_t prefix = is_ipv4(outside_) ? kV4RegionBytes : kV6RegionBytes;
+  if (gateway::is_page(outside_)) prefix = outside_.ip.size();
   return static_cast<uint32_t>(config.suite->short_hash({}, ByteView(outside_.ip).first(prefix)));
 }
 

@@ -104,6 +104,7 @@ size_t PortHunt::kept_from_tries(const Link& link) const {
 }
 
 bool PortHunt::is_huntable(const Link& link) const {
+  if (is_or_meets_page(identity_.details(), link.card.details.outside)) return false;
   // A refusal explains the failure better than a NAT that nobody has seen, and tries would make a
   // plain Linux router change its port.
   if (identity_.details().profile.nat == Nat::kUnknown && puncher_of(link).taking_turns())

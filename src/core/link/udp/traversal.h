@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/gateway/protocol.h"
 #include "core/link/link.h"
 #include "core/link/udp/puncher.h"
 
@@ -28,6 +29,11 @@ struct Traversal final : CarrierState {
   Puncher puncher;
   Hunt hunt;
 };
+
+// Then a browser makes the connection, and crosses the NATs by itself.
+inline bool is_or_meets_page(const Details& ours, const Address& other) {
+  return gateway::is_page(ours.outside) || gateway::is_page(other);
+}
 
 inline Traversal& traversal_of(const Link& link) {
   if (!link.carrier_state) link.carrier_state = std::make_unique<Traversal>();

@@ -63,6 +63,11 @@ bool UdpCarrier::receive(const Address& from, ByteView datagram) {
   return true;
 }
 
+// A browser delivers larger frames in fragments, which would pass for a larger path.
+size_t UdpCarrier::largest_packet(const Address& to) const {
+  return is_or_meets_page(identity_.details(), to) ? flow::kLeastMtu : kMaxDatagramBytes;
+}
+
 Carrier::News UdpCarrier::review(const Needs& needs) {
   const bool for_rendezvous = hunt_.review(needs.members, needs.is_anchor);
   return {hunt_.partners() != identity_.details().profile.partners, for_rendezvous};
@@ -88,6 +93,7 @@ void UdpCarrier::on_progress(Link& link, Progress progress) {
 }
 
 bool UdpCarrier::is_punch(const Link& link, const Address& to) const {
+  if (is_or_meets_page(identity_.details(), to)) return false;
   return hunt_of(link).greetings == 0 && !(directory_.in_touch(link) && link.route.direct()) &&
          link.profile().nat != Nat::kOpen && identity_.details().profile.nat != Nat::kSymmetric &&
          std::ranges::count(link.card.details.locals, to) == 0;

@@ -8,6 +8,8 @@ namespace lanternhall::link {
 
 // Reaches every member that it can from the driver's UDP socket. A card is the only ticket that it
 // needs: probes to the card's addresses punch cone NATs, and port hunts cross symmetric ones.
+// A driver that has connections to pages can carry the datagrams for their made-up addresses. No
+// punch or hunt is of use there.
 class UdpCarrier : public Carrier {
  public:
   explicit UdpCarrier(const CarrierParts& parts);
@@ -16,6 +18,7 @@ class UdpCarrier : public Carrier {
   Addresses connect(Link& link) override;
   bool send(const Address& to, ByteView datagram, Cargo cargo, uint8_t hops) override;
   bool receive(const Address& from, ByteView datagram) override;
+  size_t largest_packet(const Address& to) const override;
 
   News review(const Needs& needs) override;
   void on_timer() override { hunt_.on_timer(); }
