@@ -30,19 +30,29 @@ function(lanternhall_test_sources name)
   endforeach()
 endfunction()
 
-# A GoogleTest program of every source below the calling folder.
+# A GoogleTest program of every source below the calling folder, linked to the given libraries.
+# With REAL_TIME among them, it uses real clocks or sockets, and runs when the machine is quiet.
 function(lanternhall_test name)
+  cmake_parse_arguments(PARSE_ARGV 1 test REAL_TIME "" "")
   include(GoogleTest)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
   add_executable(${name})
   lanternhall_test_sources(${name} ${sources})
   target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_compile_options(${name} PRIVATE ${lanternhall_warnings})
-  target_link_libraries(${name} PRIVATE GTest::gmock_main fmt::fmt ${ARGN})
+  target_link_libraries(${name} PRIVATE GTest::gmock_main fmt::fmt ${test_UNPARSED_ARGUMENTS})
   target_precompile_headers(${name} REUSE_FROM test_headers)
   # Optimising the whole core again for each test program would take longer than the tests.
   set_target_properties(${name} PROPERTIES INTERPROCEDURAL_OPTIMIZATION OFF)
   target_link_options(${name} PRIVATE -fno-lto)
-  gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST
-                       PROPERTIES ENVIRONMENT XDG_STATE_HOME=${CMAKE_BINARY_DIR}/test-home)
+  set(properties ENVIRONMENT XDG_STATE_HOME=${CMAKE_BINARY_DIR}/test-home)
+  if(test_REAL_TIME)
+    list(APPEND properties LABELS real-time)
+  endif()
+  gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 120
+                       TEST_LIST discovered_tests PROPERTIES ${properties})
+  if(NOT test_REAL_TIME)
+    set_property(DIRECTORY APPEND PROPERTY TEST_INCLUDE_FILES
+                 ${PROJECT_SOURCE_DIR}/cmake/slow_tests.cmake)
+  endif()
 endfunction()

@@ -1,1 +1,1 @@
-lanternhall_test(console_tests lanternhall_console)
+lanternhall_test(console_tests REAL_TIME lanternhall_console)

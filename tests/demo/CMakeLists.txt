@@ -1,1 +1,1 @@
-lanternhall_test(demo_tests lanternhall_demo)
+lanternhall_test(demo_tests REAL_TIME lanternhall_demo)

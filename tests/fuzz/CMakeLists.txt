@@ -11,10 +11,11 @@ foreach(name datagrams gateway invite rtp state_folder stored_state)
   target_link_options(fuzz_${name} PRIVATE -fsanitize=fuzzer)
   add_dependencies(fuzzers fuzz_${name})
   if(FUZZ_SECONDS)
+    math(EXPR timeout_s "${FUZZ_SECONDS} + 300")
     # The corpus stays in the build folder, so each run goes on from the last.
     file(MAKE_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR}/corpus/${name})
     add_test(NAME ${name} COMMAND fuzz_${name} corpus/${name} -max_total_time=${FUZZ_SECONDS}
                                   -timeout=20 -len_control=0 -max_len=400 -artifact_prefix=${name}-)
-    set_tests_properties(${name} PROPERTIES TIMEOUT 0)
+    set_tests_properties(${name} PROPERTIES TIMEOUT ${timeout_s})
   endif()
 endforeach()

@@ -3,6 +3,7 @@
 #include "scenario/file/parser.h"
 #include "scenario/scratch.h"
 #include "sim/fleet/scenario_run.h"
+#include "threads.h"
 
 namespace lanternhall::sim {
 namespace {
@@ -114,7 +115,7 @@ TEST_P(Shipped, EndsWithNoViolation) {
   scenario::scale(scenario, 1e-5);
   for (scenario::Incident& incident : scenario.incidents) incident.share = 1;
   const Fleet fleet = scenario_fleet(scenario, 1e-5, "lanternhall sim " + GetParam().string());
-  const FleetOutcome outcome = run_fleet(fleet, 1, kPlaces);
+  const FleetOutcome outcome = run_fleet(fleet, kThreads, kPlaces);
 
   EXPECT_EQ(outcome.failures.describe(fleet.replay), "");
   EXPECT_GT(outcome.run.results.media_packets, 100'000U);

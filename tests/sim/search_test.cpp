@@ -9,6 +9,7 @@
 #include "scenario/file/words.h"
 #include "sim/search/convergence.h"
 #include "sim/search/random_scenario.h"
+#include "threads.h"
 
 namespace lanternhall::sim {
 namespace {
@@ -33,7 +34,7 @@ TEST(Search, DrawsValidFilesWithEveryKindOfFault) {
 
 TEST(Search, ASeededSliceHoldsThePromisesAndReachesEveryAbortAndRollback) {
   const Fleet fleet = search_fleet(1, 300, "lanternhall search");
-  const FleetOutcome outcome = run_fleet(fleet, 2, 5);
+  const FleetOutcome outcome = run_fleet(fleet, kThreads, 5);
 
   EXPECT_EQ(outcome.failures.describe(fleet.replay), "");
   const std::map<std::string, uint64_t>& paths = outcome.run.results.paths;
