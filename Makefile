@@ -2,8 +2,10 @@
 # CMake does the real work. docs/development.md describes the targets.
 
 JOBS ?= $(shell nproc)
-# Tests of real processes at once. Each runs a whole call in real time, so cores are left spare.
-CALLS ?= $(shell echo $$(( $(JOBS) / 5 + 2 )))
+# The build whose tests run, when one stage is named by itself.
+BUILD ?= build
+# For one test that is bound by the CPU. It only has to end a hang, so few cores get longer.
+TIMEOUT_S ?= $(shell echo $$(( $(JOBS) < 16 ? 3600 : 900 )))
 PYTHON := /usr/bin/python3
 SANITIZERS := -fsanitize=address,undefined -fno-sanitize-recover=all -fno-omit-frame-pointer
 C_FAMILY := -name '*.cpp' -o -name '*.h' -o -name '*.c'
@@ -16,15 +18,17 @@ release = cmake -B build -G Ninja -DCMAKE_BUILD_TYPE=Release \
 	-DCMAKE_INTERPROCEDURAL_OPTIMIZATION=ON --log-level=WARNING
 benchmark = PYTHONPATH=tools $(PYTHON) -m bench.$(1) $(ARGS)
 
-define run_tests
-ctest --test-dir $(1) --parallel $(JOBS) --output-on-failure --no-tests=error
-LANTERNHALL_BUILD=$(1) $(PYTHON) -m pytest --numprocesses $(CALLS)
-endef
+compile = cmake --build $(1) --parallel $(JOBS) $(2) -- -k 0
+ctest = ctest --test-dir $(1) --output-on-failure --no-tests=error --no-label-summary
+pytest = LANTERNHALL_BUILD=$(1) $(PYTHON) -m pytest --quiet --continue-on-collection-errors
+export LSAN_OPTIONS = suppressions=$(CURDIR)/tests/known-leaks.txt:print_suppressions=0
 
-.PHONY: all meet dev everything demo test sanitize lint lint-format lint-python lint-cpp format dist deb clean
+.PHONY: all meet dev everything sanitized fuzzers demo format dist deb clean
+.PHONY: test sanitize fuzz lint stages quick lint-format lint-python lint-cpp
+.PHONY: virtual-time-tests cpu-bound-tests real-time-tests process-tests fuzz-runs
 .PHONY: bench bench-sim bench-agreement bench-etcd bench-relays bench-janus bench-leaf
 .PHONY: bench-gallery bench-roofline
-.PHONY: bench-rendezvous bench-swarm bench-swarm-scenarios bench-sweep fuzz
+.PHONY: bench-rendezvous bench-swarm bench-swarm-scenarios bench-sweep
 .PHONY: bench-meet outside planted-bugs
 .NOTPARALLEL:
 .DEFAULT_GOAL := all
@@ -46,7 +50,7 @@ meet:
 everything:
 	$(call need,build meet test)
 	$(release) -DLANTERNHALL_TESTS=ON -DLANTERNHALL_MEET=ON
-	cmake --build build --parallel $(JOBS)
+	$(call compile,build)
 
 # Builds TARGETS, or everything, in build-dev: the quickest build to make.
 dev:
@@ -57,17 +61,39 @@ dev:
 demo: all
 	build/lanternhall demo
 
-test: everything $(PROGRAMS) $(CHECKS)
-	$(call run_tests,build)
+# Goals that are named together run together, so that no core waits for the end of a stage.
+goals = $(filter test sanitize fuzz lint,$(MAKECMDGOALS))
+test sanitize fuzz lint: stages
+	@:
 
-sanitize: export LSAN_OPTIONS = suppressions=$(CURDIR)/tests/known-leaks.txt:print_suppressions=0
-sanitize:
-	$(call need,build test)
+stages:
+	$(call need,build meet test $(filter fuzz lint,$(goals)))
+	@$(PYTHON) tools/stages.py $(goals) --programs $(PROGRAMS) --checks $(CHECKS)
+
+quick: dev lint-format
+	$(call ctest,build-dev) --parallel $(JOBS) --timeout 120 --label-exclude 'slow|real-time' \
+		--progress $(if $(ONLY),--tests-regex '$(ONLY)')
+	$(call pytest,build-dev) tests/layout
+
+sanitized:
+	$(call need,build meet test)
 	cmake -B build-sanitize -G Ninja -DCMAKE_BUILD_TYPE=Sanitize --log-level=WARNING \
 		-DCMAKE_CXX_FLAGS_SANITIZE="-O1 -g1 -D_GLIBCXX_ASSERTIONS $(SANITIZERS)" \
-		-DCMAKE_C_FLAGS_SANITIZE="-O1 -g1 $(SANITIZERS)"
-	cmake --build build-sanitize --parallel $(JOBS)
-	$(call run_tests,build-sanitize)
+		-DCMAKE_C_FLAGS_SANITIZE="-O1 -g1 $(SANITIZERS)" -DLANTERNHALL_MEET=ON
+	$(call compile,build-sanitize)
+
+virtual-time-tests:
+	$(call ctest,$(BUILD)) --parallel $(JOBS) --timeout $(TIMEOUT_S) --label-exclude real-time
+
+cpu-bound-tests:
+	$(call pytest,$(BUILD)) -m cpu_bound --numprocesses $(JOBS) --timeout $(TIMEOUT_S)
+
+# Half the cores, since the other build's tests may have the rest.
+real-time-tests:
+	$(call ctest,$(BUILD)) --parallel $$(( ($(JOBS) + 1) / 2 )) --timeout 300 --label-regex real-time
+
+process-tests:
+	$(call pytest,$(BUILD)) -m 'not cpu_bound' --numprocesses $(JOBS) --cores $(JOBS) $(ARGS)
 
 outside: everything
 	$(PYTHON) -m tests.outside $(ARGS)
@@ -77,16 +103,16 @@ planted-bugs:
 	$(PYTHON) -m tests.planted --jobs $(JOBS) $(ARGS)
 
 FUZZ_SECONDS ?= 10
-fuzz:
+fuzzers:
 	$(call need,build test fuzz)
 	cmake -B build-fuzz -G Ninja -DCMAKE_BUILD_TYPE=Fuzz --log-level=WARNING \
 		-DCMAKE_C_COMPILER=clang -DCMAKE_CXX_COMPILER=clang++ -DFUZZ_SECONDS=$(FUZZ_SECONDS) \
 		-DCMAKE_DISABLE_PRECOMPILE_HEADERS=ON \
 		-DCMAKE_CXX_FLAGS_FUZZ="-O1 -g1 -D_GLIBCXX_ASSERTIONS $(SANITIZERS) -fsanitize=fuzzer-no-link"
-	cmake --build build-fuzz --parallel $(JOBS) --target fuzzers
-	ctest --test-dir build-fuzz/tests/fuzz --parallel $(JOBS) --output-on-failure --no-tests=error
+	$(call compile,build-fuzz,--target fuzzers)
 
-lint: lint-format lint-python lint-cpp
+fuzz-runs:
+	$(call ctest,build-fuzz/tests/fuzz) --parallel $(JOBS)
 
 lint-format:
 	$(call need,lint)

@@ -8,6 +8,8 @@ import pytest
 from harness import Call, ImpairedNetwork, Loopback, Network
 from harness.network import namespace_refusal
 
+pytest_plugins = ["tests.core_budget"]
+
 
 @pytest.fixture(autouse=True)
 def own_home(tmp_path_factory: pytest.TempPathFactory, monkeypatch: pytest.MonkeyPatch) -> None:

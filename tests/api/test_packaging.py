@@ -80,6 +80,7 @@ def test_the_debian_package_serves_pkg_config(call: Call, tmp_path: Path) -> Non
     assert_both_greeters_work(call, tmp_path)
 
 
+@pytest.mark.cpu_bound
 def test_a_git_url_serves_fetch_content(call: Call, tmp_path: Path) -> None:
     origin = tmp_path / "origin"
     for folder in ("cmake", "include", "src"):

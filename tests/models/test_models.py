@@ -6,6 +6,8 @@ from pathlib import Path
 
 import pytest
 
+pytestmark = pytest.mark.cpu_bound
+
 MODELS = sorted((Path(__file__).parents[2] / "models").glob("*.pml"))
 RULES = [
     pytest.param(model, switch, id=f"{model.stem}-{switch}")

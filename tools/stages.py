@@ -1,0 +1,158 @@
+"""Runs the stages of `make test`, `sanitize`, `fuzz` and `lint`, side by side where they can be.
+
+Each stage is a target of the Makefile. A stage that fails stops only those that need its result.
+"""
+
+import argparse
+import os
+import re
+import subprocess
+import sys
+import threading
+import time
+from dataclasses import dataclass
+from pathlib import Path
+
+LOGS = Path("build-logs")
+CLOSING_LINES = 12
+REPEATED_LINES = 60
+CTEST_PROGRESS = re.compile(r"\s*Start +\d+: |\s*\d+/\d+ Test +#\d+: .* Passed ")
+
+
+@dataclass(frozen=True)
+class Stage:
+    goal: str
+    target: str
+    needs: str | None = None
+
+    @property
+    def log(self) -> Path:
+        return LOGS / (self.target.replace(" BUILD=", "-in-") + ".log")
+
+
+@dataclass(frozen=True)
+class Outcome:
+    passed: bool
+    began_s: float
+    wall_s: float
+    cpu_s: float
+
+
+@dataclass(frozen=True)
+class Lane:
+    """Stages that run one after another, each on every core."""
+
+    stages: list[Stage]
+    niceness: int = 0
+
+
+def phases(programs: list[str], checks: list[str]) -> list[list[Lane]]:
+    """The lanes of a phase run together, and the kernel shares the cores among them."""
+
+    def release(target: str) -> Stage:
+        return Stage("test", target, needs="everything")
+
+    def sanitized(target: str) -> Stage:
+        return Stage("sanitize", f"{target} BUILD=build-sanitize", needs="sanitized")
+
+    # The sanitized tests are the longest, so they come first. The linters have short jobs and no
+    # timeouts, so they take whatever the others leave.
+    cpu_bound = [
+        Lane([Stage("sanitize", "sanitized"), sanitized("virtual-time-tests")]),
+        Lane([*(Stage("test", target) for target in programs), Stage("test", "everything"),
+              release("cpu-bound-tests"), release("virtual-time-tests"),
+              *(Stage("test", target) for target in checks)], niceness=5),
+        Lane([Stage("lint", "lint-format"), Stage("lint", "lint-python"),
+              Stage("fuzz", "fuzzers"), Stage("lint", "lint-cpp")], niceness=19),
+    ]
+    # A fuzzer's budget is wall time, so a busy machine would cut its search short.
+    fuzzing = [Lane([Stage("fuzz", "fuzz-runs", needs="fuzzers")])]
+    real_time = [[Lane([release(target)]), Lane([sanitized(target)])]
+                 for target in ("real-time-tests", "process-tests")]
+    return [cpu_bound, fuzzing, *real_time]
+
+
+class Run:
+    def __init__(self, goals: list[str]) -> None:
+        self._goals = goals
+        self._began = time.monotonic()
+        self._outcomes: dict[Stage, Outcome | None] = {}  # None if it could not run
+
+    def run_phase(self, lanes: list[Lane]) -> None:
+        threads = [threading.Thread(target=self._run_lane, args=[lane], daemon=True)
+                   for lane in lanes]
+        for thread in threads:
+            thread.start()
+        for thread in threads:
+            thread.join()
+
+    def report(self) -> bool:
+        """Failures are repeated last, where a reader of a long log looks first."""
+        print(f"\n{'stage':44}{'began':>7}{'wall s':>8}{'CPU s':>8}")
+        for stage, outcome in self._outcomes.items():
+            result = "  not run" if outcome is None else (
+                f"{outcome.began_s:7.0f}{outcome.wall_s:8.0f}{outcome.cpu_s:8.0f}"
+                f"  {'ok' if outcome.passed else 'FAILED'}")
+            print(f"{stage.target:44}{result}")
+        cpu_s = sum(outcome.cpu_s for outcome in self._outcomes.values() if outcome)
+        print(f"{'all':51}{self._elapsed_s():8.0f}{cpu_s:8.0f}")
+        for stage, outcome in self._outcomes.items():
+            if outcome and not outcome.passed:
+                print(f"\n== make {stage.target} failed. {stage.log} ends with:")
+                print("".join(output_of(stage)[-REPEATED_LINES:]), end="")
+        return all(outcome and outcome.passed for outcome in self._outcomes.values())
+
+    def _run_lane(self, lane: Lane) -> None:
+        for stage in lane.stages:
+            if stage.goal in self._goals:
+                self._outcomes[stage] = None
+                if stage.needs is None or self._has_passed(stage.needs):
+                    self._outcomes[stage] = self._run_stage(stage, lane.niceness)
+
+    def _run_stage(self, stage: Stage, niceness: int) -> Outcome:
+        say(f"== make {stage.target} > {stage.log}\n")
+        began_s = self._elapsed_s()
+        command = ["nice", f"-{niceness}", "make", "--no-print-directory", *stage.target.split()]
+        with stage.log.open("w") as log:
+            process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+        _, process.returncode, usage = os.wait4(process.pid, 0)
+        outcome = Outcome(process.returncode == 0, began_s, self._elapsed_s() - began_s,
+                          usage.ru_utime + usage.ru_stime)
+        lines = output_of(stage)[-CLOSING_LINES:] if outcome.passed else output_of(stage)
+        say(f"== make {stage.target} {'passed' if outcome.passed else 'FAILED'}"
+            f" in {outcome.wall_s:.0f} s\n{''.join(lines)}")
+        return outcome
+
+    def _has_passed(self, target: str) -> bool:
+        return any(stage.target == target and outcome and outcome.passed
+                   for stage, outcome in list(self._outcomes.items()))
+
+    def _elapsed_s(self) -> float:
+        return time.monotonic() - self._began
+
+
+def output_of(stage: Stage) -> list[str]:
+    lines = stage.log.read_text(errors="replace").splitlines(keepends=True)
+    return [line for line in lines if not CTEST_PROGRESS.match(line)]
+
+
+def say(text: str) -> None:
+    """One write, so that two lanes' lines do not mix."""
+    print(text, end="", flush=True)
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("goals", nargs="+", choices=["test", "sanitize", "fuzz", "lint"])
+    parser.add_argument("--programs", nargs="*", default=[], metavar="TARGET")
+    parser.add_argument("--checks", nargs="*", default=[], metavar="TARGET")
+    options = parser.parse_args()
+    LOGS.mkdir(exist_ok=True)
+    run = Run(options.goals)
+    for lanes in phases(options.programs, options.checks):
+        run.run_phase(lanes)
+    return 0 if run.report() else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())
