@@ -21,3 +21,18 @@ outside trial `pasted_invites` counts that as damage. An invite now begins where
 **Test.** `Invite.IsFoundInWhatPeoplePasteAroundIt` and `Invite.OneOfTwoIsNotGuessed`.
 
 **Cost.** None.
+
+## Again, with an en dash
+
+**How it showed.** One invite in 50 has two hyphens in a row. A forum set them as one en dash, and the invite was "damaged".
+So was one that had been percent-encoded, hyphenated at a line's end, or copied from a PDF with a ligature in it.
+
+**Cause.** Each dash was given one fixed reading, but an en dash stands for one hyphen in a word processor and for two in TeX.
+
+**Fix.** `pasted_text` undoes percent-encoding, normalises to NFKC, and lists every reading of the dashes. The checksum picks the
+right one. The invite's own fields now show where it ends, so each reading is decoded once, and not once for each later word.
+A meeting's link avoids the problem: see [meeting-link](../meeting-link.md).
+
+**Test.** `Invite.OpensHoweverItsHyphensWereTypeset` and `Invite.OpensThoughItWasPercentEncoded`, which failed before.
+
+**Left.** A chat program that takes two underscores for emphasis removes them from what it shows. That invite is called damaged.

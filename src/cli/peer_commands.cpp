@@ -37,7 +37,11 @@ std::string invite_among(std::vector<std::string> words) {
     std::string invite;
     for (auto piece = first; piece != words.end(); ++piece) {
       if (!read_invite(invite += *piece)) continue;
-      words.erase(first, piece + 1);
+      // A link may be wrapped before its fragment too.
+      const auto link = std::find_if(words.begin(), first, [](const std::string& word) {
+        return word.find("://") != std::string::npos;
+      });
+      words.erase(link, piece + 1);
       if (words.empty()) return invite;
       throw stray(words.front());
     }
@@ -142,7 +146,7 @@ void add_join_command(CLI::App& app, int& exit_code) {
   const auto options = std::make_shared<PeerProgramOptions>();
   CLI::App& command = *app.add_subcommand("join", "Join a call, or come back to one");
   const auto words = std::make_shared<std::vector<std::string>>();
-  command.add_option("invite", *words, "As printed by start")
+  command.add_option("invite", *words, "As printed by start, or a meeting's link")
       ->type_name("INVITE")
       ->envname(kInviteVariable)  // other users can read a command line
       ->required();

@@ -2,134 +2,166 @@
 
 #include <fmt/format.h>
 #include <isa-l/crc.h>
-#include <sodium.h>
 #include <strings.h>
 
+#include <algorithm>
+#include <cctype>
 #include <charconv>
 
 #include "core/base/wire.h"
 #include "core/crypto/cipher_suite.h"
+#include "session/pasted_text.h"
 
 namespace lanternhall {
 namespace {
 
 constexpr std::string_view kPrefix = "lh";
-constexpr int kAlphabet = sodium_base64_VARIANT_URLSAFE_NO_PADDING;
-constexpr size_t kMaxBytes = 4096;
+constexpr size_t kMaxBytes = 2400;  // kMaxRendezvous of the longest names, and the rest
+constexpr size_t kMaxLetters = 2 * kMaxBytes;
 constexpr size_t kMaxPastedBytes = 16'384;
 constexpr size_t kMostBeginnings = 16;
-// What editors and phones make of hyphens.
-constexpr auto kDashes =
-    std::to_array<std::pair<std::string_view, std::string_view>>({{"\u2010", "-"},
-                                                                  {"\u2011", "-"},
-                                                                  {"\u2012", "-"},
-                                                                  {"\u2013", "-"},
-                                                                  {"\u2212", "-"},
-                                                                  {"\u2014", "--"}});
+constexpr const char* kDamaged = "the invite is damaged: it was cut short or mistyped";
+
+// Those of RFC 4648, with no padding.
+struct Alphabet {
+  char mark;  // between the version and the letters
+  unsigned bits;
+  std::string_view letters;
+};
+constexpr Alphabet kBase64{'-', 6,
+                           "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_"};
+constexpr Alphabet kBase32{'b', 5, "abcdefghijklmnopqrstuvwxyz234567"};
+
+std::string spell(ByteView bytes, const Alphabet& alphabet) {
+  std::string text(1, alphabet.mark);
+  const unsigned mask = (1U << alphabet.bits) - 1;
+  unsigned pending = 0;
+  unsigned bits = 0;
+  for (const uint8_t byte : bytes) {
+    pending = pending << 8 | byte;
+    for (bits += 8; bits >= alphabet.bits; bits -= alphabet.bits)
+      text += alphabet.letters[pending >> (bits - alphabet.bits) & mask];
+  }
+  if (bits > 0) text += alphabet.letters[pending << (alphabet.bits - bits) & mask];
+  return text;
+}
+
+// As far as the text is in that alphabet.
+Bytes bytes_of(std::string_view text, const Alphabet& alphabet) {
+  Bytes bytes;
+  if (!text.starts_with(alphabet.mark)) return bytes;
+  unsigned pending = 0;
+  unsigned bits = 0;
+  for (const char letter : text.substr(1)) {
+    const size_t value = alphabet.letters.find(letter);
+    if (value == std::string_view::npos) break;
+    pending = pending << alphabet.bits | static_cast<unsigned>(value);
+    bits += alphabet.bits;
+    if (bits >= 8) bytes.push_back(static_cast<uint8_t>(pending >> (bits -= 8)));
+  }
+  return bytes;
+}
 
 uint32_t checksum(ByteView bytes) { return crc32_gzip_refl(0, bytes.data(), bytes.size()); }
 
-// Pasted text with only the characters that an invite can hold.
-struct Letters {
-  std::string text;
-  std::vector<size_t> ends{0};  // where its words may end, and others begin
-
-  explicit Letters(std::string_view pasted) {
-    while (!pasted.empty()) {
-      const auto* dash = std::ranges::find_if(
-          kDashes, [&](const auto& one) { return pasted.starts_with(one.first); });
-      const auto letter = static_cast<unsigned char>(pasted.front());
-      if (dash != kDashes.end()) {
-        add_mark(dash->second, true);
-      } else if (letter == '-' || letter == '_') {
-        add_mark(pasted.substr(0, 1), ends.back() == text.size());
-      } else if (letter < 0x80 && std::isalnum(letter) != 0) {
-        text += pasted.front();
-      } else {
-        end_word();
-      }
-      pasted.remove_prefix(dash != kDashes.end() ? dash->first.size() : 1);
-    }
-    end_word();
-  }
-
-  void end_word() {
-    if (ends.back() != text.size()) ends.push_back(text.size());
-  }
-
-  // It may be part of an invite, or punctuation beside one.
-  void add_mark(std::string_view mark, bool a_word_may_follow) {
-    end_word();
-    text += mark;
-    if (a_word_may_follow) end_word();
-  }
-};
-
-struct Beginning {
-  unsigned version = 0;
-  size_t encoded_at = 0;
-};
-
-bool is_readable(unsigned version) { return version > 0 && version <= kInviteVersion; }
-
-std::optional<Invite> decode(unsigned version, std::string_view encoded) {
+std::string text_of(const Invite& invite, const Alphabet& alphabet) {
   std::array<uint8_t, kMaxBytes> bytes{};
-  size_t size = 0;
-  if (sodium_base642bin(bytes.data(), bytes.size(), encoded.data(), encoded.size(), nullptr, &size,
-                        nullptr, kAlphabet) != 0 ||
-      size < sizeof(uint32_t)) {
-    return std::nullopt;
-  }
-  Reader whole(ByteView(bytes).first(size));
-  const ByteView fields = whole.raw(size - sizeof(uint32_t));
-  if (whole.fixed<uint32_t>() != checksum(fields)) return std::nullopt;
+  Writer writer(bytes);
+  writer.fixed(invite.call);
+  writer.fixed(invite.secret);
+  writer.varint(invite.rendezvous.size());
+  for (const HostPort& server : invite.rendezvous) writer.text(to_string(server));
+  if (invite.code) writer.fixed(*invite.code);
+  writer.fixed(checksum(writer.written()));
+  return fmt::format("{}{}{}", kPrefix, invite.version, spell(writer.written(), alphabet));
+}
 
-  Reader reader(fields);
+// Other words may follow it. Its fields and its checksum show where it ends.
+std::optional<Invite> decode(unsigned version, std::string_view text, const Alphabet& alphabet) {
+  const Bytes bytes = bytes_of(text, alphabet);
+  Reader reader(bytes);
   Invite invite{reader.fixed<uint64_t>(), reader.fixed<Secret>(), {}, version};
   for (size_t count = reader.varint_up_to(kMaxRendezvous); count > 0; --count) {
     const Result<HostPort> server = read_host_port(reader.text());
     if (!server) return std::nullopt;
     invite.rendezvous.push_back(*server);
   }
-  if (reader.remaining() > 0) invite.code = reader.fixed<Secret>();
-  if (!reader.ok() || reader.remaining() > 0 || invite.rendezvous.empty()) return std::nullopt;
-  return invite;
+  const auto ends_at = [&](Reader rest) {
+    const ByteView fields = ByteView(bytes).first(bytes.size() - rest.remaining());
+    return rest.fixed<uint32_t>() == checksum(fields) && rest.ok() &&
+           text.starts_with(spell({fields.data(), fields.size() + sizeof(uint32_t)}, alphabet));
+  };
+  if (invite.rendezvous.empty()) return std::nullopt;
+  if (ends_at(reader)) return invite;
+  invite.code = reader.fixed<Secret>();
+  return ends_at(reader) ? std::optional(invite) : std::nullopt;
 }
 
-// Wherever the prefix, a number and a dash begin a word or follow a mark. A mark that ends an
-// invite does not count, or that one would be passed over for the next.
-std::vector<Beginning> beginnings_in(const Letters& letters) {
-  const std::string_view text = letters.text;
+std::string joined(std::string_view letters) {
+  std::string text(letters);
+  std::erase(text, ' ');
+  return text;
+}
+
+// What follows so many letters, not counting spaces.
+std::string_view after(std::string_view letters, size_t count) {
+  for (; count > 0 && !letters.empty(); letters.remove_prefix(1)) count -= letters.front() != ' ';
+  return letters;
+}
+
+struct Beginning {
+  unsigned version = 0;
+  std::string_view rest;  // from its alphabet's mark on
+};
+
+bool is_readable(unsigned version) { return version > 0 && version <= kInviteVersion; }
+
+// Wherever the prefix, a number and an alphabet's mark follow each other.
+std::vector<Beginning> beginnings_in(std::string_view letters) {
+  constexpr size_t kLongestHead = 12;
   std::vector<Beginning> found;
-  const auto follows_mark = [&](size_t at) {
-    return (text[at - 1] == '-' || text[at - 1] == '_') &&
-           std::ranges::none_of(found, [&](const Beginning& one) {
-             return decode(one.version, text.substr(one.encoded_at, at - one.encoded_at))
-                 .has_value();
-           });
-  };
-  for (size_t at = 0; at + kPrefix.size() < text.size() && found.size() < kMostBeginnings; ++at) {
-    if (strncasecmp(&text[at], kPrefix.data(), kPrefix.size()) != 0) continue;
-    if (!std::ranges::binary_search(letters.ends, at) && !follows_mark(at)) continue;
+  for (; !letters.empty() && found.size() < kMostBeginnings; letters.remove_prefix(1)) {
+    const std::string head = joined(letters.substr(0, kLongestHead));
+    if (letters.front() == ' ' || strncasecmp(head.c_str(), kPrefix.data(), kPrefix.size()) != 0)
+      continue;
     unsigned version = 0;
-    const char* const end = text.data() + text.size();
-    const auto [dash, error] = std::from_chars(&text[at + kPrefix.size()], end, version);
-    if (error == std::errc{} && dash != end && *dash == '-') {
-      found.push_back({version, static_cast<size_t>(dash - text.data()) + 1});
-    }
+    const auto [mark, error] =
+        std::from_chars(&head[kPrefix.size()], head.data() + head.size(), version);
+    if (error != std::errc{}) continue;
+    const std::string_view rest = after(letters, mark - head.data()).substr(0, kMaxLetters);
+    if (std::tolower(*mark) == kBase32.mark || readings_of({mark, 1})[0][0] == kBase64.mark)
+      found.push_back({version, rest});
   }
   return found;
 }
 
-// Other words may follow it. The checksum shows where it ends.
-std::optional<Invite> invite_at(const Letters& letters, Beginning beginning) {
-  const auto [version, from] = beginning;
-  for (const size_t end : letters.ends) {
-    if (end <= from || !is_readable(version)) continue;
-    if (auto invite = decode(version, std::string_view(letters.text).substr(from, end - from)))
-      return invite;
+struct Found {
+  Invite invite;
+  bool runs_on = false;  // into more letters, so it was mistyped or pasted into another
+};
+
+std::optional<Found> invite_at(const Beginning& beginning) {
+  if (!is_readable(beginning.version)) return std::nullopt;
+  std::string plain;
+  for (const char letter : beginning.rest) {
+    if (std::isalnum(letter) != 0) plain += static_cast<char>(std::tolower(letter));
+  }
+  if (const auto invite = decode(beginning.version, plain, kBase32)) return Found{*invite};
+  for (const std::string& reading : readings_of(beginning.rest)) {
+    const std::optional<Invite> invite = decode(beginning.version, joined(reading), kBase64);
+    if (!invite) continue;
+    const std::string text = text_of(*invite, kBase64);
+    const std::string_view next = after(reading, text.size() - text.find(kBase64.mark));
+    return Found{*invite, !next.empty() && std::isalnum(next.front()) != 0};
   }
   return std::nullopt;
+}
+
+Failure no_invite_in(std::string_view text) {
+  if (text.find("://") != std::string_view::npos)
+    return {"this link holds no invite: copy all of it, with the part after the '#'"};
+  return {
+      fmt::format("this is not an invite: an invite starts with '{}{}-'", kPrefix, kInviteVersion)};
 }
 
 }  // namespace
@@ -152,22 +184,11 @@ Result<Invite> new_invite(std::string_view rendezvous, const Secret& for_id, con
   return invite;
 }
 
-std::string to_string(const Invite& invite) {
-  std::array<uint8_t, kMaxBytes> bytes{};
-  Writer writer(bytes);
-  writer.fixed(invite.call);
-  writer.fixed(invite.secret);
-  writer.varint(invite.rendezvous.size());
-  for (const HostPort& server : invite.rendezvous) writer.text(to_string(server));
-  if (invite.code) writer.fixed(*invite.code);
-  writer.fixed(checksum(writer.written()));
+std::string to_string(const Invite& invite) { return text_of(invite, kBase64); }
 
-  std::array<char, sodium_base64_ENCODED_LEN(kMaxBytes, kAlphabet)> text{};
-  sodium_bin2base64(text.data(), text.size(), bytes.data(), writer.size(), kAlphabet);
-  return fmt::format("{}{}-{}", kPrefix, invite.version, text.data());
-}
+std::string link_fragment(const Invite& invite) { return text_of(invite, kBase32); }
 
-bool has_invite_prefix(std::string_view text) { return !beginnings_in(Letters(text)).empty(); }
+bool has_invite_prefix(std::string_view text) { return !beginnings_in(letters_in(text)).empty(); }
 
 Secret beacon_of(const Invite& invite) {
   Secret call{};
@@ -177,24 +198,23 @@ Secret beacon_of(const Invite& invite) {
 
 Result<Invite> read_invite(std::string_view text) {
   if (text.size() > kMaxPastedBytes) return Failure{"this is too long for an invite"};
-  const Letters letters(text);
-  if (letters.text.empty()) return Failure{"the invite is empty"};
+  const std::string letters = letters_in(text);
+  if (joined(letters).empty()) return Failure{"the invite is empty"};
   const std::vector<Beginning> beginnings = beginnings_in(letters);
-  if (beginnings.empty()) {
-    return Failure{fmt::format("this is not an invite: an invite starts with '{}{}-'", kPrefix,
-                               kInviteVersion)};
-  }
+  if (beginnings.empty()) return no_invite_in(text);
   std::optional<Invite> found;
   for (const Beginning& beginning : beginnings) {
-    const std::optional<Invite> invite = invite_at(letters, beginning);
-    if (invite && found && invite != found) {
+    const std::optional<Found> one = invite_at(beginning);
+    if (!one) continue;
+    if (one->runs_on) return Failure{kDamaged};
+    if (found && one->invite != found) {
       return Failure{"this holds more than one invite: give only the newest"};
     }
-    if (invite) found = invite;
+    found = one->invite;
   }
   if (found) return *found;
-  if (is_readable(beginnings.front().version)) {
-    return Failure{"the invite is damaged: it was cut short or mistyped"};
+  if (std::ranges::any_of(beginnings, is_readable, &Beginning::version)) {
+    return Failure{kDamaged};
   }
   return Failure{fmt::format(
       "the invite is of version {}, and this program reads up to version {}: upgrade Lanternhall",

@@ -30,11 +30,15 @@ struct Invite {
 Result<Invite> new_invite(std::string_view rendezvous, const Secret& for_id, const Secret& secret);
 
 std::string to_string(const Invite& invite);
+// A meeting's link is the address of its page, '#' and this, which browsers send to no server. It
+// has only small letters and digits, since other programs change or cut a link at anything else:
+// "lh", the version and a 'b', then the same bytes in base32.
+std::string link_fragment(const Invite& invite);
 
 // See PeerConfig::beacon.
 Secret beacon_of(const Invite& invite);
 
-// Ignores white space anywhere, and quotes or brackets around the whole. A failure names the
+// Finds an invite or a link in whatever is pasted with it. A failure names the
 // cause without repeating the text, which is a secret.
 Result<Invite> read_invite(std::string_view text);
 // Whether an invite, or its first piece, may be in it.

@@ -43,4 +43,5 @@ LANTERNHALL_FUZZ(input) {
   const Bytes bytes = input.ConsumeRemainingBytes<uint8_t>();
   check(read_invite, print, std::string(bytes.begin(), bytes.end()));
   check(read_invite, print, as_invite(bytes));
+  check(read_invite, link_fragment, as_invite(bytes));
 }

@@ -91,6 +91,97 @@ TEST(Invite, OneThatEndsInAMarkIsNotPassedOverForTheNext) {
   EXPECT_THAT([&] { parse_invite(to_string(first) + to_string(sample())); }, fails_with("damaged"));
 }
 
+// Its text has one hyphen, two and three in a row.
+Invite with_hyphens() {
+  Invite invite = sample();
+  std::ranges::copy(
+      std::to_array<uint8_t>({0xf8, 0, 0, 0xfb, 0xe0, 0, 0xfb, 0xef, 0x80, 0xff, 0xf0}),
+      invite.secret.begin() + 1);
+  return invite;
+}
+
+std::string replaced(const std::string& text, const char* plain, const char* by) {
+  return std::regex_replace(text, std::regex(plain), by);
+}
+
+TEST(Invite, OpensHoweverItsHyphensWereTypeset) {
+  const std::string text = to_string(with_hyphens());
+  ASSERT_THAT(text, testing::HasSubstr("-AAA--AA---A__"));
+  const std::string as_tex = replaced(replaced(text, "---", "\u2014"), "--", "\u2013");
+  for (const std::string& form :
+       {replaced(text, "--", "\u2013"), replaced(text, "--", "\u2014"), as_tex,
+        replaced(as_tex, "-", "\u2013"), replaced(text, "-+", "\u2014"),
+        replaced(text, "-", "\u2212"), replaced(text, "-", "\uff0d"), replaced(text, "-", "-\n"),
+        replaced(text, "_", "\\_"), text.substr(0, 9) + "-\r\n" + text.substr(9),
+        text.substr(0, 9) + "\u00ad\u200b" + text.substr(9), "l\nh2\n" + text.substr(3)}) {
+    EXPECT_EQ(parse_invite(form), with_hyphens()) << form;
+  }
+}
+
+TEST(Invite, OpensThoughItWasPercentEncoded) {
+  const std::string text = replaced(replaced(to_string(with_hyphens()), "-", "%2D"), "_", "%5f");
+  for (const std::string& form : {text, "%22" + text + "%22", replaced(text, "%", "%25"),
+                                  text.substr(0, 9) + "%0D%0A%20" + text.substr(9)}) {
+    EXPECT_EQ(parse_invite(form), with_hyphens()) << form;
+  }
+}
+
+TEST(Invite, ThatOfEachReleaseStillOpens) {
+  constexpr std::string_view kText =
+      "KgAAAAAAAAABAgMAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA"
+      "AAAAIRbWVldC5leGFtcGxlOjcxMDAHWzo6MV06OcgcFrU";
+  EXPECT_EQ(to_string(sample()), fmt::format("lh2-{}", kText));
+  EXPECT_EQ(parse_invite(fmt::format("lh1-{}", kText)).rendezvous, sample().rendezvous);
+}
+
+TEST(Invite, TheLongestFits) {
+  Invite invite = sample();
+  invite.rendezvous.assign(kMaxRendezvous, {std::string(253, ':'), 65535});
+  invite.code = Secret{7};
+  EXPECT_EQ(parse_invite(to_string(invite)), invite);
+  EXPECT_EQ(parse_invite(link_fragment(invite)), invite);
+}
+
+TEST(Link, HasOnlySmallLettersAndDigitsInItsFragment) {
+  Invite invite = with_hyphens();
+  EXPECT_THAT(link_fragment(invite), testing::MatchesRegex("lh2b[a-z2-7]+"));
+  invite.code = Secret{0xff, 0xfb};
+  EXPECT_THAT(link_fragment(invite), testing::MatchesRegex("lh2b[a-z2-7]+"));
+  EXPECT_EQ(parse_invite("https://meet.example/#" + link_fragment(invite)), invite);
+}
+
+TEST(Link, SurvivesWhatMailAndChatDoToIt) {
+  Invite invite = sample();
+  while (link_fragment(invite).find("fi") == std::string::npos) ++invite.call;
+  const std::string fragment = link_fragment(invite);
+  const std::string link = "http://[::1]:8080/#" + fragment;
+  std::string capitals = link;
+  std::ranges::transform(link, capitals.begin(), toupper);
+  for (const std::string& form :
+       {link, link + ".", link + "Thanks", "<" + link + ">", "(" + link + ")?", "_" + link + "_",
+        capitals, fmt::format("[{0}]({0})", link), fmt::format("<a href=\"{}\">Join</a>", link),
+        replaced(link, "(.{20})", "$1\r\n> > "), replaced(link, "(.{30})", "$1=\r\n"),
+        replaced(link, "(.{30})", "$1-\n"), replaced(link, "fi", "\ufb01"),
+        replaced(link, "#", "?utm_source=mail#"), "https://lh2-box.example/#" + fragment,
+        "https://filter.example/?url=https%3A%2F%2Fmeet.example%2F%23" + fragment + "&data=05%7C",
+        "https://meet.example/#" + to_string(invite), link + " or " + to_string(invite)}) {
+    EXPECT_EQ(parse_invite(form), invite) << form;
+  }
+}
+
+TEST(Link, EveryTypoAndEveryCutIsNoticed) {
+  const std::string page = "https://meet.example/#";
+  const std::string link = page + link_fragment(sample());
+  for (size_t at = page.size() + std::string_view("lh2b").size(); at < link.size(); ++at) {
+    std::string mistyped = link;
+    mistyped[at] = link[at] == 'a' ? 'b' : 'a';
+    EXPECT_THAT([&] { parse_invite(mistyped); }, fails_with("damaged"));
+    EXPECT_THAT([&] { parse_invite(link.substr(0, at)); }, fails_with("damaged"));
+  }
+  EXPECT_THAT([&] { parse_invite(page); }, fails_with("the part after the '#'"));
+  EXPECT_THAT([&] { parse_invite(page + "lh3baaaa"); }, fails_with("version 3"));
+}
+
 TEST(Invite, OneOfTwoIsNotGuessed) {
   Invite newer = sample();
   newer.secret[0] ^= 1;
