@@ -216,7 +216,7 @@ class Peer::Parts final : private LinkListener, private FeedGate {
   uint32_t seen_devices_ = 0;
   bool left_log_ = false;
   bool overdue_ = false;
-  bool stopped_ = false;
+  bool stopped_ = !log.failure().empty();
 };
 
 Peer::Peer(PeerConfig config, const StoredState& stored, Driver& driver, Time now,
@@ -226,6 +226,8 @@ Peer::Peer(PeerConfig config, const StoredState& stored, Driver& driver, Time no
 }
 
 Peer::~Peer() = default;
+
+const std::string& Peer::failure() const { return parts_->log.failure(); }
 
 void Peer::handle_datagram(Time now, const Address& from, std::span<uint8_t> datagram) {
   parts_->handle(now, [&] { parts_->links.on_datagram(from, datagram); });

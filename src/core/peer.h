@@ -17,10 +17,11 @@ namespace lanternhall {
 // call returns. After any input, call handle_timeout() when next_deadline() comes.
 class Peer {
  public:
-  // Throws std::runtime_error, naming the cause, if `stored` is damaged or from another call.
   Peer(PeerConfig config, const StoredState& stored, Driver& driver, Time now,
        const link::MakeCarrier& make_carrier = {});
   ~Peer();
+  // Why `stored` cannot be read, or empty. The peer then ignores every input.
+  const std::string& failure() const;
 
   // Decrypts in place.
   void handle_datagram(Time now, const Address& from, std::span<uint8_t> datagram);

@@ -49,6 +49,7 @@ CallSession::CallSession(Membership membership, Platform& platform, Listener& li
           [this](auto text) { warn(text); }),
       incoming_(peer_, listener),
       peer_(std::move(membership.config), membership.stored, *this, now) {
+  if (!failure().empty()) return;
   if (devices_ != Devices{}) apply_devices(now);
   if (!devices_.microphone) warn("your microphone is still switched off");
   if (!devices_.camera) warn("your camera is still switched off");

@@ -42,7 +42,7 @@ class CallSession final : private Driver {
 
   CallSession(Membership membership, Platform& platform, Listener& listener, Time now);
   // Why it cannot run, if what was stored cannot be read. It must then be given no input.
-  std::string failure() const { return {}; }
+  const std::string& failure() const { return peer_.failure(); }
 
   // From the platform. A `failure` names the cause, and is empty if all went well.
   void handle_datagram(Time now, const Address& from, std::span<uint8_t> datagram);

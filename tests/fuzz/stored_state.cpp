@@ -19,10 +19,6 @@ LANTERNHALL_FUZZ(input) {
     const auto record = input.ConsumeIntegralInRange<size_t>(0, disk.records.size());
     Edit(input).apply(record < disk.records.size() ? disk.records[record] : disk.header);
   }
-  try {
-    room.start(seat);
-  } catch (const std::runtime_error&) {
-    return;
-  }
+  room.start(seat);
   room.run(50);
 }

@@ -54,6 +54,7 @@ void Node::start(bool creates_call) {
   context_ = std::make_unique<Context>(
       Context{std::move(config), *this, local_time(), Random(call_.random.next())});
   log_ = std::make_unique<ControlLog>(*context_, static_cast<Transport&>(*this), disk);
+  if (!log_->failure().empty()) throw std::runtime_error(std::exchange(log_, nullptr)->failure());
   for (const auto& other : call_.nodes()) {
     if (other.get() == this) continue;
     meet(*other);

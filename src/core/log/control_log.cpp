@@ -19,8 +19,10 @@ ControlLog::ControlLog(Context& context, Transport& transport, const StoredState
       election_(replica_),
       joiner_(replica_, guests_),
       requests_(replica_) {
+  if (!failure().empty()) return;
   if (stored.snapshot.covers > 0 && !restore(stored.snapshot)) {
-    throw std::runtime_error("the state folder is damaged: its snapshot cannot be read");
+    replica_.store.note_damage("its snapshot cannot be read");
+    return;
   }
   alarm_.no_later_than(context.now);
   publish();

@@ -27,8 +27,9 @@ enum class Standing : uint8_t { kJoining, kMember, kLeft, kKicked, kRefused };
 // It notifies the application of those, of the answers to requests, and of the invite.
 class ControlLog final : public HostRole, public HostTrouble {
  public:
-  // Throws std::runtime_error, naming the cause, if `stored` is damaged.
   ControlLog(Context& context, Transport& transport, const StoredState& stored);
+  // Why `stored` cannot be read, or empty. The log must then be given no input.
+  const std::string& failure() const { return replica_.store.failure(); }
 
   void on_message(const Contact& from, Reader& body);
   void on_restart(MemberId member);

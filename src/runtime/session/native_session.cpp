@@ -45,7 +45,7 @@ NativeSession::NativeSession(EventLoop& loop, const CallOptions& options,
   membership.config.wall_clock = unix_time();
   Platform& platform = *this;
   session_ = std::make_unique<CallSession>(std::move(membership), platform, listener, boot_time());
-  if (const std::string why = session_->failure(); !why.empty()) throw std::runtime_error(why);
+  if (!session_->failure().empty()) throw std::runtime_error(session_->failure());
   // Nobody gets the invite of a call that a crash could still undo.
   if (creates_call) {
     peer().handle_timeout(boot_time());

@@ -32,6 +32,7 @@ void Machine::start(PeerConfig config) {
   config.earlier_mappings = {mappings_.first, world_.now - mappings_.second};
   Driver& driver = *this;
   peer_.emplace(std::move(config), disk_.stored(), driver, clock_.read(world_.now));
+  if (!peer_->failure().empty()) throw std::runtime_error(peer_->failure());
   observer_.identify(seat_, peer_->id());
   arm(world_.now);
 }

@@ -85,6 +85,7 @@ void Member::wake(Time due) {
   if (stored_ && config_) {
     Driver& driver = *this;
     peer_.emplace(*config_, *stored_, driver, clock_.read(facilities_.now));
+    if (!peer_->failure().empty()) throw std::runtime_error(peer_->failure());
     stored_.reset();
     peer_->watch(clock_.read(facilities_.now), call_.plan().watching(seat_));
   }

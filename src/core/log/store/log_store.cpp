@@ -19,10 +19,6 @@ constexpr size_t kMostUnwrittenOlder = 256;
 constexpr size_t kLongestVarint = 10;
 constexpr size_t kFramingBytes = kLongestVarint + 2;  // an entry's term and length
 
-[[noreturn]] void throw_damaged(const std::string& what) {
-  throw std::runtime_error("the state folder is damaged: " + what);
-}
-
 Bytes record_of(Term term, ByteView body) {
   Bytes record(kLongestVarint + body.size());
   Writer out(record);
@@ -44,12 +40,21 @@ Bytes mark_of(const Reach& reach, const std::optional<Reach>& upgraded_at) {
 }  // namespace
 
 LogStore::LogStore(Context& context, const StoredState& stored) : context_(context) {
+  load(stored);
+}
+
+void LogStore::note_damage(const std::string& what) {
+  failure_ = "the state folder is damaged: " + what;
+}
+
+void LogStore::load(const StoredState& stored) {
   const bool is_new = stored.header.empty() && !stored.holds_log();
   const std::optional<FirstFormat> first_format =
       is_new ? std::nullopt : load_header(stored.header);
+  if (!failure_.empty()) return;
   if (stored.snapshot.covers > 0) forget_through(Summary::of(stored.snapshot.bytes));
   if (base() != stored.snapshot.covers || base_.end.term > term_) {
-    throw_damaged("its snapshot cannot be read");
+    return note_damage("its snapshot cannot be read");
   }
   // Earlier releases did not note their meetings, and a snapshot hides who was in them.
   if (base() > 0 && first_format) lineage_.note_meeting(reach_at(base()).written_in);
@@ -60,7 +65,7 @@ LogStore::LogStore(Context& context, const StoredState& stored) : context_(conte
     const Term term = in.varint_up_to(term_);
     const ByteView body = in.rest();
     if (!in.ok() || term < term_at(last()) || !decode(body)) {
-      throw_damaged("log entry " + std::to_string(last() + 1) + " cannot be read");
+      return note_damage("log entry " + std::to_string(last() + 1) + " cannot be read");
     }
     add_record(term, body);
   }
@@ -108,8 +113,9 @@ std::optional<LogStore::FirstFormat> LogStore::load_header(ByteView header) {
   Reader in(header);
   const uint64_t version = in.varint();
   if (in.ok() && (version < 1 || version > kFormatVersion)) {
-    throw std::runtime_error("the state folder has format " + std::to_string(version) +
-                             ", and this program reads format " + std::to_string(kFormatVersion));
+    failure_ = "the state folder has format " + std::to_string(version) +
+               ", and this program reads format " + std::to_string(kFormatVersion);
+    return std::nullopt;
   }
   Decoder{in}(term_, voted_for_);
   if (in.remaining() > 0) Decoder{in}(unshared_from_);
@@ -125,7 +131,7 @@ std::optional<LogStore::FirstFormat> LogStore::load_header(ByteView header) {
     lineage_ = Lineage::read(in);
   }
   tenants_ = version > 1 && in.remaining() > 0 ? read_as<Tenants>(in) : Tenants::unknown();
-  if (!in.ok()) throw_damaged("its header cannot be read");
+  if (!in.ok()) note_damage("its header cannot be read");
   return first_format;
 }
 

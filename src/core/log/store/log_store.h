@@ -12,8 +12,10 @@ namespace lanternhall::control {
 // entries after the stored snapshot.
 class LogStore {
  public:
-  // Throws std::runtime_error if `stored` is damaged.
   LogStore(Context& context, const StoredState& stored);
+  // Why what was stored cannot be read, or empty. The store must then not be used.
+  const std::string& failure() const { return failure_; }
+  void note_damage(const std::string& what);
 
   Term term() const { return term_; }
   MemberId voted_for() const { return voted_for_; }
@@ -144,6 +146,7 @@ class LogStore {
     Position known_commit = 0;
     bool has_histories = false;
   };
+  void load(const StoredState& stored);
   std::optional<FirstFormat> load_header(ByteView header);
   void load_mark(ByteView mark, const std::optional<FirstFormat>& first_format);
   // The log shows that its last history has had at most two voters from that entry on.
@@ -157,6 +160,7 @@ class LogStore {
   void write_changes();
 
   Context& context_;
+  std::string failure_;
   Term term_ = 0;
   MemberId voted_for_ = kNobody;
   Position unshared_from_ = 0;
