@@ -12,15 +12,12 @@
 #include "runtime/os/or_throw.h"
 #include "runtime/session/native_session.h"
 #include "session/figures.h"
-#include "session/mirrors.h"
 #include "session/translation.h"
 
 namespace lanternhall {
 namespace {
 
 using Type = CallEvent::Type;
-
-static_assert(mirrors(Action::kTransferHost, RequestKind::kTransferHost));
 
 // A caller that is this far ahead of the peer's thread waits for it.
 constexpr size_t kMaxWaitingTasks = 1024;
@@ -148,8 +145,7 @@ class Call::Engine final : CallSession::Listener {
   void on_event(const Event& event) override {
     if (const auto* shown = std::get_if<Showing>(&event)) showing_ = translated(*shown);
     CallEvent outer = translated(event, session_);
-    const bool changes_members =
-        outer.type == Type::kMembers || outer.type < Type::kChat || outer.type == Type::kState;
+    const bool changes_members = may_change_members(outer);
     // A mute may come together with its unmute, and the application may switch devices off for it.
     if (outer.since_switched_on) {
       own_mute_ = outer.index;
@@ -268,18 +264,13 @@ std::optional<CallEvent> Call::next_event(std::chrono::milliseconds timeout) {
 int Call::event_fd() const { return engine_->events().fd(); }
 
 uint64_t Call::request(Action action, std::string_view argument) {
-  Request request{.kind = static_cast<RequestKind>(action)};
-  (action == Action::kChat ? request.text : request.target) = argument;
-  return engine_->ask([&] { return engine_->submit(request); });
+  return engine_->ask([&] { return engine_->submit(request_for(action, argument)); });
 }
 
 uint64_t Call::order(Action action, const CallMember& target) {
   if (action < Action::kMute || action > Action::kPromote)
     throw std::invalid_argument("that action is no order for a member");
-  const Request request{.kind = static_cast<RequestKind>(action),
-                        .target = target.name,
-                        .meant = MemberId{target.id}};
-  return engine_->ask([&] { return engine_->submit(request); });
+  return engine_->ask([&] { return engine_->submit(request_for(action, target)); });
 }
 
 void Call::send_rtp(Track track, std::span<const uint8_t> packet) {

@@ -81,6 +81,7 @@ class CallSession final : private Driver {
   void send_rtcp(Time now, rtp::Input input, ByteView datagram);
   // Their settings, and the RTCP that goes back to them.
   OutgoingMedia& outgoing() { return outgoing_; }
+  const OutgoingMedia& outgoing() const { return outgoing_; }
 
   // From players. False if nobody of that name sends video.
   bool request_keyframe(Time now, std::string_view speaker);

@@ -10,6 +10,7 @@ namespace {
 
 using Type = CallEvent::Type;
 
+static_assert(mirrors(Action::kTransferHost, RequestKind::kTransferHost));
 static_assert(mirrors(CallState::kKicked, PeerState::kKicked));
 static_assert(mirrors(Type::kChat, EventKind::kChat));
 
@@ -104,6 +105,22 @@ std::vector<ShownTrack> translated(const Showing& showing) {
     outer.push_back({tile.name, track, tile.layer});
   }
   return outer;
+}
+
+bool may_change_members(const CallEvent& event) {
+  return event.type == Type::kMembers || event.type < Type::kChat || event.type == Type::kState;
+}
+
+Request request_for(Action action, std::string_view argument) {
+  Request request{.kind = static_cast<RequestKind>(action)};
+  (action == Action::kChat ? request.text : request.target) = argument;
+  return request;
+}
+
+Request request_for(Action order, const CallMember& target) {
+  Request request = request_for(order, target.name);
+  request.meant = MemberId{target.id};
+  return request;
 }
 
 CallEvent packet_event(std::string_view speaker, const MediaPacket& packet) {

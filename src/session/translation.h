@@ -11,6 +11,13 @@ std::vector<CallMember> translated(const std::vector<MemberSummary>& members);
 std::vector<ShownTrack> translated(const Showing& showing);
 std::vector<StoppedTrack> translated(const std::vector<StoppedVideo>& stopped);
 
+// Whether the list of members may differ after it.
+bool may_change_members(const CallEvent& event);
+
+// The other way. Neither has an id yet.
+Request request_for(Action action, std::string_view argument);
+Request request_for(Action order, const CallMember& target);
+
 CallEvent packet_event(std::string_view speaker, const MediaPacket& packet);
 // Only when there is news of the stream's timing.
 std::optional<CallEvent> report_event(std::string_view speaker, const rtp::Delivery& delivery);
