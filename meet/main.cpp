@@ -88,7 +88,7 @@ void meet(const Options& options) {
   PagePort port(options.port);
   lanternhall::Call call(options.call);
   Gateway gateway(call);
-  Room room(call, gateway);
+  SharedRoom room(call, gateway);
   const PageServer server(port, room, gateway);
   Reporter reporter(call, server.url(), options.json);
   for (std::optional<Clock::time_point> exit_by;;) {
@@ -97,6 +97,7 @@ void meet(const Options& options) {
       exit_in(kLongestLeave);  // the call ends by itself, whatever the disk does
       call.leave();
     }
+    room.tick();
     std::optional<CallEvent> event = call.next_event(kLookEvery);
     if (!event) continue;
     gateway.on_event(*event);

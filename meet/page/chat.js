@@ -1,14 +1,17 @@
 // The chat's lines. Names and messages are only ever set as text.
 
-import { byId } from "./elements.js";
-import { Replaced } from "./program.js";
+import { backend } from "./backend.js";
+import { byId, sentence } from "./elements.js";
+import { isLoss, messageOf } from "./errors.js";
 
 const MOST_LINES = 1000;
 const END_SLACK = 4;
+/** @type {Record<string, string>} */
 const WORDS = {
   join: " joined", leave: " left", mute: " muted ", unmute: " unmuted ", kick: " removed ", chat: " ",
   refused: "That was refused: ",
-  invite_changed: "The invite has changed, and the old one lets nobody new in. Copy the new one to invite people.",
+  unmuted: "A moderator has unmuted you, and you can switch on whatever you want the others to get.",
+  invite_changed: `The ${backend.invitation} has changed, so copy the new one to invite people.`,
 };
 
 const pane = byId("lines");
@@ -29,28 +32,39 @@ export function showNewest() {
   noteScroll();
 }
 
-// Each piece is isolated, so that right-to-left text cannot reorder its neighbours.
+/**
+ * Each piece is isolated, so that right-to-left text cannot reorder its neighbours.
+ * @param {string} className
+ * @param {string} textContent
+ */
 function isolated(className, textContent) {
   return Object.assign(document.createElement("bdi"), { className, textContent });
 }
 
+/**
+ * @param {string} kind
+ * @param {(Node | string)[]} pieces
+ */
 function lineOf(kind, ...pieces) {
   const line = Object.assign(document.createElement("p"), { className: kind });
   line.append(...pieces);
   return line;
 }
 
+/**
+ * @param {string} kind
+ * @param {(Node | string)[]} pieces
+ */
 function append(kind, ...pieces) {
   const log = byId("log");
   const line = log.appendChild(lineOf(kind, ...pieces));
-  if (log.childElementCount > MOST_LINES) log.firstElementChild.remove();
-  if (["notice", "refused", "unsent", "invite"].includes(kind)) {
+  if (log.childElementCount > MOST_LINES) log.firstElementChild?.remove();
+  if (["notice", "warning", "unmuted", "refused", "unsent", "invite"].includes(kind)) {
     following = true;
     line.classList.toggle("below-waiting", byId("waiting").hasChildNodes());
   }
   byId("newer").hidden = following;
   settle();
-  return line;
 }
 
 // Once for a batch of lines, since each costs a layout.
@@ -64,21 +78,24 @@ function settle() {
   });
 }
 
-export function addLine({ kind, from = "", target = "", text = "", about = "" }) {
+/** @param {import("./types.js").Line} line */
+export function addLine({ kind, from = "", target = "", text = "" }) {
   if (kind === "invite_changed") for (const dead of pane.querySelectorAll(".invite")) dead.remove();
-  append(kind, isolated("from", from), WORDS[kind] ?? "", isolated("text", target || text)).dataset.about = about;
+  append(kind, isolated("from", from), WORDS[kind] ?? "", isolated("text", kind === "warning" ? sentence(text) : target || text));
 }
 
-export function retract(about) {
-  for (const line of pane.querySelectorAll(`[data-about="${about}"]`)) line.remove();
-}
-
+/**
+ * @param {string} text
+ * @param {string} why
+ * @param {() => void} onEdit
+ */
 export function addUnsent(text, why, onEdit) {
   const edit = Object.assign(document.createElement("button"), { textContent: "Edit", onclick: onEdit });
   append("unsent", isolated("text", text), isolated("note", why), edit);
 }
 
 let waitingShown = "[]";
+/** @param {string[]} texts */
 export function showWaiting(texts) {
   if (waitingShown === (waitingShown = JSON.stringify(texts))) return;
   // An answer to the user stays last, and so in view, until they write more or nothing waits.
@@ -90,9 +107,12 @@ export function showWaiting(texts) {
   settle();
 }
 
-// The page's state already tells of a program that is gone, or of a newer tab.
+/**
+ * The page's state already tells of a room that is gone, or of a newer tab.
+ * @param {unknown} error
+ */
 export function complain(error) {
-  if (!(error instanceof TypeError || error instanceof Replaced)) addLine({ kind: "notice", text: error.message });
+  if (!isLoss(error)) addLine({ kind: "warning", text: messageOf(error) });
 }
 
 pane.onscroll = noteScroll;

@@ -1,28 +1,37 @@
 // The user's own messages, from the box until they are in the chat or back in the user's hands.
 
 import { addLine, addUnsent, showNewest, showWaiting } from "./chat.js";
-import { byId } from "./elements.js";
-import { act, Replaced } from "./program.js";
+import { byId, find } from "./elements.js";
+import { isLoss } from "./errors.js";
+import { act, noteWaiting } from "./requests.js";
 
 const MOST_BYTES = 900;
 
-const box = byId("text");
-let untaken = []; // by the program
-let taken = []; // by the program, and not yet by the call
+const box = find(document, "#text", HTMLInputElement);
+/** @type {{ number: number, text: string }[]} by the room */
+let untaken = [];
+/** @type {string[]} by the room, and not yet by the call */
+let taken = [];
 
 const draw = () => showWaiting([...taken, ...untaken.map(({ text }) => text)]);
 
+/** @param {string} text */
 function edit(text) {
   if (!box.value.includes(text)) box.value = [text, box.value].filter(Boolean).join(" ");
   box.focus();
 }
 
-// It goes straight back into the box, unless the user is writing something else there.
+/**
+ * It goes straight back into the box, unless the user is writing something else there.
+ * @param {string} text
+ * @param {string} why
+ */
 export function giveBack(text, why, { toBox = true } = {}) {
   addUnsent(text, why, () => edit(text));
   if (toBox && !box.value) box.value = text;
 }
 
+/** @param {Event} event */
 function send(event) {
   event.preventDefault();
   box.focus();
@@ -35,12 +44,13 @@ function send(event) {
   post(text);
 }
 
+/** @param {string} text */
 export function post(text) {
   const request = act({ do: "chat", text });
   const message = { number: request.number, text };
   untaken.push(message);
   request.catch((error) => {
-    if (error instanceof TypeError || error instanceof Replaced) return; // closeComposer() follows
+    if (isLoss(error)) return; // closeComposer() follows
     untaken = untaken.filter((other) => other !== message);
     giveBack(text, `Not sent: ${error.message}`);
     draw();
@@ -49,18 +59,22 @@ export function post(text) {
   showNewest();
 }
 
+/** @param {import("./types.js").View} view */
 export function followComposer(view) {
   untaken = untaken.filter(({ number }) => number > view.taken);
   taken = view.waiting;
+  noteWaiting(taken);
   draw();
 }
 
+/** @param {string} text */
 export const giveBackDoubtful = (text) => giveBack(text, "May not have been sent");
 
 // What is in the box can still be copied.
 export function closeComposer() {
   for (const text of [...taken, ...untaken.map((message) => message.text)]) giveBackDoubtful(text);
-  taken = untaken = [];
+  taken = [];
+  untaken = [];
   draw();
   Object.assign(box, { readOnly: true, placeholder: "" });
 }

@@ -1,128 +1,220 @@
-// The user's own switches. Off takes effect here and now, whatever the program is doing.
+// The user's own switches, and why a device is off against their will. Off takes effect here and now, whatever the
+// room is doing. A track goes no further than the preview until join().
 
-import { addLine, complain, retract } from "./chat.js";
-import { byId } from "./elements.js";
-import { blockedOf, ownOf } from "./members.js";
-import { act } from "./program.js";
-import { isNotedOff, noteSwitch } from "./switch_notes.js";
+import { canShare, capture, followChoices, listDevices } from "./capture.js";
+import { addLine, complain } from "./chat.js";
+import { buttonById, byId, reconcile, setButton, setText } from "./elements.js";
+import { isLoss, messageOf } from "./errors.js";
+import { act } from "./requests.js";
+import { isNoted, noteSwitch } from "./switch_notes.js";
 
-const CAPTURE = {
-  microphone: () => navigator.mediaDevices.getUserMedia({ audio: true }),
-  camera: () => navigator.mediaDevices.getUserMedia({ video: { width: 1280, height: 720, frameRate: 30 } }),
-  screen: () => navigator.mediaDevices.getDisplayMedia({ video: true }),
-};
-const TROUBLES = {
-  NotAllowedError: "the browser may not use it. Allow that from the address bar",
-  NotFoundError: "none was found",
-  NotReadableError: "another program may be using it",
-};
-const UNMUTED = "A moderator has unmuted you. Switch on whatever you want the others to get.";
-// These outlast the page. A share does not.
+/** @import { Device, Media, Preview } from "./types.js" */
+
+/**
+ * A device's latest switching, and what has come of it.
+ * @typedef {object} Press
+ * @property {boolean} [on]
+ * @property {string} [trouble] why it is off, unless the user or a moderator did that
+ * @property {MediaStreamTrack} [track]
+ * @property {boolean} [told] the room knows
+ * @property {boolean} [live] the track is in the preview or the call
+ */
+
+/** @type {Device[]} These outlast the page. A share does not. */
 const REMEMBERED = ["microphone", "camera"];
-// A tab that is closing has its tracks ended just before it goes, which is not the user's choice.
-const CLOSING_MS = 500;
+/** @type {Device[]} */
+const DEVICES = [...REMEMBERED, "screen"];
+const ENDED = {
+  microphone: "Nobody can hear you, because your microphone was unplugged or taken away.",
+  camera: "Nobody can see you, because your camera was unplugged or taken away.",
+  screen: "Your screen is no longer being shared.",
+};
+// By a key, a shutter or a phone call. A screen that merely stands still counts as muted too.
+const SILENCED = {
+  microphone: "Nobody can hear you, because your microphone is muted outside this page.",
+  camera: "Nobody can see you, because your camera gives no picture.",
+  screen: "",
+};
 
-function labelOf(device, { on, live }, blocked) {
+/** @type {(device: Device, press: Press, blocked: boolean) => string} */
+const labelOf = (device, { on, live }, blocked) => {
   if (device === "screen") return live ? "Stop sharing" : on ? "Choosing…" : "Share screen";
   return `${device === "camera" ? "Camera" : "Mic"} ${blocked ? "muted" : live ? "on" : on ? "starting…" : "off"}`;
-}
+};
 
 export class Devices {
-  #sender;
   #onChange;
-  #latest = { microphone: {}, camera: {}, screen: {} }; // each one's last press, and its track
-  #name;
-  #blocked = []; // by a moderator
-  #mutes;
+  /** @type {Record<Device, Press>} */
+  #latest = { microphone: {}, camera: {}, screen: {} };
+  /** @type {Media | null} */
+  #media = null;
+  #name = "";
+  #muted = false;
+  #mutes = 0;
+  #released = false;
 
-  constructor(sender, onChange) {
-    this.#sender = sender;
+  /** @param {() => void} onChange */
+  constructor(onChange) {
     this.#onChange = onChange;
-    for (const device in CAPTURE) {
-      byId(device).onclick = () => this.#blocked.includes(device) || this.#set(device, !this.#latest[device].on);
+  }
+
+  /**
+   * As the user left them.
+   * @param {Preview} preview
+   */
+  begin(preview) {
+    this.#name = preview.name;
+    this.#muted = preview.muted;
+    this.#mutes = preview.mutes;
+    for (const device of DEVICES) {
+      byId(device).onclick = () => this.#muted || this.#set(device, !this.#latest[device].on);
+    }
+    for (const device of /** @type {const} */ (["microphone", "camera"])) {
+      const wanted = preview[device] || isNoted(this.#name, device, "wanted");
+      if (wanted && !this.#muted && !isNoted(this.#name, device, "off")) this.#set(device, true);
+      buttonById(device).disabled = false;
+    }
+    byId("screen").hidden = !canShare();
+    followChoices((device) => {
+      if (this.#latest[device].on || this.#latest[device].trouble) this.#set(device, true);
+    });
+    navigator.mediaDevices.ondevicechange = () => this.#list();
+    this.#list();
+    this.#onChange();
+  }
+
+  /**
+   * From now on the others get whatever is on.
+   * @param {Media} media
+   */
+  join(media) {
+    if (this.#released) return;
+    this.#media = media;
+    buttonById("screen").disabled = false;
+    for (const device of REMEMBERED) {
+      const press = this.#latest[device];
+      press.live = false;
+      // The others would see a blank tile for as long as the browser is asking.
+      if (press.on && !press.track) act({ do: device, on: false }).catch(complain);
+      else this.#publish(device, press, media);
     }
   }
 
-  // As the user left them. Where the program and the browser differ, that is off.
-  restore(view) {
-    this.#name = view.name;
-    for (const device in CAPTURE) byId(device).disabled = false;
-    for (const device of REMEMBERED) if (view[device]) this.#set(device, !isNotedOff(view.name, device));
+  /**
+   * A mute switches everything off, so that an unmute makes nothing live.
+   * @param {Preview} view
+   */
+  follow({ muted, mutes }) {
+    this.#muted = muted;
+    if (mutes === this.#mutes) return;
+    this.#mutes = mutes;
+    for (const device of DEVICES) {
+      if (this.#latest[device].on || this.#latest[device].trouble) this.#set(device, false);
+    }
   }
 
-  // A mute switches everything off, so that an unmute makes nothing live.
-  follow(view) {
-    const before = this.#blocked;
-    this.#blocked = blockedOf(ownOf(view));
-    const muted = view.mutes > (this.#mutes ?? view.mutes);
-    this.#mutes = view.mutes;
-    if (muted) for (const device in CAPTURE) if (this.#latest[device].on) this.#set(device, false);
-    if ((muted || before.length > 0) && this.#blocked.length === 0) addLine({ kind: "notice", text: UNMUTED });
+  /** @param {Device} device */
+  trackOf(device) {
+    return this.#latest[device].track;
   }
 
-  async #set(device, on) {
+  #list() {
+    listDevices((device) => this.trackOf(device));
+  }
+
+  /** @type {(device: Device, on: boolean, trouble?: string) => Promise<void>} */
+  #set = async (device, on, trouble = "") => {
     this.#latest[device].track?.stop();
-    const press = (this.#latest[device] = { on });
-    const overtaken = () => this.#latest[device] !== press;
-    if (REMEMBERED.includes(device)) noteSwitch(this.#name, device, on);
+    /** @type {Press} */
+    const press = (this.#latest[device] = { on, trouble });
+    if (REMEMBERED.includes(device)) noteSwitch(this.#name, device, on || trouble ? "wanted" : "off");
+    this.#onChange();
     if (on) {
-      this.#onChange();
-      press.track = await capture(device);
-      if (overtaken()) return press.track?.stop();
-      if (!press.track) return this.#set(device, false);
-      const end = () => overtaken() || this.#set(device, false);
-      press.track.onended = () => setTimeout(end, REMEMBERED.includes(device) ? CLOSING_MS : 0);
+      try {
+        press.track = await capture(device);
+      } catch (error) {
+        return this.#fail(device, press, messageOf(error));
+      }
+      if (this.#latest[device] !== press) return press.track.stop();
+      press.track.onended = () => this.#fail(device, press, ENDED[device]);
+      press.track.onmute = press.track.onunmute = this.#onChange;
+      this.#list();
     }
-    const told = act({ do: device, on }).then(() => (press.told = true), complain);
+    if (this.#media) return this.#publish(device, press, this.#media);
+    press.live = on;
+    this.#onChange();
+  };
+
+  /**
+   * Every way in which a device goes off by itself ends here, so that none goes unsaid.
+   * @param {Device} device
+   * @param {Press} press
+   * @param {string} trouble
+   */
+  #fail(device, press, trouble) {
+    if (this.#latest[device] === press && press.on) this.#set(device, false, trouble);
+  }
+
+  /**
+   * @param {Device} device
+   * @param {Press} press
+   * @param {Media} media
+   */
+  async #publish(device, press, media) {
+    const on = Boolean(press.on);
+    /** @param {unknown} error */
+    const fail = (error) => isLoss(error) || this.#fail(device, press, `Your ${device} could not be sent to the others.`);
+    const told = act({ do: device, on }).then(() => (press.told = true), fail);
     if (on) await told; // or the call would drop the opening keyframe
-    if (overtaken()) return;
-    if (on && !press.told) return this.#set(device, false);
-    this.#sender.set(device, press.track ?? null).catch(complain);
+    if (this.#latest[device] !== press || (on && !press.told)) return;
+    if (on && REMEMBERED.includes(device)) noteSwitch(this.#name, device, "");
+    media.send(device, press.track ?? null).catch(fail);
     press.live = on;
     this.#onChange();
   }
 
-  // For good. The program keeps the switches as they were.
+  /** For good. The room keeps the switches as they were. */
   release() {
-    for (const device in CAPTURE) {
+    this.#released = true;
+    for (const device of DEVICES) {
       this.#latest[device].track?.stop();
       this.#latest[device] = {};
-      byId(device).disabled = true;
+      buttonById(device).disabled = true;
     }
-    this.#blocked = [];
     this.draw();
   }
 
-  // For when the program has gone.
+  /** For when the room has gone. */
   warnOfUntoldSwitches() {
     for (const device of REMEMBERED) {
-      const { on, told } = this.#latest[device];
-      if (on !== false || told) continue;
-      const who = isNotedOff(this.#name, device) ? "Only this browser remembers" : "Nothing remembers";
+      const { on, told, trouble } = this.#latest[device];
+      if (on !== false || told || trouble) continue;
+      const who = isNoted(this.#name, device, "off") ? "Only this browser remembers" : "Nothing remembers";
       addLine({ kind: "notice", text: `${who} that you switched the ${device} off.` });
     }
   }
 
   draw() {
-    for (const [device, press] of Object.entries(this.#latest)) {
+    for (const device of DEVICES) {
+      const press = this.#latest[device];
       const button = byId(device);
-      const blocked = this.#blocked.includes(device);
       button.ariaPressed = String(Boolean(press.on));
       button.ariaBusy = String(Boolean(press.on && !press.live));
-      button.textContent = labelOf(device, press, blocked);
-      button.classList.toggle("blocked", blocked);
+      button.textContent = labelOf(device, press, this.#muted);
+      button.classList.toggle("blocked", this.#muted);
     }
+    this.#drawTroubles();
   }
-}
 
-async function capture(device) {
-  retract(device);
-  try {
-    return (await CAPTURE[device]()).getTracks()[0];
-  } catch (error) {
-    const cancelled = device === "screen" && error.name === "NotAllowedError";
-    const why = TROUBLES[error.name] ?? "the browser could not open it";
-    if (!cancelled) addLine({ kind: "notice", about: device, text: `The ${device} could not be started: ${why}.` });
-    return null;
+  #drawTroubles() {
+    const troubles = DEVICES.map((key) => {
+      const press = this.#latest[key];
+      return { key, press, text: press.trouble || (press.track?.muted ? SILENCED[key] : "") };
+    });
+    reconcile(byId("troubles"), "trouble", troubles.filter(({ text }) => text), (row, { key, press, text }) => {
+      setText(row, "span", text);
+      setButton(row, "button", { shown: Boolean(press.trouble), label: `Dismiss the notice about your ${key}`,
+        onPress: () => this.#set(key, false) });
+    });
   }
 }

@@ -1,19 +1,77 @@
-export const byId = (id) => document.getElementById(id);
+/**
+ * @template {Element} T
+ * @param {ParentNode} parent
+ * @param {string} selector
+ * @param {new () => T} type
+ */
+export function find(parent, selector, type) {
+  const element = parent.querySelector(selector);
+  if (!(element instanceof type)) throw new Error(`the page lacks ${selector}`);
+  return element;
+}
 
-// Gives `parent` one child for each item, and keeps those that it had, with their focus and video.
+/** @param {string} id */
+export const byId = (id) => find(document, `#${id}`, HTMLElement);
+
+/** @param {string} id */
+export const buttonById = (id) => find(document, `#${id}`, HTMLButtonElement);
+
+/**
+ * Shows that text, or hides the element. Screen readers repeat whatever is set, even if it is the same.
+ * @param {HTMLElement} element
+ * @param {string} text
+ */
+export function say(element, text) {
+  if (element.textContent !== text) element.textContent = text;
+  element.hidden = !text;
+}
+
+/**
+ * The call's own texts are clauses, written for a terminal.
+ * @param {string} clause
+ */
+export const sentence = (clause) =>
+  clause && `${clause[0].toUpperCase()}${clause.slice(1)}`.replaceAll("`", "").replace(/\.?$/, ".");
+
+/**
+ * Gives `parent` one child for each item, and keeps those that it had, with their focus and video.
+ * @template {{ key: string }} Item
+ * @param {HTMLElement} parent
+ * @param {string} template its id
+ * @param {Item[]} items
+ * @param {(child: HTMLElement, item: Item) => void} update
+ */
 export function reconcile(parent, template, items, update) {
   const keys = new Set(items.map((item) => item.key));
-  const known = new Map([...parent.children].map((child) => [child.dataset.key, child]));
+  const children = /** @type {HTMLElement[]} */ ([...parent.children]);
+  const known = new Map(children.map((child) => [child.dataset.key ?? "", child]));
   for (const [key, child] of known) if (!keys.has(key)) child.remove();
+  const { content } = find(document, `#${template}`, HTMLTemplateElement);
   for (const item of items) {
-    const child = known.get(item.key) ??
-      parent.appendChild(byId(template).content.firstElementChild.cloneNode(true));
+    const child = known.get(item.key) ?? parent.appendChild(document.importNode(find(content, "*", HTMLElement), true));
     child.dataset.key = item.key;
     update(child, item);
   }
 }
 
-export function setButton(button, { shown = true, pressed, label, onPress }) {
+/**
+ * @param {HTMLElement} parent
+ * @param {string} selector
+ * @param {{ shown?: boolean, pressed?: boolean, text?: string, label: string, onPress: () => unknown }} state
+ */
+export function setButton(parent, selector, { shown = true, pressed, text, label, onPress }) {
+  const button = find(parent, selector, HTMLButtonElement);
   Object.assign(button, { hidden: !shown, onclick: onPress, ariaLabel: label });
   if (pressed !== undefined) button.ariaPressed = String(pressed);
+  if (text !== undefined) button.textContent = text;
+}
+
+/**
+ * @param {HTMLElement} parent
+ * @param {string} selector
+ * @param {string} text
+ */
+export function setText(parent, selector, text) {
+  const element = find(parent, selector, HTMLElement);
+  if (element.textContent !== text) element.textContent = text;
 }

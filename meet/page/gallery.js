@@ -1,14 +1,20 @@
 // Lays out the tiles.
 
-import { byId, reconcile, setButton } from "./elements.js";
-import { act } from "./program.js";
+import { backend } from "./backend.js";
+import { byId, find, reconcile, setButton, setText } from "./elements.js";
+import { act } from "./requests.js";
 import { chooseTiles } from "./tiles.js";
+
+/** @import { Tile } from "./tiles.js" */
+/** @import { View } from "./types.js" */
 
 const GAP = 8;
 const SMALL_WIDTH = 170;
 // Of the height, beside a large camera and beside a screen.
 const SMALL_SHARE = 0.3;
 const SMALL_SHARE_BY_SCREEN = 0.2;
+// A label would cover most of a lower one.
+const LEAST_SMALL_HEIGHT = 56;
 const MOST_TILES = 49;
 // A picture that is on its way has been shown by then. The second is time for the largest slide.
 const BLANK_FOR_MS = 500;
@@ -20,16 +26,24 @@ function innerWidth() {
   return element.clientWidth - 2 * parseFloat(getComputedStyle(element).paddingLeft);
 }
 
-// How many other members' cameras there is room for: a large one, and small ones beside one's own.
+/**
+ * How many other members' cameras there is room for: a large one, and small ones beside one's own.
+ * @param {number} height
+ */
 function capacity(height) {
   if (document.hidden) return 0;
   const rows = Math.max(Math.floor(height / (SMALL_WIDTH * 9 / 16)), 1);
   return Math.min(Math.max(Math.floor(innerWidth() / SMALL_WIDTH), 3) * rows, MOST_TILES);
 }
 
-// The largest 16:9 tiles of which `count` fit.
+/**
+ * The largest 16:9 tiles of which `count` fit.
+ * @param {number} count
+ * @param {number} width
+ * @param {number} height
+ */
 function fit(count, width, height) {
-  let best = { width: 0, height: 0, total: 0 };
+  let best = { width: 0, height: 0, columns: 1, total: 0 };
   for (let columns = 1; columns <= count; ++columns) {
     const rows = Math.ceil(count / columns);
     const each = Math.floor(Math.min(width / columns - GAP, (height / rows - GAP) * 16 / 9));
@@ -38,6 +52,10 @@ function fit(count, width, height) {
   return best;
 }
 
+/**
+ * @param {Tile[]} tiles
+ * @param {number} smallHeight
+ */
 function size(tiles, smallHeight) {
   const largeCount = tiles.filter((tile) => tile.large).length;
   const small = fit(tiles.length - largeCount, innerWidth(), smallHeight);
@@ -48,7 +66,11 @@ function size(tiles, smallHeight) {
   for (const [name, pixels] of Object.entries(sizes)) element.style.setProperty(`--${name}`, `${pixels}px`);
 }
 
-// A video element shows only frames that come while it is there, and a screen that stands still sends none.
+/**
+ * A video element shows only frames that come while it is there, and a screen that stands still sends none.
+ * @param {HTMLVideoElement} video
+ * @param {string} name
+ */
 async function fillWhileBlank(video, name) {
   const { srcObject } = video;
   for (let wait = BLANK_FOR_MS; ; wait = REPLAY_MS) {
@@ -58,16 +80,26 @@ async function fillWhileBlank(video, name) {
   }
 }
 
-// Of the whole tile, since a video that fills the screen gets the browser's own controls, and a click pauses it.
+/**
+ * Of the whole tile, since a video that fills the screen gets the browser's own controls, and a click pauses it.
+ * @param {HTMLElement} figure
+ */
 function toggleFullScreen(figure) {
   return document.fullscreenElement ? document.exitFullscreen() : figure.requestFullscreen();
 }
 
+/**
+ * @param {HTMLElement} figure
+ * @param {Tile} tile
+ * @param {View} view
+ * @param {(name: string) => void} togglePin
+ */
 function drawTile(figure, tile, view, togglePin) {
-  const video = figure.querySelector("video");
+  const video = find(figure, "video", HTMLVideoElement);
   const track = tile.track ?? tile.stream?.getTracks()[0];
-  if (track && video.srcObject?.getTracks()[0] !== track) {
-    video.srcObject = tile.stream ?? new MediaStream([track]);
+  if (/** @type {MediaStream | null} */ (video.srcObject)?.getTracks()[0] !== track) {
+    // An element that kept its stream would show its last old frame when the camera came back.
+    video.srcObject = track ? tile.stream ?? new MediaStream([track]) : null;
     if (tile.screen && tile.stream) fillWhileBlank(video, tile.name);
   }
   figure.classList.toggle("dark", !track);
@@ -75,22 +107,28 @@ function drawTile(figure, tile, view, togglePin) {
   figure.classList.toggle("warns", Boolean(tile.warns));
   figure.classList.toggle("mirrored", tile.key === "own");
   figure.classList.toggle("talking", !tile.screen && !tile.warns && view.speakers.includes(tile.name));
-  figure.querySelector(".initial").textContent = [...tile.name][0]?.toUpperCase();
-  figure.querySelector(".name").textContent = tile.name;
-  figure.querySelector(".note").textContent = tile.note;
-  setButton(figure.querySelector(".pin"), { shown: Boolean(tile.pinnable), label: `Pin ${tile.name}`,
+  setText(figure, ".initial", [...tile.name][0]?.toUpperCase());
+  setText(figure, ".name", tile.name);
+  setText(figure, ".note", tile.note);
+  setButton(figure, ".pin", { shown: Boolean(tile.pinnable), label: `Pin ${tile.name}`,
     pressed: view.pins.includes(tile.name), onPress: () => togglePin(tile.name) });
-  setButton(figure.querySelector(".enlarge"), { shown: Boolean(tile.screen && tile.large),
+  setButton(figure, ".enlarge", { shown: Boolean(tile.screen && tile.large),
     label: `Enlarge ${tile.name}'s screen`, onPress: () => toggleFullScreen(figure) });
   video.onpause = () => video.isConnected && video.play().catch(() => {}); // as by a media key
 }
 
-// Returns what to ask of the call: how many cameras, and whose are large.
-export function drawGallery(view, sender, receiver, togglePin) {
+/**
+ * Returns what to ask of the call: how many cameras, and whose are large.
+ * @param {View} view
+ * @param {(name: string) => void} togglePin
+ */
+export function drawGallery(view, togglePin) {
+  if (!backend.media) return { tiles: 0, best: [] };
   const byScreen = view.showing.some(({ screen }) => screen);
-  const smallHeight = element.clientHeight * (byScreen ? SMALL_SHARE_BY_SCREEN : SMALL_SHARE);
+  const share = element.clientHeight * (byScreen ? SMALL_SHARE_BY_SCREEN : SMALL_SHARE);
+  const smallHeight = Math.min(Math.max(share, LEAST_SMALL_HEIGHT), element.clientHeight / 2);
   const room = capacity(smallHeight);
-  const { tiles, hidden } = chooseTiles(view, sender, receiver, room);
+  const { tiles, hidden } = chooseTiles(view, room);
   size(tiles, smallHeight);
   reconcile(element, "tile", tiles, (figure, tile) => drawTile(figure, tile, view, togglePin));
   Object.assign(byId("more"), { hidden: hidden === 0, textContent: `+${hidden} not shown` });

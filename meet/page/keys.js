@@ -4,33 +4,47 @@ import { byId } from "./elements.js";
 
 const OTHER_SCRIPT = /^(?!\p{Script=Latin})[\p{Letter}\p{Mark}]$/u;
 
+/** @type {(event: Event, selector: string) => boolean} */
+const isIn = ({ target }, selector) => target instanceof Element && target.closest(selector) !== null;
+
+/** @param {KeyboardEvent} event */
 function onKey(event) {
-  if (event.ctrlKey || event.metaKey) return;
+  if (event.ctrlKey || event.metaKey || !event.key) return; // filling in a name from a list gives no key
   if (event.altKey) {
     // A layout without Latin letters has its shortcuts where a US keyboard has them.
     const letter = OTHER_SCRIPT.test(event.key) ? event.code.replace("Key", "") : event.key.toUpperCase();
     const button = document.querySelector(`[aria-keyshortcuts="Alt+${CSS.escape(letter)}"]`);
-    if (button) event.preventDefault();
-    if (!event.repeat) button?.click();
-  } else if (event.target.matches("button, summary") && [" ", "Enter"].includes(event.key)) {
+    if (!(button instanceof HTMLElement)) return;
+    event.preventDefault();
+    if (!event.repeat) button.click();
+  } else if (isIn(event, "input, select")) {
+    return;
+  } else if (isIn(event, "button, summary") && [" ", "Enter"].includes(event.key)) {
     if (event.repeat) event.preventDefault();
   } else if ([...event.key].length === 1 || ["Dead", "Process"].includes(event.key)) {
     byId("text").focus();
   }
 }
 
-// The second half of a double click would undo the first.
+/**
+ * The second half of a double click would undo the first.
+ * @param {MouseEvent} event
+ */
 function onClick(event) {
-  if (event.detail < 2 || !event.target.closest("button")) return;
+  if (event.detail < 2 || !isIn(event, "button")) return;
   event.stopPropagation();
   event.preventDefault();
 }
 
-// A button that took the focus from the mouse would be pressed again by the next space.
+/**
+ * A button that took the focus from the mouse would be pressed again by the next space.
+ * @param {MouseEvent} event
+ */
 function onMouseDown(event) {
-  if (!event.target.closest("button")) return;
+  if (!isIn(event, "button")) return;
   event.preventDefault();
-  if (document.activeElement !== byId("text")) document.activeElement.blur();
+  const focused = document.activeElement;
+  if (focused instanceof HTMLElement && focused !== byId("text")) focused.blur();
 }
 
 addEventListener("keydown", onKey);

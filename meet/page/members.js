@@ -1,9 +1,12 @@
 // What a member's entry in the view means.
 
+/** @import { Member, View } from "./types.js" */
+
+/** @param {View} view */
 export const ownOf = (view) => view.members.find(({ name }) => name === view.name);
 
-// Those of "microphone", "camera" and "screen" that a moderator has muted.
-export const blockedOf = (member) => member?.blocked ?? [];
-
-// Why nothing at all comes from it, if that is so.
+/**
+ * Why nothing at all comes from it, if that is so.
+ * @param {Member} member
+ */
 export const absenceOf = (member) => (member.silent ? "not answering" : member.away ? "away" : "");

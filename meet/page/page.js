@@ -1,39 +1,43 @@
-// Follows the program's view of the call, and joins the page's parts.
+// Takes the user from the preview into the meeting, follows the room's view of it, and joins the page's parts.
 
+import { backend } from "./backend.js";
 import { addLine, complain } from "./chat.js";
 import { closeComposer, followComposer, giveBack, giveBackDoubtful, post } from "./composer.js";
 import { Devices } from "./devices.js";
-import { byId } from "./elements.js";
+import { byId, find } from "./elements.js";
+import { Gone, messageOf, Replaced } from "./errors.js";
 import { drawGallery } from "./gallery.js";
 import "./keys.js";
-import { links } from "./link.js";
-import { act, ask, attendance, forgetUnanswered, Replaced, takeLeftovers } from "./program.js";
-import { Receiver } from "./receiver.js";
+import { askToJoin, drawPreview, leavePreview, showScreen, welcome } from "./preview.js";
+import { act, forgetUnanswered, takeLeftovers } from "./requests.js";
 import { drawRoster } from "./roster.js";
-import { Sender } from "./sender.js";
-import { drawEnding, drawStatus } from "./status.js";
+import { drawEnding, drawMuted, drawStatus } from "./status.js";
 
-// The program gives a view every second.
-const ANSWER_WITHIN_MS = 2000;
+/** @import { RoomRequest, View } from "./types.js" */
 
-const request = (body) => act(body).catch(complain);
-export const sender = new Sender();
-export const receiver = new Receiver();
-const devices = new Devices(sender, draw);
-let view = { version: 0, next_line: 0 };
+const MOST_PINS = 48;
+
+const { media } = backend;
+const devices = new Devices(draw);
+/** @type {View | undefined} */
+let view;
 export const currentView = () => view;
-let answering = true;
-let leaving = false;
-let pins = null;
+let ended = false;
+let overdue = ""; // what to say while the room does not answer
+/** @type {string[]} They outlast their member's absence. */
+let pins = [];
 let watched = "";
 
+/** @param {RoomRequest} body */
+const request = (body) => act(body).catch(complain);
+
 function draw() {
-  if (view.version === 0 || view.ended) return;
-  view.pins = pins = (pins ?? view.pins).filter((name) => view.places.includes(name));
-  drawStatus(view, { answering, mediaDown: links.down, sharing: Boolean(sender.tracks.screen) });
+  if (ended) return;
   devices.draw();
-  receiver.prepare(view.places.length);
-  const watch = { do: "watch", pins, ...drawGallery(view, sender, receiver, togglePin) };
+  if (!view) return drawPreview(document.body.dataset.screen === "preview" ? devices.trackOf("camera") : undefined);
+  view.pins = pins;
+  drawStatus(view, overdue);
+  const watch = { do: "watch", pins, ...drawGallery(view, togglePin) };
   drawRoster(view, request, togglePin);
   if (watched !== (watched = JSON.stringify(watch))) request(watch);
   playSound();
@@ -41,82 +45,108 @@ function draw() {
 
 function playSound() {
   byId("sound").hidden = true;
-  receiver.playSound().catch(() => (byId("sound").hidden = false));
+  media?.playSound().catch(() => (byId("sound").hidden = false));
 }
 
+/** @param {string} name */
 function togglePin(name) {
-  pins = pins.includes(name) ? pins.filter((other) => other !== name) : [...pins, name];
+  pins = pins.includes(name) ? pins.filter((other) => other !== name) : [...pins, name].slice(-MOST_PINS);
   draw();
 }
 
-async function copyInvite() {
-  const copied = await navigator.clipboard.writeText(view.invite).then(() => true, () => false);
-  addLine({ kind: "invite", text: `${copied ? "Copied the invite" : "The invite is"}: ${view.invite}` });
+async function copyInvitation() {
+  if (!view) return;
+  const text = backend.invitationIn(view);
+  const copied = await navigator.clipboard?.writeText(text).then(() => true, () => false);
+  addLine({ kind: "invite", text: `${copied ? `Copied the ${backend.invitation}` : `The ${backend.invitation} is`}: ${text}` });
 }
 
 function leave() {
-  leaving = true;
   devices.release();
   request({ do: "leave" });
 }
 
-// Takes up where the last page in this tab left off.
-function resume() {
-  for (const { request: body, doubtful } of takeLeftovers(view)) {
-    if (body.do === "chat") doubtful ? giveBackDoubtful(body.text) : post(body.text);
-    else if (!doubtful) body.do === "leave" ? leave() : request(body);
+/**
+ * Takes up where the last page in this tab left off.
+ * @param {View} first
+ */
+function resume(first) {
+  pins = first.pins;
+  for (const { request: body, doubtful } of takeLeftovers()) {
+    if (body.do === "chat") (doubtful ? giveBackDoubtful : post)(body.text ?? "");
+    else if (!doubtful) request(body);
   }
-  if (!leaving) devices.restore(view);
-}
-
-async function nextView() {
-  const overdue = setTimeout(() => {
-    answering = false;
-    draw();
-  }, ANSWER_WITHIN_MS);
-  const text = await ask("view", { version: view.version, line: view.next_line }).finally(() => clearTimeout(overdue));
-  answering = true;
-  return JSON.parse(text);
+  if (media) devices.join(media);
+  else for (const device of ["microphone", "camera"]) request({ do: device, on: false });
 }
 
 async function follow() {
-  while (!view.ended) {
-    const first = view.version === 0;
-    view = await nextView();
+  while (!view?.ended) {
+    const first = !view;
+    view = await backend.nextView((notice) => {
+      overdue = notice;
+      draw();
+    });
+    overdue = "";
     for (const line of view.lines) {
-      line.kind === "unsent" ? giveBack(line.text, `Not sent: ${line.why}`, { toBox: !first }) : addLine(line);
+      if (line.kind === "unsent") giveBack(line.text ?? "", `Not sent: ${line.why}`, { toBox: !first });
+      else addLine(line);
     }
-    followComposer(view);
-    links.mend(view.broken_links);
-    sender.follow(view.send);
-    attendance.keepUp();
+    media?.follow(view);
     devices.follow(view);
-    if (first) resume();
+    if (first) resume(view);
+    followComposer(view);
     draw();
   }
 }
 
-function end(error) {
-  const said = view.state === "kicked" || (view.state === "left" && !view.why) ? view.state : null;
-  drawEnding(error instanceof Replaced ? "replaced" : said ?? (error ? "stopped" : "refused"), view.why);
-  view.ended = true;
-  devices.warnOfUntoldSwitches();
-  devices.release();
-  links.close();
-  attendance.close();
-  closeComposer();
-  forgetUnanswered();
-  for (const id of ["gallery", "roster"]) byId(id).replaceChildren();
-  for (const button of document.querySelectorAll("button")) button.disabled = true;
+async function attend() {
+  const preview = await backend.preview();
+  document.body.classList.toggle("chat-only", !media);
+  if (backend.startsMeeting) await welcome();
+  const joined = askToJoin(preview.name);
+  drawMuted(preview.muted);
+  if (media) devices.begin(preview);
+  await joined;
+  leavePreview();
+  media?.start(draw, complain);
+  await follow();
 }
 
-Object.assign(links, { onchange: draw, onfailure: complain });
+/** @param {unknown} error */
+function endingFor(error) {
+  if (error instanceof Replaced) return "replaced";
+  if (view?.state === "kicked" || (view?.state === "left" && !view.why)) return view.state;
+  return error instanceof Gone || (error && view) ? "stopped" : "refused";
+}
+
+/** @param {unknown} error */
+function end(error) {
+  ended = true;
+  if (view) {
+    devices.warnOfUntoldSwitches();
+    closeComposer();
+    forgetUnanswered();
+  }
+  devices.release();
+  media?.close();
+  backend.close();
+  find(document, "#settings", HTMLDialogElement).close();
+  for (const id of ["gallery", "roster"]) byId(id).replaceChildren();
+  for (const button of document.querySelectorAll("button")) button.disabled = button.id !== "again";
+  document.body.classList.toggle("never-joined", !view);
+  showScreen("meeting");
+  drawEnding(endingFor(error), (error ? messageOf(error) : view?.why) ?? "");
+}
+
 byId("sound").onclick = playSound;
 byId("leave").onclick = leave;
-byId("copy").onclick = copyInvite;
-byId("more").onclick = () => (byId("everyone").open = true);
+byId("copy").onclick = copyInvitation;
+byId("again").onclick = () => location.reload();
+byId("open-settings").onclick = () => find(document, "#settings", HTMLDialogElement).showModal();
+byId("more").onclick = () => byId("everyone").toggleAttribute("open", true);
 new ResizeObserver(draw).observe(byId("gallery"));
 document.addEventListener("visibilitychange", draw);
 addEventListener("pagehide", () => devices.release());
 addEventListener("pageshow", ({ persisted }) => persisted && location.reload());
-follow().then(end, end);
+attend().then(end, end);

@@ -1,49 +1,44 @@
 // What the page says of the call as a whole, and of what the others get from the user.
 
-import { byId } from "./elements.js";
-import { blockedOf, ownOf } from "./members.js";
+import { backend } from "./backend.js";
+import { byId, say, sentence } from "./elements.js";
+import { ownOf } from "./members.js";
 
+/** @import { StoppedVideo, View } from "./types.js" */
+/** @typedef {{ title?: string, advice?: string, again?: boolean }} Ending `again` if a reload can bring the user back */
+
+/** @type {Record<string, string>} */
 const STATES = {
   joining: "Joining…", connected: "Connected", recovering: "Reconnecting…", disconnected: "Disconnected",
   unanswered: "Not connected",
 };
-const UNANSWERED = "lanternhall-meet is not answering. If it was paused in its terminal, let it go on.";
-const AGAIN = "To come back, run lanternhall-meet again.";
+/** @type {Record<string, Ending>} */
 const ENDINGS = {
-  left: ["You have left", AGAIN],
-  kicked: ["A moderator removed you", "You can close this tab."],
-  refused: ["You are not in the meeting", ""],
-  replaced: ["This meeting is now open in another tab", "Reload to bring it back here."],
-  stopped: ["lanternhall-meet has stopped", AGAIN],
+  left: { title: "You have left" },
+  kicked: { title: "A moderator removed you", advice: "You can close this tab." },
+  refused: { title: "You are not in the meeting" },
+  replaced: { title: "This meeting is now open in another tab" },
+};
+const CUT_OFF = "The meeting cannot be reached just now, and this page keeps trying.";
+const MUTED = "A moderator has muted you, so your microphone, camera and screen stay off.";
+
+/** @type {(state: string, text: string) => void} */
+const showState = (state, text) => {
+  say(byId("state"), text);
+  byId("state").dataset.state = state;
 };
 
-// The call's own texts are clauses.
-const sentence = (clause) => clause && `${clause[0].toUpperCase()}${clause.slice(1)}.`;
-
-// Screen readers repeat whatever is set, even if it is the same.
-function say(id, text) {
-  if (byId(id).textContent !== text) byId(id).textContent = text;
-  byId(id).hidden = !text;
-}
-
-function showState(state, text) {
-  say("state", text);
-  byId("state").dataset.state = state;
-}
-
-function mutedNotice(blocked) {
-  if (blocked.length === 0) return "";
-  const what = new Intl.ListFormat("en").format(blocked);
-  return `A moderator has muted you. You can switch your ${what} on once a moderator unmutes you.`;
-}
-
-function shortLink({ name, link, of }, self) {
+/** @type {(video: StoppedVideo, self: string) => string} */
+const shortLink = ({ name, link, of }, self) => {
   if (link === "upstream") return "a connection on the way to you";
   if (of === self) return link === "uplink" ? "your upload" : "your download";
   return of === name ? "their upload" : `${of}'s connection, which passes it on,`;
-}
+};
 
-// Of its own picture first. What it cannot pass on to others, the user still sees.
+/**
+ * Of its own picture first. What it cannot pass on to others, the user still sees.
+ * @param {View} view
+ */
 export function noRoomNotice({ stopped, name: self }) {
   const own = stopped.find(({ name }) => name === self);
   const video = own ?? stopped.find(({ link, of }) => link !== "uplink" || of !== self);
@@ -53,24 +48,40 @@ export function noRoomNotice({ stopped, name: self }) {
   return `${who}: ${shortLink(video, self)} is too slow for it. Sound goes first.`;
 }
 
-export function drawStatus(view, { answering, mediaDown, sharing }) {
-  const cutOff = mediaDown || ownOf(view)?.away; // the program sends nothing for a page that it has lost
-  const state = !answering ? "unanswered" : view.state === "connected" && cutOff ? "recovering" : view.state;
+/** @param {boolean} muted */
+export const drawMuted = (muted) => say(byId("muted"), muted ? MUTED : "");
+
+/**
+ * @param {View} view
+ * @param {string} overdue what to say, if the room does not answer
+ */
+export function drawStatus(view, overdue) {
+  const { media } = backend;
+  const cutOff = media?.isDown() || ownOf(view)?.away; // the room sends nothing for a page that it has lost
+  const state = overdue ? "unanswered" : view.state === "connected" && cutOff ? "recovering" : view.state;
   if (!(state in STATES)) return; // the ending follows
-  const blocked = blockedOf(ownOf(view));
   showState(state, STATES[state]);
-  say("why", answering ? sentence(view.why) : UNANSWERED);
-  say("muted", mutedNotice(blocked));
-  say("no-room", state === "connected" ? noRoomNotice(view) : "");
-  say("sharing", sharing && !blocked.includes("screen") ? "You are sharing your screen." : "");
+  // The call's own account is for whoever helps the user.
+  const cause = overdue ? "" : sentence(view.why);
+  say(byId("why"), overdue || (cause && CUT_OFF));
+  say(byId("cause"), cause);
+  drawMuted(view.muted);
+  say(byId("no-room"), state === "connected" ? noRoomNotice(view) : "");
+  say(byId("sharing"), media?.sent("screen") && !view.muted ? "You are sharing your screen." : "");
 }
 
-export function drawEnding(ending, why = "") {
-  const [title, advice] = ENDINGS[ending];
+/**
+ * @param {string} ending
+ * @param {string} why
+ */
+export function drawEnding(ending, why) {
+  const { title = "", advice = sentence(why), again } = { ...ENDINGS[ending], ...backend.endings[ending] };
   showState("ended", title);
-  for (const id of ["why", "muted", "no-room", "sharing"]) say(id, "");
-  say("ending-title", title);
-  say("ending-advice", advice || sentence(why));
+  for (const id of ["why", "cause", "muted", "no-room", "sharing"]) say(byId(id), "");
+  say(byId("ending-title"), title);
+  say(byId("ending-advice"), advice);
+  byId("again").hidden = !again;
   document.title = `${title} - Lanternhall`;
   document.body.classList.add("ended");
+  byId("ending-title").focus();
 }

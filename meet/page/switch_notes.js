@@ -1,12 +1,18 @@
-// Which devices the user has switched off in this browser. The program remembers that too, but one that hangs
-// never learns of it. These are cookies, because no other storage is shared with the next run's port.
+// What the user chose for a device, where the room may think otherwise. One that hangs never learns of an "off", and
+// a device that is "wanted" but has not started is off to the room. These are cookies, because no other storage is
+// shared with the port of lanternhall-meet's next run.
+
+/** @typedef {"off" | "wanted" | ""} Note */
 
 const A_YEAR_S = 365 * 24 * 3600;
 
-const cookieOf = (name, device) => `lanternhall-${device}-${encodeURIComponent(name)}=off`;
+/** @type {(name: string, device: string) => string} */
+const keyOf = (name, device) => `lanternhall-${device}-${encodeURIComponent(name)}=`;
 
-export function noteSwitch(name, device, on) {
-  document.cookie = `${cookieOf(name, device)}; Path=/; SameSite=Strict; Max-Age=${on ? 0 : A_YEAR_S}`;
-}
+/** @type {(name: string, device: string, note: Note) => void} */
+export const noteSwitch = (name, device, note) => {
+  document.cookie = `${keyOf(name, device)}${note}; Path=/; SameSite=Strict; Max-Age=${note ? A_YEAR_S : 0}`;
+};
 
-export const isNotedOff = (name, device) => document.cookie.split("; ").includes(cookieOf(name, device));
+/** @type {(name: string, device: string, note: Note) => boolean} */
+export const isNoted = (name, device, note) => document.cookie.split("; ").includes(keyOf(name, device) + note);

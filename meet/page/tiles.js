@@ -1,55 +1,85 @@
 // Who gets a tile, and which are large.
 
-import { absenceOf, blockedOf, ownOf } from "./members.js";
+import { backend } from "./backend.js";
+import { absenceOf } from "./members.js";
 
-let latestTalkers = []; // the latest first
+/** @import { Device, Member, View } from "./types.js" */
 
-// The call judges who talks. Whoever has the stage keeps it for as long as they do.
+/**
+ * @typedef {object} Tile
+ * @property {string} key
+ * @property {string} name
+ * @property {string} note
+ * @property {MediaStreamTrack | null} [track] the user's own
+ * @property {MediaStream | null} [stream] another member's
+ * @property {boolean} [screen]
+ * @property {boolean} [large]
+ * @property {boolean} [warns]
+ * @property {boolean} [pinnable]
+ */
+
+const { media } = backend;
+/** @type {string[]} the latest first */
+let latestTalkers = [];
+
+/**
+ * The call judges who talks. Whoever has the stage keeps it for as long as they do.
+ * @param {View} view
+ */
 function noteTalkers(view) {
   const talking = view.speakers.filter((name) => name !== view.name);
   if (talking.includes(latestTalkers[0])) return;
-  latestTalkers = [...new Set([...talking, ...latestTalkers])].filter((name) => view.places.includes(name));
+  latestTalkers = [...new Set([...talking, ...latestTalkers])]
+    .filter((name) => view.members.some((member) => member.name === name));
 }
 
+/** @param {Member} member */
 function noteOn(member) {
   return absenceOf(member) || (member.muted ? "muted by a moderator" : member.microphone ? "" : "microphone off");
 }
 
-function ownTiles(view, sender, large) {
-  const blocked = blockedOf(ownOf(view));
-  const live = (device) => (blocked.includes(device) ? null : sender.tracks[device]);
-  const note = blocked.length > 0 ? "you, muted by a moderator" : live("microphone") ? "you" : "you, microphone off";
-  const camera = { key: "own", name: view.name, note, track: live("camera"), large, warns: blocked.length > 0 };
+/** @type {(view: View, large: boolean) => Tile[]} */
+const ownTiles = (view, large) => {
+  /** @param {Device} device */
+  const live = (device) => (view.muted ? null : media?.sent(device));
+  const note = view.muted ? "you, muted by a moderator" : live("microphone") ? "you" : "you, microphone off";
+  const camera = { key: "own", name: view.name, note, track: live("camera"), large, warns: view.muted };
   const screen = { key: "own screen", name: view.name, note: "your screen", track: live("screen"), screen: true };
   return screen.track ? [screen, camera] : [camera];
-}
+};
 
-// `room` is for that many of the others' cameras. A shared screen has the stage to itself.
-export function chooseTiles(view, sender, receiver, room) {
+/**
+ * A shared screen has the stage to itself.
+ * @param {View} view
+ * @param {number} room for that many of the others' cameras
+ * @returns {{ tiles: Tile[], hidden: number }}
+ */
+export function chooseTiles(view, room) {
   noteTalkers(view);
+  /** @type {(member: Member, screen: boolean) => boolean} */
   const shown = (member, screen) => !absenceOf(member) &&
     view.showing.some((one) => one.name === member.name && one.screen === screen);
-  const place = ({ name }) => receiver.place(view.places.indexOf(name));
   const others = view.members.filter(({ name }) => name !== view.name);
   const present = others.filter((member) => !absenceOf(member));
   const talker = latestTalkers.find((name) => present.some((member) => member.name === name));
+  /** @param {Member} member */
   const rank = (member) => {
     const latest = latestTalkers.includes(member.name) ? latestTalkers.indexOf(member.name) : others.length;
-    const kinds = [view.pins.includes(member.name), member.name === talker, shown(member, false), true];
+    const kinds = [member.name === talker, view.pins.includes(member.name), shown(member, false), true];
     return (absenceOf(member) ? kinds.length : kinds.indexOf(true)) * (others.length + 1) + latest;
   };
   const screens = others.filter((member) => shown(member, true)).map((member) => ({
-    key: `screen ${member.name}`, name: member.name, note: "screen", stream: place(member).screen,
+    key: `screen ${member.name}`, name: member.name, note: "screen", stream: media?.received(member.name, "screen"),
     screen: true, large: true,
   }));
   const cameras = others.sort((a, b) => rank(a) - rank(b)).slice(0, Math.max(room, 1)).map((member, at) => ({
     key: `camera ${member.name}`, name: member.name, note: noteOn(member), pinnable: true, warns: member.silent,
-    stream: shown(member, false) && member.camera && !blockedOf(member).includes("camera") ? place(member).camera : null,
+    stream: shown(member, false) && member.camera && !member.muted ? media?.received(member.name, "camera") : null,
     large: screens.length === 0 && !absenceOf(member) &&
       (at === 0 || member.name === talker || view.pins.includes(member.name)),
   }));
   return {
-    tiles: [...screens, ...cameras, ...ownTiles(view, sender, present.length === 0)],
+    tiles: [...screens, ...cameras, ...ownTiles(view, present.length === 0)],
     hidden: others.length - cameras.length,
   };
 }

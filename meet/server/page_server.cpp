@@ -48,7 +48,7 @@ uint64_t number(const Request& request, const char* name) {
 }
 
 // For the page that was opened last. What `answer` throws goes back as the cause.
-httplib::Server::Handler for_current_page(Room& room, httplib::Server::Handler answer) {
+httplib::Server::Handler for_current_page(SharedRoom& room, httplib::Server::Handler answer) {
   return [&room, answer = std::move(answer)](const Request& request, Response& response) {
     try {
       if (!room.is_current(number(request, "page"))) {
@@ -57,14 +57,14 @@ httplib::Server::Handler for_current_page(Room& room, httplib::Server::Handler a
       }
       answer(request, response);
     } catch (const std::exception& error) {
-      const bool from_parser = dynamic_cast<const nlohmann::json::exception*>(&error) != nullptr;
       response.status = kBadRequest;
-      response.set_content(from_parser ? kNotUnderstood : error.what(), kPlainText);
+      response.set_content(error.what(), kPlainText);
     }
   };
 }
 
-httplib::Server::Handler driving(Room& room, std::function<std::string(const Request&)> answer) {
+httplib::Server::Handler driving(SharedRoom& room,
+                                 std::function<std::string(const Request&)> answer) {
   return for_current_page(room,
                           [answer = std::move(answer)](const Request& request, Response& response) {
                             response.set_content(answer(request), kPlainText);
@@ -73,15 +73,15 @@ httplib::Server::Handler driving(Room& room, std::function<std::string(const Req
 
 // A stream of no events, which lasts as long as the page does. Unlike a heartbeat from the page's
 // script, it goes on while that is busy or shows a dialog.
-void attend(Room& room, uint64_t page, Response& response) {
-  room.attendance().arrive();
+void attend(SharedRoom& room, uint64_t page, Response& response) {
+  room.arrive();
   response.set_chunked_content_provider(
       "text/event-stream",
       [&room, page](size_t /*offset*/, httplib::DataSink& sink) {
         std::this_thread::sleep_for(kPulseEvery);
         return room.is_current(page) && sink.write(kPulse.data(), kPulse.size());
       },
-      [&room](bool /*finished*/) { room.attendance().depart(); });
+      [&room](bool /*finished*/) { room.depart(); });
 }
 
 }  // namespace
@@ -98,7 +98,7 @@ PagePort::PagePort(uint16_t number) : number_(number) {
   }
 }
 
-PageServer::PageServer(PagePort& port, Room& room, Gateway& gateway)
+PageServer::PageServer(PagePort& port, SharedRoom& room, Gateway& gateway)
     : base_(secret_path()), port_(port.number()), server_(port.server()) {
   server_.set_payload_max_length(kMaxBodyBytes);
   server_.set_default_headers(
@@ -127,7 +127,10 @@ bool PageServer::admits(const Request& request) const {
          (only_reads || request.get_header_value("Origin") == "http://" + host);
 }
 
-void PageServer::add_routes(Room& room, Gateway& gateway) {
+void PageServer::add_routes(SharedRoom& room, Gateway& gateway) {
+  server_.Get(base_ + "preview", [&room](const Request&, Response& response) {
+    response.set_content(room.preview(), kPlainText);
+  });
   server_.Post(base_ + "open", [&room](const Request&, Response& response) {
     response.set_content(std::to_string(room.open_page()), "text/plain");
   });
@@ -138,10 +141,11 @@ void PageServer::add_routes(Room& room, Gateway& gateway) {
   server_.Get(base_ + "view", driving(room, [&room](const Request& request) {
                 return room.view(number(request, "version"), number(request, "line"));
               }));
-  server_.Post(base_ + "do", driving(room, [&room](const Request& request) {
-                 room.act(number(request, "page"), number(request, "number"),
-                          nlohmann::json::parse(request.body));
-                 return std::string();
+  server_.Post(base_ + "do",
+               for_current_page(room, [&room](const Request& request, Response& response) {
+                 const auto answer = room.receive(number(request, "page"), request.body);
+                 if (!answer) response.status = kConflict;
+                 response.set_content(answer.value_or(""), kPlainText);
                }));
   server_.Post(base_ + "send", driving(room, [&gateway](const Request& request) {
                  return gateway.connect_sender(request.body);
@@ -149,6 +153,10 @@ void PageServer::add_routes(Room& room, Gateway& gateway) {
   server_.Post(base_ + "receive", driving(room, [&gateway](const Request& request) {
                  return gateway.connect_bank(number(request, "bank"), request.body);
                }));
+  // The page reaches its room through this file. Here the room is not in a Worker.
+  server_.Get(base_ + "backend.js", [](const Request&, Response& response) {
+    response.set_content(R"(export * from "./program/backend.js";)", type_of(".js"));
+  });
   server_.Get(base_ + "(.*)", [](const Request& request, Response& response) {
     const std::string name = request.matches[1];
     const auto file = kPageFiles.find(name.empty() ? "index.html" : name);

@@ -3,7 +3,7 @@
 #include <thread>
 
 #include "meet/server/http_server.h"
-#include "meet/server/room.h"
+#include "meet/server/shared_room.h"
 
 namespace meet {
 
@@ -25,7 +25,7 @@ class PagePort {
 // Serves the page on loopback, to whoever knows its secret address and to no other site.
 class PageServer {
  public:
-  PageServer(PagePort& port, Room& room, Gateway& gateway);
+  PageServer(PagePort& port, SharedRoom& room, Gateway& gateway);
   PageServer(const PageServer&) = delete;
   ~PageServer() { server_.stop(); }
 
@@ -33,7 +33,7 @@ class PageServer {
 
  private:
   bool admits(const httplib::Request& request) const;
-  void add_routes(Room& room, Gateway& gateway);
+  void add_routes(SharedRoom& room, Gateway& gateway);
 
   std::string base_;
   int port_;

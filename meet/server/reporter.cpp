@@ -1,13 +1,14 @@
 #include "meet/server/reporter.h"
 
 #include "meet/output/printer.h"
-#include "meet/server/room.h"
+#include "room/room.h"
 
 namespace meet {
 namespace {
 
 using lanternhall::CallEvent;
 using lanternhall::CallState;
+using lanternhall::room::word_for;
 using nlohmann::json;
 using Type = CallEvent::Type;
 

@@ -41,9 +41,9 @@ def test_the_tree_media_and_status_see_the_log_only_through_its_view_and_one_int
     assert [header for header in behind if header.is_relative_to(core / "log")] == []
 
 
-def test_the_meeting_client_uses_only_the_public_library() -> None:
+def test_the_meeting_client_uses_only_the_public_library_and_the_room() -> None:
     texts = [file.read_text() for kind in ("h", "cpp") for file in ROOT.glob(f"meet/**/*.{kind}")]
-    assert set(re.findall(r'^#include "(.*?)/', "".join(texts), re.MULTILINE)) == {"meet"}
+    assert set(re.findall(r'^#include "(.*?)/', "".join(texts), re.MULTILINE)) == {"meet", "room"}
 
 
 def test_no_folders_include_each_other_in_a_cycle() -> None:

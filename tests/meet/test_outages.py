@@ -25,7 +25,8 @@ AUDIO_PACKETS_A_SECOND = 50
 BACK_WITHIN_FRAMES = 10 * FPS
 STEADY_FRAMES = 2 * FPS
 # Whether the page's own elements play that member: the statistics rise even if they do not.
-_ELEMENTS_PLAY = """import("./page.js").then(async ({ receiver, currentView }) => {
+_ELEMENTS_PLAY = """import("./page.js").then(async ({ currentView }) => {
+  const { receiver } = await import("./program/media.js");
   const place = receiver.place(currentView().places.indexOf("%s"));
   const video = [...document.querySelectorAll("video")].find((v) => v.srcObject === place?.camera);
   if (!video || video.paused || place.sound.paused) return false;

@@ -138,7 +138,7 @@ def test_a_line_waits_in_sight_and_is_given_back_if_it_fails(call: Call) -> None
     user.wait_to_see("#log .chat", "paused")
     user.wait_until("!document.querySelector('#waiting p')")
 
-    ada.browser.evaluate("""import("./program.js").then(({ act }) =>
+    ada.browser.evaluate("""import("./requests.js").then(({ act }) =>
                               act({ do: "chat", text: "long".repeat(300) }))""")
     user.wait_to_see("#log .unsent button", "Edit")
     assert ada.browser.texts("#log .unsent .note")[0].startswith("Not sent: ")
@@ -180,7 +180,7 @@ def test_orders_are_plain_to_those_whom_they_concern(call: Call) -> None:
     user.click("#copy")
     user.wait_to_see("#log .invite", bo.wait_for("invite")["invite"])
 
-    ada.browser.evaluate("""import("./program.js").then(({ act }) =>
+    ada.browser.evaluate("""import("./requests.js").then(({ act }) =>
                               act({ do: "promote", target: "bo" }))""")
     wait_for_entry(bo, "bo", moderator=True)
     bo.request("mute", target="ada").acked()

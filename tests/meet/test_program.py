@@ -86,7 +86,7 @@ def test_a_malformed_address_is_a_wrong_command_line(call: Call, words: list[str
 
 def test_reloads_leave_little_memory_behind(call: Call) -> None:
     ada = Attendee(call, "ada", "use-fake-ui-for-media-stream=deny")
-    linked = """import("./page.js").then(
+    linked = """import("./program/media.js").then(
         (page) => page.receiver.connections[0]?.connectionState === "connected")"""
 
     def megabytes_after(reloads: int) -> float:

@@ -91,7 +91,7 @@ def test_an_unmute_makes_nothing_live(call: Call) -> None:
     user.wait_to_see("#muted", "A moderator has muted you")
     user.click("#microphone")
     bo.request("unmute", target="ada").acked()
-    user.wait_to_see("#log .notice", "unmuted you")
+    user.wait_to_see("#log .unmuted", "unmuted you")
     assert labels(ada) == ["Mic off", "Camera off", "Share screen"]
     assert ada.browser.evaluate(CAPTURING) == []
     wait_for_entry(bo, "ada", microphone=False, camera=False)
@@ -159,7 +159,7 @@ def test_tracks_that_end_as_the_tab_closes_switch_nothing_off(call: Call) -> Non
     ada, _ = sit_down(call)
     bo = guest(call, "bo")
     # The order in which a closing tab gets these is the browser's, and this one is the worst.
-    ada.browser.evaluate("""import("./page.js").then(({ sender }) => {
+    ada.browser.evaluate("""import("./program/media.js").then(({ sender }) => {
       sender.tracks.microphone.dispatchEvent(new Event("ended"));
       dispatchEvent(new PageTransitionEvent("pagehide"));
     })""")

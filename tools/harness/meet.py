@@ -21,7 +21,9 @@ for end in far lan; do ip link set $end addrgenmode none; ip link set $end up; d
 until ip link show lan | grep -q 'state UP'; do sleep 0.05; done"""
 # Chromium's own statistics, each with the member that the page has in that place.
 _STATISTICS = """(async () => {
-  const { receiver, sender, currentView } = await import("./page.js");
+  const { receiver, sender } = await import("./program/media.js");
+  const { currentView } = await import("./page.js");
+  if (!sender.connection) return [];
   const rows = [];
   for (const [bank, connection] of [sender.connection, ...receiver.connections].entries()) {
     for (const row of (await connection.getStats()).values()) {
@@ -37,10 +39,10 @@ _STATISTICS = """(async () => {
 })()"""
 
 _BREAK_LINKS = """(async () => {
-  const { sender, receiver } = await import("./page.js");
+  const { sender, receiver } = await import("./program/media.js");
   const old = [sender.connection, ...receiver.connections];
   const sessions = old.map((each) => each.localDescription.sdp.split(" ")[1]);
-  (await import("./link.js")).links.mend(sessions);
+  (await import("./program/link.js")).links.mend(sessions);
   await new Promise((resolve) => setTimeout(resolve));
   return old.every((each) => each.connectionState === "closed");
 })()"""
@@ -49,7 +51,7 @@ _BREAK_LINKS = """(async () => {
 class Attendee:
     """Needs a call on an ImpairedNetwork."""
 
-    def __init__(self, call: Call, name: str, *browser_flags: str) -> None:
+    def __init__(self, call: Call, name: str, *browser_flags: str, joins: bool = True) -> None:
         if call.network.spawn(["grep", "-q", " lan:", "/proc/net/dev"]).wait() != 0:
             assert call.network.spawn(["sh", "-ec", _PLUG_IN]).wait() == 0
         self.name = name
@@ -63,7 +65,9 @@ class Attendee:
         self.launch()
         call.invite = call.invite or self.latest("ready", "invite")
         self.browser = Browser(call.network, call.folder / f"{name}.browser", *browser_flags)
-        self.open()
+        self.preview()
+        if joins:
+            self.join()
 
     def launch(self) -> None:
         """Runs the program, which gives its page a new address. The browser stays as it is."""
@@ -73,9 +77,17 @@ class Attendee:
                 self._command, stdout=out, stderr=log)
         self.url = wait_until(lambda: self.latest("ready", "url"), f"{self.name}'s page")
 
-    def open(self) -> None:
+    def preview(self) -> None:
         self.browser.open(self.url)
+        self.wait_for("[data-screen=preview] #join", "Join")
+
+    def join(self) -> None:
+        self.browser.press("#join")
         self.wait_for("#state", "Connected")
+
+    def open(self) -> None:
+        self.preview()
+        self.join()
 
     def latest(self, event: str, field: str) -> str:
         events = map(json.loads, self._output.read_text().split("\n")[:-1])

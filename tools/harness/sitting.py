@@ -6,7 +6,7 @@ from .meet import PATIENCE_S, Attendee, small_camera
 from .peer import Peer
 from .user import User
 
-CAPTURING = """import("./page.js").then(({ sender }) =>
+CAPTURING = """import("./program/media.js").then(({ sender }) =>
   Object.keys(sender.tracks).filter((name) => sender.tracks[name]?.readyState === "live"))"""
 
 

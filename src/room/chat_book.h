@@ -1,11 +1,11 @@
 #pragma once
 
-#include <lanternhall/call.h>
-
 #include <deque>
 #include <nlohmann/json.hpp>
 
-namespace meet {
+#include "lanternhall/call.h"
+
+namespace lanternhall::room {
 
 // The lines of the page's chat, and the user's own messages until their fate is known.
 class ChatBook {
@@ -13,9 +13,10 @@ class ChatBook {
   bool is_full() const;
   void await(uint64_t request, const std::string& text) { waiting_.emplace(request, text); }
   // True if that changed what the page shows.
-  bool on_event(const lanternhall::CallEvent& event);
-  void add(const char* kind, const lanternhall::CallEvent& event);
+  bool on_event(const CallEvent& event);
+  void add(const char* kind, const CallEvent& event);
 
+  uint64_t next_line() const { return lines_dropped_ + lines_.size(); }
   // Sets `lines`, from that number on, `next_line` and `waiting`.
   void write(uint64_t from, nlohmann::json& view) const;
 
@@ -25,4 +26,4 @@ class ChatBook {
   std::map<uint64_t, std::string> waiting_;  // by request
 };
 
-}  // namespace meet
+}  // namespace lanternhall::room

@@ -1,11 +1,11 @@
-#include "meet/server/chat_book.h"
+#include "room/chat_book.h"
 
+#include <algorithm>
 #include <array>
 
-namespace meet {
+namespace lanternhall::room {
 namespace {
 
-using lanternhall::CallEvent;
 using nlohmann::json;
 using Type = CallEvent::Type;
 
@@ -32,7 +32,7 @@ bool ChatBook::on_event(const CallEvent& event) {
     add("unsent", {.text = waiting_.extract(event.request).mapped()});
     lines_.back()["why"] = event.text;
   } else if (event.type == Type::kRefused || event.type == Type::kWarning) {
-    add(event.type == Type::kRefused ? "refused" : "notice", event);
+    add(event.type == Type::kRefused ? "refused" : "warning", event);
   } else {
     return false;
   }
@@ -49,7 +49,7 @@ void ChatBook::add(const char* kind, const CallEvent& event) {
 }
 
 void ChatBook::write(uint64_t from, json& view) const {
-  const uint64_t end = lines_dropped_ + lines_.size();
+  const uint64_t end = next_line();
   const auto skipped =
       static_cast<ptrdiff_t>(std::clamp(from, lines_dropped_, end) - lines_dropped_);
   view["next_line"] = end;
@@ -58,4 +58,4 @@ void ChatBook::write(uint64_t from, json& view) const {
   for (const auto& [request, text] : waiting_) waiting.push_back(text);
 }
 
-}  // namespace meet
+}  // namespace lanternhall::room

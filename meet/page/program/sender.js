@@ -2,6 +2,8 @@
 
 import { Link } from "./link.js";
 
+/** @import { Advice, Device } from "../types.js" */
+
 const SIZES = [{ height: 180, kbps: 140 }, { height: 360, kbps: 450 }, { height: 720, kbps: 1400 }];
 const SCREEN_KBPS = 1500;
 const AUDIO_KBPS = 32;
@@ -9,24 +11,31 @@ const AUDIO_KBPS = 32;
 const LEAST_SHARE = 0.3;
 
 export class Sender {
+  /** @type {Record<Device, MediaStreamTrack | null>} */
   tracks = { microphone: null, camera: null, screen: null };
+  /** @type {Advice} */
   #advice = {};
   #tuning = Promise.resolve();
-  #senders;
-  #link = new Link("send", {}, {
-    addLines: (connection) => this.#addLines(connection),
-    onAnswer: () => this.#retune(),
-  });
+  /** @type {Record<Device, RTCRtpSender[]>} */
+  #senders = { microphone: [], camera: [], screen: [] };
+  /** @type {Link | undefined} */
+  #link;
 
-  get connection() {
-    return this.#link.connection;
+  connect() {
+    this.#link = new Link("send", {}, (connection) => this.#addLines(connection), () => this.#retune());
   }
 
+  get connection() {
+    return this.#link?.connection;
+  }
+
+  /** @param {RTCPeerConnection} connection */
   #addLines(connection) {
+    /** @type {(kind: string, encoding: RTCRtpEncodingParameters & { scalabilityMode?: string }) => RTCRtpSender} */
     const add = (kind, encoding) => {
       const transceiver = connection.addTransceiver(kind, { direction: "sendonly", sendEncodings: [encoding] });
       const wanted = kind === "audio" ? "audio/opus" : "video/VP8";
-      const { codecs } = RTCRtpReceiver.getCapabilities(kind);
+      const codecs = RTCRtpReceiver.getCapabilities(kind)?.codecs ?? [];
       transceiver.setCodecPreferences(codecs.filter((codec) => codec.mimeType === wanted));
       return transceiver.sender;
     };
@@ -37,13 +46,18 @@ export class Sender {
     };
   }
 
-  // With null the device is released, so that its light goes out.
+  /**
+   * With null the device is released, so that its light goes out.
+   * @param {Device} device
+   * @param {MediaStreamTrack | null} track
+   */
   set(device, track) {
     this.tracks[device]?.stop();
     this.tracks[device] = track;
     return this.#retune();
   }
 
+  /** @param {Advice} advice */
   follow(advice) {
     if (JSON.stringify(advice) === JSON.stringify(this.#advice)) return;
     this.#advice = advice;
@@ -53,7 +67,7 @@ export class Sender {
   #retune() {
     const tune = async () => {
       const { connection } = this;
-      if (!connection.remoteDescription) return;
+      if (!connection?.remoteDescription) return;
       // A connection that is replaced meanwhile refuses, and its successor is tuned afresh.
       await this.#tune(this.#senders).catch((error) => {
         if (connection.signalingState !== "closed") throw error;
@@ -62,8 +76,10 @@ export class Sender {
     return (this.#tuning = this.#tuning.then(tune, tune));
   }
 
+  /** @param {Record<Device, RTCRtpSender[]>} senders */
   async #tune(senders) {
-    for (const [device, track] of Object.entries(this.tracks)) {
+    for (const device of /** @type {Device[]} */ (Object.keys(senders))) {
+      const track = this.tracks[device];
       await Promise.all(senders[device].map((sender) => sender.track !== track && sender.replaceTrack(track)));
     }
     await tuneMicrophone(senders.microphone[0]);
@@ -76,14 +92,21 @@ export class Sender {
   }
 }
 
-// A line that merely has no track stops its RTP clock, and listeners then hold the picture back to match.
-// One that is made inactive accounts for the pause.
+/**
+ * A line that merely has no track stops its RTP clock, and listeners then hold the picture back to match.
+ * One that is made inactive accounts for the pause.
+ * @param {RTCRtpSender} sender
+ */
 function tuneMicrophone(sender) {
   const parameters = sender.getParameters();
   parameters.encodings[0].active = Boolean(sender.track);
   return sender.setParameters(parameters);
 }
 
+/**
+ * @param {RTCRtpSender} sender
+ * @param {number} fullKbps
+ */
 function tuneOne(sender, fullKbps, advisedKbps = fullKbps, scale = 1) {
   const parameters = sender.getParameters();
   parameters.degradationPreference = "maintain-resolution";

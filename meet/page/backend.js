@@ -1,0 +1,81 @@
+// The room in the page's own Worker, which makes this tab a member of the call.
+// lanternhall-meet answers for this file with program/backend.js.
+
+import { Gone } from "./errors.js";
+import { startPeer, whyUnsupported } from "./peer/peer.js";
+import { keep, recall } from "./storage.js";
+
+/** @import { Answer, Backend, View } from "./types.js" */
+
+const run = String(Math.random()); // the room ends with the page
+/** @type {Awaited<ReturnType<typeof startPeer>> | null} */
+let peer = null;
+/** @type {{ view?: View, stopped?: string }[]} */
+const news = [];
+let onNews = () => {};
+/** @type {((answer: Answer) => void)[]} the room answers in order */
+const awaitingAnswer = [];
+
+/** @param {string} text */
+function onMessage(text) {
+  const message = JSON.parse(text);
+  if ("answer" in message) return awaitingAnswer.shift()?.(message);
+  news.push(message);
+  onNews();
+}
+
+/** @param {View} view */
+const linkIn = (view) => new URL(`#${view.invite}`, location.href).href;
+
+/** @type {Backend} */
+export const backend = {
+  media: null,
+  startsMeeting: location.hash === "",
+  fixedName: "",
+  invitation: "link",
+  invitationIn: linkIn,
+  endings: {
+    left: { again: true },
+    refused: { again: true },
+    stopped: { title: "The meeting has stopped in this tab", again: true },
+  },
+
+  async preview() {
+    const why = whyUnsupported();
+    if (why) throw new Error(why);
+    return { name: recall("localStorage", "name", ""), microphone: false, camera: false, muted: false, mutes: 0 };
+  },
+
+  async join(name) {
+    peer = await startPeer({ name, link: this.startsMeeting ? "" : location.href }, onMessage);
+    keep("localStorage", "name", name);
+  },
+
+  async nextView() {
+    if (news.length === 0) await new Promise((resolve) => (onNews = () => resolve(null)));
+    const { view, stopped } = news.shift() ?? {};
+    if (!view) throw new Gone(stopped);
+    // So that a reload comes back to this meeting, and the address bar holds a link that works.
+    if (location.href !== linkIn(view)) history.replaceState(null, "", linkIn(view));
+    return view;
+  },
+
+  send(message) {
+    return new Promise((resolve) => {
+      if (!peer) throw new Gone();
+      awaitingAnswer.push(resolve);
+      peer.send(message);
+    });
+  },
+
+  identity: () => ({ run, page: "" }),
+  takenFrom: () => undefined,
+
+  close() {
+    peer?.close();
+    peer = null;
+  },
+};
+
+// A browser does not load a page again for a link that differs only in its fragment.
+addEventListener("hashchange", () => location.reload());

@@ -1,0 +1,88 @@
+// The browser's microphones, cameras and screens: which to open, and why one would not.
+
+import { find } from "./elements.js";
+import { keep, recall } from "./storage.js";
+
+/** @import { Device } from "./types.js" */
+
+const KINDS = /** @type {const} */ ([["microphone", "audioinput"], ["camera", "videoinput"]]);
+const PICTURE = { width: 1280, height: 720, frameRate: 30 };
+/** @type {Record<string, string>} */
+const CAUSES = {
+  NotAllowedError: "the browser may not use it, which you can allow from the address bar",
+  NotFoundError: "none was found",
+  NotReadableError: "another program may be using it",
+};
+
+/** @param {Device} device */
+const listOf = (device) => find(document, `#which-${device}`, HTMLSelectElement);
+
+/** Phones cannot. */
+export const canShare = () => Boolean(navigator.mediaDevices?.getDisplayMedia);
+
+/**
+ * The one that the user chose if it is plugged in, and otherwise the browser's own choice.
+ * @param {Device} device
+ */
+async function open(device) {
+  const { mediaDevices } = navigator;
+  if (device === "screen") return mediaDevices.getDisplayMedia({ video: true });
+  /** @param {MediaTrackConstraints} which */
+  const ask = (which) => mediaDevices.getUserMedia(device === "camera" ? { video: { ...PICTURE, ...which } } : { audio: which });
+  const chosen = recall("localStorage", device, "") || listOf(device).value;
+  if (!chosen) return ask({});
+  return ask({ deviceId: { exact: chosen } }).catch((error) => {
+    if (!["OverconstrainedError", "NotFoundError"].includes(error.name)) throw error;
+    return ask({});
+  });
+}
+
+/**
+ * A browser reports a share that its user cancelled in the same way as one that it may not make.
+ * @param {Device} device
+ * @param {Error} error
+ */
+function whyNot(device, { name, message }) {
+  const refused = name === "NotAllowedError";
+  const cause = refused && /system/i.test(message) ? "your computer's privacy settings do not let the browser use it"
+    : refused && device === "screen" ? "that was cancelled, or is not allowed here"
+      : CAUSES[name] ?? "the browser could not open it";
+  return `Your ${device} ${device === "screen" ? "is not being shared" : "could not be started"}: ${cause}.`;
+}
+
+/**
+ * Rejects with a sentence for the user.
+ * @param {Device} device
+ */
+export async function capture(device) {
+  try {
+    return (await open(device)).getTracks()[0];
+  } catch (error) {
+    throw new Error(whyNot(device, /** @type {Error} */ (error)), { cause: error });
+  }
+}
+
+/**
+ * A browser names its devices only once one of the kind has been allowed.
+ * @param {(device: Device) => MediaStreamTrack | undefined} trackOf
+ */
+export async function listDevices(trackOf) {
+  const all = await navigator.mediaDevices.enumerateDevices();
+  for (const [device, kind] of KINDS) {
+    const list = listOf(device);
+    const current = trackOf(device)?.getSettings().deviceId ?? recall("localStorage", device, list.value);
+    const options = all.filter((each) => each.kind === kind && each.deviceId).map(({ label, deviceId }, index) =>
+      new Option(label || `Number ${index + 1}`, deviceId, false, deviceId === current));
+    list.replaceChildren(...(options.length > 0 ? options : [new Option("The browser's choice", "")]));
+  }
+}
+
+/** @param {(device: Device) => void} onChoice */
+export function followChoices(onChoice) {
+  for (const [device] of KINDS) {
+    listOf(device).onchange = () => {
+      keep("localStorage", device, listOf(device).value);
+      onChoice(device);
+    };
+  }
+}

@@ -1,0 +1,13 @@
+// The two ways in which a page loses its room. The ending tells the user of both.
+
+/** Another tab has taken over. */
+export class Replaced extends Error {}
+
+/** The room has stopped. */
+export class Gone extends Error {}
+
+/** @param {unknown} error */
+export const isLoss = (error) => error instanceof Replaced || error instanceof Gone;
+
+/** @param {unknown} error */
+export const messageOf = (error) => (error instanceof Error ? error.message : String(error));

@@ -1,0 +1,65 @@
+// What the user sees before they join. Nothing of it leaves the page.
+
+import { backend } from "./backend.js";
+import { buttonById, byId, find, say, sentence } from "./elements.js";
+import { isLoss, messageOf } from "./errors.js";
+
+const nameBox = find(document, "#name", HTMLInputElement);
+const video = find(document, "#mirror video", HTMLVideoElement);
+
+/** @param {"welcome" | "preview" | "meeting"} screen */
+export function showScreen(screen) {
+  document.body.dataset.screen = screen;
+}
+
+/** @param {MediaStreamTrack | undefined} camera */
+export function drawPreview(camera) {
+  const shown = /** @type {MediaStream | null} */ (video.srcObject)?.getTracks()[0];
+  if (shown !== camera) video.srcObject = camera ? new MediaStream([camera]) : null;
+  byId("mirror").classList.toggle("dark", !camera);
+}
+
+/** Resolves once the user has asked for a new meeting. */
+export function welcome() {
+  showScreen("welcome");
+  return new Promise((resolve) => (byId("start").onclick = resolve));
+}
+
+/**
+ * Resolves once the user has pressed Join, and the room is there.
+ * @param {string} name
+ * @returns {Promise<void>}
+ */
+export function askToJoin(name) {
+  Object.assign(nameBox, { value: name, readOnly: Boolean(backend.fixedName) });
+  say(byId("name-hint"), backend.fixedName);
+  showScreen("preview");
+  if (!name) nameBox.focus();
+  const button = buttonById("join");
+  return new Promise((resolve, reject) => {
+    byId("entry").onsubmit = async (event) => {
+      event.preventDefault();
+      if (button.ariaBusy === "true") return;
+      const chosen = nameBox.value.trim();
+      say(byId("entry-error"), chosen ? "" : "Enter the name that the others will see.");
+      if (!chosen) return nameBox.focus();
+      button.ariaBusy = "true";
+      try {
+        await backend.join(chosen);
+        resolve();
+      } catch (error) {
+        if (isLoss(error)) reject(error);
+        else say(byId("entry-error"), sentence(messageOf(error)));
+      }
+      button.ariaBusy = "false";
+    };
+  });
+}
+
+/** The same controls serve in the meeting. */
+export function leavePreview() {
+  drawPreview(undefined);
+  byId("controls").prepend(byId("microphone"), byId("camera"));
+  byId("settings-title").after(byId("choices"));
+  showScreen("meeting");
+}

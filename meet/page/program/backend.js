@@ -1,0 +1,60 @@
+// The room in lanternhall-meet, which is in the call on the page's behalf.
+
+import { ask, page, takeOver } from "./http.js";
+import { media } from "./media.js";
+
+/** @import { Backend, View } from "../types.js" */
+
+/**
+ * What the program adds to the room's view.
+ * @typedef {View & { places: string[], broken_links: string[], taken_before: Record<string, number> }} ProgramView
+ */
+
+// The program gives a view every second.
+const ANSWER_WITHIN_MS = 2000;
+const UNANSWERED = "lanternhall-meet is not answering: if it was paused in its terminal, let it go on.";
+const AGAIN = "To come back, run lanternhall-meet again.";
+
+/** @type {ProgramView | undefined} */
+let view;
+/** @type {EventSource | undefined} */
+let attendance;
+
+// The program sees this connection end, however the tab goes. The browser's Stop closes it for good, and tells nobody.
+function attend() {
+  if (!attendance || attendance.readyState === EventSource.CLOSED) attendance = new EventSource(`attend?page=${page}`);
+}
+
+/** @type {Backend} */
+export const backend = {
+  media,
+  startsMeeting: false,
+  fixedName: "It comes from the command line.",
+  invitation: "invite",
+  invitationIn: ({ invite }) => invite,
+  endings: {
+    left: { advice: AGAIN },
+    replaced: { again: true },
+    stopped: { title: "lanternhall-meet has stopped", advice: AGAIN },
+  },
+
+  preview: async () => JSON.parse(await ask("preview")).view,
+
+  async join() {
+    await takeOver();
+    attend();
+  },
+
+  async nextView(onOverdue) {
+    const overdue = setTimeout(onOverdue, ANSWER_WITHIN_MS, UNANSWERED);
+    const since = { version: String(view?.version ?? 0), line: String(view?.next_line ?? 0) };
+    const text = await ask("view", since).finally(() => clearTimeout(overdue));
+    attend();
+    return (view = JSON.parse(text).view);
+  },
+
+  send: async (message) => JSON.parse(await ask("do", {}, message)),
+  identity: () => ({ run: location.pathname, page }),
+  takenFrom: (earlier) => view?.taken_before[earlier],
+  close: () => attendance?.close(),
+};

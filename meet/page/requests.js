@@ -1,0 +1,70 @@
+// The page's requests to its room.
+
+import { backend } from "./backend.js";
+import { Gone } from "./errors.js";
+import { keep, recall } from "./storage.js";
+
+/** @import { RoomRequest } from "./types.js" */
+/** @typedef {{ run: string, page: string, number: number, request: RoomRequest }} Entry */
+
+// Requests that the user would miss are written down until they are answered, for a reload to take up.
+const LASTING = ["chat", "mute", "unmute", "kick", "unban"];
+
+let last = Promise.resolve();
+let requests = 0;
+let unanswered = recall("sessionStorage", "unanswered", /** @type {Entry[]} */ ([]));
+
+/** @param {Entry[]} entries */
+function writeDown(entries) {
+  unanswered = entries;
+  keep("sessionStorage", "unanswered", entries);
+}
+
+/**
+ * Requests take effect once each, in the order in which they are made.
+ * @param {RoomRequest} request
+ */
+export function act(request) {
+  const number = ++requests;
+  const send = async () => {
+    const { error } = await backend.send(JSON.stringify({ number, request }));
+    if (error) throw new Error(error);
+  };
+  last = last.then(send, send);
+  if (LASTING.includes(request.do)) {
+    const entry = { ...backend.identity(), number, request };
+    writeDown([...unanswered, entry]);
+    const strikeOut = () => writeDown(unanswered.filter((other) => other !== entry));
+    last.then(strikeOut, (error) => error instanceof Gone || strikeOut());
+  }
+  return Object.assign(last, { number });
+}
+
+/**
+ * Messages that the room has taken, and the call has not. They end with the room.
+ * @param {string[]} texts
+ */
+export function noteWaiting(texts) {
+  keep("sessionStorage", "waiting", { run: backend.identity().run, texts });
+}
+
+/** What earlier pages in this tab asked for, and this room never took. Of `doubtful` ones it cannot say. */
+export function takeLeftovers() {
+  const { run, page } = backend.identity();
+  const waiting = recall("sessionStorage", "waiting", { run, texts: /** @type {string[]} */ ([]) });
+  /** @type {{ request: RoomRequest, doubtful: boolean }[]} */
+  const leftovers = waiting.run === run ? [] : waiting.texts.map((text) => ({ request: { do: "chat", text }, doubtful: true }));
+  const earlier = unanswered.filter((entry) => entry.run !== run || entry.page !== page);
+  writeDown(unanswered.filter((entry) => !earlier.includes(entry)));
+  for (const entry of earlier) {
+    const taken = entry.run === run ? backend.takenFrom(entry.page) : undefined;
+    if (entry.number > (taken ?? 0)) leftovers.push({ request: entry.request, doubtful: taken === undefined });
+  }
+  return leftovers;
+}
+
+/** The user has been told of them. */
+export function forgetUnanswered() {
+  writeDown([]);
+  noteWaiting([]);
+}

@@ -1,0 +1,87 @@
+// The shapes that the page's parts share. docs/meet.md describes the messages.
+
+/** @typedef {"microphone" | "camera" | "screen"} Device */
+
+/**
+ * @typedef {object} Member
+ * @property {string} id
+ * @property {string} name
+ * @property {boolean} moderator
+ * @property {boolean} stand_in
+ * @property {boolean} muted by a moderator
+ * @property {boolean} microphone
+ * @property {boolean} camera
+ * @property {boolean} away
+ * @property {boolean} silent
+ */
+
+/** @typedef {{ kind: string, from?: string, target?: string, text?: string, why?: string }} Line */
+/** @typedef {{ name: string, screen: boolean, link: string, of: string }} StoppedVideo */
+/** @typedef {{ camera?: number[], screen?: number[] }} Advice the most kbit/s for each size */
+
+/**
+ * All that the room knows of the call.
+ * @typedef {object} View
+ * @property {number} version
+ * @property {string} name
+ * @property {string} invite
+ * @property {string} state
+ * @property {string} why
+ * @property {boolean} ended
+ * @property {string} host
+ * @property {Member[]} members
+ * @property {string[]} speakers
+ * @property {{ name: string, screen: boolean }[]} showing
+ * @property {StoppedVideo[]} stopped
+ * @property {string[]} pins
+ * @property {Advice} send
+ * @property {boolean} microphone
+ * @property {boolean} camera
+ * @property {boolean} muted
+ * @property {number} mutes how often one has switched the devices off
+ * @property {number} taken the number of the last request that this view reflects
+ * @property {Line[]} lines those since the last view
+ * @property {number} next_line
+ * @property {string[]} waiting the user's messages that the call has not answered yet
+ */
+
+/** @typedef {{ do: string, text?: string, [field: string]: unknown }} RoomRequest */
+/** @typedef {{ answer: number, error: string }} Answer */
+
+/**
+ * What is known before the user joins.
+ * @typedef {Pick<View, "name" | "microphone" | "camera" | "muted" | "mutes">} Preview
+ */
+
+/**
+ * Sound and picture, both ways.
+ * @typedef {object} Media
+ * @property {(onChange: () => void, onFailure: (error: unknown) => void) => void} start
+ * @property {(view: View) => void} follow
+ * @property {(device: Device, track: MediaStreamTrack | null) => Promise<void>} send
+ * @property {(device: Device) => MediaStreamTrack | null} sent
+ * @property {(name: string, picture: "camera" | "screen") => MediaStream | null} received
+ * @property {() => Promise<unknown>} playSound rejects until the browser allows sound
+ * @property {() => boolean} isDown whether some picture or sound has lost its way
+ * @property {() => void} close
+ */
+
+/**
+ * Where the room runs: in the page's own Worker, or in lanternhall-meet.
+ * @typedef {object} Backend
+ * @property {Media | null} media
+ * @property {boolean} startsMeeting whether joining makes a new one
+ * @property {string} fixedName why the user cannot choose a name here, or empty
+ * @property {"link" | "invite"} invitation what others come in with
+ * @property {(view: View) => string} invitationIn
+ * @property {Record<string, import("./status.js").Ending>} endings
+ * @property {() => Promise<Preview>} preview tells the call nothing
+ * @property {(name: string) => Promise<void>} join must be called inside the user's click
+ * @property {(onOverdue: (notice: string) => void) => Promise<View>} nextView
+ * @property {(message: string) => Promise<Answer>} send
+ * @property {() => { run: string, page: string }} identity of the room, and of this page in it
+ * @property {(page: string) => number | undefined} takenFrom an earlier page's last request, if the room knows
+ * @property {() => void} close
+ */
+
+export {};

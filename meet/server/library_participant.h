@@ -1,0 +1,56 @@
+#pragma once
+
+#include <stdexcept>
+
+#include "room/participant.h"
+
+namespace meet {
+
+// The library's Call, as a room needs it.
+class LibraryParticipant final : public lanternhall::room::Participant {
+ public:
+  using Action = lanternhall::Action;
+  using Track = lanternhall::Track;
+
+  explicit LibraryParticipant(lanternhall::Call& call) : call_(call), name_(call.name()) {}
+
+  std::string name() const override { return name_; }
+  std::string invite() const override { return call_.invite(); }
+  std::vector<lanternhall::CallMember> members() const override { return call_.members(); }
+  std::vector<lanternhall::ShownTrack> showing() const override { return call_.showing(); }
+  std::vector<lanternhall::StoppedTrack> stopped_video() const override {
+    return call_.stats().stopped_video;
+  }
+  std::vector<uint32_t> layers_kbps(Track track) const override { return call_.layers_kbps(track); }
+  bool microphone_on() const override { return call_.microphone_on(); }
+  bool camera_on() const override { return call_.camera_on(); }
+
+  uint64_t request(Action action, std::string_view argument) override {
+    return call_.request(action, argument);
+  }
+  uint64_t order(Action action, const lanternhall::CallMember& target) override {
+    return call_.order(action, target);
+  }
+  std::string watch(const lanternhall::WatchOptions& options) override {
+    try {
+      call_.watch(options);
+      return {};
+    } catch (const std::invalid_argument& error) {
+      return error.what();
+    }
+  }
+  void set_switch(Track track, bool on) override {
+    if (track == Track::kAudio) call_.set_microphone(on);
+    if (track == Track::kVideo) call_.set_camera(on);
+    if (track == Track::kScreen) call_.set_screen(on);
+  }
+  void set_away(bool away) override { call_.set_away(away); }
+  void replay_screen(std::string_view speaker) override { call_.replay_screen(speaker); }
+  void leave() override { call_.leave(); }
+
+ private:
+  lanternhall::Call& call_;
+  std::string name_;
+};
+
+}  // namespace meet

@@ -1,0 +1,93 @@
+#include "room/message.h"
+
+#include <array>
+#include <charconv>
+#include <nlohmann/json.hpp>
+
+namespace lanternhall::room {
+namespace {
+
+using nlohmann::json;
+
+constexpr std::array<std::pair<std::string_view, Action>, 4> kOrders{
+    {{"mute", Action::kMute},
+     {"unmute", Action::kUnmute},
+     {"kick", Action::kKick},
+     {"promote", Action::kPromote}}};
+constexpr std::array<std::pair<std::string_view, Track>, 3> kSwitches{
+    {{"microphone", Track::kAudio}, {"camera", Track::kVideo}, {"screen", Track::kScreen}}};
+
+// Reads an object's fields. The library throws at one that is missing or of another type, and
+// nothing can be caught in a browser. This gives an empty value, and is then no longer good().
+class Fields {
+ public:
+  explicit Fields(const json& object) : object_(object) {}
+
+  bool good() const { return good_; }
+
+  std::string text(const char* key) { return read<std::string>(key, &json::is_string); }
+  bool flag(const char* key) { return read<bool>(key, &json::is_boolean); }
+  uint64_t number(const char* key, uint64_t most = UINT64_MAX) {
+    const auto value = read<uint64_t>(key, &json::is_number_unsigned);
+    good_ &= value <= most;
+    return value;
+  }
+  std::vector<std::string> texts(const char* key) {
+    const auto list = object_.find(key);
+    good_ &= list != object_.end() && list->is_array() &&
+             std::all_of(list->begin(), list->end(), std::mem_fn(&json::is_string));
+    return good_ ? list->get<std::vector<std::string>>() : std::vector<std::string>{};
+  }
+  // As text, since JavaScript's numbers cannot hold 64 bits. 0 if there is none.
+  uint64_t id(const char* key) {
+    if (!object_.contains(key)) return 0;
+    const std::string digits = text(key);
+    uint64_t value = 0;
+    const auto [end, error] = std::from_chars(digits.data(), digits.data() + digits.size(), value);
+    good_ &= error == std::errc() && end == digits.data() + digits.size();
+    return value;
+  }
+
+ private:
+  template <class Value>
+  Value read(const char* key, bool (json::*has_type)() const) {
+    const auto field = object_.find(key);
+    good_ &= field != object_.end() && ((*field).*has_type)();
+    return good_ ? field->get<Value>() : Value{};
+  }
+
+  const json& object_;
+  bool good_ = true;
+};
+
+std::optional<PageRequest> request_in(Fields& fields) {
+  const std::string verb = fields.text("do");
+  for (const auto& [word, action] : kOrders) {
+    if (verb == word) return Order{action, {.name = fields.text("target"), .id = fields.id("id")}};
+  }
+  for (const auto& [word, track] : kSwitches) {
+    if (verb == word) return Switch{track, fields.flag("on")};
+  }
+  if (verb == "chat") return Chat{fields.text("text")};
+  if (verb == "transfer_host") return TransferHost{fields.text("target")};
+  if (verb == "replay_screen") return ReplayScreen{fields.text("of")};
+  if (verb == "leave") return Leave{};
+  if (verb != "watch") return std::nullopt;
+  const auto tiles = static_cast<uint32_t>(fields.number("tiles", UINT32_MAX));
+  return Watch{{.tiles = tiles, .pins = fields.texts("best")}, fields.texts("pins")};
+}
+
+}  // namespace
+
+PageMessage parse_message(std::string_view text) {
+  if (text.size() > kMaxMessageBytes) return {};
+  const json message = json::parse(text, nullptr, /*allow_exceptions=*/false);
+  const uint64_t number = Fields(message).number("number");
+  const auto body = message.find("request");
+  if (number == 0 || body == message.end()) return {number};
+  Fields fields(*body);
+  std::optional<PageRequest> request = request_in(fields);
+  return {number, fields.good() ? std::move(request) : std::nullopt};
+}
+
+}  // namespace lanternhall::room

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "lanternhall/call.h"
+
+namespace lanternhall::room {
+
+// The member of the call for whom a room stands. Its methods are those of the library's Call, and
+// none of them calls back into the room.
+class Participant {
+ public:
+  virtual ~Participant() = default;
+
+  virtual std::string name() const = 0;
+  virtual std::string invite() const = 0;
+  virtual std::vector<CallMember> members() const = 0;
+  virtual std::vector<ShownTrack> showing() const = 0;
+  virtual std::vector<StoppedTrack> stopped_video() const = 0;
+  virtual std::vector<uint32_t> layers_kbps(Track track) const = 0;
+  virtual bool microphone_on() const = 0;
+  virtual bool camera_on() const = 0;
+
+  virtual uint64_t request(Action action, std::string_view argument) = 0;
+  virtual uint64_t order(Action action, const CallMember& target) = 0;
+  // Returns why that cannot be watched, or nothing.
+  virtual std::string watch(const WatchOptions& options) = 0;
+  virtual void set_switch(Track track, bool on) = 0;
+  virtual void set_away(bool away) = 0;
+  virtual void replay_screen(std::string_view speaker) = 0;
+  virtual void leave() = 0;
+};
+
+}  // namespace lanternhall::room

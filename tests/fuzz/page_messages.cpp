@@ -1,0 +1,41 @@
+// Whatever a page says, the room answers in JSON, throws nothing, and lets no muted member send.
+
+#include <array>
+
+#include "fuzz/fuzz.h"
+#include "room/recording_participant.h"
+#include "room/room.h"
+
+namespace {
+
+using namespace lanternhall;
+using nlohmann::json;
+
+constexpr std::array<std::string_view, 8> kRequests{
+    R"({"do":"chat","text":"hello"})",
+    R"({"do":"kick","target":"bo","id":"7"})",
+    R"({"do":"transfer_host","target":"bo"})",
+    R"({"do":"watch","tiles":4,"best":["bo"],"pins":["bo"]})",
+    R"({"do":"microphone","on":true})",
+    R"({"do":"screen","on":true})",
+    R"({"do":"replay_screen","of":"bo"})",
+    R"({"do":"leave"})"};
+
+}  // namespace
+
+LANTERNHALL_FUZZ(input) {
+  room::RecordingParticipant ada;
+  room::Room room(ada);
+  for (int number = 1; input.remaining_bytes() > 0; ++number) {
+    const bool muted = input.ConsumeBool();
+    ada.listed = {{.name = "ada", .muted = muted}};
+    room.on_event({CallEvent::Type::kMembers});
+    const std::string valid = R"({"number":)" + std::to_string(number) + R"(,"request":)" +
+                              std::string(input.PickValueInArray(kRequests)) + "}";
+    Bytes message(valid.begin(), valid.end());
+    fuzzing::Edit(input).apply(message);
+    LANTERNHALL_REQUIRE(json::accept(room.receive(std::string(message.begin(), message.end()))));
+    LANTERNHALL_REQUIRE(json::accept(room.next_view().value_or("{}")));
+    LANTERNHALL_REQUIRE(!muted || ada.on.empty());
+  }
+}

@@ -1,0 +1,1 @@
+lanternhall_test(room_tests lanternhall_room)

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <set>
+
+#include "room/participant.h"
+
+namespace lanternhall::room {
+
+// Ada's end of a call, which notes what the room asks of it.
+struct RecordingParticipant final : Participant {
+  std::string name() const override { return "ada"; }
+  std::string invite() const override { return invitation; }
+  std::vector<CallMember> members() const override { return listed; }
+  std::vector<ShownTrack> showing() const override { return {}; }
+  std::vector<StoppedTrack> stopped_video() const override { return stopped; }
+  std::vector<uint32_t> layers_kbps(Track /*track*/) const override { return {}; }
+  bool microphone_on() const override { return on.contains(Track::kAudio); }
+  bool camera_on() const override { return on.contains(Track::kVideo); }
+
+  uint64_t request(Action action, std::string_view argument) override {
+    return order(action, {std::string(argument)});
+  }
+  uint64_t order(Action action, const CallMember& target) override {
+    requests.emplace_back(action, target.name, target.id);
+    return requests.size();
+  }
+  std::string watch(const WatchOptions& options) override {
+    if (options.tiles > 49) return "too many tiles";
+    tiles = options.tiles;
+    return {};
+  }
+  void set_switch(Track track, bool to) override {
+    on.erase(track);
+    if (to) on.insert(track);
+  }
+  void set_away(bool to) override { away = to; }
+  void replay_screen(std::string_view /*speaker*/) override {}
+  void leave() override { left = true; }
+
+  std::string invitation = "first";
+  std::vector<CallMember> listed;
+  std::vector<StoppedTrack> stopped;
+  std::vector<std::tuple<Action, std::string, uint64_t>> requests;
+  std::set<Track> on{Track::kAudio, Track::kVideo};
+  uint32_t tiles = 9;
+  bool away = false;
+  bool left = false;
+};
+
+}  // namespace lanternhall::room

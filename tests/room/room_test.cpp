@@ -1,0 +1,220 @@
+#include "room/room.h"
+
+#include <gmock/gmock.h>
+
+#include "room/recording_participant.h"
+
+namespace lanternhall::room {
+namespace {
+
+using nlohmann::json;
+using testing::ElementsAre;
+using testing::FieldsAre;
+using testing::IsEmpty;
+using Type = CallEvent::Type;
+
+class RoomTest : public testing::Test {
+ protected:
+  // Returns the error.
+  std::string ask(const json& request) { return ask(request, ++number); }
+  std::string ask(const json& request, uint64_t as) {
+    const json answer =
+        json::parse(room.receive(json{{"number", as}, {"request", request}}.dump()));
+    EXPECT_EQ(answer["answer"], as);
+    return answer["error"];
+  }
+  std::string chat(const std::string& text) { return ask({{"do", "chat"}, {"text", text}}); }
+  void list(std::vector<CallMember> members) {
+    ada.listed = std::move(members);
+    room.on_event({Type::kMembers});
+  }
+  json view() const { return room.view(0); }
+  json next_view() { return json::parse(room.next_view().value_or("{}"))["view"]; }
+  std::vector<std::string> kinds_of_lines() const {
+    std::vector<std::string> kinds;
+    for (const json& line : json(view()["lines"])) kinds.push_back(line["kind"]);
+    return kinds;
+  }
+
+  RecordingParticipant ada;
+  Room room{ada};
+  uint64_t number = 0;
+};
+
+TEST_F(RoomTest, TheMemberIsAwayUntilAPageComesAndSoonAfterItGoes) {
+  EXPECT_TRUE(ada.away);
+  EXPECT_EQ(ada.tiles, 0);
+  room.attendance().arrive();
+  ask({{"do", "watch"}, {"tiles", 4}, {"best", json::array()}, {"pins", {"bo"}}});
+  room.attendance().depart(Time{5s});
+  room.tick(Time{5s} + Attendance::kGrace - 1us);
+  EXPECT_FALSE(ada.away);
+  room.tick(Time{5s} + Attendance::kGrace);
+  EXPECT_TRUE(ada.away);
+  EXPECT_EQ(ada.tiles, 0);
+
+  room.attendance().arrive();
+  EXPECT_EQ(ada.tiles, 4);
+  EXPECT_EQ(view()["pins"], json{"bo"});
+}
+
+TEST_F(RoomTest, APageThatConnectsAgainInTimeWasNeverAway) {
+  room.attendance().arrive();
+  room.attendance().depart(Time{5s});
+  room.attendance().arrive();
+  room.attendance().arrive();
+  room.attendance().depart(Time{6s});
+  room.tick(Time{60s});
+  EXPECT_FALSE(ada.away);
+}
+
+TEST_F(RoomTest, AWatchThatIsRefusedChangesNothing) {
+  EXPECT_EQ(ask({{"do", "watch"}, {"tiles", 50}, {"best", json::array()}, {"pins", {"bo"}}}),
+            "too many tiles");
+  EXPECT_THAT(view()["pins"], IsEmpty());
+  EXPECT_EQ(view()["taken"], 0);
+}
+
+TEST_F(RoomTest, ARequestThatIsSentAgainIsDoneOnce) {
+  chat("one");
+  EXPECT_EQ(ask({{"do", "chat"}, {"text", "one"}}, 1), "");
+  EXPECT_EQ(ada.requests.size(), 1);
+}
+
+TEST_F(RoomTest, TheNextPageCountsAfreshAndSharesNoScreen) {
+  ask({{"do", "screen"}, {"on", true}});
+  EXPECT_TRUE(ada.on.contains(Track::kScreen));
+  EXPECT_EQ(room.change_page(), 1);
+  EXPECT_FALSE(ada.on.contains(Track::kScreen));
+  ask({{"do", "leave"}}, 1);
+  EXPECT_TRUE(ada.left);
+}
+
+TEST_F(RoomTest, ALineWaitsUntilItsFateIsKnownAndComesBackIfRefused) {
+  chat("one");
+  chat("two");
+  EXPECT_EQ(view()["waiting"], (json{"one", "two"}));
+  room.on_event({.type = Type::kAcked, .request = 1});
+  room.on_event({.type = Type::kRefused, .text = "too long", .request = 2});
+  EXPECT_THAT(view()["waiting"], IsEmpty());
+  EXPECT_THAT(kinds_of_lines(), ElementsAre("unsent"));
+  EXPECT_EQ(view()["lines"][0]["text"], "two");
+  EXPECT_EQ(view()["lines"][0]["why"], "too long");
+}
+
+TEST_F(RoomTest, AHundredLinesMayWait) {
+  for (int line = 0; line < 100; ++line) ASSERT_EQ(chat("hello"), "");
+  EXPECT_NE(chat("hello"), "");
+  EXPECT_EQ(ada.requests.size(), 100);
+}
+
+TEST_F(RoomTest, AViewIsSentOnlyAfterAChangeAndWithEachLineOnce) {
+  EXPECT_EQ(next_view()["state"], "joining");
+  room.on_event({Type::kHost, ""});
+  EXPECT_EQ(room.next_view(), std::nullopt);
+  for (const char* text : {"one", "two"}) {
+    room.on_event({.type = Type::kChat, .name = "bo", .text = text});
+    const json lines = next_view()["lines"];
+    ASSERT_EQ(lines.size(), 1);
+    EXPECT_EQ(lines[0]["text"], text);
+  }
+}
+
+TEST_F(RoomTest, TheChatKeepsItsLastThousandLinesWhateverTheirBytes) {
+  for (int line = 0; line < 1200; ++line)
+    room.on_event({.type = Type::kChat, .text = std::to_string(line) + "\xff"});
+  const json lines = next_view()["lines"];
+  ASSERT_EQ(lines.size(), 1000);
+  EXPECT_EQ(lines[0]["text"], "200\uFFFD");
+}
+
+TEST_F(RoomTest, AnOrderKeepsAllOfItsTargetsId) {
+  ask({{"do", "kick"}, {"target", "bo"}, {"id", "18446744073709551614"}});
+  EXPECT_THAT(ada.requests, ElementsAre(FieldsAre(Action::kKick, "bo", UINT64_MAX - 1)));
+}
+
+TEST_F(RoomTest, AMuteSwitchesEverythingOffAndAnUnmuteNothingOn) {
+  ask({{"do", "screen"}, {"on", true}});
+  list({{.name = "ada", .muted = true}});
+  ask({{"do", "microphone"}, {"on", true}});
+  EXPECT_THAT(ada.on, IsEmpty());
+  EXPECT_EQ(next_view()["muted"], true);
+
+  list({{.name = "ada"}});
+  EXPECT_THAT(ada.on, IsEmpty());
+  EXPECT_EQ(next_view()["muted"], false);
+  EXPECT_EQ(view()["mutes"], 1);
+  EXPECT_THAT(kinds_of_lines(), ElementsAre("unmuted"));
+  ask({{"do", "microphone"}, {"on", true}});
+  EXPECT_THAT(ada.on, ElementsAre(Track::kAudio));
+}
+
+TEST_F(RoomTest, AMuteThatComesWithItsUnmuteSwitchesOffToo) {
+  list({{.name = "ada"}});
+  room.on_event({.type = Type::kMute, .target = "ada"});
+  EXPECT_EQ(ada.on.size(), 2);
+  room.on_event({.type = Type::kMute, .target = "ada", .since_switched_on = true});
+  EXPECT_THAT(ada.on, IsEmpty());
+  EXPECT_EQ(view()["muted"], false);
+}
+
+TEST_F(RoomTest, BeingOffTheRosterIsNoUnmute) {
+  list({{.name = "ada", .muted = true}, {.name = "bo"}});
+  list({{.name = "bo"}});
+  ask({{"do", "camera"}, {"on", true}});
+  EXPECT_EQ(view()["muted"], true);
+  list({{.name = "ada", .muted = true}});
+  EXPECT_THAT(ada.on, IsEmpty());
+  EXPECT_THAT(kinds_of_lines(), IsEmpty());
+  EXPECT_EQ(view()["mutes"], 1);
+}
+
+TEST_F(RoomTest, OnlyAnotherInviteIsNews) {
+  room.on_event({Type::kInvite});
+  ada.invitation = "second";
+  room.on_event({Type::kInvite});
+  EXPECT_THAT(kinds_of_lines(), ElementsAre("invite_changed"));
+  EXPECT_EQ(view()["invite"], "second");
+}
+
+TEST_F(RoomTest, TheFirstEndingSaysWhy) {
+  room.on_event({.type = Type::kEnded, .text = "the name is taken"});
+  room.on_event({Type::kEnded});
+  EXPECT_EQ(view()["ended"], true);
+  EXPECT_EQ(view()["why"], "the name is taken");
+}
+
+TEST_F(RoomTest, AStoppedPictureIsSeenWithinASecond) {
+  room.attendance().arrive();
+  room.tick(Time{5s});
+  next_view();
+  ada.stopped = {{"bo", Track::kVideo, "uplink", "bo"}};
+  room.tick(Time{6s});
+  EXPECT_EQ(next_view()["stopped"][0]["name"], "bo");
+}
+
+TEST_F(RoomTest, WhatIsNotUnderstoodIsRefusedAndNotDone) {
+  for (const char* request :
+       {"null", "[]", R"("leave")", "{}", R"({"do":1})", R"({"do":"dance"})", R"({"do":"chat"})",
+        R"({"do":"chat","text":5})", R"({"do":"camera","on":0})",
+        R"({"do":"kick","target":"bo","id":"7x"})", R"({"do":"kick","target":"bo","id":7})",
+        R"({"do":"watch","tiles":-1,"best":[],"pins":[]})",
+        R"({"do":"watch","tiles":4294967297,"best":[],"pins":[]})",
+        R"({"do":"watch","tiles":1,"best":"bo","pins":[]})",
+        R"({"do":"watch","tiles":1,"best":[],"pins":[[]]})"}) {
+    EXPECT_NE(ask(json::parse(request)), "") << request;
+  }
+  const std::string leave = R"("request":{"do":"leave"}})";
+  for (const std::string& message :
+       {std::string(), "{" + leave, R"({"number":0,)" + leave, std::string(kMaxMessageBytes, '['),
+        R"({"number":99,)" + leave + std::string(kMaxMessageBytes, ' ')}) {
+    EXPECT_NE(json::parse(room.receive(message))["error"], "");
+  }
+  EXPECT_THAT(ada.requests, IsEmpty());
+  EXPECT_EQ(ada.on.size(), 2);
+  EXPECT_EQ(ada.tiles, 0);
+  EXPECT_FALSE(ada.left);
+}
+
+}  // namespace
+}  // namespace lanternhall::room
