@@ -26,6 +26,6 @@ constexpr std::string_view word_for(CouncilPolicy policy) {
 }
 
 // Stands for the rendezvous servers in a council, where together they hold one seat.
-inline constexpr MemberId kKeeper{UINT64_MAX};
+inline constexpr MemberId kKeeperId{UINT64_MAX};
 
 }  // namespace lanternhall

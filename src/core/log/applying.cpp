@@ -26,13 +26,12 @@ bool ControlLog::restore(const StoredSnapshot& snapshot) {
 // What a newcomer or a restarted peer goes through on its way is not the call as it is now.
 const Roster& ControlLog::roster() const {
   static const Roster kNobodyYet;
-  return caught_up_ || has_led_ ? replica_.ledger().roster() : kNobodyYet;
+  return caught_up_ || role_.has_led() ? replica_.ledger().roster() : kNobodyYet;
 }
 
 void ControlLog::apply_committed() {
-  has_led_ |= leader_ != nullptr;
   // A folder that holds nothing would pass for a newcomer's, and its next run would skip events.
-  if (LogStore& store = replica_.store; store.durable() == 0 && !leader_) {
+  if (LogStore& store = replica_.store; store.durable() == 0 && !leader()) {
     if (store.last() == 0) return;
     store.hurry();
     if (store.failing() && replica_.now() - replica_.started > kFirstWriteWithin) {
@@ -58,7 +57,7 @@ void ControlLog::apply_committed() {
     const Outcome outcome = replica_.apply(entry);
     if (unmutes) note_unmuted(silenced, was_held);
     if (outcome.event) replica_.second_copy.notify(ledger.applied(), *outcome.event);
-    if (leader_) leader_->on_applied(entry, outcome);
+    if (leader()) leader()->on_applied(entry, outcome);
     if (entry.kind == EntryKind::kCrowned) transfers_.on_crowned(entry);
     if (entry.kind == EntryKind::kTransferred) on_transfer_applied(entry);
     if (outcome.verdict == Verdict::kAccepted) carry_out(entry, outcome);
@@ -74,8 +73,8 @@ void ControlLog::carry_out(const Entry& entry, const Outcome& outcome) {
   const bool this_run = entry.author == replica_.seat();
   const bool departure = entry.kind == EntryKind::kKick || entry.kind == EntryKind::kLeave;
   if (departure && !about_self && caught_up_ &&
-      (leader_ ? replica_.store.term_at(replica_.ledger().applied()) == leader_->term()
-               : std::ranges::count(replica_.tree.children(), outcome.subject) > 0)) {
+      (leader() ? replica_.store.term_at(replica_.ledger().applied()) == leader()->term()
+                : std::ranges::count(replica_.tree.children(), outcome.subject) > 0)) {
     event_push_.send_farewell(outcome.subject);
   }
   if (entry.kind == EntryKind::kJoin)

@@ -29,7 +29,7 @@ ControlLog::ControlLog(Context& context, Transport& transport, const StoredState
 }
 
 void ControlLog::start() {
-  started_ = true;
+  role_.become(Role::Following{});
   histories_.trace_following();
   LogStore& store = replica_.store;
 
@@ -40,7 +40,7 @@ void ControlLog::start() {
 }
 
 void ControlLog::on_message(const Contact& from, Reader& body) {
-  if (!started_) settle();
+  if (role_.is_starting()) settle();
   if (stopped()) return;
   switch (body.fixed<MessageType>()) {
     case MessageType::kDistances:
@@ -99,7 +99,7 @@ bool ControlLog::handle(const Contact& from, const Append& append) {
     follower_.rebuff(from.id);
     return true;
   }
-  if (leader_) return false;
+  if (leader()) return false;
   election_.on_leader_heard();
   follower_.on_append({from.id, from.boot}, append);
   const Duration age = append.majority_age + from.round_trip + from.lateness;
@@ -116,12 +116,12 @@ bool ControlLog::handle(const Contact& from, const Append& append) {
 bool ControlLog::handle(const Contact& from, const AppendReply& reply) {
   adopt_term(reply.term);
   event_push_.note_commit(from.id, reply.commit);
-  if (leader_ && reply.term == leader_->term()) leader_->on_reply(from, reply);
+  if (leader() && reply.term == leader()->term()) leader()->on_reply(from, reply);
   return true;
 }
 
 void ControlLog::on_restart(MemberId member) {
-  if (leader_) leader_->on_restart(member);
+  if (leader()) leader()->on_restart(member);
   if (member == replica_.leader.id()) replica_.leader.suspect_after({});
   alarm_.no_later_than(replica_.now());
 }
@@ -134,7 +134,7 @@ void ControlLog::on_old_invite() {
 
 void ControlLog::on_write_done(WriteId write, bool durable) {
   replica_.store.on_write_done(write, durable);
-  if (!stopped() && !leader_) follower_.on_write_done();
+  if (!stopped() && !leader()) follower_.on_write_done();
   settle();
 }
 
@@ -157,10 +157,8 @@ void ControlLog::note_term(Term term) {
 
 void ControlLog::stop(Standing standing, std::string_view why, bool saw_departure) {
   if (stopped()) return;
-  standing_ = standing;
+  role_.become(Role::Stopped{standing});
   replica_.revision.raise();
-  replica_.host.end_hosting();
-  leader_.reset();
   // The next meeting may go on from this folder, and must have all that was applied here.
   replica_.store.flush();
   requests_.close(why, saw_departure);
@@ -171,15 +169,16 @@ void ControlLog::stop(Standing standing, std::string_view why, bool saw_departur
 
 void ControlLog::settle() {
   run_roles();
+  role_.check();
   publish();
 }
 
 void ControlLog::run_roles() {
-  if (!started_) start();
+  if (role_.is_starting()) start();
   if (alarm_.due() < replica_.now() - kOverslept) joiner_.on_woken();
   alarm_.clear();
   poll_departure();
-  if (leader_) leader_->replication().advance_commit();
+  if (leader()) leader()->replication().advance_commit();
   apply_committed();
   if (stopped()) return;
   poll_roles();
@@ -192,7 +191,7 @@ void ControlLog::run_roles() {
 
 void ControlLog::poll_roles() {
   histories_.poll(alarm_);
-  if (!leader_) {
+  if (!leader()) {
     const bool may_resume = histories_.roll_call().lets_resume();
     if (std::optional<Mandate> mandate = election_.poll(alarm_, may_resume)) {
       take_office(*mandate);
@@ -204,11 +203,11 @@ void ControlLog::poll_roles() {
   }
   write_owed_transfer();
   offer_requests();
-  farewells_.poll(leader_.get());
-  if (leader_) knock_at_own_door();
-  if (leader_) {
-    if (leave_by_ != kNever) leader_->hand_over_now();
-    if (!leader_->poll(alarm_) || replica_.transport.budget().deaf) {
+  farewells_.poll(leader());
+  if (leader()) knock_at_own_door();
+  if (leader()) {
+    if (leave_by_ != kNever) leader()->hand_over_now();
+    if (!leader()->poll(alarm_) || replica_.transport.budget().deaf) {
       step_down();
       alarm_.no_later_than(replica_.now());
     }
@@ -216,8 +215,6 @@ void ControlLog::poll_roles() {
 }
 
 void ControlLog::report_changes() {
-  if (standing_ == Standing::kJoining && replica_.attendance.has_joined())
-    standing_ = Standing::kMember;
   if (!may_vote_ && caught_up_) {
     const Seat* seat = seat_of(replica_.ledger().council(), replica_.id());
     may_vote_ = !seat || *seat == replica_.seat();

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <memory>
-
 #include "core/boundary/context.h"
 #include "core/link/transport.h"
 #include "core/log/council/leave_extension.h"
@@ -11,17 +9,15 @@
 #include "core/log/farewells.h"
 #include "core/log/follower.h"
 #include "core/log/host_role.h"
-#include "core/log/leader.h"
 #include "core/log/raft/election.h"
 #include "core/log/raft/transfer_record.h"
 #include "core/log/recovery/histories.h"
+#include "core/log/role.h"
 #include "core/membership/admission/guest_list.h"
 #include "core/membership/admission/joiner.h"
 #include "core/membership/call_view.h"
 
 namespace lanternhall {
-
-enum class Standing : uint8_t { kJoining, kMember, kLeft, kKicked, kRefused };
 
 // The call's ordered events, the council that stores them, and the host that the council elects.
 // It notifies the application of those, of the answers to requests, and of the invite.
@@ -80,7 +76,7 @@ class ControlLog final : public HostRole, public HostTrouble {
   // Rises when the standing or the view changes, but for its times and positions.
   uint64_t revision() const { return replica_.revision.number(); }
 
-  Standing standing() const { return standing_; }
+  Standing standing() const { return role_.standing(); }
   // As in the view, but also right while the application is being notified.
   const Roster& roster() const;
   MemberId host() const { return replica_.host.id(); }
@@ -154,7 +150,8 @@ class ControlLog final : public HostRole, public HostTrouble {
   void on_join_applied(const control::Seat& run);
   void on_newer_run(MemberId teller, const control::TurnedAway& news);
 
-  bool stopped() const { return standing_ > Standing::kMember; }
+  bool stopped() const { return role_.is_stopped(); }
+  control::Leader* leader() const { return role_.leader(); }
   void start();
   void lead(const control::Mandate& mandate);
   void lead_alone();
@@ -206,7 +203,7 @@ class ControlLog final : public HostRole, public HostTrouble {
   control::RequestQueue requests_;
   control::RightOfWay right_of_way_{replica_};
   KickGate may_kick_ = [](MemberId) { return true; };
-  std::unique_ptr<control::Leader> leader_;
+  control::Role role_{replica_};
 
   CallView view_;
   std::vector<std::string> moderators_;
@@ -218,11 +215,8 @@ class ControlLog final : public HostRole, public HostTrouble {
   std::map<MemberId, Unmute> unmutes_;  // each member's last
   Unmute dated_unmute_;                 // of this peer, by another
   Alarm alarm_;
-  Standing standing_ = Standing::kJoining;
   Intent seen_intent_ = Intent::kStaying;
-  bool started_ = false;
   bool caught_up_ = false;  // has applied its own join, so what it applies is news
-  bool has_led_ = false;
   bool may_vote_ = false;
   bool was_prepared_ = false;
   Term reported_term_ = 0;

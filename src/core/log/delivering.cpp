@@ -36,10 +36,10 @@ bool ControlLog::handle(const Contact& from, const News& news) {
   const Position before = replica_.commit();
   fetcher_.on_news(from.id, news);
   // Others tell only of what is safe.
-  if (!leader_ && replica_.second_copy.holds_back(news.commit.position))
+  if (!leader() && replica_.second_copy.holds_back(news.commit.position))
     replica_.second_copy.on_stored();
   const bool level = replica_.commit() > before || replica_.commit() >= news.commit.position;
-  if (!leader_ && level && news.host != replica_.id() && news.host_term >= replica_.host.term()) {
+  if (!leader() && level && news.host != replica_.id() && news.host_term >= replica_.host.term()) {
     replica_.host.on_begun(news.host, news.host_term);
     // Word that went round in circles would keep a dead host alive.
     if (from.id == news.host || from.id == replica_.tree.parent() ||
@@ -76,17 +76,17 @@ bool ControlLog::handle(const Contact& from, const SnapshotPart& part) {
 
 bool ControlLog::handle(const Contact& from, const Submit& submit) {
   farewells_.on_submit(from, submit);
-  if (!leader_) return true;
+  if (!leader()) return true;
   event_push_.note_commit(from.id, submit.commit);
   // It is still offering what has been applied, so the news of that was lost.
   const Account* author = replica_.ledger().present({from.id, from.boot});
   const std::optional<Entry> oldest = decode(Reader(submit.requests).blob());
   if (author && oldest && oldest->number <= author->last_request) event_push_.remind(from.id);
-  return leader_->on_submit(from, submit);
+  return leader()->on_submit(from, submit);
 }
 
 bool ControlLog::handle(const Contact& /*from*/, const Errand& errand) {
-  if (leader_) {
+  if (leader()) {
     const Contact author{.id = errand.from.member, .boot = errand.from.boot, .key = errand.key};
     return std::visit([&](const auto& body) { return handle(author, body); }, errand.body);
   }
@@ -111,8 +111,8 @@ void ControlLog::offer_requests() {
 }
 
 void ControlLog::offer(const Submit& submit) {
-  if (leader_) {
-    leader_->on_submit(replica_.transport.self(), submit);
+  if (leader()) {
+    leader()->on_submit(replica_.transport.self(), submit);
     return;
   }
   const MemberId parent = replica_.tree.parent();
@@ -131,7 +131,7 @@ void ControlLog::deliver() {
   if (fetch_server_.last_sent() < event_push_.last_sent()) fetch_server_.poll(alarm_);
   event_push_.poll(alarm_);
   fetch_server_.poll(alarm_);
-  if (leader_) return;
+  if (leader()) return;
   // A word that puts the host in another tree is most often from before a change of root.
   const bool apart = replica_.host.root() != replica_.context.place.source;
   const Duration wait = apart ? 2 * kAskParentEvery : kAskParentAfter;

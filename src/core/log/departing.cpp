@@ -59,7 +59,7 @@ void ControlLog::leave_now() {
 bool ControlLog::released() const {
   const Attendance& attendance = replica_.attendance;
   if (attendance.resting_since() == kNever) return false;
-  if (leader_) return !leader_->voter_changes().anyone_answers();
+  if (leader()) return !leader()->voter_changes().anyone_answers();
   if (attendance.unreleased_rest() == 0) return true;
   const Time now = replica_.now();
   if (now - attendance.resting_since() < kReleasedUnheardAfter) return false;
@@ -78,7 +78,7 @@ void ControlLog::poll_departure() {
   if (stopped()) return;
   if (std::exchange(seen_intent_, intent()) != intent()) {
     replica_.revision.raise();
-    if (leader_) leader_->voter_changes().review_now();
+    if (leader()) leader()->voter_changes().review_now();
   }
   if (!replica_.attendance.is_leaving()) return;
   const Time give_up_at = replica_.attendance.leaving_since() + kQueuedRequestsWait;

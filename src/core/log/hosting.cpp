@@ -8,7 +8,7 @@ using namespace control;
 
 void ControlLog::lead(const Mandate& mandate) {
   histories_.announce();
-  leader_ = std::make_unique<Leader>(replica_, mandate, may_kick_);
+  role_.become(Role::Leading{std::make_unique<Leader>(replica_, mandate, may_kick_)});
 }
 
 std::string ControlLog::awaited() const {
@@ -17,7 +17,7 @@ std::string ControlLog::awaited() const {
            "for a member who has. To join without them, leave, delete state.db* from it, keep the "
            "identity, and wait 30 s";
   }
-  if (!leader_ || !replica_.second_copy.awaited()) return histories_.roll_call().why_waiting();
+  if (!leader() || !replica_.second_copy.awaited()) return histories_.roll_call().why_waiting();
   return "the only other voter is gone, and events wait until it returns, or anyone else joins, "
          "and "
          "has stored them. " +
@@ -25,11 +25,11 @@ std::string ControlLog::awaited() const {
 }
 
 std::string ControlLog::why_no_host() const {
-  if (leader_ && leader_->replication().lacks_disks()) {
+  if (leader() && leader()->replication().lacks_disks()) {
     return "events wait, because too many of the members who store them have a full or hung disk";
   }
   if (std::string why = awaited(); !why.empty()) return why;
-  if (!leader_ && replica_.leader.is_heard()) {
+  if (!leader() && replica_.leader.is_heard()) {
     return "the host is heard, but it cannot acknowledge events or they do not get here";
   }
   if (replica_.has_seat(replica_.id())) return "a majority of the call's voters cannot be reached";
@@ -38,7 +38,7 @@ std::string ControlLog::why_no_host() const {
 
 void ControlLog::follow_root(MemberId root, Duration silence_limit) {
   if (root == replica_.tree.root()) return;
-  if (!leader_ && replica_.tree.root() == replica_.leader.id())
+  if (!leader() && replica_.tree.root() == replica_.leader.id())
     election_.on_host_lost_root(silence_limit);
   if (root != replica_.id()) transfers_.on_other_root();
   replica_.tree.on_new_root(root);
@@ -46,16 +46,16 @@ void ControlLog::follow_root(MemberId root, Duration silence_limit) {
 }
 
 std::vector<size_t> ControlLog::label_domains(std::span<const Contact* const> members) const {
-  return leader_ ? leader_->voter_changes().domains().label(members) : std::vector<size_t>{};
+  return leader() ? leader()->voter_changes().domains().label(members) : std::vector<size_t>{};
 }
 
 bool ControlLog::handle(const Contact& from, const Distances& distances) {
-  if (leader_) leader_->voter_changes().domains().on_distances(from.id, distances);
+  if (leader()) leader()->voter_changes().domains().on_distances(from.id, distances);
   return true;
 }
 
 bool ControlLog::handle(const Contact& from, const Suspicion& suspicion) {
-  if (!leader_) election_.on_suspicion(from, suspicion);
+  if (!leader()) election_.on_suspicion(from, suspicion);
   return true;
 }
 
@@ -72,32 +72,32 @@ bool ControlLog::handle(const Contact& from, const Vote& vote) {
 }
 
 MemberId ControlLog::best_successor(const Preference& preference) const {
-  return leader_ ? leader_->voter_changes().best_successor(preference) : kNobody;
+  return leader() ? leader()->voter_changes().best_successor(preference) : kNobody;
 }
 
 bool ControlLog::outclassed_by(MemberId member) const {
-  return leader_ && leader_->voter_changes().outclassed_by(member);
+  return leader() && leader()->voter_changes().outclassed_by(member);
 }
 
-bool ControlLog::must_hand_over() const { return leader_ && leader_->must_hand_over(); }
+bool ControlLog::must_hand_over() const { return leader() && leader()->must_hand_over(); }
 
 void ControlLog::prepare_transfer(MemberId to) {
-  if (leader_) leader_->prepare_transfer(to);
+  if (leader()) leader()->prepare_transfer(to);
   settle();
 }
 
-bool ControlLog::transfer_prepared() const { return leader_ && leader_->transfer_prepared(); }
+bool ControlLog::transfer_prepared() const { return leader() && leader()->transfer_prepared(); }
 
 void ControlLog::record_crown(const TransferTicket& ticket, MemberId successor) {
-  if (!hosting() || leader_->handing_over()) return;
-  leader_->record_transfer(TransferRecord::crowning(ticket, successor));
+  if (!hosting() || leader()->handing_over()) return;
+  leader()->record_transfer(TransferRecord::crowning(ticket, successor));
   publish();
   alarm_.no_later_than(replica_.now());
 }
 
 void ControlLog::record_transfer(const TransferTicket& ticket) {
   if (hosting()) {
-    leader_->record_transfer(transfers_.record_of(ticket));
+    leader()->record_transfer(transfers_.record_of(ticket));
   } else {
     transfers_.owe(ticket);
   }
@@ -106,16 +106,17 @@ void ControlLog::record_transfer(const TransferTicket& ticket) {
 }
 
 std::optional<Position> ControlLog::call_off_transfer(const TransferTicket& ticket) {
-  if (!hosting() || leader_->handing_over()) return std::nullopt;
-  leader_->record_transfer(TransferRecord::calling_off(ticket));
+  if (!hosting() || leader()->handing_over()) return std::nullopt;
+  leader()->record_transfer(TransferRecord::calling_off(ticket));
   publish();
   alarm_.no_later_than(replica_.now());
   return replica_.store.last();
 }
 
 void ControlLog::write_owed_transfer() {
-  if (!leader_ || !leader_->replication().established()) return;
-  if (const std::optional<Entry> record = transfers_.take_owed()) leader_->record_transfer(*record);
+  if (!leader() || !leader()->replication().established()) return;
+  if (const std::optional<Entry> record = transfers_.take_owed())
+    leader()->record_transfer(*record);
 }
 
 // The host that wrote it may have failed before it could tell anyone, and have a successor already.
@@ -142,25 +143,21 @@ void ControlLog::report_host(MemberId member, Term term) {
 }
 
 bool ControlLog::root_declines_to_host() const {
-  const Progress* root = leader_ ? leader_->replication().find(replica_.tree.root()) : nullptr;
+  const Progress* root = leader() ? leader()->replication().find(replica_.tree.root()) : nullptr;
   return root && root->answered_through >= replica_.tree.root_since() &&
          root->fitness != Fitness::kFit && !root->owes_transfer;
 }
 
 void ControlLog::adopt_term(Term term) {
   if (term <= replica_.store.term()) return;
-  if (leader_) step_down();
+  if (leader()) step_down();
   replica_.store.set_vote(term, kNobody);
   replica_.leader.forget();
 }
 
-// The wait leaves a rival, or a successor, time to win.
 void ControlLog::step_down() {
-  leader_->on_stepping_down();
-  leader_.reset();
-  replica_.host.end_hosting();
-  replica_.leader.forget();
-  replica_.leader.suspect_after(kPatience / 2);
+  leader()->on_stepping_down();
+  role_.become(Role::Following{});
 }
 
 }  // namespace lanternhall

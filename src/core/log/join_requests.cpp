@@ -9,9 +9,9 @@ using namespace control;
 bool ControlLog::handle(const Contact& from, const Knock& knock) {
   guests_.on_knock(from, knock);
   date_unmute_for(from.id);
-  if (!leader_) joiner_.direct(from);
+  if (!leader()) joiner_.direct(from);
   answer_knock(from, knock);
-  if (!leader_ && trust_in(from.id) == Trust::kStranger) check_on(from.id);
+  if (!leader() && trust_in(from.id) == Trust::kStranger) check_on(from.id);
   return true;
 }
 
@@ -19,8 +19,8 @@ bool ControlLog::handle(const Contact& from, const Knock& knock) {
 void ControlLog::answer_knock(const Contact& from, const Knock& knock) {
   const Seat run{from.id, from.boot};
   std::optional<TurnedAway> answer =
-      leader_ ? leader_->on_knock(from, knock) : newest_run_for(replica_.ledger(), run);
-  if (!answer || (!leader_ && answer->incarnation <= knock.replaces)) return;
+      leader() ? leader()->on_knock(from, knock) : newest_run_for(replica_.ledger(), run);
+  if (!answer || (!leader() && answer->incarnation <= knock.replaces)) return;
   replica_.post.send_to_run(run, *answer);
   if (!knock.via) return;
   answer->for_run = run;
@@ -32,9 +32,9 @@ void ControlLog::knock_at_own_door() {
   if (replica_.ledger().present(replica_.seat())) return;
   const Contact& self = replica_.transport.self();
   const Knock knock = joiner_.knock();
-  if (const std::optional<TurnedAway> answer = leader_->on_knock(self, knock))
+  if (const std::optional<TurnedAway> answer = leader()->on_knock(self, knock))
     handle(self, *answer);
-  if (leader_ && joiner_.knock().replaces != knock.replaces) alarm_.no_later_than(replica_.now());
+  if (leader() && joiner_.knock().replaces != knock.replaces) alarm_.no_later_than(replica_.now());
 }
 
 void ControlLog::on_other_run(const Contact& from, Reader& body) {
@@ -43,7 +43,7 @@ void ControlLog::on_other_run(const Contact& from, Reader& body) {
   if (!body.ok()) return;
   answer_knock(from, knock);
   // It may have no link to the host, which is so whenever its other run hosts.
-  if (!leader_) handle(from, Errand{{from.id, from.boot}, from.key, 0, knock});
+  if (!leader()) handle(from, Errand{{from.id, from.boot}, from.key, 0, knock});
   settle();
 }
 

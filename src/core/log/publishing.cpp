@@ -27,7 +27,7 @@ void ControlLog::write_view(CallView& view) const {
   view.last_position = replica_.store.last();
   view.applied_position = replica_.ledger().applied();
   view.ledger = &replica_.ledger();
-  view.shows_roster = caught_up_ || has_led_;
+  view.shows_roster = caught_up_ || role_.has_led();
   view.silenced_ahead = held_silent_;
   replica_.second_copy.add_muted_to(view.silenced_ahead);
   event_push_.add_muted_to(view.silenced_ahead);

@@ -1,0 +1,45 @@
+#include "core/log/role.h"
+
+#include "core/base/require.h"
+
+namespace lanternhall::control {
+
+void Role::become(State next) {
+  const LogStore& store = replica_.store;
+  LANTERNHALL_REQUIRE(!is_stopped() && next.index() != state_.index());
+  LANTERNHALL_REQUIRE(!std::holds_alternative<Starting>(next));
+  if (std::holds_alternative<Leading>(next)) {
+    const std::pair led(store.lineage().id(), store.term());
+    LANTERNHALL_REQUIRE(!is_starting() && store.voted_for() == replica_.id());
+    LANTERNHALL_REQUIRE(led.first != last_led_.first || led.second > last_led_.second);
+    last_led_ = led;
+  }
+  const bool steps_down = leader() != nullptr && std::holds_alternative<Following>(next);
+  state_ = std::move(next);
+  if (!leader()) replica_.host.end_hosting();
+  if (steps_down) {
+    // The wait leaves a rival, or a successor, time to win.
+    replica_.leader.forget();
+    replica_.leader.suspect_after(kPatience / 2);
+  }
+  check();
+}
+
+void Role::check() const {
+  const LogStore& store = replica_.store;
+  LANTERNHALL_REQUIRE(replica_.ledger().applied() <= replica_.commit());
+  if (is_stopped()) return;
+  LANTERNHALL_REQUIRE(replica_.commit() <= store.last() && store.end().term <= store.term());
+  if (const Leader* leading = leader()) {
+    LANTERNHALL_REQUIRE(leading->term() == store.term() && store.end().term == store.term());
+  } else {
+    LANTERNHALL_REQUIRE(!replica_.host.is_self());
+  }
+}
+
+Standing Role::standing() const {
+  if (const auto* stopped = std::get_if<Stopped>(&state_)) return stopped->standing;
+  return replica_.attendance.incarnation() != 0 ? Standing::kMember : Standing::kJoining;
+}
+
+}  // namespace lanternhall::control

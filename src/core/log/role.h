@@ -1,0 +1,54 @@
+#pragma once
+
+#include <memory>
+#include <variant>
+
+#include "core/log/leader.h"
+
+namespace lanternhall {
+
+enum class Standing : uint8_t { kJoining, kMember, kLeft, kKicked, kRefused };
+
+namespace control {
+
+// The part that this run plays in the log. Only become() changes it.
+//
+//   Starting -> Following <-> Leading, and from any of them to Stopped
+class Role {
+ public:
+  // It has taken no input yet.
+  struct Starting {};
+  // Also while it has no leader, or stands for election.
+  struct Following {};
+  struct Leading {
+    std::unique_ptr<Leader> leader;
+  };
+  struct Stopped {
+    Standing standing;
+  };
+  using State = std::variant<Starting, Following, Leading, Stopped>;
+
+  explicit Role(Replica& replica) : replica_(replica) {}
+
+  void become(State next);
+  // Aborts unless the replica is as this role needs it between two inputs.
+  void check() const;
+
+  bool is_starting() const { return std::holds_alternative<Starting>(state_); }
+  bool is_stopped() const { return std::holds_alternative<Stopped>(state_); }
+  // Null unless it leads.
+  Leader* leader() const {
+    const auto* leading = std::get_if<Leading>(&state_);
+    return leading ? leading->leader.get() : nullptr;
+  }
+  bool has_led() const { return last_led_.second != 0; }
+  Standing standing() const;
+
+ private:
+  Replica& replica_;
+  State state_;
+  std::pair<HistoryId, Term> last_led_;
+};
+
+}  // namespace control
+}  // namespace lanternhall
