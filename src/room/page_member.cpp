@@ -1,0 +1,89 @@
+#include "room/page_member.h"
+
+#include "session/translation.h"
+
+namespace lanternhall::room {
+
+using Type = CallEvent::Type;
+
+PageMember::PageMember(Membership membership, Platform& platform, Time now)
+    : now_(now), session_(std::move(membership), platform, *this, now) {}
+
+Room& PageMember::room() {
+  if (!room_) room_.emplace(static_cast<Participant&>(*this)).attendance().arrive();
+  return *room_;
+}
+
+std::string PageMember::receive(Time now, std::string_view message) {
+  now_ = now;
+  return room().receive(message);
+}
+
+std::optional<std::string> PageMember::next_view(Time now) {
+  now_ = now;
+  if (std::exchange(members_changed_, false)) room().on_event({Type::kMembers});
+  room().tick(now);
+  return room().next_view();
+}
+
+void PageMember::on_event(const Event& event) {
+  if (const auto* shown = std::get_if<Showing>(&event)) showing_ = translated(*shown);
+  const CallEvent outer = translated(event, session_);
+  if (outer.type <= Type::kChat) taken_through_ = outer.index;
+  members_changed_ |= may_change_members(outer);
+  // A flood of joins would list the members once for each.
+  if (outer.type != Type::kMembers) room().on_event(outer);
+}
+
+void PageMember::on_warning(const std::string& text) {
+  room().on_event({.type = Type::kWarning, .text = text});
+}
+
+void PageMember::on_ended() { room().on_event({Type::kEnded}); }
+
+std::vector<CallMember> PageMember::members() const {
+  return translated(session_.peer().stats().members);
+}
+
+std::vector<StoppedTrack> PageMember::stopped_video() const {
+  return translated(session_.peer().stats().stopped_video);
+}
+
+std::vector<uint32_t> PageMember::layers_kbps(Track track) const {
+  return session_.outgoing().advice(track == Track::kScreen ? VideoTrack::kScreen
+                                                            : VideoTrack::kCamera);
+}
+
+uint64_t PageMember::request(Action action, std::string_view argument) {
+  return submit(request_for(action, argument));
+}
+
+uint64_t PageMember::order(Action action, const CallMember& target) {
+  return submit(request_for(action, target));
+}
+
+uint64_t PageMember::submit(Request request) {
+  request.id = ++last_request_;
+  session_.submit(now(), std::move(request));
+  return last_request_;
+}
+
+std::string PageMember::watch(const WatchOptions& options) {
+  return session_.watch(now(), {options.tiles, options.pins, options.max_kbps});
+}
+
+void PageMember::set_switch(Track track, bool on) {
+  Devices devices = session_.devices();
+  if (track == Track::kAudio) devices.microphone = on;
+  if (track == Track::kVideo) devices.camera = on;
+  if (track == Track::kScreen) devices.screen = on;
+  session_.set_devices(now(), devices);
+  members_changed_ = true;
+}
+
+void PageMember::set_away(bool away) {
+  session_.set_away(now(), away);
+  members_changed_ = true;
+}
+
+}  // namespace lanternhall::room

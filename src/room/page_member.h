@@ -1,0 +1,58 @@
+#pragma once
+
+#include "room/room.h"
+#include "session/call_session.h"
+
+namespace lanternhall::room {
+
+// A member of a call that lives as long as its page does: a session, and the room on top of it.
+// A page's Worker runs one.
+class PageMember final : private CallSession::Listener, private Participant {
+ public:
+  PageMember(Membership membership, Platform& platform, Time now);
+
+  // For the platform to drive, once it has checked failure().
+  CallSession& session() { return session_; }
+  // Takes a message from the page, and returns the answer.
+  std::string receive(Time now, std::string_view message);
+  // Call after each batch of input. The message for the page, if there is news.
+  std::optional<std::string> next_view(Time now);
+
+ private:
+  void on_event(const Event& event) override;
+  uint64_t taken_through() const override { return taken_through_; }
+  void on_warning(const std::string& text) override;
+  void on_ended() override;
+  void on_media(std::string_view /*speaker*/, const rtp::Delivery& /*delivery*/) override {}
+
+  std::string name() const override { return session_.name(); }
+  std::string invite() const override { return link_fragment(session_.invite()); }
+  std::vector<CallMember> members() const override;
+  std::vector<ShownTrack> showing() const override { return showing_; }
+  std::vector<StoppedTrack> stopped_video() const override;
+  std::vector<uint32_t> layers_kbps(Track track) const override;
+  bool microphone_on() const override { return session_.devices().microphone; }
+  bool camera_on() const override { return session_.devices().camera; }
+  uint64_t request(Action action, std::string_view argument) override;
+  uint64_t order(Action action, const CallMember& target) override;
+  std::string watch(const WatchOptions& options) override;
+  void set_switch(Track track, bool on) override;
+  void set_away(bool away) override;
+  void replay_screen(std::string_view speaker) override { session_.replay_screen(speaker); }
+  void leave() override { session_.leave(now()); }
+
+  Time now() const { return std::max(now_, session_.now()); }
+  uint64_t submit(Request request);
+  // It is made at its first use, since a session that has failed must be given no input.
+  Room& room();
+
+  Time now_;
+  std::vector<ShownTrack> showing_;
+  RequestId last_request_ = 0;
+  uint64_t taken_through_ = 0;
+  bool members_changed_ = false;
+  CallSession session_;
+  std::optional<Room> room_;
+};
+
+}  // namespace lanternhall::room
