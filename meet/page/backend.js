@@ -16,12 +16,17 @@ let onNews = () => {};
 /** @type {((answer: Answer) => void)[]} the room answers in order */
 const awaitingAnswer = [];
 
+/** @param {{ view?: View, stopped?: string }} item */
+function addNews(item) {
+  news.push(item);
+  onNews();
+}
+
 /** @param {string} text */
 function onMessage(text) {
   const message = JSON.parse(text);
-  if ("answer" in message) return awaitingAnswer.shift()?.(message);
-  news.push(message);
-  onNews();
+  if ("answer" in message) awaitingAnswer.shift()?.(message);
+  else addNews(message);
 }
 
 /** @param {View} view */
@@ -47,7 +52,8 @@ export const backend = {
   },
 
   async join(name) {
-    peer = await startPeer({ name, link: this.startsMeeting ? "" : location.href }, onMessage);
+    const link = this.startsMeeting ? "" : location.href;
+    peer = await startPeer({ name, link }, onMessage, (stopped) => addNews({ stopped }));
     keep("localStorage", "name", name);
   },
 
