@@ -24,12 +24,12 @@ pytest = LANTERNHALL_BUILD=$(1) $(PYTHON) -m pytest --quiet --continue-on-collec
 export LSAN_OPTIONS = suppressions=$(CURDIR)/tests/known-leaks.txt:print_suppressions=0
 
 .PHONY: all meet dev everything sanitized fuzzers demo format dist deb clean
-.PHONY: test sanitize fuzz lint stages quick lint-format lint-python lint-cpp
+.PHONY: test sanitize fuzz lint soak stages quick lint-format lint-python lint-cpp
 .PHONY: virtual-time-tests cpu-bound-tests real-time-tests process-tests fuzz-runs
 .PHONY: bench bench-sim bench-agreement bench-etcd bench-relays bench-janus bench-leaf
 .PHONY: bench-gallery bench-roofline
 .PHONY: bench-rendezvous bench-swarm bench-swarm-scenarios bench-sweep
-.PHONY: bench-meet outside planted-bugs
+.PHONY: bench-meet outside planted-bugs long-search fresh-seeds
 .NOTPARALLEL:
 .DEFAULT_GOAL := all
 
@@ -62,8 +62,8 @@ demo: all
 	build/lanternhall demo
 
 # Goals that are named together run together, so that no core waits for the end of a stage.
-goals = $(filter test sanitize fuzz lint,$(MAKECMDGOALS))
-test sanitize fuzz lint: stages
+goals = $(filter test sanitize fuzz lint soak,$(MAKECMDGOALS))
+test sanitize fuzz lint soak: stages
 	@:
 
 stages:
@@ -96,11 +96,22 @@ process-tests:
 	$(call pytest,$(BUILD)) -m 'not cpu_bound' --numprocesses $(JOBS) --cores $(JOBS) $(ARGS)
 
 outside: everything
-	$(PYTHON) -m tests.outside $(ARGS)
+	$(PYTHON) -m tests.outside --jobs $$(( $(JOBS) / 3 + 1 )) $(ARGS)
 
 planted-bugs:
 	$(call need,build test)
 	$(PYTHON) -m tests.planted --jobs $(JOBS) $(ARGS)
+
+# Each run takes another seed, unless SEED names one.
+SEED := $(shell shuf --input-range 1000-999999999 --head-count 1)
+SEARCH_CALLS ?= 40000
+long-search: everything
+	build/lanternhall search --seed $(SEED) --calls $(SEARCH_CALLS) --threads $(JOBS)
+
+SEEDS_EACH ?= 5000
+fresh-seeds: everything
+	FIRST_SEED=$(SEED) SEEDS=$(SEEDS_EACH) $(call ctest,build) --parallel $(JOBS) --timeout 7200 \
+		--tests-regex '^Random'
 
 FUZZ_SECONDS ?= 10
 fuzzers:
@@ -123,14 +134,25 @@ lint-python:
 	$(PYTHON) -m flake8
 	$(PYTHON) -m mypy
 
-# clang-tidy gets its own configuration because clang does not know GCC's link-time options.
-lint-cpp:
+# clang-tidy gets its own configuration, because clang knows neither GCC's link-time options nor its
+# precompiled headers. FILES names the sources to check, if not all.
+clang_headers = -isystem$$(llvm-config --includedir)
+lint-cpp: build-lint/tidy_scope.so
 	$(call need,build meet test lint)
 	cmake -B build-lint -G Ninja -DLANTERNHALL_MEET=ON -DCMAKE_DISABLE_PRECOMPILE_HEADERS=ON \
 		--log-level=WARNING
+	@found=$$(clang-tidy --quiet --load=$< tests/lint/planted.cxx -- -std=c++20); \
+	for check in $$(sed -n 's|.*// finds ||p' tests/lint/planted.cxx); do \
+		echo "$$found" | grep -qF "[$$check" || { echo "clang-tidy missed a planted $$check"; exit 1; }; \
+	done
 	@echo clang-tidy
-	@ls -S $(call sources,-name '*.cpp') | xargs -P $(JOBS) -n 1 clang-tidy -p build-lint --quiet \
-		--extra-arg=-I$(CURDIR)/include
+	@ls -S $(or $(FILES),$(call sources,-name '*.cpp')) | xargs -P $(JOBS) -n 1 clang-tidy --quiet \
+		-p build-lint --load=$< --extra-arg=-I$(CURDIR)/include --extra-arg=$(clang_headers)
+
+build-lint/tidy_scope.so: tools/tidy_scope.cpp
+	$(call need,build lint)
+	mkdir -p $(@D)
+	$(CXX) -std=c++17 -shared -fPIC -fno-rtti $(clang_headers) $< -o $@
 
 format:
 	$(call need,lint)

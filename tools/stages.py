@@ -1,4 +1,4 @@
-"""Runs the stages of `make test`, `sanitize`, `fuzz` and `lint`, side by side where they can be.
+"""Runs the stages of `make test`, `sanitize`, `fuzz`, `lint` and `soak`, side by side if it can.
 
 Each stage is a target of the Makefile. A stage that fails stops only those that need its result.
 """
@@ -27,7 +27,7 @@ class Stage:
 
     @property
     def log(self) -> Path:
-        return LOGS / (self.target.replace(" BUILD=", "-in-") + ".log")
+        return LOGS / (re.sub(r" \w+=", "-", self.target) + ".log")
 
 
 @dataclass(frozen=True)
@@ -69,7 +69,11 @@ def phases(programs: list[str], checks: list[str]) -> list[list[Lane]]:
     fuzzing = [Lane([Stage("fuzz", "fuzz-runs", needs="fuzzers")])]
     real_time = [[Lane([release(target)]), Lane([sanitized(target)])]
                  for target in ("real-time-tests", "process-tests")]
-    return [cpu_bound, fuzzing, *real_time]
+    long_fuzzers = "fuzzers FUZZ_SECONDS=600"
+    soak = [Lane([Stage("soak", "planted-bugs"), Stage("soak", "long-search"),
+                  Stage("soak", "fresh-seeds"), Stage("soak", long_fuzzers),
+                  Stage("soak", "fuzz-runs", needs=long_fuzzers), Stage("soak", "outside")])]
+    return [cpu_bound, fuzzing, *real_time, soak]
 
 
 class Run:
@@ -143,7 +147,7 @@ def say(text: str) -> None:
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("goals", nargs="+", choices=["test", "sanitize", "fuzz", "lint"])
+    parser.add_argument("goals", nargs="+", choices=["test", "sanitize", "fuzz", "lint", "soak"])
     parser.add_argument("--programs", nargs="*", default=[], metavar="TARGET")
     parser.add_argument("--checks", nargs="*", default=[], metavar="TARGET")
     options = parser.parse_args()
