@@ -59,6 +59,13 @@ void write_private_file(const std::filesystem::path& file, std::string_view text
   if (lasting == Lasting::kYes) sync_to_disk(std::filesystem::absolute(file).parent_path());
 }
 
+bool is_named(const Descriptor& file, const std::filesystem::path& path) {
+  struct stat opened {};
+  struct stat named {};
+  return fstat(file.get(), &opened) == 0 && stat(path.c_str(), &named) == 0 &&
+         opened.st_dev == named.st_dev && opened.st_ino == named.st_ino;
+}
+
 void sync_to_disk(const std::filesystem::path& path) {
   const Descriptor fd(checked(open(path.c_str(), O_RDONLY | O_CLOEXEC), path.native()));
   checked(fsync(fd.get()), path.native());

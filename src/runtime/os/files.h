@@ -3,6 +3,8 @@
 #include <filesystem>
 #include <string_view>
 
+#include "runtime/os/descriptor.h"
+
 namespace lanternhall {
 
 // These throw std::system_error, naming the path and the cause.
@@ -18,6 +20,9 @@ enum class Lasting : bool { kNo, kYes };
 // The file appears whole or not at all, readable by its owner alone.
 void write_private_file(const std::filesystem::path& file, std::string_view text, IfPresent rule,
                         Lasting lasting = Lasting::kNo);
+
+// The path still leads to that open file. It does not throw.
+bool is_named(const Descriptor& file, const std::filesystem::path& path);
 
 // Waits until the file's bytes, or the folder's names, are on disk.
 void sync_to_disk(const std::filesystem::path& path);

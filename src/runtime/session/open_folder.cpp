@@ -172,6 +172,10 @@ OpenFolder open_folder_for(const CallOptions& options, const Address& bound) {
   auto [folder, own_identity, switches] =
       choose_folder(options, invite.call, name, look_up_with(options, given, bound));
   StoredState stored = folder.load();
+  if (options.state_dir.starts_with('~') || options.state_dir.find("://") != std::string::npos) {
+    warnings.push_back(printable(fmt::format("'{}' is taken as a path, so the state folder is {}",
+                                             options.state_dir, folder.path().native())));
+  }
   if (folder.damaged_records() > 0) warnings.push_back(damage_in(folder));
 
   // Only a run that was let in gets a log. Any other binds the folder to nothing.

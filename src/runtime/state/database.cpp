@@ -7,10 +7,37 @@
 
 namespace lanternhall {
 
+namespace {
+
+constexpr const char* kDisplaced =
+    "another program has moved or replaced its files, so nothing more is saved. Put them back, or "
+    "start again";
+
+}  // namespace
+
+Database::Database() : connection_(nullptr, sqlite3_close) { open(":memory:"); }
+
 Database::Database(const std::filesystem::path& file) : connection_(nullptr, sqlite3_close) {
+  const std::filesystem::path path = std::filesystem::absolute(file);
+  open(path.c_str());
+  files_.emplace(connection_.get(), path);
+}
+
+Database& Database::operator=(Database&& other) noexcept {
+  std::swap(connection_, other.connection_);
+  std::swap(files_, other.files_);
+  return *this;
+}
+
+Database::~Database() {
+  if (connection_ && files_ && !files_->may_be_folded())
+    sqlite3_db_config(connection_.get(), SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1, nullptr);
+}
+
+void Database::open(const char* name) {
   sqlite3* connection = nullptr;
-  const int result = sqlite3_open_v2(file.c_str(), &connection,
-                                     SQLITE_OPEN_READWRITE | SQLITE_OPEN_NOMUTEX, "unix-none");
+  const int result =
+      sqlite3_open_v2(name, &connection, SQLITE_OPEN_READWRITE | SQLITE_OPEN_NOMUTEX, "unix-none");
   connection_.reset(connection);
   check(result);
   execute("PRAGMA locking_mode = EXCLUSIVE");  // or WAL would need shared memory, and its locks
@@ -41,8 +68,29 @@ void Database::check(int result) const {
   }
 }
 
+bool Database::is_between_writes() const {
+  return files_ && sqlite3_get_autocommit(connection_.get()) != 0 &&
+         sqlite3_txn_state(connection_.get(), nullptr) != SQLITE_TXN_WRITE;
+}
+
+// The files are looked at before a transaction, so that it spoils nobody's copy, and after it.
+template <class Call>
+int Database::write(Call call) {
+  if (is_between_writes()) {
+    if (!files_->are_as_left()) throw DatabaseError(kDisplaced);
+    files_->before_write();
+  }
+  const int result = call();
+  check(result);
+  if (is_between_writes()) {
+    files_->after_write();
+    if (!files_->are_in_place()) throw DatabaseError(kDisplaced);
+  }
+  return result;
+}
+
 void Database::execute(const char* sql) {
-  check(sqlite3_exec(connection_.get(), sql, nullptr, nullptr, nullptr));
+  write([&] { return sqlite3_exec(connection_.get(), sql, nullptr, nullptr, nullptr); });
 }
 
 Database::Statement Database::prepare(const char* sql) {
@@ -68,7 +116,7 @@ void Database::roll_back() noexcept {
   sqlite3_exec(connection_.get(), "ROLLBACK", nullptr, nullptr, nullptr);
 }
 
-Database::Statement::Statement(const Database& database, sqlite3_stmt* statement)
+Database::Statement::Statement(Database& database, sqlite3_stmt* statement)
     : database_(database), statement_(statement, sqlite3_finalize) {}
 
 Database::Statement& Database::Statement::bind(int64_t value) {
@@ -84,7 +132,10 @@ Database::Statement& Database::Statement::bind(ByteView value) {
 }
 
 bool Database::Statement::step() {
-  const int result = sqlite3_step(statement_.get());
+  const auto step = [this] { return sqlite3_step(statement_.get()); };
+  const bool is_query =
+      sqlite3_stmt_readonly(statement_.get()) != 0 && sqlite3_column_count(statement_.get()) > 0;
+  const int result = is_query ? step() : database_.write(step);
   database_.check(result);
   return result == SQLITE_ROW;
 }

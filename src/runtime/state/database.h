@@ -5,6 +5,7 @@
 #include <stdexcept>
 
 #include "core/base/wire.h"
+#include "runtime/state/database_files.h"
 
 struct sqlite3;
 struct sqlite3_stmt;
@@ -23,7 +24,7 @@ class Damaged : public DatabaseError {
 };
 
 // One connection to an SQLite file that exists. It takes no lock: see FileLock. Every method may
-// throw DatabaseError.
+// throw DatabaseError. Every write does so while the files are moved, replaced or overwritten.
 class Database {
  public:
   class Statement {
@@ -38,14 +39,20 @@ class Database {
 
    private:
     friend class Database;
-    Statement(const Database& database, sqlite3_stmt* statement);
+    Statement(Database& database, sqlite3_stmt* statement);
 
-    const Database& database_;
+    Database& database_;
     std::unique_ptr<sqlite3_stmt, int (*)(sqlite3_stmt*)> statement_;
     int bound_ = 0;
   };
 
+  // An empty one in memory.
+  Database();
+  // The path is a path, even if it looks like a URI or ":memory:".
   explicit Database(const std::filesystem::path& file);
+  Database(Database&&) = default;
+  Database& operator=(Database&& other) noexcept;
+  ~Database();
 
   void execute(const char* sql);
   Statement prepare(const char* sql);
@@ -57,9 +64,14 @@ class Database {
   void roll_back() noexcept;
 
  private:
+  void open(const char* name);
   void check(int result) const;
+  bool is_between_writes() const;
+  template <class Call>
+  int write(Call call);
 
   std::unique_ptr<sqlite3, int (*)(sqlite3*)> connection_;
+  std::optional<DatabaseFiles> files_;
 };
 
 }  // namespace lanternhall

@@ -14,16 +14,9 @@ using Image = std::array<uint8_t, 64>;
 
 uint32_t checksum(ByteView mark) { return crc32_gzip_refl(0, mark.data(), mark.size()); }
 
-bool is_named(const Descriptor& file, const std::filesystem::path& path) {
-  struct stat opened {};
-  struct stat named {};
-  return fstat(file.get(), &opened) == 0 && stat(path.c_str(), &named) == 0 &&
-         opened.st_dev == named.st_dev && opened.st_ino == named.st_ino;
-}
-
 }  // namespace
 
-MarkFile::MarkFile(std::filesystem::path file) : path_(std::move(file)) {
+MarkFile::MarkFile(const std::filesystem::path& file) : path_(std::filesystem::absolute(file)) {
   make_private_folder(path_.parent_path());
   file_ = Descriptor(checked(open(path_.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR),
                              path_.native()));

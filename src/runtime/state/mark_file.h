@@ -13,7 +13,7 @@ class MarkFile {
  public:
   // Creates what is missing. The file has all its room from then on, so a disk that fills later
   // refuses no mark.
-  explicit MarkFile(std::filesystem::path file);
+  explicit MarkFile(const std::filesystem::path& file);
 
   // Empty if there is none that can be read. It needs no right to write, and does not throw.
   static Bytes read(const std::filesystem::path& file);

@@ -79,7 +79,7 @@ std::optional<int64_t> version_in_header(const std::filesystem::path& file) {
 
 // It appears with its table, so a file that lacks one is damaged and never passes for new.
 void create_database(const std::filesystem::path& file) {
-  Database draft(":memory:");
+  Database draft;
   draft.execute(fmt::format(R"(
       PRAGMA page_size = 1024;
       PRAGMA application_id = {};
@@ -140,7 +140,9 @@ void StateFolder::stamp_on_closing() {
   if (!stamp_) stamp_ = {this, [folder = folder_](void* /*unused*/) { SwitchFile::stamp(folder); }};
 }
 
-StateFolder::StateFolder(std::filesystem::path folder) : folder_(std::move(folder)) {
+// The application may change its working folder later.
+StateFolder::StateFolder(const std::filesystem::path& folder)
+    : folder_(std::filesystem::absolute(folder)) {
   guarded("open", [&] {
     make_private_folder(folder_);
     failure_of([&] { was_untouched_ = SwitchFile::has_fresh_stamp(folder_); });

@@ -30,7 +30,7 @@ std::string failure_of(Work work) {
 class StateFolder {
  public:
   // Creates what is missing.
-  explicit StateFolder(std::filesystem::path folder);
+  explicit StateFolder(const std::filesystem::path& folder);
 
   // Leaves out the records that the snapshot covers.
   StoredState load();

@@ -65,8 +65,9 @@ bool SwitchFile::has_fresh_stamp(const std::filesystem::path& folder) {
   return !stamp.empty() && content_in(folder).value_or("").ends_with(stamp);
 }
 
-SwitchFile::SwitchFile(const std::filesystem::path& folder, Switches switches) {
-  const std::string file = folder / kFileName;
+SwitchFile::SwitchFile(const std::filesystem::path& folder, Switches switches)
+    : path_(folder / kFileName) {
+  const std::string file = path_;
   failure_ = "cannot write " + file;
   if (read(folder) != switches || std::filesystem::file_size(file) < text_of(switches).size()) {
     write_private_file(file, text_of(switches), IfPresent::kReplace, Lasting::kYes);
@@ -75,7 +76,17 @@ SwitchFile::SwitchFile(const std::filesystem::path& folder, Switches switches) {
   fd_ = Descriptor(checked(open(file.c_str(), O_WRONLY | O_CLOEXEC), failure_));
 }
 
+// The next run may open the file that has the name, or the one that has been moved away.
 void SwitchFile::write(Switches switches) const {
+  overwrite(switches);
+  if (is_named(fd_, path_)) return;
+  const Descriptor named(
+      checked(open(path_.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR), failure_));
+  checked(dup3(named.get(), fd_.get(), O_CLOEXEC), failure_);  // sync() may be using it
+  overwrite(switches);
+}
+
+void SwitchFile::overwrite(Switches switches) const {
   const std::string text = text_of(switches);
   const ssize_t written = pwrite(fd_.get(), text.data(), text.size(), 0);
   if (written == std::ssize(text)) return;

@@ -31,6 +31,9 @@ class SwitchFile {
   void sync() const;
 
  private:
+  void overwrite(Switches switches) const;
+
+  std::filesystem::path path_;
   std::string failure_;
   Descriptor fd_;
 };
