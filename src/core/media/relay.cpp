@@ -56,6 +56,11 @@ void Relay::on_entry(const Entry& entry, Stage stage, bool onward) {
   if (stream == nullptr) return;
   if (stage == Stage::kHeld) stream->passed_up = onward;
   if (entry.pledge.mutes_obeyed > stream->pledge.mutes_obeyed) stream->pledge = entry.pledge;
+  // A standby's pulse carries a speaker's own packet, which tells it as much as an echo does.
+  if (stage == Stage::kReleased && entry.stream.speaker == transport_.self().id &&
+      entry.type == EntryType::kPacket) {
+    on_echo(*stream, entry.packet.number);
+  }
   ParityDecoder& parity = stage == Stage::kReleased ? feed_parity_ : upload_parity_;
   switch (entry.type) {
     case EntryType::kPacketWithEarlier:
