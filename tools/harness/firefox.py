@@ -1,0 +1,70 @@
+"""Headless Firefox on an isolated test network, driven through Marionette."""
+
+import itertools
+import json
+import socket
+from pathlib import Path
+from typing import Any
+
+from .clock import wait_until
+from .network import Network
+
+_START_WITHIN_S = 90
+_ENTER = "\ue007"
+_PREFERENCES = {
+    "marionette.port": 0,
+    "media.navigator.streams.fake": True,
+    "media.navigator.permission.disabled": True,
+    "media.cubeb.force_null_context": True,
+}
+
+
+class Firefox:
+    """Has those of Browser's methods that need no DevTools."""
+
+    def __init__(self, network: Network, folder: Path) -> None:
+        assert network.isolated, "Firefox calls its makers' servers"
+        folder.mkdir()
+        (folder / "user.js").write_text("".join(
+            f"user_pref({json.dumps(name)}, {json.dumps(value)});\n"
+            for name, value in _PREFERENCES.items()))
+        network.spawn(["env", f"HOME={folder}", "firefox-esr", "--headless", "--marionette",
+                       "--no-remote", "--profile", folder])
+        note = folder / "MarionetteActivePort"
+        port = wait_until(lambda: note.exists() and note.read_text(), "Firefox", _START_WITHIN_S)
+        connection = network.open_socket(socket.SOCK_STREAM)
+        connection.connect(("127.0.0.1", int(port)))
+        self._stream = connection.makefile("rwb")
+        self._ids = itertools.count(1)
+        self._read()  # its greeting
+        self._command("NewSession")
+
+    def open(self, url: str) -> None:
+        self._command("Navigate", url=url)
+
+    def evaluate(self, expression: str) -> Any:
+        return self._command("ExecuteScript", script=f"return ({expression})")
+
+    def texts(self, selector: str) -> list[str]:
+        found = f"[...document.querySelectorAll({json.dumps(selector)})]"
+        return list(self.evaluate(f"{found}.map((each) => each.textContent)"))
+
+    def press(self, selector: str, typing: str = "") -> None:
+        wait_until(lambda: self.texts(selector), selector)
+        (element,) = self._command("FindElement", using="css selector", value=selector).values()
+        self._command("ElementSendKeys", id=element, text=typing + _ENTER)
+
+    def _command(self, name: str, **parameters: object) -> Any:
+        body = json.dumps([0, next(self._ids), f"WebDriver:{name}", parameters]).encode()
+        self._stream.write(b"%d:%s" % (len(body), body))
+        self._stream.flush()
+        _, _, error, result = self._read()
+        assert not error, error
+        return result.get("value")
+
+    def _read(self) -> Any:
+        length = b""
+        while (byte := self._stream.read(1)) != b":":
+            assert byte, "Firefox has ended"
+            length += byte
+        return json.loads(self._stream.read(int(length)))
