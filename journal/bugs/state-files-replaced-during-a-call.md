@@ -13,6 +13,6 @@ The file of switches is small and whole at each write, so it is simply opened ag
 **What was rejected.** Times of change would show an overwrite more simply, but network drives and sync programs set them without changing a byte, and the peer would stop for nothing.
 `SQLITE_FCNTL_HAS_MOVED` needs SQLite's own locks, and does not cover the journal. Going on in the new files would need proof that they hold our last write.
 
-**Test.** `Displaced.*`. All but `ARelativePath...` and `ABackupThatChangesNoByte...`, which guard against false alarms, failed before.
+**Test.** `Displaced.*`. All but `ABackupThatChangesNoByteIsNoTrouble`, which guards against false alarms, failed before.
 
 **Left.** A copy that is made before a write, and takes the name after it, lacks that write. It is an old copy like any other.
