@@ -28,12 +28,12 @@ uint64_t seed_from(const Secret& entropy) {
 }  // namespace
 
 // Wires the four parts together, and ends the run.
-class Peer::Parts final : private LinkListener, private FeedGate {
+class Peer::Parts final : private LinkListener, private RecoveryHooks, private FeedGate {
  public:
   Parts(PeerConfig config, uint64_t seed, const StoredState& stored, Driver& driver, Time now,
         const link::MakeCarrier& make_carrier)
       : context{std::move(config), driver, now, Random(seed)},
-        links(context, *this, make_carrier),
+        links(context, *this, *this, make_carrier),
         log(context, links, stored),
         media(context, links, log.view(), *this),
         tree(context, links, log.view(), log, media),
@@ -152,10 +152,6 @@ class Peer::Parts final : private LinkListener, private FeedGate {
     follow_log();
   }
 
-  RunStanding standing_of(MemberId member, BootId boot) const override {
-    return log.standing_of({member, boot});
-  }
-
   void write_to_duplicates(Writer& out) override { log.write_to_twins(out); }
   bool on_duplicate(BootId boot, Reader& word) override { return log.on_twin(boot, word); }
   void write_final_position(Leaving leaving, Writer& out) override {
@@ -167,14 +163,7 @@ class Peer::Parts final : private LinkListener, private FeedGate {
   Bytes log_in_waiting() const override { return log.log_in_waiting(); }
   bool holds_all_of(ByteView other) const override { return log.holds_all_of(other); }
 
-  void on_banned() override { log.on_banned(); }
-  void on_old_invite() override { log.on_old_invite(); }
-  Acquaintance acquaintance(MemberId member) const override { return log.acquaintance(member); }
-  Trust trust_in(MemberId member) const override { return log.trust_in(member); }
-
-  bool may_be_back(MemberId member) const override { return log.may_be_back(member); }
-  OtherSecrets other_secrets() override { return log.other_secrets(); }
-  Time kicks_known_at() const override { return log.complete_at(); }
+  void on_rejected(const Rejection& rejection) override { log.on_rejected(rejection); }
 
   bool write_early_message(MemberId stranger, bool is_listed, Message& message) override {
     return log.knock_ahead(stranger, is_listed, message);

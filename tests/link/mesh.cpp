@@ -62,6 +62,13 @@ Path Node::path_to(const Node& other) {
   return known != nullptr ? known->path : Path::kNone;
 }
 
+void Node::set_row(const GuestTable::Row& row) {
+  std::vector<GuestTable::Row>& rows = run_->guests.rows;
+  std::erase_if(rows, [&](const GuestTable::Row& each) { return each.member == row.member; });
+  rows.insert(std::ranges::lower_bound(rows, row.member, {}, &GuestTable::Row::member), row);
+  links().admit(run_->guests);
+}
+
 bool Node::say(const Node& to, std::string_view text) {
   Message message(Channel::kLog);
   message.text(text);

@@ -59,6 +59,12 @@ class Node final : private Driver, private LinkListener {
   Address address() const { return Address::v4(ip_, scenario::kSocketPort); }
   const Contact* contact(const Node& other) { return links().find(other.id()); }
   Path path_to(const Node& other);
+  // Replaces that member's row in this run's table.
+  void set_row(const GuestTable::Row& row);
+  void ban(MemberId member) { set_row({.member = member, .banned = true}); }
+  void trust(MemberId member, Trust how) {
+    set_row({.member = member, .trust = how, .trust_after_a_ban = how});
+  }
   bool say(const Node& to, std::string_view text);
 
   Options options;
@@ -67,15 +73,16 @@ class Node final : private Driver, private LinkListener {
   std::vector<MemberId> restarts;
   bool told_banned = false;
   std::set<uint16_t> spare_sockets;
-  std::set<MemberId> strangers;
 
  private:
   friend class Mesh;
   struct Run {
     Context context;
+    RecoveryHooks no_recovery;
+    GuestTable guests;
     Links links;
     Run(Context its_context, LinkListener& listener, const link::MakeCarrier& make_carrier)
-        : context(std::move(its_context)), links(context, listener, make_carrier) {}
+        : context(std::move(its_context)), links(context, listener, no_recovery, make_carrier) {}
   };
 
   void send(const Address& to, ByteView datagram, Cargo cargo) override;
@@ -85,10 +92,7 @@ class Node final : private Driver, private LinkListener {
   void notify(const Event& /*event*/) override {}
   void on_message(const Contact& from, Channel channel, Reader& body) override;
   void on_restart(MemberId member) override { restarts.push_back(member); }
-  void on_banned() override { told_banned = true; }
-  Trust trust_in(MemberId member) const override {
-    return strangers.contains(member) ? Trust::kStranger : Trust::kFull;
-  }
+  void on_rejected(const Rejection& /*rejection*/) override { told_banned = true; }
   void receive(Packet& packet);
   Time deadline() const { return run_ && !asleep ? run_->links.deadline() : kNever; }
 

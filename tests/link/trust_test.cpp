@@ -144,7 +144,7 @@ TEST_F(Trust, AGreetingUnderAnotherInviteGetsNoAnswer) {
 }
 
 TEST_F(Trust, ABannedMemberIsToldSoAndGetsNothingElseInAnyRun) {
-  ada.links().ban(bo.id());
+  ada.ban(bo.id());
   for (int run = 0; run < 2; ++run) {
     EXPECT_FALSE(mesh.reaches(bo, ada, 3s));
     EXPECT_FALSE(mesh.reaches(ada, bo, 3s));
@@ -156,8 +156,8 @@ TEST_F(Trust, ABannedMemberIsToldSoAndGetsNothingElseInAnyRun) {
 
 TEST_F(Trust, BansReachMembersWhoWereNotToldOfThem) {
   Node& cy = mesh.join();
-  for (uint64_t earlier = 1; earlier <= 200; ++earlier) ada.links().ban(MemberId{earlier});
-  ada.links().ban(cy.id());
+  for (uint64_t earlier = 1; earlier <= 200; ++earlier) ada.ban(MemberId{earlier});
+  ada.ban(cy.id());
   mesh.loss = 0.2;
   for (const Time end = mesh.now() + 2s; mesh.now() < end; mesh.run_for(20ms)) ada.say(bo, "hi");
   mesh.loss = 0;
@@ -170,7 +170,7 @@ TEST_F(Trust, AStrangerMeetsOnlyThoseItKnocksAtAndHasNothingRelayed) {
   for (int more = 0; more < 8; ++more) mesh.join();
   mesh.run_for(30s);
   Node& stranger = mesh.add();
-  for (Node& node : mesh.nodes()) node.strangers.insert(stranger.id());
+  for (Node& node : mesh.nodes()) node.trust(stranger.id(), lanternhall::Trust::kStranger);
   mesh.run_for(20s);
   const auto contacts = stranger.links().contacts();
   ASSERT_GE(contacts.size(), 2U);
@@ -180,7 +180,7 @@ TEST_F(Trust, AStrangerMeetsOnlyThoseItKnocksAtAndHasNothingRelayed) {
   mesh.block(stranger, door);
   mesh.block(door, stranger);
   EXPECT_FALSE(mesh.reaches(stranger, door, 5s));
-  for (Node& node : mesh.nodes()) node.strangers.clear();
+  for (Node& node : mesh.nodes()) node.trust(stranger.id(), lanternhall::Trust::kFull);
   EXPECT_TRUE(mesh.reaches(stranger, door, 10s));
 }
 

@@ -27,7 +27,7 @@ std::string trouble_among(const Bytes& text, bool may_host = true,
     return false;
   };
   Node& node = mesh.add();
-  node.links().ban(real_suite().member_id(kKicked));
+  node.ban(real_suite().member_id(kKicked));
   mesh.run_for(5s);
   EXPECT_THAT(node.links().listed_members(),
               testing::Optional(testing::Contains(kNobody).Times(may_host ? 1 : 0)));

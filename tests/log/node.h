@@ -106,7 +106,12 @@ class Node final : private Driver, private Transport {
   void make_way_until(Time) override {}
   std::optional<std::vector<MemberId>> listed_members() override;
   void forget(MemberId) override {}
-  void ban(MemberId member) override { told.banned.push_back(member); }
+  void admit(const GuestTable& guests) override {
+    told.banned.clear();
+    for (const GuestTable::Row& row : guests.rows) {
+      if (row.banned) told.banned.push_back(row.member);
+    }
+  }
   bool has_bans() const override { return !told.banned.empty(); }
   void replace_secret(const Secret&) override {}
   Signature sign(ByteView bytes) const override;

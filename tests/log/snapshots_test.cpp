@@ -133,7 +133,7 @@ TEST_F(Snapshots, KeepEveryReplacedSecret) {
   ASSERT_TRUE(call.converges());
 
   size_t retired = 0;
-  call[1].input([&](ControlLog& log) { retired = log.other_secrets().retired.size(); });
+  call[1].input([&](ControlLog& log) { retired = log.guests().secrets.retired.size(); });
   EXPECT_EQ(retired, 100);
 }
 

@@ -62,7 +62,7 @@ class Recorder final : public Driver, public Transport {
   void make_way_until(Time) override {}
   std::optional<std::vector<MemberId>> listed_members() override { return std::nullopt; }
   void forget(MemberId) override {}
-  void ban(MemberId) override {}
+  void admit(const GuestTable& /*guests*/) override {}
   bool has_bans() const override { return false; }
   void replace_secret(const Secret&) override {}
   Signature sign(ByteView) const override { return {}; }

@@ -43,14 +43,14 @@ rendezvous::Entry as_seen_from_here(rendezvous::Entry entry, const Address& serv
 }
 
 Finder::Finder(Context& context, link::Identity& identity, link::Directory& directory,
-               link::Sender& sender, link::Paths& paths, Letters& letters, LinkListener& listener)
+               link::Sender& sender, link::Paths& paths, Letters& letters, RecoveryHooks& recovery)
     : context_(context),
       identity_(identity),
       directory_(directory),
       sender_(sender),
       paths_(paths),
-      listener_(listener),
-      duplicates_(context, identity, listener),
+      recovery_(recovery),
+      duplicates_(context, identity, recovery),
       letters_(letters),
       code_(context.config.invite_code),
       client_(context, identity.call(), identity.invite().listing_key(code_)),
@@ -68,7 +68,7 @@ void Finder::on_timer() {
     std::array<uint8_t, link::Identity::kMaxNoteBytes> storage;
     Writer note(storage);
     identity_.write_note(note, !context_.holds_log, duplicates_.postscript(),
-                         listener_.log_in_waiting());
+                         recovery_.log_in_waiting());
     const Bytes sealed_identity =
         outgoing->needs_identity
             ? letters_.sealed_identity(identity_.invite(), outgoing->request.token)
@@ -76,9 +76,9 @@ void Finder::on_timer() {
     outgoing->request.note = note.written();
     if (auto& warrant = outgoing->request.warrant) warrant->sealed_identity = sealed_identity;
     send(*outgoing);
-    if (listener_.heeds_final_positions()) duplicate_room_.look(*outgoing);
+    if (recovery_.heeds_final_positions()) duplicate_room_.look(*outgoing);
     // A copy from before a new invite cannot see this anchor listed, should it fall silent.
-    if (role_.anchor && !listener_.other_secrets().retired.empty())
+    if (role_.anchor && !directory_.guests().secrets.retired.empty())
       duplicate_room_.leave_position(*outgoing, Leaving::kNotYet);
   }
 }
@@ -271,7 +271,7 @@ MemberId Finder::hear(size_t server, const rendezvous::Delivery& delivery) {
   const MemberId member = context_.config.suite->member_id(letter->key);
   if (letter->lacks_log || directory_.ban_of(member) != nullptr) return kNobody;
   found_other_code_at_ = context_.now;
-  return listener_.holds_all_of(letter->log_in_waiting) ? kNobody : member;
+  return recovery_.holds_all_of(letter->log_in_waiting) ? kNobody : member;
 }
 
 // Duplicate runs in different rooms do not see each other's notes, so their postscripts go by
@@ -336,7 +336,7 @@ MemberId Finder::meet(const std::optional<link::Identity::Note>& note, const Mee
     const bool behind_nat = card.details.profile.nat != Nat::kOpen;
     paths_.search(*link, opened_in && behind_nat ? *opened_in : 0ms);
   }
-  return note->lacks_log || listener_.holds_all_of(note->log_in_waiting) ? kNobody : link->id;
+  return note->lacks_log || recovery_.holds_all_of(note->log_in_waiting) ? kNobody : link->id;
 }
 
 std::optional<std::vector<MemberId>> Finder::listed_members() {

@@ -15,7 +15,7 @@ rendezvous::Entry as_seen_from_here(rendezvous::Entry entry, const Address& serv
 class Finder {
  public:
   Finder(Context& context, link::Identity& identity, link::Directory& directory,
-         link::Sender& sender, link::Paths& paths, Letters& letters, LinkListener& listener);
+         link::Sender& sender, link::Paths& paths, Letters& letters, RecoveryHooks& recovery);
 
   void on_timer();
   Time deadline() const { return client_.deadline(); }
@@ -73,7 +73,7 @@ class Finder {
   link::Directory& directory_;
   link::Sender& sender_;
   link::Paths& paths_;
-  LinkListener& listener_;
+  RecoveryHooks& recovery_;
   DuplicateRuns duplicates_;
   DuplicateRoom duplicate_room_{context_, sender_, duplicates_};
   Letters& letters_;

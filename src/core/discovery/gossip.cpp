@@ -80,12 +80,12 @@ void Gossip::on_ask(link::Link& link, Reader& body) {
   const auto wanted = body.fixed<MemberId>();
   std::vector<RunTag> known;
   while (body.remaining() > 0) known.push_back(body.fixed<RunTag>());
-  if (!body.ok() || listener_.trust_in(link.id) != Trust::kFull) return;
+  if (!body.ok() || directory_.trust_in(link.id) != Trust::kFull) return;
   std::vector<const link::Link*> news;
   for (const auto& other : directory_.links()) {
     if (other.get() != &link && directory_.in_touch(*other) &&
         std::ranges::count(known, tag_of(other->boot())) == 0 &&
-        listener_.trust_in(other->id) == Trust::kFull && invites_.may_pass_on(other->card, link)) {
+        directory_.trust_in(other->id) == Trust::kFull && invites_.may_pass_on(other->card, link)) {
       news.push_back(other.get());
     }
   }

@@ -10,13 +10,12 @@ namespace lanternhall::discovery {
 class Gossip {
  public:
   Gossip(Context& context, link::Directory& directory, link::Sender& sender, link::Paths& paths,
-         const OtherInvites& invites, const LinkListener& listener)
+         const OtherInvites& invites)
       : context_(context),
         directory_(directory),
         sender_(sender),
         paths_(paths),
-        invites_(invites),
-        listener_(listener) {}
+        invites_(invites) {}
 
   void on_timer();
   Time deadline() const { return ask_due_; }
@@ -39,7 +38,6 @@ class Gossip {
   link::Sender& sender_;
   link::Paths& paths_;
   const OtherInvites& invites_;
-  const LinkListener& listener_;
   Time ask_due_ = kNever;
   Time last_asked_ = kLongAgo;
   int tries_left_ = 0;

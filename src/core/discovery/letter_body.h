@@ -25,7 +25,7 @@ struct LetterBody {
   bool lacks_log = false;
   uint64_t to = 0;  // a handle, unless it is a sealed identity
   std::optional<link::Card> card;
-  Bytes log_in_waiting;            // see LinkListener
+  Bytes log_in_waiting;            // see RecoveryHooks
   Bytes postscript;                // between duplicate runs
   uint8_t version = kWireVersion;  // of another, no more is known than of its note
 

@@ -17,7 +17,7 @@ Bytes Letters::write(const InviteKey& invite, uint64_t token, LetterBody letter)
   letter.boot = identity_.contact().boot;
   letter.pass = pass_for(letter.key);
   letter.lacks_log = !context_.holds_log;
-  if (letter.kind != LetterBody::Kind::kGone) letter.log_in_waiting = listener_.log_in_waiting();
+  if (letter.kind != LetterBody::Kind::kGone) letter.log_in_waiting = recovery_.log_in_waiting();
   return seal_letter(*context_.config.suite, identity_, invite, token, letter);
 }
 
@@ -56,18 +56,18 @@ std::optional<LetterBody> Letters::open(const Envelope& envelope, ByteView seale
 }
 
 bool Letters::is_up_to_date() const {
-  return listener_.kicks_known_at() > context_.now - kUpToDateFor;
+  return directory_.guests().kicks_known_at > context_.now - kUpToDateFor;
 }
 
 bool Letters::is_kicked(const PublicKey& key) const {
   const MemberId member = context_.config.suite->member_id(key);
   return directory_.ban_of(member) != nullptr ||
-         listener_.acquaintance(member) == Acquaintance::kKicked;
+         directory_.guests().of(member).acquaintance == Acquaintance::kKicked;
 }
 
 // As at the host's door: it has been a member, or holds the code, or the call has none.
 bool Letters::is_welcome(const LetterBody& letter) const {
-  const Acquaintance known = listener_.acquaintance(sender_of(letter));
+  const Acquaintance known = directory_.guests().of(sender_of(letter)).acquaintance;
   return known == Acquaintance::kMember || letter.pass == pass_for(letter.key) ||
          (known == Acquaintance::kStranger && !context_.config.invite_code && is_up_to_date());
 }
@@ -89,11 +89,12 @@ void Letters::on_identity(const Envelope& envelope, const LetterBody& sealed_ide
     if (ban->ground == link::Ban::Ground::kLog) send(envelope, LetterBody::Kind::kKicked);
   } else if (is_welcome(sealed_identity)) {
     offer(envelope, sealed_identity);
-  } else if (listener_.acquaintance(sender_of(sealed_identity)) == Acquaintance::kStranger) {
+  } else if (directory_.guests().of(sender_of(sealed_identity)).acquaintance ==
+             Acquaintance::kStranger) {
     // A refusal is final, and the code that it holds may be one that this peer has yet to learn.
     if (calling_since_.size() >= kMaxMembers) calling_since_.clear();
     const Time since = calling_since_.emplace(envelope.origin.handle, context_.now).first->second;
-    if (context_.config.invite_code && listener_.kicks_known_at() >= since)
+    if (context_.config.invite_code && directory_.guests().kicks_known_at >= since)
       send(envelope, LetterBody::Kind::kOldInvite);
   }
 }
@@ -105,8 +106,9 @@ bool Letters::on_letter(const Envelope& envelope, const LetterBody& letter) {
   }
   // One that is behind must trust those who have joined since.
   if (is_kicked(letter.key) || (is_up_to_date() && !is_welcome(letter))) return false;
-  if (letter.kind == LetterBody::Kind::kKicked) listener_.on_banned();
-  if (letter.kind == LetterBody::Kind::kOldInvite) listener_.on_old_invite();
+  if (letter.kind == LetterBody::Kind::kKicked) listener_.on_rejected({Rejection::Why::kKicked});
+  if (letter.kind == LetterBody::Kind::kOldInvite)
+    listener_.on_rejected({Rejection::Why::kOldInvite});
   if (letter.kind == LetterBody::Kind::kOffer && letter.card)
     send(envelope, LetterBody::Kind::kAnswer);
   return letter.card.has_value();

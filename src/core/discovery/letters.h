@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "core/discovery/duplicates/recovery_hooks.h"
 #include "core/discovery/letter_body.h"
 #include "core/link/listener.h"
 #include "core/link/sender.h"
@@ -22,12 +23,13 @@ class Letters {
   };
 
   Letters(Context& context, link::Identity& identity, const link::Directory& directory,
-          link::Sender& sender, LinkListener& listener)
+          link::Sender& sender, LinkListener& listener, const RecoveryHooks& recovery)
       : context_(context),
         identity_(identity),
         directory_(directory),
         sender_(sender),
-        listener_(listener) {}
+        listener_(listener),
+        recovery_(recovery) {}
 
   Bytes sealed_identity(const InviteKey& invite, uint64_t token);
   Bytes final_identity(uint64_t token, Bytes final_position);
@@ -56,6 +58,7 @@ class Letters {
   const link::Directory& directory_;
   link::Sender& sender_;
   LinkListener& listener_;
+  const RecoveryHooks& recovery_;
   std::map<uint64_t, Time> calling_since_;  // strangers, by their handles
 };
 

@@ -48,8 +48,7 @@ void OtherInvites::take(OtherSecrets secrets) {
 }
 
 void OtherInvites::review(bool look) {
-  if (OtherSecrets secrets = listener_.other_secrets(); secrets != secrets_)
-    take(std::move(secrets));
+  if (directory_.guests().secrets != secrets_) take(directory_.guests().secrets);
   if (!look || lookups_.empty()) return;
   if (context_.now >= due_) begin_round();
   if (has_beacon_ && context_.now >= beacon_due_) ask_under_beacon();
@@ -139,11 +138,13 @@ bool OtherInvites::may_pass_on(const link::Card& card, const link::Link& to) con
   const bool is_logged =
       is_own ? !secrets_.likely || secrets_.own_is_retired : std::ranges::any_of(lookups_, fits);
   const InviteKey& newest_logged = secrets_.likely ? lookups_.front().invite : own;
-  return is_logged && (is_under(newest_logged, to.card) || listener_.may_be_back(to.id));
+  return is_logged &&
+         (is_under(newest_logged, to.card) || directory_.guests().of(to.id).may_be_back);
 }
 
 bool OtherInvites::is_sought(const Lookup& lookup, const PublicKey& key) const {
-  return !lookup.members_only || listener_.may_be_back(context_.config.suite->member_id(key));
+  return !lookup.members_only ||
+         directory_.guests().of(context_.config.suite->member_id(key)).may_be_back;
 }
 
 std::optional<LetterBody> OtherInvites::open(const Letters::Envelope& envelope, ByteView sealed) {
@@ -161,7 +162,8 @@ void OtherInvites::write_to(const Lookup& lookup, const Letters::Envelope& envel
   if (!letter || letter->version != kWireVersion) return;
   // The likely secret may be a replaced one, so a newcomer there is shown no address.
   const bool may_have_log = !lookup.members_only && !letter->lacks_log;
-  if (may_have_log || listener_.may_be_back(context_.config.suite->member_id(letter->key)))
+  if (may_have_log ||
+      directory_.guests().of(context_.config.suite->member_id(letter->key)).may_be_back)
     letters_.offer(envelope, *letter);
 }
 

@@ -12,16 +12,14 @@ namespace lanternhall::discovery {
 class OtherInvites {
  public:
   OtherInvites(Context& context, link::Identity& identity, link::Directory& directory,
-               link::Sender& sender, link::Paths& paths, Letters& letters, Finder& finder,
-               LinkListener& listener)
+               link::Sender& sender, link::Paths& paths, Letters& letters, Finder& finder)
       : context_(context),
         identity_(identity),
         directory_(directory),
         sender_(sender),
         paths_(paths),
         letters_(letters),
-        finder_(finder),
-        listener_(listener) {}
+        finder_(finder) {}
 
   // Call a few times a second. Two members `look` for the call, and so does one who hears nobody.
   void review(bool look);
@@ -56,7 +54,6 @@ class OtherInvites {
   link::Paths& paths_;
   Letters& letters_;
   Finder& finder_;
-  LinkListener& listener_;
   OtherSecrets secrets_;
   std::vector<Lookup> lookups_;  // the beacon's is the last, if `has_beacon_`
   bool has_beacon_ = false;

@@ -38,14 +38,21 @@ void Bans::add(MemberId member) {
   for (Link* link : in_touch) sender_.tell_banned(*link, link->route);
 }
 
-bool Bans::any() const {
-  return std::ranges::any_of(directory_.bans(),
-                             [](const Ban& ban) { return ban.ground != Ban::Ground::kNone; });
+bool Bans::follow_table() {
+  bool added = false;
+  for (const GuestTable::Row& row : directory_.guests().rows) {
+    if (!row.banned) continue;
+    const Ban* ban = directory_.ban_of(row.member);
+    if (ban != nullptr && ban->ground == Ban::Ground::kLog) continue;
+    add(row.member);
+    added = true;
+  }
+  return added;
 }
 
 void Bans::review() {
   if (!directory_.bans().empty())
-    directory_.lift_hearsay(listener_.kicks_known_at() - kClockMargin);
+    directory_.lift_hearsay(directory_.guests().kicks_known_at - kClockMargin);
 }
 
 bool Bans::may_have_media(const Link& link) const {
@@ -56,12 +63,12 @@ bool Bans::may_have_media(const Link& link) const {
     return ban.ground != Ban::Ground::kNone && context_.now - ban.since >= kConfirmWithin;
   };
   return std::ranges::none_of(directory_.bans().subspan(link.bans_confirmed), overdue) &&
-         listener_.trust_in(link.id) != Trust::kStranger;
+         directory_.trust_in(link.id) != Trust::kStranger;
 }
 
 void Bans::tell(Link& link) {
   const Time now = context_.now;
-  if (now - link.bans_told_at < kRepeatEvery || listener_.trust_in(link.id) == Trust::kStranger)
+  if (now - link.bans_told_at < kRepeatEvery || directory_.trust_in(link.id) == Trust::kStranger)
     return;
   link.bans_told_at = now;
   const std::span<const Ban> bans = directory_.bans();
@@ -77,7 +84,7 @@ void Bans::tell(Link& link) {
 
 void Bans::on_bans(Link& link, Reader& body) {
   const auto page = read_as<Page>(body);
-  if (!body.ok() || listener_.trust_in(link.id) == Trust::kStranger) return;
+  if (!body.ok() || directory_.trust_in(link.id) == Trust::kStranger) return;
   for (const Notice& notice : page.notices) {
     if (notice.member != link.id && directory_.bans().size() < kMostOnHearsay) {
       directory_.ban(notice.member, context_.now - std::min(notice.age, kConfirmWithin),

@@ -1,6 +1,7 @@
 #pragma once
 
-#include "core/link/paths.h"
+#include "core/link/messages.h"
+#include "core/link/sender.h"
 
 namespace lanternhall::link {
 
@@ -9,12 +10,11 @@ namespace lanternhall::link {
 // that was only heard of holds until the log is past it, and is never told to its target.
 class Bans {
  public:
-  Bans(Context& context, Directory& directory, Sender& sender, LinkListener& listener)
-      : context_(context), directory_(directory), sender_(sender), listener_(listener) {}
+  Bans(Context& context, Directory& directory, Sender& sender)
+      : context_(context), directory_(directory), sender_(sender) {}
 
-  // The log has kicked the member.
-  void add(MemberId member);
-  bool any() const;
+  // Takes the bans of the directory's table. True if any is new.
+  bool follow_table();
   void review();
   // Tells the link of those that it has yet to confirm. Call whenever it is heard or sent to.
   void spread_to(Link& link) {
@@ -28,12 +28,12 @@ class Bans {
   void on_confirmed(Link& link, Reader& body);
 
  private:
+  void add(MemberId member);
   void tell(Link& link);
 
   Context& context_;
   Directory& directory_;
   Sender& sender_;
-  LinkListener& listener_;
 };
 
 }  // namespace lanternhall::link

@@ -12,7 +12,7 @@ Link* Directory::find(const Credentials& credentials) const {
 Link* Directory::enter_passed_on(const Card& card) {
   const bool welcome =
       find(card.credentials) != nullptr || identity_.is_invited(card) ||
-      listener_.may_be_back(context_.config.suite->member_id(card.credentials.key));
+      guests_->of(context_.config.suite->member_id(card.credentials.key)).may_be_back;
   return welcome ? enter(card) : nullptr;
 }
 
@@ -84,6 +84,16 @@ void Directory::forget(MemberId member) {
   if (link == nullptr) return;
   set_stage(*link, Stage::kDormant);
   link->forgotten_at = context_.now;
+}
+
+Trust Directory::trust_in(MemberId member) const {
+  const GuestTable::Row& row = guests_->of(member);
+  return row.trust != row.trust_after_a_ban && has_bans() ? row.trust_after_a_ban : row.trust;
+}
+
+bool Directory::has_bans() const {
+  return std::ranges::any_of(bans_,
+                             [](const Ban& ban) { return ban.ground != Ban::Ground::kNone; });
 }
 
 const Ban* Directory::ban_of(MemberId member) const {

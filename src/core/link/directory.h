@@ -6,7 +6,6 @@
 #include "core/boundary/context.h"
 #include "core/link/identity.h"
 #include "core/link/link.h"
-#include "core/link/listener.h"
 
 namespace lanternhall::link {
 
@@ -26,8 +25,7 @@ class Directory {
   static constexpr size_t kMaxLinks = 2 * kMaxMembers;
   static constexpr size_t kMaxTombstones = 512;
 
-  Directory(Context& context, const Identity& identity, const LinkListener& listener)
-      : context_(context), identity_(identity), listener_(listener) {}
+  Directory(Context& context, const Identity& identity) : context_(context), identity_(identity) {}
 
   // The link of a card that came sealed under an invite, made if need be. Null for a forged card,
   // this peer's own member, or a full directory.
@@ -35,6 +33,10 @@ class Directory {
   // The same for one that a member passed on. Null too for a stranger's without the invite.
   Link* enter_passed_on(const Card& card);
   void update(Link& link, const Details& details);
+
+  void follow(const GuestTable& guests) { guests_ = &guests; }
+  const GuestTable& guests() const { return *guests_; }
+  Trust trust_in(MemberId member) const;
 
   // Gives the link a contact, and displaces any other run of its member.
   void make_current(Link& link);
@@ -44,6 +46,7 @@ class Directory {
   void lift_hearsay(Time heard_before);
   // The one in force, or null.
   const Ban* ban_of(MemberId member) const;
+  bool has_bans() const;
   // In the order in which they were learned. Lifted ones keep their places.
   std::span<const Ban> bans() const { return bans_; }
   void drop(Link& link) { set_stage(link, Stage::kGone); }
@@ -77,6 +80,8 @@ class Directory {
   void outline(Footprint& footprint, MemberId member, bool sending) const;
 
  private:
+  static inline const GuestTable kOpenToAll;
+
   Link* find(const Credentials& credentials) const;
   void set_stage(Link& link, Stage stage);
   void bury(BootId boot);
@@ -85,7 +90,7 @@ class Directory {
 
   Context& context_;
   const Identity& identity_;
-  const LinkListener& listener_;
+  const GuestTable* guests_ = &kOpenToAll;
   uint32_t devices_revision_ = 0;
   std::vector<std::unique_ptr<Link>> links_;
   std::vector<RunTag> tags_;

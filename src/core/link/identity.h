@@ -21,7 +21,7 @@ class Identity {
     uint8_t version = kWireVersion;
     Card card;  // of an earlier version only the key, and of a later one nothing
     bool lacks_log = false;
-    Bytes log_in_waiting;  // see LinkListener
+    Bytes log_in_waiting;  // see RecoveryHooks
     Bytes postscript;      // see DuplicateRuns
   };
 

@@ -10,6 +10,7 @@
 #include "core/base/wire.h"
 #include "core/boundary/driver.h"
 #include "core/flow/pacer.h"
+#include "core/link/guest_table.h"
 #include "core/link/partners.h"
 
 namespace lanternhall {
@@ -159,9 +160,10 @@ class Transport {
 
   // The member has left. It may come back.
   virtual void forget(MemberId member) = 0;
-  // The member was kicked. It is told so whenever it calls, and gets nothing else. The other
-  // members' links learn of that too.
-  virtual void ban(MemberId member) = 0;
+  // The links go by this table from now on, so it must last as long as they do. Call again whenever
+  // its rows change. Its bans are passed on to the other members' links.
+  virtual void admit(const GuestTable& guests) = 0;
+  // In the table, or heard of from other members.
   virtual bool has_bans() const = 0;
   // Newcomers need this secret from now on. Links that are up stay up.
   virtual void replace_secret(const Secret& call_secret) = 0;

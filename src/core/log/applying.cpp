@@ -17,9 +17,7 @@ constexpr Duration kFirstWriteWithin = 30s;
 
 bool ControlLog::restore(const StoredSnapshot& snapshot) {
   if (!replica_.restore(snapshot)) return false;
-  for (const auto& [id, account] : replica_.ledger().accounts()) {
-    if (account.presence == Presence::kKicked) replica_.transport.ban(id);
-  }
+  guests_.publish(caught_up_);
   return true;
 }
 
@@ -64,6 +62,7 @@ void ControlLog::apply_committed() {
     requests_.on_applied(entry, outcome);
     if (ledger.applied() <= replica_.shared_commit()) replica_.snapshots.on_applied();
   }
+  guests_.publish(caught_up_);
   replica_.snapshots.store_those_due(replica_.context.driver);
 }
 
@@ -81,7 +80,7 @@ void ControlLog::carry_out(const Entry& entry, const Outcome& outcome) {
     replica_.snapshots.on_join(outcome.subject, outcome.event.has_value());
   if (entry.kind == EntryKind::kKick || entry.kind == EntryKind::kCarriedKick) {
     if (about_self) return stop(Standing::kKicked, explain(Verdict::kKicked), true);
-    replica_.transport.ban(outcome.subject);
+    guests_.publish(caught_up_);
   } else if (entry.kind == EntryKind::kJoin) {
     on_join_applied(entry.author);
   } else if (entry.kind == EntryKind::kLeave && this_run) {

@@ -126,10 +126,12 @@ void ControlLog::on_restart(MemberId member) {
   alarm_.no_later_than(replica_.now());
 }
 
-void ControlLog::on_banned() { stop(Standing::kKicked, explain(Verdict::kKicked), false); }
-
-void ControlLog::on_old_invite() {
-  if (!caught_up_) stop(Standing::kRefused, explain(Verdict::kOldInvite), false);
+void ControlLog::on_rejected(const Rejection& rejection) {
+  if (rejection.why == Rejection::Why::kKicked) {
+    stop(Standing::kKicked, explain(Verdict::kKicked), false);
+  } else if (!caught_up_) {
+    stop(Standing::kRefused, explain(Verdict::kOldInvite), false);
+  }
 }
 
 void ControlLog::on_write_done(WriteId write, bool durable) {

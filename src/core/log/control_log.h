@@ -1,7 +1,7 @@
 #pragma once
 
 #include "core/boundary/context.h"
-#include "core/link/transport.h"
+#include "core/link/listener.h"
 #include "core/log/council/leave_extension.h"
 #include "core/log/delivery/fetch_server.h"
 #include "core/log/delivery/request_queue.h"
@@ -32,8 +32,7 @@ class ControlLog final : public HostRole, public HostTrouble {
   // From a run that is not its member's current one, and can do nothing but knock.
   void on_other_run(const Contact& from, Reader& body);
   void tell_if_replaced(const Contact& run);
-  RunStanding standing_of(const control::Seat& run) const;
-  // LinkListener explains these six.
+  // RecoveryHooks explains these six.
   Bytes log_in_waiting() const;
   bool holds_all_of(ByteView log_in_waiting) const;
   void write_to_twins(Writer& out) const;
@@ -41,9 +40,7 @@ class ControlLog final : public HostRole, public HostTrouble {
   void write_last_word(Leaving leaving, Writer& out) const;
   bool is_resuming() const { return histories_.roll_call().is_resuming(); }
   void on_last_word(BootId boot, Reader& in);
-  // A member says that this peer was kicked.
-  void on_banned();
-  void on_old_invite();
+  void on_rejected(const Rejection& rejection);
   bool knock_ahead(MemberId stranger, bool is_listed, Message& message) {
     return joiner_.knock_ahead(stranger, is_listed, message);
   }
@@ -88,13 +85,8 @@ class ControlLog final : public HostRole, public HostTrouble {
   // A member that is shut out has called. It may be one whose join this peer has missed.
   void check_on(MemberId stranger);
   Trust trust_in(MemberId member) const { return guests_.trust_in(member, caught_up_); }
-  // GuestList explains these four.
-  Acquaintance acquaintance(MemberId member) const {
-    return guests_.acquaintance(member, caught_up_);
-  }
-  bool may_be_back(MemberId member) const { return guests_.may_be_back(member, caught_up_); }
-  OtherSecrets other_secrets() { return guests_.other_secrets(caught_up_); }
   Time complete_at() const { return guests_.complete_at(); }
+  const GuestTable& guests() const { return guests_.table(); }
 
   void follow_root(MemberId root, Duration silence_limit) override;
   void expect_root(MemberId backup) override { replica_.tree.expect_root(backup); }
@@ -171,7 +163,10 @@ class ControlLog final : public HostRole, public HostTrouble {
   void settle();
   void run_roles();
   // Follows each input, and whatever else changes what the view shows.
-  void publish() { write_view(view_); }
+  void publish() {
+    write_view(view_);
+    guests_.publish(caught_up_);
+  }
   void poll_roles();
   void poll_departure();
   void offer_requests();

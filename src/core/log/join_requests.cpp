@@ -8,6 +8,7 @@ using namespace control;
 
 bool ControlLog::handle(const Contact& from, const Knock& knock) {
   guests_.on_knock(from, knock);
+  guests_.publish(caught_up_);
   date_unmute_for(from.id);
   if (!leader()) joiner_.direct(from);
   answer_knock(from, knock);
@@ -52,19 +53,6 @@ void ControlLog::tell_if_replaced(const Contact& run) {
   if (stopped() || !replica_.ledger().replaced(seat)) return;
   if (const auto news = newest_run_for(replica_.ledger(), seat))
     replica_.post.send_to_run(seat, *news);
-}
-
-// A join that is only held counts as the newest, since a restarted peer has applied none.
-RunStanding ControlLog::standing_of(const Seat& run) const {
-  const Account* account = replica_.ledger().account(run.member);
-  bool newest = account && account->boot == run.boot;
-  replica_.any_uncommitted([&](const Entry& entry) {
-    if (entry.kind == EntryKind::kJoin && entry.author.member == run.member)
-      newest = entry.author == run;
-    return false;
-  });
-  if (newest) return RunStanding::kNewest;
-  return replica_.ledger().replaced(run) ? RunStanding::kReplaced : RunStanding::kUnknown;
 }
 
 bool ControlLog::handle(const Contact& from, const Directions& directions) {

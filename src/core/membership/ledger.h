@@ -117,6 +117,7 @@ class Ledger {
   const Account* present(const Seat& run) const;
   // Knows only of the latest, and of none from before a snapshot. So no verdict rests on it.
   const ReplacedRun* replaced(const Seat& run) const;
+  std::span<const ReplacedRun> replaced_runs() const { return replaced_; }
   // Likewise. Media names a run by the low half of its boot id.
   Succession succession_of(MemberId member, uint32_t run) const;
   // Where the member's latest run was last muted, or 0. Not in older snapshots, so no verdict rests

@@ -35,19 +35,20 @@ std::unique_ptr<link::Carrier> carrier_from(const link::MakeCarrier& make,
 
 }  // namespace
 
-Links::Links(Context& context, LinkListener& listener, const link::MakeCarrier& make_carrier)
+Links::Links(Context& context, LinkListener& listener, RecoveryHooks& recovery,
+             const link::MakeCarrier& make_carrier)
     : context_(context),
       listener_(listener),
       identity_(context.config),
-      directory_(context, identity_, listener),
+      directory_(context, identity_),
       carrier_(carrier_from(make_carrier, {context, identity_, directory_, sender_, paths_})),
       sender_(context, identity_, directory_, *carrier_),
       paths_(context, identity_, directory_, sender_, *carrier_, listener),
-      bans_(context, directory_, sender_, listener),
-      letters_(context, identity_, directory_, sender_, listener),
-      finder_(context, identity_, directory_, sender_, paths_, letters_, listener),
-      other_invites_(context, identity_, directory_, sender_, paths_, letters_, finder_, listener),
-      gossip_(context, directory_, sender_, paths_, other_invites_, listener),
+      bans_(context, directory_, sender_),
+      letters_(context, identity_, directory_, sender_, listener, recovery),
+      finder_(context, identity_, directory_, sender_, paths_, letters_, recovery),
+      other_invites_(context, identity_, directory_, sender_, paths_, letters_, finder_),
+      gossip_(context, directory_, sender_, paths_, other_invites_),
       congestion_(context, identity_, directory_, sender_),
       uplink_trains_(context, identity_, directory_, sender_),
       downlink_trains_(context, identity_, directory_, sender_),
@@ -243,7 +244,7 @@ void Links::on_link_message(Link& link, const Route& route, const Session::Opene
                             Reader& body) {
   const auto kind = body.fixed<Kind>();
   if (kind == Kind::kProbe) return on_probe(link, route, opened, body);
-  if (kind == Kind::kBanned) return listener_.on_banned();
+  if (kind == Kind::kBanned) return listener_.on_rejected({Rejection::Why::kKicked});
   if (!accept(link, std::nullopt)) return;
   note_heard(link, route, opened.advance, false);
   if (kind == Kind::kAsk) {
@@ -270,7 +271,7 @@ void Links::on_link_message(Link& link, const Route& route, const Session::Opene
   } else if (kind == Kind::kTrainResult) {
     uplink_trains_.on_result(link, body);
   } else if (kind == Kind::kForward && route.direct()) {
-    if (listener_.trust_in(link.id) == Trust::kFull) sender_.on_forward(body);
+    if (directory_.trust_in(link.id) == Trust::kFull) sender_.on_forward(body);
   } else if (kind == Kind::kForwarded && route.direct()) {
     on_member_datagram({.relay = link.id}, opened.text.last(body.remaining()));
   } else if (kind != Kind::kReceipt) {
@@ -306,7 +307,8 @@ bool Links::accept(Link& link, std::optional<Time> alive_since) {
   }
   Link* rival = directory_.incumbent(link.id);
   if (rival == &link) rival = nullptr;
-  if (link.needs_proof || listener_.standing_of(link.id, link.boot()) == RunStanding::kReplaced ||
+  if (link.needs_proof ||
+      directory_.guests().standing_of(link.id, link.boot()) == RunStanding::kReplaced ||
       (rival != nullptr && !displaces(link, *rival))) {
     paths_.watch(link);
     return false;
@@ -323,10 +325,11 @@ bool Links::accept(Link& link, std::optional<Time> alive_since) {
 // A restart cannot wait for the log, so a live run takes the place of a silent one. Where both are
 // alive, as on two devices, the log decides.
 bool Links::displaces(const Link& link, Link& incumbent) {
-  if (listener_.standing_of(incumbent.id, incumbent.boot()) == RunStanding::kReplaced) return true;
+  if (directory_.guests().standing_of(incumbent.id, incumbent.boot()) == RunStanding::kReplaced)
+    return true;
   if (link.alive_at < std::max(link.since, incumbent.since)) return false;
   if (incumbent.stage != Stage::kCurrent ||
-      listener_.standing_of(link.id, link.boot()) == RunStanding::kNewest) {
+      directory_.guests().standing_of(link.id, link.boot()) == RunStanding::kNewest) {
     return true;
   }
   paths_.check_on(incumbent);
@@ -515,10 +518,10 @@ void Links::forget(MemberId member) {
   paths_.do_without(member);
 }
 
-// A new code comes with the kick, and the rendezvous should hear of it at once.
-void Links::ban(MemberId member) {
-  bans_.add(member);
-  review_due_ = context_.now;
+void Links::admit(const GuestTable& guests) {
+  directory_.follow(guests);
+  // A new code comes with a kick, and the rendezvous should hear of it at once.
+  if (bans_.follow_table()) review_due_ = context_.now;
 }
 
 void Links::replace_secret(const Secret& call_secret) {

@@ -16,7 +16,8 @@ namespace lanternhall {
 // Finds the call's members and keeps a keyed path to every one of them, direct or relayed.
 class Links final : public Transport {
  public:
-  Links(Context& context, LinkListener& listener, const link::MakeCarrier& make_carrier = {});
+  Links(Context& context, LinkListener& listener, RecoveryHooks& recovery,
+        const link::MakeCarrier& make_carrier = {});
 
   void on_datagram(const Address& from, std::span<uint8_t> datagram);
   void on_timer();
@@ -49,8 +50,8 @@ class Links final : public Transport {
     return finder_.listed_members();
   }
   void forget(MemberId member) override;
-  void ban(MemberId member) override;
-  bool has_bans() const override { return bans_.any(); }
+  void admit(const GuestTable& guests) override;
+  bool has_bans() const override { return directory_.has_bans(); }
   void replace_secret(const Secret& call_secret) override;
   Signature sign(ByteView bytes) const override;
   bool verify(const PublicKey& key, ByteView bytes, const Signature& signature) const override;

@@ -23,10 +23,10 @@ bool have_one_interface(const link::Details& one, const link::Details& other) {
 }  // namespace
 
 DuplicateRuns::DuplicateRuns(Context& context, const link::Identity& identity,
-                             LinkListener& listener)
+                             RecoveryHooks& recovery)
     : context_(context),
       identity_(identity),
-      listener_(listener),
+      recovery_(recovery),
       key_(context.config.suite->derive(context.config.identity, "lanternhall 1 twins")) {}
 
 uint64_t DuplicateRuns::seal(BootId writer, ByteView text) const {
@@ -59,7 +59,7 @@ void DuplicateRuns::read_postscript(const link::Identity::Note& note) {
     return;
   Duplicate& duplicate = note_alive(boot);
   duplicate.last_serial = serial;
-  duplicate.is_awaited = listener_.on_duplicate(boot, in);
+  duplicate.is_awaited = recovery_.on_duplicate(boot, in);
 }
 
 // A run on this machine would have answered over the path that brought its note, so it has crashed.
@@ -100,7 +100,7 @@ Bytes DuplicateRuns::postscript() {
   std::array<uint8_t, rendezvous::kMaxNoteBytes> storage;
   Writer text(storage);
   Encoder{text}(answered, ++postscripts_);
-  listener_.write_to_duplicates(text);
+  recovery_.write_to_duplicates(text);
   Bytes sealed(sizeof(uint64_t) + text.size());
   Writer out(sealed);
   out.fixed(seal(identity_.contact().boot, text.written()));
@@ -121,7 +121,7 @@ Bytes DuplicateRuns::final_position(Leaving leaving) {
   const BootId boot = identity_.contact().boot;
   // A word that is not the last names no run, and so ends nobody's wait for one.
   text.fixed(leaving == Leaving::kNotYet ? BootId{} : boot);
-  listener_.write_final_position(leaving, text);
+  recovery_.write_final_position(leaving, text);
   if (text.size() == sizeof boot) return {};
   Bytes sealed(InviteKey::kOverheadBytes + text.size());
   Writer out(sealed);
@@ -140,7 +140,7 @@ bool DuplicateRuns::read_final_position(ByteView sealed) {
     duplicate->second.last_serial = UINT64_MAX;
     duplicate->second.is_awaited = false;
   }
-  listener_.on_final_position(boot, in);
+  recovery_.on_final_position(boot, in);
   return true;
 }
 

@@ -3,8 +3,8 @@
 #include <map>
 
 #include "core/boundary/context.h"
+#include "core/discovery/duplicates/recovery_hooks.h"
 #include "core/link/identity.h"
-#include "core/link/listener.h"
 
 namespace lanternhall::discovery {
 
@@ -13,7 +13,7 @@ namespace lanternhall::discovery {
 // which shows them that its writer is alive, and only a holder of the identity can write one.
 class DuplicateRuns {
  public:
-  DuplicateRuns(Context& context, const link::Identity& identity, LinkListener& listener);
+  DuplicateRuns(Context& context, const link::Identity& identity, RecoveryHooks& recovery);
 
   // `seen_at` is where that server sees the duplicate run, and `own` where it sees this peer. True
   // if the duplicate run may be this member's newest run, so that no restart may go on beside it.
@@ -47,7 +47,7 @@ class DuplicateRuns {
 
   Context& context_;
   const link::Identity& identity_;
-  LinkListener& listener_;
+  RecoveryHooks& recovery_;
   Secret key_;
   std::map<BootId, Duplicate> duplicates_;
   Time answered_at_ = kLongAgo;

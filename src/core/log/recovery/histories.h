@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "core/link/listener.h"
+#include "core/discovery/duplicates/recovery_hooks.h"
 #include "core/log/recovery/folder_poll.h"
 #include "core/log/recovery/twin_word.h"
 

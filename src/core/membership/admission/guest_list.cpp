@@ -16,6 +16,7 @@ void GuestList::on_knock(const Contact& from, const Knock& knock) {
   const PeerConfig& config = replica_.context.config;
   const bool lapsed = replica_.ledger().has_lapsed(from.id);
   if (replica_.ledger().account(from.id) && !lapsed) return;
+  ++knocks_;
   // Its log may end before those voters joined. Only a member has a join to name.
   if (knock.replaces > 0) {
     if (claim_to_be_members_.size() >= kMaxMembers) claim_to_be_members_.clear();
@@ -31,20 +32,27 @@ void GuestList::on_knock(const Contact& from, const Knock& knock) {
 }
 
 bool GuestList::is_unknown(MemberId member) const {
-  const Ledger& ledger = replica_.ledger();
-  return (ledger.invite_code() || ledger.secret() || replica_.transport.has_bans()) &&
-         (!ledger.account(member) || ledger.has_lapsed(member));
+  return is_unknown(member, replica_.transport.has_bans());
 }
 
 Trust GuestList::trust_in(MemberId member, bool caught_up) const {
-  if (!is_unknown(member)) return Trust::kFull;
+  return trust_in(member, caught_up, replica_.transport.has_bans());
+}
+
+bool GuestList::is_unknown(MemberId member, bool has_bans) const {
+  const Ledger& ledger = replica_.ledger();
+  return (ledger.invite_code() || ledger.secret() || has_bans) &&
+         (!ledger.account(member) || ledger.has_lapsed(member));
+}
+
+Trust GuestList::trust_in(MemberId member, bool caught_up, bool has_bans) const {
+  if (!is_unknown(member, has_bans)) return Trust::kFull;
   if (!caught_up && (replica_.ledger().account(member) || joined_in_stored_log_.contains(member) ||
                      claim_to_be_members_.contains(member))) {
     return Trust::kFull;
   }
   const PeerConfig& config = replica_.context.config;
-  const bool lacks_code =
-      !config.invite_code && (replica_.ledger().invite_code() || replica_.transport.has_bans());
+  const bool lacks_code = !config.invite_code && (replica_.ledger().invite_code() || has_bans);
   const auto shown = invites_shown_.find(member);
   if (!lacks_code && shown != invites_shown_.end() &&
       shown->second == std::pair(config.call_secret, config.invite_code)) {
@@ -62,8 +70,67 @@ Acquaintance GuestList::acquaintance(MemberId member, bool caught_up) const {
   return kicked ? Acquaintance::kKicked : Acquaintance::kMember;
 }
 
-bool GuestList::may_be_back(MemberId member, bool caught_up) const {
-  return (caught_up ? replica_.ledger() : replica_.whole_ledger()).is_owed_invite(member);
+GuestTable::Row GuestList::row_of(MemberId member, bool caught_up) const {
+  const Ledger& known = caught_up ? replica_.ledger() : replica_.whole_ledger();
+  GuestTable::Row row{.member = member,
+                      .acquaintance = acquaintance(member, caught_up),
+                      .may_be_back = known.is_owed_invite(member),
+                      .trust = trust_in(member, caught_up, false),
+                      .trust_after_a_ban = trust_in(member, caught_up, true)};
+  if (const Account* account = replica_.ledger().account(member)) {
+    row.banned = account->presence == Presence::kKicked && member != replica_.id();
+    row.newest_run = account->boot;
+  }
+  return row;
+}
+
+void GuestList::fill_table(bool caught_up) {
+  std::vector<MemberId> members(claim_to_be_members_.begin(), claim_to_be_members_.end());
+  members.insert(members.end(), joined_in_stored_log_.begin(), joined_in_stored_log_.end());
+  for (const auto& shown : invites_shown_) members.push_back(shown.first);
+  for (const Seat& run : table_inputs_.held_joins) members.push_back(run.member);
+  for (const auto& each : (caught_up ? replica_.ledger() : replica_.whole_ledger()).accounts())
+    members.push_back(each.first);
+  std::ranges::sort(members);
+  members.erase(std::unique(members.begin(), members.end()), members.end());
+
+  table_.rows.clear();
+  for (const MemberId member : members) {
+    GuestTable::Row& row = table_.rows.emplace_back(row_of(member, caught_up));
+    // A join that is only held counts as the newest, since a restarted peer has applied none.
+    for (const Seat& run : table_inputs_.held_joins) {
+      if (run.member == member) row.newest_run = run.boot;
+    }
+  }
+  table_.anyone_else = row_of(kNobody, caught_up);
+  table_.replaced_runs.clear();
+  for (const ReplacedRun& each : replica_.ledger().replaced_runs())
+    table_.replaced_runs.push_back(each.run);
+  table_.secrets = other_secrets(caught_up);
+}
+
+void GuestList::publish(bool caught_up) {
+  table_.kicks_known_at = complete_at();
+  const PeerConfig& config = replica_.context.config;
+  const std::pair span(replica_.ledger().applied(), replica_.store.end());
+  Inputs inputs{replica_.revision.number(),
+                knocks_,
+                caught_up,
+                caught_up ? LogEnd{} : span.second,
+                table_inputs_.held_joins,
+                config.call_secret,
+                config.invite_code};
+  if (std::exchange(held_in_, span) != span) {
+    inputs.held_joins.clear();
+    replica_.any_uncommitted([&](const Entry& entry) {
+      if (entry.kind == EntryKind::kJoin) inputs.held_joins.push_back(entry.author);
+      return false;
+    });
+  }
+  if (inputs == table_inputs_) return;
+  table_inputs_ = std::move(inputs);
+  fill_table(caught_up);
+  replica_.transport.admit(table_);
 }
 
 std::vector<Secret> GuestList::retired_in(const Ledger& ledger) const {

@@ -3,7 +3,7 @@
 #include <map>
 #include <set>
 
-#include "core/link/listener.h"
+#include "core/link/guest_table.h"
 #include "core/log/raft/replica.h"
 
 namespace lanternhall::control {
@@ -20,11 +20,11 @@ class GuestList {
   Trust trust_in(MemberId member, bool caught_up) const;
   // Strangers are in doubt, and no join of this one has been applied, or it has lapsed.
   bool is_unknown(MemberId member) const;
-  // By all of this peer's log, applied or not, until it has caught up.
-  Acquaintance acquaintance(MemberId member, bool caught_up) const;
-  // Ledger::is_owed_invite, as far as this peer's log shows.
-  bool may_be_back(MemberId member, bool caught_up) const;
   OtherSecrets other_secrets(bool caught_up);
+
+  // Brings the links' table up to date. It is cheap while nothing has changed.
+  void publish(bool caught_up);
+  const GuestTable& table() const { return table_; }
 
   // The host had committed no more than this at that time.
   void on_host_word(Position commit, Time as_of);
@@ -37,6 +37,24 @@ class GuestList {
     Time as_of = kLongAgo;
   };
 
+  // All that the table's rows and secrets depend on.
+  struct Inputs {
+    uint64_t revision = 0;
+    uint64_t knocks = 0;
+    bool caught_up = false;
+    LogEnd held;                   // where the log ends, before catching up
+    std::vector<Seat> held_joins;  // that are yet to be applied
+    Secret secret{};
+    std::optional<Secret> code;
+    friend bool operator==(const Inputs&, const Inputs&) = default;
+  };
+
+  bool is_unknown(MemberId member, bool has_bans) const;
+  Trust trust_in(MemberId member, bool caught_up, bool has_bans) const;
+  // By all of this peer's log, applied or not, until it has caught up.
+  Acquaintance acquaintance(MemberId member, bool caught_up) const;
+  GuestTable::Row row_of(MemberId member, bool caught_up) const;
+  void fill_table(bool caught_up);
   std::vector<Secret> retired_in(const Ledger& ledger) const;
 
   Replica& replica_;
@@ -44,6 +62,10 @@ class GuestList {
   std::set<MemberId> joined_in_stored_log_;
   std::set<MemberId> claim_to_be_members_;
   std::optional<OtherSecrets> stored_secrets_;
+  GuestTable table_;
+  Inputs table_inputs_{.revision = UINT64_MAX};
+  std::pair<Position, LogEnd> held_in_;  // the stretch of the log that `held_joins` is from
+  uint64_t knocks_ = 0;
   HostWord awaited_;
   Time complete_at_ = kLongAgo;
 };

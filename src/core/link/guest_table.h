@@ -1,0 +1,66 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "core/base/ids.h"
+#include "core/base/log_ids.h"
+#include "core/base/time.h"
+
+namespace lanternhall {
+
+enum class Trust : uint8_t {
+  kFull,
+  kUnsure,    // is left out of gossip, and has nothing relayed
+  kStranger,  // gets no media either, and its word bans nobody
+};
+
+// What the log says of one run of a member.
+enum class RunStanding : uint8_t { kUnknown, kNewest, kReplaced };
+
+// What the log says of an identity. Only a peer that has caught up can tell a stranger.
+enum class Acquaintance : uint8_t { kUnknown, kStranger, kMember, kKicked };
+
+// Beside the one that this peer holds.
+struct OtherSecrets {
+  std::optional<Secret> likely;  // may be the call's, until the log tells
+  std::vector<Secret> retired;   // members who are away may still hold them
+  bool own_is_retired = false;   // and not, say, newer than its log
+  friend bool operator==(const OtherSecrets&, const OtherSecrets&) = default;
+};
+
+// Who may connect, and what each may be given. Membership writes it, and the links only read it.
+struct GuestTable {
+  struct Row {
+    MemberId member = kNobody;
+    Acquaintance acquaintance = Acquaintance::kUnknown;
+    // A committed kick. It is told so whenever it calls, and gets nothing else.
+    bool banned = false;
+    // It gets a link by its identity, whichever invite it holds.
+    bool may_be_back = false;
+    Trust trust = Trust::kFull;
+    // The links can hear of a ban before the log does, and a stranger may then be its target.
+    Trust trust_after_a_ban = Trust::kFull;
+    std::optional<BootId> newest_run;
+    friend bool operator==(const Row&, const Row&) = default;
+  };
+
+  std::vector<Row> rows;  // in the order of their members
+  Row anyone_else;
+  std::vector<control::Seat> replaced_runs;
+  OtherSecrets secrets;
+  // Every kick that was committed by then is in the table.
+  Time kicks_known_at = kLongAgo;
+
+  const Row& of(MemberId member) const {
+    const auto row = std::ranges::lower_bound(rows, member, {}, &Row::member);
+    return row != rows.end() && row->member == member ? *row : anyone_else;
+  }
+  RunStanding standing_of(MemberId member, BootId boot) const {
+    if (of(member).newest_run == boot) return RunStanding::kNewest;
+    const bool replaced = std::ranges::count(replaced_runs, control::Seat{member, boot}) > 0;
+    return replaced ? RunStanding::kReplaced : RunStanding::kUnknown;
+  }
+};
+
+}  // namespace lanternhall
