@@ -109,6 +109,8 @@ class Client {
   void stay_connected(bool wanted);
   // Asks the servers for a new view() now.
   void refresh();
+  // For names that resolve or move later. Connections to addresses that stay are kept.
+  void set_servers(const std::vector<Address>& servers);
   void set_invite(const Secret& secret, const std::optional<Secret>& code);
   // Nothing: whichever keeper answers, as when a call is reopened at a server with another key.
   void set_keeper(const std::optional<PublicKey>& keeper);
@@ -116,7 +118,8 @@ class Client {
   const View& view() const;
   // A quorum has left no request unanswered for long. A host's appends wait while this is false.
   bool in_touch() const;
-  // When the newest request was sent that a quorum answered as this host's. A host asks every 2 s.
+  // When the newest request was sent that a quorum answered as this host's. A host asks each
+  // second.
   Time confirmed_at() const;
   Duration round_trip() const;  // to a quorum
   // Worth storing now and then: it exposes a server's old disk, and lets its holder reopen.

@@ -34,13 +34,16 @@ void list(Decoder& codec, std::vector<T>& items, size_t most) {
   for (T& item : items) codec(item);
 }
 
-// For values that are known to take at most `kMost` bytes.
-template <size_t kMost = 2 * kMaxBytes>
-Bytes encode(const auto&... values) {
-  std::array<uint8_t, kMost> buffer;
-  Writer out(buffer);
+Bytes encode_in(std::span<uint8_t> scratch, const auto&... values) {
+  Writer out(scratch);
   Encoder{out}(values...);
   return {out.written().begin(), out.written().end()};
+}
+
+// For values of about a datagram's size, or less.
+Bytes encode(const auto&... values) {
+  std::array<uint8_t, 2 * kMaxBytes> scratch;
+  return encode_in(scratch, values...);
 }
 
 // Nothing unless the bytes are exactly one value.

@@ -18,7 +18,7 @@ inline constexpr size_t kMaxServers = 3;
 constexpr size_t quorum_of(size_t servers) { return servers / 2 + 1; }
 
 // The longest entry of a call's log, if it changes nobody's access.
-inline constexpr size_t kMaxEntryBytes = 980;
+inline constexpr size_t kMaxEntryBytes = 960;
 inline constexpr size_t kMaxSnapshotBytes = 1 << 20;
 
 // Where a call's log ends. The greater one is the more up to date.

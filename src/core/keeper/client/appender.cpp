@@ -1,0 +1,242 @@
+#include "core/keeper/client/appender.h"
+
+#include "core/keeper/wire/sealing.h"
+
+namespace lanternhall::keeper {
+namespace {
+
+using enum Progress::State;
+
+constexpr Duration kHeartbeat = 1s;
+constexpr size_t kWindow = 8;  // datagrams
+constexpr size_t kKeptForLaggards = 32;
+constexpr size_t kSnapshotPartBytes = 940;
+constexpr size_t kLongestListedChange = 80;
+constexpr size_t kCertificateBytes = 300;
+// If no quorum can get the base in this time, another election will name another.
+constexpr Duration kBaseWithin = 2s;
+
+}  // namespace
+
+Appender::Appender(ClientContext& context, Quorum& quorum, const Certificate& certificate,
+                   const LogEnd& end, const std::optional<Secret>& key)
+    : context_(context),
+      quorum_(quorum),
+      certificate_(certificate),
+      key_(key.value_or(Secret{})),
+      end_(end),
+      before_(certificate.base().link),
+      stored_index_(before_.index) {
+  for (Connection& connection : quorum.all()) connection.following = {};
+}
+
+const Link& Appender::link_at(uint64_t index) const {
+  return index == before_.index ? before_ : queue_[index - before_.index - 1].link;
+}
+
+void Appender::push(const Item& item) {
+  Stamped stamped{reign(), encode(item)};
+  LANTERNHALL_REQUIRE(stamped.item.size() <= kMaxItemBytes);
+  const Link link = next_link(context_.suite, link_at(last_index()), stamped);
+  unsaved_bytes_ += stamped.item.size();
+  queue_.push_back({std::move(stamped), link, end_.position});
+}
+
+void Appender::wrap_keys(std::vector<Change>& changes) const {
+  for (Change& change : changes) {
+    if (change.kind != Change::Kind::kLink) continue;
+    change.wrapped = {tag_of_secret(context_.suite, change.secret),
+                      masked(context_.suite, change.secret, key_)};
+  }
+}
+
+void Appender::open(Opening opening) {
+  if (opening.afresh || before_.index == 0) {
+    before_ = {};
+    stored_index_ = 0;
+    end_ = opening.snapshot ? opening.snapshot->covers : LogEnd{};
+    key_ = context_.fresh_secret();
+  }
+  const MemberId self = context_.suite.member_id(context_.config.identity.key);
+  push({.kind = Item::Kind::kBegin, .end = end_, .founding = certificate_.founding(self)});
+  wrap_keys(opening.access);
+  Item listing{Item::Kind::kListing};
+  for (Change& change : opening.access) {
+    change.endorsement.reset();
+    listing.changes.push_back(change);
+    const bool is_full = encode(listing).size() + kLongestListedChange > kMaxItemBytes;
+    if (is_full || &change == &opening.access.back()) {
+      push(listing);
+      listing.changes.clear();
+    }
+  }
+  if (opening.snapshot && before_.index == 0) offer(std::move(*opening.snapshot));
+  while (snapshot_) push_snapshot_part();
+  for (Entry& entry : opening.entries) append({entry.term, std::move(entry.body)});
+  push({Item::Kind::kOpened});
+}
+
+void Appender::append(Entry entry) {
+  LANTERNHALL_REQUIRE(!is_mute_ && entry.term <= reign().term &&
+                      entry.changes.size() <= kMaxChangesPerEntry);
+  end_ = {entry.term, end_.position + 1};
+  wrap_keys(entry.changes);
+  Item item{.end = end_, .changes = std::move(entry.changes)};
+  seal(context_.suite, key_, context_.fresh_number(), entry.body, item);
+  push(item);
+}
+
+void Appender::offer(Snapshot snapshot) {
+  if (is_mute_ || snapshot.bytes.size() > kMaxSnapshotBytes) return;
+  LANTERNHALL_REQUIRE(snapshot.covers.position <= end_.position);
+  snapshot_ = std::move(snapshot);
+  next_part_ = 0;
+}
+
+void Appender::push_snapshot_part() {
+  if (!snapshot_) return;
+  const ByteView bytes = snapshot_->bytes;
+  Item item{Item::Kind::kSnapshotPart, snapshot_->covers, next_part_++,
+            static_cast<uint32_t>(bytes.size() / kSnapshotPartBytes + 1)};
+  const ByteView rest = bytes.subspan(item.part * kSnapshotPartBytes);
+  seal(context_.suite, key_, context_.fresh_number(),
+       rest.first(std::min(rest.size(), kSnapshotPartBytes)), item);
+  push(item);
+  if (next_part_ == item.parts) snapshot_.reset();
+}
+
+void Appender::drop_unsaved() {
+  is_mute_ = true;
+  snapshot_.reset();
+  queue_.resize(stored_index_ - before_.index);
+  unsaved_bytes_ = 0;
+  stored_position_ = 0;
+}
+
+Time Appender::confirmed_at() const {
+  return quorum_.reached(
+      kLongAgo, [](const Connection& server) { return &server.following.runs; },
+      [](const Connection& server) { return server.following.confirmed_at; });
+}
+
+bool Appender::is_backed() const {
+  const auto backs = [](const Connection* server) {
+    return !server->is_silent() && server->following.state != kUnseated;
+  };
+  return static_cast<size_t>(std::ranges::count_if(quorum_.members(), backs)) >= quorum_.needed();
+}
+
+bool Appender::is_outbid() const {
+  return context_.now - kBaseWithin >= stuck_since_ ||
+         std::ranges::any_of(quorum_.members(), [](const Connection* server) {
+           return server->following.state == kOutbid;
+         });
+}
+
+void Appender::on_progress(Connection& from, const Report& report, const Progress& progress) {
+  if (progress.reign != reign()) return;
+  Following& server = from.following;
+  const Following before = server;
+  server.state = progress.state;
+  server.runs = report.runs;
+  server.reached = progress.reached;
+  const bool follows = progress.state == kFollows;
+  const bool is_new_run = report.runs.of != before.runs.of;
+  if (follows && report.tip.reign == reign()) {
+    server.stored = report.tip.link.index;
+  } else if (follows || is_new_run) {
+    server.stored = 0;
+  }
+  if (follows) server.confirmed_at = std::max(server.confirmed_at, from.sent_at(report.serial));
+  if (progress.state == kUnseated) unseated_ = true;
+  if (server.reached.index > before.reached.index && before.state == kFollows) {
+    server.retry = {};
+    if (server.sent > server.reached.index) from.back_off(server.retry, false);
+  } else if (server.state != before.state && (follows || before.state) && server.sent == 0) {
+    server.retry = {};
+  }
+  advance_stored();
+}
+
+void Appender::advance_stored() {
+  const uint64_t index = quorum_.reached(
+      stored_index_, [](const Connection& server) { return &server.following.runs; },
+      [](const Connection& server) { return server.following.stored; });
+  for (; !is_mute_ && stored_index_ < std::min(index, last_index()); ++stored_index_) {
+    const Queued& queued = queue_[stored_index_ - before_.index];
+    unsaved_bytes_ -= queued.stamped.item.size();
+    stored_position_ = queued.position;
+  }
+  for (; stored_index_ - before_.index > kKeptForLaggards; queue_.pop_front()) {
+    before_ = queue_.front().link;
+  }
+}
+
+uint64_t Appender::send_items(Connection& server, uint64_t after) {
+  const bool claims = server.following.state.value_or(kUnclaimed) == kUnclaimed;
+  Append append{reign(), claims ? std::optional(certificate_) : std::nullopt, link_at(after)};
+  size_t cost = claims ? kCertificateBytes : 0;
+  for (; after < last_index(); ++after) {
+    const Stamped& next = queue_[after - before_.index].stamped;
+    cost += cost_of(next);
+    if (cost > kItemsBudget) break;
+    append.items.push_back(next);
+  }
+  server.send(std::move(append));
+  return after;
+}
+
+void Appender::serve(Connection& server, Alarm& alarm) {
+  if (!server.can_send()) return;
+  const Time now = context_.now;
+  Following& following = server.following;
+  const bool follows = following.state == kFollows;
+  const uint64_t reached = following.reached.index;
+  const bool is_on_chain = follows && reached >= before_.index && reached <= last_index() &&
+                           link_at(reached) == following.reached;
+  // Until a server has answered, and in an opening that sets its log aside, it lacks everything.
+  const bool is_at_start = !is_on_chain && following.stored == 0 &&
+                           (before_.index == 0 || before_ == certificate_.base().link) &&
+                           (follows || following.state.value_or(kUnclaimed) == kUnclaimed);
+  const bool is_served = !is_mute_ && (is_on_chain || is_at_start);
+  const uint64_t held = !is_served ? last_index() : is_on_chain ? reached : before_.index;
+  const bool is_disputed = following.stored > stored_index_ && !is_mute_;
+  const bool lacks = held < last_index() || !follows || !is_served || server.awaits_answer();
+
+  following.sent = std::clamp(following.sent, held, last_index());
+  const bool has_news = following.sent < last_index() && following.sent == held;
+  const bool has_more = following.sent < last_index() && last_index() - held <= kWindow;
+  const Time heartbeat =
+      server.last_sent() + (is_disputed ? 2 * server.round_trip() + 50ms : kHeartbeat);
+  const bool is_due = lacks ? following.retry.due <= now : heartbeat <= now;
+  if (is_due || ((has_news || has_more) && !server.is_silent())) {
+    // What is unanswered goes again with what is new, if they fit together.
+    uint64_t after = send_items(server, held);
+    if (!is_due) after = std::max(after, following.sent);
+    for (size_t n = 1; follows && n < kWindow && after < last_index(); ++n) {
+      after = send_items(server, after);
+    }
+    following.sent = after;
+    if (!lacks || (has_news && !server.is_silent() && follows)) following.retry = {};
+    server.back_off(following.retry, !following.state);
+    return alarm.no_later_than(following.retry.due);
+  }
+  alarm.no_later_than(lacks ? following.retry.due : heartbeat);
+}
+
+void Appender::poll(Alarm& alarm) {
+  // One part at a time, so that no entry waits behind more.
+  if (stored_index_ == last_index()) push_snapshot_part();
+  size_t behind = 0;
+  size_t following = 0;
+  for (Connection* server : quorum_.members()) {
+    serve(*server, alarm);
+    if (server->is_silent()) continue;
+    behind += server->following.state == kBehind ? 1 : 0;
+    following += server->following.state == kFollows ? 1 : 0;
+  }
+  const bool is_stuck = behind > 0 && following < quorum_.needed() && quorum_.in_touch();
+  stuck_since_ = is_stuck ? std::min(stuck_since_, context_.now) : kNever;
+}
+
+}  // namespace lanternhall::keeper

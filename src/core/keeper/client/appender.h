@@ -1,0 +1,68 @@
+#pragma once
+
+#include <deque>
+
+#include "core/keeper/client/quorum.h"
+
+namespace lanternhall::keeper {
+
+// A host's writes in one reign. It seals them into items, and sends each server those that it
+// lacks. One that falls far behind is left to the other servers.
+class Appender {
+ public:
+  // `end` and `key` are those of the certificate's base.
+  Appender(ClientContext& context, Quorum& quorum, const Certificate& certificate,
+           const LogEnd& end, const std::optional<Secret>& key);
+
+  const Reign& reign() const { return certificate_.reign; }
+  void open(Opening opening);
+  void append(Entry entry);
+  void offer(Snapshot snapshot);
+  // It sends no more items, and stays only to be confirmed and to object.
+  void drop_unsaved();
+
+  Position stored() const { return stored_position_; }
+  size_t unsaved_bytes() const { return unsaved_bytes_; }
+  Time confirmed_at() const;
+  bool is_backed() const;
+  bool is_outbid() const;
+  bool is_unseated() const { return unseated_; }
+
+  void on_progress(Connection& from, const Report& report, const Progress& progress);
+  void poll(Alarm& alarm);
+
+ private:
+  struct Queued {
+    Stamped stamped;
+    Link link;
+    Position position = 0;  // where the call's log ends with it
+  };
+
+  uint64_t last_index() const { return before_.index + queue_.size(); }
+  const Link& link_at(uint64_t index) const;
+  void push(const Item& item);
+  void push_snapshot_part();
+  void wrap_keys(std::vector<Change>& changes) const;
+  void advance_stored();
+  void serve(Connection& server, Alarm& alarm);
+  // Sends one datagram of the items after that index, and gives the last one's.
+  uint64_t send_items(Connection& server, uint64_t after);
+
+  ClientContext& context_;
+  Quorum& quorum_;
+  Certificate certificate_;
+  Secret key_;
+  LogEnd end_;
+  Link before_;  // the queue
+  std::deque<Queued> queue_;
+  uint64_t stored_index_ = 0;
+  Position stored_position_ = 0;
+  size_t unsaved_bytes_ = 0;
+  std::optional<Snapshot> snapshot_;
+  uint32_t next_part_ = 0;
+  bool is_mute_ = false;
+  bool unseated_ = false;
+  Time stuck_since_ = kNever;
+};
+
+}  // namespace lanternhall::keeper

@@ -1,0 +1,355 @@
+#include "core/keeper/client/client.h"
+
+#include <utility>
+
+#include "core/keeper/client/appender.h"
+#include "core/keeper/client/log_reader.h"
+
+namespace lanternhall::keeper {
+namespace {
+
+constexpr Duration kKeepAlive = 10s;        // within a NAT's patience, and a server's
+constexpr Duration kAskAgainAfter = 250ms;  // while the servers disagree
+// A ballot that has one refusal and one vote waits this long for the third server.
+constexpr Duration kThirdWithin = 300ms;
+
+const Verdict* verdict_of(const Connection& server) {
+  return server.verdict ? std::get_if<Verdict>(&server.verdict->answer) : nullptr;
+}
+
+}  // namespace
+
+class Client::Parts {
+ public:
+  Parts(ClientConfig config, Listener& listener) : context(std::move(config), listener) {}
+
+  void on_datagram(const Address& from, ByteView datagram) {
+    const std::optional<Header> header = header_of(datagram);
+    const auto server = std::ranges::find(quorum.all(), from, &Connection::address);
+    if (!header || server == quorum.all().end()) return;
+    std::optional<Reply> reply = server->on_datagram(*header, datagram);
+    quorum.review(settles(), alarm);
+    const Quorum::Members& members = quorum.members();
+    if (reply && std::holds_alternative<Probe>(*reply)) on_probe(*server, std::get<Probe>(*reply));
+    if (reply && std::ranges::find(members, &*server) != members.end()) {
+      if (const auto* report = std::get_if<Report>(&*reply)) on_report(*server, *report);
+      if (auto* page = std::get_if<Page>(&*reply); page && reader) {
+        reader->on_page(*server, std::move(*page));
+      }
+    }
+    review_office();
+  }
+
+  void poll() {
+    alarm.clear();
+    const bool is_needed = stays_connected || wants_view || reader || appender || is_candidate();
+    if (!is_needed) {
+      if (std::exchange(is_connected_, false)) quorum.forget();
+      return;
+    }
+    is_connected_ = true;
+    for (Connection& server : quorum.all()) {
+      const bool is_denied = server.report() && server.report()->standing < Standing::kForgotten;
+      if (is_denied && !server.shows_present_invite()) server.close();
+      server.poll(alarm);
+    }
+    quorum.review(settles(), alarm);
+    review_office();
+    if (office == Office::kStanding && !certificate) ask_for_votes();
+    if (reader) reader->poll(alarm);
+    if (appender) appender->poll(alarm);
+    keep_alive();
+  }
+
+  void stand(const Candidacy& candidacy) {
+    if (appender) appender->drop_unsaved();
+    candidacy_ = candidacy;
+    office = Office::kStanding;
+    refusal = Refusal::kNone;
+    certificate.reset();
+    refused_at_ = kNever;
+    for (Connection& server : quorum.all()) {
+      server.verdict.reset();
+      server.ballot = {};
+    }
+    reader.reset();
+    if (candidacy.purpose != Purpose::kCreate) reader.emplace(context, quorum, candidacy.after);
+  }
+
+  void take_office(bool opening) {
+    LANTERNHALL_REQUIRE(office == Office::kElected && certificate &&
+                        opens(certificate->purpose) == opening);
+    appender.emplace(context, quorum, *certificate, base, base_key_);
+    office = Office::kHosting;
+  }
+
+  void leave_office(Office next) {
+    if (is_candidate()) reader.reset();
+    appender.reset();
+    certificate.reset();
+    office = next;
+  }
+
+  void refresh() {
+    wants_view = true;
+    for (Connection& server : quorum.all()) server.ping = {kLongAgo, 1};
+  }
+
+  bool is_candidate() const { return office == Office::kStanding || office == Office::kElected; }
+
+  ClientContext context;
+  Quorum quorum{context};
+  Alarm alarm;
+  std::optional<LogReader> reader;
+  std::optional<Appender> appender;
+  std::optional<Certificate> certificate;
+  Office office = Office::kNone;
+  Refusal refusal = Refusal::kNone;
+  LogEnd base;
+  bool stays_connected = false;
+  bool wants_view = false;
+
+ private:
+  bool settles() const { return office == Office::kStanding && opens(candidacy_.purpose); }
+
+  void on_probe(Connection& server, const Probe& probe) {
+    const bool objects = appender && appender->is_backed() &&
+                         context.listener.objects_to(probe.candidate, probe.hears);
+    server.send(Stance{probe.number, objects});
+  }
+
+  void on_report(Connection& server, const Report& report) {
+    keep_receipt(report);
+    if (const auto* progress = std::get_if<Progress>(&report.answer); progress && appender) {
+      appender->on_progress(server, report, *progress);
+    }
+    if (const auto* end = std::get_if<ReadEnd>(&report.answer); end && reader) {
+      reader->on_end(report, *end);
+    }
+    const auto* verdict = std::get_if<Verdict>(&report.answer);
+    if (verdict && office == Office::kStanding && verdict->reign == candidacy_.reign &&
+        verdict->purpose == candidacy_.purpose) {
+      if (verdict->vote || verdict->refusal != Refusal::kNone) server.verdict = report;
+    }
+  }
+
+  // One of another era is kept until this client has taken part in the new one, since it may be
+  // what takes the record back from whoever began that.
+  void keep_receipt(const Report& report) {
+    const std::optional<Receipt>& given = report.receipt;
+    std::optional<Receipt>& kept = context.receipt;
+    if (!given) return;
+    const bool is_newer = !kept || (given->era == kept->era && given->tip >= kept->tip) ||
+                          (appender && appender->reign() == given->tip.reign);
+    if (!is_newer) return;
+    kept = given;
+    context.config.receipt = encode(*given);
+  }
+
+  void ask_for_votes() {
+    for (Connection* server : quorum.members()) {
+      const Verdict* verdict = verdict_of(*server);
+      if (!server->can_send() || (verdict && !verdict->vote)) continue;
+      // A vote is asked for again in case it names a run that has ended.
+      if (server->ballot.due <= context.now) {
+        server->send(Ballot{candidacy_.purpose, candidacy_.reign, candidacy_.hears});
+        server->back_off(server->ballot, true);
+      }
+      alarm.no_later_than(server->ballot.due);
+    }
+  }
+
+  void count_votes() {
+    for (const Connection* a : quorum.members()) {
+      for (const Connection* b : quorum.members()) {
+        const Verdict* first = verdict_of(*a);
+        const Verdict* second = verdict_of(*b);
+        if (!first || !first->vote || !second || !second->vote || !a->verdict ||
+            first->vote->tip < second->vote->tip || !a->report()) {
+          continue;
+        }
+        const bool is_lone = quorum.needed() == 1;
+        if (!is_lone && !first->vote->runs.agree_with(second->vote->runs)) continue;
+        Certificate won{candidacy_.purpose, candidacy_.reign};
+        won.votes.push_back(*first->vote);
+        if (!is_lone) won.votes.push_back(*second->vote);
+        certificate = won;
+        base = a->verdict->end;
+        base_key_ = a->log_key();
+        if (reader) reader->aim_at(first->vote->tip.link);
+        return;
+      }
+    }
+  }
+
+  void count_refusals() {
+    size_t refusals = 0;
+    size_t answers = 0;
+    Refusal worst = Refusal::kNone;
+    for (const Connection* server : quorum.members()) {
+      const Verdict* verdict = verdict_of(*server);
+      if (!verdict) continue;
+      ++answers;
+      if (verdict->vote) continue;
+      ++refusals;
+      if (worst == Refusal::kNone || verdict->refusal < worst) worst = verdict->refusal;
+    }
+    if (refusals == 0 || answers < quorum.needed()) return;
+    refused_at_ = std::min(refused_at_, context.now);
+    const Time patience = refused_at_ + kThirdWithin + 3 * quorum.round_trip();
+    const bool awaits_third = std::ranges::any_of(quorum.members(), [](const Connection* server) {
+      return !server->verdict && !server->is_silent();
+    });
+    if (refusals < quorum.needed() && awaits_third && context.now < patience) {
+      return alarm.no_later_than(patience);
+    }
+    refusal = worst;
+    reader.reset();
+    office = Office::kRefused;
+  }
+
+  void review_office() {
+    const View& view = quorum.view();
+    if (appender && appender->is_unseated()) {
+      appender.reset();
+      if (office == Office::kHosting) leave_office(Office::kUnseated);
+    }
+    if (office == Office::kStanding && !certificate) count_votes();
+    if (office == Office::kStanding && !certificate) count_refusals();
+    if (is_candidate() && certificate && view.certified > certificate->reign) {
+      leave_office(Office::kUnseated);
+    }
+    if (office == Office::kStanding && certificate) await_base();
+    const bool is_denied =
+        view.standing != Standing::kUnknown && view.standing < Standing::kForgotten;
+    if (!is_candidate() && reader && (reader->is_done() || is_denied)) reader.reset();
+  }
+
+  void await_base() {
+    if (reader && !reader->is_done()) {
+      if (!reader->is_stuck()) return;
+      refusal = Refusal::kTermTaken;
+      reader.reset();
+      certificate.reset();
+      office = Office::kRefused;
+      return;
+    }
+    reader.reset();
+    office = Office::kElected;
+  }
+
+  void keep_alive() {
+    const bool is_unknown = quorum.view().standing == Standing::kUnknown;
+    size_t fresh = 0;
+    for (Connection& server : quorum.all()) {
+      if (!server.report()) continue;
+      const bool is_asking = server.ping.tries > 0;
+      fresh += is_asking ? 0 : 1;
+      const Time due = is_asking ? server.ping.due
+                                 : server.last_sent() + (is_unknown ? kAskAgainAfter : kKeepAlive);
+      if (due <= context.now) {
+        server.send(Ping{});
+        server.back_off(server.ping, false);
+      }
+      alarm.no_later_than(due <= context.now ? server.ping.due : due);
+    }
+    if (!is_unknown && fresh >= quorum.needed()) wants_view = false;
+  }
+
+  Candidacy candidacy_;
+  Time refused_at_ = kNever;
+  std::optional<Secret> base_key_;
+  bool is_connected_ = false;
+};
+
+Client::Client(ClientConfig config, Listener& listener)
+    : parts_(std::make_unique<Parts>(std::move(config), listener)) {}
+
+Client::~Client() = default;
+
+void Client::handle_datagram(Time now, const Address& from, ByteView datagram) {
+  parts_->context.now = now;
+  parts_->on_datagram(from, datagram);
+}
+
+void Client::poll(Time now) {
+  parts_->context.now = now;
+  parts_->poll();
+}
+
+Time Client::deadline() const { return parts_->alarm.due(); }
+
+void Client::stay_connected(bool wanted) { parts_->stays_connected = wanted; }
+
+void Client::refresh() { parts_->refresh(); }
+
+void Client::set_servers(const std::vector<Address>& servers) {
+  parts_->quorum.set_servers(servers);
+}
+
+void Client::set_invite(const Secret& secret, const std::optional<Secret>& code) {
+  parts_->context.config.secret = secret;
+  parts_->context.config.code = code;
+}
+
+void Client::set_keeper(const std::optional<PublicKey>& keeper) {
+  if (std::exchange(parts_->context.config.keeper, keeper) == keeper) return;
+  if (keeper) return parts_->quorum.follow_keeper();
+  parts_->quorum.forget();
+}
+
+const View& Client::view() const { return parts_->quorum.view(); }
+
+bool Client::in_touch() const { return parts_->quorum.in_touch(); }
+
+Time Client::confirmed_at() const {
+  return parts_->appender ? parts_->appender->confirmed_at() : kLongAgo;
+}
+
+Duration Client::round_trip() const { return parts_->quorum.round_trip(); }
+
+const Bytes& Client::receipt() const { return parts_->context.config.receipt; }
+
+void Client::read(Position after) {
+  if (!parts_->is_candidate()) parts_->reader.emplace(parts_->context, parts_->quorum, after);
+}
+
+bool Client::is_reading() const { return parts_->reader.has_value(); }
+
+void Client::stand(const Candidacy& candidacy) { parts_->stand(candidacy); }
+
+void Client::resign() { parts_->leave_office(Office::kNone); }
+
+Office Client::office() const { return parts_->office; }
+
+Refusal Client::refusal() const { return parts_->refusal; }
+
+LogEnd Client::base() const { return parts_->base; }
+
+void Client::lead() { parts_->take_office(false); }
+
+void Client::open(Opening opening) {
+  parts_->take_office(true);
+  if (parts_->appender) parts_->appender->open(std::move(opening));
+}
+
+bool Client::is_outbid() const {
+  return office() == Office::kHosting && parts_->appender && parts_->appender->is_outbid();
+}
+
+void Client::append(Entry entry) {
+  if (office() == Office::kHosting && parts_->appender) parts_->appender->append(std::move(entry));
+}
+
+void Client::offer(Snapshot snapshot) {
+  if (office() == Office::kHosting && parts_->appender)
+    parts_->appender->offer(std::move(snapshot));
+}
+
+Position Client::stored() const { return parts_->appender ? parts_->appender->stored() : 0; }
+
+size_t Client::unsaved_bytes() const {
+  return parts_->appender ? parts_->appender->unsaved_bytes() : 0;
+}
+
+}  // namespace lanternhall::keeper

@@ -1,0 +1,172 @@
+#include "core/keeper/client/connection.h"
+
+#include "core/keeper/wire/sealing.h"
+
+namespace lanternhall::keeper {
+namespace {
+
+constexpr Duration kLeastWait = 15ms;
+constexpr Duration kLongestWait = 1s;
+constexpr int kQuickTries = 3;
+constexpr int kTriesBeforeBackingOff = 6;
+constexpr Duration kLossyFor = 10s;
+constexpr Duration kSilentAfter = 1s;
+constexpr Duration kGiveUpAfter = 5s;  // within a cookie's life
+
+}  // namespace
+
+std::optional<Secret> Connection::log_key() const {
+  if (!session_ || !report_ || !report_->masked_key) return std::nullopt;
+  return masked(context_.suite, session_->secret, *report_->masked_key);
+}
+
+bool Connection::shows_present_invite() const {
+  return !session_ ||
+         (session_->secret == context_.config.secret && session_->code == context_.config.code);
+}
+
+bool Connection::is_silent() const { return silence() > kSilentAfter + 2 * round_trip_; }
+
+Time Connection::sent_at(uint64_t serial) const {
+  const bool is_recent = serial > 0 && serial <= serial_ && serial_ - serial < sent_at_.size();
+  return is_recent ? sent_at_[serial % sent_at_.size()] : kLongAgo;
+}
+
+void Connection::close() {
+  secret_.reset();
+  session_.reset();
+  report_.reset();
+  handshake_ = {};
+}
+
+void Connection::back_off(Retry& retry, bool urgent) {
+  const int tries = retry.tries++;
+  Duration wait = round_trip_ + std::max(round_trip_ / 4, kLeastWait);
+  if (tries < kQuickTries && (urgent || context_.now < lossy_until_)) {
+    wait = std::max(round_trip_ / 3, kLeastWait);
+  } else if (tries >= kTriesBeforeBackingOff) {
+    const int doublings = std::min(tries - kTriesBeforeBackingOff + 1, 6);
+    wait =
+        context_.random.jittered(std::min(wait * (1 << doublings), std::max(wait, kLongestWait)));
+  }
+  retry.due = context_.now + wait;
+}
+
+void Connection::transmit(ByteView datagram) {
+  last_sent_ = context_.now;
+  unanswered_since_ = std::min(unanswered_since_, context_.now);
+  context_.listener.send(address_, datagram);
+}
+
+void Connection::poll(Alarm& alarm) {
+  const Time now = context_.now;
+  if (session_ && silence() > kGiveUpAfter) close();
+  if (report_) return;
+  if (!secret_) {
+    secret_ = context_.fresh_secret();
+    exchange_ = context_.suite.exchange_key(*secret_);
+    began_ = now;
+  }
+  if (handshake_.due <= now) {
+    transmit(session_ ? session_->enter
+                      : encode(Header{Type::kHello, id_of(exchange_)}, Hello{exchange_}));
+    back_off(handshake_, false);
+  }
+  alarm.no_later_than(handshake_.due);
+}
+
+Credentials Connection::credentials(const PublicKey& server_exchange) const {
+  const ClientConfig& config = context_.config;
+  const CipherSuite& suite = context_.suite;
+  const auto pass_for = [&](const Secret& secret) {
+    const SigningKey key = pass_key(suite, secret);
+    return Pass{key.key, suite.sign(key, passed_part(config.record, config.identity.key))};
+  };
+  Credentials shown{
+      config.identity.key,     config.boot,
+      config.record,           tag_of_secret(suite, config.secret),
+      pass_for(config.secret), config.code ? std::optional(pass_for(*config.code)) : std::nullopt,
+      context_.receipt};
+  shown.signature = suite.sign(config.identity, shown.signed_part(exchange_, server_exchange));
+  return shown;
+}
+
+void Connection::on_welcome(const Welcome& welcome) {
+  const CipherSuite& suite = context_.suite;
+  if (session_ || !secret_) return;
+  const std::optional<Secret> agreed = suite.agree(*secret_, welcome.exchange);
+  if (!agreed || !suite.verify(welcome.keeper, welcome.signed_part(), welcome.signature)) return;
+  welcome_ = welcome;
+  if (context_.config.keeper && context_.config.keeper != welcome.keeper) {
+    handshake_.due = context_.now + kGiveUpAfter;
+    return;
+  }
+  // With repeats it may be an overestimate, which the first report replaces.
+  if (!has_timed_ && handshake_.tries <= kTriesBeforeBackingOff)
+    round_trip_ = context_.now - began_;
+  const Secrets secrets = secrets_of(suite, *agreed, exchange_, welcome.exchange);
+  Session& session = session_.emplace(Session{{suite, secrets.to_server, 0},
+                                              {suite, secrets.to_client},
+                                              {},
+                                              context_.config.secret,
+                                              context_.config.code});
+  session.enter = session.sealer.seal(
+      encode(Header{Type::kEnter, id_of(exchange_)}, Enter{exchange_, welcome.cookie}),
+      encode(credentials(welcome.exchange)));
+  began_ = context_.now;
+  unanswered_since_ = kNever;
+  answered_ = serial_;
+  ping = ballot = following.retry = handshake_ = {};
+  transmit(session.enter);
+  back_off(handshake_, false);
+}
+
+void Connection::on_report(const Report& report) {
+  report_ = report;
+  unanswered_since_ = kNever;
+  ping = {};
+  const Time sent = sent_at(report.serial);
+  if (sent == kLongAgo) return;
+  if (report.serial > answered_ + 1) lossy_until_ = context_.now + kLossyFor;
+  answered_ = std::max(answered_, report.serial);
+  const Duration took = context_.now - sent;
+  round_trip_ = has_timed_ ? (7 * round_trip_ + took) / 8 : took;
+  has_timed_ = true;
+}
+
+std::optional<Reply> Connection::on_datagram(const Header& header, ByteView datagram) {
+  if (!secret_ || header.connection != id_of(exchange_)) return std::nullopt;
+  if (header.type == Type::kWelcome) {
+    if (const auto welcome = decode<Welcome>(datagram.subspan(Header::kBytes)))
+      on_welcome(*welcome);
+    return std::nullopt;
+  }
+  if (!session_) return std::nullopt;
+  if (header.type == Type::kReset) {
+    // A request may have overtaken the Enter, or gone on without it.
+    if (report_ || context_.now - began_ > 4 * round_trip_ + 10 * kLeastWait) close();
+    return std::nullopt;
+  }
+  const auto opened = header.type == Type::kReply ? session_->opener.open(datagram) : std::nullopt;
+  std::optional<Reply> reply = opened ? decode<Reply>(opened->text) : std::nullopt;
+  if (const Report* report = reply ? std::get_if<Report>(&*reply) : nullptr) {
+    if (opened->number < session_->newest_report) return std::nullopt;
+    if (report->runs.server != welcome_->server) return std::nullopt;
+    session_->newest_report = opened->number;
+    on_report(*report);
+  }
+  return reply;
+}
+
+void Connection::send(decltype(Request::body) body) {
+  if (!session_) return;
+  const bool is_answer = std::holds_alternative<Stance>(body);
+  const Request request{is_answer ? 0 : ++serial_, round_trip_, std::move(body)};
+  const Bytes datagram =
+      session_->sealer.seal(encode(Header{Type::kRequest, id_of(exchange_)}), encode(request));
+  if (is_answer) return context_.listener.send(address_, datagram);
+  sent_at_[serial_ % sent_at_.size()] = context_.now;
+  transmit(datagram);
+}
+
+}  // namespace lanternhall::keeper

@@ -1,0 +1,98 @@
+#pragma once
+
+#include "core/keeper/client/context.h"
+#include "core/keeper/wire/channel.h"
+
+namespace lanternhall::keeper {
+
+// When a request that has had no answer is sent again.
+struct Retry {
+  Time due = kLongAgo;
+  int tries = 0;
+};
+
+// How far one server has followed the host. Only Appender writes it.
+struct Following {
+  std::optional<Progress::State> state;  // nothing until it has answered in this reign
+  Runs runs;
+  Link reached;
+  uint64_t stored = 0;
+  uint64_t sent = 0;
+  Time confirmed_at = kLongAgo;
+  Retry retry;
+};
+
+// A client's connection to one address. It connects again whenever the server has forgotten it.
+class Connection {
+ public:
+  Connection(ClientContext& context, const Address& address)
+      : context_(context), address_(address) {}
+
+  const Address& address() const { return address_; }
+  // From the last handshake, even if the connection has ended since.
+  const std::optional<Welcome>& welcome() const { return welcome_; }
+  bool can_send() const { return session_.has_value(); }
+  // Since the handshake.
+  const std::optional<Report>& report() const { return report_; }
+  // The key of the log that the report tells of.
+  std::optional<Secret> log_key() const;
+  // It showed the invite that the client has now.
+  bool shows_present_invite() const;
+
+  Duration round_trip() const { return round_trip_; }
+  // Since the first request that has had no answer.
+  Duration silence() const { return context_.now - std::min(unanswered_since_, context_.now); }
+  bool is_silent() const;
+  Time sent_at(uint64_t serial) const;
+  Time last_sent() const { return last_sent_; }
+  bool awaits_answer() const { return unanswered_since_ != kNever; }
+
+  void close();
+  // Does the handshake, if it is needed.
+  void poll(Alarm& alarm);
+  std::optional<Reply> on_datagram(const Header& header, ByteView datagram);
+  void send(decltype(Request::body) body);
+  // Sets when to try again. An urgent request is repeated before its answer is due, and so is any
+  // on a path that has lost some lately.
+  void back_off(Retry& retry, bool urgent);
+
+  Retry ping;
+  Retry ballot;
+  std::optional<Report> verdict;  // the last with a vote or a refusal, in this candidacy
+  Following following;
+
+ private:
+  struct Session {
+    Sealer sealer;
+    Opener opener;
+    Bytes enter;
+    Secret secret{};
+    std::optional<Secret> code;
+    uint64_t newest_report = 0;
+  };
+
+  void on_welcome(const Welcome& welcome);
+  Credentials credentials(const PublicKey& server_exchange) const;
+  void on_report(const Report& report);
+  void transmit(ByteView datagram);
+
+  ClientContext& context_;
+  Address address_;
+  std::optional<Secret> secret_;  // of the exchange, from the first Hello on
+  PublicKey exchange_{};
+  std::optional<Welcome> welcome_;
+  std::optional<Session> session_;
+  std::optional<Report> report_;
+  Retry handshake_;
+  Time began_;
+  Time last_sent_ = kLongAgo;
+  Time unanswered_since_ = kNever;
+  Time lossy_until_ = kLongAgo;
+  Duration round_trip_ = 100ms;
+  bool has_timed_ = false;
+  uint64_t serial_ = 0;
+  uint64_t answered_ = 0;
+  std::array<Time, 32> sent_at_{};
+};
+
+}  // namespace lanternhall::keeper

@@ -1,0 +1,129 @@
+#include "core/keeper/client/log_reader.h"
+
+#include "core/keeper/wire/sealing.h"
+
+namespace lanternhall::keeper {
+namespace {
+
+constexpr size_t kMostEarlyPages = 64;
+
+}  // namespace
+
+void LogReader::start_again() {
+  cursor_.reset();
+  early_.clear();
+  waiting_.clear();
+  snapshot_at_ = 0;
+  first_attempt_ = attempt_ + 1;
+}
+
+void LogReader::aim_at(const Link& target) {
+  target_ = target;
+  done_ = target.index == 0 || (cursor_ == target && snapshot_at_ == 0);
+  if (!cursor_ || cursor_->index >= target.index || snapshot_at_ != 0) start_again();
+  retry_ = {};
+}
+
+Connection* LogReader::choose_source() const {
+  Quorum::Members able;
+  for (Connection* member : quorum_.members()) {
+    const std::optional<Report>& report = member->report();
+    if (member->can_send() && (!report || report->standing >= Standing::kForgotten)) {
+      able.push_back(member);
+    }
+  }
+  if (able.empty()) return nullptr;
+  std::ranges::stable_sort(able, std::greater{}, [this](const Connection* member) {
+    const Tip tip = member->report() ? member->report()->tip : Tip{};
+    return std::tuple(!member->is_silent(), target_ == tip.link, tip, -member->round_trip());
+  });
+  return able[failures_ % able.size()];
+}
+
+void LogReader::poll(Alarm& alarm) {
+  if (done_) return;
+  if (retry_.due <= context_.now) {
+    if (awaits_answer_ && retry_.tries > 1) ++failures_;
+    Connection* source = choose_source();
+    if (!source) return;
+    source->send(Read{++attempt_, after_, cursor_, target_});
+    awaits_answer_ = true;
+    // A repeat may bring many pages again, so none is sent early.
+    retry_.tries = std::max(retry_.tries, 1);
+    source->back_off(retry_, false);
+    retry_.due = std::max(retry_.due, context_.now + scaled(source->round_trip(), 1.25));
+  }
+  alarm.no_later_than(retry_.due);
+}
+
+void LogReader::on_page(const Connection& from, Page page) {
+  const std::optional<Secret> key = from.log_key();
+  if (done_ || !key || page.attempt < first_attempt_ || page.attempt > attempt_) return;
+  if (!cursor_) {
+    cursor_ = page.start;
+    snapshot_at_ = page.snapshot_at;
+    next_part_ = 0;
+  }
+  if (page.previous.index >= cursor_->index && early_.size() < kMostEarlyPages + 1 &&
+      (page.previous == cursor_ || early_.size() < kMostEarlyPages)) {
+    early_[page.previous] = std::move(page.items);
+  }
+  for (auto next = early_.find(*cursor_); next != early_.end(); next = early_.find(*cursor_)) {
+    const std::vector<Stamped> items = std::move(next->second);
+    early_.erase(next);
+    for (const Stamped& stamped : items) {
+      if (cursor_ != target_) take(*key, stamped);
+    }
+    retry_ = {context_.now + 2 * from.round_trip() + 15ms};
+  }
+  std::erase_if(early_, [this](const auto& early) { return early.first.index < cursor_->index; });
+  done_ = cursor_ == target_ && snapshot_at_ == 0;
+  if (!done_ && target_ && cursor_->index >= target_->index) start_again();
+}
+
+void LogReader::take(const Secret& key, const Stamped& stamped) {
+  cursor_ = next_link(context_.suite, cursor_.value_or(Link{}), stamped);
+  const std::optional<Item> item = decode<Item>(stamped.item);
+  if (!item || item->kind > Item::Kind::kSnapshotPart) return;
+  if (item->kind == Item::Kind::kSnapshotPart) {
+    if (snapshot_at_ == 0 || cursor_->index < snapshot_at_) return;
+    return take_part(*item, unseal(context_.suite, key, *item).value_or(Bytes{}));
+  }
+  if (item->end.position <= after_) return;
+  Bytes body = unseal(context_.suite, key, *item).value_or(Bytes{});
+  if (snapshot_at_ != 0) return waiting_.push_back({item->end, std::move(body)});
+  context_.listener.on_entry(item->end.position, item->end.term, body);
+}
+
+void LogReader::take_part(const Item& item, const Bytes& text) {
+  if (next_part_ == 0) snapshot_ = {item.end};
+  if (item.part != next_part_ || item.end != snapshot_.covers) return;
+  if (snapshot_.bytes.size() + text.size() <= kMaxSnapshotBytes) {
+    snapshot_.bytes.insert(snapshot_.bytes.end(), text.begin(), text.end());
+  }
+  if (++next_part_ < item.parts) return;
+  snapshot_at_ = 0;
+  after_ = snapshot_.covers.position;
+  context_.listener.on_snapshot(snapshot_);
+  snapshot_ = {};
+  for (const Waiting& entry : waiting_) {
+    if (entry.end.position <= after_) continue;
+    context_.listener.on_entry(entry.end.position, entry.end.term, entry.body);
+  }
+  waiting_.clear();
+}
+
+void LogReader::on_end(const Report& report, const ReadEnd& end) {
+  if (done_ || end.attempt != attempt_) return;
+  awaits_answer_ = false;
+  if (end.lacks_it) {
+    ++failures_;
+    if (target_) ++denials_;
+    if (report.standing >= Standing::kForgotten && cursor_) start_again();
+    return;
+  }
+  done_ = !target_ && cursor_ == report.tip.link && snapshot_at_ == 0;
+  retry_ = {};
+}
+
+}  // namespace lanternhall::keeper

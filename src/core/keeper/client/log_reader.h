@@ -1,0 +1,58 @@
+#pragma once
+
+#include <map>
+
+#include "core/keeper/client/quorum.h"
+
+namespace lanternhall::keeper {
+
+// Reads a record's chain from one server at a time, checks its hashes, and gives the listener the
+// snapshot and the entries.
+class LogReader {
+ public:
+  LogReader(ClientContext& context, Quorum& quorum, Position after)
+      : context_(context), quorum_(quorum), after_(after) {}
+
+  // From now on the read is of the chain that ends there.
+  void aim_at(const Link& target);
+  bool is_done() const { return done_; }
+  // The servers that answer keep saying that they lack the target.
+  bool is_stuck() const { return denials_ > 8; }
+
+  void on_page(const Connection& from, Page page);
+  void on_end(const Report& report, const ReadEnd& end);
+  void poll(Alarm& alarm);
+
+ private:
+  struct Waiting {
+    LogEnd end;
+    Bytes body;
+  };
+
+  void start_again();
+  Connection* choose_source() const;
+  void take(const Secret& key, const Stamped& stamped);
+  void take_part(const Item& item, const Bytes& text);
+
+  ClientContext& context_;
+  Quorum& quorum_;
+  Position after_;
+  std::optional<Link> target_;
+  bool done_ = false;
+
+  uint32_t attempt_ = static_cast<uint32_t>(context_.random.below(1 << 20));
+  uint32_t first_attempt_ = attempt_ + 1;  // of those whose pages are still of use
+  size_t failures_ = 0;
+  size_t denials_ = 0;
+  Retry retry_;
+  bool awaits_answer_ = false;
+
+  std::optional<Link> cursor_;
+  std::map<Link, std::vector<Stamped>> early_;  // by what they follow
+  uint64_t snapshot_at_ = 0;                    // while a snapshot is awaited
+  Snapshot snapshot_;
+  uint32_t next_part_ = 0;
+  std::vector<Waiting> waiting_;  // for the snapshot
+};
+
+}  // namespace lanternhall::keeper

@@ -1,0 +1,162 @@
+#include "core/keeper/client/quorum.h"
+
+namespace lanternhall::keeper {
+namespace {
+
+// A keeper that lacks the record is believed only once any other has had time to answer.
+constexpr Duration kOthersWithin = 2s;
+
+Standing standing_at(const Connection& connection) {
+  return connection.report() ? connection.report()->standing : Standing::kUnknown;
+}
+
+}  // namespace
+
+Quorum::Quorum(ClientContext& context) : context_(context) { set_servers(context.config.servers); }
+
+void Quorum::set_servers(const std::vector<Address>& addresses) {
+  const auto is_gone = [&](const Connection& connection) {
+    return std::ranges::find(addresses, connection.address()) == addresses.end();
+  };
+  std::erase_if(members_, [&](const Connection* member) { return is_gone(*member); });
+  connections_.remove_if(is_gone);
+  for (const Address& address : addresses) {
+    if (is_known(address) &&
+        std::ranges::find(connections_, address, &Connection::address) == connections_.end()) {
+      connections_.emplace_back(context_, address);
+    }
+  }
+}
+
+void Quorum::follow_keeper() {
+  const std::optional<PublicKey>& keeper = context_.config.keeper;
+  for (Connection& connection : connections_) {
+    const std::optional<Welcome>& welcome = connection.welcome();
+    if (keeper && welcome && welcome->keeper != keeper) connection.close();
+  }
+}
+
+void Quorum::forget() {
+  for (Connection& connection : connections_) connection.close();
+  first_denial_ = kNever;
+}
+
+void Quorum::choose_keeper(bool settles, Alarm& alarm) {
+  view_.keeper = context_.config.keeper;
+  if (view_.keeper) return;
+  const Connection* best = nullptr;
+  for (const Connection& connection : connections_) {
+    if (connection.can_send() && (!best || standing_at(connection) > standing_at(*best))) {
+      best = &connection;
+    }
+  }
+  if (!best) return;
+  const PublicKey keeper = best->welcome()->keeper;
+  if (settles || standing_at(*best) >= Standing::kForgotten) {
+    view_.keeper = context_.config.keeper = keeper;
+    return follow_keeper();
+  }
+  if (standing_at(*best) == Standing::kUnknown) return;
+  first_denial_ = std::min(first_denial_, context_.now);
+  const bool awaits_other = std::ranges::any_of(connections_, [&](const Connection& connection) {
+    return !connection.report() &&
+           (!connection.welcome() || connection.welcome()->keeper != keeper);
+  });
+  if (awaits_other && context_.now < first_denial_ + kOthersWithin) {
+    return alarm.no_later_than(first_denial_ + kOthersWithin);
+  }
+  view_.keeper = keeper;
+}
+
+Standing Quorum::standing() const {
+  std::vector<Standing> said;
+  for (const Connection* member : members_) {
+    if (member->report()) said.push_back(member->report()->standing);
+  }
+  std::ranges::sort(said);
+  if (said.size() == view_.servers && !said.empty()) return said[said.size() / 2];
+  return said.size() == 2 && said[0] == said[1] ? said[0] : Standing::kUnknown;
+}
+
+void Quorum::review_log() {
+  const Report* newest = nullptr;
+  view_.newest = view_.certified = {};
+  view_.host = {};
+  view_.host_silence = 24h;
+  for (const Connection* member : members_) {
+    if (!member->report()) continue;
+    const Report& report = *member->report();
+    view_.newest = {std::max(view_.newest.history, report.promised.history),
+                    std::max(view_.newest.term, report.promised.term)};
+    if (report.certified > view_.certified) view_.host = {};
+    view_.certified = std::max(view_.certified, report.certified);
+    if (report.certified == view_.certified && report.host != Holder{}) {
+      view_.host = report.host;
+      view_.host_silence = std::min(view_.host_silence, report.host_silence);
+    }
+    if (!newest || report.tip > newest->tip) newest = &report;
+  }
+  if (!newest) return;
+  if (view_.history != newest->tip.reign.history) view_.kept = 0;
+  view_.history = newest->tip.reign.history;
+  view_.end = newest->end;
+  view_.full = newest->full;
+  // A server that has promised a later reign may have copied the log too late for it to count.
+  const auto runs_of = [&](const Connection& member) {
+    const std::optional<Report>& report = member.report();
+    const bool counts = report && report->tip.reign == newest->tip.reign &&
+                        (needed() == 1 || report->promised == report->tip.reign);
+    return counts ? &report->runs : nullptr;
+  };
+  const auto position_of = [](const Connection& member) {
+    return member.report() ? member.report()->end.position : 0;
+  };
+  view_.kept = std::min(reached(view_.kept, runs_of, position_of), view_.end.position);
+}
+
+void Quorum::review(bool settles, Alarm& alarm) {
+  choose_keeper(settles, alarm);
+  members_.clear();
+  view_.other_keeper = false;
+  for (Connection& connection : connections_) {
+    const std::optional<Welcome>& welcome = connection.welcome();
+    if (!welcome || !view_.keeper) continue;
+    if (welcome->keeper != view_.keeper) {
+      view_.other_keeper = true;
+      continue;
+    }
+    const auto same = std::ranges::find_if(members_, [&](const Connection* other) {
+      return other->welcome()->server == welcome->server;
+    });
+    if (same == members_.end()) {
+      members_.push_back(&connection);
+    } else if ((*same)->is_silent() && connection.report() && !connection.is_silent()) {
+      *same = &connection;
+    }
+  }
+  // While a lone keeper grows to three, two empty servers must not pass for a whole one.
+  view_.servers = 0;
+  for (const Connection* member : members_) {
+    view_.servers = std::max<size_t>(view_.servers, member->welcome()->servers);
+  }
+  view_.standing = standing();
+  review_log();
+}
+
+bool Quorum::in_touch() const {
+  const auto answers = [](const Connection* member) {
+    return member->report() && !member->is_silent();
+  };
+  return static_cast<size_t>(std::ranges::count_if(members_, answers)) >= needed();
+}
+
+Duration Quorum::round_trip() const {
+  std::vector<Duration> times;
+  for (const Connection* member : members_) {
+    if (!member->is_silent()) times.push_back(member->round_trip());
+  }
+  std::ranges::sort(times);
+  return times.empty() ? 100ms : times[std::min(needed(), times.size()) - 1];
+}
+
+}  // namespace lanternhall::keeper

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <list>
+
+#include "core/keeper/client/connection.h"
+
+namespace lanternhall::keeper {
+
+// A client's connections, and what those to the call's keeper say together.
+class Quorum {
+ public:
+  using Members = std::vector<Connection*>;
+
+  explicit Quorum(ClientContext& context);
+
+  void set_servers(const std::vector<Address>& addresses);
+  // Ends the connections to any other keeper.
+  void follow_keeper();
+  std::list<Connection>& all() { return connections_; }
+  // One connection for each server of the call's keeper that has been met.
+  const Members& members() const { return members_; }
+  size_t needed() const { return quorum_of(view_.servers); }
+  const View& view() const { return view_; }
+  bool in_touch() const;
+  Duration round_trip() const;
+
+  // The greatest value that a quorum has reached, among the members for which `runs_of` gives
+  // runs, if those agree.
+  template <class T>
+  T reached(T nothing, const auto& runs_of, const auto& value_of) const {
+    T best = nothing;
+    for (const Connection* a : members_) {
+      for (const Connection* b : members_) {
+        const Runs* of_a = runs_of(*a);
+        const Runs* of_b = runs_of(*b);
+        if (!of_a || !of_b || !(needed() == 1 || of_a->agree_with(*of_b))) continue;
+        best = std::max(best, std::min<T>(value_of(*a), value_of(*b)));
+      }
+    }
+    return best;
+  }
+
+  // After any input. `settles`: take whichever keeper answers, as for a new call.
+  void review(bool settles, Alarm& alarm);
+  void forget();
+
+ private:
+  void choose_keeper(bool settles, Alarm& alarm);
+  Standing standing() const;
+  void review_log();
+
+  ClientContext& context_;
+  std::list<Connection> connections_;
+  Members members_;
+  View view_;
+  Time first_denial_ = kNever;
+};
+
+}  // namespace lanternhall::keeper

@@ -1,0 +1,105 @@
+#include "core/keeper/server/access_list.h"
+
+namespace lanternhall::keeper {
+namespace {
+
+template <class T>
+void push_within(std::vector<T>& items, const T& item, size_t most) {
+  if (items.size() == most) items.erase(items.begin());
+  items.push_back(item);
+}
+
+// Who is forgotten first when the list is full.
+int worth_of(Role role) {
+  return role == Role::kModerator ? 3 : role == Role::kBanned ? 2 : role == Role::kGuest ? 1 : 0;
+}
+
+}  // namespace
+
+Role AccessList::role_of(MemberId member) const {
+  const auto found = std::ranges::find(people_, member, &Person::member);
+  return found == people_.end() ? Role::kStranger : found->role;
+}
+
+bool AccessList::lets_in(const PublicKey& secret, const std::optional<PublicKey>& code) const {
+  return door_ == Door::kOpen && secret == secret_ &&
+         (!code_ || (*code_ != PublicKey{} && code == code_));
+}
+
+std::optional<Secret> AccessList::masked_key(uint64_t secret_tag) const {
+  // The first, so that a host cannot spoil what an earlier one has wrapped.
+  const auto found = std::ranges::find(keys_, secret_tag, &WrappedKey::tag);
+  return found == keys_.end() ? std::nullopt : std::optional(found->masked);
+}
+
+bool AccessList::needs_endorsement(const Change& change) const {
+  using enum Change::Kind;
+  if (change.kind == kBan) return role_of(change.member) == Role::kModerator;
+  if (change.kind == kDoor) return change.door < door_;
+  return change.kind == kPromote || change.kind == kUnban || change.kind == kLink;
+}
+
+void AccessList::apply(const Change& change, const CipherSuite& suite, const RecordId& record) {
+  if (needs_endorsement(change)) {
+    if (!change.endorsement) return;
+    const Endorsement& by = *change.endorsement;
+    const auto id = EndorsementId{suite.short_hash(by.moderator, encode(by.nonce))};
+    if (role_of(suite.member_id(by.moderator)) != Role::kModerator ||
+        std::ranges::find(used_, id) != used_.end() || !is_endorsed(suite, record, change)) {
+      return;
+    }
+    push_within(used_, id, kMostEndorsements);
+  }
+  apply_unchecked(change);
+}
+
+void AccessList::clear() {
+  std::vector<EndorsementId> used = std::move(used_);
+  *this = {};
+  used_ = std::move(used);
+}
+
+void AccessList::apply_unchecked(const Change& change) {
+  const Role role = role_of(change.member);
+  switch (change.kind) {
+    case Change::Kind::kAdmit:
+      if (role < Role::kModerator) set_role(change.member, Role::kGuest);
+      return;
+    case Change::Kind::kLeave:
+      if (role == Role::kGuest) set_role(change.member, Role::kFormerGuest);
+      return;
+    case Change::Kind::kBan:
+      set_role(change.member, Role::kBanned);
+      bans_.add(change.member);
+      code_ = PublicKey{};
+      return;
+    case Change::Kind::kPromote:
+      if (role != Role::kBanned) set_role(change.member, Role::kModerator);
+      return;
+    case Change::Kind::kUnban:
+      if (role == Role::kBanned) set_role(change.member, Role::kStranger);
+      return;
+    case Change::Kind::kDoor:
+      door_ = change.door;
+      return;
+    case Change::Kind::kLink:
+      secret_ = change.key;
+      push_within(keys_, change.wrapped, kMostSecrets);
+      std::erase_if(people_, [](const Person& one) { return one.role == Role::kFormerGuest; });
+      return;
+    case Change::Kind::kCode:
+      code_ = change.key;
+      return;
+  }
+}
+
+void AccessList::set_role(MemberId member, Role role) {
+  std::erase_if(people_, [member](const Person& one) { return one.member == member; });
+  if (role == Role::kStranger) return;
+  people_.push_back({member, role});
+  if (people_.size() <= kMostPeople) return;
+  people_.erase(
+      std::ranges::min_element(people_, {}, [](const Person& one) { return worth_of(one.role); }));
+}
+
+}  // namespace lanternhall::keeper

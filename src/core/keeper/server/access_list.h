@@ -1,0 +1,57 @@
+#pragma once
+
+#include "core/keeper/wire/messages.h"
+
+namespace lanternhall::keeper {
+
+// Who may read a record and stand for its host, as the changes in its log have left it.
+class AccessList {
+ public:
+  // Twice what a call's members remember, so that the keeper forgets nobody before they do.
+  static constexpr size_t kMostPeople = 2048;
+  static constexpr size_t kMostSecrets = 1025;
+  static constexpr size_t kMostEndorsements = 4096;
+  static constexpr size_t kMostBytes =
+      9 * kMostPeople + sizeof(WrappedKey) * kMostSecrets + 8 * kMostEndorsements + 128;
+
+  Role role_of(MemberId member) const;
+  // Whether these keys' owner may enter as a stranger.
+  bool lets_in(const PublicKey& secret, const std::optional<PublicKey>& code) const;
+  std::optional<Secret> masked_key(uint64_t secret_tag) const;
+  const BanFilter& bans() const { return bans_; }
+
+  // Does nothing if it needs an endorsement, and has no good and unused one.
+  void apply(const Change& change, const CipherSuite& suite, const RecordId& record);
+  // For an opening, which builds the list anew.
+  void clear();
+  void apply_unchecked(const Change& change);
+
+  static void fields(auto& self, auto& codec) {
+    list(codec, self.people_, kMostPeople);
+    codec(self.door_, self.secret_, self.code_, self.bans_);
+    list(codec, self.keys_, kMostSecrets);
+    list(codec, self.used_, kMostEndorsements);
+  }
+
+ private:
+  struct Person {
+    MemberId member = kNobody;
+    Role role = Role::kStranger;
+
+    static void fields(auto& self, auto& codec) { codec(self.member, self.role); }
+  };
+  enum class EndorsementId : uint64_t {};
+
+  bool needs_endorsement(const Change& change) const;
+  void set_role(MemberId member, Role role);
+
+  std::vector<Person> people_;  // the least recently changed first
+  Door door_ = Door::kOpen;
+  PublicKey secret_{};
+  std::optional<PublicKey> code_;  // all zeros from a ban until the next code
+  BanFilter bans_;
+  std::vector<WrappedKey> keys_;
+  std::vector<EndorsementId> used_;
+};
+
+}  // namespace lanternhall::keeper

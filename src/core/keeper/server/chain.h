@@ -1,0 +1,142 @@
+#pragma once
+
+#include "core/keeper/server/access_list.h"
+#include "core/keeper/server/journal.h"
+
+// How a record's chain of items lies in the journal. Rows never change, and each item's row points
+// back to its parent's. So a log that is cut short, or replaced, is just another branch of a tree.
+namespace lanternhall::keeper {
+
+// An item's place in that tree. The one with row 0 is the empty chain.
+struct Node {
+  RowId row = 0;
+  Tip tip;
+  LogEnd end;  // of the call's log, so far
+  RowId parent = 0;
+  // The ancestor whose index is this one's without its lowest bit. With these, any is found in a
+  // few dozen reads, though the journal has no index by record.
+  RowId skip = 0;
+  RowId notable = 0;  // the nearest ancestor that changed the Summary
+  bool is_notable = false;
+
+  RowId last_notable() const { return is_notable ? row : notable; }
+  static void fields(auto& self, auto& codec) {
+    codec(self.row, self.tip, self.end);
+    for (auto* earlier : {&self.parent, &self.skip, &self.notable}) codec.below(*earlier, self.row);
+    codec(self.is_notable);
+  }
+};
+
+// What the public parts of a chain's items add up to.
+struct Summary {
+  struct Snapshot {
+    uint64_t index = 0;  // of its first part; 0 if there is none
+    LogEnd covers;
+    uint32_t lacks = 0;  // parts
+
+    static void fields(auto& self, auto& codec) { codec(self.index, self.covers, self.lacks); }
+  };
+
+  AccessList access;
+  Founding founding;
+  Position start = 0;  // the chain's entries follow this one
+  bool opening = false;
+  Snapshot snapshot;  // the last whole one
+  Snapshot partial;
+
+  static void fields(auto& self, auto& codec) {
+    codec(self.access, self.founding, self.start, self.opening, self.snapshot, self.partial);
+  }
+};
+
+struct Branch {
+  Node node;
+  Summary summary;
+
+  static void fields(auto& self, auto& codec) { codec(self.node, self.summary); }
+};
+
+// Who a server has promised a record to.
+struct Promises {
+  struct Host {
+    Reign reign;
+    Holder holder;
+    Tip base;
+    bool opens = false;
+    Founding founding;
+
+    static void fields(auto& self, auto& codec) {
+      codec(self.reign, self.holder, self.base, self.opens, self.founding);
+    }
+  };
+
+  Reign promised;  // it takes nothing from earlier reigns
+  Holder voted;    // in that one, if it knows
+  // The newest that another server has promised. It becomes a promise at the next start, since this
+  // server may have given the second vote, and lost it with its disk.
+  Reign heard;
+  Host host;  // of the newest certificate
+
+  void raise_to(const Reign& reign) {
+    if (reign <= promised) return;
+    promised = reign;
+    voted = {};
+  }
+  static void fields(auto& self, auto& codec) {
+    codec(self.promised, self.voted, self.heard, self.host);
+  }
+};
+
+struct ItemRow {
+  Node node;
+  Bytes item;
+  bool is_tip = false;  // the record's log ends here from now on
+
+  static void fields(auto& self, auto& codec) {
+    codec(self.node, self.is_tip);
+    blob(codec, self.item);
+  }
+};
+
+struct Row {
+  RecordId record{};
+  std::variant<ItemRow, Promises> body;
+
+  static void fields(auto& self, auto& codec) { codec(self.record, self.body); }
+};
+
+// Reads and grows the branches of one record.
+class Chain {
+ public:
+  Chain(const CipherSuite& suite, Journal& journal, const RecordId& record)
+      : suite_(suite), journal_(journal), record_(record) {}
+
+  // `from` itself, if its index is no greater.
+  Node ancestor(Node from, uint64_t index) const;
+  // The last of `from` and its ancestors whose log ends no later.
+  Node last_within(Node from, Position position) const;
+  bool holds(const Node& from, const Link& link) const {
+    return ancestor(from, link.index).tip.link == link;
+  }
+  // The branch that ends at `node`. It is quick if that has the summary of `near`.
+  Branch branch_at(const Node& node, const Branch& near) const;
+  // The items after that index, in messages' worth. The result has at most `pages` of those.
+  std::vector<std::vector<Stamped>> pages(const Node& from, uint64_t after, size_t pages) const;
+
+  static bool accepts(const Branch& branch, const Reign& reign, const Item& item);
+  // Moves the branch on to an item that it accepts, and that is to be in the journal's next row.
+  void grow(Branch& branch, const Tip& tip, const Item& item) const;
+  // The same for a row that was read back.
+  void follow(Branch& branch, const ItemRow& row) const;
+
+ private:
+  ItemRow row_at(RowId row) const;
+  Node walk_back(Node from, const auto& is_too_late) const;
+  void note(Summary& summary, const Link& link, const Item& item) const;
+
+  const CipherSuite& suite_;
+  Journal& journal_;
+  RecordId record_;
+};
+
+}  // namespace lanternhall::keeper

@@ -1,0 +1,194 @@
+#include "core/keeper/server/connections.h"
+
+namespace lanternhall::keeper {
+namespace {
+
+constexpr Duration kCookiePeriod = 10s;
+constexpr Duration kIdleLifetime = 30s;
+constexpr size_t kMostOutsiders = 16'384;
+// Every member of the largest call may be connected, and from two addresses.
+constexpr size_t kMostPerRecord = 1024;
+
+SigningKey signing_key_of(const CipherSuite& suite, const Secret& keeper_secret) {
+  return suite.signing_key(suite.derive(keeper_secret, "lanternhall 1 keeper key"));
+}
+
+}  // namespace
+
+PublicKey key_of(const CipherSuite& suite, const Secret& keeper_secret) {
+  return signing_key_of(suite, keeper_secret).key;
+}
+
+Connections::Connections(ServerContext& context)
+    : context_(context),
+      exchange_secret_(context.suite.derive(context.config.entropy, "keeper exchange")),
+      cookie_secret_(context.suite.derive(context.config.entropy, "keeper cookies")) {
+  const SigningKey key = signing_key_of(context.suite, context.config.secret);
+  welcome_ = {key.key, context.suite.exchange_key(exchange_secret_), context.runs.server,
+              static_cast<uint8_t>(context.servers())};
+  welcome_.signature = context.suite.sign(key, welcome_.signed_part());
+}
+
+uint64_t Connections::cookie_for(const Address& from, const PublicKey& exchange, Time at) const {
+  const auto period = static_cast<uint64_t>(at.time_since_epoch() / kCookiePeriod);
+  return context_.suite.short_hash(cookie_secret_, encode(from, exchange, period));
+}
+
+std::optional<Connections::Heard> Connections::on_datagram(const Address& from,
+                                                           const Address& source,
+                                                           const Header& header,
+                                                           ByteView datagram) {
+  if (header.type == Type::kRequest) return on_request(from, header, datagram);
+  if (header.type == Type::kEnter) return on_enter(from, source, header, datagram);
+  on_hello(from, header, datagram);
+  return std::nullopt;
+}
+
+void Connections::on_hello(const Address& from, const Header& header, ByteView datagram) {
+  const std::optional<Hello> hello = decode<Hello>(datagram.subspan(Header::kBytes));
+  if (header.type != Type::kHello || !hello) {
+    ++context_.counters.malformed;
+    return;
+  }
+  welcome_.cookie = cookie_for(from, hello->exchange, context_.now);
+  context_.send(from, encode(Header{Type::kWelcome, header.connection}, welcome_));
+}
+
+std::optional<Connections::Heard> Connections::on_enter(const Address& from, const Address& source,
+                                                        const Header& header, ByteView datagram) {
+  const CipherSuite& suite = context_.suite;
+  Reader in(datagram.subspan(Header::kBytes));
+  const auto enter = read_as<Enter>(in);
+  const ConnectionId id = header.connection;
+  if (!in.ok() || id != id_of(enter.exchange)) return ++context_.counters.malformed, std::nullopt;
+  if (enter.cookie != cookie_for(from, enter.exchange, context_.now) &&
+      enter.cookie != cookie_for(from, enter.exchange, context_.now - kCookiePeriod)) {
+    context_.send(from, encode(Header{Type::kReset, id}));
+    return std::nullopt;
+  }
+  if (Visitor* known = find(id)) {
+    return known->address == from ? std::optional(Heard{*known, request_ = {}}) : std::nullopt;
+  }
+  if (orders_[1].size() >= context_.config.limits.connections) {
+    return ++context_.counters.shed, std::nullopt;
+  }
+  const std::optional<Secret> agreed = suite.agree(exchange_secret_, enter.exchange);
+  if (!agreed) return ++context_.counters.malformed, std::nullopt;
+  const Secrets secrets = secrets_of(suite, *agreed, enter.exchange, welcome_.exchange);
+  Opener opener(suite, secrets.to_server);
+  const auto opened = opener.open(datagram, Header::kBytes + Enter::kBytes);
+  std::optional<Credentials> shown = opened ? decode<Credentials>(opened->text) : std::nullopt;
+  if (!shown ||
+      !suite.verify(shown->identity, shown->signed_part(enter.exchange, welcome_.exchange),
+                    shown->signature)) {
+    return ++context_.counters.malformed, std::nullopt;
+  }
+  const Holder holder{suite.member_id(shown->identity), shown->boot};
+  if (shown->receipt && !context_.notary.accepts(*shown->receipt, shown->record, holder.member)) {
+    shown->receipt.reset();
+  }
+
+  if (orders_[0].size() >= kMostOutsiders) drop(orders_[0].front());
+  if (by_record_.count(shown->record) >= kMostPerRecord) {
+    const std::vector<Visitor*> present = of(shown->record);
+    const auto outsider =
+        std::find_if(present.rbegin(), present.rend(),
+                     [this](const Visitor* one) { return !table_.at(one->id).admitted; });
+    drop((outsider != present.rend() ? *outsider : present.back())->id);
+  }
+  ++context_.counters.handshakes;
+  by_record_.emplace(shown->record, id);
+  // A replayed Enter gives the same secrets again, so numbers go on from all that were ever used.
+  Connection connection{{id, from, source, *shown, holder},
+                        {suite, secrets.to_client, sealed_},
+                        std::move(opener),
+                        context_.now,
+                        false,
+                        orders_[0].insert(orders_[0].end(), id)};
+  return Heard{table_.emplace(id, std::move(connection)).first->second.visitor, request_ = {},
+               true};
+}
+
+std::optional<Connections::Heard> Connections::on_request(const Address& from, const Header& header,
+                                                          ByteView datagram) {
+  const auto found = table_.find(header.connection);
+  if (found == table_.end() || found->second.visitor.address != from) {
+    context_.send(from, encode(Header{Type::kReset, header.connection}));
+    return std::nullopt;
+  }
+  Connection& connection = found->second;
+  const auto opened = connection.opener.open(datagram);
+  std::optional<Request> request = opened ? decode<Request>(opened->text) : std::nullopt;
+  if (!request) return ++context_.counters.malformed, std::nullopt;
+  connection.heard = context_.now;
+  connection.visitor.round_trip = request->round_trip;
+  Order& order = order_of(connection);
+  order.splice(order.end(), order, connection.place);
+  return Heard{connection.visitor, request_ = std::move(*request)};
+}
+
+void Connections::set_admitted(const Visitor& visitor, bool admitted) {
+  Connection& connection = table_.at(visitor.id);
+  if (connection.admitted == admitted) return;
+  Order& before = order_of(connection);
+  connection.admitted = admitted;
+  Order& after = order_of(connection);
+  after.splice(after.end(), before, connection.place);
+}
+
+Visitor* Connections::find(ConnectionId id) {
+  const auto found = table_.find(id);
+  return found == table_.end() ? nullptr : &found->second.visitor;
+}
+
+std::vector<Visitor*> Connections::of(const RecordId& record) {
+  std::vector<Connection*> found;
+  for (auto [at, end] = by_record_.equal_range(record); at != end; ++at) {
+    found.push_back(&table_.at(at->second));
+  }
+  std::ranges::stable_sort(found, std::greater{}, &Connection::heard);
+  std::vector<Visitor*> visitors(found.size());
+  std::ranges::transform(found, visitors.begin(), [](Connection* one) { return &one->visitor; });
+  return visitors;
+}
+
+void Connections::drop(ConnectionId id) {
+  const auto found = table_.find(id);
+  order_of(found->second).erase(found->second.place);
+  auto listed = by_record_.lower_bound(found->second.visitor.shown.record);
+  while (listed->second != id) ++listed;
+  by_record_.erase(listed);
+  table_.erase(found);
+}
+
+void Connections::send_text(ConnectionId to, ByteView text) {
+  const auto found = table_.find(to);
+  if (found == table_.end()) return;
+  ++sealed_;
+  context_.send(found->second.visitor.address,
+                found->second.sealer.seal(encode(Header{Type::kReply, to}), text));
+}
+
+void Connections::send(ConnectionId to, const Reply& reply) { send_text(to, encode(reply)); }
+
+void Connections::send_after(BatchId batch, ConnectionId to, const Reply& reply) {
+  batch = std::max(batch, context_.journal.meta_batch());
+  const bool overtakes = !held_.empty() && held_.begin()->first <= batch;
+  if (batch <= context_.journal.durable_batch() && !overtakes) return send(to, reply);
+  held_.emplace(batch, Held{to, encode(reply)});
+}
+
+void Connections::poll(Alarm& alarm) {
+  while (!held_.empty() && held_.begin()->first <= context_.journal.durable_batch()) {
+    send_text(held_.begin()->second.to, held_.begin()->second.text);
+    held_.erase(held_.begin());
+  }
+  for (const Order& order : orders_) {
+    while (!order.empty() && table_.at(order.front()).heard + kIdleLifetime <= context_.now) {
+      drop(order.front());
+    }
+    if (!order.empty()) alarm.no_later_than(table_.at(order.front()).heard + kIdleLifetime);
+  }
+}
+
+}  // namespace lanternhall::keeper

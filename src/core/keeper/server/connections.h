@@ -1,0 +1,87 @@
+#pragma once
+
+#include <list>
+#include <map>
+
+#include "core/keeper/server/context.h"
+#include "core/keeper/wire/channel.h"
+
+namespace lanternhall::keeper {
+
+// A client that has proved its address and its key.
+struct Visitor {
+  ConnectionId id{};
+  Address address;
+  Address source;
+  Credentials shown;  // its receipt is true, but its passes are yet to be checked
+  Holder holder;
+  Duration round_trip{};
+  std::optional<bool> has_true_passes;
+};
+
+// A server's side of the handshake, and its table of connections. Those of outsiders, whom no
+// record admits, have a small table of their own, so that they cannot crowd members out.
+class Connections {
+ public:
+  struct Heard {
+    Visitor& visitor;
+    const Request& request;  // a ping for an Enter
+    bool is_new = false;
+  };
+
+  explicit Connections(ServerContext& context);
+
+  // Answers the handshake by itself. The result is valid until the next call of this or poll().
+  std::optional<Heard> on_datagram(const Address& from, const Address& source, const Header& header,
+                                   ByteView datagram);
+  void set_admitted(const Visitor& visitor, bool admitted);
+
+  Visitor* find(ConnectionId id);
+  // The most recently heard first.
+  std::vector<Visitor*> of(const RecordId& record);
+  bool has_any(const RecordId& record) const { return by_record_.contains(record); }
+  size_t size() const { return table_.size(); }
+
+  void send(ConnectionId to, const Reply& reply);
+  // Holds the reply until that batch is synced.
+  void send_after(BatchId batch, ConnectionId to, const Reply& reply);
+  size_t held_replies() const { return held_.size(); }
+  void poll(Alarm& alarm);
+
+ private:
+  using Order = std::list<ConnectionId>;
+  struct Connection {
+    Visitor visitor;
+    Sealer sealer;
+    Opener opener;
+    Time heard;
+    bool admitted = false;
+    Order::iterator place;
+  };
+  struct Held {
+    ConnectionId to{};
+    Bytes text;
+  };
+
+  uint64_t cookie_for(const Address& from, const PublicKey& exchange, Time at) const;
+  void on_hello(const Address& from, const Header& header, ByteView datagram);
+  std::optional<Heard> on_enter(const Address& from, const Address& source, const Header& header,
+                                ByteView datagram);
+  std::optional<Heard> on_request(const Address& from, const Header& header, ByteView datagram);
+  Order& order_of(const Connection& connection) { return orders_[connection.admitted ? 1 : 0]; }
+  void send_text(ConnectionId to, ByteView text);
+  void drop(ConnectionId id);
+
+  ServerContext& context_;
+  Secret exchange_secret_;
+  Secret cookie_secret_;
+  Welcome welcome_;
+  std::map<ConnectionId, Connection> table_;
+  std::multimap<RecordId, ConnectionId> by_record_;
+  std::array<Order, 2> orders_;  // of outsiders and of the admitted, the longest silent first
+  std::multimap<BatchId, Held> held_;
+  uint64_t sealed_ = 0;
+  Request request_;  // the last one heard
+};
+
+}  // namespace lanternhall::keeper

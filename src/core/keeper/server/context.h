@@ -1,0 +1,34 @@
+#pragma once
+
+#include "core/keeper/server/notary.h"
+#include "core/keeper/server/records.h"
+#include "core/keeper/server/server.h"
+
+namespace lanternhall::keeper {
+
+// What all parts of one server share. `now` is set once for each input.
+struct ServerContext {
+  ServerContext(ServerConfig given, Storage& storage, Server::Output& out, Time start)
+      : config(std::move(given)), output(out), now(start), journal(suite, storage) {}
+
+  size_t servers() const { return std::max<size_t>(config.servers.size(), 1); }
+  bool is_lone() const { return servers() == 1; }
+  Run era() const { return journal.meta().era; }
+  // Whatever was read from a damaged journal may be wrong.
+  void send(const Address& to, ByteView datagram) {
+    if (!journal.is_damaged()) output.send(to, datagram);
+  }
+
+  const ServerConfig config;
+  const CipherSuite& suite = *config.suite;
+  Server::Output& output;
+  Time now;
+  const Time started = now;
+  Journal journal;
+  Records records{suite, journal, now};
+  const Notary notary{suite, config.secret};
+  Runs runs{static_cast<uint8_t>(config.server)};
+  Counters counters;
+};
+
+}  // namespace lanternhall::keeper

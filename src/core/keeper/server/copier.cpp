@@ -1,0 +1,103 @@
+#include "core/keeper/server/copier.h"
+
+namespace lanternhall::keeper {
+namespace {
+
+constexpr size_t kPagesPerFetch = 16;
+constexpr size_t kMostJobs = 128;
+constexpr Duration kFetchAgainAfter = 250ms;
+constexpr size_t kMostUnwrittenBytes = 2'000'000;  // so that live calls' commits stay short
+
+}  // namespace
+
+void Copier::aim(Job& job, const Record& record, const Tip& target) {
+  const Node guess = record.chain().ancestor(record.log().node, target.link.index);
+  job = {target, job.owed_after, guess.tip.link};
+}
+
+void Copier::want(const RecordId& id, const Tip& target, std::optional<RowId> owed_after) {
+  const Record& record = context_.records.find_or_make(id, context_.now);
+  if (!record.wants(target) || (!owed_after && (is_busy() || is_copying(id)))) return;
+  const auto [found, is_new] = jobs_.try_emplace(id);
+  Job& job = found->second;
+  if (!job.owed_after) job.owed_after = owed_after;
+  // A log that has only grown is fetched on from where the job has got to.
+  if (!is_new && target.reign == job.target.reign && target > job.target) job.target = target;
+  if (is_new || target != job.target) aim(job, record, target);
+}
+
+std::optional<RowId> Copier::first_owed() const {
+  std::optional<RowId> first;
+  for (const auto& [id, job] : jobs_) {
+    if (job.owed_after && (!first || *job.owed_after < *first)) first = job.owed_after;
+  }
+  return first;
+}
+
+bool Copier::is_busy() const { return jobs_.size() >= kMostJobs; }
+
+void Copier::on(const Fetch& fetch) {
+  const Record* record = context_.records.find(fetch.record, context_.now);
+  if (!record) return link_.send(Unfetched{fetch});
+  const Chain chain = record->chain();
+  const Node last = chain.ancestor(record->log().node, fetch.target.index);
+  const bool has_target = last.tip.link == fetch.target;
+  if (!has_target || !chain.holds(last, fetch.after)) {
+    return link_.send(Unfetched{fetch, has_target, record->tip()});
+  }
+  auto pages = chain.pages(last, fetch.after.index, kPagesPerFetch);
+  Link previous = fetch.after;
+  for (const std::vector<Stamped>& items : pages) {
+    link_.send(Fetched{fetch.record, previous, &items != &pages.back(), items});
+    for (const Stamped& item : items) previous = next_link(context_.suite, previous, item);
+  }
+}
+
+void Copier::on(const Fetched& fetched) {
+  const auto found = jobs_.find(fetched.record);
+  if (found == jobs_.end()) return;
+  Job& job = found->second;
+  Record& record = context_.records.find_or_make(fetched.record, context_.now);
+  if (!fetched.more_follow) job.due = kLongAgo;
+  if (fetched.previous != job.after || !record.wants(job.target)) return;
+  if (const auto reached = record.copy(job.draft, job.after, fetched.items, job.target)) {
+    job.after = *reached;
+    ++context_.counters.pages_copied;
+  } else {
+    aim(job, record, job.target);
+  }
+}
+
+void Copier::on(const Unfetched& unfetched) {
+  const Fetch& asked = unfetched.asked;
+  const auto found = jobs_.find(asked.record);
+  if (found == jobs_.end()) return;
+  Job& job = found->second;
+  if (asked.target != job.target.link || asked.after != job.after) return;
+  const Record& record = context_.records.find_or_make(asked.record, context_.now);
+  // What is owed is the partner's log, whichever that has become.
+  if (!unfetched.has_target) return aim(job, record, unfetched.tip);
+  const uint64_t index = job.after.index - std::min(job.after.index, job.step);
+  job.after = record.chain().ancestor(record.log().node, index).tip.link;
+  job.step *= 2;
+  job.due = kLongAgo;
+}
+
+void Copier::poll(Alarm& alarm) {
+  for (auto at = jobs_.begin(); at != jobs_.end();) {
+    auto& [id, job] = *at;
+    if (job.due <= context_.now) {
+      if (!context_.records.find_or_make(id, context_.now).wants(job.target)) {
+        at = jobs_.erase(at);
+        continue;
+      }
+      if (context_.journal.unwritten_bytes() > kMostUnwrittenBytes) return;
+      link_.send(Fetch{id, job.target.link, job.after});
+      job.due = context_.now + kFetchAgainAfter;
+    }
+    alarm.no_later_than(job.due);
+    ++at;
+  }
+}
+
+}  // namespace lanternhall::keeper

@@ -1,0 +1,136 @@
+#include "core/keeper/server/desk.h"
+
+namespace lanternhall::keeper {
+namespace {
+
+constexpr size_t kPagesPerRead = 16;
+
+}  // namespace
+
+void Desk::examine_receipt(const Visitor& visitor) {
+  const std::optional<Receipt>& receipt = visitor.shown.receipt;
+  Journal& journal = context_.journal;
+  if (!context_.is_lone() || !receipt || journal.covers({receipt->run, receipt->row})) return;
+  // A loss from before the present era has cost the records their seats already.
+  if (context_.era() >= journal.run() || receipt->run < context_.era()) return;
+  journal.commit_meta().era = std::max(journal.run(), receipt->run + 1);
+  ++context_.counters.times_forgotten;
+}
+
+bool Desk::may_take_back(const Visitor& visitor, const Record& record) {
+  const std::optional<Receipt>& receipt = visitor.shown.receipt;
+  const Founding& founding = record.log().summary.founding;
+  if (!receipt || !(receipt->host || receipt->moderator) || receipt->era >= founding.era) {
+    return false;
+  }
+  return founding.by != visitor.holder.member &&
+         (!founding.proof ||
+          (receipt->tip > *founding.proof && receipt->bans.may_hold(founding.by)));
+}
+
+bool Desk::has_true_passes(Visitor& visitor) const {
+  if (!visitor.has_true_passes) {
+    const Credentials& shown = visitor.shown;
+    const Bytes text = passed_part(shown.record, shown.identity);
+    const auto is_true = [&](const Pass& pass) {
+      return context_.suite.verify(pass.key, text, pass.signature);
+    };
+    visitor.has_true_passes = is_true(shown.secret) && (!shown.code || is_true(*shown.code));
+  }
+  return *visitor.has_true_passes;
+}
+
+Standing Desk::standing_of(Visitor& visitor, const Record* record) const {
+  if (!record || !record->has_log()) return Standing::kNoRecord;
+  if (may_take_back(visitor, *record)) return Standing::kForgotten;
+  const AccessList& access = record->access();
+  const Credentials& shown = visitor.shown;
+  const Role role = access.role_of(visitor.holder.member);
+  if (role == Role::kBanned) return Standing::kBanned;
+  if (!access.masked_key(shown.secret_tag)) return Standing::kShutOut;
+  if (role == Role::kStranger) {
+    const auto code = shown.code ? std::optional(shown.code->key) : std::nullopt;
+    if (!access.lets_in(shown.secret.key, code) || !has_true_passes(visitor)) {
+      return Standing::kShutOut;
+    }
+  }
+  const bool has_seat = record->log().summary.founding.era >= context_.era();
+  return has_seat ? Standing::kAdmitted : Standing::kForgotten;
+}
+
+Receipt Desk::receipt_for(const Visitor& visitor, const Record& record) const {
+  const MemberId member = visitor.holder.member;
+  const Promises::Host& host = record.promises().host;
+  Receipt receipt{.run = context_.journal.run(),
+                  .row = record.head().through,
+                  .era = record.log().summary.founding.era,
+                  .tip = record.tip(),
+                  .moderator = record.access().role_of(member) == Role::kModerator,
+                  .host = host.holder.member == member && host.reign == record.certified(),
+                  .bans = record.access().bans()};
+  receipt.tag = context_.notary.tag_of(receipt, record.id(), member);
+  return receipt;
+}
+
+void Desk::report(Visitor& visitor, const Record* record, uint64_t serial, Report::Answer answer) {
+  Report report{serial, context_.runs, standing_of(visitor, record)};
+  report.answer = answer;
+  const bool admitted = report.standing >= Standing::kForgotten;
+  const bool hosts = record && record->promises().host.holder == visitor.holder &&
+                     record->promises().host.reign == record->certified();
+  connections_.set_admitted(visitor, admitted || hosts);
+  if (record && (admitted || hosts || report.standing == Standing::kNoRecord)) {
+    report.promised = record->promises().promised;
+    report.certified = record->certified();
+    if (record->promises().host.reign == report.certified) {
+      report.host = record->promises().host.holder;
+    }
+    report.host_silence = std::min<Duration>(context_.now - record->host_heard_at, 24h);
+    report.tip = record->tip();
+    report.end = record->log().node.end;
+    report.full = !quotas_.has_room_for_chat(*record);
+  } else if (record) {
+    ++context_.counters.denied;
+  }
+  if (record && admitted) report.masked_key = record->access().masked_key(visitor.shown.secret_tag);
+  if (record && report.standing == Standing::kAdmitted) {
+    report.receipt = receipt_for(visitor, *record);
+  }
+  connections_.send_after(record ? record->batch() : 0, visitor.id, report);
+}
+
+void Desk::answer_read(Visitor& visitor, const Record* record, uint64_t serial, const Read& read) {
+  if (!record || standing_of(visitor, record) < Standing::kForgotten) {
+    return report(visitor, record, serial, ReadEnd{read.attempt, true});
+  }
+  const Chain chain = record->chain();
+  const Node last =
+      read.through ? chain.ancestor(record->log().node, read.through->index) : record->log().node;
+  if ((read.through && last.tip.link != *read.through) ||
+      (read.from && !chain.holds(last, *read.from))) {
+    return report(visitor, record, serial, ReadEnd{read.attempt, true});
+  }
+  Page page{read.attempt};
+  if (read.from) {
+    page.start = *read.from;
+  } else {
+    const Summary summary = chain.branch_at(last, record->log()).summary;
+    const Summary::Snapshot& snapshot = summary.snapshot;
+    if (read.after == 0 || read.after < summary.start) page.snapshot_at = snapshot.index;
+    Node start = chain.last_within(last, page.snapshot_at ? snapshot.covers.position : read.after);
+    if (page.snapshot_at != 0) start = chain.ancestor(start, snapshot.index - 1);
+    page.start = start.tip.link;
+  }
+  page.previous = page.start;
+  for (std::vector<Stamped>& items : chain.pages(last, page.start.index, kPagesPerRead)) {
+    page.items = std::move(items);
+    connections_.send_after(record->batch(), visitor.id, page);
+    ++context_.counters.pages_read;
+    for (const Stamped& item : page.items) {
+      page.previous = next_link(context_.suite, page.previous, item);
+    }
+  }
+  report(visitor, record, serial, ReadEnd{read.attempt});
+}
+
+}  // namespace lanternhall::keeper

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "core/keeper/server/quotas.h"
+
+namespace lanternhall::keeper {
+
+// Judges what a visitor is to its record, and tells it what it may know. `record` is null if the
+// server has none.
+class Desk {
+ public:
+  Desk(ServerContext& context, Connections& connections, const Quotas& quotas)
+      : context_(context), connections_(connections), quotas_(quotas) {}
+
+  // A lone server that is shown more than its journal holds knows that it has forgotten.
+  void examine_receipt(const Visitor& visitor);
+  Standing standing_of(Visitor& visitor, const Record* record) const;
+  // Its receipt is from before the keeper forgot, and shows that whoever has since begun the record
+  // again had no right to.
+  static bool may_take_back(const Visitor& visitor, const Record& record);
+
+  void answer_read(Visitor& visitor, const Record* record, uint64_t serial, const Read& read);
+  void report(Visitor& visitor, const Record* record, uint64_t serial, Report::Answer answer);
+
+ private:
+  bool has_true_passes(Visitor& visitor) const;
+  Receipt receipt_for(const Visitor& visitor, const Record& record) const;
+
+  ServerContext& context_;
+  Connections& connections_;
+  const Quotas& quotas_;
+};
+
+}  // namespace lanternhall::keeper

@@ -1,0 +1,252 @@
+#include "core/keeper/server/elections.h"
+
+namespace lanternhall::keeper {
+namespace {
+
+constexpr Duration kBetweenBallots = 400ms;
+constexpr size_t kMostBids = 256;
+constexpr Duration kShortestProbing = 120ms;
+constexpr Duration kLongestProbing = 1500ms;
+// At 20% loss each way, all of those that have time to be answered fail once in 400 times.
+constexpr int kProbes = 8;
+// A lone server gives live hosts this long to show their receipts.
+constexpr Duration kReceiptsWithin = 4s;
+
+// So that nobody can use the numbers up. A call that is brought here may begin at large ones.
+constexpr uint64_t kMostSkipped = 1 << 16;
+constexpr uint64_t kHighestFirstTerm = uint64_t{1} << 40;
+constexpr uint64_t kHighestFirstHistory = uint64_t{1} << 54;
+
+bool has_vote(const Record* record, const Holder& holder, const Reign& reign) {
+  return record && record->promises().promised == reign && record->promises().voted == holder &&
+         record->certified() < reign;
+}
+
+Refusal judge_reign(const Record* record, const Ballot& ballot) {
+  const Reign promised = record ? record->promises().promised : Reign{};
+  const Reign& asked = ballot.reign;
+  const bool has_log = record && record->has_log();
+  if (!opens(ballot.purpose)) {
+    if (asked.history != record->tip().reign.history) return Refusal::kOtherHistory;
+    if (promised.history > asked.history) return Refusal::kMustReopen;
+  } else if (has_log && asked.history <= record->tip().reign.history) {
+    return Refusal::kOtherHistory;
+  }
+  if (asked <= promised || asked.term <= promised.term) return Refusal::kTermTaken;
+  const Term highest_term =
+      std::max(promised.term + kMostSkipped, opens(ballot.purpose) ? kHighestFirstTerm : 0);
+  if (asked.term > highest_term ||
+      asked.history > std::max(promised.history + kMostSkipped, kHighestFirstHistory)) {
+    return Refusal::kTermTooHigh;
+  }
+  return Refusal::kNone;
+}
+
+bool shows_authority(const Visitor& visitor) {
+  const std::optional<Receipt>& receipt = visitor.shown.receipt;
+  return receipt && (receipt->host || receipt->moderator);
+}
+
+}  // namespace
+
+Elections::Elections(ServerContext& context, Connections& connections, Desk& desk, Quotas& quotas,
+                     bool is_returning)
+    : context_(context),
+      connections_(connections),
+      desk_(desk),
+      quotas_(quotas),
+      is_returning_(is_returning) {}
+
+bool Elections::may_reopen(Visitor& visitor, const Record* record) {
+  const MemberId member = visitor.holder.member;
+  const std::optional<Receipt>& receipt = visitor.shown.receipt;
+  const bool has_log = record && record->has_log();
+  if (has_log && Desk::may_take_back(visitor, *record)) return true;
+  const bool is_moderator = has_log ? record->access().role_of(member) == Role::kModerator
+                                    : receipt && receipt->moderator;
+  if (has_log && !is_moderator) {
+    if (desk_.standing_of(visitor, record) != Standing::kForgotten) return false;
+    const bool was_host = record->promises().host.holder.member == member;
+    const bool knows_more = shows_authority(visitor) && receipt->tip.reign >= record->tip().reign;
+    if (!was_host && !knows_more) return false;
+  }
+  // Whoever is here with a newer receipt outranks a guest, and a moderator whom it shows banned.
+  return std::ranges::none_of(connections_.of(visitor.shown.record), [&](const Visitor* other) {
+    const std::optional<Receipt>& theirs = other->shown.receipt;
+    if (!theirs || !theirs->host || other->holder.member == member) return false;
+    if (receipt && theirs->tip <= receipt->tip) return false;
+    if (has_log && theirs->tip <= record->tip()) return false;
+    return !is_moderator || theirs->bans.may_hold(member);
+  });
+}
+
+Refusal Elections::judge(Visitor& visitor, const Record* record, const Ballot& ballot) {
+  const Standing standing = desk_.standing_of(visitor, record);
+  const bool has_log = standing != Standing::kNoRecord;
+  if (ballot.purpose == Purpose::kCreate && has_log) return Refusal::kExists;
+  if (standing < Standing::kForgotten && (has_log || !opens(ballot.purpose))) {
+    return Refusal::kNotAdmitted;
+  }
+  if (standing == Standing::kForgotten && !opens(ballot.purpose)) return Refusal::kMustReopen;
+  if (opens(ballot.purpose) && !may_reopen(visitor, record)) return Refusal::kMayNotReopen;
+  if (has_vote(record, visitor.holder, ballot.reign)) return Refusal::kNone;
+  if (record && !quotas_.has_room(*record, visitor)) return Refusal::kRecordFull;
+  return judge_reign(record, ballot);
+}
+
+Verdict Elections::verdict_on(const Bid& bid, Visitor& visitor, const Record* record) const {
+  const Ballot& ballot = bid.ballot;
+  Verdict verdict{ballot.purpose, ballot.reign, bid.refusal};
+  if (bid.refusal != Refusal::kNone || !has_vote(record, bid.holder, ballot.reign)) return verdict;
+  Vote vote{context_.runs, context_.era(), record->tip()};
+  if (ballot.purpose == Purpose::kReopen) {
+    if (record->has_log() && !Desk::may_take_back(visitor, *record)) vote.proof = record->tip();
+    if (shows_authority(visitor)) {
+      vote.proof = std::max(vote.proof, std::optional(visitor.shown.receipt->tip));
+    }
+  }
+  vote.tag = context_.notary.tag_of(vote, record->id(), bid.holder, ballot.purpose, ballot.reign);
+  verdict.vote = vote;
+  return verdict;
+}
+
+Verdict Elections::on_ballot(Visitor& visitor, const Ballot& ballot) {
+  const RecordId& id = visitor.shown.record;
+  const Record* record = context_.records.find(id, context_.now);
+  Bid bid{visitor.id, visitor.holder, ballot, context_.now};
+  bid.refusal = judge(visitor, record, ballot);
+  if (bid.refusal != Refusal::kNone || has_vote(record, bid.holder, ballot.reign)) {
+    return verdict_on(bid, visitor, record);
+  }
+  std::vector<Bid>& bids = contests_[id].bids;
+  const auto of_its_key = [&] {
+    return std::ranges::find_if(
+        bids, [&](const Bid& other) { return other.holder.member == bid.holder.member; });
+  };
+  if (const auto earlier = of_its_key(); earlier == bids.end()) {
+    if (bids.size() < kMostBids) bids.push_back(bid);
+  } else if (earlier->holder == bid.holder && earlier->ballot.reign == ballot.reign &&
+             earlier->ballot.purpose == ballot.purpose) {
+    earlier->connection = visitor.id;
+    bid.refusal = earlier->refusal;
+  }
+  advance(id, &visitor);
+  if (const auto contest = contests_.find(id); contest != contests_.end()) {
+    const auto own = of_its_key();
+    if (own != bids.end() && own->ballot.reign == ballot.reign) bid.refusal = own->refusal;
+  }
+  return verdict_on(bid, visitor, context_.records.find(id, context_.now));
+}
+
+void Elections::on_stance(const Visitor& visitor, const Stance& stance) {
+  const RecordId& id = visitor.shown.record;
+  const auto found = contests_.find(id);
+  const Record* record = context_.records.find(id, context_.now);
+  if (found == contests_.end() || !record || record->promises().host.holder != visitor.holder) {
+    return;
+  }
+  Contest& contest = found->second;
+  if (!contest.probing || contest.probing->number != stance.probe) return;
+  contest.probing->until = kLongAgo;
+  if (stance.objects) {
+    std::ranges::find(contest.bids, true, &Bid::waits)->refusal = Refusal::kHostObjects;
+    ++context_.counters.objections;
+  }
+  advance(id, nullptr);
+}
+
+std::optional<Time> Elections::probe(Contest& contest, const Bid& bid, const Record* record) {
+  const Time now = context_.now;
+  const Purpose purpose = bid.ballot.purpose;
+  const bool awaits_receipts =
+      purpose == Purpose::kReopen || (is_returning_ && purpose != Purpose::kCreate);
+  if (context_.is_lone() && awaits_receipts && now < context_.started + kReceiptsWithin) {
+    return context_.started + kReceiptsWithin;
+  }
+  if (!record || purpose == Purpose::kReopen) return std::nullopt;
+  const Promises::Host& host = record->promises().host;
+  const bool overrules = purpose == Purpose::kOverrule &&
+                         record->access().role_of(bid.holder.member) == Role::kModerator;
+  if (overrules || host.holder == bid.holder || host.reign != record->certified() ||
+      record->access().role_of(host.holder.member) == Role::kBanned) {
+    return std::nullopt;
+  }
+  const std::vector<Visitor*> present = connections_.of(record->id());
+  const auto found = std::ranges::find(present, host.holder, &Visitor::holder);
+  if (found == present.end()) return std::nullopt;
+
+  const Duration window = std::clamp(3 * std::min(kLongestProbing, (*found)->round_trip),
+                                     kShortestProbing, kLongestProbing);
+  if (!contest.probing || contest.probing->host != host.reign) {
+    contest.probing = Probing{++probes_, host.reign, now + window, now};
+  }
+  Probing& probing = *contest.probing;
+  if (probing.until <= now) return std::nullopt;
+  if (probing.again <= now) {
+    connections_.send((*found)->id, Probe{probing.number, bid.holder, bid.ballot.hears});
+    probing.again = now + window / kProbes;
+  }
+  return std::min(probing.until, probing.again);
+}
+
+void Elections::decide(Bid& bid, Visitor& visitor, Refusal refusal) {
+  const RecordId& id = visitor.shown.record;
+  if (refusal == Refusal::kNone && !context_.records.find(id, context_.now) &&
+      !shows_authority(visitor)) {
+    refusal = quotas_.take_new_call(visitor);
+    if (refusal != Refusal::kNone) ++context_.counters.refused_calls;
+  }
+  bid.refusal = refusal;
+  if (refusal != Refusal::kNone) return;
+  Record& record = context_.records.find_or_make(id, context_.now);
+  Promises promises = record.promises();
+  promises.promised = bid.ballot.reign;
+  promises.voted = bid.holder;
+  record.set_promises(promises);
+  ++context_.counters.votes;
+}
+
+void Elections::advance(const RecordId& id, const Visitor* asker) {
+  Contest& contest = contests_.at(id);
+  Alarm alarm;
+  for (Bid& bid : contest.bids) {
+    if (!bid.waits) continue;
+    if (Visitor* visitor = connections_.find(bid.connection)) {
+      const Record* record = context_.records.find(id, context_.now);
+      const Refusal refusal =
+          bid.refusal != Refusal::kNone ? bid.refusal : judge(*visitor, record, bid.ballot);
+      const auto later = refusal == Refusal::kNone ? probe(contest, bid, record) : std::nullopt;
+      if (later) {
+        alarm.no_later_than(*later);
+        break;
+      }
+      decide(bid, *visitor, refusal);
+      record = context_.records.find(id, context_.now);
+      if (visitor != asker) desk_.report(*visitor, record, 0, verdict_on(bid, *visitor, record));
+    }
+    bid.waits = false;
+    contest.probing.reset();
+  }
+  std::erase_if(contest.bids, [this](const Bid& bid) {
+    return !bid.waits && bid.given + kBetweenBallots <= context_.now;
+  });
+  for (const Bid& bid : contest.bids) {
+    if (!bid.waits) alarm.no_later_than(bid.given + kBetweenBallots);
+  }
+  timers_.erase({contest.due, id});
+  contest.due = alarm.due();
+  if (contest.bids.empty()) {
+    contests_.erase(id);
+  } else {
+    timers_.emplace(contest.due, id);
+  }
+}
+
+void Elections::poll(Alarm& alarm) {
+  while (!timers_.empty() && timers_.begin()->first <= context_.now) {
+    advance(RecordId(timers_.begin()->second), nullptr);
+  }
+  if (!timers_.empty()) alarm.no_later_than(timers_.begin()->first);
+}
+
+}  // namespace lanternhall::keeper

@@ -1,0 +1,125 @@
+#pragma once
+
+#include "core/crypto/cipher_suite.h"
+#include "core/keeper/server/storage.h"
+#include "core/keeper/wire/encoding.h"
+
+namespace lanternhall::keeper {
+
+using BatchId = uint64_t;
+
+// A place in one server's journal, as one of its runs had it. A disk that is put back to an earlier
+// state uses its rows' numbers again, but never a run's.
+struct Cursor {
+  Run run = 0;
+  RowId row = 0;
+
+  friend bool operator==(const Cursor&, const Cursor&) = default;
+  static void fields(auto& self, auto& codec) { codec(self.run, self.row); }
+};
+
+struct Meta {
+  static constexpr size_t kMostRuns = 128;
+
+  struct Partner {
+    Cursor copied;  // this disk has all that the partner's had by then
+    Cursor seen;    // the furthest that the partner's has been
+
+    static void fields(auto& self, auto& codec) { codec(self.copied, self.seen); }
+  };
+
+  uint8_t server = 0;
+  uint8_t servers = 0;       // 0 on an empty disk
+  std::vector<Cursor> runs;  // the latest, each with the last row before it
+  // Rises when the keeper learns that it may have lost something. Histories that were founded in an
+  // earlier era have no seat.
+  Run era = 0;
+  bool distrusted = false;  // the disk was found old or empty, and has yet to catch up
+  RowId last = 0;
+  RowId checkpoint = 0;  // the stored heads reflect every row so far
+  uint64_t bytes = 0;
+  uint64_t records = 0;
+  std::array<Partner, kMaxServers> partners;
+
+  static void fields(auto& self, auto& codec) {
+    codec(self.server, self.servers);
+    list(codec, self.runs, kMostRuns);
+    codec(self.era, self.distrusted, self.last, self.checkpoint, self.bytes, self.records);
+    for (auto& partner : self.partners) codec(partner);
+  }
+};
+
+// A server's disk, written behind in groups. Every blob carries a checksum. Once one fails that, or
+// cannot be read, the journal is damaged: it writes no more, and the server must fall silent.
+class Journal {
+ public:
+  Journal(const CipherSuite& suite, Storage& storage);
+
+  const Meta& meta() const { return meta_; }
+  // The change is written with the next batch, whenever that is.
+  Meta& edit_meta() { return meta_; }
+  // The change is written now, and nothing may be said to anyone until it is.
+  Meta& commit_meta();
+  bool meta_is_durable() const { return durable_ >= meta_batch_; }
+  BatchId meta_batch() const { return meta_batch_; }
+
+  void begin_run(Run earliest);
+  Run run() const { return meta_.runs.back().run; }
+  // The journal holds all that it held then.
+  bool covers(const Cursor& cursor) const { return common_with(cursor) == cursor.row; }
+  // The last row that is sure to be as it was then.
+  RowId common_with(const Cursor& cursor) const;
+
+  RowId append(ByteView row);
+  void save_head(const RecordId& record, ByteView head);
+  // Makes sure that there is a next batch.
+  void hurry() { wanted_ = true; }
+
+  template <class Row>
+  Row row(RowId id) {
+    return decoded<Row>(row_bytes(id)).value_or(Row{});
+  }
+  // Nothing if none is stored.
+  template <class Head>
+  std::optional<Head> head(const RecordId& record) {
+    const std::optional<Bytes> stored = storage_.head(record);
+    if (stored && stored->empty()) return std::nullopt;
+    return decoded<Head>(checked(stored, record));
+  }
+
+  // The batch that what is changed now will be in.
+  BatchId open_batch() const { return durable_ + (writing_ ? 2 : 1); }
+  BatchId durable_batch() const { return durable_; }
+  RowId durable_row() const { return writing_ ? writing_->after : open_.after; }
+  size_t unwritten_bytes() const { return open_bytes_; }
+  bool is_damaged() const { return damaged_; }
+
+  void poll(Time now, Alarm& alarm);
+  void on_write_done(Time now, bool durable);
+
+ private:
+  template <class T>
+  std::optional<T> decoded(ByteView bytes) {
+    std::optional<T> value = decode<T>(bytes);
+    if (!value) damaged_ = true;
+    return value;
+  }
+  Bytes row_bytes(RowId id);
+  Bytes with_checksum(ByteView bytes, ByteView name) const;
+  // Empty if it is damaged.
+  Bytes checked(std::optional<Bytes> blob, ByteView name) const;
+
+  const CipherSuite& suite_;
+  Storage& storage_;
+  Meta meta_;
+  Batch open_;
+  size_t open_bytes_ = 0;
+  bool wanted_ = false;
+  std::shared_ptr<const Batch> writing_;
+  Time retry_at_ = kNever;
+  BatchId durable_ = 0;
+  BatchId meta_batch_ = 0;
+  bool damaged_ = false;
+};
+
+}  // namespace lanternhall::keeper

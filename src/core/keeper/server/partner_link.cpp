@@ -1,0 +1,79 @@
+#include "core/keeper/server/partner_link.h"
+
+namespace lanternhall::keeper {
+namespace {
+
+constexpr size_t kClearBytes = Header::kBytes + 1;
+
+}  // namespace
+
+PartnerLink::PartnerLink(ServerContext& context, size_t partner)
+    : context_(context),
+      partner_(partner),
+      salt_(id_of(context.suite.derive(context.config.entropy, "keeper partner salt"))),
+      sealer_(context.suite, secret_for(context.config.server, partner, salt_), 0),
+      challenge_(partner),
+      heard_at_(context.now) {
+  renew_challenge();
+}
+
+size_t PartnerLink::sender_of(ByteView datagram) {
+  return datagram.size() < kClearBytes ? kMaxServers : datagram[Header::kBytes];
+}
+
+Secret PartnerLink::secret_for(size_t from, size_t to, ConnectionId salt) const {
+  return context_.suite.hash(context_.config.secret,
+                             encode(std::string_view("lanternhall 1 partners"),
+                                    static_cast<uint8_t>(from), static_cast<uint8_t>(to), salt));
+}
+
+void PartnerLink::renew_challenge() {
+  challenge_ = context_.suite.short_hash(context_.config.entropy, encode(challenge_));
+}
+
+std::optional<PartnerMessage> PartnerLink::open(const Header& header, ByteView datagram) {
+  const bool is_known = opener_ && header.connection == their_salt_;
+  Opener fresh(
+      context_.suite,
+      is_known ? Secret{} : secret_for(partner_, context_.config.server, header.connection));
+  const auto opened = (is_known ? *opener_ : fresh).open(datagram, kClearBytes);
+  std::optional<PartnerMessage> message =
+      opened ? decode<PartnerMessage>(opened->text) : std::nullopt;
+  if (!message) return ++context_.counters.malformed, std::nullopt;
+  const bool is_greeting = std::holds_alternative<Greeting>(message->body);
+  if (!is_known) {
+    if (message->echo != challenge_) {
+      if (!is_greeting) send(Greeting{}, message->challenge);
+      return std::nullopt;
+    }
+    renew_challenge();
+    their_salt_ = header.connection;
+    opener_ = std::move(fresh);
+    context_.runs.of[partner_] = message->run;
+  }
+  their_challenge_ = message->challenge;
+  heard_at_ = context_.now;
+  if (message->your_run != context_.journal.run() && !is_greeting) {
+    send(Greeting{});
+    message->body = Greeting{};
+  }
+  return message;
+}
+
+void PartnerLink::send(PartnerMessage::Body body, uint64_t echo) {
+  // Nobody may learn of a run, or lose what shows this disk to be old, before the disk has that.
+  if (!context_.journal.meta_is_durable()) return;
+  const PartnerMessage message{context_.journal.run(),
+                               context_.runs.of[partner_],
+                               challenge_,
+                               echo,
+                               context_.era(),
+                               serves,
+                               is_restored,
+                               std::move(body)};
+  context_.send(
+      context_.config.servers[partner_],
+      sealer_.seal(encode(Header{Type::kPartner, salt_}, context_.runs.server), encode(message)));
+}
+
+}  // namespace lanternhall::keeper

@@ -1,0 +1,47 @@
+#pragma once
+
+#include "core/keeper/server/context.h"
+#include "core/keeper/server/partner_messages.h"
+#include "core/keeper/wire/channel.h"
+
+namespace lanternhall::keeper {
+
+// The sealed datagrams between this server and one other. It learns which run of the other is the
+// present one. It sends only to the configured address.
+class PartnerLink {
+ public:
+  PartnerLink(ServerContext& context, size_t partner);
+
+  // The server that claims to have sent a datagram.
+  static size_t sender_of(ByteView datagram);
+
+  size_t partner() const { return partner_; }
+  Time heard_at() const { return heard_at_; }
+  // It differs for each of the partner's runs.
+  ConnectionId their_salt() const { return their_salt_; }
+  // Nothing unless it is from the partner's present run. What was meant for another run of this
+  // server is given as a greeting.
+  std::optional<PartnerMessage> open(const Header& header, ByteView datagram);
+  void send(PartnerMessage::Body body) { send(std::move(body), their_challenge_); }
+
+  // What this server tells of itself.
+  bool serves = false;
+  bool is_restored = false;
+
+ private:
+  Secret secret_for(size_t from, size_t to, ConnectionId salt) const;
+  void send(PartnerMessage::Body body, uint64_t echo);
+  void renew_challenge();
+
+  ServerContext& context_;
+  size_t partner_;
+  ConnectionId salt_;
+  Sealer sealer_;
+  ConnectionId their_salt_{};
+  std::optional<Opener> opener_;
+  uint64_t challenge_ = 0;
+  uint64_t their_challenge_ = 0;
+  Time heard_at_;
+};
+
+}  // namespace lanternhall::keeper

@@ -1,0 +1,118 @@
+#include "core/keeper/server/record.h"
+
+namespace lanternhall::keeper {
+
+void Record::replay(RowId id, const Row& row) {
+  if (id <= head_.through) return;
+  head_.through = id;
+  head_.bytes += encode(row).size();
+  if (const auto* promises = std::get_if<Promises>(&row.body)) head_.promises = *promises;
+  const auto* item = std::get_if<ItemRow>(&row.body);
+  if (!item || !item->is_tip) return;
+  if (item->node.parent == head_.log.node.row) {
+    chain().follow(head_.log, *item);
+  } else {
+    head_.log = chain().branch_at(item->node, head_.log);
+  }
+  head_.promises.raise_to(tip().reign);
+}
+
+void Record::append_row(const Row& row) {
+  const Bytes bytes = encode(row);
+  head_.through = journal_.append(bytes);
+  head_.bytes += bytes.size();
+  batch_ = journal_.open_batch();
+}
+
+void Record::set_promises(const Promises& promises) {
+  if (promises.host.reign != head_.promises.host.reign) hosts_draft_.reset();
+  head_.promises = promises;
+  append_row({id_, promises});
+}
+
+bool Record::has(const Draft& draft, const Link& link) const {
+  return holds(link) || (draft && chain().holds(draft->node, link));
+}
+
+Branch* Record::branch_to_grow(Draft& draft, const Link& link, const Item& next) {
+  if (link == tip().link && next.kind != Item::Kind::kBegin) return &head_.log;
+  if (draft && draft->node.tip.link == link) return &*draft;
+  const Node fork = chain().ancestor(head_.log.node, link.index);
+  if (fork.tip.link != link) return nullptr;
+  return &draft.emplace(chain().branch_at(fork, head_.log));
+}
+
+void Record::add(Branch& branch, Draft& draft, const Tip& new_tip, const Stamped& stamped,
+                 const Item& item, bool replaces_any) {
+  const bool is_newer = new_tip > tip();
+  chain().grow(branch, new_tip, item);
+  const bool is_log = &branch == &head_.log;
+  const bool is_tip = is_log || (!branch.summary.opening && (is_newer || replaces_any));
+  append_row({id_, ItemRow{branch.node, stamped.item, is_tip}});
+  if (!is_tip) return;
+  if (!is_log) head_.log = std::move(branch);
+  draft.reset();
+  head_.promises.raise_to(new_tip.reign);
+}
+
+std::optional<Link> Record::reached() const {
+  const Promises::Host& host = promises().host;
+  if (tip().reign == host.reign) return tip().link;
+  if (hosts_draft_) return hosts_draft_->node.tip.link;
+  return holds(host.base.link) ? std::optional(host.base.link) : std::nullopt;
+}
+
+bool Record::host_may_add(const Link& previous, const Item& item) const {
+  const Promises::Host& host = promises().host;
+  const bool is_first = tip().reign != host.reign && !hosts_draft_;
+  if (item.kind != Item::Kind::kBegin) return previous == reached() && !(is_first && host.opens);
+  return is_first && host.opens && item.founding == host.founding &&
+         (previous == Link{} || previous == reached());
+}
+
+void Record::write(const Link& previous, std::span<const Stamped> items) {
+  const Reign reign = promises().host.reign;
+  Link at = previous;
+  for (const Stamped& stamped : items) {
+    const Link next = next_link(suite_, at, stamped);
+    if (!has(hosts_draft_, next)) {
+      const std::optional<Item> item = decode<Item>(stamped.item);
+      if (!item || stamped.reign != reign || !host_may_add(at, *item)) return;
+      const bool had_draft = hosts_draft_.has_value();
+      Branch* branch = branch_to_grow(hosts_draft_, at, *item);
+      if (!branch || !Chain::accepts(*branch, reign, *item)) {
+        if (!had_draft) hosts_draft_.reset();
+        return;
+      }
+      add(*branch, hosts_draft_, {reign, next}, stamped, *item, false);
+    }
+    at = next;
+  }
+}
+
+bool Record::wants(const Tip& other) const {
+  // A certificate's base has all that was acknowledged before it, and its host needs just that log.
+  // One that ranks higher but is older than the certificate can never be acknowledged.
+  const Promises::Host& host = promises().host;
+  if (std::max(other.reign, tip().reign) >= host.reign) return other > tip();
+  return (other == host.base || other > tip()) && !holds(host.base.link);
+}
+
+std::optional<Link> Record::copy(Draft& draft, const Link& previous, std::span<const Stamped> items,
+                                 const Tip& target) {
+  if (!has(draft, previous)) return std::nullopt;
+  Link at = previous;
+  for (const Stamped& stamped : items) {
+    const Link next = next_link(suite_, at, stamped);
+    if (!has(draft, next)) {
+      const std::optional<Item> item = decode<Item>(stamped.item);
+      Branch* branch = item ? branch_to_grow(draft, at, *item) : nullptr;
+      if (!branch || !Chain::accepts(*branch, stamped.reign, *item)) return std::nullopt;
+      add(*branch, draft, {stamped.reign, next}, stamped, *item, next == target.link);
+    }
+    at = next;
+  }
+  return at;
+}
+
+}  // namespace lanternhall::keeper

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+
+#include "core/keeper/server/record.h"
+
+namespace lanternhall::keeper {
+
+// The records that are in use. A changed head is saved about once a minute, so a start replays only
+// the last minute of the journal, and an idle record costs no memory.
+class Records {
+ public:
+  // Replays the journal.
+  Records(const CipherSuite& suite, Journal& journal, Time now);
+
+  // Null if there is none. Both results are valid until poll().
+  Record* find(const RecordId& id, Time now);
+  Record& find_or_make(const RecordId& id, Time now);
+  size_t loaded() const { return loaded_.size(); }
+
+  void poll(Time now, Alarm& alarm, const std::function<bool(const RecordId&)>& is_in_use);
+
+ private:
+  struct Loaded {
+    Record record;
+    RowId saved_through = 0;
+    BatchId saved_in = 0;
+  };
+  // Each loaded record has one. Its stored head had every row through `clean_through`.
+  struct Review {
+    Time due;
+    RecordId id{};
+    RowId clean_through = 0;
+  };
+
+  Record& load(const RecordId& id, Head head, Time now, RowId clean_through);
+
+  const CipherSuite& suite_;
+  Journal& journal_;
+  std::map<RecordId, Loaded> loaded_;
+  std::deque<Review> reviews_;
+  Bytes scratch_;
+};
+
+}  // namespace lanternhall::keeper

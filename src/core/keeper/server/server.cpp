@@ -1,0 +1,233 @@
+#include "core/keeper/server/server.h"
+
+#include <deque>
+
+#include "core/keeper/server/elections.h"
+#include "core/keeper/server/partner.h"
+
+namespace lanternhall::keeper {
+namespace {
+
+constexpr Duration kVouchAfter = 2s;
+// While the disk is this far behind, requests are dropped. Clients send them again.
+constexpr size_t kMostUnwrittenBytes = 16'000'000;
+constexpr size_t kMostHeldReplies = 65'536;
+
+bool is_misplaced(const Meta& meta, const ServerContext& context) {
+  if (meta.servers != kMaxServers) return false;
+  return context.is_lone() ? !context.config.restore : meta.server != context.config.server;
+}
+
+}  // namespace
+
+class Server::Parts {
+ public:
+  Parts(const ServerConfig& config, Storage& storage, Output& output, Time now)
+      : context(config, storage, output, now), misplaced_(is_misplaced(journal.meta(), context)) {
+    if (misplaced_) return;
+    const bool is_empty = journal.meta().servers == 0;
+    journal.begin_run(config.wall_clock.count());
+    context.runs.of[config.server] = journal.run();
+    Meta& meta = journal.commit_meta();
+    meta.server = context.runs.server;
+    meta.servers = static_cast<uint8_t>(context.servers());
+    if (config.restore || (is_empty && context.is_lone())) meta.era = journal.run();
+    meta.distrusted = !context.is_lone() && !config.restore && (meta.distrusted || is_empty);
+    trusted_ = is_restored_ = config.restore;
+    for (size_t index = 0; index < context.servers(); ++index) {
+      if (index != config.server) partners_.emplace_back(context, index);
+    }
+  }
+
+  Condition condition() const {
+    if (journal.is_damaged()) return Condition::kDamaged;
+    if (misplaced_) return Condition::kMisplaced;
+    if (journal.durable_batch() == 0) return Condition::kStarting;
+    return trusted_ && !journal.meta().distrusted ? Condition::kServing : Condition::kCatchingUp;
+  }
+
+  void on_datagram(const Address& from, const Address& source, ByteView datagram) {
+    ++context.counters.datagrams;
+    const std::optional<Header> header = header_of(datagram);
+    if (!header) return void(++context.counters.malformed);
+    if (header->type == Type::kPartner) return on_partner_datagram(*header, datagram);
+    // What is said while the first batch is written is held back until then.
+    if (condition() > Condition::kServing || !trusted_ || journal.meta().distrusted) return;
+    if (auto heard = connections.on_datagram(from, source, *header, datagram)) {
+      if (heard->is_new) desk_.examine_receipt(heard->visitor);
+      on_request(heard->visitor, heard->request);
+    }
+  }
+
+  void poll() {
+    alarm.clear();
+    if (condition() > Condition::kServing) return;
+    for (Partner& partner : partners_) partner.poll(alarm);
+    review_trust();
+    if (!journal.meta().distrusted) elections_.poll(alarm);
+    connections.poll(alarm);
+    context.records.poll(context.now, alarm, [this](const RecordId& id) {
+      return connections.has_any(id) || std::ranges::any_of(partners_, [&](Partner& partner) {
+               return partner.copier().is_copying(id);
+             });
+    });
+    journal.poll(context.now, alarm);
+  }
+
+  ServerContext context;
+  Journal& journal = context.journal;
+  const RowId first_rows = journal.meta().last;
+  Connections connections{context};
+  Quotas quotas{context};
+  Alarm alarm;
+
+ private:
+  void on_partner_datagram(const Header& header, ByteView datagram) {
+    const size_t sender = PartnerLink::sender_of(datagram);
+    for (Partner& partner : partners_) {
+      if (partner.link().partner() == sender) return partner.on_datagram(header, datagram);
+    }
+    ++context.counters.malformed;
+  }
+
+  // A server answers once it has caught up with both others. If one is silent, the other's word
+  // that this disk is not old will do, and so will the operator's for a restored one.
+  void review_trust() {
+    const auto behind = std::ranges::count(partners_, false, &Partner::is_caught_up);
+    bool is_whole = behind == 0;
+    for (Partner& partner : partners_) {
+      if (partner.serves()) is_restored_ = false;
+      if (partner.is_caught_up()) is_whole = is_whole || partner.is_restored();
+      if (behind != 1 || trusted_ || partner.is_caught_up()) continue;
+      const Partner& other = partners_[&partner == &partners_[0] ? 1 : 0];
+      const Time silent_at = partner.link().heard_at() + kVouchAfter;
+      if (context.now < silent_at) alarm.no_later_than(silent_at);
+      trusted_ = context.now >= silent_at && other.has_examined_disk();
+    }
+    trusted_ = trusted_ || is_whole;
+    if (is_whole && journal.meta().distrusted) journal.commit_meta().distrusted = false;
+    for (Partner& partner : partners_) {
+      partner.link().serves = condition() == Condition::kServing;
+      partner.link().is_restored = is_restored_;
+    }
+  }
+
+  void on_request(Visitor& visitor, const Request& request) {
+    if (const auto* stance = std::get_if<Stance>(&request.body)) {
+      return elections_.on_stance(visitor, *stance);
+    }
+    if (journal.unwritten_bytes() > kMostUnwrittenBytes ||
+        connections.held_replies() > kMostHeldReplies) {
+      return void(++context.counters.shed);
+    }
+    Report::Answer answer;
+    if (const auto* ballot = std::get_if<Ballot>(&request.body)) {
+      answer = elections_.on_ballot(visitor, *ballot);
+    } else if (const auto* append = std::get_if<Append>(&request.body)) {
+      answer = on_append(visitor, *append);
+    }
+    const Record* record = context.records.find(visitor.shown.record, context.now);
+    if (const auto* read = std::get_if<Read>(&request.body)) {
+      return desk_.answer_read(visitor, record, request.serial, *read);
+    }
+    desk_.report(visitor, record, request.serial, answer);
+  }
+
+  // False if the certificate is none of this keeper's.
+  bool take_certificate(const Visitor& visitor, const Certificate& certificate) {
+    const RecordId& id = visitor.shown.record;
+    if (!context.notary.accepts(certificate, id, visitor.holder, context.servers())) return false;
+    Record& record = context.records.find_or_make(id, context.now);
+    Promises promises = record.promises();
+    if (certificate.reign <= promises.host.reign || certificate.reign < record.certified()) {
+      return true;
+    }
+    promises.host = {certificate.reign, visitor.holder, certificate.base(),
+                     opens(certificate.purpose), certificate.founding(visitor.holder.member)};
+    promises.raise_to(certificate.reign);
+    record.set_promises(promises);
+    ++context.counters.certificates;
+    return true;
+  }
+
+  Progress on_append(const Visitor& visitor, const Append& append) {
+    using enum Progress::State;
+    const Reign& reign = append.reign;
+    if (append.certificate && !take_certificate(visitor, *append.certificate)) {
+      return {reign, kOutbid};
+    }
+    Record* record = context.records.find(visitor.shown.record, context.now);
+    if (!record || record->certified() < reign) return {reign, kUnclaimed};
+    if (record->certified() > reign) return {reign, kUnseated};
+    const Promises::Host& host = record->promises().host;
+    if (host.reign != reign || host.holder != visitor.holder) return {reign, kUnclaimed};
+    const bool is_banned = record->tip().reign == reign &&
+                           record->access().role_of(visitor.holder.member) == Role::kBanned;
+    if (is_banned || host.founding.era < context.era()) return {reign, kUnseated};
+    record->host_heard_at = context.now;
+    if (record->promises().promised > reign) return {reign, kOutbid};
+
+    size_t bytes = 0;
+    for (const Stamped& item : append.items) bytes += cost_of(item) + sizeof(Node);
+    if (bytes > 0 && quotas.has_room(*record, visitor) && quotas.take_bytes(visitor, bytes)) {
+      record->write(append.previous, append.items);
+    } else if (bytes > 0) {
+      ++context.counters.shed;
+    }
+    if (const std::optional<Link> reached = record->reached()) return {reign, kFollows, *reached};
+    for (Partner& partner : partners_) partner.copier().want(record->id(), host.base, std::nullopt);
+    return {reign, kBehind};
+  }
+
+  bool misplaced_;
+  Desk desk_{context, connections, quotas};
+  Elections elections_{context, connections, desk_, quotas, journal.meta().servers != 0};
+  std::deque<Partner> partners_;
+  bool trusted_ = false;
+  bool is_restored_ = false;
+};
+
+Server::Server(const ServerConfig& config, Storage& storage, Output& output, Time now) {
+  LANTERNHALL_REQUIRE(config.servers.empty()
+                          ? config.server == 0
+                          : config.servers.size() == kMaxServers && config.server < kMaxServers);
+  parts_ = std::make_unique<Parts>(config, storage, output, now);
+  parts_->alarm.no_later_than(now);
+}
+
+Server::~Server() = default;
+
+void Server::handle_datagram(Time now, const Address& from, const Address& source,
+                             ByteView datagram) {
+  parts_->context.now = now;
+  parts_->on_datagram(from, source, datagram);
+}
+
+void Server::handle_write_done(Time now, bool durable) {
+  parts_->journal.on_write_done(now, durable);
+  ++(durable ? parts_->context.counters.commits : parts_->context.counters.failed_commits);
+}
+
+void Server::poll(Time now) {
+  parts_->context.now = now;
+  parts_->poll();
+}
+
+Time Server::deadline() const { return parts_->alarm.due(); }
+
+void Server::set_short_of_room(bool is_short) { parts_->quotas.set_short_of_room(is_short); }
+
+Condition Server::condition() const { return parts_->condition(); }
+
+Counters Server::counters() const {
+  Counters counters = parts_->context.counters;
+  const Meta& meta = parts_->journal.meta();
+  counters.rows = meta.last - parts_->first_rows;
+  counters.records = meta.records;
+  counters.loaded_records = parts_->context.records.loaded();
+  counters.connections = parts_->connections.size();
+  counters.journal_bytes = meta.bytes;
+  return counters;
+}
+
+}  // namespace lanternhall::keeper

@@ -1,0 +1,103 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "core/crypto/cipher_suite.h"
+#include "core/keeper/server/storage.h"
+#include "core/keeper/wire/encoding.h"
+
+namespace lanternhall::keeper {
+
+struct Limits {
+  uint64_t records = 10'000'000;
+  size_t connections = 1'000'000;
+  // Past this a call's host refuses chat. Joins and orders may use the reserve, and a moderator who
+  // hosts may use it twice, so that a guest cannot fill a record beyond repair.
+  uint64_t record_bytes = 64'000'000;
+  uint64_t reserve_bytes = 8'000'000;
+  // What one address may use. A school or an office has many calls behind one.
+  uint64_t new_calls_per_hour = 1200;
+  uint64_t bytes_per_second = 512'000;
+};
+
+struct ServerConfig {
+  const CipherSuite* suite = nullptr;
+  Secret secret{};        // the keeper's. Its three servers share it, and two keepers never may
+  Secret entropy{};       // fresh for each run
+  Duration wall_clock{};  // Unix time at the start. It only names the run
+  std::vector<Address> servers;  // all three, in the same order at each; empty for a lone one
+  size_t server = 0;             // this one, among those
+  // The operator's word that this disk is the best that is left, though it may lack something.
+  bool restore = false;
+  Limits limits;
+};
+
+// Totals since the server started, and what it holds now.
+struct Counters {
+  uint64_t datagrams = 0;
+  uint64_t malformed = 0;
+  uint64_t handshakes = 0;
+  uint64_t votes = 0;
+  uint64_t objections = 0;
+  uint64_t certificates = 0;
+  uint64_t rows = 0;
+  uint64_t commits = 0;
+  uint64_t failed_commits = 0;
+  uint64_t pages_read = 0;
+  uint64_t pages_copied = 0;
+  uint64_t denied = 0;         // requests of those who are banned or shut out
+  uint64_t refused_calls = 0;  // new ones
+  uint64_t shed = 0;           // requests that a full queue or a ration has put off
+  uint64_t times_forgotten = 0;
+  uint64_t records = 0;
+  uint64_t loaded_records = 0;
+  uint64_t connections = 0;
+  uint64_t journal_bytes = 0;
+};
+
+enum class Condition : uint8_t {
+  kStarting,
+  kCatchingUp,
+  kServing,
+  // It does nothing in these two.
+  kDamaged,
+  kMisplaced,  // the disk is that of another of three servers. A lone server needs `restore` for it
+};
+
+// One server of a keeper. It stores calls' sealed logs, votes for their hosts, and never leads. It
+// has no socket or clock: call poll() after each batch of input, and at deadline(). To restart one,
+// construct it afresh.
+class Server {
+ public:
+  class Output {
+   public:
+    virtual ~Output() = default;
+    // The view is valid only until this returns.
+    virtual void send(const Address& to, ByteView datagram) = 0;
+  };
+
+  Server(const ServerConfig& config, Storage& storage, Output& output, Time now);
+  ~Server();
+
+  // `source` is where the sender really is, which for a page is not its address.
+  void handle_datagram(Time now, const Address& from, const Address& source, ByteView datagram);
+  void handle_write_done(Time now, bool durable);
+  void poll(Time now);
+  Time deadline() const;
+
+  // While the disk is nearly full it takes no new calls, and little from the largest old ones.
+  void set_short_of_room(bool is_short);
+
+  Condition condition() const;
+  Counters counters() const;
+
+ private:
+  class Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+// What clients know the keeper by.
+PublicKey key_of(const CipherSuite& suite, const Secret& keeper_secret);
+
+}  // namespace lanternhall::keeper

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "core/keeper/wire/types.h"
+
+// What a server keeps on disk: a journal of numbered rows, the head of each record, and one blob
+// about the whole. Drivers store the blobs and never look inside.
+namespace lanternhall::keeper {
+
+// Counts from 1.
+using RowId = uint64_t;
+
+// One atomic, durable change.
+struct Batch {
+  RowId after = 0;  // the last row before these
+  std::vector<Bytes> rows;
+  std::vector<std::pair<RecordId, Bytes>> heads;  // replace the stored ones
+  Bytes meta;                                     // likewise
+};
+
+class Storage {
+ public:
+  virtual ~Storage() = default;
+
+  // Each gives nothing if the disk cannot be read, and an empty blob if it holds no such thing.
+  virtual std::optional<Bytes> meta() = 0;
+  virtual std::optional<Bytes> row(RowId row) = 0;
+  virtual std::optional<Bytes> head(const RecordId& record) = 0;
+  // Answered later by Server::handle_write_done. One is under way at a time, and one that has
+  // failed is given again.
+  virtual void write(std::shared_ptr<const Batch> batch) = 0;
+};
+
+}  // namespace lanternhall::keeper

@@ -1,0 +1,124 @@
+#pragma once
+
+#include "core/crypto/cipher_suite.h"
+#include "core/crypto/replay_window.h"
+#include "core/keeper/wire/encoding.h"
+#include "core/keeper/wire/types.h"
+
+// The keeper's datagrams, and the handshake that makes a connection:
+//
+//   Hello    a fresh exchange key, padded to the length of the answer
+//   Welcome  the server's exchange key under the keeper's signature, and a cookie. It keeps nothing
+//   Enter    the cookie, which proves the address, and the client's sealed Credentials
+//
+// A connection belongs to that address. Nothing longer than its request goes to any other.
+namespace lanternhall::keeper {
+
+inline constexpr uint8_t kProtocolVersion = 1;
+
+// A datagram's second byte.
+enum class Type : uint8_t {
+  kHello = kProtocolVersion << 4,
+  kWelcome,
+  kEnter,
+  kRequest,
+  kReply,
+  kReset,    // the server has no such connection
+  kPartner,  // between servers
+};
+
+enum class ConnectionId : uint64_t {};
+inline ConnectionId id_of(const PublicKey& exchange) {
+  return Reader(exchange).fixed<ConnectionId>();
+}
+
+// What every datagram begins with.
+struct Header {
+  Type type{};
+  ConnectionId connection{};
+
+  static constexpr size_t kBytes = 10;
+  static void fields(auto& self, auto& codec) {
+    DatagramKind kind = DatagramKind::kKeeper;
+    codec(kind, self.type, self.connection);
+    codec.require(kind == DatagramKind::kKeeper);
+  }
+};
+
+struct Hello {
+  PublicKey exchange{};
+  std::array<uint8_t, 128> padding{};
+
+  static void fields(auto& self, auto& codec) { codec.fixed(self.exchange, self.padding); }
+};
+
+struct Welcome {
+  PublicKey keeper{};
+  PublicKey exchange{};
+  uint8_t server = 0;
+  uint8_t servers = 0;
+  Signature signature{};
+  uint64_t cookie = 0;
+
+  Bytes signed_part() const;
+  static void fields(auto& self, auto& codec) {
+    codec.fixed(self.keeper, self.exchange, self.server, self.servers, self.signature, self.cookie);
+    codec.require((self.servers == 1 || self.servers == kMaxServers) && self.server < self.servers);
+  }
+};
+static_assert(sizeof(Hello) >= sizeof(Welcome));
+
+// Sealed credentials follow it.
+struct Enter {
+  PublicKey exchange{};
+  uint64_t cookie = 0;
+
+  static constexpr size_t kBytes = 40;
+  static void fields(auto& self, auto& codec) { codec.fixed(self.exchange, self.cookie); }
+};
+
+// One direction of a connection. It adds a number and a tag to what it seals.
+class Sealer {
+ public:
+  // A later sealer with the same secret must begin above every number that this one uses.
+  Sealer(const CipherSuite& suite, const Secret& secret, uint64_t first_number)
+      : suite_(&suite), key_{secret, {}}, next_(first_number) {}
+
+  // `datagram` is what goes before, in the clear.
+  Bytes seal(Bytes datagram, ByteView text);
+
+ private:
+  const CipherSuite* suite_;
+  TrafficKey key_;
+  uint64_t next_;
+};
+
+class Opener {
+ public:
+  struct Opened {
+    uint64_t number = 0;
+    Bytes text;
+  };
+
+  Opener(const CipherSuite& suite, const Secret& secret) : suite_(&suite), key_{secret, {}} {}
+
+  // Nothing if it is forged or replayed. `clear` bytes come before the number.
+  std::optional<Opened> open(ByteView datagram, size_t clear = Header::kBytes);
+
+ private:
+  const CipherSuite* suite_;
+  TrafficKey key_;
+  ReplayWindow window_;
+};
+
+struct Secrets {
+  Secret to_server{};
+  Secret to_client{};
+};
+Secrets secrets_of(const CipherSuite& suite, const Secret& agreed, const PublicKey& client_exchange,
+                   const PublicKey& server_exchange);
+
+// Nothing unless the datagram is the keeper's, and of a possible size.
+std::optional<Header> header_of(ByteView datagram);
+
+}  // namespace lanternhall::keeper

@@ -1,0 +1,91 @@
+#pragma once
+
+#include "core/keeper/wire/change.h"
+#include "core/keeper/wire/encoding.h"
+
+// A record's log is a chain of items. Most are the call's entries, but snapshots and the openings
+// of histories are items too, so that one mechanism stores, copies and serves them all.
+namespace lanternhall::keeper {
+
+// An encoded item fits in any message that carries items.
+inline constexpr size_t kMaxItemBytes = 1008;
+inline constexpr size_t kMaxChangesPerEntry = 3;
+
+// Names an item and, by its hash, all that came before it. The empty chain has index 0.
+struct Link {
+  uint64_t index = 0;
+  Digest hash{};
+
+  friend auto operator<=>(const Link&, const Link&) = default;
+  static void fields(auto& self, auto& codec) { codec(self.index, self.hash); }
+};
+
+// Where a chain ends, and in whose reign that item was written. The greater one is the newer.
+struct Tip {
+  Reign reign;
+  Link link;
+
+  friend auto operator<=>(const Tip&, const Tip&) = default;
+  static void fields(auto& self, auto& codec) { codec(self.reign, self.link); }
+};
+
+// Who began a history, and by what right. Servers check it against the certificate.
+struct Founding {
+  Run era = 0;  // see Meta::era
+  MemberId by = kNobody;
+  std::optional<Tip> proof;  // the newest log that the founder is known to have had access to
+
+  friend bool operator==(const Founding&, const Founding&) = default;
+  static void fields(auto& self, auto& codec) { codec(self.era, self.by, self.proof); }
+};
+
+struct Item {
+  enum class Kind : uint8_t {
+    kEntry,
+    kSnapshotPart,
+    kBegin,    // of an opening. It empties the access list
+    kListing,  // within one
+    kOpened,   // its end. Until then the chain is a draft
+  };
+
+  Kind kind = Kind::kEntry;
+  LogEnd end;  // the entry's own, what the snapshot covers, or what the opening's entries follow
+  uint32_t part = 0;
+  uint32_t parts = 0;
+  Founding founding;
+  std::vector<Change> changes;
+  Bytes sealed;
+
+  static void fields(auto& self, auto& codec) {
+    codec(self.kind, self.end);
+    if (self.kind == Kind::kSnapshotPart) codec(self.part, self.parts);
+    if (self.kind == Kind::kBegin) codec(self.founding);
+    if (self.kind == Kind::kEntry) list(codec, self.changes, kMaxChangesPerEntry);
+    if (self.kind == Kind::kListing) list(codec, self.changes, kMaxItemBytes / sizeof(MemberId));
+    if (self.kind <= Kind::kSnapshotPart) blob(codec, self.sealed);
+    codec.require(self.kind <= Kind::kOpened);
+  }
+};
+
+// An encoded item, as it travels and is stored.
+struct Stamped {
+  Reign reign;
+  Bytes item;
+
+  static void fields(auto& self, auto& codec) {
+    codec(self.reign);
+    blob(codec, self.item);
+    codec.require(self.item.size() <= kMaxItemBytes);
+  }
+};
+
+// What a message's items may take, of which each takes at most cost_of().
+inline constexpr size_t kItemsBudget = kMaxItemBytes + 18;
+inline size_t cost_of(const Stamped& stamped) { return stamped.item.size() + 18; }
+inline constexpr size_t kMaxItemsPerMessage = kItemsBudget / 18;
+
+inline Link next_link(const CipherSuite& suite, const Link& previous, const Stamped& stamped) {
+  return {previous.index + 1, Reader(suite.hash({}, encode(previous, stamped))).fixed<Digest>()};
+}
+
+}  // namespace lanternhall::keeper

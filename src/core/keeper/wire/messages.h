@@ -1,0 +1,251 @@
+#pragma once
+
+#include "core/keeper/wire/item.h"
+
+// What a client and a server say inside a connection.
+namespace lanternhall::keeper {
+
+// A server's own run, and those of the others as it knows them.
+struct Runs {
+  uint8_t server = 0;
+  std::array<Run, kMaxServers> of{};
+
+  // Two replies count together only then. Otherwise one of the servers has restarted between them,
+  // and may have lost what it said before the other could tell it.
+  bool agree_with(const Runs& other) const {
+    return server != other.server && of[server] == other.of[server] &&
+           of[other.server] == other.of[other.server];
+  }
+  static void fields(auto& self, auto& codec) {
+    codec(self.server, self.of[0], self.of[1], self.of[2]);
+    codec.require(self.server < kMaxServers);
+  }
+};
+
+// The servers share a secret, so they alone can make and check the tags of votes and receipts.
+struct Vote {
+  Runs runs;
+  Run era = 0;
+  Tip tip;                   // the voter's
+  std::optional<Tip> proof;  // see Founding
+  Digest tag{};              // also covers the record, the candidate and its ballot
+
+  static void fields(auto& self, auto& codec) {
+    codec(self.runs, self.era, self.tip, self.proof, self.tag);
+  }
+};
+
+struct Certificate {
+  Purpose purpose = Purpose::kElect;
+  Reign reign;
+  ShortList<Vote, quorum_of(kMaxServers)> votes;
+
+  // The newest of the voters' logs, which holds all that any earlier host has acknowledged.
+  Tip base() const;
+  Founding founding(MemberId holder) const;
+
+  static void fields(auto& self, auto& codec) {
+    codec(self.purpose, self.reign, self.votes);
+    codec.require(self.purpose <= Purpose::kReopen && !self.votes.empty());
+  }
+};
+
+// A Bloom filter of those whom a record has banned.
+struct BanFilter {
+  Digest bits{};
+
+  void add(MemberId member);
+  bool may_hold(MemberId member) const;
+  static void fields(auto& self, auto& codec) { codec(self.bits); }
+};
+
+// A server's word for what it had synced, and for what its holder then was.
+struct Receipt {
+  Run run = 0;
+  uint64_t row = 0;  // of that server's journal
+  Run era = 0;       // of the history's founding
+  Tip tip;
+  bool moderator = false;
+  bool host = false;
+  BanFilter bans;
+  Digest tag{};  // also covers the record and the holder
+
+  static void fields(auto& self, auto& codec) {
+    codec(self.run, self.row, self.era, self.tip, self.moderator, self.host, self.bans, self.tag);
+  }
+};
+
+// Shows that the owner of one identity holds a secret or code.
+struct Pass {
+  PublicKey key{};
+  Signature signature{};
+
+  static void fields(auto& self, auto& codec) { codec.fixed(self.key, self.signature); }
+};
+Bytes passed_part(const RecordId& record, const PublicKey& identity);
+
+// The first thing that a client says.
+struct Credentials {
+  PublicKey identity{};
+  BootId boot{};
+  RecordId record{};
+  uint64_t secret_tag = 0;  // see WrappedKey
+  Pass secret;
+  std::optional<Pass> code;
+  std::optional<Receipt> receipt;
+  Signature signature{};
+
+  Bytes signed_part(const PublicKey& client_exchange, const PublicKey& server_exchange) const;
+  static void fields(auto& self, auto& codec) {
+    codec.fixed(self.identity, self.boot, self.record, self.secret_tag);
+    codec(self.secret, self.code, self.receipt, self.signature);
+  }
+};
+
+struct Ping {
+  static void fields(auto& /*self*/, auto& /*codec*/) {}
+};
+
+struct Ballot {
+  Purpose purpose = Purpose::kElect;
+  Reign reign;
+  uint32_t hears = 0;
+
+  static void fields(auto& self, auto& codec) {
+    codec(self.purpose, self.reign, self.hears);
+    codec.require(self.purpose <= Purpose::kReopen);
+  }
+};
+
+// With no items, it is the host's heartbeat.
+struct Append {
+  Reign reign;
+  std::optional<Certificate> certificate;  // until the server has it
+  Link previous;
+  std::vector<Stamped> items;
+
+  static void fields(auto& self, auto& codec) {
+    codec(self.reign, self.certificate, self.previous);
+    list(codec, self.items, kMaxItemsPerMessage);
+  }
+};
+
+struct Read {
+  uint32_t attempt = 0;
+  Position after = 0;
+  std::optional<Link> from;     // once a page has come, in place of `after`
+  std::optional<Link> through;  // in place of the server's tip
+
+  static void fields(auto& self, auto& codec) {
+    codec(self.attempt, self.after, self.from, self.through);
+  }
+};
+
+// A host's answer to a probe.
+struct Stance {
+  uint64_t probe = 0;
+  bool objects = false;
+
+  static void fields(auto& self, auto& codec) { codec(self.probe, self.objects); }
+};
+
+struct Request {
+  uint64_t serial = 0;
+  Duration round_trip{};  // as the client measures it
+  std::variant<Ping, Ballot, Append, Read, Stance> body;
+
+  static void fields(auto& self, auto& codec) { codec(self.serial, self.round_trip, self.body); }
+};
+
+// With neither a vote nor a refusal, the server has yet to decide.
+struct Verdict {
+  Purpose purpose = Purpose::kElect;
+  Reign reign;
+  Refusal refusal = Refusal::kNone;
+  std::optional<Vote> vote;
+
+  static void fields(auto& self, auto& codec) {
+    codec(self.purpose, self.reign, self.refusal, self.vote);
+    codec.require(self.refusal <= Refusal::kRecordFull);
+  }
+};
+
+struct Progress {
+  enum class State : uint8_t {
+    kUnclaimed,  // it needs the certificate
+    kBehind,     // it is fetching the base from the other servers
+    kFollows,
+    kOutbid,
+    kUnseated,
+  };
+
+  Reign reign;
+  State state = State::kUnclaimed;
+  Link reached;  // perhaps in a draft. Only Report::tip counts as stored
+
+  static void fields(auto& self, auto& codec) {
+    codec(self.reign, self.state, self.reached);
+    codec.require(self.state <= State::kUnseated);
+  }
+};
+
+// It follows the pages that answer a read.
+struct ReadEnd {
+  uint32_t attempt = 0;
+  bool lacks_it = false;  // the server's log has no such `from` or `through`
+
+  static void fields(auto& self, auto& codec) { codec(self.attempt, self.lacks_it); }
+};
+
+// A server's answer to any request but a stance. It is sent once all that it tells of is synced.
+// One who is shut out learns nothing but that.
+struct Report {
+  using Answer = std::variant<Ping, Verdict, Progress, ReadEnd>;
+
+  uint64_t serial = 0;  // 0 if it is unasked
+  Runs runs;
+  Standing standing = Standing::kNoRecord;
+  Reign promised;
+  Reign certified;
+  Holder host;
+  Duration host_silence{};
+  Tip tip;
+  LogEnd end;
+  bool full = false;
+  std::optional<Secret> masked_key;  // see WrappedKey
+  std::optional<Receipt> receipt;
+  Answer answer;
+
+  static void fields(auto& self, auto& codec) {
+    codec(self.serial, self.runs, self.standing, self.promised, self.certified, self.host,
+          self.host_silence, self.tip, self.end, self.full, self.masked_key, self.receipt,
+          self.answer);
+    codec.require(self.standing > Standing::kUnknown && self.standing <= Standing::kAdmitted);
+  }
+};
+
+struct Page {
+  uint32_t attempt = 0;
+  Link start;                // of the first page of this answer
+  uint64_t snapshot_at = 0;  // the index of the first part of the snapshot to use, if any
+  Link previous;
+  std::vector<Stamped> items;
+
+  static void fields(auto& self, auto& codec) {
+    codec(self.attempt, self.start, self.snapshot_at, self.previous);
+    list(codec, self.items, kMaxItemsPerMessage);
+  }
+};
+
+// Asks the host whether it objects to a candidate.
+struct Probe {
+  uint64_t number = 0;
+  Holder candidate;
+  uint32_t hears = 0;
+
+  static void fields(auto& self, auto& codec) { codec(self.number, self.candidate, self.hears); }
+};
+
+using Reply = std::variant<Report, Page, Probe>;
+
+}  // namespace lanternhall::keeper

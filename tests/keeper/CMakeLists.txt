@@ -1,0 +1,1 @@
+lanternhall_test(keeper_test lanternhall_core)
