@@ -19,6 +19,7 @@ constexpr std::chrono::milliseconds kPulseEvery{150};
 constexpr std::string_view kPulse = "retry: 200\n\n";
 constexpr const char* kPlainText = "text/plain; charset=utf-8";
 constexpr const char* kNotUnderstood = "lanternhall-meet did not understand the page. Reload it.";
+constexpr int kDefaultPort = 80;
 constexpr int kBadRequest = 400;
 constexpr int kForbidden = 403;
 constexpr int kNotFound = 404;
@@ -119,11 +120,14 @@ PageServer::PageServer(PagePort& port, SharedRoom& room, Gateway& gateway)
 
 bool PageServer::admits(const Request& request) const {
   const std::string host = request.get_header_value("Host");
-  const std::string port = ":" + std::to_string(port_);
+  const auto is_own = [&](const std::string& name) {
+    // Browsers leave out the default port.
+    return host == name + ":" + std::to_string(port_) || (port_ == kDefaultPort && host == name);
+  };
   const bool only_reads = request.method == "GET" && !request.has_header("Origin");
   return request.path.size() >= base_.size() &&
          sodium_memcmp(request.path.data(), base_.data(), base_.size()) == 0 &&
-         (host == "127.0.0.1" + port || host == "localhost" + port) &&
+         (is_own("127.0.0.1") || is_own("localhost")) &&
          (only_reads || request.get_header_value("Origin") == "http://" + host);
 }
 

@@ -1,5 +1,6 @@
 """lanternhall-meet as a command: its port, its output and its signals."""
 
+import json
 import os
 import re
 import signal
@@ -8,6 +9,7 @@ import subprocess
 import time
 from contextlib import suppress
 from pathlib import Path
+from urllib.parse import urlsplit
 
 import pytest
 
@@ -72,6 +74,23 @@ def test_a_port_with_a_leading_zero_is_decimal(call: Call) -> None:
     process = run_meet(call, call.folder, "start", "--rendezvous", call.rendezvous.address,
                        "--json", "--port", "017777")
     assert process.stdout and b"127.0.0.1:17777/" in process.stdout.readline()
+
+
+def test_on_port_80_it_answers_a_browser_that_names_no_port(call: Call) -> None:
+    process = run_meet(call, call.folder, "start", "--rendezvous", call.rendezvous.address,
+                       "--json", "--port", "80")
+    assert process.stdout
+    path = urlsplit(json.loads(process.stdout.readline())["url"]).path
+
+    def status(host: str) -> int:
+        with call.network.open_socket(socket.SOCK_STREAM) as connection:
+            connection.connect(("127.0.0.1", 80))
+            connection.sendall(f"POST {path}open HTTP/1.1\r\nHost: {host}\r\nContent-Length: 0\r\n"
+                               f"Origin: http://{host}\r\n\r\n".encode())
+            return int(connection.recv(100).split()[1])
+
+    assert [status(host) for host in ("127.0.0.1", "localhost", "127.0.0.1:80")] == [200] * 3
+    assert [status(host) for host in ("rebound.test", "127.0.0.1:81")] == [403] * 2
 
 
 @pytest.mark.parametrize("words", [
