@@ -162,7 +162,7 @@ dist: all
 	$(call need,dist)
 	tools/bundle build/lanternhall dist
 
-deb: all
+deb: meet
 	$(call need,dist)
 	cpack --config build/CPackConfig.cmake -B build
 

@@ -70,6 +70,12 @@ def test_the_debian_package_serves_pkg_config(call: Call, tmp_path: Path) -> Non
     run("dpkg-deb", "--extract", package, tmp_path / "root")
     call.program = tmp_path / "root/usr/bin/lanternhall"
 
+    (meet,) = tmp_path.glob("lanternhall-meet_*.deb")
+    assert "gstreamer" not in run("dpkg-deb", "--field", package, "Depends")
+    assert "gstreamer1.0-nice" in run("dpkg-deb", "--field", meet, "Depends")
+    run("dpkg-deb", "--extract", meet, tmp_path / "root")
+    assert run(f"{call.program}-meet", "--version") == run(BUILD / "lanternhall-meet", "--version")
+
     (description,) = tmp_path.glob("root/usr/lib/**/lanternhall.pc")
     flags = run(
         "pkg-config", "--cflags", "--libs", "lanternhall", PKG_CONFIG_PATH=str(description.parent)
