@@ -76,6 +76,12 @@ std::string session_of(const Description& offer) {
   return id != nullptr ? id : "";
 }
 
+// Firefox pairs none of its own candidates with one on loopback. It signs its offers.
+bool shuns_loopback(const Description& offer) {
+  const char* maker = gst_sdp_message_get_origin(offer->sdp)->username;
+  return maker != nullptr && std::string_view(maker).starts_with("mozilla");
+}
+
 void report(std::string_view error) {
   print_error(fmt::format("a link to the page failed: {}", error));
 }
@@ -93,7 +99,7 @@ PageLink::PageLink(const Description& offer, std::vector<Line> lines, Handlers h
   g_signal_connect(pipeline_.get(), "deep-element-added", G_CALLBACK(pass_late_packets), nullptr);
   g_object_set(webrtc_, "bundle-policy", GST_WEBRTC_BUNDLE_POLICY_MAX_BUNDLE, "latency",
                kReorderWaitMs, nullptr);
-  keep_to_loopback();
+  choose_addresses(offer);
   const auto added = +[](GstElement*, GstPad* pad, PageLink* link) { link->on_pad(pad); };
   g_signal_connect(webrtc_, "pad-added", G_CALLBACK(added), this);
   const auto changed = +[](GstElement*, GParamSpec*, PageLink* link) { link->on_state(); };
@@ -118,10 +124,12 @@ bool PageLink::broken() const {
   return pipeline_.failed() || state() == GST_WEBRTC_PEER_CONNECTION_STATE_FAILED;
 }
 
-void PageLink::keep_to_loopback() {
+// With none chosen, the agent takes each of the machine's addresses but loopback.
+void PageLink::choose_addresses(const Description& offer) {
   const Owned<GObject, g_object_unref> ice(property<GObject*>(webrtc_, "ice-agent"));
   const Owned<GObject, g_object_unref> agent(property<GObject*>(ice.get(), "agent"));
   g_object_set(agent.get(), "upnp", FALSE, "ice-tcp", FALSE, nullptr);
+  if (shuns_loopback(offer)) return;
   gboolean added = FALSE;
   g_signal_emit_by_name(ice.get(), "add-local-ip-address", "127.0.0.1", &added);
 }
@@ -208,15 +216,17 @@ void PageLink::negotiate(const Description& offer) {
                     GST_TYPE_WEBRTC_SESSION_DESCRIPTION, &made, nullptr);
   if (made == nullptr) throw std::runtime_error("the offer cannot be answered");
   await(webrtc_, "set-local-description", Description(made).get());
-  // The one candidate goes with the answer, so the page needs no second channel for it.
+  // The candidates go with the answer, so the page needs no second channel for them.
   const auto deadline = std::chrono::steady_clock::now() + kGatheringTime;
   while (std::chrono::steady_clock::now() < deadline) {
+    const bool gathered = property<GstWebRTCICEGatheringState>(webrtc_, "ice-gathering-state") ==
+                          GST_WEBRTC_ICE_GATHERING_STATE_COMPLETE;
     const Description local(property<GstWebRTCSessionDescription*>(webrtc_, "local-description"));
     answer_ = answer_text(offer, local, lines_);
-    if (answer_.find("a=candidate") != std::string::npos) return;
+    if (gathered && answer_.find("a=candidate") != std::string::npos) return;
     std::this_thread::sleep_for(5ms);
   }
-  throw std::runtime_error("WebRTC found no port on loopback");
+  throw std::runtime_error("WebRTC found no port on this machine");
 }
 
 void PageLink::send(size_t line, std::span<const uint8_t> packet) {

@@ -10,7 +10,7 @@
 
 namespace meet {
 
-// The other end of one of the page's RTCPeerConnections, on loopback. It passes RTP untouched.
+// The other end of one of the page's RTCPeerConnections, on this machine. It passes RTP untouched.
 class PageLink {
  public:
   // Called from GStreamer's threads.
@@ -45,7 +45,7 @@ class PageLink {
   };
 
   GstWebRTCPeerConnectionState state() const;
-  void keep_to_loopback();
+  void choose_addresses(const Description& offer);
   void enlarge_socket_buffer();
   void add_source(End& end, const Description& offer);
   void add_sink(End& end);

@@ -9,6 +9,7 @@ from urllib.parse import urlsplit
 import pytest
 
 from harness import BUILD, Call, ImpairedNetwork, Kind, wait_until
+from harness.firefox import Firefox
 from harness.meet import PATIENCE_S, Attendee, host_of, small_camera, wait_until_all_meet
 
 pytestmark = [
@@ -119,6 +120,23 @@ def test_a_member_that_sends_h264_from_ffmpeg_is_seen_and_heard(call: Call) -> N
     ada.wait_to_get("robot")
     ada.wait_to_get("robot", "audio")
     wait_until(lambda: ada.statistics("audio", "robot")["totalAudioEnergy"], "sound")
+
+
+def test_firefox_meets_chromium(call: Call) -> None:
+    bo = Attendee(call, "bo", small_camera(call.folder, "testsrc2=160x90:15"))
+    ada = Attendee(call, "ada", joins=False)
+    ada.browser.close()
+    # Firefox gathers no candidates without this route. It leads nowhere.
+    route = "PATH=$PATH:/usr/sbin:/sbin; ip route replace default dev lan"
+    assert call.network.spawn(["sh", "-c", route]).wait() == 0
+    firefox = Firefox(call.network, call.folder / "firefox")
+    firefox.open(ada.url)
+    firefox.press("[data-screen=preview] #join")
+    bo.wait_to_get("ada")
+    bo.wait_to_get("ada", "audio")
+    width = "document.querySelector('.large video')?.videoWidth"
+    wait_until(lambda: firefox.evaluate(width) == 160, "bo's picture in Firefox", PATIENCE_S)
+    wait_until(lambda: firefox.texts("#state") == ["Connected"], "Firefox's links", PATIENCE_S)
 
 
 def test_only_the_page_itself_is_served(call: Call, network: ImpairedNetwork) -> None:
