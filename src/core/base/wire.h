@@ -90,7 +90,7 @@ class Reader {
     fail();
     return 0;
   }
-  ByteView raw(size_t count) {
+  ByteView raw(uint64_t count) {
     if (count > rest_.size()) {
       fail();
       return {};
