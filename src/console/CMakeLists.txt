@@ -1,5 +1,4 @@
-find_package(nlohmann_json REQUIRED)
 pkg_check_modules(httplib REQUIRED IMPORTED_TARGET cpp-httplib)
 pkg_check_modules(libedit REQUIRED IMPORTED_TARGET libedit)
-lanternhall_library(lanternhall_console lanternhall_web nlohmann_json::nlohmann_json)
+lanternhall_library(lanternhall_console lanternhall_web lanternhall_json)
 target_link_libraries(lanternhall_console PRIVATE PkgConfig::httplib PkgConfig::libedit)

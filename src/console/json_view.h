@@ -1,10 +1,10 @@
 #pragma once
 
 #include "console/input.h"
-#include "console/json_events.h"
 #include "console/output.h"
 #include "console/request_book.h"
 #include "console/view.h"
+#include "json/json_events.h"
 
 namespace lanternhall {
 

@@ -2,11 +2,11 @@
 
 #include <fmt/format.h>
 
-#include "console/json_events.h"
 #include "console/metrics.h"
 #include "console/signals.h"
 #include "core/gateway/protocol.h"
 #include "core/gateway/stun.h"
+#include "json/json_events.h"
 #include "runtime/net/udp_socket.h"
 #include "runtime/os/entropy.h"
 #include "web/server.h"

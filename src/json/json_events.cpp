@@ -1,4 +1,4 @@
-#include "console/json_events.h"
+#include "json/json_events.h"
 
 #include "session/words.h"
 

@@ -1,0 +1,2 @@
+find_package(nlohmann_json REQUIRED)
+lanternhall_library(lanternhall_json lanternhall_session nlohmann_json::nlohmann_json)
