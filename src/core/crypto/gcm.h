@@ -16,6 +16,8 @@ class Gcm : public TrafficKey::Schedule {
 };
 
 std::unique_ptr<Gcm> openssl_gcm(const Secret& key);
+// Only in WebAssembly, which has none of the others.
+std::unique_ptr<Gcm> bearssl_gcm(const Secret& key);
 // Null unless the build has Intel's ipsec-mb and the processor runs its AVX2 code.
 std::unique_ptr<Gcm> ipsec_mb_gcm(const Secret& key);
 // Null unless an emulated processor has AES without SSE4.1, which OpenSSL's own counter mode then

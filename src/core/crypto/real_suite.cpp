@@ -13,9 +13,13 @@ Gcm::Nonce nonce_of(uint64_t number) {
 }
 
 Gcm& gcm_of(TrafficKey& key) {
+#ifdef __wasm__
+  if (!key.schedule) key.schedule = bearssl_gcm(key.secret);
+#else
   if (!key.schedule) key.schedule = ipsec_mb_gcm(key.secret);
   if (!key.schedule) key.schedule = blockwise_gcm(key.secret);
   if (!key.schedule) key.schedule = openssl_gcm(key.secret);
+#endif
   return static_cast<Gcm&>(*key.schedule);
 }
 

@@ -48,7 +48,7 @@ void Machine::stop(scenario::DiskFate fate) {
   read_.clear();
   for (Datagram* datagram : std::exchange(socket_buffer_, {})) world_.pool.release(datagram);
   disk_.lose_power(fate, world_.now);
-  if (disk_.stored().header.empty()) mappings_ = {};
+  if (disk_.stored().header.empty()) mappings_ = decltype(mappings_)();
 }
 
 void Machine::set_paused(bool paused) {

@@ -1,0 +1,62 @@
+# The portable parts as WebAssembly. `make page` builds this beside the native build.
+cmake_minimum_required(VERSION 3.22)
+set(CMAKE_TOOLCHAIN_FILE ${CMAKE_CURRENT_LIST_DIR}/toolchain.cmake)
+project(lanternhall_wasm LANGUAGES C CXX)
+get_filename_component(root ${PROJECT_SOURCE_DIR} DIRECTORY)
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_EXECUTABLE_SUFFIX .wasm)
+set(CMAKE_EXECUTABLE_SUFFIX_CXX .wasm)
+add_compile_definitions(FMT_HEADER_ONLY)
+# Precompiled headers hold no times, so that ccache can keep them.
+add_compile_options(-O2 $<$<COMPILE_LANGUAGE:CXX>:-fignore-exceptions> "SHELL:-Xclang -fno-pch-timestamp")
+# The stack comes first, so that an overflow traps and overwrites nothing.
+add_link_options(LINKER:--stack-first,-z,stack-size=1048576)
+
+option(LANTERNHALL_TESTS "Build the tests, which need GoogleTest's source and Node.js" OFF)
+find_program(ccache ccache)
+if(ccache)
+  set(CMAKE_C_COMPILER_LAUNCHER env CCACHE_BASEDIR=${root} CCACHE_NOHASHDIR=1
+      CCACHE_SLOPPINESS=pch_defines,time_macros ${ccache})
+  set(CMAKE_CXX_COMPILER_LAUNCHER ${CMAKE_C_COMPILER_LAUNCHER})
+endif()
+
+include(libraries.cmake)
+
+# A library of every source below those folders, but for the sources that match EXCEPT.
+function(portable_library name)
+  cmake_parse_arguments(PARSE_ARGV 1 the "" "EXCEPT" "FOLDERS;USES")
+  list(TRANSFORM the_FOLDERS REPLACE "(.+)" "${root}/\\1/*.cpp")
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${the_FOLDERS})
+  if(the_EXCEPT)
+    list(FILTER sources EXCLUDE REGEX ${the_EXCEPT})
+  endif()
+  add_library(${name} STATIC EXCLUDE_FROM_ALL ${sources})
+  target_include_directories(${name} PUBLIC ${root}/src ${root}/include)
+  target_link_libraries(${name} PUBLIC ${the_USES})
+  target_compile_options(${name} PRIVATE -Wall -Wno-missing-field-initializers)
+  target_precompile_headers(${name} PRIVATE ${PROJECT_SOURCE_DIR}/support/precompiled.h)
+endfunction()
+
+add_library(runtime OBJECT support/runtime.cpp)
+portable_library(core FOLDERS src/core EXCEPT "/(openssl|blockwise|ipsec_mb)_gcm.cpp$"
+                 USES sodium bearssl isal icu)
+portable_library(rtp FOLDERS src/rtp USES core opus)
+portable_library(session FOLDERS src/session src/json src/room src/browser EXCEPT "/exports.cpp$" USES rtp)
+
+add_executable(module ${root}/src/browser/exports.cpp)
+target_link_libraries(module PRIVATE session runtime)
+target_link_options(module PRIVATE -mexec-model=reactor LINKER:--strip-debug)
+
+# The folder that the rendezvous serves.
+set(page ${CMAKE_BINARY_DIR}/page)
+add_custom_target(page ALL
+  COMMAND ${CMAKE_COMMAND} -E rm -rf ${page}
+  COMMAND ${CMAKE_COMMAND} -E copy_directory ${root}/meet/page ${page}
+  COMMAND ${CMAKE_COMMAND} -E copy $<TARGET_FILE:module> ${page}/peer/core.wasm)
+
+if(LANTERNHALL_TESTS)
+  enable_testing()
+  add_subdirectory(tests)
+endif()
