@@ -1,5 +1,6 @@
 # The linters of the page's JavaScript.
 
+CHECKS += lint-js
 .PHONY: lint-js
 
 # Debian's npm would replace a Node.js that came from elsewhere, which has its own.

@@ -24,6 +24,7 @@ CORES = {
     "tests/process/test_planned_handoffs.py::test_thirty_peers": 6,
     "tests/meet/test_program": 1,
     "tests/meet/": 4,
+    "tests/pages/": 5,
     "tests/browser/": 2,
     "tests/swarm/": 2,
     "tests/media/": 1,

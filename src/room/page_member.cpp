@@ -6,8 +6,10 @@ namespace lanternhall::room {
 
 using Type = CallEvent::Type;
 
-PageMember::PageMember(Membership membership, Platform& platform, Time now)
-    : now_(now), session_(std::move(membership), platform, *this, now) {}
+PageMember::PageMember(Membership membership, Platform& platform, Time now, Observer observer)
+    : now_(now),
+      observer_(std::move(observer)),
+      session_(std::move(membership), platform, *this, now) {}
 
 Room& PageMember::room() {
   if (!room_) room_.emplace(static_cast<Participant&>(*this)).attendance().arrive();
@@ -27,6 +29,7 @@ std::optional<std::string> PageMember::next_view(Time now) {
 }
 
 void PageMember::on_event(const Event& event) {
+  if (observer_) observer_(event);
   if (const auto* shown = std::get_if<Showing>(&event)) showing_ = translated(*shown);
   const CallEvent outer = translated(event, session_);
   if (outer.type <= Type::kChat) taken_through_ = outer.index;

@@ -9,10 +9,13 @@ namespace lanternhall::room {
 // A page's Worker runs one.
 class PageMember final : private CallSession::Listener, private Participant {
  public:
-  PageMember(Membership membership, Platform& platform, Time now);
+  // `observer` is shown each of the session's events before the room is.
+  using Observer = std::function<void(const Event&)>;
+  PageMember(Membership membership, Platform& platform, Time now, Observer observer = {});
 
   // For the platform to drive, once it has checked failure().
   CallSession& session() { return session_; }
+  const CallSession& session() const { return session_; }
   // Takes a message from the page, and returns the answer.
   std::string receive(Time now, std::string_view message);
   // Call after each batch of input. The message for the page, if there is news.
@@ -47,6 +50,7 @@ class PageMember final : private CallSession::Listener, private Participant {
   Room& room();
 
   Time now_;
+  Observer observer_;
   std::vector<ShownTrack> showing_;
   RequestId last_request_ = 0;
   uint64_t taken_through_ = 0;

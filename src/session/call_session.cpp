@@ -48,7 +48,7 @@ CallSession::CallSession(Membership membership, Platform& platform, Listener& li
           [this](const MediaPacket& packet) { peer_.publish(now_, packet); },
           [this](auto text) { warn(text); }),
       incoming_(peer_, listener),
-      peer_(std::move(membership.config), membership.stored, *this, now) {
+      peer_(std::move(membership.config), membership.stored, *this, now, platform.make_carrier()) {
   if (!failure().empty()) return;
   if (devices_ != Devices{}) apply_devices(now);
   if (!devices_.microphone) warn("your microphone is still switched off");

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/boundary/driver.h"
+#include "core/link/make_carrier.h"
 #include "session/stored_profile.h"
 
 namespace lanternhall {
@@ -24,6 +25,9 @@ class Platform {
   // Stores encode(profile) durably, after every write so far. Answered in order by
   // CallSession::handle_save_done.
   virtual void save(ProfilePart part, const StoredProfile& profile) = 0;
+
+  // Only a platform without UDP needs this. Its carrier then sends in place of send().
+  virtual link::MakeCarrier make_carrier() { return {}; }
 
   // Only a platform with UDP sockets of its own needs these. The first three are as in Driver.
   virtual void send_near(const Address& to, ByteView datagram, uint8_t /*hops*/) {

@@ -26,8 +26,8 @@ class Browser:
         usual = _FLAGS + ["use-fake-ui-for-media-stream"] * (SHARES_SLIDE not in flags)
         words = [f"--{flag}" for flag in (*usual, *sandbox, *flags, f"user-data-dir={folder}")]
         command = ["sh", "-c", 'exec "$@" 3<&0 4>&1 <&- >&2', "sh", shutil.which("chromium")]
-        self._process = network.spawn([*command, *words], subprocess.PIPE, subprocess.PIPE)
-        self.pid = self._process.pid
+        self.process = network.spawn([*command, *words], subprocess.PIPE, subprocess.PIPE)
+        self.pid = self.process.pid
         self._ids = itertools.count(1)
         self._unread = b""
         self._session: dict[str, str] = {}
@@ -36,13 +36,13 @@ class Browser:
         self.resize(1280, 760)
 
     def command(self, method: str, **parameters: object) -> Any:
-        assert self._process.stdin and self._process.stdout
+        assert self.process.stdin and self.process.stdout
         number = next(self._ids)
         request = {"id": number, "method": method, "params": parameters, **self._session}
-        self._process.stdin.write(json.dumps(request).encode() + b"\0")
+        self.process.stdin.write(json.dumps(request).encode() + b"\0")
         while True:
             while b"\0" not in self._unread:
-                more = self._process.stdout.read(1 << 20)
+                more = self.process.stdout.read(1 << 20)
                 assert more, "the browser has ended"
                 self._unread += more
             text, self._unread = self._unread.split(b"\0", 1)
@@ -83,4 +83,4 @@ class Browser:
     def close(self) -> None:
         self._session = {}
         self.command("Browser.close")
-        self._process.wait(PATIENCE_S)
+        self.process.wait(PATIENCE_S)

@@ -16,7 +16,7 @@ from .programs import PROGRAM
 from .pump import Pump
 
 _RENDEZVOUS_PORT = 7100
-_NAMES = "ada bo cy di ed flo gus hal ivy jo kai lu".split()
+NAMES = "ada bo cy di ed flo gus hal ivy jo kai lu".split()
 _LOG_TAIL_LINES = 60  # enough for a sanitizer's report
 REGIONS = 5
 UPLINK_KBPS = 20_000
@@ -80,7 +80,7 @@ class Call:
     def add(self, name: str | None = None, read_output: bool = True, **options: object) -> Peer:
         """The first peer starts the call and later ones join it. See also `settle`."""
         number = len(self.peers)
-        name = name or (_NAMES[number] if number < len(_NAMES) else f"peer{number}")
+        name = name or (NAMES[number] if number < len(NAMES) else f"peer{number}")
         peer = Peer(name, self.folder, self.network, self._pump, self._ledger)
         self.peers[name] = peer
         defaults = {"region": f"region{number % REGIONS}", "uplink_kbps": UPLINK_KBPS}

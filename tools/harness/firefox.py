@@ -22,15 +22,16 @@ _PREFERENCES = {
 class Firefox:
     """Has those of Browser's methods that need no DevTools."""
 
-    def __init__(self, network: Network, folder: Path) -> None:
+    def __init__(self, network: Network, folder: Path, **preferences: object) -> None:
         assert network.isolated, "Firefox calls its makers' servers"
-        folder.mkdir()
+        folder.mkdir(exist_ok=True)
         (folder / "user.js").write_text("".join(
             f"user_pref({json.dumps(name)}, {json.dumps(value)});\n"
-            for name, value in _PREFERENCES.items()))
-        network.spawn(["env", f"HOME={folder}", "firefox-esr", "--headless", "--marionette",
-                       "--no-remote", "--profile", folder])
+            for name, value in (_PREFERENCES | preferences).items()))
         note = folder / "MarionetteActivePort"
+        note.unlink(missing_ok=True)
+        self.process = network.spawn(["env", f"HOME={folder}", "firefox-esr", "--headless",
+                                      "--marionette", "--no-remote", "--profile", folder])
         port = wait_until(lambda: note.exists() and note.read_text(), "Firefox", _START_WITHIN_S)
         connection = network.open_socket(socket.SOCK_STREAM)
         connection.connect(("127.0.0.1", int(port)))

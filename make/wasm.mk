@@ -1,0 +1,23 @@
+# The page that a rendezvous serves, with the core as WebAssembly. wasm/ has its CMake project.
+
+PROGRAMS += page
+CHECKS += wasm-tests
+.PHONY: page wasm-tests serve
+
+wasm = cmake -S wasm -B build-wasm -G Ninja --log-level=WARNING
+
+# A rendezvous looks for the page beside its program.
+page:
+	$(call need,build page)
+	$(wasm)
+	cmake --build build-wasm --parallel $(JOBS) --target page
+	@mkdir -p build && ln -sfn $(CURDIR)/build-wasm/page build/page
+
+wasm-tests:
+	$(call need,build page test)
+	$(wasm) -DLANTERNHALL_TESTS=ON
+	$(call compile,build-wasm)
+	$(call ctest,build-wasm) --parallel $(JOBS) --timeout $(TIMEOUT_S)
+
+serve: all page
+	build/lanternhall rendezvous --listen 127.0.0.1:7100 --http 127.0.0.1:8080 $(ARGS)

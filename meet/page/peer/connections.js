@@ -1,0 +1,104 @@
+// Makes the RTCPeerConnections that the Worker asks for, and hands it their audio frames.
+// src/browser/carrier decides everything about them.
+
+/** @typedef {import("./messages.js").Command} Command */
+/** @typedef {import("./messages.js").ToWorker} ToWorker */
+
+export class Connections {
+  /** @type {Map<number, RTCPeerConnection>} */
+  #all = new Map();
+  #audio = new AudioContext();
+  #silence;
+  #worker;
+  #tell;
+
+  /**
+   * @param {Worker} worker
+   * @param {(message: ToWorker) => void} tell
+   */
+  constructor(worker, tell) {
+    this.#worker = worker;
+    this.#tell = tell;
+    const source = new ConstantSourceNode(this.#audio, { offset: 0 });
+    const destination = this.#audio.createMediaStreamDestination();
+    source.connect(destination);
+    source.start();
+    [this.#silence] = destination.stream.getTracks();
+    // A phone stops it for a call or an alarm, and no frames come until it runs again.
+    this.#audio.onstatechange = () => this.#keepRunning();
+  }
+
+  /** @param {Command} command */
+  async obey(command) {
+    const { id } = command;
+    try {
+      await this.#carryOut(command);
+    } catch (error) {
+      // Another of its candidates may still serve.
+      if (command.kind === "candidate" || !this.#all.has(id)) return;
+      console.warn(error);
+      this.#tell({ kind: "failed", id });
+    }
+  }
+
+  closeAll() {
+    for (const connection of this.#all.values()) connection.close();
+    this.#all.clear();
+    if (this.#audio.state !== "closed") this.#audio.close();
+  }
+
+  #keepRunning() {
+    if (!["running", "closed"].includes(this.#audio.state)) this.#audio.resume().catch(() => {});
+  }
+
+  /** @param {Command} command */
+  #carryOut(command) {
+    if (command.kind === "open") return this.#open(command);
+    const connection = this.#all.get(command.id);
+    if (!connection) return undefined;
+    switch (command.kind) {
+      case "answer":
+        return connection.setRemoteDescription({ type: "answer", sdp: command.sdp });
+      case "candidate":
+        return connection.addIceCandidate({ candidate: command.line, sdpMLineIndex: 0 });
+      case "rest":
+        return Promise.all(
+          connection.getSenders().map((sender) => sender.replaceTrack(command.resting ? null : this.#silence)),
+        );
+      case "close":
+        this.#all.delete(command.id);
+        return connection.close();
+    }
+  }
+
+  /** @param {{id: number, tracks: number, stunPort: number}} command */
+  async #open({ id, tracks, stunPort }) {
+    this.#keepRunning();
+    const connection = new RTCPeerConnection({
+      bundlePolicy: "max-bundle",
+      iceServers: [{ urls: `stun:${location.hostname}:${stunPort}` }],
+    });
+    this.#all.set(id, connection);
+    const codecs = RTCRtpReceiver.getCapabilities("audio")?.codecs ?? [];
+    for (let track = 0; track < tracks; ++track) {
+      const transceiver = connection.addTransceiver(this.#silence);
+      transceiver.setCodecPreferences(codecs.filter((codec) => codec.mimeType === "audio/PCMU"));
+      // Chromium bypasses a transform that is not set in the task that made its transceiver.
+      transceiver.sender.transform = new RTCRtpScriptTransform(this.#worker, { id, track, sends: true });
+      transceiver.receiver.transform = new RTCRtpScriptTransform(this.#worker, { id, track, sends: false });
+    }
+    const showOffer = () => this.#tell({ kind: "offer", id, sdp: connection.localDescription?.sdp ?? "" });
+    connection.onicecandidate = ({ candidate }) => candidate?.candidate && showOffer();
+    connection.onconnectionstatechange = () => {
+      const state = connection.connectionState;
+      if (state === "connected" || state === "failed") this.#tell({ kind: state, id });
+    };
+    await connection.setLocalDescription();
+    // Only this shows that the other end has closed the connection.
+    const { transport } = connection.getSenders()[0];
+    transport?.addEventListener("statechange", () => {
+      if (transport.state === "closed") this.#tell({ kind: "failed", id });
+    });
+    showOffer();
+  }
+}

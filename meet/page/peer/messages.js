@@ -1,0 +1,29 @@
+// What the page's thread and the Worker tell each other.
+
+/**
+ * @typedef {{kind: "open", id: number, tracks: number, stunPort: number}
+ *   | {kind: "answer", id: number, sdp: string}
+ *   | {kind: "candidate", id: number, line: string}
+ *   | {kind: "rest", id: number, resting: boolean}
+ *   | {kind: "close", id: number}} Command
+ */
+
+/**
+ * @typedef {Command
+ *   | {kind: "started"}
+ *   | {kind: "failed", why: string}
+ *   | {kind: "room", text: string}
+ *   | {kind: "event", text: string}} FromWorker
+ */
+
+/**
+ * @typedef {{kind: "start", name: string, link: string}
+ *   | {kind: "room", text: string}
+ *   | {kind: "online"}
+ *   | {kind: "offer", id: number, sdp: string}
+ *   | {kind: "connected" | "failed", id: number}} ToWorker
+ */
+
+/** @typedef {{id: number, track: number, sends: boolean}} TransformOptions */
+
+export {};

@@ -1,0 +1,119 @@
+// Runs the member: passes the browser's events to the WebAssembly module, and does what it asks.
+
+import { Frames } from "./frames.js";
+import { Module } from "./module.js";
+import { Storage } from "./storage.js";
+
+/** @typedef {import("../messages.js").FromWorker} FromWorker */
+/** @typedef {import("../messages.js").ToWorker} ToWorker */
+
+const module = new Module();
+const storage = new Storage();
+const frames = new Frames(input);
+/** @type {WebSocket | undefined} */
+let socket;
+let timer = 0;
+let timerDue = Infinity;
+let crashed = false;
+
+/** @param {FromWorker} message */
+const tell = (message) => postMessage(message);
+
+/**
+ * @param {string} name
+ * @param {import("./module.js").Argument[]} values
+ */
+function input(name, ...values) {
+  if (crashed) return;
+  try {
+    wakeWithin(module.call(name, values));
+  } catch (error) {
+    crashed = true;
+    console.error(error);
+    tell({ kind: "failed", why: "The meeting's program has stopped, so reload this page." });
+  }
+}
+
+/**
+ * A timer that is set sooner is left alone, since waking early does no harm.
+ * @param {number} ms
+ */
+function wakeWithin(ms) {
+  const due = performance.now() + ms;
+  if (due > timerDue - 1) return;
+  clearTimeout(timer);
+  timerDue = due;
+  timer = setTimeout(() => {
+    timerDue = Infinity;
+    input("timeout");
+  }, Math.ceil(ms));
+}
+
+function openSocket() {
+  socket = new WebSocket(`${location.origin.replace("http", "ws")}/ws`);
+  socket.binaryType = "arraybuffer";
+  socket.onopen = () => input("socket_open");
+  socket.onmessage = ({ data }) => input("socket_message", new Uint8Array(data));
+  socket.onclose = () => input("socket_closed");
+}
+
+function closeSocket() {
+  if (!socket) return;
+  socket.onopen = socket.onmessage = socket.onclose = null;
+  socket.close();
+}
+
+/** @type {Record<string, (...numbers: number[]) => unknown>} */
+const imports = {
+  steady_ms: () => performance.now(),
+  wall_ms: () => Date.now(),
+  open_connection(id, tracks, stunPort) {
+    frames.open(id);
+    tell({ kind: "open", id, tracks, stunPort });
+  },
+  set_answer: (id, at, size) => tell({ kind: "answer", id, sdp: module.text(at, size) }),
+  add_candidate: (id, at, size) => tell({ kind: "candidate", id, line: module.text(at, size) }),
+  send_frame: (id, track, at, size) => frames.send(id, track, module.view(at, size)),
+  discard_frame: (id, track) => frames.discard(id, track),
+  set_resting: (id, resting) => tell({ kind: "rest", id, resting: Boolean(resting) }),
+  close_connection(id) {
+    frames.close(id);
+    tell({ kind: "close", id });
+  },
+  open_socket: openSocket,
+  send_to_socket: (at, size) => socket?.send(module.view(at, size).slice()),
+  close_socket: closeSocket,
+  async load(at, size) {
+    const { outcome, entries } = await storage.load(module.text(at, size));
+    input("loaded", outcome, ...entries);
+  },
+  async store(at, size, replacesAll) {
+    input("stored", await storage.store(module.view(at, size).slice(), Boolean(replacesAll)));
+  },
+  started: (at, size) => tell(size ? { kind: "failed", why: module.text(at, size) } : { kind: "started" }),
+  report: (at, size) => tell({ kind: "event", text: module.text(at, size) }),
+  post: (at, size) => tell({ kind: "room", text: module.text(at, size) }),
+};
+
+/** @param {{name: string, link: string}} visit */
+async function start({ name, link }) {
+  try {
+    await module.load(imports);
+  } catch (error) {
+    console.error(error);
+    return tell({ kind: "failed", why: "The meeting's program could not be loaded, so reload this page." });
+  }
+  onmessage = obey;
+  input("start", name, link, location.hostname);
+}
+
+/** @param {MessageEvent<ToWorker>} event */
+function obey({ data }) {
+  if (data.kind === "room") input("page_message", data.text);
+  if (data.kind === "online") input("network_changed");
+  if (data.kind === "offer") input("offer", data.id, data.sdp);
+  if (data.kind === "connected" || data.kind === "failed") input(data.kind, data.id);
+}
+
+onmessage = (/** @type {MessageEvent<ToWorker>} */ { data }) => data.kind === "start" && start(data);
+onrtctransform = ({ transformer }) => frames.take(transformer);

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "browser/carrier/ticket.h"
+
+// SDP never leaves a page. Both ends make an offer, and each makes up the other's answer.
+namespace lanternhall::browser {
+
+struct Offer {
+  Ticket ticket;                  // without its numbers
+  std::vector<std::string> mids;  // the browser's names for the tracks
+};
+
+// Reads the page's own local description. Nothing if it lacks what a ticket needs.
+std::optional<Offer> read_offer(std::string_view sdp);
+
+// Exactly one of the two ends `starts_dtls`. Candidates are added later, one by one.
+std::string answer_to(const Offer& ours, const Ticket& theirs, bool starts_dtls);
+
+// As RTCPeerConnection.addIceCandidate() takes it.
+std::string candidate_line(const Candidate& candidate);
+
+}  // namespace lanternhall::browser

@@ -1,0 +1,141 @@
+// What the Worker's JavaScript calls, and is called with. meet/page/peer/worker/module.js is the
+// other side. Bytes go in through one buffer, and come out as a place in the module's memory.
+#include <unistd.h>
+
+#include "browser/page_clock.h"
+#include "browser/tab.h"
+
+#ifdef __wasm__
+#define LANTERNHALL_IMPORT(name) \
+  __attribute__((import_module("page"), import_name(#name))) js_##name
+#define LANTERNHALL_EXPORT(name) __attribute__((export_name(#name))) tab_##name
+#else
+#define LANTERNHALL_IMPORT(name) js_##name
+#define LANTERNHALL_EXPORT(name) tab_##name
+#endif
+
+extern "C" {
+double LANTERNHALL_IMPORT(steady_ms)();
+double LANTERNHALL_IMPORT(wall_ms)();
+void LANTERNHALL_IMPORT(open_connection)(uint32_t id, size_t tracks, uint32_t stun_port);
+void LANTERNHALL_IMPORT(set_answer)(uint32_t id, const void* sdp, size_t size);
+void LANTERNHALL_IMPORT(add_candidate)(uint32_t id, const void* line, size_t size);
+void LANTERNHALL_IMPORT(send_frame)(uint32_t id, size_t track, const void* payload, size_t size);
+void LANTERNHALL_IMPORT(discard_frame)(uint32_t id, size_t track);
+void LANTERNHALL_IMPORT(set_resting)(uint32_t id, bool resting);
+void LANTERNHALL_IMPORT(close_connection)(uint32_t id);
+void LANTERNHALL_IMPORT(open_socket)();
+void LANTERNHALL_IMPORT(send_to_socket)(const void* message, size_t size);
+void LANTERNHALL_IMPORT(close_socket)();
+void LANTERNHALL_IMPORT(load)(const void* key, size_t size);
+void LANTERNHALL_IMPORT(store)(const void* entry, size_t size, bool replaces_all);
+void LANTERNHALL_IMPORT(started)(const void* failure, size_t size);
+void LANTERNHALL_IMPORT(post)(const void* message, size_t size);
+void LANTERNHALL_IMPORT(report)(const void* line, size_t size);
+}
+
+namespace lanternhall::browser {
+namespace {
+
+struct JsWebRtc final : WebRtc {
+  void open(ConnectionId id, size_t tracks, uint16_t stun_port) override {
+    js_open_connection(id, tracks, stun_port);
+  }
+  void set_answer(ConnectionId id, std::string_view sdp) override {
+    js_set_answer(id, sdp.data(), sdp.size());
+  }
+  void add_candidate(ConnectionId id, std::string_view line) override {
+    js_add_candidate(id, line.data(), line.size());
+  }
+  void send(ConnectionId id, size_t track, ByteView datagram) override {
+    js_send_frame(id, track, datagram.data(), datagram.size());
+  }
+  void discard(ConnectionId id, size_t track) override { js_discard_frame(id, track); }
+  void set_resting(ConnectionId id, bool resting) override { js_set_resting(id, resting); }
+  void close(ConnectionId id) override { js_close_connection(id); }
+};
+
+struct JsWebSocket final : WebSocket {
+  void open() override { js_open_socket(); }
+  void send(ByteView message) override { js_send_to_socket(message.data(), message.size()); }
+  void close() override { js_close_socket(); }
+};
+
+struct JsPage final : Page, Database {
+  void load(std::string_view key) override { js_load(key.data(), key.size()); }
+  void store(ByteView entry, bool replaces_all) override {
+    js_store(entry.data(), entry.size(), replaces_all);
+  }
+  void on_started(std::string_view failure) override { js_started(failure.data(), failure.size()); }
+  void post(std::string_view message) override { js_post(message.data(), message.size()); }
+  void report(std::string_view line) override { js_report(line.data(), line.size()); }
+};
+
+Duration from_ms(double ms) { return Duration{static_cast<Duration::rep>(ms * 1e3)}; }
+
+struct Worker {
+  JsWebRtc web_rtc;
+  JsWebSocket socket;
+  JsPage page;
+  PageClock clock;
+  std::vector<Bytes> arguments;  // of the coming call
+  std::optional<Tab> tab;
+
+  Time now() { return clock.read(from_ms(js_steady_ms()), from_ms(js_wall_ms())); }
+  std::string text(size_t index) const {
+    return {arguments[index].begin(), arguments[index].end()};
+  }
+} worker;
+
+}  // namespace
+
+extern "C" {
+
+// Adds room for one argument of bytes to the coming call.
+uint8_t* LANTERNHALL_EXPORT(argument)(size_t size) {
+  return worker.arguments.emplace_back(size).data();
+}
+
+// Ends every call. Gives the milliseconds until `timeout` is due.
+double LANTERNHALL_EXPORT(finish)() {
+  worker.arguments.clear();
+  const Time now = worker.now();
+  // A timer stands still while the machine sleeps, so a long one would end late.
+  return to_ms(std::clamp(worker.tab->next_deadline(), now, now + 1s) - now);
+}
+
+// With the name, the link and the server's host name.
+void LANTERNHALL_EXPORT(start)() {
+  Visit visit{worker.text(0), worker.text(1), worker.text(2), {}, from_ms(js_wall_ms())};
+  LANTERNHALL_REQUIRE(getentropy(visit.entropy.data(), visit.entropy.size()) == 0);
+  worker.tab.emplace(Browser{worker.web_rtc, worker.socket, worker.page, worker.page},
+                     std::move(visit), worker.now());
+}
+
+void LANTERNHALL_EXPORT(loaded)(uint32_t outcome) {
+  worker.tab->on_loaded(worker.now(), static_cast<Tab::Loading>(outcome), worker.arguments);
+}
+void LANTERNHALL_EXPORT(stored)() { worker.tab->on_stored(worker.now(), worker.text(0)); }
+void LANTERNHALL_EXPORT(page_message)() {
+  worker.tab->on_page_message(worker.now(), worker.text(0));
+}
+void LANTERNHALL_EXPORT(network_changed)() { worker.tab->on_network_changed(worker.now()); }
+void LANTERNHALL_EXPORT(socket_open)() { worker.tab->on_socket_open(); }
+void LANTERNHALL_EXPORT(socket_closed)() { worker.tab->on_socket_closed(worker.now()); }
+void LANTERNHALL_EXPORT(socket_message)() {
+  worker.tab->on_socket_message(worker.now(), worker.arguments[0]);
+}
+void LANTERNHALL_EXPORT(offer)(uint32_t id) {
+  worker.tab->on_offer(worker.now(), id, worker.text(0));
+}
+void LANTERNHALL_EXPORT(connected)(uint32_t id) { worker.tab->on_connected(worker.now(), id); }
+void LANTERNHALL_EXPORT(failed)(uint32_t id) { worker.tab->on_failed(worker.now(), id); }
+void LANTERNHALL_EXPORT(blank)(uint32_t id, size_t track) { worker.tab->on_blank(id, track); }
+void LANTERNHALL_EXPORT(frame)(uint32_t id) {
+  worker.tab->on_frame(worker.now(), id, worker.arguments[0]);
+}
+void LANTERNHALL_EXPORT(timeout)() { worker.tab->handle_timeout(worker.now()); }
+
+}  // extern "C"
+
+}  // namespace lanternhall::browser

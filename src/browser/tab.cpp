@@ -1,0 +1,243 @@
+#include "browser/tab.h"
+
+#include <fmt/format.h>
+
+#include "json/json_events.h"
+
+namespace lanternhall::browser {
+namespace {
+
+constexpr Duration kServerAnswersWithin = 20s;
+constexpr std::string_view kToken = "lanternhall 1 page token";
+
+// A browser is one member for each name under which it joins a call. So a reload is the same
+// member, a second tab under another name is another, and no two calls see the same identity.
+std::string storage_key(const Invite& invite, std::string_view name) {
+  return fmt::format("{:016x} {}", invite.call, name);
+}
+
+// The session's messages are worded to follow a program's name.
+std::string as_sentence(std::string_view why) {
+  std::string sentence(why);
+  sentence.front() = static_cast<char>(std::toupper(static_cast<unsigned char>(sentence.front())));
+  return sentence.ends_with('.') ? sentence : sentence + '.';
+}
+
+}  // namespace
+
+Tab::Tab(const Browser& browser, Visit visit, Time now)
+    : browser_(browser),
+      visit_(std::move(visit)),
+      began_(now),
+      gateway_(browser.socket, secret_for(kToken), real_suite().short_hash(visit_.entropy, {})) {
+  const Result<std::string> name = checked_label("name", visit_.name);
+  const Result<Invite> invite = visit_.link.empty() ? Invite{} : read_invite(visit_.link);
+  if (!name || !invite) {
+    fail(name ? invite.why() : name.why());
+    return;
+  }
+  visit_.name = *name;
+  invite_ = *invite;
+  gateway_.on_timer(now);
+}
+
+Secret Tab::secret_for(std::string_view purpose) const {
+  return real_suite().derive(visit_.entropy, purpose);
+}
+
+void Tab::fail(std::string_view why) {
+  stage_ = Stage::kFailed;
+  browser_.page.on_started(as_sentence(why));
+}
+
+void Tab::on_welcome(Time now, const gateway::Welcome& welcome) {
+  stun_port_ = welcome.udp_port;
+  if (stage_ == Stage::kRunning) {
+    carrier_->connections().set_stun_port(stun_port_);
+    session().peer(now).look_for_paths(now);
+  }
+  if (stage_ != Stage::kAwaitingServer) return;
+  if (welcome.version != gateway::kVersion) {
+    return fail("the server has been upgraded, so reload this page");
+  }
+  if (visit_.link.empty()) {
+    const Result<Invite> invite =
+        new_invite(fmt::format("{}:{}", visit_.host_name, welcome.udp_port),
+                   secret_for("lanternhall 1 page call"), secret_for("lanternhall 1 page secret"));
+    if (!invite) return fail(invite.why());
+    invite_ = *invite;
+  }
+  stage_ = Stage::kLoading;
+  browser_.page.load(storage_key(invite_, visit_.name));
+}
+
+void Tab::on_loaded(Time now, Loading outcome, std::span<const Bytes> entries) {
+  if (stage_ != Stage::kLoading) return;
+  if (outcome == Loading::kLocked) {
+    return fail("this meeting is open under that name in another tab");
+  }
+  Result<KeptMember> kept = entries.empty()
+                                ? KeptMember{.identity = secret_for("lanternhall 1 page identity")}
+                                : read_entries(entries);
+  if (!kept) return fail(kept.why() + ", so join under another name");
+  start(now, std::move(*kept));
+  if (stage_ != Stage::kRunning) return;
+  // Its identity ends with the tab, and so does whatever it has promised to keep.
+  if (outcome == Loading::kNoStorage) {
+    session().warn("this browser stores nothing for the page, so a reload makes you a new member");
+  }
+  settle(now);
+}
+
+void Tab::start(Time now, KeptMember kept) {
+  Result<Membership> membership = membership_of({.invite = invite_,
+                                                 .creates_call = visit_.link.empty(),
+                                                 .name = visit_.name,
+                                                 .identity = kept.identity,
+                                                 .entropy = secret_for("lanternhall 1 page run"),
+                                                 .wall_clock = visit_.wall_clock + (now - began_),
+                                                 .stored = std::move(kept.state),
+                                                 .profile = std::move(kept.profile)});
+  if (!membership) return fail(membership.why());
+  membership->config.rendezvous = {kOwnServer};
+  store_.emplace(browser_.database, static_cast<PageStore::Listener&>(*this),
+                 KeptMember{kept.identity, membership->profile, membership->stored});
+  member_.emplace(std::move(*membership), static_cast<Platform&>(*this), now,
+                  [this](const Event& event) { report(event); });
+  if (!session().failure().empty()) return fail(session().failure());
+  stage_ = Stage::kRunning;
+  browser_.page.on_started({});
+}
+
+link::MakeCarrier Tab::make_carrier() {
+  return [this](const link::CarrierParts& parts) {
+    const Address own = gateway::address_of_page(real_suite(), secret_for(kToken));
+    auto carrier = std::make_unique<PageCarrier>(parts, browser_.web_rtc, gateway_, own);
+    carrier->connections().set_stun_port(stun_port_);
+    carrier_ = carrier.get();
+    return carrier;
+  };
+}
+
+void Tab::report(const Event& event) {
+  const auto one = [this](const auto& what) {
+    if constexpr (requires { json_of(what); }) {
+      browser_.page.report(line_of(json_of(what)));
+    } else if constexpr (requires { json_of(what, Json()); }) {
+      browser_.page.report(line_of(json_of(what, what.request)));
+    }
+  };
+  std::visit(one, event);
+}
+
+void Tab::settle(Time now) {
+  store_->run();
+  session().flush(now);
+  store_->run();
+  if (const std::optional<std::string> view = member_->next_view(now)) browser_.page.post(*view);
+}
+
+void Tab::on_stored(Time now, const std::string& failure) {
+  if (stage_ != Stage::kRunning) return;
+  session().peer(now);  // so that the answers below have the time
+  store_->on_stored(failure);
+  settle(now);
+}
+
+void Tab::on_write_done(WriteId write, const std::string& failure) {
+  session().handle_write_done(session().now(), write, failure);
+}
+
+void Tab::on_read_done(Records records) {
+  session().handle_read_done(session().now(), std::move(records), {});
+}
+
+void Tab::on_save_done(ProfilePart part, const std::string& failure) {
+  session().handle_save_done(session().now(), part, failure);
+}
+
+void Tab::on_page_message(Time now, std::string_view message) {
+  if (stage_ != Stage::kRunning) return;
+  browser_.page.post(member_->receive(now, message));
+  settle(now);
+}
+
+void Tab::on_network_changed(Time now) {
+  if (stage_ != Stage::kRunning) return;
+  gateway_.reconnect(now);
+  session().network_changed(now);
+  settle(now);
+}
+
+void Tab::on_socket_message(Time now, ByteView bytes) {
+  const std::optional<gateway::Message> message = gateway_.on_message(bytes);
+  if (!message) return;
+  if (const auto* welcome = std::get_if<gateway::Welcome>(&*message)) on_welcome(now, *welcome);
+  if (stage_ != Stage::kRunning) return;
+  if (const auto* signal = std::get_if<gateway::Signal>(&*message)) {
+    session().peer(now).handle_carrier(now, [&] { carrier_->on_signal(*signal); });
+  } else if (const auto* datagram = std::get_if<gateway::Datagram>(&*message)) {
+    Bytes copy(datagram->bytes.begin(), datagram->bytes.end());
+    session().handle_datagram(now, kOwnServer, copy);
+  }
+  settle(now);
+}
+
+void Tab::in_carrier(Time now, const std::function<void(Connections&)>& input) {
+  if (stage_ != Stage::kRunning) return;
+  session().peer(now).handle_carrier(now, [&] { input(carrier_->connections()); });
+  settle(now);
+}
+
+void Tab::on_offer(Time now, ConnectionId id, std::string_view sdp) {
+  in_carrier(now, [&](Connections& connections) { connections.on_offer(now, id, sdp); });
+}
+
+void Tab::on_connected(Time now, ConnectionId id) {
+  in_carrier(now, [&](Connections& connections) { connections.on_connected(now, id); });
+}
+
+void Tab::on_failed(Time now, ConnectionId id) {
+  in_carrier(now, [&](Connections& connections) { connections.on_failed(id); });
+}
+
+void Tab::on_blank(ConnectionId id, size_t track) {
+  if (stage_ == Stage::kRunning) carrier_->connections().on_blank(id, track);
+}
+
+void Tab::on_frame(Time now, ConnectionId id, std::span<uint8_t> payload) {
+  if (stage_ != Stage::kRunning) return;
+  // The Worker may get a frame before the page has told it that the connection is up.
+  if (carrier_->connections().is_attempt(id)) on_connected(now, id);
+  const std::optional<Address> from = carrier_->connections().on_received(id);
+  if (!from) return;
+  session().handle_datagram(now, *from, payload);
+  settle(now);
+}
+
+void Tab::handle_timeout(Time now) {
+  if (stage_ == Stage::kFailed) return;
+  if (stage_ == Stage::kAwaitingServer && now >= began_ + kServerAnswersWithin) {
+    return fail("the meeting's server does not answer, or this network blocks WebSockets");
+  }
+  gateway_.on_timer(now);
+  if (stage_ != Stage::kRunning) return;
+  session().handle_timeout(now);
+  settle(now);
+}
+
+Time Tab::next_deadline() const {
+  switch (stage_) {
+    case Stage::kAwaitingServer:
+      return std::min(gateway_.deadline(), began_ + kServerAnswersWithin);
+    case Stage::kLoading:
+      return gateway_.deadline();
+    case Stage::kRunning:
+      return std::min(gateway_.deadline(), member_->session().next_deadline());
+    case Stage::kFailed:
+      break;
+  }
+  return kNever;
+}
+
+}  // namespace lanternhall::browser

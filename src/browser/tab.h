@@ -1,0 +1,101 @@
+#pragma once
+
+#include "browser/page_carrier.h"
+#include "browser/page_store.h"
+#include "room/page_member.h"
+
+namespace lanternhall::browser {
+
+// The page that shows the meeting, and the browser's locks and storage on its behalf.
+class Page {
+ public:
+  virtual ~Page() = default;
+
+  // Takes the lock of that name, reads the entries under it, and answers with Tab::on_loaded().
+  virtual void load(std::string_view key) = 0;
+  // Called once. A `failure` is one sentence for the user, and is empty if the member now runs.
+  virtual void on_started(std::string_view failure) = 0;
+  // A message of the room's.
+  virtual void post(std::string_view message) = 0;
+  // An event as `lanternhall --json` prints it. Requests are numbered from 1 in each run.
+  virtual void report(std::string_view line) = 0;
+};
+
+struct Browser {
+  WebRtc& web_rtc;
+  WebSocket& socket;
+  Database& database;
+  Page& page;
+};
+
+struct Visit {
+  std::string name;
+  std::string link;       // empty to start a meeting
+  std::string host_name;  // of the page's server
+  Secret entropy{};       // random, and fresh for each run
+  Duration wall_clock{};  // Unix time
+};
+
+// A browser tab as a member of a call: all that its Worker decides. Like the session within it, it
+// has no clock or I/O. After any input, call handle_timeout() when next_deadline() comes.
+class Tab final : private Platform, private PageStore::Listener {
+ public:
+  enum class Loading : uint8_t { kRead, kNoStorage, kLocked };
+
+  Tab(const Browser& browser, Visit visit, Time now);
+
+  void on_loaded(Time now, Loading outcome, std::span<const Bytes> entries);
+  void on_stored(Time now, const std::string& failure);
+  void on_page_message(Time now, std::string_view message);
+  void on_network_changed(Time now);
+
+  void on_socket_open() { gateway_.on_open(); }
+  void on_socket_closed(Time now) { gateway_.on_closed(now); }
+  void on_socket_message(Time now, ByteView bytes);
+
+  void on_offer(Time now, ConnectionId id, std::string_view sdp);
+  void on_connected(Time now, ConnectionId id);
+  void on_failed(Time now, ConnectionId id);
+  void on_blank(ConnectionId id, size_t track);
+  void on_frame(Time now, ConnectionId id, std::span<uint8_t> payload);
+
+  void handle_timeout(Time now);
+  Time next_deadline() const;
+
+ private:
+  enum class Stage : uint8_t { kAwaitingServer, kLoading, kRunning, kFailed };
+
+  // The carrier sends all datagrams.
+  void send(const Address& /*to*/, ByteView /*datagram*/, Cargo /*cargo*/) override {}
+  link::MakeCarrier make_carrier() override;
+  void write(DiskWrite write) override { store_->write(std::move(write)); }
+  void read(const DiskRead& read) override { store_->read(read); }
+  void save(ProfilePart part, const StoredProfile& profile) override {
+    store_->save(part, profile);
+  }
+  void on_write_done(WriteId write, const std::string& failure) override;
+  void on_read_done(Records records) override;
+  void on_save_done(ProfilePart part, const std::string& failure) override;
+
+  Secret secret_for(std::string_view purpose) const;
+  void on_welcome(Time now, const gateway::Welcome& welcome);
+  void start(Time now, KeptMember kept);
+  void report(const Event& event);
+  void fail(std::string_view why);
+  void in_carrier(Time now, const std::function<void(Connections&)>& input);
+  void settle(Time now);
+  CallSession& session() { return member_->session(); }
+
+  Browser browser_;
+  Visit visit_;
+  Time began_;
+  Stage stage_ = Stage::kAwaitingServer;
+  Invite invite_;
+  uint16_t stun_port_ = 0;
+  GatewayClient gateway_;
+  std::optional<PageStore> store_;
+  PageCarrier* carrier_ = nullptr;  // the member's peer owns it
+  std::optional<room::PageMember> member_;
+};
+
+}  // namespace lanternhall::browser

@@ -1,0 +1,1 @@
+lanternhall_test(tab_tests lanternhall_browser)

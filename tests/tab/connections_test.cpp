@@ -1,0 +1,174 @@
+#include "browser/carrier/connections.h"
+
+#include <gmock/gmock.h>
+
+#include "tab/fake_web_rtc.h"
+
+namespace lanternhall::browser {
+namespace {
+
+using testing::HasSubstr;
+
+// A page whose links probe the other every 100 ms while it `probes`.
+struct Side final : Connections::Listener {
+  Side(FakeInternet& between, uint32_t ip) : internet(between), address(Address::v4(ip, 1)) {
+    connections.set_stun_port(7100);
+    tick();
+  }
+
+  void send_ticket(const Address& /*to*/, ByteView ticket) override {
+    ++tickets_sent;
+    if (internet.random.chance(ticket_loss)) return;
+    internet.time.after(internet.random.between(10ms, longest_ticket_delay),
+                        [this, bytes = Bytes(ticket.begin(), ticket.end())] {
+                          other->connections.on_ticket(now(), address, bytes);
+                        });
+  }
+  void on_up(const Address& /*page*/) override { ++ups; }
+  void on_down(const Address& /*page*/) override { ++downs; }
+
+  Time now() const { return internet.time.now(); }
+  bool hears() const { return now() - heard_at < 300ms; }
+  void tick() {
+    internet.time.after(100ms, [this] { tick(); });
+    if (connections.deadline() <= now()) connections.on_timer(now());
+    if (other == nullptr || !probes) return;
+    if (!hears()) connections.want(now(), other->address, urgent);
+    connections.send(now(), other->address, Bytes{1});
+  }
+
+  FakeInternet& internet;
+  Address address;
+  Side* other = nullptr;
+  bool probes = true;
+  bool urgent = true;
+  double ticket_loss = 0;
+  Duration longest_ticket_delay = 10ms;
+  size_t tickets_sent = 0;
+  size_t ups = 0;
+  size_t downs = 0;
+  ConnectionId last_up = 0;
+  Time heard_at = kLongAgo;
+  FakeWebRtc web_rtc{
+      internet,
+      {[this](ConnectionId id, const std::string& sdp) { connections.on_offer(now(), id, sdp); },
+       [this](ConnectionId id) { connections.on_connected(now(), last_up = id); },
+       [this](ConnectionId id, size_t track) { connections.on_blank(id, track); },
+       [this](ConnectionId id, const Bytes& /*frame*/) {
+         if (connections.on_received(id) == other->address) heard_at = now();
+       }}};
+  Connections connections{web_rtc, *this, address};
+};
+
+struct Pair {
+  Pair() {
+    ada.other = &bo;
+    bo.other = &ada;
+  }
+  bool both_hear(Duration within) {
+    return internet.time.run_until([&] { return ada.hears() && bo.hears(); }, within);
+  }
+
+  FakeInternet internet;
+  Side ada{internet, 1};
+  Side bo{internet, 2};
+};
+
+class TwoPages : public testing::Test, protected Pair {};
+
+TEST_F(TwoPages, ThatStartTogetherTakeOneConnectionEach) {
+  EXPECT_TRUE(both_hear(500ms));
+  const size_t tickets = ada.tickets_sent;
+  internet.time.run_for(2min);
+  EXPECT_EQ(ada.web_rtc.opened + bo.web_rtc.opened, 2);
+  EXPECT_EQ(ada.tickets_sent, tickets);
+}
+
+TEST_F(TwoPages, ConnectThoughOnlyOneAsks) {
+  bo.probes = false;
+  EXPECT_TRUE(internet.time.run_until([&] { return bo.hears(); }, 600ms));
+}
+
+TEST_F(TwoPages, ReplaceAConnectionThatGoesQuietAndCloseItOnlyThen) {
+  ASSERT_TRUE(both_hear(500ms));
+  ada.web_rtc.sever();
+  ASSERT_TRUE(internet.time.run_until([&] { return ada.web_rtc.opened == 2; }, 2s));
+  EXPECT_EQ(ada.web_rtc.open_now(), 2);
+  EXPECT_TRUE(both_hear(500ms));
+  EXPECT_EQ(ada.web_rtc.open_now() + bo.web_rtc.open_now(), 2);
+  EXPECT_EQ(ada.downs, 0);
+}
+
+TEST_F(TwoPages, ReplaceAConnectionThatOneBrowserCallsFailed) {
+  ASSERT_TRUE(both_hear(500ms));
+  ada.connections.on_failed(ada.last_up);
+  EXPECT_EQ(ada.downs, 1);
+  internet.time.run_for(300ms);
+  EXPECT_TRUE(both_hear(600ms));
+}
+
+TEST_F(TwoPages, CloseAConnectionThatNothingUses) {
+  ASSERT_TRUE(both_hear(500ms));
+  ada.probes = bo.probes = false;
+  internet.time.run_for(41s);
+  EXPECT_EQ(ada.web_rtc.open_now() + bo.web_rtc.open_now(), 0);
+  EXPECT_EQ(ada.connections.deadline(), kNever);
+}
+
+TEST_F(TwoPages, ThatCannotMeetSaySoAndTryAfreshUntilTheyCan) {
+  internet.blocked.emplace(&ada.web_rtc, &bo.web_rtc);
+  internet.time.run_for(4s);
+  EXPECT_EQ(ada.connections.trouble(), "");
+  internet.time.run_for(1min);
+  EXPECT_THAT(std::string(ada.connections.trouble()), HasSubstr("no direct connection"));
+  internet.blocked.clear();
+  EXPECT_TRUE(both_hear(21s));
+  EXPECT_EQ(ada.connections.trouble(), "");
+}
+
+TEST_F(TwoPages, ThatHaveARelayTryLessAndLessOften) {
+  internet.blocked.emplace(&ada.web_rtc, &bo.web_rtc);
+  ada.urgent = bo.urgent = false;
+  internet.time.run_for(10min);
+  EXPECT_LE(ada.web_rtc.opened, 12);
+}
+
+TEST_F(TwoPages, OneWithoutANetworkSaysSo) {
+  ada.web_rtc.has_network = false;
+  internet.time.run_for(6s);
+  EXPECT_THAT(std::string(ada.connections.trouble()), HasSubstr("no network"));
+}
+
+TEST_F(TwoPages, OpenNoMoreConnectionsThanABrowserAllows) {
+  for (uint32_t ip = 10; ip < 400; ++ip) ada.connections.want(ada.now(), Address::v4(ip, 1), true);
+  EXPECT_EQ(ada.web_rtc.open_now(), Connections::kMostPages);
+}
+
+TEST(Tickets, ThatAreLostLateOrOvertakenStillPairUpAndSettle) {
+  for (uint64_t seed = 1; seed <= 200; ++seed) {
+    SCOPED_TRACE(seed);
+    Pair pair;
+    pair.internet.random = Random(seed);
+    Timeline& time = pair.internet.time;
+    for (Side* side : {&pair.ada, &pair.bo}) {
+      side->ticket_loss = 0.3;
+      side->longest_ticket_delay = 600ms;
+    }
+    for (int fault = 0; fault < 4; ++fault) {
+      time.run_for(pair.internet.random.between({}, 6s));
+      Side& side = pair.internet.random.chance(0.5) ? pair.ada : pair.bo;
+      side.web_rtc.sever();
+      if (pair.internet.random.chance(0.5)) side.connections.on_failed(side.last_up);
+    }
+    time.run_for(1s);
+    ASSERT_TRUE(pair.both_hear(40s));
+    time.run_for(40s);
+    const size_t opened = pair.ada.web_rtc.opened;
+    time.run_for(30s);
+    ASSERT_EQ(pair.ada.web_rtc.opened, opened);
+    ASSERT_EQ(pair.ada.web_rtc.open_now() + pair.bo.web_rtc.open_now(), 2);
+  }
+}
+
+}  // namespace
+}  // namespace lanternhall::browser

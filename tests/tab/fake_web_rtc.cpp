@@ -1,0 +1,139 @@
+#include "tab/fake_web_rtc.h"
+
+#include <fmt/format.h>
+
+namespace lanternhall::browser {
+namespace {
+
+std::string offer(const std::string& user, size_t tracks, bool with_candidate) {
+  std::string sdp = "v=0\r\n";
+  for (size_t track = 0; track < tracks; ++track) {
+    sdp += "m=audio 9 UDP/TLS/RTP/SAVPF 0\r\n";
+    if (with_candidate) sdp += "a=candidate:1 1 udp 100 192.0.2.1 4000 typ host\r\n";
+    sdp += fmt::format(
+        "a=ice-ufrag:{}\r\na=ice-pwd:{:p<22}\r\na=fingerprint:sha-256 {}\r\na=mid:{}\r\n"
+        "a=ssrc:{} cname:c\r\n",
+        user, "", fmt::join(std::vector<std::string>(32, "AB"), ":"), track, 100 + track);
+  }
+  return sdp;
+}
+
+bool has(const std::string& sdp, const std::string& line) {
+  return sdp.find(line + "\r\n") != std::string::npos;
+}
+
+}  // namespace
+
+bool Timeline::run_until(const std::function<bool()>& done, Duration within) {
+  const Time end = now_ + within;
+  while (!done()) {
+    if (actions_.empty() || actions_.begin()->first > end) {
+      now_ = end;
+      return false;
+    }
+    const auto next = actions_.extract(actions_.begin());
+    now_ = next.key();
+    next.mapped()();
+  }
+  return true;
+}
+
+void Timeline::run_for(Duration length) {
+  run_until([] { return false; }, length);
+}
+
+FakeWebRtc::FakeWebRtc(FakeInternet& internet, Inputs inputs)
+    : internet_(internet), inputs_(std::move(inputs)), number_(internet.browsers.size()) {
+  internet.browsers.push_back(this);
+}
+
+void FakeWebRtc::if_open_after(Duration wait, ConnectionId id,
+                               const std::function<void(End&)>& action) {
+  internet_.time.after(wait, [this, id, action] {
+    if (!crashed_ && ends_.contains(id)) action(ends_.at(id));
+  });
+}
+
+void FakeWebRtc::open(ConnectionId id, size_t tracks, uint16_t stun_port) {
+  LANTERNHALL_REQUIRE(stun_port != 0 && !ends_.contains(id));
+  ++opened;
+  ends_[id] = {.user = fmt::format("user{}x{}", number_, id),
+               .blanks = std::vector<size_t>(tracks)};
+  if_open_after(20ms, id,
+                [=, this](End& end) { inputs_.offer(id, offer(end.user, tracks, false)); });
+  if (!has_network) return;
+  if_open_after(60ms, id,
+                [=, this](End& end) { inputs_.offer(id, offer(end.user, tracks, true)); });
+}
+
+void FakeWebRtc::set_answer(ConnectionId id, std::string_view sdp) {
+  LANTERNHALL_REQUIRE(ends_.at(id).answer.empty());
+  ends_.at(id).answer = sdp;
+}
+
+void FakeWebRtc::add_candidate(ConnectionId id, std::string_view /*line*/) {
+  LANTERNHALL_REQUIRE(!ends_.at(id).answer.empty());
+  ends_.at(id).has_candidate = true;
+  if_open_after(100ms, id, [=, this](End& /*end*/) { try_to_meet(id); });
+}
+
+void FakeWebRtc::try_to_meet(ConnectionId id) {
+  End& ours = ends_.at(id);
+  for (FakeWebRtc* other : internet_.browsers) {
+    if (internet_.blocked.contains({this, other}) || internet_.blocked.contains({other, this})) {
+      continue;
+    }
+    for (auto& [others_id, theirs] : other->ends_) {
+      const bool meet = has(ours.answer, "a=ice-ufrag:" + theirs.user) &&
+                        has(theirs.answer, "a=ice-ufrag:" + ours.user) && theirs.has_candidate &&
+                        has(ours.answer, "a=setup:active") != has(theirs.answer, "a=setup:active");
+      if (!meet || ours.other != nullptr || ours.severed || theirs.severed) continue;
+      std::tie(ours.other, ours.others_id) = std::pair(other, others_id);
+      std::tie(theirs.other, theirs.others_id) = std::pair(this, id);
+      for (const auto& end : {std::pair(this, id), std::pair(other, others_id)}) {
+        end.first->if_open_after(5ms, end.second, [end](End& /*end*/) {
+          end.first->make_blanks(end.second);
+          end.first->inputs_.connected(end.second);
+        });
+      }
+    }
+  }
+}
+
+void FakeWebRtc::make_blanks(ConnectionId id) {
+  for (size_t track = 0; track < ends_.at(id).blanks.size(); ++track) {
+    if_open_after(20ms, id, [=, this](End& end) {
+      if (track == 0) make_blanks(id);
+      if (end.resting) return;
+      ++end.blanks[track];
+      inputs_.blank(id, track);
+    });
+  }
+}
+
+void FakeWebRtc::discard(ConnectionId id, size_t track) {
+  LANTERNHALL_REQUIRE(ends_.at(id).blanks.at(track) > 0);
+  --ends_.at(id).blanks[track];
+}
+
+void FakeWebRtc::send(ConnectionId id, size_t track, ByteView datagram) {
+  discard(id, track);
+  const End& ours = ends_.at(id);
+  if (ours.severed || internet_.random.chance(internet_.loss)) return;
+  ours.other->if_open_after(10ms, ours.others_id,
+                            [other = ours.other, others_id = ours.others_id,
+                             bytes = Bytes(datagram.begin(), datagram.end())](End& theirs) {
+                              if (!theirs.severed) other->inputs_.frame(others_id, bytes);
+                            });
+}
+
+void FakeWebRtc::sever() {
+  for (auto& [id, end] : ends_) end.severed = true;
+}
+
+void FakeWebRtc::crash() {
+  sever();
+  crashed_ = true;
+}
+
+}  // namespace lanternhall::browser

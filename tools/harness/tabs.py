@@ -1,0 +1,261 @@
+"""Members that are tabs of real browsers, driven through the page and judged like any peer.
+
+    with ImpairedNetwork() as network, TabCall(folder, with_lan(network)) as call:
+        ada, bo = call.open_tab("chromium"), call.open_tab("firefox")
+        bo.chat().acked()
+        assert broken_promises(call) == []
+"""
+
+import json
+import os
+import signal
+import threading
+import time
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, TypeVar
+from urllib.parse import urlsplit
+
+from .browser import Browser
+from .call import NAMES, Call, Rendezvous
+from .clock import now, wait_until
+from .firefox import Firefox
+from .media import Ledger
+from .network import Network
+from .peer import Peer, Request, Run
+from .programs import ROOT
+from .pump import Pump
+
+PAGE = ROOT / "build-wasm" / "page"
+LAN_ADDRESS = "192.0.2.1"
+# Browsers use no loopback address for WebRTC, and none at all without a default route. This one
+# leads nowhere. The packets count as those of host 0.
+_ADD_LAN = f"""
+PATH=$PATH:/usr/sbin:/sbin
+echo 1 > /proc/sys/net/ipv6/conf/default/disable_ipv6 || true
+ip link add lan type veth peer name nowhere
+ip address add {LAN_ADDRESS}/24 dev lan
+ip link set lan up
+ip link set nowhere up
+ip route add default dev lan
+iptables --append INPUT --protocol udp --destination {LAN_ADDRESS} --jump NFQUEUE
+"""
+_COLLECT_EVENTS = """(() => {
+    const lines = [];
+    addEventListener("lanternhall", ({detail}) => lines.push(detail));
+    window.takeEvents = () => lines.splice(0);
+})()"""
+_POLL_S = 0.1
+# A browser that starts beside other tests may get little of a core.
+LOADS_WITHIN_S = 120
+
+AnyNetwork = TypeVar("AnyNetwork", bound=Network)
+
+
+def with_lan(network: AnyNetwork) -> AnyNetwork:
+    """Gives an ImpairedNetwork the one address that all its browsers share."""
+    assert network.spawn(["sh", "-ec", _ADD_LAN]).wait() == 0
+    return network
+
+
+@dataclass
+class Server(Rendezvous):
+    """A rendezvous that serves the page. On loopback it is what `make serve` starts."""
+
+    listen: str = "127.0.0.1"
+    host_name: str = "127.0.0.1"
+
+    @property
+    def url(self) -> str:
+        return f"http://{self.host_name}:8080/"
+
+    def launch(self) -> None:
+        assert PAGE.exists(), "`make page` builds the page"
+        command = [self.program, "rendezvous", "--listen", f"{self.listen}:7100", "--json",
+                   "--http", f"{self.listen}:8080", "--page-dir", PAGE]
+        ready = self.log.with_suffix(".out")
+        with self.log.open("ab") as log, ready.open("wb") as output:
+            self.process = self.network.spawn(command, stdout=output, stderr=log)
+        wait_until(ready.read_text, "the rendezvous")
+
+
+class Tab(Peer):
+    """A browser of its own, with one tab. Each load of the page that joins is a run."""
+
+    def __init__(self, name: str, kind: str, folder: Path, network: Network, pump: Pump,
+                 ledger: Ledger, origin: str) -> None:
+        super().__init__(name, folder, network, pump, ledger)
+        self.log.touch()
+        self._kind = kind
+        self._origin = origin
+        self._turn = threading.RLock()  # with the browser
+        self._requests_in_run = 0
+        self.start_browser()
+
+    def start_browser(self) -> None:
+        """With the profile that it had before, if any. Plain HTTP stands in for HTTPS."""
+        self.browser: Browser | Firefox
+        if self._kind == "firefox":
+            trusted = {"dom.securecontext.allowlist": urlsplit(self._origin).hostname}
+            self.browser = Firefox(self._network, self.state_dir, **trusted)
+        else:
+            self.browser = Browser(self._network, self.state_dir,
+                                   f"unsafely-treat-insecure-origin-as-secure={self._origin}")
+
+    def evaluate(self, expression: str) -> Any:
+        with self._turn:
+            return self.browser.evaluate(expression)
+
+    def texts(self, selector: str) -> list[str]:
+        with self._turn:
+            return self.browser.texts(selector)
+
+    def press(self, selector: str, typing: str = "") -> None:
+        with self._turn:
+            self.browser.press(selector, typing)
+
+    def visit(self, url: str) -> None:
+        """Loads the page afresh. Whatever member the tab was has crashed."""
+        with self._turn:
+            if self.runs and self.alive:
+                self._collect(self.run)
+                self.run.stopped_at = now()
+            for address in "about:blank", url:
+                self.browser.open(address)
+                wait_until(lambda: str(self.evaluate("location.href")) == address, address,
+                           LOADS_WITHIN_S)
+
+    def wait_for_screen(self, screen: str) -> None:
+        wait_until(lambda: str(self.evaluate("document.body?.dataset.screen")) == screen,
+                   f"{self}'s {screen} screen", LOADS_WITHIN_S)
+
+    def join(self, url: str) -> None:
+        """Starts a meeting if the address has no fragment."""
+        self.visit(url)
+        if "#" not in url:
+            self.wait_for_screen("welcome")
+            self.press("#start")
+        self.wait_for_screen("preview")
+        self.evaluate(_COLLECT_EVENTS)
+        self.evaluate("document.querySelector('#name').value = ''")
+        self._requests_in_run = 0
+        self.runs.append(Run(self.browser.process, now(), had_state=bool(self.runs)))
+        self.press("#name", self.name)
+        threading.Thread(target=self._follow, args=[self.run], daemon=True).start()
+
+    @property
+    def link(self) -> str:
+        wait_until(lambda: str(self.evaluate("location.hash")), "the meeting's link")
+        return str(self.evaluate("location.href"))
+
+    def request(self, do: str, **fields: object) -> Request:
+        """A chat line, or an order that the list of people has a button for."""
+        self._requests_in_run += 1
+        identifier = f"{len(self.runs)}-{self._requests_in_run}"
+        request = Request({"do": do, "request": identifier, **fields}, now())
+        self.requests[identifier] = request
+        if do == "chat":
+            self.press("#text", str(fields["text"]))
+            return request
+        name = json.dumps(fields["target"])
+        button = f"""[...document.querySelectorAll("#roster li")]
+            .find((row) => row.querySelector(".name").textContent === {name})
+            ?.querySelector("{".kick" if do == "kick" else ".mute"}")"""
+        self.evaluate("void (window.confirm = () => true)")
+        wait_until(lambda: bool(self.evaluate(f"{button}?.hidden === false")), f"a {do} button")
+        self.evaluate(f"{button}.click()")
+        return request
+
+    def stop(self, how: signal.Signals = signal.SIGKILL) -> float:
+        struck_at = now()
+        if self.alive:
+            self.run.stopped_at = struck_at
+        self.signal(how)
+        return struck_at
+
+    def pause(self) -> float:
+        struck_at = now()
+        self.run.pauses.append((struck_at, float("inf")))
+        self.signal(signal.SIGSTOP)
+        return struck_at
+
+    def resume(self) -> None:
+        self.signal(signal.SIGCONT)
+        self.run.pauses[-1] = (self.run.pauses[-1][0], now())
+
+    def signal(self, how: signal.Signals) -> None:
+        """To all of the browser's processes, so that none can say goodbye for the others."""
+        if self.browser.process.poll() is not None:
+            return
+        family = _family_of(self.browser.process.pid)
+        for each in (signal.SIGSTOP, how):
+            for pid in family:
+                with suppress(ProcessLookupError):
+                    os.kill(pid, each)
+
+    def _follow(self, run: Run) -> None:
+        while True:
+            time.sleep(_POLL_S)
+            with self._turn:
+                if run.stopped_at is not None:
+                    return
+                try:
+                    self._collect(run)
+                except (AssertionError, OSError, ValueError):
+                    if run.stopped_at is None:  # or else it was killed meanwhile
+                        raise
+
+    def _collect(self, run: Run) -> None:
+        for line in self.browser.evaluate("window.takeEvents()"):
+            event = json.loads(line)
+            if "request" in event:
+                event["request"] = f"{len(self.runs)}-{event['request']}"
+            self.note(run, json.dumps(event).encode())
+
+
+class TabCall(Call):
+    """A call of tabs. Its first tab starts the meeting."""
+
+    def __init__(self, folder: Path, network: Network, **place: str) -> None:
+        super().__init__(folder, network)
+        old = self.rendezvous
+        self.server = Server(old.machine, network, old.program, old.log, None, **place)
+        self.rendezvous = self.server
+        self.tabs: list[Tab] = []
+
+    def __exit__(self, *_: object) -> None:
+        for tab in self.tabs:
+            tab.stop() if tab.runs else tab.signal(signal.SIGKILL)
+        super().__exit__()
+
+    def open_browser(self, kind: str, network: Network | None = None) -> Tab:
+        """`kind` is "chromium" or "firefox". It joins nothing yet."""
+        tab = Tab(NAMES[len(self.tabs)], kind, self.folder, network or self.network, self._pump,
+                  self._ledger, self.server.url)
+        self.tabs.append(tab)
+        return tab
+
+    def enter(self, tab: Tab) -> Tab:
+        """Joins, or joins again, and waits until it is connected."""
+        tab.join(self.invite or self.server.url)
+        self.peers[tab.name] = tab
+        wait_until(lambda: tab.state == "connected", f"{tab} to connect", LOADS_WITHIN_S)
+        self.invite = tab.link
+        return tab
+
+    def meet(self, *kinds: str) -> list[Tab]:
+        """All the browsers start first, since that takes the cores that a call needs."""
+        tabs = [self.open_browser(kind) for kind in kinds]
+        return [self.enter(tab) for tab in tabs]
+
+
+def _family_of(ancestor: int) -> list[int]:
+    parents = {}
+    for stat in Path("/proc").glob("[0-9]*/stat"):
+        with suppress(OSError):
+            parents[int(stat.parent.name)] = int(stat.read_text().rpartition(")")[2].split()[1])
+    family = [ancestor]
+    for member in family:
+        family += [pid for pid, parent in parents.items() if parent == member]
+    return family
