@@ -72,6 +72,7 @@ class Node final : private Driver, private LinkListener {
   std::vector<std::string> heard;
   std::vector<MemberId> restarts;
   bool told_banned = false;
+  control::Position banned_join = 0;
   std::set<uint16_t> spare_sockets;
 
  private:
@@ -92,7 +93,10 @@ class Node final : private Driver, private LinkListener {
   void notify(const Event& /*event*/) override {}
   void on_message(const Contact& from, Channel channel, Reader& body) override;
   void on_restart(MemberId member) override { restarts.push_back(member); }
-  void on_rejected(const Rejection& /*rejection*/) override { told_banned = true; }
+  void on_rejected(const Rejection& rejection) override {
+    told_banned = true;
+    banned_join = rejection.join;
+  }
   void receive(Packet& packet);
   Time deadline() const { return run_ && !asleep ? run_->links.deadline() : kNever; }
 

@@ -166,6 +166,47 @@ TEST_F(Trust, BansReachMembersWhoWereNotToldOfThem) {
   EXPECT_TRUE(mesh.reaches(ada, bo));
 }
 
+TEST_F(Trust, ABanThatTheTableDropsIsLifted) {
+  ada.set_row({.member = bo.id(), .banned = true, .last_join = 7});
+  EXPECT_FALSE(mesh.reaches(bo, ada, 1s));
+  EXPECT_EQ(bo.banned_join, 7);
+  ada.set_row({.member = bo.id(), .last_join = 7});
+  EXPECT_FALSE(ada.links().has_bans());
+  EXPECT_TRUE(mesh.reaches(ada, bo));
+}
+
+TEST_F(Trust, AMemberWhoseLogIsBehindSpreadsNoBanThatWasLifted) {
+  Node& guest = mesh.join();
+  Node& newcomer = mesh.join();
+  bo.set_row({.member = guest.id(), .banned = true, .last_join = 7});
+  bo.set_row({.member = guest.id(), .last_join = 7});
+  newcomer.set_row({.member = guest.id(), .last_join = 9});
+  ada.set_row({.member = guest.id(), .banned = true, .last_join = 7});
+  for (Node* other : {&bo, &newcomer}) {
+    EXPECT_TRUE(mesh.reaches(ada, *other));
+    mesh.run_for(1s);
+    EXPECT_FALSE(other->links().has_bans());
+    EXPECT_TRUE(mesh.reaches(guest, *other));
+  }
+}
+
+TEST_F(Trust, ASecondKickSpreadsAheadOfTheLogLikeTheFirst) {
+  Node& guest = mesh.join();
+  for (Node* member : {&ada, &bo})
+    member->set_row({.member = guest.id(), .banned = true, .last_join = 7});
+  Node& behind = mesh.add();
+  behind.set_row({.member = guest.id(), .banned = true, .last_join = 7});
+  for (Node* member : {&ada, &bo}) member->set_row({.member = guest.id(), .last_join = 9});
+  ASSERT_TRUE(mesh.reaches(guest, bo));
+  ada.set_row({.member = guest.id(), .banned = true, .last_join = 9});
+  EXPECT_TRUE(mesh.reaches(ada, bo));
+  EXPECT_TRUE(mesh.reaches(ada, behind, 2s));
+  mesh.run_for(1s);
+  behind.set_row({.member = guest.id(), .last_join = 7});
+  EXPECT_FALSE(mesh.reaches(guest, bo, 2s));
+  EXPECT_FALSE(mesh.reaches(guest, behind, 2s));
+}
+
 TEST_F(Trust, AStrangerMeetsOnlyThoseItKnocksAtAndHasNothingRelayed) {
   for (int more = 0; more < 8; ++more) mesh.join();
   mesh.run_for(30s);

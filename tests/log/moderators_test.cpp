@@ -173,6 +173,14 @@ TEST_F(Orders, SomeoneWhoLeftFirstIsStillBanned) {
   EXPECT_THAT(disguised.told.join_refusal, HasSubstr("invite was replaced"));
 }
 
+TEST_F(Orders, AMemberHeedsNoBanFromBeforeItsJoin) {
+  const control::Position join = call[0].log().guests().of(call[6].id()).last_join;
+  call[6].input([&](ControlLog& log) { log.on_rejected({Rejection::Why::kKicked, join - 1}); });
+  EXPECT_EQ(call[6].log().standing(), Standing::kMember);
+  call[6].input([&](ControlLog& log) { log.on_rejected({Rejection::Why::kKicked, join}); });
+  EXPECT_EQ(call[6].log().standing(), Standing::kKicked);
+}
+
 TEST_F(Orders, ANameMeansWhoeverHadItLast) {
   leave(call[6]);
   Node& second = join("m6");

@@ -24,6 +24,7 @@ struct LetterBody {
   uint64_t pass = 0;  // shows which code it holds to those who hold the same
   bool lacks_log = false;
   uint64_t to = 0;  // a handle, unless it is a sealed identity
+  control::Position kicked_join = 0;
   std::optional<link::Card> card;
   Bytes log_in_waiting;            // see RecoveryHooks
   Bytes postscript;                // between duplicate runs
@@ -32,6 +33,7 @@ struct LetterBody {
   static void fields(auto& self, auto& codec) {
     codec.fixed(self.kind, self.key, self.boot, self.pass, self.to);
     codec(self.lacks_log, self.card);
+    if (self.kind == Kind::kKicked) codec(self.kicked_join);
     codec.require(!self.card || self.card->credentials.key == self.key);
   }
 };

@@ -30,10 +30,9 @@ Bytes Letters::final_identity(uint64_t token, Bytes final_position) {
                {.kind = LetterBody::Kind::kGone, .postscript = std::move(final_position)});
 }
 
-void Letters::send(const Envelope& envelope, LetterBody::Kind kind, Bytes postscript) {
-  LetterBody letter{
-      .kind = kind, .to = envelope.origin.handle, .postscript = std::move(postscript)};
-  if (kind == LetterBody::Kind::kOffer || kind == LetterBody::Kind::kAnswer)
+void Letters::send(const Envelope& envelope, LetterBody letter) {
+  letter.to = envelope.origin.handle;
+  if (letter.kind == LetterBody::Kind::kOffer || letter.kind == LetterBody::Kind::kAnswer)
     letter.card = identity_.card_under(envelope.invite);
   const Bytes sealed = write(envelope.invite, envelope.token, letter);
   std::array<uint8_t, rendezvous::kMaxBytes> buffer;
@@ -73,20 +72,21 @@ bool Letters::is_welcome(const LetterBody& letter) const {
 }
 
 void Letters::offer(const Envelope& envelope, const LetterBody& sealed_identity) {
-  if (!is_kicked(sealed_identity.key)) send(envelope, LetterBody::Kind::kOffer);
+  if (!is_kicked(sealed_identity.key)) send(envelope, {.kind = LetterBody::Kind::kOffer});
 }
 
 void Letters::answer_duplicate(const Envelope& envelope, const LetterBody& letter,
                                Bytes postscript) {
   if (letter.kind == LetterBody::Kind::kIdentity)
-    send(envelope, LetterBody::Kind::kOffer, std::move(postscript));
+    send(envelope, {.kind = LetterBody::Kind::kOffer, .postscript = std::move(postscript)});
   else if (letter.kind == LetterBody::Kind::kOffer)
-    send(envelope, LetterBody::Kind::kAnswer, std::move(postscript));
+    send(envelope, {.kind = LetterBody::Kind::kAnswer, .postscript = std::move(postscript)});
 }
 
 void Letters::on_identity(const Envelope& envelope, const LetterBody& sealed_identity) {
   if (const link::Ban* ban = directory_.ban_of(sender_of(sealed_identity))) {
-    if (ban->ground == link::Ban::Ground::kLog) send(envelope, LetterBody::Kind::kKicked);
+    if (ban->ground == link::Ban::Ground::kLog)
+      send(envelope, {.kind = LetterBody::Kind::kKicked, .kicked_join = ban->join});
   } else if (is_welcome(sealed_identity)) {
     offer(envelope, sealed_identity);
   } else if (directory_.guests().of(sender_of(sealed_identity)).acquaintance ==
@@ -95,7 +95,7 @@ void Letters::on_identity(const Envelope& envelope, const LetterBody& sealed_ide
     if (calling_since_.size() >= kMaxMembers) calling_since_.clear();
     const Time since = calling_since_.emplace(envelope.origin.handle, context_.now).first->second;
     if (context_.config.invite_code && directory_.guests().kicks_known_at >= since)
-      send(envelope, LetterBody::Kind::kOldInvite);
+      send(envelope, {.kind = LetterBody::Kind::kOldInvite});
   }
 }
 
@@ -106,11 +106,12 @@ bool Letters::on_letter(const Envelope& envelope, const LetterBody& letter) {
   }
   // One that is behind must trust those who have joined since.
   if (is_kicked(letter.key) || (is_up_to_date() && !is_welcome(letter))) return false;
-  if (letter.kind == LetterBody::Kind::kKicked) listener_.on_rejected({Rejection::Why::kKicked});
+  if (letter.kind == LetterBody::Kind::kKicked)
+    listener_.on_rejected({Rejection::Why::kKicked, letter.kicked_join});
   if (letter.kind == LetterBody::Kind::kOldInvite)
     listener_.on_rejected({Rejection::Why::kOldInvite});
   if (letter.kind == LetterBody::Kind::kOffer && letter.card)
-    send(envelope, LetterBody::Kind::kAnswer);
+    send(envelope, {.kind = LetterBody::Kind::kAnswer});
   return letter.card.has_value();
 }
 

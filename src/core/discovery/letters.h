@@ -48,7 +48,7 @@ class Letters {
   }
   uint64_t pass_for(const PublicKey& key) const;
   Bytes write(const InviteKey& invite, uint64_t token, LetterBody letter);
-  void send(const Envelope& envelope, LetterBody::Kind kind, Bytes postscript = {});
+  void send(const Envelope& envelope, LetterBody letter);
   bool is_up_to_date() const;
   bool is_welcome(const LetterBody& letter) const;
   void on_identity(const Envelope& envelope, const LetterBody& sealed_identity);

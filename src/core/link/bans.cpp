@@ -8,14 +8,15 @@ constexpr Duration kConfirmWithin = 1s;
 // For the host's word, whose age is only estimated.
 constexpr Duration kClockMargin = 1s;
 constexpr Duration kRepeatEvery = 50ms;
-constexpr size_t kMostInAMessage = 60;
+constexpr size_t kMostInAMessage = 48;
 constexpr size_t kMostOnHearsay = 4096;
 
 struct Notice {
   MemberId member = kNobody;
+  control::Position join = 0;
   Duration age{};
 
-  static void fields(auto& self, auto& codec) { codec(self.member, self.age); }
+  static void fields(auto& self, auto& codec) { codec(self.member, self.join, self.age); }
 };
 
 // A stretch of the sender's list.
@@ -28,13 +29,13 @@ struct Page {
 
 }  // namespace
 
-void Bans::add(MemberId member) {
+void Bans::add(const GuestTable::Row& row) {
   std::vector<Link*> in_touch;
   for (const auto& link : directory_.links()) {
     const bool linked = link->stage == Stage::kCurrent || link->stage == Stage::kBanned;
-    if (link->id == member && linked && link->route.direct()) in_touch.push_back(link.get());
+    if (link->id == row.member && linked && link->route.direct()) in_touch.push_back(link.get());
   }
-  directory_.ban(member, context_.now, Ban::Ground::kLog);
+  directory_.ban(row.member, row.last_join, context_.now, Ban::Ground::kLog);
   for (Link* link : in_touch) sender_.tell_banned(*link, link->route);
 }
 
@@ -44,7 +45,7 @@ bool Bans::follow_table() {
     if (!row.banned) continue;
     const Ban* ban = directory_.ban_of(row.member);
     if (ban != nullptr && ban->ground == Ban::Ground::kLog) continue;
-    add(row.member);
+    add(row);
     added = true;
   }
   return added;
@@ -75,7 +76,8 @@ void Bans::tell(Link& link) {
   Page page{.through = link.bans_confirmed};
   for (; page.through < bans.size() && page.notices.size() < kMostInAMessage; ++page.through) {
     const Ban& ban = bans[page.through];
-    if (ban.ground != Ban::Ground::kNone) page.notices.push_back({ban.member, now - ban.since});
+    if (ban.ground != Ban::Ground::kNone)
+      page.notices.push_back({ban.member, ban.join, now - ban.since});
   }
   LinkMessage message(Kind::kBans);
   Encoder{message}(page);
@@ -87,8 +89,8 @@ void Bans::on_bans(Link& link, Reader& body) {
   if (!body.ok() || directory_.trust_in(link.id) == Trust::kStranger) return;
   for (const Notice& notice : page.notices) {
     if (notice.member != link.id && directory_.bans().size() < kMostOnHearsay) {
-      directory_.ban(notice.member, context_.now - std::min(notice.age, kConfirmWithin),
-                     Ban::Ground::kHearsay);
+      directory_.ban(notice.member, notice.join,
+                     context_.now - std::min(notice.age, kConfirmWithin), Ban::Ground::kHearsay);
     }
   }
   const std::span<const Ban> bans = directory_.bans();

@@ -13,7 +13,7 @@ class Bans {
   Bans(Context& context, Directory& directory, Sender& sender)
       : context_(context), directory_(directory), sender_(sender) {}
 
-  // Takes the bans of the directory's table. True if any is new.
+  // Takes the new bans of the directory's table. True if there are any.
   bool follow_table();
   void review();
   // Tells the link of those that it has yet to confirm. Call whenever it is heard or sent to.
@@ -28,7 +28,7 @@ class Bans {
   void on_confirmed(Link& link, Reader& body);
 
  private:
-  void add(MemberId member);
+  void add(const GuestTable::Row& row);
   void tell(Link& link);
 
   Context& context_;

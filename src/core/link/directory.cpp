@@ -103,31 +103,56 @@ const Ban* Directory::ban_of(MemberId member) const {
   return found == bans_.end() ? nullptr : &*found;
 }
 
-void Directory::ban(MemberId member, Time since, Ban::Ground ground) {
+void Directory::ban(MemberId member, control::Position join, Time since, Ban::Ground ground) {
   if (member == identity_.contact().id) return;
   if (const Ban* in_force = ban_of(member)) {
     Ban& known = bans_[in_force - bans_.data()];
+    if (join > known.join) known.heard_at = context_.now;
+    known.join = std::max(known.join, join);
     known.since = std::min(known.since, since);
     if (ground == Ban::Ground::kLog) known.ground = ground;
     return;
   }
-  // Or a false rumour would go round for ever.
-  if (ground == Ban::Ground::kHearsay && std::ranges::count(bans_, member, &Ban::member) > 0)
+  // Or a false rumour, or one from a member whose log is behind, would go round for ever.
+  const auto has_ended = [&](const Ban& old) { return old.member == member && old.join >= join; };
+  if (ground == Ban::Ground::kHearsay &&
+      (guests_->of(member).last_join > join || std::ranges::any_of(bans_, has_ended))) {
     return;
-  bans_.push_back({member, since, ground, context_.now});
+  }
+  bans_.push_back({member, join, since, ground, context_.now});
   for (const auto& link : links_) {
     if (link->id == member && link->stage != Stage::kGone) set_stage(*link, Stage::kBanned);
   }
 }
 
+std::vector<Link*> Directory::lift(Ban& ban) {
+  ban.ground = Ban::Ground::kNone;
+  std::vector<Link*> freed;
+  for (const auto& link : links_) {
+    if (link->id != ban.member || link->stage != Stage::kBanned) continue;
+    set_stage(*link, Stage::kStranger);
+    freed.push_back(link.get());
+  }
+  return freed;
+}
+
+std::vector<Link*> Directory::lift_dropped_bans() {
+  std::vector<Link*> freed;
+  for (Ban& ban : bans_) {
+    const GuestTable::Row& row = guests_->of(ban.member);
+    if (ban.ground == Ban::Ground::kNone || row.banned) continue;
+    if (ban.join > row.last_join) {
+      ban.ground = Ban::Ground::kHearsay;  // of a kick that the log has yet to reach
+    } else if (ban.ground == Ban::Ground::kLog || ban.join < row.last_join) {
+      std::ranges::copy(lift(ban), std::back_inserter(freed));
+    }
+  }
+  return freed;
+}
+
 void Directory::lift_hearsay(Time heard_before) {
   for (Ban& ban : bans_) {
-    if (ban.ground != Ban::Ground::kHearsay || ban.heard_at >= heard_before) continue;
-    ban.ground = Ban::Ground::kNone;
-    for (const auto& link : links_) {
-      if (link->id == ban.member && link->stage == Stage::kBanned)
-        set_stage(*link, Stage::kStranger);
-    }
+    if (ban.ground == Ban::Ground::kHearsay && ban.heard_at < heard_before) lift(ban);
   }
 }
 

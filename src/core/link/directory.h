@@ -10,9 +10,10 @@
 namespace lanternhall::link {
 
 struct Ban {
-  enum class Ground : uint8_t { kHearsay, kLog, kNone };  // the last: the log did not bear it out
+  enum class Ground : uint8_t { kHearsay, kLog, kNone };  // the last: lifted, or never borne out
 
   MemberId member = kNobody;
+  control::Position join = 0;  // the last of its member's that it covers
   Time since;
   Ground ground = Ground::kLog;
   Time heard_at;
@@ -41,7 +42,9 @@ class Directory {
   // Gives the link a contact, and displaces any other run of its member.
   void make_current(Link& link);
   void forget(MemberId member);
-  void ban(MemberId member, Time since, Ban::Ground ground);
+  void ban(MemberId member, control::Position join, Time since, Ban::Ground ground);
+  // Ends the bans that the table has dropped or outdated. Gives the links that they held.
+  std::vector<Link*> lift_dropped_bans();
   // Ends the bans that were heard of before then, and that the log has not confirmed.
   void lift_hearsay(Time heard_before);
   // The one in force, or null.
@@ -84,6 +87,7 @@ class Directory {
 
   Link* find(const Credentials& credentials) const;
   void set_stage(Link& link, Stage stage);
+  std::vector<Link*> lift(Ban& ban);
   void bury(BootId boot);
   void make_room();
   void tidy();

@@ -42,6 +42,8 @@ struct GuestTable {
     // The links can hear of a ban before the log does, and a stranger may then be its target.
     Trust trust_after_a_ban = Trust::kFull;
     std::optional<BootId> newest_run;
+    // Where the log last let it in. A ban names the join that it ended, so a later one outdates it.
+    control::Position last_join = 0;
     friend bool operator==(const Row&, const Row&) = default;
   };
 

@@ -11,6 +11,7 @@ struct Rejection {
     kOldInvite,  // it is a stranger, with an invite from before a kick
   };
   Why why = Why::kKicked;
+  control::Position join = 0;  // that the kick ended
 };
 
 // What the links tell the parts above them. What they need to know is in the GuestTable.

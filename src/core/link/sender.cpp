@@ -180,7 +180,9 @@ void Sender::tell_banned(Link& link, const Route& route) {
   const Ban* ban = directory_.ban_of(link.id);
   if (ban == nullptr || ban->ground != Ban::Ground::kLog) return;
   if (!ban_notices_.take(context_.now, kBanNoticeCost, kBanNoticeBurst)) return;
-  send(link, route, LinkMessage(Kind::kBanned));
+  LinkMessage notice(Kind::kBanned);
+  notice.varint(ban->join);
+  send(link, route, notice);
 }
 
 void Sender::on_forward(Reader& body) {

@@ -128,7 +128,10 @@ void ControlLog::on_restart(MemberId member) {
 
 void ControlLog::on_rejected(const Rejection& rejection) {
   if (rejection.why == Rejection::Why::kKicked) {
-    stop(Standing::kKicked, explain(Verdict::kKicked), false);
+    // A member whose log is behind may not know that the ban was lifted.
+    const Position last_join =
+        std::max(replica_.attendance.join_position(), guests().of(replica_.id()).last_join);
+    if (last_join <= rejection.join) stop(Standing::kKicked, explain(Verdict::kKicked), false);
   } else if (!caught_up_) {
     stop(Standing::kRefused, explain(Verdict::kOldInvite), false);
   }

@@ -244,7 +244,11 @@ void Links::on_link_message(Link& link, const Route& route, const Session::Opene
                             Reader& body) {
   const auto kind = body.fixed<Kind>();
   if (kind == Kind::kProbe) return on_probe(link, route, opened, body);
-  if (kind == Kind::kBanned) return listener_.on_rejected({Rejection::Why::kKicked});
+  if (kind == Kind::kBanned) {
+    const control::Position join = body.varint();
+    if (body.ok()) listener_.on_rejected({Rejection::Why::kKicked, join});
+    return;
+  }
   if (!accept(link, std::nullopt)) return;
   note_heard(link, route, opened.advance, false);
   if (kind == Kind::kAsk) {
@@ -520,6 +524,7 @@ void Links::forget(MemberId member) {
 
 void Links::admit(const GuestTable& guests) {
   directory_.follow(guests);
+  for (Link* freed : directory_.lift_dropped_bans()) paths_.watch(*freed);
   // A new code comes with a kick, and the rendezvous should hear of it at once.
   if (bans_.follow_table()) review_due_ = context_.now;
 }

@@ -80,6 +80,7 @@ GuestTable::Row GuestList::row_of(MemberId member, bool caught_up) const {
   if (const Account* account = replica_.ledger().account(member)) {
     row.banned = account->presence == Presence::kKicked && member != replica_.id();
     row.newest_run = account->boot;
+    row.last_join = account->incarnation;
   }
   return row;
 }
