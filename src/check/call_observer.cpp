@@ -189,8 +189,8 @@ void CallObserver::floor_passed(Time now, uint32_t floor, Seat holder) {
   for (Seat seat = 0; seat < parts.call.seats(); ++seat) parts.media.update(seat);
 }
 
-void CallObserver::set_rendezvous_up(Time now, bool up) {
-  parts_->at(now).call.network.set_rendezvous_up(up);
+void CallObserver::set_rendezvous_up(Time now, bool up, bool has_quorum) {
+  parts_->at(now).call.network.set_rendezvous_up(up, has_quorum);
 }
 
 void CallObserver::published(Time now, const Stamp& stamp) {

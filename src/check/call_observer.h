@@ -43,7 +43,8 @@ class CallObserver {
   void set_access(Time now, Seat seat, const Access& access);
   // With kNoSeat the floor is vacant: it has no source, so nothing is due from it.
   void floor_passed(Time now, uint32_t floor, Seat holder);
-  void set_rendezvous_up(Time now, bool up);
+  // Whether any server is up, and whether enough are for the keeper to answer.
+  void set_rendezvous_up(Time now, bool up, bool has_quorum = true);
   // Once for each audio packet and each video frame, before its speaker gets it.
   void published(Time now, const Stamp& stamp);
   // For each victim, before the blow lands and its floor passes; for a join, after add_member.

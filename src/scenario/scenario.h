@@ -145,6 +145,7 @@ struct Incident {
   Range for_s;
   std::optional<Range> restart_after_s;
   DiskFate disk = DiskFate::kIntact;
+  std::optional<uint32_t> servers;  // that stop, if not all
   bool spare_lone_voter = false;
   std::optional<size_t> link;
   Impairment impairment;
@@ -176,6 +177,7 @@ struct Scenario {
   Range fsync_ms{1, 10};
   Told told;
   CouncilPolicy council = kDefaultCouncilPolicy;
+  uint32_t servers = 3;
   std::vector<Region> regions;
   std::vector<LinkKind> links;
   std::vector<CallGroup> groups;

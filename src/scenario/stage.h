@@ -39,8 +39,8 @@ class Stage {
   virtual void give_notice(Seat seat, Notice notice) = 0;
   virtual void submit(Seat seat, const Request& request) = 0;
   virtual void publish(Seat seat, const MediaPacket& packet) = 0;
-  // The servers come back empty.
-  virtual void set_rendezvous_up(bool up) = 0;
+  // A server comes back with its memory empty. `disk` is the fate of one that goes down.
+  virtual void set_server_up(size_t server, bool up, DiskFate disk) = 0;
 
   // ---- The truth, for the checker.
   virtual void set_access(Seat seat, const check::Access& access) = 0;

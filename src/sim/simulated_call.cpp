@@ -17,7 +17,13 @@ SimulatedCall::SimulatedCall(const scenario::CallPlan& plan, check::Results& res
       world_(plan),
       observer_(truth_, results),
       director_(plan, world_.network, *this),
-      rendezvous_(plan, suite, world_) {
+      servers_(
+          plan, suite,
+          [this](scenario::Station sender, const Address& to, ByteView datagram) {
+            world_.send(sender, to, datagram, Cargo::kControl);
+          },
+          [](size_t) { return true; }) {
+  arm_servers();
   observer_.listen([this](check::Violation kind, std::string_view reason) {
     const auto position = static_cast<size_t>(kind);
     if (++narrated_[position] > kViolationsNarrated) return;
@@ -82,17 +88,32 @@ void SimulatedCall::happen(const Happening& happening) {
       return machines_[happening.seat]->on_timer();
     case Happening::Kind::kWriteDone:
       return machines_[happening.seat]->on_write_done();
+    case Happening::Kind::kServerTimer:
+      if (world_.now < servers_armed_for_) return;
+      servers_armed_for_ = kNever;
+      servers_.run(world_.now);
+      return arm_servers();
   }
+}
+
+void SimulatedCall::arm_servers() {
+  const Time due = std::max(servers_.deadline(), world_.now);
+  if (due >= servers_armed_for_) return;
+  servers_armed_for_ = due;
+  world_.queue.push(due, {Happening::Kind::kServerTimer});
 }
 
 void SimulatedCall::deliver(Datagram* datagram) {
   const scenario::Station receiver = datagram->route.receiver;
   if (!scenario::is_rendezvous(receiver)) return machines_[receiver]->receive(datagram);
   const bool measured = world_.now >= truth_.measured_from && world_.now < truth_.measured_until;
-  if (rendezvous_.receive(*datagram) && measured) {
+  const scenario::Route& route = datagram->route;
+  if (servers_.receive(world_.now, receiver, route.source(), datagram->bytes()) && measured &&
+      !scenario::is_rendezvous(route.sender)) {
     results_.rendezvous_requests.add((world_.now - truth_.measured_from) / 1s);
   }
   world_.pool.release(datagram);
+  arm_servers();
 }
 
 void SimulatedCall::add_member(Seat seat, const scenario::MemberPlan& member,
@@ -151,9 +172,15 @@ void SimulatedCall::floor_passed(uint32_t floor, Seat holder) {
   observer_.floor_passed(world_.now, floor, holder);
 }
 
+void SimulatedCall::set_server_up(size_t server, bool up, DiskFate disk) {
+  servers_.set_up(world_.now, server, up, disk);
+  observer_.set_rendezvous_up(world_.now, servers_.any_is_up(), servers_.keeper_is_up());
+  arm_servers();
+}
+
 void SimulatedCall::set_rendezvous_up(bool up) {
-  observer_.set_rendezvous_up(world_.now, up);
-  rendezvous_.set_up(up);
+  for (size_t server = 0; server < servers_.size(); ++server)
+    set_server_up(server, up, DiskFate::kIntact);
 }
 
 void SimulatedCall::captured(const check::Stamp& stamp) {

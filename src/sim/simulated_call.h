@@ -5,9 +5,9 @@
 #include <vector>
 
 #include "scenario/director/director.h"
+#include "scenario/servers.h"
 #include "sim/engine/load_log.h"
 #include "sim/engine/machine.h"
-#include "sim/engine/rendezvous_servers.h"
 
 namespace lanternhall::sim {
 
@@ -47,7 +47,8 @@ class SimulatedCall final : private scenario::Stage, private Machine::Listener {
   // Whether active parents lead from `seat` to `top`, or the two are one.
   bool is_under(Seat seat, Seat top) const;
   Seat seat_of(MemberId member) const override { return observer_.seat_of(member); }
-  void set_rendezvous_up(bool up) override;
+  void set_server_up(size_t server, bool up, scenario::DiskFate disk) override;
+  void set_rendezvous_up(bool up);
   void set_paused(Seat seat, bool paused) override;
 
  private:
@@ -80,6 +81,7 @@ class SimulatedCall final : private scenario::Stage, private Machine::Listener {
 
   void happen(const Happening& happening);
   void deliver(Datagram* datagram);
+  void arm_servers();
 
   const scenario::CallPlan& plan_;
   check::CallTruth truth_;
@@ -90,7 +92,8 @@ class SimulatedCall final : private scenario::Stage, private Machine::Listener {
   LoadLog loads_{world_.network, observer_};
   std::map<check::Violation, Strain> strains_;
   scenario::Director director_;
-  RendezvousServers rendezvous_;
+  scenario::Servers servers_;
+  Time servers_armed_for_ = kNever;
   std::vector<std::unique_ptr<Machine>> machines_;
   Time next_tick_;
   std::array<uint64_t, check::kViolationNames.size()> narrated_{};

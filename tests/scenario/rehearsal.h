@@ -83,7 +83,9 @@ class Rehearsal final : public Stage {
     packets_.push_back(
         {check::read_synthetic(packet.payload).value_or(check::Stamp{}), packet.payload.size()});
   }
-  void set_rendezvous_up(bool up) override { note(up ? "up" : "down", kNoSeat); }
+  void set_server_up(size_t server, bool up, DiskFate /*disk*/) override {
+    if (server == 0) note(up ? "up" : "down", kNoSeat);
+  }
   void set_access(Seat seat, const check::Access&) override { note("access", seat); }
   void floor_passed(uint32_t, Seat holder) override { note("floor", holder); }
   void captured(const check::Stamp&) override {}

@@ -58,7 +58,8 @@ void Topology::forget_address_of(Seat seat) {
   });
 }
 
-void Topology::set_rendezvous_up(bool up) {
+void Topology::set_rendezvous_up(bool up, bool has_quorum) {
+  has_quorum_ = up && has_quorum;
   if (up && !rendezvous_up_) refilled_at_ = ticked_at_ + kTimeToRefill;
   rendezvous_up_ = up;
   parts_.reset();
@@ -69,7 +70,8 @@ bool Topology::reaches_rendezvous(Seat seat) const {
 }
 
 bool Topology::reaches_keeper(Seat seat) const {
-  return sites_[seat].awake && !sites_[seat].access.offline && reaches_rendezvous(seat);
+  return sites_[seat].awake && !sites_[seat].access.offline && reaches_rendezvous(seat) &&
+         has_quorum_;
 }
 
 void Topology::on_arrival(Seat from, Seat to, Time now) {

@@ -76,6 +76,7 @@ void Cast::start(Seat seat) {
   config.wall_clock = agenda_.now().time_since_epoch();
   config.invite_code = config.folders_code = invite_code_;
   config.rendezvous = Network::rendezvous_addresses();
+  config.rendezvous.resize(plan_.scenario().servers);
   config.local_addresses = {network_.socket_address(seat)};
   actor.presence = Presence::kRunning;
   actor.has_connected = actor.turned_away = actor.moved_asleep = false;

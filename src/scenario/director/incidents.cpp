@@ -94,12 +94,21 @@ void Incidents::bring_newcomer(const Round& round) {
 
 void Incidents::take_rendezvous_down(const Round& round) {
   stage_.struck(round.occasion, kNoSeat, check::Blow::kDisturbs);
-  if (rendezvous_outages_++ == 0) stage_.set_rendezvous_up(false);
   Random draws(derive(round.seed, {kVictim}));
-  agenda_.after(from_seconds(round.incident.for_s.draw(draws)), [this] {
-    if (--rendezvous_outages_ > 0) return;
-    stage_.narrate("the rendezvous comes back, empty");
-    stage_.set_rendezvous_up(true);
+  const Duration length = from_seconds(round.incident.for_s.draw(draws));
+  const uint32_t all = plan_.scenario().servers;
+  const uint32_t count = std::min(round.incident.servers.value_or(all), all);
+  const size_t first = count == all ? 0 : draws.below(all);
+  for (size_t n = first; n < first + count; ++n) {
+    ++outages_[n % all];
+    stage_.set_server_up(n % all, false, round.incident.disk);
+  }
+  agenda_.after(length, [=, this] {
+    for (size_t n = first; n < first + count; ++n) {
+      if (--outages_[n % all] > 0) continue;
+      stage_.narrate(fmt::format("server {} comes back", n % all));
+      stage_.set_server_up(n % all, true, DiskFate::kIntact);
+    }
   });
 }
 

@@ -60,7 +60,7 @@ class Incidents {
   Routine& routine_;
   Stage& stage_;
   Saboteur saboteur_;
-  int rendezvous_outages_ = 0;
+  std::array<int, kRendezvousServers> outages_{};
   std::map<Time, Seat> lone_voters_;  // from each change of voters; kNoSeat if there are several
   std::vector<Seat> voters_;
   Seat deserter_ = kNoSeat;  // the voter that left the present one alone

@@ -255,6 +255,11 @@ void read_own_keys(Table& table, Incident& incident, const Scenario& scenario) {
     case Action::kPartition:
       table.read("one_way", incident.one_way);
       break;
+    case Action::kRendezvousDown:
+      table.read("servers", incident.servers.emplace(scenario.servers),
+                 {1, static_cast<double>(scenario.servers)});
+      table.read("disk", incident.disk, kDiskWords);
+      break;
     case Action::kMove:
       table.read("to", incident.to, kMoveTargetWords);
       break;
@@ -310,6 +315,7 @@ Scenario read_scenario(Table& top) {
   top.read("fsync_ms", scenario.fsync_ms, kMilliseconds);
   scenario.told = read_told(top);
   top.read("council", scenario.council, kCouncilPolicyWords);
+  top.read("servers", scenario.servers, {1, 3});
   std::vector<Table> regions = top.tables("regions");
   std::vector<Table> links = top.tables("links");
   std::vector<Table> groups = top.tables("calls");

@@ -12,6 +12,7 @@ struct Happening {
     kDelivery,  // it has come through that link's queue
     kTimer,
     kWriteDone,
+    kServerTimer,
   };
 
   Kind kind = Kind::kTimer;

@@ -26,6 +26,14 @@ HostedCall::HostedCall(const scenario::CallPlan& plan, Placement placement, Faci
                plan.scenario().incidents.size()),
       network_(plan_),
       director_(plan_, network_, *this),
+      servers_(
+          plan_, real_suite(),
+          [this](scenario::Station sender, const Address& to, ByteView datagram) {
+            send(sender, *facilities_.socket, to, datagram, Cargo::kControl);
+          },
+          [this](size_t server) {
+            return placement_.rendezvous_machine(server) == facilities_.machine.index;
+          }),
       claims_(truth_.floors) {
   for (const MachineIndex machine : placement_.founders()) {
     const auto seat = static_cast<Seat>(places_.size());
@@ -41,7 +49,6 @@ void HostedCall::begin() {
     const auto neighbour = facilities_.neighbours.find(machine);
     if (neighbour != facilities_.neighbours.end()) neighbours_.push_back(&neighbour->second);
   }
-  set_rendezvous_up(true);
   director_.follow_scenario();
   if (facilities_.machine.began_late) {
     replaying_ = true;
@@ -80,6 +87,7 @@ void HostedCall::run(const Task& task) {
     case Task::Kind::kCallWakes:
       if (task.due < wakes_at_) return;
       wakes_at_ = kNever;
+      servers_.run(now_);
       if (now_ >= next_tick_) tick();
       arm();
       break;
@@ -107,7 +115,8 @@ void HostedCall::direct_until(Time time) {
 void HostedCall::arm() {
   cue_ = director_.next_deadline();
   if (!to_follow_.empty()) cue_ = std::min(cue_, to_follow_.begin()->first + 2us);
-  const Time due = std::max({std::min(cue_, next_tick_), facilities_.now, Time{}});
+  const Time due =
+      std::max({std::min({cue_, next_tick_, servers_.deadline()}), facilities_.now, Time{}});
   if (due >= wakes_at_ || has_ended()) return;
   wakes_at_ = due;
   facilities_.tasks.add({.due = due, .call = this});

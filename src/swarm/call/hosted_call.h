@@ -1,7 +1,7 @@
 #pragma once
 
-#include "core/rendezvous/server.h"
 #include "scenario/director/director.h"
+#include "scenario/servers.h"
 #include "swarm/call/delay_line.h"
 #include "swarm/call/member.h"
 #include "swarm/fleet/placement.h"
@@ -63,14 +63,6 @@ class HostedCall final : private scenario::Stage {
     bool suspected = false;
     std::array<std::tuple<int64_t, Generation, Term>, 2> last_told;
   };
-  struct Rendezvous final : RendezvousServer::Output {
-    Rendezvous(HostedCall& owner, scenario::Station place);
-    void send(const Address& to, ByteView datagram) override;
-
-    HostedCall& call;
-    scenario::Station station;
-    RendezvousServer server;
-  };
   // The newest word of any machine on who holds a floor.
   struct Claim {
     Time time = kLongAgo;
@@ -88,7 +80,7 @@ class HostedCall final : private scenario::Stage {
   void give_notice(Seat seat, scenario::Notice notice) override;
   void submit(Seat seat, const Request& request) override;
   void publish(Seat seat, const MediaPacket& packet) override;
-  void set_rendezvous_up(bool up) override;
+  void set_server_up(size_t server, bool up, scenario::DiskFate disk) override;
   void set_access(Seat seat, const check::Access& access) override;
   void floor_passed(uint32_t floor, Seat holder) override;
   void captured(const check::Stamp& stamp) override { record(kNoSeat, stamp); }
@@ -156,7 +148,7 @@ class HostedCall final : private scenario::Stage {
   scenario::Network network_;
   scenario::Director director_;
   std::vector<Place> places_;
-  std::array<std::unique_ptr<Rendezvous>, scenario::kRendezvousServers> rendezvous_;
+  scenario::Servers servers_;
   std::multimap<Time, Note> to_follow_;
   std::vector<Claim> claims_;
 };

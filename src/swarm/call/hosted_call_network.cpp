@@ -1,4 +1,3 @@
-#include "runtime/os/entropy.h"
 #include "swarm/call/envelope.h"
 #include "swarm/call/hosted_call.h"
 
@@ -8,20 +7,9 @@ using scenario::is_rendezvous;
 using scenario::kFirstRendezvous;
 using scenario::Station;
 
-HostedCall::Rendezvous::Rendezvous(HostedCall& owner, Station place)
-    : call(owner), station(place), server(real_suite(), random_secret(), *this) {}
-
-void HostedCall::Rendezvous::send(const Address& to, ByteView datagram) {
-  call.send(station, *call.facilities_.socket, to, datagram, Cargo::kControl);
-}
-
-void HostedCall::set_rendezvous_up(bool up) {
-  record(kNoSeat, RendezvousUp{up});
-  for (size_t server = 0; server < rendezvous_.size(); ++server) {
-    const bool runs = up && placement_.rendezvous_machine(server) == facilities_.machine.index;
-    rendezvous_[server] =
-        runs ? std::make_unique<Rendezvous>(*this, kFirstRendezvous + server) : nullptr;
-  }
+void HostedCall::set_server_up(size_t server, bool up, scenario::DiskFate disk) {
+  servers_.set_up(now_, server, up, disk);
+  record(kNoSeat, RendezvousUp{servers_.any_is_up(), servers_.keeper_is_up()});
 }
 
 void HostedCall::send(Station sender, UdpSocket& socket, const Address& to, ByteView bytes,
@@ -133,9 +121,10 @@ void HostedCall::arrive(sim::Datagram* datagram, Time due) {
 void HostedCall::deliver(sim::Datagram* datagram) {
   const Station receiver = datagram->route.receiver;
   if (!is_rendezvous(receiver)) return places_[receiver].member->receive(datagram);
-  if (const auto& rendezvous = rendezvous_[receiver - kFirstRendezvous]) {
-    rendezvous->server.handle_datagram(now_ + 1h, datagram->route.source(), datagram->bytes());
-    if (now_ >= truth_.measured_from && now_ < truth_.measured_until) {
+  if (servers_.receive(now_, receiver, datagram->route.source(), datagram->bytes())) {
+    arm();
+    if (now_ >= truth_.measured_from && now_ < truth_.measured_until &&
+        !is_rendezvous(datagram->route.sender)) {
       facilities_.results.rendezvous_requests.add((now_ - truth_.measured_from) / 1s);
     }
   }

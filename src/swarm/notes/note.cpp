@@ -46,7 +46,7 @@ void fields(T& value, auto& code) {
   } else if constexpr (std::is_same_v<Type, TookFloor>) {
     code(value.floor, value.changes);
   } else if constexpr (std::is_same_v<Type, RendezvousUp>) {
-    code(value.up);
+    code(value.up, value.has_quorum);
   } else if constexpr (std::is_same_v<Type, check::Stamp>) {
     code(value.captured, value.number, value.since_keyframe, value.part, value.parts, value.speaker,
          value.floor, value.kind, value.layered, value.layer);

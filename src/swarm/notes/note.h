@@ -45,6 +45,7 @@ struct TookFloor {
 };
 struct RendezvousUp {
   bool up = false;
+  bool has_quorum = false;
 };
 struct GotControl {
   check::Seat from = check::kNoSeat;

@@ -46,7 +46,9 @@ class NoteReader {
   void show(Seat seat, const Trace& fact) { observer.on_trace(now_, seat, fact); }
   void show(Seat seat, const NotedEvent auto& fact) { observer.on_event(now_, seat, fact); }
   void show(Seat seat, const TookFloor& fact) { observer.floor_passed(now_, fact.floor, seat); }
-  void show(Seat /*seat*/, const RendezvousUp& fact) { observer.set_rendezvous_up(now_, fact.up); }
+  void show(Seat /*seat*/, const RendezvousUp& fact) {
+    observer.set_rendezvous_up(now_, fact.up, fact.has_quorum);
+  }
   void show(Seat /*seat*/, const check::Stamp& fact) { observer.published(now_, fact); }
   void show(Seat seat, const check::Delivery& fact) { observer.on_deliver(now_, seat, fact); }
   void show(Seat seat, const check::LinkEnd& fact) { observer.overhear(now_, seat, fact); }

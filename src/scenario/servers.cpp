@@ -1,0 +1,125 @@
+#include "scenario/servers.h"
+
+#include <utility>
+
+namespace lanternhall::scenario {
+namespace {
+
+constexpr Duration kUptime = 1h;
+// The keeper is founded this long before the call, which no old disk reaches back beyond.
+constexpr Duration kFoundedBefore = 2 * kOldDiskAge;
+
+}  // namespace
+
+Servers::Servers(const CallPlan& plan, const CipherSuite& suite, Send send,
+                 const std::function<bool(size_t)>& is_here)
+    : suite_(suite),
+      random_(plan.random(Purpose::kRendezvous)),
+      keepers_(plan.scenario().servers == keeper::kMaxServers ? keeper::kMaxServers : 1) {
+  for (size_t index = 0; index < plan.scenario().servers; ++index) {
+    machines_.emplace_back(*this, index);
+  }
+  if (plan.scenario().council == CouncilPolicy::kServers) found_keeper(plan);
+  send_ = std::move(send);
+  for (size_t index = 0; index < size(); ++index) {
+    Machine& machine = machines_[index];
+    machine.is_here = is_here(index);
+    start_rendezvous(machine);
+    if (!machine.is_here) machine.keeper.reset();
+  }
+}
+
+void Servers::start_rendezvous(Machine& machine) {
+  const Secret entropy = draw_secret(Random(random_.next()));
+  if (machine.is_here) machine.rendezvous.emplace(suite_, entropy, machine);
+}
+
+void Servers::found_keeper(const CallPlan& plan) {
+  const std::vector<Address> addresses = Network::rendezvous_addresses();
+  std::deque<std::tuple<Address, size_t, Bytes>> flying;
+  send_ = [&](Station sender, const Address& to, ByteView datagram) {
+    flying.emplace_back(addresses[sender - kFirstRendezvous],
+                        std::ranges::find(addresses, to) - addresses.begin(),
+                        Bytes(datagram.begin(), datagram.end()));
+  };
+  const Range& sync_ms = plan.scenario().fsync_ms;
+  Time now{kUptime - kFoundedBefore};
+  std::vector<keeper::ModelServer*> all;
+  for (size_t index = 0; index < keepers_; ++index) {
+    const keeper::ServerConfig config{
+        .suite = &suite_,
+        .secret = draw_secret(plan.random(Purpose::kRendezvous, 1)),
+        .entropy = draw_secret(plan.random(Purpose::kRendezvous, 2, index)),
+        .servers = keepers_ > 1 ? addresses : std::vector<Address>{},
+        .server = index};
+    Machine& machine = machines_[index];
+    all.push_back(
+        &machine.keeper.emplace(config, machine, from_ms(sync_ms.low), from_ms(sync_ms.high)));
+    all.back()->start(now);
+  }
+  while (now < Time{kUptime}) {
+    for (keeper::ModelServer* server : all) server->handle_timer(now);
+    for (; !flying.empty(); flying.pop_front()) {
+      const auto& [from, to, bytes] = flying.front();
+      all[to]->handle_datagram(now, from, bytes);
+    }
+    now = std::ranges::min(all, {}, &keeper::ModelServer::deadline)->deadline();
+  }
+}
+
+void Servers::set_up(Time now, size_t server, bool up, DiskFate disk) {
+  Machine& machine = machines_[server];
+  const bool was_up = std::exchange(machine.is_up, up);
+  if (up && !was_up) {
+    start_rendezvous(machine);
+    if (machine.keeper) machine.keeper->start(now + kUptime);
+  }
+  if (std::ranges::all_of(machines_, &Machine::is_up) || keepers_ == 1) {
+    for (Machine& each : machines_) each.has_bad_disk = false;
+  }
+  if (up) return;
+  machine.rendezvous.reset();
+  if (machine.keeper) machine.keeper->stop();
+  if (disk == DiskFate::kIntact) return;
+  machine.has_bad_disk = true;
+  if (!machine.keeper) return;
+  machine.keeper->roll_back_to(disk == DiskFate::kOld ? now + kUptime - kOldDiskAge : kLongAgo);
+}
+
+bool Servers::any_is_up() const { return std::ranges::any_of(machines_, &Machine::is_up); }
+
+bool Servers::keeper_is_up() const {
+  const auto counts = [](const Machine& one) { return one.is_up && !one.has_bad_disk; };
+  const auto able = std::count_if(machines_.begin(), machines_.begin() + keepers_, counts);
+  return static_cast<size_t>(able) >= keeper::quorum_of(keepers_);
+}
+
+bool Servers::receive(Time now, Station server, const Address& from, ByteView datagram) {
+  if (static_cast<size_t>(server - kFirstRendezvous) >= size()) return false;
+  Machine& machine = machines_[server - kFirstRendezvous];
+  if (!machine.rendezvous) return false;
+  if (!keeper::is_keeper_datagram(datagram)) {
+    machine.rendezvous->handle_datagram(now + kUptime, from, datagram);
+  } else if (machine.keeper) {
+    machine.keeper->handle_datagram(now + kUptime, from, datagram);
+  }
+  return true;
+}
+
+void Servers::run(Time now) {
+  for (Machine& machine : machines_) {
+    if (machine.keeper && machine.keeper->deadline() <= now + kUptime) {
+      machine.keeper->handle_timer(now + kUptime);
+    }
+  }
+}
+
+Time Servers::deadline() const {
+  Time due = kNever;
+  for (const Machine& machine : machines_) {
+    if (machine.keeper) due = std::min(due, machine.keeper->deadline());
+  }
+  return due == kNever ? kNever : due - kUptime;
+}
+
+}  // namespace lanternhall::scenario
