@@ -9,7 +9,7 @@ namespace {
 
 static_assert(link::Identity::kMaxNoteBytes <= rendezvous::kMaxNoteBytes);
 
-constexpr Duration kFindingHoldsFor = 10s;
+constexpr Duration kFindingHoldsFor = Obstacles::kFindingHoldsFor;
 // One that is listed under another secret writes again within this.
 constexpr Duration kUnlistedHoldsFor = 3s;
 constexpr Duration kListWantedFor = 1s;
@@ -326,9 +326,8 @@ MemberId Finder::meet(const std::optional<link::Identity::Note>& note, const Mee
   // A run that crashed stays listed for a while.
   if (link->stage == link::Stage::kDisplaced && !it_is_looking && !role_.seeking) return kNobody;
   found_member_at_ = link->listed_at = context_.now;
-  found_symmetric_ = card.details.profile.nat == Nat::kSymmetric;
-  found_neighbour_ = address.ip == identity_.details().outside.ip;
   directory_.update(*link, card.details);
+  obstacles_.on_listed(link->id, link->card.details, address);
   const bool may_have_moved = context_.place.is_root && address != link->route.address;
   if (!directory_.in_touch(*link) || it_is_looking || role_.seeking || may_have_moved) {
     link->hint = address;
@@ -371,8 +370,7 @@ std::string_view Finder::why_alone(bool had_company, std::string_view carriers_t
       return "the rendezvous is full, so the call cannot be found until it has room: its operator "
              "can raise --max-calls";
     }
-    return "neither a member nor the rendezvous answers: the network is down or blocks UDP, or "
-           "the rendezvous is not running";
+    return obstacles_.to_rendezvous();
   }
   if (context_.now - found_other_version_at_ <= kFindingHoldsFor) {
     return found_older_ ? "the call's members run an older version of Lanternhall: they must "
@@ -394,26 +392,7 @@ std::string_view Finder::why_alone(bool had_company, std::string_view carriers_t
                : "the rendezvous knows no other member: the call has ended, or its invite was "
                  "replaced";
   }
-  if (had_company) {
-    return "nobody else answers, so their programs or networks have probably stopped: stay, and "
-           "the "
-           "call goes on when they come back";
-  }
-  if (found_neighbour_ && identity_.details().profile.nat != Nat::kOpen) {
-    return "no path to a member with the same public address: it has just gone, or the NAT that "
-           "the two share does not hairpin, and the call needs a member on another network";
-  }
-  if (!carriers_trouble.empty()) return carriers_trouble;
-  if (identity_.details().profile.nat == Nat::kSymmetric) {
-    return "no path to any member: this peer is behind a symmetric NAT, so the call needs a "
-           "member who is not, such as one on a home network";
-  }
-  if (found_symmetric_) {
-    return "no path to a member behind a symmetric NAT: its ports could not be found, and this "
-           "peer keeps trying";
-  }
-  return "no path to any member: they have gone, the invite was just replaced, or a firewall or "
-         "symmetric NAT is in the way";
+  return obstacles_.to_members(had_company, carriers_trouble);
 }
 
 }  // namespace lanternhall::discovery

@@ -2,6 +2,7 @@
 
 #include "core/discovery/duplicates/duplicate_room.h"
 #include "core/discovery/letters.h"
+#include "core/discovery/obstacles.h"
 #include "core/link/paths.h"
 #include "core/rendezvous/client.h"
 
@@ -93,8 +94,7 @@ class Finder {
   bool held_log_ = false;  // as its sealed identity says
   Time found_other_versions_log_at_ = kLongAgo;
   bool found_older_ = false;
-  bool found_symmetric_ = false;
-  bool found_neighbour_ = false;  // behind this peer's own public address
+  Obstacles obstacles_{context_, identity_.details()};
 };
 
 }  // namespace lanternhall::discovery
