@@ -30,6 +30,7 @@ enum class Action {
   // The argument is a member's name, or empty for the best one.
   kMove,
   kTransferHost,
+  kReopen,  // for a moderator, where the rendezvous has lost the call's events. No argument
 };
 
 // Each type lists the fields that it sets.

@@ -15,6 +15,9 @@ extern "C" {
 typedef struct lh_call lh_call;
 typedef struct lh_splicer lh_splicer;
 
+/* Who must store an event before it is acknowledged. */
+typedef enum { LH_COUNCIL_DEFAULT, LH_COUNCIL_MEMBERS, LH_COUNCIL_SERVERS } lh_council;
+
 /* Text is UTF-8, and NULL means the default. Start from lh_default_options(). */
 typedef struct {
   const char* rendezvous; /* set this to start a call, */
@@ -26,6 +29,7 @@ typedef struct {
   const char* region;
   uint32_t uplink_kbps;
   uint32_t max_children;
+  lh_council council; /* of a new call */
 } lh_options;
 
 typedef enum {
@@ -47,7 +51,8 @@ typedef enum {
   LH_PROMOTE,
   LH_REPLACE_INVITE,
   LH_MOVE,
-  LH_TRANSFER_HOST
+  LH_TRANSFER_HOST,
+  LH_REOPEN
 } lh_action;
 
 typedef enum {

@@ -5,6 +5,13 @@
 
 namespace lanternhall {
 
+// Who must store an event before it is acknowledged.
+enum class Council {
+  kDefault,
+  kMembers,  // the call goes on without servers, but not without most of its voters
+  kServers,  // events outlive every member, but wait while the rendezvous is down
+};
+
 // How one member takes part in a call. Addresses are HOST:PORT, and empty text means the default.
 struct CallOptions {
   // Set exactly one of these two.
@@ -19,6 +26,8 @@ struct CallOptions {
 
   uint32_t uplink_kbps = 0;  // a claim, which is checked by measuring. 0: unknown
   uint32_t max_children = 8;
+
+  Council council = Council::kDefault;  // of a new call. One that exists keeps its own
 };
 
 }  // namespace lanternhall

@@ -12,7 +12,8 @@ using lanternhall::mirrors;
 
 static_assert(mirrors(LH_KICKED, lanternhall::CallState::kKicked));
 static_assert(mirrors(LH_SCREEN, lanternhall::Track::kScreen));
-static_assert(mirrors(LH_TRANSFER_HOST, lanternhall::Action::kTransferHost));
+static_assert(mirrors(LH_REOPEN, lanternhall::Action::kReopen));
+static_assert(mirrors(LH_COUNCIL_SERVERS, lanternhall::Council::kServers));
 static_assert(mirrors(LH_EVENT_SENDER_REPORT, lanternhall::CallEvent::Type::kSenderReport));
 static_assert(LH_NAME_SIZE == lanternhall::kMaxNameBytes + 1);
 
@@ -120,15 +121,17 @@ lh_call* lh_open(const lh_options* options) {
   lh_call* call = nullptr;
   guarded([&] {
     const lh_options& given = required(options);
-    call = new lh_call{lanternhall::Call({.rendezvous = text(given.rendezvous),
-                                          .invite = text(given.invite),
-                                          .name = text(given.name),
-                                          .listen = text(given.listen),
-                                          .state_dir = text(given.state_dir),
-                                          .identity = text(given.identity),
-                                          .region = text(given.region),
-                                          .uplink_kbps = given.uplink_kbps,
-                                          .max_children = given.max_children})};
+    call = new lh_call{lanternhall::Call(
+        {.rendezvous = text(given.rendezvous),
+         .invite = text(given.invite),
+         .name = text(given.name),
+         .listen = text(given.listen),
+         .state_dir = text(given.state_dir),
+         .identity = text(given.identity),
+         .region = text(given.region),
+         .uplink_kbps = given.uplink_kbps,
+         .max_children = given.max_children,
+         .council = checked_enum<lanternhall::Council>(given.council, LH_COUNCIL_SERVERS)})};
   });
   return call;
 }
@@ -199,7 +202,7 @@ int lh_event_fd(const lh_call* call) {
 
 int64_t lh_request(lh_call* call, lh_action action, const char* argument) {
   return guarded([&] {
-    return required(call).call.request(checked_enum<lanternhall::Action>(action, LH_TRANSFER_HOST),
+    return required(call).call.request(checked_enum<lanternhall::Action>(action, LH_REOPEN),
                                        text(argument));
   });
 }

@@ -2,6 +2,7 @@
 
 #include "cli/checks.h"
 #include "cli/commands.h"
+#include "cli/council_option.h"
 #include "console/peer_program.h"
 #include "session/invite.h"
 
@@ -138,8 +139,18 @@ void add_start_command(CLI::App& app, int& exit_code) {
            "Where newcomers find the call")
       ->check(fault_in<parse_host_ports>)
       ->required();
+  const auto council = std::make_shared<CouncilOption>();
+  council->declare(command,
+                   "Who stores a new call's events. With servers they outlive every member; with "
+                   "members the call goes on while the rendezvous is down (default: " +
+                       std::string(word_for(kDefaultCouncilPolicy)) + ")");
   add_peer_options(command, *options);
-  command.callback([options, &exit_code] { exit_code = run_peer(*options); });
+  command.callback([options, council, &exit_code] {
+    if (council->given)
+      options->call.council =
+          council->given == CouncilPolicy::kServers ? Council::kServers : Council::kMembers;
+    exit_code = run_peer(*options);
+  });
 }
 
 void add_join_command(CLI::App& app, int& exit_code) {

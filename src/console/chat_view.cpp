@@ -20,6 +20,7 @@ constexpr std::array kHelp{
     "/replace_invite         stop the old invite from working (moderators)",
     "/move [NAME]            take the call from another parent",
     "/transfer_host [NAME]   hand over the host's job",
+    "/reopen                 go on after the rendezvous has lost events (moderators)",
     "/mic, /camera on|off    stop or restart your own, and likewise /screen",
     "/tiles N                see up to N cameras; 0 for no video",
     "/pin, /unpin NAME       always see someone, at their best",

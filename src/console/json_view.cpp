@@ -241,6 +241,7 @@ void JsonView::on_ready(const Addresses& addresses) {
             {"name", session_.name()},
             {"invite", to_string(session_.invite())},
             {"state_dir", native_.state_dir().native()}};
+  if (const auto council = session_.peer().stats().council) line["council"] = word_for(*council);
   for (const auto& [port, each] : addresses) {
     line[port] = to_string(each.front());
     if (each.size() == 1) continue;

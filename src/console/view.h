@@ -24,6 +24,7 @@ inline constexpr std::array kVerbs{
     Verb{"replace_invite", RequestKind::kReplaceInvite},
     Verb{"move", RequestKind::kMove, "to", true},
     Verb{"transfer_host", RequestKind::kTransferHost, "to", true},
+    Verb{"reopen", RequestKind::kReopen},
 };
 
 inline const Verb* find_verb(std::string_view name) {

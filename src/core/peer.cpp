@@ -219,7 +219,10 @@ Peer::~Peer() = default;
 const std::string& Peer::failure() const { return parts_->log.failure(); }
 
 void Peer::handle_datagram(Time now, const Address& from, std::span<uint8_t> datagram) {
-  parts_->handle(now, [&] { parts_->links.on_datagram(from, datagram); });
+  parts_->handle(now, [&] {
+    if (!keeper::is_keeper_datagram(datagram)) return parts_->links.on_datagram(from, datagram);
+    parts_->log.on_keeper_datagram(from, datagram);
+  });
 }
 
 void Peer::handle_carrier(Time now, const std::function<void()>& input) {
@@ -362,6 +365,7 @@ PeerStats Peer::stats() const {
   const ControlLog& log = parts_->log;
   PeerStats stats{.term = log.term(),
                   .voter = log.is_voter(),
+                  .council = log.council_policy(),
                   .receives_video = parts_->media.receives_video(),
                   .uplink_kbps = parts_->links.self().profile.uplink_kbps,
                   .downlink_kbps = parts_->links.self().profile.downlink_kbps,

@@ -105,6 +105,7 @@ Json json_of(const PeerStats& stats, PeerState state, std::span<const Figure> fi
             {"state", word_for(state)},
             {"children", stats.children},
             {"voter", stats.voter},
+            {"council", stats.council ? Json(word_for(*stats.council)) : Json()},
             {"host", or_null(stats.host)},
             {"parent", or_null(stats.parent)},
             {"standby", or_null(stats.standby)},

@@ -18,6 +18,7 @@ enum class RequestKind : uint8_t {
   kReplaceInvite,
   kMove,          // without a target: to the best other parent
   kTransferHost,  // without a target: to the best other member
+  kReopen,        // begins a new history at a keeper that has lost events
 };
 
 using RequestId = uint64_t;

@@ -6,6 +6,7 @@
 
 #include "core/base/ids.h"
 #include "core/base/time.h"
+#include "core/boundary/council_policy.h"
 #include "core/boundary/gallery.h"
 
 namespace lanternhall {
@@ -76,6 +77,7 @@ struct PeerStats {
   uint32_t capacity = 0;
   uint32_t reserved = 0;
   bool voter = false;
+  std::optional<CouncilPolicy> council;  // unknown to a newcomer, until it has some of the log
   bool receives_video = true;
   std::vector<StoppedVideo> stopped_video;
   Duration video_stopped_for{};  // in all, while there was any

@@ -53,6 +53,8 @@ void ControlLog::apply_committed() {
                           replica_.store.term_at(ledger.applied() + 1) <= held_at_start_.term;
     const auto silenced = unmutes ? ledger.roster().all_silenced() : std::vector<MemberId>{};
     const Outcome outcome = replica_.apply(entry);
+    if (entry.kind == EntryKind::kCouncil) histories_.announce();
+    if (entry.begins_meeting) replica_.snapshots.on_meeting_began();
     if (unmutes) note_unmuted(silenced, was_held);
     if (outcome.event) replica_.second_copy.notify(ledger.applied(), *outcome.event);
     if (leader()) leader()->on_applied(entry, outcome);

@@ -24,6 +24,9 @@ ControlLog::ControlLog(Context& context, Transport& transport, const StoredState
     replica_.store.note_damage("its snapshot cannot be read");
     return;
   }
+  replica_.keeper.objects = [this](const Seat& candidate, uint32_t supporters) {
+    return !leader() || leader()->objects_to(candidate, supporters);
+  };
   alarm_.no_later_than(context.now);
   publish();
 }
@@ -33,10 +36,15 @@ void ControlLog::start() {
   histories_.trace_following();
   LogStore& store = replica_.store;
 
-  if (replica_.context.config.creates_call && store.last() == 0) {
-    store.set_vote(store.term() + 1, replica_.id());
-    lead_alone();
-  }
+  const PeerConfig& config = replica_.context.config;
+  if (!config.creates_call || store.last() > 0) return;
+  store.set_vote(store.term() + 1, replica_.id());
+  if (config.council == CouncilPolicy::kMembers) return lead_alone();
+  // This entry binds the folder to the call, so that a later run creates it if this one cannot.
+  Entry first{.kind = EntryKind::kCouncil, .key = kAnyKeeper};
+  first.council.push_back(keepers_seat(0));
+  store.append(store.term(), encode(first));
+  store.hurry();
 }
 
 void ControlLog::on_message(const Contact& from, Reader& body) {
@@ -108,7 +116,7 @@ bool ControlLog::handle(const Contact& from, const Append& append) {
     stop(Standing::kRefused, "the call went on from state folders that had lost events", false);
   } else if (append.take_over && append.previous == replica_.store.end() &&
              replica_.attendance.fitness() < Fitness::kLeaving) {
-    election_.stand(append.term + 1);
+    replica_.store.keeper() ? keeper_election_.stand_now() : election_.stand(append.term + 1);
   }
   return true;
 }
@@ -149,11 +157,18 @@ void ControlLog::submit(const Request& request) {
   if (stopped() || replica_.attendance.is_leaving()) {
     return replica_.context.driver.notify(Refused{request.id, "no longer in the call"});
   }
-  requests_.submit(request);
+  request.kind == RequestKind::kReopen ? reopen(request.id) : requests_.submit(request);
   settle();
 }
 
 bool ControlLog::is_voter() const { return replica_.store.council().contains(replica_.seat()); }
+
+std::optional<CouncilPolicy> ControlLog::council_policy() const {
+  const PeerConfig& config = replica_.context.config;
+  if (replica_.store.last() == 0)
+    return config.creates_call ? std::optional(config.council) : std::nullopt;
+  return replica_.store.keeper() ? CouncilPolicy::kServers : CouncilPolicy::kMembers;
+}
 
 void ControlLog::note_term(Term term) {
   joiner_.note_term(term);
@@ -166,6 +181,8 @@ void ControlLog::stop(Standing standing, std::string_view why, bool saw_departur
   replica_.revision.raise();
   // The next meeting may go on from this folder, and must have all that was applied here.
   replica_.store.flush();
+  replica_.keeper.close();
+  if (reopening_) replica_.context.driver.notify(Refused{*reopening_, std::string(why)});
   requests_.close(why, saw_departure);
   if (standing == Standing::kRefused) replica_.context.driver.notify(JoinRefused{std::string(why)});
   alarm_.clear();
@@ -183,12 +200,15 @@ void ControlLog::run_roles() {
   if (alarm_.due() < replica_.now() - kOverslept) joiner_.on_woken();
   alarm_.clear();
   poll_departure();
+  Alarm unused;
+  replica_.keeper.poll(unused);
   if (leader()) leader()->replication().advance_commit();
   apply_committed();
   if (stopped()) return;
   poll_roles();
   if (!stopped()) deliver();
   if (stopped()) return;
+  replica_.keeper.poll(alarm_);
   replica_.poll_store(alarm_);
   note_held_orders();
   report_changes();
@@ -196,15 +216,13 @@ void ControlLog::run_roles() {
 
 void ControlLog::poll_roles() {
   histories_.poll(alarm_);
+  if (leader()) follow_keeper();
+  if (!leader()) poll_elections();
+  if (stopped()) return;
   if (!leader()) {
-    const bool may_resume = histories_.roll_call().lets_resume();
-    if (std::optional<Mandate> mandate = election_.poll(alarm_, may_resume)) {
-      take_office(*mandate);
-    } else {
-      joiner_.poll(alarm_);
-      follower_.poll(alarm_);
-      distances_.poll(alarm_);
-    }
+    joiner_.poll(alarm_);
+    follower_.poll(alarm_);
+    distances_.poll(alarm_);
   }
   write_owed_transfer();
   offer_requests();
@@ -219,7 +237,20 @@ void ControlLog::poll_roles() {
   }
 }
 
+void ControlLog::poll_elections() {
+  const bool may_resume = histories_.roll_call().lets_resume();
+  if (const std::optional<Mandate> mandate = election_.poll(alarm_, may_resume))
+    return take_office(*mandate);
+  if (fetcher_.stuck() && replica_.attendance.has_joined()) keeper_election_.catch_up();
+  const KeeperElection::Outcome outcome = keeper_election_.poll(alarm_);
+  if (const auto* mandate = std::get_if<Mandate>(&outcome)) lead(*mandate);
+  if (const auto* verdict = std::get_if<Verdict>(&outcome))
+    stop(*verdict == Verdict::kKicked ? Standing::kKicked : Standing::kRefused, explain(*verdict),
+         false);
+}
+
 void ControlLog::report_changes() {
+  answer_reopening();
   if (!may_vote_ && caught_up_) {
     const Seat* seat = seat_of(replica_.ledger().council(), replica_.id());
     may_vote_ = !seat || *seat == replica_.seat();

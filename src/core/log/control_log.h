@@ -10,6 +10,7 @@
 #include "core/log/follower.h"
 #include "core/log/host_role.h"
 #include "core/log/raft/election.h"
+#include "core/log/raft/keeper_election.h"
 #include "core/log/raft/transfer_record.h"
 #include "core/log/recovery/histories.h"
 #include "core/log/role.h"
@@ -44,6 +45,7 @@ class ControlLog final : public HostRole, public HostTrouble {
   bool knock_ahead(MemberId stranger, bool is_listed, Message& message) {
     return joiner_.knock_ahead(stranger, is_listed, message);
   }
+  void on_keeper_datagram(const Address& from, ByteView datagram);
   void on_write_done(WriteId write, bool durable);
   void on_read_done(Records records);
   void on_timer();
@@ -79,6 +81,8 @@ class ControlLog final : public HostRole, public HostTrouble {
   MemberId host() const { return replica_.host.id(); }
   Term term() const { return replica_.host.term(); }
   bool is_voter() const;
+  // Nothing while this peer has no log.
+  std::optional<CouncilPolicy> council_policy() const;
   // The invite has changed, and this may be whom that was to keep out: no join of it has been
   // applied.
   bool shuts_out(MemberId member) const { return caught_up_ && guests_.is_unknown(member); }
@@ -148,6 +152,11 @@ class ControlLog final : public HostRole, public HostTrouble {
   void lead(const control::Mandate& mandate);
   void lead_alone();
   void take_office(const control::Mandate& mandate);
+  void poll_elections();
+  void follow_keeper();
+  void reopen(RequestId request);
+  void answer_reopening();
+  std::string awaited_of_keeper() const;
   void forget_hosts();
   void act_on(control::Histories::Outcome outcome);
   void write_owed_transfer();
@@ -190,6 +199,7 @@ class ControlLog final : public HostRole, public HostTrouble {
   control::Follower follower_;
   control::Histories histories_{replica_};
   control::Election election_;
+  control::KeeperElection keeper_election_{replica_};
   control::DistanceReporter distances_{replica_};
   control::GuestList guests_{replica_};
   control::Joiner joiner_;
@@ -209,6 +219,7 @@ class ControlLog final : public HostRole, public HostTrouble {
   control::LogEnd held_at_start_ = replica_.store.end();
   std::map<MemberId, Unmute> unmutes_;  // each member's last
   Unmute dated_unmute_;                 // of this peer, by another
+  std::optional<RequestId> reopening_;
   Alarm alarm_;
   Intent seen_intent_ = Intent::kStaying;
   bool caught_up_ = false;  // has applied its own join, so what it applies is news

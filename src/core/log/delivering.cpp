@@ -30,6 +30,13 @@ void ControlLog::check_on(MemberId stranger) {
 bool ControlLog::handle(const Contact& from, const News& news) {
   if (!well_formed(news.entries, news.previous.term, news.commit.term)) return false;
   adopt_term(news.commit.term);
+  // The call was reopened without events that this peer holds.
+  if (replica_.store.keeper() && news.commit.term == replica_.store.term() &&
+      (replica_.contradicts(news.previous, news.entries) ||
+       replica_.contradicts(news.commit, {}))) {
+    stop(Standing::kRefused, explain(Verdict::kForked), false);
+    return true;
+  }
   event_push_.note_commit(from.id, news.commit.position);
   if (from.id == replica_.tree.parent()) event_push_.set_sparing_above(news.sparing);
   if (news.muted) event_push_.on_muted(news.commit.position, *news.muted);

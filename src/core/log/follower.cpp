@@ -18,7 +18,7 @@ void Follower::on_append(const Seat& leader, const Append& append) {
     early_.clear();
   }
   asked_to_vote_ = append.close;
-  replica_.leader.on_heard(from, append.close ? kPatience : kIdlePatience);
+  replica_.leader.on_heard(from, append.close);
   if (append.begun) replica_.host.on_begun(from, term_);
   if (append.notice > notice_) {
     notice_ = append.notice;
@@ -100,7 +100,7 @@ bool Follower::take_or_keep(const LogEnd& previous, ByteView entries) {
     matched_ = std::max(matched_, reached.value_or(0));
   };
   if (!store.holds(previous)) {
-    diverged_ |= previous.position <= replica_.commit();
+    diverged_ |= previous.position <= replica_.settled();
     if (!entries.empty() && early_.size() < kMostEarlyMessages) {
       early_[previous].assign(entries.begin(), entries.end());
     }
@@ -124,6 +124,7 @@ AppendReply Follower::progress() {
   reported_stored_ = stored();
   reported_fitness_ = replica_.attendance.fitness();
   reported_at_ = replica_.now();
+  const keeper::Client* keeper = replica_.keeper.client();
   return {.term = term_,
           .matched = matched_,
           .stored = reported_stored_,
@@ -132,7 +133,8 @@ AppendReply Follower::progress() {
           .fitness = reported_fitness_,
           .voice = replica_.context.voice,
           .rest = replica_.attendance.unreleased_rest(),
-          .owes_transfer = transfers_.is_owed_as_root()};
+          .owes_transfer = transfers_.is_owed_as_root(),
+          .lacks_keeper = replica_.store.keeper() && keeper && !keeper->in_touch()};
 }
 
 }  // namespace lanternhall::control

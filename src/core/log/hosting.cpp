@@ -17,6 +17,8 @@ std::string ControlLog::awaited() const {
            "for a member who has. To join without them, leave, delete state.db* from it, keep the "
            "identity, and wait 30 s";
   }
+  if (replica_.store.keeper()) return awaited_of_keeper();
+  if (std::string why = keeper_election_.why_waiting(); !why.empty()) return why;
   if (!leader() || !replica_.second_copy.awaited()) return histories_.roll_call().why_waiting();
   return "the only other voter is gone, and events wait until it returns, or anyone else joins, "
          "and "
@@ -30,6 +32,10 @@ std::string ControlLog::why_no_host() const {
   }
   if (std::string why = awaited(); !why.empty()) return why;
   if (!leader() && replica_.leader.is_heard()) {
+    if (replica_.store.keeper()) {
+      return "the host is heard, but the rendezvous does not store its events, or they do not get "
+             "here";
+    }
     return "the host is heard, but it cannot acknowledge events or they do not get here";
   }
   if (replica_.has_seat(replica_.id())) return "a majority of the call's voters cannot be reached";
@@ -38,8 +44,10 @@ std::string ControlLog::why_no_host() const {
 
 void ControlLog::follow_root(MemberId root, Duration silence_limit) {
   if (root == replica_.tree.root()) return;
-  if (!leader() && replica_.tree.root() == replica_.leader.id())
-    election_.on_host_lost_root(silence_limit);
+  if (!leader() && replica_.tree.root() == replica_.leader.id()) {
+    replica_.store.keeper() ? keeper_election_.on_host_lost_root(root, silence_limit)
+                            : election_.on_host_lost_root(silence_limit);
+  }
   if (root != replica_.id()) transfers_.on_other_root();
   replica_.tree.on_new_root(root);
   alarm_.no_later_than(replica_.now());
@@ -55,17 +63,21 @@ bool ControlLog::handle(const Contact& from, const Distances& distances) {
 }
 
 bool ControlLog::handle(const Contact& from, const Suspicion& suspicion) {
-  if (!leader()) election_.on_suspicion(from, suspicion);
+  if (leader()) return true;
+  replica_.store.keeper() ? keeper_election_.on_suspicion(from, suspicion)
+                          : election_.on_suspicion(from, suspicion);
   return true;
 }
 
 bool ControlLog::handle(const Contact& from, const Ballot& ballot) {
+  if (replica_.store.keeper()) return false;
   adopt_term(ballot.term);
   election_.on_ballot(from, ballot);
   return true;
 }
 
 bool ControlLog::handle(const Contact& from, const Vote& vote) {
+  if (replica_.store.keeper()) return false;
   adopt_term(vote.term);
   election_.on_vote(from, vote);
   return true;

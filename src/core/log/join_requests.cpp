@@ -58,6 +58,7 @@ void ControlLog::tell_if_replaced(const Contact& run) {
 bool ControlLog::handle(const Contact& from, const Directions& directions) {
   const bool hosted = directions.leader != kNobody;
   if (hosted && !replica_.attendance.has_joined() && joiner_.takes_detour()) compare_with(from.id);
+  if (hosted) keeper_election_.on_leader_named();
   joiner_.on_directions(directions);
   return true;
 }

@@ -11,6 +11,7 @@ constexpr Duration kOutOfTouchAfter = 2 * kPatience;
 constexpr Duration kFollowRootAfter = 2s;
 // A host that must go first gives the tree this long to move its root.
 constexpr Duration kHandOverUnaskedAfter = 1s;
+constexpr Duration kOutnumberedFor = 2s;
 
 }  // namespace
 
@@ -71,6 +72,40 @@ void Leader::forgive_own_absence() {
   last_poll_ = now;
 }
 
+// While the keeper is silent nobody else can be elected, so a host stays for any member's sake.
+Time Leader::last_in_touch() {
+  const keeper::Client* keeper = replication_.keeper();
+  if (!keeper) return replication_.majority_heard_at();
+  if (keeper->in_touch() || replication_.members().empty()) return replica_.now();
+  return std::ranges::max(replication_.members(), {}, &Progress::last_heard).last_heard;
+}
+
+// Parts of a call that cannot reach each other may all reach the keeper. The largest has the host.
+bool Leader::objects_to(const Seat& candidate, uint32_t supporters) {
+  if (handing_over() && candidate.member == successor_) return false;
+  const auto answers = [this](const Progress& member) {
+    return member.has_answered() && voter_changes_.answering(member);
+  };
+  if (!replica_.host.is_self() ||
+      std::cmp_less_equal(supporters, std::ranges::count_if(replication_.members(), answers)))
+    return true;
+  const Time now = replica_.now();
+  if (now - std::exchange(outnumbered_at_, now) > kOutnumberedFor) outnumbered_since_ = now;
+  return now - outnumbered_since_ < kOutnumberedFor;
+}
+
+bool Leader::is_confirmed_by_all() {
+  if (confirming_since_ == kNever) {
+    confirming_since_ = replica_.now();
+    for (Progress& member : replication_.members()) replication_.prod(member);
+  }
+  return replica_.host.is_self() &&
+         std::ranges::all_of(replication_.members(), [this](const Progress& member) {
+           return replica_.ledger().present(member.run) &&
+                  member.answered_through >= confirming_since_;
+         });
+}
+
 bool Leader::poll(Alarm& alarm) {
   const Time now = replica_.now();
   forgive_own_absence();
@@ -90,7 +125,7 @@ bool Leader::poll(Alarm& alarm) {
   }
   voter_changes_.detain_leavers();
   replication_.poll(alarm);
-  in_touch_at_ = std::max(in_touch_at_, std::min(replication_.majority_heard_at(), now));
+  in_touch_at_ = std::max(in_touch_at_, std::min(last_in_touch(), now));
   // From a committed council of two, the host can go on alone.
   const bool may_shrink = replica_.host.is_self() && replica_.store.council().size() == 2 &&
                           voter_changes_.may_change();
@@ -160,8 +195,7 @@ void Leader::see_to_hand_over(Alarm& alarm) {
 bool Leader::is_ready(MemberId id) const {
   const Progress* member = replication_.find(id);
   return replica_.host.is_self() && member && voter_changes_.may_host(*member) &&
-         voter_changes_.prompt(*member) && replica_.store.council().contains(member->run) &&
-         replica_.ledger().council().contains(member->run) &&
+         voter_changes_.prompt(*member) && voter_changes_.may_succeed(*member) &&
          replica_.ledger().present(member->run) && replication_.has_stored_term(*member) &&
          replica_.store.bytes_between(member->matched, replica_.commit()) <= kEntriesBudget;
 }

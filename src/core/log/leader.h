@@ -24,6 +24,10 @@ class Leader {
   // False once it has lost touch with its council, and should step down.
   bool poll(Alarm& alarm);
   void on_stepping_down();
+  // The keeper asks this before it votes for another.
+  bool objects_to(const Seat& candidate, uint32_t supporters);
+  // Every run on the roster has answered since this was first asked, and so follows no later host.
+  bool is_confirmed_by_all();
 
   void prepare_transfer(MemberId to) { prepared_for_ = to; }
   // A leader that does not host yet begins only once this is committed.
@@ -37,6 +41,7 @@ class Leader {
 
  private:
   void forgive_own_absence();
+  Time last_in_touch();
   MemberId due_successor(Alarm& alarm);
   // Has a seat, nearly the whole log, and a disk that can store its vote as far as anyone knows.
   bool is_ready(MemberId id) const;
@@ -54,6 +59,9 @@ class Leader {
   Time resume_at_ = kNever;
   Time failed_at_;  // the last hand-over, or the election, which may follow one that failed
   Time hand_over_at_ = kNever;
+  Time outnumbered_since_ = kNever;
+  Time outnumbered_at_ = kLongAgo;
+  Time confirming_since_ = kNever;
 };
 
 }  // namespace lanternhall::control

@@ -167,7 +167,10 @@ Verdict Ledger::judge(const Entry& entry) const {
 Outcome Ledger::apply(const Entry& entry) {
   ++applied_;
   if (entry.kind == EntryKind::kCouncil) {
-    summary_ = {.council_position = applied_, .council = entry.council, .third = entry.third};
+    summary_ = {.council_position = applied_,
+                .council = entry.council,
+                .third = entry.third,
+                .keeper = entry.key};
     return {};
   }
   if (entry.kind == EntryKind::kInviteCode) {

@@ -28,6 +28,7 @@ void LeaveExtension::poll() {
 // The last companion of a host must also have stored the loss of its seat.
 bool LeaveExtension::has_duties() const {
   const LogStore& store = replica_.store;
+  if (store.keeper()) return false;
   return replica_.has_seat(replica_.id()) || store.third() == replica_.id() ||
          (store.council().size() == 1 && store.durable() < store.council_position());
 }

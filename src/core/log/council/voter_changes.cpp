@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "core/log/raft/quorum.h"
+
 namespace lanternhall::control {
 namespace {
 
@@ -55,6 +57,16 @@ bool VoterChanges::prompt(const Progress& member) const {
   return member.close && member.has_answered() && member.silent_since > overdue;
 }
 
+bool VoterChanges::is_placed(const Progress& member) const {
+  return replica_.store.keeper() ? deputies_.contains(member.run.member)
+                                 : replica_.store.council().contains(member.run);
+}
+
+bool VoterChanges::may_succeed(const Progress& member) const {
+  return is_placed(member) &&
+         (replica_.store.keeper() || replica_.ledger().council().contains(member.run));
+}
+
 bool VoterChanges::fit(const Progress& member) const { return stays(member) && !lags(member); }
 
 bool VoterChanges::stays(const Progress& member) const {
@@ -83,6 +95,8 @@ bool VoterChanges::is_wanted(const Progress& member) const {
 
 // A host without children feeds nobody, but anyone may succeed one that cannot go on.
 bool VoterChanges::may_host(const Progress& member) const {
+  const keeper::Client* keeper = replication_.keeper();
+  if (member.lacks_keeper && keeper && keeper->in_touch()) return false;
   return member.has_answered() && fit(member) &&
          (replica_.attendance.fitness() != Fitness::kFit ||
           application(member).profile.max_children > 0);
@@ -107,7 +121,7 @@ Applicant VoterChanges::application(const Progress& member) const {
   const MemberId id = member.run.member;
   Applicant applicant{.id = id,
                       .direct = false,
-                      .seated = replica_.store.council().contains(member.run),
+                      .seated = is_placed(member),
                       .required = id == required_,
                       .backup_root = id == replica_.tree.backup_root(),
                       .absent = !fit(member)};
@@ -122,9 +136,9 @@ Applicant VoterChanges::application(const Progress& member) const {
 
 MemberList VoterChanges::succession() const {
   ShortList<Applicant, kMaxSeats> voters;
-  for (const Seat& seat : replica_.store.council()) {
-    const Progress* voter = replication_.find(seat.member);
-    if (voter && voter->run == seat && voter->has_answered() && fit(*voter)) {
+  for (const MemberId id : replica_.store.keeper() ? deputies_ : electors(replica_.store)) {
+    const Progress* voter = replication_.find(id);
+    if (voter && is_placed(*voter) && voter->has_answered() && fit(*voter)) {
       voters.push_back(application(*voter));
     }
   }
@@ -174,7 +188,8 @@ void VoterChanges::review() {
     if (willing(member) || absent) applicants.push_back(application(member));
   }
   const MemberList plan = plan_council(applicants, domains_.known());
-  const bool changing = step_toward(plan);
+  if (replica_.store.keeper()) deputies_ = plan;
+  const bool changing = !replica_.store.keeper() && step_toward(plan);
   if (!changing) change_waits_for_.reset();
   for (Progress& member : replication_.members()) {
     const MemberId id = member.run.member;

@@ -9,11 +9,15 @@
 namespace lanternhall::control {
 
 // The host's care of its council: replaces lost voters, moves toward the planned placement one seat
-// at a time, and ranks the succession.
+// at a time, and ranks the succession. Where the keeper holds the only seat, the same plan names
+// deputies, who watch the host and stand first.
 class VoterChanges {
  public:
   VoterChanges(Replica& replica, Replication& replication)
-      : replica_(replica), replication_(replication), domains_(replica) {}
+      : replica_(replica),
+        replication_(replication),
+        domains_(replica),
+        deputies_(replica.host.succession()) {}
 
   Domains& domains() { return domains_; }
   // Gives the member a seat and keeps it there. kNobody for none.
@@ -33,6 +37,8 @@ class VoterChanges {
 
   // The council is committed, and so is an entry of this term.
   bool may_change() const;
+  // It has a seat or is a deputy, and that is committed.
+  bool may_succeed(const Progress& member) const;
   MemberList succession() const;
   MemberId best_successor(const Preference& preference = {}) const;
   bool outclassed_by(MemberId member) const;
@@ -41,12 +47,13 @@ class VoterChanges {
   bool may_host(const Progress& member) const;
   // Gets every heartbeat, and no answer is overdue.
   bool prompt(const Progress& member) const;
+  bool answering(const Progress& member) const;
   bool anyone_answers() const;
   // Some member may yet succeed this host, though it has had no time to answer.
   bool anyone_stays() const;
 
  private:
-  bool answering(const Progress& member) const;
+  bool is_placed(const Progress& member) const;
   bool stays(const Progress& member) const;
   static bool lags(const Progress& member) { return member.overdue != 0; }
   void find_laggards();
@@ -73,6 +80,7 @@ class VoterChanges {
   Replica& replica_;
   Replication& replication_;
   Domains domains_;
+  MemberList deputies_;
   MemberId required_ = kNobody;
   Time next_review_ = kLongAgo;
   // The commit at the last two samples. Every voter should have stored the earlier by now.

@@ -158,6 +158,7 @@ void EventPush::spread(Position after, Position through) {
     if (is_request(entry.kind)) answer(entry.author.member);
     // A short log is cheaper to send to a newcomer than to be asked for.
     if (entry.kind == EntryKind::kJoin && entry.number == 0 &&
+        !replica_.snapshots.start_of_meeting() &&
         store.bytes_between(0, through) <= kMostUnaskedBytes) {
       enlist(entry.author.member, 0, 0).waiting = true;
     }

@@ -153,6 +153,8 @@ void Fetcher::on_answer(MemberId from, const InAnswer& answer, bool of_use) {
   }
 }
 
+bool Fetcher::stuck() const { return goal_ > replica_.commit() && failures_ > kTriesOfASource; }
+
 Duration Fetcher::fastest_retry() const {
   const bool thin = replica_.transport.self().profile.downlink_kbps != 0;
   return thin && fetched_at_ > replica_.now() - kKeepAskingFor ? kPauseBehindVideo : kFastestRetry;

@@ -39,6 +39,8 @@ class Fetcher {
   std::optional<StoredSnapshot> on_part(MemberId from, const SnapshotPart& part);
   void poll(Alarm& alarm);
 
+  // Several questions in a row have not brought what this peer needs next.
+  bool stuck() const;
   // For a long while, those who answer have not had what this peer needs next.
   bool hopeless() const { return hopeless_; }
 

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "core/crypto/cipher_suite.h"
+#include "core/log/raft/access_list.h"
 #include "core/membership/targets.h"
 
 namespace lanternhall::control {
@@ -171,6 +172,7 @@ void RequestQueue::refuse_queued(std::string_view why) {
 void RequestQueue::enqueue(std::optional<RequestId> id, Entry entry) {
   entry.author = replica_.seat();
   entry.number = ++last_number_;
+  if (replica_.store.keeper()) endorse_order(entry, replica_.context.config);
   if (is_order(entry.kind)) entry.signature = replica_.transport.sign(signed_part(entry));
   if (waiting_.empty()) unanswered_since_ = replica_.now();
   waiting_.push_back({id, entry.number, encode(entry), is_order(entry.kind)});

@@ -11,10 +11,18 @@ struct Backer {
   LogEnd log;
 };
 
+struct KeepersVote {
+  keeper::Purpose purpose = keeper::Purpose::kElect;
+  PublicKey key{};
+  bool begins_meeting = false;
+  Duration silence{};  // for which every member on the roster is taken to have been missed
+};
+
 // What a won election hands to the new leader.
 struct Mandate {
   Council council;              // restarted voters that took part hold their seats anew
-  std::vector<Backer> backers;  // the winner is one
+  std::vector<Backer> backers;  // the winner is one, unless the keeper elected it
+  std::optional<KeepersVote> by_keeper;
 };
 
 // Raft's election. Voters that miss the host tell each other unasked, which is the pre-vote, and

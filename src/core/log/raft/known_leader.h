@@ -22,13 +22,16 @@ class KnownLeader {
   MemberId id() const { return id_; }  // or kNobody
   bool is_self() const { return id_ == self_; }
   bool is_heard() const { return id_ != kNobody && context_.now < suspect_at_; }
+  // The last leader sent this peer every heartbeat.
+  bool is_close() const { return close_; }
   Time suspect_at() const { return suspect_at_; }
   // When it last said that it does not hear this peer.
   Time unheard_at() const { return unheard_at_; }
 
-  void on_heard(MemberId leader, Duration patience) {
+  void on_heard(MemberId leader, bool close) {
     id_ = leader;
-    suspect_after(patience);
+    close_ = close;
+    suspect_after(close ? kPatience : kIdlePatience);
   }
   void on_unheard() { unheard_at_ = context_.now; }
   void become_self() {
@@ -43,6 +46,7 @@ class KnownLeader {
   const Context& context_;
   const MemberId self_;
   MemberId id_ = kNobody;
+  bool close_ = false;
   Time suspect_at_;
   Time unheard_at_ = kLongAgo;
 };

@@ -19,6 +19,7 @@ bool Tally::elects() const {
 
 MemberList electors(const LogStore& store) {
   MemberList members;
+  if (store.keeper()) return members;
   for (const Seat& seat : store.council()) members.push_back(seat.member);
   if (store.third() != kNobody) members.push_back(store.third());
   return members;

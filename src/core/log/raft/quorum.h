@@ -24,7 +24,7 @@ class Tally {
   bool has_forgetful_ = false;
 };
 
-// The voters, and the third of a council of two.
+// The members who vote, and the third of a council of two.
 MemberList electors(const LogStore& store);
 
 // The member wrote the last entry of a small council, as far as its folder and its machine can

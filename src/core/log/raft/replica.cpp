@@ -54,6 +54,8 @@ Seat Replica::counted_run(MemberId elector) {
 }
 
 Duration Replica::slowest_round_trip() const {
+  if (const keeper::Client* client = keeper.client(); client && store.keeper())
+    return client->round_trip();
   Duration slowest{};
   for (const MemberId member : electors(store)) {
     if (member != id()) slowest = std::max(slowest, post.round_trip(member));
@@ -78,13 +80,27 @@ void Replica::trace_council(TraceKind kind, const Council& council, Position pos
 std::optional<Position> Replica::take(Position after, ByteView entries) {
   for (Reader in(entries); in.remaining() > 0;) {
     const Term term = in.varint();
-    const ByteView body = in.blob();
-    if (store.holds({term, ++after})) continue;
-    if (after <= commit_) return std::nullopt;
-    store.truncate(after - 1);
-    store.append(term, body);
+    if (!take({term, ++after}, in.blob())) return std::nullopt;
   }
   return after;
+}
+
+bool Replica::take(const LogEnd& entry, ByteView body) {
+  if (store.holds(entry)) return true;
+  if (entry.position <= settled()) return false;
+  store.truncate(entry.position - 1);
+  store.append(entry.term, body);
+  return true;
+}
+
+bool Replica::contradicts(const LogEnd& previous, ByteView entries) const {
+  LogEnd entry = previous;
+  for (Reader in(entries); entry.position <= settled(); in.blob()) {
+    if (entry.term != 0 && !store.holds(entry)) return true;
+    if (in.remaining() == 0) break;
+    entry = {in.varint(), entry.position + 1};
+  }
+  return false;
 }
 
 Outcome Replica::apply(const Entry& entry) {
@@ -111,6 +127,10 @@ void Replica::poll_store(Alarm& alarm) {
   } else if (leader.id() != kNobody || (store.durable() == 0 && store.last() > 0)) {
     // A new folder is named with its first write, so that a seat need not wait for another.
     take_tenancy();
+  }
+  if (store.keeper()) {
+    const keeper::Client* client = keeper.client();
+    store.set_kept(commit_, client ? client->receipt() : store.receipt());
   }
   if (attendance.is_leaving()) store.hurry();
   store.poll(alarm);

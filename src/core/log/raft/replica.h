@@ -5,6 +5,7 @@
 #include "core/log/raft/attendance.h"
 #include "core/log/raft/delivery_messages.h"
 #include "core/log/raft/election_messages.h"
+#include "core/log/raft/keeper_link.h"
 #include "core/log/raft/known_host.h"
 #include "core/log/raft/known_leader.h"
 #include "core/log/raft/known_tree.h"
@@ -26,6 +27,8 @@ class Replica {
   Seat seat() const { return {id(), transport.self().boot}; }
 
   Position commit() const { return commit_; }
+  // No entry up to here may be replaced. After a restart it can be ahead of commit().
+  Position settled() const { return std::max(commit_, store.kept()); }
   // What members may be told is committed.
   Position shared_commit() const { return second_copy.shared(commit_); }
   // No more than is applied, so that a kick has taken effect before anything after it goes out.
@@ -62,6 +65,10 @@ class Replica {
   // Stores packed entries that follow one which the log holds, and gives the last one's position.
   // Nothing if they contradict what is committed.
   std::optional<Position> take(Position after, ByteView entries);
+  // The same for one entry. False if it contradicts what is committed.
+  bool take(const LogEnd& entry, ByteView body);
+  // Whether packed entries, or the one that they follow, differ from what is committed.
+  bool contradicts(const LogEnd& previous, ByteView entries) const;
   void commit_through(Position position) { commit_ = std::max(commit_, position); }
   // The entry must be the next one, and committed.
   Outcome apply(const Entry& entry);
@@ -86,6 +93,7 @@ class Replica {
   KnownHost host{context, revision, ledger_};
   KnownTree tree{context};
   Post post{context, transport, store};
+  KeeperLink keeper{context, transport, store};
 
  private:
   void build_whole_ledger();

@@ -20,12 +20,16 @@ constexpr Duration kLastCall = 2s;
 
 Replication::Replication(Replica& replica, const Mandate& mandate)
     : replica_(replica), term_(replica.store.term()), first_position_(replica.store.last() + 1) {
+  const KeepersVote vote = mandate.by_keeper.value_or(KeepersVote{});
+  if (mandate.by_keeper) keeper_.emplace(replica, vote.purpose);
   append(Entry{.kind = EntryKind::kCouncil,
                .council = mandate.council,
-               .third = mandate.council.size() == 2 ? replica.store.third() : kNobody});
+               .third = mandate.council.size() == 2 ? replica.store.third() : kNobody,
+               .key = vote.key,
+               .begins_meeting = vote.begins_meeting});
   const Position inherited = first_position_ - 1;
   for (Progress& member : members_) member.resume_after = member.sent_through = inherited;
-  inherit_absences();
+  inherit_absences(vote.silence);
   for (const Backer& backer : mandate.backers) {
     if (Progress* member = find(backer.run.member)) {
       member->run = backer.run;
@@ -38,9 +42,11 @@ Replication::Replication(Replica& replica, const Mandate& mandate)
   }
 }
 
-void Replication::inherit_absences() {
+void Replication::inherit_absences(Duration of_everyone) {
   const Absences inherited = replica_.host.take_absences();
+  missed_before_ = std::min(of_everyone, kExpireAfter - kLastCall);
   for (Progress& member : members_) {
+    member.missed_before = missed_before_;
     const Account* account = replica_.ledger().present(member.run);
     if (!account) continue;
     const auto told = std::ranges::find(inherited, account->incarnation, &Absence::incarnation);
@@ -101,9 +107,14 @@ void Replication::update_members() {
     if (ledger.present(member.run)) member.admitted_run_missed_since = kNever;
   }
   const auto include = [&](const Seat& run, Position resume_after) {
-    if (run.member == replica_.id() || find(run.member)) return;
-    members_.push_back(
-        {.run = run, .resume_after = resume_after, .sent_through = resume_after, .urgent = true});
+    if (run.member == replica_.id() || run.member == kKeeperId || find(run.member)) return;
+    const Account* account = ledger.account(run.member);
+    const bool is_inherited = account && account->incarnation < first_position_;
+    members_.push_back({.run = run,
+                        .resume_after = resume_after,
+                        .sent_through = resume_after,
+                        .missed_before = is_inherited ? missed_before_ : Duration{},
+                        .urgent = true});
   };
   for (const Seat& seat : council) {
     include(seat, replica_.commit());
@@ -188,13 +199,23 @@ const Progress* Replication::parting_companion() const {
   return member && member->departing(replica_.now()) ? member : nullptr;
 }
 
+Progress Replication::keepers_progress() const {
+  const keeper::Client& client = keeper_->client();
+  return {.run = replica_.store.council()[0],
+          .stored = client.stored(),
+          .last_heard = client.confirmed_at(),
+          .answered_through = client.confirmed_at()};
+}
+
 template <class T>
 T Replication::reached_by_majority(T own, const auto& field, T nothing) const {
   const Council& council = replica_.store.council();
   ShortList<T, kMaxSeats> values;
   for (const Seat& seat : council) {
     const Progress* voter = find(seat.member);
-    if (voter && voter->run == seat) {
+    if (keeper_ && seat.member == kKeeperId) {
+      values.push_back(std::invoke(field, keepers_progress()));
+    } else if (voter && voter->run == seat) {
       values.push_back(std::invoke(field, *voter));
     } else {
       values.push_back(seat == replica_.seat() ? own : nothing);
@@ -243,6 +264,7 @@ void Replication::on_reply(const Contact& from, const AppendReply& reply) {
   member->missed_before = {};
   member->fitness = reply.fitness;
   member->owes_transfer = reply.owes_transfer;
+  member->lacks_keeper = reply.lacks_keeper;
   member->voice = reply.voice;
   member->notice = std::max(member->notice, reply.notice);
   member->commit = std::max(member->commit, reply.commit);
@@ -298,6 +320,7 @@ bool Replication::far_behind(Position held) const {
 }
 
 void Replication::poll(Alarm& alarm) {
+  if (keeper_) keeper_->poll();
   const Position was_durable = std::exchange(durable_at_last_poll_, replica_.store.durable());
   for (Progress& member : members_) {
     const bool waited = was_durable < std::max(small_through_, member.unseated_through);

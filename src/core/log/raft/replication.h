@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "core/log/raft/election.h"
+#include "core/log/raft/keeper_seat.h"
 #include "core/log/raft/replica.h"
 
 namespace lanternhall::control {
@@ -37,6 +38,7 @@ struct Progress {
   Time close_since = kLongAgo;
   Fitness fitness = Fitness::kFit;
   bool owes_transfer = false;
+  bool lacks_keeper = false;
   std::optional<Voice> voice;      // once it has replied
   Time unwanted_until = kLongAgo;  // its leave or kick waits for its seat to go
   Position overdue = 0;            // an entry that it has been slow to store, until it has that
@@ -72,6 +74,8 @@ class Replication {
   // So many voters cannot write that the rest are no majority.
   bool lacks_disks() const;
   Absences absences() const;
+  // Null unless the keeper is the council.
+  const keeper::Client* keeper() const { return keeper_ ? &keeper_->client() : nullptr; }
 
   void append(const Entry& entry) { append(encode(entry)); }
   void append(ByteView body);
@@ -99,9 +103,10 @@ class Replication {
   void order_take_over(MemberId member);
 
  private:
+  Progress keepers_progress() const;
   void note_council(const Council& previous);
   void note_what_waits_for_the_disk();
-  void inherit_absences();
+  void inherit_absences(Duration of_everyone);
   void turn_to_run(Progress& member, BootId boot);
   Position sendable_through(const Progress& member) const;
   bool far_behind(Position held) const;
@@ -116,7 +121,9 @@ class Replication {
   Replica& replica_;
   const Term term_;
   const Position first_position_;
+  std::optional<KeeperSeat> keeper_;
   std::vector<Progress> members_;
+  Duration missed_before_{};  // for each member whose join is older than this term
   Time awaiting_commit_since_ = kNever;
   Position small_through_ = 0;  // the last entry made under a small council
   Position durable_at_last_poll_ = 0;

@@ -28,6 +28,11 @@ void Snapshots::on_applied() {
   next_stored_ = newest_;
 }
 
+void Snapshots::on_meeting_began() {
+  start_of_meeting_ = offered_ = newest_ =
+      std::make_shared<StoredSnapshot>(ledger_.snapshot(store_.term_at(ledger_.applied())));
+}
+
 void Snapshots::store_those_due(const Driver& driver) {
   for (; !due_.empty() && due_.front().after_index <= driver.taken_through(); due_.pop_front()) {
     store_.compact(*due_.front().snapshot);

@@ -22,6 +22,9 @@ class Snapshots {
   void start_from(const StoredSnapshot& snapshot);
   // After each entry that may be made known.
   void on_applied();
+  // After the entry that begins a meeting. No newcomer is offered anything from before it.
+  void on_meeting_began();
+  const Snapshot& start_of_meeting() const { return start_of_meeting_; }
   // The next run starts from the stored snapshot, so that trails what the application has taken.
   void store_those_due(const Driver& driver);
   // A member that `arrives` has entered the roster. It is owed every event from there on, in
@@ -44,6 +47,7 @@ class Snapshots {
   Snapshot newest_;
   Snapshot offered_;
   Snapshot next_stored_;
+  Snapshot start_of_meeting_;
   std::deque<Due> due_;
   std::map<MemberId, Snapshot> from_before_;  // each member arrived
 };

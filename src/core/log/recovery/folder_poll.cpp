@@ -125,7 +125,9 @@ void FolderPoll::poll(Alarm& alarm) {
     next_round_ = now + kRoundInterval;
     // Asking also keeps those who have restarted looking for each other.
     if (replica_.store.last() > 0 && !replica_.attendance.has_joined()) consult_rendezvous();
-    if (now - replica_.started >= kAskAfter && replica_.host.age() >= kHostlessFor) ask_around();
+    if (!replica_.store.keeper() && now - replica_.started >= kAskAfter &&
+        replica_.host.age() >= kHostlessFor)
+      ask_around();
     lets_resume_ = is_resuming() && listing_since_ <= now - kListCompleteAfter && silent_.empty() &&
                    !has_newer_twin_ && hosting_twins_.empty() &&
                    std::ranges::none_of(

@@ -286,7 +286,8 @@ void Histories::begin() {
 }
 
 void Histories::announce() {
-  const HistoryId id = replica_.store.lineage().id();
+  const HistoryId id = replica_.store.keeper() ? history_of(replica_.ledger().council())
+                                               : replica_.store.lineage().id();
   if (std::exchange(announced_, id) != id) replica_.context.driver.notify(HistoryBegan{id});
 }
 

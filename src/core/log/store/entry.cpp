@@ -12,6 +12,7 @@ constexpr uint8_t kBeyondLimit = 2;
 constexpr uint8_t kHasTargets = 4;
 constexpr uint8_t kHasFirstSecret = 8;
 constexpr uint8_t kHasUnseen = 16;
+constexpr uint8_t kHasConsent = 64;
 
 Entry read_entry(Reader& in) {
   auto entry = read_as<Entry>(in);
@@ -24,6 +25,7 @@ Entry read_entry(Reader& in) {
   if ((flags & kHasTargets) != 0) entry.targets = read_as<Targets>(in);
   if ((flags & kHasFirstSecret) != 0) entry.first_secret = in.fixed<Secret>();
   if ((flags & kHasUnseen) != 0) entry.unseen = read_as<Targets>(in);
+  if ((flags & kHasConsent) != 0) entry.consent = read_as<Consent>(in);
   return entry;
 }
 
@@ -31,11 +33,12 @@ void write_additions(Writer& out, const Entry& entry) {
   const uint8_t flags =
       (entry.follows_name ? kFollowsName : 0) | (entry.beyond_limit ? kBeyondLimit : 0) |
       (entry.targets.empty() ? 0 : kHasTargets) | (entry.first_secret ? kHasFirstSecret : 0) |
-      (entry.unseen.empty() ? 0 : kHasUnseen);
+      (entry.unseen.empty() ? 0 : kHasUnseen) | (entry.consent ? kHasConsent : 0);
   if (flags != 0) out.fixed(flags);
   if (!entry.targets.empty()) Encoder{out}(entry.targets);
   if (entry.first_secret) out.fixed(*entry.first_secret);
   if (!entry.unseen.empty()) Encoder{out}(entry.unseen);
+  if (entry.consent) Encoder{out}(*entry.consent);
 }
 
 }  // namespace

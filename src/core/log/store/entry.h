@@ -4,6 +4,7 @@
 
 #include "core/base/codec.h"
 #include "core/base/log_ids.h"
+#include "core/boundary/council_policy.h"
 
 namespace lanternhall::control {
 
@@ -22,8 +23,19 @@ using Council = ShortList<Seat, kMaxSeats>;
 using MemberList = ShortList<MemberId, kMaxSeats>;
 
 inline size_t majority(const Council& council) { return council.size() / 2 + 1; }
+// The keeper's seat belongs to one history of the call, as a member's belongs to one run.
+inline Seat keepers_seat(HistoryId history) { return {kKeeperId, BootId{history}}; }
+// In place of its key, until a keeper has taken the call.
+inline constexpr PublicKey kAnyKeeper{};
+// The keeper is the whole council.
+inline bool is_kept(const Council& council) {
+  return council.size() == 1 && council[0].member == kKeeperId;
+}
+inline HistoryId history_of(const Council& council) {
+  return is_kept(council) ? static_cast<HistoryId>(council[0].boot) : 0;
+}
 // The host of so few voters can go on with no other disk knowing of it.
-inline bool is_small(const Council& council) { return council.size() <= 2; }
+inline bool is_small(const Council& council) { return council.size() <= 2 && !is_kept(council); }
 const Seat* seat_of(const Council& council, MemberId member);
 
 // What a snapshot begins with: all that Raft needs of the entries which it stands for.
@@ -32,9 +44,11 @@ struct Summary {
   Position council_position = 0;
   Council council;
   MemberId third = kNobody;
+  PublicKey keeper{};  // if that is the council
 
   static void fields(auto& self, auto& codec) {
     codec(self.end, self.council_position, self.council, self.third);
+    if (is_kept(self.council)) codec(self.keeper);
   }
   static Summary of(ByteView snapshot) {
     Reader in(snapshot);
@@ -74,6 +88,14 @@ inline constexpr Secret kDoorShut{};
 
 using Targets = ShortList<MemberId, 8>;
 
+// A moderator's signature on what an order changes at the keeper, which cannot read the order.
+struct Consent {
+  uint64_t nonce = 0;
+  Signature signature{};
+
+  static void fields(auto& self, auto& codec) { codec.fixed(self.nonce, self.signature); }
+};
+
 // One log entry without its term. Its views point into the bytes that it was decoded from.
 struct Entry {
   EntryKind kind = EntryKind::kCouncil;
@@ -85,9 +107,11 @@ struct Entry {
   uint64_t number = 0;    // for kJoin and kExpire, the incarnation that it ends
   std::string_view name;  // the newcomer's, or the target's
   std::string_view text;
-  PublicKey key{};
+  PublicKey key{};  // the newcomer's, or the keeper's in a council that it holds
   Secret secret{};
   Signature signature{};
+  // In such a council: the call's last meeting had ended. Newcomers start from here.
+  bool begins_meeting = false;
 
   // What follows was added later. It comes last, after a byte of flags, and only if there is any.
   // So older entries stay as they are, and their verdicts stand.
@@ -105,10 +129,15 @@ struct Entry {
   // In an unmute: more who share the mute, whom its author had not seen. The host adds them, so the
   // signature leaves them out.
   Targets unseen;
+  std::optional<Consent> consent;
 
   static void fields(auto& self, auto& codec) {
     codec(self.kind);
-    if (self.kind == EntryKind::kCouncil) return codec(self.council, self.third);
+    if (self.kind == EntryKind::kCouncil) {
+      codec(self.council, self.third);
+      if (is_kept(self.council)) codec(self.key, self.begins_meeting);
+      return;
+    }
     if (self.kind == EntryKind::kInviteCode) return codec(self.secret);
     codec(self.author, self.number);
     if (self.kind == EntryKind::kJoin) codec(self.name, self.key);

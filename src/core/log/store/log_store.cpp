@@ -75,7 +75,7 @@ void LogStore::load(const StoredState& stored) {
   durable_ = last();
   durable_tenants_ = tenants_;
   // Earlier releases wrote no marks, and a folder that has moved has left its own behind.
-  mark_is_due_ = (first_format || stored.mark.empty()) && !is_forgetful();
+  mark_is_due_ = (first_format || stored.mark.empty()) && !is_forgetful() && !keeper_;
   write_due_ = mark_is_due_ ? context_.now : kNever;
 }
 
@@ -131,6 +131,11 @@ std::optional<LogStore::FirstFormat> LogStore::load_header(ByteView header) {
     lineage_ = Lineage::read(in);
   }
   tenants_ = version > 1 && in.remaining() > 0 ? read_as<Tenants>(in) : Tenants::unknown();
+  if (version > 1 && in.remaining() > 0) {
+    kept_ = in.varint();
+    const ByteView receipt = in.blob();
+    receipt_.assign(receipt.begin(), receipt.end());
+  }
   if (!in.ok()) note_damage("its header cannot be read");
   return first_format;
 }
@@ -145,12 +150,13 @@ void LogStore::migrate(const FirstFormat& header) {
 }
 
 Bytes LogStore::encode_header() const {
-  Bytes header((9 + Tenants::kMost) * kLongestVarint + lineage_.most_bytes());
+  Bytes header((11 + Tenants::kMost) * kLongestVarint + lineage_.most_bytes() + receipt_.size());
   Writer out(header);
   Encoder{out}(kFormatVersion, term_, voted_for_, unshared_from_, join_offset_,
                wrote_last_ && !outdated_, writer_had_);
   lineage_.write(out);
   Encoder{out}(tenants_);
+  if (kept_ > 0) Encoder{out}(kept_, ByteView(receipt_));
   header.resize(out.size());
   return header;
 }
@@ -158,6 +164,14 @@ Bytes LogStore::encode_header() const {
 void LogStore::set_vote(Term term, MemberId voted_for) {
   term_ = term;
   voted_for_ = voted_for;
+  ++header_;
+  note_change();
+}
+
+void LogStore::set_kept(Position position, const Bytes& receipt) {
+  if (position <= kept_) return;
+  kept_ = position;
+  if (!receipt.empty()) receipt_ = receipt;
   ++header_;
   note_change();
 }
@@ -200,7 +214,7 @@ void LogStore::note_new_end(Origin origin) {
 
 void LogStore::on_let_in() {
   let_in_ = true;
-  if (!is_forgetful()) return;
+  if (!is_forgetful() || keeper_) return;
   mark_ = {};
   mark_is_due_ = true;
   hurry();
@@ -287,9 +301,11 @@ void LogStore::truncate(Position keep) {
 void LogStore::adopt_council(Position position) {
   const bool covered = position == base();
   const Entry entry =
-      covered ? Entry{.council = base_.council, .third = base_.third} : entry_at(position);
+      covered ? Entry{.council = base_.council, .third = base_.third, .key = base_.keeper}
+              : entry_at(position);
   council_ = entry.council;
   third_ = entry.third;
+  keeper_ = is_kept(council_) ? std::optional(entry.key) : std::nullopt;
   council_position_ = covered ? base_.council_position : position;
   if (council_.size() > 1 && lineage_.note_meeting(reach_at(position).written_in)) ++header_;
 }
@@ -407,7 +423,8 @@ void LogStore::poll(Alarm& alarm) {
 std::optional<LogStore::Mark> LogStore::next_mark() const {
   const Mark mark{reach_at(last()), let_in_ && !(wrote_last_ && is_small(council_))};
   const bool wanted = !mark.is_final || !own_mark_.is_final || mark.reach < own_mark_.reach;
-  if (is_forgetful() || !(mark_is_due_ || (wanted && durable_ < last()))) return std::nullopt;
+  if (keeper_ || is_forgetful() || !(mark_is_due_ || (wanted && durable_ < last())))
+    return std::nullopt;
   return mark;
 }
 

@@ -79,6 +79,13 @@ class LogStore {
   const Council& council() const { return council_; }
   MemberId third() const { return third_; }
   Position council_position() const { return council_position_; }
+  // Its key, if the keeper is that council.
+  const std::optional<PublicKey>& keeper() const { return keeper_; }
+  // How far this or an earlier run knew the keeper to have stored the log, and the keeper's last
+  // word to it. Both show up a keeper that has lost events.
+  Position kept() const { return std::min(kept_, last()); }
+  const Bytes& receipt() const { return receipt_; }
+  void set_kept(Position position, const Bytes& receipt);
 
   enum class Origin : uint8_t { kReceived, kOwn };
   // `body` must have passed decode().
@@ -185,6 +192,9 @@ class LogStore {
   Council council_;
   MemberId third_ = kNobody;
   Position council_position_ = 0;
+  std::optional<PublicKey> keeper_;
+  Position kept_ = 0;
+  Bytes receipt_;
 
   uint64_t header_ = 0;  // counts changes to the header
   uint64_t durable_header_ = 0;

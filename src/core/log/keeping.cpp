@@ -1,0 +1,86 @@
+// The part of ControlLog that follows the keeper's word, and reopens a call that it has lost.
+
+#include "core/log/control_log.h"
+
+namespace lanternhall {
+
+using namespace control;
+
+namespace {
+
+bool has_forgotten(const keeper::Client& client) {
+  const keeper::Standing standing = client.view().standing;
+  return client.office() == keeper::Office::kUnseated &&
+         (standing == keeper::Standing::kForgotten || standing == keeper::Standing::kNoRecord);
+}
+
+}  // namespace
+
+void ControlLog::on_keeper_datagram(const Address& from, ByteView datagram) {
+  if (stopped()) return;
+  replica_.keeper.on_datagram(from, datagram);
+  settle();
+}
+
+void ControlLog::follow_keeper() {
+  const keeper::Client* client = leader()->replication().keeper();
+  if (!client) return;
+  if (has_forgotten(*client)) {
+    // Then no member of this meeting has been told of an event that this log lacks.
+    if (!leader()->is_confirmed_by_all()) return;
+    step_down();
+    keeper_election_.stand_now(keeper::Purpose::kReopen);
+  } else if (client->office() == keeper::Office::kUnseated) {
+    step_down();
+  } else if (client->is_outbid()) {
+    step_down();
+    keeper_election_.stand_now();
+  }
+}
+
+void ControlLog::reopen(RequestId request) {
+  const auto refuse = [&](std::string_view why) {
+    replica_.context.driver.notify(Refused{request, std::string(why)});
+  };
+  if (!replica_.store.keeper() || !replica_.keeper.can_open()) {
+    return refuse(
+        "only a member who holds the events of a call with `--council servers` can reopen it");
+  }
+  const Account* own = replica_.whole_ledger().account(replica_.id());
+  if (!own || !own->member.appointed()) return refuse(explain(Verdict::kNotModerator));
+  if (reopening_) return refuse("the call is being reopened already");
+  if (replica_.host.age() < kIdlePatience)
+    return refuse("the call has a host, and needs no reopening");
+  if (leader()) step_down();
+  reopening_ = request;
+  keeper_election_.stand_now(keeper::Purpose::kReopen);
+}
+
+void ControlLog::answer_reopening() {
+  Driver& driver = replica_.context.driver;
+  const std::string failure = keeper_election_.take_reopening_failure();
+  if (!reopening_ || (!hosting() && (leader() || keeper_election_.is_reopening()))) return;
+  const RequestId request = *std::exchange(reopening_, std::nullopt);
+  if (!hosting()) {
+    return driver.notify(
+        Refused{request, "the call was not seen to reopen: " +
+                             (failure.empty() ? "another member hosts it" : failure)});
+  }
+  driver.warn(
+      "the call was reopened with every event up to index " +
+      std::to_string(replica_.ledger().last_index()) +
+      " that this peer or the rendezvous holds. It lacks any others that were acknowledged, "
+      "and members who hold those are told so");
+  driver.notify(Acked{.request = request});
+}
+
+std::string ControlLog::awaited_of_keeper() const {
+  if (!leader()) return keeper_election_.why_waiting();
+  const keeper::Client& client = *leader()->replication().keeper();
+  const keeper::View& view = client.view();
+  if (has_forgotten(client) || (view.other_keeper && !client.in_touch()))
+    return std::string(kKeeperForgot);
+  return client.in_touch() ? "" : std::string(kKeeperSilent);
+}
+
+}  // namespace lanternhall

@@ -1,0 +1,74 @@
+#include "core/log/raft/access_list.h"
+
+namespace lanternhall::control {
+namespace {
+
+using keeper::Change;
+
+// Members who have missed more replacements than this need the present invite.
+constexpr size_t kMostRetiredLinks = 16;
+
+std::optional<Change> change_by_order(const Entry& order, MemberId target,
+                                      const CipherSuite& suite) {
+  switch (order.kind) {
+    case EntryKind::kKick:
+      return Change::ban(target);
+    case EntryKind::kPromote:
+      return Change::promote(target);
+    case EntryKind::kReplaceInvite:
+      return Change::link(suite, order.secret);
+    default:
+      return std::nullopt;
+  }
+}
+
+}  // namespace
+
+std::vector<Change> apply_for_keeper(const Entry& entry, Ledger& ledger, const CipherSuite& suite) {
+  const Outcome outcome = ledger.apply(entry);
+  if (outcome.verdict != Verdict::kAccepted) return {};
+  if (entry.kind == EntryKind::kJoin) return {Change::admit(outcome.subject)};
+  if (entry.kind == EntryKind::kLeave) return {Change::leave(outcome.subject)};
+  if (entry.kind == EntryKind::kInviteCode && entry.secret != kDoorShut)
+    return {Change::code(suite, entry.secret)};
+  std::optional<Change> change = change_by_order(entry, outcome.subject, suite);
+  if (!change) return {};
+  if (const std::optional<Consent>& consent = entry.consent) {
+    change->endorsement = {ledger.account(entry.author.member)->key, consent->nonce,
+                           consent->signature};
+  }
+  return {*change};
+}
+
+std::vector<Change> access_list(const Ledger& ledger, const PeerConfig& config) {
+  const CipherSuite& suite = *config.suite;
+  std::vector<Change> list;
+  const std::span retired(ledger.retired_secrets());
+  for (const Secret& secret : retired.last(std::min(retired.size(), kMostRetiredLinks)))
+    list.push_back(Change::link(suite, secret));
+  list.push_back(Change::link(suite, ledger.secret().value_or(config.call_secret)));
+  for (const auto& [id, account] : ledger.accounts()) {
+    if (account.presence == Presence::kKicked) list.push_back(Change::ban(id));
+    if (!ledger.may_read(id)) continue;
+    list.push_back(Change::admit(id));
+    if (account.member.appointed()) list.push_back(Change::promote(id));
+    if (account.presence == Presence::kLeft) list.push_back(Change::leave(id));
+  }
+  if (const std::optional<Secret>& code = ledger.invite_code(); code && code != kDoorShut)
+    list.push_back(Change::code(suite, *code));
+  return list;
+}
+
+void endorse_order(Entry& order, const PeerConfig& config) {
+  const CipherSuite& suite = *config.suite;
+  const MemberId target = order.targets.empty() ? kNobody : order.targets[0];
+  const std::optional<Change> change = change_by_order(order, target, suite);
+  if (!change || !config.beacon) return;
+  const uint64_t nonce = static_cast<uint64_t>(order.author.boot) + order.number;
+  const keeper::Endorsement endorsement =
+      keeper::endorse(suite, suite.signing_key(config.identity),
+                      keeper::record_of(suite, *config.beacon), *change, nonce);
+  order.consent = {nonce, endorsement.signature};
+}
+
+}  // namespace lanternhall::control

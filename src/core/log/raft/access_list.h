@@ -1,0 +1,22 @@
+#pragma once
+
+#include <vector>
+
+#include "core/boundary/config.h"
+#include "core/keeper/wire/change.h"
+#include "core/membership/ledger.h"
+
+// The keeper cannot read a call's entries. These tell it what they mean for who may read and host.
+namespace lanternhall::control {
+
+// Applies the entry to the ledger, and gives what that changes.
+std::vector<keeper::Change> apply_for_keeper(const Entry& entry, Ledger& ledger,
+                                             const CipherSuite& suite);
+
+// The whole list, for a keeper that has none.
+std::vector<keeper::Change> access_list(const Ledger& ledger, const PeerConfig& config);
+
+// Adds its author's consent to an order whose change the keeper would not take on a host's word.
+void endorse_order(Entry& order, const PeerConfig& config);
+
+}  // namespace lanternhall::control

@@ -1,0 +1,409 @@
+#include "core/log/raft/keeper_election.h"
+
+namespace lanternhall::control {
+namespace {
+
+using keeper::Office;
+using keeper::Purpose;
+using keeper::Refusal;
+
+// Time for whoever is ahead to win and be heard. A needless ballot costs only a probe of the host.
+constexpr Duration kTurn = 500ms;
+constexpr int kTurnsBeforeTheRest = 3;
+// A host hears from the keeper every second. One that has not for this long may be cut off from it.
+constexpr Duration kUnableFor = 2500ms;
+// Most who join have been shown the host by then.
+constexpr Duration kLookAfter = 700ms;
+constexpr Duration kSupportHolds = 2s;
+constexpr Duration kBetweenBallots = 400ms;
+constexpr Duration kBetweenVainTries = 3s;
+constexpr Duration kBetweenReads = 2s;
+constexpr Duration kLongestRead = 30s;
+constexpr Duration kReopenWithin = 10s;
+// A call that nobody has hosted for so long has ended its meeting.
+constexpr Duration kMeetingEndsAfter = 30s;
+// A keeper that forgot may have granted terms that nobody here knows of. None may be used twice.
+constexpr uint64_t kTermsSkipped = 1000;
+constexpr int kRandomBitsInHistory = 20;
+
+// One short of what is committed, so that a fork shows.
+Position read_after(const Replica& replica) {
+  return replica.settled() - (replica.settled() > 1 ? 1 : 0);
+}
+
+}  // namespace
+
+bool KeeperElection::applies() const {
+  const LogStore& store = replica_.store;
+  return replica_.keeper.can_open() && (store.last() == 0 || store.keeper());
+}
+
+bool KeeperElection::creates() const {
+  return replica_.store.keeper() == kAnyKeeper && !call_exists_;
+}
+
+// ---- Whose turn it is ----
+
+void KeeperElection::on_host_lost_root(MemberId new_root, Duration silence_limit) {
+  const Contact* host = replica_.transport.find(replica_.leader.id());
+  if (host && (replica_.leader.is_close() || new_root == replica_.id()))
+    replica_.leader.suspect_no_later_than(host->last_heard + silence_limit);
+}
+
+void KeeperElection::note_leader() {
+  const std::pair leader(replica_.store.term(), replica_.leader.id());
+  if (std::exchange(followed_, leader) != leader) following_since_ = replica_.now();
+  if (replica_.now() < missed_since() && replica_.leader.is_heard()) {
+    refusals_ = 0;
+    next_try_ = kLongAgo;
+    obstacle_ = Obstacle::kNone;
+  }
+}
+
+// A host that is heard may still be of no use: it may not hear this peer, or not reach the keeper.
+Time KeeperElection::missed_since() const {
+  const KnownLeader& leader = replica_.leader;
+  if (leader.is_heard() && replica_.now() - leader.unheard_at() < kIdlePatience) return kLongAgo;
+  const Time able_at = std::max(replica_.host.able_at(), following_since_);
+  const bool watches = leader.id() != kNobody && leader.is_close();
+  return watches ? std::min(leader.suspect_at(), able_at + kUnableFor) : leader.suspect_at();
+}
+
+Time KeeperElection::turn() const {
+  if (creates()) return kLongAgo;
+  const MemberId self = replica_.id();
+  const Time missed = missed_since();
+  if (!replica_.attendance.has_joined())
+    return std::max({missed, replica_.started, leader_named_at_ + kLookAfter}) + kLookAfter;
+  const MemberList& succession = replica_.host.succession();
+  const bool fit = replica_.attendance.fitness() == Fitness::kFit;
+  if (fit && replica_.tree.root() == self) return missed;
+  if (fit && succession.contains(self)) {
+    const bool root_is_ahead = replica_.tree.root() != replica_.host.id();
+    const auto is_ahead = [&](MemberId one) { return one != replica_.tree.root(); };
+    const auto ahead =
+        std::count_if(succession.begin(), std::ranges::find(succession, self), is_ahead);
+    return missed + (ahead + (root_is_ahead ? 1 : 0)) * kTurn;
+  }
+  // The rest share one turn, in which their ids part them. Others may tell them of a host.
+  const Duration offset(static_cast<uint64_t>(self) % static_cast<uint64_t>(kTurn.count()));
+  const int turns = std::min(1 + static_cast<int>(succession.size()), kTurnsBeforeTheRest);
+  return std::max(missed + turns * kTurn, replica_.host.able_at() + kUnableFor) + offset;
+}
+
+void KeeperElection::on_suspicion(const Contact& from, const Suspicion& suspicion) {
+  if (supporters_.size() > kMaxMembers) supporters_.clear();
+  if (replica_.whole_ledger().may_read(from.id)) supporters_[from.id] = replica_.now();
+  if (!suspicion.is_reply && replica_.now() >= missed_since())
+    replica_.post.send(from.id, Suspicion{.is_reply = true});
+}
+
+uint32_t KeeperElection::supporters() const {
+  return static_cast<uint32_t>(std::ranges::count_if(supporters_, [this](const auto& one) {
+    return replica_.now() - one.second <= kSupportHolds;
+  }));
+}
+
+// ---- The steps ----
+
+KeeperElection::Outcome KeeperElection::poll(Alarm& alarm) {
+  if (!applies()) {
+    state_ = Waiting{};
+    replica_.keeper.close();
+    return {};
+  }
+  note_leader();
+  // By value, since a step may change the state.
+  return std::visit([&](auto state) { return step(state, alarm); }, state_);
+}
+
+KeeperElection::Outcome KeeperElection::step(const Waiting& /*waiting*/, Alarm& alarm) {
+  const Time now = replica_.now();
+  const Time turn = this->turn();
+  if (keeper::Client* client = replica_.keeper.client();
+      client && client->office() != Office::kNone)
+    client->resign();
+  if (replica_.store.keeper() && replica_.leader.is_close()) {
+    replica_.keeper.open().stay_connected(true);
+  } else if (now < turn && replica_.leader.is_heard()) {
+    replica_.keeper.close();
+  }
+  if (const Time due = std::max(turn, next_try_); now < due) {
+    alarm.no_later_than(due);
+    return {};
+  }
+  const Attendance& attendance = replica_.attendance;
+  if (replica_.transport.budget().deaf || (attendance.is_leaving() && !attendance.has_joined())) {
+    alarm.no_later_than(next_try_ = now + kTurn);
+  } else if (creates()) {
+    stand(Purpose::kCreate, kNever);
+  } else if (attendance.has_joined()) {
+    stand(Purpose::kElect, kLongAgo);
+  } else {
+    return look_before_standing(alarm);
+  }
+  return {};
+}
+
+// A peer that has yet to join may only be slow to find the host, and would read the log in vain.
+KeeperElection::Outcome KeeperElection::look_before_standing(Alarm& alarm) {
+  keeper::Client& client = replica_.keeper.open();
+  const keeper::View& view = client.view();
+  const bool has_log = replica_.store.last() > 0;
+  if (view.standing == keeper::Standing::kBanned) return Verdict::kKicked;
+  if (view.standing == keeper::Standing::kAdmitted &&
+      (view.host_silence >= kUnableFor || view.host.member == replica_.id() || supporters() > 0)) {
+    stand(Purpose::kElect, kLongAgo);
+    return {};
+  }
+  if (view.standing == keeper::Standing::kNoRecord && !has_log) {
+    replica_.keeper.close();  // the call's members are its council
+    wait(Obstacle::kNone, kBetweenVainTries);
+  } else {
+    const bool forgot = view.standing == keeper::Standing::kForgotten ||
+                        view.standing == keeper::Standing::kNoRecord ||
+                        (view.standing == keeper::Standing::kUnknown && view.other_keeper);
+    const bool shut_out = view.standing == keeper::Standing::kShutOut;
+    client.stay_connected(true);
+    client.refresh();
+    const Duration waited = replica_.now() - replica_.started;
+    wait(forgot     ? Obstacle::kMustReopen
+         : shut_out ? Obstacle::kShutOut
+                    : Obstacle::kNone,
+         std::clamp(waited / 8, kBetweenBallots / 4, kBetweenVainTries / 3));
+  }
+  alarm.no_later_than(next_try_);
+  return {};
+}
+
+bool KeeperElection::is_reopening() const {
+  const auto* standing = std::get_if<Standing>(&state_);
+  return standing && standing->purpose == Purpose::kReopen;
+}
+
+void KeeperElection::stand_now(Purpose purpose) {
+  if (is_reopening() || (purpose == Purpose::kElect && std::holds_alternative<Standing>(state_)))
+    return;
+  stand(purpose, replica_.now() + (purpose == Purpose::kReopen ? kReopenWithin : 2 * kPatience));
+}
+
+void KeeperElection::stand(Purpose purpose, Time out_of_turn_until) {
+  const LogStore& store = replica_.store;
+  keeper::Client& client = replica_.keeper.open();
+  const keeper::View& view = client.view();
+  const bool knows = view.standing >= keeper::Standing::kForgotten;
+  keeper::Reign reign{knows ? view.history : history_of(store.council()),
+                      std::max(knows ? view.newest.term : 0, store.term()) + 1};
+  if (purpose == Purpose::kReopen) {
+    const Context& context = replica_.context;
+    const Duration clock = context.config.wall_clock + (context.now - replica_.started);
+    const uint64_t last = std::max(view.newest.history, history_of(store.council()));
+    const uint64_t began =
+        std::max<uint64_t>(std::max<int64_t>(clock / 1s, 0), (last >> kRandomBitsInHistory) + 1);
+    Random& random = replica_.context.random;
+    reign = {began << kRandomBitsInHistory | random.below(1 << kRandomBitsInHistory),
+             reign.term + kTermsSkipped + random.below(kTermsSkipped)};
+    if (view.other_keeper && view.standing == keeper::Standing::kUnknown) client.set_keeper({});
+  }
+  replica_.keeper.take_reading();
+  client.stand({purpose, reign, read_after(replica_), supporters()});
+  replica_.context.driver.trace({.kind = TraceKind::kStood, .term = reign.term});
+  state_ = Standing{purpose, reign, out_of_turn_until};
+}
+
+KeeperElection::Outcome KeeperElection::step(const Standing& standing, Alarm& alarm) {
+  keeper::Client& client = replica_.keeper.open();
+  const Time now = replica_.now();
+  Outcome outcome;
+  if (client.office() == Office::kElected) {
+    outcome = take_office(standing);
+  } else if (client.office() != Office::kStanding) {
+    outcome = on_refusal(standing);
+  } else if (now >= standing.out_of_turn_until &&
+             (now < turn() || standing.purpose == Purpose::kReopen)) {
+    if (standing.purpose == Purpose::kReopen) reopening_failure_ = "the rendezvous does not answer";
+    wait(obstacle_, {});
+  } else {
+    const keeper::View& view = client.view();
+    if (view.other_keeper && view.standing == keeper::Standing::kUnknown)
+      obstacle_ = Obstacle::kMustReopen;
+    if (now < standing.out_of_turn_until) alarm.no_later_than(standing.out_of_turn_until);
+    return {};
+  }
+  alarm.no_later_than(now);
+  return outcome;
+}
+
+KeeperElection::Outcome KeeperElection::on_refusal(const Standing& standing) {
+  keeper::Client& client = replica_.keeper.open();
+  const keeper::Standing told = client.view().standing;
+  const Refusal refusal = client.office() == Office::kRefused ? client.refusal() : Refusal::kNone;
+  const bool guessed_wrong = refusal == Refusal::kTermTaken || refusal == Refusal::kTermTooHigh ||
+                             refusal == Refusal::kOtherHistory;
+  const int refusals = ++refusals_;
+  if (told == keeper::Standing::kBanned) return Verdict::kKicked;
+  if (guessed_wrong && (refusals == 1 || standing.purpose == Purpose::kReopen)) {
+    stand(standing.purpose, standing.out_of_turn_until);
+    return {};
+  }
+  if (standing.purpose == Purpose::kReopen) {
+    reopening_failure_ = keeper::explain(refusal);
+    wait(obstacle_, {});
+  } else if (refusal == Refusal::kExists) {
+    call_exists_ = true;
+    wait(Obstacle::kNone, {});
+  } else if (refusal == Refusal::kHostObjects) {
+    // The host gives way to a larger part of the call, so the next ballot says how large this is.
+    for (const Contact& contact : replica_.transport.contacts())
+      replica_.post.send(contact.id, Suspicion{});
+    wait(Obstacle::kHostObjects, std::min(refusals, 2) * kBetweenBallots);
+    // This run may have been replaced, which nobody is left to tell it.
+    if (refusals > 2) catch_up();
+  } else if (refusal == Refusal::kMustReopen ||
+             (told == keeper::Standing::kNoRecord && !creates())) {
+    wait(Obstacle::kMustReopen, kBetweenVainTries);
+  } else if (told == keeper::Standing::kShutOut) {
+    wait(Obstacle::kShutOut, kBetweenVainTries);
+  } else if (refusal >= Refusal::kServerFull) {
+    wait(Obstacle::kFull, kBetweenVainTries);
+  } else {
+    // Candidates that split the servers' votes would do so again, unless chance parted them.
+    wait(Obstacle::kNone,
+         replica_.context.random.between({}, std::min(refusals, 3) * kBetweenBallots));
+  }
+  return {};
+}
+
+void KeeperElection::wait(Obstacle obstacle, Duration before_next_try) {
+  if (keeper::Client* client = replica_.keeper.client()) client->resign();
+  // It may have been let loose from the call's own keeper.
+  if (!reopening_failure_.empty()) replica_.keeper.close();
+  state_ = Waiting{};
+  obstacle_ = obstacle;
+  next_try_ = replica_.now() + before_next_try;
+}
+
+KeeperElection::Outcome KeeperElection::take_office(const Standing& standing) {
+  LogStore& store = replica_.store;
+  keeper::Client& client = replica_.keeper.open();
+  const LogEnd base{client.base().term, client.base().position};
+  const bool was_empty = store.last() == 0;
+  const bool opens = keeper::opens(standing.purpose);
+  const bool was_reopened = !opens && standing.reign.history > history_of(store.council());
+  // A member's committed entries may have brought a later term than this one.
+  if (store.term() >= standing.reign.term) {
+    wait(Obstacle::kNone, kBetweenBallots);
+    return {};
+  }
+  if (!take_reading()) return Verdict::kForked;
+  if (base.position < replica_.settled() && (was_reopened || !store.holds(base)))
+    return Verdict::kForked;
+  if (!store.holds(base) || (base.position < replica_.settled() && !opens)) {
+    wait(store.holds(base) ? Obstacle::kMustReopen : Obstacle::kUnreadable, kBetweenVainTries);
+    if (standing.purpose == Purpose::kReopen) reopening_failure_ = why_waiting();
+    return {};
+  }
+  if (!opens) store.truncate(base.position);
+  store.set_vote(standing.reign.term, replica_.id());
+  const Duration silence =
+      replica_.attendance.has_joined() ? Duration{} : client.view().host_silence;
+  const Ledger& ledger = replica_.whole_ledger();
+  const bool begins_meeting = !ledger.accounts().empty() &&
+                              (silence >= kMeetingEndsAfter || ledger.roster().members().empty());
+  if (begins_meeting && was_empty && !ledger.account(replica_.id()))
+    skip_earlier_meetings(client.view().servers == 1 ? base.position : client.view().kept);
+  Mandate mandate{.by_keeper = {{standing.purpose, client.view().keeper.value_or(PublicKey{}),
+                                 begins_meeting, silence}}};
+  mandate.council.push_back(keepers_seat(standing.reign.history));
+  state_ = Waiting{};
+  obstacle_ = Obstacle::kNone;
+  refusals_ = 0;
+  return mandate;
+}
+
+// A newcomer needs the roster that earlier meetings left, but neither shows nor stores their chat.
+void KeeperElection::skip_earlier_meetings(Position committed) {
+  LogStore& store = replica_.store;
+  Ledger ledger = replica_.ledger();
+  while (ledger.applied() < std::min(committed, store.last()))
+    ledger.apply(store.entry_at(ledger.applied() + 1));
+  const StoredSnapshot snapshot = ledger.snapshot(store.term_at(ledger.applied()));
+  if (snapshot.covers > store.base() && replica_.restore(snapshot)) store.start_from(snapshot);
+}
+
+// ---- Reading ----
+
+void KeeperElection::catch_up() {
+  if (!applies() || !std::holds_alternative<Waiting>(state_) || replica_.now() < next_read_) return;
+  replica_.keeper.take_reading();
+  replica_.keeper.open().read(read_after(replica_));
+  state_ = Reading{replica_.now() + kLongestRead};
+}
+
+KeeperElection::Outcome KeeperElection::step(const Reading& reading, Alarm& alarm) {
+  const Time now = replica_.now();
+  keeper::Client& client = replica_.keeper.open();
+  if (client.is_reading() && now < reading.ends && (now < turn() || client.in_touch())) {
+    alarm.no_later_than(std::min(reading.ends, now + kTurn));
+    return {};
+  }
+  // A server that lags may hold entries that were never committed, so a conflict proves nothing.
+  const keeper::View& view = client.view();
+  if (take_reading() && view.standing == keeper::Standing::kAdmitted &&
+      replica_.store.holds({view.end.term, view.end.position})) {
+    replica_.commit_through(std::min(view.kept, view.end.position));
+  }
+  next_read_ = now + kBetweenReads;
+  state_ = Waiting{};
+  alarm.no_later_than(now);
+  return {};
+}
+
+bool KeeperElection::take_reading() {
+  LogStore& store = replica_.store;
+  const KeeperLink::Reading reading = replica_.keeper.take_reading();
+  const auto adopt = [&](Term term) {
+    if (term <= store.term()) return;
+    store.set_vote(term, kNobody);
+    replica_.leader.forget();
+  };
+  if (const auto& snapshot = reading.snapshot; snapshot && replica_.settled() == 0) {
+    const StoredSnapshot stored{snapshot->covers.position, snapshot->bytes};
+    if (!replica_.restore(stored)) return true;
+    adopt(snapshot->covers.term);
+    store.truncate(0);
+    store.start_from(stored);
+  } else if (snapshot && !store.holds({snapshot->covers.term, snapshot->covers.position})) {
+    return snapshot->covers.position > replica_.settled();
+  }
+  Position position = reading.after;
+  for (const keeper::Entry& entry : reading.entries) {
+    if (position > store.last() || entry.term < store.term_at(position) || !decode(entry.body))
+      return position >= replica_.settled() || entry.term >= store.term_at(position);
+    if (!replica_.take({entry.term, ++position}, entry.body)) return false;
+    adopt(entry.term);
+  }
+  return true;
+}
+
+std::string KeeperElection::why_waiting() const {
+  const keeper::Client* client = replica_.keeper.client();
+  switch (obstacle_) {
+    case Obstacle::kHostObjects:
+      return "the call has a host, which this peer cannot reach";
+    case Obstacle::kShutOut:
+      return std::string(explain(Verdict::kReplacedInvite));
+    case Obstacle::kMustReopen:
+      return std::string(kKeeperForgot);
+    case Obstacle::kUnreadable:
+      return "the rendezvous cannot give this peer the events that it has missed, so it waits for "
+             "a member who has them";
+    case Obstacle::kFull:
+      return "the rendezvous has no room to store this call's events. Try later, or use another";
+    case Obstacle::kNone:
+      break;
+  }
+  return replica_.store.keeper() && client && !client->in_touch() ? std::string(kKeeperSilent) : "";
+}
+
+}  // namespace lanternhall::control

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <map>
+
+#include "core/log/raft/election.h"
+
+namespace lanternhall::control {
+
+inline constexpr std::string_view kKeeperSilent =
+    "the rendezvous, which stores this call's events, does not answer. Sound and video go on, and "
+    "events wait until it is back";
+inline constexpr std::string_view kKeeperForgot =
+    "the rendezvous has lost some or all of this call's events. Its operator can bring back its "
+    "state folder, or a moderator can `reopen` the call from the events that they hold";
+
+// Elections where the keeper is the council. Any member may stand, in turn: the root, then the
+// host's deputies, then the rest. There is no pre-vote, since the keeper asks the host before it
+// votes. The winner takes the keeper's log as it is, and so needs none of its own.
+class KeeperElection {
+ public:
+  // With a verdict, this peer has no place in the call.
+  using Outcome = std::variant<std::monostate, Mandate, Verdict>;
+
+  explicit KeeperElection(Replica& replica) : replica_(replica) {}
+
+  // The keeper is the call's council, or this peer has no log that could say otherwise.
+  bool applies() const;
+  // Another member misses the host.
+  void on_suspicion(const Contact& from, const Suspicion& suspicion);
+  // A member has named a leader, which this peer may not have reached yet.
+  void on_leader_named() { leader_named_at_ = replica_.now(); }
+  // The tree has given up the host as its root, perhaps for a silence of that length.
+  void on_host_lost_root(MemberId new_root, Duration silence_limit);
+  // Out of turn: as the successor in a transfer, or to begin a history at a keeper that forgot.
+  void stand_now(keeper::Purpose purpose = keeper::Purpose::kElect);
+  // Fetches from the keeper what no member has given this peer.
+  void catch_up();
+  // For a peer that does not lead.
+  Outcome poll(Alarm& alarm);
+
+  bool is_reopening() const;
+  // Why the last try to reopen the call failed, once.
+  std::string take_reopening_failure() { return std::exchange(reopening_failure_, {}); }
+  // In words for a user, or empty if the keeper is not known to be the cause.
+  std::string why_waiting() const;
+
+ private:
+  enum class Obstacle : uint8_t { kNone, kHostObjects, kShutOut, kMustReopen, kUnreadable, kFull };
+  struct Waiting {};
+  struct Standing {
+    keeper::Purpose purpose;
+    keeper::Reign reign;
+    Time out_of_turn_until;
+  };
+  struct Reading {
+    Time ends;
+  };
+
+  Outcome step(const Waiting& waiting, Alarm& alarm);
+  Outcome step(const Standing& standing, Alarm& alarm);
+  Outcome step(const Reading& reading, Alarm& alarm);
+
+  bool creates() const;
+  Time missed_since() const;
+  Time turn() const;
+  uint32_t supporters() const;
+  void note_leader();
+  Outcome look_before_standing(Alarm& alarm);
+  void stand(keeper::Purpose purpose, Time out_of_turn_until);
+  Outcome on_refusal(const Standing& standing);
+  Outcome take_office(const Standing& standing);
+  void skip_earlier_meetings(Position committed);
+  // False if the keeper's log contradicts what this peer knows to be committed.
+  bool take_reading();
+  void wait(Obstacle obstacle, Duration before_next_try);
+
+  Replica& replica_;
+  std::variant<Waiting, Standing, Reading> state_;
+  Obstacle obstacle_ = Obstacle::kNone;
+  std::string reopening_failure_;
+  std::map<MemberId, Time> supporters_;
+  std::pair<Term, MemberId> followed_;
+  Time following_since_ = kLongAgo;
+  Time leader_named_at_ = kLongAgo;
+  Time next_try_ = kLongAgo;
+  Time next_read_ = kLongAgo;
+  int refusals_ = 0;  // since it last had a host
+  bool call_exists_ = false;
+};
+
+}  // namespace lanternhall::control

@@ -1,0 +1,68 @@
+#include "core/log/raft/keeper_link.h"
+
+namespace lanternhall::control {
+
+std::optional<PublicKey> KeeperLink::own_keeper() const {
+  return store_.keeper() == kAnyKeeper ? std::nullopt : store_.keeper();
+}
+
+keeper::Client& KeeperLink::open() {
+  if (client_) return *client_;
+  const PeerConfig& config = context_.config;
+  const CipherSuite& suite = *config.suite;
+  told_ = {.suite = &suite,
+           .identity = suite.signing_key(config.identity),
+           .boot = transport_.self().boot,
+           .entropy = suite.derive(config.entropy, "keeper " + std::to_string(++opened_)),
+           .servers = config.rendezvous,
+           .record = keeper::record_of(suite, config.beacon.value_or(Secret{})),
+           .secret = config.call_secret,
+           .code = config.invite_code,
+           .keeper = own_keeper(),
+           .receipt = store_.receipt()};
+  Listener& listener = *this;
+  client_ = std::make_unique<keeper::Client>(told_, listener);
+  return *client_;
+}
+
+void KeeperLink::close() {
+  client_.reset();
+  reading_ = {};
+}
+
+void KeeperLink::on_datagram(const Address& from, ByteView datagram) {
+  if (client_) client_->handle_datagram(context_.now, from, datagram);
+}
+
+void KeeperLink::poll(Alarm& alarm) {
+  if (!client_) return;
+  const PeerConfig& config = context_.config;
+  if (told_.secret != config.call_secret || told_.code != config.invite_code)
+    client_->set_invite(told_.secret = config.call_secret, told_.code = config.invite_code);
+  if (told_.keeper != own_keeper()) client_->set_keeper(told_.keeper = own_keeper());
+  if (told_.servers != config.rendezvous) client_->set_servers(told_.servers = config.rendezvous);
+  client_->poll(context_.now);
+  alarm.no_later_than(client_->deadline());
+}
+
+void KeeperLink::send(const Address& to, ByteView datagram) {
+  context_.driver.send(to, datagram, Cargo::kControl);
+}
+
+void KeeperLink::on_snapshot(const keeper::Snapshot& snapshot) {
+  reading_ = {.snapshot = snapshot, .after = snapshot.covers.position};
+}
+
+void KeeperLink::on_entry(Position position, Term term, ByteView body) {
+  const bool follows =
+      position > reading_.after && position <= reading_.after + reading_.entries.size() + 1;
+  if (!follows) reading_ = {.after = position - 1};
+  reading_.entries.resize(position - 1 - reading_.after);
+  reading_.entries.push_back({term, {body.begin(), body.end()}});
+}
+
+bool KeeperLink::objects_to(const keeper::Holder& candidate, uint32_t hears) {
+  return objects({candidate.member, candidate.boot}, hears);
+}
+
+}  // namespace lanternhall::control

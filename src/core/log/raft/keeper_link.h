@@ -1,0 +1,57 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "core/keeper/client/client.h"
+#include "core/link/transport.h"
+#include "core/log/store/log_store.h"
+
+namespace lanternhall::control {
+
+// This peer's connection to the keeper. It exists only while the peer hosts, may have to, or reads
+// there, so most members of a call never talk to the keeper.
+class KeeperLink final : private keeper::Client::Listener {
+ public:
+  // What has been read of the keeper's log. Any of it may be uncommitted.
+  struct Reading {
+    std::optional<keeper::Snapshot> snapshot;
+    Position after = 0;
+    std::vector<keeper::Entry> entries;
+  };
+
+  KeeperLink(Context& context, const Transport& transport, const LogStore& store)
+      : context_(context), transport_(transport), store_(store) {}
+
+  // Invites of early releases name no record.
+  bool can_open() const { return context_.config.beacon.has_value(); }
+  keeper::Client& open();
+  void close();
+  // Null while it is closed.
+  keeper::Client* client() { return client_.get(); }
+  const keeper::Client* client() const { return client_.get(); }
+
+  void on_datagram(const Address& from, ByteView datagram);
+  void poll(Alarm& alarm);
+  Reading take_reading() { return std::exchange(reading_, {}); }
+
+  // Whether this peer, as the host, objects to a candidate that so many members support.
+  std::function<bool(const Seat& candidate, uint32_t supporters)> objects;
+
+ private:
+  std::optional<PublicKey> own_keeper() const;
+  void send(const Address& to, ByteView datagram) override;
+  void on_snapshot(const keeper::Snapshot& snapshot) override;
+  void on_entry(Position position, Term term, ByteView body) override;
+  bool objects_to(const keeper::Holder& candidate, uint32_t hears) override;
+
+  Context& context_;
+  const Transport& transport_;
+  const LogStore& store_;
+  std::unique_ptr<keeper::Client> client_;
+  keeper::ClientConfig told_;  // to the client, of what may change
+  uint64_t opened_ = 0;
+  Reading reading_;
+};
+
+}  // namespace lanternhall::control

@@ -1,0 +1,66 @@
+#include "core/log/raft/keeper_seat.h"
+
+#include <utility>
+
+#include "core/log/raft/access_list.h"
+
+namespace lanternhall::control {
+namespace {
+
+keeper::Snapshot for_keeper(const StoredSnapshot& snapshot) {
+  return {{Summary::of(snapshot.bytes).end.term, snapshot.covers}, snapshot.bytes};
+}
+
+}  // namespace
+
+KeeperSeat::KeeperSeat(Replica& replica, keeper::Purpose purpose)
+    : replica_(replica),
+      client_(replica.keeper.open()),
+      ledger_(replica.whole_ledger()),
+      must_open_(keeper::opens(purpose)) {
+  if (!must_open_) client_.lead();
+}
+
+keeper::Entry KeeperSeat::next_entry() {
+  const LogStore& store = replica_.store;
+  const Position position = ledger_.applied() + 1;
+  const ByteView body = store.body_at(position);
+  return {store.term_at(position),
+          {body.begin(), body.end()},
+          apply_for_keeper(store.entry_at(position), ledger_, *replica_.context.config.suite)};
+}
+
+// The keeper's log stays, with its older chat, if this one goes on from it.
+void KeeperSeat::open_history() {
+  const LogStore& store = replica_.store;
+  const LogEnd kept{client_.base().term, client_.base().position};
+  keeper::Opening opening{.afresh = kept.position == 0 || kept.position < store.base() ||
+                                    !store.holds(kept)};
+  Position after = opening.afresh ? store.base() : kept.position;
+  if (opening.afresh && after > 0) {
+    const Ledger& applied = replica_.ledger();
+    after = applied.applied();
+    opening.snapshot = for_keeper(applied.snapshot(store.term_at(after)));
+  }
+  while (ledger_.applied() < store.last()) ledger_.apply(store.entry_at(ledger_.applied() + 1));
+  while (after++ < store.last()) {
+    const ByteView body = store.body_at(after);
+    opening.entries.push_back({store.term_at(after), {body.begin(), body.end()}});
+  }
+  opening.access = access_list(ledger_, replica_.context.config);
+  client_.open(std::move(opening));
+}
+
+// A new call's first write waits until here, so that it has its creator's join.
+void KeeperSeat::poll() {
+  if (std::exchange(must_open_, false)) open_history();
+  if (client_.office() != keeper::Office::kHosting) return;
+  while (ledger_.applied() < replica_.store.last()) client_.append(next_entry());
+  const Snapshot& start = replica_.snapshots.start_of_meeting();
+  if (start && std::exchange(offered_, start) != start &&
+      Summary::of(start->bytes).end.term == replica_.store.term()) {
+    client_.offer(for_keeper(*start));
+  }
+}
+
+}  // namespace lanternhall::control
