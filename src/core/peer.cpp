@@ -95,6 +95,17 @@ class Peer::Parts final : private LinkListener, private RecoveryHooks, private F
       devices.review(links.directory(), log.roster(), silent_members.list(), context.driver);
   }
 
+  // The gate follows even in a peer that has stopped, since its switches are still stored.
+  template <class Change>
+  void change_gate(Time now, Change change) {
+    const Devices before = context.gate.live();
+    change(context.gate);
+    handle(now, [&] {
+      links.revise_details();
+      media.on_devices_changed(before);
+    });
+  }
+
   void begin_leaving() {
     leaving_since_ = std::min(leaving_since_, context.now);
     log.begin_leaving();
@@ -278,29 +289,29 @@ void Peer::watch(Time now, Watching watch) {
 }
 
 void Peer::set_devices(Time now, Devices devices, Time since) {
-  parts_->handle(now, [&] {
-    parts_->context.devices = devices;
-    parts_->links.revise_details();
-    parts_->media.set_devices(devices, std::min(since, now));
-  });
+  parts_->change_gate(now,
+                      [&](SendGate& gate) { gate.set_switches(devices, std::min(since, now)); });
 }
+
+void Peer::set_screen_ended(Time now, bool ended) {
+  parts_->change_gate(now, [&](SendGate& gate) { gate.set_screen_ended(ended); });
+}
+
+const SendGate& Peer::gate() const { return parts_->context.gate; }
 
 void Peer::sift_screen(Time now, const std::function<bool(ByteView)>& stays) {
   parts_->handle(now, [&] { parts_->media.sift_screen(stays); });
 }
 
-void Peer::hold_media_until(Time time) { parts_->media.hold_until(time); }
+void Peer::hold_media_until(Time time) { parts_->context.gate.hold_until(time); }
 
 void Peer::expect_voice() {
   parts_->context.voice = std::max(parts_->context.voice, Voice::kUnused);
 }
 
-void Peer::set_away(Time now, bool away) {
+void Peer::set_away(Time now, bool away, Time since) {
   expect_voice();
-  parts_->handle(now, [&] {
-    parts_->context.away = away;
-    parts_->links.revise_details();
-  });
+  parts_->change_gate(now, [&](SendGate& gate) { gate.set_away(away, std::min(since, now)); });
 }
 
 void Peer::leave(Time now) {
@@ -370,7 +381,7 @@ PeerStats Peer::stats() const {
                   .uplink_kbps = parts_->links.self().profile.uplink_kbps,
                   .downlink_kbps = parts_->links.self().profile.downlink_kbps,
                   .counters = parts_->context.counters};
-  const DeviceBoard::Entry own{id(), parts_->context.devices, {.away = parts_->context.away}};
+  const DeviceBoard::Entry own{id(), gate().live(), {.away = gate().is_away()}};
   for (const Member& member : log.roster().members()) {
     const auto [_, devices, availability] = member.id == id() ? own : parts_->devices.of(member.id);
     stats.members.push_back({member.name, member.moderator, member.muted, devices, availability,

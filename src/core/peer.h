@@ -40,6 +40,8 @@ class Peer {
   // What goes on was off until now, or until `since` if that is earlier. Packets that were taken in
   // before then are not sent.
   void set_devices(Time now, Devices devices, Time since = kNever);
+  // Its encoder has said goodbye, or has begun again.
+  void set_screen_ended(Time now, bool ended);
   // Withdraws part of what is kept of this peer's screen for those who lack it. Asks of each packet
   // in turn, and the first that stays must open a keyframe.
   void sift_screen(Time now, const std::function<bool(ByteView)>& stays);
@@ -48,7 +50,8 @@ class Peer {
   void hold_media_until(Time time);
   // A person or an encoder is attached, so this member is no mere listener though it is quiet.
   void expect_voice();
-  void set_away(Time now, bool away);
+  // Meanwhile all devices count as off.
+  void set_away(Time now, bool away, Time since = kNever);
   // Hands over, then ends in PeerState::kLeft within 3 s, unless it is detained.
   void leave(Time now);
   // The time for its leave is up, but its seat is still on its way to those who stay.
@@ -68,6 +71,7 @@ class Peer {
 
   MemberId id() const;
   PeerState state() const;
+  const SendGate& gate() const;
   // Empty until the member's join has been applied here.
   std::string_view name_of(MemberId member) const;
   // kNobody if no member has that name.

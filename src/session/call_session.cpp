@@ -41,7 +41,6 @@ CallSession::CallSession(Membership membership, Platform& platform, Listener& li
       invite_(std::move(membership.invite)),
       given_rendezvous_(std::move(membership.given_rendezvous)),
       warnings_(std::move(membership.warnings)),
-      devices_{membership.profile.switches.microphone, membership.profile.switches.camera},
       saver_(platform, std::move(membership.profile), [this](auto text) { warn(text); }),
       outgoing_(
           rtp::WallTime(membership.config.wall_clock - now.time_since_epoch()),
@@ -50,9 +49,10 @@ CallSession::CallSession(Membership membership, Platform& platform, Listener& li
       incoming_(peer_, listener),
       peer_(std::move(membership.config), membership.stored, *this, now, platform.make_carrier()) {
   if (!failure().empty()) return;
-  if (devices_ != Devices{}) apply_devices(now);
-  if (!devices_.microphone) warn("your microphone is still switched off");
-  if (!devices_.camera) warn("your camera is still switched off");
+  const auto [microphone, camera] = saver_.profile().switches;
+  if (!microphone || !camera) peer_.set_devices(now, {microphone, camera});
+  if (!microphone) warn("your microphone is still switched off");
+  if (!camera) warn("your camera is still switched off");
   if (membership.stored.holds_log()) platform_.note_call(saver_.profile());
 }
 
@@ -137,8 +137,8 @@ void CallSession::submit(Time now, Request request) {
 bool CallSession::send_rtp(Time now, rtp::Input input, ByteView datagram, Time taken) {
   advance(now);
   if (!outgoing_.fits(datagram)) return false;
-  if (input.track == VideoTrack::kScreen && std::exchange(screen_said_goodbye_, false)) {
-    apply_devices(screen_on_since_);
+  if (input.track == VideoTrack::kScreen && peer_.gate().has_screen_ended()) {
+    peer_.set_screen_ended(now_, false);
   }
   outgoing_.take_rtp(now_, input, datagram, taken);
   return true;
@@ -147,10 +147,7 @@ bool CallSession::send_rtp(Time now, rtp::Input input, ByteView datagram, Time t
 void CallSession::send_rtcp(Time now, rtp::Input input, ByteView datagram) {
   const OutgoingMedia::Goodbye goodbye = outgoing_.take_rtcp(advance(now), input, datagram);
   if (goodbye == OutgoingMedia::Goodbye::kOneEncoder) withdraw_from_screen(datagram);
-  if (goodbye == OutgoingMedia::Goodbye::kWholeScreen) {
-    screen_said_goodbye_ = true;
-    apply_devices(screen_on_since_);
-  }
+  if (goodbye == OutgoingMedia::Goodbye::kWholeScreen) peer_.set_screen_ended(now_, true);
 }
 
 // Another encoder goes on with the share.
@@ -166,8 +163,8 @@ void CallSession::withdraw_from_screen(ByteView goodbye) {
 
 void CallSession::set_devices(Time now, Devices devices, std::optional<RequestId> request,
                               Time since) {
-  const Devices before = std::exchange(devices_, devices);
-  apply_devices(std::min(since, advance(now)));
+  const Devices before = this->devices();
+  peer_.set_devices(advance(now), devices, since);
   saver_.set_switches({devices.microphone, devices.camera});
   if ((devices.microphone && !before.microphone) || (devices.camera && !before.camera)) {
     StoredProfile profile = saver_.profile();
@@ -183,16 +180,7 @@ bool CallSession::is_mute_since_switched_on(const Applied& event) const {
 }
 
 void CallSession::set_away(Time now, bool away, Time since) {
-  away_ = away;
-  apply_devices(std::min(since, advance(now)));
-  peer_.set_away(now_, away);
-}
-
-void CallSession::apply_devices(Time since) {
-  Devices live = away_ ? Devices{false, false, false} : devices_;
-  screen_on_since_ = live.screen ? std::min(screen_on_since_, since) : kNever;
-  live.screen &= !screen_said_goodbye_;
-  peer_.set_devices(now_, live, since);
+  peer_.set_away(advance(now), away, since);
 }
 
 void CallSession::store_confirmed() {

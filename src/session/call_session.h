@@ -96,7 +96,7 @@ class CallSession final : private Driver {
   const Invite& invite() const { return invite_; }
   // Differs from call to call.
   std::string id_of(const HistoryBegan& history) const;
-  const Devices& devices() const { return devices_; }
+  const Devices& devices() const { return peer_.gate().switches(); }
   // Of this member, and news to it when it last switched its microphone or camera on.
   bool is_mute_since_switched_on(const Applied& event) const;
   // From before this run was in the call. Those come all at once, and however many they are, the
@@ -136,7 +136,6 @@ class CallSession final : private Driver {
   Time advance(Time now) { return now_ = std::max(now_, now); }
   bool has_news() const;
   void withdraw_from_screen(ByteView goodbye);
-  void apply_devices(Time since);
   void store_confirmed();
   void announce(const Event& event);
   void end(const Event& last);
@@ -154,10 +153,6 @@ class CallSession final : private Driver {
   std::deque<Event> events_;
   std::vector<std::string> warnings_;
 
-  Devices devices_;
-  bool screen_said_goodbye_ = false;
-  Time screen_on_since_ = kLongAgo;  // by its switch, whatever its encoder says. kNever if off
-  bool away_ = false;
   Watching watching_;
 
   bool going_to_sleep_ = false;

@@ -19,8 +19,7 @@ struct Context {
   Random random;
   Counters counters;
   Voice voice = Voice::kNone;
-  Devices devices;
-  bool away = false;
+  SendGate gate;
   bool capped = false;     // the application limits the rate of what it receives
   bool holds_log = false;  // any of the call's
   Place place;

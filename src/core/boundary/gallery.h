@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "core/boundary/media_packet.h"
+#include "core/self/send_gate.h"
 
 namespace lanternhall {
 
@@ -15,14 +16,6 @@ struct Watching {
   uint32_t tiles = 9;             // cameras, talkers and pins included; 0 is no video at all
   std::vector<std::string> pins;  // members' names, which need not be in the call yet
   uint32_t max_kbps = 0;          // on the media that it receives, headers included; 0 is no cap
-};
-
-// What a member lets into the call. Unlike a mute, it is the member's own choice.
-struct Devices {
-  bool microphone = true;
-  bool camera = true;
-  bool screen = true;  // stopping it also withdraws a picture that stands still
-  friend bool operator==(const Devices&, const Devices&) = default;
 };
 
 // Another member has stopped or restarted one of them. All start with all on.

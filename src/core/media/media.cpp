@@ -131,19 +131,17 @@ void Media::on_log_changed() {
   follow_mute();
 }
 
-// A peer that was out of touch may apply a mute and its unmute in one step.
 void Media::follow_mute() {
   // Nothing goes out yet, and a mute on the way to the join may be from before this run.
   if (!call_.caught_up) return;
   const bool muted = call_.silences(transport_.self().id);
-  const bool lifted = std::exchange(seen_unmute_, call_.unmuted_at) != call_.unmuted_at;
-  if (!muted && !lifted && unmuted_since_ != kNever) return studio_.on_informed(call_.complete_at);
-  const Time ended = muted || unmuted_since_ == kNever ? kNever : seen_unmute_;
-  unmuted_since_ = muted ? kNever : std::min(ended, context_.now);
+  const std::optional<Time> ended =
+      context_.gate.follow_mute(context_.now, muted, call_.unmuted_at);
+  if (!ended) return studio_.on_informed(call_.complete_at);
   // Only the host that ordered it knew of it from the start.
   const Place& place = context_.place;
   const bool fed_by_host = place.source == call_.host && !call_.host_is_changing;
-  studio_.on_mute(fed_by_host ? std::optional(place.epoch) : std::nullopt, ended);
+  studio_.on_mute(fed_by_host ? std::optional(place.epoch) : std::nullopt, *ended);
 }
 
 void Media::on_root_changed() {
@@ -158,7 +156,8 @@ void Media::on_timer() {
   relay_.originate_due();
   intake_.on_timer();
   keyframes_.on_timer();
-  const bool may_show = unmuted_since_ != kNever && context_.now >= held_until_ && call_.caught_up;
+  const SendGate& gate = context_.gate;
+  const bool may_show = !gate.is_muted() && !gate.is_held(context_.now) && call_.caught_up;
   if (keyframes_.take_unanswered_screen() && may_show) {
     studio_.begin_repeat();
   }
@@ -170,7 +169,7 @@ void Media::on_timer() {
 
 void Media::repeat_slide_until(Time time) {
   studio_.repeat_until(time, transport_.self(), [this](const auto& name, const auto& packet) {
-    if (context_.now < held_until_) return;
+    if (context_.gate.is_held(context_.now)) return;
     if (media::Stream* stream = relay_.open_stream(name, Stage::kHeld)) send_own(*stream, packet);
   });
 }
@@ -222,17 +221,16 @@ void Media::price_view() {
 void Media::publish(const MediaPacket& packet, bool stale) {
   const bool video = packet.kind == MediaKind::kVideo;
   const bool screen = packet.track == VideoTrack::kScreen;
-  const bool switched_on = !video   ? devices_.microphone
-                           : screen ? devices_.screen
-                                    : devices_.camera;
-  if (unmuted_since_ == kNever) follow_mute();
-  const Time on_since = !video   ? microphone_on_since_
-                        : screen ? screen_on_since_
-                                 : camera_on_since_;
-  const bool hidden =
-      std::min(packet.taken, context_.now) < std::max({on_since, unmuted_since_, held_until_});
+  const SendGate::Source source = !video   ? SendGate::Source::kMicrophone
+                                  : screen ? SendGate::Source::kScreen
+                                           : SendGate::Source::kCamera;
+  if (context_.gate.is_muted()) follow_mute();
+  const SendGate::Verdict verdict =
+      context_.gate.judge(source, std::min(packet.taken, context_.now));
+  const bool hidden = verdict == SendGate::Verdict::kHidden;
   const media::StreamName name = media::Studio::name_of(transport_.self(), packet);
-  const bool meant = switched_on && packet.payload.size() <= kMaxPayloadBytes;
+  const bool meant =
+      verdict != SendGate::Verdict::kOff && packet.payload.size() <= kMaxPayloadBytes;
   const bool goes = meant && !hidden && !stale && call_.caught_up;
   media::Stream* stream = goes ? relay_.open_stream(name, Stage::kHeld) : nullptr;
   if (stream == nullptr) {
@@ -258,17 +256,14 @@ void Media::watch(Watching watching) {
   switchboard_.replan_soon();
 }
 
-void Media::set_devices(Devices devices, Time since) {
+void Media::on_devices_changed(Devices before) {
+  const Devices devices = context_.gate.live();
   if (!devices.camera) studio_.stop(VideoTrack::kCamera);
   if (!devices.screen) studio_.stop(VideoTrack::kScreen);
-  if (!devices_.microphone) microphone_on_since_ = since;
-  if (!devices_.camera) camera_on_since_ = since;
-  if (!devices_.screen) screen_on_since_ = since;
   // Its encoder may have nothing new to send.
-  if (devices.screen && !devices_.screen && studio_.has_had_screen()) {
+  if (devices.screen && !before.screen && studio_.has_had_screen()) {
     keyframes_.ask_sender({transport_.self().id, VideoTrack::kScreen}, 0);
   }
-  devices_ = devices;
   switchboard_.replan_soon();
 }
 

@@ -39,10 +39,9 @@ class Media {
   void publish(const MediaPacket& packet, bool stale = false);
   bool request_keyframe(MemberId speaker);
   void watch(Watching watching);
-  void set_devices(Devices devices, Time since);
+  // SendGate::live() may have changed.
+  void on_devices_changed(Devices before);
   void sift_screen(const std::function<bool(ByteView)>& stays);
-  void hold_until(Time time) { held_until_ = time; }
-  Devices devices() const { return devices_; }
 
   // Where this peer is in each stream, for a candidate to replay from. There is at least one page.
   std::vector<Bytes> cursor_pages() const;
@@ -107,15 +106,6 @@ class Media {
   media::Relay relay_;
   media::Feeds feeds_;
   media::AudioAge audio_age_;
-  Devices devices_;
-  // What was taken in before these times is from behind a switch or a mute, however late it is
-  // read.
-  Time microphone_on_since_ = kLongAgo;
-  Time camera_on_since_ = kLongAgo;
-  Time screen_on_since_ = kLongAgo;
-  Time unmuted_since_ = kLongAgo;  // kNever while muted
-  Time held_until_ = kLongAgo;
-  Time seen_unmute_ = kLongAgo;
   Time next_review_;
 };
 

@@ -377,10 +377,10 @@ link::Details Links::details() const {
                                     .max_children = static_cast<uint8_t>(
                                         std::min<uint32_t>(config.max_children, UINT8_MAX)),
                                     .lag_ms = lag_ms_,
-                                    .away = context_.away,
+                                    .away = context_.gate.is_away(),
                                     .downlink_kbps = downlink_kbps_,
                                     .guessed = !sender_.uplink().ascent.measured()},
-                        .devices = {context_.devices.microphone, context_.devices.camera}};
+                        .devices = {context_.gate.live().microphone, context_.gate.live().camera}};
   carrier_->describe(details);
   if (!config.region.empty())
     details.profile.region = Reader(config.suite->derive({}, config.region)).fixed<uint32_t>();

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+
+#include "core/base/time.h"
+
+namespace lanternhall {
+
+// What a member lets into the call. Unlike a mute, it is the member's own choice.
+struct Devices {
+  bool microphone = true;
+  bool camera = true;
+  bool screen = true;  // stopping it also withdraws a picture that stands still
+  friend bool operator==(const Devices&, const Devices&) = default;
+};
+
+// "May I send?" It alone holds this member's switches, and all else that keeps its media in: being
+// away, a mute, and the application's hold. It goes by when a packet was taken in, since one from
+// behind a switch or a mute may be read long after.
+class SendGate {
+ public:
+  enum class Source : uint8_t { kMicrophone, kCamera, kScreen };
+  enum class Verdict : uint8_t {
+    kOpen,
+    kOff,     // its source is not live
+    kHidden,  // it is from behind a switch, a mute or a hold
+  };
+
+  Verdict judge(Source source, Time taken) const;
+  bool is_held(Time now) const { return now < held_until_; }
+  bool is_muted() const { return unmuted_since_ == kNever; }
+  bool is_away() const { return away_; }
+  // As the member has set them.
+  const Devices& switches() const { return switches_; }
+  // What the others are told: none while away, and no screen whose encoder has ended.
+  Devices live() const;
+
+  // What these two switch on was off until `since`.
+  void set_switches(Devices switches, Time since);
+  void set_away(bool away, Time since);
+  void set_screen_ended(bool ended) { screen_ended_ = ended; }
+  bool has_screen_ended() const { return screen_ended_; }
+  // A later call replaces the time.
+  void hold_until(Time time) { held_until_ = time; }
+  // With what the log says: whether this member is muted, and a time by which its last mute had
+  // ended. Gives nothing if it has been unmuted all along. Otherwise it gives that time if a mute
+  // came and went unseen, and else kNever.
+  std::optional<Time> follow_mute(Time now, bool muted, Time unmuted_at);
+
+ private:
+  void note_switched_on(Time since);
+
+  Devices switches_;
+  bool away_ = false;
+  bool screen_ended_ = false;
+  std::array<Time, 3> on_since_{kLongAgo, kLongAgo, kLongAgo};  // by Source. kNever while off
+  Time unmuted_since_ = kLongAgo;                               // kNever while muted
+  Time seen_unmute_ = kLongAgo;
+  Time held_until_ = kLongAgo;
+};
+
+}  // namespace lanternhall

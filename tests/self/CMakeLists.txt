@@ -1,0 +1,1 @@
+lanternhall_test(self_tests lanternhall_core)
