@@ -68,7 +68,7 @@ test sanitize fuzz lint soak: stages
 
 stages:
 	$(call need,build meet test $(filter fuzz lint,$(goals)))
-	@$(PYTHON) tools/stages.py $(goals) --programs $(PROGRAMS) --checks $(CHECKS)
+	@$(PYTHON) tools/stages.py $(goals) --added $(PROGRAMS) $(CHECKS)
 
 quick: dev lint-format
 	$(call ctest,build-dev) --parallel $(JOBS) --timeout 120 --label-exclude 'slow|real-time' \

@@ -20,13 +20,19 @@ SHARES_A_CORE = 3
 # The first entry that a test's id starts with gives its cores: about twice what it uses on
 # average, since peers are busy together. Tests start in this order, which has the longest first.
 CORES = {
+    "tests/meet/test_outages": 3,
     "tests/outside/test_short_run": 2,
-    "tests/process/test_planned_handoffs.py::test_thirty_peers": 6,
-    "tests/meet/test_program": 1,
-    "tests/meet/": 4,
     "tests/pages/": 5,
+    "tests/meet/test_meeting": 5,
+    "tests/meet/test_program": 1,
+    "tests/meet/test_playback": 1.5,
+    "tests/meet/test_switches": 1.5,
+    "tests/meet/": 3,
+    "tests/process/test_planned_handoffs.py::test_thirty_peers": 6,
+    "tests/swarm/test_swarm.py::test_housemates": 5,
+    "tests/swarm/": 1.5,
     "tests/browser/": 2,
-    "tests/swarm/": 2,
+    "tests/media/test_lip_sync": 2,
     "tests/media/": 1,
     "tests/network/": 0.6,
     "tests/console/": 0.3,

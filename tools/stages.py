@@ -46,7 +46,7 @@ class Lane:
     niceness: int = 0
 
 
-def phases(programs: list[str], checks: list[str]) -> list[list[Lane]]:
+def phases(added: list[str]) -> list[list[Lane]]:
     """The lanes of a phase run together, and the kernel shares the cores among them."""
 
     def release(target: str) -> Stage:
@@ -59,9 +59,9 @@ def phases(programs: list[str], checks: list[str]) -> list[list[Lane]]:
     # timeouts, so they take whatever the others leave.
     cpu_bound = [
         Lane([Stage("sanitize", "sanitized"), sanitized("virtual-time-tests")]),
-        Lane([*(Stage("test", target) for target in programs), Stage("test", "everything"),
-              release("cpu-bound-tests"), release("virtual-time-tests"),
-              *(Stage("test", target) for target in checks)], niceness=5),
+        Lane([Stage("test", "everything"), release("cpu-bound-tests"),
+              release("virtual-time-tests")], niceness=5),
+        Lane([Stage("test", target) for target in added], niceness=5),
         Lane([Stage("lint", "lint-format"), Stage("lint", "lint-python"),
               Stage("fuzz", "fuzzers"), Stage("lint", "lint-cpp")], niceness=19),
     ]
@@ -148,12 +148,12 @@ def say(text: str) -> None:
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("goals", nargs="+", choices=["test", "sanitize", "fuzz", "lint", "soak"])
-    parser.add_argument("--programs", nargs="*", default=[], metavar="TARGET")
-    parser.add_argument("--checks", nargs="*", default=[], metavar="TARGET")
+    parser.add_argument("--added", nargs="*", default=[], metavar="TARGET",
+                        help="further stages of `test` that are bound by the CPU")
     options = parser.parse_args()
     LOGS.mkdir(exist_ok=True)
     run = Run(options.goals)
-    for lanes in phases(options.programs, options.checks):
+    for lanes in phases(options.added):
         run.run_phase(lanes)
     return 0 if run.report() else 1
 
