@@ -12,10 +12,7 @@ from harness import BUILD, Call, ImpairedNetwork, Kind, wait_until
 from harness.firefox import Firefox
 from harness.meet import PATIENCE_S, Attendee, host_of, small_camera, wait_until_all_meet
 
-pytestmark = [
-    pytest.mark.usefixtures("network"),
-    pytest.mark.skipif(BUILD.name == "build-sanitize", reason="built without the meeting client"),
-]
+pytestmark = pytest.mark.usefixtures("network")
 SAMPLES_A_SECOND = 48_000
 RECOVERY_S = 6
 

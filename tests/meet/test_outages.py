@@ -12,13 +12,10 @@ from pathlib import Path
 
 import pytest
 
-from harness import BUILD, Call, ImpairedNetwork, now, wait_until
+from harness import Call, ImpairedNetwork, now, wait_until
 from harness.meet import PATIENCE_S, Attendee, host_of, small_camera
 
-pytestmark = [
-    pytest.mark.usefixtures("network"),
-    pytest.mark.skipif(BUILD.name == "build-sanitize", reason="built without the meeting client"),
-]
+pytestmark = pytest.mark.usefixtures("network")
 FPS = 15
 AUDIO_PACKETS_A_SECOND = 50
 # Counted in frames that the sender encodes, so that a slow machine is given longer.

@@ -6,16 +6,13 @@ import time
 
 import pytest
 
-from harness import BUILD, Call, Profile, wait_until
+from harness import Call, Profile, wait_until
 from harness.meet import PATIENCE_S, Attendee
 from harness.sitting import (
     CAPTURING, entry, guest, send, send_picture, sit_down, wait_for_entry, wait_to_capture,
 )
 
-pytestmark = [
-    pytest.mark.usefixtures("network"),
-    pytest.mark.skipif(BUILD.name == "build-sanitize", reason="built without the meeting client"),
-]
+pytestmark = pytest.mark.usefixtures("network")
 PHONE = 360, 640
 AUDIO_HZ = 48_000
 OFF_S = 4

@@ -9,14 +9,11 @@ from pathlib import Path
 
 import pytest
 
-from harness import BUILD, Call, ImpairedNetwork, now, sleep_until, wait_until
+from harness import Call, ImpairedNetwork, now, sleep_until, wait_until
 from harness.meet import PATIENCE_S, Attendee
 from harness.user import User
 
-pytestmark = [
-    pytest.mark.usefixtures("network"),
-    pytest.mark.skipif(BUILD.name == "build-sanitize", reason="built without the meeting client"),
-]
+pytestmark = pytest.mark.usefixtures("network")
 FPS = 15
 NO_DEVICES = "use-fake-ui-for-media-stream=deny"
 PLACE_RESTS_S = 10

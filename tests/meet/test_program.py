@@ -16,11 +16,9 @@ import pytest
 from harness import BUILD, Call, ImpairedNetwork, wait_until
 from harness.meet import PATIENCE_S, Attendee
 from harness.sitting import guest, wait_for_entry
+from harness.programs import is_sanitized
 
-pytestmark = [
-    pytest.mark.usefixtures("network"),
-    pytest.mark.skipif(BUILD.name == "build-sanitize", reason="built without the meeting client"),
-]
+pytestmark = pytest.mark.usefixtures("network")
 
 
 def run_meet(call: Call, folder: Path, *words: object) -> subprocess.Popen[bytes]:
@@ -103,6 +101,7 @@ def test_a_malformed_address_is_a_wrong_command_line(call: Call, words: list[str
     assert not (call.folder / "state").exists()
 
 
+@pytest.mark.skipif(is_sanitized(), reason="AddressSanitizer holds on to freed memory")
 def test_reloads_leave_little_memory_behind(call: Call) -> None:
     ada = Attendee(call, "ada", "use-fake-ui-for-media-stream=deny")
     linked = """import("./program/media.js").then(

@@ -5,16 +5,13 @@ import time
 
 import pytest
 
-from harness import BUILD, Call, ImpairedNetwork, Peer, wait_until
+from harness import Call, ImpairedNetwork, Peer, wait_until
 from harness.browser import SHARES_SLIDE
 from harness.meet import PATIENCE_S, Attendee
 from harness.sitting import CAPTURING, guest, sit_down, wait_for_entry, wait_to_capture
 from harness.user import User
 
-pytestmark = [
-    pytest.mark.usefixtures("network"),
-    pytest.mark.skipif(BUILD.name == "build-sanitize", reason="built without the meeting client"),
-]
+pytestmark = pytest.mark.usefixtures("network")
 # A browser without a screen answers its own prompts, so this holds them open until allow().
 PROMPTS = """{
   const answered = new Promise((resolve) => (window.allow = resolve));
