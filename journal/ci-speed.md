@@ -1,0 +1,66 @@
+# Making CI quick without dropping a check
+
+CI took 40 minutes on 32 cores, and every piece of work paid that several times. Its stages ran one after another, so most cores
+waited: one sanitized simulator test took 616 s on one thread, and the tests of real processes ran eight at a time, twice.
+
+The figures are CPU-seconds on five cores of a machine whose other cores were busy. The same compile varied by up to a third between runs.
+
+## What each change gains by itself
+
+| change | measured on | before | after |
+| --- | --- | --- | --- |
+| Test bodies at `-O0` | three story files | 37.9 | 24.4 |
+| Precompiled library headers, in tests | the same three, at `-O3` | 37.9 | 26.7 |
+| Both | the same three | 37.9 | 28.5, which is noise: one of them took 7.6 and 7.3 at `-O0`, and 5.9 and 4.6 with both |
+| Precompiled standard headers, in the core | three files at `-O3` | 18.7 | 11.1 |
+| ccache, in a second checkout | one file of each target, with both precompiled headers | 102 | 26, with 4 of 32 missed |
+| clang-tidy kept to our code | a story file | 21.0 | 9.7 |
+| | `tree.cpp` | 15.9 | 8.9 |
+| Spin once, not for each build | the models | 640 | 320 |
+| Four threads for the longest simulator tests | | | no CPU saved; it shortens the longest test by up to four times |
+
+The four misses are tests that are compiled with the path of their checkout. The Spin figure is an earlier one, and was not measured again.
+
+## One scheduler
+
+Ninja 1.11 and CTest 3.25 do not share Make's job slots. Makefile builds would, but CTest and pytest still would not, and a scheduler of
+our own would have to start every compiler and test. So the kernel does it: four lanes of stages each use every core, at three priorities.
+The sanitized build and its tests are the longest chain, and come first. The linters have short jobs and no timeouts, so they fill the gaps.
+The cost is memory, since up to four jobs a core can be running.
+
+A fuzzer's budget is wall time, so the fuzzers run by themselves. In a lane they would have searched less without anyone seeing it.
+
+## Tests of real processes
+
+They mostly wait. 649 of them took 2,150 s and a quarter of a core on average. A test with two or three browsers takes about two cores, and the
+sanitized meeting client makes that nearly three. One number of tests at once cannot suit both, so each test has a weight of about twice its
+average use, and both builds draw on one budget. pytest-xdist 3.1 hands out tests in large batches, which would give all the longest to one
+worker. Its `loadgroup` mode hands them out singly.
+
+Six at a time on three cores, beside simulator runs, three tests failed. Two are limits on time that no starved machine can keep: a gap of 628 ms among 32 peers,
+and a frame missing at a GStreamer player. The first now has six cores to itself. The third was [a real bug](bugs/frozen-speaker-sends-its-backlog.md).
+
+We expected to replace many sleeps with waits for events, and replaced none. Those that we read either watch for something not to happen,
+or let a timer run out that no event tells of, or are themselves the limit that is tested, so that a wait would loosen it.
+
+## clang-tidy
+
+Its profile showed no one slow check. Version 14 matches every check against every declaration, GoogleTest's and the standard library's too,
+and then discards what it found there. `tools/tidy_scope.cpp` narrows that walk. To see whether it hides anything, we turned on six whole
+families of checks for three sources and a file of planted mistakes, and compared 4,191 findings. One was lost:
+`bugprone-forward-declaration-namespace` needs to see the libraries' classes. They are now walked too, which costs about a second a file,
+and the planted file's findings are all back. `tests/lint/planted.cxx` keeps watch on that.
+
+## What did not help
+
+The sanitizers slow the simulator ten to thirteen times, and the profile is flat. On two simulator tests:
+
+| sanitized build | running | building the simulator and its tests |
+| --- | --- | --- |
+| GCC at `-O1`, kept | 24.3, and 19.0 beside clang's | 857, of which a few files came from the cache |
+| GCC at `-O2` | 20.7, beside the 24.3 | 1,194 |
+| clang 14 at `-O1` | 17.9 | 773 |
+
+We had guessed that clang would halve it. `-O2` gives back in the build about half of what it saves in the tests.
+
+Precompiling `story.h` too took a story file from 5.1 to 3.3, which is about 300 for both builds. It is not done yet, since it needs a third precompiled header.
