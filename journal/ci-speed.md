@@ -32,7 +32,7 @@ A fuzzer's budget is wall time, so the fuzzers run by themselves. In a lane they
 
 ## Tests of real processes
 
-They mostly wait. 649 of them took 2,150 s and a quarter of a core on average. A test with two or three browsers takes about two cores, and the
+They mostly wait. 649 of them took 2632 s, and 0.22 of a core on average. A test with two or three browsers takes about two cores, and the
 sanitized meeting client makes that nearly three. One number of tests at once cannot suit both, so each test has a weight of about twice its
 average use, and both builds draw on one budget. pytest-xdist 3.1 hands out tests in large batches, which would give all the longest to one
 worker. Its `loadgroup` mode hands them out singly.
