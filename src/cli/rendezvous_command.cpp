@@ -3,12 +3,54 @@
 #include "console/rendezvous_program.h"
 
 namespace lanternhall {
+namespace {
+
+void add_keeper_options(CLI::App& command, KeeperOptions& options) {
+  constexpr uint64_t kMost = 1'000'000'000;
+  command
+      .add_option(
+          "--state-dir", options.state_dir,
+          "Where it stores calls' sealed logs. By default under $XDG_STATE_HOME, by its address")
+      ->type_name("DIR");
+  command
+      .add_option("--key-file", options.key_file,
+                  "The keeper's key, created if missing. By default in the state folder")
+      ->type_name("FILE");
+  CLI::Option* servers =
+      command
+          .add_option("--servers", options.servers,
+                      "All three servers of one keeper, in the same order at each")
+          ->type_name("ADDR:PORT,...")
+          ->check(fault_in<parse_host_ports>);
+  command
+      .add_option("--position", options.position,
+                  "Which of those this is, if its address does not tell")
+      ->type_name("N")
+      ->transform(whole_number(1, keeper::kMaxServers))
+      ->needs(servers);
+  command
+      .add_option("--max-state-mb", options.max_state_mb,
+                  "Refuse new calls once the logs take this much")
+      ->type_name("N")
+      ->transform(whole_number(1, kMost));
+  command
+      .add_option("--new-calls-per-hour", options.new_calls_per_hour,
+                  "Refuse further new calls from one address")
+      ->type_name("N")
+      ->capture_default_str()
+      ->transform(whole_number(1, kMost));
+  command.add_flag(
+      "--restore", options.restore,
+      "Mark the state folder as the best that is left, though it may lack events, and exit");
+}
+
+}  // namespace
 
 void add_rendezvous_command(CLI::App& app, int& /*exit_code*/) {
   constexpr uint64_t kMostCalls = 100'000'000;
   const auto options = std::make_shared<RendezvousOptions>();
-  CLI::App& command =
-      *app.add_subcommand("rendezvous", "Introduce peers to their calls. Carries no media");
+  CLI::App& command = *app.add_subcommand(
+      "rendezvous", "Introduce peers to their calls, and keep their sealed logs. Carries no media");
   add_address(command, "--listen", options->listen, "Its UDP socket")->required();
   add_address(command, "--metrics", options->metrics, "Serve Prometheus metrics over HTTP here");
   CLI::Option* http = add_address(command, "--http", options->http,
@@ -28,6 +70,7 @@ void add_rendezvous_command(CLI::App& app, int& /*exit_code*/) {
       ->type_name("N")
       ->capture_default_str()
       ->transform(whole_number(1, kMostCalls));
+  add_keeper_options(command, options->keeper);
   command.add_flag("--json", options->json, "Print its address as a JSON line");
   command.callback([options] { run_rendezvous(*options); });
 }

@@ -45,12 +45,14 @@ std::string metrics_of(const web::ServerCounters& total) {
   return exposition("lanternhall_rendezvous_", figures);
 }
 
-class RendezvousProgram final : RendezvousServer::Output {
+class RendezvousProgram final : RendezvousServer::Output, keeper::Server::Output {
  public:
   explicit RendezvousProgram(const RendezvousOptions& options)
       : server_(real_suite(), random_secret(), *this, options.max_calls),
         socket_(buffers_, parse_address(options.listen),
-                std::bind_front(&RendezvousProgram::on_udp, this)) {
+                std::bind_front(&RendezvousProgram::on_udp, this)),
+        keeper_(loop_, options.keeper, socket_.address(), parse_host_port(options.listen).port == 0,
+                *this) {
     socket_.answer_as_called();
     if (!options.http.empty()) {
       web_.emplace(loop_,
@@ -63,7 +65,8 @@ class RendezvousProgram final : RendezvousServer::Output {
     if (options.metrics.empty()) return;
     metrics_.emplace(loop_, parse_address(options.metrics), [this] {
       server_.forget_ended_calls(loop_.now());
-      return metrics_of(server_.counters()) + (web_ ? metrics_of(web_->counters()) : "");
+      return metrics_of(server_.counters()) + keeper_.metrics() +
+             (web_ ? metrics_of(web_->counters()) : "");
     });
   }
 
@@ -78,6 +81,7 @@ class RendezvousProgram final : RendezvousServer::Output {
       line["http"] = to_string(web_->address());
       words += fmt::format("\nthe page is at http://{}/", to_string(web_->address()));
     }
+    if (!keeper_.folder().empty()) line["state_dir"] = keeper_.folder();
     std::fputs((json ? line_of(line) : words + '\n').c_str(), stdout);
     std::fflush(stdout);
   }
@@ -92,7 +96,9 @@ class RendezvousProgram final : RendezvousServer::Output {
   }
 
   // `source` is where the sender really is, which for a page is not its address.
-  void handle(const Address& from, const Address& /*source*/, std::span<uint8_t> datagram) {
+  void handle(const Address& from, const Address& source, std::span<uint8_t> datagram) {
+    if (keeper::is_keeper_datagram(datagram))
+      return keeper_.handle_datagram(from, source, datagram);
     server_.handle_datagram(loop_.now(), from, datagram);
   }
 
@@ -106,6 +112,7 @@ class RendezvousProgram final : RendezvousServer::Output {
   UdpBuffers buffers_{loop_};
   RendezvousServer server_;
   UdpSocket socket_;
+  KeeperProgram keeper_;
   std::optional<web::Server> web_;
   std::optional<MetricsServer> metrics_;
 };
@@ -113,6 +120,7 @@ class RendezvousProgram final : RendezvousServer::Output {
 }  // namespace
 
 void run_rendezvous(const RendezvousOptions& options) {
+  if (options.keeper.restore) return order_restore(options.keeper, parse_address(options.listen));
   RendezvousProgram program(options);
   program.announce(options.json);
   program.run();

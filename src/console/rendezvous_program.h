@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "console/keeper_program.h"
 #include "core/rendezvous/server.h"
 
 namespace lanternhall {
@@ -13,6 +14,7 @@ struct RendezvousOptions {
   std::string page_dir;
   size_t max_connections = 100'000;
   size_t max_calls = RendezvousServer::kDefaultMaxCalls;
+  KeeperOptions keeper;
   bool json = false;
 };
 

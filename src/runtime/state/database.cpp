@@ -17,10 +17,11 @@ constexpr const char* kDisplaced =
 
 Database::Database() : connection_(nullptr, sqlite3_close) { open(":memory:"); }
 
-Database::Database(const std::filesystem::path& file) : connection_(nullptr, sqlite3_close) {
+Database::Database(const std::filesystem::path& file, Use use)
+    : connection_(nullptr, sqlite3_close) {
   const std::filesystem::path path = std::filesystem::absolute(file);
-  open(path.c_str());
-  files_.emplace(connection_.get(), path);
+  open(path.c_str(), use);
+  if (use != Use::kReader) files_.emplace(connection_.get(), path);
 }
 
 Database& Database::operator=(Database&& other) noexcept {
@@ -34,12 +35,13 @@ Database::~Database() {
     sqlite3_db_config(connection_.get(), SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1, nullptr);
 }
 
-void Database::open(const char* name) {
+void Database::open(const char* name, Use use) {
   sqlite3* connection = nullptr;
-  const int result =
-      sqlite3_open_v2(name, &connection, SQLITE_OPEN_READWRITE | SQLITE_OPEN_NOMUTEX, "unix-none");
+  const int result = sqlite3_open_v2(name, &connection, SQLITE_OPEN_READWRITE | SQLITE_OPEN_NOMUTEX,
+                                     use == Use::kAlone ? "unix-none" : "unix-excl");
   connection_.reset(connection);
   check(result);
+  if (use != Use::kAlone) return check(sqlite3_busy_timeout(connection, 10'000));
   execute("PRAGMA locking_mode = EXCLUSIVE");  // or WAL would need shared memory, and its locks
 }
 
@@ -118,6 +120,12 @@ void Database::roll_back() noexcept {
 
 Database::Statement::Statement(Database& database, sqlite3_stmt* statement)
     : database_(database), statement_(statement, sqlite3_finalize) {}
+
+Database::Statement& Database::Statement::reset() {
+  sqlite3_reset(statement_.get());
+  bound_ = 0;
+  return *this;
+}
 
 Database::Statement& Database::Statement::bind(int64_t value) {
   database_.check(sqlite3_bind_int64(statement_.get(), ++bound_, value));

@@ -32,6 +32,8 @@ class Database {
     // Binds the next parameter. Bytes are not copied.
     Statement& bind(int64_t value);
     Statement& bind(ByteView value);
+    // Makes it ready to be bound and run again.
+    Statement& reset();
     // Runs up to the next row. False when there is none.
     bool step();
     int64_t integer(int column) const;
@@ -46,10 +48,13 @@ class Database {
     int bound_ = 0;
   };
 
+  // A writer shares its file with readers in other threads of this process.
+  enum class Use : uint8_t { kAlone, kWriter, kReader };
+
   // An empty one in memory.
   Database();
   // The path is a path, even if it looks like a URI or ":memory:".
-  explicit Database(const std::filesystem::path& file);
+  explicit Database(const std::filesystem::path& file, Use use = Use::kAlone);
   Database(Database&&) = default;
   Database& operator=(Database&& other) noexcept;
   ~Database();
@@ -64,7 +69,7 @@ class Database {
   void roll_back() noexcept;
 
  private:
-  void open(const char* name);
+  void open(const char* name, Use use = Use::kAlone);
   void check(int result) const;
   bool is_between_writes() const;
   template <class Call>

@@ -16,12 +16,11 @@ int set_lock(const Descriptor& file, short type) {
 
 }  // namespace
 
-FileLock::FileLock(const std::filesystem::path& file)
+FileLock::FileLock(const std::filesystem::path& file, const std::string& advice)
     : file_(checked(open(file.c_str(), O_RDWR | O_CLOEXEC), file.filename().native())) {
   const int result = set_lock(file_, F_WRLCK);
   if (result < 0 && (errno == EAGAIN || errno == EACCES)) {
-    throw std::runtime_error(
-        "it is in use by another process. Each member needs its own name and folder");
+    throw std::runtime_error("it is in use by another process. " + advice);
   }
   checked(result, "cannot lock it");
 }

@@ -14,7 +14,8 @@ namespace lanternhall {
 class FileLock {
  public:
   // Throws std::runtime_error if the file is held or cannot be opened.
-  explicit FileLock(const std::filesystem::path& file);
+  explicit FileLock(const std::filesystem::path& file,
+                    const std::string& advice = "Each member needs its own name and folder");
   FileLock(FileLock&&) = default;
   FileLock& operator=(FileLock&&) = default;
   ~FileLock();

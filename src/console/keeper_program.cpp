@@ -1,0 +1,145 @@
+#include "console/keeper_program.h"
+
+#include <fmt/format.h>
+
+#include "console/metrics.h"
+#include "runtime/net/addresses.h"
+#include "runtime/os/files.h"
+#include "session/text.h"
+
+namespace lanternhall {
+namespace {
+
+namespace fs = std::filesystem;
+
+void tell(const std::string& words) {
+  std::fputs(fmt::format("lanternhall: {}\n", printable(words)).c_str(), stderr);
+}
+
+std::runtime_error unusable(const fs::path& folder, const std::exception& error) {
+  return std::runtime_error(
+      printable(fmt::format("cannot use the state folder {}: {}", folder.native(), error.what())));
+}
+
+size_t place_among(const std::vector<Address>& servers, const Address& bound) {
+  const std::vector<Address> own = is_wildcard(bound) ? local_addresses(bound) : std::vector{bound};
+  const auto is_own = [&](const Address& server) {
+    return std::ranges::find(own, server) != own.end() ||
+           (is_wildcard(bound) && is_loopback(server) && server.port == bound.port);
+  };
+  if (std::ranges::count_if(servers, is_own) != 1) {
+    throw std::runtime_error(
+        "cannot tell which of --servers this is, from its address. Say so with --position");
+  }
+  return std::ranges::find_if(servers, is_own) - servers.begin();
+}
+
+keeper::ServiceOptions service_options(const KeeperOptions& given, const Address& bound) {
+  keeper::ServiceOptions options{.key_file = given.key_file};
+  options.limits.new_calls_per_hour = given.new_calls_per_hour;
+  if (given.max_state_mb > 0) options.max_bytes = given.max_state_mb * 1'000'000;
+  if (given.servers.empty()) return options;
+  for (const HostPort& server : parse_host_ports(given.servers)) {
+    const std::vector<Address> addresses = resolve(server);
+    const auto reachable = std::ranges::find_if(
+        addresses, [&](const Address& address) { return is_v4(address) == is_v4(bound); });
+    const Address& address = reachable != addresses.end() ? *reachable : addresses.front();
+    if (std::ranges::count(options.servers, address) == 0) options.servers.push_back(address);
+  }
+  if (options.servers.size() != keeper::kMaxServers) {
+    throw std::runtime_error("--servers needs three different addresses, this server's among them");
+  }
+  options.server = given.position > 0 ? given.position - 1 : place_among(options.servers, bound);
+  return options;
+}
+
+// A rendezvous that needed no disk before must still start without one.
+std::optional<fs::path> default_folder(const Address& bound) {
+  try {
+    const fs::path folder = keeper::Folder::default_for(bound);
+    make_private_folder(folder);
+    return folder;
+  } catch (const std::runtime_error& error) {
+    tell(
+        fmt::format("there is no state folder ({}), so this server keeps no logs, and only calls "
+                    "with --council members can use it. Give one with --state-dir",
+                    error.what()));
+    return std::nullopt;
+  }
+}
+
+}  // namespace
+
+KeeperProgram::KeeperProgram(EventLoop& loop, const KeeperOptions& options, const Address& bound,
+                             bool is_passing, keeper::Server::Output& output) {
+  const keeper::ServiceOptions service = service_options(options, bound);
+  const bool is_default = options.state_dir.empty();
+  const std::optional<fs::path> path = is_default ? default_folder(bound) : options.state_dir;
+  if (!path) return;
+  try {
+    service_.emplace(loop, folder_.emplace(*path), service, output, tell);
+  } catch (const std::runtime_error& error) {
+    throw unusable(*path, error);
+  }
+  leaves_no_empty_folder_ = is_default && is_passing;
+}
+
+KeeperProgram::~KeeperProgram() {
+  if (!leaves_no_empty_folder_ || !service_ || !folder_) return;
+  if (service_->server().counters().records > 0) return;
+  service_.reset();
+  std::error_code ignored;
+  fs::remove_all(folder_->path(), ignored);
+}
+
+std::string KeeperProgram::metrics() const {
+  if (!service_) return "";
+  const keeper::Counters total = service_->server().counters();
+  const bool serves = service_->server().condition() == keeper::Condition::kServing;
+  const std::array figures{
+      figure("", "serving", "1 once it has caught up and answers", serves ? 1 : 0),
+      figure("", "short_of_room", "1 while it refuses new calls for want of room",
+             service_->is_short_of_room() ? 1 : 0),
+      figure("", "records", "Calls whose logs it holds", total.records),
+      figure("", "loaded_records", "Of those, the ones in memory", total.loaded_records),
+      figure("", "connections", "Members connected", total.connections),
+      figure("", "journal_bytes", "Size of the journal's rows", total.journal_bytes),
+      figure("", "datagrams_total", "Datagrams received", total.datagrams),
+      figure("", "malformed_datagrams_total", "Datagrams that did not parse or open",
+             total.malformed),
+      figure("", "handshakes_total", "Connections made", total.handshakes),
+      figure("", "votes_total", "Votes given", total.votes),
+      figure("", "objections_total", "Ballots that a host objected to", total.objections),
+      figure("", "hosts_total", "Hosts that took office", total.certificates),
+      figure("", "rows_total", "Rows added to the journal", total.rows),
+      figure("", "commits_total", "Groups of rows synced", total.commits),
+      figure("", "failed_commits_total", "Commits that failed", total.failed_commits),
+      figure("", "read_datagrams_total", "Datagrams of log sent to members", total.pages_read),
+      figure("", "copied_datagrams_total", "Datagrams of log taken from other servers",
+             total.pages_copied),
+      figure("", "denied_total", "Requests of those who are banned or shut out", total.denied),
+      figure("", "refused_calls_total", "New calls refused", total.refused_calls),
+      figure("", "shed_total", "Requests put off by a full queue or a quota", total.shed),
+      figure("", "forgotten_total", "Times that it learned of lost writes", total.times_forgotten),
+  };
+  return exposition("lanternhall_keeper_", figures);
+}
+
+void order_restore(const KeeperOptions& options, const Address& listen) {
+  const fs::path path =
+      options.state_dir.empty() ? keeper::Folder::default_for(listen) : fs::path(options.state_dir);
+  try {
+    if (!fs::exists(path / "keeper.db")) throw std::runtime_error("it holds nothing to restore");
+    keeper::Folder(path).set_to_be_restored(true);
+  } catch (const std::runtime_error& error) {
+    throw unusable(path, error);
+  }
+  std::fputs(printable(fmt::format("{} is marked as restored. Start the server as usual; each of "
+                                   "its calls must then be reopened",
+                                   path.native()))
+                 .append("\n")
+                 .c_str(),
+             stdout);
+}
+
+}  // namespace lanternhall

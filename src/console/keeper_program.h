@@ -1,0 +1,44 @@
+#pragma once
+
+#include <string>
+
+#include "runtime/keeper/service.h"
+
+namespace lanternhall {
+
+struct KeeperOptions {
+  std::string state_dir;
+  std::string key_file;
+  std::string servers;
+  size_t position = 0;  // from 1; 0: found by the address
+  uint64_t max_state_mb = 0;
+  uint64_t new_calls_per_hour = keeper::Limits{}.new_calls_per_hour;
+  bool restore = false;
+};
+
+// The keeper's part of the rendezvous program: its folder, its options and its metrics.
+class KeeperProgram {
+ public:
+  // With no folder given and none to be had, it says so and keeps no logs. Otherwise it throws
+  // std::runtime_error, naming the cause. `is_passing`: the address was any free port.
+  KeeperProgram(EventLoop& loop, const KeeperOptions& options, const Address& bound,
+                bool is_passing, keeper::Server::Output& output);
+  ~KeeperProgram();
+
+  void handle_datagram(const Address& from, const Address& source, ByteView datagram) {
+    if (service_) service_->handle_datagram(from, source, datagram);
+  }
+  // Empty if it keeps no logs.
+  std::string folder() const { return folder_ ? folder_->path().native() : ""; }
+  std::string metrics() const;
+
+ private:
+  std::optional<keeper::Folder> folder_;
+  std::optional<keeper::Service> service_;
+  bool leaves_no_empty_folder_ = false;
+};
+
+// Marks the folder, so that the next start takes it for the best that is left.
+void order_restore(const KeeperOptions& options, const Address& listen);
+
+}  // namespace lanternhall

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "core/base/address.h"
+#include "runtime/state/file_lock.h"
+
+namespace lanternhall::keeper {
+
+// A keeper's state folder, held against other processes. Everything here may throw
+// std::runtime_error, naming the cause.
+class Folder {
+ public:
+  // Creates it if it is missing.
+  explicit Folder(std::filesystem::path path);
+
+  // Under the user's state home, and named for the address.
+  static std::filesystem::path default_for(const Address& listen);
+
+  const std::filesystem::path& path() const { return path_; }
+  std::filesystem::path database() const { return path_ / "keeper.db"; }
+  std::filesystem::path default_key() const { return path_ / "keeper.key"; }
+  bool is_nearly_full() const;
+
+  // The operator's order lasts until a server has recorded it, so that it is obeyed just once.
+  bool is_to_be_restored() const { return std::filesystem::exists(restore_mark()); }
+  void set_to_be_restored(bool ordered) const;
+
+ private:
+  std::filesystem::path restore_mark() const { return path_ / "restore"; }
+
+  std::filesystem::path path_;
+  FileLock lock_;
+};
+
+}  // namespace lanternhall::keeper
