@@ -5,6 +5,7 @@ import json
 import math
 import subprocess
 from collections.abc import Sequence
+from tempfile import TemporaryDirectory
 from typing import IO
 
 from harness import BUILD, PROGRAM, Loopback, now
@@ -41,9 +42,12 @@ def main() -> None:
     parser.add_argument("--seconds", type=int, default=20, help="of each phase")
     options = parser.parse_args()
 
-    with Loopback() as network:
+    with TemporaryDirectory() as folder, Loopback() as network:
         addresses = [f"{network.add_host().ip}:7100" for _ in range(SERVERS)]
-        commands = [[PROGRAM, "rendezvous", "--listen", address] for address in addresses]
+        commands = [
+            [PROGRAM, "rendezvous", "--listen", address, "--state-dir", f"{folder}/{address}"]
+            for address in addresses
+        ]
         servers = [network.spawn(command) for command in commands]
         share = [math.ceil(options.calls / LOAD_PROCESSES), options.joins / LOAD_PROCESSES]
         reports: list[IO[bytes]] = []

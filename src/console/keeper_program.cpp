@@ -122,7 +122,7 @@ std::string KeeperProgram::metrics() const {
       figure("", "shed_total", "Requests put off by a full queue or a quota", total.shed),
       figure("", "forgotten_total", "Times that it learned of lost writes", total.times_forgotten),
   };
-  return exposition("lanternhall_keeper_", figures);
+  return exposition("lanternhall_rendezvous_keeper_", figures);
 }
 
 void order_restore(const KeeperOptions& options, const Address& listen) {

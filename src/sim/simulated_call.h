@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "scenario/director/director.h"
-#include "scenario/servers.h"
+#include "scenario/network/servers.h"
 #include "sim/engine/load_log.h"
 #include "sim/engine/machine.h"
 

@@ -30,6 +30,7 @@ class Recorder:
         self._program = program
         self._plan = plan
         self._path = path
+        self._home = f"XDG_STATE_HOME={folder.absolute()}/rendezvous"
         self._record = RecordWriter(path)
         self._network = Network()
         self._call = Call(program, folder, self._record, plan)
@@ -53,7 +54,7 @@ class Recorder:
                            uplink_kbps=min(plan.shaped_kbps or plan.uplinks_kbps),
                            far=plan.delay_ms == FAR_LINKS, episodes=len(plan.episodes))
         rendezvous = await asyncio.create_subprocess_exec(
-            *DIES_WITH_US, self._program, "rendezvous", "--listen", RENDEZVOUS,
+            *DIES_WITH_US, "env", self._home, self._program, "rendezvous", "--listen", RENDEZVOUS,
             stdout=asyncio.subprocess.DEVNULL)
         applications = [await asyncio.create_subprocess_exec(
             sys.executable, "-m", "tests.outside.media", job, self._path, *map(str, arguments),

@@ -39,7 +39,8 @@ class Rendezvous:
         return f"{self.machine.ip}:{_RENDEZVOUS_PORT}"
 
     def launch(self) -> None:
-        command = [self.program, "rendezvous", "--listen", self.address]
+        home = f"XDG_STATE_HOME={self.log.with_suffix('.state').absolute()}"
+        command = ["env", home, self.program, "rendezvous", "--listen", self.address]
         with self.log.open("ab") as log:
             self.process = self.network.spawn(command, stderr=log)
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "scenario/director/director.h"
-#include "scenario/servers.h"
+#include "scenario/network/servers.h"
 #include "swarm/call/delay_line.h"
 #include "swarm/call/member.h"
 #include "swarm/fleet/placement.h"

@@ -1,4 +1,4 @@
-#include "scenario/servers.h"
+#include "scenario/network/servers.h"
 
 #include <utility>
 
