@@ -1,13 +1,16 @@
-# The linters of the page's JavaScript.
+# The linters of the page's JavaScript, and the tests' audit of its accessibility.
 
 CHECKS += lint-js
-.PHONY: lint-js
+PROGRAMS += npm-packages
+.PHONY: lint-js npm-packages
 
 # Debian's npm would replace a Node.js that came from elsewhere, which has its own.
-node_modules/.package-lock.json: package-lock.json
+# Stages that run side by side take turns, since `npm ci` begins by deleting what is there.
+npm-packages:
 	@command -v npm >/dev/null || tools/install-packages packages/javascript.txt
-	npm ci --ignore-scripts --no-audit --no-fund
+	@flock package.json sh -c '[ node_modules/.package-lock.json -nt package-lock.json ] || \
+		npm ci --ignore-scripts --no-audit --no-fund'
 
-lint-js: node_modules/.package-lock.json
+lint-js: npm-packages
 	node_modules/.bin/eslint --max-warnings 0 meet/page src/demo/web/page
 	for project in tsconfig*.json; do node_modules/.bin/tsc --project $$project || exit 1; done

@@ -76,6 +76,7 @@ function resume(first) {
     if (body.do === "chat") (doubtful ? giveBackDoubtful : post)(body.text ?? "");
     else if (!doubtful) request(body);
   }
+  if (backend.startsMeeting) addLine({ kind: "invite", text: `Send this link to whoever should come: ${backend.invitationIn(first)}` });
   if (media) devices.join(media);
   else for (const device of ["microphone", "camera"]) request({ do: device, on: false });
 }

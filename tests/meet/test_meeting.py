@@ -132,7 +132,7 @@ def test_firefox_meets_chromium(call: Call) -> None:
     bo.wait_to_get("ada")
     bo.wait_to_get("ada", "audio")
     width = "document.querySelector('.large video')?.videoWidth"
-    wait_until(lambda: firefox.evaluate(width) == 160, "bo's picture in Firefox", PATIENCE_S)
+    wait_until(lambda: bool(firefox.evaluate(width) == 160), "bo in Firefox", PATIENCE_S)
     wait_until(lambda: firefox.texts("#state") == ["Connected"], "Firefox's links", PATIENCE_S)
 
 

@@ -7,10 +7,11 @@ import time
 import pytest
 
 from harness import Call, Profile, wait_until
-from harness.meet import PATIENCE_S, Attendee
+from harness.meet import PATIENCE_S, Attendee, small_camera
 from harness.sitting import (
     CAPTURING, entry, guest, send, send_picture, sit_down, wait_for_entry, wait_to_capture,
 )
+from harness.user import User
 
 pytestmark = pytest.mark.usefixtures("network")
 PHONE = 360, 640
@@ -304,3 +305,38 @@ def test_remove_falls_only_on_the_person_that_it_asked_about(call: Call, namesak
         assert not cy.events("applied", kind="kick")
     else:
         cy.wait_for("applied", kind="kick", target="sam")
+
+
+def test_the_page_has_no_barriers_whatever_it_has_to_say(call: Call) -> None:
+    bo = guest(call, "bo")
+    ada = Attendee(call, "ada", small_camera(call.folder), joins=False)
+    user = User(ada.browser)
+    ada.wait_for("#camera", "Camera on")
+    assert {"Your name", "Microphone", "Camera", "Join"} < set(user.controls())
+    assert user.barriers() == []
+    ada.join()
+    bo.request("promote", target="ada").acked()
+    bo.request("mute", target="ada").acked()
+    user.wait_to_see("#muted")
+    assert {"Copy link", "Leave", "Remove bo"} < set(user.controls())
+    assert user.barriers() == []
+    user.click("#open-settings")
+    assert (user.controls(), user.barriers()) == (["Camera", "Done", "Microphone"], [])
+
+
+def test_pins_never_hide_the_talker_and_outlast_an_absence(call: Call) -> None:
+    ada, user = sit_down(call)
+    pinned = [guest(call, name) for name in ("bo", "cy", "di")]
+    guest(call, "talker", audio_in="127.2.0.99:5004")
+    send(call, "aevalsrc='0.2*sin(2*PI*220*t)*lt(mod(t,1),0.8)':s=48000", "-c:a libopus", 5004)
+    ada.wait_for(".tile.large.talking .name", "talker")
+    for peer in pinned:
+        ada.browser.press(f"#roster [aria-label='Pin {peer.name}']")
+    ada.browser.resize(*PHONE)
+    user.wait_to_see("#more", "+1 not shown")
+    assert "talker" in ada.browser.texts(".tile .name")
+
+    pinned[0].stop()
+    ada.wait_for("#people", "People (4)")
+    call.restart(pinned[0])
+    ada.wait_for("#roster [aria-label='Pin bo'][aria-pressed=true]", "Pin")

@@ -5,6 +5,7 @@ import json
 from .browser import Browser
 from .clock import wait_until
 from .meet import PATIENCE_S
+from .programs import ROOT
 
 _ALT = 1
 # The middle of the last such element, if that is what a click there would hit.
@@ -15,6 +16,11 @@ _MIDDLE = """((selector) => {
   const [x, y] = [box.x + box.width / 2, box.y + box.height / 2];
   return element.contains(document.elementFromPoint(x, y)) ? { x, y } : null;
 })"""
+
+_AUDIT = """axe.run({ runOnly: ["wcag2a", "wcag2aa", "wcag21a", "wcag21aa", "wcag22aa"] }).then(
+  ({ violations }) => violations.flatMap(
+    ({ id, nodes }) => nodes.map(({ html }) => `${id}: ${html}`)))"""
+_TWO_FRAMES = "new Promise((done) => requestAnimationFrame(() => requestAnimationFrame(done)))"
 
 
 class User:
@@ -50,6 +56,24 @@ class User:
 
     def press_alt(self, letter: str, code: str = "") -> None:
         self._key(key=letter, code=code, modifiers=_ALT)
+
+    def barriers(self) -> list[str]:
+        """What axe-core finds against WCAG 2.2 AA, on a phone and then on a desktop."""
+        self._browser.evaluate((ROOT / "node_modules/axe-core/axe.min.js").read_text() + ";0")
+        found = []
+        for width, height in (360, 640), (1280, 760):
+            self._browser.resize(width, height)
+            self._browser.evaluate(_TWO_FRAMES)
+            found += self._browser.evaluate(_AUDIT)
+            if self._browser.evaluate("document.documentElement.scrollWidth") > width:
+                found.append(f"it is wider than {width} px")
+        return found
+
+    def controls(self) -> list[str]:
+        """The names that a screen reader gives to the buttons and boxes."""
+        nodes = self._browser.command("Accessibility.getFullAXTree")["nodes"]
+        return sorted(node["name"]["value"] for node in nodes if not node["ignored"]
+                      and node["role"]["value"] in ("button", "textbox", "combobox"))
 
     def draft(self) -> str:
         return str(self._browser.evaluate("document.getElementById('text').value"))

@@ -1,0 +1,89 @@
+"""What a person meets on a rendezvous's page, from its first screen to its last."""
+
+from contextlib import suppress
+
+from harness import wait_until
+from harness.browser import Browser
+from harness.tabs import LOADS_WITHIN_S, Tab, TabCall
+from harness.user import User
+
+
+def user_of(tab: Tab) -> User:
+    assert isinstance(tab.browser, Browser)
+    return User(tab.browser)
+
+
+def visitor(call: TabCall, url: str, screen: str) -> tuple[Tab, User]:
+    tab = call.open_browser("chromium")
+    tab.visit(url)
+    tab.wait_for_screen(screen)
+    return tab, user_of(tab)
+
+
+def wait_for_new_preview(tab: Tab) -> None:
+    """The page reloads itself, and the browser refuses a question that this cuts off."""
+
+    def is_there() -> bool:
+        with suppress(AssertionError):
+            return bool(tab.texts("[data-screen=preview] #entry-error[hidden]"))
+        return False
+
+    wait_until(is_there, "a new preview", LOADS_WITHIN_S)
+
+
+def start(call: TabCall) -> tuple[Tab, User]:
+    ada, user = visitor(call, call.server.url, "welcome")
+    user.click("#start")
+    ada.wait_for_screen("preview")
+    user.type("ada\n")
+    user.wait_to_see("#state", "Connected")
+    return ada, user
+
+
+def test_each_screen_has_only_controls_that_work_and_no_barriers(call: TabCall) -> None:
+    ada, user = visitor(call, call.server.url, "welcome")
+    assert (user.controls(), user.barriers()) == (["Start a meeting"], [])
+    user.click("#start")
+    user.click("#join")
+    user.wait_to_see("#entry-error", "Enter the name")
+    user.wait_to_see("#chat-only", "cannot send or play sound and picture")
+    assert (user.controls(), user.barriers()) == (["Join", "Your name"], [])
+
+    user.type("ada\n")
+    user.wait_to_see("#state", "Connected")
+    user.wait_to_see("#log .invite", ada.link)
+    user.type("hello\n")
+    user.wait_to_see("#log .chat", "hello")
+    assert (user.controls(), user.barriers()) == (["Copy link", "Leave", "Message", "Send"], [])
+
+    user.click("#leave")
+    user.wait_to_see("#ending", "You have left")
+    assert user.barriers() == []
+    user.click("#again")
+    wait_for_new_preview(ada)
+    assert ada.evaluate("document.getElementById('name').value") == "ada"
+
+
+def test_a_guest_is_unknown_until_join_and_may_try_another_name(call: TabCall) -> None:
+    ada, _ = start(call)
+    guest, user = visitor(call, ada.link, "preview")
+    loaded = guest.evaluate("performance.getEntriesByType('resource').map(({ name }) => name)")
+    assert [name for name in loaded if "worker" in name] == []
+    user.type("ada\n")
+    user.wait_to_see("#ending", "name")
+    user.click("#again")
+    wait_for_new_preview(guest)
+    guest.press("#name", "m")
+    user.wait_to_see("#state", "Connected")
+    wait_until(lambda: len(ada.texts("#log .join")) == 2, "the guest's join")
+
+
+def test_a_link_that_was_cut_short_is_explained_in_the_preview(call: TabCall) -> None:
+    ada, user = start(call)
+    link = ada.link
+    ada.visit(link[:-9])
+    ada.wait_for_screen("preview")
+    user.click("#join")
+    user.wait_to_see("#entry-error", "damaged")
+    ada.browser.open(link)  # which differs only in its fragment
+    wait_for_new_preview(ada)
