@@ -159,6 +159,7 @@ void Bed::send(const Address& from, const Address& to, ByteView datagram) {
     if (random.chance(loss)) continue;
     const Duration extra = random.between({}, random.chance(stragglers) ? 6s : jitter);
     flying_.emplace(now + delay + extra, flying);
+    LANTERNHALL_REQUIRE(flying_.size() < 5000);
   }
 }
 

@@ -238,6 +238,18 @@ TEST_P(Keeper, AnIdleRecordCostsNoMemory) {
   EXPECT_EQ(bed.counters().records, 1);
 }
 
+TEST_P(Keeper, AFirstEntryTooLongToGoWithTheCertificateCostsAFewDatagrams) {
+  ASSERT_TRUE(ada.win());
+  size_t sent = 0;
+  bed.tap = [&](const Address& from, const Address&, Bytes&) {
+    sent += from == ada.address ? 1 : 0;
+    return true;
+  };
+  ada.lead();
+  ASSERT_TRUE(ada.say(std::string(kMaxEntryBytes, 'x')));
+  EXPECT_LE(sent, 6 * GetParam());
+}
+
 TEST_P(Keeper, AClientThatIsNotUsedSendsNothing) {
   const Address idle = bed.add(2).address;
   size_t sent = 0;

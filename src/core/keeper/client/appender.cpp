@@ -152,7 +152,8 @@ void Appender::on_progress(Connection& from, const Report& report, const Progres
   if (server.reached.index > before.reached.index && before.state == kFollows) {
     server.retry = {};
     if (server.sent > server.reached.index) from.back_off(server.retry, false);
-  } else if (server.state != before.state && (follows || before.state) && server.sent == 0) {
+  } else if (before.state && server.state != before.state) {
+    server.sent = 0;
     server.retry = {};
   }
   advance_stored();
@@ -186,42 +187,50 @@ uint64_t Appender::send_items(Connection& server, uint64_t after) {
   return after;
 }
 
+std::optional<uint64_t> Appender::held_by(const Following& server) const {
+  const bool follows = server.state == kFollows;
+  const uint64_t index = server.reached.index;
+  if (is_mute_) return std::nullopt;
+  if (follows && index >= before_.index && index <= last_index() &&
+      link_at(index) == server.reached)
+    return index;
+  // Until a server has answered, and in an opening that sets its log aside, it lacks everything.
+  const bool has_all_items = before_.index == 0 || before_ == certificate_.base().link;
+  const bool takes_them = follows || server.state.value_or(kUnclaimed) == kUnclaimed;
+  return has_all_items && takes_them && server.stored == 0 ? std::optional(before_.index)
+                                                           : std::nullopt;
+}
+
 void Appender::serve(Connection& server, Alarm& alarm) {
   if (!server.can_send()) return;
-  const Time now = context_.now;
   Following& following = server.following;
   const bool follows = following.state == kFollows;
-  const uint64_t reached = following.reached.index;
-  const bool is_on_chain = follows && reached >= before_.index && reached <= last_index() &&
-                           link_at(reached) == following.reached;
-  // Until a server has answered, and in an opening that sets its log aside, it lacks everything.
-  const bool is_at_start = !is_on_chain && following.stored == 0 &&
-                           (before_.index == 0 || before_ == certificate_.base().link) &&
-                           (follows || following.state.value_or(kUnclaimed) == kUnclaimed);
-  const bool is_served = !is_mute_ && (is_on_chain || is_at_start);
-  const uint64_t held = !is_served ? last_index() : is_on_chain ? reached : before_.index;
-  const bool is_disputed = following.stored > stored_index_ && !is_mute_;
-  const bool lacks = held < last_index() || !follows || !is_served || server.awaits_answer();
-
+  const std::optional<uint64_t> served_from = held_by(following);
+  const uint64_t held = served_from.value_or(last_index());
   following.sent = std::clamp(following.sent, held, last_index());
-  const bool has_news = following.sent < last_index() && following.sent == held;
-  const bool has_more = following.sent < last_index() && last_index() - held <= kWindow;
-  const Time heartbeat =
-      server.last_sent() + (is_disputed ? 2 * server.round_trip() + 50ms : kHeartbeat);
-  const bool is_due = lacks ? following.retry.due <= now : heartbeat <= now;
-  if (is_due || ((has_news || has_more) && !server.is_silent())) {
-    // What is unanswered goes again with what is new, if they fit together.
-    uint64_t after = send_items(server, held);
-    if (!is_due) after = std::max(after, following.sent);
-    for (size_t n = 1; follows && n < kWindow && after < last_index(); ++n) {
-      after = send_items(server, after);
-    }
-    following.sent = after;
-    if (!lacks || (has_news && !server.is_silent() && follows)) following.retry = {};
-    server.back_off(following.retry, !following.state);
-    return alarm.no_later_than(following.retry.due);
-  }
-  alarm.no_later_than(lacks ? following.retry.due : heartbeat);
+
+  // A server that is ahead of the quorum may be naming a run that has ended.
+  const bool is_ahead = following.stored > stored_index_ && !is_mute_;
+  const bool is_idle = follows && served_from == last_index() && !server.awaits_answer();
+  const Time due =
+      !is_idle ? following.retry.due
+               : server.last_sent() + (is_ahead ? 2 * server.round_trip() + 50ms : kHeartbeat);
+  const bool has_news =
+      held < last_index() && following.told_of < last_index() && last_index() - held <= kWindow;
+  const bool is_drained = follows && held < last_index() && following.sent == held;
+  const bool is_fresh = (has_news || is_drained) && !server.is_silent();
+  if (!is_fresh && due > context_.now) return alarm.no_later_than(due);
+
+  // What is unanswered goes again with what is new, if they fit together.
+  uint64_t after = send_items(server, held);
+  if (is_fresh) after = std::max(after, following.sent);
+  for (size_t n = 1; follows && n < kWindow && after < last_index(); ++n)
+    after = send_items(server, after);
+  following.sent = after;
+  following.told_of = last_index();
+  if (is_idle || is_fresh) following.retry = {};
+  server.back_off(following.retry, !following.state);
+  alarm.no_later_than(following.retry.due);
 }
 
 void Appender::poll(Alarm& alarm) {

@@ -44,6 +44,8 @@ class Appender {
   void push_snapshot_part();
   void wrap_keys(std::vector<Change>& changes) const;
   void advance_stored();
+  // The index after which a server is to be sent items. Nothing if it gets only heartbeats.
+  std::optional<uint64_t> held_by(const Following& server) const;
   void serve(Connection& server, Alarm& alarm);
   // Sends one datagram of the items after that index, and gives the last one's.
   uint64_t send_items(Connection& server, uint64_t after);

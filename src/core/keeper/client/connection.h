@@ -18,6 +18,7 @@ struct Following {
   Link reached;
   uint64_t stored = 0;
   uint64_t sent = 0;
+  uint64_t told_of = 0;  // the last item that there was when it was last sent any
   Time confirmed_at = kLongAgo;
   Retry retry;
 };

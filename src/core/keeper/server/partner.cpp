@@ -88,7 +88,8 @@ void Partner::on(const Notices& notices) {
     for (const Notices::Notice& notice : notices.records) take(notice);
     taken_.row = notices.through;
   }
-  if (!notices.more_follow && taken_.row < notices.synced) follow_at_ = kLongAgo;
+  if (notices.more_follow || taken_.row >= notices.synced) return;
+  follow_at_ = std::min(follow_at_, taken_ != asked_ ? kLongAgo : context_.now + kFollowAgainAfter);
 }
 
 void Partner::take(const Notices::Notice& notice) {
@@ -118,6 +119,7 @@ void Partner::poll(Alarm& alarm) {
   move_cursor();
   if (!journal.meta_is_durable()) return;
   if (follow_at_ <= now && !copier_.is_busy()) {
+    asked_ = taken_;
     link_.send(Follow{taken_, stored().seen});
     const bool is_behind = !caught_up_ || taken_.row < stored().seen.row;
     follow_at_ = now + (is_behind ? kFollowAgainAfter : kFollowEvery);

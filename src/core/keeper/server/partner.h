@@ -42,6 +42,7 @@ class Partner {
 
   // Of the partner's journal.
   Cursor taken_;  // its notices so far are acted on, or being
+  Cursor asked_;
   std::optional<RowId> catch_up_through_;
   bool caught_up_ = false;
   Time follow_at_ = kLongAgo;

@@ -1,0 +1,267 @@
+#include <gmock/gmock.h>
+
+#include <utility>
+
+#include "keeper/bed.h"
+
+namespace lanternhall::keeper::testing {
+namespace {
+
+using ::testing::ElementsAre;
+
+class ThreeServers : public ::testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(ada.create());
+    bed.run_for(2s);
+    backup = bed.now;
+  }
+  void cut_between(size_t a, size_t b) { bed.set_cut(Bed::address_of(a), Bed::address_of(b)); }
+  void cut(const Member& member, size_t server) {
+    bed.set_cut(member.address, Bed::address_of(server));
+  }
+  void cut_off(size_t server) {
+    cut_between(server, (server + 1) % 3);
+    cut_between(server, (server + 2) % 3);
+  }
+  bool comes_to_serve(size_t server, Duration within = 10s) {
+    return bed.run_until([&] { return bed.serves(server); }, within);
+  }
+  // By a newcomer who cannot reach that server.
+  Texts inherited_without(size_t server) {
+    ada.is_up = false;
+    Member& heir = bed.add(9);
+    cut(heir, server);
+    EXPECT_TRUE(heir.host());
+    return heir.texts();
+  }
+
+  Bed bed{3};
+  Member& ada = bed.add(1);
+  Time backup;
+};
+
+TEST_F(ThreeServers, TwoAreEnoughAndOneIsNot) {
+  bed.server(0).stop();
+  const Time began = bed.now;
+  EXPECT_TRUE(ada.say("one"));
+  EXPECT_LE(bed.now - began, 48ms);
+  bed.server(1).stop();
+  EXPECT_FALSE(ada.say("two"));
+  EXPECT_FALSE(ada.client.in_touch());
+  EXPECT_EQ(ada.client.office(), Office::kHosting);
+}
+
+TEST_F(ThreeServers, EachDiskMayBeLostInTurn) {
+  for (size_t server = 0; server < 3; ++server) {
+    bed.restart(server, server == 1 ? backup : kLongAgo);
+    ASSERT_TRUE(ada.say("more"));
+    ASSERT_TRUE(comes_to_serve(server));
+  }
+  EXPECT_EQ(inherited_without(0), ada.texts());
+}
+
+TEST_F(ThreeServers, OneThatTheHostCannotReachCopiesFromTheOthers) {
+  cut(ada, 2);
+  for (int n = 0; n < 300; ++n) ada.append(std::string(500, 'x'));
+  ASSERT_TRUE(ada.say("last"));
+  bed.heal();
+  bed.server(0).stop();
+  EXPECT_TRUE(ada.say("with the one that lagged"));
+}
+
+TEST_F(ThreeServers, ARestartBesideADeadServerIsVouchedFor) {
+  bed.server(2).stop();
+  ASSERT_TRUE(ada.say("one"));
+  bed.restart(0);
+  const Time began = bed.now;
+  EXPECT_TRUE(ada.say("two"));
+  EXPECT_LE(bed.now - began, 3500ms);
+}
+
+TEST_F(ThreeServers, ABadDiskBesideADeadServerWaitsForIt) {
+  for (const Time disk : {backup, kLongAgo}) {
+    ASSERT_TRUE(ada.say("seen by all"));
+    bed.run_for(1s);
+    bed.server(2).stop();
+    bed.restart(0, disk);
+    EXPECT_FALSE(comes_to_serve(0));
+    bed.restart(0);
+    EXPECT_FALSE(comes_to_serve(0)) << "a restart does not clear the doubt";
+    bed.restart(2);
+    EXPECT_TRUE(comes_to_serve(0));
+  }
+}
+
+TEST_F(ThreeServers, AnEmptiedServerLearnsWhatOnlyOneOtherHas) {
+  cut(ada, 2);
+  cut_off(2);
+  ASSERT_TRUE(ada.say("on two disks"));
+  ada.is_up = false;
+  bed.heal();
+  cut_between(1, 2);
+  bed.restart(0, kLongAgo);
+  ASSERT_TRUE(comes_to_serve(0));
+  EXPECT_THAT(inherited_without(1), ElementsAre("first", "on two disks"));
+}
+
+// The cursor of the old disk is past the first vote, which the server had read and not taken up.
+TEST_F(ThreeServers, AnOldDiskDoesNotVoteTwiceInATerm) {
+  ada.is_up = false;
+  Member& bo = bed.add(2);
+  ASSERT_TRUE(bo.look());
+  cut(bo, 0);
+  cut(bo, 2);
+  bo.stand(Purpose::kElect);
+  bed.run_for(3s);
+  backup = bed.now;
+  bed.set_cut(bo.address, Bed::address_of(0), false);
+  cut_off(0);
+  ASSERT_TRUE(bed.run_until([&] { return bo.client.office() == Office::kElected; }));
+  bo.is_up = false;
+  bed.heal();
+  bed.restart(0, backup);
+  ASSERT_TRUE(comes_to_serve(0));
+
+  Member& cy = bed.add(3);
+  cy.client.stand({Purpose::kElect, bo.reign});
+  ASSERT_TRUE(bed.run_until([&] { return cy.client.office() != Office::kStanding; }));
+  EXPECT_EQ(cy.client.office(), Office::kRefused);
+}
+
+TEST_F(ThreeServers, AWriteThatOneHasLostDoesNotCountWithALaterOne) {
+  cut(ada, 1);
+  cut(ada, 2);
+  cut_off(0);
+  ada.append("one");
+  bed.run_for(100ms);
+  bed.heal();
+  for (size_t server = 0; server < 3; ++server) cut(ada, server);
+  bed.restart(0, kLongAgo);
+  ASSERT_TRUE(comes_to_serve(0));
+  bed.set_cut(ada.address, Bed::address_of(1), false);
+  bed.run_for(3s);
+  EXPECT_EQ(ada.client.stored(), 1);
+  bed.heal();
+  EXPECT_TRUE(bed.run_until([&] { return ada.client.stored() == 2; }));
+}
+
+TEST_F(ThreeServers, AHostThatTwoServersHearKeepsItsOffice) {
+  cut(ada, 2);
+  Member& bo = bed.add(2);
+  for (int n = 0; n < 5; ++n) {
+    EXPECT_FALSE(bo.win());
+    EXPECT_TRUE(ada.say("more"));
+    bed.run_for(500ms);
+  }
+  EXPECT_GT(bed.counters(2).votes, 3);
+  EXPECT_FALSE(ada.client.is_outbid());
+}
+
+TEST_F(ThreeServers, AHostThatOnlyOneHearsDoesNotObject) {
+  bed.server(0).stop();
+  cut(ada, 1);
+  bed.run_for(3s);
+  EXPECT_TRUE(bed.add(2).host());
+}
+
+TEST_F(ThreeServers, ALaggingServerLetsNoKickedGuestReadOnOrHost) {
+  Member& pest = bed.add(2);
+  cut(ada, 2);
+  cut_off(2);
+  ASSERT_TRUE(ada.say("kick", {Change::ban(pest.id())}));
+  ASSERT_TRUE(ada.say("new"));
+  ada.is_up = false;
+  pest.client.stand({Purpose::kElect, {0, 2}});
+  ASSERT_TRUE(bed.run_until([&] { return pest.client.office() != Office::kStanding; }));
+  EXPECT_EQ(pest.client.office(), Office::kRefused);
+  EXPECT_LE(pest.last(), 1);
+}
+
+TEST_F(ThreeServers, AnEntryThatOnlyOneServerHadGivesWayWithItsBan) {
+  Member& bo = bed.add(2);
+  Member& cy = bed.add(3);
+  cut(ada, 1);
+  cut(ada, 2);
+  cut_off(0);
+  cut(bo, 0);
+  ada.append("never acknowledged", {Change::ban(cy.id())});
+  bed.run_for(1s);
+  ada.is_up = false;
+  ASSERT_TRUE(bo.host());
+  ASSERT_TRUE(bo.say("one"));
+  bo.is_up = false;
+  bed.heal();
+  bed.run_for(2s);
+  bed.restart(0);
+  ASSERT_TRUE(comes_to_serve(0));
+  bed.server(1).stop();
+  ASSERT_TRUE(cy.host());
+  EXPECT_THAT(cy.texts(), ElementsAre("first", "one"));
+  EXPECT_TRUE(cy.say("two"));
+}
+
+TEST_F(ThreeServers, TheLastSurvivorIsRestoredAndItsCallsAreReopened) {
+  bed.server(2).stop();
+  bed.restart(1, kLongAgo);
+  EXPECT_FALSE(ada.say("one"));
+  bed.server(0).config().restore = true;
+  bed.restart(0);
+  ASSERT_TRUE(comes_to_serve(1));
+  ASSERT_TRUE(bed.run_until([&] { return ada.client.office() == Office::kUnseated; }));
+  ASSERT_TRUE(ada.reopen({Change::promote(ada.id())}));
+
+  bed.restart(1, kLongAgo);
+  EXPECT_FALSE(comes_to_serve(1)) << "the operator's word is good once";
+  bed.restart(2);
+  ASSERT_TRUE(comes_to_serve(1));
+  EXPECT_EQ(inherited_without(0), ada.texts());
+}
+
+TEST_F(ThreeServers, OneDoesNotTakeAnothersDiskOrGoOnAloneUnasked) {
+  bed.server(0).config().server = 1;
+  bed.restart(0);
+  EXPECT_EQ(bed.server(0).server()->condition(), Condition::kMisplaced);
+  bed.server(2).config().server = 0;
+  bed.server(2).config().servers.clear();
+  bed.restart(2);
+  EXPECT_EQ(bed.server(2).server()->condition(), Condition::kMisplaced);
+}
+
+TEST_F(ThreeServers, ALoneKeeperGrowsToThreeUnderALiveHost) {
+  ada.is_up = false;
+  const std::vector<Address> all = std::exchange(bed.server(0).config().servers, {});
+  bed.server(1).stop();
+  bed.server(2).stop();
+  bed.restart(0, kLongAgo);
+  Member& bo = bed.add(2);
+  ASSERT_TRUE(bo.create());
+  ASSERT_TRUE(bo.say("alone"));
+
+  bed.server(0).config().servers = all;
+  bed.restart(0);
+  bed.restart(1, kLongAgo);
+  bed.restart(2, kLongAgo);
+  ASSERT_TRUE(comes_to_serve(1) && comes_to_serve(2));
+  ASSERT_TRUE(bed.run_until([&] { return bo.client.is_outbid(); }));
+  ASSERT_TRUE(bo.host());
+  ASSERT_TRUE(bo.say("together"));
+  bo.is_up = false;
+  EXPECT_THAT(inherited_without(0), ElementsAre("first", "alone", "together"));
+}
+
+TEST_F(ThreeServers, AReplacementCopiesManyCallsThroughLoss) {
+  for (uint8_t call = 1; call <= 200; ++call) {
+    Member& host = bed.add(bed.config_of(1, call));
+    ASSERT_TRUE(host.create());
+    host.is_up = false;
+  }
+  bed.loss = 0.1;
+  bed.restart(0, kLongAgo);
+  ASSERT_TRUE(comes_to_serve(0));
+  EXPECT_EQ(bed.counters(0).records, 201);
+  EXPECT_GE(bed.counters(0).pages_copied, 201);
+}
+
+}  // namespace
+}  // namespace lanternhall::keeper::testing
