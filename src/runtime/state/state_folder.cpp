@@ -19,10 +19,11 @@ namespace lanternhall {
 namespace {
 
 constexpr int64_t kApplicationId = 0x4c4e484c;  // "LNHL"
-// Each version only adds to what a folder may hold: 2 a snapshot, 3 more kinds of entry, and 4 more
-// in the header. So an older folder is read as it is, and the number keeps older programs out once
-// it is written to.
-constexpr int64_t kFormatVersion = 4;
+// Each version only adds to what a folder may hold: 2 a snapshot, 3 and 5 more kinds of entry, and
+// 4 more in the header. So an older folder is read as it is, and the number keeps older programs
+// out once it is written to.
+constexpr int64_t kFormatVersion = 5;
+constexpr int64_t kFirstWithSwitchFile = 4;
 constexpr const char* kFileName = "state.db";
 constexpr mode_t kOwnerOnly = S_IRUSR | S_IWUSR;
 
@@ -133,7 +134,7 @@ bool StateFolder::switches_outlast_damage() const {
   if (!SwitchFile::read(folder_)) return false;
   if (stamp_) return true;
   const std::optional<int64_t> version = version_in_header(folder_ / kFileName);
-  return version ? *version == kFormatVersion : was_untouched_;
+  return version ? *version >= kFirstWithSwitchFile : was_untouched_;
 }
 
 void StateFolder::stamp_on_closing() {
@@ -242,7 +243,7 @@ void StateFolder::apply(std::span<const DiskWrite> writes) {
   if (mark_is_lost_ && !was_lost && warn_of_lost_mark_) warn_of_lost_mark_(printable(cause));
 }
 
-bool StateFolder::is_of_earlier_release() const { return version_ < kFormatVersion; }
+bool StateFolder::is_of_earlier_release() const { return version_ < kFirstWithSwitchFile; }
 
 void StateFolder::keep_marks_in(const std::filesystem::path& file) {
   guarded("keep a mark outside", [&] { mark_file_.emplace(file); });
