@@ -50,7 +50,7 @@ class PeerProgram final : CallSession::Listener, RtpPorts::Listener {
     leaving_ = true;
     exit_.count_down();
   }
-  void on_detained() override { exit_.put_off(); }
+  void on_leave_extended() override { exit_.put_off(); }
   void on_ended() override { loop_.stop(); }
 
   std::unique_ptr<MetricsServer> serve_metrics(const std::string& address);

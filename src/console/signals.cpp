@@ -8,10 +8,11 @@
 #include <csignal>
 #include <thread>
 
+#include "core/self/departure.h"
+
 namespace lanternhall {
 namespace {
 
-constexpr Duration kExitWithin = 2850ms;
 constexpr Duration kPutOffBy = 1s;
 
 using Steady = std::chrono::steady_clock;
@@ -57,7 +58,7 @@ struct TimelyExit::Shared {
 
   void exit_in_time() {
     if (counting.exchange(true)) return;
-    std::this_thread::sleep_for(kExitWithin);
+    std::this_thread::sleep_for(leave_budget::kExit);
     while (Steady::now() < not_before.load()) std::this_thread::sleep_until(not_before.load());
     constexpr std::string_view kWhy =
         "lanternhall: ending without waiting any longer for a slow disk or reader\n";

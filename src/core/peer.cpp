@@ -11,11 +11,10 @@
 namespace lanternhall {
 namespace {
 
+using Stage = OwnDeparture::Stage;
+
 // Time to empty the sockets after a freeze.
 constexpr Duration kThaw = 50ms;
-constexpr Duration kHandOverWithin = 2100ms;
-// Leaving takes 3 s unless the log detains the peer, and closing the state folder is part of that.
-constexpr Duration kLeaveWithin = 2600ms;
 
 uint64_t seed_from(const Secret& entropy) {
   // Draws show on the wire, so the seed is a fold of the entropy and not a piece of it.
@@ -38,12 +37,14 @@ class Peer::Parts final : private LinkListener, private RecoveryHooks, private F
         media(context, links, log.view(), *this),
         tree(context, links, log.view(), log, media),
         silent_members(context, links),
-        status(context, links, log.view(), log, tree.upstream()) {}
+        status(context, links, log.view(), log, tree.upstream()) {
+    if (!log.failure().empty()) context.departure.reach(Stage::kGone, now);
+  }
 
   // Runs one input, then lets the parts catch up with each other.
   template <class Input>
   void handle(Time now, Input input) {
-    if (stopped_) return;
+    if (stopped()) return;
     // Some timer is always due well within that.
     if (status.begun() && now - context.now > media::kPlayable) context.thawed_at = now + kThaw;
     context.now = std::max(context.now, now);
@@ -67,17 +68,17 @@ class Peer::Parts final : private LinkListener, private RecoveryHooks, private F
       follow_log();
       update_state();
     }
-    if (!stopped_ && media.deadline() <= now) media.on_timer();
-    if (!stopped_ && silent_members.due()) silent_members.run(log.roster());
+    if (!stopped() && media.deadline() <= now) media.on_timer();
+    if (!stopped() && silent_members.due()) silent_members.run(log.roster());
   }
 
   Time deadline() const {
-    if (stopped_) return kNever;
+    if (stopped()) return kNever;
     return std::min({links.deadline(), log.deadline(), tree.deadline(), media.deadline()});
   }
 
   void follow_log() {
-    if (stopped_ || std::exchange(seen_revision_, log.revision()) == log.revision()) return;
+    if (stopped() || std::exchange(seen_revision_, log.revision()) == log.revision()) return;
     links.set_host(log.host());
     review_devices();
     media.on_log_changed();
@@ -91,7 +92,7 @@ class Peer::Parts final : private LinkListener, private RecoveryHooks, private F
 
   void review_devices() {
     seen_devices_ = devices_revision();
-    if (!stopped_)
+    if (!stopped())
       devices.review(links.directory(), log.roster(), silent_members.list(), context.driver);
   }
 
@@ -106,14 +107,8 @@ class Peer::Parts final : private LinkListener, private RecoveryHooks, private F
     });
   }
 
-  void begin_leaving() {
-    leaving_since_ = std::min(leaving_since_, context.now);
-    log.begin_leaving();
-  }
-
-  bool leaving() const { return leaving_since_ != kNever; }
-  bool detained() const { return overdue_ && !stopped_; }
-  bool stopped() const { return stopped_; }
+  bool leaving() const { return context.departure.is_leaving(); }
+  bool stopped() const { return context.departure.has_reached(Stage::kGone); }
 
   Context context;
   Links links;
@@ -185,14 +180,12 @@ class Peer::Parts final : private LinkListener, private RecoveryHooks, private F
   }
 
   void update_state() {
-    if (stopped_) return;
-    const Time now = context.now;
-    if (leaving() && !left_log_ && (tree.may_leave() || now - leaving_since_ >= kHandOverWithin)) {
-      left_log_ = true;
+    if (stopped()) return;
+    const OwnDeparture& departure = context.departure;
+    if (leaving() && !departure.has_reached(Stage::kSigningOff) &&
+        (tree.may_leave() || context.now >= departure.end_of(leave_budget::kHandOver))) {
       log.leave();
     }
-    overdue_ = leaving() && now - leaving_since_ >= kLeaveWithin;
-    if (overdue_ && !log.detained()) log.leave_now();
     if (log.standing() == Standing::kKicked) {
       stop(PeerState::kKicked);
     } else if (log.standing() > Standing::kMember) {
@@ -203,20 +196,16 @@ class Peer::Parts final : private LinkListener, private RecoveryHooks, private F
   }
 
   void stop(PeerState last_state) {
-    stopped_ = true;
+    context.departure.reach(Stage::kGone, context.now);
     tree.shut_down();
     if (leaving() || log.standing() == Standing::kRefused || last_state == PeerState::kKicked)
       links.on_left();
     status.end(last_state);
   }
 
-  Time leaving_since_ = kNever;
   uint64_t seen_revision_ = UINT64_MAX;
   MemberId seen_parent_ = kNobody;
   uint32_t seen_devices_ = 0;
-  bool left_log_ = false;
-  bool overdue_ = false;
-  bool stopped_ = !log.failure().empty();
 };
 
 Peer::Peer(PeerConfig config, const StoredState& stored, Driver& driver, Time now,
@@ -315,10 +304,10 @@ void Peer::set_away(Time now, bool away, Time since) {
 }
 
 void Peer::leave(Time now) {
-  parts_->handle(now, [&] { parts_->begin_leaving(); });
+  parts_->handle(now, [&] { parts_->log.begin_leaving(); });
 }
 
-bool Peer::detained() const { return parts_->detained(); }
+const OwnDeparture& Peer::departure() const { return parts_->context.departure; }
 
 void Peer::prepare_to_sleep(Time now) {
   parts_->handle(now, [&] { parts_->log.set_resting(true); });

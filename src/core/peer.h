@@ -9,6 +9,7 @@
 #include "core/boundary/driver.h"
 #include "core/boundary/stats.h"
 #include "core/link/make_carrier.h"
+#include "core/self/departure.h"
 
 namespace lanternhall {
 
@@ -52,10 +53,9 @@ class Peer {
   void expect_voice();
   // Meanwhile all devices count as off.
   void set_away(Time now, bool away, Time since = kNever);
-  // Hands over, then ends in PeerState::kLeft within 3 s, unless it is detained.
+  // Hands over, then ends in PeerState::kLeft within 3 s, unless its leave is extended.
   void leave(Time now);
-  // The time for its leave is up, but its seat is still on its way to those who stay.
-  bool detained() const;
+  const OwnDeparture& departure() const;
   // Gives away children, the host role and its seat. Any later network_changed() takes duties
   // again.
   void prepare_to_sleep(Time now);

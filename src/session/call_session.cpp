@@ -7,11 +7,6 @@
 namespace lanternhall {
 namespace {
 
-// The peer has left by then, and a slow disk is not waited for.
-constexpr Duration kEndWithin = 2700ms;
-constexpr Duration kEndAfterDetention = 500ms;
-constexpr Duration kCloseWithin = 100ms;
-
 bool ends_session(const Event& event) {
   const auto* change = std::get_if<StateChanged>(&event);
   if (change == nullptr) return std::holds_alternative<JoinRefused>(event);
@@ -111,10 +106,7 @@ void CallSession::flush(Time now) {
     going_to_sleep_ = false;
     listener_.on_ready_to_sleep();
   }
-  if (peer_.detained()) {
-    end_by_ = now_ + kEndAfterDetention;
-    listener_.on_detained();
-  }
+  if (peer_.departure().is_extended()) listener_.on_leave_extended();
 }
 
 Peer& CallSession::peer(Time now) {
@@ -124,8 +116,10 @@ Peer& CallSession::peer(Time now) {
 
 // For a caller that has been waiting for the end, the 3 s began earlier.
 Time CallSession::close_by(Time now) const {
-  const bool just_ended = now - kCloseWithin < ended_at_;
-  return just_ended ? end_by_ + kCloseWithin : now + kEndWithin;
+  constexpr Duration kForClosing = leave_budget::kClose - leave_budget::kLastWrite;
+  const bool just_ended = now - kForClosing < ended_at_;
+  return just_ended ? peer_.departure().last_write_by() + kForClosing
+                    : now + leave_budget::kLastWrite;
 }
 
 void CallSession::submit(Time now, Request request) {
@@ -214,10 +208,9 @@ std::string CallSession::id_of(const HistoryBegan& history) const {
 
 void CallSession::leave(Time now) {
   listener_.on_leaving();
-  end_by_ = std::min(end_by_, advance(now) + kEndWithin);
   const PeerStats stats = peer_.stats();
   leaves_last_ |= stats.members.size() == 1 && stats.host == name_;
-  peer_.leave(now_);
+  peer_.leave(advance(now));
 }
 
 void CallSession::prepare_to_sleep(Time now) {
@@ -277,7 +270,7 @@ void CallSession::end(const Event& last) {
   if (forgets) profile.invite.rendezvous = std::move(kept);
   saver_.set_profile(std::move(profile));
   if (forgets) platform_.note_call(saver_.profile());
-  ending_ = end_by_ = std::min(end_by_, now_ + kEndWithin);
+  ending_ = peer_.departure().last_write_by();
   saver_.finish();
 }
 

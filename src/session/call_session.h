@@ -33,10 +33,10 @@ class CallSession final : private Driver {
     virtual void on_staying_awake() {}
     // From leave().
     virtual void on_leaving() {}
-    // Again and again while Peer::detained().
-    virtual void on_detained() {}
+    // Again and again while OwnDeparture::is_extended().
+    virtual void on_leave_extended() {}
     // After the event that says why: the peer left, was kicked or was refused. Within 3 s of that,
-    // or of leave() unless it is detained.
+    // or of leave() unless that is extended.
     virtual void on_ended() = 0;
   };
 
@@ -158,7 +158,6 @@ class CallSession final : private Driver {
   bool going_to_sleep_ = false;
   bool leaves_last_ = false;
   bool ended_ = false;
-  Time end_by_ = kNever;
   Time ending_ = kNever;  // when the listener is told
   Time ended_at_ = kLongAgo;
 

@@ -5,6 +5,7 @@
 #include "core/boundary/config.h"
 #include "core/boundary/driver.h"
 #include "core/boundary/stats.h"
+#include "core/self/departure.h"
 
 namespace lanternhall {
 
@@ -20,6 +21,7 @@ struct Context {
   Counters counters;
   Voice voice = Voice::kNone;
   SendGate gate;
+  OwnDeparture departure;
   bool capped = false;     // the application limits the rate of what it receives
   bool holds_log = false;  // any of the call's
   Place place;

@@ -229,7 +229,7 @@ void ControlLog::poll_roles() {
   farewells_.poll(leader());
   if (leader()) knock_at_own_door();
   if (leader()) {
-    if (leave_by_ != kNever) leader()->hand_over_now();
+    if (is_signing_off()) leader()->hand_over_now();
     if (!leader()->poll(alarm_) || replica_.transport.budget().deaf) {
       step_down();
       alarm_.no_later_than(replica_.now());

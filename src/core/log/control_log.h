@@ -62,10 +62,6 @@ class ControlLog final : public HostRole, public HostTrouble {
   void begin_leaving();
   // The last step of leaving. Ends in Standing::kLeft.
   void leave();
-  // Ends a leave whose time is up. The others log it without this peer.
-  void leave_now();
-  // This peer leaves, and its seat is on its way to those who stay.
-  bool detained() const { return replica_.now() < leave_extension_.until(); }
   // This peer rests, and no other member's events depend on it.
   bool released() const;
 
@@ -178,6 +174,9 @@ class ControlLog final : public HostRole, public HostTrouble {
   }
   void poll_roles();
   void poll_departure();
+  // Ends a leave whose time is up. The others log it without this peer.
+  void leave_now();
+  bool is_signing_off() const;
   void offer_requests();
   void offer(const control::Submit& submit);
   void deliver();
@@ -228,7 +227,6 @@ class ControlLog final : public HostRole, public HostTrouble {
   Term reported_term_ = 0;
   Time asked_parent_ = kLongAgo;
   std::map<MemberId, Time> checked_on_;
-  Time leave_by_ = kNever;
 };
 
 }  // namespace lanternhall

@@ -10,9 +10,6 @@ using namespace control;
 
 namespace {
 
-constexpr Duration kLeaveWithin = 2500ms;
-// What is left of a leave's time after this is for the numbered requests, and the leave itself.
-constexpr Duration kQueuedRequestsWait = 1500ms;
 // A host that was seating this member as it began to rest has sent that entry by then.
 constexpr Duration kReleasedUnheardAfter = 2s;
 
@@ -31,20 +28,24 @@ void ControlLog::dismiss_for(Duration time) {
 }
 
 void ControlLog::begin_leaving() {
-  replica_.attendance.begin_leaving();
+  replica_.context.departure.reach(OwnDeparture::Stage::kHandingOver, replica_.now());
   publish();
   alarm_.no_later_than(replica_.now());
 }
 
+bool ControlLog::is_signing_off() const {
+  return replica_.context.departure.has_reached(OwnDeparture::Stage::kSigningOff);
+}
+
 void ControlLog::leave() {
-  if (stopped() || leave_by_ != kNever) return;
+  if (stopped() || is_signing_off()) return;
   // A knock that has gone out may have been admitted, and a leave must follow that join.
   const bool may_have_knocked =
       joiner_.has_knocked_ahead() || !replica_.transport.contacts().empty();
   if (!replica_.attendance.has_joined() && replica_.store.last() == 0 && !may_have_knocked) {
     return stop(Standing::kLeft, explain(Verdict::kLeft), false);
   }
-  leave_by_ = replica_.now() + kLeaveWithin;
+  replica_.context.departure.reach(OwnDeparture::Stage::kSigningOff, replica_.now());
   begin_leaving();
   requests_.submit_leave();
   settle();
@@ -74,17 +75,23 @@ bool ControlLog::released() const {
 void ControlLog::poll_departure() {
   const Time now = replica_.now();
   leave_extension_.poll();
-  if (now >= leave_by_ && !detained()) leave_now();
+  OwnDeparture& departure = replica_.context.departure;
+  const Time leave_by = is_signing_off() ? departure.end_of(leave_budget::kSignOff) : kNever;
+  if (now >= leave_by) {
+    now < leave_extension_.until() ? departure.reach(OwnDeparture::Stage::kExtended, now)
+                                   : leave_now();
+  }
   if (stopped()) return;
   if (std::exchange(seen_intent_, intent()) != intent()) {
     replica_.revision.raise();
     if (leader()) leader()->voter_changes().review_now();
   }
   if (!replica_.attendance.is_leaving()) return;
-  const Time give_up_at = replica_.attendance.leaving_since() + kQueuedRequestsWait;
+  const Time give_up_at = departure.end_of(leave_budget::kQueuedRequests);
   if (now >= give_up_at) requests_.refuse_queued(explain(Verdict::kLeft));
   alarm_.no_later_than(now < give_up_at ? give_up_at
-                                        : std::max(leave_by_, leave_extension_.until()));
+                       : now < leave_by ? leave_by
+                                        : leave_extension_.until());
 }
 
 }  // namespace lanternhall

@@ -5,8 +5,6 @@
 namespace lanternhall::control {
 namespace {
 
-// Seats change hands one at a time. This is enough for all of them on round trips of a second.
-constexpr Duration kLongestDetention = 20s;
 // The vote of a disk that takes longer is of no use.
 constexpr Duration kLongestUsefulWrite = 1500ms;
 // For one step, besides this peer's round trips and writes. A leave that gets nowhere is on time.
@@ -48,7 +46,7 @@ Time LeaveExtension::until() const {
       kLongestStep + 2 * (replica_.slowest_round_trip() + replica_.store.write_time());
   return std::min({attendance.needed_until(), heard_until(), staged_at_ + step,
                    disk_moved_at_ + kLongestUsefulWrite,
-                   attendance.leaving_since() + kLongestDetention});
+                   replica_.context.departure.end_of(leave_budget::kLongestExtension)});
 }
 
 }  // namespace lanternhall::control

@@ -22,8 +22,7 @@ class Attendance {
   Intent own_intent() const;
   Time dismissed_until() const { return dismissed_until_; }
   Fitness fitness() const;
-  bool is_leaving() const { return leaving_since_ != kNever; }
-  Time leaving_since() const { return leaving_since_; }
+  bool is_leaving() const { return context_.departure.is_leaving(); }
   Time resting_since() const { return resting_since_; }
   // Until when somebody is taken to stay in the call, going by its leaders' word.
   Time needed_until() const { return needed_until_; }
@@ -35,7 +34,6 @@ class Attendance {
   void on_new_history();
   void set_resting(bool resting);
   void on_released(uint64_t rest) { released_ = std::max(released_, rest); }
-  void begin_leaving() { leaving_since_ = std::min(leaving_since_, context_.now); }
   void on_regard(bool needed, Duration round_trip);
   // A kick of this member waits. If that is not said again in time, the member stays after all.
   void dismiss_for(Duration time) {
@@ -48,7 +46,6 @@ class Attendance {
   Revision& revision_;
   Position join_position_ = 0;
   uint64_t incarnation_ = 0;
-  Time leaving_since_ = kNever;
   Time needed_until_ = kLongAgo;
   Time dismissed_until_ = kLongAgo;
   Time resting_since_ = kNever;
