@@ -193,6 +193,8 @@ void CallObserver::set_rendezvous_up(Time now, bool up, bool has_quorum) {
   parts_->at(now).call.network.set_rendezvous_up(up, has_quorum);
 }
 
+void CallObserver::on_keeper_forgot(Time now) { parts_->at(now).call.awaits_reopening = true; }
+
 void CallObserver::published(Time now, const Stamp& stamp) {
   Parts& parts = parts_->at(now);
   parts.media.on_published(stamp);

@@ -45,6 +45,7 @@ class CallObserver {
   void floor_passed(Time now, uint32_t floor, Seat holder);
   // Whether any server is up, and whether enough are for the keeper to answer.
   void set_rendezvous_up(Time now, bool up, bool has_quorum = true);
+  void on_keeper_forgot(Time now);
   // Once for each audio packet and each video frame, before its speaker gets it.
   void published(Time now, const Stamp& stamp);
   // For each victim, before the blow lands and its floor passes; for a join, after add_member.

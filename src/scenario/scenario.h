@@ -151,6 +151,7 @@ struct Incident {
   Impairment impairment;
   bool told = false;
   bool one_way = false;
+  bool keeps_servers = false;
   MoveTarget to = MoveTarget::kAny;
   Phase phase = Phase::kAny;
   Blow strike = Blow::kAny;

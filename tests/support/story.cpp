@@ -26,6 +26,7 @@ scenario::Scenario scenario_of(const Setting& setting) {
           .fsync_ms = {setting.fsync_ms, setting.fsync_ms},
           .told = {.region = setting.told_region},
           .council = setting.council,
+          .servers = setting.servers,
           .groups = {{.size = {1. * setting.cameras, 1. * setting.cameras},
                       .speakers = setting.floors,
                       .audio_kbps = setting.audio_kbps,
@@ -183,11 +184,11 @@ void Story::stop_for(const std::string& name, Duration length, Duration full_aft
   wake(name);
 }
 
-void Story::partition(const Names& names, Duration length, bool one_way) {
+void Story::partition(const Names& names, Duration length, bool one_way, bool keeps_servers) {
   ++last_trouble_;
   scenario::Cast& all = cast();
   for (const std::string& name : names) {
-    all.partition(seat(name), last_trouble_, one_way, length);
+    all.partition(seat(name), last_trouble_, one_way, length, keeps_servers);
     troubles_.emplace_back(seat(name), last_trouble_);
   }
 }

@@ -45,6 +45,7 @@ struct Setting {
   double fsync_ms = 5;
   bool told_region = true;
   CouncilPolicy council = kDefaultCouncilPolicy;
+  uint32_t servers = 3;
 };
 
 struct Person {
@@ -94,12 +95,16 @@ class Story final : private sim::Tap {
   void restart(const std::string& name);
   void pause(const std::string& name, Duration length = kForever);
   void wake(const std::string& name);
-  void partition(const Names& names, Duration length = kForever, bool one_way = false);
+  void partition(const Names& names, Duration length = kForever, bool one_way = false,
+                 bool keeps_servers = false);
   void impair(const Names& names, const Impairment& impairment, Duration length = kForever);
   void roam(const std::string& name, Duration silence);
   void set_disk_full(const std::string& name, bool full);
   void hang_disk(const std::string& name, Duration length = kForever);
   void set_rendezvous_up(bool up) { call_.set_rendezvous_up(up); }
+  void set_server_up(size_t server, bool up, DiskFate disk = DiskFate::kIntact) {
+    call_.set_server_up(server, up, disk);
+  }
   // Ends every partition, impairment and rule.
   void heal();
 

@@ -118,7 +118,7 @@ size_t CallState::council_without_disk() const {
 
 bool CallState::can_acknowledge(Seat host) const {
   if (host == kNoSeat || members[host].hosting == 0 || !members[host].awake()) return false;
-  if (is_kept_by_servers()) return network.reaches_keeper(host);
+  if (is_kept_by_servers()) return !awaits_reopening && network.reaches_keeper(host);
   const auto backs = [&](const std::vector<MemberId>& council) {
     return has_majority(council, [&](MemberId id) {
       const Seat voter = seat_of(id);
@@ -142,7 +142,7 @@ bool CallState::is_owed_host_by_keeper(Seat seat, Paths paths) const {
       size += members[other].live() && has_path(within, other, paths) ? 1 : 0;
     return size;
   };
-  if (!network.reaches_keeper(seat)) return false;
+  if (awaits_reopening || !network.reaches_keeper(seat)) return false;
   const Seat sitting = host();
   return !can_acknowledge(sitting) || has_path(seat, sitting, paths) ||
          size_of_part(seat) > size_of_part(sitting);

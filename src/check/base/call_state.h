@@ -70,6 +70,8 @@ class CallState {
   std::map<HistoryId, Council> councils;
   Topology network;
   bool excuses_lost_addresses = false;
+  // A lone server has lost events, and nobody has reopened the call since.
+  bool awaits_reopening = false;
   std::function<void(Violation, std::string_view)> listener;
 
   Seat seats() const { return static_cast<Seat>(members.size()); }

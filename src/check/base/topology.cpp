@@ -66,7 +66,7 @@ void Topology::set_rendezvous_up(bool up, bool has_quorum) {
 }
 
 bool Topology::reaches_rendezvous(Seat seat) const {
-  return rendezvous_up_ && sites_[seat].access.side == 0;
+  return rendezvous_up_ && (sites_[seat].access.side == 0 || sites_[seat].access.keeps_servers);
 }
 
 bool Topology::reaches_keeper(Seat seat) const {

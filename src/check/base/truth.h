@@ -55,6 +55,7 @@ struct Access {
   uint32_t burst_kb = 0;   // what a token bucket lets the uplink carry beyond its rate
   uint32_t down_kbps = UINT32_MAX;
   Waits waits;
+  bool keeps_servers = false;  // each partition that holds it lets it reach the rendezvous
 };
 
 struct MemberTruth {

@@ -41,6 +41,7 @@ void RoleRules::on_trace(Seat seat, const Trace& step) {
       call_.councils[member.history].last_elected = seat;
       break;
     case TraceKind::kHostBegan:
+      call_.awaits_reopening = false;
       begin_hosting(seat, step.term);
       break;
     case TraceKind::kHostEnded:

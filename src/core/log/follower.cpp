@@ -125,16 +125,17 @@ AppendReply Follower::progress() {
   reported_fitness_ = replica_.attendance.fitness();
   reported_at_ = replica_.now();
   const keeper::Client* keeper = replica_.keeper.client();
+  const bool lacks_keeper = replica_.store.keeper() && keeper && !keeper->in_touch();
   return {.term = term_,
           .matched = matched_,
           .stored = reported_stored_,
           .commit = replica_.commit(),
           .notice = notice_,
-          .fitness = reported_fitness_,
+          .fitness = lacks_keeper && reported_fitness_ == Fitness::kFit ? Fitness::kLacksKeeper
+                                                                        : reported_fitness_,
           .voice = replica_.context.voice,
           .rest = replica_.attendance.unreleased_rest(),
-          .owes_transfer = transfers_.is_owed_as_root(),
-          .lacks_keeper = replica_.store.keeper() && keeper && !keeper->in_touch()};
+          .owes_transfer = transfers_.is_owed_as_root()};
 }
 
 }  // namespace lanternhall::control

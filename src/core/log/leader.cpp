@@ -29,8 +29,9 @@ Leader::Leader(Replica& replica, const Mandate& mandate, const KickGate& may_kic
 
 void Leader::on_reply(const Contact& from, const AppendReply& reply) {
   const Progress* known = replication_.find(from.id);
-  if (known && known->fitness != reply.fitness) voter_changes_.review_now();
+  const Fitness before = known ? known->fitness : Fitness::kFit;
   replication_.on_reply(from, reply);
+  if (known && known->fitness != before) voter_changes_.review_now();
   if (reply.rest != 0 && replica_.host.is_self()) voter_changes_.release(from.id, reply.rest);
 }
 

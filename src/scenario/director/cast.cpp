@@ -189,8 +189,8 @@ void Cast::impair(Seat seat, TroubleId id, const Impairment& impairment, Duratio
       length);
 }
 
-void Cast::partition(Seat seat, TroubleId id, bool one_way, Duration length) {
-  network_.partition(seat, id, one_way);
+void Cast::partition(Seat seat, TroubleId id, bool one_way, Duration length, bool keeps_servers) {
+  network_.partition(seat, id, one_way, keeps_servers);
   trouble_began(seat, id, one_way ? "hears but is not heard" : "is partitioned", length);
 }
 

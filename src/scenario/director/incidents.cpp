@@ -239,7 +239,7 @@ void Incidents::hit(const Round& round, Seat victim) {
     case Action::kImpair:
       return cast_.impair(victim, trouble, incident.impairment, length);
     case Action::kPartition:
-      return cast_.partition(victim, trouble, incident.one_way, length);
+      return cast_.partition(victim, trouble, incident.one_way, length, incident.keeps_servers);
     case Action::kBulk:
       return cast_.start_bulk(victim, trouble, incident.direction, length, round.occasion);
     case Action::kRoam:

@@ -254,6 +254,7 @@ void read_own_keys(Table& table, Incident& incident, const Scenario& scenario) {
       break;
     case Action::kPartition:
       table.read("one_way", incident.one_way);
+      table.read("keeps_servers", incident.keeps_servers);
       break;
     case Action::kRendezvousDown:
       table.read("servers", incident.servers.emplace(scenario.servers),

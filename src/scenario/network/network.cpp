@@ -149,6 +149,7 @@ check::Access Network::access(Seat seat) const {
     if (barrier.reach == Reach::kRoaming) {
       access.offline = true;
     } else if (barrier.reach != Reach::kBlocked) {
+      access.keeps_servers = barrier.keeps_servers && (access.side == 0 || access.keeps_servers);
       access.side ^= Random(barrier.id).next();
       if (barrier.reach == Reach::kPartitioned) access.walls ^= Random(barrier.id).next();
     }
@@ -168,11 +169,12 @@ Duration Network::backbone_delay(Station a, Station b) const {
 bool Network::barred(const Site* sender, const Site* receiver, Station receiver_station) {
   const auto bars_sending = [&](const Barrier& barrier) {
     if (barrier.reach == Reach::kBlocked) return barrier.receiver == receiver_station;
-    return barrier.reach == Reach::kRoaming || !receiver || !holds(receiver->barriers, barrier.id);
+    if (!receiver) return !barrier.keeps_servers;
+    return barrier.reach == Reach::kRoaming || !holds(receiver->barriers, barrier.id);
   };
   const auto bars_hearing = [&](const Barrier& barrier) {
     if (barrier.reach != Reach::kPartitioned) return barrier.reach == Reach::kRoaming;
-    return !sender || !holds(sender->barriers, barrier.id);
+    return sender ? !holds(sender->barriers, barrier.id) : !barrier.keeps_servers;
   };
   return (sender && std::ranges::any_of(sender->barriers, bars_sending)) ||
          (receiver && std::ranges::any_of(receiver->barriers, bars_hearing));
@@ -285,8 +287,9 @@ void Network::impair(Seat seat, TroubleId id, const Impairment& impairment, Time
   link_of(site).limit_uplink(uplink_limit(homes_[site.home]), now);
 }
 
-void Network::partition(Seat seat, TroubleId id, bool one_way) {
-  sites_[seat].barriers.push_back({id, one_way ? Reach::kUnheard : Reach::kPartitioned});
+void Network::partition(Seat seat, TroubleId id, bool one_way, bool keeps_servers) {
+  sites_[seat].barriers.push_back(
+      {id, one_way ? Reach::kUnheard : Reach::kPartitioned, kNoSeat, keeps_servers});
 }
 
 void Network::block(Seat seat, TroubleId id, Seat receiver) {

@@ -63,7 +63,7 @@ class Network {
   }
 
   void impair(Seat seat, TroubleId id, const Impairment& impairment, Time now);
-  void partition(Seat seat, TroubleId id, bool one_way);
+  void partition(Seat seat, TroubleId id, bool one_way, bool keeps_servers = false);
   // Drops what `seat` sends to `receiver`.
   void block(Seat seat, TroubleId id, Seat receiver);
   // The link passes nothing, and comes back with a new address. A housemate goes to a link of its
@@ -88,6 +88,7 @@ class Network {
     TroubleId id;
     Reach reach;
     Seat receiver = kNoSeat;
+    bool keeps_servers = false;
   };
   // One link and one public address.
   struct Home {

@@ -34,6 +34,7 @@ class Author {
       : random_(seed), lean_(scenario::derive(seed, {1})), council_(council) {}
 
   std::string write() {
+    if (is_kept()) servers_ = one_of({1, 3, 3});
     regions_ = one_of({1, 1, 2, 3, 3, 5});
     for (int region = 0; region < regions_; ++region) {
       table("regions");
@@ -54,6 +55,7 @@ class Author {
   }
 
  private:
+  bool is_kept() const { return council_ == CouncilPolicy::kServers; }
   template <class T>
   T one_of(std::initializer_list<T> choices) {
     return choices.begin()[random_.below(choices.size())];
@@ -79,6 +81,7 @@ class Author {
   void write_top() {
     text("name", "drawn");
     text("council", word_for(council_));
+    key("servers", servers_);
     key("seed", random_.next() >> 1);
     key("warm_up_s", one_of({2, 4, 4, 8}));
     key("duration_s", std::ceil(healed_at_s_ + one_of({0.5, 2.0, 7.0})));
@@ -217,12 +220,23 @@ class Author {
 
   double write_kill(bool of_one) {
     // One bad disk is the most that the promises cover, unless the servers keep the log.
-    const bool covered = council_ == CouncilPolicy::kServers || (of_one && !has_bad_disk_);
+    const bool covered = is_kept() || (of_one && !has_bad_disk_);
     if (covered && random_.chance(0.4)) {
       has_bad_disk_ = true;
       text("disk", one_of({"old", "empty"}));
     }
     return random_.chance(0.7) ? write_length("restart_after_s") : 0;
+  }
+
+  double write_server_outage() {
+    if (is_kept() && servers_ == 3) {
+      const int stopped = one_of({1, 1, 1, 2, 3});
+      key("servers", stopped);
+      // One bad disk of three is the most that the promises cover.
+      if (stopped == 1 && random_.chance(0.5) && !std::exchange(has_bad_server_, true))
+        text("disk", one_of({"old", "empty"}));
+    }
+    return write_length("for_s");
   }
 
   int room_for_delay_ms() const {
@@ -253,13 +267,14 @@ class Author {
         return write_impairment();
       case Action::kPartition:
         key("one_way", random_.chance(0.4));
+        if (is_kept()) key("keeps_servers", random_.chance(0.5));
         return write_length("for_s");
       case Action::kPause:
       case Action::kRoam:
         key("told", random_.chance(0.4));
         return to_seconds(scenario::Incidents::kNoticeOfSleep) + write_length("for_s");
       case Action::kRendezvousDown:
-        return write_length("for_s");
+        return write_server_outage();
       case Action::kBulk:
         text("direction", one_of({"up", "down"}));
         return write_length("for_s");
@@ -277,13 +292,14 @@ class Author {
   }
 
   void write_event(double at_s) {
-    const Action action = one_of({Action::kKill,         Action::kKill,           Action::kKill,
-                                  Action::kPause,        Action::kPause,          Action::kLeave,
-                                  Action::kJoin,         Action::kImpair,         Action::kImpair,
-                                  Action::kPartition,    Action::kPartition,      Action::kRoam,
-                                  Action::kTransferHost, Action::kTransferHost,   Action::kMove,
-                                  Action::kMove,         Action::kSabotage,       Action::kSabotage,
-                                  Action::kChat,         Action::kRendezvousDown, Action::kBulk});
+    Action action = one_of({Action::kKill,         Action::kKill,           Action::kKill,
+                            Action::kPause,        Action::kPause,          Action::kLeave,
+                            Action::kJoin,         Action::kImpair,         Action::kImpair,
+                            Action::kPartition,    Action::kPartition,      Action::kRoam,
+                            Action::kTransferHost, Action::kTransferHost,   Action::kMove,
+                            Action::kMove,         Action::kSabotage,       Action::kSabotage,
+                            Action::kChat,         Action::kRendezvousDown, Action::kBulk});
+    if (is_kept() && random_.chance(0.1)) action = Action::kRendezvousDown;
     std::string_view who = one_of({"host", "host", "host", "relay", "relay", "leaf", "speaker",
                                    "voter", "voter", "any", "any", "all"});
     if (action == Action::kImpair && random_.chance(0.5)) who = "all";
@@ -309,11 +325,13 @@ class Author {
   CouncilPolicy council_;
   std::string out_;
   int regions_ = 1;
+  int servers_ = 3;
   double audio_kbps_ = 0;
   double media_kbps_ = 0;
   std::vector<Disturbance> disturbances_;  // the last is being written
   double healed_at_s_ = 0;
   bool has_bad_disk_ = false;
+  bool has_bad_server_ = false;
 };
 
 }  // namespace

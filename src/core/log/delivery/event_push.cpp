@@ -37,6 +37,7 @@ Position EventPush::commit_of(MemberId member) const {
 Position EventPush::send(MemberId to, Position after, News news, Priority priority, int copies) {
   std::array<uint8_t, kEntriesBudget> buffer;
   Writer entries(buffer);
+  after = std::max(after, std::min(replica_.snapshots.meeting_began(), news.commit.position));
   news.previous = {replica_.store.term_at(after), after};
   after = replica_.store.pack(after, news.commit.position, entries);
   news.entries = entries.written();
@@ -158,7 +159,6 @@ void EventPush::spread(Position after, Position through) {
     if (is_request(entry.kind)) answer(entry.author.member);
     // A short log is cheaper to send to a newcomer than to be asked for.
     if (entry.kind == EntryKind::kJoin && entry.number == 0 &&
-        !replica_.snapshots.start_of_meeting() &&
         store.bytes_between(0, through) <= kMostUnaskedBytes) {
       enlist(entry.author.member, 0, 0).waiting = true;
     }

@@ -75,6 +75,7 @@ enum class Fitness : uint8_t {
   kResting,  // about to sleep: it serves only where nobody else can
   kLeaving,  // or being kicked
   kCannotWrite,
+  kLacksKeeper,  // fit, but it has tried to reach that in vain, and so could not host
 };
 
 struct AppendReply {
@@ -91,13 +92,11 @@ struct AppendReply {
   Voice voice = Voice::kNone;
   uint64_t rest = 0;           // numbers a rest that waits for Append::released
   bool owes_transfer = false;  // it is unfit, but was crowned for a request
-  bool lacks_keeper = false;   // it has tried to reach that in vain, and so could not host
 
   static void fields(auto& self, auto& codec) {
     codec(self.term, self.stamp, self.matched, self.stored, self.commit, self.rejected,
           self.try_after, self.notice, self.fitness, self.voice, self.rest);
     if (self.fitness != Fitness::kFit) codec(self.owes_transfer);
-    codec(self.lacks_keeper);
   }
 };
 

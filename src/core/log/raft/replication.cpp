@@ -262,9 +262,9 @@ void Replication::on_reply(const Contact& from, const AppendReply& reply) {
   member->last_heard = now;
   member->silent_since = kNever;
   member->missed_before = {};
-  member->fitness = reply.fitness;
+  member->lacks_keeper = reply.fitness == Fitness::kLacksKeeper;
+  member->fitness = member->lacks_keeper ? Fitness::kFit : reply.fitness;
   member->owes_transfer = reply.owes_transfer;
-  member->lacks_keeper = reply.lacks_keeper;
   member->voice = reply.voice;
   member->notice = std::max(member->notice, reply.notice);
   member->commit = std::max(member->commit, reply.commit);
@@ -316,7 +316,8 @@ Position Replication::sendable_through(const Progress& member) const {
 }
 
 bool Replication::far_behind(Position held) const {
-  return replica_.store.bytes_between(held, replica_.shared_commit()) > kMostBytesBehind;
+  return held < replica_.snapshots.meeting_began() ||
+         replica_.store.bytes_between(held, replica_.shared_commit()) > kMostBytesBehind;
 }
 
 void Replication::poll(Alarm& alarm) {

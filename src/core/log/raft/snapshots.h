@@ -25,6 +25,8 @@ class Snapshots {
   // After the entry that begins a meeting. No newcomer is offered anything from before it.
   void on_meeting_began();
   const Snapshot& start_of_meeting() const { return start_of_meeting_; }
+  // Earlier entries go only to members who ask for them.
+  Position meeting_began() const { return start_of_meeting_ ? start_of_meeting_->covers : 0; }
   // The next run starts from the stored snapshot, so that trails what the application has taken.
   void store_those_due(const Driver& driver);
   // A member that `arrives` has entered the roster. It is owed every event from there on, in

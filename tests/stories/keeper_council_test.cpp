@@ -1,0 +1,261 @@
+#include "stories/kept_calls.h"
+
+// Calls whose council is the rendezvous servers: events outlive every member, and anyone may host.
+namespace lanternhall::story {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+const Names kSeven{"ada", "bo", "cy", "di", "ed", "flo", "gus"};
+
+TEST(KeeperCouncil, NoMemberHasASeat) {
+  Story call(kept_by_servers());
+  call.join_all(kSeven);
+  call.run_for(5s);
+  say(call, "gus", "hello");
+  EXPECT_EQ(call.host(), "ada");
+  for (const std::string& name : kSeven) {
+    EXPECT_FALSE(call.stats(name).voter) << name;
+    EXPECT_EQ(call.stats(name).council, CouncilPolicy::kServers) << name;
+  }
+}
+
+TEST(KeeperCouncil, TheSurvivorOfAPairGoesOn) {
+  Story call(kept_by_servers());
+  call.join_all({"ada", "bo"});
+  call.run_for(3s);
+  say(call, "ada", "one");
+  call.kill("ada", DiskFate::kEmpty);
+  say(call, "bo", "two", 2s);
+  call.join("cy");
+  EXPECT_THAT(call.chats("cy"), ElementsAre("one", "two"));
+}
+
+TEST(KeeperCouncil, AnyOneSurvivorHosts) {
+  for (const std::string& survivor : Names(kSeven.begin() + 1, kSeven.end())) {
+    Story call(kept_by_servers());
+    call.join_all(kSeven);
+    call.run_for(5s);
+    say(call, "ada", "one");
+    for (const std::string& name : kSeven) {
+      if (name != survivor) call.kill(name);
+    }
+    say(call, survivor, "two");
+    EXPECT_THAT(call.chats(survivor), ElementsAre("one", "two")) << survivor;
+  }
+}
+
+TEST(KeeperCouncil, TheWinnerGetsWhatOnlyTheDeadHostWasTold) {
+  Story call(kept_by_servers());
+  call.join_all({"ada", "bo"});
+  call.run_for(3s);
+  call.lose(control::MessageType::kAppend).from("ada");
+  call.lose(control::MessageType::kNews).from("ada");
+  say(call, "ada", "one");
+  call.kill("ada", DiskFate::kEmpty);
+  EXPECT_THAT(call.chats("bo"), ElementsAre());
+  say(call, "bo", "two");
+  EXPECT_THAT(call.chats("bo"), ElementsAre("one", "two"));
+}
+
+TEST(KeeperCouncil, WhoeverComesFirstResumesFromAnyDisk) {
+  for (const DiskFate disk : {DiskFate::kIntact, DiskFate::kOld, DiskFate::kEmpty}) {
+    Story call(kept_by_servers());
+    call.join_all({"ada", "bo", "cy"});
+    call.run_for(12s);
+    say(call, "ada", "one");
+    for (const char* name : {"ada", "bo", "cy"}) call.kill(name, disk);
+    call.run_for(5s);
+    call.restart("cy");
+    say(call, "cy", "two");
+    call.restart("ada");
+    EXPECT_TRUE(call.settle());
+    for (const char* name : {"ada", "cy"}) EXPECT_THAT(call.chats(name), ElementsAre("one", "two"));
+  }
+}
+
+TEST(KeeperCouncil, ANewcomerResumesAloneAndDoesNotBecomeTheModerator) {
+  Story call(kept_by_servers());
+  call.join_all({"ada", "bo"});
+  say(call, "ada", "one");
+  for (const char* name : {"ada", "bo"}) call.kill(name, DiskFate::kEmpty);
+  call.arrive("cy");
+  say(call, "cy", "two");
+  EXPECT_EQ(call.await(call.order("cy", RequestKind::kReplaceInvite, {})), Answer::kRefused);
+  call.restart("ada");
+  EXPECT_TRUE(call.settle());
+  EXPECT_THAT(call.chats("ada"), ElementsAre("one", "two"));
+}
+
+TEST(KeeperCouncil, NewcomersAreNotGivenAnEarlierMeetingsChatButItsMembersAre) {
+  for (const char* first : {"bo", "cy"}) {
+    Story call(kept_by_servers());
+    call.join_all({"ada", "bo", "ed"});
+    call.leave("ed");
+    call.run_for(4s);
+    say(call, "ada", "last week");
+    for (const char* name : {"ada", "bo"}) call.kill(name);
+    call.run_for(40s);
+    first == std::string("bo") ? call.restart(first) : call.arrive(first);
+    say(call, first, "this week");
+    call.join("di");
+    call.restart("ed");
+    EXPECT_TRUE(call.settle());
+    EXPECT_THAT(call.chats("di"), ElementsAre("this week")) << first;
+    EXPECT_THAT(call.chats("ed"), ElementsAre("last week", "this week")) << first;
+    if (first == std::string("cy")) {
+      EXPECT_THAT(call.chats("cy"), ElementsAre("this week"));
+    }
+    call.run_for(4s);
+    EXPECT_EQ(call.stats("di").members.size(), 3) << "those who vanished are soon dropped";
+  }
+}
+
+TEST(KeeperCouncil, AHostThatTheServersHearIsNotUnseatedByOneWhoMissesIt) {
+  Story call(kept_by_servers());
+  call.join_all({"ada", "bo", "cy"});
+  call.run_for(3s);
+  call.mark();
+  call.lose(control::MessageType::kAppend).to("bo");
+  call.run_for(10s);
+  EXPECT_GT(call.count("bo", TraceKind::kStood), 1);
+  EXPECT_EQ(call.count("", TraceKind::kElected), 0);
+}
+
+TEST(KeeperCouncil, AHostGivesWayToALargerPartThatMissesIt) {
+  Story call(kept_by_servers());
+  call.join_all({"ada", "bo", "cy", "di"});
+  call.run_for(3s);
+  call.partition({"ada"}, kForever, false, true);
+  say(call, "bo", "most of us");
+  call.mark();
+  call.run_for(20s);
+  EXPECT_EQ(call.count("", TraceKind::kElected), 0) << "the smaller part does not take it back";
+  call.heal();
+  EXPECT_TRUE(call.settle());
+}
+
+TEST(KeeperCouncil, OneServerOfThreeMayDieWithTheHost) {
+  for (size_t server = 0; server < 3; ++server) {
+    Story call(kept_by_servers());
+    call.join_all({"ada", "bo", "cy"});
+    say(call, "ada", "one");
+    call.set_server_up(server, false, DiskFate::kEmpty);
+    call.kill("ada");
+    say(call, "bo", "two", 2s);
+  }
+}
+
+TEST(KeeperCouncil, MediaAndTheRootGoOnWithNoServerAndNoHost) {
+  Story call(kept_by_servers());
+  call.join_all({"ada", "bo", "cy", "di"});
+  call.give_floor("di");
+  call.run_for(5s);
+  call.set_rendezvous_up(false);
+  const Ticket waiting = call.chat("cy", "during");
+  call.run_for(3s);
+  call.kill("ada");
+  call.run_for(4s);
+  call.mark();
+  EXPECT_EQ(call.await(waiting, 10s), Answer::kNone);
+  for (const char* name : {"bo", "cy"}) {
+    EXPECT_LT(call.gap(name), 300ms) << name;
+    EXPECT_EQ(call.state(name), PeerState::kDisconnected) << name;
+    EXPECT_THAT(last_reason(call, name), HasSubstr("rendezvous")) << name;
+  }
+  call.set_rendezvous_up(true);
+  EXPECT_EQ(call.await(waiting, 6s), Answer::kAcked);
+}
+
+TEST(KeeperCouncil, TheHostStaysWhileTheServersAreSilent) {
+  Story call(kept_by_servers());
+  call.join_all({"ada", "bo", "cy"});
+  call.run_for(3s);
+  call.mark();
+  call.set_rendezvous_up(false);
+  const Ticket waiting = call.chat("cy", "during");
+  EXPECT_EQ(call.await(waiting, 20s), Answer::kNone);
+  EXPECT_EQ(call.count("ada", TraceKind::kHostEnded), 0);
+  EXPECT_LT(call.gap("cy"), 300ms);
+  call.set_rendezvous_up(true);
+  EXPECT_EQ(call.await(waiting, 3s), Answer::kAcked);
+}
+
+TEST(KeeperCouncil, AHostHandsOverAtOnceWhenAsked) {
+  Story call(kept_by_servers());
+  call.join_all(kSeven);
+  call.run_for(5s);
+  EXPECT_EQ(call.await(call.transfer_host("ada", "gus"), 4s), Answer::kAcked);
+  EXPECT_EQ(call.host(), "gus");
+}
+
+// The story itself fails if a leave without a seat takes over 3 s.
+TEST(KeeperCouncil, EveryoneLeavesTogetherWithinThreeSeconds) {
+  Story call({.rtt_same_region_ms = 400, .council = CouncilPolicy::kServers});
+  call.join_all(kSeven);
+  say(call, "bo", "bye");
+  for (const std::string& name : kSeven) call.leave(name);
+  call.run_for(3100ms);
+  for (const std::string& name : kSeven) EXPECT_FALSE(call.is_up(name)) << name;
+  call.restart("flo");
+  say(call, "flo", "again", 10s);
+  EXPECT_THAT(call.chats("flo"), ElementsAre("bye", "again"));
+}
+
+TEST(KeeperCouncil, AKickedGuestWhoComesFirstNeitherHostsNorReadsOn) {
+  Story call(kept_by_servers());
+  call.join_all({"ada", "bo"});
+  call.kill("bo");
+  EXPECT_EQ(call.await(call.order("ada", RequestKind::kKick, "bo")), Answer::kAcked);
+  say(call, "ada", "secret");
+  call.kill("ada");
+  call.mark();
+  call.restart("bo");
+  call.run_for(6s);
+  EXPECT_EQ(call.diary("bo").all<StateChanged>().back().state, PeerState::kKicked);
+  EXPECT_EQ(call.count("bo", TraceKind::kElected), 0);
+  EXPECT_THAT(call.chats("bo"), ElementsAre());
+  call.arrive("cy");  // with the invite that followed the kick
+  say(call, "cy", "hello");
+}
+
+TEST(KeeperCouncil, AKickedModeratorIsShutOutToo) {
+  Story call(kept_by_servers());
+  call.join_all({"ada", "bo"});
+  EXPECT_EQ(call.await(call.order("ada", RequestKind::kPromote, "bo")), Answer::kAcked);
+  call.kill("ada");
+  EXPECT_EQ(call.await(call.order("bo", RequestKind::kKick, "ada")), Answer::kAcked);
+  call.kill("bo");
+  call.mark();
+  call.restart("ada");
+  call.run_for(6s);
+  EXPECT_EQ(call.diary("ada").all<StateChanged>().back().state, PeerState::kKicked);
+  EXPECT_EQ(call.count("ada", TraceKind::kElected), 0);
+}
+
+TEST(KeeperCouncil, ACallWithNoWritableDiskGoesOn) {
+  Story call(kept_by_servers());
+  call.join_all({"ada", "bo", "cy"});
+  call.run_for(3s);
+  for (const char* name : {"ada", "bo", "cy"}) call.set_disk_full(name, true);
+  say(call, "bo", "one");
+  call.kill("ada");
+  say(call, "cy", "two");
+}
+
+TEST(KeeperCouncil, ACreatorThatRestartsBeforeAnyServerAnswersStillCreatesTheCall) {
+  Story call(kept_by_servers());
+  call.set_rendezvous_up(false);
+  call.arrive("ada");
+  call.run_for(6s);
+  EXPECT_THAT(last_reason(call, "ada"), HasSubstr("rendezvous"));
+  call.kill("ada");
+  call.set_rendezvous_up(true);
+  call.restart("ada");
+  say(call, "ada", "hello");
+  call.join("bo");
+}
+
+}  // namespace
+}  // namespace lanternhall::story

@@ -1,0 +1,83 @@
+#include "stories/kept_calls.h"
+
+// A lone server that loses its disk, and the new history in which its calls go on.
+namespace lanternhall::story {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+class Reopening : public testing::TestWithParam<DiskFate> {
+ protected:
+  void SetUp() override {
+    call.join_all({"ada", "bo", "cy"});
+    call.run_for(12s);  // so that an old disk knows the call
+    say(call, "bo", "one");
+    call.run_for(3s);
+  }
+
+  void lose_the_servers_disk() {
+    call.set_server_up(0, false, GetParam());
+    call.run_for(1s);
+    call.set_server_up(0, true);
+  }
+  Ticket reopen(const std::string& who) { return call.submit(who, {.kind = RequestKind::kReopen}); }
+  size_t histories(const std::string& of) const {
+    std::set<uint64_t> ids;
+    for (const HistoryBegan& history : call.diary(of).all<HistoryBegan>()) ids.insert(history.id);
+    return ids.size();
+  }
+
+  Story call{{.council = CouncilPolicy::kServers, .servers = 1}};
+};
+
+TEST_P(Reopening, AMeetingWithEveryonePresentGoesOnUnasked) {
+  lose_the_servers_disk();
+  say(call, "cy", "two");
+  EXPECT_TRUE(call.settle());
+  EXPECT_EQ(histories("bo"), 2);
+  for (const char* name : {"ada", "bo", "cy"}) call.kill(name, DiskFate::kEmpty);
+  call.restart("bo");
+  say(call, "bo", "three", 10s);
+  EXPECT_THAT(call.chats("bo"), ElementsAre("one", "two", "three"));
+}
+
+TEST_P(Reopening, WithAMemberMissingItWaitsForAModerator) {
+  call.kill("cy");
+  lose_the_servers_disk();
+  const Ticket waiting = call.chat("bo", "two");
+  EXPECT_EQ(call.await(waiting, 40s), Answer::kNone);
+  EXPECT_THAT(last_reason(call, "ada"), HasSubstr("`reopen`"));
+  EXPECT_EQ(call.await(reopen("bo")), Answer::kRefused);
+  EXPECT_EQ(call.await(reopen("ada")), Answer::kAcked);
+  EXPECT_EQ(call.await(waiting), Answer::kAcked);
+  call.restart("cy");
+  EXPECT_TRUE(call.settle());
+  EXPECT_THAT(call.chats("cy"), ElementsAre("one", "two"));
+}
+
+TEST_P(Reopening, AnIdleCallIsNotResumedFromWhatTheServerStillHas) {
+  for (const char* name : {"ada", "bo", "cy"}) call.kill(name);
+  lose_the_servers_disk();
+  call.restart("bo");
+  call.run_for(20s);
+  EXPECT_EQ(call.host(), "");
+  EXPECT_THAT(last_reason(call, "bo"), HasSubstr("`reopen`"));
+  call.restart("ada");
+  EXPECT_EQ(call.await(reopen("ada")), Answer::kAcked);
+  say(call, "bo", "two");
+  EXPECT_THAT(call.chats("bo"), ElementsAre("one", "two"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Disks, Reopening, testing::Values(DiskFate::kOld, DiskFate::kEmpty));
+
+TEST(ReopeningIsRefused, WhileTheCallHasAHostOrItsMembersAreTheCouncil) {
+  for (const CouncilPolicy council : {CouncilPolicy::kServers, CouncilPolicy::kMembers}) {
+    Story call({.council = council});
+    call.join_all({"ada", "bo"});
+    EXPECT_EQ(call.await(call.submit("ada", {.kind = RequestKind::kReopen})), Answer::kRefused);
+  }
+}
+
+}  // namespace
+}  // namespace lanternhall::story
