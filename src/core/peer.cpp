@@ -263,7 +263,11 @@ void Peer::submit(Time now, const Request& request) {
 void Peer::publish(Time now, const MediaPacket& packet) {
   if (parts_->leaving()) return;
   parts_->context.voice = Voice::kUsed;
-  parts_->handle(now, [&] { parts_->media.publish(packet, parts_->context.thawing()); });
+  parts_->handle(now, [&] {
+    const Context& context = parts_->context;
+    // A busy machine may read what waited through a freeze long after the thaw.
+    parts_->media.publish(packet, context.thawing() || packet.taken < context.thawed_at);
+  });
 }
 
 bool Peer::request_keyframe(Time now, MemberId speaker) {

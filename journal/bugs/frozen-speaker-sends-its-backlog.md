@@ -1,0 +1,16 @@
+# A speaker that woke on a busy machine sent what it had said seconds before
+
+**Found by** a failure of `test_nobody_hears_what_waited_in_a_frozen_peers_sockets[speaker]` beside a build. It looked like a flaky test.
+
+**How it showed.** With a compiler on each of the five cores, 4 runs of 40 delivered audio or video that was over 2 s old, as if it were fresh.
+Three more runs delivered some that was over 1.5 s old.
+
+**Cause.** A peer drops its input for the first 50 ms after a freeze, which is meant to cover whatever waited in its sockets. A busy machine
+takes longer than that to read 3 s of packets, and the rest went out.
+
+**Fix.** The kernel stamps each input packet as it arrives. One that arrived before the end of those 50 ms is dropped however late it is read.
+Under a like load, 40 runs of 40 then delivered nothing older than 1.5 s.
+
+**Tests.** `AFrozenSpeaker.SendsNothingThatWaitedHoweverLateItIsRead`, on virtual time. The test of real processes is unchanged.
+
+**What stays.** Datagrams from other members carry no such stamp, so a relay still relies on the 50 ms.
