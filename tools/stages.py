@@ -55,15 +55,15 @@ def phases(added: list[str]) -> list[list[Lane]]:
     def sanitized(target: str) -> Stage:
         return Stage("sanitize", f"{target} BUILD=build-sanitize", needs="sanitized")
 
-    # The sanitized tests are the longest, so they come first. The linters have short jobs and no
-    # timeouts, so they take whatever the others leave.
+    # The sanitized tests are the longest, so they come first. clang-tidy has short jobs and no
+    # timeouts, so it takes whatever the others leave.
     cpu_bound = [
         Lane([Stage("sanitize", "sanitized"), sanitized("virtual-time-tests")]),
         Lane([Stage("test", "everything"), release("cpu-bound-tests"),
               release("virtual-time-tests")], niceness=5),
         Lane([Stage("test", target) for target in added], niceness=5),
-        Lane([Stage("lint", "lint-format"), Stage("lint", "lint-python"),
-              Stage("fuzz", "fuzzers"), Stage("lint", "lint-cpp")], niceness=19),
+        Lane([Stage("fuzz", "fuzzers"), Stage("lint", "lint-cpp")], niceness=19),
+        Lane([Stage("lint", "lint-format"), Stage("lint", "lint-python")]),  # one core each
     ]
     # A fuzzer's budget is wall time, so a busy machine would cut its search short.
     fuzzing = [Lane([Stage("fuzz", "fuzz-runs", needs="fuzzers")])]
