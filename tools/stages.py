@@ -124,7 +124,7 @@ class Run:
                           usage.ru_utime + usage.ru_stime)
         lines = output_of(stage)[-CLOSING_LINES:] if outcome.passed else output_of(stage)
         say(f"== make {stage.target} {'passed' if outcome.passed else 'FAILED'}"
-            f" in {outcome.wall_s:.0f} s\n{''.join(lines)}")
+            f" in {outcome.wall_s:.0f} s, with {outcome.cpu_s:.0f} s of CPU\n{''.join(lines)}")
         return outcome
 
     def _has_passed(self, target: str) -> bool:
