@@ -52,7 +52,9 @@ TEST_P(Keeper, NothingCountsAsStoredUntilItIsSynced) {
 
 TEST_P(Keeper, NeitherTheWireNorTheDiskShowsAnEntry) {
   const Bytes text = bytes_of("a secret that is long enough");
-  const auto shows = [&](const Bytes& bytes) { return !std::ranges::search(bytes, text).empty(); };
+  const auto shows = [&](const Bytes& bytes) {
+    return std::search(bytes.begin(), bytes.end(), text.begin(), text.end()) != bytes.end();
+  };
   bool seen = false;
   bed.tap = [&](const Address&, const Address&, Bytes& datagram) {
     seen = seen || shows(datagram);

@@ -226,8 +226,8 @@ class Client::Parts {
   }
 
   void await_base() {
-    if (reader && !reader->is_done()) {
-      if (!reader->is_stuck()) return;
+    if (reader && !reader->is_done() && !reader->is_stuck()) return;
+    if (reader && (!reader->is_done() || reader->reached() < base.position)) {
       refusal = Refusal::kTermTaken;
       reader.reset();
       certificate.reset();

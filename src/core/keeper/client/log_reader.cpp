@@ -11,6 +11,7 @@ constexpr size_t kMostEarlyPages = 64;
 
 void LogReader::start_again() {
   cursor_.reset();
+  reached_ = after_;
   early_.clear();
   waiting_.clear();
   snapshot_at_ = 0;
@@ -20,6 +21,7 @@ void LogReader::start_again() {
 void LogReader::aim_at(const Link& target) {
   target_ = target;
   done_ = target.index == 0 || (cursor_ == target && snapshot_at_ == 0);
+  if (done_) return;
   if (!cursor_ || cursor_->index >= target.index || snapshot_at_ != 0) start_again();
   retry_ = {};
 }
@@ -89,10 +91,14 @@ void LogReader::take(const Secret& key, const Stamped& stamped) {
     if (snapshot_at_ == 0 || cursor_->index < snapshot_at_) return;
     return take_part(*item, unseal(context_.suite, key, *item).value_or(Bytes{}));
   }
-  if (item->end.position <= after_) return;
   Bytes body = unseal(context_.suite, key, *item).value_or(Bytes{});
   if (snapshot_at_ != 0) return waiting_.push_back({item->end, std::move(body)});
-  context_.listener.on_entry(item->end.position, item->end.term, body);
+  give(item->end, body);
+}
+
+void LogReader::give(const LogEnd& end, ByteView body) {
+  if (end.position != reached_ + 1) return;
+  context_.listener.on_entry(++reached_, end.term, body);
 }
 
 void LogReader::take_part(const Item& item, const Bytes& text) {
@@ -103,13 +109,10 @@ void LogReader::take_part(const Item& item, const Bytes& text) {
   }
   if (++next_part_ < item.parts) return;
   snapshot_at_ = 0;
-  after_ = snapshot_.covers.position;
+  after_ = reached_ = snapshot_.covers.position;
   context_.listener.on_snapshot(snapshot_);
   snapshot_ = {};
-  for (const Waiting& entry : waiting_) {
-    if (entry.end.position <= after_) continue;
-    context_.listener.on_entry(entry.end.position, entry.end.term, entry.body);
-  }
+  for (const Waiting& entry : waiting_) give(entry.end, entry.body);
   waiting_.clear();
 }
 

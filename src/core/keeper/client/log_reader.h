@@ -16,6 +16,8 @@ class LogReader {
   // From now on the read is of the chain that ends there.
   void aim_at(const Link& target);
   bool is_done() const { return done_; }
+  // The listener has, or had, every entry so far.
+  Position reached() const { return reached_; }
   // The servers that answer keep saying that they lack the target.
   bool is_stuck() const { return denials_ > 8; }
 
@@ -32,11 +34,13 @@ class LogReader {
   void start_again();
   Connection* choose_source() const;
   void take(const Secret& key, const Stamped& stamped);
+  void give(const LogEnd& end, ByteView body);
   void take_part(const Item& item, const Bytes& text);
 
   ClientContext& context_;
   Quorum& quorum_;
   Position after_;
+  Position reached_ = after_;
   std::optional<Link> target_;
   bool done_ = false;
 

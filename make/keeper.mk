@@ -1,0 +1,4 @@
+.PHONY: bench-keeper
+
+bench-keeper: everything
+	$(call benchmark,keeper)

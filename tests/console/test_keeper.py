@@ -1,0 +1,213 @@
+"""The rendezvous's keeper, on real disks and sockets. `keeper_load` plays the calls' hosts."""
+
+import json
+import shutil
+import sqlite3
+import subprocess
+import time
+from contextlib import closing
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from harness import BUILD, PROGRAM, Call, wait_until
+
+
+class Server:
+    def __init__(self, call: Call, name: str = "keeper") -> None:
+        self.call = call
+        self.folder = call.folder / name
+        self.log = call.folder / f"{name}.log"
+        self.address = f"{call.network.add_host().ip}:7100"
+        self.options: list[object] = []
+
+    def command(self, *options: object) -> list[str]:
+        words = ["--json", "--listen", self.address, "--state-dir", self.folder, *self.options]
+        return [str(word) for word in (PROGRAM, "rendezvous", *words, *options)]
+
+    def start(self) -> None:
+        with self.log.open("ab") as log:
+            self.process = self.call.network.spawn(
+                self.command(), stdout=subprocess.PIPE, stderr=log)
+        assert self.process.stdout and self.process.stdout.readline(), self.log.read_text()
+
+    def kill(self) -> None:
+        self.process.kill()
+        self.process.wait()
+
+    def run(self, *options: object) -> tuple[int, str]:
+        done = subprocess.run(self.command(*options), capture_output=True, text=True, timeout=60)
+        return done.returncode, done.stdout + done.stderr
+
+    def wait_until_it_says(self, words: str, times: int = 1) -> None:
+        wait_until(lambda: self.log.read_text().count(words) >= times, words)
+
+
+class Hosts:
+    def __init__(self, call: Call, *servers: Server) -> None:
+        command = [BUILD / "keeper_load", 10, 200, *(server.address for server in servers)]
+        pipe = subprocess.PIPE
+        self.process = call.network.spawn(command, stdin=pipe, stdout=pipe, stderr=pipe)
+
+    def line(self) -> Any:
+        assert self.process.stdout and self.process.stderr
+        line = self.process.stdout.readline()
+        assert line, self.process.stderr.read()
+        return json.loads(line)
+
+    def store_more(self) -> None:
+        """Waits for entries that were written from now on."""
+        began = time.clock_gettime(time.CLOCK_BOOTTIME)
+        while self.line()["newest_s"] < began + 0.2:
+            pass
+
+    def lost(self) -> int:
+        assert self.process.stdin
+        self.process.stdin.close()
+        while "lost" not in (line := self.line()):
+            pass
+        assert line["stored"] > 0
+        return int(line["lost"])
+
+
+@pytest.fixture
+def server(call: Call) -> Server:
+    server = Server(call)
+    server.start()
+    return server
+
+
+def test_a_lone_server_that_is_killed_loses_nothing(call: Call, server: Server) -> None:
+    hosts = Hosts(call, server)
+    for _ in range(3):
+        hosts.store_more()
+        server.kill()
+        server.start()
+    hosts.store_more()
+    assert hosts.lost() == 0
+    assert server.log.read_text() == ""
+
+
+def test_a_backup_is_exposed_by_the_hosts(call: Call, server: Server) -> None:
+    hosts = Hosts(call, server)
+    hosts.store_more()
+    server.kill()
+    shutil.copytree(server.folder, call.folder / "backup")
+    server.start()
+    hosts.store_more()
+    server.kill()
+    server.folder = call.folder / "backup"
+    server.start()
+    server.wait_until_it_says("its calls must be reopened")
+    assert hosts.lost() > 0
+
+
+def test_three_servers_lose_nothing_as_each_loses_its_disk(call: Call) -> None:
+    servers = [Server(call, name) for name in "abc"]
+    addresses = ",".join(server.address for server in servers)
+    for server in servers:
+        server.options = ["--servers", addresses, "--key-file", call.folder / "key"]
+        server.start()
+    for server in servers:
+        server.wait_until_it_says("has caught up")
+    hosts = Hosts(call, *servers)
+    for server in servers:
+        hosts.store_more()
+        server.kill()
+        shutil.rmtree(server.folder)
+        hosts.store_more()
+        server.start()
+        server.wait_until_it_says("has caught up", times=2)
+    servers[0].kill()
+    assert hosts.lost() == 0
+
+    servers[0].options = ["--key-file", call.folder / "key"]
+    code, words = servers[0].run()
+    assert (code, "one of three servers" in words) == (1, True), words
+
+
+def test_a_server_whose_files_are_moved_confirms_nothing(call: Call, server: Server) -> None:
+    hosts = Hosts(call, server)
+    hosts.store_more()
+    server.folder.rename(call.folder / "moved")
+    server.wait_until_it_says("cannot write")
+    (call.folder / "moved").rename(server.folder)
+    server.wait_until_it_says("can write again")
+    hosts.store_more()
+    server.kill()
+    server.start()
+    assert hosts.lost() == 0
+
+
+def test_a_full_server_refuses_new_calls(call: Call, server: Server) -> None:
+    server.kill()
+    server.options = ["--max-state-mb", 1]
+    server.start()
+    pipe = subprocess.PIPE
+    call.network.spawn([BUILD / "keeper_load", 50, 2000, server.address], stdin=pipe)
+    server.wait_until_it_says("short of room")
+    with pytest.raises(AssertionError, match="the server is full"):
+        Hosts(call, server).line()
+
+
+def change_database(folder: Path, statement: str) -> None:
+    with closing(sqlite3.connect(folder / "keeper.db")) as database:
+        database.executescript(statement)
+
+
+@pytest.mark.parametrize(
+    "spoil, cause",
+    [
+        (lambda folder: (folder / "keeper.key").unlink(), "keeper.key is missing"),
+        (lambda folder: (folder / "keeper.key").write_text("x"), "holds no key"),
+        (lambda folder: (folder / "keeper.key").write_text("lanternhall-keeper-1 " + "0" * 64),
+         "another keeper's"),
+        (lambda folder: change_database(folder, "PRAGMA user_version = 2"), "it has format 2"),
+        (lambda folder: change_database(folder, "PRAGMA application_id = 2"), "not a keeper's"),
+        (lambda folder: change_database(folder, "UPDATE journal SET body = zeroblob(40)"),
+         "it is damaged"),
+        (lambda folder: change_database(folder, "DROP TABLE heads"), "it is damaged"),
+    ],
+)
+def test_a_bad_folder_is_refused(call: Call, server: Server, spoil: Any, cause: str) -> None:
+    Hosts(call, server).line()
+    server.kill()
+    spoil(server.folder)
+    code, words = server.run()
+    assert (code, cause in words, str(server.folder) in words) == (1, True, True), words
+
+
+def test_a_folder_serves_one_process(call: Call, server: Server) -> None:
+    code, words = Server(call).run()
+    assert (code, "in use by another process" in words) == (1, True), words
+
+
+def test_restoring_is_obeyed_once_and_allows_a_new_key(call: Call, server: Server) -> None:
+    Hosts(call, server).line()
+    server.kill()
+    (server.folder / "keeper.key").unlink()
+    assert server.run("--restore")[0] == 0
+    server.start()
+    wait_until(lambda: not (server.folder / "restore").exists(), "the mark to go")
+    assert "nothing to restore" in Server(call, "empty").run("--restore")[1]
+
+
+@pytest.mark.parametrize("home", ["", "/dev/null"])
+def test_with_no_home_it_still_introduces(call: Call, home: str) -> None:
+    command = ["env", "-i", f"HOME={home}", PROGRAM, "rendezvous", "--json", "--listen=127.0.0.1:0"]
+    process = call.network.spawn(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+    assert process.stdout and process.stderr
+    assert "state_dir" not in json.loads(process.stdout.readline())
+    assert b"keeps no logs" in process.stderr.readline()
+
+
+def test_a_server_on_any_free_port_leaves_no_empty_folder(call: Call) -> None:
+    command = [PROGRAM, "rendezvous", "--json", "--listen", "127.0.0.1:0"]
+    process = call.network.spawn(command, stdout=subprocess.PIPE)
+    assert process.stdout
+    folder = Path(json.loads(process.stdout.readline())["state_dir"])
+    assert (folder / "keeper.key").stat().st_mode & 0o077 == 0
+    process.terminate()
+    assert process.wait() == 0
+    assert not folder.exists()
