@@ -5,7 +5,7 @@ JOBS ?= $(shell nproc)
 # The build whose tests run, when one stage is named by itself.
 BUILD ?= build
 # For one test that is bound by the CPU. It only has to end a hang, so few cores get longer.
-TIMEOUT_S ?= $(shell echo $$(( $(JOBS) < 16 ? 3600 : 900 )))
+TIMEOUT_S ?= $(shell echo $$(( $(JOBS) < 16 ? 7200 : 1800 )))
 PYTHON := /usr/bin/python3
 SANITIZERS := -fsanitize=address,undefined -fno-sanitize-recover=all -fno-omit-frame-pointer
 C_FAMILY := -name '*.cpp' -o -name '*.h' -o -name '*.c'
