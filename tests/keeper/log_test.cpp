@@ -91,7 +91,7 @@ TEST_P(Keeper, ASuccessorStoresItsFirstEntryWithinAProbeAndTwoWrites) {
 TEST_P(Keeper, AHandoverWaitsForNoProbe) {
   Member& bo = bed.add(2);
   ASSERT_TRUE(bo.look());
-  ada.objects = false;
+  ada.client.resign();
   const Time began = bed.now;
   bo.stand(Purpose::kElect);
   ASSERT_TRUE(bed.run_until([&] { return bo.client.office() == Office::kElected; }));

@@ -10,6 +10,7 @@ namespace {
 
 constexpr Duration kKeepAlive = 10s;        // within a NAT's patience, and a server's
 constexpr Duration kAskAgainAfter = 250ms;  // while the servers disagree
+constexpr Duration kLinger = 2s;
 // A ballot that has one refusal and one vote waits this long for the third server.
 constexpr Duration kThirdWithin = 300ms;
 
@@ -26,7 +27,7 @@ class Client::Parts {
   void on_datagram(const Address& from, ByteView datagram) {
     const std::optional<Header> header = header_of(datagram);
     const auto server = std::ranges::find(quorum.all(), from, &Connection::address);
-    if (!header || server == quorum.all().end()) return;
+    if (!header || server == quorum.all().end() || context.now - kLinger >= needed_at_) return;
     std::optional<Reply> reply = server->on_datagram(*header, datagram);
     quorum.review(settles(), alarm);
     const Quorum::Members& members = quorum.members();
@@ -43,11 +44,8 @@ class Client::Parts {
   void poll() {
     alarm.clear();
     const bool is_needed = stays_connected || wants_view || reader || appender || is_candidate();
-    if (!is_needed) {
-      if (std::exchange(is_connected_, false)) quorum.forget();
-      return;
-    }
-    is_connected_ = true;
+    if (!is_needed) return linger();
+    needed_at_ = kNever;
     for (Connection& server : quorum.all()) {
       const bool is_denied = server.report() && server.report()->standing < Standing::kForgotten;
       if (is_denied && !server.shows_present_invite()) server.close();
@@ -110,6 +108,13 @@ class Client::Parts {
   bool wants_view = false;
 
  private:
+  // It says nothing more unasked, but a host that has resigned still consents to its successor.
+  void linger() {
+    needed_at_ = std::min(needed_at_, context.now);
+    if (context.now < needed_at_ + kLinger) return alarm.no_later_than(needed_at_ + kLinger);
+    quorum.forget();
+  }
+
   bool settles() const { return office == Office::kStanding && opens(candidacy_.purpose); }
 
   void on_probe(Connection& server, const Probe& probe) {
@@ -259,7 +264,7 @@ class Client::Parts {
   Candidacy candidacy_;
   Time refused_at_ = kNever;
   std::optional<Secret> base_key_;
-  bool is_connected_ = false;
+  Time needed_at_ = kLongAgo;  // last; kNever while it is
 };
 
 Client::Client(ClientConfig config, Listener& listener)

@@ -19,8 +19,9 @@ PublicKey key_of(const CipherSuite& suite, const Secret& keeper_secret) {
   return signing_key_of(suite, keeper_secret).key;
 }
 
-Connections::Connections(ServerContext& context)
+Connections::Connections(ServerContext& context, Quotas& quotas)
     : context_(context),
+      quotas_(quotas),
       exchange_secret_(context.suite.derive(context.config.entropy, "keeper exchange")),
       cookie_secret_(context.suite.derive(context.config.entropy, "keeper cookies")) {
   const SigningKey key = signing_key_of(context.suite, context.config.secret);
@@ -69,7 +70,7 @@ std::optional<Connections::Heard> Connections::on_enter(const Address& from, con
   if (Visitor* known = find(id)) {
     return known->address == from ? std::optional(Heard{*known, request_ = {}}) : std::nullopt;
   }
-  if (orders_[1].size() >= context_.config.limits.connections) {
+  if (orders_[1].size() >= context_.config.limits.connections || !quotas_.take_handshake(source)) {
     return ++context_.counters.shed, std::nullopt;
   }
   const std::optional<Secret> agreed = suite.agree(exchange_secret_, enter.exchange);

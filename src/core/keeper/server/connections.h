@@ -3,7 +3,7 @@
 #include <list>
 #include <map>
 
-#include "core/keeper/server/context.h"
+#include "core/keeper/server/quotas.h"
 #include "core/keeper/wire/channel.h"
 
 namespace lanternhall::keeper {
@@ -29,7 +29,7 @@ class Connections {
     bool is_new = false;
   };
 
-  explicit Connections(ServerContext& context);
+  Connections(ServerContext& context, Quotas& quotas);
 
   // Answers the handshake by itself. The result is valid until the next call of this or poll().
   std::optional<Heard> on_datagram(const Address& from, const Address& source, const Header& header,
@@ -73,6 +73,7 @@ class Connections {
   void drop(ConnectionId id);
 
   ServerContext& context_;
+  Quotas& quotas_;
   Secret exchange_secret_;
   Secret cookie_secret_;
   Welcome welcome_;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/keeper/server/quotas.h"
+#include "core/keeper/server/connections.h"
 
 namespace lanternhall::keeper {
 

@@ -90,7 +90,7 @@ Refusal Elections::judge(Visitor& visitor, const Record* record, const Ballot& b
   if (standing == Standing::kForgotten && !opens(ballot.purpose)) return Refusal::kMustReopen;
   if (opens(ballot.purpose) && !may_reopen(visitor, record)) return Refusal::kMayNotReopen;
   if (has_vote(record, visitor.holder, ballot.reign)) return Refusal::kNone;
-  if (record && !quotas_.has_room(*record, visitor)) return Refusal::kRecordFull;
+  if (record && !quotas_.has_room(*record, visitor.holder.member)) return Refusal::kRecordFull;
   return judge_reign(record, ballot);
 }
 
@@ -193,7 +193,7 @@ void Elections::decide(Bid& bid, Visitor& visitor, Refusal refusal) {
   const RecordId& id = visitor.shown.record;
   if (refusal == Refusal::kNone && !context_.records.find(id, context_.now) &&
       !shows_authority(visitor)) {
-    refusal = quotas_.take_new_call(visitor);
+    refusal = quotas_.take_new_call(visitor.source);
     if (refusal != Refusal::kNone) ++context_.counters.refused_calls;
   }
   bid.refusal = refusal;

@@ -77,8 +77,8 @@ class Server::Parts {
   ServerContext context;
   Journal& journal = context.journal;
   const RowId first_rows = journal.meta().last;
-  Connections connections{context};
   Quotas quotas{context};
+  Connections connections{context, quotas};
   Alarm alarm;
 
  private:
@@ -117,7 +117,8 @@ class Server::Parts {
       return elections_.on_stance(visitor, *stance);
     }
     if (journal.unwritten_bytes() > kMostUnwrittenBytes ||
-        connections.held_replies() > kMostHeldReplies) {
+        connections.held_replies() > kMostHeldReplies ||
+        (std::holds_alternative<Read>(request.body) && !quotas.take_read(visitor.source))) {
       return void(++context.counters.shed);
     }
     Report::Answer answer;
@@ -169,7 +170,8 @@ class Server::Parts {
 
     size_t bytes = 0;
     for (const Stamped& item : append.items) bytes += cost_of(item) + sizeof(Node);
-    if (bytes > 0 && quotas.has_room(*record, visitor) && quotas.take_bytes(visitor, bytes)) {
+    if (bytes > 0 && quotas.has_room(*record, visitor.holder.member) &&
+        quotas.take_bytes(visitor.source, bytes)) {
       record->write(append.previous, append.items);
     } else if (bytes > 0) {
       ++context.counters.shed;
