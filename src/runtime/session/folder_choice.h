@@ -3,28 +3,16 @@
 #include <functional>
 
 #include "runtime/session/call_lookup.h"
-#include "runtime/state/state_folder.h"
+#include "runtime/state/migrate/any_release.h"
 
 // Which state folder a command means, and so which call. All throw std::runtime_error.
 namespace lanternhall {
 
 using LookUp = std::function<Listing(const StoredProfile&, const std::filesystem::path& identity)>;
 
-struct ChosenFolder {
-  StateFolder folder;
-  std::filesystem::path identity;  // unless the user names another file
-  Switches switches;
-};
-
 // For a folder with no log: the name and invite that it had before its database was deleted.
 // Nothing if it has been in no call.
 std::optional<StoredProfile> former_profile(StateFolder& folder);
-// Only its invite, and nothing if that is lost.
-std::optional<Invite> noted_invite(const std::filesystem::path& folder);
-
-// The given folder, unless one that release 0.3 made inside it holds more of that call's log.
-ChosenFolder given_folder_to_join(const std::filesystem::path& given, uint64_t call);
-ChosenFolder given_folder_to_start(const std::filesystem::path& given);
 
 ChosenFolder default_folder(uint64_t call, const std::string& name);
 
@@ -34,9 +22,6 @@ ChosenFolder default_folder_to_start(uint64_t new_call, const std::string& name,
                                      const LookUp& look_up);
 // Makes that call's default folder the one that the next such command considers.
 void note_start(uint64_t call, const std::string& name);
-
-// Release 0.3 made such a folder for a log that the call went on without.
-bool is_set_aside(const std::filesystem::path& folder);
 
 // Where this machine keeps the member's mark, whichever folder the member uses. A log that was set
 // aside is another branch, neither older nor newer than the call's, so it has a mark of its own.

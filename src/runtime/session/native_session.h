@@ -5,8 +5,8 @@
 #include "runtime/net/network_watcher.h"
 #include "runtime/net/recently_sent.h"
 #include "runtime/net/spare_sockets.h"
-#include "runtime/session/folder_storage.h"
 #include "runtime/session/rendezvous_watch.h"
+#include "runtime/state/folder_storage.h"
 #include "session/call_session.h"
 
 namespace lanternhall {

@@ -10,6 +10,7 @@
 #include "runtime/os/or_throw.h"
 #include "runtime/session/folder_choice.h"
 #include "runtime/session/rendezvous_watch.h"
+#include "runtime/state/call_note.h"
 #include "runtime/state/identity.h"
 #include "runtime/state/mappings_file.h"
 #include "session/text.h"
@@ -111,12 +112,6 @@ ChosenFolder choose_folder(const CallOptions& options, uint64_t call, const std:
   }
   const std::string owner = name.empty() ? login_name() : name;
   return joins ? default_folder(call, owner) : default_folder_to_start(call, owner, look_up);
-}
-
-// Release 0.3 left such a folder with no log of its own until it had joined again.
-bool has_log_set_aside(const StateFolder& folder) {
-  return std::ranges::any_of(fs::directory_iterator(folder.path()),
-                             [](const auto& entry) { return is_set_aside(entry.path()); });
 }
 
 // `owner` is null if the folder is bound to nobody.

@@ -28,6 +28,11 @@ std::optional<CallNote> read_call_note(const std::filesystem::path& folder) {
   return note;
 }
 
+std::optional<Invite> noted_invite(const std::filesystem::path& folder) {
+  const Result<Invite> invite = read_invite(read_call_note(folder).value_or(CallNote{}).invite);
+  return invite ? std::optional(*invite) : std::nullopt;
+}
+
 void write_call_note(const std::filesystem::path& folder, const CallNote& note) {
   if (read_call_note(folder) == note) return;
   write_private_file(path_of_call_note(folder), note.invite + '\n' + note.name + '\n',

@@ -4,6 +4,8 @@
 #include <optional>
 #include <string>
 
+#include "session/invite.h"
+
 // The file `state.call`, by which a state folder still knows its call once its database has been
 // deleted, as a damaged one has to be.
 namespace lanternhall {
@@ -18,6 +20,8 @@ struct CallNote {
 std::filesystem::path path_of_call_note(const std::filesystem::path& folder);
 // Nothing if there is no such file.
 std::optional<CallNote> read_call_note(const std::filesystem::path& folder);
+// Only its invite, and nothing if that is lost.
+std::optional<Invite> noted_invite(const std::filesystem::path& folder);
 // On disk when it returns, and an empty one replaces no other. Throws std::system_error.
 void write_call_note(const std::filesystem::path& folder, const CallNote& note);
 

@@ -1,4 +1,4 @@
-#include "runtime/session/folder_storage.h"
+#include "runtime/state/folder_storage.h"
 
 #include "runtime/state/call_note.h"
 #include "runtime/state/mappings_file.h"
