@@ -15,3 +15,5 @@ has had at most two voters since. Then no restart can be in that part, so it is 
 **Tests.** `GoingBackAlone.*`, which failed before. `LaterBackup.*` and `LaterBackupOfThree.*` hold the other side, unchanged.
 
 **Cost.** One more pass over the entries since the snapshot, at a second upgrade.
+
+**Later.** Support for going back to 0.3.0 was removed with its tests, since it served only old programs. A folder that is behind its mark is an old copy, whichever release wrote it, until the mark is deleted.

@@ -20,3 +20,5 @@ opened first, and then a second one of the same meeting.
 **Tests.** `LaterBackup.IsOldToo` and `LaterBackupOfThree.IsOldIfItsHistoryBeganBeforeTheTrial`, which failed before. For three members the first is an expected failure.
 
 **Cost.** A folder counts as old after a second upgrade if the clock was set back past the trial. Deleting the mark frees it.
+
+**Later.** Support for going back to 0.3.0 was removed with its tests, since it served only old programs. No folder passes its mark now, so `LaterBackup.IsOldToo` holds for three voters too.

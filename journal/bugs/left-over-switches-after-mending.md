@@ -16,3 +16,5 @@
 **Tests.** `test_a_left_over_file_of_switches_switches_nothing_on_after_mending`, which was an expected failure, and `DamageBesideSwitches.*`.
 
 **Cost.** One small write at closing. If the header is destroyed after a crash, or in a copy that did not keep its times, both devices are off after the repair, with a warning each.
+
+**Later.** Support for going back to 0.3.0 was removed with its tests, since it served only old programs. The stamp is gone. A file of switches stands beside a damaged database, and without one both are off.

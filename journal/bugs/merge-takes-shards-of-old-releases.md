@@ -14,3 +14,5 @@ leave the shards of one run of 0.3.0 unmergeable. Files since 0.4.0 name their r
 **Test.** `Partial.OfVersionOneIsNotAddedToOneOfTheNextTwoReleases`, which failed before. `KnownIssue.ShardsOfTwoReleasesThatNamedNoneAreNotAddedUp` is the expected failure, on a shard from each.
 
 **Cost.** None.
+
+**Later.** `merge` now refuses to add up any shards that name no release. Each still opens by itself.

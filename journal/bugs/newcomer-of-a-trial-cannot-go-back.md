@@ -18,3 +18,5 @@
 **Test.** `GoingBackWithANewcomer.ItsFolderOfTheEarlierReleaseGoesOn`.
 
 **Cost.** Three bytes in the mark.
+
+**Later.** Support for going back to 0.3.0 was removed with its tests, since it served only old programs. A folder that is behind its mark is an old copy, whichever release wrote it, until the mark is deleted.

@@ -17,3 +17,5 @@ A crash between the second upgrade's first write and its mark leaves that one fo
 **Tests.** `GoingBack.*`, for one, two and three members. `FoldersThatTheEarlierReleaseHasUsedSinceGoOnOnce` failed before.
 
 **Cost.** A few bytes in the mark.
+
+**Later.** Support for going back to 0.3.0 was removed with its tests, since it served only old programs. A folder that is behind its mark is an old copy, whichever release wrote it, until the mark is deleted.

@@ -1,7 +1,6 @@
 #include "check/report/report.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <unistd.h>
 
 #include <fstream>
@@ -113,11 +112,13 @@ TEST(Partial, OfVersionOneIsNotAddedToOneOfTheNextTwoReleases) {
 }
 
 // Those releases wrote them, with `sim --shard`, from one scenario.
-TEST(KnownIssue, ShardsOfTwoReleasesThatNamedNoneAreNotAddedUp) {
+TEST(Partial, ShardsOfTwoReleasesThatNamedNoneAreNotAddedUp) {
   const std::array runs{read_partial(DATA "/first-shard-by-0.2.0.partial"),
                         read_partial(DATA "/second-shard-by-0.3.0.partial")};
 
-  EXPECT_NONFATAL_FAILURE(EXPECT_THROW(merge_runs(runs), std::runtime_error), "throws nothing");
+  EXPECT_THAT([&] { merge_runs(runs); },
+              ThrowsMessage<std::runtime_error>(HasSubstr("which release")));
+  EXPECT_NO_THROW(merge_runs(std::span(runs).first(1)));
 }
 
 TEST(Report, KeepsNamesAsText) {

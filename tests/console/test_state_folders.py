@@ -148,16 +148,6 @@ def test_mending_a_folder_of_an_earlier_release_switches_nothing_on(call: Call) 
     expect_it_off_after_damage_and_mending(call, ada)
 
 
-def test_a_left_over_file_of_switches_switches_nothing_on_after_mending(call: Call) -> None:
-    """Release 0.3 switches a device off in the database alone."""
-    ada, _, _ = call.gather(3)
-    left_over = (ada.state_dir / "switches").read_bytes()
-    ada.request("devices", microphone=False).acked()
-    leave(ada)
-    (ada.state_dir / "switches").write_bytes(left_over)
-    expect_it_off_after_damage_and_mending(call, ada)
-
-
 def test_a_mistaken_invite_does_not_displace_the_right_one(call: Call) -> None:
     ada, _ = call.gather(2)
     outdated, call.invite = call.invite, replace_invite(ada)

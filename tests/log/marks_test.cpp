@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "log/call.h"
@@ -64,7 +63,7 @@ TEST_F(BackupFromBeforeMarks, IsOldOnceTheNewerFolderHasMerelyBeenOpened) {
 }
 
 // Stops everyone, and leaves their folders as a release without marks would have.
-void stop_as_an_earlier_release(Call& call, bool with_histories = true) {
+void stop_as_an_earlier_release(Call& call) {
   call.run_for(3s);
   for (const auto& node : call.nodes()) {
     const bool hosted = node->hosts();
@@ -80,10 +79,8 @@ void stop_as_an_earlier_release(Call& call, bool with_histories = true) {
     header.resize(1024);
     Writer out(header);
     Encoder{out}(uint64_t{1}, term, voted_for, unshared_from);
-    if (with_histories) {
-      Encoder{out}(hosted ? term : Term{0}, lineage.id, uint64_t{lineage.past.size()});
-      for (const control::PastHistory& past : lineage.past) Encoder{out}(past);
-    }
+    Encoder{out}(hosted ? term : Term{0}, lineage.id, uint64_t{lineage.past.size()});
+    for (const control::PastHistory& past : lineage.past) Encoder{out}(past);
     header.resize(out.size());
     node->disk.mark.clear();
   }
@@ -125,82 +122,7 @@ TEST_P(GoingBack, TheCopiesThemselvesAreOld) {
   EXPECT_FALSE(meets(call, "on the copies"));
 }
 
-TEST_P(GoingBack, FoldersThatTheEarlierReleaseHasUsedSinceGoOnOnce) {
-  call.run_for(trial.now() - call.now());
-  for (const auto& node : call.nodes()) node->kill();
-  for (const auto& node : call.nodes()) node->start();
-  ASSERT_TRUE(says(call, call[0], "after going back", 1min));
-  stop_beside_the_trials_marks();
-  std::vector<StoredState> copies;
-  for (const auto& node : call.nodes()) copies.push_back(node->disk);
-  ASSERT_TRUE(meets(call, "after the second upgrade"));
-
-  for (size_t at = 0; at < copies.size(); ++at) call[at].restore_folder(copies[at]);
-  EXPECT_FALSE(meets(call, "on copies from before that"));
-}
-
 INSTANTIATE_TEST_SUITE_P(Members, GoingBack, testing::Values(1, 2, 3));
-
-// Release 0.1 restarts even one voter in the same history.
-class GoingBackAlone : public GoingBack {};
-
-TEST_P(GoingBackAlone, AFolderOfTheFirstReleaseThatReachesFurtherGoesOn) {
-  ASSERT_TRUE(says(call, call[0], "after going back"));
-  stop_as_an_earlier_release(call, false);
-  call[0].disk.mark = trial[0].disk.mark;
-  EXPECT_TRUE(meets(call, "after the second upgrade"));
-}
-
-TEST_P(GoingBackAlone, SoDoesOneWhoseCallHasHadThreeVotersSince) {
-  call.gather(3);
-  ASSERT_TRUE(says(call, call[0], "among three"));
-  for (const size_t leaver : {2, 1}) {
-    call[leaver].input([](ControlLog& log) { log.leave(); });
-    call.run_for(5s);
-  }
-  stop_beside_the_trials_marks();
-  call[0].start();
-  EXPECT_TRUE(says(call, call[0], "after the second upgrade", 1min));
-}
-
-INSTANTIATE_TEST_SUITE_P(Members, GoingBackAlone, testing::Values(1));
-
-// The fourth member is new in the trial, so it has no copy to go back to.
-TEST(GoingBackWithANewcomer, ItsFolderOfTheEarlierReleaseGoesOn) {
-  Call trial;
-  Call call;
-  for (Call* branch : {&trial, &call}) branch->gather(3);
-  stop_as_an_earlier_release(trial);
-  ASSERT_TRUE(meets(trial, "first trial"));
-  ASSERT_TRUE(meets(trial, "second trial"));
-  for (const auto& node : trial.nodes()) node->start();
-  ASSERT_TRUE(says(trial, trial[0], "third trial", 1min));
-  for (Call* branch : {&trial, &call}) {
-    branch->gather(4);
-    ASSERT_TRUE(says(*branch, (*branch)[3], "from the newcomer"));
-    branch->run_for(3s);
-  }
-  stop_as_an_earlier_release(call);
-  call[3].disk.mark = trial[3].disk.mark;
-
-  call[3].start();
-  EXPECT_FALSE(call[3].stored().is_forgetful());
-}
-
-class GoingBackWithAMendedFolder : public GoingBack {};
-
-// Its mark has seen no folder of the earlier release, and must take any for an old backup.
-TEST_P(GoingBackWithAMendedFolder, ItsFolderOfTheEarlierReleaseGoesOn) {
-  trial[2].disk = {};
-  ASSERT_TRUE(meets(trial, "with a mended folder"));
-  ASSERT_TRUE(says(call, call[0], "after going back"));
-  stop_beside_the_trials_marks();
-
-  call[2].start();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(call[2].stored().is_forgetful()), "is_forgetful");
-}
-
-INSTANTIATE_TEST_SUITE_P(Members, GoingBackWithAMendedFolder, testing::Values(3));
 
 // This release first opened an early backup. `call` plays the earlier release up to a later one.
 class LaterBackup : public GoingBack {
@@ -213,12 +135,7 @@ class LaterBackup : public GoingBack {
 
 TEST_P(LaterBackup, IsOldToo) {
   ASSERT_TRUE(says(call, call[0], "after the early backup"));
-  if (GetParam() < 3) {
-    EXPECT_FALSE(goes_on());
-  } else {
-    // Their folders are just as if they had gone back after the trial, and met.
-    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(goes_on()), "goes_on");
-  }
+  EXPECT_FALSE(goes_on());
 }
 
 INSTANTIATE_TEST_SUITE_P(Members, LaterBackup, testing::Values(1, 2, 3));

@@ -1,5 +1,4 @@
 #include <fstream>
-#include <thread>
 
 #include "runtime/fixtures.h"
 #include "runtime/state/journal_check.h"
@@ -269,16 +268,7 @@ TEST_F(Damage, AGapThatAFullDiskLeftIsKnownToTheNextRun) {
 // Both devices are on in a folder that this release has closed.
 class DamageBesideSwitches : public Damage {
  protected:
-  void SetUp() override {
-    const SwitchFile switches(StateFolder(folder).path(), {});
-    const StateFolder closed(folder);
-    std::this_thread::sleep_for(20ms);  // a file system's clock moves in ticks
-  }
-
-  void go_back() const {
-    Database database(file);
-    database.execute("PRAGMA user_version = 3");
-  }
+  void SetUp() override { const SwitchFile switches(StateFolder(folder).path(), {}); }
 
   bool stay_on_after_damage_from(size_t offset) const {
     std::string content = content_of(file);
@@ -300,14 +290,11 @@ TEST_F(DamageBesideSwitches, LeavesThemOnAfterACrashIfTheHeaderIsWhole) {
   EXPECT_TRUE(stay_on_after_damage_from(kHeaderBytes));
 }
 
-TEST_F(DamageBesideSwitches, SwitchesThemOffIfTheHeaderIsAnEarlierReleases) {
-  go_back();
-  EXPECT_FALSE(stay_on_after_damage_from(kHeaderBytes));
-}
-
-TEST_F(DamageBesideSwitches, SwitchesThemOffIfAnotherProgramHasUsedTheDatabase) {
-  go_back();
+// As in a folder of a release up to 0.3, which kept them in the database.
+TEST_F(DamageBesideSwitches, SwitchesThemOffIfTheyHadNoFile) {
+  fs::remove(folder / "switches");
   EXPECT_FALSE(stay_on_after_damage_from(0));
+  EXPECT_EQ(SwitchFile::read(folder), (Switches{false, false}));
 }
 
 TEST_F(Damage, SwitchesNothingOn) {

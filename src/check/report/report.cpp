@@ -34,6 +34,11 @@ RunCost measure_cost(double wall_s) {
 
 Run merge_runs(std::span<const Run> runs) {
   if (runs.empty()) throw std::runtime_error("there is nothing to merge");
+  if (runs.size() > 1 && runs.front().plan.release.empty()) {
+    throw std::runtime_error(
+        "shards of 0.2.0 and 0.3.0 do not say which release wrote them: merge them with that "
+        "release, or run them again");
+  }
   Run whole{.plan = runs.front().plan, .shares = {}};
   for (const Run& run : runs) {
     // The scenario's path, and so the replay command, may differ between machines.

@@ -1,7 +1,5 @@
 #include "runtime/state/state_folder.h"
 
-#include <arpa/inet.h>
-#include <fcntl.h>
 #include <fmt/format.h>
 #include <isa-l/crc.h>
 #include <sys/stat.h>
@@ -67,17 +65,6 @@ Bytes verified(int64_t position, const Database::Statement& row) {
 
 size_t as_count(const Bytes& bytes) { return Reader(bytes).fixed<uint64_t>(); }
 
-// For a file that SQLite may refuse. Nothing unless it begins as one of ours.
-std::optional<int64_t> version_in_header(const std::filesystem::path& file) {
-  constexpr size_t kVersionAt = 60;
-  constexpr size_t kApplicationIdAt = 68;
-  std::array<uint32_t, kApplicationIdAt / 4 + 1> words{};
-  const Descriptor fd(open(file.c_str(), O_RDONLY | O_CLOEXEC));
-  if (pread(fd.get(), words.data(), sizeof words, 0) < 0 || ntohl(words.back()) != kApplicationId)
-    return std::nullopt;
-  return ntohl(words[kVersionAt / 4]);
-}
-
 // It appears with its table, so a file that lacks one is damaged and never passes for new.
 void create_database(const std::filesystem::path& file) {
   Database draft;
@@ -103,7 +90,7 @@ auto StateFolder::guarded(std::string_view doing, Work work) {
     // Its user is about to delete the database, and an earlier release has kept all else in it.
     if (dynamic_cast<const Damaged*>(&error) != nullptr) {
       failure_of([&] {
-        switches_outlast_damage() ? stamp_on_closing() : SwitchFile::switch_all_off(folder_);
+        if (!SwitchFile::read(folder_)) SwitchFile::switch_all_off(folder_);
       });
       failure_of([&] { write_call_note(folder_, {}); });
     }
@@ -125,20 +112,6 @@ void StateFolder::change(Work work) {
     database_->execute("COMMIT");
     version_ = kFormatVersion;
   });
-  stamp_on_closing();
-}
-
-// They may be left over from before a return to release 0.3, which keeps its own in the database.
-// If too little of that remains to say who wrote it, the stamp shows whether anybody has since.
-bool StateFolder::switches_outlast_damage() const {
-  if (!SwitchFile::read(folder_)) return false;
-  if (stamp_) return true;
-  const std::optional<int64_t> version = version_in_header(folder_ / kFileName);
-  return version ? *version >= kFirstWithSwitchFile : was_untouched_;
-}
-
-void StateFolder::stamp_on_closing() {
-  if (!stamp_) stamp_ = {this, [folder = folder_](void* /*unused*/) { SwitchFile::stamp(folder); }};
 }
 
 // The application may change its working folder later.
@@ -146,7 +119,6 @@ StateFolder::StateFolder(const std::filesystem::path& folder)
     : folder_(std::filesystem::absolute(folder)) {
   guarded("open", [&] {
     make_private_folder(folder_);
-    failure_of([&] { was_untouched_ = SwitchFile::has_fresh_stamp(folder_); });
     const std::filesystem::path file = folder_ / kFileName;
     if (!std::filesystem::exists(file)) {
       check_journal(file);
@@ -162,7 +134,6 @@ StateFolder::StateFolder(const std::filesystem::path& folder)
     database_->execute(kSettings);
     check_tables();
   });
-  if (!is_of_earlier_release()) stamp_on_closing();
 }
 
 void StateFolder::check_tables() {

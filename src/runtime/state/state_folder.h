@@ -2,7 +2,6 @@
 
 #include <filesystem>
 #include <functional>
-#include <memory>
 #include <optional>
 #include <span>
 
@@ -62,8 +61,6 @@ class StateFolder {
   template <class Work>
   void change(Work work);
   void check_tables();
-  bool switches_outlast_damage() const;
-  void stamp_on_closing();
   size_t last_gap_within(size_t records);
   Bytes get(int64_t position);
   bool holds(int64_t position, ByteView bytes);
@@ -73,12 +70,10 @@ class StateFolder {
 
   std::filesystem::path folder_;
   std::optional<FileLock> lock_;  // outlives the database, which writes as it closes
-  std::shared_ptr<void> stamp_;   // stamps the switches once the database has closed
   std::optional<Database> database_;
   std::optional<MarkFile> mark_file_;
   std::function<void(const std::string& cause)> warn_of_lost_mark_;
   bool mark_is_lost_ = false;
-  bool was_untouched_ = false;  // since this release last closed it
   int64_t version_ = 0;
   size_t damaged_records_ = 0;
 };

@@ -19,13 +19,6 @@ std::string text_of(Switches switches) {
                      switches.camera ? "on" : "off");
 }
 
-// It follows the switches.
-std::string stamp_of(const std::filesystem::path& folder) {
-  struct stat status {};
-  if (stat(folder.c_str(), &status) != 0) return {};
-  return fmt::format("closed {:020}.{:09}\n", status.st_mtim.tv_sec, status.st_mtim.tv_nsec);
-}
-
 std::optional<std::string> content_in(const std::filesystem::path& folder) {
   const std::string file = folder / kFileName;
   const std::string failure = "cannot read " + file;
@@ -50,19 +43,6 @@ void SwitchFile::switch_all_off(const std::filesystem::path& folder) {
   if (!std::filesystem::exists(file)) write_private_file(file, "", IfPresent::kKeep, Lasting::kYes);
   std::filesystem::resize_file(file, 0);
   sync_to_disk(file);
-}
-
-void SwitchFile::stamp(const std::filesystem::path& folder) {
-  const Descriptor fd(open((folder / kFileName).c_str(), O_WRONLY | O_CLOEXEC));
-  const std::string text = stamp_of(folder);
-  const auto at = std::ssize(text_of({}));
-  if (lseek(fd.get(), 0, SEEK_END) >= at)
-    std::ignore = pwrite(fd.get(), text.data(), text.size(), at);
-}
-
-bool SwitchFile::has_fresh_stamp(const std::filesystem::path& folder) {
-  const std::string stamp = stamp_of(folder);
-  return !stamp.empty() && content_in(folder).value_or("").ends_with(stamp);
 }
 
 SwitchFile::SwitchFile(const std::filesystem::path& folder, Switches switches)

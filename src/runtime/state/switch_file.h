@@ -16,11 +16,6 @@ class SwitchFile {
   static std::optional<Switches> read(const std::filesystem::path& folder);
   // For a folder whose newest copy of them may be lost.
   static void switch_all_off(const std::filesystem::path& folder);
-  // Notes when the folder last gained or lost a file, as it does whenever a database in it is used.
-  // It is a best effort, and never throws.
-  static void stamp(const std::filesystem::path& folder);
-  // The folder has gained and lost no file since then.
-  static bool has_fresh_stamp(const std::filesystem::path& folder);
 
   // Stores `switches` durably.
   SwitchFile(const std::filesystem::path& folder, Switches switches);

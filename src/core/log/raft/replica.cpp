@@ -105,8 +105,6 @@ bool Replica::contradicts(const LogEnd& previous, ByteView entries) const {
 
 Outcome Replica::apply(const Entry& entry) {
   if (entry.kind != EntryKind::kChat) revision.raise();
-  if (entry.kind == EntryKind::kJoin && entry.author == seat() && !ledger_.account(id()))
-    store.on_first_join();
   return ledger_.apply(entry);
 }
 

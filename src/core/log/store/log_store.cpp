@@ -28,11 +28,10 @@ Bytes record_of(Term term, ByteView body) {
   return record;
 }
 
-Bytes mark_of(const Reach& reach, const std::optional<Reach>& upgraded_at) {
-  Bytes mark(6 * kLongestVarint);
+Bytes mark_of(const Reach& reach) {
+  Bytes mark(3 * kLongestVarint);
   Writer out(mark);
   Encoder{out}(reach);
-  if (upgraded_at) Encoder{out}(*upgraded_at);
   mark.resize(out.size());
   return mark;
 }
@@ -71,42 +70,13 @@ void LogStore::load(const StoredState& stored) {
   }
   if (first_format) migrate(*first_format);
   if (last() == 0 && tenants_ == Tenants::unknown()) tenants_ = {};
-  load_mark(stored.mark, first_format);
+  Reader mark(stored.mark);
+  if (const auto reach = read_as<Reach>(mark); mark.ok()) mark_ = reach;
   durable_ = last();
   durable_tenants_ = tenants_;
   // Earlier releases wrote no marks, and a folder that has moved has left its own behind.
   mark_is_due_ = (first_format || stored.mark.empty()) && !is_forgetful() && !keeper_;
   write_due_ = mark_is_due_ ? context_.now : kNever;
-}
-
-// A member who has gone back to an earlier release and met since has given up the branch that the
-// mark is of. All that may show it is that the folder reaches further than at the upgrade. But from
-// release 0.2 on, one or two voters restart in a later history, which passes the mark anyway.
-void LogStore::load_mark(ByteView mark, const std::optional<FirstFormat>& first_format) {
-  Reader in(mark);
-  if (const auto reach = read_as<Reach>(in); in.ok()) mark_ = reach;
-  if (const auto reach = read_as<Reach>(in); in.ok()) upgraded_at_ = reach;
-  if (!first_format) return;
-  const Reach own = reach_at(last());
-  if (upgraded_at_ && *upgraded_at_ < own &&
-      !(first_format->has_histories && was_small_since(upgraded_at_->end.position))) {
-    mark_ = {};
-  }
-  if (!is_forgetful()) upgraded_at_ = own;
-}
-
-bool LogStore::was_small_since(Position from) const {
-  const HistoryId history = reach_at(last()).written_in;
-  const auto is_before = [&](Position at) {
-    return at <= from || (at >= base() && reach_at(at).written_in != history);
-  };
-  for (Position at = last(); at > base(); --at) {
-    const Entry entry = entry_at(at);
-    if (entry.kind != EntryKind::kCouncil) continue;
-    if (!is_small(entry.council)) return false;
-    if (is_before(at)) return true;
-  }
-  return is_small(base_.council) && (is_before(base()) || is_before(base_.council_position));
 }
 
 std::optional<LogStore::FirstFormat> LogStore::load_header(ByteView header) {
@@ -123,8 +93,7 @@ std::optional<LogStore::FirstFormat> LogStore::load_header(ByteView header) {
   if (version == 1) {
     first_format.emplace();
     if (in.remaining() > 0) first_format->led_two_in = in.varint();
-    first_format->has_histories = in.remaining() > 0;
-    if (first_format->has_histories) lineage_ = Lineage::read_unelected(in);
+    if (in.remaining() > 0) lineage_ = Lineage::read_unelected(in);
     if (in.remaining() > 0) Decoder{in}(first_format->known_commit, join_offset_);
   } else {
     Decoder{in}(join_offset_, wrote_last_, writer_had_);
@@ -436,7 +405,7 @@ void LogStore::write_changes() {
                   .older = {oldest_, {older_.rbegin(), older_.rend()}}};
   if (!vote_is_durable()) write.header = encode_header();
   const std::optional<Mark> mark = next_mark();
-  if (mark) write.mark = mark_of(mark->reach, upgraded_at_);
+  if (mark) write.mark = mark_of(mark->reach);
   for (Position position = durable_ + write.skip + 1; position <= last(); ++position) {
     write.append.push_back(record_of(term_at(position), body_at(position)));
   }

@@ -35,9 +35,6 @@ class LogStore {
   bool is_forgetful() const { return last() == 0 || reach_at(last()) < mark_; }
   // The call has let this run in, so a mark that is still ahead is of a branch that was given up.
   void on_let_in();
-  // The call had never had this member, so an earlier release can only write its folder from now
-  // on.
-  void on_first_join() { upgraded_at_ = upgraded_at_.value_or(Reach{}); }
   const Tenants& tenants() const { return tenants_; }
   void set_tenants(const Tenants& tenants);
   const Tenants& durable_tenants() const { return durable_tenants_; }
@@ -151,13 +148,9 @@ class LogStore {
   struct FirstFormat {
     std::optional<Term> led_two_in;
     Position known_commit = 0;
-    bool has_histories = false;
   };
   void load(const StoredState& stored);
   std::optional<FirstFormat> load_header(ByteView header);
-  void load_mark(ByteView mark, const std::optional<FirstFormat>& first_format);
-  // The log shows that its last history has had at most two voters from that entry on.
-  bool was_small_since(Position from) const;
   void migrate(const FirstFormat& header);
   Bytes encode_header() const;
   void adopt_council(Position position);
@@ -181,7 +174,6 @@ class LogStore {
   bool mark_is_due_ = false;  // even with nothing else to write
   Reach mark_;                // as it was at the start
   Mark own_mark_;
-  std::optional<Reach> upgraded_at_;  // the end of an earlier release's folder; kept in the mark
 
   Summary base_;
   size_t base_bytes_ = 0;
