@@ -17,6 +17,9 @@ namespace lanternhall {
 namespace {
 
 constexpr size_t kV4Offset = 12;
+// Set aside for documentation, so that only a default route leads there. Nothing is sent to them.
+constexpr Address kFarV4 = Address::v4(0xcb0071fe, 9);
+constexpr Address kFarV6{{0x20, 0x01, 0x0d, 0xb8, 0xff, 0xff, 0xff, 0xff}, 9};
 
 bool is_link_local(const Address& address) {
   return address.ip[0] == 0xfe && (address.ip[1] & 0xc0) == 0x80;
@@ -86,12 +89,26 @@ Address source_toward(const Address& address) {
   return found ? Address{from_socket_address(name.any).ip, address.port} : Address{};
 }
 
+std::array<Address, 2> default_sources() { return {source_toward(kFarV4), source_toward(kFarV6)}; }
+
+bool is_forbidden(int cause) {
+  return cause == EAFNOSUPPORT || cause == EPROTONOSUPPORT || cause == EPERM || cause == EACCES;
+}
+
 std::vector<Address> local_addresses(const Address& bound) {
   if (!is_wildcard(bound)) return {bound};
   ifaddrs* first = nullptr;
-  checked(getifaddrs(&first), "cannot list this machine's addresses");
-  const std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> owner(first, freeifaddrs);
   std::vector<Address> addresses;
+  const int result = getifaddrs(&first);
+  if (result < 0 && is_forbidden(errno)) {  // it needs netlink
+    for (const Address& source : default_sources()) {
+      if (is_known(source) && (is_v4(source) || !is_v4(bound)) && !is_link_local(source))
+        addresses.push_back({source.ip, bound.port});
+    }
+    return addresses;
+  }
+  checked(result, "cannot list this machine's addresses");
+  const std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> owner(first, freeifaddrs);
   for (const ifaddrs* entry = first; entry != nullptr; entry = entry->ifa_next) {
     if (entry->ifa_addr == nullptr) continue;
     if ((entry->ifa_flags & (IFF_RUNNING | IFF_LOOPBACK)) != IFF_RUNNING) continue;

@@ -12,9 +12,6 @@ namespace {
 constexpr Duration kSettlingTime = 20ms;
 constexpr Duration kShortestSleep = 100ms;
 constexpr Duration kLookAgainAfter = 500ms;
-// Set aside for documentation, so that only a default route leads there. Nothing is sent to them.
-constexpr Address kFarV4 = Address::v4(0xcb0071fe, 9);
-constexpr Address kFarV6{{0x20, 0x01, 0x0d, 0xb8, 0xff, 0xff, 0xff, 0xff}, 9};
 
 // steady_clock stands still during sleep, and the boot clock does not.
 Duration total_sleep() {
@@ -28,10 +25,23 @@ void await_clock_jump(const Descriptor& timer) {
   timerfd_settime(timer.get(), TFD_TIMER_ABSTIME | TFD_TIMER_CANCEL_ON_SET, &never, nullptr);
 }
 
+// None if a sandbox forbids it.
+Descriptor open_netlink() {
+  const int fd = socket(AF_NETLINK, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, NETLINK_ROUTE);
+  if (fd < 0 && is_forbidden(errno)) return Descriptor();
+  Descriptor netlink(checked(fd, "cannot watch for changes of address"));
+  const sockaddr_nl groups{.nl_family = AF_NETLINK,
+                           .nl_groups = RTMGRP_LINK | RTMGRP_IPV4_IFADDR | RTMGRP_IPV6_IFADDR |
+                                        RTMGRP_IPV4_ROUTE | RTMGRP_IPV6_ROUTE | RTMGRP_IPV4_RULE |
+                                        1U << (RTNLGRP_IPV6_RULE - 1)};
+  const bool bound = bind(fd, reinterpret_cast<const sockaddr*>(&groups), sizeof groups) == 0;
+  return bound ? std::move(netlink) : Descriptor();
+}
+
 }  // namespace
 
 NetworkWatcher::Surroundings NetworkWatcher::Surroundings::present() {
-  return {local_addresses({}), {source_toward(kFarV4), source_toward(kFarV6)}};
+  return {local_addresses({}), lanternhall::default_sources()};
 }
 
 NetworkWatcher::NetworkWatcher(EventLoop& loop, const Address& bound, std::function<void()> on_woke,
@@ -41,18 +51,15 @@ NetworkWatcher::NetworkWatcher(EventLoop& loop, const Address& bound, std::funct
       on_moved_(std::move(on_moved)),
       slept_(total_sleep()),
       wall_clock_(checked(timerfd_create(CLOCK_REALTIME, TFD_CLOEXEC), "cannot create a timer")),
-      netlink_(checked(socket(AF_NETLINK, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, NETLINK_ROUTE),
-                       "cannot watch for changes of address")),
+      netlink_(open_netlink()),
       wall_clock_watch_(loop, wall_clock_.get(), [this] { on_clock_set(); }),
-      netlink_watch_(loop, netlink_.get(), [this] { on_kernel_notice(); }),
       next_look_(loop, [this] { look(); }) {
   await_clock_jump(wall_clock_);
-  // Some sandboxes refuse this. Links then notice a new address by themselves, a little later.
-  const sockaddr_nl groups{.nl_family = AF_NETLINK,
-                           .nl_groups = RTMGRP_LINK | RTMGRP_IPV4_IFADDR | RTMGRP_IPV6_IFADDR |
-                                        RTMGRP_IPV4_ROUTE | RTMGRP_IPV6_ROUTE | RTMGRP_IPV4_RULE |
-                                        1U << (RTNLGRP_IPV6_RULE - 1)};
-  std::ignore = bind(netlink_.get(), reinterpret_cast<const sockaddr*>(&groups), sizeof groups);
+  if (netlink_.get() >= 0) {
+    netlink_watch_.emplace(loop, netlink_.get(), [this] { on_kernel_notice(); });
+  } else {
+    next_look_.set(boot_time() + kLookAgainAfter);
+  }
   known_ = Surroundings::present();
 }
 
@@ -76,6 +83,7 @@ void NetworkWatcher::look() {
   } catch (const std::system_error&) {  // no descriptor is free, say
     return next_look_.set(boot_time() + kLookAgainAfter);
   }
+  if (!netlink_watch_) next_look_.set(boot_time() + kLookAgainAfter);
   if (std::exchange(known_, present) != present) on_moved_(std::move(local));
 }
 

@@ -1,12 +1,14 @@
 #pragma once
 
+#include <optional>
+
 #include "runtime/net/addresses.h"
 #include "runtime/os/event_loop.h"
 
 namespace lanternhall {
 
 // Tells when the machine wakes from sleep, and when its addresses or its way out change. It polls
-// only while the system will not list its addresses.
+// only while the system will not list its addresses, or tell of changes.
 class NetworkWatcher {
  public:
   // With where a socket bound to `bound` can now be reached.
@@ -38,7 +40,7 @@ class NetworkWatcher {
   Descriptor wall_clock_;
   Descriptor netlink_;
   Watch wall_clock_watch_;
-  Watch netlink_watch_;
+  std::optional<Watch> netlink_watch_;
   Timer next_look_;
 };
 

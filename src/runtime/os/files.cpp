@@ -1,6 +1,7 @@
 #include "runtime/os/files.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 
 #include <cstdio>
@@ -11,13 +12,17 @@
 namespace lanternhall {
 namespace {
 
-// FAT has no hard links, and NFS no renaming that spares its target.
-int name_unless_taken(const char* draft, const char* file) {
-  int result = link(draft, file);
-  if (result < 0 && errno == EPERM) {
-    result = renameat2(AT_FDCWD, draft, AT_FDCWD, file, RENAME_NOREPLACE);
-  }
-  return result < 0 && errno == EEXIST ? 0 : result;
+// FAT has no hard links, NFS no renaming that spares its target, and FUSE drives may have neither.
+// There a lock on the folder keeps out another run of this program.
+int name_unless_taken(const std::string& draft, const std::filesystem::path& file) {
+  if (link(draft.c_str(), file.c_str()) == 0 || errno == EEXIST) return 0;
+  if (renameat2(AT_FDCWD, draft.c_str(), AT_FDCWD, file.c_str(), RENAME_NOREPLACE) == 0 ||
+      errno == EEXIST)
+    return 0;
+  const Descriptor folder(
+      open(std::filesystem::absolute(file).parent_path().c_str(), O_RDONLY | O_CLOEXEC));
+  flock(folder.get(), LOCK_EX);
+  return std::filesystem::exists(file) ? 0 : rename(draft.c_str(), file.c_str());
 }
 
 }  // namespace
@@ -49,7 +54,7 @@ void write_private_file(const std::filesystem::path& file, std::string_view text
     }
     if (lasting == Lasting::kYes) checked(fsync(fd.get()), failure);
     checked(rule == IfPresent::kReplace ? rename(draft.c_str(), file.c_str())
-                                        : name_unless_taken(draft.c_str(), file.c_str()),
+                                        : name_unless_taken(draft, file),
             failure);
   } catch (const std::system_error&) {
     unlink(draft.c_str());
@@ -58,6 +63,8 @@ void write_private_file(const std::filesystem::path& file, std::string_view text
   if (rule == IfPresent::kKeep) unlink(draft.c_str());
   if (lasting == Lasting::kYes) sync_to_disk(std::filesystem::absolute(file).parent_path());
 }
+
+void make_private(const std::filesystem::path& file) { chmod(file.c_str(), S_IRUSR | S_IWUSR); }
 
 bool is_named(const Descriptor& file, const std::filesystem::path& path) {
   struct stat opened {};
@@ -68,7 +75,12 @@ bool is_named(const Descriptor& file, const std::filesystem::path& path) {
 
 void sync_to_disk(const std::filesystem::path& path) {
   const Descriptor fd(checked(open(path.c_str(), O_RDONLY | O_CLOEXEC), path.native()));
-  checked(fsync(fd.get()), path.native());
+  const int result = fsync(fd.get());
+  // Some drives have no such call for a folder, and so nothing to wait for.
+  if (result < 0 && (errno == EINVAL || errno == ENOTSUP || errno == ENOSYS) &&
+      std::filesystem::is_directory(path))
+    return;
+  checked(result, path.native());
 }
 
 }  // namespace lanternhall

@@ -21,6 +21,9 @@ enum class Lasting : bool { kNo, kYes };
 void write_private_file(const std::filesystem::path& file, std::string_view text, IfPresent rule,
                         Lasting lasting = Lasting::kNo);
 
+// Lets only its owner read and write it, where the drive has such a thing. It does not throw.
+void make_private(const std::filesystem::path& file);
+
 // The path still leads to that open file. It does not throw.
 bool is_named(const Descriptor& file, const std::filesystem::path& path);
 

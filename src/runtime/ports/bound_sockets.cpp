@@ -7,10 +7,11 @@
 namespace lanternhall {
 
 // A row is a slot, ADDRESS:PORT in hexadecimal, seven more columns, and then the inode (proc(5)).
+// A service whose /proc shows only processes has no /proc/net.
 BoundSockets read_bound_sockets() {
   constexpr int kColumnsBetween = 7;
   BoundSockets sockets;
-  for (const char* path : {"/proc/net/udp", "/proc/net/udp6"}) {
+  for (const char* path : {"/proc/self/net/udp", "/proc/self/net/udp6"}) {
     std::ifstream table(path);
     for (std::string line; std::getline(table, line);) {
       std::istringstream row(line);

@@ -193,9 +193,13 @@ OpenFolder open_folder_for(const CallOptions& options, const Address& bound) {
   if (joins) servers = locate_and_warn(invite.rendezvous, bound, warnings);
   require_one(servers);
   if (name.empty()) name = used ? profile.name : login_name();
-  const Secret identity =
-      identity_for(folder, options.identity.empty() ? own_identity : fs::path(options.identity),
-                   used ? &profile : nullptr);
+  const fs::path key = options.identity.empty() ? own_identity : fs::path(options.identity);
+  const Secret identity = identity_for(folder, key, used ? &profile : nullptr);
+  if ((fs::status(key).permissions() & fs::perms::others_read) != fs::perms::none) {
+    warnings.push_back(printable(
+        fmt::format("other users can read the identity file {}, and its mode cannot be changed",
+                    key.native())));
+  }
   profile.switches = switches;
   Membership membership = or_throw(membership_of({.invite = invite,
                                                   .creates_call = !joins && !earlier,

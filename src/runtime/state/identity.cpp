@@ -27,7 +27,8 @@ std::string read_private(const std::filesystem::path& file, std::string_view lab
   // Only once it is known to be a key: a mistyped path must not change some other file.
   if (struct stat status{}; trimmed(text).starts_with(label) && fstat(fd.get(), &status) == 0 &&
                             (status.st_mode & (S_IRWXG | S_IRWXO)) != 0) {
-    checked(fchmod(fd.get(), status.st_mode & S_IRWXU), "others can read it");
+    // A mounted secret, or a file on FAT, has the mode that its mount gives it.
+    fchmod(fd.get(), status.st_mode & S_IRWXU);
   }
   return text;
 }

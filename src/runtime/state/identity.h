@@ -6,8 +6,9 @@
 
 namespace lanternhall {
 
-// A secret, kept after a label as one line of text that only its owner can read.
-// Creates the file if it is missing. Throws std::runtime_error, naming the file and the cause.
+// A secret, kept after a label as one line of text that only its owner can read, unless its mode
+// cannot be changed. Creates the file if it is missing. Throws std::runtime_error, naming the file
+// and the cause.
 Secret load_secret(const std::filesystem::path& file, std::string_view label,
                    const std::string& noun);
 

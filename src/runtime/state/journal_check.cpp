@@ -1,12 +1,11 @@
 #include "runtime/state/journal_check.h"
 
 #include <fcntl.h>
-#include <sys/stat.h>
 
 #include <algorithm>
 #include <bit>
 
-#include "runtime/os/descriptor.h"
+#include "runtime/os/files.h"
 #include "runtime/state/database.h"
 
 // The layout is that of "The WAL File Format" in SQLite's description of its files.
@@ -157,7 +156,7 @@ Bytes content_of(const std::string& file) {
 void check_journal(const std::filesystem::path& database) {
   const std::string file = database.native() + "-wal";
   if (!std::filesystem::is_regular_file(file)) return;
-  checked(chmod(file.c_str(), S_IRUSR | S_IWUSR), file);
+  make_private(file);
   const Bytes journal = content_of(file);
   // SQLite syncs the headers of both files before it writes any frame.
   if (journal.size() <= kHeaderBytes) return;

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 #include <isa-l/crc.h>
-#include <sys/stat.h>
 
 #include <algorithm>
 
@@ -23,7 +22,6 @@ constexpr int64_t kApplicationId = 0x4c4e484c;  // "LNHL"
 constexpr int64_t kFormatVersion = 5;
 constexpr int64_t kFirstWithSwitchFile = 4;
 constexpr const char* kFileName = "state.db";
-constexpr mode_t kOwnerOnly = S_IRUSR | S_IWUSR;
 
 // Records take positions from 0.
 constexpr int64_t kHeaderPosition = -1;
@@ -127,7 +125,7 @@ StateFolder::StateFolder(const std::filesystem::path& folder)
     if (!std::filesystem::is_regular_file(file)) throw DatabaseError("state.db is not a file");
     if (std::filesystem::is_empty(file)) throw Damaged("state.db is empty");
     // SQLite gives its other files this one's permissions.
-    checked(chmod(file.c_str(), kOwnerOnly), kFileName);
+    make_private(file);
     lock_.emplace(file);
     check_journal(file);
     database_.emplace(file);

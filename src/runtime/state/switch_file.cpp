@@ -52,7 +52,7 @@ SwitchFile::SwitchFile(const std::filesystem::path& folder, Switches switches)
   if (read(folder) != switches || std::filesystem::file_size(file) < text_of(switches).size()) {
     write_private_file(file, text_of(switches), IfPresent::kReplace, Lasting::kYes);
   }
-  checked(chmod(file.c_str(), S_IRUSR | S_IWUSR), failure_);
+  make_private(file);
   fd_ = Descriptor(checked(open(file.c_str(), O_WRONLY | O_CLOEXEC), failure_));
 }
 
