@@ -141,6 +141,8 @@ class Call {
  public:
   // Starts or joins, and returns before connecting. Throws std::runtime_error, naming the cause.
   explicit Call(const CallOptions& options);
+  // The same, with the council for a new call. A call that exists keeps its own.
+  Call(const CallOptions& options, Council council);
   // Leaves in good order, which takes as long as leave().
   ~Call();
 

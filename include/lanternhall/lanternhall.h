@@ -16,7 +16,7 @@ typedef struct lh_call lh_call;
 typedef struct lh_splicer lh_splicer;
 
 /* Who must store an event before it is acknowledged. */
-typedef enum { LH_COUNCIL_DEFAULT, LH_COUNCIL_MEMBERS, LH_COUNCIL_SERVERS } lh_council;
+typedef enum { LH_COUNCIL_MEMBERS, LH_COUNCIL_SERVERS } lh_council;
 
 /* Text is UTF-8, and NULL means the default. Start from lh_default_options(). */
 typedef struct {
@@ -29,7 +29,6 @@ typedef struct {
   const char* region;
   uint32_t uplink_kbps;
   uint32_t max_children;
-  lh_council council; /* of a new call */
 } lh_options;
 
 typedef enum {
@@ -140,6 +139,8 @@ const char* lh_error(void);
 
 lh_options lh_default_options(void);
 lh_call* lh_open(const lh_options* options);
+/* The same, with the council for a new call. A call that exists keeps its own. */
+lh_call* lh_open_with_council(const lh_options* options, lh_council council);
 /* Leaves in good order and frees the call, which no other thread may be using. Takes NULL too. */
 void lh_close(lh_call* call);
 

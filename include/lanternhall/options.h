@@ -7,7 +7,6 @@ namespace lanternhall {
 
 // Who must store an event before it is acknowledged.
 enum class Council {
-  kDefault,
   kMembers,  // the call goes on without servers, but not without most of its voters
   kServers,  // events outlive every member, but wait while the rendezvous is down
 };
@@ -26,8 +25,6 @@ struct CallOptions {
 
   uint32_t uplink_kbps = 0;  // a claim, which is checked by measuring. 0: unknown
   uint32_t max_children = 8;
-
-  Council council = Council::kDefault;  // of a new call. One that exists keeps its own
 };
 
 }  // namespace lanternhall

@@ -109,6 +109,18 @@ lanternhall::HeaderExtensions by_id(const lh_extension* extensions, size_t count
   return uris;
 }
 
+lanternhall::CallOptions translated(const lh_options& given) {
+  return {.rendezvous = text(given.rendezvous),
+          .invite = text(given.invite),
+          .name = text(given.name),
+          .listen = text(given.listen),
+          .state_dir = text(given.state_dir),
+          .identity = text(given.identity),
+          .region = text(given.region),
+          .uplink_kbps = given.uplink_kbps,
+          .max_children = given.max_children};
+}
+
 }  // namespace
 
 const char* lh_error() { return last_error.c_str(); }
@@ -119,19 +131,16 @@ lh_options lh_default_options() {
 
 lh_call* lh_open(const lh_options* options) {
   lh_call* call = nullptr;
+  guarded([&] { call = new lh_call{lanternhall::Call(translated(required(options)))}; });
+  return call;
+}
+
+lh_call* lh_open_with_council(const lh_options* options, lh_council council) {
+  lh_call* call = nullptr;
   guarded([&] {
-    const lh_options& given = required(options);
-    call = new lh_call{lanternhall::Call(
-        {.rendezvous = text(given.rendezvous),
-         .invite = text(given.invite),
-         .name = text(given.name),
-         .listen = text(given.listen),
-         .state_dir = text(given.state_dir),
-         .identity = text(given.identity),
-         .region = text(given.region),
-         .uplink_kbps = given.uplink_kbps,
-         .max_children = given.max_children,
-         .council = checked_enum<lanternhall::Council>(given.council, LH_COUNCIL_SERVERS)})};
+    call = new lh_call{
+        lanternhall::Call(translated(required(options)),
+                          checked_enum<lanternhall::Council>(council, LH_COUNCIL_SERVERS))};
   });
   return call;
 }

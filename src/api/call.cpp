@@ -56,7 +56,8 @@ rtp::Input input_of(Track track, uint32_t layer = 0) {
 // Runs a CallSession on a thread of its own. Other threads reach it through tell() and ask().
 class Call::Engine final : CallSession::Listener {
  public:
-  explicit Engine(const CallOptions& options) : native_(loop_, options, *this) {
+  Engine(const CallOptions& options, CouncilPolicy council)
+      : native_(loop_, options, *this, council) {
     loop_.on_failure([this](const std::exception& error) { on_failure(error); });
     thread_ = std::jthread([this] { loop_.run(); });
   }
@@ -214,9 +215,13 @@ class Call::Engine final : CallSession::Listener {
   std::jthread thread_;
 };
 
-Call::Call(const CallOptions& options) {
+Call::Call(const CallOptions& options)
+    : Call(options, static_cast<Council>(kDefaultCouncilPolicy)) {}
+
+Call::Call(const CallOptions& options, Council council) {
+  static_assert(static_cast<Council>(CouncilPolicy::kServers) == Council::kServers);
   const SignalsBlocked while_threads_start;
-  engine_ = std::make_unique<Engine>(options);
+  engine_ = std::make_unique<Engine>(options, static_cast<CouncilPolicy>(council));
 }
 
 Call::~Call() = default;

@@ -146,9 +146,7 @@ void add_start_command(CLI::App& app, int& exit_code) {
                        std::string(word_for(kDefaultCouncilPolicy)) + ")");
   add_peer_options(command, *options);
   command.callback([options, council, &exit_code] {
-    if (council->given)
-      options->call.council =
-          council->given == CouncilPolicy::kServers ? Council::kServers : Council::kMembers;
+    options->council = council->or_default();
     exit_code = run_peer(*options);
   });
 }

@@ -83,7 +83,7 @@ class PeerProgram final : CallSession::Listener, RtpPorts::Listener {
 PeerProgram::PeerProgram(const PeerProgramOptions& options)
     : metrics_(serve_metrics(options.metrics)),
       ports_(loop_, options.rtp, *this),
-      native_(loop_, options.call, *this) {
+      native_(loop_, options.call, *this, options.council) {
   ports_.attach(session_);
   if (options.json) {
     view_ = std::make_unique<JsonView>(native_, out_, log_);

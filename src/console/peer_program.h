@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/boundary/council_policy.h"
 #include "lanternhall/options.h"
 #include "runtime/ports/rtp_ports.h"
 
@@ -7,6 +8,7 @@ namespace lanternhall {
 
 struct PeerProgramOptions {
   CallOptions call;
+  CouncilPolicy council = kDefaultCouncilPolicy;  // of a new call
   RtpOptions rtp;
   std::string metrics;
   bool json = false;

@@ -308,6 +308,19 @@ TEST(LibraryLayout, TheFirstReleasesStructsAndNumbersStand) {
   EXPECT_EQ(sizeof(CallEvent), 3 * sizeof(std::string) + 2 * sizeof(Bytes) + 32);
 }
 
+// This rendezvous has no keeper.
+TEST_F(Library, ACallThatTheServersKeepWaitsForThem) {
+  Call ada({.rendezvous = rendezvous.address(),
+            .name = "ada",
+            .listen = "127.0.0.1:0",
+            .state_dir = scratch / "ada"},
+           Council::kServers);
+  const CallEvent said = await(ada, [](const CallEvent& event) {
+    return event.type == Type::kState && event.state != CallState::kJoining;
+  });
+  EXPECT_EQ(said.state, CallState::kDisconnected);
+}
+
 TEST_F(Library, AHostThatIsAboutToSleepHasHandedOverWhenTheCallReturns) {
   const auto ada = enter("ada");
   const auto bo = enter("bo");

@@ -12,7 +12,7 @@ Address listen_address(const CallOptions& options) {
 }  // namespace
 
 NativeSession::NativeSession(EventLoop& loop, const CallOptions& options,
-                             CallSession::Listener& listener)
+                             CallSession::Listener& listener, CouncilPolicy council)
     : loop_(loop),
       buffers_(loop),
       socket_(buffers_, listen_address(options),
@@ -29,6 +29,7 @@ NativeSession::NativeSession(EventLoop& loop, const CallOptions& options,
                   }),
       loss_draws_(boot_time().time_since_epoch().count()) {
   auto [folder, switch_file, membership] = open_folder_for(options, address());
+  membership.config.council = council;
   rendezvous_.watch(membership.invite.rendezvous, membership.config.rendezvous);
   socket_.forbid_fragments();
   socket_.report_errors([this](const Address& to, ByteView quoted) {

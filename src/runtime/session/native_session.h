@@ -16,7 +16,8 @@ namespace lanternhall {
 class NativeSession final : private Platform {
  public:
   // Throws std::runtime_error, naming the cause.
-  NativeSession(EventLoop& loop, const CallOptions& options, CallSession::Listener& listener);
+  NativeSession(EventLoop& loop, const CallOptions& options, CallSession::Listener& listener,
+                CouncilPolicy council = kDefaultCouncilPolicy);
   ~NativeSession() override { close(); }
 
   // For when the loop has stopped. Lets the state folder go, within 3 s of the end or of this call.

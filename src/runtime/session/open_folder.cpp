@@ -223,10 +223,6 @@ OpenFolder open_folder_for(const CallOptions& options, const Address& bound) {
   config.is_set_aside = is_set_aside(fs::canonical(folder.path()));
   config.uplink_kbps = options.uplink_kbps;
   config.max_children = options.max_children;
-  if (options.council != Council::kDefault) {
-    config.council =
-        options.council == Council::kServers ? CouncilPolicy::kServers : CouncilPolicy::kMembers;
-  }
   config.earlier_mappings = read_mappings(folder.path());
   membership.given_rendezvous = given;
   membership.warnings = std::move(warnings);
