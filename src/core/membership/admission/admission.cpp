@@ -54,6 +54,9 @@ bool Admission::on_submit(const Contact& from, const Submit& submit) {
     const std::optional<Entry> request = decode(body);
     if (!request || !is_request(request->kind) || request->author != run) return false;
     if (request->number != next) continue;
+    // A flood from a member whose kick waits would keep its successor from catching up.
+    if (request->kind == EntryKind::kChat && progress && progress->unwanted_until > replica_.now())
+      break;
     if (!join_policy_.has_room() || !clear_the_way(*request) ||
         !charge(from.id, body.size(), credit))
       break;
