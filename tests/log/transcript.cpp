@@ -88,6 +88,8 @@ std::string spell(ByteView message) {
       return spell_as<News>("news", in);
     case MessageType::kSnapshotPart:
       return spell_as<SnapshotPart>("snapshot", in);
+    case MessageType::kUnsaved:
+      return spell_as<Unsaved>("unsaved", in);
     case MessageType::kUnmuted:
       return spell_as<Unmuted>("unmuted", in);
     case MessageType::kErrand:

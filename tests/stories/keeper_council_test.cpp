@@ -168,6 +168,33 @@ TEST(KeeperCouncil, MediaAndTheRootGoOnWithNoServerAndNoHost) {
   EXPECT_EQ(call.await(waiting, 6s), Answer::kAcked);
 }
 
+TEST(KeeperCouncil, AModeratorsOrdersBindMediaWithNoServerAndNoHost) {
+  for (const RequestKind kind : {RequestKind::kMute, RequestKind::kKick}) {
+    Story call(kept_by_servers());
+    call.join_all({"ada", "bo", "cy", "di"});
+    EXPECT_EQ(call.await(call.order("ada", RequestKind::kPromote, "bo")), Answer::kAcked);
+    call.give_floor("di");
+    call.run_for(3s);
+    call.set_rendezvous_up(false);
+    call.kill("ada");
+    call.run_for(3s);
+    const auto packets_in = [&](Duration length) {
+      const size_t before = call.diary("cy").arrivals.size();
+      call.run_for(length);
+      return call.diary("cy").arrivals.size() - before;
+    };
+    // Past the director, which would give the floor to somebody else.
+    const auto order = [&](const std::string& who) {
+      call.tell(who, [&](Peer& peer, Time now) { peer.submit(now, {1000, kind, "di"}); });
+      call.run_for(1s);
+    };
+    order("cy");
+    EXPECT_GT(packets_in(1s), 0) << "a guest's order binds nobody";
+    order("bo");
+    EXPECT_EQ(packets_in(4s), 0);
+  }
+}
+
 TEST(KeeperCouncil, TheHostStaysWhileTheServersAreSilent) {
   Story call(kept_by_servers());
   call.join_all({"ada", "bo", "cy"});

@@ -83,6 +83,8 @@ void ControlLog::on_message(const Contact& from, Reader& body) {
       return receive<Errand>(from, body);
     case MessageType::kUnmuted:
       return receive<Unmuted>(from, body);
+    case MessageType::kUnsaved:
+      return receive<Unsaved>(from, body);
   }
   body.fail();
 }

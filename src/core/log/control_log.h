@@ -6,6 +6,7 @@
 #include "core/log/delivery/fetch_server.h"
 #include "core/log/delivery/request_queue.h"
 #include "core/log/delivery/right_of_way.h"
+#include "core/log/delivery/unsaved_orders.h"
 #include "core/log/farewells.h"
 #include "core/log/follower.h"
 #include "core/log/host_role.h"
@@ -136,6 +137,7 @@ class ControlLog final : public HostRole, public HostTrouble {
   bool handle(const Contact& from, const control::SnapshotPart& part);
   bool handle(const Contact& from, const control::Errand& errand);
   bool handle(const Contact& from, const control::Unmuted& unmuted);
+  bool handle(const Contact& from, const control::Unsaved& unsaved);
 
   void knock_at_own_door();
   void answer_knock(const Contact& from, const control::Knock& knock);
@@ -205,6 +207,7 @@ class ControlLog final : public HostRole, public HostTrouble {
   control::LeaveExtension leave_extension_{replica_};
   control::Farewells farewells_{replica_};
   control::RequestQueue requests_;
+  control::UnsavedOrders unsaved_orders_{replica_};
   control::RightOfWay right_of_way_{replica_};
   KickGate may_kick_ = [](MemberId) { return true; };
   control::Role role_{replica_};

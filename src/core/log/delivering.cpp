@@ -107,7 +107,13 @@ bool ControlLog::handle(const Contact& /*from*/, const Errand& errand) {
   return true;
 }
 
+bool ControlLog::handle(const Contact& from, const Unsaved& unsaved) {
+  return !caught_up_ || !replica_.store.keeper() || unsaved_orders_.on_message(from.id, unsaved);
+}
+
 void ControlLog::offer_requests() {
+  if (replica_.store.keeper())
+    unsaved_orders_.poll(requests_.waiting_orders(), requests_.unanswered_since(), alarm_);
   if (const auto room_at = right_of_way_.poll(requests_.unanswered_since()))
     requests_.repeat_at(*room_at);
   std::array<uint8_t, kEntriesBudget> buffer;

@@ -31,6 +31,7 @@ void ControlLog::write_view(CallView& view) const {
   view.silenced_ahead = held_silent_;
   replica_.second_copy.add_muted_to(view.silenced_ahead);
   event_push_.add_muted_to(view.silenced_ahead);
+  unsaved_orders_.add_silenced_to(view.silenced_ahead);
 }
 
 }  // namespace lanternhall

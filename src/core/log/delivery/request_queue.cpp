@@ -227,6 +227,14 @@ bool RequestQueue::chat_waits() const {
          replica_.second_copy.held_answers() > 0;
 }
 
+std::vector<ByteView> RequestQueue::waiting_orders() const {
+  std::vector<ByteView> orders;
+  for (const Waiting& request : waiting_) {
+    if (request.order) orders.emplace_back(request.body);
+  }
+  return orders;
+}
+
 uint64_t RequestQueue::last_order() const {
   const auto last = std::ranges::find_if(waiting_.rbegin(), waiting_.rend(), &Waiting::order);
   return last == waiting_.rend() ? 0 : last->number;

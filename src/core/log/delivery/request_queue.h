@@ -34,6 +34,8 @@ class RequestQueue {
   bool order_waits() const {
     return last_order() != 0 || (!waiting_.empty() && !waiting_.back().id);
   }
+  // Those that have a number, oldest first.
+  std::vector<ByteView> waiting_orders() const;
   // Empty if there is none.
   ByteView numbered_leave() const {
     return waiting_.empty() || waiting_.back().id ? ByteView{} : waiting_.back().body;

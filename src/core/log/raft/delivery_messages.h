@@ -55,6 +55,18 @@ struct Unmuted {
   static void fields(auto& self, auto& codec) { codec(self.position, self.age); }
 };
 
+// One moderator's mutes and kicks that are yet to be committed. It passes through the tree.
+struct Unsaved {
+  static constexpr MessageType kType = MessageType::kUnsaved;
+  uint64_t round = 0;  // rises with each repeat by their author
+  ByteView orders;     // a blob for each
+
+  static void fields(auto& self, auto& codec) {
+    codec(self.round, self.orders);
+    codec.require(self.orders.size() <= kEntriesBudget);
+  }
+};
+
 struct Stretch {
   Position after = 0;
   Position through = 0;

@@ -25,6 +25,7 @@ enum class MessageType : uint8_t {
   kAncestry,
   kDistances,
   kUnmuted,
+  kUnsaved,
 };
 
 // A member that the hosts have missed. Each host goes on counting where the last one stopped.

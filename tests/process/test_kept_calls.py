@@ -1,0 +1,45 @@
+"""Calls whose council is the rendezvous: events outlive every member, and anyone may host."""
+
+import shutil
+
+from harness import Call, Peer
+
+
+def texts(peer: Peer) -> list[tuple[int, str]]:
+    return sorted({(line["index"], line["text"]) for line in peer.events("applied", kind="chat")})
+
+
+def test_a_member_with_no_folder_resumes_after_everyone_has_died(call: Call) -> None:
+    host = call.add(council="servers")
+    guests = call.gather(2)
+    assert host.events("ready")[0]["council"] == guests[0].stats()["council"] == "servers"
+    host.request("chat", text="before").acked()
+    before = texts(host)
+    for peer in (host, *guests):
+        peer.kill()
+    call.rendezvous.kill()
+    call.rendezvous.launch()
+
+    newcomer = call.add()
+    index = newcomer.request("chat", text="after").acked()["index"]
+    call.restart(guests[0])
+    guests[0].wait_for("applied", text="after")
+    assert texts(guests[0]) == [*before, (index, "after")]
+
+
+def test_a_moderator_reopens_a_call_whose_server_lost_its_folder(call: Call) -> None:
+    host = call.add(council="servers")
+    guest = call.add()
+    call.settle()
+    guest.request("chat", text="before").acked()
+    call.rendezvous.kill()
+    shutil.rmtree(call.folder / "rendezvous.state")
+    call.rendezvous.launch()
+
+    waiting = guest.request("chat", text="after")
+    host.wait_for("state", state="disconnected")
+    assert guest.request("reopen").answer()["why"] == "not a moderator"
+    host.request("reopen").acked()
+    waiting.acked()
+    assert [text for _, text in texts(guest)] == ["before", "after"]
+    assert len({history["id"] for history in guest.events("history")}) == 2
