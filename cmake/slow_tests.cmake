@@ -12,6 +12,7 @@ set(slow_tests
     "Shipped"
     "BusyChat"
     "Random(Faults|Copies|Meetings)|DevicesAtRandom"
+    "SilentCrowd"
     "ALargeGallery|ASharedLink.IsNotOverfilled"
     "HomeLinks.ACallBehindOneBottleneck"
     "KnownIssue.(AThinHouse|ChildrenLeave)"

@@ -1,6 +1,7 @@
 #include "core/silent_members.h"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "core/tree/survey.h"
@@ -10,19 +11,29 @@ namespace {
 
 constexpr Duration kRound = 40ms;
 constexpr Duration kOverdueAfter = tree::kReportInterval + 100ms;
-// At 20% loss each way, that many in a row go unanswered once in 10,000 times.
-constexpr int kHails = 9;
+// The root asks down the tree for a member that this many rounds of hails have not roused.
+constexpr Duration kAskAfter = 3 * kRound;
+// At 20% loss each way, that many hails in a row go unanswered five times in a million.
+constexpr Duration kSilentAfter = 12 * kRound;
 // A root whose own link is failing finds everyone overdue, and must not add to its load.
 constexpr size_t kHailsPerRound = 4;
+// While a list is changing or asks for somebody, and while it stands.
+constexpr Duration kTellNewsEvery = 2 * kRound;
 constexpr Duration kTellEvery = 250ms;
 // A list that the parent does not repeat is out of date, and is checked.
 constexpr Duration kBelievedFor = 8 * kTellEvery;
 
-enum class Kind : uint8_t { kHail, kHere, kSilent, kBelow };
+enum class Kind : uint8_t {
+  kHail,
+  kHere,
+  kList,   // the silent, kNobody, and those who are asked for
+  kBelow,  // that member has answered up the tree
+  kWhoIsSilent,
+};
 
 void send(Transport& transport, MemberId to, Kind kind, std::span<const MemberId> members = {}) {
   Message message(Channel::kPresence,
-                  kind == Kind::kSilent ? Priority::kRoutine : Priority::kControl);
+                  kind == Kind::kList ? Priority::kRoutine : Priority::kControl);
   message.fixed(kind);
   for (const MemberId member : members) message.fixed(member);
   transport.send(to, message);
@@ -49,12 +60,13 @@ void SilentMembers::run(const Roster& roster) {
     watching_since_ = kNever;
     overdue_.clear();
     if (place.root != kNobody) former_root_ = place.root;
-    if (now - confirmed_at_ > kBelievedFor) believe(still_unheard(silent_));
+    follow_parent();
     answer_from_afar();
   }
   std::erase_if(heard_afar_, [&](const auto& word) { return now - word.second > kBelievedFor; });
-  const bool news = !silent_.empty() || now - changed_at_ < kBelievedFor;
-  if (news && now - told_at_ >= kTellEvery) tell_children();
+  const bool news = !asked_for_.empty() || changed_at_ > told_at_;
+  const bool stands = !silent_.empty() || now - changed_at_ < kBelievedFor;
+  if ((news || stands) && now - told_at_ >= (news ? kTellNewsEvery : kTellEvery)) tell_children();
 }
 
 // Exact only if it is long ago.
@@ -69,7 +81,7 @@ Time SilentMembers::last_heard() const {
 
 void SilentMembers::judge(const Roster& roster) {
   const Time now = context_.now;
-  hails_left_ = kHailsPerRound;
+  asked_for_.clear();
   std::vector<Overdue> overdue;
   std::vector<MemberId> silent;
   for (const Member& member : roster.members()) {
@@ -87,57 +99,100 @@ void SilentMembers::judge(const Roster& roster) {
     const bool goes_on = before != overdue_.end() && before->since > heard;
     Overdue& one = overdue.emplace_back(goes_on ? *before : Overdue{member.id, now});
     const Duration round_trip = contact != nullptr ? contact->round_trip : Duration{};
-    const bool unanswered = one.hails >= kHails && now - one.since >= kHails * kRound + round_trip;
-    if (known || unanswered) silent.push_back(member.id);
-    hail(one, known || unanswered);
+    one.silent = known || now - one.since >= kSilentAfter + round_trip;
+    if (one.silent) {
+      silent.push_back(member.id);
+    } else if (now - one.since >= kAskAfter + round_trip) {
+      asked_for_.push_back(member.id);
+    }
   }
   overdue_ = std::move(overdue);
+  hail_overdue();
   believe(std::move(silent));
 }
 
-// Only a word from it shows that a member is back, so each is asked for one.
-std::vector<MemberId> SilentMembers::still_unheard(std::vector<MemberId> silent) {
+// They take turns, and the silent get only what is left.
+void SilentMembers::hail_overdue() {
+  const Time now = context_.now;
+  std::ranges::sort(overdue_, {}, [](const Overdue& one) {
+    return std::tuple(one.silent, one.hailed_at, one.member);
+  });
+  for (Overdue& one : std::span(overdue_).first(std::min(overdue_.size(), kHailsPerRound))) {
+    if (one.silent && now - one.hailed_at < tree::kReportInterval) return;
+    one.hailed_at = now;
+    send(transport_, one.member, Kind::kHail);
+  }
+}
+
+// A parent with an empty list says nothing, so a list that it has stopped repeating may have ended.
+void SilentMembers::follow_parent() {
+  const Duration age = context_.now - confirmed_at_;
+  if (age > kTellEvery) asked_for_.clear();
+  if (silent_.empty() || age <= kBelievedFor) return;
+  believe(still_unheard(silent_));
+  if (context_.place.parent != kNobody) send(transport_, context_.place.parent, Kind::kWhoIsSilent);
+}
+
+std::vector<MemberId> SilentMembers::still_unheard(std::vector<MemberId> silent) const {
   std::erase_if(silent, [&](MemberId member) {
     const Contact* contact = transport_.find(member);
     return contact != nullptr && context_.now - contact->last_heard <= kBelievedFor + kRound;
   });
-  for (const MemberId member : silent) send(transport_, member, Kind::kHail);
   return silent;
 }
 
-void SilentMembers::hail(Overdue& overdue, bool silent) {
-  const bool rests = silent && context_.now - overdue.hailed_at < tree::kReportInterval;
-  if (rests || hails_left_ == 0) return;
-  --hails_left_;
-  ++overdue.hails;
-  overdue.hailed_at = context_.now;
-  send(transport_, overdue.member, Kind::kHail);
-}
-
 void SilentMembers::on_message(const Contact& from, Reader& body) {
-  const auto kind = body.fixed<Kind>();
-  if (!body.ok() || kind > Kind::kBelow) return body.fail();
-  if (kind == Kind::kHail) send(transport_, from.id, Kind::kHere);
-  if (kind == Kind::kBelow) {
-    const auto member = body.fixed<MemberId>();
-    if (body.ok() && std::ranges::count(context_.place.children, from.id) > 0) pass_up(member);
+  const Place& place = context_.place;
+  const bool from_child = std::ranges::count(place.children, from.id) > 0;
+  switch (body.fixed<Kind>()) {
+    case Kind::kHail:
+      if (body.ok()) send(transport_, from.id, Kind::kHere);
+      return;
+    case Kind::kHere:
+      if (from.id == place.root) reached_at_ = context_.now;
+      return;
+    case Kind::kList:
+      if (from.id == place.parent) on_list(body);
+      return;
+    case Kind::kBelow:
+      if (const auto member = body.fixed<MemberId>(); body.ok() && from_child) pass_up(member);
+      return;
+    case Kind::kWhoIsSilent:
+      if (from_child) tell(from.id);
+      return;
   }
-  if (kind != Kind::kSilent || from.id != context_.place.parent) return;
-  std::vector<MemberId> silent;
-  while (body.ok() && body.remaining() > 0) silent.push_back(body.fixed<MemberId>());
-  if (!body.ok() || silent.size() > kMaxMembers) return body.fail();
-  if (std::erase(silent, transport_.self().id) > 0) blamed_ = true;
-  believe(std::move(silent));
+  body.fail();
 }
 
-// The root hails the silent every second, so one that hears none of that has no path to it. Its own
-// hail finds out when there is one again.
+// News is passed on at once, since the root has spaced it.
+void SilentMembers::on_list(Reader& body) {
+  std::vector<MemberId> listed;
+  while (body.ok() && body.remaining() > 0) listed.push_back(body.fixed<MemberId>());
+  if (!body.ok() || listed.size() > kMaxMembers + 1) return body.fail();
+  const auto gap = std::ranges::find(listed, kNobody);
+  if (gap == listed.end()) return body.fail();
+  std::vector<MemberId> silent(listed.begin(), gap);
+  std::vector<MemberId> asked_for(gap + 1, listed.end());
+  const MemberId self = transport_.self().id;
+  if (std::erase(silent, self) + std::erase(asked_for, self) > 0) {
+    missed_at_ = context_.now;
+    answer_from_afar();
+  }
+  const bool news = silent != silent_ || !std::ranges::all_of(asked_for, [&](MemberId member) {
+                      return std::ranges::count(asked_for_, member) > 0;
+                    });
+  asked_for_ = std::move(asked_for);
+  believe(std::move(silent));
+  if (news) tell_children();
+}
+
+// Hearing the root does not show that the root hears this peer. Only an answer to a hail does.
 void SilentMembers::answer_from_afar() {
+  const Time now = context_.now;
   const MemberId root = context_.place.root;
-  const Contact* contact = transport_.find(root);
-  if (contact != nullptr && context_.now - contact->last_heard <= kBelievedFor) blamed_ = false;
-  if (!blamed_ || root == kNobody || context_.now - answered_at_ < kTellEvery) return;
-  answered_at_ = context_.now;
+  const Duration pause = now - missed_at_ < kTellEvery ? kRound : kTellEvery;
+  if (reached_at_ >= missed_at_ || root == kNobody || now - answered_at_ < pause) return;
+  answered_at_ = now;
   pass_up(transport_.self().id);
   send(transport_, root, Kind::kHail);
 }
@@ -158,13 +213,18 @@ void SilentMembers::believe(std::vector<MemberId> silent) {
   silent_ = std::move(silent);
   ++revision_;
   changed_at_ = context_.now;
-  told_at_ = kLongAgo;
+}
+
+void SilentMembers::tell(MemberId child) {
+  std::vector<MemberId> listed = silent_;
+  listed.push_back(kNobody);
+  listed.insert(listed.end(), asked_for_.begin(), asked_for_.end());
+  send(transport_, child, Kind::kList, listed);
 }
 
 void SilentMembers::tell_children() {
   told_at_ = context_.now;
-  for (const MemberId child : context_.place.children)
-    send(transport_, child, Kind::kSilent, silent_);
+  for (const MemberId child : context_.place.children) tell(child);
 }
 
 }  // namespace lanternhall

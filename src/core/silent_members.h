@@ -9,11 +9,13 @@
 
 namespace lanternhall {
 
-// Finds members that have stopped answering, long before the log takes them to have left. The root
-// hears from each member every second anyway, so it hails only those who are overdue, and its
-// list of the silent flows down the tree. A peer that hears nobody makes its own. One that finds
-// itself on the list, and has no path to the root, answers up the tree. The list is for people to
-// read: nothing is decided by it.
+// Finds members that have stopped answering, long before the log takes them to have left. The list
+// is for people to read: nothing is decided by it.
+//
+// The root hears from each member every second anyway. It hails a few of those who are overdue,
+// and then asks for all of them at once down the tree, so its cost does not grow with their number.
+// Whoever is asked for answers up the tree until it finds that the root hears it directly. The
+// root's list flows down the tree too. A peer that hears nobody makes its own.
 class SilentMembers {
  public:
   SilentMembers(Context& context, Transport& transport)
@@ -33,14 +35,17 @@ class SilentMembers {
     MemberId member = kNobody;
     Time since;
     Time hailed_at = kLongAgo;
-    int hails = 0;
+    bool silent = false;
   };
 
   Time last_heard() const;
   void judge(const Roster& roster);
-  void hail(Overdue& overdue, bool silent);
-  std::vector<MemberId> still_unheard(std::vector<MemberId> silent);
+  void hail_overdue();
+  void follow_parent();
+  void on_list(Reader& body);
+  std::vector<MemberId> still_unheard(std::vector<MemberId> silent) const;
   void believe(std::vector<MemberId> silent);
+  void tell(MemberId child);
   void tell_children();
   void answer_from_afar();
   void pass_up(MemberId member);
@@ -49,18 +54,21 @@ class SilentMembers {
   Transport& transport_;
   Time next_round_ = kLongAgo;
 
+  // As the root, or alone.
   Time watching_since_ = kNever;
   bool alone_ = false;
   std::vector<MemberId> silent_before_alone_;
   MemberId former_root_ = kNobody;
   std::vector<Overdue> overdue_;
-  size_t hails_left_ = 0;                // in this round
   std::map<MemberId, Time> heard_afar_;  // by way of the tree, lately
 
-  bool blamed_ = false;  // and it has not heard the root since
-  Time answered_at_ = kLongAgo;
+  // As a member that the root has missed.
+  Time missed_at_ = kLongAgo;    // it last found itself on a list
+  Time answered_at_ = kLongAgo;  // it last said that it is here
+  Time reached_at_ = kLongAgo;   // the root last answered that
 
   std::vector<MemberId> silent_;
+  std::vector<MemberId> asked_for_;  // overdue, but not silent yet
   uint32_t revision_ = 0;
   Time changed_at_ = kLongAgo;
   Time confirmed_at_ = kLongAgo;

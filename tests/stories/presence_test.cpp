@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "support/story.h"
 
 // Everyone is soon told of a member that has stopped answering, and of nobody else.
@@ -87,6 +85,35 @@ TEST(Presence, HeavyLossMakesNobodySilent) {
   }
 }
 
+// All but a few of a large call lose their power at once. The root keeps a majority of its voters.
+class SilentCrowd : public testing::TestWithParam<double> {};
+
+TEST_P(SilentCrowd, IsKnownWithinTwoSecondsAtABoundedCost) {
+  Story call({.video_kbps = 0});
+  Names everyone;
+  for (int number = 0; number < 90; ++number) everyone.push_back("m" + std::to_string(number));
+  call.join_all(everyone);
+  call.run_for(5s);
+  Names stay = call.voters();
+  stay.insert(stay.end(), everyone.end() - 10, everyone.end());
+  Names dead = everyone;
+  std::erase_if(dead, [&](const auto& name) { return std::ranges::count(stay, name) > 0; });
+  for (const std::string& name : dead) call.kill(name);
+  call.impair(stay, {.loss = {GetParam()}});
+  const Rule& sent = call.watch(Channel::kPresence).from(call.host());
+  const size_t most_children = Person{}.max_children;
+  call.run_for(2s);
+
+  for (const std::string& name : stay)
+    EXPECT_THAT(silent_at(call, name), testing::UnorderedElementsAreArray(dead)) << name;
+  // Four hails in each 40 ms, and a list for each child in each 80.
+  EXPECT_LE(sent.hits(), 50 * 4 + 25 * most_children);
+  for (const PresenceChanged& change : call.diary(call.host()).all<PresenceChanged>())
+    EXPECT_THAT(dead, testing::Contains(change.name));
+}
+
+INSTANTIATE_TEST_SUITE_P(AtLoss, SilentCrowd, testing::Values(0.0, 0.05));
+
 // Di reaches only cy, who does not reach the root.
 class FarMember : public testing::Test {
  protected:
@@ -129,13 +156,11 @@ TEST_F(FarMember, SendsNothingMoreOnceItHasAPath) {
   EXPECT_EQ(words.hits(), 0U);
 }
 
-TEST_F(FarMember, KnownIssueIsNotCalledSilentAsItLosesItsPath) {
-  const size_t changes = call.diary("ada").all<PresenceChanged>().size();
-
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(changes, 0U), "changes");
+TEST_F(FarMember, IsNotCalledSilentAsItLosesItsPath) {
+  EXPECT_THAT(call.diary("ada").all<PresenceChanged>(), IsEmpty());
 }
 
-TEST_F(FarMember, KnownIssueIsNotSilentThoughOnlyItsOwnWayToTheRootIsCut) {
+TEST_F(FarMember, IsNotSilentThoughOnlyItsOwnWayToTheRootIsCut) {
   call.heal();
   call.run_for(20s);
   for (const auto& [from, to] : {std::pair("di", "ada"), {"di", "bo"}, {"cy", "ada"}})
@@ -143,10 +168,10 @@ TEST_F(FarMember, KnownIssueIsNotSilentThoughOnlyItsOwnWayToTheRootIsCut) {
   call.run_for(12s);
   ASSERT_EQ(call.await(call.chat("di", "hello")), Answer::kAcked);
 
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(silent_at(call, "bo"), IsEmpty()), "di");
+  EXPECT_THAT(silent_at(call, "bo"), IsEmpty());
 }
 
-TEST_F(FarMember, KnownIssueIsNotSilentAtARootThatHandedOverMeanwhile) {
+TEST_F(FarMember, IsNotSilentAtARootThatHandedOverMeanwhile) {
   call.heal();
   call.run_for(20s);
   cut_paths();
@@ -155,7 +180,7 @@ TEST_F(FarMember, KnownIssueIsNotSilentAtARootThatHandedOverMeanwhile) {
   call.run_for(15s);
   ASSERT_EQ(call.await(call.chat("di", "hello")), Answer::kAcked);
 
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(silent_at(call, "ada"), IsEmpty()), "di");
+  EXPECT_THAT(silent_at(call, "ada"), IsEmpty());
 }
 
 TEST(Presence, ANewcomerLearnsWhoIsAway) {
