@@ -1,21 +1,19 @@
 // A member that has just left and come back is asked to host.
 
-#include <gtest/gtest-spi.h>
-
 #include "support/story.h"
 
 namespace lanternhall::story {
 namespace {
 
-int refusals_as_leaving() {
+int refusals_as_leaving(double loss) {
   int refusals = 0;
-  for (uint64_t seed = 1; seed <= 40; ++seed) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
     Story call({.seed = seed, .video_kbps = 0, .rtt_same_region_ms = 100, .fsync_ms = 1});
     call.join_all({"ada", "bo", "cy", "di", "eli"});
     call.run_for(2s + seed * 50ms);
+    call.impair({"eli"}, {.loss = {loss}}, 1s);
     call.leave("eli");
-    EXPECT_TRUE(call.run_until([&] { return !call.is_active("eli"); }));
-    call.run_for(20ms);
+    EXPECT_TRUE(call.run_until([&] { return !call.is_up("eli"); }));
     call.restart("eli");
     EXPECT_TRUE(call.run_until([&] { return call.state("eli") == PeerState::kConnected; }));
     call.await(call.transfer_host("ada", "eli"));
@@ -25,9 +23,9 @@ int refusals_as_leaving() {
   return refusals;
 }
 
-TEST(KnownIssue, AMemberThatHasJustReturnedIsNotTakenForOneThatLeaves) {
-  const int refusals = refusals_as_leaving();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refusals, 0), "refusals");
+TEST(AMemberThatHasJustReturned, IsNotTakenForOneThatLeaves) {
+  EXPECT_EQ(refusals_as_leaving(0), 0);
+  EXPECT_EQ(refusals_as_leaving(0.1), 0);
 }
 
 }  // namespace

@@ -293,15 +293,16 @@ void Survey::forget_predecessor() {
 }
 
 void Survey::record(MemberId member, const Report& report) {
+  const BootId boot = run_of(member);
   for (Entry& entry : entries_) {
     if (entry.member != member) continue;
     changed_ |= entry.report != report;
     if (report.rescued && report.parent != entry.report.parent) doubt(entry.report.parent);
-    entry = {member, report, around_.now(), false, entry.domain};
+    entry = {member, report, around_.now(), false, entry.domain, boot};
     return;
   }
   if (entries_.size() == kMaxMembers) return;
-  entries_.push_back({member, report, around_.now()});
+  entries_.push_back({member, report, around_.now(), false, 0, boot});
   changed_ = true;
 }
 
@@ -309,6 +310,20 @@ void Survey::record(MemberId member, const Report& report) {
 void Survey::doubt(MemberId member) {
   const auto entry = std::ranges::find(entries_, member, &Entry::member);
   if (entry != entries_.end()) entry->report.comfortable = entry->report.most = 0;
+}
+
+BootId Survey::run_of(MemberId member) const {
+  const Contact* contact = around_.transport.find(member);
+  return contact != nullptr ? contact->boot : BootId{};
+}
+
+// That a run was leaving says nothing of the member's next.
+Intent Survey::intent_of(MemberId member) const {
+  const auto entry = std::ranges::find(entries_, member, &Entry::member);
+  if (entry == entries_.end()) return Intent::kStaying;
+  const BootId run = run_of(member);
+  const bool holds = entry->inherited || run == BootId{} || run == entry->boot;
+  return holds ? entry->report.reluctance.intent : Intent::kStaying;
 }
 
 Report Survey::report_of(MemberId member) const {

@@ -50,7 +50,7 @@ class Survey {
   bool has_children(MemberId member) const;
   MemberId parent_of(MemberId member) const { return report_of(member).parent; }
   bool capped(MemberId member) const { return report_of(member).reluctance.capped; }
-  Intent intent_of(MemberId member) const { return report_of(member).reluctance.intent; }
+  Intent intent_of(MemberId member) const;
   // Of those who could be the root but rest, the best. kNobody while one of them is staying.
   MemberId last_resort() const;
   // Half its shortest round trip to anyone.
@@ -72,10 +72,12 @@ class Survey {
     Time heard_at;
     bool inherited = false;  // from the last root's map
     uint8_t domain = 0;
+    BootId boot{};  // of the run that reported
   };
 
   Report own_report();
   uint32_t measure_edge() const;
+  BootId run_of(MemberId member) const;
   Report report_of(MemberId member) const;
   void label_domains();
   uint32_t measure_domain_gap() const;
