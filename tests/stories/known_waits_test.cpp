@@ -97,32 +97,5 @@ TEST(KnownIssue, ACallOfFourOutlivesAHostWithAHungDiskThatLeavesWithAVoter) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answer, Answer::kAcked), "answer");
 }
 
-// Bo comes back while it reaches nobody, and leaves again before it does.
-bool a_returning_leaver_stays_on_the_roster(Duration heals_after) {
-  Story call({.video_kbps = 0, .rtt_same_region_ms = 300});
-  const Names others{"ada", "cy", "di"};
-  call.join_all(others);
-  call.join("bo");
-  call.run_for(5s);
-  call.leave("bo");
-  call.run_for(10s);
-  call.restart("bo");
-  call.partition(others);
-  call.run_for(1500ms);
-  call.leave("bo");
-  call.run_for(heals_after);
-  call.heal();
-  call.run_for(22s);
-  return !call.is_up("bo") && call.stats("ada").members.size() > others.size();
-}
-
-TEST(KnownIssue, AFormerMemberThatLeavesAsItReturnsIsNotLeftOnTheRoster) {
-  bool stays = false;
-  for (Duration heals_after = 1500ms; heals_after < 2500ms && !stays; heals_after += 100ms)
-    stays = a_returning_leaver_stays_on_the_roster(heals_after);
-
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(stays), "stays");
-}
-
 }  // namespace
 }  // namespace lanternhall::story

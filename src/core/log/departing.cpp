@@ -53,7 +53,7 @@ void ControlLog::leave() {
 
 void ControlLog::leave_now() {
   if (stopped()) return;
-  if (const ByteView leave = requests_.numbered_leave(); !leave.empty()) farewells_.say(leave);
+  farewells_.say();
   stop(Standing::kLeft, explain(Verdict::kLeft), false);
 }
 

@@ -7,20 +7,20 @@
 namespace lanternhall::control {
 
 // The leaves of members who could not wait to see them logged. Everyone keeps them, and whoever
-// leads admits them.
+// leads admits them, also where the run's join is committed only after it has gone.
 class Farewells {
  public:
   explicit Farewells(Replica& replica) : replica_(replica) {}
 
-  // Gives this peer's own numbered leave to everyone.
-  void say(ByteView leave);
+  // Tells everyone that this run ends now.
+  void say();
   void on_submit(const Contact& from, const Submit& submit);
   void poll(Leader* leader);
 
  private:
   struct Farewell {
     BootId boot{};
-    Bytes request;  // packed
+    Time heard_at;
   };
 
   Replica& replica_;

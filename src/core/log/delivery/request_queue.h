@@ -36,10 +36,6 @@ class RequestQueue {
   }
   // Those that have a number, oldest first.
   std::vector<ByteView> waiting_orders() const;
-  // Empty if there is none.
-  ByteView numbered_leave() const {
-    return waiting_.empty() || waiting_.back().id ? ByteView{} : waiting_.back().body;
-  }
   // Since when chat has waited without a line being answered, or kNever.
   Time chat_waits_since() const { return chat_waits() ? chat_moved_at_ : kNever; }
   // The same for any request that has a number.

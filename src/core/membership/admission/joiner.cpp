@@ -58,7 +58,9 @@ bool Joiner::knock_ahead(MemberId stranger, bool is_listed, Message& message) {
   const MemberId leader = likely_leader();
   const bool may_lead = leader == kNobody ? is_listed : stranger == leader;
   const bool slow = replica_.now() - replica_.started >= kKnockAheadAfter;
-  if (replica_.attendance.has_joined() || !may_lead || !slow || has_turned_back()) return false;
+  // One who leaves knocks only where it has a link, on which its farewell can follow.
+  if (replica_.attendance.has_joined() || !may_lead || !slow || replica_.attendance.is_leaving())
+    return false;
   replica_.post.write(message, knock());
   has_knocked_ahead_ = true;
   return true;
