@@ -258,7 +258,7 @@ void ControlLog::report_changes() {
     may_vote_ = !seat || *seat == replica_.seat();
     if (may_vote_) replica_.context.driver.trace({.kind = TraceKind::kMayVote});
   }
-  if (reported_term_ != replica_.host.term() && knows_name_of(replica_.host.id()))
+  if (reported_term_ != replica_.host.term() && knows_name_of_host())
     report_host(replica_.host.id(), replica_.host.term());
   if (caught_up_ &&
       std::exchange(reported_revision_, replica_.revision.number()) != replica_.revision.number()) {

@@ -159,7 +159,7 @@ class ControlLog final : public HostRole, public HostTrouble {
   void act_on(control::Histories::Outcome outcome);
   void write_owed_transfer();
   void on_transfer_applied(const control::Entry& record);
-  bool knows_name_of(MemberId member) const;
+  bool knows_name_of_host() const;
   void report_host(MemberId member, Term term);
   void adopt_term(Term term);
   void step_down();

@@ -47,7 +47,7 @@ bool ControlLog::handle(const Contact& from, const News& news) {
     replica_.second_copy.on_stored();
   const bool level = replica_.commit() > before || replica_.commit() >= news.commit.position;
   if (!leader() && level && news.host != replica_.id() && news.host_term >= replica_.host.term()) {
-    replica_.host.on_begun(news.host, news.host_term);
+    replica_.host.on_begun(news.host, news.host_run, news.host_term);
     // Word that went round in circles would keep a dead host alive.
     if (from.id == news.host || from.id == replica_.tree.parent() ||
         !replica_.attendance.has_joined()) {

@@ -19,7 +19,7 @@ void Follower::on_append(const Seat& leader, const Append& append) {
   }
   asked_to_vote_ = append.close;
   replica_.leader.on_heard(from, append.close);
-  if (append.begun) replica_.host.on_begun(from, term_);
+  if (append.begun) replica_.host.on_begun(leader, term_);
   if (append.notice > notice_) {
     notice_ = append.notice;
     replica_.host.on_succession(append.succession);

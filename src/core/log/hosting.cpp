@@ -136,15 +136,16 @@ void ControlLog::on_transfer_applied(const Entry& record) {
   transfers_.on_applied(record);
   const Term term = replica_.store.term_at(replica_.ledger().applied());
   if (record.targets.empty() || reported_term_ == 0 || term <= reported_term_) return;
-  replica_.host.on_begun(record.targets[0], term);
+  if (const Account* host = replica_.ledger().account(record.targets[0]))
+    replica_.host.on_begun({host->member.id, host->boot}, term);
   report_host(record.targets[0], term);
 }
 
 // A ledger that is catching up may have a member under a former name. A run has only one.
-bool ControlLog::knows_name_of(MemberId member) const {
-  const Contact* contact = replica_.transport.find(member);
-  if (!contact || replica_.ledger().replaced({member, contact->boot})) return caught_up_;
-  return replica_.attendance.has_joined() && replica_.ledger().present({member, contact->boot});
+bool ControlLog::knows_name_of_host() const {
+  const Succession run = replica_.ledger().succession_of(replica_.host.id(), replica_.host.run());
+  return run == Succession::kPresent ? replica_.attendance.has_joined()
+                                     : run == Succession::kReplaced && caught_up_;
 }
 
 void ControlLog::report_host(MemberId member, Term term) {

@@ -112,7 +112,7 @@ bool Leader::poll(Alarm& alarm) {
   forgive_own_absence();
   if (!replica_.host.is_self() && replica_.ledger().present(replica_.seat()) &&
       replication_.established() && replica_.ledger().applied() >= recorded_through_) {
-    replica_.host.begin_hosting(replica_.id(), replica_.store.term());
+    replica_.host.begin_hosting(replica_.seat(), replica_.store.term());
     replication_.announce(voter_changes_.succession());
   }
   // Before a change of seats, which may make events wait again at once.

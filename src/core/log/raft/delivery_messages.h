@@ -29,6 +29,7 @@ struct News {
   static constexpr MessageType kType = MessageType::kNews;
   LogEnd commit;
   MemberId host = kNobody;
+  uint32_t host_run = 0;  // see KnownHost
   Term host_term = 0;
   Duration host_age{};           // since that host was known to be able to acknowledge
   MemberId host_root = kNobody;  // that fed it then
@@ -41,8 +42,8 @@ struct News {
   bool sparing = false;  // a link above is overloaded, so nothing should be sent twice
 
   static void fields(auto& self, auto& codec) {
-    codec(self.commit, self.host, self.host_term, self.host_age, self.host_root, self.wants_reply,
-          self.answer, self.previous, self.entries, self.muted, self.sparing);
+    codec(self.commit, self.host, self.host_run, self.host_term, self.host_age, self.host_root,
+          self.wants_reply, self.answer, self.previous, self.entries, self.muted, self.sparing);
   }
 };
 

@@ -7,9 +7,10 @@ constexpr Duration kWordSpacing = 100ms;
 
 }  // namespace
 
-void KnownHost::on_begun(MemberId member, Term term) {
+void KnownHost::on_begun(MemberId member, uint32_t run, Term term) {
   if (term <= term_) return;
   id_ = member;
+  run_ = run;
   term_ = term;
   revision_.raise();
 }
@@ -45,7 +46,7 @@ void KnownHost::on_succession(const MemberList& voters) {
   revision_.raise();
 }
 
-void KnownHost::begin_hosting(MemberId self, Term term) {
+void KnownHost::begin_hosting(const Seat& self, Term term) {
   is_self_ = true;
   on_begun(self, term);
   context_.driver.trace({.kind = TraceKind::kHostBegan, .term = term_});

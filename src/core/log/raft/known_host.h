@@ -18,6 +18,8 @@ class KnownHost {
       : context_(context), revision_(revision), ledger_(ledger) {}
 
   MemberId id() const { return id_; }
+  // The low half of the boot id of its run. A member may have another name in each run.
+  uint32_t run() const { return run_; }
   Term term() const { return term_; }
   // This peer leads, and has committed an entry of its term.
   bool is_self() const { return is_self_; }
@@ -29,10 +31,13 @@ class KnownHost {
   Time current_at() const;
   const MemberList& succession() const { return succession_; }
 
-  void on_begun(MemberId member, Term term);
+  void on_begun(MemberId member, uint32_t run, Term term);
+  void on_begun(const Seat& host, Term term) {
+    on_begun(host.member, static_cast<uint32_t>(host.boot), term);
+  }
   void on_able(Time at, MemberId its_root, Position commit);
   void on_succession(const MemberList& voters);
-  void begin_hosting(MemberId self, Term term);
+  void begin_hosting(const Seat& self, Term term);
   void end_hosting();
   // Terms of one history say nothing of another's.
   void forget_term();
@@ -51,6 +56,7 @@ class KnownHost {
   Revision& revision_;
   const Ledger& ledger_;
   MemberId id_ = kNobody;
+  uint32_t run_ = 0;
   Term term_ = 0;
   bool is_self_ = false;
   Time able_at_ = kLongAgo;

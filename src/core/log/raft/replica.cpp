@@ -44,7 +44,7 @@ bool Replica::has_kicked(MemberId member) {
     const Account* account = ledger.account(member);
     return account && account->presence == Presence::kKicked;
   };
-  return is_kicked_in(ledger_) || (is_kicked_in(whole_ledger()) && member != kicked_in_doubt_);
+  return is_kicked_in(whole_ledger()) && (is_kicked_in(ledger_) || member != kicked_in_doubt_);
 }
 
 Seat Replica::counted_run(MemberId elector) {
@@ -66,6 +66,7 @@ Duration Replica::slowest_round_trip() const {
 News Replica::news() const {
   return {.commit = {store.term_at(shareable()), shareable()},
           .host = host.id(),
+          .host_run = host.run(),
           .host_term = host.term(),
           .host_age = now() - host.current_at(),
           .host_root = host.root()};
