@@ -31,6 +31,7 @@ enum class Action {
   kMove,
   kTransferHost,
   kReopen,  // for a moderator, where the rendezvous has lost the call's events. No argument
+  kUnban,   // a moderator's order. The argument is the name of someone who was kicked
 };
 
 // Each type lists the fields that it sets.

@@ -51,7 +51,8 @@ typedef enum {
   LH_REPLACE_INVITE,
   LH_MOVE,
   LH_TRANSFER_HOST,
-  LH_REOPEN
+  LH_REOPEN,
+  LH_UNBAN
 } lh_action;
 
 typedef enum {

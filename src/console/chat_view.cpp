@@ -15,7 +15,8 @@ constexpr std::array kHelp{
     "/who                    who is here, and who feeds whom",
     "/invite                 what others need to join",
     "/mute, /unmute NAME     stop or allow someone's media (moderators)",
-    "/kick NAME              remove someone for good (moderators)",
+    "/kick NAME              remove and ban someone (moderators)",
+    "/unban NAME             let someone who was kicked come back (moderators)",
     "/promote NAME           make someone a moderator (moderators)",
     "/replace_invite         stop the old invite from working (moderators)",
     "/move [NAME]            take the call from another parent",
@@ -215,6 +216,7 @@ void ChatView::show_roster() {
   for (const MemberSummary& member : stats.members) {
     notice("  " + label_of(member, stats, session_.name(), root_));
   }
+  if (!stats.banned.empty()) notice(fmt::format("banned: {}", fmt::join(stats.banned, ", ")));
 }
 
 void ChatView::show_stats() {

@@ -20,6 +20,7 @@ inline constexpr std::array kVerbs{
     Verb{"mute", RequestKind::kMute, "target"},
     Verb{"unmute", RequestKind::kUnmute, "target"},
     Verb{"kick", RequestKind::kKick, "target"},
+    Verb{"unban", RequestKind::kUnban, "target"},
     Verb{"promote", RequestKind::kPromote, "target"},
     Verb{"replace_invite", RequestKind::kReplaceInvite},
     Verb{"move", RequestKind::kMove, "to", true},

@@ -381,6 +381,7 @@ PeerStats Peer::stats() const {
                              member.stand_in, member.id});
     if (member.id == log.host()) stats.host = member.name;
   }
+  stats.banned = log.view().banned();
   parts_->tree.add_stats(stats);
   parts_->media.add_stats(stats);
   return stats;

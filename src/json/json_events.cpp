@@ -134,6 +134,7 @@ Json json_of(const PeerStats& stats, PeerState state, std::span<const Figure> fi
                        {"away", member.availability.away},
                        {"silent", member.availability.silent}});
   }
+  line["banned"] = stats.banned;
   return line;
 }
 

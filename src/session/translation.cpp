@@ -12,6 +12,7 @@ using Type = CallEvent::Type;
 
 static_assert(mirrors(Action::kTransferHost, RequestKind::kTransferHost));
 static_assert(mirrors(Action::kReopen, RequestKind::kReopen));
+static_assert(mirrors(Action::kUnban, RequestKind::kUnban));
 static_assert(mirrors(CallState::kKicked, PeerState::kKicked));
 static_assert(mirrors(Type::kChat, EventKind::kChat));
 

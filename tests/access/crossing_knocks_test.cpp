@@ -1,7 +1,5 @@
 // What a newcomer is told agrees with the log, though names change hands as it comes.
 
-#include <gtest/gtest-spi.h>
-
 #include "access/devices.h"
 
 namespace lanternhall::access {
@@ -48,15 +46,13 @@ bool is_refused_and_let_in(Duration stalls_after) {
   call.tap = nullptr;
   for (const World::Datagram& datagram : held) call.carry(datagram);
   call.run_for(8s);
-  return !namesake.turned_away.empty() && std::ranges::count(call[0].members(), "sam") > 0;
+  return !namesake.turned_away.empty() &&
+         std::ranges::count(call[0].applied(EventKind::kJoin), "sam", &Applied::from) > 1;
 }
 
-TEST(KnownIssue, ANewcomerThatOneHostRefusedIsNotLetInByTheNext) {
-  bool both = false;
-  for (Duration stalls_after = 0ms; stalls_after <= 200ms && !both; stalls_after += 10ms)
-    both = is_refused_and_let_in(stalls_after);
-
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(both), "both");
+TEST(Newcomer, ThatOneHostRefusedIsNotLetInByTheNext) {
+  for (Duration stalls_after = 0ms; stalls_after <= 200ms; stalls_after += 10ms)
+    EXPECT_FALSE(is_refused_and_let_in(stalls_after)) << stalls_after / 1ms << " ms";
 }
 
 std::vector<std::string> hosts_named_by(const Device& device) {
@@ -113,9 +109,8 @@ TEST(Sleeper, NamesTheHostByTheNameThatItTookMeanwhile) {
 }
 
 // Its link and its ledger agree on the host's earlier run.
-TEST(KnownIssue, ASleeperNamesARenamedHostRightlyBeforeItHasALinkToIt) {
-  const std::string host = host_named_after_a_sleep_through_its_rename(/*has_path=*/false);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(host, "robert"), "\"bo\"");
+TEST(Sleeper, NamesARenamedHostRightlyBeforeItHasALinkToIt) {
+  EXPECT_EQ(host_named_after_a_sleep_through_its_rename(/*has_path=*/false), "robert");
 }
 
 }  // namespace

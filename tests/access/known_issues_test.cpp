@@ -5,19 +5,6 @@
 namespace lanternhall::access {
 namespace {
 
-// It sends what a friend who left early would send, and nothing links it to the kicked identity.
-TEST(KnownIssue, AKickKeepsOutAnIdentityThatItsTargetUsedEarlier) {
-  World call;
-  call.gather(2);
-  Device& earlier = call.join("pest");
-  earlier.leave();
-  call.join("pest again");
-  ASSERT_TRUE(call[0].is_acked(call[0].request(RequestKind::kKick, "pest again")));
-  earlier.start();
-
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(earlier.connects(30s)), "connects");
-}
-
 // The server has two rooms for each call that it may hold.
 TEST(KnownIssue, AFullRendezvousLetsInAMemberThoughAStrangerHoldsItsSpareRoom) {
   World call{1};

@@ -300,6 +300,7 @@ TEST(LibraryLayout, TheFirstReleasesStructsAndNumbersStand) {
   EXPECT_EQ(LH_EVENT_ENDED, 17);
   EXPECT_EQ(LH_EVENT_STATE, 6);
   EXPECT_EQ(LH_TRANSFER_HOST, 7);
+  EXPECT_EQ(LH_UNBAN, 9);
   EXPECT_EQ(LH_VIDEO, 1);
   if (sizeof(void*) != 8) return;
   EXPECT_EQ(sizeof(lh_options), 64);
@@ -355,6 +356,17 @@ TEST_F(Library, TheDestructorLeavesInGoodOrder) {
   const auto bo = enter("bo");
   ada.reset();
   EXPECT_EQ(await(*bo, Type::kLeave).name, "ada");
+}
+
+TEST_F(Library, AKickCanBeUndoneOnce) {
+  const auto ada = enter("ada");
+  const auto bo = enter("bo");
+  for (const Action order : {Action::kKick, Action::kUnban}) {
+    const uint64_t request = ada->request(order, "bo");
+    EXPECT_EQ(await(*ada, Type::kAcked).request, request);
+  }
+  ada->request(Action::kUnban, "bo");
+  EXPECT_THAT(await(*ada, Type::kRefused).text, HasSubstr("is banned"));
 }
 
 TEST_F(Library, TheLastEventSaysWhyAndThenTheDescriptorIsQuiet) {

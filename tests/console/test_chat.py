@@ -63,6 +63,7 @@ def test_commands_answer_in_words(terminal: Terminal) -> None:
     for keys, answer in [
         ("/who", "ada (host, your parent, moderator)"),
         ("/kick ada", "kick refused: not a moderator"),
+        ("/unban ada", "unban refused: not a moderator"),
         ("/kick", "/kick needs a"),
         ("/dance", "unknown command /dance"),
         ("/stats", "Hops from the host"),

@@ -63,7 +63,7 @@ void play(FuzzedDataProvider& input) {
       room.post({Room::address(any_seat()), to, some_bytes(input, 2047)});
     } else if (step == Step::kRequest) {
       const auto kind = static_cast<RequestKind>(
-          input.ConsumeIntegralInRange<int>(0, static_cast<int>(RequestKind::kTransferHost)));
+          input.ConsumeIntegralInRange<int>(0, static_cast<int>(RequestKind::kUnban)));
       room.peer(seat)->submit(room.now(), {id, kind, Room::name(any_seat()), "hello"});
     } else if (step == Step::kRestart) {
       // An edited entry may have reached the disk.

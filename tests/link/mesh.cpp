@@ -62,6 +62,8 @@ Path Node::path_to(const Node& other) {
   return known != nullptr ? known->path : Path::kNone;
 }
 
+void Node::keep_up_to_date() { run_->guests.kicks_known_at = kNever; }
+
 void Node::set_row(const GuestTable::Row& row) {
   std::vector<GuestTable::Row>& rows = run_->guests.rows;
   std::erase_if(rows, [&](const GuestTable::Row& each) { return each.member == row.member; });

@@ -62,6 +62,8 @@ class Node final : private Driver, private LinkListener {
   // Replaces that member's row in this run's table.
   void set_row(const GuestTable::Row& row);
   void ban(MemberId member) { set_row({.member = member, .banned = true}); }
+  // Its table has every kick and unban from now on, as a host's does.
+  void keep_up_to_date();
   void trust(MemberId member, Trust how) {
     set_row({.member = member, .trust = how, .trust_after_a_ban = how});
   }

@@ -144,6 +144,7 @@ TEST_F(Trust, AGreetingUnderAnotherInviteGetsNoAnswer) {
 }
 
 TEST_F(Trust, ABannedMemberIsToldSoAndGetsNothingElseInAnyRun) {
+  ada.keep_up_to_date();
   ada.ban(bo.id());
   for (int run = 0; run < 2; ++run) {
     EXPECT_FALSE(mesh.reaches(bo, ada, 3s));
@@ -167,6 +168,7 @@ TEST_F(Trust, BansReachMembersWhoWereNotToldOfThem) {
 }
 
 TEST_F(Trust, ABanThatTheTableDropsIsLifted) {
+  ada.keep_up_to_date();
   ada.set_row({.member = bo.id(), .banned = true, .last_join = 7});
   EXPECT_FALSE(mesh.reaches(bo, ada, 1s));
   EXPECT_EQ(bo.banned_join, 7);

@@ -102,6 +102,58 @@ TEST_F(StandIn, IsASpeakerRatherThanABotThatWrites) {
   EXPECT_THAT(moderators(), ElementsAre("m2"));
 }
 
+TEST_F(StandIn, IsNeverSomeoneWhoIsMuted) {
+  gather({Voice::kUsed});
+  ASSERT_EQ(order(call[0], RequestKind::kMute, "m1"), "acked");
+  leave(call[0]);
+  EXPECT_THAT(moderators(), testing::IsEmpty());
+  EXPECT_EQ(order(call[1], RequestKind::kUnmute, "m1"), "not a moderator");
+
+  join("recorder", Voice::kNone);
+  EXPECT_THAT(moderators(), ElementsAre("recorder"));
+}
+
+TEST_F(StandIn, LosesItsRightsWithTheOrderThatMutesIt) {
+  gather({Voice::kUsed, Voice::kUnused, Voice::kUnused});
+  call[0].set_away(true);
+  call.run_for(13s);
+  ASSERT_THAT(moderators(), ElementsAre("m0", "m1"));
+  const RequestId mute = call[0].request(RequestKind::kMute, "m1");
+  ASSERT_TRUE(call.run_until([&] { return call[0].acked(mute); }, 1s));
+
+  EXPECT_EQ(order(call[1], RequestKind::kKick, "m3"), "not a moderator");
+  call.run_for(13s);
+  EXPECT_THAT(moderators(), ElementsAre("m0", "m2"));
+}
+
+TEST_F(Moderation, AModeratorLiftsNoMuteThatAnotherPutOnIt) {
+  gather({Voice::kUsed, Voice::kUsed});
+  ASSERT_EQ(order(call[0], RequestKind::kPromote, "m1"), "acked");
+  ASSERT_EQ(order(call[0], RequestKind::kMute, "m1"), "acked");
+  EXPECT_THAT(order(call[1], RequestKind::kUnmute, "m1"), HasSubstr("another moderator"));
+  // Nor by making the mute its own first, or in a newcomer's snapshot.
+  ASSERT_EQ(order(call[1], RequestKind::kMute, "m1"), "acked");
+  for (int line = 0; line < 60; ++line) call[2].chat(std::to_string(line) + std::string(800, '.'));
+  ASSERT_TRUE(call.converges());
+  const Node& newcomer = join("late");
+  EXPECT_THAT(order(call[1], RequestKind::kUnmute, "m1"), HasSubstr("another moderator"));
+  EXPECT_TRUE(newcomer.log().view().silences(call[1].id()));
+
+  ASSERT_EQ(order(call[0], RequestKind::kUnmute, "m1"), "acked");
+  ASSERT_EQ(order(call[1], RequestKind::kMute, "m1"), "acked");
+  EXPECT_EQ(order(call[1], RequestKind::kUnmute, "m1"), "acked");
+}
+
+TEST_F(Moderation, NorOneThatItInheritedWithItsName) {
+  gather({Voice::kUsed, Voice::kUsed});
+  ASSERT_EQ(order(call[0], RequestKind::kMute, "m2"), "acked");
+  leave(call[2]);
+  Node& namesake = join("m2");
+  ASSERT_EQ(order(call[0], RequestKind::kPromote, "m2"), "acked");
+
+  EXPECT_THAT(order(namesake, RequestKind::kUnmute, "m2"), HasSubstr("another moderator"));
+}
+
 TEST_F(StandIn, ServesWhileTheOrganisersWindowIsClosed) {
   gather({Voice::kUnused, Voice::kUnused, Voice::kUnused});
   call[1].set_away(true);
@@ -154,7 +206,9 @@ TEST(StoredOrders, KeepTheirVerdicts) {
   apply(call[0], EntryKind::kExpire, 1, "");
   apply(call[1], EntryKind::kSuccession, 0, "");
   ASSERT_EQ(apply(call[0], EntryKind::kJoin, 1, "m0"), Verdict::kAccepted);
-  EXPECT_EQ(apply(call[1], EntryKind::kKick, 1, "m0"), Verdict::kAccepted);
+  EXPECT_EQ(apply(call[0], EntryKind::kMute, 2, "m1"), Verdict::kAccepted);
+  EXPECT_EQ(apply(call[1], EntryKind::kUnmute, 1, "m1"), Verdict::kAccepted);
+  EXPECT_EQ(apply(call[1], EntryKind::kKick, 2, "m0"), Verdict::kAccepted);
 }
 
 class Orders : public Moderation {

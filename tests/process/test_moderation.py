@@ -55,6 +55,23 @@ def test_a_kicked_member_gets_and_sends_nothing_even_after_a_restart(call: Call)
     meeting.assert_whole()
 
 
+def test_an_unbanned_member_hears_and_is_heard_again(call: Call) -> None:
+    meeting = Meeting(call)
+    moderator, guest = meeting.moderator, meeting.bystander()
+    moderator.request("kick", target=guest.name).acked()
+    guest.wait_for("state", state="kicked")
+    guest.kill()
+    assert moderator.stats()["banned"] == [guest.name]
+
+    moderator.request("unban", target=guest.name).acked()
+    call.restart(guest)
+    call.settle()
+    call.wait_for_media(call.speak(guest))
+    meeting.assert_whole()
+    assert moderator.stats()["banned"] == []
+    assert "is banned" in moderator.request("unban", target=guest.name).answer()["why"]
+
+
 def test_a_kick_keeps_the_person_out_and_nobody_else(call: Call) -> None:
     meeting = Meeting(call, size=6)
     moderator = meeting.moderator

@@ -42,9 +42,27 @@ void mute_across_a_split() {
   keep_talking(call, "gus", 1s);
 }
 
-// No message crosses a split. The checker objects to any of that talk that is delivered.
-TEST(KnownIssue, AMuteBindsThoseWhoAreCutOffFromIt) {
+// No message crosses a split, so no design could pass. It shows that the checker would notice.
+TEST(MediaOrders, TheCheckerObjectsToTalkThatAMuteCannotReach) {
   EXPECT_NONFATAL_FAILURE(mute_across_a_split(), "fay was given 80 bytes that gus");
+}
+
+TEST(MediaOrders, AMuteBindsThoseWhoWereCutOffFromItOnceTheyAreBack) {
+  Story call;
+  call.join_all({"ada", "bo", "cy", "di", "eve", "fay", "gus"});
+  call.run_for(2s);
+  call.partition({"fay", "gus"});
+  call.run_for(6s);
+  ASSERT_EQ(call.await(call.order("ada", RequestKind::kMute, "gus")), Answer::kAcked);
+  for (const char* name : {"fay", "gus"}) EXPECT_EQ(call.state(name), PeerState::kDisconnected);
+  call.heal();
+  ASSERT_TRUE(call.settle());
+  call.give_floor("gus");
+  call.run_for(1s);
+  const uint64_t before = call.stats("fay").counters.packets_delivered;
+  keep_talking(call, "gus", 1s);
+
+  EXPECT_EQ(call.stats("fay").counters.packets_delivered, before);
 }
 
 // A member that missed an event acts on a stale roster (LiveKit client-sdk-js 561).

@@ -19,6 +19,7 @@ enum class RequestKind : uint8_t {
   kMove,          // without a target: to the best other parent
   kTransferHost,  // without a target: to the best other member
   kReopen,        // begins a new history at a keeper that has lost events
+  kUnban,         // undoes a kick
 };
 
 using RequestId = uint64_t;

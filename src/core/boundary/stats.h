@@ -85,6 +85,7 @@ struct PeerStats {
   uint32_t downlink_kbps = 0;  // as this peer states it; 0 if it has found no limit
   Duration parent_round_trip{};
   Counters counters;
+  std::vector<std::string> banned;
 };
 
 }  // namespace lanternhall

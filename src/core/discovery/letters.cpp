@@ -83,17 +83,23 @@ void Letters::answer_duplicate(const Envelope& envelope, const LetterBody& lette
     send(envelope, {.kind = LetterBody::Kind::kAnswer, .postscript = std::move(postscript)});
 }
 
+Time Letters::calling_since(const Envelope& envelope) {
+  if (calling_since_.size() >= kMaxMembers) calling_since_.clear();
+  return calling_since_.emplace(envelope.origin.handle, context_.now).first->second;
+}
+
 void Letters::on_identity(const Envelope& envelope, const LetterBody& sealed_identity) {
   if (const link::Ban* ban = directory_.ban_of(sender_of(sealed_identity))) {
-    if (ban->ground == link::Ban::Ground::kLog)
+    if (ban->ground == link::Ban::Ground::kLog &&
+        directory_.guests().is_sure_of_ban(ban->member, sealed_identity.boot,
+                                           calling_since(envelope)))
       send(envelope, {.kind = LetterBody::Kind::kKicked, .kicked_join = ban->join});
   } else if (is_welcome(sealed_identity)) {
     offer(envelope, sealed_identity);
   } else if (directory_.guests().of(sender_of(sealed_identity)).acquaintance ==
              Acquaintance::kStranger) {
     // A refusal is final, and the code that it holds may be one that this peer has yet to learn.
-    if (calling_since_.size() >= kMaxMembers) calling_since_.clear();
-    const Time since = calling_since_.emplace(envelope.origin.handle, context_.now).first->second;
+    const Time since = calling_since(envelope);
     if (context_.config.invite_code && directory_.guests().kicks_known_at >= since)
       send(envelope, {.kind = LetterBody::Kind::kOldInvite});
   }

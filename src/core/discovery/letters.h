@@ -51,6 +51,7 @@ class Letters {
   void send(const Envelope& envelope, LetterBody letter);
   bool is_up_to_date() const;
   bool is_welcome(const LetterBody& letter) const;
+  Time calling_since(const Envelope& envelope);
   void on_identity(const Envelope& envelope, const LetterBody& sealed_identity);
 
   Context& context_;
@@ -59,7 +60,7 @@ class Letters {
   link::Sender& sender_;
   LinkListener& listener_;
   const RecoveryHooks& recovery_;
-  std::map<uint64_t, Time> calling_since_;  // strangers, by their handles
+  std::map<uint64_t, Time> calling_since_;  // strangers and the kicked, by their handles
 };
 
 }  // namespace lanternhall::discovery

@@ -58,6 +58,11 @@ struct GuestTable {
     const auto row = std::ranges::lower_bound(rows, member, {}, &Row::member);
     return row != rows.end() && row->member == member ? *row : anyone_else;
   }
+  // A ban may have been lifted unknown to this peer. So only the run that was kicked is told of it
+  // at once, and a later one when the table is newer than its first call.
+  bool is_sure_of_ban(MemberId member, BootId boot, Time calling_since) const {
+    return of(member).newest_run == boot || kicks_known_at >= calling_since;
+  }
   RunStanding standing_of(MemberId member, BootId boot) const {
     if (of(member).newest_run == boot) return RunStanding::kNewest;
     const bool replaced = std::ranges::count(replaced_runs, control::Seat{member, boot}) > 0;

@@ -179,6 +179,7 @@ void Sender::tell_banned(Link& link, const Route& route) {
   // The notice ends its program, so it needs the log's word.
   const Ban* ban = directory_.ban_of(link.id);
   if (ban == nullptr || ban->ground != Ban::Ground::kLog) return;
+  if (!directory_.guests().is_sure_of_ban(link.id, link.boot(), link.since)) return;
   if (!ban_notices_.take(context_.now, kBanNoticeCost, kBanNoticeBurst)) return;
   LinkMessage notice(Kind::kBanned);
   notice.varint(ban->join);

@@ -81,7 +81,8 @@ void ControlLog::carry_out(const Entry& entry, const Outcome& outcome) {
   if (entry.kind == EntryKind::kJoin)
     replica_.snapshots.on_join(outcome.subject, outcome.event.has_value());
   if (entry.kind == EntryKind::kKick || entry.kind == EntryKind::kCarriedKick) {
-    if (about_self) return stop(Standing::kKicked, explain(Verdict::kKicked), true);
+    // A kick from before this run may have been undone. If not, this peer is told so.
+    if (about_self && caught_up_) return stop(Standing::kKicked, explain(Verdict::kKicked), true);
     guests_.publish(caught_up_);
   } else if (entry.kind == EntryKind::kJoin) {
     on_join_applied(entry.author);

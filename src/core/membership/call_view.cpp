@@ -11,6 +11,16 @@ const Roster& CallView::roster() const {
   return shows_roster ? ledger->roster() : kNobodyYet;
 }
 
+std::vector<std::string> CallView::banned() const {
+  std::vector<std::string> names;
+  if (!shows_roster) return names;
+  for (const auto& [id, account] : ledger->accounts()) {
+    if (account.presence == control::Presence::kKicked) names.push_back(account.member.name);
+  }
+  std::ranges::sort(names);
+  return names;
+}
+
 bool CallView::silences(MemberId member) const {
   return ledger->roster().silenced(member) || std::ranges::count(silenced_ahead, member) > 0;
 }

@@ -60,6 +60,8 @@ struct CallView {
   Intent intent(Time now) const { return now < dismissed_until ? Intent::kGoing : own_intent; }
   // Empty while it is not shown.
   const Roster& roster() const;
+  // The names of those who are kicked.
+  std::vector<std::string> banned() const;
   // Muted or kicked.
   bool silences(MemberId member) const;
   // Media names a run by the low half of its boot id.

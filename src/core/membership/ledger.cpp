@@ -8,6 +8,7 @@ namespace {
 constexpr size_t kMostAccounts = 1024;
 constexpr size_t kMostFormerNames = 1024;
 constexpr size_t kMostReplacedRuns = 256;
+constexpr size_t kMostRefusedRuns = 256;
 
 }  // namespace
 
@@ -25,6 +26,10 @@ std::string_view explain(Verdict verdict) {
       return "that member has been renamed, or has left and someone else has taken the name since";
     case Verdict::kOwnKick:
       return "moderators cannot kick themselves";
+    case Verdict::kOwnMute:
+      return "only another moderator can lift this mute";
+    case Verdict::kNotBanned:
+      return "nobody of that name is banned";
     case Verdict::kBadName:
       return "a name must be visible, and 1 to 64 bytes long";
     case Verdict::kNameTaken:
@@ -71,6 +76,11 @@ const ReplacedRun* Ledger::replaced(const Seat& run) const {
   return found == replaced_.end() ? nullptr : &*found;
 }
 
+const RefusedRun* Ledger::refused(const Seat& run) const {
+  const auto found = std::ranges::find(refused_, run, &RefusedRun::run);
+  return found == refused_.end() ? nullptr : &*found;
+}
+
 Succession Ledger::succession_of(MemberId member, uint32_t run) const {
   const Account* known = account(member);
   if (known && static_cast<uint32_t>(known->boot) == run) return Succession::kPresent;
@@ -86,6 +96,10 @@ Position Ledger::last_mute(MemberId member) const {
 }
 
 const Account* Ledger::target_of(const Entry& order) const {
+  if (order.kind == EntryKind::kUnban) {
+    const Account* meant = order.targets.empty() ? nullptr : account(order.targets[0]);
+    return meant && meant->presence == Presence::kKicked ? meant : nullptr;
+  }
   if (!order.targets.empty()) {
     const Account* meant = account(order.targets[0]);
     if (!meant || meant->presence == Presence::kKicked) return nullptr;
@@ -145,11 +159,13 @@ Verdict Ledger::judge(const Entry& entry) const {
   if (!transport_->verify(author->key, signed_part(entry), entry.signature)) {
     return Verdict::kBadSignature;
   }
-  // Either of these would outlast the stand-in, and could shut a moderator out.
-  const bool lasting = entry.kind == EntryKind::kPromote || entry.kind == EntryKind::kReplaceInvite;
+  // These would outlast the stand-in, and could shut a moderator out or undo its kick.
+  const bool lasting = entry.kind == EntryKind::kPromote ||
+                       entry.kind == EntryKind::kReplaceInvite || entry.kind == EntryKind::kUnban;
   if (author->member.stand_in && lasting) return Verdict::kBeyondStandIn;
   if (entry.kind == EntryKind::kReplaceInvite) return Verdict::kAccepted;
   const Account* target = target_of(entry);
+  if (entry.kind == EntryKind::kUnban) return target ? Verdict::kAccepted : Verdict::kNotBanned;
   if (!target) return Verdict::kNoSuchMember;
   if (!entry.targets.empty()) {
     // Its author may have meant the name's new holder, or its event be taken for one about them.
@@ -160,8 +176,10 @@ Verdict Ledger::judge(const Entry& entry) const {
     if (in_doubt) return Verdict::kNamePassedOn;
   }
   if (author->member.stand_in && target->member.appointed()) return Verdict::kBeyondStandIn;
-  const bool own_kick = entry.kind == EntryKind::kKick && target == author;
-  return own_kick ? Verdict::kOwnKick : Verdict::kAccepted;
+  if (target != author) return Verdict::kAccepted;
+  if (entry.kind == EntryKind::kKick) return Verdict::kOwnKick;
+  const bool frees_itself = entry.kind == EntryKind::kUnmute && bound_.contains(author->member.id);
+  return frees_itself ? Verdict::kOwnMute : Verdict::kAccepted;
 }
 
 Outcome Ledger::apply(const Entry& entry) {
@@ -181,6 +199,7 @@ Outcome Ledger::apply(const Entry& entry) {
   if (entry.kind == EntryKind::kJoin) return apply_join(entry);
   if (entry.kind == EntryKind::kSuccession) return apply_succession(entry);
   if (entry.kind == EntryKind::kStandIn) return apply_stand_in(entry);
+  if (entry.kind == EntryKind::kRefusal) return apply_refusal(entry);
   if (entry.kind == EntryKind::kCarriedKick) return apply_carried_kick(entry.author.member);
   const Account* author = present(entry.author);
   if (!author) return {Verdict::kOutOfTurn};
@@ -208,6 +227,7 @@ Outcome Ledger::apply_join(const Entry& join) {
   lost_their_names_.erase(join.author.member);
   joined.member.moderator |= creator;
   joined.member.muted |= join.follows_name;
+  if (join.binds) bound_.insert(joined.member.id);
   if (joined.member.appointed()) end_stand_in();
   if (joined.boot != join.author.boot) begin_run(joined, join.author.boot);
   if (joined.member.muted) last_mutes_[joined.member.id] = applied_;
@@ -255,7 +275,7 @@ Outcome Ledger::apply_succession(const Entry& succession) {
 Outcome Ledger::apply_stand_in(const Entry& entry) {
   end_stand_in();
   const Account* named = present(entry.author);
-  if (!named || named->member.moderator) return {};
+  if (!named || named->member.moderator || bound_.contains(named->member.id)) return {};
   Account& guest = accounts_[entry.author.member];
   guest.member.moderator = guest.member.stand_in = true;
   publish(guest);
@@ -287,6 +307,12 @@ Outcome Ledger::apply_carried_kick(MemberId member) {
   return outcome;
 }
 
+Outcome Ledger::apply_refusal(const Entry& refusal) {
+  if (refused_.size() == kMostRefusedRuns) refused_.erase(refused_.begin());
+  refused_.push_back({refusal.author, static_cast<Verdict>(refusal.number)});
+  return {};
+}
+
 Outcome Ledger::apply_request(const Entry& request) {
   Account& author = accounts_[request.author.member];
   author.last_request = request.number;
@@ -314,14 +340,12 @@ Outcome Ledger::apply_request(const Entry& request) {
       subject.member.moderator = true;
       subject.member.stand_in = false;
       break;
+    case EntryKind::kUnban:  // it is then like any guest who has said goodbye
+      subject.member.moderator = false;
+      subject.presence = Presence::kLeft;
+      break;
     default:
-      subject.member.muted = request.kind == EntryKind::kMute;
-      if (subject.member.muted) last_mutes_[subject.member.id] = applied_;
-      if (!subject.member.muted) unmute_namesakes(request, author);
-      for (FormerName& former : former_names_) {
-        if (former.member == subject.member.id && former.name == request.name)
-          former.muted = subject.member.muted;
-      }
+      apply_muting(request, author, subject);
       outcome.event =
           next_event(subject.member.muted ? EventKind::kMute : EventKind::kUnmute, author);
   }
@@ -335,6 +359,21 @@ Outcome Ledger::apply_request(const Entry& request) {
   }
   publish(subject);
   return outcome;
+}
+
+void Ledger::apply_muting(const Entry& order, const Account& author, Account& subject) {
+  Member& member = subject.member;
+  member.muted = order.kind == EntryKind::kMute;
+  if (member.muted) {
+    last_mutes_[member.id] = applied_;
+    if (order.binds && &subject != &author) bound_.insert(member.id);
+    if (order.binds && member.stand_in) end_stand_in();
+  } else {
+    unmute_namesakes(order, author);
+  }
+  for (FormerName& former : former_names_) {
+    if (former.member == member.id && former.name == order.name) former.muted = member.muted;
+  }
 }
 
 void Ledger::replace_secret(const Entry& order) {
@@ -370,6 +409,7 @@ void Ledger::publish(const Account& account) {
   for (FormerName& former : former_names_) {
     if (former.member == id) former.muted &= account.member.muted;
   }
+  if (!account.member.muted) bound_.erase(id);
   std::erase(roster_.silenced_, id);
   if (account.member.muted || account.presence == Presence::kKicked) {
     roster_.silenced_.push_back(id);
@@ -425,7 +465,7 @@ StoredSnapshot Ledger::snapshot(Term term) const {
 }
 
 // What no account can begin with marks the end of them. Older snapshots stop there, after the
-// stand-in, or before either of the last two lists.
+// stand-in, or before any of the last three lists.
 void Ledger::write_additions(Writer& out) const {
   const Member* sitting = roster_.stand_in();
   Encoder{out}(kNobody, sitting ? sitting->id : kNobody, uint64_t{retired_secrets_.size()});
@@ -440,10 +480,12 @@ void Ledger::write_additions(Writer& out) const {
   };
   write(lost_their_names_);
   write(present_at_replacement_);
-  if (!gone_since_replacement_.empty() || !last_mutes_.empty()) write(gone_since_replacement_);
-  if (last_mutes_.empty()) return;
+  const bool has_mutes = !last_mutes_.empty() || !bound_.empty();
+  if (has_mutes || !gone_since_replacement_.empty()) write(gone_since_replacement_);
+  if (!has_mutes) return;
   out.varint(last_mutes_.size());
   for (const auto& [member, position] : last_mutes_) Encoder{out}(member, position);
+  if (!bound_.empty()) write(bound_);
 }
 
 void Ledger::read_additions(Reader& in) {
@@ -475,6 +517,7 @@ void Ledger::read_additions(Reader& in) {
     const auto member = in.fixed<MemberId>();
     Decoder{in}(last_mutes_[member]);
   }
+  if (in.remaining() > 0) read(bound_);
 }
 
 bool Ledger::restore(const StoredSnapshot& snapshot) {

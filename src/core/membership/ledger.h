@@ -35,6 +35,8 @@ enum class Verdict : uint8_t {
   kReplacedInvite,
   kNamePassedOn,
   kForked,
+  kOwnMute,
+  kNotBanned,
 };
 
 std::string_view explain(Verdict verdict);
@@ -81,6 +83,12 @@ struct ReplacedRun {
   uint64_t last_request = 0;
 };
 
+// A run that a host has turned away.
+struct RefusedRun {
+  Seat run;
+  Verdict why = Verdict::kAccepted;
+};
+
 struct Outcome {
   Verdict verdict = Verdict::kAccepted;
   MemberId subject = kNobody;  // whom it is about
@@ -118,6 +126,8 @@ class Ledger {
   // Knows only of the latest, and of none from before a snapshot. So no verdict rests on it.
   const ReplacedRun* replaced(const Seat& run) const;
   std::span<const ReplacedRun> replaced_runs() const { return replaced_; }
+  // Likewise.
+  const RefusedRun* refused(const Seat& run) const;
   // Likewise. Media names a run by the low half of its boot id.
   Succession succession_of(MemberId member, uint32_t run) const;
   // Where the member's latest run was last muted, or 0. Not in older snapshots, so no verdict rests
@@ -135,6 +145,20 @@ class Ledger {
       last = {account(former.member), former.muted};
       joined = former.joined;
     }
+    return last;
+  }
+  // Of the kicked who have had a name that `matches`, the one who joined last.
+  const Account* last_banned(const auto& matches) const {
+    const Account* last = nullptr;
+    const auto consider = [&](const Account* one, std::string_view name) {
+      if (one && one->presence == Presence::kKicked &&
+          (!last || one->incarnation > last->incarnation) && matches(name)) {
+        last = one;
+      }
+    };
+    for (const auto& [id, each] : accounts_) consider(&each, each.member.name);
+    if (last) return last;
+    for (const FormerName& former : former_names_) consider(account(former.member), former.name);
     return last;
   }
   // It has every right to the present invite, though it may hold an earlier one.
@@ -161,7 +185,9 @@ class Ledger {
   Outcome apply_succession(const Entry& succession);
   Outcome apply_stand_in(const Entry& entry);
   Outcome apply_carried_kick(MemberId member);
+  Outcome apply_refusal(const Entry& refusal);
   Outcome apply_request(const Entry& request);
+  void apply_muting(const Entry& order, const Account& author, Account& subject);
   Applied next_event(EventKind kind, const Account& from);
   void begin_run(Account& account, BootId boot);
   void rename(Account& account, std::string_view name);
@@ -177,10 +203,12 @@ class Ledger {
   const Transport* transport_;
   std::map<MemberId, Account> accounts_;
   std::vector<ReplacedRun> replaced_;          // oldest first
+  std::vector<RefusedRun> refused_;            // likewise
   std::vector<FormerName> former_names_;       // likewise
   std::set<MemberId> lost_their_names_;        // to a later join, while they were gone
   std::set<MemberId> present_at_replacement_;  // the last
   std::set<MemberId> gone_since_replacement_;  // not in older snapshots, so no verdict rests on it
+  std::set<MemberId> bound_;                   // by a mute that another must lift
   std::map<MemberId, Position> last_mutes_;
   Roster roster_;
   Summary summary_;  // but for its end

@@ -6,11 +6,15 @@ namespace lanternhall::control {
 
 Targets targets_of(const Request& order, const Ledger& ledger) {
   const auto is_meant = [&](std::string_view name) { return look_alike(name, order.target); };
+  Targets targets;
+  if (order.kind == RequestKind::kUnban) {
+    if (const Account* banned = ledger.last_banned(is_meant)) targets.push_back(banned->member.id);
+    return targets;
+  }
   const Member* meant = ledger.roster().find_by_sight(order.target);
   if (!meant && order.kind != RequestKind::kPromote) {
     if (const Account* last = ledger.last_holder(is_meant).account) meant = &last->member;
   }
-  Targets targets;
   if (!meant) return targets;
   targets.push_back(meant->id);
   if (order.kind != RequestKind::kUnmute) return targets;

@@ -25,6 +25,8 @@ std::optional<EntryKind> entry_kind(RequestKind kind) {
       return EntryKind::kUnmute;
     case RequestKind::kKick:
       return EntryKind::kKick;
+    case RequestKind::kUnban:
+      return EntryKind::kUnban;
     case RequestKind::kPromote:
       return EntryKind::kPromote;
     case RequestKind::kReplaceInvite:
@@ -112,6 +114,7 @@ void RequestQueue::number(const Unnumbered& next) {
   } else if (!aim(entry, next)) {
     return;
   }
+  entry.binds = entry.kind == EntryKind::kMute;
   enqueue(request.id, entry);
 }
 
@@ -124,10 +127,12 @@ bool RequestQueue::aim(Entry& order, const Unnumbered& given) {
     refuse(request.id, explain(why));
     return false;
   };
+  const Verdict nobody =
+      request.kind == RequestKind::kUnban ? Verdict::kNotBanned : Verdict::kNoSuchMember;
   const Targets targets = targets_of(request, ledger);
   const Account* target = targets.empty() ? nullptr : ledger.account(targets[0]);
   if (!given.targets.empty() && (!target || targets[0] != given.targets[0]))
-    return give_up(target ? Verdict::kNamePassedOn : Verdict::kNoSuchMember);
+    return give_up(target ? Verdict::kNamePassedOn : nobody);
   if (target) {
     const std::string_view name = name_as_held(target->member, request.target, ledger);
     const bool former = name != target->member.name;
@@ -139,7 +144,7 @@ bool RequestQueue::aim(Entry& order, const Unnumbered& given) {
     }
     order.targets = enquiry_about(targets[0]);
   } else if (given.is_informed || request.target.size() > kMaxNameBytes) {
-    return give_up(Verdict::kNoSuchMember);
+    return give_up(nobody);
   } else if (request.kind != RequestKind::kUnmute) {  // which must list those who share the mute
     order.name = request.target;
   }
@@ -152,7 +157,7 @@ bool RequestQueue::aim(Entry& order, const Unnumbered& given) {
 bool RequestQueue::asks_again(RequestId id, Verdict verdict) {
   if (!by_name_ || by_name_->id != id) return false;
   const Request order = *std::exchange(by_name_, std::nullopt);
-  if (verdict != Verdict::kNoSuchMember) return false;
+  if (verdict != Verdict::kNoSuchMember && verdict != Verdict::kNotBanned) return false;
   orders_.push_front({order, subject_of_enquiry(decode_trusted(waiting_.front().body)), true});
   return true;
 }

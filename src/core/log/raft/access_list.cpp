@@ -13,6 +13,8 @@ std::optional<Change> change_by_order(const Entry& order, MemberId target,
   switch (order.kind) {
     case EntryKind::kKick:
       return Change::ban(target);
+    case EntryKind::kUnban:
+      return Change::unban(target);
     case EntryKind::kPromote:
       return Change::promote(target);
     case EntryKind::kReplaceInvite:

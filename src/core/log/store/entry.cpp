@@ -12,6 +12,7 @@ constexpr uint8_t kBeyondLimit = 2;
 constexpr uint8_t kHasTargets = 4;
 constexpr uint8_t kHasFirstSecret = 8;
 constexpr uint8_t kHasUnseen = 16;
+constexpr uint8_t kBinds = 32;
 constexpr uint8_t kHasConsent = 64;
 
 Entry read_entry(Reader& in) {
@@ -22,6 +23,7 @@ Entry read_entry(Reader& in) {
   const auto flags = in.fixed<uint8_t>();
   entry.follows_name = (flags & kFollowsName) != 0;
   entry.beyond_limit = (flags & kBeyondLimit) != 0;
+  entry.binds = (flags & kBinds) != 0;
   if ((flags & kHasTargets) != 0) entry.targets = read_as<Targets>(in);
   if ((flags & kHasFirstSecret) != 0) entry.first_secret = in.fixed<Secret>();
   if ((flags & kHasUnseen) != 0) entry.unseen = read_as<Targets>(in);
@@ -33,7 +35,8 @@ void write_additions(Writer& out, const Entry& entry) {
   const uint8_t flags =
       (entry.follows_name ? kFollowsName : 0) | (entry.beyond_limit ? kBeyondLimit : 0) |
       (entry.targets.empty() ? 0 : kHasTargets) | (entry.first_secret ? kHasFirstSecret : 0) |
-      (entry.unseen.empty() ? 0 : kHasUnseen) | (entry.consent ? kHasConsent : 0);
+      (entry.unseen.empty() ? 0 : kHasUnseen) | (entry.consent ? kHasConsent : 0) |
+      (entry.binds ? kBinds : 0);
   if (flags != 0) out.fixed(flags);
   if (!entry.targets.empty()) Encoder{out}(entry.targets);
   if (entry.first_secret) out.fixed(*entry.first_secret);
@@ -52,7 +55,8 @@ bool bears_on_orders(const Entry& entry) {
   return entry.kind == EntryKind::kKick || entry.kind == EntryKind::kPromote ||
          entry.kind == EntryKind::kSuccession || entry.kind == EntryKind::kStandIn ||
          entry.kind == EntryKind::kJoin || entry.kind == EntryKind::kCarriedKick ||
-         entry.kind == EntryKind::kLeave || entry.kind == EntryKind::kExpire;
+         entry.kind == EntryKind::kLeave || entry.kind == EntryKind::kExpire ||
+         entry.kind == EntryKind::kUnban;
 }
 
 Bytes encode(const Entry& entry) {
@@ -66,7 +70,7 @@ Bytes encode(const Entry& entry) {
 std::optional<Entry> decode(ByteView bytes) {
   Reader in(bytes);
   const Entry entry = read_entry(in);
-  const bool valid = in.ok() && in.remaining() == 0 && entry.kind <= EntryKind::kCrowned &&
+  const bool valid = in.ok() && in.remaining() == 0 && entry.kind <= EntryKind::kUnban &&
                      entry.name.size() <= kMaxNameBytes && entry.text.size() <= kMaxChatBytes &&
                      (entry.kind != EntryKind::kCouncil || !entry.council.empty()) &&
                      (entry.third == kNobody || entry.council.size() == 2);

@@ -77,12 +77,18 @@ enum class EntryKind : uint8_t {
   kCarriedKick,  // only in stored logs: its subject was kicked in another history
   kTransferred,  // the host has its role as its subject's request of this number asked
   kCrowned,      // its target is to host for that request
+  kRefusal,      // its subject's run is not let in, for the Verdict of this number
+  // An order again.
+  kUnban,
 };
 
-constexpr bool is_request(EntryKind kind) {
-  return kind >= EntryKind::kLeave && kind <= EntryKind::kReplaceInvite;
+constexpr bool is_order(EntryKind kind) {
+  return (kind >= EntryKind::kMute && kind <= EntryKind::kReplaceInvite) ||
+         kind == EntryKind::kUnban;
 }
-constexpr bool is_order(EntryKind kind) { return is_request(kind) && kind >= EntryKind::kMute; }
+constexpr bool is_request(EntryKind kind) {
+  return kind == EntryKind::kLeave || kind == EntryKind::kChat || is_order(kind);
+}
 
 inline constexpr Secret kDoorShut{};
 
@@ -120,6 +126,8 @@ struct Entry {
   // stored order falls on that member if nobody present has the name.
   bool follows_name = false;
   bool beyond_limit = false;  // a moderator's join, which a full call does not refuse
+  // In a mute, or a join that inherits one: it ends standing in, and only another can lift it.
+  bool binds = false;
   // On whom an order falls, whatever its name. An unmute also lists those who left under that name
   // and share the mute. If there is nobody, it falls on whoever has exactly that name.
   // In a join: who has gone, and had this name or one like it last. In kTransferred: the host,

@@ -41,23 +41,20 @@ ActingModerator::Drawback ActingModerator::drawback_of(const Member& guest) cons
     voice = voice == Voice::kNone ? Voice::kUnused : Voice::kUsed;
   }
   if (voice == Voice::kNone) return Drawback::kOnlyListens;
-  if (guest.muted) return Drawback::kMuted;
   return voice == Voice::kUsed ? Drawback::kNone : Drawback::kHasSaidNothing;
 }
 
-// Of equals, whoever has been in the call longest. A stand-in is not replaced for a small gain, or
-// anyone could take the chair by speaking up.
+// Never one who is muted. Of equals, whoever has been in the call longest. A stand-in is not
+// replaced for a small gain, or anyone could take the chair by speaking up.
 MemberId ActingModerator::choose(bool missed) const {
   const Roster& roster = replica_.ledger().roster();
-  const auto rank = [this](const Member& guest) {
-    return std::pair(drawback_of(guest), guest.muted);
-  };
   const Member* best = nullptr;
   for (const Member& member : roster.members()) {
-    if (!member.appointed() && (!best || rank(member) < rank(*best))) best = &member;
+    if (member.appointed() || member.muted) continue;
+    if (!best || drawback_of(member) < drawback_of(*best)) best = &member;
   }
   const Member* sitting = roster.stand_in();
-  if (!sitting) return best ? best->id : kNobody;
+  if (!sitting || sitting->muted) return best ? best->id : kNobody;
   const bool only_listens = drawback_of(*sitting) == Drawback::kOnlyListens;
   const bool replaced = (only_listens || missed) && drawback_of(*best) < drawback_of(*sitting);
   return replaced ? best->id : sitting->id;

@@ -16,7 +16,7 @@ class ActingModerator {
 
  private:
   // What speaks against a guest, the least first.
-  enum class Drawback : uint8_t { kNone, kHasSaidNothing, kMuted, kOnlyListens, kAbsent };
+  enum class Drawback : uint8_t { kNone, kHasSaidNothing, kOnlyListens, kAbsent };
 
   bool is_silent(const Progress& member) const;
   bool is_away(const Member& member) const;

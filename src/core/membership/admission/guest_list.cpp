@@ -3,6 +3,19 @@
 #include "core/membership/admission/join_policy.h"
 
 namespace lanternhall::control {
+namespace {
+
+// For a member whose kick this peer has applied. One that has hosted since may be the only one who
+// has the rest of the log.
+bool is_let_back_in(MemberId member, const Ledger& known, const Replica& replica) {
+  const Account* account = known.account(member);
+  // A snapshot is applied before it is stored.
+  const Position applied = std::min(replica.ledger().applied(), replica.store.last());
+  return !account || account->presence != Presence::kKicked ||
+         (replica.host.id() == member && replica.host.term() > replica.store.term_at(applied));
+}
+
+}  // namespace
 
 // A restarted peer applies nothing until there is a host, whose voters may need it as their relay.
 GuestList::GuestList(Replica& replica) : replica_(replica) {
@@ -78,7 +91,8 @@ GuestTable::Row GuestList::row_of(MemberId member, bool caught_up) const {
                       .trust = trust_in(member, caught_up, false),
                       .trust_after_a_ban = trust_in(member, caught_up, true)};
   if (const Account* account = replica_.ledger().account(member)) {
-    row.banned = account->presence == Presence::kKicked && member != replica_.id();
+    row.banned = account->presence == Presence::kKicked && member != replica_.id() &&
+                 !is_let_back_in(member, known, replica_);
     row.newest_run = account->boot;
     row.last_join = account->incarnation;
   }

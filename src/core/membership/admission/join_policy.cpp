@@ -8,7 +8,6 @@ namespace lanternhall::control {
 namespace {
 
 constexpr Position kMostUncommitted = 1024;
-constexpr size_t kMostRefusalsKept = 256;
 constexpr Duration kSweepInterval = 1s;
 
 }  // namespace
@@ -36,9 +35,7 @@ bool JoinPolicy::any_uncommitted(EntryKind kind) const {
 
 std::optional<TurnedAway> JoinPolicy::on_knock(const Contact& from, const Knock& knock) {
   const Seat run{from.id, from.boot};
-  for (const auto& [refused, why] : refused_) {
-    if (refused == run) return TurnedAway{why};
-  }
+  if (const RefusedRun* refused = replica_.ledger().refused(run)) return TurnedAway{refused->why};
   Progress* member = replication_.find(from.id);
   const bool is_known_run = member && member->run == run;
   if (is_known_run) member->due = member->knocked_at = replica_.now();
@@ -82,9 +79,19 @@ std::optional<TurnedAway> JoinPolicy::on_knock(const Contact& from, const Knock&
       return std::nullopt;
     }
   }
-  if (refused_.size() == kMostRefusalsKept) refused_.pop_front();
-  refused_.emplace_back(run, verdict);
-  return TurnedAway{verdict};
+  return refuse(run, verdict);
+}
+
+// A run stops at its first refusal, so no host may let in a later knock of it that is on its way.
+// A verdict that could change is therefore committed first, and answers the next knock. Those who
+// lack the invite cannot make the log grow.
+std::optional<TurnedAway> JoinPolicy::refuse(const Seat& run, Verdict why) {
+  const bool may_change = why == Verdict::kNameTaken || why == Verdict::kNameKept ||
+                          why == Verdict::kOtherName || why == Verdict::kCallFull;
+  if (!may_change || run == replica_.seat()) return TurnedAway{why};
+  replication_.append(
+      Entry{.kind = EntryKind::kRefusal, .author = run, .number = static_cast<uint64_t>(why)});
+  return std::nullopt;
 }
 
 // A pair commits nothing until an empty companion has stored the log. If this one lacks events that
@@ -187,6 +194,7 @@ void JoinPolicy::note_last_holder(Entry& join) const {
   if (!last || last->presence == Presence::kKicked) return;
   // Or a guest could shed a mute by leaving, and coming back as itself with a new identity.
   join.follows_name = muted;
+  join.binds = muted && last->member.id != join.author.member;
   if (last->member.id != join.author.member && is_alike(last->member.name))
     join.targets.push_back(last->member.id);
 }

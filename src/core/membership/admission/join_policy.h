@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <functional>
 
 #include "core/membership/admission/acting_moderator.h"
@@ -37,6 +36,7 @@ class JoinPolicy {
 
  private:
   bool readmits(Entry join, const Knock& knock);
+  std::optional<TurnedAway> refuse(const Seat& run, Verdict why);
   bool must_wait(const Entry& join) const;
   bool would_count_as_third(const Seat& run) const;
   bool takes_place_of_live_run(const Entry& join) const;
@@ -52,8 +52,6 @@ class JoinPolicy {
   Replication& replication_;
   Relieve relieve_;
   ActingModerator acting_moderator_;
-  // A run stops at its first refusal, so a later knock of it that is on its way must not get in.
-  std::deque<std::pair<Seat, Verdict>> refused_;
   Time next_sweep_ = kLongAgo;
 };
 
