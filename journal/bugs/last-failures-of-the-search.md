@@ -1,20 +1,31 @@
-# Six calls of the search in which no host is left (open)
+# Six calls of the search in which no host is left (open in part)
 
-**Found by** the random search at b559ea9. Each is given as seed/call, of 10,000. The causes were read from the traces, and each was then played as a story in `tests/stories/known_verdicts_test.cpp`.
+**Found by** the random search at b559ea9. Each is given as seed/call, of 10,000. The causes were read from the traces, and each was then played as a story in `tests/stories`.
 No event is lost in any of them.
 
 ## `silent_failure`
 
 In all four, the peer says `disconnected` 5 s after the last moment at which, by what it was told, a host could acknowledge. That word was true. The checker starts its 6 s earlier.
 
-| call | what happens | late by | expected failure |
+| call | what happens | seemed late by | story in `LastHost` |
 | --- | --- | --- | --- |
-| 107336/3447 | Of the two voters that the host needs, one is cut off, and the other dies 50 ms before that one is back. Each has answered for the time until that death, so an event of then could be committed. The checker wants both in reach at one moment | 0.1 s | `AHostWhoseVotersAnsweredInTurnIsDisconnectedInTime` |
-| 107337/5062 | The host is cut off with its majority, loses that, and returns while it is leaving. A member then learns that it was able 1.1 s after the cut. The checker allows for such word only from a peer that stays | 0.04 s | `AMemberToWhomALeavingHostReturnsIsDisconnectedInTime` |
-| 107303/3623, 107309/9015 | Hosts commit, and hand over within a second, to follow the root or to sleep. Then the majority dies. The checker counts from before the first of them, since it excepts only transfers that were ordered | up to 1.1 s | `AMemberWhoseHostsHandedOverInARowIsDisconnectedInTime` |
+| 107336/3447 | Of the two voters that the host needs, one is cut off, and the other dies 50 ms before that one is back. Each has answered for the time until that death, so an event of then could be committed. The checker wants both in reach at one moment | 0.1 s | `WhoseVotersAnsweredInTurnSaysDisconnectedInTime` |
+| 107337/5062 | The host is cut off with its majority, loses that, and returns while it is leaving. A member then learns that it was able 1.1 s after the cut. The checker allows for such word only from a peer that stays | 0.04 s | `ThatReturnsAsItLeavesIsMissedInTime` |
+| 107303/3623, 107309/9015 | Hosts commit, and hand over within a second, to follow the root or to sleep. Then the majority dies. The checker counts from before the first of them, since it excepts only transfers that were ordered | up to 1.1 s | `OfSeveralThatHandedOverInARowIsMissedInTime` |
 
-**Not changed.** To pass, a peer would have to distrust a host that has just committed, and would say `disconnected` in calls that work. The checker is left as strict as it is, since a looser rule could miss
-hosts that come and go and never serve.
+**The checker was wrong, and the peers are unchanged.** In the first two stories a line of chat is acknowledged over a second into the time that the checker counted as having no host (`LastHost.Acknowledges*`).
+In the third, each host commits. To pass, a peer would have had to say `disconnected` under 4 s after a host had served, where the manual says 5 s.
+A member without a seat hears of its host only every 2 s, so it would then have said so in many ordinary elections.
+
+Each of the checker's three clocks now starts where its own documented rule says:
+
+| case | the clock starts |
+| --- | --- |
+| Voters answer in turn | At the last moment after which a majority was in reach, each at some time |
+| A leaving host returns | When that host was last able, as it already did for one that stays |
+| Brief hosts, and then the majority dies | At the last of them. While a majority is in reach, brief hosts count as before |
+
+**Wrong guess.** The second at first took the word of any leaver. `Roles.AHostThatNobodyHearsOfIsNoReasonToSayNothing` failed at once, so it is only the host that the peer names.
 
 ## No host at the end
 

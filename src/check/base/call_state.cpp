@@ -119,10 +119,14 @@ size_t CallState::council_without_disk() const {
 bool CallState::can_acknowledge(Seat host) const {
   if (host == kNoSeat || members[host].hosting == 0 || !members[host].awake()) return false;
   if (is_kept_by_servers()) return !awaits_reopening && network.reaches_keeper(host);
+  return is_backed(host, [&](Seat voter) { return has_path(host, voter); });
+}
+
+bool CallState::is_backed(Seat host, const std::function<bool(Seat)>& counts) const {
   const auto backs = [&](const std::vector<MemberId>& council) {
     return has_majority(council, [&](MemberId id) {
       const Seat voter = seat_of(id);
-      return voter != kNoSeat && has_path(host, voter);
+      return voter != kNoSeat && counts(voter);
     });
   };
   return backs(council_of(host).voters) || std::ranges::any_of(council_of(host).proposed, backs);

@@ -109,6 +109,8 @@ class CallState {
   // The size of a council of one or two whose last leader has since lost its disk, or else 0.
   size_t council_without_disk() const;
   bool can_acknowledge(Seat host) const;
+  // Those voters are a majority of one of its councils.
+  bool is_backed(Seat host, const std::function<bool(Seat)>& counts) const;
   // It names a host that it reaches, and that can acknowledge.
   bool has_host(Seat seat) const;
   // It reaches a majority of every council that may be in force, of voters who may vote. Or the

@@ -34,7 +34,10 @@ bool HostlessRules::is_deaf(Seat seat) const {
 void HostlessRules::share_last_word(Seat seat) {
   SeatState& state = seats_[seat];
   for (Seat other = 0; other < call_.seats(); ++other) {
-    if (seats_[other].deaf && call_.has_path(seat, other)) {
+    // The peer's own host tells it the same while it leaves.
+    const bool is_leaving_host = other == call_.members[seat].named_host &&
+                                 call_.members[other].awake() && call_.members[other].departed;
+    if ((seats_[other].deaf || is_leaving_host) && call_.has_path(seat, other)) {
       state.word_at = std::max(state.word_at, seats_[other].word_at);
     }
   }
@@ -49,6 +52,25 @@ void HostlessRules::note_hosting(Seat seat) {
   if (began) state.began_at = state.word_at = call_.now;
   const bool able = call_.can_acknowledge(seat);
   if (std::exchange(state.able, able) || able || began) state.able_at = call_.now;
+  if (able || began || term == 0) {
+    state.reached_at.clear();
+  } else if (call_.members[seat].awake() && !call_.is_kept_by_servers()) {
+    note_voters_in_turn(seat);
+  }
+}
+
+// A majority need not be in reach at once. What each of them has stored in turn is committed.
+void HostlessRules::note_voters_in_turn(Seat seat) {
+  SeatState& state = seats_[seat];
+  state.reached_at.resize(call_.seats(), kLongAgo);
+  for (Seat other = 0; other < call_.seats(); ++other) {
+    if (call_.has_path(seat, other)) state.reached_at[other] = call_.now;
+  }
+  for (const Time since : state.reached_at) {
+    const auto has_answered = [&](Seat voter) { return state.reached_at[voter] >= since; };
+    if (since > state.able_at && call_.is_backed(seat, has_answered))
+      state.word_at = state.able_at = since;
+  }
 }
 
 bool HostlessRules::was_struck(Seat seat, const Tenure& tenure) const {
@@ -126,7 +148,10 @@ void HostlessRules::judge_fleeting_hosts(Seat seat, Paths paths) {
   // The host that it has now may yet last.
   const bool may_count =
       unserved.fleeting_hosts > 1 && (!state.hosted || state.tenure.since == call_.now);
-  if (unserved.needless.passes_limit(call_.now, call_.could_have_host(seat, paths), may_count)) {
+  const bool could_have_host = call_.could_have_host(seat, paths);
+  // A fault that takes the majority takes the next host, which might have served.
+  if (!could_have_host && state.deaf) unserved.unreported.begins_no_sooner_than(state.word_at);
+  if (unserved.needless.passes_limit(call_.now, could_have_host, may_count)) {
     call_.violated(Violation::kOrphaned, seat,
                    "can reach a majority, yet in 6 s has had only {} hosts that gave up at once",
                    unserved.fleeting_hosts);

@@ -63,12 +63,14 @@ class HostlessRules {
     Time began_at = kLongAgo;
     Time able_at = kLongAgo;
     bool able = false;
+    std::vector<Time> reached_at;  // by seat, since it was last able
   };
 
   bool overhears_host(Seat seat) const;
   bool is_deaf(Seat seat) const;
   bool was_struck(Seat seat, const Tenure& tenure) const;
   void note_hosting(Seat seat);
+  void note_voters_in_turn(Seat seat);
   void note_new_host(Seat seat);
   void note_host(Seat seat);
   void note_tenure(Seat seat);

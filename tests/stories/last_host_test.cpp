@@ -1,0 +1,85 @@
+#include "support/story.h"
+
+// A call loses its majority just after a host has served in some unusual way. Each member says so
+// 5 s after the last moment at which a host could acknowledge.
+namespace lanternhall::story {
+namespace {
+
+void expect_disconnected_within(Story& call, const std::string& name, Duration within) {
+  EXPECT_TRUE(call.run_until([&] { return call.state(name) == PeerState::kDisconnected; }, within));
+  call.run_for(1s);
+}
+
+// The host never has both at once, though each has answered for the time that it counts from.
+TEST(LastHost, WhoseVotersAnsweredInTurnSaysDisconnectedInTime) {
+  Story call({.video_kbps = 0});
+  call.join_all({"ada", "bo", "cy", "di", "eli"});
+  call.run_for(5s);
+  call.kill("di");
+  call.kill("eli");
+  call.partition({"bo"}, 1300ms);
+  call.run_for(1250ms);
+  call.kill("cy");
+  expect_disconnected_within(call, "ada", 5200ms);
+}
+
+// The host brings di word of the time in which it could still acknowledge.
+TEST(LastHost, ThatReturnsAsItLeavesIsMissedInTime) {
+  Story call({.video_kbps = 0});
+  call.join_all({"ada", "bo", "cy", "di"});
+  call.run_for(5s);
+  ASSERT_THAT(call.voters(), testing::UnorderedElementsAre("ada", "bo", "cy"));
+  call.kill("cy");
+  call.partition({"ada", "bo"}, 1700ms);
+  call.run_for(1300ms);
+  call.kill("bo");
+  call.leave("ada");
+  expect_disconnected_within(call, "di", 5200ms);
+}
+
+// Each host works for half a second, and is told to sleep. Then all but ada die.
+TEST(LastHost, OfSeveralThatHandedOverInARowIsMissedInTime) {
+  Story call({.video_kbps = 0});
+  const Names everyone{"ada", "bo", "cy", "di", "eli", "fay", "gus", "hal"};
+  call.join_all(everyone);
+  call.run_for(5s);
+  for (int turn = 0; turn < 4; ++turn) {
+    call.run_for(300ms);
+    call.mark();
+    call.tell(call.host(), [](Peer& peer, Time now) { peer.prepare_to_sleep(now); });
+    const Cue next = turn < 3 ? TraceKind::kHostBegan : TraceKind::kElected;
+    ASSERT_TRUE(call.run_until([&] { return call.count("", next) > 0; }));
+  }
+  for (const std::string& name : everyone) {
+    if (name != "ada") call.kill(name);
+  }
+  expect_disconnected_within(call, "ada", 5200ms);
+}
+
+// These show that the clocks above start when they should: until then, a host did acknowledge.
+TEST(LastHost, AcknowledgesWhatItsVotersStoreInTurn) {
+  Story call({.video_kbps = 0});
+  call.join_all({"ada", "bo", "cy", "di", "eli"});
+  call.run_for(5s);
+  call.kill("di");
+  call.kill("eli");
+  call.partition({"bo"}, 1300ms);
+  call.run_for(1200ms);
+  const Ticket line = call.chat("ada", "late");
+  call.run_for(50ms);
+  call.kill("cy");
+  EXPECT_EQ(call.await(line, 1s), Answer::kAcked);
+}
+
+TEST(LastHost, AcknowledgesUntilItsMajorityDiesBehindASplit) {
+  Story call({.video_kbps = 0});
+  call.join_all({"ada", "bo", "cy", "di"});
+  call.run_for(5s);
+  call.kill("cy");
+  call.partition({"ada", "bo"}, 1700ms);
+  call.run_for(1200ms);
+  EXPECT_EQ(call.await(call.chat("ada", "late"), 100ms), Answer::kAcked);
+}
+
+}  // namespace
+}  // namespace lanternhall::story
