@@ -26,7 +26,7 @@ The member that has been there longest is often a recorder. Nothing told one fro
 | The same, in its replies to the host | Kept. One byte and no datagram. A new host waits up to 1 s for the replies before it chooses |
 
 A better candidate does not unseat a stand-in, or the guest who is being a nuisance would take the chair by speaking.
-The exceptions are a stand-in that only listens and one that is away. A muted guest ranks above a recorder, since otherwise nobody could ever unmute it.
+The exceptions are a stand-in that only listens and one that is away. A muted guest ranked above a recorder, since otherwise nobody could ever unmute it. [That was a mistake](undoing-orders.md).
 
 ## Stored logs
 A kick of someone who had left was refused, and must stay refused on replay, or later events would be renumbered. So new

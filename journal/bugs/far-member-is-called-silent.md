@@ -1,4 +1,4 @@
-# A member with no path to the root was called silent for good (open in part)
+# A member with no path to the root was called silent for good
 
 **Found by** independent testing of the core on real processes, beside [an unanswered transfer](transfer-asked-far-from-the-host.md).
 
@@ -9,8 +9,9 @@
 **Fix.** A member that finds itself on the root's list, and has not heard the root for 2 s, sends word up the tree four times a second. It hails the root too, and stops at the first answer.
 On real processes `silent` came 1.5 s after the cut and ended 0.65 s later. It came again 1.5 s after that member was killed.
 
-**Left.** It is still called silent for that moment. To prevent it, everyone would have to send word up the tree all the time. A member that hears the root but is not heard by it stays on the list, as an independent test showed: it takes the root's hails for a path. So does it at a root that hands over just as it concludes so: the new root has no list to send, and without one a member keeps whomever it cannot hear. No fix of these two was tried.
+**What that left.** It was still called silent for that moment. A member that heard the root but was not heard by it stayed on the list, since it took the root's hails for a path.
+So did it at a root that handed over just as it concluded so: the new root had no list to send, and without one a member kept whomever it could not hear.
 
-**Tests.** `FarMember.IsNotSilentWhileItAnswers`, which failed before. The three `FarMember.KnownIssue*` are the expected failures.
+**Second fix.** The root [asks down the tree](../silent-members.md) before it concludes. A member answers up the tree until the root has answered its own hail. One whose list is no longer repeated asks its parent for it.
 
-**Cost.** One new kind of message, which only such a member sends.
+**Tests.** `FarMember`. Four of them failed before their fixes.

@@ -1,4 +1,4 @@
-# A kicked person could fetch members' addresses (open in part)
+# A kicked person could fetch members' addresses
 
 **Found by** the project's own account of its security.
 
@@ -24,6 +24,6 @@ Three things had to be right:
 **What cannot be closed.** The person keeps the addresses that it had as a member. A member that slept through the kick is in the old room until it learns of it. A peer with no host has to accept an offer from someone who joined after its log ends, which altered
 software can pose as. And someone who had joined earlier with another folder has a second identity that was never kicked. It sends the same bytes as a friend who left early, who is promised a way back, and nothing in the call links the two. A second kick bans it.
 
-**Test.** `AfterAKick.*`. The earlier identity is an expected failure, `AKickKeepsOutAnIdentityThatItsTargetUsedEarlier`.
+**Test.** `AfterAKick.*`. The earlier identity is [a stated limit](../beyond-any-design.md).
 
 **Cost.** A former member with an earlier code gets in about two round trips later. A stranger with one waits for its refusal until the call has a host. It needs a rendezvous of this release; an earlier one lists everybody as before.

@@ -1,4 +1,4 @@
-# A newcomer that was refused was let in all the same (open in part)
+# A newcomer that was refused was let in all the same
 
 **Found by** independent testing of the door. It takes no fault.
 
@@ -12,6 +12,12 @@
 
 **Cost.** A run whose refusal was lost is refused again, though it might have got in by then.
 
-**Left.** The next host knows nothing of the refusal. So the same happens if the host changes while a refusal is on its way, as when the name's holder is the host and leaves.
-It showed when the newcomer's downlink stalled for 1.5 s from 70 to 100 ms after its start, and not with a steady delay of 600 ms either way. Refusals would have to be in the log, which was not tried.
-The expected failure is `KnownIssue.ANewcomerThatOneHostRefusedIsNotLetInByTheNext`.
+**What that left.** The next host knew nothing of the refusal. So the same happened if the host changed while a refusal was on its way, as when the name's holder is the host and leaves.
+It showed when the newcomer's downlink stalled for 1.5 s from 70 to 100 ms after its start.
+
+**Second fix.** The log owns the refusal, and the host's own list is gone. A verdict that can change (a name, a full call) is committed, and answers the next knock.
+A refusal for an old invite cannot change, and is not logged, so outsiders cannot make the log grow. `Newcomer.ThatOneHostRefusedIsNotLetInByTheNext` failed before.
+
+**Weighed on paper.** Knocks that name the host's term would cost every honest newcomer a round trip. A farewell from the refused run would clear the roster, but everyone would still print its `join`.
+
+**Second cost.** One entry for each refused process, which is told one commit and one knock later.
