@@ -8,7 +8,9 @@
 
 #include <algorithm>
 #include <cstring>
+#include <map>
 #include <memory>
+#include <span>
 
 #include "runtime/os/descriptor.h"
 #include "runtime/os/or_throw.h"
@@ -23,6 +25,22 @@ constexpr Address kFarV6{{0x20, 0x01, 0x0d, 0xb8, 0xff, 0xff, 0xff, 0xff}, 9};
 
 bool is_link_local(const Address& address) {
   return address.ip[0] == 0xfe && (address.ip[1] & 0xc0) == 0x80;
+}
+
+// How likely another machine is to reach this one at an address, best first.
+enum class Use : uint8_t { kDefaultRoute, kOtherNetwork, kTunnel, kOwnNetwork };
+
+Use use_of(const ifaddrs& entry, std::span<const Address> sources) {
+  const Address address = from_socket_address(*entry.ifa_addr);
+  if (std::ranges::count(sources, address.ip, &Address::ip) > 0) return Use::kDefaultRoute;
+  if ((entry.ifa_flags & IFF_POINTOPOINT) != 0 || entry.ifa_netmask == nullptr) return Use::kTunnel;
+  // A machine is the first of the networks that it makes for its containers and virtual machines.
+  const Address mask = from_socket_address(*entry.ifa_netmask);
+  Address host;
+  for (size_t at = 0; at < host.ip.size(); ++at) host.ip[at] = address.ip[at] & ~mask.ip[at];
+  const bool is_first =
+      host.ip.back() == 1 && std::ranges::count(host.ip, 0) + 1 == std::ssize(host.ip);
+  return is_first ? Use::kOwnNetwork : Use::kOtherNetwork;
 }
 
 }  // namespace
@@ -109,14 +127,17 @@ std::vector<Address> local_addresses(const Address& bound) {
   }
   checked(result, "cannot list this machine's addresses");
   const std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> owner(first, freeifaddrs);
+  const std::array sources = default_sources();
+  std::multimap<Use, Address> ranked;
   for (const ifaddrs* entry = first; entry != nullptr; entry = entry->ifa_next) {
     if (entry->ifa_addr == nullptr) continue;
     if ((entry->ifa_flags & (IFF_RUNNING | IFF_LOOPBACK)) != IFF_RUNNING) continue;
     const int family = entry->ifa_addr->sa_family;
     if (family != AF_INET && (family != AF_INET6 || is_v4(bound))) continue;
     const Address address{from_socket_address(*entry->ifa_addr).ip, bound.port};
-    if (!is_link_local(address)) addresses.push_back(address);
+    if (!is_link_local(address)) ranked.emplace(use_of(*entry, sources), address);
   }
+  for (const auto& each : ranked) addresses.push_back(each.second);
   return addresses;
 }
 

@@ -33,7 +33,8 @@ inline bool has_route(const Address& address) { return is_known(source_toward(ad
 std::array<Address, 2> default_sources();
 // This errno means that a sandbox allows no such socket.
 bool is_forbidden(int cause);
-// Where a socket bound to `bound` can be reached from this machine's own networks.
+// Where a socket bound to `bound` can be reached from this machine's own networks. A card has room
+// for only a few, so the likeliest come first.
 std::vector<Address> local_addresses(const Address& bound);
 
 // An address as system calls take it.
