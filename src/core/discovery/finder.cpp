@@ -36,10 +36,13 @@ bool has_family(const link::Details& details, bool ipv4) {
 
 }  // namespace
 
-rendezvous::Entry as_seen_from_here(rendezvous::Entry entry, const Address& server) {
-  if (link::is_own_machines(entry.address) && !link::is_own_machines(server))
-    entry.address.ip = server.ip;
-  return entry;
+// Such a member has the server's public address. Its port is a guess, which most routers make true.
+Address as_seen_from_here(Address listed, const Address& server, const Address& own) {
+  const bool on_its_machine = link::is_own_machines(listed) && !link::is_own_machines(server);
+  const bool behind_its_router = link::is_private_v4(listed) && is_ipv4(server) &&
+                                 link::is_public(server) && link::is_public(own);
+  if (on_its_machine || behind_its_router) listed.ip = server.ip;
+  return listed;
 }
 
 Finder::Finder(Context& context, link::Identity& identity, link::Directory& directory,
@@ -211,7 +214,7 @@ std::optional<link::Sighting> Finder::on_reply(ByteView datagram) {
         reply->proven ? std::max(kHeadStart - round_trip, {}) : std::max(kHeadStart, round_trip);
   }
   const Address at = context_.config.rendezvous[*server];
-  const Address own = as_seen_from_here({reply->seen_at}, at).address;
+  const Address own = as_seen_from_here(reply->seen_at, at, reply->seen_at);
   listed_[*server].clear();
   shows_nobody_[*server] = reply->count == 0;
   for (const auto& entry : std::span(reply->entries).first(reply->count)) {
@@ -220,7 +223,7 @@ std::optional<link::Sighting> Finder::on_reply(ByteView datagram) {
     // tell it from a duplicate run.
     const bool other_family = is_known(entry.address) && is_ipv4(entry.address) != is_ipv4(at);
     if (other_family && client_.is_spare(*server)) continue;
-    const Address address = as_seen_from_here(entry, at).address;
+    const Address address = as_seen_from_here(entry.address, at, reply->seen_at);
     const MemberId member =
         is_known(address)
             ? meet(identity_.read_note(entry.note), {address, false, opened_in, own})
@@ -234,10 +237,12 @@ void Finder::on_introduction(ByteView datagram) {
   const auto introduction = rendezvous::read_introduction(datagram);
   if (!introduction) {
     ++context_.counters.malformed_dropped;
-  } else if (!client_.server_of(introduction->token)) {
+  } else if (const auto server = client_.server_of(introduction->token); !server) {
     ++context_.counters.foreign_dropped;
   } else {
-    meet(identity_.read_note(introduction->entry.note), {introduction->entry.address, true});
+    const Address address = as_seen_from_here(
+        introduction->entry.address, context_.config.rendezvous[*server], seen_at_[*server]);
+    meet(identity_.read_note(introduction->entry.note), {address, true});
   }
 }
 
@@ -264,7 +269,7 @@ MemberId Finder::hear(size_t server, const rendezvous::Delivery& delivery) {
   }
   if (letter->key == identity_.contact().key) return hear_duplicate(envelope, *letter);
   if (letters_.on_letter(envelope, *letter) && letter->card && is_known(delivery.address)) {
-    Meeting meeting{as_seen_from_here({delivery.address}, envelope.server).address, true};
+    Meeting meeting{as_seen_from_here(delivery.address, envelope.server, seen_at_[server]), true};
     if (letter->kind == LetterBody::Kind::kAnswer) meeting.opened_in = 0ms;
     meet(link::Identity::Note{.card = *letter->card}, meeting);
   }
@@ -332,7 +337,7 @@ MemberId Finder::meet(const std::optional<link::Identity::Note>& note, const Mee
   if (!directory_.in_touch(*link) || it_is_looking || role_.seeking || may_have_moved) {
     link->hint = address;
     if (opened_in) paths_.on_introduced(*link);
-    const bool behind_nat = card.details.profile.nat != Nat::kOpen;
+    const bool behind_nat = !link::is_open_at(card.details, address);
     paths_.search(*link, opened_in && behind_nat ? *opened_in : 0ms);
   }
   return note->lacks_log || recovery_.holds_all_of(note->log_in_waiting) ? kNobody : link->id;

@@ -8,8 +8,9 @@
 
 namespace lanternhall::discovery {
 
-// The rendezvous sees a member on its own machine at an address that is of no use elsewhere.
-rendezvous::Entry as_seen_from_here(rendezvous::Entry entry, const Address& server);
+// A rendezvous sees a member on its own machine, or behind its own router, at an address that is of
+// no use elsewhere. `own` is where it sees this peer.
+Address as_seen_from_here(Address listed, const Address& server, const Address& own);
 
 // A peer's dealings with the rendezvous: finding the call while it hears no member, and keeping
 // the call findable if it is one of the anchors.

@@ -45,6 +45,14 @@ bool Obstacles::has_only(bool ipv4) const {
          !lacks_addresses_of(ipv4) && (!shows_family(ours_, !ipv4) || lacks_addresses_of(!ipv4));
 }
 
+bool Obstacles::is_server_inside() const {
+  if (link::is_private_v4(ours_.outside)) {
+    return std::ranges::any_of(context_.config.rendezvous, link::is_public) ||
+           count_listed([](const Listed& one) { return link::is_public(one.address); }) > 0;
+  }
+  return all_listed([](const Listed& one) { return link::is_private_v4(one.details.outside); });
+}
+
 std::string_view Obstacles::to_rendezvous() const {
   const auto all_servers_have_only = [&](bool ipv4) {
     const std::vector<Address>& servers = context_.config.rendezvous;
@@ -84,6 +92,10 @@ std::string_view Obstacles::to_members(bool had_company, std::string_view carrie
   if (had_company) {
     return "nobody else answers, so their programs or networks have probably stopped: stay, and "
            "the call goes on when they come back";
+  }
+  if (is_server_inside()) {
+    return "no path to any member: the rendezvous sees private addresses, since it runs in a "
+           "member's own network or behind a proxy. Run it on a machine with a public address";
   }
   const Nat nat = ours_.profile.nat;
   if (nat != Nat::kOpen &&

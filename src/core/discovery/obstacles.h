@@ -36,6 +36,8 @@ class Obstacles {
   // False if the machine's addresses are not known.
   bool lacks_addresses_of(bool ipv4) const;
   bool has_only(bool ipv4) const;
+  // It cannot see the public address of this peer, or of those whom it lists.
+  bool is_server_inside() const;
 
   const Context& context_;
   const link::Details& ours_;

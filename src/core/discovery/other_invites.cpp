@@ -120,7 +120,7 @@ bool OtherInvites::on_reply(ByteView datagram) {
                entry.note);
     } else if (const auto note = link::Identity::read_note(entry.note, lookup->invite);
                note && note->version == kWireVersion) {
-      found |= meet(*lookup, note->card, as_seen_from_here(entry, server).address);
+      found |= meet(*lookup, note->card, as_seen_from_here(entry.address, server, reply->seen_at));
     }
   }
   if (!found) return true;
@@ -173,7 +173,8 @@ bool OtherInvites::on_delivery(const Address& server, const rendezvous::Delivery
   const std::optional<LetterBody> letter = open(
       {lookup->invite, server, delivery.token, delivery.cookie, delivery.origin}, delivery.body);
   if (letter && letter->card && is_known(delivery.address))
-    meet(*lookup, *letter->card, as_seen_from_here({delivery.address}, server).address);
+    meet(*lookup, *letter->card,
+         as_seen_from_here(delivery.address, server, identity_.details().outside));
   return true;
 }
 

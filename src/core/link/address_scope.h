@@ -23,4 +23,9 @@ inline bool is_public(const Address& address) {
          (first != 169 || second != 254);
 }
 
+// Behind a NAT, or on its own machine, for anyone who has a public IPv4 address.
+inline bool is_private_v4(const Address& address) {
+  return is_known(address) && is_ipv4(address) && !is_public(address);
+}
+
 }  // namespace lanternhall::link

@@ -28,6 +28,12 @@ bool shares_address(const Details& a, const Details& b) {
          std::equal(ip.begin(), ip.begin() + kV6SubnetBytes, b.outside.ip.begin());
 }
 
+bool is_open_at(const Details& details, const Address& address) {
+  const bool is_untried = is_private_v4(details.outside) && is_public(address) &&
+                          std::ranges::count(details.locals, address) == 0;
+  return details.profile.nat == Nat::kOpen && !is_untried;
+}
+
 Credentials make_credentials(const CipherSuite& suite, const SigningKey& key, BootId boot,
                              const PublicKey& exchange) {
   return {key.key, boot, exchange, suite.sign(key, signed_part(boot, exchange))};

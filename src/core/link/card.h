@@ -44,6 +44,10 @@ struct Card {
 // The world sees them at one IPv4 address, or in one IPv6 subnet.
 bool shares_address(const Details& a, const Details& b);
 
+// Nothing stands before it at that address. One that has been seen only from its own network cannot
+// tell that of a public address.
+bool is_open_at(const Details& details, const Address& address);
+
 // Its link could not carry a feed or two for others beside its own traffic.
 constexpr bool is_thin_relay(const Profile& profile) {
   constexpr uint32_t kLeastKbps = 2000;

@@ -1,7 +1,5 @@
 #include "core/link/udp/own_addresses.h"
 
-#include "core/link/address_scope.h"
-
 namespace lanternhall::link {
 namespace {
 
@@ -30,9 +28,10 @@ bool OwnAddresses::record(const Sighting& sighting) {
   const bool changed =
       is_known(before) && before != seen && (before == outside_ || !is_local(before));
   // IPv4 is where the NATs are, and IPv6 addresses are on the card anyway.
-  // A witness on this machine, such as a rendezvous, knows less than any other.
+  // A witness on this machine, or in its home, knows less than one further out.
   const bool first = !is_known(outside_) || (is_ipv4(seen) && !is_ipv4(outside_)) ||
-                     (is_own_machines(outside_) && !is_own_machines(seen));
+                     (is_own_machines(outside_) && !is_own_machines(seen)) ||
+                     (is_private_v4(outside_) && is_ipv4(seen) && is_public(seen));
   const bool same_ip = seen.ip == outside_.ip;
   if (!first && !same_ip && (!changed || is_ipv4(seen) != is_ipv4(outside_))) return false;
 
@@ -45,7 +44,7 @@ bool OwnAddresses::record(const Sighting& sighting) {
     differed_at_ = kLongAgo;
   }
   if (is_local(seen)) {
-    nat_ = Nat::kOpen;
+    nat_ = has_outsiders_ && is_private_v4(seen) ? Nat::kUnknown : Nat::kOpen;
   } else if (comparable) {
     // Two of a symmetric NAT's ports may be the same by chance.
     if (seen != last_.seen_at) differed_at_ = context_.now;
@@ -57,6 +56,11 @@ bool OwnAddresses::record(const Sighting& sighting) {
   last_ = sighting;
   last_at_ = context_.now;
   return moved;
+}
+
+void OwnAddresses::on_outsider() {
+  has_outsiders_ = true;
+  nat_ = Nat::kUnknown;
 }
 
 uint32_t OwnAddresses::region() const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/link/address_scope.h"
 #include "core/link/carrier.h"
 
 namespace lanternhall::link {
@@ -11,6 +12,10 @@ class OwnAddresses {
 
   // True if it shows that the peer has moved.
   bool record(const Sighting& sighting);
+  // It has no NAT before its witnesses, but they are all in its own private network.
+  bool is_open_only_inside() const { return nat_ == Nat::kOpen && is_private_v4(outside_); }
+  // The call has a member beyond that network, and so beyond a NAT that nobody has seen yet.
+  void on_outsider();
   // Fills in the addresses, the NAT and the region. The partners must be there already.
   void describe(Details& details) const;
 
@@ -21,6 +26,7 @@ class OwnAddresses {
   const Context& context_;
   Nat nat_ = Nat::kUnknown;
   Address outside_;
+  bool has_outsiders_ = false;
   Sighting last_;
   Time last_at_ = kLongAgo;
   Time differed_at_ = kLongAgo;

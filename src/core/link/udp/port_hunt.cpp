@@ -282,7 +282,7 @@ void PortHunt::on_timer() {
 
 void PortHunt::step(Link& link) {
   Hunt& hunt = hunt_of(link);
-  const Address& outside = link.card.details.outside;
+  const Address outside = outside_of(link);
   if (hunt.greetings > 0 && hunt.greetings < kMostGreetings &&
       context_.now - hunt.greeted_at >= kGreetAgainAfter)
     greet(link);

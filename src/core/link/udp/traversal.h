@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/gateway/protocol.h"
+#include "core/link/address_scope.h"
 #include "core/link/link.h"
 #include "core/link/udp/puncher.h"
 
@@ -33,6 +33,12 @@ struct Traversal final : CarrierState {
 // Then a browser makes the connection, and crosses the NATs by itself.
 inline bool is_or_meets_page(const Details& ours, const Address& other) {
   return gateway::is_page(ours.outside) || gateway::is_page(other);
+}
+
+// Where its NAT is. A card does not say that until someone outside has seen its member.
+inline const Address& outside_of(const Link& link) {
+  const Address& on_card = link.card.details.outside;
+  return is_private_v4(on_card) && is_public(link.hint) && is_ipv4(link.hint) ? link.hint : on_card;
 }
 
 inline Traversal& traversal_of(const Link& link) {

@@ -69,6 +69,14 @@ size_t UdpCarrier::largest_packet(const Address& to) const {
 }
 
 Carrier::News UdpCarrier::review(const Needs& needs) {
+  const auto is_outside = [](const auto& link) {
+    return link->stage != Stage::kBanned && is_ipv4(outside_of(*link)) &&
+           is_public(outside_of(*link));
+  };
+  if (addresses_.is_open_only_inside() && std::ranges::any_of(directory_.links(), is_outside)) {
+    addresses_.on_outsider();
+    return {.card_changed = true, .for_rendezvous = true};
+  }
   const bool for_rendezvous = hunt_.review(needs.members, needs.is_anchor);
   return {hunt_.partners() != identity_.details().profile.partners, for_rendezvous};
 }
@@ -94,8 +102,9 @@ void UdpCarrier::on_progress(Link& link, Progress progress) {
 
 bool UdpCarrier::is_punch(const Link& link, const Address& to) const {
   if (is_or_meets_page(identity_.details(), to)) return false;
+  if (to == link.card.details.outside && to != outside_of(link)) return false;
   return hunt_of(link).greetings == 0 && !(directory_.in_touch(link) && link.route.direct()) &&
-         link.profile().nat != Nat::kOpen && identity_.details().profile.nat != Nat::kSymmetric &&
+         !is_open_at(link.card.details, to) && identity_.details().profile.nat != Nat::kSymmetric &&
          std::ranges::count(link.card.details.locals, to) == 0;
 }
 
