@@ -52,6 +52,12 @@ void Node::roam() {
   rebind();
 }
 
+void Node::tunnel(NatKind exit) {
+  old_way_in_.emplace(ip_, nat_);
+  ip_ += kRoamStep;
+  nat_ = scenario::NatBox({exit, options.ports}, Random(mesh_.random_.next()));
+}
+
 Links& Node::links() {
   run_->context.now = mesh_.now();
   return run_->links;
@@ -90,7 +96,11 @@ void Node::send(const Address& to, ByteView datagram, Cargo /*cargo*/) {
 
 void Node::receive(Packet& packet) {
   if (!run_ || asleep) return;
-  if (const auto socket = nat_.admits(endpoint_of(packet.from), packet.to.port, mesh_.now())) {
+  const uint32_t ip = endpoint_of(packet.to).ip;
+  const bool by_old_way = old_way_in_ && old_way_in_->first == ip;
+  if (ip != ip_ && !by_old_way) return;
+  scenario::NatBox& nat = by_old_way ? old_way_in_->second : nat_;
+  if (const auto socket = nat.admits(endpoint_of(packet.from), packet.to.port, mesh_.now())) {
     links().on_datagram({packet.from.ip, packet.from.port, *socket}, packet.bytes);
   }
 }
@@ -135,9 +145,7 @@ void Mesh::arrive(Packet& packet) {
     ++server_requests_;
     server->logic.handle_datagram(now_, packet.from, packet.bytes);
   }
-  for (Node& node : nodes_) {
-    if (node.address().ip == packet.to.ip) node.receive(packet);
-  }
+  for (Node& node : nodes_) node.receive(packet);
 }
 
 void Mesh::run_for(Duration length) {

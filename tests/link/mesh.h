@@ -46,6 +46,8 @@ class Node final : private Driver, private LinkListener {
   void kill() { run_.reset(); }
   // Takes a new public address without being told.
   void roam();
+  // All that it sends leaves by a new NAT, while its old one goes on letting in what it did.
+  void tunnel(NatKind exit);
   // Its NAT forgets every mapping.
   void rebind() { nat_.forget_all(); }
   // The next run takes them for spent.
@@ -106,6 +108,7 @@ class Node final : private Driver, private LinkListener {
   uint32_t number_;
   uint32_t ip_;
   scenario::NatBox nat_;
+  std::optional<std::pair<uint32_t, scenario::NatBox>> old_way_in_;
   MemberId id_ = kNobody;
   std::pair<uint32_t, Time> mappings_;  // as last kept, and when
   std::unique_ptr<Run> run_;

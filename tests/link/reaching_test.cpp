@@ -109,6 +109,24 @@ TEST(Reaching, ASearchOnAFullUplinkTriesTheNewAddressToo) {
   }
 }
 
+TEST(Reaching, AMemberWhoseVpnComesUpIsHeardAgainThoughItStillHearsItsOldPath) {
+  for (uint64_t seed = 0; seed < 24; ++seed) {
+    Mesh mesh(seed, cheap_suite());
+    for (int home = 0; home < 6; ++home) mesh.join({.nat = NatKind::kCone});
+    mesh.run_for(20s);
+    Node& mover = mesh.nodes()[seed % 6];
+    Node& other = mesh.nodes()[(seed + 1) % 6];
+    mover.tunnel(seed / 6 % 2 == 0 ? NatKind::kSymmetric : NatKind::kCone);
+    if (seed < 12) mover.links().on_network_changed();
+    const auto is_heard = [&] {
+      for (Node& node : mesh.nodes()) node.say(mover, "media");
+      mover.say(other, "hello");
+      return !other.heard.empty();
+    };
+    EXPECT_TRUE(mesh.run_until(is_heard, 8s)) << "seed " << seed;
+  }
+}
+
 TEST(Reaching, AFurtherHomeBehindACarriersNatFindsTheMemberElsewhere) {
   constexpr Options kBehindCarrier{.nat = NatKind::kCone, .public_ip = 0x0b000001};
   for (size_t host = 1; host <= 8; ++host) {

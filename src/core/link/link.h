@@ -41,6 +41,8 @@ struct CarrierState {
 
 // All that this peer keeps about one run of one other member.
 struct Link {
+  static constexpr Duration kDeafAfter = 2s;
+
   Link(MemberId member, const Card& its_card, Session keys, Time now)
       : id(member), session(std::move(keys)), since(now), card(its_card) {}
 
@@ -74,6 +76,7 @@ struct Link {
   Time last_probed = kLongAgo;
   Time bans_told_at = kLongAgo;
   Time answered_at = kLongAgo;  // on its route
+  Time asked_since = kNever;    // by the oldest of the unanswered probes
   Time sampled_at = kLongAgo;   // the round trip
   Duration last_sample{};
   uint32_t told_version = 0;  // of this peer's details
@@ -90,6 +93,8 @@ struct Link {
     stated = statement;
     if (bottleneck) bottleneck->follow(now, statement, round_trip);
   }
+  // Nothing that this peer sends gets there, whatever still arrives from it.
+  bool is_deaf_to_us(Time now) const { return asked_since <= now - kDeafAfter; }
   Time due() const { return std::min(probe_due, doubt_due); }
   BootId boot() const { return card.credentials.boot; }
   const Profile& profile() const { return card.details.profile; }

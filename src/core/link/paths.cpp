@@ -123,6 +123,7 @@ void Paths::probe(Link& link) {
   carrier_.on_progress(link, Carrier::Progress::kTried);
   if (link.unanswered < UINT8_MAX) ++link.unanswered;
   link.last_probed = context_.now;
+  link.asked_since = std::min(link.asked_since, context_.now);
   link.doubt_due = kNever;
   schedule(link, context_.now + retry_wait(link));
 }
@@ -284,6 +285,7 @@ void Paths::adopt(Link& link, const Route& route) {
   contact.least_round_trip = {};
   link.route = route;
   link.route_heard = link.answered_at = context_.now;
+  link.asked_since = kNever;
   link.unanswered = 0;
   schedule(link, context_.now + retry_wait(link));
 }
@@ -330,6 +332,7 @@ void Paths::on_answer(Link& link, const Route& route, Time asked) {
   if (route != link.route) return;
   link.unanswered = 0;
   link.answered_at = context_.now;
+  link.asked_since = kNever;
   sample_round_trip(link, context_.now - asked);
   Duration wait = keepalive(link);
   if (link.told_version < identity_.details().version) wait = kInUseFor;
@@ -424,6 +427,21 @@ void Paths::check_on(Link& link) {
   if (link.unanswered == 0 && context_.now - link.route_heard >= kDoubtDirectAfter) {
     hasten(link, context_.now);
   }
+}
+
+void Paths::on_sought(Link& link) {
+  if (link.unanswered == 0 && context_.now - link.answered_at >= kInUseFor)
+    hasten(link, context_.now);
+}
+
+bool Paths::is_heard_by_none() const {
+  bool has_links = false;
+  for (const auto& link : directory_.links()) {
+    if (!directory_.in_touch(*link)) continue;
+    if (!link->is_deaf_to_us(context_.now)) return false;
+    has_links = true;
+  }
+  return has_links;
 }
 
 void Paths::spread_details() {

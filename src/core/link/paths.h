@@ -62,6 +62,10 @@ class Paths {
   void set_alone(bool alone) { priority_ = alone ? Priority::kControl : Priority::kRoutine; }
   // Probes a quiet link well before its keepalive.
   void check_on(Link& link);
+  // The other end of a current link is searching for this peer, so it may have stopped hearing it.
+  void on_sought(Link& link);
+  // Datagrams may still arrive by an old path, as they do beside a VPN that has just come up.
+  bool is_heard_by_none() const;
   void spread_details();
   void sample_round_trip(Link& link, Duration round_trip);
 

@@ -106,6 +106,7 @@ void Links::on_hello(const Route& route, std::span<uint8_t> datagram) {
   Link* link = read && read->version == kWireVersion ? directory_.enter(read->card) : nullptr;
   if (read && link != nullptr) directory_.update(*link, read->card.details);
   const bool opened = on_sealed(route, datagram.last(in.remaining()));
+  if (opened && link != nullptr && link->stage == Stage::kCurrent) paths_.on_sought(*link);
   // It was calling this member's previous run.
   if (!opened && link != nullptr && link->stage == Stage::kStranger) paths_.greet(*link, route);
 }
@@ -411,7 +412,8 @@ void Links::review() {
   paths_.set_alone(alone_);
   if (silence >= kSoundOutAfter) paths_.sound_out();
   review_carrier();
-  finder_.review_role(alone_, !alone_ && now - in_touch_since_ >= kSettledAfter);
+  const bool cut_off = alone_ || paths_.is_heard_by_none();
+  finder_.review_role(cut_off, !cut_off && now - in_touch_since_ >= kSettledAfter);
   other_invites_.review(finder_.speaks_for_the_call());
   bans_.review();
   for (const auto& link : directory_.links()) {

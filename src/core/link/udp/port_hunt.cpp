@@ -126,7 +126,7 @@ bool PortHunt::is_alive(const Link& link) const {
 }
 
 bool PortHunt::answers(const Link& link) const {
-  return directory_.in_touch(link) &&
+  return directory_.in_touch(link) && !link.is_deaf_to_us(context_.now) &&
          (link.unanswered < 2 || context_.now - link.route_heard < kLostAfter);
 }
 
