@@ -12,7 +12,8 @@ An independent test of that found a second hole: this server had only the slow r
 
 **Test.** `Holders.IncludeTheFirstOfTheListThatAnswers` failed with one dead server and with two, and on the rate with none.
 
-**Left (open).** Anchors share the servers out by their own lists. Where a guest still has the shorter one, each can leave the first server to the other, and a newcomer waits 7 to 11 s after its restart.
-Having the first anchor always refresh it mends that, and was tried. It was not kept: by reckoning it doubles the quick refreshes at the server that is busiest already. `TheFirstServerRefillsQuicklyThoughAnAnchorHasAShorterList` is expected to fail.
+**A third hole.** Anchors shared the servers out by their own lists. Where a guest still had the shorter one, each could leave the first server to the other, and a newcomer waited 7 to 11 s after its restart.
+Having the first anchor refresh it as well as its own share would double the load on the busiest server. Now the first anchor has the first server and no other, and the second has the rest, so each server still has one.
+The test is `AddedServers.TheFirstRefillsQuicklyThoughAnAnchorHasAShorterList`. A member who is alone refreshes only the first server quickly, which every invite names.
 
 **Cost.** With three servers, a third of calls send the first one a request more every 3.2 s: by reckoning, 3,300 more a second for 40,000 calls. While it is down, the second takes its part.

@@ -1,6 +1,5 @@
 // Which servers of a long list an anchor keeps its call at.
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "core/crypto/cipher_suite.h"
@@ -61,11 +60,16 @@ TEST_P(Holders, IncludeTheFirstOfTheListThatAnswers) {
 
 INSTANTIATE_TEST_SUITE_P(Dead, Holders, testing::Values(0, 1, 2));
 
-// The host has added a server. Each anchor leaves the first one to the other.
-TEST(KnownIssue, TheFirstServerRefillsQuicklyThoughAnAnchorHasAShorterList) {
-  const Duration interval =
-      std::min(refresh_interval(0, {1}, 0, 2), refresh_interval(0, {1}, 1, 1));
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(interval, 4s), "interval");
+TEST(AddedServers, TheFirstRefillsQuicklyThoughAnAnchorHasAShorterList) {
+  for (uint8_t call = 0; call < kServers; ++call) {
+    for (uint16_t hosts_list = 1; hosts_list <= 3; ++hosts_list) {
+      for (uint16_t guests_list = 1; guests_list <= 3; ++guests_list) {
+        EXPECT_LE(std::min(refresh_interval(0, {call}, 0, hosts_list),
+                           refresh_interval(0, {call}, 1, guests_list)), 4s)
+            << int{call} << " " << hosts_list << " " << guests_list;
+      }
+    }
+  }
 }
 
 }  // namespace

@@ -120,8 +120,6 @@ void RendezvousClient::plan() {
   const bool widely = role_.seeking && context_->now - seeking_since_ >= kSeekWidelyAfter;
   const size_t first = Reader(call_).fixed<uint32_t>();
   const size_t named = servers_.size() - context_->config.spare_rendezvous;
-  const size_t working =
-      named - std::ranges::count_if(std::span(servers_).first(named), &Server::failing);
   const size_t first_working =
       std::find_if_not(servers_.begin(), servers_.end(), std::mem_fn(&Server::failing)) -
       servers_.begin();
@@ -136,13 +134,13 @@ void RendezvousClient::plan() {
     const bool has_holders = holders >= kHolders && held;
     if (!widely && has_holders && position > first_working) continue;
     held |= !server.failing();
-    // One that fails does not hold up the rest, so places change as servers go and return.
-    const size_t place = server.failing() || working <= role_.rank ? i : holders;
     holders += !server.failing();
-    // While a server fails its own anchor may be dead, or its one request lost, so both try it.
-    const bool own = server.failing() ? place < kHolders : place == role_.rank;
-    const bool serves_earlier_invites = has_holders && position == first_working && role_.rank == 0;
-    const bool quick = wants_address_ || (own && role_.rank < kHolders) || serves_earlier_invites;
+    // The first anchor takes the head of the list, and the second the rest, so that they agree
+    // whatever their lists. While a server fails its own anchor may be dead, or its one request
+    // lost, so both try it.
+    const bool own = server.failing() ? i < kHolders && role_.rank < kHolders
+                                      : role_.rank == (position == first_working ? 0 : 1);
+    const bool quick = wants_address_ || own;
     const Time due =
         std::max(std::min(server.due, quick ? server.quick_due : kNever), context_->now);
     if (due < deadline_) {
