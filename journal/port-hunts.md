@@ -68,6 +68,27 @@ It took a symmetric NAT and a cone to have no path, and so accused 302 peers of 
 always to have one would demand luck of a hunt. They have a path while datagrams have really passed between them in the last
 30 s. So a hunt that fails shows in `cut_off` and in audio on time, and is no violation.
 
+## Making the anchors' mappings last
+A phone with no path asked all three anchors at once, and each went on trying until the phone's card said that it had met another. The
+phone's own mappings were mostly idle. These are of links alone on virtual time, with seeds that no test uses, and count waits of over 6 s:
+
+| | before | 512 sockets for a first path, and a reserve of 576 | and one anchor at a time |
+| --- | --- | --- | --- |
+| Moves just after six joins, of 720, three servers | 61 | 39 | 8 |
+| The same with one server | 117 | 60 | 10 |
+| A home comes to two waiting phones, of 200 | 10 | 0 | 0 |
+| To three | 146 | 26 | 26 |
+| A pair with three servers: p50 / p95, ms | 580 / 1,940 | 440 / 1,080 | 440 / 1,080 |
+| Eleven phones and one home: median until all are in | 62 s | 28 s | 28 s |
+
+A peer of unknown kind that is in three hunts at once now opens no sockets for them, since it is most likely the home. That took the 26 to 4.
+Preferring members that are not anchors for further paths changed nothing that 720 moves could show, and was left out. A second set of 400
+meetings with two waiting phones had 5 slow ones, so that rate is about 1%, and not 0.
+
+The rest cannot reach zero. With K mappings and M tries a hunt misses with a chance of exp(-K M / 64,512), and the NAT's table bounds both. So
+the waits are now among the README's limits. They could be made rarer still: a spent anchor could give way to another home, and a rendezvous
+with a second port would tell every peer its kind of NAT. Eleven phones and one home still take over 75 s in 4 runs of 180 (3 of 60 before).
+
 ## Not tried
 A symmetric member whose partner's router records strangers' packets, as plain Linux does. After a "port unreachable" its
 openers stop two hops out, but no test covers that.

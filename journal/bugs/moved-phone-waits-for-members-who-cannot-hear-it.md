@@ -1,4 +1,4 @@
-# A phone that moved waited for members who could not hear it (open in part)
+# A phone that moved waited for members who could not hear it
 
 **Found by** independent testing of calls of 30 with no public address, where a phone took up to 7.9 s to return from a change of address.
 
@@ -37,5 +37,7 @@ The tests are `PortHunt.AnchorsKeepMappingsForPhones*` and `.APhoneThatHasHunted
 
 **What failed.** A reserve of 416 at the anchors left 24 to 29 slow returns of 240. One of 1,280 at every home and 768 at the phone left one, but phones then lacked their three direct paths, and one gap at a host's death was 1,150 ms.
 
-**Left.** First paths alone can spend the anchors' mappings, and a phone then waits for up to 25 s: `KnownIssue.APhoneThatMovesJustAfterOthersHaveJoinedAlwaysReturnsAtOnce`. Where the call has other homes, a spent anchor
+**Left.** First paths alone can spend the anchors' mappings, and a phone then waits for up to 25 s. Where the call has other homes, a spent anchor
 could give way to one of them. That needs a field on the card, and has not been tried.
+
+**Since then.** A first path takes 512 sockets and one anchor at a time, and about one wait in 100 is left, as a limit. [The design](../port-hunts.md#making-the-anchors-mappings-last) has the figures.

@@ -12,3 +12,5 @@ repeated. When the laptop came they had too few left to open their 256 sockets f
 **Cost.** With one rendezvous, a hunt has 1,028 tries and not 1,280, so one in 60 finds nothing, and not one in 160.
 
 **Left.** A wait of about 30 s where the laptop's own budget does not last for both phones, or where three or more phones have hunted each other. A second rendezvous address avoids all this.
+
+**Since then.** A first path takes 512 sockets and one anchor at a time, and about one wait in 100 is left, as a limit. [The design](../port-hunts.md#making-the-anchors-mappings-last) has the figures.

@@ -1,7 +1,5 @@
 #include "core/link/udp/port_hunt.h"
 
-#include <gtest/gtest-spi.h>
-
 #include "link/mesh.h"
 
 namespace lanternhall::mesh {
@@ -68,9 +66,23 @@ TEST(PortHunt, PhonesThatWaitForOneHomeSpendNothingOnEachOther) {
       mesh.run_for(500ms);
       mesh.add(kSymmetric);
     }
-    // The home's budget allows about six hunts in 30 s.
     EXPECT_TRUE(mesh.run_until([&] { return direct_links(mesh, founder) == 11; }, 75s)) << seed;
   }
+}
+
+TEST(PortHunt, OneHomeUsuallyLetsInElevenPhonesWithinOneRenewalOfItsBudget) {
+  int prompt = 0;
+  for (uint64_t seed = 0; seed < 12; ++seed) {
+    Mesh mesh(seed, cheap_suite());
+    for (size_t server = 1; server < Mesh::kServers; ++server) mesh.set_server(server, false);
+    Node& founder = mesh.add(kCone);
+    for (int phone = 0; phone < 11; ++phone) {
+      mesh.run_for(500ms);
+      mesh.add(kSymmetric);
+    }
+    prompt += mesh.run_until([&] { return direct_links(mesh, founder) == 11; }, 40s);
+  }
+  EXPECT_GE(prompt, 8);
 }
 
 // Of 40 meetings, those in which a home meets both phones within 6 s.
@@ -91,13 +103,7 @@ int prompt_meetings_with_waiting_phones() {
 }
 
 TEST(PortHunt, TwoPhonesThatHaveHuntedEachOtherCanStillMeetAHome) {
-  EXPECT_GE(prompt_meetings_with_waiting_phones(), 32);
-}
-
-// Now and then the home's own budget does not last for both, and they meet 30 s later.
-TEST(KnownIssue, TwoWaitingPhonesAlwaysMeetAHomeAtOnceWithOneRendezvous) {
-  const int prompt = prompt_meetings_with_waiting_phones();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(prompt, 40), "prompt");
+  EXPECT_GE(prompt_meetings_with_waiting_phones(), 38);
 }
 
 // Six phones join four homes, and four of them then move. Of 120 returns, those that take over 6 s.
@@ -124,13 +130,7 @@ int slow_returns_after_joins() {
 }
 
 TEST(PortHunt, AnchorsKeepMappingsForPhonesThatMoveJustAfterOthersHaveJoined) {
-  EXPECT_LE(slow_returns_after_joins(), 8);
-}
-
-// The first paths alone can take all of the anchors' mappings.
-TEST(KnownIssue, APhoneThatMovesJustAfterOthersHaveJoinedAlwaysReturnsAtOnce) {
-  const int slow = slow_returns_after_joins();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(slow, 0), "slow");
+  EXPECT_LE(slow_returns_after_joins(), 6);
 }
 
 TEST(PortHunt, APhoneThatHasHuntedForOneHostAfterAnotherCanStillRestart) {

@@ -11,6 +11,9 @@ constexpr size_t kEnoughOpen = 2;
 // A peer that does not know its kind of NAT first gives plain punches this long.
 constexpr Duration kPunchFirstFor = 1s;
 constexpr Duration kAnswerWithin = 2s;
+// One hunt is enough for a first path, so the next member is asked only if that one is slow.
+constexpr Duration kFirstAnswerWithin = 500ms;
+constexpr Duration kFirstHitWithin = 1s;
 constexpr Duration kAskFor = 6s;
 constexpr Duration kHuntFor = 5s;
 constexpr Duration kLostAfter = 500ms;
@@ -27,9 +30,9 @@ constexpr Duration kStep = 20ms;
 constexpr uint16_t kOpenedInAStep = 32;
 constexpr uint16_t kTriedInAStep = 8;
 constexpr uint16_t kMostTries = 1280;  // all miss 256 random ports once in 160 hunts
-// To open every socket for one more member, while tries go on beside that.
-constexpr size_t kReserve = PortHunt::kSockets + 160;
-// For four members with no path, on average.
+// To open every socket for one more first path, while tries go on beside that.
+constexpr size_t kReserve = PortHunt::kSocketsForAFirstPath + 64;
+// For eight members with no path, on average.
 constexpr size_t kAnchorsReserve = 1024;
 constexpr uint8_t kMostGreetings = 8;
 constexpr Duration kGreetAgainAfter = 150ms;
@@ -37,14 +40,17 @@ constexpr uint8_t kPastOwnRouter = 2;
 
 constexpr int32_t kLowestPort = 1024;
 constexpr int32_t kPorts = 65536 - kLowestPort;
-constexpr int32_t kStride = 31;  // shares no factor with kPorts
+// Neither shares a factor with kPorts. The second crosses all ports in one hunt, and cannot step
+// over a run of kSockets.
+constexpr int32_t kStride = 31;
+constexpr int32_t kBlindStride = 127;
 
 // Any order finds random ports equally well. Strides outward from the last known port also find, in
 // a few tries, ports that are handed out in sequence or from one block.
-uint16_t port_at(int32_t step, int32_t known) {
+uint16_t port_at(int32_t step, int32_t known, int32_t stride) {
   const int32_t strides = (step / 2 + 1) * (step % 2 == 0 ? 1 : -1);
   return static_cast<uint16_t>(
-      kLowestPort + ((known - kLowestPort + strides * kStride) % kPorts + kPorts) % kPorts);
+      kLowestPort + ((known - kLowestPort + strides * stride) % kPorts + kPorts) % kPorts);
 }
 
 bool may_be_symmetric(Nat nat) { return nat == Nat::kSymmetric || nat == Nat::kUnknown; }
@@ -97,10 +103,22 @@ size_t PortHunt::mappings_to_begin(const Link& link) const {
 }
 
 size_t PortHunt::kept_from_tries(const Link& link) const {
+  return is_gamble(link) ? kReserve : kept_for_first_paths(link);
+}
+
+// A peer that gambles with several at once is more likely the cone, which needs its mappings for
+// tries.
+uint16_t PortHunt::sockets_for(const Link& link) const {
   const auto hunts = std::ranges::count_if(
       directory_.links(), [](const auto& each) { return hunt_of(*each).phase == Phase::kHunting; });
-  return is_gamble(link) && (hunts == 1 || hunt_of(link).walks > 1) ? kReserve
-                                                                    : kept_for_first_paths(link);
+  if (is_gamble(link) && hunts > 2) return 0;
+  return has_path_out() || (is_gamble(link) && hunts > 1) ? kSockets : kSocketsForAFirstPath;
+}
+
+bool PortHunt::has_path_out() const {
+  return std::ranges::any_of(directory_.links(), [&](const auto& link) {
+    return is_direct(*link) && !shares_address(identity_.details(), link->card.details);
+  });
 }
 
 bool PortHunt::is_huntable(const Link& link) const {
@@ -215,6 +233,7 @@ Link* PortHunt::next_to_ask(std::span<const MemberId> needed) const {
   size_t open = 0;
   size_t direct = 0;
   size_t promised = 0;
+  bool is_under_way = false;
   Link* best = nullptr;
   const auto is_needed = [&](const Link& link) { return std::ranges::count(needed, link.id) > 0; };
   const auto rank = [&](const Link& link) {
@@ -230,13 +249,15 @@ Link* PortHunt::next_to_ask(std::span<const MemberId> needed) const {
       direct += !shares_address(identity_.details(), link->card.details);
     } else if (hunt.phase == Phase::kHunting) {
       ++direct;
-      promised += kSockets - hunt.opened;
+      promised += std::max(kSockets - hunt.opened, 0);
+      is_under_way |= now - hunt.since < kFirstHitWithin;
     } else if (hunt.phase == Phase::kAsked) {
       // One that cannot hear the question, or will not agree, must not keep others from being
       // asked.
       if (!is_alive(*link) || now - hunt.since >= kAnswerWithin) continue;
       ++direct;
       promised += kSockets;
+      is_under_way |= now - hunt.since < kFirstAnswerWithin;
     } else if (hunt.phase == Phase::kIdle && is_huntable(*link) && opens_for(*link) &&
                is_alive(*link) && mappings_left() >= mappings_to_begin(*link) &&
                now - hunt.since >= kFirstPause * (1 << hunt.failures) &&
@@ -249,6 +270,7 @@ Link* PortHunt::next_to_ask(std::span<const MemberId> needed) const {
       promised + kSockets + kept_for_first_paths(*best) > mappings_left()) {
     return nullptr;
   }
+  if (is_under_way && !is_gamble(*best) && !has_path_out()) return nullptr;
   return direct < kEnoughDirect || (nat == Nat::kSymmetric && is_needed(*best)) ? best : nullptr;
 }
 
@@ -286,17 +308,20 @@ void PortHunt::step(Link& link) {
   if (hunt.greetings > 0 && hunt.greetings < kMostGreetings &&
       context_.now - hunt.greeted_at >= kGreetAgainAfter)
     greet(link);
-  const int opened = opens_for(link) ? std::min<int>(hunt.opened + kOpenedInAStep, kSockets) : 0;
+  const int opened =
+      opens_for(link) ? std::min<int>(hunt.opened + kOpenedInAStep, sockets_for(link)) : 0;
   for (; hunt.opened < opened && mappings_left() > 0; ++hunt.opened) {
     while (pool_.size() <= hunt.opened) {
       if (!is_open(++last_socket_)) pool_.push_back(last_socket_);
     }
     send(link, {outside.ip, outside.port, pool_[hunt.opened]});
   }
+  // Unless it is from the card, the port is only a guess.
+  const int32_t stride = outside == link.card.details.outside ? kStride : kBlindStride;
   const int tried = tries_for(link) ? std::min<int>(hunt.tried + kTriedInAStep, kMostTries) : 0;
   for (const size_t kept = kept_from_tries(link); hunt.tried < tried && mappings_left() > kept;
        ++hunt.tried) {
-    send(link, {outside.ip, port_at(hunt.tried, outside.port + hunt.walks % kStride)});
+    send(link, {outside.ip, port_at(hunt.tried, outside.port + hunt.walks % kStride, stride)});
   }
 }
 

@@ -17,6 +17,8 @@ namespace lanternhall::link {
 class PortHunt {
  public:
   static constexpr uint16_t kSockets = 256;
+  // Each further socket saves the other side tries, and those of the anchors are what runs out.
+  static constexpr uint16_t kSocketsForAFirstPath = 512;
   // In any 30 s, whatever the restarts. Some NATs hold only 2,000 for one customer.
   static constexpr size_t kMostMappings = 1700;
 
@@ -43,6 +45,8 @@ class PortHunt {
   size_t kept_for_first_paths(const Link& link) const;
   size_t mappings_to_begin(const Link& link) const;
   size_t kept_from_tries(const Link& link) const;
+  uint16_t sockets_for(const Link& link) const;
+  bool has_path_out() const;
   bool knows_a_cone() const;
   bool is_alive(const Link& link) const;
   bool answers(const Link& link) const;
