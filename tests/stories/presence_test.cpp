@@ -175,7 +175,7 @@ TEST_F(FarMember, IsNotSilentAtARootThatHandedOverMeanwhile) {
   call.heal();
   call.run_for(20s);
   cut_paths();
-  call.run_for(1200ms);  // so that it concludes just before it hands over
+  call.run_for(1350ms);  // so that it concludes just before it hands over
   ASSERT_EQ(call.await(call.transfer_host("ada", "bo")), Answer::kAcked);
   call.run_for(15s);
   ASSERT_EQ(call.await(call.chat("di", "hello")), Answer::kAcked);
