@@ -30,7 +30,8 @@ constexpr double kRateChangeWorthTelling = 1.25;
 
 std::unique_ptr<link::Carrier> carrier_from(const link::MakeCarrier& make,
                                             const link::CarrierParts& parts) {
-  return make ? make(parts) : std::make_unique<link::UdpCarrier>(parts);
+  if (make) return make(parts);
+  return std::make_unique<link::UdpCarrier>(parts);
 }
 
 }  // namespace
