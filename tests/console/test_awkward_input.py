@@ -1,5 +1,6 @@
 """Requests and words as real clients and people produce them."""
 
+import base64
 import os
 import subprocess
 
@@ -48,3 +49,16 @@ def test_a_stray_word_is_named_when_the_invite_is_in_the_environment(call: Call)
         timeout=PATIENCE_S,
     )
     assert (done.returncode, "'Wilhelm'" in done.stderr) == (2, True), done.stderr
+
+
+def test_join_takes_a_link_that_a_mail_has_wrapped(call: Call) -> None:
+    ada, bo = call.gather(2)
+    bo.stop()
+    bo.run.process.wait(PATIENCE_S)
+    fields = base64.urlsafe_b64decode(call.invite.removeprefix("lh2-") + "==")
+    fragment = "lh2b" + base64.b32encode(fields).decode().lower().rstrip("=")
+    pieces = ["<https://meet.exam", f"ple/#{fragment[:40]}", f"{fragment[40:]}>."]
+    bo.launch([call.program, "join", *pieces, "--json", "--state-dir", bo.state_dir,
+               "--identity", bo.identity, "--listen", f"{bo.machine.ip}:0"])
+    bo.request("chat", text="from a link").acked()
+    ada.wait_for("applied", text="from a link")

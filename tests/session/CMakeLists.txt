@@ -1,0 +1,1 @@
+lanternhall_test(session_tests lanternhall_session)
