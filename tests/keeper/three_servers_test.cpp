@@ -105,8 +105,11 @@ TEST_F(ThreeServers, AnEmptiedServerLearnsWhatOnlyOneOtherHas) {
   EXPECT_THAT(inherited_without(1), ElementsAre("first", "on two disks"));
 }
 
+class BadDisk : public ThreeServers, public ::testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(Empty, BadDisk, ::testing::Bool());
+
 // The cursor of the old disk is past the first vote, which the server had read and not taken up.
-TEST_F(ThreeServers, AnOldDiskDoesNotVoteTwiceInATerm) {
+TEST_P(BadDisk, DoesNotVoteTwiceInATerm) {
   ada.is_up = false;
   Member& bo = bed.add(2);
   ASSERT_TRUE(bo.look());
@@ -120,7 +123,7 @@ TEST_F(ThreeServers, AnOldDiskDoesNotVoteTwiceInATerm) {
   ASSERT_TRUE(bed.run_until([&] { return bo.client.office() == Office::kElected; }));
   bo.is_up = false;
   bed.heal();
-  bed.restart(0, backup);
+  bed.restart(0, GetParam() ? kLongAgo : backup);
   ASSERT_TRUE(comes_to_serve(0));
 
   Member& cy = bed.add(3);
@@ -199,6 +202,54 @@ TEST_F(ThreeServers, AnEntryThatOnlyOneServerHadGivesWayWithItsBan) {
   ASSERT_TRUE(cy.host());
   EXPECT_THAT(cy.texts(), ElementsAre("first", "one"));
   EXPECT_TRUE(cy.say("two"));
+}
+
+TEST_F(ThreeServers, TheBaseReplacesALogThatRanksHigher) {
+  cut_off(0);
+  cut_off(2);
+  cut(ada, 1);
+  cut(ada, 2);
+  ada.append("only at the first");
+  bed.run_for(1s);
+  ada.is_up = false;
+  Member& bo = bed.add(2);
+  cut(bo, 0);
+  ASSERT_TRUE(bo.win());
+  cut(bo, 1);
+  bo.lead();
+  bo.append("only at the third");
+  bed.run_for(1s);
+  bo.is_up = false;
+  Member& cy = bed.add(3);
+  cut(cy, 2);
+  ASSERT_TRUE(cy.win());
+  cy.lead();
+  bed.run_for(500ms);
+
+  bed.server(1).stop();
+  bed.heal();
+  bed.run_for(3s);
+  EXPECT_TRUE(cy.say("one"));
+  EXPECT_THAT(cy.texts(), ElementsAre("first", "only at the first", "one"));
+}
+
+TEST_F(ThreeServers, LateDatagramsDoNotBringAnEndedRunBack) {
+  std::vector<Bytes> late;
+  bed.tap = [&](const Address& from, const Address& to, Bytes& datagram) {
+    if (from == Bed::address_of(0) && to == Bed::address_of(1)) late.push_back(datagram);
+    return true;
+  };
+  bed.restart(0);
+  ASSERT_TRUE(comes_to_serve(0));
+  bed.tap = nullptr;
+  bed.restart(0);
+  ASSERT_TRUE(comes_to_serve(0));
+  bed.server(2).stop();
+  cut_between(0, 1);
+  bed.run_for(1s);
+  for (const Bytes& datagram : late)
+    bed.server(1).handle_datagram(bed.now, Bed::address_of(0), datagram);
+  EXPECT_TRUE(ada.say("one"));
 }
 
 TEST_F(ThreeServers, TheLastSurvivorIsRestoredAndItsCallsAreReopened) {
