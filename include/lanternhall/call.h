@@ -98,6 +98,7 @@ struct CallStats {
   std::vector<std::string> children;
   std::map<std::string, double, std::less<>> figures;  // under W3C's WebRTC names where they exist
   std::vector<StoppedTrack> stopped_video;
+  std::vector<std::string> banned;  // those who were kicked, and have not been unbanned
 };
 
 struct CallMember {

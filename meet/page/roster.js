@@ -31,18 +31,24 @@ export function drawRoster(view, request, togglePin) {
   reconcile(byId("roster"), "member", members, (row, member) => {
     const { id, name, muted } = member;
     const own = name === view.name;
-    const moderates = Boolean(self?.moderator) && (own || !(self?.stand_in && member.moderator));
+    const moderates = Boolean(self?.moderator) && !own && !(self?.stand_in && member.moderator);
     row.classList.toggle("absent", Boolean(absenceOf(member)));
     setText(row, ".name", name);
     setText(row, ".note", notesOn(member, view));
     setButton(row, ".pin", { shown: !own && Boolean(backend.media), pressed: view.pins.includes(name),
       label: `Pin ${name}`, onPress: () => togglePin(name) });
     const text = muted ? "Unmute" : "Mute";
-    setButton(row, ".mute", { shown: moderates && (!own || muted), text, label: `${text} ${name}`,
+    setButton(row, ".mute", { shown: moderates, text, label: `${text} ${name}`,
       onPress: () => request({ do: muted ? "unmute" : "mute", target: name, id }) });
     const question = `Remove ${name}? The ${backend.invitation} will change, so that they cannot come back from this device.`;
-    setButton(row, ".kick", { shown: moderates && !own, label: `Remove ${name}`,
+    setButton(row, ".kick", { shown: moderates, label: `Remove ${name}`,
       onPress: () => confirm(question) && request({ do: "kick", target: name, id }) });
+  });
+  const banned = self?.moderator && !self.stand_in ? [...new Set(view.banned)] : [];
+  byId("banned").hidden = banned.length === 0;
+  reconcile(byId("banned"), "removed", banned.map((key) => ({ key })), (row, { key: name }) => {
+    setText(row, ".name", name);
+    setButton(row, "button", { label: `Allow back ${name}`, onPress: () => request({ do: "unban", target: name }) });
   });
 }
 

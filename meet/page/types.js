@@ -30,6 +30,7 @@
  * @property {boolean} ended
  * @property {string} host
  * @property {Member[]} members
+ * @property {string[]} banned
  * @property {string[]} speakers
  * @property {{ name: string, screen: boolean }[]} showing
  * @property {StoppedVideo[]} stopped

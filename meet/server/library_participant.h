@@ -17,6 +17,7 @@ class LibraryParticipant final : public lanternhall::room::Participant {
   std::string name() const override { return name_; }
   std::string invite() const override { return call_.invite(); }
   std::vector<lanternhall::CallMember> members() const override { return call_.members(); }
+  std::vector<std::string> banned() const override { return call_.stats().banned; }
   std::vector<lanternhall::ShownTrack> showing() const override { return call_.showing(); }
   std::vector<lanternhall::StoppedTrack> stopped_video() const override {
     return call_.stats().stopped_video;

@@ -242,7 +242,8 @@ CallStats Call::stats() const {
                   .host = inner.host.value_or(""),
                   .parent = inner.parent.value_or(""),
                   .children = inner.children,
-                  .stopped_video = translated(inner.stopped_video)};
+                  .stopped_video = translated(inner.stopped_video),
+                  .banned = inner.banned};
   for (const MemberSummary& member : inner.members) stats.members.push_back(member.name);
   for (const Figure& figure : figures) stats.figures.emplace(figure.name, figure.value);
   stats.figures.emplace("unreadDropped", engine_->events().packets_dropped());

@@ -69,7 +69,8 @@ std::optional<PageRequest> request_in(Fields& fields) {
     if (verb == word) return Switch{track, fields.flag("on")};
   }
   if (verb == "chat") return Chat{fields.text("text")};
-  if (verb == "transfer_host") return TransferHost{fields.text("target")};
+  if (verb == "transfer_host") return ByName{Action::kTransferHost, fields.text("target")};
+  if (verb == "unban") return ByName{Action::kUnban, fields.text("target")};
   if (verb == "replay_screen") return ReplayScreen{fields.text("of")};
   if (verb == "leave") return Leave{};
   if (verb != "watch") return std::nullopt;

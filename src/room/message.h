@@ -16,7 +16,9 @@ struct Order {
   Action action = Action::kMute;
   CallMember target;
 };
-struct TransferHost {
+// An action that knows its target only by name.
+struct ByName {
+  Action action = Action::kUnban;
   std::string target;
 };
 struct Watch {
@@ -32,7 +34,7 @@ struct ReplayScreen {
 };
 struct Leave {};
 
-using PageRequest = std::variant<Chat, Order, TransferHost, Watch, Switch, ReplayScreen, Leave>;
+using PageRequest = std::variant<Chat, Order, ByName, Watch, Switch, ReplayScreen, Leave>;
 
 struct PageMessage {
   uint64_t number = 0;                 // 0 if it has none that can be read

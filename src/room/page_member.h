@@ -31,6 +31,7 @@ class PageMember final : private CallSession::Listener, private Participant {
   std::string name() const override { return session_.name(); }
   std::string invite() const override { return link_fragment(session_.invite()); }
   std::vector<CallMember> members() const override;
+  std::vector<std::string> banned() const override { return session_.peer().stats().banned; }
   std::vector<ShownTrack> showing() const override { return showing_; }
   std::vector<StoppedTrack> stopped_video() const override;
   std::vector<uint32_t> layers_kbps(Track track) const override;

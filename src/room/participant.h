@@ -13,6 +13,7 @@ class Participant {
   virtual std::string name() const = 0;
   virtual std::string invite() const = 0;
   virtual std::vector<CallMember> members() const = 0;
+  virtual std::vector<std::string> banned() const = 0;
   virtual std::vector<ShownTrack> showing() const = 0;
   virtual std::vector<StoppedTrack> stopped_video() const = 0;
   virtual std::vector<uint32_t> layers_kbps(Track track) const = 0;

@@ -10,8 +10,8 @@ namespace {
 using nlohmann::json;
 using Type = CallEvent::Type;
 
-// No event says that a picture has stopped for want of room.
-constexpr Duration kLookForStoppedVideoEvery = 1s;
+// No event says that a picture has stopped for want of room, or that a ban was lifted.
+constexpr Duration kLookEvery = 1s;
 
 json json_of(const CallMember& member) {
   return {{"name", member.name},
@@ -64,7 +64,7 @@ Room::Room(Participant& participant) : participant_(participant), attendance_(pa
            {"send", json::object()},
            {"microphone", participant.microphone_on()},
            {"camera", participant.camera_on()}};
-  for (const char* list : {"members", "speakers", "showing", "stopped", "pins"})
+  for (const char* list : {"members", "banned", "speakers", "showing", "stopped", "pins"})
     view_[list] = json::array();
 }
 
@@ -131,8 +131,9 @@ void Room::switch_off() {
 void Room::tick(Time now) {
   attendance_.tick(now);
   if (now < look_at_ || !attendance_.is_attended()) return;
-  look_at_ = now + kLookForStoppedVideoEvery;
+  look_at_ = now + kLookEvery;
   show("stopped", json_of(participant_.stopped_video()));
+  show("banned", participant_.banned());
 }
 
 bool Room::show(const char* key, json value) {
@@ -189,8 +190,8 @@ std::string Room::perform(const Order& order) {
   return {};
 }
 
-std::string Room::perform(const TransferHost& transfer) {
-  participant_.request(Action::kTransferHost, transfer.target);
+std::string Room::perform(const ByName& request) {
+  participant_.request(request.action, request.target);
   return {};
 }
 

@@ -37,7 +37,7 @@ class Room {
   // Each returns why not, or nothing.
   std::string perform(const Chat& chat);
   std::string perform(const Order& order);
-  std::string perform(const TransferHost& transfer);
+  std::string perform(const ByName& request);
   std::string perform(const Watch& watch);
   std::string perform(const Switch& change);
   std::string perform(const ReplayScreen& replay);

@@ -340,3 +340,17 @@ def test_pins_never_hide_the_talker_and_outlast_an_absence(call: Call) -> None:
     ada.wait_for("#people", "People (4)")
     call.restart(pinned[0])
     ada.wait_for("#roster [aria-label='Pin bo'][aria-pressed=true]", "Pin")
+
+
+def test_a_moderator_allows_back_someone_who_was_removed(call: Call) -> None:
+    ada, user = sit_down(call)
+    bo = guest(call, "bo")
+    ada.browser.evaluate("window.confirm = () => true")
+    user.click("[aria-label='Remove bo']")
+    bo.run.process.wait(PATIENCE_S)
+    user.wait_to_see("#banned .name", "bo")
+    assert user.barriers() == []
+    user.click("[aria-label='Allow back bo']")
+    user.wait_until("document.getElementById('banned').hidden")
+    call.restart(bo)
+    bo.wait_for("state", bo.run.started_at, state="connected")

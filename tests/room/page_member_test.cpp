@@ -164,6 +164,15 @@ TEST_F(PageMembers, AKickChangesTheLinkToOneThatWorks) {
   EXPECT_EQ(join("cy").view()["state"], "connected");
 }
 
+TEST_F(PageMembers, ABanIsListedUntilItIsLifted) {
+  Page& ada = join("ada");
+  join("bo");
+  ask(ada, {{"do", "kick"}, {"target", "bo"}});
+  EXPECT_EQ(ada.view()["banned"], json{"bo"});
+  ask(ada, {{"do", "unban"}, {"target", "bo"}});
+  EXPECT_EQ(ada.view()["banned"], json::array());
+}
+
 TEST_F(PageMembers, OneWhoIsRefusedKeepsTheReason) {
   join("ada");
   const json view = join("ada").view();

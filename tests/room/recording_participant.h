@@ -11,6 +11,7 @@ struct RecordingParticipant final : Participant {
   std::string name() const override { return "ada"; }
   std::string invite() const override { return invitation; }
   std::vector<CallMember> members() const override { return listed; }
+  std::vector<std::string> banned() const override { return {}; }
   std::vector<ShownTrack> showing() const override { return {}; }
   std::vector<StoppedTrack> stopped_video() const override { return stopped; }
   std::vector<uint32_t> layers_kbps(Track /*track*/) const override { return {}; }
