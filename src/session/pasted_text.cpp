@@ -58,9 +58,9 @@ std::string letters_in(std::string_view pasted) {
       const bool ends_line = text[at + 1] == u'\n' || text[at + 1] == u'\r';
       letters += ends_line ? static_cast<char>(kHyphenAtLineEnd) : '-';
     } else if (letter == u'\u2014' || letter == u'\u2015') {
-      letters += kLongDash;
+      letters += static_cast<char>(kLongDash);
     } else if (u_hasBinaryProperty(letter, UCHAR_DASH) != 0) {
-      letters += kShortDash;
+      letters += static_cast<char>(kShortDash);
     } else if (letter == u'_' || (letter < 0x80 && u_isalnum(letter) != 0)) {
       letters += static_cast<char>(letter);
     } else if (!letters.ends_with(' ')) {

@@ -23,6 +23,7 @@ RELEASES = {
     "91dfc48": ["three_with_a_snapshot", "three_with_a_successor", "pair_in_a_later_history",
                 "meetings_without_the_last_leaver", "three_with_a_log_set_aside",
                 "second_call_in_one_folder"],
+    "4cbda33": ["three_with_a_snapshot", "three_with_a_successor", "pair_in_a_later_history"],
 }
 CUT_OFF_CALLS = [
     (release, story) for release, own in RELEASES.items()

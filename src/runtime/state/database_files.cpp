@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <utility>
 
 // The layout is that of "The WAL File Format" in SQLite's description of its files. Times of change
 // would not do: network drives and sync programs set those without changing a byte.
