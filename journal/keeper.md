@@ -71,6 +71,14 @@ live history, so the rule stays, and the model names the assumption.
 Vouching has the like hole, which the plan knew of. The random test keeps out of it: a disk that is put
 back by less than its partners have seen is started with both of them in reach.
 
+## A reopening that is given up
+
+Reigns are ordered by history first, so a vote to reopen fences the old history for good. We tried on paper to
+fence only its term until the opening is stored. But an opening that reached one server late would then outrank
+what the other two had acknowledged since. Ordering by era and term would end this, and was not tried. For now
+such a record says that it must be reopened, and a host ignores a single server that is lost in this way. At
+first it stood again every 400 ms, for ever.
+
 ## What the tests found
 
 Of 40 plain tests, all passed at once, which proved little. Seed 24 of the random test never ended. A first

@@ -252,6 +252,33 @@ TEST_F(ThreeServers, LateDatagramsDoNotBringAnEndedRunBack) {
   EXPECT_TRUE(ada.say("one"));
 }
 
+TEST_F(ThreeServers, AReopeningThatOnlyOneHeardOfDoesNotTroubleTheHost) {
+  ada.client.resign();
+  Member& bo = bed.add(2);
+  ASSERT_TRUE(bo.host());
+  cut(ada, 1);
+  cut(ada, 2);
+  ada.client.stand({Purpose::kReopen, {1, 9}});
+  bed.run_for(3s);
+  ada.is_up = false;
+  EXPECT_TRUE(bo.say("one"));
+  EXPECT_FALSE(bo.client.is_outbid());
+}
+
+TEST_F(ThreeServers, AReopeningThatIsGivenUpIsSaidToBeNeededAndNoGuestMayTakeItOver) {
+  ada.client.resign();
+  Member& bo = bed.add(2);
+  ASSERT_TRUE(bo.host());
+  ASSERT_TRUE(ada.win(Purpose::kReopen));
+  ada.is_up = false;
+  ASSERT_TRUE(bed.run_until([&] { return bo.client.is_outbid(); }));
+  ASSERT_TRUE(bo.look());
+  EXPECT_EQ(bo.client.view().standing, Standing::kForgotten);
+  EXPECT_FALSE(bo.win(Purpose::kReopen));
+  EXPECT_EQ(bo.client.refusal(), Refusal::kMayNotReopen);
+  EXPECT_TRUE(bed.add(1).reopen({Change::promote(ada.id())}));
+}
+
 TEST_F(ThreeServers, TheLastSurvivorIsRestoredAndItsCallsAreReopened) {
   bed.server(2).stop();
   bed.restart(1, kLongAgo);

@@ -127,10 +127,15 @@ bool Appender::is_backed() const {
 }
 
 bool Appender::is_outbid() const {
-  return context_.now - kBaseWithin >= stuck_since_ ||
-         std::ranges::any_of(quorum_.members(), [](const Connection* server) {
-           return server->following.state == kOutbid;
-         });
+  if (context_.now - kBaseWithin >= stuck_since_) return true;
+  // No term of this history wins back a server that has voted to reopen, so one is let go.
+  size_t lost = 0;
+  for (const Connection* server : quorum_.members()) {
+    const std::optional<Report>& report = server->report();
+    if (server->following.state != kOutbid || !report) continue;
+    if (report->promised.history <= reign().history || ++lost == quorum_.needed()) return true;
+  }
+  return false;
 }
 
 void Appender::on_progress(Connection& from, const Report& report, const Progress& progress) {

@@ -54,7 +54,9 @@ Standing Desk::standing_of(Visitor& visitor, const Record* record) const {
       return Standing::kShutOut;
     }
   }
-  const bool has_seat = record->log().summary.founding.era >= context_.era();
+  // A vote to reopen has ended the old history, even if nothing came of it.
+  const bool has_seat = record->log().summary.founding.era >= context_.era() &&
+                        record->promises().promised.history == record->tip().reign.history;
   return has_seat ? Standing::kAdmitted : Standing::kForgotten;
 }
 

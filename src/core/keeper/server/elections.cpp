@@ -28,7 +28,6 @@ Refusal judge_reign(const Record* record, const Ballot& ballot) {
   const bool has_log = record && record->has_log();
   if (!opens(ballot.purpose)) {
     if (asked.history != record->tip().reign.history) return Refusal::kOtherHistory;
-    if (promised.history > asked.history) return Refusal::kMustReopen;
   } else if (has_log && asked.history <= record->tip().reign.history) {
     return Refusal::kOtherHistory;
   }
@@ -65,7 +64,8 @@ bool Elections::may_reopen(Visitor& visitor, const Record* record) {
   const bool is_moderator = has_log ? record->access().role_of(member) == Role::kModerator
                                     : receipt && receipt->moderator;
   if (has_log && !is_moderator) {
-    if (desk_.standing_of(visitor, record) != Standing::kForgotten) return false;
+    // A reopener may replace the log and the list, so a guest may only where the keeper forgot.
+    if (record->log().summary.founding.era >= context_.era()) return false;
     const bool was_host = record->promises().host.holder.member == member;
     const bool knows_more = shows_authority(visitor) && receipt->tip.reign >= record->tip().reign;
     if (!was_host && !knows_more) return false;
