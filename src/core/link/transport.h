@@ -147,7 +147,17 @@ class Transport {
   virtual const Contact& self() const = 0;
   // Pointers and spans hold until the peer's next input.
   virtual const Contact* find(MemberId member) const = 0;
+  // Everyone in the call whom this peer can send to, directly or through another member. A limit on
+  // direct connections does not shorten it.
   virtual std::span<const Contact> contacts() const = 0;
+  // Those of them to whom it has a direct connection.
+  std::vector<const Contact*> neighbours() const {
+    std::vector<const Contact*> direct;
+    for (const Contact& contact : contacts()) {
+      if (contact.path == Path::kDirect) direct.push_back(&contact);
+    }
+    return direct;
+  }
 
   virtual const Budget& budget() const = 0;
   // Call a few times a second. Trains measure the uplink, unless it is known to carry this much.

@@ -64,8 +64,9 @@ Report Survey::own_report() {
     access_measured_at_ = around_.now();
     Duration shortest = Duration::max();
     apart_ = true;
-    for (const Contact& contact : around_.transport.contacts()) {
-      if (contact.path != Path::kDirect || contact.housemate) continue;
+    for (const Contact* neighbour : around_.transport.neighbours()) {
+      const Contact& contact = *neighbour;
+      if (contact.housemate) continue;
       // A silent member's round trip may be from better times, and all who live report to a root.
       const bool fresh = around_.now() - contact.last_heard <= kReportInterval + kReportRetry;
       if (fresh || !upstream_.is_root()) shortest = std::min(shortest, contact.round_trip);

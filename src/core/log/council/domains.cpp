@@ -14,9 +14,9 @@ uint16_t tag_of(MemberId member) { return static_cast<uint16_t>(member); }
 
 Distances measure(const Transport& transport) {
   Distances distances;
-  for (const Contact& contact : transport.contacts()) {
-    if (contact.path != Path::kDirect || contact.least_round_trip == Duration{} ||
-        distances.members.size() == kMaxMembers) {
+  for (const Contact* neighbour : transport.neighbours()) {
+    const Contact& contact = *neighbour;
+    if (contact.least_round_trip == Duration{} || distances.members.size() == kMaxMembers) {
       continue;
     }
     const auto ms = std::clamp<Duration::rep>(contact.least_round_trip / 1ms, 1, UINT8_MAX);
