@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include <numeric>
 #include <set>
 
 #include "core/base/random.h"
@@ -27,6 +28,18 @@ TEST(RealSuite, IsAes256Gcm) {
   EXPECT_EQ(out, (Bytes{0xce, 0xa7, 0x40, 0x3d, 0x4d, 0x60, 0x6b, 0x6e, 0x07, 0x4e, 0xc5,
                         0xd3, 0xba, 0xf3, 0x9d, 0x18, 0xd0, 0xd1, 0xc8, 0xa7, 0x99, 0x99,
                         0x6b, 0xf0, 0x26, 0x5b, 0x98, 0xb5, 0xd4, 0x8a, 0xb9, 0x19}));
+}
+
+// Pages and programs use different libraries, and both run this. The tag is from Node.js.
+TEST(RealSuite, SealsAHeaderAndARaggedTextAsOtherLibrariesDo) {
+  TrafficKey key;
+  std::iota(key.secret.begin(), key.secret.end(), 0);
+  Bytes out(1101 + kTagBytes);
+  real_suite().seal(key, 0x0102030405060708, Bytes(9, 1), Bytes(1101, 2), out);
+  EXPECT_EQ(Bytes(out.end() - kTagBytes, out.end()),
+            (Bytes{0xa1, 0x23, 0x4d, 0xe7, 0xf6, 0xcc, 0x21, 0x24, 0xf4, 0xe1, 0xfb, 0x0f, 0x03,
+                   0xa3, 0xe3, 0x37}));
+  EXPECT_FALSE(real_suite().open(key, 0x0102030405060708, Bytes(9, 0), out));
 }
 
 TEST(ReplayWindow, AgreesWithASetOfAllNumbersSeen) {

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 namespace lanternhall::browser {
 namespace {
 
@@ -125,6 +127,10 @@ void FakeWebRtc::send(ConnectionId id, size_t track, ByteView datagram) {
                              bytes = Bytes(datagram.begin(), datagram.end())](End& theirs) {
                               if (!theirs.severed) other->inputs_.frame(others_id, bytes);
                             });
+}
+
+bool FakeWebRtc::reaches(const FakeWebRtc& other) const {
+  return std::ranges::any_of(ends_, [&](const auto& end) { return end.second.other == &other; });
 }
 
 void FakeWebRtc::sever() {

@@ -62,6 +62,7 @@ class FakeWebRtc final : public WebRtc {
   void sever();
   // The same, and its page hears nothing more.
   void crash();
+  bool reaches(const FakeWebRtc& other) const;
   size_t open_now() const { return ends_.size(); }
   size_t opened = 0;
   bool has_network = true;

@@ -20,10 +20,11 @@ SHARES_SLIDE = "auto-select-tab-capture-source-by-title=Slide"
 
 
 class Browser:
-    def __init__(self, network: Network, folder: Path, *flags: str) -> None:
+    def __init__(self, network: Network, folder: Path, *flags: str, permits: bool = True) -> None:
+        """One that `permits` pages its devices also shows them its addresses."""
         # In a user namespace of its own the browser is root, and refuses its sandbox there.
         sandbox = ["no-sandbox"] * (network.isolated or os.geteuid() == 0)
-        usual = _FLAGS + ["use-fake-ui-for-media-stream"] * (SHARES_SLIDE not in flags)
+        usual = _FLAGS + ["use-fake-ui-for-media-stream"] * (permits and SHARES_SLIDE not in flags)
         words = [f"--{flag}" for flag in (*usual, *sandbox, *flags, f"user-data-dir={folder}")]
         command = ["sh", "-c", 'exec "$@" 3<&0 4>&1 <&- >&2', "sh", shutil.which("chromium")]
         self.process = network.spawn([*command, *words], subprocess.PIPE, subprocess.PIPE)

@@ -15,7 +15,7 @@ PUBLIC_V6 = "2001:db8:"
 SERVER_NAME = "meet.lanternhall.test"
 
 _PASS_SOCKET = (
-    "import socket; made = socket.socket(type=socket.SOCK_DGRAM);"
+    "import socket; made = socket.socket(type=%d);"
     "socket.send_fds(socket.socket(fileno=0), [b'.'], [made.fileno()])"
 )
 # Like a home router, it lets in only answers.
@@ -62,7 +62,7 @@ class Machine(Network):
     def _new_socket(self, kind: socket.SocketKind) -> socket.socket:
         ours, theirs = socket.socketpair()
         with ours, theirs:
-            command = [*self._entry, sys.executable, "-ISc", _PASS_SOCKET]
+            command = [*self._entry, sys.executable, "-ISc", _PASS_SOCKET % kind]
             subprocess.run(command, stdin=theirs.fileno(), check=True)
             _, (descriptor,), _, _ = socket.recv_fds(ours, 1, 1)
         os.set_inheritable(descriptor, False)

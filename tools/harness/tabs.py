@@ -42,9 +42,11 @@ ip route add default dev lan
 iptables --append INPUT --protocol udp --destination {LAN_ADDRESS} --jump NFQUEUE
 """
 _COLLECT_EVENTS = """(() => {
-    const lines = [];
-    addEventListener("lanternhall", ({detail}) => lines.push(detail));
-    window.takeEvents = () => lines.splice(0);
+    const events = [];
+    const note = (event) => events.push({...event, at: Date.now() / 1000});
+    addEventListener("lanternhall", ({detail}) => note(JSON.parse(detail)));
+    addEventListener("submit", () => note({event: "join_pressed"}), {capture: true, once: true});
+    window.takeEvents = () => JSON.stringify(events.splice(0));
 })()"""
 _POLL_S = 0.1
 # A browser that starts beside other tests may get little of a core.
@@ -100,8 +102,8 @@ class Tab(Peer):
             trusted = {"dom.securecontext.allowlist": urlsplit(self._origin).hostname}
             self.browser = Firefox(self._network, self.state_dir, **trusted)
         else:
-            self.browser = Browser(self._network, self.state_dir,
-                                   f"unsafely-treat-insecure-origin-as-secure={self._origin}")
+            flag = f"unsafely-treat-insecure-origin-as-secure={self._origin}"
+            self.browser = Browser(self._network, self.state_dir, flag, permits=False)
 
     def evaluate(self, expression: str) -> Any:
         with self._turn:
@@ -207,11 +209,11 @@ class Tab(Peer):
                         raise
 
     def _collect(self, run: Run) -> None:
-        for line in self.browser.evaluate("window.takeEvents()"):
-            event = json.loads(line)
+        for event in json.loads(self.browser.evaluate("window.takeEvents()")):
             if "request" in event:
                 event["request"] = f"{len(self.runs)}-{event['request']}"
             self.note(run, json.dumps(event).encode())
+            run.events[-1]["at"] = event["at"]
 
 
 class TabCall(Call):

@@ -16,11 +16,14 @@ target_compile_options(test_headers PUBLIC -O0)
 target_precompile_headers(test_headers PRIVATE ${root}/tests/support/story.h)
 
 find_program(node node REQUIRED)
+# With fast calls, Node.js 20 often crashes as a WASI program ends.
+set(run ${node} --no-turbo-fast-api-calls --no-warnings ${CMAKE_CURRENT_LIST_DIR}/run.mjs)
 
-# The tests in that folder, but for the sources that match EXCEPT, as so many CTest tests.
+# Those sources below tests/, but for any that match EXCEPT, as so many CTest tests.
 function(portable_test name)
-  cmake_parse_arguments(PARSE_ARGV 1 the "" "EXCEPT;SHARDS" "USES")
-  file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${root}/tests/${name}/*.cpp)
+  cmake_parse_arguments(PARSE_ARGV 1 the "" "EXCEPT;SHARDS;SKIP" "SOURCES;USES")
+  list(TRANSFORM the_SOURCES PREPEND ${root}/tests/)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${the_SOURCES})
   if(the_EXCEPT)
     list(FILTER sources EXCLUDE REGEX ${the_EXCEPT})
   endif()
@@ -29,12 +32,16 @@ function(portable_test name)
   target_precompile_headers(${name} REUSE_FROM test_headers)
   math(EXPR last "${the_SHARDS} - 1")
   foreach(shard RANGE ${last})
-    add_test(NAME ${name}-${shard} COMMAND ${node} --no-warnings ${CMAKE_CURRENT_LIST_DIR}/run.mjs
-                                           $<TARGET_FILE:${name}> --gtest_brief=1)
+    add_test(NAME ${name}-${shard} COMMAND ${run} $<TARGET_FILE:${name}> --gtest_brief=1
+                                           --gtest_filter=-${the_SKIP})
     set_tests_properties(${name}-${shard} PROPERTIES
       ENVIRONMENT "GTEST_TOTAL_SHARDS=${the_SHARDS};GTEST_SHARD_INDEX=${shard}")
   endforeach()
 endfunction()
 
-# These two read scenario files.
-portable_test(stories SHARDS 32 EXCEPT "/(known_overloads|thin_links)_test")
+# Two sources read scenario files. The five stories of the heaviest chat would take as long as all
+# the rest, and differ from those only in volume.
+portable_test(stories SOURCES stories/*.cpp SHARDS 32 EXCEPT "/(known_overloads|thin_links)_test"
+              SKIP "ChatsASecond/*:BusyChat.NoLineWaits*")
+# What only pages run, and what rests on libraries that differ here.
+portable_test(parts SOURCES tab/*.cpp room/*.cpp link/crypto_test.cpp SHARDS 2 USES session)

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <list>
+#include <nlohmann/json.hpp>
+
+#include "browser/tab.h"
+#include "core/rendezvous/server.h"
+#include "tab/fake_web_rtc.h"
+
+namespace lanternhall::browser {
+
+class FakeSite;
+
+// What a browser keeps from one load of the page to the next.
+struct FakeProfile {
+  bool has_storage = true;
+  std::map<std::string, std::vector<Bytes>> entries;
+  std::set<std::string> locks;
+};
+
+// One load of the page: a real Tab, with a browser on virtual time around it.
+class FakeTab final : private WebSocket, private Database, private Page {
+ public:
+  FakeTab(FakeSite& site, FakeProfile& profile, const std::string& name, const std::string& link);
+
+  // Nothing more runs in it, and nobody is told.
+  void crash();
+  void ask(const nlohmann::json& request);
+  void chat(const std::string& text) { ask({{"do", "chat"}, {"text", text}}); }
+  bool is_connected() const { return view.value("state", "") == "connected"; }
+  std::string link() const { return "https://example.org/#" + view.value("invite", ""); }
+
+  std::optional<std::string> start_failure;  // empty once it runs
+  nlohmann::json view = nlohmann::json::object();
+  std::vector<std::string> chat_lines;
+  std::vector<std::string> warnings;
+  FakeWebRtc web_rtc;
+
+ private:
+  friend class FakeSite;
+
+  void input(const std::function<void(Tab&, Time)>& work);
+  void later(Duration wait, std::function<void(Tab&, Time)> work);
+  void from_server(Bytes message);
+
+  void open() override;
+  void send(ByteView message) override;
+  void close() override { ++sockets_; }
+  void store(ByteView entry, bool replaces_all) override;
+  void load(std::string_view key) override;
+  void on_started(std::string_view failure) override { start_failure = failure; }
+  void post(std::string_view message) override;
+  void report(std::string_view /*line*/) override {}
+
+  FakeSite& site_;
+  FakeProfile& profile_;
+  std::string key_;  // whose lock it holds
+  Address address_;
+  uint64_t sockets_ = 0;  // the number of the one that is open
+  uint64_t requests_ = 0;
+  Time timer_ = kNever;
+  std::optional<Tab> tab_;
+};
+
+// A real rendezvous behind a stand-in for its WebSocket gateway, and the tabs that visit it.
+class FakeSite final : private RendezvousServer::Output {
+ public:
+  FakeSite() { set_up(true); }
+
+  FakeTab& open(FakeProfile& profile, const std::string& name, const std::string& link) {
+    return tabs_.emplace_back(*this, profile, name, link);
+  }
+  // A server that is down answers nothing, and starts afresh.
+  void set_up(bool up);
+
+  FakeInternet internet;
+
+ private:
+  friend class FakeTab;
+
+  void on_message(FakeTab& from, ByteView bytes);
+  void send(const Address& to, ByteView datagram) override {
+    pass(to, gateway::Datagram{datagram});
+  }
+  void pass(const Address& to, const gateway::Message& message);
+
+  std::optional<RendezvousServer> server_;
+  std::list<FakeTab> tabs_;
+};
+
+}  // namespace lanternhall::browser

@@ -1,0 +1,184 @@
+#include <gmock/gmock.h>
+
+#include "tab/fake_tabs.h"
+
+namespace lanternhall::browser {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using Tabs = std::vector<FakeTab*>;
+
+class Meeting : public testing::Test {
+ protected:
+  FakeTab& open(const std::string& name) { return site.open(profiles[name], name, link); }
+  FakeTab& join(const std::string& name) {
+    FakeTab& tab = open(name);
+    EXPECT_TRUE(time.run_until([&] { return tab.is_connected(); }, 10s)) << name << tab.view;
+    link = tab.link();
+    return tab;
+  }
+  Tabs gather(size_t count) {
+    Tabs tabs;
+    while (tabs.size() < count) tabs.push_back(&join("guest" + std::to_string(tabs.size())));
+    time.run_for(15s);
+    return tabs;
+  }
+  std::string failure_of(FakeTab& tab) {
+    time.run_until([&] { return tab.start_failure.has_value(); }, 30s);
+    return tab.start_failure.value_or("it never started");
+  }
+  // Each says a line, and all must show all of those in one order.
+  testing::AssertionResult all_chat(const Tabs& tabs, Duration within) {
+    std::vector<std::string> said;
+    for (FakeTab* tab : tabs) tab->chat(said.emplace_back(std::to_string(++lines)));
+    const auto latest = [&](const FakeTab* tab) {
+      const std::vector<std::string>& all = tab->chat_lines;
+      return std::vector(all.end() - std::min(all.size(), said.size()), all.end());
+    };
+    const auto agrees = [&](const FakeTab* tab) {
+      return latest(tab) == latest(tabs[0]) && std::ranges::is_permutation(latest(tab), said);
+    };
+    if (time.run_until([&] { return std::ranges::all_of(tabs, agrees); }, within)) {
+      return testing::AssertionSuccess();
+    }
+    return testing::AssertionFailure() << (*std::ranges::find_if_not(tabs, agrees))->view;
+  }
+  static FakeTab* take_host(Tabs& tabs) {
+    FakeTab* host = *std::ranges::find(tabs, tabs[0]->view["host"],
+                                       [](const FakeTab* tab) { return tab->view["name"]; });
+    std::erase(tabs, host);
+    return host;
+  }
+
+  FakeSite site;
+  Timeline& time = site.internet.time;
+  std::map<std::string, FakeProfile> profiles;
+  std::string link;
+  int lines = 0;
+};
+
+TEST_F(Meeting, OfTabsIsJoinedWithinASecondAndThenOpensNoMoreConnections) {
+  const Tabs tabs = gather(4);
+  const Time began = time.now();
+  FakeTab& last = join("last");
+  EXPECT_LT(time.now() - began, 1s);
+  time.run_for(3min);
+  EXPECT_EQ(last.web_rtc.opened, 4);
+  EXPECT_TRUE(all_chat(tabs, 500ms));
+}
+
+TEST_F(Meeting, OutlivesItsHostAtAFifthLost) {
+  site.internet.loss = 0.2;
+  Tabs tabs = gather(6);
+  ASSERT_TRUE(all_chat(tabs, 3s));
+  take_host(tabs)->crash();
+  EXPECT_TRUE(all_chat(tabs, 6s));
+}
+
+TEST_F(Meeting, IsHandedOverByAHostThatLeaves) {
+  Tabs tabs = gather(3);
+  FakeTab* host = take_host(tabs);
+  host->ask({{"do", "leave"}});
+  ASSERT_TRUE(time.run_until([&] { return host->view["ended"] == true; }, 3s));
+  host->crash();
+  EXPECT_TRUE(all_chat(tabs, 500ms));
+}
+
+TEST_F(Meeting, KnowsAReloadedTabAsTheSameModerator) {
+  Tabs tabs = gather(3);
+  ASSERT_TRUE(all_chat(tabs, 1s));
+  const std::vector<std::string> before = tabs[0]->chat_lines;
+  tabs[0]->crash();
+  tabs[0] = &join("guest0");
+  EXPECT_EQ(tabs[0]->chat_lines, before);
+  tabs[0]->ask({{"do", "kick"}, {"target", "guest2"}});
+  EXPECT_TRUE(time.run_until([&] { return tabs[2]->view["state"] == "kicked"; }, 3s));
+  EXPECT_EQ(tabs[1]->view["members"].size(), 2);
+}
+
+TEST_F(Meeting, OfOneSurvivesAReload) {
+  FakeTab& first = join("ada");
+  ASSERT_TRUE(all_chat({&first}, 1s));
+  first.crash();
+  EXPECT_THAT(join("ada").chat_lines, ElementsAre("1"));
+}
+
+TEST_F(Meeting, ConnectsThroughAMemberWhileItsServerIsDown) {
+  Tabs tabs = {&join("ada"), &join("bo")};
+  FakeTab& cy = open("cy");
+  site.internet.blocked.emplace(&cy.web_rtc, &tabs[1]->web_rtc);
+  tabs.push_back(&cy);
+  time.run_for(20s);
+  ASSERT_TRUE(all_chat(tabs, 1s));
+  ASSERT_FALSE(cy.web_rtc.reaches(tabs[1]->web_rtc));
+
+  site.set_up(false);
+  site.internet.blocked.clear();
+  EXPECT_TRUE(time.run_until([&] { return cy.web_rtc.reaches(tabs[1]->web_rtc); }, 1min));
+}
+
+TEST_F(Meeting, TakesBackATabWhoseAddressChanged) {
+  const Tabs tabs = gather(4);
+  tabs[2]->web_rtc.sever();
+  EXPECT_TRUE(all_chat(tabs, 6s));
+}
+
+TEST_F(Meeting, IsFoundAgainAfterItsServerRestarts) {
+  Tabs tabs = gather(2);
+  site.set_up(false);
+  time.run_for(30s);
+  site.set_up(true);
+  tabs.push_back(&join("late"));
+  EXPECT_TRUE(all_chat(tabs, 2s));
+}
+
+TEST_F(Meeting, TellsATabThatCanReachNobodyWhy) {
+  FakeTab& ada = join("ada");
+  FakeTab& bo = open("bo");
+  site.internet.blocked.emplace(&ada.web_rtc, &bo.web_rtc);
+  time.run_for(20s);
+  for (int look = 0; look < 60; ++look) {
+    time.run_for(1s);
+    ASSERT_THAT(bo.view.value("why", ""), HasSubstr("no direct connection")) << look;
+  }
+}
+
+TEST_F(Meeting, TakesASecondTabOfOneBrowserOnlyUnderAnotherName) {
+  FakeTab& ada = join("ada");
+  EXPECT_EQ(failure_of(open("ada")), "This meeting is open under that name in another tab.");
+  FakeTab& other = site.open(profiles["ada"], "bo", link);
+  EXPECT_TRUE(all_chat({&ada}, 1s));
+  EXPECT_TRUE(time.run_until([&] { return other.is_connected(); }, 2s));
+}
+
+// Both need ICU's tables, of which a page has only a few.
+TEST_F(Meeting, TakesALinkInWideLettersAndRefusesANameThatLooksLikeAnother) {
+  join("copy");
+  link.replace(link.find("#l"), 2, "#\uff4c");
+  join("Zo\u00eb");
+  FakeTab& impostor = open("\u0441\u043e\u0440\u0443");
+  ASSERT_TRUE(time.run_until([&] { return impostor.view["ended"] == true; }, 5s));
+  EXPECT_THAT(impostor.view.value("why", ""), HasSubstr("name"));
+}
+
+TEST_F(Meeting, WarnsATabThatCannotStore) {
+  join("ada");
+  profiles["bo"].has_storage = false;
+  EXPECT_THAT(join("bo").warnings, Contains(HasSubstr("a reload makes you a new member")));
+}
+
+TEST_F(Meeting, SaysInOneSentenceWhyATabCannotStart) {
+  join("ada").crash();
+  profiles["ada"].entries.begin()->second[0].resize(50);
+  EXPECT_THAT(failure_of(open("ada")), HasSubstr("damaged, so join under another name."));
+  EXPECT_THAT(failure_of(open(std::string(100, 'x'))), HasSubstr("name"));
+  site.set_up(false);
+  EXPECT_THAT(failure_of(open("bo")), HasSubstr("server does not answer"));
+  link.pop_back();
+  EXPECT_THAT(failure_of(open("bo")), HasSubstr("cut short"));
+}
+
+}  // namespace
+}  // namespace lanternhall::browser
