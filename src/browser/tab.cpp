@@ -130,6 +130,16 @@ void Tab::report(const Event& event) {
   std::visit(one, event);
 }
 
+void Tab::report_candidates(ConnectionId id, const Ticket& ticket) {
+  const auto count = [&](Candidate::Kind kind) {
+    return std::ranges::count(ticket.candidates, kind, &Candidate::kind);
+  };
+  browser_.page.report(line_of({{"event", "candidates"},
+                                {"connection", id},
+                                {"local", count(Candidate::Kind::kHost)},
+                                {"public", count(Candidate::Kind::kReflexive)}}));
+}
+
 void Tab::settle(Time now) {
   store_->run();
   session().flush(now);
@@ -190,6 +200,7 @@ void Tab::in_carrier(Time now, const std::function<void(Connections&)>& input) {
 }
 
 void Tab::on_offer(Time now, ConnectionId id, std::string_view sdp) {
+  if (const std::optional<Offer> offer = read_offer(sdp)) report_candidates(id, offer->ticket);
   in_carrier(now, [&](Connections& connections) { connections.on_offer(now, id, sdp); });
 }
 

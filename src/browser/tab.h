@@ -81,6 +81,7 @@ class Tab final : private Platform, private PageStore::Listener {
   void on_welcome(Time now, const gateway::Welcome& welcome);
   void start(Time now, KeptMember kept);
   void report(const Event& event);
+  void report_candidates(ConnectionId id, const Ticket& ticket);
   void fail(std::string_view why);
   void in_carrier(Time now, const std::function<void(Connections&)>& input);
   void settle(Time now);

@@ -12,7 +12,7 @@ export function whyUnsupported() {
   if (!("WebAssembly" in window)) return "This browser has WebAssembly switched off, and meetings need it.";
   if (!("RTCPeerConnection" in window)) return "This browser has WebRTC switched off, and meetings need it.";
   if (!("RTCRtpScriptTransform" in window && "locks" in navigator)) {
-    return "This browser is too old: meetings need Chrome 141, Firefox 128, Safari 15.4 or later.";
+    return "This browser is too old: meetings need Chrome 141, Firefox 117, Safari 15.4 or later.";
   }
   return "";
 }

@@ -28,7 +28,9 @@ function resultOf(request) {
 function lock(name) {
   return new Promise((resolve, reject) => {
     const hold = () => new Promise(() => resolve(undefined));
-    navigator.locks.request(name, { signal: AbortSignal.timeout(LOCK_WITHIN_MS) }, hold).catch(reject);
+    const patience = new AbortController();
+    setTimeout(() => patience.abort(), LOCK_WITHIN_MS);
+    navigator.locks.request(name, { signal: patience.signal }, hold).catch(reject);
   });
 }
 
@@ -62,7 +64,7 @@ export class Storage {
       this.#count = entries.length;
       return { outcome: READ, entries };
     } catch (error) {
-      const timedOut = error instanceof DOMException && ["TimeoutError", "AbortError"].includes(error.name);
+      const timedOut = error instanceof DOMException && error.name === "AbortError";
       return { outcome: timedOut ? LOCKED : NO_STORAGE, entries: [] };
     }
   }

@@ -1,0 +1,110 @@
+// The self-test: two real members meet inside this page, and it says how far they got.
+
+import { byId } from "../elements.js";
+import { messageOf } from "../errors.js";
+import { startPeer, whyUnsupported } from "./peer.js";
+
+/** @import { View } from "../types.js" */
+
+const PATIENCE_MS = 20_000;
+const STUN_WITHIN_MS = 5000;
+const POLL_MS = 20;
+
+/**
+ * @param {"passed" | "limited" | "failed"} outcome
+ * @param {string} text
+ */
+function show(outcome, text) {
+  byId("results").append(Object.assign(document.createElement("li"), { className: outcome, textContent: text }));
+}
+
+/**
+ * Whether it came true in time.
+ * @param {() => unknown} condition
+ */
+async function comesTrue(condition, withinMs = PATIENCE_MS) {
+  const deadline = performance.now() + withinMs;
+  while (!condition() && performance.now() < deadline) await new Promise((resolve) => setTimeout(resolve, POLL_MS));
+  return Boolean(condition());
+}
+
+class Member {
+  /** @type {View | undefined} */
+  view;
+  /** @type {View["lines"]} */
+  lines = [];
+  /** @type {Awaited<ReturnType<typeof startPeer>> | undefined} */
+  peer;
+
+  /**
+   * @param {string} name
+   * @param {string} link
+   */
+  async join(name, link) {
+    this.peer = await startPeer({ name, link }, (text) => {
+      const { view } = JSON.parse(text);
+      this.view = view ?? this.view;
+      this.lines.push(...(view?.lines ?? []));
+    });
+    return comesTrue(() => this.view?.state === "connected");
+  }
+}
+
+/**
+ * @param {Member} host
+ * @param {Member} guest
+ * @param {{local: number, public: number}} candidates The most that a connection has had so far.
+ */
+async function meet(host, guest, candidates) {
+  const why = whyUnsupported();
+  if (why) throw new Error(why);
+  show("passed", "This browser has everything that the page uses.");
+
+  if (!(await host.join("host", ""))) throw new Error(`A meeting could not be started: ${host.view?.why}.`);
+  show("passed", "The server answers, and a meeting starts.");
+  const warning = host.lines.find(({ kind }) => kind === "warning");
+  if (warning) show("limited", `The meeting warns that ${warning.text}.`);
+  else show("passed", "This browser will remember you after a reload.");
+
+  if (!(await guest.join("guest", `${location.origin}/#${host.view?.invite}`))) {
+    throw new Error(
+      candidates.local + candidates.public === 0
+        ? "This browser, an extension or a VPN lets WebRTC use no network."
+        : "Two members could not connect to each other, even inside this browser.",
+    );
+  }
+  guest.peer?.send(JSON.stringify({ number: 1, request: { do: "chat", text: "Hello" } }));
+  if (!(await comesTrue(() => host.lines.some(({ kind }) => kind === "chat")))) {
+    throw new Error("Two members connected, but a message did not get through.");
+  }
+  show("passed", "Two members connect, and a message gets through.");
+
+  if (await comesTrue(() => candidates.public > 0, STUN_WITHIN_MS)) show("passed", "This network lets UDP through.");
+  else show("limited", "The server was not heard over UDP, so you may reach only people on your own network.");
+}
+
+async function check() {
+  const [host, guest] = [new Member(), new Member()];
+  const candidates = { local: 0, public: 0 };
+  /** @param {Event} report */
+  const note = (report) => {
+    const event = JSON.parse(/** @type {CustomEvent<string>} */ (report).detail);
+    if (event.event !== "candidates") return;
+    candidates.local = Math.max(candidates.local, event.local);
+    candidates.public = Math.max(candidates.public, event.public);
+  };
+  addEventListener("lanternhall", note);
+  byId("check").hidden = true;
+  byId("verdict").textContent = "Checking…";
+  try {
+    await meet(host, guest, candidates);
+    const limited = document.querySelector(".limited");
+    byId("verdict").textContent = limited ? "You can join meetings, with the limits above." : "You can join meetings.";
+  } catch (error) {
+    show("failed", messageOf(error));
+    byId("verdict").textContent = "You cannot join meetings from here.";
+  }
+  for (const member of [host, guest]) member.peer?.close();
+}
+
+byId("check").onclick = check;
