@@ -158,11 +158,12 @@ format:
 	$(call need,lint)
 	@clang-format -i $(call sources,$(C_FAMILY))
 
-dist: all
+dist: all page
 	$(call need,dist)
 	tools/bundle build/lanternhall dist
+	cp -r build-wasm/page dist/
 
-deb: meet
+deb: meet page
 	$(call need,dist)
 	cpack --config build/CPackConfig.cmake -B build
 

@@ -2,7 +2,7 @@
 
 PROGRAMS += page
 CHECKS += wasm-tests
-.PHONY: page wasm-tests serve
+.PHONY: page wasm-tests lint-wasm serve bench-browser
 
 wasm = cmake -S wasm -B build-wasm -G Ninja --log-level=WARNING
 
@@ -18,6 +18,14 @@ wasm-tests:
 	$(wasm) -DLANTERNHALL_TESTS=ON
 	$(call compile,build-wasm)
 	$(call ctest,build-wasm) --parallel $(JOBS) --timeout $(TIMEOUT_S)
+
+lint-format: lint-wasm
+lint-wasm:
+	$(call need,lint)
+	@clang-format --dry-run --Werror $(shell find wasm $(C_FAMILY))
+
+bench-browser: everything page
+	$(call benchmark,browser_joins)
 
 serve: all page
 	build/lanternhall rendezvous --listen 127.0.0.1:7100 --http 127.0.0.1:8080 $(ARGS)

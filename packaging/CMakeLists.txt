@@ -5,6 +5,8 @@ install(TARGETS lanternhall)
 install(TARGETS lanternhall_api EXPORT lanternhall INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/include/lanternhall TYPE INCLUDE)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs ${PROJECT_SOURCE_DIR}/examples TYPE DOC)
+# Whatever `make page` has built.
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/build-wasm/page DESTINATION share/lanternhall OPTIONAL)
 
 set(cmake_folder ${CMAKE_INSTALL_LIBDIR}/cmake/lanternhall)
 install(EXPORT lanternhall NAMESPACE lanternhall:: FILE lanternhallConfig.cmake

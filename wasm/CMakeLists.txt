@@ -51,10 +51,14 @@ target_link_options(module PRIVATE -mexec-model=reactor LINKER:--strip-debug)
 
 # The folder that the rendezvous serves.
 set(page ${CMAKE_BINARY_DIR}/page)
+file(GLOB licences ${debian}/*/debian/copyright /usr/share/doc/wasi-libc/copyright
+     /usr/share/doc/libc++-19-dev-wasm32/copyright /usr/share/doc/libfmt-dev/copyright
+     /usr/share/doc/nlohmann-json3-dev/copyright)
 add_custom_target(page ALL
   COMMAND ${CMAKE_COMMAND} -E rm -rf ${page}
   COMMAND ${CMAKE_COMMAND} -E copy_directory ${root}/meet/page ${page}
-  COMMAND ${CMAKE_COMMAND} -E copy $<TARGET_FILE:module> ${page}/peer/core.wasm)
+  COMMAND ${CMAKE_COMMAND} -E copy $<TARGET_FILE:module> ${page}/peer/core.wasm
+  COMMAND ${CMAKE_COMMAND} -E cat ${licences} > ${page}/licences.txt)
 
 if(LANTERNHALL_TESTS)
   enable_testing()

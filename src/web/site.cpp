@@ -20,6 +20,7 @@ const std::map<fs::path, std::string_view> kTypes{
     {".js", "text/javascript; charset=utf-8"},
     {".png", "image/png"},
     {".svg", "image/svg+xml"},
+    {".txt", "text/plain; charset=utf-8"},
     {".wasm", "application/wasm"},
 };
 
