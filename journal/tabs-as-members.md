@@ -1,0 +1,87 @@
+# A tab as a full member
+
+## The problem
+
+The people in these calls are on home laptops and phones. To join, each had to compile a Linux program. The aim was a
+link that works with nothing installed, with no media server and no second implementation of the protocol.
+
+## What carries the datagrams
+
+A page has no UDP socket. A trial before this work measured the carriers that it does have, with 3 Mbit/s of 1,100-byte
+messages at a 40 ms round trip. Cells are kbit/s delivered, and the p99 of one-way delay in ms.
+
+| carrier, in Chromium | no loss | 2% | 10% | 20% |
+| --- | --- | --- | --- | --- |
+| One unreliable, unordered data channel | 3,001 / 26 | 1,572-1,847 / 83 | 717-789 / 115 | 9-244 / 5,043 |
+| Eight connections with one each | 3,004 / 27 | 2,931 / 25 | 2,670 / 44 | 2,049 / 533 |
+| Payloads of RTP audio frames, by encoded transforms | 3,001 / 24 | 2,940 / 22 | 2,704 / 23 | 2,414 / 24 |
+
+SCTP's congestion control cannot be switched off, so a whole call over data channels showed no video at 10% loss. Audio
+frames lose only what the network loses, in Firefox too. WebTransport cannot join two browsers. So frames it is, behind
+`WebRtc`, an interface of seven calls, since a browser may one day object.
+
+Two tracks are enough for chat at Firefox's 50 frames a second each. Media will need more, and a ticket already lists up
+to 32. When the stock of blanks is empty, 32 datagrams wait, since a new connection starts with none.
+
+## Where the carrier sits
+
+| option | verdict |
+| --- | --- |
+| Under `Driver::send`, with made-up addresses and no change to the core | The trial did this. But it cannot tell a member from a stranger, cannot send a ticket through a member under the links' keys, and the links learn that a connection is up only at their next probe. |
+| Signed tickets that the carrier forwards by itself | This would need a second identity and a second relay, and a kicked member could still use it. |
+| A `link::Carrier` | Chosen. `PageCarrier` is 60 lines, and `Connections` knows nothing of the core, so it is tested alone. |
+
+**The links' probes drive everything.** The first design had its own rule for a dead connection: several datagrams sent,
+and none heard for a while. But an exchange ends with an answer that nobody answers, so an idle link looked dead. The
+browser's own states were no better on paper: `failed` takes up to 30 s, and `disconnected` comes and goes under loss. The
+links already probe a member that they doubt. So a connection is replaced when they have asked for it for 1.5 s and
+nothing has come over it, and nothing is dialled that they do not ask for.
+
+**Pairing.** An RTCPeerConnection takes one answer, so each ticket names its own connection and the one that it has been
+paired with. A ticket that answers a connection which is gone makes the receiver send a fresh one, and both start again.
+200 seeded runs with 30% of tickets lost, delays of up to 600 ms and four breaks each all settle on one connection.
+
+**Candidates trickle** inside repeats of the whole ticket. Waiting for gathering to end would cost many seconds wherever
+STUN is blocked, and a separate message for candidates would need its own retries.
+
+**A tab has a new address in each run.** Keeping it across a reload would let a new run take an old run's tickets.
+
+## Who a tab is
+
+| one identity for each | verdict |
+| --- | --- |
+| browser | Every meeting would see the same key, and one lock would allow one meeting at a time. |
+| browser and meeting | The first thing that anyone tries, the link in a second tab, would be refused. |
+| browser, meeting and name | Chosen. The cost is that a moderator who types another name is a guest until she types the old one. |
+
+Storage is one list of opaque entries in IndexedDB, so JavaScript knows nothing of logs or snapshots, and the format has
+unit tests. The alternative, a key for each record, would have put the rules of `DiskWrite` into JavaScript.
+
+## The toolchain
+
+Debian's clang 19, wasi-libc and libc++ build the page. The trial ran the tests with Emscripten, from conda-forge, for its
+exceptions. That was not needed: no story catches anything, so they run on the page's own toolchain under Node's WASI. All
+967 passed at the first try, in 590 CPU-seconds. Five stories of heavy chat took 270 of those, and are left out.
+
+| what | CPU-seconds, on a busy machine |
+| --- | --- |
+| The first build: all of ICU's `common/`, and no precompiled headers | 1,170 |
+| ICU's share, with 202 files | about 350 |
+
+ICU is now only the 77 files that the linker takes. What failed on the way:
+
+- Abseil's hash maps include its mutex, which needs pthreads. The simulator uses the standard containers there.
+- Debian's `libclang_rt` for wasm32 is built with a stack protector that its wasi-libc lacks.
+- `Reader::blob()` cut a length down to `size_t`, so a page would have accepted a message that all others refuse.
+
+## Wrong guesses
+
+- The tests' Chromium was started with a flag that grants devices, and so showed real addresses. A page that only chats
+  has no such grant, and shows mDNS names. The tests now run without it.
+- Two Firefoxes on one machine took 3.3 s to connect with the server on loopback. Firefox gets
+  no address from a STUN server on loopback, so the likely cause is a slow lookup of the mDNS name.
+
+## Not done
+
+Sound and picture, native members, TURN, fewer links than a full mesh, and roles for phones. Routers that take unasked
+packets need both ends to start at the same instant, and nothing arranges that yet.
