@@ -51,9 +51,9 @@ void Tab::fail(std::string_view why) {
 }
 
 void Tab::on_welcome(Time now, const gateway::Welcome& welcome) {
-  stun_port_ = welcome.udp_port;
+  welcome_ = welcome;
   if (stage_ == Stage::kRunning) {
-    carrier_->connections().set_stun_port(stun_port_);
+    carrier_->connections().set_stun_port(welcome_.udp_port);
     session().peer(now).look_for_paths(now);
   }
   if (stage_ != Stage::kAwaitingServer) return;
@@ -100,6 +100,9 @@ void Tab::start(Time now, KeptMember kept) {
                                                  .profile = std::move(kept.profile)});
   if (!membership) return fail(membership.why());
   membership->config.rendezvous = {kOwnServer};
+  // Tabs vanish, and so does their storage. So they hold seats only where no keeper can.
+  membership->config.council =
+      welcome_.is_lone_keeper ? CouncilPolicy::kServers : CouncilPolicy::kMembers;
   store_.emplace(browser_.database, static_cast<PageStore::Listener&>(*this),
                  KeptMember{kept.identity, membership->profile, membership->stored});
   member_.emplace(std::move(*membership), static_cast<Platform&>(*this), now,
@@ -109,11 +112,17 @@ void Tab::start(Time now, KeptMember kept) {
   browser_.page.on_started({});
 }
 
+// Only the keeper's client sends this way. The links have their carrier.
+void Tab::send(const Address& to, ByteView datagram, Cargo /*cargo*/) {
+  if (to == kOwnServer)
+    gateway_.send(member_ ? session().now() : began_, gateway::Datagram{datagram});
+}
+
 link::MakeCarrier Tab::make_carrier() {
   return [this](const link::CarrierParts& parts) {
     const Address own = gateway::address_of_page(real_suite(), secret_for(kToken));
     auto carrier = std::make_unique<PageCarrier>(parts, browser_.web_rtc, gateway_, own);
-    carrier->connections().set_stun_port(stun_port_);
+    carrier->connections().set_stun_port(welcome_.udp_port);
     carrier_ = carrier.get();
     return carrier;
   };

@@ -65,8 +65,7 @@ class Tab final : private Platform, private PageStore::Listener {
  private:
   enum class Stage : uint8_t { kAwaitingServer, kLoading, kRunning, kFailed };
 
-  // The carrier sends all datagrams.
-  void send(const Address& /*to*/, ByteView /*datagram*/, Cargo /*cargo*/) override {}
+  void send(const Address& to, ByteView datagram, Cargo cargo) override;
   link::MakeCarrier make_carrier() override;
   void write(DiskWrite write) override { store_->write(std::move(write)); }
   void read(const DiskRead& read) override { store_->read(read); }
@@ -92,7 +91,7 @@ class Tab final : private Platform, private PageStore::Listener {
   Time began_;
   Stage stage_ = Stage::kAwaitingServer;
   Invite invite_;
-  uint16_t stun_port_ = 0;
+  gateway::Welcome welcome_;
   GatewayClient gateway_;
   std::optional<PageStore> store_;
   PageCarrier* carrier_ = nullptr;  // the member's peer owns it

@@ -55,11 +55,14 @@ class RendezvousProgram final : RendezvousServer::Output, keeper::Server::Output
                 *this) {
     socket_.answer_as_called();
     if (!options.http.empty()) {
+      const gateway::Welcome welcome{
+          .udp_port = socket_.address().port,
+          .is_lone_keeper = !keeper_.folder().empty() && options.keeper.servers.empty()};
       web_.emplace(loop_,
                    web::ServerOptions{parse_address(options.http),
                                       options.page_dir.empty() ? web::default_page_folder().string()
                                                                : options.page_dir,
-                                      socket_.address().port, options.max_connections},
+                                      welcome, options.max_connections},
                    std::bind_front(&RendezvousProgram::handle, this));
     }
     if (options.metrics.empty()) return;

@@ -26,7 +26,7 @@ class Platform {
   // CallSession::handle_save_done.
   virtual void save(ProfilePart part, const StoredProfile& profile) = 0;
 
-  // Only a platform without UDP needs this. Its carrier then sends in place of send().
+  // Only a platform without UDP needs this. The links then send by its carrier.
   virtual link::MakeCarrier make_carrier() { return {}; }
 
   // Only a platform with UDP sockets of its own needs these. The first three are as in Driver.

@@ -80,7 +80,7 @@ class Pages::Connection : public std::enable_shared_from_this<Connection> {
   }
 
   void handle(const gateway::Hello& hello) {
-    send(gateway::Welcome{.udp_port = pages_.udp_port_});
+    send(pages_.welcome_);
     if (hello.version != gateway::kVersion)
       return close({websocket::close_code::policy_error, "the page is of another version"});
     page_ = gateway::address_of_page(real_suite(), hello.token);

@@ -7,6 +7,7 @@
 #include <memory>
 
 #include "core/base/wire.h"
+#include "core/gateway/protocol.h"
 #include "web/quota.h"
 #include "web/requests.h"
 
@@ -27,8 +28,8 @@ class Pages {
   // `source` is the page's real IP address.
   using OnDatagram = std::function<void(const Address& page, const Address& source, ByteView)>;
 
-  Pages(uint16_t udp_port, PageCounters& counters, OnDatagram on_datagram)
-      : udp_port_(udp_port), counters_(counters), on_datagram_(std::move(on_datagram)) {}
+  Pages(const gateway::Welcome& welcome, PageCounters& counters, OnDatagram on_datagram)
+      : welcome_(welcome), counters_(counters), on_datagram_(std::move(on_datagram)) {}
 
   // The places are held until the connection ends.
   void accept(boost::beast::tcp_stream stream, const Request& upgrade, const Address& source,
@@ -40,7 +41,7 @@ class Pages {
 
   Connection* find(const Address& page) const;
 
-  uint16_t udp_port_;
+  gateway::Welcome welcome_;
   PageCounters& counters_;
   OnDatagram on_datagram_;
   std::map<Address, Connection*> connections_;

@@ -154,7 +154,7 @@ class Server::Listener {
         on_datagram_(std::move(on_datagram)),
         shared_{Site(options.page_folder),
                 Quota(std::min(options.max_connections, room_for_connections()), kMostFromOneHome),
-                Pages(options.udp_port, counters_, std::bind_front(&Listener::pass_on, this))} {
+                Pages(options.welcome, counters_, std::bind_front(&Listener::pass_on, this))} {
     listen(options.address);
     accept();
     thread_ = std::jthread([this] { io_.run(); });

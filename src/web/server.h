@@ -4,8 +4,8 @@
 #include <functional>
 #include <memory>
 
-#include "core/base/address.h"
 #include "core/base/wire.h"
+#include "core/gateway/protocol.h"
 #include "runtime/os/event_loop.h"
 
 namespace lanternhall::web {
@@ -13,7 +13,7 @@ namespace lanternhall::web {
 struct ServerOptions {
   Address address;
   std::filesystem::path page_folder;
-  uint16_t udp_port = 0;  // of the rendezvous
+  gateway::Welcome welcome;
   size_t max_connections = 0;
 };
 

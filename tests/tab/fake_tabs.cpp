@@ -1,5 +1,7 @@
 #include "tab/fake_tabs.h"
 
+#include <fmt/format.h>
+
 namespace lanternhall::browser {
 namespace {
 
@@ -103,7 +105,29 @@ void FakeTab::post(std::string_view message) {
   }
 }
 
+void FakeTab::report(std::string_view line) {
+  site_.transcript += fmt::format(
+      "{:.3f} {} {}", to_seconds(site_.internet.time.now().time_since_epoch()), key_, line);
+}
+
+FakeSite::FakeSite(bool has_keeper) {
+  if (has_keeper) {
+    keeper_.emplace(keeper::ServerConfig{.suite = &real_suite(), .secret = {2}, .entropy = {3}},
+                    static_cast<keeper::Server::Output&>(*this));
+    tick();
+  }
+  set_up(true);
+  internet.time.run_for(10s);
+}
+
+void FakeSite::tick() {
+  if (keeper_ && keeper_->deadline() <= internet.time.now())
+    keeper_->handle_timer(internet.time.now());
+  internet.time.after(5ms, [this] { tick(); });
+}
+
 void FakeSite::set_up(bool up) {
+  if (keeper_) up ? keeper_->start(internet.time.now()) : keeper_->stop();
   server_.reset();
   if (up) server_.emplace(real_suite(), Secret{1}, static_cast<RendezvousServer::Output&>(*this));
   for (FakeTab& tab : tabs_) tab.address_ = {};
@@ -114,11 +138,15 @@ void FakeSite::on_message(FakeTab& from, ByteView bytes) {
   if (!server_ || !message) return;
   if (const auto* hello = std::get_if<gateway::Hello>(&*message)) {
     from.address_ = gateway::address_of_page(real_suite(), hello->token);
-    pass(from.address_, gateway::Welcome{.udp_port = 7100});
+    pass(from.address_, gateway::Welcome{.udp_port = 7100, .is_lone_keeper = keeper_.has_value()});
   }
   if (!is_known(from.address_)) return;
   if (const auto* datagram = std::get_if<gateway::Datagram>(&*message)) {
-    server_->handle_datagram(internet.time.now(), from.address_, datagram->bytes);
+    if (!keeper::is_keeper_datagram(datagram->bytes)) {
+      server_->handle_datagram(internet.time.now(), from.address_, datagram->bytes);
+    } else if (keeper_) {
+      keeper_->handle_datagram(internet.time.now(), from.address_, datagram->bytes);
+    }
   } else if (const auto* signal = std::get_if<gateway::Signal>(&*message)) {
     pass(signal->page, gateway::Signal{from.address_, signal->bytes});
   }

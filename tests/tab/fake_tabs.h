@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "browser/tab.h"
+#include "core/keeper/model/model_server.h"
 #include "core/rendezvous/server.h"
 #include "tab/fake_web_rtc.h"
 
@@ -50,7 +51,7 @@ class FakeTab final : private WebSocket, private Database, private Page {
   void load(std::string_view key) override;
   void on_started(std::string_view failure) override { start_failure = failure; }
   void post(std::string_view message) override;
-  void report(std::string_view /*line*/) override {}
+  void report(std::string_view line) override;
 
   FakeSite& site_;
   FakeProfile& profile_;
@@ -63,17 +64,18 @@ class FakeTab final : private WebSocket, private Database, private Page {
 };
 
 // A real rendezvous behind a stand-in for its WebSocket gateway, and the tabs that visit it.
-class FakeSite final : private RendezvousServer::Output {
+class FakeSite final : private RendezvousServer::Output, private keeper::Server::Output {
  public:
-  FakeSite() { set_up(true); }
+  explicit FakeSite(bool has_keeper);
 
   FakeTab& open(FakeProfile& profile, const std::string& name, const std::string& link) {
     return tabs_.emplace_back(*this, profile, name, link);
   }
-  // A server that is down answers nothing, and starts afresh.
+  // A server that is down answers nothing, and keeps only its keeper's disk.
   void set_up(bool up);
 
   FakeInternet internet;
+  std::string transcript;  // every tab's events
 
  private:
   friend class FakeTab;
@@ -84,7 +86,10 @@ class FakeSite final : private RendezvousServer::Output {
   }
   void pass(const Address& to, const gateway::Message& message);
 
+  void tick();
+
   std::optional<RendezvousServer> server_;
+  std::optional<keeper::ModelServer> keeper_;
   std::list<FakeTab> tabs_;
 };
 

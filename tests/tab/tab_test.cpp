@@ -10,8 +10,12 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 using Tabs = std::vector<FakeTab*>;
 
-class Meeting : public testing::Test {
+// With a keeper at its server, or with seats for the tabs.
+class Meeting : public testing::TestWithParam<bool> {
  protected:
+  void TearDown() override {
+    if (HasFailure()) std::cout << site.transcript;
+  }
   FakeTab& open(const std::string& name) { return site.open(profiles[name], name, link); }
   FakeTab& join(const std::string& name) {
     FakeTab& tab = open(name);
@@ -52,14 +56,14 @@ class Meeting : public testing::Test {
     return host;
   }
 
-  FakeSite site;
+  FakeSite site{GetParam()};
   Timeline& time = site.internet.time;
   std::map<std::string, FakeProfile> profiles;
   std::string link;
   int lines = 0;
 };
 
-TEST_F(Meeting, OfTabsIsJoinedWithinASecondAndThenOpensNoMoreConnections) {
+TEST_P(Meeting, OfTabsIsJoinedWithinASecondAndThenOpensNoMoreConnections) {
   const Tabs tabs = gather(4);
   const Time began = time.now();
   FakeTab& last = join("last");
@@ -69,7 +73,7 @@ TEST_F(Meeting, OfTabsIsJoinedWithinASecondAndThenOpensNoMoreConnections) {
   EXPECT_TRUE(all_chat(tabs, 500ms));
 }
 
-TEST_F(Meeting, OutlivesItsHostAtAFifthLost) {
+TEST_P(Meeting, OutlivesItsHostAtAFifthLost) {
   site.internet.loss = 0.2;
   Tabs tabs = gather(6);
   ASSERT_TRUE(all_chat(tabs, 3s));
@@ -77,7 +81,15 @@ TEST_F(Meeting, OutlivesItsHostAtAFifthLost) {
   EXPECT_TRUE(all_chat(tabs, 6s));
 }
 
-TEST_F(Meeting, IsHandedOverByAHostThatLeaves) {
+TEST_P(Meeting, DropsAHostThatHasGoneAndClosesItsConnections) {
+  Tabs tabs = gather(4);
+  take_host(tabs)->crash();
+  EXPECT_TRUE(time.run_until([&] { return tabs[0]->view["members"].size() == 3; }, 45s));
+  time.run_for(2min);
+  for (const FakeTab* tab : tabs) EXPECT_EQ(tab->web_rtc.open_now(), 2);
+}
+
+TEST_P(Meeting, IsHandedOverByAHostThatLeaves) {
   Tabs tabs = gather(3);
   FakeTab* host = take_host(tabs);
   host->ask({{"do", "leave"}});
@@ -86,7 +98,7 @@ TEST_F(Meeting, IsHandedOverByAHostThatLeaves) {
   EXPECT_TRUE(all_chat(tabs, 500ms));
 }
 
-TEST_F(Meeting, KnowsAReloadedTabAsTheSameModerator) {
+TEST_P(Meeting, KnowsAReloadedTabAsTheSameModerator) {
   Tabs tabs = gather(3);
   ASSERT_TRUE(all_chat(tabs, 1s));
   const std::vector<std::string> before = tabs[0]->chat_lines;
@@ -98,14 +110,14 @@ TEST_F(Meeting, KnowsAReloadedTabAsTheSameModerator) {
   EXPECT_EQ(tabs[1]->view["members"].size(), 2);
 }
 
-TEST_F(Meeting, OfOneSurvivesAReload) {
+TEST_P(Meeting, OfOneSurvivesAReload) {
   FakeTab& first = join("ada");
   ASSERT_TRUE(all_chat({&first}, 1s));
   first.crash();
   EXPECT_THAT(join("ada").chat_lines, ElementsAre("1"));
 }
 
-TEST_F(Meeting, ConnectsThroughAMemberWhileItsServerIsDown) {
+TEST_P(Meeting, ConnectsThroughAMemberWhileItsServerIsDown) {
   Tabs tabs = {&join("ada"), &join("bo")};
   FakeTab& cy = open("cy");
   site.internet.blocked.emplace(&cy.web_rtc, &tabs[1]->web_rtc);
@@ -119,13 +131,13 @@ TEST_F(Meeting, ConnectsThroughAMemberWhileItsServerIsDown) {
   EXPECT_TRUE(time.run_until([&] { return cy.web_rtc.reaches(tabs[1]->web_rtc); }, 1min));
 }
 
-TEST_F(Meeting, TakesBackATabWhoseAddressChanged) {
+TEST_P(Meeting, TakesBackATabWhoseAddressChanged) {
   const Tabs tabs = gather(4);
   tabs[2]->web_rtc.sever();
   EXPECT_TRUE(all_chat(tabs, 6s));
 }
 
-TEST_F(Meeting, IsFoundAgainAfterItsServerRestarts) {
+TEST_P(Meeting, IsFoundAgainAfterItsServerRestarts) {
   Tabs tabs = gather(2);
   site.set_up(false);
   time.run_for(30s);
@@ -134,7 +146,7 @@ TEST_F(Meeting, IsFoundAgainAfterItsServerRestarts) {
   EXPECT_TRUE(all_chat(tabs, 2s));
 }
 
-TEST_F(Meeting, TellsATabThatCanReachNobodyWhy) {
+TEST_P(Meeting, TellsATabThatCanReachNobodyWhy) {
   FakeTab& ada = join("ada");
   FakeTab& bo = open("bo");
   site.internet.blocked.emplace(&ada.web_rtc, &bo.web_rtc);
@@ -145,7 +157,7 @@ TEST_F(Meeting, TellsATabThatCanReachNobodyWhy) {
   }
 }
 
-TEST_F(Meeting, TakesASecondTabOfOneBrowserOnlyUnderAnotherName) {
+TEST_P(Meeting, TakesASecondTabOfOneBrowserOnlyUnderAnotherName) {
   FakeTab& ada = join("ada");
   EXPECT_EQ(failure_of(open("ada")), "This meeting is open under that name in another tab.");
   FakeTab& other = site.open(profiles["ada"], "bo", link);
@@ -154,7 +166,7 @@ TEST_F(Meeting, TakesASecondTabOfOneBrowserOnlyUnderAnotherName) {
 }
 
 // Both need ICU's tables, of which a page has only a few.
-TEST_F(Meeting, TakesALinkInWideLettersAndRefusesANameThatLooksLikeAnother) {
+TEST_P(Meeting, TakesALinkInWideLettersAndRefusesANameThatLooksLikeAnother) {
   join("copy");
   link.replace(link.find("#l"), 2, "#\uff4c");
   join("Zo\u00eb");
@@ -163,13 +175,13 @@ TEST_F(Meeting, TakesALinkInWideLettersAndRefusesANameThatLooksLikeAnother) {
   EXPECT_THAT(impostor.view.value("why", ""), HasSubstr("name"));
 }
 
-TEST_F(Meeting, WarnsATabThatCannotStore) {
+TEST_P(Meeting, WarnsATabThatCannotStore) {
   join("ada");
   profiles["bo"].has_storage = false;
   EXPECT_THAT(join("bo").warnings, Contains(HasSubstr("a reload makes you a new member")));
 }
 
-TEST_F(Meeting, SaysInOneSentenceWhyATabCannotStart) {
+TEST_P(Meeting, SaysInOneSentenceWhyATabCannotStart) {
   join("ada").crash();
   profiles["ada"].entries.begin()->second[0].resize(50);
   EXPECT_THAT(failure_of(open("ada")), HasSubstr("damaged, so join under another name."));
@@ -179,6 +191,15 @@ TEST_F(Meeting, SaysInOneSentenceWhyATabCannotStart) {
   link.pop_back();
   EXPECT_THAT(failure_of(open("bo")), HasSubstr("cut short"));
 }
+
+TEST_P(Meeting, OfTwoOutlivesItsHostOnlyWithAKeeper) {
+  Tabs tabs = gather(2);
+  take_host(tabs)->crash();
+  EXPECT_EQ(bool{all_chat(tabs, 6s)}, GetParam());
+}
+
+INSTANTIATE_TEST_SUITE_P(, Meeting, testing::Bool(),
+                         [](const auto& test) { return test.param ? "Keeper" : "Seats"; });
 
 }  // namespace
 }  // namespace lanternhall::browser

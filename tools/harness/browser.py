@@ -51,6 +51,16 @@ class Browser:
                 assert "error" not in answer, answer
                 return answer["result"]
 
+    def press_key_in_popup(self) -> None:
+        """A real key press in the window that the page has opened."""
+        own, self._session = self._session, {}
+        targets = self.command("Target.getTargets")["targetInfos"]
+        popup = next(each["targetId"] for each in targets if "openerId" in each)
+        self._session = self.command("Target.attachToTarget", flatten=True, targetId=popup)
+        for kind in "keyDown", "keyUp":
+            self.command("Input.dispatchKeyEvent", type=kind, key="a", text="a")
+        self._session = own
+
     def open(self, url: str) -> None:
         self.command("Page.navigate", url=url)
 

@@ -75,7 +75,8 @@ class Server(Rendezvous):
     def launch(self) -> None:
         assert PAGE.exists(), "`make page` builds the page"
         command = [self.program, "rendezvous", "--listen", f"{self.listen}:7100", "--json",
-                   "--http", f"{self.listen}:8080", "--page-dir", PAGE]
+                   "--http", f"{self.listen}:8080", "--page-dir", PAGE,
+                   "--state-dir", self.log.with_suffix(".state")]
         ready = self.log.with_suffix(".out")
         with self.log.open("ab") as log, ready.open("wb") as output:
             self.process = self.network.spawn(command, stdout=output, stderr=log)
@@ -116,6 +117,11 @@ class Tab(Peer):
     def press(self, selector: str, typing: str = "") -> None:
         with self._turn:
             self.browser.press(selector, typing)
+
+    def press_key_in_popup(self) -> None:
+        assert isinstance(self.browser, Browser)
+        with self._turn:
+            self.browser.press_key_in_popup()
 
     def visit(self, url: str) -> None:
         """Loads the page afresh. Whatever member the tab was has crashed."""

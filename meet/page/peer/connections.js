@@ -26,6 +26,8 @@ export class Connections {
     [this.#silence] = destination.stream.getTracks();
     // A phone stops it for a call or an alarm, and no frames come until it runs again.
     this.#audio.onstatechange = () => this.#keepRunning();
+    // A browser may refuse that until the user next does something.
+    for (const gesture of ["click", "keydown"]) addEventListener(gesture, () => this.#keepRunning());
   }
 
   /** @param {Command} command */

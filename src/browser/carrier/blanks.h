@@ -21,6 +21,8 @@ class Blanks {
   void on_blank(size_t track);
   // False if it is dropped.
   bool send(ByteView datagram);
+  // Datagrams wait, and the browser has never made a blank.
+  bool is_starved() const { return !supplied_ && !waiting_.empty(); }
 
  private:
   void spend(size_t track, ByteView datagram);
@@ -30,6 +32,7 @@ class Blanks {
   ConnectionId id_;
   std::vector<size_t> held_;  // for each track
   std::deque<Bytes> waiting_;
+  bool supplied_ = false;
   bool resting_ = false;
 };
 

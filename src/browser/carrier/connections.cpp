@@ -183,6 +183,11 @@ size_t Connections::count_up() const {
 }
 
 std::string_view Connections::trouble() const {
+  for (const auto& [address, page] : pages_) {
+    if (page.live && page.live->blanks().is_starved()) {
+      return "the browser has not let this page start its silent audio, so click anywhere in it";
+    }
+  }
   if (count_up() > 0) return {};
   if (!had_candidates_) return "this browser has no network that it may use for WebRTC";
   if (std::ranges::none_of(pages_, [](const auto& entry) { return entry.second.failures > 0; })) {

@@ -29,8 +29,13 @@ struct Hello {
 struct Welcome {
   uint8_t version = kVersion;
   uint16_t udp_port = 0;  // of the rendezvous, which also answers STUN there
+  // It is a whole keeper by itself. A page reaches no other server, so one of three is of no use.
+  bool is_lone_keeper = false;
 
-  static void fields(auto& self, auto& codec) { codec.fixed(self.version, self.udp_port); }
+  static void fields(auto& self, auto& codec) {
+    codec.fixed(self.version, self.udp_port);
+    codec(self.is_lone_keeper);
+  }
 };
 
 // For the rendezvous or from it, as over UDP. It may be dropped under load.
