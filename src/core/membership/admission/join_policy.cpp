@@ -239,8 +239,13 @@ void JoinPolicy::poll(Alarm& alarm) {
   if (now >= next_sweep_) {
     next_sweep_ = now + kSweepInterval;
     for (const Progress& member : replication_.members()) {
-      const bool gone = member.absence(now) > kExpireAfter;
-      if (gone && now - replication_.confirmed_at() < kPatience && has_room()) expire(member);
+      if (member.absence(now) <= kExpireAfter) continue;
+      if (now - replication_.confirmed_at() >= kPatience) {
+        // A keeper confirms its host once a second, and every sweep could come just before that.
+        next_sweep_ = now + kSweepInterval / 4;
+      } else if (has_room()) {
+        expire(member);
+      }
     }
   }
   alarm.no_later_than(next_sweep_);
