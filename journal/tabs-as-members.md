@@ -81,6 +81,20 @@ ICU is now only the 77 files that the linker takes. What failed on the way:
 - Two Firefoxes on one machine took 3.3 s to connect with the server on loopback. Firefox gets
   no address from a STUN server on loopback, so the likely cause is a slow lookup of the mDNS name.
 
+- The links measured a tab's uplink as they do any other, with trains of padding. Those used up the blanks, and then
+  timed how fast new ones came. So every tab looked thin, each differently: in a call of four that only chatted, the host
+  changed within 5 s, parents changed eight times, and one member said `recovering` for a second. Tabs now send no
+  padding. Media will need a measurement again, with enough tracks to feed it.
+- A page whose click did not count as the user's, such as a script's, connected and then sent nothing, since its
+  AudioContext never started. It now says so, and goes on at the next click.
+
+## Whose seats
+
+With seats for tabs, a pair stops when its host's tab closes. With the server's keeper it goes on, so pages use that. A
+page has one WebSocket, though, and so cannot reach two of a keeper's three servers. Sockets to the other two would need
+their HTTP addresses and a wider content security policy. For now the server says whether it is a keeper by itself, and
+if not, the tabs hold the seats.
+
 ## Not done
 
 Sound and picture, native members, TURN, fewer links than a full mesh, and roles for phones. Routers that take unasked

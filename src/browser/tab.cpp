@@ -242,6 +242,10 @@ void Tab::handle_timeout(Time now) {
   }
   gateway_.on_timer(now);
   if (stage_ != Stage::kRunning) return;
+  if (!warned_of_audio_ && carrier_->connections().lacks_blanks(now)) {
+    warned_of_audio_ = true;
+    session().warn("this browser lets the page send nothing until you click anywhere in it");
+  }
   session().handle_timeout(now);
   settle(now);
 }

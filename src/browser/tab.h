@@ -90,6 +90,7 @@ class Tab final : private Platform, private PageStore::Listener {
   Visit visit_;
   Time began_;
   Stage stage_ = Stage::kAwaitingServer;
+  bool warned_of_audio_ = false;
   Invite invite_;
   gateway::Welcome welcome_;
   GatewayClient gateway_;

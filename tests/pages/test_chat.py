@@ -5,7 +5,7 @@ import time
 import pytest
 
 from harness import ImpairedNetwork, now, wait_until
-from harness.tabs import LOADS_WITHIN_S, Tab, TabCall
+from harness.tabs import Tab, TabCall
 from tests.pages.talk import all_chat, chat_at
 
 
@@ -79,8 +79,8 @@ def test_a_second_tab_is_another_member_only_under_another_name(call: TabCall) -
     wait_until(lambda: "in another tab" in ada.evaluate(error), "the refusal")
     join_as("bo")
     # A script's click does not let the carrier's audio start.
-    cause = "second.document.querySelector('#cause').textContent"
-    wait_until(lambda: "click anywhere" in ada.evaluate(cause), "the advice", LOADS_WITHIN_S)
+    shown = "second.document.body.innerText"
+    wait_until(lambda: "click anywhere" in ada.evaluate(shown), "the advice")
     ada.press_key_in_popup()
     wait_until(lambda: ada.texts("#roster .name") == ["ada", "bo"], "the second member")
 

@@ -89,6 +89,13 @@ TEST_P(Meeting, DropsAHostThatHasGoneAndClosesItsConnections) {
   for (const FakeTab* tab : tabs) EXPECT_EQ(tab->web_rtc.open_now(), 2);
 }
 
+TEST_P(Meeting, ThatNothingDisturbsKeepsItsHost) {
+  const Tabs tabs = gather(6);
+  time.run_for(2min);
+  EXPECT_EQ(tabs[5]->view["host"], "guest0");
+  EXPECT_THAT(site.transcript, testing::Not(HasSubstr("recovering")));
+}
+
 TEST_P(Meeting, IsHandedOverByAHostThatLeaves) {
   Tabs tabs = gather(3);
   FakeTab* host = take_host(tabs);

@@ -21,8 +21,7 @@ class Blanks {
   void on_blank(size_t track);
   // False if it is dropped.
   bool send(ByteView datagram);
-  // Datagrams wait, and the browser has never made a blank.
-  bool is_starved() const { return !supplied_ && !waiting_.empty(); }
+  bool has_had_any() const { return supplied_; }
 
  private:
   void spend(size_t track, ByteView datagram);

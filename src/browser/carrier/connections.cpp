@@ -16,6 +16,7 @@ constexpr Duration kFirstBackOff = 2s;
 constexpr uint32_t kBackOffDoublings = 6;
 // A browser takes up to 30 s to call a connection failed, as after a change of address.
 constexpr Duration kReplaceAfterDoubt = 1500ms;
+constexpr Duration kBlanksWithin = 3s;
 // The links keep every path alive far more often than this.
 constexpr Duration kForgetAfter = 40s;
 
@@ -115,6 +116,7 @@ void Connections::on_connected(Time now, ConnectionId id) {
   auto& [address, page] = *owner;
   page.live = std::move(page.attempt);
   end_attempt(page);
+  page.up_since = now;
   page.failures = 0;
   page.next_attempt = kLongAgo;
   page.doubted_since = kNever;
@@ -178,17 +180,16 @@ Time Connections::deadline() const {
   return deadline;
 }
 
-size_t Connections::count_up() const {
-  return std::ranges::count_if(pages_, [](const auto& entry) { return bool{entry.second.live}; });
+bool Connections::lacks_blanks(Time now) const {
+  return std::ranges::any_of(pages_, [&](const auto& entry) {
+    const Page& page = entry.second;
+    return page.live && !page.live->blanks().has_had_any() && now - page.up_since > kBlanksWithin;
+  });
 }
 
 std::string_view Connections::trouble() const {
-  for (const auto& [address, page] : pages_) {
-    if (page.live && page.live->blanks().is_starved()) {
-      return "the browser has not let this page start its silent audio, so click anywhere in it";
-    }
-  }
-  if (count_up() > 0) return {};
+  const auto is_up = [](const auto& entry) { return bool{entry.second.live}; };
+  if (std::ranges::any_of(pages_, is_up)) return {};
   if (!had_candidates_) return "this browser has no network that it may use for WebRTC";
   if (std::ranges::none_of(pages_, [](const auto& entry) { return entry.second.failures > 0; })) {
     return {};

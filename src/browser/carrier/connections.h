@@ -52,7 +52,8 @@ class Connections {
   void on_timer(Time now);
   Time deadline() const;
 
-  size_t count_up() const;
+  // A connection is up, but the browser makes no frames for it, so nothing can be sent.
+  bool lacks_blanks(Time now) const;
   // Why no page can be reached, in words for a user. Empty if one can, or if it is too soon to say.
   std::string_view trouble() const;
 
@@ -67,6 +68,7 @@ class Connections {
     Time attempt_ends = kNever;
     Time next_attempt = kLongAgo;
     Time doubted_since = kNever;  // probed over `live` since then, and not heard
+    Time up_since;
     Time last_used;
   };
   using Pages = std::map<Address, Page>;
