@@ -86,7 +86,9 @@ ICU is now only the 77 files that the linker takes. What failed on the way:
   changed within 5 s, parents changed eight times, and one member said `recovering` for a second. Tabs now send no
   padding. Media will need a measurement again, with enough tracks to feed it.
 - A page whose click did not count as the user's, such as a script's, connected and then sent nothing, since its
-  AudioContext never started. It now says so, and goes on at the next click.
+  AudioContext never started. It now says so, and goes on at the next click. The first try at saying so waited for a
+  connection to have been up for 3 s, which never happened: the other end heard nothing, and replaced it every 1.5 s. That
+  wait now doubles with each connection that stays silent.
 
 ## Whose seats
 

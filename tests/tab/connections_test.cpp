@@ -133,6 +133,17 @@ TEST_F(TwoPages, ThatHaveARelayTryLessAndLessOften) {
   EXPECT_LE(ada.web_rtc.opened, 12);
 }
 
+TEST_F(TwoPages, OneWhoseAudioNeverStartsKnowsItAndIsNotDialledOverAndOver) {
+  bo.web_rtc.has_audio = false;
+  internet.time.run_for(4s);
+  EXPECT_TRUE(bo.connections.lacks_blanks(bo.now()));
+  EXPECT_FALSE(ada.connections.lacks_blanks(ada.now()));
+  internet.time.run_for(1min);
+  EXPECT_LE(ada.web_rtc.opened, 6);
+  bo.web_rtc.has_audio = true;
+  EXPECT_TRUE(both_hear(500ms));
+}
+
 TEST_F(TwoPages, OneWithoutANetworkSaysSo) {
   ada.web_rtc.has_network = false;
   internet.time.run_for(6s);

@@ -106,7 +106,7 @@ void FakeWebRtc::make_blanks(ConnectionId id) {
   for (size_t track = 0; track < ends_.at(id).blanks.size(); ++track) {
     if_open_after(20ms, id, [=, this](End& end) {
       if (track == 0) make_blanks(id);
-      if (end.resting) return;
+      if (end.resting || !has_audio) return;
       ++end.blanks[track];
       inputs_.blank(id, track);
     });

@@ -66,6 +66,7 @@ class FakeWebRtc final : public WebRtc {
   size_t open_now() const { return ends_.size(); }
   size_t opened = 0;
   bool has_network = true;
+  bool has_audio = true;
 
  private:
   struct End {

@@ -13,7 +13,6 @@ constexpr size_t kRunBelow = Blanks::kMostOfATrack * 6 / 10;
 void Blanks::on_blank(size_t track) {
   if (track >= held_.size() || held_[track] == kMostOfATrack) return web_rtc_.discard(id_, track);
   ++held_[track];
-  supplied_ = true;
   if (!waiting_.empty()) {
     spend(track, waiting_.front());
     waiting_.pop_front();

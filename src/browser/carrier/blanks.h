@@ -21,7 +21,6 @@ class Blanks {
   void on_blank(size_t track);
   // False if it is dropped.
   bool send(ByteView datagram);
-  bool has_had_any() const { return supplied_; }
 
  private:
   void spend(size_t track, ByteView datagram);
@@ -31,7 +30,6 @@ class Blanks {
   ConnectionId id_;
   std::vector<size_t> held_;  // for each track
   std::deque<Bytes> waiting_;
-  bool supplied_ = false;
   bool resting_ = false;
 };
 

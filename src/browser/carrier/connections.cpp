@@ -16,6 +16,8 @@ constexpr Duration kFirstBackOff = 2s;
 constexpr uint32_t kBackOffDoublings = 6;
 // A browser takes up to 30 s to call a connection failed, as after a change of address.
 constexpr Duration kReplaceAfterDoubt = 1500ms;
+// A page that connects and then sends nothing is not helped by ever more connections.
+constexpr uint32_t kDoubtDoublings = 4;
 constexpr Duration kBlanksWithin = 3s;
 // The links keep every path alive far more often than this.
 constexpr Duration kForgetAfter = 40s;
@@ -43,7 +45,8 @@ void Connections::want(Time now, const Address& address, bool urgent) {
   Page* page = enter(now, address);
   if (page == nullptr || page->attempt) return;
   page->doubted_since = std::min(page->doubted_since, now);
-  if (page->live && now - page->doubted_since < kReplaceAfterDoubt) return;
+  const Duration patience = kReplaceAfterDoubt * (1 << std::min(page->unheard, kDoubtDoublings));
+  if (page->live && now - page->doubted_since < patience) return;
   if (urgent || now >= page->next_attempt) begin_attempt(now, address, *page);
 }
 
@@ -116,7 +119,8 @@ void Connections::on_connected(Time now, ConnectionId id) {
   auto& [address, page] = *owner;
   page.live = std::move(page.attempt);
   end_attempt(page);
-  page.up_since = now;
+  first_up_at_ = std::min(first_up_at_, now);
+  ++page.unheard;
   page.failures = 0;
   page.next_attempt = kLongAgo;
   page.doubted_since = kNever;
@@ -135,6 +139,7 @@ void Connections::on_failed(ConnectionId id) {
 }
 
 void Connections::on_blank(ConnectionId id, size_t track) {
+  has_had_blanks_ = true;
   const auto owner = owner_of(id);
   if (owner == pages_.end()) return;
   Page& page = owner->second;
@@ -150,6 +155,7 @@ std::optional<Address> Connections::on_received(ConnectionId id) {
   const auto owner = owner_of(id);
   if (owner == pages_.end()) return std::nullopt;
   owner->second.doubted_since = kNever;
+  owner->second.unheard = 0;
   return owner->first;
 }
 
@@ -181,10 +187,7 @@ Time Connections::deadline() const {
 }
 
 bool Connections::lacks_blanks(Time now) const {
-  return std::ranges::any_of(pages_, [&](const auto& entry) {
-    const Page& page = entry.second;
-    return page.live && !page.live->blanks().has_had_any() && now - page.up_since > kBlanksWithin;
-  });
+  return !has_had_blanks_ && now - kBlanksWithin > first_up_at_;
 }
 
 std::string_view Connections::trouble() const {

@@ -52,7 +52,7 @@ class Connections {
   void on_timer(Time now);
   Time deadline() const;
 
-  // A connection is up, but the browser makes no frames for it, so nothing can be sent.
+  // Connections come up, but the browser has made no frame for any, so nothing can be sent.
   bool lacks_blanks(Time now) const;
   // Why no page can be reached, in words for a user. Empty if one can, or if it is too soon to say.
   std::string_view trouble() const;
@@ -63,12 +63,12 @@ class Connections {
     std::unique_ptr<Connection> attempt;
     uint32_t newest_ticket = 0;  // of its own that a connection here has been paired with
     uint32_t failures = 0;       // attempts in a row that were paired and never came up
+    uint32_t unheard = 0;        // connections that have come up since it was last heard
     uint32_t tickets_sent = 0;   // for this attempt
     Time ticket_due = kNever;
     Time attempt_ends = kNever;
     Time next_attempt = kLongAgo;
     Time doubted_since = kNever;  // probed over `live` since then, and not heard
-    Time up_since;
     Time last_used;
   };
   using Pages = std::map<Address, Page>;
@@ -86,6 +86,8 @@ class Connections {
   uint16_t stun_port_ = 0;
   ConnectionId last_id_ = 0;
   Pages pages_;
+  Time first_up_at_ = kNever;
+  bool has_had_blanks_ = false;
   bool had_candidates_ = true;  // in the last attempt that was given up
 };
 
