@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <utility>
 
 #include "core/keeper/client/client.h"
 #include "core/link/transport.h"
