@@ -7,11 +7,12 @@ set(slow_tests
     "BusyChat.NoLineWaits"
     "ChatsASecond/EventDelivery"
     ${threaded_tests}
+    "RandomFaults|Shipped.EndsWithNoViolation/gallery"
     "ARelayOfManyLayeredCameras"
     "HostLoss.AStallOfAnyLength"
     "Shipped"
     "BusyChat"
-    "Random(Faults|Copies|Meetings)|DevicesAtRandom"
+    "Random(Copies|Meetings)|DevicesAtRandom|ACappedUplink.DrainsAQueue"
     "SilentCrowd"
     "ALargeGallery|ASharedLink.IsNotOverfilled"
     "HomeLinks.ACallBehindOneBottleneck"

@@ -17,7 +17,7 @@ The figures are CPU-seconds on five cores of a machine whose other cores were bu
 | clang-tidy kept to our code | a story file | 21.0 | 9.7 |
 | | `tree.cpp` | 15.9 | 8.9 |
 | Spin once, not for each build | the models | 640 | 320 |
-| Four threads for the longest simulator tests | | | no CPU saved; it shortens the longest test by up to four times |
+| Four threads for the longest simulator tests | | | no CPU saved; see the last section for why it gained little |
 
 The four misses are tests that are compiled with the path of their checkout. The Spin figure is an earlier one, and was not measured again.
 
@@ -25,7 +25,8 @@ The four misses are tests that are compiled with the path of their checkout. The
 
 Ninja 1.11 and CTest 3.25 do not share Make's job slots. Makefile builds would, but CTest and pytest still would not, and a scheduler of
 our own would have to start every compiler and test. So the kernel does it: four lanes of stages each use every core, at three priorities.
-The sanitized build and its tests are the longest chain, and come first. The linters have short jobs and no timeouts, so they fill the gaps.
+The sanitized build and its tests are the longest chain, and come first. clang-tidy has short jobs and no timeouts, so it fills the gaps.
+mypy was in that lane at first, and its 25 s took 513, so the one-core linters now run beside the lanes at full priority.
 The cost is memory, since up to four jobs a core can be running.
 
 A fuzzer's budget is wall time, so the fuzzers run by themselves. In a lane they would have searched less without anyone seeing it.
@@ -64,3 +65,32 @@ The sanitizers slow the simulator ten to thirteen times, and the profile is flat
 We had guessed that clang would halve it. `-O2` gives back in the build about half of what it saves in the tests.
 
 Precompiling `story.h` too took a story file from 5.1 to 3.3, which is about 300 for both builds. It is not done yet, since it needs a third precompiled header.
+
+We suspected that the linker was giving the core the test bodies' unoptimised copies of inline functions. Linking the optimised libraries
+first made two sanitized stories no quicker (17.5 against 15.2). ccache's depend mode saved nothing that we could measure on a cold cache.
+
+## Where the time is now
+
+The aim of 15 minutes from a cold cache has not been shown, and these figures say that it is missed. They are from a run with about half
+of a 32-core machine to itself, in which the release build did not run.
+
+| stage | CPU-seconds |
+| --- | --- |
+| Sanitized tests on virtual time | 7,900 |
+| Sanitized build | 4,100 |
+| Fuzzers' build | 1,000 |
+| The page, and the stories as WebAssembly | 1,550 |
+| Spin | 290 |
+| clang-tidy, estimated | 3,300 |
+| Release build, its tests, and the test that fetches the library, estimated | 4,600 |
+
+That is 22,700, or 12 minutes of 32 whole cores. The real-time phases should add about 6 more. A warm ccache removes about 9,000.
+
+Threads did less than we expected. The sanitized `meetings` scenario still took 739 s on that busy machine, and `bursts` 618 s. Each has only
+three to five groups of calls, and probably one large call takes most of the time. With the build before them, they are as long as the whole first phase.
+
+What is left to try, largest first:
+
+- Let clang-tidy run on into the real-time phases at idle priority, which leave about half of the cores unused. It could disturb them.
+- Build `sim_tests` first, and start its two longest tests while the rest is being built.
+- Precompile `story.h`, and the fuzzers' headers. clang needs `-pthread -Xclang -fno-pch-timestamp` for that.
