@@ -85,6 +85,10 @@ A peer of unknown kind that is in three hunts at once now opens no sockets for t
 Preferring members that are not anchors for further paths changed nothing that 720 moves could show, and was left out. A second set of 400
 meetings with two waiting phones had 5 slow ones, so that rate is about 1%, and not 0.
 
+On 420 calls of `no-public-address.toml` (seeds 9001 to 9006), the mean p99 of the audio gap at a host's death was 213 ms before and 215 after. The
+share of listeners who missed some sound then went from 1.1% to 2.0%. It was higher on five seeds of six, and one seed gives most of the
+difference. That may be a real cost, and has not been traced.
+
 The rest cannot reach zero. With K mappings and M tries a hunt misses with a chance of exp(-K M / 64,512), and the NAT's table bounds both. So
 the waits are now among the README's limits. They could be made rarer still: a spent anchor could give way to another home, and a rendezvous
 with a second port would tell every peer its kind of NAT. Eleven phones and one home still take over 75 s in 4 runs of 180 (3 of 60 before).

@@ -65,7 +65,8 @@ TEST(AddedServers, TheFirstRefillsQuicklyThoughAnAnchorHasAShorterList) {
     for (uint16_t hosts_list = 1; hosts_list <= 3; ++hosts_list) {
       for (uint16_t guests_list = 1; guests_list <= 3; ++guests_list) {
         EXPECT_LE(std::min(refresh_interval(0, {call}, 0, hosts_list),
-                           refresh_interval(0, {call}, 1, guests_list)), 4s)
+                           refresh_interval(0, {call}, 1, guests_list)),
+                  4s)
             << int{call} << " " << hosts_list << " " << guests_list;
       }
     }
