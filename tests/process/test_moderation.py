@@ -167,3 +167,17 @@ def test_a_relay_whose_output_is_never_read_keeps_forwarding(call: Call) -> None
     clogged.write((json.dumps({"do": "stats"}) + "\n").encode() * 1000)  # overfills its pipe
     assert call.gaps_ms(floor, [listener], began_at, window_s=2)[listener] < 300
     assert listener.parent_name == clogged.name
+
+
+def test_the_keeper_lets_an_unbanned_member_host_with_its_old_invite(call: Call) -> None:
+    moderator = call.add(council="servers")
+    guest = call.add()
+    call.settle()
+    moderator.request("kick", target=guest.name).acked()
+    guest.wait_for("state", state="kicked")
+    guest.kill()
+    moderator.request("unban", target=guest.name).acked()
+    moderator.kill()
+
+    call.restart(guest)
+    guest.request("chat", text="anyone?").acked()

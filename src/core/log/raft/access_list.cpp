@@ -39,6 +39,9 @@ std::vector<Change> apply_for_keeper(const Entry& entry, Ledger& ledger, const C
     change->endorsement = {ledger.account(entry.author.member)->key, consent->nonce,
                            consent->signature};
   }
+  // The keeper makes a stranger of the unbanned, and the ledger a guest who has left.
+  if (entry.kind == EntryKind::kUnban && ledger.may_read(outcome.subject))
+    return {*change, Change::admit(outcome.subject), Change::leave(outcome.subject)};
   return {*change};
 }
 
