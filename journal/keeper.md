@@ -85,6 +85,9 @@ Of 40 plain tests, all passed at once, which proved little. Seed 24 of the rando
 entry that was too long to share a datagram with the certificate counted as unsent, so every reply set
 off another datagram, and the network's repeats made that grow without bound.
 
+The fuzzer found a second storm after some 70,000 runs. Two servers that disagreed about a run each answered a
+request with a greeting, and a greeting with a request. A greeting now sets nothing off.
+
 Eight rules were then taken out of the code in turn. The tests missed three: taking up terms while catching
 up, renewing the challenge after a partner's restart, and letting a base replace a higher log. Each now has a test.
 

@@ -26,7 +26,7 @@ class Partner {
 
  private:
   Meta::Partner& stored() { return context_.journal.edit_meta().partners[link_.partner()]; }
-  void on(const Greeting& /*greeting*/) { follow_at_ = kLongAgo; }
+  void on(const Greeting& /*greeting*/) {}
   void on(const Follow& follow);
   void on(const Notices& notices);
   void on(const auto& message) { copier_.on(message); }
