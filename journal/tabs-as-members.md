@@ -60,7 +60,7 @@ unit tests. The alternative, a key for each record, would have put the rules of 
 ## The toolchain
 
 Debian's clang 19, wasi-libc and libc++ build the page. The trial ran the tests with Emscripten, from conda-forge, for its
-exceptions. That was not needed: no story catches anything, so they run on the page's own toolchain under Node's WASI. All
+exceptions. That was not needed: no story catches anything, so they run on the page's own toolchain under Node.js. All
 967 passed at the first try, in 590 CPU-seconds. Five stories of heavy chat took 270 of those, and are left out.
 
 | what | CPU-seconds, on a busy machine |
@@ -72,6 +72,9 @@ ICU is now only the 77 files that the linker takes. What failed on the way:
 
 - Abseil's hash maps include its mutex, which needs pthreads. The simulator uses the standard containers there.
 - Debian's `libclang_rt` for wasm32 is built with a stack protector that its wasi-libc lacks.
+- Under Node.js 20's `node:wasi`, 3 shards of 32 passed and then crashed Node, in the JavaScript frame to which the module
+  returned. Switching off V8's fast API calls cured those three, which points to a garbage collection inside such a call.
+  The runner now answers the few WASI calls itself, and needs no flag.
 - `Reader::blob()` cut a length down to `size_t`, so a page would have accepted a message that all others refuse.
 
 ## Wrong guesses

@@ -12,5 +12,5 @@ npm-packages:
 		npm ci --ignore-scripts --no-audit --no-fund'
 
 lint-js: npm-packages
-	node_modules/.bin/eslint --max-warnings 0 meet/page src/demo/web/page
+	node_modules/.bin/eslint --max-warnings 0 meet/page src/demo/web/page wasm
 	for project in tsconfig*.json; do node_modules/.bin/tsc --project $$project || exit 1; done

@@ -16,8 +16,7 @@ target_compile_options(test_headers PUBLIC -O0)
 target_precompile_headers(test_headers PRIVATE ${root}/tests/support/story.h)
 
 find_program(node node REQUIRED)
-# With fast calls, Node.js 20 often crashes as a WASI program ends.
-set(run ${node} --no-turbo-fast-api-calls --no-warnings ${CMAKE_CURRENT_LIST_DIR}/run.mjs)
+set(run ${node} ${CMAKE_CURRENT_LIST_DIR}/run.mjs)
 
 # Those sources below tests/, but for any that match EXCEPT, as so many CTest tests.
 function(portable_test name)
