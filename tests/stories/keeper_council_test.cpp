@@ -75,6 +75,19 @@ TEST(KeeperCouncil, WhoeverComesFirstResumesFromAnyDisk) {
   }
 }
 
+TEST(KeeperCouncil, AfterAPowerCutTheNewHostIsTheRootAtOnce) {
+  Story call(kept_by_servers());
+  call.join_all(kSeven);
+  for (const std::string& name : kSeven) call.kill(name);
+  call.run_for(5s);
+  call.mark();
+  for (const std::string& name : kSeven) call.restart(name);
+  ASSERT_TRUE(call.run_until([&] { return !call.host().empty(); }, 3s));
+  call.run_for(50ms);
+  EXPECT_EQ(call.count(call.host(), TraceKind::kRootBegan), 1);
+  EXPECT_TRUE(call.settle(1s));
+}
+
 TEST(KeeperCouncil, ANewcomerResumesAloneAndDoesNotBecomeTheModerator) {
   Story call(kept_by_servers());
   call.join_all({"ada", "bo"});
@@ -110,6 +123,22 @@ TEST(KeeperCouncil, NewcomersAreNotGivenAnEarlierMeetingsChatButItsMembersAre) {
     call.run_for(4s);
     EXPECT_EQ(call.stats("di").members.size(), 3) << "those who vanished are soon dropped";
   }
+}
+
+TEST(KeeperCouncil, AMemberThatLostItsFolderGetsEveryMeetingSinceItsJoin) {
+  Story call(kept_by_servers());
+  call.join_all({"ada", "bo"});
+  say(call, "ada", "one");
+  call.kill("bo", DiskFate::kEmpty);
+  call.kill("ada");
+  call.run_for(40s);
+  call.restart("ada");
+  say(call, "ada", "two");
+  call.run_for(500ms);
+  call.kill("ada");
+  call.restart("bo");
+  say(call, "bo", "three");
+  EXPECT_THAT(call.chats("bo"), ElementsAre("one", "two", "three"));
 }
 
 TEST(KeeperCouncil, AHostThatTheServersHearIsNotUnseatedByOneWhoMissesIt) {

@@ -11,6 +11,12 @@ const Roster& CallView::roster() const {
   return shows_roster ? ledger->roster() : kNobodyYet;
 }
 
+bool CallView::joined_before(const control::Seat& run, MemberId member) const {
+  const control::Account* first = ledger->present(run);
+  const control::Account* second = ledger->account(member);
+  return first && second && first->incarnation < second->incarnation;
+}
+
 std::vector<std::string> CallView::banned() const {
   std::vector<std::string> names;
   if (!shows_roster) return names;

@@ -62,6 +62,8 @@ struct CallView {
   const Roster& roster() const;
   // The names of those who are kicked.
   std::vector<std::string> banned() const;
+  // That run is on the roster, by a join that is older than the member's latest.
+  bool joined_before(const control::Seat& run, MemberId member) const;
   // Muted or kicked.
   bool silences(MemberId member) const;
   // Media names a run by the low half of its boot id.

@@ -62,8 +62,18 @@ void RootFailure::count_accusers() {
   agreed_limit_ = std::ranges::max(accusers_, {}, &Accuser::limit).limit * 3 / 2;
 }
 
+// Runs that joined later than this one have had no root either, and would wait for each other.
+bool RootFailure::is_first_to_return() const {
+  const auto was_here_before = [this](const Contact& contact) {
+    return around_.call.joined_before({contact.id, contact.boot}, around_.self());
+  };
+  return upstream_.epoch() == Epoch{} && upstream_.rival() == kNobody &&
+         std::ranges::none_of(around_.transport.contacts(), was_here_before);
+}
+
 bool RootFailure::must_take_over() {
-  if (around_.call.hosting && around_.call.roster().members().size() == 1) return true;
+  if (around_.call.hosting && (around_.call.roster().members().size() == 1 || is_first_to_return()))
+    return true;
   if (accused_at_ <= upstream_.fed_at() || upstream_.rival() != kNobody) return false;
   // Where losses come in bursts, this peer's own may just have ended, and the root needs a moment
   // to be heard again. A needless takeover also costs far more than a needless swap.

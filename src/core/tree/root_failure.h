@@ -42,6 +42,7 @@ class RootFailure {
   void hail_witnesses();
 
  private:
+  bool is_first_to_return() const;
   struct Accuser {
     MemberId member;
     Duration limit;

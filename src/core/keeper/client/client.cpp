@@ -319,6 +319,8 @@ void Client::read(Position after) {
   if (!parts_->is_candidate()) parts_->reader.emplace(parts_->context, parts_->quorum, after);
 }
 
+void Client::read_whole_log() { parts_->context.config.reads_whole_log = true; }
+
 bool Client::is_reading() const { return parts_->reader.has_value(); }
 
 void Client::stand(const Candidacy& candidacy) { parts_->stand(candidacy); }

@@ -20,7 +20,8 @@ struct ClientConfig {
   // The call's keeper, once its log names one. Until then it is the first that holds the record,
   // or that is asked to create it.
   std::optional<PublicKey> keeper;
-  Bytes receipt;  // Client::receipt() of an earlier run, or empty
+  Bytes receipt;                 // Client::receipt() of an earlier run, or empty
+  bool reads_whole_log = false;  // a reader with no log starts from the first entry, if it can
 };
 
 struct Entry {
@@ -128,6 +129,7 @@ class Client {
   // Reads to the end of the keeper's log. Standing ends a read.
   void read(Position after);
   bool is_reading() const;
+  void read_whole_log();  // from now on: see ClientConfig
 
   // A host may stand again. It goes on objecting meanwhile, and its unsaved entries are dropped.
   void stand(const Candidacy& candidacy);

@@ -48,7 +48,7 @@ void LogReader::poll(Alarm& alarm) {
     if (awaits_answer_ && retry_.tries > 1) ++failures_;
     Connection* source = choose_source();
     if (!source) return;
-    source->send(Read{++attempt_, after_, cursor_, target_});
+    source->send(Read{++attempt_, after_, cursor_, target_, context_.config.reads_whole_log});
     awaits_answer_ = true;
     // A repeat may bring many pages again, so none is sent early.
     retry_.tries = std::max(retry_.tries, 1);

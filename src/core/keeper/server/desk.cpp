@@ -118,7 +118,8 @@ void Desk::answer_read(Visitor& visitor, const Record* record, uint64_t serial, 
   } else {
     const Summary summary = chain.branch_at(last, record->log()).summary;
     const Summary::Snapshot& snapshot = summary.snapshot;
-    if (read.after == 0 || read.after < summary.start) page.snapshot_at = snapshot.index;
+    if ((read.after == 0 && !read.whole) || read.after < summary.start)
+      page.snapshot_at = snapshot.index;
     Node start = chain.last_within(last, page.snapshot_at ? snapshot.covers.position : read.after);
     if (page.snapshot_at != 0) start = chain.ancestor(start, snapshot.index - 1);
     page.start = start.tip.link;

@@ -135,9 +135,10 @@ struct Read {
   Position after = 0;
   std::optional<Link> from;     // once a page has come, in place of `after`
   std::optional<Link> through;  // in place of the server's tip
+  bool whole = false;           // an empty reader wants every entry that there is, not the snapshot
 
   static void fields(auto& self, auto& codec) {
-    codec(self.attempt, self.after, self.from, self.through);
+    codec(self.attempt, self.after, self.from, self.through, self.whole);
   }
 };
 

@@ -206,6 +206,7 @@ void KeeperElection::stand(Purpose purpose, Time out_of_turn_until) {
     if (view.other_keeper && view.standing == keeper::Standing::kUnknown) client.set_keeper({});
   }
   replica_.keeper.take_reading();
+  if (reads_whole_log_) client.read_whole_log();
   client.stand({purpose, reign, read_after(replica_), supporters()});
   replica_.context.driver.trace({.kind = TraceKind::kStood, .term = reign.term});
   state_ = Standing{purpose, reign, out_of_turn_until};
@@ -295,6 +296,10 @@ KeeperElection::Outcome KeeperElection::take_office(const Standing& standing) {
     wait(Obstacle::kNone, kBetweenBallots);
     return {};
   }
+  if (drop_late_snapshot()) {
+    stand(standing.purpose, replica_.now() + 2 * kPatience);
+    return {};
+  }
   if (!take_reading()) return Verdict::kForked;
   if (base.position < replica_.settled() && (was_reopened || !store.holds(base)))
     return Verdict::kForked;
@@ -336,7 +341,9 @@ void KeeperElection::skip_earlier_meetings(Position committed) {
 void KeeperElection::catch_up() {
   if (!applies() || !std::holds_alternative<Waiting>(state_) || replica_.now() < next_read_) return;
   replica_.keeper.take_reading();
-  replica_.keeper.open().read(read_after(replica_));
+  keeper::Client& client = replica_.keeper.open();
+  if (reads_whole_log_) client.read_whole_log();
+  client.read(read_after(replica_));
   state_ = Reading{replica_.now() + kLongestRead};
 }
 
@@ -349,7 +356,7 @@ KeeperElection::Outcome KeeperElection::step(const Reading& reading, Alarm& alar
   }
   // A server that lags may hold entries that were never committed, so a conflict proves nothing.
   const keeper::View& view = client.view();
-  if (take_reading() && view.standing == keeper::Standing::kAdmitted &&
+  if (!drop_late_snapshot() && take_reading() && view.standing == keeper::Standing::kAdmitted &&
       replica_.store.holds({view.end.term, view.end.position})) {
     replica_.commit_through(std::min(view.kept, view.end.position));
   }
@@ -357,6 +364,20 @@ KeeperElection::Outcome KeeperElection::step(const Reading& reading, Alarm& alar
   state_ = Waiting{};
   alarm.no_later_than(now);
   return {};
+}
+
+// A member that has lost its folder is owed the events since its join, which a snapshot may hide.
+bool KeeperElection::drop_late_snapshot() {
+  const std::optional<keeper::Snapshot>& snapshot = replica_.keeper.reading().snapshot;
+  Ledger ledger(replica_.transport);
+  if (reads_whole_log_ || !snapshot || replica_.settled() > 0 ||
+      !ledger.restore({snapshot->covers.position, snapshot->bytes}) ||
+      !ledger.account(replica_.id())) {
+    return false;
+  }
+  replica_.keeper.take_reading();
+  reads_whole_log_ = true;
+  return true;
 }
 
 bool KeeperElection::take_reading() {

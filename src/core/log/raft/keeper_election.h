@@ -70,6 +70,8 @@ class KeeperElection {
   Outcome on_refusal(const Standing& standing);
   Outcome take_office(const Standing& standing);
   void skip_earlier_meetings(Position committed);
+  // True if it is to be read again.
+  bool drop_late_snapshot();
   // False if the keeper's log contradicts what this peer knows to be committed.
   bool take_reading();
   void wait(Obstacle obstacle, Duration before_next_try);
@@ -86,6 +88,7 @@ class KeeperElection {
   Time next_read_ = kLongAgo;
   int refusals_ = 0;  // since it last had a host
   bool call_exists_ = false;
+  bool reads_whole_log_ = false;
 };
 
 }  // namespace lanternhall::control

@@ -34,6 +34,7 @@ class KeeperLink final : private keeper::Client::Listener {
 
   void on_datagram(const Address& from, ByteView datagram);
   void poll(Alarm& alarm);
+  const Reading& reading() const { return reading_; }
   Reading take_reading() { return std::exchange(reading_, {}); }
 
   // Whether this peer, as the host, objects to a candidate that so many members support.
