@@ -1,6 +1,7 @@
 """Calls whose council is the rendezvous: events outlive every member, and anyone may host."""
 
 import shutil
+import time
 
 from harness import Call, Peer
 
@@ -25,6 +26,18 @@ def test_a_member_with_no_folder_resumes_after_everyone_has_died(call: Call) -> 
     call.restart(guests[0])
     guests[0].wait_for("applied", text="after")
     assert texts(guests[0]) == [*before, (index, "after")]
+
+
+def test_the_same_start_command_returns_to_the_call(call: Call) -> None:
+    host = call.add(council="servers", state_dir=None)
+    host.request("chat", text="before").acked()
+    stopped = host.stop()
+    time.sleep(5)  # after which the rendezvous would show a call of members to be over
+
+    again = ["start", "--rendezvous", call.rendezvous.address, "--name", host.name, "--json"]
+    host.launch([call.program, *again, "--identity", host.identity])
+    host.wait_for("state", since=stopped, state="connected")
+    assert [ready["invite"] for ready in host.events("ready")] == [call.invite] * 2
 
 
 def test_a_moderator_reopens_a_call_whose_server_lost_its_folder(call: Call) -> None:

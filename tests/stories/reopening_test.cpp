@@ -1,3 +1,7 @@
+#include <gtest/gtest-spi.h>
+
+#include <set>
+
 #include "stories/kept_calls.h"
 
 // A lone server that loses its disk, and the new history in which its calls go on.
@@ -70,6 +74,38 @@ TEST_P(Reopening, AnIdleCallIsNotResumedFromWhatTheServerStillHas) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Disks, Reopening, testing::Values(DiskFate::kOld, DiskFate::kEmpty));
+
+TEST(ReopeningIsRefused, IfAskedBeforeTheHostOfAHealthyCallIsHeard) {
+  Story call(kept_by_servers());
+  call.join_all({"ada", "bo"});
+  call.kill("ada");
+  say(call, "bo", "one");
+  call.mark();
+  call.restart("ada");
+  EXPECT_EQ(call.await(call.submit("ada", {.kind = RequestKind::kReopen})), Answer::kRefused);
+  EXPECT_TRUE(call.settle());
+  EXPECT_EQ(call.count("ada", TraceKind::kStood), 0);
+}
+
+// The reopener joined in a later meeting, so it holds none of the events that the other lacks.
+TEST(KnownIssue, AMemberWhoWasAwayResumesACallThatWasReopenedFromASnapshot) {
+  Story call({.council = CouncilPolicy::kServers, .servers = 1});
+  call.join_all({"ada", "bo"});
+  call.leave("bo");
+  call.run_for(4s);
+  say(call, "ada", "one");
+  call.leave("ada");
+  call.run_for(4s);
+  call.join("cy");
+  call.set_server_up(0, false, DiskFate::kEmpty);
+  call.set_server_up(0, true);
+  say(call, "cy", "two", 10s);
+  call.leave("cy");
+  call.run_for(4s);
+  call.restart("bo");
+  const Answer answer = call.await(call.chat("bo", "three"), 4s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answer, Answer::kAcked), "answer");
+}
 
 TEST(ReopeningIsRefused, WhileTheCallHasAHostOrItsMembersAreTheCouncil) {
   for (const CouncilPolicy council : {CouncilPolicy::kServers, CouncilPolicy::kMembers}) {

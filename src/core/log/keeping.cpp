@@ -53,7 +53,7 @@ void ControlLog::reopen(RequestId request) {
     return refuse("the call has a host, and needs no reopening");
   if (leader()) step_down();
   reopening_ = request;
-  keeper_election_.stand_now(keeper::Purpose::kReopen);
+  keeper_election_.reopen_if_lost();
 }
 
 void ControlLog::answer_reopening() {
@@ -78,8 +78,8 @@ std::string ControlLog::awaited_of_keeper() const {
   if (!leader()) return keeper_election_.why_waiting();
   const keeper::Client& client = *leader()->replication().keeper();
   const keeper::View& view = client.view();
-  if (has_forgotten(client) || (view.other_keeper && !client.in_touch()))
-    return std::string(kKeeperForgot);
+  if (has_forgotten(client)) return std::string(kKeeperForgot);
+  if (view.other_keeper && !client.in_touch()) return std::string(kKeeperReplaced);
   return client.in_touch() ? "" : std::string(kKeeperSilent);
 }
 

@@ -6,6 +6,7 @@
 #include <fstream>
 #include <iomanip>
 
+#include "core/log/store/stored_council.h"
 #include "runtime/os/files.h"
 #include "runtime/os/or_throw.h"
 #include "runtime/state/call_note.h"
@@ -65,7 +66,9 @@ fs::path path_of_last_start(const std::string& name) {
 bool is_over(StateFolder& folder, const LookUp& look_up) {
   const std::optional<StoredProfile> profile =
       call_in(folder) ? or_throw(decode_profile(folder.profile())) : former_profile(folder);
-  return !profile || profile->kicked ||
+  if (!profile || profile->kicked) return true;
+  // Anyone with the invite can resume such a call, so the guests would meet there by themselves.
+  return !control::is_kept(folder.load()) &&
          look_up(*profile, folder.path() / kIdentityFile) == Listing::kNobodyElse;
 }
 

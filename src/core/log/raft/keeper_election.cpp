@@ -19,12 +19,18 @@ constexpr Duration kBetweenBallots = 400ms;
 constexpr Duration kBetweenVainTries = 3s;
 constexpr Duration kBetweenReads = 2s;
 constexpr Duration kLongestRead = 30s;
+// A server with another key may just answer sooner than the call's own.
+constexpr Duration kOwnKeeperWithin = 2s;
 constexpr Duration kReopenWithin = 10s;
 // A call that nobody has hosted for so long has ended its meeting.
 constexpr Duration kMeetingEndsAfter = 30s;
 // A keeper that forgot may have granted terms that nobody here knows of. None may be used twice.
 constexpr uint64_t kTermsSkipped = 1000;
 constexpr int kRandomBitsInHistory = 20;
+
+bool hears_only_others(const keeper::View& view) {
+  return view.other_keeper && view.standing == keeper::Standing::kUnknown;
+}
 
 // One short of what is committed, so that a fork shows.
 Position read_after(const Replica& replica) {
@@ -161,15 +167,15 @@ KeeperElection::Outcome KeeperElection::look_before_standing(Alarm& alarm) {
     wait(Obstacle::kNone, kBetweenVainTries);
   } else {
     const bool forgot = view.standing == keeper::Standing::kForgotten ||
-                        view.standing == keeper::Standing::kNoRecord ||
-                        (view.standing == keeper::Standing::kUnknown && view.other_keeper);
+                        view.standing == keeper::Standing::kNoRecord;
     const bool shut_out = view.standing == keeper::Standing::kShutOut;
     client.stay_connected(true);
     client.refresh();
     const Duration waited = replica_.now() - replica_.started;
-    wait(forgot     ? Obstacle::kMustReopen
-         : shut_out ? Obstacle::kShutOut
-                    : Obstacle::kNone,
+    wait(forgot                               ? Obstacle::kMustReopen
+         : shut_out                           ? Obstacle::kShutOut
+         : has_log && hears_only_others(view) ? Obstacle::kOtherKeeper
+                                              : Obstacle::kNone,
          std::clamp(waited / 8, kBetweenBallots / 4, kBetweenVainTries / 3));
   }
   alarm.no_later_than(next_try_);
@@ -178,7 +184,33 @@ KeeperElection::Outcome KeeperElection::look_before_standing(Alarm& alarm) {
 
 bool KeeperElection::is_reopening() const {
   const auto* standing = std::get_if<Standing>(&state_);
-  return standing && standing->purpose == Purpose::kReopen;
+  return std::holds_alternative<Checking>(state_) ||
+         (standing && standing->purpose == Purpose::kReopen);
+}
+
+void KeeperElection::reopen_if_lost() {
+  if (is_reopening()) return;
+  replica_.keeper.close();  // its view may be from before the loss
+  replica_.keeper.open().stay_connected(true);
+  state_ = Checking{replica_.now() + kOwnKeeperWithin};
+}
+
+KeeperElection::Outcome KeeperElection::step(const Checking& checking, Alarm& alarm) {
+  const keeper::View& view = replica_.keeper.open().view();
+  if (view.standing == keeper::Standing::kUnknown && replica_.now() < checking.ends) {
+    alarm.no_later_than(checking.ends);
+    return {};
+  }
+  const std::pair own(history_of(replica_.store.council()), replica_.settled());
+  if (view.standing == keeper::Standing::kAdmitted &&
+      std::pair(view.history, view.end.position) >= own) {
+    reopening_failure_ = "the rendezvous has lost none of its events";
+    wait(Obstacle::kNone, {});
+  } else {
+    stand(Purpose::kReopen, replica_.now() + kReopenWithin);
+  }
+  alarm.no_later_than(replica_.now());
+  return {};
 }
 
 void KeeperElection::stand_now(Purpose purpose) {
@@ -203,7 +235,7 @@ void KeeperElection::stand(Purpose purpose, Time out_of_turn_until) {
     Random& random = replica_.context.random;
     reign = {began << kRandomBitsInHistory | random.below(1 << kRandomBitsInHistory),
              reign.term + kTermsSkipped + random.below(kTermsSkipped)};
-    if (view.other_keeper && view.standing == keeper::Standing::kUnknown) client.set_keeper({});
+    if (hears_only_others(view)) client.set_keeper({});
   }
   replica_.keeper.take_reading();
   if (reads_whole_log_) client.read_whole_log();
@@ -226,8 +258,7 @@ KeeperElection::Outcome KeeperElection::step(const Standing& standing, Alarm& al
     wait(obstacle_, {});
   } else {
     const keeper::View& view = client.view();
-    if (view.other_keeper && view.standing == keeper::Standing::kUnknown)
-      obstacle_ = Obstacle::kMustReopen;
+    if (hears_only_others(view)) obstacle_ = Obstacle::kOtherKeeper;
     if (now < standing.out_of_turn_until) alarm.no_later_than(standing.out_of_turn_until);
     return {};
   }
@@ -416,9 +447,12 @@ std::string KeeperElection::why_waiting() const {
       return std::string(explain(Verdict::kReplacedInvite));
     case Obstacle::kMustReopen:
       return std::string(kKeeperForgot);
+    case Obstacle::kOtherKeeper:
+      return std::string(kKeeperReplaced);
     case Obstacle::kUnreadable:
       return "the rendezvous cannot give this peer the events that it has missed, so it waits for "
-             "a member who has them";
+             "a member who has them. To go on without them, leave, delete state.db* from the state "
+             "folder, and keep the identity";
     case Obstacle::kFull:
       return "the rendezvous has no room to store this call's events. Try later, or use another";
     case Obstacle::kNone:

@@ -13,6 +13,11 @@ inline constexpr std::string_view kKeeperForgot =
     "the rendezvous has lost some or all of this call's events. Its operator can bring back its "
     "state folder, or a moderator can `reopen` the call from the events that they hold";
 
+inline constexpr std::string_view kKeeperReplaced =
+    "the rendezvous server that stores this call's events does not answer, and those that do have "
+    "another key. Events wait until it is back. Only if it is lost for good should a moderator "
+    "`reopen` the call";
+
 // Elections where the keeper is the council. Any member may stand, in turn: the root, then the
 // host's deputies, then the rest. There is no pre-vote, since the keeper asks the host before it
 // votes. The winner takes the keeper's log as it is, and so needs none of its own.
@@ -33,6 +38,8 @@ class KeeperElection {
   void on_host_lost_root(MemberId new_root, Duration silence_limit);
   // Out of turn: as the successor in a transfer, or to begin a history at a keeper that forgot.
   void stand_now(keeper::Purpose purpose = keeper::Purpose::kElect);
+  // Stands to reopen the call, unless the keeper turns out to hold all of it.
+  void reopen_if_lost();
   // Fetches from the keeper what no member has given this peer.
   void catch_up();
   // For a peer that does not lead.
@@ -45,12 +52,24 @@ class KeeperElection {
   std::string why_waiting() const;
 
  private:
-  enum class Obstacle : uint8_t { kNone, kHostObjects, kShutOut, kMustReopen, kUnreadable, kFull };
+  enum class Obstacle : uint8_t {
+    kNone,
+    kHostObjects,
+    kShutOut,
+    kMustReopen,
+    kOtherKeeper,
+    kUnreadable,
+    kFull
+  };
   struct Waiting {};
   struct Standing {
     keeper::Purpose purpose;
     keeper::Reign reign;
     Time out_of_turn_until;
+  };
+  // Whether the keeper has really lost anything, before a moderator reopens the call.
+  struct Checking {
+    Time ends;
   };
   struct Reading {
     Time ends;
@@ -58,6 +77,7 @@ class KeeperElection {
 
   Outcome step(const Waiting& waiting, Alarm& alarm);
   Outcome step(const Standing& standing, Alarm& alarm);
+  Outcome step(const Checking& checking, Alarm& alarm);
   Outcome step(const Reading& reading, Alarm& alarm);
 
   bool creates() const;
@@ -77,7 +97,7 @@ class KeeperElection {
   void wait(Obstacle obstacle, Duration before_next_try);
 
   Replica& replica_;
-  std::variant<Waiting, Standing, Reading> state_;
+  std::variant<Waiting, Standing, Checking, Reading> state_;
   Obstacle obstacle_ = Obstacle::kNone;
   std::string reopening_failure_;
   std::map<MemberId, Time> supporters_;
