@@ -6,7 +6,8 @@ never leads. It came with three Spin models, which left out cursors, receipts an
 [docs/keeper.md](../docs/keeper.md) says what was built. This is why, and where it departs from that plan.
 
 The design was argued on paper and built first, and the models of cursors and receipts were written
-afterwards. They changed no code.
+afterwards. They changed no code. In CI the model of cursors lets hosts stand only after the faults of its two
+largest scenes. Without that cut it also holds, in 34.6 million states and three minutes.
 
 ## One chain for everything
 
@@ -87,6 +88,9 @@ off another datagram, and the network's repeats made that grow without bound.
 
 The fuzzer found a second storm after some 70,000 runs. Two servers that disagreed about a run each answered a
 request with a greeting, and a greeting with a request. A greeting now sets nothing off.
+
+A tester who followed the manual grew a lone server to three, and every call stopped, since its invite named one
+server. Our test of that had given the client all three addresses. A server's greeting to a client now lists them.
 
 Eight rules were then taken out of the code in turn. The tests missed three: taking up terms while catching
 up, renewing the challenge after a partner's restart, and letting a base replace a higher log. Each now has a test.

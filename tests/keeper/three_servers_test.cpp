@@ -312,7 +312,9 @@ TEST_F(ThreeServers, ALoneKeeperGrowsToThreeUnderALiveHost) {
   bed.server(1).stop();
   bed.server(2).stop();
   bed.restart(0, kLongAgo);
-  Member& bo = bed.add(2);
+  ClientConfig config = bed.config_of(2);
+  config.servers.resize(1);
+  Member& bo = bed.add(config);
   ASSERT_TRUE(bo.create());
   ASSERT_TRUE(bo.say("alone"));
 
@@ -326,6 +328,20 @@ TEST_F(ThreeServers, ALoneKeeperGrowsToThreeUnderALiveHost) {
   ASSERT_TRUE(bo.say("together"));
   bo.is_up = false;
   EXPECT_THAT(inherited_without(0), ElementsAre("first", "alone", "together"));
+}
+
+TEST_F(ThreeServers, OneAddressLeadsToTheOthers) {
+  ada.is_up = false;
+  for (const bool lists_a_dead_one : {false, true}) {
+    ClientConfig config = bed.config_of(2);
+    config.servers = {Bed::address_of(1)};
+    if (lists_a_dead_one) config.servers.push_back(Bed::address_of(7));
+    Member& bo = bed.add(config);
+    ASSERT_TRUE(bo.host());
+    cut(bo, 1);
+    EXPECT_TRUE(bo.say("without the one that it was given"));
+    bo.is_up = false;
+  }
 }
 
 TEST_F(ThreeServers, AReplacementCopiesManyCallsThroughLoss) {

@@ -6,6 +6,8 @@ namespace {
 // A keeper that lacks the record is believed only once any other has had time to answer.
 constexpr Duration kOthersWithin = 2s;
 
+constexpr size_t kMostConnections = 32;
+
 Standing standing_at(const Connection& connection) {
   return connection.report() ? connection.report()->standing : Standing::kUnknown;
 }
@@ -114,6 +116,26 @@ void Quorum::review_log() {
   view_.kept = std::min(reached(view_.kept, runs_of, position_of), view_.end.position);
 }
 
+// The servers may know each other by private addresses, so those given to the client come first.
+void Quorum::add_unlisted_servers(Alarm& alarm) {
+  const auto is_awaited = [](const Connection& one) { return !one.welcome() && !one.is_silent(); };
+  if (members_.empty() || members_.size() >= view_.servers ||
+      std::ranges::any_of(connections_, is_awaited))
+    return;
+  const auto addresses = members_.front()->welcome().value_or(Welcome{}).addresses;
+  for (size_t server = 0; server < addresses.size() && connections_.size() < kMostConnections;
+       ++server) {
+    const auto is_it = [&](const Connection& one) {
+      return one.address() == addresses[server] ||
+             (one.welcome() && one.welcome()->keeper == view_.keeper &&
+              one.welcome()->server == server);
+    };
+    if (!is_known(addresses[server]) || std::ranges::any_of(connections_, is_it)) continue;
+    connections_.emplace_back(context_, addresses[server]);
+    alarm.no_later_than(context_.now);
+  }
+}
+
 void Quorum::review(bool settles, Alarm& alarm) {
   choose_keeper(settles, alarm);
   members_.clear();
@@ -139,6 +161,7 @@ void Quorum::review(bool settles, Alarm& alarm) {
   for (const Connection* member : members_) {
     view_.servers = std::max<size_t>(view_.servers, member->welcome()->servers);
   }
+  add_unlisted_servers(alarm);
   view_.standing = standing();
   review_log();
 }

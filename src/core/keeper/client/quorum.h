@@ -46,6 +46,7 @@ class Quorum {
 
  private:
   void choose_keeper(bool settles, Alarm& alarm);
+  void add_unlisted_servers(Alarm& alarm);
   Standing standing() const;
   void review_log();
 

@@ -27,6 +27,7 @@ Connections::Connections(ServerContext& context, Quotas& quotas)
   const SigningKey key = signing_key_of(context.suite, context.config.secret);
   welcome_ = {key.key, context.suite.exchange_key(exchange_secret_), context.runs.server,
               static_cast<uint8_t>(context.servers())};
+  for (const Address& server : context.config.servers) welcome_.addresses.push_back(server);
   welcome_.signature = context.suite.sign(key, welcome_.signed_part());
 }
 

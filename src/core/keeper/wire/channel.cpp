@@ -3,7 +3,8 @@
 namespace lanternhall::keeper {
 
 Bytes Welcome::signed_part() const {
-  return encode(std::string_view("lanternhall keeper server"), exchange, server, servers);
+  return encode(std::string_view("lanternhall keeper server"), exchange, server, servers,
+                addresses);
 }
 
 Bytes Sealer::seal(Bytes datagram, ByteView text) {

@@ -47,7 +47,7 @@ struct Header {
 
 struct Hello {
   PublicKey exchange{};
-  std::array<uint8_t, 128> padding{};
+  std::array<uint8_t, 192> padding{};
 
   static void fields(auto& self, auto& codec) { codec.fixed(self.exchange, self.padding); }
 };
@@ -59,10 +59,13 @@ struct Welcome {
   uint8_t servers = 0;
   Signature signature{};
   uint64_t cookie = 0;
+  // Of all three servers, since an invite may be from when there was one.
+  ShortList<Address, kMaxServers> addresses;
 
   Bytes signed_part() const;
   static void fields(auto& self, auto& codec) {
     codec.fixed(self.keeper, self.exchange, self.server, self.servers, self.signature, self.cookie);
+    codec(self.addresses);
     codec.require((self.servers == 1 || self.servers == kMaxServers) && self.server < self.servers);
   }
 };
