@@ -17,7 +17,8 @@ using testing::ThrowsMessage;
 
 // As full as a share can be: every histogram wide, and every list of examples at its limit.
 Run busy_share(uint32_t share) {
-  Run run{.plan = {"swarm", "<b>\x1b[2J", 1, 1, 30, {"all"}, {}, "replay", 4}, .shares = {share}};
+  Run run{.plan = {"swarm", "<b>\x1b[2J", 1, 1, 30, {"all"}, {}, "replay", 4, "0.5.0"},
+          .shares = {share}};
   Random random(share);
   Results& results = run.results;
   for (int i = 0; i < 10; ++i) {
