@@ -395,5 +395,27 @@ TEST_F(Quorums, ARestartedSoleVoterWaitsOnlyForThoseWhoHaveALog) {
   EXPECT_EQ(observer.best_quorum(), Quorum::kInDoubt);
 }
 
+// No host serves for 11 s, and nobody says disconnected.
+TEST_F(Roles, LosingTheMajorityDoesNotForgiveHostsThatNeverServed) {
+  for (const Seat seat : {3, 4}) attach(seat, 0, 2);
+  pass_around(40ms, 5500ms);
+  kill(1);
+  kill(2);
+  play(5500ms);
+  EXPECT_GT(violations()["silent_failure"], 0);
+}
+
+// A voter drops out of reach for a moment every 5 s. No host serves for 20 s, and nobody says so.
+TEST_F(Roles, NorDoesAMajorityThatBlinks) {
+  for (int round = 0; round < 4; ++round) {
+    pass_around(40ms, 5s);
+    for (const Seat seat : {1, 2})
+      observer.set_access(now, seat, {.up_kbps = 10'000, .side = seat, .walls = seat});
+    play(100ms);
+    for (const Seat seat : {1, 2}) observer.set_access(now, seat, {.up_kbps = 10'000});
+  }
+  EXPECT_GT(violations()["silent_failure"], 0);
+}
+
 }  // namespace
 }  // namespace lanternhall::check

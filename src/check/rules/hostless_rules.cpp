@@ -148,10 +148,7 @@ void HostlessRules::judge_fleeting_hosts(Seat seat, Paths paths) {
   // The host that it has now may yet last.
   const bool may_count =
       unserved.fleeting_hosts > 1 && (!state.hosted || state.tenure.since == call_.now);
-  const bool could_have_host = call_.could_have_host(seat, paths);
-  // A fault that takes the majority takes the next host, which might have served.
-  if (!could_have_host && state.deaf) unserved.unreported.begins_no_sooner_than(state.word_at);
-  if (unserved.needless.passes_limit(call_.now, could_have_host, may_count)) {
+  if (unserved.needless.passes_limit(call_.now, call_.could_have_host(seat, paths), may_count)) {
     call_.violated(Violation::kOrphaned, seat,
                    "can reach a majority, yet in 6 s has had only {} hosts that gave up at once",
                    unserved.fleeting_hosts);
