@@ -65,6 +65,7 @@ TEST(Merge, GivesTheSameReportInAnyOrder) {
 
 TEST(Merge, FailsForACallThatFailedInAnyShareAndNamesItBesideTheExcuses) {
   std::array<check::Run, 2> runs{};
+  runs[0].plan.release = runs[1].plan.release = "0.5.0";
   runs[1].shares = {1};
   runs[0].results.excused["for a reason"] = runs[1].results.excused["for a reason"] = 2;
   EXPECT_FALSE(merge_runs(runs).results.has_failed());
