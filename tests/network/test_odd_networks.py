@@ -115,7 +115,7 @@ def serve_at_home(internet: Internet, call: Call, folder: Path, nat: Nat) -> tup
 
 
 @pytest.mark.parametrize("at_home", ["the organiser", "the guest"])
-@pytest.mark.parametrize("nat", [Nat.CONE, Nat.SEQUENTIAL], ids=lambda nat: nat.name)
+@pytest.mark.parametrize("nat", [Nat.CONE, Nat.SEQUENTIAL], ids=["cone", "sequential"])
 def test_a_rendezvous_in_a_members_home_serves_those_outside(
     internet: Internet, call: Call, tmp_path: Path, nat: Nat, at_home: str
 ) -> None:
