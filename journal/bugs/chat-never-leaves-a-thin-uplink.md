@@ -11,6 +11,9 @@ and then the host's chat waited too. On virtual time, with uplinks of 64 to 150 
 **What failed.** A fixed pause of 200 ms mended larger calls, but a guest of two needs several round trips to win back its seat. So pauses grow with the wait, to 800 ms. To lower audio's least pace
 to the measured rate was not tried: under 100 kbit/s the controller measures nothing.
 
+**The same queue also starved the talker.** Ten renewals in a row could be lost, so that its parent freed its slot, and its asks for a new one were lost too. Over 300 seeds of the story with
+a queue of 100 ms, the talker heard nothing for 6 s in 15. Media now also pauses once such a peer has had no feed for a second, and none of the 300 does. One line in those 300 calls takes over 6 s, before and after.
+
 **Tests.** `tests/stories/choked_chat_test.cpp`.
 
 **Cost.** Audio from such a link, which is late or partly lost already, has those gaps. No other peer pauses.

@@ -15,12 +15,16 @@ constexpr Duration kHostIsStuckAfter = 2500ms;
 
 std::optional<Time> RightOfWay::poll(Time asked_at) {
   const Time now = replica_.now();
+  // An orphan's asks for a parent wait in the same queue.
+  const Place& place = replica_.context.place;
+  unfed_since_ = place.is_root || place.source != kNobody ? kNever : std::min(unfed_since_, now);
   if (!replica_.leader.is_heard() || !replica_.post.uplink_is_choked(replica_.leader.id()))
     return std::nullopt;
   // A host of two may be waiting for this peer's replies.
   const bool needed = is_small(replica_.store.council()) && replica_.attendance.has_joined();
   const Time stuck_at = needed ? replica_.host.able_at() + kHostIsStuckAfter : kNever;
-  const Duration waited = now - std::clamp(std::min(asked_at, stuck_at), replica_.started, now);
+  const Time since = std::min({asked_at, stuck_at, unfed_since_});
+  const Duration waited = now - std::clamp(since, replica_.started, now);
   // Pauses grow rare, since events may also wait for other reasons.
   if (waited < kPauseAfter || now < paused_until_ + std::max(kLongestPause, waited / 5))
     return std::nullopt;

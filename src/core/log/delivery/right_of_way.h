@@ -5,7 +5,7 @@
 namespace lanternhall::control {
 
 // Audio keeps a least pace whatever the uplink carries, and so can keep a thin one's modem full for
-// ever. While events wait behind that, media pauses now and then to leave room for the log.
+// ever. While events or the search for a parent wait behind that, media pauses now and then.
 class RightOfWay {
  public:
   explicit RightOfWay(Replica& replica) : replica_(replica) {}
@@ -17,6 +17,7 @@ class RightOfWay {
  private:
   Replica& replica_;
   Time paused_until_ = kLongAgo;
+  Time unfed_since_ = kNever;
 };
 
 }  // namespace lanternhall::control
