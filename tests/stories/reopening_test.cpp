@@ -73,6 +73,20 @@ TEST_P(Reopening, AnIdleCallIsNotResumedFromWhatTheServerStillHas) {
   EXPECT_THAT(call.chats("bo"), ElementsAre("one", "two"));
 }
 
+TEST_P(Reopening, EventsThatOnlyTheHostsDiskHoldsAreUploadedToo) {
+  call.leave("cy");
+  call.run_for(12s);
+  constexpr size_t kLines = 340;  // more than memory keeps
+  for (size_t line = 0; line < kLines; ++line)
+    say(call, "ada", std::to_string(line) + std::string(890, '.'));
+  lose_the_servers_disk();
+  say(call, "bo", "two", 15s);
+  for (const char* name : {"ada", "bo"}) call.kill(name);
+  call.restart("cy");
+  say(call, "cy", "three", 10s);
+  EXPECT_EQ(call.chats("cy").size(), kLines + 3);
+}
+
 INSTANTIATE_TEST_SUITE_P(Disks, Reopening, testing::Values(DiskFate::kOld, DiskFate::kEmpty));
 
 TEST(ReopeningIsRefused, IfAskedBeforeTheHostOfAHealthyCallIsHeard) {

@@ -245,6 +245,8 @@ void ControlLog::poll_elections() {
     return take_office(*mandate);
   if (fetcher_.stuck() && replica_.attendance.has_joined()) keeper_election_.catch_up();
   const KeeperElection::Outcome outcome = keeper_election_.poll(alarm_);
+  if (const auto read = keeper_election_.older_entries().next_read())
+    fetch_server_.read_for_self(*read);
   if (const auto* mandate = std::get_if<Mandate>(&outcome)) lead(*mandate);
   if (const auto* verdict = std::get_if<Verdict>(&outcome))
     stop(*verdict == Verdict::kKicked ? Standing::kKicked : Standing::kRefused, explain(*verdict),

@@ -68,7 +68,8 @@ bool ControlLog::handle(const Contact& from, const Fetch& fetch) {
 }
 
 void ControlLog::on_read_done(Records records) {
-  fetch_server_.on_read_done(std::move(records));
+  if (const std::optional<Records> own = fetch_server_.on_read_done(std::move(records)))
+    keeper_election_.older_entries().on_read(*own);
   settle();
 }
 

@@ -57,14 +57,21 @@ void FetchServer::on_fetch(const Contact& from, const Fetch& fetch) {
   replica_.context.driver.read({first.after - (has_previous ? 1 : 0), kBytesInARead});
 }
 
-void FetchServer::on_read_done(Records records) {
+void FetchServer::read_for_self(const DiskRead& read) {
+  reads_.push_back({kNobody, 0});
+  replica_.context.driver.read(read);
+}
+
+std::optional<Records> FetchServer::on_read_done(Records records) {
   const Read read = reads_.front();
   reads_.pop_front();
+  if (read.asker == kNobody) return records;
   records.blobs.resize(
       std::min<uint64_t>(records.blobs.size(), read.trusted_through - records.after));
   const auto job = std::ranges::find(jobs_, read.asker, &Job::asker);
   job->from_disk = std::move(records);
   job->reading = false;
+  return std::nullopt;
 }
 
 void FetchServer::poll(Alarm& alarm) {

@@ -14,7 +14,10 @@ class FetchServer {
   explicit FetchServer(Replica& replica) : replica_(replica) {}
 
   void on_fetch(const Contact& from, const Fetch& fetch);
-  void on_read_done(Records records);
+  // Reads are answered in order, so this peer's own pass through here too.
+  void read_for_self(const DiskRead& read);
+  // Gives back the answer to one of those.
+  std::optional<Records> on_read_done(Records records);
   void poll(Alarm& alarm);
   Time last_sent() const { return last_sent_; }
 

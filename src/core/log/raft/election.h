@@ -16,6 +16,7 @@ struct KeepersVote {
   PublicKey key{};
   bool begins_meeting = false;
   Duration silence{};  // for which every member on the roster is taken to have been missed
+  std::vector<keeper::Entry> older;  // for a reopening: those just before the store's base
 };
 
 // What a won election hands to the new leader.

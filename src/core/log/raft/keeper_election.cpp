@@ -249,6 +249,7 @@ KeeperElection::Outcome KeeperElection::step(const Standing& standing, Alarm& al
   const Time now = replica_.now();
   Outcome outcome;
   if (client.office() == Office::kElected) {
+    if (standing.purpose == Purpose::kReopen && !older_.load()) return {};
     outcome = take_office(standing);
   } else if (client.office() != Office::kStanding) {
     outcome = on_refusal(standing);
@@ -349,7 +350,7 @@ KeeperElection::Outcome KeeperElection::take_office(const Standing& standing) {
   if (begins_meeting && was_empty && !ledger.account(replica_.id()))
     skip_earlier_meetings(client.view().servers == 1 ? base.position : client.view().kept);
   Mandate mandate{.by_keeper = {{standing.purpose, client.view().keeper.value_or(PublicKey{}),
-                                 begins_meeting, silence}}};
+                                 begins_meeting, silence, older_.take()}}};
   mandate.council.push_back(keepers_seat(standing.reign.history));
   state_ = Waiting{};
   obstacle_ = Obstacle::kNone;

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "core/log/raft/election.h"
+#include "core/log/raft/older_entries.h"
 
 namespace lanternhall::control {
 
@@ -46,6 +47,7 @@ class KeeperElection {
   Outcome poll(Alarm& alarm);
 
   bool is_reopening() const;
+  OlderEntries& older_entries() { return older_; }
   // Why the last try to reopen the call failed, once.
   std::string take_reopening_failure() { return std::exchange(reopening_failure_, {}); }
   // In words for a user, or empty if the keeper is not known to be the cause.
@@ -98,6 +100,7 @@ class KeeperElection {
 
   Replica& replica_;
   std::variant<Waiting, Standing, Checking, Reading> state_;
+  OlderEntries older_{replica_.store};
   Obstacle obstacle_ = Obstacle::kNone;
   std::string reopening_failure_;
   std::map<MemberId, Time> supporters_;

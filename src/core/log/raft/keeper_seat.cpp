@@ -13,11 +13,12 @@ keeper::Snapshot for_keeper(const StoredSnapshot& snapshot) {
 
 }  // namespace
 
-KeeperSeat::KeeperSeat(Replica& replica, keeper::Purpose purpose)
+KeeperSeat::KeeperSeat(Replica& replica, keeper::Purpose purpose, std::vector<keeper::Entry> older)
     : replica_(replica),
       client_(replica.keeper.open()),
       ledger_(replica.whole_ledger()),
-      must_open_(keeper::opens(purpose)) {
+      must_open_(keeper::opens(purpose)),
+      older_(std::move(older)) {
   if (!must_open_) client_.lead();
 }
 
@@ -34,14 +35,20 @@ keeper::Entry KeeperSeat::next_entry() {
 void KeeperSeat::open_history() {
   const LogStore& store = replica_.store;
   const LogEnd kept{client_.base().term, client_.base().position};
-  keeper::Opening opening{.afresh = kept.position == 0 || kept.position < store.base() ||
-                                    !store.holds(kept)};
-  Position after = opening.afresh ? store.base() : kept.position;
-  if (opening.afresh && after > 0) {
+  std::vector<keeper::Entry> older = std::exchange(older_, {});
+  const Position first = store.base() - older.size();
+  const bool goes_on =
+      kept.position >= store.base()
+          ? kept.position > 0 && store.holds(kept)
+          : kept.position > first && older[kept.position - first - 1].term == kept.term;
+  keeper::Opening opening{.afresh = !goes_on};
+  Position after = goes_on ? kept.position : first;
+  if (!goes_on && first > 0) {
     const Ledger& applied = replica_.ledger();
     after = applied.applied();
     opening.snapshot = for_keeper(applied.snapshot(store.term_at(after)));
   }
+  for (; after < store.base(); ++after) opening.entries.push_back(std::move(older[after - first]));
   while (ledger_.applied() < store.last()) ledger_.apply(store.entry_at(ledger_.applied() + 1));
   while (after++ < store.last()) {
     const ByteView body = store.body_at(after);

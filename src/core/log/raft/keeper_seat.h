@@ -9,7 +9,7 @@ namespace lanternhall::control {
 class KeeperSeat {
  public:
   // The keeper has elected this peer for that purpose, and the term has no entry yet.
-  KeeperSeat(Replica& replica, keeper::Purpose purpose);
+  KeeperSeat(Replica& replica, keeper::Purpose purpose, std::vector<keeper::Entry> older);
 
   void poll();
   const keeper::Client& client() const { return client_; }
@@ -22,6 +22,7 @@ class KeeperSeat {
   keeper::Client& client_;
   Ledger ledger_;  // as far as the keeper has been sent the log
   bool must_open_;
+  std::vector<keeper::Entry> older_;  // see KeepersVote
   Snapshot offered_;
 };
 

@@ -20,8 +20,8 @@ constexpr Duration kLastCall = 2s;
 
 Replication::Replication(Replica& replica, const Mandate& mandate)
     : replica_(replica), term_(replica.store.term()), first_position_(replica.store.last() + 1) {
-  const KeepersVote vote = mandate.by_keeper.value_or(KeepersVote{});
-  if (mandate.by_keeper) keeper_.emplace(replica, vote.purpose);
+  KeepersVote vote = mandate.by_keeper.value_or(KeepersVote{});
+  if (mandate.by_keeper) keeper_.emplace(replica, vote.purpose, std::move(vote.older));
   append(Entry{.kind = EntryKind::kCouncil,
                .council = mandate.council,
                .third = mandate.council.size() == 2 ? replica.store.third() : kNobody,
