@@ -8,6 +8,9 @@
 and a peer with only such links seeks the call at the rendezvous. A peer that is not told of the change, and hears everyone, would never
 probe, so a greeting on a live link, which means that its sender is searching, now earns a probe.
 
+**What failed.** At first only answers to probes counted. A talker whose uplink is full loses most probes, so it probed more and called the
+rendezvous, on the link that had no room, and `ChokedTalker` failed. A receipt now counts as an answer too.
+
 **Rejected.** Treating such a peer as alone. Each datagram that arrives ends that state, and restarts gossip and every retry.
 
 **Tests.** `Reaching.AMemberWhoseVpnComesUpIsHeardAgainThoughItStillHearsItsOldPath`, with both kinds of exit, told and untold, and

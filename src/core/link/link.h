@@ -94,7 +94,9 @@ struct Link {
     if (bottleneck) bottleneck->follow(now, statement, round_trip);
   }
   // Nothing that this peer sends gets there, whatever still arrives from it.
-  bool is_deaf_to_us(Time now) const { return asked_since <= now - kDeafAfter; }
+  bool is_deaf_to_us(Time now) const {
+    return std::max(asked_since, outflow.last_receipt()) <= now - kDeafAfter;
+  }
   Time due() const { return std::min(probe_due, doubt_due); }
   BootId boot() const { return card.credentials.boot; }
   const Profile& profile() const { return card.details.profile; }

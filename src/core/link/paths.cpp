@@ -430,7 +430,8 @@ void Paths::check_on(Link& link) {
 }
 
 void Paths::on_sought(Link& link) {
-  if (link.unanswered == 0 && context_.now - link.answered_at >= kInUseFor)
+  const Time heard_us_at = std::max(link.answered_at, link.outflow.last_receipt());
+  if (link.unanswered == 0 && context_.now - heard_us_at >= Link::kDeafAfter)
     hasten(link, context_.now);
 }
 
