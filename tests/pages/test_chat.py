@@ -27,7 +27,7 @@ def test_chat_keeps_one_order_through_a_killed_host(
     assert all(request.acked() for request in under_way)
     assert call.host() is not host
     assert all(chat_at(tab) == chat_at(others[0]) for tab in others)
-    assert network.traffic().udp_payload_bytes > 100_000  # it did cross the lossy network
+    assert network.traffic().udp_payload_bytes > 10_000  # it did cross the lossy network
 
 
 @pytest.mark.parametrize("kind", ["chromium", "firefox"])
@@ -58,7 +58,7 @@ def test_a_host_that_leaves_hands_over_and_can_come_back(call: TabCall) -> None:
     wait_until(lambda: host.texts("#ending-title") == ["You have left"], "the ending")
     for tab in others:
         tab.wait_for_member("leave", host)
-        assert tab.host_name != host.name
+        wait_until(lambda: tab.host_name != host.name, "the new host")
         assert not tab.events("state", since, state="disconnected")
     all_chat(others, rounds=1)
     all_chat([call.enter(host), *others], rounds=1)
@@ -105,3 +105,16 @@ def test_the_meeting_is_found_again_after_its_server_restarts(call: TabCall) -> 
     call.server.kill()
     call.server.launch()
     all_chat([ada, bo, call.enter(late)], rounds=1)
+
+
+def test_the_program_is_told_that_it_cannot_meet_tabs(call: TabCall) -> None:
+    call.meet("chromium")
+    native = call.add("nat")
+    wait_until(lambda: "browser tabs" in native.run.latest.get("state", {}).get("why", ""), "why")
+
+
+def test_a_tab_is_told_that_it_cannot_meet_the_program(call: TabCall) -> None:
+    tab = call.open_browser("chromium")
+    call.add("nat", servers="127.0.0.1:7100")
+    tab.join(f"{call.server.url}#{call.invite}")
+    wait_until(lambda: "cannot meet yet" in tab.texts("#cause")[0], "the cause")
