@@ -100,6 +100,13 @@ page has one WebSocket, though, and so cannot reach two of a keeper's three serv
 their HTTP addresses and a wider content security policy. For now the server says whether it is a keeper by itself, and
 if not, the tabs hold the seats.
 
+## Figures
+
+The page is 1.15 MB gzipped, of which the module is 1.11 MB. At a 40 ms round trip, joins took a median of 1.2 to 2.3 s
+from the press of Join, on an overloaded machine, and the aim is 1 s. The module is fetched and compiled only after that press.
+Starting the Worker on the preview would hide that. It was tried and taken out unmeasured, because the page's test of
+privacy takes any Worker before Join for a leak, and should first be taught the difference.
+
 ## Not done
 
 Sound and picture, native members, TURN, fewer links than a full mesh, and roles for phones. Routers that take unasked
