@@ -32,6 +32,23 @@ function onMessage(text) {
 /** @param {View} view */
 const linkIn = (view) => new URL(`#${view.invite}`, location.href).href;
 
+// A link begins with its meeting's id, which is no secret and stays when the link changes.
+const keyOfName = () => `name in ${location.hash.slice(0, 16).toLowerCase()}`;
+
+// Only the same name is the same member. A tab's own comes first, since another tab may be another member.
+const earlierName = () => history.state?.name ?? recall("localStorage", keyOfName(), recall("localStorage", "name", ""));
+
+/**
+ * So that a reload comes back to this meeting as this member, and the address bar holds a link that works.
+ * @param {View} view
+ */
+function rememberPlace(view) {
+  if (location.href !== linkIn(view)) history.replaceState(history.state, "", linkIn(view));
+  if (view.state !== "connected" || history.state?.name === view.name) return;
+  history.replaceState({ name: view.name }, "");
+  keep("localStorage", keyOfName(), view.name);
+}
+
 /** @type {Backend} */
 export const backend = {
   media: null,
@@ -48,7 +65,7 @@ export const backend = {
   async preview() {
     const why = whyUnsupported();
     if (why) throw new Error(why);
-    return { name: recall("localStorage", "name", ""), microphone: false, camera: false, muted: false, mutes: 0 };
+    return { name: earlierName(), microphone: false, camera: false, muted: false, mutes: 0 };
   },
 
   async join(name) {
@@ -61,8 +78,7 @@ export const backend = {
     if (news.length === 0) await new Promise((resolve) => (onNews = () => resolve(null)));
     const { view, stopped } = news.shift() ?? {};
     if (!view) throw new Gone(stopped);
-    // So that a reload comes back to this meeting, and the address bar holds a link that works.
-    if (location.href !== linkIn(view)) history.replaceState(null, "", linkIn(view));
+    rememberPlace(view);
     return view;
   },
 

@@ -40,7 +40,7 @@ export function drawRoster(view, request, togglePin) {
     const text = muted ? "Unmute" : "Mute";
     setButton(row, ".mute", { shown: moderates, text, label: `${text} ${name}`,
       onPress: () => request({ do: muted ? "unmute" : "mute", target: name, id }) });
-    const question = `Remove ${name}? The ${backend.invitation} will change, so that they cannot come back from this device.`;
+    const question = `Remove ${name}? The ${backend.invitation} will change. Give the new one only to those who should come.`;
     setButton(row, ".kick", { shown: moderates, label: `Remove ${name}`,
       onPress: () => confirm(question) && request({ do: "kick", target: name, id }) });
   });

@@ -87,3 +87,53 @@ def test_a_link_that_was_cut_short_is_explained_in_the_preview(call: TabCall) ->
     user.wait_to_see("#entry-error", "damaged")
     ada.browser.open(link)  # which differs only in its fragment
     wait_for_new_preview(ada)
+
+
+def test_the_preview_offers_the_name_that_makes_you_the_same_member(call: TabCall) -> None:
+    ada, user = start(call)
+    link = ada.link
+    ada.visit(call.server.url)
+    ada.wait_for_screen("welcome")
+    user.click("#start")
+    ada.wait_for_screen("preview")
+    ada.press("#name", "m")
+    user.wait_to_see("#state", "Connected")
+    assert ada.texts("#roster .name") != ["ada"]
+
+    ada.visit(link)
+    ada.wait_for_screen("preview")
+    assert ada.evaluate("document.getElementById('name').value") == "ada"
+    user.click("#join")
+    user.wait_to_see("#roster .note", "you, moderator")
+
+    ada.evaluate(f"void (window.second = open({link!r}))")
+    wait_until(lambda: str(ada.evaluate("second.document.body?.dataset.screen")) == "preview",
+               "the second tab", LOADS_WITHIN_S)
+    ada.evaluate("second.document.querySelector('#name').value = 'bo'")
+    ada.evaluate("second.document.querySelector('#join').click()")
+    ada.press_key_in_popup()
+    wait_until(lambda: ada.texts("#roster .name") == ["ada", "bo"], "the second member",
+               LOADS_WITHIN_S)
+    wait_until(lambda: ada.evaluate("second.document.querySelectorAll('#roster li').length") == 2,
+               "the second tab's list of people")
+    ada.evaluate("second.close()")
+    ada.evaluate("location.reload()")
+    wait_for_new_preview(ada)
+    assert ada.evaluate("document.getElementById('name').value") == "ada"
+
+
+def test_stacked_accents_do_not_paint_over_earlier_lines(call: TabCall) -> None:
+    ada, user = start(call)
+    user.type("hello\n")
+    user.wait_to_see("#log .chat", "hello")
+    box = ada.evaluate("document.querySelector('#log .chat').getBoundingClientRect().toJSON()")
+    clip = {side: box[side] for side in ("x", "y", "width", "height")} | {"scale": 1}
+
+    def picture() -> str:
+        assert isinstance(ada.browser, Browser)
+        return str(ada.browser.command("Page.captureScreenshot", clip=clip)["data"])
+
+    before = picture()
+    ada.press("#text", "z" + "\N{COMBINING ACUTE ACCENT}" * 200)
+    user.wait_to_see("#log .chat", "z")
+    assert picture() == before
