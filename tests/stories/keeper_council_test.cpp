@@ -165,6 +165,15 @@ TEST(KeeperCouncil, AHostGivesWayToALargerPartThatMissesIt) {
   EXPECT_TRUE(call.settle());
 }
 
+TEST(KeeperCouncil, AHostThatHearsOnlyTheServersIsReplaced) {
+  Story call(kept_by_servers());
+  call.join_all({"ada", "bo", "cy"});
+  call.run_for(3s);
+  call.partition({"bo", "cy"}, kForever, true, true);
+  EXPECT_TRUE(call.run_until([&] { return call.host() != "ada"; }, 6s));
+  say(call, "bo", "most of us");
+}
+
 TEST(KeeperCouncil, OneServerOfThreeMayDieWithTheHost) {
   for (size_t server = 0; server < 3; ++server) {
     Story call(kept_by_servers());

@@ -12,6 +12,8 @@ constexpr size_t kWindowBytes = 10 * kEntriesBudget;
 // A voter that lacks more of what is committed fetches it, from whoever can spare it.
 constexpr size_t kMostBytesBehind = 2 * kWindowBytes;
 constexpr Duration kUnheardAfter = 5s;
+// The keeper keeps such a host in office, so its members must be told in time to replace it.
+constexpr Duration kUnheardUnderKeeperAfter = 2s;
 constexpr Duration kEntriesUnwantedAfter = 1s;
 // What a new host gives any member to answer, however long the last one had missed it.
 constexpr Duration kLastCall = 2s;
@@ -346,7 +348,8 @@ Append Replication::heading_for(const Progress& member) const {
                 .commit = replica_.shared_commit(),
                 .regard = member.needed ? Regard::kNeeded : Regard::kNone,
                 .released = member.released};
-  if (member.silent_since < replica_.now() - kUnheardAfter) append.regard = Regard::kUnheard;
+  if (member.silent_since < replica_.now() - (keeper_ ? kUnheardUnderKeeperAfter : kUnheardAfter))
+    append.regard = Regard::kUnheard;
   if (member.notice < notice_) {
     append.notice = notice_;
     append.succession = replica_.host.succession();
