@@ -92,6 +92,11 @@ request with a greeting, and a greeting with a request. A greeting now sets noth
 A tester who followed the manual grew a lone server to three, and every call stopped, since its invite named one
 server. Our test of that had given the client all three addresses. A server's greeting to a client now lists them.
 
+The same tester found three more. A backup from before a new invite shut out even the moderator, whose secret it
+did not know, so a client now names its earlier secrets too. A server that had just started said that it had heard
+no host for a day, which ended a meeting; a head now notes whether it was hosted. And after three servers became
+one, clients still counted the dead two.
+
 Eight rules were then taken out of the code in turn. The tests missed three: taking up terms while catching
 up, renewing the challenge after a partner's restart, and letting a base replace a higher log. Each now has a test.
 
@@ -106,3 +111,19 @@ On virtual time, with a 40 ms round trip, syncs of 1 to 8 ms and 400 trials each
 | --- | --- | --- |
 | From a ballot to the successor's first stored entry, at 10% loss each way: median, p99 | 216, 322 ms | 216, 291 ms |
 | Healthy hosts that one ballot unseats, at 20% loss each way | 1 | 0 |
+
+On real sockets and a real disk, by `make bench-keeper`: one server, 10,000 live calls, entries of 150 bytes, full syncs,
+ext4 on a virtual disk, loopback. It was the development build (`-O1`), one run of 10 s each, on three cores of a machine
+that was busy with other work. A newcomer read every call back afterwards, and nothing was lost.
+
+| writes a second | wait until stored: median, p99, longest | share of a core | memory |
+| --- | --- | --- | --- |
+| 1,010 | 1.0, 5.0, 16.6 ms | 50% | 65 MiB |
+| 4,002 | 0.8, 4.4, 31.1 ms | 80% | 65 MiB |
+
+It opened about 2,600 calls a second. An earlier run, while the machine's load was over 70, had a median of 87 ms.
+
+We had guessed that writes would be the cost, and that 40,000 calls would take a twentieth of a core, as SQLite alone does.
+But the two rows imply about 40% for the heartbeats, which come once a second from each host and each earn a whole
+report with a receipt. So one thread would be full at some 25,000 live calls. Cheaper heartbeats, and records spread
+over threads, are the next things to try.

@@ -109,6 +109,43 @@ TEST_F(Forgetting, AModeratorWithNoLogReopensARestoredServerWithAllThatItHas) {
   EXPECT_EQ(bo.client.view().history, 1);
 }
 
+TEST_F(Forgetting, ABackupFromBeforeANewInviteIsReopenedByAHostWhoCameSince) {
+  const Secret second = secret_of(202);
+  ASSERT_TRUE(bo.say("new", {ada.endorsed(Change::link(bed.suite, second))}));
+  bo.is_up = false;
+  const auto with_new_invite = [&](uint8_t person) -> Member& {
+    ClientConfig config = bed.config_of(person);
+    config.secret = second;
+    config.earlier_secrets = {kFirstSecret};
+    return bed.add(config);
+  };
+  Member& di = with_new_invite(4);
+  ASSERT_TRUE(di.host());
+  ASSERT_TRUE(di.say("join", {Change::admit(di.id())}));
+  bed.server().config().restore = true;
+  bed.restart(0, backup);
+
+  Member& moderator = with_new_invite(1);
+  ASSERT_TRUE(moderator.read());
+  EXPECT_THAT(moderator.texts(), ElementsAre("first", "joins", "one"));
+  EXPECT_TRUE(di.reopen(list()));
+}
+
+TEST_F(Forgetting, ARestartIsNoSignThatAMeetingHasEnded) {
+  const auto silence_after_a_restart = [&] {
+    bed.restart();
+    Member& newcomer = bed.add(4);
+    EXPECT_TRUE(newcomer.look());
+    newcomer.is_up = false;
+    return newcomer.client.view().host_silence;
+  };
+  bed.run_for(3min);
+  bo.is_up = false;
+  EXPECT_LT(silence_after_a_restart(), 1s);
+  bed.run_for(3min);
+  EXPECT_GT(silence_after_a_restart(), 1h);
+}
+
 TEST_F(Forgetting, OneLossCostsTheSeatsOnce) {
   ASSERT_TRUE(bo.say("two"));
   ASSERT_TRUE(cy.look());

@@ -330,6 +330,18 @@ TEST_F(ThreeServers, ALoneKeeperGrowsToThreeUnderALiveHost) {
   EXPECT_THAT(inherited_without(0), ElementsAre("first", "alone", "together"));
 }
 
+TEST_F(ThreeServers, OneGoesOnAloneUnderALiveHostOnceRestored) {
+  bed.server(0).stop();
+  bed.server(1).stop();
+  ServerConfig& config = bed.server(2).config();
+  config.servers.clear();
+  config.server = 0;
+  config.restore = true;
+  bed.restart(2);
+  ASSERT_TRUE(bed.run_until([&] { return ada.client.office() == Office::kUnseated; }));
+  EXPECT_TRUE(ada.reopen({Change::promote(ada.id())}));
+}
+
 TEST_F(ThreeServers, OneAddressLeadsToTheOthers) {
   ada.is_up = false;
   for (const bool lists_a_dead_one : {false, true}) {

@@ -297,6 +297,10 @@ void Client::set_invite(const Secret& secret, const std::optional<Secret>& code)
   parts_->context.config.code = code;
 }
 
+void Client::set_earlier_secrets(const std::vector<Secret>& secrets) {
+  parts_->context.config.earlier_secrets = secrets;
+}
+
 void Client::set_keeper(const std::optional<PublicKey>& keeper) {
   if (std::exchange(parts_->context.config.keeper, keeper) == keeper) return;
   if (keeper) return parts_->quorum.follow_keeper();

@@ -17,6 +17,8 @@ struct ClientConfig {
   RecordId record{};
   Secret secret{};  // of the invite
   std::optional<Secret> code;
+  // That the call had before, oldest first. A restored keeper may know only one of those.
+  std::vector<Secret> earlier_secrets;
   // The call's keeper, once its log names one. Until then it is the first that holds the record,
   // or that is asked to create it.
   std::optional<PublicKey> keeper;
@@ -59,7 +61,7 @@ struct View {
   uint64_t history = 0;       // of the newest log
   LogEnd end;                 // of that log
   Position kept = 0;          // that log is committed at least so far
-  Duration host_silence{};    // since a server heard the host. A day, if none has since its start
+  Duration host_silence{};    // since a server heard the host. A day, if it was long ago
   bool full = false;          // the host should refuse chat. Joins and orders have a reserve
 };
 
@@ -113,6 +115,7 @@ class Client {
   // For names that resolve or move later. Connections to addresses that stay are kept.
   void set_servers(const std::vector<Address>& servers);
   void set_invite(const Secret& secret, const std::optional<Secret>& code);
+  void set_earlier_secrets(const std::vector<Secret>& secrets);
   // Nothing: whichever keeper answers, as when a call is reopened at a server with another key.
   void set_keeper(const std::optional<PublicKey>& keeper);
 

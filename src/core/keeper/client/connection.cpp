@@ -16,13 +16,17 @@ constexpr Duration kGiveUpAfter = 5s;  // within a cookie's life
 }  // namespace
 
 std::optional<Secret> Connection::log_key() const {
-  if (!session_ || !report_ || !report_->masked_key) return std::nullopt;
-  return masked(context_.suite, session_->secret, *report_->masked_key);
+  if (!session_ || !report_ || !report_->key) return std::nullopt;
+  for (const Secret& secret : session_->secrets) {
+    if (tag_of_secret(context_.suite, secret) == report_->key->tag)
+      return masked(context_.suite, secret, report_->key->masked);
+  }
+  return std::nullopt;
 }
 
 bool Connection::shows_present_invite() const {
   return !session_ ||
-         (session_->secret == context_.config.secret && session_->code == context_.config.code);
+         (session_->secrets == context_.secrets() && session_->code == context_.config.code);
 }
 
 bool Connection::is_silent() const { return silence() > kSilentAfter + 2 * round_trip_; }
@@ -84,9 +88,11 @@ Credentials Connection::credentials(const PublicKey& server_exchange) const {
   };
   Credentials shown{
       config.identity.key,     config.boot,
-      config.record,           tag_of_secret(suite, config.secret),
+      config.record,           {},
       pass_for(config.secret), config.code ? std::optional(pass_for(*config.code)) : std::nullopt,
       context_.receipt};
+  for (const Secret& secret : context_.secrets())
+    shown.secret_tags.push_back(Credentials::Tag{tag_of_secret(suite, secret)});
   shown.signature = suite.sign(config.identity, shown.signed_part(exchange_, server_exchange));
   return shown;
 }
@@ -108,7 +114,7 @@ void Connection::on_welcome(const Welcome& welcome) {
   Session& session = session_.emplace(Session{{suite, secrets.to_server, 0},
                                               {suite, secrets.to_client},
                                               {},
-                                              context_.config.secret,
+                                              context_.secrets(),
                                               context_.config.code});
   session.enter = session.sealer.seal(
       encode(Header{Type::kEnter, id_of(exchange_)}, Enter{exchange_, welcome.cookie}),

@@ -67,7 +67,7 @@ class Connection {
     Sealer sealer;
     Opener opener;
     Bytes enter;
-    Secret secret{};
+    std::vector<Secret> secrets;
     std::optional<Secret> code;
     uint64_t newest_report = 0;
   };

@@ -14,6 +14,14 @@ struct ClientContext {
   Secret fresh_secret() { return suite.hash(config.entropy, encode(uint64_t{++draws})); }
   uint64_t fresh_number() { return Reader(fresh_secret()).fixed<uint64_t>(); }
 
+  // Those that a server is told of, newest first.
+  std::vector<Secret> secrets() const {
+    std::vector<Secret> all{config.secret};
+    all.insert(all.end(), config.earlier_secrets.rbegin(), config.earlier_secrets.rend());
+    all.resize(std::min(all.size(), Credentials::kMostSecrets));
+    return all;
+  }
+
   ClientConfig config;
   const CipherSuite& suite = *config.suite;
   Client::Listener& listener;

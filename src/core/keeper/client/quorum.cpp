@@ -116,6 +116,17 @@ void Quorum::review_log() {
   view_.kept = std::min(reached(view_.kept, runs_of, position_of), view_.end.position);
 }
 
+// An operator may turn one server into three, or three into one. Those that answer know best.
+size_t Quorum::count_servers() const {
+  std::pair<bool, size_t> best{false, 0};
+  for (const Connection& connection : connections_) {
+    const std::optional<Welcome>& welcome = connection.welcome();
+    if (!welcome || welcome->keeper != view_.keeper) continue;
+    best = std::max(best, {!connection.is_silent(), welcome->servers});
+  }
+  return best.second;
+}
+
 // The servers may know each other by private addresses, so those given to the client come first.
 void Quorum::add_unlisted_servers(Alarm& alarm) {
   const auto is_awaited = [](const Connection& one) { return !one.welcome() && !one.is_silent(); };
@@ -138,6 +149,7 @@ void Quorum::add_unlisted_servers(Alarm& alarm) {
 
 void Quorum::review(bool settles, Alarm& alarm) {
   choose_keeper(settles, alarm);
+  view_.servers = count_servers();
   members_.clear();
   view_.other_keeper = false;
   for (Connection& connection : connections_) {
@@ -147,6 +159,7 @@ void Quorum::review(bool settles, Alarm& alarm) {
       view_.other_keeper = true;
       continue;
     }
+    if (welcome->servers != view_.servers) continue;
     const auto same = std::ranges::find_if(members_, [&](const Connection* other) {
       return other->welcome()->server == welcome->server;
     });
@@ -155,11 +168,6 @@ void Quorum::review(bool settles, Alarm& alarm) {
     } else if ((*same)->is_silent() && connection.report() && !connection.is_silent()) {
       *same = &connection;
     }
-  }
-  // While a lone keeper grows to three, two empty servers must not pass for a whole one.
-  view_.servers = 0;
-  for (const Connection* member : members_) {
-    view_.servers = std::max<size_t>(view_.servers, member->welcome()->servers);
   }
   add_unlisted_servers(alarm);
   view_.standing = standing();

@@ -47,6 +47,7 @@ class Quorum {
  private:
   void choose_keeper(bool settles, Alarm& alarm);
   void add_unlisted_servers(Alarm& alarm);
+  size_t count_servers() const;
   Standing standing() const;
   void review_log();
 

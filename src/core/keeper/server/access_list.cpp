@@ -26,10 +26,12 @@ bool AccessList::lets_in(const PublicKey& secret, const std::optional<PublicKey>
          (!code_ || (*code_ != PublicKey{} && code == code_));
 }
 
-std::optional<Secret> AccessList::masked_key(uint64_t secret_tag) const {
+std::optional<WrappedKey> AccessList::key_for(const Credentials& shown) const {
   // The first, so that a host cannot spoil what an earlier one has wrapped.
-  const auto found = std::ranges::find(keys_, secret_tag, &WrappedKey::tag);
-  return found == keys_.end() ? std::nullopt : std::optional(found->masked);
+  const auto found = std::ranges::find_if(keys_, [&](const WrappedKey& key) {
+    return shown.secret_tags.contains(Credentials::Tag{key.tag});
+  });
+  return found == keys_.end() ? std::nullopt : std::optional(*found);
 }
 
 bool AccessList::needs_endorsement(const Change& change) const {

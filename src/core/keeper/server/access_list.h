@@ -17,7 +17,7 @@ class AccessList {
   Role role_of(MemberId member) const;
   // Whether these keys' owner may enter as a stranger.
   bool lets_in(const PublicKey& secret, const std::optional<PublicKey>& code) const;
-  std::optional<Secret> masked_key(uint64_t secret_tag) const;
+  std::optional<WrappedKey> key_for(const Credentials& shown) const;
   const BanFilter& bans() const { return bans_; }
 
   // Does nothing if it needs an endorsement, and has no good and unused one.

@@ -46,8 +46,13 @@ Standing Desk::standing_of(Visitor& visitor, const Record* record) const {
   const AccessList& access = record->access();
   const Credentials& shown = visitor.shown;
   const Role role = access.role_of(visitor.holder.member);
+  const bool has_key = access.key_for(shown).has_value();
+  const bool forgot = record->log().summary.founding.era < context_.era();
+  // It was admitted by a later list than this one.
+  if (forgot && has_key && shown.receipt && shown.receipt->tip > record->tip())
+    return Standing::kForgotten;
   if (role == Role::kBanned) return Standing::kBanned;
-  if (!access.masked_key(shown.secret_tag)) return Standing::kShutOut;
+  if (!has_key) return Standing::kShutOut;
   if (role == Role::kStranger) {
     const auto code = shown.code ? std::optional(shown.code->key) : std::nullopt;
     if (!access.lets_in(shown.secret.key, code) || !has_true_passes(visitor)) {
@@ -55,8 +60,8 @@ Standing Desk::standing_of(Visitor& visitor, const Record* record) const {
     }
   }
   // A vote to reopen has ended the old history, even if nothing came of it.
-  const bool has_seat = record->log().summary.founding.era >= context_.era() &&
-                        record->promises().promised.history == record->tip().reign.history;
+  const bool has_seat =
+      !forgot && record->promises().promised.history == record->tip().reign.history;
   return has_seat ? Standing::kAdmitted : Standing::kForgotten;
 }
 
@@ -94,7 +99,7 @@ void Desk::report(Visitor& visitor, const Record* record, uint64_t serial, Repor
   } else if (record) {
     ++context_.counters.denied;
   }
-  if (record && admitted) report.masked_key = record->access().masked_key(visitor.shown.secret_tag);
+  if (record && admitted) report.key = record->access().key_for(visitor.shown);
   if (record && report.standing == Standing::kAdmitted) {
     report.receipt = receipt_for(visitor, *record);
   }

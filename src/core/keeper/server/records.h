@@ -39,6 +39,7 @@ class Records {
 
   const CipherSuite& suite_;
   Journal& journal_;
+  Time started_;
   std::map<RecordId, Loaded> loaded_;
   std::deque<Review> reviews_;
   Bytes scratch_;

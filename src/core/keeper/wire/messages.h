@@ -86,10 +86,12 @@ Bytes passed_part(const RecordId& record, const PublicKey& identity);
 
 // The first thing that a client says.
 struct Credentials {
+  enum class Tag : uint64_t {};
   PublicKey identity{};
   BootId boot{};
   RecordId record{};
-  uint64_t secret_tag = 0;  // see WrappedKey
+  static constexpr size_t kMostSecrets = 16;
+  ShortList<Tag, kMostSecrets> secret_tags;  // newest first. See WrappedKey
   Pass secret;
   std::optional<Pass> code;
   std::optional<Receipt> receipt;
@@ -97,8 +99,8 @@ struct Credentials {
 
   Bytes signed_part(const PublicKey& client_exchange, const PublicKey& server_exchange) const;
   static void fields(auto& self, auto& codec) {
-    codec.fixed(self.identity, self.boot, self.record, self.secret_tag);
-    codec(self.secret, self.code, self.receipt, self.signature);
+    codec.fixed(self.identity, self.boot, self.record);
+    codec(self.secret_tags, self.secret, self.code, self.receipt, self.signature);
   }
 };
 
@@ -213,14 +215,13 @@ struct Report {
   Tip tip;
   LogEnd end;
   bool full = false;
-  std::optional<Secret> masked_key;  // see WrappedKey
+  std::optional<WrappedKey> key;
   std::optional<Receipt> receipt;
   Answer answer;
 
   static void fields(auto& self, auto& codec) {
     codec(self.serial, self.runs, self.standing, self.promised, self.certified, self.host,
-          self.host_silence, self.tip, self.end, self.full, self.masked_key, self.receipt,
-          self.answer);
+          self.host_silence, self.tip, self.end, self.full, self.key, self.receipt, self.answer);
     codec.require(self.standing > Standing::kUnknown && self.standing <= Standing::kAdmitted);
   }
 };

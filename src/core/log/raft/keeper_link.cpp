@@ -18,6 +18,7 @@ keeper::Client& KeeperLink::open() {
            .record = keeper::record_of(suite, config.beacon.value_or(Secret{})),
            .secret = config.call_secret,
            .code = config.invite_code,
+           .earlier_secrets = retired_secrets_(),
            .keeper = own_keeper(),
            .receipt = store_.receipt()};
   Listener& listener = *this;
@@ -37,6 +38,8 @@ void KeeperLink::on_datagram(const Address& from, ByteView datagram) {
 void KeeperLink::poll(Alarm& alarm) {
   if (!client_) return;
   const PeerConfig& config = context_.config;
+  if (told_.secret != config.call_secret || client_->view().standing == keeper::Standing::kShutOut)
+    client_->set_earlier_secrets(retired_secrets_());
   if (told_.secret != config.call_secret || told_.code != config.invite_code)
     client_->set_invite(told_.secret = config.call_secret, told_.code = config.invite_code);
   if (told_.keeper != own_keeper()) client_->set_keeper(told_.keeper = own_keeper());

@@ -21,8 +21,14 @@ class KeeperLink final : private keeper::Client::Listener {
     std::vector<keeper::Entry> entries;
   };
 
-  KeeperLink(Context& context, const Transport& transport, const LogStore& store)
-      : context_(context), transport_(transport), store_(store) {}
+  using RetiredSecrets = std::function<std::vector<Secret>()>;
+
+  KeeperLink(Context& context, const Transport& transport, const LogStore& store,
+             RetiredSecrets retired_secrets)
+      : context_(context),
+        transport_(transport),
+        store_(store),
+        retired_secrets_(std::move(retired_secrets)) {}
 
   // Invites of early releases name no record.
   bool can_open() const { return context_.config.beacon.has_value(); }
@@ -50,6 +56,7 @@ class KeeperLink final : private keeper::Client::Listener {
   Context& context_;
   const Transport& transport_;
   const LogStore& store_;
+  RetiredSecrets retired_secrets_;
   std::unique_ptr<keeper::Client> client_;
   keeper::ClientConfig told_;  // to the client, of what may change
   uint64_t opened_ = 0;

@@ -93,7 +93,7 @@ class Replica {
   KnownHost host{context, revision, ledger_};
   KnownTree tree{context};
   Post post{context, transport, store};
-  KeeperLink keeper{context, transport, store};
+  KeeperLink keeper{context, transport, store, [this] { return whole_ledger().retired_secrets(); }};
 
  private:
   void build_whole_ledger();
