@@ -51,9 +51,19 @@ Response file_response(const Request& request, const Site::File& file) {
   return response;
 }
 
+// Some mail programs escape the # of a link, and the browser then sends its fragment as a path.
+std::optional<Response> back_to_fragment(std::string_view target) {
+  constexpr std::string_view kEscaped = "/%23";
+  if (!target.starts_with(kEscaped)) return std::nullopt;
+  Response response = plain_response(status::see_other, "");
+  response.set(field::location, "/#" + std::string(target.substr(kEscaped.size())));
+  return response;
+}
+
 Response response_to_get(const Request& request, const Site& site) {
   if (request.target() == "/healthz") return plain_response(status::ok, "ok\n");
   if (const Site::File* file = site.find(request.target())) return file_response(request, *file);
+  if (auto redirect = back_to_fragment(request.target())) return std::move(*redirect);
   return plain_response(status::not_found, "There is no such page here.\n");
 }
 

@@ -97,6 +97,11 @@ def test_the_page_comes_with_a_strict_policy(server: Server) -> None:
     assert fetch(server, "/healthz").read() == b"ok\n"
 
 
+def test_a_link_whose_hash_was_escaped_leads_to_the_meeting(server: Server) -> None:
+    response = fetch(server, "/%23lh2babc")
+    assert (response.status, response.headers["Location"]) == (303, "/#lh2babc")
+
+
 def test_a_file_is_packed_if_wanted_and_sent_once(server: Server) -> None:
     packed = fetch(server, "/peer/core.wasm", Accept_Encoding="br, gzip;q=0.8")
     assert packed.headers["Content-Type"] == "application/wasm"
@@ -258,6 +263,6 @@ def test_stun_tells_a_browser_its_address(folder: Path, ip: str, family: int) ->
             assert response.transaction_id == request.transaction_id
             return response
 
-        mapped = answer({"SOFTWARE": "a browser"}).attributes["XOR-MAPPED-ADDRESS"]
+        mapped = answer({"SOFTWARE": "any", "USERNAME": "ada"}).attributes["XOR-MAPPED-ADDRESS"]
         assert mapped == client.getsockname()[:2]
         assert answer({"CHANGE-REQUEST": 6}).attributes["ERROR-CODE"][0] == 420

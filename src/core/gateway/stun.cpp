@@ -13,6 +13,10 @@ constexpr uint16_t kUnknownAttributes = 0x000a;
 constexpr uint16_t kXorMappedAddress = 0x0020;
 constexpr uint16_t kFirstOptionalAttribute = 0x8000;
 
+// Those of RFC 8489 itself, none of which a request to this server needs.
+constexpr std::array<uint16_t, 11> kKnownAttributes{0x01, 0x06, 0x08, 0x09, 0x0a, 0x14,
+                                                    0x15, 0x1c, 0x1d, 0x1e, 0x20};
+
 uint16_t read16(Reader& in) {
   const auto bytes = in.fixed<std::array<uint8_t, 2>>();
   return bytes[0] << 8 | bytes[1];
@@ -51,7 +55,9 @@ std::optional<Bytes> answer_stun(ByteView datagram, const Address& from) {
   if (!std::ranges::equal(transaction.first(kMagicCookie.size()), kMagicCookie)) return {};
   Bytes unknown;
   while (in.remaining() > 0) {
-    if (const uint16_t type = read16(in); type < kFirstOptionalAttribute) put16(unknown, type);
+    const uint16_t type = read16(in);
+    if (type < kFirstOptionalAttribute && std::ranges::count(kKnownAttributes, type) == 0)
+      put16(unknown, type);
     in.raw(padded(read16(in)));
   }
   if (!in.ok()) return {};
