@@ -53,7 +53,7 @@ The plan had each server copy what it lacks from the others' journals. For votes
 | A ballot cannot skip terms | It may skip 65,536 | A lagging server would refuse an honest candidate. The rule only has to keep terms from being used up |
 | A change without a moderator's signature is refused | It is stored and ignored | Members judge orders by their own ledger. If the two ever disagreed, a refusal would stop the call's log for good |
 | Only a moderator replaces the link | A host may set the code, and only a moderator the secret | The host makes the code after a kick. It can list any key anyway |
-| A restarted server answers for each record once it has asked about it | It answers for none until it has caught up on all | The other two serve meanwhile. Nothing was measured beyond the sizes below |
+| A restarted server answers for each record once it has asked about it | It answers for none until it has caught up on all | The other two serve meanwhile. The largest replacement that was tested holds 201 calls |
 | A peer vouches for any disk that it has not seen further on | Never for an empty one | A partner that has itself just been replaced has seen nothing |
 | Journals are daily files | One file | Nothing expires yet |
 | `restore` starts the server | `--restore` marks the folder and exits | A flag that is left in a service file would unseat every call at each restart |
@@ -122,6 +122,8 @@ that was busy with other work. A newcomer read every call back afterwards, and n
 | 4,002 | 0.8, 4.4, 31.1 ms | 80% | 65 MiB |
 
 It opened about 2,600 calls a second. An earlier run, while the machine's load was over 70, had a median of 87 ms.
+Three servers on the same three cores, with 2,000 calls and 1,011 writes a second, waited 2.3, 14.7 and 24.3 ms, and each took
+22% of a core.
 
 We had guessed that writes would be the cost, and that 40,000 calls would take a twentieth of a core, as SQLite alone does.
 But the two rows imply about 40% for the heartbeats, which come once a second from each host and each earn a whole
