@@ -114,8 +114,8 @@ def test_the_preview_offers_the_name_that_makes_you_the_same_member(call: TabCal
     ada.press_key_in_popup()
     wait_until(lambda: ada.texts("#roster .name") == ["ada", "bo"], "the second member",
                LOADS_WITHIN_S)
-    wait_until(lambda: ada.evaluate("second.document.querySelectorAll('#roster li').length") == 2,
-               "the second tab's list of people")
+    listed = "second.document.querySelectorAll('#roster li').length"
+    wait_until(lambda: bool(ada.evaluate(listed) == 2), "the second tab's list of people")
     ada.evaluate("second.close()")
     ada.evaluate("location.reload()")
     wait_for_new_preview(ada)
