@@ -49,7 +49,7 @@ The 0.28% has not been traced.
 
 ## What the search and a tester found
 
-`lanternhall search --council servers` lost or misordered no event in about 6,000 calls, in which any number of members' disks and one server's may go bad.
+`lanternhall search --council servers` lost or misordered no event in about 7,500 calls, in which any number of members' disks and one server's may go bad.
 
 | finding | outcome |
 | --- | --- |
@@ -60,10 +60,13 @@ The 0.28% has not been traced.
 | The same `start` command made a new call while the guests resumed the old one | A call that the servers keep is never over |
 | A reopening uploaded only a snapshot of a long log | It reads the older entries from the disk first |
 | `reopen` was granted in a healthy call | It first asks the keeper whether anything is lost |
+| A guest whom nobody could reach hosted alone, and kept out a moderator who came back | A former member stands after 1.4 s without a host, and a moderator's part wins a tie |
+| After an unexposed old disk, both branches used one term, so a member mixed them | A candidate skips up to 1,000 terms when the keeper has heard no host for long. Such a member now waits and says that nobody has its events, but is not told of the fork |
+| A full keeper still had chat acknowledged | The host tells members, who refuse new lines. No test of the project's covers this yet |
 
-In 3,000 fresh calls, 7 still left a member without a host or media for just over 6 s, against about 1 under `members`. One of them is mended by the fourth
+In 3,000 fresh calls, before the last three changes, 7 still left a member without a host or media for just over 6 s, against about 1 under `members`. One of them is mended by the fourth
 row. The others that were read are partitions whose parts all reach the servers, and second faults that strike restarted members before they have a
-tree. Having restarted members canvass for support did not mend the call that suggested it, and was taken out.
+tree. Another 1,500 calls, after those changes, had 4.
 
 ## A voter that floods
 

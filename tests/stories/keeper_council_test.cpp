@@ -174,6 +174,23 @@ TEST(KeeperCouncil, AHostThatHearsOnlyTheServersIsReplaced) {
   say(call, "bo", "most of us");
 }
 
+TEST(KeeperCouncil, AGuestWhomNobodyReachesGivesWayToAModeratorOrToTwoMembers) {
+  for (const Names& back : {Names{"ada"}, Names{"bo", "cy"}}) {
+    Story call(kept_by_servers());
+    call.join_all({"ada", "bo", "cy", "di"});
+    call.run_for(3s);
+    for (const char* name : {"ada", "bo", "cy"}) call.kill(name);
+    call.partition({"di"}, kForever, false, true);
+    say(call, "di", "alone");
+    for (const std::string& name : back) call.restart(name);
+    EXPECT_TRUE(call.run_until([&] { return call.host() != "di"; }, 6s)) << back[0];
+    say(call, back[0], "back");
+    call.mark();
+    call.run_for(10s);
+    EXPECT_EQ(call.count("di", TraceKind::kElected), 0) << back[0];
+  }
+}
+
 TEST(KeeperCouncil, OneServerOfThreeMayDieWithTheHost) {
   for (size_t server = 0; server < 3; ++server) {
     Story call(kept_by_servers());

@@ -159,6 +159,10 @@ void ControlLog::submit(const Request& request) {
   if (stopped() || replica_.attendance.is_leaving()) {
     return replica_.context.driver.notify(Refused{request.id, "no longer in the call"});
   }
+  if (request.kind == RequestKind::kChat && !has_room_for_chat()) {
+    return replica_.context.driver.notify(
+        Refused{request.id, "the rendezvous has no room for more of this call's chat"});
+  }
   request.kind == RequestKind::kReopen ? reopen(request.id) : requests_.submit(request);
   settle();
 }

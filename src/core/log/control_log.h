@@ -152,6 +152,7 @@ class ControlLog final : public HostRole, public HostTrouble {
   void take_office(const control::Mandate& mandate);
   void poll_elections();
   void follow_keeper();
+  bool has_room_for_chat() const;
   void reopen(RequestId request);
   void answer_reopening();
   std::string awaited_of_keeper() const;

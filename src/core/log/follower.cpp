@@ -29,6 +29,8 @@ void Follower::on_append(const Seat& leader, const Append& append) {
   const bool needed = append.regard == Regard::kNeeded;
   if (needed || append.begun) replica_.attendance.on_regard(needed, replica_.post.round_trip(from));
   if (append.absences) replica_.host.keep_absences(*append.absences);
+  if (append.regard == Regard::kNone || append.regard == Regard::kNoChat)
+    takes_chat_ = append.regard == Regard::kNone;
   if (append.regard == Regard::kUnheard) replica_.leader.on_unheard();
 
   const bool fits = take_or_keep(append.previous, append.entries);

@@ -24,6 +24,8 @@ class Follower {
   // Tells the leader of an older term that it is over.
   void rebuff(MemberId stale_leader);
 
+  // By the last leader's word.
+  bool takes_chat() const { return takes_chat_; }
   // The leader's log contradicts an event that this peer has applied.
   bool diverged() const { return diverged_; }
 
@@ -48,6 +50,7 @@ class Follower {
   bool asked_to_vote_ = false;
   std::map<LogEnd, Bytes> early_;  // entries that overtook those before them
   bool diverged_ = false;
+  bool takes_chat_ = true;
 };
 
 }  // namespace lanternhall::control

@@ -38,6 +38,11 @@ void ControlLog::follow_keeper() {
   }
 }
 
+bool ControlLog::has_room_for_chat() const {
+  const keeper::Client* client = leader() ? leader()->replication().keeper() : nullptr;
+  return client ? !client->view().full : follower_.takes_chat();
+}
+
 void ControlLog::reopen(RequestId request) {
   const auto refuse = [&](std::string_view why) {
     replica_.context.driver.notify(Refused{request, std::string(why)});

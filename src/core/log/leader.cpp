@@ -81,9 +81,15 @@ Time Leader::last_in_touch() {
   return std::ranges::max(replication_.members(), {}, &Progress::last_heard).last_heard;
 }
 
-// Parts of a call that cannot reach each other may all reach the keeper. The largest has the host.
+// Parts of a call that cannot reach each other may all reach the keeper. The largest has the host,
+// and of equal ones that of a moderator.
 bool Leader::objects_to(const Seat& candidate, uint32_t supporters) {
   if (handing_over() && candidate.member == successor_) return false;
+  const auto moderates = [this](MemberId member) {
+    const Account* account = replica_.ledger().account(member);
+    return account && account->member.appointed();
+  };
+  if (moderates(candidate.member) && !moderates(replica_.id())) ++supporters;
   const auto answers = [this](const Progress& member) {
     return member.has_answered() && voter_changes_.answering(member);
   };

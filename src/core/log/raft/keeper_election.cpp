@@ -156,9 +156,11 @@ KeeperElection::Outcome KeeperElection::look_before_standing(Alarm& alarm) {
   keeper::Client& client = replica_.keeper.open();
   const keeper::View& view = client.view();
   const bool has_log = replica_.store.last() > 0;
+  // The host may be a guest whom nobody can reach. A former member has little to read.
+  const bool is_locked_out = has_log && replica_.now() - replica_.started >= 2 * kLookAfter;
   if (view.standing == keeper::Standing::kBanned) return Verdict::kKicked;
   if (view.standing == keeper::Standing::kAdmitted &&
-      (view.host_silence >= kUnableFor || view.host.member == replica_.id() || supporters() > 0)) {
+      (view.host_silence >= kUnableFor || view.host.member == replica_.id() || is_locked_out)) {
     stand(Purpose::kElect, kLongAgo);
     return {};
   }
@@ -226,6 +228,9 @@ void KeeperElection::stand(Purpose purpose, Time out_of_turn_until) {
   const bool knows = view.standing >= keeper::Standing::kForgotten;
   keeper::Reign reign{knows ? view.history : history_of(store.council()),
                       std::max(knows ? view.newest.term : 0, store.term()) + 1};
+  // The keeper may be on an old disk. Members tell its branch from theirs only if the terms differ.
+  if (purpose == Purpose::kElect && knows && view.host_silence >= kMeetingEndsAfter)
+    reign.term += replica_.context.random.below(kTermsSkipped);
   if (purpose == Purpose::kReopen) {
     const Context& context = replica_.context;
     const Duration clock = context.config.wall_clock + (context.now - replica_.started);

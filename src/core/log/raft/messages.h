@@ -42,6 +42,7 @@ enum class Regard : uint8_t {
   kNone,
   kUnheard,  // it has not answered for seconds
   kNeeded,   // the call goes on, so if it leaves it should wait to be seen off
+  kNoChat,   // the keeper has room only for joins and orders
 };
 
 // Leader to member: heartbeat, and for a voter entries.

@@ -348,6 +348,8 @@ Append Replication::heading_for(const Progress& member) const {
                 .commit = replica_.shared_commit(),
                 .regard = member.needed ? Regard::kNeeded : Regard::kNone,
                 .released = member.released};
+  if (append.regard == Regard::kNone && keeper_ && keeper_->client().view().full)
+    append.regard = Regard::kNoChat;
   if (member.silent_since < replica_.now() - (keeper_ ? kUnheardUnderKeeperAfter : kUnheardAfter))
     append.regard = Regard::kUnheard;
   if (member.notice < notice_) {
