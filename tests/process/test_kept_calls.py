@@ -3,7 +3,9 @@
 import shutil
 import time
 
-from harness import Call, Peer
+import pytest
+
+from harness import Call, Peer, wait_until
 
 
 def texts(peer: Peer) -> list[tuple[int, str]]:
@@ -56,3 +58,35 @@ def test_a_moderator_reopens_a_call_whose_server_lost_its_folder(call: Call) -> 
     waiting.acked()
     assert [text for _, text in texts(guest)] == ["before", "after"]
     assert len({history["id"] for history in guest.events("history")}) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="journal/bugs/taking-a-record-back-forks.md")
+def test_a_moderator_takes_a_call_back_from_one_who_was_kicked(call: Call) -> None:
+    def leave(peer: Peer) -> None:
+        peer.stop()
+        peer.run.process.wait()
+
+    def reopen(peer: Peer) -> dict[str, object]:
+        call.restart(peer)
+        wait_until(lambda: peer.state == "disconnected", f"{peer} to miss the call")
+        return peer.request("reopen").answer()
+
+    creator = call.add(council="servers")
+    host, other = call.gather(2)
+    for peer in (host, other):
+        creator.request("promote", target=peer.name).acked()
+    other.chat().acked()
+    leave(other)
+    leave(creator)
+    host.request("kick", target=other.name).acked()
+    leave(host)
+    call.rendezvous.kill()
+    for file in (call.folder / "rendezvous.state").rglob("keeper.db*"):
+        file.unlink()
+    call.rendezvous.launch()
+    assert reopen(other)["event"] == "acked"
+    leave(other)
+
+    if (answer := reopen(host))["event"] != "acked":
+        pytest.fail(str(answer))

@@ -1,0 +1,20 @@
+# A member is not told of a fork after a lone server's disk is put back (open)
+
+**Found by** independent testing of `--council servers` on real processes. It showed in all 7 runs, and not when the disk was left alone.
+
+**How it showed.** Ada and Bo meet and leave, and the server's folder is backed up. Ada comes alone, writes a line and leaves. The backup is put back
+without `--restore`. Bo or a newcomer comes first and writes five lines, and then Ada returns.
+
+Using Ada's indexes again is a known limit, since nobody showed a receipt in time. But she should then stop and say that the call has forked.
+Instead she prints her own events at those indexes, under the same history. For the 45 s that we watched she stayed `joining`, or said that her chat got no answer,
+though Bo had applied it. Her receipt does expose the disk, and the host then reopens the call unasked, on its own branch.
+
+**Cause.** The old disk grants the same term a second time, because `KeeperElection::stand` asks for the next one. Members compare logs by term and
+position alone (`Follower::take_or_keep`), so the two branches seem to match. Only the keeper's items are chained by hashes.
+
+**What is mended.** A candidate now skips a random number of terms if the keeper has heard no host for 30 s. That does not reach this story. The backup is from just after a
+meeting, so the server counts the host's silence [from its own start](restarted-keeper-joins-two-meetings.md), and nothing is skipped. Where terms are skipped, the member is still not told of the fork.
+
+**What might mend the rest.** Members could compare a hash of their logs. That was not tried.
+
+**Test.** There is none yet. It needs a story on virtual time, in which both branches are sure to get the same term.

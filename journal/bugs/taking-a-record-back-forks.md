@@ -1,0 +1,14 @@
+# A moderator cannot take a call back from one whom she had kicked (open)
+
+**Found by** independent testing of `--council servers` on real processes, in all 3 runs.
+
+**How it showed.** Ada promotes Bo, kicks him while he is away, and leaves. The lone server loses its logs and keeps its key. Bo comes first, reopens the call
+and leaves. Ada's receipt is newer and shows the ban, so her `reopen` should take the record back. Instead it is refused, she is told that the call has forked,
+and she exits. The server's vote for her has ended Bo's history too, so nobody can host until Bo reopens the call again.
+
+**Cause.** The server grants the ballot. `KeeperElection::take_office` then tries to fit the keeper's chain, which is Bo's, to Ada's log, and
+takes the conflict for a fork. It does not know that this reopening is meant to replace that chain.
+
+**What would mend it.** A reopener that takes a record back should drop what it has read, and open the history afresh.
+
+**Test.** `test_a_moderator_takes_a_call_back_from_one_who_was_kicked` is the expected failure.
