@@ -93,9 +93,13 @@ A tester who followed the manual grew a lone server to three, and every call sto
 server. Our test of that had given the client all three addresses. A server's greeting to a client now lists them.
 
 The same tester found three more. A backup from before a new invite shut out even the moderator, whose secret it
-did not know, so a client now names its earlier secrets too. A server that had just started said that it had heard
-no host for a day, which ended a meeting; a head now notes whether it was hosted. And after three servers became
-one, clients still counted the dead two.
+did not know, so a client now names its earlier secrets too. After three servers became one, clients still counted
+the dead two. And a server that has just started says that it has heard no host for a day, which can end a meeting.
+
+We left that last one. We tried noting in each head whether it was hosted, and counting silence from the server's
+start. But then a restart revived a meeting that had ended, and a newcomer was shown its chat, which is worse. A time
+in the head would settle both, but heads are saved once a minute and a meeting ends after 30 s, so every live call
+would cost several more writes a minute.
 
 Eight rules were then taken out of the code in turn. The tests missed three: taking up terms while catching
 up, renewing the challenge after a partner's restart, and letting a base replace a higher log. Each now has a test.

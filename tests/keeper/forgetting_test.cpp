@@ -131,19 +131,14 @@ TEST_F(Forgetting, ABackupFromBeforeANewInviteIsReopenedByAHostWhoCameSince) {
   EXPECT_TRUE(di.reopen(list()));
 }
 
-TEST_F(Forgetting, ARestartIsNoSignThatAMeetingHasEnded) {
-  const auto silence_after_a_restart = [&] {
-    bed.restart();
-    Member& newcomer = bed.add(4);
-    EXPECT_TRUE(newcomer.look());
-    newcomer.is_up = false;
-    return newcomer.client.view().host_silence;
-  };
-  bed.run_for(3min);
+// A newcomer that took that meeting for a live one would be shown its chat.
+TEST_F(Forgetting, ARestartDoesNotReviveAMeetingThatHasEnded) {
   bo.is_up = false;
-  EXPECT_LT(silence_after_a_restart(), 1s);
-  bed.run_for(3min);
-  EXPECT_GT(silence_after_a_restart(), 1h);
+  bed.run_for(32s);
+  bed.restart();
+  Member& newcomer = bed.add(4);
+  ASSERT_TRUE(newcomer.look());
+  EXPECT_GE(newcomer.client.view().host_silence, 32s);
 }
 
 TEST_F(Forgetting, OneLossCostsTheSeatsOnce) {

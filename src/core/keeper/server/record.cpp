@@ -1,13 +1,10 @@
 #include "core/keeper/server/record.h"
 
-#include <utility>
-
 namespace lanternhall::keeper {
 
 void Record::replay(RowId id, const Row& row) {
   if (id <= head_.through) return;
   head_.through = id;
-  head_.was_hosted = true;
   head_.bytes += encode(row).size();
   if (const auto* promises = std::get_if<Promises>(&row.body)) head_.promises = *promises;
   const auto* item = std::get_if<ItemRow>(&row.body);
@@ -18,19 +15,6 @@ void Record::replay(RowId id, const Row& row) {
     head_.log = chain().branch_at(item->node, head_.log);
   }
   head_.promises.raise_to(tip().reign);
-}
-
-void Record::resume(Time started) {
-  head_.promises.raise_to(head_.promises.heard);
-  // The server cannot have heard a host while it was down, which is no sign that a meeting has
-  // ended.
-  if (head_.was_hosted) host_heard_at = started;
-}
-
-bool Record::review_hosting(Time now) {
-  constexpr Duration kLately = 30s;
-  const bool is_hosted = now - host_heard_at < kLately;
-  return std::exchange(head_.was_hosted, is_hosted) != is_hosted;
 }
 
 void Record::append_row(const Row& row) {

@@ -10,10 +10,9 @@ struct Head {
   uint64_t bytes = 0;  // of all those rows
   Promises promises;
   Branch log;
-  bool was_hosted = false;  // lately, when it was saved
 
   static void fields(auto& self, auto& codec) {
-    codec(self.through, self.bytes, self.promises, self.log, self.was_hosted);
+    codec(self.through, self.bytes, self.promises, self.log);
   }
 };
 
@@ -41,10 +40,8 @@ class Record {
   BatchId batch() const { return batch_; }
 
   void replay(RowId id, const Row& row);
-  // Once it is loaded, in a run that began then.
-  void resume(Time started);
-  // True if that has changed the head.
-  bool review_hosting(Time now);
+  // See Promises::heard.
+  void honour_what_was_heard() { head_.promises.raise_to(head_.promises.heard); }
   void set_promises(const Promises& promises);
 
   // For the certified host. Takes what follows the base and all that the host has written since.

@@ -11,7 +11,7 @@ constexpr Duration kBetweenReviews = 5ms;
 }  // namespace
 
 Records::Records(const CipherSuite& suite, Journal& journal, Time now)
-    : suite_(suite), journal_(journal), started_(now) {
+    : suite_(suite), journal_(journal) {
   const RowId checkpoint = journal.meta().checkpoint;
   for (RowId id = checkpoint + 1; id <= journal.meta().last && !journal.is_damaged(); ++id) {
     const auto row = journal.row<Row>(id);
@@ -22,7 +22,7 @@ Records::Records(const CipherSuite& suite, Journal& journal, Time now)
             : load(row.record, journal.head<Head>(row.record).value_or(Head{}), now, checkpoint);
     record.replay(id, row);
   }
-  for (auto& [id, loaded] : loaded_) loaded.record.resume(started_);
+  for (auto& [id, loaded] : loaded_) loaded.record.honour_what_was_heard();
 }
 
 Record& Records::load(const RecordId& id, Head head, Time now, RowId clean_through) {
@@ -37,7 +37,7 @@ Record* Records::find(const RecordId& id, Time now) {
   std::optional<Head> head = journal_.head<Head>(id);
   if (!head) return nullptr;
   Record& record = load(id, std::move(*head), now, journal_.meta().last);
-  record.resume(started_);
+  record.honour_what_was_heard();
   return &record;
 }
 
@@ -53,7 +53,7 @@ void Records::poll(Time now, Alarm& alarm, const std::function<bool(const Record
     reviews_.pop_front();
     Loaded& loaded = loaded_.at(id);
     const Head& head = loaded.record.head();
-    if (loaded.record.review_hosting(now) || head.through != loaded.saved_through) {
+    if (head.through != loaded.saved_through) {
       scratch_.resize(AccessList::kMostBytes + kMaxBytes);
       journal_.save_head(id, encode_in(scratch_, head));
       loaded.saved_through = head.through;

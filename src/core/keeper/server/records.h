@@ -39,7 +39,6 @@ class Records {
 
   const CipherSuite& suite_;
   Journal& journal_;
-  Time started_;
   std::map<RecordId, Loaded> loaded_;
   std::deque<Review> reviews_;
   Bytes scratch_;
