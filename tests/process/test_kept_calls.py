@@ -1,7 +1,9 @@
 """Calls whose council is the rendezvous: events outlive every member, and anyone may host."""
 
+import os
 import shutil
 import time
+from pathlib import Path
 
 import pytest
 
@@ -30,10 +32,16 @@ def test_a_member_with_no_folder_resumes_after_everyone_has_died(call: Call) -> 
     assert texts(guests[0]) == [*before, (index, "after")]
 
 
-def test_the_same_start_command_returns_to_the_call(call: Call) -> None:
+@pytest.mark.parametrize("database", ["kept", "deleted"])
+def test_the_same_start_command_returns_to_the_call(call: Call, database: str) -> None:
     host = call.add(council="servers", state_dir=None)
     host.request("chat", text="before").acked()
     stopped = host.stop()
+    if database == "deleted":
+        files = list(Path(os.environ["XDG_STATE_HOME"]).glob("lanternhall/*/state.db*"))
+        assert files
+        for file in files:
+            file.unlink()
     time.sleep(5)  # after which the rendezvous would show a call of members to be over
 
     again = ["start", "--rendezvous", call.rendezvous.address, "--name", host.name, "--json"]

@@ -68,8 +68,9 @@ bool is_over(StateFolder& folder, const LookUp& look_up) {
       call_in(folder) ? or_throw(decode_profile(folder.profile())) : former_profile(folder);
   if (!profile || profile->kicked) return true;
   // Anyone with the invite can resume such a call, so the guests would meet there by themselves.
-  return !control::is_kept(folder.load()) &&
-         look_up(*profile, folder.path() / kIdentityFile) == Listing::kNobodyElse;
+  const std::optional<CallNote> note = read_call_note(folder.path());
+  if (control::is_kept(folder.load()) || (note && note->is_kept)) return false;
+  return look_up(*profile, folder.path() / kIdentityFile) == Listing::kNobodyElse;
 }
 
 }  // namespace

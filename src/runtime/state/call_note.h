@@ -14,6 +14,7 @@ namespace lanternhall {
 struct CallNote {
   std::string invite;
   std::string name;
+  bool is_kept = false;  // this folder created the call, with the servers as its council
   friend bool operator==(const CallNote&, const CallNote&) = default;
 };
 
@@ -22,7 +23,8 @@ std::filesystem::path path_of_call_note(const std::filesystem::path& folder);
 std::optional<CallNote> read_call_note(const std::filesystem::path& folder);
 // Only its invite, and nothing if that is lost.
 std::optional<Invite> noted_invite(const std::filesystem::path& folder);
-// On disk when it returns, and an empty one replaces no other. Throws std::system_error.
-void write_call_note(const std::filesystem::path& folder, const CallNote& note);
+// On disk when it returns. An empty one replaces no other, and a call that was noted as kept stays
+// so. Throws std::system_error.
+void write_call_note(const std::filesystem::path& folder, CallNote note);
 
 }  // namespace lanternhall

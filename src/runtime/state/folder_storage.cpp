@@ -29,11 +29,13 @@ StateFolder FolderStorage::watched(StateFolder folder) {
   return folder;
 }
 
-void FolderStorage::secure_new_call(const StoredProfile& profile) {
+void FolderStorage::secure_new_call(const StoredProfile& profile, CouncilPolicy council) {
   if (const std::string failure = store_.await_writes(); !failure.empty()) {
     throw std::runtime_error(failure);
   }
-  write_call_note(path_, note_of(profile));
+  CallNote note = note_of(profile);
+  note.is_kept = council == CouncilPolicy::kServers;
+  write_call_note(path_, std::move(note));
 }
 
 // A disk that fails is reported by the profile's writes. An outdated invite still finds the call.

@@ -2,6 +2,7 @@
 
 #include <future>
 
+#include "core/boundary/council_policy.h"
 #include "runtime/os/loop_handle.h"
 #include "runtime/state/store.h"
 #include "runtime/state/switch_file.h"
@@ -28,7 +29,7 @@ class FolderStorage {
   void keep_mappings(uint32_t count);
   // Blocks until the writes so far, and then the note of the call, are on disk. Throws
   // std::runtime_error if not.
-  void secure_new_call(const StoredProfile& profile);
+  void secure_new_call(const StoredProfile& profile, CouncilPolicy council);
   // Lets the folder go. False if the disk is still busy at the deadline, so that comes later.
   bool close_by(Time deadline);
 
