@@ -37,6 +37,7 @@ class SimulatedCall final : private scenario::Stage, private Machine::Listener {
   check::CallObserver& observer() { return observer_; }
   const Machine& machine(Seat seat) const { return *machines_[seat]; }
   Machine& machine(Seat seat) { return *machines_[seat]; }
+  scenario::Servers& servers() { return servers_; }
   uint64_t datagrams_sent() const { return world_.datagrams_sent; }
   // What went wrong that the checker has no name for.
   const std::vector<std::string>& faults() const { return faults_; }

@@ -326,6 +326,28 @@ TEST(KeeperCouncil, ACallWithNoWritableDiskGoesOn) {
   say(call, "cy", "two");
 }
 
+TEST(KeeperCouncil, AFullKeeperTakesJoinsAndKicksButNoChat) {
+  Story call(kept_by_servers());
+  const auto restart_servers_with = [&](const keeper::Limits& limits) {
+    call.set_keeper_limits(limits);
+    call.set_rendezvous_up(false);
+    call.set_rendezvous_up(true);
+    call.run_for(10s);
+  };
+  call.join_all(kSeven);
+  say(call, "bo", "fits");
+
+  restart_servers_with({.record_bytes = 1});
+  for (const std::string& name : kSeven)
+    EXPECT_EQ(call.await(call.chat(name, "too much")), Answer::kRefused) << name;
+  call.join("hal");
+  EXPECT_EQ(call.await(call.order("ada", RequestKind::kKick, "cy")), Answer::kAcked);
+
+  restart_servers_with({});
+  say(call, "bo", "fits again");
+  EXPECT_THAT(call.chats("ada"), ElementsAre("fits", "fits again"));
+}
+
 TEST(KeeperCouncil, ACreatorThatRestartsBeforeAnyServerAnswersStillCreatesTheCall) {
   Story call(kept_by_servers());
   call.set_rendezvous_up(false);

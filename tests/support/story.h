@@ -105,6 +105,8 @@ class Story final : private sim::Tap {
   void set_server_up(size_t server, bool up, DiskFate disk = DiskFate::kIntact) {
     call_.set_server_up(server, up, disk);
   }
+  // From each server's next start.
+  void set_keeper_limits(const keeper::Limits& limits) { call_.servers().set_limits(limits); }
   // Ends every partition, impairment and rule.
   void heal();
 

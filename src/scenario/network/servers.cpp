@@ -86,6 +86,12 @@ void Servers::set_up(Time now, size_t server, bool up, DiskFate disk) {
   machine.keeper->roll_back_to(disk == DiskFate::kOld ? now + kUptime - kOldDiskAge : kLongAgo);
 }
 
+void Servers::set_limits(const keeper::Limits& limits) {
+  for (Machine& machine : machines_) {
+    if (machine.keeper) machine.keeper->config().limits = limits;
+  }
+}
+
 bool Servers::any_is_up() const { return std::ranges::any_of(machines_, &Machine::is_up); }
 
 bool Servers::keeper_is_up() const {

@@ -24,6 +24,8 @@ class Servers {
   // A server that goes down loses the writes that it has not synced, and then its disk meets its
   // fate.
   void set_up(Time now, size_t server, bool up, DiskFate disk);
+  // From each server's next start.
+  void set_limits(const keeper::Limits& limits);
   bool any_is_up() const;
   // Enough are up for the keeper to answer. One with a bad disk counts once all have been up.
   bool keeper_is_up() const;
