@@ -12,8 +12,8 @@ though Bo had applied it. Her receipt does expose the disk, and the host then re
 **Cause.** The old disk grants the same term a second time, because `KeeperElection::stand` asks for the next one. Members compare logs by term and
 position alone (`Follower::take_or_keep`), so the two branches seem to match. Only the keeper's items are chained by hashes.
 
-**What is mended.** A candidate now skips a random number of terms if the keeper has heard no host for 30 s. That does not reach this story. The backup is from just after a
-meeting, so the server counts the host's silence [from its own start](restarted-keeper-joins-two-meetings.md), and nothing is skipped. Where terms are skipped, the member is still not told of the fork.
+**What is mended.** A candidate now skips a random number of terms if the keeper has heard no host for 30 s. A server that has
+[just started](restarted-keeper-joins-two-meetings.md) says so too. Where terms are skipped, the member is still not told of the fork.
 
 **What might mend the rest.** Members could compare a hash of their logs. That was not tried.
 
