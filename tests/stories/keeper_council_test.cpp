@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "stories/kept_calls.h"
 
 // Calls whose council is the rendezvous servers: events outlive every member, and anyone may host.
@@ -189,6 +191,21 @@ TEST(KeeperCouncil, AGuestWhomNobodyReachesGivesWayToAModeratorOrToTwoMembers) {
     call.run_for(10s);
     EXPECT_EQ(call.count("di", TraceKind::kElected), 0) << back[0];
   }
+}
+
+void arrive_beside_a_guest_whom_nobody_reaches() {
+  Story call(kept_by_servers());
+  call.join_all({"ada", "di"});
+  call.run_for(3s);
+  call.kill("ada");
+  call.partition({"di"}, kForever, false, true);
+  say(call, "di", "alone");
+  for (const char* name : {"bo", "cy"}) call.arrive(name);
+  call.run_for(30s);
+}
+
+TEST(KnownIssue, TwoNewcomersOutnumberAGuestWhomNobodyReaches) {
+  EXPECT_NONFATAL_FAILURE(arrive_beside_a_guest_whom_nobody_reaches(), "orphaned");
 }
 
 TEST(KeeperCouncil, OneServerOfThreeMayDieWithTheHost) {

@@ -1,0 +1,21 @@
+# A guest whom nobody can reach keeps the meeting (open)
+
+**Found by** a test from outside with real tabs.
+
+**How it showed.** A moderator was alone in her meeting. A guest ran `lanternhall join` with its link, could not reach her tab, and left the
+program running. Her tab was gone for 3 s, as it is in an ordinary reload. The guest became the host, dropped her after 30 s and stood in
+as moderator. She stayed disconnected until the guest quit, and lost no line. That happened in three runs of three. A guest's tab in a
+browser that may use no UDP did the same, even against three members who came back together.
+
+**Cause.** A newcomer stands once the keeper has heard no host for 2.5 s, even if it has only ever failed to reach the members. That host then
+objected to any candidate whose part was no larger than its own. And a candidate asked for support only after a refused ballot, while a peer that
+had yet to join stood against a live host only once it had support. So among peers that had all restarted, nobody asked first.
+
+**What is mended.** A former member stands after 1.4 s without a host, and a moderator's part wins a tie. In real tabs the moderator
+got back in eight runs of eight, after 3 to 40 s away.
+
+**What is left.** One former guest still loses the tie. Newcomers lose however many they are: they have no log, so they neither stand against
+a live host nor know whose support counts (`KeeperElection::look_before_standing` and `on_suspicion`).
+
+**Tests.** `AGuestWhomNobodyReachesGivesWayToAModeratorOrToTwoMembers` covers what is mended. `TwoNewcomersOutnumberAGuestWhomNobodyReaches`
+is the expected failure.
