@@ -1,6 +1,6 @@
 # A member is not told of a fork after a lone server's disk is put back (open)
 
-**Found by** independent testing of `--council servers` on real processes. It showed in all 7 runs, and not when the disk was left alone.
+**Found by** independent testing of `--council servers` on real processes. It showed in all 7 runs before the change below, and not when the disk was left alone.
 
 **How it showed.** Ada and Bo meet and leave, and the server's folder is backed up. Ada comes alone, writes a line and leaves. The backup is put back
 without `--restore`. Bo or a newcomer comes first and writes five lines, and then Ada returns.
@@ -13,8 +13,9 @@ though Bo had applied it. Her receipt does expose the disk, and the host then re
 position alone (`Follower::take_or_keep`), so the two branches seem to match. Only the keeper's items are chained by hashes.
 
 **What is mended.** A candidate now skips a random number of terms if the keeper has heard no host for 30 s. A server that has
-[just started](restarted-keeper-joins-two-meetings.md) says so too. Where terms are skipped, the member is still not told of the fork.
+[just started](restarted-keeper-joins-two-meetings.md) says so too. In one run since, Ada was told of the fork when Bo had come first.
+When a newcomer had, whose log begins at a snapshot, she was not: she said that nobody has the events that she missed, and waited.
 
 **What might mend the rest.** Members could compare a hash of their logs. That was not tried.
 
-**Test.** There is none yet. It needs a story on virtual time, in which both branches are sure to get the same term.
+**Test.** There is none yet. It needs a story on virtual time, in which a newcomer comes first.
