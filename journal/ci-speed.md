@@ -71,20 +71,15 @@ first made two sanitized stories no quicker (17.5 against 15.2). ccache's depend
 
 ## Where the time is now
 
-The aim of 15 minutes from a cold cache has not been shown, and these figures say that it is missed. They are from a run with about half
-of a 32-core machine to itself, in which the release build did not run.
+The aim of 15 minutes is missed. A whole run at b1a08db9 took 1,134 s on 32 cores, in a fresh clone whose ccache held about half of the objects.
+The machine's host took up to a fifth of its CPU at times. An earlier run on another machine, with a cold cache and packages to install, was stopped
+after 1,300 s with its first phase unfinished. We had estimated 17 to 18 minutes for a cold run, which was too low.
 
-| stage | CPU-seconds |
-| --- | --- |
-| Sanitized tests on virtual time | 7,900 |
-| Sanitized build | 4,100 |
-| Fuzzers' build | 1,000 |
-| The page, and the stories as WebAssembly | 1,550 |
-| Spin | 290 |
-| clang-tidy, estimated | 3,300 |
-| Release build, its tests, and the test that fetches the library, estimated | 4,600 |
-
-That is 22,700, or 12 minutes of 32 whole cores. The real-time phases should add about 6 more. A warm ccache removes about 9,000.
+| phase | wall seconds | its largest stages, in CPU-seconds |
+| --- | --- | --- |
+| CPU-bound work | 770 | Sanitized tests 7,760; clang-tidy 3,178; sanitized build 2,023 (4,100 cold); release build 1,976 (3,600 cold); WebAssembly 1,588 |
+| Fuzzers, and C++ tests in real time | 33 | 265 in all |
+| Tests of real processes, in both builds | 331 | 3,092 in all |
 
 Threads did less than we expected. The sanitized `meetings` scenario still took 739 s on that busy machine, and `bursts` 618 s. Each has only
 three to five groups of calls, and probably one large call takes most of the time. With the build before them, they are as long as the whole first phase.
