@@ -88,8 +88,10 @@ virtual-time-tests:
 cpu-bound-tests:
 	$(call pytest,$(BUILD)) -m cpu_bound --numprocesses $(JOBS) --timeout $(TIMEOUT_S)
 
-# Half the cores, since the other build's tests may have the rest.
+# Half the cores, since the other build's tests may have the rest. The builds' gigabytes go to disk
+# first, or a test's sync would wait behind them.
 real-time-tests:
+	@sync --file-system .
 	$(call ctest,$(BUILD)) --parallel $$(( ($(JOBS) + 1) / 2 )) --timeout 300 --label-regex real-time
 
 process-tests:
@@ -146,8 +148,8 @@ lint-cpp: build-lint/tidy_scope.so
 		echo "$$found" | grep -qF "[$$check" || { echo "clang-tidy missed a planted $$check"; exit 1; }; \
 	done
 	@echo clang-tidy
-	@ls -S $(or $(FILES),$(call sources,-name '*.cpp')) | xargs -P $(JOBS) -n 1 clang-tidy --quiet \
-		-p build-lint --load=$< --extra-arg=-I$(CURDIR)/include --extra-arg=$(clang_headers)
+	@$(PYTHON) tools/tidy.py --jobs $(JOBS) --flag=-I$(CURDIR)/include --flag=$(clang_headers) \
+		$(or $(FILES),$(call sources,-name '*.cpp'))
 
 build-lint/tidy_scope.so: tools/tidy_scope.cpp
 	$(call need,build lint)
