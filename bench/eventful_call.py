@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from harness import Call, Floor, ImpairedNetwork, broken_promises, now
-from harness.media import RECOVERY_LIMIT_S, Kind, Profile
+from harness.media import ON_TIME_S, RECOVERY_LIMIT_S, Kind, Playout, Profile
 from harness.strikes import Strike, kill, move_someone, some_relay, transfer_host
 
 from .trials import ROUND_TRIP_MS
@@ -34,12 +34,22 @@ STRIKES: list[tuple[str, Callable[[Call, Floor], Strike]]] = [
 ]
 
 
+@dataclass(frozen=True)
+class Noticed:
+    """By one listener, at one kind of strike."""
+
+    kind: str
+    missed_sound: bool
+    froze: bool
+
+
 @dataclass
 class Outcome:
     gaps_ms: list[list[float]] = field(default_factory=list)  # for each strike, of each peer
     calm_gaps_ms: list[float] = field(default_factory=list)  # what the loss alone does
     video_gaps_ms: list[list[float]] = field(default_factory=list)  # between decodable frames
     calm_video_gaps_ms: list[float] = field(default_factory=list)
+    noticed: list[Noticed] = field(default_factory=list)
     delays_ms: list[float] = field(default_factory=list)
     wire_ratio: float = 0
     overflows: int = 0
@@ -69,6 +79,19 @@ def _video_gaps_ms(call: Call, floor: Floor, strike: Strike) -> list[float]:
     return list(call.gaps_ms(floor, strike.affected, strike.at, kind=Kind.VIDEO).values())
 
 
+def _noticed(call: Call, floor: Floor, strike: Strike, kind: str) -> list[Noticed]:
+    # What was sent at the very end may still be on its way.
+    window = (strike.at, strike.at + RECOVERY_LIMIT_S - ON_TIME_S)
+    survivors = [peer.name for peer in call.live()]
+    noticed = []
+    for peer in strike.affected:
+        if peer is not floor.holder:
+            playout = Playout(floor, peer.heard[Kind.AUDIO].arrivals, window)
+            froze = playout.freezes(peer.heard[Kind.VIDEO].arrivals)
+            noticed.append(Noticed(kind, playout.misses_sound(survivors), froze))
+    return noticed
+
+
 def _play(call: Call, network: ImpairedNetwork, outcome: Outcome) -> None:
     call.gather(SIZE, max_children=MAX_CHILDREN)
     floor = call.speak(call.host(), Profile(obedient=True))
@@ -76,6 +99,7 @@ def _play(call: Call, network: ImpairedNetwork, outcome: Outcome) -> None:
     calm = Strike(now() - RECOVERY_LIMIT_S, call.live())
     outcome.calm_gaps_ms = list(calm.gaps_ms(call, floor).values())
     outcome.calm_video_gaps_ms = _video_gaps_ms(call, floor, calm)
+    outcome.noticed += _noticed(call, floor, calm, NO_STRIKE)
 
     began_at, payload_before = now(), network.traffic().udp_payload_bytes
     for kind, make_strike in STRIKES:
@@ -84,6 +108,7 @@ def _play(call: Call, network: ImpairedNetwork, outcome: Outcome) -> None:
         gaps = strike.gaps_ms(call, floor)
         outcome.gaps_ms.append(list(gaps.values()))
         outcome.video_gaps_ms.append(_video_gaps_ms(call, floor, strike))
+        outcome.noticed += _noticed(call, floor, strike, kind)
         limit_ms = 6000 if "kill" in kind else 300
         if late := {peer: round(gap) for peer, gap in gaps.items() if gap >= limit_ms}:
             outcome.findings.append(f"a {kind} left gaps of {late} ms")

@@ -39,12 +39,17 @@ def report(name: str, outcomes: list[Outcome]) -> None:
         gaps = gap_spread(outcomes, kind)
         video = gap_spread(outcomes, kind, video=True)
         figures = (gaps.p50, gaps.p90, gaps.p99, gaps.max, video.p50, video.p99)
-        rows.append([kind, len(strikes(outcomes, kind)), gaps.n, *(f"{ms:.0f}" for ms in figures)])
+        noticed = [each for outcome in outcomes for each in outcome.noticed if each.kind == kind]
+        counts = (sum(each.missed_sound for each in noticed), sum(each.froze for each in noticed))
+        rows.append([
+            kind, len(strikes(outcomes, kind)), gaps.n, *(f"{ms:.0f}" for ms in figures),
+            *(f"{count / max(len(noticed), 1):.1%}" for count in counts),
+        ])
     for outcome in outcomes:
         for finding in outcome.findings:
             print(f"{name} BROKE A PROMISE: {finding}")
     columns = ["strikes", "peers", "audio p50", "p90", "p99", "max", "video p50", "p99"]
-    print_table([f"{name}, gap in ms", *columns], rows)
+    print_table([f"{name}, gap in ms", *columns, "missed sound", "froze"], rows)
 
 
 def main() -> int:

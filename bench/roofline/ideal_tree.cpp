@@ -5,6 +5,7 @@ namespace {
 
 constexpr double kReportBytesPerMs = 1;
 constexpr double kRetryEvery = 10;
+constexpr int kAudioResends = 10;
 constexpr double kHopPrice = 15;
 
 }  // namespace
@@ -98,12 +99,20 @@ const Spans& IdealTree::stalls_of(int sender, const Turn& turn) const {
 IdealTree::Arrivals IdealTree::audio_hop(const Turn& turn, const Arrivals& at_sender,
                                          const Edge& edge) const {
   Arrivals got{{}, Times(at_sender.whole.size(), kNever)};
+  const double round_trip = 2 * network_.delay(edge.from, edge.to);
   for (size_t i = 0; i < at_sender.whole.size(); ++i) {
-    for (int copy = 0; copy < design_.copies && at_sender.whole[i] < kNever; ++copy) {
-      const double due = at_sender.whole[i] + copy * kAudioEvery / design_.copies;
-      const double sent = after(stalls_of(edge.from, turn), due);
-      if (network_.is_lost(edge.from, edge.to, sent)) continue;
+    if (at_sender.whole[i] >= kNever) continue;
+    const auto send = [&](double wait) {
+      const double sent = after(stalls_of(edge.from, turn), at_sender.whole[i] + wait);
+      if (network_.is_lost(edge.from, edge.to, sent)) return;
       got.whole[i] = std::min(got.whole[i], arrival(edge, sent));
+    };
+    for (int copy = 0; copy < design_.copies; ++copy) send(copy * kAudioEvery / design_.copies);
+    for (int later = 1; later <= design_.carried && got.whole[i] >= kNever; ++later) {
+      send(later * kAudioEvery);
+    }
+    for (int retry = 0; retry < kAudioResends && got.whole[i] >= kNever; ++retry) {
+      send(kAudioEvery + round_trip + retry * kRetryEvery);
     }
   }
   return got;

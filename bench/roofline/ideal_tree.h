@@ -7,8 +7,9 @@ namespace lanternhall::roofline {
 // A reference design, and no proof of a bound.
 //
 // - It knows every link, relays pass packets on at once, and the next tree is planned already.
-// - Audio goes in copies on each hop and once from a standby, and is never resent. Video gets the
-//   rest of the budget, as a perfect erasure code. Resends come out of the same budget.
+// - Audio goes in copies on each hop and once from a standby. Video gets the rest of the budget, as
+//   a perfect erasure code, and its resends come out of the same budget.
+// - Beyond the budget, audio also rides with later packets, and is resent if all of those are lost.
 // - A loss is noticed at once, its report is never lost, and a resend has one datagram to spare. A
 //   repaired packet is not lost again further down.
 // - Floors share no queue, and other tiles take room in the plan but never delay a talker.

@@ -89,6 +89,11 @@ void print_gaps(std::string_view window, const Floors& floors) {
     print_spread(name + "direct", floors.direct.gaps(video));
     print_spread(name + "tree", floors.tree.gaps(video));
   }
+  for (const bool video : {false, true}) {
+    const std::string name = fmt::format("{}, {}, ", window, video ? "froze" : "missed sound");
+    fmt::print("  {:<36}{:.4f}\n", name + "direct:", floors.direct.noticed(video));
+    fmt::print("  {:<36}{:.4f}\n", name + "tree:", floors.tree.noticed(video));
+  }
 }
 
 void report(const std::string& file, const Options& options) {
@@ -121,6 +126,8 @@ int run(int argc, char** argv) {
   app.add_option("--group", options.group, "Only this group of calls");
   app.add_option("--ratio", design.ratio, "The tree's wire ratio")->check(CLI::Range(1., 10.));
   app.add_option("--copies", design.copies, "Of audio on each hop")->check(CLI::Range(1, 10));
+  app.add_option("--carried", design.carried, "Earlier audio packets in each")
+      ->check(CLI::Range(0, 10));
   app.add_option("--sliding", design.sliding, "Parity spans all open frames");
   app.add_option("--cover", design.cover, "A standby ends a relay's stall");
   app.add_option("--warm", design.warm, "The backup has the video all the time");

@@ -23,6 +23,7 @@ using Spans = std::vector<std::pair<double, double>>;
 struct Design {
   double ratio = 1.4;   // bytes sent for each one delivered
   int copies = 2;       // of audio on each hop, evenly spaced
+  int carried = 2;      // later audio packets that carry each one again
   bool sliding = true;  // the erasure code spans all open frames, not one
   bool cover = true;    // a standby ends a relay's stall
   bool warm = false;    // the backup has the video all the time, as it has the audio
@@ -37,6 +38,7 @@ struct Window {
   bool host_dies = false;
 
   double closes() const { return opens + kLength; }
+  bool holds(double time) const { return time >= opens && time < closes(); }
   double from() const { return opens - kMargin; }
   double until() const { return closes() + kMargin; }
   double death() const { return host_dies ? opens : kNever; }

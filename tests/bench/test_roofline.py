@@ -65,6 +65,15 @@ def test_a_recorded_outage_makes_audio_late(tmp_path: Path) -> None:
     assert found["audio on time, direct"] == pytest.approx(0.7, abs=0.01)
 
 
+@pytest.mark.parametrize("outage_ms, share", [(150, 0), (1000, 5 / 6)])  # the sixth speaks
+def test_listeners_notice_an_outage_that_outlasts_their_buffer(
+    tmp_path: Path, outage_ms: int, share: float
+) -> None:
+    found = floors_on(tmp_path, f"{FAST}, trace_down = {list(range(outage_ms, 2001))}")
+    assert found["calm, missed sound, direct"] == pytest.approx(share, abs=1e-4)
+    assert found["calm, froze, direct"] == pytest.approx(share, abs=1e-4)
+
+
 def test_the_headline_keeps_its_floors() -> None:
     found = floors(ROOT / "scenarios" / "host-loss.toml", calls=300)
     medians = {"calm, audio, tree": 55, "calm, video, tree": 131, "first acknowledgement": 200,

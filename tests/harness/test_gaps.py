@@ -3,12 +3,13 @@
 import itertools
 import threading
 import time
+from types import SimpleNamespace
 from typing import cast
 
 import pytest
 
 from harness import Call, Kind, Profile, now, wait_until
-from harness.media import Address, Arrival, Floor, Packet, pictures
+from harness.media import Address, Arrival, Floor, Packet, Playout, pictures
 
 
 def test_a_window_that_ends_while_the_harness_is_stuck_shows_no_gap(
@@ -75,6 +76,26 @@ def test_a_picture_needs_every_packet_back_to_its_keyframe_in_time() -> None:
         *frame(7, 0.71, 0.72, keyframe=True),
     ]
     assert pictures(arrivals, floor) == [0.12, 0.65, 0.72]
+
+
+@pytest.mark.parametrize("late_s, lost_frames, missed, froze", [
+    (0.19, 4, False, False), (0.21, 4, True, False), (None, 5, True, True),
+])
+def test_a_listener_notices_only_what_its_buffer_cannot_hide(
+    late_s: float | None, lost_frames: int, missed: bool, froze: bool
+) -> None:
+    floor = cast(Floor, SimpleNamespace())
+    sound = [Packet(floor, "ada", Kind.AUDIO, n, 80, n / 50) for n in range(50)]
+    frames = [Packet(floor, "ada", Kind.VIDEO, n, 900, n / 30, keyframe=True) for n in range(30)]
+    floor.sent = sound + frames
+    audio = [Arrival(packet.sent_at + 0.1, packet) for packet in sound[1:]]
+    audio += [Arrival(0.1 + late_s, sound[0])] if late_s else []
+    video = [Arrival(each.sent_at + 0.1, each) for each in frames[:9] + frames[9 + lost_frames:]]
+
+    playout = Playout(floor, audio, (0, 1))
+    assert playout.misses_sound(["ada"]) == missed
+    assert not playout.misses_sound(["bo"])
+    assert playout.freezes(video) == froze
 
 
 def test_an_obedient_floor_answers_a_request_for_a_keyframe(call: Call) -> None:

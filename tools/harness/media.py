@@ -4,8 +4,9 @@ import enum
 import math
 import random
 import socket
+import statistics
 import struct
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple, Protocol
 
@@ -14,6 +15,8 @@ from .network import Network
 from .pump import Pump
 
 ON_TIME_S = 0.4
+PLAYOUT_BUFFER_S = 0.2
+FREEZE_S = 0.183
 RECOVERY_LIMIT_S = 6.0
 AUDIO_INTERVAL_S = 0.02
 MAX_PACKET_BYTES = 1100
@@ -229,6 +232,10 @@ def advances(arrivals: list[Arrival], floor: Floor) -> list[float]:
 def pictures(arrivals: list[Arrival], floor: Floor) -> list[float]:
     """When a frame became decodable that was on time and newer than all of this floor's before it.
     That takes all of its packets, and every frame of its speaker's back to a keyframe."""
+    return [frame.at for frame in _decoded_frames(arrivals, floor)]
+
+
+def _decoded_frames(arrivals: list[Arrival], floor: Floor) -> list[Arrival]:
     frames: dict[int, list[Arrival]] = {}
     for arrival in arrivals:
         if arrival.packet.floor is floor:
@@ -242,14 +249,47 @@ def pictures(arrivals: list[Arrival], floor: Floor) -> list[float]:
             continue
         at = decoded[packet.speaker, frame] = max(before, *(part.at for part in parts))
         if at - packet.sent_at <= ON_TIME_S:
-            on_time.append((at, frame))
-    moments = []
-    newest = -1
-    for at, frame in sorted(on_time):
-        if frame > newest:
-            newest = frame
-            moments.append(at)
-    return moments
+            on_time.append(Arrival(at, packet))
+    advancing: list[Arrival] = []
+    for each in sorted(on_time, key=lambda each: each.at):
+        if not advancing or each.packet.frame > advancing[-1].packet.frame:
+            advancing.append(each)
+    return advancing
+
+
+class Playout:
+    """What one listener notices of what was sent on a floor in a window. Its player holds each
+    speaker back by the median delay of that speaker's audio, and a buffer."""
+
+    def __init__(self, floor: Floor, audio: list[Arrival], window: Span) -> None:
+        self._floor = floor
+        self._sent = [packet for packet in floor.sent if window[0] <= packet.sent_at < window[1]]
+        self._delays = {arrival.packet: arrival.delay_s for arrival in audio}
+        self._holds = {}
+        for speaker in {packet.speaker for packet in self._sent}:
+            heard = [p for p in self._sent if p.speaker == speaker and p in self._delays]
+            usual = statistics.median([self._delays[packet] for packet in heard] or [0])
+            self._holds[speaker] = usual + PLAYOUT_BUFFER_S
+
+    def misses_sound(self, speakers: Collection[str]) -> bool:
+        """Whether any audio of these speakers came too late to be played, or never."""
+        return any(
+            self._delays.get(packet, math.inf) > self._holds[packet.speaker]
+            for packet in self._sent
+            if packet.kind is Kind.AUDIO and packet.speaker in speakers
+        )
+
+    def freezes(self, video: list[Arrival]) -> bool:
+        """Whether the picture stood still for too long. A late frame is shown as it comes."""
+        decoded = {each.packet.frame: each.at for each in _decoded_frames(video, self._floor)}
+        shown = math.inf
+        for packet in (packet for packet in self._sent if packet.kind is Kind.VIDEO):
+            due = max(packet.sent_at + self._holds[packet.speaker], decoded.get(packet.frame, 0))
+            if due - shown > FREEZE_S:
+                return True
+            if packet.frame in decoded or shown == math.inf:
+                shown = due
+        return False
 
 
 def longest_gap_s(
