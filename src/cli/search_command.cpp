@@ -15,14 +15,17 @@ struct SearchOptions {
   uint64_t seed = 1;
   uint32_t calls = 1000;
   std::optional<uint32_t> call;
+  bool pages = false;
   CouncilOption council;
   FleetOptions fleet;
 };
 
 int search(const SearchOptions& options) {
-  sim::Fleet fleet = sim::search_fleet(options.seed, options.calls,
-                                       program_word() + " search" + options.council.words(),
-                                       options.fleet.telling(), options.council.or_default());
+  sim::Fleet fleet = sim::search_fleet(
+      options.seed, options.calls,
+      program_word() + " search" + options.council.words() + (options.pages ? " --pages" : ""),
+      options.fleet.telling(), options.council.or_default(),
+      options.pages ? sim::Clients::kWithPages : sim::Clients::kPrograms);
   if (options.call) fleet.calls = {*options.call};
   return options.fleet.run(std::move(fleet));
 }
@@ -42,6 +45,7 @@ void add_search_command(CLI::App& app, int& exit_code) {
   CLI::Option* call = command->add_option("--call", options->call, "Run only this call");
   call->transform(whole_number(0, kMostCalls));
   options->council.declare(*command, "Who stores each call's events, as for `start`");
+  command->add_flag("--pages", options->pages, "Some or all members are browsers' tabs");
   options->fleet.declare(*command, call);
   command->callback([options, &exit_code] { exit_code = search(*options); });
 }

@@ -1,6 +1,8 @@
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <csignal>
+#include <stdexcept>
 #include <thread>
 
 #include "cli/commands.h"
@@ -27,6 +29,9 @@ struct SwarmOptions {
 int play(SwarmOptions& options) {
   swarm::Options& swarm = options.swarm;
   const scenario::Scenario scenario = options.source.load();
+  if (std::ranges::any_of(scenario.groups, [](const auto& group) { return group.pages > 0; }))
+    throw std::runtime_error(
+        "a swarm has no browsers, so only `sim` plays a scenario with \"pages\"");
   swarm.scale = options.source.scale;
   swarm.release = LANTERNHALL_VERSION;
   if (!options.machines.empty()) {

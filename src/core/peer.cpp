@@ -307,6 +307,11 @@ void Peer::set_away(Time now, bool away, Time since) {
   parts_->change_gate(now, [&](SendGate& gate) { gate.set_away(away, std::min(since, now)); });
 }
 
+void Peer::set_last_resort(Time now, bool last_resort) {
+  parts_->context.last_resort = last_resort;
+  parts_->handle(now, [&] { parts_->links.revise_details(); });
+}
+
 void Peer::leave(Time now) {
   parts_->handle(now, [&] { parts_->log.begin_leaving(); });
 }

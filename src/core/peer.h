@@ -53,6 +53,8 @@ class Peer {
   void expect_voice();
   // Meanwhile all devices count as off.
   void set_away(Time now, bool away, Time since = kNever);
+  // For a phone or a hidden tab: it then relays or hosts only when nobody else can.
+  void set_last_resort(Time now, bool last_resort);
   // Hands over, then ends in PeerState::kLeft within 3 s, unless its leave is extended.
   void leave(Time now);
   const OwnDeparture& departure() const;

@@ -120,6 +120,11 @@ MemberPlan CallPlan::draw_member(Seat seat, size_t link) const {
   member.max_children = group().max_children;
   member.drift_ppm = Range{-scenario_.clock_drift_ppm, scenario_.clock_drift_ppm}.draw(draws);
   member.household = kind.household.draw_whole(draws);
+  if (draws.chance(group().pages)) {
+    member.client = draws.chance(group().phones)   ? Client::kPhone
+                    : draws.chance(group().hidden) ? Client::kHiddenTab
+                                                   : Client::kTab;
+  }
   return member;
 }
 

@@ -86,6 +86,9 @@ struct CallGroup {
   std::vector<double> layers_kbps;  // if any, in place of video_kbps
   uint32_t tiles = 9;
   uint32_t pins = 0;
+  double pages = 0;
+  double phones = 0;  // these two are shares of the pages
+  double hidden = 0;
   uint32_t max_children = 8;
   double chat_per_min = 2;
   double orders_per_min = 0.5;
@@ -179,6 +182,7 @@ struct Scenario {
   Told told;
   CouncilPolicy council = kDefaultCouncilPolicy;
   uint32_t servers = 3;
+  bool turn = false;
   std::vector<Region> regions;
   std::vector<LinkKind> links;
   std::vector<CallGroup> groups;

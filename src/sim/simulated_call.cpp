@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include "core/gateway/protocol.h"
+#include "sim/engine/model_carrier.h"
+
 namespace lanternhall::sim {
 
 using scenario::DiskFate;
@@ -20,7 +23,10 @@ SimulatedCall::SimulatedCall(const scenario::CallPlan& plan, check::Results& res
       servers_(
           plan, suite,
           [this](scenario::Station sender, const Address& to, ByteView datagram) {
-            world_.send(sender, to, datagram, Cargo::kControl);
+            if (!gateway::is_page(to)) return world_.send(sender, to, datagram, Cargo::kControl);
+            const Party page = Party::at(to);
+            world_.send(sender, page.seat, scenario::Way::kConnection,
+                        {.kind = Envelope::Kind::kSocket, .to = page}, datagram);
           },
           [](size_t) { return true; }) {
   arm_servers();
@@ -67,6 +73,7 @@ bool SimulatedCall::step(Time limit) {
       const scenario::Load& load = world_.network.link(seat).load(scenario::Direction::kUp);
       observer_.on_uplink_load(world_.now, seat, load.bytes, load.held_up);
     }
+    if (next_tick_.time_since_epoch() % 1s == 0s) count_connections();
     observer_.tick(world_.now);
     next_tick_ += check::CallObserver::kTickInterval;
   }
@@ -106,22 +113,58 @@ void SimulatedCall::arm_servers() {
 void SimulatedCall::deliver(Datagram* datagram) {
   const scenario::Station receiver = datagram->route.receiver;
   if (!scenario::is_rendezvous(receiver)) return machines_[receiver]->receive(datagram);
-  const bool measured = world_.now >= truth_.measured_from && world_.now < truth_.measured_until;
   const scenario::Route& route = datagram->route;
-  if (servers_.receive(world_.now, receiver, route.source(), datagram->bytes()) && measured &&
-      !scenario::is_rendezvous(route.sender)) {
-    results_.rendezvous_requests.add((world_.now - truth_.measured_from) / 1s);
+  if (route.way == scenario::Way::kUdp) {
+    if (plan_.group().pages > 0) served_at_[{receiver, route.sender}] = world_.now;
+    serve(route, route.source(), datagram->bytes());
+  } else {
+    serve_connection(*datagram);
   }
   world_.pool.release(datagram);
   arm_servers();
+}
+
+bool SimulatedCall::is_measuring() const {
+  return world_.now >= truth_.measured_from && world_.now < truth_.measured_until;
+}
+
+void SimulatedCall::serve(const scenario::Route& route, const Address& from, ByteView datagram) {
+  if (servers_.receive(world_.now, route.receiver, from, datagram) && is_measuring() &&
+      !scenario::is_rendezvous(route.sender)) {
+    results_.rendezvous_requests.add((world_.now - truth_.measured_from) / 1s);
+  }
+}
+
+// A server can write to a program only while that keeps its NAT open to it.
+void SimulatedCall::serve_connection(Datagram& datagram) {
+  Reader in(datagram.bytes());
+  const auto envelope = read_as<Envelope>(in);
+  if (envelope.kind == Envelope::Kind::kSocket)
+    return serve(datagram.route, envelope.from.address(), in.rest());
+  const scenario::Station server = datagram.route.receiver;
+  const Seat to = envelope.to.seat;
+  const auto served = served_at_.find({server, to});
+  const bool in_reach =
+      machines_[to]->page() != nullptr ||
+      (served != served_at_.end() && world_.now - served->second < scenario::kMappingLifetime);
+  if (in_reach && servers_.is_up(server - scenario::kFirstRendezvous))
+    world_.send(server, to, scenario::Way::kConnection, envelope, in.rest());
+}
+
+void SimulatedCall::count_connections() {
+  for (const auto& machine : machines_) {
+    const ModelCarrier* page = is_measuring() ? machine->page() : nullptr;
+    if (page == nullptr) continue;
+    results_.page_links.add(page->connections());
+    if (page->place().children.empty()) results_.leaf_page_links.add(page->connections());
+  }
 }
 
 void SimulatedCall::add_member(Seat seat, const scenario::MemberPlan& member,
                                const check::Access& access) {
   observer_.add_member(seat, plan_.truth(seat, member, access));
   Machine::Listener& listener = *this;
-  machines_.push_back(
-      std::make_unique<Machine>(seat, member.drift_ppm, plan_, world_, observer_, listener));
+  machines_.push_back(std::make_unique<Machine>(seat, member, plan_, world_, observer_, listener));
 }
 
 void SimulatedCall::start(Seat seat, PeerConfig config, DiskFate disk) {
@@ -174,6 +217,7 @@ void SimulatedCall::floor_passed(uint32_t floor, Seat holder) {
 
 void SimulatedCall::set_server_up(size_t server, bool up, DiskFate disk) {
   servers_.set_up(world_.now, server, up, disk);
+  world_.has_server = servers_.any_is_up();
   const bool is_lone_keeper = server == 0 && servers_.size() < keeper::kMaxServers;
   if (is_lone_keeper && !up && disk != DiskFate::kIntact) observer_.on_keeper_forgot(world_.now);
   observer_.set_rendezvous_up(world_.now, servers_.any_is_up(), servers_.keeper_is_up());

@@ -83,6 +83,10 @@ class SimulatedCall final : private scenario::Stage, private Machine::Listener {
   void happen(const Happening& happening);
   void deliver(Datagram* datagram);
   void arm_servers();
+  bool is_measuring() const;
+  void serve(const scenario::Route& route, const Address& from, ByteView datagram);
+  void serve_connection(Datagram& datagram);
+  void count_connections();
 
   const scenario::CallPlan& plan_;
   check::CallTruth truth_;
@@ -97,6 +101,7 @@ class SimulatedCall final : private scenario::Stage, private Machine::Listener {
   Time servers_armed_for_ = kNever;
   std::vector<std::unique_ptr<Machine>> machines_;
   Time next_tick_;
+  std::map<std::pair<scenario::Station, Seat>, Time> served_at_;  // by UDP
   std::array<uint64_t, check::kViolationNames.size()> narrated_{};
   std::vector<std::string> faults_;
 };

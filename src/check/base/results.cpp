@@ -114,6 +114,8 @@ void Results::merge(const Results& other) {
   media_delay_us.merge(other.media_delay_us);
   ack_us.merge(other.ack_us);
   join_us.merge(other.join_us);
+  page_links.merge(other.page_links);
+  leaf_page_links.merge(other.leaf_page_links);
   rendezvous_requests.merge(other.rendezvous_requests);
   for (const auto& [kind, tally] : other.failures) failures[kind].merge(tally);
   for (const auto& [reason, count] : other.excused) excused[reason] += count;

@@ -186,6 +186,8 @@ struct Results {
   Series rendezvous_requests;             // by second of the measured time
   std::map<std::string, uint64_t> paths;  // how often each named path of the protocol ran
   std::vector<MachineHealth> machines;
+  Histogram page_links;  // each page's connections, in each second
+  Histogram leaf_page_links;
 
   void merge(const Results& other);
   uint64_t violation_count() const;

@@ -105,6 +105,7 @@ bool Topology::is_direct(Seat a, Seat b) const {
   if (one.offline || other.offline || one.side != other.side) return false;
   return one.nat == Nat::kNone || other.nat == Nat::kNone ||
          (one.nat == Nat::kCone && other.nat == Nat::kCone) ||
+         ((one.has_turn || other.has_turn) && reaches_rendezvous(a) && reaches_rendezvous(b)) ||
          (one.household != 0 && one.household == other.household) ||
          (found_ports_.contains({a, b}) && found_ports_.contains({b, a}));
 }

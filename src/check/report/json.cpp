@@ -118,6 +118,10 @@ std::string report_json(const Run& run) {
   report["media_delay_ms"] = spread(results.media_delay_us);
   report["ack_ms"] = spread(results.ack_us);
   report["join_ms"] = spread(results.join_us);
+  if (results.page_links.count() > 0) {
+    report["page_links"] = spread(results.page_links, 1);
+    report["leaf_page_links"] = spread(results.leaf_page_links, 1);
+  }
   report["wire_ratio"] = json_of(wire_ratio(results));
   report["parent_changes_per_peer_hour"] = json_of(parent_changes_per_peer_hour(results));
   report["host_changes_per_call_hour"] = json_of(per_call_hour(results.host_changes, run));

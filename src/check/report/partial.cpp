@@ -36,7 +36,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Results, calls, peers, violation
                                                 events, media_delay_us, ack_us, join_us, bytes_sent,
                                                 media_bytes_delivered, parent_changes, host_changes,
                                                 flaps, disconnected, cut_off, rendezvous_requests,
-                                                paths, machines, root_changes, excused, failures)
+                                                paths, machines, root_changes, excused, failures,
+                                                page_links, leaf_page_links)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunPlan, mode, scenario, seed, scale, duration_s, groups, events,
                                    replay, shares, release, inputs)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunCost, wall_s, cpu_s, peak_rss_mb)

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <concepts>
 #include <limits>
 #include <optional>
 #include <variant>
@@ -31,6 +32,13 @@ class Encoder {
   void fixed(const auto&... values) { (out_.fixed(values), ...); }
   // A number that is at most `ceiling` and usually near it.
   void below(uint64_t value, uint64_t ceiling) { out_.varint(ceiling - value); }
+  // Up to eight, in one byte.
+  void flags(const std::same_as<bool> auto&... values) {
+    unsigned bits = 0;
+    unsigned count = 0;
+    ((bits |= unsigned{values} << count++), ...);
+    out_.fixed(static_cast<uint8_t>(bits));
+  }
   // A last field, which needs no length.
   void rest(ByteView bytes) { out_.raw(bytes); }
   // What a well-formed message obeys. Only the reader checks it.
@@ -88,6 +96,11 @@ class Decoder {
     ((values = in_.fixed<T>()), ...);
   }
   void below(uint64_t& value, uint64_t ceiling) { value = ceiling - in_.varint_up_to(ceiling); }
+  void flags(std::same_as<bool> auto&... values) {
+    unsigned bits = in_.fixed<uint8_t>();
+    ((values = (bits & 1) != 0, bits >>= 1), ...);
+    require(bits == 0);
+  }
   void rest(ByteView& bytes) { bytes = in_.rest(); }
   void require(bool holds) {
     if (!holds) in_.fail();

@@ -22,8 +22,9 @@ struct Context {
   Voice voice = Voice::kNone;
   SendGate gate;
   OwnDeparture departure;
-  bool capped = false;     // the application limits the rate of what it receives
-  bool holds_log = false;  // any of the call's
+  bool capped = false;       // the application limits the rate of what it receives
+  bool last_resort = false;  // as in Profile
+  bool holds_log = false;    // any of the call's
   Place place;
   Time thawed_at = kLongAgo;
 

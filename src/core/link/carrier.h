@@ -62,6 +62,8 @@ class Carrier {
   // A direct route is wanted. Gives the addresses that are worth a probe now, which may be none.
   // It is called again for each round of probes.
   virtual Addresses connect(Link& link) = 0;
+  // Neither end needs the direct route any more.
+  virtual void disconnect(Link& /*link*/) {}
   // What the carrier at the other end has sent with Sender::send_ticket().
   virtual void on_ticket(Link& /*link*/, ByteView /*ticket*/) {}
   // False if it refuses. Nothing is queued or sent again.

@@ -58,13 +58,17 @@ struct Profile {
   bool away = false;           // its program runs, but its person is not there
   uint32_t downlink_kbps = 0;  // 0 unless it has found a limit
   bool guessed = false;        // its uplink has been neither measured nor claimed
+  bool page = false;           // a browser's tab, for which each direct connection is dear
+  bool last_resort = false;    // a phone or a hidden tab: it relays or hosts if nobody else can
   Partners partners;
   friend bool operator==(const Profile&, const Profile&) = default;
 
   static void fields(auto& self, auto& codec) {
     codec.fixed(self.region);
-    codec(self.uplink_kbps, self.max_children, self.nat, self.lag_ms, self.away, self.downlink_kbps,
-          self.guessed, self.partners);
+    codec(self.uplink_kbps, self.max_children, self.nat, self.lag_ms, self.away,
+          self.downlink_kbps);
+    codec.flags(self.guessed, self.page, self.last_resort);
+    codec(self.partners);
     codec.require(self.nat <= Nat::kSymmetric);
   }
 };

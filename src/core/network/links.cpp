@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "core/gateway/protocol.h"
 #include "core/link/udp/udp_carrier.h"
 
 namespace lanternhall {
@@ -381,9 +382,11 @@ link::Details Links::details() const {
                                     .lag_ms = lag_ms_,
                                     .away = context_.gate.is_away(),
                                     .downlink_kbps = downlink_kbps_,
-                                    .guessed = !sender_.uplink().ascent.measured()},
+                                    .guessed = !sender_.uplink().ascent.measured(),
+                                    .last_resort = context_.last_resort},
                         .devices = {context_.gate.live().microphone, context_.gate.live().camera}};
   carrier_->describe(details);
+  details.profile.page = gateway::is_page(details.outside);
   if (!config.region.empty())
     details.profile.region = Reader(config.suite->derive({}, config.region)).fixed<uint32_t>();
   return details;

@@ -214,6 +214,9 @@ CallGroup read_group(Table& table, const Scenario& scenario) {
   read_period(table, "speaker_change_s", group.speaker_change_s);
   read_media(table, group);
   read_gallery(table, group);
+  table.read("pages", group.pages, kShare);
+  table.read("phones", group.phones, kShare);
+  table.read("hidden", group.hidden, kShare);
   read_members(table, "max_children", group.max_children);
   table.read("chat_per_min", group.chat_per_min, kPerMinute);
   table.read("orders_per_min", group.orders_per_min, kPerMinute);
@@ -317,6 +320,7 @@ Scenario read_scenario(Table& top) {
   scenario.told = read_told(top);
   top.read("council", scenario.council, kCouncilPolicyWords);
   top.read("servers", scenario.servers, {1, 3});
+  top.read("turn", scenario.turn);
   std::vector<Table> regions = top.tables("regions");
   std::vector<Table> links = top.tables("links");
   std::vector<Table> groups = top.tables("calls");

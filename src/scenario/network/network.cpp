@@ -66,7 +66,8 @@ void Network::add_member(const MemberPlan& member, Time now) {
                     .first_home = home,
                     .nat = make_nat(kind, seat, 0, room - rooms.begin(), rooms.size()),
                     .random = plan_.random(Purpose::kAccess, seat, 1),
-                    .region = member.region});
+                    .region = member.region,
+                    .is_page = member.client != Client::kProgram});
 }
 
 uint32_t Network::public_ip(Station station) const {
@@ -76,6 +77,13 @@ uint32_t Network::public_ip(Station station) const {
 
 bool Network::are_housemates(Station a, Station b) const {
   return a != b && std::max(a, b) < sites_.size() && sites_[a].home == sites_[b].home;
+}
+
+std::optional<Way> Network::way_between(Seat a, Seat b) const {
+  const auto [kinder, harsher] = std::minmax(link(a).kind().nat, link(b).kind().nat);
+  if (kinder == NatKind::kNone || harsher == NatKind::kCone || are_housemates(a, b))
+    return Way::kConnection;
+  return plan_.scenario().turn ? std::optional(Way::kThroughTurn) : std::nullopt;
 }
 
 Station Network::station_at(Endpoint endpoint, Station sender) const {
@@ -140,7 +148,8 @@ check::Access Network::access(Seat seat) const {
                        .address = site.roams,
                        .delay = from_ms(kind.delay_ms + kind.jitter_ms + longest_rtt_ms / 4),
                        .burst_kb = static_cast<uint32_t>(kind.burst_kb),
-                       .down_kbps = static_cast<uint32_t>(down_kbps)};
+                       .down_kbps = static_cast<uint32_t>(down_kbps),
+                       .has_turn = site.is_page && scenario.turn};
   for (const Impaired& impaired : site.impairments) {
     access.offline |= impaired.how.loss.share >= 1;
     access.delay += impaired.delay;
@@ -217,10 +226,10 @@ std::optional<Time> Network::leave_home(Site& site, Route& route, uint16_t socke
   const bool inside = are_housemates(route.sender, route.receiver);
   if (inside && is_private(route.to)) {
     route.from = socket_of(route.sender);
-  } else if (const std::optional<uint16_t> port = site.nat.open(route.to, socket, now)) {
+  } else if (route.way == Way::kUdp) {
+    const std::optional<uint16_t> port = site.nat.open(route.to, socket, now);
+    if (!port) return std::nullopt;
     route.from.port = *port;
-  } else {
-    return std::nullopt;
   }
   if (!inside) return link_of(site).carry(Direction::kUp, bytes, now);
   const auto ip_bytes = static_cast<double>(bytes + kIpAndUdpHeaderBytes);
@@ -228,15 +237,32 @@ std::optional<Time> Network::leave_home(Site& site, Route& route, uint16_t socke
 }
 
 Passage Network::depart(Station sender, const Address& to, size_t bytes, Time now) {
-  Passage passage;
-  Route& route = passage.route;
-  route = {.sender = sender, .from = {public_ip(sender), kSocketPort}, .to = endpoint_of(to)};
+  Route route{.sender = sender, .from = {public_ip(sender), kSocketPort}, .to = endpoint_of(to)};
   route.receiver = station_at(route.to, sender);
+  return travel(route, to.socket, bytes, now);
+}
+
+Passage Network::depart(Station sender, Station receiver, Way way, size_t bytes, Time now) {
+  return travel({.sender = sender,
+                 .receiver = receiver,
+                 .from = {public_ip(sender), kSocketPort},
+                 .to = {public_ip(receiver), kSocketPort},
+                 .way = way},
+                0, bytes, now);
+}
+
+Passage Network::travel(const Route& begun, uint16_t socket, size_t bytes, Time now) {
+  Passage passage{.route = begun};
+  Route& route = passage.route;
+  const Station sender = route.sender;
   Site* const near = site(sender);
-  const std::optional<Time> out = near ? leave_home(*near, route, to.socket, bytes, now) : now;
+  const std::optional<Time> out = near ? leave_home(*near, route, socket, bytes, now) : now;
   if (!out || route.receiver == kNoSeat) return passage;
   Site* const far = site(route.receiver);
   if (barred(near, far, route.receiver)) return passage;
+  const bool by_turn = route.way == Way::kThroughTurn;
+  if (by_turn && (barred(near, nullptr, kFirstRendezvous) || barred(nullptr, far, route.receiver)))
+    return passage;
 
   Time time = *out;
   Random& random = near ? near->random : rendezvous_random_;
@@ -246,7 +272,9 @@ Passage Network::depart(Station sender, const Address& to, size_t bytes, Time no
     return passage;
   }
   if (near && !bottlenecks_.empty() && !pass_bottlenecks(*near, bytes, now, time)) return passage;
-  time += backbone_delay(sender, route.receiver);
+  time += by_turn ? backbone_delay(sender, kFirstRendezvous) +
+                        backbone_delay(kFirstRendezvous, route.receiver)
+                  : backbone_delay(sender, route.receiver);
   // Charged ahead, so that a datagram which finds the downlink idle needs no second wait.
   if (far) time += link_of(*far).transmission_time(Direction::kDown, bytes);
   for (size_t copy = 0; copy < copies; ++copy) {
@@ -271,6 +299,7 @@ std::optional<Time> Network::arrive(Route& route, size_t bytes, Time now) {
     through =
         link.carry(Direction::kDown, bytes, now, link.transmission_time(Direction::kDown, bytes));
   }
+  if (route.way != Way::kUdp) return through;
   const std::optional<uint16_t> socket = here->nat.admits(route.from, route.to.port, now);
   route.socket = socket.value_or(0);
   return socket ? through : std::nullopt;

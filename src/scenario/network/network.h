@@ -21,12 +21,16 @@ inline constexpr Station kFirstRendezvous = 0xff00;
 inline constexpr size_t kRendezvousServers = 3;
 constexpr bool is_rendezvous(Station station) { return station >= kFirstRendezvous; }
 
+// A connection is a browser's, by WebRTC or WebSocket. It has its own way through the NATs.
+enum class Way : uint8_t { kUdp, kConnection, kThroughTurn };
+
 struct Route {
   Station sender = 0;
   Station receiver = 0;  // kNoSeat if nobody has the address
   Endpoint from;         // as the receiver sees it
   Endpoint to;
   uint16_t socket = 0;  // of the receiver's, once it has arrived
+  Way way = Way::kUdp;
 
   Address source() const { return {Address::v4(from.ip, 0).ip, from.port, socket}; }
 };
@@ -52,8 +56,12 @@ class Network {
   check::Access access(Seat seat) const;
   const AccessLink& link(Seat seat) const { return homes_[sites_[seat].home].link; }
   bool are_housemates(Station a, Station b) const;
+  // How WebRTC joins the two, if it can. It hunts no ports.
+  std::optional<Way> way_between(Seat a, Seat b) const;
+  uint32_t public_ip(Station station) const;
 
   Passage depart(Station sender, const Address& to, size_t bytes, Time now);
+  Passage depart(Station sender, Station receiver, Way way, size_t bytes, Time now);
   // When the datagram is to be handed to the receiver, which is usually `now`.
   std::optional<Time> arrive(Route& route, size_t bytes, Time now);
 
@@ -102,6 +110,7 @@ class Network {
     NatBox nat;
     Random random;
     size_t region;
+    bool is_page = false;
     uint8_t roams = 0;
     Shaper lan{kLanKbps};
     std::vector<Impaired> impairments;
@@ -109,10 +118,10 @@ class Network {
   };
 
   uint32_t found_home(const LinkKind& kind, Seat seat, uint8_t roams, size_t rooms, Time now);
-  uint32_t public_ip(Station station) const;
   Endpoint socket_of(Seat seat) const;
   Station station_at(Endpoint endpoint, Station sender) const;
   std::optional<Time> leave_home(Site& site, Route& route, uint16_t socket, size_t bytes, Time now);
+  Passage travel(const Route& begun, uint16_t socket, size_t bytes, Time now);
   NatBox make_nat(const LinkKind& kind, Seat seat, uint8_t roams, size_t room, size_t rooms) const;
   AccessLink& link_of(const Site& site) { return homes_[site.home].link; }
   Site* site(Station station) { return is_rendezvous(station) ? nullptr : &sites_[station]; }

@@ -26,6 +26,7 @@ class Servers {
   void set_up(Time now, size_t server, bool up, DiskFate disk);
   // From each server's next start.
   void set_limits(const keeper::Limits& limits);
+  bool is_up(size_t server) const { return machines_[server].is_up; }
   bool any_is_up() const;
   // Enough are up for the keeper to answer. One with a bad disk counts once all have been up.
   bool keeper_is_up() const;

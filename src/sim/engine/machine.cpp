@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "scenario/stage.h"
+#include "sim/engine/model_carrier.h"
 
 namespace lanternhall::sim {
 namespace {
@@ -15,13 +16,15 @@ constexpr uint32_t kIdleWakesInASpin = 1000;
 
 }  // namespace
 
-Machine::Machine(Seat seat, double drift_ppm, const scenario::CallPlan& plan, World& world,
-                 check::CallObserver& observer, Listener& listener)
+Machine::Machine(Seat seat, const scenario::MemberPlan& member, const scenario::CallPlan& plan,
+                 World& world, check::CallObserver& observer, Listener& listener)
     : seat_(seat),
       world_(world),
       observer_(observer),
       listener_(listener),
-      drift_ppm_(drift_ppm),
+      drift_ppm_(member.drift_ppm),
+      client_(member.client),
+      meets_pages_(plan.group().pages > 0),
       random_(plan.random(scenario::Purpose::kMachine, seat)),
       disk_(plan.scenario().fsync_ms, Random(random_.next())) {}
 
@@ -31,10 +34,21 @@ void Machine::start(PeerConfig config) {
   config.suite = &wiretap_.emplace(*config.suite, eavesdropper);
   config.earlier_mappings = {mappings_.first, world_.now - mappings_.second};
   Driver& driver = *this;
-  peer_.emplace(std::move(config), disk_.stored(), driver, clock_.read(world_.now));
+  peer_.emplace(std::move(config), disk_.stored(), driver, clock_.read(world_.now), make_carrier());
   if (!peer_->failure().empty()) throw std::runtime_error(peer_->failure());
   observer_.identify(seat_, peer_->id());
+  if (client_ > scenario::Client::kTab) peer_->set_last_resort(clock_.read(world_.now), true);
   arm(world_.now);
+}
+
+link::MakeCarrier Machine::make_carrier() {
+  if (!meets_pages_) return {};
+  return [this](const link::CarrierParts& parts) {
+    auto carrier = std::make_unique<ModelCarrier>(parts, world_, observer_, seat_, client_,
+                                                  Random(random_.next()));
+    carrier_ = carrier.get();
+    return carrier;
+  };
 }
 
 void Machine::stop(scenario::DiskFate fate) {
@@ -91,6 +105,7 @@ void Machine::receive(Datagram* datagram) {
     return;
   }
   feed([&](Peer& peer, Time local) {
+    if (datagram->route.way != scenario::Way::kUdp) return unwrap(peer, local, *datagram);
     if (datagram->cargo == Cargo::kControl) {
       observer_.on_control_received(world_.now, seat_, datagram->route.sender);
     }
@@ -98,6 +113,19 @@ void Machine::receive(Datagram* datagram) {
     wiretap_->on_handled();
   });
   world_.pool.release(datagram);
+}
+
+void Machine::unwrap(Peer& peer, Time local, Datagram& datagram) {
+  Reader in(datagram.bytes());
+  const auto envelope = read_as<Envelope>(in);
+  const std::span<uint8_t> body = datagram.bytes().subspan(Envelope::kBytes);
+  std::optional<Address> from;
+  peer.handle_carrier(local, [&] { from = carrier_->on_arrival(datagram.route, envelope, body); });
+  if (!from) return;
+  if (datagram.cargo == Cargo::kControl)
+    observer_.on_control_received(world_.now, seat_, datagram.route.sender);
+  peer.handle_datagram(local, *from, body);
+  wiretap_->on_handled();
 }
 
 void Machine::on_write_done() {

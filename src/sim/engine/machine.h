@@ -11,6 +11,8 @@
 
 namespace lanternhall::sim {
 
+class ModelCarrier;
+
 // One member's computer: a clock, a disk, and the production Peer while its process runs.
 class Machine final : private Driver, private check::Wiretap::Listener {
  public:
@@ -23,8 +25,8 @@ class Machine final : private Driver, private check::Wiretap::Listener {
     virtual void on_spin(Seat seat) = 0;
   };
 
-  Machine(Seat seat, double drift_ppm, const scenario::CallPlan& plan, World& world,
-          check::CallObserver& observer, Listener& listener);
+  Machine(Seat seat, const scenario::MemberPlan& member, const scenario::CallPlan& plan,
+          World& world, check::CallObserver& observer, Listener& listener);
 
   void start(PeerConfig config);
   void stop(scenario::DiskFate fate);
@@ -44,6 +46,10 @@ class Machine final : private Driver, private check::Wiretap::Listener {
   }
 
   const Peer* peer() const { return peer_ ? &*peer_ : nullptr; }
+  // Null unless it is a page that is running.
+  const ModelCarrier* page() const {
+    return peer_ && !paused_ && client_ != scenario::Client::kProgram ? carrier_ : nullptr;
+  }
   ModelDisk& disk() { return disk_; }
 
  private:
@@ -60,6 +66,8 @@ class Machine final : private Driver, private check::Wiretap::Listener {
   void overhear(const check::Opened& fact) override { observer_.overhear(world_.now, seat_, fact); }
   void overhear(const check::Sealed& fact) override { observer_.overhear(world_.now, seat_, fact); }
 
+  link::MakeCarrier make_carrier();
+  void unwrap(Peer& peer, Time local, Datagram& datagram);
   void arm(Time earliest);
   void report_disk_work();
 
@@ -74,6 +82,9 @@ class Machine final : private Driver, private check::Wiretap::Listener {
   uint32_t idle_wakes_ = 0;
   Time paused_since_;
   double drift_ppm_;
+  scenario::Client client_;
+  bool meets_pages_;
+  ModelCarrier* carrier_ = nullptr;  // the peer's own, in a call with pages
   Random random_;
   ModelDisk disk_;
   std::pair<uint32_t, Time> mappings_;  // as last kept, and when

@@ -1,6 +1,10 @@
 #pragma once
 
+#include <map>
+
+#include "core/base/codec.h"
 #include "sim/engine/datagram_pool.h"
+#include "sim/engine/envelope.h"
 #include "sim/engine/event_queue.h"
 #include "sim/engine/tap.h"
 
@@ -25,8 +29,22 @@ struct World {
   explicit World(const scenario::CallPlan& plan) : network(plan) {}
 
   void send(scenario::Station sender, const Address& to, ByteView bytes, Cargo cargo) {
+    launch(network.depart(sender, to, bytes.size(), now), bytes, cargo);
+  }
+
+  // On a browser's connection.
+  void send(scenario::Station sender, scenario::Station receiver, scenario::Way way,
+            const Envelope& envelope, ByteView body = {}, Cargo cargo = Cargo::kControl) {
+    if (way == scenario::Way::kThroughTurn && !has_server) return;
+    std::array<uint8_t, kMaxDatagramBytes> storage;
+    Writer out(storage);
+    Encoder{out}(envelope);
+    out.raw(body);
+    launch(network.depart(sender, receiver, way, out.size(), now), out.written(), cargo);
+  }
+
+  void launch(scenario::Passage passage, ByteView bytes, Cargo cargo) {
     ++datagrams_sent;
-    scenario::Passage passage = network.depart(sender, to, bytes.size(), now);
     if (tap) tap->on_send(now, passage, bytes, cargo);
     for (const Time arrival : passage.arrivals) {
       queue.push(arrival, {.kind = Happening::Kind::kArrival,
@@ -37,6 +55,8 @@ struct World {
   Time now;
   Tap* tap = nullptr;
   uint64_t datagrams_sent = 0;
+  bool has_server = true;        // that is up
+  std::map<BootId, Seat> seats;  // of the runs in a call with pages
   scenario::Network network;
   DatagramPool pool;
   EventQueue<Happening> queue;

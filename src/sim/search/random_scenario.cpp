@@ -30,8 +30,11 @@ struct Disturbance {
 // Most calls are small, short and light, because faults find bugs and media only costs time.
 class Author {
  public:
-  Author(uint64_t seed, CouncilPolicy council)
-      : random_(seed), lean_(scenario::derive(seed, {1})), council_(council) {}
+  Author(uint64_t seed, CouncilPolicy council, Clients clients)
+      : random_(seed),
+        lean_(scenario::derive(seed, {1})),
+        council_(council),
+        has_pages_(clients == Clients::kWithPages) {}
 
   std::string write() {
     if (is_kept()) servers_ = one_of({1, 3, 3});
@@ -83,6 +86,7 @@ class Author {
     text("council", word_for(council_));
     key("servers", servers_);
     key("seed", random_.next() >> 1);
+    if (has_pages_) key("turn", lean_.chance(0.5));
     key("warm_up_s", one_of({2, 4, 4, 8}));
     key("duration_s", std::ceil(healed_at_s_ + one_of({0.5, 2.0, 7.0})));
     range("rtt_same_region_ms", 1, one_of({4, 16, 40}));
@@ -93,7 +97,8 @@ class Author {
   }
 
   void write_call() {
-    const double kind = random_.unit();
+    // Only in calls of over 13 do pages leave links out.
+    const double kind = has_pages_ && lean_.chance(0.3) ? between(0.94, 0.994) : random_.unit();
     const auto [least, most] = kind < 0.62   ? std::pair(2, 7)
                                : kind < 0.94 ? std::pair(8, 13)
                                : kind < 0.99 ? std::pair(14, 30)
@@ -110,6 +115,7 @@ class Author {
     range("size", least, most);
     key("home_share", one_of({0.3, 0.7, 1.0}));
     key("speakers", speakers);
+    if (has_pages_) write_pages();
     key("speaker_change_s", one_of({0, 2, 10}));
     if (meeting) {
       write_meeting(video_kbps, least, most);
@@ -122,6 +128,12 @@ class Author {
     for (const char* churn : {"joins_per_min", "leaves_per_min", "crashes_per_min"}) {
       key(churn, one_of({0, 0, 0, 6}));
     }
+  }
+
+  void write_pages() {
+    key("pages", lean_one_of({0.3, 0.8, 1.0, 1.0}));
+    key("phones", lean_one_of({0.0, 0.3, 0.3, 1.0}));
+    key("hidden", lean_one_of({0.0, 0.0, 0.2}));
   }
 
   // Nearly every camera is on, and everybody watches them all.
@@ -169,7 +181,7 @@ class Author {
     constexpr double kFastestTraceKbps = 8000;  // the file lists each packet's time
     const double queue_ms = one_of({30, 100, 100, 250, 500});
     key("queue_ms", queue_ms);
-    if (random_.chance(0.25)) key("mtu", one_of({1200, 1280, 1400, 1492}));
+    if (random_.chance(0.25)) key("mtu", one_of({has_pages_ ? 1280 : 1200, 1280, 1400, 1492}));
     if (random_.chance(0.2)) range("household", 1, one_of({2, 4}));
     if (random_.chance(0.25)) {
       const int shallow_kb = one_of({16, 64, 256});
@@ -323,6 +335,7 @@ class Author {
   Random random_;
   Random lean_;  // for thin downlinks, deep buckets and meetings
   CouncilPolicy council_;
+  bool has_pages_;
   std::string out_;
   int regions_ = 1;
   int servers_ = 3;
@@ -336,8 +349,8 @@ class Author {
 
 }  // namespace
 
-std::string random_scenario(uint64_t seed, CouncilPolicy council) {
-  return Author(seed, council).write();
+std::string random_scenario(uint64_t seed, CouncilPolicy council, Clients clients) {
+  return Author(seed, council, clients).write();
 }
 
 }  // namespace lanternhall::sim

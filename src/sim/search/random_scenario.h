@@ -7,8 +7,11 @@
 
 namespace lanternhall::sim {
 
+enum class Clients : uint8_t { kPrograms, kWithPages };
+
 // A scenario file of one call, all of it drawn from the seed: its size, links, NATs, clocks, disks
 // and a tangle of faults. Every fault that has an end has ended by the end of the measured time.
-std::string random_scenario(uint64_t seed, CouncilPolicy council = kDefaultCouncilPolicy);
+std::string random_scenario(uint64_t seed, CouncilPolicy council = kDefaultCouncilPolicy,
+                            Clients clients = Clients::kPrograms);
 
 }  // namespace lanternhall::sim

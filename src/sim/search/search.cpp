@@ -13,9 +13,9 @@
 namespace lanternhall::sim {
 namespace {
 
-CallOutcome play_drawn_call(uint64_t seed, uint64_t number, Telling telling,
-                            CouncilPolicy council) {
-  const std::string text = random_scenario(scenario::derive(seed, {number}), council);
+CallOutcome play_drawn_call(uint64_t seed, uint64_t number, Telling telling, CouncilPolicy council,
+                            Clients clients) {
+  const std::string text = random_scenario(scenario::derive(seed, {number}), council, clients);
   if (telling != Telling::kSilent) fmt::print("{}\n", text);
   const scenario::Scenario drawn = scenario::parse(text, "the drawn scenario");
   const scenario::CallPlan plan(drawn, {.index = number});
@@ -41,7 +41,7 @@ CallOutcome play_drawn_call(uint64_t seed, uint64_t number, Telling telling,
 }  // namespace
 
 Fleet search_fleet(uint64_t seed, uint64_t calls, std::string_view command, Telling telling,
-                   CouncilPolicy council) {
+                   CouncilPolicy council, Clients clients) {
   Fleet fleet{{.mode = "sim",
                .scenario = "search",
                .seed = seed,
@@ -53,7 +53,9 @@ Fleet search_fleet(uint64_t seed, uint64_t calls, std::string_view command, Tell
   fleet.replay = [start = fleet.plan.replay](uint64_t number) {
     return fmt::format("{} {}", start, number);
   };
-  fleet.play = [=](uint64_t number) { return play_drawn_call(seed, number, telling, council); };
+  fleet.play = [=](uint64_t number) {
+    return play_drawn_call(seed, number, telling, council, clients);
+  };
   return fleet;
 }
 

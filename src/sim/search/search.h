@@ -1,6 +1,7 @@
 #pragma once
 
 #include "sim/fleet/scenario_run.h"
+#include "sim/search/random_scenario.h"
 
 namespace lanternhall::sim {
 
@@ -8,6 +9,7 @@ namespace lanternhall::sim {
 // each kind of fault is one event. `command` is how a user would start a search.
 Fleet search_fleet(uint64_t seed, uint64_t calls, std::string_view command,
                    Telling telling = Telling::kSilent,
-                   CouncilPolicy council = kDefaultCouncilPolicy);
+                   CouncilPolicy council = kDefaultCouncilPolicy,
+                   Clients clients = Clients::kPrograms);
 
 }  // namespace lanternhall::sim

@@ -1,0 +1,301 @@
+#include "sim/engine/model_carrier.h"
+
+#include <utility>
+
+#include "check/call_observer.h"
+#include "core/gateway/protocol.h"
+#include "core/link/paths.h"
+#include "core/link/udp/udp_carrier.h"
+
+namespace lanternhall::sim {
+namespace {
+
+using scenario::Client;
+using scenario::Way;
+using Kind = Envelope::Kind;
+
+// Chromium takes 130 ms to prepare a connection. At a round trip of 40 ms it then connects in 166,
+// 253 and 342 ms at 0, 10 and 20% loss (medians), and these steps take a little longer.
+constexpr Duration kPrepare = 130ms;
+constexpr Duration kFirstCheckAfter = 10ms;
+constexpr uint8_t kSteps = 4;
+constexpr Duration kStepRepeat = 100ms;
+// No phone has been measured. A hidden tab's main thread may run only once a second.
+constexpr int kPhoneIsSlower = 3;
+constexpr Duration kHiddenTabWakes = 1s;
+// TCP, TLS, the upgrade and the welcome each take a round trip.
+constexpr Duration kOpenSocket = 320ms;
+
+// ICE's consent and RTCP's reports together.
+constexpr Duration kConsentEvery = 2500ms;
+constexpr Duration kConsentLasts = 30s;
+constexpr std::array<uint8_t, 120> kCheckBody{};
+
+constexpr Duration kTicketRepeat = 250ms;
+constexpr uint8_t kTicketDoublings = 3;
+constexpr Duration kAwaitTicketFor = 10s;
+constexpr Duration kConnectWithin = 5s;
+constexpr Duration kReplaceAfterDoubt = 1500ms;
+constexpr Duration kForgetAfter = 40s;
+
+struct Ticket {
+  uint32_t number = 0;
+  uint32_t answers = 0;
+  uint32_t ip = 0;
+  std::array<uint8_t, 148> credentials_and_candidates{};
+};
+
+}  // namespace
+
+ModelCarrier::ModelCarrier(const link::CarrierParts& parts, World& world,
+                           check::CallObserver& observer, Seat seat, Client client, Random random)
+    : parts_(parts),
+      world_(world),
+      observer_(observer),
+      client_(client),
+      random_(random),
+      self_{seat, parts.identity.contact().boot},
+      socket_opens_at_(now() + kOpenSocket) {
+  if (client == Client::kProgram) udp_ = std::make_unique<link::UdpCarrier>(parts);
+  world.seats[self_.boot] = seat;
+}
+
+void ModelCarrier::describe(link::Details& ours) const {
+  if (udp_) return udp_->describe(ours);
+  ours.outside = self_.address();
+  ours.profile.nat = Nat::kCone;
+}
+
+link::Link* ModelCarrier::link_of(BootId boot) const {
+  for (const auto& link : parts_.directory.links()) {
+    if (link->boot() == boot && link->stage != link::Stage::kGone) return link.get();
+  }
+  return nullptr;
+}
+
+ModelCarrier::Pair& ModelCarrier::enter(const link::Link& link) {
+  Pair& pair = pairs_[link.boot()];
+  pair.other = {world_.seats.at(link.boot()), link.boot()};
+  pair.last_used = now();
+  return pair;
+}
+
+link::Carrier::Addresses ModelCarrier::connect(link::Link& link) {
+  if (goes_by_udp(link)) return udp_->connect(link);
+  Pair& pair = enter(link);
+  pair.doubted_since = std::min(pair.doubted_since, now());
+  if (!pair.attempt && (!pair.live || now() - pair.doubted_since >= kReplaceAfterDoubt))
+    begin_attempt(pair);
+  Addresses addresses;
+  addresses.push_back(pair.other.address());
+  return addresses;
+}
+
+void ModelCarrier::disconnect(link::Link& link) {
+  const auto found = pairs_.find(link.boot());
+  if (found == pairs_.end()) return;
+  if (const Pair& pair = found->second; pair.live) send_on(pair, *pair.live, Kind::kClosed);
+  pairs_.erase(found);
+}
+
+Duration ModelCarrier::time_to_prepare() {
+  switch (client_) {
+    case Client::kTab:
+      return kPrepare;
+    case Client::kHiddenTab:
+      return kPrepare + random_.between({}, kHiddenTabWakes);
+    case Client::kPhone:
+      return kPrepare * kPhoneIsSlower;
+    case Client::kProgram:
+      break;
+  }
+  return {};
+}
+
+ModelCarrier::Connection& ModelCarrier::begin_attempt(Pair& pair) {
+  const Time prepared = now() + time_to_prepare();
+  alarm_.no_later_than(prepared);
+  pair.way = world_.network.way_between(self_.seat, pair.other.seat);
+  return pair.attempt.emplace(Connection{.number = ++last_number_,
+                                         .own_ip = world_.network.public_ip(self_.seat),
+                                         .prepared_at = prepared,
+                                         .ticket_due = prepared,
+                                         .ends = now() + kAwaitTicketFor});
+}
+
+void ModelCarrier::send_ticket(const Pair& pair, Connection& attempt) {
+  attempt.ticket_due =
+      now() + kTicketRepeat * (1 << std::min(attempt.tickets_sent++, kTicketDoublings));
+  const auto ticket = std::bit_cast<std::array<uint8_t, sizeof(Ticket)>>(
+      Ticket{attempt.number, attempt.theirs, attempt.own_ip});
+  const size_t server = signals_++ % parts_.context.config.rendezvous.size();
+  if (now() >= socket_opens_at_ || udp_) {
+    send_to_server(scenario::kFirstRendezvous + server, {Kind::kSignal, self_, pair.other}, ticket);
+  }
+  if (link::Link* link = link_of(pair.other.boot)) parts_.sender.send_ticket(*link, ticket);
+}
+
+void ModelCarrier::on_ticket(link::Link& link, ByteView bytes) {
+  const auto ticket = Reader(bytes).fixed<Ticket>();
+  uint32_t& newest = newest_tickets_[link.boot()];
+  if (ticket.number <= newest) return;
+  newest = ticket.number;
+  Pair& pair = enter(link);
+  Connection& attempt =
+      pair.attempt && pair.attempt->theirs == 0 ? *pair.attempt : begin_attempt(pair);
+  // It is paired with a connection that is gone here, so its sender must start again too.
+  if (ticket.answers != 0 && ticket.answers != attempt.number) return;
+  attempt.theirs = ticket.number;
+  attempt.their_ip = ticket.ip;
+  attempt.ends = now() + kConnectWithin;
+  attempt.tickets_sent = 0;
+  const Time ready = std::max(now(), attempt.prepared_at);
+  if (ticket.answers == 0) attempt.ticket_due = ready;
+  attempt.check_due = ready + kFirstCheckAfter;
+  alarm_.no_later_than(ready);
+}
+
+void ModelCarrier::send_on(const Pair& pair, const Connection& connection, Kind kind, uint8_t step,
+                           ByteView body, Cargo cargo) {
+  observer_.on_send(world_.now, Envelope::kBytes + body.size());
+  if (!pair.way || connection.own_ip != world_.network.public_ip(self_.seat) ||
+      connection.their_ip != world_.network.public_ip(pair.other.seat)) {
+    return;
+  }
+  world_.send(self_.seat, pair.other.seat, *pair.way,
+              {kind, self_, pair.other, connection.theirs, step}, body, cargo);
+}
+
+void ModelCarrier::send_to_server(scenario::Station server, const Envelope& envelope,
+                                  ByteView body) {
+  observer_.on_send(world_.now, Envelope::kBytes + body.size());
+  world_.send(self_.seat, server, Way::kConnection, envelope, body);
+}
+
+bool ModelCarrier::send(const Address& to, ByteView datagram, Cargo cargo, uint8_t hops) {
+  if (gateway::is_page(to)) {
+    const auto found = pairs_.find(Party::at(to).boot);
+    if (found == pairs_.end()) return false;
+    Pair& pair = found->second;
+    if (!pair.live) return false;
+    pair.last_used = now();
+    send_on(pair, *pair.live, Kind::kFrame, 0, datagram, cargo);
+    return true;
+  }
+  if (udp_) return udp_->send(to, datagram, cargo, hops);
+  const std::vector<Address>& servers = parts_.context.config.rendezvous;
+  const auto server = std::ranges::find(servers, to);
+  if (server == servers.end()) return false;
+  const scenario::Station station = scenario::kFirstRendezvous + (server - servers.begin());
+  if (now() >= socket_opens_at_) {
+    send_to_server(station, {Kind::kSocket, self_}, datagram);
+  } else {
+    for_socket_.emplace_back(station, Bytes(datagram.begin(), datagram.end()));
+    alarm_.no_later_than(socket_opens_at_);
+  }
+  return true;
+}
+
+void ModelCarrier::check(const Pair& pair, Connection& connection, Duration again) {
+  connection.check_due = now() + again;
+  alarm_.no_later_than(connection.check_due);
+  send_on(pair, connection, Kind::kCheck, connection.steps, kCheckBody);
+}
+
+void ModelCarrier::come_up(Pair& pair, const Connection& attempt) {
+  Connection& live = pair.live.emplace(attempt);
+  live.ticket_due = kNever;
+  live.ends = now() + kConsentLasts;
+  pair.attempt.reset();
+  pair.doubted_since = kNever;
+  if (link::Link* link = link_of(pair.other.boot)) parts_.paths.on_up(*link, pair.other.address());
+}
+
+void ModelCarrier::go_down(Pair& pair) {
+  pair.live.reset();
+  alarm_.no_later_than(now());
+  parts_.paths.on_down(pair.other.address());
+}
+
+std::optional<Address> ModelCarrier::on_arrival(const scenario::Route& route,
+                                                const Envelope& envelope, ByteView body) {
+  if (envelope.to.boot != self_.boot) return std::nullopt;
+  if (envelope.kind == Kind::kSocket) return route.source();
+  if (envelope.kind == Kind::kSignal) {
+    if (link::Link* link = link_of(envelope.from.boot)) on_ticket(*link, body);
+    return std::nullopt;
+  }
+  const auto found = pairs_.find(envelope.from.boot);
+  if (found == pairs_.end() || !on_connection(found->second, envelope)) return std::nullopt;
+  return envelope.from.address();
+}
+
+bool ModelCarrier::on_connection(Pair& pair, const Envelope& envelope) {
+  const bool is_live = pair.live && pair.live->number == envelope.connection;
+  std::optional<Connection>& held = is_live ? pair.live : pair.attempt;
+  if (!held) return false;
+  Connection& connection = *held;
+  if (connection.number != envelope.connection || connection.theirs == 0) return false;
+  if (envelope.kind == Kind::kCheck) {
+    send_on(pair, connection, Kind::kChecked, envelope.step, kCheckBody);
+  } else if (envelope.kind == Kind::kClosed) {
+    held.reset();
+    if (is_live) go_down(pair);
+  } else if (envelope.kind == Kind::kFrame) {
+    pair.doubted_since = kNever;
+    if (!is_live) come_up(pair, connection);
+  } else if (is_live) {
+    connection.ends = now() + kConsentLasts;
+  } else if (envelope.step == connection.steps) {
+    ++connection.steps < kSteps ? check(pair, connection, kStepRepeat) : come_up(pair, connection);
+  }
+  return envelope.kind == Kind::kFrame;
+}
+
+void ModelCarrier::tend(Pair& pair) {
+  if (pair.attempt && pair.attempt->ends <= now()) pair.attempt.reset();
+  if (pair.live && std::min(pair.live->ends, pair.last_used + kForgetAfter) <= now()) go_down(pair);
+  const auto run = [&](Connection& connection, Duration check_every) {
+    if (connection.ticket_due <= now()) send_ticket(pair, connection);
+    if (connection.check_due <= now()) check(pair, connection, check_every);
+    alarm_.no_later_than(std::min({connection.ticket_due, connection.check_due, connection.ends}));
+  };
+  if (pair.attempt) run(*pair.attempt, kStepRepeat);
+  if (pair.live) run(*pair.live, kConsentEvery);
+}
+
+void ModelCarrier::on_timer() {
+  if (udp_ && udp_->deadline() <= now()) udp_->on_timer();
+  if (alarm_.due() > now()) return;
+  alarm_.clear();
+  if (now() < socket_opens_at_) {
+    alarm_.no_later_than(socket_opens_at_);
+  } else {
+    for (const auto& [server, datagram] : std::exchange(for_socket_, {}))
+      send_to_server(server, {Kind::kSocket, self_}, datagram);
+  }
+  for (auto& [boot, pair] : pairs_) tend(pair);
+  std::erase_if(pairs_, [](const auto& each) { return !each.second.live && !each.second.attempt; });
+}
+
+bool ModelCarrier::receive(const Address& from, ByteView datagram) {
+  return udp_ && udp_->receive(from, datagram);
+}
+
+size_t ModelCarrier::largest_packet(const Address& to) const {
+  return udp_ && !gateway::is_page(to) ? udp_->largest_packet(to) : flow::kLeastMtu;
+}
+
+bool ModelCarrier::on_sighting(const link::Sighting& sighting) {
+  return udp_ && !gateway::is_page(sighting.witness) && udp_->on_sighting(sighting);
+}
+
+void ModelCarrier::on_progress(link::Link& link, Progress progress) {
+  if (goes_by_udp(link)) udp_->on_progress(link, progress);
+}
+
+std::optional<uint8_t> ModelCarrier::probe_hops(const link::Link& link, const Address& to) const {
+  return goes_by_udp(link) ? udp_->probe_hops(link, to) : link::kAllTheWay;
+}
+
+}  // namespace lanternhall::sim
