@@ -168,8 +168,9 @@ std::vector<MemberId> Survey::line() const {
   }
   const auto succession = around_.call.succession;
   std::ranges::sort(members, {}, [&](const Contact* member) {
-    return std::tuple(member->id != backup_, std::ranges::find(succession, member->id),
-                      ~member->profile.uplink_kbps, member->id);
+    return std::tuple(member->id != backup_, member->profile.last_resort,
+                      std::ranges::find(succession, member->id), ~member->profile.uplink_kbps,
+                      member->id);
   });
   std::vector<MemberId> line;
   for (const Contact* member : members) {
@@ -204,7 +205,7 @@ void Survey::name_backup() {
             std::max(children - tree[node].most + (id != backup_ ? tree[node].load / 2 : 0), 0) +
         (tree[node].profile.nat == Nat::kSymmetric ? 10 * kMapNoise : 0) +
         (around_.can_take_in_the_call(tree[node].profile) ? 0 : 10 * kMapNoise) +
-        (capped(id) ? 100 * kMapNoise : 0) +
+        (capped(id) ? 100 * kMapNoise : 0) + (tree[node].profile.last_resort ? 50 * kMapNoise : 0) +
         (tree[node].domain == entries_.front().domain ? 2 * kMapNoise : 0) +
         (std::ranges::count(voters, id) > 0 ? 0 : kMapNoise / 2) +
         (id != backup_ ? 3 * kMapNoise : 0);

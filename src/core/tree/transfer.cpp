@@ -149,7 +149,8 @@ MemberId Transfer::best_placed() const {
     if (node == TreeMap::kNone || map.root() == TreeMap::kNone) return std::exp2(-kMostHalvings);
     const int added = plan_replacement(map, map.root(), node, !role_.hurried()).cost - present;
     const int upload = map.remoteness(node) + map[node].profile.lag_ms;
-    const double halvings = (1.0 * added / map.size() + upload) / kCostThatHalvesMerit;
+    const double halvings = (1.0 * added / map.size() + upload) / kCostThatHalvesMerit +
+                            (map[node].profile.last_resort ? kMostHalvings / 10 : 0);
     return std::exp2(-std::clamp(halvings, -kMostHalvings, kMostHalvings));
   });
 }
@@ -162,7 +163,7 @@ bool Transfer::is_better(MemberId member) const {
                      2 * around_.media.uplink_kbps() > uplink_when_chosen_;
   const Contact* contact = around_.transport.find(member);
   if (contact == nullptr || contact->profile.guessed || survey_.capped(member)) return false;
-  if (would_make_audio_late(member)) return false;
+  if (would_make_audio_late(member) || (is_frailer(*contact) && !falls_short())) return false;
   if (falls_short() && !would_do_better(*contact)) return false;
   return !(holds && std::ranges::count(passed_over_, member) > 0) &&
          around_.host_role.outclassed_by(member);
@@ -183,6 +184,10 @@ bool Transfer::would_do_better(const Contact& member) const {
   return 2 * uint64_t{narrowest_kbps(own)} < narrowest_kbps(member.profile);
 }
 
+bool Transfer::is_frailer(const Contact& member) const {
+  return member.profile.last_resort && !around_.context.last_resort;
+}
+
 bool Transfer::is_far(MemberId member) const { return survey_.access_of(member) >= kTooFar; }
 
 bool Transfer::would_make_audio_late(MemberId member) const {
@@ -193,7 +198,7 @@ bool Transfer::would_make_audio_late(MemberId member) const {
 bool Transfer::can_carry_the_call(const Contact& member) const {
   const uint64_t needed =
       uint64_t{around_.media.feed_kbps()} * around_.context.place.children.size();
-  return !survey_.capped(member.id) && !would_make_audio_late(member.id) &&
+  return !survey_.capped(member.id) && !is_frailer(member) && !would_make_audio_late(member.id) &&
          around_.can_take_in_the_call(member.profile) &&
          (member.profile.lag_ms == 0 || around_.transport.self().profile.lag_ms > 0) &&
          2 * uint64_t{member.profile.uplink_kbps} >=
@@ -257,6 +262,11 @@ MemberId Transfer::lasting_better() {
   if (around_.context.capped) {
     const Contact* next = around_.transport.find(choose_successor());
     if (next != nullptr && can_carry_the_call(*next)) return next->id;
+  }
+  const Contact* backup = around_.transport.find(survey_.backup());
+  if (around_.context.last_resort && backup != nullptr && !backup->profile.last_resort &&
+      survey_.room_of(backup->id) > 0 && may_succeed(backup->id) && can_carry_the_call(*backup)) {
+    return backup->id;
   }
   if (const MemberId nearer = lasting_nearer(); nearer != kNobody) return nearer;
   if (!around_.call.hosting && falls_short()) return stronger_backup();

@@ -19,6 +19,8 @@ constexpr int kLastSlotCost = 180;
 constexpr int kNoVideoCost = 400;
 constexpr int kUnplayableCost = 2 * kNoVideoCost;
 constexpr int kNoSlotCost = 10 * kUnplayableCost;
+// A phone or a hidden tab feeds only those who would otherwise have no video.
+constexpr int kLastResortCost = kNoVideoCost - kMapNoise;
 // The backup's slots are for the root's children, and it should be next to the root.
 constexpr int kBackupSlotCost = 70;
 constexpr int kDistantBackupCost = 150;
@@ -122,6 +124,7 @@ int TreeMap::slot_cost(int parent, int slot) const {
   const int cramp = std::clamp(slot + 1 - node.comfortable, 0, cramped_slots);
   return uplink_ms(slot * kFrameBits, node.profile) + (parent == backup_ ? kBackupSlotCost : 0) +
          kLastSlotCost * cramp / cramped_slots + (slot >= node.most ? kNoVideoCost : 0) +
+         (node.profile.last_resort ? kLastResortCost : 0) +
          (slot >= node.profile.max_children ? kNoSlotCost : 0);
 }
 
