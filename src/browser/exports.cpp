@@ -18,6 +18,7 @@ extern "C" {
 double LANTERNHALL_IMPORT(steady_ms)();
 double LANTERNHALL_IMPORT(wall_ms)();
 void LANTERNHALL_IMPORT(open_connection)(uint32_t id, size_t tracks, uint32_t stun_port);
+void LANTERNHALL_IMPORT(grow_connection)(uint32_t id, size_t tracks);
 void LANTERNHALL_IMPORT(set_answer)(uint32_t id, const void* sdp, size_t size);
 void LANTERNHALL_IMPORT(add_candidate)(uint32_t id, const void* line, size_t size);
 void LANTERNHALL_IMPORT(send_frame)(uint32_t id, size_t track, const void* payload, size_t size);
@@ -41,6 +42,7 @@ struct JsWebRtc final : WebRtc {
   void open(ConnectionId id, size_t tracks, uint16_t stun_port) override {
     js_open_connection(id, tracks, stun_port);
   }
+  void grow(ConnectionId id, size_t tracks) override { js_grow_connection(id, tracks); }
   void set_answer(ConnectionId id, std::string_view sdp) override {
     js_set_answer(id, sdp.data(), sdp.size());
   }

@@ -28,8 +28,9 @@ class PageCarrier final : public link::Carrier, private Connections::Listener {
   void on_ticket(link::Link& link, ByteView ticket) override;
   bool send(const Address& to, ByteView datagram, Cargo cargo, uint8_t hops) override;
   size_t largest_packet(const Address& to) const override;
-  // It would use up the blanks, hold up everything else, and measure only how fast they come.
-  bool takes_padding() const override { return false; }
+  bool takes_padding(const Address& to, size_t datagrams) override {
+    return connections_.takes_padding(to, datagrams);
+  }
   void on_timer() override { connections_.on_timer(parts_.context.now); }
   Time deadline() const override { return connections_.deadline(); }
   std::string_view trouble() const override { return connections_.trouble(); }

@@ -25,6 +25,7 @@ class TwoTracks : public testing::Test, private WebRtc {
   void discard(ConnectionId /*id*/, size_t /*track*/) override { ++discarded; }
   void set_resting(ConnectionId /*id*/, bool rests) override { resting = rests; }
   void open(ConnectionId /*id*/, size_t /*tracks*/, uint16_t /*stun_port*/) override {}
+  void grow(ConnectionId /*id*/, size_t /*tracks*/) override {}
   void set_answer(ConnectionId /*id*/, std::string_view /*sdp*/) override {}
   void add_candidate(ConnectionId /*id*/, std::string_view /*line*/) override {}
   void close(ConnectionId /*id*/) override {}
@@ -48,7 +49,25 @@ TEST_F(TwoTracks, RestWhenFullAndRunAgainWellBeforeTheyAreEmpty) {
   EXPECT_TRUE(resting);
   EXPECT_EQ(discarded, 4);
   while (resting) ASSERT_TRUE(blanks.send(Bytes{0}));
-  EXPECT_THAT(sent.size(), testing::AllOf(testing::Gt(100), testing::Lt(Blanks::kMostOfATrack)));
+  EXPECT_THAT(sent.size(), testing::AllOf(testing::Gt(50), testing::Lt(100)));
+}
+
+TEST_F(TwoTracks, KeepAReserveFromPaddingAndAreNotTooFewForIt) {
+  supply(Blanks::kMostOfATrack);
+  ASSERT_TRUE(blanks.spare(255));
+  for (int car = 0; car < 255; ++car) blanks.send(Bytes{0});
+  EXPECT_FALSE(blanks.spare(48));
+  EXPECT_FALSE(blanks.are_too_few());
+  for (size_t packet = 0; packet < Blanks::kReserve; ++packet) blanks.send(Bytes{1});
+  EXPECT_EQ(std::ranges::count(sent, 1), Blanks::kReserve);
+  EXPECT_TRUE(blanks.are_too_few());
+}
+
+TEST_F(TwoTracks, ThatHaveBecomeEightAreNotTooFewForWhatGoesWhileTheyRest) {
+  blanks.use_tracks(8);
+  for (size_t count = 0; !resting; ++count) blanks.on_blank(count % 8);
+  while (resting) blanks.send(Bytes{0});
+  EXPECT_FALSE(blanks.are_too_few());
 }
 
 TEST_F(TwoTracks, UseNoTrackThatTheOtherEndLacks) {

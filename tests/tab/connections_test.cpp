@@ -45,6 +45,7 @@ struct Side final : Connections::Listener {
   double ticket_loss = 0;
   Duration longest_ticket_delay = 10ms;
   size_t tickets_sent = 0;
+  size_t received = 0;
   size_t ups = 0;
   size_t downs = 0;
   ConnectionId last_up = 0;
@@ -56,6 +57,7 @@ struct Side final : Connections::Listener {
        [this](ConnectionId id, size_t track) { connections.on_blank(id, track); },
        [this](ConnectionId id, const Bytes& /*frame*/) {
          if (connections.on_received(id) == other->address) heard_at = now();
+         ++received;
        }}};
   Connections connections{web_rtc, *this, address};
 };
@@ -67,6 +69,17 @@ struct Pair {
   }
   bool both_hear(Duration within) {
     return internet.time.run_until([&] { return ada.hears() && bo.hears(); }, within);
+  }
+
+  // The share of them that arrives.
+  double stream(Side& from, size_t each_second, Duration length) {
+    const size_t before = from.other->received;
+    const size_t count = each_second * (length / 1s);
+    for (size_t sent = 0; sent < count; ++sent) {
+      from.connections.send(from.now(), from.other->address, Bytes{1});
+      internet.time.run_for(length / count);
+    }
+    return static_cast<double>(from.other->received - before) / static_cast<double>(count);
   }
 
   FakeInternet internet;
@@ -82,6 +95,27 @@ TEST_F(TwoPages, ThatStartTogetherTakeOneConnectionEach) {
   internet.time.run_for(2min);
   EXPECT_EQ(ada.web_rtc.opened + bo.web_rtc.opened, 2);
   EXPECT_EQ(ada.tickets_sent, tickets);
+}
+
+TEST_F(TwoPages, LoseNothingOfAFeedThatBeginsWithoutWarningAndRestAfterIt) {
+  internet.time.run_for(10s);
+  EXPECT_GE(stream(ada, 600, 10s), 1);
+  internet.time.run_for(10s);
+  const size_t blanks = ada.web_rtc.blanks_made;
+  internet.time.run_for(30s);
+  EXPECT_LT(ada.web_rtc.blanks_made - blanks, 1000);
+  EXPECT_EQ(ada.web_rtc.opened, 1);
+}
+
+TEST_F(TwoPages, AddTracksThoughTicketsAreLostAndOvertaken) {
+  internet.time.run_for(10s);
+  for (Side* side : {&ada, &bo}) {
+    side->ticket_loss = 0.5;
+    side->longest_ticket_delay = 600ms;
+  }
+  stream(ada, 300, 2s);
+  stream(bo, 1400, 30s);
+  EXPECT_GE(stream(bo, 1400, 10s), 1);
 }
 
 TEST_F(TwoPages, ConnectThoughOnlyOneAsks) {

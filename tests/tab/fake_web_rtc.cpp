@@ -59,8 +59,7 @@ void FakeWebRtc::if_open_after(Duration wait, ConnectionId id,
 void FakeWebRtc::open(ConnectionId id, size_t tracks, uint16_t stun_port) {
   LANTERNHALL_REQUIRE(stun_port != 0 && !ends_.contains(id));
   ++opened;
-  ends_[id] = {.user = fmt::format("user{}x{}", number_, id),
-               .blanks = std::vector<size_t>(tracks)};
+  ends_[id] = {.user = fmt::format("user{}x{}", number_, id), .offered = tracks};
   if_open_after(20ms, id,
                 [=, this](End& end) { inputs_.offer(id, offer(end.user, tracks, false)); });
   if (!has_network) return;
@@ -68,9 +67,18 @@ void FakeWebRtc::open(ConnectionId id, size_t tracks, uint16_t stun_port) {
                 [=, this](End& end) { inputs_.offer(id, offer(end.user, tracks, true)); });
 }
 
+void FakeWebRtc::grow(ConnectionId id, size_t tracks) {
+  ends_.at(id).offered = tracks;
+  if_open_after(70ms, id,
+                [=, this](End& end) { inputs_.offer(id, offer(end.user, tracks, true)); });
+}
+
 void FakeWebRtc::set_answer(ConnectionId id, std::string_view sdp) {
-  LANTERNHALL_REQUIRE(ends_.at(id).answer.empty());
-  ends_.at(id).answer = sdp;
+  End& end = ends_.at(id);
+  LANTERNHALL_REQUIRE(end.blanks.size() < end.offered);
+  end.answer = sdp;
+  LANTERNHALL_REQUIRE(has(end.answer, fmt::format("a=mid:{}", end.offered - 1)));
+  end.blanks.resize(end.offered);
 }
 
 void FakeWebRtc::add_candidate(ConnectionId id, std::string_view /*line*/) {
@@ -108,6 +116,7 @@ void FakeWebRtc::make_blanks(ConnectionId id) {
       if (track == 0) make_blanks(id);
       if (end.resting || !has_audio) return;
       ++end.blanks[track];
+      ++blanks_made;
       inputs_.blank(id, track);
     });
   }
@@ -123,9 +132,10 @@ void FakeWebRtc::send(ConnectionId id, size_t track, ByteView datagram) {
   const End& ours = ends_.at(id);
   if (ours.severed || internet_.random.chance(internet_.loss)) return;
   ours.other->if_open_after(10ms, ours.others_id,
-                            [other = ours.other, others_id = ours.others_id,
+                            [track, other = ours.other, others_id = ours.others_id,
                              bytes = Bytes(datagram.begin(), datagram.end())](End& theirs) {
-                              if (!theirs.severed) other->inputs_.frame(others_id, bytes);
+                              if (theirs.severed || track >= theirs.blanks.size()) return;
+                              other->inputs_.frame(others_id, bytes);
                             });
 }
 

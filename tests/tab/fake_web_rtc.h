@@ -51,6 +51,7 @@ class FakeWebRtc final : public WebRtc {
   FakeWebRtc(FakeInternet& internet, Inputs inputs);
 
   void open(ConnectionId id, size_t tracks, uint16_t stun_port) override;
+  void grow(ConnectionId id, size_t tracks) override;
   void set_answer(ConnectionId id, std::string_view sdp) override;
   void add_candidate(ConnectionId id, std::string_view line) override;
   void send(ConnectionId id, size_t track, ByteView datagram) override;
@@ -65,6 +66,7 @@ class FakeWebRtc final : public WebRtc {
   bool reaches(const FakeWebRtc& other) const;
   size_t open_now() const { return ends_.size(); }
   size_t opened = 0;
+  size_t blanks_made = 0;
   bool has_network = true;
   bool has_audio = true;
 
@@ -73,6 +75,7 @@ class FakeWebRtc final : public WebRtc {
     std::string user;
     std::string answer;
     std::vector<size_t> blanks;
+    size_t offered = 0;  // tracks. Those with blanks have been answered
     bool has_candidate = false;
     bool resting = false;
     bool severed = false;

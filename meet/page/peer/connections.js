@@ -59,6 +59,8 @@ export class Connections {
     const connection = this.#all.get(command.id);
     if (!connection) return undefined;
     switch (command.kind) {
+      case "grow":
+        return this.#offer(connection, command);
       case "answer":
         return connection.setRemoteDescription({ type: "answer", sdp: command.sdp });
       case "candidate":
@@ -81,26 +83,41 @@ export class Connections {
       iceServers: [{ urls: `stun:${location.hostname}:${stunPort}` }],
     });
     this.#all.set(id, connection);
+    connection.onicecandidate = ({ candidate }) => candidate?.candidate && this.#showOffer(connection, id);
+    connection.onconnectionstatechange = () => {
+      const state = connection.connectionState;
+      if (state === "connected" || state === "failed") this.#tell({ kind: state, id });
+    };
+    await this.#offer(connection, { id, tracks });
+    // Only this shows that the other end has closed the connection.
+    const { transport } = connection.getSenders()[0];
+    transport?.addEventListener("statechange", () => {
+      if (transport.state === "closed") this.#tell({ kind: "failed", id });
+    });
+  }
+
+  /**
+   * @param {RTCPeerConnection} connection
+   * @param {{id: number, tracks: number}} command
+   */
+  async #offer(connection, { id, tracks }) {
     const codecs = RTCRtpReceiver.getCapabilities("audio")?.codecs ?? [];
-    for (let track = 0; track < tracks; ++track) {
+    for (let track = connection.getTransceivers().length; track < tracks; ++track) {
       const transceiver = connection.addTransceiver(this.#silence);
       transceiver.setCodecPreferences(codecs.filter((codec) => codec.mimeType === "audio/PCMU"));
       // Chromium bypasses a transform that is not set in the task that made its transceiver.
       transceiver.sender.transform = new RTCRtpScriptTransform(this.#worker, { id, track, sends: true });
       transceiver.receiver.transform = new RTCRtpScriptTransform(this.#worker, { id, track, sends: false });
     }
-    const showOffer = () => this.#tell({ kind: "offer", id, sdp: connection.localDescription?.sdp ?? "" });
-    connection.onicecandidate = ({ candidate }) => candidate?.candidate && showOffer();
-    connection.onconnectionstatechange = () => {
-      const state = connection.connectionState;
-      if (state === "connected" || state === "failed") this.#tell({ kind: state, id });
-    };
     await connection.setLocalDescription();
-    // Only this shows that the other end has closed the connection.
-    const { transport } = connection.getSenders()[0];
-    transport?.addEventListener("statechange", () => {
-      if (transport.state === "closed") this.#tell({ kind: "failed", id });
-    });
-    showOffer();
+    this.#showOffer(connection, id);
+  }
+
+  /**
+   * @param {RTCPeerConnection} connection
+   * @param {number} id
+   */
+  #showOffer(connection, id) {
+    this.#tell({ kind: "offer", id, sdp: connection.localDescription?.sdp ?? "" });
   }
 }

@@ -2,6 +2,7 @@
 
 /**
  * @typedef {{kind: "open", id: number, tracks: number, stunPort: number}
+ *   | {kind: "grow", id: number, tracks: number}
  *   | {kind: "answer", id: number, sdp: string}
  *   | {kind: "candidate", id: number, line: string}
  *   | {kind: "rest", id: number, resting: boolean}

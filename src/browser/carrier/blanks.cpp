@@ -1,30 +1,45 @@
 #include "browser/carrier/blanks.h"
 
 #include <algorithm>
+#include <numeric>
 
 namespace lanternhall::browser {
 namespace {
 
 // Tracks take a moment to start again, which the rest of the stock must cover.
-constexpr size_t kRunBelow = Blanks::kMostOfATrack * 6 / 10;
+constexpr size_t kRunBelow = Blanks::kMostOfATrack * 8 / 10;
+// More tracks take a round trip and about 150 ms, which the stock must cover too.
+constexpr size_t kMostShortfall = 120;
+// New tracks must have shown what they bring before any more are added.
+constexpr size_t kTrialOfATrack = 8;
 
 }  // namespace
+
+void Blanks::use_tracks(size_t count) {
+  held_.resize(count);
+  supplied_ = shortfall_ = 0;
+  rest_above(kMostOfATrack);
+}
 
 void Blanks::on_blank(size_t track) {
   if (track >= held_.size() || held_[track] == kMostOfATrack) return web_rtc_.discard(id_, track);
   ++held_[track];
+  ++supplied_;
+  if (shortfall_ > 0) --shortfall_;
   if (!waiting_.empty()) {
     spend(track, waiting_.front());
     waiting_.pop_front();
   }
-  rest_or_run();
+  if (!resting_) rest_above(kMostOfATrack);
 }
 
 bool Blanks::send(ByteView datagram) {
+  padding_ > 0 ? --padding_ : ++shortfall_;
+  if (resting_) shortfall_ = 0;
   const auto fullest = std::ranges::max_element(held_);
   if (fullest != held_.end() && *fullest > 0) {
     spend(fullest - held_.begin(), datagram);
-    rest_or_run();
+    if (resting_) rest_above(kRunBelow);
     return true;
   }
   if (waiting_.size() == kMostWaiting) return false;
@@ -32,13 +47,25 @@ bool Blanks::send(ByteView datagram) {
   return true;
 }
 
+bool Blanks::spare(size_t datagrams) {
+  const bool has_them = std::reduce(held_.begin(), held_.end()) >= datagrams + kReserve;
+  if (has_them) padding_ = datagrams;
+  rest_above(kMostOfATrack);
+  return has_them;
+}
+
+bool Blanks::are_too_few() const {
+  return supplied_ > kTrialOfATrack * held_.size() &&
+         (shortfall_ > kMostShortfall || waiting_.size() >= kMostWaiting / 2);
+}
+
 void Blanks::spend(size_t track, ByteView datagram) {
   --held_[track];
   web_rtc_.send(id_, track, datagram);
 }
 
-void Blanks::rest_or_run() {
-  const bool rests = std::ranges::min(held_) >= (resting_ ? kRunBelow : kMostOfATrack);
+void Blanks::rest_above(size_t level) {
+  const bool rests = !held_.empty() && std::ranges::min(held_) >= level;
   if (rests != resting_) web_rtc_.set_resting(id_, resting_ = rests);
 }
 

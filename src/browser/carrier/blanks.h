@@ -13,24 +13,34 @@ class Blanks {
   static constexpr size_t kMostOfATrack = 200;
   // Datagrams that wait while the stock is empty, as in a router's queue.
   static constexpr size_t kMostWaiting = 32;
+  // What padding must leave of the stock: a key frame's worth.
+  static constexpr size_t kReserve = 128;
 
   Blanks(WebRtc& web_rtc, ConnectionId id) : web_rtc_(web_rtc), id_(id) {}
 
   // The other end receives only so many.
-  void use_tracks(size_t count) { held_.resize(count); }
+  void use_tracks(size_t count);
+  size_t tracks() const { return held_.size(); }
   void on_blank(size_t track);
   // False if it is dropped.
   bool send(ByteView datagram);
+  // Whether so much padding may follow at once. If not, the stock is filled for the next time.
+  bool spare(size_t datagrams);
+  // The tracks do not keep up with what is sent.
+  bool are_too_few() const;
 
  private:
   void spend(size_t track, ByteView datagram);
-  void rest_or_run();
+  void rest_above(size_t level);
 
   WebRtc& web_rtc_;
   ConnectionId id_;
   std::vector<size_t> held_;  // for each track
   std::deque<Bytes> waiting_;
   bool resting_ = false;
+  size_t supplied_ = 0;   // since the last tracks were added
+  size_t shortfall_ = 0;  // of that supply, against the datagrams that were not padding
+  size_t padding_ = 0;    // datagrams that are still to come
 };
 
 }  // namespace lanternhall::browser

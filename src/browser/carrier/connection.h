@@ -9,8 +9,8 @@ namespace lanternhall::browser {
 // with another, so every retry takes a fresh connection.
 class Connection {
  public:
-  // Enough for chat and the tree's heartbeats at Firefox's pace.
-  static constexpr size_t kTracks = 2;
+  // Their stock carries a feed that begins without warning, until there are more.
+  static constexpr size_t kFirstTracks = 2;
 
   Connection(WebRtc& web_rtc, ConnectionId id, uint16_t stun_port, bool starts_dtls);
   Connection(const Connection&) = delete;
@@ -23,14 +23,20 @@ class Connection {
   // Nothing until the browser has made its offer.
   std::optional<Ticket> ticket() const;
 
-  // Takes the other end's ticket, and then any candidates that later copies of it add.
+  // Takes the other end's ticket, and then any candidates and tracks that later copies of it add.
   void pair(const Ticket& theirs);
   // The number of that ticket, or 0.
   uint32_t paired_with() const { return theirs_ ? theirs_->number : 0; }
 
+  // Adds tracks if those in use are too few. The other end adds as many when it gets the ticket.
+  void on_blank(size_t track);
+  bool awaits_tracks() const {
+    return ours_ && theirs_ && theirs_->ssrcs.size() < ours_->mids.size();
+  }
   Blanks& blanks() { return blanks_; }
 
  private:
+  void grow_to(size_t tracks);
   void tell_browser();
 
   WebRtc& web_rtc_;
@@ -38,7 +44,7 @@ class Connection {
   bool starts_dtls_;
   std::optional<Offer> ours_;
   std::optional<Ticket> theirs_;
-  bool answered_ = false;
+  size_t tracks_ = kFirstTracks;  // that the browser has been asked for
   size_t candidates_told_ = 0;
   Blanks blanks_;
 };

@@ -70,8 +70,9 @@ void Connections::give_up_attempt(Time now, Page& page) {
   end_attempt(page);
 }
 
-void Connections::send_ticket(Time now, const Address& address, Page& page) {
-  const std::optional<Ticket> ticket = page.attempt->ticket();
+void Connections::send_ticket(Time now, const Address& address, Page& page,
+                              const Connection& connection) {
+  const std::optional<Ticket> ticket = connection.ticket();
   if (!ticket) return;
   page.ticket_due = now + kFirstTicketRepeat * (1 << std::min(page.tickets_sent, kTicketDoublings));
   listener_.send_ticket(address, encode(*ticket));
@@ -80,16 +81,15 @@ void Connections::send_ticket(Time now, const Address& address, Page& page) {
 void Connections::on_ticket(Time now, const Address& from, ByteView bytes) {
   const std::optional<Ticket> ticket = decode_ticket(bytes);
   Page* page = ticket ? enter(now, from) : nullptr;
-  if (page == nullptr || ticket->number < page->newest_ticket) return;
-
-  if (ticket->number == page->newest_ticket) {
-    for (Connection* connection : {page->live.get(), page->attempt.get()}) {
-      if (connection != nullptr && connection->paired_with() == ticket->number) {
-        connection->pair(*ticket);
-      }
+  if (page == nullptr) return;
+  for (Connection* connection : {page->live.get(), page->attempt.get()}) {
+    if (connection == nullptr || connection->paired_with() != ticket->number) continue;
+    if (ticket->tracks_known < connection->blanks().tracks()) {
+      send_ticket(now, from, *page, *connection);
     }
-    return;
+    return connection->pair(*ticket);
   }
+  if (ticket->number <= page->newest_ticket) return;
   const bool is_free = page->attempt && page->attempt->paired_with() == 0;
   // Its sender has paired it with a connection that is gone or taken here. A fresh ticket from this
   // end will have the sender start again too.
@@ -103,14 +103,16 @@ void Connections::on_ticket(Time now, const Address& from, ByteView bytes) {
   page->attempt->pair(*ticket);
   page->attempt_ends = now + kConnectWithin * (1 + std::min(page->failures, kMostExtensions));
   page->tickets_sent = 0;
-  if (ticket->answers == 0) send_ticket(now, from, *page);
+  if (ticket->answers == 0) send_ticket(now, from, *page, *page->attempt);
 }
 
 void Connections::on_offer(Time now, ConnectionId id, std::string_view sdp) {
   const auto owner = owner_of(id);
   if (owner == pages_.end()) return;
   auto& [address, page] = *owner;
-  if (is(page.attempt, id) && page.attempt->on_offer(sdp)) send_ticket(now, address, page);
+  Connection& connection = is(page.live, id) ? *page.live : *page.attempt;
+  page.tickets_sent = 0;
+  if (connection.on_offer(sdp)) send_ticket(now, address, page, connection);
 }
 
 void Connections::on_connected(Time now, ConnectionId id) {
@@ -143,7 +145,7 @@ void Connections::on_blank(ConnectionId id, size_t track) {
   const auto owner = owner_of(id);
   if (owner == pages_.end()) return;
   Page& page = owner->second;
-  (is(page.live, id) ? page.live : page.attempt)->blanks().on_blank(track);
+  (is(page.live, id) ? page.live : page.attempt)->on_blank(track);
 }
 
 bool Connections::is_attempt(ConnectionId id) const {
@@ -166,12 +168,20 @@ bool Connections::send(Time now, const Address& to, ByteView datagram) {
   return found->second.live->blanks().send(datagram);
 }
 
+bool Connections::takes_padding(const Address& to, size_t datagrams) {
+  const auto found = pages_.find(to);
+  return found != pages_.end() && found->second.live &&
+         found->second.live->blanks().spare(datagrams);
+}
+
 void Connections::on_timer(Time now) {
   for (auto& [address, page] : pages_) {
     if (page.attempt_ends <= now) give_up_attempt(now, page);
     if (page.ticket_due > now) continue;
     ++page.tickets_sent;
-    send_ticket(now, address, page);
+    page.ticket_due = kNever;
+    if (page.attempt) send_ticket(now, address, page, *page.attempt);
+    if (page.live && page.live->awaits_tracks()) send_ticket(now, address, page, *page.live);
   }
   std::erase_if(pages_,
                 [&](const auto& entry) { return now - entry.second.last_used >= kForgetAfter; });

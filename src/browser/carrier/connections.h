@@ -38,6 +38,7 @@ class Connections {
   void on_ticket(Time now, const Address& from, ByteView bytes);
   // False if it is dropped.
   bool send(Time now, const Address& to, ByteView datagram);
+  bool takes_padding(const Address& to, size_t datagrams);
 
   // From the browser, which may still speak of connections that have been closed.
   void on_offer(Time now, ConnectionId id, std::string_view sdp);
@@ -64,7 +65,7 @@ class Connections {
     uint32_t newest_ticket = 0;  // of its own that a connection here has been paired with
     uint32_t failures = 0;       // attempts in a row that were paired and never came up
     uint32_t unheard = 0;        // connections that have come up since it was last heard
-    uint32_t tickets_sent = 0;   // for this attempt
+    uint32_t tickets_sent = 0;   // since there was news for one
     Time ticket_due = kNever;
     Time attempt_ends = kNever;
     Time next_attempt = kLongAgo;
@@ -78,7 +79,7 @@ class Connections {
   void begin_attempt(Time now, const Address& address, Page& page);
   void give_up_attempt(Time now, Page& page);
   static void end_attempt(Page& page);
-  void send_ticket(Time now, const Address& address, Page& page);
+  void send_ticket(Time now, const Address& address, Page& page, const Connection& connection);
 
   WebRtc& web_rtc_;
   Listener& listener_;

@@ -60,6 +60,7 @@ Bytes encode(const Ticket& ticket) {
   out.fixed(kAudioFrameCarrier);
   out.fixed(ticket.number);
   out.fixed(ticket.answers);
+  out.fixed(ticket.tracks_known);
   out.text(ticket.ice_user);
   out.text(ticket.ice_password);
   out.fixed(ticket.fingerprint);
@@ -80,6 +81,7 @@ std::optional<Ticket> decode_ticket(ByteView bytes) {
   if (in.fixed<uint8_t>() != kAudioFrameCarrier) return std::nullopt;
   Ticket ticket{.number = in.fixed<uint32_t>(),
                 .answers = in.fixed<uint32_t>(),
+                .tracks_known = in.fixed<uint8_t>(),
                 .ice_user = std::string(in.text()),
                 .ice_password = std::string(in.text()),
                 .fingerprint = in.fixed<decltype(Ticket::fingerprint)>()};

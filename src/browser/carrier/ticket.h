@@ -27,8 +27,9 @@ struct Ticket {
   static constexpr size_t kMaxCandidatesOfAKind = 5;
   static constexpr size_t kMaxBytes = 1100;
 
-  uint32_t number = 0;   // of the sender's connection. A later one has a higher number
-  uint32_t answers = 0;  // the receiver's connection that it is paired with, or 0 for none yet
+  uint32_t number = 0;       // of the sender's connection. A later one has a higher number
+  uint32_t answers = 0;      // the receiver's connection that it is paired with, or 0 for none yet
+  uint8_t tracks_known = 0;  // of that connection. If it has more, its ticket is wanted again
   std::string ice_user;
   std::string ice_password;
   std::array<uint8_t, 32> fingerprint{};  // SHA-256, of its DTLS certificate

@@ -20,6 +20,8 @@ class WebRtc {
 
   // Makes the offer, and gathers candidates with STUN at that port of the page's server.
   virtual void open(ConnectionId id, size_t tracks, uint16_t stun_port) = 0;
+  // Adds tracks until there are so many, and makes a new offer, which needs a new answer.
+  virtual void grow(ConnectionId id, size_t tracks) = 0;
   virtual void set_answer(ConnectionId id, std::string_view sdp) = 0;
   virtual void add_candidate(ConnectionId id, std::string_view line) = 0;
   // Fills that track's oldest blank, and releases it.

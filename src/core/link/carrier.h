@@ -72,8 +72,8 @@ class Carrier {
   virtual bool receive(const Address& /*from*/, ByteView /*datagram*/) { return false; }
   // As an IP packet. No larger size is probed for, and flow::kLeastMtu is always assumed.
   virtual size_t largest_packet(const Address& /*to*/) const { return kMaxDatagramBytes; }
-  // False if it cannot take the padding that measures the uplink, which then stays a guess.
-  virtual bool takes_padding() const { return true; }
+  // Whether it can spare that many datagrams now for a train, which then follows at once.
+  virtual bool takes_padding(const Address& /*to*/, size_t /*datagrams*/) { return true; }
 
   // A few times a second, and when cards have come: the time to open and close connections.
   virtual News review(const Needs& /*needs*/) { return {}; }

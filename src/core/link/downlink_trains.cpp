@@ -102,6 +102,7 @@ void DownlinkTrains::on_ask(Link& from, Reader& body) {
   if (cars < kFewestCars || !answers_.take(context_.now, kShareOfUplink * length, kAnswerBurst)) {
     return;
   }
+  if (!sender_.takes_padding(from, cars)) return;
   for (size_t place = 0; place < cars; ++place) {
     LinkMessage message(Kind::kDownlinkCar, Priority::kTrain);
     Encoder{message}(Car{ask.id, static_cast<uint8_t>(place), static_cast<uint8_t>(cars)});

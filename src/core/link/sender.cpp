@@ -175,6 +175,11 @@ bool Sender::send_ticket(Link& link, ByteView ticket) {
   return send(link, link.route, message);
 }
 
+bool Sender::takes_padding(const Link& link, size_t datagrams) {
+  const Link* next = link.route.direct() ? &link : direct_link(link.route.relay);
+  return next == nullptr || carrier_.takes_padding(next->route.address, datagrams);
+}
+
 void Sender::tell_banned(Link& link, const Route& route) {
   // The notice ends its program, so it needs the log's word.
   const Ban* ban = directory_.ban_of(link.id);

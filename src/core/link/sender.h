@@ -29,6 +29,8 @@ class Sender {
   // To the carrier at the other end, by the link's route, which may be through a member. It may be
   // lost like any message. False if there is no route, or the ticket does not fit in a message.
   bool send_ticket(Link& link, ByteView ticket);
+  // As in Carrier.
+  bool takes_padding(const Link& link, size_t datagrams);
   void tell_banned(Link& link, const Route& route);
   void on_forward(Reader& body);
 

@@ -112,6 +112,7 @@ void UplinkTrains::measure_uplink() {
       its_kbps != 0 && shape->vouched_kbps() > kHeadroom * its_kbps) {
     shape = flow::TrainShape::to_vouch_for(kHeadroom * its_kbps);
   }
+  if (!sender_.takes_padding(*link, shape->cars)) return;
   send(*link, *shape);
   claim_.awaited = checks;
   if (!checks) return uplink.ascent.on_train_sent(now, *shape, contact.round_trip, context_.random);
@@ -223,7 +224,10 @@ void UplinkTrains::go_on_soaking() {
     return sender_.uplink().on_soak(now, *finding);
   }
   const std::optional<MemberId> to = soak_->take_turn(now, last_id_ + 1);
-  if (Link* link = to ? directory_.current(*to) : nullptr) send(*link, {flow::Soak::kCars});
+  Link* link = to ? directory_.current(*to) : nullptr;
+  if (link != nullptr && sender_.takes_padding(*link, flow::Soak::kCars)) {
+    send(*link, {flow::Soak::kCars});
+  }
 }
 
 void UplinkTrains::on_timer() {

@@ -45,9 +45,7 @@ class Links final : public Transport {
   std::span<const Contact> contacts() const override;
   void make_way_until(Time time) override { sender_.make_way_until(time); }
   const Budget& budget() const override { return congestion_.budget(); }
-  void measure_up_to(uint32_t kbps) override {
-    if (carrier_->takes_padding()) uplink_trains_.send_if_due(kbps);
-  }
+  void measure_up_to(uint32_t kbps) override { uplink_trains_.send_if_due(kbps); }
   std::optional<std::vector<MemberId>> listed_members() override {
     return finder_.listed_members();
   }

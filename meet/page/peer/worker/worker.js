@@ -71,6 +71,7 @@ const imports = {
     frames.open(id);
     tell({ kind: "open", id, tracks, stunPort });
   },
+  grow_connection: (id, tracks) => tell({ kind: "grow", id, tracks }),
   set_answer: (id, at, size) => tell({ kind: "answer", id, sdp: module.text(at, size) }),
   add_candidate: (id, at, size) => tell({ kind: "candidate", id, line: module.text(at, size) }),
   send_frame: (id, track, at, size) => frames.send(id, track, module.view(at, size)),
