@@ -31,6 +31,11 @@ constexpr Duration kConsentEvery = 2500ms;
 constexpr Duration kConsentLasts = 30s;
 constexpr std::array<uint8_t, 120> kCheckBody{};
 
+// A train takes only blank frames that a connection has in stock, beyond a reserve.
+constexpr Duration kBlankEvery = 5ms;
+constexpr int kMostBlanks = 400;
+constexpr int kReservedBlanks = 128;
+
 constexpr Duration kTicketRepeat = 250ms;
 constexpr uint8_t kTicketDoublings = 3;
 constexpr Duration kAwaitTicketFor = 10s;
@@ -196,6 +201,18 @@ bool ModelCarrier::send(const Address& to, ByteView datagram, Cargo cargo, uint8
   return true;
 }
 
+bool ModelCarrier::takes_padding(const Address& to, size_t datagrams) {
+  if (udp_) return true;
+  const auto found = pairs_.find(Party::at(to).boot);
+  if (found == pairs_.end() || !found->second.live) return false;
+  Time& since = found->second.stocking_since;
+  const Time after = std::max(since, now() - kBlankEvery * kMostBlanks) +
+                     kBlankEvery * static_cast<int>(datagrams);
+  if (now() - after < kBlankEvery * kReservedBlanks) return false;
+  since = after;
+  return true;
+}
+
 void ModelCarrier::check(const Pair& pair, Connection& connection, Duration again) {
   connection.check_due = now() + again;
   alarm_.no_later_than(connection.check_due);
@@ -205,6 +222,7 @@ void ModelCarrier::check(const Pair& pair, Connection& connection, Duration agai
 void ModelCarrier::come_up(Pair& pair, const Connection& attempt) {
   Connection& live = pair.live.emplace(attempt);
   live.ticket_due = kNever;
+  pair.stocking_since = now();
   live.ends = now() + kConsentLasts;
   pair.attempt.reset();
   pair.doubted_since = kNever;

@@ -35,7 +35,7 @@ class ModelCarrier final : public link::Carrier {
   bool send(const Address& to, ByteView datagram, Cargo cargo, uint8_t hops) override;
   bool receive(const Address& from, ByteView datagram) override;
   size_t largest_packet(const Address& to) const override;
-  bool takes_padding() const override { return udp_ != nullptr; }
+  bool takes_padding(const Address& to, size_t datagrams) override;
   News review(const Needs& needs) override { return udp_ ? udp_->review(needs) : News{}; }
   void on_timer() override;
   Time deadline() const override {
@@ -69,6 +69,7 @@ class ModelCarrier final : public link::Carrier {
     std::optional<Connection> attempt;
     Time doubted_since = kNever;
     Time last_used;
+    Time stocking_since;  // blank frames
   };
 
   Time now() const { return parts_.context.now; }
