@@ -7,6 +7,7 @@
 #include <cmath>
 
 #include "rtp/extensions.h"
+#include "rtp/g711.h"
 
 namespace lanternhall::rtp {
 namespace {
@@ -17,28 +18,18 @@ constexpr double kFullScale = 32768;
 constexpr double kQuietestDb = 127;
 constexpr uint8_t kLevelBits = 0x7f;
 
-// ITU-T G.711, tables 1 and 2: the magnitude of a sample, scaled to 16 bits.
-int16_t mu_law_magnitude(uint8_t byte) {
-  constexpr int kBias = 0x84;
-  const int code = ~byte & 0x7f;
-  return static_cast<int16_t>(((((code & 0x0f) << 3) + kBias) << (code >> 4)) - kBias);
-}
-
-int16_t a_law_magnitude(uint8_t byte) {
-  const int code = (byte ^ 0x55) & 0x7f;
-  const int step = ((code & 0x0f) << 4) + 8;
-  return static_cast<int16_t>(code < 0x10 ? step : (step + 0x100) << ((code >> 4) - 1));
-}
-
 uint8_t level_of(std::span<const int16_t> samples) {
   double energy = 0;
   for (const double sample : samples) energy += sample * sample;
-  if (energy == 0) return kQuietestDb;
-  const double power = energy / static_cast<double>(samples.size()) / (kFullScale * kFullScale);
-  return static_cast<uint8_t>(std::lround(std::min(-10 * std::log10(power), kQuietestDb)));
+  return level_of_power(energy / static_cast<double>(samples.size()) / (kFullScale * kFullScale));
 }
 
 }  // namespace
+
+uint8_t level_of_power(double power) {
+  if (!(power > 0)) return kQuietestDb;
+  return static_cast<uint8_t>(std::lround(std::clamp(-10 * std::log10(power), 0.0, kQuietestDb)));
+}
 
 void LevelMeter::Destroy::operator()(OpusDecoder* decoder) const { opus_decoder_destroy(decoder); }
 
@@ -65,7 +56,7 @@ std::optional<uint8_t> LevelMeter::measure(Codec codec, ByteView payload) {
   std::array<int16_t, kMostSamples> samples{};
   if (codec == Codec::kPcmu || codec == Codec::kPcma) {
     std::ranges::transform(payload, samples.begin(),
-                           codec == Codec::kPcmu ? mu_law_magnitude : a_law_magnitude);
+                           codec == Codec::kPcmu ? mu_law_sample : a_law_sample);
     return level_of(std::span(samples).first(payload.size()));
   }
   if (codec != Codec::kOpus) return std::nullopt;

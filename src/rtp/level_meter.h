@@ -11,6 +11,9 @@ struct OpusDecoder;
 
 namespace lanternhall::rtp {
 
+// RFC 6464's level of sound with that mean square, where full scale is 1.
+uint8_t level_of_power(double power);
+
 // Finds how loud audio is, and measures it for a sender that does not say. Packet sizes would not
 // do: at a constant rate, or in a room that is not quite silent, they are the same as for speech.
 class LevelMeter {

@@ -44,10 +44,30 @@ std::optional<Vp8Descriptor> parse_vp8(ByteView payload) {
   }
   if (present & kHasKeyIndex) found.keyframe_index = layer & kKeyIndexBits;
   if (!in.ok()) return std::nullopt;
+  found.size = payload.size() - in.remaining();
   const auto frame_tag = in.fixed<std::array<uint8_t, 3>>();
   found.opens_keyframe = found.starts_frame && !(frame_tag[0] & kInterframe) &&
                          std::ranges::equal(in.raw(kStartCode.size()), kStartCode);
   return found;
+}
+
+Bytes serialise_vp8(const Vp8Descriptor& descriptor) {
+  Bytes out{static_cast<uint8_t>(kExtended | (descriptor.starts_frame ? kStart : 0)), 0};
+  if (descriptor.picture_id) {
+    out[1] |= kHasPictureId;
+    out.push_back(kLongPictureId | *descriptor.picture_id >> 8);
+    out.push_back(*descriptor.picture_id);
+  }
+  if (descriptor.base_layer_index) {
+    out[1] |= kHasBaseLayerIndex;
+    out.push_back(*descriptor.base_layer_index);
+  }
+  if (descriptor.temporal_layer) {
+    out[1] |= kHasTemporalLayer;
+    out.push_back(*descriptor.temporal_layer << 6 |
+                  (descriptor.depends_on_base_only ? kLayerSync : 0));
+  }
+  return out;
 }
 
 bool follows_picture(const Vp8Descriptor& earlier, const Vp8Descriptor& later) {

@@ -16,9 +16,12 @@ struct Vp8Descriptor {
   std::optional<uint8_t> temporal_layer;
   bool depends_on_base_only = false;
   std::optional<uint8_t> keyframe_index;  // KEYIDX
+  size_t size = 0;                        // as it was read
 };
 
 std::optional<Vp8Descriptor> parse_vp8(ByteView payload);
+// Writes a picture ID in 15 bits, and no KEYIDX.
+Bytes serialise_vp8(const Vp8Descriptor& descriptor);
 
 // Whether the picture IDs show that no frame lies between the two.
 bool follows_picture(const Vp8Descriptor& earlier, const Vp8Descriptor& later);
