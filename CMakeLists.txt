@@ -12,7 +12,7 @@ if(PROJECT_IS_TOP_LEVEL AND NOT CMAKE_BUILD_TYPE)
   set(CMAKE_BUILD_TYPE Release CACHE STRING "" FORCE)
 endif()
 option(LANTERNHALL_TESTS "Build the tests and benchmarks" ON)
-option(LANTERNHALL_MEET "Build the meeting client, which needs GStreamer" OFF)
+option(LANTERNHALL_MEET "Build the meeting client" OFF)
 
 find_package(PkgConfig REQUIRED)
 include(cmake/parts.cmake)

@@ -1,4 +1,4 @@
-"""What Chromium's own statistics show when a meeting's host leaves, freezes or is killed."""
+"""What the pages' statistics show when a meeting's host leaves, freezes or is killed."""
 
 import argparse
 import itertools

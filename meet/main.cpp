@@ -11,6 +11,7 @@
 #include <iostream>
 
 #include "meet/output/printer.h"
+#include "meet/server/library_participant.h"
 #include "meet/server/page_server.h"
 #include "meet/server/reporter.h"
 
@@ -30,6 +31,7 @@ constexpr uint32_t kMaxChildren = UINT8_MAX;
 struct Options {
   lanternhall::CallOptions call;
   uint16_t port = 0;
+  std::string page_dir = lanternhall::web::default_page_folder();
   bool json = false;
 };
 
@@ -77,19 +79,20 @@ void add_options(CLI::App& command, Options& options) {
       ->transform(whole_number(kMaxChildren));
   command.add_option("--port", options.port, "The page's port on loopback (default: a free one)")
       ->transform(whole_number(UINT16_MAX));
+  command.add_option("--page-dir", options.page_dir, "The page's files, if not the installed ones");
   command.add_flag("--json", options.json, "Print JSON lines in place of text");
 }
 
 void meet(const Options& options) {
-  // Each reload replaces dozens of GStreamer's threads, and each would leave a heap of its own
-  // behind.
+  // Each of the HTTP server's many threads would keep a heap of its own.
   mallopt(M_ARENA_MAX, 2);
-  gst_init(nullptr, nullptr);
+  const lanternhall::web::Site site(options.page_dir);
   PagePort port(options.port);
   lanternhall::Call call(options.call);
-  Gateway gateway(call);
-  SharedRoom room(call, gateway);
-  const PageServer server(port, room, gateway);
+  LibraryParticipant participant(call);
+  MediaSocket media(participant);
+  SharedRoom room(participant);
+  const PageServer server(port, site, room, media);
   Reporter reporter(call, server.url(), options.json);
   for (std::optional<Clock::time_point> exit_by;;) {
     if (told_to_leave && !exit_by) {
@@ -98,9 +101,10 @@ void meet(const Options& options) {
       call.leave();
     }
     room.tick();
+    media.flush();
     std::optional<CallEvent> event = call.next_event(kLookEvery);
     if (!event) continue;
-    gateway.on_event(*event);
+    media.on_event(*event);
     room.on_event(*event);
     reporter.on_event(*event);
     if (event->type != Type::kEnded) continue;

@@ -32,14 +32,12 @@ set(CPACK_DEB_COMPONENT_INSTALL ON)
 set(CPACK_DEBIAN_UNSPECIFIED_PACKAGE_NAME lanternhall)
 set(CPACK_DEBIAN_UNSPECIFIED_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/triggers)
 
-# A package of its own, so that a server need not install GStreamer.
+# Its page is in the other package.
 if(TARGET lanternhall-meet)
   set_target_properties(lanternhall-meet PROPERTIES INSTALL_RPATH $ORIGIN/../${CMAKE_INSTALL_LIBDIR})
   install(TARGETS lanternhall-meet COMPONENT meet)
   set(CPACK_DEBIAN_MEET_DESCRIPTION "lanternhall-meet, which shows a call in the browser.")
-  # GStreamer loads its plugins at run time, where dpkg-shlibdeps cannot see them.
-  file(STRINGS ${PROJECT_SOURCE_DIR}/packages/meet.txt plugins REGEX "^gstreamer")
-  string(JOIN ", " CPACK_DEBIAN_MEET_PACKAGE_DEPENDS "lanternhall (= ${PROJECT_VERSION})" ${plugins})
+  set(CPACK_DEBIAN_MEET_PACKAGE_DEPENDS "lanternhall (= ${PROJECT_VERSION})")
   set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS_PRIVATE_DIRS ${PROJECT_BINARY_DIR}/src/api)
 endif()
 include(CPack)

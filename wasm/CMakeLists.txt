@@ -44,10 +44,16 @@ portable_library(core FOLDERS src/core EXCEPT "/(openssl|blockwise|ipsec_mb)_gcm
                  USES sodium bearssl isal icu)
 portable_library(rtp FOLDERS src/rtp USES core opus)
 portable_library(session FOLDERS src/session src/json src/room src/browser EXCEPT "/exports.cpp$" USES rtp)
+portable_library(endpoint FOLDERS src/endpoint EXCEPT "/exports.cpp$" USES session speexdsp)
 
+# The member, and its page's sound and picture. Each runs in a Worker of its own.
 add_executable(module ${root}/src/browser/exports.cpp)
 target_link_libraries(module PRIVATE session runtime)
-target_link_options(module PRIVATE -mexec-model=reactor LINKER:--strip-debug)
+add_executable(media ${root}/src/endpoint/exports.cpp)
+target_link_libraries(media PRIVATE endpoint runtime)
+foreach(each module media)
+  target_link_options(${each} PRIVATE -mexec-model=reactor LINKER:--strip-debug)
+endforeach()
 
 # The folder that the rendezvous serves.
 set(page ${CMAKE_BINARY_DIR}/page)
@@ -58,6 +64,7 @@ add_custom_target(page ALL
   COMMAND ${CMAKE_COMMAND} -E rm -rf ${page}
   COMMAND ${CMAKE_COMMAND} -E copy_directory ${root}/meet/page ${page}
   COMMAND ${CMAKE_COMMAND} -E copy $<TARGET_FILE:module> ${page}/peer/core.wasm
+  COMMAND ${CMAKE_COMMAND} -E copy $<TARGET_FILE:media> ${page}/media/media.wasm
   COMMAND ${CMAKE_COMMAND} -E cat ${licences} > ${page}/licences.txt)
 
 if(LANTERNHALL_TESTS)

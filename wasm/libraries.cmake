@@ -2,7 +2,7 @@
 # builds of them, and their own build systems do not know this target. The headers of
 # libsodium, ISA-L, fmt and nlohmann's JSON serve any machine, and are used as they are installed.
 set(debian ${CMAKE_BINARY_DIR}/sources)
-execute_process(COMMAND ${root}/tools/fetch-sources ${debian} bearssl icu libisal libsodium opus
+execute_process(COMMAND ${root}/tools/fetch-sources ${debian} bearssl icu libisal libsodium opus speexdsp
                 COMMAND_ERROR_IS_FATAL ANY)
 
 function(outside_library name)
@@ -35,6 +35,16 @@ outside_library(opus SOURCES ${from}/celt/*.c ${from}/silk/*.c ${from}/silk/floa
 get_target_property(sources opus SOURCES)
 list(FILTER sources EXCLUDE REGEX "(_demo|_compare)\\.c$")
 set_target_properties(opus PROPERTIES SOURCES "${sources}")
+
+set(from ${debian}/speexdsp)
+set(INCLUDE_STDINT "#include <stdint.h>")
+foreach(bits 16 32)
+  set(SIZE${bits} int${bits}_t)
+  set(USIZE${bits} uint${bits}_t)
+endforeach()
+configure_file(${from}/include/speex/speexdsp_config_types.h.in speexdsp/speexdsp_config_types.h)
+outside_library(speexdsp SOURCES ${from}/libspeexdsp/resample.c
+                HEADERS ${from}/include ${CMAKE_BINARY_DIR}/speexdsp DEFINES FLOATING_POINT EXPORT=)
 
 # Of ICU's 30 MB of data, names need only the tables of look-alike letters and of normal forms.
 set(from ${debian}/icu/source)

@@ -2,6 +2,7 @@
 // lanternhall-meet answers for this file with program/backend.js.
 
 import { Gone } from "./errors.js";
+import { media } from "./media/media.js";
 import { startPeer, whyUnsupported } from "./peer/peer.js";
 import { keep, recall } from "./storage.js";
 
@@ -33,7 +34,8 @@ function onMessage(text) {
 const linkIn = (view) => new URL(`#${view.invite}`, location.href).href;
 
 // A link begins with its meeting's id, which is no secret and stays when the link changes.
-const keyOfName = () => `name in ${location.hash.slice(0, 16).toLowerCase()}`;
+const meeting = () => location.hash.slice(0, 16).toLowerCase();
+const keyOfName = () => `name in ${meeting()}`;
 
 // Only the same name is the same member. A tab's own comes first, since another tab may be another member.
 const earlierName = () => history.state?.name ?? recall("localStorage", keyOfName(), recall("localStorage", "name", ""));
@@ -51,7 +53,6 @@ function rememberPlace(view) {
 
 /** @type {Backend} */
 export const backend = {
-  media: null,
   startsMeeting: location.hash === "",
   fixedName: "",
   invitation: "link",
@@ -65,12 +66,13 @@ export const backend = {
   async preview() {
     const why = whyUnsupported();
     if (why) throw new Error(why);
-    return { name: earlierName(), microphone: false, camera: false, muted: false, mutes: 0 };
+    return { name: earlierName(), microphone: true, camera: true, muted: false, mutes: 0 };
   },
 
   async join(name) {
     const link = this.startsMeeting ? "" : location.href;
     peer = await startPeer({ name, link }, onMessage, (stopped) => addNews({ stopped }));
+    media.connect(peer.openMedia());
     keep("localStorage", "name", name);
   },
 
@@ -90,7 +92,7 @@ export const backend = {
     });
   },
 
-  identity: () => ({ run, page: "" }),
+  identity: () => ({ meeting: meeting(), run, page: "" }),
   takenFrom: () => undefined,
 
   close() {

@@ -6,7 +6,9 @@ import { keep, recall } from "./storage.js";
 /** @import { Device } from "./types.js" */
 
 const KINDS = /** @type {const} */ ([["microphone", "audioinput"], ["camera", "videoinput"]]);
-const PICTURE = { width: 1280, height: 720, frameRate: 30 };
+// A phone codes VP8 in software, and a larger picture would only heat it.
+const PICTURE = { ...(/Mobi|Android/.test(navigator.userAgent) ? { width: 640, height: 360 } : { width: 1280, height: 720 }), frameRate: 30 };
+const hasEncoders = "VideoEncoder" in window;
 /** @type {Record<string, string>} */
 const CAUSES = {
   NotAllowedError: "the browser may not use it, which you can allow from the address bar",
@@ -18,7 +20,7 @@ const CAUSES = {
 const listOf = (device) => find(document, `#which-${device}`, HTMLSelectElement);
 
 /** Phones cannot. */
-export const canShare = () => Boolean(navigator.mediaDevices?.getDisplayMedia);
+export const canShare = () => Boolean(navigator.mediaDevices?.getDisplayMedia) && hasEncoders;
 
 /**
  * The one that the user chose if it is plugged in, and otherwise the browser's own choice.
@@ -55,6 +57,7 @@ function whyNot(device, { name, message }) {
  * @param {Device} device
  */
 export async function capture(device) {
+  if (device === "camera" && !hasEncoders) throw new Error("This browser can neither send nor show pictures, so you have only sound.");
   try {
     return (await open(device)).getTracks()[0];
   } catch (error) {

@@ -5,10 +5,11 @@ import { canShare, capture, followChoices, listDevices } from "./capture.js";
 import { addLine, complain } from "./chat.js";
 import { buttonById, byId, reconcile, setButton, setText } from "./elements.js";
 import { isLoss, messageOf } from "./errors.js";
+import { media } from "./media/media.js";
 import { act } from "./requests.js";
 import { isNoted, noteSwitch } from "./switch_notes.js";
 
-/** @import { Device, Media, Preview } from "./types.js" */
+/** @import { Device, Preview } from "./types.js" */
 
 /**
  * A device's latest switching, and what has come of it.
@@ -46,8 +47,7 @@ export class Devices {
   #onChange;
   /** @type {Record<Device, Press>} */
   #latest = { microphone: {}, camera: {}, screen: {} };
-  /** @type {Media | null} */
-  #media = null;
+  #joined = false;
   #name = "";
   #muted = false;
   #mutes = 0;
@@ -85,18 +85,20 @@ export class Devices {
 
   /**
    * From now on the others get whatever is on.
-   * @param {Media} media
+   * @param {string} name which may not be the one that the preview offered
    */
-  join(media) {
+  join(name) {
     if (this.#released) return;
-    this.#media = media;
+    this.#joined = true;
+    const renamed = this.#name !== (this.#name = name);
     buttonById("screen").disabled = false;
     for (const device of REMEMBERED) {
       const press = this.#latest[device];
       press.live = false;
+      if (renamed) noteSwitch(name, device, press.on || press.trouble ? "wanted" : "off");
       // The others would see a blank tile for as long as the browser is asking.
       if (press.on && !press.track) act({ do: device, on: false }).catch(complain);
-      else this.#publish(device, press, media);
+      else this.#publish(device, press);
     }
   }
 
@@ -140,7 +142,7 @@ export class Devices {
       press.track.onmute = press.track.onunmute = this.#onChange;
       this.#list();
     }
-    if (this.#media) return this.#publish(device, press, this.#media);
+    if (this.#joined) return this.#publish(device, press);
     press.live = on;
     this.#onChange();
   };
@@ -158,9 +160,8 @@ export class Devices {
   /**
    * @param {Device} device
    * @param {Press} press
-   * @param {Media} media
    */
-  async #publish(device, press, media) {
+  async #publish(device, press) {
     const on = Boolean(press.on);
     /** @param {unknown} error */
     const fail = (error) => isLoss(error) || this.#fail(device, press, `Your ${device} could not be sent to the others.`);

@@ -1,8 +1,6 @@
 // Lays out the tiles.
 
-import { backend } from "./backend.js";
 import { byId, find, reconcile, setButton, setText } from "./elements.js";
-import { act } from "./requests.js";
 import { chooseTiles } from "./tiles.js";
 
 /** @import { Tile } from "./tiles.js" */
@@ -16,9 +14,6 @@ const SMALL_SHARE_BY_SCREEN = 0.2;
 // A label would cover most of a lower one.
 const LEAST_SMALL_HEIGHT = 56;
 const MOST_TILES = 49;
-// A picture that is on its way has been shown by then. The second is time for the largest slide.
-const BLANK_FOR_MS = 500;
-const REPLAY_MS = 2000;
 
 const element = byId("gallery");
 
@@ -67,20 +62,6 @@ function size(tiles, smallHeight) {
 }
 
 /**
- * A video element shows only frames that come while it is there, and a screen that stands still sends none.
- * @param {HTMLVideoElement} video
- * @param {string} name
- */
-async function fillWhileBlank(video, name) {
-  const { srcObject } = video;
-  for (let wait = BLANK_FOR_MS; ; wait = REPLAY_MS) {
-    await new Promise((resolve) => setTimeout(resolve, wait));
-    if (!video.isConnected || video.srcObject !== srcObject || video.videoWidth > 0) return;
-    await act({ do: "replay_screen", of: name }).catch(() => {});
-  }
-}
-
-/**
  * Of the whole tile, since a video that fills the screen gets the browser's own controls, and a click pauses it.
  * @param {HTMLElement} figure
  */
@@ -96,13 +77,15 @@ function toggleFullScreen(figure) {
  */
 function drawTile(figure, tile, view, togglePin) {
   const video = find(figure, "video", HTMLVideoElement);
-  const track = tile.track ?? tile.stream?.getTracks()[0];
-  if (/** @type {MediaStream | null} */ (video.srcObject)?.getTracks()[0] !== track) {
-    // An element that kept its stream would show its last old frame when the camera came back.
-    video.srcObject = track ? tile.stream ?? new MediaStream([track]) : null;
-    if (tile.screen && tile.stream) fillWhileBlank(video, tile.name);
+  const { track = null, canvas = null } = tile;
+  if (figure.querySelector("canvas") !== canvas) {
+    figure.querySelector("canvas")?.remove();
+    if (canvas) video.after(canvas);
   }
-  figure.classList.toggle("dark", !track);
+  if ((/** @type {MediaStream | null} */ (video.srcObject)?.getTracks()[0] ?? null) !== track) {
+    video.srcObject = track && new MediaStream([track]);
+  }
+  figure.classList.toggle("dark", !track && !canvas);
   figure.classList.toggle("large", Boolean(tile.large));
   figure.classList.toggle("warns", Boolean(tile.warns));
   figure.classList.toggle("mirrored", tile.key === "own");
@@ -123,7 +106,6 @@ function drawTile(figure, tile, view, togglePin) {
  * @param {(name: string) => void} togglePin
  */
 export function drawGallery(view, togglePin) {
-  if (!backend.media) return { tiles: 0, best: [] };
   const byScreen = view.showing.some(({ screen }) => screen);
   const share = element.clientHeight * (byScreen ? SMALL_SHARE_BY_SCREEN : SMALL_SHARE);
   const smallHeight = Math.min(Math.max(share, LEAST_SMALL_HEIGHT), element.clientHeight / 2);

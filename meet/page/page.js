@@ -8,6 +8,7 @@ import { byId, find } from "./elements.js";
 import { Gone, messageOf, Replaced } from "./errors.js";
 import { drawGallery } from "./gallery.js";
 import "./keys.js";
+import { media } from "./media/media.js";
 import { askToJoin, drawPreview, leavePreview, showScreen, welcome } from "./preview.js";
 import { act, forgetUnanswered, takeLeftovers } from "./requests.js";
 import { drawRoster } from "./roster.js";
@@ -17,7 +18,6 @@ import { drawEnding, drawMuted, drawStatus } from "./status.js";
 
 const MOST_PINS = 48;
 
-const { media } = backend;
 const devices = new Devices(draw);
 /** @type {View | undefined} */
 let view;
@@ -40,12 +40,7 @@ function draw() {
   const watch = { do: "watch", pins, ...drawGallery(view, togglePin) };
   drawRoster(view, request, togglePin);
   if (watched !== (watched = JSON.stringify(watch))) request(watch);
-  playSound();
-}
-
-function playSound() {
-  byId("sound").hidden = true;
-  media?.playSound().catch(() => (byId("sound").hidden = false));
+  byId("sound").hidden = !media.isHeld();
 }
 
 /** @param {string} name */
@@ -77,8 +72,7 @@ function resume(first) {
     else if (!doubtful) request(body);
   }
   if (backend.startsMeeting) addLine({ kind: "invite", text: `Send this link to whoever should come: ${backend.invitationIn(first)}` });
-  if (media) devices.join(media);
-  else for (const device of ["microphone", "camera"]) request({ do: device, on: false });
+  devices.join(first.name);
 }
 
 async function follow() {
@@ -93,7 +87,6 @@ async function follow() {
       if (line.kind === "unsent") giveBack(line.text ?? "", `Not sent: ${line.why}`, { toBox: !first });
       else addLine(line);
     }
-    media?.follow(view);
     devices.follow(view);
     if (first) resume(view);
     followComposer(view);
@@ -103,14 +96,13 @@ async function follow() {
 
 async function attend() {
   const preview = await backend.preview();
-  document.body.classList.toggle("chat-only", !media);
   if (backend.startsMeeting) await welcome();
   const joined = askToJoin(preview.name);
   drawMuted(preview.muted);
-  if (media) devices.begin(preview);
+  devices.begin(preview);
   await joined;
   leavePreview();
-  media?.start(draw, complain);
+  media.start(draw, (text) => addLine({ kind: "notice", text }));
   await follow();
 }
 
@@ -130,7 +122,7 @@ function end(error) {
     forgetUnanswered();
   }
   devices.release();
-  media?.close();
+  media.close();
   backend.close();
   find(document, "#settings", HTMLDialogElement).close();
   for (const id of ["gallery", "roster"]) byId(id).replaceChildren();
@@ -140,7 +132,7 @@ function end(error) {
   drawEnding(endingFor(error), (error ? messageOf(error) : view?.why) ?? "");
 }
 
-byId("sound").onclick = playSound;
+byId("sound").onclick = media.wake;
 byId("leave").onclick = leave;
 byId("copy").onclick = copyInvitation;
 byId("again").onclick = () => location.reload();

@@ -3,6 +3,7 @@
 import { backend } from "./backend.js";
 import { buttonById, byId, find, say, sentence } from "./elements.js";
 import { isLoss, messageOf } from "./errors.js";
+import { media } from "./media/media.js";
 
 const nameBox = find(document, "#name", HTMLInputElement);
 const video = find(document, "#mirror video", HTMLVideoElement);
@@ -45,6 +46,7 @@ export function askToJoin(name) {
       if (!chosen) return nameBox.focus();
       button.ariaBusy = "true";
       try {
+        media.wake();
         await backend.join(chosen);
         resolve();
       } catch (error) {

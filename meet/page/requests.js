@@ -5,7 +5,7 @@ import { Gone } from "./errors.js";
 import { keep, recall } from "./storage.js";
 
 /** @import { RoomRequest } from "./types.js" */
-/** @typedef {{ run: string, page: string, number: number, request: RoomRequest }} Entry */
+/** @typedef {{ meeting: string, run: string, page: string, number: number, request: RoomRequest }} Entry */
 
 // Requests that the user would miss are written down until they are answered, for a reload to take up.
 const LASTING = ["chat", "mute", "unmute", "kick", "unban"];
@@ -45,18 +45,19 @@ export function act(request) {
  * @param {string[]} texts
  */
 export function noteWaiting(texts) {
-  keep("sessionStorage", "waiting", { run: backend.identity().run, texts });
+  keep("sessionStorage", "waiting", { ...backend.identity(), texts });
 }
 
-/** What earlier pages in this tab asked for, and this room never took. Of `doubtful` ones it cannot say. */
+/** What earlier pages in this tab asked of this meeting, and this room never took. Of `doubtful` ones it cannot say. */
 export function takeLeftovers() {
-  const { run, page } = backend.identity();
-  const waiting = recall("sessionStorage", "waiting", { run, texts: /** @type {string[]} */ ([]) });
+  const { meeting, run, page } = backend.identity();
+  const waiting = recall("sessionStorage", "waiting", { meeting, run, texts: /** @type {string[]} */ ([]) });
   /** @type {{ request: RoomRequest, doubtful: boolean }[]} */
-  const leftovers = waiting.run === run ? [] : waiting.texts.map((text) => ({ request: { do: "chat", text }, doubtful: true }));
+  const leftovers = waiting.run === run || waiting.meeting !== meeting ? []
+    : waiting.texts.map((text) => ({ request: { do: "chat", text }, doubtful: true }));
   const earlier = unanswered.filter((entry) => entry.run !== run || entry.page !== page);
   writeDown(unanswered.filter((entry) => !earlier.includes(entry)));
-  for (const entry of earlier) {
+  for (const entry of earlier.filter((each) => each.meeting === meeting)) {
     const taken = entry.run === run ? backend.takenFrom(entry.page) : undefined;
     if (entry.number > (taken ?? 0)) leftovers.push({ request: entry.request, doubtful: taken === undefined });
   }

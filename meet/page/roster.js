@@ -12,7 +12,7 @@ import { absenceOf, ownOf } from "./members.js";
  */
 function notesOn(member, view) {
   const absence = absenceOf(member);
-  const devices = backend.media ? [!member.microphone && "microphone off", !member.camera && "camera off"] : [];
+  const devices = [!member.microphone && "microphone off", !member.camera && "camera off"];
   return [member.name === view.name && "you", member.moderator && (member.stand_in ? "stand-in moderator" : "moderator"),
     member.name === view.host && "host", member.muted && "muted",
     ...(absence ? [absence] : devices)].filter(Boolean).join(", ");
@@ -35,7 +35,7 @@ export function drawRoster(view, request, togglePin) {
     row.classList.toggle("absent", Boolean(absenceOf(member)));
     setText(row, ".name", name);
     setText(row, ".note", notesOn(member, view));
-    setButton(row, ".pin", { shown: !own && Boolean(backend.media), pressed: view.pins.includes(name),
+    setButton(row, ".pin", { shown: !own, pressed: view.pins.includes(name),
       label: `Pin ${name}`, onPress: () => togglePin(name) });
     const text = muted ? "Unmute" : "Mute";
     setButton(row, ".mute", { shown: moderates, text, label: `${text} ${name}`,

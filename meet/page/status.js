@@ -2,6 +2,7 @@
 
 import { backend } from "./backend.js";
 import { byId, say, sentence } from "./elements.js";
+import { media } from "./media/media.js";
 import { ownOf } from "./members.js";
 
 /** @import { StoppedVideo, View } from "./types.js" */
@@ -56,8 +57,7 @@ export const drawMuted = (muted) => say(byId("muted"), muted ? MUTED : "");
  * @param {string} overdue what to say, if the room does not answer
  */
 export function drawStatus(view, overdue) {
-  const { media } = backend;
-  const cutOff = media?.isDown() || ownOf(view)?.away; // the room sends nothing for a page that it has lost
+  const cutOff = media.isDown() || ownOf(view)?.away; // the room sends nothing for a page that it has lost
   const state = overdue ? "unanswered" : view.state === "connected" && cutOff ? "recovering" : view.state;
   if (!(state in STATES)) return; // the ending follows
   showState(state, STATES[state]);
@@ -66,8 +66,8 @@ export function drawStatus(view, overdue) {
   say(byId("why"), overdue || (cause && CUT_OFF));
   say(byId("cause"), cause);
   drawMuted(view.muted);
-  say(byId("no-room"), state === "connected" ? noRoomNotice(view) : "");
-  say(byId("sharing"), media?.sent("screen") && !view.muted ? "You are sharing your screen." : "");
+  say(byId("no-room"), media.failure() || (state === "connected" ? noRoomNotice(view) : ""));
+  say(byId("sharing"), media.sent("screen") && !view.muted ? "You are sharing your screen." : "");
 }
 
 /**

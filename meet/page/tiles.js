@@ -1,6 +1,7 @@
 // Who gets a tile, and which are large.
 
-import { backend } from "./backend.js";
+import { media } from "./media/media.js";
+import { canvasOf } from "./media/pictures.js";
 import { absenceOf } from "./members.js";
 
 /** @import { Device, Member, View } from "./types.js" */
@@ -11,14 +12,13 @@ import { absenceOf } from "./members.js";
  * @property {string} name
  * @property {string} note
  * @property {MediaStreamTrack | null} [track] the user's own
- * @property {MediaStream | null} [stream] another member's
+ * @property {HTMLCanvasElement | null} [canvas] another member's
  * @property {boolean} [screen]
  * @property {boolean} [large]
  * @property {boolean} [warns]
  * @property {boolean} [pinnable]
  */
 
-const { media } = backend;
 /** @type {string[]} the latest first */
 let latestTalkers = [];
 
@@ -41,7 +41,7 @@ function noteOn(member) {
 /** @type {(view: View, large: boolean) => Tile[]} */
 const ownTiles = (view, large) => {
   /** @param {Device} device */
-  const live = (device) => (view.muted ? null : media?.sent(device));
+  const live = (device) => (view.muted ? null : media.sent(device));
   const note = view.muted ? "you, muted by a moderator" : live("microphone") ? "you" : "you, microphone off";
   const camera = { key: "own", name: view.name, note, track: live("camera"), large, warns: view.muted };
   const screen = { key: "own screen", name: view.name, note: "your screen", track: live("screen"), screen: true };
@@ -69,12 +69,12 @@ export function chooseTiles(view, room) {
     return (absenceOf(member) ? kinds.length : kinds.indexOf(true)) * (others.length + 1) + latest;
   };
   const screens = others.filter((member) => shown(member, true)).map((member) => ({
-    key: `screen ${member.name}`, name: member.name, note: "screen", stream: media?.received(member.name, "screen"),
+    key: `screen ${member.name}`, name: member.name, note: "screen", canvas: canvasOf(member.name, "screen"),
     screen: true, large: true,
   }));
   const cameras = others.sort((a, b) => rank(a) - rank(b)).slice(0, Math.max(room, 1)).map((member, at) => ({
     key: `camera ${member.name}`, name: member.name, note: noteOn(member), pinnable: true, warns: member.silent,
-    stream: shown(member, false) && member.camera && !member.muted ? media?.received(member.name, "camera") : null,
+    canvas: shown(member, false) && member.camera && !member.muted ? canvasOf(member.name, "camera") : null,
     large: screens.length === 0 && !absenceOf(member) &&
       (at === 0 || member.name === talker || view.pins.includes(member.name)),
   }));

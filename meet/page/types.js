@@ -17,7 +17,6 @@
 
 /** @typedef {{ kind: string, from?: string, target?: string, text?: string, why?: string }} Line */
 /** @typedef {{ name: string, screen: boolean, link: string, of: string }} StoppedVideo */
-/** @typedef {{ camera?: number[], screen?: number[] }} Advice the most kbit/s for each size */
 
 /**
  * All that the room knows of the call.
@@ -35,7 +34,6 @@
  * @property {{ name: string, screen: boolean }[]} showing
  * @property {StoppedVideo[]} stopped
  * @property {string[]} pins
- * @property {Advice} send
  * @property {boolean} microphone
  * @property {boolean} camera
  * @property {boolean} muted
@@ -55,22 +53,8 @@
  */
 
 /**
- * Sound and picture, both ways.
- * @typedef {object} Media
- * @property {(onChange: () => void, onFailure: (error: unknown) => void) => void} start
- * @property {(view: View) => void} follow
- * @property {(device: Device, track: MediaStreamTrack | null) => Promise<void>} send
- * @property {(device: Device) => MediaStreamTrack | null} sent
- * @property {(name: string, picture: "camera" | "screen") => MediaStream | null} received
- * @property {() => Promise<unknown>} playSound rejects until the browser allows sound
- * @property {() => boolean} isDown whether some picture or sound has lost its way
- * @property {() => void} close
- */
-
-/**
  * Where the room runs: in the page's own Worker, or in lanternhall-meet.
  * @typedef {object} Backend
- * @property {Media | null} media
  * @property {boolean} startsMeeting whether joining makes a new one
  * @property {string} fixedName why the user cannot choose a name here, or empty
  * @property {"link" | "invite"} invitation what others come in with
@@ -80,7 +64,7 @@
  * @property {(name: string) => Promise<void>} join must be called inside the user's click
  * @property {(onOverdue: (notice: string) => void) => Promise<View>} nextView
  * @property {(message: string) => Promise<Answer>} send
- * @property {() => { run: string, page: string }} identity of the room, and of this page in it
+ * @property {() => { meeting: string, run: string, page: string }} identity of the call, of the room, and of this page in it
  * @property {(page: string) => number | undefined} takenFrom an earlier page's last request, if the room knows
  * @property {() => void} close
  */

@@ -3,6 +3,11 @@
 #include <poll.h>
 #include <strings.h>
 
+#include <boost/beast/http/empty_body.hpp>
+#include <boost/beast/http/parser.hpp>
+#include <boost/beast/websocket/rfc6455.hpp>
+#include <optional>
+
 namespace meet {
 namespace {
 
@@ -26,6 +31,8 @@ class WithoutCookies final : public httplib::Stream {
     }
     return false;
   }
+
+  const std::string& head() const { return head_; }
 
   ssize_t read(char* to, size_t size) override {
     if (taken_ == head_.size()) return inner_.read(to, size);
@@ -57,13 +64,31 @@ bool request_comes(socket_t socket) {
   return poll(&waiting, 1, kWaitMs) > 0;
 }
 
+std::optional<httplib::Request> as_upgrade(std::string_view head) {
+  namespace beast = boost::beast;
+  beast::http::request_parser<beast::http::empty_body> parser;
+  beast::error_code error;
+  parser.put(boost::asio::buffer(head), error);
+  if (error || !beast::websocket::is_upgrade(parser.get())) return std::nullopt;
+  httplib::Request request;
+  const std::string target = parser.get().target();
+  request.method = parser.get().method_string();
+  request.path = target.substr(0, target.find('?'));
+  httplib::detail::parse_query_text(target.substr(target.find('?') + 1), request.params);
+  for (const auto& field : parser.get()) request.set_header(field.name_string(), field.value());
+  return request;
+}
+
 }  // namespace
 
 bool HttpServer::process_and_close_socket(socket_t socket) {
-  const auto serve = [this](httplib::Stream& stream) {
+  const auto serve = [this, socket](httplib::Stream& stream) {
     WithoutCookies request(stream);
+    if (!request.read_head()) return false;
+    const std::optional<httplib::Request> upgrade = as_upgrade(request.head());
+    if (upgrade && upgrade_(*upgrade, request.head(), socket)) return true;
     bool closed = false;
-    return request.read_head() && process_request(request, true, closed, nullptr);
+    return process_request(request, true, closed, nullptr);
   };
   const bool served = request_comes(socket) && httplib::detail::process_client_socket(
                                                    socket, read_timeout_sec_, read_timeout_usec_,

@@ -2,7 +2,7 @@
 
 #include <stdexcept>
 
-#include "room/participant.h"
+#include "room/media_port.h"
 
 namespace meet {
 
@@ -12,7 +12,11 @@ class LibraryParticipant final : public lanternhall::room::Participant {
   using Action = lanternhall::Action;
   using Track = lanternhall::Track;
 
-  explicit LibraryParticipant(lanternhall::Call& call) : call_(call), name_(call.name()) {}
+  explicit LibraryParticipant(lanternhall::Call& call) : call_(call), name_(call.name()) {
+    call.set_camera_layers(lanternhall::room::kCameraSizes);
+    call.declare_extensions(Track::kAudio, lanternhall::room::extensions_from_page());
+    call.accept_extensions(lanternhall::room::extensions_to_page());
+  }
 
   std::string name() const override { return name_; }
   std::string invite() const override { return call_.invite(); }
@@ -46,6 +50,10 @@ class LibraryParticipant final : public lanternhall::room::Participant {
     if (track == Track::kScreen) call_.set_screen(on);
   }
   void set_away(bool away) override { call_.set_away(away); }
+  void send_rtp(Track track, uint8_t size, std::span<const uint8_t> packet) override {
+    track == Track::kVideo ? call_.send_camera_rtp(size, packet) : call_.send_rtp(track, packet);
+  }
+  void request_keyframe(std::string_view speaker) override { call_.request_keyframe(speaker); }
   void replay_screen(std::string_view speaker) override { call_.replay_screen(speaker); }
   void leave() override { call_.leave(); }
 

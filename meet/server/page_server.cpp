@@ -5,8 +5,6 @@
 #include <array>
 #include <charconv>
 
-#include "meet/server/page_files.h"
-
 namespace meet {
 namespace {
 
@@ -32,11 +30,6 @@ std::string secret_path() {
   std::array<char, 2 * secret.size() + 1> text{};
   return std::string("/") + sodium_bin2hex(text.data(), text.size(), secret.data(), secret.size()) +
          "/";
-}
-
-const char* type_of(std::string_view name) {
-  if (name.ends_with(".js")) return "text/javascript; charset=utf-8";
-  return name.ends_with(".css") ? "text/css" : "text/html; charset=utf-8";
 }
 
 uint64_t number(const Request& request, const char* name) {
@@ -99,11 +92,13 @@ PagePort::PagePort(uint16_t number) : number_(number) {
   }
 }
 
-PageServer::PageServer(PagePort& port, SharedRoom& room, Gateway& gateway)
-    : base_(secret_path()), port_(port.number()), server_(port.server()) {
+PageServer::PageServer(PagePort& port, const lanternhall::web::Site& site, SharedRoom& room,
+                       MediaSocket& media)
+    : base_(secret_path()), port_(port.number()), server_(port.server()), media_(media) {
   server_.set_payload_max_length(kMaxBodyBytes);
   server_.set_default_headers(
-      {{"Content-Security-Policy", "default-src 'self'; img-src data:; frame-ancestors 'none'"},
+      {{"Content-Security-Policy",
+        "default-src 'self' 'wasm-unsafe-eval'; img-src data:; frame-ancestors 'none'"},
        {"X-Content-Type-Options", "nosniff"},
        {"Referrer-Policy", "same-origin"},
        {"Cache-Control", "no-store"}});
@@ -112,10 +107,16 @@ PageServer::PageServer(PagePort& port, SharedRoom& room, Gateway& gateway)
     response.status = kForbidden;
     return httplib::Server::HandlerResponse::Handled;
   });
-  add_routes(room, gateway);
+  add_routes(room);
+  add_files(site);
   thread_ = std::jthread([this] { server_.listen_after_bind(); });
   // A server that is not yet running ignores stop().
   while (!server_.is_running()) std::this_thread::yield();
+}
+
+PageServer::~PageServer() {
+  media_.close();
+  server_.stop();
 }
 
 bool PageServer::admits(const Request& request) const {
@@ -124,14 +125,15 @@ bool PageServer::admits(const Request& request) const {
     // Browsers leave out the default port.
     return host == name + ":" + std::to_string(port_) || (port_ == kDefaultPort && host == name);
   };
-  const bool only_reads = request.method == "GET" && !request.has_header("Origin");
+  const bool only_reads =
+      request.method == "GET" && !request.has_header("Origin") && !request.has_header("Upgrade");
   return request.path.size() >= base_.size() &&
          sodium_memcmp(request.path.data(), base_.data(), base_.size()) == 0 &&
          (is_own("127.0.0.1") || is_own("localhost")) &&
          (only_reads || request.get_header_value("Origin") == "http://" + host);
 }
 
-void PageServer::add_routes(SharedRoom& room, Gateway& gateway) {
+void PageServer::add_routes(SharedRoom& room) {
   server_.Get(base_ + "preview", [&room](const Request&, Response& response) {
     response.set_content(room.preview(), kPlainText);
   });
@@ -151,23 +153,29 @@ void PageServer::add_routes(SharedRoom& room, Gateway& gateway) {
                  if (!answer) response.status = kConflict;
                  response.set_content(answer.value_or(""), kPlainText);
                }));
-  server_.Post(base_ + "send", driving(room, [&gateway](const Request& request) {
-                 return gateway.connect_sender(request.body);
-               }));
-  server_.Post(base_ + "receive", driving(room, [&gateway](const Request& request) {
-                 return gateway.connect_bank(number(request, "bank"), request.body);
-               }));
+  server_.set_upgrade_handler([this, &room](const Request& request, auto head, int socket) {
+    const uint64_t page = std::strtoull(request.get_param_value("page").c_str(), nullptr, 10);
+    const auto is_current = [&] { return page > 0 && room.is_current(page); };
+    if (!admits(request) || request.path != base_ + "media" || !is_current()) return false;
+    media_.serve(socket, head, is_current);
+    return true;
+  });
+}
+
+void PageServer::add_files(const lanternhall::web::Site& site) {
   // The page reaches its room through this file. Here the room is not in a Worker.
   server_.Get(base_ + "backend.js", [](const Request&, Response& response) {
-    response.set_content(R"(export * from "./program/backend.js";)", type_of(".js"));
+    response.set_content(R"(export * from "./program/backend.js";)", "text/javascript");
   });
-  server_.Get(base_ + "(.*)", [](const Request& request, Response& response) {
-    const std::string name = request.matches[1];
-    const auto file = kPageFiles.find(name.empty() ? "index.html" : name);
-    if (file == kPageFiles.end()) {
-      response.status = kNotFound;
+  server_.Get(base_ + "(.*)", [&site](const Request& request, Response& response) {
+    if (const auto* file = site.find("/" + request.matches.str(1))) {
+      // The library would compress a plain body at each request, which takes longer than loopback.
+      response.set_content_provider(file->plain.size(), std::string(file->type),
+                                    [file](size_t at, size_t size, httplib::DataSink& sink) {
+                                      return sink.write(file->plain.data() + at, size);
+                                    });
     } else {
-      response.set_content(file->second.data(), file->second.size(), type_of(file->first));
+      response.status = kNotFound;
     }
   });
 }

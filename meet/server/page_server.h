@@ -3,7 +3,9 @@
 #include <thread>
 
 #include "meet/server/http_server.h"
+#include "meet/server/media_socket.h"
 #include "meet/server/shared_room.h"
+#include "web/site.h"
 
 namespace meet {
 
@@ -15,7 +17,7 @@ class PagePort {
   explicit PagePort(uint16_t number);
 
   int number() const { return number_; }
-  httplib::Server& server() { return server_; }
+  HttpServer& server() { return server_; }
 
  private:
   HttpServer server_;
@@ -25,19 +27,22 @@ class PagePort {
 // Serves the page on loopback, to whoever knows its secret address and to no other site.
 class PageServer {
  public:
-  PageServer(PagePort& port, SharedRoom& room, Gateway& gateway);
+  PageServer(PagePort& port, const lanternhall::web::Site& site, SharedRoom& room,
+             MediaSocket& media);
   PageServer(const PageServer&) = delete;
-  ~PageServer() { server_.stop(); }
+  ~PageServer();
 
   std::string url() const { return "http://127.0.0.1:" + std::to_string(port_) + base_; }
 
  private:
   bool admits(const httplib::Request& request) const;
-  void add_routes(SharedRoom& room, Gateway& gateway);
+  void add_routes(SharedRoom& room);
+  void add_files(const lanternhall::web::Site& site);
 
   std::string base_;
   int port_;
-  httplib::Server& server_;
+  HttpServer& server_;
+  MediaSocket& media_;
   std::jthread thread_;
 };
 

@@ -1,5 +1,7 @@
 #include "meet/server/shared_room.h"
 
+#include "meet/server/clock.h"
+
 namespace meet {
 namespace {
 
@@ -7,30 +9,13 @@ using namespace std::chrono_literals;
 using lanternhall::CallEvent;
 using lanternhall::room::to_text;
 using nlohmann::json;
-using Type = CallEvent::Type;
 
 constexpr auto kLongestWait = 1s;
 constexpr auto kLastLookWithin = 500ms;
 constexpr size_t kPagesRemembered = 16;
 constexpr uint64_t kNoLines = UINT64_MAX;
 
-lanternhall::Time now() {
-  const auto since = std::chrono::steady_clock::now().time_since_epoch();
-  return lanternhall::Time{std::chrono::floor<lanternhall::Duration>(since)};
-}
-
-std::vector<std::string> others_in(const json& view) {
-  std::vector<std::string> names;
-  for (const json& member : view.at("members")) {
-    if (member.at("name") != view.at("name")) names.push_back(member.at("name"));
-  }
-  return names;
-}
-
 }  // namespace
-
-SharedRoom::SharedRoom(lanternhall::Call& call, Gateway& gateway)
-    : gateway_(gateway), participant_(call) {}
 
 template <class Change>
 void SharedRoom::change(Change change) {
@@ -41,11 +26,7 @@ void SharedRoom::change(Change change) {
 }
 
 void SharedRoom::on_event(const CallEvent& event) {
-  change([&] {
-    room_.on_event(event);
-    if (event.type != Type::kMembers && event.type != Type::kMute) return;
-    places_ = gateway_.place(others_in(room_.view(kNoLines)));
-  });
+  change([&] { room_.on_event(event); });
 }
 
 void SharedRoom::tick() {
@@ -86,8 +67,6 @@ std::string SharedRoom::view(uint64_t version, uint64_t line) {
   json view = room_.view(line);
   version_seen_ = room_.version();
   changed_.notify_all();
-  view["places"] = places_;
-  view["broken_links"] = gateway_.broken_links();
   json& before = view["taken_before"] = json::object();
   for (const auto& [page, taken] : taken_before_) before[std::to_string(page)] = taken;
   lock.unlock();

@@ -3,8 +3,6 @@
 #include <condition_variable>
 #include <mutex>
 
-#include "meet/media/gateway.h"
-#include "meet/server/library_participant.h"
 #include "room/room.h"
 
 namespace meet {
@@ -13,7 +11,7 @@ namespace meet {
 // outlives them, so a page that is reloaded loses nothing.
 class SharedRoom {
  public:
-  SharedRoom(lanternhall::Call& call, Gateway& gateway);
+  explicit SharedRoom(lanternhall::room::Participant& participant) : room_(participant) {}
 
   void on_event(const lanternhall::CallEvent& event);
   void tick();
@@ -37,12 +35,9 @@ class SharedRoom {
   template <class Change>
   void change(Change change);
 
-  Gateway& gateway_;
-  LibraryParticipant participant_;
   std::mutex mutex_;
   std::condition_variable changed_;
-  lanternhall::room::Room room_{participant_};
-  std::vector<std::string> places_;
+  lanternhall::room::Room room_;
   uint64_t version_seen_ = 0;
   uint64_t page_ = 0;
   std::map<uint64_t, uint64_t> taken_before_;  // the last request of each of the latest pages

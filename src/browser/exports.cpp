@@ -4,15 +4,7 @@
 
 #include "browser/page_clock.h"
 #include "browser/tab.h"
-
-#ifdef __wasm__
-#define LANTERNHALL_IMPORT(name) \
-  __attribute__((import_module("page"), import_name(#name))) js_##name
-#define LANTERNHALL_EXPORT(name) __attribute__((export_name(#name))) tab_##name
-#else
-#define LANTERNHALL_IMPORT(name) js_##name
-#define LANTERNHALL_EXPORT(name) tab_##name
-#endif
+#include "core/base/wasm_linkage.h"
 
 extern "C" {
 double LANTERNHALL_IMPORT(steady_ms)();
@@ -32,6 +24,7 @@ void LANTERNHALL_IMPORT(load)(const void* key, size_t size);
 void LANTERNHALL_IMPORT(store)(const void* entry, size_t size, bool replaces_all);
 void LANTERNHALL_IMPORT(started)(const void* failure, size_t size);
 void LANTERNHALL_IMPORT(post)(const void* message, size_t size);
+void LANTERNHALL_IMPORT(post_media)(const void* message, size_t size);
 void LANTERNHALL_IMPORT(report)(const void* line, size_t size);
 }
 
@@ -70,6 +63,7 @@ struct JsPage final : Page, Database {
   }
   void on_started(std::string_view failure) override { js_started(failure.data(), failure.size()); }
   void post(std::string_view message) override { js_post(message.data(), message.size()); }
+  void post_media(ByteView message) override { js_post_media(message.data(), message.size()); }
   void report(std::string_view line) override { js_report(line.data(), line.size()); }
 };
 
@@ -120,6 +114,9 @@ void LANTERNHALL_EXPORT(loaded)(uint32_t outcome) {
 void LANTERNHALL_EXPORT(stored)() { worker.tab->on_stored(worker.now(), worker.text(0)); }
 void LANTERNHALL_EXPORT(page_message)() {
   worker.tab->on_page_message(worker.now(), worker.text(0));
+}
+void LANTERNHALL_EXPORT(media_message)() {
+  worker.tab->on_media_message(worker.now(), worker.arguments[0]);
 }
 void LANTERNHALL_EXPORT(network_changed)() { worker.tab->on_network_changed(worker.now()); }
 void LANTERNHALL_EXPORT(socket_open)() { worker.tab->on_socket_open(); }

@@ -154,6 +154,7 @@ void Tab::settle(Time now) {
   session().flush(now);
   store_->run();
   if (const std::optional<std::string> view = member_->next_view(now)) browser_.page.post(*view);
+  if (const Bytes media = member_->next_media(now); !media.empty()) browser_.page.post_media(media);
 }
 
 void Tab::on_stored(Time now, const std::string& failure) {
@@ -178,6 +179,12 @@ void Tab::on_save_done(ProfilePart part, const std::string& failure) {
 void Tab::on_page_message(Time now, std::string_view message) {
   if (stage_ != Stage::kRunning) return;
   browser_.page.post(member_->receive(now, message));
+  settle(now);
+}
+
+void Tab::on_media_message(Time now, ByteView message) {
+  if (stage_ != Stage::kRunning) return;
+  member_->receive_media(now, message);
   settle(now);
 }
 
@@ -257,7 +264,7 @@ Time Tab::next_deadline() const {
     case Stage::kLoading:
       return gateway_.deadline();
     case Stage::kRunning:
-      return std::min(gateway_.deadline(), member_->session().next_deadline());
+      return std::min(gateway_.deadline(), member_->next_deadline());
     case Stage::kFailed:
       break;
   }

@@ -17,6 +17,8 @@ class Page {
   virtual void on_started(std::string_view failure) = 0;
   // A message of the room's.
   virtual void post(std::string_view message) = 0;
+  // One of sound and picture, for the page's endpoint::Endpoint.
+  virtual void post_media(ByteView message) = 0;
   // An event as `lanternhall --json` prints it. Requests are numbered from 1 in each run.
   virtual void report(std::string_view line) = 0;
 };
@@ -47,6 +49,7 @@ class Tab final : private Platform, private PageStore::Listener {
   void on_loaded(Time now, Loading outcome, std::span<const Bytes> entries);
   void on_stored(Time now, const std::string& failure);
   void on_page_message(Time now, std::string_view message);
+  void on_media_message(Time now, ByteView message);
   void on_network_changed(Time now);
 
   void on_socket_open() { gateway_.on_open(); }

@@ -29,12 +29,9 @@ struct Switch {
   Track track = Track::kAudio;
   bool on = false;
 };
-struct ReplayScreen {
-  std::string speaker;
-};
 struct Leave {};
 
-using PageRequest = std::variant<Chat, Order, ByName, Watch, Switch, ReplayScreen, Leave>;
+using PageRequest = std::variant<Chat, Order, ByName, Watch, Switch, Leave>;
 
 struct PageMessage {
   uint64_t number = 0;                 // 0 if it has none that can be read

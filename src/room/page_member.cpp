@@ -9,7 +9,11 @@ using Type = CallEvent::Type;
 PageMember::PageMember(Membership membership, Platform& platform, Time now, Observer observer)
     : now_(now),
       observer_(std::move(observer)),
-      session_(std::move(membership), platform, *this, now) {}
+      session_(std::move(membership), platform, *this, now) {
+  session_.outgoing().set_camera_sizes(kCameraSizes);
+  session_.outgoing().declare_extensions({}, rtp::ExtensionIds(extensions_from_page()));
+  session_.accept_extensions(rtp::ExtensionIds(extensions_to_page()));
+}
 
 Room& PageMember::room() {
   if (!room_) room_.emplace(static_cast<Participant&>(*this)).attendance().arrive();
@@ -19,6 +23,11 @@ Room& PageMember::room() {
 std::string PageMember::receive(Time now, std::string_view message) {
   now_ = now;
   return room().receive(message);
+}
+
+void PageMember::receive_media(Time now, ByteView message) {
+  now_ = now;
+  media_.receive(now, message);
 }
 
 std::optional<std::string> PageMember::next_view(Time now) {
@@ -34,8 +43,15 @@ void PageMember::on_event(const Event& event) {
   const CallEvent outer = translated(event, session_);
   if (outer.type <= Type::kChat) taken_through_ = outer.index;
   members_changed_ |= may_change_members(outer);
+  media_.on_event(now(), outer);
   // A flood of joins would list the members once for each.
   if (outer.type != Type::kMembers) room().on_event(outer);
+}
+
+void PageMember::on_media(std::string_view speaker, const rtp::Delivery& delivery) {
+  if (delivery.recalled) return;  // a page that lacks a screen asks for its replay
+  media_.on_event(now(), packet_event(speaker, delivery.media));
+  if (const auto report = report_event(speaker, delivery)) media_.on_event(now(), *report);
 }
 
 void PageMember::on_warning(const std::string& text) {
@@ -82,6 +98,12 @@ void PageMember::set_switch(Track track, bool on) {
   if (track == Track::kScreen) devices.screen = on;
   session_.set_devices(now(), devices);
   members_changed_ = true;
+}
+
+void PageMember::send_rtp(Track track, uint8_t size, ByteView packet) {
+  const rtp::Input input{track == Track::kAudio ? MediaKind::kAudio : MediaKind::kVideo,
+                         track == Track::kScreen ? VideoTrack::kScreen : VideoTrack::kCamera, size};
+  session_.send_rtp(now(), input, packet, now());
 }
 
 void PageMember::set_away(bool away) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "room/media_port.h"
 #include "room/room.h"
 #include "session/call_session.h"
 
@@ -20,13 +21,17 @@ class PageMember final : private CallSession::Listener, private Participant {
   std::string receive(Time now, std::string_view message);
   // Call after each batch of input. The message for the page, if there is news.
   std::optional<std::string> next_view(Time now);
+  // The same two for sound and picture. The second may give nothing.
+  void receive_media(Time now, ByteView message);
+  Bytes next_media(Time now) { return media_.take_message(now); }
+  Time next_deadline() const { return std::min(session_.next_deadline(), media_.deadline()); }
 
  private:
   void on_event(const Event& event) override;
   uint64_t taken_through() const override { return taken_through_; }
   void on_warning(const std::string& text) override;
   void on_ended() override;
-  void on_media(std::string_view /*speaker*/, const rtp::Delivery& /*delivery*/) override {}
+  void on_media(std::string_view speaker, const rtp::Delivery& delivery) override;
 
   std::string name() const override { return session_.name(); }
   std::string invite() const override { return link_fragment(session_.invite()); }
@@ -42,6 +47,10 @@ class PageMember final : private CallSession::Listener, private Participant {
   std::string watch(const WatchOptions& options) override;
   void set_switch(Track track, bool on) override;
   void set_away(bool away) override;
+  void send_rtp(Track track, uint8_t size, ByteView packet) override;
+  void request_keyframe(std::string_view speaker) override {
+    session_.request_keyframe(now(), speaker);
+  }
   void replay_screen(std::string_view speaker) override { session_.replay_screen(speaker); }
   void leave() override { session_.leave(now()); }
 
@@ -56,6 +65,7 @@ class PageMember final : private CallSession::Listener, private Participant {
   RequestId last_request_ = 0;
   uint64_t taken_through_ = 0;
   bool members_changed_ = false;
+  MediaPort media_{*this};
   CallSession session_;
   std::optional<Room> room_;
 };

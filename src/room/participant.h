@@ -26,6 +26,9 @@ class Participant {
   virtual std::string watch(const WatchOptions& options) = 0;
   virtual void set_switch(Track track, bool on) = 0;
   virtual void set_away(bool away) = 0;
+  // `size` is the camera's, and otherwise 0.
+  virtual void send_rtp(Track track, uint8_t size, std::span<const uint8_t> packet) = 0;
+  virtual void request_keyframe(std::string_view speaker) = 0;
   virtual void replay_screen(std::string_view speaker) = 0;
   virtual void leave() = 0;
 };

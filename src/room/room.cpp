@@ -61,7 +61,6 @@ Room::Room(Participant& participant) : participant_(participant), attendance_(pa
            {"why", ""},
            {"ended", false},
            {"host", ""},
-           {"send", json::object()},
            {"microphone", participant.microphone_on()},
            {"camera", participant.camera_on()}};
   for (const char* list : {"members", "banned", "speakers", "showing", "stopped", "pins"})
@@ -88,10 +87,6 @@ void Room::on_event(const CallEvent& event) {
       break;
     case Type::kSpeakers:
       show("speakers", event.names);
-      break;
-    case Type::kSend:
-      show("send", {{"camera", participant_.layers_kbps(Track::kVideo)},
-                    {"screen", participant_.layers_kbps(Track::kScreen)}});
       break;
     case Type::kShowing:
       show("showing", json_of(participant_.showing()));
@@ -206,11 +201,6 @@ std::string Room::perform(const Switch& change) {
   participant_.set_switch(change.track, on);
   if (change.track == Track::kAudio) show("microphone", on);
   if (change.track == Track::kVideo) show("camera", on);
-  return {};
-}
-
-std::string Room::perform(const ReplayScreen& replay) {
-  participant_.replay_screen(replay.speaker);
   return {};
 }
 

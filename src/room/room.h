@@ -40,7 +40,6 @@ class Room {
   std::string perform(const ByName& request);
   std::string perform(const Watch& watch);
   std::string perform(const Switch& change);
-  std::string perform(const ReplayScreen& replay);
   std::string perform(const Leave& leave);
 
   void follow_members(bool mute_since_switched_on);

@@ -72,7 +72,7 @@ def test_the_debian_package_serves_pkg_config(call: Call, tmp_path: Path) -> Non
 
     (meet,) = tmp_path.glob("lanternhall-meet_*.deb")
     assert "gstreamer" not in run("dpkg-deb", "--field", package, "Depends")
-    assert "gstreamer1.0-nice" in run("dpkg-deb", "--field", meet, "Depends")
+    assert "lanternhall (=" in run("dpkg-deb", "--field", meet, "Depends")
     run("dpkg-deb", "--extract", meet, tmp_path / "root")
     assert run(f"{call.program}-meet", "--version") == run(BUILD / "lanternhall-meet", "--version")
 

@@ -11,14 +11,13 @@ namespace {
 using namespace lanternhall;
 using nlohmann::json;
 
-constexpr std::array<std::string_view, 8> kRequests{
+constexpr std::array<std::string_view, 7> kRequests{
     R"({"do":"chat","text":"hello"})",
     R"({"do":"kick","target":"bo","id":"7"})",
     R"({"do":"transfer_host","target":"bo"})",
     R"({"do":"watch","tiles":4,"best":["bo"],"pins":["bo"]})",
     R"({"do":"microphone","on":true})",
     R"({"do":"screen","on":true})",
-    R"({"do":"replay_screen","of":"bo"})",
     R"({"do":"leave"})"};
 
 }  // namespace

@@ -41,9 +41,10 @@ def test_the_tree_media_and_status_see_the_log_only_through_its_view_and_one_int
     assert [header for header in behind if header.is_relative_to(core / "log")] == []
 
 
-def test_the_meeting_client_uses_only_the_public_library_and_the_room() -> None:
+def test_the_meeting_client_uses_only_the_public_library_the_room_and_the_pages_files() -> None:
     texts = [file.read_text() for kind in ("h", "cpp") for file in ROOT.glob(f"meet/**/*.{kind}")]
-    assert set(re.findall(r'^#include "(.*?)/', "".join(texts), re.MULTILINE)) == {"meet", "room"}
+    headers = set(re.findall(r'^#include "(.*)"', "".join(texts), re.MULTILINE))
+    assert {each for each in headers if not each.startswith(("meet/", "room/"))} == {"web/site.h"}
 
 
 def test_no_folders_include_each_other_in_a_cycle() -> None:

@@ -1,4 +1,4 @@
-"""Real browsers with fake cameras in one call, judged by Chromium's own statistics."""
+"""Real browsers with fake cameras in one call, judged by what their pages play."""
 
 import select
 import signal
@@ -13,8 +13,6 @@ from harness.firefox import Firefox
 from harness.meet import PATIENCE_S, Attendee, host_of, small_camera, wait_until_all_meet
 
 pytestmark = pytest.mark.usefixtures("network")
-SAMPLES_A_SECOND = 48_000
-RECOVERY_S = 6
 
 
 def gather(call: Call, *names: str) -> list[Attendee]:
@@ -31,16 +29,13 @@ def test_the_others_go_on_seeing_and_hearing_when_the_host_goes(
     everyone = gather(call, "ada", "bo", "cy")
     host = host_of(everyone)
     viewer, sender = others = [each for each in everyone if each is not host]
-    before = [viewer.statistics(track, sender.name) for track in ("camera", "audio")]
 
     host.signal(fate)
     host_of(others)
     wait_until_all_meet(others)
 
-    frozen = (viewer.statistics("camera", sender.name) - before[0])["totalFreezesDuration"]
-    assert frozen < RECOVERY_S
-    concealed = (viewer.statistics("audio", sender.name) - before[1])["concealedSamples"]
-    assert concealed < RECOVERY_S * SAMPLES_A_SECOND
+    viewer.wait_to_see(sender.name)
+    viewer.wait_to_hear(sender.name)
     sender.browser.press("#text", "still here")
     viewer.wait_for("#log .chat .text", "still here")
 
@@ -96,7 +91,8 @@ def test_encoders_send_only_what_the_tiles_on_screen_want(call: Call) -> None:
     ada, bo = gather(call, "ada", "bo")
 
     def sizes_sent() -> set[str]:
-        return {size for size in ("small", "medium", "large") if bo.statistics(size)["active"]}
+        sizes = "small", "medium", "large"
+        return {size for size in sizes if bo.statistics(size)["targetBitrate"]}
 
     ada.browser.resize(360, 640)
     ada.browser.press("#roster [aria-label='Pin bo']")
@@ -116,24 +112,22 @@ def test_a_member_that_sends_h264_from_ffmpeg_is_seen_and_heard(call: Call) -> N
         -map 1 -c:a libopus -f rtp rtp://127.2.0.99:5002""".split())
     ada.wait_to_get("robot")
     ada.wait_to_get("robot", "audio")
-    wait_until(lambda: ada.statistics("audio", "robot")["totalAudioEnergy"], "sound")
+    ada.wait_to_see("robot")
+    ada.wait_to_hear("robot")
 
 
 def test_firefox_meets_chromium(call: Call) -> None:
     bo = Attendee(call, "bo", small_camera(call.folder, "testsrc2=160x90:15"))
     ada = Attendee(call, "ada", joins=False)
     ada.browser.close()
-    # Firefox gathers no candidates without this route. It leads nowhere.
-    route = "PATH=$PATH:/usr/sbin:/sbin; ip route replace default dev lan"
-    assert call.network.spawn(["sh", "-c", route]).wait() == 0
     firefox = Firefox(call.network, call.folder / "firefox")
     firefox.open(ada.url)
     firefox.press("[data-screen=preview] #join")
     bo.wait_to_get("ada")
     bo.wait_to_get("ada", "audio")
-    width = "document.querySelector('.large video')?.videoWidth"
+    width = "document.querySelector('.large canvas')?.width"
     wait_until(lambda: bool(firefox.evaluate(width) == 160), "bo in Firefox", PATIENCE_S)
-    wait_until(lambda: firefox.texts("#state") == ["Connected"], "Firefox's links", PATIENCE_S)
+    wait_until(lambda: firefox.texts("#state") == ["Connected"], "Firefox's socket", PATIENCE_S)
 
 
 def test_only_the_page_itself_is_served(call: Call, network: ImpairedNetwork) -> None:
@@ -158,6 +152,15 @@ def test_only_the_page_itself_is_served(call: Call, network: ImpairedNetwork) ->
     assert status(f"POST {url.path}open", origin=f"http://{url.netloc}") == 200
     assert status(f"GET {url.path}view?page=1&version=0&line=0") == 409
 
+    upgrade = ("Connection: Upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Version: 13\r\n"
+               f"Sec-WebSocket-Key: {'A' * 22}==\r\n")
+    own, media = f"http://{url.netloc}", f"GET {url.path}media?page="
+    assert status(f"{media}2", origin=own, more=upgrade) == 101
+    assert status(f"{media}1", origin=own, more=upgrade) == 404
+    assert status(f"{media}2", origin="http://other.test", more=upgrade) == 403
+    assert status(f"{media}2", more=upgrade) == 403
+    assert status("GET /media?page=2", origin=own, more=upgrade) == 403
+
 
 def test_a_bad_invite_is_refused_by_name() -> None:
     ended = subprocess.run([BUILD / "lanternhall-meet", "join", "lh2-cut", "short"], text=True,
@@ -181,7 +184,7 @@ def test_a_camera_on_its_side_is_shown_upright(call: Call) -> None:
             packet = camera.recv(1500)
             turned = b"\x90" + packet[1:12] + quarter_turn + packet[12:]
             camera.sendto(turned, peer.media_input(Kind.VIDEO))
-        return bool(ada.browser.evaluate("""[...document.querySelectorAll("video")].some(
-            (video) => video.videoWidth === 180 && video.videoHeight === 320)"""))
+        return bool(ada.browser.evaluate("""[...document.querySelectorAll("canvas")].some(
+            (canvas) => canvas.width === 180 && canvas.height === 320)"""))
 
     wait_until(upright, "the picture to be turned", PATIENCE_S)

@@ -17,8 +17,8 @@ REFUSES = """navigator.mediaDevices.%s = async () => { throw new DOMException("%
 
 
 def on_track(attendee: Attendee, device: str, statement: str) -> None:
-    attendee.browser.evaluate(f"""import("./program/media.js").then(({{ sender }}) => {{
-      const track = sender.tracks.{device};
+    attendee.browser.evaluate(f"""import("./media/media.js").then(({{ media }}) => {{
+      const track = media.sent("{device}");
       {statement};
     }})""")
 
@@ -69,7 +69,7 @@ def test_the_preview_chooses_what_is_sent(call: Call) -> None:
         wait_to_capture(ada, "camera")
         wait_for_entry(bo, "ada", away=False, microphone=False, camera=True)
         assert second == ada.browser.evaluate(
-            'import("./program/media.js").then(({ sender }) => sender.tracks.camera.label)')
+            'import("./media/media.js").then(({ media }) => media.sent("camera").label)')
 
 
 def test_a_mute_during_the_preview_holds_after_join(call: Call) -> None:

@@ -13,9 +13,9 @@ from urllib.parse import urlsplit
 
 import pytest
 
-from harness import BUILD, Call, ImpairedNetwork, wait_until
+from harness import BUILD, Call, ImpairedNetwork
 from harness.meet import PATIENCE_S, Attendee
-from harness.sitting import guest, wait_for_entry
+from harness.sitting import guest, send_picture, wait_for_entry
 from harness.programs import is_sanitized
 
 pytestmark = pytest.mark.usefixtures("network")
@@ -104,13 +104,13 @@ def test_a_malformed_address_is_a_wrong_command_line(call: Call, words: list[str
 @pytest.mark.skipif(is_sanitized(), reason="AddressSanitizer holds on to freed memory")
 def test_reloads_leave_little_memory_behind(call: Call) -> None:
     ada = Attendee(call, "ada", "use-fake-ui-for-media-stream=deny")
-    linked = """import("./program/media.js").then(
-        (page) => page.receiver.connections[0]?.connectionState === "connected")"""
+    guest(call, "bo", video_in="127.2.0.99:5004")
+    send_picture(call, 5004)
 
     def megabytes_after(reloads: int) -> float:
         for _ in range(reloads):
             ada.open()
-            wait_until(lambda: bool(ada.browser.evaluate(linked)), "the page's link", PATIENCE_S)
+            ada.wait_to_get("bo", more=1)
         status = Path(f"/proc/{ada.process.pid}/status").read_text()
         return int(re.findall(r"RssAnon:\s+(\d+)", status)[0]) / 1024
 

@@ -156,8 +156,8 @@ def test_tracks_that_end_as_the_tab_closes_switch_nothing_off(call: Call) -> Non
     ada, _ = sit_down(call)
     bo = guest(call, "bo")
     # The order in which a closing tab gets these is the browser's, and this one is the worst.
-    ada.browser.evaluate("""import("./program/media.js").then(({ sender }) => {
-      sender.tracks.microphone.dispatchEvent(new Event("ended"));
+    ada.browser.evaluate("""import("./media/media.js").then(({ media }) => {
+      media.sent("microphone").dispatchEvent(new Event("ended"));
       dispatchEvent(new PageTransitionEvent("pagehide"));
     })""")
     time.sleep(1)

@@ -44,17 +44,21 @@ def test_each_screen_has_only_controls_that_work_and_no_barriers(call: TabCall) 
     ada, user = visitor(call, call.server.url, "welcome")
     assert (user.controls(), user.barriers()) == (["Start a meeting"], [])
     user.click("#start")
-    user.click("#join")
+    ada.press("#join")
     user.wait_to_see("#entry-error", "Enter the name")
-    user.wait_to_see("#chat-only", "cannot send or play sound and picture")
-    assert (user.controls(), user.barriers()) == (["Join", "Your name"], [])
+    for device in "microphone", "camera":  # this browser denies both
+        user.click(f"[aria-label='Dismiss the notice about your {device}']")
+    assert user.controls() == ["Camera", "Camera off", "Join", "Mic off", "Microphone", "Your name"]
+    assert user.barriers() == []
 
-    user.type("ada\n")
+    ada.press("#name", "ada")
     user.wait_to_see("#state", "Connected")
     user.wait_to_see("#log .invite", ada.link)
     user.type("hello\n")
     user.wait_to_see("#log .chat", "hello")
-    assert (user.controls(), user.barriers()) == (["Copy link", "Leave", "Message", "Send"], [])
+    assert user.controls() == ["Camera off", "Copy link", "Devices", "Leave", "Message", "Mic off",
+                               "Send", "Share screen"]
+    assert user.barriers() == []
 
     user.click("#leave")
     user.wait_to_see("#ending", "You have left")
@@ -68,7 +72,7 @@ def test_a_guest_is_unknown_until_join_and_may_try_another_name(call: TabCall) -
     ada, _ = start(call)
     guest, user = visitor(call, ada.link, "preview")
     loaded = guest.evaluate("performance.getEntriesByType('resource').map(({ name }) => name)")
-    assert [name for name in loaded if "worker" in name] == []
+    assert [name for name in loaded if "peer/worker/worker" in name] == []
     user.type("ada\n")
     user.wait_to_see("#ending", "name")
     user.click("#again")
@@ -78,20 +82,28 @@ def test_a_guest_is_unknown_until_join_and_may_try_another_name(call: TabCall) -
     wait_until(lambda: len(ada.texts("#log .join")) == 2, "the guest's join")
 
 
-def test_a_link_that_was_cut_short_is_explained_in_the_preview(call: TabCall) -> None:
+def test_a_link_that_was_cut_short_and_a_script_that_is_lost_are_explained(call: TabCall) -> None:
     ada, user = start(call)
     link = ada.link
     ada.visit(link[:-9])
     ada.wait_for_screen("preview")
-    user.click("#join")
+    ada.press("#join")
     user.wait_to_see("#entry-error", "damaged")
     ada.browser.open(link)  # which differs only in its fragment
     wait_for_new_preview(ada)
+
+    assert isinstance(ada.browser, Browser) and not user.sees("#unloaded")
+    ada.browser.command("Network.enable")
+    ada.browser.command("Network.setBlockedURLs", urls=["*/gallery.js"])
+    ada.visit(link)
+    user.wait_to_see("#unloaded", "reload")
 
 
 def test_the_preview_offers_the_name_that_makes_you_the_same_member(call: TabCall) -> None:
     ada, user = start(call)
     link = ada.link
+    ada.evaluate('import("./requests.js").then((all) => addEventListener("pagehide", '
+                 '() => all.noteWaiting(["for the first meeting"])))')
     ada.visit(call.server.url)
     ada.wait_for_screen("welcome")
     user.click("#start")
@@ -99,11 +111,12 @@ def test_the_preview_offers_the_name_that_makes_you_the_same_member(call: TabCal
     ada.press("#name", "m")
     user.wait_to_see("#state", "Connected")
     assert ada.texts("#roster .name") != ["ada"]
+    assert "for the first meeting" not in ada.texts("#log")[0] + user.draft()
 
     ada.visit(link)
     ada.wait_for_screen("preview")
     assert ada.evaluate("document.getElementById('name').value") == "ada"
-    user.click("#join")
+    ada.press("#join")
     user.wait_to_see("#roster .note", "you, moderator")
 
     ada.evaluate(f"void (window.second = open({link!r}))")

@@ -35,6 +35,10 @@ struct RecordingParticipant final : Participant {
     if (to) on.insert(track);
   }
   void set_away(bool to) override { away = to; }
+  void send_rtp(Track track, uint8_t size, std::span<const uint8_t> /*packet*/) override {
+    sent.emplace_back(track, size);
+  }
+  void request_keyframe(std::string_view /*speaker*/) override {}
   void replay_screen(std::string_view /*speaker*/) override {}
   void leave() override { left = true; }
 
@@ -42,6 +46,7 @@ struct RecordingParticipant final : Participant {
   std::vector<CallMember> listed;
   std::vector<StoppedTrack> stopped;
   std::vector<std::tuple<Action, std::string, uint64_t>> requests;
+  std::vector<std::pair<Track, int>> sent;
   std::set<Track> on{Track::kAudio, Track::kVideo};
   uint32_t tiles = 9;
   bool away = false;

@@ -28,6 +28,9 @@ class FakeTab final : private WebSocket, private Database, private Page {
   void crash();
   void ask(const nlohmann::json& request);
   void chat(const std::string& text) { ask({{"do", "chat"}, {"text", text}}); }
+  void send_media(ByteView message) {
+    input([&](Tab& tab, Time now) { tab.on_media_message(now, message); });
+  }
   bool is_connected() const { return view.value("state", "") == "connected"; }
   std::string link() const { return "https://example.org/#" + view.value("invite", ""); }
 
@@ -35,6 +38,7 @@ class FakeTab final : private WebSocket, private Database, private Page {
   nlohmann::json view = nlohmann::json::object();
   std::vector<std::string> chat_lines;
   std::vector<std::string> warnings;
+  std::function<void(ByteView)> on_media = [](ByteView /*message*/) {};
   FakeWebRtc web_rtc;
 
  private:
@@ -51,6 +55,7 @@ class FakeTab final : private WebSocket, private Database, private Page {
   void load(std::string_view key) override;
   void on_started(std::string_view failure) override { start_failure = failure; }
   void post(std::string_view message) override;
+  void post_media(ByteView message) override { on_media(message); }
   void report(std::string_view line) override;
 
   FakeSite& site_;

@@ -15,7 +15,7 @@ _PREFERENCES = {
     "marionette.port": 0,
     "media.navigator.streams.fake": True,
     "media.navigator.permission.disabled": True,
-    "media.cubeb.force_null_context": True,
+    "media.cubeb.force_mock_context": True,  # with no sound card, no AudioContext runs
 }
 
 

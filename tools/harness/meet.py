@@ -3,57 +3,29 @@
 import json
 import signal
 import subprocess
-from collections import Counter
+import zlib
+from collections.abc import Sequence
 from pathlib import Path
+from typing import Any
 
 from .browser import Browser
 from .call import Call
 from .clock import wait_until
 from .programs import BUILD
+from .viewer import Viewer
 
 PATIENCE_S = 90
-# Chromium opens no port for WebRTC on a machine that has only loopback. This leads nowhere.
-# It also drops what it is loading when an interface changes, so this one is settled beforehand.
-_PLUG_IN = """PATH=$PATH:/usr/sbin:/sbin
-ip link add lan type veth peer name far
-ip address add 192.0.2.1/24 dev lan
-for end in far lan; do ip link set $end addrgenmode none; ip link set $end up; done
-until ip link show lan | grep -q 'state UP'; do sleep 0.05; done"""
-# Chromium's own statistics, each with the member that the page has in that place.
-_STATISTICS = """(async () => {
-  const { receiver, sender } = await import("./program/media.js");
-  const { currentView } = await import("./page.js");
-  if (!sender.connection) return [];
-  const rows = [];
-  for (const [bank, connection] of [sender.connection, ...receiver.connections].entries()) {
-    for (const row of (await connection.getStats()).values()) {
-      if (!/^(in|out)bound-rtp$/.test(row.type)) continue;
-      const line = Number(row.mid);
-      rows.push(bank === 0
-        ? { ...row, track: ["audio", "small", "medium", "large", "screen"][line] }
-        : { ...row, track: ["audio", "camera", "screen"][line % 3],
-            name: currentView().places[(bank - 1) * 6 + Math.floor(line / 3)] });
-    }
-  }
-  return rows;
-})()"""
-
-_BREAK_LINKS = """(async () => {
-  const { sender, receiver } = await import("./program/media.js");
-  const old = [sender.connection, ...receiver.connections];
-  const sessions = old.map((each) => each.localDescription.sdp.split(" ")[1]);
-  (await import("./program/link.js")).links.mend(sessions);
-  await new Promise((resolve) => setTimeout(resolve));
-  return old.every((each) => each.connectionState === "closed");
-})()"""
+# The program keeps only a page's latest WebSocket.
+_BREAK_SOCKET = """import("./program/http.js").then(({ page }) => new Promise((resolve) => {
+  const socket = new WebSocket(`media?page=${page}`);
+  socket.onmessage = socket.onclose = () => resolve(socket.close());
+}))"""
 
 
-class Attendee:
+class Attendee(Viewer):
     """Needs a call on an ImpairedNetwork."""
 
     def __init__(self, call: Call, name: str, *browser_flags: str, joins: bool = True) -> None:
-        if call.network.spawn(["grep", "-q", " lan:", "/proc/net/dev"]).wait() != 0:
-            assert call.network.spawn(["sh", "-ec", _PLUG_IN]).wait() == 0
         self.name = name
         self.machine = call.network.add_host()
         verb = ["join", call.invite] if call.invite else [
@@ -100,26 +72,15 @@ class Attendee:
     def signal(self, number: signal.Signals) -> None:
         self.process.send_signal(number)
 
-    def break_links(self) -> None:
-        """Tells the page what the program's view would, if its pipelines had failed."""
-        assert self.browser.evaluate(_BREAK_LINKS)
+    def evaluate(self, expression: str) -> Any:
+        return self.browser.evaluate(expression)
 
-    def statistics(self, track: str, sender: str | None = None) -> Counter[str]:
-        """The numbers of what it receives from that sender, or else of what it sends."""
-        rows = self.browser.evaluate(_STATISTICS)
-        return Counter({
-            key: value for row in rows if (row["track"], row.get("name")) == (track, sender)
-            for key, value in row.items() if isinstance(value, int | float)})
-
-    def wait_to_get(self, sender: str, track: str = "camera", more: int = 15) -> None:
-        """Waits for that many further frames to be decoded, or packets of audio to arrive."""
-        key = "packetsReceived" if track == "audio" else "framesDecoded"
-        enough = self.statistics(track, sender)[key] + more
-        wait_until(lambda: self.statistics(track, sender)[key] >= enough,
-                   f"{sender}'s {track} at {self.name}", PATIENCE_S)
+    def break_socket(self) -> None:
+        """Ends the connection that carries the page's sound and picture."""
+        self.evaluate(_BREAK_SOCKET)
 
 
-def wait_until_all_meet(attendees: list[Attendee]) -> None:
+def wait_until_all_meet(attendees: Sequence[Viewer]) -> None:
     for viewer in attendees:
         for sender in attendees:
             if sender is not viewer:
@@ -141,7 +102,8 @@ def host_of(attendees: list[Attendee]) -> Attendee:
 
 def small_camera(folder: Path, picture: str = "testsrc2=640x360:30") -> str:
     """The flag for a moving 640x360 picture, which costs a quarter of the default's CPU."""
-    path = folder / f"{picture.partition('=')[0]}.y4m"
-    subprocess.run(["ffmpeg", "-v", "error", "-y", "-f", "lavfi", "-i", picture, "-t", "2",
-                    "-pix_fmt", "yuv420p", path], check=True)
+    path = folder / f"{zlib.crc32(picture.encode())}.y4m"
+    if not path.exists():  # another browser may be reading it
+        subprocess.run(["ffmpeg", "-v", "error", "-f", "lavfi", "-i", picture, "-t", "2",
+                        "-pix_fmt", "yuv420p", path], check=True)
     return f"use-file-for-fake-video-capture={path}"

@@ -6,8 +6,8 @@ from .meet import PATIENCE_S, Attendee, small_camera
 from .peer import Peer
 from .user import User
 
-CAPTURING = """import("./program/media.js").then(({ sender }) =>
-  Object.keys(sender.tracks).filter((name) => sender.tracks[name]?.readyState === "live"))"""
+CAPTURING = """import("./media/media.js").then(({ media }) =>
+  ["microphone", "camera", "screen"].filter((name) => media.sent(name)?.readyState === "live"))"""
 
 
 def sit_down(call: Call) -> tuple[Attendee, User]:

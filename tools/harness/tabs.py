@@ -22,10 +22,12 @@ from .call import NAMES, Call, Rendezvous
 from .clock import now, wait_until
 from .firefox import Firefox
 from .media import Ledger
+from .meet import small_camera
 from .network import Network
 from .peer import Peer, Request, Run
 from .programs import ROOT
 from .pump import Pump
+from .viewer import Viewer
 
 PAGE = ROOT / "build-wasm" / "page"
 LAN_ADDRESS = "192.0.2.1"
@@ -48,6 +50,8 @@ _COLLECT_EVENTS = """(() => {
     addEventListener("submit", () => note({event: "join_pressed"}), {capture: true, once: true});
     window.takeEvents = () => JSON.stringify(events.splice(0));
 })()"""
+_NO_DEVICES = {"media.navigator.streams.fake": False, "media.navigator.permission.disabled": False,
+               "permissions.default.camera": 2, "permissions.default.microphone": 2}
 _POLL_S = 0.1
 # A browser that starts beside other tests may get little of a core.
 LOADS_WITHIN_S = 120
@@ -83,15 +87,16 @@ class Server(Rendezvous):
         wait_until(ready.read_text, "the rendezvous")
 
 
-class Tab(Peer):
+class Tab(Peer, Viewer):
     """A browser of its own, with one tab. Each load of the page that joins is a run."""
 
     def __init__(self, name: str, kind: str, folder: Path, network: Network, pump: Pump,
-                 ledger: Ledger, origin: str) -> None:
+                 ledger: Ledger, origin: str, camera: str = "") -> None:
         super().__init__(name, folder, network, pump, ledger)
         self.log.touch()
         self._kind = kind
         self._origin = origin
+        self._camera = camera and small_camera(folder, camera)
         self._turn = threading.RLock()  # with the browser
         self._requests_in_run = 0
         self.start_browser()
@@ -101,10 +106,13 @@ class Tab(Peer):
         self.browser: Browser | Firefox
         if self._kind == "firefox":
             trusted = {"dom.securecontext.allowlist": urlsplit(self._origin).hostname}
-            self.browser = Firefox(self._network, self.state_dir, **trusted)
+            self.browser = Firefox(self._network, self.state_dir,
+                                   **trusted, **({} if self._camera else _NO_DEVICES))
         else:
             flag = f"unsafely-treat-insecure-origin-as-secure={self._origin}"
-            self.browser = Browser(self._network, self.state_dir, flag, permits=False)
+            self.browser = Browser(self._network, self.state_dir, flag,
+                                   self._camera or "deny-permission-prompts",
+                                   permits=bool(self._camera))
 
     def evaluate(self, expression: str) -> Any:
         with self._turn:
@@ -231,6 +239,7 @@ class TabCall(Call):
         self.server = Server(old.machine, network, old.program, old.log, None, **place)
         self.rendezvous = self.server
         self.tabs: list[Tab] = []
+        self.camera = ""  # an ffmpeg source for later browsers. With none they have no devices
 
     def __exit__(self, *_: object) -> None:
         for tab in self.tabs:
@@ -240,7 +249,7 @@ class TabCall(Call):
     def open_browser(self, kind: str, network: Network | None = None) -> Tab:
         """`kind` is "chromium" or "firefox". It joins nothing yet."""
         tab = Tab(NAMES[len(self.tabs)], kind, self.folder, network or self.network, self._pump,
-                  self._ledger, self.server.url)
+                  self._ledger, self.server.url, self.camera)
         self.tabs.append(tab)
         return tab
 

@@ -1,7 +1,8 @@
 // The self-test: two real members meet inside this page, and it says how far they got.
 
-import { byId } from "../elements.js";
+import { buttonById, byId } from "../elements.js";
 import { messageOf } from "../errors.js";
+import { checkEcho } from "./echo.js";
 import { startPeer, whyUnsupported } from "./peer.js";
 
 /** @import { View } from "../types.js" */
@@ -26,6 +27,13 @@ async function comesTrue(condition, withinMs = PATIENCE_MS) {
   const deadline = performance.now() + withinMs;
   while (!condition() && performance.now() < deadline) await new Promise((resolve) => setTimeout(resolve, POLL_MS));
   return Boolean(condition());
+}
+
+async function codesPictures() {
+  if (!("VideoEncoder" in window)) return false;
+  const picture = { codec: "vp8", width: 320, height: 180 };
+  const answers = await Promise.all([VideoEncoder, VideoDecoder].map((codec) => codec.isConfigSupported(picture)));
+  return answers.every(({ supported }) => supported);
 }
 
 class Member {
@@ -58,7 +66,8 @@ class Member {
 async function meet(host, guest, candidates) {
   const why = whyUnsupported();
   if (why) throw new Error(why);
-  show("passed", "This browser has everything that the page uses.");
+  if (await codesPictures()) show("passed", "This browser has everything that the page uses.");
+  else show("limited", "This browser can neither send nor show pictures, so you will have only sound.");
 
   if (!(await host.join("host", ""))) throw new Error(`A meeting could not be started: ${host.view?.why}.`);
   show("passed", "The server answers, and a meeting starts.");
@@ -107,4 +116,11 @@ async function check() {
   for (const member of [host, guest]) member.peer?.close();
 }
 
+async function echo() {
+  buttonById("echo").disabled = true;
+  await checkEcho().then((result) => show(...result), () => show("limited", "The page could not use your microphone."));
+  buttonById("echo").disabled = false;
+}
+
 byId("check").onclick = check;
+byId("echo").onclick = echo;

@@ -20,6 +20,7 @@
 /**
  * @typedef {{kind: "start", name: string, link: string}
  *   | {kind: "room", text: string}
+ *   | {kind: "media", port: MessagePort}
  *   | {kind: "online"}
  *   | {kind: "offer", id: number, sdp: string}
  *   | {kind: "connected" | "failed", id: number}} ToWorker

@@ -22,7 +22,7 @@ export function whyUnsupported() {
  * @param {{name: string, link: string}} visit An empty link starts a meeting.
  * @param {(message: string) => void} onMessage Gets each of the room's messages.
  * @param {(why: string) => void} [onCrash] The member has stopped, and only a new one can go on.
- * @returns {Promise<{send(message: string): void, close(): void}>} Rejects with one sentence.
+ * @returns {Promise<{send(message: string): void, openMedia(): MessagePort, close(): void}>} Rejects with one sentence.
  */
 export function startPeer({ name, link }, onMessage, onCrash = () => {}) {
   const worker = new Worker(new URL("worker/worker.js", import.meta.url), { type: "module" });
@@ -34,6 +34,11 @@ export function startPeer({ name, link }, onMessage, onCrash = () => {}) {
     listening.abort();
     worker.terminate();
     connections.closeAll();
+  };
+  const openMedia = () => {
+    const { port1, port2 } = new MessageChannel();
+    worker.postMessage({ kind: "media", port: port1 }, [port1]);
+    return port2;
   };
   addEventListener("online", () => tell({ kind: "online" }), { signal: listening.signal });
   // The others then learn at once that this tab has gone.
@@ -59,7 +64,7 @@ export function startPeer({ name, link }, onMessage, onCrash = () => {}) {
         fail(data.why);
       } else if (data.kind === "started") {
         running = true;
-        resolve({ send: (text) => tell({ kind: "room", text }), close });
+        resolve({ send: (text) => tell({ kind: "room", text }), openMedia, close });
       } else {
         connections.obey(data);
       }

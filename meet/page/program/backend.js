@@ -1,13 +1,13 @@
 // The room in lanternhall-meet, which is in the call on the page's behalf.
 
+import { media } from "../media/media.js";
 import { ask, page, takeOver } from "./http.js";
-import { media } from "./media.js";
 
 /** @import { Backend, View } from "../types.js" */
 
 /**
  * What the program adds to the room's view.
- * @typedef {View & { places: string[], broken_links: string[], taken_before: Record<string, number> }} ProgramView
+ * @typedef {View & { taken_before: Record<string, number> }} ProgramView
  */
 
 // The program gives a view every second.
@@ -27,7 +27,6 @@ function attend() {
 
 /** @type {Backend} */
 export const backend = {
-  media,
   startsMeeting: false,
   fixedName: "It comes from the command line.",
   invitation: "invite",
@@ -43,6 +42,7 @@ export const backend = {
   async join() {
     await takeOver();
     attend();
+    media.connect(new URL(`media?page=${page}`, location.href.replace("http", "ws")).href);
   },
 
   async nextView(onOverdue) {
@@ -54,7 +54,7 @@ export const backend = {
   },
 
   send: async (message) => JSON.parse(await ask("do", {}, message)),
-  identity: () => ({ run: location.pathname, page }),
+  identity: () => ({ meeting: "", run: location.pathname, page }),
   takenFrom: (earlier) => view?.taken_before[earlier],
   close: () => attendance?.close(),
 };

@@ -1,4 +1,4 @@
-// Loads the WebAssembly module, and carries bytes in and out. src/browser/exports.cpp is the other side.
+// Loads a WebAssembly module, carries bytes in and out, and runs its timer. An exports.cpp is the other side.
 
 /**
  * Numbers become the C++ function's parameters. Text and bytes are left where it looks for them.
@@ -13,9 +13,21 @@ export class Module {
   /** @type {Record<string, (...numbers: number[]) => number>} */
   #functions = {};
   #memory = new WebAssembly.Memory({ initial: 0 });
+  #timer = 0;
+  #timerDue = Infinity;
+  #crashed = false;
+  #onCrash;
 
-  /** @param {WebAssembly.ModuleImports} page What the module may call. */
-  async load(page) {
+  /** @param {() => void} onCrash The module takes no more input after that. */
+  constructor(onCrash) {
+    this.#onCrash = onCrash;
+  }
+
+  /**
+   * @param {URL} url
+   * @param {WebAssembly.ModuleImports} page What the module may call.
+   */
+  async load(url, page) {
     // Of WASI, the C library really uses only randomness, and stderr for a broken invariant.
     /** @type {Record<string | symbol, Function>} */
     const system = {
@@ -31,11 +43,38 @@ export class Module {
       fd_write: this.#log.bind(this),
     };
     const wasi = new Proxy(system, { get: (known, name) => known[name] ?? (() => NOT_SUPPORTED) });
-    const response = fetch(new URL("../core.wasm", import.meta.url));
+    const response = fetch(url);
     const { instance } = await WebAssembly.instantiateStreaming(response, { page, wasi_snapshot_preview1: wasi });
     this.#memory = /** @type {WebAssembly.Memory} */ (instance.exports.memory);
     this.#functions = /** @type {any} */ (instance.exports);
     this.#functions._initialize();
+  }
+
+  /** @type {(name: string, ...values: Argument[]) => void} */
+  input = (name, ...values) => {
+    if (this.#crashed) return;
+    try {
+      this.#wakeWithin(this.#call(name, values));
+    } catch (error) {
+      this.#crashed = true;
+      console.error(error);
+      this.#onCrash();
+    }
+  };
+
+  /**
+   * A timer that is set sooner is left alone, since waking early does no harm.
+   * @param {number} ms
+   */
+  #wakeWithin(ms) {
+    const due = performance.now() + ms;
+    if (due > this.#timerDue - 1) return;
+    clearTimeout(this.#timer);
+    this.#timerDue = due;
+    this.#timer = setTimeout(() => {
+      this.#timerDue = Infinity;
+      this.input("timeout");
+    }, Math.ceil(ms));
   }
 
   /**
@@ -43,7 +82,7 @@ export class Module {
    * @param {Argument[]} values
    * @returns {number} The milliseconds until the module's next timeout.
    */
-  call(name, values) {
+  #call(name, values) {
     const numbers = [];
     for (const value of values) {
       if (typeof value === "number") {

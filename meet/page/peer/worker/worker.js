@@ -7,47 +7,17 @@ import { Storage } from "./storage.js";
 /** @typedef {import("../messages.js").FromWorker} FromWorker */
 /** @typedef {import("../messages.js").ToWorker} ToWorker */
 
-const module = new Module();
+const module = new Module(() => tell({ kind: "failed", why: "The meeting's program has stopped, so reload this page." }));
+const { input } = module;
 const storage = new Storage();
 const frames = new Frames(input);
 /** @type {WebSocket | undefined} */
 let socket;
-let timer = 0;
-let timerDue = Infinity;
-let crashed = false;
+/** @type {MessagePort | undefined} */
+let media;
 
 /** @param {FromWorker} message */
 const tell = (message) => postMessage(message);
-
-/**
- * @param {string} name
- * @param {import("./module.js").Argument[]} values
- */
-function input(name, ...values) {
-  if (crashed) return;
-  try {
-    wakeWithin(module.call(name, values));
-  } catch (error) {
-    crashed = true;
-    console.error(error);
-    tell({ kind: "failed", why: "The meeting's program has stopped, so reload this page." });
-  }
-}
-
-/**
- * A timer that is set sooner is left alone, since waking early does no harm.
- * @param {number} ms
- */
-function wakeWithin(ms) {
-  const due = performance.now() + ms;
-  if (due > timerDue - 1) return;
-  clearTimeout(timer);
-  timerDue = due;
-  timer = setTimeout(() => {
-    timerDue = Infinity;
-    input("timeout");
-  }, Math.ceil(ms));
-}
 
 function openSocket() {
   socket = new WebSocket(`${location.origin.replace("http", "ws")}/ws`);
@@ -94,12 +64,13 @@ const imports = {
   started: (at, size) => tell(size ? { kind: "failed", why: module.text(at, size) } : { kind: "started" }),
   report: (at, size) => tell({ kind: "event", text: module.text(at, size) }),
   post: (at, size) => tell({ kind: "room", text: module.text(at, size) }),
+  post_media: (at, size) => media?.postMessage(module.view(at, size).slice().buffer),
 };
 
 /** @param {{name: string, link: string}} visit */
 async function start({ name, link }) {
   try {
-    await module.load(imports);
+    await module.load(new URL("../core.wasm", import.meta.url), imports);
   } catch (error) {
     console.error(error);
     return tell({ kind: "failed", why: "The meeting's program could not be loaded, so reload this page." });
@@ -111,6 +82,7 @@ async function start({ name, link }) {
 /** @param {MessageEvent<ToWorker>} event */
 function obey({ data }) {
   if (data.kind === "room") input("page_message", data.text);
+  if (data.kind === "media") (media = data.port).onmessage = (event) => input("media_message", new Uint8Array(event.data));
   if (data.kind === "online") input("network_changed");
   if (data.kind === "offer") input("offer", data.id, data.sdp);
   if (data.kind === "connected" || data.kind === "failed") input(data.kind, data.id);

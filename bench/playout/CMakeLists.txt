@@ -1,0 +1,5 @@
+pkg_check_modules(speexdsp REQUIRED IMPORTED_TARGET speexdsp)
+add_executable(playout main.cpp)
+target_compile_options(playout PRIVATE ${lanternhall_warnings})
+target_link_libraries(playout PRIVATE lanternhall_endpoint PkgConfig::speexdsp)
+set_target_properties(playout PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})

@@ -1,0 +1,128 @@
+// Sound and picture, both ways. A Worker codes and plays them, and this passes it the devices and the screen.
+
+import { mustBeAudible, stayAwake } from "./awake.js";
+import { Grabber } from "./grabber.js";
+import { TRACKS } from "./messages.js";
+import { draw } from "./pictures.js";
+import { Sound } from "./sound.js";
+
+/** @import { Device } from "../types.js" */
+/** @import { FromWorker, Row, ToWorker } from "./messages.js" */
+/** @typedef {new (options: { track: MediaStreamTrack }) => { readable: ReadableStream<VideoFrame> }} Processor */
+
+const FAILED = "Sound and picture have stopped in this page, so reload it.";
+
+const { MediaStreamTrackProcessor } = /** @type {{ MediaStreamTrackProcessor?: Processor }} */ (globalThis);
+// It loads while the user looks at the preview.
+const worker = new Worker(new URL("worker/worker.js", import.meta.url), { type: "module" });
+/** @type {(message: ToWorker, transfer?: Transferable[]) => void} */
+const tell = (message, transfer = []) => worker.postMessage(message, transfer);
+
+/** @type {Record<Device, MediaStreamTrack | null>} */
+const tracks = { microphone: null, camera: null, screen: null };
+/** @type {Map<number, Grabber>} */
+const grabbers = new Map();
+/** @type {((rows: Row[]) => void)[]} */
+const awaitingRows = [];
+let down = false;
+let failed = false;
+/** @type {{ onChange(): void, onTrouble(text: string): void }} */
+let listener = { onChange() {}, onTrouble() {} };
+
+const sound = new Sound({
+  onCard: (port, hz) => tell({ kind: "sound card", port, hz }, [port]),
+  onLook: () => tell({ kind: "output", latencyMs: sound.latencyMs, keepAudible: mustBeAudible() }),
+  onChange: () => listener.onChange(),
+  onFailure: fail,
+});
+
+function fail() {
+  failed = true;
+  listener.onChange();
+}
+
+/** @type {(name: string, device: Device) => string} */
+const inability = (name, device) =>
+  name ? `This browser cannot show ${name}'s ${device}.` : `This browser cannot send your ${device}, so nobody sees it.`;
+
+worker.onerror = fail;
+worker.onmessage = (/** @type {MessageEvent<FromWorker>} */ { data }) => {
+  if (data.kind === "decoded") {
+    tell({ kind: "drawn" });
+    data.pictures.forEach(draw);
+  }
+  if (data.kind === "grab") grabbers.get(data.track)?.grab();
+  if (data.kind === "unable") listener.onTrouble(inability(data.name, TRACKS[data.track]));
+  if (data.kind === "down" && down !== (down = data.down)) listener.onChange();
+  if (data.kind === "failed") fail();
+  if (data.kind === "statistics") awaitingRows.shift()?.(data.rows);
+};
+
+/**
+ * @param {number} number
+ * @param {MediaStreamTrack} track
+ */
+function framesOf(number, track) {
+  if (MediaStreamTrackProcessor) return new MediaStreamTrackProcessor({ track }).readable;
+  grabbers.set(number, new Grabber(track, (frame) => tell({ kind: "picture", track: number, frame }, frame ? [frame] : [])));
+  return undefined;
+}
+
+export const media = {
+  /** Call this inside the user's click. */
+  wake() {
+    stayAwake(true);
+    sound.wake();
+  },
+
+  /** @param {MessagePort | string} member */
+  connect: (member) => tell({ kind: "connect", member }, typeof member === "string" ? [] : [member]),
+
+  /**
+   * @param {() => void} onChange
+   * @param {(text: string) => void} onTrouble
+   */
+  start(onChange, onTrouble) {
+    listener = { onChange, onTrouble };
+  },
+
+  /**
+   * With null the device is released, so that its light goes out.
+   * @param {Device} device
+   * @param {MediaStreamTrack | null} track
+   */
+  async send(device, track) {
+    const number = TRACKS.indexOf(device);
+    tracks[device]?.stop();
+    tracks[device] = track;
+    grabbers.get(number)?.close();
+    grabbers.delete(number);
+    if (device === "microphone") sound.setMicrophone(track);
+    const frames = track && device !== "microphone" ? framesOf(number, track) : undefined;
+    tell({ kind: "sending", track: number, on: Boolean(track), frames }, frames ? [frames] : []);
+  },
+
+  /** @param {Device} device */
+  sent: (device) => tracks[device],
+  /** Whether the browser waits for a click before it plays or records. */
+  isHeld: () => sound.isHeld,
+  /** Whether the way to the member is lost. */
+  isDown: () => down,
+  /** What to tell the user, if nothing will play until a reload. */
+  failure: () => (failed ? FAILED : ""),
+
+  close() {
+    worker.terminate();
+    sound.close();
+    for (const grabber of grabbers.values()) grabber.close();
+    stayAwake(false);
+  },
+};
+
+// For whoever debugs or tests the page.
+Object.assign(window, {
+  lanternhallStatistics: () => new Promise((resolve) => {
+    awaitingRows.push(resolve);
+    tell({ kind: "statistics" });
+  }),
+});

@@ -1,0 +1,89 @@
+// The page's AudioContext, which joins the microphone and the loudspeaker to the media Worker.
+
+const LOOK_EVERY_MS = 1000;
+// After a phone call or a change of headset, Safari may leave one that says that it runs, and does not.
+const STALLED_AFTER_LOOKS = 5;
+
+export class Sound {
+  /** @type {AudioContext | undefined} */
+  #context;
+  /** @type {AudioWorkletNode | undefined} */
+  #card;
+  /** @type {MediaStreamTrack | null} */
+  #microphone = null;
+  /** @type {MediaStreamAudioSourceNode | undefined} */
+  #source;
+  #timer = 0;
+  #lastTime = 0;
+  #stillLooks = 0;
+  #listener;
+
+  /** @param {{ onCard(port: MessagePort, hz: number): void, onLook(): void, onChange(): void, onFailure(): void }} listener */
+  constructor(listener) {
+    this.#listener = listener;
+  }
+
+  get latencyMs() {
+    return 1000 * ((this.#context?.baseLatency ?? 0) + (this.#context?.outputLatency ?? 0));
+  }
+
+  /** Until the user clicks, or a phone call ends. One that is only slow to start is given a moment. */
+  get isHeld() {
+    return this.#stillLooks > 1 && this.#context?.state !== "running";
+  }
+
+  /** A browser may allow this only inside a click. */
+  wake() {
+    this.#context ??= this.#open();
+    this.#timer ||= setInterval(() => this.#look(), LOOK_EVERY_MS);
+    if (!["running", "closed"].includes(this.#context.state)) this.#context.resume().catch(() => {});
+  }
+
+  /** @param {MediaStreamTrack | null} track */
+  setMicrophone(track) {
+    this.#microphone = track;
+    this.#source?.disconnect();
+    this.#source = undefined;
+    if (!track || !this.#card) return;
+    this.#source = this.#context?.createMediaStreamSource(new MediaStream([track]));
+    this.#source?.connect(this.#card);
+  }
+
+  close() {
+    clearInterval(this.#timer);
+    if (this.#context?.state !== "closed") this.#context?.close();
+  }
+
+  #open() {
+    const context = new AudioContext();
+    context.onstatechange = () => this.#listener.onChange();
+    const isCurrent = () => context === this.#context && context.state !== "closed";
+    context.audioWorklet.addModule(new URL("worker/sound_card.js", import.meta.url)).then(() => {
+      if (!isCurrent()) return;
+      this.#card = new AudioWorkletNode(context, "sound-card",
+        { channelCount: 1, channelCountMode: "explicit", outputChannelCount: [1] });
+      this.#card.connect(context.destination);
+      const { port1, port2 } = new MessageChannel();
+      this.#card.port.postMessage(null, [port1]);
+      this.#listener.onCard(port2, context.sampleRate);
+      this.setMicrophone(this.#microphone);
+    }).catch(() => isCurrent() && this.#listener.onFailure());
+    return context;
+  }
+
+  #look() {
+    if (!this.#context) return;
+    const { isHeld } = this;
+    const { currentTime, state } = this.#context;
+    this.#stillLooks = currentTime === this.#lastTime ? this.#stillLooks + 1 : 0;
+    this.#lastTime = currentTime;
+    if (state === "running" && this.#stillLooks >= STALLED_AFTER_LOOKS) {
+      this.#context.close();
+      this.#context = this.#card = undefined;
+      this.#stillLooks = 0;
+    }
+    this.wake();
+    this.#listener.onLook();
+    if (isHeld !== this.isHeld) this.#listener.onChange();
+  }
+}

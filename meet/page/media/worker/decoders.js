@@ -1,0 +1,102 @@
+// The browser's video decoders. src/endpoint/video decides what they get and when, and the page draws what they give.
+
+/** @import { Decoded, FromWorker } from "../messages.js" */
+/** @import { Module } from "../../peer/worker/module.js" */
+
+export class Decoders {
+  /** @type {Map<string, { decoder: VideoDecoder, quarterTurns: number }>} */
+  #all = new Map();
+  /** @type {Map<string, Decoded>} The latest of each. A page that is busy, or shows a dialog, gets no backlog. */
+  #undrawn = new Map();
+  #drawing = false;
+  #chunks = 0;
+  #input;
+  #tell;
+
+  /**
+   * @param {Module["input"]} input
+   * @param {(message: FromWorker, transfer: Transferable[]) => void} tell
+   */
+  constructor(input, tell) {
+    this.#input = input;
+    this.#tell = tell;
+  }
+
+  /**
+   * @param {string} name
+   * @param {number} track
+   * @param {string} codec
+   */
+  open(name, track, codec) {
+    this.#release(name, track);
+    try {
+      const decoder = new VideoDecoder({
+        output: (frame) => {
+          this.#show({ name, track, frame, quarterTurns: entry.quarterTurns });
+          this.#input("decoded", track, name);
+        },
+        error: (error) => this.#fail(name, track, error),
+      });
+      const entry = { decoder, quarterTurns: 0 };
+      this.#all.set(`${track} ${name}`, entry);
+      decoder.configure({ codec, optimizeForLatency: true });
+    } catch (error) {
+      this.#fail(name, track, error);
+    }
+  }
+
+  /**
+   * @param {string} name
+   * @param {number} track
+   * @param {{ data: Uint8Array, keyframe: number, quarterTurns: number }} frame
+   */
+  decode(name, track, { data, keyframe, quarterTurns }) {
+    const entry = this.#all.get(`${track} ${name}`);
+    if (!entry) return 0;
+    entry.quarterTurns = quarterTurns;
+    try {
+      entry.decoder.decode(new EncodedVideoChunk({ type: keyframe ? "key" : "delta", timestamp: ++this.#chunks, data }));
+    } catch (error) {
+      this.#fail(name, track, error);
+    }
+    return entry.decoder.decodeQueueSize;
+  }
+
+  /** @type {(name: string, track: number) => void} */
+  close = (name, track) => {
+    this.#release(name, track);
+    this.#show({ name, track, frame: null, quarterTurns: 0 });
+  };
+
+  onDrawn() {
+    const pictures = [...this.#undrawn.values()];
+    this.#undrawn.clear();
+    this.#drawing = pictures.length > 0;
+    if (this.#drawing) this.#tell({ kind: "decoded", pictures }, pictures.flatMap(({ frame }) => frame ?? []));
+  }
+
+  /** @param {Decoded} picture */
+  #show(picture) {
+    const key = `${picture.track} ${picture.name}`;
+    this.#undrawn.get(key)?.frame?.close();
+    this.#undrawn.set(key, picture);
+    if (!this.#drawing) this.onDrawn();
+  }
+
+  /** @type {(name: string, track: number) => void} */
+  #release = (name, track) => {
+    const { decoder } = this.#all.get(`${track} ${name}`) ?? {};
+    this.#all.delete(`${track} ${name}`);
+    if (decoder?.state !== "closed") decoder?.close();
+  };
+
+  /**
+   * The module may be waiting for a call to return, so it hears of this afterwards.
+   * @type {(name: string, track: number, error: unknown) => void}
+   */
+  #fail = (name, track, error) => {
+    console.warn(error);
+    this.#release(name, track);
+    queueMicrotask(() => this.#input("decoder_failed", track, name));
+  };
+}

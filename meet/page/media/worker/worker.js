@@ -1,0 +1,85 @@
+// Runs the page's sound and picture: passes the browser's events to src/endpoint, and does what it asks.
+
+import { Module } from "../../peer/worker/module.js";
+import { TRACKS } from "../messages.js";
+import { Decoders } from "./decoders.js";
+import { Encoders } from "./encoders.js";
+import { connect } from "./member.js";
+
+/** @import { CardReport, FromWorker, Row, ToWorker } from "../messages.js" */
+
+/** @type {(message: FromWorker, transfer?: Transferable[]) => void} */
+const tell = (message, transfer = []) => postMessage(message, transfer);
+
+const module = new Module(() => tell({ kind: "failed" }));
+const { input } = module;
+const encoders = new Encoders(input, tell);
+const decoders = new Decoders(input, tell);
+/** @type {ReturnType<typeof connect>} */
+let sendToMember = () => false;
+/** @type {MessagePort | undefined} */
+let soundCard;
+/** @type {Row[]} */
+const rows = [];
+
+/** @type {Record<string, (...numbers: number[]) => unknown>} */
+const imports = {
+  steady_ms: () => performance.now(),
+  send_to_member: (at, size) => sendToMember(module.view(at, size).slice()),
+  play: (at, size) => soundCard?.postMessage(module.view(at, size).slice().buffer),
+  unable: (at, size, track) => tell({ kind: "unable", name: module.text(at, size), track }),
+  configure_encoder: (...call) => encoders.configure(...call),
+  encode: (...call) => encoders.encode(...call),
+  close_encoder: (...call) => encoders.close(...call),
+  open_decoder: (at, size, track, codec, length) => decoders.open(module.text(at, size), track, module.text(codec, length)),
+  decode: (at, size, track, frame, length, keyframe, quarterTurns) =>
+    decoders.decode(module.text(at, size), track, { data: module.view(frame, length), keyframe, quarterTurns }),
+  close_decoder: (at, size, track) => decoders.close(module.text(at, size), track),
+  add_row: (at, size, track, length) => rows.push({ name: module.text(at, size), track: module.text(track, length) }),
+  add_figure: (at, size, value) => (rows[rows.length - 1][module.text(at, size)] = value),
+};
+
+/** @param {{ port: MessagePort, hz: number }} card */
+function openSoundCard({ port, hz }) {
+  soundCard?.close();
+  soundCard = port;
+  input("sound_card_opened", hz);
+  port.onmessage = (/** @type {MessageEvent<CardReport>} */ { data: [at, played, starved, queued, recorded] }) =>
+    port === soundCard && input("sound_card", Date.now() - at, played, starved, queued, new Uint8Array(recorded));
+}
+
+/** @param {ToWorker} message */
+function obey(message) {
+  switch (message.kind) {
+    case "connect":
+      sendToMember = connect(message.member, (bytes) => input("member_message", bytes), (down) => {
+        if (!down) input("reconnected");
+        tell({ kind: "down", down });
+      });
+      return undefined;
+    case "sound card":
+      return openSoundCard(message);
+    case "output":
+      input("keep_audible", Number(message.keepAudible));
+      return input("output_latency", message.latencyMs);
+    case "sending":
+      input("sending", message.track, Number(message.on));
+      return TRACKS[message.track] === "microphone" || encoders.setSource(message);
+    case "picture":
+      return encoders.takeGrabbed(message.track, message.frame);
+    case "drawn":
+      return decoders.onDrawn();
+    case "statistics":
+      input("statistics");
+      return tell({ kind: "statistics", rows: rows.splice(0) });
+  }
+}
+
+/** @type {ToWorker[]} */
+const early = [];
+onmessage = ({ data }) => early.push(data);
+module.load(new URL("../media.wasm", import.meta.url), imports).then(() => {
+  input("start", crypto.getRandomValues(new Uint32Array(1))[0]);
+  onmessage = ({ data }) => obey(data);
+  early.splice(0).forEach(obey);
+}, () => tell({ kind: "failed" }));

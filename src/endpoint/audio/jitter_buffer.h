@@ -1,0 +1,67 @@
+#pragma once
+
+#include <map>
+
+#include "endpoint/audio/decoder.h"
+#include "endpoint/base/delay_estimator.h"
+#include "endpoint/base/timeline.h"
+
+namespace lanternhall::endpoint {
+
+// Turns one speaker's packets into steady sound. It waits as long as 99% of the recent ones needed,
+// reaches that delay by stretching the sound, and conceals what is not there in time.
+//
+// Its `clock` is the place of the next block in the mix. Arrivals are timed by that too, so the
+// sound card's drift and its habit of asking in bursts need no handling of their own.
+class JitterBuffer {
+ public:
+  struct Totals {
+    Samples decoded = 0;
+    Samples concealed = 0;  // counted when the sound resumes. A sender's own pause is not
+    Samples added = 0;
+    Samples removed = 0;
+    uint64_t discarded = 0;  // packets
+    double energy = 0;
+  };
+
+  explicit JitterBuffer(Totals& totals);
+
+  // Packets wait while it is unknown.
+  void set_codec(rtp::Codec codec);
+  // Returns how long that packet will wait, at the present delay.
+  Samples push(Samples clock, const rtp::Packet& packet);
+  // Adds the next block to the mix.
+  void pull(Samples clock, std::span<float, kBlock> mix);
+
+ private:
+  struct Packet {
+    uint16_t sequence = 0;
+    Bytes payload;
+  };
+  struct Played {
+    Samples begin = 0;
+    Samples end = 0;
+    uint16_t sequence = 0;
+  };
+
+  Samples target() const;
+  bool is_resting() const;
+  Sound next_sound(Samples clock);
+  Sound decode_first(Samples clock);
+  Sound conceal();
+  void stretch(Sound& sound);
+
+  Totals& totals_;
+  rtp::Codec codec_ = rtp::Codec::kUnknown;
+  std::unique_ptr<AudioDecoder> decoder_;
+  Timeline timeline_;
+  DelayEstimator estimator_;
+  std::map<Samples, Packet> packets_;  // by their place on the timeline
+  std::optional<Played> last_;
+  Samples delay_ = 0;      // the clock less the timeline, for the sound that was decoded last
+  Samples concealed_ = 0;  // since then
+  Samples unstretched_ = 0;
+  Sound ready_;
+};
+
+}  // namespace lanternhall::endpoint

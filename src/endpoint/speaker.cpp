@@ -1,0 +1,115 @@
+#include "endpoint/speaker.h"
+
+namespace lanternhall::endpoint {
+namespace {
+
+constexpr size_t kMostReports = 8;
+// A camera may pause for 30 s, and go on without a keyframe.
+constexpr Duration kLongestPause = 35s;
+constexpr Duration kSoundLeadsFor = 2s;
+
+}  // namespace
+
+void Speaker::take_report(ByteView datagram) {
+  for (const rtp::SenderReport& report : rtp::sender_reports(datagram)) {
+    std::erase_if(reports_, [&](const auto& old) { return old.ssrc == report.ssrc; });
+    if (reports_.size() == kMostReports) reports_.erase(reports_.begin());
+    reports_.push_back(report);
+  }
+}
+
+std::optional<rtp::WallTime> Speaker::captured(ByteView datagram, uint32_t clock_hz) const {
+  const rtp::Packet packet = rtp::parse(datagram).value_or(rtp::Packet{});
+  const auto report = std::ranges::find(reports_, packet.ssrc, &rtp::SenderReport::ssrc);
+  if (report == reports_.end()) return std::nullopt;
+  return report->time + rtp::time_from(report->timestamp, packet.timestamp, clock_hz);
+}
+
+void Speaker::take_audio(Time now, ByteView datagram, const Playhead& playhead) {
+  if (sound_packets_++ > 0) longest_sound_gap_ = std::max(longest_sound_gap_, now - sound_arrived_);
+  last_heard_ = sound_arrived_ = now;
+  if (!voice_) voice_ = std::make_unique<Voice>(Voice{JitterBuffer(sound_totals_)});
+  const auto codec = [this] { return voice_->track.stream().value_or(rtp::Stream{}).codec; };
+  std::optional<Duration> wait;
+  voice_->track.take(now, {{.kind = MediaKind::kAudio, .payload = datagram}},
+                     [&](ByteView spliced) {
+                       voice_->buffer.set_codec(codec());
+                       const rtp::Packet packet = rtp::parse(spliced).value_or(rtp::Packet{});
+                       wait = length_of(voice_->buffer.push(playhead.clock, packet));
+                     });
+  if (!wait || !playhead.heard) return;
+  sound_waited_ += std::clamp<Duration>(*wait, {}, kSoundLeadsFor);
+  if (const auto time = captured(datagram, rtp::clock_hz(codec(), false))) {
+    sound_ = {*time, *playhead.heard + *wait};
+  }
+}
+
+void Speaker::mix(Samples clock, std::span<float, kBlock> block) {
+  if (voice_) voice_->buffer.pull(clock, block);
+}
+
+VideoPlayer& Speaker::open_player(Time now, Track track) {
+  std::unique_ptr<VideoPlayer>& player = picture(track).player;
+  if (!player) player = std::make_unique<VideoPlayer>(now, decoders_, PictureId{name_, track});
+  last_heard_ = now;
+  return *player;
+}
+
+void Speaker::take_video(Time now, Track track, ByteView datagram) {
+  ++picture(track).packets;
+  std::optional<Time> heard;
+  const std::optional<rtp::WallTime> time = captured(datagram, rtp::kVideoClockHz);
+  if (time && std::chrono::abs(*time - sound_.captured) < kSoundLeadsFor) {
+    heard = sound_.heard + (*time - sound_.captured);
+  }
+  open_player(now, track).take(now, datagram, heard);
+}
+
+// A screen that is listed but has not come is asked for. One that comes may not be listed yet.
+void Speaker::follow_screen(Time now, bool shown) {
+  if (shown) open_player(now, Track::kScreen);
+  if (std::exchange(screen_shown_, shown) && !shown) screen_.player.reset();
+}
+
+void Speaker::on_decoded(Time now, Track track) {
+  if (player(track) == nullptr) return;
+  player(track)->on_decoded();
+  ++picture(track).frames;
+  if (track == Track::kVideo) freezes_.on_frame(now, {});
+}
+
+void Speaker::tidy(Time now) {
+  if (now - sound_arrived_ > kLongestPause) voice_.reset();
+  for (Picture* one : {&camera_, &screen_}) {
+    const bool stays = one == &screen_ && screen_shown_;
+    if (one->player && !stays && now - one->player->arrived() > kLongestPause) one->player.reset();
+  }
+}
+
+Time Speaker::deadline() const {
+  return std::min(camera_.player ? camera_.player->deadline() : kNever,
+                  screen_.player ? screen_.player->deadline() : kNever);
+}
+
+Figures Speaker::take_figures(Track track) {
+  if (track == Track::kAudio) {
+    return {{"packetsReceived", sound_packets_},
+            {"packetsDiscarded", sound_totals_.discarded},
+            {"totalSamplesReceived", sound_totals_.decoded + sound_totals_.concealed},
+            {"concealedSamples", sound_totals_.concealed},
+            {"insertedSamplesForDeceleration", sound_totals_.added},
+            {"removedSamplesForAcceleration", sound_totals_.removed},
+            {"totalAudioEnergy", sound_totals_.energy},
+            {"totalPacketWait", to_seconds(sound_waited_)},
+            {"longestPacketGap", to_seconds(std::exchange(longest_sound_gap_, {}))}};
+  }
+  Figures figures{{"packetsReceived", picture(track).packets},
+                  {"framesDecoded", picture(track).frames}};
+  if (track == Track::kVideo) {
+    figures.emplace_back("freezeCount", freezes_.totals().freezes);
+    figures.emplace_back("totalFreezesDuration", to_seconds(freezes_.totals().frozen));
+  }
+  return figures;
+}
+
+}  // namespace lanternhall::endpoint

@@ -1,0 +1,1 @@
+lanternhall_test(endpoint_tests lanternhall_endpoint)

@@ -1,6 +1,0 @@
-if(LANTERNHALL_MEET)
-  pkg_check_modules(gstreamer REQUIRED IMPORTED_TARGET gstreamer-1.0)
-  lanternhall_test(meet_tests REAL_TIME PkgConfig::gstreamer)
-  lanternhall_test_sources(meet_tests ${PROJECT_SOURCE_DIR}/meet/media/pipeline.cpp)
-  target_include_directories(meet_tests PRIVATE ${PROJECT_SOURCE_DIR})
-endif()
