@@ -42,19 +42,19 @@ all:
 	$(release) -DLANTERNHALL_TESTS=OFF
 	cmake --build build --parallel $(JOBS)
 
-meet:
-	$(call need,build meet)
+meet: page
+	$(call need,build)
 	$(release) -DLANTERNHALL_TESTS=OFF -DLANTERNHALL_MEET=ON
 	cmake --build build --parallel $(JOBS)
 
 everything:
-	$(call need,build meet test)
+	$(call need,build test)
 	$(release) -DLANTERNHALL_TESTS=ON -DLANTERNHALL_MEET=ON
 	$(call compile,build)
 
 # Builds TARGETS, or everything, in build-dev: the quickest build to make.
 dev:
-	$(call need,build meet test)
+	$(call need,build test)
 	cmake -B build-dev -G Ninja -DCMAKE_BUILD_TYPE=Dev -DLANTERNHALL_MEET=ON --log-level=WARNING
 	cmake --build build-dev --parallel $(JOBS) --target $(or $(TARGETS),all)
 
@@ -67,7 +67,7 @@ test sanitize fuzz lint soak: stages
 	@:
 
 stages:
-	$(call need,build meet test $(filter fuzz lint,$(goals)))
+	$(call need,build test $(filter fuzz lint,$(goals)))
 	@$(PYTHON) tools/stages.py $(goals) --added $(PROGRAMS) $(CHECKS)
 
 quick: dev lint-format
@@ -76,7 +76,7 @@ quick: dev lint-format
 	$(call pytest,build-dev) tests/layout
 
 sanitized:
-	$(call need,build meet test)
+	$(call need,build test)
 	cmake -B build-sanitize -G Ninja -DCMAKE_BUILD_TYPE=Sanitize --log-level=WARNING \
 		-DCMAKE_CXX_FLAGS_SANITIZE="-O1 -g1 -D_GLIBCXX_ASSERTIONS $(SANITIZERS)" \
 		-DCMAKE_C_FLAGS_SANITIZE="-O1 -g1 $(SANITIZERS)" -DLANTERNHALL_MEET=ON
@@ -140,7 +140,7 @@ lint-python:
 # precompiled headers. FILES names the sources to check, if not all.
 clang_headers = -isystem$$(llvm-config --includedir)
 lint-cpp: build-lint/tidy_scope.so
-	$(call need,build meet test lint)
+	$(call need,build test lint)
 	cmake -B build-lint -G Ninja -DLANTERNHALL_MEET=ON -DCMAKE_DISABLE_PRECOMPILE_HEADERS=ON \
 		--log-level=WARNING
 	@found=$$(clang-tidy --quiet --load=$< tests/lint/planted.cxx -- -std=c++20); \
@@ -172,7 +172,7 @@ deb: meet page
 bench: everything
 	$(call benchmark,gaps)
 
-bench-meet: everything
+bench-meet: everything page
 	$(call benchmark,meeting_gaps)
 
 bench-sim: all

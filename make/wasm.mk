@@ -2,7 +2,7 @@
 
 PROGRAMS += page
 CHECKS += wasm-tests
-.PHONY: page wasm-tests lint-wasm serve bench-browser
+.PHONY: page wasm-tests lint-wasm serve bench-browser bench-playout
 
 wasm = cmake -S wasm -B build-wasm -G Ninja --log-level=WARNING
 
@@ -26,6 +26,9 @@ lint-wasm:
 
 bench-browser: everything page
 	$(call benchmark,browser_joins)
+
+bench-playout: everything
+	build/playout
 
 serve: all page
 	build/lanternhall rendezvous --listen 127.0.0.1:7100 --http 127.0.0.1:8080 $(ARGS)

@@ -1,4 +1,4 @@
-# A reloaded page sometimes misses a still screen after a change of encoder (open)
+# A reloaded page sometimes misses a still screen after a change of encoder
 
 **How it showed.** `test_a_page_shows_the_screen_of_the_next_encoder` waited 90 s in vain at its last step, in one of three whole runs of the
 sanitized build. The page had shown the second encoder's picture, and did not show it again after a reload. With 30 copies of the test at once,
@@ -8,5 +8,7 @@ one did not finish in 50 s. With ten at once, all passed in under 6 s.
 make good a replay that the new link missed. We have not tried whether 0.4.0 does the same. Its page joined without a click, and it was never
 tested under the sanitizers.
 
-**Test.** That last step is an expected failure when it times out, so it no longer fails a run. It must become a plain assertion again with the fix.
-The steps before it are unchanged, and `test_a_still_screen_is_shown_to_a_page_that_opens_or_reloads` still requires a reload to show one encoder's screen.
+**Fix.** The gateway and its WebRTC links are [gone](../playout.md). The page now assembles frames itself, so it knows whether it has a listed
+screen's picture, and asks for the replay every second until it does.
+
+**Test.** That last step is a plain assertion again. `AScreenThatIsListedIsAskedForUntilItComesAndAgainAfterALostSocket` tells it on virtual time.

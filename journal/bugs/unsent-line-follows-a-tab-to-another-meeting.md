@@ -1,4 +1,4 @@
-# An unsent line follows its tab into another meeting (open)
+# An unsent line follows its tab into another meeting
 
 **Found by** a test from outside with real tabs.
 
@@ -7,6 +7,6 @@
 
 **Cause.** `meet/page/requests.js` keeps waiting lines in the tab's `sessionStorage`, with nothing that names their meeting.
 
-**Not fixed.** The backend would have to name the meeting, as it names the run.
+**Fix.** The backend names the meeting, as it names the run, and a page takes up only its own meeting's lines.
 
-**Test.** None yet.
+**Test.** `test_the_preview_offers_the_name_that_makes_you_the_same_member` leaves a line waiting as it goes to a second meeting.
