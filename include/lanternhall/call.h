@@ -30,8 +30,9 @@ enum class Action {
   // The argument is a member's name, or empty for the best one.
   kMove,
   kTransferHost,
-  kReopen,  // for a moderator, where the rendezvous has lost the call's events. No argument
-  kUnban,   // a moderator's order. The argument is the name of someone who was kicked
+  kReopen,      // for a moderator, where the rendezvous has lost the call's events. No argument
+  kUnban,       // a moderator's order. The argument is the name of someone who was kicked
+  kDeleteChat,  // a moderator's order, for all chat so far. No argument
 };
 
 // Each type lists the fields that it sets.
@@ -66,6 +67,15 @@ struct CallEvent {
     kScreen,   // as kVideo
     kScreenKeyframeWanted,  // packet: the request as RTCP
     kSenderReport,          // name; packet: RTCP that aligns one of its streams with the others
+
+    // A line that cannot be stored just now. One of the next two follows, with the same fields.
+    kUnsaved,     // name, text; index: the line's own number in this run, and no place in the log
+    kSaved,       // its kChat is the next event of the log
+    kNeverSaved,  // its author has gone
+
+    kForgotten,    // index: the log goes on after this one, without the events so far. text: the
+                   // first
+    kChatDeleted,  // name: the moderator; index: the last that it covers
   };
 
   Type type = Type::kState;

@@ -52,7 +52,8 @@ typedef enum {
   LH_MOVE,
   LH_TRANSFER_HOST,
   LH_REOPEN,
-  LH_UNBAN
+  LH_UNBAN,
+  LH_DELETE_CHAT
 } lh_action;
 
 typedef enum {
@@ -81,7 +82,12 @@ typedef enum {
   LH_EVENT_SEND,
   LH_EVENT_SCREEN,
   LH_EVENT_SCREEN_KEYFRAME_WANTED,
-  LH_EVENT_SENDER_REPORT
+  LH_EVENT_SENDER_REPORT,
+  LH_EVENT_UNSAVED,
+  LH_EVENT_SAVED,
+  LH_EVENT_NEVER_SAVED,
+  LH_EVENT_FORGOTTEN,
+  LH_EVENT_CHAT_DELETED
 } lh_event_type;
 
 /* Its strings are never NULL. They last until the next lh_next_event() or lh_close() on the call.

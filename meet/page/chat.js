@@ -9,6 +9,8 @@ const END_SLACK = 4;
 /** @type {Record<string, string>} */
 const WORDS = {
   join: " joined", leave: " left", mute: " muted ", unmute: " unmuted ", kick: " removed ", chat: " ",
+  never_saved: " went before this was saved: ", chat_deleted: " deleted the chat",
+  forgotten: "Some earlier messages are no longer kept.",
   refused: "That was refused: ",
   unmuted: "A moderator has unmuted you, and you can switch on whatever you want the others to get.",
   invite_changed: `The ${backend.invitation} has changed, so copy the new one to invite people.`,
@@ -81,6 +83,7 @@ function settle() {
 /** @param {import("./types.js").Line} line */
 export function addLine({ kind, from = "", target = "", text = "" }) {
   if (kind === "invite_changed") for (const dead of pane.querySelectorAll(".invite")) dead.remove();
+  if (kind === "chat_deleted") for (const dead of pane.querySelectorAll(".chat, .never_saved")) dead.remove();
   append(kind, isolated("from", from), WORDS[kind] ?? "", isolated("text", kind === "warning" ? sentence(text) : target || text));
 }
 
@@ -95,14 +98,19 @@ export function addUnsent(text, why, onEdit) {
 }
 
 let waitingShown = "[]";
-/** @param {string[]} texts */
-export function showWaiting(texts) {
-  if (waitingShown === (waitingShown = JSON.stringify(texts))) return;
+/**
+ * @param {string[]} texts the user's own, which nobody else sees yet
+ * @param {import("./types.js").View["unsaved"]} unsaved
+ */
+export function showWaiting(texts, unsaved) {
+  if (waitingShown === (waitingShown = JSON.stringify([...unsaved, ...texts]))) return;
   // An answer to the user stays last, and so in view, until they write more or nothing waits.
   if (texts.length === 0 || texts.length > byId("waiting").childElementCount) {
     for (const line of pane.querySelectorAll(".below-waiting")) line.classList.remove("below-waiting");
   }
   byId("waiting").replaceChildren(
+    ...unsaved.map(({ from, text }) =>
+      lineOf("unsaved", isolated("from", from), " ", isolated("text", text), " ", isolated("note", "Not yet saved"))),
     ...texts.map((text) => lineOf("waiting", isolated("text", text), isolated("note", "Waiting to be sent…"))));
   settle();
 }

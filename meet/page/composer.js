@@ -12,8 +12,11 @@ const box = find(document, "#text", HTMLInputElement);
 let untaken = [];
 /** @type {string[]} by the room, and not yet by the call */
 let taken = [];
+/** @type {import("./types.js").View["unsaved"]} */
+let unsaved = [];
+let ownUnsaved = 0; // the first so many of `taken` are among those
 
-const draw = () => showWaiting([...taken, ...untaken.map(({ text }) => text)]);
+const draw = () => showWaiting([...taken.slice(ownUnsaved), ...untaken.map(({ text }) => text)], unsaved);
 
 /** @param {string} text */
 function edit(text) {
@@ -63,6 +66,8 @@ export function post(text) {
 export function followComposer(view) {
   untaken = untaken.filter(({ number }) => number > view.taken);
   taken = view.waiting;
+  unsaved = view.unsaved;
+  ownUnsaved = unsaved.filter(({ from }) => from === view.name).length;
   noteWaiting(taken);
   draw();
 }
@@ -75,6 +80,7 @@ export function closeComposer() {
   for (const text of [...taken, ...untaken.map((message) => message.text)]) giveBackDoubtful(text);
   taken = [];
   untaken = [];
+  unsaved = [];
   draw();
   Object.assign(box, { readOnly: true, placeholder: "" });
 }

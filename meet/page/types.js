@@ -42,6 +42,7 @@
  * @property {Line[]} lines those since the last view
  * @property {number} next_line
  * @property {string[]} waiting the user's messages that the call has not answered yet
+ * @property {{ from: string, text: string }[]} unsaved lines that everyone sees, but that are not stored yet
  */
 
 /** @typedef {{ do: string, text?: string, [field: string]: unknown }} RoomRequest */

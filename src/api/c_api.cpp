@@ -12,9 +12,9 @@ using lanternhall::mirrors;
 
 static_assert(mirrors(LH_KICKED, lanternhall::CallState::kKicked));
 static_assert(mirrors(LH_SCREEN, lanternhall::Track::kScreen));
-static_assert(mirrors(LH_UNBAN, lanternhall::Action::kUnban));
+static_assert(mirrors(LH_DELETE_CHAT, lanternhall::Action::kDeleteChat));
 static_assert(mirrors(LH_COUNCIL_SERVERS, lanternhall::Council::kServers));
-static_assert(mirrors(LH_EVENT_SENDER_REPORT, lanternhall::CallEvent::Type::kSenderReport));
+static_assert(mirrors(LH_EVENT_CHAT_DELETED, lanternhall::CallEvent::Type::kChatDeleted));
 static_assert(LH_NAME_SIZE == lanternhall::kMaxNameBytes + 1);
 
 struct lh_call {  // NOLINT(readability-identifier-naming)
@@ -211,7 +211,7 @@ int lh_event_fd(const lh_call* call) {
 
 int64_t lh_request(lh_call* call, lh_action action, const char* argument) {
   return guarded([&] {
-    return required(call).call.request(checked_enum<lanternhall::Action>(action, LH_UNBAN),
+    return required(call).call.request(checked_enum<lanternhall::Action>(action, LH_DELETE_CHAT),
                                        text(argument));
   });
 }

@@ -36,10 +36,22 @@ class CallObserver::Parts {
       strikes.on_going(seat);
       member.*flag = value;
     }
-    call.network.set_awake(seat, member.awake());
+    call.network.set_awake(seat, member.awake() && !member.shunned);
     if (is_live && !was_live) liveness.on_live(seat);
     media.update(seat);
     review_hosts();
+  }
+
+  void review_unsaved_kicks() {
+    constexpr Duration kOutlastsItsAuthor = 6s;
+    for (Seat seat = 0; seat < call.seats(); ++seat) {
+      for (const Seat kicked : log.awaited_kicks(seat)) {
+        if (call.members[seat].disconnected || call.members[kicked].shunned)
+          call.members[kicked].shunned_until = call.now + kOutlastsItsAuthor;
+      }
+      const bool shunned = call.now < call.members[seat].shunned_until;
+      if (shunned != call.members[seat].shunned) set(seat, &Member::shunned, shunned);
+    }
   }
 
   void review_hosts() {
@@ -325,6 +337,7 @@ void CallObserver::on_control_received(Time now, Seat seat, Seat from) {
 
 void CallObserver::tick(Time now) {
   Parts& parts = parts_->at(now);
+  if (parts.call.is_kept_by_servers()) parts.review_unsaved_kicks();
   parts.call.network.tick(now);
   parts.roles.tick();
   parts.uplinks.tick();

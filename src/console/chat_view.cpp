@@ -181,6 +181,7 @@ void ChatView::show(const ParentChanged& event) {
 void ChatView::show(const Applied& event) {
   switch (event.kind) {
     case EventKind::kChat:
+      if (std::exchange(next_line_is_shown_, false)) return;
       return screen_.print(fmt::format("<{}> {}", event.from, event.text));
     case EventKind::kJoin:
       return notice(event.from + " joined");
@@ -194,6 +195,25 @@ void ChatView::show(const Applied& event) {
       return notice(event.from + " kicked " + event.target);
   }
 }
+
+void ChatView::show(const UnsavedLine& event) {
+  if (event.fate == UnsavedLine::Fate::kWaiting) {
+    ++unsaved_;
+    return screen_.print(fmt::format("(not yet saved) <{}> {}", event.from, event.text));
+  }
+  --unsaved_;
+  if (event.fate == UnsavedLine::Fate::kLost)
+    return notice(fmt::format("{} went before this was saved: {}", event.from, event.text));
+  next_line_is_shown_ = true;
+  if (unsaved_ == 0) notice("the lines that were waiting are saved");
+}
+
+void ChatView::show(const Forgotten& event) {
+  next_line_is_shown_ = false;
+  notice(fmt::format("events {} to {} are no longer kept", event.first, event.last));
+}
+
+void ChatView::show(const ChatDeleted& event) { notice(event.by + " deleted the chat so far"); }
 
 // An ordered event shows itself when it is applied.
 void ChatView::show(const Acked& event) {

@@ -41,6 +41,9 @@ class ChatView final : public View {
   void show(const ModeratorsChanged& event);
   void show(const ParentChanged& event);
   void show(const Applied& event);
+  void show(const UnsavedLine& event);
+  void show(const Forgotten& event);
+  void show(const ChatDeleted& event);
   void show(const Acked& event);
   void show(const Refused& event);
   void show(const InviteReplaced& event);
@@ -57,6 +60,8 @@ class ChatView final : public View {
   std::optional<uint64_t> history_;
   std::string root_;
   Showing showing_;
+  size_t unsaved_ = 0;  // lines that are shown as such
+  bool next_line_is_shown_ = false;
   bool roster_shown_ = false;
 };
 

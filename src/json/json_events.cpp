@@ -20,6 +20,7 @@ std::string line_of(const Json& value) {
 Json json_of(const StateChanged& event) {
   Json line{{"event", "state"}, {"state", word_for(event.state)}};
   if (!event.why.empty()) line["why"] = event.why;
+  if (event.needs_reopening) line["needs_reopening"] = true;
   return line;
 }
 
@@ -48,6 +49,23 @@ Json json_of(const Applied& event) {
   if (!event.target.empty()) line["target"] = event.target;
   if (event.kind == EventKind::kChat) line["text"] = event.text;
   return line;
+}
+
+Json json_of(const UnsavedLine& event) {
+  constexpr std::array kFates{"waiting", "saved", "lost"};
+  return {{"event", "unsaved"},
+          {"id", event.id},
+          {"fate", kFates.at(static_cast<size_t>(event.fate))},
+          {"from", event.from},
+          {"text", event.text}};
+}
+
+Json json_of(const Forgotten& event) {
+  return {{"event", "forgotten"}, {"first", event.first}, {"last", event.last}};
+}
+
+Json json_of(const ChatDeleted& event) {
+  return {{"event", "chat_deleted"}, {"through", event.through}, {"by", event.by}};
 }
 
 Json json_of(const JoinRefused& event) { return {{"event", "error"}, {"why", event.why}}; }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <utility>
 
 namespace lanternhall::room {
 namespace {
@@ -26,7 +27,18 @@ bool ChatBook::is_full() const { return waiting_.size() >= kMaxWaiting; }
 bool ChatBook::on_event(const CallEvent& event) {
   if (event.type == Type::kAcked) return waiting_.erase(event.request) > 0;
   if (event.type == Type::kWarning && tells_of_a_switch(event)) return false;
-  if (event.type <= Type::kChat) {
+  if (event.type == Type::kUnsaved) {
+    unsaved_[event.index] = {{"from", event.name}, {"text", event.text}};
+    if (unsaved_.size() > kMaxLines) unsaved_.erase(unsaved_.begin());
+  } else if (event.type == Type::kSaved || event.type == Type::kNeverSaved) {
+    unsaved_.erase(event.index);
+    if (event.type == Type::kNeverSaved) add("never_saved", event);
+  } else if (event.type == Type::kForgotten) {
+    add("forgotten", {});
+  } else if (event.type == Type::kChatDeleted) {
+    lines_dropped_ += std::exchange(lines_, {}).size();
+    add("chat_deleted", event);
+  } else if (event.type <= Type::kChat) {
     add(kLogKinds.at(static_cast<size_t>(event.type)), event);
   } else if (event.type == Type::kRefused && waiting_.contains(event.request)) {
     add("unsent", {.text = waiting_.extract(event.request).mapped()});
@@ -56,6 +68,8 @@ void ChatBook::write(uint64_t from, json& view) const {
   view["lines"] = std::vector<json>(lines_.begin() + skipped, lines_.end());
   json& waiting = view["waiting"] = json::array();
   for (const auto& [request, text] : waiting_) waiting.push_back(text);
+  json& unsaved = view["unsaved"] = json::array();
+  for (const auto& [id, line] : unsaved_) unsaved.push_back(line);
 }
 
 }  // namespace lanternhall::room

@@ -17,13 +17,14 @@ class ChatBook {
   void add(const char* kind, const CallEvent& event);
 
   uint64_t next_line() const { return lines_dropped_ + lines_.size(); }
-  // Sets `lines`, from that number on, `next_line` and `waiting`.
+  // Sets `lines`, from that number on, `next_line`, `waiting` and `unsaved`.
   void write(uint64_t from, nlohmann::json& view) const;
 
  private:
   std::deque<nlohmann::json> lines_;
   uint64_t lines_dropped_ = 0;
-  std::map<uint64_t, std::string> waiting_;  // by request
+  std::map<uint64_t, std::string> waiting_;     // by request
+  std::map<uint64_t, nlohmann::json> unsaved_;  // by id, the user's own among them
 };
 
 }  // namespace lanternhall::room

@@ -13,6 +13,7 @@ using Type = CallEvent::Type;
 static_assert(mirrors(Action::kTransferHost, RequestKind::kTransferHost));
 static_assert(mirrors(Action::kReopen, RequestKind::kReopen));
 static_assert(mirrors(Action::kUnban, RequestKind::kUnban));
+static_assert(mirrors(Action::kDeleteChat, RequestKind::kDeleteChat));
 static_assert(mirrors(CallState::kKicked, PeerState::kKicked));
 static_assert(mirrors(Type::kChat, EventKind::kChat));
 
@@ -40,6 +41,16 @@ struct Translator {
                     event.index};
     outer.since_switched_on = session.is_mute_since_switched_on(event);
     return outer;
+  }
+  CallEvent operator()(const UnsavedLine& event) const {
+    constexpr std::array kTypes{Type::kUnsaved, Type::kSaved, Type::kNeverSaved};
+    return {kTypes.at(static_cast<size_t>(event.fate)), event.from, {}, event.text, event.id};
+  }
+  CallEvent operator()(const Forgotten& event) const {
+    return {.type = Type::kForgotten, .text = std::to_string(event.first), .index = event.last};
+  }
+  CallEvent operator()(const ChatDeleted& event) const {
+    return {.type = Type::kChatDeleted, .name = event.by, .index = event.through};
   }
   CallEvent operator()(const Acked& event) const {
     return {.type = Type::kAcked, .index = event.index.value_or(0), .request = event.request};

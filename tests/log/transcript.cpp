@@ -90,6 +90,10 @@ std::string spell(ByteView message) {
       return spell_as<SnapshotPart>("snapshot", in);
     case MessageType::kUnsaved:
       return spell_as<Unsaved>("unsaved", in);
+    case MessageType::kSignedLine:
+      return "signed line";
+    case MessageType::kLinesHeld:
+      return "lines held";
     case MessageType::kUnmuted:
       return spell_as<Unmuted>("unmuted", in);
     case MessageType::kErrand:

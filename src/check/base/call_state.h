@@ -35,6 +35,8 @@ struct Member : MemberTruth {
   bool paused = false;
   bool departed = false;  // told to leave, or kicked
   bool kicked = false;
+  bool shunned = false;  // its kick waits, and was given by someone who has no working host
+  Time shunned_until = kLongAgo;
   bool lost = false;       // with its machine
   bool lost_disk = false;  // it has ever started from an old or empty one
   bool lost_disk_since_elected = false;
@@ -53,7 +55,7 @@ struct Member : MemberTruth {
   Time originated_at = kLongAgo;
 
   bool awake() const { return running && !paused; }
-  bool live() const { return awake() && !departed; }
+  bool live() const { return awake() && !departed && !shunned; }
 };
 
 // What every rule and meter knows of the call: the truth, and the shape that the trace shows.

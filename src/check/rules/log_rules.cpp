@@ -142,6 +142,16 @@ bool LogRules::may_be_silenced(Seat speaker) const {
   });
 }
 
+std::vector<Seat> LogRules::awaited_kicks(Seat seat) const {
+  std::vector<Seat> targets;
+  for (const auto& [id, request] : seats_[seat].pending) {
+    if (request.entry.kind != EventKind::kKick) continue;
+    if (const Seat target = call_.seat_named(request.entry.target); target != kNoSeat)
+      targets.push_back(target);
+  }
+  return targets;
+}
+
 bool LogRules::has_kicked(Seat seat, Seat target) const {
   return has_silenced(seat, target) && (seats_[seat].silenced[target] & kKicked) != 0;
 }

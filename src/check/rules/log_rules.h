@@ -28,6 +28,8 @@ class LogRules {
   bool is_behind(Seat seat) const;
   // Whether anyone may hold a mute or a kick of the speaker, committed or not.
   bool may_be_silenced(Seat speaker) const;
+  // Those whose kicks it has asked for, with no answer yet.
+  std::vector<Seat> awaited_kicks(Seat seat) const;
   bool has_kicked(Seat seat, Seat target) const;
   // Whether `seat` has applied a mute or a kick of `speaker` that still stands.
   bool has_silenced(Seat seat, Seat speaker) const {

@@ -15,7 +15,8 @@ enum class PeerState : uint8_t { kJoining, kConnected, kRecovering, kDisconnecte
 
 struct StateChanged {
   PeerState state = PeerState::kJoining;
-  std::string why;  // set with kDisconnected
+  std::string why;               // set with kDisconnected
+  bool needs_reopening = false;  // and the cause is one that only `reopen` or the operator mends
 };
 
 struct HostChanged {
@@ -44,6 +45,29 @@ struct Applied {
   std::string target;
   std::string text;
   MemberId subject = kNobody;  // an order's target, under whatever name
+};
+
+// A line of chat that cannot be stored just now. It is told of once as it arrives, and once more
+// when its fate is known: just before its Applied, or when its author has gone without saving it.
+struct UnsavedLine {
+  enum class Fate : uint8_t { kWaiting, kSaved, kLost };
+
+  uint64_t id = 0;  // within this run of this peer
+  Fate fate = Fate::kWaiting;
+  std::string from;
+  std::string text;
+};
+
+// It stands for the events with these indexes, which this peer cannot have.
+struct Forgotten {
+  uint64_t first = 0;
+  uint64_t last = 0;
+};
+
+// A moderator has deleted all chat up to that index.
+struct ChatDeleted {
+  uint64_t through = 0;
+  std::string by;
 };
 
 struct Acked {
@@ -88,9 +112,9 @@ struct ModeratorsChanged {
   std::vector<std::string> names;
 };
 
-using Event =
-    std::variant<StateChanged, HostChanged, ParentChanged, Applied, Acked, Refused, JoinRefused,
-                 InviteReplaced, KeyframeWanted, SpeakersChanged, RootChanged, DevicesChanged,
-                 PresenceChanged, Showing, SendAdvice, HistoryBegan, ModeratorsChanged>;
+using Event = std::variant<StateChanged, HostChanged, ParentChanged, Applied, Acked, Refused,
+                           JoinRefused, InviteReplaced, KeyframeWanted, SpeakersChanged,
+                           RootChanged, DevicesChanged, PresenceChanged, Showing, SendAdvice,
+                           HistoryBegan, ModeratorsChanged, UnsavedLine, Forgotten, ChatDeleted>;
 
 }  // namespace lanternhall

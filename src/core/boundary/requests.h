@@ -20,6 +20,7 @@ enum class RequestKind : uint8_t {
   kTransferHost,  // without a target: to the best other member
   kReopen,        // begins a new history at a keeper that has lost events
   kUnban,         // undoes a kick
+  kDeleteChat,    // all of it so far
 };
 
 using RequestId = uint64_t;

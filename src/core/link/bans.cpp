@@ -57,6 +57,7 @@ void Bans::review() {
 }
 
 bool Bans::may_have_media(const Link& link) const {
+  if (directory_.guests().shuns(link.id)) return false;
   if (directory_.bans().empty()) [[likely]] {
     return true;
   }

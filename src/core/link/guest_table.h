@@ -51,8 +51,12 @@ struct GuestTable {
   Row anyone_else;
   std::vector<control::Seat> replaced_runs;
   OtherSecrets secrets;
+  // Their kicks wait to be saved. Meanwhile they get no media, and nothing is taken from them.
+  std::vector<MemberId> shunned;
   // Every kick that was committed by then is in the table.
   Time kicks_known_at = kLongAgo;
+
+  bool shuns(MemberId member) const { return std::ranges::count(shunned, member) > 0; }
 
   const Row& of(MemberId member) const {
     const auto row = std::ranges::lower_bound(rows, member, {}, &Row::member);

@@ -56,6 +56,7 @@ void ControlLog::apply_committed() {
     if (entry.kind == EntryKind::kCouncil) histories_.announce();
     if (entry.begins_meeting) replica_.snapshots.on_meeting_began();
     if (unmutes) note_unmuted(silenced, was_held);
+    unsaved_lines_.on_applied();
     if (outcome.event) replica_.second_copy.notify(ledger.applied(), *outcome.event);
     if (leader()) leader()->on_applied(entry, outcome);
     if (entry.kind == EntryKind::kCrowned) transfers_.on_crowned(entry);

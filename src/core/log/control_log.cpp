@@ -85,6 +85,10 @@ void ControlLog::on_message(const Contact& from, Reader& body) {
       return receive<Unmuted>(from, body);
     case MessageType::kUnsaved:
       return receive<Unsaved>(from, body);
+    case MessageType::kSignedLine:
+      return receive<SignedLine>(from, body);
+    case MessageType::kLinesHeld:
+      return receive<LinesHeld>(from, body);
   }
   body.fail();
 }

@@ -6,6 +6,7 @@
 #include "core/log/delivery/fetch_server.h"
 #include "core/log/delivery/request_queue.h"
 #include "core/log/delivery/right_of_way.h"
+#include "core/log/delivery/unsaved_lines.h"
 #include "core/log/delivery/unsaved_orders.h"
 #include "core/log/farewells.h"
 #include "core/log/follower.h"
@@ -138,6 +139,8 @@ class ControlLog final : public HostRole, public HostTrouble {
   bool handle(const Contact& from, const control::Errand& errand);
   bool handle(const Contact& from, const control::Unmuted& unmuted);
   bool handle(const Contact& from, const control::Unsaved& unsaved);
+  bool handle(const Contact& from, const control::SignedLine& line);
+  bool handle(const Contact& from, const control::LinesHeld& held);
 
   void knock_at_own_door();
   void answer_knock(const Contact& from, const control::Knock& knock);
@@ -180,6 +183,7 @@ class ControlLog final : public HostRole, public HostTrouble {
   // Ends a leave whose time is up. The others log it without this peer.
   void leave_now();
   bool is_signing_off() const;
+  void spread_unsaved();
   void offer_requests();
   void offer(const control::Submit& submit);
   void deliver();
@@ -209,6 +213,7 @@ class ControlLog final : public HostRole, public HostTrouble {
   control::Farewells farewells_{replica_};
   control::RequestQueue requests_;
   control::UnsavedOrders unsaved_orders_{replica_};
+  control::UnsavedLines unsaved_lines_{replica_, unsaved_orders_};
   control::RightOfWay right_of_way_{replica_};
   KickGate may_kick_ = [](MemberId) { return true; };
   control::Role role_{replica_};

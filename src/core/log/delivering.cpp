@@ -112,9 +112,25 @@ bool ControlLog::handle(const Contact& from, const Unsaved& unsaved) {
   return !caught_up_ || !replica_.store.keeper() || unsaved_orders_.on_message(from.id, unsaved);
 }
 
+bool ControlLog::handle(const Contact& from, const SignedLine& line) {
+  return !caught_up_ || unsaved_lines_.on_line(from.id, line);
+}
+
+bool ControlLog::handle(const Contact& from, const LinesHeld& held) {
+  unsaved_lines_.on_held(from.id, held);
+  return true;
+}
+
+void ControlLog::spread_unsaved() {
+  unsaved_orders_.poll(requests_.waiting_orders(), requests_.unanswered_since(), alarm_);
+  guests_.shun(unsaved_orders_.shunned());
+  // Or a line could be saved ahead of the kick that it followed, where the kicked may read it.
+  requests_.hold_chat(!guests().shunned.empty());
+  if (caught_up_) unsaved_lines_.poll(requests_, alarm_);
+}
+
 void ControlLog::offer_requests() {
-  if (replica_.store.keeper())
-    unsaved_orders_.poll(requests_.waiting_orders(), requests_.unanswered_since(), alarm_);
+  if (replica_.store.keeper()) spread_unsaved();
   if (const auto room_at = right_of_way_.poll(requests_.unanswered_since()))
     requests_.repeat_at(*room_at);
   std::array<uint8_t, kEntriesBudget> buffer;

@@ -129,6 +129,11 @@ bool Ledger::may_read(MemberId member) const {
   return found && found->presence != Presence::kKicked && !has_lapsed(member);
 }
 
+Position Ledger::withheld_from(MemberId member) const {
+  const Account* found = account(member);
+  return std::max({found ? found->reads_after : meeting_began_, deleted_through_, last_blank_});
+}
+
 bool Ledger::may_read_to_its_removal(MemberId member) const {
   return !secret_ || gone_since_replacement_.contains(member);
 }
@@ -262,6 +267,7 @@ void Ledger::begin_run(Account& account, BootId boot) {
   last_mutes_.erase(run.member);
   account.boot = boot;
   account.last_request = 0;
+  account.lines = 0;
 }
 
 Outcome Ledger::apply_succession(const Entry& succession) {
@@ -326,6 +332,7 @@ Outcome Ledger::apply_request(const Entry& request) {
   outcome.subject = subject.member.id;
   switch (request.kind) {
     case EntryKind::kChat:
+      ++author.lines;
       outcome.event = next_event(EventKind::kChat, author);
       break;
     case EntryKind::kLeave:
@@ -465,7 +472,7 @@ StoredSnapshot Ledger::snapshot(Term term) const {
 }
 
 // What no account can begin with marks the end of them. Older snapshots stop there, after the
-// stand-in, or before any of the last three lists.
+// stand-in, or before any of the last four lists.
 void Ledger::write_additions(Writer& out) const {
   const Member* sitting = roster_.stand_in();
   Encoder{out}(kNobody, sitting ? sitting->id : kNobody, uint64_t{retired_secrets_.size()});
@@ -480,12 +487,12 @@ void Ledger::write_additions(Writer& out) const {
   };
   write(lost_their_names_);
   write(present_at_replacement_);
-  const bool has_mutes = !last_mutes_.empty() || !bound_.empty();
-  if (has_mutes || !gone_since_replacement_.empty()) write(gone_since_replacement_);
-  if (!has_mutes) return;
+  write(gone_since_replacement_);
   out.varint(last_mutes_.size());
   for (const auto& [member, position] : last_mutes_) Encoder{out}(member, position);
-  if (!bound_.empty()) write(bound_);
+  write(bound_);
+  Encoder{out}(meeting_began_, deleted_through_, last_blank_);
+  for (const auto& [id, account] : accounts_) Encoder{out}(account.lines, account.reads_after);
 }
 
 void Ledger::read_additions(Reader& in) {
@@ -518,6 +525,9 @@ void Ledger::read_additions(Reader& in) {
     Decoder{in}(last_mutes_[member]);
   }
   if (in.remaining() > 0) read(bound_);
+  if (in.remaining() == 0) return;
+  Decoder{in}(meeting_began_, deleted_through_, last_blank_);
+  for (auto& [id, account] : accounts_) Decoder{in}(account.lines, account.reads_after);
 }
 
 bool Ledger::restore(const StoredSnapshot& snapshot) {

@@ -51,6 +51,8 @@ struct Account {
   Position incarnation = 0;
   uint64_t last_request = 0;
   Presence presence = Presence::kPresent;
+  uint64_t lines = 0;        // of chat, by that run
+  Position reads_after = 0;  // where the meeting that first admitted it began
 
   static void fields(auto& self, auto& codec) {
     codec(self.member.id, self.member.moderator, self.member.muted, self.boot, self.incarnation,
@@ -112,6 +114,11 @@ class Ledger {
 
   Position applied() const { return applied_; }
   uint64_t last_index() const { return last_index_; }
+  Position meeting_began() const { return meeting_began_; }
+  Position deleted_through() const { return deleted_through_; }
+  // No member sends that one an entry up to here. It may be chat that it must not read, or whose
+  // text this peer lacks. The keeper can send those without their text.
+  Position withheld_from(MemberId member) const;
   const Roster& roster() const { return roster_; }
   const Council& council() const { return summary_.council; }
   const std::optional<Secret>& secret() const { return secret_; }
@@ -217,6 +224,9 @@ class Ledger {
   std::optional<Secret> invite_code_;
   Position applied_ = 0;
   uint64_t last_index_ = 0;
+  Position meeting_began_ = 0;
+  Position deleted_through_ = 0;
+  Position last_blank_ = 0;  // differs between members, so no verdict rests on it
 };
 
 }  // namespace lanternhall::control

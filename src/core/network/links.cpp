@@ -141,7 +141,7 @@ bool Links::open(Link& link, const Route& route, std::span<uint8_t> datagram) {
     const bool is_notice = opened.text.size() > 1 && Channel{opened.text[0]} == Channel::kLink &&
                            Kind{opened.text[1]} == Kind::kBanned;
     if (!is_notice) sender_.tell_banned(link, route);
-  } else if (link.stage != Stage::kGone) {
+  } else if (link.stage != Stage::kGone && !directory_.guests().shuns(link.id)) {
     on_opened(link, route, opened, datagram.size());
   }
   return true;

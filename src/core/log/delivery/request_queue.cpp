@@ -87,6 +87,7 @@ bool RequestQueue::has_caught_up() const {
 
 bool RequestQueue::may_number(const std::list<Unnumbered>& queue) const {
   if (queue.empty() || (&queue == &orders_ && (by_name_ || !has_caught_up()))) return false;
+  if (&queue == &chats_ && chat_is_held_) return false;
   size_t bytes = 0;
   for (const Waiting& request : waiting_) {
     if (request.order || &queue == &chats_) bytes += request.body.size() + kLengthBytes;
@@ -238,6 +239,20 @@ std::vector<ByteView> RequestQueue::waiting_orders() const {
     if (request.order) orders.emplace_back(request.body);
   }
   return orders;
+}
+
+std::optional<std::string_view> RequestQueue::waiting_line(size_t ahead) const {
+  for (const Waiting& request : waiting_) {
+    if (request.id && !request.order && ahead-- == 0) return decode_trusted(request.body).text;
+  }
+  for (const Unnumbered& line : chats_) {
+    if (ahead-- == 0) return line.request.text;
+  }
+  return std::nullopt;
+}
+
+void RequestQueue::hold_chat(bool held) {
+  if (std::exchange(chat_is_held_, held) && !held) number_more();
 }
 
 uint64_t RequestQueue::last_order() const {

@@ -36,6 +36,10 @@ class RequestQueue {
   }
   // Those that have a number, oldest first.
   std::vector<ByteView> waiting_orders() const;
+  // The text of the unanswered line that has so many others ahead of it.
+  std::optional<std::string_view> waiting_line(size_t ahead) const;
+  // While it is held, no further line is offered to a host.
+  void hold_chat(bool held);
   // Since when chat has waited without a line being answered, or kNever.
   Time chat_waits_since() const { return chat_waits() ? chat_moved_at_ : kNever; }
   // The same for any request that has a number.
@@ -79,6 +83,7 @@ class RequestQueue {
   std::list<Unnumbered> chats_;
   std::optional<Request> by_name_;  // a numbered order whose target this peer has not seen
   bool leave_waits_ = false;
+  bool chat_is_held_ = false;
   uint64_t last_number_ = 0;
   uint64_t last_offered_ = 0;
   uint64_t offered_through_ = 0;  // by the present offer

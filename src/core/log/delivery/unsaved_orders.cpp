@@ -29,7 +29,10 @@ bool UnsavedOrders::take(const Entry& order, uint64_t round) {
   auto held = held_.find(key);
   if (held == held_.end()) {
     if (held_.size() == kMostHeld || ledger.judge(order) != Verdict::kAccepted) return false;
-    held = held_.emplace(key, Held{order.author.boot, ledger.target_of(order)->member.id}).first;
+    held = held_
+               .emplace(key, Held{order.author.boot, ledger.target_of(order)->member.id,
+                                  order.kind == EntryKind::kKick})
+               .first;
     replica_.revision.raise();
   }
   if (round <= held->second.round) return false;
@@ -56,7 +59,11 @@ bool UnsavedOrders::on_message(MemberId from, const Unsaved& unsaved) {
 
 void UnsavedOrders::poll(std::span<const ByteView> own, Time since, Alarm& alarm) {
   const Time now = replica_.now();
-  if (!own.empty() && now >= std::max(since + kSpreadAfter, next_round_)) {
+  const bool is_stalled = replica_.host.age() > kHostIsGoneAfter || now - kSpreadAfter >= since;
+  // A new order goes at once, ahead of any line that its author writes after it.
+  const uint64_t newest = own.empty() ? 0 : decode_trusted(own.back()).number;
+  if (!own.empty() && is_stalled && (now >= next_round_ || newest > spread_through_)) {
+    spread_through_ = newest;
     next_round_ = now + kRepeatEvery;
     std::array<uint8_t, kEntriesBudget> buffer;
     Writer orders(buffer);
@@ -78,7 +85,26 @@ void UnsavedOrders::poll(std::span<const ByteView> own, Time since, Alarm& alarm
     return now >= held.heard + kHoldsFor || is_settled({key.first, held.boot}, key.second);
   };
   if (std::erase_if(held_, is_over) > 0) replica_.revision.raise();
-  for (const auto& [key, held] : held_) alarm.no_later_than(held.heard + kHoldsFor);
+  for (auto& [key, held] : held_) {
+    held.shuns |= held.kicks && replica_.host.age() > kHostIsGoneAfter;
+    alarm.no_later_than(held.heard + kHoldsFor);
+  }
+}
+
+std::vector<MemberId> UnsavedOrders::kicked() const {
+  std::vector<MemberId> members;
+  for (const auto& [key, held] : held_) {
+    if (held.kicks) members.push_back(held.target);
+  }
+  return members;
+}
+
+std::vector<MemberId> UnsavedOrders::shunned() const {
+  std::vector<MemberId> members;
+  for (const auto& [key, held] : held_) {
+    if (held.shuns) members.push_back(held.target);
+  }
+  return members;
 }
 
 void UnsavedOrders::add_silenced_to(std::vector<MemberId>& silenced) const {

@@ -17,11 +17,16 @@ class UnsavedOrders {
   // `own` are this peer's orders that have been waiting since then, oldest first.
   void poll(std::span<const ByteView> own, Time since, Alarm& alarm);
   void add_silenced_to(std::vector<MemberId>& silenced) const;
+  std::vector<MemberId> kicked() const;
+  // Those of them whose kick no host can be counted on to carry out.
+  std::vector<MemberId> shunned() const;
 
  private:
   struct Held {
     BootId boot{};
     MemberId target = kNobody;
+    bool kicks = false;
+    bool shuns = false;
     uint64_t round = 0;
     Time heard;
   };
@@ -32,6 +37,7 @@ class UnsavedOrders {
   Replica& replica_;
   std::map<std::pair<MemberId, uint64_t>, Held> held_;  // by author and number
   uint64_t rounds_ = 0;
+  uint64_t spread_through_ = 0;
   Time next_round_ = kLongAgo;
 };
 

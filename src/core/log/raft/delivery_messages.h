@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "core/boundary/requests.h"
 #include "core/log/raft/messages.h"
 
 // What any two members exchange of the committed log, and what they pass on to the host.
@@ -66,6 +67,34 @@ struct Unsaved {
     codec(self.round, self.orders);
     codec.require(self.orders.size() <= kEntriesBudget);
   }
+};
+
+// A line of chat that is yet to be committed. It passes through the tree too.
+struct SignedLine {
+  static constexpr MessageType kType = MessageType::kSignedLine;
+
+  Seat author;
+  uint64_t ordinal = 0;  // among that run's lines, from 1
+  // Together these two are every kick that its author knew of.
+  Position after = 0;
+  ShortList<MemberId, 12> kicked;
+  std::string_view text;
+  Signature signature{};
+
+  static void fields(auto& self, auto& codec) {
+    codec(self.author, self.ordinal, self.after, self.kicked, self.text, self.signature);
+    codec.require(self.text.size() <= kMaxChatBytes);
+  }
+};
+
+// The answer to one: the sender has, or has applied, that run's lines so far.
+struct LinesHeld {
+  static constexpr MessageType kType = MessageType::kLinesHeld;
+
+  Seat author;
+  uint64_t through = 0;
+
+  static void fields(auto& self, auto& codec) { codec(self.author, self.through); }
 };
 
 struct Stretch {

@@ -26,6 +26,8 @@ enum class MessageType : uint8_t {
   kDistances,
   kUnmuted,
   kUnsaved,
+  kSignedLine,
+  kLinesHeld,
 };
 
 // A member that the hosts have missed. Each host goes on counting where the last one stopped.

@@ -17,6 +17,10 @@ constexpr uint8_t kHasConsent = 64;
 
 Entry read_entry(Reader& in) {
   auto entry = read_as<Entry>(in);
+  if (entry.kind == EntryKind::kChat) {
+    entry.is_blank = in.remaining() == 0;
+    if (!entry.is_blank) entry.text = in.text();
+  }
   const bool named = entry.kind == EntryKind::kJoin || entry.kind == EntryKind::kTransferred ||
                      entry.kind == EntryKind::kCrowned || is_order(entry.kind);
   if (!named || in.remaining() == 0) return entry;
@@ -63,6 +67,7 @@ Bytes encode(const Entry& entry) {
   std::array<uint8_t, kMessageBudget> buffer;
   Writer out(buffer);
   Encoder{out}(entry);
+  if (entry.kind == EntryKind::kChat && !entry.is_blank) Encoder{out}(entry.text);
   write_additions(out, entry);
   return {out.written().begin(), out.written().end()};
 }
@@ -70,7 +75,7 @@ Bytes encode(const Entry& entry) {
 std::optional<Entry> decode(ByteView bytes) {
   Reader in(bytes);
   const Entry entry = read_entry(in);
-  const bool valid = in.ok() && in.remaining() == 0 && entry.kind <= EntryKind::kUnban &&
+  const bool valid = in.ok() && in.remaining() == 0 && entry.kind <= EntryKind::kDeleteChat &&
                      entry.name.size() <= kMaxNameBytes && entry.text.size() <= kMaxChatBytes &&
                      (entry.kind != EntryKind::kCouncil || !entry.council.empty()) &&
                      (entry.third == kNobody || entry.council.size() == 2);

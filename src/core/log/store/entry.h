@@ -78,13 +78,14 @@ enum class EntryKind : uint8_t {
   kTransferred,  // the host has its role as its subject's request of this number asked
   kCrowned,      // its target is to host for that request
   kRefusal,      // its subject's run is not let in, for the Verdict of this number
-  // An order again.
+  // Orders again.
   kUnban,
+  kDeleteChat,
 };
 
 constexpr bool is_order(EntryKind kind) {
   return (kind >= EntryKind::kMute && kind <= EntryKind::kReplaceInvite) ||
-         kind == EntryKind::kUnban;
+         kind == EntryKind::kUnban || kind == EntryKind::kDeleteChat;
 }
 constexpr bool is_request(EntryKind kind) {
   return kind == EntryKind::kLeave || kind == EntryKind::kChat || is_order(kind);
@@ -113,7 +114,8 @@ struct Entry {
   uint64_t number = 0;    // for kJoin and kExpire, the incarnation that it ends
   std::string_view name;  // the newcomer's, or the target's
   std::string_view text;
-  PublicKey key{};  // the newcomer's, or the keeper's in a council that it holds
+  bool is_blank = false;  // chat that ends before its text, which the keeper withheld or has erased
+  PublicKey key{};        // the newcomer's, or the keeper's in a council that it holds
   Secret secret{};
   Signature signature{};
   // In such a council: the call's last meeting had ended. Newcomers start from here.
@@ -149,7 +151,6 @@ struct Entry {
     if (self.kind == EntryKind::kInviteCode) return codec(self.secret);
     codec(self.author, self.number);
     if (self.kind == EntryKind::kJoin) codec(self.name, self.key);
-    if (self.kind == EntryKind::kChat) codec(self.text);
     if (self.kind == EntryKind::kReplaceInvite) codec(self.secret);
     if (is_order(self.kind)) codec(self.name, self.signature);
   }

@@ -52,7 +52,8 @@ bool Admission::on_submit(const Contact& from, const Submit& submit) {
   while (in.remaining() > 0) {
     const ByteView body = in.blob();
     const std::optional<Entry> request = decode(body);
-    if (!request || !is_request(request->kind) || request->author != run) return false;
+    if (!request || !is_request(request->kind) || request->author != run || request->is_blank)
+      return false;
     if (request->number != next) continue;
     // A flood from a member whose kick waits would keep its successor from catching up.
     if (request->kind == EntryKind::kChat && progress && progress->unwanted_until > replica_.now())

@@ -25,6 +25,7 @@ class GuestList {
   // Brings the links' table up to date. It is cheap while nothing has changed.
   void publish(bool caught_up);
   const GuestTable& table() const { return table_; }
+  void shun(std::vector<MemberId> members) { table_.shunned = std::move(members); }
 
   // The host had committed no more than this at that time.
   void on_host_word(Position commit, Time as_of);

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "core/log/delivery/request_queue.h"
+#include "core/log/delivery/unsaved_orders.h"
+
+namespace lanternhall::control {
+
+// Of one author. Its later lines wait unseen, and are saved like the rest.
+inline constexpr size_t kMostUnsavedBytes = 64'000;
+
+// What a line's signature covers.
+Bytes signed_part(SignedLine line);
+
+// Chat that waits for the keeper, or for a host. Its author signs each line, and neighbours in the
+// tree hand it on until they have it. Only the author's own request ever saves it.
+class UnsavedLines {
+ public:
+  UnsavedLines(Replica& replica, const UnsavedOrders& orders)
+      : replica_(replica), orders_(orders) {}
+
+  // False if it is forged.
+  bool on_line(MemberId from, const SignedLine& line);
+  void on_held(MemberId from, const LinesHeld& held);
+  // After each entry is applied, and before the application is told of it.
+  void on_applied();
+  void poll(const RequestQueue& own, Alarm& alarm);
+
+ private:
+  struct Line {
+    uint64_t id = 0;
+    Bytes message;
+  };
+  struct Neighbour {
+    uint64_t holds = 0;
+    uint64_t sent = 0;
+    Time again = kLongAgo;
+  };
+  struct Author {
+    BootId boot{};
+    std::string name;
+    uint64_t saved = 0;  // `lines` follow so many
+    std::deque<Line> lines;
+    size_t bytes = 0;
+    std::map<MemberId, Neighbour> neighbours;
+
+    uint64_t through() const { return saved + lines.size(); }
+  };
+
+  uint64_t held_through(const Account& author) const;
+  bool has_room_for(MemberId author) const;
+  void sign_own(const RequestQueue& own, Alarm& alarm);
+  void keep(const Account& account, const SignedLine& line);
+  void end_first(Author& author, UnsavedLine::Fate fate);
+  void pass_on(Author& author, MemberId to, Alarm& alarm);
+
+  Replica& replica_;
+  const UnsavedOrders& orders_;
+  std::map<MemberId, Author> authors_;
+  uint64_t last_id_ = 0;
+  Time log_moved_at_ = kLongAgo;
+};
+
+}  // namespace lanternhall::control

@@ -1,0 +1,147 @@
+#include "core/log/delivery/unsaved_lines.h"
+#include "stories/kept_calls.h"
+
+// What a meeting can still do with every server down, and often its host dead too.
+namespace lanternhall::story {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using enum UnsavedLine::Fate;
+
+class Unsaved : public testing::Test {
+ protected:
+  void SetUp() override {
+    call.join_all({"ada", "bo", "cy", "di", "ed"});
+    EXPECT_EQ(call.await(call.order("ada", RequestKind::kPromote, "bo")), Answer::kAcked);
+    say(call, "cy", "ok");
+    call.give_floor("bo");
+    call.run_for(3s);
+  }
+
+  void lose_servers_and_host() {
+    call.set_rendezvous_up(false);
+    call.kill("ada");
+    call.run_for(7s);
+  }
+
+  Names lines(const std::string& at, UnsavedLine::Fate fate) const {
+    Names texts;
+    for (const UnsavedLine& line : call.diary(at).all<UnsavedLine>()) {
+      if (line.fate == fate) texts.push_back(line.text);
+    }
+    return texts;
+  }
+
+  const Names survivors{"bo", "cy", "di", "ed"};
+  Story call{kept_by_servers()};
+};
+
+TEST_F(Unsaved, LinesAreShownEverywhereDespiteLossAndThenSavedOnceInOrder) {
+  lose_servers_and_host();
+  call.impair(survivors, {.loss = 0.15});
+  Names said{"ok", "ok"};
+  for (int line = 0; line < 10; ++line)
+    said.push_back(std::to_string(line) + std::string(899, '.'));
+  for (const std::string& text : said) call.chat("cy", text);
+  call.run_for(8s);
+  for (const std::string& name : survivors) {
+    EXPECT_EQ(lines(name, kWaiting), said) << name;
+    EXPECT_THAT(call.chats(name), ElementsAre("ok")) << name;
+  }
+
+  call.heal();
+  call.set_rendezvous_up(true);
+  say(call, "cy", "back", 15s);
+  ASSERT_TRUE(call.settle());
+  said.insert(said.begin(), "ok");
+  said.emplace_back("back");
+  for (const std::string& name : survivors) {
+    EXPECT_EQ(lines(name, kSaved), lines(name, kWaiting)) << name;
+    EXPECT_EQ(call.chats(name), said) << name;
+  }
+}
+
+TEST_F(Unsaved, NoLineIsShownEarlyWhileTheServersWork) {
+  for (int line = 0; line < 200; ++line) call.chat("cy", std::string(800, '.'));
+  say(call, "cy", "last", 30s);
+  EXPECT_THAT(lines("bo", kWaiting), IsEmpty());
+}
+
+TEST_F(Unsaved, ALineOutlivesItsAuthorUntilItIsKnownToBeLost) {
+  lose_servers_and_host();
+  call.partition({"ed"});
+  call.chat("cy", "last words");
+  call.run_for(4s);
+  call.kill("cy");
+  call.heal();
+  call.run_for(10s);
+  EXPECT_THAT(lines("ed", kWaiting), ElementsAre("last words"));
+  EXPECT_THAT(lines("ed", kLost), IsEmpty());
+  call.set_rendezvous_up(true);
+  call.run_for(40s);
+  EXPECT_THAT(lines("ed", kLost), ElementsAre("last words"));
+}
+
+TEST_F(Unsaved, AFloodIsShownOnlyUpToALimitAndAllOfItIsSaved) {
+  lose_servers_and_host();
+  for (int line = 0; line < 100; ++line) call.chat("cy", std::string(900, '.'));
+  call.run_for(10s);
+  EXPECT_NEAR(lines("bo", kWaiting).size(), control::kMostUnsavedBytes / 1000.0, 2);
+  call.set_rendezvous_up(true);
+  say(call, "cy", "back", 20s);
+  EXPECT_EQ(call.chats("cy").size(), 102);
+}
+
+TEST_F(Unsaved, MovesAndChangesOfRootGoOn) {
+  lose_servers_and_host();
+  const std::string root = call.diary("bo").all<RootChanged>().back().name.value_or("");
+  Names rest = survivors;
+  ASSERT_EQ(std::erase(rest, root), 1);
+  call.give_floor(rest[2]);
+  if (call.parent(rest[1]) == rest[0]) std::swap(rest[0], rest[1]);
+  call.run_for(1s);
+  call.mark();
+  EXPECT_EQ(call.await(call.move(rest[0], rest[1])), Answer::kAcked);
+  EXPECT_EQ(call.parent(rest[0]), rest[1]);
+  EXPECT_LT(call.gap(rest[0]), 300ms);
+  call.kill(root);
+  call.run_for(8s);
+  EXPECT_LT(call.gap(rest[0]), 2s);
+}
+
+class UnsavedKick : public Unsaved, public testing::WithParamInterface<const char*> {};
+
+// Of the host, of the moderator's own parent, and of a leaf.
+TEST_P(UnsavedKick, ShutsItsTargetOutOfMediaAndLines) {
+  const std::string kicked = GetParam();
+  call.place("di", "ada");
+  call.place("bo", "di");
+  call.set_rendezvous_up(false);
+  call.run_for(7s);
+  const Ticket kick = call.order("bo", RequestKind::kKick, kicked);
+  call.chat("bo", "at once");
+  call.run_for(6s);
+  const size_t heard = call.diary(kicked).arrivals.size();
+  call.mark();
+  call.chat("cy", "later");
+  call.chat(kicked, "abuse");
+  call.run_for(10s);
+  EXPECT_LT(call.gap("cy"), 300ms);
+  EXPECT_THAT(lines("bo", kWaiting), ElementsAre("at once", "later"));
+  EXPECT_THAT(lines("cy", kWaiting), ElementsAre("at once", "later"));
+
+  call.set_rendezvous_up(true);
+  EXPECT_EQ(call.await(kick, 15s), Answer::kAcked);
+  say(call, "cy", "saved");
+  call.run_for(5s);
+  EXPECT_EQ(call.diary(kicked).all<StateChanged>().back().state, PeerState::kKicked);
+  EXPECT_EQ(call.diary(kicked).arrivals.size(), heard);
+  EXPECT_THAT(lines(kicked, kWaiting), testing::IsSubsetOf({"abuse"}));
+  EXPECT_THAT(call.chats(kicked), testing::IsSubsetOf({"ok", "abuse"}));
+}
+
+INSTANTIATE_TEST_SUITE_P(Targets, UnsavedKick, testing::Values("ada", "di", "ed"));
+
+}  // namespace
+}  // namespace lanternhall::story
