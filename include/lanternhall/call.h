@@ -46,13 +46,13 @@ struct CallEvent {
     kKick,    // index, name, target
     kChat,    // index, name, text
 
-    kState,           // state; text says why, when disconnected
-    kHost,            // name
-    kParent,          // name, which is empty at the root
-    kAcked,           // request; index, or 0 if the request is not in the log
-    kRefused,         // request, text: it never will take effect
-    kInvite,          // text: the new invite
-    kSpeakers,        // names: who talks
+    kState,     // state; when disconnected, text says why, and target is "reopen" if that helps
+    kHost,      // name
+    kParent,    // name, which is empty at the root
+    kAcked,     // request; index, or 0 if the request is not in the log
+    kRefused,   // request, text: it never will take effect
+    kInvite,    // text: the new invite
+    kSpeakers,  // names: who talks
     kKeyframeWanted,  // index: the camera's size that should make a keyframe; packet: as RTCP
     kAudio,           // name, packet; text: the codec as SDP names it, once it is recognised
     kVideo,           // the same

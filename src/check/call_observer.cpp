@@ -205,7 +205,10 @@ void CallObserver::set_rendezvous_up(Time now, bool up, bool has_quorum) {
   parts_->at(now).call.network.set_rendezvous_up(up, has_quorum);
 }
 
-void CallObserver::on_keeper_forgot(Time now) { parts_->at(now).call.awaits_reopening = true; }
+void CallObserver::on_keeper_forgot(Time now) {
+  parts_->at(now).call.awaits_reopening = true;
+  parts_->log.on_keeper_forgot();
+}
 
 void CallObserver::published(Time now, const Stamp& stamp) {
   Parts& parts = parts_->at(now);
@@ -259,6 +262,9 @@ void CallObserver::on_event(Time now, Seat seat, const Event& event) {
   if (const auto* began = std::get_if<HistoryBegan>(&event))
     parts.call.members[seat].history = began->id;
   if (const auto* applied = std::get_if<Applied>(&event)) parts.on_applied(seat, *applied);
+  if (const auto* gone = std::get_if<Forgotten>(&event)) parts.log.on_forgotten(seat, *gone);
+  if (const auto* deleted = std::get_if<ChatDeleted>(&event))
+    parts.log.on_deleted(deleted->through);
   if (const auto* acked = std::get_if<Acked>(&event)) parts.log.on_acked(seat, *acked);
   if (const auto* refused = std::get_if<Refused>(&event)) parts.log.on_refused(seat, *refused);
   if (std::holds_alternative<JoinRefused>(event) && parts.call.members[seat].local) {

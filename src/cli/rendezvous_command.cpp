@@ -39,6 +39,11 @@ void add_keeper_options(CLI::App& command, KeeperOptions& options) {
       ->type_name("N")
       ->capture_default_str()
       ->transform(whole_number(1, kMost));
+  command
+      .add_option("--keep-chat-days", options.keep_chat_days,
+                  "Erase each line of chat after this long. By default none is erased")
+      ->type_name("N")
+      ->transform(whole_number(1, kMost));
   command.add_flag(
       "--restore", options.restore,
       "Mark the state folder as the best that is left, though it may lack events, and exit");

@@ -19,6 +19,7 @@ constexpr std::array kHelp{
     "/unban NAME             let someone who was kicked come back (moderators)",
     "/promote NAME           make someone a moderator (moderators)",
     "/replace_invite         stop the old invite from working (moderators)",
+    "/delete_chat            erase all chat so far from the rendezvous (moderators)",
     "/move [NAME]            take the call from another parent",
     "/transfer_host [NAME]   hand over the host's job",
     "/reopen                 go on after the rendezvous has lost events (moderators)",

@@ -37,6 +37,7 @@ size_t place_among(const std::vector<Address>& servers, const Address& bound) {
 keeper::ServiceOptions service_options(const KeeperOptions& given, const Address& bound) {
   keeper::ServiceOptions options{.key_file = given.key_file};
   options.limits.new_calls_per_hour = given.new_calls_per_hour;
+  options.limits.chat_days = given.keep_chat_days;
   if (given.max_state_mb > 0) options.max_bytes = given.max_state_mb * 1'000'000;
   if (given.servers.empty()) return options;
   for (const HostPort& server : parse_host_ports(given.servers)) {

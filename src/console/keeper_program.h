@@ -13,6 +13,7 @@ struct KeeperOptions {
   size_t position = 0;  // from 1; 0: found by the address
   uint64_t max_state_mb = 0;
   uint64_t new_calls_per_hour = keeper::Limits{}.new_calls_per_hour;
+  uint32_t keep_chat_days = 0;
   bool restore = false;
 };
 

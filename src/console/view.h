@@ -25,6 +25,7 @@ inline constexpr std::array kVerbs{
     Verb{"replace_invite", RequestKind::kReplaceInvite},
     Verb{"move", RequestKind::kMove, "to", true},
     Verb{"transfer_host", RequestKind::kTransferHost, "to", true},
+    Verb{"delete_chat", RequestKind::kDeleteChat},
     Verb{"reopen", RequestKind::kReopen},
 };
 

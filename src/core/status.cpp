@@ -87,7 +87,8 @@ void Status::announce(PeerState next) {
   std::string why(next == PeerState::kDisconnected ? why_disconnected() : "");
   if (std::exchange(why_, why) == why && repeated) return;
   state_ = next;
-  context_.driver.notify(StateChanged{next, std::move(why)});
+  context_.driver.notify(StateChanged{
+      next, std::move(why), next == PeerState::kDisconnected && trouble_.needs_reopening()});
 }
 
 }  // namespace lanternhall

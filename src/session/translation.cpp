@@ -21,7 +21,10 @@ struct Translator {
   CallSession& session;
 
   CallEvent operator()(const StateChanged& event) const {
-    return {.type = Type::kState, .text = event.why, .state = static_cast<CallState>(event.state)};
+    return {.type = Type::kState,
+            .target = event.needs_reopening ? "reopen" : "",
+            .text = event.why,
+            .state = static_cast<CallState>(event.state)};
   }
   CallEvent operator()(const HostChanged& event) const { return {Type::kHost, event.name}; }
   CallEvent operator()(const RootChanged& event) const {

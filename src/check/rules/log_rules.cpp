@@ -88,6 +88,19 @@ void LogRules::on_applied(Seat seat, const Applied& applied) {
   obey(seat, entry);
 }
 
+void LogRules::on_forgotten(Seat seat, const Forgotten& forgotten) {
+  SeatState& state = seats_[seat];
+  if (forgotten.last > std::max({deleted_through_, lost_through_, state.first_join_index})) {
+    call_.violated(Violation::kGap, seat, "was not given index {}, which it is owed",
+                   forgotten.last);
+  }
+  for (const auto& [index, entry] : log_) {
+    if (index <= forgotten.last) obey(seat, entry);
+  }
+  for (uint64_t index = forgotten.first; index <= forgotten.last; ++index)
+    check_sequence(seat, index);
+}
+
 void LogRules::check_sequence(Seat seat, uint64_t index) {
   SeatState& state = seats_[seat];
   const std::optional<uint64_t> before = state.last_index ? state.last_index : state.highest_index;
@@ -106,7 +119,10 @@ void LogRules::check_sequence(Seat seat, uint64_t index) {
 
 void LogRules::record_first(Seat seat, uint64_t index, const Entry& entry) {
   const Seat author = call_.seat_named(entry.from);
-  if (entry.kind == EventKind::kJoin && author != kNoSeat) seats_[author].join_index = index;
+  if (entry.kind == EventKind::kJoin && author != kNoSeat) {
+    seats_[author].join_index = index;
+    seats_[author].first_join_index = std::min(seats_[author].first_join_index, index);
+  }
   if (entry.kind == EventKind::kJoin || entry.kind == EventKind::kLeave) {
     // Nobody is answered for these, so being applied anywhere is their acknowledgement.
     acked_.try_emplace(index, Acknowledged{entry, call_.now});

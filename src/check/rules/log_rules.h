@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <optional>
 
@@ -20,8 +21,11 @@ class LogRules {
   void on_lost(Seat seat) { seats_[seat].highest_index.reset(); }
   void on_request(Seat seat, const Request& request);
   void on_applied(Seat seat, const Applied& applied);
+  void on_forgotten(Seat seat, const Forgotten& forgotten);
   void on_acked(Seat seat, const Acked& acked);
   void on_refused(Seat seat, const Refused& refused);
+  void on_deleted(uint64_t through) { deleted_through_ = std::max(deleted_through_, through); }
+  void on_keeper_forgot() { lost_through_ = log_.empty() ? 0 : log_.rbegin()->first; }
   void finish();
 
   // Whether another peer has applied an event that this one has yet to.
@@ -61,6 +65,7 @@ class LogRules {
     std::optional<uint64_t> last_index;     // in this run
     std::optional<uint64_t> highest_index;  // since its disk was last emptied
     std::optional<uint64_t> join_index;
+    uint64_t first_join_index = UINT64_MAX;
     Time first_applied_at = kNever;  // since its disk was last emptied
     Time stopped_at;
     bool stopped_as_voter = false;
@@ -81,6 +86,8 @@ class LogRules {
   std::map<uint64_t, Entry> log_;  // as first applied anywhere
   std::map<uint64_t, Acknowledged> acked_;
   std::map<Entry, Balance> balances_;
+  uint64_t deleted_through_ = 0;
+  uint64_t lost_through_ = 0;  // by the keeper
 };
 
 }  // namespace lanternhall::check

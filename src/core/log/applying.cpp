@@ -42,6 +42,11 @@ void ControlLog::apply_committed() {
   // nothing. A sound one is waited for, so that this folder can show up a voter's old copy.
   const Position through = replica_.store.secure(replica_.commit(), alarm_);
   if (ledger.applied() < through) histories_.announce();
+  std::optional<Forgotten> blanks;
+  const auto tell_of_blanks = [&] {
+    if (blanks) replica_.context.driver.notify(*blanks);
+    blanks.reset();
+  };
   while (ledger.applied() < through && !stopped()) {
     const Entry entry = replica_.store.entry_at(ledger.applied() + 1);
     if (is_order(entry.kind) && replica_.second_copy.holds_back(ledger.applied() + 1)) {
@@ -54,10 +59,15 @@ void ControlLog::apply_committed() {
     const auto silenced = unmutes ? ledger.roster().all_silenced() : std::vector<MemberId>{};
     const Outcome outcome = replica_.apply(entry);
     if (entry.kind == EntryKind::kCouncil) histories_.announce();
+    if (!entry.is_blank) tell_of_blanks();
     if (entry.begins_meeting) replica_.snapshots.on_meeting_began();
     if (unmutes) note_unmuted(silenced, was_held);
     unsaved_lines_.on_applied();
-    if (outcome.event) replica_.second_copy.notify(ledger.applied(), *outcome.event);
+    if (outcome.event && entry.is_blank) {
+      blanks = {blanks ? blanks->first : outcome.event->index, outcome.event->index};
+    } else if (outcome.event) {
+      replica_.second_copy.notify(ledger.applied(), *outcome.event);
+    }
     if (leader()) leader()->on_applied(entry, outcome);
     if (entry.kind == EntryKind::kCrowned) transfers_.on_crowned(entry);
     if (entry.kind == EntryKind::kTransferred) on_transfer_applied(entry);
@@ -65,6 +75,7 @@ void ControlLog::apply_committed() {
     requests_.on_applied(entry, outcome);
     if (ledger.applied() <= replica_.shared_commit()) replica_.snapshots.on_applied();
   }
+  tell_of_blanks();
   guests_.publish(caught_up_);
   replica_.snapshots.store_those_due(replica_.context.driver);
 }
@@ -78,6 +89,12 @@ void ControlLog::carry_out(const Entry& entry, const Outcome& outcome) {
       (leader() ? replica_.store.term_at(replica_.ledger().applied()) == leader()->term()
                 : std::ranges::count(replica_.tree.children(), outcome.subject) > 0)) {
     event_push_.send_farewell(outcome.subject);
+  }
+  if (entry.kind == EntryKind::kDeleteChat) {
+    const Ledger& ledger = replica_.ledger();
+    replica_.snapshots.on_meeting_began();
+    replica_.context.driver.notify(
+        ChatDeleted{ledger.last_index(), ledger.account(entry.author.member)->member.name});
   }
   if (entry.kind == EntryKind::kJoin)
     replica_.snapshots.on_join(outcome.subject, outcome.event.has_value());

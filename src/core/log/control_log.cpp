@@ -167,6 +167,11 @@ void ControlLog::submit(const Request& request) {
     return replica_.context.driver.notify(
         Refused{request.id, "the rendezvous has no room for more of this call's chat"});
   }
+  // Whoever lacks a deleted line needs the keeper to get past it.
+  if (request.kind == RequestKind::kDeleteChat && council_policy() != CouncilPolicy::kServers) {
+    return replica_.context.driver.notify(Refused{
+        request.id, "only a member of a call with `--council servers` can delete its chat"});
+  }
   request.kind == RequestKind::kReopen ? reopen(request.id) : requests_.submit(request);
   settle();
 }

@@ -109,6 +109,7 @@ class ControlLog final : public HostRole, public HostTrouble {
 
   std::string why_no_host() const override;
   std::string awaited() const override;
+  bool needs_reopening() const override;
 
  private:
   struct Unmute {
@@ -155,6 +156,7 @@ class ControlLog final : public HostRole, public HostTrouble {
   void take_office(const control::Mandate& mandate);
   void poll_elections();
   void follow_keeper();
+  void tell_creator_of(const keeper::View& view);
   bool has_room_for_chat() const;
   void reopen(RequestId request);
   void answer_reopening();
@@ -232,6 +234,8 @@ class ControlLog final : public HostRole, public HostTrouble {
   Intent seen_intent_ = Intent::kStaying;
   bool caught_up_ = false;  // has applied its own join, so what it applies is news
   bool may_vote_ = false;
+  bool told_of_expiry_ = false;
+  bool told_of_lone_servers_ = false;
   bool was_prepared_ = false;
   Term reported_term_ = 0;
   Time asked_parent_ = kLongAgo;

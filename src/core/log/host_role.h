@@ -75,6 +75,8 @@ class HostTrouble {
   virtual std::string why_no_host() const = 0;
   // Empty unless this peer can tell whom or what the call waits for.
   virtual std::string awaited() const = 0;
+  // That is a keeper which has lost events, or has another key.
+  virtual bool needs_reopening() const = 0;
 };
 
 }  // namespace lanternhall

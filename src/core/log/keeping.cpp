@@ -25,6 +25,7 @@ void ControlLog::on_keeper_datagram(const Address& from, ByteView datagram) {
 void ControlLog::follow_keeper() {
   const keeper::Client* client = leader()->replication().keeper();
   if (!client) return;
+  if (replica_.context.config.creates_call) tell_creator_of(client->view());
   if (has_forgotten(*client)) {
     // Then no member of this meeting has been told of an event that this log lacks.
     if (!leader()->is_confirmed_by_all()) return;
@@ -36,6 +37,25 @@ void ControlLog::follow_keeper() {
     step_down();
     keeper_election_.stand_now();
   }
+}
+
+void ControlLog::tell_creator_of(const keeper::View& view) {
+  Driver& driver = replica_.context.driver;
+  if (view.chat_days > 0 && !std::exchange(told_of_expiry_, true)) {
+    driver.warn("this server erases each line of chat after " + std::to_string(view.chat_days) +
+                (view.chat_days == 1 ? " day" : " days"));
+  }
+  if (view.other_keeper && view.servers == 1 && !std::exchange(told_of_lone_servers_, true)) {
+    driver.warn(
+        "these rendezvous servers are separate keepers, so only one of them stores this call's "
+        "events, which wait while it is down. To survive that, their operator must give all three "
+        "the same --key-file and --servers");
+  }
+}
+
+bool ControlLog::needs_reopening() const {
+  const std::string why = awaited();
+  return why == kKeeperForgot || why == kKeeperReplaced;
 }
 
 bool ControlLog::has_room_for_chat() const {

@@ -166,9 +166,11 @@ Verdict Ledger::judge(const Entry& entry) const {
   }
   // These would outlast the stand-in, and could shut a moderator out or undo its kick.
   const bool lasting = entry.kind == EntryKind::kPromote ||
-                       entry.kind == EntryKind::kReplaceInvite || entry.kind == EntryKind::kUnban;
+                       entry.kind == EntryKind::kReplaceInvite || entry.kind == EntryKind::kUnban ||
+                       entry.kind == EntryKind::kDeleteChat;
   if (author->member.stand_in && lasting) return Verdict::kBeyondStandIn;
-  if (entry.kind == EntryKind::kReplaceInvite) return Verdict::kAccepted;
+  if (entry.kind == EntryKind::kReplaceInvite || entry.kind == EntryKind::kDeleteChat)
+    return Verdict::kAccepted;
   const Account* target = target_of(entry);
   if (entry.kind == EntryKind::kUnban) return target ? Verdict::kAccepted : Verdict::kNotBanned;
   if (!target) return Verdict::kNoSuchMember;
@@ -189,11 +191,13 @@ Verdict Ledger::judge(const Entry& entry) const {
 
 Outcome Ledger::apply(const Entry& entry) {
   ++applied_;
+  if (entry.is_blank) last_blank_ = applied_;
   if (entry.kind == EntryKind::kCouncil) {
     summary_ = {.council_position = applied_,
                 .council = entry.council,
                 .third = entry.third,
                 .keeper = entry.key};
+    if (entry.begins_meeting) meeting_began_ = applied_;
     return {};
   }
   if (entry.kind == EntryKind::kInviteCode) {
@@ -236,6 +240,7 @@ Outcome Ledger::apply_join(const Entry& join) {
   if (joined.member.appointed()) end_stand_in();
   if (joined.boot != join.author.boot) begin_run(joined, join.author.boot);
   if (joined.member.muted) last_mutes_[joined.member.id] = applied_;
+  if (joined.incarnation == 0) joined.reads_after = meeting_began_;
   joined.key = join.key;
   joined.incarnation = applied_;
   joined.presence = Presence::kPresent;
@@ -326,6 +331,10 @@ Outcome Ledger::apply_request(const Entry& request) {
   if (outcome.verdict != Verdict::kAccepted) return outcome;
   if (request.kind == EntryKind::kReplaceInvite) {
     replace_secret(request);
+    return outcome;
+  }
+  if (request.kind == EntryKind::kDeleteChat) {
+    deleted_through_ = applied_ - 1;
     return outcome;
   }
   Account& subject = is_order(request.kind) ? accounts_[target_of(request)->member.id] : author;

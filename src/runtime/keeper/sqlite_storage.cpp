@@ -24,7 +24,8 @@ Database open_for_writing(const std::filesystem::path& file) {
         "it has format {}, and this release reads only {}. Use the release that wrote it", version,
         SqliteStorage::kFormatVersion));
   }
-  database.execute("PRAGMA synchronous = FULL; PRAGMA journal_mode = WAL");
+  database.execute(
+      "PRAGMA synchronous = FULL; PRAGMA journal_mode = WAL; PRAGMA secure_delete = ON");
   if (!is_new) return database;
   // Rows are only appended, so a commit touches a few pages however many calls it is for.
   database.execute(fmt::format(R"(
@@ -97,6 +98,7 @@ void SqliteStorage::commit(const Batch& batch) {
   auto row = static_cast<int64_t>(batch.after);
   for (const Bytes& body : batch.rows) put(put_row_, ++row, body);
   for (const auto& [record, body] : batch.heads) put(put_head_, ByteView(record), body);
+  for (const auto& [id, body] : batch.rewritten) put(put_row_, static_cast<int64_t>(id), body);
   put(put_fact_, kMetaFact, batch.meta);
   writer_.execute("COMMIT");
 }

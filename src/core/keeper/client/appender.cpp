@@ -34,9 +34,9 @@ const Link& Appender::link_at(uint64_t index) const {
   return index == before_.index ? before_ : queue_[index - before_.index - 1].link;
 }
 
-void Appender::push(const Item& item) {
-  Stamped stamped{reign(), encode(item)};
-  LANTERNHALL_REQUIRE(stamped.item.size() <= kMaxItemBytes);
+void Appender::push(const Item& item, ByteView text) {
+  Stamped stamped{reign(), encode(item), seal_text(context_.suite, key_, text, item)};
+  LANTERNHALL_REQUIRE(stamped.item.size() + stamped.text.size() <= kMaxItemBytes);
   const Link link = next_link(context_.suite, link_at(last_index()), stamped);
   unsaved_bytes_ += stamped.item.size();
   queue_.push_back({std::move(stamped), link, end_.position});
@@ -72,18 +72,23 @@ void Appender::open(Opening opening) {
   }
   if (opening.snapshot && before_.index == 0) offer(std::move(*opening.snapshot));
   while (snapshot_) push_snapshot_part();
-  for (Entry& entry : opening.entries) append({entry.term, std::move(entry.body)});
+  for (Entry& entry : opening.entries)
+    append({entry.term, std::move(entry.body), {}, entry.text_bytes});
   push({Item::Kind::kOpened});
 }
 
 void Appender::append(Entry entry) {
   LANTERNHALL_REQUIRE(!is_mute_ && entry.term <= reign().term &&
-                      entry.changes.size() <= kMaxChangesPerEntry);
+                      entry.changes.size() < kMaxChangesPerEntry);
+  if (certificate_.ends_meeting() && last_index() == certificate_.base().link.index)
+    entry.changes.insert(entry.changes.begin(), Change::meeting());
   end_ = {entry.term, end_.position + 1};
   wrap_keys(entry.changes);
   Item item{.end = end_, .changes = std::move(entry.changes)};
-  seal(context_.suite, key_, context_.fresh_number(), entry.body, item);
-  push(item);
+  const ByteView body = entry.body;
+  seal(context_.suite, key_, context_.fresh_number(), body.first(body.size() - entry.text_bytes),
+       item);
+  push(item, body.last(entry.text_bytes));
 }
 
 void Appender::offer(Snapshot snapshot) {

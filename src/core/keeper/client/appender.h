@@ -40,7 +40,7 @@ class Appender {
 
   uint64_t last_index() const { return before_.index + queue_.size(); }
   const Link& link_at(uint64_t index) const;
-  void push(const Item& item);
+  void push(const Item& item, ByteView text = {});
   void push_snapshot_part();
   void wrap_keys(std::vector<Change>& changes) const;
   void advance_stored();

@@ -181,6 +181,7 @@ class Client::Parts {
         certificate = won;
         base = a->verdict->end;
         base_key_ = a->log_key();
+        if (a->verdict->may_take_back && !base_key_) reader.reset();
         if (reader) reader->aim_at(first->vote->tip.link);
         return;
       }
@@ -336,6 +337,8 @@ Office Client::office() const { return parts_->office; }
 Refusal Client::refusal() const { return parts_->refusal; }
 
 LogEnd Client::base() const { return parts_->base; }
+
+void Client::disown_base() { parts_->base = {}; }
 
 void Client::lead() { parts_->take_office(false); }
 

@@ -30,6 +30,9 @@ struct Entry {
   Term term = 0;
   Bytes body;                   // at most kMaxEntryBytes, and half of that with changes
   std::vector<Change> changes;  // at most three. Readers are not given them
+  // So many at the end of `body` are the text of chat. A reader gets the body without them if they
+  // are from before its first meeting, were deleted or have expired.
+  size_t text_bytes = 0;
 };
 
 struct Snapshot {
@@ -63,6 +66,9 @@ struct View {
   Position kept = 0;          // that log is committed at least so far
   Duration host_silence{};    // since a server heard the host. A day, if it was long ago
   bool full = false;          // the host should refuse chat. Joins and orders have a reserve
+  Duration uptime{};          // the longest. Beyond it, `host_silence` may be only the servers' own
+  uint32_t chat_days = 0;     // after which a server erases chat, or 0
+  bool may_take_back = false;  // whoever reopened the record had no right to
 };
 
 enum class Office : uint8_t {
@@ -141,6 +147,8 @@ class Client {
   Refusal refusal() const;
   // From kElected on: the log that this reign must build on.
   LogEnd base() const;
+  // For a reopener that takes the record back: base() is then empty.
+  void disown_base();
   // Takes office after kElect or kOverrule.
   void lead();
   // Takes office after kCreate or kReopen.

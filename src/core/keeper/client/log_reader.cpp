@@ -92,6 +92,8 @@ void LogReader::take(const Secret& key, const Stamped& stamped) {
     return take_part(*item, unseal(context_.suite, key, *item).value_or(Bytes{}));
   }
   Bytes body = unseal(context_.suite, key, *item).value_or(Bytes{});
+  const Bytes text = unseal_text(context_.suite, key, stamped.text, *item);
+  body.insert(body.end(), text.begin(), text.end());
   if (snapshot_at_ != 0) return waiting_.push_back({item->end, std::move(body)});
   give(item->end, body);
 }

@@ -85,6 +85,7 @@ void Quorum::review_log() {
   view_.newest = view_.certified = {};
   view_.host = {};
   view_.host_silence = 24h;
+  view_.uptime = {};
   for (const Connection* member : members_) {
     if (!member->report()) continue;
     const Report& report = *member->report();
@@ -96,6 +97,8 @@ void Quorum::review_log() {
       view_.host = report.host;
       view_.host_silence = std::min(view_.host_silence, report.host_silence);
     }
+    view_.uptime = std::max(view_.uptime, report.uptime);
+    view_.chat_days = std::max(view_.chat_days, report.chat_days);
     if (!newest || report.tip > newest->tip) newest = &report;
   }
   if (!newest) return;
@@ -103,6 +106,7 @@ void Quorum::review_log() {
   view_.history = newest->tip.reign.history;
   view_.end = newest->end;
   view_.full = newest->full;
+  view_.may_take_back = newest->may_take_back;
   // A server that has promised a later reign may have copied the log too late for it to count.
   const auto runs_of = [&](const Connection& member) {
     const std::optional<Report>& report = member.report();

@@ -73,6 +73,7 @@ void ModelServer::apply(const Batch& batch) {
   LANTERNHALL_REQUIRE(batch.after == rows_.size());
   rows_.insert(rows_.end(), batch.rows.begin(), batch.rows.end());
   for (const auto& [record, head] : batch.heads) heads_[record] = head;
+  for (const auto& [row, bytes] : batch.rewritten) rows_[row - 1] = bytes;
   meta_ = batch.meta;
 }
 

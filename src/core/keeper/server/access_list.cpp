@@ -21,6 +21,11 @@ Role AccessList::role_of(MemberId member) const {
   return found == people_.end() ? Role::kStranger : found->role;
 }
 
+std::optional<Position> AccessList::reads_after(MemberId member) const {
+  const auto found = std::ranges::find(people_, member, &Person::member);
+  return found == people_.end() ? std::nullopt : std::optional(found->reads_after);
+}
+
 bool AccessList::lets_in(const PublicKey& secret, const std::optional<PublicKey>& code) const {
   return door_ == Door::kOpen && secret == secret_ &&
          (!code_ || (*code_ != PublicKey{} && code == code_));
@@ -38,10 +43,12 @@ bool AccessList::needs_endorsement(const Change& change) const {
   using enum Change::Kind;
   if (change.kind == kBan) return role_of(change.member) == Role::kModerator;
   if (change.kind == kDoor) return change.door < door_;
-  return change.kind == kPromote || change.kind == kUnban || change.kind == kLink;
+  return change.kind == kPromote || change.kind == kUnban || change.kind == kLink ||
+         change.kind == kDelete;
 }
 
-void AccessList::apply(const Change& change, const CipherSuite& suite, const RecordId& record) {
+void AccessList::apply(const Change& change, Position position, const CipherSuite& suite,
+                       const RecordId& record) {
   if (needs_endorsement(change)) {
     if (!change.endorsement) return;
     const Endorsement& by = *change.endorsement;
@@ -52,7 +59,9 @@ void AccessList::apply(const Change& change, const CipherSuite& suite, const Rec
     }
     push_within(used_, id, kMostEndorsements);
   }
-  apply_unchecked(change);
+  Change placed = change;
+  placed.position = position;
+  apply_unchecked(placed);
 }
 
 void AccessList::clear() {
@@ -87,18 +96,26 @@ void AccessList::apply_unchecked(const Change& change) {
     case Change::Kind::kLink:
       secret_ = change.key;
       push_within(keys_, change.wrapped, kMostSecrets);
-      std::erase_if(people_, [](const Person& one) { return one.role == Role::kFormerGuest; });
+      for (Person& one : people_) {
+        if (one.role == Role::kFormerGuest) one.role = Role::kStranger;
+      }
       return;
     case Change::Kind::kCode:
       code_ = change.key;
+      return;
+    case Change::Kind::kMeeting:
+      meeting_began_ = change.position;
+      return;
+    case Change::Kind::kDelete:
+      deleted_through_ = change.position;
       return;
   }
 }
 
 void AccessList::set_role(MemberId member, Role role) {
+  const Position first = reads_after(member).value_or(meeting_began_);
   std::erase_if(people_, [member](const Person& one) { return one.member == member; });
-  if (role == Role::kStranger) return;
-  people_.push_back({member, role});
+  people_.push_back({member, role, first});
   if (people_.size() <= kMostPeople) return;
   people_.erase(
       std::ranges::min_element(people_, {}, [](const Person& one) { return worth_of(one.role); }));

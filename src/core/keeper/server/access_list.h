@@ -12,23 +12,29 @@ class AccessList {
   static constexpr size_t kMostSecrets = 1025;
   static constexpr size_t kMostEndorsements = 4096;
   static constexpr size_t kMostBytes =
-      9 * kMostPeople + sizeof(WrappedKey) * kMostSecrets + 8 * kMostEndorsements + 128;
+      19 * kMostPeople + sizeof(WrappedKey) * kMostSecrets + 8 * kMostEndorsements + 160;
 
   Role role_of(MemberId member) const;
   // Whether these keys' owner may enter as a stranger.
   bool lets_in(const PublicKey& secret, const std::optional<PublicKey>& code) const;
   std::optional<WrappedKey> key_for(const Credentials& shown) const;
+  // Where the meeting that first admitted that member began, if one has.
+  std::optional<Position> reads_after(MemberId member) const;
+  Position meeting_began() const { return meeting_began_; }
+  Position deleted_through() const { return deleted_through_; }
   const BanFilter& bans() const { return bans_; }
 
   // Does nothing if it needs an endorsement, and has no good and unused one.
-  void apply(const Change& change, const CipherSuite& suite, const RecordId& record);
+  void apply(const Change& change, Position position, const CipherSuite& suite,
+             const RecordId& record);
   // For an opening, which builds the list anew.
   void clear();
   void apply_unchecked(const Change& change);
 
   static void fields(auto& self, auto& codec) {
     list(codec, self.people_, kMostPeople);
-    codec(self.door_, self.secret_, self.code_, self.bans_);
+    codec(self.door_, self.secret_, self.code_, self.bans_, self.meeting_began_,
+          self.deleted_through_);
     list(codec, self.keys_, kMostSecrets);
     list(codec, self.used_, kMostEndorsements);
   }
@@ -37,8 +43,9 @@ class AccessList {
   struct Person {
     MemberId member = kNobody;
     Role role = Role::kStranger;
+    Position reads_after = 0;
 
-    static void fields(auto& self, auto& codec) { codec(self.member, self.role); }
+    static void fields(auto& self, auto& codec) { codec(self.member, self.role, self.reads_after); }
   };
   enum class EndorsementId : uint64_t {};
 
@@ -50,6 +57,8 @@ class AccessList {
   PublicKey secret_{};
   std::optional<PublicKey> code_;  // all zeros from a ban until the next code
   BanFilter bans_;
+  Position meeting_began_ = 0;
+  Position deleted_through_ = 0;
   std::vector<WrappedKey> keys_;
   std::vector<EndorsementId> used_;
 };

@@ -47,8 +47,8 @@ Branch Chain::branch_at(const Node& node, const Branch& near) const {
   return branch;
 }
 
-std::vector<std::vector<Stamped>> Chain::pages(const Node& from, uint64_t after,
-                                               size_t pages) const {
+std::vector<std::vector<Stamped>> Chain::pages(const Node& from, uint64_t after, size_t pages,
+                                               Position blank_through) const {
   std::vector<std::vector<Stamped>> result(1);
   size_t cost = 0;
   for (; after < from.tip.link.index && !journal_.is_damaged(); after += kItemsPerStretch) {
@@ -56,7 +56,8 @@ std::vector<std::vector<Stamped>> Chain::pages(const Node& from, uint64_t after,
     const Node last = ancestor(from, after + kItemsPerStretch);
     for (RowId next = last.row; after + stretch.size() < last.tip.link.index;) {
       ItemRow row = row_at(next);
-      stretch.push_back({row.node.tip.reign, std::move(row.item)});
+      if (row.node.end.position <= blank_through) row.text.clear();
+      stretch.push_back({row.node.tip.reign, std::move(row.item), std::move(row.text)});
       next = row.node.parent;
     }
     for (auto item = stretch.rbegin(); item != stretch.rend(); ++item) {
@@ -117,7 +118,8 @@ void Chain::note(Summary& summary, const Link& link, const Item& item) const {
     case Item::Kind::kEntry:
       // An opening's list is already as its last entry leaves it.
       if (summary.opening) return;
-      for (const Change& change : item.changes) summary.access.apply(change, suite_, record_);
+      for (const Change& change : item.changes)
+        summary.access.apply(change, item.end.position, suite_, record_);
       return;
     case Item::Kind::kSnapshotPart: {
       Summary::Snapshot& partial = summary.partial;

@@ -3,7 +3,7 @@
 #include "core/keeper/server/access_list.h"
 #include "core/keeper/server/journal.h"
 
-// How a record's chain of items lies in the journal. Rows never change, and each item's row points
+// How a record's chain of items lies in the journal. Rows stay for good, and each item's row points
 // back to its parent's. So a log that is cut short, or replaced, is just another branch of a tree.
 namespace lanternhall::keeper {
 
@@ -64,9 +64,10 @@ struct Promises {
     Tip base;
     bool opens = false;
     Founding founding;
+    bool ends_meeting = false;  // see Vote
 
     static void fields(auto& self, auto& codec) {
-      codec(self.reign, self.holder, self.base, self.opens, self.founding);
+      codec(self.reign, self.holder, self.base, self.opens, self.founding, self.ends_meeting);
     }
   };
 
@@ -91,10 +92,14 @@ struct ItemRow {
   Node node;
   Bytes item;
   bool is_tip = false;  // the record's log ends here from now on
+  Bytes text;           // see Stamped. It is all that can change in a row
+  uint64_t minute = 0;  // when that was stored. See Meta
 
   static void fields(auto& self, auto& codec) {
     codec(self.node, self.is_tip);
     blob(codec, self.item);
+    blob(codec, self.text);
+    if (!self.text.empty()) codec(self.minute);
   }
 };
 
@@ -111,6 +116,7 @@ class Chain {
   Chain(const CipherSuite& suite, Journal& journal, const RecordId& record)
       : suite_(suite), journal_(journal), record_(record) {}
 
+  ItemRow row_at(RowId row) const;
   // `from` itself, if its index is no greater.
   Node ancestor(Node from, uint64_t index) const;
   // The last of `from` and its ancestors whose log ends no later.
@@ -121,7 +127,9 @@ class Chain {
   // The branch that ends at `node`. It is quick if that has the summary of `near`.
   Branch branch_at(const Node& node, const Branch& near) const;
   // The items after that index, in messages' worth. The result has at most `pages` of those.
-  std::vector<std::vector<Stamped>> pages(const Node& from, uint64_t after, size_t pages) const;
+  // Entries up to `blank_through` go without their text.
+  std::vector<std::vector<Stamped>> pages(const Node& from, uint64_t after, size_t pages,
+                                          Position blank_through = 0) const;
 
   static bool accepts(const Branch& branch, const Reign& reign, const Item& item);
   // Moves the branch on to an item that it accepts, and that is to be in the journal's next row.
@@ -130,7 +138,6 @@ class Chain {
   void follow(Branch& branch, const ItemRow& row) const;
 
  private:
-  ItemRow row_at(RowId row) const;
   Node walk_back(Node from, const auto& is_too_late) const;
   void note(Summary& summary, const Link& link, const Item& item) const;
 

@@ -96,6 +96,9 @@ void Desk::report(Visitor& visitor, const Record* record, uint64_t serial, Repor
     report.tip = record->tip();
     report.end = record->log().node.end;
     report.full = !quotas_.has_room_for_chat(*record);
+    report.uptime = std::min<Duration>(context_.now - context_.started, 24h);
+    report.chat_days = context_.config.limits.chat_days;
+    report.may_take_back = record->has_log() && may_take_back(visitor, *record);
   } else if (record) {
     ++context_.counters.denied;
   }
@@ -130,7 +133,8 @@ void Desk::answer_read(Visitor& visitor, const Record* record, uint64_t serial, 
     page.start = start.tip.link;
   }
   page.previous = page.start;
-  for (std::vector<Stamped>& items : chain.pages(last, page.start.index, kPagesPerRead)) {
+  const Position withheld = record->withheld_from(visitor.holder.member, context_.now);
+  for (std::vector<Stamped>& items : chain.pages(last, page.start.index, kPagesPerRead, withheld)) {
     page.items = std::move(items);
     connections_.send_after(record->batch(), visitor.id, page);
     ++context_.counters.pages_read;

@@ -52,6 +52,13 @@ RowId Journal::append(ByteView row) {
   return meta_.last;
 }
 
+void Journal::rewrite(RowId id, ByteView row, size_t freed) {
+  hurry();
+  open_.rewritten.emplace_back(id, with_checksum(row, encode(id)));
+  open_bytes_ += row.size();
+  meta_.bytes -= std::min<uint64_t>(freed, meta_.bytes);
+}
+
 void Journal::save_head(const RecordId& record, ByteView head) {
   hurry();
   open_.heads.emplace_back(record, with_checksum(head, record));

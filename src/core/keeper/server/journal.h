@@ -39,12 +39,15 @@ struct Meta {
   RowId checkpoint = 0;  // the stored heads reflect every row so far
   uint64_t bytes = 0;
   uint64_t records = 0;
+  uint64_t minute = 0;  // of Unix time. It never falls, whatever the clock does
+  RowId expired = 0;    // no row so far has any text
   std::array<Partner, kMaxServers> partners;
 
   static void fields(auto& self, auto& codec) {
     codec(self.server, self.servers);
     list(codec, self.runs, kMostRuns);
-    codec(self.era, self.distrusted, self.last, self.checkpoint, self.bytes, self.records);
+    codec(self.era, self.distrusted, self.last, self.checkpoint, self.bytes, self.records,
+          self.minute, self.expired);
     for (auto& partner : self.partners) codec(partner);
   }
 };
@@ -71,6 +74,8 @@ class Journal {
   RowId common_with(const Cursor& cursor) const;
 
   RowId append(ByteView row);
+  // Puts a shorter one in the place of a row.
+  void rewrite(RowId id, ByteView row, size_t freed);
   void save_head(const RecordId& record, ByteView head);
   // Makes sure that there is a next batch.
   void hurry() { wanted_ = true; }

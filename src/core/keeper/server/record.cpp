@@ -1,5 +1,8 @@
 #include "core/keeper/server/record.h"
 
+#include <algorithm>
+#include <utility>
+
 namespace lanternhall::keeper {
 
 void Record::replay(RowId id, const Row& row) {
@@ -48,7 +51,8 @@ void Record::add(Branch& branch, Draft& draft, const Tip& new_tip, const Stamped
   chain().grow(branch, new_tip, item);
   const bool is_log = &branch == &head_.log;
   const bool is_tip = is_log || (!branch.summary.opening && (is_newer || replaces_any));
-  append_row({id_, ItemRow{branch.node, stamped.item, is_tip}});
+  append_row(
+      {id_, ItemRow{branch.node, stamped.item, is_tip, stamped.text, journal_.meta().minute}});
   if (!is_tip) return;
   if (!is_log) head_.log = std::move(branch);
   draft.reset();
@@ -65,6 +69,11 @@ std::optional<Link> Record::reached() const {
 bool Record::host_may_add(const Link& previous, const Item& item) const {
   const Promises::Host& host = promises().host;
   const bool is_first = tip().reign != host.reign && !hosts_draft_;
+  if (is_first && host.ends_meeting &&
+      (item.kind != Item::Kind::kEntry ||
+       std::ranges::count(item.changes, Change::Kind::kMeeting, &Change::kind) == 0)) {
+    return false;
+  }
   if (item.kind != Item::Kind::kBegin) return previous == reached() && !(is_first && host.opens);
   return is_first && host.opens && item.founding == host.founding &&
          (previous == Link{} || previous == reached());
@@ -88,6 +97,38 @@ void Record::write(const Link& previous, std::span<const Stamped> items) {
     }
     at = next;
   }
+}
+
+bool Record::comes_after_meeting(MemberId member, Time now) const {
+  const Promises::Host& host = promises().host;
+  return !access().reads_after(member) && (now - host_heard_at >= kMeetingEndsAfter ||
+                                           (host.ends_meeting && tip().reign < host.reign));
+}
+
+Position Record::withheld_from(MemberId member, Time now) const {
+  if (comes_after_meeting(member, now)) return log().node.end.position;
+  return std::max(access().reads_after(member).value_or(access().meeting_began()),
+                  access().deleted_through());
+}
+
+bool Record::erase_deleted_text() {
+  constexpr Position kEntriesAtOnce = 256;
+  const Position through = std::min(
+      {access().deleted_through(), log().node.end.position, head_.erased + kEntriesAtOnce});
+  if (through <= head_.erased) return false;
+  for (ItemRow row = chain().row_at(chain().last_within(log().node, through).row);
+       row.node.end.position > head_.erased; row = chain().row_at(row.node.parent)) {
+    erase_text(row.node.row, row);
+  }
+  head_.erased = through;
+  return true;
+}
+
+void Record::erase_text(RowId id, ItemRow row) {
+  const size_t freed = std::exchange(row.text, {}).size();
+  if (freed == 0) return;
+  journal_.rewrite(id, encode(Row{id_, std::move(row)}), freed);
+  head_.bytes -= std::min<uint64_t>(freed, head_.bytes);
 }
 
 bool Record::wants(const Tip& other) const {

@@ -10,9 +10,10 @@ struct Head {
   uint64_t bytes = 0;  // of all those rows
   Promises promises;
   Branch log;
+  Position erased = 0;  // the text of deleted chat is gone so far
 
   static void fields(auto& self, auto& codec) {
-    codec(self.through, self.bytes, self.promises, self.log);
+    codec(self.through, self.bytes, self.promises, self.log, self.erased);
   }
 };
 
@@ -49,6 +50,14 @@ class Record {
   // Where the host's next item must follow. Nothing if the server lacks the base.
   std::optional<Link> reached() const;
   Time host_heard_at = kLongAgo;
+
+  // It was never admitted, and the last meeting is over though the log does not say so yet.
+  bool comes_after_meeting(MemberId member, Time now) const;
+  // It gets the entries up to here without their text.
+  Position withheld_from(MemberId member, Time now) const;
+  // Does a little of that work. False if none was left.
+  bool erase_deleted_text();
+  void erase_text(RowId id, ItemRow row);
 
   // Whether another server's log should replace this one.
   bool wants(const Tip& other) const;

@@ -7,6 +7,9 @@ constexpr Duration kReviewEvery = 1min;
 // After a start, every review falls due at once. This spreads them among the commits.
 constexpr size_t kReviewsAtOnce = 64;
 constexpr Duration kBetweenReviews = 5ms;
+constexpr size_t kRowsExpiredAtOnce = 256;
+constexpr size_t kMostUnwrittenBytes =
+    1'000'000;  // so that erasing keeps live calls' commits short
 
 }  // namespace
 
@@ -47,11 +50,40 @@ Record& Records::find_or_make(const RecordId& id, Time now) {
   return load(id, {}, now, journal_.meta().last);
 }
 
+// Rows lie in the order of their age, so one cursor serves all records.
+void Records::expire(uint32_t days, Time now, Alarm& alarm) {
+  if (now < expire_at_) return alarm.no_later_than(expire_at_);
+  Meta& meta = journal_.edit_meta();
+  bool is_done = false;
+  for (size_t n = 0; n < kRowsExpiredAtOnce && journal_.unwritten_bytes() < kMostUnwrittenBytes;
+       ++n) {
+    is_done = meta.expired == meta.last;
+    if (is_done) break;
+    const auto row = journal_.row<Row>(meta.expired + 1);
+    if (const auto* item = std::get_if<ItemRow>(&row.body); item && !item->text.empty()) {
+      is_done = item->minute + uint64_t{days} * (24h / 1min) >= meta.minute;
+      if (is_done) break;
+      find_or_make(row.record, now).erase_text(meta.expired + 1, *item);
+      loaded_.at(row.record).saved_through = 0;
+    }
+    ++meta.expired;
+  }
+  alarm.no_later_than(expire_at_ = now + (is_done ? kReviewEvery : kBetweenReviews));
+}
+
 void Records::poll(Time now, Alarm& alarm, const std::function<bool(const RecordId&)>& is_in_use) {
   for (size_t n = 0; n < kReviewsAtOnce && !reviews_.empty() && reviews_.front().due <= now; ++n) {
     const RecordId id = reviews_.front().id;
-    reviews_.pop_front();
     Loaded& loaded = loaded_.at(id);
+    // The checkpoint waits for this, so a restart takes it up again.
+    if (now < erase_at_) break;
+    if (loaded.record.head().erased < loaded.record.access().deleted_through() &&
+        (journal_.unwritten_bytes() > kMostUnwrittenBytes || loaded.record.erase_deleted_text())) {
+      loaded.saved_through = 0;
+      erase_at_ = now + kBetweenReviews;
+      break;
+    }
+    reviews_.pop_front();
     const Head& head = loaded.record.head();
     if (head.through != loaded.saved_through) {
       scratch_.resize(AccessList::kMostBytes + kMaxBytes);

@@ -21,6 +21,8 @@ class Records {
   size_t loaded() const { return loaded_.size(); }
 
   void poll(Time now, Alarm& alarm, const std::function<bool(const RecordId&)>& is_in_use);
+  // Erases the text that was stored more than so many days ago.
+  void expire(uint32_t days, Time now, Alarm& alarm);
 
  private:
   struct Loaded {
@@ -42,6 +44,8 @@ class Records {
   std::map<RecordId, Loaded> loaded_;
   std::deque<Review> reviews_;
   Bytes scratch_;
+  Time erase_at_ = kLongAgo;
+  Time expire_at_ = kLongAgo;
 };
 
 }  // namespace lanternhall::keeper

@@ -25,6 +25,7 @@ class Server::Parts {
   Parts(const ServerConfig& config, Storage& storage, Output& output, Time now)
       : context(config, storage, output, now), misplaced_(is_misplaced(journal.meta(), context)) {
     if (misplaced_) return;
+    set_time(now);
     const bool is_empty = journal.meta().servers == 0;
     journal.begin_run(config.wall_clock.count());
     context.runs.of[config.server] = journal.run();
@@ -37,6 +38,13 @@ class Server::Parts {
     for (size_t index = 0; index < context.servers(); ++index) {
       if (index != config.server) partners_.emplace_back(context, index);
     }
+  }
+
+  void set_time(Time now) {
+    context.now = now;
+    const Duration unix_time = context.config.wall_clock + (now - context.started);
+    uint64_t& minute = journal.edit_meta().minute;
+    minute = std::max<uint64_t>(minute, std::max(unix_time, Duration{}) / 1min);
   }
 
   Condition condition() const {
@@ -71,6 +79,8 @@ class Server::Parts {
                return partner.copier().is_copying(id);
              });
     });
+    if (const uint32_t days = context.config.limits.chat_days; days > 0)
+      context.records.expire(days, context.now, alarm);
     journal.poll(context.now, alarm);
   }
 
@@ -143,8 +153,12 @@ class Server::Parts {
     if (certificate.reign <= promises.host.reign || certificate.reign < record.certified()) {
       return true;
     }
-    promises.host = {certificate.reign, visitor.holder, certificate.base(),
-                     opens(certificate.purpose), certificate.founding(visitor.holder.member)};
+    promises.host = {certificate.reign,
+                     visitor.holder,
+                     certificate.base(),
+                     opens(certificate.purpose),
+                     certificate.founding(visitor.holder.member),
+                     certificate.ends_meeting()};
     promises.raise_to(certificate.reign);
     record.set_promises(promises);
     ++context.counters.certificates;
@@ -201,7 +215,7 @@ Server::~Server() = default;
 
 void Server::handle_datagram(Time now, const Address& from, const Address& source,
                              ByteView datagram) {
-  parts_->context.now = now;
+  parts_->set_time(now);
   parts_->on_datagram(from, source, datagram);
 }
 
@@ -211,7 +225,7 @@ void Server::handle_write_done(Time now, bool durable) {
 }
 
 void Server::poll(Time now) {
-  parts_->context.now = now;
+  parts_->set_time(now);
   parts_->poll();
 }
 

@@ -19,6 +19,7 @@ struct Limits {
   // What one address may use. A school or an office has many calls behind one.
   uint64_t new_calls_per_hour = 1200;
   uint64_t bytes_per_second = 512'000;
+  uint32_t chat_days = 0;  // after which the text of a line is erased. 0: never
 };
 
 struct ServerConfig {

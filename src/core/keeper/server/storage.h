@@ -16,8 +16,9 @@ using RowId = uint64_t;
 struct Batch {
   RowId after = 0;  // the last row before these
   std::vector<Bytes> rows;
-  std::vector<std::pair<RecordId, Bytes>> heads;  // replace the stored ones
-  Bytes meta;                                     // likewise
+  std::vector<std::pair<RecordId, Bytes>> heads;   // replace the stored ones
+  std::vector<std::pair<RowId, Bytes>> rewritten;  // likewise, leaving no trace of them
+  Bytes meta;                                      // likewise
 };
 
 class Storage {

@@ -37,6 +37,8 @@ struct Change {
     kDoor,     // endorsed, if it opens the door further
     kLink,     // a new secret. Endorsed
     kCode,     // a new code, which strangers need beside the secret
+    kMeeting,  // whoever is first admitted from here on gets no earlier text
+    kDelete,   // all text so far. Endorsed
   };
 
   Kind kind = Kind::kAdmit;
@@ -45,7 +47,8 @@ struct Change {
   PublicKey key{};     // made from the secret or the code
   WrappedKey wrapped;  // for kLink. The host's client fills it in, and no endorsement covers it
   std::optional<Endorsement> endorsement;
-  Secret secret{};  // for kLink. It is never sent
+  Secret secret{};        // for kLink. It is never sent
+  Position position = 0;  // for the last two kinds in an opening. In an entry, its own counts
 
   static Change admit(MemberId member) { return {Kind::kAdmit, member}; }
   static Change leave(MemberId member) { return {Kind::kLeave, member}; }
@@ -53,6 +56,8 @@ struct Change {
   static Change promote(MemberId member) { return {Kind::kPromote, member}; }
   static Change unban(MemberId member) { return {Kind::kUnban, member}; }
   static Change set_door(Door door) { return {.kind = Kind::kDoor, .door = door}; }
+  static Change meeting(Position at = 0) { return {.kind = Kind::kMeeting, .position = at}; }
+  static Change deletion(Position at = 0) { return {.kind = Kind::kDelete, .position = at}; }
   static Change link(const CipherSuite& suite, const Secret& secret);
   static Change code(const CipherSuite& suite, const Secret& code);
 
@@ -60,10 +65,11 @@ struct Change {
     codec(self.kind);
     if (self.kind <= Kind::kUnban) codec(self.member);
     if (self.kind == Kind::kDoor) codec(self.door);
-    if (self.kind >= Kind::kLink) codec(self.key);
+    if (self.kind == Kind::kLink || self.kind == Kind::kCode) codec(self.key);
+    if (self.kind >= Kind::kMeeting) codec(self.position);
     if (self.kind == Kind::kLink) codec(self.wrapped);
     codec(self.endorsement);
-    codec.require(self.kind <= Kind::kCode && self.door <= Door::kLocked);
+    codec.require(self.kind <= Kind::kDelete && self.door <= Door::kLocked);
   }
 };
 

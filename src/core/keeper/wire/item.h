@@ -7,9 +7,9 @@
 // of histories are items too, so that one mechanism stores, copies and serves them all.
 namespace lanternhall::keeper {
 
-// An encoded item fits in any message that carries items.
-inline constexpr size_t kMaxItemBytes = 1008;
-inline constexpr size_t kMaxChangesPerEntry = 3;
+// An encoded item, with its text, fits in any message that carries items.
+inline constexpr size_t kMaxItemBytes = 1006;
+inline constexpr size_t kMaxChangesPerEntry = 4;
 
 // Names an item and, by its hash, all that came before it. The empty chain has index 0.
 struct Link {
@@ -71,21 +71,27 @@ struct Item {
 struct Stamped {
   Reign reign;
   Bytes item;
+  Bytes text;  // sealed. No link covers it, so a server can withhold or erase it
 
   static void fields(auto& self, auto& codec) {
     codec(self.reign);
     blob(codec, self.item);
-    codec.require(self.item.size() <= kMaxItemBytes);
+    blob(codec, self.text);
+    codec.require(self.item.size() + self.text.size() <= kMaxItemBytes);
   }
 };
 
 // What a message's items may take, of which each takes at most cost_of().
-inline constexpr size_t kItemsBudget = kMaxItemBytes + 18;
-inline size_t cost_of(const Stamped& stamped) { return stamped.item.size() + 18; }
-inline constexpr size_t kMaxItemsPerMessage = kItemsBudget / 18;
+inline constexpr size_t kItemsBudget = kMaxItemBytes + 20;
+inline size_t cost_of(const Stamped& stamped) {
+  return stamped.item.size() + stamped.text.size() + 20;
+}
+inline constexpr size_t kMaxItemsPerMessage = kItemsBudget / 20;
 
 inline Link next_link(const CipherSuite& suite, const Link& previous, const Stamped& stamped) {
-  return {previous.index + 1, Reader(suite.hash({}, encode(previous, stamped))).fixed<Digest>()};
+  return {previous.index + 1,
+          Reader(suite.hash({}, encode(previous, stamped.reign, ByteView(stamped.item))))
+              .fixed<Digest>()};
 }
 
 }  // namespace lanternhall::keeper

@@ -19,6 +19,10 @@ Founding Certificate::founding(MemberId holder) const {
           std::ranges::max(votes, {}, &Vote::proof).proof};
 }
 
+bool Certificate::ends_meeting() const {
+  return !opens(purpose) && std::ranges::any_of(votes, &Vote::ends_meeting);
+}
+
 void BanFilter::add(MemberId member) {
   for (const size_t bit : bits_of(member)) bits[bit / 8] |= 1U << bit % 8;
 }

@@ -26,12 +26,13 @@ struct Runs {
 struct Vote {
   Runs runs;
   Run era = 0;
-  Tip tip;                   // the voter's
-  std::optional<Tip> proof;  // see Founding
-  Digest tag{};              // also covers the record, the candidate and its ballot
+  Tip tip;                    // the voter's
+  std::optional<Tip> proof;   // see Founding
+  bool ends_meeting = false;  // the candidate is new, and must begin a meeting of its own
+  Digest tag{};               // also covers the record, the candidate and its ballot
 
   static void fields(auto& self, auto& codec) {
-    codec(self.runs, self.era, self.tip, self.proof, self.tag);
+    codec(self.runs, self.era, self.tip, self.proof, self.ends_meeting, self.tag);
   }
 };
 
@@ -43,6 +44,7 @@ struct Certificate {
   // The newest of the voters' logs, which holds all that any earlier host has acknowledged.
   Tip base() const;
   Founding founding(MemberId holder) const;
+  bool ends_meeting() const;
 
   static void fields(auto& self, auto& codec) {
     codec(self.purpose, self.reign, self.votes);
@@ -218,10 +220,14 @@ struct Report {
   std::optional<WrappedKey> key;
   std::optional<Receipt> receipt;
   Answer answer;
+  Duration uptime{};
+  uint32_t chat_days = 0;      // see Limits
+  bool may_take_back = false;  // the record, from whoever reopened it
 
   static void fields(auto& self, auto& codec) {
     codec(self.serial, self.runs, self.standing, self.promised, self.certified, self.host,
-          self.host_silence, self.tip, self.end, self.full, self.key, self.receipt, self.answer);
+          self.host_silence, self.tip, self.end, self.full, self.key, self.receipt, self.answer,
+          self.uptime, self.chat_days, self.may_take_back);
     codec.require(self.standing > Standing::kUnknown && self.standing <= Standing::kAdmitted);
   }
 };

@@ -25,6 +25,22 @@ void seal(const CipherSuite& suite, const Secret& key, uint64_t salt, ByteView t
   suite.seal(own, item.end.position, place_of(item), text, out.extend(text.size() + kTagBytes));
 }
 
+Bytes seal_text(const CipherSuite& suite, const Secret& key, ByteView text, const Item& item) {
+  if (text.empty()) return {};
+  Bytes sealed(text.size() + kTagBytes);
+  TrafficKey own{suite.hash(key, item.sealed), {}};
+  suite.seal(own, item.end.position, place_of(item), text, sealed);
+  return sealed;
+}
+
+Bytes unseal_text(const CipherSuite& suite, const Secret& key, Bytes text, const Item& item) {
+  if (text.size() <= kTagBytes) return {};
+  TrafficKey own{suite.hash(key, item.sealed), {}};
+  if (!suite.open(own, item.end.position, place_of(item), text)) return {};
+  text.resize(text.size() - kTagBytes);
+  return text;
+}
+
 std::optional<Bytes> unseal(const CipherSuite& suite, const Secret& key, const Item& item) {
   if (item.sealed.size() < kSealBytes) return std::nullopt;
   TrafficKey own{suite.hash(key, ByteView(item.sealed).first(sizeof(uint64_t))), {}};

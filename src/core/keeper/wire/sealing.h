@@ -15,5 +15,9 @@ Secret masked(const CipherSuite& suite, const Secret& secret, const Secret& key)
 // Sets `item.sealed`, bound to the item's other fields. No salt may be used twice.
 void seal(const CipherSuite& suite, const Secret& key, uint64_t salt, ByteView text, Item& item);
 std::optional<Bytes> unseal(const CipherSuite& suite, const Secret& key, const Item& item);
+// The same for the text that goes with a sealed item.
+Bytes seal_text(const CipherSuite& suite, const Secret& key, ByteView text, const Item& item);
+// Empty if it was withheld, or is not that item's.
+Bytes unseal_text(const CipherSuite& suite, const Secret& key, Bytes text, const Item& item);
 
 }  // namespace lanternhall::keeper

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/base/codec.h"
+#include "core/base/time.h"
 
 // The words that the keeper's servers and their clients share. docs/keeper.md has the design.
 namespace lanternhall::keeper {
@@ -20,6 +21,9 @@ constexpr size_t quorum_of(size_t servers) { return servers / 2 + 1; }
 // The longest entry of a call's log, if it changes nobody's access.
 inline constexpr size_t kMaxEntryBytes = 960;
 inline constexpr size_t kMaxSnapshotBytes = 1 << 20;
+
+// A call that nobody has hosted for so long has ended its meeting.
+inline constexpr Duration kMeetingEndsAfter = 30s;
 
 // Where a call's log ends. The greater one is the more up to date.
 struct LogEnd {

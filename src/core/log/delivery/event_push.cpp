@@ -37,7 +37,9 @@ Position EventPush::commit_of(MemberId member) const {
 Position EventPush::send(MemberId to, Position after, News news, Priority priority, int copies) {
   std::array<uint8_t, kEntriesBudget> buffer;
   Writer entries(buffer);
-  after = std::max(after, std::min(replica_.snapshots.meeting_began(), news.commit.position));
+  const Position withheld =
+      std::max(replica_.snapshots.meeting_began(), replica_.ledger().withheld_from(to));
+  after = std::max(after, std::min(withheld, news.commit.position));
   news.previous = {replica_.store.term_at(after), after};
   after = replica_.store.pack(after, news.commit.position, entries);
   news.entries = entries.written();

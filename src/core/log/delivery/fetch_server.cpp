@@ -125,7 +125,8 @@ bool FetchServer::send_next(Job& job) {
   std::array<uint8_t, kEntriesBudget> buffer;
   Writer entries(buffer);
   News news = replica_.news();
-  Position available = allowed ? news.commit.position : 0;
+  const bool is_withheld = wanted.after < replica_.ledger().withheld_from(job.asker);
+  Position available = allowed && !is_withheld ? news.commit.position : 0;
   if (job.from_disk) {
     available = std::min(available, job.from_disk->after + job.from_disk->blobs.size());
   }

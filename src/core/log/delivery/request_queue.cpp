@@ -27,6 +27,8 @@ std::optional<EntryKind> entry_kind(RequestKind kind) {
       return EntryKind::kKick;
     case RequestKind::kUnban:
       return EntryKind::kUnban;
+    case RequestKind::kDeleteChat:
+      return EntryKind::kDeleteChat;
     case RequestKind::kPromote:
       return EntryKind::kPromote;
     case RequestKind::kReplaceInvite:
@@ -72,7 +74,8 @@ void RequestQueue::submit(const Request& request) {
   Targets targets;
   if (request.meant != kNobody) {
     targets.push_back(request.meant);
-  } else if (!chat && request.kind != RequestKind::kReplaceInvite && has_caught_up()) {
+  } else if (!chat && request.kind != RequestKind::kReplaceInvite &&
+             request.kind != RequestKind::kDeleteChat && has_caught_up()) {
     targets = targets_of(request, replica_.ledger());
   }
   queue.push_back({request, targets});
@@ -112,7 +115,7 @@ void RequestQueue::number(const Unnumbered& next) {
   } else if (entry.kind == EntryKind::kReplaceInvite) {
     entry.secret = fresh_secret();
     if (!replica_.ledger().secret()) entry.first_secret = replica_.context.config.call_secret;
-  } else if (!aim(entry, next)) {
+  } else if (entry.kind != EntryKind::kDeleteChat && !aim(entry, next)) {
     return;
   }
   entry.binds = entry.kind == EntryKind::kMute;

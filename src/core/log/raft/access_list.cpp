@@ -19,6 +19,8 @@ std::optional<Change> change_by_order(const Entry& order, MemberId target,
       return Change::promote(target);
     case EntryKind::kReplaceInvite:
       return Change::link(suite, order.secret);
+    case EntryKind::kDeleteChat:
+      return Change::deletion();
     default:
       return std::nullopt;
   }
@@ -30,6 +32,9 @@ std::vector<Change> apply_for_keeper(const Entry& entry, Ledger& ledger, const C
   const Outcome outcome = ledger.apply(entry);
   if (outcome.verdict != Verdict::kAccepted) return {};
   if (entry.kind == EntryKind::kJoin) return {Change::admit(outcome.subject)};
+  if (entry.begins_meeting) return {Change::meeting()};
+  if (entry.kind == EntryKind::kLeave && ledger.roster().members().empty())
+    return {Change::leave(outcome.subject), Change::meeting()};
   if (entry.kind == EntryKind::kLeave) return {Change::leave(outcome.subject)};
   if (entry.kind == EntryKind::kInviteCode && entry.secret != kDoorShut)
     return {Change::code(suite, entry.secret)};
@@ -45,6 +50,12 @@ std::vector<Change> apply_for_keeper(const Entry& entry, Ledger& ledger, const C
   return {*change};
 }
 
+keeper::Entry entry_for_keeper(Term term, ByteView body) {
+  Entry blank = decode_trusted(body);
+  blank.is_blank = true;
+  return {term, {body.begin(), body.end()}, {}, body.size() - encode(blank).size()};
+}
+
 std::vector<Change> access_list(const Ledger& ledger, const PeerConfig& config) {
   const CipherSuite& suite = *config.suite;
   std::vector<Change> list;
@@ -53,12 +64,15 @@ std::vector<Change> access_list(const Ledger& ledger, const PeerConfig& config) 
     list.push_back(Change::link(suite, secret));
   list.push_back(Change::link(suite, ledger.secret().value_or(config.call_secret)));
   for (const auto& [id, account] : ledger.accounts()) {
+    list.push_back(Change::meeting(account.reads_after));
     if (account.presence == Presence::kKicked) list.push_back(Change::ban(id));
     if (!ledger.may_read(id)) continue;
     list.push_back(Change::admit(id));
     if (account.member.appointed()) list.push_back(Change::promote(id));
     if (account.presence == Presence::kLeft) list.push_back(Change::leave(id));
   }
+  list.push_back(Change::meeting(ledger.meeting_began()));
+  list.push_back(Change::deletion(ledger.deleted_through()));
   if (const std::optional<Secret>& code = ledger.invite_code(); code && code != kDoorShut)
     list.push_back(Change::code(suite, *code));
   return list;

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "core/boundary/config.h"
+#include "core/keeper/client/client.h"
 #include "core/keeper/wire/change.h"
 #include "core/membership/ledger.h"
 
@@ -12,6 +13,9 @@ namespace lanternhall::control {
 // Applies the entry to the ledger, and gives what that changes.
 std::vector<keeper::Change> apply_for_keeper(const Entry& entry, Ledger& ledger,
                                              const CipherSuite& suite);
+
+// With its text marked, if it is chat.
+keeper::Entry entry_for_keeper(Term term, ByteView body);
 
 // The whole list, for a keeper that has none.
 std::vector<keeper::Change> access_list(const Ledger& ledger, const PeerConfig& config);

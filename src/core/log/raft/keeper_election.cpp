@@ -3,6 +3,7 @@
 namespace lanternhall::control {
 namespace {
 
+using keeper::kMeetingEndsAfter;
 using keeper::Office;
 using keeper::Purpose;
 using keeper::Refusal;
@@ -22,8 +23,6 @@ constexpr Duration kLongestRead = 30s;
 // A server with another key may just answer sooner than the call's own.
 constexpr Duration kOwnKeeperWithin = 2s;
 constexpr Duration kReopenWithin = 10s;
-// A call that nobody has hosted for so long has ended its meeting.
-constexpr Duration kMeetingEndsAfter = 30s;
 // A keeper that forgot may have granted terms that nobody here knows of. None may be used twice.
 constexpr uint64_t kTermsSkipped = 1000;
 constexpr int kRandomBitsInHistory = 20;

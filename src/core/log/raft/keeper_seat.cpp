@@ -25,10 +25,10 @@ KeeperSeat::KeeperSeat(Replica& replica, keeper::Purpose purpose, std::vector<ke
 keeper::Entry KeeperSeat::next_entry() {
   const LogStore& store = replica_.store;
   const Position position = ledger_.applied() + 1;
-  const ByteView body = store.body_at(position);
-  return {store.term_at(position),
-          {body.begin(), body.end()},
-          apply_for_keeper(store.entry_at(position), ledger_, *replica_.context.config.suite)};
+  keeper::Entry entry = entry_for_keeper(store.term_at(position), store.body_at(position));
+  entry.changes =
+      apply_for_keeper(store.entry_at(position), ledger_, *replica_.context.config.suite);
+  return entry;
 }
 
 // The keeper's log stays, with its older chat, if this one goes on from it.
@@ -53,6 +53,12 @@ void KeeperSeat::open_history() {
   while (after++ < store.last()) {
     const ByteView body = store.body_at(after);
     opening.entries.push_back({store.term_at(after), {body.begin(), body.end()}});
+  }
+  Position position = store.last() - opening.entries.size();
+  for (keeper::Entry& entry : opening.entries) {
+    entry = entry_for_keeper(entry.term, entry.body);
+    if (++position <= ledger_.deleted_through())
+      entry.body.resize(entry.body.size() - std::exchange(entry.text_bytes, 0));
   }
   opening.access = access_list(ledger_, replica_.context.config);
   client_.open(std::move(opening));

@@ -294,7 +294,7 @@ void Replication::take_progress(Progress& member, const AppendReply& reply) {
     }
     if (member.run == taking_over_) prod(member);
   } else if (reply.rejected == member.resume_after && reply.rejected > member.matched &&
-             member.close && !far_behind(reply.try_after)) {
+             member.close && !far_behind(member, reply.try_after)) {
     member.resume_after = std::clamp(reply.try_after, member.matched, reply.rejected - 1);
     member.sent_through = member.resume_after;
     member.resend_at = kNever;
@@ -317,8 +317,9 @@ Position Replication::sendable_through(const Progress& member) const {
   return replica_.shared_commit();
 }
 
-bool Replication::far_behind(Position held) const {
+bool Replication::far_behind(const Progress& member, Position held) const {
   return held < replica_.snapshots.meeting_began() ||
+         held < replica_.ledger().withheld_from(member.run.member) ||
          replica_.store.bytes_between(held, replica_.shared_commit()) > kMostBytesBehind;
 }
 
@@ -412,7 +413,7 @@ void Replication::serve(Progress& member) {
   const Duration timeout = replica_.post.timeout(member.run.member);
   const Duration silence = now - std::min(member.silent_since, now);
   const bool takes_entries = member.close || &member == parting_companion();
-  if (!takes_entries || far_behind(member.resume_after)) {
+  if (!takes_entries || far_behind(member, member.resume_after)) {
     member.resume_after = member.sent_through = replica_.shared_commit();
   }
   const bool listening = takes_entries && silence < kEntriesUnwantedAfter + timeout;

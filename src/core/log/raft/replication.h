@@ -109,7 +109,7 @@ class Replication {
   void inherit_absences(Duration of_everyone);
   void turn_to_run(Progress& member, BootId boot);
   Position sendable_through(const Progress& member) const;
-  bool far_behind(Position held) const;
+  bool far_behind(const Progress& member, Position held) const;
   Append heading_for(const Progress& member) const;
   Position send_entries(const Progress& member, Position after, Position through);
   bool send_window(Progress& member, Position through);

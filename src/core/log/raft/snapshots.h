@@ -22,7 +22,8 @@ class Snapshots {
   void start_from(const StoredSnapshot& snapshot);
   // After each entry that may be made known.
   void on_applied();
-  // After the entry that begins a meeting. No newcomer is offered anything from before it.
+  // After the entry that begins a meeting or deletes the chat. No newcomer is offered anything from
+  // before it.
   void on_meeting_began();
   const Snapshot& start_of_meeting() const { return start_of_meeting_; }
   // Earlier entries go only to members who ask for them.

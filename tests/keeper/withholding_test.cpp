@@ -1,0 +1,117 @@
+#include <gmock/gmock.h>
+
+#include "core/keeper/server/chain.h"
+#include "keeper/bed.h"
+
+// The text of chat, which servers withhold from later meetings' newcomers, delete and let expire.
+namespace lanternhall::keeper::testing {
+namespace {
+
+using ::testing::ElementsAre;
+
+class Withholding : public ::testing::TestWithParam<size_t> {
+ protected:
+  void SetUp() override { ASSERT_TRUE(ada.create()); }
+
+  void chat(Member& host, const std::string& text) {
+    host.log.push_back({host.reign.term, bytes_of(">" + text), {}, text.size()});
+    host.client.append(host.log.back());
+    EXPECT_TRUE(bed.run_until([&] { return host.client.stored() == host.last(); }));
+  }
+
+  // All that a new run of that person can get.
+  Texts lines_for(uint8_t person) {
+    Member& reader = bed.add(person);
+    reader.client.read_whole_log();
+    EXPECT_TRUE(reader.read());
+    Texts lines = reader.texts();
+    std::erase_if(lines, [](const std::string& text) { return !text.starts_with('>'); });
+    return lines;
+  }
+
+  size_t texts_on_disks() {
+    size_t count = 0;
+    for (size_t server = 0; server < GetParam(); ++server) {
+      for (const Bytes& bytes : bed.server(server).rows()) {
+        Reader in(bytes);
+        const auto row = read_as<Row>(in);
+        const auto* item = std::get_if<ItemRow>(&row.body);
+        count += item && !item->text.empty() ? 1 : 0;
+      }
+    }
+    return count;
+  }
+
+  Bed bed{GetParam(), 1, {.record_bytes = 200'000, .chat_days = 1}};
+  Member& ada = bed.add(1);
+};
+
+TEST_P(Withholding, EachReaderGetsTextOnlyFromItsFirstMeetingOn) {
+  chat(ada, "one");
+  ASSERT_TRUE(ada.say("join", {Change::admit(bed.add(2).id())}));
+  ASSERT_TRUE(ada.say("mark", {Change::meeting()}));
+  chat(ada, "two");
+  ASSERT_TRUE(ada.say("join", {Change::admit(bed.add(3).id()), Change::admit(bed.add(2).id())}));
+  ASSERT_TRUE(ada.say("mark", {Change::meeting()}));
+  chat(ada, "three");
+  EXPECT_THAT(lines_for(2), ElementsAre(">one", ">two", ">three"));
+  EXPECT_THAT(lines_for(3), ElementsAre(">", ">two", ">three"));
+  EXPECT_THAT(lines_for(4), ElementsAre(">", ">", ">three"));
+}
+
+TEST_P(Withholding, AStrangerCannotReviveTheLastMeetingByHostingIt) {
+  chat(ada, "secret");
+  ada.is_up = false;
+  bed.run_for(kMeetingEndsAfter + 1s);
+  Member& stranger = bed.add(2);
+  ASSERT_TRUE(stranger.host());
+  EXPECT_THAT(lines_for(2), ElementsAre(">"));
+  ASSERT_TRUE(stranger.say("join", {Change::admit(stranger.id())}));
+  EXPECT_THAT(lines_for(2), ElementsAre(">"));
+  EXPECT_THAT(lines_for(1), ElementsAre(">secret"));
+}
+
+TEST_P(Withholding, OnlyAModeratorDeletesAndThatMakesRoomOnDisk) {
+  while (!ada.client.view().full) chat(ada, std::string(500, '.'));
+  const size_t written = texts_on_disks();
+  ASSERT_TRUE(ada.say("unsigned", {Change::deletion()}));
+  bed.run_for(3min);
+  EXPECT_GE(texts_on_disks(), written);
+
+  ASSERT_TRUE(ada.say("signed", {ada.endorsed(Change::deletion())}));
+  EXPECT_THAT(lines_for(1), ::testing::Each(">"));
+  bed.restart();
+  bed.run_for(3min);
+  EXPECT_EQ(texts_on_disks(), 0);
+  EXPECT_FALSE(ada.client.view().full);
+  chat(ada, "again");
+  EXPECT_EQ(lines_for(1).back(), ">again");
+}
+
+TEST_P(Withholding, TextExpiresButTheCallStays) {
+  const auto stop_for = [&](Duration time) {
+    for (size_t server = 0; server < GetParam(); ++server) {
+      bed.server(server).config().wall_clock += time;
+      bed.restart(server);
+    }
+    bed.run_for(10s);
+  };
+  EXPECT_EQ(ada.client.view().chat_days, 1);
+  chat(ada, "old");
+  stop_for(23h);
+  chat(ada, "new");
+  EXPECT_THAT(lines_for(1), ElementsAre(">old", ">new"));
+  stop_for(2h);
+  EXPECT_THAT(lines_for(1), ElementsAre(">", ">new"));
+  EXPECT_EQ(texts_on_disks(), GetParam());
+  if (GetParam() == 1) return;
+  bed.restart(0, kLongAgo);
+  bed.run_for(10s);
+  EXPECT_TRUE(bed.serves(0)) << "a chain is copied without its erased text";
+  EXPECT_EQ(texts_on_disks(), GetParam());
+}
+
+INSTANTIATE_TEST_SUITE_P(Servers, Withholding, ::testing::Values(1, 3));
+
+}  // namespace
+}  // namespace lanternhall::keeper::testing
