@@ -76,7 +76,9 @@ class AlteredClient : public ::testing::Test {
       certificate.votes.push_back(later.vote_of(server, kReign));
     }
   }
-  static Stamped entry(Position position) { return {kReign, encode(Item{.end = {2, position}})}; }
+  static Stamped entry(Position position, const Change& change = Change::meeting()) {
+    return {kReign, encode(Item{.end = {2, position}, .changes = {change}})};
+  }
   void expect_no_change(const Append& append) {
     for (size_t server = 0; server < 3; ++server) {
       EXPECT_EQ(later.ask(server, append).tip, certificate.base());
@@ -95,6 +97,13 @@ TEST_F(AlteredClient, ATrueCertificateAndItsBaseAreTaken) {
   EXPECT_EQ(
       later.ask(2, Append{kReign, certificate, certificate.base().link, {entry(3)}}).end.position,
       3);
+}
+
+TEST_F(AlteredClient, AStrangerCannotListItselfInAMeetingThatIsOver) {
+  const Stamped join = entry(3, Change::admit(bed.add(2).id()));
+  expect_no_change({kReign, certificate, certificate.base().link, {join}});
+  for (Vote& vote : certificate.votes) vote.ends_meeting = false;
+  expect_no_change({kReign, certificate, certificate.base().link, {join}});
 }
 
 TEST_F(AlteredClient, NothingIsWrittenWithoutTwoTrueVotes) {

@@ -68,8 +68,6 @@ def test_a_moderator_reopens_a_call_whose_server_lost_its_folder(call: Call) -> 
     assert len({history["id"] for history in guest.events("history")}) == 2
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="journal/bugs/taking-a-record-back-forks.md")
 def test_a_moderator_takes_a_call_back_from_one_who_was_kicked(call: Call) -> None:
     def leave(peer: Peer) -> None:
         peer.stop()
@@ -96,5 +94,25 @@ def test_a_moderator_takes_a_call_back_from_one_who_was_kicked(call: Call) -> No
     assert reopen(other)["event"] == "acked"
     leave(other)
 
-    if (answer := reopen(host))["event"] != "acked":
-        pytest.fail(str(answer))
+    assert reopen(host)["event"] == "acked"
+    host.chat().acked()
+
+
+def test_a_guest_comes_first_to_a_call_that_was_reopened_under_a_new_key(call: Call) -> None:
+    host = call.add(council="servers")
+    (guest,) = call.gather(1)
+    guest.chat().acked()
+    guest.stop()
+    guest.run.process.wait()
+    call.rendezvous.kill()
+    shutil.rmtree(call.folder / "rendezvous.state")
+    call.rendezvous.launch()
+    host.wait_for("state", needs_reopening=True)
+    host.request("reopen").acked()
+    host.request("chat", text="missed").acked()
+    host.stop()
+    host.run.process.wait()
+
+    call.restart(guest)
+    guest.chat().acked()
+    guest.wait_for("applied", text="missed")

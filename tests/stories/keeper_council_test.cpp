@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "stories/kept_calls.h"
 
 // Calls whose council is the rendezvous servers: events outlive every member, and anyone may host.
@@ -193,7 +191,7 @@ TEST(KeeperCouncil, AGuestWhomNobodyReachesGivesWayToAModeratorOrToTwoMembers) {
   }
 }
 
-void arrive_beside_a_guest_whom_nobody_reaches() {
+TEST(KeeperCouncil, TwoNewcomersOutnumberAGuestWhomNobodyReaches) {
   Story call(kept_by_servers());
   call.join_all({"ada", "di"});
   call.run_for(3s);
@@ -201,11 +199,24 @@ void arrive_beside_a_guest_whom_nobody_reaches() {
   call.partition({"di"}, kForever, false, true);
   say(call, "di", "alone");
   for (const char* name : {"bo", "cy"}) call.arrive(name);
+  say(call, "bo", "hello");
+  call.mark();
   call.run_for(30s);
+  EXPECT_EQ(call.count("di", TraceKind::kElected), 0);
 }
 
-TEST(KnownIssue, TwoNewcomersOutnumberAGuestWhomNobodyReaches) {
-  EXPECT_NONFATAL_FAILURE(arrive_beside_a_guest_whom_nobody_reaches(), "orphaned");
+TEST(KeeperCouncil, APausedMemberKeepsItsPlaceThoughHostAndServersRestart) {
+  Story call(kept_by_servers());
+  call.join_all({"ada", "bo"});
+  call.run_for(3s);
+  call.pause("bo", 20s);
+  call.kill("ada");
+  call.set_rendezvous_up(false);
+  call.set_rendezvous_up(true);
+  call.restart("ada");
+  say(call, "ada", "back");
+  call.run_for(12s);
+  EXPECT_EQ(call.stats("ada").members.size(), 2);
 }
 
 TEST(KeeperCouncil, OneServerOfThreeMayDieWithTheHost) {

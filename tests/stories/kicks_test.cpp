@@ -110,5 +110,26 @@ TEST(Kicks, ARestartedMemberRelaysAtOnceForThoseWhomItsFolderKnows) {
   EXPECT_EQ(call.await(call.chat("bo", "still here"), 1500ms), Answer::kAcked);
 }
 
+// It holds the unban and the new join, and waits for its disk before it applies them.
+TEST(Unbanning, AMemberThatHasYetToApplyItDoesNotTellTheNewRunThatItIsKicked) {
+  for (Duration behind = 100ms; behind <= 800ms; behind += 100ms) {
+    Story call({.council = CouncilPolicy::kServers});
+    call.join_all({"ada", "bo", "cy"});
+    EXPECT_EQ(call.await(call.order("ada", RequestKind::kKick, "bo")), Answer::kAcked);
+    call.run_for(2s);
+    Rule& lag = call.lose(Channel::kLog).to("cy");
+    EXPECT_EQ(call.await(call.order("ada", RequestKind::kUnban, "bo")), Answer::kAcked);
+    call.hang_disk("bo", 2s);
+    call.hang_disk("cy", 2s);
+    call.lose(control::MessageType::kAppend).to("bo");
+    call.lose(control::MessageType::kNews).to("bo");
+    call.restart("bo");
+    call.run_for(behind);
+    lag.end();
+    call.run_for(500ms);
+    EXPECT_TRUE(call.is_up("bo")) << behind.count();
+  }
+}
+
 }  // namespace
 }  // namespace lanternhall::story

@@ -102,7 +102,7 @@ TEST(ReopeningIsRefused, IfAskedBeforeTheHostOfAHealthyCallIsHeard) {
 }
 
 // The reopener joined in a later meeting, so it holds none of the events that the other lacks.
-TEST(KnownIssue, AMemberWhoWasAwayResumesACallThatWasReopenedFromASnapshot) {
+TEST(ReopeningFromASnapshot, AMemberWhoWasAwayResumesAndIsToldWhatItLacks) {
   Story call({.council = CouncilPolicy::kServers, .servers = 1});
   call.join_all({"ada", "bo"});
   call.leave("bo");
@@ -117,8 +117,42 @@ TEST(KnownIssue, AMemberWhoWasAwayResumesACallThatWasReopenedFromASnapshot) {
   call.leave("cy");
   call.run_for(4s);
   call.restart("bo");
-  const Answer answer = call.await(call.chat("bo", "three"), 4s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answer, Answer::kAcked), "answer");
+  say(call, "bo", "three", 4s);
+  const std::vector<Forgotten> told = call.diary("bo").all<Forgotten>();
+  ASSERT_EQ(told.size(), 1);
+  EXPECT_EQ(told[0].first, 4);
+  call.run_for(3s);
+  call.kill("bo");
+  call.restart("bo");
+  say(call, "bo", "four");
+}
+
+// The checker is right that her event's index is used again, so its findings are set aside.
+std::vector<JoinRefused> return_after_an_old_disk_went_unnoticed(const std::string& first) {
+  testing::TestPartResultArray violations;
+  const testing::ScopedFakeTestPartResultReporter set_aside(&violations);
+  Story call({.council = CouncilPolicy::kServers, .servers = 1});
+  call.join_all({"ada", "bo"});
+  call.leave("bo");
+  call.run_for(20s);
+  say(call, "ada", "late");
+  call.run_for(3s);
+  call.kill("ada");
+  call.set_server_up(0, false, DiskFate::kOld);
+  call.set_server_up(0, true);
+  first == "bo" ? call.restart(first) : call.arrive(first);
+  for (int line = 0; line < 5; ++line) say(call, first, "other", 10s);
+  call.restart("ada");
+  call.run_for(20s);
+  return call.diary("ada").all<JoinRefused>();
+}
+
+TEST(AnOldDiskThatNobodyExposes, IsToldAsAForkToWhoeverKnewMore) {
+  for (const char* first : {"bo", "newcomer"}) {
+    EXPECT_THAT(return_after_an_old_disk_went_unnoticed(first),
+                ElementsAre(testing::FieldsAre(HasSubstr("forked"))))
+        << first;
+  }
 }
 
 TEST(ReopeningIsRefused, WhileTheCallHasAHostOrItsMembersAreTheCouncil) {

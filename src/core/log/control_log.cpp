@@ -256,7 +256,8 @@ void ControlLog::poll_elections() {
   const bool may_resume = histories_.roll_call().lets_resume();
   if (const std::optional<Mandate> mandate = election_.poll(alarm_, may_resume))
     return take_office(*mandate);
-  if (fetcher_.stuck() && replica_.attendance.has_joined()) keeper_election_.catch_up();
+  if (fetcher_.stuck() && replica_.attendance.has_joined())
+    keeper_election_.catch_up(fetcher_.has_asked_everyone());
   const KeeperElection::Outcome outcome = keeper_election_.poll(alarm_);
   if (const auto read = keeper_election_.older_entries().next_read())
     fetch_server_.read_for_self(*read);

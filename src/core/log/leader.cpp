@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "core/log/raft/access_list.h"
+
 namespace lanternhall::control {
 namespace {
 
@@ -24,6 +26,13 @@ Leader::Leader(Replica& replica, const Mandate& mandate, const KickGate& may_kic
       in_touch_at_(replica.now()),
       failed_at_(replica.now()) {
   replica_.leader.become_self();
+  if (const auto& vote = mandate.by_keeper; vote && vote->purpose == keeper::Purpose::kReopen) {
+    const Transport& transport = replica_.transport;
+    replication_.append(
+        Entry{.kind = EntryKind::kVouch,
+              .key = transport.self().key,
+              .signature = transport.sign(vouched_part(vote->key, replica_.context.config))});
+  }
   replica_.context.driver.trace({.kind = TraceKind::kElected, .term = term()});
 }
 
@@ -93,9 +102,12 @@ bool Leader::objects_to(const Seat& candidate, uint32_t supporters) {
   const auto answers = [this](const Progress& member) {
     return member.has_answered() && voter_changes_.answering(member);
   };
-  if (!replica_.host.is_self() ||
-      std::cmp_less_equal(supporters, std::ranges::count_if(replication_.members(), answers)))
-    return true;
+  if (!replica_.host.is_self()) return true;
+  const auto followers = std::ranges::count_if(replication_.members(), answers);
+  // No link joins two runs of one member, so with nobody to pass its knock on, it comes this way.
+  if (candidate.member == replica_.id() && followers == 0 && !replica_.ledger().replaced(candidate))
+    return false;
+  if (std::cmp_less_equal(supporters, followers)) return true;
   const Time now = replica_.now();
   if (now - std::exchange(outnumbered_at_, now) > kOutnumberedFor) outnumbered_since_ = now;
   return now - outnumbered_since_ < kOutnumberedFor;

@@ -204,7 +204,9 @@ Outcome Ledger::apply(const Entry& entry) {
     invite_code_ = entry.secret;
     return {};
   }
-  if (entry.kind == EntryKind::kTransferred || entry.kind == EntryKind::kCrowned) return {};
+  if (entry.kind == EntryKind::kTransferred || entry.kind == EntryKind::kCrowned ||
+      entry.kind == EntryKind::kVouch)
+    return {};
   if (entry.kind == EntryKind::kJoin) return apply_join(entry);
   if (entry.kind == EntryKind::kSuccession) return apply_succession(entry);
   if (entry.kind == EntryKind::kStandIn) return apply_stand_in(entry);

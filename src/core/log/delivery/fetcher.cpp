@@ -147,13 +147,16 @@ void Fetcher::on_answer(MemberId from, const InAnswer& answer, bool of_use) {
     source_ = kNobody;
     if (goal_ > replica_.commit() && from == replica_.leader.id()) {
       refused_since_ = std::min(refused_since_, now);
-      hopeless_ = now - refused_since_ > kHopelessAfter &&
-                  failures_ > 2 * replica_.transport.contacts().size();
+      hopeless_ = now - refused_since_ > kHopelessAfter && has_asked_everyone();
     }
   }
 }
 
 bool Fetcher::stuck() const { return goal_ > replica_.commit() && failures_ > kTriesOfASource; }
+
+bool Fetcher::has_asked_everyone() const {
+  return failures_ > 2 * replica_.transport.contacts().size();
+}
 
 Duration Fetcher::fastest_retry() const {
   const bool thin = replica_.transport.self().profile.downlink_kbps != 0;

@@ -41,6 +41,7 @@ class Fetcher {
 
   // Several questions in a row have not brought what this peer needs next.
   bool stuck() const;
+  bool has_asked_everyone() const;
   // For a long while, those who answer have not had what this peer needs next.
   bool hopeless() const { return hopeless_; }
 

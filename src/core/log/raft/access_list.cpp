@@ -78,6 +78,10 @@ std::vector<Change> access_list(const Ledger& ledger, const PeerConfig& config) 
   return list;
 }
 
+Bytes vouched_part(const PublicKey& keeper, const PeerConfig& config) {
+  return keeper::encode(std::string_view("lanternhall vouch"), config.beacon, keeper);
+}
+
 void endorse_order(Entry& order, const PeerConfig& config) {
   const CipherSuite& suite = *config.suite;
   const MemberId target = order.targets.empty() ? kNobody : order.targets[0];

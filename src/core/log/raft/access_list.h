@@ -20,6 +20,9 @@ keeper::Entry entry_for_keeper(Term term, ByteView body);
 // The whole list, for a keeper that has none.
 std::vector<keeper::Change> access_list(const Ledger& ledger, const PeerConfig& config);
 
+// What a kVouch signs. Members who knew the call at another keeper follow it on that word.
+Bytes vouched_part(const PublicKey& keeper, const PeerConfig& config);
+
 // Adds its author's consent to an order whose change the keeper would not take on a host's word.
 void endorse_order(Entry& order, const PeerConfig& config);
 

@@ -1,5 +1,7 @@
 #include "core/log/raft/keeper_election.h"
 
+#include "core/log/raft/access_list.h"
+
 namespace lanternhall::control {
 namespace {
 
@@ -98,9 +100,15 @@ Time KeeperElection::turn() const {
 
 void KeeperElection::on_suspicion(const Contact& from, const Suspicion& suspicion) {
   if (supporters_.size() > kMaxMembers) supporters_.clear();
-  if (replica_.whole_ledger().may_read(from.id)) supporters_[from.id] = replica_.now();
+  if (replica_.store.last() == 0 || replica_.whole_ledger().may_read(from.id))
+    supporters_[from.id] = replica_.now();
   if (!suspicion.is_reply && replica_.now() >= missed_since())
     replica_.post.send(from.id, Suspicion{.is_reply = true});
+}
+
+void KeeperElection::ask_for_support() {
+  for (const Contact& contact : replica_.transport.contacts())
+    replica_.post.send(contact.id, Suspicion{});
 }
 
 uint32_t KeeperElection::supporters() const {
@@ -155,8 +163,20 @@ KeeperElection::Outcome KeeperElection::look_before_standing(Alarm& alarm) {
   keeper::Client& client = replica_.keeper.open();
   const keeper::View& view = client.view();
   const bool has_log = replica_.store.last() > 0;
-  // The host may be a guest whom nobody can reach. A former member has little to read.
-  const bool is_locked_out = has_log && replica_.now() - replica_.started >= 2 * kLookAfter;
+  // The host may be a guest whom nobody can reach. A former member has little to read, and a
+  // newcomer stands only once it has support.
+  const bool has_waited = replica_.now() - replica_.started >= 2 * kLookAfter;
+  const bool is_locked_out = has_waited && (has_log || supporters() > 0);
+  if (has_waited && !is_locked_out && view.standing == keeper::Standing::kAdmitted)
+    ask_for_support();
+  if (has_waited && obstacle_ == Obstacle::kOtherKeeper && hears_only_others(view) &&
+      replica_.now() >= next_read_) {
+    client.set_keeper({});
+    client.read(read_after(replica_));
+    state_ = Reading{replica_.now() + kLongestRead, true, true};
+    alarm.no_later_than(replica_.now());
+    return {};
+  }
   if (view.standing == keeper::Standing::kBanned) return Verdict::kKicked;
   if (view.standing == keeper::Standing::kAdmitted &&
       (view.host_silence >= kUnableFor || view.host.member == replica_.id() || is_locked_out)) {
@@ -291,8 +311,7 @@ KeeperElection::Outcome KeeperElection::on_refusal(const Standing& standing) {
     wait(Obstacle::kNone, {});
   } else if (refusal == Refusal::kHostObjects) {
     // The host gives way to a larger part of the call, so the next ballot says how large this is.
-    for (const Contact& contact : replica_.transport.contacts())
-      replica_.post.send(contact.id, Suspicion{});
+    ask_for_support();
     wait(Obstacle::kHostObjects, std::min(refusals, 2) * kBetweenBallots);
     // This run may have been replaced, which nobody is left to tell it.
     if (refusals > 2) catch_up();
@@ -323,7 +342,7 @@ void KeeperElection::wait(Obstacle obstacle, Duration before_next_try) {
 KeeperElection::Outcome KeeperElection::take_office(const Standing& standing) {
   LogStore& store = replica_.store;
   keeper::Client& client = replica_.keeper.open();
-  const LogEnd base{client.base().term, client.base().position};
+  LogEnd base{client.base().term, client.base().position};
   const bool was_empty = store.last() == 0;
   const bool opens = keeper::opens(standing.purpose);
   const bool was_reopened = !opens && standing.reign.history > history_of(store.council());
@@ -336,7 +355,17 @@ KeeperElection::Outcome KeeperElection::take_office(const Standing& standing) {
     stand(standing.purpose, replica_.now() + 2 * kPatience);
     return {};
   }
-  if (!take_reading()) return Verdict::kForked;
+  if (!opens && !skip_what_the_keeper_lacks()) {
+    wait(Obstacle::kNone, kBetweenBallots);
+    return {};
+  }
+  const bool fits = take_reading();
+  if (opens && client.view().may_take_back && !(fits && store.holds(base))) {
+    client.disown_base();
+    base = {};
+  } else if (!fits) {
+    return Verdict::kForked;
+  }
   if (base.position < replica_.settled() && (was_reopened || !store.holds(base)))
     return Verdict::kForked;
   if (!store.holds(base) || (base.position < replica_.settled() && !opens)) {
@@ -353,8 +382,9 @@ KeeperElection::Outcome KeeperElection::take_office(const Standing& standing) {
                               (silence >= kMeetingEndsAfter || ledger.roster().members().empty());
   if (begins_meeting && was_empty && !ledger.account(replica_.id()))
     skip_earlier_meetings(client.view().servers == 1 ? base.position : client.view().kept);
-  Mandate mandate{.by_keeper = {{standing.purpose, client.view().keeper.value_or(PublicKey{}),
-                                 begins_meeting, silence, older_.take()}}};
+  Mandate mandate{
+      .by_keeper = {{standing.purpose, client.view().keeper.value_or(PublicKey{}), begins_meeting,
+                     std::min(silence, client.view().uptime), older_.take()}}};
   mandate.council.push_back(keepers_seat(standing.reign.history));
   state_ = Waiting{};
   obstacle_ = Obstacle::kNone;
@@ -372,34 +402,81 @@ void KeeperElection::skip_earlier_meetings(Position committed) {
   if (snapshot.covers > store.base() && replica_.restore(snapshot)) store.start_from(snapshot);
 }
 
+// The call was reopened from a snapshot, by someone who never had the events before that.
+bool KeeperElection::skip_what_the_keeper_lacks() {
+  LogStore& store = replica_.store;
+  const std::optional<keeper::Snapshot>& given = replica_.keeper.reading().snapshot;
+  if (!given || replica_.settled() == 0 || given->covers.position <= replica_.settled() ||
+      store.holds({given->covers.term, given->covers.position})) {
+    return true;
+  }
+  replica_.commit_through(replica_.settled());
+  if (replica_.ledger().applied() < replica_.settled()) return false;
+  const StoredSnapshot snapshot{given->covers.position, given->bytes};
+  Ledger later(replica_.transport);
+  if (!later.restore(snapshot)) return true;
+  // It would hide this run's join, or the fate of its requests.
+  const Account* own = later.account(replica_.id());
+  if (own && own->boot == replica_.seat().boot) return true;
+  const Forgotten skipped{replica_.ledger().last_index() + 1, later.last_index()};
+  replica_.restore(snapshot);
+  if (store.term() < given->covers.term) store.set_vote(given->covers.term, kNobody);
+  store.skip_to(snapshot);
+  if (skipped.first <= skipped.last) replica_.context.driver.notify(skipped);
+  return true;
+}
+
 // ---- Reading ----
 
-void KeeperElection::catch_up() {
+void KeeperElection::catch_up(bool may_skip) {
   if (!applies() || !std::holds_alternative<Waiting>(state_) || replica_.now() < next_read_) return;
   replica_.keeper.take_reading();
   keeper::Client& client = replica_.keeper.open();
   if (reads_whole_log_) client.read_whole_log();
   client.read(read_after(replica_));
-  state_ = Reading{replica_.now() + kLongestRead};
+  state_ = Reading{replica_.now() + kLongestRead, may_skip};
 }
 
 KeeperElection::Outcome KeeperElection::step(const Reading& reading, Alarm& alarm) {
   const Time now = replica_.now();
   keeper::Client& client = replica_.keeper.open();
-  if (client.is_reading() && now < reading.ends && (now < turn() || client.in_touch())) {
+  if (client.is_reading() && now < reading.ends &&
+      (now < turn() || client.in_touch() ||
+       (reading.is_abroad && now < reading.ends - kLongestRead + kOwnKeeperWithin))) {
     alarm.no_later_than(std::min(reading.ends, now + kTurn));
     return {};
   }
-  // A server that lags may hold entries that were never committed, so a conflict proves nothing.
   const keeper::View& view = client.view();
-  if (!drop_late_snapshot() && take_reading() && view.standing == keeper::Standing::kAdmitted &&
-      replica_.store.holds({view.end.term, view.end.position})) {
-    replica_.commit_through(std::min(view.kept, view.end.position));
+  const bool is_admitted = view.standing == keeper::Standing::kAdmitted;
+  // A server that lags may hold entries that were never committed, so its log proves nothing.
+  const KeeperLink::Reading& read = replica_.keeper.reading();
+  const bool is_proof = is_admitted && view.kept >= replica_.settled() && !read.entries.empty() &&
+                        read.entries.back().term == view.end.term;
+  if ((!reading.is_abroad || is_vouched_for()) && !drop_late_snapshot()) {
+    if (reading.may_skip && is_admitted) skip_what_the_keeper_lacks();
+    const bool fits = take_reading();
+    if (!fits && is_proof) return Verdict::kForked;
+    if (fits && is_admitted && replica_.store.holds({view.end.term, view.end.position}))
+      replica_.commit_through(std::min(view.kept, view.end.position));
   }
+  if (reading.is_abroad) replica_.keeper.close();
   next_read_ = now + kBetweenReads;
   state_ = Waiting{};
   alarm.no_later_than(now);
   return {};
+}
+
+bool KeeperElection::is_vouched_for() {
+  const PeerConfig& config = replica_.context.config;
+  const Bytes vouched =
+      vouched_part(replica_.keeper.open().view().keeper.value_or(kAnyKeeper), config);
+  return std::ranges::any_of(replica_.keeper.reading().entries, [&](const keeper::Entry& read) {
+    const std::optional<Entry> entry = decode(read.body);
+    if (!entry || entry->kind != EntryKind::kVouch) return false;
+    const Account* signer = replica_.whole_ledger().account(config.suite->member_id(entry->key));
+    return signer && signer->member.appointed() && signer->presence != Presence::kKicked &&
+           config.suite->verify(entry->key, vouched, entry->signature);
+  });
 }
 
 // A member that has lost its folder is owed the events since its join, which a snapshot may hide.

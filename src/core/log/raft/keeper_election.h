@@ -41,8 +41,9 @@ class KeeperElection {
   void stand_now(keeper::Purpose purpose = keeper::Purpose::kElect);
   // Stands to reopen the call, unless the keeper turns out to hold all of it.
   void reopen_if_lost();
-  // Fetches from the keeper what no member has given this peer.
-  void catch_up();
+  // Fetches from the keeper what no member has given this peer. With `may_skip`, it goes on
+  // without whatever the keeper lacks too.
+  void catch_up(bool may_skip = false);
   // For a peer that does not lead.
   Outcome poll(Alarm& alarm);
 
@@ -75,6 +76,8 @@ class KeeperElection {
   };
   struct Reading {
     Time ends;
+    bool may_skip = false;
+    bool is_abroad = false;  // at a keeper that this peer's log does not name
   };
 
   Outcome step(const Waiting& waiting, Alarm& alarm);
@@ -92,6 +95,11 @@ class KeeperElection {
   Outcome on_refusal(const Standing& standing);
   Outcome take_office(const Standing& standing);
   void skip_earlier_meetings(Position committed);
+  // False if this peer must first apply the events that it has.
+  bool skip_what_the_keeper_lacks();
+  // A moderator whom this peer knows has reopened the call at the keeper that it has read from.
+  bool is_vouched_for();
+  void ask_for_support();
   // True if it is to be read again.
   bool drop_late_snapshot();
   // False if the keeper's log contradicts what this peer knows to be committed.

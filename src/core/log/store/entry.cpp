@@ -75,7 +75,7 @@ Bytes encode(const Entry& entry) {
 std::optional<Entry> decode(ByteView bytes) {
   Reader in(bytes);
   const Entry entry = read_entry(in);
-  const bool valid = in.ok() && in.remaining() == 0 && entry.kind <= EntryKind::kDeleteChat &&
+  const bool valid = in.ok() && in.remaining() == 0 && entry.kind <= EntryKind::kVouch &&
                      entry.name.size() <= kMaxNameBytes && entry.text.size() <= kMaxChatBytes &&
                      (entry.kind != EntryKind::kCouncil || !entry.council.empty()) &&
                      (entry.third == kNobody || entry.council.size() == 2);

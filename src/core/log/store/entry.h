@@ -81,6 +81,7 @@ enum class EntryKind : uint8_t {
   // Orders again.
   kUnban,
   kDeleteChat,
+  kVouch,  // made by a moderator who has reopened the call: its signature on the keeper's key
 };
 
 constexpr bool is_order(EntryKind kind) {
@@ -148,6 +149,7 @@ struct Entry {
       if (is_kept(self.council)) codec(self.key, self.begins_meeting);
       return;
     }
+    if (self.kind == EntryKind::kVouch) return codec(self.key, self.signature);
     if (self.kind == EntryKind::kInviteCode) return codec(self.secret);
     codec(self.author, self.number);
     if (self.kind == EntryKind::kJoin) codec(self.name, self.key);

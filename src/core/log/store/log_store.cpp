@@ -296,6 +296,12 @@ void LogStore::start_from(const StoredSnapshot& snapshot) {
   compact(snapshot);
 }
 
+void LogStore::skip_to(const StoredSnapshot& snapshot) {
+  truncate(std::max(kept(), base()));
+  records_.clear();
+  start_from(snapshot);
+}
+
 void LogStore::compact(const StoredSnapshot& snapshot) {
   snapshot_ = snapshot;
   // A disk that stays full is left with a gap, rather than have memory grow.

@@ -96,6 +96,8 @@ class LogStore {
   void set_outdated(bool outdated);
   // For an empty log.
   void start_from(const StoredSnapshot& snapshot);
+  // For a log that ends before it. The disk keeps what it has, and is left with a gap.
+  void skip_to(const StoredSnapshot& snapshot);
   // Stores the snapshot, and then forgets the entries that it covers.
   void compact(const StoredSnapshot& snapshot);
   // There are entries before oldest(), and the disk is keeping up.

@@ -113,8 +113,9 @@ void GuestList::fill_table(bool caught_up) {
   for (const MemberId member : members) {
     GuestTable::Row& row = table_.rows.emplace_back(row_of(member, caught_up));
     // A join that is only held counts as the newest, since a restarted peer has applied none.
+    // But a ban is of the run that was kicked, and a later one has been unbanned.
     for (const Seat& run : table_inputs_.held_joins) {
-      if (run.member == member) row.newest_run = run.boot;
+      if (run.member == member && !row.banned) row.newest_run = run.boot;
     }
   }
   table_.anyone_else = row_of(kNobody, caught_up);
