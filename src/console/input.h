@@ -16,14 +16,23 @@ class Input {
   Input(EventLoop& loop, int fd, std::function<void(std::string_view)> handler);
   ~Input();
 
- private:
-  void pump(EventLoop& loop, int fd, const std::stop_token& stop);
+  // Handles now what was written before that time, as far as a pipe holds.
+  void catch_up_to(Time time);
 
+ private:
+  void pump(EventLoop& loop, const std::stop_token& stop);
+  // False if there is none. It lets go of the lock meanwhile.
+  bool handle_chunk(std::unique_lock<std::mutex>& lock);
+
+  int fd_;
   std::function<void(std::string_view)> handler_;
   Descriptor interrupt_;
   std::mutex mutex_;
-  std::condition_variable_any handled_;
-  bool in_flight_ = false;
+  std::condition_variable_any changed_;
+  std::optional<std::string> chunk_;
+  bool reading_ = false;
+  bool flows_ = true;  // it has not ended, and no other process takes its bytes
+  Time caught_up_at_ = kLongAgo;
   std::jthread thread_;
 };
 

@@ -1,6 +1,7 @@
 #include "console/keeper_program.h"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include "console/metrics.h"
 #include "runtime/net/addresses.h"
@@ -11,6 +12,9 @@ namespace lanternhall {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr Duration kRetryEvery = 500ms;
+constexpr uintmax_t kBytesToStart = 1'000'000;
 
 void tell(const std::string& words) {
   std::fputs(fmt::format("lanternhall: {}\n", printable(words)).c_str(), stderr);
@@ -54,39 +58,67 @@ keeper::ServiceOptions service_options(const KeeperOptions& given, const Address
   return options;
 }
 
+bool is_on_a_full_disk(const fs::path& folder) {
+  std::error_code error;
+  fs::path existing = fs::absolute(folder, error);
+  while (existing.has_relative_path() && !fs::exists(existing, error))
+    existing = existing.parent_path();
+  const fs::space_info space = fs::space(existing, error);
+  return !error && space.capacity > 0 && space.available < kBytesToStart &&
+         fs::is_directory(existing, error) && access(existing.c_str(), W_OK) == 0;
+}
+
 // A rendezvous that needed no disk before must still start without one.
-std::optional<fs::path> default_folder(const Address& bound) {
+fs::path default_folder(const Address& bound, bool is_passing) {
+  fs::path folder;
   try {
-    const fs::path folder = keeper::Folder::default_for(bound);
+    folder = keeper::Folder::default_for(bound);
+    if (is_passing) keeper::Folder::inherit_default(bound);
     make_private_folder(folder);
     return folder;
   } catch (const std::runtime_error& error) {
+    if (!folder.empty() && is_on_a_full_disk(folder)) return folder;
     tell(
         fmt::format("there is no state folder ({}), so this server keeps no logs, and only calls "
                     "with --council members can use it. Give one with --state-dir",
                     error.what()));
-    return std::nullopt;
+    return {};
   }
 }
 
 }  // namespace
 
 KeeperProgram::KeeperProgram(EventLoop& loop, const KeeperOptions& options, const Address& bound,
-                             bool is_passing, keeper::Server::Output& output) {
-  const keeper::ServiceOptions service = service_options(options, bound);
-  const bool is_default = options.state_dir.empty();
-  const std::optional<fs::path> path = is_default ? default_folder(bound) : options.state_dir;
-  if (!path) return;
+                             bool is_passing, keeper::Server::Output& output)
+    : loop_(loop),
+      output_(output),
+      options_(service_options(options, bound)),
+      path_(options.state_dir.empty() ? default_folder(bound, is_passing)
+                                      : fs::path(options.state_dir)),
+      is_passing_(is_passing && options.state_dir.empty()) {
+  if (!path_.empty()) open();
+}
+
+void KeeperProgram::open() {
   try {
-    service_.emplace(loop, folder_.emplace(*path), service, output, tell);
+    if (!folder_) folder_.emplace(path_).set_inheritable(is_passing_);
+    if (folder_) service_.emplace(loop_, *folder_, options_, output_, tell);
+    if (waits_for_room_) tell("the keeper can write again");
   } catch (const std::runtime_error& error) {
-    throw unusable(*path, error);
+    // Room may have been made since it failed, so that is worth one more try.
+    const bool is_full = is_on_a_full_disk(path_);
+    const bool was_full = std::exchange(waits_for_room_, is_full);
+    if (!is_full && !was_full) throw unusable(path_, error);
+    if (!was_full) {
+      tell(fmt::format("the disk of {} is full, so the keeper confirms nothing until there is room",
+                       path_.native()));
+    }
+    retry_.set(loop_.now() + kRetryEvery);
   }
-  leaves_no_empty_folder_ = is_default && is_passing;
 }
 
 KeeperProgram::~KeeperProgram() {
-  if (!leaves_no_empty_folder_ || !service_ || !folder_) return;
+  if (!is_passing_ || !service_ || !folder_) return;
   if (service_->server().counters().records > 0) return;
   service_.reset();
   std::error_code ignored;

@@ -30,13 +30,22 @@ class KeeperProgram {
     if (service_) service_->handle_datagram(from, source, datagram);
   }
   // Empty if it keeps no logs.
-  std::string folder() const { return folder_ ? folder_->path().native() : ""; }
+  std::string folder() const { return path_; }
   std::string metrics() const;
 
  private:
+  // While the disk is full, it tries again.
+  void open();
+
+  EventLoop& loop_;
+  keeper::Server::Output& output_;
+  keeper::ServiceOptions options_;
+  std::filesystem::path path_;
   std::optional<keeper::Folder> folder_;
   std::optional<keeper::Service> service_;
-  bool leaves_no_empty_folder_ = false;
+  bool is_passing_ = false;  // and the folder is the default one
+  bool waits_for_room_ = false;
+  Timer retry_{loop_, [this] { open(); }};
 };
 
 // Marks the folder, so that the next start takes it for the best that is left.

@@ -84,7 +84,9 @@ PeerProgram::PeerProgram(const PeerProgramOptions& options)
     : metrics_(serve_metrics(options.metrics)),
       ports_(loop_, options.rtp, *this),
       native_(loop_, options.call, *this, options.council) {
-  ports_.attach(session_);
+  ports_.attach(session_, [this](Time arrived) {
+    if (input_) input_->catch_up_to(arrived);
+  });
   if (options.json) {
     view_ = std::make_unique<JsonView>(native_, out_, log_);
   } else {

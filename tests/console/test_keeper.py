@@ -202,6 +202,38 @@ def test_with_no_home_it_still_introduces(call: Call, home: str) -> None:
     assert b"keeps no logs" in process.stderr.readline()
 
 
+def test_a_server_on_a_full_disk_starts_and_waits_for_room(call: Call) -> None:
+    server = Server(call, "small/keeper")
+    disk = server.folder.parent
+    disk.mkdir()
+    script = 'mount -t tmpfs -o size=8m none "$0" && { cat /dev/zero >"$0/fill"; exec "$@"; }'
+    private = ["unshare", "--user", "--map-root-user", "--mount", "sh", "-c", script, str(disk)]
+    if subprocess.run([*private, "true"], capture_output=True).returncode != 0:
+        pytest.skip("a small file system cannot be mounted here")
+    with server.log.open("ab") as log:
+        process = call.network.spawn(private + server.command(), stdout=subprocess.PIPE, stderr=log)
+    assert process.stdout and process.stdout.readline(), server.log.read_text()
+    server.wait_until_it_says("is full")
+    Path(f"/proc/{process.pid}/root{disk}/fill").unlink()
+    Hosts(call, server).store_more()
+
+
+def test_a_server_on_any_free_port_takes_over_an_idle_folder(call: Call) -> None:
+    def start() -> tuple[subprocess.Popen[bytes], Path, str]:
+        command = [PROGRAM, "rendezvous", "--json", "--listen", "127.0.0.1:0"]
+        process = call.network.spawn(command, stdout=subprocess.PIPE)
+        assert process.stdout
+        folder = Path(json.loads(process.stdout.readline())["state_dir"])
+        return process, folder, (folder / "keeper.key").read_text()
+
+    first, folder, key = start()
+    assert start()[2] != key
+    first.kill()
+    first.wait()
+    assert start()[2] == key
+    assert len(list(folder.parent.iterdir())) == 2
+
+
 def test_a_server_on_any_free_port_leaves_no_empty_folder(call: Call) -> None:
     command = [PROGRAM, "rendezvous", "--json", "--listen", "127.0.0.1:0"]
     process = call.network.spawn(command, stdout=subprocess.PIPE)

@@ -1,5 +1,8 @@
 """What a member chooses to see and to send, through the JSON lines."""
 
+import contextlib
+import itertools
+import random
 import struct
 import time
 
@@ -29,6 +32,39 @@ def test_a_member_stops_its_own_device_and_all_see_it(call: Call, device: str, k
 
     bo.request("devices", **{device: True}).acked()
     wait_until(lambda: arrives(cy, kind), f"{kind} again")
+
+
+def test_a_switch_that_is_read_after_a_stall_holds_for_what_came_behind_it(call: Call) -> None:
+    player = call.network.open_socket()
+    player.bind(("127.0.0.1", 0))
+    player.settimeout(0.02)
+    call.gather(1, audio_out=f"127.0.0.1:{player.getsockname()[1]}")
+    (bo,) = call.gather(1)
+    numbers = itertools.count()
+
+    def talk(word: bytes) -> None:
+        number = next(numbers)
+        header = struct.pack("!BBHII", 0x80, 0, number, number * 160, 7)
+        noise = random.Random(number).randbytes(154)
+        player.sendto(header + word + noise, bo.media_input(Kind.AUDIO))
+
+    def is_heard(word: bytes) -> bool:
+        talk(word)
+        with contextlib.suppress(TimeoutError):
+            while word not in (packet := player.recv(2000)):
+                assert b"secret" not in packet
+            return True
+        return False
+
+    for stall in range(10):
+        wait_until(lambda: is_heard(b"open-%d" % stall), "open talk")
+        bo.pause()
+        bo.request("devices", microphone=False)
+        for _ in range(4):
+            talk(b"secret")
+        switched_on = bo.request("devices", microphone=True)
+        bo.resume()
+        switched_on.acked()
 
 
 def test_a_member_who_restarts_keeps_its_switches(call: Call) -> None:

@@ -11,6 +11,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr uintmax_t kLeastFreeBytes = 256'000'000;
+constexpr const char* kInheritable = "any-port";
 
 FileLock lock_in(const fs::path& folder) {
   make_private_folder(folder);
@@ -34,6 +35,28 @@ fs::path Folder::default_for(const Address& listen) {
   std::ranges::replace(name, ':', '_');
   return (has_state_home ? state_home : fs::path(home) / ".local/state") /
          "lanternhall-rendezvous" / name;
+}
+
+void Folder::inherit_default(const Address& bound) {
+  const fs::path wanted = default_for(bound);
+  const std::string of_any_port = wanted.native().substr(0, wanted.native().rfind('-') + 1);
+  std::error_code error;
+  for (const fs::path earlier : fs::directory_iterator(wanted.parent_path(), error)) {
+    if (!earlier.native().starts_with(of_any_port) || !fs::exists(earlier / kInheritable, error))
+      continue;
+    try {
+      const FileLock idle(earlier / "keeper.lock", "");
+      return fs::rename(earlier, wanted);
+    } catch (const std::runtime_error&) {
+      continue;  // it is in use, or this port has a folder of its own
+    }
+  }
+}
+
+void Folder::set_inheritable(bool inheritable) const {
+  if (inheritable) return write_private_file(path_ / kInheritable, "", IfPresent::kKeep);
+  std::error_code ignored;
+  fs::remove(path_ / kInheritable, ignored);
 }
 
 bool Folder::is_nearly_full() const {

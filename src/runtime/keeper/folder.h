@@ -17,11 +17,15 @@ class Folder {
 
   // Under the user's state home, and named for the address.
   static std::filesystem::path default_for(const Address& listen);
+  // For a server on any free port. It takes over the folder of an earlier such server, if one is
+  // idle, and names it for the port that it has got.
+  static void inherit_default(const Address& bound);
 
   const std::filesystem::path& path() const { return path_; }
   std::filesystem::path database() const { return path_ / "keeper.db"; }
   std::filesystem::path default_key() const { return path_ / "keeper.key"; }
   bool is_nearly_full() const;
+  void set_inheritable(bool inheritable) const;
 
   // The operator's order lasts until a server has recorded it, so that it is obeyed just once.
   bool is_to_be_restored() const { return std::filesystem::exists(restore_mark()); }

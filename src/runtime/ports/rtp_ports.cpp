@@ -69,7 +69,8 @@ RtpPorts::RtpPorts(EventLoop& loop, const RtpOptions& options, Listener& listene
   }
 }
 
-void RtpPorts::attach(CallSession& session) {
+void RtpPorts::attach(CallSession& session, std::function<void(Time)> before_sending) {
+  before_sending_ = std::move(before_sending);
   session_ = &session;
   if (std::ranges::any_of(inputs_,
                           [](const InputPort& input) { return input.socket != nullptr; })) {
@@ -134,7 +135,9 @@ void RtpPorts::on_input(rtp::Input input, const Address& from, ByteView datagram
   const bool needs_rtcp =
       input.track == VideoTrack::kScreen || session_->outgoing().has_streams_to_align(loop_.now());
   if (port.may_have_rtcp_port && needs_rtcp) open_rtcp_port(input);
-  if (session_->send_rtp(boot_time(), input, datagram, port.socket->arrived())) return;
+  const Time arrived = port.socket->arrived();
+  before_sending_(arrived);
+  if (session_->send_rtp(boot_time(), input, datagram, arrived)) return;
   if (loop_.now() - oversized_reported_ < kWarningInterval) return;
   oversized_reported_ = loop_.now();
   listener_.on_warning(fmt::format(

@@ -28,7 +28,8 @@ class RtpPorts {
 
   // Opens the ports, which stay quiet until attach(). Throws std::runtime_error, naming the cause.
   RtpPorts(EventLoop& loop, const RtpOptions& options, Listener& listener);
-  void attach(CallSession& session);
+  // `before_sending` is told when each packet arrived, and may first switch its device off.
+  void attach(CallSession& session, std::function<void(Time)> before_sending);
 
   void on_packet(const rtp::Delivery& delivery);
   void on_media(std::string_view speaker, const rtp::Delivery& delivery);
@@ -66,6 +67,7 @@ class RtpPorts {
 
   EventLoop& loop_;
   Listener& listener_;
+  std::function<void(Time)> before_sending_;
   CallSession* session_ = nullptr;
   UdpBuffers buffers_;
   uint8_t camera_sizes_;
