@@ -161,6 +161,9 @@ class Call {
   // As the others see it, which may come from the state folder or the login.
   std::string name() const;
   std::string invite() const;
+  // An invite that also holds this member's identity, for its own use from another machine. Empty
+  // unless it is a moderator.
+  std::string moderator_link() const;
   CallStats stats() const;
   std::vector<CallMember> members() const;
   // The pictures that are arriving.

@@ -9,6 +9,7 @@ import { Gone, messageOf, Replaced } from "./errors.js";
 import { drawGallery } from "./gallery.js";
 import "./keys.js";
 import { media } from "./media/media.js";
+import { drawModerating } from "./moderating.js";
 import { askToJoin, drawPreview, leavePreview, showScreen, welcome } from "./preview.js";
 import { act, forgetUnanswered, takeLeftovers } from "./requests.js";
 import { drawRoster } from "./roster.js";
@@ -37,6 +38,7 @@ function draw() {
   if (!view) return drawPreview(document.body.dataset.screen === "preview" ? devices.trackOf("camera") : undefined);
   view.pins = pins;
   drawStatus(view, overdue);
+  drawModerating(view);
   const watch = { do: "watch", pins, ...drawGallery(view, togglePin) };
   drawRoster(view, request, togglePin);
   if (watched !== (watched = JSON.stringify(watch))) request(watch);

@@ -24,6 +24,8 @@
  * @property {number} version
  * @property {string} name
  * @property {string} invite
+ * @property {string} moderator_link empty unless the user is one
+ * @property {boolean} needs_reopening the server has lost the meeting
  * @property {string} state
  * @property {string} why
  * @property {boolean} ended

@@ -20,6 +20,7 @@ class LibraryParticipant final : public lanternhall::room::Participant {
 
   std::string name() const override { return name_; }
   std::string invite() const override { return call_.invite(); }
+  std::string moderator_link() const override { return call_.moderator_link(); }
   std::vector<lanternhall::CallMember> members() const override { return call_.members(); }
   std::vector<std::string> banned() const override { return call_.stats().banned; }
   std::vector<lanternhall::ShownTrack> showing() const override { return call_.showing(); }

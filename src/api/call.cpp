@@ -234,6 +234,10 @@ std::string Call::invite() const {
   return engine_->ask([this] { return to_string(engine_->session().invite()); });
 }
 
+std::string Call::moderator_link() const {
+  return engine_->ask([this] { return engine_->session().moderator_link(); });
+}
+
 CallStats Call::stats() const {
   const auto [state, inner, figures] = engine_->ask([&session = engine_->session()] {
     return std::tuple(session.peer().state(), session.peer().stats(), session.figures());

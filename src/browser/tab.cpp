@@ -32,11 +32,13 @@ Tab::Tab(const Browser& browser, Visit visit, Time now)
       gateway_(browser.socket, secret_for(kToken), real_suite().short_hash(visit_.entropy, {})) {
   const Result<std::string> name = checked_label("name", visit_.name);
   const Result<Invite> invite = visit_.link.empty() ? Invite{} : read_invite(visit_.link);
-  if (!name || !invite) {
-    fail(name ? invite.why() : name.why());
+  const Result<std::optional<Secret>> identity = identity_in(visit_.link);
+  if (!name || !invite || !identity) {
+    fail(!name ? name.why() : !invite ? invite.why() : identity.why());
     return;
   }
   visit_.name = *name;
+  linked_identity_ = *identity;
   invite_ = *invite;
   gateway_.on_timer(now);
 }
@@ -77,9 +79,13 @@ void Tab::on_loaded(Time now, Loading outcome, std::span<const Bytes> entries) {
     return fail("this meeting is open under that name in another tab");
   }
   Result<KeptMember> kept = entries.empty()
-                                ? KeptMember{.identity = secret_for("lanternhall 1 page identity")}
+                                ? KeptMember{.identity = linked_identity_.value_or(
+                                                 secret_for("lanternhall 1 page identity"))}
                                 : read_entries(entries);
   if (!kept) return fail(kept.why() + ", so join under another name");
+  if (linked_identity_ && linked_identity_ != kept->identity)
+    return fail(
+        "this browser was a guest under that name, so use the moderator's link under another");
   start(now, std::move(*kept));
   if (stage_ != Stage::kRunning) return;
   // Its identity ends with the tab, and so does whatever it has promised to keep.

@@ -95,6 +95,7 @@ class Tab final : private Platform, private PageStore::Listener {
   Stage stage_ = Stage::kAwaitingServer;
   bool warned_of_audio_ = false;
   Invite invite_;
+  std::optional<Secret> linked_identity_;  // of a moderator's link
   gateway::Welcome welcome_;
   GatewayClient gateway_;
   std::optional<PageStore> store_;

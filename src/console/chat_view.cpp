@@ -14,6 +14,7 @@ namespace {
 constexpr std::array kHelp{
     "/who                    who is here, and who feeds whom",
     "/invite                 what others need to join",
+    "/moderator_link         a secret with which you can come back from anywhere (moderators)",
     "/mute, /unmute NAME     stop or allow someone's media (moderators)",
     "/kick NAME              remove and ban someone (moderators)",
     "/unban NAME             let someone who was kicked come back (moderators)",
@@ -73,6 +74,11 @@ void ChatView::on_command(std::string_view name, std::string_view argument) {
   if (name == "who") return show_roster();
   if (name == "stats") return show_stats();
   if (name == "invite") return notice("invite: " + to_string(session_.invite()));
+  if (name == "moderator_link") {
+    const std::string link = session_.moderator_link();
+    return notice(link.empty() ? "moderator_link refused: not a moderator"
+                               : "keep this to yourself. Whoever joins with it is you: " + link);
+  }
   if (name == "mic" || name == "camera" || name == "screen") return switch_device(name, argument);
   if (name == "tiles" || name == "max_kbps" || name == "pin" || name == "unpin") {
     return change_watching(name, argument);

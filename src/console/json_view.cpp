@@ -212,6 +212,10 @@ void JsonView::carry_out(const Line& line, RequestId number) {
   const bool has_id = !line.value("request", Line()).is_null();
   if (name == "network_changed") {
     native_.network_changed();
+  } else if (name == "moderator_link") {
+    const std::string link = session_.moderator_link();
+    if (link.empty()) throw std::invalid_argument("not a moderator");
+    print({{"event", "moderator_link"}, {"link", link}});
   } else if (name == "impair") {
     native_.impair(loss_of(line));
   } else if (name == "watch") {

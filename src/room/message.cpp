@@ -71,6 +71,8 @@ std::optional<PageRequest> request_in(Fields& fields) {
   if (verb == "chat") return Chat{fields.text("text")};
   if (verb == "transfer_host") return ByName{Action::kTransferHost, fields.text("target")};
   if (verb == "unban") return ByName{Action::kUnban, fields.text("target")};
+  if (verb == "reopen") return ByName{Action::kReopen};
+  if (verb == "delete_chat") return ByName{Action::kDeleteChat};
   if (verb == "leave") return Leave{};
   if (verb != "watch") return std::nullopt;
   const auto tiles = static_cast<uint32_t>(fields.number("tiles", UINT32_MAX));

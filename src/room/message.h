@@ -16,7 +16,7 @@ struct Order {
   Action action = Action::kMute;
   CallMember target;
 };
-// An action that knows its target only by name.
+// An action that knows its target only by name, or has none.
 struct ByName {
   Action action = Action::kUnban;
   std::string target;

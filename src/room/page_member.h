@@ -35,6 +35,7 @@ class PageMember final : private CallSession::Listener, private Participant {
 
   std::string name() const override { return session_.name(); }
   std::string invite() const override { return link_fragment(session_.invite()); }
+  std::string moderator_link() const override { return session_.moderator_link(); }
   std::vector<CallMember> members() const override;
   std::vector<std::string> banned() const override { return session_.peer().stats().banned; }
   std::vector<ShownTrack> showing() const override { return showing_; }

@@ -12,6 +12,7 @@ class Participant {
 
   virtual std::string name() const = 0;
   virtual std::string invite() const = 0;
+  virtual std::string moderator_link() const = 0;
   virtual std::vector<CallMember> members() const = 0;
   virtual std::vector<std::string> banned() const = 0;
   virtual std::vector<ShownTrack> showing() const = 0;

@@ -57,6 +57,8 @@ const char* word_for(CallState state) {
 Room::Room(Participant& participant) : participant_(participant), attendance_(participant) {
   view_ = {{"name", participant.name()},
            {"invite", participant.invite()},
+           {"moderator_link", ""},
+           {"needs_reopening", false},
            {"state", "joining"},
            {"why", ""},
            {"ended", false},
@@ -73,6 +75,7 @@ void Room::on_event(const CallEvent& event) {
   switch (event.type) {
     case Type::kState:
       show("state", word_for(event.state));
+      show("needs_reopening", event.target == "reopen");
       show("why", event.text);
       break;
     case Type::kEnded:
@@ -84,6 +87,7 @@ void Room::on_event(const CallEvent& event) {
       break;
     case Type::kInvite:
       if (show("invite", participant_.invite())) chat_.add("invite_changed", {});
+      show("moderator_link", participant_.moderator_link());
       break;
     case Type::kSpeakers:
       show("speakers", event.names);
@@ -105,6 +109,7 @@ void Room::on_event(const CallEvent& event) {
 void Room::follow_members(bool mute_since_switched_on) {
   const std::vector<CallMember> members = participant_.members();
   show("members", json_of(members));
+  show("moderator_link", participant_.moderator_link());
   const auto own = std::ranges::find(members, participant_.name(), &CallMember::name);
   // After an outage or a restart, a mute may come together with its unmute.
   const bool was_muted = muted_ || mute_since_switched_on;

@@ -33,6 +33,7 @@ CallSession::CallSession(Membership membership, Platform& platform, Listener& li
       listener_(listener),
       now_(now),
       name_(membership.config.name),
+      identity_(membership.config.identity),
       invite_(std::move(membership.invite)),
       given_rendezvous_(std::move(membership.given_rendezvous)),
       warnings_(std::move(membership.warnings)),
@@ -200,6 +201,14 @@ bool CallSession::request_keyframe(Time now, std::string_view speaker) {
 void CallSession::request_keyframe(Time now, uint32_t ssrc) {
   for (const MemberId speaker : incoming_.speakers_shown_as(ssrc))
     peer_.request_keyframe(advance(now), speaker);
+}
+
+std::string CallSession::moderator_link() const {
+  const bool moderates =
+      std::ranges::any_of(peer_.stats().members, [this](const MemberSummary& member) {
+        return member.id == peer_.id() && member.moderator && !member.stand_in;
+      });
+  return moderates ? moderators_fragment(invite_, identity_) : "";
 }
 
 std::string CallSession::id_of(const HistoryBegan& history) const {

@@ -94,6 +94,8 @@ class CallSession final : private Driver {
   const std::string& name() const { return name_; }
   // See to_string() and link_fragment().
   const Invite& invite() const { return invite_; }
+  // See moderators_fragment(). Empty unless this member is a moderator, and no stand-in.
+  std::string moderator_link() const;
   // Differs from call to call.
   std::string id_of(const HistoryBegan& history) const;
   const Devices& devices() const { return peer_.gate().switches(); }
@@ -144,6 +146,7 @@ class CallSession final : private Driver {
   Listener& listener_;
   Time now_;
   std::string name_;
+  Secret identity_;
   Invite invite_;
   bool confirmed_ = false;  // these two, by the call, and that is yet to be stored
   std::vector<HostPort> given_rendezvous_;

@@ -16,6 +16,7 @@ namespace lanternhall {
 namespace {
 
 constexpr std::string_view kPrefix = "lh";
+constexpr std::string_view kBeforeIdentity = "0key0";  // base32 has no 0
 constexpr size_t kMaxBytes = 2400;  // kMaxRendezvous of the longest names, and the rest
 constexpr size_t kMaxLetters = 2 * kMaxBytes;
 constexpr size_t kMaxPastedBytes = 16'384;
@@ -140,12 +141,17 @@ struct Found {
   bool runs_on = false;  // into more letters, so it was mistyped or pasted into another
 };
 
-std::optional<Found> invite_at(const Beginning& beginning) {
-  if (!is_readable(beginning.version)) return std::nullopt;
+std::string small_letters_and_digits(std::string_view letters) {
   std::string plain;
-  for (const char letter : beginning.rest) {
+  for (const char letter : letters) {
     if (std::isalnum(letter) != 0) plain += static_cast<char>(std::tolower(letter));
   }
+  return plain;
+}
+
+std::optional<Found> invite_at(const Beginning& beginning) {
+  if (!is_readable(beginning.version)) return std::nullopt;
+  const std::string plain = small_letters_and_digits(beginning.rest);
   if (const auto invite = decode(beginning.version, plain, kBase32)) return Found{*invite};
   for (const std::string& reading : readings_of(beginning.rest)) {
     const std::optional<Invite> invite = decode(beginning.version, joined(reading), kBase64);
@@ -187,6 +193,28 @@ Result<Invite> new_invite(std::string_view rendezvous, const Secret& for_id, con
 std::string to_string(const Invite& invite) { return text_of(invite, kBase64); }
 
 std::string link_fragment(const Invite& invite) { return text_of(invite, kBase32); }
+
+std::string moderators_fragment(Invite invite, const Secret& identity) {
+  invite.version = kInviteVersion;
+  std::array<uint8_t, sizeof(Secret) + sizeof(uint32_t)> bytes{};
+  Writer writer(bytes);
+  writer.fixed(identity);
+  writer.fixed(checksum(identity));
+  return fmt::format("{}{}{}", link_fragment(invite), kBeforeIdentity, spell(bytes, kBase32));
+}
+
+Result<std::optional<Secret>> identity_in(std::string_view text) {
+  const std::string plain = small_letters_and_digits(letters_in(text.substr(0, kMaxPastedBytes)));
+  const size_t link = plain.find(fmt::format("{}{}{}", kPrefix, kInviteVersion, kBase32.mark));
+  const size_t mark = plain.find(kBeforeIdentity, link);
+  if (mark == std::string::npos) return std::optional<Secret>();
+  const Bytes bytes = bytes_of(plain.substr(mark + kBeforeIdentity.size()), kBase32);
+  Reader reader(bytes);
+  const auto identity = reader.fixed<Secret>();
+  if (reader.fixed<uint32_t>() != checksum(identity) || !reader.ok())
+    return Failure{"the moderator's link is damaged: it was cut short or mistyped"};
+  return std::optional(identity);
+}
 
 bool has_invite_prefix(std::string_view text) { return !beginnings_in(letters_in(text)).empty(); }
 

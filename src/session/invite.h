@@ -35,6 +35,12 @@ std::string to_string(const Invite& invite);
 // "lh", the version and a 'b', then the same bytes in base32.
 std::string link_fragment(const Invite& invite);
 
+// A moderator's link lets its holder be that member anywhere. It is a link's fragment, and then
+// "0key0b" and the seed of the identity with a checksum, in base32.
+std::string moderators_fragment(Invite invite, const Secret& identity);
+// Nothing if the text holds only an ordinary invite or link.
+Result<std::optional<Secret>> identity_in(std::string_view text);
+
 // See PeerConfig::beacon.
 Secret beacon_of(const Invite& invite);
 

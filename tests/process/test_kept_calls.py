@@ -1,7 +1,9 @@
 """Calls whose council is the rendezvous: events outlive every member, and anyone may host."""
 
+import json
 import os
 import shutil
+import subprocess
 import time
 from pathlib import Path
 
@@ -116,3 +118,23 @@ def test_a_guest_comes_first_to_a_call_that_was_reopened_under_a_new_key(call: C
     call.restart(guest)
     guest.chat().acked()
     guest.wait_for("applied", text="missed")
+
+
+def test_a_moderators_link_moves_her_to_a_second_device_while_she_hosts_alone(call: Call) -> None:
+    first = call.add(council="servers")
+    first.request("chat", text="before").acked()
+    first.request("moderator_link").acked()
+    link = first.wait_for("moderator_link")["link"]
+
+    def join(text: str) -> list[object]:
+        return [call.program, "join", text, "--name", first.name, "--json"]
+
+    cut = subprocess.run([str(word) for word in join(link[:-3])], capture_output=True, text=True)
+    assert (cut.returncode, "link is damaged" in cut.stderr) == (1, True)
+    second = call.network.spawn(join(link), stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    assert second.stdin and second.stdout
+    second.stdin.write(b'{"do":"delete_chat","request":1}\n')
+    second.stdin.flush()
+    events = (json.loads(line) for line in second.stdout)
+    assert next(event for event in events if "request" in event)["event"] == "acked"
+    assert "took its place" in first.wait_for("error")["why"]

@@ -10,6 +10,7 @@ namespace lanternhall::room {
 struct RecordingParticipant final : Participant {
   std::string name() const override { return "ada"; }
   std::string invite() const override { return invitation; }
+  std::string moderator_link() const override { return {}; }
   std::vector<CallMember> members() const override { return listed; }
   std::vector<std::string> banned() const override { return {}; }
   std::vector<ShownTrack> showing() const override { return {}; }

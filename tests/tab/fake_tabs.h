@@ -78,6 +78,9 @@ class FakeSite final : private RendezvousServer::Output, private keeper::Server:
   }
   // A server that is down answers nothing, and keeps only its keeper's disk.
   void set_up(bool up);
+  void empty_disk() {
+    if (keeper_) keeper_->roll_back_to(kLongAgo);
+  }
 
   FakeInternet internet;
   std::string transcript;  // every tab's events

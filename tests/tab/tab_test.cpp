@@ -205,6 +205,37 @@ TEST_P(Meeting, OfTwoOutlivesItsHostOnlyWithAKeeper) {
   EXPECT_EQ(bool{all_chat(tabs, 6s)}, GetParam());
 }
 
+using KeptMeeting = Meeting;
+
+TEST_P(KeptMeeting, TakesItsModeratorBackByHerLinkInABrowserThatHasForgottenHer) {
+  FakeTab& ada = join("ada");
+  FakeTab& bo = join("bo");
+  EXPECT_EQ(bo.view["moderator_link"], "");
+  const std::string for_guests =
+      std::exchange(link, "https://example.org/#" + ada.view.value("moderator_link", ""));
+  ada.crash();
+  profiles["ada"].entries.clear();
+  FakeTab& again = join("ada");
+  EXPECT_EQ(again.link(), for_guests);
+  again.ask({{"do", "mute"}, {"target", "bo"}});
+  EXPECT_TRUE(time.run_until([&] { return bo.view["muted"] == true; }, 5s));
+}
+
+TEST_P(KeptMeeting, ShowsUnsavedLinesUntilItsModeratorReopensIt) {
+  const Tabs tabs = gather(3);
+  site.set_up(false);
+  tabs[2]->crash();
+  site.empty_disk();
+  site.set_up(true);
+  tabs[1]->chat("meanwhile");
+  ASSERT_TRUE(time.run_until([&] { return tabs[0]->view["needs_reopening"] == true; }, 30s));
+  EXPECT_EQ(tabs[0]->view["unsaved"].dump(), R"([{"from":"guest1","text":"meanwhile"}])");
+  tabs[0]->ask({{"do", "reopen"}});
+  EXPECT_TRUE(time.run_until([&] { return !tabs[0]->chat_lines.empty(); }, 15s));
+  EXPECT_TRUE(tabs[0]->view["unsaved"].empty());
+}
+
+INSTANTIATE_TEST_SUITE_P(, KeptMeeting, testing::Values(true));
 INSTANTIATE_TEST_SUITE_P(, Meeting, testing::Bool(),
                          [](const auto& test) { return test.param ? "Keeper" : "Seats"; });
 

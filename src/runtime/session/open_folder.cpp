@@ -157,6 +157,7 @@ OpenFolder open_folder_for(const CallOptions& options, const Address& bound) {
   Invite invite =
       or_throw(joins ? read_invite(options.invite)
                      : new_invite(options.rendezvous, random_secret(), random_secret()));
+  const std::optional<Secret> linked = or_throw(identity_in(options.invite));
   std::string name = label("name", options.name);
   const std::string region = label("region", options.region);
   const std::vector<HostPort> given = invite.rendezvous;
@@ -194,6 +195,13 @@ OpenFolder open_folder_for(const CallOptions& options, const Address& bound) {
   require_one(servers);
   if (name.empty()) name = used ? profile.name : login_name();
   const fs::path key = options.identity.empty() ? own_identity : fs::path(options.identity);
+  if (linked && used && real_suite().member_id_of_identity(*linked) != profile.member)
+    fail("the state folder {} is another member's than the moderator's link",
+         folder.path().native());
+  if (linked && load_identity(key, linked) != linked) {
+    fail("{} is another identity than that of the moderator's link, so give a new --state-dir",
+         key.native());
+  }
   const Secret identity = identity_for(folder, key, used ? &profile : nullptr);
   if ((fs::status(key).permissions() & fs::perms::others_read) != fs::perms::none) {
     warnings.push_back(printable(

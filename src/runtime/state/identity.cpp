@@ -14,9 +14,9 @@ namespace {
 
 constexpr size_t kMaxFileBytes = 1024;
 
-void create(const std::filesystem::path& file, std::string_view label) {
+void create(const std::filesystem::path& file, std::string_view label, const Secret& secret) {
   make_private_folder(std::filesystem::absolute(file).parent_path());
-  const std::string line = fmt::format("{}{:02x}\n", label, fmt::join(random_secret(), ""));
+  const std::string line = fmt::format("{}{:02x}\n", label, fmt::join(secret, ""));
   write_private_file(file, line, IfPresent::kKeep, Lasting::kYes);
 }
 
@@ -49,9 +49,9 @@ Secret parse(std::string_view text, std::string_view label, const std::string& n
 }  // namespace
 
 Secret load_secret(const std::filesystem::path& file, std::string_view label,
-                   const std::string& noun) {
+                   const std::string& noun, const std::optional<Secret>& given) {
   try {
-    if (!std::filesystem::exists(file)) create(file, label);
+    if (!std::filesystem::exists(file)) create(file, label, given.value_or(random_secret()));
     return parse(trimmed(read_private(file, label)), label, noun);
   } catch (const std::runtime_error& error) {
     throw std::runtime_error(

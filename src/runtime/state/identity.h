@@ -1,20 +1,22 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 
 #include "core/base/ids.h"
 
 namespace lanternhall {
 
 // A secret, kept after a label as one line of text that only its owner can read, unless its mode
-// cannot be changed. Creates the file if it is missing. Throws std::runtime_error, naming the file
-// and the cause.
+// cannot be changed. Creates the file if it is missing, with `given` or a random one. Throws
+// std::runtime_error, naming the file and the cause.
 Secret load_secret(const std::filesystem::path& file, std::string_view label,
-                   const std::string& noun);
+                   const std::string& noun, const std::optional<Secret>& given = {});
 
 // The seed of a member's signing key.
-inline Secret load_identity(const std::filesystem::path& file) {
-  return load_secret(file, "lanternhall-identity-1 ", "identity");
+inline Secret load_identity(const std::filesystem::path& file,
+                            const std::optional<Secret>& given = {}) {
+  return load_secret(file, "lanternhall-identity-1 ", "identity", given);
 }
 
 }  // namespace lanternhall
