@@ -1,4 +1,4 @@
-# A member is not told of a fork after a lone server's disk is put back (open)
+# A member is not told of a fork after a lone server's disk is put back
 
 **Found by** independent testing of `--council servers` on real processes. It showed in all 7 runs before the change below, and not when the disk was left alone.
 
@@ -16,6 +16,8 @@ position alone (`Follower::take_or_keep`), so the two branches seem to match. On
 [just started](restarted-keeper-joins-two-meetings.md) says so too. In one run since, Ada was told of the fork when Bo had come first.
 When a newcomer had, whose log begins at a snapshot, she was not: she said that nobody has the events that she missed, and waited.
 
-**What might mend the rest.** Members could compare a hash of their logs. That was not tried.
+**The rest.** She did read the keeper's log then, and saw the conflict, but ignored it because a server that lags may hold entries that were never committed.
+A conflict is now proof if the reading ends in the newest term, and a quorum has stored the log past all that she has applied. Two branches can still draw
+the same term, once in 1,000 times.
 
-**Test.** There is none yet. It needs a story on virtual time, in which a newcomer comes first.
+**Test.** `AnOldDiskThatNobodyExposes.IsToldAsAForkToWhoeverKnewMore`.

@@ -1,4 +1,4 @@
-# A member who was away cannot resume a call that was reopened from a snapshot (open)
+# A member who was away cannot resume a call that was reopened from a snapshot
 
 **Found** by independent testing of `--council servers`. A lone server loses its disk while the only member present is one who first came to
 a later meeting. That member reopens the call and leaves. A member of an earlier meeting then comes first, and waits.
@@ -8,7 +8,7 @@ before that snapshot, and a member may not skip events.
 
 **What is mended.** A reopener whose disk has the older entries now uploads them.
 
-**What would mend the rest.** The member could start from the snapshot and report the range that it has lost, as it must once chat can expire.
-Until then it says why it waits, and gets in with a new `state.db` or once a member who has those events is there.
+**The rest.** The member now goes on from the snapshot, and a `forgotten` event names what it skips. If others are there, it first asks each of them.
+Its disk keeps what it had. It cannot check that the snapshot descends from its own log.
 
-**Test.** `KnownIssue.AMemberWhoWasAwayResumesACallThatWasReopenedFromASnapshot`.
+**Test.** `ReopeningFromASnapshot.AMemberWhoWasAwayResumesAndIsToldWhatItLacks`.

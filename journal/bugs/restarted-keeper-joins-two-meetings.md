@@ -12,3 +12,6 @@ say goodbye, and a first arrival within 30 s of its next start.
 begin a new meeting. [The keeper's journal](../keeper.md) says why the head does not hold the time of day.
 
 **Test.** `Forgetting.ARestartDoesNotReviveAMeetingThatHasEnded`.
+
+**A paused member was then dropped after 2 s.** One figure served two questions. Reports now carry the server's uptime too. A new meeting still begins, which is
+the safe side for privacy, but only the silence that a server has witnessed counts against a member. `APausedMemberKeepsItsPlaceThoughHostAndServersRestart` covers it.

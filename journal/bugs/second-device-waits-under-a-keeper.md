@@ -1,4 +1,4 @@
-# Under a keeper, a second device cannot replace a member who is alone (open)
+# Under a keeper, a second device cannot replace a member who is alone
 
 **Found by** independent testing of `--council servers` on real processes, in every run.
 
@@ -7,6 +7,6 @@ That rule protects a council of members. Here the keeper has every event, so the
 
 **Cause.** No link joins two runs of one identity, so the first never hands over, and `Leader::objects_to` objects to the second's ballot like any other.
 
-**What might mend it.** A host could give way to another run of its own identity.
+**Fix.** A host that no member answers gives way to another run of its own identity, unless its log has already replaced that run.
 
-**Test.** There is none yet.
+**Test.** `test_a_moderators_link_moves_her_to_a_second_device_while_she_hosts_alone`.

@@ -1,4 +1,4 @@
-# Talk from behind a switch is sent if the program stalls as it is switched off (open)
+# Talk from behind a switch is sent if the program stalls as it is switched off
 
 **Found by** independent testing on real processes. Release 0.4.0 does the same.
 
@@ -9,7 +9,7 @@ packets. With no stall it heard none. Nor was anything heard when the first requ
 **Cause.** By reading, `Input` in `src/console/input.h` reads stdin on a thread and posts each chunk to the loop, while the loop reads
 the RTP ports itself. After a stall the loop can empty the ports before the request reaches it, and the switch is then still on.
 
-**Not changed.** The ports would have to wait while stdin is readable or a chunk is on its way, without starving under a flood of
-requests. That has not been tried. Until then, an application can wait for `acked` before it treats the microphone as off.
+**Fix.** Before a packet is sent, `Input::catch_up_to` handles whatever stdin holds, unless it has done so since that packet arrived. That costs one `ioctl`
+for each batch of packets. It stops after a pipe's 64 kB, so a flood of requests still takes turns with media.
 
-**Test.** There is none, since it needs a real process and depends on which thread runs first.
+**Test.** `test_a_switch_that_is_read_after_a_stall_holds_for_what_came_behind_it`.

@@ -1,4 +1,4 @@
-# A moderator cannot take a call back from one whom she had kicked (open)
+# A moderator cannot take a call back from one whom she had kicked
 
 **Found by** independent testing of `--council servers` on real processes, in all 3 runs.
 
@@ -9,6 +9,7 @@ and she exits. The server's vote for her has ended Bo's history too, so nobody c
 **Cause.** The server grants the ballot. `KeeperElection::take_office` then tries to fit the keeper's chain, which is Bo's, to Ada's log, and
 takes the conflict for a fork. It does not know that this reopening is meant to replace that chain.
 
-**What would mend it.** A reopener that takes a record back should drop what it has read, and open the history afresh.
+**Fix.** The server's report says that the reader may take the record back. If the chain then does not fit, the reopener sets it aside and uploads her own log.
+A chain that fits is kept, since the other may be an honest moderator who only had no receipt.
 
-**Test.** `test_a_moderator_takes_a_call_back_from_one_who_was_kicked` is the expected failure.
+**Test.** `test_a_moderator_takes_a_call_back_from_one_who_was_kicked`.

@@ -1,4 +1,4 @@
-# A guest whom nobody can reach keeps the meeting (open)
+# A guest whom nobody can reach keeps the meeting
 
 **Found by** a test from outside with real tabs.
 
@@ -14,8 +14,8 @@ had yet to join stood against a live host only once it had support. So among pee
 **What is mended.** A former member stands after 1.4 s without a host, and a moderator's part wins a tie. In real tabs the moderator
 got back in eight runs of eight, after 3 to 40 s away.
 
-**What is left.** One former guest still loses the tie. Newcomers lose however many they are: they have no log, so they neither stand against
-a live host nor know whose support counts (`KeeperElection::look_before_standing` and `on_suspicion`).
+**Newcomers** lost however many they were, since with no log they neither stood against a live host nor knew whose support counts. One now counts anyone
+who holds the invite, and stands once it has support. Standing without would make every slow joiner read the log in vain. One guest alone still loses the tie,
+and must, or two who cannot meet would take turns for ever.
 
-**Tests.** `AGuestWhomNobodyReachesGivesWayToAModeratorOrToTwoMembers` covers what is mended. `TwoNewcomersOutnumberAGuestWhomNobodyReaches`
-is the expected failure.
+**Tests.** `AGuestWhomNobodyReachesGivesWayToAModeratorOrToTwoMembers` and `TwoNewcomersOutnumberAGuestWhomNobodyReaches`.
