@@ -21,6 +21,9 @@ A server can withhold from a stranger once it has heard no host for 30 s. `model
 The stranger can be elected and list itself without marking a new meeting. And its own heartbeats make the old meeting look alive. So the vote
 says that the meeting has ended, the server remembers that with the certificate, and it takes no first write but the mark.
 
+The model then found a third way, which we had not foreseen. The stranger writes the mark at two servers, is elected again without that condition, and shows the new
+certificate to the third, which lags and now hears a host. So a server that lacks its host's base withholds too.
+
 ## The moderator's link
 
 A separate key that promotes its holder would need a new kind of authority in the ledger and at the keeper, and its holder would still find their name

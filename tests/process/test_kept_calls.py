@@ -133,7 +133,7 @@ def test_a_moderators_link_moves_her_to_a_second_device_while_she_hosts_alone(ca
     assert (cut.returncode, "link is damaged" in cut.stderr) == (1, True)
     second = call.network.spawn(join(link), stdin=subprocess.PIPE, stdout=subprocess.PIPE)
     assert second.stdin and second.stdout
-    second.stdin.write(b'{"do":"delete_chat","request":1}\n')
+    second.stdin.write(b'{"do":"replace_invite","request":1}\n')
     second.stdin.flush()
     events = (json.loads(line) for line in second.stdout)
     assert next(event for event in events if "request" in event)["event"] == "acked"

@@ -119,7 +119,10 @@ bool ControlLog::handle(const Contact& from, const Append& append) {
   const Duration age = append.majority_age + from.round_trip + from.lateness;
   if (append.begun) guests_.on_host_word(append.commit, replica_.now() - age);
   if (follower_.diverged()) {
-    stop(Standing::kRefused, "the call went on from state folders that had lost events", false);
+    stop(Standing::kRefused,
+         replica_.store.keeper() ? explain(Verdict::kForked)
+                                 : "the call went on from state folders that had lost events",
+         false);
   } else if (append.take_over && append.previous == replica_.store.end() &&
              replica_.attendance.fitness() < Fitness::kLeaving) {
     replica_.store.keeper() ? keeper_election_.stand_now() : election_.stand(append.term + 1);
@@ -170,7 +173,7 @@ void ControlLog::submit(const Request& request) {
   // Whoever lacks a deleted line needs the keeper to get past it.
   if (request.kind == RequestKind::kDeleteChat && council_policy() != CouncilPolicy::kServers) {
     return replica_.context.driver.notify(Refused{
-        request.id, "only a member of a call with `--council servers` can delete its chat"});
+        request.id, "chat can be deleted only after joining a call with `--council servers`"});
   }
   request.kind == RequestKind::kReopen ? reopen(request.id) : requests_.submit(request);
   settle();

@@ -64,8 +64,13 @@ bool ControlLog::handle(const Contact& from, const Distances& distances) {
 
 bool ControlLog::handle(const Contact& from, const Suspicion& suspicion) {
   if (leader()) return true;
-  replica_.store.keeper() ? keeper_election_.on_suspicion(from, suspicion)
-                          : election_.on_suspicion(from, suspicion);
+  // A newcomer has only the keeper's word for who the council is.
+  const keeper::Client* client = replica_.keeper.client();
+  const bool is_kept = replica_.store.last() == 0
+                           ? client && client->view().standing == keeper::Standing::kAdmitted
+                           : replica_.store.keeper().has_value();
+  is_kept ? keeper_election_.on_suspicion(from, suspicion)
+          : election_.on_suspicion(from, suspicion);
   return true;
 }
 

@@ -101,8 +101,10 @@ void Record::write(const Link& previous, std::span<const Stamped> items) {
 
 bool Record::comes_after_meeting(MemberId member, Time now) const {
   const Promises::Host& host = promises().host;
-  return !access().reads_after(member) && (now - host_heard_at >= kMeetingEndsAfter ||
-                                           (host.ends_meeting && tip().reign < host.reign));
+  if (access().reads_after(member)) return false;
+  // A server that lacks the host's base may lack the mark of a new meeting.
+  return now - host_heard_at >= kMeetingEndsAfter ||
+         (tip().reign < host.reign && (host.ends_meeting || !holds(host.base.link)));
 }
 
 Position Record::withheld_from(MemberId member, Time now) const {
