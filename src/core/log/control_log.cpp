@@ -277,7 +277,15 @@ void ControlLog::report_changes() {
     may_vote_ = !seat || *seat == replica_.seat();
     if (may_vote_) replica_.context.driver.trace({.kind = TraceKind::kMayVote});
   }
-  if (reported_term_ != replica_.host.term() && knows_name_of_host())
+  // A successor that died before it told anyone is known only from its entries, and comes first.
+  const auto awaits_earlier_host = [&] {
+    for (Position at = replica_.commit(); at > replica_.ledger().applied(); --at) {
+      const Term term = replica_.store.term_at(at);
+      if (term < replica_.host.term()) return reported_term_ != 0 && term > reported_term_;
+    }
+    return false;
+  };
+  if (reported_term_ != replica_.host.term() && knows_name_of_host() && !awaits_earlier_host())
     report_host(replica_.host.id(), replica_.host.term());
   if (caught_up_ &&
       std::exchange(reported_revision_, replica_.revision.number()) != replica_.revision.number()) {

@@ -90,10 +90,15 @@ Time Leader::last_in_touch() {
   return std::ranges::max(replication_.members(), {}, &Progress::last_heard).last_heard;
 }
 
+bool Leader::objects_to(const Seat& candidate, uint32_t supporters) {
+  const bool is_successor = handing_over() && candidate.member == successor_;
+  has_given_way_ = is_successor || !outranks(candidate, supporters);
+  return !has_given_way_;
+}
+
 // Parts of a call that cannot reach each other may all reach the keeper. The largest has the host,
 // and of equal ones that of a moderator.
-bool Leader::objects_to(const Seat& candidate, uint32_t supporters) {
-  if (handing_over() && candidate.member == successor_) return false;
+bool Leader::outranks(const Seat& candidate, uint32_t supporters) {
   const auto moderates = [this](MemberId member) {
     const Account* account = replica_.ledger().account(member);
     return account && account->member.appointed();

@@ -26,6 +26,8 @@ class Leader {
   void on_stepping_down();
   // The keeper asks this before it votes for another.
   bool objects_to(const Seat& candidate, uint32_t supporters);
+  // It did not object to the last candidate.
+  bool has_given_way() const { return has_given_way_; }
   // Every run on the roster has answered since this was first asked, and so follows no later host.
   bool is_confirmed_by_all();
 
@@ -40,6 +42,7 @@ class Leader {
   bool handing_over() const { return resume_at_ != kNever; }
 
  private:
+  bool outranks(const Seat& candidate, uint32_t supporters);
   void forgive_own_absence();
   Time last_in_touch();
   MemberId due_successor(Alarm& alarm);
@@ -62,6 +65,7 @@ class Leader {
   Time outnumbered_since_ = kNever;
   Time outnumbered_at_ = kLongAgo;
   Time confirming_since_ = kNever;
+  bool has_given_way_ = false;
 };
 
 }  // namespace lanternhall::control

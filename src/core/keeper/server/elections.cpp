@@ -8,7 +8,7 @@ constexpr size_t kMostBids = 256;
 constexpr Duration kShortestProbing = 120ms;
 constexpr Duration kLongestProbing = 1500ms;
 // At 20% loss each way, all of those that have time to be answered fail once in 400 times.
-constexpr int kProbes = 8;
+constexpr int kProbes = 12;
 // A lone server gives live hosts this long to show their receipts.
 constexpr Duration kReceiptsWithin = 4s;
 
@@ -176,7 +176,7 @@ std::optional<Time> Elections::probe(Contest& contest, const Bid& bid, const Rec
   const auto found = std::ranges::find(present, host.holder, &Visitor::holder);
   if (found == present.end()) return std::nullopt;
 
-  const Duration window = std::clamp(3 * std::min(kLongestProbing, (*found)->round_trip),
+  const Duration window = std::clamp(7 * std::min(kLongestProbing, (*found)->round_trip) / 4,
                                      kShortestProbing, kLongestProbing);
   if (!contest.probing || contest.probing->host != host.reign) {
     contest.probing = Probing{++probes_, host.reign, now + window, now};

@@ -278,7 +278,8 @@ KeeperElection::Outcome KeeperElection::step(const Standing& standing, Alarm& al
   } else if (client.office() != Office::kStanding) {
     outcome = on_refusal(standing);
   } else if (now >= standing.out_of_turn_until &&
-             (now < turn() || standing.purpose == Purpose::kReopen)) {
+             ((now < turn() && !client.in_touch()) || standing.purpose == Purpose::kReopen)) {
+    // A ballot that the keeper has is seen through. Votes that nobody uses would stop the host.
     if (standing.purpose == Purpose::kReopen) reopening_failure_ = "the rendezvous does not answer";
     wait(obstacle_, {});
   } else {
@@ -299,6 +300,11 @@ KeeperElection::Outcome KeeperElection::on_refusal(const Standing& standing) {
                              refusal == Refusal::kOtherHistory;
   const int refusals = ++refusals_;
   if (told == keeper::Standing::kBanned) return Verdict::kKicked;
+  if (refusal == Refusal::kTermTaken && standing.purpose == Purpose::kElect &&
+      client.view().newest > client.view().certified) {
+    let_rival_finish();
+    return {};
+  }
   if (guessed_wrong && (refusals == 1 || standing.purpose == Purpose::kReopen)) {
     stand(standing.purpose, standing.out_of_turn_until);
     return {};
@@ -328,6 +334,12 @@ KeeperElection::Outcome KeeperElection::on_refusal(const Standing& standing) {
          replica_.context.random.between({}, std::min(refusals, 3) * kBetweenBallots));
   }
   return {};
+}
+
+// The rival needs a round trip to show its votes. Chance parts those who keep splitting the vote.
+void KeeperElection::let_rival_finish() {
+  const Duration trip = replica_.keeper.open().round_trip();
+  wait(Obstacle::kNone, trip + replica_.context.random.between({}, std::min(refusals_, 4) * trip));
 }
 
 void KeeperElection::wait(Obstacle obstacle, Duration before_next_try) {

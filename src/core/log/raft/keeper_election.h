@@ -39,6 +39,8 @@ class KeeperElection {
   void on_host_lost_root(MemberId new_root, Duration silence_limit);
   // Out of turn: as the successor in a transfer, or to begin a history at a keeper that forgot.
   void stand_now(keeper::Purpose purpose = keeper::Purpose::kElect);
+  // Another candidate has votes. A higher term now would only undo its election.
+  void let_rival_finish();
   // Stands to reopen the call, unless the keeper turns out to hold all of it.
   void reopen_if_lost();
   // Fetches from the keeper what no member has given this peer. With `may_skip`, it goes on

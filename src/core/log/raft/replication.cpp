@@ -7,6 +7,8 @@ namespace lanternhall::control {
 namespace {
 
 constexpr Duration kIdleInterval = 2s;  // between messages to a member that does not vote
+// The keeper's word is up to a second old as it is passed on, so it must come sooner.
+constexpr Duration kIdleIntervalUnderKeeper = 1500ms;
 constexpr size_t kShortEntries = kEntriesBudget / 4;
 constexpr size_t kWindowBytes = 10 * kEntriesBudget;
 // A voter that lacks more of what is committed fetches it, from whoever can spare it.
@@ -30,7 +32,9 @@ Replication::Replication(Replica& replica, const Mandate& mandate)
                .key = vote.key,
                .begins_meeting = vote.begins_meeting});
   const Position inherited = first_position_ - 1;
-  for (Progress& member : members_) member.resume_after = member.sent_through = inherited;
+  // What the winner had to read from the keeper, the others lack too.
+  const Position shared = keeper_ && replica.attendance.has_joined() ? replica.commit() : inherited;
+  for (Progress& member : members_) member.resume_after = member.sent_through = shared;
   inherit_absences(vote.silence);
   for (const Backer& backer : mandate.backers) {
     if (Progress* member = find(backer.run.member)) {
@@ -168,6 +172,25 @@ void Replication::append(ByteView body) {
   for (const Seat& seat : store.council()) {
     if (Progress* voter = find(seat.member)) prod(*voter);
   }
+  if (keeper_) forewarn_deputies();
+}
+
+// The heir becomes the root before it has read the keeper's log, and must obey this order then.
+void Replication::forewarn_deputies() {
+  const Position last = replica_.store.last();
+  const EntryKind kind = replica_.store.entry_at(last).kind;
+  if (kind != EntryKind::kMute && kind != EntryKind::kKick) return;
+  for (Progress& member : members_) {
+    if (!member.close) continue;
+    const auto kicks_it = [&](const Entry& entry) {
+      const Account* target =
+          entry.kind == EntryKind::kKick ? replica_.ledger().target_of(entry) : nullptr;
+      return target && target->member.id == member.run.member;
+    };
+    if (replica_.any_uncommitted(kicks_it)) continue;
+    member.forewarned_through = last;
+    prod(member);
+  }
 }
 
 void Replication::note_council(const Council& previous) {
@@ -276,9 +299,10 @@ void Replication::on_reply(const Contact& from, const AppendReply& reply) {
   }
   take_progress(*member, reply);
   if (member->close || member->urgent) return;
+  const Duration idle = keeper_ ? kIdleIntervalUnderKeeper : kIdleInterval;
   member->due = member->notice < newest_heir_notice_
                     ? std::min(member->due, now + replica_.post.timeout(from.id))
-                    : member->last_sent + replica_.context.random.jittered(kIdleInterval);
+                    : member->last_sent + replica_.context.random.jittered(idle);
 }
 
 void Replication::take_progress(Progress& member, const AppendReply& reply) {
@@ -314,7 +338,7 @@ Position Replication::sendable_through(const Progress& member) const {
     return safe < std::max(small_through_, member.unseated_through) ? safe : store.last();
   }
   if (&member == parting_companion()) return std::min(replica_.commit(), store.council_position());
-  return replica_.shared_commit();
+  return std::max(replica_.shared_commit(), member.forewarned_through);
 }
 
 bool Replication::far_behind(const Progress& member, Position held) const {

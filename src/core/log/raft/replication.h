@@ -19,7 +19,8 @@ struct Progress {
   Position stored = 0;
   Position commit = 0;
   Position sent_through = 0;
-  Position unseated_through = 0;  // the last entry made while its unseating was yet to commit
+  Position unseated_through = 0;    // the last entry made while its unseating was yet to commit
+  Position forewarned_through = 0;  // the last order that it is sent ahead of its commit
   uint64_t notice = 0;
 
   Time due = kLongAgo;
@@ -105,6 +106,7 @@ class Replication {
  private:
   Progress keepers_progress() const;
   void note_council(const Council& previous);
+  void forewarn_deputies();
   void note_what_waits_for_the_disk();
   void inherit_absences(Duration of_everyone);
   void turn_to_run(Progress& member, BootId boot);
