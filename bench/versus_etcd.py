@@ -51,7 +51,7 @@ class CallCluster:
     def __init__(self, call: Call) -> None:
         self._peers = call.gather(MEMBERS)
         call.speak(self._peers[-1])
-        call.wait_for_voters(3)
+        call.wait_for_council()
 
     def leaders(self) -> dict[int, int]:
         return {

@@ -30,6 +30,7 @@ constexpr uint32_t kMaxChildren = UINT8_MAX;
 
 struct Options {
   lanternhall::CallOptions call;
+  std::string council = "servers";
   uint16_t port = 0;
   std::string page_dir = lanternhall::web::default_page_folder();
   bool json = false;
@@ -88,7 +89,9 @@ void meet(const Options& options) {
   mallopt(M_ARENA_MAX, 2);
   const lanternhall::web::Site site(options.page_dir);
   PagePort port(options.port);
-  lanternhall::Call call(options.call);
+  lanternhall::Call call(options.call, options.council == "members"
+                                           ? lanternhall::Council::kMembers
+                                           : lanternhall::Council::kServers);
   LibraryParticipant participant(call);
   MediaSocket media(participant);
   SharedRoom room(participant);
@@ -128,6 +131,12 @@ int run(int argc, char** argv) {
       .add_option("--rendezvous", options.call.rendezvous, "Where newcomers find it, as ADDR:PORT")
       ->check(lanternhall::fault_in_addresses)
       ->required();
+  start
+      .add_option("--council", options.council,
+                  "Who stores a new call's events: with servers they outlive every member, and "
+                  "with members the call goes on while the rendezvous is down")
+      ->check(CLI::IsMember({"servers", "members"}))
+      ->capture_default_str();
   add_options(start, options);
   CLI::App& join = *app.add_subcommand("join", "Join a call, and serve its page");
   join.add_option("invite", options.call.invite, "As printed by start")

@@ -26,11 +26,19 @@ def network() -> Iterator[ImpairedNetwork]:
 
 
 @pytest.fixture
-def call(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Call]:
+def council(request: pytest.FixtureRequest) -> str | None:
+    """What the test's `council` mark names. With none, its call has the program's default."""
+    marker = request.node.get_closest_marker("council")
+    return str(marker.args[0]) if marker else None
+
+
+@pytest.fixture
+def call(request: pytest.FixtureRequest, tmp_path: Path, council: str | None) -> Iterator[Call]:
     """An empty call: on `network` if the test asks for that too, or else on plain loopback."""
     with Loopback() as loopback:
         impaired = "network" in request.fixturenames
         chosen: Network = request.getfixturevalue("network") if impaired else loopback
         with Call(tmp_path, chosen) as made:
+            made.council = council
             yield made
             print(made.transcript())  # shown when the test fails

@@ -8,7 +8,7 @@ namespace lanternhall {
 // Who must store an event before it is acknowledged.
 enum class Council {
   kMembers,  // the call goes on without servers, but not without most of its voters
-  kServers,  // events outlive every member, but wait while the rendezvous is down
+  kServers,  // the default: events outlive every member, but wait while the rendezvous is down
 };
 
 // How one member takes part in a call. Addresses are HOST:PORT, and empty text means the default.

@@ -24,7 +24,7 @@ int search(const SearchOptions& options) {
   sim::Fleet fleet = sim::search_fleet(
       options.seed, options.calls,
       program_word() + " search" + options.council.words() + (options.pages ? " --pages" : ""),
-      options.fleet.telling(), options.council.or_default(),
+      options.fleet.telling(), options.council.given,
       options.pages ? sim::Clients::kWithPages : sim::Clients::kPrograms);
   if (options.call) fleet.calls = {*options.call};
   return options.fleet.run(std::move(fleet));
@@ -44,7 +44,8 @@ void add_search_command(CLI::App& app, int& exit_code) {
       ->transform(whole_number(1, kMostCalls));
   CLI::Option* call = command->add_option("--call", options->call, "Run only this call");
   call->transform(whole_number(0, kMostCalls));
-  options->council.declare(*command, "Who stores each call's events, as for `start`");
+  options->council.declare(
+      *command, "Who stores the events, as for `start`. By default each call draws that");
   command->add_flag("--pages", options->pages, "Some or all members are browsers' tabs");
   options->fleet.declare(*command, call);
   command->callback([options, &exit_code] { exit_code = search(*options); });

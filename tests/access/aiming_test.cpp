@@ -125,7 +125,7 @@ TEST_F(Aiming, AMuteOfAFormerNameHoldsForItsNextHolder) {
 
 // It reaches the host while the leave of the name's new holder, who makes it void, is uncommitted.
 TEST(DelayedKick, ThatALeaveMakesValidChangesTheInvite) {
-  World call;
+  World call{CouncilPolicy::kMembers};
   call.gather(4);
   Device& moderator = call[3];
   ASSERT_TRUE(call[0].is_acked(call[0].request(RequestKind::kPromote, "m3")));

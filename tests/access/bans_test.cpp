@@ -23,7 +23,7 @@ TEST(Kick, BansOneIdentityAndASecondBansAnEarlierOneWithoutItsReturning) {
 
 // A machine that is restored from a copy goes on from an old log, in which it may kick anyone.
 TEST(Hearsay, OfAKickThatIsNotInTheLogLocksNobodyOut) {
-  World call;
+  World call{CouncilPolicy::kMembers};
   call.may_fork = true;
   call.gather(1);
   Device& alice = call.join("alice");

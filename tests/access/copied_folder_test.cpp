@@ -453,7 +453,7 @@ INSTANTIATE_TEST_SUITE_P(Beacon, CopyThatWentOnAlone, testing::Bool());
 INSTANTIATE_TEST_SUITE_P(Beacon, CopiedFolderOfAPair, testing::Bool());
 
 TEST(StaleCopy, ThatWentOnAndHasJustLeftDoesNotStopTheFolderThatMetEarlier) {
-  World call;
+  World call{CouncilPolicy::kMembers};
   Device& first = call.join("ada");
   first.leave();
   Device& stale = call.copy_of(first);
@@ -473,7 +473,7 @@ TEST(TwoCopies, LeaveOneHostHoweverTheyStartAndWhateverIsLost) {
   for (uint64_t seed = 0; seed < 60; ++seed) {
     SCOPED_TRACE(seed);
     Random random(seed);
-    World call;
+    World call{CouncilPolicy::kMembers};
     call.gather(1 + seed % 2);
     Device& first = call[0];
     ASSERT_TRUE(first.is_acked(first.chat("before the copy")));

@@ -29,6 +29,7 @@ void Device::start() {
                     .entropy = {++world_.runs_},
                     .rendezvous = {World::rendezvous()},
                     .creates_call = world_.runs_ == 1,
+                    .council = world_.council_,
                     .name = name,
                     .region = name,
                     .uplink_kbps = 10'000,
@@ -140,6 +141,15 @@ void Device::tick() {
   if (peer_->next_deadline() <= now) peer_->handle_timeout(now);
 }
 
+World::World(CouncilPolicy council, size_t max_calls, bool has_beacon)
+    : server_(cheap_suite(), {}, *this, max_calls),
+      keeper_({.suite = &cheap_suite(), .secret = {2}}, *this),
+      council_(council),
+      has_beacon_(has_beacon) {
+  keeper_.start(now_ - 1min);
+  while (keeper_.deadline() < now_) keeper_.handle_timer(std::max(keeper_.deadline(), now_ - 1min));
+}
+
 Device& World::add(const std::string& name) {
   Device& device =
       devices_.emplace_back(*this, static_cast<uint8_t>(devices_.size()), name, newest_invite);
@@ -186,11 +196,16 @@ void World::run_for(Duration length) {
     now_ += kTick;
     while (!in_flight_.empty() && in_flight_.begin()->first <= now_) {
       Datagram datagram = std::move(in_flight_.extract(in_flight_.begin()).mapped());
-      if (datagram.to == rendezvous()) server_.handle_datagram(now_, datagram.from, datagram.bytes);
+      if (datagram.to == rendezvous() && keeper::is_keeper_datagram(datagram.bytes)) {
+        keeper_.handle_datagram(now_, datagram.from, datagram.bytes);
+      } else if (datagram.to == rendezvous()) {
+        server_.handle_datagram(now_, datagram.from, datagram.bytes);
+      }
       for (Device& device : devices_) {
         if (datagram.to == device.address()) device.receive(datagram.from, datagram.bytes);
       }
     }
+    if (keeper_.deadline() <= now_) keeper_.handle_timer(now_);
     for (Device& device : devices_) device.tick();
   }
 }

@@ -7,6 +7,7 @@
 #include <map>
 #include <set>
 
+#include "core/keeper/model/model_server.h"
 #include "core/peer.h"
 #include "core/rendezvous/server.h"
 
@@ -101,13 +102,13 @@ class Device final : private Driver {
 };
 
 // Fails the test if an index names two events, or a refused line is applied.
-class World final : private RendezvousServer::Output {
+class World final : private RendezvousServer::Output, private keeper::Server::Output {
  public:
-  explicit World(size_t max_calls = RendezvousServer::kDefaultMaxCalls, bool has_beacon = true)
-      : server_(cheap_suite(), {}, *this, max_calls), has_beacon_(has_beacon) {}
+  explicit World(CouncilPolicy council = kDefaultCouncilPolicy,
+                 size_t max_calls = RendezvousServer::kDefaultMaxCalls, bool has_beacon = true);
   // Without one, a last word is left only in a run's own place, as at a full server.
   static World with_beacon(bool has_beacon) {
-    return World(RendezvousServer::kDefaultMaxCalls, has_beacon);
+    return World(CouncilPolicy::kMembers, RendezvousServer::kDefaultMaxCalls, has_beacon);
   }
 
   struct Datagram {
@@ -154,6 +155,8 @@ class World final : private RendezvousServer::Output {
   uint8_t runs_ = 0;
   uint32_t addresses_ = 0;
   RendezvousServer server_;
+  keeper::ModelServer keeper_;
+  CouncilPolicy council_;
   bool has_beacon_;
   std::deque<Device> devices_;
   std::multimap<Time, Datagram> in_flight_;

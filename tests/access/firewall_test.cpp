@@ -20,7 +20,7 @@ class Firewall : public testing::TestWithParam<bool> {
     call.run_for(3s);
   }
 
-  World call;
+  World call{CouncilPolicy::kMembers};
 };
 
 TEST_P(Firewall, BeforeAnEarlyLeaverDoesNotHoldUpTheLastOne) {

@@ -28,7 +28,7 @@ class FullRendezvous : public testing::Test {
     }
   }
 
-  World call{1};
+  World call{kDefaultCouncilPolicy, 1};
 };
 
 TEST_F(FullRendezvous, KeepsACallWhoseInviteIsReplaced) {
@@ -45,7 +45,9 @@ TEST_F(FullRendezvous, KeepsACallThroughChangesInQuickSuccession) {
 }
 
 TEST_F(FullRendezvous, KeepsACallWhoseFirstWordsOfTheChangeAreLost) {
-  call.tap = [](const World::Datagram& sent) { return sent.to != World::rendezvous(); };
+  call.tap = [](const World::Datagram& sent) {
+    return sent.to != World::rendezvous() || keeper::is_keeper_datagram(sent.bytes);
+  };
   order(RequestKind::kReplaceInvite);
   call.run_for(500ms);
   call.tap = nullptr;
@@ -90,7 +92,7 @@ TEST_F(FullRendezvous, KeepsACallWhileAStrangerCallsWithAReplacedInvite) {
 }
 
 TEST(LastWordsAtAFullRendezvous, CountAsNoRefusedCall) {
-  World call{1};
+  World call{kDefaultCouncilPolicy, 1};
   call.gather(2);
   call[0].leave();
   call[1].leave();
@@ -99,7 +101,7 @@ TEST(LastWordsAtAFullRendezvous, CountAsNoRefusedCall) {
 
 // Whoever calls under the replaced secret is no further call.
 TEST(MissedInvite, AFullRendezvousLetsInAMemberThatMissedANewInvite) {
-  World call{1};
+  World call{kDefaultCouncilPolicy, 1};
   call.gather(4);
   call[3].kill();
   ASSERT_TRUE(call[0].is_acked(call[0].request(RequestKind::kReplaceInvite)));

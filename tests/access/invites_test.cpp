@@ -7,8 +7,15 @@ namespace {
 using testing::HasSubstr;
 using testing::IsEmpty;
 
+// None of its messages has a member's address. tests/keeper checks what else it may tell.
+bool is_of_keeper(const World::Datagram& sent) {
+  return sent.from == World::rendezvous() && keeper::is_keeper_datagram(sent.bytes);
+}
+
 class ReplacedInvite : public testing::Test {
  protected:
+  explicit ReplacedInvite(CouncilPolicy council = kDefaultCouncilPolicy) : call(council) {}
+
   void gather(size_t size, bool behind_nats = false) {
     while (size-- > 0) join("m" + std::to_string(joined++), behind_nats);
     call.run_for(3s);
@@ -44,7 +51,7 @@ class ReplacedInvite : public testing::Test {
   // Counts all that the device hears of members: a datagram from one, or the rendezvous's word.
   void count_leaks_to(const Device& device) {
     call.tap = [this, &device](const World::Datagram& sent) {
-      if (sent.to != device.address()) return true;
+      if (sent.to != device.address() || is_of_keeper(sent)) return true;
       const auto reply = rendezvous::read_reply(sent.bytes);
       leaks += sent.from != World::rendezvous() || !reply ? 1 : reply->count;
       return true;
@@ -55,7 +62,7 @@ class ReplacedInvite : public testing::Test {
   // card.
   void count_addresses_given_to(const Device& device) {
     call.tap = [this, &device](const World::Datagram& sent) {
-      if (sent.to != device.address()) return true;
+      if (sent.to != device.address() || is_of_keeper(sent)) return true;
       if (const auto reply = rendezvous::read_reply(sent.bytes)) {
         for (const auto& entry : std::span(reply->entries).first(reply->count))
           leaks += is_known(entry.address) || !is_bare(entry.origin, entry.note);
@@ -229,7 +236,12 @@ TEST_F(AfterAKick, ItsTargetIsToldSoWithNoAddressWhetherOrNotItHasItsFolder) {
   EXPECT_EQ(leaks, 0);
 }
 
-TEST_F(AfterAKick, AMeetingThatWaitsForItsHostGivesNoAddressAndRefusesNobodyYet) {
+class InviteAmongVoters : public ReplacedInvite {
+ protected:
+  InviteAmongVoters() : ReplacedInvite(CouncilPolicy::kMembers) {}
+};
+
+TEST_F(InviteAmongVoters, AMeetingThatWaitsForItsHostGivesNoAddressAndRefusesNobodyYet) {
   gather(3);
   kick("m2");
   call[1].leave();
@@ -263,7 +275,7 @@ TEST_F(AfterAKick, AFormerMemberGetsInWithTheFirstInviteAfterManyAndKnowingNobod
   }
 }
 
-TEST_F(AfterAKick, VotersWithDifferentCodesMeetAfterAPowerCut) {
+TEST_F(InviteAmongVoters, VotersWithDifferentCodesMeetAfterAPowerCut) {
   gather(4, true);
   kick("m3");
   for (const size_t member : {0, 1, 2}) call[member].kill();
@@ -370,7 +382,7 @@ TEST_F(ReplacedInvite, IsNotAskedOfAGuestWhoCameBackSinceByAHostThatStartedFromA
   EXPECT_TRUE(guest.connects(30s)) << guest.turned_away;
 }
 
-TEST_F(ReplacedInvite, DoesNotHideAVoterWithAnEmptyFolderFromTheOnlyLogThatHoldsIt) {
+TEST_F(InviteAmongVoters, DoesNotHideAVoterWithAnEmptyFolderFromTheOnlyLogThatHoldsIt) {
   gather(3);
   const StoredState before = call[0].disk;
   replace();
@@ -596,7 +608,7 @@ TEST(ANewcomer, ThatRacesWithAReplacementGetsInOrIsToldOfIt) {
 class OnlyRelay : public testing::TestWithParam<bool> {};
 
 TEST_P(OnlyRelay, ThatReturnsAfterAKickLetsTheVotersElect) {
-  World call;
+  World call{CouncilPolicy::kMembers};
   call.gather(3);
   Device& relay = call[1];
   relay.leave();

@@ -7,7 +7,7 @@ namespace {
 
 // The server has two rooms for each call that it may hold.
 TEST(KnownIssue, AFullRendezvousLetsInAMemberThoughAStrangerHoldsItsSpareRoom) {
-  World call{1};
+  World call{kDefaultCouncilPolicy, 1};
   call.gather(4);
   Device& stranger = call.add("stranger");
   ASSERT_TRUE(call[0].is_acked(call[0].request(RequestKind::kReplaceInvite)));

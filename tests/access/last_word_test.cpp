@@ -41,7 +41,7 @@ class LastWord : public testing::Test {
     get_ahead_of_the_copy();
   }
 
-  World call;
+  World call{CouncilPolicy::kMembers};
   Device& first;
   Device& copy;
 };

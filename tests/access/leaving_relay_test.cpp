@@ -27,7 +27,7 @@ TEST(LeavingRelay, IsNotHeldForAHostThatStays) {
 }
 
 TEST(KnownIssue, AHostAndItsOnlyWayToTheThirdLeaveThatOneACall) {
-  World call;
+  World call{CouncilPolicy::kMembers};
   gather_in_a_line(call);
   Device& host = call[0];
   Device& stayer = call[2];

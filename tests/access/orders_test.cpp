@@ -206,7 +206,7 @@ TEST(Names, ThatPassedOnInAStoredLogAreNotKeptForTheEarlierHolder) {
 }
 
 TEST(FullCall, LetsAModeratorBackInAndNoGuest) {
-  World call;
+  World call{CouncilPolicy::kMembers};
   call.gather(2);
   Device& moderator = call[0];
   Device& host = call[1];

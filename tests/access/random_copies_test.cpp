@@ -120,7 +120,7 @@ class Story {
   }
 
   Random random_;
-  World call_;
+  World call_{CouncilPolicy::kMembers};
   Device& first_;
   Device* guest_ = nullptr;
   std::vector<Device*> runs_{&first_};

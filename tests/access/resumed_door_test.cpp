@@ -14,7 +14,7 @@ void chat_past_a_snapshot(World& call) {
 class ResumedHost : public testing::TestWithParam<int> {};
 
 TEST_P(ResumedHost, KeepsOutAGuestWhoLeftBeforeAReplacementThatItHasYetToApply) {
-  World call;
+  World call{CouncilPolicy::kMembers};
   call.gather(5);
   Device& guest = call.join("guest");
   const Invite first = call[0].invite;
@@ -38,7 +38,7 @@ TEST_P(ResumedHost, KeepsOutAGuestWhoLeftBeforeAReplacementThatItHasYetToApply) 
 }
 
 TEST_P(ResumedHost, GivesNoFormerGuestANameThatIsKeptForAnotherSinceItsSnapshot) {
-  World call;
+  World call{CouncilPolicy::kMembers};
   call.gather(5);
   Device& first = call.join("sam");
   first.leave();

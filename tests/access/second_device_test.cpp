@@ -58,7 +58,7 @@ INSTANTIATE_TEST_SUITE_P(SecondDevice, Moving,
                                          std::pair(3, 2), std::pair(7, 0), std::pair(7, 6)));
 
 TEST(SecondDevice, DoesNotCostTheMajorityWhileAnotherVoterIsGone) {
-  World call;
+  World call{CouncilPolicy::kMembers};
   call.gather(3);
   call[1].kill();
   Device& second = move_to_second_device(call, call[2]);

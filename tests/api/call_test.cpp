@@ -309,17 +309,25 @@ TEST(LibraryLayout, TheFirstReleasesStructsAndNumbersStand) {
   EXPECT_EQ(sizeof(CallEvent), 3 * sizeof(std::string) + 2 * sizeof(Bytes) + 32);
 }
 
-// This rendezvous has no keeper.
-TEST_F(Library, ACallThatTheServersKeepWaitsForThem) {
-  Call ada({.rendezvous = rendezvous.address(),
-            .name = "ada",
-            .listen = "127.0.0.1:0",
-            .state_dir = scratch / "ada"},
-           Council::kServers);
-  const CallEvent said = await(ada, [](const CallEvent& event) {
-    return event.type == Type::kState && event.state != CallState::kJoining;
-  });
-  EXPECT_EQ(said.state, CallState::kDisconnected);
+TEST_F(Library, OnlyACouncilOfMembersGoesOnWithoutTheServers) {
+  EventLoop never_run;
+  UdpBuffers buffers(never_run);
+  const UdpSocket silent(buffers, parse_address("127.0.0.1:0"), [](const Address&, ByteView) {});
+  const std::string gone = to_string(silent.address());
+  const auto options = [&](const std::string& name) {
+    return CallOptions{
+        .rendezvous = gone, .name = name, .listen = "127.0.0.1:0", .state_dir = scratch / name};
+  };
+  const auto first_state = [](Call& call) {
+    const auto is_decided = [](const CallEvent& event) {
+      return event.type == Type::kState && event.state != CallState::kJoining;
+    };
+    return await(call, is_decided).state;
+  };
+  Call ada(options("ada"));
+  Call bo(options("bo"), Council::kMembers);
+  EXPECT_EQ(first_state(ada), CallState::kDisconnected);
+  EXPECT_EQ(first_state(bo), CallState::kConnected);
 }
 
 TEST_F(Library, AHostThatIsAboutToSleepHasHandedOverWhenTheCallReturns) {

@@ -45,6 +45,7 @@ def test_a_call_over(
     assert speaker.wait_for("ready")["address"].startswith(server)
 
 
+@pytest.mark.council("members")
 def test_a_host_that_has_lost_its_voters_does_not_count_as_hosting(call: Call) -> None:
     ada, *others = call.gather(3, metrics=METRICS)
     call.wait_for_voters(3)

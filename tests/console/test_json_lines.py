@@ -44,7 +44,7 @@ def test_events_have_the_documented_fields(call: Call) -> None:
         "event": "applied", "index": index + 1, "kind": "mute", "from": "ada", "target": "bo",
     }
     stats = ada.stats()
-    assert (stats["children"], stats["reserved"], stats["voter"]) == (["bo"], 0, True)
+    assert (stats["children"], stats["reserved"], stats["voter"]) == (["bo"], 0, False)
     assert 1 <= stats["capacity"] <= 8
     assert "index" not in ada.request("transfer_host", to="bo").acked()
 
@@ -128,6 +128,7 @@ def test_start_resumes_a_call_after_a_crash_and_after_a_leave(call: Call) -> Non
     assert ada.run.latest["ready"]["invite"] == call.invite
 
 
+@pytest.mark.council("members")
 def test_a_full_disk_acknowledges_nothing_until_there_is_room(call: Call) -> None:
     (ada,) = call.gather(1)
     pid = ada.run.process.pid
@@ -142,7 +143,7 @@ def test_a_full_disk_acknowledges_nothing_until_there_is_room(call: Call) -> Non
 
 def test_a_host_is_warned_of_a_rendezvous_that_does_not_answer(call: Call) -> None:
     call.rendezvous.kill()
-    (ada,) = call.gather(1)
+    ada = call.add()
     assert f"{call.rendezvous.address} does not answer" in ada.wait_for("warning")["why"]
 
 

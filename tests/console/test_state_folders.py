@@ -61,7 +61,8 @@ def refusal(call: Call, *words: object) -> str:
 
 
 def start_words(call: Call) -> list[object]:
-    return ["start", "--rendezvous", call.rendezvous.address]
+    council = ["--council", call.council] if call.council else []
+    return ["start", "--rendezvous", call.rendezvous.address, *council]
 
 
 def fill_disk(peer: Peer) -> tuple[int, int]:
@@ -251,7 +252,7 @@ def test_a_former_rendezvous_that_answers_is_kept_for_those_who_are_away(call: C
 def test_the_first_invite_finds_the_call_at_the_rendezvous_that_the_folder_knows(
     call: Call, is_mended: bool
 ) -> None:
-    (ada,) = call.gather(1, servers=f"{call.rendezvous.machine.ip}:7101")
+    ada = call.add(servers=f"{call.rendezvous.machine.ip}:7101")
     leave(ada)
     moved = run(call, ada, *start_words(call))["invite"]
     first, call.invite = call.invite, moved
@@ -268,7 +269,10 @@ def test_the_first_invite_finds_the_call_at_the_rendezvous_that_the_folder_knows
     bo.chat().acked()
 
 
+@pytest.mark.council("members")
 class TestStartWithNoFolder:
+    """Only a call of members can be over, so only there does `start` have to look for it."""
+
     @pytest.fixture
     def ada(self, call: Call, monkeypatch: pytest.MonkeyPatch, tmp_path: Path) -> Peer:
         monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
@@ -485,7 +489,6 @@ def test_a_switch_outlasts_a_crash_while_the_disk_hangs(
 
 def test_what_a_full_disk_refused_is_stored_once_there_is_room(call: Call) -> None:
     ada, _, cy = call.gather(3)
-    call.wait_for_voters(3)
     room = fill_disk(cy)
     cy.request("devices", microphone=False).acked()
     newest = replace_invite(ada)

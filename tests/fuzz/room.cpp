@@ -49,6 +49,7 @@ void Room::start(size_t seat) {
                           .rendezvous = {address(kPeers)},
                           .local_addresses = {address(seat)},
                           .creates_call = runs_ == 1,
+                          .council = CouncilPolicy::kMembers,
                           .name = name(seat),
                           .region = name(seat),
                           .uplink_kbps = 10'000,

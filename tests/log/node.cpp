@@ -46,6 +46,7 @@ void Node::start(bool creates_call) {
                     .call_secret = call_secret,
                     .invite_code = invite_code,
                     .creates_call = creates_call,
+                    .council = CouncilPolicy::kMembers,
                     .name = name_,
                     .max_children = self_.profile.max_children,
                     .wall_clock = call_.now().time_since_epoch()};

@@ -35,7 +35,7 @@ def test_every_frame_three_hops_down_survives_moves_and_a_host_transfer(call: Ca
     # Seven relays with two slots each fill the levels above the viewer, so it has no shorter way.
     relays = gather(call, 7, max_children=2)
     speaker, viewer = gather(call, 2, max_children=0)
-    call.wait_for_voters(3)
+    call.wait_for_council()
     # With no keyframe to start afresh from, one lost packet would damage every later frame.
     encoder = Encoder(call, speaker, "gstreamer", "h264", keyframe_every=NEVER)
     player = Player(call, viewer, speaker, "ffmpeg")
@@ -60,7 +60,7 @@ def test_every_frame_three_hops_down_survives_moves_and_a_host_transfer(call: Ca
 
 def test_the_picture_returns_after_the_host_is_killed(call: Call) -> None:
     ada, bo, cy, di = gather(call, 4)
-    call.wait_for_voters(3)
+    call.wait_for_council()
     encoder = Encoder(call, bo, "gstreamer", "vp8", keyframe_every=NEVER)
     player = Player(call, di, bo, "ffmpeg")
     player.watch(FPS)

@@ -47,7 +47,7 @@ def test_the_stream_runs_on_across_parents_and_roots(call: Call, codec: str, pla
     peer = add_member(call, "viewer", max_children=0)
     speaker = add_camera_member(call, "speaker", max_children=0)
     call.settle()
-    call.wait_for_voters(3)
+    call.wait_for_council()
     camera = LayeredCamera(call, "gstreamer", codec)
     choose(peer, speaker, LARGE)
     viewer = Viewer(call, peer, speaker, player)

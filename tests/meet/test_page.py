@@ -143,10 +143,7 @@ def test_a_line_waits_in_sight_and_is_given_back_if_it_fails(call: Call) -> None
     assert user.draft() == "long" * 300
     ada.browser.evaluate("document.getElementById('text').value = ''")
 
-    others = [guest(call, "bo"), guest(call, "cy")]
-    wait_until(lambda: all(peer.stats()["voter"] for peer in others), "three voters")
-    for peer in others:
-        peer.kill()
+    call.rendezvous.kill()
     user.type("no host\n")
     user.wait_to_see("#state", "Disconnected")
     user.wait_to_see("#why", "The meeting cannot be reached")

@@ -100,8 +100,8 @@ def test_a_mute_that_comes_together_with_its_unmute_switches_off_too(
     call: Call, network: ImpairedNetwork
 ) -> None:
     bo = guest(call, "bo")
-    others = [guest(call, "cy"), guest(call, "di")]
-    wait_until(lambda: all(peer.stats()["voter"] for peer in others), "three voters")
+    for name in "cy", "di":
+        guest(call, name)
     ada, _ = sit_down(call)
     cut = network.partition([ada])
     for order in "mute", "unmute":
@@ -113,8 +113,8 @@ def test_a_mute_that_comes_together_with_its_unmute_switches_off_too(
 
 def test_a_mute_that_the_last_run_never_saw_switches_off_once(call: Call) -> None:
     bo = guest(call, "bo")
-    others = [guest(call, "cy"), guest(call, "di")]
-    wait_until(lambda: all(peer.stats()["voter"] for peer in others), "three voters")
+    for name in "cy", "di":
+        guest(call, name)
     ada, user = sit_down(call)
 
     def come_back() -> None:

@@ -17,9 +17,10 @@ def internet(tmp_path: Path) -> Iterator[Internet]:
 
 
 @pytest.fixture
-def call(internet: Internet, tmp_path: Path) -> Iterator[Call]:
+def call(internet: Internet, tmp_path: Path, council: str | None) -> Iterator[Call]:
     """Its invite gives the rendezvous by a host name, which has an IPv4 and an IPv6 address."""
     with Call(tmp_path, internet) as made:
+        made.council = council
         named = made.rendezvous.machine
         made.rendezvous.kill()
         made.rendezvous.machine = Host(0, "[::]", "")

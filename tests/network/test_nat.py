@@ -1,5 +1,7 @@
 """Real processes in separate network namespaces, behind the kernel's own NAT."""
 
+import signal
+
 import pytest
 
 from harness import Call, now
@@ -8,6 +10,7 @@ from harness.internet import Internet, Nat
 from harness.meeting import assert_whole
 
 
+@pytest.mark.council("members")
 def test_peers_behind_separate_nats_form_a_call_that_outlives_its_host(
     internet: Internet, call: Call
 ) -> None:
@@ -24,6 +27,7 @@ def test_peers_behind_separate_nats_form_a_call_that_outlives_its_host(
     assert_whole(call, floor)
 
 
+@pytest.mark.council("members")
 def test_peers_behind_routers_without_a_firewall_all_meet_directly(
     internet: Internet, call: Call
 ) -> None:
@@ -36,6 +40,24 @@ def test_peers_behind_routers_without_a_firewall_all_meet_directly(
     for peer in leavers:
         peer.stop()
     stayer.chat().acked()
+    assert_whole(call, floor)
+
+
+def test_peers_behind_separate_nats_are_heard_with_neither_host_nor_server(
+    internet: Internet, call: Call
+) -> None:
+    for _ in range(4):
+        add(call, home(internet))
+    speaker, floor = add_speaker(call, home(internet))
+    assert_whole(call, floor)
+    if call.host() is speaker:
+        speaker.request("transfer_host").acked()
+        call.settle()
+    assert call.rendezvous.process
+    call.rendezvous.process.send_signal(signal.SIGSTOP)
+    call.host().kill()
+    call.wait_for_media(floor)
+    call.rendezvous.process.send_signal(signal.SIGCONT)
     assert_whole(call, floor)
 
 

@@ -46,6 +46,7 @@ class Call:
         self.cameras = plan.cameras
         self.shaped_kbps = [self.draw.choice(plan.shaped_kbps)
                             for _ in range(plan.size if plan.shaped_kbps else 0)]
+        self._start = "start", "--rendezvous", RENDEZVOUS, "--council", plan.council
         self._leaf_seats = plan.leaf_seats
         self._uplinks_kbps = plan.uplinks_kbps
         self._program = program
@@ -130,7 +131,7 @@ class Call:
             port = media.port(member.seat, track, direction)
             options[f"{track}-{direction}"] = f"127.0.0.1:{port}"
         invite = member.invite or self.invite
-        command = ["join", invite] if invite else ["start", "--rendezvous", RENDEZVOUS]
+        command = ["join", invite] if invite else [*self._start]
         if member.seat < self.cameras:
             del options["video-in"]
             command += [f"--video-in=127.0.0.1:{camera.port(member.seat, size)}"

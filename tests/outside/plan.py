@@ -13,6 +13,7 @@ OTHER_FAULTS = ("restart_intact", "pause", "cut_in", "cut_out", "cut_both", "cut
                 "cut_link_out", "split", "split_in", "split_out", "disk_hung", "disk_full")
 FAULTS = DISK_FAULTS + OTHER_FAULTS
 DIVIDES = ("divide", "divide_in", "divide_out")  # These strike alone.
+JUDGED_BY_SEATS = ("divide", "majority", "disks", "across", "overheard", "founding")
 VICTIMS = ("host", "host", "host", "relay", "relay", "voter", "voter", "speaker", "anyone")
 ORDERS = ("move", "move", "transfer", "transfer", "mute", "kick", "leave", "usurp")
 PLANNED = ("move", "transfer", "leave", "sleep", "fibre", "crowd", "mute", "kick",
@@ -60,6 +61,13 @@ class Plan:
     uplinks_kbps: tuple[int, ...] = (10_000, 20_000, 30_000)  # Each member claims one of these.
     shaped_kbps: tuple[int, ...] = ()  # Each seat's uplink really has one of these rates.
     cameras: int = 0  # So many seats send a camera in three sizes, in place of the plain video.
+
+    @property
+    def council(self) -> str:
+        """The checks judge some steps by where the voters are, so those need members to vote."""
+        steps = [step for episode in self.episodes for step in episode.steps]
+        by_seats = any(word in step.action for step in steps for word in JUDGED_BY_SEATS)
+        return "members" if by_seats or self.size <= TINY else "servers"
 
 
 def _fault(draw: random.Random, action: str, at: float) -> Step:

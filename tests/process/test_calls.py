@@ -2,6 +2,8 @@
 
 import time
 
+import pytest
+
 from harness import Call, Profile, now
 from harness.meeting import Meeting, assert_whole
 
@@ -45,7 +47,6 @@ def test_sixty_people_hear_the_speaker_and_outlive_their_host(call: Call) -> Non
     peers = call.gather(60)
     floor = call.speak(peers[-1], Profile(video_kbps=100))
     assert_whole(call, floor)
-    call.wait_for_voters(3)
 
     call.host().kill()
     assert_whole(call, floor)
@@ -65,6 +66,7 @@ def test_nobody_feeds_more_children_than_its_uplink_or_cap_allows(call: Call) ->
     assert all(len(peer.stats()["children"]) <= 3 for peer in others)
 
 
+@pytest.mark.council("members")
 def test_a_call_recovers_with_no_rendezvous_and_admits_once_it_is_back(call: Call) -> None:
     meeting = Meeting(call)
     call.rendezvous.kill()

@@ -12,6 +12,8 @@ from harness import Call, ImpairedNetwork
 from harness.clock import now, wait_until
 from harness.peer import Peer
 
+pytestmark = pytest.mark.council("members")
+
 
 def history_of(peer: Peer) -> object:
     return peer.events("history")[-1]["id"]

@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 
 from harness import Call, Peer, wait_until
+from harness.meeting import Meeting
 
 
 def texts(peer: Peer) -> list[tuple[int, str]]:
@@ -17,7 +18,7 @@ def texts(peer: Peer) -> list[tuple[int, str]]:
 
 
 def test_a_member_with_no_folder_resumes_after_everyone_has_died(call: Call) -> None:
-    host = call.add(council="servers")
+    host = call.add()
     guests = call.gather(2)
     assert host.events("ready")[0]["council"] == guests[0].stats()["council"] == "servers"
     host.request("chat", text="before").acked()
@@ -34,9 +35,38 @@ def test_a_member_with_no_folder_resumes_after_everyone_has_died(call: Call) -> 
     assert texts(guests[0]) == [*before, (index, "after")]
 
 
+def test_media_outlives_the_server_and_the_host_while_events_wait_and_members_say_why(
+    call: Call,
+) -> None:
+    meeting = Meeting(call)
+    call.rendezvous.kill()
+    call.host().kill()
+    line = meeting.speaker.chat()
+    for peer in call.live():
+        wait_until(lambda: "rendezvous" in peer.events("state")[-1].get("why", ""), "the cause")
+    call.wait_for_media(meeting.floor)
+    assert not line.answers
+
+    call.rendezvous.launch()
+    line.acked()
+    call.add()
+    meeting.assert_whole()
+
+
+def test_a_call_recovers_and_admits_with_one_server_of_three_dead(call: Call) -> None:
+    call.use_three_servers()
+    meeting = Meeting(call)
+    call.rendezvous.kill()
+    call.host().kill()
+    meeting.assert_whole()
+
+    call.add()
+    meeting.assert_whole()
+
+
 @pytest.mark.parametrize("database", ["kept", "deleted"])
 def test_the_same_start_command_returns_to_the_call(call: Call, database: str) -> None:
-    host = call.add(council="servers", state_dir=None)
+    host = call.add(state_dir=None)
     host.request("chat", text="before").acked()
     stopped = host.stop()
     if database == "deleted":
@@ -53,7 +83,7 @@ def test_the_same_start_command_returns_to_the_call(call: Call, database: str) -
 
 
 def test_a_moderator_reopens_a_call_whose_server_lost_its_folder(call: Call) -> None:
-    host = call.add(council="servers")
+    host = call.add()
     guest = call.add()
     call.settle()
     guest.request("chat", text="before").acked()
@@ -80,7 +110,7 @@ def test_a_moderator_takes_a_call_back_from_one_who_was_kicked(call: Call) -> No
         wait_until(lambda: peer.state == "disconnected", f"{peer} to miss the call")
         return peer.request("reopen").answer()
 
-    creator = call.add(council="servers")
+    creator = call.add()
     host, other = call.gather(2)
     for peer in (host, other):
         creator.request("promote", target=peer.name).acked()

@@ -1,9 +1,12 @@
 """A leave outlasts its 3 s while those who stay still need the leaver."""
 
+import pytest
+
 from harness import Call, ImpairedNetwork
 from harness.clock import PATIENCE_S
 
 
+@pytest.mark.council("members")
 def test_voters_who_leave_together_on_long_paths(call: Call, network: ImpairedNetwork) -> None:
     network.impair(delay_ms=250)
     peers = call.gather(6)

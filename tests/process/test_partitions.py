@@ -34,7 +34,6 @@ def test_the_host_is_cut_off(call: Call, network: ImpairedNetwork, one_way: bool
 
 def test_a_minority_misses_no_event_once_it_is_back(call: Call, network: ImpairedNetwork) -> None:
     meeting = Meeting(call)
-    call.wait_for_voters(5)
     first = meeting.bystander()
     second = meeting.bystander(first)
     partition = network.partition([first, second])
@@ -53,11 +52,9 @@ def test_a_member_that_reaches_only_its_parent_takes_full_part(
     call: Call, network: ImpairedNetwork
 ) -> None:
     host, *_ = call.gather(5, max_children=2)
-    call.wait_for_voters(5)
     wait_until(lambda: len(call.children(host)) == 2, "the host to be full")
-    # One that takes no children, from a region that has a voter, is worth no seat.
     leaf, _ = call.gather(2, max_children=0)
-    assert leaf not in call.voters() and leaf.parent_name != host.name
+    assert leaf.parent_name != host.name
     network.confine(leaf, to=call.peers[leaf.parent_name or ""])
     cut_at = now()
 

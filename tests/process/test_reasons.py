@@ -1,8 +1,11 @@
 """What a peer says while it is not in the call."""
 
+import pytest
+
 from harness import Call, wait_until
 
 
+@pytest.mark.council("members")
 def test_the_reason_for_disconnected_follows_its_cause(call: Call) -> None:
     ada, bo = call.gather(2)
     call.rendezvous.kill()
@@ -14,6 +17,7 @@ def test_the_reason_for_disconnected_follows_its_cause(call: Call) -> None:
     assert bo.state == "disconnected"
 
 
+@pytest.mark.council("members")
 def test_whoever_is_left_of_two_is_told_plainly_and_the_advice_holds(call: Call) -> None:
     ada, bo = call.gather(2)
     call.wait_for_voters(2)

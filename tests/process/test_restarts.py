@@ -30,6 +30,7 @@ def test_the_moderator_comes_back_as_itself(call: Call, tmp_path: Path, disk: st
     moderator.request("mute", target=meeting.bystander().name).acked()
 
 
+@pytest.mark.council("members")
 def test_an_event_outlives_its_host_and_one_voters_disk(call: Call) -> None:
     meeting = Meeting(call)
     call.wait_for_voters(5)

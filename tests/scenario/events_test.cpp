@@ -26,7 +26,9 @@ TEST(Events, WhoPicksByRoleAndTakesAllThereAreIfTooFew) {
       {"host", {1}},     {"relay", {2}},   {"leaf", {0, 3, 4, 5, 6, 7}},
       {"voter", {3, 4}}, {"speaker", {1}}, {"any", {0, 1, 2, 3, 4, 5, 6, 7}}};
   for (const auto& [who, seats] : roles) {
-    Rehearsal call(with_event(fmt::format("do = 'kill'\ncount = 20\nwho = '{}'", who)));
+    Example file = with_event(fmt::format("do = 'kill'\ncount = 20\nwho = '{}'", who));
+    file.top += "\ncouncil = 'members'";
+    Rehearsal call(file);
     EXPECT_THAT(call.run_to(2).seats("stop"), UnorderedElementsAreArray(seats)) << who;
   }
   EXPECT_THAT(Rehearsal(with_event("do = 'leave'\ncount = 3")).run_to(2).seats("leave"), SizeIs(3));

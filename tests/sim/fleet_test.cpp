@@ -99,9 +99,7 @@ TEST(Fleet, AWrongCallNameSaysWhy) {
 }
 
 // Each shipped scenario, with a call of each group and every share raised so that it is struck.
-class Shipped : public testing::TestWithParam<std::filesystem::path> {};
-
-TEST_P(Shipped, EndsWithNoViolation) {
+void play_shipped(const std::filesystem::path& file, std::optional<CouncilPolicy> council = {}) {
   // The recorded link does not ship, so this one stands in: 6 Mbit/s, with a gap in each 3 s.
   std::string trace;
   for (int ms = 300; ms <= 3000; ms += 2) trace += std::to_string(ms) + "\n";
@@ -109,18 +107,34 @@ TEST_P(Shipped, EndsWithNoViolation) {
   std::filesystem::create_directory(scratch.folder() / "traces");
   for (const std::string end : {"up", "down"})
     scratch.write("traces/Verizon-LTE-short." + end, trace);
-  std::filesystem::copy(SCENARIOS / GetParam(), scratch.folder());
+  std::filesystem::copy(SCENARIOS / file, scratch.folder());
 
-  scenario::Scenario scenario = scenario::load(scratch.folder() / GetParam().filename());
+  scenario::Scenario scenario = scenario::load(scratch.folder() / file.filename());
+  if (council) scenario::set_council(scenario, *council);
   scenario::scale(scenario, 1e-5);
   for (scenario::Incident& incident : scenario.incidents) incident.share = 1;
-  const Fleet fleet = scenario_fleet(scenario, 1e-5, "lanternhall sim " + GetParam().string());
+  const Fleet fleet = scenario_fleet(scenario, 1e-5, "lanternhall sim " + file.string());
   const FleetOutcome outcome = run_fleet(fleet, kThreads, kPlaces);
 
   EXPECT_EQ(outcome.failures.describe(fleet.replay), "");
   EXPECT_GT(outcome.run.results.media_packets, 100'000U);
   EXPECT_GT(outcome.run.results.events_acked, 0U);
 }
+
+class Shipped : public testing::TestWithParam<std::filesystem::path> {};
+
+TEST_P(Shipped, EndsWithNoViolation) { play_shipped(GetParam()); }
+
+class OutageOfEveryServer : public testing::TestWithParam<const char*> {};
+
+TEST_P(OutageOfEveryServer, EndsWithNoViolationThoughTheyAreTheCouncil) {
+  play_shipped(GetParam(), CouncilPolicy::kServers);
+}
+
+INSTANTIATE_TEST_SUITE_P(Scenarios, OutageOfEveryServer,
+                         testing::Values("regional-outage.toml", "outage-untold.toml",
+                                         "variants/hosts-alone.toml",
+                                         "variants/large-region.toml"));
 
 std::vector<std::filesystem::path> shipped() {
   std::vector<std::filesystem::path> files;

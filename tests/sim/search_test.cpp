@@ -33,7 +33,8 @@ TEST(Search, DrawsValidFilesWithEveryKindOfFault) {
 }
 
 TEST(Search, ASeededSliceHoldsThePromisesAndReachesEveryAbortAndRollback) {
-  const Fleet fleet = search_fleet(1, 300, "lanternhall search");
+  const Fleet fleet = search_fleet(1, 300, "lanternhall search --council members", Telling::kSilent,
+                                   CouncilPolicy::kMembers);
   const FleetOutcome outcome = run_fleet(fleet, kThreads, 5);
 
   EXPECT_EQ(outcome.failures.describe(fleet.replay), "");
@@ -48,17 +49,19 @@ TEST(Search, ASeededSliceHoldsThePromisesAndReachesEveryAbortAndRollback) {
 }
 
 // What the search makes of a call after these events, which need not end.
-std::vector<std::string> flaws_after(std::string_view events, int size = 5) {
+std::vector<std::string> flaws_after(std::string_view events, int size = 5,
+                                     CouncilPolicy council = CouncilPolicy::kMembers) {
   const scenario::Scenario scenario = scenario::parse(fmt::format(R"(
 name = "unhealed"
 seed = 1
+council = "{}"
 warm_up_s = 4
 duration_s = 2
 links = [{{name = "l", weight = 1, up_kbps = 9000, down_kbps = 9000}}]
 calls = [{{name = "a", count = 1, size = {}, video_kbps = 0}}]
 events = [{{at_s = 1, {}}}]
 )",
-                                                                  size, events),
+                                                                  word_for(council), size, events),
                                                       "unhealed.toml");
   const scenario::CallPlan plan(scenario, {});
   check::Results endings;
@@ -78,6 +81,18 @@ TEST(Search, NoticesACallThatDoesNotConverge) {
               ElementsAre(StartsWith("no host")));
   EXPECT_THAT(flaws_after("do = 'pause', who = 'leaf', for_s = 99"),
               ElementsAre(StartsWith("not running")));
+}
+
+TEST(Search, ExcusesNoLostDiskAndNoSplitWhereTheServersKeepTheLog) {
+  const auto flaws = [](std::string_view events, int size) {
+    return flaws_after(events, size, CouncilPolicy::kServers);
+  };
+  const auto no_host = testing::ElementsAre(testing::StartsWith("no host"));
+  const std::string unserved = "do = 'rendezvous_down', for_s = 99}, {at_s = 1, ";
+  EXPECT_THAT(flaws("do = 'kill', who = 'all', disk = 'empty'", 5), testing::IsEmpty());
+  EXPECT_THAT(flaws(unserved + "do = 'kill', who = 'host', disk = 'empty'", 2), no_host);
+  const std::string apart = "do = 'partition', for_s = 99, ";
+  EXPECT_THAT(flaws(apart + "who = 'leaf'}, {at_s = 1, " + apart + "who = 'host'", 2), no_host);
 }
 
 TEST(Search, ExcusesACallOfTwoOnlyForItsHostsDisk) {

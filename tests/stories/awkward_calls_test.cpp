@@ -1,6 +1,6 @@
 #include <fmt/format.h>
 
-#include "support/story.h"
+#include "either_council.h"
 
 // Calls at the edge of what works: one reachable member, media over a second old, two bad disks.
 namespace lanternhall::story {
@@ -44,7 +44,7 @@ TEST(HostFails, NobodyInAChainOfVeryLongPathsClaimsToBeConnectedSixSecondsLater)
   ASSERT_EQ(call.stats("eli").depth, 4U);
   ASSERT_EQ(call.state("di"), PeerState::kConnected);
   call.lose(Channel::kLog);
-  call.kill(call.host());
+  lose_council(call, {call.host()});
 
   call.run_for(6s);
   for (const std::string& name : chain) {
@@ -66,7 +66,7 @@ TEST_P(TwoFullDisksOfThree, LeaveAHostWhileOnlyOneIsFull) {
   const Names all{"ada", "bo", "cy"};
   Story call({.video_kbps = 0});
   call.join_all(all);
-  ASSERT_TRUE(call.run_until([&] { return call.voters().size() == 3; }));
+  ASSERT_TRUE(council_forms(call, 3));
 
   Names said;
   const auto chat_through = [&](const std::string& full) {

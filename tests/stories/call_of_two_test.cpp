@@ -54,7 +54,7 @@ class CallOfTwo : public testing::TestWithParam<Duration> {
     call.kill("cy");
   }
 
-  Story call;
+  Story call{seated_members()};
   Ticket ticket;
 };
 
@@ -130,7 +130,7 @@ class Replaced : public testing::Test {
     ASSERT_EQ(call.await(call.chat("ada", "to cy"), 2s), Answer::kAcked);
   }
 
-  Story call;
+  Story call{seated_members()};
 };
 
 TEST_F(Replaced, TheFirstCompanionDoesNotResumeWithTheHostsEmptyDisk) {
@@ -180,7 +180,7 @@ class ForgetfulHost : public testing::TestWithParam<DiskFate> {
     call.run_for(1s);
   }
 
-  Story call;
+  Story call{seated_members()};
 };
 
 TEST_P(ForgetfulHost, TheCompanionWaitsForTheRightFolder) {
@@ -227,7 +227,7 @@ class PowerCutOfTwo : public testing::TestWithParam<std::string> {
     for (const char* name : {"ada", "bo"}) call.kill(name, name == GetParam() ? hosts : companions);
   }
 
-  Story call;
+  Story call{seated_members()};
 };
 
 TEST_P(PowerCutOfTwo, IntactDisksResume) {
@@ -271,7 +271,7 @@ TEST_P(PowerCutOfTwo, TheHostMayNot) {
 INSTANTIATE_TEST_SUITE_P(Host, PowerCutOfTwo, testing::Values("ada", "bo"));
 
 TEST(HeldUnmute, LetsNoMediaThroughUntilItIsApplied) {
-  Story call;
+  Story call{seated_members()};
   call.join_all({"ada", "bo"});
   call.run_for(1s);
   // Once bo has stored its mute, it hears no more of the log, and so never applies it.
@@ -296,7 +296,7 @@ TEST(HeldUnmute, LetsNoMediaThroughUntilItIsApplied) {
 }
 
 TEST(CallOfOne, AFoundersChatIsAcknowledged) {
-  Story call;
+  Story call{seated_members()};
   call.join("ada");
   EXPECT_EQ(call.await(call.chat("ada", "anyone?"), 100ms), Answer::kAcked);
 }
@@ -306,7 +306,7 @@ Rule& lose_entries(Story& call) {
 }
 
 TEST(Parting, AKickWaitsForACompanionThatIsSlowToStoreTheLossOfItsSeat) {
-  Story call;
+  Story call{seated_members()};
   call.join_all({"ada", "bo"});
   call.run_for(1s);
   Rule& entries = lose_entries(call);
@@ -317,7 +317,7 @@ TEST(Parting, AKickWaitsForACompanionThatIsSlowToStoreTheLossOfItsSeat) {
 }
 
 TEST(Parting, ACompanionThatLeavesUnheardIsNotTakenForOneThatCannotWrite) {
-  Story call;
+  Story call{seated_members()};
   call.join_all({"ada", "bo"});
   call.run_for(1s);
   Rule& entries = lose_entries(call);
@@ -334,7 +334,7 @@ TEST(Parting, ACompanionThatLeavesUnheardIsNotTakenForOneThatCannotWrite) {
 }
 
 TEST(Parting, ACompanionWithAFullDiskCanStillBeKicked) {
-  Story call;
+  Story call{seated_members()};
   call.join_all({"ada", "bo"});
   call.run_for(1s);
   call.set_disk_full("bo", true);
@@ -346,7 +346,7 @@ TEST(Parting, ACompanionWithAFullDiskCanStillBeKicked) {
 }
 
 TEST(Parting, AHostThatRestartsAtOnceDoesNotWaitForAGuestWhoLeft) {
-  Story call;
+  Story call{seated_members()};
   call.join_all({"ada", "bo"});
   call.run_for(3s);
   call.leave("bo");
@@ -372,7 +372,7 @@ class LeftAlone : public testing::TestWithParam<bool> {
     call.run_for(4s);
   }
 
-  Story call;
+  Story call{seated_members()};
 };
 
 TEST_P(LeftAlone, TheHostAnswersByItselfEvenAfterARestart) {

@@ -95,7 +95,7 @@ TEST(Speaker, AsksForAKeyframeAfterAStallOnlyIfItsBacklogWouldBeSlowToClear) {
     link.stalls_per_min = 6;
     link.stall_ms = {400, 400};
     link.stall_holds = true;
-    Story call({.video_kbps = 900});
+    Story call(seated_members({.video_kbps = 900}));
     call.join_all({"ada", "bo", "cy"});
     call.join("di", {.link = link, .max_children = 0});
     call.give_floor("di");

@@ -199,7 +199,7 @@ class Sleepers : public testing::TestWithParam<std::pair<int, int>> {};
 TEST_P(Sleepers, MayShutTheirLidsAsSoonAsTheyAreReady) {
   const auto [size, count] = GetParam();
   const Names everyone{"ada", "bo", "cy", "di", "eli", "fay"};
-  Story call({.video_kbps = 0});
+  Story call(seated_members({.video_kbps = 0}));
   call.join_all({everyone.begin(), everyone.begin() + size});
   call.run_for(3s);
   Names awake = call.voters();
@@ -240,7 +240,7 @@ TEST(SleepOnSlowDisks, OfTheHostOfTwoDisconnectsNobody) {
 
 // The sleeper has given up its seat, so the other two are a pair.
 TEST(KnownIssue, ACallOfThreeWaitsForAHostThatCrashedWhileOneMemberSlept) {
-  Story call({.video_kbps = 0});
+  Story call(seated_members({.video_kbps = 0}));
   call.join_all({"ada", "bo", "cy"});
   call.run_for(2s);
   ask_to_sleep(call, "cy");
@@ -275,7 +275,7 @@ TEST_P(NapOfTheThird, HoldsUpNeitherARestartNorANewcomer) {
 INSTANTIATE_TEST_SUITE_P(OfEither, NapOfTheThird, testing::Values("bo", "di"));
 
 TEST(SleepingVoter, ThatHearsNobodyIsReadyWithoutAHostsWord) {
-  Story call;
+  Story call{seated_members()};
   call.join_all({"ada", "bo", "cy"});
   call.run_for(2s);
   call.partition({"cy"});

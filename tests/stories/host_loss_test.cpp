@@ -1,7 +1,7 @@
-#include "support/story.h"
+#include "either_council.h"
 
 // Promises 2 and 4 when the host goes without warning. In each story ada hosts, bo to eli vote with
-// her, fay speaks and gus listens.
+// her if members do, fay speaks and gus listens.
 namespace lanternhall::story {
 namespace {
 
@@ -13,9 +13,11 @@ const Names kEveryone = {"ada", "bo", "cy", "di", "eli", "fay", "gus"};
 
 class HostLoss : public testing::Test {
  protected:
+  explicit HostLoss(const Setting& setting = {}) : call(setting) {}
+
   void SetUp() override {
     call.join_all({"ada", "bo", "cy", "di", "eli"});
-    ASSERT_TRUE(call.run_until([&] { return call.voters().size() == 5; }));
+    ASSERT_TRUE(council_forms(call, 5));
     call.join_all({"fay", "gus"});
     call.give_floor("fay");
     ASSERT_EQ(call.await(call.chat("gus", "before")), Answer::kAcked);
@@ -32,6 +34,11 @@ class HostLoss : public testing::Test {
   }
 
   Story call;
+};
+
+class HostLossAmongVoters : public HostLoss {
+ protected:
+  HostLossAmongVoters() : HostLoss(seated_members()) {}
 };
 
 TEST_F(HostLoss, TheHeirFeedsEveryoneWithinASixthOfASecond) {
@@ -168,7 +175,7 @@ TEST_F(HostLoss, ASuddenlySlowNetworkHasAHostAgainWithinThreeSeconds) {
   for (const std::string& name : kEveryone) EXPECT_EQ(call.state(name), PeerState::kConnected);
 }
 
-TEST_F(HostLoss, WithoutAMajorityNothingIsAcknowledgedUntilItIsBack) {
+TEST_F(HostLossAmongVoters, WithoutAMajorityNothingIsAcknowledgedUntilItIsBack) {
   call.partition({"ada", "bo"});
   call.partition({"cy"});
   const Ticket ticket = call.chat("gus", "waits");
@@ -182,7 +189,7 @@ TEST_F(HostLoss, WithoutAMajorityNothingIsAcknowledgedUntilItIsBack) {
 }
 
 TEST(HostWithoutRoom, HandsOverAsSoonAsItIsElected) {
-  Story call;
+  Story call{seated_members()};
   call.join("ada", {.region = "north"});
   call.join("bo", {.region = "east", .max_children = 0});
   call.join("cy", {.region = "west", .max_children = 0});
@@ -198,7 +205,8 @@ TEST(HostWithoutRoom, HandsOverAsSoonAsItIsElected) {
   EXPECT_LT(call.gap("eli"), 1500ms);
 }
 
-class EachElectionMessage : public HostLoss, public testing::WithParamInterface<MessageType> {
+class EachElectionMessage : public HostLossAmongVoters,
+                            public testing::WithParamInterface<MessageType> {
  protected:
   void lose_the_host_despite(Rule& rule) {
     rule.times(8);

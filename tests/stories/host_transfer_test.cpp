@@ -1,5 +1,5 @@
+#include "either_council.h"
 #include "sim/transcript/names.h"
-#include "support/story.h"
 
 // Promises 2 to 4 for a planned change of host. In each story ada hosts and hands over to bo. The
 // speaker is fay, who is also a moderator, and gus listens.
@@ -16,9 +16,11 @@ constexpr Duration kPlannedGap = 300ms;
 
 class Transfer : public testing::Test {
  protected:
+  explicit Transfer(const Setting& setting = {}) : call(setting) {}
+
   void SetUp() override {
     call.join_all({"ada", "bo", "cy", "di", "eli"});
-    ASSERT_TRUE(call.run_until([&] { return call.voters().size() == 5; }));
+    ASSERT_TRUE(council_forms(call, 5));
     call.join_all({"fay", "gus"});
     call.give_floor("fay");
     ASSERT_EQ(call.await(call.order("ada", RequestKind::kPromote, "fay")), Answer::kAcked);
@@ -41,6 +43,11 @@ class Transfer : public testing::Test {
   Term term = 0;
 };
 
+class TransferAmongVoters : public Transfer {
+ protected:
+  TransferAmongVoters() : Transfer(seated_members()) {}
+};
+
 TEST_F(Transfer, MovesTheTreeAndLosesNoPacket) {
   EXPECT_EQ(call.await(hand_over()), Answer::kAcked);
 
@@ -49,7 +56,7 @@ TEST_F(Transfer, MovesTheTreeAndLosesNoPacket) {
   EXPECT_EQ(call.parent("ada"), "bo");
 }
 
-TEST_F(Transfer, SeatsASuccessorThatWasNoVoter) {
+TEST_F(TransferAmongVoters, SeatsASuccessorThatWasNoVoter) {
   EXPECT_EQ(call.await(call.transfer_host("fay", "gus")), Answer::kAcked);
 
   EXPECT_EQ(call.host(), "gus");
@@ -173,7 +180,7 @@ class LeavingHost : public testing::TestWithParam<double> {};
 
 // The log hands over by itself after a second, and the tree must not take that for a failure.
 TEST_P(LeavingHost, HandsOverOnceThoughItsSuccessorIsSlowToSeatAndAChildCannotMove) {
-  Story call({.rtt_same_region_ms = 100, .fsync_ms = GetParam()});
+  Story call(seated_members({.rtt_same_region_ms = 100, .fsync_ms = GetParam()}));
   call.join_all({"ada", "bo", "cy", "di", "eli"});
   ASSERT_TRUE(call.run_until([&] { return call.voters().size() == 5; }));
   call.give_floor("bo");
@@ -240,7 +247,7 @@ TEST_F(Transfer, ThatFailedIsSoonTriedAgain) {
   EXPECT_TRUE(call.run_until([&] { return call.host() == "hal"; }, 5s));
 }
 
-TEST_F(Transfer, BackToAStalledHostIsNotMadeIfItsUplinkIsTooThin) {
+TEST_F(TransferAmongVoters, BackToAStalledHostIsNotMadeIfItsUplinkIsTooThin) {
   LinkKind thin = kCable;
   thin.up_kbps = 700;
   call.join("hal", {.link = thin});
@@ -256,7 +263,7 @@ TEST_F(Transfer, BackToAStalledHostIsNotMadeIfItsUplinkIsTooThin) {
   EXPECT_NE(call.host(), "hal");
 }
 
-TEST_F(Transfer, ThatNoVoterHearsOfCostsNoMediaAndIsAnswered) {
+TEST_F(TransferAmongVoters, ThatNoVoterHearsOfCostsNoMediaAndIsAnswered) {
   call.lose(MessageType::kBallot).from("bo");
 
   EXPECT_EQ(call.await(hand_over()), Answer::kRefused);
@@ -266,7 +273,7 @@ TEST_F(Transfer, ThatNoVoterHearsOfCostsNoMediaAndIsAnswered) {
   EXPECT_LT(call.gap("gus"), kPlannedGap);
 }
 
-TEST_F(Transfer, ToARootThatCannotBeElectedStopsNoEvent) {
+TEST_F(TransferAmongVoters, ToARootThatCannotBeElectedStopsNoEvent) {
   call.lose(MessageType::kBallot).from("bo");
   hand_over();
 
@@ -282,7 +289,7 @@ Body body_of(Reader in) {
   return read_as<Body>(in);
 }
 
-TEST_F(Transfer, DoesNotSendTheRootBackWhileTheHostsRoleIsOnItsWay) {
+TEST_F(TransferAmongVoters, DoesNotSendTheRootBackWhileTheHostsRoleIsOnItsWay) {
   Rule& no_order = call.lose(MessageType::kAppend).to("bo").only_if([](Reader in) {
     return body_of<control::Append>(in).take_over;
   });
@@ -318,7 +325,8 @@ const Message kMessages[] = {{"Ask", tree::TransferAsk{}, "fay", "ada"},
                              {"FirstAppend", MessageType::kAppend, "bo", "ada"},
                              {"Release", MessageType::kAppendReply, "ada", "bo"}};
 
-class EachTransferMessage : public Transfer, public testing::WithParamInterface<Message> {
+class EachTransferMessage : public TransferAmongVoters,
+                            public testing::WithParamInterface<Message> {
  protected:
   // Strikes the first copy, or the first to or from each of the four other voters.
   void transfer_despite(Rule& rule) {

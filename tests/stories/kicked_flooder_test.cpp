@@ -4,7 +4,7 @@ namespace lanternhall::story {
 namespace {
 
 TEST(KickedFlooder, IsOutThoughTheOnlyMemberWhoCanTakeItsSeatIsFarAway) {
-  Story call({.rtt_same_region_ms = 6});
+  Story call(seated_members({.rtt_same_region_ms = 6}));
   const LinkKind far{.name = "far", .up_kbps = 5e3, .down_kbps = 1e5, .delay_ms = 77};
   call.join_all({"ada", "bo", "pest"}, {.link = kFibre});
   call.join("di", {.link = far});

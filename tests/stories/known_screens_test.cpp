@@ -1,5 +1,6 @@
 #include <gtest/gtest-spi.h>
 
+#include "either_council.h"
 #include "lecture.h"
 
 // Still screens whose presenter has to rule out a mute.
@@ -21,7 +22,7 @@ TEST(KnownIssue, ASlideFromAnOutageComesInACallWithNoHost) {
   call.join("ed");
   ASSERT_EQ(call.await(call.transfer_host("ada", "di")), Answer::kAcked);
   call.run_for(4s);
-  for (const char* lost : {"ada", "cy", "ed"}) call.kill(lost);
+  lose_council(call, {"ada", "cy", "ed"});
   call.run_for(8s);
   const check::Stamp before = show_slide_of_two_frames(lecture);
   call.run_for(3s);

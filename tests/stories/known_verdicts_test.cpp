@@ -9,7 +9,7 @@ namespace {
 
 // Without an entry of its own term, bo cannot tell that ada did not go on alone.
 Answer chat_after_the_old_host_lost_its_folder(Duration successor_lives) {
-  Story call({.video_kbps = 0, .fsync_ms = 100});
+  Story call(seated_members({.video_kbps = 0, .fsync_ms = 100}));
   call.join_all({"ada", "bo"});
   call.run_for(5s);
   call.transfer_host("ada", "bo");

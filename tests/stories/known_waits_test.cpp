@@ -8,7 +8,7 @@ namespace {
 
 // Their seats take longer to change hands than a leave may last.
 TEST(KnownIssue, FiveWhoLeaveOnSlowDisksAndLongPathsLeaveTheSixthAHost) {
-  Story call({.video_kbps = 0, .fsync_ms = 1000});
+  Story call(seated_members({.video_kbps = 0, .fsync_ms = 1000}));
   for (const char* name : {"ada", "bo", "cy", "di", "eli", "fay"}) {
     call.arrive(name);
     call.run_for(5s);
@@ -46,7 +46,7 @@ TEST(KnownIssue, AudioThatFillsItsTalkersUplinkIsInTimeOrItsListenerSaysSo) {
 }
 
 int late_lines_among_choked_voters() {
-  Story call({.floors = 3, .audio_kbps = 64, .video_kbps = 0});
+  Story call(seated_members({.floors = 3, .audio_kbps = 64, .video_kbps = 0}));
   call.join("ada", {.link = kFibre});
   const Names guests = {"bo", "cy", "di"};
   const LinkKind thin{.name = "thin", .up_kbps = 80, .down_kbps = 20e3, .queue_ms = 1500};
@@ -76,7 +76,7 @@ TEST(KnownIssue, VotersWhoseAudioFillsTheirUplinksHoldUpNoLineOfTheHost) {
 }
 
 Answer chat_after_a_host_with_a_hung_disk_left(bool with_a_voter) {
-  Story call({.video_kbps = 0});
+  Story call(seated_members({.video_kbps = 0}));
   call.join_all({"ada", "bo", "cy", "di"});
   call.run_for(5s);
   Names guests = call.voters();

@@ -5,7 +5,7 @@ namespace lanternhall::story {
 namespace {
 
 TEST(LaggingModerator, LeavesTheChairToAStandInUntilItHasCaughtUp) {
-  Story call({.video_kbps = 0});
+  Story call(seated_members({.video_kbps = 0}));
   call.join_all({"ada", "bo", "cy", "di"});
   call.leave("ada");
   call.run_for(4s);
@@ -30,7 +30,7 @@ TEST(LaggingModerator, LeavesTheChairToAStandInUntilItHasCaughtUp) {
 TEST(LaggingModerator, ANewcomerDoesNotPassForOneThatLagsBesideMutedGuests) {
   for (uint64_t seed = 1; seed <= 3; ++seed) {
     SCOPED_TRACE(seed);
-    Story call({.seed = seed, .video_kbps = 0});
+    Story call(seated_members({.seed = seed, .video_kbps = 0}));
     const Names guests = {"bo", "cy", "di", "ed", "flo", "gus"};
     call.join("ada");
     call.join_all(guests);

@@ -19,7 +19,7 @@ void starve_of_entries(Story& call, const std::string& name) {
 }
 
 TEST(LaggingMembers, GetNoMajorityOfTheSeats) {
-  Story call({.video_kbps = 0});
+  Story call(seated_members({.video_kbps = 0}));
   call.join_all({"ada", "bo", "cy", "di", "eli"});
   ASSERT_TRUE(call.run_until([&] { return call.voters().size() == 5; }));
   const Names house{"fay", "gus", "hal"};
@@ -41,7 +41,7 @@ TEST(LaggingMembers, GetNoMajorityOfTheSeats) {
 }
 
 TEST(LaggingMembers, LoseTheirSeatsToOthers) {
-  Story call({.video_kbps = 0});
+  Story call(seated_members({.video_kbps = 0}));
   call.join_all({"ada", "bo", "cy", "di", "eli"});
   ASSERT_TRUE(call.run_until([&] { return call.voters().size() == 5; }));
   call.join_all({"fay", "gus"});
@@ -55,7 +55,7 @@ TEST(LaggingMembers, LoseTheirSeatsToOthers) {
 }
 
 TEST(FullDisk, KeepsASeatThatNobodyElseCanTake) {
-  Story call({.video_kbps = 0});
+  Story call(seated_members({.video_kbps = 0}));
   call.join_all({"ada", "bo", "cy"});
   call.run_for(2s);
   for (const char* name : {"cy", "ada"}) {

@@ -14,7 +14,7 @@ void expect_disconnected_within(Story& call, const std::string& name, Duration w
 
 // The host never has both at once, though each has answered for the time that it counts from.
 TEST(LastHost, WhoseVotersAnsweredInTurnSaysDisconnectedInTime) {
-  Story call({.video_kbps = 0});
+  Story call(seated_members({.video_kbps = 0}));
   call.join_all({"ada", "bo", "cy", "di", "eli"});
   call.run_for(5s);
   call.kill("di");
@@ -27,7 +27,7 @@ TEST(LastHost, WhoseVotersAnsweredInTurnSaysDisconnectedInTime) {
 
 // The host brings di word of the time in which it could still acknowledge.
 TEST(LastHost, ThatReturnsAsItLeavesIsMissedInTime) {
-  Story call({.video_kbps = 0});
+  Story call(seated_members({.video_kbps = 0}));
   call.join_all({"ada", "bo", "cy", "di"});
   call.run_for(5s);
   ASSERT_THAT(call.voters(), testing::UnorderedElementsAre("ada", "bo", "cy"));
@@ -41,7 +41,7 @@ TEST(LastHost, ThatReturnsAsItLeavesIsMissedInTime) {
 
 // Each host works for half a second, and is told to sleep. Then all but ada die.
 void hosts_hand_over_in_a_row() {
-  Story call({.video_kbps = 0});
+  Story call(seated_members({.video_kbps = 0}));
   const Names everyone{"ada", "bo", "cy", "di", "eli", "fay", "gus", "hal"};
   call.join_all(everyone);
   call.run_for(5s);
@@ -65,7 +65,7 @@ TEST(KnownIssue, AMemberWhoseHostsHandedOverInARowIsDisconnectedInTime) {
 // These show that the first two clocks above start when they should: until then, a host did
 // acknowledge.
 TEST(LastHost, AcknowledgesWhatItsVotersStoreInTurn) {
-  Story call({.video_kbps = 0});
+  Story call(seated_members({.video_kbps = 0}));
   call.join_all({"ada", "bo", "cy", "di", "eli"});
   call.run_for(5s);
   call.kill("di");
@@ -79,7 +79,7 @@ TEST(LastHost, AcknowledgesWhatItsVotersStoreInTurn) {
 }
 
 TEST(LastHost, AcknowledgesUntilItsMajorityDiesBehindASplit) {
-  Story call({.video_kbps = 0});
+  Story call(seated_members({.video_kbps = 0}));
   call.join_all({"ada", "bo", "cy", "di"});
   call.run_for(5s);
   call.kill("cy");

@@ -40,7 +40,9 @@ TEST_P(LeavingTogether, LeavesTheLastMemberACallThatWorks) {
   ASSERT_TRUE(all_leave_within(call, leavers, 20s));
 
   EXPECT_EQ(call.await(call.chat(present[0], "still here"), 3s), Answer::kAcked);
-  EXPECT_THAT(call.stats(present[0]).members, testing::SizeIs(1));
+  // The servers answer sooner than the last goodbye crosses such a path.
+  const auto is_alone = [&] { return call.stats(present[0]).members.size() == 1; };
+  EXPECT_TRUE(call.run_until(is_alone, scenario::from_ms(round_trip_ms / 2)));
 }
 
 std::vector<Exodus> exoduses() {
@@ -84,7 +86,7 @@ class PromptLeave : public testing::Test {
     call.run_for(8s);
   }
 
-  Story call{{.video_kbps = 0, .rtt_same_region_ms = 260}};
+  Story call{seated_members({.video_kbps = 0, .rtt_same_region_ms = 260})};
 };
 
 TEST_F(PromptLeave, IsEveryonesWhenNobodyStays) {
@@ -142,7 +144,7 @@ TEST(PromptLeaveOfAHost, WhoseGuestAnswersAndCannotTakeOver) {
 }
 
 TEST(LongLeave, CarriesNoneOfTheLeaversMedia) {
-  Story call({.video_kbps = 0, .rtt_same_region_ms = 700});
+  Story call(seated_members({.video_kbps = 0, .rtt_same_region_ms = 700}));
   call.join_all({"ada", "bo"});
   call.run_for(8s);
   call.leave("ada");
@@ -157,7 +159,7 @@ TEST(LongLeave, CarriesNoneOfTheLeaversMedia) {
 }
 
 TEST(LeaveBesideAHungHost, DoesNotMakeTheCouncilDependOnThatDisk) {
-  Story call({.video_kbps = 0});
+  Story call(seated_members({.video_kbps = 0}));
   call.join_all({"ada", "bo", "cy"});
   call.run_for(3s);
   call.hang_disk("ada");

@@ -1,4 +1,4 @@
-#include "support/story.h"
+#include "either_council.h"
 
 // Elections that are slow, as when every path has just become much longer than anyone has measured.
 namespace lanternhall::story {
@@ -6,7 +6,7 @@ namespace {
 
 void seat_all(Story& call, const Names& voters) {
   call.join_all(voters);
-  ASSERT_TRUE(call.run_until([&] { return call.voters().size() == voters.size(); }));
+  ASSERT_TRUE(council_forms(call, voters.size()));
   call.run_for(1s);
   call.mark();
 }
@@ -23,7 +23,7 @@ TEST_P(LongerPaths, ADeadHostIsReplacedWithinFourRoundTrips) {
   LinkKind reordering = kCable;
   reordering.jitter_ms = 15;
   for (uint64_t seed = 1; seed <= 30; ++seed) {
-    Story call({.seed = seed, .video_kbps = 0});
+    Story call(seated_members({.seed = seed, .video_kbps = 0}));
     call.join_all(voters, {.link = reordering});
     ASSERT_TRUE(call.run_until([&] { return call.voters().size() == voters.size(); }));
     call.run_for(1s);
@@ -38,7 +38,7 @@ TEST_P(LongerPaths, ADeadHostIsReplacedWithinFourRoundTrips) {
 
 TEST_P(LongerPaths, OnlyTheHeirStands) {
   for (uint64_t seed = 1; seed <= 10; ++seed) {
-    Story call({.seed = seed, .video_kbps = 0});
+    Story call(seated_members({.seed = seed, .video_kbps = 0}));
     ASSERT_NO_FATAL_FAILURE(seat_all(call, voters));
     call.impair(voters, {.delay_ms = 300});
     call.kill(call.host());
@@ -51,7 +51,7 @@ TEST_P(LongerPaths, OnlyTheHeirStands) {
 // Suspicions are rare by then, so a pause in the heir's does not mean that it is gone.
 TEST_P(LongerPaths, OnlyTheHeirStandsAfterALongWait) {
   for (uint64_t seed = 1; seed <= 10; ++seed) {
-    Story call({.seed = seed, .video_kbps = 0});
+    Story call(seated_members({.seed = seed, .video_kbps = 0}));
     ASSERT_NO_FATAL_FAILURE(seat_all(call, voters));
     Rule& unheard = call.lose(control::MessageType::kSuspicion);
     call.kill(call.host());
@@ -80,7 +80,7 @@ INSTANTIATE_TEST_SUITE_P(Voters, LongerPaths, testing::Values(3, 5));
 // The second in line gets most votes, and then gives way to the heir.
 TEST(SplitVote, IsFollowedAtOnceByARunOff) {
   const Names voters = {"ada", "bo", "cy", "di", "eli"};
-  Story call({.video_kbps = 0});
+  Story call(seated_members({.video_kbps = 0}));
   ASSERT_NO_FATAL_FAILURE(seat_all(call, voters));
   const std::string heir = call.stats("di").standby.value_or("");
   call.impair(voters, {.delay_ms = 300});
@@ -106,7 +106,7 @@ TEST(SlowElection, ANewcomerThatWaitedThroughItGetsInSoonAfter) {
 
 TEST(SlowElection, ARestartedMemberLearnsItsIncarnationBeforeTheNewHostHasCommitted) {
   const Names members = {"ada", "bo", "cy", "di", "eli", "fay"};
-  Story call({.video_kbps = 0, .rtt_same_region_ms = 100, .fsync_ms = 400});
+  Story call(seated_members({.video_kbps = 0, .rtt_same_region_ms = 100, .fsync_ms = 400}));
   call.join_all(members);
   call.run_for(10s);
   call.mark();
@@ -120,7 +120,7 @@ TEST(SlowElection, ARestartedMemberLearnsItsIncarnationBeforeTheNewHostHasCommit
 }
 
 TEST(SlowElection, AMemberWithItsOwnDiskNeedsNoHintAndJoinsAheadOfTheFirstChangeOfSeats) {
-  Story call({.video_kbps = 0, .rtt_same_region_ms = 100, .fsync_ms = 400});
+  Story call(seated_members({.video_kbps = 0, .rtt_same_region_ms = 100, .fsync_ms = 400}));
   call.join_all({"ada", "bo", "cy", "di", "eli", "fay"});
   call.run_for(10s);
   call.mark();
@@ -190,7 +190,7 @@ TEST(SlowFeed, AnHeirPassesOnPacketsThatItHeldLongBeforeTheyCameDownTheTree) {
 }
 
 TEST(SlowRepair, AChildWhoseParentFindsNoSeatGoesToTheNewRootWithoutAnElection) {
-  Story call({.video_kbps = 0});
+  Story call(seated_members({.video_kbps = 0}));
   call.join_all({"ada", "bo", "cy", "di", "eli", "fay", "gus"});
   call.place("gus", "fay");
   call.lose(tree::Rescue{}).from("fay");

@@ -11,6 +11,8 @@ constexpr Duration kPlannedGap = 100ms;
 
 class Move : public testing::Test {
  protected:
+  explicit Move(const Setting& setting = {}) : call(setting) {}
+
   void SetUp() override {
     call.join_all({"ada", "bo", "cy", "di", "eli", "fay", "gus"});
     for (const char* name : {"bo", "cy", "fay", "gus"}) call.place(name, "ada");
@@ -292,7 +294,12 @@ TEST_F(Move, AChildThatCannotMoveIsRescuedBeforeItsLeavingParentGoes) {
   expect_no_interruption();
 }
 
-TEST_F(Move, OfASpeakerIsRefusedIfItsChildWouldHearItTooLate) {
+class MoveAmongVoters : public Move {
+ protected:
+  MoveAmongVoters() : Move(seated_members()) {}
+};
+
+TEST_F(MoveAmongVoters, OfASpeakerIsRefusedIfItsChildWouldHearItTooLate) {
   call.impair({"cy"}, {.delay_ms = 90});
   call.impair({"di"}, {.delay_ms = 50});
   call.run_for(5s);

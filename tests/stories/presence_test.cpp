@@ -95,6 +95,7 @@ TEST_P(SilentCrowd, IsKnownWithinTwoSecondsAtABoundedCost) {
   call.join_all(everyone);
   call.run_for(5s);
   Names stay = call.voters();
+  if (stay.empty()) stay.assign(everyone.begin(), everyone.begin() + 5);
   stay.insert(stay.end(), everyone.end() - 10, everyone.end());
   Names dead = everyone;
   std::erase_if(dead, [&](const auto& name) { return std::ranges::count(stay, name) > 0; });

@@ -49,7 +49,7 @@ class WeeklyMeeting : public testing::Test {
     }
   }
 
-  Story call;
+  Story call{seated_members()};
   int waits = 0;
   int week = 1;
 };
@@ -193,7 +193,8 @@ class Emptied : public testing::TestWithParam<int> {
     ASSERT_EQ(call.await(call.chat("ada", "mark " + std::to_string(said)), 20s), Answer::kAcked);
   }
 
-  Story call;
+  // A member gets one long line through in each round trip to the council.
+  Story call{{.rtt_cross_region_ms = 10}};
   int said = 0;
 };
 

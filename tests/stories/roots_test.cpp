@@ -1,5 +1,5 @@
 #include "core/link/messages.h"
-#include "support/story.h"
+#include "either_council.h"
 
 // Media without a vote: backup roots, last resorts, splits, and standbys. ada is the first root.
 namespace lanternhall::story {
@@ -12,9 +12,7 @@ class Roots : public testing::Test {
   void SetUp() override {
     call.join_all(kEveryone);
     call.run_for(3s);
-    for (const std::string& name : kEveryone) {
-      if (name != "ada" && !call.stats(name).voter) guests.push_back(name);
-    }
+    guests = plain_guests(call, kEveryone);
     ASSERT_GE(guests.size(), 2U);
     call.give_floor(guests.front());
     call.run_for(1s);
@@ -23,6 +21,11 @@ class Roots : public testing::Test {
 
   std::string root_of(const std::string& name) const {
     return call.diary(name).all<RootChanged>().back().name.value_or("");
+  }
+  Names all_but_guests() const {
+    Names names = kEveryone;
+    for (const std::string& guest : guests) std::erase(names, guest);
+    return names;
   }
   std::string backup() const { return call.stats(guests.back()).standby.value_or(""); }
   size_t reigns() const { return call.count("", TraceKind::kRootBegan); }
@@ -135,7 +138,7 @@ TEST_F(Roots, AnOldRootTakesTheCallBackFromASuccessorThatDiesAsItsChildrenCross)
 }
 
 TEST_F(Roots, MembersWithoutAnyVoterGoOnHearingEachOtherAndSaySo) {
-  for (const std::string& voter : call.voters()) call.kill(voter);
+  lose_council(call, all_but_guests());
   const Ticket ticket = call.chat(guests.back(), "anyone there?");
   call.run_for(6s);
   for (const std::string& name : guests) EXPECT_EQ(call.state(name), PeerState::kDisconnected);
@@ -220,9 +223,9 @@ TEST_F(Roots, ThatHaveNoPathToEachOtherAreIntroducedByAMember) {
 TEST_F(Roots, AreIntroducedThoughNeitherHasHalfOfTheCall) {
   ASSERT_GE(guests.size(), 4U);
   const Names island{guests[1], guests[2]};
-  for (const std::string& voter : call.voters()) {
-    if (voter != "ada") call.kill(voter);
-  }
+  Names lost = all_but_guests();
+  std::erase(lost, "ada");
+  lose_council(call, lost);
   call.partition(island, 3s);
   call.run_for(2900ms);
   const std::string root = root_of(island[0]);
@@ -477,7 +480,7 @@ TEST(Standby, SendsNoMoreAudioThanItsUplinkHasToSpare) {
 }
 
 TEST(Standby, PromisesNoMoreSeatsThanItHas) {
-  Story call;
+  Story call{seated_members()};
   call.join("ada", {.link = kFibre, .max_children = 2});
   call.join("relay");
   call.join("spare", {.max_children = 2});

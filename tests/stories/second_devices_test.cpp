@@ -12,7 +12,7 @@ using testing::HasSubstr;
 class TwoSecondDevices : public testing::TestWithParam<bool> {};
 
 TEST_P(TwoSecondDevices, DoNotGoOnWithAHostThatMissedTheMeeting) {
-  Story call({.video_kbps = 0});
+  Story call(seated_members({.video_kbps = 0}));
   call.join_all({"ada", "bo", "cy"});
   call.run_for(3s);
   call.pause("ada");
@@ -75,7 +75,7 @@ class EmptyCompanion : public testing::TestWithParam<std::tuple<int, int>> {
     });
   }
 
-  Story call{{.video_kbps = 0}};
+  Story call{seated_members({.video_kbps = 0})};
   int said = 0;
 };
 

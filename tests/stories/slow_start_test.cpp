@@ -36,7 +36,7 @@ TEST(SlowJoin, FindsRoomThatOnlyARelayedPathLeadsTo) {
 
 TEST(LongElection, AnOrphanKeepsASlotAtTheHeirThroughout) {
   for (Duration length = 1s; length < 4s; length += 500ms) {
-    Story call({.video_kbps = 0, .rtt_same_region_ms = 100});
+    Story call(seated_members({.video_kbps = 0, .rtt_same_region_ms = 100}));
     call.join_all({"ada", "bo", "cy", "di"});
     call.run_for(3s);
     call.mark();

@@ -7,7 +7,7 @@ namespace {
 using control::MessageType;
 
 TEST(BeatenCandidate, IsNotElectedByVotersWhoWereSeatedSince) {
-  Story call({.video_kbps = 0});
+  Story call(seated_members({.video_kbps = 0}));
   const Names everyone{"ada", "bo", "cy", "di", "eli", "fay", "gus"};
   call.join_all(everyone);
   call.run_for(5s);

@@ -1,5 +1,5 @@
 #include "core/link/messages.h"
-#include "support/story.h"
+#include "either_council.h"
 
 // What a peer says of itself when only some of the call reaches it. ada hosts and speaks.
 namespace lanternhall::story {
@@ -12,9 +12,7 @@ class Status : public testing::Test {
   void SetUp() override {
     call.join_all(kEveryone);
     call.run_for(3s);
-    for (const std::string& name : kEveryone) {
-      if (name != "ada" && !call.stats(name).voter) guests.push_back(name);
-    }
+    guests = plain_guests(call, kEveryone);
     ASSERT_GE(guests.size(), 3U);
     call.mark();
   }
@@ -88,7 +86,7 @@ TEST_F(Status, AChangeOfRootUnderTheSameHostDisconnectsNobody) {
 }
 
 TEST(HostOfTwo, IsNotConnectedAgainWhenItGivesUpItsDeadGuestsSlot) {
-  Story call;
+  Story call{seated_members()};
   call.join_all({"ada", "bo"});
   call.run_for(3s);
   call.kill("bo");

@@ -1,5 +1,6 @@
 #include <gtest/gtest-spi.h>
 
+#include "either_council.h"
 #include "lecture.h"
 
 namespace lanternhall::story {
@@ -85,10 +86,9 @@ TEST_F(StillScreen, AfterAnOutageOnlyWhatWasMissedComes) {
 }
 
 TEST_F(StillScreen, ChangesThatAViewerMissedComeThoughThereIsNoHost) {
-  ASSERT_THAT(call.voters(), testing::ElementsAre("ada", "bo", "cy"));
-  call.kill("ada");
-  call.kill("cy");
+  lose_council(call, {"ada", "cy"});
   call.run_for(8s);
+  ASSERT_EQ(call.host(), "");
   turn();
   call.run_for(2s);
   call.partition({"di"}, 2s);

@@ -111,7 +111,7 @@ TEST(FarSuccessor, FeedsNoChildOfTheOldRootByADetour) {
 }
 
 TEST(FarSuccessor, IsElectedAsSoonAsTheVotesHaveCrossed) {
-  Story call({.rtt_same_region_ms = 220});
+  Story call(seated_members({.rtt_same_region_ms = 220}));
   call.join_all({"ada", "bo", "cy", "di", "eli"});
   ASSERT_TRUE(call.run_until([&] { return call.voters().size() == 5; }));
 
@@ -122,7 +122,7 @@ TEST(FarSuccessor, IsElectedAsSoonAsTheVotesHaveCrossed) {
 }
 
 TEST(FarVoter, DoesNotDelayTheElectionAfterAHostDiesDuringATransfer) {
-  Story call;
+  Story call{seated_members()};
   call.join_all({"ada", "bo", "cy", "di", "eli"});
   for (int step = 0; step < 14; ++step) {
     call.impair({"eli"}, {.delay_ms = 50});
@@ -233,7 +233,7 @@ TEST(Successor, ThatIsBeingKickedIsNotCrowned) {
 }
 
 TEST(Successor, ThatIsBeingKickedIsNotTriedByARootThatNoLongerHosts) {
-  Story call;
+  Story call{seated_members()};
   call.join_all({"ada", "bo", "cy"});
   call.run_for(3s);
   const std::string backup = call.stats("bo").standby == "cy" ? "cy" : "bo";

@@ -115,7 +115,7 @@ Answer transfer_to_a_dying_successor(Story& call, Duration lives) {
 }
 
 TEST(DyingSuccessor, IsARefusalBetweenItsElectionAndItsFirstCommit) {
-  Story call({.video_kbps = 0, .rtt_same_region_ms = 100});
+  Story call(seated_members({.video_kbps = 0, .rtt_same_region_ms = 100}));
 
   EXPECT_EQ(transfer_to_a_dying_successor(call, 80ms), Answer::kRefused);
   EXPECT_EQ(call.count("bo", TraceKind::kHostBegan), 0U);
@@ -154,7 +154,7 @@ bool is_ever_refused_to_a_restarted_host() {
 }
 
 TEST(RestartedSuccessor, DoesNotStandOnTheOrderThatItsLastRunWasGiven) {
-  Story call({.video_kbps = 0, .rtt_same_region_ms = 10});
+  Story call(seated_members({.video_kbps = 0, .rtt_same_region_ms = 10}));
   call.join_all({"ada", "bo", "cy"});
   call.run_for(5s);
   bool ordered = false;
@@ -207,7 +207,7 @@ TEST(RestartedSuccessor, ThatBecomesTheRootWithoutItsCrownStillAnswersForIt) {
 
 // Ada is crowned but cannot stand, and crashes once it has stored a snapshot from after the crown.
 bool is_refused_to_a_host_that_restarted_amid_chat(Duration down_for) {
-  Story call({.video_kbps = 0});
+  Story call(seated_members({.video_kbps = 0}));
   const Names others{"bo", "cy", "di", "eli", "fay", "gus", "hal"};
   call.join("ada", {.link = kFibre});
   call.join_all(others, {.link = kFibre});

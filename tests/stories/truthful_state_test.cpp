@@ -33,7 +33,8 @@ TEST_P(UnheardGroup, SaysDisconnectedWithinSixSecondsOfTheCut) {
 INSTANTIATE_TEST_SUITE_P(OneBelowTheOther, UnheardGroup, testing::Bool());
 
 TEST(LateEvents, AreNoConnectionThoughSomeKeepComing) {
-  Story call({.video_kbps = 0});
+  // From further servers, too few lines would come to fill that downlink.
+  Story call({.video_kbps = 0, .rtt_cross_region_ms = 10});
   const Names writers{"bo", "cy", "di", "eli"};
   call.join("ada");
   call.join_all(writers);

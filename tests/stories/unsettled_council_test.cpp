@@ -5,7 +5,7 @@ namespace {
 
 // Only ada's log has the council of four, and bo's log is too old for her vote.
 TEST(UnsettledCouncil, AChangeThatNobodyHeardOfDoesNotBlockTheCommittedMajority) {
-  Story call;
+  Story call{seated_members()};
   call.join_all({"ada", "bo", "cy"});
   call.run_for(3s);
   call.join("di");
@@ -38,7 +38,7 @@ TEST(UnsettledCouncil, AChangeThatNobodyHeardOfDoesNotBlockTheCommittedMajority)
 
 // The fourth must have a seat before the leaver's goes, since a council of two needs both disks.
 TEST(HungDisk, ACallOfFourOutlivesItsHostsHungDiskThoughAVoterLeaves) {
-  Story call({.video_kbps = 0});
+  Story call(seated_members({.video_kbps = 0}));
   call.join_all({"ada", "bo", "cy", "di"});
   call.run_for(5s);
   Names guests = call.voters();

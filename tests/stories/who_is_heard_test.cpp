@@ -1,6 +1,6 @@
 #include <gtest/gtest-spi.h>
 
-#include "support/story.h"
+#include "either_council.h"
 
 // A speaker whose log is behind does not know whether it may be heard.
 namespace lanternhall::story {
@@ -37,8 +37,7 @@ class WhoIsHeard : public testing::Test {
   }
 
   void lose_the_host() {
-    call.kill("ada");
-    call.kill("cy");
+    lose_council(call, {"ada", "cy"});
     call.run_for(8s);
     ASSERT_EQ(call.state("bo"), PeerState::kDisconnected);
   }
@@ -80,6 +79,7 @@ TEST_F(WhoIsHeard, NotARunThatNoHostHasLetIn) {
   call.arrive("eve");
   EXPECT_EQ(heard("bo", "eve", 8s), 0U);
 
+  call.set_rendezvous_up(true);
   call.restart("ada");
   call.restart("cy");
   ASSERT_TRUE(call.settle(20s));

@@ -16,6 +16,12 @@ constexpr Duration kOnTime = 400ms;
 constexpr Duration kDrained = 700ms;
 constexpr Duration kPoll = 10ms;
 
+CouncilPolicy council_of(const Setting& setting) {
+  const char* wanted = std::getenv("LANTERNHALL_COUNCIL");
+  const bool seats_members = wanted && wanted == word_for(CouncilPolicy::kMembers);
+  return seats_members ? CouncilPolicy::kMembers : setting.council;
+}
+
 scenario::Scenario scenario_of(const Setting& setting) {
   return {.name = "story",
           .seed = setting.seed,
@@ -25,7 +31,7 @@ scenario::Scenario scenario_of(const Setting& setting) {
           .rtt_cross_region_ms = {setting.rtt_cross_region_ms, setting.rtt_cross_region_ms},
           .fsync_ms = {setting.fsync_ms, setting.fsync_ms},
           .told = {.region = setting.told_region},
-          .council = setting.council,
+          .council = council_of(setting),
           .servers = setting.servers,
           .groups = {{.size = {1. * setting.cameras, 1. * setting.cameras},
                       .speakers = setting.floors,

@@ -48,6 +48,12 @@ struct Setting {
   uint32_t servers = 3;
 };
 
+// For a story about members' seats, or one that needs events acknowledged with every server down.
+inline Setting seated_members(Setting setting = {}) {
+  setting.council = CouncilPolicy::kMembers;
+  return setting;
+}
+
 struct Person {
   std::string region = "home";
   LinkKind link = kCable;

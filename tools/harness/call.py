@@ -29,6 +29,7 @@ class Rendezvous:
     program: Path
     log: Path
     process: subprocess.Popen[bytes] | None = None
+    options: tuple[object, ...] = ()
 
     @property
     def crashed(self) -> bool:
@@ -42,7 +43,7 @@ class Rendezvous:
         home = f"XDG_STATE_HOME={self.log.with_suffix('.state').absolute()}"
         command = ["env", home, self.program, "rendezvous", "--listen", self.address]
         with self.log.open("ab") as log:
-            self.process = self.network.spawn(command, stderr=log)
+            self.process = self.network.spawn([*command, *self.options], stderr=log)
 
     def kill(self) -> None:
         assert self.process and not self.crashed
@@ -62,8 +63,10 @@ class Call:
         self.peers: dict[str, Peer] = {}
         self.floors: list[Floor] = []
         self.invite = ""
+        self.council: str | None = None  # for `start`, if not the program's default
         log = folder / "rendezvous.log"
         self.rendezvous = Rendezvous(network.add_host(), network, program, log)
+        self._servers: list[Rendezvous] = []
         self._options: dict[Peer, list[object]] = {}
         self._ledger: Ledger = {}
         self._pump = Pump()
@@ -76,6 +79,24 @@ class Call:
     def __exit__(self, *_: object) -> None:
         self._pump.__exit__()
 
+    def use_three_servers(self) -> list[Rendezvous]:
+        """Before the call starts. Together they are its keeper, and `rendezvous` is the first."""
+        self.rendezvous.kill()
+        logs = [self.folder / f"server{number}.log" for number in range(3)]
+        self._servers = [
+            Rendezvous(self.network.add_host(), self.network, self.program, log) for log in logs]
+        self.rendezvous = self._servers[0]
+        key = self.folder / "servers.key"
+        for server in self._servers:
+            server.options = "--servers", self._addresses(), "--key-file", key
+            server.launch()
+            wait_until(key.exists, "the first server to make the key")
+        wait_until(lambda: all("has caught up" in log.read_text() for log in logs), "the servers")
+        return self._servers
+
+    def _addresses(self) -> str:
+        return ",".join(server.address for server in self._servers or [self.rendezvous])
+
     # Members
 
     def add(self, name: str | None = None, read_output: bool = True, **options: object) -> Peer:
@@ -85,7 +106,8 @@ class Call:
         peer = Peer(name, self.folder, self.network, self._pump, self._ledger)
         self.peers[name] = peer
         defaults = {"region": f"region{number % REGIONS}", "uplink_kbps": UPLINK_KBPS}
-        start = ["start", "--rendezvous", str(options.pop("servers", self.rendezvous.address))]
+        start = ["start", "--rendezvous", str(options.pop("servers", self._addresses()))]
+        start += ["--council", self.council] if self.council else []
         self._options[peer] = _arguments(peer.own_options() | defaults | options)
         verb = ["join", self.invite] if self.invite else start
         peer.launch([self.program, *verb, *self._options[peer]], read_output)
@@ -152,8 +174,12 @@ class Call:
         wait_until(settled, "the call to settle")
 
     def wait_for_voters(self, count: int) -> None:
-        """A call outlives its host only once its council has formed."""
-        wait_until(lambda: len(self.voters()) >= count, f"{count} voters")
+        wait_until(lambda: len(self.voters()) >= count, f"{count} voters, under `members`")
+
+    def wait_for_council(self, voters: int = 3) -> None:
+        """A call outlives its host only once its council has formed, as the servers always have."""
+        if self.live()[0].stats().get("council") != "servers":
+            self.wait_for_voters(voters)
 
     # Media
 

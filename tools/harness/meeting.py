@@ -16,7 +16,7 @@ class Meeting:
         self.speaker = self.peers[-1]
         self.floor = call.speak(self.speaker)
         call.wait_for_media(self.floor)
-        call.wait_for_voters(3 if size >= 3 else 1)
+        call.wait_for_council(3 if size >= 3 else 1)
 
     def bystander(self, *others: Peer) -> Peer:
         """A live peer that is not the host, the moderator, the speaker or one of `others`."""

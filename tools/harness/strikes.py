@@ -61,9 +61,9 @@ def move_someone(call: Call, floor: Floor, earlier: Strike | None = None) -> Str
 
 
 def transfer_host(call: Call) -> Strike:
-    """A planned transfer of the host role to a random voter, carried through."""
+    """A planned transfer of the host role to a random voter, or to anyone if none votes."""
     host = call.host()
-    successor = random.choice([peer for peer in call.voters() if peer is not host])
+    successor = random.choice([peer for peer in call.voters() or call.live() if peer is not host])
     strike = Strike(now(), call.live())
     host.request("transfer_host", to=successor.name).acked()
     successor.wait_for("host", since=strike.at, name=successor.name)

@@ -11,14 +11,15 @@ namespace lanternhall {
 // Who must store an event before it is acknowledged. journal/council-policies.md compares them.
 enum class CouncilPolicy : uint8_t {
   // Three or five members. The call acknowledges events with every server down, but waits for good
-  // if most of those members are lost. Choose it where the rendezvous cannot be relied on.
+  // if most of those members are lost, which is why it is not the default. Choose it where the
+  // rendezvous is less reliable than the members are.
   kMembers,
   // The rendezvous servers. Events outlive every member and anyone may host next, but none is
-  // acknowledged while the servers are down. Choose it for browsers and for recurring meetings.
+  // acknowledged while the servers are down.
   kServers,
 };
 
-inline constexpr CouncilPolicy kDefaultCouncilPolicy = CouncilPolicy::kMembers;
+inline constexpr CouncilPolicy kDefaultCouncilPolicy = CouncilPolicy::kServers;
 inline constexpr std::array<std::string_view, 2> kCouncilPolicyWords{"members", "servers"};
 
 constexpr std::string_view word_for(CouncilPolicy policy) {

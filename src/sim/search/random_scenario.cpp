@@ -349,8 +349,11 @@ class Author {
 
 }  // namespace
 
-std::string random_scenario(uint64_t seed, CouncilPolicy council, Clients clients) {
-  return Author(seed, council, clients).write();
+std::string random_scenario(uint64_t seed, std::optional<CouncilPolicy> council, Clients clients) {
+  // By a stream of its own, so that naming the council that a call drew gives the same call.
+  const bool seats_members = Random(scenario::derive(seed, {3})).below(3) == 0;
+  const CouncilPolicy drawn = seats_members ? CouncilPolicy::kMembers : CouncilPolicy::kServers;
+  return Author(seed, council.value_or(drawn), clients).write();
 }
 
 }  // namespace lanternhall::sim

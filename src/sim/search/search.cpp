@@ -13,8 +13,8 @@
 namespace lanternhall::sim {
 namespace {
 
-CallOutcome play_drawn_call(uint64_t seed, uint64_t number, Telling telling, CouncilPolicy council,
-                            Clients clients) {
+CallOutcome play_drawn_call(uint64_t seed, uint64_t number, Telling telling,
+                            std::optional<CouncilPolicy> council, Clients clients) {
   const std::string text = random_scenario(scenario::derive(seed, {number}), council, clients);
   if (telling != Telling::kSilent) fmt::print("{}\n", text);
   const scenario::Scenario drawn = scenario::parse(text, "the drawn scenario");
@@ -41,7 +41,7 @@ CallOutcome play_drawn_call(uint64_t seed, uint64_t number, Telling telling, Cou
 }  // namespace
 
 Fleet search_fleet(uint64_t seed, uint64_t calls, std::string_view command, Telling telling,
-                   CouncilPolicy council, Clients clients) {
+                   std::optional<CouncilPolicy> council, Clients clients) {
   Fleet fleet{{.mode = "sim",
                .scenario = "search",
                .seed = seed,

@@ -6,10 +6,10 @@
 namespace lanternhall::sim {
 
 // Calls that each draw their own scenario, play it, heal, and must then converge. In the report,
-// each kind of fault is one event. `command` is how a user would start a search.
+// each kind of fault is one event. `command` is how a user would start a search. With no
+// `council`, each call draws its own.
 Fleet search_fleet(uint64_t seed, uint64_t calls, std::string_view command,
-                   Telling telling = Telling::kSilent,
-                   CouncilPolicy council = kDefaultCouncilPolicy,
+                   Telling telling = Telling::kSilent, std::optional<CouncilPolicy> council = {},
                    Clients clients = Clients::kPrograms);
 
 }  // namespace lanternhall::sim

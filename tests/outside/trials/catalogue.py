@@ -72,3 +72,12 @@ TRIALS = {trial.play.__name__: trial for trial in (
     Trial(senders.eight_loudest, printed("the eight loudest", "p12", 0, event="speakers"), False),
     Trial(figures.listed_metrics, without_field("differ in {'nackCount'}", "nackCount")),
 )}
+
+# These are about members' seats or stop every server, and so use `--council members`.
+OF_MEMBERS = {
+    histories.right_disk, histories.empty_companion, histories.old_disk_in_company,
+    histories.old_disk_alone, histories.forked_call, meetings.next_meeting,
+    meetings.kick_by_the_last_leaver, meetings.too_few_survivors, outages.full_disk_never_counts,
+    outages.full_disk, outages.restarted_rendezvous, outages.spare_rendezvous,
+    duties.replaced_voter, duties.lost_region,
+}

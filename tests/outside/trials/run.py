@@ -8,7 +8,7 @@ from pathlib import Path
 
 from tests.outside.network import NAMESPACE
 from tests.outside.process import DIES_WITH_US
-from tests.outside.trials.catalogue import TRIALS
+from tests.outside.trials.catalogue import OF_MEMBERS, TRIALS
 from tests.outside.trials.fault import Fault
 from tests.outside.trials.stage import Stage
 
@@ -36,6 +36,8 @@ def run_trial(program: Path, name: str, planted: bool = False) -> str | None:
 
 def _play(program: str, folder: str, name: str, planted: str) -> None:
     stage = Stage(Path(program), Path(folder), TRIALS[name].fault if planted else Fault(""))
+    if TRIALS[name].play in OF_MEMBERS:
+        stage.council = "members"
     try:
         TRIALS[name].play(stage)
         for child in stage.children:

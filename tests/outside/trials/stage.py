@@ -28,6 +28,7 @@ class Stage:
         self.folder = folder
         self.network = Network()
         self.invite = ""
+        self.council = "servers"
         self.children: list[Child] = []
         self._program = program
         self._fault = fault
@@ -42,7 +43,8 @@ class Stage:
         return server
 
     def start(self, name: str, rendezvous: str = RENDEZVOUS, **options: object) -> Peer:
-        creator = self._peer(name, ["start", f"--rendezvous={rendezvous}"], options)
+        start = ["start", f"--rendezvous={rendezvous}", f"--council={self.council}"]
+        creator = self._peer(name, start, options)
         self.invite = creator.expect("ready")["invite"]
         return creator.connected()
 
