@@ -2,7 +2,7 @@
 
 PROGRAMS += page
 CHECKS += wasm-tests
-.PHONY: page wasm-tests lint-wasm serve bench-browser bench-playout
+.PHONY: page wasm-tests lint-wasm serve bench-browser bench-playout soak-pages
 
 wasm = cmake -S wasm -B build-wasm -G Ninja --log-level=WARNING
 
@@ -29,6 +29,10 @@ bench-browser: everything page
 
 bench-playout: everything
 	build/playout
+
+soak-pages: everything page
+	$(call need,test soak)
+	$(call pytest,build) tests/pages/soak_*.py
 
 serve: all page
 	build/lanternhall rendezvous --listen 127.0.0.1:7100 --http 127.0.0.1:8080 $(ARGS)

@@ -161,6 +161,8 @@ class Call {
   // As the others see it, which may come from the state folder or the login.
   std::string name() const;
   std::string invite() const;
+  // What a browser opens to join. Empty until a rendezvous that serves the page has answered.
+  std::string link() const;
   // An invite that also holds this member's identity, for its own use from another machine. Empty
   // unless it is a moderator.
   std::string moderator_link() const;

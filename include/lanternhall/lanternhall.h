@@ -153,6 +153,7 @@ void lh_close(lh_call* call);
 
 /* Like snprintf: writes what fits, and returns the whole length. */
 int lh_invite(const lh_call* call, char* buffer, size_t size);
+int lh_link(const lh_call* call, char* buffer, size_t size);
 int lh_moderator_link(const lh_call* call, char* buffer, size_t size); /* likewise */
 /* One of the figures in stats, such as "packetsLost" or "currentRoundTripTime". */
 int lh_stat(const lh_call* call, const char* name, double* value);

@@ -154,6 +154,13 @@ int lh_invite(const lh_call* call, char* buffer, size_t size) {
   });
 }
 
+int lh_link(const lh_call* call, char* buffer, size_t size) {
+  return guarded([&] {
+    const std::string link = required(call).call.link();
+    return std::snprintf(buffer, buffer == nullptr ? 0 : size, "%s", link.c_str());
+  });
+}
+
 int lh_moderator_link(const lh_call* call, char* buffer, size_t size) {
   return guarded([&] {
     const std::string link = required(call).call.moderator_link();

@@ -234,6 +234,10 @@ std::string Call::invite() const {
   return engine_->ask([this] { return to_string(engine_->session().invite()); });
 }
 
+std::string Call::link() const {
+  return engine_->ask([this] { return engine_->native().meeting_link(); });
+}
+
 std::string Call::moderator_link() const {
   return engine_->ask([this] { return engine_->session().moderator_link(); });
 }

@@ -9,7 +9,8 @@
 extern "C" {
 double LANTERNHALL_IMPORT(steady_ms)();
 double LANTERNHALL_IMPORT(wall_ms)();
-void LANTERNHALL_IMPORT(open_connection)(uint32_t id, size_t tracks, uint32_t stun_port);
+void LANTERNHALL_IMPORT(open_connection)(uint32_t id, size_t tracks, const void* servers,
+                                         size_t size);
 void LANTERNHALL_IMPORT(grow_connection)(uint32_t id, size_t tracks);
 void LANTERNHALL_IMPORT(set_answer)(uint32_t id, const void* sdp, size_t size);
 void LANTERNHALL_IMPORT(add_candidate)(uint32_t id, const void* line, size_t size);
@@ -17,9 +18,9 @@ void LANTERNHALL_IMPORT(send_frame)(uint32_t id, size_t track, const void* paylo
 void LANTERNHALL_IMPORT(discard_frame)(uint32_t id, size_t track);
 void LANTERNHALL_IMPORT(set_resting)(uint32_t id, bool resting);
 void LANTERNHALL_IMPORT(close_connection)(uint32_t id);
-void LANTERNHALL_IMPORT(open_socket)();
-void LANTERNHALL_IMPORT(send_to_socket)(const void* message, size_t size);
-void LANTERNHALL_IMPORT(close_socket)();
+void LANTERNHALL_IMPORT(open_socket)(size_t server, const void* url, size_t size);
+void LANTERNHALL_IMPORT(send_to_socket)(size_t server, const void* message, size_t size);
+void LANTERNHALL_IMPORT(close_socket)(size_t server);
 void LANTERNHALL_IMPORT(load)(const void* key, size_t size);
 void LANTERNHALL_IMPORT(store)(const void* entry, size_t size, bool replaces_all);
 void LANTERNHALL_IMPORT(started)(const void* failure, size_t size);
@@ -32,8 +33,8 @@ namespace lanternhall::browser {
 namespace {
 
 struct JsWebRtc final : WebRtc {
-  void open(ConnectionId id, size_t tracks, uint16_t stun_port) override {
-    js_open_connection(id, tracks, stun_port);
+  void open(ConnectionId id, size_t tracks, std::string_view ice_servers) override {
+    js_open_connection(id, tracks, ice_servers.data(), ice_servers.size());
   }
   void grow(ConnectionId id, size_t tracks) override { js_grow_connection(id, tracks); }
   void set_answer(ConnectionId id, std::string_view sdp) override {
@@ -51,9 +52,13 @@ struct JsWebRtc final : WebRtc {
 };
 
 struct JsWebSocket final : WebSocket {
-  void open() override { js_open_socket(); }
-  void send(ByteView message) override { js_send_to_socket(message.data(), message.size()); }
-  void close() override { js_close_socket(); }
+  void open(size_t server, std::string_view url) override {
+    js_open_socket(server, url.data(), url.size());
+  }
+  void send(size_t server, ByteView message) override {
+    js_send_to_socket(server, message.data(), message.size());
+  }
+  void close(size_t server) override { js_close_socket(server); }
 };
 
 struct JsPage final : Page, Database {
@@ -119,15 +124,18 @@ void LANTERNHALL_EXPORT(media_message)() {
   worker.tab->on_media_message(worker.now(), worker.arguments[0]);
 }
 void LANTERNHALL_EXPORT(network_changed)() { worker.tab->on_network_changed(worker.now()); }
-void LANTERNHALL_EXPORT(socket_open)() { worker.tab->on_socket_open(); }
-void LANTERNHALL_EXPORT(socket_closed)() { worker.tab->on_socket_closed(worker.now()); }
-void LANTERNHALL_EXPORT(socket_message)() {
-  worker.tab->on_socket_message(worker.now(), worker.arguments[0]);
+void LANTERNHALL_EXPORT(socket_open)(size_t server) { worker.tab->on_socket_open(server); }
+void LANTERNHALL_EXPORT(socket_closed)(size_t server) {
+  worker.tab->on_socket_closed(worker.now(), server);
+}
+void LANTERNHALL_EXPORT(socket_message)(size_t server) {
+  worker.tab->on_socket_message(worker.now(), server, worker.arguments[0]);
 }
 void LANTERNHALL_EXPORT(offer)(uint32_t id) {
   worker.tab->on_offer(worker.now(), id, worker.text(0));
 }
 void LANTERNHALL_EXPORT(connected)(uint32_t id) { worker.tab->on_connected(worker.now(), id); }
+void LANTERNHALL_EXPORT(direct)(uint32_t id) { worker.tab->on_direct(worker.now(), id); }
 void LANTERNHALL_EXPORT(failed)(uint32_t id) { worker.tab->on_failed(worker.now(), id); }
 void LANTERNHALL_EXPORT(blank)(uint32_t id, size_t track) { worker.tab->on_blank(id, track); }
 void LANTERNHALL_EXPORT(frame)(uint32_t id) {

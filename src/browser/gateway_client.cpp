@@ -16,22 +16,24 @@ constexpr Duration kAnswerWithin = 4s;
 
 void GatewayClient::send(Time now, const gateway::Datagram& datagram) {
   if (state_ != State::kUp) return;
-  socket_.send(gateway::encode(datagram));
+  socket_.send(server_, gateway::encode(datagram));
   if (++unanswered_ == kDoubtAfterUnanswered) deadline_ = now + kAnswerWithin;
 }
 
 void GatewayClient::send(const gateway::Signal& signal) {
-  if (state_ == State::kUp) socket_.send(gateway::encode(signal));
+  if (state_ == State::kUp) socket_.send(server_, gateway::encode(signal));
 }
 
 void GatewayClient::reconnect(Time now) {
-  if (state_ != State::kClosed) socket_.close();
+  if (state_ != State::kClosed) socket_.close(server_);
   state_ = State::kOpening;
   deadline_ = now + kOpenWithin;
-  socket_.open();
+  socket_.open(server_, url_);
 }
 
-void GatewayClient::on_open() { socket_.send(gateway::encode(gateway::Hello{.token = token_})); }
+void GatewayClient::on_open() {
+  socket_.send(server_, gateway::encode(gateway::Hello{.token = token_}));
+}
 
 void GatewayClient::on_closed(Time now) {
   state_ = State::kClosed;

@@ -5,23 +5,26 @@
 
 namespace lanternhall::browser {
 
-// The browser's WebSocket to the page's own server. A page has one at a time, and hears nothing
-// more of one that it has closed.
+// The browser's WebSockets, by the numbers of their servers. A page has one at a time to each, and
+// hears nothing more of one that it has closed.
 class WebSocket {
  public:
   virtual ~WebSocket() = default;
 
-  virtual void open() = 0;
-  virtual void send(ByteView message) = 0;
-  virtual void close() = 0;
+  // `url` is that of the server's page, or empty for this page's own.
+  virtual void open(size_t server, std::string_view url) = 0;
+  virtual void send(size_t server, ByteView message) = 0;
+  virtual void close(size_t server) = 0;
 };
 
-// Keeps the WebSocket up. What is sent while it is down is lost, as it could be over UDP.
+// Keeps one WebSocket up. What is sent while it is down is lost, as it could be over UDP.
 class GatewayClient {
  public:
-  GatewayClient(WebSocket& socket, const Secret& token, uint64_t seed)
-      : socket_(socket), token_(token), random_(seed) {}
+  GatewayClient(WebSocket& socket, size_t server, std::string_view url, const Secret& token,
+                uint64_t seed)
+      : socket_(socket), server_(server), url_(url), token_(token), random_(seed) {}
 
+  bool is_up() const { return state_ == State::kUp; }
   void send(Time now, const gateway::Datagram& datagram);
   void send(const gateway::Signal& signal);
   // The page's address may have changed, which a TCP connection would not survive.
@@ -38,6 +41,8 @@ class GatewayClient {
   enum class State : uint8_t { kClosed, kOpening, kUp };
 
   WebSocket& socket_;
+  size_t server_;
+  std::string url_;
   Secret token_;
   Random random_;
   State state_ = State::kClosed;

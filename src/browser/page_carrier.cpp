@@ -1,60 +1,56 @@
 #include "browser/page_carrier.h"
 
-#include "core/link/paths.h"
+#include "core/link/directory.h"
 
 namespace lanternhall::browser {
 
-// A page has a new address in each run, so at most one link is at an address.
-link::Link* PageCarrier::link_at(const Address& page) const {
-  for (const auto& link : parts_.directory.links()) {
-    if (link->card.details.outside == page && link->stage != link::Stage::kGone) return link.get();
-  }
-  return nullptr;
-}
+using link::TicketPost;
+
+PageCarrier::PageCarrier(const link::CarrierParts& parts, WebRtc& web_rtc, Servers& servers,
+                         const Address& own)
+    : parts_(parts),
+      servers_(servers),
+      own_(own),
+      post_(parts,
+            [&servers](const Address& to, ByteView sealed) {
+              servers.send({to, sealed});
+            }),
+      connections_(web_rtc, post_, own, servers.ice_servers()) {}
 
 void PageCarrier::describe(link::Details& ours) const {
   ours.outside = own_;
-  // Like a peer behind a cone NAT, it hears only those to whom it has sent.
-  ours.profile.nat = Nat::kCone;
+  ours.profile.nat = nat_;
+  // The TURN server is to carry only this member's own traffic.
+  ours.profile.last_resort |= depends_on_turn_;
+}
+
+// Like a peer behind a cone NAT, a page hears only those to whom it has sent. So does its relay.
+link::Carrier::News PageCarrier::review(const Needs& /*needs*/) {
+  const std::pair before(depends_on_turn_, nat_);
+  depends_on_turn_ = connections_.depends_on_turn();
+  nat_ = connections_.is_behind_symmetric_nat() && !depends_on_turn_ ? Nat::kSymmetric : Nat::kCone;
+  return {.card_changed = before != std::pair(depends_on_turn_, nat_)};
 }
 
 link::Carrier::Addresses PageCarrier::connect(link::Link& link) {
-  const Address& page = link.card.details.outside;
   Addresses addresses;
-  if (!gateway::is_page(page)) return addresses;
-  connections_.want(parts_.context.now, page, !parts_.directory.in_touch(link));
-  addresses.push_back(page);
+  addresses.push_back(TicketPost::address_of(link));
+  connections_.want(parts_.context.now, addresses[0], !parts_.directory.in_touch(link));
   return addresses;
 }
 
-// It goes both ways, since either may be down: the rendezvous, or the member in between.
-void PageCarrier::send_ticket(const Address& to, ByteView ticket) {
-  gateway_.send(gateway::Signal{to, ticket});
-  if (link::Link* link = link_at(to)) parts_.sender.send_ticket(*link, ticket);
-}
+void PageCarrier::disconnect(link::Link& link) { connections_.close(TicketPost::address_of(link)); }
 
 void PageCarrier::on_ticket(link::Link& link, ByteView ticket) {
-  const Address& page = link.card.details.outside;
-  if (gateway::is_page(page)) connections_.on_ticket(parts_.context.now, page, ticket);
-}
-
-void PageCarrier::on_signal(const gateway::Signal& signal) {
-  if (link::Link* link = link_at(signal.page)) on_ticket(*link, signal.bytes);
+  connections_.on_ticket(parts_.context.now, TicketPost::address_of(link), ticket);
 }
 
 bool PageCarrier::send(const Address& to, ByteView datagram, Cargo /*cargo*/, uint8_t /*hops*/) {
-  if (to != kOwnServer) return connections_.send(parts_.context.now, to, datagram);
-  gateway_.send(parts_.context.now, gateway::Datagram{datagram});
-  return true;
+  const Time now = parts_.context.now;
+  return servers_.send(now, to, datagram) || connections_.send(now, to, datagram);
 }
 
 // A larger frame would arrive too, in IP fragments, and so pass a probe that it ought to fail.
 size_t PageCarrier::largest_packet(const Address& /*to*/) const { return flow::kLeastMtu; }
-
-void PageCarrier::on_up(const Address& page) {
-  if (link::Link* link = link_at(page)) parts_.paths.on_up(*link, page);
-}
-
-void PageCarrier::on_down(const Address& page) { parts_.paths.on_down(page); }
 
 }  // namespace lanternhall::browser

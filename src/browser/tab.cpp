@@ -29,7 +29,8 @@ Tab::Tab(const Browser& browser, Visit visit, Time now)
     : browser_(browser),
       visit_(std::move(visit)),
       began_(now),
-      gateway_(browser.socket, secret_for(kToken), real_suite().short_hash(visit_.entropy, {})) {
+      servers_(browser.socket, visit_.host_name, secret_for(kToken),
+               real_suite().short_hash(visit_.entropy, {})) {
   const Result<std::string> name = checked_label("name", visit_.name);
   const Result<Invite> invite = visit_.link.empty() ? Invite{} : read_invite(visit_.link);
   const Result<std::optional<Secret>> identity = identity_in(visit_.link);
@@ -40,7 +41,7 @@ Tab::Tab(const Browser& browser, Visit visit, Time now)
   visit_.name = *name;
   linked_identity_ = *identity;
   invite_ = *invite;
-  gateway_.on_timer(now);
+  servers_.on_timer(now);
 }
 
 Secret Tab::secret_for(std::string_view purpose) const {
@@ -53,19 +54,15 @@ void Tab::fail(std::string_view why) {
 }
 
 void Tab::on_welcome(Time now, const gateway::Welcome& welcome) {
-  welcome_ = welcome;
-  if (stage_ == Stage::kRunning) {
-    carrier_->connections().set_stun_port(welcome_.udp_port);
-    session().peer(now).look_for_paths(now);
-  }
+  if (stage_ == Stage::kRunning) session().peer(now).look_for_paths(now);
   if (stage_ != Stage::kAwaitingServer) return;
   if (welcome.version != gateway::kVersion) {
     return fail("the server has been upgraded, so reload this page");
   }
   if (visit_.link.empty()) {
     const Result<Invite> invite =
-        new_invite(fmt::format("{}:{}", visit_.host_name, welcome.udp_port),
-                   secret_for("lanternhall 1 page call"), secret_for("lanternhall 1 page secret"));
+        new_invite(servers_.names(), secret_for("lanternhall 1 page call"),
+                   secret_for("lanternhall 1 page secret"));
     if (!invite) return fail(invite.why());
     invite_ = *invite;
   }
@@ -105,10 +102,10 @@ void Tab::start(Time now, KeptMember kept) {
                                                  .stored = std::move(kept.state),
                                                  .profile = std::move(kept.profile)});
   if (!membership) return fail(membership.why());
-  membership->config.rendezvous = {kOwnServer};
+  membership->config.rendezvous = servers_.addresses_for(invite_);
   // Tabs vanish, and so does their storage. So they hold seats only where no keeper can.
   membership->config.council =
-      welcome_.is_lone_keeper ? CouncilPolicy::kServers : CouncilPolicy::kMembers;
+      servers_.has_keeper() ? CouncilPolicy::kServers : CouncilPolicy::kMembers;
   store_.emplace(browser_.database, static_cast<PageStore::Listener&>(*this),
                  KeptMember{kept.identity, membership->profile, membership->stored});
   member_.emplace(std::move(*membership), static_cast<Platform&>(*this), now,
@@ -120,15 +117,13 @@ void Tab::start(Time now, KeptMember kept) {
 
 // Only the keeper's client sends this way. The links have their carrier.
 void Tab::send(const Address& to, ByteView datagram, Cargo /*cargo*/) {
-  if (to == kOwnServer)
-    gateway_.send(member_ ? session().now() : began_, gateway::Datagram{datagram});
+  servers_.send(member_ ? session().now() : began_, to, datagram);
 }
 
 link::MakeCarrier Tab::make_carrier() {
   return [this](const link::CarrierParts& parts) {
     const Address own = gateway::address_of_page(real_suite(), secret_for(kToken));
-    auto carrier = std::make_unique<PageCarrier>(parts, browser_.web_rtc, gateway_, own);
-    carrier->connections().set_stun_port(welcome_.udp_port);
+    auto carrier = std::make_unique<PageCarrier>(parts, browser_.web_rtc, servers_, own);
     carrier_ = carrier.get();
     return carrier;
   };
@@ -196,21 +191,23 @@ void Tab::on_media_message(Time now, ByteView message) {
 
 void Tab::on_network_changed(Time now) {
   if (stage_ != Stage::kRunning) return;
-  gateway_.reconnect(now);
+  servers_.reconnect(now);
   session().network_changed(now);
   settle(now);
 }
 
-void Tab::on_socket_message(Time now, ByteView bytes) {
-  const std::optional<gateway::Message> message = gateway_.on_message(bytes);
+void Tab::on_socket_message(Time now, size_t server, ByteView bytes) {
+  const bool was_up = servers_.is_up(server);
+  const std::optional<gateway::Message> message = servers_.on_message(now, server, bytes);
   if (!message) return;
-  if (const auto* welcome = std::get_if<gateway::Welcome>(&*message)) on_welcome(now, *welcome);
+  const auto* welcome = std::get_if<gateway::Welcome>(&*message);
+  if (welcome != nullptr && !was_up) on_welcome(now, *welcome);
   if (stage_ != Stage::kRunning) return;
   if (const auto* signal = std::get_if<gateway::Signal>(&*message)) {
     session().peer(now).handle_carrier(now, [&] { carrier_->on_signal(*signal); });
   } else if (const auto* datagram = std::get_if<gateway::Datagram>(&*message)) {
     Bytes copy(datagram->bytes.begin(), datagram->bytes.end());
-    session().handle_datagram(now, kOwnServer, copy);
+    session().handle_datagram(now, Servers::address_of(server), copy);
   }
   settle(now);
 }
@@ -228,6 +225,10 @@ void Tab::on_offer(Time now, ConnectionId id, std::string_view sdp) {
 
 void Tab::on_connected(Time now, ConnectionId id) {
   in_carrier(now, [&](Connections& connections) { connections.on_connected(now, id); });
+}
+
+void Tab::on_direct(Time now, ConnectionId id) {
+  in_carrier(now, [&](Connections& connections) { connections.on_direct(id); });
 }
 
 void Tab::on_failed(Time now, ConnectionId id) {
@@ -253,7 +254,7 @@ void Tab::handle_timeout(Time now) {
   if (stage_ == Stage::kAwaitingServer && now >= began_ + kServerAnswersWithin) {
     return fail("the meeting's server does not answer, or this network blocks WebSockets");
   }
-  gateway_.on_timer(now);
+  servers_.on_timer(now);
   if (stage_ != Stage::kRunning) return;
   if (!warned_of_audio_ && carrier_->connections().lacks_blanks(now)) {
     warned_of_audio_ = true;
@@ -266,11 +267,11 @@ void Tab::handle_timeout(Time now) {
 Time Tab::next_deadline() const {
   switch (stage_) {
     case Stage::kAwaitingServer:
-      return std::min(gateway_.deadline(), began_ + kServerAnswersWithin);
+      return std::min(servers_.deadline(), began_ + kServerAnswersWithin);
     case Stage::kLoading:
-      return gateway_.deadline();
+      return servers_.deadline();
     case Stage::kRunning:
-      return std::min(gateway_.deadline(), member_->next_deadline());
+      return std::min(servers_.deadline(), member_->next_deadline());
     case Stage::kFailed:
       break;
   }

@@ -52,12 +52,13 @@ class Tab final : private Platform, private PageStore::Listener {
   void on_media_message(Time now, ByteView message);
   void on_network_changed(Time now);
 
-  void on_socket_open() { gateway_.on_open(); }
-  void on_socket_closed(Time now) { gateway_.on_closed(now); }
-  void on_socket_message(Time now, ByteView bytes);
+  void on_socket_open(size_t server) { servers_.on_open(server); }
+  void on_socket_closed(Time now, size_t server) { servers_.on_closed(now, server); }
+  void on_socket_message(Time now, size_t server, ByteView bytes);
 
   void on_offer(Time now, ConnectionId id, std::string_view sdp);
   void on_connected(Time now, ConnectionId id);
+  void on_direct(Time now, ConnectionId id);
   void on_failed(Time now, ConnectionId id);
   void on_blank(ConnectionId id, size_t track);
   void on_frame(Time now, ConnectionId id, std::span<uint8_t> payload);
@@ -96,8 +97,7 @@ class Tab final : private Platform, private PageStore::Listener {
   bool warned_of_audio_ = false;
   Invite invite_;
   std::optional<Secret> linked_identity_;  // of a moderator's link
-  gateway::Welcome welcome_;
-  GatewayClient gateway_;
+  Servers servers_;
   std::optional<PageStore> store_;
   PageCarrier* carrier_ = nullptr;  // the member's peer owns it
   std::optional<room::PageMember> member_;

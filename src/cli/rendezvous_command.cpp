@@ -49,6 +49,26 @@ void add_keeper_options(CLI::App& command, KeeperOptions& options) {
       "Mark the state folder as the best that is left, though it may lack events, and exit");
 }
 
+void add_page_options(CLI::App& command, RendezvousOptions& options, CLI::Option* http) {
+  command
+      .add_option("--urls", options.urls,
+                  "Where browsers find this server's page, or that of each of --servers")
+      ->type_name("URL[,...]")
+      ->delimiter(',')
+      ->needs(http);
+  CLI::Option* turn = command
+                          .add_option("--turn", options.turn_urls,
+                                      "A TURN server for pages that can reach nobody without it")
+                          ->type_name("URL[,...]")
+                          ->delimiter(',')
+                          ->needs(http);
+  turn->needs(command
+                  .add_option("--turn-secret-file", options.turn_secret_file,
+                              "A file with that server's static-auth-secret")
+                  ->type_name("FILE")
+                  ->needs(turn));
+}
+
 }  // namespace
 
 void add_rendezvous_command(CLI::App& app, int& /*exit_code*/) {
@@ -71,6 +91,7 @@ void add_rendezvous_command(CLI::App& app, int& /*exit_code*/) {
       ->capture_default_str()
       ->transform(whole_number(1, kMostCalls))
       ->needs(http);
+  add_page_options(command, *options, http);
   command.add_option("--max-calls", options->max_calls, "Refuse new calls beyond this many")
       ->type_name("N")
       ->capture_default_str()

@@ -73,7 +73,7 @@ void ChatView::on_command(std::string_view name, std::string_view argument) {
   if (const Verb* verb = find_verb(name)) return submit(*verb, argument);
   if (name == "who") return show_roster();
   if (name == "stats") return show_stats();
-  if (name == "invite") return notice("invite: " + to_string(session_.invite()));
+  if (name == "invite") return show_invite("invite: ");
   if (name == "moderator_link") {
     const std::string link = session_.moderator_link();
     return notice(link.empty() ? "moderator_link refused: not a moderator"
@@ -128,7 +128,8 @@ void ChatView::submit(const Verb& verb, std::string_view argument) {
 
 void ChatView::on_ready(const Addresses& addresses) {
   notice(fmt::format("you are {}. Type to chat, or /help", session_.name()));
-  notice("invite: " + to_string(session_.invite()));
+  show_invite("invite: ");
+  native_.when_link_is_known([this] { show_link(); });
   for (const auto& [port, each] : addresses) {
     for (const Address& address : each) notice(port + ": " + to_string(address));
   }
@@ -233,8 +234,16 @@ void ChatView::show(const Refused& event) {
   if (request) notice(fmt::format("{} refused: {}", request.mapped()->name, event.why));
 }
 
-void ChatView::show(const InviteReplaced& /*event*/) {
-  notice("the invite was replaced: " + to_string(session_.invite()));
+void ChatView::show(const InviteReplaced& /*event*/) { show_invite("the invite was replaced: "); }
+
+void ChatView::show_invite(const std::string& label) {
+  notice(label + to_string(session_.invite()));
+  show_link();
+}
+
+void ChatView::show_link() {
+  const std::string link = native_.meeting_link();
+  if (!link.empty()) notice("link for browsers: " + link);
 }
 
 void ChatView::show_roster() {

@@ -26,6 +26,8 @@ class ChatView final : public View {
   void submit(const Verb& verb, std::string_view argument);
   void switch_device(std::string_view name, std::string_view argument);
   void change_watching(std::string_view name, std::string_view argument);
+  void show_invite(const std::string& label);
+  void show_link();
   void show_roster();
   void show_stats();
   void show_status();

@@ -241,6 +241,7 @@ void JsonView::reject(const std::string& why) {
 }
 
 void JsonView::on_ready(const Addresses& addresses) {
+  native_.when_link_is_known([this] { show_link(); });
   Json line{{"event", "ready"},
             {"name", session_.name()},
             {"invite", to_string(session_.invite())},
@@ -268,6 +269,12 @@ void JsonView::show(const Refused& event) {
 
 void JsonView::show(const InviteReplaced& /*event*/) {
   print({{"event", "invite"}, {"invite", to_string(session_.invite())}});
+  show_link();
+}
+
+void JsonView::show_link() {
+  const std::string link = native_.meeting_link();
+  if (!link.empty()) print({{"event", "link"}, {"link", link}});
 }
 
 void JsonView::show(const HistoryBegan& event) {

@@ -30,6 +30,7 @@ class JsonView final : public View {
   void show(const Acked& event);
   void show(const Refused& event);
   void show(const InviteReplaced& event);
+  void show_link();
   void show(const HistoryBegan& event);
   template <class Other>
   void show(const Other& event) {

@@ -31,6 +31,8 @@ class KeeperProgram {
   }
   // Empty if it keeps no logs.
   std::string folder() const { return path_; }
+  // Among --servers, from 0.
+  size_t place() const { return options_.server; }
   std::string metrics() const;
 
  private:

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <fstream>
+
 #include "console/metrics.h"
 #include "console/signals.h"
 #include "core/gateway/protocol.h"
@@ -38,11 +40,39 @@ std::string metrics_of(const web::ServerCounters& total) {
       figure("", "http_refused_total", "Connections refused for want of room", total.refused_full),
       figure("", "foreign_origins_total", "WebSockets refused to pages of other sites",
              total.refused_origin),
-      figure("", "signals_total", "Messages passed from page to page", total.signals),
+      figure("", "signals_total", "Messages passed between a page and another member",
+             total.signals),
       figure("", "page_messages_dropped_total", "Messages dropped at a full queue", total.dropped),
       figure("", "malformed_page_messages_total", "Messages that did not parse", total.malformed),
   };
   return exposition("lanternhall_rendezvous_", figures);
+}
+
+web::Greeting greeting_of(const RendezvousOptions& options, const Address& bound,
+                          const KeeperProgram& keeper) {
+  web::Greeting greeting{.udp_port = bound.port,
+                         .has_keeper = !keeper.folder().empty(),
+                         .urls = options.urls,
+                         .place = keeper.place(),
+                         .turn_urls = options.turn_urls};
+  if (!options.keeper.servers.empty()) {
+    for (const HostPort& server : parse_host_ports(options.keeper.servers)) {
+      if (std::ranges::count(greeting.servers, to_string(server)) == 0)
+        greeting.servers.push_back(to_string(server));
+    }
+  }
+  // As a browser writes an origin.
+  for (std::string& url : greeting.urls) {
+    for (char& letter : url) letter = static_cast<char>(std::tolower(static_cast<uint8_t>(letter)));
+    if (url.ends_with('/')) url.pop_back();
+    if (url.ends_with(url.starts_with("https") ? ":443" : ":80")) url.resize(url.rfind(':'));
+  }
+  std::string& secret = greeting.turn_secret;
+  if (!options.turn_secret_file.empty())
+    std::getline(std::ifstream(options.turn_secret_file), secret);
+  secret.resize(secret.find_last_not_of(" \t\r") + 1);
+  greeting.check();
+  return greeting;
 }
 
 class RendezvousProgram final : RendezvousServer::Output, keeper::Server::Output {
@@ -55,15 +85,17 @@ class RendezvousProgram final : RendezvousServer::Output, keeper::Server::Output
                 *this) {
     socket_.answer_as_called();
     if (!options.http.empty()) {
-      const gateway::Welcome welcome{
-          .udp_port = socket_.address().port,
-          .is_lone_keeper = !keeper_.folder().empty() && options.keeper.servers.empty()};
+      const web::Greeting greeting = greeting_of(options, socket_.address(), keeper_);
       web_.emplace(loop_,
                    web::ServerOptions{parse_address(options.http),
                                       options.page_dir.empty() ? web::default_page_folder().string()
                                                                : options.page_dir,
-                                      welcome, options.max_connections},
-                   std::bind_front(&RendezvousProgram::handle, this));
+                                      greeting, options.max_connections},
+                   std::bind_front(&RendezvousProgram::handle, this),
+                   std::bind_front(&RendezvousProgram::send, this));
+      // Without HTTPS, a browser runs the page only from its own machine.
+      if (is_loopback(web_->address())) url_ = "http://" + to_string(web_->address());
+      if (!greeting.urls.empty()) url_ = greeting.urls[greeting.place];
     }
     if (options.metrics.empty()) return;
     metrics_.emplace(loop_, parse_address(options.metrics), [this] {
@@ -95,6 +127,13 @@ class RendezvousProgram final : RendezvousServer::Output, keeper::Server::Output
   void on_udp(const Address& from, std::span<uint8_t> datagram) {
     if (gateway::is_page(from)) return;
     if (const auto answer = gateway::answer_stun(datagram, from)) return send(from, *answer);
+    if (const auto ask = gateway::read_datagram<gateway::PageAsk>(datagram)) {
+      return send(from, gateway::as_datagram(gateway::PageAnswer{ask->nonce, url_}));
+    }
+    const auto signal = gateway::read_datagram<gateway::Signal>(datagram);
+    if (signal && gateway::is_page(signal->other)) {
+      return send(signal->other, gateway::as_datagram(gateway::Signal{from, signal->bytes}));
+    }
     handle(from, from, datagram);
   }
 
@@ -116,6 +155,7 @@ class RendezvousProgram final : RendezvousServer::Output, keeper::Server::Output
   RendezvousServer server_;
   UdpSocket socket_;
   KeeperProgram keeper_;
+  std::string url_;  // of its page
   std::optional<web::Server> web_;
   std::optional<MetricsServer> metrics_;
 };

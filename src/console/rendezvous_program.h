@@ -12,6 +12,9 @@ struct RendezvousOptions {
   std::string metrics;
   std::string http;
   std::string page_dir;
+  std::vector<std::string> urls;
+  std::vector<std::string> turn_urls;
+  std::string turn_secret_file;
   size_t max_connections = 100'000;
   size_t max_calls = RendezvousServer::kDefaultMaxCalls;
   KeeperOptions keeper;

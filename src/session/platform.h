@@ -26,7 +26,7 @@ class Platform {
   // CallSession::handle_save_done.
   virtual void save(ProfilePart part, const StoredProfile& profile) = 0;
 
-  // Only a platform without UDP needs this. The links then send by its carrier.
+  // What the links send by, if that is not plain UDP alone.
   virtual link::MakeCarrier make_carrier() { return {}; }
 
   // Only a platform with UDP sockets of its own needs these. The first three are as in Driver.

@@ -6,6 +6,7 @@
 
 #include "core/base/rate_limit.h"
 #include "core/gateway/protocol.h"
+#include "core/rendezvous/protocol.h"
 #include "runtime/os/event_loop.h"
 
 namespace lanternhall::web {
@@ -23,6 +24,9 @@ constexpr Duration kLeastMessageCost = 2ms;
 constexpr Duration kByteCost = 4us;
 constexpr Duration kBurst = 4s;
 constexpr size_t kMostQueuedBytes = size_t{128} * 1024;
+// A page gets at most 100 signals a second from native members, which is no use for media.
+constexpr Duration kNativeSignalCost = 10ms;
+constexpr size_t kMostNativesKnown = 64;
 
 }  // namespace
 
@@ -48,16 +52,48 @@ class Pages::Connection : public std::enable_shared_from_this<Connection> {
     });
   }
 
+  void deliver(ByteView datagram) {
+    if (const auto signal = gateway::read_datagram<gateway::Signal>(datagram)) {
+      if (!native_signals_.take(boot_time(), kNativeSignalCost, kBurst)) return;
+      ++pages_.counters_.signals;
+      meet(signal->other);
+      return send(gateway::encode(*signal));
+    }
+    if (const auto reply = rendezvous::read_reply(datagram)) {
+      for (const auto& entry : std::span(reply->entries).first(reply->count)) meet(entry.address);
+    } else if (const auto introduction = rendezvous::read_introduction(datagram)) {
+      meet(introduction->entry.address);
+    }
+    send(gateway::encode(gateway::Datagram{datagram}));
+  }
+
+ private:
+  // A page may signal only native members whom this server has shown it. Otherwise it could have
+  // the server send to any address at all.
+  void meet(const Address& member) {
+    if (!is_known(member) || gateway::is_page(member)) return;
+    std::erase(natives_, member);
+    if (natives_.size() == kMostNativesKnown) natives_.erase(natives_.begin());
+    natives_.push_back(member);
+  }
+
+  void greet() {
+    send(pages_.greeting_.welcome(page_, unix_time()));
+    if (pages_.greeting_.turn_urls.empty()) return;
+    greeter_.expires_after(Greeting::kRepeatEvery);
+    greeter_.async_wait([weak = weak_from_this()](error_code error) {
+      if (const auto self = weak.lock(); self && !error) self->greet();
+    });
+  }
+
   // A page that does not read loses what follows, as it would on UDP.
-  void send(const gateway::Message& message) {
-    Bytes bytes = gateway::encode(message);
+  void send(Bytes bytes) {
     if (queued_bytes_ + bytes.size() > kMostQueuedBytes) return void(++pages_.counters_.dropped);
     queued_bytes_ += bytes.size();
     queue_.push_back(std::move(bytes));
     if (queue_.size() == 1) write();
   }
 
- private:
   void read() {
     incoming_.clear();
     socket_.async_read(incoming_, [self = shared_from_this()](error_code error, size_t) {
@@ -80,10 +116,10 @@ class Pages::Connection : public std::enable_shared_from_this<Connection> {
   }
 
   void handle(const gateway::Hello& hello) {
-    send(pages_.welcome_);
+    page_ = gateway::address_of_page(real_suite(), hello.token);
+    greet();
     if (hello.version != gateway::kVersion)
       return close({websocket::close_code::policy_error, "the page is of another version"});
-    page_ = gateway::address_of_page(real_suite(), hello.token);
     if (Connection* earlier = pages_.find(page_)) earlier->cut();
     pages_.connections_[page_] = this;
     ++pages_.counters_.connected;
@@ -98,9 +134,12 @@ class Pages::Connection : public std::enable_shared_from_this<Connection> {
   }
 
   void handle(const gateway::Signal& signal) {
-    if (Connection* other = pages_.find(signal.page)) {
+    if (Connection* other = pages_.find(signal.other)) {
       ++pages_.counters_.signals;
-      other->send(gateway::Signal{page_, signal.bytes});
+      other->send(gateway::encode(gateway::Signal{page_, signal.bytes}));
+    } else if (std::ranges::count(natives_, signal.other) > 0) {
+      ++pages_.counters_.signals;
+      pages_.send_udp_(signal.other, gateway::as_datagram(gateway::Signal{page_, signal.bytes}));
     }
     read();
   }
@@ -144,10 +183,13 @@ class Pages::Connection : public std::enable_shared_from_this<Connection> {
   Pages& pages_;
   websocket::stream<beast::tcp_stream, /*deflateSupported=*/false> socket_;
   boost::asio::steady_timer timer_{socket_.get_executor()};
+  boost::asio::steady_timer greeter_{socket_.get_executor()};
   Address source_;
   std::array<Quota::Place, 2> places_;
   Address page_;  // unknown until its Hello
   RateLimit allowance_;
+  RateLimit native_signals_;
+  std::vector<Address> natives_;  // the latest last
   beast::flat_buffer incoming_;
   std::deque<Bytes> queue_;
   size_t queued_bytes_ = 0;
@@ -160,7 +202,7 @@ void Pages::accept(beast::tcp_stream stream, const Request& upgrade, const Addre
 }
 
 void Pages::send(const Address& page, ByteView datagram) {
-  if (Connection* connection = find(page)) connection->send(gateway::Datagram{datagram});
+  if (Connection* connection = find(page)) connection->deliver(datagram);
 }
 
 Pages::Connection* Pages::find(const Address& page) const {

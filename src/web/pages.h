@@ -8,6 +8,7 @@
 
 #include "core/base/wire.h"
 #include "core/gateway/protocol.h"
+#include "web/greeting.h"
 #include "web/quota.h"
 #include "web/requests.h"
 
@@ -22,14 +23,19 @@ struct PageCounters {
 };
 
 // The pages that are connected by WebSocket. It passes their datagrams to and from the rendezvous,
-// and their signals to each other. It belongs to the thread that runs their sockets.
+// and their signals to each other and to native members. It belongs to the thread that runs their
+// sockets.
 class Pages {
  public:
   // `source` is the page's real IP address.
   using OnDatagram = std::function<void(const Address& page, const Address& source, ByteView)>;
+  using SendUdp = std::function<void(const Address& to, Bytes datagram)>;
 
-  Pages(const gateway::Welcome& welcome, PageCounters& counters, OnDatagram on_datagram)
-      : welcome_(welcome), counters_(counters), on_datagram_(std::move(on_datagram)) {}
+  Pages(Greeting greeting, PageCounters& counters, OnDatagram on_datagram, SendUdp send_udp)
+      : greeting_(std::move(greeting)),
+        counters_(counters),
+        on_datagram_(std::move(on_datagram)),
+        send_udp_(std::move(send_udp)) {}
 
   // The places are held until the connection ends.
   void accept(boost::beast::tcp_stream stream, const Request& upgrade, const Address& source,
@@ -41,9 +47,10 @@ class Pages {
 
   Connection* find(const Address& page) const;
 
-  gateway::Welcome welcome_;
+  Greeting greeting_;
   PageCounters& counters_;
   OnDatagram on_datagram_;
+  SendUdp send_udp_;
   std::map<Address, Connection*> connections_;
 };
 

@@ -73,7 +73,15 @@ Response plain_response(status code, std::string_view text) {
   return response_of(code, "text/plain; charset=utf-8", text);
 }
 
-Response respond(const Request& request, const Site& site) {
+std::string security_policy(const std::vector<std::string>& urls) {
+  std::string policy(kPolicy);
+  for (const std::string& url : urls) {
+    policy.insert(policy.find("; style-src"), " ws" + url.substr(std::strlen("http")));
+  }
+  return policy;
+}
+
+Response respond(const Request& request, const Site& site, std::string_view policy) {
   const bool is_head = request.method() == http::verb::head;
   if (request.method() != http::verb::get && !is_head) {
     Response refusal = plain_response(status::method_not_allowed, "Only GET and HEAD work here.\n");
@@ -81,14 +89,16 @@ Response respond(const Request& request, const Site& site) {
     return refusal;
   }
   Response response = response_to_get(request, site);
+  response.set("Content-Security-Policy", policy);
   if (is_head) response.body() = {};
   return response;
 }
 
-bool is_same_origin(const Request& request) {
+bool is_own_origin(const Request& request, const std::vector<std::string>& urls) {
   if (request.count(field::origin) == 0) return true;
-  // The scheme is not compared, since a proxy ends TLS.
   const std::string_view origin = request[field::origin];
+  if (std::ranges::count(urls, origin) > 0) return true;
+  // The scheme is not compared, since a proxy ends TLS.
   const size_t scheme = origin.find("://");
   return scheme != std::string_view::npos &&
          boost::beast::iequals(origin.substr(scheme + 3), request[field::host]);

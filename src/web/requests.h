@@ -16,12 +16,14 @@ using Request = http::request<http::empty_body>;
 // Its body is in the site, or is a literal.
 using Response = http::response<http::span_body<const char>>;
 
+// Of a page that may connect to the servers at those addresses.
+std::string security_policy(const std::vector<std::string>& urls);
 // For anything but a WebSocket.
-Response respond(const Request& request, const Site& site);
+Response respond(const Request& request, const Site& site, std::string_view policy);
 Response plain_response(http::status status, std::string_view text);
 
 // False if a page of another site makes the request. Only browsers say where they come from.
-bool is_same_origin(const Request& request);
+bool is_own_origin(const Request& request, const std::vector<std::string>& urls);
 // The client behind a reverse proxy, if the request names one.
 std::optional<Address> forwarded_for(const Request& request);
 

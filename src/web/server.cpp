@@ -58,6 +58,8 @@ struct Shared {
   Site site;
   Quota quota;
   Pages pages;
+  std::vector<std::string> urls;
+  std::string policy = security_policy(urls);
   std::atomic<uint64_t> requests = 0;
   std::atomic<uint64_t> refused_full = 0;
   std::atomic<uint64_t> refused_origin = 0;
@@ -95,12 +97,14 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
   void answer(const Request& request) {
     ++shared_.requests;
     if (request.target() != "/ws" || !beast::websocket::is_upgrade(request))
-      return write(respond(request, shared_.site), request.keep_alive() && request.version() >= 11);
-    if (!is_same_origin(request)) {
+      return write(respond(request, shared_.site, shared_.policy),
+                   request.keep_alive() && request.version() >= 11);
+    if (!is_own_origin(request, shared_.urls)) {
       ++shared_.refused_origin;
-      return write(plain_response(http::status::forbidden,
-                                  "The Origin header does not match the Host header.\n"),
-                   false);
+      return write(
+          plain_response(http::status::forbidden,
+                         "The Origin header matches neither the Host header nor --urls.\n"),
+          false);
     }
     const auto client = is_loopback(peer_) ? forwarded_for(request) : std::nullopt;
     if (client) places_[1] = shared_.quota.take_for(*client);
@@ -149,12 +153,15 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
 
 class Server::Listener {
  public:
-  Listener(EventLoop& loop, const ServerOptions& options, OnDatagram on_datagram)
+  Listener(EventLoop& loop, const ServerOptions& options, OnDatagram on_datagram, SendUdp send_udp)
       : loop_(loop),
         on_datagram_(std::move(on_datagram)),
+        send_udp_(std::move(send_udp)),
         shared_{Site(options.page_folder),
                 Quota(std::min(options.max_connections, room_for_connections()), kMostFromOneHome),
-                Pages(options.welcome, counters_, std::bind_front(&Listener::pass_on, this))} {
+                Pages(options.greeting, counters_, std::bind_front(&Listener::pass_on, this),
+                      std::bind_front(&Listener::pass_to_native, this)),
+                options.greeting.urls} {
     listen(options.address);
     accept();
     thread_ = std::jthread([this] { io_.run(); });
@@ -212,8 +219,17 @@ class Server::Listener {
     });
   }
 
+  void pass_to_native(const Address& to, Bytes datagram) {
+    if (!incoming_.add()) return void(++counters_.dropped);
+    loop_.post([this, to, bytes = std::move(datagram)] {
+      incoming_.remove();
+      send_udp_(to, bytes);
+    });
+  }
+
   EventLoop& loop_;
   OnDatagram on_datagram_;
+  SendUdp send_udp_;
   Backlog incoming_;
   Backlog outgoing_;
   PageCounters counters_;
@@ -226,8 +242,10 @@ class Server::Listener {
   std::jthread thread_;
 };
 
-Server::Server(EventLoop& loop, const ServerOptions& options, OnDatagram on_datagram)
-    : listener_(std::make_unique<Listener>(loop, options, std::move(on_datagram))) {}
+Server::Server(EventLoop& loop, const ServerOptions& options, OnDatagram on_datagram,
+               SendUdp send_udp)
+    : listener_(
+          std::make_unique<Listener>(loop, options, std::move(on_datagram), std::move(send_udp))) {}
 
 Server::~Server() = default;
 

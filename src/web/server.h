@@ -7,13 +7,14 @@
 #include "core/base/wire.h"
 #include "core/gateway/protocol.h"
 #include "runtime/os/event_loop.h"
+#include "web/greeting.h"
 
 namespace lanternhall::web {
 
 struct ServerOptions {
   Address address;
   std::filesystem::path page_folder;
-  gateway::Welcome welcome;
+  Greeting greeting;
   size_t max_connections = 0;
 };
 
@@ -35,12 +36,15 @@ class Server {
   // `source` is the page's real IP address.
   using OnDatagram =
       std::function<void(const Address& page, const Address& source, std::span<uint8_t> datagram)>;
+  // Sends a page's signal on to a native member.
+  using SendUdp = std::function<void(const Address& to, ByteView datagram)>;
 
   // Throws std::runtime_error, naming the cause.
-  Server(EventLoop& loop, const ServerOptions& options, OnDatagram on_datagram);
+  Server(EventLoop& loop, const ServerOptions& options, OnDatagram on_datagram, SendUdp send_udp);
   ~Server();
 
-  // Dropped if that page is not connected.
+  // Dropped if that page is not connected. It is the rendezvous's or keeper's own, or a native
+  // member's signal with its sender filled in.
   void send(const Address& page, ByteView datagram);
   const Address& address() const;
   ServerCounters counters() const;

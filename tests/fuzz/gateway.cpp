@@ -14,6 +14,10 @@ LANTERNHALL_FUZZ(input) {
     const auto reread = gateway::decode(again);
     LANTERNHALL_REQUIRE(reread && gateway::encode(*reread) == again);
   }
+  if (const auto signal = gateway::read_datagram<gateway::Signal>(bytes))
+    LANTERNHALL_REQUIRE(gateway::as_datagram(*signal).size() <= bytes.size());
+  if (const auto page = gateway::read_datagram<gateway::PageAnswer>(bytes))
+    LANTERNHALL_REQUIRE(page->url.find_first_of("@?#\\ \x1b") == std::string_view::npos);
   if (const auto answer = gateway::answer_stun(bytes, from))
     LANTERNHALL_REQUIRE(answer->size() <= bytes.size() + 24);
 }

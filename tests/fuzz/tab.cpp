@@ -16,9 +16,9 @@ size_t lines_in(std::string_view text) {
 
 // Whatever a ticket holds, it adds no line to an answer and no word to a candidate.
 void check_ticket(const Offer& ours, ByteView bytes) {
-  const std::optional<Ticket> ticket = decode_ticket(bytes);
+  const std::optional<Ticket> ticket = gateway::decode_ticket(bytes);
   if (!ticket) return;
-  LANTERNHALL_REQUIRE(decode_ticket(encode(*ticket)) == ticket);
+  LANTERNHALL_REQUIRE(gateway::decode_ticket(encode(*ticket)) == ticket);
   LANTERNHALL_REQUIRE(lines_in(answer_to(ours, *ticket, true)) <=
                       lines_in(answer_to(ours, ours.ticket, true)));
   for (const Candidate& candidate : ticket->candidates) {
@@ -41,7 +41,7 @@ LANTERNHALL_FUZZ(input) {
   fuzzing::Edit(input).apply(sdp, input.ConsumeIntegralInRange<size_t>(0, sdp.size()));
   if (std::optional<Offer> offer = read_offer(std::string(sdp.begin(), sdp.end()))) {
     offer->ticket.number = 1;
-    LANTERNHALL_REQUIRE(decode_ticket(encode(offer->ticket)) == offer->ticket);
+    LANTERNHALL_REQUIRE(gateway::decode_ticket(encode(offer->ticket)) == offer->ticket);
   }
 
   const std::vector<Bytes> entries{fuzzing::some_bytes(input, 200),

@@ -1,9 +1,18 @@
-from harness import wait_until
+from collections.abc import Sequence
+
+from harness import Peer, wait_until
 from harness.tabs import Tab
 
 
 def chat_at(tab: Tab) -> list[str]:
     return tab.texts("#log .chat .text")
+
+
+def everyone_chats(members: Sequence[Peer]) -> None:
+    """Each of these tabs and programs says a line, and applies every other's."""
+    for index in [member.chat().acked()["index"] for member in members]:
+        for member in members:
+            member.wait_for("applied", index=index)
 
 
 def all_chat(tabs: list[Tab], rounds: int = 3) -> None:

@@ -105,16 +105,3 @@ def test_the_meeting_is_found_again_after_its_server_restarts(call: TabCall) -> 
     call.server.kill()
     call.server.launch()
     all_chat([ada, bo, call.enter(late)], rounds=1)
-
-
-def test_the_program_is_told_that_it_cannot_meet_tabs(call: TabCall) -> None:
-    call.meet("chromium")
-    native = call.add("nat")
-    wait_until(lambda: "browser tabs" in native.run.latest.get("state", {}).get("why", ""), "why")
-
-
-def test_a_tab_is_told_that_it_cannot_meet_the_program(call: TabCall) -> None:
-    tab = call.open_browser("chromium")
-    call.add("nat", servers="127.0.0.1:7100")
-    tab.join(f"{call.server.url}#{call.invite}")
-    wait_until(lambda: "cannot meet yet" in tab.texts("#cause")[0], "the cause")

@@ -24,7 +24,7 @@ class TwoTracks : public testing::Test, private WebRtc {
   }
   void discard(ConnectionId /*id*/, size_t /*track*/) override { ++discarded; }
   void set_resting(ConnectionId /*id*/, bool rests) override { resting = rests; }
-  void open(ConnectionId /*id*/, size_t /*tracks*/, uint16_t /*stun_port*/) override {}
+  void open(ConnectionId /*id*/, size_t /*tracks*/, std::string_view /*ice_servers*/) override {}
   void grow(ConnectionId /*id*/, size_t /*tracks*/) override {}
   void set_answer(ConnectionId /*id*/, std::string_view /*sdp*/) override {}
   void add_candidate(ConnectionId /*id*/, std::string_view /*line*/) override {}

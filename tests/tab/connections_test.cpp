@@ -12,14 +12,14 @@ using testing::HasSubstr;
 // A page whose links probe the other every 100 ms while it `probes`.
 struct Side final : Connections::Listener {
   Side(FakeInternet& between, uint32_t ip) : internet(between), address(Address::v4(ip, 1)) {
-    connections.set_stun_port(7100);
     tick();
+    watch_deadline();
   }
 
   void send_ticket(const Address& /*to*/, ByteView ticket) override {
     ++tickets_sent;
     if (internet.random.chance(ticket_loss)) return;
-    internet.time.after(internet.random.between(10ms, longest_ticket_delay),
+    internet.time.after(internet.random.between(least_ticket_delay, longest_ticket_delay),
                         [this, bytes = Bytes(ticket.begin(), ticket.end())] {
                           other->connections.on_ticket(now(), address, bytes);
                         });
@@ -29,9 +29,13 @@ struct Side final : Connections::Listener {
 
   Time now() const { return internet.time.now(); }
   bool hears() const { return now() - heard_at < 300ms; }
+  void watch_deadline() {
+    if (connections.deadline() <= now()) connections.on_timer(now());
+    internet.time.after(std::clamp(connections.deadline(), now() + 1ms, now() + 50ms) - now(),
+                        [this] { watch_deadline(); });
+  }
   void tick() {
     internet.time.after(100ms, [this] { tick(); });
-    if (connections.deadline() <= now()) connections.on_timer(now());
     if (other == nullptr || !probes) return;
     if (!hears()) connections.want(now(), other->address, urgent);
     connections.send(now(), other->address, Bytes{1});
@@ -43,6 +47,7 @@ struct Side final : Connections::Listener {
   bool probes = true;
   bool urgent = true;
   double ticket_loss = 0;
+  Duration least_ticket_delay = 10ms;
   Duration longest_ticket_delay = 10ms;
   size_t tickets_sent = 0;
   size_t received = 0;
@@ -59,7 +64,8 @@ struct Side final : Connections::Listener {
          if (connections.on_received(id) == other->address) heard_at = now();
          ++received;
        }}};
-  Connections connections{web_rtc, *this, address};
+  IceServers servers{"stun:example.org:7100"};
+  Connections connections{web_rtc, *this, address, servers};
 };
 
 struct Pair {
@@ -158,6 +164,19 @@ TEST_F(TwoPages, ThatCannotMeetSaySoAndTryAfreshUntilTheyCan) {
   internet.blocked.clear();
   EXPECT_TRUE(both_hear(21s));
   EXPECT_EQ(ada.connections.trouble(), "");
+}
+
+TEST_F(TwoPages, StartTheirChecksAtOneInstantWhenTheyTryAgain) {
+  internet.blocked.emplace(&ada.web_rtc, &bo.web_rtc);
+  bo.probes = false;
+  for (Side* side : {&ada, &bo}) side->least_ticket_delay = side->longest_ticket_delay = 80ms;
+  const auto apart = [&] { return abs(ada.web_rtc.checks_began_at - bo.web_rtc.checks_began_at); };
+  internet.time.run_for(4s);
+  EXPECT_GE(apart(), 40ms);
+  const Time first_try = ada.web_rtc.checks_began_at;
+  internet.time.run_for(3s);
+  EXPECT_GT(ada.web_rtc.checks_began_at, first_try);
+  EXPECT_LE(apart(), 1ms);
 }
 
 TEST_F(TwoPages, ThatHaveARelayTryLessAndLessOften) {

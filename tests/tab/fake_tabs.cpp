@@ -7,6 +7,8 @@ namespace {
 
 constexpr Duration kToServer = 15ms;
 
+Address udp_address(size_t place) { return Address::v4(0x2d000000 + place, 7100); }
+
 }  // namespace
 
 FakeTab::FakeTab(FakeSite& site, FakeProfile& profile, const std::string& name,
@@ -58,22 +60,31 @@ void FakeTab::ask(const nlohmann::json& request) {
   input([&](Tab& tab, Time now) { tab.on_page_message(now, message.dump()); });
 }
 
-void FakeTab::open() {
-  later(2 * kToServer, [this, socket = ++sockets_](Tab& tab, Time now) {
-    if (socket != sockets_) return;
-    site_.server_ ? tab.on_socket_open() : tab.on_socket_closed(now);
+void FakeTab::open(size_t server, std::string_view url) {
+  Socket& socket = sockets_.at(server);
+  if (socket.number == 0) {
+    socket.place = url.empty()
+                       ? site_.serves_page
+                       : std::ranges::find(site_.servers_, url, &FakeSite::Server::url)->place;
+  }
+  later(2 * kToServer, [this, server, &socket, number = ++socket.number](Tab& tab, Time now) {
+    if (number != socket.number) return;
+    site_.servers_[socket.place].rendezvous ? tab.on_socket_open(server)
+                                            : tab.on_socket_closed(now, server);
   });
 }
 
-void FakeTab::send(ByteView message) {
-  site_.internet.time.after(kToServer, [this, bytes = Bytes(message.begin(), message.end())] {
-    site_.on_message(*this, bytes);
-  });
+void FakeTab::send(size_t server, ByteView message) {
+  site_.internet.time.after(kToServer,
+                            [this, server, bytes = Bytes(message.begin(), message.end())] {
+                              site_.on_message(sockets_.at(server), bytes);
+                            });
 }
 
-void FakeTab::from_server(Bytes message) {
-  later(kToServer, [this, socket = sockets_, message = std::move(message)](Tab& tab, Time now) {
-    if (socket == sockets_) tab.on_socket_message(now, message);
+void FakeTab::from_server(size_t server, Bytes message) {
+  later(kToServer, [this, server, number = sockets_[server].number, message = std::move(message)](
+                       Tab& tab, Time now) {
+    if (number == sockets_[server].number) tab.on_socket_message(now, server, message);
   });
 }
 
@@ -110,51 +121,91 @@ void FakeTab::report(std::string_view line) {
       "{:.3f} {} {}", to_seconds(site_.internet.time.now().time_since_epoch()), key_, line);
 }
 
-FakeSite::FakeSite(bool has_keeper) {
-  if (has_keeper) {
-    keeper_.emplace(keeper::ServerConfig{.suite = &real_suite(), .secret = {2}, .entropy = {3}},
-                    static_cast<keeper::Server::Output&>(*this));
-    tick();
+FakeSite::Server::Server(FakeSite& its_site, size_t its_place)
+    : site(its_site),
+      place(its_place),
+      name(fmt::format("s{}.example.org:7100", place)),
+      url(fmt::format("https://s{}.example.org", place)) {}
+
+void FakeSite::Server::send(const Address& to, ByteView datagram) {
+  if (gateway::is_page(to)) return site.pass(place, to, gateway::Datagram{datagram});
+  site.internet.time.after(1ms, [this, to, bytes = Bytes(datagram.begin(), datagram.end())] {
+    Server& partner = site.servers_.at(to.ip.back());
+    if (partner.rendezvous && partner.keeper)
+      partner.keeper->handle_datagram(site.internet.time.now(), udp_address(place), bytes);
+  });
+}
+
+FakeSite::FakeSite(bool has_keeper, size_t servers) {
+  keeper::ServerConfig config{.suite = &real_suite(), .secret = {2}, .entropy = {3}};
+  for (size_t place = 0; servers > 1 && place < servers; ++place)
+    config.servers.push_back(udp_address(place));
+  for (size_t place = 0; place < servers; ++place) {
+    Server& server = servers_.emplace_back(*this, place);
+    config.server = config.entropy[1] = place;
+    if (has_keeper) server.keeper.emplace(config, static_cast<keeper::Server::Output&>(server));
   }
-  set_up(true);
+  tick();
+  for (size_t place = 0; place < servers; ++place) set_up(true, place);
   internet.time.run_for(10s);
 }
 
 void FakeSite::tick() {
-  if (keeper_ && keeper_->deadline() <= internet.time.now())
-    keeper_->handle_timer(internet.time.now());
+  const Time now = internet.time.now();
+  for (Server& server : servers_) {
+    if (server.keeper && server.keeper->deadline() <= now) server.keeper->handle_timer(now);
+  }
   internet.time.after(5ms, [this] { tick(); });
 }
 
-void FakeSite::set_up(bool up) {
-  if (keeper_) up ? keeper_->start(internet.time.now()) : keeper_->stop();
-  server_.reset();
-  if (up) server_.emplace(real_suite(), Secret{1}, static_cast<RendezvousServer::Output&>(*this));
-  for (FakeTab& tab : tabs_) tab.address_ = {};
+void FakeSite::set_up(bool up, size_t place) {
+  Server& server = servers_.at(place);
+  if (server.keeper) up ? server.keeper->start(internet.time.now()) : server.keeper->stop();
+  server.rendezvous.reset();
+  if (up)
+    server.rendezvous.emplace(real_suite(), Secret{1},
+                              static_cast<RendezvousServer::Output&>(server));
+  for (FakeTab& tab : tabs_) {
+    for (FakeTab::Socket& socket : tab.sockets_) {
+      if (socket.place == place) socket.greeted_as = {};
+    }
+  }
 }
 
-void FakeSite::on_message(FakeTab& from, ByteView bytes) {
+void FakeSite::on_message(FakeTab::Socket& from, ByteView bytes) {
+  Server& server = servers_[from.place];
   const std::optional<gateway::Message> message = gateway::decode(bytes);
-  if (!server_ || !message) return;
+  if (!server.rendezvous || !message) return;
   if (const auto* hello = std::get_if<gateway::Hello>(&*message)) {
-    from.address_ = gateway::address_of_page(real_suite(), hello->token);
-    pass(from.address_, gateway::Welcome{.udp_port = 7100, .is_lone_keeper = keeper_.has_value()});
+    from.greeted_as = gateway::address_of_page(real_suite(), hello->token);
+    gateway::Welcome welcome{.udp_port = 7100,
+                             .has_keeper = server.keeper.has_value(),
+                             .place = static_cast<uint8_t>(from.place)};
+    for (const Server& one : servers_) {
+      if (servers_.size() > 1) welcome.servers.push_back({one.name, one.url});
+    }
+    if (has_turn) welcome.turn.emplace().urls.push_back("turn:example.org");
+    pass(from.place, from.greeted_as, welcome);
   }
-  if (!is_known(from.address_)) return;
+  if (!is_known(from.greeted_as)) return;
   if (const auto* datagram = std::get_if<gateway::Datagram>(&*message)) {
     if (!keeper::is_keeper_datagram(datagram->bytes)) {
-      server_->handle_datagram(internet.time.now(), from.address_, datagram->bytes);
-    } else if (keeper_) {
-      keeper_->handle_datagram(internet.time.now(), from.address_, datagram->bytes);
+      server.rendezvous->handle_datagram(internet.time.now(), from.greeted_as, datagram->bytes);
+    } else if (server.keeper) {
+      server.keeper->handle_datagram(internet.time.now(), from.greeted_as, datagram->bytes);
     }
   } else if (const auto* signal = std::get_if<gateway::Signal>(&*message)) {
-    pass(signal->page, gateway::Signal{from.address_, signal->bytes});
+    pass(from.place, signal->other, gateway::Signal{from.greeted_as, signal->bytes});
   }
 }
 
-void FakeSite::pass(const Address& to, const gateway::Message& message) {
+void FakeSite::pass(size_t place, const Address& to, const gateway::Message& message) {
   for (FakeTab& tab : tabs_) {
-    if (tab.address_ == to) tab.from_server(gateway::encode(message));
+    for (size_t server = 0; server < tab.sockets_.size(); ++server) {
+      const FakeTab::Socket& socket = tab.sockets_[server];
+      if (socket.place == place && socket.greeted_as == to)
+        tab.from_server(server, gateway::encode(message));
+    }
   }
 }
 

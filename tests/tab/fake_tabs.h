@@ -46,11 +46,11 @@ class FakeTab final : private WebSocket, private Database, private Page {
 
   void input(const std::function<void(Tab&, Time)>& work);
   void later(Duration wait, std::function<void(Tab&, Time)> work);
-  void from_server(Bytes message);
+  void from_server(size_t server, Bytes message);
 
-  void open() override;
-  void send(ByteView message) override;
-  void close() override { ++sockets_; }
+  void open(size_t server, std::string_view url) override;
+  void send(size_t server, ByteView message) override;
+  void close(size_t server) override { ++sockets_.at(server).number; }
   void store(ByteView entry, bool replaces_all) override;
   void load(std::string_view key) override;
   void on_started(std::string_view failure) override { start_failure = failure; }
@@ -61,43 +61,56 @@ class FakeTab final : private WebSocket, private Database, private Page {
   FakeSite& site_;
   FakeProfile& profile_;
   std::string key_;  // whose lock it holds
-  Address address_;
-  uint64_t sockets_ = 0;  // the number of the one that is open
+  struct Socket {
+    size_t place = 0;     // of its server, among the site's
+    uint64_t number = 0;  // of the one that is open
+    Address greeted_as;
+  };
+  std::array<Socket, gateway::kMostServers> sockets_;
   uint64_t requests_ = 0;
   Time timer_ = kNever;
   std::optional<Tab> tab_;
 };
 
-// A real rendezvous behind a stand-in for its WebSocket gateway, and the tabs that visit it.
-class FakeSite final : private RendezvousServer::Output, private keeper::Server::Output {
+// Real rendezvous servers behind stand-ins for their WebSocket gateways, and the tabs that visit.
+class FakeSite {
  public:
-  explicit FakeSite(bool has_keeper);
+  explicit FakeSite(bool has_keeper, size_t servers = 1);
 
   FakeTab& open(FakeProfile& profile, const std::string& name, const std::string& link) {
     return tabs_.emplace_back(*this, profile, name, link);
   }
   // A server that is down answers nothing, and keeps only its keeper's disk.
-  void set_up(bool up);
+  void set_up(bool up, size_t place = 0);
   void empty_disk() {
-    if (keeper_) keeper_->roll_back_to(kLongAgo);
+    if (auto& keeper = servers_[0].keeper) keeper->roll_back_to(kLongAgo);
   }
 
+  size_t serves_page = 0;
+  bool has_turn = false;
   FakeInternet internet;
   std::string transcript;  // every tab's events
 
  private:
   friend class FakeTab;
 
-  void on_message(FakeTab& from, ByteView bytes);
-  void send(const Address& to, ByteView datagram) override {
-    pass(to, gateway::Datagram{datagram});
-  }
-  void pass(const Address& to, const gateway::Message& message);
+  struct Server final : RendezvousServer::Output, keeper::Server::Output {
+    Server(FakeSite& its_site, size_t its_place);
+    void send(const Address& to, ByteView datagram) override;
 
+    FakeSite& site;
+    size_t place;
+    std::string name;
+    std::string url;
+    std::optional<RendezvousServer> rendezvous;
+    std::optional<keeper::ModelServer> keeper;
+  };
+
+  void on_message(FakeTab::Socket& from, ByteView bytes);
+  void pass(size_t place, const Address& to, const gateway::Message& message);
   void tick();
 
-  std::optional<RendezvousServer> server_;
-  std::optional<keeper::ModelServer> keeper_;
+  std::deque<Server> servers_;
   std::list<FakeTab> tabs_;
 };
 

@@ -3,22 +3,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 namespace lanternhall::browser {
 namespace {
-
-std::string offer(const std::string& user, size_t tracks, bool with_candidate) {
-  std::string sdp = "v=0\r\n";
-  for (size_t track = 0; track < tracks; ++track) {
-    sdp += "m=audio 9 UDP/TLS/RTP/SAVPF 0\r\n";
-    if (with_candidate) sdp += "a=candidate:1 1 udp 100 192.0.2.1 4000 typ host\r\n";
-    sdp += fmt::format(
-        "a=ice-ufrag:{}\r\na=ice-pwd:{:p<22}\r\na=fingerprint:sha-256 {}\r\na=mid:{}\r\n"
-        "a=ssrc:{} cname:c\r\n",
-        user, "", fmt::join(std::vector<std::string>(32, "AB"), ":"), track, 100 + track);
-  }
-  return sdp;
-}
 
 bool has(const std::string& sdp, const std::string& line) {
   return sdp.find(line + "\r\n") != std::string::npos;
@@ -56,21 +44,36 @@ void FakeWebRtc::if_open_after(Duration wait, ConnectionId id,
   });
 }
 
-void FakeWebRtc::open(ConnectionId id, size_t tracks, uint16_t stun_port) {
-  LANTERNHALL_REQUIRE(stun_port != 0 && !ends_.contains(id));
+std::string FakeWebRtc::offer(const End& end, size_t tracks, bool has_gathered) const {
+  std::string sdp = "v=0\r\n";
+  for (size_t track = 0; track < tracks; ++track) {
+    sdp += "m=audio 9 UDP/TLS/RTP/SAVPF 0\r\n";
+    if (has_gathered) sdp += "a=candidate:1 1 udp 100 192.168.1.2 4000 typ host\r\n";
+    if (has_gathered && has_udp) sdp += "a=candidate:2 1 udp 90 192.0.2.1 4000 typ srflx\r\n";
+    sdp += fmt::format(
+        "a=ice-ufrag:{}\r\na=ice-pwd:{:p<22}\r\na=fingerprint:sha-256 {}\r\na=mid:{}\r\n"
+        "a=ssrc:{} cname:c\r\n",
+        end.user, "", fmt::join(std::vector<std::string>(32, "AB"), ":"), track, 100 + track);
+  }
+  return sdp;
+}
+
+void FakeWebRtc::open(ConnectionId id, size_t tracks, std::string_view ice_servers) {
+  LANTERNHALL_REQUIRE(ice_servers.find("example.org:7100") != ice_servers.npos &&
+                      !ends_.contains(id));
+  const bool has_turn = ice_servers.find("credential") != ice_servers.npos;
   ++opened;
-  ends_[id] = {.user = fmt::format("user{}x{}", number_, id), .offered = tracks};
-  if_open_after(20ms, id,
-                [=, this](End& end) { inputs_.offer(id, offer(end.user, tracks, false)); });
+  opened_with_turn += has_turn ? 1 : 0;
+  ends_[id] = {
+      .user = fmt::format("user{}x{}", number_, id), .offered = tracks, .has_turn = has_turn};
+  if_open_after(20ms, id, [=, this](End& end) { inputs_.offer(id, offer(end, tracks, false)); });
   if (!has_network) return;
-  if_open_after(60ms, id,
-                [=, this](End& end) { inputs_.offer(id, offer(end.user, tracks, true)); });
+  if_open_after(60ms, id, [=, this](End& end) { inputs_.offer(id, offer(end, tracks, true)); });
 }
 
 void FakeWebRtc::grow(ConnectionId id, size_t tracks) {
   ends_.at(id).offered = tracks;
-  if_open_after(70ms, id,
-                [=, this](End& end) { inputs_.offer(id, offer(end.user, tracks, true)); });
+  if_open_after(70ms, id, [=, this](End& end) { inputs_.offer(id, offer(end, tracks, true)); });
 }
 
 void FakeWebRtc::set_answer(ConnectionId id, std::string_view sdp) {
@@ -83,7 +86,7 @@ void FakeWebRtc::set_answer(ConnectionId id, std::string_view sdp) {
 
 void FakeWebRtc::add_candidate(ConnectionId id, std::string_view /*line*/) {
   LANTERNHALL_REQUIRE(!ends_.at(id).answer.empty());
-  ends_.at(id).has_candidate = true;
+  if (!std::exchange(ends_.at(id).has_candidate, true)) checks_began_at = internet_.time.now();
   if_open_after(100ms, id, [=, this](End& /*end*/) { try_to_meet(id); });
 }
 
@@ -98,6 +101,7 @@ void FakeWebRtc::try_to_meet(ConnectionId id) {
                         has(theirs.answer, "a=ice-ufrag:" + ours.user) && theirs.has_candidate &&
                         has(ours.answer, "a=setup:active") != has(theirs.answer, "a=setup:active");
       if (!meet || ours.other != nullptr || ours.severed || theirs.severed) continue;
+      if ((!has_udp && !ours.has_turn) || (!other->has_udp && !theirs.has_turn)) continue;
       std::tie(ours.other, ours.others_id) = std::pair(other, others_id);
       std::tie(theirs.other, theirs.others_id) = std::pair(this, id);
       for (const auto& end : {std::pair(this, id), std::pair(other, others_id)}) {

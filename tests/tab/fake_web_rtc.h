@@ -50,7 +50,7 @@ class FakeWebRtc final : public WebRtc {
 
   FakeWebRtc(FakeInternet& internet, Inputs inputs);
 
-  void open(ConnectionId id, size_t tracks, uint16_t stun_port) override;
+  void open(ConnectionId id, size_t tracks, std::string_view ice_servers) override;
   void grow(ConnectionId id, size_t tracks) override;
   void set_answer(ConnectionId id, std::string_view sdp) override;
   void add_candidate(ConnectionId id, std::string_view line) override;
@@ -68,6 +68,9 @@ class FakeWebRtc final : public WebRtc {
   size_t opened = 0;
   size_t blanks_made = 0;
   bool has_network = true;
+  bool has_udp = true;  // without it, only TURN gets through
+  size_t opened_with_turn = 0;
+  Time checks_began_at;
   bool has_audio = true;
 
  private:
@@ -76,6 +79,7 @@ class FakeWebRtc final : public WebRtc {
     std::string answer;
     std::vector<size_t> blanks;
     size_t offered = 0;  // tracks. Those with blanks have been answered
+    bool has_turn = false;
     bool has_candidate = false;
     bool resting = false;
     bool severed = false;
@@ -84,6 +88,7 @@ class FakeWebRtc final : public WebRtc {
   };
 
   void if_open_after(Duration wait, ConnectionId id, const std::function<void(End&)>& action);
+  std::string offer(const End& end, size_t tracks, bool has_gathered) const;
   void try_to_meet(ConnectionId id);
   void make_blanks(ConnectionId id);
 

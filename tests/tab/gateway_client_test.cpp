@@ -25,12 +25,14 @@ class AGatewayClient : public testing::Test, private WebSocket {
   int opened = 0;
   int closed = 0;
   std::vector<Bytes> sent;
-  GatewayClient client{*this, Secret{9}, 1};
+  GatewayClient client{*this, 0, "", Secret{9}, 1};
 
  private:
-  void open() override { ++opened; }
-  void send(ByteView message) override { sent.emplace_back(message.begin(), message.end()); }
-  void close() override { ++closed; }
+  void open(size_t /*server*/, std::string_view /*url*/) override { ++opened; }
+  void send(size_t /*server*/, ByteView message) override {
+    sent.emplace_back(message.begin(), message.end());
+  }
+  void close(size_t /*server*/) override { ++closed; }
 };
 
 TEST_F(AGatewayClient, SendsNothingButItsHelloUntilItIsWelcomed) {

@@ -13,6 +13,8 @@ using Tabs = std::vector<FakeTab*>;
 // With a keeper at its server, or with seats for the tabs.
 class Meeting : public testing::TestWithParam<bool> {
  protected:
+  explicit Meeting(size_t servers = 1) : site(GetParam(), servers) {}
+
   void TearDown() override {
     if (HasFailure()) std::cout << site.transcript;
   }
@@ -56,7 +58,7 @@ class Meeting : public testing::TestWithParam<bool> {
     return host;
   }
 
-  FakeSite site{GetParam()};
+  FakeSite site;
   Timeline& time = site.internet.time;
   std::map<std::string, FakeProfile> profiles;
   std::string link;
@@ -236,6 +238,50 @@ TEST_P(KeptMeeting, ShowsUnsavedLinesUntilItsModeratorReopensIt) {
 }
 
 INSTANTIATE_TEST_SUITE_P(, KeptMeeting, testing::Values(true));
+
+TEST_P(Meeting, TakesATabWithoutUdpByTurnAndOffersThatToNobodyElse) {
+  site.has_turn = true;
+  Tabs tabs = gather(3);
+  FakeTab& walled = open("walled");
+  walled.web_rtc.has_udp = false;
+  ASSERT_TRUE(time.run_until([&] { return walled.is_connected(); }, 3s));
+  time.run_for(1min);
+  for (const FakeTab* tab : tabs) EXPECT_EQ(tab->web_rtc.opened_with_turn, 0);
+  take_host(tabs)->crash();
+  tabs.push_back(&walled);
+  EXPECT_TRUE(all_chat(tabs, 3s));
+}
+
+TEST_P(Meeting, TellsATabWithoutUdpThatThereIsNoTurn) {
+  join("ada");
+  FakeTab& walled = open("walled");
+  walled.web_rtc.has_udp = false;
+  time.run_for(10s);
+  EXPECT_THAT(walled.view.value("why", ""),
+              HasSubstr("blocks UDP, and the meeting's server has no TURN"));
+}
+
+class MeetingAtThreeServers : public Meeting {
+ protected:
+  MeetingAtThreeServers() : Meeting(3) {}
+};
+
+TEST_P(MeetingAtThreeServers, GoesOnAndTakesNewcomersWithoutAnyOneOfThem) {
+  Tabs tabs = gather(4);
+  for (size_t lost = 0; lost < 3; ++lost) {
+    SCOPED_TRACE(lost);
+    site.set_up(false, lost);
+    EXPECT_TRUE(all_chat(tabs, 1s));
+    take_host(tabs)->crash();
+    EXPECT_TRUE(all_chat(tabs, 4s));
+    site.serves_page = (lost + 1) % 3;
+    tabs.push_back(&join("late" + std::to_string(lost)));
+    site.set_up(true, lost);
+    time.run_for(1min);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(, MeetingAtThreeServers, testing::Values(true));
 INSTANTIATE_TEST_SUITE_P(, Meeting, testing::Bool(),
                          [](const auto& test) { return test.param ? "Keeper" : "Seats"; });
 

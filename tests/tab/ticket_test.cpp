@@ -25,7 +25,7 @@ TEST(AnOffer, OfChromiumGivesItsTicket) {
   EXPECT_THAT(offer.ticket.ssrcs, ElementsAre(1583642381, 2246927058));
   EXPECT_THAT(offer.ticket.candidates,
               ElementsAre(Candidate{Kind::kHost, 2122260223, "192.0.2.1", 58798}));
-  EXPECT_EQ(decode_ticket(encode(offer.ticket)), offer.ticket);
+  EXPECT_EQ(gateway::decode_ticket(encode(offer.ticket)), offer.ticket);
 }
 
 TEST(AnOffer, OfFirefoxGivesItsMdnsNameAndNeitherTcpNorRtcp) {
@@ -34,7 +34,7 @@ TEST(AnOffer, OfFirefoxGivesItsMdnsNameAndNeitherTcpNorRtcp) {
   ASSERT_EQ(ticket.candidates.size(), 1);
   EXPECT_THAT(candidate_line(ticket.candidates[0]),
               HasSubstr(" 50292148-d972-4d00-9a66-aee16ee6e73c.local 47912 typ host"));
-  EXPECT_EQ(decode_ticket(encode(ticket)), ticket);
+  EXPECT_EQ(gateway::decode_ticket(encode(ticket)), ticket);
 }
 
 TEST(AnOffer, WithManyAddressesKeepsItsPublicOne) {
@@ -58,13 +58,27 @@ TEST(AnOffer, ThatLacksAnythingIsRefused) {
   }
 }
 
+TEST(AnOffer, ShowsASymmetricNatOnlyByTwoPortsOfOneSocket) {
+  const auto with_second = [](std::string_view rest) {
+    std::string sdp(kChromiumOffer);
+    sdp.insert(sdp.find("a=ice-ufrag"),
+               "a=candidate:1 1 udp 9 44.0.0.1 500 typ srflx raddr 10.0.0.2 rport 7\na=candidate:2 "
+               "1 udp 8 44.0.0.1 " +
+                   std::string(rest) + '\n');
+    return offer_in(sdp).is_behind_symmetric_nat;
+  };
+  EXPECT_TRUE(with_second("600 typ srflx raddr 10.0.0.2 rport 7"));
+  EXPECT_FALSE(with_second("500 typ srflx raddr 10.0.0.2 rport 7"));
+  EXPECT_FALSE(with_second("600 typ srflx raddr 10.0.0.3 rport 7"));
+}
+
 TEST(AnAnswer, HasALineForEachOwnTrackAndAsksForNoFeedback) {
   Ticket theirs = offer_in(kFirefoxOffer).ticket;
   theirs.ssrcs.pop_back();
   const std::string sdp = answer_to(offer_in(kChromiumOffer), theirs, true);
   for (const char* line :
        {"a=group:BUNDLE 0 1\r\n", "a=ice-ufrag:b0681ae5\r\n", "a=setup:passive\r\n",
-        "sha-256 58:1A:17:8E:", "a=ssrc:228227602 ", "a=inactive\r\n"}) {
+        "sha-256 58:1A:17:8E:", "a=ssrc:228227602 ", "a=recvonly\r\n"}) {
     EXPECT_THAT(sdp, HasSubstr(line));
   }
   EXPECT_THAT(sdp, Not(HasSubstr("rtcp-fb")));
@@ -76,11 +90,11 @@ TEST(ATicket, CannotCarryLinesOfSdpOrANameForTheDns) {
        {"", "example.org", "a.b.local", ".local", "1.2.3.4 5 typ host\r\na=x", "1"}) {
     Ticket bad = good;
     bad.candidates[0].host = host;
-    EXPECT_FALSE(decode_ticket(encode(bad))) << host;
+    EXPECT_FALSE(gateway::decode_ticket(encode(bad))) << host;
   }
   Ticket bad = good;
   bad.ice_user = "user\r\na=ice-lite";
-  EXPECT_FALSE(decode_ticket(encode(bad)));
+  EXPECT_FALSE(gateway::decode_ticket(encode(bad)));
 }
 
 TEST(ATicket, OfTheLargestSizeFitsAndIsRefusedIfCutShort) {
@@ -93,9 +107,9 @@ TEST(ATicket, OfTheLargestSizeFitsAndIsRefusedIfCutShort) {
                              {kind, 1, std::string(39, 'h') + ".local", 1});
   }
   const Bytes bytes = encode(ticket);
-  EXPECT_EQ(decode_ticket(bytes), ticket);
+  EXPECT_EQ(gateway::decode_ticket(bytes), ticket);
   for (size_t size = 0; size < bytes.size(); ++size) {
-    ASSERT_FALSE(decode_ticket(ByteView(bytes).first(size))) << size;
+    ASSERT_FALSE(gateway::decode_ticket(ByteView(bytes).first(size))) << size;
   }
 }
 

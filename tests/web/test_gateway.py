@@ -84,7 +84,8 @@ async def page(server: Server, token: bytes, **options: Any) -> WebSocketClientP
     connection = await connect(f"ws://{server['http']}/ws", **options)
     await connection.send(HELLO + b"\1" + token * 32)
     udp_port = int(server["address"].rpartition(":")[2])
-    assert await connection.recv() == WELCOME + b"\1" + udp_port.to_bytes(2, "little") + b"\1"
+    welcome = WELCOME + b"\1" + udp_port.to_bytes(2, "little") + b"\1\0\0\0"
+    assert await connection.recv() == welcome
     return connection
 
 
@@ -191,8 +192,8 @@ def test_a_page_reaches_the_rendezvous_under_its_own_address(server: Server) -> 
 
 @pytest.mark.parametrize("message, code", [
     (b"", 1007), ("text", 1007), (b"\x09", 1007), (HELLO + b"\1" + bytes(32), 1007),
-    (SIGNAL + b"\1\0\1\x7f\0\0\1", 1007), (DATAGRAM + bytes(5000), 1009),
-], ids=["empty", "text", "unknown", "second hello", "signal to UDP", "too large"])
+    (SIGNAL + b"\1\0\1\x7f\0\0\1" + bytes(2000), 1007), (DATAGRAM + bytes(5000), 1009),
+], ids=["empty", "text", "unknown", "second hello", "long signal to UDP", "too large"])
 def test_a_bad_message_ends_only_its_own_connection(server: Server, message: bytes | str,
                                                     code: int) -> None:
     async def story() -> None:
@@ -266,3 +267,37 @@ def test_stun_tells_a_browser_its_address(folder: Path, ip: str, family: int) ->
         mapped = answer({"SOFTWARE": "any", "USERNAME": "ada"}).attributes["XOR-MAPPED-ADDRESS"]
         assert mapped == client.getsockname()[:2]
         assert answer({"CHANGE-REQUEST": 6}).attributes["ERROR-CODE"][0] == 420
+
+
+def test_a_page_signals_over_udp_only_to_a_member_that_it_has_been_shown(server: Server) -> None:
+    host, port = server["address"].split(":")
+
+    async def story() -> None:
+        with socket.socket(type=socket.SOCK_DGRAM) as native:
+            native.settimeout(PATIENCE)
+            native.connect((host, int(port)))
+            place = native.getsockname()[1].to_bytes(2, "little") + b"\1\x7f\0\0\1"
+            ada = await page(server, b"a")
+            await ada.send(SIGNAL + place + b"unasked")
+            await ada.send(SIGNAL + address_of(b"a") + b"so that has been read")
+            await ada.recv()
+            native.send(b"\x18" + address_of(b"a") + b"ticket")
+            assert await ada.recv() == SIGNAL + place + b"ticket"
+            await ada.send(SIGNAL + place + b"answer")
+            assert native.recv(2000) == b"\x18" + address_of(b"a") + b"answer"
+            await ada.close()
+    run(story)
+
+
+@pytest.mark.parametrize("options, named", [
+    ("--urls a.example", "--urls takes addresses"),
+    ("--urls https://a.example/meet", "--urls takes addresses"),
+    ("--urls https://a.example,https://b.example", "without --servers"),
+    ("--turn a.example:3478 --turn-secret-file /dev/null", "--turn takes"),
+    ("--turn turn:a.example --turn-secret-file /dev/null", "--turn-secret-file"),
+])
+def test_a_wrong_option_for_pages_is_named(folder: Path, options: str, named: str) -> None:
+    places = ["--listen", "127.0.0.1:0", "--http", "127.0.0.1:0"]
+    ended = subprocess.run(command(folder, *places, *options.split()), capture_output=True,
+                           text=True, timeout=PATIENCE)
+    assert ended.returncode == 1 and named in ended.stderr

@@ -11,6 +11,7 @@ import os
 import signal
 import threading
 import time
+from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -71,6 +72,7 @@ class Server(Rendezvous):
 
     listen: str = "127.0.0.1"
     host_name: str = "127.0.0.1"
+    options: Sequence[object] = ()
 
     @property
     def url(self) -> str:
@@ -80,7 +82,7 @@ class Server(Rendezvous):
         assert PAGE.exists(), "`make page` builds the page"
         command = [self.program, "rendezvous", "--listen", f"{self.listen}:7100", "--json",
                    "--http", f"{self.listen}:8080", "--page-dir", PAGE,
-                   "--state-dir", self.log.with_suffix(".state")]
+                   "--state-dir", self.log.with_suffix(".state"), *self.options]
         ready = self.log.with_suffix(".out")
         with self.log.open("ab") as log, ready.open("wb") as output:
             self.process = self.network.spawn(command, stdout=output, stderr=log)
@@ -233,7 +235,7 @@ class Tab(Peer, Viewer):
 class TabCall(Call):
     """A call of tabs. Its first tab starts the meeting."""
 
-    def __init__(self, folder: Path, network: Network, **place: str) -> None:
+    def __init__(self, folder: Path, network: Network, **place: Any) -> None:
         super().__init__(folder, network)
         old = self.rendezvous
         self.server = Server(old.machine, network, old.program, old.log, None, **place)
@@ -260,6 +262,19 @@ class TabCall(Call):
         wait_until(lambda: tab.state == "connected", f"{tab} to connect", LOADS_WITHIN_S)
         self.invite = tab.link
         return tab
+
+    def add_native(self, name: str, network: Network | None = None, **options: object) -> Peer:
+        """A run of the program, which joins by the meeting's link, or starts it and gives one."""
+        starts = not self.invite
+        # A browser reaches no loopback address.
+        usual = {"listen": "0.0.0.0:0", "servers": f"{self.server.host_name}:7100"}
+        common, self.network = self.network, network or self.network
+        peer = self.add(name, True, **(usual | options))
+        self.network = common
+        if starts:
+            self.invite = peer.wait_for("link")["link"]
+        wait_until(lambda: peer.state == "connected", f"{peer} to connect", LOADS_WITHIN_S)
+        return peer
 
     def meet(self, *kinds: str) -> list[Tab]:
         """All the browsers start first, since that takes the cores that a call needs."""

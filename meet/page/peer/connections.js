@@ -75,18 +75,16 @@ export class Connections {
     }
   }
 
-  /** @param {{id: number, tracks: number, stunPort: number}} command */
-  async #open({ id, tracks, stunPort }) {
+  /** @param {{id: number, tracks: number, iceServers: RTCIceServer[]}} command */
+  async #open({ id, tracks, iceServers }) {
     this.#keepRunning();
-    const connection = new RTCPeerConnection({
-      bundlePolicy: "max-bundle",
-      iceServers: [{ urls: `stun:${location.hostname}:${stunPort}` }],
-    });
+    const connection = new RTCPeerConnection({ bundlePolicy: "max-bundle", iceServers });
     this.#all.set(id, connection);
     connection.onicecandidate = ({ candidate }) => candidate?.candidate && this.#showOffer(connection, id);
     connection.onconnectionstatechange = () => {
       const state = connection.connectionState;
       if (state === "connected" || state === "failed") this.#tell({ kind: state, id });
+      if (state === "connected" && iceServers.length > 1) this.#tellIfDirect(connection, id).catch(() => {});
     };
     await this.#offer(connection, { id, tracks });
     // Only this shows that the other end has closed the connection.
@@ -111,6 +109,19 @@ export class Connections {
     }
     await connection.setLocalDescription();
     this.#showOffer(connection, id);
+  }
+
+  /**
+   * @param {RTCPeerConnection} connection
+   * @param {number} id
+   */
+  async #tellIfDirect(connection, id) {
+    const report = await connection.getStats();
+    for (const { type, state, localCandidateId } of report.values()) {
+      if (type !== "candidate-pair" || state !== "succeeded") continue;
+      const { candidateType, relayProtocol } = report.get(localCandidateId);
+      if (candidateType !== "relay" && !relayProtocol) this.#tell({ kind: "direct", id });
+    }
   }
 
   /**

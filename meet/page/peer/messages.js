@@ -1,7 +1,7 @@
 // What the page's thread and the Worker tell each other.
 
 /**
- * @typedef {{kind: "open", id: number, tracks: number, stunPort: number}
+ * @typedef {{kind: "open", id: number, tracks: number, iceServers: {urls: string[]}[]}
  *   | {kind: "grow", id: number, tracks: number}
  *   | {kind: "answer", id: number, sdp: string}
  *   | {kind: "candidate", id: number, line: string}
@@ -23,7 +23,7 @@
  *   | {kind: "media", port: MessagePort}
  *   | {kind: "online"}
  *   | {kind: "offer", id: number, sdp: string}
- *   | {kind: "connected" | "failed", id: number}} ToWorker
+ *   | {kind: "connected" | "direct" | "failed", id: number}} ToWorker
  */
 
 /** @typedef {{id: number, track: number, sends: boolean}} TransformOptions */

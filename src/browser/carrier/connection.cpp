@@ -5,30 +5,34 @@
 
 namespace lanternhall::browser {
 
-Connection::Connection(WebRtc& web_rtc, ConnectionId id, uint16_t stun_port, bool starts_dtls)
-    : web_rtc_(web_rtc), id_(id), starts_dtls_(starts_dtls), blanks_(web_rtc, id) {
-  web_rtc_.open(id_, tracks_, stun_port);
+Connection::Connection(WebRtc& web_rtc, ConnectionId id, std::string_view ice_servers)
+    : End(id), web_rtc_(web_rtc), blanks_(web_rtc, id) {
+  web_rtc_.open(id, tracks_, ice_servers);
 }
 
-bool Connection::on_offer(std::string_view sdp) {
+void Connection::assign(bool leads, bool starts_jointly) {
+  leads_ = leads;
+  start_ = JointStart(leads, starts_jointly);
+}
+
+bool Connection::on_offer(Time now, std::string_view sdp) {
   std::optional<Offer> offer = read_offer(sdp);
   if (!offer) return false;
   ours_ = std::move(offer);
-  tell_browser();
+  tell_browser(now);
   return true;
 }
 
-std::optional<Ticket> Connection::ticket() const {
+std::optional<Ticket> Connection::ticket(Time now) {
   if (!ours_) return std::nullopt;
   Ticket ticket = ours_->ticket;
-  ticket.number = id_;
-  ticket.answers = paired_with();
   ticket.tracks_known = theirs_ ? theirs_->ssrcs.size() : 0;
+  ticket.start = start_.on_sending(now);
   return ticket;
 }
 
-void Connection::pair(const Ticket& theirs) {
-  if (!theirs_) theirs_ = theirs;
+bool Connection::pair(Time now, const Ticket& theirs) {
+  if (!theirs_) theirs_.emplace(theirs).candidates.clear();
   if (theirs.ssrcs.size() > theirs_->ssrcs.size()) theirs_->ssrcs = theirs.ssrcs;
   grow_to(theirs.ssrcs.size());
   std::vector<Candidate>& known = theirs_->candidates;
@@ -36,9 +40,26 @@ void Connection::pair(const Ticket& theirs) {
     const size_t alike = std::ranges::count(known, candidate.kind, &Candidate::kind);
     if (alike < Ticket::kMaxCandidatesOfAKind && std::ranges::count(known, candidate) == 0) {
       known.push_back(candidate);
+      untold_.push_back(candidate);
     }
   }
-  tell_browser();
+  // A native member opens its NAT with hop limits instead.
+  if (theirs.is_native) start_ = {};
+  const bool is_asked =
+      start_.on_ticket(now, theirs.start) || theirs.tracks_known < blanks_.tracks();
+  const Ticket::Start before = start_.step();
+  tell_browser(now);
+  return is_asked || start_.step() != before;
+}
+
+bool Connection::awaits_answer() const {
+  return ours_ && theirs_ && !theirs_->is_native && theirs_->ssrcs.size() < ours_->mids.size();
+}
+
+bool Connection::on_timer(Time now) {
+  start_.on_timer();
+  tell_browser(now);
+  return false;
 }
 
 // Tracks that rest cost little, so the steps are large.
@@ -50,20 +71,24 @@ void Connection::on_blank(size_t track) {
 }
 
 void Connection::grow_to(size_t tracks) {
-  if (tracks > tracks_) web_rtc_.grow(id_, tracks_ = tracks);
+  if (tracks > tracks_) web_rtc_.grow(id(), tracks_ = tracks);
 }
 
-void Connection::tell_browser() {
+void Connection::tell_browser(Time now) {
   if (!ours_ || !theirs_) return;
-  const bool agree = ours_->mids.size() == tracks_ && theirs_->ssrcs.size() == tracks_;
+  const bool agree =
+      ours_->mids.size() == tracks_ && (theirs_->is_native || theirs_->ssrcs.size() == tracks_);
   if (agree && blanks_.tracks() < tracks_) {
-    web_rtc_.set_answer(id_, answer_to(*ours_, *theirs_, starts_dtls_));
+    web_rtc_.set_answer(id(), answer_to(*ours_, *theirs_, leads_ || theirs_->is_native));
     blanks_.use_tracks(tracks_);
   }
   if (blanks_.tracks() == 0) return;
-  while (candidates_told_ < theirs_->candidates.size()) {
-    web_rtc_.add_candidate(id_, candidate_line(theirs_->candidates[candidates_told_++]));
-  }
+  if (has_public_address(ours_->ticket) && has_public_address(*theirs_)) start_.on_ready();
+  std::erase_if(untold_, [&](const Candidate& candidate) {
+    const bool is_due = start_.allows(now, candidate.kind);
+    if (is_due) web_rtc_.add_candidate(id(), candidate_line(candidate));
+    return is_due;
+  });
 }
 
 }  // namespace lanternhall::browser

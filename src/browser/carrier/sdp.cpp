@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <map>
 
 namespace lanternhall::browser {
 namespace {
@@ -25,8 +26,12 @@ Number number_in(std::string_view text, int base = 10) {
   return std::from_chars(text.data(), end, number, base).ptr == end ? number : 0;
 }
 
+// The public port of each socket, by the socket's own address and port and its public address.
+using Mappings = std::map<std::string, uint16_t>;
+
 // RFC 8839, section 5.1.
-void read_candidate(std::string_view rest, std::vector<Candidate>& found) {
+void read_candidate(std::string_view rest, Offer& offer, Mappings& mappings) {
+  std::vector<Candidate>& found = offer.ticket.candidates;
   take(rest, ' ');
   const std::string_view component = take(rest, ' ');
   const std::string_view protocol = take(rest, ' ');
@@ -39,6 +44,12 @@ void read_candidate(std::string_view rest, std::vector<Candidate>& found) {
   const size_t alike = std::ranges::count(found, candidate.kind, &Candidate::kind);
   if (component == "1" && (protocol == "udp" || protocol == "UDP") && is_well_formed(candidate) &&
       alike < Ticket::kMaxCandidatesOfAKind && std::ranges::count(found, candidate) == 0) {
+    if (candidate.kind == Candidate::Kind::kReflexive) {
+      std::string socket = candidate.host;
+      for (int word = 0; word < 4; ++word) socket += take(rest, ' ');
+      const uint16_t first_port = mappings.emplace(socket, candidate.port).first->second;
+      offer.is_behind_symmetric_nat |= first_port != candidate.port;
+    }
     found.push_back(std::move(candidate));
   }
 }
@@ -55,6 +66,7 @@ bool read_fingerprint(std::string_view rest, Ticket& ticket) {
 std::optional<Offer> read_offer(std::string_view sdp) {
   Offer offer;
   Ticket& ticket = offer.ticket;
+  Mappings mappings;
   size_t sections = 0;
   bool has_fingerprint = false;
   while (!sdp.empty()) {
@@ -71,7 +83,7 @@ std::optional<Offer> read_offer(std::string_view sdp) {
     if (name == "a=ice-ufrag") ticket.ice_user = line;
     if (name == "a=ice-pwd") ticket.ice_password = line;
     if (name == "a=fingerprint") has_fingerprint |= read_fingerprint(line, ticket);
-    if (name == "a=candidate") read_candidate(line, ticket.candidates);
+    if (name == "a=candidate") read_candidate(line, offer, mappings);
   }
   const bool whole = has_fingerprint && offer.mids.size() == sections &&
                      ticket.ssrcs.size() == sections && is_well_formed(ticket);
@@ -93,7 +105,7 @@ std::string answer_to(const Offer& ours, const Ticket& theirs, bool starts_dtls)
         starts_dtls ? "passive" : "active");
     sdp += track < theirs.ssrcs.size()
                ? fmt::format("a=sendrecv\r\na=ssrc:{} cname:carrier\r\n", theirs.ssrcs[track])
-               : "a=inactive\r\n";
+               : "a=recvonly\r\n";
   }
   return sdp;
 }

@@ -1,13 +1,17 @@
 #pragma once
 
-#include "browser/carrier/ticket.h"
+#include "core/gateway/ticket.h"
 
 // SDP never leaves a page. Both ends make an offer, and each makes up the other's answer.
 namespace lanternhall::browser {
 
+using gateway::Candidate;
+using gateway::Ticket;
+
 struct Offer {
-  Ticket ticket;                  // without its numbers
-  std::vector<std::string> mids;  // the browser's names for the tracks
+  Ticket ticket;                         // without its numbers
+  std::vector<std::string> mids;         // the browser's names for the tracks
+  bool is_behind_symmetric_nat = false;  // two STUN servers see one socket at two ports
 };
 
 // Reads the page's own local description. Nothing if it lacks what a ticket needs.

@@ -2,12 +2,11 @@
 
 #include <string_view>
 
-#include "core/base/wire.h"
+#include "core/gateway/dialler.h"
 
 namespace lanternhall::browser {
 
-// Names one RTCPeerConnection of this page. Each new one has a higher number, and none has 0.
-using ConnectionId = uint32_t;
+using gateway::ConnectionId;
 
 // The browser's WebRTC, as the carrier drives it. Whatever follows from a call comes later, as an
 // input of the Carrier, and views are valid only until the call returns.
@@ -18,8 +17,9 @@ class WebRtc {
  public:
   virtual ~WebRtc() = default;
 
-  // Makes the offer, and gathers candidates with STUN at that port of the page's server.
-  virtual void open(ConnectionId id, size_t tracks, uint16_t stun_port) = 0;
+  // Makes the offer, and gathers candidates with those servers, which are
+  // RTCConfiguration.iceServers as JSON.
+  virtual void open(ConnectionId id, size_t tracks, std::string_view ice_servers) = 0;
   // Adds tracks until there are so many, and makes a new offer, which needs a new answer.
   virtual void grow(ConnectionId id, size_t tracks) = 0;
   virtual void set_answer(ConnectionId id, std::string_view sdp) = 0;

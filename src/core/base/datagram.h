@@ -20,6 +20,9 @@ enum class DatagramKind : uint8_t {
   kRendezvousFull,  // a reply that a peer which does not know it takes for no answer
   kLetter,
   kDelivery,
+  kSignal,  // this and the next two are in core/gateway/protocol.h
+  kPageAsk,
+  kPageAnswer,
   kKeeper = 0x1f,  // its second byte has a version of its own
 };
 

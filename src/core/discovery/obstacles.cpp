@@ -76,12 +76,7 @@ std::string_view Obstacles::to_rendezvous() const {
 
 std::string_view Obstacles::to_members(bool had_company, std::string_view carriers_trouble) const {
   const bool in_page = gateway::is_page(ours_.outside);
-  if (all_listed([&](const Listed& one) { return gateway::is_page(one.address) != in_page; })) {
-    return in_page ? "no path to any member: the others run the lanternhall program, which a "
-                     "browser tab cannot meet yet. Join with that program"
-                   : "no path to any member: the others are in browser tabs, which this program "
-                     "cannot meet yet. Stop it, and open the meeting's link in a browser";
-  }
+  if (in_page && !had_company && !carriers_trouble.empty()) return carriers_trouble;
   const auto all_have_only = [&](bool ipv4) {
     return all_listed([ipv4](const Listed& one) {
       return !gateway::is_page(one.address) && is_ipv4(one.address) == ipv4 &&

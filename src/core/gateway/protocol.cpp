@@ -10,7 +10,10 @@ constexpr uint16_t kPort = 1;
 }  // namespace
 
 Address address_of_page(const CipherSuite& suite, const Secret& token) {
-  const Secret hash = suite.derive(token, "lanternhall 1 page address");
+  return made_up_address(suite.derive(token, "lanternhall 1 page address"));
+}
+
+Address made_up_address(const Secret& hash) {
   Address address{.port = kPort};
   Writer out(address.ip);
   out.fixed(kPrefix);
@@ -20,6 +23,22 @@ Address address_of_page(const CipherSuite& suite, const Secret& token) {
 
 bool is_page(const Address& address) {
   return std::equal(kPrefix.begin(), kPrefix.end(), address.ip.begin());
+}
+
+std::optional<std::string_view> host_in(std::string_view url) {
+  const auto has_only = [](std::string_view text, std::string_view letters) {
+    return !text.empty() && text.find_first_not_of(letters) == text.npos;
+  };
+  const bool is_web = url.starts_with("http://") || url.starts_with("https://");
+  if (!is_web || url.size() > kMaxUrlBytes) return std::nullopt;
+  std::string_view host = url.substr(url.find('/') + 2);
+  const size_t colon = host.rfind(':');
+  if (colon != host.npos && has_only(host.substr(colon + 1), "0123456789"))
+    host = host.substr(0, colon);
+  if (has_only(host, "abcdefghijklmnopqrstuvwxyz0123456789-._")) return host;
+  if (!host.starts_with('[') || !host.ends_with(']')) return std::nullopt;
+  host = host.substr(1, host.size() - 2);
+  return has_only(host, "abcdef0123456789:.") ? std::optional(host) : std::nullopt;
 }
 
 Bytes encode(const Message& message) {
@@ -32,7 +51,7 @@ Bytes encode(const Message& message) {
 std::optional<Message> decode(ByteView bytes) {
   Reader in(bytes);
   const auto message = read_as<Message>(in);
-  return in.ok() ? std::optional(message) : std::nullopt;
+  return in.ok() && bytes.size() <= kMaxMessageBytes ? std::optional(message) : std::nullopt;
 }
 
 }  // namespace lanternhall::gateway

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/base/codec.h"
+#include "core/base/datagram.h"
 #include "core/crypto/cipher_suite.h"
 
 // A page has no UDP socket, so it reaches a rendezvous through the server's WebSocket gateway. Each
@@ -10,12 +11,20 @@ namespace lanternhall::gateway {
 inline constexpr uint8_t kVersion = 1;
 inline constexpr size_t kMaxPayloadBytes = 4000;
 inline constexpr size_t kMaxMessageBytes = 4096;
+inline constexpr size_t kMaxSignalBytes = 1130;
+inline constexpr size_t kMaxUrlBytes = 280;
+inline constexpr size_t kMostServers = 3;
+inline constexpr size_t kMostTurnUrls = 4;
 
 // A page goes by an address that is made up from a secret of its own. So the address is the same at
 // every server and after every reconnection, and nobody else can take it.
 Address address_of_page(const CipherSuite& suite, const Secret& token);
+// One of the same kind, from bytes that are random already.
+Address made_up_address(const Secret& hash);
 // No datagram can be sent to such an address over UDP, and it says nothing of where the page is.
 bool is_page(const Address& address);
+// Nothing unless it is http://HOST or https://HOST, with at most a port after that.
+std::optional<std::string_view> host_in(std::string_view url);
 
 // The page's first message. A second connection with the same token replaces the first.
 struct Hello {
@@ -25,16 +34,39 @@ struct Hello {
   static void fields(auto& self, auto& codec) { codec.fixed(self.version, self.token); }
 };
 
-// The server's first message. If the versions differ, it then closes the connection.
+// One of a keeper's three servers.
+struct Server {
+  std::string_view address;  // HOST:PORT, as an invite has it
+  std::string_view url;      // of its page, with no path
+
+  static void fields(auto& self, auto& codec) { codec(self.address, self.url); }
+};
+
+// The operator's TURN server, and credentials for it that soon expire.
+struct Turn {
+  ShortList<std::string_view, kMostTurnUrls> urls;
+  std::string_view user;
+  std::string_view password;
+
+  static void fields(auto& self, auto& codec) { codec(self.urls, self.user, self.password); }
+};
+
+// The server's first message. If the versions differ, it then closes the connection. It comes again
+// with each new password for TURN.
 struct Welcome {
   uint8_t version = kVersion;
   uint16_t udp_port = 0;  // of the rendezvous, which also answers STUN there
-  // It is a whole keeper by itself. A page reaches no other server, so one of three is of no use.
-  bool is_lone_keeper = false;
+  bool has_keeper = false;
+  ShortList<Server, kMostServers> servers;  // empty if it is alone
+  uint8_t place = 0;                        // its own, among those
+  std::optional<Turn> turn;
 
   static void fields(auto& self, auto& codec) {
-    codec.fixed(self.version, self.udp_port);
-    codec(self.is_lone_keeper);
+    codec.fixed(self.version);
+    if (self.version != kVersion) return;
+    codec.fixed(self.udp_port);
+    codec(self.has_keeper, self.servers, self.place, self.turn);
+    codec.require(self.servers.empty() || self.place < self.servers.size());
   }
 };
 
@@ -48,17 +80,18 @@ struct Datagram {
   }
 };
 
-// What one page tells another in order to connect to it. The server does not read the bytes, and
-// drops the signal if the other page is not connected.
+// What one member tells another in order to connect to it, sealed under their link's keys. At least
+// one of them is a page. The server drops it if that page is not connected.
 struct Signal {
-  Address page;  // the receiver on the way to the server, and the sender on the way from it
+  Address other;  // the receiver on the way to the server, and the sender on the way from it
   ByteView bytes;
 
   static void fields(auto& self, auto& codec) {
-    codec(self.page);
+    codec(self.other);
     codec.rest(self.bytes);
-    codec.require(is_page(self.page) && self.bytes.size() <= kMaxPayloadBytes);
+    codec.require(self.bytes.size() <= (is_page(self.other) ? kMaxPayloadBytes : kMaxSignalBytes));
   }
+  static constexpr DatagramKind kKind = DatagramKind::kSignal;
 };
 
 using Message = std::variant<Hello, Welcome, Datagram, Signal>;
@@ -67,5 +100,44 @@ using Message = std::variant<Hello, Welcome, Datagram, Signal>;
 Bytes encode(const Message& message);
 // Gives views into `bytes`.
 std::optional<Message> decode(ByteView bytes);
+
+// A native member sends and gets signals by UDP. It also asks there where the server's page is.
+
+// It is padded, so that the answer is no longer.
+struct PageAsk {
+  uint64_t nonce = 0;
+  std::array<uint8_t, kMaxUrlBytes + 2> padding{};
+
+  static void fields(auto& self, auto& codec) { codec.fixed(self.nonce, self.padding); }
+  static constexpr DatagramKind kKind = DatagramKind::kPageAsk;
+};
+
+struct PageAnswer {
+  uint64_t nonce = 0;
+  std::string_view url;  // empty if it serves none
+
+  static void fields(auto& self, auto& codec) {
+    codec.fixed(self.nonce);
+    codec(self.url);
+    codec.require(self.url.empty() || host_in(self.url).has_value());
+  }
+  static constexpr DatagramKind kKind = DatagramKind::kPageAnswer;
+};
+
+template <class Body>
+Bytes as_datagram(const Body& body) {
+  std::array<uint8_t, kMaxMessageBytes> storage;
+  Writer out(storage);
+  Encoder{out}(Body::kKind, body);
+  return {out.written().begin(), out.written().end()};
+}
+
+template <class Body>
+std::optional<Body> read_datagram(ByteView datagram) {
+  Reader in(datagram);
+  if (in.fixed<DatagramKind>() != Body::kKind) return std::nullopt;
+  const auto body = read_as<Body>(in);
+  return in.ok() ? std::optional(body) : std::nullopt;
+}
 
 }  // namespace lanternhall::gateway

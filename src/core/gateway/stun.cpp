@@ -4,9 +4,6 @@ namespace lanternhall::gateway {
 namespace {
 
 constexpr size_t kHeaderBytes = 20;
-constexpr std::array<uint8_t, 4> kMagicCookie{0x21, 0x12, 0xa4, 0x42};
-constexpr uint16_t kBindingRequest = 0x0001;
-constexpr uint16_t kBindingSuccess = 0x0101;
 constexpr uint16_t kBindingError = 0x0111;
 constexpr uint16_t kErrorCode = 0x0009;
 constexpr uint16_t kUnknownAttributes = 0x000a;
@@ -29,13 +26,6 @@ void put16(Bytes& out, size_t value) {
 
 constexpr size_t padded(size_t bytes) { return (bytes + 3) / 4 * 4; }
 
-void put_attribute(Bytes& out, uint16_t type, const Bytes& value) {
-  put16(out, type);
-  put16(out, value.size());
-  out.insert(out.end(), value.begin(), value.end());
-  out.resize(padded(out.size()));
-}
-
 // `mask` is the request's cookie and transaction id.
 Bytes xor_mapped(const Address& address, ByteView mask) {
   Bytes value;
@@ -48,32 +38,55 @@ Bytes xor_mapped(const Address& address, ByteView mask) {
 
 }  // namespace
 
-std::optional<Bytes> answer_stun(ByteView datagram, const Address& from) {
+std::optional<BindingRequest> read_binding_request(ByteView datagram) {
   Reader in(datagram);
   if (read16(in) != kBindingRequest || read16(in) + kHeaderBytes != datagram.size()) return {};
-  const ByteView transaction = in.raw(16);
-  if (!std::ranges::equal(transaction.first(kMagicCookie.size()), kMagicCookie)) return {};
-  Bytes unknown;
+  BindingRequest request{.transaction = in.raw(16)};
+  if (!std::ranges::equal(request.transaction.first(kStunCookie.size()), kStunCookie)) return {};
   while (in.remaining() > 0) {
     const uint16_t type = read16(in);
+    const size_t size = read16(in);
+    request.attributes.push_back({type, in.raw(size)});
+    in.raw(padded(size) - size);
+  }
+  return in.ok() ? std::optional(std::move(request)) : std::nullopt;
+}
+
+Bytes begin_stun(uint16_t type, ByteView transaction) {
+  Bytes message;
+  put16(message, type);
+  put16(message, 0);
+  message.insert(message.end(), transaction.begin(), transaction.end());
+  return message;
+}
+
+void add_attribute(Bytes& message, uint16_t type, ByteView value) {
+  put16(message, type);
+  put16(message, value.size());
+  message.insert(message.end(), value.begin(), value.end());
+  message.resize(padded(message.size()));
+  message[2] = (message.size() - kHeaderBytes) >> 8;
+  message[3] = message.size() - kHeaderBytes;
+}
+
+Bytes binding_success(const BindingRequest& request, const Address& from) {
+  Bytes answer = begin_stun(kBindingSuccess, request.transaction);
+  add_attribute(answer, kXorMappedAddress, xor_mapped(from, request.transaction));
+  return answer;
+}
+
+std::optional<Bytes> answer_stun(ByteView datagram, const Address& from) {
+  const std::optional<BindingRequest> request = read_binding_request(datagram);
+  if (!request) return {};
+  Bytes unknown;
+  for (const auto& [type, value] : request->attributes) {
     if (type < kFirstOptionalAttribute && std::ranges::count(kKnownAttributes, type) == 0)
       put16(unknown, type);
-    in.raw(padded(read16(in)));
   }
-  if (!in.ok()) return {};
-
-  Bytes attributes;
-  if (unknown.empty()) {
-    put_attribute(attributes, kXorMappedAddress, xor_mapped(from, transaction));
-  } else {
-    put_attribute(attributes, kErrorCode, {0, 0, 4, 20});
-    put_attribute(attributes, kUnknownAttributes, unknown);
-  }
-  Bytes answer;
-  put16(answer, unknown.empty() ? kBindingSuccess : kBindingError);
-  put16(answer, attributes.size());
-  answer.insert(answer.end(), transaction.begin(), transaction.end());
-  answer.insert(answer.end(), attributes.begin(), attributes.end());
+  if (unknown.empty()) return binding_success(*request, from);
+  Bytes answer = begin_stun(kBindingError, request->transaction);
+  add_attribute(answer, kErrorCode, Bytes{0, 0, 4, 20});
+  add_attribute(answer, kUnknownAttributes, unknown);
   return answer;
 }
 

@@ -1,6 +1,8 @@
 #include "runtime/session/native_session.h"
 
+#include "core/gateway/protocol.h"
 #include "runtime/session/open_folder.h"
+#include "webrtc/native_carrier.h"
 
 namespace lanternhall {
 namespace {
@@ -73,6 +75,20 @@ void NativeSession::send(const Address& to, ByteView datagram, Cargo cargo) {
   }
 }
 
+link::MakeCarrier NativeSession::make_carrier() {
+  return [this](const link::CarrierParts& parts) {
+    auto carrier = std::make_unique<webrtc::NativeCarrier>(parts);
+    carrier_ = carrier.get();
+    return carrier;
+  };
+}
+
+void NativeSession::ask_servers(ByteView datagram) {
+  for (const Address& server : rendezvous_.places()) {
+    if (is_known(server)) socket_.send(server, datagram);
+  }
+}
+
 void NativeSession::send_near(const Address& to, ByteView datagram, uint8_t hops) {
   control_sent_.note(loop_.now(), to, datagram);
   if (to.socket != 0) return spare_sockets_.send(to, datagram, hops);
@@ -93,6 +109,13 @@ void NativeSession::save(ProfilePart part, const StoredProfile& profile) {
 
 void NativeSession::on_datagram(const Address& from, std::span<uint8_t> datagram) {
   if (loss_ > 0 && loss_draws_.chance(loss_)) return;
+  webrtc::Srtp::Buffer buffer;
+  if (const auto inner = carrier_->unwrap(from, datagram, buffer)) {
+    if (!inner->datagram.empty())
+      session_->handle_datagram(boot_time(), inner->page, inner->datagram);
+    return;
+  }
+  if (gateway::is_page(from) || page_finder_.on_datagram(datagram, session_->invite())) return;
   rendezvous_.on_received(from);
   session_->handle_datagram(boot_time(), from, datagram);
 }

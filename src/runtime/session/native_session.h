@@ -5,11 +5,16 @@
 #include "runtime/net/network_watcher.h"
 #include "runtime/net/recently_sent.h"
 #include "runtime/net/spare_sockets.h"
+#include "runtime/session/page_finder.h"
 #include "runtime/session/rendezvous_watch.h"
 #include "runtime/state/folder_storage.h"
 #include "session/call_session.h"
 
 namespace lanternhall {
+
+namespace webrtc {
+class NativeCarrier;
+}
 
 // Runs a CallSession on Linux: a socket, a clock and a state folder. It belongs to its loop's
 // thread, and the listener is called only while the loop runs.
@@ -31,11 +36,16 @@ class NativeSession final : private Platform {
   // For demonstrations: drops this share of the datagrams that arrive.
   void impair(double loss) { loss_ = loss; }
 
+  // What a browser opens to join. Empty until one of the call's servers has named its page.
+  std::string meeting_link() const { return page_finder_.link_to(session_->invite()); }
+  void when_link_is_known(std::function<void()> tell) { page_finder_.when_found(std::move(tell)); }
+
   const Address& address() const { return socket_.address(); }
   const std::filesystem::path& state_dir() const { return storage_->path(); }
 
  private:
   void send(const Address& to, ByteView datagram, Cargo cargo) override;
+  link::MakeCarrier make_carrier() override;
   void write(DiskWrite write) override { storage_->write(std::move(write)); }
   void read(const DiskRead& read) override;
   void save(ProfilePart part, const StoredProfile& profile) override;
@@ -48,6 +58,7 @@ class NativeSession final : private Platform {
 
   Peer& peer() { return session_->peer(boot_time()); }
   void on_datagram(const Address& from, std::span<uint8_t> datagram);
+  void ask_servers(ByteView datagram);
   void settle();
 
   EventLoop& loop_;
@@ -61,6 +72,8 @@ class NativeSession final : private Platform {
   RendezvousWatch rendezvous_;
   std::unique_ptr<FolderStorage> storage_;
   std::unique_ptr<CallSession> session_;
+  webrtc::NativeCarrier* carrier_ = nullptr;  // the peer owns it
+  PageFinder page_finder_{loop_, [this](ByteView datagram) { ask_servers(datagram); }};
   Timer deadline_{loop_, [this] { session_->handle_timeout(boot_time()); }};
   BeforeWaiting settler_{loop_, [this] { settle(); }};
   double loss_ = 0;

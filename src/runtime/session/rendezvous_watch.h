@@ -35,6 +35,7 @@ class RendezvousWatch {
 
   // `places` are from places_for().
   void watch(std::span<const HostPort> servers, std::vector<Address> places);
+  std::span<const Address> places() const { return places_; }
   // True once for each silence, when it has grown too long for loss to explain.
   bool on_sent(const Address& to);
   void on_received(const Address& from);

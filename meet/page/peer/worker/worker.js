@@ -11,24 +11,30 @@ const module = new Module(() => tell({ kind: "failed", why: "The meeting's progr
 const { input } = module;
 const storage = new Storage();
 const frames = new Frames(input);
-/** @type {WebSocket | undefined} */
-let socket;
+/** @type {WebSocket[]} */
+const sockets = [];
 /** @type {MessagePort | undefined} */
 let media;
 
 /** @param {FromWorker} message */
 const tell = (message) => postMessage(message);
 
-function openSocket() {
-  socket = new WebSocket(`${location.origin.replace("http", "ws")}/ws`);
+/**
+ * @param {number} server
+ * @param {string} url
+ */
+function openSocket(server, url) {
+  const socket = new WebSocket(`${(url || location.origin).replace("http", "ws")}/ws`);
+  sockets[server] = socket;
   socket.binaryType = "arraybuffer";
-  socket.onopen = () => input("socket_open");
-  socket.onmessage = ({ data }) => input("socket_message", new Uint8Array(data));
-  socket.onclose = () => input("socket_closed");
+  socket.onopen = () => input("socket_open", server);
+  socket.onmessage = ({ data }) => input("socket_message", server, new Uint8Array(data));
+  socket.onclose = () => input("socket_closed", server);
 }
 
-function closeSocket() {
-  if (!socket) return;
+/** @param {number} server */
+function closeSocket(server) {
+  const socket = sockets[server];
   socket.onopen = socket.onmessage = socket.onclose = null;
   socket.close();
 }
@@ -37,9 +43,9 @@ function closeSocket() {
 const imports = {
   steady_ms: () => performance.now(),
   wall_ms: () => Date.now(),
-  open_connection(id, tracks, stunPort) {
+  open_connection(id, tracks, at, size) {
     frames.open(id);
-    tell({ kind: "open", id, tracks, stunPort });
+    tell({ kind: "open", id, tracks, iceServers: JSON.parse(module.text(at, size)) });
   },
   grow_connection: (id, tracks) => tell({ kind: "grow", id, tracks }),
   set_answer: (id, at, size) => tell({ kind: "answer", id, sdp: module.text(at, size) }),
@@ -51,8 +57,8 @@ const imports = {
     frames.close(id);
     tell({ kind: "close", id });
   },
-  open_socket: openSocket,
-  send_to_socket: (at, size) => socket?.send(module.view(at, size).slice()),
+  open_socket: (server, at, size) => openSocket(server, module.text(at, size)),
+  send_to_socket: (server, at, size) => sockets[server].send(module.view(at, size).slice()),
   close_socket: closeSocket,
   async load(at, size) {
     const { outcome, entries } = await storage.load(module.text(at, size));
@@ -85,7 +91,7 @@ function obey({ data }) {
   if (data.kind === "media") (media = data.port).onmessage = (event) => input("media_message", new Uint8Array(event.data));
   if (data.kind === "online") input("network_changed");
   if (data.kind === "offer") input("offer", data.id, data.sdp);
-  if (data.kind === "connected" || data.kind === "failed") input(data.kind, data.id);
+  if (data.kind === "connected" || data.kind === "direct" || data.kind === "failed") input(data.kind, data.id);
 }
 
 onmessage = (/** @type {MessageEvent<ToWorker>} */ { data }) => data.kind === "start" && start(data);

@@ -1,9 +1,9 @@
-#include "browser/carrier/ticket.h"
+#include "core/gateway/ticket.h"
 
 #include <algorithm>
 #include <cctype>
 
-namespace lanternhall::browser {
+namespace lanternhall::gateway {
 namespace {
 
 // A ticket begins with the carrier that it is for, so that pages can one day offer another.
@@ -39,6 +39,10 @@ bool is_host(std::string_view host) {
 
 }  // namespace
 
+bool has_public_address(const Ticket& ticket) {
+  return std::ranges::count(ticket.candidates, Candidate::Kind::kReflexive, &Candidate::kind) > 0;
+}
+
 bool is_well_formed(const Candidate& candidate) {
   return candidate.kind <= Candidate::Kind::kRelay && is_host(candidate.host) &&
          candidate.port != 0;
@@ -49,9 +53,9 @@ bool is_well_formed(const Ticket& ticket) {
     const size_t alike = std::ranges::count(ticket.candidates, candidate.kind, &Candidate::kind);
     return is_well_formed(candidate) && alike <= Ticket::kMaxCandidatesOfAKind;
   };
-  return is_ice_text(ticket.ice_user, 4) && is_ice_text(ticket.ice_password, 22) &&
-         !ticket.ssrcs.empty() && ticket.ssrcs.size() <= Ticket::kMaxTracks &&
-         std::ranges::all_of(ticket.candidates, fits);
+  return ticket.start <= Ticket::Start::kGo && is_ice_text(ticket.ice_user, 4) &&
+         is_ice_text(ticket.ice_password, 22) && !ticket.ssrcs.empty() &&
+         ticket.ssrcs.size() <= Ticket::kMaxTracks && std::ranges::all_of(ticket.candidates, fits);
 }
 
 Bytes encode(const Ticket& ticket) {
@@ -61,6 +65,8 @@ Bytes encode(const Ticket& ticket) {
   out.fixed(ticket.number);
   out.fixed(ticket.answers);
   out.fixed(ticket.tracks_known);
+  out.flag(ticket.is_native);
+  out.fixed(ticket.start);
   out.text(ticket.ice_user);
   out.text(ticket.ice_password);
   out.fixed(ticket.fingerprint);
@@ -82,6 +88,8 @@ std::optional<Ticket> decode_ticket(ByteView bytes) {
   Ticket ticket{.number = in.fixed<uint32_t>(),
                 .answers = in.fixed<uint32_t>(),
                 .tracks_known = in.fixed<uint8_t>(),
+                .is_native = in.flag(),
+                .start = in.fixed<Ticket::Start>(),
                 .ice_user = std::string(in.text()),
                 .ice_password = std::string(in.text()),
                 .fingerprint = in.fixed<decltype(Ticket::fingerprint)>()};
@@ -98,4 +106,4 @@ std::optional<Ticket> decode_ticket(ByteView bytes) {
   return ticket;
 }
 
-}  // namespace lanternhall::browser
+}  // namespace lanternhall::gateway

@@ -6,9 +6,9 @@
 
 #include "core/base/wire.h"
 
-namespace lanternhall::browser {
+namespace lanternhall::gateway {
 
-// A UDP address at which a browser may be reached.
+// A UDP address at which one end may be reached.
 struct Candidate {
   enum class Kind : uint8_t { kHost, kReflexive, kRelay };
 
@@ -27,9 +27,15 @@ struct Ticket {
   static constexpr size_t kMaxCandidatesOfAKind = 5;
   static constexpr size_t kMaxBytes = 1100;
 
+  // How far two browsers have come in agreeing on the instant at which both start.
+  enum class Start : uint8_t { kAtOnce, kHeld, kAsking, kReady, kGo };
+
   uint32_t number = 0;       // of the sender's connection. A later one has a higher number
   uint32_t answers = 0;      // the receiver's connection that it is paired with, or 0 for none yet
   uint8_t tracks_known = 0;  // of that connection. If it has more, its ticket is wanted again
+  // Its sender is no browser. It sends on one track, takes any number, and never starts DTLS.
+  bool is_native = false;
+  Start start = Start::kAtOnce;
   std::string ice_user;
   std::string ice_password;
   std::array<uint8_t, 32> fingerprint{};  // SHA-256, of its DTLS certificate
@@ -38,6 +44,8 @@ struct Ticket {
   friend bool operator==(const Ticket&, const Ticket&) = default;
 };
 
+// STUN has answered its sender.
+bool has_public_address(const Ticket& ticket);
 bool is_well_formed(const Candidate& candidate);
 bool is_well_formed(const Ticket& ticket);
 
@@ -46,4 +54,4 @@ Bytes encode(const Ticket& ticket);
 // Gives only well-formed tickets.
 std::optional<Ticket> decode_ticket(ByteView bytes);
 
-}  // namespace lanternhall::browser
+}  // namespace lanternhall::gateway

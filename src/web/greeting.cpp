@@ -1,0 +1,71 @@
+#include "web/greeting.h"
+
+#include <fmt/format.h>
+#include <openssl/hmac.h>
+#include <openssl/sha.h>
+
+#include <regex>
+
+namespace lanternhall::web {
+namespace {
+
+// As coturn checks it under use-auth-secret (draft-uberti-behave-turn-rest, section 2.2).
+std::string turn_password(std::string_view secret, std::string_view user) {
+  std::array<uint8_t, SHA_DIGEST_LENGTH> digest{};
+  HMAC(EVP_sha1(), secret.data(), static_cast<int>(secret.size()),
+       reinterpret_cast<const uint8_t*>(user.data()), user.size(), digest.data(), nullptr);
+  std::array<uint8_t, size_t{2} * SHA_DIGEST_LENGTH> text{};
+  return {text.begin(), text.begin() + EVP_EncodeBlock(text.data(), digest.data(), digest.size())};
+}
+
+// RFC 7065. A browser that is given any other opens no connection at all.
+bool is_turn_url(const std::string& url) {
+  const std::regex form(
+      R"(turns?:([\w.-]+|\[[0-9a-fA-F:.]+\])(:[1-9]\d{0,4})?(\?transport=(udp|tcp))?)");
+  return url.size() <= gateway::kMaxUrlBytes && std::regex_match(url, form);
+}
+
+}  // namespace
+
+void Greeting::check() const {
+  if (!servers.empty() && (urls.size() != servers.size() || urls.size() > gateway::kMostServers)) {
+    throw std::runtime_error(
+        "with --servers, --http needs --urls: the addresses of all three servers' pages, in the "
+        "same order");
+  }
+  if (servers.empty() && urls.size() > 1) {
+    throw std::runtime_error("without --servers, --urls takes only this server's own address");
+  }
+  for (const std::string& url : urls) {
+    if (!gateway::host_in(url) || url.starts_with("https") != urls[0].starts_with("https")) {
+      throw std::runtime_error(
+          "--urls takes addresses such as https://a.example, with one scheme and no path");
+    }
+  }
+  if (turn_urls.size() > gateway::kMostTurnUrls || !std::ranges::all_of(turn_urls, is_turn_url)) {
+    throw std::runtime_error(
+        "--turn takes up to four addresses such as turn:a.example:3478, "
+        "turn:a.example:3478?transport=tcp or turns:a.example:443");
+  }
+  if (!turn_urls.empty() && turn_secret.empty()) {
+    throw std::runtime_error("--turn-secret-file cannot be read, or its first line is empty");
+  }
+}
+
+Bytes Greeting::welcome(const Address& page, Duration unix_time) const {
+  gateway::Welcome welcome{
+      .udp_port = udp_port, .has_keeper = has_keeper, .place = static_cast<uint8_t>(place)};
+  for (size_t server = 0; server < servers.size(); ++server) {
+    welcome.servers.push_back({servers[server], urls[server]});
+  }
+  if (turn_urls.empty()) return gateway::encode(welcome);
+  // What follows the colon is the user whose allocations coturn counts.
+  const std::string user = fmt::format("{}:{:02x}", (unix_time + kTurnPasswordLasts) / 1s,
+                                       fmt::join(ByteView(page.ip).last(8), ""));
+  const std::string password = turn_password(turn_secret, user);
+  gateway::Turn& turn = welcome.turn.emplace(gateway::Turn{.user = user, .password = password});
+  for (const std::string& url : turn_urls) turn.urls.push_back(url);
+  return gateway::encode(welcome);
+}
+
+}  // namespace lanternhall::web

@@ -1,0 +1,1 @@
+lanternhall_test(webrtc_tests lanternhall_webrtc)
