@@ -87,7 +87,7 @@ TEST(SecondDevice, OfAHostAmongPhonesGetsIn) {
 }
 
 TEST(SecondDevice, OfAHostThatIsAloneSaysWhyItWaitsAndGetsInWithTheFirstGuest) {
-  World call;
+  World call{CouncilPolicy::kMembers};
   call.gather(1);
   Device& second = call.second_device_of(call[0]);
   second.start();

@@ -160,7 +160,8 @@ TEST(KeeperCouncil, AHostGivesWayToALargerPartThatMissesIt) {
   say(call, "bo", "most of us");
   call.mark();
   call.run_for(20s);
-  EXPECT_EQ(call.count("", TraceKind::kElected), 0) << "the smaller part does not take it back";
+  EXPECT_EQ(call.count("ada", TraceKind::kElected), 0) << "the smaller part does not take it back";
+  EXPECT_LE(call.count("", TraceKind::kElected), 1) << "the winner may hand over to the root";
   call.heal();
   EXPECT_TRUE(call.settle());
 }

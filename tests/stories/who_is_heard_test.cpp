@@ -188,6 +188,7 @@ TEST_F(WhoIsHeard, NorThoughTheRootHasJoinedSince) {
 TEST_F(WhoIsHeard, NorThoughItHasNoPathToTheHost) {
   cut_di_off_from_the_host();
   mute_and_unmute_unnoticed();
+  lose_council(call, {});  // or it would read both orders at the servers
   EXPECT_EQ(heard("bo", "di", 1s), 0U);
 }
 

@@ -95,7 +95,11 @@ Time KeeperElection::turn() const {
   // The rest share one turn, in which their ids part them. Others may tell them of a host.
   const Duration offset(static_cast<uint64_t>(self) % static_cast<uint64_t>(kTurn.count()));
   const int turns = std::min(1 + static_cast<int>(succession.size()), kTurnsBeforeTheRest);
-  return std::max(missed + turns * kTurn, replica_.host.able_at() + kUnableFor) + offset;
+  // Those ahead have had their turns while this peer bore a longer silence.
+  const Time able_at = replica_.host.able_at();
+  const Time after_others =
+      std::clamp(missed + turns * kTurn, able_at + kUnableFor, able_at + kIdlePatience);
+  return std::max(missed, after_others) + offset;
 }
 
 void KeeperElection::on_suspicion(const Contact& from, const Suspicion& suspicion) {
