@@ -10,9 +10,11 @@ constexpr Duration kRoutineQueue = 50ms;
 constexpr Duration kVideoQueue = 20ms;
 // Video that had to wait goes on at this length, and so in batches. Bulk never makes it longer.
 constexpr Duration kShortQueue = 8ms;
-// However much else waits, one part in so many is audio's, routine's, and bulk's.
+// However much else waits, one part in so many is audio's, events', routine's, and bulk's.
 constexpr int kAudioShare = 2;
 constexpr Duration kAudioBurst = 40ms;
+constexpr int kEventsShare = 3;
+constexpr Duration kEventsBurst = kEventsShare * kVideoQueue;
 constexpr int kRoutineShare = 6;
 constexpr int kBulkShare = 10;
 
@@ -28,6 +30,9 @@ Time Pacer::clear_at(Time now, Priority priority) const {
   switch (priority) {
     case Priority::kControl:
       return busy_until_ - kControlQueue;
+    case Priority::kEvents:
+      return std::min(std::max(held_until_, busy_until_ - kShortQueue),
+                      std::max(events_owed_at_, busy_until_ - kAudioQueue - kRoutineQueue));
     case Priority::kRoutine:
       return std::min(std::max(held_until_, busy_until_ - kRoutineQueue),
                       std::max(routine_owed_at_, busy_until_ - kAudioQueue - kRoutineQueue));
@@ -51,6 +56,10 @@ void Pacer::charge(Time now, size_t wire_bytes, Priority priority) {
   if (priority == Priority::kAudio) {
     audio_owed_at_ =
         std::clamp(audio_owed_at_, now - kAudioBurst, now + kAudioQueue) + kAudioShare * length;
+  }
+  if (priority == Priority::kEvents) {
+    events_owed_at_ =
+        std::clamp(events_owed_at_, now - kEventsBurst, now + kEventsBurst) + kEventsShare * length;
   }
   if (priority == Priority::kRoutine) {
     routine_owed_at_ = std::clamp(routine_owed_at_, now - kRoutineQueue, now + kRoutineQueue) +

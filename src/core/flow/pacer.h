@@ -9,6 +9,7 @@ namespace lanternhall {
 // The order in which a full link serves datagrams.
 enum class Priority : uint8_t {
   kControl,
+  kEvents,   // control that goes to many members at once, and so waits for its turn
   kRoutine,  // control that is repeated anyway, such as maps and reports, and so may be dropped
   kAudio,
   kRepair,
@@ -33,7 +34,7 @@ class Pacer {
 
   uint32_t kbps() const { return kbps_; }
   void set_rate(Time now, uint32_t kbps);
-  // Only control, audio and routine's share go until then, so that a queue which the model missed
+  // Only control, audio and assured shares go until then, so that a queue which the model missed
   // can empty.
   void hold_until(Time time) { held_until_ = time; }
 
@@ -46,6 +47,7 @@ class Pacer {
   uint32_t kbps_;
   Time busy_until_ = kLongAgo;
   Time held_until_ = kLongAgo;
+  Time events_owed_at_ = kLongAgo;
   Time routine_owed_at_ = kLongAgo;
   Time audio_owed_at_ = kLongAgo;
   Time bulk_owed_at_ = kLongAgo;

@@ -111,18 +111,26 @@ void EventPush::tell_muted(MemberId member) {
   }
   news.muted = muted.written();
   news.previous = news.commit;
-  replica_.post.send(member, news);
+  replica_.post.send(member, news, 1, Priority::kEvents);
 }
 
 // A member that is not heard cannot fetch, and may have been out of reach for the quick repeats.
 void EventPush::repeat_orders(Alarm& alarm) {
   if (!replica_.leader.is_self()) return;
   const bool due = replica_.now() >= orders_due_;
+  const bool begins_round = due && untold_of_mutes_.empty();
   if (due) orders_due_ = replica_.now() + kSlowRepeatOfOrders;
   for (const Member& member : replica_.ledger().roster().members()) {
     if (member.id == replica_.id() || commit_of(member.id) >= newest_order_) continue;
     alarm.no_later_than(orders_due_);
-    if (due) tell_muted(member.id);
+    if (begins_round) untold_of_mutes_.push_back(member.id);
+  }
+  for (; !untold_of_mutes_.empty(); untold_of_mutes_.pop_back()) {
+    const MemberId member = untold_of_mutes_.back();
+    if (commit_of(member) >= newest_order_ || !replica_.ledger().roster().find(member)) continue;
+    const Time clear = replica_.transport.clear_at(kNobody, Priority::kEvents);
+    if (clear > replica_.now()) return alarm.no_later_than(clear);
+    tell_muted(member);
   }
 }
 
@@ -246,8 +254,9 @@ void EventPush::serve(MemberId member, Listener& listener) {
   }
   listener.due = kNever;
   if (commit_of(member) >= through || !replica_.ledger().may_read(member)) return;
-  const bool urgent = calm_ || listener.order != 0 || listener.waiting;
-  const Priority priority = urgent ? Priority::kControl : Priority::kBulk;
+  const Priority priority = listener.waiting               ? Priority::kControl
+                            : calm_ || listener.order != 0 ? Priority::kEvents
+                                                           : Priority::kBulk;
   if (const Time clear = replica_.transport.clear_at(member, priority); clear > now) {
     // A repeat is not worth waiting for.
     if (listener.sent < through) listener.due = clear;

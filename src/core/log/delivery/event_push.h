@@ -70,6 +70,7 @@ class EventPush {
   Position spread_through_ = 0;
   Position newest_order_ = 0;
   Time orders_due_ = kLongAgo;
+  std::vector<MemberId> untold_of_mutes_;  // in this round of slow repeats
   std::vector<MemberId> muted_;
   std::pair<HistoryId, Position> muted_as_of_;
   Time calm_at_ = kLongAgo;  // the cost of recent events, had each gone out at once with repeats
