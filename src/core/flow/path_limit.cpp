@@ -39,7 +39,10 @@ void PathLimit::follow(Time now, const Statement& stated, Duration round_trip) {
   downlink_.set_rate(now, stated.pace_kbps);
   if (stated.queue == Duration{}) return downlink_.hold_until(kLongAgo);
   advance(now);
-  const Duration underway{bytes_sent_within(round_trip) * 8000 / stated.pace_kbps};
+  // A link that is too fast to state its rate is taken to have been kept just full.
+  const Duration underway = stated.pace_kbps == kNoLimit
+                                ? round_trip
+                                : Duration{bytes_sent_within(round_trip) * 8000 / stated.pace_kbps};
   downlink_.hold_until(now + std::min(stated.queue + underway - round_trip, kLongestWait));
 }
 
