@@ -10,13 +10,12 @@ constexpr Duration kRoutineQueue = 50ms;
 constexpr Duration kVideoQueue = 20ms;
 // Video that had to wait goes on at this length, and so in batches. Bulk never makes it longer.
 constexpr Duration kShortQueue = 8ms;
-// However much else waits, one part in so many is audio's, events', routine's, and bulk's.
+// However much else waits, one part in so many is audio's, events', and routine's.
 constexpr int kAudioShare = 2;
 constexpr Duration kAudioBurst = 40ms;
 constexpr int kEventsShare = 3;
 constexpr Duration kEventsBurst = kEventsShare * kVideoQueue;
 constexpr int kRoutineShare = 6;
-constexpr int kBulkShare = 10;
 
 }  // namespace
 

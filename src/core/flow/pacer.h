@@ -30,6 +30,9 @@ namespace flow {
 // up to its own length, so datagrams wait with their senders, who know which are still of use.
 class Pacer {
  public:
+  // However much else waits, one part in so many is bulk's.
+  static constexpr int kBulkShare = 10;
+
   explicit Pacer(uint32_t kbps = kNoLimit) : kbps_(kbps) {}
 
   uint32_t kbps() const { return kbps_; }

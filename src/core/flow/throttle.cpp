@@ -97,7 +97,10 @@ void Throttle::measure_use(Time now) {
   const double kbps = sent_.sample(span, 2 * span);
   essential_.sample(span, 4 * span);
   if (trial_) trial_->drainable += scaled(span, std::max(1 - kbps / trial_->delivered_kbps, 0.));
-  const bool saturated = sent_.kbps() > kSaturatedUse * pacer_.kbps() && !on_trial();
+  // Beyond its share, bulk takes only what nothing else wants.
+  bulk_.sample(span, 2 * span);
+  const double filler_kbps = std::max(bulk_.kbps() - 1. * pacer_.kbps() / Pacer::kBulkShare, 0.);
+  const bool saturated = sent_.kbps() - filler_kbps > kSaturatedUse * pacer_.kbps() && !on_trial();
   saturated_since_ = saturated ? std::min(saturated_since_, now) : kNever;
 }
 

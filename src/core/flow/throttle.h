@@ -41,6 +41,7 @@ class Throttle {
     if (thin_.backlog(now) < kLongestDrain) thin_.charge(now, wire_bytes, priority);
     sent_.add(wire_bytes);
     if (priority <= Priority::kAudio) essential_.add(wire_bytes);
+    if (priority == Priority::kBulk) bulk_.add(wire_bytes);
   }
 
   const Rate& rate() const { return rate_; }
@@ -125,6 +126,7 @@ class Throttle {
   Pacer thin_;  // for video, on a link that audio and control nearly fill
   RateMeter sent_;
   RateMeter essential_;  // control and audio
+  RateMeter bulk_;
   Rate rate_;
   uint8_t patience_;
 
