@@ -134,6 +134,38 @@ TEST(Map, AMoveKeepsTimeOnlyIfTheWholeSubtreeDoes) {
   EXPECT_FALSE(sketch.map().keeps_time(deep, relay));
 }
 
+TEST(Advice, SplitsASubtreeWithoutVideoThatIsTooDeepToMoveWhole) {
+  constexpr Kind kLine{3'000, 1, 55, Nat::kOpen, 1};
+  Sketch sketch;
+  sketch.add(kLine);
+  for (int branch = 0; branch < 3; ++branch) {
+    const int top = sketch.add(kLine, 0);
+    for (int twig = 0; twig < 2; ++twig) sketch.add(kLine, sketch.add(kLine, top));
+  }
+  TreeMap map = sketch.map();
+  ASSERT_TRUE(map[map.size() - 1].dark);
+  settle(map);
+  for (int node = 0; node < map.size(); ++node) {
+    EXPECT_FALSE(map[node].dark) << node;
+    EXPECT_LE(map[node].trip, map.longest_playable_trip()) << node;
+  }
+}
+
+TEST(Advice, ReachesEveryMemberOfALargeCallInTurn) {
+  Sketch sketch;
+  sketch.add(kFibre);
+  for (int node = 1; node < 400; ++node) sketch.add(kFibre, (node - 1) / 6);
+  for (int pair = 0; pair < 50; ++pair) sketch.add(kPhone, sketch.add({500, 0, 20}, 100 + pair));
+  TreeMap map = sketch.map();
+  for (uint32_t round = 0; round < 10; ++round) {
+    const auto moves = plan_improvements(
+        map, [](MemberId, MemberId) { return true; }, kMoveCost, round);
+    EXPECT_LT(moves.size(), 30U);
+    for (const PlannedMove& move : moves) map.move(map.index_of(move.child), map.index_of(move.to));
+  }
+  for (int node = 0; node < map.size(); ++node) EXPECT_FALSE(map[node].dark) << node;
+}
+
 TEST(Advice, SurvivesAStaleMapWithACycle) {
   Sketch sketch;
   sketch.add(kFibre);

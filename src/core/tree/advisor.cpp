@@ -84,14 +84,18 @@ void Advisor::plan(const TreeMap& map) {
       std::min(ration_ + hours * kMovesPerMemberHour * map.size(), kMovesPerMember * map.size());
   planned_for_ = survey_.version();
   planned_at_ = around_.now();
-  if (ration_ < 1) return;
+  bool any_dark = false;
+  for (int node = 0; node < map.size(); ++node) any_dark = any_dark || map[node].dark;
+  if (ration_ < 1 && !any_dark) return;
   const MoveFilter filter = [this](MemberId child, MemberId parent) {
     return allowed(child, parent);
   };
   const int move_cost = around_.now() < settled_at_ ? kMoveCost : kSettledMoveCost;
-  for (const PlannedMove& move : plan_improvements(map, filter, move_cost)) {
-    if (ration_ < 1) break;
-    ration_ -= 1;
+  for (const PlannedMove& move : plan_improvements(map, filter, move_cost, ++rounds_)) {
+    // Like any repair, a move that brings video back is not rationed.
+    const bool repairs = map[map.index_of(move.child)].dark && !map[map.index_of(move.to)].dark;
+    if (!repairs && ration_ < 1) continue;
+    ration_ -= repairs ? 0 : 1;
     pending_.push_back({move, around_.now()});
   }
 }

@@ -49,6 +49,7 @@ class Advisor {
   std::vector<Edge> edges_;
   std::vector<MemberId> emptying_;
   double ration_ = 0;
+  uint32_t rounds_ = 0;
   MapVersion planned_for_;
   Time planned_at_ = kLongAgo;
   Time settled_at_ = kNever;

@@ -141,12 +141,19 @@ MemberId Transfer::choose_successor() const {
 MemberId Transfer::best_placed() const {
   const TreeMap map = departure_.present_map();
   const int present = map.total_cost();
+  std::vector<int> heirs;
+  for (int node = 0; node < map.size(); ++node) {
+    if (may_succeed(map[node].id) && !survey_.capped(map[node].id)) heirs.push_back(node);
+  }
+  heirs = likeliest_heirs(map, std::move(heirs));
   return around_.host_role.best_successor([&](MemberId member) {
     constexpr double kMostHalvings = 500;
     if (!may_succeed(member)) return 0.;
     const int node = map.index_of(member);
     if (survey_.capped(member)) return std::exp2(-kMostHalvings - kMostHalvings / 2);
-    if (node == TreeMap::kNone || map.root() == TreeMap::kNone) return std::exp2(-kMostHalvings);
+    if (std::ranges::count(heirs, node) == 0 || map.root() == TreeMap::kNone) {
+      return std::exp2(-kMostHalvings);
+    }
     const int added = plan_replacement(map, map.root(), node, !role_.hurried()).cost - present;
     const int upload = map.remoteness(node) + map[node].profile.lag_ms;
     const double halvings = (1.0 * added / map.size() + upload) / kCostThatHalvesMerit +

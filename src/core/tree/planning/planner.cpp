@@ -9,9 +9,14 @@ namespace {
 constexpr int kNone = TreeMap::kNone;
 constexpr int kStruckDomainCost = 150;
 // To take a member from the parent that it chose. Only another's audio is worth more.
-constexpr int kBrokenChoiceCost = 700;
+constexpr int kBrokenChoiceCost = kUnplayableCost - kNoVideoCost;
 // How many of the best relays may push a weaker member out of a slot nearer the root.
 constexpr std::array kPromotionCounts{0, 1, 3, 8};
+// To place one member is to price every other as its parent. A plan must take far less time than
+// a parent may be silent, so in a large call it weighs only so many pairs at a time.
+constexpr int kMostPairs = 8000;
+
+int most_placed(const TreeMap& map) { return kMostPairs / std::max(map.size(), 1); }
 
 std::vector<int> all_nodes(const TreeMap& map) {
   std::vector<int> nodes(map.size());
@@ -62,16 +67,29 @@ std::tuple<int, int, MemberId> merit(const TreeMap& map, int node) {
           map[node].delay, map[node].id};
 }
 
+// Everyone in a call of up to about 90. In a larger one the members take turns, and in every other
+// round those without video go first.
+std::vector<int> movers_in(const TreeMap& map, uint32_t round) {
+  const auto slices = static_cast<uint32_t>((map.size() - 1) / most_placed(map) + 1);
+  std::vector<int> nodes = all_nodes(map);
+  std::erase_if(nodes, [&](int node) {
+    return !map.attached(node) || node == map.root() || node == map.backup();
+  });
+  std::ranges::stable_sort(nodes, {}, [&](int node) {
+    const uint32_t wait = (node + round / 2) % slices;
+    return std::pair(!map[node].dark || round % 2 == 0, wait);
+  });
+  nodes.resize(std::min<size_t>(nodes.size(), most_placed(map)));
+  return nodes;
+}
+
 // Optional moves go only to a slot with video, in time.
 class Rearrangement {
  public:
-  Rearrangement(const TreeMap& map, const MoveFilter& allowed, int move_cost, int promotions)
+  Rearrangement(const TreeMap& map, const MoveFilter& allowed, int move_cost,
+                std::vector<int> nodes, int promotions)
       : map_(map), allowed_(allowed), move_cost_(move_cost), promoted_(map.size()) {
     if (map_.backup() != kNone && map_.attached(map_.backup())) promote(map_.backup());
-    std::vector<int> nodes = all_nodes(map_);
-    std::erase_if(nodes, [&](int node) {
-      return !map_.attached(node) || node == map_.root() || node == map_.backup();
-    });
     std::ranges::sort(nodes, {}, [&](int node) { return merit(map_, node); });
     for (int i = 0; i < promotions && i < std::ssize(nodes); ++i) promote(nodes[i]);
     sort_heaviest_first(nodes, map_);
@@ -107,7 +125,10 @@ class Rearrangement {
   // parents that it can reach.
   void relieve(int node) {
     const auto carries_all = [&](int parent) { return map_[parent].load <= map_[parent].most; };
-    if (!carries_all(map_[node].parent)) displace_for(node, carries_all);
+    if (!map_[node].dark || carries_all(map_[node].parent)) return;
+    const TreeMap before = map_;
+    displace_for(node, carries_all);
+    if (map_.total_cost() >= before.total_cost()) map_ = before;
   }
 
   // Gives the node the slot of the least useful member nearest the root.
@@ -204,7 +225,7 @@ std::vector<Candidate> rank_new_parents(TreeMap map, MemberId self_id,
                           return is_gone(other) && map[other].domain == map[node].domain;
                         }) >= 2;
     // The map may be wrong about lateness, and the asker will measure it. So video comes first.
-    order.emplace_back(!map.attached(node), !map.has_room(node),
+    order.emplace_back(!map.attached(node), !map.has_video_for_another(node),
                        map.cost(node, self) + (struck ? kStruckDomainCost : 0), node);
   }
   std::ranges::sort(order);
@@ -254,16 +275,27 @@ Plan plan_replacement(const TreeMap& map, int member, int heir, bool stays) {
                   [](const Plan& a, const Plan& b) { return a.cost < b.cost; });
 }
 
+// Each heir's plan places a parent's children, of whom there are seldom more than eight.
+std::vector<int> likeliest_heirs(const TreeMap& map, std::vector<int> nodes) {
+  const int most = most_placed(map) / 2;
+  if (std::ssize(nodes) <= most) return nodes;
+  std::ranges::sort(nodes, {},
+                    [&](int node) { return std::pair(node != map.backup(), merit(map, node)); });
+  nodes.resize(most);
+  return nodes;
+}
+
 // An heir is a child, or else a leaf, whose own slots are all free for the children. It is dearer
 // than a move, since it ends the relay's feed.
 Plan plan_departure(const TreeMap& map, int relay) {
   Plan best = plan_replacement(map, relay, kNone, false);
   const int above = map[relay].parent;
-  for (int heir = 0; heir < map.size() && above != kNone; ++heir) {
-    if (heir == relay || !map.within(heir, relay) || !map.may_adopt(above, heir) ||
-        (map[heir].parent != relay && map[heir].load > 0)) {
-      continue;
-    }
+  std::vector<int> heirs = all_nodes(map);
+  std::erase_if(heirs, [&](int heir) {
+    return above == kNone || heir == relay || !map.within(heir, relay) ||
+           !map.may_adopt(above, heir) || (map[heir].parent != relay && map[heir].load > 0);
+  });
+  for (const int heir : likeliest_heirs(map, std::move(heirs))) {
     Plan plan = plan_replacement(map, relay, heir, false);
     plan.heir = map[heir].id;
     plan.cost += kMoveCost * map[relay].weight;
@@ -296,10 +328,12 @@ std::optional<PlannedMove> plan_way_for(const TreeMap& map, int successor) {
 }
 
 std::vector<PlannedMove> plan_improvements(const TreeMap& map, const MoveFilter& allowed,
-                                           int move_cost) {
+                                           int move_cost, uint32_t round) {
+  const std::vector<int> movers = movers_in(map, round);
   Plan best = compare(map, map);
   for (const int promotions : kPromotionCounts) {
-    Plan plan = compare(map, Rearrangement(map, allowed, move_cost, promotions).map(), move_cost);
+    Plan plan =
+        compare(map, Rearrangement(map, allowed, move_cost, movers, promotions).map(), move_cost);
     if (plan.cost < best.cost) best = std::move(plan);
   }
   return first_round(map, best);

@@ -44,6 +44,8 @@ struct Plan {
 // The tree in which `heir` has the place of `member`: the root's role, or a relay's slot. A relay
 // needs no heir. A member that `stays` is placed like any other, and may keep children.
 Plan plan_replacement(const TreeMap& map, int member, int heir, bool stays);
+// Those of these members for whom there is time to make such a plan: all, in a call of up to 60.
+std::vector<int> likeliest_heirs(const TreeMap& map, std::vector<int> nodes);
 // The cheapest of those for a relay that goes.
 Plan plan_departure(const TreeMap& map, int relay);
 
@@ -52,8 +54,9 @@ std::optional<PlannedMove> plan_way_for(const TreeMap& map, int successor);
 
 using MoveFilter = std::function<bool(MemberId child, MemberId parent)>;
 
-// The moves that can start now, out of the cheapest rearrangement that is worth its moves.
+// The moves that can start now, out of the cheapest rearrangement that is worth its moves. In a
+// large call, each `round` weighs the moves of only some of the members.
 std::vector<PlannedMove> plan_improvements(const TreeMap& map, const MoveFilter& allowed,
-                                           int move_cost = kMoveCost);
+                                           int move_cost = kMoveCost, uint32_t round = 0);
 
 }  // namespace lanternhall::tree

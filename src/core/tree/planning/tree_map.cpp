@@ -1,6 +1,8 @@
 #include "core/tree/planning/tree_map.h"
 
 #include <algorithm>
+#include <tuple>
+#include <utility>
 
 #include "core/media/wire/packet.h"
 
@@ -15,12 +17,9 @@ constexpr int kFrameBits = 40'000;
 constexpr int kSlowestUplinkKbps = 500;
 // For the last slot with video. The uncomfortable ones before it cost in proportion.
 constexpr int kLastSlotCost = 180;
-// What a member would rather do without: video, then audio in time, then a slot at all.
-constexpr int kNoVideoCost = 400;
-constexpr int kUnplayableCost = 2 * kNoVideoCost;
 constexpr int kNoSlotCost = 10 * kUnplayableCost;
-// A phone or a hidden tab feeds only those who would otherwise have no video.
-constexpr int kLastResortCost = kNoVideoCost - kMapNoise;
+// A phone or a hidden tab feeds only those who would otherwise have no video, or be far deeper.
+constexpr int kLastResortCost = 380;
 // The backup's slots are for the root's children, and it should be next to the root.
 constexpr int kBackupSlotCost = 70;
 constexpr int kDistantBackupCost = 150;
@@ -41,16 +40,19 @@ int uplink_ms(int bits, const Profile& profile) {
 
 TreeMap::TreeMap(std::vector<Node> nodes, MemberId root, MemberId backup, int domain_gap_ms)
     : nodes_(std::move(nodes)),
+      edges_(nodes_.size()),
       root_(index_of(root)),
       backup_(index_of(backup)),
       domain_gap_ms_(domain_gap_ms) {
   if (!nodes_.empty()) least_access_ms_ = std::ranges::min(nodes_, {}, &Node::access_ms).access_ms;
+  for (int node = 0; node < size(); ++node) set_parent(node, nodes_[node].parent);
   make_root(root_);
 }
 
 int TreeMap::index_of(MemberId member) const {
-  const auto node = std::ranges::find(nodes_, member, &Node::id);
-  return node != nodes_.end() ? static_cast<int>(node - nodes_.begin()) : kNone;
+  const auto node = std::ranges::lower_bound(nodes_, member, {}, &Node::id);
+  return node != nodes_.end() && node->id == member ? static_cast<int>(node - nodes_.begin())
+                                                    : kNone;
 }
 
 std::vector<int> TreeMap::children(int node) const {
@@ -123,8 +125,7 @@ int TreeMap::slot_cost(int parent, int slot) const {
   const int cramped_slots = std::max(node.most - node.comfortable, 1);
   const int cramp = std::clamp(slot + 1 - node.comfortable, 0, cramped_slots);
   return uplink_ms(slot * kFrameBits, node.profile) + (parent == backup_ ? kBackupSlotCost : 0) +
-         kLastSlotCost * cramp / cramped_slots + (slot >= node.most ? kNoVideoCost : 0) +
-         (node.profile.last_resort ? kLastResortCost : 0) +
+         kLastSlotCost * cramp / cramped_slots + (node.profile.last_resort ? kLastResortCost : 0) +
          (slot >= node.profile.max_children ? kNoSlotCost : 0);
 }
 
@@ -134,8 +135,13 @@ int TreeMap::lateness_cost(int trip) const {
 }
 
 int TreeMap::cost(int parent, int child) const {
-  const int slot = nodes_[parent].load - (nodes_[child].parent == parent ? 1 : 0);
-  return nodes_[parent].delay + hop(parent, child) + slot_cost(parent, slot) +
+  const bool stays = nodes_[child].parent == parent;
+  const int slot = nodes_[parent].load - (stays ? 1 : 0);
+  const bool surplus = slot >= nodes_[parent].most;
+  const bool dark = stays ? nodes_[child].dark : surplus || nodes_[parent].dark;
+  // A child that has video at an overfull parent keeps a sibling from it.
+  const int video = dark ? kNoVideoCost : surplus ? kNoVideoCost / nodes_[child].weight : 0;
+  return nodes_[parent].delay + hop(parent, child) + slot_cost(parent, slot) + video +
          lateness_cost(trip_under(parent, child) + nodes_[child].reach) +
          (child == backup_ && parent != root_ ? kDistantBackupCost : 0);
 }
@@ -144,13 +150,19 @@ int TreeMap::total_cost() const {
   int total = backup_ != kNone && nodes_[backup_].parent != root_ ? kDistantBackupCost : 0;
   for (int node = 0; node < size(); ++node) {
     total += attached(node) ? nodes_[node].delay + lateness_cost(nodes_[node].trip) : kNoSlotCost;
+    total += nodes_[node].dark ? kNoVideoCost : 0;
     for (int slot = 0; slot < nodes_[node].load; ++slot) total += slot_cost(node, slot);
   }
   return total;
 }
 
-void TreeMap::move(int child, int parent) {
+void TreeMap::set_parent(int child, int parent) {
   nodes_[child].parent = parent;
+  if (parent != kNone) edges_[child] = {hop(parent, child), audio_trip(parent, child)};
+}
+
+void TreeMap::move(int child, int parent) {
+  set_parent(child, parent);
   derive();
 }
 
@@ -176,28 +188,57 @@ void TreeMap::make_root(int node) {
   derive();
 }
 
+// From the leaves up, and then back down. Members of a cycle are never reached, and stay detached.
 void TreeMap::derive() {
-  for (Node& node : nodes_) {
-    node.load = 0;
-    node.weight = 0;
-    node.reach = 0;
+  std::vector<int> waits_for(size());
+  for (const Node& node : nodes_) {
+    if (node.parent != kNone) ++waits_for[node.parent];
   }
-  for (int start = 0; start < size(); ++start) {
-    if (nodes_[start].parent != kNone) ++nodes_[nodes_[start].parent].load;
-    int delay = 0;
-    int trip = 0;
-    int node = start;
-    for (int steps = 0; steps < size(); ++steps) {
-      ++nodes_[node].weight;
-      nodes_[node].reach = std::max(nodes_[node].reach, trip);
-      const int parent = nodes_[node].parent;
-      if (parent == kNone) break;
-      delay += hop(parent, node);
-      trip += audio_trip(parent, node);
-      node = parent;
+  std::vector<int> upwards;
+  upwards.reserve(size());
+  for (int index = 0; index < size(); ++index) {
+    Node& node = nodes_[index];
+    node.load = waits_for[index];
+    node.weight = 1;
+    node.trip = node.reach = 0;
+    node.delay = index == root_ ? 0 : kNone;
+    node.dark = false;
+    if (node.load == 0) upwards.push_back(index);
+  }
+  for (size_t done = 0; done < upwards.size(); ++done) {
+    const Node& node = nodes_[upwards[done]];
+    if (node.parent == kNone) continue;
+    Node& parent = nodes_[node.parent];
+    parent.weight += node.weight;
+    parent.reach = std::max(parent.reach, node.reach + edges_[upwards[done]].trip);
+    if (--waits_for[node.parent] == 0) upwards.push_back(node.parent);
+  }
+  darken_surplus();
+  for (auto index = upwards.rbegin(); index != upwards.rend(); ++index) {
+    Node& node = nodes_[*index];
+    if (node.parent == kNone) continue;
+    const Node& parent = nodes_[node.parent];
+    node.trip = parent.trip + edges_[*index].trip;
+    node.dark = node.dark || parent.dark;
+    if (parent.delay != kNone) node.delay = parent.delay + edges_[*index].cost;
+  }
+}
+
+// An overfull parent keeps its video for the children who pass it on to the most.
+void TreeMap::darken_surplus() {
+  std::vector<std::tuple<int, int, int>> rivals;
+  for (int child = 0; child < size(); ++child) {
+    const int parent = nodes_[child].parent;
+    if (parent != kNone && nodes_[parent].load > nodes_[parent].most) {
+      rivals.emplace_back(parent, -nodes_[child].weight, child);
     }
-    nodes_[start].trip = trip;
-    nodes_[start].delay = node == root_ ? delay : kNone;
+  }
+  std::ranges::sort(rivals);
+  int ahead = 0;
+  int last_parent = kNone;
+  for (const auto& [parent, weight, child] : rivals) {
+    ahead = std::exchange(last_parent, parent) == parent ? ahead + 1 : 0;
+    nodes_[child].dark = ahead >= nodes_[parent].most;
   }
 }
 

@@ -9,6 +9,10 @@ namespace lanternhall::tree {
 
 // Two of the map's trips that differ by less, in ms, may be the same.
 inline constexpr int kMapNoise = 20;
+// What a member would rather do without: video, then audio in time. Video is worth the delay of any
+// place where it can still be played, and one member's audio is worth a whole family's video.
+inline constexpr int kNoVideoCost = 1200;
+inline constexpr int kUnplayableCost = 8 * kNoVideoCost;
 
 // A picture of the whole tree on which moves can be tried out. It may be stale or even cyclic: it
 // only ranks candidates, and no promise rests on it. Costs are rough milliseconds of delay.
@@ -39,8 +43,10 @@ class TreeMap {
     int delay = kNone;  // from the root; kNone if it does not hang from the root
     int trip = 0;       // the time that audio takes from the root to here
     int reach = 0;      // and from here to the farthest member below
+    bool dark = false;  // it, or a member above it, has a slot without video
   };
 
+  // The nodes are in the order of their ids.
   TreeMap(std::vector<Node> nodes, MemberId root, MemberId backup, int domain_gap_ms);
 
   int size() const { return static_cast<int>(nodes_.size()); }
@@ -52,6 +58,7 @@ class TreeMap {
 
   bool attached(int node) const { return nodes_[node].delay != kNone; }
   bool has_room(int node) const { return nodes_[node].load < nodes_[node].most; }
+  bool has_video_for_another(int node) const { return has_room(node) && !nodes_[node].dark; }
   // Below its cap, so it can probably take another child, if only for audio.
   bool has_slot(int node) const { return nodes_[node].load < nodes_[node].profile.max_children; }
   bool within(int node, int ancestor) const;
@@ -75,8 +82,8 @@ class TreeMap {
   int relay_cost(int node) const;
   // What the distance between domains adds, on average, to this member's trip to another.
   int remoteness(int node) const;
-  // The one cost of a place: the child's delay under this attached parent, and what the parent's
-  // load and the subtree's lateness come to.
+  // The one cost of a place, for each member of the child's subtree: the delay under this attached
+  // parent, and what the parent's load, the lack of video and the subtree's lateness come to.
   int cost(int parent, int child) const;
   // The same over all members.
   int total_cost() const;
@@ -87,6 +94,12 @@ class TreeMap {
   void make_root(int node);
 
  private:
+  // From a node's parent to it.
+  struct Edge {
+    int cost = 0;
+    int trip = 0;
+  };
+
   int crossing(int from, int to) const;
   int crossing_cost(int from, int to) const;
   int path_ms(int from, int to) const;
@@ -94,9 +107,12 @@ class TreeMap {
   int hop(int parent, int child) const;
   int slot_cost(int parent, int slot) const;
   int lateness_cost(int trip) const;
+  void set_parent(int child, int parent);
   void derive();
+  void darken_surplus();
 
   std::vector<Node> nodes_;
+  std::vector<Edge> edges_;
   int root_;
   int backup_;
   int domain_gap_ms_;
