@@ -9,6 +9,8 @@ using enum Progress::State;
 
 constexpr Duration kHeartbeat = 1s;
 constexpr size_t kWindow = 8;  // datagrams
+// In a burst of entries each would otherwise go with all before it, ahead of the host's audio.
+constexpr Duration kBurstGathersFor = 10ms;
 constexpr size_t kKeptForLaggards = 32;
 constexpr size_t kSnapshotPartBytes = 940;
 constexpr size_t kLongestListedChange = 80;
@@ -225,8 +227,10 @@ void Appender::serve(Connection& server, Alarm& alarm) {
   const Time due =
       !is_idle ? following.retry.due
                : server.last_sent() + (is_ahead ? 2 * server.round_trip() + 50ms : kHeartbeat);
+  const Time gathered = following.sent > held ? server.last_sent() + kBurstGathersFor : kLongAgo;
   const bool has_news =
       held < last_index() && following.told_of < last_index() && last_index() - held <= kWindow;
+  if (has_news && gathered > context_.now) return alarm.no_later_than(gathered);
   const bool is_drained = follows && held < last_index() && following.sent == held;
   const bool is_fresh = (has_news || is_drained) && !server.is_silent();
   if (!is_fresh && due > context_.now) return alarm.no_later_than(due);
