@@ -26,6 +26,8 @@ The links' bans did not fit, since a lifted ban is never believed again, and a w
 datagrams, so the tree repairs itself around it as around a dead member, also if it is the root. That begins only after 5 s without a working host,
 because an ordinary kick first moves the target's children away, and must not cost them a gap.
 
-## What is left
+## Orders as a list
 
-The count with which an order is repeated is not signed, so altered software can prolong a waiting mute or make it lapse.
+A moderator used to repeat its waiting orders as log entries. Only those with a number could go, so one mistyped name, or five earlier orders, kept a kick from
+acting. And the count of the repeats was unsigned, so a muted guest could send a huge one and make the mute lapse. Now the moderator signs each repeat of one list,
+which names whom it silences just now.

@@ -6,7 +6,8 @@ a later meeting. That member reopens the call and leaves. A member of an earlier
 **Cause.** The reopener never held the earlier meetings' entries, so the new history begins at a snapshot. The returning member's log ends
 before that snapshot, and a member may not skip events.
 
-**What is mended.** A reopener whose disk has the older entries now uploads them.
+**What is mended.** A reopener whose disk has the older entries now uploads them. One that lacks them first asks the others, if it may read them, and otherwise
+uploads from its earliest snapshot. It used to upload none of its own entries either.
 
 **The rest.** The member now goes on from the snapshot, and a `forgotten` event names what it skips. If others are there, it first asks each of them.
 Its disk keeps what it had. It cannot check that the snapshot descends from its own log.

@@ -151,6 +151,16 @@ def test_a_full_server_refuses_new_calls(call: Call, server: Server) -> None:
         Hosts(call, server).line()
 
 
+def test_a_creator_is_told_of_expiry_and_of_separate_keepers(call: Call) -> None:
+    servers = [Server(call, name) for name in "abc"]
+    for server in servers:
+        server.options = ["--keep-chat-days", 30]
+        server.start()
+    creator = call.add(council="servers", servers=",".join(one.address for one in servers))
+    for words in ("after 30 days", "separate keepers"):
+        wait_until(lambda: words in str(creator.events("warning")), words)
+
+
 def change_database(folder: Path, statement: str) -> None:
     with closing(sqlite3.connect(folder / "keeper.db")) as database:
         database.executescript(statement)

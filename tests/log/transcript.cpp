@@ -89,7 +89,7 @@ std::string spell(ByteView message) {
     case MessageType::kSnapshotPart:
       return spell_as<SnapshotPart>("snapshot", in);
     case MessageType::kUnsaved:
-      return spell_as<Unsaved>("unsaved", in);
+      return "unsaved orders";
     case MessageType::kSignedLine:
       return "signed line";
     case MessageType::kLinesHeld:

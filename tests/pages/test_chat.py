@@ -1,5 +1,6 @@
 """Real browsers as full members, through the page that the rendezvous serves."""
 
+import shutil
 import time
 
 import pytest
@@ -105,3 +106,21 @@ def test_the_meeting_is_found_again_after_its_server_restarts(call: TabCall) -> 
     call.server.kill()
     call.server.launch()
     all_chat([ada, bo, call.enter(late)], rounds=1)
+
+
+def test_a_moderator_reopens_a_meeting_whose_lines_were_not_yet_saved(call: TabCall) -> None:
+    ada, bo = call.meet("chromium", "chromium")
+    all_chat([ada, bo], rounds=1)
+    call.rendezvous.kill()
+    shutil.rmtree(next(call.folder.rglob("keeper.key")).parent)
+    call.rendezvous.launch()
+    waiting = bo.request("chat", text="meanwhile")
+    for tab in (ada, bo):
+        wait_until(lambda: tab.texts("#waiting p") == [f"{bo.name} meanwhile Not yet saved"],
+                   f"the unsaved line on {tab}'s screen")
+
+    wait_until(lambda: ada.texts("#lost:not([hidden])"), "the offer to reopen")
+    ada.press("#reopen")
+    waiting.acked()
+    wait_until(lambda: chat_at(ada)[2:] == ["meanwhile"], "the saved line")
+    assert ada.texts("#waiting p") == []

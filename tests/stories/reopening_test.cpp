@@ -87,6 +87,20 @@ TEST_P(Reopening, EventsThatOnlyTheHostsDiskHoldsAreUploadedToo) {
   EXPECT_EQ(call.chats("cy").size(), kLines + 3);
 }
 
+TEST_P(Reopening, AHostThatJoinedLateFirstFetchesWhatTheOthersHold) {
+  call.leave("cy");
+  constexpr size_t kLines = 60;  // so that a newcomer starts from a snapshot
+  for (size_t line = 0; line < kLines; ++line) say(call, "ada", std::string(890, '.'));
+  call.join("di");
+  EXPECT_EQ(call.await(call.transfer_host("ada", "di")), Answer::kAcked);
+  lose_the_servers_disk();
+  say(call, "bo", "two", 15s);
+  for (const char* name : {"ada", "bo", "di"}) call.kill(name);
+  call.restart("cy");
+  say(call, "cy", "three", 10s);
+  EXPECT_EQ(call.chats("cy").size(), kLines + 3);
+}
+
 INSTANTIATE_TEST_SUITE_P(Disks, Reopening, testing::Values(DiskFate::kOld, DiskFate::kEmpty));
 
 TEST(ReopeningIsRefused, IfAskedBeforeTheHostOfAHealthyCallIsHeard) {
@@ -111,6 +125,7 @@ TEST(ReopeningFromASnapshot, AMemberWhoWasAwayResumesAndIsToldWhatItLacks) {
   call.leave("ada");
   call.run_for(4s);
   call.join("cy");
+  say(call, "cy", "before");
   call.set_server_up(0, false, DiskFate::kEmpty);
   call.set_server_up(0, true);
   say(call, "cy", "two", 10s);
@@ -121,6 +136,7 @@ TEST(ReopeningFromASnapshot, AMemberWhoWasAwayResumesAndIsToldWhatItLacks) {
   const std::vector<Forgotten> told = call.diary("bo").all<Forgotten>();
   ASSERT_EQ(told.size(), 1);
   EXPECT_EQ(told[0].first, 4);
+  EXPECT_THAT(call.chats("bo"), ElementsAre("before", "two", "three"));
   call.run_for(3s);
   call.kill("bo");
   call.restart("bo");

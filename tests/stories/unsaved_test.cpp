@@ -110,6 +110,26 @@ TEST_F(Unsaved, MovesAndChangesOfRootGoOn) {
   EXPECT_LT(call.gap(rest[0]), 2s);
 }
 
+// Orders behind one for an unknown name have no number, and nor have those beyond a datagram.
+TEST_F(Unsaved, MutesAndUnmutesActHoweverManyOrdersWaitAhead) {
+  call.give_floor("di");
+  lose_servers_and_host();
+  RequestId id = 1000;
+  // Past the director, which would give the floor to somebody else.
+  const auto is_heard_after = [&](RequestKind kind, const std::string& target) {
+    call.tell("bo", [&](Peer& peer, Time now) { peer.submit(now, {++id, kind, target}); });
+    call.run_for(1s);
+    const size_t before = call.diary("cy").arrivals.size();
+    call.run_for(1s);
+    return call.diary("cy").arrivals.size() > before;
+  };
+  EXPECT_TRUE(is_heard_after(RequestKind::kMute, "a slip of the finger"));
+  for (int round = 0; round < 6; ++round) {
+    EXPECT_FALSE(is_heard_after(RequestKind::kMute, "di")) << round;
+    EXPECT_TRUE(is_heard_after(RequestKind::kUnmute, "di")) << round;
+  }
+}
+
 class UnsavedKick : public Unsaved, public testing::WithParamInterface<const char*> {};
 
 // Of the host, of the moderator's own parent, and of a leaf.

@@ -28,7 +28,7 @@ void ControlLog::follow_keeper() {
   if (replica_.context.config.creates_call) tell_creator_of(client->view());
   if (has_forgotten(*client)) {
     // Then no member of this meeting has been told of an event that this log lacks.
-    if (!leader()->is_confirmed_by_all()) return;
+    if (fetcher_.backfill() || !leader()->is_confirmed_by_all()) return;
     step_down();
     keeper_election_.stand_now(keeper::Purpose::kReopen);
   } else if (client->office() == keeper::Office::kUnseated) {

@@ -16,6 +16,7 @@ constexpr Position kBackfillStep = 64;
 constexpr Duration kKeepAskingFor = 500ms;
 constexpr Duration kAskingInterval = 100ms;
 constexpr Duration kHopelessAfter = 30s;
+constexpr Duration kBackfillPatience = 3s;
 
 }  // namespace
 
@@ -70,6 +71,7 @@ void Fetcher::on_news(MemberId from, const News& news) {
   } else if (through > after && after < store.oldest()) {
     of_use = older_.keep(after, piece());
     take_older_pieces();
+    if (of_use && backfill_until_ != kNever) backfill_until_ = replica_.now() + kBackfillPatience;
   }
   if (!leading && store.holds(news.commit)) replica_.commit_through(news.commit.position);
   if (replica_.commit() > before) doubts_tail_ = false;
@@ -158,6 +160,13 @@ bool Fetcher::has_asked_everyone() const {
   return failures_ > 2 * replica_.transport.contacts().size();
 }
 
+bool Fetcher::backfill() {
+  const LogStore& store = replica_.store;
+  if (replica_.ledger().withheld_from(replica_.id()) > 0) return false;
+  if (backfill_until_ == kNever) backfill_until_ = replica_.now() + kBackfillPatience;
+  return (store.oldest() > 0 || store.has_unwritten_older()) && replica_.now() < backfill_until_;
+}
+
 Duration Fetcher::fastest_retry() const {
   const bool thin = replica_.transport.self().profile.downlink_kbps != 0;
   return thin && fetched_at_ > replica_.now() - kKeepAskingFor ? kPauseBehindVideo : kFastestRetry;
@@ -185,7 +194,8 @@ std::optional<Fetch> Fetcher::next_question() const {
   if (left_out() && !replica_.leader.is_self()) {
     return Fetch{.wanted = early_.holes({replica_.commit(), replica_.commit() + kBackfillStep})};
   }
-  if (!store.takes_older() || !replica_.has_seat(replica_.id())) return std::nullopt;
+  const bool is_asked = backfill_until_ != kNever && replica_.now() < backfill_until_;
+  if (!store.takes_older() || !(is_asked || replica_.has_seat(replica_.id()))) return std::nullopt;
   return Fetch{.purpose = Fetch::Purpose::kBackfill,
                .wanted = older_.holes(
                    {store.oldest() - std::min(store.oldest(), kBackfillStep), store.oldest()})};

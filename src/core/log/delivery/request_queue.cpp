@@ -236,11 +236,23 @@ bool RequestQueue::chat_waits() const {
          replica_.second_copy.held_answers() > 0;
 }
 
-std::vector<ByteView> RequestQueue::waiting_orders() const {
-  std::vector<ByteView> orders;
+std::vector<Unsaved::Order> RequestQueue::waiting_orders() const {
+  std::vector<Unsaved::Order> orders;
+  const auto add = [&](std::optional<EntryKind> kind, const Targets& targets, uint64_t number) {
+    const bool kicks = kind == EntryKind::kKick;
+    const bool silences = kicks || kind == EntryKind::kMute;
+    if (targets.empty() || !(silences || kind == EntryKind::kUnmute)) return;
+    std::erase_if(orders, [&](const Unsaved::Order& earlier) {
+      return earlier.target == targets[0] && (kicks || !earlier.kicks);
+    });
+    if (silences) orders.push_back({targets[0], kicks, static_cast<uint32_t>(number)});
+  };
   for (const Waiting& request : waiting_) {
-    if (request.order) orders.emplace_back(request.body);
+    if (!request.order) continue;
+    const Entry order = decode_trusted(request.body);
+    add(order.kind, order.targets, order.number);
   }
+  for (const Unnumbered& order : orders_) add(entry_kind(order.request.kind), order.targets, 0);
   return orders;
 }
 

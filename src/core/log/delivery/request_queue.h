@@ -34,8 +34,8 @@ class RequestQueue {
   bool order_waits() const {
     return last_order() != 0 || (!waiting_.empty() && !waiting_.back().id);
   }
-  // Those that have a number, oldest first.
-  std::vector<ByteView> waiting_orders() const;
+  // The mutes and kicks that would stand if all that wait were applied now.
+  std::vector<Unsaved::Order> waiting_orders() const;
   // The text of the unanswered line that has so many others ahead of it.
   std::optional<std::string_view> waiting_line(size_t ahead) const;
   // While it is held, no further line is offered to a host.

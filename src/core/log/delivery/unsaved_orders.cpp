@@ -8,84 +8,102 @@ constexpr Duration kSpreadAfter = 500ms;
 constexpr Duration kRepeatEvery = 250ms;
 // It outlasts the repair of the tree.
 constexpr Duration kHoldsFor = 6s;
-constexpr size_t kMostHeld = 256;
+constexpr Duration kWithdrawFor = 1s;
 
-bool silences(const Entry& order) {
-  return order.kind == EntryKind::kMute || order.kind == EntryKind::kKick;
+Bytes signed_part(Unsaved unsaved) {
+  unsaved.signature = {};
+  std::array<uint8_t, kMessageBudget> buffer;
+  Writer out(buffer);
+  Encoder{out}(std::string_view("lanternhall unsaved orders"), unsaved);
+  return {out.written().begin(), out.written().end()};
 }
 
 }  // namespace
 
-bool UnsavedOrders::is_settled(const Seat& author, uint64_t number) const {
-  const Account* account = replica_.ledger().present(author);
-  return !account || account->last_request >= number;
-}
-
-// False unless the order is valid, and this round of it is news.
-bool UnsavedOrders::take(const Entry& order, uint64_t round) {
-  const Ledger& ledger = replica_.ledger();
-  if (!silences(order) || is_settled(order.author, order.number)) return false;
-  const std::pair key(order.author.member, order.number);
-  auto held = held_.find(key);
-  if (held == held_.end()) {
-    if (held_.size() == kMostHeld || ledger.judge(order) != Verdict::kAccepted) return false;
-    held = held_
-               .emplace(key, Held{order.author.boot, ledger.target_of(order)->member.id,
-                                  order.kind == EntryKind::kKick})
-               .first;
-    replica_.revision.raise();
-  }
-  if (round <= held->second.round) return false;
-  held->second.round = round;
-  held->second.heard = replica_.now();
-  return true;
+bool UnsavedOrders::stands(const Seat& author, const Unsaved::Order& order) const {
+  const Account* by = replica_.ledger().present(author);
+  const Account* target = replica_.ledger().account(order.target);
+  if (!by || !by->member.moderator || !target || target->presence == Presence::kKicked)
+    return false;
+  if (by->member.stand_in && target->member.appointed()) return false;
+  return !(order.kicks && target == by) && (order.number == 0 || order.number > by->last_request);
 }
 
 bool UnsavedOrders::on_message(MemberId from, const Unsaved& unsaved) {
-  bool is_news = false;
-  for (Reader in(unsaved.orders); in.remaining() > 0;) {
-    const std::optional<Entry> order = decode(in.blob());
-    if (!order) return false;
-    is_news |= take(*order, unsaved.round);
+  const Account* author = replica_.ledger().present(unsaved.author);
+  if (!author || !author->member.moderator) return true;
+  const auto& [boot, round] = rounds_[unsaved.author.member];
+  if (boot == unsaved.author.boot && round >= unsaved.round) return true;
+  if (!replica_.transport.verify(author->key, signed_part(unsaved), unsaved.signature))
+    return false;
+  take(from, unsaved);
+  return true;
+}
+
+void UnsavedOrders::take(MemberId from, const Unsaved& unsaved) {
+  const Time now = replica_.now();
+  rounds_[unsaved.author.member] = {unsaved.author.boot, unsaved.round};
+  const auto is = [&](const Held& held, const Unsaved::Order& order) {
+    return held.author == unsaved.author && held.target == order.target &&
+           held.kicks == order.kicks;
+  };
+  // One that is left out may be in a part of the log that has yet to come here.
+  const auto is_withdrawn = [&](const Held& held) {
+    return held.author == unsaved.author && replica_.ledger().applied() >= unsaved.after &&
+           std::ranges::none_of(unsaved.orders, [&](const auto& order) { return is(held, order); });
+  };
+  if (std::erase_if(held_, is_withdrawn) > 0) replica_.revision.raise();
+  for (const Unsaved::Order& order : unsaved.orders) {
+    const auto held = std::ranges::find_if(held_, [&](const Held& one) { return is(one, order); });
+    if (held != held_.end()) {
+      held->number = order.number;
+      held->heard = now;
+    } else if (stands(unsaved.author, order)) {
+      held_.push_back({order, unsaved.author, now});
+      replica_.revision.raise();
+    }
   }
-  if (!is_news) return true;
   const auto pass_on = [&](MemberId to) {
     if (to != from && to != kNobody) replica_.post.send_urgently(to, unsaved);
   };
   pass_on(replica_.tree.parent());
   for (const MemberId child : replica_.tree.children()) pass_on(child);
-  return true;
 }
 
-void UnsavedOrders::poll(std::span<const ByteView> own, Time since, Alarm& alarm) {
+void UnsavedOrders::spread(std::span<const Unsaved::Order> own, Time since, Alarm& alarm) {
   const Time now = replica_.now();
-  const bool is_stalled = replica_.host.age() > kHostIsGoneAfter || now - kSpreadAfter >= since;
+  // Rounds with no order withdraw the earlier ones.
+  const bool is_spreading = now < spread_at_ + kWithdrawFor;
+  if (own.empty() && !is_spreading) return;
+  const bool is_stalled = is_spreading || replica_.host.age() > kHostIsGoneAfter;
   // A new order goes at once, ahead of any line that its author writes after it.
-  const uint64_t newest = own.empty() ? 0 : decode_trusted(own.back()).number;
-  if (!own.empty() && is_stalled && (now >= next_round_ || newest > spread_through_)) {
-    spread_through_ = newest;
-    next_round_ = now + kRepeatEvery;
-    std::array<uint8_t, kEntriesBudget> buffer;
-    Writer orders(buffer);
-    for (auto body = own.begin(); body != own.end(); ++body) {
-      const Entry order = decode_trusted(*body);
-      const auto lifts_it = [&](ByteView later_body) {
-        const Entry later = decode_trusted(later_body);
-        return order.kind == EntryKind::kMute && later.kind == EntryKind::kUnmute &&
-               later.name == order.name;
-      };
-      const bool stands = silences(order) && std::none_of(body + 1, own.end(), lifts_it);
-      if (stands && body->size() + 2 <= orders.room()) orders.blob(*body);
+  const size_t weight = own.size() + std::ranges::count_if(own, &Unsaved::Order::kicks);
+  const Time due = std::max(is_stalled ? now : std::min(since, now) + kSpreadAfter,
+                            weight > spread_ ? now : next_round_);
+  if (now < due) return alarm.no_later_than(due);
+
+  Unsaved unsaved{replica_.seat(), rounds_[replica_.id()].second + 1, replica_.ledger().applied()};
+  for (const bool kicks : {true, false}) {
+    for (const Unsaved::Order& order : own) {
+      if (order.kicks == kicks && stands(unsaved.author, order) && !unsaved.orders.full())
+        unsaved.orders.push_back(order);
     }
-    on_message(kNobody, {++rounds_, orders.written()});
   }
-  if (!own.empty()) alarm.no_later_than(std::max(since + kSpreadAfter, next_round_));
-  const auto is_over = [&](const auto& each) {
-    const auto& [key, held] = each;
-    return now >= held.heard + kHoldsFor || is_settled({key.first, held.boot}, key.second);
+  spread_ = weight;
+  alarm.no_later_than(next_round_ = now + kRepeatEvery);
+  if (unsaved.orders.empty() && !is_spreading) return;
+  if (!unsaved.orders.empty()) spread_at_ = now;
+  unsaved.signature = replica_.transport.sign(signed_part(unsaved));
+  take(kNobody, unsaved);
+}
+
+void UnsavedOrders::poll(std::span<const Unsaved::Order> own, Time since, Alarm& alarm) {
+  spread(own, since, alarm);
+  const auto is_over = [this](const Held& held) {
+    return replica_.now() >= held.heard + kHoldsFor || !stands(held.author, held);
   };
   if (std::erase_if(held_, is_over) > 0) replica_.revision.raise();
-  for (auto& [key, held] : held_) {
+  for (Held& held : held_) {
     held.shuns |= held.kicks && replica_.host.age() > kHostIsGoneAfter;
     alarm.no_later_than(held.heard + kHoldsFor);
   }
@@ -93,7 +111,7 @@ void UnsavedOrders::poll(std::span<const ByteView> own, Time since, Alarm& alarm
 
 std::vector<MemberId> UnsavedOrders::kicked() const {
   std::vector<MemberId> members;
-  for (const auto& [key, held] : held_) {
+  for (const Held& held : held_) {
     if (held.kicks) members.push_back(held.target);
   }
   return members;
@@ -101,14 +119,14 @@ std::vector<MemberId> UnsavedOrders::kicked() const {
 
 std::vector<MemberId> UnsavedOrders::shunned() const {
   std::vector<MemberId> members;
-  for (const auto& [key, held] : held_) {
+  for (const Held& held : held_) {
     if (held.shuns) members.push_back(held.target);
   }
   return members;
 }
 
 void UnsavedOrders::add_silenced_to(std::vector<MemberId>& silenced) const {
-  for (const auto& [key, held] : held_) silenced.push_back(held.target);
+  for (const Held& held : held_) silenced.push_back(held.target);
 }
 
 }  // namespace lanternhall::control

@@ -12,32 +12,31 @@ class UnsavedOrders {
  public:
   explicit UnsavedOrders(Replica& replica) : replica_(replica) {}
 
-  // Passes on what is news. False if the message is malformed.
+  // Passes on what is news. False if it is forged.
   bool on_message(MemberId from, const Unsaved& unsaved);
-  // `own` are this peer's orders that have been waiting since then, oldest first.
-  void poll(std::span<const ByteView> own, Time since, Alarm& alarm);
+  // `own` are this peer's orders, which have been waiting since then.
+  void poll(std::span<const Unsaved::Order> own, Time since, Alarm& alarm);
   void add_silenced_to(std::vector<MemberId>& silenced) const;
   std::vector<MemberId> kicked() const;
   // Those of them whose kick no host can be counted on to carry out.
   std::vector<MemberId> shunned() const;
 
  private:
-  struct Held {
-    BootId boot{};
-    MemberId target = kNobody;
-    bool kicks = false;
-    bool shuns = false;
-    uint64_t round = 0;
+  struct Held : Unsaved::Order {
+    Seat author;
     Time heard;
+    bool shuns = false;
   };
 
-  bool is_settled(const Seat& author, uint64_t number) const;
-  bool take(const Entry& order, uint64_t round);
+  bool stands(const Seat& author, const Unsaved::Order& order) const;
+  void take(MemberId from, const Unsaved& unsaved);
+  void spread(std::span<const Unsaved::Order> own, Time since, Alarm& alarm);
 
   Replica& replica_;
-  std::map<std::pair<MemberId, uint64_t>, Held> held_;  // by author and number
-  uint64_t rounds_ = 0;
-  uint64_t spread_through_ = 0;
+  std::vector<Held> held_;
+  std::map<MemberId, std::pair<BootId, uint64_t>> rounds_;  // each moderator's latest
+  size_t spread_ = 0;          // this peer's orders at its latest round, a kick counting twice
+  Time spread_at_ = kLongAgo;  // of the latest round that had any
   Time next_round_ = kLongAgo;
 };
 

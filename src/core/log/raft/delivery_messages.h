@@ -60,12 +60,22 @@ struct Unmuted {
 // One moderator's mutes and kicks that are yet to be committed. It passes through the tree.
 struct Unsaved {
   static constexpr MessageType kType = MessageType::kUnsaved;
-  uint64_t round = 0;  // rises with each repeat by their author
-  ByteView orders;     // a blob for each
+  struct Order {
+    MemberId target = kNobody;
+    bool kicks = false;
+    uint32_t number = 0;  // of the request, once it has one
+
+    static void fields(auto& self, auto& codec) { codec(self.target, self.kicks, self.number); }
+  };
+
+  Seat author;
+  uint64_t round = 0;  // rises with each repeat
+  Position after = 0;  // its earlier orders are in the log by there
+  ShortList<Order, 64> orders;
+  Signature signature{};
 
   static void fields(auto& self, auto& codec) {
-    codec(self.round, self.orders);
-    codec.require(self.orders.size() <= kEntriesBudget);
+    codec(self.author, self.round, self.after, self.orders, self.signature);
   }
 };
 

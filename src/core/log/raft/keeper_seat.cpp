@@ -45,8 +45,12 @@ void KeeperSeat::open_history() {
   Position after = goes_on ? kept.position : first;
   if (!goes_on && first > 0) {
     const Ledger& applied = replica_.ledger();
-    after = applied.applied();
-    opening.snapshot = for_keeper(applied.snapshot(store.term_at(after)));
+    const Snapshot& earliest = replica_.snapshots.first();
+    const StoredSnapshot snapshot = earliest && earliest->covers >= first
+                                        ? *earliest
+                                        : applied.snapshot(store.term_at(applied.applied()));
+    after = snapshot.covers;
+    opening.snapshot = for_keeper(snapshot);
   }
   for (; after < store.base(); ++after) opening.entries.push_back(std::move(older[after - first]));
   while (ledger_.applied() < store.last()) ledger_.apply(store.entry_at(ledger_.applied() + 1));

@@ -20,6 +20,8 @@ class Snapshots {
 
   // The ledger has been restored from it.
   void start_from(const StoredSnapshot& snapshot);
+  // Null if the ledger began at the first entry.
+  const Snapshot& first() const { return first_; }
   // After each entry that may be made known.
   void on_applied();
   // After the entry that begins a meeting or deletes the chat. No newcomer is offered anything from
@@ -47,6 +49,7 @@ class Snapshots {
 
   LogStore& store_;
   const Ledger& ledger_;
+  Snapshot first_;
   Snapshot newest_;
   Snapshot offered_;
   Snapshot next_stored_;
