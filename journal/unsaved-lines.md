@@ -14,6 +14,9 @@ A line was shown to nobody, and someone whose kick waited went on hearing everyt
 A receiver must know when a line is saved. Request numbers cannot tell it, because chat is numbered only a datagram ahead so that orders can pass.
 Matching by text fails for someone who says "ok" twice. The ledger now counts each run's lines, and an unsaved line carries its place in that count.
 
+At first any member spread a line once its log had stood still for a second. In a flood that is common, and the signed lines then took 44% of the host's log
+bytes (2,457 kbit/s against a limit of 2,000). A member that is no deputy now waits until it has had no sign of a working host for 4 s.
+
 Nobody but its author saves a line. Letting a host save signed lines would rescue those of someone who has left, but a leaver's queued lines are
 refused, and a refusal promises that they never take effect.
 

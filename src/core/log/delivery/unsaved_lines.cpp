@@ -100,9 +100,11 @@ void UnsavedLines::sign_own(const RequestQueue& own, Alarm& alarm) {
   const Account* self = waits_since == kNever ? nullptr : ledger.present(replica_.seat());
   if (!self) return;
   // While the call works, a line only waits for its turn, and to spread it would add to the load.
+  // Only the host and its deputies hear often enough that it works to go by a short silence.
   const Time worked_at = std::max(log_moved_at_, replica_.host.able_at());
-  const Time due =
-      std::min(std::max(waits_since, worked_at) + kSpreadAfter, worked_at + kHostIsGoneAfter);
+  Time due = worked_at + kIdlePatience;
+  if (replica_.leader.is_self() || replica_.leader.is_close())
+    due = std::min(due, std::max(waits_since, worked_at) + kSpreadAfter);
   if (replica_.now() < due) return alarm.no_later_than(due);
 
   SignedLine line{.author = replica_.seat(), .after = ledger.applied()};
