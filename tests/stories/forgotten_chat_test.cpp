@@ -25,7 +25,7 @@ TEST(ForgottenChat, AMemberThatAsksForTheWholeLogGetsNoEarlierMeeting) {
   say(call, "ada", "back");
   call.restart("bo");
   say(call, "bo", "me too", 20s);
-  EXPECT_EQ(call.chats("bo").front(), "this week");
+  for (const Applied& event : call.diary("bo").all<Applied>()) EXPECT_NE(event.text, "last week");
   EXPECT_EQ(call.chats("bo").size(), kLines + 3);
 }
 
@@ -41,6 +41,7 @@ TEST(ForgottenChat, NorDoesOneThatAsksTheServersForIt) {
   call.kill("bo", DiskFate::kEmpty);
   call.restart("bo");
   say(call, "bo", "back");
+  for (const Applied& event : call.diary("bo").all<Applied>()) EXPECT_NE(event.text, "last week");
   EXPECT_THAT(call.chats("bo"), ElementsAre("this week", "back"));
 }
 

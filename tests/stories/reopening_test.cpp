@@ -144,7 +144,7 @@ TEST(ReopeningFromASnapshot, AMemberWhoWasAwayResumesAndIsToldWhatItLacks) {
 }
 
 // The checker is right that her event's index is used again, so its findings are set aside.
-std::vector<JoinRefused> return_after_an_old_disk_went_unnoticed(const std::string& first) {
+std::vector<JoinRefused> return_after_an_old_disk_went_unnoticed(const Names& hosts) {
   testing::TestPartResultArray violations;
   const testing::ScopedFakeTestPartResultReporter set_aside(&violations);
   Story call({.council = CouncilPolicy::kServers, .servers = 1});
@@ -156,18 +156,23 @@ std::vector<JoinRefused> return_after_an_old_disk_went_unnoticed(const std::stri
   call.kill("ada");
   call.set_server_up(0, false, DiskFate::kOld);
   call.set_server_up(0, true);
-  first == "bo" ? call.restart(first) : call.arrive(first);
-  for (int line = 0; line < 5; ++line) say(call, first, "other", 10s);
+  for (const std::string& host : hosts) {
+    host == "bo" ? call.restart(host) : call.arrive(host);
+    for (int line = 0; line < 5; ++line) say(call, host, "other", 10s);
+    if (host == hosts.back()) break;
+    call.kill(host);
+    call.run_for(40s);
+  }
   call.restart("ada");
   call.run_for(20s);
   return call.diary("ada").all<JoinRefused>();
 }
 
 TEST(AnOldDiskThatNobodyExposes, IsToldAsAForkToWhoeverKnewMore) {
-  for (const char* first : {"bo", "newcomer"}) {
-    EXPECT_THAT(return_after_an_old_disk_went_unnoticed(first),
+  for (const Names& hosts : {Names{"bo"}, Names{"newcomer"}, Names{"bo", "newcomer"}}) {
+    EXPECT_THAT(return_after_an_old_disk_went_unnoticed(hosts),
                 ElementsAre(testing::FieldsAre(HasSubstr("forked"))))
-        << first;
+        << testing::PrintToString(hosts);
   }
 }
 
