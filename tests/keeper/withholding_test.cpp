@@ -88,6 +88,21 @@ TEST_P(Withholding, OnlyAModeratorDeletesAndThatMakesRoomOnDisk) {
   EXPECT_EQ(lines_for(1).back(), ">again");
 }
 
+TEST_P(Withholding, DeletionReachesALogThatBeginsFarOnAndTheShorterOneThatReplacesIt) {
+  for (const Position start : {Position{1} << 40, Position{1}}) {
+    ASSERT_TRUE(ada.win(Purpose::kReopen));
+    ada.start = start;
+    ada.log.clear();
+    ada.client.open({{Change::link(bed.suite, kFirstSecret), Change::promote(ada.id())},
+                     true,
+                     Snapshot{{1, start}, bytes_of("state")}});
+    chat(ada, "rude");
+    ASSERT_TRUE(ada.say("signed", {ada.endorsed(Change::deletion())}));
+    bed.run_for(3min);
+    EXPECT_EQ(texts_on_disks(), 0) << start;
+  }
+}
+
 TEST_P(Withholding, TextExpiresButTheCallStays) {
   const auto stop_for = [&](Duration time) {
     for (size_t server = 0; server < GetParam(); ++server) {

@@ -163,6 +163,7 @@ std::vector<JoinRefused> return_after_an_old_disk_went_unnoticed(const Names& ho
     call.kill(host);
     call.run_for(40s);
   }
+  call.run_for(4s);  // until the roster is only the host, which can then reopen unasked
   call.restart("ada");
   call.run_for(20s);
   return call.diary("ada").all<JoinRefused>();

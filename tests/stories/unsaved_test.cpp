@@ -39,7 +39,7 @@ class Unsaved : public testing::Test {
 
 TEST_F(Unsaved, LinesAreShownEverywhereDespiteLossAndThenSavedOnceInOrder) {
   lose_servers_and_host();
-  call.impair(survivors, {.loss = 0.15});
+  call.impair(survivors, {.loss = {0.15}});
   Names said{"ok", "ok"};
   for (int line = 0; line < 10; ++line)
     said.push_back(std::to_string(line) + std::string(899, '.'));

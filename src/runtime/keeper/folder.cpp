@@ -41,7 +41,8 @@ void Folder::inherit_default(const Address& bound) {
   const fs::path wanted = default_for(bound);
   const std::string of_any_port = wanted.native().substr(0, wanted.native().rfind('-') + 1);
   std::error_code error;
-  for (const fs::path earlier : fs::directory_iterator(wanted.parent_path(), error)) {
+  for (const fs::directory_entry& entry : fs::directory_iterator(wanted.parent_path(), error)) {
+    const fs::path& earlier = entry.path();
     if (!earlier.native().starts_with(of_any_port) || !fs::exists(earlier / kInheritable, error))
       continue;
     try {

@@ -114,6 +114,16 @@ ChosenFolder choose_folder(const CallOptions& options, uint64_t call, const std:
   return joins ? default_folder(call, owner) : default_folder_to_start(call, owner, look_up);
 }
 
+// That of a moderator's link. It never replaces another.
+void take_linked_identity(const Secret& identity, const fs::path& file,
+                          const StoredProfile* owner) {
+  if ((owner != nullptr && real_suite().member_id_of_identity(identity) != owner->member) ||
+      load_identity(file, identity) != identity) {
+    fail("{} is another identity than that of the moderator's link, so give a new --state-dir",
+         file.native());
+  }
+}
+
 // `owner` is null if the folder is bound to nobody.
 Secret identity_for(const StateFolder& folder, const fs::path& file, const StoredProfile* owner) {
   if (owner != nullptr && !fs::exists(file)) {
@@ -195,13 +205,7 @@ OpenFolder open_folder_for(const CallOptions& options, const Address& bound) {
   require_one(servers);
   if (name.empty()) name = used ? profile.name : login_name();
   const fs::path key = options.identity.empty() ? own_identity : fs::path(options.identity);
-  if (linked && used && real_suite().member_id_of_identity(*linked) != profile.member)
-    fail("the state folder {} is another member's than the moderator's link",
-         folder.path().native());
-  if (linked && load_identity(key, linked) != linked) {
-    fail("{} is another identity than that of the moderator's link, so give a new --state-dir",
-         key.native());
-  }
+  if (linked) take_linked_identity(*linked, key, used ? &profile : nullptr);
   const Secret identity = identity_for(folder, key, used ? &profile : nullptr);
   if ((fs::status(key).permissions() & fs::perms::others_read) != fs::perms::none) {
     warnings.push_back(printable(

@@ -16,6 +16,7 @@ void Record::replay(RowId id, const Row& row) {
     chain().follow(head_.log, *item);
   } else {
     head_.log = chain().branch_at(item->node, head_.log);
+    head_.erased = 0;
   }
   head_.promises.raise_to(tip().reign);
 }
@@ -54,7 +55,10 @@ void Record::add(Branch& branch, Draft& draft, const Tip& new_tip, const Stamped
   append_row(
       {id_, ItemRow{branch.node, stamped.item, is_tip, stamped.text, journal_.meta().minute}});
   if (!is_tip) return;
-  if (!is_log) head_.log = std::move(branch);
+  if (!is_log) {
+    head_.log = std::move(branch);
+    head_.erased = 0;
+  }
   draft.reset();
   head_.promises.raise_to(new_tip.reign);
 }
@@ -115,6 +119,7 @@ Position Record::withheld_from(MemberId member, Time now) const {
 
 bool Record::erase_deleted_text() {
   constexpr Position kEntriesAtOnce = 256;
+  head_.erased = std::max(head_.erased, log().summary.start);
   const Position through = std::min(
       {access().deleted_through(), log().node.end.position, head_.erased + kEntriesAtOnce});
   if (through <= head_.erased) return false;
