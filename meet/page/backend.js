@@ -3,14 +3,16 @@
 
 import { Gone } from "./errors.js";
 import { media } from "./media/media.js";
-import { startPeer, whyUnsupported } from "./peer/peer.js";
+import { Peer, whyUnsupported } from "./peer/peer.js";
 import { keep, recall } from "./storage.js";
 
 /** @import { Answer, Backend, View } from "./types.js" */
 
 const run = String(Math.random()); // the room ends with the page
-/** @type {Awaited<ReturnType<typeof startPeer>> | null} */
+/** @type {Peer | null} */
 let peer = null;
+/** @type {Peer | null} which has not joined yet */
+let prepared = null;
 /** @type {{ view?: View, stopped?: string }[]} */
 const news = [];
 let onNews = () => {};
@@ -66,12 +68,16 @@ export const backend = {
   async preview() {
     const why = whyUnsupported();
     if (why) throw new Error(why);
+    prepared ??= new Peer(onMessage);
     return { name: earlierName(), microphone: true, camera: true, muted: false, mutes: 0 };
   },
 
   async join(name) {
     const link = this.startsMeeting ? "" : location.href;
-    peer = await startPeer({ name, link }, onMessage, (stopped) => addNews({ stopped }));
+    const joining = prepared ?? new Peer(onMessage);
+    prepared = null;
+    await joining.join({ name, link }, (stopped) => addNews({ stopped }));
+    peer = joining;
     media.connect(peer.openMedia());
     keep("localStorage", "name", name);
   },

@@ -105,13 +105,16 @@ double LANTERNHALL_EXPORT(finish)() {
   return to_ms(std::clamp(worker.tab->next_deadline(), now, now + 1s) - now);
 }
 
-// With the name, the link and the server's host name.
-void LANTERNHALL_EXPORT(start)() {
-  Visit visit{worker.text(0), worker.text(1), worker.text(2), {}, from_ms(js_wall_ms())};
+// With the server's host name.
+void LANTERNHALL_EXPORT(prepare)() {
+  Visit visit{worker.text(0), {}, from_ms(js_wall_ms())};
   LANTERNHALL_REQUIRE(getentropy(visit.entropy.data(), visit.entropy.size()) == 0);
   worker.tab.emplace(Browser{worker.web_rtc, worker.socket, worker.page, worker.page},
                      std::move(visit), worker.now());
 }
+
+// With the name and the link.
+void LANTERNHALL_EXPORT(start)() { worker.tab->join(worker.now(), worker.text(0), worker.text(1)); }
 
 void LANTERNHALL_EXPORT(loaded)(uint32_t outcome) {
   worker.tab->on_loaded(worker.now(), static_cast<Tab::Loading>(outcome), worker.arguments);

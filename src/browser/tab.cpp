@@ -31,17 +31,24 @@ Tab::Tab(const Browser& browser, Visit visit, Time now)
       began_(now),
       servers_(browser.socket, visit_.host_name, secret_for(kToken),
                real_suite().short_hash(visit_.entropy, {})) {
-  const Result<std::string> name = checked_label("name", visit_.name);
-  const Result<Invite> invite = visit_.link.empty() ? Invite{} : read_invite(visit_.link);
-  const Result<std::optional<Secret>> identity = identity_in(visit_.link);
+  servers_.on_timer(now);
+}
+
+void Tab::join(Time now, std::string_view given_name, std::string_view link) {
+  const Result<std::string> name = checked_label("name", given_name);
+  const Result<Invite> invite = link.empty() ? Invite{} : read_invite(link);
+  const Result<std::optional<Secret>> identity = identity_in(link);
   if (!name || !invite || !identity) {
     fail(!name ? name.why() : !invite ? invite.why() : identity.why());
     return;
   }
-  visit_.name = *name;
+  name_ = *name;
   linked_identity_ = *identity;
   invite_ = *invite;
-  servers_.on_timer(now);
+  creates_call_ = link.empty();
+  joined_at_ = now;
+  stage_ = Stage::kAwaitingServer;
+  load_once_welcomed();
 }
 
 Secret Tab::secret_for(std::string_view purpose) const {
@@ -55,11 +62,17 @@ void Tab::fail(std::string_view why) {
 
 void Tab::on_welcome(Time now, const gateway::Welcome& welcome) {
   if (stage_ == Stage::kRunning) session().peer(now).look_for_paths(now);
-  if (stage_ != Stage::kAwaitingServer) return;
-  if (welcome.version != gateway::kVersion) {
+  // During an upgrade, the other servers may differ for a while.
+  if (!servers_version_) servers_version_ = welcome.version;
+  load_once_welcomed();
+}
+
+void Tab::load_once_welcomed() {
+  if (stage_ != Stage::kAwaitingServer || !servers_version_) return;
+  if (servers_version_ != gateway::kVersion) {
     return fail("the server has been upgraded, so reload this page");
   }
-  if (visit_.link.empty()) {
+  if (creates_call_) {
     const Result<Invite> invite =
         new_invite(servers_.names(), secret_for("lanternhall 1 page call"),
                    secret_for("lanternhall 1 page secret"));
@@ -67,7 +80,7 @@ void Tab::on_welcome(Time now, const gateway::Welcome& welcome) {
     invite_ = *invite;
   }
   stage_ = Stage::kLoading;
-  browser_.page.load(storage_key(invite_, visit_.name));
+  browser_.page.load(storage_key(invite_, name_));
 }
 
 void Tab::on_loaded(Time now, Loading outcome, std::span<const Bytes> entries) {
@@ -94,8 +107,8 @@ void Tab::on_loaded(Time now, Loading outcome, std::span<const Bytes> entries) {
 
 void Tab::start(Time now, KeptMember kept) {
   Result<Membership> membership = membership_of({.invite = invite_,
-                                                 .creates_call = visit_.link.empty(),
-                                                 .name = visit_.name,
+                                                 .creates_call = creates_call_,
+                                                 .name = name_,
                                                  .identity = kept.identity,
                                                  .entropy = secret_for("lanternhall 1 page run"),
                                                  .wall_clock = visit_.wall_clock + (now - began_),
@@ -190,8 +203,8 @@ void Tab::on_media_message(Time now, ByteView message) {
 }
 
 void Tab::on_network_changed(Time now) {
-  if (stage_ != Stage::kRunning) return;
   servers_.reconnect(now);
+  if (stage_ != Stage::kRunning) return;
   session().network_changed(now);
   settle(now);
 }
@@ -251,7 +264,7 @@ void Tab::on_frame(Time now, ConnectionId id, std::span<uint8_t> payload) {
 
 void Tab::handle_timeout(Time now) {
   if (stage_ == Stage::kFailed) return;
-  if (stage_ == Stage::kAwaitingServer && now >= began_ + kServerAnswersWithin) {
+  if (stage_ == Stage::kAwaitingServer && now >= joined_at_ + kServerAnswersWithin) {
     return fail("the meeting's server does not answer, or this network blocks WebSockets");
   }
   servers_.on_timer(now);
@@ -267,7 +280,8 @@ void Tab::handle_timeout(Time now) {
 Time Tab::next_deadline() const {
   switch (stage_) {
     case Stage::kAwaitingServer:
-      return std::min(servers_.deadline(), began_ + kServerAnswersWithin);
+      return std::min(servers_.deadline(), joined_at_ + kServerAnswersWithin);
+    case Stage::kPreview:
     case Stage::kLoading:
       return servers_.deadline();
     case Stage::kRunning:

@@ -31,8 +31,6 @@ struct Browser {
 };
 
 struct Visit {
-  std::string name;
-  std::string link;       // empty to start a meeting
   std::string host_name;  // of the page's server
   Secret entropy{};       // random, and fresh for each run
   Duration wall_clock{};  // Unix time
@@ -44,7 +42,10 @@ class Tab final : private Platform, private PageStore::Listener {
  public:
   enum class Loading : uint8_t { kRead, kNoStorage, kLocked };
 
+  // Connects to the servers while the user looks at the preview. They learn of no meeting yet.
   Tab(const Browser& browser, Visit visit, Time now);
+  // Called once. An empty link starts a meeting.
+  void join(Time now, std::string_view given_name, std::string_view link);
 
   void on_loaded(Time now, Loading outcome, std::span<const Bytes> entries);
   void on_stored(Time now, const std::string& failure);
@@ -67,7 +68,7 @@ class Tab final : private Platform, private PageStore::Listener {
   Time next_deadline() const;
 
  private:
-  enum class Stage : uint8_t { kAwaitingServer, kLoading, kRunning, kFailed };
+  enum class Stage : uint8_t { kPreview, kAwaitingServer, kLoading, kRunning, kFailed };
 
   void send(const Address& to, ByteView datagram, Cargo cargo) override;
   link::MakeCarrier make_carrier() override;
@@ -82,6 +83,7 @@ class Tab final : private Platform, private PageStore::Listener {
 
   Secret secret_for(std::string_view purpose) const;
   void on_welcome(Time now, const gateway::Welcome& welcome);
+  void load_once_welcomed();
   void start(Time now, KeptMember kept);
   void report(const Event& event);
   void report_candidates(ConnectionId id, const Ticket& ticket);
@@ -93,7 +95,11 @@ class Tab final : private Platform, private PageStore::Listener {
   Browser browser_;
   Visit visit_;
   Time began_;
-  Stage stage_ = Stage::kAwaitingServer;
+  Time joined_at_;
+  Stage stage_ = Stage::kPreview;
+  std::optional<uint8_t> servers_version_;
+  std::string name_;
+  bool creates_call_ = false;
   bool warned_of_audio_ = false;
   Invite invite_;
   std::optional<Secret> linked_identity_;  // of a moderator's link

@@ -25,10 +25,10 @@ FakeTab::FakeTab(FakeSite& site, FakeProfile& profile, const std::string& name,
                               }}),
       site_(site),
       profile_(profile) {
-  Visit visit{name, link, "example.org", {}, site.internet.time.now().time_since_epoch()};
+  Visit visit{"example.org", {}, site.internet.time.now().time_since_epoch()};
   Writer(visit.entropy).fixed(site.internet.random.next());
   tab_.emplace(Browser{web_rtc, *this, *this, *this}, visit, site.internet.time.now());
-  input([](Tab& /*tab*/, Time /*now*/) {});
+  input([&](Tab& tab, Time now) { tab.join(now, name, link); });
 }
 
 void FakeTab::input(const std::function<void(Tab&, Time)>& work) {

@@ -49,6 +49,14 @@ _COLLECT_EVENTS = """(() => {
     const note = (event) => events.push({...event, at: Date.now() / 1000});
     addEventListener("lanternhall", ({detail}) => note(JSON.parse(detail)));
     addEventListener("submit", () => note({event: "join_pressed"}), {capture: true, once: true});
+    const watch = setInterval(() => {
+        const own = document.querySelector("#name").value;
+        const isOthers = (one) => !one.parentNode.querySelector(".name").textContent.includes(own);
+        if (![...document.querySelectorAll(".tile canvas")].some(
+            (canvas) => canvas.width && isOthers(canvas))) return;
+        clearInterval(watch);
+        note({event: "first_picture"});
+    }, 20);
     window.takeEvents = () => JSON.stringify(events.splice(0));
 })()"""
 _NO_DEVICES = {"media.navigator.streams.fake": False, "media.navigator.permission.disabled": False,
@@ -101,6 +109,7 @@ class Tab(Peer, Viewer):
         self._camera = camera and small_camera(folder, camera)
         self._turn = threading.RLock()  # with the browser
         self._requests_in_run = 0
+        self.preview_s = 0.0  # before it presses Join
         self.start_browser()
 
     def start_browser(self) -> None:
@@ -155,6 +164,7 @@ class Tab(Peer, Viewer):
             self.wait_for_screen("welcome")
             self.press("#start")
         self.wait_for_screen("preview")
+        time.sleep(self.preview_s)
         self.evaluate(_COLLECT_EVENTS)
         self.evaluate("document.querySelector('#name').value = ''")
         self._requests_in_run = 0

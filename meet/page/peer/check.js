@@ -3,7 +3,7 @@
 import { buttonById, byId } from "../elements.js";
 import { messageOf } from "../errors.js";
 import { checkEcho } from "./echo.js";
-import { startPeer, whyUnsupported } from "./peer.js";
+import { Peer, whyUnsupported } from "./peer.js";
 
 /** @import { View } from "../types.js" */
 
@@ -41,7 +41,7 @@ class Member {
   view;
   /** @type {View["lines"]} */
   lines = [];
-  /** @type {Awaited<ReturnType<typeof startPeer>> | undefined} */
+  /** @type {Peer | undefined} */
   peer;
 
   /**
@@ -49,11 +49,12 @@ class Member {
    * @param {string} link
    */
   async join(name, link) {
-    this.peer = await startPeer({ name, link }, (text) => {
+    this.peer = new Peer((text) => {
       const { view } = JSON.parse(text);
       this.view = view ?? this.view;
       this.lines.push(...(view?.lines ?? []));
     });
+    await this.peer.join({ name, link });
     return comesTrue(() => this.view?.state === "connected");
   }
 }

@@ -25,9 +25,9 @@ export class Connections {
     source.start();
     [this.#silence] = destination.stream.getTracks();
     // A phone stops it for a call or an alarm, and no frames come until it runs again.
-    this.#audio.onstatechange = () => this.#keepRunning();
+    this.#audio.onstatechange = () => this.keepRunning();
     // A browser may refuse that until the user next does something.
-    for (const gesture of ["click", "keydown"]) addEventListener(gesture, () => this.#keepRunning());
+    for (const gesture of ["click", "keydown"]) addEventListener(gesture, () => this.keepRunning());
   }
 
   /** @param {Command} command */
@@ -43,13 +43,21 @@ export class Connections {
     }
   }
 
+  // A page that the browser brings back from its cache makes new ones.
   closeAll() {
-    for (const connection of this.#all.values()) connection.close();
+    for (const [id, connection] of this.#all) {
+      connection.close();
+      this.#tell({ kind: "failed", id });
+    }
     this.#all.clear();
+  }
+
+  end() {
+    this.closeAll();
     if (this.#audio.state !== "closed") this.#audio.close();
   }
 
-  #keepRunning() {
+  keepRunning() {
     if (!["running", "closed"].includes(this.#audio.state)) this.#audio.resume().catch(() => {});
   }
 
@@ -77,7 +85,7 @@ export class Connections {
 
   /** @param {{id: number, tracks: number, iceServers: RTCIceServer[]}} command */
   async #open({ id, tracks, iceServers }) {
-    this.#keepRunning();
+    this.keepRunning();
     const connection = new RTCPeerConnection({ bundlePolicy: "max-bundle", iceServers });
     this.#all.set(id, connection);
     connection.onicecandidate = ({ candidate }) => candidate?.candidate && this.#showOffer(connection, id);

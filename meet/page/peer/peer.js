@@ -17,57 +17,88 @@ export function whyUnsupported() {
   return "";
 }
 
-/**
- * Call this from a click, since a browser starts the carrier's silent audio only then.
- * @param {{name: string, link: string}} visit An empty link starts a meeting.
- * @param {(message: string) => void} onMessage Gets each of the room's messages.
- * @param {(why: string) => void} [onCrash] The member has stopped, and only a new one can go on.
- * @returns {Promise<{send(message: string): void, openMedia(): MessagePort, close(): void}>} Rejects with one sentence.
- */
-export function startPeer({ name, link }, onMessage, onCrash = () => {}) {
-  const worker = new Worker(new URL("worker/worker.js", import.meta.url), { type: "module" });
-  /** @param {ToWorker} message */
-  const tell = (message) => worker.postMessage(message);
-  const connections = new Connections(worker, tell);
-  const listening = new AbortController();
-  const close = () => {
-    listening.abort();
-    worker.terminate();
-    connections.closeAll();
-  };
-  const openMedia = () => {
-    const { port1, port2 } = new MessageChannel();
-    worker.postMessage({ kind: "media", port: port1 }, [port1]);
-    return port2;
-  };
-  addEventListener("online", () => tell({ kind: "online" }), { signal: listening.signal });
-  // The others then learn at once that this tab has gone.
-  addEventListener("pagehide", () => connections.closeAll(), { signal: listening.signal });
-  tell({ kind: "start", name, link });
+// Making one loads the member and connects it to the servers, so do that well before the user joins.
+export class Peer {
+  #worker = new Worker(new URL("worker/worker.js", import.meta.url), { type: "module" });
+  #connections = new Connections(this.#worker, (message) => this.#tell(message));
+  #listening = new AbortController();
+  #failure = "";
+  #onStarted = () => {};
+  /** @type {(why: string) => void} */
+  #onFailed = () => {};
+  #onMessage;
 
-  return new Promise((resolve, reject) => {
-    let running = false;
-    /** @param {string} why */
-    const fail = (why) => {
-      close();
-      if (running) onCrash(why);
-      else reject(new Error(why));
-    };
-    worker.onerror = () => fail("The meeting's program could not be loaded, so reload this page.");
-    worker.onmessage = (/** @type {MessageEvent<FromWorker>} */ { data }) => {
-      if (data.kind === "room") {
-        onMessage(data.text);
-      } else if (data.kind === "event") {
-        // For whoever debugs or tests the page.
-        dispatchEvent(new CustomEvent("lanternhall", { detail: data.text }));
-      } else if (data.kind === "failed") {
-        fail(data.why);
-      } else if (data.kind === "started") {
-        running = true;
-        resolve({ send: (text) => tell({ kind: "room", text }), openMedia, close });
-      } else {
-        connections.obey(data);
-      }
-    };
-  });
+  /** @param {(message: string) => void} onMessage Gets each of the room's messages. */
+  constructor(onMessage) {
+    this.#onMessage = onMessage;
+    const { signal } = this.#listening;
+    addEventListener("online", () => this.#tell({ kind: "online" }), { signal });
+    // The others then learn at once that this tab has gone.
+    addEventListener("pagehide", () => this.#connections.closeAll(), { signal });
+    this.#worker.onerror = () => this.#fail("The meeting's program could not be loaded, so reload this page.");
+    this.#worker.onmessage = ({ data }) => this.#take(data);
+  }
+
+  /**
+   * Call this once, and from a click, since a browser starts the carrier's silent audio only then.
+   * @param {{name: string, link: string}} visit An empty link starts a meeting.
+   * @param {(why: string) => void} [onCrash] The member has stopped, and only a new one can go on.
+   * @returns {Promise<void>} Rejects with one sentence.
+   */
+  join({ name, link }, onCrash = () => {}) {
+    return new Promise((resolve, reject) => {
+      if (this.#failure) throw new Error(this.#failure);
+      this.#onFailed = (why) => reject(new Error(why));
+      this.#onStarted = () => {
+        this.#onFailed = onCrash;
+        resolve();
+      };
+      this.#connections.keepRunning();
+      this.#tell({ kind: "start", name, link });
+    });
+  }
+
+  /** @param {string} text */
+  send(text) {
+    this.#tell({ kind: "room", text });
+  }
+
+  openMedia() {
+    const { port1, port2 } = new MessageChannel();
+    this.#worker.postMessage({ kind: "media", port: port1 }, [port1]);
+    return port2;
+  }
+
+  close() {
+    this.#listening.abort();
+    this.#worker.terminate();
+    this.#connections.end();
+  }
+
+  /** @param {ToWorker} message */
+  #tell(message) {
+    this.#worker.postMessage(message);
+  }
+
+  /** @param {string} why */
+  #fail(why) {
+    this.close();
+    this.#onFailed((this.#failure = why));
+  }
+
+  /** @param {FromWorker} data */
+  #take(data) {
+    if (data.kind === "room") {
+      this.#onMessage(data.text);
+    } else if (data.kind === "event") {
+      // For whoever debugs or tests the page.
+      dispatchEvent(new CustomEvent("lanternhall", { detail: data.text }));
+    } else if (data.kind === "failed") {
+      this.#fail(data.why);
+    } else if (data.kind === "started") {
+      this.#onStarted();
+    } else {
+      this.#connections.obey(data);
+    }
+  }
 }

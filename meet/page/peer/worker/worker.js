@@ -73,26 +73,28 @@ const imports = {
   post_media: (at, size) => media?.postMessage(module.view(at, size).slice().buffer),
 };
 
+const loading = module.load(new URL("../core.wasm", import.meta.url), imports).then(() => input("prepare", location.hostname));
+
 /** @param {{name: string, link: string}} visit */
 async function start({ name, link }) {
   try {
-    await module.load(new URL("../core.wasm", import.meta.url), imports);
+    await loading;
   } catch (error) {
     console.error(error);
     return tell({ kind: "failed", why: "The meeting's program could not be loaded, so reload this page." });
   }
-  onmessage = obey;
-  input("start", name, link, location.hostname);
+  input("start", name, link);
 }
 
 /** @param {MessageEvent<ToWorker>} event */
 function obey({ data }) {
+  if (data.kind === "start") start(data);
   if (data.kind === "room") input("page_message", data.text);
   if (data.kind === "media") (media = data.port).onmessage = (event) => input("media_message", new Uint8Array(event.data));
-  if (data.kind === "online") input("network_changed");
+  if (data.kind === "online") loading.then(() => input("network_changed"));
   if (data.kind === "offer") input("offer", data.id, data.sdp);
   if (data.kind === "connected" || data.kind === "direct" || data.kind === "failed") input(data.kind, data.id);
 }
 
-onmessage = (/** @type {MessageEvent<ToWorker>} */ { data }) => data.kind === "start" && start(data);
+onmessage = obey;
 onrtctransform = ({ transformer }) => frames.take(transformer);
