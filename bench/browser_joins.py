@@ -56,7 +56,7 @@ def main() -> None:
     options = parser.parse_args()
     files = [file for file in PAGE.rglob("*.*") if file.suffix != ".txt"]
     size = sum(len(gzip.compress(file.read_bytes(), 6)) for file in files)
-    print(f"The page is {size / 1e6:.2f} MB gzipped. Meetings of {MEMBERS},",
+    print(f"The page is {size / 1e6:.2f} MB gzipped. Meetings of {options.members},",
           f"at {ROUND_TRIP_MS} ms round trips. Times are in ms, from the press of Join.")
     rows: list[list[object]] = []
     for kind in "chromium", "firefox":

@@ -43,10 +43,10 @@ def home(internet: Internet, nat: Nat = Nat.CONE, firewall: bool = True) -> Mach
     return internet.machine_behind(internet.distance(internet.router(nat, firewall)))
 
 
-def delay(internet: Internet, ms: float) -> None:
+def delay(internet: Internet, ms: float, loss: float = 0) -> None:
     """From each home to another, to the server, and back from the server."""
     impair = internet.spawn([BUILD / "impair"], subprocess.PIPE, subprocess.PIPE)
-    rule = Rule(list(range(256)), list(range(256)), 0, ms)
+    rule = Rule(list(range(256)), list(range(256)), loss, ms)
     assert impair.stdin and impair.stdout
     impair.stdin.write(json.dumps({"do": "rules", "rules": [asdict(rule)]}).encode() + b"\n")
     impair.stdin.flush()
@@ -81,6 +81,32 @@ def test_the_program_and_a_page_meet_from_two_homes(
         everyone_chats([tab, native])
         internet.move(laptop, internet.router(Nat.CONE))
         everyone_chats([tab, native])
+
+
+@pytest.mark.parametrize("kind", ["chromium", "firefox"])
+def test_ffmpeg_and_a_page_see_and_hear_each_other_at_a_tenth_lost(
+    internet: Internet, tmp_path: Path, kind: str
+) -> None:
+    with meeting(internet, tmp_path) as call:
+        laptop = home(internet)
+        delay(internet, ms=20, loss=0.1)
+        native = call.add_native("nat", laptop, audio_in="127.0.0.1:5002", sdp_dir=tmp_path / "sdp",
+                                 video_in="127.0.0.1:5004", audio_out=None, video_out=None)
+        laptop.spawn("ffmpeg -v error -re -f lavfi -i testsrc2=640x360:30 -re -f lavfi -i sine"
+                     " -map 0 -c:v libvpx -deadline realtime -cpu-used 8 -b:v 900k -g 30 -f rtp"
+                     " rtp://127.0.0.1:5004 -map 1 -c:a libopus -b:a 32k -f rtp"
+                     " rtp://127.0.0.1:5002".split())
+        call.camera = "testsrc2=320x180:15"
+        tab = call.enter(call.open_browser(kind, home(internet)))
+        tab.wait_to_get("nat", more=300)
+        tab.wait_to_see("nat")
+        tab.wait_to_hear("nat")
+        sdp = tmp_path / "sdp" / f"{tab.name}.sdp"
+        wait_until(lambda: sdp.exists() and "m=video" in sdp.read_text(), "the page's picture")
+        player = laptop.spawn(f"ffmpeg -v error -protocol_whitelist file,udp,rtp -i {sdp}"
+                              f" -frames:v 30 {tmp_path}/%d.png".split())
+        player.wait(LOADS_WITHIN_S)
+        assert (tmp_path / "30.png").exists() and native.alive
 
 
 def test_a_page_behind_a_symmetric_nat_uses_a_member_and_not_turn(
@@ -154,6 +180,7 @@ def test_a_page_that_was_dropped_while_it_slept_wakes_on_another_network(
 ) -> None:
     with meeting(internet, tmp_path) as call:
         native = call.add_native("nat", home(internet))
+        call.add_native("oda", home(internet))  # a host that is alone drops nobody
         phone = home(internet)
         tab = call.enter(call.open_browser(kind, phone))
         tab.pause()

@@ -122,6 +122,7 @@ class Tab(Peer, Viewer):
         else:
             flag = f"unsafely-treat-insecure-origin-as-secure={self._origin}"
             self.browser = Browser(self._network, self.state_dir, flag,
+                                   "ignore-certificate-errors",  # of the tests' own TURN server
                                    self._camera or "deny-permission-prompts",
                                    permits=bool(self._camera))
 

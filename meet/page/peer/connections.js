@@ -4,11 +4,23 @@
 /** @typedef {import("./messages.js").Command} Command */
 /** @typedef {import("./messages.js").ToWorker} ToWorker */
 
+const STALLED_AFTER_MS = 3000;
+
+// A browser loads WebRTC and lists its networks for its first connection, which a join need not wait for.
+async function warmUp() {
+  const connection = new RTCPeerConnection();
+  connection.addTransceiver("audio");
+  connection.onicecandidate = () => connection.close();
+  await connection.setLocalDescription();
+}
+
 export class Connections {
   /** @type {Map<number, RTCPeerConnection>} */
   #all = new Map();
   #audio = new AudioContext();
+  #audioTime = 0;
   #silence;
+  #watch;
   #worker;
   #tell;
 
@@ -19,13 +31,9 @@ export class Connections {
   constructor(worker, tell) {
     this.#worker = worker;
     this.#tell = tell;
-    const source = new ConstantSourceNode(this.#audio, { offset: 0 });
-    const destination = this.#audio.createMediaStreamDestination();
-    source.connect(destination);
-    source.start();
-    [this.#silence] = destination.stream.getTracks();
-    // A phone stops it for a call or an alarm, and no frames come until it runs again.
-    this.#audio.onstatechange = () => this.keepRunning();
+    this.#silence = this.#startSilence();
+    this.#watch = setInterval(() => this.#replaceStalledAudio(), STALLED_AFTER_MS);
+    warmUp().catch(() => {});
     // A browser may refuse that until the user next does something.
     for (const gesture of ["click", "keydown"]) addEventListener(gesture, () => this.keepRunning());
   }
@@ -54,11 +62,35 @@ export class Connections {
 
   end() {
     this.closeAll();
+    clearInterval(this.#watch);
     if (this.#audio.state !== "closed") this.#audio.close();
   }
 
   keepRunning() {
     if (!["running", "closed"].includes(this.#audio.state)) this.#audio.resume().catch(() => {});
+  }
+
+  #startSilence() {
+    const source = new ConstantSourceNode(this.#audio, { offset: 0 });
+    const destination = this.#audio.createMediaStreamDestination();
+    source.connect(destination);
+    source.start();
+    // A phone stops it for a call or an alarm, and no frames come until it runs again.
+    this.#audio.onstatechange = () => this.keepRunning();
+    return destination.stream.getTracks()[0];
+  }
+
+  // After a suspension or the loss of its device, a context may say that it runs while its clock stands still.
+  #replaceStalledAudio() {
+    const { state, currentTime } = this.#audio;
+    const hasStalled = state === "running" && currentTime > 0 && currentTime === this.#audioTime;
+    this.#audioTime = currentTime;
+    if (!hasStalled) return;
+    this.#audio.close();
+    this.#audio = new AudioContext();
+    this.#silence = this.#startSilence();
+    const senders = [...this.#all.values()].flatMap((connection) => connection.getSenders());
+    for (const sender of senders) if (sender.track) sender.replaceTrack(this.#silence).catch(() => {});
   }
 
   /** @param {Command} command */
