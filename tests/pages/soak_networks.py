@@ -156,10 +156,10 @@ def test_pages_outlive_the_server_that_served_them(internet: Internet, tmp_path:
     with meeting(internet, tmp_path, "--key-file", tmp_path / "keeper.key") as call:
         first = call.server
         first.kill()
-        first.options = [*first.options[2:], "--servers", ",".join(f"{ip}:7100" for ip in hosts),
-                         "--urls", ",".join(f"http://{ip}:8080" for ip in hosts)]
+        first.options = (*first.options[2:], "--servers", ",".join(f"{ip}:7100" for ip in hosts),
+                         "--urls", ",".join(f"http://{ip}:8080" for ip in hosts))
         others = [Server(first.machine, machine, first.program, tmp_path / f"{ip}.log", None,
-                         "0.0.0.0", ip, first.options) for ip, machine in zip(hosts[1:], machines)]
+                         first.options, "0.0.0.0", ip) for ip, machine in zip(hosts[1:], machines)]
         for server in first, *others:
             server.launch()
         ada, bo = (call.enter(call.open_browser(kind, home(internet)))

@@ -11,7 +11,6 @@ import os
 import signal
 import threading
 import time
-from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -80,7 +79,6 @@ class Server(Rendezvous):
 
     listen: str = "127.0.0.1"
     host_name: str = "127.0.0.1"
-    options: Sequence[object] = ()
 
     @property
     def url(self) -> str:
