@@ -134,7 +134,8 @@ bool Transfer::may_succeed(MemberId member) const {
 MemberId Transfer::choose_successor() const {
   const MemberId best = around_.call.hosting ? best_placed() : survey_.backup();
   if (may_succeed(best)) return best;
-  return around_.intent() == Intent::kGoing ? survey_.last_resort() : kNobody;
+  const MemberId last = around_.intent() == Intent::kGoing ? survey_.last_resort() : kNobody;
+  return dismissal_.is_target(last) ? kNobody : last;
 }
 
 // The log knows who can host, and the planner what tree each would have.
