@@ -166,6 +166,31 @@ TEST(KeeperCouncil, AHostGivesWayToALargerPartThatMissesIt) {
   EXPECT_TRUE(call.settle());
 }
 
+TEST(KeeperCouncil, NorDoesItWaitUntilMembersWhoAreNoDeputiesHaveLostPatience) {
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    Story call(kept_by_servers(seed));
+    call.join_all(kSeven);
+    call.run_for(3s);
+    call.partition({"ada", kSeven[5], kSeven[6]}, kForever, false, true);
+    say(call, "bo", "four of seven", 5500ms);
+  }
+}
+
+TEST(KeeperCouncil, ARestartedServerElectsOnlyOneOfThoseWhoWaitedForIt) {
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    Story call({.seed = seed, .video_kbps = 0, .council = CouncilPolicy::kServers, .servers = 1});
+    call.join_all(kSeven);
+    for (const std::string& name : kSeven) call.kill(name);
+    call.set_rendezvous_up(false);
+    call.run_for(1min);
+    call.set_rendezvous_up(true);
+    call.mark();
+    for (const std::string& name : kSeven) call.restart(name);
+    EXPECT_TRUE(call.settle(6s));
+    EXPECT_EQ(call.count("", TraceKind::kElected), 1) << seed;
+  }
+}
+
 TEST(KeeperCouncil, AHostThatHearsOnlyTheServersIsReplaced) {
   Story call(kept_by_servers());
   call.join_all({"ada", "bo", "cy"});

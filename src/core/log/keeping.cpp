@@ -34,9 +34,8 @@ void ControlLog::follow_keeper() {
   } else if (client->office() == keeper::Office::kUnseated) {
     step_down();
   } else if (client->is_outbid()) {
-    const bool gave_way = leader()->has_given_way();
     step_down();
-    gave_way ? keeper_election_.let_rival_finish() : keeper_election_.stand_now();
+    keeper_election_.stand_now();
   }
 }
 

@@ -13,7 +13,8 @@ constexpr Duration kOutOfTouchAfter = 2 * kPatience;
 constexpr Duration kFollowRootAfter = 2s;
 // A host that must go first gives the tree this long to move its root.
 constexpr Duration kHandOverUnaskedAfter = 1s;
-constexpr Duration kOutnumberedFor = 2s;
+constexpr Duration kOutnumberedFor = 1500ms;
+constexpr Duration kCandidateGoneAfter = 2s;
 
 }  // namespace
 
@@ -92,8 +93,12 @@ Time Leader::last_in_touch() {
 
 bool Leader::objects_to(const Seat& candidate, uint32_t supporters) {
   const bool is_successor = handing_over() && candidate.member == successor_;
-  has_given_way_ = is_successor || !outranks(candidate, supporters);
-  return !has_given_way_;
+  // The count of those who follow must be as fresh as that of the candidate's support.
+  for (Progress& member : replication_.members()) {
+    if (!is_successor && !member.close)
+      member.due = std::min(member.due, member.last_sent + kPatience);
+  }
+  return !is_successor && outranks(candidate, supporters);
 }
 
 // Parts of a call that cannot reach each other may all reach the keeper. The largest has the host,
@@ -114,7 +119,7 @@ bool Leader::outranks(const Seat& candidate, uint32_t supporters) {
     return false;
   if (std::cmp_less_equal(supporters, followers)) return true;
   const Time now = replica_.now();
-  if (now - std::exchange(outnumbered_at_, now) > kOutnumberedFor) outnumbered_since_ = now;
+  if (now - std::exchange(outnumbered_at_, now) > kCandidateGoneAfter) outnumbered_since_ = now;
   return now - outnumbered_since_ < kOutnumberedFor;
 }
 

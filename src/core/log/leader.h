@@ -26,8 +26,6 @@ class Leader {
   void on_stepping_down();
   // The keeper asks this before it votes for another.
   bool objects_to(const Seat& candidate, uint32_t supporters);
-  // It did not object to the last candidate.
-  bool has_given_way() const { return has_given_way_; }
   // Every run on the roster has answered since this was first asked, and so follows no later host.
   bool is_confirmed_by_all();
 
@@ -65,7 +63,6 @@ class Leader {
   Time outnumbered_since_ = kNever;
   Time outnumbered_at_ = kLongAgo;
   Time confirming_since_ = kNever;
-  bool has_given_way_ = false;
 };
 
 }  // namespace lanternhall::control

@@ -17,6 +17,8 @@ constexpr size_t kLongestListedChange = 80;
 constexpr size_t kCertificateBytes = 300;
 // If no quorum can get the base in this time, another election will name another.
 constexpr Duration kBaseWithin = 2s;
+// A rival that has won shows its certificate within this and a few round trips.
+constexpr Duration kRivalWithin = 600ms;
 
 }  // namespace
 
@@ -133,8 +135,13 @@ bool Appender::is_backed() const {
   return static_cast<size_t>(std::ranges::count_if(quorum_.members(), backs)) >= quorum_.needed();
 }
 
+// A higher term at once would undo a rival's election, and the rival would then do the same.
 bool Appender::is_outbid() const {
-  if (context_.now - kBaseWithin >= stuck_since_) return true;
+  return context_.now - kBaseWithin >= stuck_since_ ||
+         context_.now - kRivalWithin - 4 * quorum_.round_trip() >= outvoted_since_;
+}
+
+bool Appender::is_outvoted() const {
   // No term of this history wins back a server that has voted to reopen, so one is let go.
   size_t lost = 0;
   for (const Connection* server : quorum_.members()) {
@@ -259,6 +266,7 @@ void Appender::poll(Alarm& alarm) {
     following += server->following.state == kFollows ? 1 : 0;
   }
   const bool is_stuck = behind > 0 && following < quorum_.needed() && quorum_.in_touch();
+  if (is_outvoted()) outvoted_since_ = std::min(outvoted_since_, context_.now);
   stuck_since_ = is_stuck ? std::min(stuck_since_, context_.now) : kNever;
 }
 

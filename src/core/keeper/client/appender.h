@@ -43,6 +43,7 @@ class Appender {
   void push(const Item& item, ByteView text = {});
   void push_snapshot_part();
   void wrap_keys(std::vector<Change>& changes) const;
+  bool is_outvoted() const;
   void advance_stored();
   // The index after which a server is to be sent items. Nothing if it gets only heartbeats.
   std::optional<uint64_t> held_by(const Following& server) const;
@@ -64,6 +65,7 @@ class Appender {
   uint32_t next_part_ = 0;
   bool is_mute_ = false;
   bool unseated_ = false;
+  Time outvoted_since_ = kNever;
   Time stuck_since_ = kNever;
 };
 

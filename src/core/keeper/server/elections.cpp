@@ -210,8 +210,14 @@ void Elections::decide(Bid& bid, Visitor& visitor, Refusal refusal) {
 void Elections::advance(const RecordId& id, const Visitor* asker) {
   Contest& contest = contests_.at(id);
   Alarm alarm;
+  bool has_voted = false;
   for (Bid& bid : contest.bids) {
     if (!bid.waits) continue;
+    // A higher term would undo that vote before its winner could show it.
+    if (has_voted && bid.ballot.purpose == Purpose::kElect) {
+      bid.refusal = Refusal::kTermTaken;
+      bid.given = context_.now;  // so that its repeats get the same answer
+    }
     if (Visitor* visitor = connections_.find(bid.connection)) {
       const Record* record = context_.records.find(id, context_.now);
       const Refusal refusal =
@@ -222,6 +228,7 @@ void Elections::advance(const RecordId& id, const Visitor* asker) {
         break;
       }
       decide(bid, *visitor, refusal);
+      has_voted |= bid.refusal == Refusal::kNone;
       record = context_.records.find(id, context_.now);
       if (visitor != asker) desk_.report(*visitor, record, 0, verdict_on(bid, *visitor, record));
     }

@@ -19,6 +19,7 @@ constexpr Duration kUnableFor = 2500ms;
 constexpr Duration kLookAfter = 700ms;
 constexpr Duration kSupportHolds = 2s;
 constexpr Duration kBetweenBallots = 400ms;
+constexpr int kQuickBallots = 12;
 constexpr Duration kBetweenVainTries = 3s;
 constexpr Duration kBetweenReads = 2s;
 constexpr Duration kLongestRead = 30s;
@@ -106,7 +107,9 @@ void KeeperElection::on_suspicion(const Contact& from, const Suspicion& suspicio
   if (supporters_.size() > kMaxMembers) supporters_.clear();
   if (replica_.store.last() == 0 || replica_.whole_ledger().may_read(from.id))
     supporters_[from.id] = replica_.now();
-  if (!suspicion.is_reply && replica_.now() >= missed_since())
+  // Support needs less proof than a ballot: one heartbeat that is overdue.
+  const Duration sooner = replica_.leader.is_close() ? Duration{} : kIdlePatience / 2;
+  if (!suspicion.is_reply && replica_.now() + sooner >= missed_since())
     replica_.post.send(from.id, Suspicion{.is_reply = true});
 }
 
@@ -322,7 +325,8 @@ KeeperElection::Outcome KeeperElection::on_refusal(const Standing& standing) {
   } else if (refusal == Refusal::kHostObjects) {
     // The host gives way to a larger part of the call, so the next ballot says how large this is.
     ask_for_support();
-    wait(Obstacle::kHostObjects, std::min(refusals, 2) * kBetweenBallots);
+    const bool may_prevail = refusals == 1 || (supporters() > 0 && refusals < kQuickBallots);
+    wait(Obstacle::kHostObjects, (may_prevail ? 1 : 2) * kBetweenBallots);
     // This run may have been replaced, which nobody is left to tell it.
     if (refusals > 2) catch_up();
   } else if (refusal == Refusal::kMustReopen ||
