@@ -201,12 +201,16 @@ void CallObserver::floor_passed(Time now, uint32_t floor, Seat holder) {
   for (Seat seat = 0; seat < parts.call.seats(); ++seat) parts.media.update(seat);
 }
 
-void CallObserver::set_rendezvous_up(Time now, bool up, bool has_quorum) {
-  parts_->at(now).call.network.set_rendezvous_up(up, has_quorum);
+void CallObserver::set_rendezvous_up(Time now, bool up, bool has_quorum, uint8_t sound) {
+  parts_->at(now).call.network.set_rendezvous_up(up, has_quorum, sound);
 }
 
 void CallObserver::on_keeper_forgot(Time now) {
-  parts_->at(now).call.awaits_reopening = true;
+  CallState& call = parts_->at(now).call;
+  call.awaits_reopening = true;
+  call.forgot_at = now;
+  call.last_host = call.host();
+  if (call.last_host != kNoSeat) call.last_hosts_run = call.members[call.last_host].run;
   parts_->log.on_keeper_forgot();
 }
 

@@ -44,7 +44,7 @@ class CallObserver {
   // With kNoSeat the floor is vacant: it has no source, so nothing is due from it.
   void floor_passed(Time now, uint32_t floor, Seat holder);
   // Whether any server is up, and whether enough are for the keeper to answer.
-  void set_rendezvous_up(Time now, bool up, bool has_quorum = true);
+  void set_rendezvous_up(Time now, bool up, bool has_quorum = true, uint8_t sound = 0b111);
   void on_keeper_forgot(Time now);
   // Once for each audio packet and each video frame, before its speaker gets it.
   void published(Time now, const Stamp& stamp);

@@ -220,7 +220,8 @@ void SimulatedCall::set_server_up(size_t server, bool up, DiskFate disk) {
   world_.has_server = servers_.any_is_up();
   const bool is_lone_keeper = server == 0 && servers_.size() < keeper::kMaxServers;
   if (is_lone_keeper && !up && disk != DiskFate::kIntact) observer_.on_keeper_forgot(world_.now);
-  observer_.set_rendezvous_up(world_.now, servers_.any_is_up(), servers_.keeper_is_up());
+  observer_.set_rendezvous_up(world_.now, servers_.any_is_up(), servers_.keeper_is_up(),
+                              servers_.sound());
   arm_servers();
 }
 

@@ -103,6 +103,21 @@ TEST_P(Reopening, AHostThatJoinedLateFirstFetchesWhatTheOthersHold) {
 
 INSTANTIATE_TEST_SUITE_P(Disks, Reopening, testing::Values(DiskFate::kOld, DiskFate::kEmpty));
 
+TEST(TheChecker, ExcusesNoWaitForAReopeningThatNeedsNobody) {
+  testing::TestPartResultArray violations;
+  {
+    const testing::ScopedFakeTestPartResultReporter set_aside(&violations);
+    Story call({.video_kbps = 0, .council = CouncilPolicy::kServers, .servers = 1});
+    call.join_all({"ada", "bo"});
+    call.lose(Channel::kLog);  // of which the checker knows nothing
+    call.set_server_up(0, false, DiskFate::kEmpty);
+    call.set_server_up(0, true);
+    call.run_for(11s);
+  }
+  ASSERT_GT(violations.size(), 0);
+  EXPECT_THAT(violations.GetTestPartResult(0).message(), HasSubstr("no host for 6 s"));
+}
+
 TEST(ReopeningIsRefused, IfAskedBeforeTheHostOfAHealthyCallIsHeard) {
   Story call(kept_by_servers());
   call.join_all({"ada", "bo"});

@@ -137,6 +137,22 @@ bool CallState::has_host(Seat seat) const {
   return can_acknowledge(host) && has_path(seat, host);
 }
 
+// A host that reaches all its members must reopen unasked. The server first awaits receipts.
+bool CallState::needs_moderator_to_reopen() const {
+  constexpr Duration kReceiptsWithin = 4s;
+  if (!awaits_reopening) return false;
+  if (now < forgot_at + kReceiptsWithin) return true;
+  if (last_host == kNoSeat || !members[last_host].live() ||
+      members[last_host].run != last_hosts_run)
+    return true;
+  for (Seat seat = 0; seat < seats(); ++seat) {
+    const Member& member = members[seat];
+    const bool answers = member.awake() && member.joined && has_path(last_host, seat);
+    if (!member.departed && !answers) return true;
+  }
+  return false;
+}
+
 // Any member may host. But parts that all reach the servers share one host, which stays where it is
 // unless another part is larger.
 bool CallState::is_owed_host_by_keeper(Seat seat, Paths paths) const {
@@ -146,7 +162,7 @@ bool CallState::is_owed_host_by_keeper(Seat seat, Paths paths) const {
       size += members[other].live() && has_path(within, other, paths) ? 1 : 0;
     return size;
   };
-  if (awaits_reopening || !network.reaches_keeper(seat)) return false;
+  if (needs_moderator_to_reopen() || !network.reaches_keeper(seat)) return false;
   const Seat sitting = host();
   return !can_acknowledge(sitting) || has_path(seat, sitting, paths) ||
          size_of_part(seat) > size_of_part(sitting);

@@ -74,6 +74,9 @@ class CallState {
   bool excuses_lost_addresses = false;
   // A lone server has lost events, and nobody has reopened the call since.
   bool awaits_reopening = false;
+  Time forgot_at = kLongAgo;
+  Seat last_host = kNoSeat;  // at that loss
+  uint32_t last_hosts_run = 0;
   std::function<void(Violation, std::string_view)> listener;
 
   Seat seats() const { return static_cast<Seat>(members.size()); }
@@ -136,6 +139,7 @@ class CallState {
  private:
   void count(Violation kind, Seat culprit, fmt::string_view reason, fmt::format_args args);
   Quorum quorum_at(Seat seat, HistoryId history, const std::vector<MemberId>& council) const;
+  bool needs_moderator_to_reopen() const;
   bool is_owed_host_by_keeper(Seat seat, Paths paths) const;
   bool takes_part(Seat seat, Paths paths) const;
   bool lacks_parent(Seat seat, Paths paths) const;

@@ -1,5 +1,7 @@
 #include "check/base/topology.h"
 
+#include <bit>
+
 namespace lanternhall::check {
 namespace {
 
@@ -58,7 +60,8 @@ void Topology::forget_address_of(Seat seat) {
   });
 }
 
-void Topology::set_rendezvous_up(bool up, bool has_quorum) {
+void Topology::set_rendezvous_up(bool up, bool has_quorum, uint8_t sound) {
+  sound_servers_ = sound;
   has_quorum_ = up && has_quorum;
   if (up && !rendezvous_up_) refilled_at_ = ticked_at_ + kTimeToRefill;
   rendezvous_up_ = up;
@@ -66,10 +69,14 @@ void Topology::set_rendezvous_up(bool up, bool has_quorum) {
 }
 
 bool Topology::reaches_rendezvous(Seat seat) const {
-  return rendezvous_up_ && (sites_[seat].access.side == 0 || sites_[seat].access.keeps_servers);
+  const Access& access = sites_[seat].access;
+  if (access.lost_servers != 0 && (sound_servers_ & ~access.lost_servers) == 0) return false;
+  return rendezvous_up_ && (access.side == 0 || access.keeps_servers);
 }
 
 bool Topology::reaches_keeper(Seat seat) const {
+  const unsigned lost = sites_[seat].access.lost_servers;
+  if (lost != 0 && std::popcount(sound_servers_ & ~lost) < 2) return false;
   return sites_[seat].awake && !sites_[seat].access.offline && reaches_rendezvous(seat) &&
          has_quorum_;
 }

@@ -19,8 +19,9 @@ class Topology {
   void set_awake(Seat seat, bool awake);
   // A new run knows no address, and nobody knows that it is back.
   void on_started(Seat seat);
-  // Whether any server is up, and whether enough are for the keeper to answer.
-  void set_rendezvous_up(bool up, bool has_quorum);
+  // Whether any server is up, and whether enough are for the keeper to answer. `sound` has a
+  // bit for each server that counts towards that.
+  void set_rendezvous_up(bool up, bool has_quorum, uint8_t sound);
   // A symmetric NAT and a cone have a path only while they keep one that they have found.
   void on_arrival(Seat from, Seat to, Time now);
   void tick(Time now);
@@ -55,6 +56,7 @@ class Topology {
   Time refilled_at_ = kLongAgo;
   bool rendezvous_up_ = true;
   bool has_quorum_ = true;
+  uint8_t sound_servers_ = 0b111;
   Time ticked_at_ = kLongAgo;
   // Who lacks whose present address, and since when it could have learned it.
   std::map<std::pair<Seat, Seat>, Time> unknown_;

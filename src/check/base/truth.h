@@ -56,6 +56,7 @@ struct Access {
   uint32_t down_kbps = UINT32_MAX;
   Waits waits;
   bool keeps_servers = false;  // each partition that holds it lets it reach the rendezvous
+  uint8_t lost_servers = 0;    // but for these, with a bit for each
   bool has_turn = false;       // it is a page, and the servers offer TURN
 };
 

@@ -189,8 +189,9 @@ void Cast::impair(Seat seat, TroubleId id, const Impairment& impairment, Duratio
       length);
 }
 
-void Cast::partition(Seat seat, TroubleId id, bool one_way, Duration length, bool keeps_servers) {
-  network_.partition(seat, id, one_way, keeps_servers);
+void Cast::partition(Seat seat, TroubleId id, bool one_way, Duration length, bool keeps_servers,
+                     uint8_t lost_servers) {
+  network_.partition(seat, id, one_way, keeps_servers, lost_servers);
   trouble_began(seat, id, one_way ? "hears but is not heard" : "is partitioned", length);
 }
 

@@ -71,8 +71,8 @@ class Cast {
   RequestId submit(Seat seat, Request request);
 
   void impair(Seat seat, TroubleId id, const Impairment& impairment, Duration length);
-  void partition(Seat seat, TroubleId id, bool one_way, Duration length,
-                 bool keeps_servers = false);
+  void partition(Seat seat, TroubleId id, bool one_way, Duration length, bool keeps_servers = false,
+                 uint8_t lost_servers = 0);
   void block(Seat seat, TroubleId id, Seat receiver, Duration length);
   void roam(Seat seat, TroubleId id, Duration length);
   void start_bulk(Seat seat, TroubleId id, Direction direction, Duration length, Occasion occasion);

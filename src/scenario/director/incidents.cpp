@@ -30,6 +30,15 @@ bool strikes_the_link(Action action) {
          action == Action::kBulk;
 }
 
+// A bit for each that a partition leaves out of those that it keeps.
+uint8_t servers_lost_in(const Incident& incident, uint64_t seed) {
+  const size_t first = Random(derive(seed, {kVictim})).below(kRendezvousServers);
+  uint8_t lost = 0;
+  for (size_t n = incident.servers.value_or(kRendezvousServers); n < kRendezvousServers; ++n)
+    lost |= 1U << (first + n) % kRendezvousServers;
+  return lost;
+}
+
 }  // namespace
 
 void Incidents::schedule() {
@@ -239,7 +248,8 @@ void Incidents::hit(const Round& round, Seat victim) {
     case Action::kImpair:
       return cast_.impair(victim, trouble, incident.impairment, length);
     case Action::kPartition:
-      return cast_.partition(victim, trouble, incident.one_way, length, incident.keeps_servers);
+      return cast_.partition(victim, trouble, incident.one_way, length, incident.keeps_servers,
+                             servers_lost_in(incident, round.seed));
     case Action::kBulk:
       return cast_.start_bulk(victim, trouble, incident.direction, length, round.occasion);
     case Action::kRoam:

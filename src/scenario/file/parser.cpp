@@ -258,6 +258,8 @@ void read_own_keys(Table& table, Incident& incident, const Scenario& scenario) {
     case Action::kPartition:
       table.read("one_way", incident.one_way);
       table.read("keeps_servers", incident.keeps_servers);
+      if (incident.keeps_servers && scenario.servers == 3)
+        table.read("servers", incident.servers.emplace(scenario.servers), {1, 3});
       break;
     case Action::kRendezvousDown:
       table.read("servers", incident.servers.emplace(scenario.servers),

@@ -12,6 +12,7 @@ namespace {
 constexpr uint32_t kPrivateNet = 10U << 24;  // 10.roams.seat.seat
 constexpr uint32_t kRendezvousNet = 203U << 24 | 113U << 8 | 1;
 constexpr Duration kLanDelay = 1ms;
+constexpr Duration kServersLinkDelay = 1ms;
 constexpr Duration kBottleneckQueue = 100ms;
 
 bool is_private(Endpoint endpoint) { return endpoint.ip >> 24 == kPrivateNet >> 24; }
@@ -32,6 +33,7 @@ bool holds(const std::vector<Trouble>& troubles, TroubleId id) {
 
 Network::Network(const CallPlan& plan)
     : plan_(plan),
+      placed_servers_(plan.scenario().regions.size() > 1 ? plan.scenario().regions.size() : 0),
       backbone_seed_(plan.random(Purpose::kBackbone).next()),
       rendezvous_random_(plan.random(Purpose::kBackbone, 1)),
       addresses_(plan.random(Purpose::kBackbone, 2).next()) {}
@@ -159,6 +161,7 @@ check::Access Network::access(Seat seat) const {
       access.offline = true;
     } else if (barrier.reach != Reach::kBlocked) {
       access.keeps_servers = barrier.keeps_servers && (access.side == 0 || access.keeps_servers);
+      access.lost_servers |= barrier.lost_servers;
       access.side ^= Random(barrier.id).next();
       if (barrier.reach == Reach::kPartitioned) access.walls ^= Random(barrier.id).next();
     }
@@ -168,11 +171,26 @@ check::Access Network::access(Seat seat) const {
 
 Duration Network::backbone_delay(Station a, Station b) const {
   const auto [low, high] = std::minmax(a, b);
-  const bool near = !is_rendezvous(high) && sites_[low].region == sites_[high].region;
+  const bool is_placed =
+      is_rendezvous(high) && std::cmp_less(high - kFirstRendezvous, placed_servers_);
+  const bool near = is_rendezvous(high)
+                        ? is_placed && !is_rendezvous(low) &&
+                              std::cmp_equal(sites_[low].region, high - kFirstRendezvous)
+                        : sites_[low].region == sites_[high].region;
   const Scenario& scenario = plan_.scenario();
   Random of_pair(backbone_seed_ ^ (uint64_t{low} << 16 | high));
-  return scaled(500us,
+  return (is_placed ? kServersLinkDelay : Duration{}) +
+         scaled(500us,
                 (near ? scenario.rtt_same_region_ms : scenario.rtt_cross_region_ms).draw(of_pair));
+}
+
+bool Network::has_lost_server(Station a, Station b) const {
+  const Station member = std::min(a, b);
+  const Station server = std::max(a, b);
+  if (is_rendezvous(member) || !is_rendezvous(server)) return false;
+  return std::ranges::any_of(sites_[member].barriers, [&](const Barrier& barrier) {
+    return (barrier.lost_servers >> (server - kFirstRendezvous) & 1U) != 0;
+  });
 }
 
 bool Network::barred(const Site* sender, const Site* receiver, Station receiver_station) {
@@ -259,7 +277,7 @@ Passage Network::travel(const Route& begun, uint16_t socket, size_t bytes, Time 
   const std::optional<Time> out = near ? leave_home(*near, route, socket, bytes, now) : now;
   if (!out || route.receiver == kNoSeat) return passage;
   Site* const far = site(route.receiver);
-  if (barred(near, far, route.receiver)) return passage;
+  if (barred(near, far, route.receiver) || has_lost_server(sender, route.receiver)) return passage;
   const bool by_turn = route.way == Way::kThroughTurn;
   if (by_turn && (barred(near, nullptr, kFirstRendezvous) || barred(nullptr, far, route.receiver)))
     return passage;
@@ -316,9 +334,10 @@ void Network::impair(Seat seat, TroubleId id, const Impairment& impairment, Time
   link_of(site).limit_uplink(uplink_limit(homes_[site.home]), now);
 }
 
-void Network::partition(Seat seat, TroubleId id, bool one_way, bool keeps_servers) {
+void Network::partition(Seat seat, TroubleId id, bool one_way, bool keeps_servers,
+                        uint8_t lost_servers) {
   sites_[seat].barriers.push_back(
-      {id, one_way ? Reach::kUnheard : Reach::kPartitioned, kNoSeat, keeps_servers});
+      {id, one_way ? Reach::kUnheard : Reach::kPartitioned, kNoSeat, keeps_servers, lost_servers});
 }
 
 void Network::block(Seat seat, TroubleId id, Seat receiver) {

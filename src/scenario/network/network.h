@@ -71,7 +71,8 @@ class Network {
   }
 
   void impair(Seat seat, TroubleId id, const Impairment& impairment, Time now);
-  void partition(Seat seat, TroubleId id, bool one_way, bool keeps_servers = false);
+  void partition(Seat seat, TroubleId id, bool one_way, bool keeps_servers = false,
+                 uint8_t lost_servers = 0);
   // Drops what `seat` sends to `receiver`.
   void block(Seat seat, TroubleId id, Seat receiver);
   // The link passes nothing, and comes back with a new address. A housemate goes to a link of its
@@ -97,6 +98,7 @@ class Network {
     Reach reach;
     Seat receiver = kNoSeat;
     bool keeps_servers = false;
+    uint8_t lost_servers = 0;  // a bit for each that it does not keep
   };
   // One link and one public address.
   struct Home {
@@ -126,6 +128,7 @@ class Network {
   AccessLink& link_of(const Site& site) { return homes_[site.home].link; }
   Site* site(Station station) { return is_rendezvous(station) ? nullptr : &sites_[station]; }
   Duration backbone_delay(Station a, Station b) const;
+  bool has_lost_server(Station a, Station b) const;
   static bool barred(const Site* sender, const Site* receiver, Station receiver_station);
   double uplink_limit(const Home& home) const;
   // Returns how many copies go on, and adds to `time`.
@@ -134,6 +137,8 @@ class Network {
   bool pass_bottlenecks(const Site& sender, size_t bytes, Time now, Time& time);
 
   const CallPlan& plan_;
+  // Of a file with several regions, the first three have a server each.
+  size_t placed_servers_;
   uint64_t backbone_seed_;
   Random rendezvous_random_;
   PublicAddresses addresses_;

@@ -1,5 +1,6 @@
 #include "scenario/network/servers.h"
 
+#include <bit>
 #include <utility>
 
 namespace lanternhall::scenario {
@@ -94,10 +95,16 @@ void Servers::set_limits(const keeper::Limits& limits) {
 
 bool Servers::any_is_up() const { return std::ranges::any_of(machines_, &Machine::is_up); }
 
+uint8_t Servers::sound() const {
+  uint8_t bits = 0;
+  for (size_t index = 0; index < keepers_; ++index) {
+    if (machines_[index].is_up && !machines_[index].has_bad_disk) bits |= 1U << index;
+  }
+  return bits;
+}
+
 bool Servers::keeper_is_up() const {
-  const auto counts = [](const Machine& one) { return one.is_up && !one.has_bad_disk; };
-  const auto able = std::count_if(machines_.begin(), machines_.begin() + keepers_, counts);
-  return static_cast<size_t>(able) >= keeper::quorum_of(keepers_);
+  return std::cmp_greater_equal(std::popcount(sound()), keeper::quorum_of(keepers_));
 }
 
 bool Servers::receive(Time now, Station server, const Address& from, ByteView datagram) {

@@ -30,6 +30,8 @@ class Servers {
   bool any_is_up() const;
   // Enough are up for the keeper to answer. One with a bad disk counts once all have been up.
   bool keeper_is_up() const;
+  // A bit for each that counts.
+  uint8_t sound() const;
 
   // False if the server is down.
   bool receive(Time now, Station server, const Address& from, ByteView datagram);

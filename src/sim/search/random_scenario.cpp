@@ -279,7 +279,10 @@ class Author {
         return write_impairment();
       case Action::kPartition:
         key("one_way", random_.chance(0.4));
-        if (is_kept()) key("keeps_servers", random_.chance(0.5));
+        if (is_kept() && random_.chance(0.5)) {
+          key("keeps_servers", true);
+          if (servers_ == 3) key("servers", lean_one_of({1, 2, 3, 3}));
+        }
         return write_length("for_s");
       case Action::kPause:
       case Action::kRoam:

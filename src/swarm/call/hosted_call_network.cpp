@@ -9,7 +9,7 @@ using scenario::Station;
 
 void HostedCall::set_server_up(size_t server, bool up, scenario::DiskFate disk) {
   servers_.set_up(now_, server, up, disk);
-  record(kNoSeat, RendezvousUp{servers_.any_is_up(), servers_.keeper_is_up()});
+  record(kNoSeat, RendezvousUp{servers_.any_is_up(), servers_.keeper_is_up(), servers_.sound()});
 }
 
 void HostedCall::send(Station sender, UdpSocket& socket, const Address& to, ByteView bytes,

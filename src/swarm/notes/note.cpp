@@ -19,7 +19,7 @@ void fields(T& value, auto& code) {
   } else if constexpr (std::is_same_v<Type, check::Access>) {
     code(value.nat, value.offline, value.up_kbps, value.side, value.walls, value.household,
          value.address, value.delay, value.burst_kb, value.down_kbps, value.waits.foreign_queue,
-         value.waits.up, value.waits.down, value.keeps_servers);
+         value.waits.up, value.waits.down, value.keeps_servers, value.lost_servers);
   } else if constexpr (std::is_same_v<Type, Struck>) {
     code(value.event, value.round, value.blow);
   } else if constexpr (std::is_same_v<Type, Request>) {
@@ -46,7 +46,7 @@ void fields(T& value, auto& code) {
   } else if constexpr (std::is_same_v<Type, TookFloor>) {
     code(value.floor, value.changes);
   } else if constexpr (std::is_same_v<Type, RendezvousUp>) {
-    code(value.up, value.has_quorum);
+    code(value.up, value.has_quorum, value.sound);
   } else if constexpr (std::is_same_v<Type, check::Stamp>) {
     code(value.captured, value.number, value.since_keyframe, value.part, value.parts, value.speaker,
          value.floor, value.kind, value.layered, value.layer);

@@ -46,6 +46,7 @@ struct TookFloor {
 struct RendezvousUp {
   bool up = false;
   bool has_quorum = false;
+  uint8_t sound = 0;
 };
 struct GotControl {
   check::Seat from = check::kNoSeat;

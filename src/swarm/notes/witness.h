@@ -47,7 +47,7 @@ class NoteReader {
   void show(Seat seat, const NotedEvent auto& fact) { observer.on_event(now_, seat, fact); }
   void show(Seat seat, const TookFloor& fact) { observer.floor_passed(now_, fact.floor, seat); }
   void show(Seat /*seat*/, const RendezvousUp& fact) {
-    observer.set_rendezvous_up(now_, fact.up, fact.has_quorum);
+    observer.set_rendezvous_up(now_, fact.up, fact.has_quorum, fact.sound);
   }
   void show(Seat /*seat*/, const check::Stamp& fact) { observer.published(now_, fact); }
   void show(Seat seat, const check::Delivery& fact) { observer.on_deliver(now_, seat, fact); }
