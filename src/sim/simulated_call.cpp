@@ -156,7 +156,7 @@ void SimulatedCall::count_connections() {
     const ModelCarrier* page = is_measuring() ? machine->page() : nullptr;
     if (page == nullptr) continue;
     results_.page_links.add(page->connections());
-    if (page->place().children.empty()) results_.leaf_page_links.add(page->connections());
+    if (page->is_leaf()) results_.leaf_page_links.add(page->connections());
   }
 }
 

@@ -14,12 +14,38 @@ void fill(Mesh& mesh, size_t size) {
   }
 }
 
-TEST(Finding, ACallOf128AllReachEachOtherThroughLoss) {
+TEST(Finding, TheLargestFullMeshAllReachEachOtherThroughLoss) {
+  Mesh mesh(1, cheap_suite());
+  mesh.loss = 0.2;
+  fill(mesh, link::Directory::kLargestMesh);
+  mesh.run_for(15s);
+  EXPECT_TRUE(mesh.all_in_touch());
+}
+
+TEST(Finding, ACallOf128AllReachEachOtherThroughLossOverFewLinks) {
   Mesh mesh(1, cheap_suite());
   mesh.loss = 0.2;
   fill(mesh, 128);
-  mesh.run_for(15s);
+  for (Node& member : mesh.nodes()) {
+    const GuestTable::Row row{
+        .member = member.id(), .newest_run = member.links().self().boot, .is_present = true};
+    for (Node& node : mesh.nodes()) node.set_row(row);
+  }
+  const Node& root = mesh.nodes()[1];
+  const auto follow_root = [&] {
+    for (Node& node : mesh.nodes()) node.follow_root(root);
+  };
+  for (int second = 0; second < 15; ++second) {
+    follow_root();
+    mesh.run_for(1s);
+  }
   EXPECT_TRUE(mesh.all_in_touch());
+  for (size_t i = 0; i < 128; ++i) {
+    follow_root();
+    Node& node = mesh.nodes()[i];
+    EXPECT_TRUE(&node == &root || node.links().neighbours().size() <= 30) << i;
+    EXPECT_TRUE(mesh.reaches(node, mesh.nodes()[127 - i], 2s)) << i;
+  }
 }
 
 TEST(Finding, KeepingACallOf60LinkedTakesUnderOnePercentOfAMegabit) {

@@ -69,6 +69,8 @@ class Node final : private Driver, private LinkListener {
   void trust(MemberId member, Trust how) {
     set_row({.member = member, .trust = how, .trust_after_a_ban = how});
   }
+  // As the tree does, a few times a second.
+  void follow_root(const Node& root) { links().need_direct(run_->context.place.root = root.id()); }
   bool say(const Node& to, std::string_view text);
 
   Options options;

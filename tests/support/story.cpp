@@ -4,6 +4,7 @@
 #include <cstdlib>
 #include <map>
 
+#include "sim/engine/model_carrier.h"
 #include "sim/transcript/names.h"
 
 namespace lanternhall::story {
@@ -33,6 +34,7 @@ scenario::Scenario scenario_of(const Setting& setting) {
           .told = {.region = setting.told_region},
           .council = council_of(setting),
           .servers = setting.servers,
+          .turn = setting.turn,
           .groups = {{.size = {1. * setting.cameras, 1. * setting.cameras},
                       .speakers = setting.floors,
                       .audio_kbps = setting.audio_kbps,
@@ -42,6 +44,7 @@ scenario::Scenario scenario_of(const Setting& setting) {
                       .keyframe_ratio = setting.keyframe_ratio,
                       .cameras = {1. * setting.cameras, 1. * setting.cameras},
                       .layers_kbps = setting.layers_kbps,
+                      .pages = setting.has_pages ? 1. : 0.,
                       .max_children = kMaxMembers}}};
 }
 
@@ -116,8 +119,13 @@ void Story::arrive(const std::string& name, const Person& person) {
        .claimed_kbps = person.claimed_kbps.value_or(static_cast<uint32_t>(person.link.up_kbps)),
        .max_children = person.max_children,
        .drift_ppm = person.drift_ppm,
-       .household = static_cast<uint32_t>(person.link.household.low)});
+       .household = static_cast<uint32_t>(person.link.household.low),
+       .client = person.client});
   cast().start(newcomer);
+}
+
+size_t Story::connections(const std::string& of) const {
+  return call_.machine(seat(of)).page()->connections();
 }
 
 void Story::join(const std::string& name, const Person& person) {

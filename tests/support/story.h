@@ -16,6 +16,7 @@
 // LANTERNHALL_TRACE=packets prints it as it happens.
 namespace lanternhall::story {
 
+using scenario::Client;
 using scenario::DiskFate;
 using scenario::Impairment;
 using scenario::LinkKind;
@@ -46,6 +47,8 @@ struct Setting {
   bool told_region = true;
   CouncilPolicy council = kDefaultCouncilPolicy;
   uint32_t servers = 3;
+  bool has_pages = false;
+  bool turn = false;
 };
 
 // For a story about members' seats, or one that needs events acknowledged with every server down.
@@ -62,6 +65,7 @@ struct Person {
   uint32_t max_children = 8;
   std::optional<uint32_t> claimed_kbps;  // the truth, if left out
   double drift_ppm = 0;
+  Client client = Client::kProgram;  // any other needs Setting::has_pages
 };
 
 struct Ticket {
@@ -156,6 +160,8 @@ class Story final : private sim::Tap {
   PeerStats stats(const std::string& of) const { return peer(of).stats(); }
   Generation generation(const std::string& of) const { return stats(of).generation; }
   const Peer& peer(const std::string& name) const;
+  // That a page holds or is making.
+  size_t connections(const std::string& of) const;
   Answer answer(const Ticket& ticket) const;
   // As in "host ada*(bo*(di) cy*)", with a star on each voter.
   std::string tree() const { return transcript_.tree(); }

@@ -21,11 +21,17 @@ struct Place {
   MemberId root = kNobody;
   // May be the root next, and gets the speakers' audio meanwhile.
   MemberId backup = kNobody;
+  // Follows the backup in turn. Every member keeps a direct link to these three.
+  MemberId next_in_turn = kNobody;
 
   bool is_root = false;
   bool may_originate = false;  // a root that hears nobody may not
   bool is_successor = false;   // the root is handing over to this peer
   bool in_transfer = false;    // so the backup is a root too, or is about to be
+
+  bool is_hub(MemberId member) const {
+    return member == root || member == backup || member == next_in_turn;
+  }
 };
 
 }  // namespace lanternhall

@@ -24,7 +24,8 @@ constexpr int kCopiesOfAFinalPosition = 6;
 // can reach a member without a NAT, and few can reach one behind a symmetric NAT.
 auto anchor_rank(const Contact& contact, MemberId host) {
   const Nat nat = contact.profile.nat;
-  return std::tuple(nat == Nat::kSymmetric, contact.id != host, nat != Nat::kOpen, contact.id);
+  return std::tuple(nat == Nat::kSymmetric, contact.id != host, nat != Nat::kOpen,
+                    contact.profile.last_resort, contact.id);
 }
 
 bool has_family(const link::Details& details, bool ipv4) {
@@ -338,6 +339,7 @@ MemberId Finder::meet(const std::optional<link::Identity::Note>& note, const Mee
     link->hint = address;
     if (opened_in) paths_.on_introduced(*link);
     const bool behind_nat = !link::is_open_at(card.details, address);
+    link->demand.until = context_.now + link::Demand::kLasts;
     paths_.search(*link, opened_in && behind_nat ? *opened_in : 0ms);
   }
   return note->lacks_log || recovery_.holds_all_of(note->log_in_waiting) ? kNobody : link->id;

@@ -17,6 +17,8 @@ constexpr Duration kAnswerCost = 50ms;
 constexpr Duration kAnswerBurst = 200ms;
 // Whatever it costs, so that no newcomer depends on one member. The others then tell it the rest.
 constexpr size_t kFewestKnown = 3;
+// About as many as one answer has room for.
+constexpr size_t kMostNames = 12;
 constexpr size_t kMaxTags =
     (kMessageBudget - sizeof(link::Kind) - sizeof(MemberId)) / sizeof(RunTag);
 
@@ -37,9 +39,22 @@ void Gossip::look_for(MemberId member) {
 }
 
 void Gossip::compare_contacts(const link::Link& link, uint16_t theirs) {
-  if (theirs == directory_.contacts_digest()) return;
+  if (directory_.is_sparse() || theirs == directory_.contacts_digest()) return;
   differing_ = link.id;
   ask_due_ = std::min(ask_due_, std::max(context_.now, last_asked_ + kCompareEvery));
+}
+
+std::vector<MemberId> Gossip::missing() const {
+  std::vector<MemberId> members;
+  for (const GuestTable::Row& row : directory_.guests().rows) {
+    if (row.is_present && !directory_.knows(row.member, row.newest_run))
+      members.push_back(row.member);
+  }
+  return members;
+}
+
+void Gossip::look_for_missing() {
+  if (ask_due_ == kNever && directory_.is_sparse() && !missing().empty()) ask_due_ = context_.now;
 }
 
 void Gossip::on_timer() {
@@ -59,8 +74,27 @@ link::Link* Gossip::pick_informant() {
 }
 
 void Gossip::ask(link::Link& link) {
-  link::LinkMessage message(link::Kind::kAsk);
+  const bool by_name = directory_.is_sparse() && directory_.links().size() >= kMostNames;
+  link::LinkMessage message(by_name ? link::Kind::kAskByName : link::Kind::kAsk);
   message.fixed(wanted_);
+  by_name ? write_missing(message) : write_known(message);
+  sender_.send(link, link.route, message);
+  last_asked_ = context_.now;
+  tries_left_ = std::max(tries_left_ - 1, 0);
+  const Duration wait = scaled(directory_.contact(link).round_trip, 1.25) + kRetryMargin;
+  ask_due_ = tries_left_ > 0 ? context_.now + wait : kNever;
+}
+
+void Gossip::write_missing(Writer& message) {
+  std::vector<MemberId> members = missing();
+  for (size_t count = 0; count < kMostNames && !members.empty(); ++count) {
+    std::swap(members.back(), members[context_.random.below(members.size())]);
+    message.fixed(members.back());
+    members.pop_back();
+  }
+}
+
+void Gossip::write_known(Writer& message) const {
   size_t count = 0;
   for (const auto& known : directory_.links()) {
     // A member that seems lost may have a newer card.
@@ -69,11 +103,6 @@ void Gossip::ask(link::Link& link) {
                          known->stage == link::Stage::kDisplaced || directory_.in_touch(*known);
     if (content && count++ < kMaxTags) message.fixed(tag_of(known->boot()));
   }
-  sender_.send(link, link.route, message);
-  last_asked_ = context_.now;
-  tries_left_ = std::max(tries_left_ - 1, 0);
-  const Duration wait = scaled(directory_.contact(link).round_trip, 1.25) + kRetryMargin;
-  ask_due_ = tries_left_ > 0 ? context_.now + wait : kNever;
 }
 
 void Gossip::on_ask(link::Link& link, Reader& body) {
@@ -83,9 +112,7 @@ void Gossip::on_ask(link::Link& link, Reader& body) {
   if (!body.ok() || directory_.trust_in(link.id) != Trust::kFull) return;
   std::vector<const link::Link*> news;
   for (const auto& other : directory_.links()) {
-    if (other.get() != &link && directory_.in_touch(*other) &&
-        std::ranges::count(known, tag_of(other->boot())) == 0 &&
-        directory_.trust_in(other->id) == Trust::kFull && invites_.may_pass_on(other->card, link)) {
+    if (std::ranges::count(known, tag_of(other->boot())) == 0 && may_pass_on(*other, link)) {
       news.push_back(other.get());
     }
   }
@@ -99,6 +126,27 @@ void Gossip::on_ask(link::Link& link, Reader& body) {
     return std::pair(other->id == wanted, other->last_used);
   });
   news.resize(affordable);
+  send_cards(link, news);
+}
+
+void Gossip::on_ask_by_name(link::Link& link, Reader& body) {
+  std::vector<const link::Link*> news;
+  while (body.ok() && body.remaining() > 0) {
+    const link::Link* other = directory_.current(body.fixed<MemberId>());
+    if (other != nullptr && may_pass_on(*other, link)) news.push_back(other);
+  }
+  if (!body.ok() || directory_.trust_in(link.id) != Trust::kFull) return;
+  const Duration cost =
+      kAnswerCost * static_cast<int>(std::min(news.size(), kMostNames)) / int{kMostNames};
+  if (answers_.take(context_.now, cost, kAnswerBurst)) send_cards(link, news);
+}
+
+bool Gossip::may_pass_on(const link::Link& other, const link::Link& to) const {
+  return &other != &to && directory_.in_touch(other) &&
+         directory_.trust_in(other.id) == Trust::kFull && invites_.may_pass_on(other.card, to);
+}
+
+void Gossip::send_cards(link::Link& link, std::span<const link::Link* const> news) {
   auto next = news.begin();
   for (int sent = 0; sent < kDatagramsPerAnswer && (sent == 0 || next != news.end()); ++sent) {
     link::LinkMessage message(link::Kind::kCards);
@@ -116,10 +164,11 @@ void Gossip::on_cards(const link::Link& link, Reader& body) {
     link::Link* other = body.ok() ? directory_.enter_passed_on(card) : nullptr;
     if (other == nullptr || directory_.in_touch(*other)) continue;
     directory_.update(*other, card.details);
-    learned |= other->stage == link::Stage::kStranger && other->probe_due == kNever;
+    learned |= other->stage == link::Stage::kStranger && other->probe_due == kNever &&
+               (other->introducer == kNobody || !directory_.is_on_demand(*other));
     other->introducer = link.id;
     if (other->id == wanted_) other->last_used = context_.now;
-    paths_.search(*other);
+    if (other->id == wanted_ || directory_.is_in_demand(*other)) paths_.search(*other);
   }
   // Only an answer with no news shows that nothing was left out or lost.
   tries_left_ = learned ? kTries : 0;

@@ -25,13 +25,21 @@ class Gossip {
   // A part above has a message for a member that is not known here.
   void look_for(MemberId member);
   void compare_contacts(const link::Link& link, uint16_t theirs);
+  // A sparse call goes by its roster, and not by digests. Call a few times a second.
+  void look_for_missing();
 
   void on_ask(link::Link& link, Reader& body);
+  void on_ask_by_name(link::Link& link, Reader& body);
   void on_cards(const link::Link& link, Reader& body);
 
  private:
   void ask(link::Link& link);
   link::Link* pick_informant();
+  std::vector<MemberId> missing() const;
+  void write_missing(Writer& message);
+  void write_known(Writer& message) const;
+  bool may_pass_on(const link::Link& other, const link::Link& to) const;
+  void send_cards(link::Link& link, std::span<const link::Link* const> news);
 
   Context& context_;
   link::Directory& directory_;

@@ -55,6 +55,9 @@ constexpr bool is_thin_relay(const Profile& profile) {
          (profile.downlink_kbps != 0 && profile.downlink_kbps < 2 * kLeastKbps);
 }
 
+// A smaller change of a rate waits for the next keepalive.
+inline constexpr double kRateChangeWorthTelling = 1.25;
+
 inline constexpr size_t kMaxCardBytes =
     sizeof(Credentials) + 38 + (1 + Details::kMaxLocals) * kMaxAddressBytes;
 

@@ -1,6 +1,20 @@
 #include "core/link/directory.h"
 
 namespace lanternhall::link {
+namespace {
+
+constexpr Duration kCountHoldsFor = 5s;
+
+bool is_worth_passing_on(const Link& link, Details details) {
+  const Details& old = link.card.details;
+  const auto [low, high] = std::minmax({link.change.uplink_kbps, details.profile.uplink_kbps});
+  details.profile.uplink_kbps = old.profile.uplink_kbps;
+  return high > low * kRateChangeWorthTelling || details.profile != old.profile ||
+         details.outside != old.outside || details.locals != old.locals ||
+         details.devices != old.devices || details.pass != old.pass;
+}
+
+}  // namespace
 
 Link* Directory::find(const Credentials& credentials) const {
   const auto found = std::ranges::find_if(links_, [&](const auto& link) {
@@ -10,9 +24,9 @@ Link* Directory::find(const Credentials& credentials) const {
 }
 
 Link* Directory::enter_passed_on(const Card& card) {
-  const bool welcome =
-      find(card.credentials) != nullptr || identity_.is_invited(card) ||
-      guests_->of(context_.config.suite->member_id(card.credentials.key)).may_be_back;
+  const GuestTable::Row& row = guests_->of(context_.config.suite->member_id(card.credentials.key));
+  const bool welcome = find(card.credentials) != nullptr || identity_.is_invited(card) ||
+                       row.may_be_back || (is_sparse() && row.is_present);
   return welcome ? enter(card) : nullptr;
 }
 
@@ -30,6 +44,8 @@ Link* Directory::enter(const Card& card) {
   Link& link =
       *links_.emplace_back(std::make_unique<Link>(id, card, std::move(*session), context_.now));
   tags_.push_back(tag_of(credentials.boot));
+  has_pages_ |= link.profile().page;
+  link.change.uplink_kbps = link.profile().uplink_kbps;
   // The record of which datagrams an earlier link took went with it.
   link.needs_proof =
       std::ranges::count(tombstones_, credentials.boot) > 0 || tombstones_.size() == kMaxTombstones;
@@ -49,8 +65,32 @@ void Directory::update(Link& link, const Details& details) {
   if (details.devices != link.card.details.devices || details.profile.away != link.profile().away) {
     ++devices_revision_;
   }
+  if (is_worth_passing_on(link, details))
+    link.change = {++changes_, details.profile.uplink_kbps, context_.now};
   link.card.details = details;
   if (link.stage == Stage::kCurrent) contact(link).profile = details.profile;
+}
+
+void Directory::follow(const GuestTable& guests) {
+  guests_ = &guests;
+  present_ = std::ranges::count(guests.rows, true, &GuestTable::Row::is_present);
+}
+
+void Directory::on_members_told(size_t members) {
+  if (members < call_size()) return;
+  members_told_ = members;
+  members_told_until_ = context_.now + kCountHoldsFor;
+}
+
+bool Directory::knows(MemberId member, std::optional<BootId> run) const {
+  if (const Link* link = current(member); link != nullptr && link->boot() == run) return true;
+  return !run || member == identity_.contact().id ||
+         std::ranges::find(tags_, tag_of(*run)) != tags_.end();
+}
+
+bool Directory::is_listed(const Link& link) const {
+  const GuestTable::Row& row = guests_->of(link.id);
+  return row.is_present && row.newest_run == link.boot();
 }
 
 Link* Directory::incumbent(MemberId member) const {

@@ -25,6 +25,9 @@ class Directory {
  public:
   static constexpr size_t kMaxLinks = 2 * kMaxMembers;
   static constexpr size_t kMaxTombstones = 512;
+  // In calls of up to so many members, a page or a program links directly to everyone.
+  static constexpr size_t kLargestMeshOfAPage = 13;
+  static constexpr size_t kLargestMesh = 80;
 
   Directory(Context& context, const Identity& identity) : context_(context), identity_(identity) {}
 
@@ -35,7 +38,7 @@ class Directory {
   Link* enter_passed_on(const Card& card);
   void update(Link& link, const Details& details);
 
-  void follow(const GuestTable& guests) { guests_ = &guests; }
+  void follow(const GuestTable& guests);
   const GuestTable& guests() const { return *guests_; }
   Trust trust_in(MemberId member) const;
 
@@ -73,6 +76,32 @@ class Directory {
   // In the order of links().
   std::span<const RunTag> tags() const { return tags_; }
   bool knows_open_member() const;
+
+  // By the roster or the contacts, whichever has more.
+  size_t members() const { return std::max(present_, contacts_.size() + 1); }
+  // A newcomer learns from others how large the call is.
+  void on_members_told(size_t members);
+  // Some of the call's links are direct only on demand.
+  bool is_sparse() const {
+    return call_size() >
+           (has_pages_ || identity_.details().profile.page ? kLargestMeshOfAPage : kLargestMesh);
+  }
+  bool is_on_demand(const Profile& a, const Profile& b) const {
+    return call_size() > (a.page || b.page ? kLargestMeshOfAPage : kLargestMesh);
+  }
+  bool is_on_demand(const Link& link) const {
+    return is_on_demand(identity_.details().profile, link.profile());
+  }
+  bool needs_direct(const Link& link) const {
+    return context_.now < link.demand.until || !is_on_demand(link);
+  }
+  bool is_in_demand(const Link& link) const { return link.demand.there || needs_direct(link); }
+  // That run is this peer, or has a link at any stage.
+  bool knows(MemberId member, std::optional<BootId> run) const;
+  // That very run is on the roster.
+  bool is_listed(const Link& link) const;
+  uint32_t changes() const { return changes_; }
+
   // Rises when a member's current card may say otherwise of its devices, or of being away.
   uint32_t devices_revision() const { return devices_revision_; }
   // The same for two peers that are in touch with the same runs.
@@ -85,6 +114,9 @@ class Directory {
  private:
   static inline const GuestTable kOpenToAll;
 
+  size_t call_size() const {
+    return std::max(members(), context_.now < members_told_until_ ? members_told_ : 0);
+  }
   Link* find(const Credentials& credentials) const;
   void set_stage(Link& link, Stage stage);
   std::vector<Link*> lift(Ban& ban);
@@ -105,6 +137,11 @@ class Directory {
   std::vector<BootId> tombstones_;  // runs whose links were freed, oldest first
   uint64_t unused_number_ = 0;      // above all that any freed session has sent
   bool untidy_ = false;
+  bool has_pages_ = false;
+  size_t present_ = 0;
+  size_t members_told_ = 0;
+  Time members_told_until_ = kLongAgo;
+  uint32_t changes_ = 0;
 };
 
 }  // namespace lanternhall::link

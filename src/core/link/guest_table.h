@@ -44,6 +44,7 @@ struct GuestTable {
     std::optional<BootId> newest_run;
     // Where the log last let it in. A ban names the join that it ended, so a later one outdates it.
     control::Position last_join = 0;
+    bool is_present = false;  // on the roster
     friend bool operator==(const Row&, const Row&) = default;
   };
 

@@ -39,6 +39,25 @@ struct CarrierState {
   virtual ~CarrierState() = default;
 };
 
+// Who needs a link to be direct, in a call where not all are.
+struct Demand {
+  static constexpr Duration kLasts = 3s;
+
+  Time until = kLongAgo;  // this peer does
+  bool there = false;     // the other end does
+  bool told = true;       // what the other end was last told of this one
+  bool sought = false;    // the carrier has been asked to connect
+  Time unmet_since = kNever;
+  Time failed_at = kLongAgo;
+};
+
+// The latest change of a member's details that was worth passing on.
+struct Change {
+  uint32_t number = 0;  // among those of all links
+  uint32_t uplink_kbps = 0;
+  Time at = kLongAgo;
+};
+
 // All that this peer keeps about one run of one other member.
 struct Link {
   static constexpr Duration kDeafAfter = 2s;
@@ -81,8 +100,11 @@ struct Link {
   Duration last_sample{};
   uint32_t told_version = 0;  // of this peer's details
   MemberId introducer = kNobody;
-  Address hint;                                         // where else it was last seen
-  Address sees_us;                                      // this peer's address, as it last reported
+  Address hint;     // where else it was last seen
+  Address sees_us;  // this peer's address, as it last reported
+  Demand demand;
+  Change change;
+  Time woken_at = kLongAgo;
   mutable std::unique_ptr<CarrierState> carrier_state;  // made when it is first needed
   Card card;
 
@@ -97,6 +119,8 @@ struct Link {
   bool is_deaf_to_us(Time now) const {
     return std::max(asked_since, outflow.last_receipt()) <= now - kDeafAfter;
   }
+  // A link that rests is not probed, and has no route until it is used. The roster vouches for it.
+  bool rests() const { return route.relay == id; }
   Time due() const { return std::min(probe_due, doubt_due); }
   BootId boot() const { return card.credentials.boot; }
   const Profile& profile() const { return card.details.profile; }

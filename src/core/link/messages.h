@@ -22,8 +22,13 @@ enum class Kind : uint8_t {
   kBans,
   kBansConfirmed,
   kDownlinkTrainAsk,
-  kDownlinkCar,  // one datagram of a train that measures the receiver's downlink
-  kTicket,       // from one carrier to another
+  kDownlinkCar,   // one datagram of a train that measures the receiver's downlink
+  kTicket,        // from one carrier to another
+  kClose,         // the sender has given up the direct route
+  kForwardAgain,  // as kForward, from a member that has no direct route either
+  kAskByName,     // members whose cards the sender lacks
+  kChanges,       // of others' details
+  kChangesWanted,
 };
 
 // Keepalive, hole punch and handshake in one. It may both answer a probe and ask for an answer.
@@ -39,6 +44,14 @@ struct Probe {
     codec(self.stamp, self.echo, self.your_version, self.contacts_digest, self.seen_at,
           self.details);
   }
+};
+
+// Follows a probe on a link that is direct only on demand.
+struct DemandNote {
+  bool needs_direct = true;
+  uint32_t members = 0;  // of the call, as the sender counts them
+
+  static void fields(auto& self, auto& codec) { codec(self.needs_direct, self.members); }
 };
 
 class LinkMessage : public Message {

@@ -75,6 +75,10 @@ Link* Paths::most_pressing() {
 
 void Paths::on_timer() {
   while (Link* link = most_pressing()) {
+    if (may_rest(*link)) {
+      rest(*link);
+      continue;
+    }
     if (sender_.clear_at(nullptr, priority_) > context_.now) return;
     if (!pace_.take(context_.now, searching(*link) ? kSearchCost : kProbeCost, kProbeBurst)) return;
     if (!give_up(*link)) probe(*link);
@@ -95,8 +99,8 @@ bool Paths::give_up(Link& link) {
     return true;
   }
   Contact& contact = directory_.contact(link);
-  const Duration silence = context_.now - contact.last_heard;
-  if (contact.last_heard < link.forgotten_at + kLeavingTakes && silence >= kInUseFor) {
+  const Duration silence = context_.now - std::max(contact.last_heard, link.woken_at);
+  if (context_.now - silence < link.forgotten_at + kLeavingTakes && silence >= kInUseFor) {
     directory_.forget(link.id);
     return true;
   }
@@ -129,12 +133,17 @@ void Paths::probe(Link& link) {
 }
 
 void Paths::try_directly(Link& link, const Address& except) {
+  const bool is_spare = link.stage == Stage::kCurrent && link.route.direct();
+  if (!is_spare && !directory_.is_in_demand(link)) return;
+  link.demand.sought = true;
   for (const Address& address : carrier_.connect(link)) {
     if (address != except) send_probe(link, {address}, {.stamp = stamp()});
   }
 }
 
 void Paths::on_up(Link& link, const Address& address) {
+  link.demand.sought = true;
+  link.demand.until = std::max(link.demand.until, context_.now + kInUseFor);
   greet(link, {address});
   search(link, answer_time(link));
 }
@@ -142,6 +151,10 @@ void Paths::on_up(Link& link, const Address& address) {
 void Paths::on_down(const Address& address) {
   for (const auto& link : directory_.links()) {
     if (link->stage != Stage::kCurrent || link->route != Route{address}) continue;
+    if (directory_.is_on_demand(*link) && !directory_.needs_direct(*link)) {
+      on_closed(*link);
+      continue;
+    }
     directory_.contact(*link).path = Path::kNone;
     hasten(*link, context_.now);
     do_without(link->id);
@@ -163,6 +176,10 @@ void Paths::send_probe(Link& link, const Route& route, Probe probe) {
   const bool routine = probe.echo == 0 && route == link.route;
   LinkMessage message(Kind::kProbe, routine ? priority_ : Priority::kControl);
   Encoder{message}(probe);
+  const bool needs_direct = directory_.needs_direct(link);
+  if (probe.stamp != 0) link.demand.told = needs_direct;
+  if (directory_.is_on_demand(link))
+    Encoder{message}(DemandNote{needs_direct, static_cast<uint32_t>(directory_.members())});
   sender_.send(link, route, message,
                may_not_know_us ? Sender::Wrapping::kHello : Sender::Wrapping::kPlain, *hops);
   if (link.stage != Stage::kStranger || probe.echo != 0 || *hops != kAllTheWay) return;
@@ -215,10 +232,15 @@ void Paths::on_used(Link& link) {
   const Time now = context_.now;
   const bool streaming = now - link.last_used < kDoubtStreamAfter / 2;
   take_into_use(link);
+  if (link.rests()) [[unlikely]] {
+    wake(link);
+    // An orphan cannot wait to find that the relay is dead too, or that its card has yet to arrive.
+    if (context_.place.source == kNobody) alarm_.no_later_than(link.doubt_due = now);
+  }
   if (!link.route.direct()) follow_live_relay(link);
   // A direct path that was down may be back, and a stream should not wait for the next keepalive.
   if (!link.route.direct() && streaming && now - link.last_probed >= kInUseFor &&
-      can_meet(identity_.details().profile, link.profile())) {
+      directory_.is_in_demand(link) && can_meet(identity_.details().profile, link.profile())) {
     hasten(link, now);
   }
   Duration patience = streaming ? kDoubtStreamAfter : kDoubtDirectAfter;
@@ -232,6 +254,8 @@ void Paths::on_used(Link& link) {
 // A newcomer can do nothing until it meets the host, so a few lost greetings must not slow it.
 void Paths::on_wanted(Link& link) {
   take_into_use(link);
+  if (link.stage == Stage::kStranger && link.probe_due == kNever && directory_.is_on_demand(link))
+    search(link);
   if (link.stage == Stage::kStranger && context_.now - link.since < kPressStrangerFor) {
     link.unanswered = std::min(link.unanswered, kBackOffAfter);
   }
@@ -247,7 +271,7 @@ void Paths::follow_live_relay(Link& link) {
   const Contact* best = nullptr;
   for (const Contact& contact : directory_.contacts()) {
     if (contact.last_heard >= live_since && contact.path == Path::kDirect &&
-        can_meet(contact.profile, link.profile()) &&
+        sender_.is_linked(contact, link) &&
         (best == nullptr || contact.profile.uplink_kbps > best->profile.uplink_kbps)) {
       best = &contact;
     }
@@ -267,7 +291,7 @@ void Paths::on_heard(Link& link, const Route& route) {
     const Time trusted_at = link.after_probe ? link.route_heard : link.answered_at;
     const bool yields = same_kind ? silence >= kRouteYieldsAfter
                                   : !route.direct() && now - trusted_at >= kDirectYieldsAfter;
-    if (!lost && !yields) return;
+    if (!lost && !yields && (!link.rests() || route.direct())) return;
     adopt(link, route);
   }
   link.route_heard = now;
@@ -296,6 +320,7 @@ std::optional<Time> Paths::asked_at(const Probe& probe) const {
 }
 
 void Paths::on_probe(Link& link, const Route& route, const Probe& probe) {
+  if (link.rests()) wake(link);
   link.told_version = probe.your_version;
   carrier_.on_progress(link,
                        route.direct() ? Carrier::Progress::kMet : Carrier::Progress::kIntroduced);
@@ -336,7 +361,8 @@ void Paths::on_answer(Link& link, const Route& route, Time asked) {
   sample_round_trip(link, context_.now - asked);
   Duration wait = keepalive(link);
   if (link.told_version < identity_.details().version) wait = kInUseFor;
-  if (link.punches_left > 0 && can_meet(identity_.details().profile, link.profile())) {
+  if (link.punches_left > 0 && directory_.is_in_demand(link) &&
+      can_meet(identity_.details().profile, link.profile())) {
     wait = kShortestAnswerTime * (1 << (kPunches - link.punches_left--));
   }
   schedule(link, context_.now + context_.random.jittered(wait));
@@ -385,6 +411,7 @@ void Paths::greet(Link& link, const Route& route) {
 
 void Paths::search(Link& link, Duration wait) {
   if (link.stage == Stage::kBanned) return;
+  if (link.rests()) wake(link);
   if (context_.now - link.last_probed < kShortestAnswerTime) return;
   const bool known_to_it = link.session.has_received();
   link.unanswered = known_to_it ? kSearchAfter : 0;
@@ -394,7 +421,8 @@ void Paths::search(Link& link, Duration wait) {
 
 void Paths::search_all() {
   for (const auto& link : directory_.links()) {
-    if (link->stage == Stage::kCurrent && link->route_heard < context_.now) search(*link);
+    if (link->stage == Stage::kCurrent && link->route_heard < context_.now && !link->rests())
+      search(*link);
   }
 }
 
@@ -438,7 +466,7 @@ void Paths::on_sought(Link& link) {
 bool Paths::is_heard_by_none() const {
   bool has_links = false;
   for (const auto& link : directory_.links()) {
-    if (!directory_.in_touch(*link)) continue;
+    if (!directory_.in_touch(*link) || link->rests()) continue;
     if (!link->is_deaf_to_us(context_.now)) return false;
     has_links = true;
   }
@@ -446,12 +474,80 @@ bool Paths::is_heard_by_none() const {
 }
 
 void Paths::spread_details() {
-  const Duration over = kSpreadDetailsEach * static_cast<int>(directory_.contacts().size());
+  const auto awake = std::ssize(directory_.contacts()) -
+                     std::ranges::count_if(directory_.links(), [](const auto& link) {
+                       return link->stage == Stage::kCurrent && link->rests();
+                     });
+  const Duration over = kSpreadDetailsEach * static_cast<int>(awake);
   for (const auto& link : directory_.links()) {
-    if (!directory_.in_touch(*link)) continue;
+    if (!directory_.in_touch(*link) || link->rests()) continue;
     const Duration within = in_use(*link) ? kSpreadDetailsEach : over;
     hasten(*link, context_.now + context_.random.between({}, within));
   }
+}
+
+void Paths::need_direct(Link& link) {
+  const Time now = context_.now;
+  const bool is_new = std::exchange(link.demand.until, now + Demand::kLasts) <= now;
+  if (!is_new || !directory_.is_on_demand(link)) return;
+  if (directory_.in_touch(link) && link.route.direct()) return tell_demand(link);
+  link.demand.unmet_since = now;
+  search(link);
+}
+
+void Paths::tell_demand(Link& link) {
+  const bool needs_direct = directory_.needs_direct(link);
+  if (link.rests()) {
+    if (needs_direct) search(link);
+  } else if (link.demand.told != needs_direct && link.unanswered == 0) {
+    hasten(link, context_.now);
+  }
+}
+
+void Paths::close(Link& link) {
+  for (int copy = 0; copy < 3; ++copy) sender_.send(link, link.route, LinkMessage(Kind::kClose));
+  on_closed(link);
+}
+
+void Paths::on_closed(Link& link) {
+  link.demand.there = link.demand.sought = false;
+  carrier_.disconnect(link);
+  rest(link);
+  if (!may_rest(link)) search(link);
+  do_without(link.id);
+}
+
+bool Paths::may_rest(const Link& link) const {
+  return !directory_.is_in_demand(link) && !link.route.direct() && directory_.in_touch(link) &&
+         !in_use(link) && directory_.is_listed(link);
+}
+
+void Paths::rest(Link& link) {
+  Contact& contact = directory_.contact(link);
+  const bool was_relayed = std::exchange(contact.path, Path::kRelayed) == Path::kRelayed;
+  contact.least_round_trip = {};
+  link.route = {.relay = link.id};
+  link.measured = false;
+  link.unanswered = 0;
+  link.probe_due = link.doubt_due = link.asked_since = kNever;
+  contact.message_bytes = Sender::largest_whole_message(link);
+  if (!was_relayed) contact.connectable = is_connectable(link);
+}
+
+void Paths::wake(Link& link) {
+  const MemberId relay = sender_.pick_relay(link);
+  if (relay != kNobody) link.route = {.relay = relay};
+  if (link.probe_due == kNever) link.woken_at = context_.now;
+  hasten(link, context_.now + 2 * kInUseFor);
+}
+
+bool Paths::is_connectable(const Link& link) const {
+  return directory_.is_on_demand(link) && directory_.in_touch(link) && !link.route.direct() &&
+         can_meet(identity_.details().profile, link.profile());
+}
+
+bool Paths::is_called_in_vain(const Link& link) const {
+  return in_use(link) && link.unanswered > kSearchAfter;
 }
 
 }  // namespace lanternhall::link

@@ -69,12 +69,26 @@ class Paths {
   void spread_details();
   void sample_round_trip(Link& link, Duration round_trip);
 
+  // The rest is for links that are direct only on demand.
+  void need_direct(Link& link);
+  // Probes if the other end does not know whether this one needs the link.
+  void tell_demand(Link& link);
+  // Gives up the direct route, and tells the other end.
+  void close(Link& link);
+  void on_closed(Link& link);
+  void rest(Link& link);
+  // It is relayed, and no NAT is known to be the cause.
+  bool is_connectable(const Link& link) const;
+  bool is_called_in_vain(const Link& link) const;
+
  private:
   void schedule(Link& link, Time due);
   void hasten(Link& link, Time due) { schedule(link, std::min(due, link.probe_due)); }
   Link* most_pressing();
   bool searching(const Link& link) const;
   void probe(Link& link);
+  bool may_rest(const Link& link) const;
+  void wake(Link& link);
   bool give_up(Link& link);
   void try_directly(Link& link, const Address& except);
   void send_probe(Link& link, const Route& route, Probe probe);

@@ -191,21 +191,36 @@ void Sender::tell_banned(Link& link, const Route& route) {
   send(link, route, notice);
 }
 
-void Sender::on_forward(Reader& body) {
-  Link* target = direct_link(body.fixed<MemberId>());
+void Sender::on_forward(Reader& body, bool may_pass_on) {
+  Link* target = directory_.current(body.fixed<MemberId>());
   const auto asked = body.fixed<Priority>();
   const ByteView datagram = body.rest();
   if (datagram.size() > kMostForwardedBytes || asked > Priority::kTrain) body.fail();
   if (!body.ok() || target == nullptr || context_.thawing()) return;
-  const Time clear = asked <= Priority::kAudio ? clear_at(target, Priority::kControl) + kOwnFirst
-                                               : clear_at(target, Priority::kForwarded);
+  Link* next = target;
+  if (!target->route.direct()) {
+    if (!may_pass_on || !directory_.is_sparse()) return;
+    next = direct_link(target->rests() ? pick_relay(*target) : target->route.relay);
+    if (next == nullptr) return;
+  }
+  const Time clear = asked <= Priority::kAudio ? clear_at(next, Priority::kControl) + kOwnFirst
+                                               : clear_at(next, Priority::kForwarded);
   if (clear > context_.now) return;
 
-  LinkMessage message(Kind::kForwarded, asked == Priority::kTrain ? Priority::kBulk : asked);
+  LinkMessage message(next == target ? Kind::kForwarded : Kind::kForwardAgain,
+                      asked == Priority::kTrain ? Priority::kBulk : asked);
+  if (next != target) Encoder{message}(target->id, asked);
   message.raw(datagram);
-  target->last_used = context_.now;
+  next->last_used = context_.now;
   if (cargo_of(asked) == Cargo::kMedia) other_bytes_ += datagram.size() + kRelayedBytes;
-  send(*target, target->route, message);
+  send(*next, next->route, message);
+}
+
+bool Sender::is_linked(const Contact& relay, const Link& target) const {
+  const Place& place = context_.place;
+  return can_meet(relay.profile, target.profile()) &&
+         (!directory_.is_on_demand(relay.profile, target.profile()) || place.is_hub(relay.id) ||
+          place.is_hub(target.id) || relay.profile.partners.met(target.profile().partners));
 }
 
 MemberId Sender::pick_relay(const Link& target) {
@@ -219,7 +234,9 @@ MemberId Sender::pick_relay(const Link& target) {
     double weight = 1 + 15.0 * std::min(profile.uplink_kbps, kAmpleUplinkKbps) / kAmpleUplinkKbps;
     if (profile.downlink_kbps != 0) weight *= 1. * profile.downlink_kbps / kAmpleUplinkKbps;
     if (profile.nat == Nat::kOpen) weight *= 2;
-    if (!can_meet(profile, target.profile())) weight /= 100;
+    // A hub knows a way to everyone, if only through one more member.
+    if (!is_linked(contact, target))
+      weight /= directory_.is_sparse() && context_.place.is_hub(link->id) ? 4 : 100;
     weight /= (1 + link->unanswered * link->unanswered) * (50 + to_ms(contact.round_trip));
     const double score = weight * context_.random.unit();
     if (score > best_score) {

@@ -32,7 +32,8 @@ class Sender {
   // As in Carrier.
   bool takes_padding(const Link& link, size_t datagrams);
   void tell_banned(Link& link, const Route& route);
-  void on_forward(Reader& body);
+  // One that has come by a member already is not passed to another.
+  void on_forward(Reader& body, bool may_pass_on);
 
   static uint16_t largest_whole_message(const Link& link);
   // `link` is null if only the uplink is of interest.
@@ -44,6 +45,8 @@ class Sender {
   size_t take_other_bytes() { return std::exchange(other_bytes_, 0); }
   flow::Downlink& downlink() { return downlink_; }
 
+  // Whether that member can be expected to have a direct link to `target`.
+  bool is_linked(const Contact& relay, const Link& target) const;
   // A member likely to reach `target`, other than the one in use. A new draw each time.
   MemberId pick_relay(const Link& target);
 

@@ -109,6 +109,7 @@ struct Contact {
   uint32_t limit_kbps = kNoLimit;  // the rate that it states, or less if the way there is slower
   bool congested = false;          // on that path, so redundancy would do harm
   bool housemate = false;          // on this peer's own network, and behind the same uplink
+  bool connectable = false;        // it is relayed only for want of Transport::need_direct()
 };
 
 // What this peer's uplink may carry now.
@@ -162,6 +163,9 @@ class Transport {
     }
     return direct;
   }
+
+  // A large call leaves most links out. This opens one, and keeps it for the next few seconds.
+  virtual void need_direct(MemberId /*member*/) {}
 
   virtual const Budget& budget() const = 0;
   // Call a few times a second. Trains measure the uplink, unless it is known to carry this much.

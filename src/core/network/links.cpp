@@ -26,8 +26,6 @@ constexpr Duration kProofOfLifeHolds = 2s;
 // to it before, and outlasts the probing of a quiet link.
 constexpr Duration kIncumbentHoldsFor = 250ms;
 constexpr Duration kWinnerHoldsFor = 3s;
-// A smaller change waits for the next keepalive.
-constexpr double kRateChangeWorthTelling = 1.25;
 
 std::unique_ptr<link::Carrier> carrier_from(const link::MakeCarrier& make,
                                             const link::CarrierParts& parts) {
@@ -46,11 +44,13 @@ Links::Links(Context& context, LinkListener& listener, RecoveryHooks& recovery,
       carrier_(carrier_from(make_carrier, {context, identity_, directory_, sender_, paths_})),
       sender_(context, identity_, directory_, *carrier_),
       paths_(context, identity_, directory_, sender_, *carrier_, listener),
+      neighbours_(context, identity_, directory_, *carrier_, paths_),
       bans_(context, directory_, sender_),
       letters_(context, identity_, directory_, sender_, listener, recovery),
       finder_(context, identity_, directory_, sender_, paths_, letters_, recovery),
       other_invites_(context, identity_, directory_, sender_, paths_, letters_, finder_),
       gossip_(context, directory_, sender_, paths_, other_invites_),
+      card_changes_(context, directory_, sender_, other_invites_),
       congestion_(context, identity_, directory_, sender_),
       uplink_trains_(context, identity_, directory_, sender_),
       downlink_trains_(context, identity_, directory_, sender_),
@@ -235,6 +235,7 @@ void Links::on_piece(Link& link, Reader& body) {
     listener_.on_message(directory_.contact(link), piece.channel, message);
   } else if (const auto kind = message.fixed<Kind>(); kind == Kind::kCards) {
     gossip_.on_cards(link, message);
+    accept_listed();
   } else if (kind == Kind::kTicket) {
     carrier_->on_ticket(link, message.rest());
   } else {
@@ -258,6 +259,15 @@ void Links::on_link_message(Link& link, const Route& route, const Session::Opene
     gossip_.on_ask(link, body);
   } else if (kind == Kind::kCards) {
     gossip_.on_cards(link, body);
+    accept_listed();
+  } else if (kind == Kind::kAskByName) {
+    gossip_.on_ask_by_name(link, body);
+  } else if (kind == Kind::kChanges) {
+    card_changes_.on_changes(link, body);
+  } else if (kind == Kind::kChangesWanted) {
+    card_changes_.on_wanted(link, body);
+  } else if (kind == Kind::kClose) {
+    if (link.route.direct()) paths_.on_closed(link);
   } else if (kind == Kind::kBans) {
     bans_.on_bans(link, body);
   } else if (kind == Kind::kBansConfirmed) {
@@ -277,8 +287,9 @@ void Links::on_link_message(Link& link, const Route& route, const Session::Opene
     downlink_trains_.on_car(link, body);
   } else if (kind == Kind::kTrainResult) {
     uplink_trains_.on_result(link, body);
-  } else if (kind == Kind::kForward && route.direct()) {
-    if (directory_.trust_in(link.id) == Trust::kFull) sender_.on_forward(body);
+  } else if ((kind == Kind::kForward || kind == Kind::kForwardAgain) && route.direct()) {
+    if (directory_.trust_in(link.id) == Trust::kFull)
+      sender_.on_forward(body, kind == Kind::kForward);
   } else if (kind == Kind::kForwarded && route.direct()) {
     on_member_datagram({.relay = link.id}, opened.text.last(body.remaining()));
   } else if (kind != Kind::kReceipt) {
@@ -288,7 +299,10 @@ void Links::on_link_message(Link& link, const Route& route, const Session::Opene
 
 void Links::on_probe(Link& link, const Route& route, const Session::Opened& opened, Reader& body) {
   const auto probe = read_as<link::Probe>(body);
+  const auto note = body.remaining() > 0 ? read_as<link::DemandNote>(body) : link::DemandNote{};
   if (!body.ok()) return;
+  if (opened.advance > 0) link.demand.there = note.needs_direct;
+  directory_.on_members_told(note.members);
   if (probe.details) directory_.update(link, *probe.details);
   const bool current = accept(link, paths_.asked_at(probe));
   if (current) note_heard(link, route, opened.advance, true);
@@ -327,6 +341,20 @@ bool Links::accept(Link& link, std::optional<Time> alive_since) {
   if (rival_may_run) paths_.ask_after(*rival);
   if (rival != nullptr) listener_.on_restart(link.id);
   return true;
+}
+
+// In a sparse call the roster's word stands in for a greeting, which everyone would owe everyone.
+void Links::accept_listed() {
+  for (const auto& link : directory_.links()) {
+    const bool is_idle = link->probe_due == kNever &&
+                         (link->stage == Stage::kStranger || link->stage == Stage::kDormant);
+    if (is_idle && directory_.is_on_demand(*link) && directory_.is_listed(*link) &&
+        accept(*link, std::nullopt)) {
+      link->forgotten_at = kLongAgo;
+      paths_.rest(*link);
+    }
+  }
+  card_changes_.apply_early_changes();
 }
 
 // A restart cannot wait for the log, so a live run takes the place of a silent one. Where both are
@@ -402,6 +430,7 @@ void Links::on_timer() {
   if (review_due_ <= now) review();
   if (finder_.deadline() <= now) finder_.on_timer();
   if (gossip_.deadline() <= now) gossip_.on_timer();
+  if (card_changes_.deadline() <= now) card_changes_.on_timer();
   if (paths_.deadline() <= now) paths_.on_timer();
   if (carrier_->deadline() <= now) carrier_->on_timer();
   if (uplink_trains_.deadline() <= now) uplink_trains_.on_timer();
@@ -420,6 +449,10 @@ void Links::review() {
   finder_.review_role(cut_off, !cut_off && now - in_touch_since_ >= kSettledAfter);
   other_invites_.review(finder_.speaks_for_the_call());
   bans_.review();
+  if (directory_.is_sparse()) accept_listed();
+  neighbours_.review();
+  gossip_.look_for_missing();
+  card_changes_.review();
   for (const auto& link : directory_.links()) {
     const bool idle = link->stage != Stage::kCurrent && link->probe_due == kNever;
     if (idle && now - link->since >= kKeepIdleKeysFor) directory_.drop(*link);
@@ -439,8 +472,9 @@ void Links::review_carrier() {
 }
 
 Time Links::deadline() const {
-  return std::min({review_due_, finder_.deadline(), gossip_.deadline(), paths_.deadline(),
-                   carrier_->deadline(), uplink_trains_.deadline(), downlink_trains_.deadline()});
+  return std::min({review_due_, finder_.deadline(), gossip_.deadline(), card_changes_.deadline(),
+                   paths_.deadline(), carrier_->deadline(), uplink_trains_.deadline(),
+                   downlink_trains_.deadline()});
 }
 
 void Links::on_refused(const Address& address) { carrier_->on_refused(address); }
@@ -479,6 +513,10 @@ bool Links::send(MemberId to, const Message& message) {
   return false;
 }
 
+void Links::need_direct(MemberId member) {
+  if (Link* link = directory_.current(member)) paths_.need_direct(*link);
+}
+
 void Links::send_to_run(MemberId member, BootId boot, const Message& message) {
   for (const auto& link : directory_.links()) {
     if (link->id == member && link->boot() == boot && link->stage < Stage::kBanned) {
@@ -508,7 +546,7 @@ void Links::advertise() {
   if (std::exchange(uplink_kbps_, kbps) == kbps && !is_news) return;
   identity_.revise(details());
   const auto [low, high] = std::minmax(kbps, spread_uplink_kbps_);
-  if (high <= low * kRateChangeWorthTelling && !is_news) return;
+  if (high <= low * link::kRateChangeWorthTelling && !is_news) return;
   spread_uplink_kbps_ = kbps;
   paths_.spread_details();
 }
@@ -518,7 +556,7 @@ void Links::advertise_downlink() {
   const uint32_t stated_kbps = sender_.downlink().gauge.kbps();
   const uint32_t kbps = stated_kbps == kNoLimit ? 0 : stated_kbps;
   const auto [low, high] = std::minmax(kbps, downlink_kbps_);
-  if (high <= low * kRateChangeWorthTelling) return;
+  if (high <= low * link::kRateChangeWorthTelling) return;
   downlink_kbps_ = kbps;
   revise_details();
 }

@@ -2,12 +2,14 @@
 
 #include <string_view>
 
+#include "core/discovery/card_changes.h"
 #include "core/discovery/finder.h"
 #include "core/discovery/gossip.h"
 #include "core/discovery/other_invites.h"
 #include "core/link/bans.h"
 #include "core/link/congestion.h"
 #include "core/link/downlink_trains.h"
+#include "core/link/neighbours.h"
 #include "core/link/pieces.h"
 #include "core/link/uplink_trains.h"
 
@@ -43,6 +45,7 @@ class Links final : public Transport {
   const Contact& self() const override;
   const Contact* find(MemberId member) const override;
   std::span<const Contact> contacts() const override;
+  void need_direct(MemberId member) override;
   void make_way_until(Time time) override { sender_.make_way_until(time); }
   const Budget& budget() const override { return congestion_.budget(); }
   void measure_up_to(uint32_t kbps) override { uplink_trains_.send_if_due(kbps); }
@@ -76,6 +79,7 @@ class Links final : public Transport {
   void on_probe(Link& link, const Route& route, const Session::Opened& opened, Reader& body);
   // Whether the link is its member's current run, or becomes it by this datagram.
   bool accept(Link& link, std::optional<Time> alive_since);
+  void accept_listed();
   bool displaces(const Link& link, Link& incumbent);
   void note_heard(Link& link, const Route& route, uint64_t advance, bool is_probe);
 
@@ -93,11 +97,13 @@ class Links final : public Transport {
   std::unique_ptr<link::Carrier> carrier_;
   link::Sender sender_;
   link::Paths paths_;
+  link::Neighbours neighbours_;
   link::Bans bans_;
   discovery::Letters letters_;
   discovery::Finder finder_;
   discovery::OtherInvites other_invites_;
   discovery::Gossip gossip_;
+  discovery::CardChanges card_changes_;
   link::Congestion congestion_;
   link::UplinkTrains uplink_trains_;
   link::DownlinkTrains downlink_trains_;

@@ -80,6 +80,7 @@ void MoveRequest::start_requested() {
   if (target == kNobody) return answer("no other parent has room");
   if (target == around_.self()) return answer("a peer cannot be its own parent");
   if (target == parent) return answer(nullptr);
+  around_.transport.need_direct(target);
   if (const char* obstacle = passing_obstacle_to(target)) {
     if (around_.now() >= requested_->give_up_at) answer(obstacle);
     return;

@@ -28,6 +28,8 @@ Duration backoff(uint32_t failures) {
 
 void Seeker::start(MemberId seat, const Plea& plea) {
   if (seat == kNobody) return;
+  // Whoever wants an optional move asks again, and the link is open by then.
+  if (around_.is_connecting_to(seat) && plea.planned() && !plea.desperate) return;
   // There is one planned move at a time, and one attempt at each member.
   const auto supersede = [&](const Attempt* old) {
     if (old != nullptr) handoff_.abort(old->generation, AbortReason::kSuperseded);
@@ -70,7 +72,7 @@ void Seeker::fall_back_on_winner(const Attempt& move) {
 // ---- While the peer is fed ----
 
 bool Seeker::usable(MemberId candidate) const {
-  return untried(candidate) && around_.path_to(candidate) == Path::kDirect;
+  return untried(candidate) && around_.is_in_reach(candidate);
 }
 
 // The map knows the added hops, but only a measurement knows how late the speakers already are.
@@ -91,7 +93,7 @@ MemberId Seeker::choose(Urgency urgency, MemberId gone, MemberId root) const {
   const auto merit = [&](const Candidate& seat) -> int {
     if (!untried(seat.id)) return 0;
     // A path that has been down may be back, and asking is what finds that out.
-    const bool direct = around_.path_to(seat.id) == Path::kDirect;
+    const bool direct = around_.is_in_reach(seat.id);
     if (urgency == Urgency::kPressed)
       return map.has_slot(map.index_of(seat.id)) ? 1 + int{direct} : 0;
     if (!seat.trip || (!direct && gone == kNobody)) return 0;
@@ -433,7 +435,7 @@ std::optional<Candidate> Seeker::best_offer(std::span<const Candidate> ranked) c
     const Leads::Lead lead = leads_.of(candidate.id);
     const bool room = lead.reply.has_room;
     if (!lead.reply.ahead || lead.hails == 0 || !untried(candidate.id)) continue;
-    const bool direct = around_.path_to(candidate.id) == Path::kDirect;
+    const bool direct = around_.is_in_reach(candidate.id);
     // For a member that was listening, audio now is better than a search for video.
     const bool audio = direct && lead.reply.has_audio_room && upstream_.epoch() != Epoch{};
     if (!room && !audio && urgency() != Urgency::kDesperate) continue;

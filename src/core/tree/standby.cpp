@@ -80,7 +80,8 @@ void Standby::drop(AbortReason reason) {
 }
 
 // Siblings seat each other on the same map in the same order, so they spread out without a word.
-MemberId Standby::choose() const {
+MemberId Standby::choose() {
+  awaited_ = kNobody;
   const MemberId parent = upstream_.parent();
   const MemberId root = parent == upstream_.root() ? survey_.backup() : upstream_.root();
   if (root == around_.self() || root == kNobody) return kNobody;
@@ -93,7 +94,8 @@ MemberId Standby::choose() const {
   // One that the parent feeds would have nothing to send until it had found a seat itself.
   const auto merit = [&](const Candidate& candidate) {
     if (!candidate.trip || !map.has_slot(map.index_of(candidate.id)) ||
-        around_.path_to(candidate.id) != Path::kDirect ||
+        !around_.is_in_reach(candidate.id) ||
+        (awaited_ != kNobody && around_.path_to(candidate.id) != Path::kDirect) ||
         (candidate.id != root &&
          (slots_.feeds(candidate.id) || slots_.draws_in(map, candidate.id))) ||
         std::ranges::count(shunned_, candidate.id, &Shunned::member) > 0) {
@@ -108,10 +110,16 @@ MemberId Standby::choose() const {
                                                                                                : 1;
   };
   const std::vector<Candidate> ranked = rank_new_parents(map, around_.self(), {&parent, 1}, root);
-  const auto best = std::ranges::max_element(ranked, {}, [&](const Candidate& candidate) {
-    return std::pair(merit(candidate), is_at(candidate.id));
-  });
-  return best != ranked.end() && merit(*best) > 0 ? best->id : kNobody;
+  const auto pick = [&] {
+    const auto best = std::ranges::max_element(ranked, {}, [&](const Candidate& candidate) {
+      return std::pair(merit(candidate), is_at(candidate.id));
+    });
+    return best != ranked.end() && merit(*best) > 0 ? best->id : kNobody;
+  };
+  const MemberId best = pick();
+  if (!around_.is_connecting_to(best)) return best;
+  awaited_ = best;
+  return pick();
 }
 
 void Standby::open(MemberId member) {
@@ -152,6 +160,7 @@ void Standby::tick(bool settled) {
                     2 * (upstream_.silence_limit() + around_.round_trip(lease_->member))) {
     drop(AbortReason::kCandidateGone);
   }
+  if (awaited_ != kNobody && around_.path_to(awaited_) == Path::kDirect) choose_again();
   const Duration rest = survey_.version() == chosen_on_ ? kStandbyLease : kStandbyLease / 6;
   if (settled && upstream_.parent() != kNobody && upstream_.fed() && now - chosen_at_ >= rest &&
       survey_.version().epoch == upstream_.epoch()) {

@@ -54,7 +54,7 @@ class Standby {
     Time until;
   };
 
-  MemberId choose() const;
+  MemberId choose();
   void open(MemberId member);
   void renew();
 
@@ -67,6 +67,7 @@ class Standby {
   Time pulsed_at_ = kLongAgo;
   Time alone_at_ = kLongAgo;
   MapVersion chosen_on_;
+  MemberId awaited_ = kNobody;  // would be the better standby, once its link is open
   Time chosen_at_ = kLongAgo;
 };
 

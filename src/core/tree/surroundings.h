@@ -45,6 +45,18 @@ struct Surroundings {
     return contact != nullptr ? contact->path : Path::kNone;
   }
 
+  // It has a direct path, or would soon have one if it were needed.
+  bool is_in_reach(MemberId member) const {
+    const Contact* contact = transport.find(member);
+    return contact != nullptr && (contact->path == Path::kDirect || contact->connectable);
+  }
+
+  // Opens the link if it has been left out, and says whether that is worth waiting for.
+  bool is_connecting_to(MemberId member) {
+    transport.need_direct(member);
+    return path_to(member) != Path::kDirect && is_in_reach(member);
+  }
+
   // A root receives every camera, which is more than any one listener's view.
   bool can_take_in_the_call(const Profile& profile) const {
     return profile.downlink_kbps == 0 || profile.downlink_kbps >= 2 * media.feed_kbps();

@@ -261,6 +261,27 @@ void Tree::on_timer() {
   if (role_.reigning() && survey_.predecessor() == kNobody) advisor_.tick();
   standby_.tick(handoff_.attempts().empty());
   publish_place();
+  keep_links();
+}
+
+// Whatever a repair needs is connected before it is needed.
+void Tree::keep_links() {
+  Place& place = around_.context.place;
+  if (around_.now() - line_read_at_ >= kReportInterval) {
+    line_read_at_ = around_.now();
+    const std::vector<MemberId> line = survey_.line();
+    const auto next = std::ranges::find_if(
+        line, [&](MemberId member) { return member != place.root && member != place.backup; });
+    place.next_in_turn = next != line.end() && survey_.backup() != kNobody ? *next : kNobody;
+  }
+  Transport& transport = around_.transport;
+  for (const MemberId member : {place.parent, place.standby, place.root, place.backup,
+                                place.next_in_turn, around_.call.host}) {
+    transport.need_direct(member);
+  }
+  const std::vector<MemberId>& voters = around_.call.succession;
+  if (std::ranges::count(voters, around_.self()) == 0) return;
+  for (const MemberId voter : voters) transport.need_direct(voter);
 }
 
 // A child says what its reach is only once it is fed, and by then a move of our own may be over.

@@ -75,6 +75,7 @@ class Tree final : private HandoffListener, private Slots::Listener, private Rol
   MemberId backup(MemberId root) const;
   Duration arriving_reach() const;
   void keep_edge();
+  void keep_links();
   void announce_parent();
   void announce_root();
   std::optional<std::string> name_of(MemberId member) const;
@@ -98,6 +99,7 @@ class Tree final : private HandoffListener, private Slots::Listener, private Rol
 
   std::optional<Epoch> announced_epoch_;
   Time rival_known_at_ = kLongAgo;
+  Time line_read_at_ = kLongAgo;
   Time renew_at_ = kLongAgo;
   bool parent_unannounced_ = false;
   bool leaf_ = true;

@@ -71,6 +71,11 @@ void ModelCarrier::describe(link::Details& ours) const {
   ours.profile.nat = Nat::kCone;
 }
 
+bool ModelCarrier::is_leaf() const {
+  const Place& place = parts_.context.place;
+  return place.children.empty() && !place.is_hub(parts_.identity.contact().id);
+}
+
 link::Link* ModelCarrier::link_of(BootId boot) const {
   for (const auto& link : parts_.directory.links()) {
     if (link->boot() == boot && link->stage != link::Stage::kGone) return link.get();

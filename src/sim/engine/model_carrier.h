@@ -26,7 +26,8 @@ class ModelCarrier final : public link::Carrier {
                                     ByteView body);
   // Whether up or being made.
   size_t connections() const { return pairs_.size(); }
-  const Place& place() const { return parts_.context.place; }
+  // It has no children, and is none of those to whom everyone connects.
+  bool is_leaf() const;
 
   void describe(link::Details& ours) const override;
   Addresses connect(link::Link& link) override;

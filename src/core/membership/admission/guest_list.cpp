@@ -95,6 +95,7 @@ GuestTable::Row GuestList::row_of(MemberId member, bool caught_up) const {
                  !is_let_back_in(member, known, replica_);
     row.newest_run = account->boot;
     row.last_join = account->incarnation;
+    row.is_present = account->presence == Presence::kPresent;
   }
   return row;
 }
