@@ -23,6 +23,8 @@ constexpr Duration kTellEvery = 250ms;
 // A list that the parent does not repeat is out of date, and is checked.
 constexpr Duration kBelievedFor = 8 * kTellEvery;
 
+constexpr size_t kMostListed = kMaxMessageBytes / sizeof(MemberId) - 1;
+
 enum class Kind : uint8_t {
   kHail,
   kHere,
@@ -168,7 +170,7 @@ void SilentMembers::on_message(const Contact& from, Reader& body) {
 void SilentMembers::on_list(Reader& body) {
   std::vector<MemberId> listed;
   while (body.ok() && body.remaining() > 0) listed.push_back(body.fixed<MemberId>());
-  if (!body.ok() || listed.size() > kMaxMembers + 1) return body.fail();
+  if (!body.ok() || listed.size() > kMostListed) return body.fail();
   const auto gap = std::ranges::find(listed, kNobody);
   if (gap == listed.end()) return body.fail();
   std::vector<MemberId> silent(listed.begin(), gap);
@@ -217,8 +219,10 @@ void SilentMembers::believe(std::vector<MemberId> silent) {
 
 void SilentMembers::tell(MemberId child) {
   std::vector<MemberId> listed = silent_;
+  listed.resize(std::min(listed.size(), kMostListed - 1));
   listed.push_back(kNobody);
   listed.insert(listed.end(), asked_for_.begin(), asked_for_.end());
+  listed.resize(std::min(listed.size(), kMostListed));
   send(transport_, child, Kind::kList, listed);
 }
 

@@ -38,6 +38,6 @@ using Secret = std::array<uint8_t, 32>;
 using PublicKey = std::array<uint8_t, 32>;
 using Signature = std::array<uint8_t, 64>;
 
-inline constexpr size_t kMaxMembers = 160;
+inline constexpr size_t kMaxMembers = 510;
 
 }  // namespace lanternhall

@@ -117,6 +117,7 @@ void Directory::make_current(Link& link) {
   contact(link) = {link.id, link.boot(), link.card.credentials.key, link.profile()};
   current_ids_[link.contact] = link.id;
   current_links_[link.contact] = &link;
+  current_by_id_[link.id] = &link;
 }
 
 void Directory::forget(MemberId member) {
@@ -200,6 +201,7 @@ void Directory::set_stage(Link& link, Stage stage) {
   if (link.stage == Stage::kCurrent) {
     contact(link).path = Path::kNone;
     current_ids_[link.contact] = kNobody;
+    current_by_id_.erase(link.id);
   }
   if (stage != Stage::kCurrent) {
     link.probe_due = link.doubt_due = kNever;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <unordered_map>
 #include <vector>
 
 #include "core/boundary/context.h"
@@ -61,6 +62,10 @@ class Directory {
   }
 
   Link* current(MemberId member) const {
+    if (current_ids_.size() > kLargestMesh) [[unlikely]] {
+      const auto indexed = current_by_id_.find(member);
+      return indexed != current_by_id_.end() ? indexed->second : nullptr;
+    }
     const auto found = std::ranges::find(current_ids_, member);
     if (found == current_ids_.end() || member == kNobody) return nullptr;
     return current_links_[found - current_ids_.begin()];
@@ -133,6 +138,7 @@ class Directory {
   std::vector<Contact> contacts_;
   std::vector<MemberId> current_ids_;  // these two in the order of contacts_
   std::vector<Link*> current_links_;
+  std::unordered_map<MemberId, Link*> current_by_id_;  // a short list is quicker to search
   std::vector<Ban> bans_;
   std::vector<BootId> tombstones_;  // runs whose links were freed, oldest first
   uint64_t unused_number_ = 0;      // above all that any freed session has sent

@@ -353,7 +353,7 @@ Audience Outlet::audience(Direction direction) const {
     listeners += 1 + path.audience().listeners;
     reach = std::max(reach, path.one_way() + path.audience().reach);
   }
-  return {static_cast<uint8_t>(std::min<uint32_t>(listeners, kMaxMembers)), reach};
+  return {static_cast<uint8_t>(std::min<uint32_t>(listeners, UINT8_MAX)), reach};
 }
 
 uint32_t Outlet::media_kbps() const { return budget().for_media(budget().kbps); }

@@ -326,6 +326,24 @@ struct MapUpdate {
   }
 };
 
+// The same in a large call, with only the rows that have changed. `update.version` is the newest of
+// which the sender has heard, and `update.entries` has the changes after `since` up to `through`.
+struct MapChanges {
+  MapUpdate update;
+  uint64_t since = 0;
+  uint64_t through = 0;
+  static void fields(auto& self, auto& codec) {
+    codec(self.update, self.since, self.through);
+    codec.require(self.since <= self.through && self.through <= self.update.version.number);
+  }
+};
+
+// From a newcomer to a large call, which has no parent to tell what it lacks.
+struct MapAsk {
+  MapVersion has;
+  static void fields(auto& self, auto& codec) { codec(self.has.epoch, self.has.number); }
+};
+
 // A plan's word to one member, from the root or from a peer above it. Its feed goes on meanwhile.
 struct Advice {
   enum Kind : uint8_t {
@@ -394,10 +412,10 @@ struct TransferRefusal {
 };
 
 // A message's position here is its first byte on Channel::kTree.
-using TreeMessage =
-    std::variant<Prepare, Grant, Refusal, Probe, ProbeEcho, Commit, Rescue, Release, Renew, Report,
-                 MapUpdate, Advice, TransferAsk, TransferRefusal, Hail, HailReply, Dismiss, Reserve,
-                 Pulse, Proclaim, Crown, Stranded, Accuse, Booking, CrownRefusal>;
+using TreeMessage = std::variant<Prepare, Grant, Refusal, Probe, ProbeEcho, Commit, Rescue, Release,
+                                 Renew, Report, MapUpdate, Advice, TransferAsk, TransferRefusal,
+                                 Hail, HailReply, Dismiss, Reserve, Pulse, Proclaim, Crown,
+                                 Stranded, Accuse, Booking, CrownRefusal, MapChanges, MapAsk>;
 
 ByteView probe_padding();
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <climits>
+#include <utility>
 
 namespace lanternhall::tree {
 namespace {
@@ -13,29 +14,9 @@ constexpr Duration kReportRetry = 2 * kPublishInterval;
 constexpr Duration kPredecessorSilence = 700ms;
 constexpr uint32_t kUnknownAccessMs = 25;
 
-// Three bytes of the id keep a call of 128 in one datagram. A clash only spoils a hint.
-using Tag = std::array<uint8_t, 3>;
-struct PackedEntry {
-  Tag tag;
-  uint8_t parent;  // position in the map
-  uint8_t comfortable : 7;
-  uint8_t pinned : 1;
-  uint8_t most;
-  uint8_t access_ms;
-  uint8_t domain;
-  uint8_t edge_ms;
-};
 constexpr Duration kNearRoundTrip = media::kPlayable / 2;
 constexpr uint32_t kMostComfortable = 127;
-constexpr uint8_t kNoParent = UINT8_MAX;
-static_assert(kMaxMembers < kNoParent &&
-              kMaxMembers * sizeof(PackedEntry) + 80 <= kMaxMessageBytes);
-
-Tag tag_of(MemberId member) {
-  const auto bits = static_cast<uint64_t>(member);
-  return {static_cast<uint8_t>(bits), static_cast<uint8_t>(bits >> 8),
-          static_cast<uint8_t>(bits >> 16)};
-}
+constexpr uint32_t kUsualRelayKbps = 15'000;
 
 uint8_t clamp_byte(uint64_t value) { return std::min<uint64_t>(value, UINT8_MAX); }
 
@@ -51,12 +32,22 @@ uint32_t one_way_ms(const Contact* contact) {
   return measured && contact->path == Path::kDirect ? clamp_byte(contact->round_trip / 2ms) : 0;
 }
 
-PackedEntry entry_at(ByteView packed, size_t position) {
-  Reader in(packed.subspan(std::min(position * sizeof(PackedEntry), packed.size())));
-  return in.fixed<PackedEntry>();
+}  // namespace
+
+const Survey::Entry* Survey::entry_of(MemberId member) const {
+  const auto found = entry_at_.find(member);
+  return found != entry_at_.end() ? &entries_[found->second] : nullptr;
 }
 
-}  // namespace
+Survey::Entry* Survey::entry_of(MemberId member) {
+  const auto found = entry_at_.find(member);
+  return found != entry_at_.end() ? &entries_[found->second] : nullptr;
+}
+
+void Survey::index_entries() {
+  entry_at_.clear();
+  for (size_t i = 0; i < entries_.size(); ++i) entry_at_.emplace(entries_[i].member, i);
+}
 
 Report Survey::own_report() {
   // Half the shortest round trip to anyone is mostly this peer's own access link.
@@ -142,18 +133,17 @@ void Survey::tick() {
     return;
   }
   record(around_.self(), own_report());
-  changed_ |=
-      std::erase_if(entries_, [&](const Entry& entry) {
-        // Under heavy loss several reports in a row go missing, from a member that is heard.
-        const Contact* contact = around_.transport.find(entry.member);
-        const bool heard =
-            contact != nullptr && around_.now() - contact->last_heard < 2 * kReportInterval;
-        return around_.now() - entry.heard_at >
-                   (heard && !entry.inherited ? 8 : 4) * kReportInterval ||
-               (entry.member != around_.self() && around_.path_to(entry.member) == Path::kNone);
-      }) > 0;
+  const size_t dropped = std::erase_if(entries_, [&](const Entry& entry) {
+    // Under heavy loss several reports in a row go missing, from a member that is heard.
+    const Contact* contact = around_.transport.find(entry.member);
+    const bool heard =
+        contact != nullptr && around_.now() - contact->last_heard < 2 * kReportInterval;
+    return around_.now() - entry.heard_at > (heard && !entry.inherited ? 8 : 4) * kReportInterval ||
+           (entry.member != around_.self() && around_.path_to(entry.member) == Path::kNone);
+  });
+  if (dropped > 0) index_entries();
   name_backup();
-  changed_ |= version_.epoch != upstream_.epoch();
+  changed_ |= dropped > 0 || newest_.epoch != upstream_.epoch() || rows_.has_unsent_rows();
   if (predecessor_ != predecessor()) forget_predecessor();
   if (changed_ && around_.now() - published_at_ >= kPublishInterval) publish();
 }
@@ -216,8 +206,8 @@ void Survey::name_backup() {
 }
 
 bool Survey::has_reported(MemberId member) const {
-  const auto entry = std::ranges::find(entries_, member, &Entry::member);
-  return entry != entries_.end() && !entry->inherited &&
+  const Entry* entry = entry_of(member);
+  return entry != nullptr && !entry->inherited &&
          entry->heard_at >=
              std::max(around_.now() - 2 * kReportInterval - kReportRetry, upstream_.attached_at());
 }
@@ -229,11 +219,15 @@ void Survey::ask_for_first_map() {
     return;
   }
   next_map_ask_ = around_.now() + std::min(2 * kHeartbeatInterval * ++map_asks_, kReportInterval);
+  if (map_source_ != kNobody) {
+    next_map_ask_ = around_.now() + 2 * around_.answer_time(map_source_);
+    return around_.send(std::exchange(map_source_, kNobody), MapAsk{version()});
+  }
   around_.send(contacts[around_.context.random.below(contacts.size())].id, Hail{});
 }
 
 void Survey::on(MemberId from, const Hail& hail) {
-  if (hail.position.label.epoch == Epoch{} && upstream_.fed()) send_map(from);
+  if (hail.position.label.epoch == Epoch{} && upstream_.fed()) send_map(from, rows_.number());
 }
 
 void Survey::report_to_root() {
@@ -252,15 +246,11 @@ void Survey::report_to_root() {
 }
 
 bool Survey::map_shows(const Report& report) const {
-  const Tag own = tag_of(around_.self());
-  for (size_t i = 0; i < packed_.size() / sizeof(PackedEntry); ++i) {
-    const PackedEntry entry = entry_at(packed_, i);
-    if (entry.tag == own) {
-      return entry_at(packed_, entry.parent).tag == tag_of(report.parent) &&
-             entry.most == report.most && (entry.pinned != 0) == report.pinned;
-    }
-  }
-  return false;
+  const std::span<const MapRow> rows = rows_.rows();
+  const auto own = std::ranges::find(rows, MapRow::tag_of(around_.self()), &MapRow::tag);
+  return own != rows.end() && own->parent < rows.size() &&
+         rows[own->parent].tag == MapRow::tag_of(report.parent) && own->most == report.most &&
+         own->pinned == report.pinned;
 }
 
 void Survey::on(MemberId from, const Report& report) {
@@ -270,8 +260,8 @@ void Survey::on(MemberId from, const Report& report) {
 }
 
 void Survey::on(MemberId from, const CrownRefusal& refusal) {
-  const auto entry = std::ranges::find(entries_, from, &Entry::member);
-  if (entry != entries_.end() && refusal.epoch == upstream_.epoch()) {
+  Entry* const entry = entry_of(from);
+  if (entry != nullptr && refusal.epoch == upstream_.epoch()) {
     entry->report.reluctance.intent = refusal.intent;
   }
 }
@@ -296,22 +286,23 @@ void Survey::forget_predecessor() {
 
 void Survey::record(MemberId member, const Report& report) {
   const BootId boot = run_of(member);
-  for (Entry& entry : entries_) {
-    if (entry.member != member) continue;
+  if (Entry* known = entry_of(member)) {
+    Entry& entry = *known;
     changed_ |= entry.report != report;
     if (report.rescued && report.parent != entry.report.parent) doubt(entry.report.parent);
-    entry = {member, report, around_.now(), false, entry.domain, boot};
+    entry = {member, report, around_.now(), false, entry.domain, boot, entry.row};
     return;
   }
   if (entries_.size() == kMaxMembers) return;
+  entry_at_[member] = entries_.size();
   entries_.push_back({member, report, around_.now(), false, 0, boot});
   changed_ = true;
 }
 
 // It is offered to nobody until it reports again.
 void Survey::doubt(MemberId member) {
-  const auto entry = std::ranges::find(entries_, member, &Entry::member);
-  if (entry != entries_.end()) entry->report.comfortable = entry->report.most = 0;
+  Entry* entry = entry_of(member);
+  if (entry != nullptr) entry->report.comfortable = entry->report.most = 0;
 }
 
 BootId Survey::run_of(MemberId member) const {
@@ -321,16 +312,16 @@ BootId Survey::run_of(MemberId member) const {
 
 // That a run was leaving says nothing of the member's next.
 Intent Survey::intent_of(MemberId member) const {
-  const auto entry = std::ranges::find(entries_, member, &Entry::member);
-  if (entry == entries_.end()) return Intent::kStaying;
+  const Entry* entry = entry_of(member);
+  if (entry == nullptr) return Intent::kStaying;
   const BootId run = run_of(member);
   const bool holds = entry->inherited || run == BootId{} || run == entry->boot;
   return holds ? entry->report.reluctance.intent : Intent::kStaying;
 }
 
 Report Survey::report_of(MemberId member) const {
-  const auto entry = std::ranges::find(entries_, member, &Entry::member);
-  return entry != entries_.end() ? entry->report : Report{};
+  const Entry* entry = entry_of(member);
+  return entry != nullptr ? entry->report : Report{};
 }
 
 bool Survey::has_children(MemberId member) const {
@@ -351,7 +342,7 @@ MemberId Survey::predecessor() const {
 
 bool Survey::awaited_by_successor() const {
   return around_.now() < awaited_until_ && upstream_.parent() != kNobody &&
-         (version_.epoch != upstream_.epoch() || predecessor_ == around_.self());
+         (newest_.epoch != upstream_.epoch() || predecessor_ == around_.self());
 }
 
 void Survey::on_crowned(MemberId by) {
@@ -371,6 +362,11 @@ void Survey::on_became_root() {
     return entry.member == around_.self() || entry.member == kNobody;
   });
   entries_.insert(entries_.begin(), {around_.self(), own_report(), around_.now(), false, domain});
+  // A map that is partly out of date may show a member twice.
+  entry_at_.clear();
+  std::erase_if(entries_,
+                [&](const Entry& entry) { return !entry_at_.emplace(entry.member, 0).second; });
+  index_entries();
   successor_ = backup_ = kNobody;
   changed_ = true;
   // Until the orphans report, the old map is the better guide for them.
@@ -384,36 +380,55 @@ void Survey::announce_successor(MemberId successor) {
   if (upstream_.is_root()) publish();
 }
 
-void Survey::publish() {
-  packed_.resize(entries_.size() * sizeof(PackedEntry));
-  Writer out(packed_);
-  for (const Entry& entry : entries_) {
-    const auto parent = std::find_if(entries_.begin(), entries_.end(), [&](const Entry& other) {
-      return other.member == entry.report.parent;
-    });
-    out.fixed(PackedEntry{
-        tag_of(entry.member),
-        parent == entries_.end() ? kNoParent : static_cast<uint8_t>(parent - entries_.begin()),
-        static_cast<uint8_t>(std::min(entry.report.comfortable, kMostComfortable)),
-        entry.report.pinned, clamp_byte(entry.report.most), clamp_byte(entry.report.access_ms),
-        entry.domain, clamp_byte(entry.report.edge_ms)});
+// On a large map each member keeps its row, so that few change when another comes or goes.
+void Survey::assign_rows() {
+  std::vector<bool> taken(kMaxMembers);
+  for (Entry& entry : entries_) {
+    if (entries_.size() <= MapRows::kMostSentWhole) entry.row = MapRow::kNoParent;
+    if (entry.row < taken.size()) taken[entry.row] = true;
   }
-  version_ = {upstream_.position().label.epoch, version_.number + 1};
+  uint16_t vacant = 0;
+  for (Entry& entry : entries_) {
+    if (entry.row < taken.size()) continue;
+    while (taken[vacant]) ++vacant;
+    entry.row = vacant++;
+  }
+}
+
+void Survey::publish() {
+  assign_rows();
+  std::vector<MapRow> rows(std::ranges::max(entries_, {}, &Entry::row).row + 1);
+  for (const Entry& entry : entries_) {
+    const Report& report = entry.report;
+    const Entry* parent = entry_of(report.parent);
+    rows[entry.row] = {.tag = MapRow::tag_of(entry.member),
+                       .parent = parent != nullptr ? parent->row : MapRow::kNoParent,
+                       .comfortable = clamp_byte(std::min(report.comfortable, kMostComfortable)),
+                       .pinned = report.pinned,
+                       .most = clamp_byte(report.most),
+                       .access_ms = clamp_byte(report.access_ms),
+                       .domain = entry.domain,
+                       .edge_ms = clamp_byte(report.edge_ms)};
+  }
+  const Epoch epoch = upstream_.position().label.epoch;
+  if (epoch != newest_.epoch && rows.size() > MapRows::kMostSentWhole) rows_.begin_epoch();
+  const uint64_t before = rows_.number();
+  rows_.publish(std::move(rows));
+  newest_ = {epoch, rows_.number()};
   if (const uint32_t gap = measure_domain_gap(); has_moved(domain_gap_ms_, gap))
     domain_gap_ms_ = gap;
   changed_ = false;
   published_at_ = around_.now();
-  send_map_to_children();
+  send_map_to_children(before);
 }
 
-void Survey::on(MemberId /*from*/, const MapUpdate& update) {
-  const bool followed = upstream_.epoch() == Epoch{} || update.version.epoch == upstream_.epoch();
-  if (upstream_.is_root() || !followed ||
-      (update.version.epoch == version_.epoch && update.version <= version_) ||
-      update.entries.size() > kMaxMembers * sizeof(PackedEntry)) {
-    return;
-  }
-  version_ = update.version;
+bool Survey::follows(const MapVersion& version) const {
+  return !upstream_.is_root() &&
+         (upstream_.epoch() == Epoch{} || version.epoch == upstream_.epoch());
+}
+
+void Survey::take_heading(const MapUpdate& update) {
+  newest_ = update.version;
   domain_gap_ms_ = update.domain_gap_ms;
   if (successor_ != update.successor || predecessor_ != update.predecessor ||
       backup_ != update.backup)
@@ -422,84 +437,159 @@ void Survey::on(MemberId /*from*/, const MapUpdate& update) {
   successor_ = update.successor;
   predecessor_ = update.predecessor;
   predecessor_until_ = around_.now() + kLongestOverlap;
-  packed_.assign(update.entries.begin(), update.entries.end());
-  send_map_to_children();
 }
 
-void Survey::on_child_has(MemberId child, MapVersion version) {
-  if (version != version_ && version_.epoch == upstream_.epoch()) send_map(child);
+void Survey::on(MemberId /*from*/, const MapUpdate& update) {
+  if (!follows(update.version) ||
+      (update.version.epoch == newest_.epoch && update.version <= newest_) ||
+      !rows_.read_whole(update.version.number, update.entries)) {
+    return;
+  }
+  take_heading(update);
+  send_map_to_children(0);
 }
 
-void Survey::send_map(MemberId to) {
+// The heading counts even beyond a gap in the changes, since a transfer may depend on it.
+void Survey::on(MemberId from, const MapChanges& changes) {
+  const auto& [update, since, through] = changes;
+  if (!follows(update.version)) return;
+  const bool is_news = update.version.epoch != newest_.epoch || update.version > newest_;
+  if (update.version.epoch != newest_.epoch) rows_.begin_epoch();
+  if (is_news) take_heading(update);
+  const uint64_t before = rows_.number();
+  if (since <= before && through > before) rows_.read_changes(since, through, update.entries);
+  if (upstream_.epoch() == Epoch{} && around_.path_to(from) == Path::kDirect &&
+      std::exchange(map_source_, from) == kNobody && !std::exchange(asked_for_rows_, true)) {
+    next_map_ask_ = around_.now();
+    around_.run_soon();
+  }
+  if (is_news || rows_.number() > before) send_map_to_children(before);
+}
+
+void Survey::on_child_has(MemberId child, MapVersion has) {
+  if (has == version() || newest_.epoch != upstream_.epoch()) return;
+  if (has.epoch != newest_.epoch) has.number = 0;
+  if (has.number < rows_.number() || !rows_.is_large()) send_map(child, has.number);
+}
+
+MapUpdate Survey::heading() const {
   const bool hands_over = upstream_.is_root() && successor_ != kNobody;
-  const MapUpdate update{
-      version_, domain_gap_ms_, backup_, successor_, hands_over ? around_.self() : predecessor(),
-      packed_};
-  around_.send(to, update, Priority::kRoutine);
+  return {newest_, domain_gap_ms_, backup_, successor_,
+          hands_over ? around_.self() : predecessor()};
 }
 
-void Survey::send_map_to_children() {
+void Survey::send_map(MemberId to) { send_map(to, std::min(sent_since_, rows_.number())); }
+
+void Survey::send_map(MemberId to, uint64_t since) {
+  MapUpdate update = heading();
+  if (!rows_.is_large() && version() == newest_) {
+    const Bytes whole = rows_.write_whole();
+    update.entries = whole;
+    return around_.send(to, update, Priority::kRoutine);
+  }
+  do {
+    std::array<uint8_t, kMaxMessageBytes> storage;
+    Writer out(storage);
+    const uint64_t through = rows_.write_changes(since, out);
+    update.entries = out.written();
+    around_.send(to, MapChanges{update, std::exchange(since, through), through},
+                 Priority::kRoutine);
+  } while (since < rows_.number());
+}
+
+// A few changes go along with the next, so that a lost message leaves no gap.
+void Survey::send_map_to_children(uint64_t since) {
+  constexpr uint64_t kMostRepeated = 16;
+  const uint64_t earlier = std::exchange(sent_since_, since);
+  if (earlier < since && since - earlier <= kMostRepeated) since = earlier;
   for (const Slot& slot : slots_.slots()) {
-    if (slot.state == Slot::State::kActive) send_map(slot.child);
+    if (slot.state == Slot::State::kActive) send_map(slot.child, since);
   }
 }
 
-// Members that this peer does not know come out as kNobody.
+// In the order of the rows. Members that this peer does not know come out as kNobody.
 std::vector<Survey::Entry> Survey::unpack() const {
-  const auto resolve = [&](const Tag& tag) {
-    for (const Contact& contact : around_.transport.contacts()) {
-      if (tag_of(contact.id) == tag) return contact.id;
-    }
-    return tag == tag_of(around_.self()) ? around_.self() : kNobody;
-  };
-  std::vector<Entry> entries(packed_.size() / sizeof(PackedEntry));
-  for (size_t i = 0; i < entries.size(); ++i) entries[i].member = resolve(entry_at(packed_, i).tag);
-  for (size_t i = 0; i < entries.size(); ++i) {
-    const PackedEntry packed = entry_at(packed_, i);
-    const MemberId parent =
-        packed.parent < entries.size() ? entries[packed.parent].member : kNobody;
-    entries[i].report = {parent, packed.comfortable, packed.most, packed.access_ms};
-    entries[i].report.pinned = packed.pinned != 0;
-    entries[i].report.edge_ms = packed.edge_ms;
+  std::vector<std::pair<uint32_t, MemberId>> known{
+      {MapRow::tag_of(around_.self()), around_.self()}};
+  for (const Contact& contact : around_.transport.contacts())
+    known.emplace_back(MapRow::tag_of(contact.id), contact.id);
+  std::ranges::sort(known);
+  const std::span<const MapRow> rows = rows_.rows();
+  std::vector<Entry> entries(rows.size());
+  for (size_t i = 0; i < rows.size(); ++i) {
+    const auto found = std::ranges::lower_bound(known, std::pair(rows[i].tag, kNobody));
+    if (found != known.end() && found->first == rows[i].tag) entries[i].member = found->second;
+  }
+  for (size_t i = 0; i < rows.size(); ++i) {
+    const MapRow& row = rows[i];
+    const MemberId parent = row.parent < entries.size() ? entries[row.parent].member : kNobody;
+    entries[i].report = {parent, row.comfortable, row.most, row.access_ms};
+    entries[i].report.pinned = row.pinned;
+    entries[i].report.edge_ms = row.edge_ms;
     entries[i].heard_at = around_.now();
     entries[i].inherited = true;
-    entries[i].domain = packed.domain;
+    entries[i].domain = row.domain;
+    entries[i].row = static_cast<uint16_t>(i);
   }
   return entries;
 }
 
+// A newcomer to a large call chooses its parent before it has everyone's card. A relay that it does
+// not know then goes by its tag, and takes no child, so that those below still hang from the root.
+std::vector<Contact> Survey::stand_in_for_relays(std::vector<Entry>& entries) const {
+  std::vector<Contact> unknown;
+  const std::span<const MapRow> rows = rows_.rows();
+  if (!rows_.is_large() || upstream_.epoch() != Epoch{}) return unknown;
+  for (size_t i = 0; i < rows.size(); ++i) {
+    if (rows[i].parent >= rows.size() || rows[rows[i].parent].tag == 0) continue;
+    Entry& relay = entries[rows[i].parent];
+    if (relay.member == kNobody) {
+      relay.member = MemberId{rows[rows[i].parent].tag};
+      relay.report.comfortable = relay.report.most = 0;
+      unknown.push_back({.id = relay.member, .profile = {.uplink_kbps = kUsualRelayKbps}});
+    }
+    entries[i].report.parent = relay.member;
+  }
+  return unknown;
+}
+
 TreeMap Survey::map() const {
-  const std::vector<Entry> entries = upstream_.is_root() ? entries_ : unpack();
+  std::vector<Entry> entries = upstream_.is_root() ? entries_ : unpack();
+  const std::vector<Contact> stand_ins = stand_in_for_relays(entries);
+  // In order of id, so that every member breaks ties the same way.
+  std::vector<std::pair<MemberId, const Contact*>> contacts{
+      {around_.self(), &around_.transport.self()}};
+  for (const Contact& contact : around_.transport.contacts())
+    contacts.emplace_back(contact.id, &contact);
+  for (const Contact& contact : stand_ins) contacts.emplace_back(contact.id, &contact);
+  const auto id_of = [](const auto& contact) { return contact.first; };
+  std::ranges::sort(contacts, {}, id_of);
+  const auto node_of = [&](MemberId member) {
+    const auto found = std::ranges::lower_bound(contacts, member, {}, id_of);
+    const bool known = found != contacts.end() && found->first == member;
+    return known ? static_cast<int>(found - contacts.begin()) : TreeMap::kNone;
+  };
+  std::vector<const Entry*> placed(contacts.size());
+  for (const Entry& entry : entries) {
+    const int node = node_of(entry.member);
+    if (node != TreeMap::kNone && placed[node] == nullptr) placed[node] = &entry;
+  }
   std::vector<TreeMap::Node> nodes;
-  std::vector<MemberId> parents;
-  const auto add = [&](const Contact& contact) {
-    const auto entry = std::ranges::find(entries, contact.id, &Entry::member);
-    const bool placed = entry != entries.end();
-    const Report report = placed ? entry->report : Report{.most = 1, .access_ms = kUnknownAccessMs};
-    nodes.push_back({.id = contact.id,
-                     .profile = contact.profile,
+  nodes.reserve(contacts.size());
+  for (const auto& [id, contact] : contacts) {
+    const Entry* entry = placed[nodes.size()];
+    const Report report = entry ? entry->report : Report{.most = 1, .access_ms = kUnknownAccessMs};
+    nodes.push_back({.id = id,
+                     .profile = contact->profile,
+                     .parent = node_of(report.parent),
                      .comfortable = static_cast<int>(report.comfortable),
                      .most = static_cast<int>(report.most),
                      .access_ms = static_cast<int>(report.access_ms),
-                     .domain = placed ? entry->domain : 0,
-                     .orphaned = placed && entry != entries.begin() && report.parent == kNobody,
+                     .domain = entry ? entry->domain : 0,
+                     .orphaned = entry && entry != entries.data() && report.parent == kNobody,
                      .pinned = report.pinned,
                      .measured = {{{report.parent, static_cast<int>(report.edge_ms)},
-                                   {around_.self(), static_cast<int>(one_way_ms(&contact))}}}});
-    parents.push_back(report.parent);
-  };
-  // In order of id, so that every member breaks ties the same way.
-  std::vector<const Contact*> contacts{&around_.transport.self()};
-  for (const Contact& contact : around_.transport.contacts()) contacts.push_back(&contact);
-  std::sort(contacts.begin(), contacts.end(),
-            [](const Contact* a, const Contact* b) { return a->id < b->id; });
-  for (const Contact* contact : contacts) add(*contact);
-
-  for (size_t child = 0; child < nodes.size(); ++child) {
-    const auto parent = std::find_if(nodes.begin(), nodes.end(), [&](const TreeMap::Node& node) {
-      return node.id == parents[child];
-    });
-    if (parent != nodes.end()) nodes[child].parent = static_cast<int>(parent - nodes.begin());
+                                   {around_.self(), static_cast<int>(one_way_ms(contact))}}}});
   }
   return {std::move(nodes), entries.empty() ? upstream_.newest_root() : entries.front().member,
           backup_, static_cast<int>(domain_gap_ms_)};

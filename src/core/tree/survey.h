@@ -1,7 +1,9 @@
 #pragma once
 
+#include <unordered_map>
 #include <vector>
 
+#include "core/tree/map_rows.h"
 #include "core/tree/planning/tree_map.h"
 #include "core/tree/slots.h"
 
@@ -21,6 +23,8 @@ class Survey {
 
   void on(MemberId from, const Report& report);
   void on(MemberId from, const MapUpdate& update);
+  void on(MemberId from, const MapChanges& changes);
+  void on(MemberId from, const MapAsk& ask) { on_child_has(from, ask.has); }
   void on(MemberId from, const Hail& hail);
   void on(MemberId from, const CrownRefusal& refusal);
   void on_child_has(MemberId child, MapVersion version);
@@ -61,7 +65,7 @@ class Survey {
   }
   uint32_t room_of(MemberId member) const { return report_of(member).most; }
 
-  MapVersion version() const { return version_; }
+  MapVersion version() const { return {newest_.epoch, rows_.number()}; }
   // Every member that this peer has a path to. Those that the root has not placed are detached.
   TreeMap map() const;
 
@@ -73,8 +77,12 @@ class Survey {
     bool inherited = false;  // from the last root's map
     uint8_t domain = 0;
     BootId boot{};  // of the run that reported
+    uint16_t row = MapRow::kNoParent;
   };
 
+  const Entry* entry_of(MemberId member) const;
+  Entry* entry_of(MemberId member);
+  void index_entries();
   Report own_report();
   uint32_t measure_edge() const;
   BootId run_of(MemberId member) const;
@@ -88,16 +96,23 @@ class Survey {
   void forget_predecessor();
   void name_backup();
   void publish();
-  void send_map_to_children();
+  void assign_rows();
+  bool follows(const MapVersion& version) const;
+  void take_heading(const MapUpdate& update);
+  MapUpdate heading() const;
+  void send_map(MemberId to, uint64_t since);
+  void send_map_to_children(uint64_t since);
   std::vector<Entry> unpack() const;
+  std::vector<Contact> stand_in_for_relays(std::vector<Entry>& entries) const;
   bool map_shows(const Report& report) const;
 
   Surroundings& around_;
   const Upstream& upstream_;
   const Slots& slots_;
 
-  MapVersion version_;
-  Bytes packed_;  // the root first
+  MapVersion newest_;  // that it has heard of
+  MapRows rows_;
+  uint64_t sent_since_ = 0;  // to the children, last time
   uint32_t domain_gap_ms_ = 0;
   MemberId backup_ = kNobody;
   Time backup_named_at_ = kLongAgo;
@@ -113,9 +128,12 @@ class Survey {
   Epoch reported_in_;
   Time next_map_ask_ = kLongAgo;
   int64_t map_asks_ = 0;
+  MemberId map_source_ = kNobody;  // of a newcomer
+  bool asked_for_rows_ = false;
   Time reported_at_ = kLongAgo;
 
   std::vector<Entry> entries_;  // the root's own, newer than what it has published
+  std::unordered_map<MemberId, size_t> entry_at_;
   bool changed_ = false;
   Time published_at_ = kLongAgo;
 };

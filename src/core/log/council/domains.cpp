@@ -16,7 +16,7 @@ Distances measure(const Transport& transport) {
   Distances distances;
   for (const Contact* neighbour : transport.neighbours()) {
     const Contact& contact = *neighbour;
-    if (contact.least_round_trip == Duration{} || distances.members.size() == kMaxMembers) {
+    if (contact.least_round_trip == Duration{} || distances.members.full()) {
       continue;
     }
     const auto ms = std::clamp<Duration::rep>(contact.least_round_trip / 1ms, 1, UINT8_MAX);
@@ -87,9 +87,14 @@ void Domains::begin_guessing() {
     sampled_.push_back(contact.id);
   }
   for (DomainSampler::Site& site : sites) site.round_trips_ms.resize(sites.size());
+  std::map<uint16_t, size_t> site_of;
+  for (size_t site = 0; site < sites.size(); ++site) site_of[tag_of(sampled_[site])] = site;
   const auto take = [&](size_t from, const Distances& distances) {
-    for (size_t to = 0; to < sites.size(); ++to) {
-      const auto ms = static_cast<float>(ms_to(tag_of(sampled_[to]), distances));
+    for (const Distances::To& distance : distances.members) {
+      const auto site = site_of.find(distance.tag);
+      if (site == site_of.end()) continue;
+      const size_t to = site->second;
+      const auto ms = static_cast<float>(distance.ms);
       float& least = sites[from].round_trips_ms[to];
       if (ms > 0 && (least == 0 || ms < least)) sites[to].round_trips_ms[from] = least = ms;
     }

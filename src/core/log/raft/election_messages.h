@@ -48,7 +48,7 @@ struct Distances {
 
     static void fields(auto& self, auto& codec) { codec(self.tag, self.ms); }
   };
-  ShortList<To, kMaxMembers> members;
+  ShortList<To, 160> members;
 
   static void fields(auto& self, auto& codec) { codec(self.members); }
 };
