@@ -8,6 +8,8 @@ namespace lanternhall::browser {
 namespace {
 
 constexpr Duration kServerAnswersWithin = 20s;
+// A glance at another tab should not move the call.
+constexpr Duration kHiddenForLong = 20s;
 constexpr std::string_view kToken = "lanternhall 1 page token";
 
 // A browser is one member for each name under which it joins a call. So a reload is the same
@@ -202,6 +204,13 @@ void Tab::on_media_message(Time now, ByteView message) {
   settle(now);
 }
 
+void Tab::on_device(Time now, bool is_phone, bool is_hidden) {
+  if (stage_ != Stage::kRunning) return;
+  last_resort_from_ = is_hidden ? now + kHiddenForLong : kNever;
+  session().peer(now).set_last_resort(now, is_phone);
+  settle(now);
+}
+
 void Tab::on_network_changed(Time now) {
   servers_.reconnect(now);
   if (stage_ != Stage::kRunning) return;
@@ -272,6 +281,10 @@ void Tab::handle_timeout(Time now) {
   if (!warned_of_audio_ && carrier_->connections().lacks_blanks(now)) {
     warned_of_audio_ = true;
     session().warn("this browser lets the page send nothing until you click anywhere in it");
+  }
+  if (now >= last_resort_from_) {
+    last_resort_from_ = kNever;
+    session().peer(now).set_last_resort(now, true);
   }
   session().handle_timeout(now);
   settle(now);

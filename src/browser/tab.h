@@ -51,6 +51,7 @@ class Tab final : private Platform, private PageStore::Listener {
   void on_stored(Time now, const std::string& failure);
   void on_page_message(Time now, std::string_view message);
   void on_media_message(Time now, ByteView message);
+  void on_device(Time now, bool is_phone, bool is_hidden);
   void on_network_changed(Time now);
 
   void on_socket_open(size_t server) { servers_.on_open(server); }
@@ -100,6 +101,7 @@ class Tab final : private Platform, private PageStore::Listener {
   std::optional<uint8_t> servers_version_;
   std::string name_;
   bool creates_call_ = false;
+  Time last_resort_from_ = kNever;
   bool warned_of_audio_ = false;
   Invite invite_;
   std::optional<Secret> linked_identity_;  // of a moderator's link

@@ -94,7 +94,8 @@ TEST(Tabs, BehindASymmetricNatJoinOnlyByTurn) {
   for (const bool turn : {false, true}) {
     Story call({.council = CouncilPolicy::kServers, .has_pages = true, .turn = turn});
     call.join_all({"ada", "bo"}, kTab);
-    call.arrive("cy", {.nat = NatKind::kSymmetric, .ports = NatPorts::kRandom, .client = Client::kTab});
+    call.arrive("cy",
+                {.nat = NatKind::kSymmetric, .ports = NatPorts::kRandom, .client = Client::kTab});
     call.run_for(7s);
     EXPECT_EQ(call.state("cy"), turn ? PeerState::kConnected : PeerState::kDisconnected);
   }

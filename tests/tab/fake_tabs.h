@@ -26,6 +26,9 @@ class FakeTab final : private WebSocket, private Database, private Page {
 
   // Nothing more runs in it, and nobody is told.
   void crash();
+  void set_hidden(bool hidden) {
+    input([&](Tab& tab, Time now) { tab.on_device(now, false, hidden); });
+  }
   void ask(const nlohmann::json& request);
   void chat(const std::string& text) { ask({{"do", "chat"}, {"text", text}}); }
   void send_media(ByteView message) {

@@ -65,6 +65,20 @@ class Meeting : public testing::TestWithParam<bool> {
   int lines = 0;
 };
 
+TEST_P(Meeting, LosesAHostThatStaysHiddenButNotOneThatLooksAway) {
+  Tabs tabs = gather(3);
+  FakeTab& host = *take_host(tabs);
+  host.set_hidden(true);
+  time.run_for(10s);
+  host.set_hidden(false);
+  time.run_for(20s);
+  EXPECT_EQ(tabs[0]->view["host"], host.view["name"]);
+  host.set_hidden(true);
+  time.run_for(30s);
+  EXPECT_NE(tabs[0]->view["host"], host.view["name"]);
+  EXPECT_TRUE(all_chat(tabs, 1s));
+}
+
 TEST_P(Meeting, OfTabsIsJoinedWithinASecondAndThenOpensNoMoreConnections) {
   const Tabs tabs = gather(4);
   const Time began = time.now();

@@ -33,6 +33,7 @@ export class Peer {
     this.#onMessage = onMessage;
     const { signal } = this.#listening;
     addEventListener("online", () => this.#tell({ kind: "online" }), { signal });
+    document.addEventListener("visibilitychange", () => this.#tellDevice(), { signal });
     // The others then learn at once that this tab has gone.
     addEventListener("pagehide", () => this.#connections.closeAll(), { signal });
     this.#worker.onerror = () => this.#fail("The meeting's program could not be loaded, so reload this page.");
@@ -80,6 +81,11 @@ export class Peer {
     this.#worker.postMessage(message);
   }
 
+  #tellDevice() {
+    const phone = matchMedia("(pointer: coarse) and (hover: none)").matches;
+    this.#tell({ kind: "device", phone, hidden: document.hidden });
+  }
+
   /** @param {string} why */
   #fail(why) {
     this.close();
@@ -96,6 +102,7 @@ export class Peer {
     } else if (data.kind === "failed") {
       this.#fail(data.why);
     } else if (data.kind === "started") {
+      this.#tellDevice();
       this.#onStarted();
     } else {
       this.#connections.obey(data);
