@@ -68,7 +68,13 @@ ModelCarrier::ModelCarrier(const link::CarrierParts& parts, World& world,
 void ModelCarrier::describe(link::Details& ours) const {
   if (udp_) return udp_->describe(ours);
   ours.outside = self_.address();
-  ours.profile.nat = Nat::kCone;
+  // It takes two servers to see that a NAT is symmetric, and a TURN server hides that.
+  const check::Access access = world_.network.access(self_.seat);
+  const bool is_symmetric = access.nat == check::Nat::kSymmetric;
+  const bool shows =
+      is_symmetric && !access.has_turn && parts_.context.config.rendezvous.size() > 1;
+  ours.profile.nat = shows ? Nat::kSymmetric : Nat::kCone;
+  ours.profile.last_resort |= is_symmetric && access.has_turn;
 }
 
 bool ModelCarrier::is_leaf() const {
