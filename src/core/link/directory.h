@@ -91,6 +91,8 @@ class Directory {
     return call_size() >
            (has_pages_ || identity_.details().profile.page ? kLargestMeshOfAPage : kLargestMesh);
   }
+  // All are.
+  bool is_large() const { return call_size() > kLargestMesh; }
   bool is_on_demand(const Profile& a, const Profile& b) const {
     return call_size() > (a.page || b.page ? kLargestMeshOfAPage : kLargestMesh);
   }

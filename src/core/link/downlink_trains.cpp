@@ -58,7 +58,7 @@ Link* DownlinkTrains::choose_sender() {
     const Contact& contact = directory_.contact(*link);
     const Profile& profile = contact.profile;
     if (shares_address(identity_.details(), link->card.details) ||
-        !gauge().can_learn_from(profile.uplink_kbps))
+        !sender_.may_time_trains(*link) || !gauge().can_learn_from(profile.uplink_kbps))
       continue;
     const std::tuple rank(profile.lag_ms == 0, link->id != last_sender_,
                           std::min(profile.uplink_kbps, 2 * flow::DownlinkGauge::kAmpleKbps),

@@ -223,6 +223,11 @@ bool Sender::is_linked(const Contact& relay, const Link& target) const {
           place.is_hub(target.id) || relay.profile.partners.met(target.profile().partners));
 }
 
+bool Sender::may_time_trains(const Link& link) const {
+  if (!directory_.is_large()) return true;
+  return context_.place.source != kNobody && link.route.direct() && !context_.place.is_hub(link.id);
+}
+
 MemberId Sender::pick_relay(const Link& target) {
   MemberId best = kNobody;
   double best_score = 0;
@@ -234,6 +239,7 @@ MemberId Sender::pick_relay(const Link& target) {
     double weight = 1 + 15.0 * std::min(profile.uplink_kbps, kAmpleUplinkKbps) / kAmpleUplinkKbps;
     if (profile.downlink_kbps != 0) weight *= 1. * profile.downlink_kbps / kAmpleUplinkKbps;
     if (profile.nat == Nat::kOpen) weight *= 2;
+    if (profile.last_resort) weight /= 16;
     // A hub knows a way to everyone, if only through one more member.
     if (!is_linked(contact, target))
       weight /= directory_.is_sparse() && context_.place.is_hub(link->id) ? 4 : 100;

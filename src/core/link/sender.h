@@ -45,6 +45,8 @@ class Sender {
   size_t take_other_bytes() { return std::exchange(other_bytes_, 0); }
   flow::Downlink& downlink() { return downlink_; }
 
+  // In a large call, hundreds of newcomers would otherwise all measure their links at the hubs.
+  bool may_time_trains(const Link& link) const;
   // Whether that member can be expected to have a direct link to `target`.
   bool is_linked(const Contact& relay, const Link& target) const;
   // A member likely to reach `target`, other than the one in use. A new draw each time.

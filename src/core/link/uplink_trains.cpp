@@ -48,7 +48,7 @@ Link* UplinkTrains::choose_receiver(uint32_t kbps) {
   Link* best = nullptr;
   std::tuple<bool, Path, bool, uint32_t, uint32_t, bool, uint64_t> best_rank;
   for (const auto& link : directory_.links()) {
-    if (!directory_.in_touch(*link)) continue;
+    if (!directory_.in_touch(*link) || !sender_.may_time_trains(*link)) continue;
     const Contact& contact = directory_.contact(*link);
     const std::tuple rank(
         is_outside(*link), contact.path, contact.limit_kbps == kNoLimit && link->unanswered == 0,
@@ -194,7 +194,8 @@ void UplinkTrains::begin_soak() {
     if (!directory_.in_touch(*link) || !link->route.direct() || link->unanswered > 0) continue;
     const Contact& contact = directory_.contact(*link);
     const bool wide = contact.limit_kbps == kNoLimit && contact.profile.lag_ms == 0;
-    if (wide && (timed_on_lan_ || is_outside(*link))) fit.push_back(link.get());
+    if (wide && sender_.may_time_trains(*link) && (timed_on_lan_ || is_outside(*link)))
+      fit.push_back(link.get());
   }
   if (fit.empty()) return;
   std::ranges::stable_sort(fit, {}, [this](const Link* link) {
