@@ -7,13 +7,13 @@ from tests.outside.network import RENDEZVOUS, address
 from tests.outside.trials.peer import Peer, wait
 from tests.outside.trials.stage import Stage, assert_heard, assert_one_log, assert_whole
 
-MEMBERS = 150
+MEMBERS = 500
 HELD = 2048
 MIB = 1 << 20
 
 
 def member_cap(stage: Stage) -> None:
-    """Of ten who ask for the last five of 150 places, five get in. A leave frees one."""
+    """Of ten who ask for the last five of 500 places, five get in. A leave frees one."""
     stage.rendezvous()
     peers = [stage.start("p0")]
     peers += [stage.join(f"p{number}").connected() for number in range(1, MEMBERS - 5)]
