@@ -1,6 +1,7 @@
 """A peer that is told to leave ends within 3 s, whatever it is waiting for."""
 
 import os
+import select
 import threading
 import time
 
@@ -11,13 +12,16 @@ from harness.preload import HANGING_SYNC, preload
 
 
 def assert_ends_in_time(peer: Peer, by_signal: bool) -> None:
+    process = os.pidfd_open(peer.run.process.pid)  # Popen's own wait looks only every 50 ms.
     asked = now()
     if not by_signal:
         peer.run.stopped_at = asked
         peer.write(b'{"do":"leave"}\n')
     peer.stop()
-    assert peer.run.process.wait(20) == 0
+    select.select([process], [], [], 20)
     assert now() - asked < 3
+    os.close(process)
+    assert peer.run.process.wait(20) == 0
 
 
 @pytest.mark.parametrize("by_signal", [True, False])

@@ -6,15 +6,16 @@
 
 namespace lanternhall {
 
-// How the 3 s of a leave are spent. Each is counted from its beginning.
+// How the 3 s of a leave are spent. Each is counted from its beginning. The rest is slack: a
+// busy machine takes 200 ms to deliver a signal and end a process.
 namespace leave_budget {
 
 inline constexpr Duration kQueuedRequests = 1500ms;  // then those that have no number are refused
 inline constexpr Duration kHandOver = 2100ms;        // of children and the root's role
-inline constexpr Duration kSignOff = 2600ms;         // then the others log the leave by themselves
-inline constexpr Duration kLastWrite = 2700ms;       // a slow disk is waited for no longer
-inline constexpr Duration kClose = 2800ms;           // of storage
-inline constexpr Duration kExit = 2850ms;            // of the process, whatever it waits for
+inline constexpr Duration kSignOff = 2400ms;         // then the others log the leave by themselves
+inline constexpr Duration kLastWrite = 2500ms;       // a slow disk is waited for no longer
+inline constexpr Duration kClose = 2600ms;           // of storage
+inline constexpr Duration kExit = 2650ms;            // of the process, whatever it waits for
 // Seats change hands one at a time. This is enough for all of them on round trips of a second.
 inline constexpr Duration kLongestExtension = 20s;
 inline constexpr Duration kLastWriteAfterExtension = 500ms;
