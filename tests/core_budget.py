@@ -23,11 +23,10 @@ SHARES_A_CORE = 3
 CALM_LOAD = 0.55
 LOAD_WINDOW_S = 0.05
 ALWAYS_USED = 0.25  # of the budget, so that the tests end on a machine that others keep busy
-ALONE = math.inf
 # The first entry that a test's id starts with gives its cores: about twice what it uses on
 # average, since peers are busy together. Tests start in this order, which has the longest first.
 CORES = {
-    "tests/swarm/test_swarm.py::test_housemates": ALONE,  # ten cores under the sanitizers
+    "tests/swarm/test_swarm.py::test_housemates": 5,
     "tests/meet/test_outages": 3,
     "tests/outside/test_short_run": 2,
     "tests/pages/": 5,

@@ -79,8 +79,7 @@ void add_swarm_command(CLI::App& app, int& exit_code) {
       command
           .add_option("--machines", options->machines, "All machines, one HOST:PORT on each line")
           ->type_name("FILE");
-  add_shard_option(command, options->swarm.shard.index, options->swarm.shard.count)
-      ->excludes(machines);
+  add_shard_option(command, options->swarm.shard.index, options->swarm.shard.count);
   command.add_option("--index", options->index, "This machine's place in that list, from 0")
       ->transform(whole_number(0, UINT32_MAX))
       ->needs(machines);

@@ -120,8 +120,7 @@ check::Run run_swarm(const scenario::Scenario& scenario, const Options& options,
   Machine machine{
       .addresses = options.machines, .index = options.index, .interrupted = interrupted};
   if (machine.addresses.empty()) machine.addresses = {Address::v4(INADDR_LOOPBACK, 0)};
-  // One of the two is 0, since a list of machines is not cut into shards.
-  const uint32_t share = options.index + options.shard.index;
+  const uint32_t share = options.shard.index * machine.addresses.size() + options.index;
   check::Run run{.plan = scenario::run_plan(scenario, "swarm", options.scale), .shares = {share}};
   run.plan.release = options.release;
   run.plan.shares = machine.addresses.size() * options.shard.count;

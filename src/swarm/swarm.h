@@ -19,7 +19,7 @@ struct Options {
   unsigned threads = 1;
   std::vector<Address> machines;  // empty: this one alone, over loopback
   MachineIndex index = 0;
-  Shard shard;                                                 // only without `machines`
+  Shard shard;
   std::optional<std::chrono::system_clock::time_point> start;  // nothing: as soon as it is ready
   std::filesystem::path state_dir;
 };

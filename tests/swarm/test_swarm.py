@@ -1,6 +1,8 @@
 """`lanternhall swarm` on one machine, and on several that are each a process on loopback."""
 
 import json
+import math
+import os
 import re
 import resource
 import signal
@@ -13,8 +15,10 @@ from typing import Any
 import pytest
 
 from harness import PROGRAM, Loopback
+from harness.programs import is_sanitized
 
 WARM_UP_S = 5
+LAUNCH_S = 5
 MACHINES = 5
 SCENARIO = f"""
 name = "small"
@@ -86,7 +90,7 @@ class Fleet:
         self.list = folder / "machines.txt"
         # Above the ports of the players in other tests, which listen at every address.
         self.list.write_text("".join(f"{network.add_host().ip}:31000\n" for _ in range(MACHINES)))
-        self.start = time.time() + 5
+        self.start = time.time() + LAUNCH_S
         self.threads = 2
         self.processes: dict[int, subprocess.Popen[str]] = {}
 
@@ -97,9 +101,17 @@ class Fleet:
         self.processes[index] = subprocess.Popen(
             list(map(str, command)), stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True)
 
-    def launch_all(self) -> None:
+    def launch_all(self, *options: object) -> None:
         for index in range(MACHINES):
-            self.launch(index)
+            self.launch(index, *options)
+
+    def play_in_turns(self, turns: int) -> None:
+        for turn in range(turns):
+            self.start = time.time() + LAUNCH_S
+            self.launch_all("--shard", f"{turn}/{turns}")
+            self.wait()
+            for index in range(MACHINES):
+                (self.folder / f"{index}.part").rename(self.folder / f"{turn}-{index}.part")
 
     def wait_until(self, measured_s: float) -> None:
         time.sleep(max(0, self.start + WARM_UP_S + measured_s - time.time()))
@@ -108,9 +120,13 @@ class Fleet:
         self.processes[index].kill()
         self.processes.pop(index).communicate()
 
-    def merge(self) -> Any:
+    def wait(self) -> None:
         for process in self.processes.values():
-            print(process.communicate(timeout=90)[1])
+            if process.returncode is None:
+                print(process.communicate(timeout=90)[1])
+
+    def merge(self) -> Any:
+        self.wait()
         parts = sorted(self.folder.glob("*.part"))
         assert all(part.stat().st_size < 50_000 for part in parts)
         return report_of(self.folder, "merge", *parts)
@@ -139,10 +155,14 @@ def assert_host_loss_as_simulated(report: Any, fleet: Fleet) -> None:
 
 
 def test_housemates_downloads_and_cameras_across_machines_are_as_simulated(fleet: Fleet) -> None:
+    # All 24 calls at once take ten cores under the sanitizers, and then fall behind real time.
+    cores_needed = 10 if is_sanitized() else 2
+    turns = math.ceil(cores_needed / min(2, len(os.sched_getaffinity(0)) / 2))
     fleet.threads = 8
     fleet.scenario.write_text(EVERYONE_UPLOADS)
-    fleet.launch_all()
+    fleet.play_in_turns(turns)
     report = fleet.merge()
+    assert (report["calls"], report["peers"]) == (24, 168)
     simulated = report_of(fleet.folder, "sim", fleet.scenario)
     for key in "talker_kbps", "tiles_seen":
         assert report[key] == pytest.approx(simulated[key], rel=0.2)
