@@ -41,10 +41,12 @@ def test_a_late_joiner_sees_and_hears_in_step(call: Call, tool: str, video_delay
     ip, port = bo.media_input(Kind.VIDEO)
     run(call, f"""gst-launch-1.0 udpsrc address={ip} port={DELAY_PORT} ! queue max-size-time=0
         max-size-buffers=0 ! udpsink host={ip} port={port} ts-offset={video_delay_ms * 10**6}""")
+    # Without one start for both, ffmpeg's reports date each stream from when its encoder was ready.
+    rtp = f"-start_time_realtime {time.time_ns() // 1000} -f rtp"
     ffmpeg(call, f"""-re -f lavfi -i "{FLASH}" -re -f lavfi -i "{BEEP}"
         -map 0 -c:v libx264 -pix_fmt yuv420p -tune zerolatency -threads 1 -sc_threshold 0 -g 100
-        -crf 10 -f rtp rtp://{ip}:{DELAY_PORT}?rtcpport={port + 1}
-        -map 1 -c:a libopus -f rtp {rtp_url(bo, Kind.AUDIO)}""")
+        -crf 10 {rtp} rtp://{ip}:{DELAY_PORT}?rtcpport={port + 1}
+        -map 1 -c:a libopus {rtp} {rtp_url(bo, Kind.AUDIO)}""")
     wait_for_sdp(ada, bo, "m=video")
     time.sleep(2.5)
     sdp = wait_for_sdp(add_member(call, "cy"), bo, "m=audio", "m=video")

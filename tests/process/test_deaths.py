@@ -38,7 +38,8 @@ def test_a_relay_and_then_the_host_are_killed_amid_chat(
         chat_for(call, 0.5)
         victim = choose()
         in_flight = [peer.chat() for peer in call.live() if peer is not victim]
-        strike = kill(call, meeting.floor, victim)
+        # Every survivor is judged, since the victim's children may have moved after it was chosen.
+        strike = Strike(kill(call, meeting.floor, victim).at, call.live())
         in_flight += chat_for(call, 0.5)
         assert_recovers(meeting, strike)
         for request in in_flight:
