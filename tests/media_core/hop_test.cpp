@@ -59,6 +59,7 @@ class OneHop : public testing::Test, private FeedGate, private PacketSink {
   size_t arrived = 0;
   size_t on_time = 0;
   size_t rebuilt = 0;
+  size_t rebuilt_unasked = 0;  // sooner than a resend could have come
   size_t datagrams = 0;
 
   using Pipe = std::multimap<Time, Bytes>;
@@ -91,6 +92,7 @@ class OneHop : public testing::Test, private FeedGate, private PacketSink {
   }
   void on_rebuilt(Stream&, const Packet& packet, Stage) override {
     ++rebuilt;
+    if (now - packet.born < 3 * one_way) ++rebuilt_unasked;
     take(packet);
   }
   void take(const Packet& packet) {
@@ -149,13 +151,30 @@ TEST_F(OneHop, ADroppedPictureIsRepairedNoFurtherButAnotherIs) {
   EXPECT_FALSE(repaired_after_dropping(kAda));
 }
 
+// As when a backup that had declined the video becomes the root, and asks for it.
+TEST_F(OneHop, ADroppedFrameIsSentIfItIsOfferedAgain) {
+  run(1s);
+  const Number first = next;
+  loss = 1;
+  run(40ms);
+  loss = 0;
+  hop.sender.drop_video();
+
+  for (Number number = first; number < next; ++number) {
+    outlet.offer(hop, source, *source.find(number, Stage::kReleased));
+  }
+  fall_silent();
+
+  EXPECT_EQ(on_time, next);
+}
+
 TEST_F(OneHop, AShortPathIsRepairedByResendsAlone) {
   loss = 0.2;
   run(30s);
   fall_silent();
   EXPECT_EQ(arrived, next);
   EXPECT_GT(share_on_time(), 0.998);
-  EXPECT_LT(rebuilt, next / 50);
+  EXPECT_LT(rebuilt_unasked, next / 50);
 }
 
 TEST_F(OneHop, APathTooLongForAResendIsRepairedByParity) {
@@ -224,12 +243,14 @@ TEST_F(OneHop, AudioGetsNoSpareCopiesWhileTheUplinkIsCongested) {
     parent.sent.clear();
     outlet.send_to_all(Direction::kFeed, audio,
                        put(audio, now, number, {0, false, true, true}, 80));
-    return parent.sent.size();
+    now += 10ms;
+    outlet.flush();
+    return std::ranges::count_if(parent.sent, [](const auto& one) { return one.body.size() > 80; });
   };
 
-  EXPECT_GT(datagrams_for(0), 1U);
+  EXPECT_GT(datagrams_for(0), 1);
   parent.uplink.congested = true;
-  EXPECT_EQ(datagrams_for(1), 1U);
+  EXPECT_EQ(datagrams_for(1), 1);
 }
 
 TEST_F(OneHop, AReplayedFrameGetsItsRedundancyOnce) {

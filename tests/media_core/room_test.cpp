@@ -75,7 +75,17 @@ TEST(RepairPlan, AddsRedundancyOnlyAsTimeRunsOutOrListenersGrow) {
   const uint32_t one_round = spare_datagrams(4, {.loss = 0.2F, .later_rounds = 1});
   EXPECT_GT(one_round, 0U);
   EXPECT_GT(spare_datagrams(4, {.loss = 0.2F, .later_rounds = 0}), one_round);
-  EXPECT_GT(spare_datagrams(4, {.loss = 0.2F, .later_rounds = 3, .listeners = 20}), 0U);
+  EXPECT_GT(spare_datagrams(
+                4, {.loss = 0.2F, .later_rounds = 3, .listeners = 20, .age = 100ms, .round = 80ms}),
+            0U);
+}
+
+TEST(RepairPlan, TriesAudioMoreOftenAsRoundsRunOutOrListenersGrow) {
+  EXPECT_EQ(audio_tries({.loss = 0}), 1U);
+  EXPECT_EQ(audio_tries({.loss = 0.005F, .later_rounds = 1}), 1U);
+  EXPECT_EQ(audio_tries({.loss = 0.1F, .later_rounds = 1}), 3U);
+  EXPECT_EQ(audio_tries({.loss = 0.1F, .later_rounds = 1, .listeners = 10}), 4U);
+  EXPECT_EQ(audio_tries({.loss = 0.1F}), 5U);
 }
 
 }  // namespace

@@ -6,6 +6,8 @@ namespace {
 constexpr float kMostLossPlannedFor = 0.5F;
 // A loss shows when the next datagram arrives, and its first report may be lost too.
 constexpr Duration kNoticeTime = 15ms;
+// Of a player's buffer: for jitter, for the tries of each round, and for repair on other hops.
+constexpr Duration kBufferKept = 60ms;
 // Time for enough outcomes to tell the loss by, and for a new root's children to come.
 constexpr Duration kYouth = 700ms;
 constexpr Duration kOverdueAfter = kFeedReports.troubled + 60ms;
@@ -47,12 +49,25 @@ bool HopPath::overdue(Time now) const {
 
 Duration HopPath::round() const { return round_trip_ + reordering_ + kNoticeTime; }
 
+float HopPath::loss_to_plan_for(Time now) const {
+  return std::min(std::max(loss(), now < young_until_ ? expected_loss_ : 0), kMostLossPlannedFor);
+}
+
+Odds HopPath::audio_odds(Time now, Time born, Duration usual_age) const {
+  const Duration played = usual_age + one_way() + audience_.reach + kPlayoutBuffer - kBufferKept;
+  Odds audio = odds(now, born + std::min(played, kPlayable));
+  audio.loss = loss_to_plan_for(now);
+  // A backup root has no listeners until all of them need what it was sent.
+  audio.listeners = std::max(audience_.listeners, expected_audience_.listeners);
+  return audio;
+}
+
 Odds HopPath::picture_odds(Time now, Time born) const {
   const bool young = now < young_until_;
   const Audience expected = young ? expected_audience_ : Audience{};
   const Duration reach = std::max(audience_.reach, expected.reach);
   Odds picture = odds(now, born + kPlayable - (reach - audience_.reach));
-  if (young) picture.loss = std::clamp(expected_loss_, picture.loss, kMostLossPlannedFor);
+  picture.loss = loss_to_plan_for(now);
   if (overdue(now)) picture.later_rounds = 0;
   picture.listeners = std::max(audience_.listeners, expected.listeners);
   picture.age = now - born + one_way() + reach;

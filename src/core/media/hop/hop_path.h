@@ -38,9 +38,12 @@ class HopPath {
   bool in_time(Time now, Time born) const { return age_on_arrival(now, born) <= kPlayable; }
   bool of_use(Time now, Time born) const { return age_on_arrival(now, born) <= kDecodable; }
   Odds odds(Time now, Time due) const;
+  // `usual_age` is that of the speaker's other packets as they leave here.
+  Odds audio_odds(Time now, Time born, Duration usual_age) const;
   Odds picture_odds(Time now, Time born) const;
 
  private:
+  float loss_to_plan_for(Time now) const;
   // From one try at a datagram to the next.
   Duration round() const;
   Duration age_on_arrival(Time now, Time born) const {

@@ -9,14 +9,18 @@ constexpr uint32_t kMaxBlocks = 2048;
 constexpr uint32_t kMaxUnreported = 8192;
 constexpr uint32_t kMaxWaiting = 8192;
 constexpr uint32_t kBlocksSearched = 256;
-constexpr float kLossThatRepeatsAudio = 0.03F;
-constexpr int kRoundsThatSpareAudio = 3;
+constexpr float kLossy = 0.03F;
 // A backlog this far behind lets a keyframe pass, since that restores the picture sooner.
 constexpr Duration kOvertakenAfter = 60ms;
 constexpr Duration kDroppableYieldsAt = 200ms;
 constexpr Duration kSecondTryAfter = 45ms;
 constexpr Duration kAudioBacklog = 100ms;
+// Halfway to the next packet, so that the copies are also the heartbeats of a brisk feed.
 constexpr Duration kCopyAfter = 10ms;
+// Audio that is this far behind cannot wait for later packets to carry it. Its copies still go a
+// little apart, so that those of a whole backlog share datagrams.
+constexpr Duration kTooLateToRide = 70ms;
+constexpr Duration kHurriedCopyAfter = 4ms;
 // Longer than a repair above, during which no audio comes to be sent.
 constexpr Duration kBriskFor = 300ms;
 constexpr uint8_t kListenersWorthACopy = 3;
@@ -28,8 +32,8 @@ constexpr Duration kLinger = 6ms;
 constexpr int kSpacingWeight = 32;
 constexpr size_t kHeadersBytes = 32;  // the tree's and the hop's, as a rule
 constexpr size_t kMaxRepeatedAudioBytes = 400;
-// Under bursts each audio packet rides again with those this many places later.
-constexpr std::array<Number, kMostEarlier> kCarriedBy{1, 2, 4, 7, 10};
+// Under bursts each audio packet rides again with those 1, 2, 4, 7 and 10 places later.
+constexpr uint16_t kRidesUnderBursts = 0b10'0100'1011;
 
 uint32_t bit(uint8_t index) { return uint32_t{1} << index; }
 uint8_t lowest(uint32_t bits) { return static_cast<uint8_t>(std::countr_zero(bits)); }
@@ -85,11 +89,10 @@ void HopSender::offer(Stream& stream, const Stream::Slot& slot, uint8_t group_si
   // A replay names the group's size with every packet, and only the last one completes it.
   if (std::popcount(block.offered) != group_size) return;
   block.size = group_size;
-  const bool copied = !stream.is_video() && plan_copy(*id, scarcity);
+  if (!stream.is_video()) return protect_audio(*id, scarcity);
   if (echo) return;
   if (path_.audience().listeners >= kListenersWorthACopy && plan_second_try(*id, scarcity)) return;
-  const uint32_t spare = spare_for(block, block.needed(), scarcity);
-  enqueue_spare(*id, spare - (copied && spare > 0 ? 1 : 0), block.missing, priority);
+  enqueue_spare(*id, spare_for(block, block.needed(), scarcity), block.missing, priority);
 }
 
 void HopSender::enqueue(BlockId id, uint8_t part, Priority priority, uint16_t bytes) {
@@ -119,15 +122,17 @@ void HopSender::enqueue_spare(BlockId id, uint32_t count, uint32_t choices, Prio
 uint32_t HopSender::spare_for(const Block& block, uint32_t needed, Scarcity scarcity) const {
   const Time now = context_.now;
   if (path_.loss() == 0 || path_.congested()) return 0;
-  const bool in_time = path_.in_time(now, block.born);
-  const bool video = block.stream->is_video();
-  if (video ? block.overtaken() || (!in_time && block.superseded()) : !in_time) return 0;
+  if (block.overtaken() || (block.superseded() && !path_.in_time(now, block.born))) return 0;
   // An outage would take a small frame's parity along with it.
-  if (video && path_.bursty() && !block.keyframe && !block.damaged) return 0;
-  Odds odds = video ? path_.picture_odds(now, block.born) : path_.odds(now, block.born + kPlayable);
-  odds.scarcity = video ? scarcity.video : scarcity.audio;
-  if (video && (block.keyframe || block.damaged)) odds.scarcity = scarcity.vital;
-  return block.size > 1 ? spare_datagrams(needed, odds) : needed * spare_datagrams(1, odds);
+  if (path_.bursty() && !block.keyframe && !block.damaged) return 0;
+  Odds odds = path_.picture_odds(now, block.born);
+  odds.scarcity = block.keyframe || block.damaged ? scarcity.vital : scarcity.video;
+  const uint32_t spare =
+      block.size > 1 ? spare_datagrams(needed, odds) : needed * spare_datagrams(1, odds);
+  // The longest waits are those of frames that need a second round, and resends are few.
+  const bool insured =
+      block.damaged && odds.loss >= kLossy && odds.scarcity <= kScarcityThatForbidsCopies;
+  return std::max(spare, insured ? 1U : 0U);
 }
 
 void HopSender::on_report(const Report& report, Scarcity scarcity) {
@@ -215,7 +220,11 @@ void HopSender::repair(BlockId id, Scarcity scarcity) {
     spare = std::max(wanted - resends, 0);
   } else {
     if (block.size == 1 && block.underway > 0) return;
-    spare = static_cast<int>(spare_for(block, resends, scarcity));
+    if (block.stream->is_video()) {
+      spare = static_cast<int>(spare_for(block, resends, scarcity));
+    } else {
+      plan_copies(id, spare_tries(block, scarcity), kHurriedCopyAfter);
+    }
   }
 
   context_.counters.packets_resent += resends;
@@ -241,24 +250,46 @@ bool HopSender::plan_second_try(BlockId id, Scarcity scarcity) {
   return true;
 }
 
-// Halfway to the next packet, so that the copies are also the heartbeats of a brisk feed.
-bool HopSender::plan_copy(BlockId id, Scarcity scarcity) {
-  const bool affordable =
-      !path_.congested() && scarcity.audio <= 1 && scarcity.video <= kScarcityThatForbidsCopies;
-  if (path_.loss() < kLossThatRepeatsAudio || path_.bursty() || !affordable ||
-      copies_.size() == kMaxBlocks) {
-    return false;
+uint32_t HopSender::spare_tries(const Block& audio, Scarcity scarcity) const {
+  if (path_.congested() || !path_.in_time(context_.now, audio.born)) return 0;
+  Odds odds = path_.audio_odds(context_.now, audio.born, audio.stream->usual_age());
+  odds.scarcity = scarcity.audio;
+  return audio_tries(odds) - 1;
+}
+
+// A datagram is dear beside an audio packet, so all spare tries but one ride with later packets.
+void HopSender::protect_audio(BlockId id, Scarcity scarcity) {
+  Block& block = blocks_[id];
+  if (path_.congested()) return;
+  const Duration usual_age = block.stream->usual_age();
+  const bool lossy = path_.audio_odds(context_.now, block.born, usual_age).loss >= kLossy;
+  const bool copied = lossy && !path_.bursty() && scarcity.audio <= 1 &&
+                      scarcity.video <= kScarcityThatForbidsCopies;
+  if (copied) brisk_until_ = context_.now + kBriskFor;
+  uint32_t spare = std::max(spare_tries(block, scarcity), lossy ? 1U : 0U);
+  if (context_.now - block.born > usual_age + kTooLateToRide && scarcity.audio <= 1) {
+    plan_copies(id, std::exchange(spare, 0), kHurriedCopyAfter);
+  } else if (copied) {
+    plan_copies(id, 1, kCopyAfter);
+    --spare;
   }
-  copies_.push({context_.now + kCopyAfter, id});
-  brisk_until_ = context_.now + kBriskFor;
-  return true;
+  block.rides = path_.bursty() ? kRidesUnderBursts : bit(spare) - 1;
+}
+
+void HopSender::plan_copies(BlockId id, uint32_t count, Duration spacing) {
+  for (uint32_t copy = 1; copy <= count && copies_.size() < kMaxBlocks; ++copy) {
+    const Time due = context_.now + copy * spacing;
+    copies_.insert(std::ranges::upper_bound(copies_, due, {}, &SecondTry::due), {due, id});
+  }
 }
 
 void HopSender::enqueue_second_tries() {
-  for (; next_copy() <= context_.now; copies_.pop()) {
-    const BlockId id = copies_.front().block;
+  auto copy = copies_.begin();
+  for (; copy != copies_.end() && copy->due <= context_.now; ++copy) {
+    const BlockId id = copy->block;
     if (blocks_.contains(id) && blocks_[id].needed() > 0) enqueue(id, 0, Priority::kAudio);
   }
+  copies_.erase(copies_.begin(), copy);
   for (; !second_tries_.empty() && second_tries_.front().due <= context_.now; second_tries_.pop()) {
     const BlockId id = second_tries_.front().block;
     if (!blocks_.contains(id) || blocks_[id].needed() <= 0) continue;
@@ -279,7 +310,7 @@ void HopSender::drop_video() {
     while (has_waiting(priority)) discard_first(priority);
   }
   for (BlockId id = blocks_.first(); id != blocks_.end(); ++id) {
-    if (blocks_[id].stream->is_video()) blocks_[id].missing = 0;
+    if (blocks_[id].stream->is_video()) blocks_[id].give_up();
   }
 }
 
@@ -288,7 +319,7 @@ void HopSender::drop_video(MemberId speaker, VideoTrack track) {
   for (BlockId id = blocks_.first(); id != blocks_.end(); ++id) {
     const Stream& stream = *blocks_[id].stream;
     if (stream.is_video() && stream.name().speaker == speaker && stream.name().track == track) {
-      blocks_[id].missing = 0;
+      blocks_[id].give_up();
     }
   }
 }
@@ -417,29 +448,28 @@ void HopSender::write_job(const Job& job, Writer& out) {
     const size_t used = out.size() + kMostEntryBytes + packet->payload.size();
     const size_t room = path_.message_bytes() - std::min(path_.message_bytes(), used);
     write_packet(out, stream.name(), *packet,
-                 stream.is_video() ? EarlierPackets{} : pick_earlier_audio(block, room), arrival);
+                 stream.is_video() ? EarlierPackets{} : pick_earlier_audio(job.block, room),
+                 arrival);
   }
 }
 
-// Audio is small beside a datagram's headers, so its redundancy rides with later packets.
-EarlierPackets HopSender::pick_earlier_audio(const Block& block, size_t room) {
+// Places count in the order of sending, so a packet that was mended above has its rides too.
+EarlierPackets HopSender::pick_earlier_audio(BlockId carrier, size_t room) {
   EarlierPackets earlier;
-  const bool carries = path_.bursty();
-  if (path_.congested() || block.underway > 1 || block.damaged) return earlier;
-  if (!carries && path_.loss() < kLossThatRepeatsAudio) return earlier;
-  for (const Number back : std::span(kCarriedBy).first(carries ? kMostEarlier : 1)) {
-    const std::optional<BlockId> id = find_block(*block.stream, block.base - back);
-    if (!id || blocks_[*id].needed() <= 0) continue;
-    Block& old = blocks_[*id];
-    const int rounds = path_.odds(context_.now, old.born + kPlayable).later_rounds;
-    if (!carries && (old.underway != 1 || rounds >= kRoundsThatSpareAudio)) continue;
+  Block& block = blocks_[carrier];
+  if (std::exchange(block.has_carried, true) || path_.congested()) return earlier;
+  for (BlockId id = carrier - 1; blocks_.contains(id) && carrier - id < kBlocksSearched; --id) {
+    Block& old = blocks_[id];
+    if (old.rides == 0 || old.stream != block.stream || block.base - old.base > UINT8_MAX) continue;
+    const bool rides = (std::exchange(old.rides, old.rides >> 1) & 1) != 0;
+    if (!rides || old.needed() <= 0 || earlier.full()) continue;
     const std::optional<Packet> packet = block.stream->packet(old.base);
     if (!packet || !path_.in_time(context_.now, old.born)) continue;
     const size_t bytes = packet->payload.size() + kMostEarlierBytes;
     if (bytes > std::min(room, kMaxRepeatedAudioBytes)) continue;
     room -= bytes;
     ++old.underway;
-    note_carried({*id, 0});
+    note_carried({id, 0});
     earlier.push_back(*packet);
   }
   return earlier;

@@ -91,14 +91,18 @@ class HopSender {
     uint32_t missing = 0;  // offered, and not known to have arrived
     uint32_t again = 0;    // known to be lost, and not resent since
     uint16_t underway = 0;
-    uint8_t size = 0;  // 0 until all of the group is offered, which parity needs
+    uint16_t rides = 0;  // of audio: bit n is set if the packet n + 1 places later is to carry it
+    uint8_t size = 0;    // 0 until all of the group is offered, which parity needs
     uint8_t rows_sent = 0;
     uint8_t rows_arrived = 0;
     bool echo = false;
     bool damaged = false;
     bool keyframe = false;
+    bool has_carried = false;  // earlier audio, which only its first transmission does
 
     int needed() const { return std::popcount(missing) - rows_arrived; }
+    // What may not have arrived can then be offered again, as by a replay.
+    void give_up() { offered &= ~std::exchange(missing, 0); }
     Priority repair_priority() const {
       return echo || !stream->is_video() ? Priority::kAudio : Priority::kRepair;
     }
@@ -135,7 +139,9 @@ class HopSender {
   bool is_of_use(const Block& block) const;
   bool is_urgent(const Block& block, Priority priority) const;
   bool plan_second_try(BlockId id, Scarcity scarcity);
-  bool plan_copy(BlockId id, Scarcity scarcity);
+  void protect_audio(BlockId id, Scarcity scarcity);
+  uint32_t spare_tries(const Block& audio, Scarcity scarcity) const;
+  void plan_copies(BlockId id, uint32_t count, Duration spacing);
   void resolve(const Job& job, bool lost);
   void repair(BlockId id, Scarcity scarcity);
   void restore_order();
@@ -146,7 +152,7 @@ class HopSender {
   bool fits(const Job& job, const Writer& out);
   void write_job(const Job& job, Writer& out);
   void note_carried(const Job& job);
-  EarlierPackets pick_earlier_audio(const Block& block, size_t room);
+  EarlierPackets pick_earlier_audio(BlockId carrier, size_t room);
   Duration lifetime(const Block& block) const;
 
   Context& context_;
@@ -165,7 +171,7 @@ class HopSender {
   std::array<Ring<Job>, 4> queues_;  // from kAudio to kLate
   std::vector<BlockId> damaged_;
   Ring<SecondTry> second_tries_;
-  Ring<SecondTry> copies_;  // of audio
+  std::vector<SecondTry> copies_;  // of audio, soonest first
   Time brisk_until_ = kLongAgo;
 };
 

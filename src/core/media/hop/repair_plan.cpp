@@ -7,14 +7,17 @@
 namespace lanternhall::media {
 namespace {
 
-// Prices are in datagrams.
-constexpr float kLateAudioPrice = 200;
-// A frame's spares are large, and delay those behind them just when time is short.
+// Of a hop's audio packets. That is one in about seven minutes of speech.
+constexpr float kAudioMissed = 5e-5F;
+// A resend goes several times and so does its report, so a round fails less often than a datagram.
+constexpr float kFailedRoundsPerLoss = 0.3F;
+constexpr uint32_t kMostAudioTries = 6;
+
+// Prices are in datagrams. A frame's spares are large, and delay those behind them just when time
+// is short.
 constexpr float kLateFramePrice = 60;
-// A round spent on this hop is one that each listener's own hop no longer has.
-constexpr float kLostRoundPrice = 0.7F;
 // Of a picture that has waited until its deadline.
-constexpr float kFreezePrice = 12;
+constexpr float kFreezePrice = 32;
 constexpr int kMostRoundsWeighed = 3;
 constexpr uint32_t kMostSpareForOne = 5;
 
@@ -50,17 +53,26 @@ float freeze_price(Duration age) {
 // What the listeners lose if that many rounds have failed, and the next does too.
 float lost_round_price(const Odds& odds, int failed) {
   const auto listeners = static_cast<float>(odds.listeners);
-  if (odds.round == Duration{}) return kLostRoundPrice * listeners;
   const Duration age = odds.age + failed * odds.round;
   return (1 + listeners) * (freeze_price(age + odds.round) - freeze_price(age));
 }
 
 }  // namespace
 
+uint32_t audio_tries(const Odds& odds) {
+  float missed = odds.loss * static_cast<float>(1 + odds.listeners);
+  for (int round = 0; round < std::min(odds.later_rounds, kMostRoundsWeighed); ++round) {
+    missed *= odds.loss * kFailedRoundsPerLoss;
+  }
+  uint32_t tries = 1;
+  for (; tries < kMostAudioTries && missed > kAudioMissed * odds.scarcity; ++tries)
+    missed *= odds.loss;
+  return tries;
+}
+
 uint32_t spare_datagrams(uint32_t needed, const Odds& odds) {
   const auto listeners = static_cast<float>(odds.listeners);
-  const float late_price = odds.round == Duration{} ? kLateAudioPrice : kLateFramePrice;
-  float price = late_price * (1 + listeners) / odds.scarcity;
+  float price = kLateFramePrice * (1 + listeners) / odds.scarcity;
   for (int round = std::min(odds.later_rounds, kMostRoundsWeighed) - 1; round >= 0; --round) {
     price = 1 + cheapest(1, odds.loss, price).cost + lost_round_price(odds, round) / odds.scarcity;
   }

@@ -25,9 +25,12 @@ struct Odds {
   Duration round{};
 };
 
-// How many datagrams to send beyond the `needed` that must arrive. It minimises the expected bytes
-// of this round and the later ones, with a price on each listener's wait that rises steeply as the
-// rounds run out.
+// How often to send an audio packet in this round, so that hardly any listener goes without it.
+uint32_t audio_tries(const Odds& odds);
+
+// How many video datagrams to send beyond the `needed` that must arrive. It minimises the expected
+// bytes of this round and the later ones, with a price on each listener's wait that rises steeply
+// as the rounds run out.
 uint32_t spare_datagrams(uint32_t needed, const Odds& odds);
 
 }  // namespace lanternhall::media

@@ -52,7 +52,9 @@ class Stream {
   Duration quickest_trip() const { return quickest_trip_; }
   // On a very long path, packets count as this much younger than they are.
   Duration forgiven() const { return std::max(quickest_trip_ - kLongestTrip, Duration{}); }
-  // The same for one packet, which may also have been renewed.
+  // Of its packets as they come here without mishap, with what is forgiven taken off.
+  Duration usual_age() const { return quickest_trip_ - forgiven(); }
+  // What is forgiven one packet, which may also have been renewed.
   Duration forgiven(Number number) const {
     const Slot* slot = find(number, Stage::kHeld);
     return forgiven() + 1ms * (slot != nullptr ? slot->renewed_ms : 0);

@@ -9,6 +9,8 @@ namespace lanternhall::media {
 
 // A packet older than this, counted from its capture, misses its turn to be played.
 inline constexpr Duration kPlayable = 400ms;
+// Players wait this much beyond a speaker's usual delay, so audio that is later leaves a hole.
+inline constexpr Duration kPlayoutBuffer = 200ms;
 // A late packet may still spare the whole call a keyframe, so an idle uplink carries it to this
 // age.
 inline constexpr Duration kDecodable = 900ms;
