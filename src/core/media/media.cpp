@@ -30,7 +30,7 @@ Media::Media(Context& context, Transport& transport, const CallView& call, FeedG
       keyframes_(context, transport, streams_),
       intake_(context, transport, streams_, outlet_),
       studio_(context),
-      uploads_(context, transport, outlet_, keyframes_),
+      uploads_(context, transport, streams_, outlet_, keyframes_),
       pictures_(context, streams_, outlet_, keyframes_),
       viewer_(context, streams_, keyframes_),
       switchboard_(context, transport, call, streams_, outlet_, pictures_, keyframes_, studio_,
@@ -52,7 +52,7 @@ void Media::on_message(const Contact& from, Reader& body) {
       feeds_.on_report(from.id, body);
       return intake_.on_audience_changed();
     case MessageType::kUploadReport:
-      return uploads_.on_report(from.id, streams_, body);
+      return uploads_.on_report(from.id, body);
     case MessageType::kKeyframeAsk:
       return keyframes_.on_ask(body);
     case MessageType::kNotice:

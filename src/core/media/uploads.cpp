@@ -6,6 +6,7 @@ namespace lanternhall::media {
 namespace {
 
 constexpr Duration kParentSuspect = 200ms;
+constexpr Duration kParentOutlived = 3 * kHeartbeatInterval;
 constexpr float kLossWorthAHedge = 0.05F;
 constexpr uint32_t kThinUplinkKbps = 400;
 constexpr Duration kRateMemory = 1s;
@@ -56,6 +57,13 @@ bool Uploads::goes_by_parent() const {
          context_.now - parent->last_heard < kParentSuspect;
 }
 
+bool Uploads::standby_outlives_parent() const {
+  const Contact* parent = transport_.find(context_.place.parent);
+  const Contact* standby = transport_.find(context_.place.standby);
+  return parent != nullptr && standby != nullptr &&
+         standby->last_heard - parent->last_heard > kParentOutlived;
+}
+
 // During a transfer both roots need the video. An uplink without room for two copies sends one,
 // which its root passes on to the other.
 bool Uploads::root_shares_video() const {
@@ -76,7 +84,7 @@ bool Uploads::hedges(MemberId root) const {
 void Uploads::retarget() {
   std::array<MemberId, 2> wanted{};
   const bool speaking = context_.now - last_published_ < kKept;
-  const bool onward = speaking && !context_.place.is_root && goes_by_parent();
+  bool onward = speaking && !context_.place.is_root && goes_by_parent();
   if (onward) {
     wanted[0] = context_.place.parent;
   } else if (speaking) {
@@ -91,6 +99,11 @@ void Uploads::retarget() {
   const bool by_standby = backup != nullptr && backup->path != Path::kDirect &&
                           context_.place.standby != kNobody && context_.place.standby != wanted[0];
   if (by_standby) wanted[1] = context_.place.standby;
+  // Word of the next root may have no way here before the swap, so the video does not wait for it.
+  if (by_standby && standby_outlives_parent()) {
+    wanted = {context_.place.standby, kNobody};
+    onward = true;
+  }
   std::ranges::replace(wanted, transport_.self().id, kNobody);
   // The other root has the audio from this peer itself, unless that goes by a relay.
   const bool direct = backup != nullptr && backup->path == Path::kDirect;
@@ -106,25 +119,47 @@ void Uploads::retarget() {
     if (std::ranges::find(wanted, target) == wanted.end())
       outlet_.close(target, Direction::kUpload);
   }
+  const MemberId old_root = std::exchange(targets_, wanted)[0];
   for (const MemberId target : wanted) {
     if (target == kNobody) continue;
     Hop* hop = outlet_.find(target, Direction::kUpload);
-    // A backup that has been sent no audio sends no reports, so it would never ask for the video.
-    if (hop == nullptr ||
-        (target == wanted[0] && !hop->video_allowed &&
-         (!hop->confirmed || context_.now - hop->sender.path().last_report() > kParentSuspect))) {
+    const bool had_audio = hop != nullptr;
+    const bool had_video = had_audio && hop->video_allowed;
+    if (hop == nullptr) {
       hop = &outlet_.open(target, Direction::kUpload);
       hop->video_wanted =
           target == wanted[0] || (context_.place.in_transfer && !root_shares_video());
       hop->video_allowed = hop->video_wanted || (!by_standby && hedges(wanted[0]));
     }
-    if (target == wanted[0]) hop->video_allowed = true;
     hop->onward = onwards[target == wanted[0] ? 0 : 1];
+    const bool unfed = context_.place.source == kNobody;
+    const bool turns = target == wanted[0] && old_root != kNobody && !context_.place.in_transfer;
+    if (target == wanted[0]) hop->video_allowed = true;
+    if (!had_audio && (turns || unfed || by_standby)) offer_unechoed(*hop, MediaKind::kAudio);
+    if (!had_video && turns) {
+      outlet_.expect_the_usual(*hop);
+      offer_unechoed(*hop, MediaKind::kVideo);
+      weigh_backlog(*hop);
+    }
   }
-  targets_ = wanted;
+  outlet_.flush();
 }
 
-void Uploads::on_report(MemberId root, Streams& streams, Reader& body) {
+// What the last root never put into the tree need not wait a round trip for the next one's cursors.
+// Layered video does, since it is echoed only while this peer's children want it.
+void Uploads::offer_unechoed(Hop& hop, MediaKind kind) {
+  for (Stream* stream : streams_.live()) {
+    if (!stream->passed_up || stream->name().kind != kind || stream->is_layered()) continue;
+    for (Number number = std::max(stream->first(), stream->released_end()); number < stream->end();
+         ++number) {
+      const Stream::Slot* slot = stream->find(number, Stage::kHeld);
+      if (slot != nullptr && context_.now - slot->born < kPlayable)
+        outlet_.offer(hop, *stream, *slot);
+    }
+  }
+}
+
+void Uploads::on_report(MemberId root, Reader& body) {
   const Report report = read_report(body);
   const ByteView cursors = body.rest();
   Hop* hop = outlet_.find(root, Direction::kUpload);
@@ -138,7 +173,7 @@ void Uploads::on_report(MemberId root, Streams& streams, Reader& body) {
   if (!hop->video_allowed) hop->sender.drop_video();
   if (resumes) outlet_.expect_the_usual(*hop);
   const bool stalled = root == targets_[0] && outlet_.take_ended_stall();
-  for (Stream* stream : streams.live()) {
+  for (Stream* stream : streams_.live()) {
     if (!stream->passed_up) continue;
     // A backup that takes over has had the picture through the tree until a moment ago.
     const bool joins = resumes && stream->is_video();
@@ -146,26 +181,26 @@ void Uploads::on_report(MemberId root, Streams& streams, Reader& body) {
   }
   // A planned change leaves no gap to end, and must lose nothing.
   const bool turned = (first || resumes) && !context_.place.in_transfer;
-  if (video && (turned || stalled)) weigh_backlog(*hop, streams);
+  if (video && (turned || stalled)) weigh_backlog(*hop);
   outlet_.flush();
 }
 
 // The backlog starts to go either way, since the encoder may ignore the request. A keyframe that
 // comes overtakes what is left of it.
-void Uploads::weigh_backlog(Hop& hop, const Streams& streams) {
+void Uploads::weigh_backlog(Hop& hop) {
   const auto is_sent = [&](const Stream* stream) {
     return stream->is_video() && stream->name().speaker == transport_.self().id &&
            !is_droppable(stream->name().lane) && outlet_.carries(hop, *stream, stream->end());
   };
   KeyframeCost all;
-  for (const Stream* stream : streams.live()) {
+  for (const Stream* stream : streams_.live()) {
     const KeyframeCost one = is_sent(stream) ? keyframes_.cost(stream->name()) : KeyframeCost{};
     all = {std::max(all.wait, one.wait), all.bytes + one.bytes};
   }
   const uint32_t kbps = outlet_.media_kbps();
   const Duration by_replay = time_to_send(hop.sender.vetted_bytes_waiting(), kbps);
   if (by_replay <= all.wait + time_to_send(all.bytes, kbps)) return;
-  for (const Stream* stream : streams.live()) {
+  for (const Stream* stream : streams_.live()) {
     if (is_sent(stream)) keyframes_.want_at_once(stream->name());
   }
 }

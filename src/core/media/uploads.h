@@ -10,8 +10,13 @@ namespace lanternhall::media {
 // the backup root. It does the same for a child that cannot reach the root itself.
 class Uploads {
  public:
-  Uploads(Context& context, Transport& transport, Outlet& outlet, KeyframeRequests& keyframes)
-      : context_(context), transport_(transport), outlet_(outlet), keyframes_(keyframes) {}
+  Uploads(Context& context, Transport& transport, const Streams& streams, Outlet& outlet,
+          KeyframeRequests& keyframes)
+      : context_(context),
+        transport_(transport),
+        streams_(streams),
+        outlet_(outlet),
+        keyframes_(keyframes) {}
 
   // Holds this peer's own packet in `stream`, and sends it.
   const Stream::Slot* publish(Stream& stream, const Packet& packet);
@@ -23,17 +28,20 @@ class Uploads {
   // What the upload to the root takes of this peer's uplink, keyframes, repair and larger
   // sizes aside: those give way to children.
   uint32_t kbps() const { return kbps_; }
-  void on_report(MemberId root, Streams& streams, Reader& body);
+  void on_report(MemberId root, Reader& body);
 
  private:
   bool goes_by_parent() const;
+  bool standby_outlives_parent() const;
   bool root_shares_video() const;
   bool hedges(MemberId root) const;
-  void weigh_backlog(Hop& hop, const Streams& streams);
+  void offer_unechoed(Hop& hop, MediaKind kind);
+  void weigh_backlog(Hop& hop);
   void replay(Hop& hop, Stream& stream, ByteView cursors, Time until);
 
   Context& context_;
   Transport& transport_;
+  const Streams& streams_;
   Outlet& outlet_;
   KeyframeRequests& keyframes_;
   std::array<MemberId, 2> targets_{};

@@ -205,7 +205,11 @@ void Tree::publish_place() {
   Place& place = around_.context.place;
   const std::tuple before(place.root, place.backup, place.may_originate);
   const bool fed = upstream_.fed();
-  place.standby = standby_.member();
+  // A claim ends the standby's lease just when a speaker needs that way to the next root.
+  const auto attempts = handoff_.attempts();
+  const auto rescue = std::ranges::find(attempts, Approach::kRescue,
+                                        [](const Attempt& one) { return one.plea.approach; });
+  place.standby = rescue != attempts.end() ? rescue->candidate : standby_.member();
   place.source = fed ? upstream_.root() : kNobody;
   place.epoch = upstream_.epoch();
   // A speaker whose feed has stopped need not wait for a newer root's packets to come down to it.
