@@ -10,7 +10,7 @@ namespace {
 const Contact kClean{.round_trip_spread = 5ms, .loss = 0};
 
 Duration limit(const SilenceGauge& gauge, Duration at, const Contact& parent = kClean) {
-  return gauge.limit(parent, kHeartbeatInterval, Time{at});
+  return gauge.limit(parent, kHeartbeatInterval, kFewestMissed * kHeartbeatInterval, Time{at});
 }
 
 TEST(SilenceGauge, WaitsLongerOnALossyLinkUnlessDatagramsAreDense) {
@@ -20,7 +20,7 @@ TEST(SilenceGauge, WaitsLongerOnALossyLinkUnlessDatagramsAreDense) {
   EXPECT_GT(limit(gauge, 0s, lossy), 140ms);
   for (int i = 0; i < 200; ++i) gauge.observe({4ms}, Time{});
   EXPECT_LT(limit(gauge, 0s, lossy), 100ms);
-  EXPECT_LT(gauge.limit(lossy, kBriskInterval, Time{}), 60ms);
+  EXPECT_LT(gauge.limit(lossy, kBriskInterval, kFewestMissed * kBriskInterval, Time{}), 60ms);
 }
 
 TEST(SilenceGauge, IgnoresOneStallButLearnsRepeatedPausesAndThenForgets) {

@@ -218,10 +218,11 @@ struct Pulse {
 
 // From a child of the root to the backup: the root of this epoch has fallen silent.
 struct Accuse {
-  Position position;  // the last that it gave
-  Duration limit{};   // the silence at which this child would take over
+  Position position;       // the last that it gave
+  Duration limit{};        // the silence at which this child would take over
+  bool in_bursts = false;  // its feed had just lost a long one
   static void fields(auto& self, auto& codec) {
-    codec(self.position, self.limit);
+    codec(self.position, self.limit, self.in_bursts);
     codec.require(self.limit <= kLongestLease);
   }
 };

@@ -7,9 +7,10 @@ namespace {
 
 // A member takes over after this long without a root, even if others ahead of it are alive.
 constexpr Duration kLastTurn = 1500ms;
-// Wi-Fi leaves its channel for a tenth of a second to scan, and a busy machine pauses as long. That
-// should not move a whole call. A lossy feed cannot spare the wait, since repair adds to its gaps.
-constexpr Duration kHiccup = 100ms;
+// Bursts that strike several members at once are likely to strike the root too, and it takes each
+// member some seconds to learn their length.
+constexpr int kMembersInBursts = 2;
+constexpr Duration kUnknownBurst = 450ms;
 constexpr int kHailsInARound = 4;
 constexpr size_t kWitnesses = 3;
 
@@ -27,9 +28,9 @@ void RootFailure::tick() {
   if (now >= std::max(next_accusation_, upstream_.time_to_call(backup))) {
     next_accusation_ = now + upstream_.silence_limit() / 8;
     const Duration limit = upstream_.suspect_at() - upstream_.heard_at();
-    around_.send(backup,
-                 Accuse{upstream_.position(),
-                        upstream_.lossy() ? limit : std::max(limit, kHiccup + kHeartbeatInterval)});
+    around_.send(backup, Accuse{upstream_.position(),
+                                upstream_.lossy() ? limit : std::max(limit, upstream_.hiccup()),
+                                upstream_.in_bursts()});
   }
   around_.alarm.no_later_than(std::max(next_accusation_, upstream_.time_to_call(backup)));
 }
@@ -47,7 +48,7 @@ void RootFailure::on(MemberId from, const Accuse& accusation) {
   }
   accused_at_ = around_.now();
   if (std::ranges::count(accusers_, from, &Accuser::member) == 0) {
-    accusers_.push_back({from, accusation.limit});
+    accusers_.push_back({from, accusation.limit, accusation.in_bursts});
     count_accusers();
   }
   around_.run_soon();
@@ -79,7 +80,7 @@ bool RootFailure::must_take_over() {
   // to be heard again. A needless takeover also costs far more than a needless swap.
   const Duration limit = upstream_.silence_limit();
   const auto after_doubt = [this](Time suspected, Duration waited) {
-    return std::max(suspected, accused_since_) + std::max(waited - kHiccup, Duration{}) / 8;
+    return std::max(suspected, accused_since_) + std::max(waited - kScan, Duration{}) / 8;
   };
   Time due = after_doubt(root_suspected_at(), limit);
   if (agreed_limit_) {
@@ -87,18 +88,24 @@ bool RootFailure::must_take_over() {
         upstream_.parent() == upstream_.root() ? upstream_.heard_at() : upstream_.fed_at();
     due = std::min(due, after_doubt(last + *agreed_limit_, *agreed_limit_));
   }
+  const auto in_bursts = std::ranges::count(accusers_, true, &Accuser::in_bursts);
+  if (in_bursts >= kMembersInBursts && 2 * in_bursts >= std::ssize(accusers_)) {
+    due = std::max(due, upstream_.fed_at() + kUnknownBurst);
+  }
   return around_.has_come(due) && around_.now() - accused_at_ < limit;
 }
 
 Time RootFailure::root_suspected_at() const {
   const Time unfed = upstream_.fed_at() + upstream_.silence_limit();
-  if (upstream_.lossy()) {
-    return upstream_.parent() == upstream_.root() ? std::min(unfed, upstream_.suspect_at()) : unfed;
-  }
+  const Time silent =
+      upstream_.parent() == upstream_.root() ? std::min(unfed, upstream_.suspect_at()) : unfed;
+  // A hiccup should not move a whole call. A lossy feed cannot spare the wait, since repair adds to
+  // its gaps.
+  if (upstream_.lossy()) return silent;
   // The root cannot have stopped later than its next packet or heartbeat was due.
   const Time voice = around_.media.audio_age().heard_at();
   const bool talk = upstream_.fed_at() - voice < kHeartbeatInterval;
-  return std::max(unfed, (talk ? voice : upstream_.fed_at()) + kHeartbeatInterval + kHiccup);
+  return std::max(silent, (talk ? voice : upstream_.fed_at()) + upstream_.hiccup());
 }
 
 Time RootFailure::starved_at() const {

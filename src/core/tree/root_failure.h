@@ -46,6 +46,7 @@ class RootFailure {
   struct Accuser {
     MemberId member;
     Duration limit;
+    bool in_bursts;
   };
 
   void count_accusers();

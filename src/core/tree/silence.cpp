@@ -14,7 +14,12 @@ namespace {
 constexpr Duration kFalseAlarmEvery = 15min;
 constexpr Duration kLongestLimit = 2s;
 constexpr Duration kLongestJitter = 60ms;
-constexpr int kFewestMissed = 3;
+
+// A link that scans soon shows it, but may then do so only every few minutes.
+constexpr Duration kSteadyAfter = 30s;
+constexpr Duration kSteadyAgainAfter = 5min;
+constexpr Duration kPauseMemory = 1min;
+constexpr double kBeyondLongestPause = 1.5;
 
 // One lost datagram makes no longer pause.
 constexpr Duration kBurst = 45ms;
@@ -46,6 +51,10 @@ double decay(Duration age, Duration memory) {
 void SilenceGauge::observe(const Pause& pause, Time now) {
   const Duration by_loss = std::min(pause.length, (pause.lost + 1) * kHeartbeatInterval);
   spacing_ += (by_loss / (pause.lost + 1) - spacing_) / 32;
+  if (steady_from_ == kNever) steady_from_ = now + kSteadyAfter;
+  if (pause.length > kHeartbeatInterval) note_pause(pause.length, now);
+  if (pause.lost >= kFewestMissed && by_loss > kFewestMissed * kHeartbeatInterval)
+    long_burst_at_ = now;
   if (by_loss > kBurst) note_burst({by_loss, pause.lost, pause.own}, now);
   const bool stall = pause.length - by_loss > (kFewestMissed - 1) * kHeartbeatInterval;
   // Once the limit covers the stalls they cause no alarms, but they have not stopped.
@@ -55,9 +64,26 @@ void SilenceGauge::observe(const Pause& pause, Time now) {
 
 void SilenceGauge::on_false_alarm(const Pause& pause, bool took_over, Time now) {
   if (pause.length > kLongestStall) return;
+  note_pause(pause.length, now);
   if (2 * (pause.lost + 1) * spacing_ > pause.length) note_burst(pause, now);
   note_stall(pause.length, took_over, now);
 }
+
+void SilenceGauge::note_pause(Duration length, Time now) {
+  const double kept = decay(now - std::exchange(longest_pause_at_, now), kPauseMemory);
+  longest_pause_ = std::max(scaled(longest_pause_, kept), length);
+  if (length > kFewestMissed * kHeartbeatInterval) steady_from_ = now + kSteadyAgainAfter;
+}
+
+Duration SilenceGauge::hiccup(Time now) const {
+  constexpr Duration kLongest = kScan + kHeartbeatInterval;
+  if (now < steady_from_) return kLongest;
+  const double kept = decay(now - longest_pause_at_, kPauseMemory);
+  return std::clamp(scaled(longest_pause_, kBeyondLongestPause * kept), 2 * kHeartbeatInterval,
+                    kLongest);
+}
+
+bool SilenceGauge::in_bursts(Time now) const { return now - long_burst_at_ < kOnset; }
 
 void SilenceGauge::note_stall(Duration length, bool convincing, Time now) {
   if (length > kLongestStall) return;
@@ -107,14 +133,14 @@ Duration SilenceGauge::limit_for_bursts(Time now) const {
                       scaled(1ms, kBeyondMeanBurst * mean_ms * (1 - 1 / (bursts + 1)))}));
 }
 
-Duration SilenceGauge::limit(const Contact& parent, Duration interval, Time now) const {
+Duration SilenceGauge::limit(const Contact& parent, Duration interval, Duration least,
+                             Time now) const {
   const double in_a_row = std::log(to_ms(interval) / to_ms(kFalseAlarmEvery)) /
                           std::log(std::clamp<double>(parent.loss, 1e-6, 0.9));
   // Datagrams come in clumps, such as a frame's, so a pause may begin and end between two.
   const Duration dense = scaled(spacing_, in_a_row) + 2 * interval;
-  const Duration independent =
-      std::max(std::min(scaled(interval, in_a_row + 0.5), dense), kFewestMissed * interval) +
-      std::min(parent.round_trip_spread, kLongestJitter);
+  const Duration independent = std::max(std::min(scaled(interval, in_a_row + 0.5), dense), least) +
+                               std::min(parent.round_trip_spread, kLongestJitter);
   return std::min(std::max({independent, limit_for_bursts(now), patience(now)}), kLongestLimit);
 }
 

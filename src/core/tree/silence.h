@@ -4,6 +4,11 @@
 
 namespace lanternhall::tree {
 
+// A parent is suspected only after it has missed this many datagrams, unless its feed is steady.
+inline constexpr int kFewestMissed = 3;
+// Wi-Fi leaves its channel for a tenth of a second to scan, and a busy machine pauses as long.
+inline constexpr Duration kScan = 100ms;
+
 // The time between two of a parent's datagrams.
 struct Pause {
   Duration length{};
@@ -20,17 +25,27 @@ class SilenceGauge {
   void observe(const Pause& pause, Time now);
   // A parent that was given up has spoken again. A root's return says more than a relay's.
   void on_false_alarm(const Pause& pause, bool took_over, Time now);
-  // For a parent that sends something at least once in `interval`.
-  Duration limit(const Contact& parent, Duration interval, Time now) const;
+  // For a parent that sends something at least once in `interval`. It is never under `least`.
+  Duration limit(const Contact& parent, Duration interval, Duration least, Time now) const;
+  // The pause that a living parent may make though nothing is wrong. It is that of a Wi-Fi scan,
+  // until this peer's feeds have long been steadier.
+  Duration hiccup(Time now) const;
+  // The feed has just lost a long burst.
+  bool in_bursts(Time now) const;
   // What stalls alone call for. Nothing, unless they recur or one has changed the root.
   Duration patience(Time now) const;
 
  private:
+  void note_pause(Duration length, Time now);
   void note_stall(Duration length, bool convincing, Time now);
   void note_burst(const Pause& pause, Time now);
   Duration limit_for_bursts(Time now) const;
 
   Duration spacing_ = 25ms;  // the mean between datagrams, lost ones included
+  Time steady_from_ = kNever;
+  Duration longest_pause_{};  // of any kind, and decaying
+  Time longest_pause_at_ = kLongAgo;
+  Time long_burst_at_ = kLongAgo;
   // Decaying sums over the pauses that bursts of loss have made.
   double bursts_ = 0;
   double recent_bursts_ = 0;  // decays faster

@@ -79,12 +79,13 @@ Pause Upstream::pause_until_now(uint32_t lost) const {
 
 // The application's choice is not undone by a step in its path's delay.
 Time Upstream::suspect_at() const {
-  const Duration limit = rhythm_.brisk && lossy() ? brisk_limit_ : silence_limit_;
+  const Duration limit = rhythm_.brisk && lossy() ? brisk_limit_ : steady_limit_;
   return heard_at_ + (pinned() ? limit * 3 / 2 : limit);
 }
 
 Time Upstream::missed_at() const {
-  return heard_at_ + scaled(rhythm_.brisk ? kBriskInterval : kHeartbeatInterval, 2.2);
+  const Duration two = scaled(rhythm_.brisk ? kBriskInterval : kHeartbeatInterval, 2.2);
+  return heard_at_ + std::min(two, hiccup_ * 3 / 4);
 }
 
 Time Upstream::time_to_call(MemberId member) const {
@@ -113,12 +114,15 @@ void Upstream::review_silence() {
   patience_ = std::min<int64_t>(patience / kAgeUnit, Rhythm::kMostPatience);
   const Contact* contact = around_.transport.find(parent());
   if (contact == nullptr) return;
-  const auto limit = [&](Duration interval) {
-    return std::max(gauge_.limit(*contact, interval, around_.now()), rhythm_.patience * kAgeUnit);
+  const auto limit = [&](Duration interval, Duration least) {
+    return std::max(gauge_.limit(*contact, interval, least, around_.now()),
+                    rhythm_.patience * kAgeUnit);
   };
   lossy_ = contact->loss >= kLossy;
-  silence_limit_ = limit(kHeartbeatInterval);
-  brisk_limit_ = limit(kBriskInterval);
+  hiccup_ = gauge_.hiccup(around_.now());
+  silence_limit_ = limit(kHeartbeatInterval, kFewestMissed * kHeartbeatInterval);
+  steady_limit_ = std::min(silence_limit_, limit(kHeartbeatInterval, hiccup_));
+  brisk_limit_ = limit(kBriskInterval, kFewestMissed * kBriskInterval);
 }
 
 Generation Upstream::next_generation() { return {around_.call.incarnation, ++last_counter_}; }

@@ -44,11 +44,14 @@ class Upstream {
   Time heard_at() const { return heard_at_; }  // the parent's last datagram
   // How long a member that sends at each heartbeat may be silent before it is suspected.
   Duration silence_limit() const { return silence_limit_; }
-  // When the parent will be, if it stays silent. That is sooner on a brisk feed.
+  // When the parent will be, if it stays silent. That is sooner on a brisk or steady feed.
   Time suspect_at() const;
   // Its datagrams are being lost at more than the rate of a few short bursts.
   bool lossy() const { return lossy_; }
-  // When it will have missed two datagrams.
+  // How long a living parent may pause, going by all that this peer's feeds have done.
+  Duration hiccup() const { return hiccup_; }
+  bool in_bursts() const { return gauge_.in_bursts(around_.now()); }
+  // When it will have missed two datagrams, or one of a steady feed.
   Time missed_at() const;
   // When to call on this member, if the parent stays silent, for it to answer by suspect_at().
   Time time_to_call(MemberId member) const;
@@ -89,6 +92,7 @@ class Upstream {
   bool note_rival(MemberId member, const Epoch& epoch);
   // The rival was alive at that time.
   void confirm_rival(Time alive_at);
+  void forget_rival() { rival_.expires = kLongAgo; }
   void note_elder(MemberId member);
 
   // For Role alone. A root may take a higher epoch.
@@ -129,6 +133,8 @@ class Upstream {
   SilenceGauge gauge_;
   Duration silence_limit_ = 4 * kHeartbeatInterval;
   Duration brisk_limit_ = silence_limit_;
+  Duration steady_limit_ = silence_limit_;
+  Duration hiccup_ = kScan + kHeartbeatInterval;
   bool lossy_ = false;
   Rhythm rhythm_;         // the parent's
   uint8_t patience_ = 0;  // that this peer, as the root, asks of its children
