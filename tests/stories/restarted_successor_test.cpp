@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "support/story.h"
 
 namespace lanternhall::story {
@@ -19,11 +17,10 @@ Duration gap_when_the_successor_dies(bool restarts) {
   return call.gap("cy");
 }
 
-// The old root takes the new run's datagrams as a sign that the dead run still reigns.
-TEST(KnownIssue, ASuccessorThatRestartsCostsNoMoreThanOneThatStaysDead) {
+// The old root must not take the new run's datagrams as a sign that the dead run still reigns.
+TEST(RestartedSuccessor, CostsNoMoreThanOneThatStaysDead) {
   EXPECT_LT(gap_when_the_successor_dies(false), 100ms);
-  const Duration restarted = gap_when_the_successor_dies(true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(restarted, 100ms), "restarted");
+  EXPECT_LT(gap_when_the_successor_dies(true), 100ms);
 }
 
 }  // namespace

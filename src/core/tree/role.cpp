@@ -23,8 +23,9 @@ static_assert(kTimeForMoves + kYieldFor < kLongestOverlap);
 void Role::become(State next, const Epoch& overrules) {
   const MemberId old_successor = successor();
   const auto* transfer = std::get_if<HandingOver>(&state_);
-  const bool crowned = transfer == nullptr || transfer->phase == TransferPhase::kCommit;
+  const bool crowned = transfer == nullptr || transfer->crowned;
   const bool resumes = has_lost() || (transfer != nullptr && crowned);
+  const bool had_lost = has_lost();
   state_ = std::move(next);
 
   const bool member =
@@ -53,6 +54,7 @@ void Role::become(State next, const Epoch& overrules) {
     ++highest_.count;
     take_epoch();
   } else if (const auto* begun = std::get_if<HandingOver>(&state_)) {
+    if (had_lost) take_epoch();
     announce(*begun);
   }
   around_.run_soon();
@@ -283,7 +285,7 @@ void Role::hand_over(MemberId successor, bool at_once,
 
 void Role::call_off(MemberId successor) {
   const auto* transfer = std::get_if<HandingOver>(&state_);
-  if (transfer && transfer->successor == successor && transfer->phase != TransferPhase::kCommit) {
+  if (transfer && transfer->successor == successor && !transfer->crowned) {
     become(Reigning{});
   }
 }
@@ -299,7 +301,10 @@ Role::HandingOver Role::phase(MemberId successor, TransferPhase phase) const {
     length = std::min(farthest + around_.answer_time(successor),
                       hurried() ? media::kLongestTrip : media::kPlayable);
   }
-  return {successor, phase, around_.now() + length};
+  const auto* before = std::get_if<HandingOver>(&state_);
+  const bool crowned =
+      phase == TransferPhase::kCommit || has_lost() || (before != nullptr && before->crowned);
+  return {successor, phase, around_.now() + length, crowned};
 }
 
 void Role::announce(const HandingOver& transfer) {
@@ -400,6 +405,14 @@ void Role::step(const Draining& draining) {
 void Role::step(const Yielding& yielding) {
   if (!winner_lives()) return become(Reigning{});
   if (around_.now() >= yielding.ends) become(Following{});
+}
+
+// The next run's datagrams would pass for the winner's. A transfer begins again with that run.
+void Role::on_restart(MemberId member) {
+  if (!has_lost() || member != upstream_.rival()) return;
+  upstream_.forget_rival();
+  if (member == successor()) return become(phase(member, TransferPhase::kPrepare));
+  become(Reigning{});
 }
 
 // A root that has lost takes the call back only from the dead. The winner's proclamations prove

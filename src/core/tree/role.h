@@ -46,6 +46,7 @@ class Role {
   void on(MemberId from, const Crown& crown);
   void on(MemberId from, const CrownRefusal& refusal);
   void on(MemberId from, const Stranded& stranded);
+  void on_restart(MemberId member);
   void tick();
 
   // Only while reigning(). `at_once` does not wait for the successor's seat or for moves.
@@ -76,6 +77,7 @@ class Role {
     MemberId successor;
     TransferPhase phase;  // up to kCommit, in which the successor is crowned
     Time ends;
+    bool crowned;  // this run of the successor, or an earlier one
     Time repeat_at = kLongAgo;
   };
   // The successor reigns, and this root's children cross to its tree.

@@ -174,6 +174,7 @@ void Tree::on_restart(MemberId member) {
   handoff_.on_member_gone(member);
   slots_.on_member_gone(member);
   grants_.on_member_gone(member);
+  role_.on_restart(member);
 }
 
 void Tree::follow_log() {
