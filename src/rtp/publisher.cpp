@@ -86,7 +86,11 @@ void Publisher::on_rtp(Time now, Input input, ByteView datagram, Time taken) {
   media.keyframe = found.keyframe;
   media.ends_frame =
       !video || packet->payload.empty() || (found.keyframe ? found.ends_frame : packet->marker);
-  if (!video) label_audio(now, media, *packet, found);
+  if (!video) {
+    label_audio(now, media, *packet, found);
+    if (codec == Codec::kOpus && !dtx_.keeps(*packet, media.audio_level)) return;
+    media.payload = dtx_.renumber(*packet, datagram);
+  }
   if (video && packet->payload.empty()) return sink_(bystander(now, lane, media));
   // A key press or comfort noise has no clock of its own to go by.
   const bool timed = video || (codec != Codec::kUnknown && codec != Codec::kDtmf);

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "rtp/capture_clock.h"
+#include "rtp/dtx.h"
 #include "rtp/framer.h"
 #include "rtp/level_meter.h"
 #include "rtp/rtcp.h"
@@ -105,6 +106,7 @@ class Publisher {
   Sink sink_;
   std::vector<Lane> lanes_;
   LevelMeter meter_;
+  Dtx dtx_;
   Time sound_came_ = kLongAgo;
 };
 
