@@ -88,11 +88,15 @@ bool RootFailure::must_take_over() {
         upstream_.parent() == upstream_.root() ? upstream_.heard_at() : upstream_.fed_at();
     due = std::min(due, after_doubt(last + *agreed_limit_, *agreed_limit_));
   }
-  const auto in_bursts = std::ranges::count(accusers_, true, &Accuser::in_bursts);
-  if (in_bursts >= kMembersInBursts && 2 * in_bursts >= std::ssize(accusers_)) {
-    due = std::max(due, upstream_.fed_at() + kUnknownBurst);
-  }
+  due = std::max(due, bursts_sat_out_at());
   return around_.has_come(due) && around_.now() - accused_at_ < limit;
+}
+
+Time RootFailure::bursts_sat_out_at() const {
+  const auto in_bursts = std::ranges::count(accusers_, true, &Accuser::in_bursts);
+  const bool widespread = in_bursts >= kMembersInBursts && 2 * in_bursts >= std::ssize(accusers_);
+  return widespread && accused_at_ > upstream_.fed_at() ? upstream_.fed_at() + kUnknownBurst
+                                                        : kLongAgo;
 }
 
 Time RootFailure::root_suspected_at() const {
@@ -147,7 +151,7 @@ bool RootFailure::wins(RollCall& roll) {
   const std::vector<MemberId> line = survey_.line();
   const std::span ahead(line.begin(), std::ranges::find(line, around_.self()));
   const Time turn = starved_at() + std::ssize(ahead) * kHeartbeatInterval / 2;
-  if (!around_.has_come(turn)) return false;
+  if (!around_.has_come(std::max(turn, bursts_sat_out_at()))) return false;
   const auto one_ahead_lives = [&] {
     return std::ranges::any_of(ahead,
                                [&](MemberId id) { return heard_since(id, roll.round->began); });

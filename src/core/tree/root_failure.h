@@ -50,6 +50,7 @@ class RootFailure {
   };
 
   void count_accusers();
+  Time bursts_sat_out_at() const;
   Time root_suspected_at() const;
   Time starved_at() const;
   bool heard_since(MemberId member, Time since) const;
