@@ -29,6 +29,9 @@ The links' bans did not fit, since a lifted ban is never believed again, and a w
 datagrams, so the tree repairs itself around it as around a dead member, also if it is the root. That begins only after 5 s without a working host,
 because an ordinary kick first moves the target's children away, and must not cost them a gap.
 
+The search then found two calls in 4,000 in which the kicked member hosted when the servers came back, and the others needed 7 s to outvote it. A moderator now
+overrules such a host, which shortened those two waits by 0.8 and 1.7 s. No story yet fails without that rule.
+
 ## Orders as a list
 
 A moderator used to repeat its waiting orders as log entries. Only those with a number could go, so one mistyped name, or five earlier orders, kept a kick from

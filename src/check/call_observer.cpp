@@ -1,5 +1,7 @@
 #include "check/call_observer.h"
 
+#include <algorithm>
+#include <set>
 #include <utility>
 
 #include "check/meters/paths.h"
@@ -36,7 +38,8 @@ class CallObserver::Parts {
       strikes.on_going(seat);
       member.*flag = value;
     }
-    call.network.set_awake(seat, member.awake() && !member.shunned);
+    // Those who have yet to hear of its kick still have such a host.
+    call.network.set_awake(seat, member.awake() && (!member.shunned || member.hosting != 0));
     if (is_live && !was_live) liveness.on_live(seat);
     media.update(seat);
     review_hosts();
@@ -46,6 +49,7 @@ class CallObserver::Parts {
     constexpr Duration kOutlastsItsAuthor = 6s;
     for (Seat seat = 0; seat < call.seats(); ++seat) {
       for (const Seat kicked : log.awaited_kicks(seat)) {
+        if (!moderators.contains(seat)) break;
         if (call.members[seat].disconnected || call.members[kicked].shunned)
           call.members[kicked].shunned_until = call.now + kOutlastsItsAuthor;
       }
@@ -99,6 +103,7 @@ class CallObserver::Parts {
   }
 
   CallState call;
+  std::set<Seat> moderators;  // each by its own report
   TreeRules tree{call};
   SlotRules slots{call};
   UplinkRules uplinks{call, slots};
@@ -269,6 +274,11 @@ void CallObserver::on_event(Time now, Seat seat, const Event& event) {
   if (const auto* gone = std::get_if<Forgotten>(&event)) parts.log.on_forgotten(seat, *gone);
   if (const auto* deleted = std::get_if<ChatDeleted>(&event))
     parts.log.on_deleted(deleted->through);
+  if (const auto* changed = std::get_if<ModeratorsChanged>(&event)) {
+    parts.moderators.erase(seat);
+    if (std::ranges::count(changed->names, parts.call.members[seat].name) > 0)
+      parts.moderators.insert(seat);
+  }
   if (const auto* acked = std::get_if<Acked>(&event)) parts.log.on_acked(seat, *acked);
   if (const auto* refused = std::get_if<Refused>(&event)) parts.log.on_refused(seat, *refused);
   if (std::holds_alternative<JoinRefused>(event) && parts.call.members[seat].local) {

@@ -130,6 +130,15 @@ TEST_F(Unsaved, MutesAndUnmutesActHoweverManyOrdersWaitAhead) {
   }
 }
 
+TEST_F(Unsaved, AHostThatWasKickedIsSoonReplacedWhenTheServersReturn) {
+  call.set_rendezvous_up(false);
+  call.run_for(7s);
+  const Ticket kick = call.order("bo", RequestKind::kKick, "ada");
+  call.run_for(200ms);
+  call.set_rendezvous_up(true);
+  EXPECT_EQ(call.await(kick, 2500ms), Answer::kAcked);
+}
+
 class UnsavedKick : public Unsaved, public testing::WithParamInterface<const char*> {};
 
 // Of the host, of the moderator's own parent, and of a leaf.

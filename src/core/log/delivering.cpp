@@ -124,6 +124,7 @@ bool ControlLog::handle(const Contact& from, const LinesHeld& held) {
 void ControlLog::spread_unsaved() {
   unsaved_orders_.poll(requests_.waiting_orders(), requests_.unanswered_since(), alarm_);
   guests_.shun(unsaved_orders_.shunned());
+  keeper_election_.shun(guests().shunned);
   // Or a line could be saved ahead of the kick that it followed, where the kicked may read it.
   requests_.hold_chat(!guests().shunned.empty());
   if (caught_up_) unsaved_lines_.poll(requests_, alarm_);

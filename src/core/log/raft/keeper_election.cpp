@@ -34,6 +34,11 @@ bool hears_only_others(const keeper::View& view) {
   return view.other_keeper && view.standing == keeper::Standing::kUnknown;
 }
 
+bool is_moderator(const Replica& replica) {
+  const Account* own = replica.ledger().account(replica.id());
+  return own && own->member.appointed();
+}
+
 // One short of what is committed, so that a fork shows.
 Position read_after(const Replica& replica) {
   return replica.settled() - (replica.settled() > 1 ? 1 : 0);
@@ -322,6 +327,10 @@ KeeperElection::Outcome KeeperElection::on_refusal(const Standing& standing) {
   } else if (refusal == Refusal::kExists) {
     call_exists_ = true;
     wait(Obstacle::kNone, {});
+  } else if (refusal == Refusal::kHostObjects && standing.purpose == Purpose::kElect &&
+             std::ranges::count(shunned_, client.view().host.member) > 0 &&
+             is_moderator(replica_)) {
+    stand(Purpose::kOverrule, replica_.now() + 2 * kPatience);
   } else if (refusal == Refusal::kHostObjects) {
     // The host gives way to a larger part of the call, so the next ballot says how large this is.
     ask_for_support();

@@ -37,6 +37,8 @@ class KeeperElection {
   void on_leader_named() { leader_named_at_ = replica_.now(); }
   // The tree has given up the host as its root, perhaps for a silence of that length.
   void on_host_lost_root(MemberId new_root, Duration silence_limit);
+  // Their kicks wait, so a moderator overrules one of them that hosts.
+  void shun(const std::vector<MemberId>& members) { shunned_ = members; }
   // Out of turn: as the successor in a transfer, or to begin a history at a keeper that forgot.
   void stand_now(keeper::Purpose purpose = keeper::Purpose::kElect);
   // Another candidate has votes. A higher term now would only undo its election.
@@ -114,6 +116,7 @@ class KeeperElection {
   Obstacle obstacle_ = Obstacle::kNone;
   std::string reopening_failure_;
   std::map<MemberId, Time> supporters_;
+  std::vector<MemberId> shunned_;
   std::pair<Term, MemberId> followed_;
   Time following_since_ = kLongAgo;
   Time leader_named_at_ = kLongAgo;
