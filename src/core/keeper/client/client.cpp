@@ -8,7 +8,8 @@
 namespace lanternhall::keeper {
 namespace {
 
-constexpr Duration kKeepAlive = 10s;        // within a NAT's patience, and a server's
+// Within a NAT's patience. A deputy also learns by it that a server has restarted.
+constexpr Duration kKeepAlive = 5s;
 constexpr Duration kAskAgainAfter = 250ms;  // while the servers disagree
 constexpr Duration kLinger = 2s;
 // A ballot that has one refusal and one vote waits this long for the third server.
