@@ -29,6 +29,7 @@ as theirs, while the keeper votes for anyone who is admitted and then hands over
 
 ## Measurements
 
+These are from before `servers` became the default. [Later ones](servers-by-default.md) replace them.
 All are from the simulator, one run of each, with the same seeds under both policies. The samples are small, so each p99 rests on two
 or three calls. Times are p50 / p99 in ms.
 

@@ -48,6 +48,15 @@ TEST(Search, ASeededSliceHoldsThePromisesAndReachesEveryAbortAndRollback) {
   EXPECT_GT(paths.at("search.converged"), 270U);
 }
 
+TEST(Search, ASeededSliceHoldsThemWhereTheServersKeepTheLog) {
+  const Fleet fleet = search_fleet(1, 120, "lanternhall search --council servers", Telling::kSilent,
+                                   CouncilPolicy::kServers);
+  const FleetOutcome outcome = run_fleet(fleet, kThreads, 5);
+
+  EXPECT_EQ(outcome.failures.describe(fleet.replay), "");
+  EXPECT_GT(outcome.run.results.paths.at("search.converged"), 115U);
+}
+
 // What the search makes of a call after these events, which need not end.
 std::vector<std::string> flaws_after(std::string_view events, int size = 5,
                                      CouncilPolicy council = CouncilPolicy::kMembers) {
