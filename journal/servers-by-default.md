@@ -62,4 +62,5 @@ What is left is the tree's suspicion, and about 3.75 round trips to the second n
 ## The search
 
 Under `servers`, seed 12 failed 7 of 3,000 calls before the changes for split calls and restarted servers, and 3 after them. One of those was the duel, one had a full link, and one is a
-restarted member behind a symmetric NAT that took 20 s to get in, for no known reason. After all changes, the fresh seed 4101 failed 1 of 3,000. None lost or misordered an event.
+restarted member behind a symmetric NAT that took 20 s to get in, for no known reason. After all changes, the fresh seed 4101 failed 1 of 3,000. That was the checker's
+fault: it gave a member whose kick waited no paths, even once that member had been elected. None lost or misordered an event.

@@ -251,6 +251,8 @@ void CallObserver::on_trace(Time now, Seat seat, const Trace& step) {
   if (step.kind == TraceKind::kAdmitted || step.kind == TraceKind::kOriginated) {
     return parts.liveness.on_feed(seat, step.generation);
   }
+  if (step.kind == TraceKind::kHostBegan && parts.call.members[seat].shunned)
+    parts.call.network.set_awake(seat, true);
   if (step.kind == TraceKind::kHostBegan || step.kind == TraceKind::kHostEnded)
     parts.review_hosts();
   if (step.kind == TraceKind::kAttemptBegan &&
