@@ -34,6 +34,7 @@ class TicketCarrier final : public link::Carrier {
     }
     return addresses;
   }
+  void disconnect(link::Link& /*link*/) override { ++disconnects; }
   void on_ticket(link::Link& link, ByteView ticket) override {
     EXPECT_EQ(ticket.size(), kTicketBytes);
     if (ticket.back() == kOffer) parts_.sender.send_ticket(link, Bytes(kTicketBytes, kAnswer));
@@ -51,6 +52,7 @@ class TicketCarrier final : public link::Carrier {
 
   std::set<Address> connections;
   size_t largest_sent = 0;
+  int disconnects = 0;
 
  private:
   static constexpr size_t kTicketBytes = 1400;  // so that it goes in two pieces
@@ -113,6 +115,18 @@ TEST_F(AnotherCarrier, GoesBackToARelayAsSoonAsAConnectionIsDown) {
   carriers[0]->close(cy);
   EXPECT_TRUE(both_have(Path::kRelayed, 150ms));
   EXPECT_TRUE(mesh.reaches(cy, bo));
+}
+
+TEST_F(AnotherCarrier, IsNotToldToDisconnectWhileItSaysThatASpareConnectionIsDown) {
+  carriers[0]->want(cy);
+  ASSERT_TRUE(both_have(Path::kDirect, 1s));
+  mesh.run_for(5s);
+  for (uint64_t member = 1; member <= 100; ++member)
+    bo.set_row({.member = MemberId{member}, .is_present = true});
+  carriers[0]->close(cy);
+  EXPECT_EQ(carriers[0]->disconnects, 0);
+  mesh.run_for(1s);
+  EXPECT_EQ(carriers[0]->disconnects, 1);
 }
 
 TEST_F(AnotherCarrier, IsSentNothingLargerThanItTakes) {

@@ -506,12 +506,14 @@ void Paths::tell_demand(Link& link) {
 
 void Paths::close(Link& link) {
   for (int copy = 0; copy < 3; ++copy) sender_.send(link, link.route, LinkMessage(Kind::kClose));
+  carrier_.disconnect(link);
   on_closed(link);
 }
 
+// The carrier may be what is calling, so it is told only at the next review.
 void Paths::on_closed(Link& link) {
-  link.demand.there = link.demand.sought = false;
-  carrier_.disconnect(link);
+  link.demand.there = false;
+  link.demand.sought = true;
   rest(link);
   if (!may_rest(link)) search(link);
   do_without(link.id);
