@@ -64,3 +64,5 @@ What is left is the tree's suspicion, and about 3.75 round trips to the second n
 Under `servers`, seed 12 failed 7 of 3,000 calls before the changes for split calls and restarted servers, and 3 after them. One of those was the duel, one had a full link, and one is a
 restarted member behind a symmetric NAT that took 20 s to get in, for no known reason. After all changes, the fresh seed 4101 failed 1 of 3,000. That was the checker's
 fault: it gave a member whose kick waited no paths, even once that member had been elected. None lost or misordered an event.
+
+Seed 5203, with both councils drawn, failed 1 of 2,500. In its call 114 the larger part of a split call had a host only after 6.4 s, so that margin is still thin.
