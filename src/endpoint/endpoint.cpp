@@ -164,7 +164,7 @@ Time Endpoint::next_deadline() const {
   return earliest;
 }
 
-std::vector<Endpoint::Row> Endpoint::take_statistics() {
+std::vector<Endpoint::Row> Endpoint::take_statistics(Time now) {
   std::vector<Row> rows{{{}, "audio", {{"packetsSent", microphone_.packets_sent()}}},
                         {{}, "screen", figures_of(screen_, 0)},
                         {{},
@@ -177,7 +177,7 @@ std::vector<Endpoint::Row> Endpoint::take_statistics() {
   }
   for (auto& [name, one] : speakers_) {
     for (size_t track = 0; track < kTrackNames.size(); ++track) {
-      rows.push_back({name, kTrackNames[track], one.take_figures(static_cast<Track>(track))});
+      rows.push_back({name, kTrackNames[track], one.take_figures(now, static_cast<Track>(track))});
     }
   }
   return rows;

@@ -54,7 +54,7 @@ class Endpoint {
 
   void handle_timeout(Time now);
   Time next_deadline() const;
-  std::vector<Row> take_statistics();
+  std::vector<Row> take_statistics(Time now);
 
  private:
   VideoSender& sender(Track track) { return track == Track::kScreen ? screen_ : camera_; }

@@ -130,7 +130,7 @@ void LANTERNHALL_EXPORT(decoder_failed)(int track) {
 }
 
 void LANTERNHALL_EXPORT(statistics)() {
-  for (const Endpoint::Row& row : worker.endpoint->take_statistics()) {
+  for (const Endpoint::Row& row : worker.endpoint->take_statistics(now())) {
     js_add_row(row.name.data(), row.name.size(), row.track.data(), row.track.size());
     for (const auto& [key, value] : row.figures) js_add_figure(key.data(), key.size(), value);
   }

@@ -25,8 +25,13 @@ std::optional<rtp::WallTime> Speaker::captured(ByteView datagram, uint32_t clock
   return report->time + rtp::time_from(report->timestamp, packet.timestamp, clock_hz);
 }
 
+void Speaker::note_gap(Time now) {
+  if (sound_packets_ > 0) longest_sound_gap_ = std::max(longest_sound_gap_, now - sound_arrived_);
+}
+
 void Speaker::take_audio(Time now, ByteView datagram, const Playhead& playhead) {
-  if (sound_packets_++ > 0) longest_sound_gap_ = std::max(longest_sound_gap_, now - sound_arrived_);
+  note_gap(now);
+  ++sound_packets_;
   last_heard_ = sound_arrived_ = now;
   if (!voice_) voice_ = std::make_unique<Voice>(Voice{JitterBuffer(sound_totals_)});
   const auto codec = [this] { return voice_->track.stream().value_or(rtp::Stream{}).codec; };
@@ -91,8 +96,9 @@ Time Speaker::deadline() const {
                   screen_.player ? screen_.player->deadline() : kNever);
 }
 
-Figures Speaker::take_figures(Track track) {
+Figures Speaker::take_figures(Time now, Track track) {
   if (track == Track::kAudio) {
+    note_gap(now);
     return {{"packetsReceived", sound_packets_},
             {"packetsDiscarded", sound_totals_.discarded},
             {"totalSamplesReceived", sound_totals_.decoded + sound_totals_.concealed},

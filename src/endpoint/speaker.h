@@ -35,8 +35,8 @@ class Speaker {
   void tidy(Time now);
   Time deadline() const;
   Time last_heard() const { return last_heard_; }
-  // The longest gaps in them are those since the last call.
-  Figures take_figures(Track track);
+  // The longest gap is that since the last call, and may not have ended.
+  Figures take_figures(Time now, Track track);
 
  private:
   struct Voice {
@@ -54,6 +54,7 @@ class Speaker {
   };
 
   Picture& picture(Track track) { return track == Track::kScreen ? screen_ : camera_; }
+  void note_gap(Time now);
   VideoPlayer& open_player(Time now, Track track);
   std::optional<rtp::WallTime> captured(ByteView datagram, uint32_t clock_hz) const;
 

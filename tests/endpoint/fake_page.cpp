@@ -30,7 +30,7 @@ void FakePage::step(Time now) {
 }
 
 double FakePage::figure(std::string_view name, std::string_view track, std::string_view key) {
-  for (const Endpoint::Row& row : endpoint.take_statistics()) {
+  for (const Endpoint::Row& row : endpoint.take_statistics(now_)) {
     for (const auto& [each, value] : row.figures) {
       if (row.name == name && row.track == track && each == key) return value;
     }

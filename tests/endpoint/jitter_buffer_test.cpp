@@ -98,6 +98,12 @@ TEST_F(Playout, ALostPacketIsConcealedAndALongerLossFades) {
   EXPECT_EQ(level, 0);
 }
 
+TEST_F(Playout, ARepairThatComesAfterTheLastWordIsNotPlayed) {
+  transit = [this] { return sent > 50 ? std::nullopt : std::optional(sent == 48 ? 400ms : 20ms); };
+  run(2s);
+  EXPECT_EQ(totals.decoded, 50 * samples_in(20ms));
+}
+
 TEST_F(Playout, TheBacklogOfAnOutageIsSkipped) {
   run(1s);
   transit = [this] { return std::max<Duration>(4s - length_of(clock), 20ms); };

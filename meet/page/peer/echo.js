@@ -41,7 +41,7 @@ async function listen(context, echoCancellation) {
   source.connect(meter);
   if (echoCancellation) await sleep(LEARN_MS);
   const samples = new Float32Array(meter.fftSize);
-  let energy = 1e-6;
+  let energy = 0;
   for (let look = 0; look < LISTEN_MS / LOOK_MS; ++look) {
     await sleep(LOOK_MS);
     meter.getFloatTimeDomainData(samples);
@@ -62,6 +62,7 @@ export async function checkEcho() {
     const room = await listen(context, false);
     speak(context);
     const plain = await listen(context, false);
+    if (plain === -Infinity) return ["limited", "Your microphone gives no sound at all, so it may be muted."];
     if (plain - room < HEARD_DB) return ["passed", "Your microphone does not hear your loudspeaker at this volume, so there is no echo."];
     const cancelled = await listen(context, true);
     if (plain - cancelled >= CANCELLED_DB || cancelled - room < HEARD_DB / 2) return ["passed", "This browser cancels the echo of your loudspeaker."];

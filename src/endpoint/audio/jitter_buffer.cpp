@@ -11,6 +11,7 @@ namespace {
 constexpr DelayEstimator::Options kDelay{
     .window = 500, .late_share = 0.01, .least = samples_in(10ms), .most = samples_in(300ms)};
 constexpr size_t kMostPackets = 500;
+constexpr Samples kLatestRepair = samples_in(1s);
 // Concealment has faded by then.
 constexpr Samples kLongestConcealment = samples_in(200ms);
 // Sound that is further behind is skipped, since stretching would take seconds to catch up.
@@ -41,7 +42,9 @@ bool JitterBuffer::is_resting() const { return !last_ || concealed_ >= kLongestC
 Samples JitterBuffer::push(Samples clock, const rtp::Packet& packet) {
   const Samples begin = timeline_.place(packet.timestamp, kSampleHz / rtp::clock_hz(codec_, false));
   estimator_.add(clock - begin);
-  if (last_ && begin <= last_->begin && !is_resting()) {
+  // Further behind than any repair, it shows that the last one's timestamp was wrong.
+  const Samples behind = last_ ? last_->begin - begin : -1;
+  if (behind >= 0 && (behind < kLatestRepair || !is_resting())) {
     ++totals_.discarded;
   } else {
     packets_.emplace(begin,

@@ -22,7 +22,7 @@ constexpr uint32_t kLeastPercent = 30;
 // A screen's first frame after a change is coarse, and each further pass sharpens it.
 constexpr uint32_t kScreenPasses = 8;
 // Some browsers make a keyframe at each change of settings.
-constexpr Duration kBetweenRises = 2s;
+constexpr Duration kBetweenChanges = 2s;
 // An encoder that lags is given fewer frames. But one may drop a frame and say nothing.
 constexpr size_t kMostInEncoder = 2;
 constexpr Duration kLongestEncoding = 300ms;
@@ -108,9 +108,11 @@ void VideoSender::configure(Time now, Size& size) {
   if (wanted.width != old.width || wanted.height != old.height) {
     size.wants_keyframe = true;
   } else {
-    const bool falls = wanted.kbps < old.kbps - old.kbps / 20;
-    const bool rises = wanted.kbps > std::min(old.kbps + old.kbps / 10, size.full_kbps - 1);
-    if (wanted == old || !(falls || (rises && now >= size.configured + kBetweenRises))) return;
+    const bool is_urgent = wanted.kbps < old.kbps - old.kbps / 8;
+    const bool matters = wanted.kbps < old.kbps - old.kbps / 20 ||
+                         wanted.kbps > std::min(old.kbps + old.kbps / 10, size.full_kbps - 1);
+    const bool is_due = is_urgent || (matters && now >= size.configured + kBetweenChanges);
+    if (wanted == old || !is_due) return;
   }
   size.settings = wanted;
   size.configured = now;

@@ -3,6 +3,9 @@
 /** @import { Decoded, FromWorker } from "../messages.js" */
 /** @import { Module } from "../../peer/worker/module.js" */
 
+// Twice an 8K screen. A few bytes can claim a picture that would take gigabytes to draw.
+const MOST_PIXELS = 1 << 26;
+
 export class Decoders {
   /** @type {Map<string, { decoder: VideoDecoder, quarterTurns: number }>} */
   #all = new Map();
@@ -32,6 +35,10 @@ export class Decoders {
     try {
       const decoder = new VideoDecoder({
         output: (frame) => {
+          if (frame.displayWidth * frame.displayHeight > MOST_PIXELS) {
+            frame.close();
+            return this.#fail(name, track, "The picture is too large.");
+          }
           this.#show({ name, track, frame, quarterTurns: entry.quarterTurns });
           this.#input("decoded", track, name);
         },
