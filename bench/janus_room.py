@@ -11,7 +11,7 @@ from typing import Any
 from harness import ROOT, Network, wait_until
 from harness.media import Address
 
-_UNPACKED = ROOT / "build/rivals/usr"
+UNPACKED = ROOT / "build/rivals/usr"
 _ROOM = 1
 _IP = "127.0.0.1"
 
@@ -20,9 +20,9 @@ class JanusRoom:
     def __init__(
         self, folder: Path, network: Network, children: Sequence[Address], publishers: int = 1
     ) -> None:
-        control = _configure(folder)
+        control = configure(folder)
         with (folder / "janus.log").open("wb") as log:
-            command = [_UNPACKED / "bin/janus", "--configs-folder", folder]
+            command = [UNPACKED / "bin/janus", "--configs-folder", folder]
             self.process = network.spawn(command, stdout=log, stderr=log)
         self._control = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
         with self._control:
@@ -62,14 +62,14 @@ class JanusRoom:
         return answer
 
 
-def _configure(folder: Path) -> Path:
+def configure(folder: Path) -> Path:
     """Loads the one plugin and a Unix socket to steer it, and returns that socket's path."""
     control = folder / "janus.sock"
     plugins, transports, loggers = (folder / kind for kind in ("plugins", "transports", "loggers"))
     for place in (plugins, transports, loggers):
         place.mkdir()
     for place, name in ((plugins, "libjanus_videoroom.so"), (transports, "libjanus_pfunix.so")):
-        (module,) = _UNPACKED.glob(f"lib/*/janus/{place.name}/{name}")
+        (module,) = UNPACKED.glob(f"lib/*/janus/{place.name}/{name}")
         (place / name).symlink_to(module)
     (folder / "janus.jcfg").write_text(
         f'general: {{ plugins_folder = "{plugins}"; transports_folder = "{transports}";'

@@ -24,8 +24,9 @@ lint-wasm:
 	$(call need,lint)
 	@clang-format --dry-run --Werror $(shell find wasm $(C_FAMILY))
 
-bench-browser: everything page
-	$(call benchmark,browser_joins)
+bench-browser: everything page build/rivals/usr/bin/janus
+	$(call need,bench)
+	$(call benchmark,browser)
 
 bench-playout: everything
 	build/playout

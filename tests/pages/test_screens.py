@@ -56,8 +56,9 @@ def test_each_screen_has_only_controls_that_work_and_no_barriers(call: TabCall) 
     user.wait_to_see("#log .invite", ada.link)
     user.type("hello\n")
     user.wait_to_see("#log .chat", "hello")
-    assert user.controls() == ["Camera off", "Copy link", "Devices", "Leave", "Message", "Mic off",
-                               "Send", "Share screen"]
+    assert user.controls() == [
+        "Camera off", "Copy link", "Copy moderator's link", "Delete the chat", "Devices", "Leave",
+        "Message", "Mic off", "Send", "Share screen"]
     assert user.barriers() == []
 
     user.click("#leave")

@@ -102,6 +102,7 @@ class Tab(Peer, Viewer):
                  ledger: Ledger, origin: str, camera: str = "") -> None:
         super().__init__(name, folder, network, pump, ledger)
         self.log.touch()
+        self.in_preview = ""  # a script to run before Join is pressed
         self._kind = kind
         self._origin = origin
         self._camera = camera and small_camera(folder, camera)
@@ -141,6 +142,15 @@ class Tab(Peer, Viewer):
         with self._turn:
             self.browser.press_key_in_popup()
 
+    def run_in_each_page(self, script: str) -> None:
+        assert isinstance(self.browser, Browser)
+        self.browser.command("Page.enable")
+        self.browser.command("Page.addScriptToEvaluateOnNewDocument", source=script)
+
+    def resize(self, width: int, height: int) -> None:
+        assert isinstance(self.browser, Browser)
+        self.browser.resize(width, height)
+
     def visit(self, url: str) -> None:
         """Loads the page afresh. Whatever member the tab was has crashed."""
         with self._turn:
@@ -164,6 +174,7 @@ class Tab(Peer, Viewer):
             self.press("#start")
         self.wait_for_screen("preview")
         time.sleep(self.preview_s)
+        self.evaluate(self.in_preview or "0")
         self.evaluate(_COLLECT_EVENTS)
         self.evaluate("document.querySelector('#name').value = ''")
         self._requests_in_run = 0
@@ -177,13 +188,17 @@ class Tab(Peer, Viewer):
         return str(self.evaluate("location.href"))
 
     def request(self, do: str, **fields: object) -> Request:
-        """A chat line, or an order that the list of people has a button for."""
+        """A chat line, a transfer, or an order that the list of people has a button for."""
         self._requests_in_run += 1
         identifier = f"{len(self.runs)}-{self._requests_in_run}"
         request = Request({"do": do, "request": identifier, **fields}, now())
         self.requests[identifier] = request
         if do == "chat":
             self.press("#text", str(fields["text"]))
+            return request
+        if do == "transfer_host":
+            body = json.dumps({"do": do, "target": fields["to"]})
+            self.evaluate(f'import("./requests.js").then(({{ act }}) => act({body}))')
             return request
         name = json.dumps(fields["target"])
         button = f"""[...document.querySelectorAll("#roster li")]
@@ -215,7 +230,7 @@ class Tab(Peer, Viewer):
         """To all of the browser's processes, so that none can say goodbye for the others."""
         if self.browser.process.poll() is not None:
             return
-        family = _family_of(self.browser.process.pid)
+        family = family_of(self.browser.process.pid)
         for each in (signal.SIGSTOP, how):
             for pid in family:
                 with suppress(ProcessLookupError):
@@ -291,7 +306,7 @@ class TabCall(Call):
         return [self.enter(tab) for tab in tabs]
 
 
-def _family_of(ancestor: int) -> list[int]:
+def family_of(ancestor: int) -> list[int]:
     parents = {}
     for stat in Path("/proc").glob("[0-9]*/stat"):
         with suppress(OSError):
