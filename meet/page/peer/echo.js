@@ -1,4 +1,4 @@
-// The self-test's check for echo: plays a voice-like sound as a meeting would, and listens for it at the microphone.
+// The self-test's check for echo: plays a sound as a meeting would, and listens for it at the microphone.
 
 const LISTEN_MS = 1500;
 // An echo canceller first has to learn the room.
@@ -11,21 +11,17 @@ const CANCELLED_DB = 20;
 const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 
 /**
- * A buzz whose pitch and loudness wander, since a canceller learns nothing from a steady tone.
+ * Bursts of noise in the band of speech, since a canceller learns little from a tone.
  * @param {AudioContext} context
  */
 function speak(context) {
-  const voice = new OscillatorNode(context, { type: "sawtooth", frequency: 180 });
-  const volume = new GainNode(context, { gain: 0.1 });
-  /** @type {[AudioParam, number, number][]} */
-  const wanderings = [[voice.frequency, 0.7, 50], [voice.frequency, 2.3, 25], [volume.gain, 3.1, 0.1]];
-  for (const [what, frequency, gain] of wanderings) {
-    const wander = new OscillatorNode(context, { frequency });
-    wander.connect(new GainNode(context, { gain })).connect(what);
-    wander.start();
-  }
-  voice.connect(volume).connect(context.destination);
-  voice.start();
+  const { sampleRate } = context;
+  const buffer = new AudioBuffer({ length: 10 * sampleRate, sampleRate });
+  const samples = buffer.getChannelData(0);
+  samples.forEach((_, at) => (samples[at] = (Math.random() - 0.5) * Math.sin((8 * at) / sampleRate) ** 2));
+  const noise = new AudioBufferSourceNode(context, { buffer, loop: true });
+  noise.connect(new BiquadFilterNode(context, { frequency: 3000 })).connect(context.destination);
+  noise.start();
 }
 
 /**
