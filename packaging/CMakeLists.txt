@@ -7,6 +7,10 @@ install(DIRECTORY ${PROJECT_SOURCE_DIR}/include/lanternhall TYPE INCLUDE)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs ${PROJECT_SOURCE_DIR}/examples TYPE DOC)
 # Whatever `make page` has built.
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/build-wasm/page DESTINATION share/lanternhall OPTIONAL)
+install(DIRECTORY samples DESTINATION share/lanternhall)
+install(FILES turnserver.conf DESTINATION share/lanternhall/samples)
+install(FILES lanternhall-rendezvous.service DESTINATION lib/systemd/system)
+install(FILES sysusers.conf DESTINATION lib/sysusers.d RENAME lanternhall.conf)
 
 set(cmake_folder ${CMAKE_INSTALL_LIBDIR}/cmake/lanternhall)
 install(EXPORT lanternhall NAMESPACE lanternhall:: FILE lanternhallConfig.cmake
@@ -30,7 +34,8 @@ set(CPACK_DEBIAN_PACKAGE_SECTION net)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEB_COMPONENT_INSTALL ON)
 set(CPACK_DEBIAN_UNSPECIFIED_PACKAGE_NAME lanternhall)
-set(CPACK_DEBIAN_UNSPECIFIED_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/triggers)
+set(CPACK_DEBIAN_UNSPECIFIED_PACKAGE_CONTROL_EXTRA triggers postinst prerm)
+list(TRANSFORM CPACK_DEBIAN_UNSPECIFIED_PACKAGE_CONTROL_EXTRA PREPEND ${CMAKE_CURRENT_SOURCE_DIR}/)
 
 # Its page is in the other package.
 if(TARGET lanternhall-meet)

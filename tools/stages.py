@@ -72,7 +72,8 @@ def phases(added: list[str]) -> list[list[Lane]]:
     long_fuzzers = "fuzzers FUZZ_SECONDS=600"
     soak = [Lane([Stage("soak", "planted-bugs"), Stage("soak", "long-search"),
                   Stage("soak", "fresh-seeds"), Stage("soak", long_fuzzers),
-                  Stage("soak", "fuzz-runs", needs=long_fuzzers), Stage("soak", "outside")])]
+                  Stage("soak", "fuzz-runs", needs=long_fuzzers), Stage("soak", "outside"),
+                  Stage("soak", "soak-pages"), Stage("soak", "operating-test")])]
     return [cpu_bound, fuzzing, *real_time, soak]
 
 

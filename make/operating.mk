@@ -1,0 +1,16 @@
+# Follows docs/operating.md on emulated Debian machines, with the package that `make deb` builds.
+
+.PHONY: operating-test
+
+MACHINE := build-machine
+# Without it, mmdebstrap uses Debian's own mirror.
+MIRROR ?=
+
+operating-test: deb $(MACHINE)/disk.img
+	$(call need,test operating)
+	$(call pytest,build) --timeout 3600 tests/operating/follow_the_page.py $(ARGS)
+
+# What the page tells an operator to install is only downloaded, since the machines are offline.
+$(MACHINE)/disk.img: | deb
+	$(call need,operating)
+	tools/make-machine $(MACHINE) build/lanternhall_*.deb $(MIRROR)
