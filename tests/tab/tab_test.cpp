@@ -65,6 +65,14 @@ class Meeting : public testing::TestWithParam<bool> {
   int lines = 0;
 };
 
+TEST_P(Meeting, OfSixteenHasOnlyThreeTabsWithOverTwelveConnections) {
+  Tabs tabs = gather(16);
+  const auto has_many = [](const FakeTab* tab) { return tab->web_rtc.open_now() > 12; };
+  EXPECT_EQ(std::ranges::count_if(tabs, has_many), 3);
+  take_host(tabs)->crash();
+  EXPECT_TRUE(all_chat(tabs, 5s));
+}
+
 TEST_P(Meeting, LosesAHostThatStaysHiddenButNotOneThatLooksAway) {
   Tabs tabs = gather(3);
   FakeTab& host = *take_host(tabs);
