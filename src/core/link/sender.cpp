@@ -240,6 +240,9 @@ MemberId Sender::pick_relay(const Link& target) {
     if (profile.downlink_kbps != 0) weight *= 1. * profile.downlink_kbps / kAmpleUplinkKbps;
     if (profile.nat == Nat::kOpen) weight *= 2;
     if (profile.last_resort) weight /= 16;
+    // A link is mostly woken because one of these two has died.
+    if (target.rests() && (link->id == context_.place.root || link->id == context_.place.parent))
+      weight /= 16;
     // A hub knows a way to everyone, if only through one more member.
     if (!is_linked(contact, target))
       weight /= directory_.is_sparse() && context_.place.is_hub(link->id) ? 4 : 100;

@@ -450,9 +450,18 @@ std::optional<Candidate> Seeker::best_offer(std::span<const Candidate> ranked) c
 
 std::optional<Candidate> Seeker::best_guess(std::span<const Candidate> ranked) const {
   if (usable(search_->ask_first)) return Candidate{search_->ask_first, true};
-  const auto guess = std::ranges::find_if(ranked, [&](const Candidate& candidate) {
+  auto guess = std::ranges::find_if(ranked, [&](const Candidate& candidate) {
     return !candidate.unlikely && usable(candidate.id);
   });
+  // A member that was listening first tries whoever is connected already, and has room.
+  if (guess != ranked.end() && around_.path_to(guess->id) != Path::kDirect &&
+      upstream_.epoch() != Epoch{}) {
+    const auto nearer = std::find_if(guess, ranked.end(), [&](const Candidate& other) {
+      return other.has_room && other.trip && usable(other.id) &&
+             around_.path_to(other.id) == Path::kDirect;
+    });
+    if (nearer != ranked.end()) guess = nearer;
+  }
   return guess != ranked.end() ? std::optional(*guess) : std::nullopt;
 }
 
