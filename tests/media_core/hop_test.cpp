@@ -272,6 +272,20 @@ TEST_F(OneHop, AReplayedFrameGetsItsRedundancyOnce) {
   EXPECT_LT(parent.sent.size(), 2U * kPackets);
 }
 
+TEST_F(OneHop, AKeyframeDoesNotCountOnAResend) {
+  constexpr uint8_t kPackets = 17;
+  loss = 0.1;
+  run(3s);
+  fall_silent();
+
+  for (uint8_t index = 0; index < kPackets; ++index) {
+    const Mark mark(index, true, index == 0, index + 1 == kPackets);
+    outlet.send_to_all(Direction::kFeed, source, put(source, now, next + index, mark, 900));
+  }
+
+  EXPECT_GE(parent.sent.size(), kPackets + 3U);
+}
+
 TEST_F(OneHop, WhatAStalledLinkHeldIsWholeWithoutAResend) {
   constexpr int kStalls = 20;
   one_way = 50ms;

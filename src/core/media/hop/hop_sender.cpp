@@ -1,5 +1,7 @@
 #include "core/media/hop/hop_sender.h"
 
+#include <cmath>
+
 #include "core/media/store/parity.h"
 
 namespace lanternhall::media {
@@ -127,6 +129,12 @@ uint32_t HopSender::spare_for(const Block& block, uint32_t needed, Scarcity scar
   if (path_.bursty() && !block.keyframe && !block.damaged) return 0;
   Odds odds = path_.picture_odds(now, block.born);
   odds.scarcity = block.keyframe || block.damaged ? scarcity.vital : scarcity.video;
+  // A keyframe is slow even without a resend, and often ends a wait. The backlog that makes
+  // datagrams dear is what it overtakes.
+  if (block.keyframe && !path_.bursty() && std::isfinite(odds.scarcity)) {
+    odds.later_rounds = 0;
+    odds.scarcity = std::min(odds.scarcity, kScarcityThatForbidsCopies);
+  }
   const uint32_t spare =
       block.size > 1 ? spare_datagrams(needed, odds) : needed * spare_datagrams(1, odds);
   // The longest waits are those of frames that need a second round, and resends are few.
