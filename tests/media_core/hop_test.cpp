@@ -253,6 +253,24 @@ TEST_F(OneHop, AudioGetsNoSpareCopiesWhileTheUplinkIsCongested) {
   EXPECT_EQ(datagrams_for(1), 1);
 }
 
+TEST_F(OneHop, AThinUplinkSpendsNoMoreOnAudioThanOneCopy) {
+  one_way = 150ms;
+  loss = 0.1;
+  run(3s);
+  fall_silent();
+  const auto largest_datagram = [&](MemberId speaker) {
+    Stream& audio = *near.open({speaker, 7, MediaKind::kAudio});
+    for (Number number = 0; number < 3; ++number) {
+      outlet.send_to_all(Direction::kFeed, audio, put(audio, now, number, kAudioMark, 80));
+    }
+    return parent.sent.back().body.size();
+  };
+
+  EXPECT_GT(largest_datagram(kAda), 3 * 80U);
+  parent.uplink.kbps = 800;
+  EXPECT_LT(largest_datagram(kCy), 2 * 80U);
+}
+
 TEST_F(OneHop, AReplayedFrameGetsItsRedundancyOnce) {
   constexpr uint8_t kPackets = 17;
   one_way = 150ms;

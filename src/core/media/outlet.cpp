@@ -119,15 +119,16 @@ void Outlet::weigh_room_for_audio(Hop& hop) const {
 Scarcity Outlet::scarcity() const {
   constexpr float kProhibitive = std::numeric_limits<float>::infinity();
   if (budget().congested) return {kProhibitive, kProhibitive, kProhibitive};
+  const bool thin = budget().kbps < kThinKbps;
   const float audio = audio_overdrawn() ? kProhibitive : 1;
   if (backlog_since_ != kNever && context_.now - backlog_since_ > kOverloadAfter) {
-    return {audio, kProhibitive, kProhibitive};
+    return {audio, kProhibitive, kProhibitive, thin};
   }
   // A datagram delays all that wait, and each frame that comes before they have gone.
   const auto backlog =
       static_cast<float>(to_ms(time_to_send(backlog_bytes_, budget().kbps)) / to_ms(kCheapBacklog));
   const float video = video_scarcity_ * (1 + backlog * backlog * backlog);
-  return {audio, video, std::max(video / kVitalWorth, 1.F)};
+  return {audio, video, std::max(video / kVitalWorth, 1.F), thin};
 }
 
 // Video sent into a stall piles up in the modem, and audio would then wait behind all of it.

@@ -31,6 +31,7 @@ class HopPath {
   size_t message_bytes() const { return message_bytes_; }
   // What was sent before this would have shown in a report that comes now.
   Time answerable(Time now) const { return now - round_trip_ - reordering_; }
+  bool thin() const { return thin_; }
   bool congested() const { return congested_; }
 
   // Whether a packet sent now would still be played by the receiver, or be of any use to it.
@@ -52,6 +53,7 @@ class HopPath {
 
   Duration silence_;
   bool congested_ = false;
+  bool thin_ = false;
   uint16_t message_bytes_ = 0;
   Duration round_trip_ = 100ms;
   Duration reordering_ = 12ms;

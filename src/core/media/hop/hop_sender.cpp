@@ -131,7 +131,7 @@ uint32_t HopSender::spare_for(const Block& block, uint32_t needed, Scarcity scar
   odds.scarcity = block.keyframe || block.damaged ? scarcity.vital : scarcity.video;
   // A keyframe is slow even without a resend, and often ends a wait. The backlog that makes
   // datagrams dear is what it overtakes.
-  if (block.keyframe && !path_.bursty() && std::isfinite(odds.scarcity)) {
+  if (block.keyframe && !path_.bursty() && !is_thin(scarcity) && std::isfinite(odds.scarcity)) {
     odds.later_rounds = 0;
     odds.scarcity = std::min(odds.scarcity, kScarcityThatForbidsCopies);
   }
@@ -274,7 +274,7 @@ void HopSender::protect_audio(BlockId id, Scarcity scarcity) {
   const bool copied = lossy && !path_.bursty() && scarcity.audio <= 1 &&
                       scarcity.video <= kScarcityThatForbidsCopies;
   if (copied) brisk_until_ = context_.now + kBriskFor;
-  uint32_t spare = std::max(spare_tries(block, scarcity), lossy ? 1U : 0U);
+  uint32_t spare = std::max(is_thin(scarcity) ? 0 : spare_tries(block, scarcity), lossy ? 1U : 0U);
   if (context_.now - block.born > usual_age + kTooLateToRide && scarcity.audio <= 1) {
     plan_copies(id, std::exchange(spare, 0), kHurriedCopyAfter);
   } else if (copied) {

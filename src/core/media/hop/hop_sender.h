@@ -136,6 +136,7 @@ class HopSender {
   Job take_first(Priority priority);
   void enqueue_spare(BlockId id, uint32_t count, uint32_t choices, Priority priority);
   uint32_t spare_for(const Block& block, uint32_t needed, Scarcity scarcity) const;
+  bool is_thin(Scarcity scarcity) const { return scarcity.thin || path_.thin(); }
   bool is_of_use(const Block& block) const;
   bool is_urgent(const Block& block, Priority priority) const;
   bool plan_second_try(BlockId id, Scarcity scarcity);

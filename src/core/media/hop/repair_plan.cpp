@@ -17,7 +17,7 @@ constexpr uint32_t kMostAudioTries = 6;
 // is short.
 constexpr float kLateFramePrice = 60;
 // Of a picture that has waited until its deadline.
-constexpr float kFreezePrice = 32;
+constexpr float kFreezePrice = 18;
 constexpr int kMostRoundsWeighed = 3;
 constexpr uint32_t kMostSpareForOne = 5;
 

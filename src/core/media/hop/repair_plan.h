@@ -6,11 +6,15 @@
 
 namespace lanternhall::media {
 
+// On a thinner link, spares would take the room of the talker's picture.
+inline constexpr uint32_t kThinKbps = 2200;
+
 // What a redundant datagram of each kind costs, against one on an idle uplink.
 struct Scarcity {
   float audio = 1;
   float video = 1;
-  float vital = 1;  // for a keyframe or a resend, whose loss stops the picture longest
+  float vital = 1;    // for a keyframe or a resend, whose loss stops the picture longest
+  bool thin = false;  // the uplink is under kThinKbps
 };
 
 // What a sender knows when it decides how much redundancy to add.
