@@ -51,7 +51,9 @@ void Leads::hail(const Hail& hail, std::span<const Candidate> ranked, bool widel
   }
   const auto others = due.begin() + std::min(std::ssize(due), kHailsInARound);
   std::ranges::stable_sort(others, due.end(), {}, [&](MemberId id) { return of(id).hailed_at; });
-  due.resize(std::min(std::ssize(due), (widely ? 2 : 1) * kHailsInARound));
+  // Where a whole round has met only silence, many have died, and the dead are not burdened.
+  const bool many_dead = std::ssize(silent()) >= kHailsInARound;
+  due.resize(std::min(std::ssize(due), (widely || many_dead ? 2 : 1) * kHailsInARound));
   for (const MemberId member : due) {
     Lead& lead = entry(member);
     ++lead.hails;
