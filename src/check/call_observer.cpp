@@ -54,7 +54,10 @@ class CallObserver::Parts {
           call.members[kicked].shunned_until = call.now + kOutlastsItsAuthor;
       }
       const bool shunned = call.now < call.members[seat].shunned_until;
-      if (shunned != call.members[seat].shunned) set(seat, &Member::shunned, shunned);
+      if (shunned == call.members[seat].shunned) continue;
+      if (shunned && call.members[seat].local)
+        ++call.results.excused["owed no media or host, since its kick waits to be saved"];
+      set(seat, &Member::shunned, shunned);
     }
   }
 

@@ -2,11 +2,12 @@
 
 namespace lanternhall::check {
 
-ScriptedCall::ScriptedCall(uint32_t floors)
+ScriptedCall::ScriptedCall(uint32_t floors, CouncilPolicy council)
     : observer({.number = 7,
                 .floors = floors,
                 .fps = kFps,
                 .max_children = 3,
+                .council = council,
                 .measured_from = kMeasuredFrom,
                 .measured_until = kMeasuredFrom + kMeasured},
                results) {

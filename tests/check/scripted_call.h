@@ -27,7 +27,7 @@ class ScriptedCall : public testing::Test {
 
   using Counts = std::map<std::string, uint64_t>;
 
-  explicit ScriptedCall(uint32_t floors = 1);
+  explicit ScriptedCall(uint32_t floors = 1, CouncilPolicy council = CouncilPolicy::kMembers);
 
   static MemberId id(Seat seat) { return MemberId{100U + seat}; }
   static std::string name(Seat seat) { return fmt::format("p{}", seat); }

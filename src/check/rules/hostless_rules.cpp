@@ -197,6 +197,13 @@ void HostlessRules::judge(Seat seat) {
                    "has had no host for 6 s, and does not say so (it names {}, and {} hosts)",
                    call_.name_of(member.named_host), call_.name_of(call_.host()));
   }
+  // The target of a waiting kick is owed no host, but it must still say that it has none.
+  const bool shut_out = member.shunned && member.awake() && !member.departed &&
+                        !call_.can_acknowledge(member.named_host);
+  if (state.shut_out.passes_limit(call_.now, shut_out && !member.disconnected)) {
+    call_.violated(Violation::kSilentFailure, seat,
+                   "has had no host for 6 s while its kick waits, and does not say so");
+  }
   judge_fleeting_hosts(seat, paths);
   // An event that has reached somebody else shows whether the host's events reach this peer.
   const bool behind = member.live() && !deaf && !member.disconnected && log_.is_behind(seat);

@@ -54,6 +54,7 @@ class HostlessRules {
     Stretch excusable;  // the same, going by the true paths alone
     Stretch unreported;
     Stretch behind;
+    Stretch shut_out;
     Time word_at = kLongAgo;  // the last moment at which it can know a host to have been able
     Time newest_host_began_at = kLongAgo;  // of those that it has named
     bool hosted = false;

@@ -1,0 +1,79 @@
+#include "check/scripted_call.h"
+
+// How far the checker's excuses go where the servers keep the log.
+namespace lanternhall::check {
+namespace {
+
+class KeptCall : public ScriptedCall {
+ protected:
+  static constexpr Seat kModerator = 2;
+
+  KeptCall() : ScriptedCall(1, CouncilPolicy::kServers) {
+    for (Seat seat = 0; seat < kSeats; ++seat)
+      observer.on_event(now, seat, ModeratorsChanged{{name(kModerator)}});
+  }
+
+  void kick_p3(Seat author, PeerState authors_state) {
+    say(author, authors_state);
+    observer.requested(now, author, {.id = 1, .kind = RequestKind::kKick, .target = name(3)});
+  }
+
+  void join_p3_at(uint64_t index) {
+    observer.on_event(now, 3, Applied{index, EventKind::kJoin, name(3)});
+  }
+};
+
+TEST_F(KeptCall, TheTargetOfAnUnsavedKickIsOwedNoMediaAndThatIsCounted) {
+  kick_p3(kModerator, PeerState::kDisconnected);
+  for (const Seat seat : {3, 4}) say(seat, PeerState::kDisconnected);
+  starve({3}, 10s);
+  EXPECT_EQ(violations(), Counts{});
+  EXPECT_THAT(results.excused, testing::ElementsAre(testing::Pair(testing::HasSubstr("kick"), 1)));
+  starve({3, 4}, 7s);
+  EXPECT_EQ(violations(), (Counts{{"orphaned", 1}}));
+}
+
+TEST_F(KeptCall, NeitherAGuestsKickNorAConnectedModeratorsIsAnExcuse) {
+  kick_p3(4, PeerState::kDisconnected);
+  kick_p3(kModerator, PeerState::kConnected);
+  say(3, PeerState::kDisconnected);
+  starve({3}, 7s);
+  EXPECT_EQ(violations(), (Counts{{"orphaned", 1}}));
+}
+
+TEST_F(KeptCall, ARefusedKickStopsBeingAnExcuse) {
+  kick_p3(kModerator, PeerState::kDisconnected);
+  say(3, PeerState::kDisconnected);
+  starve({3}, 1s);
+  observer.on_event(now, kModerator, Refused{1, "no"});
+  starve({3}, 13s);
+  EXPECT_EQ(violations(), (Counts{{"orphaned", 1}}));
+}
+
+TEST_F(KeptCall, TheTargetOfAnUnsavedKickMustSayThatItHasNoHost) {
+  observer.set_rendezvous_up(now, false);
+  for (const Seat seat : {0, 1, 4}) say(seat, PeerState::kDisconnected);
+  kick_p3(kModerator, PeerState::kDisconnected);
+  starve({3}, 7s);
+  EXPECT_EQ(violations(), (Counts{{"silent_failure", 1}}));
+}
+
+TEST_F(KeptCall, EventsFromBeforeAMembersJoinMayBeForgottenButNoLaterOnes) {
+  observer.on_event(now, 3, Forgotten{1, 2});
+  join_p3_at(3);
+  EXPECT_EQ(violations(), Counts{});
+  observer.on_event(now, 3, Forgotten{4, 4});
+  EXPECT_EQ(violations(), (Counts{{"gap", 1}}));
+}
+
+TEST_F(KeptCall, DeletedEventsMayBeForgottenButNoLaterOnes) {
+  join_p3_at(1);
+  observer.on_event(now, 0, ChatDeleted{3, name(kModerator)});
+  observer.on_event(now, 3, Forgotten{2, 3});
+  EXPECT_EQ(violations(), Counts{});
+  observer.on_event(now, 3, Forgotten{4, 4});
+  EXPECT_EQ(violations(), (Counts{{"gap", 1}}));
+}
+
+}  // namespace
+}  // namespace lanternhall::check
