@@ -17,8 +17,6 @@ std::string line(size_t number) {
 
 class BusyChat : public testing::Test {
  protected:
-  explicit BusyChat(const Setting& setting = {.video_kbps = 900}) : call(setting) {}
-
   void gather(size_t size) {
     while (everyone.size() < size) {
       call.join(everyone.emplace_back("m" + std::to_string(everyone.size())), {.link = kHome});
@@ -48,15 +46,9 @@ class BusyChat : public testing::Test {
     return {};
   }
 
-  Story call;
+  Story call{{.video_kbps = 900}};
   Names everyone;
   size_t lines = 0;
-};
-
-// A member gets one datagram of lines through in each round trip to the council.
-class BusyChatAtNearServers : public BusyChat {
- protected:
-  BusyChatAtNearServers() : BusyChat({.video_kbps = 900, .rtt_cross_region_ms = 10}) {}
 };
 
 TEST_F(BusyChat, NoLineWaitsAndNoFrameIsLostInACallOf128) {
@@ -81,7 +73,7 @@ TEST_F(BusyChat, AFloodFromEveryoneTakesUnderAFifthOfTheHostsUplink) {
   for (const std::string& name : everyone) EXPECT_EQ(call.missed(name), 0U) << name;
 }
 
-TEST_F(BusyChatAtNearServers, LastingOverloadLowersWhatTheLogSendsAndStopsNoEvent) {
+TEST_F(BusyChat, LastingOverloadLowersWhatTheLogSendsAndStopsNoEvent) {
   gather(30);
   double bytes = 0;
   call.watch(Channel::kLog).only_if([&](Reader body) {
@@ -179,7 +171,7 @@ TEST_F(BusyChat, AMemberThatLeavesHasAllItsAnswers) {
   EXPECT_EQ(call.diary("m39").all<Applied>().back().kind, EventKind::kLeave);
 }
 
-TEST_F(BusyChatAtNearServers, NothingIsFetchedWhileNothingIsLost) {
+TEST_F(BusyChat, NothingIsFetchedWhileNothingIsLost) {
   gather(40);
   const Rule& fetches = call.watch(MessageType::kFetch);
   const Rule& news = call.watch(MessageType::kNews);

@@ -90,23 +90,29 @@ TEST(Speaker, IsHeardAsSoonAsItsStalledLinkIsBack) {
   EXPECT_THAT(call.gap("bo"), testing::AllOf(testing::Ge(500ms), testing::Lt(600ms)));
 }
 
+size_t keyframes_asked_after_stalls(LinkKind link, Setting setting) {
+  link.stalls_per_min = 6;
+  link.stall_ms = {400, 400};
+  link.stall_holds = true;
+  setting.video_kbps = 900;
+  Story call(setting);
+  call.join_all({"ada", "bo", "cy"});
+  call.join("di", {.link = link, .max_children = 0});
+  call.give_floor("di");
+  call.run_for(1s);
+  const size_t before = call.diary("di").all<KeyframeWanted>().size();
+  call.run_for(20s);
+  EXPECT_GE(call.gap("bo"), 400ms);
+  return call.diary("di").all<KeyframeWanted>().size() - before;
+}
+
+// A stall that ends shortly before a keyframe is due needs none, so the phone has three calls.
 TEST(Speaker, AsksForAKeyframeAfterAStallOnlyIfItsBacklogWouldBeSlowToClear) {
-  const auto asks = [](LinkKind link) {
-    link.stalls_per_min = 6;
-    link.stall_ms = {400, 400};
-    link.stall_holds = true;
-    Story call(seated_members({.video_kbps = 900}));
-    call.join_all({"ada", "bo", "cy"});
-    call.join("di", {.link = link, .max_children = 0});
-    call.give_floor("di");
-    call.run_for(1s);
-    const size_t before = call.diary("di").all<KeyframeWanted>().size();
-    call.run_for(20s);
-    EXPECT_GE(call.gap("bo"), 400ms);
-    return call.diary("di").all<KeyframeWanted>().size() - before;
-  };
-  EXPECT_GT(asks(kPhone), 0U);
-  EXPECT_EQ(asks(kCable), 0U);
+  size_t by_phones = 0;
+  for (uint64_t seed = 1; seed <= 3; ++seed)
+    by_phones += keyframes_asked_after_stalls(kPhone, {.seed = seed});
+  EXPECT_GE(by_phones, 3U);
+  EXPECT_EQ(keyframes_asked_after_stalls(kCable, {}), 0U);
 }
 
 TEST(SpeakingSuccessor, HasTheRoomOfItsUploadAsSoonAsItHosts) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "support/story.h"
 
 namespace lanternhall::story {
@@ -8,6 +10,11 @@ namespace lanternhall::story {
 [[nodiscard]] inline bool council_forms(Story& call, size_t voters) {
   return call.stats(call.host()).council == CouncilPolicy::kServers ||
          call.run_until([&] { return call.voters().size() == voters; });
+}
+
+[[nodiscard]] inline bool council_is_servers_or(const Story& call, const Names& voters) {
+  return call.stats(call.host()).council == CouncilPolicy::kServers ||
+         std::ranges::is_permutation(call.voters(), voters);
 }
 
 // Those who neither host, vote nor deputise, if all have like links and joined in this order.

@@ -189,14 +189,14 @@ TEST_F(HostLossAmongVoters, WithoutAMajorityNothingIsAcknowledgedUntilItIsBack) 
 }
 
 TEST(HostWithoutRoom, HandsOverAsSoonAsItIsElected) {
-  Story call{seated_members()};
+  Story call;
   call.join("ada", {.region = "north"});
   call.join("bo", {.region = "east", .max_children = 0});
   call.join("cy", {.region = "west", .max_children = 0});
   call.join_all({"di", "eli"}, {.region = "north"});
   call.give_floor("di");
   call.run_for(2s);
-  ASSERT_THAT(call.voters(), testing::UnorderedElementsAre("ada", "bo", "cy"));
+  ASSERT_TRUE(council_is_servers_or(call, {"ada", "bo", "cy"}));
   call.mark();
   call.kill("ada");
   call.run_for(4s);

@@ -180,9 +180,9 @@ class LeavingHost : public testing::TestWithParam<double> {};
 
 // The log hands over by itself after a second, and the tree must not take that for a failure.
 TEST_P(LeavingHost, HandsOverOnceThoughItsSuccessorIsSlowToSeatAndAChildCannotMove) {
-  Story call(seated_members({.rtt_same_region_ms = 100, .fsync_ms = GetParam()}));
+  Story call({.rtt_same_region_ms = 100, .fsync_ms = GetParam()});
   call.join_all({"ada", "bo", "cy", "di", "eli"});
-  ASSERT_TRUE(call.run_until([&] { return call.voters().size() == 5; }));
+  ASSERT_TRUE(council_forms(call, 5));
   call.give_floor("bo");
   call.run_for(2s);
   call.arrive("fay", {.link = kFibre});
@@ -263,6 +263,32 @@ TEST_F(TransferAmongVoters, BackToAStalledHostIsNotMadeIfItsUplinkIsTooThin) {
   EXPECT_NE(call.host(), "hal");
 }
 
+// So thin a host may hand over before it stalls. Either way it does not get the role back.
+TEST(ThinHost, DoesNotGetTheRoleBackAfterAStall) {
+  LinkKind thin = kCable;
+  thin.up_kbps = 700;
+  int stalled_as_host = 0;
+  for (uint64_t seed = 1; seed <= 6; ++seed) {
+    SCOPED_TRACE(seed);
+    Story call({.seed = seed});
+    call.join_all({"ada", "bo", "cy", "di", "eli", "fay", "gus"});
+    call.give_floor("fay");
+    call.run_for(1s);
+    call.join("hal", {.link = thin});
+    ASSERT_EQ(call.await(call.transfer_host("ada", "hal")), Answer::kAcked);
+    call.mark();
+    call.run_for(3s);
+    if (call.host() == "hal") ++stalled_as_host;
+    call.pause("hal", 500ms);
+    call.run_for(8s);
+
+    EXPECT_EQ(call.count("hal", TraceKind::kRootEnded), 1U);
+    EXPECT_EQ(call.count("", TraceKind::kRootBegan), 1U);
+    EXPECT_NE(call.host(), "hal");
+  }
+  EXPECT_GT(stalled_as_host, 0);
+}
+
 TEST_F(TransferAmongVoters, ThatNoVoterHearsOfCostsNoMediaAndIsAnswered) {
   call.lose(MessageType::kBallot).from("bo");
 
@@ -325,13 +351,16 @@ const Message kMessages[] = {{"Ask", tree::TransferAsk{}, "fay", "ada"},
                              {"FirstAppend", MessageType::kAppend, "bo", "ada"},
                              {"Release", MessageType::kAppendReply, "ada", "bo"}};
 
-class EachTransferMessage : public TransferAmongVoters,
-                            public testing::WithParamInterface<Message> {
+bool is_among_voters(const Message& message) { return *message.from == 0 || *message.to == 0; }
+
+class EachTransferMessage : public Transfer, public testing::WithParamInterface<Message> {
  protected:
+  EachTransferMessage() : Transfer(is_among_voters(GetParam()) ? seated_members() : Setting{}) {}
+
   // Strikes the first copy, or the first to or from each of the four other voters.
   void transfer_despite(Rule& rule) {
     const Message& message = GetParam();
-    const bool to_or_from_all = *message.from == 0 || *message.to == 0;
+    const bool to_or_from_all = is_among_voters(message);
     rule.from(message.from).to(message.to).only_if(message.test).times(to_or_from_all ? 4 : 1);
     const Ticket chat = call.chat("gus", "meanwhile");
 

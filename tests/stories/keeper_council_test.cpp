@@ -158,10 +158,13 @@ TEST(KeeperCouncil, AHostGivesWayToALargerPartThatMissesIt) {
   call.run_for(3s);
   call.partition({"ada"}, kForever, false, true);
   say(call, "bo", "most of us");
+  const std::string winner = call.host();
+  const std::string root = call.diary("bo").all<RootChanged>().back().name.value_or("");
   call.mark();
   call.run_for(20s);
   EXPECT_EQ(call.count("ada", TraceKind::kElected), 0) << "the smaller part does not take it back";
-  EXPECT_LE(call.count("", TraceKind::kElected), 1) << "the winner may hand over to the root";
+  EXPECT_EQ(call.count("", TraceKind::kElected), winner == root ? 0 : 1);
+  EXPECT_EQ(call.host(), root) << "the winner hands over only to the root";
   call.heal();
   EXPECT_TRUE(call.settle());
 }
@@ -198,6 +201,8 @@ TEST(KeeperCouncil, AHostThatHearsOnlyTheServersIsReplaced) {
   call.partition({"bo", "cy"}, kForever, true, true);
   EXPECT_TRUE(call.run_until([&] { return call.host() != "ada"; }, 6s));
   say(call, "bo", "most of us");
+  const std::string winner = call.host();
+  const std::string root = call.diary("bo").all<RootChanged>().back().name.value_or("");
 }
 
 TEST(KeeperCouncil, AGuestWhomNobodyReachesGivesWayToAModeratorOrToTwoMembers) {

@@ -1,15 +1,15 @@
-#include "support/story.h"
+#include "either_council.h"
 
 namespace lanternhall::story {
 namespace {
 
 TEST(KickedFlooder, IsOutThoughTheOnlyMemberWhoCanTakeItsSeatIsFarAway) {
-  Story call(seated_members({.rtt_same_region_ms = 6}));
+  Story call({.rtt_same_region_ms = 6});
   const LinkKind far{.name = "far", .up_kbps = 5e3, .down_kbps = 1e5, .delay_ms = 77};
   call.join_all({"ada", "bo", "pest"}, {.link = kFibre});
   call.join("di", {.link = far});
   call.run_for(4s);
-  ASSERT_THAT(call.voters(), testing::UnorderedElementsAre("ada", "bo", "pest"));
+  ASSERT_TRUE(council_is_servers_or(call, {"ada", "bo", "pest"}));
   int lines = 0;
   const auto flood_for = [&](Duration length) {
     for (const Time end = call.now() + length; call.now() < end; call.run_for(100ms)) {

@@ -30,7 +30,7 @@ TEST(LaggingModerator, LeavesTheChairToAStandInUntilItHasCaughtUp) {
 TEST(LaggingModerator, ANewcomerDoesNotPassForOneThatLagsBesideMutedGuests) {
   for (uint64_t seed = 1; seed <= 3; ++seed) {
     SCOPED_TRACE(seed);
-    Story call(seated_members({.seed = seed, .video_kbps = 0}));
+    Story call({.seed = seed, .video_kbps = 0});
     const Names guests = {"bo", "cy", "di", "ed", "flo", "gus"};
     call.join("ada");
     call.join_all(guests);

@@ -40,9 +40,10 @@ TEST_P(LeavingTogether, LeavesTheLastMemberACallThatWorks) {
   ASSERT_TRUE(all_leave_within(call, leavers, 20s));
 
   EXPECT_EQ(call.await(call.chat(present[0], "still here"), 3s), Answer::kAcked);
-  // The servers answer sooner than the last goodbye crosses such a path.
-  const auto is_alone = [&] { return call.stats(present[0]).members.size() == 1; };
-  EXPECT_TRUE(call.run_until(is_alone, scenario::from_ms(round_trip_ms / 2)));
+  // The servers can answer before the last goodbye has crossed such a path.
+  if (call.stats(present[0]).council == CouncilPolicy::kServers)
+    call.run_for(scenario::from_ms(round_trip_ms / 2));
+  EXPECT_THAT(call.stats(present[0]).members, testing::SizeIs(1));
 }
 
 std::vector<Exodus> exoduses() {

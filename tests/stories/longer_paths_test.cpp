@@ -23,9 +23,9 @@ TEST_P(LongerPaths, ADeadHostIsReplacedWithinFourRoundTrips) {
   LinkKind reordering = kCable;
   reordering.jitter_ms = 15;
   for (uint64_t seed = 1; seed <= 30; ++seed) {
-    Story call(seated_members({.seed = seed, .video_kbps = 0}));
+    Story call({.seed = seed, .video_kbps = 0});
     call.join_all(voters, {.link = reordering});
-    ASSERT_TRUE(call.run_until([&] { return call.voters().size() == voters.size(); }));
+    ASSERT_TRUE(council_forms(call, voters.size()));
     call.run_for(1s);
     call.mark();
     call.impair(voters, {.delay_ms = 300});

@@ -29,6 +29,21 @@ class Move : public testing::Test {
     EXPECT_EQ(call.missed("eli"), 0U);
   }
 
+  void expect_a_speaker_to_stay_away_from_cy(double delay_ms) {
+    call.impair({"cy"}, {.delay_ms = delay_ms});
+    call.impair({"di"}, {.delay_ms = 50});
+    call.run_for(5s);
+    call.give_floor("di");
+    call.run_for(5s);
+    call.place("di", "bo");
+    call.place("eli", "di");
+    call.mark();
+
+    EXPECT_EQ(call.await(call.move("di", "cy")), Answer::kRefused);
+    call.run_for(2s);
+    EXPECT_LT(call.gap("eli"), 300ms);
+  }
+
   void expect_no_slot_left_behind() {
     call.run_for(6s);
     for (const char* name : {"bo", "cy"}) {
@@ -299,19 +314,14 @@ class MoveAmongVoters : public Move {
   MoveAmongVoters() : Move(seated_members()) {}
 };
 
-TEST_F(MoveAmongVoters, OfASpeakerIsRefusedIfItsChildWouldHearItTooLate) {
-  call.impair({"cy"}, {.delay_ms = 90});
-  call.impair({"di"}, {.delay_ms = 50});
-  call.run_for(5s);
-  call.give_floor("di");
-  call.run_for(5s);
-  call.place("di", "bo");
-  call.place("eli", "di");
-  call.mark();
+// eli would hear di after 430 ms.
+TEST_F(Move, OfASpeakerIsRefusedIfItsChildWouldHearItTooLate) {
+  expect_a_speaker_to_stay_away_from_cy(110);
+}
 
-  EXPECT_EQ(call.await(call.move("di", "cy")), Answer::kRefused);
-  call.run_for(2s);
-  EXPECT_LT(call.gap("eli"), 300ms);
+// 390 ms is within a beacon's interval of the limit, which is as finely as lag is measured.
+TEST_F(MoveAmongVoters, OfASpeakerIsRefusedIfItsChildWouldHearItBarelyInTime) {
+  expect_a_speaker_to_stay_away_from_cy(90);
 }
 
 TEST_F(Move, AKickWaitsForItsTargetsChildToMove) {

@@ -46,7 +46,7 @@ TEST_F(Roots, TheBackupTakesOverWithoutAnElection) {
   EXPECT_EQ(call.missed(guests.back()), 0U);
 }
 
-TEST_F(Roots, UnderLossCopiesOfAudioLetTheBackupTakeOverSooner) {
+Duration median_gap_under_loss(Story& call, const std::string& speaker) {
   call.impair(kEveryone, {.loss = {0.1}});
   call.run_for(5s);
   call.mark();
@@ -55,11 +55,30 @@ TEST_F(Roots, UnderLossCopiesOfAudioLetTheBackupTakeOverSooner) {
 
   std::vector<Duration> gaps;
   for (const std::string& name : kEveryone) {
-    if (name != "ada" && name != guests.front()) gaps.push_back(call.gap(name));
+    if (name != "ada" && name != speaker) gaps.push_back(call.gap(name));
   }
   std::ranges::sort(gaps);
-  EXPECT_LT(gaps[gaps.size() / 2], 95ms);
-  EXPECT_EQ(reigns(), 1U);
+  EXPECT_EQ(call.count("", TraceKind::kRootBegan), 1U);
+  return gaps[gaps.size() / 2];
+}
+
+TEST_F(Roots, UnderLossCopiesOfAudioLetTheBackupTakeOverSooner) {
+  EXPECT_LT(median_gap_under_loss(call, guests.front()), 95ms);
+}
+
+// The losses are random, and make about one call in twenty slower.
+TEST(RootsAmongVoters, TakeOverAsSoonUnderLoss) {
+  int slower = 0;
+  for (uint64_t seed = 1; seed <= 12; ++seed) {
+    Story call(seated_members({.seed = seed}));
+    call.join_all(kEveryone);
+    call.run_for(3s);
+    const std::string speaker = plain_guests(call, kEveryone).front();
+    call.give_floor(speaker);
+    call.run_for(1s);
+    if (median_gap_under_loss(call, speaker) >= 95ms) ++slower;
+  }
+  EXPECT_LE(slower, 2);
 }
 
 TEST_F(Roots, ThatStalledDoesNotTakeTheCallBackFromItsEqual) {
@@ -480,13 +499,14 @@ TEST(Standby, SendsNoMoreAudioThanItsUplinkHasToSpare) {
 }
 
 TEST(Standby, PromisesNoMoreSeatsThanItHas) {
-  Story call{seated_members()};
+  Story call;
   call.join("ada", {.link = kFibre, .max_children = 2});
   call.join("relay");
-  call.join("spare", {.max_children = 2});
   const Names leaves{"bo", "cy", "di", "eli"};
   call.join_all(leaves, {.max_children = 0});
   for (const std::string& leaf : leaves) call.place(leaf, "relay");
+  // It comes last, since a leaf that it refused while it fed others would not ask again for 6 s.
+  call.join("spare", {.max_children = 2});
   call.run_for(3s);
 
   const auto covered = [&](const std::string& leaf) { return call.stats(leaf).standby == "spare"; };

@@ -154,7 +154,7 @@ bool is_ever_refused_to_a_restarted_host() {
 }
 
 TEST(RestartedSuccessor, DoesNotStandOnTheOrderThatItsLastRunWasGiven) {
-  Story call(seated_members({.video_kbps = 0, .rtt_same_region_ms = 10}));
+  Story call({.video_kbps = 0, .rtt_same_region_ms = 10});
   call.join_all({"ada", "bo", "cy"});
   call.run_for(5s);
   bool ordered = false;
