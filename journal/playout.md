@@ -46,3 +46,10 @@ its resampler. Nobody has listened to either: the tests check a tone for clicks,
 
 - Holding the camera's latest frame, so that a busy encoder could take it later. Chromium then gave no second frame. Only a screen's is held.
 - Firefox runs no AudioContext that has a destination on a machine with no sound card. The tests set `media.cubeb.force_mock_context`.
+- A buzz as the sound of the echo check. On a PulseAudio loop, Firefox cancelled only 9 dB of it and Chromium 25, so Firefox failed a check that it
+  should pass. Of bursts of noise they cancel 26 and 47 dB. With the canceller forced off, the check fails, as it should.
+
+## What it costs
+
+The fixed 200 ms hid most gaps of a change of host. The short buffer conceals them instead, so a killed host is now a dropout of about a
+tenth of a second on a clean call. In return, glass to glass fell from 182 ms to 34. `make bench-meet` has not been run since.

@@ -2,7 +2,7 @@
 
 PROGRAMS += page
 CHECKS += wasm-tests
-.PHONY: page wasm-tests lint-wasm serve bench-browser bench-playout soak-pages
+.PHONY: page wasm-tests lint-wasm serve bench-browser bench-joins bench-playout soak-pages
 
 wasm = cmake -S wasm -B build-wasm -G Ninja --log-level=WARNING
 
@@ -27,6 +27,9 @@ lint-wasm:
 bench-browser: everything page build/rivals/usr/bin/janus
 	$(call need,bench)
 	$(call benchmark,browser)
+
+bench-joins: everything page
+	$(call benchmark,browser_joins)
 
 bench-playout: everything
 	build/playout
