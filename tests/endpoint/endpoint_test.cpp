@@ -10,9 +10,9 @@ using testing::ElementsAre;
 using Kind = MediaRecord::Kind;
 
 // Ada's page sends to Bo's, with a stand-in for the call between them.
-class TwoPages : public testing::Test {
+class TwoEndpoints : public testing::Test {
  protected:
-  TwoPages() {
+  TwoEndpoints() {
     connect(*ada);
     bo.to_member = [this](ByteView message) {
       room::for_each_record(message, [this](const MediaRecord& record) {
@@ -80,7 +80,7 @@ class TwoPages : public testing::Test {
   int replays_asked = 0;
 };
 
-TEST_F(TwoPages, ACleanPictureIsShownAsSoonAsItIsWhole) {
+TEST_F(TwoEndpoints, ACleanPictureIsShownAsSoonAsItIsWhole) {
   for (const Track track : {Track::kAudio, Track::kVideo}) ada->endpoint.set_sending(track, true);
   run(3s);
   EXPECT_LE(picture_delay(), 30ms);  // of which the encoder and the network take 25
@@ -90,7 +90,7 @@ TEST_F(TwoPages, ACleanPictureIsShownAsSoonAsItIsWhole) {
   EXPECT_EQ(bo.figure("ada", "audio", "concealedSamples"), 0);
 }
 
-TEST_F(TwoPages, ThePictureWaitsForSoundThatComesLater) {
+TEST_F(TwoEndpoints, ThePictureWaitsForSoundThatComesLater) {
   for (const Track track : {Track::kAudio, Track::kVideo}) ada->endpoint.set_sending(track, true);
   delay = [](Track track) { return track == Track::kAudio ? 220ms : 20ms; };
   bo.endpoint.set_output_latency(100ms);
@@ -102,7 +102,7 @@ TEST_F(TwoPages, ThePictureWaitsForSoundThatComesLater) {
   EXPECT_LE(picture_delay(), 30ms);
 }
 
-TEST_F(TwoPages, FramesThatComeUnevenlyAreShownEvenly) {
+TEST_F(TwoEndpoints, FramesThatComeUnevenlyAreShownEvenly) {
   ada->endpoint.set_sending(Track::kVideo, true);
   delay = [packets = 0](Track /*track*/) mutable { return ++packets % 7 == 0 ? 140ms : 20ms; };
   run(4s);
@@ -112,7 +112,7 @@ TEST_F(TwoPages, FramesThatComeUnevenlyAreShownEvenly) {
   EXPECT_EQ(keyframes_asked + bo.damaged_frames, 0U);
 }
 
-TEST_F(TwoPages, ALostPacketCostsOneKeyframeAndNoDamage) {
+TEST_F(TwoEndpoints, ALostPacketCostsOneKeyframeAndNoDamage) {
   ada->endpoint.set_sending(Track::kVideo, true);
   delay = [packets = 0](Track /*track*/) mutable {
     return ++packets == 21 ? std::nullopt : std::optional<Duration>(20ms);
@@ -123,7 +123,7 @@ TEST_F(TwoPages, ALostPacketCostsOneKeyframeAndNoDamage) {
   EXPECT_LT(now - bo.shown("ada").back().at, 40ms);
 }
 
-TEST_F(TwoPages, EachNewcomerUnderALeaversNamePlaysFromItsFirstFrame) {
+TEST_F(TwoEndpoints, EachNewcomerUnderALeaversNamePlaysFromItsFirstFrame) {
   for (const uint32_t random : {300, 50, 7000}) {
     ada = std::make_unique<FakePage>(random);
     connect(*ada);
@@ -137,7 +137,7 @@ TEST_F(TwoPages, EachNewcomerUnderALeaversNamePlaysFromItsFirstFrame) {
   EXPECT_EQ(keyframes_asked + bo.damaged_frames, 0U);
 }
 
-TEST_F(TwoPages, NothingIsSentWhileOffAndTheClockRunsOn) {
+TEST_F(TwoEndpoints, NothingIsSentWhileOffAndTheClockRunsOn) {
   ada->encoding_takes = 50ms;
   for (const Track track : {Track::kAudio, Track::kVideo}) ada->endpoint.set_sending(track, true);
   run(500ms);
@@ -152,7 +152,7 @@ TEST_F(TwoPages, NothingIsSentWhileOffAndTheClockRunsOn) {
   EXPECT_LT(now - bo.heard, 20ms);
 }
 
-TEST_F(TwoPages, NothingPilesUpForAMemberThatHasStopped) {
+TEST_F(TwoEndpoints, NothingPilesUpForAMemberThatHasStopped) {
   ada->endpoint.set_sending(Track::kAudio, true);
   run(250ms);
   member_runs = false;
@@ -160,7 +160,7 @@ TEST_F(TwoPages, NothingPilesUpForAMemberThatHasStopped) {
   EXPECT_LE(sound_stamps.size(), 100U);
 }
 
-TEST_F(TwoPages, EncodersFollowTheAdvice) {
+TEST_F(TwoEndpoints, EncodersFollowTheAdvice) {
   const auto size = [this](uint8_t index) { return ada->settings.at({Track::kVideo, index}); };
   ada->endpoint.set_sending(Track::kVideo, true);
   run(250ms);
@@ -177,14 +177,14 @@ TEST_F(TwoPages, EncodersFollowTheAdvice) {
   EXPECT_LE(ada->configurations - configured, 3U);
 }
 
-TEST_F(TwoPages, AnEncoderThatLagsIsGivenFewerFrames) {
+TEST_F(TwoEndpoints, AnEncoderThatLagsIsGivenFewerFrames) {
   ada->encoding_takes = 200ms;
   ada->endpoint.set_sending(Track::kVideo, true);
   run(2s);
   EXPECT_NEAR(sent("small"), 18, 2);
 }
 
-TEST_F(TwoPages, ABrowserWithoutTemporalLayersSendsWithout) {
+TEST_F(TwoEndpoints, ABrowserWithoutTemporalLayersSendsWithout) {
   ada->has_temporal_layers = false;
   ada->endpoint.set_sending(Track::kVideo, true);
   run(2s);
@@ -192,7 +192,7 @@ TEST_F(TwoPages, ABrowserWithoutTemporalLayersSendsWithout) {
   EXPECT_THAT(ada->inabilities, ElementsAre());
 }
 
-TEST_F(TwoPages, ABrowserThatCannotDecodeSaysSoOnceAndAsksEverLessOften) {
+TEST_F(TwoEndpoints, ABrowserThatCannotDecodeSaysSoOnceAndAsksEverLessOften) {
   bo.can_decode = false;
   ada->endpoint.set_sending(Track::kVideo, true);
   run(20s);
@@ -203,7 +203,7 @@ TEST_F(TwoPages, ABrowserThatCannotDecodeSaysSoOnceAndAsksEverLessOften) {
   EXPECT_FALSE(bo.shown("ada").empty());
 }
 
-TEST_F(TwoPages, AScreensLastChangeIsSentAndThenItStandsStill) {
+TEST_F(TwoEndpoints, AScreensLastChangeIsSentAndThenItStandsStill) {
   ada->endpoint.set_sending(Track::kScreen, true);
   for (const uint32_t lines : {600, 700, 800}) {
     run(10ms);
@@ -218,7 +218,7 @@ TEST_F(TwoPages, AScreensLastChangeIsSentAndThenItStandsStill) {
   EXPECT_EQ(sent("screen", "keyFramesEncoded"), keyframes + 1);
 }
 
-TEST_F(TwoPages, AScreenThatIsListedIsAskedForUntilItComesAndAgainAfterALostSocket) {
+TEST_F(TwoEndpoints, AScreenThatIsListedIsAskedForUntilItComesAndAgainAfterALostSocket) {
   status.screens = {"ada"};
   run(3s);
   EXPECT_EQ(replays_asked, 3);
