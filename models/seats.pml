@@ -38,6 +38,11 @@
 #else
 #define A_HOST_CLAIMS_ONLY_ITS_OWN_TERM 1
 #endif
+#ifdef WITHOUT_TWO_FOLDERS_NEED_THE_THIRD_AND_THE_KEEPER
+#define TWO_FOLDERS_NEED_THE_THIRD_AND_THE_KEEPER 0
+#else
+#define TWO_FOLDERS_NEED_THE_THIRD_AND_THE_KEEPER 1
+#endif
 #ifdef WITHOUT_A_READ_MUST_BE_NEWER
 #define A_READ_MUST_BE_NEWER 0
 #else
@@ -94,8 +99,9 @@ hidden byte i, set;
 #define is_quorum(p, who) \
     (2 * size((who) & NOW(p).seats) > size(NOW(p).seats) && keeper_agrees(p, who))
 #define voters(p) (member[p].tally | member[p].folders)
-#define has_folders(p) (size(NOW(p).seats) >= 3 && keeper_agrees(p, voters(p)) && \
-    size(voters(p) & NOW(p).seats) > size(NOW(p).seats) / 2 + ONE_MORE_FOLDER_THAN_A_MAJORITY)
+#define has_folders(p) (keeper_agrees(p, voters(p)) && (size(NOW(p).seats) == 2 -> \
+    contains(voters(p), (TWO_FOLDERS_NEED_THE_THIRD_AND_THE_KEEPER -> 15 : NOW(p).seats & 7)) : \
+    size(voters(p) & NOW(p).seats) > size(NOW(p).seats) / 2 + ONE_MORE_FOLDER_THAN_A_MAJORITY))
 
 inline step_down(p) {
   member[p].role = 0; member[p].commit = 0; member[p].base = 0;
@@ -168,8 +174,8 @@ inline stand(p, step) {
 
 #define VOTE(p, n) \
   :: d_step { \
-       member[p].role == CANDIDATE && has(NOW(p).seats, n) && member[n].term < member[p].term && \
-       NOW(n).rank <= NOW(p).rank -> \
+       member[p].role == CANDIDATE && (has(NOW(p).seats, n) || size(NOW(p).seats) == 2) && \
+       member[n].term < member[p].term && NOW(n).rank <= NOW(p).rank -> \
        step_down(n); member[n].term = member[p].term; count(p, only(n)) \
      }
 

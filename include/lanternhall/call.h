@@ -30,9 +30,10 @@ enum class Action {
   // The argument is a member's name, or empty for the best one.
   kMove,
   kTransferHost,
-  kReopen,      // for a moderator, where the rendezvous has lost the call's events. No argument
+  kReopen,      // for a moderator, where the call's council is lost for good. No argument
   kUnban,       // a moderator's order. The argument is the name of someone who was kicked
   kDeleteChat,  // a moderator's order, for all chat so far. No argument
+  kSetCouncil,  // a moderator's order. The argument is "members" or "servers"
 };
 
 // Each type lists the fields that it sets.

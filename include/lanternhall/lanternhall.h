@@ -53,7 +53,8 @@ typedef enum {
   LH_TRANSFER_HOST,
   LH_REOPEN,
   LH_UNBAN,
-  LH_DELETE_CHAT
+  LH_DELETE_CHAT,
+  LH_SET_COUNCIL
 } lh_action;
 
 typedef enum {

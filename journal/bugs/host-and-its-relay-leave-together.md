@@ -18,3 +18,5 @@ It mended this story, and independent testing then found three faults of it:
 The second is as bad as the bug, and the hold let a member without a seat take over 3 s to leave. A fix must also keep roles and seats from those whose only path runs through a leaver.
 
 **Tests.** `KnownIssue.AHostAndItsOnlyWayToTheThirdLeaveThatOneACall`, an expected failure, and `LeavingRelay.IsNotHeldForAHostThatStays`.
+
+This ended when [the keeper was seated among members](../keepers-seat.md).

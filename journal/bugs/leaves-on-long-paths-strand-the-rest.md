@@ -51,3 +51,5 @@ run out less than a second before it would have stored the loss of its seat. The
 
 We had a leaving host seat whoever stays before it unseats anyone. That story then passed, but of 180 such stories with writes of 1 s, four stranded the last member where one had. It was undone. The order does not change the number of steps,
 so a disk that is a little slower beats any order. Only a leave with no limit would do.
+
+This ended when [the keeper was seated among members](../keepers-seat.md).

@@ -25,3 +25,5 @@ The first would help only for 30 s, after which any silent member is dropped and
 which costs a round trip.
 
 **Tests.** `NapOfTheThird` in `tests/stories/departure_test.cpp` holds 1, and the `KnownIssue` beside it shows 2.
+
+This ended when [the keeper was seated among members](../keepers-seat.md).

@@ -14,3 +14,5 @@ trusted, durable and up could tell, and the rendezvous is none of those. An old 
 A new history keeps the two branches apart, and the restored one stops when it meets the first.
 
 **Test.** `KnownIssue.ARestoredMachineOfTheOnlyVoterUsesNoIndexAgain` is the expected failure.
+
+This ended when [the keeper was seated among members](../keepers-seat.md).

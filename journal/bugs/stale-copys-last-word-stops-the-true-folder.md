@@ -16,3 +16,5 @@
 
 **Still open.** A word must fit in a veil, so it has room for about five histories. A stale copy that has been started more often still makes the true folder wait, if that starts within 5 s of its end. A restart frees it.
 Dismissing every unknown branch would also dismiss a twin that is really newer. The expected failure is `BranchThatMetOften.NorDoesOneThatMetTwentyTimes`.
+
+This ended when [the keeper was seated among members](../keepers-seat.md).

@@ -29,3 +29,5 @@ founder and anchor could, but only while an anchor is someone whom she knew, and
 **Tests.** `tests/network/test_two_servers.py`, `Beacon.*`, `CallLookup.NorDoesAnEmptyOneBesideOneThatIsSilent`, and in `TestStartWithNoFolder`, `test_looks_where_its_call_was_although_given_another_rendezvous` and `test_finds_its_call_after_many_replacements`.
 
 **Cost.** While any of a call's rendezvous is silent, `start` returns to that call, and a new one needs a `--state-dir`. A call whose invite has been replaced asks one more question a round.
+
+This ended when [the keeper was seated among members](../keepers-seat.md).

@@ -26,3 +26,5 @@ still did not get in, since its own branch waits for its companion. Both tests f
 
 **Test.** `test_a_stray_branch_that_meets_first_turns_nobody_away`, an expected failure. `test_nor_does_a_look_in_that_began_a_later_history` tells the second
 story with the same folders, and expects the latecomer to stop.
+
+This ended when [the keeper was seated among members](../keepers-seat.md).

@@ -25,3 +25,5 @@ The expected failure is `KnownIssue.ACallOfFourOutlivesAHostWithAHungDiskThatLea
 | 1 s | 8.64 s | 9.21 s |
 
 The same single run [stranded its last member](leaves-on-long-paths-strand-the-rest.md) before and after.
+
+This ended when [the keeper was seated among members](../keepers-seat.md).

@@ -12,7 +12,7 @@ using lanternhall::mirrors;
 
 static_assert(mirrors(LH_KICKED, lanternhall::CallState::kKicked));
 static_assert(mirrors(LH_SCREEN, lanternhall::Track::kScreen));
-static_assert(mirrors(LH_DELETE_CHAT, lanternhall::Action::kDeleteChat));
+static_assert(mirrors(LH_SET_COUNCIL, lanternhall::Action::kSetCouncil));
 static_assert(mirrors(LH_COUNCIL_SERVERS, lanternhall::Council::kServers));
 static_assert(mirrors(LH_EVENT_CHAT_DELETED, lanternhall::CallEvent::Type::kChatDeleted));
 static_assert(LH_NAME_SIZE == lanternhall::kMaxNameBytes + 1);
@@ -225,7 +225,7 @@ int lh_event_fd(const lh_call* call) {
 
 int64_t lh_request(lh_call* call, lh_action action, const char* argument) {
   return guarded([&] {
-    return required(call).call.request(checked_enum<lanternhall::Action>(action, LH_DELETE_CHAT),
+    return required(call).call.request(checked_enum<lanternhall::Action>(action, LH_SET_COUNCIL),
                                        text(argument));
   });
 }

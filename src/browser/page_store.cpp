@@ -24,10 +24,8 @@ class Entry {
   }
   void add(const DiskWrite& write) {
     tag(Tag::kWrite);
-    for (const std::optional<Bytes>* part : {&write.header, &write.mark}) {
-      number(part->has_value());
-      if (*part) blob(**part);
-    }
+    number(write.header.has_value());
+    if (write.header) blob(*write.header);
     number(write.snapshot.has_value());
     if (write.snapshot) {
       number(write.snapshot->covers);
@@ -43,10 +41,7 @@ class Entry {
     add(member.identity);
     add(member.profile);
     const StoredState& state = member.state;
-    add(DiskWrite{.header = state.header,
-                  .snapshot = state.snapshot,
-                  .append = state.records,
-                  .mark = state.mark});
+    add(DiskWrite{.header = state.header, .snapshot = state.snapshot, .append = state.records});
   }
 
   const Bytes& bytes() const { return bytes_; }
@@ -76,9 +71,7 @@ DiskWrite read_write(Reader& in) {
   // More places than this would not fit in a page's memory.
   constexpr uint64_t kMostSkipped = 1 << 24;
   DiskWrite write;
-  for (std::optional<Bytes>* part : {&write.header, &write.mark}) {
-    if (in.flag()) *part = read_blob(in);
-  }
+  if (in.flag()) write.header = read_blob(in);
   if (in.flag()) write.snapshot = {.covers = in.varint(), .bytes = read_blob(in)};
   write.keep = in.varint();
   write.skip = in.varint_up_to(kMostSkipped);

@@ -118,6 +118,7 @@ void Tab::start(Time now, KeptMember kept) {
                                                  .profile = std::move(kept.profile)});
   if (!membership) return fail(membership.why());
   membership->config.rendezvous = servers_.addresses_for(invite_);
+  membership->config.is_tab = true;
   // Tabs vanish, and so does their storage. So they hold seats only where no keeper can.
   membership->config.council =
       servers_.has_keeper() ? CouncilPolicy::kServers : CouncilPolicy::kMembers;

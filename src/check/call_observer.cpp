@@ -156,7 +156,6 @@ void CallObserver::started(Time now, Seat seat, Disk disk) {
   member.departed = member.kicked;
   member.has_log &= disk != Disk::kEmpty;
   member.lost_disk |= disk != Disk::kIntact;
-  member.lost_disk_since_elected |= disk != Disk::kIntact;
   parts.call.network.on_started(seat);
   parts.log.on_started(seat, disk);
   parts.media.on_started(seat);
@@ -242,7 +241,6 @@ void CallObserver::on_trace(Time now, Seat seat, const Trace& step) {
   if (step.kind == TraceKind::kHistoryBegan || step.kind == TraceKind::kHistoryFollowed) {
     parts.call.members[seat].history = step.detail;
   }
-  if (step.kind == TraceKind::kElected) parts.call.members[seat].lost_disk_since_elected = false;
   parts.sources.on_trace(seat, step);
   if (step.kind == TraceKind::kUploadSent) return;
   if (parts.tree.on_trace(seat, step)) parts.strikes.on_parent_changed();
@@ -399,7 +397,6 @@ bool CallObserver::relays_for_others(Seat seat) const {
 std::string_view CallObserver::name_of(Seat seat) const { return parts_->call.name_of(seat); }
 bool CallObserver::is_voter(Seat seat) const { return parts_->call.is_voter(seat); }
 bool CallObserver::is_kept_by_servers() const { return parts_->call.is_kept_by_servers(); }
-size_t CallObserver::council_without_disk() const { return parts_->call.council_without_disk(); }
 Quorum CallObserver::best_quorum() const { return parts_->call.best_quorum(); }
 bool CallObserver::has_path(Seat from, Seat to) const { return parts_->call.has_path(from, to); }
 bool CallObserver::can_acknowledge(Seat host) const { return parts_->call.can_acknowledge(host); }

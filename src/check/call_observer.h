@@ -93,8 +93,6 @@ class CallObserver {
   bool is_voter(Seat seat) const;
   bool is_kept_by_servers() const;
   Seat seat_of(MemberId member) const;
-  // The size of a council of one or two whose last leader has lost its disk, or else 0.
-  size_t council_without_disk() const;
   Quorum best_quorum() const;
   bool has_path(Seat from, Seat to) const;  // two-way, direct or relayed
   bool can_acknowledge(Seat host) const;

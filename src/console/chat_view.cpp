@@ -19,6 +19,7 @@ constexpr std::array kHelp{
     "/kick NAME              remove and ban someone (moderators)",
     "/unban NAME             let someone who was kicked come back (moderators)",
     "/promote NAME           make someone a moderator (moderators)",
+    "/set_council WHO        have members or servers store the events (moderators)",
     "/replace_invite         stop the old invite from working (moderators)",
     "/delete_chat            erase all chat so far from the rendezvous (moderators)",
     "/move [NAME]            take the call from another parent",

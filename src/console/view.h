@@ -27,6 +27,7 @@ inline constexpr std::array kVerbs{
     Verb{"transfer_host", RequestKind::kTransferHost, "to", true},
     Verb{"delete_chat", RequestKind::kDeleteChat},
     Verb{"reopen", RequestKind::kReopen},
+    Verb{"set_council", RequestKind::kSetCouncil, "council"},
 };
 
 inline const Verb* find_verb(std::string_view name) {

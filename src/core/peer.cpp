@@ -27,12 +27,12 @@ uint64_t seed_from(const Secret& entropy) {
 }  // namespace
 
 // Wires the four parts together, and ends the run.
-class Peer::Parts final : private LinkListener, private RecoveryHooks, private FeedGate {
+class Peer::Parts final : private LinkListener, private FeedGate {
  public:
   Parts(PeerConfig config, uint64_t seed, const StoredState& stored, Driver& driver, Time now,
         const link::MakeCarrier& make_carrier)
       : context{std::move(config), driver, now, Random(seed)},
-        links(context, *this, *this, make_carrier),
+        links(context, *this, make_carrier),
         log(context, links, stored),
         media(context, links, log.view(), *this),
         tree(context, links, log.view(), log, media),
@@ -157,17 +157,6 @@ class Peer::Parts final : private LinkListener, private RecoveryHooks, private F
     if (channel == Channel::kTree) log.tell_if_replaced(from);
     follow_log();
   }
-
-  void write_to_duplicates(Writer& out) override { log.write_to_twins(out); }
-  bool on_duplicate(BootId boot, Reader& word) override { return log.on_twin(boot, word); }
-  void write_final_position(Leaving leaving, Writer& out) override {
-    log.write_last_word(leaving, out);
-  }
-  bool heeds_final_positions() const override { return log.is_resuming(); }
-  void on_final_position(BootId boot, Reader& word) override { log.on_last_word(boot, word); }
-
-  Bytes log_in_waiting() const override { return log.log_in_waiting(); }
-  bool holds_all_of(ByteView other) const override { return log.holds_all_of(other); }
 
   void on_rejected(const Rejection& rejection) override { log.on_rejected(rejection); }
 

@@ -129,18 +129,16 @@ MemberPlan CallPlan::draw_member(Seat seat, size_t link) const {
 }
 
 PeerConfig CallPlan::config(Seat seat, const MemberPlan& member, uint32_t run) const {
-  const bool has_record = scenario_.council == CouncilPolicy::kServers;
-  return {
-      .call_secret = draw_secret(random(Purpose::kSecret)),
-      .beacon = has_record ? std::optional(draw_secret(random(Purpose::kSecret, 1))) : std::nullopt,
-      .identity = draw_secret(random(Purpose::kIdentity, seat)),
-      .entropy = draw_secret(random(Purpose::kEntropy, seat, run)),
-      .creates_call = seat == 0 && run == 0,
-      .council = scenario_.council,
-      .name = member.name,
-      .region = scenario_.told.region ? scenario_.regions[member.region].name : "",
-      .uplink_kbps = member.claimed_kbps,
-      .max_children = member.max_children};
+  return {.call_secret = draw_secret(random(Purpose::kSecret)),
+          .beacon = draw_secret(random(Purpose::kSecret, 1)),
+          .identity = draw_secret(random(Purpose::kIdentity, seat)),
+          .entropy = draw_secret(random(Purpose::kEntropy, seat, run)),
+          .creates_call = seat == 0 && run == 0,
+          .council = scenario_.council,
+          .name = member.name,
+          .region = scenario_.told.region ? scenario_.regions[member.region].name : "",
+          .uplink_kbps = member.claimed_kbps,
+          .max_children = member.max_children};
 }
 
 MemberPlan Households::house(Seat seat, MemberPlan member) {

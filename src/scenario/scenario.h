@@ -179,6 +179,7 @@ struct Scenario {
   Range rtt_cross_region_ms{30, 80};
   double clock_drift_ppm = 100;
   Range fsync_ms{1, 10};
+  std::optional<Range> server_fsync_ms;  // if not the same
   Told told;
   CouncilPolicy council = kDefaultCouncilPolicy;
   uint32_t servers = 3;

@@ -14,6 +14,7 @@ static_assert(mirrors(Action::kTransferHost, RequestKind::kTransferHost));
 static_assert(mirrors(Action::kReopen, RequestKind::kReopen));
 static_assert(mirrors(Action::kUnban, RequestKind::kUnban));
 static_assert(mirrors(Action::kDeleteChat, RequestKind::kDeleteChat));
+static_assert(mirrors(Action::kSetCouncil, RequestKind::kSetCouncil));
 static_assert(mirrors(CallState::kKicked, PeerState::kKicked));
 static_assert(mirrors(Type::kChat, EventKind::kChat));
 

@@ -15,7 +15,7 @@ namespace {
 
 using WallClock = std::chrono::system_clock;
 
-// A socket, a database with its lock and journal, and a mark; and some for newcomers.
+// A socket, and a database with its lock and journal; and some for newcomers.
 constexpr double kDescriptorsPerPeer = 5.5;
 constexpr size_t kSpareDescriptors = 256;
 // Syncs that wait together share a commit of the file system, which can take tens of ms.

@@ -36,7 +36,7 @@ void Device::start() {
                     .max_children = max_children};
   config.other_secrets = other_secrets;
   config.folders_code = folders_code_;
-  config.beacon = beacon;
+  config.beacon = Secret{0, 1};
   config.wall_clock = world_.now().time_since_epoch();
   if (!behind_nat) config.local_addresses = {address_};
   peer_ =
@@ -141,20 +141,16 @@ void Device::tick() {
   if (peer_->next_deadline() <= now) peer_->handle_timeout(now);
 }
 
-World::World(CouncilPolicy council, size_t max_calls, bool has_beacon)
+World::World(CouncilPolicy council, size_t max_calls)
     : server_(cheap_suite(), {}, *this, max_calls),
       keeper_({.suite = &cheap_suite(), .secret = {2}}, *this),
-      council_(council),
-      has_beacon_(has_beacon) {
+      council_(council) {
   keeper_.start(now_ - 1min);
   while (keeper_.deadline() < now_) keeper_.handle_timer(std::max(keeper_.deadline(), now_ - 1min));
 }
 
 Device& World::add(const std::string& name) {
-  Device& device =
-      devices_.emplace_back(*this, static_cast<uint8_t>(devices_.size()), name, newest_invite);
-  if (has_beacon_) device.beacon = Secret{0, 1};
-  return device;
+  return devices_.emplace_back(*this, static_cast<uint8_t>(devices_.size()), name, newest_invite);
 }
 
 Device& World::second_device_of(const Device& first) {
@@ -166,7 +162,6 @@ Device& World::second_device_of(const Device& first) {
 Device& World::copy_of(const Device& first) {
   Device& second = second_device_of(first);
   second.disk = first.disk;
-  second.disk.mark.clear();
   return second;
 }
 

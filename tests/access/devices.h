@@ -64,7 +64,6 @@ class Device final : private Driver {
   Secret identity;
   Invite invite;
   std::vector<Secret> other_secrets;
-  std::optional<Secret> beacon;
   uint32_t max_children = 8;
   StoredState disk;
 
@@ -105,11 +104,7 @@ class Device final : private Driver {
 class World final : private RendezvousServer::Output, private keeper::Server::Output {
  public:
   explicit World(CouncilPolicy council = kDefaultCouncilPolicy,
-                 size_t max_calls = RendezvousServer::kDefaultMaxCalls, bool has_beacon = true);
-  // Without one, a last word is left only in a run's own place, as at a full server.
-  static World with_beacon(bool has_beacon) {
-    return World(CouncilPolicy::kMembers, RendezvousServer::kDefaultMaxCalls, has_beacon);
-  }
+                 size_t max_calls = RendezvousServer::kDefaultMaxCalls);
 
   struct Datagram {
     Address from;
@@ -121,7 +116,7 @@ class World final : private RendezvousServer::Output, private keeper::Server::Ou
   Device& add(const std::string& name);
   // The same, with that member's identity and name.
   Device& second_device_of(const Device& first);
-  // The same, with a copy of its folder. The mark stays behind, as it is outside the folder.
+  // The same, with a copy of its folder.
   Device& copy_of(const Device& first);
   // Starts one, and runs until it is connected.
   Device& join(const std::string& name);
@@ -157,7 +152,6 @@ class World final : private RendezvousServer::Output, private keeper::Server::Ou
   RendezvousServer server_;
   keeper::ModelServer keeper_;
   CouncilPolicy council_;
-  bool has_beacon_;
   std::deque<Device> devices_;
   std::multimap<Time, Datagram> in_flight_;
   std::map<uint64_t, std::tuple<EventKind, std::string, std::string, std::string>> log_;

@@ -38,7 +38,7 @@ TEST_P(Firewall, BeforeAnEarlyLeaverDoesNotHoldUpTheLastOne) {
   EXPECT_TRUE(call[1].connects(30s));
 }
 
-TEST_P(Firewall, BeforeANewerLogStillHoldsUpARestoredMachine) {
+TEST_P(Firewall, BeforeANewerLogCostsARestoredMachineNoEvent) {
   call.gather(1);
   const StoredState backup = call[0].disk;
   const Invite backed_up = call[0].invite;
@@ -53,7 +53,8 @@ TEST_P(Firewall, BeforeANewerLogStillHoldsUpARestoredMachine) {
   keeper.start();
   call[0].start();
 
-  EXPECT_FALSE(call[0].connects(2min));
+  // The world sees to it that no index is used again.
+  EXPECT_TRUE(call[0].is_acked(call[0].chat("restored"), 20s));
 }
 
 INSTANTIATE_TEST_SUITE_P(Code, Firewall, testing::Bool());

@@ -244,8 +244,10 @@ class InviteAmongVoters : public ReplacedInvite {
 TEST_F(InviteAmongVoters, AMeetingThatWaitsForItsHostGivesNoAddressAndRefusesNobodyYet) {
   gather(3);
   kick("m2");
-  call[1].leave();
-  call[0].leave();
+  call.run_for(1s);
+  call[1].kill();
+  call[0].kill();
+  call.run_for(rendezvous::kAnchorLifetime);
   call[1].start();
   Device& stranger = stranger_with(first);
   count_addresses_given_to(stranger);

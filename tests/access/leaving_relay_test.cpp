@@ -26,7 +26,7 @@ TEST(LeavingRelay, IsNotHeldForAHostThatStays) {
   EXPECT_EQ(call[0].applied(EventKind::kLeave).size(), 1U);
 }
 
-TEST(KnownIssue, AHostAndItsOnlyWayToTheThirdLeaveThatOneACall) {
+TEST(LeavingTogether, AHostAndItsOnlyWayToTheThirdLeaveThatOneACall) {
   World call{CouncilPolicy::kMembers};
   gather_in_a_line(call);
   Device& host = call[0];
@@ -36,9 +36,7 @@ TEST(KnownIssue, AHostAndItsOnlyWayToTheThirdLeaveThatOneACall) {
   host.begin_to_leave();
   call[1].begin_to_leave();
   call.run_for(25s);
-  const bool goes_on = stayer.is_acked(stayer.chat("alone"));
-
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(goes_on), "goes_on");
+  EXPECT_TRUE(stayer.is_acked(stayer.chat("alone")));
 }
 
 }  // namespace

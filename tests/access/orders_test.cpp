@@ -191,15 +191,20 @@ control::Entry join_of(MemberId member, std::string_view name) {
 
 TEST(Names, ThatPassedOnInAStoredLogAreNotKeptForTheEarlierHolder) {
   using control::EntryKind;
-  World call;
+  World call{CouncilPolicy::kMembers};
   Device& host = call.join("host");
   Device& bo = call.add("bo");
+  // A log may be ahead of the keeper's only where members vote.
+  Device& voter = call.join("voter");
+  call.run_for(1s);
+  voter.kill();
   host.kill();
   const control::Entry lost = join_of(MemberId{7}, "bo");
   append(host, {.kind = EntryKind::kExpire, .author = lost.author, .number = append(host, lost)});
   const control::Entry again = join_of(cheap_suite().member_id_of_identity(bo.identity), "bo");
   append(host, again);
   append(host, {.kind = EntryKind::kLeave, .author = again.author, .number = 1});
+  voter.start();
   host.start();
   ASSERT_TRUE(host.connects(40s));
   come_back_as(bo, "bo");
@@ -207,18 +212,18 @@ TEST(Names, ThatPassedOnInAStoredLogAreNotKeptForTheEarlierHolder) {
 
 TEST(FullCall, LetsAModeratorBackInAndNoGuest) {
   World call{CouncilPolicy::kMembers};
-  call.gather(2);
+  call.gather(3);
   Device& moderator = call[0];
-  Device& host = call[1];
   moderator.leave();
   call.run_for(1s);
-  host.kill();
+  Device& host = call.host();
+  for (const size_t voter : {1, 2}) call[voter].kill();
   std::deque<std::string> names;
-  while (names.size() + 1 < control::kMemberLimit) {
+  while (names.size() + 2 < control::kMemberLimit) {
     names.push_back("guest" + std::to_string(names.size()));
     append(host, join_of(MemberId{names.size()}, names.back()));
   }
-  host.start();
+  for (const size_t voter : {1, 2}) call[voter].start();
   ASSERT_TRUE(host.connects(40s));
   Device& guest = call.add("one more");
   guest.start();

@@ -1,6 +1,5 @@
 // Two or three runs of one identity, on copies of one folder. The world checks that no index names
-// two events. That must hold whenever the runs could hear of each other, so a run here may leave at
-// any time, and fails only once the others have had time to hear it.
+// two events.
 
 #include "access/devices.h"
 #include "core/base/random.h"
@@ -9,14 +8,12 @@
 namespace lanternhall::access {
 namespace {
 
-// The rendezvous keeps a leaver's last word, and lists a silent host, for longer than these.
 constexpr Duration kSoonAfterALeave = 2s;
 constexpr Duration kBriefOutage = 15s;
 
 class Story {
  public:
-  explicit Story(uint64_t seed, bool has_beacon = true)
-      : random_(seed), call_(World::with_beacon(has_beacon)), first_(call_.join("ada")) {}
+  explicit Story(uint64_t seed) : random_(seed), first_(call_.join("ada")) {}
 
   // The copies are from before that, or from after it.
   void play_with_a_new_invite() {
@@ -134,10 +131,6 @@ class Story {
 
 TEST(RandomCopies, NeverGiveAnIndexToTwoEvents) {
   for_each_seed(300, [](uint64_t seed) { Story(seed).play(); });
-}
-
-TEST(RandomCopies, NorDoTheyWithoutABeacon) {
-  for_each_seed(300, [](uint64_t seed) { Story(seed, /*has_beacon=*/false).play(); });
 }
 
 TEST(RandomCopies, NorDoTheyAroundANewInvite) {

@@ -86,16 +86,11 @@ TEST(SecondDevice, OfAHostAmongPhonesGetsIn) {
   expect_in_call(call, call[1]);
 }
 
-TEST(SecondDevice, OfAHostThatIsAloneSaysWhyItWaitsAndGetsInWithTheFirstGuest) {
+TEST(SecondDevice, OfAHostThatIsAloneTakesItsPlace) {
   World call{CouncilPolicy::kMembers};
   call.gather(1);
   Device& second = call.second_device_of(call[0]);
   second.start();
-  call.run_for(40s);
-  EXPECT_THAT(second.events,
-              Contains(testing::VariantWith<StateChanged>(testing::Field(
-                  &StateChanged::why, HasSubstr("another process with this identity")))));
-  call.join("guest");
   EXPECT_TRUE(call[0].stops());
   expect_in_call(call, second);
 }

@@ -309,7 +309,7 @@ TEST(LibraryLayout, TheFirstReleasesStructsAndNumbersStand) {
   EXPECT_EQ(sizeof(CallEvent), 3 * sizeof(std::string) + 2 * sizeof(Bytes) + 32);
 }
 
-TEST_F(Library, OnlyACouncilOfMembersGoesOnWithoutTheServers) {
+TEST_F(Library, ALoneFounderWaitsForTheServersUnderEitherCouncil) {
   EventLoop never_run;
   UdpBuffers buffers(never_run);
   const UdpSocket silent(buffers, parse_address("127.0.0.1:0"), [](const Address&, ByteView) {});
@@ -327,7 +327,7 @@ TEST_F(Library, OnlyACouncilOfMembersGoesOnWithoutTheServers) {
   Call ada(options("ada"));
   Call bo(options("bo"), Council::kMembers);
   EXPECT_EQ(first_state(ada), CallState::kDisconnected);
-  EXPECT_EQ(first_state(bo), CallState::kConnected);
+  EXPECT_EQ(first_state(bo), CallState::kDisconnected);
 }
 
 TEST_F(Library, AHostThatIsAboutToSleepHasHandedOverWhenTheCallReturns) {

@@ -385,16 +385,6 @@ TEST_F(Quorums, RestartedVotersNeedOneDiskMoreThanAMajority) {
   EXPECT_EQ(observer.best_quorum(), Quorum::kInDoubt);
 }
 
-TEST_F(Quorums, ARestartedSoleVoterWaitsOnlyForThoseWhoHaveALog) {
-  const std::array sole = {id(0)};
-  observer.on_trace(now, 0, {.kind = kVotersChanged, .term = 1, .detail = 5, .voters = sole});
-  restart(0, Disk::kIntact);
-  isolate(4);
-  EXPECT_EQ(observer.best_quorum(), Quorum::kSure);
-  give_log(4);
-  EXPECT_EQ(observer.best_quorum(), Quorum::kInDoubt);
-}
-
 // No host serves for 11 s, and nobody says disconnected.
 TEST_F(Roles, LosingTheMajorityDoesNotForgiveHostsThatNeverServed) {
   for (const Seat seat : {3, 4}) attach(seat, 0, 2);

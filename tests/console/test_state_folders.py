@@ -296,12 +296,12 @@ class TestStartWithNoFolder:
         call.rendezvous.kill()
         assert self.start(call, ada) == call.invite
 
-    def test_makes_a_new_call_once_the_last_is_over_and_switches_nothing_on(
+    def test_returns_to_a_call_that_everyone_has_left_and_switches_nothing_on(
         self, call: Call, ada: Peer
     ) -> None:
         ada.request("devices", microphone=False).acked()
         leave(ada)
-        assert self.start(call, ada) != call.invite
+        assert self.start(call, ada) == call.invite
         of_this_run(ada, "warning", why=STILL_OFF)
 
     @pytest.mark.parametrize("letter", ["a digit", "no digit"])
@@ -370,21 +370,6 @@ class TestStartWithNoFolder:
             assert of_this_run(ada, "ready")["state_dir"] == ada.events("ready")[0]["state_dir"]
             bo.wait_for("applied", index=ada.chat().acked()["index"])
 
-    def test_forgets_a_former_rendezvous_when_it_leaves_last(self, call: Call, ada: Peer) -> None:
-        leave(ada)
-        call.rendezvous.kill()
-        other = f"{call.rendezvous.machine.ip}:7101"
-        call.network.spawn([call.program, "rendezvous", "--listen", other])
-        folders = []
-        for _ in range(2):
-            launch(call, ada, "start", "--rendezvous", other, "--name", ada.name)
-            folders.append(of_this_run(ada, "ready")["state_dir"])
-            ada.chat().acked()
-            leave(ada)
-        assert ada.events("ready")[0]["state_dir"] == folders[0] != folders[1]
-
-    @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                       reason="only a member's answer shows a call whose invite was replaced")
     def test_finds_a_call_with_a_new_invite_whose_members_are_cut_off(
         self, call: Call, ada: Peer
     ) -> None:
@@ -403,8 +388,7 @@ class TestStartWithNoFolder:
         finally:
             for member in bo, cy, di:
                 member.run.process.send_signal(signal.SIGCONT)
-        if of_this_run(ada, "ready")["state_dir"] != ada.events("ready")[0]["state_dir"]:
-            pytest.fail("it made a second call")
+        assert of_this_run(ada, "ready")["state_dir"] == ada.events("ready")[0]["state_dir"]
 
     @pytest.mark.parametrize("guest_waits", [True, False])
     def test_looks_for_a_guest_who_waits_with_a_replaced_invite(
@@ -425,7 +409,7 @@ class TestStartWithNoFolder:
         self.start(call, ada)
 
         folders = [ready["state_dir"] for ready in ada.events("ready")]
-        assert (folders[0] == folders[1]) == guest_waits
+        assert folders[0] == folders[1]
         if guest_waits:
             bo.chat().acked()
 

@@ -85,11 +85,10 @@ class Node final : private Driver, private LinkListener {
   friend class Mesh;
   struct Run {
     Context context;
-    RecoveryHooks no_recovery;
     GuestTable guests;
     Links links;
     Run(Context its_context, LinkListener& listener, const link::MakeCarrier& make_carrier)
-        : context(std::move(its_context)), links(context, listener, no_recovery, make_carrier) {}
+        : context(std::move(its_context)), links(context, listener, make_carrier) {}
   };
 
   void send(const Address& to, ByteView datagram, Cargo cargo) override;

@@ -10,8 +10,7 @@ constexpr PublicKey kKicked{9};
 
 // Lists every member under a note with this text, as if all ran another version. A server of this
 // release shows no address beside it.
-std::string trouble_among(const Bytes& text, bool may_host = true,
-                          const Address& shown = Address::v4(1, 1)) {
+std::string trouble_among(const Bytes& text, const Address& shown = Address::v4(1, 1)) {
   Mesh mesh;
   mesh.tap = [&](const Packet& packet) {
     auto reply = rendezvous::read_reply(packet.bytes);
@@ -29,8 +28,6 @@ std::string trouble_among(const Bytes& text, bool may_host = true,
   Node& node = mesh.add();
   node.ban(real_suite().member_id(kKicked));
   mesh.run_for(5s);
-  EXPECT_THAT(node.links().listed_members(),
-              testing::Optional(testing::Contains(kNobody).Times(may_host ? 1 : 0)));
   return std::string(node.links().trouble());
 }
 
@@ -39,31 +36,25 @@ TEST(Versions, APeerSaysWhoMustUpgrade) {
   EXPECT_THAT(trouble_among({'L', 'H', 'v', kWireVersion + 1}), HasSubstr("a newer version"));
 }
 
-Bytes note_with_a_card(uint8_t version, bool lacks_log, const PublicKey& key = {}) {
+Bytes note_with_a_card(uint8_t version, const PublicKey& key = {}) {
   Bytes text(link::Identity::kMaxNoteBytes);
   Writer out(text);
   if (version > 1) Encoder{out}(std::array<uint8_t, 3>{'L', 'H', 'v'}, version);
   Encoder{out}(link::Card{.credentials = {.key = key}});
-  if (lacks_log) out.flag(true);
   text.resize(out.size());
   return text;
 }
 
-TEST(Versions, OnlyANewcomerOfTheLastReleaseIsKnownToHostNothing) {
-  EXPECT_THAT(trouble_among(note_with_a_card(3, true), false), HasSubstr("an older version"));
-  trouble_among(note_with_a_card(3, false));
-  trouble_among(note_with_a_card(2, true));
-  trouble_among(note_with_a_card(kWireVersion + 1, true));
-}
-
-TEST(Versions, AKickedMemberOfAnyEarlierReleaseIsNeitherWaitedForNorBlamed) {
+TEST(Versions, AKickedMemberOfAnyEarlierReleaseIsNotBlamed) {
   for (const Address& shown : {Address::v4(1, 1), Address{}}) {
     for (uint8_t version = 1; version < kWireVersion; ++version) {
-      EXPECT_THAT(trouble_among(note_with_a_card(version, false, kKicked), false, shown),
+      EXPECT_THAT(trouble_among(note_with_a_card(version, kKicked), shown),
                   testing::Not(HasSubstr("version")));
-      trouble_among(note_with_a_card(version, false, {8}), true, shown);
+      EXPECT_THAT(trouble_among(note_with_a_card(version, {8}), shown),
+                  HasSubstr("an older version"));
     }
-    trouble_among(note_with_a_card(kWireVersion + 1, false, kKicked), true, shown);
+    EXPECT_THAT(trouble_among(note_with_a_card(kWireVersion + 1, kKicked), shown),
+                HasSubstr("a newer version"));
   }
 }
 

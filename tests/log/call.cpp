@@ -11,8 +11,9 @@
 namespace lanternhall::log_test {
 
 void Witness::applied(const Applied& event) {
-  if (event.index > history_.size()) {
-    history_.push_back(event);
+  if (event.index > history_.size()) history_.resize(event.index);
+  if (history_.at(event.index - 1).index == 0) {
+    history_[event.index - 1] = event;
     if (event.kind == EventKind::kChat) {
       EXPECT_TRUE(chats_.insert(event.text).second) << event.text << " had an outcome already";
     }
@@ -21,6 +22,11 @@ void Witness::applied(const Applied& event) {
   EXPECT_EQ(std::tie(event.kind, event.from, event.target, event.text),
             std::tie(first.kind, first.from, first.target, first.text))
       << "two events at index " << event.index;
+}
+
+std::optional<uint64_t> Witness::arrival_of(const std::string& name) const {
+  const auto join = std::ranges::find(history_, name, &Applied::from);
+  return join == history_.end() ? std::nullopt : std::optional(join->index);
 }
 
 void Witness::acked(const Request& request, const Acked& answer) {
@@ -44,7 +50,7 @@ Node& Call::add(std::string name, std::optional<Profile> profile) {
   const auto number = static_cast<uint32_t>(nodes_.size());
   if (name.empty()) name.append("m").append(std::to_string(number));
   nodes_.push_back(
-      std::make_unique<Node>(*this, MemberId{number + 1}, std::move(name),
+      std::make_unique<Node>(*this, static_cast<uint16_t>(number), std::move(name),
                              profile.value_or(Profile{number, 15'000, 8, Nat::kOpen})));
   nodes_.back()->start(number == 0);
   return *nodes_.back();
@@ -76,6 +82,10 @@ bool Call::run_until(const std::function<bool()>& condition, Duration limit) {
     next.mapped()();
   }
   return true;
+}
+
+Node& Call::node(MemberId id) const {
+  return *nodes_.at(std::ranges::find(nodes_, id, &Node::id) - nodes_.begin());
 }
 
 Node* Call::host() const {
@@ -118,6 +128,7 @@ std::string Call::describe() const {
 }
 
 void Call::lose(std::function<bool(const Datagram&)> which) {
+  isolated_ = nullptr;
   hold = [which = std::move(which)](const Datagram& datagram) {
     return which(datagram) ? kLost : Duration{};
   };
@@ -125,6 +136,7 @@ void Call::lose(std::function<bool(const Datagram&)> which) {
 
 void Call::isolate(const Node& node) {
   lose([&node](const Datagram& sent) { return &sent.from == &node || &sent.to == &node; });
+  isolated_ = &node;
 }
 
 void Call::transmit(const control::Seat& from, const control::Seat& to, ByteView message) {
@@ -142,6 +154,16 @@ void Call::transmit(const control::Seat& from, const control::Seat& to, ByteView
      [this, from, to, bytes = Bytes(message.begin(), message.end())] {
        node(to.member).receive(from, to.boot, bytes);
      });
+}
+
+bool says(Call& call, Node& node, const std::string& text, Duration within) {
+  const RequestId id = node.chat(text);
+  return call.run_until([&] { return node.acked(id); }, within);
+}
+
+void leave(Call& call, Node& node) {
+  node.input([](ControlLog& log) { log.leave(); });
+  call.run_for(3s);
 }
 
 }  // namespace lanternhall::log_test

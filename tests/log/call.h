@@ -3,7 +3,7 @@
 #include <cstdlib>
 #include <set>
 
-#include "log/node.h"
+#include "log/keeper_machine.h"
 
 namespace lanternhall::log_test {
 
@@ -13,11 +13,15 @@ using control::MessageType;
 class Witness {
  public:
   void applied(const Applied& event);
+  // Nobody who is there may be owed the lines up to that one.
+  void withheld(uint64_t index) { history_.resize(std::max<size_t>(history_.size(), index)); }
   void acked(const Request& request, const Acked& answer);
   void refused(const Request& request);
   void began(Term term, Time now);
 
   size_t events() const { return history_.size(); }
+  // The index of its first join, if it has one.
+  std::optional<uint64_t> arrival_of(const std::string& name) const;
   size_t hosts() const { return terms_.size(); }
   Time last_began() const { return last_began_; }
 
@@ -47,12 +51,14 @@ struct Datagram {
   }
 };
 
-// Control logs alone, without links, tree or media, on virtual time. With TRANSCRIPT set in the
-// environment, it prints every message.
+// Control logs and their keeper, without links, tree or media, on virtual time. With TRANSCRIPT set
+// in the environment, it prints every message.
 class Call {
  public:
   explicit Call(uint64_t seed = 1, const Network& conditions = {})
-      : random(seed), network(conditions) {}
+      : random(seed), network(conditions) {
+    keeper.start();
+  }
 
   // The first one creates the call. By default each is in a region of its own, on the same link.
   Node& add(std::string name = {}, std::optional<Profile> profile = {});
@@ -66,7 +72,7 @@ class Call {
   bool run_until(const std::function<bool()>& condition, Duration limit);
 
   std::span<const std::unique_ptr<Node>> nodes() const { return nodes_; }
-  Node& node(MemberId id) const { return *nodes_.at(static_cast<size_t>(id) - 1); }
+  Node& node(MemberId id) const;
   Node& operator[](size_t index) const { return *nodes_.at(index); }
   // The running host of the newest term, if any.
   Node* host() const;
@@ -83,8 +89,13 @@ class Call {
   std::string describe() const;
 
   void lose(std::function<bool(const Datagram&)> which);
+  // From the keeper too.
   void isolate(const Node& node);
-  void heal() { hold = nullptr; }
+  void heal() {
+    hold = nullptr;
+    isolated_ = nullptr;
+  }
+  bool reaches_keeper(const Node& node) const { return node.reaches_keeper && &node != isolated_; }
   // An empty message is the links' own greeting, by which runs learn of each other.
   void transmit(const control::Seat& from, const control::Seat& to, ByteView message);
   uint64_t next_boot() { return ++boots_; }
@@ -94,10 +105,10 @@ class Call {
   std::function<Duration(const Datagram&)> hold;
   Random random;
   Network network;
+  std::set<uint16_t> tabs;  // by their numbers
   Duration quickest_write = 1ms;
   Duration slowest_write = 10ms;
-  bool rendezvous_is_up = true;
-  bool lists_another_version = false;
+  KeeperMachine keeper{*this};
   Witness witness;
   // Unless this is set, a later history must agree with the first at every index.
   bool may_fork = false;
@@ -109,7 +120,12 @@ class Call {
   std::multimap<Time, std::function<void()>> agenda_;
   Time now_;
   uint64_t boots_ = 0;
+  const Node* isolated_ = nullptr;
   const bool transcribing_ = std::getenv("TRANSCRIPT") != nullptr;
 };
+
+// Whether the line is acknowledged in that time.
+bool says(Call& call, Node& node, const std::string& text, Duration within = 10s);
+void leave(Call& call, Node& node);
 
 }  // namespace lanternhall::log_test

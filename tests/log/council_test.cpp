@@ -200,6 +200,7 @@ TEST(Council, AHostThatCannotAcknowledgeCountsAsNone) {
     for (const auto& node : call.nodes()) EXPECT_LT(node->hostless_for(), 3s);
     Node& host = *call.host();
     call.lose([&](const Datagram& sent) { return &sent.from != &host; });
+    if (size == 2) call.keeper.stop();
     call.run_for(5100ms);
 
     for (const auto& node : call.nodes()) EXPECT_GT(node->hostless_for(), 5s) << node->name();
@@ -255,16 +256,17 @@ TEST(Council, MembersCanLeaveUntilOneIsLeftAndOthersThenJoin) {
   EXPECT_THAT(call.voters(), SizeIs(3));
 }
 
-TEST(Council, AHostWhoseOnlyCompanionCrashesGoesOnButAcknowledgesOnlyFromTwoDisks) {
+TEST(Council, AHostWhoseOnlyCompanionCrashesAcknowledgesOnlyWithTheKeeper) {
   Call call;
   call.gather(2);
+  call.keeper.stop();
   call[1].kill();
   const RequestId id = call[0].chat("anyone there?");
 
   EXPECT_FALSE(call.run_until([&] { return call[0].acked(id); }, 1min));
-  EXPECT_EQ(call.host(), &call[0]);
-  call.add();
-  EXPECT_TRUE(call.run_until([&] { return call[0].acked(id); }, 1s));
+  EXPECT_EQ(call[0].log().why_no_host(), control::kKeeperSilent);
+  call.keeper.start();
+  EXPECT_TRUE(call.run_until([&] { return call[0].acked(id); }, 6s));
 }
 
 class PowerCut : public testing::TestWithParam<size_t> {};
@@ -277,17 +279,9 @@ TEST_P(PowerCut, LosesNoAcknowledgedEventWhicheverOneDiskIsOldOrEmpty) {
     const StoredState earlier = trial % 2 == 0 ? StoredState{} : forgetful.disk;
     const RequestId id = call[1].chat("acknowledged");
     ASSERT_TRUE(call.run_until([&] { return call[1].acked(id); }, 1s));
-    const bool needed = GetParam() == 2 && &forgetful == call.host();
     for (const auto& node : call.nodes()) node->kill();
-    const StoredState intact = std::exchange(forgetful.disk, earlier);
+    forgetful.disk = earlier;
     for (const auto& node : call.nodes()) node->start();
-    if (needed) {
-      EXPECT_FALSE(call.run_until([&] { return call.witness.hosts() > 1; }, 1min));
-      for (const auto& node : call.nodes()) EXPECT_TRUE(node->names_lost_disk());
-      forgetful.kill();
-      forgetful.disk = intact;
-      forgetful.start();
-    }
 
     ASSERT_TRUE(call.converges(6s)) << call.describe();
     EXPECT_THAT(forgetful.chats(), ElementsAre("acknowledged"));
@@ -296,23 +290,7 @@ TEST_P(PowerCut, LosesNoAcknowledgedEventWhicheverOneDiskIsOldOrEmpty) {
 
 INSTANTIATE_TEST_SUITE_P(Members, PowerCut, testing::Values(2, 3, 7));
 
-TEST(Council, TwoStaleDisksDoNotResumeWhileEitherHearsOfANewerLog) {
-  Call call;
-  call.gather(2);
-  const StoredState earlier = call[0].disk;
-  call[1].kill();
-  call.run_for(2s);
-  call.gather(3);
-  call[0].kill();
-  call[0].disk = earlier;
-  call.lose([&](const Datagram& sent) { return &sent.from != &call[0] && &sent.to != &call[0]; });
-  call[0].start();
-  call[1].start();
-
-  EXPECT_FALSE(call.run_until([&] { return call.witness.hosts() > 1; }, 20s));
-}
-
-TEST(Council, TwoStaleDisksGiveWayToTheHostThatHoldsANewerLog) {
+TEST(Council, TwoStaleDisksOfAPairGoOnWithAllThatWasSaidSince) {
   for (const bool empty : {false, true}) {
     SCOPED_TRACE(empty ? "empty" : "old");
     Call call;
@@ -321,22 +299,18 @@ TEST(Council, TwoStaleDisksGiveWayToTheHostThatHoldsANewerLog) {
     call[1].kill();
     call.run_for(2s);
     call.gather(3);
-    // The bad disk must be the companion's, or the newer council would rightly wait for it.
-    call[0].hand_over_to(call[2]);
-    call.run_for(1s);
-    ASSERT_EQ(call.host(), &call[2]);
-    call[1].listed = false;
-    for (const auto& node : call.nodes()) node->kill();
-    call[0].disk = earlier;
-    call.lose([&](const Datagram& sent) { return &sent.from != &call[0] && &sent.to != &call[0]; });
-    for (const auto& node : call.nodes()) node->start();
+    ASSERT_TRUE(says(call, call[2], "from a visitor"));
+    leave(call, call[2]);
+    call[0].restore_folder(earlier);
+    call[0].start();
+    call[1].start();
 
-    EXPECT_TRUE(call.run_until([&] { return call.witness.hosts() == 3; }, 20s));
-    EXPECT_EQ(call.host(), &call[2]);
+    ASSERT_TRUE(call.converges(6s)) << call.describe();
+    EXPECT_THAT(call[1].chats(), ElementsAre("from a visitor"));
   }
 }
 
-TEST(Council, ACompanionThatSawACommitRefusesAHostWhoseDiskLacksIt) {
+TEST(Council, ACompanionGoesOnWithACommitThatItsHostsOldDiskLacks) {
   Call call;
   call.gather(2);
   const StoredState earlier = call[0].disk;
@@ -346,23 +320,22 @@ TEST(Council, ACompanionThatSawACommitRefusesAHostWhoseDiskLacksIt) {
   call[0].disk = earlier;
   call[0].start();
 
-  EXPECT_FALSE(call.run_until([&] { return call.witness.hosts() > 1; }, 1min));
-  for (const auto& node : call.nodes()) EXPECT_TRUE(node->names_lost_disk());
+  ASSERT_TRUE(call.converges(6s)) << call.describe();
+  EXPECT_THAT(call[0].chats(), ElementsAre("acknowledged"));
 }
 
-TEST(Council, AHostOfTwoLearnsWhyItWaitsThoughItsOldDiskNamesThreeVoters) {
+TEST(Council, AHostOfTwoGetsBackInThoughItsOldDiskNamesThreeVoters) {
   Call call;
   call.gather(3);
   const StoredState earlier = call[0].disk;
   leave(call[2]);
   call.run_for(3s);
-  ASSERT_EQ(call[1].stored().council().size(), 2U);
+  ASSERT_EQ(call[1].stored().seating().members(), 2U);
   call[0].kill();
   call[0].disk = earlier;
   call[0].start();
 
-  EXPECT_FALSE(call.run_until([&] { return call.witness.hosts() > 1; }, 1min));
-  EXPECT_TRUE(call[0].names_lost_disk());
+  EXPECT_TRUE(call.converges(6s)) << call.describe();
 }
 
 TEST(Council, SlowDisksDelayATransferButDoNotUndoIt) {
@@ -372,18 +345,19 @@ TEST(Council, SlowDisksDelayATransferButDoNotUndoIt) {
   call[0].chat("measures the disks");
   call.run_for(2s);
   Node& heir = call.heir();
+  const Term before = heir.log().term();
   call[0].hand_over_to(heir);
   call.run_for(5s);
 
   EXPECT_EQ(call.host(), &heir);
-  EXPECT_EQ(heir.log().term(), 2U);
+  EXPECT_EQ(heir.log().term(), before + 1);
 }
 
 TEST(Council, TooFewDisksElectNobodyWhateverTheRendezvousSays) {
   Call call;
   call.gather(5);
   for (const auto& node : call.nodes()) node->kill();
-  call.rendezvous_is_up = false;
+  call.keeper.stop();
   for (size_t back = 0; back < 3; ++back) call[back].start();
   call.run_for(30s);
   EXPECT_EQ(call.witness.hosts(), 1U);
@@ -393,7 +367,7 @@ TEST(Council, TooFewDisksElectNobodyWhateverTheRendezvousSays) {
   EXPECT_EQ(call[3].told.history, 0U);
 
   for (const auto& node : call.nodes()) node->kill();
-  call.rendezvous_is_up = true;
+  call.keeper.start();
   for (size_t back = 0; back < 2; ++back) call[back].start();
   EXPECT_FALSE(call.run_until([&] { return call.host() != nullptr; }, 5min));
   for (size_t back = 2; back < 5; ++back) call[back].start();
@@ -464,7 +438,6 @@ TEST(Messages, EveryTruncatedOneIsCountedAndChangesNothing) {
   add_sample(control::News{});
   add_sample(control::Fetch{});
   add_sample(control::SnapshotPart{});
-  add_sample(control::Ancestry{});
   add_sample(control::Distances{});
   add_sample(control::Unmuted{});
   ASSERT_THAT(samples, SizeIs(static_cast<size_t>(MessageType::kUnmuted) + 1));

@@ -21,10 +21,11 @@ INSTANTIATE_TEST_SUITE_P(, BadDisks, testing::Values(&Node::disk_full, &Node::di
                          [](const auto& test) { return test.index == 0 ? "Full" : "Hung"; });
 
 TEST_P(BadDisks, NobodyClaimsAHostWhileEventsAreStuck) {
-  for (const size_t size : {1, 2, 3, 5, 9}) {
+  for (const size_t size : {2, 3, 5, 9}) {
     SCOPED_TRACE(size);
     Call stuck;
     stuck.gather(size);
+    if (size == 2) stuck.keeper.stop();
     const std::vector<Node*> voters = stuck.voters();
     for (size_t i = voters.size() / 2; i < voters.size(); ++i) spoil(*voters[i]);
     Node& host = *stuck.host();
@@ -46,11 +47,11 @@ TEST_P(BadDisks, AHostOfTwoGoesOnWithANewcomerInPlaceOfItsCompanion) {
   call.gather(2);
   spoil(call[1]);
   const RequestId line = call[0].chat("anyone?");
+  call.run_for(200ms);
+  EXPECT_TRUE(call[0].acked(line));
   call.run_for(10s);
-  EXPECT_FALSE(call[0].acked(line));
   const Node& newcomer = call.add();
   EXPECT_TRUE(call.converges()) << call.describe();
-  EXPECT_TRUE(call[0].acked(line));
   EXPECT_THAT(newcomer.chats(), Contains("anyone?"));
 }
 

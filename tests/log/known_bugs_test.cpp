@@ -60,13 +60,14 @@ TEST(KnownBugsOfTwo, AWokenHostThatNobodyReplacedDoesNotTakeItsSleepForTheirSile
   call.isolate(call[0]);
   call.run_for(60ms);
   call[0].pause_for(1min);
-  call[0].was_lone_voter = false;
+  call[1].reaches_keeper = false;
+  const control::Position council = call[0].stored().council_position();
   call.run_for(1min);
   call.heal();
   call.run_for(5s);
 
   EXPECT_TRUE(call.converged());
-  EXPECT_FALSE(call[0].was_lone_voter);
+  EXPECT_EQ(call[0].stored().council_position(), council);
   EXPECT_EQ(call.witness.events(), 2U);
 }
 

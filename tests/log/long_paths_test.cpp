@@ -77,11 +77,12 @@ class LongPaths : public testing::Test {
 
 TEST_F(LongPaths, AnHeirWithAnOlderLogLeavesTheTermToItsRival) {
   Node& other = second();
+  const Term before = other.log().term();
   leave_behind(call.heir());
 
   EXPECT_TRUE(new_host_within(control::kPatience + 4 * kRoundTrip));
   EXPECT_EQ(call.host(), &other);
-  EXPECT_EQ(other.log().term(), 2U);
+  EXPECT_EQ(other.log().term(), before + 1);
 }
 
 TEST_F(LongPaths, ARefusedCandidateHoldsUpNoElection) {
@@ -135,10 +136,11 @@ TEST(Elections, TakeOneTermHoweverSlowTheDisks) {
   Call call;
   call.gather(5);
   call.quickest_write = call.slowest_write = 3s;
+  const Term before = call.host()->log().term();
   call.host()->kill();
 
   ASSERT_TRUE(call.run_until([&] { return call.host(); }, 8s));
-  EXPECT_EQ(call.host()->log().term(), 2U);
+  EXPECT_EQ(call.host()->log().term(), before + 1);
 }
 
 TEST_F(LongPaths, ASuspicionOfTheLastHostDoesNotCountAgainstTheNext) {

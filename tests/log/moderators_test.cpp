@@ -278,15 +278,16 @@ TEST_F(Orders, PassTheirAuthorsBacklogOfChatInAFlood) {
 
 TEST_F(Orders, AHeldUnmuteLiftsAHeldMute) {
   const Node& voter = call.heir();
+  const Node& target = call.non_voter();
   call.lose([](const Datagram& sent) { return sent.as<control::AppendReply>().has_value(); });
-  call[0].request(RequestKind::kMute, "m6");
+  call[0].request(RequestKind::kMute, target.name());
   call.run_for(90ms);
-  ASSERT_TRUE(voter.log().view().silences(call[6].id()));
-  call[0].request(RequestKind::kUnmute, "m6");
+  ASSERT_TRUE(voter.log().view().silences(target.id()));
+  call[0].request(RequestKind::kUnmute, target.name());
   call.run_for(150ms);
 
-  EXPECT_FALSE(call[0].log().view().silences(call[6].id()));
-  EXPECT_FALSE(voter.log().view().silences(call[6].id()));
+  EXPECT_FALSE(call[0].log().view().silences(target.id()));
+  EXPECT_FALSE(voter.log().view().silences(target.id()));
 }
 
 TEST_F(Orders, AMuteBindsAMemberThatOnlyReceivesWhateverItHasMissed) {

@@ -12,6 +12,12 @@ namespace {
 
 constexpr double kMostDrift = 0.004;
 
+Secret identity_of(uint16_t number) {
+  Secret identity{};
+  Writer(identity).fixed(number);
+  return identity;
+}
+
 Signature signature_of(const PublicKey& key, ByteView bytes) {
   Signature signature{};
   std::ranges::copy(cheap_suite().hash(key, bytes), signature.begin());
@@ -20,13 +26,14 @@ Signature signature_of(const PublicKey& key, ByteView bytes) {
 
 }  // namespace
 
-Node::Node(Call& call, MemberId id, std::string name, const Profile& profile)
+Node::Node(Call& call, uint16_t number, std::string name, const Profile& profile)
     : call_(call),
+      number_(number),
       name_(std::move(name)),
-      self_{.id = id, .profile = profile},
+      self_{.id = cheap_suite().member_id_of_identity(identity_of(number)), .profile = profile},
       clock_rate_(1 + kMostDrift * (2 * call.random.unit() - 1)) {
   budget_.kbps = profile.uplink_kbps;
-  self_.key[0] = static_cast<uint8_t>(id);
+  self_.key = cheap_suite().signing_key(identity_of(number)).key;
 }
 
 Witness& Node::witness() const {
@@ -51,6 +58,9 @@ void Node::start(bool creates_call) {
                     .max_children = self_.profile.max_children,
                     .wall_clock = call_.now().time_since_epoch()};
   config.region = std::to_string(self_.profile.region);
+  config.identity = identity_of(number_);
+  config.is_tab = call_.tabs.contains(number_);
+  config.rendezvous = {KeeperMachine::address()};
   Writer(config.entropy).fixed(self_.boot);
   context_ = std::make_unique<Context>(
       Context{std::move(config), *this, local_time(), Random(call_.random.next())});
@@ -72,7 +82,6 @@ void Node::kill() {
 
 void Node::restore_folder(StoredState copy) {
   kill();
-  copy.mark = disk.mark;
   disk = std::move(copy);
 }
 
@@ -169,8 +178,11 @@ std::string Node::describe() const {
   out << "; on disk term " << stored.term() << ", log " << stored.end().term << ':' << stored.last()
       << ", council";
   for (const control::Seat& seat : stored.council()) {
+    if (seat == control::kKeepersSeat) continue;
     out << ' ' << call_.node(seat.member).name() << '/' << static_cast<uint64_t>(seat.boot);
   }
+  if (stored.seating().seats_keeper()) out << " keeper";
+  if (stored.seating().is_joint) out << " (joint)";
   return out.str();
 }
 
@@ -188,6 +200,7 @@ void Node::receive(const control::Seat& from, BootId addressee, const Bytes& mes
     // Links are keyed for each run, so what was meant for an earlier one cannot be read.
     if (addressee != self_.boot) return call_.transmit(run(), from, {});
     if (message.empty()) return;
+    std::ranges::find(contacts_, from.member, &Contact::id)->last_heard = context_->now;
     Reader body(message);
     log.on_message(*find(from.member), body);
     if (!body.ok()) ++told.malformed;
@@ -212,24 +225,11 @@ const Contact* Node::find(MemberId member) const {
   return found == contacts_.end() ? nullptr : &*found;
 }
 
-std::optional<std::vector<MemberId>> Node::listed_members() {
-  if (!call_.rendezvous_is_up) return std::nullopt;
-  std::vector<MemberId> members;
-  for (const auto& other : call_.nodes()) {
-    const bool shown = other->running() && other->listed && other->context_->holds_log;
-    if (other.get() != this && shown) members.push_back(other->id());
-  }
-  if (call_.lists_another_version) members.push_back(kNobody);
-  return members;
+void Node::send(const Address& /*to*/, ByteView datagram, Cargo /*cargo*/) {
+  call_.keeper.transmit(*this, datagram);
 }
 
 void Node::write(DiskWrite write) {
-  for (const Bytes& record : write.append) {
-    Reader in(record);
-    in.varint();
-    const control::Council council = control::decode_trusted(in.rest()).council;
-    if (council.size() == 1) call_.node(council[0].member).was_lone_voter = true;
-  }
   written_by_ = std::max(
       written_by_, call_.now() + call_.random.between(call_.quickest_write, call_.slowest_write));
   call_.at(written_by_, [this, write = std::move(write), boot = self_.boot] {
@@ -276,10 +276,15 @@ void Node::notify(const Event& event) {
   if (const auto* applied = std::get_if<Applied>(&event)) {
     EXPECT_TRUE(told.history);
     told.events.push_back(*applied);
-    EXPECT_EQ(applied->index, told.events[0].index + told.events.size() - 1);
+    EXPECT_EQ(applied->index, told.events[0].index + told.events.size() + told.withheld - 1);
     EXPECT_TRUE(!had_log_ || told.events[0].index <= newest_index_ + 1) << "an index was skipped";
     newest_index_ = std::max(newest_index_, applied->index);
     witness().applied(*applied);
+  } else if (const auto* withheld = std::get_if<Forgotten>(&event)) {
+    EXPECT_LT(withheld->last, witness().arrival_of(name_).value_or(UINT64_MAX));
+    witness().withheld(withheld->last);
+    told.withheld += told.events.empty() ? 0 : withheld->last + 1 - withheld->first;
+    newest_index_ = std::max(newest_index_, withheld->last);
   } else if (const auto* acked = std::get_if<Acked>(&event)) {
     EXPECT_TRUE(told.answers.emplace(acked->request, *acked).second) << "answered twice";
     witness().acked(told.requests.at(acked->request), *acked);
@@ -287,6 +292,9 @@ void Node::notify(const Event& event) {
     EXPECT_TRUE(told.answers.emplace(refused->request, *refused).second) << "answered twice";
     witness().refused(told.requests.at(refused->request));
   } else if (const auto* history = std::get_if<HistoryBegan>(&event)) {
+    if (call_.may_fork && !call_.forks.contains(history->id)) {
+      for (const Applied& shared : told.events) call_.forks[history->id].applied(shared);
+    }
     told.history = history->id;
   } else if (const auto* turned_away = std::get_if<JoinRefused>(&event)) {
     told.join_refusal = turned_away->why;

@@ -15,11 +15,11 @@ class Witness;
 // One machine of a Call: a disk, and at most one run of a ControlLog over a plain transport.
 class Node final : private Driver, private Transport {
  public:
-  Node(Call& call, MemberId id, std::string name, const Profile& profile);
+  Node(Call& call, uint16_t number, std::string name, const Profile& profile);
 
   void start(bool creates_call = false);
   void kill();
-  // Ends the run, and puts back a copy of its folder. The mark outside that stays.
+  // Ends the run, and puts back a copy of its folder.
   void restore_folder(StoredState copy);
   // Runs one input with the clock set, and arms the next timer. A paused node takes it on waking.
   void input(const std::function<void(ControlLog&)>& action);
@@ -47,6 +47,7 @@ class Node final : private Driver, private Transport {
   const ControlLog& log() const { return *log_; }
   const Transport& transport() const { return *this; }
   MemberId id() const { return self_.id; }
+  uint16_t number() const { return number_; }
   control::Seat run() const { return {self_.id, self_.boot}; }
   const Profile& profile() const { return self_.profile; }
   const std::string& name() const { return name_; }
@@ -63,15 +64,15 @@ class Node final : private Driver, private Transport {
   Voice voice = Voice::kUnused;
   bool disk_full = false;
   bool disk_hangs = false;
-  bool listed = true;  // at the rendezvous, while it runs
+  bool reaches_keeper = true;
   bool signs_wrongly = false;
-  bool was_lone_voter = false;
   std::set<Term> terms_led;  // by any of its runs, whatever its disk says
 
   // What this run has told its application and its links.
   struct Told {
     std::optional<control::HistoryId> history;
     std::vector<Applied> events;
+    size_t withheld = 0;  // lines between those
     std::map<RequestId, std::variant<Acked, Refused>> answers;
     std::map<RequestId, Request> requests;
     std::string join_refusal;
@@ -88,7 +89,7 @@ class Node final : private Driver, private Transport {
   void arm_timer();
   void finish_write(const DiskWrite& write);
 
-  void send(const Address&, ByteView, Cargo) override {}
+  void send(const Address& to, ByteView datagram, Cargo cargo) override;
   void write(DiskWrite write) override;
   void read(const DiskRead& read) override;
   void deliver(MemberId, const MediaPacket&) override {}
@@ -104,7 +105,6 @@ class Node final : private Driver, private Transport {
   const Budget& budget() const override { return budget_; }
   void measure_up_to(uint32_t) override {}
   void make_way_until(Time) override {}
-  std::optional<std::vector<MemberId>> listed_members() override;
   void forget(MemberId) override {}
   void admit(const GuestTable& guests) override {
     told.banned.clear();
@@ -118,6 +118,7 @@ class Node final : private Driver, private Transport {
   bool verify(const PublicKey& key, ByteView bytes, const Signature& signature) const override;
 
   Call& call_;
+  uint16_t number_;
   std::string name_;
   Contact self_;
   std::vector<Contact> contacts_;

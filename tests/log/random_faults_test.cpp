@@ -6,13 +6,10 @@
 namespace lanternhall::log_test {
 namespace {
 
-// What is put back to an old copy: the mark outside the folder survives only the second.
-enum class Restored : bool { kMachine, kFolder };
-
 // Strikes one call with every kind of fault at once. The witness watches throughout.
 class Storm {
  public:
-  Storm(uint64_t seed, Restored restored) : call_(seed), restored_(restored) {
+  Storm(uint64_t seed, bool strikes_keeper) : call_(seed), strikes_keeper_(strikes_keeper) {
     Random& random = call_.random;
     call_.network.round_trip = random.chance(0.1) ? 1000ms : random.between(2ms, 200ms);
     call_.network.jitter = random.between(0ms, 60ms);
@@ -22,12 +19,12 @@ class Storm {
     call_.network.loss = random.chance(0.3) ? 0 : 0.3 * random.unit();
     // The promise covers one old or empty disk.
     forgetful_ = &anyone();
-    forgetful_->was_lone_voter = false;
   }
 
   void rage() {
     for (int step = 0; step < 60; ++step) {
       strike(anyone());
+      if (strikes_keeper_) strike_keeper(anyone());
       call_.run_for(call_.random.between(0ms, call_.random.chance(0.3) ? 3s : 300ms));
     }
   }
@@ -36,23 +33,22 @@ class Storm {
   bool recovers() {
     call_.heal();
     call_.network.loss = 0;
+    if (strikes_keeper_) call_.keeper.start();
     call_.run_until([&] { return std::ranges::none_of(call_.nodes(), &Node::paused); }, 1min);
     call_.run_for(3s);
+    const auto is_leaving = [](const auto& node) {
+      return node->running() && node->log().view().own_intent == Intent::kGoing;
+    };
+    EXPECT_TRUE(
+        call_.run_until([&] { return std::ranges::none_of(call_.nodes(), is_leaving); }, 18s));
     for (const auto& node : call_.nodes()) {
       node->disk_full = false;
+      node->reaches_keeper = true;
       if (!node->running()) node->start();
       node->input([](ControlLog& log) { log.set_resting(false); });
       node->chat("last from " + node->name());
     }
     call_.run_for(10s);
-    if (call_.converges(120s)) return true;
-    // A council of one or two may wait for the disk that its host lost, and must go on once it is
-    // back.
-    if (call_.host() || !last_writer_lost_its_disk()) return false;
-    EXPECT_TRUE(forgetful_->names_lost_disk()) << forgetful_->log().why_no_host() << describe();
-    forgetful_->kill();
-    forgetful_->disk = lost_disk_;
-    forgetful_->start();
     return call_.converges(120s);
   }
 
@@ -61,21 +57,6 @@ class Storm {
  private:
   Node& anyone() { return call_[call_.random.below(call_.nodes().size())]; }
   Node& host_or(Node& other) { return call_.host() ? *call_.host() : other; }
-
-  // The newest log ends in a small council, whose leader has lost entries and not got them back.
-  bool last_writer_lost_its_disk() const {
-    const auto end_of = [](const auto& node) { return node->stored().end(); };
-    const Node* holder = std::ranges::max_element(call_.nodes(), {}, end_of)->get();
-    const auto wrote = [&](const control::LogStore& log) {
-      return is_small(log.council()) && forgetful_->terms_led.contains(log.end().term) &&
-             end_of(forgetful_) < std::min(log.end(), lost_log_);
-    };
-    const control::LogStore newest = holder->stored();
-    if (!is_small(newest.council()) || !seat_of(newest.council(), forgetful_->id())) return false;
-    // Of a log that no other disk has, only its mark can tell, or a history that it began.
-    const bool shows = forgetful_->stored().is_forgetful() || !newest.holds_own_history();
-    return wrote(newest) || (wrote(holder->stored(lost_disk_)) && shows);
-  }
 
   void add() {
     const auto draw = [&](uint32_t bound) {
@@ -139,17 +120,15 @@ class Storm {
     }
   }
 
+  void strike_keeper(Node& node) {
+    const uint64_t fault = call_.random.below(20);
+    if (fault == 0) call_.keeper.stop();
+    if (fault == 1 || fault == 2) call_.keeper.start();
+    if (fault == 3) node.reaches_keeper = !node.reaches_keeper;
+  }
+
   void restart(Node& node) {
-    // Nothing can tell that the machine of a lone voter was restored.
-    const bool covered = restored_ == Restored::kFolder || !node.was_lone_voter;
-    if (&node == forgetful_ && covered && call_.random.chance(0.5)) {
-      if (const control::LogEnd end = node.stored().end(); end >= lost_log_) {
-        lost_log_ = end;
-        lost_disk_ = node.disk;
-      }
-      node.restore_folder(old_disk_);
-      if (restored_ == Restored::kMachine) node.disk.mark = old_disk_.mark;
-    }
+    if (&node == forgetful_ && call_.random.chance(0.5)) node.restore_folder(old_disk_);
     node.start();
   }
 
@@ -159,8 +138,8 @@ class Storm {
     const bool one_way = call_.random.chance(0.3);
     const Duration held = call_.random.chance(0.3) ? call_.random.between(0ms, 2s) : Call::kLost;
     call_.hold = [=](const Datagram& datagram) {
-      const bool from = (side >> static_cast<int>(datagram.from.id()) & 1) != 0;
-      const bool to = (side >> static_cast<int>(datagram.to.id()) & 1) != 0;
+      const bool from = (side >> (datagram.from.number() + 1) & 1) != 0;
+      const bool to = (side >> (datagram.to.number() + 1) & 1) != 0;
       return from != to && (from || !one_way) ? held : Duration{};
     };
   }
@@ -170,27 +149,23 @@ class Storm {
   }
 
   Call call_;
-  const Restored restored_;
+  const bool strikes_keeper_;
   Node* forgetful_ = nullptr;
   StoredState old_disk_;
-  StoredState lost_disk_;  // the newest of those that it replaced
-  control::LogEnd lost_log_;
   int chats_ = 0;
 };
 
-void brave_storms(Restored restored) {
+void brave_storms(bool strikes_keeper) {
   for_each_seed(500, [&](uint64_t seed) {
-    Storm storm(seed, restored);
+    Storm storm(seed, strikes_keeper);
     storm.rage();
     EXPECT_TRUE(storm.recovers()) << storm.describe();
   });
 }
 
-TEST(RandomFaults, BreakNoPromiseAndEndInOneHistory) { brave_storms(Restored::kMachine); }
+TEST(RandomFaults, BreakNoPromiseAndEndInOneHistory) { brave_storms(false); }
 
-TEST(RandomFaults, NorDoTheyWhereEvenALoneVotersFolderIsPutBack) {
-  brave_storms(Restored::kFolder);
-}
+TEST(RandomFaults, NorDoTheyWhileTheKeeperFailsToo) { brave_storms(true); }
 
 }  // namespace
 }  // namespace lanternhall::log_test

@@ -2,7 +2,7 @@
 
 #include "log/call.h"
 
-// A voter of three restarts, and the council names it as its third for a moment.
+// A voter of three restarts.
 namespace lanternhall::log_test {
 namespace {
 
@@ -22,9 +22,7 @@ TEST(Rejoin, ThreeOutliveOneLostFolderThoughThePowerFailedAsAnotherRejoined) {
   Node& third = call[2];
   const control::Position before = host.stored().last();
   third.start();
-  const auto is_rejoining = [&] {
-    return host.stored().third() == third.id() && holds_rejoin(host.stored(), before);
-  };
+  const auto is_rejoining = [&] { return holds_rejoin(host.stored(), before); };
   ASSERT_TRUE(call.run_until(is_rejoining, 5s)) << call.describe();
   for (const auto& node : call.nodes()) node->kill();
   const StoredState lost = guest.disk;

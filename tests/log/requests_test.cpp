@@ -104,6 +104,7 @@ TEST_F(Requests, ANewcomerNeverActsOnAMuteThatWasLiftedBeforeItCame) {
 
 TEST_F(Requests, AKickedVoterLosesItsSeatAndHearsNoMore) {
   Node& kicked = call.heir();
+  const Node& bystander = call.non_voter();
   EXPECT_EQ(order(call[0], RequestKind::kKick, kicked.name()), "acked");
   EXPECT_EQ(order(call[0], RequestKind::kReplaceInvite), "acked");
   EXPECT_EQ(answer(call[0], call[0].chat("after")), "acked");
@@ -112,10 +113,10 @@ TEST_F(Requests, AKickedVoterLosesItsSeatAndHearsNoMore) {
   EXPECT_THAT(kicked.chats(), IsEmpty());
   EXPECT_THAT(kicked.told.invites, IsEmpty());
   EXPECT_FALSE(seat_of(call[0].stored().council(), kicked.id()));
-  EXPECT_THAT(call[6].told.banned, ElementsAre(kicked.id()));
-  ASSERT_EQ(call[6].told.invites.size(), 2U);
-  EXPECT_EQ(call[6].told.invites[1].call_secret, call[0].told.invites.at(1).call_secret);
-  EXPECT_NE(call[6].told.invites[1].call_secret, Secret{});
+  EXPECT_THAT(bystander.told.banned, ElementsAre(kicked.id()));
+  ASSERT_EQ(bystander.told.invites.size(), 2U);
+  EXPECT_EQ(bystander.told.invites[1].call_secret, call[0].told.invites.at(1).call_secret);
+  EXPECT_NE(bystander.told.invites[1].call_secret, Secret{});
 }
 
 TEST_F(Requests, AKickedHostHandsOverFirst) {

@@ -106,6 +106,7 @@ TEST_F(Snapshots, AMemberWhoseEventsNobodyHasIsToldSoAndWaitsForThem) {
   });
   call.gather(5);
   leave(call[0]);
+  call[1].reaches_keeper = false;
   call[1].start();
 
   call.run_for(1min);

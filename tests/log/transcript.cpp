@@ -38,7 +38,6 @@ struct Printer {
     for (const Absence& run : absences.value_or(Absences{})) out << "absent:" << run.incarnation;
   }
   void put(const Tenants& /*runs*/) {}
-  void put(const Reach& log) { out << log.end.position; }
   void require(bool /*holds*/) {}
   void put(auto value) { out << static_cast<uint64_t>(value); }
 
@@ -70,8 +69,6 @@ std::string spell(ByteView message) {
       return spell_as<Ballot>("ballot", in);
     case MessageType::kVote:
       return spell_as<Vote>("vote", in);
-    case MessageType::kAncestry:
-      return "Ancestry";
     case MessageType::kDistances:
       return "Distances";
     case MessageType::kKnock:

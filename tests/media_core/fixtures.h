@@ -60,7 +60,6 @@ class Recorder final : public Driver, public Transport {
   const Budget& budget() const override { return uplink; }
   void measure_up_to(uint32_t) override {}
   void make_way_until(Time) override {}
-  std::optional<std::vector<MemberId>> listed_members() override { return std::nullopt; }
   void forget(MemberId) override {}
   void admit(const GuestTable& /*guests*/) override {}
   bool has_bans() const override { return false; }

@@ -18,13 +18,12 @@ def test_the_reason_for_disconnected_follows_its_cause(call: Call) -> None:
 
 
 @pytest.mark.council("members")
-def test_whoever_is_left_of_two_is_told_plainly_and_the_advice_holds(call: Call) -> None:
+def test_whoever_is_left_of_two_goes_on_and_sees_the_other_return(call: Call) -> None:
     ada, bo = call.gather(2)
     call.wait_for_voters(2)
     ada.kill()
     bo.wait_for("presence", name="ada", silent=True)
-    why = bo.wait_for("state", state="disconnected")["why"]
-    assert "stay" in why and "NAT" not in why and "ended" not in why, why
+    bo.chat().acked()
 
     call.restart(ada)
     bo.wait_for("presence", name="ada", silent=False)

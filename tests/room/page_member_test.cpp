@@ -6,6 +6,7 @@
 
 #include <list>
 
+#include "core/keeper/model/model_server.h"
 #include "core/rendezvous/server.h"
 
 namespace lanternhall::room {
@@ -77,7 +78,7 @@ class Page final : Platform {
   PageMember member_;
 };
 
-class PageMembers : public testing::Test, RendezvousServer::Output {
+class PageMembers : public testing::Test, RendezvousServer::Output, keeper::Server::Output {
  protected:
   // The first starts the meeting, and the others come with the link that it shows.
   Page& join(const std::string& name) {
@@ -109,10 +110,15 @@ class PageMembers : public testing::Test, RendezvousServer::Output {
   void settle() {
     for (const Time end = now_ + 4s; now_ < end;) {
       now_ += kStep;
+      if (!keeper_.is_up()) keeper_.start(now_);
+      if (keeper_.deadline() <= now_) keeper_.handle_timer(now_);
       Pending due = std::exchange(pending_, {});
       for (const auto& answer : due.answers) answer(now_);
       for (auto& [from, to, bytes] : due.datagrams) {
-        if (to == kServer) server_.handle_datagram(now_, from, bytes);
+        if (to == kServer) {
+          keeper::is_keeper_datagram(bytes) ? keeper_.handle_datagram(now_, from, bytes)
+                                            : server_.handle_datagram(now_, from, bytes);
+        }
         const auto page = std::ranges::find(pages_, to, &Page::address);
         if (page != pages_.end()) page->session().handle_datagram(now_, from, bytes);
       }
@@ -126,6 +132,7 @@ class PageMembers : public testing::Test, RendezvousServer::Output {
   Time now_{1h};
   Pending pending_;
   RendezvousServer server_{real_suite(), {3}, *this};
+  keeper::ModelServer keeper_{{.suite = &real_suite()}, *this};
   std::list<Page> pages_;
 };
 

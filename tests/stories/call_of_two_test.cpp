@@ -1,7 +1,7 @@
 #include "core/rendezvous/protocol.h"
 #include "support/story.h"
 
-// Promise 2 when the host's only companion fails, so that one disk is all that is left.
+// Promise 2 when the host's only companion fails, or the host's own disk does.
 namespace lanternhall::story {
 namespace {
 
@@ -10,20 +10,6 @@ using testing::ElementsAre;
 bool has_entries(Reader append) {
   append.fixed<control::MessageType>();
   return !read_as<control::Append>(append).entries.empty();
-}
-
-// Restarts both, and expects them to say why they wait, and to start no second history.
-void expect_no_resumption(Story& call) {
-  call.mark();
-  call.restart("ada");
-  call.restart("bo");
-  EXPECT_EQ(call.await(call.chat("bo", "back"), 40s), Answer::kNone);
-  for (const char* name : {"ada", "bo"}) {
-    EXPECT_EQ(call.count(name, TraceKind::kStood), 0) << name;
-    const StateChanged said = call.diary(name).all<StateChanged>().back();
-    EXPECT_EQ(said.state, PeerState::kDisconnected) << name;
-    EXPECT_THAT(said.why, testing::HasSubstr("state folder is empty or old")) << name;
-  }
 }
 
 void expect_resumption(Story& call, const Names& chats) {
@@ -44,13 +30,14 @@ class CallOfTwo : public testing::TestWithParam<Duration> {
     call.kill("bo");
     call.run_for(GetParam());
     ticket = call.chat("ada", "are you there?");
-    EXPECT_EQ(call.await(ticket, 3s), Answer::kNone);
+    EXPECT_EQ(call.await(ticket, 200ms), Answer::kAcked);
+    call.run_for(3s);
   }
 
   void lose_a_newcomer_before_it_has_a_copy() {
     call.lose(control::MessageType::kAppend).to("cy");
     call.arrive("cy");
-    EXPECT_EQ(call.await(ticket, 2s), Answer::kNone);
+    call.run_for(2s);
     call.kill("cy");
   }
 
@@ -58,63 +45,50 @@ class CallOfTwo : public testing::TestWithParam<Duration> {
   Ticket ticket;
 };
 
-TEST_P(CallOfTwo, ItDoesNotResumeWithoutTheHostsDisk) {
+TEST_P(CallOfTwo, ItResumesWithoutTheHostsDisk) {
   call.kill("ada", DiskFate::kEmpty);
-  expect_no_resumption(call);
+  expect_resumption(call, {"are you there?", "back"});
 }
 
-TEST_P(CallOfTwo, NorAfterTheCompanionHasExpired) {
-  EXPECT_EQ(call.await(ticket, 40s), Answer::kNone);
+TEST_P(CallOfTwo, AlsoAfterTheCompanionHasExpired) {
+  call.run_for(40s);
   call.kill("ada", DiskFate::kEmpty);
-  expect_no_resumption(call);
+  expect_resumption(call, {"are you there?", "back"});
 }
 
-TEST_P(CallOfTwo, NorWhileANewcomerHasNoCopyYet) {
+TEST_P(CallOfTwo, AlsoWhileANewcomerHasNoCopyYet) {
   lose_a_newcomer_before_it_has_a_copy();
   call.kill("ada", DiskFate::kEmpty);
-  expect_no_resumption(call);
+  expect_resumption(call, {"are you there?", "back"});
 }
 
-TEST_P(CallOfTwo, NorFromAnOldFolderThatOnlyTheMarkOutsideItGivesAway) {
+TEST_P(CallOfTwo, AlsoFromAnOldFolderOfTheHost) {
   lose_a_newcomer_before_it_has_a_copy();
   call.kill("ada", DiskFate::kOld);
   call.run_for(rendezvous::kAnchorLifetime);
-  expect_no_resumption(call);
+  expect_resumption(call, {"are you there?", "back"});
 }
 
-TEST_P(CallOfTwo, ARestartedHostStillKnowsThatItHoldsTheOnlyCopy) {
+TEST_P(CallOfTwo, ARestartedHostGoesOnAlone) {
   call.kill("ada");
   call.run_for(rendezvous::kAnchorLifetime);
   call.restart("ada");
-  EXPECT_EQ(call.await(call.chat("ada", "again"), 10s), Answer::kNone);
-  EXPECT_THAT(call.chats("ada"), testing::IsEmpty());
+  EXPECT_EQ(call.await(call.chat("ada", "again"), 10s), Answer::kAcked);
 
   call.join("cy");
   EXPECT_TRUE(call.settle());
   EXPECT_THAT(call.chats("ada"), ElementsAre("are you there?", "again"));
 }
 
-TEST_P(CallOfTwo, TheChatIsAcknowledgedWhenTheCompanionReturns) {
-  call.restart("bo");
-  EXPECT_EQ(call.await(ticket, 2s), Answer::kAcked);
-}
-
-TEST_P(CallOfTwo, TheChatIsAcknowledgedWhenSomeoneElseJoins) {
-  call.arrive("cy");
-  EXPECT_EQ(call.await(ticket, 2s), Answer::kAcked);
-}
-
-TEST_P(CallOfTwo, AKickOfTheCompanionIsAcknowledgedWhenItReturns) {
+TEST_P(CallOfTwo, AKickOfTheCompanionDoesNotWaitForIt) {
   const Ticket kick = call.order("ada", RequestKind::kKick, "bo");
-  EXPECT_EQ(call.await(kick, 5s), Answer::kNone);
-  call.restart("bo");
   EXPECT_EQ(call.await(kick, 2s), Answer::kAcked);
 }
 
 TEST_P(CallOfTwo, ANewcomerGetsInLongAfterTheCompanionHasExpired) {
   call.run_for(1min);
   call.arrive("cy");
-  EXPECT_EQ(call.await(ticket, 2s), Answer::kAcked);
+  EXPECT_EQ(call.await(call.chat("cy", "hello"), 2s), Answer::kAcked);
   EXPECT_TRUE(call.settle());
 }
 
@@ -133,16 +107,17 @@ class Replaced : public testing::Test {
   Story call{seated_members()};
 };
 
-TEST_F(Replaced, TheFirstCompanionDoesNotResumeWithTheHostsEmptyDisk) {
+TEST_F(Replaced, TheFirstCompanionResumesWithTheHostsEmptyDisk) {
   call.join_all({"ada", "bo"});
   call.run_for(1s);
   go_on_with_a_newcomer();
   call.kill("cy");
+  call.run_for(2s);
   call.kill("ada", DiskFate::kEmpty);
-  expect_no_resumption(call);
+  expect_resumption(call, {"to cy", "back"});
 }
 
-TEST_F(Replaced, NorWithADiskThatLacksWhatTheHostIsKnownToHaveStored) {
+TEST_F(Replaced, AlsoWithADiskThatLacksWhatTheHostIsKnownToHaveStored) {
   call.join_all({"ada", "bo"});
   call.run_for(12s);
   call.kill("bo");
@@ -150,8 +125,9 @@ TEST_F(Replaced, NorWithADiskThatLacksWhatTheHostIsKnownToHaveStored) {
   ASSERT_EQ(call.await(call.chat("bo", "seated anew"), 2s), Answer::kAcked);
   go_on_with_a_newcomer();
   call.kill("cy");
+  call.run_for(2s);
   call.kill("ada", DiskFate::kOld);
-  expect_no_resumption(call);
+  expect_resumption(call, {"seated anew", "to cy", "back"});
 }
 
 TEST_F(Replaced, TheCallGoesOnWhenTheNewerLogTurnsUp) {
@@ -162,7 +138,12 @@ TEST_F(Replaced, TheCallGoesOnWhenTheNewerLogTurnsUp) {
   call.run_for(1s);
   call.kill("cy");
   call.kill("ada", DiskFate::kEmpty);
-  expect_no_resumption(call);
+  call.restart("ada");
+  call.restart("bo");
+  EXPECT_EQ(call.await(call.chat("bo", "back"), 40s), Answer::kNone);
+  for (const char* name : {"ada", "bo"})
+    EXPECT_THAT(call.diary(name).all<StateChanged>().back().why,
+                testing::HasSubstr("waits for cy"));
 
   call.restart("cy");
   EXPECT_TRUE(call.settle(15s));
@@ -183,29 +164,32 @@ class ForgetfulHost : public testing::TestWithParam<DiskFate> {
   Story call{seated_members()};
 };
 
-TEST_P(ForgetfulHost, TheCompanionWaitsForTheRightFolder) {
+TEST_P(ForgetfulHost, GetsEveryEventBack) {
   call.kill("ada", GetParam());
   call.run_for(1min);
   call.restart("ada");
 
-  EXPECT_EQ(call.await(call.chat("bo", "back"), 1min), Answer::kNone);
-  EXPECT_THAT(call.diary("bo").all<StateChanged>().back().why,
-              testing::HasSubstr("waits for its last host, ada"));
+  EXPECT_EQ(call.await(call.chat("ada", "back"), 2s), Answer::kAcked);
+  EXPECT_THAT(call.chats("ada"), ElementsAre("before", "back"));
 }
 
-TEST_P(ForgetfulHost, SinceANewcomerMayHoldMore) {
+TEST_P(ForgetfulHost, WaitsForANewcomerWhoMayHoldMore) {
   Rule& appends = call.lose(control::MessageType::kAppend).to("bo");
   Rule& replies = call.lose(control::MessageType::kAppendReply).from("bo");
   Rule& news = call.lose(control::MessageType::kNews).to("bo");
   call.run_for(2s);
   call.arrive("cy");
   ASSERT_EQ(call.await(call.chat("cy", "on two disks"), 5s), Answer::kAcked);
+  call.run_for(1s);
   call.kill("cy");
   call.kill("ada", GetParam());
   for (Rule* rule : {&appends, &replies, &news}) rule->end();
   call.restart("ada");
 
   EXPECT_EQ(call.await(call.chat("bo", "back"), 1min), Answer::kNone);
+  call.restart("cy");
+  EXPECT_TRUE(call.settle());
+  EXPECT_THAT(call.chats("bo"), ElementsAre("before", "on two disks", "back"));
 }
 
 INSTANTIATE_TEST_SUITE_P(Disk, ForgetfulHost, testing::Values(DiskFate::kEmpty, DiskFate::kOld));
@@ -241,7 +225,7 @@ TEST_P(PowerCutOfTwo, SoDoesAHostThatCouldNotWriteItsLastLine) {
   call.run_for(100ms);
   cut(DiskFate::kIntact, DiskFate::kIntact);
   call.set_disk_full(GetParam(), false);
-  expect_resumption(call, {"before", "back"});
+  expect_resumption(call, {"before", "unwritten", "back"});
 }
 
 TEST_P(PowerCutOfTwo, TheCompanionMayComeBackEmpty) {
@@ -263,37 +247,12 @@ TEST_P(PowerCutOfTwo, TheCompanionMayComeBackEmptyToALongLog) {
   }
 }
 
-TEST_P(PowerCutOfTwo, TheHostMayNot) {
+TEST_P(PowerCutOfTwo, SoMayTheHost) {
   cut(DiskFate::kEmpty, DiskFate::kIntact);
-  expect_no_resumption(call);
+  expect_resumption(call, {"before", "back"});
 }
 
 INSTANTIATE_TEST_SUITE_P(Host, PowerCutOfTwo, testing::Values("ada", "bo"));
-
-TEST(HeldUnmute, LetsNoMediaThroughUntilItIsApplied) {
-  Story call{seated_members()};
-  call.join_all({"ada", "bo"});
-  call.run_for(1s);
-  // Once bo has stored its mute, it hears no more of the log, and so never applies it.
-  Rule* appends = nullptr;
-  call.watch(control::MessageType::kAppend).only_if(has_entries).then([&] {
-    appends = &call.lose(control::MessageType::kAppend);
-  });
-  ASSERT_EQ(call.await(call.order("ada", RequestKind::kMute, "bo")), Answer::kAcked);
-  call.run_for(2s);
-  const Ticket unmute = call.order("ada", RequestKind::kUnmute, "bo");
-  call.run_for(1s);
-  ASSERT_EQ(call.answer(unmute), Answer::kNone);
-  call.tell("bo", [](Peer& peer, Time now) {
-    const Bytes payload(80);
-    peer.publish(now, {.kind = MediaKind::kAudio, .payload = payload});
-  });
-  call.run_for(500ms);
-  EXPECT_EQ(call.stats("ada").counters.packets_delivered, 0U);
-
-  appends->end();
-  EXPECT_EQ(call.await(unmute, 3s), Answer::kAcked);
-}
 
 TEST(CallOfOne, AFoundersChatIsAcknowledged) {
   Story call{seated_members()};
@@ -340,8 +299,6 @@ TEST(Parting, ACompanionWithAFullDiskCanStillBeKicked) {
   call.set_disk_full("bo", true);
   const Ticket kick = call.order("ada", RequestKind::kKick, "bo");
   EXPECT_TRUE(call.run_until([&] { return call.stats("ada").members.size() == 1; }, 2s));
-  EXPECT_EQ(call.await(kick, 3s), Answer::kNone);
-  call.arrive("cy");
   EXPECT_EQ(call.await(kick, 2s), Answer::kAcked);
 }
 
@@ -381,11 +338,12 @@ TEST_P(LeftAlone, TheHostAnswersByItselfEvenAfterARestart) {
   EXPECT_EQ(call.await(call.chat("ada", "still alone"), 5s), Answer::kAcked);
 }
 
-TEST_P(LeftAlone, TheCompanionsDiskCannotStartASecondHistory) {
+TEST_P(LeftAlone, AndLosesNothingWithItsDisk) {
   call.kill("ada", DiskFate::kEmpty);
   call.restart("ada");
   call.restart("bo");
-  EXPECT_NE(call.await(call.chat("ada", "back"), 15s), Answer::kAcked);
+  EXPECT_EQ(call.await(call.chat("ada", "back"), 15s), Answer::kAcked);
+  EXPECT_THAT(call.chats("ada"), ElementsAre("alone", "back"));
 }
 
 INSTANTIATE_TEST_SUITE_P(Parting, LeftAlone, testing::Bool());

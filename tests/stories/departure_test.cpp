@@ -239,7 +239,7 @@ TEST(SleepOnSlowDisks, OfTheHostOfTwoDisconnectsNobody) {
 }
 
 // The sleeper has given up its seat, so the other two are a pair.
-TEST(KnownIssue, ACallOfThreeWaitsForAHostThatCrashedWhileOneMemberSlept) {
+TEST(Nap, ACallOfThreeOutlivesAHostThatCrashedWhileOneMemberSlept) {
   Story call(seated_members({.video_kbps = 0}));
   call.join_all({"ada", "bo", "cy"});
   call.run_for(2s);
@@ -251,7 +251,7 @@ TEST(KnownIssue, ACallOfThreeWaitsForAHostThatCrashedWhileOneMemberSlept) {
   call.tell("cy", [](Peer& peer, Time now) { peer.network_changed(now); });
   const Answer answer = call.await(call.chat("bo", "two of three are here"), 6s);
 
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answer, Answer::kAcked), "answer");
+  EXPECT_EQ(answer, Answer::kAcked);
 }
 
 class NapOfTheThird : public testing::TestWithParam<const char*> {};

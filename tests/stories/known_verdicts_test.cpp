@@ -22,11 +22,11 @@ Answer chat_after_the_old_host_lost_its_folder(Duration successor_lives) {
   return call.await(call.chat("bo", "anyone?"), 30s);
 }
 
-TEST(KnownIssue, APairOutlivesItsOldHostsFolderThoughTheNewOneCrashedAsItWasElected) {
+TEST(LostFolder, APairOutlivesItsOldHostsFolderThoughTheNewOneCrashedAsItWasElected) {
   EXPECT_EQ(chat_after_the_old_host_lost_its_folder(250ms), Answer::kAcked);
   const Answer answer = chat_after_the_old_host_lost_its_folder(0ms);
 
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answer, Answer::kAcked), "answer");
+  EXPECT_EQ(answer, Answer::kAcked);
 }
 
 }  // namespace

@@ -7,7 +7,7 @@ namespace lanternhall::story {
 namespace {
 
 // Their seats take longer to change hands than a leave may last.
-TEST(KnownIssue, FiveWhoLeaveOnSlowDisksAndLongPathsLeaveTheSixthAHost) {
+TEST(LeavingTogether, FiveWhoLeaveOnSlowDisksAndLongPathsLeaveTheSixthAHost) {
   Story call(seated_members({.video_kbps = 0, .fsync_ms = 1000}));
   for (const char* name : {"ada", "bo", "cy", "di", "eli", "fay"}) {
     call.arrive(name);
@@ -27,7 +27,7 @@ TEST(KnownIssue, FiveWhoLeaveOnSlowDisksAndLongPathsLeaveTheSixthAHost) {
   call.run_for(21s);
   const Answer answer = call.await(call.chat(present[0], "still here"));
 
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answer, Answer::kAcked), "answer");
+  EXPECT_EQ(answer, Answer::kAcked);
 }
 
 void talk_into_a_long_queue() {
@@ -104,11 +104,11 @@ Answer chat_after_a_host_with_a_hung_disk_left(bool with_a_voter) {
   return call.await(call.chat(guests.at(1), "anyone?"), 40s);
 }
 
-TEST(KnownIssue, ACallOfFourOutlivesAHostWithAHungDiskThatLeavesWithAVoter) {
+TEST(LeavingTogether, ACallOfFourOutlivesAHostWithAHungDiskThatLeavesWithAVoter) {
   EXPECT_EQ(chat_after_a_host_with_a_hung_disk_left(false), Answer::kAcked);
   const Answer answer = chat_after_a_host_with_a_hung_disk_left(true);
 
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answer, Answer::kAcked), "answer");
+  EXPECT_EQ(answer, Answer::kAcked);
 }
 
 }  // namespace

@@ -14,12 +14,17 @@ TEST(LaggingModerator, LeavesTheChairToAStandInUntilItHasCaughtUp) {
   call.run_for(5s);
   call.lose(control::MessageType::kNews).to("ada");
   call.count_as_cut_off("ada", true);
+  for (const size_t server : {1, 2})
+    call.set_server_up(server, false);  // or it would catch up there
   call.restart("ada");
+  call.run_for(170ms);
+  call.set_server_up(0, false);
   call.run_for(13s);
   ASSERT_THAT(call.stats("bo").members, testing::SizeIs(4));
 
   EXPECT_EQ(call.await(call.order("bo", RequestKind::kUnmute, "di")), Answer::kAcked);
   call.heal();
+  for (const size_t server : {0, 1, 2}) call.set_server_up(server, true);
   call.count_as_cut_off("ada", false);
   ASSERT_TRUE(call.settle());
   call.run_for(3s);

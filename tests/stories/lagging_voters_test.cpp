@@ -45,6 +45,7 @@ TEST(LaggingMembers, LoseTheirSeatsToOthers) {
   call.join_all({"ada", "bo", "cy", "di", "eli"});
   ASSERT_TRUE(call.run_until([&] { return call.voters().size() == 5; }));
   call.join_all({"fay", "gus"});
+  call.set_rendezvous_up(false);  // or they would catch up there
   for (const char* name : {"bo", "cy"}) starve_of_entries(call, name);
   ASSERT_EQ(call.await(call.chat("ada", "they miss this")), Answer::kAcked);
   call.run_for(4s);

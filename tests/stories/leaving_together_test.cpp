@@ -109,7 +109,8 @@ TEST_F(PromptLeave, IsThatOfAVoterWhoseFellowsDieMeanwhile) {
   for (const std::string& name : kSix) {
     if (name != "fay") call.leave(name);
   }
-  call.run_for(1200ms);
+  call.run_for(600ms);
+  ASSERT_THAT(call.voters(), testing::Not(testing::IsEmpty()));
   const Names voters = call.voters();
   const std::string last = *std::ranges::find_if(
       voters, [&](const std::string& name) { return name != "fay" && !has_left(call, name); });
@@ -117,7 +118,7 @@ TEST_F(PromptLeave, IsThatOfAVoterWhoseFellowsDieMeanwhile) {
     if (name != last && !has_left(call, name)) call.kill(name);
   }
 
-  EXPECT_TRUE(all_leave_within(call, {last}, 1500ms));
+  EXPECT_TRUE(all_leave_within(call, {last}, 2100ms));
 }
 
 TEST_F(PromptLeave, IsThatOfAMemberWithoutASeatWhoseLeaveIsLoggedAllTheSame) {
@@ -145,9 +146,11 @@ TEST(PromptLeaveOfAHost, WhoseGuestAnswersAndCannotTakeOver) {
 }
 
 TEST(LongLeave, CarriesNoneOfTheLeaversMedia) {
-  Story call(seated_members({.video_kbps = 0, .rtt_same_region_ms = 700}));
+  Story call(
+      seated_members({.video_kbps = 0, .rtt_same_region_ms = 700, .rtt_cross_region_ms = 700}));
   call.join_all({"ada", "bo"});
   call.run_for(8s);
+  ASSERT_THAT(call.voters(), testing::SizeIs(2));
   call.leave("ada");
   call.give_floor("ada");
   const Time left = call.now();

@@ -44,8 +44,7 @@ class WeeklyMeeting : public testing::Test {
     for (const std::string& name : names) {
       const StateChanged said = call.diary(name).all<StateChanged>().back();
       EXPECT_EQ(said.state, PeerState::kDisconnected) << name;
-      EXPECT_THAT(said.why, AllOf(HasSubstr(awaited + ", or whoever"), HasSubstr("`start`")))
-          << name;
+      EXPECT_THAT(said.why, AllOf(HasSubstr(awaited + ", since"), HasSubstr("`reopen`"))) << name;
     }
   }
 
@@ -54,14 +53,13 @@ class WeeklyMeeting : public testing::Test {
   int week = 1;
 };
 
-TEST_F(WeeklyMeeting, WaitsForWhoeverLeftLastAndThenHasEveryLine) {
+TEST_F(WeeklyMeeting, HasEveryLineWithoutWhoeverLeftLast) {
   end(kAll);
-  wait({"ada", "bo", "cy", "di"}, "ed");
-  meet({"ed"});
+  meet({"ada", "bo", "cy", "di"});
 
   EXPECT_EQ(call.await(call.order("ada", RequestKind::kMute, "bo")), Answer::kAcked);
   EXPECT_THAT(call.chats("ada"), ElementsAre("ada says bye 1", "bo says bye 1", "cy says bye 1",
-                                             "di says bye 1", "ed says bye 1", "waited 1"));
+                                             "di says bye 1", "ed says bye 1"));
 }
 
 TEST_F(WeeklyMeeting, NeedsNobodyElse) {
@@ -73,44 +71,33 @@ TEST_F(WeeklyMeeting, NeedsNobodyElse) {
   EXPECT_THAT(call.chats("ada"), IsSupersetOf({"ed says bye 1", "early"}));
 }
 
-TEST_F(WeeklyMeeting, WhoeverComesFirstAndAloneSaysWhomItWaitsFor) {
+TEST_F(WeeklyMeeting, WhoeverComesFirstAndAloneHosts) {
   end(kAll);
-  wait({"di"}, "ed");
-  meet({"ed"});
+  meet({"di"});
 
   EXPECT_THAT(call.chats("di"), testing::Contains("ed says bye 1"));
 }
 
 TEST_F(WeeklyMeeting, LeavingWhileItWaitsChangesNothing) {
-  end(kAll);
+  end({"ada", "bo", "cy"});
+  ASSERT_EQ(call.await(call.chat("ed", "last")), Answer::kAcked);
+  for (const char* name : {"di", "ed"}) call.kill(name);
   wait({"di"}, "ed");
   call.leave("di");
   call.run_for(5s);
   wait({"di"}, "ed");
   meet({"ed"});
 
-  EXPECT_THAT(call.chats("di"), testing::Contains("ed says bye 1"));
+  EXPECT_THAT(call.chats("di"), testing::Contains("last"));
 }
 
 TEST_F(WeeklyMeeting, TheLastMeetingCountsAndNotTheEndOfTheOneBefore) {
   end(kAll);
   meet({"ed", "ada", "bo"});
   end({"ed", "ada", "bo"});
-  wait({"ada", "ed"}, "bo");
-  meet({"bo", "cy"});
+  meet({"ada", "ed", "cy"});
 
   EXPECT_THAT(call.chats("cy"), IsSupersetOf({"ed says bye 1", "bo says bye 2"}));
-}
-
-TEST_F(WeeklyMeeting, ALogThatFitsTwoEndedHistoriesDoesNotSwingBetweenThem) {
-  end(kAll);
-  meet({"ed", "bo"});
-  end({"ed", "bo"});
-  call.mark();
-  meet({"ada", "bo", "ed"});
-
-  // Its own, last week's and today's.
-  EXPECT_LE(call.count("ada", TraceKind::kHistoryFollowed), 3);
 }
 
 TEST_F(WeeklyMeeting, OneThatEndedWithLidsShutWaitsForAllVotersButOne) {

@@ -89,6 +89,7 @@ TEST(HostOfTwo, IsNotConnectedAgainWhenItGivesUpItsDeadGuestsSlot) {
   Story call{seated_members()};
   call.join_all({"ada", "bo"});
   call.run_for(3s);
+  call.set_rendezvous_up(false);
   call.kill("bo");
   ASSERT_TRUE(call.run_until([&] { return call.state("ada") == PeerState::kRecovering; }));
   ASSERT_TRUE(call.run_until([&] { return call.state("ada") != PeerState::kRecovering; }));

@@ -31,6 +31,10 @@ scenario::Scenario scenario_of(const Setting& setting) {
           .rtt_same_region_ms = {setting.rtt_same_region_ms, setting.rtt_same_region_ms},
           .rtt_cross_region_ms = {setting.rtt_cross_region_ms, setting.rtt_cross_region_ms},
           .fsync_ms = {setting.fsync_ms, setting.fsync_ms},
+          // Stories of members' seats on slow disks are about those members' disks.
+          .server_fsync_ms = setting.council == CouncilPolicy::kMembers
+                                 ? std::optional(scenario::Range{5, 5})
+                                 : std::nullopt,
           .told = {.region = setting.told_region},
           .council = council_of(setting),
           .servers = setting.servers,

@@ -97,14 +97,13 @@ TEST_F(APageStore, GivesBackWhatADiskWouldHoldInBoundedRoom) {
         .append = {Bytes(10, step), Bytes(20, step)}};
     if (random.chance(0.5)) write.header = Bytes(9000, step);
     if (random.chance(0.1)) write.snapshot = {write.keep, Bytes(100, step)};
-    if (random.chance(0.1)) write.mark = Bytes(8, step);
     if (disk.missing > 0 && random.chance(0.2)) write.older = {disk.missing - 1, {Bytes(5, step)}};
     ASSERT_TRUE(disk.apply(write));
     kept.write(write);
     finish();
     const StoredState read = read_entries(entries)->state;
-    ASSERT_EQ(std::tie(read.header, read.snapshot, read.missing, read.records, read.mark),
-              std::tie(disk.header, disk.snapshot, disk.missing, disk.records, disk.mark));
+    ASSERT_EQ(std::tie(read.header, read.snapshot, read.missing, read.records),
+              std::tie(disk.header, disk.snapshot, disk.missing, disk.records));
     ASSERT_LT(stored_bytes(), 100'000);
   }
 }

@@ -223,10 +223,10 @@ TEST_P(Meeting, SaysInOneSentenceWhyATabCannotStart) {
   EXPECT_THAT(failure_of(open("bo")), HasSubstr("cut short"));
 }
 
-TEST_P(Meeting, OfTwoOutlivesItsHostOnlyWithAKeeper) {
+TEST_P(Meeting, OfTwoOutlivesItsHost) {
   Tabs tabs = gather(2);
   take_host(tabs)->crash();
-  EXPECT_EQ(bool{all_chat(tabs, 6s)}, GetParam());
+  EXPECT_TRUE(all_chat(tabs, 6s));
 }
 
 using KeptMeeting = Meeting;
@@ -304,8 +304,7 @@ TEST_P(MeetingAtThreeServers, GoesOnAndTakesNewcomersWithoutAnyOneOfThem) {
 }
 
 INSTANTIATE_TEST_SUITE_P(, MeetingAtThreeServers, testing::Values(true));
-INSTANTIATE_TEST_SUITE_P(, Meeting, testing::Bool(),
-                         [](const auto& test) { return test.param ? "Keeper" : "Seats"; });
+INSTANTIATE_TEST_SUITE_P(, Meeting, testing::Values(true));
 
 }  // namespace
 }  // namespace lanternhall::browser

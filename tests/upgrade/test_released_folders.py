@@ -111,24 +111,33 @@ def test_nor_does_a_look_in_that_began_a_later_history(
         peer.chat().acked()
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="journal/bugs/stray-branch-turns-the-call-away.md")
-def test_a_stray_branch_that_meets_first_turns_nobody_away(
+def test_a_moderator_reopens_the_call_from_a_branch_that_came_second(
     call: Call, network: ImpairedNetwork
 ) -> None:
     """The same folders, as they were recorded: ada's branch held the later meetings."""
-    unpack("91dfc48", "meetings_without_the_last_leaver", call)
-    call.add("cy")
-    call.add("di")
-    call.settle()
-    call.wait_for_voters(2)
+    notes = unpack("91dfc48", "meetings_without_the_last_leaver", call)
+    chat_and_leave(call.add("cy"), 1)
     ada = call.add("ada")
-    wait_until(lambda: ada.events("error") or ada.state == "connected", "ada to stop or get in")
+    wait_until(lambda: "forked" in str(ada.events("state")), "ada to hear of the other branch")
+    ada.request("reopen").acked()
 
-    if errors := ada.events("error"):
-        assert "forked" in errors[-1]["why"]
-        pytest.fail(f"ada was turned away: {errors[-1]['why']}")
     ada.chat().acked()
+    assert applied(ada)[:len(notes["events"])] == notes["events"]
+
+
+@each_release
+def test_a_moderator_whose_companion_never_returns_is_told_so_and_reopens(
+    call: Call, network: ImpairedNetwork, release: str
+) -> None:
+    notes = unpack(release, "pair", call)
+    ada = call.add("ada")
+    wait_until(lambda: "waits for bo" in str(ada.events("state")), "ada to name bo")
+    ada.request("reopen").acked()
+    bo = call.add("bo")
+    bo.chat().acked()
+
+    for peer in ada, bo:
+        assert applied(peer)[:len(notes["events"])] == notes["events"]
 
 
 def chat_and_leave(peer: Peer, lines: int) -> None:
@@ -136,64 +145,6 @@ def chat_and_leave(peer: Peer, lines: int) -> None:
         peer.chat().acked()
     peer.stop()
     peer.run.process.wait()
-
-
-def fork_and_put_one_of_two_to_sleep(call: Call) -> tuple[Peer, Peer, Peer]:
-    notes = unpack("91dfc48", "meetings_without_the_last_leaver", call)
-    cy = call.add("cy")
-    chat_and_leave(cy, 40)
-    del call.peers["cy"]
-    sleeper, host = resume(call, notes)
-    call.wait_for_voters(2)
-    sleeper.request("sleep")
-    sleeper.wait_for("ready_to_sleep")
-    return cy, sleeper, host
-
-
-def test_a_meeting_in_which_one_of_two_sleeps_outweighs_a_longer_log(
-    call: Call, network: ImpairedNetwork
-) -> None:
-    cy, sleeper, host = fork_and_put_one_of_two_to_sleep(call)
-    wait_until(lambda: call.voters() == [host], "the sleeper to give up its seat")
-    host.chat().acked()
-    call.restart(cy)
-    wait_until(lambda: not (cy.alive and host.alive), "one branch to stop")
-
-    assert host.alive and sleeper.alive
-    assert "forked" in cy.events("error")[-1]["why"]
-    host.chat().acked()
-
-
-def test_so_does_one_whose_other_member_is_suspended(call: Call, network: ImpairedNetwork) -> None:
-    cy, sleeper, host = fork_and_put_one_of_two_to_sleep(call)
-    sleeper.pause()
-    time.sleep(8)  # until the host has no path to it
-    call.restart(cy)
-    wait_until(lambda: not (cy.alive and host.alive), "one branch to stop")
-
-    assert host.alive
-    assert "forked" in cy.events("error")[-1]["why"]
-    sleeper.resume()
-    sleeper.chat().acked()
-
-
-def test_an_early_leaver_of_the_longer_branch_is_not_turned_away(
-    call: Call, network: ImpairedNetwork
-) -> None:
-    notes = unpack("91dfc48", "meetings_without_the_last_leaver", call)
-    ada, bo = resume(call, notes)
-    chat_and_leave(bo, 1)
-    chat_and_leave(ada, 80)
-    cy = call.add("cy")
-    for _ in range(40):
-        cy.chat().acked()
-    call.restart(bo)
-    wait_until(lambda: not (bo.alive and cy.alive), "one branch to stop")
-
-    assert bo.alive
-    assert "forked" in cy.events("error")[-1]["why"]
-    call.restart(ada)
-    bo.chat().acked()
 
 
 def test_a_kick_that_was_carried_over_holds(call: Call, network: ImpairedNetwork) -> None:
@@ -236,14 +187,14 @@ def test_a_newcomer_who_waits_does_not_meet_a_log_that_was_set_aside(
     early = call.add("early")
     if knows_its_address:
         call.restart(cy)
-        time.sleep(2)  # too short for it to resume
+        early.wait_for("state", state="connected")
         chat_and_leave(cy, 0)
     (kept,) = (call.folder / "cy").glob("set-aside-*")
     reader = call.add("cy", state_dir=kept, listen=cy.events("ready")[-1]["address"])
-    reader.chat().acked()
+    reader.request("chat", text="set aside").acked()
     time.sleep(3)  # in which the two would have met
     chat_and_leave(reader, 0)
-    assert not early.events("applied")
+    assert not early.events("applied", text="set aside")
 
     cy = call.add("cy", state_dir=call.folder / "cy")
     early.wait_for("applied", index=cy.chat().acked()["index"])

@@ -106,14 +106,13 @@ bool CallState::fits_one_tree(Seat seat) const {
   return spare >= 0;
 }
 
-size_t CallState::council_without_disk() const {
-  if (councils.empty() || is_kept_by_servers()) return 0;
+bool CallState::is_kept_by_servers() const {
+  if (councils.empty()) return true;
+  const auto is_kept = [](const std::vector<MemberId>& voters) {
+    return std::ranges::all_of(voters, [](MemberId id) { return id == kKeeperId; });
+  };
   const Council& council = councils.rbegin()->second;
-  const Seat leader = council.last_elected;
-  if (leader == kNoSeat || !members[leader].lost_disk_since_elected) return 0;
-  size_t size = council.voters.size();
-  for (const std::vector<MemberId>& voters : council.proposed) size = std::min(size, voters.size());
-  return size <= 2 ? std::max<size_t>(size, 1) : 0;
+  return is_kept(council.voters) && std::ranges::all_of(council.proposed, is_kept);
 }
 
 bool CallState::can_acknowledge(Seat host) const {
@@ -125,6 +124,7 @@ bool CallState::can_acknowledge(Seat host) const {
 bool CallState::is_backed(Seat host, const std::function<bool(Seat)>& counts) const {
   const auto backs = [&](const std::vector<MemberId>& council) {
     return has_majority(council, [&](MemberId id) {
+      if (id == kKeeperId) return network.reaches_keeper(host);
       const Seat voter = seat_of(id);
       return voter != kNoSeat && counts(voter);
     });
@@ -173,6 +173,7 @@ bool CallState::could_have_host(Seat seat, Paths paths) const {
   const auto can_go_on = [&](const std::pair<const HistoryId, Council>& history) {
     const auto elects = [&](const std::vector<MemberId>& council) {
       return has_majority(council, [&](MemberId id) {
+        if (id == kKeeperId) return !awaits_reopening && network.reaches_keeper(seat);
         const Seat voter = seat_of(id);
         return voter != kNoSeat && members[voter].may_vote &&
                members[voter].history == history.first && has_path(seat, voter, paths);
@@ -184,13 +185,16 @@ bool CallState::could_have_host(Seat seat, Paths paths) const {
 }
 
 // A restarted voter cannot tell an old disk from a good one, so it takes one more than a majority
-// to outvote one bad disk. A council of one or two has no such member, and must ask all who have a
-// log.
+// to outvote one bad disk.
 Quorum CallState::quorum_at(Seat seat, HistoryId history,
                             const std::vector<MemberId>& council) const {
   size_t met = 0;
   size_t unrestarted = 0;
   for (const MemberId id : council) {
+    if (id == kKeeperId && !awaits_reopening && network.reaches_keeper(seat)) {
+      ++met;
+      ++unrestarted;
+    }
     const Seat voter = seat_of(id);
     if (voter == kNoSeat || !members[voter].live() || !has_path(seat, voter)) continue;
     if (members[voter].has_log && members[voter].history != history) continue;
@@ -199,12 +203,7 @@ Quorum CallState::quorum_at(Seat seat, HistoryId history,
   }
   const size_t majority = council.size() / 2 + 1;
   if (met < majority) return Quorum::kNone;
-  if (unrestarted >= majority || met > majority) return Quorum::kSure;
-  for (Seat other = 0; other < seats(); ++other) {
-    const Member& member = members[other];
-    if (member.has_log && !member.kicked && !has_path(seat, other)) return Quorum::kInDoubt;
-  }
-  return council.size() == majority ? Quorum::kSure : Quorum::kInDoubt;
+  return unrestarted >= majority || met > majority ? Quorum::kSure : Quorum::kInDoubt;
 }
 
 Quorum CallState::best_quorum() const {

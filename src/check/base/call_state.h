@@ -25,7 +25,6 @@ struct Council {
   std::vector<MemberId> voters;
   // While changes are under way, nobody can know which of these or `voters` rules.
   std::vector<std::vector<MemberId>> proposed;
-  Seat last_elected = kNoSeat;
 };
 
 struct Member : MemberTruth {
@@ -39,7 +38,6 @@ struct Member : MemberTruth {
   Time shunned_until = kLongAgo;
   bool lost = false;       // with its machine
   bool lost_disk = false;  // it has ever started from an old or empty one
-  bool lost_disk_since_elected = false;
   bool may_vote = false;
   bool has_log = false;       // it has applied an event since its disk was last empty
   bool joined = false;        // it has had a place in the tree, in this run
@@ -85,7 +83,8 @@ class CallState {
   std::string_view name_of(Seat seat) const;
   bool measuring() const { return now >= truth.measured_from && now < truth.measured_until; }
 
-  bool is_kept_by_servers() const { return truth.council == CouncilPolicy::kServers; }
+  // The keeper is the whole council, and no other has been proposed.
+  bool is_kept_by_servers() const;
   Seat host() const;
   Seat root() const;  // of the newest epoch
   // kNoSeat also if the parent's run has ended.
@@ -111,8 +110,6 @@ class CallState {
   // Whether all whom the peer reaches have room for each other's audio.
   bool fits_one_tree(Seat seat) const;
 
-  // The size of a council of one or two whose last leader has since lost its disk, or else 0.
-  size_t council_without_disk() const;
   bool can_acknowledge(Seat host) const;
   // Those voters are a majority of one of its councils.
   bool is_backed(Seat host, const std::function<bool(Seat)>& counts) const;

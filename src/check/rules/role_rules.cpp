@@ -37,9 +37,6 @@ void RoleRules::on_trace(Seat seat, const Trace& step) {
         return duel.first.first == seat || duel.first.second == seat;
       });
       break;
-    case TraceKind::kElected:
-      call_.councils[member.history].last_elected = seat;
-      break;
     case TraceKind::kHostBegan:
       call_.awaits_reopening = false;
       begin_hosting(seat, step.term);

@@ -21,6 +21,7 @@ enum class RequestKind : uint8_t {
   kReopen,        // begins a new history at a keeper that has lost events
   kUnban,         // undoes a kick
   kDeleteChat,    // all of it so far
+  kSetCouncil,    // its target is a word of kCouncilPolicyWords
 };
 
 using RequestId = uint64_t;

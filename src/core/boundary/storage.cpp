@@ -8,7 +8,6 @@ bool StoredState::apply(DiskWrite write) {
   LANTERNHALL_REQUIRE(left_out == 0);
   if (write.keep > records.size()) return false;
   if (write.header) header = std::move(*write.header);
-  if (write.mark) mark = std::move(*write.mark);
   if (write.snapshot) snapshot = std::move(*write.snapshot);
   records.resize(write.keep);
   records.resize(write.keep + write.skip);

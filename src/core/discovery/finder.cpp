@@ -12,13 +12,12 @@ static_assert(link::Identity::kMaxNoteBytes <= rendezvous::kMaxNoteBytes);
 constexpr Duration kFindingHoldsFor = Obstacles::kFindingHoldsFor;
 // One that is listed under another secret writes again within this.
 constexpr Duration kUnlistedHoldsFor = 3s;
-constexpr Duration kListWantedFor = 1s;
+constexpr Duration kSoughtFor = 1s;
 // An introduced member gets this long to open its NAT, counted from when this peer asked.
 constexpr Duration kHeadStart = 25ms;
 constexpr size_t kAnchorsAndUnderstudies = 2 * rendezvous::kAnchorsPerCall;
 // Its sender does not stay for an answer.
 constexpr int kCopiesOfAWithdrawal = 2;
-constexpr int kCopiesOfAFinalPosition = 6;
 
 // The host is the member that a newcomer needs, and the one whose death is noticed at once. Anyone
 // can reach a member without a NAT, and few can reach one behind a symmetric NAT.
@@ -47,20 +46,17 @@ Address as_seen_from_here(Address listed, const Address& server, const Address& 
 }
 
 Finder::Finder(Context& context, link::Identity& identity, link::Directory& directory,
-               link::Sender& sender, link::Paths& paths, Letters& letters, RecoveryHooks& recovery)
+               link::Sender& sender, link::Paths& paths, Letters& letters)
     : context_(context),
       identity_(identity),
       directory_(directory),
       sender_(sender),
       paths_(paths),
-      recovery_(recovery),
-      duplicates_(context, identity, recovery),
       letters_(letters),
       code_(context.config.invite_code),
       client_(context, identity.call(), identity.invite().listing_key(code_)),
       role_{.anchor = context.config.creates_call, .seeking = true},
       seen_at_(context.config.rendezvous.size()),
-      listed_(seen_at_.size()),
       shows_nobody_(seen_at_.size()) {
   client_.set_role(role_);
 }
@@ -71,8 +67,7 @@ void Finder::on_timer() {
   while (std::optional<RendezvousClient::Outgoing> outgoing = client_.poll()) {
     std::array<uint8_t, link::Identity::kMaxNoteBytes> storage;
     Writer note(storage);
-    identity_.write_note(note, !context_.holds_log, duplicates_.postscript(),
-                         recovery_.log_in_waiting());
+    identity_.write_note(note);
     const Bytes sealed_identity =
         outgoing->needs_identity
             ? letters_.sealed_identity(identity_.invite(), outgoing->request.token)
@@ -80,26 +75,10 @@ void Finder::on_timer() {
     outgoing->request.note = note.written();
     if (auto& warrant = outgoing->request.warrant) warrant->sealed_identity = sealed_identity;
     send(*outgoing);
-    if (recovery_.heeds_final_positions()) duplicate_room_.look(*outgoing);
-    // A copy from before a new invite cannot see this anchor listed, should it fall silent.
-    if (role_.anchor && !directory_.guests().secrets.retired.empty())
-      duplicate_room_.leave_position(*outgoing, Leaving::kNotYet);
   }
 }
 
-// A word in its own place reaches most duplicate runs even on a full server.
-void Finder::on_left() {
-  const Bytes final_position = duplicates_.final_position(Leaving::kInItsPlace);
-  const int copies = final_position.empty() ? kCopiesOfAWithdrawal : kCopiesOfAFinalPosition;
-  for (RendezvousClient::Outgoing& outgoing : client_.withdrawals(final_position)) {
-    const Bytes sealed_identity =
-        final_position.empty() ? Bytes{}
-                               : letters_.final_identity(outgoing.request.token, final_position);
-    if (auto& warrant = outgoing.request.warrant) warrant->sealed_identity = sealed_identity;
-    for (int copy = 0; copy < copies; ++copy) send(outgoing);
-    duplicate_room_.leave_position(outgoing, Leaving::kInOwnRoom, kCopiesOfAFinalPosition);
-  }
-}
+void Finder::on_left() { send_withdrawals(client_.withdrawals()); }
 
 void Finder::move_room() {
   send_withdrawals(client_.move_to(identity_.call(), identity_.invite().listing_key(code_)));
@@ -172,7 +151,7 @@ void Finder::follow_code() {
 
 void Finder::review_role(bool alone, bool settled) {
   follow_code();
-  role_.seeking = alone || context_.now - list_wanted_at_ < kListWantedFor;
+  role_.seeking = alone || context_.now - sought_at_ < kSoughtFor;
   // Members behind symmetric NATs can find nobody else, so this one does not wait to be sure.
   const bool only_door =
       identity_.details().profile.nat == Nat::kOpen && !directory_.knows_open_member();
@@ -183,7 +162,7 @@ void Finder::review_role(bool alone, bool settled) {
   }
   // Parts of a call that have lost each other's addresses have a root each, and meet through those.
   role_.anchor |= !alone && context_.place.is_root;
-  // A lone host acknowledges events through an outage, and a copy waits only while it is listed.
+  // A host that is alone must still be found.
   role_.anchor |= host_ == identity_.contact().id;
   client_.set_role(role_);
 }
@@ -195,7 +174,6 @@ void Finder::on_server_moved(size_t server) {
 
 std::optional<link::Sighting> Finder::on_reply(ByteView datagram) {
   const std::optional<rendezvous::Reply> reply = rendezvous::read_reply(datagram);
-  if (reply && duplicate_room_.on_reply(*reply)) return std::nullopt;
   const std::optional<size_t> server = reply ? client_.server_of(reply->token) : std::nullopt;
   if (!reply || !server) {
     ++(reply ? context_.counters.foreign_dropped : context_.counters.malformed_dropped);
@@ -215,21 +193,17 @@ std::optional<link::Sighting> Finder::on_reply(ByteView datagram) {
         reply->proven ? std::max(kHeadStart - round_trip, {}) : std::max(kHeadStart, round_trip);
   }
   const Address at = context_.config.rendezvous[*server];
-  const Address own = as_seen_from_here(reply->seen_at, at, reply->seen_at);
-  listed_[*server].clear();
   shows_nobody_[*server] = reply->count == 0;
   for (const auto& entry : std::span(reply->entries).first(reply->count)) {
-    if (duplicates_.read_final_position(entry.note)) continue;
-    // Then this server is asked in that family too, and only there does a crashed run's address
-    // tell it from a duplicate run.
+    // Then this server is asked in that family too.
     const bool other_family = is_known(entry.address) && is_ipv4(entry.address) != is_ipv4(at);
     if (other_family && client_.is_spare(*server)) continue;
     const Address address = as_seen_from_here(entry.address, at, reply->seen_at);
-    const MemberId member =
-        is_known(address)
-            ? meet(identity_.read_note(entry.note), {address, false, opened_in, own})
-            : hear(*server, {reply->token, reply->cookie, {}, entry.origin, entry.note});
-    if (member != kNobody) listed_[*server].push_back(member);
+    if (is_known(address)) {
+      meet(identity_.read_note(entry.note), {address, false, opened_in});
+    } else {
+      hear(*server, {reply->token, reply->cookie, {}, entry.origin, entry.note});
+    }
   }
   return link::Sighting{at, reply->seen_at, std::exchange(seen_at_[*server], reply->seen_at)};
 }
@@ -249,54 +223,38 @@ void Finder::on_introduction(ByteView datagram) {
 
 void Finder::on_delivery(const rendezvous::Delivery& delivery) {
   if (const std::optional<size_t> server = client_.server_of(delivery.token)) {
-    const MemberId writer = hear(*server, delivery);
-    std::erase_if(written_at_,
-                  [&](const auto& one) { return context_.now - one.second > kFindingHoldsFor; });
-    if (writer != kNobody && writer != identity_.contact().id && written_at_.size() < kMaxMembers)
-      written_at_[writer] = context_.now;
+    hear(*server, delivery);
   } else {
     ++context_.counters.foreign_dropped;
   }
 }
 
-MemberId Finder::hear(size_t server, const rendezvous::Delivery& delivery) {
+void Finder::hear(size_t server, const rendezvous::Delivery& delivery) {
   const Letters::Envelope envelope{identity_.invite(), context_.config.rendezvous[server],
                                    delivery.token, delivery.cookie, delivery.origin};
   const std::optional<LetterBody> letter = letters_.open(envelope, delivery.body);
-  if (!letter) return kNobody;
+  if (!letter) return;
   if (letter->version != kWireVersion) {
-    note_version(letter->version, letter->key, letter->lacks_log);
-    return kNobody;
+    note_version(letter->version, letter->key);
+    return;
   }
-  if (letter->key == identity_.contact().key) return hear_duplicate(envelope, *letter);
+  if (letter->key == identity_.contact().key) return hear_duplicate(*letter);
   if (letters_.on_letter(envelope, *letter) && letter->card && is_known(delivery.address)) {
     Meeting meeting{as_seen_from_here(delivery.address, envelope.server, seen_at_[server]), true};
     if (letter->kind == LetterBody::Kind::kAnswer) meeting.opened_in = 0ms;
     meet(link::Identity::Note{.card = *letter->card}, meeting);
   }
   const MemberId member = context_.config.suite->member_id(letter->key);
-  if (letter->lacks_log || directory_.ban_of(member) != nullptr) return kNobody;
-  found_other_code_at_ = context_.now;
-  return recovery_.holds_all_of(letter->log_in_waiting) ? kNobody : member;
+  if (!letter->lacks_log && directory_.ban_of(member) == nullptr)
+    found_other_code_at_ = context_.now;
 }
 
-// Duplicate runs in different rooms do not see each other's notes, so their postscripts go by
-// letter.
-MemberId Finder::hear_duplicate(const Letters::Envelope& envelope, const LetterBody& letter) {
-  if (letter.kind == LetterBody::Kind::kGone) duplicates_.read_final_position(letter.postscript);
-  if (letter.kind == LetterBody::Kind::kGone || letter.boot == identity_.contact().boot)
-    return kNobody;
-  found_own_identity_at_ = context_.now;
-  link::Identity::Note note{.lacks_log = letter.lacks_log, .postscript = letter.postscript};
-  note.card.credentials.boot = letter.boot;
-  if (letter.kind != LetterBody::Kind::kIdentity) duplicates_.on_calling(note);
-  letters_.answer_duplicate(envelope, letter, duplicates_.postscript());
-  return duplicates_.on_listed(note, {}, envelope.server) ? identity_.contact().id : kNobody;
+void Finder::hear_duplicate(const LetterBody& letter) {
+  if (letter.boot != identity_.contact().boot) found_own_identity_at_ = context_.now;
 }
 
-void Finder::note_version(uint8_t version, const PublicKey& key, bool lacks_log) {
+void Finder::note_version(uint8_t version, const PublicKey& key) {
   if (letters_.is_kicked(key)) return;
-  if (!lacks_log) found_other_versions_log_at_ = context_.now;
   const bool news = context_.now - found_other_version_at_ > kFindingHoldsFor;
   found_other_version_at_ = context_.now;
   found_older_ = version < kWireVersion;
@@ -308,29 +266,28 @@ void Finder::note_version(uint8_t version, const PublicKey& key, bool lacks_log)
           : "someone with this invite runs a newer version of Lanternhall: upgrade to meet them");
 }
 
-MemberId Finder::meet(const std::optional<link::Identity::Note>& note, const Meeting& meeting) {
-  const auto& [address, it_is_looking, opened_in, own] = meeting;
-  if (!note) return kNobody;
+void Finder::meet(const std::optional<link::Identity::Note>& note, const Meeting& meeting) {
+  const auto& [address, it_is_looking, opened_in] = meeting;
+  if (!note) return;
   if (note->version != kWireVersion) {
-    note_version(note->version, note->card.credentials.key, note->lacks_log);
-    return kNobody;
+    note_version(note->version, note->card.credentials.key);
+    return;
   }
   const link::Card& card = note->card;
   const Contact& self = identity_.contact();
   if (card.credentials.key == self.key && card.credentials.boot != self.boot) {
     found_own_identity_at_ = context_.now;
-    if (!it_is_looking) return duplicates_.on_listed(*note, address, own) ? self.id : kNobody;
-    if (duplicates_.on_calling(*note)) client_.on_note_changed();
+    if (!it_is_looking) return;
   }
   link::Link* link = directory_.enter(card);
-  if (link == nullptr) return kNobody;
+  if (link == nullptr) return;
   if (link->stage == link::Stage::kBanned) {
     // This also opens the NAT, so that it is told again if the notice comes too early.
     sender_.tell_banned(*link, {address});
-    return kNobody;
+    return;
   }
   // A run that crashed stays listed for a while.
-  if (link->stage == link::Stage::kDisplaced && !it_is_looking && !role_.seeking) return kNobody;
+  if (link->stage == link::Stage::kDisplaced && !it_is_looking && !role_.seeking) return;
   found_member_at_ = link->listed_at = context_.now;
   directory_.update(*link, card.details);
   obstacles_.on_listed(link->id, link->card.details, address);
@@ -342,25 +299,12 @@ MemberId Finder::meet(const std::optional<link::Identity::Note>& note, const Mee
     link->demand.until = context_.now + link::Demand::kLasts;
     paths_.search(*link, opened_in && behind_nat ? *opened_in : 0ms);
   }
-  return note->lacks_log || recovery_.holds_all_of(note->log_in_waiting) ? kNobody : link->id;
 }
 
-std::optional<std::vector<MemberId>> Finder::listed_members() {
-  list_wanted_at_ = context_.now;
+void Finder::seek_members() {
+  sought_at_ = context_.now;
   role_.seeking = true;
   client_.set_role(role_);
-  if (!client_.any_server_answers()) return std::nullopt;
-  std::vector<MemberId> members;
-  for (size_t server = 0; server < listed_.size(); ++server) {
-    if (!client_.answers(server)) continue;
-    members.insert(members.end(), listed_[server].begin(), listed_[server].end());
-  }
-  for (const auto& [writer, at] : written_at_) {
-    if (context_.now - at <= kFindingHoldsFor) members.push_back(writer);
-  }
-  if (duplicates_.awaits_a_caller()) members.push_back(identity_.contact().id);
-  if (context_.now - found_other_versions_log_at_ <= kFindingHoldsFor) members.push_back(kNobody);
-  return members;
 }
 
 // Members take themselves off the lists when they leave, or replace the invite.

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "core/discovery/duplicates/duplicate_room.h"
 #include "core/discovery/letters.h"
 #include "core/discovery/obstacles.h"
 #include "core/link/paths.h"
@@ -17,7 +16,7 @@ Address as_seen_from_here(Address listed, const Address& server, const Address& 
 class Finder {
  public:
   Finder(Context& context, link::Identity& identity, link::Directory& directory,
-         link::Sender& sender, link::Paths& paths, Letters& letters, RecoveryHooks& recovery);
+         link::Sender& sender, link::Paths& paths, Letters& letters);
 
   void on_timer();
   Time deadline() const { return client_.deadline(); }
@@ -39,11 +38,11 @@ class Finder {
   std::optional<link::Sighting> on_reply(ByteView datagram);
   void on_introduction(ByteView datagram);
   void on_delivery(const rendezvous::Delivery& delivery);
-  // For a letter of this peer's own identity, under any invite. kNobody if no restart waits for it.
-  MemberId hear_duplicate(const Letters::Envelope& envelope, const LetterBody& letter);
+  // For a letter of this peer's own identity, under any invite.
+  void hear_duplicate(const LetterBody& letter);
 
-  // Nothing while no server answers. Asking has the servers called often for a while.
-  std::optional<std::vector<MemberId>> listed_members();
+  // Has the servers called often for a while, as when no member is heard.
+  void seek_members();
   // `had_company`: it has reached members from its present address, so no NAT is to blame.
   std::string_view why_alone(bool had_company, std::string_view carriers_trouble) const;
 
@@ -53,7 +52,6 @@ class Finder {
     Address address;
     bool it_is_looking = false;
     std::optional<Duration> opened_in;  // its NAT, if it is being told of this peer
-    Address own;                        // where the same server sees this peer
   };
 
   void send(const RendezvousClient::Outgoing& outgoing);
@@ -63,37 +61,30 @@ class Finder {
   bool is_better_anchor(const Contact& contact) const;
   size_t anchor_place() const;
   void check_on_open_anchors();
-  // kNobody if the entry is not of another run that may be in the call, and hold more of its log.
-  MemberId meet(const std::optional<link::Identity::Note>& note, const Meeting& meeting);
+  void meet(const std::optional<link::Identity::Note>& note, const Meeting& meeting);
   // The same, for one that holds another code.
-  MemberId hear(size_t server, const rendezvous::Delivery& delivery);
+  void hear(size_t server, const rendezvous::Delivery& delivery);
   bool knows_of_member() const;
-  void note_version(uint8_t version, const PublicKey& key, bool lacks_log);
+  void note_version(uint8_t version, const PublicKey& key);
 
   Context& context_;
   link::Identity& identity_;
   link::Directory& directory_;
   link::Sender& sender_;
   link::Paths& paths_;
-  RecoveryHooks& recovery_;
-  DuplicateRuns duplicates_;
-  DuplicateRoom duplicate_room_{context_, sender_, duplicates_};
   Letters& letters_;
   std::optional<Secret> code_;  // that it is listed under
   RendezvousClient client_;
   RendezvousClient::Role role_;
-  std::vector<Address> seen_at_;               // by each server
-  std::vector<std::vector<MemberId>> listed_;  // likewise
-  std::vector<bool> shows_nobody_;             // likewise
-  std::map<MemberId, Time> written_at_;        // by members who may be listed under another secret
-  Time list_wanted_at_ = kLongAgo;
+  std::vector<Address> seen_at_;    // by each server
+  std::vector<bool> shows_nobody_;  // likewise
   MemberId host_ = kNobody;
   Time found_member_at_ = kLongAgo;
+  Time sought_at_ = kLongAgo;
   Time found_own_identity_at_ = kLongAgo;
   Time found_other_code_at_ = kLongAgo;
   Time found_other_version_at_ = kLongAgo;
   bool held_log_ = false;  // as its sealed identity says
-  Time found_other_versions_log_at_ = kLongAgo;
   bool found_older_ = false;
   Obstacles obstacles_{context_, identity_.details()};
 };

@@ -14,7 +14,7 @@ ByteView signed_part(uint64_t handle, const LetterBody& letter, Buffer& buffer) 
   Writer out(buffer);
   out.fixed(std::array<char, 24>{"lanternhall 1 word"});
   out.fixed(handle);
-  Encoder{out}(letter, ByteView(letter.log_in_waiting), ByteView(letter.postscript));
+  Encoder{out}(letter);
   return out.written();
 }
 
@@ -26,7 +26,7 @@ Bytes seal_letter(const CipherSuite& suite, link::Identity& identity, const Invi
   const Signature signature =
       identity.sign(signed_part(rendezvous::handle_of(suite, token), letter, buffer));
   Writer text(buffer);
-  Encoder{text}(letter, ByteView(letter.log_in_waiting), ByteView(letter.postscript), signature);
+  Encoder{text}(letter, signature);
   Buffer sealed;
   Writer out(sealed);
   identity.seal(out, invite, text.written());
@@ -39,16 +39,10 @@ std::optional<LetterBody> open_letter(const CipherSuite& suite, const InviteKey&
   const std::optional<link::Identity::Opened> opened = link::Identity::open(sealed, invite, buffer);
   if (!opened) return std::nullopt;
   if (opened->version != kWireVersion) {
-    return LetterBody{.key = opened->older_key(),
-                      .lacks_log = opened->is_older_newcomers(),
-                      .version = opened->version};
+    return LetterBody{.key = opened->older_key(), .version = opened->version};
   }
   Reader in(opened->text);
   auto letter = read_as<LetterBody>(in);
-  for (Bytes* part : {&letter.log_in_waiting, &letter.postscript}) {
-    const ByteView bytes = in.blob();
-    part->assign(bytes.begin(), bytes.end());
-  }
   const auto signature = in.fixed<Signature>();
   if (!in.ok() || !suite.verify(letter.key, signed_part(handle, letter, buffer), signature))
     return std::nullopt;

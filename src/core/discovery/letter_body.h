@@ -14,8 +14,6 @@ struct LetterBody {
     kAnswer,    // "and this is mine"
     kKicked,
     kOldInvite,
-    kGone,  // the sealed identity of a run that has ended, with its final log position for its
-            // duplicate runs
   };
 
   Kind kind = Kind::kIdentity;
@@ -26,8 +24,6 @@ struct LetterBody {
   uint64_t to = 0;  // a handle, unless it is a sealed identity
   control::Position kicked_join = 0;
   std::optional<link::Card> card;
-  Bytes log_in_waiting;            // see RecoveryHooks
-  Bytes postscript;                // between duplicate runs
   uint8_t version = kWireVersion;  // of another, no more is known than of its note
 
   static void fields(auto& self, auto& codec) {

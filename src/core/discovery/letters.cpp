@@ -17,17 +17,11 @@ Bytes Letters::write(const InviteKey& invite, uint64_t token, LetterBody letter)
   letter.boot = identity_.contact().boot;
   letter.pass = pass_for(letter.key);
   letter.lacks_log = !context_.holds_log;
-  if (letter.kind != LetterBody::Kind::kGone) letter.log_in_waiting = recovery_.log_in_waiting();
   return seal_letter(*context_.config.suite, identity_, invite, token, letter);
 }
 
 Bytes Letters::sealed_identity(const InviteKey& invite, uint64_t token) {
   return write(invite, token, {});
-}
-
-Bytes Letters::final_identity(uint64_t token, Bytes final_position) {
-  return write(identity_.invite(), token,
-               {.kind = LetterBody::Kind::kGone, .postscript = std::move(final_position)});
 }
 
 void Letters::send(const Envelope& envelope, LetterBody letter) {
@@ -47,10 +41,7 @@ std::optional<LetterBody> Letters::open(const Envelope& envelope, ByteView seale
   std::optional<LetterBody> letter =
       open_letter(suite, envelope.invite, envelope.origin.handle, sealed);
   if (!letter || letter->kind == LetterBody::Kind::kIdentity) return letter;
-  const bool is_for_this_peer = letter->kind == LetterBody::Kind::kGone
-                                    ? letter->key == identity_.contact().key
-                                    : letter->to == rendezvous::handle_of(suite, envelope.token);
-  if (!is_for_this_peer) letter.reset();
+  if (letter->to != rendezvous::handle_of(suite, envelope.token)) letter.reset();
   return letter;
 }
 
@@ -73,14 +64,6 @@ bool Letters::is_welcome(const LetterBody& letter) const {
 
 void Letters::offer(const Envelope& envelope, const LetterBody& sealed_identity) {
   if (!is_kicked(sealed_identity.key)) send(envelope, {.kind = LetterBody::Kind::kOffer});
-}
-
-void Letters::answer_duplicate(const Envelope& envelope, const LetterBody& letter,
-                               Bytes postscript) {
-  if (letter.kind == LetterBody::Kind::kIdentity)
-    send(envelope, {.kind = LetterBody::Kind::kOffer, .postscript = std::move(postscript)});
-  else if (letter.kind == LetterBody::Kind::kOffer)
-    send(envelope, {.kind = LetterBody::Kind::kAnswer, .postscript = std::move(postscript)});
 }
 
 Time Letters::calling_since(const Envelope& envelope) {

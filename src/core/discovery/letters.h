@@ -2,7 +2,6 @@
 
 #include <map>
 
-#include "core/discovery/duplicates/recovery_hooks.h"
 #include "core/discovery/letter_body.h"
 #include "core/link/listener.h"
 #include "core/link/sender.h"
@@ -23,23 +22,20 @@ class Letters {
   };
 
   Letters(Context& context, link::Identity& identity, const link::Directory& directory,
-          link::Sender& sender, LinkListener& listener, const RecoveryHooks& recovery)
+          link::Sender& sender, LinkListener& listener)
       : context_(context),
         identity_(identity),
         directory_(directory),
         sender_(sender),
-        listener_(listener),
-        recovery_(recovery) {}
+        listener_(listener) {}
 
   Bytes sealed_identity(const InviteKey& invite, uint64_t token);
-  Bytes final_identity(uint64_t token, Bytes final_position);
   // Nothing if it is forged, or meant for someone else.
   std::optional<LetterBody> open(const Envelope& envelope, ByteView sealed) const;
   // Under this peer's own invite. True if the letter has a card, and its sender is to be called.
   bool on_letter(const Envelope& envelope, const LetterBody& letter);
   // Shows this peer's address, unless the sender of that sealed identity has been kicked.
   void offer(const Envelope& envelope, const LetterBody& sealed_identity);
-  void answer_duplicate(const Envelope& envelope, const LetterBody& letter, Bytes postscript);
   bool is_kicked(const PublicKey& key) const;
 
  private:
@@ -59,7 +55,6 @@ class Letters {
   const link::Directory& directory_;
   link::Sender& sender_;
   LinkListener& listener_;
-  const RecoveryHooks& recovery_;
   std::map<uint64_t, Time> calling_since_;  // strangers and the kicked, by their handles
 };
 

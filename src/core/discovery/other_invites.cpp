@@ -5,16 +5,11 @@ namespace {
 
 // The wait between two rounds grows with the time since the secrets changed.
 constexpr Duration kShortestWait = 500ms;
-// `start` gives a call only a few seconds to show that it goes on.
 constexpr Duration kLongestWait = 2s;
 constexpr int kWaitsInTheTimeSoFar = 20;
 // Each round asks under the newest secrets, and under a few of the rest in turn.
 constexpr size_t kAskedEachRound = 4;
 constexpr size_t kAskedInTurn = 4;
-// `start` calls under the beacon, whatever invite it holds, and takes silence for the call's end.
-// So that question is repeated until a server has answered that nobody is calling.
-constexpr int kTriesUnderBeacon = 4;
-constexpr Duration kBeaconRetry = 300ms;
 
 bool is_due(size_t place, size_t all, uint32_t round) {
   if (place < kAskedEachRound) return true;
@@ -41,8 +36,6 @@ void OtherInvites::take(OtherSecrets secrets) {
   if (secrets_.likely) add(*secrets_.likely, false);
   for (size_t left = secrets_.retired.size(); left > 0; --left)
     add(secrets_.retired[left - 1], true);
-  has_beacon_ = context_.config.beacon && !secrets_.retired.empty();
-  if (has_beacon_) add(context_.config.beacon.value_or(Secret{}), true);
   identity_.also_accept(secrets_.likely);
   due_ = since_ = context_.now;
 }
@@ -51,23 +44,11 @@ void OtherInvites::review(bool look) {
   if (directory_.guests().secrets != secrets_) take(directory_.guests().secrets);
   if (!look || lookups_.empty()) return;
   if (context_.now >= due_) begin_round();
-  if (has_beacon_ && context_.now >= beacon_due_) ask_under_beacon();
-}
-
-void OtherInvites::ask_under_beacon() {
-  beacon_due_ = context_.now + kBeaconRetry;
-  for (size_t server = 0; server < beacon_tries_.size(); ++server) {
-    if (beacon_tries_[server] == 0) continue;
-    --beacon_tries_[server];
-    ask(lookups_.back(), server, false);
-  }
 }
 
 void OtherInvites::begin_round() {
   const Time now = context_.now;
-  const size_t secrets = lookups_.size() - (has_beacon_ ? 1 : 0);
-  beacon_tries_.assign(context_.config.rendezvous.size(), kTriesUnderBeacon);
-  beacon_due_ = now;
+  const size_t secrets = lookups_.size();
   ++round_;
   introduced_.clear();
   for (size_t place = 0; place < secrets; ++place) {
@@ -110,8 +91,6 @@ bool OtherInvites::on_reply(ByteView datagram) {
   // The last round's answer may be late, but an older one could be a replay.
   if (reply->serial / servers + 1 < round_ || std::ranges::count(introduced_, place) > 0)
     return true;
-  if (has_beacon_ && lookup + 1 == lookups_.end() && !beacon_tries_.empty())
-    beacon_tries_[place.second] = reply->count == 0 ? 0 : kTriesUnderBeacon;
   bool found = false;
   const Address& server = context_.config.rendezvous[place.second];
   for (const auto& entry : std::span(reply->entries).first(reply->count)) {
@@ -150,7 +129,7 @@ bool OtherInvites::is_sought(const Lookup& lookup, const PublicKey& key) const {
 std::optional<LetterBody> OtherInvites::open(const Letters::Envelope& envelope, ByteView sealed) {
   std::optional<LetterBody> letter = letters_.open(envelope, sealed);
   if (letter && letter->version == kWireVersion && letter->key == identity_.contact().key) {
-    finder_.hear_duplicate(envelope, *letter);
+    finder_.hear_duplicate(*letter);
     letter.reset();
   }
   return letter;
@@ -179,9 +158,7 @@ bool OtherInvites::on_delivery(const Address& server, const rendezvous::Delivery
 }
 
 bool OtherInvites::meet(const Lookup& lookup, const link::Card& card, const Address& address) {
-  // An introduction tells a duplicate run that this run is alive.
-  if (card.credentials.key == identity_.contact().key)
-    return card.credentials.boot != identity_.contact().boot;
+  if (card.credentials.key == identity_.contact().key) return false;
   if (!is_sought(lookup, card.credentials.key)) return false;
   link::Link* link = directory_.enter(card);
   if (link == nullptr || link->stage == link::Stage::kBanned) return false;

@@ -39,7 +39,6 @@ class OtherInvites {
 
   void take(OtherSecrets secrets);
   void begin_round();
-  void ask_under_beacon();
   void ask(const Lookup& lookup, size_t server, bool introduce);
   bool is_sought(const Lookup& lookup, const PublicKey& key) const;
   // The letter, unless it is of another run of this identity, with which there is no link to make.
@@ -55,10 +54,7 @@ class OtherInvites {
   Letters& letters_;
   Finder& finder_;
   OtherSecrets secrets_;
-  std::vector<Lookup> lookups_;  // the beacon's is the last, if `has_beacon_`
-  bool has_beacon_ = false;
-  std::vector<int> beacon_tries_;  // left in this round, for each server
-  Time beacon_due_ = kLongAgo;
+  std::vector<Lookup> lookups_;
   uint32_t round_ = 0;
   std::vector<std::pair<uint64_t, size_t>> introduced_;  // in this round: a token and a server
   Time since_;

@@ -56,13 +56,10 @@ bool Identity::is_invited(const Card& card) const {
   return is_under(invite_, card) || (also_accepted_ && is_under(*also_accepted_, card));
 }
 
-void Identity::write_note(Writer& out, bool lacks_log, ByteView postscript,
-                          ByteView log_in_waiting) {
-  seal_card(out, invite_, card_, lacks_log, postscript, log_in_waiting);
-}
+void Identity::write_note(Writer& out) { seal_card(out, invite_, card_); }
 
 void Identity::write_note(Writer& out, const InviteKey& invite) {
-  seal_card(out, invite, card_under(invite), false, {}, {});
+  seal_card(out, invite, card_under(invite));
 }
 
 Card Identity::card_under(const InviteKey& invite) const {
@@ -72,26 +69,11 @@ Card Identity::card_under(const InviteKey& invite) const {
   return card;
 }
 
-void Identity::seal_card(Writer& out, const InviteKey& invite, Card card, bool lacks_log,
-                         ByteView postscript, ByteView log_in_waiting) {
-  constexpr size_t kSealBytes =
-      sizeof kVersionFollows + sizeof kWireVersion + InviteKey::kOverheadBytes;
-  Bytes buffer(kMaxNoteBytes + postscript.size() + log_in_waiting.size() + 1);
-  const auto write = [&] {
-    Writer text(buffer);
-    Encoder{text}(card);
-    if (lacks_log || !log_in_waiting.empty() || !postscript.empty()) text.flag(lacks_log);
-    if (!log_in_waiting.empty() || !postscript.empty()) text.blob(log_in_waiting);
-    text.raw(postscript);
-    return text.written();
-  };
-  const auto fits = [&] { return write().size() + kSealBytes <= kMaxNoteBytes; };
-  if (!fits()) log_in_waiting = {};
-  // A card of long addresses leaves no room for a postscript, and gives up its last ones.
-  for (size_t kept = card.details.locals.size(); kept > 0 && !fits();)
-    card.details.locals[--kept] = {};
-  if (!fits()) postscript = {};
-  seal(out, invite, write());
+void Identity::seal_card(Writer& out, const InviteKey& invite, const Card& card) {
+  std::array<uint8_t, kMaxNoteBytes> buffer;
+  Writer text(buffer);
+  Encoder{text}(card);
+  seal(out, invite, text.written());
 }
 
 void Identity::seal(Writer& out, const InviteKey& invite, ByteView text) {
@@ -100,15 +82,6 @@ void Identity::seal(Writer& out, const InviteKey& invite, ByteView text) {
   Encoder{whole}(kVersionFollows, kWireVersion);
   whole.raw(text);
   invite.seal({contact_.boot, notes_written_++}, whole.written(), out);
-}
-
-// That release has this one's cards. Those before it do not say who lacks a log.
-bool Identity::Opened::is_older_newcomers() const {
-  constexpr uint8_t kOfRelease3 = 3;
-  if (version != kOfRelease3) return false;
-  Reader in(text);
-  read_as<Card>(in);
-  return in.flag() && in.ok() && in.remaining() == 0;
 }
 
 // Every release has begun a note with its writer's key.
@@ -136,16 +109,9 @@ std::optional<Identity::Note> Identity::read_note(ByteView note, const InviteKey
   const std::optional<Opened> opened = open(note, invite, scratch);
   if (!opened) return std::nullopt;
   Reader in(opened->text);
-  Note read{.version = opened->version, .lacks_log = opened->is_older_newcomers()};
+  Note read{.version = opened->version};
   read.card.credentials.key = opened->older_key();
-  if (read.version == kWireVersion) {
-    read.card = read_as<Card>(in);
-    read.lacks_log = in.remaining() > 0 && in.flag();
-    const ByteView log_in_waiting = in.remaining() > 0 ? in.blob() : ByteView();
-    read.log_in_waiting.assign(log_in_waiting.begin(), log_in_waiting.end());
-    const ByteView postscript = in.rest();
-    read.postscript.assign(postscript.begin(), postscript.end());
-  }
+  if (read.version == kWireVersion) read.card = read_as<Card>(in);
   return in.ok() ? std::optional(read) : std::nullopt;
 }
 

@@ -20,9 +20,6 @@ class Identity {
   struct Note {
     uint8_t version = kWireVersion;
     Card card;  // of an earlier version only the key, and of a later one nothing
-    bool lacks_log = false;
-    Bytes log_in_waiting;  // see RecoveryHooks
-    Bytes postscript;      // see DuplicateRuns
   };
 
   explicit Identity(const PeerConfig& config);
@@ -40,10 +37,8 @@ class Identity {
   // Cards and notes under that secret count as well.
   void also_accept(const std::optional<Secret>& call_secret);
   bool is_invited(const Card& card) const;
-  // A note is a card that only holders of the invite can write or read. The rendezvous's has one
-  // more byte while this peer lacks a log, so that no restart waits for it.
-  void write_note(Writer& out, bool lacks_log = false, ByteView postscript = {},
-                  ByteView log_in_waiting = {});
+  // A note is a card that only holders of the invite can write or read.
+  void write_note(Writer& out);
   std::optional<Note> read_note(ByteView note) const;
   // The same, as if this peer held that invite.
   void write_note(Writer& out, const InviteKey& invite);
@@ -57,8 +52,6 @@ class Identity {
     uint8_t version = kWireVersion;
     ByteView text;  // inside `scratch`
 
-    // It is a note of release 0.3 whose writer has no log, and so can host nothing.
-    bool is_older_newcomers() const;
     // Whose note it is, if that is of an earlier version. Otherwise empty.
     PublicKey older_key() const;
   };
@@ -70,8 +63,7 @@ class Identity {
   Signature sign(ByteView bytes) const { return suite_.sign(signing_, bytes); }
 
  private:
-  void seal_card(Writer& out, const InviteKey& invite, Card card, bool lacks_log,
-                 ByteView postscript, ByteView log_in_waiting);
+  void seal_card(Writer& out, const InviteKey& invite, const Card& card);
 
   const CipherSuite& suite_;
   SigningKey signing_;

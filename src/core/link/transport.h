@@ -171,10 +171,8 @@ class Transport {
   // Call a few times a second. Trains measure the uplink, unless it is known to carry this much.
   virtual void measure_up_to(uint32_t kbps) = 0;
 
-  // The other holders of a log whom the rendezvous lists, or nothing while it does not answer. The
-  // list is kept fresh only while this is called often. kNobody stands for any who run another
-  // version, and may hold one too.
-  virtual std::optional<std::vector<MemberId>> listed_members() = 0;
+  // Keeps asking the rendezvous for more members, for as long as this is called every second.
+  virtual void seek_members() {}
 
   // The member has left. It may come back.
   virtual void forget(MemberId member) = 0;

@@ -41,7 +41,7 @@ void ControlLog::apply_committed() {
   // What is committed comes again at its index whatever this disk does, so a bad one holds up
   // nothing. A sound one is waited for, so that this folder can show up a voter's old copy.
   const Position through = replica_.store.secure(replica_.commit(), alarm_);
-  if (ledger.applied() < through) histories_.announce();
+  if (ledger.applied() < through) report_history();
   std::optional<Forgotten> blanks;
   const auto tell_of_blanks = [&] {
     if (blanks) replica_.context.driver.notify(*blanks);
@@ -49,16 +49,12 @@ void ControlLog::apply_committed() {
   };
   while (ledger.applied() < through && !stopped()) {
     const Entry entry = replica_.store.entry_at(ledger.applied() + 1);
-    if (is_order(entry.kind) && replica_.second_copy.holds_back(ledger.applied() + 1)) {
-      if (const Account* target = ledger.target_of(entry))
-        replica_.second_copy.before_order(target->member.id, target->member.muted);
-    }
     const bool unmutes = entry.kind == EntryKind::kUnmute;
     const bool was_held = ledger.applied() < held_at_start_.position &&
                           replica_.store.term_at(ledger.applied() + 1) <= held_at_start_.term;
     const auto silenced = unmutes ? ledger.roster().all_silenced() : std::vector<MemberId>{};
     const Outcome outcome = replica_.apply(entry);
-    if (entry.kind == EntryKind::kCouncil) histories_.announce();
+    if (entry.kind == EntryKind::kCouncil) report_history();
     if (!entry.is_blank) tell_of_blanks();
     if (entry.begins_meeting) replica_.snapshots.on_meeting_began();
     if (unmutes) note_unmuted(silenced, was_held);
@@ -66,14 +62,14 @@ void ControlLog::apply_committed() {
     if (outcome.event && entry.is_blank) {
       blanks = {blanks ? blanks->first : outcome.event->index, outcome.event->index};
     } else if (outcome.event) {
-      replica_.second_copy.notify(ledger.applied(), *outcome.event);
+      replica_.context.driver.notify(*outcome.event);
     }
     if (leader()) leader()->on_applied(entry, outcome);
     if (entry.kind == EntryKind::kCrowned) transfers_.on_crowned(entry);
     if (entry.kind == EntryKind::kTransferred) on_transfer_applied(entry);
     if (outcome.verdict == Verdict::kAccepted) carry_out(entry, outcome);
     requests_.on_applied(entry, outcome);
-    if (ledger.applied() <= replica_.shared_commit()) replica_.snapshots.on_applied();
+    replica_.snapshots.on_applied();
   }
   tell_of_blanks();
   guests_.publish(caught_up_);
@@ -117,6 +113,16 @@ void ControlLog::carry_out(const Entry& entry, const Outcome& outcome) {
   }
 }
 
+// Tells the application which history the next events belong to, if it does not know.
+void ControlLog::report_history() {
+  const LogStore& store = replica_.store;
+  const Ledger& ledger = replica_.ledger();
+  const Seating seating = ledger.applied() > 0 ? ledger.seating() : store.seating_at(1);
+  // The entries of earlier releases name none.
+  const HistoryId id = seating.is_imported() ? store.history() : seating.history;
+  if (std::exchange(reported_history_, id) != id) replica_.context.driver.notify(HistoryBegan{id});
+}
+
 void ControlLog::report_invite() {
   const Ledger& ledger = replica_.ledger();
   PeerConfig& config = replica_.context.config;
@@ -155,7 +161,7 @@ Time ControlLog::unmuted_at() const {
 
 void ControlLog::date_unmute_for(MemberId member) {
   const Unmute last = last_unmute(member);
-  if (last.position == 0 || replica_.second_copy.holds_back(last.position)) return;
+  if (last.position == 0) return;
   if (replica_.ledger().may_read(member))
     replica_.post.send_urgently(member, Unmuted{last.position, replica_.now() - last.at});
 }

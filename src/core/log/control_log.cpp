@@ -25,7 +25,7 @@ ControlLog::ControlLog(Context& context, Transport& transport, const StoredState
     return;
   }
   replica_.keeper.objects = [this](const Seat& candidate, uint32_t supporters) {
-    return !leader() || leader()->objects_to(candidate, supporters);
+    return leader() ? leader()->objects_to(candidate, supporters) : replica_.store.is_kept();
   };
   alarm_.no_later_than(context.now);
   publish();
@@ -33,16 +33,14 @@ ControlLog::ControlLog(Context& context, Transport& transport, const StoredState
 
 void ControlLog::start() {
   role_.become(Role::Following{});
-  histories_.trace_following();
   LogStore& store = replica_.store;
 
   const PeerConfig& config = replica_.context.config;
   if (!config.creates_call || store.last() > 0) return;
   store.set_vote(store.term() + 1, replica_.id());
-  if (config.council == CouncilPolicy::kMembers) return lead_alone();
   // This entry binds the folder to the call, so that a later run creates it if this one cannot.
-  Entry first{.kind = EntryKind::kCouncil, .key = kAnyKeeper};
-  first.council.push_back(keepers_seat(0));
+  const Entry first{.kind = EntryKind::kCouncil,
+                    .seating = {.council = with({}, kKeepersSeat), .policy = config.council}};
   store.append(store.term(), encode(first));
   store.hurry();
 }
@@ -53,8 +51,6 @@ void ControlLog::on_message(const Contact& from, Reader& body) {
   switch (body.fixed<MessageType>()) {
     case MessageType::kDistances:
       return receive<Distances>(from, body);
-    case MessageType::kAncestry:
-      return receive<Ancestry>(from, body);
     case MessageType::kAppend:
       return receive<Append>(from, body);
     case MessageType::kAppendReply:
@@ -97,13 +93,25 @@ template <class Body>
 void ControlLog::receive(const Contact& from, Reader& in) {
   const auto body = read_as<Body>(in);
   const HistoryId history = in.varint();
-  constexpr bool kPassesBetween =
-      std::is_same_v<Body, TurnedAway> || std::is_same_v<Body, Ancestry>;
-  if (in.ok() && history != replica_.store.lineage().id() && !kPassesBetween) {
-    return histories_.on_stranger(from.id);
-  }
+  if (in.ok() && !heeds(history, Body::kType)) return;
   if (!in.ok() || !handle(from, body)) in.fail();
   settle();
+}
+
+// Votes pass only within a history, and entries never come from an earlier one.
+bool ControlLog::heeds(HistoryId history, MessageType type) {
+  using enum MessageType;
+  LogStore& store = replica_.store;
+  if (store.last() == 0) store.follow_history(history);
+  if (start_of(history) == start_of(store.history())) return true;
+  if (type != kAppend && type != kNews)
+    return type != kSuspicion && type != kBallot && type != kVote;
+  // A folder does not say how much of it members have acknowledged. The keeper's log shows first
+  // whether the later history has all of it.
+  const bool may_hold_more = !store.is_kept() && !replica_.attendance.has_joined();
+  if (history < store.history() || may_hold_more) return false;
+  store.follow_history(history);
+  return true;
 }
 
 bool ControlLog::handle(const Contact& from, const Append& append) {
@@ -119,13 +127,10 @@ bool ControlLog::handle(const Contact& from, const Append& append) {
   const Duration age = append.majority_age + from.round_trip + from.lateness;
   if (append.begun) guests_.on_host_word(append.commit, replica_.now() - age);
   if (follower_.diverged()) {
-    stop(Standing::kRefused,
-         replica_.store.keeper() ? explain(Verdict::kForked)
-                                 : "the call went on from state folders that had lost events",
-         false);
+    stop(Standing::kRefused, explain(Verdict::kForked), false);
   } else if (append.take_over && append.previous == replica_.store.end() &&
              replica_.attendance.fitness() < Fitness::kLeaving) {
-    replica_.store.keeper() ? keeper_election_.stand_now() : election_.stand(append.term + 1);
+    replica_.store.is_kept() ? keeper_election_.stand_now() : election_.stand(append.term + 1);
   }
   return true;
 }
@@ -185,7 +190,7 @@ std::optional<CouncilPolicy> ControlLog::council_policy() const {
   const PeerConfig& config = replica_.context.config;
   if (replica_.store.last() == 0)
     return config.creates_call ? std::optional(config.council) : std::nullopt;
-  return replica_.store.keeper() ? CouncilPolicy::kServers : CouncilPolicy::kMembers;
+  return caught_up_ ? replica_.ledger().policy() : replica_.store.seating().policy;
 }
 
 void ControlLog::note_term(Term term) {
@@ -226,6 +231,7 @@ void ControlLog::run_roles() {
   poll_roles();
   if (!stopped()) deliver();
   if (stopped()) return;
+  if (const auto read = replica_.older_entries.next_read()) fetch_server_.read_for_self(*read);
   replica_.keeper.poll(alarm_);
   replica_.poll_store(alarm_);
   note_held_orders();
@@ -233,7 +239,6 @@ void ControlLog::run_roles() {
 }
 
 void ControlLog::poll_roles() {
-  histories_.poll(alarm_);
   if (leader()) follow_keeper();
   if (!leader()) poll_elections();
   if (stopped()) return;
@@ -256,14 +261,16 @@ void ControlLog::poll_roles() {
 }
 
 void ControlLog::poll_elections() {
-  const bool may_resume = histories_.roll_call().lets_resume();
-  if (const std::optional<Mandate> mandate = election_.poll(alarm_, may_resume))
-    return take_office(*mandate);
+  if (std::optional<Mandate> mandate =
+          election_.poll(alarm_, keeper_election_.lets_folders_vote())) {
+    keeper_election_.on_elected_by_members(*mandate);
+    return lead(*mandate);
+  }
+  keeper_election_.want_vote_for(election_.wants_keeper_for());
   if (fetcher_.stuck() && replica_.attendance.has_joined())
     keeper_election_.catch_up(fetcher_.has_asked_everyone());
   const KeeperElection::Outcome outcome = keeper_election_.poll(alarm_);
-  if (const auto read = keeper_election_.older_entries().next_read())
-    fetch_server_.read_for_self(*read);
+  if (const auto* vote = std::get_if<KeepersVote>(&outcome)) election_.on_keepers_vote(vote->term);
   if (const auto* mandate = std::get_if<Mandate>(&outcome)) lead(*mandate);
   if (const auto* verdict = std::get_if<Verdict>(&outcome))
     stop(*verdict == Verdict::kKicked ? Standing::kKicked : Standing::kRefused, explain(*verdict),

@@ -14,7 +14,6 @@
 #include "core/log/raft/election.h"
 #include "core/log/raft/keeper_election.h"
 #include "core/log/raft/transfer_record.h"
-#include "core/log/recovery/histories.h"
 #include "core/log/role.h"
 #include "core/membership/admission/guest_list.h"
 #include "core/membership/admission/joiner.h"
@@ -35,14 +34,6 @@ class ControlLog final : public HostRole, public HostTrouble {
   // From a run that is not its member's current one, and can do nothing but knock.
   void on_other_run(const Contact& from, Reader& body);
   void tell_if_replaced(const Contact& run);
-  // RecoveryHooks explains these six.
-  Bytes log_in_waiting() const;
-  bool holds_all_of(ByteView log_in_waiting) const;
-  void write_to_twins(Writer& out) const;
-  bool on_twin(BootId boot, Reader& in);
-  void write_last_word(Leaving leaving, Writer& out) const;
-  bool is_resuming() const { return histories_.roll_call().is_resuming(); }
-  void on_last_word(BootId boot, Reader& in);
   void on_rejected(const Rejection& rejection);
   bool knock_ahead(MemberId stranger, bool is_listed, Message& message) {
     return joiner_.knock_ahead(stranger, is_listed, message);
@@ -123,12 +114,12 @@ class ControlLog final : public HostRole, public HostTrouble {
   Unmute last_unmute(MemberId member) const;
   template <class Body>
   void receive(const Contact& from, Reader& in);
+  bool heeds(control::HistoryId history, control::MessageType type);
   bool handle(const Contact& from, const control::Append& append);
   bool handle(const Contact& from, const control::AppendReply& reply);
   bool handle(const Contact& from, const control::Suspicion& suspicion);
   bool handle(const Contact& from, const control::Ballot& ballot);
   bool handle(const Contact& from, const control::Vote& vote);
-  bool handle(const Contact& from, const control::Ancestry& ancestry);
   bool handle(const Contact& from, const control::Distances& distances);
   bool handle(const Contact& from, const control::Knock& knock);
   bool handle(const Contact& from, const control::Directions& directions);
@@ -152,8 +143,6 @@ class ControlLog final : public HostRole, public HostTrouble {
   control::Leader* leader() const { return role_.leader(); }
   void start();
   void lead(const control::Mandate& mandate);
-  void lead_alone();
-  void take_office(const control::Mandate& mandate);
   void poll_elections();
   void follow_keeper();
   void tell_creator_of(const keeper::View& view);
@@ -161,8 +150,6 @@ class ControlLog final : public HostRole, public HostTrouble {
   void reopen(RequestId request);
   void answer_reopening();
   std::string awaited_of_keeper() const;
-  void forget_hosts();
-  void act_on(control::Histories::Outcome outcome);
   void write_owed_transfer();
   void on_transfer_applied(const control::Entry& record);
   bool knows_name_of_host() const;
@@ -170,7 +157,6 @@ class ControlLog final : public HostRole, public HostTrouble {
   void adopt_term(Term term);
   void step_down();
   void stop(Standing standing, std::string_view why, bool saw_departure);
-  void stop_as_replaced();
 
   // Runs every role after an input, and works out the next deadline.
   void settle();
@@ -195,6 +181,7 @@ class ControlLog final : public HostRole, public HostTrouble {
   void note_unmuted(std::span<const MemberId> were_silenced, bool was_held);
   void date_unmute_for(MemberId member);
   void note_held_orders();
+  void report_history();
   void report_invite();
   void report_moderators();
   void report_changes();
@@ -205,7 +192,6 @@ class ControlLog final : public HostRole, public HostTrouble {
   control::FetchServer fetch_server_{replica_};
   control::TransferRecord transfers_{replica_};
   control::Follower follower_;
-  control::Histories histories_{replica_};
   control::Election election_;
   control::KeeperElection keeper_election_{replica_};
   control::DistanceReporter distances_{replica_};
@@ -238,6 +224,7 @@ class ControlLog final : public HostRole, public HostTrouble {
   bool told_of_lone_servers_ = false;
   bool was_prepared_ = false;
   Term reported_term_ = 0;
+  std::optional<control::HistoryId> reported_history_;
   Time asked_parent_ = kLongAgo;
   std::map<MemberId, Time> checked_on_;
 };

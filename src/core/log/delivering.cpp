@@ -31,7 +31,7 @@ bool ControlLog::handle(const Contact& from, const News& news) {
   if (!well_formed(news.entries, news.previous.term, news.commit.term)) return false;
   adopt_term(news.commit.term);
   // The call was reopened without events that this peer holds.
-  if (replica_.store.keeper() && news.commit.term == replica_.store.term() &&
+  if (news.commit.term == replica_.store.term() &&
       (replica_.contradicts(news.previous, news.entries) ||
        replica_.contradicts(news.commit, {}))) {
     stop(Standing::kRefused, explain(Verdict::kForked), false);
@@ -42,9 +42,6 @@ bool ControlLog::handle(const Contact& from, const News& news) {
   if (news.muted) event_push_.on_muted(news.commit.position, *news.muted);
   const Position before = replica_.commit();
   fetcher_.on_news(from.id, news);
-  // Others tell only of what is safe.
-  if (!leader() && replica_.second_copy.holds_back(news.commit.position))
-    replica_.second_copy.on_stored();
   const bool level = replica_.commit() > before || replica_.commit() >= news.commit.position;
   if (!leader() && level && news.host != replica_.id() && news.host_term >= replica_.host.term()) {
     replica_.host.on_begun(news.host, news.host_run, news.host_term);
@@ -69,7 +66,7 @@ bool ControlLog::handle(const Contact& from, const Fetch& fetch) {
 
 void ControlLog::on_read_done(Records records) {
   if (const std::optional<Records> own = fetch_server_.on_read_done(std::move(records)))
-    keeper_election_.older_entries().on_read(*own);
+    replica_.older_entries.on_read(*own);
   settle();
 }
 
@@ -109,7 +106,7 @@ bool ControlLog::handle(const Contact& /*from*/, const Errand& errand) {
 }
 
 bool ControlLog::handle(const Contact& from, const Unsaved& unsaved) {
-  return !caught_up_ || !replica_.store.keeper() || unsaved_orders_.on_message(from.id, unsaved);
+  return !caught_up_ || !replica_.store.is_kept() || unsaved_orders_.on_message(from.id, unsaved);
 }
 
 bool ControlLog::handle(const Contact& from, const SignedLine& line) {
@@ -131,7 +128,7 @@ void ControlLog::spread_unsaved() {
 }
 
 void ControlLog::offer_requests() {
-  if (replica_.store.keeper()) spread_unsaved();
+  if (replica_.store.is_kept()) spread_unsaved();
   if (const auto room_at = right_of_way_.poll(requests_.unanswered_since()))
     requests_.repeat_at(*room_at);
   std::array<uint8_t, kEntriesBudget> buffer;

@@ -43,8 +43,6 @@ void Follower::on_append(const Seat& leader, const Append& append) {
   if (advanced || replica_.commit() >= append.commit) {
     replica_.host.on_able(replica_.now() - append.majority_age, append.host_root, append.commit);
   }
-  // Another host announces only what is safe.
-  if (replica_.second_copy.holds_back(append.commit)) replica_.second_copy.on_stored();
   if (asked_to_vote_) replica_.store.hurry();
 
   AppendReply reply = progress();
@@ -127,7 +125,7 @@ AppendReply Follower::progress() {
   reported_fitness_ = replica_.attendance.fitness();
   reported_at_ = replica_.now();
   const keeper::Client* keeper = replica_.keeper.client();
-  const bool lacks_keeper = replica_.store.keeper() && keeper && !keeper->in_touch();
+  const bool lacks_keeper = replica_.store.is_kept() && keeper && !keeper->in_touch();
   return {.term = term_,
           .matched = matched_,
           .stored = reported_stored_,
@@ -137,7 +135,8 @@ AppendReply Follower::progress() {
                                                                         : reported_fitness_,
           .voice = replica_.context.voice,
           .rest = replica_.attendance.unreleased_rest(),
-          .owes_transfer = transfers_.is_owed_as_root()};
+          .owes_transfer = transfers_.is_owed_as_root(),
+          .is_tab = replica_.context.config.is_tab};
 }
 
 }  // namespace lanternhall::control

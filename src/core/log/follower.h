@@ -19,8 +19,6 @@ class Follower {
   void on_write_done();
   // Tells the leader at once if this member's fitness changes, and asks until a rest is released.
   void poll(Alarm& alarm);
-  // Terms of another history say nothing of this one's.
-  void forget_leader() { term_ = 0; }
   // Tells the leader of an older term that it is over.
   void rebuff(MemberId stale_leader);
 

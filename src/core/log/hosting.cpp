@@ -7,7 +7,7 @@ namespace lanternhall {
 using namespace control;
 
 void ControlLog::lead(const Mandate& mandate) {
-  histories_.announce();
+  report_history();
   role_.become(Role::Leading{std::make_unique<Leader>(replica_, mandate, may_kick_)});
 }
 
@@ -17,13 +17,7 @@ std::string ControlLog::awaited() const {
            "for a member who has. To join without them, leave, delete state.db* from it, keep the "
            "identity, and wait 30 s";
   }
-  if (replica_.store.keeper()) return awaited_of_keeper();
-  if (std::string why = keeper_election_.why_waiting(); !why.empty()) return why;
-  if (!leader() || !replica_.second_copy.awaited()) return histories_.roll_call().why_waiting();
-  return "the only other voter is gone, and events wait until it returns, or anyone else joins, "
-         "and "
-         "has stored them. " +
-         std::string(kOrStartAnew);
+  return leader() ? awaited_of_keeper() : keeper_election_.why_waiting();
 }
 
 std::string ControlLog::why_no_host() const {
@@ -32,7 +26,7 @@ std::string ControlLog::why_no_host() const {
   }
   if (std::string why = awaited(); !why.empty()) return why;
   if (!leader() && replica_.leader.is_heard()) {
-    if (replica_.store.keeper()) {
+    if (replica_.store.is_kept()) {
       return "the host is heard, but the rendezvous does not store its events, or they do not get "
              "here";
     }
@@ -45,8 +39,8 @@ std::string ControlLog::why_no_host() const {
 void ControlLog::follow_root(MemberId root, Duration silence_limit) {
   if (root == replica_.tree.root()) return;
   if (!leader() && replica_.tree.root() == replica_.leader.id()) {
-    replica_.store.keeper() ? keeper_election_.on_host_lost_root(root, silence_limit)
-                            : election_.on_host_lost_root(silence_limit);
+    replica_.store.is_kept() ? keeper_election_.on_host_lost_root(root, silence_limit)
+                             : election_.on_host_lost_root(silence_limit);
   }
   if (root != replica_.id()) transfers_.on_other_root();
   replica_.tree.on_new_root(root);
@@ -64,25 +58,20 @@ bool ControlLog::handle(const Contact& from, const Distances& distances) {
 
 bool ControlLog::handle(const Contact& from, const Suspicion& suspicion) {
   if (leader()) return true;
-  // A newcomer has only the keeper's word for who the council is.
-  const keeper::Client* client = replica_.keeper.client();
-  const bool is_kept = replica_.store.last() == 0
-                           ? client && client->view().standing == keeper::Standing::kAdmitted
-                           : replica_.store.keeper().has_value();
-  is_kept ? keeper_election_.on_suspicion(from, suspicion)
-          : election_.on_suspicion(from, suspicion);
+  // One that names no term only asks for support. Any other may be of a later council than this
+  // log's.
+  suspicion.term == 0 ? keeper_election_.on_suspicion(from, suspicion)
+                      : election_.on_suspicion(from, suspicion);
   return true;
 }
 
 bool ControlLog::handle(const Contact& from, const Ballot& ballot) {
-  if (replica_.store.keeper()) return false;
   adopt_term(ballot.term);
   election_.on_ballot(from, ballot);
   return true;
 }
 
 bool ControlLog::handle(const Contact& from, const Vote& vote) {
-  if (replica_.store.keeper()) return false;
   adopt_term(vote.term);
   election_.on_vote(from, vote);
   return true;
@@ -163,7 +152,9 @@ void ControlLog::report_host(MemberId member, Term term) {
 bool ControlLog::root_declines_to_host() const {
   const Progress* root = leader() ? leader()->replication().find(replica_.tree.root()) : nullptr;
   return root && root->answered_through >= replica_.tree.root_since() &&
-         root->fitness != Fitness::kFit && !root->owes_transfer;
+         (root->fitness != Fitness::kFit ||
+          (root->is_tab && leader()->voter_changes().needs_native_host())) &&
+         !root->owes_transfer;
 }
 
 void ControlLog::adopt_term(Term term) {

@@ -89,7 +89,7 @@ void ControlLog::on_newer_run(MemberId teller, const TurnedAway& news) {
   }
   const std::string_view why = explain(Verdict::kStaleIncarnation);
   if (news.last_request) requests_.refuse_after(*news.last_request, why);
-  stop_as_replaced();
+  stop(Standing::kRefused, why, false);
 }
 
 void ControlLog::on_join_applied(const Seat& run) {

@@ -6,16 +6,6 @@ namespace lanternhall {
 
 using namespace control;
 
-namespace {
-
-bool has_forgotten(const keeper::Client& client) {
-  const keeper::Standing standing = client.view().standing;
-  return client.office() == keeper::Office::kUnseated &&
-         (standing == keeper::Standing::kForgotten || standing == keeper::Standing::kNoRecord);
-}
-
-}  // namespace
-
 void ControlLog::on_keeper_datagram(const Address& from, ByteView datagram) {
   if (stopped()) return;
   replica_.keeper.on_datagram(from, datagram);
@@ -23,19 +13,27 @@ void ControlLog::on_keeper_datagram(const Address& from, ByteView datagram) {
 }
 
 void ControlLog::follow_keeper() {
-  const keeper::Client* client = leader()->replication().keeper();
-  if (!client) return;
-  if (replica_.context.config.creates_call) tell_creator_of(client->view());
-  if (has_forgotten(*client)) {
-    // Then no member of this meeting has been told of an event that this log lacks.
-    if (fetcher_.backfill() || !leader()->is_confirmed_by_all()) return;
-    step_down();
-    keeper_election_.stand_now(keeper::Purpose::kReopen);
-  } else if (client->office() == keeper::Office::kUnseated) {
-    step_down();
-  } else if (client->is_outbid()) {
-    step_down();
-    keeper_election_.stand_now();
+  if (replica_.context.config.creates_call)
+    tell_creator_of(leader()->replication().keeper().view());
+  const bool is_kept = replica_.store.is_kept();
+  const Term newest =
+      std::max(leader()->term(), leader()->replication().keeper().view().newest.term);
+  switch (leader()->replication().keeper_seat().wish()) {
+    case KeeperSeat::Wish::kNone:
+      return;
+    case KeeperSeat::Wish::kStepDown:
+      return step_down();
+    case KeeperSeat::Wish::kStandAgain:
+      // Members may have replaced it, and a needless ballot would unseat their host.
+      if (!is_kept && !leader()->is_confirmed_by_council()) return;
+      step_down();
+      if (!is_kept) return election_.stand(newest + 1);
+      return keeper_election_.stand_now();
+    case KeeperSeat::Wish::kReopen:
+      // Then no member of this meeting has been told of an event that this log lacks.
+      if (fetcher_.backfill() || !leader()->is_confirmed_by_all()) return;
+      step_down();
+      return keeper_election_.stand_now(keeper::Purpose::kReopen);
   }
 }
 
@@ -59,18 +57,15 @@ bool ControlLog::needs_reopening() const {
 }
 
 bool ControlLog::has_room_for_chat() const {
-  const keeper::Client* client = leader() ? leader()->replication().keeper() : nullptr;
-  return client ? !client->view().full : follower_.takes_chat();
+  return leader() ? !leader()->replication().keeper().view().full : follower_.takes_chat();
 }
 
 void ControlLog::reopen(RequestId request) {
   const auto refuse = [&](std::string_view why) {
     replica_.context.driver.notify(Refused{request, std::string(why)});
   };
-  if (!replica_.store.keeper() || !replica_.keeper.can_open()) {
-    return refuse(
-        "only a member who holds the events of a call with `--council servers` can reopen it");
-  }
+  if (replica_.store.last() == 0)
+    return refuse("only a member who holds the call's events can reopen it");
   const Account* own = replica_.whole_ledger().account(replica_.id());
   if (!own || !own->member.appointed()) return refuse(explain(Verdict::kNotModerator));
   if (reopening_) return refuse("the call is being reopened already");
@@ -99,13 +94,13 @@ void ControlLog::answer_reopening() {
   driver.notify(Acked{.request = request});
 }
 
+// For a leader.
 std::string ControlLog::awaited_of_keeper() const {
-  if (!leader()) return keeper_election_.why_waiting();
-  const keeper::Client& client = *leader()->replication().keeper();
-  const keeper::View& view = client.view();
-  if (has_forgotten(client)) return std::string(kKeeperForgot);
-  if (view.other_keeper && !client.in_touch()) return std::string(kKeeperReplaced);
-  return client.in_touch() ? "" : std::string(kKeeperSilent);
+  if (!replica_.store.seating().counts_keeper()) return {};
+  const KeeperSeat& seat = leader()->replication().keeper_seat();
+  if (seat.wish() == KeeperSeat::Wish::kReopen) return std::string(kKeeperForgot);
+  if (seat.client().in_touch()) return {};
+  return std::string(seat.client().view().other_keeper ? kKeeperReplaced : kKeeperSilent);
 }
 
 }  // namespace lanternhall

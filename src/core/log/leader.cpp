@@ -27,12 +27,12 @@ Leader::Leader(Replica& replica, const Mandate& mandate, const KickGate& may_kic
       in_touch_at_(replica.now()),
       failed_at_(replica.now()) {
   replica_.leader.become_self();
-  if (const auto& vote = mandate.by_keeper; vote && vote->purpose == keeper::Purpose::kReopen) {
+  if (mandate.by_keeper == keeper::Purpose::kReopen) {
     const Transport& transport = replica_.transport;
-    replication_.append(
-        Entry{.kind = EntryKind::kVouch,
-              .key = transport.self().key,
-              .signature = transport.sign(vouched_part(vote->key, replica_.context.config))});
+    replication_.append(Entry{.kind = EntryKind::kVouch,
+                              .key = transport.self().key,
+                              .signature = transport.sign(
+                                  vouched_part(mandate.seating.keeper, replica_.context.config))});
   }
   replica_.context.driver.trace({.kind = TraceKind::kElected, .term = term()});
 }
@@ -65,7 +65,7 @@ void Leader::on_applied(const Entry& entry, const Outcome& outcome) {
   replication_.update_members();
   voter_changes_.review_now();
   if (entry.kind == EntryKind::kCouncil)
-    replica_.trace_council(TraceKind::kVotersChanged, entry.council, position);
+    replica_.trace_council(TraceKind::kVotersChanged, entry.seating.council, position);
 }
 
 void Leader::record_transfer(const Entry& record) {
@@ -85,9 +85,8 @@ void Leader::forgive_own_absence() {
 
 // While the keeper is silent nobody else can be elected, so a host stays for any member's sake.
 Time Leader::last_in_touch() {
-  const keeper::Client* keeper = replication_.keeper();
-  if (!keeper) return replication_.majority_heard_at();
-  if (keeper->in_touch() || replication_.members().empty()) return replica_.now();
+  if (!replica_.store.is_kept()) return replication_.majority_heard_at();
+  if (replication_.keeper().in_touch() || replication_.members().empty()) return replica_.now();
   return std::ranges::max(replication_.members(), {}, &Progress::last_heard).last_heard;
 }
 
@@ -104,6 +103,7 @@ bool Leader::objects_to(const Seat& candidate, uint32_t supporters) {
 // Parts of a call that cannot reach each other may all reach the keeper. The largest has the host,
 // and of equal ones that of a moderator.
 bool Leader::outranks(const Seat& candidate, uint32_t supporters) {
+  if (!replica_.store.is_kept()) return true;
   const auto moderates = [this](MemberId member) {
     const Account* account = replica_.ledger().account(member);
     return account && account->member.appointed();
@@ -121,6 +121,11 @@ bool Leader::outranks(const Seat& candidate, uint32_t supporters) {
   const Time now = replica_.now();
   if (now - std::exchange(outnumbered_at_, now) > kCandidateGoneAfter) outnumbered_since_ = now;
   return now - outnumbered_since_ < kOutnumberedFor;
+}
+
+bool Leader::is_confirmed_by_council() {
+  doubted_since_ = std::min(doubted_since_, replica_.now());
+  return replica_.host.is_self() && !handing_over() && replication_.confirmed_at() > doubted_since_;
 }
 
 bool Leader::is_confirmed_by_all() {
@@ -143,8 +148,7 @@ bool Leader::poll(Alarm& alarm) {
     replica_.host.begin_hosting(replica_.seat(), replica_.store.term());
     replication_.announce(voter_changes_.succession());
   }
-  // Before a change of seats, which may make events wait again at once.
-  if (replica_.host.is_self() && !replica_.second_copy.awaited())
+  if (replica_.host.is_self())
     replica_.host.on_able(replication_.confirmed_at(), replica_.context.place.source,
                           replica_.ledger().applied());
   if (replica_.host.is_self()) see_to_hand_over(alarm);
@@ -155,10 +159,7 @@ bool Leader::poll(Alarm& alarm) {
   voter_changes_.detain_leavers();
   replication_.poll(alarm);
   in_touch_at_ = std::max(in_touch_at_, std::min(last_in_touch(), now));
-  // From a committed council of two, the host can go on alone.
-  const bool may_shrink = replica_.host.is_self() && replica_.store.council().size() == 2 &&
-                          voter_changes_.may_change();
-  return may_shrink || now - in_touch_at_ <= kOutOfTouchAfter;
+  return now - in_touch_at_ <= kOutOfTouchAfter;
 }
 
 // A successor's log must stay as good as this one.
@@ -169,6 +170,7 @@ void Leader::on_stepping_down() {
 
 bool Leader::must_hand_over() const {
   return replica_.attendance.fitness() != Fitness::kFit ||
+         (replica_.context.config.is_tab && voter_changes_.needs_native_host()) ||
          (replica_.context.config.max_children == 0 && voter_changes_.best_successor() != kNobody);
 }
 

@@ -28,6 +28,8 @@ class Leader {
   bool objects_to(const Seat& candidate, uint32_t supporters);
   // Every run on the roster has answered since this was first asked, and so follows no later host.
   bool is_confirmed_by_all();
+  // The same of a quorum of its council.
+  bool is_confirmed_by_council();
 
   void prepare_transfer(MemberId to) { prepared_for_ = to; }
   // A leader that does not host yet begins only once this is committed.
@@ -63,6 +65,7 @@ class Leader {
   Time outnumbered_since_ = kNever;
   Time outnumbered_at_ = kLongAgo;
   Time confirming_since_ = kNever;
+  Time doubted_since_ = kNever;
 };
 
 }  // namespace lanternhall::control

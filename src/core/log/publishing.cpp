@@ -15,7 +15,7 @@ void ControlLog::write_view(CallView& view) const {
 
   const control::KnownHost& host = replica_.host;
   view.host = host.id();
-  view.tenure = {replica_.store.lineage().id(), host.term()};
+  view.tenure = {.term = host.term()};
   view.hosting = host.is_self();
   view.host_is_changing = replica_.store.term() > host.term();
   view.succession.assign(host.succession().begin(), host.succession().end());
@@ -29,7 +29,6 @@ void ControlLog::write_view(CallView& view) const {
   view.ledger = &replica_.ledger();
   view.shows_roster = caught_up_ || role_.has_led();
   view.silenced_ahead = held_silent_;
-  replica_.second_copy.add_muted_to(view.silenced_ahead);
   event_push_.add_muted_to(view.silenced_ahead);
   unsaved_orders_.add_silenced_to(view.silenced_ahead);
 }

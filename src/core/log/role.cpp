@@ -9,10 +9,9 @@ void Role::become(State next) {
   LANTERNHALL_REQUIRE(!is_stopped() && next.index() != state_.index());
   LANTERNHALL_REQUIRE(!std::holds_alternative<Starting>(next));
   if (std::holds_alternative<Leading>(next)) {
-    const std::pair led(store.lineage().id(), store.term());
     LANTERNHALL_REQUIRE(!is_starting() && store.voted_for() == replica_.id());
-    LANTERNHALL_REQUIRE(led.first != last_led_.first || led.second > last_led_.second);
-    last_led_ = led;
+    LANTERNHALL_REQUIRE(store.term() > last_led_);
+    last_led_ = store.term();
   }
   const bool steps_down = leader() != nullptr && std::holds_alternative<Following>(next);
   state_ = std::move(next);

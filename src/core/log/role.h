@@ -41,13 +41,13 @@ class Role {
     const auto* leading = std::get_if<Leading>(&state_);
     return leading ? leading->leader.get() : nullptr;
   }
-  bool has_led() const { return last_led_.second != 0; }
+  bool has_led() const { return last_led_ != 0; }
   Standing standing() const;
 
  private:
   Replica& replica_;
   State state_;
-  std::pair<HistoryId, Term> last_led_;
+  Term last_led_ = 0;
 };
 
 }  // namespace control

@@ -165,12 +165,10 @@ Verdict Ledger::judge(const Entry& entry) const {
     return Verdict::kBadSignature;
   }
   // These would outlast the stand-in, and could shut a moderator out or undo its kick.
-  const bool lasting = entry.kind == EntryKind::kPromote ||
-                       entry.kind == EntryKind::kReplaceInvite || entry.kind == EntryKind::kUnban ||
-                       entry.kind == EntryKind::kDeleteChat;
+  const bool lasting = entry.kind == EntryKind::kPromote || entry.kind == EntryKind::kUnban ||
+                       !has_target(entry.kind);
   if (author->member.stand_in && lasting) return Verdict::kBeyondStandIn;
-  if (entry.kind == EntryKind::kReplaceInvite || entry.kind == EntryKind::kDeleteChat)
-    return Verdict::kAccepted;
+  if (!has_target(entry.kind)) return Verdict::kAccepted;
   const Account* target = target_of(entry);
   if (entry.kind == EntryKind::kUnban) return target ? Verdict::kAccepted : Verdict::kNotBanned;
   if (!target) return Verdict::kNoSuchMember;
@@ -193,11 +191,7 @@ Outcome Ledger::apply(const Entry& entry) {
   ++applied_;
   if (entry.is_blank) last_blank_ = applied_;
   if (entry.kind == EntryKind::kCouncil) {
-    summary_ = {.council_position = applied_,
-                .council = entry.council,
-                .third = entry.third,
-                .keeper = entry.key};
-    if (entry.begins_meeting) meeting_began_ = applied_;
+    apply_council(entry);
     return {};
   }
   if (entry.kind == EntryKind::kInviteCode) {
@@ -222,6 +216,14 @@ Outcome Ledger::apply(const Entry& entry) {
   Account& expired = accounts_[entry.author.member];
   remove(expired, Presence::kExpired);
   return {Verdict::kAccepted, expired.member.id, next_event(EventKind::kLeave, expired)};
+}
+
+void Ledger::apply_council(const Entry& entry) {
+  const CouncilPolicy in_force = applied_ == 1 ? entry.seating.policy : policy();
+  summary_.council_position = applied_;
+  summary_.seating = entry.seating;
+  summary_.seating.policy = in_force;
+  if (entry.begins_meeting) meeting_began_ = applied_;
 }
 
 Outcome Ledger::apply_join(const Entry& join) {
@@ -333,6 +335,10 @@ Outcome Ledger::apply_request(const Entry& request) {
   if (outcome.verdict != Verdict::kAccepted) return outcome;
   if (request.kind == EntryKind::kReplaceInvite) {
     replace_secret(request);
+    return outcome;
+  }
+  if (request.kind == EntryKind::kSetCouncil) {
+    summary_.seating.policy = request.seating.policy;
     return outcome;
   }
   if (request.kind == EntryKind::kDeleteChat) {
@@ -463,7 +469,7 @@ void Ledger::forget_longest_gone() {
 StoredSnapshot Ledger::snapshot(Term term) const {
   constexpr size_t kRoomForEach = 2 * sizeof(Account) + kMaxNameBytes;
   StoredSnapshot snapshot{applied_,
-                          Bytes((accounts_.size() + former_names_.size() + 3) * kRoomForEach +
+                          Bytes((accounts_.size() + former_names_.size() + 4) * kRoomForEach +
                                 retired_secrets_.size() * sizeof(Secret))};
   Writer out(snapshot.bytes);
   Summary summary = summary_;
@@ -556,7 +562,7 @@ bool Ledger::restore(const StoredSnapshot& snapshot) {
   restored.applied_ = snapshot.covers;
   const Summary& summary = restored.summary_;
   if (!in.ok() || in.remaining() > 0 || summary.end.position != snapshot.covers ||
-      summary.council.empty() || summary.council_position == 0 ||
+      summary.seating.council.empty() || summary.council_position == 0 ||
       summary.council_position > snapshot.covers) {
     return false;
   }

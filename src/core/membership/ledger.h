@@ -120,7 +120,9 @@ class Ledger {
   // text this peer lacks. The keeper can send those without their text.
   Position withheld_from(MemberId member) const;
   const Roster& roster() const { return roster_; }
-  const Council& council() const { return summary_.council; }
+  const Seating& seating() const { return summary_.seating; }
+  const Council& council() const { return seating().council; }
+  CouncilPolicy policy() const { return seating().policy; }
   const std::optional<Secret>& secret() const { return secret_; }
   // The latest of those that were replaced, oldest first.
   const std::vector<Secret>& retired_secrets() const { return retired_secrets_; }
@@ -188,6 +190,7 @@ class Ledger {
     return last;
   }
   Verdict judge_join(const Entry& join) const;
+  void apply_council(const Entry& entry);
   Outcome apply_join(const Entry& join);
   Outcome apply_succession(const Entry& succession);
   Outcome apply_stand_in(const Entry& entry);

@@ -35,8 +35,7 @@ std::unique_ptr<link::Carrier> carrier_from(const link::MakeCarrier& make,
 
 }  // namespace
 
-Links::Links(Context& context, LinkListener& listener, RecoveryHooks& recovery,
-             const link::MakeCarrier& make_carrier)
+Links::Links(Context& context, LinkListener& listener, const link::MakeCarrier& make_carrier)
     : context_(context),
       listener_(listener),
       identity_(context.config),
@@ -46,8 +45,8 @@ Links::Links(Context& context, LinkListener& listener, RecoveryHooks& recovery,
       paths_(context, identity_, directory_, sender_, *carrier_, listener),
       neighbours_(context, identity_, directory_, *carrier_, paths_),
       bans_(context, directory_, sender_),
-      letters_(context, identity_, directory_, sender_, listener, recovery),
-      finder_(context, identity_, directory_, sender_, paths_, letters_, recovery),
+      letters_(context, identity_, directory_, sender_, listener),
+      finder_(context, identity_, directory_, sender_, paths_, letters_),
       other_invites_(context, identity_, directory_, sender_, paths_, letters_, finder_),
       gossip_(context, directory_, sender_, paths_, other_invites_),
       card_changes_(context, directory_, sender_, other_invites_),

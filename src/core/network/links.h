@@ -18,8 +18,7 @@ namespace lanternhall {
 // Finds the call's members and keeps a keyed path to every one of them, direct or relayed.
 class Links final : public Transport {
  public:
-  Links(Context& context, LinkListener& listener, RecoveryHooks& recovery,
-        const link::MakeCarrier& make_carrier = {});
+  Links(Context& context, LinkListener& listener, const link::MakeCarrier& make_carrier = {});
 
   void on_datagram(const Address& from, std::span<uint8_t> datagram);
   void on_timer();
@@ -49,9 +48,7 @@ class Links final : public Transport {
   void make_way_until(Time time) override { sender_.make_way_until(time); }
   const Budget& budget() const override { return congestion_.budget(); }
   void measure_up_to(uint32_t kbps) override { uplink_trains_.send_if_due(kbps); }
-  std::optional<std::vector<MemberId>> listed_members() override {
-    return finder_.listed_members();
-  }
+  void seek_members() override { finder_.seek_members(); }
   void forget(MemberId member) override;
   void admit(const GuestTable& guests) override;
   bool has_bans() const override { return directory_.has_bans(); }

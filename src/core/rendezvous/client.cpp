@@ -67,20 +67,11 @@ void RendezvousClient::hurry() {
   plan();
 }
 
-void RendezvousClient::on_note_changed() {
-  wants_address_ = true;
-  for (Server& server : servers_) {
-    const bool is_asked = server.answered < server.asked;
-    server.due = std::min(server.due, is_asked ? server.asked_at + kAnswerWithin : context_->now);
-  }
-  plan();
-}
-
 std::vector<RendezvousClient::Outgoing> RendezvousClient::move_to(const CallId& call,
                                                                   const SigningKey& key) {
   std::vector<std::optional<Outgoing>> last(servers_.size());
   for (size_t position = 0; position < servers_.size(); ++position) {
-    last[position] = withdrawal(position, {});
+    last[position] = withdrawal(position);
     Server& server = servers_[position];
     if (call != call_) server = {.moves = std::move(server.moves)};
     server.signature.reset();
@@ -197,24 +188,21 @@ std::optional<RendezvousClient::Outgoing> RendezvousClient::poll() {
 }
 
 // An earlier release's server cannot delete, so there the note must open for nobody.
-std::optional<RendezvousClient::Outgoing> RendezvousClient::withdrawal(size_t position,
-                                                                       ByteView final_position) {
+std::optional<RendezvousClient::Outgoing> RendezvousClient::withdrawal(size_t position) {
   static constexpr std::array<uint8_t, InviteKey::kOverheadBytes> kBlank{};
   Server& server = servers_[position];
   const bool listed = server.answered > 0 && server.listed_until > context_->now;
   if (!listed && server.moves.empty()) return std::nullopt;
-  const rendezvous::Warrant warrant{
-      key_.key, server.signature, {}, final_position.empty() ? Wish::kWithdrawal : Wish::kPlace};
-  return Outgoing{context_->config.rendezvous[position],
-                  {call_, server.token, ++server.asked, server.cookie, false, false,
-                   final_position.empty() ? kBlank : final_position, warrant}};
+  const rendezvous::Warrant warrant{key_.key, server.signature, {}, Wish::kWithdrawal};
+  return Outgoing{
+      context_->config.rendezvous[position],
+      {call_, server.token, ++server.asked, server.cookie, false, false, kBlank, warrant}};
 }
 
-std::vector<RendezvousClient::Outgoing> RendezvousClient::withdrawals(ByteView final_position) {
+std::vector<RendezvousClient::Outgoing> RendezvousClient::withdrawals() {
   std::vector<Outgoing> batch;
   for (size_t position = 0; position < servers_.size(); ++position) {
-    if (const std::optional<Outgoing> outgoing = withdrawal(position, final_position))
-      batch.push_back(*outgoing);
+    if (const std::optional<Outgoing> outgoing = withdrawal(position)) batch.push_back(*outgoing);
   }
   return batch;
 }

@@ -28,8 +28,6 @@ class RendezvousClient {
   void set_role(Role role);
   // The peer's address has changed, so what the servers hold is wrong.
   void hurry();
-  // Sends the note again soon, but never so often that a far server would pass for a silent one.
-  void on_note_changed();
   // Moves to another room. Gives the withdrawals from this one, which are to be sent at once.
   std::vector<Outgoing> move_to(const CallId& call, const SigningKey& key);
   // The next requests carry it again.
@@ -39,8 +37,8 @@ class RendezvousClient {
   std::optional<Outgoing> poll();
   Time deadline() const { return deadline_; }
   // A last request, complete with its note, for each server that may still list this peer. It
-  // empties this peer's place, or leaves `final_position` in it for as long as a seeker is kept.
-  std::vector<Outgoing> withdrawals(ByteView final_position);
+  // empties this peer's place.
+  std::vector<Outgoing> withdrawals();
   // Those of recent moves, oldest first, until that server has given a place in the new room.
   std::span<const Outgoing> moves_told(size_t server) const { return servers_[server].moves; }
 
@@ -81,7 +79,7 @@ class RendezvousClient {
   };
 
   void make_tokens();
-  std::optional<Outgoing> withdrawal(size_t position, ByteView final_position);
+  std::optional<Outgoing> withdrawal(size_t position);
   void plan();
   void await_refresh(Server& server);
   Duration retry_wait(const Server& server);

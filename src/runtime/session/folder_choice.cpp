@@ -6,7 +6,6 @@
 #include <fstream>
 #include <iomanip>
 
-#include "core/log/store/stored_council.h"
 #include "runtime/os/files.h"
 #include "runtime/os/or_throw.h"
 #include "runtime/state/call_note.h"
@@ -63,14 +62,11 @@ fs::path path_of_last_start(const std::string& name) {
                             note.native())));
 }
 
-bool is_over(StateFolder& folder, const LookUp& look_up) {
+bool is_over(StateFolder& folder) {
   const std::optional<StoredProfile> profile =
       call_in(folder) ? or_throw(decode_profile(folder.profile())) : former_profile(folder);
-  if (!profile || profile->kicked) return true;
-  // Anyone with the invite can resume such a call, so the guests would meet there by themselves.
-  const std::optional<CallNote> note = read_call_note(folder.path());
-  if (control::is_kept(folder.load()) || (note && note->is_kept)) return false;
-  return look_up(*profile, folder.path() / kIdentityFile) == Listing::kNobodyElse;
+  // Anyone with the invite can resume a call, so the guests would meet there by themselves.
+  return !profile || profile->kicked;
 }
 
 }  // namespace
@@ -97,13 +93,12 @@ ChosenFolder default_folder(uint64_t call, const std::string& name) {
   return open_folder(default_path(call, name));
 }
 
-ChosenFolder default_folder_to_start(uint64_t new_call, const std::string& name,
-                                     const LookUp& look_up) {
+ChosenFolder default_folder_to_start(uint64_t new_call, const std::string& name) {
   Switches switches;
   if (const fs::path path = path_of_last_start(name); !path.empty()) {
     try {
       ChosenFolder last = open_folder(path);
-      if (!is_over(last.folder, look_up)) return last;
+      if (!is_over(last.folder)) return last;
       switches = last.switches;
     } catch (const std::runtime_error& error) {
       throw std::runtime_error(fmt::format(

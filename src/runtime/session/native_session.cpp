@@ -52,7 +52,7 @@ NativeSession::NativeSession(EventLoop& loop, const CallOptions& options,
   // Nobody gets the invite of a call that a crash could still undo.
   if (creates_call) {
     peer().handle_timeout(boot_time());
-    storage_->secure_new_call(profile, council);
+    storage_->secure_new_call(profile);
   }
 }
 

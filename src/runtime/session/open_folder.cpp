@@ -13,6 +13,7 @@
 #include "runtime/state/call_note.h"
 #include "runtime/state/identity.h"
 #include "runtime/state/mappings_file.h"
+#include "runtime/state/migrate/mark.h"
 #include "session/text.h"
 
 namespace lanternhall {
@@ -93,25 +94,14 @@ void add_known_servers(const Invite& stored, Invite& invite) {
       as_many_as_fit(known_and_given(invite.rendezvous, stored.rendezvous), stored.rendezvous);
 }
 
-LookUp look_up_with(const CallOptions& options, const std::vector<HostPort>& given,
-                    const Address& bound) {
-  return [&](const StoredProfile& of, const fs::path& in_folder) {
-    const fs::path file = options.identity.empty() ? in_folder : fs::path(options.identity);
-    const std::vector<HostPort> all = known_and_given(of.invite.rendezvous, given);
-    return look_up_call(of, fs::exists(file) ? load_identity(file) : random_secret(),
-                        locate_rendezvous(all, bound).addresses, bound);
-  };
-}
-
-ChosenFolder choose_folder(const CallOptions& options, uint64_t call, const std::string& name,
-                           const LookUp& look_up) {
+ChosenFolder choose_folder(const CallOptions& options, uint64_t call, const std::string& name) {
   const bool joins = options.rendezvous.empty();
   if (!options.state_dir.empty()) {
     return joins ? given_folder_to_join(options.state_dir, call)
                  : given_folder_to_start(options.state_dir);
   }
   const std::string owner = name.empty() ? login_name() : name;
-  return joins ? default_folder(call, owner) : default_folder_to_start(call, owner, look_up);
+  return joins ? default_folder(call, owner) : default_folder_to_start(call, owner);
 }
 
 // That of a moderator's link. It never replaces another.
@@ -138,17 +128,9 @@ Secret identity_for(const StateFolder& folder, const fs::path& file, const Store
   return identity;
 }
 
-// It is read first, since one that cannot be written still tells an old folder.
-Bytes take_up_mark(StateFolder& folder, uint64_t call, MemberId member,
-                   std::vector<std::string>& warnings) {
+Bytes mark_of(const StateFolder& folder, uint64_t call, MemberId member) {
   Bytes mark;
-  const std::string failure = failure_of([&] {
-    const fs::path file = path_of_mark(call, member, folder);
-    mark = MarkFile::read(file);
-    folder.keep_marks_in(file);
-  });
-  if (!failure.empty())
-    warnings.push_back("an old copy of the state folder may go unnoticed: " + failure);
+  failure_of([&] { mark = read_mark(path_of_mark(call, member, folder)); });  // with no home, none
   return mark;
 }
 
@@ -175,8 +157,7 @@ OpenFolder open_folder_for(const CallOptions& options, const Address& bound) {
   // For `join` the folder may know others, which a silent name must not hold up.
   Located servers = joins ? Located{} : locate_and_warn(given, bound, warnings);
   if (!joins) require_one(servers);
-  auto [folder, own_identity, switches] =
-      choose_folder(options, invite.call, name, look_up_with(options, given, bound));
+  auto [folder, own_identity, switches] = choose_folder(options, invite.call, name);
   StoredState stored = folder.load();
   if (options.state_dir.starts_with('~') || options.state_dir.find("://") != std::string::npos) {
     warnings.push_back(printable(fmt::format("'{}' is taken as a path, so the state folder is {}",
@@ -222,7 +203,7 @@ OpenFolder open_folder_for(const CallOptions& options, const Address& bound) {
                                                   .stored = std::move(stored),
                                                   .profile = std::move(profile),
                                                   .was_let_in = used}));
-  membership.stored.mark = take_up_mark(folder, invite.call, membership.profile.member, warnings);
+  membership.stored.mark = mark_of(folder, invite.call, membership.profile.member);
   SwitchFile switch_file(folder.path(), switches);
   const Bytes encoded = encode(membership.profile);
   membership.starts_over ? folder.start_over(encoded) : folder.set_profile(encoded);

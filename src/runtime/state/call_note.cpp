@@ -10,13 +10,6 @@ namespace lanternhall {
 namespace {
 
 constexpr size_t kMaxBytes = 8192;
-constexpr const char* kKeptLine = "council servers";
-
-bool are_of_one_call(const CallNote& a, const CallNote& b) {
-  const Result<Invite> first = read_invite(a.invite);
-  const Result<Invite> second = read_invite(b.invite);
-  return first && second && first->call == second->call;
-}
 
 }  // namespace
 
@@ -31,9 +24,7 @@ std::optional<CallNote> read_call_note(const std::filesystem::path& folder) {
   const auto size = std::ifstream(file).read(bytes.data(), bytes.size()).gcount();
   std::istringstream lines(std::string(bytes.data(), size));
   CallNote note;
-  std::string council;
-  std::getline(std::getline(std::getline(lines, note.invite), note.name), council);
-  note.is_kept = council == kKeptLine;
+  std::getline(std::getline(lines, note.invite), note.name);
   return note;
 }
 
@@ -42,12 +33,10 @@ std::optional<Invite> noted_invite(const std::filesystem::path& folder) {
   return invite ? std::optional(*invite) : std::nullopt;
 }
 
-void write_call_note(const std::filesystem::path& folder, CallNote note) {
+void write_call_note(const std::filesystem::path& folder, const CallNote& note) {
   const std::optional<CallNote> old = read_call_note(folder);
-  if (old && old->is_kept && are_of_one_call(*old, note)) note.is_kept = true;
   if (old == note) return;
-  std::string text = note.invite + '\n' + note.name + '\n';
-  if (note.is_kept) text.append(kKeptLine) += '\n';
+  const std::string text = note.invite + '\n' + note.name + '\n';
   write_private_file(path_of_call_note(folder), text,
                      note.invite.empty() ? IfPresent::kKeep : IfPresent::kReplace, Lasting::kYes);
 }

@@ -14,7 +14,6 @@ namespace lanternhall {
 struct CallNote {
   std::string invite;
   std::string name;
-  bool is_kept = false;  // this folder created the call, with the servers as its council
   friend bool operator==(const CallNote&, const CallNote&) = default;
 };
 
@@ -25,6 +24,6 @@ std::optional<CallNote> read_call_note(const std::filesystem::path& folder);
 std::optional<Invite> noted_invite(const std::filesystem::path& folder);
 // On disk when it returns. An empty one replaces no other, and a call that was noted as kept stays
 // so. Throws std::system_error.
-void write_call_note(const std::filesystem::path& folder, CallNote note);
+void write_call_note(const std::filesystem::path& folder, const CallNote& note);
 
 }  // namespace lanternhall

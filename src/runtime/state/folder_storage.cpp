@@ -19,23 +19,13 @@ FolderStorage::FolderStorage(EventLoop& loop, StateFolder folder, SwitchFile swi
       warn_(std::move(warn)),
       path_(folder.path()),
       switch_file_(std::make_shared<SwitchFile>(std::move(switch_file))),
-      store_(loop, log_thread_, watched(std::move(folder)), std::move(on_written)) {}
+      store_(loop, log_thread_, std::move(folder), std::move(on_written)) {}
 
-StateFolder FolderStorage::watched(StateFolder folder) {
-  folder.when_mark_is_lost([this, replies = replies_](const std::string& cause) {
-    replies.post(
-        [this, cause] { warn_("an old copy of the state folder may go unnoticed: " + cause); });
-  });
-  return folder;
-}
-
-void FolderStorage::secure_new_call(const StoredProfile& profile, CouncilPolicy council) {
+void FolderStorage::secure_new_call(const StoredProfile& profile) {
   if (const std::string failure = store_.await_writes(); !failure.empty()) {
     throw std::runtime_error(failure);
   }
-  CallNote note = note_of(profile);
-  note.is_kept = council == CouncilPolicy::kServers;
-  write_call_note(path_, std::move(note));
+  write_call_note(path_, note_of(profile));
 }
 
 // A disk that fails is reported by the profile's writes. An outdated invite still finds the call.

@@ -29,14 +29,13 @@ class FolderStorage {
   void keep_mappings(uint32_t count);
   // Blocks until the writes so far, and then the note of the call, are on disk. Throws
   // std::runtime_error if not.
-  void secure_new_call(const StoredProfile& profile, CouncilPolicy council);
+  void secure_new_call(const StoredProfile& profile);
   // Lets the folder go. False if the disk is still busy at the deadline, so that comes later.
   bool close_by(Time deadline);
 
   const std::filesystem::path& path() const { return path_; }
 
  private:
-  StateFolder watched(StateFolder folder);
   void save_switches(Switches switches, Saved done);
 
   LoopHandle replies_;

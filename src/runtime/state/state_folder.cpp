@@ -201,22 +201,9 @@ void StateFolder::apply(std::span<const DiskWrite> writes) {
   change([&] {
     for (const DiskWrite& write : writes) stage(write);
   });
-  // Never before them, or a crash would make this folder look old. A failure here is as a crash
-  // just after them.
-  const auto marked = std::find_if(writes.rbegin(), writes.rend(),
-                                   [](const DiskWrite& write) { return write.mark.has_value(); });
-  if (!mark_file_ || marked == writes.rend()) return;
-  const std::string cause = guarded(
-      "write the mark of", [&] { return mark_file_->write(marked->mark.value_or(Bytes{})); });
-  const bool was_lost = std::exchange(mark_is_lost_, !cause.empty());
-  if (mark_is_lost_ && !was_lost && warn_of_lost_mark_) warn_of_lost_mark_(printable(cause));
 }
 
 bool StateFolder::is_of_earlier_release() const { return version_ < kFirstWithSwitchFile; }
-
-void StateFolder::keep_marks_in(const std::filesystem::path& file) {
-  guarded("keep a mark outside", [&] { mark_file_.emplace(file); });
-}
 
 size_t StateFolder::stored_or_covered() {
   const int64_t stored = database_->integer("SELECT max(max(position) + 1, 0) FROM entries");

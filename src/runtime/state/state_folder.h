@@ -8,7 +8,6 @@
 #include "core/boundary/storage.h"
 #include "runtime/state/database.h"
 #include "runtime/state/file_lock.h"
-#include "runtime/state/mark_file.h"
 
 namespace lanternhall {
 
@@ -38,12 +37,6 @@ class StateFolder {
   Records read(const DiskRead& read);
   // All or none, and on disk when it returns.
   void apply(std::span<const DiskWrite> writes);
-  // Until this is called, marks are not kept.
-  void keep_marks_in(const std::filesystem::path& file);
-  // A call goes on without its mark. `warn` is told once for each spell of that, from apply().
-  void when_mark_is_lost(std::function<void(const std::string& cause)> warn) {
-    warn_of_lost_mark_ = std::move(warn);
-  }
 
   // The driver's own note of who this is and in which call. Empty in a new folder.
   Bytes profile();
@@ -71,9 +64,6 @@ class StateFolder {
   std::filesystem::path folder_;
   std::optional<FileLock> lock_;  // outlives the database, which writes as it closes
   std::optional<Database> database_;
-  std::optional<MarkFile> mark_file_;
-  std::function<void(const std::string& cause)> warn_of_lost_mark_;
-  bool mark_is_lost_ = false;
   int64_t version_ = 0;
   size_t damaged_records_ = 0;
 };

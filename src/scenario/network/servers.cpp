@@ -20,7 +20,7 @@ Servers::Servers(const CallPlan& plan, const CipherSuite& suite, Send send,
   for (size_t index = 0; index < plan.scenario().servers; ++index) {
     machines_.emplace_back(*this, index);
   }
-  if (plan.scenario().council == CouncilPolicy::kServers) found_keeper(plan);
+  found_keeper(plan);
   send_ = std::move(send);
   for (size_t index = 0; index < size(); ++index) {
     Machine& machine = machines_[index];
@@ -43,7 +43,7 @@ void Servers::found_keeper(const CallPlan& plan) {
                         std::ranges::find(addresses, to) - addresses.begin(),
                         Bytes(datagram.begin(), datagram.end()));
   };
-  const Range& sync_ms = plan.scenario().fsync_ms;
+  const Range sync_ms = plan.scenario().server_fsync_ms.value_or(plan.scenario().fsync_ms);
   Time now{kUptime - kFoundedBefore};
   std::vector<keeper::ModelServer*> all;
   for (size_t index = 0; index < keepers_; ++index) {

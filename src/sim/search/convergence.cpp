@@ -37,8 +37,7 @@ class Healer {
   std::string_view excuse() const { return excuse_; }
 
   // Some members have no path to each other, as behind a symmetric NAT in a call with no public
-  // address. That excuses the call only if it keeps a host from being elected, or from having
-  // anyone to keep a second copy.
+  // address. That excuses the call only if it keeps a host from being elected.
   std::string_view excuse_of_split() const {
     const check::CallObserver& observer = call_.observer();
     if (observer.is_kept_by_servers()) return {};
@@ -51,9 +50,7 @@ class Healer {
       }) != kNoSeat;
     };
     if (!anyone(false)) return {};
-    if (observer.can_acknowledge(host)) {
-      return anyone(true) ? "" : "no convergence, with no path from the host to anyone";
-    }
+    if (observer.can_acknowledge(host)) return {};
     switch (observer.best_quorum()) {
       case check::Quorum::kNone:
         return "no convergence, with no path between a majority of the voters";
@@ -63,16 +60,6 @@ class Healer {
         break;
     }
     return {};
-  }
-
-  // No other disk is sure to have all that was acknowledged, and everybody says so.
-  bool waits_for_lost_disk() const {
-    const Seat unaware = cast_.pick_one(0, [&](Seat seat) {
-      const Peer* peer = call_.machine(seat).peer();
-      return !cast_[seat].kicked && (!peer || peer->state() != PeerState::kDisconnected);
-    });
-    return call_.observer().host() == kNoSeat && call_.observer().council_without_disk() != 0 &&
-           unaware == kNoSeat;
   }
 
  private:
@@ -179,11 +166,6 @@ Flaw demand_convergence(SimulatedCall& call, check::Results& endings) {
                                : endings.excused[std::string(healer.excuse())]);
   } else if (const std::string_view excuse = healer.excuse_of_split(); !excuse.empty()) {
     ++endings.excused[std::string(excuse)];
-    return std::nullopt;
-  } else if (healer.waits_for_lost_disk()) {
-    ++endings.excused[call.observer().council_without_disk() == 1
-                          ? "no convergence, as the only voter lost its disk"
-                          : "no convergence, as the host of two lost its disk"];
     return std::nullopt;
   }
   return flaw;

@@ -59,7 +59,7 @@ std::string_view name_of(TransferPhase phase) {
 
 std::string_view name_of(RequestKind kind) {
   return among(kind, {"chat", "mute", "unmute", "kick", "promote", "replace invite", "move",
-                      "transfer host", "reopen", "unban"});
+                      "transfer host", "reopen", "unban", "set council"});
 }
 
 std::string_view name_of(EventKind kind) {

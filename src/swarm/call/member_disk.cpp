@@ -15,9 +15,6 @@ void MemberDisk::prepare() {
 void MemberDisk::load() {
   StateFolder folder(folder_);
   StoredState stored = folder.load();
-  const std::filesystem::path mark = folder_.native() + ".mark";
-  stored.mark = MarkFile::read(mark);
-  folder.keep_marks_in(mark);
   loaded_ = std::make_unique<Loaded>(Loaded{std::move(folder), std::move(stored)});
 }
 

@@ -16,6 +16,7 @@ class Appender {
 
   const Reign& reign() const { return certificate_.reign; }
   void open(Opening opening);
+  void claim() { push({Item::Kind::kClaim}); }
   void append(Entry entry);
   void offer(Snapshot snapshot);
   // It sends no more items, and stays only to be confirmed and to object.

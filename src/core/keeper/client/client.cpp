@@ -343,6 +343,11 @@ void Client::disown_base() { parts_->base = {}; }
 
 void Client::lead() { parts_->take_office(false); }
 
+void Client::claim() {
+  lead();
+  if (parts_->appender) parts_->appender->claim();
+}
+
 void Client::open(Opening opening) {
   parts_->take_office(true);
   if (parts_->appender) parts_->appender->open(std::move(opening));

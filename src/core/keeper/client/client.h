@@ -151,6 +151,9 @@ class Client {
   void disown_base();
   // Takes office after kElect or kOverrule.
   void lead();
+  // The same, with a first write that says nothing. A base that only one server held is lasting
+  // once no bytes are unsaved, and whatever another server held beyond it is gone for good.
+  void claim();
   // Takes office after kCreate or kReopen.
   void open(Opening opening);
   // A server has voted in a later term, or cannot follow this one. The host should stand again.

@@ -89,6 +89,8 @@ bool Chain::accepts(const Branch& branch, const Reign& reign, const Item& item) 
       return summary.opening;
     case Item::Kind::kOpened:
       return summary.opening && (summary.start == 0 || summary.snapshot.index != 0);
+    case Item::Kind::kClaim:
+      return !summary.opening;
   }
   return false;
 }
@@ -140,6 +142,8 @@ void Chain::note(Summary& summary, const Link& link, const Item& item) const {
       return;
     case Item::Kind::kOpened:
       summary.opening = false;
+      return;
+    case Item::Kind::kClaim:
       return;
   }
 }

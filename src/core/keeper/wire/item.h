@@ -46,6 +46,7 @@ struct Item {
     kBegin,    // of an opening. It empties the access list
     kListing,  // within one
     kOpened,   // its end. Until then the chain is a draft
+    kClaim,    // says nothing. Once it is stored, every later reign builds on what it follows
   };
 
   Kind kind = Kind::kEntry;
@@ -63,7 +64,7 @@ struct Item {
     if (self.kind == Kind::kEntry) list(codec, self.changes, kMaxChangesPerEntry);
     if (self.kind == Kind::kListing) list(codec, self.changes, kMaxItemBytes / sizeof(MemberId));
     if (self.kind <= Kind::kSnapshotPart) blob(codec, self.sealed);
-    codec.require(self.kind <= Kind::kOpened);
+    codec.require(self.kind <= Kind::kClaim);
   }
 };
 

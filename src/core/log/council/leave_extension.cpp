@@ -23,14 +23,6 @@ void LeaveExtension::poll() {
   if (std::exchange(stage_, stage) != stage) staged_at_ = now;
 }
 
-// The last companion of a host must also have stored the loss of its seat.
-bool LeaveExtension::has_duties() const {
-  const LogStore& store = replica_.store;
-  if (store.keeper()) return false;
-  return replica_.has_seat(replica_.id()) || store.third() == replica_.id() ||
-         (store.council().size() == 1 && store.durable() < store.council_position());
-}
-
 Time LeaveExtension::heard_until() const {
   Time until = kLongAgo;
   for (const Contact& contact : replica_.transport.contacts()) {
@@ -41,7 +33,7 @@ Time LeaveExtension::heard_until() const {
 
 Time LeaveExtension::until() const {
   const Attendance& attendance = replica_.attendance;
-  if (!attendance.is_leaving() || !has_duties()) return kLongAgo;
+  if (!attendance.is_leaving() || !replica_.has_seat(replica_.id())) return kLongAgo;
   const Duration step =
       kLongestStep + 2 * (replica_.slowest_round_trip() + replica_.store.write_time());
   return std::min({attendance.needed_until(), heard_until(), staged_at_ + step,

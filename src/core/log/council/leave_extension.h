@@ -20,7 +20,6 @@ class LeaveExtension {
   // The term, and how far the newest council has come: made, stored here, and committed.
   using Stage = std::tuple<Term, Position, bool, bool>;
 
-  bool has_duties() const;
   Time heard_until() const;
 
   const Replica& replica_;

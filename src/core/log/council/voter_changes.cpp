@@ -40,7 +40,7 @@ void VoterChanges::find_laggards() {
   const Time now = replica_.now();
   if (now - sampled_at_ >= kLongestLag) {
     sampled_at_ = now;
-    overdue_ = std::exchange(sampled_, replica_.shared_commit());
+    overdue_ = std::exchange(sampled_, replica_.commit());
   }
   for (Progress& member : replication_.members()) {
     if (member.close && now - member.close_since > 2 * kLongestLag) {
@@ -58,13 +58,23 @@ bool VoterChanges::prompt(const Progress& member) const {
 }
 
 bool VoterChanges::is_placed(const Progress& member) const {
-  return replica_.store.keeper() ? deputies_.contains(member.run.member)
-                                 : replica_.store.council().contains(member.run);
+  return replica_.store.is_kept() ? deputies_.contains(member.run.member)
+                                  : replica_.store.council().contains(member.run);
 }
 
 bool VoterChanges::may_succeed(const Progress& member) const {
-  return is_placed(member) &&
-         (replica_.store.keeper() || replica_.ledger().council().contains(member.run));
+  const Seating& committed = replica_.ledger().seating();
+  if (!is_placed(member) || committed.is_joint || replica_.store.seating().is_joint) return false;
+  return committed.is_kept() || committed.council.contains(member.run);
+}
+
+bool VoterChanges::needs_native_host() const {
+  if (replica_.ledger().policy() != CouncilPolicy::kMembers) return false;
+  const bool counts_self =
+      !replica_.context.config.is_tab && replica_.attendance.fitness() == Fitness::kFit;
+  return std::ranges::count_if(replication_.members(), [this](const Progress& member) {
+           return member.voice && !member.is_tab && fit(member);
+         }) >= (counts_self ? 1 : 2);
 }
 
 bool VoterChanges::fit(const Progress& member) const { return stays(member) && !lags(member); }
@@ -95,8 +105,8 @@ bool VoterChanges::is_wanted(const Progress& member) const {
 
 // A host without children feeds nobody, but anyone may succeed one that cannot go on.
 bool VoterChanges::may_host(const Progress& member) const {
-  const keeper::Client* keeper = replication_.keeper();
-  if (member.lacks_keeper && keeper && keeper->in_touch()) return false;
+  if (member.lacks_keeper && replication_.keeper().in_touch()) return false;
+  if (member.is_tab && needs_native_host()) return false;
   return member.has_answered() && fit(member) &&
          (replica_.attendance.fitness() != Fitness::kFit ||
           application(member).profile.max_children > 0);
@@ -105,8 +115,7 @@ bool VoterChanges::may_host(const Progress& member) const {
 bool VoterChanges::ready_to_vote(const Progress& member) const {
   return prompt(member) && member.answered_through >= member.close_since && member.stored > 0 &&
          member.stored >= overdue_ &&
-         replica_.store.bytes_between(member.stored, replica_.shared_commit()) <=
-             kCaughtUpWithinBytes;
+         replica_.store.bytes_between(member.stored, replica_.commit()) <= kCaughtUpWithinBytes;
 }
 
 Applicant VoterChanges::own_application() const {
@@ -136,7 +145,7 @@ Applicant VoterChanges::application(const Progress& member) const {
 
 MemberList VoterChanges::succession() const {
   ShortList<Applicant, kMaxSeats> voters;
-  for (const MemberId id : replica_.store.keeper() ? deputies_ : electors(replica_.store)) {
+  for (const MemberId id : replica_.store.is_kept() ? deputies_ : electors(replica_.store)) {
     const Progress* voter = replication_.find(id);
     if (voter && is_placed(*voter) && voter->has_answered() && fit(*voter)) {
       voters.push_back(application(*voter));
@@ -187,15 +196,13 @@ void VoterChanges::review() {
                         replica_.store.council().contains(member.run) && is_wanted(member);
     if (willing(member) || absent) applicants.push_back(application(member));
   }
-  const MemberList plan = plan_council(applicants, domains_.known());
-  if (replica_.store.keeper()) deputies_ = plan;
-  const bool changing = !replica_.store.keeper() && step_toward(plan);
+  const MemberList plan = deputies_ = this->plan(std::move(applicants));
+  const bool changing = step_toward(plan);
   if (!changing) change_waits_for_.reset();
   for (Progress& member : replication_.members()) {
     const MemberId id = member.run.member;
     // A successor that rested when it last answered has to be asked again.
-    const bool close =
-        plan.contains(id) || replica_.has_seat(id) || id == seeing_off() || id == required_;
+    const bool close = plan.contains(id) || replica_.has_seat(id) || id == required_;
     // Only close members are watched, and silence can cost one its seat before it is seen to lag.
     if (member.close && !close && member.stored > 0 && member.stored < sampled_)
       member.overdue = sampled_;
@@ -205,123 +212,181 @@ void VoterChanges::review() {
   next_review_ = replica_.now() + (changing ? kReviewIntervalInChange : kReviewInterval);
 }
 
-// False if there is nothing to do. A seat that may still be of use goes after its replacement.
+// Tabs are named only as deputies, where too few others are there to hold seats.
+MemberList VoterChanges::plan(std::vector<Applicant> applicants) const {
+  const auto is_tab = [this](const Applicant& applicant) {
+    const Progress* member = replication_.find(applicant.id);
+    return member && member->is_tab && !applicant.required;
+  };
+  if (replica_.ledger().policy() == CouncilPolicy::kMembers &&
+      std::ssize(applicants) - std::ranges::count_if(applicants, is_tab) >= 2) {
+    std::erase_if(applicants, is_tab);
+  }
+  return plan_council(applicants, domains_.known());
+}
+
+bool VoterChanges::seats_members(const MemberList& plan) const {
+  const auto is_tab = [this](MemberId id) {
+    const Progress* member = replication_.find(id);
+    return member ? member->is_tab : replica_.context.config.is_tab;
+  };
+  return replica_.ledger().policy() == CouncilPolicy::kMembers && plan.size() >= 2 &&
+         std::ranges::none_of(plan, is_tab);
+}
+
+// False if there is nothing to do.
 bool VoterChanges::step_toward(const MemberList& plan) {
-  const Council council = replica_.store.council();
+  const Seating seating = replica_.store.seating();
   if (!may_change()) {
-    if (!responsive(council) && responsive(replica_.ledger().council())) undo();
+    if (!responsive(seating)) undo();
     return true;
   }
+  if (seating.is_kept()) return seats_members(plan) && take_seats_from_keeper(plan);
+  const bool is_for_keeper = !seats_members(plan) || has_lost_companion();
+  if (is_for_keeper && replication_.keeper_seat().is_responsive()) {
+    change_to(seating.is_joint ? Seating{with({}, kKeepersSeat)} : Seating{seating.council, true});
+  } else if (seating.is_joint) {
+    change_to({seating.council});
+  } else if (seating.council.size() == 2) {
+    change_to({with(seating.council, kKeepersSeat)});
+  } else {
+    return move_one_seat(plan) || is_for_keeper;
+  }
+  return true;
+}
+
+bool VoterChanges::take_seats_from_keeper(const MemberList& plan) {
+  if (replica_.attendance.fitness() != Fitness::kFit) return false;
+  Council council = with({}, replica_.seat());
+  bool vacancy = false;
+  for (const MemberId id : plan) {
+    const Progress* recruit = replication_.find(id);
+    if (!recruit || !fit(*recruit)) continue;
+    vacancy = true;
+    if (ready_to_vote(*recruit)) council.push_back(recruit->run);
+  }
+  if (council.size() == 2) council.push_back(kKeepersSeat);
+  if (council.size() > 2 && !departure_is_pending()) change_to({council, true});
+  return vacancy;
+}
+
+// The host and the keeper could go on without it, but the call would not outlive the host.
+bool VoterChanges::has_lost_companion() const {
+  const auto is_lost = [this](const Seat& seat) {
+    if (seat == kKeepersSeat || seat.member == replica_.id()) return false;
+    const Progress* voter = replication_.find(seat.member);
+    // A host that leaves has no time to see whether a disk has hung.
+    return must_go(seat) || !answering(*voter) || lags(*voter) ||
+           (replica_.attendance.is_leaving() && !replication_.has_stored_term(*voter)) ||
+           voter->fitness == Fitness::kCannotWrite;
+  };
+  return replica_.store.seating().members() == 2 &&
+         std::ranges::any_of(replica_.store.council(), is_lost);
+}
+
+bool VoterChanges::must_go(const Seat& seat) const {
+  const Progress* voter = replication_.find(seat.member);
+  return !voter || voter->run != seat || voter->unwanted_until > replica_.now();
+}
+
+// False if there is nothing to do. A seat that may still be of use goes after its replacement.
+bool VoterChanges::move_one_seat(const MemberList& plan) {
+  const Seating seating = replica_.store.seating();
+  const Council& council = seating.council;
   MemberId surplus = kNobody;
   MemberId silent = kNobody;
   bool stuck = false;
   for (const Seat& seat : council) {
-    if (seat.member == replica_.id()) continue;
-    const Progress* voter = replication_.find(seat.member);
-    const bool over = !voter || voter->run != seat || voter->unwanted_until > replica_.now();
-    // Two voters tolerate no loss, so the host gives up nothing by going on alone.
-    const auto useless = [&] {
-      return !answering(*voter) || voter->fitness == Fitness::kCannotWrite ||
-             (!willing(*voter) && plan.size() == 1);
-    };
-    if (over && holds_seat_for_recruit(seat, plan)) continue;
-    if (over || (council.size() == 2 && useless())) {
+    if (seat.member == replica_.id() || seat == kKeepersSeat) continue;
+    if (must_go(seat)) {
+      if (holds_seat_for_recruit(seat, plan)) continue;
       if (remove(seat.member)) return true;
       stuck = true;
       continue;
     }
-    if (!answering(*voter) || lags(*voter)) silent = seat.member;
+    const Progress& voter = *replication_.find(seat.member);
+    if (!answering(voter) || lags(voter)) silent = seat.member;
     if (!plan.contains(seat.member) && (surplus == kNobody || silent == seat.member)) {
       surplus = seat.member;
     }
   }
-  // A lone voter's disk is the only copy, so any second voter is better than none.
-  if (surplus != kNobody && council.size() > std::max<size_t>(plan.size(), 2)) {
+  if (seating.members() <= std::max<size_t>(plan.size(), 2))
+    surplus = seating.seats_keeper() && seating.members() > 2 && !stuck ? kKeeperId : kNobody;
+  if (surplus != kNobody) {
     if (remove(surplus)) return true;
     stuck = true;
   }
   bool vacancy = false;
   for (const MemberId id : plan) {
     const Progress* recruit = replication_.find(id);
-    if (seat_of(council, id) || !fit(*recruit) || council.size() == kMaxSeats) continue;
+    if (seat_of(council, id) || !fit(*recruit) || recruit->is_tab || council.full()) continue;
     vacancy = true;
     if (!ready_to_vote(*recruit)) continue;
-    add(recruit->run);
+    if (!departure_is_pending()) change_to({with(council, recruit->run)});
     return true;
   }
   // The rest would be no majority without the voter that must go, so a silent one goes first.
   if (stuck && !vacancy && silent != kNobody) remove(silent);
-  if (stuck || replica_.store.third() == kNobody) return stuck || vacancy;
-  change_to(council);
-  return true;
+  return stuck || vacancy;
 }
 
-// A council of two needs both disks, and one that is idle may have hung unnoticed. So one of three
-// who must go, but still serves, waits for a member who can take its place. A host that leaves has
-// no time for that.
+// Without the keeper, two members need both their disks, and one that is idle may have hung
+// unnoticed. So one of three who must go, but still serves, then waits for a member who can take
+// its place. A host that leaves has no time for that.
 bool VoterChanges::holds_seat_for_recruit(const Seat& seat, const MemberList& plan) const {
   const Council& council = replica_.store.council();
   const Progress* voter = replication_.find(seat.member);
   const auto is_recruit = [&](MemberId id) {
     return !seat_of(council, id) && fit(*replication_.find(id));
   };
-  if (council.size() != 3 || replica_.attendance.is_leaving()) return false;
+  if (council.size() != 3 || replica_.attendance.is_leaving() ||
+      replication_.keeper_seat().is_responsive())
+    return false;
   return voter && voter->run == seat && prompt(*voter) && voter->fitness != Fitness::kCannotWrite &&
          std::ranges::any_of(plan, is_recruit);
 }
 
-// Whether a majority of the council can write, and has answered so lately that it could commit an
-// entry now.
-bool VoterChanges::responsive(const Council& council) const {
-  const auto heard = std::ranges::count_if(council, [&](const Seat& seat) {
+// Whether a quorum can write, and has answered so lately that it could commit an entry now.
+bool VoterChanges::responsive(const Seating& seating) const {
+  return seating.reached([this](const Seat& seat) {
+    if (seat == kKeepersSeat) return replication_.keeper_seat().is_responsive();
     const Progress* voter = replication_.find(seat.member);
     return seat == replica_.seat() || (voter && voter->run == seat && prompt(*voter) &&
                                        voter->fitness != Fitness::kCannotWrite);
   });
-  return static_cast<size_t>(heard) >= majority(council);
 }
 
-bool VoterChanges::has_stored(const Council& council, Position position) const {
-  const auto holders = std::ranges::count_if(council, [&](const Seat& seat) {
+Position VoterChanges::stored_by(const Seating& seating) const {
+  return seating.reached([this](const Seat& seat) {
+    if (seat == kKeepersSeat) return replication_.keeper().stored();
+    if (seat == replica_.seat()) return replica_.store.durable();
     const Progress* voter = replication_.find(seat.member);
-    if (seat == replica_.seat()) return replica_.store.durable() >= position;
-    return voter && voter->run == seat && voter->stored >= position;
+    return voter && voter->run == seat ? voter->stored : 0;
   });
-  return static_cast<size_t>(holders) >= majority(council);
 }
 
-void VoterChanges::add(const Seat& recruit) {
-  // The entry in question may be the recruit's.
-  const auto is_departure = [](const Entry& entry) {
+// It may be a recruit's.
+bool VoterChanges::departure_is_pending() const {
+  return replica_.any_uncommitted([](const Entry& entry) {
     return entry.kind == EntryKind::kKick || entry.kind == EntryKind::kLeave ||
            entry.kind == EntryKind::kExpire;
-  };
-  if (replica_.any_uncommitted(is_departure)) return;
-  Council larger = replica_.store.council();
-  // Two voters store the name of a third before it gets its seat.
-  if (larger.size() == 2 && replica_.store.third() != recruit.member) {
-    change_to(larger, recruit.member);
-    return;
-  }
-  larger.push_back(recruit);
-  change_to(larger);
+  });
 }
 
 bool VoterChanges::vacate(MemberId member) {
   if (Progress* parting = replication_.find(member)) {
     parting->unwanted_until = replica_.now() + kIdlePatience;
   }
-  if (counts_on(member)) review_now();
-  return !counts_on(member);
+  if (replica_.has_seat(member)) review_now();
+  return !replica_.has_seat(member);
 }
 
 void VoterChanges::release(MemberId member, uint64_t rest) {
   Progress* resting = replication_.find(member);
   if (!resting || willing(*resting)) return;
   // Its fitness says only that it cannot write, and that alone would leave it its seat.
-  if (resting->fitness == Fitness::kCannotWrite ? !vacate(member) : counts_on(member)) return;
-  // The entry that no longer names it as the third may be yet to commit.
-  if (is_small(replica_.store.council()) && !may_change()) return;
+  if (resting->fitness == Fitness::kCannotWrite ? !vacate(member) : replica_.has_seat(member))
+    return;
   resting->released = rest;
   replication_.prod(*resting);
 }
@@ -345,43 +410,38 @@ void VoterChanges::detain_leavers() {
   }
 }
 
-// Two voters could not resume from their disks without the third whom they name.
-bool VoterChanges::counts_on(MemberId member) const {
-  return replica_.has_seat(member) || replica_.store.third() == member || member == seeing_off();
-}
-
-MemberId VoterChanges::seeing_off() const {
-  const Progress* parting = replication_.parting_companion();
-  return parting && parting->fitness != Fitness::kCannotWrite ? parting->run.member : kNobody;
-}
-
+// Two members share the council with the keeper, which is seated first if that can be committed.
 bool VoterChanges::remove(MemberId member) {
+  const Seating& seating = replica_.store.seating();
+  if (seating.members() <= 2) return false;
+  if (seating.council.size() == 3) {
+    const Seating with_keeper{with(seating.council, kKeepersSeat)};
+    if (responsive(with_keeper)) return change_to(with_keeper);
+  }
   Council smaller;
-  for (const Seat& seat : replica_.store.council()) {
+  for (const Seat& seat : seating.council) {
     if (seat.member != member) smaller.push_back(seat);
   }
-  return change_to(smaller, member);
+  return change_to({.council = smaller,
+                    .third = smaller.size() == 2 ? *seat_of(seating.council, member) : Seat{}});
 }
 
-// Any two councils that can be in force must differ by one seat at most, so that their majorities
-// meet. Going back to the committed one keeps that, and frees a host whose change cannot commit.
+// The quorums of any two councils that can be in force must meet. Going back to the committed one
+// keeps that, and frees a host whose change cannot commit.
 void VoterChanges::undo() {
-  const Council& committed = replica_.ledger().council();
-  if (!replication_.established() || replica_.store.council() == committed) return;
-  MemberId dropped = kNobody;
-  for (const Seat& seat : replica_.store.council()) {
-    if (!committed.contains(seat)) dropped = seat.member;
-  }
-  if (responsive(committed)) propose(committed, dropped);
+  const Seating& committed = replica_.ledger().seating();
+  if (replication_.established() && !replica_.store.seating().has_quorums_of(committed) &&
+      responsive(committed))
+    propose(committed);
 }
 
 // Every majority of the council that follows an odd one is also a majority of that, but not the
 // other way round. So a change that this peer's log ends in could only hinder the next election.
 void VoterChanges::withdraw_change() {
-  const Council& committed = replica_.ledger().council();
-  if (replication_.established() && committed.size() % 2 == 1 && committed.size() > 1 &&
-      replica_.store.council() != committed) {
-    replication_.append(Entry{.kind = EntryKind::kCouncil, .council = committed});
+  const Seating& committed = replica_.ledger().seating();
+  if (replication_.established() && committed.council.size() % 2 == 1 && !committed.is_joint &&
+      !replica_.store.seating().has_quorums_of(committed)) {
+    propose(committed);
   }
 }
 
@@ -390,22 +450,25 @@ bool VoterChanges::may_change() const {
          replica_.ledger().applied() >= replica_.store.council_position();
 }
 
-bool VoterChanges::change_to(const Council& council, MemberId third) {
+bool VoterChanges::change_to(const Seating& next) {
   // A host that hears too few is more likely cut off than bereaved.
-  if (!responsive(council)) return false;
+  if (!responsive(next)) return false;
   // Answers prove little: they get through a full link that no entry does. The mark stands still,
   // so that a busy log does not put the change off for ever.
-  if (!change_waits_for_) change_waits_for_ = replica_.shared_commit();
-  if (!has_stored(council, std::max(*change_waits_for_, overdue_))) return false;
-  propose(council, third);
+  if (!change_waits_for_) change_waits_for_ = replica_.commit();
+  if (stored_by(next) < std::max(*change_waits_for_, overdue_)) return false;
+  propose(next);
   return true;
 }
 
-void VoterChanges::propose(const Council& council, MemberId third) {
+void VoterChanges::propose(const Seating& next) {
   change_waits_for_.reset();
-  replication_.append(Entry{.kind = EntryKind::kCouncil,
-                            .council = council,
-                            .third = council.size() == 2 ? third : kNobody});
+  Entry entry{.kind = EntryKind::kCouncil, .seating = replica_.store.seating()};
+  entry.seating.council = next.council;
+  entry.seating.is_joint = next.is_joint;
+  entry.seating.third = next.third;
+  entry.seating.policy = replica_.ledger().policy();
+  replication_.append(entry);
 }
 
 }  // namespace lanternhall::control

@@ -27,8 +27,6 @@ class VoterChanges {
   bool vacate(MemberId member);
   // Tells a resting member that it may sleep, if the loss of its seat is committed.
   void release(MemberId member, uint64_t rest);
-  // The last companion, while it is given time to store the loss of its seat before it goes.
-  MemberId seeing_off() const;
   // Tells those who leave, the leader among them, whether somebody stays who needs their seats.
   void detain_leavers();
   void poll(Alarm& alarm);
@@ -51,6 +49,8 @@ class VoterChanges {
   bool anyone_answers() const;
   // Some member may yet succeed this host, though it has had no time to answer.
   bool anyone_stays() const;
+  // Members are to hold seats, which they can only if one of them hosts. A tab holds none.
+  bool needs_native_host() const;
 
  private:
   bool is_placed(const Progress& member) const;
@@ -59,7 +59,6 @@ class VoterChanges {
   void find_laggards();
   // This host is going for good, and only resting members are left to carry on.
   bool needs_the_resting() const;
-  bool counts_on(MemberId member) const;
   // Is staying and can write, as far as it last said, and has not been silent for long.
   bool willing(const Progress& member) const;
   bool is_wanted(const Progress& member) const;
@@ -67,15 +66,22 @@ class VoterChanges {
   Applicant application(const Progress& member) const;
   bool ready_to_vote(const Progress& member) const;
   void review();
+  MemberList plan(std::vector<Applicant> applicants) const;
+  bool seats_members(const MemberList& plan) const;
   bool step_toward(const MemberList& plan);
+  bool take_seats_from_keeper(const MemberList& plan);
+  bool has_lost_companion() const;
+  bool move_one_seat(const MemberList& plan);
+  bool must_go(const Seat& seat) const;
   bool holds_seat_for_recruit(const Seat& seat, const MemberList& plan) const;
-  bool responsive(const Council& council) const;
-  bool has_stored(const Council& council, Position position) const;
+  bool responsive(const Seating& seating) const;
+  Position stored_by(const Seating& seating) const;
+  bool departure_is_pending() const;
   void undo();
-  void add(const Seat& recruit);
   bool remove(MemberId member);
-  bool change_to(const Council& council, MemberId third = kNobody);
-  void propose(const Council& council, MemberId third);
+  // Of `next`, only the quorums count.
+  bool change_to(const Seating& next);
+  void propose(const Seating& next);
 
   Replica& replica_;
   Replication& replication_;

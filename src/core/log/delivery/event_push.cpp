@@ -84,9 +84,8 @@ void EventPush::send_farewell(MemberId member) {
 }
 
 void EventPush::on_muted(Position as_of, ByteView members) {
-  const HistoryId history = replica_.store.lineage().id();
-  if (muted_as_of_.first == history && as_of <= muted_as_of_.second) return;
-  muted_as_of_ = {history, as_of};
+  if (as_of <= muted_as_of_) return;
+  muted_as_of_ = as_of;
   muted_.clear();
   for (Reader in(members); in.remaining() >= sizeof(MemberId);) {
     muted_.push_back(in.fixed<MemberId>());
@@ -95,8 +94,7 @@ void EventPush::on_muted(Position as_of, ByteView members) {
 }
 
 void EventPush::add_muted_to(std::vector<MemberId>& silenced) const {
-  if (replica_.ledger().applied() < muted_as_of_.second &&
-      muted_as_of_.first == replica_.store.lineage().id()) {
+  if (replica_.ledger().applied() < muted_as_of_) {
     silenced.insert(silenced.end(), muted_.begin(), muted_.end());
   }
 }

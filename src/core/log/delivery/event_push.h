@@ -72,7 +72,7 @@ class EventPush {
   Time orders_due_ = kLongAgo;
   std::vector<MemberId> untold_of_mutes_;  // in this round of slow repeats
   std::vector<MemberId> muted_;
-  std::pair<HistoryId, Position> muted_as_of_;
+  Position muted_as_of_ = 0;
   Time calm_at_ = kLongAgo;  // the cost of recent events, had each gone out at once with repeats
   bool sparing_above_ = false;
   bool calm_ = true;

@@ -25,8 +25,7 @@ void FetchServer::on_fetch(const Contact& from, const Fetch& fetch) {
   if (std::exchange(questions_[from.id], question) == question) return;
   auto job = std::ranges::find(jobs_, from.id, &Job::asker);
   if (job == jobs_.end()) job = jobs_.insert(jobs_.end(), Job{from.id});
-  *job = {
-      .asker = from.id, .history = store.lineage().id(), .fetch = fetch, .reading = job->reading};
+  *job = {.asker = from.id, .fetch = fetch, .reading = job->reading};
   if (!may_read(from.id)) return;
   Stretch& first = *job->fetch.wanted.begin();
   if (fetch.purpose == Fetch::Purpose::kStart) {
@@ -35,9 +34,6 @@ void FetchServer::on_fetch(const Contact& from, const Fetch& fetch) {
     const bool joined = replica_.ledger().present({from.id, from.boot}) != nullptr;
     const bool needed = !joined && replica_.leader.is_self() && replica_.has_seat(from.id);
     if (joined || needed) job->snapshot = replica_.snapshots.offer_for(from.id);
-    // A restart of this peer must not undo the leave that lets that member begin so late.
-    if (!job->snapshot && needed && store.durable() == store.last() && replica_.will_drop(from.id))
-      job->snapshot = replica_.snapshots.offer_for_newcomer();
     if (job->snapshot) return;
     job->fetch.wanted = {};
     job->fetch.wanted.push_back({0, joined || needed ? replica_.shareable() : 0});
@@ -107,7 +103,6 @@ InAnswer FetchServer::advance(Job& job, Position reached, Position available) {
 
 bool FetchServer::send_next(Job& job) {
   const LogStore& store = replica_.store;
-  if (job.history != store.lineage().id()) return false;
   last_sent_ = replica_.now();
   Stretch wanted = job.fetch.wanted[job.stretch];
   const bool allowed = may_read(job.asker);
@@ -125,7 +120,11 @@ bool FetchServer::send_next(Job& job) {
   std::array<uint8_t, kEntriesBudget> buffer;
   Writer entries(buffer);
   News news = replica_.news();
-  const bool is_withheld = wanted.after < replica_.ledger().withheld_from(job.asker);
+  // A host passes on to the keeper what that has missed, of whichever meeting.
+  const bool is_for_keeper =
+      job.fetch.purpose == Fetch::Purpose::kBackfill && job.asker == replica_.leader.id();
+  const bool is_withheld =
+      !is_for_keeper && wanted.after < replica_.ledger().withheld_from(job.asker);
   Position available = allowed && !is_withheld ? news.commit.position : 0;
   if (job.from_disk) {
     available = std::min(available, job.from_disk->after + job.from_disk->blobs.size());

@@ -24,7 +24,6 @@ class FetchServer {
  private:
   struct Job {
     MemberId asker = kNobody;
-    HistoryId history = 0;
     Fetch fetch;
     size_t stretch = 0;  // of those wanted; `after` moves on as they are sent
     Snapshot snapshot;

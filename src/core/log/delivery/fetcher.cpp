@@ -195,10 +195,15 @@ std::optional<Fetch> Fetcher::next_question() const {
     return Fetch{.wanted = early_.holes({replica_.commit(), replica_.commit() + kBackfillStep})};
   }
   const bool is_asked = backfill_until_ != kNever && replica_.now() < backfill_until_;
-  if (!store.takes_older() || !(is_asked || replica_.has_seat(replica_.id()))) return std::nullopt;
+  // A seat gives no right to the chat of earlier meetings.
+  const Position first = std::min(replica_.ledger().withheld_from(replica_.id()),
+                                  replica_.older_entries.needed_after());
+  if (!store.takes_older() || store.oldest() <= first ||
+      !(is_asked || replica_.has_seat(replica_.id())))
+    return std::nullopt;
+  const Position after = store.oldest() - std::min(store.oldest() - first, kBackfillStep);
   return Fetch{.purpose = Fetch::Purpose::kBackfill,
-               .wanted = older_.holes(
-                   {store.oldest() - std::min(store.oldest(), kBackfillStep), store.oldest()})};
+               .wanted = older_.holes({after, store.oldest()})};
 }
 
 // The parent comes first, since that spares the host. Then those two take turns with everyone else.
@@ -228,7 +233,7 @@ MemberId Fetcher::nearest(size_t rank) const {
 
 void Fetcher::poll(Alarm& alarm) {
   const Time now = replica_.now();
-  const HistoryId history = replica_.store.lineage().id();
+  const HistoryId history = replica_.store.history();
   const bool moved = std::exchange(history_, history) != history;
   if (moved) older_ = parts_ = {};
   if (moved || replica_.leader.is_self()) {

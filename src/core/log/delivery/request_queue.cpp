@@ -33,9 +33,18 @@ std::optional<EntryKind> entry_kind(RequestKind kind) {
       return EntryKind::kPromote;
     case RequestKind::kReplaceInvite:
       return EntryKind::kReplaceInvite;
+    case RequestKind::kSetCouncil:
+      return EntryKind::kSetCouncil;
     default:
       return std::nullopt;
   }
+}
+
+std::optional<CouncilPolicy> policy_named(std::string_view word) {
+  for (const CouncilPolicy policy : {CouncilPolicy::kMembers, CouncilPolicy::kServers}) {
+    if (word_for(policy) == word) return policy;
+  }
+  return std::nullopt;
 }
 
 // An order with these targets falls on nobody, and keeps a note of whom its author had in mind.
@@ -59,11 +68,13 @@ void RequestQueue::refuse(RequestId id, std::string_view why) {
 }
 
 void RequestQueue::submit(const Request& request) {
-  if (!entry_kind(request.kind)) return refuse(request.id, "not a request for the log");
+  const std::optional<EntryKind> kind = entry_kind(request.kind);
+  if (!kind) return refuse(request.id, "not a request for the log");
+  if (kind == EntryKind::kSetCouncil && !policy_named(request.target))
+    return refuse(request.id, "the council is `members` or `servers`");
   const bool chat = request.kind == RequestKind::kChat;
   std::list<Unnumbered>& queue = chat ? chats_ : orders_;
-  if (waiting_.size() + queue.size() + replica_.second_copy.held_answers() >=
-      kMostWaitingRequests) {
+  if (waiting_.size() + queue.size() >= kMostWaitingRequests) {
     return refuse(request.id, "too many requests are waiting for an answer");
   }
   if (chat && request.text.size() > kMaxChatBytes) {
@@ -74,8 +85,7 @@ void RequestQueue::submit(const Request& request) {
   Targets targets;
   if (request.meant != kNobody) {
     targets.push_back(request.meant);
-  } else if (!chat && request.kind != RequestKind::kReplaceInvite &&
-             request.kind != RequestKind::kDeleteChat && has_caught_up()) {
+  } else if (!chat && has_target(*kind) && has_caught_up()) {
     targets = targets_of(request, replica_.ledger());
   }
   queue.push_back({request, targets});
@@ -115,7 +125,9 @@ void RequestQueue::number(const Unnumbered& next) {
   } else if (entry.kind == EntryKind::kReplaceInvite) {
     entry.secret = fresh_secret();
     if (!replica_.ledger().secret()) entry.first_secret = replica_.context.config.call_secret;
-  } else if (entry.kind != EntryKind::kDeleteChat && !aim(entry, next)) {
+  } else if (entry.kind == EntryKind::kSetCouncil) {
+    entry.seating.policy = policy_named(request.target).value_or(kDefaultCouncilPolicy);
+  } else if (has_target(entry.kind) && !aim(entry, next)) {
     return;
   }
   entry.binds = entry.kind == EntryKind::kMute;
@@ -181,7 +193,7 @@ void RequestQueue::refuse_queued(std::string_view why) {
 void RequestQueue::enqueue(std::optional<RequestId> id, Entry entry) {
   entry.author = replica_.seat();
   entry.number = ++last_number_;
-  if (replica_.store.keeper()) endorse_order(entry, replica_.context.config);
+  endorse_order(entry, replica_.context.config);
   if (is_order(entry.kind)) entry.signature = replica_.transport.sign(signed_part(entry));
   if (waiting_.empty()) unanswered_since_ = replica_.now();
   waiting_.push_back({id, entry.number, encode(entry), is_order(entry.kind)});
@@ -203,14 +215,13 @@ void RequestQueue::on_applied(const Entry& entry, const Outcome& outcome) {
   const bool again = id && asks_again(*id, outcome.verdict);
   waiting_.pop_front();
   unanswered_since_ = replica_.now();
-  if (entry.kind == EntryKind::kChat && !replica_.second_copy.awaited())
-    chat_moved_at_ = replica_.now();
+  if (entry.kind == EntryKind::kChat) chat_moved_at_ = replica_.now();
   number_more();
   if (!id || again) return;
   if (outcome.verdict != Verdict::kAccepted) return refuse(*id, explain(outcome.verdict));
   Acked acked{.request = *id};
   if (outcome.event) acked.index = outcome.event->index;
-  replica_.second_copy.notify(replica_.ledger().applied(), acked);
+  replica_.context.driver.notify(acked);
 }
 
 void RequestQueue::refuse_after(uint64_t last_request, std::string_view why) {
@@ -232,8 +243,7 @@ void RequestQueue::close(std::string_view why, bool saw_departure) {
 
 bool RequestQueue::chat_waits() const {
   const auto is_chat = [](const Waiting& request) { return request.id && !request.order; };
-  return !chats_.empty() || std::ranges::any_of(waiting_, is_chat) ||
-         replica_.second_copy.held_answers() > 0;
+  return !chats_.empty() || std::ranges::any_of(waiting_, is_chat);
 }
 
 std::vector<Unsaved::Order> RequestQueue::waiting_orders() const {

@@ -21,7 +21,7 @@ std::optional<Time> RightOfWay::poll(Time asked_at) {
   if (!replica_.leader.is_heard() || !replica_.post.uplink_is_choked(replica_.leader.id()))
     return std::nullopt;
   // A host of two may be waiting for this peer's replies.
-  const bool needed = is_small(replica_.store.council()) && replica_.attendance.has_joined();
+  const bool needed = replica_.store.seating().members() == 2 && replica_.attendance.has_joined();
   const Time stuck_at = needed ? replica_.host.able_at() + kHostIsStuckAfter : kNever;
   const Time since = std::min({asked_at, stuck_at, unfed_since_});
   const Duration waited = now - std::clamp(since, replica_.started, now);

@@ -1,5 +1,7 @@
 #include "core/log/raft/access_list.h"
 
+#include "core/log/raft/keeper_link.h"
+
 namespace lanternhall::control {
 namespace {
 
@@ -86,11 +88,10 @@ void endorse_order(Entry& order, const PeerConfig& config) {
   const CipherSuite& suite = *config.suite;
   const MemberId target = order.targets.empty() ? kNobody : order.targets[0];
   const std::optional<Change> change = change_by_order(order, target, suite);
-  if (!change || !config.beacon) return;
+  if (!change) return;
   const uint64_t nonce = static_cast<uint64_t>(order.author.boot) + order.number;
   const keeper::Endorsement endorsement =
-      keeper::endorse(suite, suite.signing_key(config.identity),
-                      keeper::record_of(suite, *config.beacon), *change, nonce);
+      keeper::endorse(suite, suite.signing_key(config.identity), record_of(config), *change, nonce);
   order.consent = {nonce, endorsement.signature};
 }
 

@@ -38,13 +38,9 @@ void Attendance::on_regard(bool needed, Duration round_trip) {
 void Attendance::on_joined(Position position) {
   if (position <= join_position_) return;
   join_position_ = position;
-  store_.raise_join_offset(store_.lineage().id());
+  store_.raise_join_offset(store_.history());
   incarnation_ = std::max(store_.join_offset() + position, incarnation_ + 1);
   revision_.raise();
-}
-
-void Attendance::on_new_history() {
-  if (join_position_ > store_.last()) join_position_ = 0;
 }
 
 }  // namespace lanternhall::control

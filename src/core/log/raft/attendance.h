@@ -30,8 +30,6 @@ class Attendance {
   uint64_t unreleased_rest() const;
 
   void on_joined(Position position);
-  // The log has gone over to another history, which may lack the join.
-  void on_new_history();
   void set_resting(bool resting);
   void on_released(uint64_t rest) { released_ = std::max(released_, rest); }
   void on_regard(bool needed, Duration round_trip);

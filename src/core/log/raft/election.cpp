@@ -26,7 +26,7 @@ bool Election::suspecting() const {
 
 Suspicion Election::own_suspicion() const {
   const LogStore& store = replica_.store;
-  Suspicion own{store.term(), store.end(), store.is_forgetful(), store.writer_had().has_value()};
+  Suspicion own{store.term(), store.end(), store.is_forgetful()};
   if (store.tenants() != Tenants::only(replica_.seat().boot)) own.tenants = store.tenants();
   for (const Suspecter& suspecter : suspecters_) own.term = std::max(own.term, suspecter.said.term);
   return own;
@@ -120,8 +120,21 @@ void Election::stand(Term term) {
   next_repeat_ = replica_.now();
 }
 
+// Not before its own vote is on disk, since it might never be.
+Term Election::wants_keeper_for() const {
+  if (candidacy_ && !candidacy_->has_keeper && replica_.store.seating().counts_keeper())
+    return writing_vote_ ? 0 : candidacy_->term;
+  return wants_keeper_ ? own_suspicion().term + 1 : 0;
+}
+
+void Election::on_keepers_vote(Term term) {
+  if (takes_part() && term > replica_.store.term() && electable(replica_.store.end())) stand(term);
+  if (candidacy_ && candidacy_->term == term) candidacy_->has_keeper = true;
+}
+
 std::optional<Mandate> Election::poll(Alarm& alarm, bool may_resume) {
   may_resume_ = may_resume;
+  wants_keeper_ = false;
   see_to_vote();
   // Any member can bring entries of a rival who has won, and with them voters who have not voted.
   const LogStore& store = replica_.store;
@@ -160,25 +173,19 @@ void Election::repeat_to_electors(Alarm& alarm) {
   alarm.no_later_than(next_repeat_);
 }
 
-// Only the last writer of a small council can have gone on unseen, so only it knows that it has
-// not.
 bool Election::counts_disks(std::span<const Suspecter> present) const {
   const LogStore& store = replica_.store;
-  if (!is_small(store.council())) return !store.is_forgetful();
-  const bool knows = is_last_writer(store, replica_.id()) ||
-                     (may_be_ahead_of_its_writer(store, replica_.id()) &&
-                      std::ranges::any_of(present, [&](const Suspecter& other) {
-                        return is_writer_cut_short(other);
-                      }));
-  return knows && (may_resume_ || store.council().contains(replica_.seat()));
-}
-
-// The writer crashed in the middle of a write, and cannot win with what its disk has.
-bool Election::is_writer_cut_short(const Suspecter& other) const {
-  const LogStore& store = replica_.store;
-  const Suspicion& said = other.said;
-  return seat_of(store.council(), other.run.member) && said.inherited && !said.forgetful &&
-         said.log < store.end() && said.log.position >= store.writer_had();
+  if (store.is_forgetful() || !(may_resume_ || replica_.attendance.has_joined())) return false;
+  if (store.council().size() > 2) return true;
+  if (!store.seating().is_imported()) return seat_of(store.council(), replica_.id()) != nullptr;
+  const Imported* pair = store.imported();
+  // Its writer crashed in the middle of a write, and cannot win with what its disk has.
+  const auto is_cut_short = [&](const Suspecter& other) {
+    return seat_of(store.council(), other.run.member) && !other.said.forgetful &&
+           other.said.log < store.end() && other.said.log.position >= pair->writer_had;
+  };
+  return pair &&
+         (pair->wrote_last || (pair->writer_had && std::ranges::any_of(present, is_cut_short)));
 }
 
 // A folder that has caught up from others, or that its owner left for another device, has a log.
@@ -188,10 +195,11 @@ bool Election::has_forgotten(const Seat& run, const Suspicion& said) const {
   return said.forgetful || (run.boot != counted_on && !said.tenants.include(counted_on));
 }
 
-bool Election::electable(const LogEnd& log) const {
+bool Election::electable(const LogEnd& log, bool with_keeper) const {
   const LogStore& store = replica_.store;
   const bool by_disks = counts_disks(suspecters_);
-  Tally tally(store);
+  Tally tally(store.seating());
+  if (with_keeper) tally.add_keeper();
   if (store.end() <= log)
     tally.add(replica_.seat(), by_disks, has_forgotten(replica_.seat(), own_suspicion()));
   for (const auto& [run, said, heard] : suspecters_) {
@@ -217,7 +225,7 @@ size_t Election::rank(const Seat& run) const {
 Duration Election::deference() const {
   const auto is_better = [&](const Seat& run) { return rank(run) < rank(replica_.seat()); };
   const auto is_awaited = [&](const Seat& seat) {
-    return is_better(seat) && seat.member != replica_.host.id() &&
+    return is_better(seat) && seat != kKeepersSeat && seat.member != replica_.host.id() &&
            std::ranges::count(suspecters_, seat, &Suspecter::run) == 0;
   };
   const auto turns = std::ranges::count_if(suspecters_, [&](const Suspecter& other) {
@@ -233,15 +241,15 @@ void Election::consider_standing(Alarm& alarm) {
   std::erase_if(suspecters_, [&](const Suspecter& old) {
     return now - old.heard > kSuspicionHolds || old.said.term < replica_.store.term();
   });
-  // A log that ends before its history began names a council that has no say in it.
-  if (!replica_.store.holds_own_history() || !electable(replica_.store.end())) {
+  if (!electable(replica_.store.end())) {
     electable_since_ = kNever;
     return;
   }
   electable_since_ = std::min(electable_since_, now);
   const Time turn = std::max(electable_since_, stand_after_) + deference() + backoff_;
   if (now < turn) return alarm.no_later_than(turn);
-  stand(own_suspicion().term + 1);
+  wants_keeper_ = !electable(replica_.store.end(), false);
+  if (!wants_keeper_) stand(own_suspicion().term + 1);
 }
 
 std::optional<Mandate> Election::count_votes() const {
@@ -251,25 +259,33 @@ std::optional<Mandate> Election::count_votes() const {
   const auto stands_in = [&](const Seat& run) {
     return counts_disks(stand_ins) && std::ranges::count(stand_ins, run, &Suspecter::run) > 0;
   };
-  Tally tally(store);
+  Tally tally(store.seating());
+  if (candidacy_->has_keeper) tally.add_keeper();
   for (const Backer& backer : candidacy_->backers) {
     const auto stand_in = std::ranges::find(stand_ins, backer.run, &Suspecter::run);
     tally.add(backer.run, stands_in(backer.run),
               stand_in != stand_ins.end() && has_forgotten(backer.run, stand_in->said));
   }
   if (!tally.elects()) return std::nullopt;
-  Mandate mandate{store.council(), candidacy_->backers};
+  Mandate mandate{store.seating(), candidacy_->backers};
+  Council& council = mandate.seating.council;
   std::erase_if(mandate.backers, [&](const Backer& backer) {
     const bool counted = !tally.seated_majority() && stands_in(backer.run);
     return !counted && !store.council().contains(backer.run) && backer.run != replica_.seat();
   });
-  for (Seat& seat : mandate.council) {
+  for (Seat& seat : council) {
     for (const Backer& backer : mandate.backers) {
       if (backer.run.member == seat.member) seat = backer.run;
     }
   }
-  // The third of a council of two wins only with both their votes, and takes its seat.
-  if (!seat_of(mandate.council, replica_.id())) mandate.council.push_back(replica_.seat());
+  if (store.seating().is_imported()) {
+    // A pair cannot elect from its folders again, so its third or the keeper is seated at once.
+    for (const Backer& backer : mandate.backers) {
+      if (!council.contains(backer.run)) council.push_back(backer.run);
+    }
+    if (council.size() == 2) council.push_back(kKeepersSeat);
+    mandate.seating = {.council = council, .history = store.history()};
+  }
   return mandate;
 }
 

@@ -11,19 +11,14 @@ struct Backer {
   LogEnd log;
 };
 
-struct KeepersVote {
-  keeper::Purpose purpose = keeper::Purpose::kElect;
-  PublicKey key{};
-  bool begins_meeting = false;
-  Duration silence{};  // for which every member on the roster is taken to have been missed
-  std::vector<keeper::Entry> older;  // for a reopening: those just before the store's base
-};
-
 // What a won election hands to the new leader.
 struct Mandate {
-  Council council;              // restarted voters that took part hold their seats anew
-  std::vector<Backer> backers;  // the winner is one, unless the keeper elected it
-  std::optional<KeepersVote> by_keeper;
+  Seating seating;              // restarted voters that took part hold their seats anew
+  std::vector<Backer> backers;  // the winner is one, unless the keeper alone elected it
+  // If the keeper has elected it, and waits for its first write.
+  std::optional<keeper::Purpose> by_keeper;
+  bool begins_meeting = false;
+  Duration silence{};  // for which every member on the roster is taken to have been missed
 };
 
 // Raft's election. Voters that miss the host tell each other unasked, which is the pre-vote, and
@@ -43,7 +38,11 @@ class Election {
   void on_host_lost_root(Duration silence_limit);
   // Skips the pre-vote, as the successor in a planned transfer may.
   void stand(Term term);
-  // `may_resume`: the roll call has nothing against a restarted host of one or two voters.
+  // The term in which this peer stands, or would stand now if it had the keeper's vote. Or 0.
+  Term wants_keeper_for() const;
+  void on_keepers_vote(Term term);
+
+  // `may_resume`: the keeper knows of nothing newer than this log, so folders may vote.
   std::optional<Mandate> poll(Alarm& alarm, bool may_resume);
 
  private:
@@ -57,6 +56,7 @@ class Election {
     LogEnd log;
     std::vector<Suspecter> stand_ins;  // backed the pre-vote, so their votes count in a recovery
     std::vector<Backer> backers;
+    bool has_keeper = false;
   };
 
   bool takes_part() const;
@@ -64,9 +64,8 @@ class Election {
   Suspicion own_suspicion() const;
   void repeat_to_electors(Alarm& alarm);
   bool counts_disks(std::span<const Suspecter> present) const;
-  bool is_writer_cut_short(const Suspecter& other) const;
   bool has_forgotten(const Seat& run, const Suspicion& said) const;
-  bool electable(const LogEnd& log) const;
+  bool electable(const LogEnd& log, bool with_keeper = true) const;
   size_t rank(const Seat& run) const;
   Duration deference() const;
   void consider_standing(Alarm& alarm);
@@ -83,6 +82,7 @@ class Election {
   Duration backoff_{};
   std::optional<Candidacy> candidacy_;
   bool may_resume_ = false;
+  bool wants_keeper_ = false;
   bool writing_vote_ = false;
   bool suspected_ = false;  // at the last poll
 };

@@ -15,20 +15,15 @@ constexpr Duration kTurn = 500ms;
 constexpr int kTurnsBeforeTheRest = 3;
 // A host hears from the keeper every second. One that has not for this long may be cut off from it.
 constexpr Duration kUnableFor = 2500ms;
-// Most who join have been shown the host by then.
-constexpr Duration kLookAfter = 700ms;
 constexpr Duration kSupportHolds = 2s;
 constexpr Duration kBetweenBallots = 400ms;
 constexpr int kQuickBallots = 12;
 constexpr Duration kBetweenVainTries = 3s;
 constexpr Duration kBetweenReads = 2s;
 constexpr Duration kLongestRead = 30s;
-// A server with another key may just answer sooner than the call's own.
-constexpr Duration kOwnKeeperWithin = 2s;
 constexpr Duration kReopenWithin = 10s;
 // A keeper that forgot may have granted terms that nobody here knows of. None may be used twice.
 constexpr uint64_t kTermsSkipped = 1000;
-constexpr int kRandomBitsInHistory = 20;
 
 bool hears_only_others(const keeper::View& view) {
   return view.other_keeper && view.standing == keeper::Standing::kUnknown;
@@ -46,13 +41,8 @@ Position read_after(const Replica& replica) {
 
 }  // namespace
 
-bool KeeperElection::applies() const {
-  const LogStore& store = replica_.store;
-  return replica_.keeper.can_open() && (store.last() == 0 || store.keeper());
-}
-
 bool KeeperElection::creates() const {
-  return replica_.store.keeper() == kAnyKeeper && !call_exists_;
+  return replica_.store.is_kept() && replica_.store.seating().keeper == kAnyKeeper && !call_exists_;
 }
 
 // ---- Whose turn it is ----
@@ -70,6 +60,8 @@ void KeeperElection::note_leader() {
     refusals_ = 0;
     next_try_ = kLongAgo;
     obstacle_ = Obstacle::kNone;
+    meeting_is_over_ = false;
+    keepers_ledger_.reset();
   }
 }
 
@@ -84,6 +76,7 @@ Time KeeperElection::missed_since() const {
 
 Time KeeperElection::turn() const {
   if (creates()) return kLongAgo;
+  if (seats_members()) return replica_.leader.suspect_at();
   const MemberId self = replica_.id();
   const Time missed = missed_since();
   if (!replica_.attendance.has_joined())
@@ -132,11 +125,6 @@ uint32_t KeeperElection::supporters() const {
 // ---- The steps ----
 
 KeeperElection::Outcome KeeperElection::poll(Alarm& alarm) {
-  if (!applies()) {
-    state_ = Waiting{};
-    replica_.keeper.close();
-    return {};
-  }
   note_leader();
   // By value, since a step may change the state.
   return std::visit([&](auto state) { return step(state, alarm); }, state_);
@@ -148,7 +136,8 @@ KeeperElection::Outcome KeeperElection::step(const Waiting& /*waiting*/, Alarm& 
   if (keeper::Client* client = replica_.keeper.client();
       client && client->office() != Office::kNone)
     client->resign();
-  if (replica_.store.keeper() && replica_.leader.is_close()) {
+  if (seats_members()) return wait_beside_members(alarm);
+  if (replica_.store.is_kept() && replica_.leader.is_close()) {
     replica_.keeper.open().stay_connected(true);
   } else if (now < turn && replica_.leader.is_heard()) {
     replica_.keeper.close();
@@ -190,13 +179,26 @@ KeeperElection::Outcome KeeperElection::look_before_standing(Alarm& alarm) {
     return {};
   }
   if (view.standing == keeper::Standing::kBanned) return Verdict::kKicked;
+  // A lone host gives way to a second device, which must not end it only to be refused.
+  const Account* own = has_log && view.host.member == replica_.id()
+                           ? replica_.whole_ledger().present({view.host.member, view.host.boot})
+                           : nullptr;
+  if (own && replica_.whole_ledger().roster().members().size() == 1 &&
+      own->member.name != replica_.context.config.name && view.host_silence < kUnableFor) {
+    if (replica_.now() - replica_.started > 2 * kUnableFor && client.in_touch())
+      return Verdict::kOtherName;
+    client.refresh();
+    alarm.no_later_than(next_try_ = replica_.now() + kBetweenBallots);
+    return {};
+  }
   if (view.standing == keeper::Standing::kAdmitted &&
+      (has_log || read_through_ != std::pair(view.history, view.end)) &&
       (view.host_silence >= kUnableFor || view.host.member == replica_.id() || is_locked_out)) {
     stand(Purpose::kElect, kLongAgo);
     return {};
   }
   if (view.standing == keeper::Standing::kNoRecord && !has_log) {
-    replica_.keeper.close();  // the call's members are its council
+    replica_.keeper.close();  // the call is yet to be created, or imported
     wait(Obstacle::kNone, kBetweenVainTries);
   } else {
     const bool forgot = view.standing == keeper::Standing::kForgotten ||
@@ -234,8 +236,8 @@ KeeperElection::Outcome KeeperElection::step(const Checking& checking, Alarm& al
     alarm.no_later_than(checking.ends);
     return {};
   }
-  const std::pair own(history_of(replica_.store.council()), replica_.settled());
-  if (view.standing == keeper::Standing::kAdmitted &&
+  const std::pair own(replica_.store.seating().history, replica_.settled());
+  if (view.standing == keeper::Standing::kAdmitted && !seats_members() &&
       std::pair(view.history, view.end.position) >= own) {
     reopening_failure_ = "the rendezvous has lost none of its events";
     wait(Obstacle::kNone, {});
@@ -257,19 +259,21 @@ void KeeperElection::stand(Purpose purpose, Time out_of_turn_until) {
   keeper::Client& client = replica_.keeper.open();
   const keeper::View& view = client.view();
   const bool knows = view.standing >= keeper::Standing::kForgotten;
-  keeper::Reign reign{knows ? view.history : history_of(store.council()),
+  keeper::Reign reign{knows ? view.history : store.history(),
                       std::max(knows ? view.newest.term : 0, store.term()) + 1};
   // The keeper may be on an old disk. Members tell its branch from theirs only if the terms differ.
   if (purpose == Purpose::kElect && knows && view.host_silence >= kMeetingEndsAfter)
     reign.term += replica_.context.random.below(kTermsSkipped);
-  if (purpose == Purpose::kReopen) {
+  if (purpose == Purpose::kElect && wanted_term_ != 0)
+    reign.term = std::max(view.newest.term + 1, wanted_term_);
+  if (purpose == Purpose::kReopen || (purpose == Purpose::kCreate && store.imported())) {
     const Context& context = replica_.context;
     const Duration clock = context.config.wall_clock + (context.now - replica_.started);
-    const uint64_t last = std::max(view.newest.history, history_of(store.council()));
+    const uint64_t last = std::max(view.newest.history, store.history());
     const uint64_t began =
-        std::max<uint64_t>(std::max<int64_t>(clock / 1s, 0), (last >> kRandomBitsInHistory) + 1);
+        std::max<uint64_t>(std::max<int64_t>(clock / 1s, 0), (last >> kLowBitsInHistory) + 1);
     Random& random = replica_.context.random;
-    reign = {began << kRandomBitsInHistory | random.below(1 << kRandomBitsInHistory),
+    reign = {began << kLowBitsInHistory | random.below(1 << (kLowBitsInHistory - 1)),
              reign.term + kTermsSkipped + random.below(kTermsSkipped)};
     if (hears_only_others(view)) client.set_keeper({});
   }
@@ -285,7 +289,6 @@ KeeperElection::Outcome KeeperElection::step(const Standing& standing, Alarm& al
   const Time now = replica_.now();
   Outcome outcome;
   if (client.office() == Office::kElected) {
-    if (standing.purpose == Purpose::kReopen && !older_.load()) return {};
     outcome = take_office(standing);
   } else if (client.office() != Office::kStanding) {
     outcome = on_refusal(standing);
@@ -374,9 +377,10 @@ KeeperElection::Outcome KeeperElection::take_office(const Standing& standing) {
   LogEnd base{client.base().term, client.base().position};
   const bool was_empty = store.last() == 0;
   const bool opens = keeper::opens(standing.purpose);
-  const bool was_reopened = !opens && standing.reign.history > history_of(store.council());
+  const bool was_reopened =
+      !opens && start_of(standing.reign.history) > start_of(store.seating().history);
   // A member's committed entries may have brought a later term than this one.
-  if (store.term() >= standing.reign.term) {
+  if (store.term() >= standing.reign.term && standing.reign.term != wanted_term_) {
     wait(Obstacle::kNone, kBetweenBallots);
     return {};
   }
@@ -384,12 +388,15 @@ KeeperElection::Outcome KeeperElection::take_office(const Standing& standing) {
     stand(standing.purpose, replica_.now() + 2 * kPatience);
     return {};
   }
-  if (!opens && !skip_what_the_keeper_lacks()) {
+  if (waits_as_stranger()) return {};
+  const bool loses_events = would_lose_events();
+  if (!opens && !loses_events && !skip_what_the_keeper_lacks()) {
     wait(Obstacle::kNone, kBetweenBallots);
     return {};
   }
-  const bool fits = take_reading();
-  if (opens && client.view().may_take_back && !(fits && store.holds(base))) {
+  const bool fits = !loses_events && take_reading();
+  const bool may_replace = client.view().may_take_back || obstacle_ == Obstacle::kForked;
+  if (opens && may_replace && !(fits && store.holds(base))) {
     client.disown_base();
     base = {};
   } else if (!fits) {
@@ -397,12 +404,23 @@ KeeperElection::Outcome KeeperElection::take_office(const Standing& standing) {
   }
   if (base.position < replica_.settled() && (was_reopened || !store.holds(base)))
     return Verdict::kForked;
-  if (!store.holds(base) || (base.position < replica_.settled() && !opens)) {
+  if (!store.holds(base) ||
+      (base.position < replica_.settled() && !opens && store.seating_at(base.position).is_kept())) {
     wait(store.holds(base) ? Obstacle::kMustReopen : Obstacle::kUnreadable, kBetweenVainTries);
     if (standing.purpose == Purpose::kReopen) reopening_failure_ = why_waiting();
     return {};
   }
-  if (!opens) store.truncate(base.position);
+  // Members may have committed more than the keeper has, unless it was their whole council.
+  if (!opens && store.seating_at(base.position).is_kept()) store.truncate(base.position);
+  if (!opens && !store.is_kept()) {
+    if (wanted_term_ == 0) {
+      wait(Obstacle::kNone, {});
+    } else {
+      client.claim();
+      state_ = Claiming{standing.reign.term, replica_.now() + kIdlePatience};
+    }
+    return {};
+  }
   store.set_vote(standing.reign.term, replica_.id());
   const Duration silence =
       replica_.attendance.has_joined() ? Duration{} : client.view().host_silence;
@@ -411,10 +429,14 @@ KeeperElection::Outcome KeeperElection::take_office(const Standing& standing) {
                               (silence >= kMeetingEndsAfter || ledger.roster().members().empty());
   if (begins_meeting && was_empty && !ledger.account(replica_.id()))
     skip_earlier_meetings(client.view().servers == 1 ? base.position : client.view().kept);
-  Mandate mandate{
-      .by_keeper = {{standing.purpose, client.view().keeper.value_or(PublicKey{}), begins_meeting,
-                     std::min(silence, client.view().uptime), older_.take()}}};
-  mandate.council.push_back(keepers_seat(standing.reign.history));
+  const Mandate mandate{
+      .seating = {.council = with({}, kKeepersSeat),
+                  .history = opens ? standing.reign.history : store.seating().history,
+                  .keeper = client.view().keeper.value_or(kAnyKeeper),
+                  .policy = replica_.whole_ledger().policy()},
+      .by_keeper = standing.purpose,
+      .begins_meeting = begins_meeting,
+      .silence = std::min(silence, client.view().uptime)};
   state_ = Waiting{};
   obstacle_ = Obstacle::kNone;
   refusals_ = 0;
@@ -458,7 +480,7 @@ bool KeeperElection::skip_what_the_keeper_lacks() {
 // ---- Reading ----
 
 void KeeperElection::catch_up(bool may_skip) {
-  if (!applies() || !std::holds_alternative<Waiting>(state_) || replica_.now() < next_read_) return;
+  if (!std::holds_alternative<Waiting>(state_) || replica_.now() < next_read_) return;
   replica_.keeper.take_reading();
   keeper::Client& client = replica_.keeper.open();
   if (reads_whole_log_) client.read_whole_log();
@@ -475,6 +497,10 @@ KeeperElection::Outcome KeeperElection::step(const Reading& reading, Alarm& alar
     alarm.no_later_than(std::min(reading.ends, now + kTurn));
     return {};
   }
+  next_read_ = now + kBetweenReads;
+  state_ = Waiting{};
+  alarm.no_later_than(now);
+  if (seats_members()) return client.is_reading() ? Outcome{} : take_news(reading.may_skip);
   const keeper::View& view = client.view();
   const bool is_admitted = view.standing == keeper::Standing::kAdmitted;
   // A server that lags may hold entries that were never committed, so its log proves nothing.
@@ -489,9 +515,6 @@ KeeperElection::Outcome KeeperElection::step(const Reading& reading, Alarm& alar
       replica_.commit_through(std::min(view.kept, view.end.position));
   }
   if (reading.is_abroad) replica_.keeper.close();
-  next_read_ = now + kBetweenReads;
-  state_ = Waiting{};
-  alarm.no_later_than(now);
   return {};
 }
 
@@ -550,6 +573,8 @@ bool KeeperElection::take_reading() {
 }
 
 std::string KeeperElection::why_waiting() const {
+  if (obstacle_ == Obstacle::kNone && (seats_members() || keepers_ledger_))
+    return why_members_wait();
   const keeper::Client* client = replica_.keeper.client();
   switch (obstacle_) {
     case Obstacle::kHostObjects:
@@ -566,10 +591,14 @@ std::string KeeperElection::why_waiting() const {
              "folder, and keep the identity";
     case Obstacle::kFull:
       return "the rendezvous has no room to store this call's events. Try later, or use another";
+    case Obstacle::kForked:
+      return std::string(explain(Verdict::kForked)) +
+             ". Or `reopen` the call from this folder, in place of the other branch";
     case Obstacle::kNone:
       break;
   }
-  return replica_.store.keeper() && client && !client->in_touch() ? std::string(kKeeperSilent) : "";
+  return replica_.store.is_kept() && client && !client->in_touch() ? std::string(kKeeperSilent)
+                                                                   : "";
 }
 
 }  // namespace lanternhall::control

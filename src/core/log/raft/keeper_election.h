@@ -3,7 +3,6 @@
 #include <map>
 
 #include "core/log/raft/election.h"
-#include "core/log/raft/older_entries.h"
 
 namespace lanternhall::control {
 
@@ -19,18 +18,22 @@ inline constexpr std::string_view kKeeperReplaced =
     "another key. Events wait until it is back. Only if it is lost for good should a moderator "
     "`reopen` the call";
 
+// For an election in which members vote too.
+struct KeepersVote {
+  Term term = 0;
+};
+
 // Elections where the keeper is the council. Any member may stand, in turn: the root, then the
 // host's deputies, then the rest. There is no pre-vote, since the keeper asks the host before it
 // votes. The winner takes the keeper's log as it is, and so needs none of its own.
+// Where members hold seats, it reads what they lack, and gets the keeper's vote for their Election.
 class KeeperElection {
  public:
   // With a verdict, this peer has no place in the call.
-  using Outcome = std::variant<std::monostate, Mandate, Verdict>;
+  using Outcome = std::variant<std::monostate, Mandate, KeepersVote, Verdict>;
 
   explicit KeeperElection(Replica& replica) : replica_(replica) {}
 
-  // The keeper is the call's council, or this peer has no log that could say otherwise.
-  bool applies() const;
   // Another member misses the host.
   void on_suspicion(const Contact& from, const Suspicion& suspicion);
   // A member has named a leader, which this peer may not have reached yet.
@@ -48,17 +51,27 @@ class KeeperElection {
   // Fetches from the keeper what no member has given this peer. With `may_skip`, it goes on
   // without whatever the keeper lacks too.
   void catch_up(bool may_skip = false);
+
+  // These three are for a log whose council seats members. See Election::wants_keeper_for().
+  void want_vote_for(Term term) { wanted_term_ = term; }
+  bool lets_folders_vote() const;
+  void on_elected_by_members(Mandate& mandate);
+
   // For a peer that does not lead.
   Outcome poll(Alarm& alarm);
 
   bool is_reopening() const;
-  OlderEntries& older_entries() { return older_; }
   // Why the last try to reopen the call failed, once.
   std::string take_reopening_failure() { return std::exchange(reopening_failure_, {}); }
   // In words for a user, or empty if the keeper is not known to be the cause.
   std::string why_waiting() const;
 
  private:
+  // Most who join have been shown the host by then.
+  static constexpr Duration kLookAfter = 700ms;
+  // A server with another key may just answer sooner than the call's own.
+  static constexpr Duration kOwnKeeperWithin = 2s;
+
   enum class Obstacle : uint8_t {
     kNone,
     kHostObjects,
@@ -66,7 +79,8 @@ class KeeperElection {
     kMustReopen,
     kOtherKeeper,
     kUnreadable,
-    kFull
+    kFull,
+    kForked,
   };
   struct Waiting {};
   struct Standing {
@@ -84,10 +98,27 @@ class KeeperElection {
     bool is_abroad = false;  // at a keeper that this peer's log does not name
   };
 
+  // It has the keeper's vote, which counts beside those of members once it has written there.
+  struct Claiming {
+    Term term;
+    Time ends;
+    bool is_counted = false;
+  };
+
   Outcome step(const Waiting& waiting, Alarm& alarm);
   Outcome step(const Standing& standing, Alarm& alarm);
   Outcome step(const Checking& checking, Alarm& alarm);
   Outcome step(const Reading& reading, Alarm& alarm);
+  Outcome step(const Claiming& claiming, Alarm& alarm);
+
+  // In members_council.cpp.
+  bool seats_members() const { return replica_.store.last() > 0 && !replica_.store.is_kept(); }
+  bool has_news() const;
+  Outcome wait_beside_members(Alarm& alarm);
+  Outcome take_news(bool may_skip);
+  bool would_lose_events() const;
+  bool waits_as_stranger();
+  std::string why_members_wait() const;
 
   bool creates() const;
   Time missed_since() const;
@@ -111,8 +142,7 @@ class KeeperElection {
   void wait(Obstacle obstacle, Duration before_next_try);
 
   Replica& replica_;
-  std::variant<Waiting, Standing, Checking, Reading> state_;
-  OlderEntries older_{replica_.store};
+  std::variant<Waiting, Standing, Checking, Reading, Claiming> state_;
   Obstacle obstacle_ = Obstacle::kNone;
   std::string reopening_failure_;
   std::map<MemberId, Time> supporters_;
@@ -125,6 +155,12 @@ class KeeperElection {
   int refusals_ = 0;  // since it last had a host
   bool call_exists_ = false;
   bool reads_whole_log_ = false;
+  Term wanted_term_ = 0;
+  Time next_look_ = kLongAgo;
+  std::pair<HistoryId, keeper::LogEnd>
+      read_through_;  // the keeper's log, when it was last of no use
+  bool meeting_is_over_ = false;
+  std::unique_ptr<Ledger> keepers_ledger_;  // while this peer waits as a stranger
 };
 
 }  // namespace lanternhall::control

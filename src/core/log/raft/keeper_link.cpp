@@ -2,8 +2,16 @@
 
 namespace lanternhall::control {
 
+keeper::RecordId record_of(const PeerConfig& config) {
+  const CipherSuite& suite = *config.suite;
+  const Secret beacon = config.beacon.value_or(Secret{});
+  return keeper::record_of(
+      suite, config.is_set_aside ? suite.derive(beacon, "lanternhall 1 set aside") : beacon);
+}
+
 std::optional<PublicKey> KeeperLink::own_keeper() const {
-  return store_.keeper() == kAnyKeeper ? std::nullopt : store_.keeper();
+  const PublicKey& key = store_.seating().keeper;
+  return key == kAnyKeeper ? std::nullopt : std::optional(key);
 }
 
 keeper::Client& KeeperLink::open() {
@@ -15,7 +23,7 @@ keeper::Client& KeeperLink::open() {
            .boot = transport_.self().boot,
            .entropy = suite.derive(config.entropy, "keeper " + std::to_string(++opened_)),
            .servers = config.rendezvous,
-           .record = keeper::record_of(suite, config.beacon.value_or(Secret{})),
+           .record = record_of(config),
            .secret = config.call_secret,
            .code = config.invite_code,
            .earlier_secrets = retired_secrets_(),

@@ -10,6 +10,9 @@
 
 namespace lanternhall::control {
 
+// What the keeper knows the call by. A log that release 0.3 set aside has a record of its own.
+keeper::RecordId record_of(const PeerConfig& config);
+
 // This peer's connection to the keeper. It exists only while the peer hosts, may have to, or reads
 // there, so most members of a call never talk to the keeper.
 class KeeperLink final : private keeper::Client::Listener {
@@ -30,8 +33,6 @@ class KeeperLink final : private keeper::Client::Listener {
         store_(store),
         retired_secrets_(std::move(retired_secrets)) {}
 
-  // Invites of early releases name no record.
-  bool can_open() const { return context_.config.beacon.has_value(); }
   keeper::Client& open();
   void close();
   // Null while it is closed.

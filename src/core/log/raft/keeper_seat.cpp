@@ -7,42 +7,167 @@
 namespace lanternhall::control {
 namespace {
 
+using keeper::Office;
+using keeper::Purpose;
+
+constexpr Duration kBetweenBallots = 500ms;
+constexpr Duration kBetweenOpenings = 3s;
+// Of entries that members have committed while the keeper is silent. More are read again later.
+constexpr size_t kMostUnsavedBytes = 4'000'000;
+
 keeper::Snapshot for_keeper(const StoredSnapshot& snapshot) {
   return {{Summary::of(snapshot.bytes).end.term, snapshot.covers}, snapshot.bytes};
 }
 
-}  // namespace
-
-KeeperSeat::KeeperSeat(Replica& replica, keeper::Purpose purpose, std::vector<keeper::Entry> older)
-    : replica_(replica),
-      client_(replica.keeper.open()),
-      ledger_(replica.whole_ledger()),
-      must_open_(keeper::opens(purpose)),
-      older_(std::move(older)) {
-  if (!must_open_) client_.lead();
+// `older` are the entries just before the store's base.
+bool holds(const LogStore& store, std::span<const keeper::Entry> older, const keeper::LogEnd& end) {
+  if (end.position >= store.base())
+    return end.position > 0 && store.holds({end.term, end.position});
+  const Position first = store.base() - older.size();
+  return end.position > first && older[end.position - first - 1].term == end.term;
 }
 
-keeper::Entry KeeperSeat::next_entry() {
+}  // namespace
+
+KeeperSeat::KeeperSeat(Replica& replica, const Mandate& mandate)
+    : replica_(replica),
+      client_(replica.keeper.open()),
+      opens_(keeper::opens(mandate.by_keeper.value_or(Purpose::kElect))) {
+  if (opens_) confirmed_by_ = 0;
+  client_.stay_connected(true);
+}
+
+bool KeeperSeat::is_responsive() const {
+  return ledger_ && client_.office() == Office::kHosting && client_.stored() > 0 &&
+         client_.in_touch() && !client_.is_outbid();
+}
+
+bool KeeperSeat::has_lost_call() const {
+  const keeper::Standing standing = client_.view().standing;
+  return standing == keeper::Standing::kForgotten || standing == keeper::Standing::kNoRecord;
+}
+
+KeeperSeat::Wish KeeperSeat::wish() const {
   const LogStore& store = replica_.store;
-  const Position position = ledger_.applied() + 1;
-  keeper::Entry entry = entry_for_keeper(store.term_at(position), store.body_at(position));
+  const keeper::View& view = client_.view();
+  const Office office = client_.office();
+  if (store.is_kept()) {
+    if (office == Office::kUnseated) return has_lost_call() ? Wish::kReopen : Wish::kStepDown;
+    return client_.is_outbid() ? Wish::kStandAgain : Wish::kNone;
+  }
+  if (view.standing != keeper::Standing::kAdmitted) return Wish::kNone;
+  if (start_of(view.history) > start_of(store.history())) return Wish::kStepDown;
+  const bool has_no_vote =
+      office == Office::kNone || office == Office::kRefused || office == Office::kUnseated;
+  const bool is_outbid = has_no_vote ? view.newest.term >= store.term() : client_.is_outbid();
+  return is_outbid ? Wish::kStandAgain : Wish::kNone;
+}
+
+std::optional<PublicKey> KeeperSeat::take_key_to_confirm() {
+  if (client_.office() != Office::kElected || !opens_ || confirmed_by_) return std::nullopt;
+  confirmed_by_ = replica_.store.last() + 1;
+  return client_.view().keeper.value_or(kAnyKeeper);
+}
+
+void KeeperSeat::poll(Position sendable, Alarm& alarm) {
+  const Office office = client_.office();
+  if (office == Office::kStanding || lacks_entries_) return;
+  if (office != Office::kElected && office != Office::kHosting) {
+    ledger_.reset();
+    reads_ = false;
+    if (!replica_.store.is_kept()) ask_for_vote(alarm);
+    return;
+  }
+  if (!ledger_ && !opens_) go_on_from_base();
+  if (!ledger_ && opens_ && sendable > 0 && confirmed_by_ <= replica_.commit())
+    open_history(sendable);
+  if (ledger_) send(*ledger_, sendable);
+  if (client_.unsaved_bytes() > kMostUnsavedBytes && !client_.in_touch() &&
+      !replica_.store.is_kept())
+    client_.resign();
+}
+
+// In any later term than its own, a host that has been replaced could take the keeper back.
+void KeeperSeat::ask_for_vote(Alarm& alarm) {
+  const LogStore& store = replica_.store;
+  const keeper::View& view = client_.view();
+  if (view.standing == keeper::Standing::kUnknown || wish() != Wish::kNone) return;
+  if (replica_.now() < next_try_) return alarm.no_later_than(next_try_);
+  opens_ = view.standing != keeper::Standing::kAdmitted;
+  confirmed_by_.reset();
+  alarm.no_later_than(next_try_ = replica_.now() + (opens_ ? kBetweenOpenings : kBetweenBallots));
+  if (!opens_) return client_.stand({Purpose::kElect, {view.history, store.term()}, store.last()});
+  const bool is_being_reopened = start_of(view.newest.history) > start_of(store.history());
+  if (!has_lost_call() || is_being_reopened) return client_.refresh();
+  const bool has_log = view.standing == keeper::Standing::kForgotten;
+  const keeper::Reign reign{std::max(store.history(), view.newest.history + (has_log ? 1 : 0)),
+                            std::max(store.term(), view.newest.term + 1)};
+  const bool is_new = store.seating().keeper == kAnyKeeper && !has_log;
+  client_.stand({is_new ? Purpose::kCreate : Purpose::kReopen, reign, store.last()});
+}
+
+keeper::Entry KeeperSeat::next_entry(Ledger& ledger, std::span<const keeper::Entry> older) const {
+  const LogStore& store = replica_.store;
+  const Position position = ledger.applied() + 1;
+  const keeper::Entry* old =
+      position > store.base() ? nullptr : &older[older.size() - (store.base() - position) - 1];
+  keeper::Entry entry = old ? entry_for_keeper(old->term, old->body)
+                            : entry_for_keeper(store.term_at(position), store.body_at(position));
   entry.changes =
-      apply_for_keeper(store.entry_at(position), ledger_, *replica_.context.config.suite);
+      apply_for_keeper(decode_trusted(entry.body), ledger, *replica_.context.config.suite);
   return entry;
 }
 
-// The keeper's log stays, with its older chat, if this one goes on from it.
-void KeeperSeat::open_history() {
+// What an entry changes depends on the ledger before it, so that is built again if the keeper lags.
+// Nothing while that takes time.
+std::optional<Ledger> KeeperSeat::ledger_no_later_than(Position position) {
+  if (replica_.ledger().applied() <= position) return replica_.ledger();
+  Ledger ledger(replica_.transport);
+  if (const Snapshot snapshot = replica_.snapshots.no_later_than(position))
+    ledger.restore(*snapshot);
+  if (ledger.applied() >= replica_.store.oldest()) return ledger;
+  // This host has joined since. The keeper has what came before, and other members what lies
+  // between.
+  if (!std::exchange(reads_, true)) {
+    if (client_.office() == Office::kElected) client_.lead();
+    replica_.keeper.take_reading();
+    client_.read(0);
+    replica_.older_entries.fetch_after(position - 1);
+  }
+  if (client_.is_reading() || replica_.store.oldest() >= position) return std::nullopt;
+  return replica_.ledger_of_reading();
+}
+
+void KeeperSeat::go_on_from_base() {
   const LogStore& store = replica_.store;
-  const LogEnd kept{client_.base().term, client_.base().position};
-  std::vector<keeper::Entry> older = std::exchange(older_, {});
+  const keeper::LogEnd base = client_.base();
+  std::optional<Ledger> early = ledger_no_later_than(base.position);
+  if (!early) return;
+  Ledger& ledger = *early;
+  std::vector<keeper::Entry> older;
+  if (ledger.applied() < store.base()) {
+    if (!replica_.older_entries.load()) return;
+    older = replica_.older_entries.take();
+  }
+  lacks_entries_ = ledger.applied() + older.size() < store.base() || !holds(store, older, base);
+  if (lacks_entries_) return;
+  if (client_.office() == Office::kElected) client_.lead();
+  while (ledger.applied() < base.position) next_entry(ledger, older);
+  while (ledger.applied() < store.base()) client_.append(next_entry(ledger, older));
+  ledger_ = std::move(ledger);
+  replica_.keeper.take_reading();
+}
+
+// The keeper's log stays, with its older chat, if this one goes on from it.
+void KeeperSeat::open_history(Position through) {
+  const LogStore& store = replica_.store;
+  if (!replica_.older_entries.load()) return;
+  std::vector<keeper::Entry> older = replica_.older_entries.take();
   const Position first = store.base() - older.size();
-  const bool goes_on =
-      kept.position >= store.base()
-          ? kept.position > 0 && store.holds(kept)
-          : kept.position > first && older[kept.position - first - 1].term == kept.term;
+  const bool goes_on = holds(store, older, client_.base());
   keeper::Opening opening{.afresh = !goes_on};
-  Position after = goes_on ? kept.position : first;
+  Position after = goes_on ? client_.base().position : first;
+  Ledger& ledger = ledger_.emplace(replica_.ledger());
   if (!goes_on && first > 0) {
     const Ledger& applied = replica_.ledger();
     const Snapshot& earliest = replica_.snapshots.first();
@@ -53,31 +178,26 @@ void KeeperSeat::open_history() {
     opening.snapshot = for_keeper(snapshot);
   }
   for (; after < store.base(); ++after) opening.entries.push_back(std::move(older[after - first]));
-  while (ledger_.applied() < store.last()) ledger_.apply(store.entry_at(ledger_.applied() + 1));
-  while (after++ < store.last()) {
+  while (ledger.applied() < through) ledger.apply(store.entry_at(ledger.applied() + 1));
+  while (after++ < through) {
     const ByteView body = store.body_at(after);
     opening.entries.push_back({store.term_at(after), {body.begin(), body.end()}});
   }
-  Position position = store.last() - opening.entries.size();
+  Position position = through - opening.entries.size();
   for (keeper::Entry& entry : opening.entries) {
     entry = entry_for_keeper(entry.term, entry.body);
-    if (++position <= ledger_.deleted_through())
+    if (++position <= ledger.deleted_through())
       entry.body.resize(entry.body.size() - std::exchange(entry.text_bytes, 0));
   }
-  opening.access = access_list(ledger_, replica_.context.config);
+  opening.access = access_list(ledger, replica_.context.config);
   client_.open(std::move(opening));
 }
 
-// A new call's first write waits until here, so that it has its creator's join.
-void KeeperSeat::poll() {
-  if (std::exchange(must_open_, false)) open_history();
-  if (client_.office() != keeper::Office::kHosting) return;
-  while (ledger_.applied() < replica_.store.last()) client_.append(next_entry());
+void KeeperSeat::send(Ledger& ledger, Position through) {
+  while (ledger.applied() < through) client_.append(next_entry(ledger, {}));
   const Snapshot& start = replica_.snapshots.start_of_meeting();
-  if (start && std::exchange(offered_, start) != start &&
-      Summary::of(start->bytes).end.term == replica_.store.term()) {
-    client_.offer(for_keeper(*start));
-  }
+  if (!start || start->covers > ledger.applied() || std::exchange(offered_, start) == start) return;
+  if (start->covers > client_.base().position) client_.offer(for_keeper(*start));
 }
 
 }  // namespace lanternhall::control

@@ -1,28 +1,52 @@
 #pragma once
 
-#include "core/log/raft/replica.h"
+#include "core/log/raft/election.h"
 
 namespace lanternhall::control {
 
-// The host's side of the keeper's seat, for one term. It sends the keeper each entry, with what
-// that changes in the access list.
+// The host's dealings with the keeper in one term, whether or not that has a seat. It sends the
+// keeper each entry, with what that changes in the access list. A host whom members elected first
+// asks for the keeper's vote in the same term, and gives a keeper that has lost the call all of it.
 class KeeperSeat {
  public:
-  // The keeper has elected this peer for that purpose, and the term has no entry yet.
-  KeeperSeat(Replica& replica, keeper::Purpose purpose, std::vector<keeper::Entry> older);
+  enum class Wish : uint8_t {
+    kNone,
+    kStepDown,    // the call has another host, or has been reopened
+    kStandAgain,  // the keeper has voted in this term or a later one
+    kReopen,      // the keeper is the council, and has lost events
+  };
 
-  void poll();
+  // The term has no entry yet.
+  KeeperSeat(Replica& replica, const Mandate& mandate);
+
+  // Gives the keeper's key, if a council that names it must be appended now. Once members alone
+  // have committed that, the keeper has elected nobody else before it lost the call.
+  std::optional<PublicKey> take_key_to_confirm();
+  // `sendable`: how far the log would be committed if the keeper stored all of it, or 0.
+  void poll(Position sendable, Alarm& alarm);
+
+  Wish wish() const;
   const keeper::Client& client() const { return client_; }
+  // It takes this host's entries, as far as anyone knows.
+  bool is_responsive() const;
 
  private:
-  keeper::Entry next_entry();
-  void open_history();
+  bool has_lost_call() const;
+  void ask_for_vote(Alarm& alarm);
+  std::optional<Ledger> ledger_no_later_than(Position position);
+  void go_on_from_base();
+  void open_history(Position through);
+  keeper::Entry next_entry(Ledger& ledger, std::span<const keeper::Entry> older) const;
+  void send(Ledger& ledger, Position through);
 
   Replica& replica_;
   keeper::Client& client_;
-  Ledger ledger_;  // as far as the keeper has been sent the log
-  bool must_open_;
-  std::vector<keeper::Entry> older_;  // see KeepersVote
+  bool opens_;
+  std::optional<Position> confirmed_by_;  // the entry that must be committed before an opening
+  std::optional<Ledger> ledger_;          // as far as the keeper has been sent the log
+  bool lacks_entries_ = false;            // that would go on from the keeper's log
+  bool reads_ = false;
+  Time next_try_ = kLongAgo;
   Snapshot offered_;
 };
 

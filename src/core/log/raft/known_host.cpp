@@ -35,11 +35,6 @@ void KnownHost::on_able(Time at, MemberId its_root, Position commit) {
   root_ = its_root;
 }
 
-void KnownHost::forget_term() {
-  term_ = 0;
-  ahead_.clear();
-}
-
 void KnownHost::on_succession(const MemberList& voters) {
   if (voters == succession_) return;
   succession_ = voters;

@@ -39,8 +39,6 @@ class KnownHost {
   void on_succession(const MemberList& voters);
   void begin_hosting(const Seat& self, Term term);
   void end_hosting();
-  // Terms of one history say nothing of another's.
-  void forget_term();
 
   // The next host goes on counting them, and may be this peer.
   void keep_absences(const Absences& absences) { absences_ = absences; }

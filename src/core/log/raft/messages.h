@@ -2,7 +2,6 @@
 
 #include "core/boundary/context.h"
 #include "core/log/store/entry.h"
-#include "core/log/store/lineage.h"
 #include "core/membership/ledger.h"
 
 // Everything that travels on Channel::kLog: a byte for the type, the fields, the sender's history.
@@ -22,7 +21,6 @@ enum class MessageType : uint8_t {
   kNews,
   kFetch,
   kSnapshotPart,
-  kAncestry,
   kDistances,
   kUnmuted,
   kUnsaved,
@@ -96,10 +94,11 @@ struct AppendReply {
   Voice voice = Voice::kNone;
   uint64_t rest = 0;           // numbers a rest that waits for Append::released
   bool owes_transfer = false;  // it is unfit, but was crowned for a request
+  bool is_tab = false;
 
   static void fields(auto& self, auto& codec) {
     codec(self.term, self.stamp, self.matched, self.stored, self.commit, self.rejected,
-          self.try_after, self.notice, self.fitness, self.voice, self.rest);
+          self.try_after, self.notice, self.fitness, self.voice, self.rest, self.is_tab);
     if (self.fitness != Fitness::kFit) codec(self.owes_transfer);
   }
 };
@@ -112,15 +111,13 @@ struct Knock {
   Secret secret_pass{};                // see pass_for()
   std::optional<Secret> pass;          // the same for the invite's code
   std::optional<MemberId> via;         // who first passed it on, and will pass a refusal back
-  Reach log;                           // its sender's, while it has yet to get in
   std::optional<Secret> folders_pass;  // for its folder's secret, if it was given another
 
   bool shows(const Secret& its_secret_pass) const {
     return secret_pass == its_secret_pass || folders_pass == its_secret_pass;
   }
   static void fields(auto& self, auto& codec) {
-    codec(self.name, self.replaces, self.secret_pass, self.pass, self.via, self.log,
-          self.folders_pass);
+    codec(self.name, self.replaces, self.secret_pass, self.pass, self.via, self.folders_pass);
   }
 };
 

@@ -9,7 +9,7 @@
 
 namespace lanternhall::control {
 
-// Loads the entries that only the disk still holds, so that a reopening can upload them too.
+// Loads the entries that only the disk still holds, for a keeper that lacks them.
 class OlderEntries {
  public:
   explicit OlderEntries(const LogStore& store) : store_(store) {}
@@ -19,6 +19,10 @@ class OlderEntries {
     wanted_ = !failed_ && reached() < store_.base();
     return !wanted_;
   }
+  // The disk lacks some too, so other members are asked for all after that one.
+  void fetch_after(Position position) { needed_after_ = position; }
+  Position needed_after() const { return needed_after_; }
+
   std::optional<DiskRead> next_read() {
     if (!std::exchange(wanted_, false) || std::exchange(reading_, true)) return std::nullopt;
     return DiskRead{reached(), kBytesInARead};
@@ -49,6 +53,7 @@ class OlderEntries {
 
   const LogStore& store_;
   std::vector<keeper::Entry> entries_;
+  Position needed_after_ = UINT64_MAX;
   bool wanted_ = false;
   bool reading_ = false;
   bool failed_ = false;

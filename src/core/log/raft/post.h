@@ -12,7 +12,7 @@ class Post {
       : context_(context), transport_(transport), store_(store) {}
 
   void write(Message& message, const auto& body) const {
-    Encoder{message}(body.kType, body, store_.lineage().id());
+    Encoder{message}(body.kType, body, store_.history());
   }
   void send(MemberId to, const auto& body, int copies = 1, Priority priority = Priority::kControl) {
     Message message(Channel::kLog, priority);

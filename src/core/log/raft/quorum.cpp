@@ -5,34 +5,36 @@
 namespace lanternhall::control {
 
 void Tally::add(const Seat& run, bool may_stand_in, bool forgetful) {
-  if (council_.contains(run)) {
+  if (seating_.council.contains(run)) {
     ++seated_;
-  } else if (may_stand_in && (seat_of(council_, run.member) || run.member == third_)) {
+  } else if (may_stand_in && electors(seating_).contains(run.member)) {
     if (!forgetful || !std::exchange(has_forgetful_, true)) ++restarted_;
   }
 }
 
+void Tally::add_keeper() {
+  has_keeper_ = true;
+  if (seating_.seats_keeper()) ++seated_;
+}
+
 bool Tally::elects() const {
-  const size_t everyone = council_.size() + (third_ == kNobody ? 0 : 1);
-  return seated_majority() || seated_ + restarted_ >= std::min(majority(council_) + 1, everyone);
+  if (seating_.is_joint && !has_keeper_) return false;
+  const size_t voters = seated_ + restarted_;
+  if (seated_majority()) return true;
+  // Either of two may have gone on with the third or the keeper, and come back with an old folder.
+  if (seating_.council.size() == 2)
+    return voters == electors(seating_).size() && (has_keeper_ || seating_.is_imported());
+  return voters > majority(seating_.council);
 }
 
-MemberList electors(const LogStore& store) {
+MemberList electors(const Seating& seating) {
   MemberList members;
-  if (store.keeper()) return members;
-  for (const Seat& seat : store.council()) members.push_back(seat.member);
-  if (store.third() != kNobody) members.push_back(store.third());
+  for (const Seat& seat : seating.council) {
+    if (seat != kKeepersSeat) members.push_back(seat.member);
+  }
+  const MemberId third = seating.is_imported() ? seating.imported_third : seating.third.member;
+  if (third != kNobody) members.push_back(third);
   return members;
-}
-
-bool is_last_writer(const LogStore& store, MemberId member) {
-  return is_small(store.council()) && seat_of(store.council(), member) && store.wrote_last() &&
-         !store.is_forgetful();
-}
-
-bool may_be_ahead_of_its_writer(const LogStore& store, MemberId member) {
-  return store.writer_had() && store.council().size() == 2 && seat_of(store.council(), member) &&
-         !store.is_forgetful();
 }
 
 }  // namespace lanternhall::control

@@ -39,6 +39,17 @@ void Replica::build_whole_ledger() {
   }
 }
 
+Ledger Replica::ledger_of_reading() const {
+  const KeeperLink::Reading& reading = keeper.reading();
+  Ledger ledger(transport);
+  if (reading.snapshot)
+    ledger.restore({reading.snapshot->covers.position, reading.snapshot->bytes});
+  for (const keeper::Entry& read : reading.entries) {
+    if (const std::optional<Entry> entry = decode(read.body)) ledger.apply(*entry);
+  }
+  return ledger;
+}
+
 bool Replica::has_kicked(MemberId member) {
   const auto is_kicked_in = [member](const Ledger& ledger) {
     const Account* account = ledger.account(member);
@@ -49,12 +60,13 @@ bool Replica::has_kicked(MemberId member) {
 
 Seat Replica::counted_run(MemberId elector) {
   if (const Seat* seat = seat_of(store.council(), elector)) return *seat;
+  if (store.seating().third.member == elector) return store.seating().third;
   const Account* account = whole_ledger().account(elector);
   return {elector, account ? account->boot : BootId{}};
 }
 
 Duration Replica::slowest_round_trip() const {
-  if (const keeper::Client* client = keeper.client(); client && store.keeper())
+  if (const keeper::Client* client = keeper.client(); client && store.is_kept())
     return client->round_trip();
   Duration slowest{};
   for (const MemberId member : electors(store)) {
@@ -120,17 +132,14 @@ bool Replica::restore(const StoredSnapshot& snapshot) {
 void Replica::poll_store(Alarm& alarm) {
   context.holds_log = store.last() > 0;
   if (leader.is_heard()) whole_ledger_.reset();
-  if (ledger_.present(seat())) store.on_let_in();
   if (ledger_.council().contains(seat())) {
     store.set_tenants(Tenants::only(seat().boot));
   } else if (leader.id() != kNobody || (store.durable() == 0 && store.last() > 0)) {
     // A new folder is named with its first write, so that a seat need not wait for another.
     take_tenancy();
   }
-  if (store.keeper()) {
-    const keeper::Client* client = keeper.client();
+  if (const keeper::Client* client = keeper.client(); client || store.is_kept())
     store.set_kept(commit_, client ? client->receipt() : store.receipt());
-  }
   if (attendance.is_leaving()) store.hurry();
   store.poll(alarm);
 }

@@ -9,9 +9,9 @@
 #include "core/log/raft/known_host.h"
 #include "core/log/raft/known_leader.h"
 #include "core/log/raft/known_tree.h"
+#include "core/log/raft/older_entries.h"
 #include "core/log/raft/post.h"
 #include "core/log/raft/snapshots.h"
-#include "core/log/store/second_copy.h"
 #include "core/membership/ledger.h"
 
 namespace lanternhall::control {
@@ -29,17 +29,17 @@ class Replica {
   Position commit() const { return commit_; }
   // No entry up to here may be replaced. After a restart it can be ahead of commit().
   Position settled() const { return std::max(commit_, store.kept()); }
-  // What members may be told is committed.
-  Position shared_commit() const { return second_copy.shared(commit_); }
   // No more than is applied, so that a kick has taken effect before anything after it goes out.
-  Position shareable() const { return std::min(ledger_.applied(), shared_commit()); }
+  Position shareable() const { return ledger_.applied(); }
   const Ledger& ledger() const { return ledger_; }
   // The ledger as it would be if the whole log were committed. After a restart, none is known to
   // be.
   const Ledger& whole_ledger();
+  // What has been read of the keeper's log builds, if that was read from its beginning.
+  Ledger ledger_of_reading() const;
   // By the whole log, but for a kick that may never have been committed.
   bool has_kicked(MemberId member);
-  // The run of an elector that has its seat. For the third of a council of two, its last to join.
+  // The run of an elector that has its seat. For the third of an imported pair, its last to join.
   Seat counted_run(MemberId elector);
   // Until its removal is committed, a voter may still be needed in an election.
   bool has_seat(MemberId member) const {
@@ -86,7 +86,7 @@ class Replica {
   const Time started;
   Revision revision;
   LogStore store;
-  SecondCopy second_copy{store, context.driver};
+  OlderEntries older_entries{store};
   Snapshots snapshots{store, ledger_};
   Attendance attendance{context, store, revision};
   KnownLeader leader{context, id()};

@@ -23,19 +23,19 @@ constexpr Duration kLastCall = 2s;
 }  // namespace
 
 Replication::Replication(Replica& replica, const Mandate& mandate)
-    : replica_(replica), term_(replica.store.term()), first_position_(replica.store.last() + 1) {
-  KeepersVote vote = mandate.by_keeper.value_or(KeepersVote{});
-  if (mandate.by_keeper) keeper_.emplace(replica, vote.purpose, std::move(vote.older));
+    : replica_(replica),
+      term_(replica.store.term()),
+      first_position_(replica.store.last() + 1),
+      keeper_(replica, mandate) {
   append(Entry{.kind = EntryKind::kCouncil,
-               .council = mandate.council,
-               .third = mandate.council.size() == 2 ? replica.store.third() : kNobody,
-               .key = vote.key,
-               .begins_meeting = vote.begins_meeting});
+               .seating = mandate.seating,
+               .begins_meeting = mandate.begins_meeting});
   const Position inherited = first_position_ - 1;
   // What the winner had to read from the keeper, the others lack too.
-  const Position shared = keeper_ && replica.attendance.has_joined() ? replica.commit() : inherited;
+  const Position shared =
+      mandate.by_keeper && replica.attendance.has_joined() ? replica.commit() : inherited;
   for (Progress& member : members_) member.resume_after = member.sent_through = shared;
-  inherit_absences(vote.silence);
+  inherit_absences(mandate.silence);
   for (const Backer& backer : mandate.backers) {
     if (Progress* member = find(backer.run.member)) {
       member->run = backer.run;
@@ -94,8 +94,8 @@ void Replication::turn_to_run(Progress& member, BootId boot) {
   const Seat run{member.run.member, boot};
   const Time now = replica_.now();
   member = {.run = run,
-            .resume_after = replica_.shared_commit(),
-            .sent_through = replica_.shared_commit(),
+            .resume_after = replica_.commit(),
+            .sent_through = replica_.commit(),
             .admitted_run_missed_since =
                 replica_.ledger().present(run) ? kNever : now - member.absence(now),
             .close = member.close};
@@ -163,16 +163,18 @@ void Replication::order_take_over(MemberId member) {
 
 void Replication::append(ByteView body) {
   LogStore& store = replica_.store;
-  const Council previous = store.council();
-  store.append(term_, body, LogStore::Origin::kOwn);
+  store.append(term_, body);
   store.hurry();
   awaiting_commit_since_ = std::min(awaiting_commit_since_, replica_.now());
-  if (store.council_position() == store.last()) note_council(previous);
+  if (store.council_position() == store.last()) {
+    replica_.trace_council(TraceKind::kVotersProposed, store.council(), store.last());
+    update_members();
+  }
   note_what_waits_for_the_disk();
   for (const Seat& seat : store.council()) {
     if (Progress* voter = find(seat.member)) prod(*voter);
   }
-  if (keeper_) forewarn_deputies();
+  if (store.is_kept()) forewarn_deputies();
 }
 
 // The heir becomes the root before it has read the keeper's log, and must obey this order then.
@@ -193,25 +195,10 @@ void Replication::forewarn_deputies() {
   }
 }
 
-void Replication::note_council(const Council& previous) {
-  const LogStore& store = replica_.store;
-  last_companion_ = kNobody;
-  if (store.council().size() == 1 && previous.size() > 1) {
-    // A second companion's word would say nothing for the disk of the first.
-    if (!replica_.second_copy.awaited()) {
-      last_companion_ = previous[previous[0].member == replica_.id() ? 1 : 0].member;
-    }
-    replica_.second_copy.await(replica_.commit() + 1);
-  }
-  replica_.trace_council(TraceKind::kVotersProposed, store.council(), store.last());
-  update_members();
-}
-
 // After a power cut, a log that is ahead of this disk blocks the election, unless its holder can
-// stand itself. It cannot if the log ends in a small council, or in one that has no seat for it.
+// stand itself. It cannot if the log ends in a council that has no seat for it.
 void Replication::note_what_waits_for_the_disk() {
   const LogStore& store = replica_.store;
-  if (is_small(store.council())) small_through_ = store.last();
   if (store.council_position() <= replica_.ledger().applied()) return;
   for (const Seat& seat : replica_.ledger().council()) {
     Progress* voter = find(seat.member);
@@ -219,65 +206,57 @@ void Replication::note_what_waits_for_the_disk() {
   }
 }
 
-const Progress* Replication::parting_companion() const {
-  const Progress* member = replica_.second_copy.awaited() ? find(last_companion_) : nullptr;
-  return member && member->departing(replica_.now()) ? member : nullptr;
-}
-
 Progress Replication::keepers_progress() const {
-  const keeper::Client& client = keeper_->client();
-  return {.run = replica_.store.council()[0],
-          .stored = client.stored(),
-          .last_heard = client.confirmed_at(),
-          .answered_through = client.confirmed_at()};
+  // It is asked only once a second while there is nothing to store.
+  return {.stored = keeper().stored(),
+          .last_heard = keeper_.is_responsive() ? replica_.now() : keeper().confirmed_at(),
+          .answered_through = keeper().confirmed_at()};
 }
 
 template <class T>
-T Replication::reached_by_majority(T own, const auto& field, T nothing) const {
-  const Council& council = replica_.store.council();
-  ShortList<T, kMaxSeats> values;
-  for (const Seat& seat : council) {
+T Replication::reached_by_majority(T own, const auto& field, T nothing,
+                                   const Progress& keeper) const {
+  return replica_.store.seating().reached([&](const Seat& seat) -> T {
+    if (seat == kKeepersSeat) return std::invoke(field, keeper);
     const Progress* voter = find(seat.member);
-    if (keeper_ && seat.member == kKeeperId) {
-      values.push_back(std::invoke(field, keepers_progress()));
-    } else if (voter && voter->run == seat) {
-      values.push_back(std::invoke(field, *voter));
-    } else {
-      values.push_back(seat == replica_.seat() ? own : nothing);
-    }
-  }
-  std::ranges::partial_sort(values, values.end(), std::greater{});
-  return values[majority(council) - 1];
+    if (voter && voter->run == seat) return std::invoke(field, *voter);
+    return seat == replica_.seat() ? own : nothing;
+  });
+}
+
+// The keeper's log can only grow, so it is sent no entry that a later host might lack.
+Position Replication::sendable_to_keeper() const {
+  const LogStore& store = replica_.store;
+  const Position stored = reached_by_majority(store.durable(), &Progress::stored, Position{0},
+                                              {.stored = store.last()});
+  const Position safe = std::max(stored, replica_.commit());
+  return safe >= first_position_ ? safe : 0;
 }
 
 Time Replication::majority_heard_at() const {
-  return reached_by_majority(kNever, &Progress::last_heard, kLongAgo);
+  return reached_by_majority(kNever, &Progress::last_heard, kLongAgo, keepers_progress());
 }
 
 Time Replication::confirmed_at() const {
   return std::min(awaiting_commit_since_,
-                  reached_by_majority(replica_.now(), &Progress::answered_through, kLongAgo));
+                  reached_by_majority(replica_.now(), &Progress::answered_through, kLongAgo,
+                                      keepers_progress()));
 }
 
 bool Replication::lacks_disks() const {
   const auto writes = [](const Progress& voter) { return voter.fitness != Fitness::kCannotWrite; };
-  return !reached_by_majority(!replica_.store.failing(), writes, true);
+  return !reached_by_majority(!replica_.store.failing(), writes, true, {});
 }
 
 void Replication::advance_commit() {
   const LogStore& store = replica_.store;
-  // With that entry, its disk can no longer resume the council of two.
-  const Progress* parting = parting_companion();
-  if (parting && parting->stored >= store.council_position()) replica_.second_copy.on_stored();
   if (replica_.commit() == store.last()) return;
-  const Position stored = reached_by_majority(store.durable(), &Progress::stored, Position{0});
+  const Position stored =
+      reached_by_majority(store.durable(), &Progress::stored, Position{0}, keepers_progress());
   // Copies of an earlier term's entry prove nothing until one of this term follows it.
   if (stored <= replica_.commit() || stored < first_position_) return;
   replica_.commit_through(stored);
   awaiting_commit_since_ = stored == store.last() ? kNever : replica_.now();
-  if (store.council().size() > 1 && stored >= store.council_position()) {
-    replica_.second_copy.on_stored();
-  }
 }
 
 void Replication::on_reply(const Contact& from, const AppendReply& reply) {
@@ -290,6 +269,7 @@ void Replication::on_reply(const Contact& from, const AppendReply& reply) {
   member->lacks_keeper = reply.fitness == Fitness::kLacksKeeper;
   member->fitness = member->lacks_keeper ? Fitness::kFit : reply.fitness;
   member->owes_transfer = reply.owes_transfer;
+  member->is_tab = reply.is_tab;
   member->voice = reply.voice;
   member->notice = std::max(member->notice, reply.notice);
   member->commit = std::max(member->commit, reply.commit);
@@ -299,7 +279,7 @@ void Replication::on_reply(const Contact& from, const AppendReply& reply) {
   }
   take_progress(*member, reply);
   if (member->close || member->urgent) return;
-  const Duration idle = keeper_ ? kIdleIntervalUnderKeeper : kIdleInterval;
+  const Duration idle = replica_.store.is_kept() ? kIdleIntervalUnderKeeper : kIdleInterval;
   member->due = member->notice < newest_heir_notice_
                     ? std::min(member->due, now + replica_.post.timeout(from.id))
                     : member->last_sent + replica_.context.random.jittered(idle);
@@ -335,23 +315,27 @@ Position Replication::sendable_through(const Progress& member) const {
   const LogStore& store = replica_.store;
   if (store.council().contains(member.run)) {
     const Position safe = std::max(store.durable(), replica_.commit());
-    return safe < std::max(small_through_, member.unseated_through) ? safe : store.last();
+    return safe < member.unseated_through ? safe : store.last();
   }
-  if (&member == parting_companion()) return std::min(replica_.commit(), store.council_position());
-  return std::max(replica_.shared_commit(), member.forewarned_through);
+  return std::max(replica_.commit(), member.forewarned_through);
 }
 
 bool Replication::far_behind(const Progress& member, Position held) const {
   return held < replica_.snapshots.meeting_began() ||
          held < replica_.ledger().withheld_from(member.run.member) ||
-         replica_.store.bytes_between(held, replica_.shared_commit()) > kMostBytesBehind;
+         replica_.store.bytes_between(held, replica_.commit()) > kMostBytesBehind;
 }
 
 void Replication::poll(Alarm& alarm) {
-  if (keeper_) keeper_->poll();
+  if (const std::optional<PublicKey> key = keeper_.take_key_to_confirm()) {
+    Entry same{.kind = EntryKind::kCouncil, .seating = replica_.store.seating()};
+    same.seating.keeper = *key;
+    append(same);
+  }
+  keeper_.poll(sendable_to_keeper(), alarm);
   const Position was_durable = std::exchange(durable_at_last_poll_, replica_.store.durable());
   for (Progress& member : members_) {
-    const bool waited = was_durable < std::max(small_through_, member.unseated_through);
+    const bool waited = was_durable < member.unseated_through;
     if (waited && was_durable < durable_at_last_poll_ && member.close &&
         member.sent_through < sendable_through(member)) {
       prod(member);
@@ -370,12 +354,12 @@ Append Replication::heading_for(const Progress& member) const {
                 .host_root = replica_.host.root(),
                 .begun = notice_ > 0,
                 .take_over = member.run == taking_over_ && member.matched == replica_.store.last(),
-                .commit = replica_.shared_commit(),
+                .commit = replica_.commit(),
                 .regard = member.needed ? Regard::kNeeded : Regard::kNone,
                 .released = member.released};
-  if (append.regard == Regard::kNone && keeper_ && keeper_->client().view().full)
-    append.regard = Regard::kNoChat;
-  if (member.silent_since < replica_.now() - (keeper_ ? kUnheardUnderKeeperAfter : kUnheardAfter))
+  if (append.regard == Regard::kNone && keeper().view().full) append.regard = Regard::kNoChat;
+  if (member.silent_since <
+      replica_.now() - (replica_.store.is_kept() ? kUnheardUnderKeeperAfter : kUnheardAfter))
     append.regard = Regard::kUnheard;
   if (member.notice < notice_) {
     append.notice = notice_;
@@ -436,11 +420,10 @@ void Replication::serve(Progress& member) {
   if (const Contact* contact = replica_.transport.find(id)) find_run(*contact);
   const Duration timeout = replica_.post.timeout(member.run.member);
   const Duration silence = now - std::min(member.silent_since, now);
-  const bool takes_entries = member.close || &member == parting_companion();
-  if (!takes_entries || far_behind(member, member.resume_after)) {
-    member.resume_after = member.sent_through = replica_.shared_commit();
+  if (!member.close || far_behind(member, member.resume_after)) {
+    member.resume_after = member.sent_through = replica_.commit();
   }
-  const bool listening = takes_entries && silence < kEntriesUnwantedAfter + timeout;
+  const bool listening = member.close && silence < kEntriesUnwantedAfter + timeout;
   const Position through = listening ? sendable_through(member) : 0;
   // A path that drops long datagrams must not cost the heartbeats too.
   const bool long_resend =

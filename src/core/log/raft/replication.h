@@ -40,6 +40,7 @@ struct Progress {
   Fitness fitness = Fitness::kFit;
   bool owes_transfer = false;
   bool lacks_keeper = false;
+  bool is_tab = false;
   std::optional<Voice> voice;      // once it has replied
   Time unwanted_until = kLongAgo;  // its leave or kick waits for its seat to go
   Position overdue = 0;            // an entry that it has been slow to store, until it has that
@@ -75,8 +76,8 @@ class Replication {
   // So many voters cannot write that the rest are no majority.
   bool lacks_disks() const;
   Absences absences() const;
-  // Null unless the keeper is the council.
-  const keeper::Client* keeper() const { return keeper_ ? &keeper_->client() : nullptr; }
+  const KeeperSeat& keeper_seat() const { return keeper_; }
+  const keeper::Client& keeper() const { return keeper_.client(); }
 
   void append(const Entry& entry) { append(encode(entry)); }
   void append(ByteView body);
@@ -93,8 +94,6 @@ class Replication {
   const Progress* find(MemberId member) const;
   // Forgets an earlier run's progress.
   Progress* find_run(const Contact& contact);
-  // The member that had the second seat, if it is on its way out and has yet to store that.
-  const Progress* parting_companion() const;
 
   void set_close(Progress& member, bool close);
   void prod(Progress& member);
@@ -105,7 +104,7 @@ class Replication {
 
  private:
   Progress keepers_progress() const;
-  void note_council(const Council& previous);
+  Position sendable_to_keeper() const;
   void forewarn_deputies();
   void note_what_waits_for_the_disk();
   void inherit_absences(Duration of_everyone);
@@ -118,21 +117,19 @@ class Replication {
   void serve(Progress& member);
   void take_progress(Progress& member, const AppendReply& reply);
   template <class T>
-  T reached_by_majority(T own, const auto& field, T nothing) const;
+  T reached_by_majority(T own, const auto& field, T nothing, const Progress& keeper) const;
 
   Replica& replica_;
   const Term term_;
   const Position first_position_;
-  std::optional<KeeperSeat> keeper_;
+  KeeperSeat keeper_;
   std::vector<Progress> members_;
   Duration missed_before_{};  // for each member whose join is older than this term
   Time awaiting_commit_since_ = kNever;
-  Position small_through_ = 0;  // the last entry made under a small council
   Position durable_at_last_poll_ = 0;
   uint64_t notice_ = 0;
   uint64_t newest_heir_notice_ = 0;
-  std::optional<Seat> taking_over_;    // a later run would not know what it stands for
-  MemberId last_companion_ = kNobody;  // while the council is of one, and came from one of two
+  std::optional<Seat> taking_over_;  // a later run would not know what it stands for
 };
 
 }  // namespace lanternhall::control

@@ -35,13 +35,21 @@ void Snapshots::on_meeting_began() {
 
 void Snapshots::store_those_due(const Driver& driver) {
   for (; !due_.empty() && due_.front().after_index <= driver.taken_through(); due_.pop_front()) {
-    store_.compact(*due_.front().snapshot);
+    stored_ = due_.front().snapshot;
+    store_.compact(*stored_);
   }
 }
 
 void Snapshots::on_join(MemberId member, bool arrives) {
   std::erase_if(from_before_, [&](const auto& kept) { return !ledger_.roster().find(kept.first); });
   if (offered_ && arrives) from_before_[member] = offered_;
+}
+
+Snapshot Snapshots::no_later_than(Position position) const {
+  for (const Snapshot* snapshot : {&newest_, &offered_, &stored_, &first_}) {
+    if (*snapshot && (*snapshot)->covers <= position) return *snapshot;
+  }
+  return nullptr;
 }
 
 Snapshot Snapshots::offer_for(MemberId member) const {

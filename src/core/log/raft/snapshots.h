@@ -37,7 +37,8 @@ class Snapshots {
   void on_join(MemberId member, bool arrives);
   // Null if that member has to start from the first entry.
   Snapshot offer_for(MemberId member) const;
-  Snapshot offer_for_newcomer() const { return offered_; }
+  // The newest at hand that covers no more than that. Null for the empty ledger.
+  Snapshot no_later_than(Position position) const;
 
  private:
   struct Due {
@@ -49,7 +50,8 @@ class Snapshots {
 
   LogStore& store_;
   const Ledger& ledger_;
-  Snapshot first_;
+  Snapshot first_;  // of this run
+  Snapshot stored_;
   Snapshot newest_;
   Snapshot offered_;
   Snapshot next_stored_;

@@ -50,11 +50,6 @@ void write_additions(Writer& out, const Entry& entry) {
 
 }  // namespace
 
-const Seat* seat_of(const Council& council, MemberId member) {
-  const Seat* seat = std::ranges::find(council, member, &Seat::member);
-  return seat == council.end() ? nullptr : seat;
-}
-
 bool bears_on_orders(const Entry& entry) {
   return entry.kind == EntryKind::kKick || entry.kind == EntryKind::kPromote ||
          entry.kind == EntryKind::kSuccession || entry.kind == EntryKind::kStandIn ||
@@ -77,8 +72,8 @@ std::optional<Entry> decode(ByteView bytes) {
   const Entry entry = read_entry(in);
   const bool valid = in.ok() && in.remaining() == 0 && entry.kind <= EntryKind::kVouch &&
                      entry.name.size() <= kMaxNameBytes && entry.text.size() <= kMaxChatBytes &&
-                     (entry.kind != EntryKind::kCouncil || !entry.council.empty()) &&
-                     (entry.third == kNobody || entry.council.size() == 2);
+                     (entry.kind != EntryKind::kCouncil || !entry.seating.council.empty()) &&
+                     entry.seating.policy <= CouncilPolicy::kServers;
   // Padded numbers could make an entry too long to be sent on.
   if (!valid || encode(entry).size() != bytes.size()) return std::nullopt;
   return entry;

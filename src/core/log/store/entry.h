@@ -2,9 +2,7 @@
 
 #include <optional>
 
-#include "core/base/codec.h"
-#include "core/base/log_ids.h"
-#include "core/boundary/council_policy.h"
+#include "core/log/store/seating.h"
 
 namespace lanternhall::control {
 
@@ -17,38 +15,14 @@ struct LogEnd {
   static void fields(auto& self, auto& codec) { codec(self.term, self.position); }
 };
 
-// Five voters, and one more while a seat changes hands.
-inline constexpr size_t kMaxSeats = 6;
-using Council = ShortList<Seat, kMaxSeats>;
-using MemberList = ShortList<MemberId, kMaxSeats>;
-
-inline size_t majority(const Council& council) { return council.size() / 2 + 1; }
-// The keeper's seat belongs to one history of the call, as a member's belongs to one run.
-inline Seat keepers_seat(HistoryId history) { return {kKeeperId, BootId{history}}; }
-// In place of its key, until a keeper has taken the call.
-inline constexpr PublicKey kAnyKeeper{};
-// The keeper is the whole council.
-inline bool is_kept(const Council& council) {
-  return council.size() == 1 && council[0].member == kKeeperId;
-}
-inline HistoryId history_of(const Council& council) {
-  return is_kept(council) ? static_cast<HistoryId>(council[0].boot) : 0;
-}
-// The host of so few voters can go on with no other disk knowing of it.
-inline bool is_small(const Council& council) { return council.size() <= 2 && !is_kept(council); }
-const Seat* seat_of(const Council& council, MemberId member);
-
 // What a snapshot begins with: all that Raft needs of the entries which it stands for.
 struct Summary {
   LogEnd end;
   Position council_position = 0;
-  Council council;
-  MemberId third = kNobody;
-  PublicKey keeper{};  // if that is the council
+  Seating seating;
 
   static void fields(auto& self, auto& codec) {
-    codec(self.end, self.council_position, self.council, self.third);
-    if (is_kept(self.council)) codec(self.keeper);
+    codec(self.end, self.council_position, self.seating);
   }
   static Summary of(ByteView snapshot) {
     Reader in(snapshot);
@@ -80,13 +54,19 @@ enum class EntryKind : uint8_t {
   kRefusal,      // its subject's run is not let in, for the Verdict of this number
   // Orders again.
   kUnban,
+  kSetCouncil,
   kDeleteChat,
   kVouch,  // made by a moderator who has reopened the call: its signature on the keeper's key
 };
 
 constexpr bool is_order(EntryKind kind) {
   return (kind >= EntryKind::kMute && kind <= EntryKind::kReplaceInvite) ||
-         kind == EntryKind::kUnban || kind == EntryKind::kDeleteChat;
+         kind == EntryKind::kUnban || kind == EntryKind::kSetCouncil ||
+         kind == EntryKind::kDeleteChat;
+}
+constexpr bool has_target(EntryKind order) {
+  return order != EntryKind::kReplaceInvite && order != EntryKind::kSetCouncil &&
+         order != EntryKind::kDeleteChat;
 }
 constexpr bool is_request(EntryKind kind) {
   return kind == EntryKind::kLeave || kind == EntryKind::kChat || is_order(kind);
@@ -107,19 +87,16 @@ struct Consent {
 // One log entry without its term. Its views point into the bytes that it was decoded from.
 struct Entry {
   EntryKind kind = EntryKind::kCouncil;
-  Council council;
-  // Set while a council of two borders on one of three. A majority of those three could rest on one
-  // lost disk, so the two may resume from their disks only together with this member.
-  MemberId third = kNobody;
+  Seating seating;        // of kSetCouncil, only the policy
   Seat author;            // where the host made it, the member concerned
   uint64_t number = 0;    // for kJoin and kExpire, the incarnation that it ends
   std::string_view name;  // the newcomer's, or the target's
   std::string_view text;
   bool is_blank = false;  // chat that ends before its text, which the keeper withheld or has erased
-  PublicKey key{};        // the newcomer's, or the keeper's in a council that it holds
+  PublicKey key{};        // the newcomer's
   Secret secret{};
   Signature signature{};
-  // In such a council: the call's last meeting had ended. Newcomers start from here.
+  // In a term's first entry: the call's last meeting had ended. Newcomers start from here.
   bool begins_meeting = false;
 
   // What follows was added later. It comes last, after a byte of flags, and only if there is any.
@@ -145,8 +122,8 @@ struct Entry {
   static void fields(auto& self, auto& codec) {
     codec(self.kind);
     if (self.kind == EntryKind::kCouncil) {
-      codec(self.council, self.third);
-      if (is_kept(self.council)) codec(self.key, self.begins_meeting);
+      codec(self.seating);
+      if (!self.seating.is_imported()) codec(self.begins_meeting);
       return;
     }
     if (self.kind == EntryKind::kVouch) return codec(self.key, self.signature);
@@ -154,6 +131,7 @@ struct Entry {
     codec(self.author, self.number);
     if (self.kind == EntryKind::kJoin) codec(self.name, self.key);
     if (self.kind == EntryKind::kReplaceInvite) codec(self.secret);
+    if (self.kind == EntryKind::kSetCouncil) codec(self.seating.policy);
     if (is_order(self.kind)) codec(self.name, self.signature);
   }
 };

@@ -6,14 +6,14 @@
 namespace lanternhall::control {
 namespace {
 
-constexpr uint64_t kFormatVersion = 2;
+constexpr uint64_t kFormatVersion = 3;
 constexpr Duration kGatherFor = 2s;
 constexpr Duration kWorthWaitingFor = 100ms;
 constexpr Duration kRetryAfter = 500ms;
 constexpr Duration kLongestWrite = 1s;  // more is a sleep
 constexpr Duration kHungAfter = 4s;
 constexpr Duration kSlowDiskHungAfter = 10s;
-// A write with a mark takes two syncs, and the one before it may have taken one.
+// A write may take two syncs where the one before it took one.
 constexpr double kSlowerIsHung = 2.5;
 constexpr size_t kMostUnwrittenOlder = 256;
 constexpr size_t kLongestVarint = 10;
@@ -28,14 +28,6 @@ Bytes record_of(Term term, ByteView body) {
   return record;
 }
 
-Bytes mark_of(const Reach& reach) {
-  Bytes mark(3 * kLongestVarint);
-  Writer out(mark);
-  Encoder{out}(reach);
-  mark.resize(out.size());
-  return mark;
-}
-
 }  // namespace
 
 LogStore::LogStore(Context& context, const StoredState& stored) : context_(context) {
@@ -48,15 +40,12 @@ void LogStore::note_damage(const std::string& what) {
 
 void LogStore::load(const StoredState& stored) {
   const bool is_new = stored.header.empty() && !stored.holds_log();
-  const std::optional<FirstFormat> first_format =
-      is_new ? std::nullopt : load_header(stored.header);
+  const std::optional<OldHeader> old = is_new ? std::nullopt : load_header(stored.header);
   if (!failure_.empty()) return;
   if (stored.snapshot.covers > 0) forget_through(Summary::of(stored.snapshot.bytes));
   if (base() != stored.snapshot.covers || base_.end.term > term_) {
     return note_damage("its snapshot cannot be read");
   }
-  // Earlier releases did not note their meetings, and a snapshot hides who was in them.
-  if (base() > 0 && first_format) lineage_.note_meeting(reach_at(base()).written_in);
   oldest_ = stored.missing;
   const size_t covered = std::min<uint64_t>(base() - stored.left_out, stored.records.size());
   for (const Bytes& record : std::span(stored.records).subspan(covered)) {
@@ -66,20 +55,19 @@ void LogStore::load(const StoredState& stored) {
     if (!in.ok() || term < term_at(last()) || !decode(body)) {
       return note_damage("log entry " + std::to_string(last() + 1) + " cannot be read");
     }
-    add_record(term, body);
+    append(term, body);
   }
-  if (first_format) migrate(*first_format);
+  if (old) {
+    imported_ = old->judge({end(), council_position_, seating_}, stored.mark);
+    join_offset_ = old->join_offset();
+    tenants_ = old->tenants();
+  }
   if (last() == 0 && tenants_ == Tenants::unknown()) tenants_ = {};
-  Reader mark(stored.mark);
-  if (const auto reach = read_as<Reach>(mark); mark.ok()) mark_ = reach;
   durable_ = last();
   durable_tenants_ = tenants_;
-  // Earlier releases wrote no marks, and a folder that has moved has left its own behind.
-  mark_is_due_ = (first_format || stored.mark.empty()) && !is_forgetful() && !keeper_;
-  write_due_ = mark_is_due_ ? context_.now : kNever;
 }
 
-std::optional<LogStore::FirstFormat> LogStore::load_header(ByteView header) {
+std::optional<OldHeader> LogStore::load_header(ByteView header) {
   Reader in(header);
   const uint64_t version = in.varint();
   if (in.ok() && (version < 1 || version > kFormatVersion)) {
@@ -88,44 +76,23 @@ std::optional<LogStore::FirstFormat> LogStore::load_header(ByteView header) {
     return std::nullopt;
   }
   Decoder{in}(term_, voted_for_);
-  if (in.remaining() > 0) Decoder{in}(unshared_from_);
-  std::optional<FirstFormat> first_format;
-  if (version == 1) {
-    first_format.emplace();
-    if (in.remaining() > 0) first_format->led_two_in = in.varint();
-    if (in.remaining() > 0) lineage_ = Lineage::read_unelected(in);
-    if (in.remaining() > 0) Decoder{in}(first_format->known_commit, join_offset_);
+  std::optional<OldHeader> old;
+  if (version <= OldHeader::kLastVersion) {
+    old.emplace(version, in);
   } else {
-    Decoder{in}(join_offset_, wrote_last_, writer_had_);
-    lineage_ = Lineage::read(in);
-  }
-  tenants_ = version > 1 && in.remaining() > 0 ? read_as<Tenants>(in) : Tenants::unknown();
-  if (version > 1 && in.remaining() > 0) {
-    kept_ = in.varint();
+    Decoder{in}(join_offset_, tenants_, imported_, kept_);
     const ByteView receipt = in.blob();
     receipt_.assign(receipt.begin(), receipt.end());
   }
   if (!in.ok()) note_damage("its header cannot be read");
-  return first_format;
-}
-
-void LogStore::migrate(const FirstFormat& header) {
-  // The earliest headers do not say who led, and let either of a pair resume with the other.
-  wrote_last_ = council_.size() == 1 || header.led_two_in.value_or(end().term) == end().term;
-  // Two voters commit nothing unless both have it.
-  const bool by_both = third_ == kNobody && header.known_commit >= council_position_;
-  writer_had_ = by_both ? std::min(header.known_commit, last()) : 0;
-  ++header_;
+  return old;
 }
 
 Bytes LogStore::encode_header() const {
-  Bytes header((11 + Tenants::kMost) * kLongestVarint + lineage_.most_bytes() + receipt_.size());
+  Bytes header((12 + Tenants::kMost) * kLongestVarint + receipt_.size());
   Writer out(header);
-  Encoder{out}(kFormatVersion, term_, voted_for_, unshared_from_, join_offset_,
-               wrote_last_ && !outdated_, writer_had_);
-  lineage_.write(out);
-  Encoder{out}(tenants_);
-  if (kept_ > 0) Encoder{out}(kept_, ByteView(receipt_));
+  Encoder{out}(kFormatVersion, term_, voted_for_, join_offset_, tenants_, imported_, kept_,
+               ByteView(receipt_));
   header.resize(out.size());
   return header;
 }
@@ -133,7 +100,7 @@ Bytes LogStore::encode_header() const {
 void LogStore::set_vote(Term term, MemberId voted_for) {
   term_ = term;
   voted_for_ = voted_for;
-  ++header_;
+  vote_header_ = ++header_;
   note_change();
 }
 
@@ -142,63 +109,17 @@ void LogStore::set_kept(Position position, const Bytes& receipt) {
   kept_ = position;
   if (!receipt.empty()) receipt_ = receipt;
   ++header_;
-  note_change();
-}
-
-void LogStore::set_unshared_from(Position position) {
-  unshared_from_ = position;
-  ++header_;
-  note_change();
-}
-
-LogEnd LogStore::shared_end() const {
-  const Position through =
-      unshared_from_ == 0 ? last() : std::clamp(unshared_from_ - 1, base(), last());
-  return {term_at(through), through};
-}
-
-void LogStore::cede() {
-  if (unshared_from_ > base()) {
-    truncate(shared_end().position);
-    set_unshared_from(0);
-  }
-  note_new_end(Origin::kReceived);
-}
-
-// A log of release 0.3 may be ahead of its writer's intact folder.
-void LogStore::set_outdated(bool outdated) {
-  if (!wrote_last_ || writer_had_ || std::exchange(outdated_, outdated) == outdated) return;
-  ++header_;
-  hurry();
-}
-
-// The write that stores the entry stores the header too.
-void LogStore::note_new_end(Origin origin) {
-  const bool own = origin == Origin::kOwn;
-  if (wrote_last_ != own || writer_had_ || outdated_) ++header_;
-  wrote_last_ = own;
-  outdated_ = false;
-  writer_had_.reset();
-}
-
-void LogStore::on_let_in() {
-  let_in_ = true;
-  if (!is_forgetful() || keeper_) return;
-  mark_ = {};
-  mark_is_due_ = true;
-  hurry();
+  if (is_kept()) note_change();  // a write of its own could hold up a voter's next one
 }
 
 void LogStore::set_tenants(const Tenants& tenants) {
   if (std::exchange(tenants_, tenants) == tenants) return;
-  ++header_;
+  vote_header_ = ++header_;
   note_change();
 }
 
-void LogStore::set_lineage(const Lineage& lineage) {
-  lineage_ = lineage;
-  ++header_;
-  note_change();
+HistoryId LogStore::history() const {
+  return std::max(followed_, imported() ? imported()->history : seating_.history);
 }
 
 void LogStore::raise_join_offset(uint64_t offset) {
@@ -206,11 +127,6 @@ void LogStore::raise_join_offset(uint64_t offset) {
   join_offset_ = offset;
   ++header_;
   note_change();
-}
-
-Reach LogStore::reach_at(Position position) const {
-  const LogEnd end{term_at(position), position};
-  return {lineage_.written_in(end), end};
 }
 
 Term LogStore::term_at(Position position) const {
@@ -245,12 +161,7 @@ Position LogStore::pack(Position after, Position through, Writer& out) const {
   return after;
 }
 
-void LogStore::append(Term term, ByteView body, Origin origin) {
-  note_new_end(origin);
-  add_record(term, body);
-}
-
-void LogStore::add_record(Term term, ByteView body) {
+void LogStore::append(Term term, ByteView body) {
   const size_t total = bytes_through(last()) + body.size() + kFramingBytes;
   records_.push_back({term, total, Bytes(body.begin(), body.end())});
   if (entry_at(last()).kind == EntryKind::kCouncil) adopt_council(last());
@@ -258,25 +169,28 @@ void LogStore::add_record(Term term, ByteView body) {
 }
 
 void LogStore::truncate(Position keep) {
-  if (keep < last()) note_new_end(Origin::kReceived);
   records_.resize(keep - base());
   durable_ = std::min(durable_, keep);
   if (writing_) writing_->through = std::min(writing_->through, keep);
-  if (council_position_ <= keep) return;
-  while (keep > base() && entry_at(keep).kind != EntryKind::kCouncil) --keep;
-  adopt_council(keep);
+  if (council_position_ > keep) adopt_council(last_council_through(keep));
+}
+
+// base() if the snapshot covers it.
+Position LogStore::last_council_through(Position position) const {
+  while (position > base() && entry_at(position).kind != EntryKind::kCouncil) --position;
+  return std::max(position, base());
+}
+
+Seating LogStore::seating_at(Position position) const {
+  if (position >= council_position_) return seating_;
+  position = last_council_through(position);
+  return position == base() ? base_.seating : entry_at(position).seating;
 }
 
 void LogStore::adopt_council(Position position) {
   const bool covered = position == base();
-  const Entry entry =
-      covered ? Entry{.council = base_.council, .third = base_.third, .key = base_.keeper}
-              : entry_at(position);
-  council_ = entry.council;
-  third_ = entry.third;
-  keeper_ = is_kept(council_) ? std::optional(entry.key) : std::nullopt;
+  seating_ = covered ? base_.seating : entry_at(position).seating;
   council_position_ = covered ? base_.council_position : position;
-  if (council_.size() > 1 && lineage_.note_meeting(reach_at(position).written_in)) ++header_;
 }
 
 void LogStore::forget_through(const Summary& summary) {
@@ -361,8 +275,6 @@ void LogStore::on_write_done(WriteId write, bool durable) {
     durable_ = writing_->through;
     durable_header_ = writing_->header;
     durable_tenants_ = writing_->tenants;
-    if (writing_->mark) mark_is_due_ = false;
-    own_mark_ = writing_->mark.value_or(own_mark_);
     older_.erase(older_.begin(), older_.begin() + static_cast<ptrdiff_t>(writing_->older));
     if (writing_->snapshot) {
       forget_through(*writing_->snapshot);
@@ -376,7 +288,7 @@ void LogStore::on_write_done(WriteId write, bool durable) {
 }
 
 bool LogStore::is_written() const {
-  return durable_ == last() && vote_is_durable() && !snapshot_ && older_.empty() && !mark_is_due_;
+  return durable_ == last() && durable_header_ == header_ && !snapshot_ && older_.empty();
 }
 
 void LogStore::flush() {
@@ -392,31 +304,17 @@ void LogStore::poll(Alarm& alarm) {
   write_changes();
 }
 
-// Only the last writer of a small council could resume from an old copy with nobody to refuse it,
-// so the mark has to pass each such state. Until it is let in, a run cannot know that it has: such
-// a copy may be from before there were marks, or be ahead of this folder.
-std::optional<LogStore::Mark> LogStore::next_mark() const {
-  const Mark mark{reach_at(last()), let_in_ && !(wrote_last_ && is_small(council_))};
-  const bool wanted = !mark.is_final || !own_mark_.is_final || mark.reach < own_mark_.reach;
-  if (keeper_ || is_forgetful() || !(mark_is_due_ || (wanted && durable_ < last())))
-    return std::nullopt;
-  return mark;
-}
-
 void LogStore::write_changes() {
   DiskWrite write{.id = ++last_write_,
                   .snapshot = snapshot_,
                   .keep = durable_,
                   .skip = base() - std::min(durable_, base()),
                   .older = {oldest_, {older_.rbegin(), older_.rend()}}};
-  if (!vote_is_durable()) write.header = encode_header();
-  const std::optional<Mark> mark = next_mark();
-  if (mark) write.mark = mark_of(mark->reach);
+  if (durable_header_ != header_) write.header = encode_header();
   for (Position position = durable_ + write.skip + 1; position <= last(); ++position) {
     write.append.push_back(record_of(term_at(position), body_at(position)));
   }
-  writing_ =
-      Write{write.id, header_, last(), context_.now, std::nullopt, older_.size(), mark, tenants_};
+  writing_ = Write{write.id, header_, last(), context_.now, std::nullopt, older_.size(), tenants_};
   if (snapshot_) writing_->snapshot = Summary::of(snapshot_->bytes);
   write_due_ = kNever;
   context_.driver.write(std::move(write));

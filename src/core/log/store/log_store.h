@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "core/boundary/context.h"
-#include "core/log/store/lineage.h"
+#include "core/log/store/import.h"
 #include "core/log/store/tenants.h"
 
 namespace lanternhall::control {
@@ -20,29 +20,19 @@ class LogStore {
   Term term() const { return term_; }
   MemberId voted_for() const { return voted_for_; }
   void set_vote(Term term, MemberId voted_for);
-  bool vote_is_durable() const { return durable_header_ == header_; }
-  // The first entry that waits for a second disk, or 0. See SecondCopy.
-  Position unshared_from() const { return unshared_from_; }
-  void set_unshared_from(Position position);
-  // The last entry that anybody may have been told is committed.
-  LogEnd shared_end() const;
-  // This member made the log's last entry, as leader.
-  bool wrote_last() const { return wrote_last_; }
-  // Set while the log is as a release up to 0.3 left it. Their hosts of two sent entries before
-  // writing them, so such a log may be ahead of its writer's, which had at least this many.
-  std::optional<Position> writer_had() const { return writer_had_; }
-  // The log is empty, or ends before the mark that this member left outside the folder.
-  bool is_forgetful() const { return last() == 0 || reach_at(last()) < mark_; }
-  // The call has let this run in, so a mark that is still ahead is of a branch that was given up.
-  void on_let_in();
+  bool vote_is_durable() const { return durable_header_ >= vote_header_; }
+  // Null unless the log is as an earlier release left it in this folder.
+  const Imported* imported() const {
+    return imported_ && seating_.is_imported() ? &*imported_ : nullptr;
+  }
+  // The log is empty, or is known to be an old copy.
+  bool is_forgetful() const { return last() == 0 || (imported() && imported()->is_old); }
   const Tenants& tenants() const { return tenants_; }
   void set_tenants(const Tenants& tenants);
   const Tenants& durable_tenants() const { return durable_tenants_; }
-  Reach durable_reach() const { return reach_at(durable_); }
-  const Lineage& lineage() const { return lineage_; }
-  void set_lineage(const Lineage& lineage);
-  // The log's last entry was made in the history that it is in.
-  bool holds_own_history() const { return lineage_.written_in(end()) == lineage_.id(); }
+  // The history that the log ends in, or a later one that this run is catching up with.
+  HistoryId history() const;
+  void follow_history(HistoryId history) { followed_ = history; }
   // Added to the position of a join. It never falls.
   uint64_t join_offset() const { return join_offset_; }
   void raise_join_offset(uint64_t offset);
@@ -73,27 +63,21 @@ class LogStore {
   Position secure(Position wanted, Alarm& alarm);
 
   // The newest council in the log, committed or not. Empty while the log is.
-  const Council& council() const { return council_; }
-  MemberId third() const { return third_; }
+  const Seating& seating() const { return seating_; }
+  const Council& council() const { return seating_.council; }
+  bool is_kept() const { return seating_.is_kept(); }
   Position council_position() const { return council_position_; }
-  // Its key, if the keeper is that council.
-  const std::optional<PublicKey>& keeper() const { return keeper_; }
-  // How far this or an earlier run knew the keeper to have stored the log, and the keeper's last
+  // The one in force once the entry at that position is made, or the snapshot's.
+  Seating seating_at(Position position) const;
+  // How far this or an earlier run knew the log to be committed, and the keeper's last
   // word to it. Both show up a keeper that has lost events.
   Position kept() const { return std::min(kept_, last()); }
   const Bytes& receipt() const { return receipt_; }
   void set_kept(Position position, const Bytes& receipt);
 
-  enum class Origin : uint8_t { kReceived, kOwn };
   // `body` must have passed decode().
-  void append(Term term, ByteView body, Origin origin = Origin::kReceived);
+  void append(Term term, ByteView body);
   void truncate(Position keep);
-  // Another run of this member takes the call on, from all that this log has shared. So this folder
-  // may no longer resume it, and drops what it has shown to nobody.
-  void cede();
-  // Another disk has taken this log further, or is about to, so no later run may resume from this
-  // one.
-  void set_outdated(bool outdated);
   // For an empty log.
   void start_from(const StoredSnapshot& snapshot);
   // For a log that ends before it. The disk keeps what it has, and is left with a gap.
@@ -124,11 +108,6 @@ class LogStore {
     size_t total_bytes = 0;  // of the log up to and including this entry
     Bytes body;
   };
-  // A mark that this run has written.
-  struct Mark {
-    Reach reach;
-    bool is_final = false;  // no copy of the folder that reaches it could resume by itself
-  };
   struct Write {
     WriteId id = 0;
     uint64_t header = 0;
@@ -136,7 +115,6 @@ class LogStore {
     Time began;
     std::optional<Summary> snapshot;
     size_t older = 0;
-    std::optional<Mark> mark;
     Tenants tenants;
   };
 
@@ -144,39 +122,23 @@ class LogStore {
   size_t bytes_through(Position position) const;
   void forget_through(const Summary& summary);
   void note_gap();
-  Reach reach_at(Position position) const;
-  void add_record(Term term, ByteView body);
-  void note_new_end(Origin origin);
-  // What a header of the first format says of the log's last writer.
-  struct FirstFormat {
-    std::optional<Term> led_two_in;
-    Position known_commit = 0;
-  };
   void load(const StoredState& stored);
-  std::optional<FirstFormat> load_header(ByteView header);
-  void migrate(const FirstFormat& header);
+  std::optional<OldHeader> load_header(ByteView header);
   Bytes encode_header() const;
+  Position last_council_through(Position position) const;
   void adopt_council(Position position);
   void note_change();
   bool is_written() const;
-  std::optional<Mark> next_mark() const;
   void write_changes();
 
   Context& context_;
   std::string failure_;
   Term term_ = 0;
   MemberId voted_for_ = kNobody;
-  Position unshared_from_ = 0;
-  Lineage lineage_;
+  std::optional<Imported> imported_;
+  HistoryId followed_ = 0;
   uint64_t join_offset_ = 0;
   Tenants tenants_;
-  bool wrote_last_ = false;
-  bool outdated_ = false;
-  std::optional<Position> writer_had_;
-  bool let_in_ = false;
-  bool mark_is_due_ = false;  // even with nothing else to write
-  Reach mark_;                // as it was at the start
-  Mark own_mark_;
 
   Summary base_;
   size_t base_bytes_ = 0;
@@ -184,14 +146,13 @@ class LogStore {
   Position oldest_ = 0;
   std::optional<StoredSnapshot> snapshot_;  // until it is written
   std::vector<Bytes> older_;                // the same; newest first
-  Council council_;
-  MemberId third_ = kNobody;
+  Seating seating_;
   Position council_position_ = 0;
-  std::optional<PublicKey> keeper_;
   Position kept_ = 0;
   Bytes receipt_;
 
-  uint64_t header_ = 0;  // counts changes to the header
+  uint64_t header_ = 0;       // counts changes to the header
+  uint64_t vote_header_ = 0;  // the last of those that a vote must wait for
   uint64_t durable_header_ = 0;
   Tenants durable_tenants_;
   Position durable_ = 0;

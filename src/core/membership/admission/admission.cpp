@@ -80,7 +80,7 @@ bool Admission::on_submit(const Contact& from, const Submit& submit) {
 bool Admission::clear_the_way(const Entry& request) {
   if (request.kind == EntryKind::kLeave) {
     if (request.author.member != replica_.id()) return voter_changes_.vacate(request.author.member);
-    return !voter_changes_.anyone_stays() && voter_changes_.seeing_off() == kNobody;
+    return !voter_changes_.anyone_stays() && replica_.store.is_kept();
   }
   if (request.kind != EntryKind::kKick && request.kind != EntryKind::kReplaceInvite) return true;
   // The roster must be final here: the kicked must get no new secret, and keep no seat.
@@ -93,8 +93,6 @@ bool Admission::clear_the_way(const Entry& request) {
 
 bool Admission::clear_for_kick(MemberId target) {
   if (target != replica_.id()) {
-    // The target may be the only one who could take the second copy.
-    if (replica_.second_copy.awaited() && !replication_.parting_companion()) return false;
     const bool unseated = voter_changes_.vacate(target);
     return may_kick_(target) && unseated;
   }

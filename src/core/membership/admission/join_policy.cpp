@@ -48,20 +48,13 @@ std::optional<TurnedAway> JoinPolicy::on_knock(const Contact& from, const Knock&
              .name = knock.name.size() <= kMaxNameBytes ? knock.name : std::string_view{},
              .key = from.key};
   join.beyond_limit = account && account->member.appointed();
-  if (readmits(join, knock) || must_wait(join)) return std::nullopt;
+  if (must_wait(join)) return std::nullopt;
   Verdict verdict = judge(join, knock);
-  // A second device knocks before it can compare histories, and would end the first in vain.
-  if (verdict == Verdict::kAccepted && takes_place_of_live_run(join) &&
-      knock.log.end > replica_.store.lineage().kept_of(knock.log.written_in)) {
-    verdict = Verdict::kForked;
-  }
   // A join is judged again where it is applied, so it need not wait for the ledger to catch up.
   if (verdict == Verdict::kAccepted) {
     note_last_holder(join);
-    const bool as_third = would_count_as_third(run);
-    // VoterChanges knows nothing of a run that only knocks through others.
-    const bool relieves = takes_place_of_live_run(join) || (as_third && !is_known_run);
-    if (has_room() && (!relieves || relieve_(from.id)) && !as_third) replication_.append(join);
+    if (has_room() && (!takes_place_of_live_run(join) || relieve_(from.id)))
+      replication_.append(join);
     return std::nullopt;
   }
   // Nor does a hint wait, but a refusal is final.
@@ -94,29 +87,6 @@ std::optional<TurnedAway> JoinPolicy::refuse(const Seat& run, Verdict why) {
   return std::nullopt;
 }
 
-// A pair commits nothing until an empty companion has stored the log. If this one lacks events that
-// the companion is owed, it leaves and joins anew, and is then owed only what follows.
-bool JoinPolicy::readmits(Entry join, const Knock& knock) {
-  const LogStore& store = replica_.store;
-  const MemberId id = join.author.member;
-  const bool holds_up = !replication_.established() && store.council().size() == 2 &&
-                        store.council().contains(join.author) && id != replica_.id();
-  // A run that has joined says nothing of its log.
-  const bool is_empty =
-      knock.log.end.position == 0 && !replica_.whole_ledger().present(join.author);
-  if (!holds_up || !is_empty || store.oldest() == 0 || replica_.snapshots.offer_for(id) ||
-      replica_.will_drop(id)) {
-    return false;
-  }
-  const Account* account = replica_.whole_ledger().account(id);
-  if (!account || account->presence != Presence::kPresent || account->member.name != join.name)
-    return false;
-  join.number = account->incarnation;
-  append_expiry(*account);
-  replication_.append(join);
-  return true;
-}
-
 // An entry that is on its way may change the verdict.
 bool JoinPolicy::must_wait(const Entry& join) const {
   const Account* account = replica_.ledger().account(join.author.member);
@@ -135,14 +105,6 @@ bool JoinPolicy::must_wait(const Entry& join) const {
   };
   return replica_.any_uncommitted(bears_on_it) ||
          (!account && replica_.ledger().invite_code() == kDoorShut);
-}
-
-// The folder of a third must name its last run to join, and may not name this one yet. VoterChanges
-// soon ends that, since it takes an earlier run's seat and names a third only in passing.
-bool JoinPolicy::would_count_as_third(const Seat& run) const {
-  const Council& council = replica_.store.council();
-  const Seat* seat = seat_of(council, run.member);
-  return replica_.store.third() == run.member || (council.size() == 3 && seat && *seat != run);
 }
 
 // That run stops when the join is committed, which must not cost the call a voter or its host.

@@ -35,10 +35,8 @@ class JoinPolicy {
   void poll(Alarm& alarm);
 
  private:
-  bool readmits(Entry join, const Knock& knock);
   std::optional<TurnedAway> refuse(const Seat& run, Verdict why);
   bool must_wait(const Entry& join) const;
-  bool would_count_as_third(const Seat& run) const;
   bool takes_place_of_live_run(const Entry& join) const;
   Verdict judge(const Entry& join, const Knock& knock) const;
   Verdict judge_name(const Entry& join) const;

@@ -41,7 +41,6 @@ Knock Joiner::knock() const {
   const PublicKey& key = replica_.transport.self().key;
   knock.secret_pass = pass_for(*config.suite, config.call_secret, key);
   if (config.invite_code) knock.pass = pass_for(*config.suite, *config.invite_code, key);
-  if (!replica_.attendance.has_joined()) knock.log = replica_.store.durable_reach();
   if (const auto likely = guests_.other_secrets(replica_.attendance.has_joined()).likely)
     knock.folders_pass = pass_for(*config.suite, *likely, key);
   return knock;
@@ -103,15 +102,6 @@ void Joiner::note_term(Term term) {
   if (term <= noted_term_) return;
   noted_term_ = term;
   noted_at_ = replica_.now();
-}
-
-void Joiner::forget_history() {
-  pointed_to_ = kNobody;
-  pointed_term_ = noted_term_ = 0;
-  pointed_to_elected_ = false;
-  stored_join_ = last_join_of(replica_.id(), replica_.store);
-  news_at_ = replica_.now();
-  next_knock_ = std::min(next_knock_, news_at_ + kFastestRepeat);
 }
 
 Time Joiner::lost_since() const {

@@ -17,8 +17,6 @@ class Joiner {
   void on_stale_incarnation(MemberId from, Position current);
   // Some other part has seen a host of this term.
   void note_term(Term term);
-  // This peer has gone over to another history.
-  void forget_history();
   // Heartbeats that waited in the socket meanwhile do not show that this peer is still a member.
   void on_woken() { woken_at_ = replica_.now(); }
   void poll(Alarm& alarm);

@@ -1,6 +1,5 @@
 """Calls that go on from their state folders, or wait for the right one."""
 
-import os
 import shutil
 import signal
 import time
@@ -19,7 +18,7 @@ def history_of(peer: Peer) -> object:
     return peer.events("history")[-1]["id"]
 
 
-def set_back(call: Call, tmp_path: Path, after_s: float = 0) -> tuple[Peer, Peer]:
+def set_back(call: Call, tmp_path: Path) -> tuple[Peer, Peer]:
     """Gives the dead founder, and a frozen member who holds a line that its folder lacks.
 
     The folder that was replaced is `intact`.
@@ -29,134 +28,28 @@ def set_back(call: Call, tmp_path: Path, after_s: float = 0) -> tuple[Peer, Peer
     founder.pause()
     backup = shutil.copytree(founder.state_dir, tmp_path / "backup")
     founder.resume()
-    (keeper,) = call.gather(1)
+    (guest,) = call.gather(1)
     call.wait_for_voters(2)
-    keeper.chat().acked()
-    time.sleep(after_s)
-    keeper.pause()
+    guest.chat().acked()
+    guest.pause()
     founder.kill()
     founder.state_dir.rename(tmp_path / "intact")
     shutil.copytree(backup, founder.state_dir)
-    return founder, keeper
+    return founder, guest
 
 
-def forget_marks() -> None:
-    """With a folder set back, it is as if the whole machine had been restored."""
-    marks = Path(os.environ["XDG_STATE_HOME"], "lanternhall-marks")
-    shutil.rmtree(marks.rename(marks.with_name("deleted")))  # a running host may make it again
-
-
-def test_an_old_folder_is_told_by_the_mark_outside_it(call: Call, tmp_path: Path) -> None:
-    founder, keeper = set_back(call, tmp_path)
-    keeper.kill()
-    call.rendezvous.kill()
-    call.rendezvous.launch()
-    restarted_at = now()
-    call.restart(founder)
-    said = founder.wait_for("state", restarted_at, state="disconnected")
-    assert "state folder is empty or old" in str(said["why"])
-    assert "lanternhall-marks" in str(said["why"])
-    time.sleep(3)
-    assert founder.events("host", restarted_at) == []
-
-    founder.kill()
-    shutil.rmtree(founder.state_dir)
-    (tmp_path / "intact").rename(founder.state_dir)
-    call.restart(founder)
-    call.restart(keeper)
-    founder.chat().acked()
-    assert len(founder.events("applied", restarted_at, kind="chat")) == 3
-
-
-def test_a_host_that_can_keep_no_mark_warns_and_goes_on(
-    call: Call, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    monkeypatch.setenv("XDG_STATE_HOME", os.devnull)
-    (founder,) = call.gather(1)
-
-    founder.chat().acked()
-    assert "old copy" in str(founder.wait_for("warning")["why"])
-
-
-def test_deleting_the_marks_does_not_stop_a_running_call(call: Call) -> None:
-    host, guest = call.gather(2)
-    call.wait_for_voters(2)
-    forget_marks()
-    leave(host)
-
-    guest.chat().acked()
-
-
-@pytest.mark.parametrize("put_back", [False, True])
-def test_a_mark_that_is_deleted_under_a_host_is_made_again(
-    call: Call, tmp_path: Path, put_back: bool
-) -> None:
-    (founder,) = call.gather(1)
-    founder.chat().acked()
-    founder.pause()
-    backup = shutil.copytree(founder.state_dir, tmp_path / "backup")
-    marks = Path(os.environ["XDG_STATE_HOME"], "lanternhall-marks")
-    copy = shutil.copytree(marks, tmp_path / "marks")
-    forget_marks()
-    if put_back:
-        shutil.copytree(copy, marks)
-    founder.resume()
-    founder.chat().acked()
-    founder.kill()
-    shutil.rmtree(founder.state_dir)
-    shutil.copytree(backup, founder.state_dir)
-    restarted_at = now()
-    call.restart(founder)
-
-    said = founder.wait_for("state", restarted_at, state="disconnected")
-    assert "state folder is empty or old" in str(said["why"])
-    assert founder.events("host", restarted_at) == []
-
-
-def test_a_mark_that_cannot_be_made_again_gives_one_warning(call: Call) -> None:
-    (founder,) = call.gather(1)
-    founder.chat().acked()
-    founder.pause()
-    forget_marks()
-    Path(os.environ["XDG_STATE_HOME"], "lanternhall-marks").write_text("no folder")
-    founder.resume()
-    for _ in range(3):
-        founder.chat().acked()
-    founder.wait_for("warning")
-    founder.stats()
-
-    (warning,) = founder.events("warning")
-    assert "may go unnoticed" in warning["why"] and "lanternhall-marks" in warning["why"]
-
-
-def test_it_waits_for_a_member_whom_the_rendezvous_lists(call: Call, tmp_path: Path) -> None:
-    founder, _ = set_back(call, tmp_path, after_s=3)  # a member is listed once it has settled
-    forget_marks()
-    restarted_at = now()
-    call.restart(founder)
-
-    founder.wait_for("state", restarted_at, state="disconnected")
-    assert founder.events("host", restarted_at) == []
-
-
-def test_a_branch_from_a_restored_machine_stops_when_it_meets_the_first(
+def test_a_restored_host_of_two_waits_for_its_guest_and_loses_nothing(
     call: Call, tmp_path: Path
 ) -> None:
-    founder, keeper = set_back(call, tmp_path)
-    forget_marks()
-    first = history_of(keeper)
-    applied = keeper.events("applied")
-    call.rendezvous.kill()
-    call.rendezvous.launch()
+    founder, guest = set_back(call, tmp_path)
+    restarted_at = now()
     call.restart(founder)
-    founder.wait_for("state", now(), state="connected")
-    assert history_of(founder) != first
+    wait_until_it_names(founder, guest, restarted_at)
+    assert founder.events("host", restarted_at) == []
 
-    keeper.resume()
-    wait_until(lambda: not founder.alive, "the restored founder to stop")
-    assert "forked" in str(founder.events("error")[-1]["why"])
-    assert keeper.alive
-    assert keeper.events("applied") == applied
+    guest.resume()
+    founder.chat().acked()
+    assert len(founder.events("applied", restarted_at, kind="chat")) == 3
 
 
 def copy_a_founder_to_a_second_machine(
@@ -164,7 +57,6 @@ def copy_a_founder_to_a_second_machine(
 ) -> tuple[Peer, Path]:
     first, visitor = call.gather(2)  # so the rendezvous is known to list the founder
     leave(visitor)
-    call.wait_for_voters(1)
     first.chat().acked()
     first.pause()
     copy = shutil.copytree(first.state_dir, tmp_path / "copy")
@@ -206,22 +98,19 @@ def test_a_copy_knows_of_the_last_events_of_a_founder_who_leaves_as_it_starts(
     finally:
         server.send_signal(signal.SIGCONT)
 
-    def is_told() -> bool:
-        return any("old copy" in str(state.get("why")) for state in second.events("state"))
-
-    wait_until(lambda: is_told() or second.state == "connected", "the copy to decide")
-    assert is_told() and second.events("history") == []
+    second.chat().acked()
+    assert len(second.events("applied", kind="chat")) == 3
 
 
 def wait_until_it_names(peer: Peer, awaited: Peer, since: float) -> None:
     def names() -> bool:
         whys = [str(state["why"]) for state in peer.events("state", since, state="disconnected")]
-        return any(f"waits for {awaited.name}," in why and "`start`" in why for why in whys)
+        return any(f"waits for {awaited.name}," in why and "`reopen`" in why for why in whys)
 
     wait_until(names, f"{peer.name} to name {awaited.name}")
 
 
-def test_a_meeting_waits_for_whoever_left_last_and_then_has_every_line(call: Call) -> None:
+def test_a_meeting_has_every_line_without_whoever_left_last(call: Call) -> None:
     ada, bo, cy = call.gather(3)
     for peer in (ada, bo, cy):
         peer.chat().acked()
@@ -229,14 +118,7 @@ def test_a_meeting_waits_for_whoever_left_last_and_then_has_every_line(call: Cal
     again = now()
     call.restart(ada)
     call.restart(bo)
-    line = ada.chat()
-    for peer in (ada, bo):
-        wait_until_it_names(peer, cy, again)
-    time.sleep(10)  # neither time nor the rendezvous's word stands in for a vote
-    assert ada.events("applied", again) == []
-
-    call.restart(cy)
-    line.acked()
+    ada.chat().acked()
     assert [line["from"] for line in ada.events("applied", again, kind="chat")] == [
         "ada", "bo", "cy", "ada"]
     assert history_of(cy) == history_of(ada)
@@ -259,12 +141,9 @@ def test_a_kick_after_the_organiser_left_holds_at_the_next_meeting(call: Call) -
     newest_invite = call.invite
     leave(bo)
 
-    again = now()
     call.invite = known_to_the_second_pest
     call.restart(ada)
     disguised = call.add("disguised")
-    wait_until_it_names(ada, bo, again)
-    call.restart(bo)
     ada.chat().acked()
     disguised.run.process.wait(timeout=30)
     assert "invite was replaced" in disguised.log.read_text()
@@ -283,7 +162,7 @@ def test_a_pair_goes_on_from_its_own_folders_and_loses_nothing(call: Call) -> No
 
     assert guest.chat().acked()["index"] == index + 1
     host.wait_for("applied", index=index + 1)
-    assert history_of(host) == history_of(guest) != first
+    assert history_of(host) == history_of(guest) == first
 
 
 def test_a_host_that_restarts_does_not_wait_for_a_guest_who_left(call: Call) -> None:
@@ -325,7 +204,7 @@ def test_two_second_devices_do_not_go_on_with_a_host_that_missed_the_meeting(
         return any("empty or old" in str(said.get("why")) for said in ada.events("state", again))
 
     wait_until(names_the_cause, "ada to wait for a folder")
-    assert ada.events("applied", again) == []
+    assert ada.events("host", again) == []
 
     cy.kill()
     shutil.rmtree(cy.state_dir)

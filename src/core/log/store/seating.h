@@ -1,0 +1,82 @@
+#pragma once
+
+#include <functional>
+
+#include "core/base/codec.h"
+#include "core/base/log_ids.h"
+#include "core/boundary/council_policy.h"
+
+namespace lanternhall::control {
+
+// Five voters, and one more while a seat changes hands.
+inline constexpr size_t kMaxSeats = 6;
+using Council = ShortList<Seat, kMaxSeats>;
+using MemberList = ShortList<MemberId, kMaxSeats>;
+
+inline constexpr Seat kKeepersSeat{kKeeperId, BootId{}};
+// In place of its key, until a keeper has taken the call.
+inline constexpr PublicKey kAnyKeeper{};
+
+inline size_t majority(const Council& council) { return council.size() / 2 + 1; }
+
+inline const Seat* seat_of(const Council& council, MemberId member) {
+  const Seat* seat = std::ranges::find(council, member, &Seat::member);
+  return seat == council.end() ? nullptr : seat;
+}
+
+inline Council with(Council council, const Seat& seat) {
+  council.push_back(seat);
+  return council;
+}
+
+// A history's id is the second in which it began, and then some random bits. A keeper that is given
+// a lost record again counts on in those bits, so only the second tells two histories apart.
+inline constexpr int kLowBitsInHistory = 20;
+inline uint64_t start_of(HistoryId history) { return history >> kLowBitsInHistory; }
+
+// Who must store an entry, and elects the host. A term's first entry says so, as does each change.
+struct Seating {
+  Council council;
+  // The keeper must agree, besides a majority of the seats. Such a council comes between the
+  // keeper's own and any that seats members.
+  bool is_joint = false;
+  HistoryId history = 0;
+  PublicKey keeper = kAnyKeeper;
+  CouncilPolicy policy =
+      CouncilPolicy::kMembers;  // after the first entry, only an order changes it
+  // Of a council of two: the run that it has dropped. That is a step from three members to two and
+  // the keeper, taken only while neither that run nor the keeper answers.
+  Seat third;
+  // Releases up to 0.4 stored only the council and this: the third's member, or nobody.
+  MemberId imported_third = kKeeperId;
+
+  bool is_imported() const { return imported_third != kKeeperId; }
+  bool seats_keeper() const { return council.contains(kKeepersSeat); }
+  // The keeper is the whole council.
+  bool is_kept() const { return council.size() == 1 && seats_keeper(); }
+  bool counts_keeper() const { return is_joint || seats_keeper(); }
+  size_t members() const { return council.size() - (seats_keeper() ? 1 : 0); }
+  bool has_quorums_of(const Seating& other) const {
+    return council == other.council && is_joint == other.is_joint;
+  }
+
+  // The greatest value that a quorum has reached.
+  auto reached(const auto& value_of_seat) const {
+    ShortList<decltype(value_of_seat(kKeepersSeat)), kMaxSeats> values;
+    for (const Seat& seat : council) values.push_back(value_of_seat(seat));
+    std::ranges::partial_sort(values, values.end(), std::greater{});
+    const auto value = values[majority(council) - 1];
+    return is_joint ? std::min(value, value_of_seat(kKeepersSeat)) : value;
+  }
+
+  static void fields(auto& self, auto& codec) {
+    codec(self.council, self.imported_third);
+    if (self.is_imported())
+      return codec.require(self.imported_third == kNobody || self.council.size() == 2);
+    codec(self.is_joint, self.history, self.keeper, self.policy);
+    if (self.council.size() == 2) codec(self.third);
+    codec.require(self.policy <= CouncilPolicy::kServers);
+  }
+};
+
+}  // namespace lanternhall::control
