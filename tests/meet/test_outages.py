@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import math
 import os
 import signal
 import subprocess
@@ -56,8 +57,8 @@ class Progress:
         return self
 
 
-def assert_all_meet(attendees: list[Attendee], after: str) -> None:
-    """Each view comes back, and then plays nine frames in ten, with sound."""
+def assert_all_meet(attendees: list[Attendee], after: str, within_frames: float = math.inf) -> None:
+    """Each view comes back in time, and then plays nine frames in ten, with sound."""
     views = {pair: Progress(*pair) for pair in itertools.permutations(attendees, 2)}
     stretch_began = {pair: (0, 0, 0) for pair in views}
     deadline = now() + PATIENCE_S
@@ -70,6 +71,7 @@ def assert_all_meet(attendees: list[Attendee], after: str) -> None:
             if view.decoded - decoded >= 0.9 * (view.sent - sent) and view.heard > heard:
                 del views[pair]
             else:
+                assert sent < within_frames, f"after {after}, {view}"
                 stretch_began[pair] = view.sent, view.decoded, view.heard
     for viewer, sender in itertools.permutations(attendees, 2):
         viewer.wait_to_see(sender.name)
@@ -104,7 +106,9 @@ def run(network: ImpairedNetwork, script: str) -> str:
     return output
 
 
-def test_cuts_of_3_to_40_s_heal(call: Call, network: ImpairedNetwork) -> None:
+def test_cuts_of_3_to_40_s_heal(
+    call: Call, network: ImpairedNetwork, within_frames: float = math.inf
+) -> None:
     """One loses its network while another's program is stopped, so that they share the wait."""
     _, offline, asleep = everyone = attend(call, "ada", "bo", "cy")
     for name in "di", "ed":  # they keep a majority in the call
@@ -115,10 +119,12 @@ def test_cuts_of_3_to_40_s_heal(call: Call, network: ImpairedNetwork) -> None:
         with stopped(asleep.process.pid):
             time.sleep(seconds)
         network.heal(cut)
-        assert_all_meet(everyone, f"{seconds} s")
+        assert_all_meet(everyone, f"{seconds} s", within_frames)
 
 
-def test_the_page_finds_its_program_again(call: Call, network: ImpairedNetwork) -> None:
+def test_the_page_finds_its_program_again(
+    call: Call, network: ImpairedNetwork, within_frames: float = math.inf
+) -> None:
     ada, bo = everyone = attend(call, "ada", "bo")
     assert_all_meet(everyone, "joining")
 
@@ -129,24 +135,24 @@ def test_the_page_finds_its_program_again(call: Call, network: ImpairedNetwork) 
     with stopped(bo.process.pid):
         time.sleep(3)
         before, woke_at = heard(), now()
-    assert_all_meet(everyone, "a stop")
+    assert_all_meet(everyone, "a stop", within_frames)
     assert heard() - before < (now() - woke_at + 1) * AUDIO_PACKETS_A_SECOND
 
     with stopped(bo.process.pid, *family(bo.browser.pid)):
         time.sleep(8)
-    assert_all_meet(everyone, "a laptop's sleep")
+    assert_all_meet(everyone, "a laptop's sleep", within_frames)
 
     # A browser may drop its connections, even on loopback, when a network comes or goes.
     run(network, "ip link add lan type veth peer name far; ip link set far up")
     run(network, "ip address add 192.0.2.2/24 dev lan; ip link set lan up")
-    assert_all_meet(everyone, "a new address")
+    assert_all_meet(everyone, "a new address", within_frames)
 
     bo.break_socket()
-    assert_all_meet(everyone, "a new socket")
+    assert_all_meet(everyone, "a new socket", within_frames)
 
 
 def test_no_line_is_lost_when_the_host_is_killed_during_typing(
-    call: Call, network: ImpairedNetwork
+    call: Call, network: ImpairedNetwork, within_frames: float = math.inf
 ) -> None:
     everyone = attend(call, "ada", "bo", "cy")
     assert_all_meet(everyone, "joining")
@@ -172,4 +178,4 @@ def test_no_line_is_lost_when_the_host_is_killed_during_typing(
         assert writer.browser.evaluate("document.getElementById('text').value") == "half a thought"
     wait_until(lambda: len({tuple(each.browser.texts("#log .chat .text")) for each in others}) == 1,
                "one order of lines")
-    assert_all_meet(others, "the host's death")
+    assert_all_meet(others, "the host's death", within_frames)
