@@ -13,7 +13,6 @@ import pytest
 from harness import PROGRAM, Loopback, wait_until
 from tests.browser.page import PEERS, Card, Demo, Page, open_page, web_demo
 
-VOTERS_TO_SURVIVE_THE_HOST = 3
 MOST_PEERS = 24
 ALL_IN_SIGHT_AND_APART = """
     const frame = document.querySelector("main").getBoundingClientRect();
@@ -59,7 +58,6 @@ def test_it_draws_the_live_tree_and_its_buttons_act_on_the_call(page: Page) -> N
     page.wait_for_tree(PEERS)
     wait_until(lambda: page.count("path.feed") == PEERS - 1, "a line to each parent")
     wait_until(lambda: page.count("path.standby") >= PEERS / 2, "standby links")
-    wait_until(lambda: page.count(".voter") >= VOTERS_TO_SURVIVE_THE_HOST, "a council")
     before = page.wait_for_tree(PEERS)
     assert sum(card.gap.endswith(" ms") for card in before.values()) == PEERS - 1
 

@@ -143,7 +143,10 @@ class Internet(Machine):
         router.run(f"ip -4 address flush wan; ip address add {PUBLIC_V4}.{self._plugs}/24 dev wan")
 
     def _machine(self) -> Machine:
-        return self._cleanup.enter_context(Machine(self._entry, ["--net"]))
+        machine = self._cleanup.enter_context(Machine(self._entry, ["--net"]))
+        # An address that becomes usable two seconds late makes Chromium abort what it is loading.
+        machine.run("echo 0 > /proc/sys/net/ipv6/conf/default/accept_dad || true")
+        return machine
 
     def _plug(self, machine: Machine, into: Machine) -> int:
         self._plugs += 1
