@@ -33,6 +33,9 @@ void Status::note_arrivals() {
       fed_at_ = std::max(fed_at_, fresh_at_ - upstream_.age());
     }
   }
+  in_touch_at_ = call_.roster().members().size() > 1
+                     ? std::max(in_touch_at_, links_.anyone_heard_at())
+                     : context_.now;
   // A host that is between two roots is in nobody else's tree either.
   if (call_.host_root == kNobody || call_.host_root == context_.place.source) {
     hosted_at_ = std::min(call_.current_at, upstream_.heard_above_at());
@@ -48,6 +51,8 @@ PeerState Status::derive() const {
   if (now - fresh_at_ < kRecoveringAfter && hosted && caught_up) return PeerState::kConnected;
   // As the root it was fed by its own beacons, for seconds in which it heard nothing in time.
   if (links_.budget().deaf) return PeerState::kDisconnected;
+  // A host that reaches only the servers takes the others for dead, until it is replaced.
+  if (now - in_touch_at_ >= kDisconnectedAfter) return PeerState::kDisconnected;
   if (now - started_ >= kDisconnectedAfter && (!hosted || now - fed_at_ >= kDisconnectedAfter)) {
     return PeerState::kDisconnected;
   }
@@ -62,6 +67,7 @@ std::string Status::why_disconnected() const {
   }
   if (links_.budget().deaf) return "this peer's downlink loses most datagrams, or is a second late";
   if (now - call_.hosted_at >= kDisconnectedAfter) return trouble_.why_no_host();
+  if (now - in_touch_at_ >= kDisconnectedAfter) return "this peer hears no other member";
   if (now - call_.current_at >= kDisconnectedAfter) {
     if (std::string awaited = trouble_.awaited(); !awaited.empty()) return awaited;
     return "this peer is seconds behind on the call's events, and is catching up";

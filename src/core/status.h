@@ -46,6 +46,7 @@ class Status {
   Time fresh_since_ = kLongAgo;  // without a break
   Time fed_at_ = kLongAgo;       // the root sent the last packet of a steady flow
   Time hosted_at_ = kLongAgo;    // it was heard by a tree with an able host, and had its events
+  Time in_touch_at_ = started_;  // it heard another member, or had none to hear
 
   bool begun_ = false;
   PeerState state_ = PeerState::kJoining;

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "stories/kept_calls.h"
 
 // Calls whose council is the rendezvous servers: events outlive every member, and anyone may host.
@@ -167,6 +169,28 @@ TEST(KeeperCouncil, AHostGivesWayToALargerPartThatMissesIt) {
   EXPECT_EQ(call.host(), root) << "the winner hands over only to the root";
   call.heal();
   EXPECT_TRUE(call.settle());
+}
+
+TEST(KeeperCouncil, AHostThatReachesOnlyTheServersSaysInTimeThatItIsDisconnected) {
+  Story call(kept_by_servers());
+  call.join_all({"ada", "bo", "cy", "di"});
+  call.run_for(3s);
+  const std::string host = call.host();
+  call.partition({host}, kForever, false, true);
+  call.run_for(6s);
+  EXPECT_EQ(call.state(host), PeerState::kDisconnected);
+}
+
+TEST(KnownIssue, AHostThatKeepsASmallerPartSaysInTimeThatItIsDisconnected) {
+  Story call(kept_by_servers());
+  call.join_all(kSeven);
+  call.run_for(3s);
+  const std::string host = call.host();
+  call.partition({host, kSeven[host == kSeven[6] ? 5 : 6]}, kForever, false, true);
+  call.run_for(6s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(call.state(host), PeerState::kDisconnected), "");
+  call.run_for(3s);
+  EXPECT_EQ(call.state(host), PeerState::kDisconnected);
 }
 
 TEST(KeeperCouncil, NorDoesItWaitUntilMembersWhoAreNoDeputiesHaveLostPatience) {

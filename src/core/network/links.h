@@ -44,6 +44,7 @@ class Links final : public Transport {
   const Contact& self() const override;
   const Contact* find(MemberId member) const override;
   std::span<const Contact> contacts() const override;
+  Time anyone_heard_at() const { return last_heard_; }
   void need_direct(MemberId member) override;
   void make_way_until(Time time) override { sender_.make_way_until(time); }
   const Budget& budget() const override { return congestion_.budget(); }
