@@ -38,5 +38,22 @@ TEST(SeatsWithVideo, ASubtreeThatATransferLeavesWithoutVideoGetsItBack) {
   EXPECT_EQ(without_video(call, viewers), Names{});
 }
 
+TEST(SeatsWithVideo, ACallWithoutFibreShowsEveryTileAndALargerTalker) {
+  const Names all = numbered(12);
+  Story call({.layers_kbps = {120, 450, 1400}, .cameras = 12});
+  for (const std::string& name : all) {
+    call.join(name, {.link = {.name = "cable", .up_kbps = 7500, .down_kbps = 5e4, .delay_ms = 9}});
+    call.tell(name, [](Peer& peer, Time now) { peer.watch(now, {.tiles = 11}); });
+  }
+  call.run_for(14s);
+  for (const std::string& name : std::span(all).subspan(1)) {
+    const Showing showing = call.diary(name).all<Showing>().back();
+    EXPECT_EQ(showing.tiles.size(), 11U) << name;
+    const auto talker = std::ranges::find(showing.tiles, "m0", &Showing::Tile::name);
+    ASSERT_NE(talker, showing.tiles.end()) << name;
+    EXPECT_EQ(talker->layer, 2) << name;
+  }
+}
+
 }  // namespace
 }  // namespace lanternhall::story

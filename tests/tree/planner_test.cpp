@@ -166,6 +166,26 @@ TEST(Advice, ReachesEveryMemberOfALargeCallInTurn) {
   for (int node = 0; node < map.size(); ++node) EXPECT_FALSE(map[node].dark) << node;
 }
 
+TEST(Advice, DeepensATreeUntilNoUplinkThinsThePictures) {
+  constexpr Kind kLine{8'000, 2, 14, Nat::kOpen, 6};
+  Sketch sketch;
+  sketch.add(kLine);
+  for (int node = 1; node < 14; ++node) sketch.add(kLine, (node - 1) / 5);
+  TreeMap map = sketch.layered_map(2400);
+  settle(map);
+  for (int node = 0; node < map.size(); ++node) EXPECT_LE(map[node].load, 2) << node;
+}
+
+TEST(Advice, ThinsThePicturesRatherThanMakeAudioLate) {
+  constexpr Kind kFarLine{8'000, 2, 90, Nat::kOpen, 6};
+  Sketch sketch;
+  sketch.add(kFarLine);
+  for (int node = 1; node < 25; ++node) sketch.add(kFarLine, (node - 1) / 5);
+  TreeMap map = sketch.layered_map(2400);
+  settle(map);
+  EXPECT_LE(map[0].reach, map.longest_playable_trip());
+}
+
 TEST(Advice, SurvivesAStaleMapWithACycle) {
   Sketch sketch;
   sketch.add(kFibre);

@@ -38,6 +38,9 @@ class Sketch {
     return node;
   }
 
+  TreeMap layered_map(uint32_t view_kbps) const {
+    return {nodes_, id_of(0), kNobody, 0, view_kbps};
+  }
   TreeMap map(MemberId heir = kNobody) const { return {nodes_, id_of(0), heir, 0}; }
 
  private:

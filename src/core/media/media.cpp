@@ -214,8 +214,10 @@ void Media::price_view() {
   const std::span<const media::Source> sources = switchboard_.sources();
   const uint32_t least = switchboard_.audio_kbps() + media::least_view_kbps(sources);
   const uint32_t affordable =
-      media::affordable_kbps(transport_.self(), transport_.contacts(), least);
-  call_rate_.set_view(media::layered_view_kbps(sources), sources.empty() ? UINT32_MAX : affordable);
+      media::affordable_kbps(transport_.self(), transport_.contacts(), least, layered());
+  const uint32_t for_video = affordable - std::min(affordable, switchboard_.audio_kbps());
+  call_rate_.set_view(media::best_view_kbps(sources, switchboard_.tiles(), for_video),
+                      sources.empty() ? UINT32_MAX : affordable);
 }
 
 void Media::publish(const MediaPacket& packet, bool stale) {

@@ -70,6 +70,8 @@ class Media {
   Room room() const;
   // What one feed is priced at in room(): a usual view, or what the members' uplinks can afford.
   uint32_t feed_kbps() const { return call_rate_.kbps(); }
+  // A feed can be thinned to fit its link.
+  bool layered() const { return switchboard_.modest_kbps() != UINT32_MAX; }
   uint32_t audio_kbps() const { return switchboard_.audio_kbps(); }
   // This peer's own downlink, or its cap on the rate, would limit anyone below it.
   bool video_paused() const { return switchboard_.narrow(); }

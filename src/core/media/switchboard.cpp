@@ -172,8 +172,9 @@ void Switchboard::replan() {
   std::erase_if(edges_, [this](const Edge& edge) {
     return outlet_.find(edge.child, Direction::kFeed) == nullptr;
   });
-  const Allowance uplink = uplink_headroom_.update(context_.now, outlet_.media_kbps(),
-                                                   guaranteed_kbps(), edges_.empty());
+  const Allowance uplink =
+      uplink_headroom_.update(context_.now, outlet_.media_kbps(), guaranteed_kbps(),
+                              edges_.empty() ? LinkUse::kOwnUpload : LinkUse::kRelaying);
   upload_.own = is_root_
                     ? Allowance{}
                     : path_allowance(upload_headroom_, context_.place.root, studio_.audio_kbps());
@@ -184,8 +185,10 @@ void Switchboard::replan() {
   }
   share_uplink(uplink);
 
-  demand_ = {.open = viewer_.watching().tiles > 0,
-             .max_kbps = edges_.empty() ? viewer_.watching().max_kbps : 0};
+  demand_ = {
+      .open = viewer_.watching().tiles > 0,
+      .max_kbps = edges_.empty() ? viewer_.watching().max_kbps : 0,
+      .tiles = static_cast<uint8_t>(std::min<size_t>(viewer_.watching().tiles, kMaxSources))};
   for (const Source& source : sources_) {
     demand_.wants.push_back({.id = source.id, .as_talker = source.is(Source::kTalking)});
   }
@@ -196,6 +199,7 @@ void Switchboard::replan() {
     serve(edge, *outlet_.find(edge.child, Direction::kFeed));
     add_to_demand(edge.claim);
     demand_.open = demand_.open || edge.wish.open;
+    demand_.tiles = std::max(demand_.tiles, edge.wish.tiles);
     if (!edge.wish.open) continue;
     const auto share = static_cast<uint32_t>(uplink.grow / edges_.size());
     const RateStep room = step_of_rate(std::min({share, edge.claim.own.grow, kAmplePictureKbps}));

@@ -47,7 +47,10 @@ class Switchboard {
   uint32_t audio_kbps() const { return static_cast<uint32_t>(audio_.kbps()); }
   // This peer's own downlink, or its cap on the rate, would limit anyone below it.
   bool narrow() const;
-  // A feed with every tile, but poorly. It follows a rise at once, and a fall slowly.
+  // The most that this peer or anyone below it watches.
+  uint32_t tiles() const { return demand_.tiles; }
+  // A feed with the talkers and a few tiles, all small. It follows a rise at once, and a fall
+  // slowly.
   uint32_t modest_kbps() const { return modest_kbps_; }
   void add_stats(PeerStats& stats) const {
     shortages_.report(context_.now, call_.roster(), self(), stats);

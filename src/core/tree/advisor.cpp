@@ -20,6 +20,9 @@ constexpr int kSettledMoveCost = 4 * kMoveCost;
 constexpr double kMovesPerMember = 2;
 constexpr double kMovesPerMemberHour = 6;
 
+// A tree that is sorted by uplink, so that pictures need not be thinned, takes more moves to build.
+double moves_per_member(const TreeMap& map) { return kMovesPerMember * (map.layered() ? 2 : 1); }
+
 }  // namespace
 
 void Advisor::on_became_root() {
@@ -57,7 +60,7 @@ void Advisor::note_changes(const TreeMap& map) {
     if (arrived || (known->pinned && !now.pinned)) settled_at_ = around_.now() + kSettlingTime;
     if (arrived) {
       edges_.push_back(now);
-      ration_ += kMovesPerMember;
+      ration_ += moves_per_member(map);
       continue;
     }
     if (known->parent != now.parent) {
@@ -80,8 +83,8 @@ bool Advisor::newly_emptying(const TreeMap& map) {
 
 void Advisor::plan(const TreeMap& map) {
   const double hours = to_seconds(around_.now() - planned_at_) / 3600;
-  ration_ =
-      std::min(ration_ + hours * kMovesPerMemberHour * map.size(), kMovesPerMember * map.size());
+  ration_ = std::min(ration_ + hours * kMovesPerMemberHour * map.size(),
+                     moves_per_member(map) * map.size());
   planned_for_ = survey_.version();
   planned_at_ = around_.now();
   bool any_dark = false;

@@ -592,7 +592,8 @@ TreeMap Survey::map() const {
                                    {around_.self(), static_cast<int>(one_way_ms(contact))}}}});
   }
   return {std::move(nodes), entries.empty() ? upstream_.newest_root() : entries.front().member,
-          backup_, static_cast<int>(domain_gap_ms_)};
+          backup_, static_cast<int>(domain_gap_ms_),
+          around_.media.layered() ? around_.media.feed_kbps() : 0};
 }
 
 }  // namespace lanternhall::tree

@@ -7,13 +7,6 @@ namespace {
 
 // The rest is for repair.
 constexpr double kKeepShare = 0.85;
-constexpr double kGrowShare = 0.77;
-// A slow link must also stand partly idle, or each keyframe leaves a queue that outlasts a frame's
-// time to spare. This clears one in a few tenths of a second.
-constexpr double kBurstKbps = 800;
-constexpr double kMostBurstShare = 0.3;
-// An upload alone has one copy of one keyframe to clear, where a relay has one for each child.
-constexpr double kLoneBurstShare = 0.1;
 // A cap on the rate is an average, and has no queue behind it.
 constexpr double kCapKeepShare = 0.95;
 constexpr double kCapGrowShare = 0.87;
@@ -116,15 +109,14 @@ Allowance Allowance::capped(uint32_t max_kbps, uint32_t audio_kbps) {
           .grow = less(max_kbps * kCapGrowShare, audio_kbps)};
 }
 
-Allowance Headroom::update(Time now, uint32_t link_kbps, uint32_t audio_kbps, bool alone) {
+Allowance Headroom::update(Time now, uint32_t link_kbps, uint32_t audio_kbps, LinkUse use) {
   if (now >= span_ends_) {
     lowest_ = {link_kbps, lowest_[0]};
     span_ends_ = now + kLowWaterSpan;
   }
   lowest_[0] = std::min(lowest_[0], link_kbps);
-  const double burst_share = alone ? kLoneBurstShare : kMostBurstShare;
   const auto for_video = [&](double kbps, double share) {
-    return less(kbps * share, audio_kbps + std::min(kBurstKbps, kbps * burst_share));
+    return less(steady_kbps(kbps, share, use), audio_kbps);
   };
   return {.essential = less(link_kbps, audio_kbps),
           .keep = for_video(link_kbps, kKeepShare),

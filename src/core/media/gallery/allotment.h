@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "core/media/gallery/lineup.h"
+#include "core/media/uplink/room.h"
 
 namespace lanternhall::media {
 
@@ -27,8 +28,8 @@ struct Allowance {
 // Follows one link's rate.
 class Headroom {
  public:
-  // `alone`: the link carries nothing but this peer's own upload.
-  Allowance update(Time now, uint32_t link_kbps, uint32_t audio_kbps, bool alone = false);
+  Allowance update(Time now, uint32_t link_kbps, uint32_t audio_kbps,
+                   LinkUse use = LinkUse::kOneFeed);
 
  private:
   std::array<uint32_t, 2> lowest_{UINT32_MAX, UINT32_MAX};  // in this span of time and the last

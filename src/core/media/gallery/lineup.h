@@ -139,6 +139,7 @@ struct Wish {
   bool open = true;           // to those who begin to talk, or to send video
   uint32_t max_kbps = 0;      // 0 is no cap
   RateStep room = UINT8_MAX;  // for one picture on the narrowest edge below, roughly
+  uint8_t tiles = 0;          // the most that anyone below watches
   std::vector<Want> wants;
 
   // The wish as its maker will have it once it knows what this peer does. So a new talker need not
@@ -146,7 +147,7 @@ struct Wish {
   Want of(const Source& source) const;
 
   static void fields(auto& self, auto& codec) {
-    codec(self.open, self.max_kbps, self.room);
+    codec(self.open, self.max_kbps, self.room, self.tiles);
     code_list(self.wants, codec);
   }
 };

@@ -14,6 +14,16 @@ constexpr double kLightRepair = 1.1;
 constexpr double kSpeakingReserve = 0.75;
 constexpr double kAudioFeedKbps = 160;
 
+// A slow link must also stand partly idle, or each keyframe leaves a queue that outlasts a frame's
+// time to spare. This clears one in a few tenths of a second.
+constexpr double kBurstKbps = 800;
+// What a relay leaves idle, everyone below it goes without, and its pacer keeps audio ahead.
+constexpr double kRelaysBurstKbps = 200;
+constexpr double kMostBurstShare = 0.3;
+// An upload alone has one copy of one keyframe to clear, where a relay has one for each child.
+constexpr double kLoneBurstShare = 0.1;
+constexpr double kOwnTileKbps = 100;
+
 constexpr double kLowestKbps = 100;
 constexpr double kStepRatio = 1.06;
 constexpr uint8_t kHighestStep = 127;
@@ -57,6 +67,17 @@ Room room_for(uint32_t uplink_kbps, uint32_t call_kbps, uint32_t modest_kbps, ui
   Room room = room_at(modest_kbps);
   room.comfortable = std::min(room.comfortable, full.most);
   return room;
+}
+
+double steady_kbps(double link_kbps, double share, LinkUse use) {
+  const double most_kbps = use == LinkUse::kRelaying ? kRelaysBurstKbps : kBurstKbps;
+  const double most_share = use == LinkUse::kOwnUpload ? kLoneBurstShare : kMostBurstShare;
+  return link_kbps * share - std::min(most_kbps, link_kbps * most_share);
+}
+
+uint32_t kbps_for_feeds(uint32_t uplink_kbps) {
+  const double kbps = steady_kbps(uplink_kbps * kUsableUplinkShare, kGrowShare, LinkUse::kRelaying);
+  return static_cast<uint32_t>(std::max(kbps - kOwnTileKbps, 0.));
 }
 
 CallRate::CallRate() {

@@ -29,6 +29,14 @@ Room room_for(uint32_t uplink_kbps, uint32_t call_kbps, uint32_t max_children);
 Room room_for(uint32_t uplink_kbps, uint32_t call_kbps, uint32_t modest_kbps, uint32_t max_children,
               std::span<const uint32_t> ceilings_kbps = {});
 
+enum class LinkUse : uint8_t { kOneFeed, kOwnUpload, kRelaying };
+// What video may take of a link, out of that share of it, so that keyframes leave no lasting queue.
+double steady_kbps(double link_kbps, double share, LinkUse use);
+// Pictures get better only within this share. The rest is for repair.
+inline constexpr double kGrowShare = 0.77;
+// What an uplink has for feeds of layered video, beside its member's own tile.
+uint32_t kbps_for_feeds(uint32_t uplink_kbps);
+
 // The wire bitrate of one feed before repair. The root measures it and every feed passes it down,
 // so a newcomer knows it at once. It is a step on a logarithmic scale, and moves only on a change
 // that lasts: up within seconds, down after much longer.

@@ -12,6 +12,8 @@ constexpr int kStruckDomainCost = 150;
 constexpr int kBrokenChoiceCost = kUnplayableCost - kNoVideoCost;
 // How many of the best relays may push a weaker member out of a slot nearer the root.
 constexpr std::array kPromotionCounts{0, 1, 3, 8};
+// Where pictures can be thinned, half of the members may be relays.
+constexpr std::array kLayeredPromotionCounts{0, 1, 3, 8, 20};
 // To place one member is to price every other as its parent. A plan must take far less time than
 // a parent may be silent, so in a large call it weighs only so many pairs at a time.
 constexpr int kMostPairs = 8000;
@@ -331,7 +333,9 @@ std::vector<PlannedMove> plan_improvements(const TreeMap& map, const MoveFilter&
                                            int move_cost, uint32_t round) {
   const std::vector<int> movers = movers_in(map, round);
   Plan best = compare(map, map);
-  for (const int promotions : kPromotionCounts) {
+  const auto counts =
+      map.layered() ? std::span<const int>(kLayeredPromotionCounts) : kPromotionCounts;
+  for (const int promotions : counts) {
     Plan plan =
         compare(map, Rearrangement(map, allowed, move_cost, movers, promotions).map(), move_cost);
     if (plan.cost < best.cost) best = std::move(plan);

@@ -4,6 +4,7 @@
 #include <tuple>
 #include <utility>
 
+#include "core/media/uplink/room.h"
 #include "core/media/wire/packet.h"
 
 namespace lanternhall::tree {
@@ -17,6 +18,9 @@ constexpr int kFrameBits = 40'000;
 constexpr int kSlowestUplinkKbps = 500;
 // For the last slot with video. The uncomfortable ones before it cost in proportion.
 constexpr int kLastSlotCost = 180;
+// For each member below an uplink that leaves anything out, and on top for all of the view.
+constexpr int kThinnedCost = 30;
+constexpr int kWholeViewCost = 3000;
 constexpr int kNoSlotCost = 10 * kUnplayableCost;
 // A phone or a hidden tab feeds only those who would otherwise have no video, or be far deeper.
 constexpr int kLastResortCost = 380;
@@ -38,13 +42,17 @@ int uplink_ms(int bits, const Profile& profile) {
 
 }  // namespace
 
-TreeMap::TreeMap(std::vector<Node> nodes, MemberId root, MemberId backup, int domain_gap_ms)
+TreeMap::TreeMap(std::vector<Node> nodes, MemberId root, MemberId backup, int domain_gap_ms,
+                 uint32_t view_kbps)
     : nodes_(std::move(nodes)),
       edges_(nodes_.size()),
       root_(index_of(root)),
       backup_(index_of(backup)),
       domain_gap_ms_(domain_gap_ms) {
   if (!nodes_.empty()) least_access_ms_ = std::ranges::min(nodes_, {}, &Node::access_ms).access_ms;
+  for (int node = 0; node < size() && view_kbps > 0; ++node) {
+    views_.push_back(1. * media::kbps_for_feeds(nodes_[node].profile.uplink_kbps) / view_kbps);
+  }
   for (int node = 0; node < size(); ++node) set_parent(node, nodes_[node].parent);
   make_root(root_);
 }
@@ -129,6 +137,30 @@ int TreeMap::slot_cost(int parent, int slot) const {
          (slot >= node.profile.max_children ? kNoSlotCost : 0);
 }
 
+int TreeMap::darkness_cost() const { return kNoVideoCost + (layered() ? kWholeViewCost : 0); }
+
+int TreeMap::thinning_cost(int parent, int load) const {
+  if (!layered() || load <= views_[parent]) return 0;
+  return kThinnedCost + static_cast<int>(kWholeViewCost * (1 - views_[parent] / load));
+}
+
+// What the child's subtree goes without, and its share of what it makes the others go without.
+int TreeMap::picture_cost(int parent, int child) const {
+  if (!layered()) return 0;
+  const Node& above = nodes_[parent];
+  const Node& node = nodes_[child];
+  const auto added_by_last = [&](int at, int load) {
+    return thinning_cost(at, load) - thinning_cost(at, load - 1);
+  };
+  const bool stays = node.parent == parent;
+  const int load = above.load + (stays ? 0 : 1);
+  const int others = above.weight - 1 - (within(child, parent) ? node.weight : 0);
+  const bool relieves = !stays && node.parent != kNone && within(parent, node.parent);
+  return above.thinning + thinning_cost(parent, load) +
+         others * added_by_last(parent, load) / node.weight -
+         (relieves ? added_by_last(node.parent, nodes_[node.parent].load) : 0);
+}
+
 int TreeMap::lateness_cost(int trip) const {
   return kLatenessWeight * std::max(longest_upload_ + trip - kComfortableAge, 0) +
          (trip > longest_trip_ ? kUnplayableCost : 0);
@@ -140,8 +172,9 @@ int TreeMap::cost(int parent, int child) const {
   const bool surplus = slot >= nodes_[parent].most;
   const bool dark = stays ? nodes_[child].dark : surplus || nodes_[parent].dark;
   // A child that has video at an overfull parent keeps a sibling from it.
-  const int video = dark ? kNoVideoCost : surplus ? kNoVideoCost / nodes_[child].weight : 0;
+  const int video = dark ? darkness_cost() : surplus ? darkness_cost() / nodes_[child].weight : 0;
   return nodes_[parent].delay + hop(parent, child) + slot_cost(parent, slot) + video +
+         picture_cost(parent, child) +
          lateness_cost(trip_under(parent, child) + nodes_[child].reach) +
          (child == backup_ && parent != root_ ? kDistantBackupCost : 0);
 }
@@ -150,7 +183,7 @@ int TreeMap::total_cost() const {
   int total = backup_ != kNone && nodes_[backup_].parent != root_ ? kDistantBackupCost : 0;
   for (int node = 0; node < size(); ++node) {
     total += attached(node) ? nodes_[node].delay + lateness_cost(nodes_[node].trip) : kNoSlotCost;
-    total += nodes_[node].dark ? kNoVideoCost : 0;
+    total += nodes_[node].thinning + (nodes_[node].dark ? darkness_cost() : 0);
     for (int slot = 0; slot < nodes_[node].load; ++slot) total += slot_cost(node, slot);
   }
   return total;
@@ -200,7 +233,7 @@ void TreeMap::derive() {
     Node& node = nodes_[index];
     node.load = waits_for[index];
     node.weight = 1;
-    node.trip = node.reach = 0;
+    node.trip = node.reach = node.thinning = 0;
     node.delay = index == root_ ? 0 : kNone;
     node.dark = false;
     if (node.load == 0) upwards.push_back(index);
@@ -219,6 +252,7 @@ void TreeMap::derive() {
     if (node.parent == kNone) continue;
     const Node& parent = nodes_[node.parent];
     node.trip = parent.trip + edges_[*index].trip;
+    node.thinning = parent.thinning + thinning_cost(node.parent, parent.load);
     node.dark = node.dark || parent.dark;
     if (parent.delay != kNone) node.delay = parent.delay + edges_[*index].cost;
   }

@@ -43,17 +43,21 @@ class TreeMap {
     int delay = kNone;  // from the root; kNone if it does not hang from the root
     int trip = 0;       // the time that audio takes from the root to here
     int reach = 0;      // and from here to the farthest member below
+    int thinning = 0;   // the cost of the pictures that the uplinks above it leave out
     bool dark = false;  // it, or a member above it, has a slot without video
   };
 
-  // The nodes are in the order of their ids.
-  TreeMap(std::vector<Node> nodes, MemberId root, MemberId backup, int domain_gap_ms);
+  // The nodes are in the order of their ids. `view_kbps` is what a feed of layered video is to
+  // carry, or 0 if the video is plain.
+  TreeMap(std::vector<Node> nodes, MemberId root, MemberId backup, int domain_gap_ms,
+          uint32_t view_kbps = 0);
 
   int size() const { return static_cast<int>(nodes_.size()); }
   const Node& operator[](int index) const { return nodes_[index]; }
   int index_of(MemberId member) const;
   int root() const { return root_; }
   int backup() const { return backup_; }
+  bool layered() const { return !views_.empty(); }
   std::vector<int> children(int node) const;
 
   bool attached(int node) const { return nodes_[node].delay != kNone; }
@@ -106,6 +110,9 @@ class TreeMap {
   int audio_trip(int from, int to) const;
   int hop(int parent, int child) const;
   int slot_cost(int parent, int slot) const;
+  int darkness_cost() const;
+  int thinning_cost(int parent, int load) const;
+  int picture_cost(int parent, int child) const;
   int lateness_cost(int trip) const;
   void set_parent(int child, int parent);
   void derive();
@@ -116,6 +123,7 @@ class TreeMap {
   int root_;
   int backup_;
   int domain_gap_ms_;
+  std::vector<double> views_;  // how many whole views each uplink carries, if the video is layered
   int least_access_ms_ = 0;
   int longest_upload_ = 0;
   int longest_trip_ = 0;
