@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "core/log/delivery/unsaved_lines.h"
 #include "stories/kept_calls.h"
 
@@ -62,6 +64,23 @@ TEST_F(Unsaved, LinesAreShownEverywhereDespiteLossAndThenSavedOnceInOrder) {
   }
 }
 
+TEST_F(Unsaved, ADeletionThatWouldSpareAShownLineIsRefused) {
+  lose_servers_and_host();
+  for (int line = 0; line < 6; ++line) call.chat("cy", std::string(800, '.'));
+  call.run_for(5s);
+  const auto deletion = call.order("bo", RequestKind::kDeleteChat, {});
+  call.set_rendezvous_up(true);
+  say(call, "cy", "back", 15s);
+  EXPECT_EQ(call.await(deletion), Answer::kRefused);
+  ASSERT_TRUE(call.settle());
+  EXPECT_EQ(call.await(call.order("bo", RequestKind::kDeleteChat, {})), Answer::kAcked);
+}
+
+TEST_F(Unsaved, ADeletionThatWouldPassItsAuthorsOwnLinesIsRefused) {
+  for (int line = 0; line < 6; ++line) call.chat("bo", std::string(800, '.'));
+  EXPECT_EQ(call.await(call.order("bo", RequestKind::kDeleteChat, {})), Answer::kRefused);
+}
+
 TEST_F(Unsaved, NoLineIsShownEarlyWhileTheServersWork) {
   for (int line = 0; line < 200; ++line) call.chat("cy", std::string(800, '.'));
   say(call, "cy", "last", 30s);
@@ -81,6 +100,37 @@ TEST_F(Unsaved, ALineOutlivesItsAuthorUntilItIsKnownToBeLost) {
   call.set_rendezvous_up(true);
   call.run_for(40s);
   EXPECT_THAT(lines("ed", kLost), ElementsAre("last words"));
+}
+
+TEST_F(Unsaved, AnAuthorWhoWasDroppedIsNotToldThatItsLineIsLost) {
+  call.partition({"cy"});
+  call.chat("cy", "from a tunnel");
+  call.run_for(40s);
+  call.heal();
+  say(call, "cy", "back", 15s);
+  EXPECT_THAT(lines("cy", kLost), IsEmpty());
+  EXPECT_THAT(lines("cy", kSaved), testing::Contains("from a tunnel"));
+  EXPECT_THAT(call.chats("cy"), ElementsAre("ok", "from a tunnel", "back"));
+}
+
+TEST(UnsavedOrders, KnownIssueAnUnmuteFreesADeputyOfALiveHost) {
+  Story call(kept_by_servers());
+  call.join_all({"ada", "bo"});
+  call.give_floor("bo");
+  call.run_for(3s);
+  call.set_rendezvous_up(false);
+  call.run_for(7s);
+  ASSERT_THAT(call.diary("ada").arrivals, testing::Not(IsEmpty()));
+  RequestId id = 1000;
+  for (const RequestKind kind : {RequestKind::kMute, RequestKind::kUnmute}) {
+    call.tell("ada", [&](Peer& peer, Time now) { peer.submit(now, {++id, kind, "bo"}); });
+    call.run_for(2s);
+  }
+  const size_t before = call.diary("ada").arrivals.size();
+  call.run_for(1s);
+  const bool is_heard = call.diary("ada").arrivals.size() > before;
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_heard), "is_heard");
 }
 
 TEST_F(Unsaved, AFloodIsShownOnlyUpToALimitAndAllOfItIsSaved) {

@@ -180,6 +180,12 @@ void ControlLog::submit(const Request& request) {
     return replica_.context.driver.notify(Refused{
         request.id, "chat can be deleted only after joining a call with `--council servers`"});
   }
+  // They could be saved after the deletion, though the moderator meant them too.
+  if (request.kind == RequestKind::kDeleteChat &&
+      (!unsaved_lines_.empty() || requests_.order_would_pass_chat())) {
+    return replica_.context.driver.notify(
+        Refused{request.id, "some lines are not yet saved, so delete the chat once they are"});
+  }
   request.kind == RequestKind::kReopen ? reopen(request.id) : requests_.submit(request);
   settle();
 }

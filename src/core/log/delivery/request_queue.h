@@ -38,6 +38,7 @@ class RequestQueue {
   std::vector<Unsaved::Order> waiting_orders() const;
   // The text of the unanswered line that has so many others ahead of it.
   std::optional<std::string_view> waiting_line(size_t ahead) const;
+  bool order_would_pass_chat() const { return !chats_.empty(); }
   // While it is held, no further line is offered to a host.
   void hold_chat(bool held);
   // Since when chat has waited without a line being answered, or kNever.

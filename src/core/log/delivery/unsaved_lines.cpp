@@ -88,6 +88,12 @@ void UnsavedLines::on_applied() {
   log_moved_at_ = replica_.now();
   for (auto& [id, author] : authors_) {
     const Account* account = replica_.ledger().present({id, author.boot});
+    // This peer rejoins by itself if it was dropped, and its requests still stand.
+    if (const Account* own = replica_.ledger().account(id); id == replica_.id() && own &&
+                                                            own->presence == Presence::kExpired &&
+                                                            own->boot == author.boot) {
+      account = own;
+    }
     while (!author.lines.empty() && (!account || author.saved < account->lines))
       end_first(author, account ? UnsavedLine::Fate::kSaved : UnsavedLine::Fate::kLost);
   }

@@ -27,6 +27,7 @@ class UnsavedLines {
   // After each entry is applied, and before the application is told of it.
   void on_applied();
   void poll(const RequestQueue& own, Alarm& alarm);
+  bool empty() const { return authors_.empty(); }
 
  private:
   struct Line {
