@@ -95,6 +95,8 @@ void Tab::on_loaded(Time now, Loading outcome, std::span<const Bytes> entries) {
                                                  secret_for("lanternhall 1 page identity"))}
                                 : read_entries(entries);
   if (!kept) return fail(kept.why() + ", so join under another name");
+  // Only a run that was let in gets a log. One that was refused binds the name to nobody.
+  if (linked_identity_ && !kept->state.holds_log()) kept->identity = *linked_identity_;
   if (linked_identity_ && linked_identity_ != kept->identity)
     return fail(
         "this browser was a guest under that name, so use the moderator's link under another");

@@ -83,6 +83,23 @@ def test_a_guest_is_unknown_until_join_and_may_try_another_name(call: TabCall) -
     wait_until(lambda: len(ada.texts("#log .join")) == 2, "the guest's join")
 
 
+def test_a_moderator_who_mistypes_her_name_keeps_her_link_until_she_is_in(call: TabCall) -> None:
+    ada, _ = start(call)
+    for_guests = ada.link
+    own = ada.evaluate('import("./page.js").then((page) => page.currentView().moderator_link)')
+    call.invite = for_guests
+    call.add_native("bo")
+    second, user = visitor(call, f"{call.server.url}#{own}", "preview")
+    user.type("ad\n")
+    user.wait_to_see("#ending", "another name")
+    user.click("#again")
+    wait_for_new_preview(second)
+    second.evaluate("document.getElementById('name').value = ''")
+    second.press("#name", "ada")
+    user.wait_to_see("#state", "Connected")
+    assert second.link == for_guests
+
+
 def test_a_link_that_was_cut_short_and_a_script_that_is_lost_are_explained(call: TabCall) -> None:
     ada, user = start(call)
     link = ada.link

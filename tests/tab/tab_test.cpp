@@ -245,6 +245,22 @@ TEST_P(KeptMeeting, TakesItsModeratorBackByHerLinkInABrowserThatHasForgottenHer)
   EXPECT_TRUE(time.run_until([&] { return bo.view["muted"] == true; }, 5s));
 }
 
+TEST_P(KeptMeeting, TakesAModeratorsLinkWhereSheWasRefusedButNotWhereAGuestWasLetIn) {
+  FakeTab& ada = join("ada");
+  FakeTab& bo = join("bo");
+  const std::string own = "https://example.org/#" + ada.view.value("moderator_link", "");
+  ada.crash();
+  profiles["ada"].entries.clear();
+  FakeTab& refused = open("ada");
+  ASSERT_TRUE(time.run_until([&] { return refused.view["ended"] == true; }, 15s));
+  refused.crash();
+  link = own;
+  EXPECT_NE(join("ada").view["moderator_link"], "");
+  bo.crash();
+  link = own;
+  EXPECT_THAT(failure_of(open("bo")), HasSubstr("was a guest"));
+}
+
 TEST_P(KeptMeeting, ShowsUnsavedLinesUntilItsModeratorReopensIt) {
   const Tabs tabs = gather(3);
   site.set_up(false);
