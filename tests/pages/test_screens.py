@@ -72,8 +72,11 @@ def test_each_screen_has_only_controls_that_work_and_no_barriers(call: TabCall) 
 def test_a_guest_is_unknown_until_join_and_may_try_another_name(call: TabCall) -> None:
     ada, _ = start(call)
     guest, user = visitor(call, ada.link, "preview")
-    loaded = guest.evaluate("performance.getEntriesByType('resource').map(({ name }) => name)")
-    assert [name for name in loaded if "peer/worker/worker" in name] == []
+    ada.press("#text", "anyone?")
+    wait_until(lambda: ada.texts("#log .chat"), "a round trip to the server", LOADS_WITHIN_S)
+    # A member begins by opening its storage under a lock.
+    assert guest.evaluate("navigator.locks.query()") == {"held": [], "pending": []}
+    assert guest.evaluate("indexedDB.databases()") == [] and len(ada.texts("#log .join")) == 1
     user.type("ada\n")
     user.wait_to_see("#ending", "name")
     user.click("#again")

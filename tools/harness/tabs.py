@@ -43,6 +43,9 @@ ip link set nowhere up
 ip route add default dev lan
 iptables --append INPUT --protocol udp --destination {LAN_ADDRESS} --jump NFQUEUE
 """
+# Chromium drops what it is loading when a new interface gets its IPv6 address.
+_SETTLE = """PATH=$PATH:/usr/sbin:/sbin
+while ip address | grep -qE 'tentative|,UP.* state [A-Z]*DOWN'; do sleep 0.05; done"""
 _COLLECT_EVENTS = """(() => {
     const events = [];
     const note = (event) => events.push({...event, at: Date.now() / 1000});
@@ -113,6 +116,7 @@ class Tab(Peer, Viewer):
 
     def start_browser(self) -> None:
         """With the profile that it had before, if any. Plain HTTP stands in for HTTPS."""
+        self._network.spawn(["timeout", "10", "sh", "-c", _SETTLE]).wait()
         self.browser: Browser | Firefox
         if self._kind == "firefox":
             trusted = {"dom.securecontext.allowlist": urlsplit(self._origin).hostname}
