@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "endpoint/fake_page.h"
@@ -7,15 +8,14 @@ namespace lanternhall::browser {
 namespace {
 
 // Real tabs, each with a real page's sound and picture.
-class TabsMeet : public testing::Test {
- protected:
+struct Gathering {
   struct Person {
     std::string name;
     FakeTab& tab;
     endpoint::FakePage page;
   };
 
-  TabsMeet() { step(); }
+  Gathering() { step(); }
 
   void step() {
     for (const auto& person : people) person->page.step(time.now());
@@ -37,6 +37,8 @@ class TabsMeet : public testing::Test {
   std::map<std::string, FakeProfile> profiles;
   std::vector<std::unique_ptr<Person>> people;
 };
+
+class TabsMeet : public testing::Test, protected Gathering {};
 
 TEST_F(TabsMeet, TheTalkerIsHeardAndSeenThroughLossAndTheHostsCrash) {
   site.internet.loss = 0.1;
@@ -70,6 +72,25 @@ TEST_F(TabsMeet, ANewcomerIsShownAScreenThatStandsStill) {
   Person& bo = join("bo");
   EXPECT_TRUE(time.run_until([&] { return !bo.page.shown("ada", Track::kScreen).empty(); }, 5s));
   EXPECT_EQ(bo.page.damaged_frames, 0U);
+}
+
+bool squeezes_a_camera(uint64_t seed) {
+  Gathering call;
+  call.site.internet.random = Random(seed);
+  call.site.internet.loss = 0.1;
+  for (const char* name : {"ada", "bo", "cy"}) call.join(name);
+  call.time.run_for(2s);
+  return std::ranges::any_of(call.people, [](const auto& one) {
+    const double rate = one->page.figure("", "small", "targetBitrate");
+    return rate > 0 && rate < 70'000;
+  });
+}
+
+TEST(KnownIssue, ANewConnectionsTwoTracksAreNotTakenForAThinUplink) {
+  constexpr uint64_t kSeeds = 100;
+  uint64_t seed = 0;
+  while (seed < kSeeds && !squeezes_a_camera(seed)) ++seed;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(seed, kSeeds), "");
 }
 
 }  // namespace
