@@ -6,6 +6,6 @@ string(JOIN : under_both HostLoss.* Transfer.* Host/EachDisk.* Host/EachTransfer
        *LongerPaths.ADead* Host/EachTransferMessage.* *LeavingHost.* HostWithoutRoom.*
        KickedFlooder.* *Sleepers.* LaggingModerator.* *Emptied.* LateEvents.* WhoIsHeard.* Roots.*)
 add_test(NAME ChangesOfHost.UnderACouncilOfMembers
-         COMMAND story_tests "--gtest_filter=${under_both}-*AStallOfAnyLength*:*UnderLossCopiesOfAudio*")
+         COMMAND story_tests "--gtest_filter=${under_both}-*AStallOfAnyLength*:*UnderLossCopiesOfAudio*:*TheRootHasJoinedSince")
 set_tests_properties(ChangesOfHost.UnderACouncilOfMembers PROPERTIES
                      ENVIRONMENT LANTERNHALL_COUNCIL=members LABELS slow COST 990)

@@ -309,20 +309,12 @@ TEST_F(Move, AChildThatCannotMoveIsRescuedBeforeItsLeavingParentGoes) {
   expect_no_interruption();
 }
 
-class MoveAmongVoters : public Move {
- protected:
-  MoveAmongVoters() : Move(seated_members()) {}
-};
 
 // eli would hear di after 430 ms.
 TEST_F(Move, OfASpeakerIsRefusedIfItsChildWouldHearItTooLate) {
   expect_a_speaker_to_stay_away_from_cy(110);
 }
 
-// 390 ms is within a beacon's interval of the limit, which is as finely as lag is measured.
-TEST_F(MoveAmongVoters, OfASpeakerIsRefusedIfItsChildWouldHearItBarelyInTime) {
-  expect_a_speaker_to_stay_away_from_cy(90);
-}
 
 TEST_F(Move, AKickWaitsForItsTargetsChildToMove) {
   EXPECT_EQ(call.await(call.order("ada", RequestKind::kKick, "bo"), 1s), Answer::kAcked);

@@ -32,7 +32,7 @@ scenario::Scenario scenario_of(const Setting& setting) {
           .rtt_cross_region_ms = {setting.rtt_cross_region_ms, setting.rtt_cross_region_ms},
           .fsync_ms = {setting.fsync_ms, setting.fsync_ms},
           // Stories of members' seats on slow disks are about those members' disks.
-          .server_fsync_ms = setting.council == CouncilPolicy::kMembers
+          .server_fsync_ms = council_of(setting) == CouncilPolicy::kMembers
                                  ? std::optional(scenario::Range{5, 5})
                                  : std::nullopt,
           .told = {.region = setting.told_region},
