@@ -130,7 +130,11 @@ def test_start_resumes_a_call_after_a_crash_and_after_a_leave(call: Call) -> Non
 
 @pytest.mark.council("members")
 def test_a_full_disk_acknowledges_nothing_until_there_is_room(call: Call) -> None:
-    (ada,) = call.gather(1)
+    ada, _ = call.gather(2)
+    call.wait_for_voters(2)
+    ada.request("mute", target="bo").acked()  # behind the last change of seats
+    ada.request("unmute", target="bo").acked()
+    call.rendezvous.kill()
     pid = ada.run.process.pid
     room = resource.prlimit(pid, resource.RLIMIT_FSIZE, (0, resource.RLIM_INFINITY))
     chat = ada.chat()

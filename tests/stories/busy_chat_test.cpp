@@ -62,6 +62,7 @@ TEST_F(BusyChat, NoLineWaitsAndNoFrameIsLostInACallOf128) {
 
 TEST_F(BusyChat, AFloodFromEveryoneTakesUnderAFifthOfTheHostsUplink) {
   gather(60);
+  call.run_for(10s);  // until the planner has rearranged the tree
   double bytes = 0;
   call.watch(Channel::kLog).from(call.host()).only_if([&](Reader body) {
     bytes += static_cast<double>(body.remaining());

@@ -309,12 +309,10 @@ TEST_F(Move, AChildThatCannotMoveIsRescuedBeforeItsLeavingParentGoes) {
   expect_no_interruption();
 }
 
-
 // eli would hear di after 430 ms.
 TEST_F(Move, OfASpeakerIsRefusedIfItsChildWouldHearItTooLate) {
   expect_a_speaker_to_stay_away_from_cy(110);
 }
-
 
 TEST_F(Move, AKickWaitsForItsTargetsChildToMove) {
   EXPECT_EQ(call.await(call.order("ada", RequestKind::kKick, "bo"), 1s), Answer::kAcked);

@@ -37,8 +37,9 @@ class WhoIsHeard : public testing::Test {
   }
 
   void lose_the_host() {
-    for (const size_t server : {0, 1}) call.set_server_up(server, false);  // or members would catch up there
- lose_council(call, {"ada", "cy"});
+    for (const size_t server : {0, 1})
+      call.set_server_up(server, false);  // or members would catch up there
+    lose_council(call, {"ada", "cy"});
     call.run_for(8s);
     ASSERT_EQ(call.state("bo"), PeerState::kDisconnected);
   }

@@ -46,12 +46,15 @@ def full_disk(stage: Stage) -> None:
 
 
 def full_disk_never_counts(stage: Stage) -> None:
-    """In a call of two, nothing is acknowledged until the companion's disk has room again."""
+    """With no server, a pair acknowledges nothing until the companion's disk has room again."""
     disk = _small_disk(stage)
-    stage.rendezvous()
+    server = stage.rendezvous()
     ada, bo = stage.start("ada"), stage.join("bo", state_dir=disk / "bo")
     assert_whole([ada, bo])
     wait("bo votes", lambda: bo.stats()["voter"])
+    for text in "seated", "for good":
+        ada.do("chat", text=text)
+    server.kill()
     filler = _fill(disk, bo)
     request = ada.request("chat", text="on one disk")
     assert_heard(ada, [bo])

@@ -260,7 +260,7 @@ void KeeperElection::stand(Purpose purpose, Time out_of_turn_until) {
   const keeper::View& view = client.view();
   const bool knows = view.standing >= keeper::Standing::kForgotten;
   keeper::Reign reign{knows ? view.history : store.history(),
-                      std::max(knows ? view.newest.term : 0, store.term()) + 1};
+                      std::max(view.newest.term, store.term()) + 1};
   // The keeper may be on an old disk. Members tell its branch from theirs only if the terms differ.
   if (purpose == Purpose::kElect && knows && view.host_silence >= kMeetingEndsAfter)
     reign.term += replica_.context.random.below(kTermsSkipped);

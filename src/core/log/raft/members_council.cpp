@@ -127,8 +127,9 @@ KeeperElection::Outcome KeeperElection::step(const Claiming& claiming, Alarm& al
 bool KeeperElection::would_lose_events() const {
   const LogStore& store = replica_.store;
   const keeper::View& view = replica_.keeper.client()->view();
-  if (!seats_members() || replica_.attendance.has_joined() ||
-      view.standing != keeper::Standing::kAdmitted ||
+  // A keeper that has voted to reopen says that it has forgotten.
+  const auto least = store.imported() ? keeper::Standing::kForgotten : keeper::Standing::kAdmitted;
+  if (!seats_members() || replica_.attendance.has_joined() || view.standing < least ||
       start_of(view.history) == start_of(store.history())) {
     return false;
   }
@@ -171,7 +172,7 @@ KeeperElection::Outcome KeeperElection::take_news(bool may_skip) {
     return {};
   // With no host, no member would give this peer what the keeper lacks.
   if ((may_skip || view.host_silence >= kIdlePatience) && !skip_what_the_keeper_lacks()) {
-    read_through_ = {};
+    read_through_ = {0, keeper::LogEnd{}};
     return {};
   }
   if (!take_reading()) return was_reopened ? Outcome{Verdict::kForked} : Outcome{};
