@@ -12,6 +12,8 @@ constexpr Duration kDisconnectedAfter = 5s;
 constexpr Duration kFreshWithin = 1s;
 // One syllable between two silences is no recovery.
 constexpr Duration kSteadyFor = 400ms;
+// Those who miss a host stand again sooner than this.
+constexpr Duration kMissedFor = 3500ms;
 constexpr Duration kExplainEvery = 2s;
 
 }  // namespace
@@ -48,11 +50,13 @@ PeerState Status::derive() const {
   const bool hosted = now - std::min(hosted_at_, call_.chat_waits_since) < kDisconnectedAfter;
   // Until then it can name nobody, so the application has neither a root nor media.
   const bool caught_up = !call_.roster().members().empty();
+  // A host that reaches only the servers takes the others for dead, unless it learns better.
+  const bool out_of_touch = now - in_touch_at_ >= kDisconnectedAfter;
+  if (out_of_touch && now - call_.missed_at < kMissedFor) return PeerState::kDisconnected;
   if (now - fresh_at_ < kRecoveringAfter && hosted && caught_up) return PeerState::kConnected;
   // As the root it was fed by its own beacons, for seconds in which it heard nothing in time.
   if (links_.budget().deaf) return PeerState::kDisconnected;
-  // A host that reaches only the servers takes the others for dead, until it is replaced.
-  if (now - in_touch_at_ >= kDisconnectedAfter) return PeerState::kDisconnected;
+  if (out_of_touch) return PeerState::kDisconnected;
   if (now - started_ >= kDisconnectedAfter && (!hosted || now - fed_at_ >= kDisconnectedAfter)) {
     return PeerState::kDisconnected;
   }

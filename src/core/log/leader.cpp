@@ -92,6 +92,7 @@ Time Leader::last_in_touch() {
 
 bool Leader::objects_to(const Seat& candidate, uint32_t supporters) {
   const bool is_successor = handing_over() && candidate.member == successor_;
+  if (supporters > 0) replica_.host.on_missed();
   // The count of those who follow must be as fresh as that of the candidate's support.
   for (Progress& member : replication_.members()) {
     if (!is_successor && !member.close)

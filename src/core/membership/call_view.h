@@ -44,6 +44,8 @@ struct CallView {
   MemberId host_root = kNobody;  // that fed it then
   // The same time, but only as far as this peer has applied that host's events.
   Time current_at = kLongAgo;
+  // When this peer, as the host, last learned that several members are alive and miss it.
+  Time missed_at = kLongAgo;
   // This peer has applied all that was committed by then, by the word of the host itself.
   Time complete_at = kLongAgo;
 

@@ -30,12 +30,15 @@ class KnownHost {
   // The latest such time as of which this peer has applied all that was committed.
   Time current_at() const;
   const MemberList& succession() const { return succession_; }
+  // When the keeper last told this host of several members who miss it.
+  Time missed_at() const { return missed_at_; }
 
   void on_begun(MemberId member, uint32_t run, Term term);
   void on_begun(const Seat& host, Term term) {
     on_begun(host.member, static_cast<uint32_t>(host.boot), term);
   }
   void on_able(Time at, MemberId its_root, Position commit);
+  void on_missed() { missed_at_ = context_.now; }
   void on_succession(const MemberList& voters);
   void begin_hosting(const Seat& self, Term term);
   void end_hosting();
@@ -59,6 +62,7 @@ class KnownHost {
   bool is_self_ = false;
   Time able_at_ = kLongAgo;
   Time current_at_ = kLongAgo;
+  Time missed_at_ = kLongAgo;
   std::vector<Word> ahead_;  // of what was applied when they came, the oldest first
   MemberId root_ = kNobody;
   MemberList succession_;
