@@ -189,6 +189,20 @@ TEST_F(Unsaved, AHostThatWasKickedIsSoonReplacedWhenTheServersReturn) {
   EXPECT_EQ(call.await(kick, 2500ms), Answer::kAcked);
 }
 
+// The orders ahead of it keep the kick out of the log until the council has changed.
+TEST_F(Unsaved, AKickThatWaitedHoldsNoChatOnceMembersAreTheCouncil) {
+  call.set_rendezvous_up(false);
+  call.run_for(7s);
+  call.order("bo", RequestKind::kSetCouncil, "members");
+  call.order("bo", RequestKind::kKick, "a slip of the finger");
+  for (int order = 0; order < 40; ++order) call.order("bo", RequestKind::kMute, "di");
+  const Ticket kick = call.order("bo", RequestKind::kKick, "ed");
+  call.run_for(5s);
+  call.set_rendezvous_up(true);
+  EXPECT_EQ(call.await(kick, 15s), Answer::kAcked);
+  for (const char* name : {"ada", "bo", "cy", "di"}) say(call, name, "hello", 15s);
+}
+
 class UnsavedKick : public Unsaved, public testing::WithParamInterface<const char*> {};
 
 // Of the host, of the moderator's own parent, and of a leaf.

@@ -118,17 +118,20 @@ bool ControlLog::handle(const Contact& from, const LinesHeld& held) {
   return true;
 }
 
+// Under a council of members nothing new is spread, but what is held from before must still end.
 void ControlLog::spread_unsaved() {
-  unsaved_orders_.poll(requests_.waiting_orders(), requests_.unanswered_since(), alarm_);
+  const bool spreads = replica_.store.is_kept();
+  unsaved_orders_.poll(spreads ? requests_.waiting_orders() : std::vector<Unsaved::Order>{},
+                       requests_.unanswered_since(), alarm_);
   guests_.shun(unsaved_orders_.shunned());
   keeper_election_.shun(guests().shunned);
   // Or a line could be saved ahead of the kick that it followed, where the kicked may read it.
   requests_.hold_chat(!guests().shunned.empty());
-  if (caught_up_) unsaved_lines_.poll(requests_, alarm_);
+  if (spreads && caught_up_) unsaved_lines_.poll(requests_, alarm_);
 }
 
 void ControlLog::offer_requests() {
-  if (replica_.store.is_kept()) spread_unsaved();
+  spread_unsaved();
   if (const auto room_at = right_of_way_.poll(requests_.unanswered_since()))
     requests_.repeat_at(*room_at);
   std::array<uint8_t, kEntriesBudget> buffer;
