@@ -43,5 +43,5 @@ endfunction()
 portable_test(stories SOURCES stories/*.cpp SHARDS 32 EXCEPT "/(known_overloads|thin_links)_test"
               SKIP "ChatsASecond/*:BusyChat.NoLineWaits*")
 # What only pages run, and what rests on libraries that differ here.
-portable_test(parts SOURCES tab/*.cpp room/*.cpp endpoint/*.cpp link/crypto_test.cpp SHARDS 2
+portable_test(parts SOURCES tab/*.cpp room/*.cpp endpoint/*.cpp link/crypto_test.cpp SHARDS 8
               USES endpoint)
