@@ -49,7 +49,7 @@ class CallObserver::Parts {
     constexpr Duration kOutlastsItsAuthor = 6s;
     for (Seat seat = 0; seat < call.seats(); ++seat) {
       for (const Seat kicked : log.awaited_kicks(seat)) {
-        if (!moderators.contains(seat)) break;
+        if (!moderators.contains(seat) || !call.is_kept_by_servers()) break;
         if (call.members[seat].disconnected || call.members[kicked].shunned)
           call.members[kicked].shunned_until = call.now + kOutlastsItsAuthor;
       }
@@ -360,7 +360,7 @@ void CallObserver::on_control_received(Time now, Seat seat, Seat from) {
 
 void CallObserver::tick(Time now) {
   Parts& parts = parts_->at(now);
-  if (parts.call.is_kept_by_servers()) parts.review_unsaved_kicks();
+  parts.review_unsaved_kicks();
   parts.call.network.tick(now);
   parts.roles.tick();
   parts.uplinks.tick();

@@ -107,7 +107,7 @@ bool CallState::fits_one_tree(Seat seat) const {
 }
 
 bool CallState::is_kept_by_servers() const {
-  if (councils.empty()) return true;
+  if (truth.council == CouncilPolicy::kServers || councils.empty()) return true;
   const auto is_kept = [](const std::vector<MemberId>& voters) {
     return std::ranges::all_of(voters, [](MemberId id) { return id == kKeeperId; });
   };
