@@ -1,6 +1,7 @@
 // A host of one or two copies its state folder to a second machine, and later starts it there.
 
 #include "access/devices.h"
+#include "core/base/random.h"
 
 namespace lanternhall::access {
 namespace {
@@ -66,6 +67,34 @@ INSTANTIATE_TEST_SUITE_P(
                                      Since::kCompanion, Since::kRestart),
                      testing::Values(FirstRun::kGoesOn, FirstRun::kLeft, FirstRun::kLeavesNow,
                                      FirstRun::kCrashed, FirstRun::kAsleep, FirstRun::kOffline)));
+
+TEST(TwoCopies, LeaveOneHostHoweverTheyStartAndWhateverIsLost) {
+  for (uint64_t seed = 0; seed < 60; ++seed) {
+    SCOPED_TRACE(seed);
+    Random random(seed);
+    World call{CouncilPolicy::kMembers};
+    call.gather(1 + seed % 2);
+    Device& first = call[0];
+    ASSERT_TRUE(first.is_acked(first.chat("before the copy")));
+    call.run_for(3s);
+    if (seed % 3 == 0) first.kill();
+    Device& second = call.copy_of(first);
+    call.tap = [&](const World::Datagram&) { return random.below(5) > 0; };
+    if (seed % 3 == 0) first.start();
+    call.run_for(random.between(0s, 6s));
+    second.start();
+    for (int line = 0; line < 40; ++line) {
+      call.run_for(1s);
+      for (Device* run : {&first, &second}) {
+        if (line >= 10 && run->running() && run->state() == PeerState::kConnected)
+          run->chat(std::to_string(line) + (run == &first ? " first" : " second"));
+      }
+    }
+    call.tap = {};
+    call.run_for(10s);
+    EXPECT_NE(first.state() == PeerState::kConnected, second.state() == PeerState::kConnected);
+  }
+}
 
 TEST(RenamedCopy, IsRefusedAndStopsNobody) {
   World call{CouncilPolicy::kMembers};
