@@ -200,7 +200,6 @@ bool KeeperElection::waits_as_stranger() {
 
 std::string KeeperElection::why_members_wait() const {
   const Time now = replica_.now();
-  const LogStore& store = replica_.store;
   const keeper::Client* client = replica_.keeper.client();
   if (!client || replica_.leader.is_heard() || now - leader_named_at_ < kIdlePatience) return {};
   const Ledger& ledger = seats_members() ? replica_.whole_ledger() : *keepers_ledger_;
