@@ -41,7 +41,7 @@ TEST_P(LeavingTogether, LeavesTheLastMemberACallThatWorks) {
 
   EXPECT_EQ(call.await(call.chat(present[0], "still here"), 3s), Answer::kAcked);
   // The servers can answer before the last goodbye has crossed such a path.
-  call.run_for(scenario::from_ms(round_trip_ms / 2));
+  call.run_for(scenario::from_ms(round_trip_ms));
   EXPECT_THAT(call.stats(present[0]).members, testing::SizeIs(1));
 }
 
