@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "support/story.h"
 
 // Much chat and long logs, on uplinks that the media needs too.
@@ -72,6 +74,25 @@ TEST_F(BusyChat, AFloodFromEveryoneTakesUnderAFifthOfTheHostsUplink) {
 
   EXPECT_LT(bytes * 8 / 10'000, kHome.up_kbps / 5);
   for (const std::string& name : everyone) EXPECT_EQ(call.missed(name), 0U) << name;
+}
+
+bool an_early_flood_costs_media(uint64_t seed) {
+  Story call({.seed = seed, .video_kbps = 900});
+  Names everyone;
+  while (everyone.size() < 60)
+    call.join(everyone.emplace_back("m" + std::to_string(everyone.size())), {.link = kHome});
+  call.run_for(5s);
+  call.mark();
+  for (size_t number = 0; number < 2000; ++number, call.run_for(5ms))
+    call.chat(everyone[number % everyone.size()], line(number));
+  return std::ranges::any_of(everyone, [&](const auto& name) { return call.missed(name) > 0; });
+}
+
+TEST(KnownIssue, AFloodSoonAfterSixtyHaveJoinedCostsNoMedia) {
+  constexpr uint64_t kSeeds = 16;
+  uint64_t clean = 0;
+  while (clean < kSeeds && !an_early_flood_costs_media(clean + 1)) ++clean;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(clean, kSeeds), "clean");
 }
 
 TEST_F(BusyChat, LastingOverloadLowersWhatTheLogSendsAndStopsNoEvent) {
