@@ -85,6 +85,7 @@ FAULTS: dict[str, Callable[[Peer, Peer], None]] = {
     "had hosts": lambda ada, bo: says(bo, "host", name="bo", term=1),
     "from generation": lambda ada, bo: says(bo, "parent", name="cy", generation=[2, 5]),
     "index 3 after 1": lambda ada, bo: applies(bo, 3, "second"),
+    "index 4 after 1": lambda ada, bo: says(bo, "forgotten", first=4, last=6),
     "where another applied": two_orders,
     "applied twice": lambda ada, bo: applies(bo, 2, "first"),
     "although refused": refused_event_happens,
@@ -102,6 +103,16 @@ def test_a_planted_fault_is_found(staged: Call, finding: str) -> None:
     assert broken_promises(staged) == []
     FAULTS[finding](*staged.peers.values())
     assert finding in "\n".join(broken_promises(staged))
+
+
+def test_forgotten_events_count_as_exactly_their_indexes(staged: Call) -> None:
+    ada, bo = staged.peers.values()
+    says(bo, "forgotten", first=2, last=4)
+    applies(bo, 5, "second")
+    assert broken_promises(staged) == []
+    says(ada, "forgotten", first=2, last=3)
+    applies(ada, 5, "second")
+    assert broken_promises(staged) == [f"{ada} applied index 5 after 3"]
 
 
 def test_late_and_overtaken_packets_do_not_close_a_gap() -> None:

@@ -81,10 +81,17 @@ def _generations_rise(peer: Peer) -> Iterator[str]:
             yield f"{peer} went from generation {earlier} to {later}"
 
 
+def _indexes_of(event: Event) -> Iterator[int]:
+    if event["event"] == "applied":
+        yield event["index"]
+    elif event["event"] == "forgotten":
+        yield from range(event["first"], event["last"] + 1)
+
+
 def _no_index_skipped(peer: Peer) -> Iterator[str]:
     highest = 0
     for run in peer.runs:
-        indexes = [event["index"] for event in run.events if event["event"] == "applied"]
+        indexes = [index for event in run.events for index in _indexes_of(event)]
         for earlier, later in zip(indexes, indexes[1:]):
             if later != earlier + 1:
                 yield f"{peer} applied index {later} after {earlier}"
