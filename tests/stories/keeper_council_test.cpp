@@ -218,6 +218,19 @@ TEST(KeeperCouncil, ARestartedServerElectsOnlyOneOfThoseWhoWaitedForIt) {
   }
 }
 
+TEST(KeeperCouncil, AHostGivesWayInTimeThoughItsLoneServerHasJustRestarted) {
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    Story call({.seed = seed, .video_kbps = 0, .council = CouncilPolicy::kServers, .servers = 1});
+    call.join_all(kSeven);
+    call.run_for(3s);
+    call.set_rendezvous_up(false);
+    call.partition({"ada"}, kForever, false, true);
+    call.set_rendezvous_up(true);
+    // The server elects nobody for 4 s.
+    say(call, "bo", "six of seven", 5s);
+  }
+}
+
 TEST(KeeperCouncil, AHostThatHearsOnlyTheServersIsReplaced) {
   Story call(kept_by_servers());
   call.join_all({"ada", "bo", "cy"});

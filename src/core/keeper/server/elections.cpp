@@ -156,14 +156,23 @@ void Elections::on_stance(const Visitor& visitor, const Stance& stance) {
   advance(id, nullptr);
 }
 
-std::optional<Time> Elections::probe(Contest& contest, const Bid& bid, const Record* record) {
+std::optional<Time> Elections::hold(Contest& contest, const Bid& bid, const Record* record) {
   const Time now = context_.now;
   const Purpose purpose = bid.ballot.purpose;
   const bool awaits_receipts =
       purpose == Purpose::kReopen || (is_returning_ && purpose != Purpose::kCreate);
-  if (context_.is_lone() && awaits_receipts && now < context_.started + kReceiptsWithin) {
-    return context_.started + kReceiptsWithin;
-  }
+  const Time receipts_by = context_.started + kReceiptsWithin;
+  // The host is asked meanwhile, since it gives way only to a part that has stood for some time.
+  const std::optional<Time> next_probe = probe(contest, bid, record);
+  if (!context_.is_lone() || !awaits_receipts || now >= receipts_by || next_probe)
+    return next_probe;
+  contest.probing.reset();  // its consent would be stale by then
+  return receipts_by;
+}
+
+std::optional<Time> Elections::probe(Contest& contest, const Bid& bid, const Record* record) {
+  const Time now = context_.now;
+  const Purpose purpose = bid.ballot.purpose;
   if (!record || purpose == Purpose::kReopen) return std::nullopt;
   const Promises::Host& host = record->promises().host;
   const bool overrules = purpose == Purpose::kOverrule &&
@@ -222,7 +231,7 @@ void Elections::advance(const RecordId& id, const Visitor* asker) {
       const Record* record = context_.records.find(id, context_.now);
       const Refusal refusal =
           bid.refusal != Refusal::kNone ? bid.refusal : judge(*visitor, record, bid.ballot);
-      const auto later = refusal == Refusal::kNone ? probe(contest, bid, record) : std::nullopt;
+      const auto later = refusal == Refusal::kNone ? hold(contest, bid, record) : std::nullopt;
       if (later) {
         alarm.no_later_than(*later);
         break;

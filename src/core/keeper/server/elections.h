@@ -43,6 +43,8 @@ class Elections {
   Refusal judge(Visitor& visitor, const Record* record, const Ballot& ballot);
   bool may_reopen(Visitor& visitor, const Record* record);
   Verdict verdict_on(const Bid& bid, Visitor& visitor, const Record* record) const;
+  // Gives when to come back, or nothing if the bid can be decided.
+  std::optional<Time> hold(Contest& contest, const Bid& bid, const Record* record);
   // Gives when to come back, or nothing if the host need not be waited for.
   std::optional<Time> probe(Contest& contest, const Bid& bid, const Record* record);
   // Decides all that can be. The asker is told by the caller, and others from here.
